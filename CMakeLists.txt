@@ -1,0 +1,26 @@
+cmake_minimum_required(VERSION 3.25)
+project(banyan VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffunction-sections -fdata-sections)
+add_link_options(LINKER:--gc-sections LINKER:--as-needed)
+
+option(BUILD_TESTING "Build the tests" ON)
+
+# banyan must run on a node with nothing installed, so only libc is linked dynamically.
+set(OPENSSL_USE_STATIC_LIBS ON)
+find_package(OpenSSL 3 REQUIRED)
+find_package(Threads REQUIRED)
+
+include(cmake/layers.cmake)
+add_subdirectory(src)
+add_subdirectory(bench)
+if(BUILD_TESTING)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

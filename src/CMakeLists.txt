@@ -1,0 +1,15 @@
+add_schemas()
+add_layer(wire banyan_schemas)
+add_layer(core banyan_wire)
+add_layer(os banyan_core)
+add_layer(net banyan_os OpenSSL::SSL Threads::Threads)
+target_compile_definitions(banyan_net PUBLIC ASIO_SEPARATE_COMPILATION ASIO_NO_DEPRECATED)
+add_layer(spawn banyan_net)
+add_layer(daemon banyan_spawn)
+add_layer(cli banyan_spawn)
+
+add_executable(banyan main.cpp)
+target_link_libraries(banyan PRIVATE banyan_cli banyan_daemon)
+target_link_options(banyan PRIVATE -static-libstdc++ -static-libgcc)
+
+add_subdirectory(client)

@@ -1,0 +1,107 @@
+#include "core/base/index_set.hpp"
+
+#include <algorithm>
+
+namespace banyan {
+
+IndexSet IndexSet::from_indexes(std::initializer_list<uint32_t> indexes) {
+  IndexSet set;
+  for (const uint32_t index : indexes) set.insert(index);
+  return set;
+}
+
+IndexSet IndexSet::from_ranges(std::vector<IndexRange> ranges) {
+  std::sort(ranges.begin(), ranges.end());
+  IndexSet set;
+  for (const IndexRange range : ranges) set.insert(range);
+  return set;
+}
+
+IndexSet IndexSet::from_wire(std::span<const wire::IndexRange> ranges) {
+  std::vector<IndexRange> converted;
+  converted.reserve(ranges.size());
+  for (const auto& range : ranges) {
+    converted.push_back(
+        {range.first(), range.first() + std::min(range.count(), UINT32_MAX - range.first())});
+  }
+  return from_ranges(std::move(converted));
+}
+
+std::vector<wire::IndexRange> IndexSet::to_wire() const {
+  std::vector<wire::IndexRange> ranges;
+  ranges.reserve(ranges_.size());
+  for (const IndexRange range : ranges_) ranges.emplace_back(range.first, range.size());
+  return ranges;
+}
+
+std::string IndexSet::to_string() const {
+  std::string text;
+  for (const IndexRange range : ranges_) {
+    if (!text.empty()) text += ',';
+    text += std::to_string(range.first);
+    if (range.size() > 1) text.append("-").append(std::to_string(range.end - 1));
+  }
+  return text;
+}
+
+std::vector<uint32_t> IndexSet::to_vector() const {
+  std::vector<uint32_t> indexes;
+  indexes.reserve(size());
+  for (const IndexRange range : ranges_) {
+    for (uint32_t index = range.first; index < range.end; ++index) indexes.push_back(index);
+  }
+  return indexes;
+}
+
+uint32_t IndexSet::size() const {
+  uint32_t count = 0;
+  for (const IndexRange range : ranges_) count += range.size();
+  return count;
+}
+
+std::vector<IndexRange>::const_iterator IndexSet::find_range(uint32_t index) const {
+  return std::partition_point(ranges_.begin(), ranges_.end(),
+                              [index](IndexRange range) { return range.end <= index; });
+}
+
+std::optional<uint32_t> IndexSet::find_next(uint32_t index) const {
+  const auto range = find_range(index);
+  if (range == ranges_.end()) return std::nullopt;
+  return std::max(index, range->first);
+}
+
+uint32_t IndexSet::find_next_absent(uint32_t index) const {
+  const auto range = find_range(index);
+  return range != ranges_.end() && range->contains(index) ? range->end : index;
+}
+
+void IndexSet::insert(IndexRange range) {
+  if (range.first >= range.end) return;
+  const auto first = std::partition_point(
+      ranges_.begin(), ranges_.end(), [&](IndexRange other) { return other.end < range.first; });
+  auto last = first;
+  for (; last != ranges_.end() && last->first <= range.end; ++last) {
+    range = {std::min(range.first, last->first), std::max(range.end, last->end)};
+  }
+  ranges_.insert(ranges_.erase(first, last), range);
+}
+
+IndexSet IndexSet::operator|(const IndexSet& other) const {
+  std::vector<IndexRange> ranges = ranges_;
+  ranges.insert(ranges.end(), other.ranges_.begin(), other.ranges_.end());
+  return from_ranges(std::move(ranges));
+}
+
+IndexSet IndexSet::operator-(const IndexSet& other) const {
+  IndexSet difference;
+  for (const IndexRange range : ranges_) {
+    for (uint32_t first = other.find_next_absent(range.first); first < range.end;) {
+      const uint32_t end = std::min(range.end, other.find_next(first).value_or(range.end));
+      difference.ranges_.push_back({first, end});
+      first = other.find_next_absent(end);
+    }
+  }
+  return difference;
+}
+
+}  // namespace banyan

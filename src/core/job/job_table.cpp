@@ -1,0 +1,43 @@
+#include "core/job/job_table.hpp"
+
+namespace banyan {
+
+const Job* JobTable::find_job(JobId job_id) const {
+  const auto entry = jobs_.find(job_id);
+  return entry == jobs_.end() ? nullptr : &entry->second;
+}
+
+const Job* JobTable::add_job(const wire::JobSpecT& spec) {
+  auto map = JobMap::from_blocks(spec.map);
+  if (!map || jobs_.contains(spec.job_id)) return nullptr;
+  Job& job = jobs_[spec.job_id];
+  job.id = spec.job_id;
+  job.spec = spec;
+  job.map = std::move(*map);
+  job.local_ranks = job.map.get_ranks(self_);
+  for (JobObserver* observer : observers_) observer->on_job_added(job);
+  return &job;
+}
+
+void JobTable::end_local_rank(JobId job_id, Rank rank, bool is_dead) {
+  Job& job = jobs_.at(job_id);
+  if (job.ended_local_ranks.contains(rank)) return;
+  job.ended_local_ranks.insert(rank);
+  if (is_dead) job.dead_local_ranks.insert(rank);
+  for (JobObserver* observer : observers_) observer->on_local_rank_ended(job, rank);
+}
+
+void JobTable::add_dead_ranks(JobId job_id, const IndexSet& newly_dead_ranks) {
+  Job& job = jobs_.at(job_id);
+  job.dead_ranks |= newly_dead_ranks;
+  ++job.dead_ranks_epoch;
+  for (JobObserver* observer : observers_) observer->on_ranks_died(job, newly_dead_ranks);
+}
+
+void JobTable::remove_job(JobId job_id) {
+  const Job& job = jobs_.at(job_id);
+  for (size_t index = observers_.size(); index-- > 0;) observers_[index]->on_job_removed(job);
+  jobs_.erase(job_id);
+}
+
+}  // namespace banyan

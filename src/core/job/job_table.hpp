@@ -1,0 +1,64 @@
+// The jobs that a daemon or the root knows. The job protocol changes the table; the other protocols
+// observe it. Every node of a job has added it before any rank starts, so a frame for an unknown
+// job belongs to a finished one. A node without ranks in a job relays for it and never adds it.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "core/topology/job_map.hpp"
+#include "wire/job_spec_generated.h"
+
+namespace banyan {
+
+struct Job {
+  JobId id = 0;
+  wire::JobSpecT spec;
+  JobMap map;
+  IndexSet local_ranks;  // empty on the root
+  // Local ranks that make no further call: they have finalized, exited or died.
+  IndexSet ended_local_ranks;
+  // The subset of ended_local_ranks that died. The root adds them to dead_ranks a round trip later.
+  IndexSet dead_local_ranks;
+  // Decided by the root, and announced in order with fence outcomes. It includes the ranks of dead
+  // nodes. Equal epochs mean equal sets.
+  IndexSet dead_ranks;
+  uint64_t dead_ranks_epoch = 0;
+};
+
+// The Job is updated before the call, and keeps its address until on_job_removed returns.
+class JobObserver {
+ public:
+  virtual ~JobObserver() = default;
+  virtual void on_job_added(const Job& /*job*/) {}
+  virtual void on_local_rank_ended(const Job& /*job*/, Rank /*rank*/) {}
+  // On the root this runs after the deaths were announced and, for a dead node, inside the view
+  // change: before any ballot can complete without that node.
+  virtual void on_ranks_died(const Job& /*job*/, const IndexSet& /*newly_dead_ranks*/) {}
+  virtual void on_job_removed(const Job& /*job*/) {}
+};
+
+class JobTable {
+ public:
+  explicit JobTable(NodeIndex self) : self_(self) {}
+
+  // Observers run in the order in which they were added; on_job_removed in the reverse order.
+  void add_observer(JobObserver& observer) { observers_.push_back(&observer); }
+  const Job* find_job(JobId job_id) const;
+  const std::map<JobId, Job>& get_jobs() const { return jobs_; }
+
+  // Returns nullptr if spec.map is invalid or spec.job_id is in use.
+  const Job* add_job(const wire::JobSpecT& spec);
+  // Ignores a rank that has already ended.
+  void end_local_rank(JobId job_id, Rank rank, bool is_dead);
+  // Increments the job's epoch.
+  void add_dead_ranks(JobId job_id, const IndexSet& newly_dead_ranks);
+  void remove_job(JobId job_id);
+
+ private:
+  NodeIndex self_;
+  std::map<JobId, Job> jobs_;
+  std::vector<JobObserver*> observers_;
+};
+
+}  // namespace banyan

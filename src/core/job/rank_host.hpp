@@ -1,0 +1,61 @@
+// The boundary between the job protocol and a node's rank processes, real or simulated.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "core/job/job_table.hpp"
+#include "wire/bytes.hpp"
+
+namespace banyan {
+
+struct LaunchError {
+  int exit_status;     // kLaunchFailureStatus, kNotExecutableStatus or kNotFoundStatus
+  std::string reason;  // without the host, which the root adds
+};
+
+struct RankExit {
+  int exit_code = 0;
+  int signal_number = 0;  // non-zero if a signal ended the process
+};
+
+// What the job protocol learns about local ranks. Events of removed jobs are ignored.
+class RankEvents {
+ public:
+  virtual ~RankEvents() = default;
+  // receives_deaths: the rank's library can tell it of a death (libbanyan can, MPI cannot).
+  virtual void on_rank_initialized(JobId job_id, Rank rank, bool receives_deaths) = 0;
+  virtual void on_rank_finalized(JobId job_id, Rank rank) = 0;
+  virtual void on_rank_aborted(JobId job_id, Rank rank, int exit_code,
+                               const std::string& message) = 0;
+  // Reported after the requests that the rank wrote before its exit have been handled.
+  virtual void on_rank_exited(JobId job_id, Rank rank, RankExit exit) = 0;
+  // `data` is as in wire::RankOutput.
+  virtual void on_rank_output(JobId job_id, Rank rank, bool is_stderr, Bytes data) = 0;
+  // Follows every start_ranks, also a failed one: all started ranks have exited, their remaining
+  // descendants are killed and all their output is reported.
+  virtual void on_job_drained(JobId job_id) = 0;
+};
+
+class RankHost {
+ public:
+  // May run inline. Never runs after remove_job.
+  using Completion = std::function<void(const std::optional<LaunchError>&)>;
+
+  virtual ~RankHost() = default;
+  // Checks the programs and the working directory. Executes nothing.
+  virtual void prepare_job(const Job& job, Completion completion) = 0;
+  // Completes when every local rank has been executed, or at the first failure.
+  virtual void start_ranks(const Job& job, Completion completion) = 0;
+  // Also applies to ranks that start_ranks has not reached yet.
+  virtual void signal_ranks(JobId job_id, int signal_number) = 0;
+  // Reports, before it returns, the exit of every rank that has already terminated.
+  virtual void poll_ranks(JobId job_id) = 0;
+  // While paused, ranks' pipes are not read.
+  virtual void set_output_paused(bool is_paused) = 0;
+  // Kills what remains of the job and releases its resources.
+  virtual void remove_job(JobId job_id) = 0;
+};
+
+}  // namespace banyan

@@ -1,0 +1,80 @@
+// What the protocols on a daemon's main thread use to reach other daemons.
+//
+// Frames from one node to another on one channel arrive exactly once and in order until either node
+// is declared dead, whatever happens to the connections. Nothing is delivered from a dead node, and
+// frames to one are dropped. Views travel ahead of frames: when a frame is delivered, the receiver
+// has installed the view that the sender had when it called send_frame, or a later one.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "core/base/scheduler.hpp"
+#include "core/topology/node_table.hpp"
+#include "core/topology/tree.hpp"
+#include "core/topology/view.hpp"
+#include "wire/dispatcher.hpp"
+
+namespace banyan {
+
+// Each channel to a peer is a separate connection, opened on first use.
+enum class Channel : uint8_t { kControl, kMessage, kBulk };
+
+struct Sender {
+  NodeIndex node;
+  // Of the sender's view when it sent the frame. A protocol that resends its state after a view
+  // change uses these to drop frames that were routed by an earlier tree.
+  uint64_t view_epoch;
+  uint32_t dead_node_count;
+};
+
+class Mesh {
+ public:
+  using ViewObserver = std::function<void(const IndexSet& newly_dead_nodes)>;
+
+  Mesh(Scheduler& scheduler, std::shared_ptr<const NodeTable> table, NodeIndex self);
+  virtual ~Mesh() = default;
+
+  // `peer` is another node or kRootNode. Never delivers inline. The queue has no limit of its own:
+  // each protocol bounds what it has in flight.
+  virtual void send_frame(NodeIndex peer, Channel channel, Frame frame) = 0;
+  // Connects ahead of the first frame.
+  virtual void open_channel(NodeIndex peer, Channel channel) = 0;
+
+  // Ignores a view that is not newer. Observers run in the order in which they were added. A view
+  // in which this node is dead is not installed: the fenced-out handler runs instead.
+  void install_view(const View& view);
+  void add_view_observer(ViewObserver observer) { view_observers_.push_back(std::move(observer)); }
+  void set_fenced_out_handler(std::function<void()> handler) {
+    fenced_out_handler_ = std::move(handler);
+  }
+
+  Dispatcher<const Sender&>& get_dispatcher() { return dispatcher_; }
+  Scheduler& get_scheduler() const { return scheduler_; }
+  const NodeTable& get_node_table() const { return *table_; }
+  NodeIndex get_self() const { return self_; }
+  bool is_root() const { return self_ == kRootNode; }
+  const View& get_view() const { return view_; }
+  const Tree& get_control_tree() const { return control_tree_; }
+  // The control tree without bypasses: it changes only when a node dies.
+  const Tree& get_data_tree() const { return data_tree_; }
+
+ protected:
+  void report_fenced_out() const {
+    if (fenced_out_handler_) fenced_out_handler_();
+  }
+
+ private:
+  Scheduler& scheduler_;
+  std::shared_ptr<const NodeTable> table_;
+  NodeIndex self_;
+  View view_;
+  Tree control_tree_;
+  Tree data_tree_;
+  Dispatcher<const Sender&> dispatcher_;
+  std::vector<ViewObserver> view_observers_;
+  std::function<void()> fenced_out_handler_;
+};
+
+}  // namespace banyan

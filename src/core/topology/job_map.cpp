@@ -1,0 +1,64 @@
+#include "core/topology/job_map.hpp"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace banyan {
+
+std::optional<JobMap> JobMap::from_blocks(std::span<const wire::MapBlock> blocks) {
+  if (blocks.empty()) return std::nullopt;
+  JobMap map;
+  for (const auto& block : blocks) {
+    if (block.node_count() == 0 || block.ranks_per_node() == 0 ||
+        uint64_t{block.first_node()} + block.node_count() > kMaxNodeCount ||
+        block.ranks_per_node() > kMaxRanksPerNode) {
+      return std::nullopt;
+    }
+    map.blocks_.push_back(block);
+    map.first_ranks_.push_back(map.get_rank_count() + block.node_count() * block.ranks_per_node());
+    map.nodes_.insert({block.first_node(), block.first_node() + block.node_count()});
+    if (map.get_rank_count() > kMaxNodeCount * kMaxRanksPerNode) return std::nullopt;
+  }
+  return map;
+}
+
+NodeIndex JobMap::get_node(Rank rank) const {
+  const size_t index =
+      std::upper_bound(first_ranks_.begin(), first_ranks_.end(), rank) - first_ranks_.begin() - 1;
+  return blocks_[index].first_node() +
+         (rank - first_ranks_[index]) / blocks_[index].ranks_per_node();
+}
+
+IndexSet JobMap::get_nodes(const IndexSet& ranks) const {
+  std::vector<IndexRange> nodes;
+  for (size_t index = 0; index < blocks_.size(); ++index) {
+    const IndexSet block_ranks = IndexSet({first_ranks_[index], first_ranks_[index + 1]}) & ranks;
+    for (const IndexRange range : block_ranks.get_ranges()) {
+      nodes.push_back({get_node(range.first), get_node(range.end - 1) + 1});
+    }
+  }
+  return IndexSet::from_ranges(std::move(nodes));
+}
+
+IndexSet JobMap::get_ranks(const IndexSet& nodes) const {
+  IndexSet ranks;
+  for (size_t index = 0; index < blocks_.size(); ++index) {
+    const auto& block = blocks_[index];
+    const auto get_first_rank = [&](NodeIndex node) {
+      return first_ranks_[index] + (node - block.first_node()) * block.ranks_per_node();
+    };
+    const IndexSet block_nodes =
+        IndexSet({block.first_node(), block.first_node() + block.node_count()}) & nodes;
+    for (const IndexRange range : block_nodes.get_ranges()) {
+      ranks.insert({get_first_rank(range.first), get_first_rank(range.end)});
+    }
+  }
+  return ranks;
+}
+
+uint64_t JobMap::get_hash() const {
+  return XXH64(blocks_.data(), blocks_.size() * sizeof(wire::MapBlock), 0);
+}
+
+}  // namespace banyan

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "core/base/index_set.hpp"
+#include "core/base/types.hpp"
+#include "wire/job_spec_generated.h"
+
+namespace banyan {
+
+// The placement of a job's ranks on the tree's nodes. A node may appear in several blocks.
+class JobMap {
+ public:
+  JobMap() = default;
+  // Returns nullopt if there is no block, or a block is empty or exceeds a limit in types.hpp.
+  static std::optional<JobMap> from_blocks(std::span<const wire::MapBlock> blocks);
+
+  const std::vector<wire::MapBlock>& get_blocks() const { return blocks_; }
+  uint32_t get_rank_count() const { return first_ranks_.back(); }
+  IndexSet get_all_ranks() const { return IndexSet({0, get_rank_count()}); }
+  // The nodes that have a rank.
+  const IndexSet& get_all_nodes() const { return nodes_; }
+  // `rank` must be less than get_rank_count().
+  NodeIndex get_node(Rank rank) const;
+  IndexSet get_nodes(const IndexSet& ranks) const;
+  // A rank's local rank is its index in the ascending order of its node's ranks.
+  IndexSet get_ranks(const IndexSet& nodes) const;
+  IndexSet get_ranks(NodeIndex node) const { return get_ranks(IndexSet::from_indexes({node})); }
+  uint64_t get_hash() const;
+
+ private:
+  std::vector<wire::MapBlock> blocks_;
+  std::vector<Rank> first_ranks_{0};  // one per block, then the rank count
+  IndexSet nodes_;
+};
+
+}  // namespace banyan

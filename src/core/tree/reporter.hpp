@@ -1,0 +1,65 @@
+// Frames from one node to the root, not aggregated.
+//
+// The root handles a live node's reports exactly once, in order within a lane. The origin keeps a
+// report until the root acknowledges it, and sends it again when its route changes.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <set>
+#include <unordered_map>
+
+#include "core/mesh/mesh.hpp"
+#include "wire/control_tree_generated.h"
+
+namespace banyan {
+
+enum class Lane : uint8_t {
+  kEvents,  // rare and urgent; control tree and control channel
+  kOutput,  // ranks' output; data tree and message channel
+};
+
+class Reporter {
+ public:
+  explicit Reporter(Mesh& mesh);
+
+  // On nodes.
+  void send_report(const Frame& frame, Lane lane = Lane::kEvents);
+  size_t get_unacknowledged_bytes(Lane lane) const;
+  void set_acknowledgement_handler(std::function<void()> handler) {
+    acknowledgement_handler_ = std::move(handler);
+  }
+
+  // On the root: handlers of reports. The context is the origin.
+  Dispatcher<NodeIndex>& get_dispatcher() { return dispatcher_; }
+  // On the root: withholds the output lane's acknowledgements, which stops its senders.
+  void set_output_paused(bool is_paused);
+
+ private:
+  struct LaneState {
+    uint64_t acknowledged_sequence = 0;
+    std::deque<Frame> unacknowledged;
+    size_t unacknowledged_bytes = 0;
+    std::unordered_map<NodeIndex, uint64_t> handled_sequences;
+    std::set<NodeIndex> origins_to_acknowledge;
+    bool is_paused = false;
+  };
+
+  LaneState& get_state(Lane lane) { return lanes_.at(static_cast<size_t>(lane)); }
+  bool is_routable(const Sender& sender, uint8_t lane, NodeIndex origin) const;
+  void route_frame(Lane lane, NodeIndex destination, const Frame& frame);
+  void handle_report(const wire::Report& report, const Frame& envelope);
+  void handle_acknowledgement(const wire::ReportAcknowledgement& acknowledgement,
+                              const Frame& frame);
+  void send_acknowledgements();
+  void resend_reports(Lane lane);
+
+  Mesh& mesh_;
+  std::array<LaneState, 2> lanes_;
+  Dispatcher<NodeIndex> dispatcher_;
+  std::function<void()> acknowledgement_handler_;
+  Timer acknowledgement_timer_;
+};
+
+}  // namespace banyan

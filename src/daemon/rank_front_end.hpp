@@ -1,0 +1,34 @@
+// A protocol over which ranks talk to their daemon.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "core/job/job_table.hpp"
+#include "os/file_descriptor.hpp"
+
+namespace banyan {
+
+// What the front ends pass to a rank's process.
+struct RankInheritance {
+  struct Descriptor {
+    std::string variable_name;  // set to the descriptor's number in the rank
+    std::shared_ptr<const os::FileDescriptor> descriptor;
+  };
+
+  std::vector<Descriptor> descriptors;
+  std::vector<std::string> environment;  // NAME=VALUE
+};
+
+class RankFrontEnd {
+ public:
+  virtual ~RankFrontEnd() = default;
+  // Called before the rank is executed. Throws std::system_error.
+  virtual void attach_rank(const Job& job, Rank rank, RankInheritance& inheritance) = 0;
+  // Called when the rank's process has terminated, before its exit is reported: handles, before it
+  // returns, every request that the rank has written, and closes the rank's session.
+  virtual void detach_rank(JobId job_id, Rank rank) = 0;
+};
+
+}  // namespace banyan

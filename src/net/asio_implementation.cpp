@@ -1,0 +1,2 @@
+// The one translation unit that ASIO_SEPARATE_COMPILATION requires.
+#include <asio/impl/src.hpp>

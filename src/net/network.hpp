@@ -1,0 +1,59 @@
+// A process's links to other processes: TCP under TLS 1.3 with a pre-shared key, behind one port.
+//
+// A connection starts with a plaintext preamble that names the service and the incarnation that it
+// is meant for. The acceptor, on the monitor thread, reads the preamble and passes the socket to
+// that service's thread. The preamble is also the TLS PSK identity, so the handshake verifies it.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "core/base/transport.hpp"
+
+namespace banyan::net {
+
+// kMembership belongs to the monitor thread, the others to the main thread. A kLaunch link keeps
+// trying while the peer is silent; the others close with kUnreachable after about 2 s.
+enum class Service : uint8_t { kLaunch, kMembership, kMesh };
+
+struct NetworkOptions {
+  // Any non-empty length.
+  std::vector<uint8_t> key;
+  uint64_t incarnation = 0;
+  // An interface name or a CIDR block. Empty: every interface.
+  std::string interface;
+  // Inclusive. 0: a port that the kernel chooses.
+  uint16_t first_port = 0;
+  uint16_t last_port = 0;
+  // False: outgoing links only.
+  bool is_listening = true;
+  // Adds an X25519 exchange to each handshake, for a long-lived key. Must match the peer's.
+  bool has_forward_secrecy = false;
+};
+
+class Network {
+ public:
+  // The two contexts may be the same one. Throws std::runtime_error, with a message for the user,
+  // if no address matches options.interface or no port is free.
+  Network(asio::io_context& main_context, asio::io_context& monitor_context,
+          const NetworkOptions& options);
+  Network(const Network&) = delete;
+  Network& operator=(const Network&) = delete;
+  // Closes the port and every link. No other thread may be running either context.
+  ~Network();
+
+  const Endpoint& get_endpoint() const;
+  Transport& get_transport(Service service);
+  // bytes_sent, bytes_received and connections_opened. Callable from any thread.
+  wire::Statistics get_statistics() const;
+
+ private:
+  struct State;
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace banyan::net

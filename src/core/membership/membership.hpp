@@ -1,0 +1,55 @@
+// Failure detection, views and leases. One Membership runs in each daemon and in the root, from
+// the launch's commit on. All calls and callbacks belong to the thread of `scheduler`.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "core/base/scheduler.hpp"
+#include "core/base/transport.hpp"
+#include "core/topology/node_table.hpp"
+#include "core/topology/view.hpp"
+
+namespace banyan {
+
+enum class FencingReason : uint8_t { kDeclaredDead, kLeaseExpired, kRootGone };
+
+// For example "its lease expired".
+const char* describe_fencing_reason(FencingReason reason);
+
+// Each is optional. None runs inside the constructor, and none may destroy the Membership.
+struct MembershipCallbacks {
+  // Epochs increase, and this node is never among the dead. Not called for install_view's views.
+  std::function<void(const View&)> on_view;
+  // Deadlines increase, except that the first one replaces `first_lease` and may be earlier.
+  // Never called on the root.
+  std::function<void(TimePoint deadline)> on_lease_extended;
+  // The last callback: the daemon must end its ranks and exit. Never called on the root.
+  std::function<void(FencingReason)> on_fenced_out;
+};
+
+class Membership {
+ public:
+  // Starts the protocol and sets the handler of `transport`. `self` is a node or kRootNode.
+  // `first_lease` is the timeout for this node's first contact with the root, through any path.
+  Membership(Scheduler& scheduler, Transport& transport, std::shared_ptr<const NodeTable> table,
+             NodeIndex self, uint64_t seed, Duration first_lease, MembershipCallbacks callbacks);
+  ~Membership();
+
+  // Adopts and forwards a view that arrived through the mesh. Ignores one that is not newer.
+  void install_view(const View& view);
+  // Root only: every node has constructed its Membership. Before this call, silence does not count
+  // against a node that has never been heard from.
+  void end_startup();
+  // Root only: the live nodes that are being probed.
+  IndexSet get_suspects() const;
+  // Orderly shutdown. No callback runs afterwards, and the neighbours of this process are told not
+  // to treat its exit as a failure.
+  void stop();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace banyan

@@ -1,0 +1,148 @@
+// Processes and TCP links in virtual time, with faults. Deterministic for a given seed.
+//
+// A link is set up in two round trips: the peer's kernel answers the first and the peer's process
+// the second. A segment that cannot be delivered or acknowledged stalls its direction, and is
+// retransmitted with exponential backoff from 200 ms (a SYN from 1 s).
+#pragma once
+
+#include <array>
+#include <deque>
+#include <memory>
+#include <random>
+#include <vector>
+
+#include "core/base/index_set.hpp"
+#include "core/base/transport.hpp"
+#include "core/topology/node_table.hpp"
+#include "support/simulated_scheduler.hpp"
+
+namespace banyan::test {
+
+enum class SimulatedService : uint8_t { kLaunch, kMembership, kMesh };
+
+// Processes are numbered from 0 in the order of creation.
+using ProcessIndex = uint32_t;
+
+struct NetworkConditions {
+  Duration delay = std::chrono::microseconds(500);   // one way
+  Duration jitter = std::chrono::microseconds(200);  // uniform extra delay; links stay ordered
+  double loss_probability = 0;                       // per transmission of a segment
+  // Closes established membership and mesh links with kUnreachable.
+  Duration unacknowledged_timeout = std::chrono::seconds(2);
+};
+
+struct ProcessCounters {
+  uint64_t frames_sent = 0;
+  uint64_t frames_received = 0;
+  uint64_t bytes_sent = 0;
+  uint64_t links_opened = 0;
+  uint64_t links_accepted = 0;  // by the kernel, so also during a pause
+};
+
+class SimulatedNetwork;
+class SimulatedTransport;
+
+// A process on a machine of its own. It is its own Scheduler, with a random clock offset.
+class SimulatedProcess : public Scheduler {
+ public:
+  SimulatedProcess(SimulatedNetwork& network, ProcessIndex index);
+  ~SimulatedProcess() override;
+
+  ProcessIndex get_index() const { return index_; }
+  Scheduler& get_scheduler() { return *this; }
+  Transport& get_transport(SimulatedService service);
+  Endpoint get_endpoint() const;
+  uint64_t get_incarnation() const { return incarnation_; }
+  void set_incarnation(uint64_t incarnation) { incarnation_ = incarnation; }
+  NodeEntry get_node_entry() const { return {get_endpoint(), incarnation_, index_}; }
+  const ProcessCounters& get_counters() const { return counters_; }
+  size_t get_open_link_count() const;
+
+  // Holds timers and link events until resume(). The kernel still accepts connections and data.
+  void pause();
+  void resume();
+  void pause_for(Duration duration);
+  // Ends the process: no further task or event runs, its links close after the data that was
+  // already sent, and its port refuses connections. A task of the process itself may call this.
+  void crash();
+  // Ends the process without any notice to its peers, now or later.
+  void lose_machine();
+  bool is_alive() const { return is_alive_; }
+  bool is_paused() const { return is_paused_; }
+
+  TimePoint get_time() const override;
+  TaskId schedule_task(Duration delay, std::function<void()> task) override;
+  void cancel_task(TaskId task_id) override;
+
+ private:
+  friend class SimulatedNetwork;
+  friend class SimulatedTransport;
+  friend class SimulatedSocket;
+
+  void run_link_event(std::function<void()> event);
+  void run_held_tasks();
+
+  SimulatedNetwork& network_;
+  ProcessIndex index_;
+  uint64_t incarnation_;
+  Duration clock_offset_;
+  bool is_alive_ = true;
+  bool is_machine_up_ = true;
+  bool is_paused_ = false;
+  std::map<TaskId, std::function<void()>> held_timers_;
+  std::deque<std::function<void()>> held_link_events_;
+  std::array<std::unique_ptr<SimulatedTransport>, 3> transports_;
+  ProcessCounters counters_;
+};
+
+// Must outlive the objects that use its processes' schedulers and transports.
+class SimulatedNetwork {
+ public:
+  explicit SimulatedNetwork(uint64_t seed, NetworkConditions conditions = {});
+
+  SimulatedProcess& add_process();
+  SimulatedProcess& get_process(ProcessIndex index) { return *processes_.at(index); }
+  uint32_t get_process_count() const { return static_cast<uint32_t>(processes_.size()); }
+  // Returns nullptr if no process has that endpoint.
+  SimulatedProcess* find_process(const Endpoint& endpoint);
+
+  // Global time. No fault affects the tasks of this scheduler.
+  SimulatedScheduler& get_scheduler() { return scheduler_; }
+  void run_for(Duration duration) { scheduler_.run_for(duration); }
+  // May be changed at any time.
+  NetworkConditions& get_conditions() { return conditions_; }
+
+  // Drops every packet from a process in `sources` to one in `destinations`. Rules accumulate.
+  void block_one_way(IndexSet sources, IndexSet destinations);
+  void partition(const IndexSet& first_side, const IndexSet& second_side);
+  void block_pair(ProcessIndex first, ProcessIndex second);
+  void isolate_process(ProcessIndex index);
+  // Drops every packet between any two processes.
+  void block_all();
+  void heal_partitions() { blocked_paths_.clear(); }
+
+  // Resets the links of every service between two processes, or all links of one. Each direction
+  // loses a random suffix of the frames in flight, and the ends notice at different times.
+  void reset_links(ProcessIndex first, ProcessIndex second);
+  void reset_links(ProcessIndex index);
+
+  // Uniform in [0, bound) and [0, maximum].
+  uint64_t draw_integer(uint64_t bound) { return random_() % bound; }
+  Duration draw_duration(Duration maximum) { return Duration(draw_integer(maximum.count() + 1)); }
+
+ private:
+  friend class SimulatedSocket;
+
+  bool is_reachable(const SimulatedProcess& source, const SimulatedProcess& destination) const;
+  bool draw_loss();
+  void reset_links_to(ProcessIndex index, const IndexSet& peers);
+
+  SimulatedScheduler scheduler_;
+  std::mt19937_64 random_;
+  NetworkConditions conditions_;
+  std::vector<std::pair<IndexSet, IndexSet>> blocked_paths_;
+  std::vector<std::unique_ptr<SimulatedProcess>> processes_;
+  LinkId last_link_id_ = 0;
+};
+
+}  // namespace banyan::test

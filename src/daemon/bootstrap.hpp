@@ -1,0 +1,49 @@
+// Runs the launch protocol (core/launch) over the real network and spawners, from the start of a
+// process until the commit of the NodeTable.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "core/launch/launch_ports.hpp"
+#include "wire/launch_generated.h"
+
+namespace banyan {
+
+namespace net {
+class Network;
+}
+class RootLaunch;
+class DaemonLaunch;
+
+// Reads a daemon's ticket, blocking. Throws std::runtime_error if the input is not a ticket.
+wire::TicketT read_ticket(int descriptor);
+
+// The constructors throw std::exception if the process cannot listen. Callbacks run on
+// main_context, never inside a constructor, and must not destroy the Bootstrap. It owns the
+// network, so it lives as long as the process. Destroying it ends the spawns that are in flight.
+class Bootstrap {
+ public:
+  // On the root.
+  Bootstrap(asio::io_context& main_context, asio::io_context& monitor_context,
+            const wire::TreeSpecT& tree_spec, LaunchCallbacks callbacks);
+  // On a compute node.
+  Bootstrap(asio::io_context& main_context, asio::io_context& monitor_context,
+            const wire::TicketT& ticket, LaunchCallbacks callbacks);
+  ~Bootstrap();
+
+  net::Network& get_network() { return *network_; }
+  // Only on the root, after the commit.
+  const std::string& get_host_name(NodeIndex node) const;
+
+ private:
+  std::unique_ptr<Scheduler> scheduler_;
+  std::unique_ptr<net::Network> network_;
+  std::unique_ptr<Spawner> spawner_;
+  std::unique_ptr<RootLaunch> root_launch_;
+  std::unique_ptr<DaemonLaunch> daemon_launch_;
+};
+
+}  // namespace banyan

@@ -1,0 +1,41 @@
+// What a rank's library and its daemon agree on about messages. Header-only: libbanyan includes it.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "core/base/types.hpp"
+
+namespace banyan {
+
+inline constexpr uint32_t kMaxFragmentSize = 64 << 10;
+// A library pauses delivery while it holds this cost of fragments that were not received yet.
+inline constexpr size_t kRankBacklogLimit = size_t{32} << 20;
+
+// Windows count a fragment's cost: its bytes plus an upper estimate of its bookkeeping.
+constexpr uint32_t get_fragment_cost(size_t size) { return static_cast<uint32_t>(size) + 192; }
+
+// A message is one or more fragments with ascending offsets. Only an empty message has an empty
+// fragment. Fragments of different peers interleave; those of one peer do not.
+struct FragmentHeader {
+  Rank peer = 0;  // the destination when sending, the source when receiving
+  uint32_t tag = 0;
+  uint32_t message_size = 0;
+  uint32_t offset = 0;
+};
+
+// The progress of one rank's sends to `destination` since the previous SendOutcome.
+struct SendOutcome {
+  Rank destination = 0;
+  uint32_t delivered_count = 0;  // this many of the oldest pending messages were delivered
+  uint32_t released_cost = 0;    // returns to the send window
+  bool is_lost = false;          // every other pending message, and every later one, has failed
+};
+
+// A rank may send a fragment while its unreleased cost, without that fragment, is below both.
+struct SendWindow {
+  uint32_t total_cost = 0;
+  uint32_t destination_cost = 0;
+};
+
+}  // namespace banyan

@@ -1,0 +1,57 @@
+// Ordered messages between ranks. A rank needs no round trip to its daemon to send or receive.
+//
+// Sending: the library writes fragments within its SendWindow, and SendOutcomes reopen the window.
+//
+// Receiving: the daemon pushes fragments under a window. Inside every blocking call the library
+// moves them to its own memory (the backlog), reassembles them and reports their cost as consumed.
+// At kRankBacklogLimit it pauses delivery; it still reads and reports, but gets only the messages
+// that it requests. A receive that finds no complete message
+//   - watches its source, once per source: only on_source_ended means "gone and drained";
+//   - requests a message, if delivery is or becomes paused. A receive from any rank requests the
+//     source of one partial message.
+#pragma once
+
+#include <memory>
+
+#include "core/job/job_table.hpp"
+#include "core/mesh/mesh.hpp"
+#include "core/messaging/message_listener.hpp"
+
+namespace banyan {
+
+// Runs on every node, and on the root, where it only relays. `rank` is a local rank. Calls for a
+// rank that is not attached, has ended or whose job was removed are ignored.
+class Messenger {
+ public:
+  Messenger(Mesh& mesh, JobTable& job_table);
+  ~Messenger();
+
+  // Messages that arrived earlier are pushed now. `listener` is used until detach_rank, the end of
+  // the rank or the removal of the job.
+  SendWindow attach_rank(JobId job_id, Rank rank, MessageListener& listener);
+  void detach_rank(JobId job_id, Rank rank);
+
+  // Copies `data`. Returns false if the rank violated the protocol: an invalid destination, size or
+  // offset, or a full window. Fragments that are still queued when `rank` ends are dropped.
+  [[nodiscard]] bool send_fragment(JobId job_id, Rank rank, const FragmentHeader& header,
+                                   ByteSpan data);
+
+  // The library has read fragments of this total cost since its last report. It must report once
+  // that reaches kMaxFragmentSize, and need not report less.
+  void report_consumed(JobId job_id, Rank rank, uint32_t cost);
+  void set_delivery_paused(JobId job_id, Rank rank, bool is_paused);
+  // Asks for one on_source_ended when `source` has finalized, exited or died.
+  void watch_source(JobId job_id, Rank rank, Rank source);
+  // Watches `source`, and exempts it from the pause until the last fragment of a message from it
+  // has been pushed. Requests do not accumulate.
+  void request_message(JobId job_id, Rank rank, Rank source);
+
+  // Messages that were sent again because a node on their route died.
+  uint64_t get_resent_message_count() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace banyan

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/signal_set.hpp>
+#include <map>
+#include <memory>
+
+#include "core/job/rank_host.hpp"
+#include "daemon/rank_front_end.hpp"
+
+namespace banyan {
+
+class JobProcesses;
+struct RankHostContext;
+
+// Runs ranks as child processes. `io_context` must run on the process's main thread, and must not
+// run after the host is destroyed. Destruction kills the ranks and reports nothing.
+//
+// From the first start_ranks on, the process is a subreaper, handles SIGCHLD, and treats every
+// child that no os::Process owns as a descendant of a rank. RankEvents may call back into the host.
+class ProcessRankHost : public RankHost {
+ public:
+  ProcessRankHost(asio::io_context& io_context, RankEvents& events, NodeIndex self);
+  ~ProcessRankHost() override;
+
+  // detach_rank follows every attach_rank, also for a rank that could not be executed and, inside
+  // remove_job, for one that still runs.
+  void add_front_end(RankFrontEnd& front_end);
+
+  // `job` must stay valid until remove_job is called.
+  void prepare_job(const Job& job, Completion completion) override;
+  // Requires a successful prepare_job.
+  void start_ranks(const Job& job, Completion completion) override;
+  void signal_ranks(JobId job_id, int signal_number) override;
+  void poll_ranks(JobId job_id) override;
+  void set_output_paused(bool is_paused) override;
+  void remove_job(JobId job_id) override;
+
+ private:
+  std::shared_ptr<JobProcesses> find_job(JobId job_id) const;
+  void start_reaping_orphans();
+  void wait_for_child_signal();
+
+  std::shared_ptr<RankHostContext> context_;
+  std::map<JobId, std::shared_ptr<JobProcesses>> jobs_;
+  std::optional<asio::signal_set> child_signal_;
+};
+
+}  // namespace banyan

@@ -1,0 +1,30 @@
+// Cleanup of a process's descendants. They are found through /proc/PID/task/TID/children, so the
+// cost depends on their number and not on the machine's process count.
+//
+// An orphan is a child of the main thread that no Process object owns: the kernel reparents to a
+// subreaper's main thread. reap_orphans and kill_orphans must be called on that thread.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstddef>
+#include <functional>
+
+namespace banyan::os {
+
+// From now on, a descendant whose parent exits becomes a child of the calling process.
+void become_subreaper();
+
+// Kills and reaps every descendant, including those in other sessions and those forked meanwhile.
+// Makes the caller a subreaper. Blocks until none is left, or for 5 s if one does not respond to
+// SIGKILL (uninterruptible sleep, or another user's process).
+void kill_descendants();
+
+// Reaps the orphans that have terminated. Does not block.
+void reap_orphans();
+
+// Sends SIGKILL to each orphan that `is_selected` accepts and to its descendants, without blocking.
+// Returns the number of such orphans. A concurrent fork can escape one call: repeat until it is 0.
+size_t kill_orphans(const std::function<bool(pid_t)>& is_selected);
+
+}  // namespace banyan::os

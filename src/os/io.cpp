@@ -1,0 +1,44 @@
+#include "os/io.hpp"
+
+#include <fcntl.h>
+#include <poll.h>
+
+#include <array>
+
+#include "os/system_error.hpp"
+
+namespace banyan::os {
+
+Pipe create_pipe() {
+  std::array<int, 2> ends{};
+  check_result(::pipe2(ends.data(), O_CLOEXEC), "pipe2");
+  return {FileDescriptor(ends[0]), FileDescriptor(ends[1])};
+}
+
+std::pair<FileDescriptor, FileDescriptor> create_socket_pair(int type) {
+  std::array<int, 2> ends{};
+  check_result(::socketpair(AF_UNIX, type | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
+  return {FileDescriptor(ends[0]), FileDescriptor(ends[1])};
+}
+
+bool wait_until_readable(int descriptor, std::chrono::milliseconds timeout) {
+  pollfd request{.fd = descriptor, .events = POLLIN};
+  return TEMP_FAILURE_RETRY(::poll(&request, 1, static_cast<int>(timeout.count()))) > 0;
+}
+
+std::string read_to_end(int descriptor) {
+  std::string content;
+  std::array<char, 4096> buffer;
+  while (true) {
+    const ssize_t size = TEMP_FAILURE_RETRY(::read(descriptor, buffer.data(), buffer.size()));
+    if (size <= 0) return content;
+    content.append(buffer.data(), size);
+  }
+}
+
+std::string read_proc_file(const std::string& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  return file ? read_to_end(file.get()) : std::string();
+}
+
+}  // namespace banyan::os

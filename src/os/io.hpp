@@ -1,0 +1,32 @@
+// Descriptor plumbing. Every descriptor is created blocking and close-on-exec.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <chrono>
+#include <string>
+#include <utility>
+
+#include "os/file_descriptor.hpp"
+
+namespace banyan::os {
+
+struct Pipe {
+  FileDescriptor read_end;
+  FileDescriptor write_end;
+};
+
+// Both throw std::system_error.
+Pipe create_pipe();
+std::pair<FileDescriptor, FileDescriptor> create_socket_pair(int type = SOCK_STREAM);
+
+// Returns whether `descriptor` became readable, or reached end of file, within `timeout`.
+bool wait_until_readable(int descriptor, std::chrono::milliseconds timeout);
+
+// Reads until end of file or an error.
+std::string read_to_end(int descriptor);
+
+// Returns an empty string if `path` cannot be read, as when its process has exited.
+std::string read_proc_file(const std::string& path);
+
+}  // namespace banyan::os

@@ -1,0 +1,174 @@
+// The child shares the caller's memory until execve, as with posix_spawn, which in glibc 2.36 can
+// neither return a pidfd nor set a parent-death signal or a resource limit.
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <system_error>
+
+#include "os/process.hpp"
+#include "os/resources.hpp"
+
+// glibc's clone under its second name. ThreadSanitizer intercepts `clone` and treats it as fork,
+// which corrupts its state under CLONE_VM.
+extern "C" int clone_without_interceptor(int (*function)(void*), void* stack, int flags,
+                                         void* argument, ...) __asm__("__clone");
+
+// Marks code that runs in the child. It makes only raw system calls: no allocation, lock or
+// sanitizer hook may touch the state of the suspended thread.
+#define BANYAN_CHILD_CODE __attribute__((no_sanitize("address", "thread", "undefined")))
+
+namespace banyan::os {
+namespace {
+
+constexpr size_t kChildStackSize = size_t{64} << 10;
+constexpr size_t kKernelSignalSetSize = 8;
+constexpr int kUnmapped = -1;
+
+struct ChildState {
+  const char* executable;
+  const char* const* arguments;
+  const char* const* environment;
+  const char* working_directory;
+  int* source_descriptors;  // indexed by the child's descriptor
+  int descriptor_count;
+  const rlimit* descriptor_limit;  // nullptr: unchanged
+  int parent_death_signal;
+  pid_t parent_pid;
+  // Written by the child.
+  const char* failed_step;
+  int error_number;
+};
+
+BANYAN_CHILD_CODE bool map_descriptors(int* sources, int count) {
+  // Sources inside the target range move above it first, so that no dup3 overwrites one.
+  for (int target = 0; target < count; ++target) {
+    if (sources[target] == kUnmapped || sources[target] >= count) continue;
+    sources[target] = static_cast<int>(::syscall(SYS_fcntl, sources[target], F_DUPFD, count));
+    if (sources[target] < 0) return false;
+  }
+  for (int target = 0; target < count; ++target) {
+    if (sources[target] != kUnmapped) {
+      if (::syscall(SYS_dup3, sources[target], target, 0) < 0) return false;
+      continue;
+    }
+    ::syscall(SYS_close, target);
+    // All lower descriptors are open, so openat returns `target`.
+    if (target <= STDERR_FILENO && ::syscall(SYS_openat, AT_FDCWD, "/dev/null", O_RDWR) < 0) {
+      return false;
+    }
+  }
+  return ::syscall(SYS_close_range, count, ~0U, 0) == 0;
+}
+
+BANYAN_CHILD_CODE bool set_parent_death_signal(int signal_number, pid_t parent_pid) {
+  if (signal_number == 0) return true;
+  if (::syscall(SYS_prctl, PR_SET_PDEATHSIG, signal_number) != 0) return false;
+  errno = ESRCH;
+  return ::syscall(SYS_getppid) == parent_pid;  // the parent may have died before the prctl
+}
+
+BANYAN_CHILD_CODE void reset_signals() {
+  // All-zero bytes are SIG_DFL and the empty set in the kernel's layouts too.
+  static constexpr struct sigaction kDefaultAction {};
+  static constexpr sigset_t kEmptySet{};
+  for (int signal_number = 1; signal_number < NSIG; ++signal_number) {
+    ::syscall(SYS_rt_sigaction, signal_number, &kDefaultAction, nullptr, kKernelSignalSetSize);
+  }
+  ::syscall(SYS_rt_sigprocmask, SIG_SETMASK, &kEmptySet, nullptr, kKernelSignalSetSize);
+}
+
+// Returns only on failure, with the name of the step and errno set.
+BANYAN_CHILD_CODE const char* execute_program(const ChildState& state) {
+  if (!set_parent_death_signal(state.parent_death_signal, state.parent_pid)) return "prctl";
+  if (::syscall(SYS_setpgid, 0, 0) != 0) return "setpgid";
+  if (!map_descriptors(state.source_descriptors, state.descriptor_count)) {
+    return "descriptor mapping";
+  }
+  if (*state.working_directory != '\0' && ::syscall(SYS_chdir, state.working_directory) != 0) {
+    return "chdir";
+  }
+  if (state.descriptor_limit != nullptr &&
+      ::syscall(SYS_prlimit64, 0, RLIMIT_NOFILE, state.descriptor_limit, nullptr) != 0) {
+    return "prlimit";
+  }
+  reset_signals();
+  ::syscall(SYS_execve, state.executable, state.arguments, state.environment);
+  return "execve";
+}
+
+BANYAN_CHILD_CODE int run_child(void* argument) {
+  auto* state = static_cast<ChildState*>(argument);
+  state->failed_step = execute_program(*state);
+  state->error_number = errno;
+  return EXIT_FAILURE;
+}
+
+std::vector<const char*> make_pointer_array(const std::vector<std::string>& strings) {
+  std::vector<const char*> pointers(strings.size() + 1);
+  std::ranges::transform(strings, pointers.begin(), &std::string::c_str);
+  return pointers;
+}
+
+std::vector<int> make_source_table(const std::vector<DescriptorMapping>& mappings) {
+  std::vector<int> sources(STDERR_FILENO + 1, kUnmapped);
+  for (const auto& mapping : mappings) {
+    const auto index = static_cast<size_t>(mapping.child_descriptor);
+    if (index >= sources.size()) sources.resize(index + 1, kUnmapped);
+    sources[index] = mapping.parent_descriptor;
+  }
+  return sources;
+}
+
+[[noreturn]] void throw_spawn_error(int error_number, const std::string& executable,
+                                    const char* step) {
+  throw std::system_error(error_number, std::generic_category(),
+                          "cannot execute '" + executable + "': " + step);
+}
+
+Process clone_child(ChildState& state) {
+  // A handler of the caller must not run in the child, which shares its memory.
+  sigset_t all_signals;
+  sigset_t previous_mask;
+  ::sigfillset(&all_signals);
+  ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
+  alignas(16) std::array<char, kChildStackSize> stack;
+  int pidfd = -1;
+  const pid_t pid =
+      clone_without_interceptor(run_child, stack.data() + stack.size(),
+                                CLONE_VM | CLONE_VFORK | CLONE_PIDFD | SIGCHLD, &state, &pidfd);
+  const int error_number = errno;
+  ::pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
+  if (pid < 0) throw_spawn_error(error_number, state.executable, "clone");
+  return {pid, FileDescriptor(pidfd)};
+}
+
+}  // namespace
+
+Process spawn_process(const ProcessOptions& options) {
+  const auto arguments = make_pointer_array(options.arguments);
+  const auto environment = make_pointer_array(options.environment);
+  auto sources = make_source_table(options.descriptors);
+  const auto descriptor_limit = get_original_descriptor_limit();
+  ChildState state{.executable = options.executable.c_str(),
+                   .arguments = arguments.data(),
+                   .environment = environment.data(),
+                   .working_directory = options.working_directory.c_str(),
+                   .source_descriptors = sources.data(),
+                   .descriptor_count = static_cast<int>(sources.size()),
+                   .descriptor_limit = descriptor_limit ? &*descriptor_limit : nullptr,
+                   .parent_death_signal = options.parent_death_signal,
+                   .parent_pid = ::getpid()};
+  Process process = clone_child(state);
+  if (state.failed_step != nullptr) {
+    process.wait_for_exit();
+    throw_spawn_error(state.error_number, options.executable, state.failed_step);
+  }
+  return process;
+}
+
+}  // namespace banyan::os

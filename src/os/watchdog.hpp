@@ -1,0 +1,59 @@
+// The processes of one node:
+//
+//   starter     what the spawner executed. Waits for release_starter, then exits, which ends ssh.
+//   watchdog    leads a new session and is no descendant of the starter. When the daemon exits, the
+//    |          lease expires, or on SIGTERM, SIGINT or SIGHUP, it kills all descendants and exits.
+//    `- daemon  kills its descendants on its own way out too, in case the watchdog is dead.
+//
+// The watchdog's and the daemon's stdin, stdout and stderr are /dev/null. A stopped watchdog is
+// continued by the kernel when the daemon calls arm or exits for any reason.
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <string_view>
+
+#include "os/file_descriptor.hpp"
+
+namespace banyan::os {
+
+// The daemon's handle to its watchdog and its starter.
+class Watchdog {
+ public:
+  using Deadline = std::chrono::steady_clock::time_point;  // CLOCK_MONOTONIC
+
+  // Forks the watchdog and the daemon, and returns only in the daemon. The caller must have one
+  // thread, no io_context yet, and have read what it needs from stdin. Calls
+  // raise_descriptor_limit. Throws std::system_error, in the starter only.
+  static Watchdog start();
+
+  Watchdog(const Watchdog&) = delete;
+  Watchdog& operator=(const Watchdog&) = delete;
+  // Calls kill_descendants.
+  ~Watchdog();
+
+  // The starter prints `message`, unless it is empty, as a line on its stderr and exits with
+  // `exit_status`. Later calls do nothing. If the daemon exits first, the status is 125.
+  void release_starter(int exit_status, std::string_view message = {});
+  // Returns once the daemon and the watchdog (unless it is dead) are both subreapers.
+  void arm();
+  // Replaces the deadline, also by an earlier one. There is none before the first call.
+  // Thread-safe and non-blocking; moving the deadline forward makes no system call.
+  void extend_lease(Deadline deadline);
+  // A new descriptor that becomes readable when the watchdog has died.
+  FileDescriptor open_death_descriptor() const;
+  // Calls kill_descendants, then _exit: for a daemon that exits without running destructors.
+  [[noreturn]] static void exit_daemon(int exit_status);
+
+ private:
+  Watchdog(FileDescriptor starter_socket, FileDescriptor watchdog_socket,
+           FileDescriptor watchdog_pidfd, std::atomic<Deadline>* deadline);
+  static Watchdog fork_daemon(FileDescriptor& starter_socket);
+
+  FileDescriptor starter_socket_;
+  FileDescriptor watchdog_socket_;
+  FileDescriptor watchdog_pidfd_;
+  std::atomic<Deadline>* deadline_;  // in memory shared with the watchdog
+};
+
+}  // namespace banyan::os

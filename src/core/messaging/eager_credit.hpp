@@ -1,0 +1,47 @@
+// The credit with which a node sends fragments without asking for a grant. It belongs to a pair of
+// nodes and is shared by their jobs. When a slow receiver holds it, other traffic uses grants.
+#pragma once
+
+#include <unordered_map>
+
+#include "core/messaging/budgets.hpp"
+#include "core/messaging/node_streams.hpp"
+
+namespace banyan::messaging {
+
+class EagerCredit {
+ public:
+  EagerCredit(const Mesh& mesh, NodeStreams& streams) : mesh_(mesh), streams_(streams) {}
+
+  // At the source. Returns false if `cost` exceeds the remaining credit.
+  bool acquire_credit(NodeIndex destination, uint32_t cost) {
+    uint32_t& used_cost = used_costs_[destination];
+    if (used_cost + cost > get_allowance(destination)) return false;
+    used_cost += cost;
+    return true;
+  }
+
+  // At the source, for an EagerRelease record.
+  void restore_credit(NodeIndex destination, uint32_t cost) { used_costs_[destination] -= cost; }
+
+  // At the destination, when an eager fragment was pushed to its rank or dropped.
+  void release_credit(NodeIndex origin, uint32_t cost) {
+    uint32_t& released_cost = released_costs_[origin];
+    released_cost += cost;
+    if (released_cost < get_allowance(origin) / 4) return;
+    streams_.send_record(origin, make_record(RecordKind::EagerRelease, 0, kUnusedRank, kUnusedRank,
+                                             std::exchange(released_cost, 0)));
+  }
+
+ private:
+  uint32_t get_allowance(NodeIndex peer) const {
+    return get_eager_allowance(mesh_.get_node_table().get_node_count(), mesh_.get_self(), peer);
+  }
+
+  const Mesh& mesh_;
+  NodeStreams& streams_;
+  std::unordered_map<NodeIndex, uint32_t> used_costs_;
+  std::unordered_map<NodeIndex, uint32_t> released_costs_;
+};
+
+}  // namespace banyan::messaging

@@ -1,0 +1,135 @@
+#include "core/messaging/messenger.hpp"
+
+#include "core/messaging/job_endpoint.hpp"
+
+namespace banyan {
+
+using messaging::Inbox;
+using messaging::JobEndpoint;
+using messaging::Record;
+using messaging::RecordKind;
+
+// Passes records, views and job events to the endpoint of their job, which is created on first use.
+class Messenger::Implementation : public JobObserver {
+ public:
+  Implementation(Mesh& mesh, JobTable& job_table)
+      : job_table_(job_table),
+        streams_(mesh, [this](NodeIndex origin, const Record& record,
+                              ByteSpan data) { handle_record(origin, record, data); }),
+        eager_credit_(mesh, streams_) {
+    job_table.add_observer(*this);
+    mesh.add_view_observer([this](const IndexSet& dead_nodes) { remove_nodes(dead_nodes); });
+  }
+
+  uint64_t get_resent_message_count() const { return streams_.get_resent_message_count(); }
+
+  JobEndpoint* find_endpoint(JobId job_id) {
+    if (const auto entry = endpoints_.find(job_id); entry != endpoints_.end()) {
+      return &entry->second;
+    }
+    const Job* job = job_table_.find_job(job_id);
+    if (job == nullptr || job->local_ranks.empty() || job_id == removed_job_id_) return nullptr;
+    uint32_t node_rank_count = 0;
+    for (const auto& [id, other] : job_table_.get_jobs())
+      node_rank_count += other.local_ranks.size();
+    const messaging::JobContext context{*job, streams_, eager_credit_};
+    return &endpoints_.try_emplace(job_id, context, node_rank_count).first->second;
+  }
+
+  Inbox* find_inbox(JobId job_id, Rank rank) {
+    JobEndpoint* endpoint = find_endpoint(job_id);
+    return endpoint == nullptr ? nullptr : endpoint->find_inbox(rank);
+  }
+
+  void on_local_rank_ended(const Job& job, Rank rank) override {
+    if (JobEndpoint* endpoint = find_endpoint(job.id)) endpoint->end_local_rank(rank);
+  }
+
+  void on_ranks_died(const Job& job, const IndexSet& newly_dead_ranks) override {
+    if (JobEndpoint* endpoint = find_endpoint(job.id)) {
+      for (const IndexRange ranks : newly_dead_ranks.get_ranges()) endpoint->end_peers(ranks);
+    }
+  }
+
+  void on_job_removed(const Job& job) override {
+    removed_job_id_ = job.id;
+    if (const auto entry = endpoints_.extract(job.id)) entry.mapped().discard_fragments();
+  }
+
+ private:
+  void handle_record(NodeIndex origin, const Record& record, ByteSpan data) {
+    if (record.kind() == RecordKind::EagerRelease) {
+      eager_credit_.restore_credit(origin, record.amount());
+    } else if (JobEndpoint* endpoint = find_endpoint(record.job_id())) {
+      endpoint->handle_record(origin, record, data);
+    } else if (record.kind() == RecordKind::EagerFragment) {
+      eager_credit_.release_credit(origin, get_fragment_cost(data.size()));
+    }
+  }
+
+  void remove_nodes(const IndexSet& dead_nodes) {
+    if (dead_nodes.empty()) return;
+    streams_.remove_nodes(dead_nodes);
+    for (auto& [job_id, endpoint] : endpoints_) endpoint.remove_nodes(dead_nodes);
+  }
+
+  JobTable& job_table_;
+  messaging::NodeStreams streams_;
+  messaging::EagerCredit eager_credit_;
+  std::map<JobId, JobEndpoint> endpoints_;
+  // A removed job stays in the table while later observers run, and they may call the Messenger.
+  JobId removed_job_id_ = 0;
+};
+
+Messenger::Messenger(Mesh& mesh, JobTable& job_table)
+    : implementation_(std::make_unique<Implementation>(mesh, job_table)) {}
+
+Messenger::~Messenger() = default;
+
+SendWindow Messenger::attach_rank(JobId job_id, Rank rank, MessageListener& listener) {
+  Inbox* inbox = implementation_->find_inbox(job_id, rank);
+  if (inbox == nullptr) return {};
+  messaging::Outbox& outbox = implementation_->find_endpoint(job_id)->get_outbox();
+  outbox.add_source(rank, listener);
+  inbox->set_listener(&listener);
+  return outbox.get_window();
+}
+
+void Messenger::detach_rank(JobId job_id, Rank rank) {
+  Inbox* inbox = implementation_->find_inbox(job_id, rank);
+  if (inbox == nullptr) return;
+  inbox->set_listener(nullptr);
+  implementation_->find_endpoint(job_id)->get_outbox().remove_source(rank);
+}
+
+bool Messenger::send_fragment(JobId job_id, Rank rank, const FragmentHeader& header,
+                              ByteSpan data) {
+  JobEndpoint* endpoint = implementation_->find_endpoint(job_id);
+  return endpoint == nullptr || endpoint->get_outbox().send_fragment(rank, header, data);
+}
+
+void Messenger::report_consumed(JobId job_id, Rank rank, uint32_t cost) {
+  if (Inbox* inbox = implementation_->find_inbox(job_id, rank)) inbox->report_consumed(cost);
+}
+
+void Messenger::set_delivery_paused(JobId job_id, Rank rank, bool is_paused) {
+  if (Inbox* inbox = implementation_->find_inbox(job_id, rank)) inbox->set_paused(is_paused);
+}
+
+void Messenger::watch_source(JobId job_id, Rank rank, Rank source) {
+  if (JobEndpoint* endpoint = implementation_->find_endpoint(job_id)) {
+    endpoint->watch_source(rank, source);
+  }
+}
+
+void Messenger::request_message(JobId job_id, Rank rank, Rank source) {
+  if (JobEndpoint* endpoint = implementation_->find_endpoint(job_id)) {
+    if (Inbox* inbox = endpoint->watch_source(rank, source)) inbox->request_message(source);
+  }
+}
+
+uint64_t Messenger::get_resent_message_count() const {
+  return implementation_->get_resent_message_count();
+}
+
+}  // namespace banyan

@@ -1,0 +1,151 @@
+#include "core/messaging/outbox.hpp"
+
+namespace banyan::messaging {
+
+void Outbox::add_source(Rank source, MessageListener& listener) {
+  sources_[source].listener = &listener;
+}
+
+void Outbox::remove_source(Rank source) {
+  const auto removed = sources_.extract(source);
+  if (!removed) return;
+  empty_pulls_.erase(empty_pulls_.lower_bound({source, 0}),
+                     empty_pulls_.lower_bound({source + 1, 0}));
+  for (const auto& [destination, pending] : removed.mapped().destinations) {
+    const auto entry = queues_.find(destination);
+    if (entry == queues_.end()) continue;
+    DestinationQueue& queue = entry->second;
+    while (const auto fragment = queue.fragments.pop_item(source)) {
+      queue.queued_cost -= get_fragment_cost(fragment->data.size());
+    }
+    if (queue.fragments.empty()) queues_.erase(entry);
+  }
+}
+
+bool Outbox::is_valid_fragment(const FragmentHeader& header, size_t size) const {
+  return header.peer < context_.job.map.get_rank_count() && size <= kMaxFragmentSize &&
+         header.message_size <= kMaxMessageSize && header.offset + size <= header.message_size &&
+         (size > 0 || header.message_size == 0);
+}
+
+bool Outbox::send_fragment(Rank source, const FragmentHeader& header, ByteSpan data) {
+  const auto entry = sources_.find(source);
+  if (entry == sources_.end()) return true;
+  if (!is_valid_fragment(header, data.size())) return false;
+  const auto size = static_cast<uint32_t>(data.size());
+  if (context_.has_ended(header.peer)) {
+    entry->second.listener->on_send_outcome({header.peer, 0, get_fragment_cost(size), true});
+    return true;
+  }
+  if (!charge_window(entry->second, header, size)) return false;
+  submit_fragment({context_.job.id, source, header.peer, size, 0, header.tag, header.message_size,
+                   header.offset, RecordKind::EagerFragment},
+                  data);
+  return true;
+}
+
+bool Outbox::charge_window(Source& source, const FragmentHeader& header, uint32_t size) const {
+  PendingSends& pending = source.destinations[header.peer];
+  if (source.pending_cost >= window_.total_cost || pending.cost >= window_.destination_cost ||
+      header.offset != pending.next_offset ||
+      (header.offset > 0 && header.message_size != pending.message_size)) {
+    return false;
+  }
+  pending.message_size = header.message_size;
+  pending.next_offset = header.offset + size == header.message_size ? 0 : header.offset + size;
+  pending.cost += get_fragment_cost(size);
+  source.pending_cost += get_fragment_cost(size);
+  return true;
+}
+
+void Outbox::submit_fragment(const Record& record, ByteSpan data) {
+  const NodeIndex node = context_.job.map.get_node(record.destination());
+  const uint32_t cost = get_fragment_cost(data.size());
+  if (!queues_.contains(record.destination()) && context_.eager_credit.acquire_credit(node, cost)) {
+    context_.streams.send_record(node, record, data);
+  } else {
+    const QueueEntry entry = queues_.try_emplace(record.destination()).first;
+    entry->second.fragments.push_item(record.source(), {record, Bytes::copy_from(data)});
+    entry->second.queued_cost += cost;
+    send_demand(node, entry);
+  }
+  if (empty_pulls_.erase({record.source(), record.destination()}) > 0) {
+    context_.send_control(node, RecordKind::PullReady, record.source(), record.destination());
+  }
+}
+
+void Outbox::send_demand(NodeIndex node, QueueEntry entry) {
+  DestinationQueue& queue = entry->second;
+  if (queue.demanded_cost >= queue.queued_cost) return;
+  // A demand below the next fragment's cost could be granted and refunded forever.
+  const uint32_t cost = std::max(queue.queued_cost - queue.demanded_cost,
+                                 get_fragment_cost(queue.fragments.peek_next().data.size()));
+  queue.demanded_cost += cost;
+  context_.send_control(node, RecordKind::Demand, kUnusedRank, entry->first, cost);
+}
+
+void Outbox::transmit_fragment(NodeIndex node, DestinationQueue& queue, const Fragment& fragment,
+                               RecordKind kind) {
+  queue.queued_cost -= get_fragment_cost(fragment.data.size());
+  context_.streams.send_record(node, replace_kind(fragment.record, kind), fragment.data.get_span());
+}
+
+void Outbox::handle_grant(NodeIndex origin, const Record& record) {
+  uint32_t credit = record.amount();
+  if (const auto entry = queues_.find(record.destination()); entry != queues_.end()) {
+    DestinationQueue& queue = entry->second;
+    queue.demanded_cost -= std::min(queue.demanded_cost, credit);
+    while (!queue.fragments.empty()) {
+      const uint32_t cost = get_fragment_cost(queue.fragments.peek_next().data.size());
+      if (cost > credit) break;
+      credit -= cost;
+      transmit_fragment(origin, queue, queue.fragments.pop_next(), RecordKind::GrantedFragment);
+    }
+    send_demand(origin, entry);
+    if (queue.fragments.empty()) queues_.erase(entry);
+  }
+  if (credit > 0) {
+    context_.send_control(origin, RecordKind::Refund, kUnusedRank, record.destination(), credit);
+  }
+}
+
+void Outbox::handle_pull(NodeIndex origin, const Record& record) {
+  if (const auto entry = queues_.find(record.destination()); entry != queues_.end()) {
+    if (const auto fragment = entry->second.fragments.pop_item(record.source())) {
+      transmit_fragment(origin, entry->second, *fragment, RecordKind::PulledFragment);
+      if (entry->second.fragments.empty()) queues_.erase(entry);
+      return;
+    }
+  }
+  empty_pulls_.emplace(record.source(), record.destination());
+  context_.send_control(origin, RecordKind::PullEmpty, record.source(), record.destination());
+}
+
+void Outbox::handle_delivered(const Record& record) {
+  const auto entry = sources_.find(record.source());
+  if (entry == sources_.end()) return;
+  Source& source = entry->second;
+  const auto pending = source.destinations.find(record.destination());
+  if (pending == source.destinations.end()) return;  // already reported as lost
+  source.pending_cost -= record.amount();
+  pending->second.cost -= record.amount();
+  if (pending->second.cost == 0 && pending->second.next_offset == 0) {
+    source.destinations.erase(pending);
+  }
+  source.listener->on_send_outcome(
+      {record.destination(), record.message_count(), record.amount(), false});
+}
+
+void Outbox::fail_destinations(IndexRange destinations) {
+  queues_.erase(queues_.lower_bound(destinations.first), queues_.lower_bound(destinations.end));
+  for (auto& [rank, source] : sources_) {
+    auto pending = source.destinations.lower_bound(destinations.first);
+    while (pending != source.destinations.end() && pending->first < destinations.end) {
+      source.pending_cost -= pending->second.cost;
+      source.listener->on_send_outcome({pending->first, 0, pending->second.cost, true});
+      pending = source.destinations.erase(pending);
+    }
+  }
+}
+
+}  // namespace banyan::messaging

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "core/messaging/message_types.hpp"
+#include "wire/bytes.hpp"
+#include "wire/messaging_generated.h"
+
+namespace banyan::messaging {
+
+using Record = wire::MessageRecord;
+using wire::RecordKind;
+
+// The value of a record's rank that its kind does not use.
+inline constexpr Rank kUnusedRank = UINT32_MAX;
+
+// A fragment's record and its data.
+struct Fragment {
+  Record record;
+  Bytes data;
+};
+
+inline Record make_record(RecordKind kind, JobId job_id, Rank source, Rank destination,
+                          uint32_t amount = 0, uint32_t message_count = 0) {
+  return {job_id, source, destination, amount, message_count, 0, 0, 0, kind};
+}
+
+inline Record replace_kind(const Record& record, RecordKind kind) {
+  return {record.job_id(),       record.source(),        record.destination(),
+          record.amount(),       record.message_count(), record.tag(),
+          record.message_size(), record.offset(),        kind};
+}
+
+inline bool is_fragment(const Record& record) {
+  return record.kind() <= RecordKind::PulledFragment;
+}
+
+inline bool is_last_fragment(const Record& record) {
+  return is_fragment(record) && record.offset() + record.amount() == record.message_size();
+}
+
+}  // namespace banyan::messaging

@@ -1,0 +1,176 @@
+#include "core/messaging/router.hpp"
+
+#include "core/messaging/budgets.hpp"
+
+namespace banyan::messaging {
+namespace {
+
+// A body of this size gets a frame of its own and is not copied.
+constexpr size_t kBatchSize = kMaxFragmentSize;
+
+uint32_t get_packet_cost(const wire::PacketHeader& header) {
+  return get_fragment_cost(header.body_size());
+}
+
+uint64_t get_flow_key(const wire::PacketHeader& header) {
+  return uint64_t{header.origin()} << 32 | header.destination();
+}
+
+}  // namespace
+
+Router::Router(Mesh& mesh, PacketHandler handler)
+    : mesh_(mesh),
+      handler_(std::move(handler)),
+      link_window_(get_link_window(
+          std::min(mesh.get_node_table().radix, mesh.get_node_table().get_node_count()) + 1)) {
+  mesh.get_dispatcher().add_handler<wire::PacketBatch>(
+      [this](const Sender& sender, const wire::PacketBatch& batch, const Frame& frame) {
+        handle_batch(sender.node, batch, frame.payload);
+        flush_links();
+      });
+}
+
+NodeIndex Router::choose_next_hop(NodeIndex node, NodeIndex destination) const {
+  return mesh_.get_data_tree().get_next_hop(node, destination);
+}
+
+std::vector<NodeIndex> Router::get_route(NodeIndex destination) const {
+  std::vector<NodeIndex> route;
+  for (NodeIndex node = mesh_.get_self(); node != destination;) {
+    node = choose_next_hop(node, destination);
+    route.push_back(node);
+  }
+  return route;
+}
+
+bool Router::is_live_node(NodeIndex node) const {
+  return node < mesh_.get_node_table().get_node_count() &&
+         !mesh_.get_view().dead_nodes.contains(node);
+}
+
+Router::Link& Router::get_link(NodeIndex neighbour) {
+  Link& link = links_[neighbour];
+  link.neighbour = neighbour;
+  return link;
+}
+
+Router::Link& Router::get_outgoing_link(NodeIndex destination) {
+  Link*& link = links_by_destination_[destination];
+  if (link == nullptr) link = &get_link(choose_next_hop(mesh_.get_self(), destination));
+  return *link;
+}
+
+void Router::send_packet(const wire::PacketHeader& header, const Bytes& body) {
+  Link& link = get_outgoing_link(header.destination());
+  if (link.used_credit < link_window_) {
+    transmit_packet(link, header, body, 0);
+  } else {
+    link.waiting_packets.push_item(get_flow_key(header), {header, body, mesh_.get_self()});
+  }
+}
+
+void Router::handle_batch(NodeIndex neighbour, const wire::PacketBatch& batch,
+                          const Bytes& bodies) {
+  Link& link = get_link(neighbour);
+  link.used_credit -= std::min(link.used_credit, batch.returned_credit());
+  transmit_waiting_packets(link);
+  if (batch.packets() == nullptr) return;
+  size_t offset = 0;
+  for (const wire::PacketHeader* header : *batch.packets()) {
+    if (header->body_size() > bodies.size() - offset) return;
+    handle_packet(link, *header, bodies, offset);
+    offset += header->body_size();
+  }
+}
+
+void Router::handle_packet(Link& incoming_link, const wire::PacketHeader& header,
+                           const Bytes& bodies, size_t offset) {
+  const ByteSpan body = bodies.get_span().subspan(offset, header.body_size());
+  const bool has_live_ends = is_live_node(header.origin()) && is_live_node(header.destination());
+  if (has_live_ends && header.destination() == mesh_.get_self()) {
+    handler_(header, body);
+  } else if (has_live_ends) {
+    Link& link = get_outgoing_link(header.destination());
+    // A packet that would turn back was routed before a death, so its origin sends it again.
+    // Dropping it keeps the credit dependencies free of cycles.
+    if (&link != &incoming_link) {
+      if (link.used_credit >= link_window_) {
+        link.waiting_packets.push_item(get_flow_key(header),
+                                       {header, Bytes::copy_from(body), incoming_link.neighbour});
+        return;
+      }
+      transmit_packet(link, header, bodies, offset);
+    }
+  }
+  return_credit(incoming_link, header);
+}
+
+void Router::transmit_packet(Link& link, const wire::PacketHeader& header, const Bytes& bodies,
+                             size_t offset) {
+  const size_t size = header.body_size();
+  if (!link.batch_headers.empty() && link.batch_bodies.size() + size >= kBatchSize) {
+    send_batch(link, Bytes::copy_from(link.batch_bodies));
+  }
+  link.used_credit += get_packet_cost(header);
+  link.batch_headers.push_back(header);
+  if (size >= kBatchSize) {
+    send_batch(link, bodies.get_slice(offset, size));
+    return;
+  }
+  const ByteSpan body = bodies.get_span().subspan(offset, size);
+  link.batch_bodies.insert(link.batch_bodies.end(), body.begin(), body.end());
+  mark_for_flush(link);
+}
+
+void Router::transmit_waiting_packets(Link& link) {
+  while (link.used_credit < link_window_ && !link.waiting_packets.empty()) {
+    const WaitingPacket packet = link.waiting_packets.pop_next();
+    transmit_packet(link, packet.header, packet.body, 0);
+    return_credit(packet);
+  }
+}
+
+void Router::return_credit(Link& link, const wire::PacketHeader& header) {
+  link.credit_to_return += get_packet_cost(header);
+  if (link.credit_to_return >= link_window_ / 4) mark_for_flush(link);
+}
+
+void Router::return_credit(const WaitingPacket& packet) {
+  const auto entry = links_.find(packet.previous_hop);
+  if (entry != links_.end()) return_credit(entry->second, packet.header);
+}
+
+void Router::mark_for_flush(Link& link) {
+  if (!std::exchange(link.needs_flush, true)) links_to_flush_.push_back(&link);
+}
+
+void Router::flush_links() {
+  for (Link* link : links_to_flush_) {
+    link->needs_flush = false;
+    if (!link->batch_headers.empty() || link->credit_to_return > 0) {
+      send_batch(*link, Bytes::copy_from(link->batch_bodies));
+    }
+  }
+  links_to_flush_.clear();
+}
+
+void Router::send_batch(Link& link, Bytes bodies) {
+  const auto batch = wire::CreatePacketBatchDirect(builder_, &link.batch_headers,
+                                                   std::exchange(link.credit_to_return, 0));
+  mesh_.send_frame(link.neighbour, Channel::kMessage,
+                   make_frame(builder_, batch, std::move(bodies)));
+  link.batch_headers.clear();
+  link.batch_bodies.clear();
+}
+
+void Router::remove_nodes(const IndexSet& dead_nodes) {
+  for (auto& [neighbour, link] : links_) {
+    if (!dead_nodes.contains(neighbour)) continue;
+    while (!link.waiting_packets.empty()) return_credit(link.waiting_packets.pop_next());
+  }
+  flush_links();
+  links_by_destination_.clear();
+  std::erase_if(links_, [&](const auto& entry) { return dead_nodes.contains(entry.first); });
+}
+
+}  // namespace banyan::messaging

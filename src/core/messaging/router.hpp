@@ -1,0 +1,73 @@
+// Carries packets between nodes along the data tree. It knows nothing of jobs or ranks.
+//
+// Packets of one pair of nodes arrive once and in order, unless a node on their route dies. Each
+// direction of a link has a window, whose credit returns when the packet has left the next node.
+// A destination takes every packet at once and a tree has no cycle, so credit cannot deadlock. A
+// death removes only the links of the dead node, so the credit of other links stays valid.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <unordered_map>
+#include <vector>
+
+#include "core/mesh/mesh.hpp"
+#include "core/messaging/fair_queue.hpp"
+#include "wire/messaging_generated.h"
+
+namespace banyan::messaging {
+
+class Router {
+ public:
+  using PacketHandler = std::function<void(const wire::PacketHeader&, ByteSpan body)>;
+
+  Router(Mesh& mesh, PacketHandler handler);
+
+  // The destination is another live node. The packet may wait for flush_links.
+  void send_packet(const wire::PacketHeader& header, const Bytes& body);
+  void flush_links();
+  // The nodes after this one on the route to `destination`.
+  std::vector<NodeIndex> get_route(NodeIndex destination) const;
+  void remove_nodes(const IndexSet& dead_nodes);
+
+ private:
+  struct WaitingPacket {
+    wire::PacketHeader header;
+    Bytes body;
+    NodeIndex previous_hop;
+  };
+  struct Link {
+    NodeIndex neighbour = 0;
+    uint32_t used_credit = 0;
+    uint32_t credit_to_return = 0;
+    FairQueue<uint64_t, WaitingPacket> waiting_packets;  // by origin and destination
+    std::vector<wire::PacketHeader> batch_headers;
+    std::vector<uint8_t> batch_bodies;
+    bool needs_flush = false;
+  };
+
+  NodeIndex choose_next_hop(NodeIndex node, NodeIndex destination) const;
+  bool is_live_node(NodeIndex node) const;
+  Link& get_link(NodeIndex neighbour);
+  Link& get_outgoing_link(NodeIndex destination);
+  void handle_batch(NodeIndex neighbour, const wire::PacketBatch& batch, const Bytes& bodies);
+  void handle_packet(Link& incoming_link, const wire::PacketHeader& header, const Bytes& bodies,
+                     size_t offset);
+  void transmit_packet(Link& link, const wire::PacketHeader& header, const Bytes& bodies,
+                       size_t offset);
+  void transmit_waiting_packets(Link& link);
+  void return_credit(Link& link, const wire::PacketHeader& header);
+  void return_credit(const WaitingPacket& packet);
+  void mark_for_flush(Link& link);
+  void send_batch(Link& link, Bytes bodies);
+
+  Mesh& mesh_;
+  PacketHandler handler_;
+  uint32_t link_window_;
+  std::map<NodeIndex, Link> links_;
+  std::unordered_map<NodeIndex, Link*> links_by_destination_;
+  std::vector<Link*> links_to_flush_;
+  flatbuffers::FlatBufferBuilder builder_;
+};
+
+}  // namespace banyan::messaging

@@ -1,0 +1,160 @@
+#include "core/store/job_store.hpp"
+
+#include <cstring>
+
+namespace banyan {
+namespace {
+
+using store_layout::Directory;
+using store_layout::Record;
+
+// A block that has reached this size takes no further record.
+constexpr size_t kFullBlockSize = size_t{64} << 20;
+constexpr size_t kPrefetchRecordCount = 8;
+
+}  // namespace
+
+JobStore::JobStore(std::shared_ptr<Segment> segment, uint32_t rank_count, NodeIndex self)
+    : segment_(std::move(segment)),
+      rank_count_(rank_count),
+      self_(self),
+      index_(segment_->get_memory(), rank_count),
+      append_offset_(store_layout::get_records_offset(rank_count)),
+      limit_bytes_(segment_->get_memory().size() - append_offset_),
+      nodes_by_version_{{0, IndexSet({0, kRootNode})}} {}
+
+Bytes JobStore::get_bytes(size_t segment_offset, size_t size) const {
+  return {segment_, segment_->get_memory().subspan(segment_offset, size)};
+}
+
+bool JobStore::reserve_bytes(size_t byte_count) {
+  if (byte_count > limit_bytes_ - reserved_bytes_) return false;
+  reserved_bytes_ += byte_count;
+  return true;
+}
+
+JobStore::Block& JobStore::get_open_block() {
+  std::vector<Block>& blocks = logs_[self_].blocks;
+  if (!has_open_block_ || blocks.back().size >= kFullBlockSize) blocks.push_back({append_offset_});
+  has_open_block_ = true;
+  return blocks.back();
+}
+
+Status JobStore::put_value(Rank rank, std::string_view key, ByteSpan value) {
+  if (rank >= rank_count_) return Status::kInvalidArgument;
+  if (key.size() > kMaxKeySize || value.size() > kMaxValueSize) return Status::kLimitExceeded;
+  const Record record{rank, static_cast<uint32_t>(key.size()), static_cast<uint32_t>(value.size())};
+  // A local record is in both directories.
+  if (!reserve_bytes(record.get_size() + 2 * RecordIndex::kMaxBytesPerRecord)) {
+    return Status::kLimitExceeded;
+  }
+  own_bytes_ += record.get_size() + RecordIndex::kMaxBytesPerRecord;
+
+  Block& block = get_open_block();
+  block.size += static_cast<uint32_t>(record.get_size());
+  block.stored_size = block.size;
+  ++block.record_count;
+
+  const size_t offset = std::exchange(append_offset_, append_offset_ + record.get_size());
+  segment_->write_bytes(offset + record.get_value_offset(), value);
+  uint8_t* destination = segment_->get_memory().data() + offset;
+  std::memcpy(destination, &record, sizeof record);
+  std::ranges::copy(key, destination + sizeof record);
+  index_.insert_record(Directory::kOwn, offset);
+  return Status::kOk;
+}
+
+uint64_t JobStore::get_replicated_version(const IndexSet& nodes) const {
+  for (const auto& [version, holders] : nodes_by_version_) {
+    if (!(holders & nodes).empty()) return version;
+  }
+  return 0;
+}
+
+void JobStore::mark_replicated(const IndexSet& nodes, uint64_t version) {
+  IndexSet advanced_nodes;
+  for (auto& [held_version, holders] : nodes_by_version_) {
+    if (held_version >= version) break;
+    advanced_nodes |= holders & nodes;
+    holders = holders - nodes;
+  }
+  nodes_by_version_[version] |= advanced_nodes;
+  std::erase_if(nodes_by_version_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+std::vector<StoredSlice> JobStore::collect_own_slices(const IndexSet& nodes) {
+  has_open_block_ = false;
+  const std::vector<Block>& blocks = logs_[self_].blocks;
+  std::vector<StoredSlice> slices;
+  for (uint64_t version = get_replicated_version(nodes) + 1; version <= blocks.size(); ++version) {
+    const Block& block = blocks[version - 1];
+    for (uint32_t offset = 0; offset < block.size; offset += kMaxSliceSize) {
+      const uint32_t size = std::min<uint32_t>(kMaxSliceSize, block.size - offset);
+      slices.push_back({{version, self_, block.size, block.record_count, offset, size},
+                        block.segment_offset + offset});
+    }
+  }
+  return slices;
+}
+
+JobStore::Block* JobStore::find_or_allocate_block(const wire::BlockSlice& slice) {
+  std::vector<Block>& blocks = logs_[slice.node()].blocks;
+  if (slice.version() == 0 || slice.version() > blocks.size() + 1) return nullptr;
+  if (slice.version() <= blocks.size()) return &blocks[slice.version() - 1];
+  if (!reserve_bytes(store_layout::align_to_word(slice.block_size()) +
+                     slice.record_count() * RecordIndex::kMaxBytesPerRecord)) {
+    return nullptr;
+  }
+  has_open_block_ = false;
+  blocks.push_back({append_offset_, slice.block_size(), 0, slice.record_count()});
+  append_offset_ += store_layout::align_to_word(slice.block_size());
+  return &blocks.back();
+}
+
+std::optional<std::vector<StoredSlice>> JobStore::store_slices(
+    std::span<const wire::BlockSlice> slices, ByteSpan data) {
+  std::vector<StoredSlice> stored_slices;
+  stored_slices.reserve(slices.size());
+  for (const wire::BlockSlice& slice : slices) {
+    Block* block = find_or_allocate_block(slice);
+    if (block == nullptr || slice.size() > data.size() || slice.offset() > block->stored_size ||
+        slice.size() > block->size - slice.offset()) {
+      return std::nullopt;
+    }
+    if (const uint32_t end = slice.offset() + slice.size(); end > block->stored_size) {
+      segment_->write_bytes(block->segment_offset + block->stored_size,
+                            data.first(slice.size()).last(end - block->stored_size));
+      block->stored_size = end;
+    }
+    stored_slices.push_back({slice, block->segment_offset + slice.offset()});
+    data = data.subspan(slice.size());
+  }
+  return stored_slices;
+}
+
+void JobStore::publish_blocks(NodeIndex node, uint64_t version) {
+  BlockLog& log = logs_[node];
+  while (log.published_version < std::min<uint64_t>(version, log.blocks.size())) {
+    const Block& block = log.blocks[log.published_version];
+    if (block.stored_size < block.size) return;
+    index_block(block);
+    ++log.published_version;
+  }
+}
+
+void JobStore::index_block(const Block& block) {
+  const uint8_t* memory = segment_->get_memory().data();
+  const size_t end = block.segment_offset + block.size;
+  size_t offset = block.segment_offset;
+  for (uint32_t index = 0; index < block.record_count && offset + sizeof(Record) <= end; ++index) {
+    const Record& record = store_layout::get_record(memory, offset);
+    if (record.rank >= rank_count_ || record.get_size() > end - offset) return;
+    // Each header is a cache miss that depends on the previous one, but sizes tend to be equal.
+    __builtin_prefetch(memory +
+                       std::min(offset + kPrefetchRecordCount * record.get_size(), append_offset_));
+    index_.insert_record(Directory::kFenced, offset);
+    offset += record.get_size();
+  }
+}
+
+}  // namespace banyan

@@ -1,0 +1,60 @@
+#include "core/store/record_index.hpp"
+
+namespace banyan {
+
+using namespace store_layout;
+
+RecordIndex::RecordIndex(std::span<uint8_t> memory, uint32_t rank_count)
+    : segment_(memory.data()),
+      rank_count_(rank_count),
+      tables_offset_(memory.size() - memory.size() % sizeof(uint64_t)) {
+  reinterpret_cast<SegmentHeader*>(segment_)->rank_count = rank_count;
+}
+
+void RecordIndex::insert_record(Directory directory, size_t record_offset) {
+  const Record& record = get_record(segment_, record_offset);
+  const size_t entry_offset = get_entry_offset(rank_count_, directory, record.rank);
+  uint64_t entry = get_word(entry_offset);
+  const bool has_table = get_tag(entry) != 0;
+  if (entry == 0 || (!has_table && get_record(segment_, entry).get_key() == record.get_key())) {
+    return store_word(entry_offset, record_offset);
+  }
+  const bool is_full = !has_table || (2 * get_key_count(entry) == get_slot_count(entry) &&
+                                      find_slot(segment_, entry, record.get_key()).word == 0);
+  if (is_full) entry = grow_table(entry);
+  insert_into_table(entry, record_offset);
+  store_word(entry_offset, entry);
+}
+
+uint64_t& RecordIndex::get_key_count(uint64_t entry) {
+  return get_word(get_offset(entry) - sizeof(uint64_t));
+}
+
+void RecordIndex::store_word(size_t offset, uint64_t word) {
+  __atomic_store_n(&get_word(offset), word, __ATOMIC_RELEASE);
+}
+
+uint64_t RecordIndex::grow_table(uint64_t entry) {
+  const bool has_table = get_tag(entry) != 0;
+  const uint64_t slot_count_log2 = has_table ? get_tag(entry) + 1 : 2;
+  const size_t slots_offset = tables_offset_ - (sizeof(uint64_t) << slot_count_log2);
+  tables_offset_ = slots_offset - sizeof(uint64_t);
+  const uint64_t new_entry = make_word(slot_count_log2, slots_offset);
+  if (!has_table) {
+    insert_into_table(new_entry, entry);
+    return new_entry;
+  }
+  for (const uint64_t word : std::span(&get_word(get_offset(entry)), get_slot_count(entry))) {
+    if (word != 0) insert_into_table(new_entry, get_offset(word));
+  }
+  return new_entry;
+}
+
+void RecordIndex::insert_into_table(uint64_t entry, size_t record_offset) {
+  const std::string_view key = get_record(segment_, record_offset).get_key();
+  const Slot slot = find_slot(segment_, entry, key);
+  if (slot.word == 0) ++get_key_count(entry);
+  store_word(slot.offset, make_word(get_tag(hash_key(key)), record_offset));
+}
+
+}  // namespace banyan

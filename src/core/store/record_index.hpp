@@ -1,0 +1,35 @@
+#pragma once
+
+#include <span>
+
+#include "core/store/store_layout.hpp"
+
+namespace banyan {
+
+// Writes the directories and hash tables of store_layout.hpp.
+class RecordIndex {
+ public:
+  // Upper bound on the table bytes per inserted record. A rank with n keys has a table of fewer
+  // than 4n slots, and the tables that it has outgrown are smaller than that in total.
+  static constexpr size_t kMaxBytesPerRecord = 72;
+
+  RecordIndex(std::span<uint8_t> memory, uint32_t rank_count);
+
+  // Replaces the record with the same rank and key, if there is one.
+  void insert_record(store_layout::Directory directory, size_t record_offset);
+
+ private:
+  uint64_t& get_word(size_t offset) { return *reinterpret_cast<uint64_t*>(segment_ + offset); }
+  // The word before a table's slots counts its keys.
+  uint64_t& get_key_count(uint64_t entry);
+  void store_word(size_t offset, uint64_t word);
+  // Returns the directory entry of a larger table that has the records of `entry`.
+  uint64_t grow_table(uint64_t entry);
+  void insert_into_table(uint64_t entry, size_t record_offset);
+
+  uint8_t* segment_;
+  uint32_t rank_count_;
+  size_t tables_offset_;
+};
+
+}  // namespace banyan

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "wire/bytes.hpp"
+
+namespace banyan {
+
+// The memory of one job's store on one node. It is zero-filled, never moves, and takes physical
+// memory only where it has been written.
+class Segment {
+ public:
+  virtual ~Segment() = default;
+  virtual std::span<uint8_t> get_memory() const = 0;
+  // Equivalent to a copy into get_memory(), but faster on pages that were never written.
+  virtual void write_bytes(size_t offset, ByteSpan bytes) = 0;
+  // The file descriptor that ranks map with PROT_READ and MAP_SHARED, or -1 in a simulation.
+  virtual int get_descriptor() const = 0;
+};
+
+// Creates a segment of at most directory_bytes + limit_bytes, and at least directory_bytes. A
+// limit_bytes of 0 selects the default limit. Returns nullptr on failure.
+using SegmentFactory =
+    std::function<std::shared_ptr<Segment>(size_t directory_bytes, size_t limit_bytes)>;
+
+}  // namespace banyan

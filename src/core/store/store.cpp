@@ -1,0 +1,32 @@
+#include "core/store/store.hpp"
+
+namespace banyan {
+
+Store::Store(Mesh& mesh, JobTable& job_table, SegmentFactory create_segment)
+    : self_(mesh.get_self()), create_segment_(std::move(create_segment)) {
+  job_table.add_observer(*this);
+}
+
+Status Store::put_value(JobId job_id, Rank rank, std::string_view key, ByteSpan value) {
+  JobStore* job_store = find_job_store(job_id);
+  return job_store == nullptr ? Status::kDisconnected : job_store->put_value(rank, key, value);
+}
+
+const Segment* Store::get_segment(JobId job_id) const {
+  const auto entry = job_stores_.find(job_id);
+  return entry == job_stores_.end() ? nullptr : &entry->second.get_segment();
+}
+
+JobStore* Store::find_job_store(JobId job_id) {
+  const auto entry = job_stores_.find(job_id);
+  return entry == job_stores_.end() ? nullptr : &entry->second;
+}
+
+void Store::on_job_added(const Job& job) {
+  const uint32_t rank_count = job.map.get_rank_count();
+  auto segment =
+      create_segment_(store_layout::get_records_offset(rank_count), job.spec.store_limit_bytes);
+  if (segment) job_stores_.try_emplace(job.id, std::move(segment), rank_count, self_);
+}
+
+}  // namespace banyan

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+
+#include "core/job/job_table.hpp"
+#include "core/mesh/mesh.hpp"
+#include "core/store/job_store.hpp"
+
+namespace banyan {
+
+// A node's key-value stores, one per job. Ranks read them with StoreReader.
+class Store : private JobObserver {
+ public:
+  Store(Mesh& mesh, JobTable& job_table, SegmentFactory create_segment);
+
+  // Copies `key` and `value`. `rank` sees the value at once, and other ranks after a fence.
+  // Returns kLimitExceeded past kMaxKeySize, kMaxValueSize or the job's store limit.
+  Status put_value(JobId job_id, Rank rank, std::string_view key, ByteSpan value);
+
+  // Both return nullptr if the job is unknown or its segment could not be created.
+  const Segment* get_segment(JobId job_id) const;
+  JobStore* find_job_store(JobId job_id);
+
+ private:
+  void on_job_added(const Job& job) override;
+  void on_job_removed(const Job& job) override { job_stores_.erase(job.id); }
+
+  NodeIndex self_;
+  SegmentFactory create_segment_;
+  std::map<JobId, JobStore> job_stores_;
+};
+
+}  // namespace banyan

@@ -1,0 +1,89 @@
+// The layout of a store's segment, shared by the daemon (the only writer) and libbanyan.
+//
+//   SegmentHeader | fenced directory | own directory | records ->        <- hash tables
+//
+// A directory has one word per rank: 0, the offset of the rank's only record, or the offset of its
+// hash table tagged with log2(slot count). A slot is 0 or a record's offset tagged with part of the
+// key's hash; tables use linear probing and are at most half full. Records are immutable, nothing
+// is ever freed, and words change by release stores, so readers need no lock.
+#pragma once
+
+#ifndef XXH_INLINE_ALL
+#define XXH_INLINE_ALL
+#endif
+#include <xxhash.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+
+namespace banyan::store_layout {
+
+enum class Directory : uint8_t {
+  kFenced,  // records that a successful fence has made visible
+  kOwn,     // local ranks' latest puts, fenced or not
+};
+
+struct SegmentHeader {
+  uint64_t rank_count;
+};
+
+constexpr size_t align_to_word(size_t size) { return (size + 7) & ~size_t{7}; }
+
+// Followed by the key and then the value, each padded to a multiple of 8 bytes.
+struct Record {
+  uint32_t rank;
+  uint32_t key_size;
+  uint32_t value_size;
+
+  size_t get_value_offset() const { return align_to_word(sizeof(Record) + key_size); }
+  size_t get_size() const { return get_value_offset() + align_to_word(value_size); }
+  std::string_view get_key() const { return {reinterpret_cast<const char*>(this + 1), key_size}; }
+};
+
+inline constexpr unsigned kOffsetBits = 48;
+
+constexpr uint64_t make_word(uint64_t tag, uint64_t offset) { return tag << kOffsetBits | offset; }
+constexpr uint64_t get_tag(uint64_t word) { return word >> kOffsetBits; }
+constexpr uint64_t get_offset(uint64_t word) { return word & ((uint64_t{1} << kOffsetBits) - 1); }
+constexpr uint64_t get_slot_count(uint64_t entry) { return uint64_t{1} << get_tag(entry); }
+
+constexpr size_t get_entry_offset(uint64_t rank_count, Directory directory, uint64_t rank) {
+  const uint64_t index = (directory == Directory::kOwn ? rank_count : 0) + rank;
+  return sizeof(SegmentHeader) + index * sizeof(uint64_t);
+}
+
+constexpr size_t get_records_offset(uint64_t rank_count) {
+  return get_entry_offset(rank_count, Directory::kOwn, rank_count);
+}
+
+inline uint64_t hash_key(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
+
+inline uint64_t load_word(const uint8_t* segment, size_t offset) {
+  return __atomic_load_n(reinterpret_cast<const uint64_t*>(segment + offset), __ATOMIC_ACQUIRE);
+}
+
+inline const Record& get_record(const uint8_t* segment, uint64_t word) {
+  return *reinterpret_cast<const Record*>(segment + get_offset(word));
+}
+
+struct Slot {
+  size_t offset;
+  uint64_t word;
+};
+
+// The slot of `key`, or the empty slot for it, in the hash table of the directory entry `entry`.
+inline Slot find_slot(const uint8_t* segment, uint64_t entry, std::string_view key) {
+  const uint64_t hash = hash_key(key);
+  const uint64_t index_mask = get_slot_count(entry) - 1;
+  for (uint64_t index = hash;; ++index) {
+    const size_t offset = get_offset(entry) + (index & index_mask) * sizeof(uint64_t);
+    const uint64_t word = load_word(segment, offset);
+    if (word == 0 ||
+        (get_tag(word) == get_tag(hash) && get_record(segment, word).get_key() == key)) {
+      return {offset, word};
+    }
+  }
+}
+
+}  // namespace banyan::store_layout

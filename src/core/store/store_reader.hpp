@@ -1,0 +1,42 @@
+#pragma once
+
+#include "core/store/store_layout.hpp"
+
+namespace banyan {
+
+struct StoredValue {
+  // nullptr if the key was not found. Aligned to 8, and valid as long as the segment is mapped.
+  const uint8_t* data = nullptr;
+  size_t size = 0;
+};
+
+// Looks up values in a mapped segment: lock-free, from any thread, and without libstdc++.
+class StoreReader {
+ public:
+  StoreReader() = default;
+  // `own_rank` also sees those of its own puts that the daemon has handled but not yet fenced.
+  StoreReader(const void* segment, uint32_t own_rank)
+      : segment_(static_cast<const uint8_t*>(segment)),
+        rank_count_(static_cast<const store_layout::SegmentHeader*>(segment)->rank_count),
+        own_rank_(own_rank) {}
+
+  StoredValue find_value(uint32_t rank, std::string_view key) const {
+    using namespace store_layout;
+    if (rank >= rank_count_) return {};
+    const Directory directory = rank == own_rank_ ? Directory::kOwn : Directory::kFenced;
+    const uint64_t entry = load_word(segment_, get_entry_offset(rank_count_, directory, rank));
+    const bool has_table = get_tag(entry) != 0;
+    const uint64_t word = has_table ? find_slot(segment_, entry, key).word : entry;
+    if (word == 0) return {};
+    const Record& record = get_record(segment_, word);
+    if (!has_table && record.get_key() != key) return {};
+    return {segment_ + get_offset(word) + record.get_value_offset(), record.value_size};
+  }
+
+ private:
+  const uint8_t* segment_ = nullptr;
+  uint64_t rank_count_ = 0;
+  uint32_t own_rank_ = 0;
+};
+
+}  // namespace banyan

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <vector>
+
+#include "core/base/index_set.hpp"
+#include "core/topology/node_table.hpp"
+
+namespace banyan {
+
+// The neighbours of `self` in a spanning tree of `nodes`. A run is a maximal sequence of
+// consecutive members with one machine_index. Each run is a binary tree below its first node, and
+// the first nodes form a binary tree with contiguous subtrees, so a block enters a run once.
+std::vector<NodeIndex> get_transfer_neighbours(const NodeTable& table, const IndexSet& nodes,
+                                               NodeIndex self);
+
+}  // namespace banyan

@@ -1,0 +1,77 @@
+#include "os/shared_segment.hpp"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <system_error>
+
+namespace banyan::os {
+namespace {
+
+constexpr size_t kMaxDefaultLimitBytes = size_t{16} << 30;
+constexpr size_t kMaxLimitBytes = size_t{1} << 40;
+
+size_t get_page_size() { return static_cast<size_t>(::sysconf(_SC_PAGESIZE)); }
+
+size_t get_resource_limit(int resource) {
+  rlimit limit{};
+  ::getrlimit(resource, &limit);
+  return limit.rlim_cur;
+}
+
+}  // namespace
+
+SharedSegment::SharedSegment(size_t size)
+    : descriptor_(::memfd_create("banyan-store", MFD_CLOEXEC | MFD_ALLOW_SEALING)) {
+  if (!descriptor_ || ::ftruncate(descriptor_.get(), static_cast<off_t>(size)) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot create the store's memfd");
+  }
+  void* address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor_.get(), 0);
+  if (address == MAP_FAILED) {
+    throw std::system_error(errno, std::generic_category(), "cannot map the store's memfd");
+  }
+  // F_SEAL_FUTURE_WRITE exempts the mappings that already exist.
+  if (::fcntl(descriptor_.get(), F_ADD_SEALS,
+              F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_FUTURE_WRITE | F_SEAL_SEAL) != 0) {
+    const int error_number = errno;
+    ::munmap(address, size);
+    throw std::system_error(error_number, std::generic_category(), "cannot seal the store's memfd");
+  }
+  // A core dump would allocate every page of the sparse file.
+  ::madvise(address, size, MADV_DONTDUMP);
+  memory_ = {static_cast<uint8_t*>(address), size};
+}
+
+SharedSegment::~SharedSegment() { ::munmap(memory_.data(), memory_.size()); }
+
+void SharedSegment::write_bytes(size_t offset, ByteSpan bytes) {
+  // One system call replaces a fault per page. If it fails, the copy takes the faults.
+  if (const size_t page_size = get_page_size(); bytes.size() >= 2 * page_size) {
+    const size_t page_offset = offset % page_size;
+    ::madvise(&memory_[offset - page_offset], page_offset + bytes.size(), MADV_POPULATE_WRITE);
+  }
+  std::ranges::copy(bytes, memory_.data() + offset);
+}
+
+SegmentFactory make_segment_factory(const NodeTable& table, NodeIndex self) {
+  const auto machine_node_count = static_cast<size_t>(std::ranges::count(
+      table.nodes, table.get_entry(self).machine_index, &NodeEntry::machine_index));
+  const size_t memory_bytes = static_cast<size_t>(::sysconf(_SC_PHYS_PAGES)) * get_page_size();
+  const size_t default_limit_bytes =
+      std::min(kMaxDefaultLimitBytes, memory_bytes / 3 * 2 / machine_node_count);
+  return [=](size_t directory_bytes, size_t limit_bytes) -> std::shared_ptr<Segment> {
+    limit_bytes = limit_bytes == 0 ? default_limit_bytes : std::min(limit_bytes, kMaxLimitBytes);
+    const size_t size = std::min({directory_bytes + limit_bytes, get_resource_limit(RLIMIT_AS) / 4,
+                                  get_resource_limit(RLIMIT_FSIZE)});
+    if (size < directory_bytes) return nullptr;
+    try {
+      return std::make_shared<SharedSegment>(size);
+    } catch (const std::system_error&) {
+      return nullptr;
+    }
+  };
+}
+
+}  // namespace banyan::os

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "core/store/segment.hpp"
+#include "core/topology/node_table.hpp"
+#include "os/file_descriptor.hpp"
+
+namespace banyan::os {
+
+// A sparse memfd, sealed so that it cannot be resized, and written only through this mapping.
+class SharedSegment final : public Segment {
+ public:
+  // Throws std::system_error.
+  explicit SharedSegment(size_t size);
+  SharedSegment(const SharedSegment&) = delete;
+  SharedSegment& operator=(const SharedSegment&) = delete;
+  ~SharedSegment() override;
+
+  std::span<uint8_t> get_memory() const override { return memory_; }
+  void write_bytes(size_t offset, ByteSpan bytes) override;
+  int get_descriptor() const override { return descriptor_.get(); }
+
+ private:
+  FileDescriptor descriptor_;
+  std::span<uint8_t> memory_;
+};
+
+// Creates SharedSegments for node `self`. The default limit is an equal part, among the nodes on
+// its machine, of two thirds of the memory, and at most 16 GiB. Every segment is also limited to a
+// quarter of RLIMIT_AS and to RLIMIT_FSIZE.
+SegmentFactory make_segment_factory(const NodeTable& table, NodeIndex self);
+
+}  // namespace banyan::os

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <sys/mman.h>
+
+#include <new>
+
+#include "core/store/segment.hpp"
+
+namespace banyan::test {
+
+// A Segment in private memory. It needs no file descriptor, and an empty store takes one page.
+class HeapSegment final : public Segment {
+ public:
+  explicit HeapSegment(size_t size) {
+    void* address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE,
+                           MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    if (address == MAP_FAILED) throw std::bad_alloc();
+    ::madvise(address, size, MADV_NOHUGEPAGE);
+    memory_ = {static_cast<uint8_t*>(address), size};
+  }
+  HeapSegment(const HeapSegment&) = delete;
+  HeapSegment& operator=(const HeapSegment&) = delete;
+  ~HeapSegment() override { ::munmap(memory_.data(), memory_.size()); }
+
+  std::span<uint8_t> get_memory() const override { return memory_; }
+  void write_bytes(size_t offset, ByteSpan bytes) override {
+    std::ranges::copy(bytes, memory_.data() + offset);
+  }
+  int get_descriptor() const override { return -1; }
+
+ private:
+  std::span<uint8_t> memory_;
+};
+
+// A SegmentFactory with a default limit of 64 MiB.
+inline std::shared_ptr<Segment> create_heap_segment(size_t directory_bytes, size_t limit_bytes) {
+  return std::make_shared<HeapSegment>(directory_bytes +
+                                       (limit_bytes == 0 ? size_t{64} << 20 : limit_bytes));
+}
+
+}  // namespace banyan::test

@@ -1,0 +1,56 @@
+#include "core/fence/entry_queue.hpp"
+
+namespace banyan {
+
+EntryQueue::EntryQueue(const IndexSet& local_participants) {
+  for (const Rank rank : local_participants.to_vector()) next_indexes_.emplace(rank, 0);
+}
+
+std::optional<EntryQueue::Outcome> EntryQueue::enter_failed_fence(Rank rank) {
+  uint64_t& index = next_indexes_.at(rank);
+  const auto failure = failures_.lower_bound(index);
+  if (failure == failures_.end()) return std::nullopt;
+  ++index;
+  return failure->second;
+}
+
+void EntryQueue::add_entry(Entry entry) {
+  const uint64_t index = next_indexes_.at(entry.rank)++;
+  entries_[index].push_back(std::move(entry));
+}
+
+std::vector<EntryQueue::Entry> EntryQueue::apply_outcome(const Outcome& outcome) {
+  if (have_all_entered()) {
+    failures_.clear();
+  } else {
+    if (!failures_.empty() && failures_.rbegin()->second == outcome) {
+      failures_.erase(std::prev(failures_.end()));
+    }
+    failures_.emplace(current_index_, outcome);
+  }
+  auto entries = entries_.extract(current_index_++);
+  return entries ? std::move(entries.mapped()) : std::vector<Entry>();
+}
+
+void EntryQueue::trim_failures(const IndexSet& ended_ranks) {
+  if (failures_.empty()) return;
+  uint64_t lowest_index = current_index_;
+  for (const auto& [rank, index] : next_indexes_) {
+    if (!ended_ranks.contains(rank)) lowest_index = std::min(lowest_index, index);
+  }
+  failures_.erase(failures_.begin(), failures_.lower_bound(lowest_index));
+}
+
+bool EntryQueue::have_all_entered() const {
+  return has_any_entered() && entries_.begin()->second.size() == next_indexes_.size();
+}
+
+IndexSet EntryQueue::select_absent_ranks(const IndexSet& local_participants) const {
+  IndexSet absent_ranks;
+  for (const Rank rank : local_participants.to_vector()) {
+    if (next_indexes_.at(rank) <= current_index_) absent_ranks.insert(rank);
+  }
+  return absent_ranks;
+}
+
+}  // namespace banyan

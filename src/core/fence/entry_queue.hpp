@@ -1,0 +1,56 @@
+// Matches the local ranks' calls on one participant set with the root's decisions: a rank's nth
+// call gets the nth outcome. The current fence is the first one without a decision.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "core/base/index_set.hpp"
+#include "core/base/types.hpp"
+
+namespace banyan {
+
+using FenceCompletion = std::function<void(Status status, const IndexSet& lost_ranks)>;
+
+class EntryQueue {
+ public:
+  struct Outcome {
+    Status status = Status::kOk;
+    IndexSet lost_ranks;
+
+    bool operator==(const Outcome&) const = default;
+  };
+  struct Entry {
+    Rank rank = 0;
+    FenceCompletion completion;
+  };
+
+  explicit EntryQueue(const IndexSet& local_participants);
+
+  // If the next fence of `rank` has already failed, counts it as entered and returns its outcome.
+  std::optional<Outcome> enter_failed_fence(Rank rank);
+  // Enters the next fence of entry.rank, which must be undecided.
+  void add_entry(Entry entry);
+  // Ends the current fence and returns the entries that waited for it.
+  std::vector<Entry> apply_outcome(const Outcome& outcome);
+  // Forgets the failures that every rank outside `ended_ranks` has received.
+  void trim_failures(const IndexSet& ended_ranks);
+
+  // These three describe the current fence.
+  bool has_any_entered() const { return !entries_.empty(); }
+  bool have_all_entered() const;
+  IndexSet select_absent_ranks(const IndexSet& local_participants) const;
+
+  // Whether a new queue would behave the same.
+  bool empty() const { return entries_.empty() && failures_.empty(); }
+
+ private:
+  uint64_t current_index_ = 0;
+  std::map<Rank, uint64_t> next_indexes_;
+  std::map<uint64_t, std::vector<Entry>> entries_;  // by fence index
+  // Runs of equal outcomes, by the index of their last fence.
+  std::map<uint64_t, Outcome> failures_;
+};
+
+}  // namespace banyan

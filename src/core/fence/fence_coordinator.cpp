@@ -1,0 +1,188 @@
+#include "core/fence/fence_coordinator.hpp"
+
+#include <fmt/format.h>
+
+namespace banyan {
+namespace {
+
+constexpr uint32_t kReportedFenceCount = 4;
+// A fence with a fault runs the confirm round only to name all lost ranks. It waits no longer than
+// this for unresponsive nodes.
+constexpr Duration kFailureConfirmTimeout = std::chrono::milliseconds(250);
+// A trim advances first_sequence by more than the number of fences that one set can have.
+constexpr uint64_t kSequencesPerTrim = uint64_t{1} << 36;
+
+}  // namespace
+
+FenceCoordinator::FenceCoordinator(ControlTree& tree, JobTable& job_table,
+                                   PhaseHandler report_phase)
+    : tree_(tree), report_phase_(std::move(report_phase)) {
+  job_table.add_observer(*this);
+  register_fence_votes(tree.reducer);
+  tree.mesh.get_dispatcher().add_handler<wire::FenceNoticeT>(
+      [this](const Sender&, const wire::FenceNoticeT& notice) { handle_notice(notice); });
+  auto& ballots = tree.reducer.get_dispatcher();
+  ballots.add_handler<wire::FenceEnterVoteT>(
+      [this](const FenceId& id, const wire::FenceEnterVoteT& vote) {
+        handle_enter_vote(id, vote);
+      });
+  ballots.add_handler<wire::FenceTransferVoteT>(
+      [this](const FenceId& id, const wire::FenceTransferVoteT&) { handle_transfer_vote(id); });
+  ballots.add_handler<wire::FenceConfirmVoteT>(
+      [this](const FenceId& id, const wire::FenceConfirmVoteT& vote) {
+        handle_confirm_vote(id, vote);
+      });
+}
+
+size_t FenceCoordinator::get_record_count() const {
+  size_t record_count = 0;
+  for (const auto& [job_id, state] : jobs_) {
+    record_count += state.next_sequences.size() + state.open_fences.size();
+  }
+  return record_count;
+}
+
+FenceCoordinator::OpenFence* FenceCoordinator::find_fence(const FenceId& id) {
+  const auto state = jobs_.find(id.job_id);
+  if (state == jobs_.end()) return nullptr;
+  const auto entry = state->second.open_fences.find(id.subject);
+  const bool is_open = entry != state->second.open_fences.end() && entry->second.id == id;
+  return is_open ? &entry->second : nullptr;
+}
+
+FenceCoordinator::OpenFence* FenceCoordinator::find_or_open_fence(
+    const FenceId& id, std::span<const wire::IndexRange> participants) {
+  if (!jobs_.contains(id.job_id)) return nullptr;
+  JobState& state = jobs_.at(id.job_id);
+  if (state.open_fences.contains(id.subject)) return find_fence(id);
+  const auto record = state.next_sequences.find(id.subject);
+  const bool has_record = record != state.next_sequences.end();
+  if (id.sequence != (has_record ? record->second : state.first_sequence)) return nullptr;
+
+  OpenFence& fence =
+      state.open_fences.try_emplace(id.subject, tree_.mesh.get_scheduler(), state.job)
+          .first->second;
+  fence.id = id;
+  fence.participants = IndexSet::from_wire(participants);
+  fence.nodes = state.job.map.get_nodes(fence.participants);
+  fence.faults.dead_ranks = state.job.dead_ranks & fence.participants;
+  return &fence;
+}
+
+void FenceCoordinator::handle_notice(const wire::FenceNoticeT& notice) {
+  OpenFence* fence = find_or_open_fence(decode_fence_id(notice.id), notice.participants);
+  if (fence == nullptr) return;
+  if (!std::exchange(fence->is_known_to_nodes, true)) {
+    wire::FenceOpenedT opened;
+    opened.id = notice.id;
+    opened.participants = notice.participants;
+    tree_.announcer.announce_frame(fence->nodes, make_frame(opened));
+  }
+  if (notice.faults) fence->faults |= FenceFaults::from_wire(*notice.faults);
+  advance_fence(*fence);
+}
+
+void FenceCoordinator::handle_enter_vote(const FenceId& id, const wire::FenceEnterVoteT& vote) {
+  OpenFence* fence = find_or_open_fence(id, vote.participants);
+  if (fence == nullptr || fence->stage != Stage::kEntering) return;
+  fence->is_known_to_nodes = true;
+  if (JobState& state = jobs_.at(id.job_id); state.reported_fence_count < kReportedFenceCount) {
+    fence->phase_number = ++state.reported_fence_count;
+    report_phase_(id.job_id, fmt::format("fence_{}_entered", fence->phase_number));
+  }
+  if (vote.required_store_bytes > vote.store_limit_bytes) fence->faults.is_limit_exceeded = true;
+
+  if (!fence->faults.empty()) {
+    advance_fence(*fence);
+  } else if (vote.needs_transfer) {
+    fence->stage = Stage::kTransferring;
+    wire::FenceTransferRequestT request;
+    request.id = encode_fence_id(id);
+    tree_.announcer.announce_frame(fence->nodes, make_frame(request));
+  } else {
+    wire::FenceConfirmRequestT request;
+    request.slices = vote.slices;
+    request.data = vote.data;
+    request_confirmation(*fence, std::move(request));
+  }
+}
+
+void FenceCoordinator::handle_transfer_vote(const FenceId& id) {
+  OpenFence* fence = find_fence(id);
+  if (fence != nullptr && fence->stage == Stage::kTransferring) request_confirmation(*fence);
+}
+
+void FenceCoordinator::handle_confirm_vote(const FenceId& id, const wire::FenceConfirmVoteT& vote) {
+  OpenFence* fence = find_fence(id);
+  if (fence == nullptr || fence->stage != Stage::kConfirming) return;
+  fence->stage = Stage::kConfirmed;
+  fence->faults |= FenceFaults::from_wire(vote);
+  advance_fence(*fence);
+}
+
+void FenceCoordinator::on_ranks_died(const Job& job, const IndexSet& newly_dead_ranks) {
+  auto& open_fences = jobs_.at(job.id).open_fences;
+  for (auto entry = open_fences.begin(); entry != open_fences.end();) {
+    OpenFence& fence = (entry++)->second;
+    fence.faults.dead_ranks |= newly_dead_ranks & fence.participants;
+    advance_fence(fence);
+  }
+}
+
+void FenceCoordinator::request_confirmation(OpenFence& fence, wire::FenceConfirmRequestT request) {
+  fence.stage = Stage::kConfirming;
+  request.id = encode_fence_id(fence.id);
+  tree_.announcer.announce_frame(fence.nodes, make_frame(request));
+}
+
+void FenceCoordinator::advance_fence(OpenFence& fence) {
+  // The decision follows the deaths that it names, so that survivors find them in the dead set.
+  if (fence.stage == Stage::kConfirmed && fence.job.dead_ranks.contains(fence.faults.dead_ranks)) {
+    return decide_fence(fence);
+  }
+  if (fence.faults.empty()) return;
+  if (fence.stage < Stage::kConfirming) request_confirmation(fence);
+  fence.failure_timer.start_unless_pending(kFailureConfirmTimeout,
+                                           [this, &fence] { decide_fence(fence); });
+}
+
+void FenceCoordinator::decide_fence(OpenFence& fence) {
+  const FenceId id = fence.id;
+  const IndexSet lost_ranks = fence.faults.dead_ranks | fence.faults.exited_ranks;
+  Status status = fence.faults.is_limit_exceeded ? Status::kLimitExceeded : Status::kOk;
+  if (!lost_ranks.empty()) status = Status::kRanksLost;
+
+  wire::FenceDecisionT decision;
+  decision.id = encode_fence_id(id);
+  decision.status = static_cast<uint8_t>(status);
+  decision.lost_ranks = lost_ranks.to_wire();
+  tree_.announcer.announce_frame(fence.nodes, make_frame(decision));
+  tree_.reducer.retire_votes(id);
+  if (fence.phase_number != 0) {
+    report_phase_(id.job_id, fmt::format("fence_{}_completed", fence.phase_number));
+  }
+
+  JobState& state = jobs_.at(id.job_id);
+  state.open_fences.erase(id.subject);
+  const bool is_new_set = state.next_sequences.insert_or_assign(id.subject, id.sequence + 1).second;
+  if (is_new_set || status != Status::kOk) ++state.untrimmed_count;
+  // A trim costs every node work in proportion to the open fences.
+  if (state.untrimmed_count >= kTrimThreshold + state.open_fences.size()) trim_records(state);
+}
+
+void FenceCoordinator::trim_records(JobState& state) {
+  state.first_sequence += kSequencesPerTrim;
+  state.next_sequences.clear();
+  state.untrimmed_count = 0;
+
+  wire::FenceTrimT trim;
+  trim.job_id = state.job.id;
+  trim.first_sequence = state.first_sequence;
+  for (const auto& [subject, fence] : state.open_fences) {
+    trim.open_fences.push_back(encode_fence_id(fence.id));
+  }
+  tree_.announcer.announce_frame(state.job.map.get_all_nodes(), make_frame(trim));
+  retire_trimmed_votes(tree_.reducer, trim);
+}
+
+}  // namespace banyan

@@ -1,0 +1,221 @@
+#include "core/fence/fence_participant.hpp"
+
+namespace banyan {
+
+FenceParticipant::SetState::SetState(const Job& job, const IndexSet& participants,
+                                     const FenceId& id)
+    : participants(participants),
+      nodes(job.map.get_nodes(participants)),
+      id(id),
+      queue(job.local_ranks & participants) {}
+
+FenceParticipant::FenceParticipant(ControlTree& tree, JobTable& job_table, Store& store,
+                                   std::function<void(JobId)> poll_ranks)
+    : tree_(tree),
+      store_(store),
+      poll_ranks_(std::move(poll_ranks)),
+      notice_relay_(tree.mesh),
+      exchange_(tree.mesh, store,
+                {.is_retired = [this](const FenceId& id) { return is_retired(id); },
+                 .on_state_changed =
+                     [this](const FenceId& id) {
+                       if (SetState* set = find_open_set(id)) set->round->check_transfer();
+                     }}) {
+  job_table.add_observer(*this);
+  register_fence_votes(tree.reducer);
+  add_announcement_handlers();
+  tree.mesh.add_view_observer([this](const IndexSet&) { resend_notices(); });
+}
+
+void FenceParticipant::add_announcement_handlers() {
+  Dispatcher<>& dispatcher = tree_.announcer.get_dispatcher();
+  dispatcher.add_handler<wire::FenceOpenedT>(
+      [this](const wire::FenceOpenedT& opened) { handle_opened(opened); });
+  dispatcher.add_handler<wire::FenceTransferRequestT>(
+      [this](const wire::FenceTransferRequestT& request) {
+        SetState* set = find_open_set(decode_fence_id(request.id));
+        if (set != nullptr) set->round->handle_transfer_request();
+      });
+  dispatcher.add_handler<wire::FenceConfirmRequestT>(
+      [this](const wire::FenceConfirmRequestT& request) { handle_confirm_request(request); });
+  dispatcher.add_handler<wire::FenceDecisionT>(
+      [this](const wire::FenceDecisionT& decision) { handle_decision(decision); });
+  dispatcher.add_handler<wire::FenceTrimT>(
+      [this](const wire::FenceTrimT& trim) { handle_trim(trim); });
+
+  Dispatcher<>& relay_dispatcher = tree_.announcer.get_relay_dispatcher();
+  relay_dispatcher.add_handler<wire::FenceDecisionT>([this](const wire::FenceDecisionT& decision) {
+    tree_.reducer.retire_votes(decode_fence_id(decision.id));
+  });
+  relay_dispatcher.add_handler<wire::FenceTrimT>(
+      [this](const wire::FenceTrimT& trim) { retire_trimmed_votes(tree_.reducer, trim); });
+}
+
+void FenceParticipant::enter_fence(JobId job_id, Rank rank, const IndexSet& participants,
+                                   FenceCompletion completion) {
+  JobState* state = find_job_state(job_id);
+  if (state == nullptr || state->job.ended_local_ranks.contains(rank)) {
+    return completion(Status::kDisconnected, {});
+  }
+  if (!state->job.local_ranks.contains(rank) || !participants.contains(rank) ||
+      participants.find_next(state->job.map.get_rank_count())) {
+    return completion(Status::kInvalidArgument, {});
+  }
+  uint32_t& pending_count = state->pending_counts[rank];
+  if (pending_count == kMaxPendingFencesPerRank) return completion(Status::kLimitExceeded, {});
+
+  SetState& set = find_or_create_set(*state, participants);
+  if (const auto outcome = set.queue.enter_failed_fence(rank)) {
+    return completion(outcome->status, outcome->lost_ranks);
+  }
+  ++pending_count;
+  set.queue.add_entry({rank, std::move(completion)});
+  advance_set(*state, set);
+}
+
+size_t FenceParticipant::get_record_count() const {
+  size_t record_count = exchange_.get_transfer_count();
+  for (const auto& [job_id, state] : jobs_) record_count += state.sets.size();
+  return record_count;
+}
+
+FenceParticipant::JobState* FenceParticipant::find_job_state(JobId job_id) {
+  const auto entry = jobs_.find(job_id);
+  return entry == jobs_.end() ? nullptr : &entry->second;
+}
+
+FenceParticipant::SetState* FenceParticipant::find_open_set(const FenceId& id) {
+  JobState* state = find_job_state(id.job_id);
+  if (state == nullptr) return nullptr;
+  const auto entry = state->sets.find(id.subject);
+  const bool is_open = entry != state->sets.end() && entry->second.id == id && entry->second.round;
+  return is_open ? &entry->second : nullptr;
+}
+
+bool FenceParticipant::is_retired(const FenceId& id) {
+  const JobState* state = find_job_state(id.job_id);
+  if (state == nullptr) return true;
+  const auto entry = state->sets.find(id.subject);
+  return id.sequence <
+         (entry == state->sets.end() ? state->first_sequence : entry->second.id.sequence);
+}
+
+FenceParticipant::SetState& FenceParticipant::find_or_create_set(JobState& state,
+                                                                 const IndexSet& participants) {
+  const FenceId id{state.job.id, get_fence_subject(participants), state.first_sequence};
+  return state.sets.try_emplace(id.subject, state.job, participants, id).first->second;
+}
+
+FenceFaults FenceParticipant::find_faults(const Job& job, const SetState& set) {
+  const IndexSet exited_ranks = (job.ended_local_ranks - job.dead_local_ranks) & set.participants;
+  return {.exited_ranks = set.queue.select_absent_ranks(exited_ranks),
+          .dead_ranks = (job.dead_local_ranks | job.dead_ranks) & set.participants};
+}
+
+void FenceParticipant::open_round(JobState& state, SetState& set) {
+  if (set.round) return;
+  set.round = std::make_unique<FenceRound>(
+      FenceRound::Services{tree_, notice_relay_, exchange_, state.store}, set.id, set.participants,
+      set.nodes);
+  set.round->report_faults(find_faults(state.job, set));
+  // The handshakes for a job's first transfer overlap with the wait for the other local ranks.
+  if (!state.has_opened_channels &&
+      state.store.get_own_bytes() * set.nodes.size() > kMaxInlineBytes) {
+    state.has_opened_channels = true;
+    exchange_.open_channels(set.nodes);
+  }
+}
+
+void FenceParticipant::advance_set(JobState& state, SetState& set) {
+  if (set.queue.has_any_entered()) open_round(state, set);
+  if (set.queue.have_all_entered()) set.round->cast_enter_vote();
+}
+
+void FenceParticipant::handle_opened(const wire::FenceOpenedT& opened) {
+  JobState* state = find_job_state(opened.id.job_id());
+  if (state == nullptr) return;
+  SetState& set = find_or_create_set(*state, IndexSet::from_wire(opened.participants));
+  open_round(*state, set);
+  set.round->mark_known_to_root();
+}
+
+void FenceParticipant::handle_confirm_request(const wire::FenceConfirmRequestT& request) {
+  const FenceId id = decode_fence_id(request.id);
+  if (!jobs_.contains(id.job_id)) return;
+  poll_ranks_(id.job_id);
+  if (SetState* set = find_open_set(id)) set->round->cast_confirm_vote(request);
+}
+
+void FenceParticipant::handle_decision(const wire::FenceDecisionT& decision) {
+  const FenceId id = decode_fence_id(decision.id);
+  tree_.reducer.retire_votes(id);
+  SetState* set = find_open_set(id);
+  if (set == nullptr) return;
+  JobState& state = jobs_.at(id.job_id);
+  const EntryQueue::Outcome outcome{static_cast<Status>(decision.status),
+                                    IndexSet::from_wire(decision.lost_ranks)};
+  if (outcome.status == Status::kOk) set->round->publish_blocks();
+  exchange_.erase_transfer(id);
+  set->round.reset();
+  ++set->id.sequence;
+
+  const std::vector<EntryQueue::Entry> entries = set->queue.apply_outcome(outcome);
+  set->queue.trim_failures(state.job.ended_local_ranks);
+  for (const auto& entry : entries) --state.pending_counts[entry.rank];
+  advance_set(state, *set);
+  // Completions run last, because they may call enter_fence.
+  for (const auto& entry : entries) entry.completion(outcome.status, outcome.lost_ranks);
+}
+
+void FenceParticipant::handle_trim(const wire::FenceTrimT& trim) {
+  retire_trimmed_votes(tree_.reducer, trim);
+  JobState* state = find_job_state(trim.job_id);
+  if (state == nullptr) return;
+  state->first_sequence = trim.first_sequence;
+  for (auto& [subject, set] : state->sets) {
+    const uint64_t sequence = get_sequence_after_trim(trim, subject);
+    if (sequence == set.id.sequence) continue;
+    // A fence that the root did not know of restarts under its new number.
+    set.round.reset();
+    set.id.sequence = sequence;
+    set.queue.trim_failures(state->job.ended_local_ranks);
+    advance_set(*state, set);
+  }
+  std::erase_if(state->sets, [](const auto& entry) {
+    return !entry.second.round && entry.second.queue.empty();
+  });
+  exchange_.erase_retired_transfers();
+}
+
+void FenceParticipant::resend_notices() {
+  for (auto& [job_id, state] : jobs_) {
+    for (auto& [subject, set] : state.sets) {
+      if (set.round) set.round->send_notice();
+    }
+  }
+}
+
+void FenceParticipant::report_faults(const Job& job) {
+  JobState* state = find_job_state(job.id);
+  if (state == nullptr) return;
+  for (auto& [subject, set] : state->sets) {
+    if (set.round) set.round->report_faults(find_faults(job, set));
+  }
+}
+
+void FenceParticipant::on_job_added(const Job& job) {
+  if (JobStore* store = store_.find_job_store(job.id)) jobs_.emplace(job.id, JobState{job, *store});
+}
+
+void FenceParticipant::on_local_rank_ended(const Job& job, Rank /*rank*/) { report_faults(job); }
+
+void FenceParticipant::on_ranks_died(const Job& job, const IndexSet& /*newly_dead_ranks*/) {
+  report_faults(job);
+}
+
+void FenceParticipant::on_job_removed(const Job& job) {
+  jobs_.erase(job.id);
+  exchange_.erase_retired_transfers();
+}
+
+}  // namespace banyan

@@ -1,0 +1,89 @@
+// A node's side of the fence protocol. A fence is named by job, participant set and sequence
+// number. Fences over different sets run concurrently, and those over one set in order.
+//
+//   up    FenceEnterVote        the local participants have entered; carries small blocks
+//   down  FenceTransferRequest  only if the blocks do not fit in the votes (BlockExchange)
+//   up    FenceTransferVote     the node holds every block
+//   down  FenceConfirmRequest   carries the small blocks
+//   up    FenceConfirmVote      after a poll of the local ranks; names those that are lost
+//   down  FenceDecision         success makes the blocks visible
+//
+// A fence that is slow or has a fault may never complete a ballot, so a node sends a FenceNotice.
+// The root answers with FenceOpened, from which nodes where no rank has entered learn of the fence.
+// Any fault takes the fence straight to the confirm round.
+#pragma once
+
+#include <unordered_map>
+
+#include "core/fence/entry_queue.hpp"
+#include "core/fence/fence_round.hpp"
+
+namespace banyan {
+
+inline constexpr uint32_t kMaxPendingFencesPerRank = 1024;
+
+class FenceParticipant : private JobObserver {
+ public:
+  // poll_ranks(job_id) reports every local rank that has terminated to `job_table`.
+  FenceParticipant(ControlTree& tree, JobTable& job_table, Store& store,
+                   std::function<void(JobId)> poll_ranks);
+
+  // `completion` runs once, possibly inline and also if `rank` has ended meanwhile, unless the job
+  // is removed first. Its status is kInvalidArgument if `participants` lacks `rank` or has a rank
+  // outside the job.
+  void enter_fence(JobId job_id, Rank rank, const IndexSet& participants,
+                   FenceCompletion completion);
+
+  // The number of participant sets and transfers for which this node holds state.
+  size_t get_record_count() const;
+
+ private:
+  struct SetState {
+    SetState(const Job& job, const IndexSet& participants, const FenceId& id);
+
+    IndexSet participants;
+    IndexSet nodes;
+    FenceId id;  // of the current fence
+    EntryQueue queue;
+    std::unique_ptr<FenceRound> round;  // null until this node learns of the current fence
+  };
+  struct JobState {
+    const Job& job;
+    JobStore& store;
+    uint64_t first_sequence = 0;  // of a set that has no state
+    bool has_opened_channels = false;
+    std::map<uint64_t, SetState> sets;  // by subject
+    std::unordered_map<Rank, uint32_t> pending_counts;
+  };
+
+  void on_job_added(const Job& job) override;
+  void on_local_rank_ended(const Job& job, Rank rank) override;
+  void on_ranks_died(const Job& job, const IndexSet& newly_dead_ranks) override;
+  void on_job_removed(const Job& job) override;
+
+  void add_announcement_handlers();
+  void handle_opened(const wire::FenceOpenedT& opened);
+  void handle_confirm_request(const wire::FenceConfirmRequestT& request);
+  void handle_decision(const wire::FenceDecisionT& decision);
+  void handle_trim(const wire::FenceTrimT& trim);
+  void resend_notices();
+
+  JobState* find_job_state(JobId job_id);
+  // Returns nullptr unless `id` is the current fence of its set and has a round.
+  SetState* find_open_set(const FenceId& id);
+  bool is_retired(const FenceId& id);
+  static SetState& find_or_create_set(JobState& state, const IndexSet& participants);
+  static FenceFaults find_faults(const Job& job, const SetState& set);
+  void open_round(JobState& state, SetState& set);
+  void advance_set(JobState& state, SetState& set);
+  void report_faults(const Job& job);
+
+  ControlTree& tree_;
+  Store& store_;
+  std::function<void(JobId)> poll_ranks_;
+  NoticeRelay notice_relay_;
+  BlockExchange exchange_;
+  std::map<JobId, JobState> jobs_;
+};
+
+}  // namespace banyan

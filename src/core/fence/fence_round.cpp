@@ -1,0 +1,105 @@
+#include "core/fence/fence_round.hpp"
+
+namespace banyan {
+namespace {
+
+// A fence that is open for this long is made known to the root.
+constexpr Duration kNoticeDelay = std::chrono::milliseconds(100);
+// Up to this size a node's blocks go into its vote however many nodes there are, so that a fence
+// in which few nodes have put needs no transfer.
+constexpr size_t kAlwaysInlineBytes = size_t{4} << 10;
+
+}  // namespace
+
+FenceRound::FenceRound(Services services, const FenceId& id, const IndexSet& participants,
+                       const IndexSet& nodes)
+    : services_(services),
+      id_(id),
+      participants_(participants),
+      nodes_(nodes),
+      notice_timer_(services.tree.mesh.get_scheduler()) {
+  notice_timer_.start(kNoticeDelay, [this] { send_notice(); });
+}
+
+void FenceRound::cast_enter_vote() {
+  if (has_confirmed_ || !faults_.empty() || std::exchange(has_entered_, true)) return;
+  JobStore& store = services_.store;
+  own_slices_ = store.collect_own_slices(nodes_);
+  size_t byte_count = 0;
+  for (const StoredSlice& stored : own_slices_) byte_count += stored.slice.size();
+
+  wire::FenceEnterVoteT vote;
+  vote.participants = participants_.to_wire();
+  vote.required_store_bytes = store.get_own_bytes();
+  vote.store_limit_bytes = store.get_limit_bytes();
+  vote.needs_transfer = byte_count > std::max(kAlwaysInlineBytes, kMaxInlineBytes / nodes_.size());
+  if (vote.needs_transfer) {
+    start_transfer();
+  } else {
+    for (const auto& [slice, segment_offset] : own_slices_) {
+      const Bytes bytes = store.get_bytes(segment_offset, slice.size());
+      vote.slices.push_back(slice);
+      vote.data.insert(vote.data.end(), bytes.data(), bytes.data() + bytes.size());
+    }
+  }
+  services_.tree.reducer.cast_vote(id_, nodes_, make_frame(vote));
+}
+
+void FenceRound::report_faults(const FenceFaults& faults) {
+  if (faults.empty()) return;
+  const bool is_first_fault = faults_.empty();
+  faults_ |= faults;
+  if (is_first_fault) send_notice();
+}
+
+void FenceRound::send_notice() {
+  if (has_confirmed_ || (is_known_to_root_ && faults_.empty())) return;
+  notice_timer_.cancel();
+  services_.notice_relay.send_notice(id_, participants_, faults_);
+}
+
+void FenceRound::mark_known_to_root() {
+  is_known_to_root_ = true;
+  notice_timer_.cancel();
+}
+
+void FenceRound::start_transfer() {
+  if (std::exchange(has_started_transfer_, true)) return;
+  services_.exchange.contribute_slices(id_, nodes_, own_slices_);
+}
+
+void FenceRound::handle_transfer_request() {
+  mark_known_to_root();
+  is_transfer_requested_ = true;
+  start_transfer();
+  check_transfer();
+}
+
+void FenceRound::check_transfer() {
+  const TransferState state = services_.exchange.get_state(id_);
+  if (state == TransferState::kLimitExceeded) {
+    report_faults({.is_limit_exceeded = true});
+  } else if (state == TransferState::kComplete && is_transfer_requested_) {
+    services_.tree.reducer.cast_vote(id_, nodes_, make_frame(wire::FenceTransferVoteT{}));
+  }
+}
+
+void FenceRound::cast_confirm_vote(const wire::FenceConfirmRequestT& request) {
+  mark_known_to_root();
+  has_confirmed_ = true;
+  inline_slices_ = request.slices;
+  if (!services_.store.store_slices(request.slices, request.data)) faults_.is_limit_exceeded = true;
+  services_.tree.reducer.cast_vote(id_, nodes_, make_frame(faults_.to_wire()));
+}
+
+void FenceRound::publish_blocks() {
+  services_.exchange.publish_blocks(id_);
+  for (const wire::BlockSlice& slice : inline_slices_) {
+    services_.store.publish_blocks(slice.node(), slice.version());
+  }
+  if (!own_slices_.empty()) {
+    services_.store.mark_replicated(nodes_, own_slices_.back().slice.version());
+  }
+}
+
+}  // namespace banyan

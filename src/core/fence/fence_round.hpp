@@ -1,0 +1,54 @@
+#pragma once
+
+#include "core/fence/notice_relay.hpp"
+#include "core/store/block_exchange.hpp"
+#include "core/tree/control_tree.hpp"
+
+namespace banyan {
+
+// One node's votes, notices and data for one undecided fence.
+class FenceRound {
+ public:
+  struct Services {
+    ControlTree& tree;
+    NoticeRelay& notice_relay;
+    BlockExchange& exchange;
+    JobStore& store;
+  };
+
+  // `participants` and `nodes` must outlive the round.
+  FenceRound(Services services, const FenceId& id, const IndexSet& participants,
+             const IndexSet& nodes);
+
+  // Every local participant has entered. Repeated calls are ignored.
+  void cast_enter_vote();
+  // Tells the root, unless `faults` is empty or the root needs no further notice.
+  void report_faults(const FenceFaults& faults);
+  // Does nothing if the root needs no notice.
+  void send_notice();
+  void mark_known_to_root();
+  void handle_transfer_request();
+  void check_transfer();
+  void cast_confirm_vote(const wire::FenceConfirmRequestT& request);
+  // The fence has succeeded.
+  void publish_blocks();
+
+ private:
+  void start_transfer();
+
+  Services services_;
+  FenceId id_;
+  const IndexSet& participants_;
+  const IndexSet& nodes_;
+  std::vector<StoredSlice> own_slices_;
+  std::vector<wire::BlockSlice> inline_slices_;
+  FenceFaults faults_;
+  bool has_entered_ = false;
+  bool has_started_transfer_ = false;
+  bool is_transfer_requested_ = false;
+  bool has_confirmed_ = false;
+  bool is_known_to_root_ = false;
+  Timer notice_timer_;
+};
+
+}  // namespace banyan

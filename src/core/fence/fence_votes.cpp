@@ -1,0 +1,74 @@
+#include "core/fence/fence_votes.hpp"
+
+#include <xxhash.h>
+
+namespace banyan {
+namespace {
+
+constexpr uint64_t kFenceSubjectBit = uint64_t{1} << 63;
+
+void merge_enter_votes(wire::FenceEnterVoteT& total, const wire::FenceEnterVoteT& vote) {
+  total.required_store_bytes += vote.required_store_bytes;
+  total.store_limit_bytes = std::min(total.store_limit_bytes, vote.store_limit_bytes);
+  total.needs_transfer = total.needs_transfer || vote.needs_transfer ||
+                         total.data.size() + vote.data.size() > kMaxInlineBytes;
+  if (total.needs_transfer) {
+    total.slices.clear();
+    total.data.clear();
+  } else {
+    total.slices.insert(total.slices.end(), vote.slices.begin(), vote.slices.end());
+    total.data.insert(total.data.end(), vote.data.begin(), vote.data.end());
+  }
+}
+
+void merge_confirm_votes(wire::FenceConfirmVoteT& total, const wire::FenceConfirmVoteT& vote) {
+  FenceFaults faults = FenceFaults::from_wire(total);
+  faults |= FenceFaults::from_wire(vote);
+  total = faults.to_wire();
+}
+
+}  // namespace
+
+FenceFaults FenceFaults::from_wire(const wire::FenceConfirmVoteT& vote) {
+  return {IndexSet::from_wire(vote.exited_ranks), IndexSet::from_wire(vote.dead_ranks),
+          vote.is_limit_exceeded};
+}
+
+wire::FenceConfirmVoteT FenceFaults::to_wire() const {
+  wire::FenceConfirmVoteT vote;
+  vote.exited_ranks = exited_ranks.to_wire();
+  vote.dead_ranks = dead_ranks.to_wire();
+  vote.is_limit_exceeded = is_limit_exceeded;
+  return vote;
+}
+
+FenceFaults& FenceFaults::operator|=(const FenceFaults& other) {
+  exited_ranks |= other.exited_ranks;
+  dead_ranks |= other.dead_ranks;
+  is_limit_exceeded = is_limit_exceeded || other.is_limit_exceeded;
+  return *this;
+}
+
+uint64_t get_fence_subject(const IndexSet& participants) {
+  const std::span ranges(participants.get_ranges());
+  return XXH3_64bits(ranges.data(), ranges.size_bytes()) | kFenceSubjectBit;
+}
+
+bool is_fence_subject(uint64_t subject) { return (subject & kFenceSubjectBit) != 0; }
+
+void register_fence_votes(Reducer& reducer) {
+  reducer.set_merge_function<wire::FenceEnterVoteT>(merge_enter_votes);
+  reducer.set_merge_function<wire::FenceConfirmVoteT>(merge_confirm_votes);
+}
+
+uint64_t get_sequence_after_trim(const wire::FenceTrimT& trim, uint64_t subject) {
+  const auto fence =
+      std::ranges::lower_bound(trim.open_fences, subject, {}, &wire::FenceId::subject);
+  const bool is_open = fence != trim.open_fences.end() && fence->subject() == subject;
+  return is_open ? fence->sequence() : trim.first_sequence;
+}
+
+// TODO: retire them once Reducer can select ballots by predicate. The root ignores them.
+void retire_trimmed_votes(Reducer& /*reducer*/, const wire::FenceTrimT& /*trim*/) {}
+
+}  // namespace banyan

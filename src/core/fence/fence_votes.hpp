@@ -1,0 +1,36 @@
+// The contents of a fence's votes, and how they merge on the way to the root.
+#pragma once
+
+#include "core/store/fence_id.hpp"
+#include "wire/fence_generated.h"
+
+namespace banyan {
+
+// Limit on the block bytes in one enter vote, and so on those that pass through the root.
+inline constexpr size_t kMaxInlineBytes = size_t{32} << 10;
+
+// Reasons why a fence cannot succeed.
+struct FenceFaults {
+  IndexSet exited_ranks;  // finalized or exited without entering
+  IndexSet dead_ranks;
+  bool is_limit_exceeded = false;
+
+  static FenceFaults from_wire(const wire::FenceConfirmVoteT& vote);
+  wire::FenceConfirmVoteT to_wire() const;
+  bool empty() const { return exited_ranks.empty() && dead_ranks.empty() && !is_limit_exceeded; }
+  FenceFaults& operator|=(const FenceFaults& other);
+};
+
+// The FenceId::subject of the fences over `participants`.
+uint64_t get_fence_subject(const IndexSet& participants);
+// Tells fences' ballots from those of other protocols.
+bool is_fence_subject(uint64_t subject);
+
+void register_fence_votes(Reducer& reducer);
+
+// The sequence number with which the set `subject` continues after `trim`.
+uint64_t get_sequence_after_trim(const wire::FenceTrimT& trim, uint64_t subject);
+// Also removes the ballots left by votes that crossed their fence's decision on the way up.
+void retire_trimmed_votes(Reducer& reducer, const wire::FenceTrimT& trim);
+
+}  // namespace banyan

@@ -41,7 +41,7 @@ class ProcessRankHost : public RankHost {
   void start_reaping_orphans();
   void wait_for_child_signal();
 
-  std::shared_ptr<RankHostContext> context_;
+  std::unique_ptr<RankHostContext> context_;
   std::map<JobId, std::shared_ptr<JobProcesses>> jobs_;
   std::optional<asio::signal_set> child_signal_;
 };

@@ -1,0 +1,260 @@
+#include "daemon/ranks/job_processes.hpp"
+
+#include <poll.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "os/descendants.hpp"
+
+namespace banyan {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Keeps the spawn thread busy without attaching a whole node's ranks in one event.
+constexpr uint32_t kMaxSpawningCount = 8;
+constexpr milliseconds kSpawnFlushTimeout{100};
+constexpr milliseconds kOutputGracePeriod{1000};
+// Backpressure extends the grace period, but not for a descendant that writes without end.
+constexpr size_t kMaxLateOutputSizePerRank = size_t{1} << 20;
+// The delay doubles. A descendant that outlasts the maximum does not respond to SIGKILL.
+constexpr milliseconds kFirstKillRetryDelay{1};
+constexpr milliseconds kMaxKillRetryDelay{2048};
+
+}  // namespace
+
+template <typename Function>
+auto JobProcesses::bind_weakly(Function function) {
+  return [weak_self = weak_from_this(), function = std::move(function)](auto&&... arguments) {
+    if (const auto self = weak_self.lock()) {
+      function(std::forward<decltype(arguments)>(arguments)...);
+    }
+  };
+}
+
+JobProcesses::JobProcesses(RankHostContext& context, const Job& job)
+    : context_(context),
+      job_(&job),
+      job_id_(job.id),
+      spawner_(std::make_shared<RankSpawner>(job, context.node)),
+      timer_(context.io_context) {
+  for (const Rank rank : job.local_ranks.to_vector()) ranks_.push_back({.rank = rank});
+}
+
+void JobProcesses::prepare_job(RankHost::Completion completion) {
+  completion_ = std::move(completion);
+  const auto on_resolved = bind_weakly([this](const auto& error) { run_completion(error); });
+  context_.spawn_thread.submit_task([spawner = spawner_, on_resolved] {
+    return [on_resolved, error = spawner->resolve_programs()] { on_resolved(error); };
+  });
+}
+
+void JobProcesses::start_ranks(RankHost::Completion completion) {
+  completion_ = std::move(completion);
+  state_ = State::kRunning;
+  ++context_.active_job_count;
+  submit_spawns();
+  advance_state();
+}
+
+void JobProcesses::signal_ranks(int signal_number) {
+  std::erase(sent_signals_, signal_number);
+  sent_signals_.push_back(signal_number);
+  for (const LocalRank& local : ranks_) {
+    if (local.running) local.running->process.signal_group(signal_number);
+  }
+  advance_state();
+}
+
+void JobProcesses::poll_ranks() {
+  // A rank can run, and terminate, before the result of its spawn has reached this thread.
+  if (spawning_count_ > 0) context_.spawn_thread.flush_continuations(kSpawnFlushTimeout);
+
+  std::vector<pollfd> requests;
+  requests.reserve(ranks_.size());
+  for (const LocalRank& local : ranks_) {
+    requests.push_back({local.running ? local.running->process.get_pidfd() : -1, POLLIN, 0});
+  }
+  if (TEMP_FAILURE_RETRY(::poll(requests.data(), requests.size(), 0)) == 0) return;
+  for (LocalRank& local : ranks_) report_exit(local);
+}
+
+void JobProcesses::remove_job() {
+  job_ = nullptr;
+  completion_ = nullptr;
+  if (state_ == State::kPreparing || state_ == State::kDrained) return;
+  context_.removed_jobs.push_back(shared_from_this());
+  signal_ranks(SIGKILL);
+  for (LocalRank& local : ranks_) {
+    detach_rank(local);
+    for (const auto& pipe : local.pipes) pipe->close();
+  }
+}
+
+void JobProcesses::submit_spawns() {
+  while (completion_ && submitted_count_ < ranks_.size() && spawning_count_ < kMaxSpawningCount) {
+    submit_spawn(submitted_count_++);
+  }
+  if (spawning_count_ == 0) run_completion(std::nullopt);
+}
+
+void JobProcesses::submit_spawn(uint32_t local_rank) {
+  LocalRank& local = ranks_[local_rank];
+  RankInheritance inheritance;
+  local.is_attached = true;
+  try {
+    for (auto* front_end : context_.front_ends) {
+      front_end->attach_rank(*job_, local.rank, inheritance);
+    }
+  } catch (const std::system_error& error) {
+    fail_start(local, {kLaunchFailureStatus, error.what()});
+    return;
+  }
+  ++spawning_count_;
+  const auto on_result = bind_weakly(
+      [this, &local](RankSpawner::Result& result) { handle_spawn_result(local, result); });
+  context_.spawn_thread.submit_task([spawner = spawner_, rank = local.rank, local_rank,
+                                     inheritance = std::move(inheritance), on_result] {
+    auto result =
+        std::make_shared<RankSpawner::Result>(spawner->spawn_rank(rank, local_rank, inheritance));
+    return [on_result, result = std::move(result)] { on_result(*result); };
+  });
+}
+
+void JobProcesses::handle_spawn_result(LocalRank& local, RankSpawner::Result& result) {
+  --spawning_count_;
+  if (auto* spawned = std::get_if<SpawnedRank>(&result)) {
+    watch_process(local, std::move(spawned->process));
+    watch_pipe(local, std::move(spawned->stdout_pipe), false);
+    watch_pipe(local, std::move(spawned->stderr_pipe), true);
+  } else {
+    fail_start(local, std::get<LaunchError>(result));
+  }
+  submit_spawns();
+  advance_state();
+}
+
+void JobProcesses::watch_process(LocalRank& local, os::Process process) {
+  for (const int signal_number : sent_signals_) process.signal_group(signal_number);
+  local.running = std::make_unique<RunningProcess>(context_.io_context, std::move(process));
+  ++running_count_;
+  wait_for_exit(local);
+}
+
+void JobProcesses::wait_for_exit(LocalRank& local) {
+  local.running->pidfd.async_wait(asio::posix::descriptor_base::wait_read,
+                                  bind_weakly([this, &local](const std::error_code& /*error*/) {
+                                    report_exit(local);
+                                    // A traced process can be reaped only after its debugger.
+                                    if (local.running) wait_for_exit(local);
+                                  }));
+}
+
+void JobProcesses::watch_pipe(LocalRank& local, os::FileDescriptor read_end, bool is_stderr) {
+  if (job_ == nullptr) return;
+  OutputPipe::Callbacks callbacks;
+  callbacks.on_data = bind_weakly([this, rank = local.rank, is_stderr](Bytes data) {
+    if (state_ == State::kAwaitingOutput) late_output_size_ += data.size();
+    if (job_ != nullptr) context_.events.on_rank_output(job_id_, rank, is_stderr, std::move(data));
+  });
+  callbacks.on_closed = bind_weakly([this] {
+    --open_pipe_count_;
+    advance_state();
+  });
+  ++open_pipe_count_;
+  local.pipes.push_back(std::make_shared<OutputPipe>(context_.io_context, std::move(read_end),
+                                                     context_.flow_control, std::move(callbacks)));
+  local.pipes.back()->wait_for_data();
+}
+
+void JobProcesses::fail_start(LocalRank& local, const LaunchError& error) {
+  detach_rank(local);
+  run_completion(
+      LaunchError{error.exit_status, "rank " + std::to_string(local.rank) + ": " + error.reason});
+}
+
+void JobProcesses::run_completion(const std::optional<LaunchError>& error) {
+  if (completion_) std::exchange(completion_, nullptr)(error);
+}
+
+void JobProcesses::detach_rank(LocalRank& local) {
+  if (!std::exchange(local.is_attached, false)) return;
+  for (auto* front_end : context_.front_ends) front_end->detach_rank(job_id_, local.rank);
+}
+
+// Does nothing unless the rank has terminated and is not yet reported.
+void JobProcesses::report_exit(LocalRank& local) {
+  if (!local.running) return;
+  const auto exit = local.running->process.poll_exit();
+  if (!exit) return;
+  local.running.reset();
+  for (const auto& pipe : local.pipes) pipe->read_buffered_data();
+  detach_rank(local);
+  if (job_ != nullptr) {
+    context_.events.on_rank_exited(job_id_, local.rank, {exit->exit_code, exit->signal_number});
+  }
+  --running_count_;
+  advance_state();
+}
+
+void JobProcesses::advance_state() {
+  if (state_ == State::kRunning && !completion_ && spawning_count_ == 0 && running_count_ == 0) {
+    state_ = State::kAwaitingOutput;
+    if (open_pipe_count_ > 0) start_grace_period();
+  }
+  if (state_ == State::kAwaitingOutput &&
+      (open_pipe_count_ == 0 || std::ranges::count(sent_signals_, SIGKILL) > 0)) {
+    start_killing_descendants();
+  }
+  if (state_ == State::kFlushingOutput && open_pipe_count_ == 0) {
+    state_ = State::kDrained;
+    std::erase(context_.removed_jobs, shared_from_this());
+    if (job_ != nullptr) context_.events.on_job_drained(job_id_);
+  }
+}
+
+void JobProcesses::start_grace_period() {
+  timer_.expires_after(kOutputGracePeriod);
+  timer_.async_wait(bind_weakly([this, resume_count = context_.flow_control.get_resume_count()](
+                                    const std::error_code& error) {
+    if (error || state_ != State::kAwaitingOutput) return;
+    const auto& flow_control = context_.flow_control;
+    const bool was_paused =
+        flow_control.is_paused() || flow_control.get_resume_count() != resume_count;
+    if (was_paused && late_output_size_ < kMaxLateOutputSizePerRank * ranks_.size()) {
+      start_grace_period();
+    } else {
+      start_killing_descendants();
+      advance_state();
+    }
+  }));
+}
+
+void JobProcesses::start_killing_descendants() {
+  state_ = State::kKillingDescendants;
+  --context_.active_job_count;
+  kill_descendants(kFirstKillRetryDelay);
+}
+
+// With the ranks gone, every remaining descendant is an orphan or below one. An orphan that has
+// replaced its environment belongs to no identifiable job, and is killed when no job is active.
+void JobProcesses::kill_descendants(milliseconds retry_delay) {
+  const size_t orphan_count = os::kill_orphans([this](pid_t pid) {
+    return context_.active_job_count == 0 || has_job_environment(pid, job_id_);
+  });
+  if (orphan_count > 0 && retry_delay <= kMaxKillRetryDelay) {
+    timer_.expires_after(retry_delay);
+    timer_.async_wait(bind_weakly([this, retry_delay](const std::error_code& /*error*/) {
+      kill_descendants(2 * retry_delay);
+      advance_state();
+    }));
+    return;
+  }
+  for (const LocalRank& local : ranks_) {
+    for (const auto& pipe : local.pipes) pipe->close_after_buffered_data();
+  }
+  state_ = State::kFlushingOutput;
+}
+
+}  // namespace banyan

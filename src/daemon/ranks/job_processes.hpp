@@ -1,0 +1,113 @@
+// One job's processes on this node, from the check of its programs to on_job_drained:
+//
+//   kPreparing           until start_ranks
+//   kRunning             until every rank that was executed has exited
+//   kAwaitingOutput      until the pipes close, or for a grace period in which a descendant such as
+//                        `tee` can write its last output
+//   kKillingDescendants  until none of the job's orphans is left
+//   kFlushingOutput      until what the pipes hold is reported
+//   kDrained
+#pragma once
+
+#include <asio/steady_timer.hpp>
+#include <memory>
+#include <vector>
+
+#include "daemon/ranks/output_pipe.hpp"
+#include "daemon/ranks/rank_spawner.hpp"
+#include "daemon/ranks/spawn_thread.hpp"
+
+namespace banyan {
+
+// What the jobs of one daemon share.
+struct RankHostContext {
+  RankHostContext(asio::io_context& io_context, RankEvents& events, NodeIndex node)
+      : io_context(io_context), events(events), node(node), spawn_thread(io_context) {}
+
+  asio::io_context& io_context;
+  RankEvents& events;
+  NodeIndex node;
+  std::vector<RankFrontEnd*> front_ends;
+  OutputFlowControl flow_control;
+  size_t active_job_count = 0;  // in kRunning or kAwaitingOutput
+  // Removed jobs stay here until they are drained, since their processes must still be reaped.
+  std::vector<std::shared_ptr<class JobProcesses>> removed_jobs;
+  SpawnThread spawn_thread;
+};
+
+// The public functions are those of RankHost. The caller must hold a shared_ptr during each call,
+// because an event may remove the job.
+class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
+ public:
+  JobProcesses(RankHostContext& context, const Job& job);
+
+  void prepare_job(RankHost::Completion completion);
+  void start_ranks(RankHost::Completion completion);
+  void signal_ranks(int signal_number);
+  void poll_ranks();
+  void remove_job();
+
+ private:
+  enum class State {
+    kPreparing,
+    kRunning,
+    kAwaitingOutput,
+    kKillingDescendants,
+    kFlushingOutput,
+    kDrained
+  };
+
+  struct RunningProcess {
+    RunningProcess(asio::io_context& io_context, os::Process spawned)
+        : process(std::move(spawned)), pidfd(io_context, process.get_pidfd()) {}
+    ~RunningProcess() { pidfd.release(); }
+
+    os::Process process;
+    asio::posix::stream_descriptor pidfd;
+  };
+
+  struct LocalRank {
+    Rank rank = 0;
+    bool is_attached = false;
+    std::unique_ptr<RunningProcess> running;
+    std::vector<std::shared_ptr<OutputPipe>> pipes;
+  };
+
+  // Wraps `function` so that it runs only if this object still exists, and keeps it alive
+  // meanwhile.
+  template <typename Function>
+  auto bind_weakly(Function function);
+
+  void submit_spawns();
+  void submit_spawn(uint32_t local_rank);
+  void handle_spawn_result(LocalRank& local, RankSpawner::Result& result);
+  void watch_process(LocalRank& local, os::Process process);
+  void wait_for_exit(LocalRank& local);
+  void watch_pipe(LocalRank& local, os::FileDescriptor read_end, bool is_stderr);
+  void fail_start(LocalRank& local, const LaunchError& error);
+  void run_completion(const std::optional<LaunchError>& error);
+  void detach_rank(LocalRank& local);
+  void report_exit(LocalRank& local);
+
+  void advance_state();
+  void start_grace_period();
+  void start_killing_descendants();
+  void kill_descendants(std::chrono::milliseconds retry_delay);
+
+  RankHostContext& context_;
+  const Job* job_;  // nullptr once removed, after which nothing is reported
+  JobId job_id_;
+  std::shared_ptr<RankSpawner> spawner_;
+  std::vector<LocalRank> ranks_;  // indexed by local rank; never resized
+  State state_ = State::kPreparing;
+  RankHost::Completion completion_;  // of prepare_job or start_ranks, while that is in progress
+  std::vector<int> sent_signals_;    // repeated for ranks executed later; no duplicates
+  uint32_t submitted_count_ = 0;
+  uint32_t spawning_count_ = 0;
+  uint32_t running_count_ = 0;
+  uint32_t open_pipe_count_ = 0;
+  size_t late_output_size_ = 0;  // read in kAwaitingOutput
+  asio::steady_timer timer_;
+};
+
+}  // namespace banyan

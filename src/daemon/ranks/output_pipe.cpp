@@ -1,0 +1,94 @@
+#include "daemon/ranks/output_pipe.hpp"
+
+#include <array>
+
+namespace banyan {
+namespace {
+
+constexpr size_t kReadSize = size_t{64} << 10;
+// Enough to empty a pipe of the default fs.pipe-max-size, 1 MiB, and see its end of file.
+constexpr int kMaxBufferedReadCount = 17;
+
+}  // namespace
+
+void OutputFlowControl::set_paused(bool is_paused) {
+  const bool was_paused = std::exchange(is_paused_, is_paused);
+  if (is_paused || !was_paused) return;
+  ++resume_count_;
+  for (const auto& paused_pipe : std::exchange(pipes_, {})) {
+    if (const auto pipe = paused_pipe.lock()) pipe->wait_for_data();
+  }
+}
+
+OutputPipe::OutputPipe(asio::io_context& io_context, os::FileDescriptor read_end,
+                       OutputFlowControl& flow_control, Callbacks callbacks)
+    : descriptor_(io_context, read_end.release()),
+      flow_control_(flow_control),
+      callbacks_(std::move(callbacks)) {
+  descriptor_.non_blocking(true);
+}
+
+void OutputPipe::wait_for_data() {
+  if (!descriptor_.is_open()) return;
+  descriptor_.async_wait(asio::posix::descriptor_base::wait_read,
+                         [weak_self = weak_from_this()](const std::error_code& error) {
+                           const auto self = weak_self.lock();
+                           if (self && !error) self->handle_readable();
+                         });
+}
+
+void OutputPipe::read_buffered_data() {
+  for (int read_count = 0; read_count < kMaxBufferedReadCount; ++read_count) {
+    if (!read_once()) return;
+  }
+}
+
+void OutputPipe::close_after_buffered_data() {
+  if (!descriptor_.is_open()) return;
+  remaining_size_ = get_buffered_size();
+  if (remaining_size_ == 0U) close();
+}
+
+void OutputPipe::close() {
+  if (!descriptor_.is_open()) return;
+  descriptor_.close();
+  if (is_inside_line_) callbacks_.on_data({});
+  callbacks_.on_closed();
+}
+
+void OutputPipe::handle_readable() {
+  const bool was_paused = flow_control_.is_paused();
+  read_once();
+  if (was_paused && descriptor_.is_open()) {
+    flow_control_.add_paused_pipe(weak_from_this());
+  } else {
+    wait_for_data();
+  }
+}
+
+bool OutputPipe::read_once() {
+  if (!descriptor_.is_open()) return false;
+  // A pause holds back data, but not the end of an empty pipe.
+  if (flow_control_.is_paused() && get_buffered_size() > 0) return false;
+
+  std::array<uint8_t, kReadSize> buffer;
+  std::error_code error;
+  const size_t size =
+      descriptor_.read_some(asio::buffer(buffer, remaining_size_.value_or(kReadSize)), error);
+  if (error == asio::error::would_block) return false;
+  if (size > 0) {
+    is_inside_line_ = buffer[size - 1] != '\n';
+    if (remaining_size_) *remaining_size_ -= size;
+    callbacks_.on_data(Bytes::copy_from({buffer.data(), size}));
+  }
+  if (error || remaining_size_ == 0U) close();
+  return descriptor_.is_open();
+}
+
+size_t OutputPipe::get_buffered_size() {
+  asio::posix::descriptor_base::bytes_readable command;
+  descriptor_.io_control(command);
+  return command.get();
+}
+
+}  // namespace banyan

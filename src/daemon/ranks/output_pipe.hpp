@@ -1,0 +1,65 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/posix/stream_descriptor.hpp>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "os/file_descriptor.hpp"
+#include "wire/bytes.hpp"
+
+namespace banyan {
+
+class OutputPipe;
+
+// Pauses and resumes all of a daemon's pipes. They resume in the order in which they became
+// readable, so that sustained backpressure starves no rank.
+class OutputFlowControl {
+ public:
+  bool is_paused() const { return is_paused_; }
+  uint64_t get_resume_count() const { return resume_count_; }
+  void set_paused(bool is_paused);
+  void add_paused_pipe(std::weak_ptr<OutputPipe> pipe) { pipes_.push_back(std::move(pipe)); }
+
+ private:
+  bool is_paused_ = false;
+  uint64_t resume_count_ = 0;
+  std::vector<std::weak_ptr<OutputPipe>> pipes_;
+};
+
+// The read end of a rank's stdout or stderr. Must be owned by a shared_ptr.
+class OutputPipe : public std::enable_shared_from_this<OutputPipe> {
+ public:
+  struct Callbacks {
+    std::function<void(Bytes)> on_data;  // as in wire::RankOutput
+    std::function<void()> on_closed;
+  };
+
+  OutputPipe(asio::io_context& io_context, os::FileDescriptor read_end,
+             OutputFlowControl& flow_control, Callbacks callbacks);
+
+  // Starts reading, or resumes after a pause.
+  void wait_for_data();
+  // Reports what the pipe holds before it returns, unless reading is or becomes paused.
+  void read_buffered_data();
+  // Ends the stream after the bytes that the pipe holds now, even if a writer remains.
+  void close_after_buffered_data();
+  // Ends the stream now.
+  void close();
+
+ private:
+  void handle_readable();
+  // Returns whether more data may be available at once.
+  bool read_once();
+  size_t get_buffered_size();
+
+  asio::posix::stream_descriptor descriptor_;
+  OutputFlowControl& flow_control_;
+  Callbacks callbacks_;
+  std::optional<size_t> remaining_size_;
+  bool is_inside_line_ = false;
+};
+
+}  // namespace banyan

@@ -1,0 +1,55 @@
+#include "cli/cold_launch.hpp"
+
+#include <csignal>
+
+#include "cli/child_reaper.hpp"
+#include "cli/launcher.hpp"
+#include "cli/root_process.hpp"
+#include "net/asio_scheduler.hpp"
+#include "os/descendants.hpp"
+
+namespace banyan::cli {
+namespace {
+
+void set_signals_blocked(bool is_blocked) {
+  sigset_t all_signals;
+  sigfillset(&all_signals);
+  ::pthread_sigmask(is_blocked ? SIG_BLOCK : SIG_UNBLOCK, &all_signals, nullptr);
+}
+
+}  // namespace
+
+RunResult run_cold_launch(const LaunchPlan& plan, const EntryPoints& entry_points) {
+  // Signals stay pending while no handler is installed, before and after the event loop.
+  set_signals_blocked(true);
+  std::signal(SIGCHLD, SIG_DFL);
+  os::become_subreaper();
+  std::vector<pid_t> inherited_pids = list_child_processes();
+  RootProcess root = fork_root(entry_points);
+
+  asio::io_context context;
+  net::AsioScheduler scheduler(context);
+  ChildReaper reaper(
+      context, scheduler,
+      {.root_pid = root.pid,
+       .inherited_pids = std::move(inherited_pids),
+       .owns_all_orphans = plan.tree.options->spawn_method != wire::SpawnMethod::Ssh});
+  int pending_count = 2;  // the reaper and the launcher
+  const auto finish_one = [&] {
+    if (--pending_count == 0) context.stop();
+  };
+  Launcher launcher(context, scheduler, std::move(root.socket), plan.line_options,
+                    {.on_root_silent = [&] { reaper.kill_root(); },
+                     .on_disconnected = [&] { reaper.wait_for_children(finish_one); },
+                     .on_finished = finish_one});
+  launcher.start_tree(plan.tree);
+  for (const wire::JobSpecT& job : plan.jobs) launcher.submit_job(job);
+  if (plan.time_limit) launcher.set_time_limit(*plan.time_limit);
+
+  set_signals_blocked(false);
+  context.run();
+  set_signals_blocked(true);
+  return launcher.get_result();
+}
+
+}  // namespace banyan::cli

@@ -1,0 +1,175 @@
+#include "cli/launcher.hpp"
+
+#include <fmt/format.h>
+
+#include <asio/ip/host_name.hpp>
+#include <csignal>
+#include <cstring>
+
+namespace banyan::cli {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+constexpr Duration kRootCheckInterval = std::chrono::milliseconds(250);
+constexpr Duration kRootTimeout = std::chrono::seconds(8);
+// After a second termination signal. The root sends a heartbeat every second.
+constexpr Duration kForcedRootTimeout = std::chrono::seconds(2);
+
+bool is_signal_ignored(int signal_number) {
+  struct sigaction action {};
+  ::sigaction(signal_number, nullptr, &action);
+  return action.sa_handler == SIG_IGN;
+}
+
+}  // namespace
+
+Launcher::Launcher(asio::io_context& context, Scheduler& scheduler, os::FileDescriptor root_socket,
+                   LineOptions line_options, Callbacks callbacks)
+    : callbacks_(std::move(callbacks)),
+      console_(context, scheduler, line_options,
+               {.on_backpressure = std::bind_front(&Launcher::set_reading_paused, this),
+                .on_error = std::bind_front(&Launcher::handle_write_error, this)}),
+      signals_(context),
+      root_timer_(scheduler),
+      time_limit_timer_(scheduler) {
+  add_frame_handlers();
+  stream_.emplace(context, std::move(root_socket),
+                  net::FrameStream::Callbacks{
+                      .on_frame = std::bind_front(&Launcher::handle_frame, this),
+                      .on_closed = [this] { handle_root_lost("terminated unexpectedly"); }});
+  for (const int signal_number : {SIGINT, SIGTERM, SIGQUIT, SIGUSR1, SIGUSR2}) {
+    signals_.add(signal_number);
+  }
+  if (!is_signal_ignored(SIGHUP)) signals_.add(SIGHUP);  // nohup ignores it
+  std::signal(SIGPIPE, SIG_IGN);
+  watch_signals();
+  watch_root();
+}
+
+void Launcher::start_tree(const wire::TreeSpecT& tree) { send_frame(make_frame(tree)); }
+
+void Launcher::submit_job(const wire::JobSpecT& job) {
+  running_jobs_.insert(job.job_id);
+  send_frame(make_frame(job));
+}
+
+void Launcher::set_time_limit(Duration time_limit) {
+  time_limit_timer_.start(time_limit, [this, time_limit] {
+    console_.enable_stall_timeout();
+    abort_jobs({kTimeLimitStatus,
+                fmt::format("the time limit of {} s expired", Seconds(time_limit).count())},
+               SIGTERM);
+  });
+}
+
+void Launcher::add_frame_handlers() {
+  dispatcher_.add_handler<wire::RankOutput>([this](const wire::RankOutput& output,
+                                                   const Frame& frame) {
+    console_.write_output({output.job_id(), output.rank(), output.is_stderr() ? kStderr : kStdout},
+                          as_string_view(frame.payload.get_span()));
+  });
+  dispatcher_.add_handler<wire::PhaseEndedT>([this](const wire::PhaseEndedT& phase) {
+    result_.phases.push_back({phase.job_id, phase.name, std::chrono::steady_clock::now()});
+  });
+  dispatcher_.add_handler<wire::WarningT>(
+      [this](const wire::WarningT& warning) { console_.write_message(warning.text); });
+  dispatcher_.add_handler<wire::JobFinishedT>(
+      [this](const wire::JobFinishedT& message) { handle_job_finished(message); });
+  dispatcher_.add_handler<wire::RootHeartbeat>([](const wire::RootHeartbeat&) {});
+}
+
+void Launcher::send_frame(Frame frame) {
+  if (stream_) stream_->send_frame(std::move(frame));
+}
+
+void Launcher::handle_frame(const Frame& frame) {
+  root_silence_ = {};
+  if (!dispatcher_.dispatch_frame(frame)) handle_root_lost("sent a malformed frame");
+}
+
+void Launcher::handle_job_finished(const wire::JobFinishedT& message) {
+  if (running_jobs_.erase(message.job_id) == 0) return;
+  result_.finished_jobs.push_back(message);
+  if (result_.outcome.exit_status == 0) result_.outcome = {message.exit_status, message.reason};
+  if (running_jobs_.empty()) disconnect_root();
+}
+
+void Launcher::handle_write_error(OutputStream stream, int error_number) {
+  abort_jobs({error_number == EPIPE ? kSignalStatusBase + SIGPIPE : kLaunchFailureStatus,
+              fmt::format("cannot write to {}: {}", get_stream_name(stream),
+                          std::generic_category().message(error_number))},
+             SIGTERM);
+}
+
+void Launcher::set_reading_paused(bool is_paused) {
+  is_reading_paused_ = is_paused;
+  if (stream_) stream_->set_reading_paused(is_paused);
+}
+
+void Launcher::watch_signals() {
+  signals_.async_wait([this](const std::error_code& error, int signal_number) {
+    if (error) return;
+    watch_signals();
+    handle_signal(signal_number);
+  });
+}
+
+void Launcher::handle_signal(int signal_number) {
+  if (signal_number == SIGUSR1 || signal_number == SIGUSR2) {
+    for (const JobId job_id : running_jobs_) {
+      send_frame(make_frame(wire::SignalJobT{.job_id = job_id, .signal_number = signal_number}));
+    }
+    return;
+  }
+  console_.enable_stall_timeout();
+  ++termination_signal_count_;
+  abort_jobs({kSignalStatusBase + signal_number,
+              fmt::format("the launcher received SIG{}", ::sigabbrev_np(signal_number))},
+             termination_signal_count_ == 1 ? signal_number : SIGKILL);
+}
+
+// Silence is counted in timer ticks, not by the clock, so a pause of the launcher adds one tick.
+void Launcher::watch_root() {
+  root_timer_.start(kRootCheckInterval, [this] {
+    watch_root();
+    if (!is_reading_paused_) root_silence_ += kRootCheckInterval;
+    const Duration timeout = termination_signal_count_ > 1 ? kForcedRootTimeout : kRootTimeout;
+    if (root_silence_ <= timeout) return;
+    callbacks_.on_root_silent();
+    handle_root_lost(fmt::format("was silent for {} s", Seconds(timeout).count()));
+  });
+}
+
+void Launcher::abort_jobs(Outcome cause, int signal_number) {
+  if (!abort_cause_) abort_cause_ = std::move(cause);
+  for (const JobId job_id : running_jobs_) {
+    send_frame(make_frame(wire::AbortJobT{.job_id = job_id,
+                                          .exit_status = abort_cause_->exit_status,
+                                          .reason = abort_cause_->reason,
+                                          .signal_number = signal_number}));
+  }
+}
+
+void Launcher::handle_root_lost(std::string_view detail) {
+  if (!abort_cause_) {
+    abort_cause_ = {kLaunchFailureStatus,
+                    fmt::format("the root daemon on {} {}", asio::ip::host_name(), detail)};
+  }
+  disconnect_root();
+}
+
+void Launcher::disconnect_root() {
+  stream_.reset();
+  root_timer_.cancel();
+  time_limit_timer_.cancel();
+  callbacks_.on_disconnected();
+  // The outcome is final only after the flush, which a write error or a signal can still cut short.
+  console_.flush_output([this] {
+    if (result_.outcome.exit_status == 0 && abort_cause_) result_.outcome = *abort_cause_;
+    if (!result_.outcome.reason.empty()) console_.write_message(result_.outcome.reason);
+    console_.flush_output(callbacks_.on_finished);
+  });
+}
+
+}  // namespace banyan::cli

@@ -1,0 +1,69 @@
+// The launcher's side of wire/launcher.fbs: submits jobs to a root, prints their output, turns
+// signals into requests, and collects the result.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/signal_set.hpp>
+#include <functional>
+#include <optional>
+#include <set>
+
+#include "cli/console.hpp"
+#include "cli/run_result.hpp"
+#include "net/frame_stream.hpp"
+#include "wire/dispatcher.hpp"
+#include "wire/job_spec_generated.h"
+#include "wire/tree_spec_generated.h"
+
+namespace banyan::cli {
+
+class Launcher {
+ public:
+  struct Callbacks {
+    // The root has been silent for longer than its lease. on_disconnected follows.
+    std::function<void()> on_root_silent;
+    // Every job has finished, or the root is lost. The socket is closed.
+    std::function<void()> on_disconnected;
+    // All output is written, and the result is final.
+    std::function<void()> on_finished;
+  };
+
+  Launcher(asio::io_context& context, Scheduler& scheduler, os::FileDescriptor root_socket,
+           LineOptions line_options, Callbacks callbacks);
+
+  void start_tree(const wire::TreeSpecT& tree);
+  void submit_job(const wire::JobSpecT& job);
+  void set_time_limit(Duration time_limit);
+  const RunResult& get_result() const { return result_; }
+
+ private:
+  void add_frame_handlers();
+  void send_frame(Frame frame);
+  void handle_frame(const Frame& frame);
+  void handle_job_finished(const wire::JobFinishedT& message);
+  void handle_write_error(OutputStream stream, int error_number);
+  void set_reading_paused(bool is_paused);
+  void watch_signals();
+  void handle_signal(int signal_number);
+  void watch_root();
+  void abort_jobs(Outcome cause, int signal_number);
+  void handle_root_lost(std::string_view detail);
+  void disconnect_root();
+
+  Callbacks callbacks_;
+  Console console_;
+  Dispatcher<> dispatcher_;
+  std::optional<net::FrameStream> stream_;
+  asio::signal_set signals_;
+  Timer root_timer_;
+  Timer time_limit_timer_;
+  std::set<JobId> running_jobs_;
+  RunResult result_;
+  // The launcher's own first cause. A failure that the root reports takes precedence.
+  std::optional<Outcome> abort_cause_;
+  Duration root_silence_{};
+  bool is_reading_paused_ = false;
+  int termination_signal_count_ = 0;
+};
+
+}  // namespace banyan::cli

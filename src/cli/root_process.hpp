@@ -1,0 +1,19 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include "cli/command_line.hpp"
+#include "os/file_descriptor.hpp"
+
+namespace banyan::cli {
+
+struct RootProcess {
+  pid_t pid = 0;
+  os::FileDescriptor socket;
+};
+
+// Forks the root into its own session, which terminal signals and job control do not reach. Of the
+// caller's descriptors it keeps only stderr. The caller must have one thread and no signal handler.
+RootProcess fork_root(const EntryPoints& entry_points);
+
+}  // namespace banyan::cli

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <chrono>
+#include <string>
+#include <vector>
+
+#include "core/base/types.hpp"
+#include "wire/launcher_generated.h"
+
+namespace banyan::cli {
+
+struct Outcome {
+  int exit_status = 0;
+  std::string reason;
+};
+
+struct PhaseEnd {
+  JobId job_id = 0;  // 0 for a phase of the tree
+  std::string name;
+  std::chrono::steady_clock::time_point time;
+};
+
+struct RunResult {
+  Outcome outcome;  // of the first failure
+  std::vector<PhaseEnd> phases;
+  std::vector<wire::JobFinishedT> finished_jobs;  // incomplete if the root was lost
+};
+
+}  // namespace banyan::cli

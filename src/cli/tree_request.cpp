@@ -1,0 +1,67 @@
+#include "cli/tree_request.hpp"
+
+#include <algorithm>
+#include <asio/ip/host_name.hpp>
+#include <filesystem>
+
+#include "cli/usage_error.hpp"
+
+namespace banyan::cli {
+namespace {
+
+bool is_local_host(const std::string& name) {
+  return name == "localhost" || name == "127.0.0.1" || name == "::1" ||
+         name == asio::ip::host_name();
+}
+
+wire::SpawnMethod select_spawn_method(const TreeRequest& request,
+                                      const std::vector<std::string>& node_hosts) {
+  if (request.spawn_method) return *request.spawn_method;
+  if (request.agent_port != 0 || !request.agent_key.empty()) {
+    return wire::SpawnMethod::Agent;
+  }
+  if (!request.ssh_command && std::ranges::all_of(node_hosts, is_local_host)) {
+    return wire::SpawnMethod::Local;
+  }
+  return wire::SpawnMethod::Ssh;
+}
+
+std::unique_ptr<wire::TreeOptionsT> make_tree_options(const TreeRequest& request,
+                                                      wire::SpawnMethod spawn_method) {
+  if (spawn_method == wire::SpawnMethod::Agent &&
+      (request.agent_port == 0 || request.agent_key.empty())) {
+    throw UsageError("--spawn agent requires --agent-port and --key-file");
+  }
+  const bool is_local = request.hosts.empty() || spawn_method == wire::SpawnMethod::Local;
+  auto options = std::make_unique<wire::TreeOptionsT>();
+  options->radix = request.radix;
+  options->spawn_method = spawn_method;
+  options->ssh_command = request.ssh_command.value_or(std::vector<std::string>{"ssh"});
+  options->daemon_path = std::filesystem::read_symlink("/proc/self/exe");
+  options->agent_port = request.agent_port;
+  options->agent_key = request.agent_key;
+  options->spawn_delay_us = request.spawn_delay.count();
+  options->spawn_concurrency = request.spawn_concurrency;
+  options->first_port = request.port_range.first;
+  options->last_port = request.port_range.last;
+  options->interface = is_local && request.interface.empty() ? "lo" : request.interface;
+  options->nodes_per_host = request.nodes_per_host;
+  return options;
+}
+
+}  // namespace
+
+HostList get_available_hosts(const TreeRequest& request) {
+  return request.hosts.empty() ? HostList{{.name = "localhost"}} : request.hosts;
+}
+
+wire::TreeSpecT make_tree_spec(const TreeRequest& request, std::vector<std::string> node_hosts) {
+  wire::TreeSpecT tree;
+  tree.options = make_tree_options(request, select_spawn_method(request, node_hosts));
+  tree.hosts = std::move(node_hosts);
+  tree.launch_timeout_ms =
+      std::chrono::ceil<std::chrono::milliseconds>(request.launch_timeout).count();
+  return tree;
+}
+
+}  // namespace banyan::cli

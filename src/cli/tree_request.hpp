@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/host_list.hpp"
+#include "cli/value_parsers.hpp"
+#include "core/base/scheduler.hpp"
+#include "wire/tree_spec_generated.h"
+
+namespace banyan::cli {
+
+// What the command line says about a tree.
+struct TreeRequest {
+  HostList hosts;  // empty: this machine, on loopback
+  std::optional<wire::SpawnMethod> spawn_method;
+  Duration launch_timeout = std::chrono::seconds(30);
+  uint32_t nodes_per_host = 1;
+  std::optional<std::vector<std::string>> ssh_command;
+  uint16_t agent_port = 0;
+  std::vector<uint8_t> agent_key;
+  Duration spawn_delay{};
+  uint32_t spawn_concurrency = 0;
+  uint32_t radix = wire::TreeOptionsT{}.radix;
+  PortRange port_range;
+  std::string interface;
+};
+
+// The hosts that ranks may be placed on.
+HostList get_available_hosts(const TreeRequest& request);
+
+// Throws UsageError if the options contradict each other.
+wire::TreeSpecT make_tree_spec(const TreeRequest& request, std::vector<std::string> node_hosts);
+
+}  // namespace banyan::cli

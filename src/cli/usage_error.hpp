@@ -1,0 +1,18 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <stdexcept>
+#include <utility>
+
+namespace banyan::cli {
+
+// Invalid input from the user. The command prints the message and exits with kUsageErrorStatus.
+class UsageError : public std::runtime_error {
+ public:
+  template <typename... Arguments>
+  explicit UsageError(fmt::format_string<Arguments...> format, Arguments&&... arguments)
+      : std::runtime_error(fmt::format(format, std::forward<Arguments>(arguments)...)) {}
+};
+
+}  // namespace banyan::cli

@@ -1,0 +1,111 @@
+#include "cli/value_parsers.hpp"
+
+#include <wordexp.h>
+
+#include <algorithm>
+#include <cctype>
+#include <charconv>
+#include <cmath>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "cli/usage_error.hpp"
+
+namespace banyan::cli {
+namespace {
+
+using UnitTable = std::map<std::string_view, double>;
+
+// As microseconds this is 142 years, which a nanosecond clock can still represent.
+constexpr double kMaxQuantity = 0x1p52;
+
+// Parses a non-negative decimal number followed by a key of `units`, in either case.
+std::optional<uint64_t> parse_quantity(std::string_view text, const UnitTable& units) {
+  double number = 0;
+  const auto [number_end, error] =
+      std::from_chars(text.begin(), text.end(), number, std::chars_format::fixed);
+  if (error != std::errc{}) return std::nullopt;
+  std::string suffix(number_end, text.end());
+  std::ranges::transform(suffix, suffix.begin(),
+                         [](unsigned char character) { return std::tolower(character); });
+  const auto unit = units.find(suffix);
+  if (unit == units.end()) return std::nullopt;
+  const double quantity = number * unit->second;
+  if (std::isnan(quantity) || quantity < 0 || quantity > kMaxQuantity) return std::nullopt;
+  return std::llround(quantity);
+}
+
+Duration parse_clock_duration(std::string_view text) {
+  constexpr uint64_t kMaxHours = 1'000'000;
+  const size_t first = text.find(':');
+  const size_t last = text.rfind(':');
+  return std::chrono::hours(parse_integer(text.substr(0, first), 0, kMaxHours)) +
+         std::chrono::minutes(parse_integer(text.substr(first + 1, last - first - 1), 0, 59)) +
+         std::chrono::seconds(parse_integer(text.substr(last + 1), 0, 59));
+}
+
+}  // namespace
+
+uint64_t parse_integer(std::string_view text, uint64_t minimum, uint64_t maximum) {
+  uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc{} || end != text.end() || value < minimum || value > maximum) {
+    throw UsageError("{:?} is not an integer from {} to {}", text, minimum, maximum);
+  }
+  return value;
+}
+
+Duration parse_duration(std::string_view text) {
+  if (std::ranges::count(text, ':') == 2) return parse_clock_duration(text);
+  const UnitTable units{{"us", 1},   {"ms", 1e3},   {"", 1e6},     {"s", 1e6},
+                        {"m", 60e6}, {"min", 60e6}, {"h", 3600e6}, {"d", 86400e6}};
+  const auto duration_us = parse_quantity(text, units);
+  if (!duration_us) {
+    throw UsageError("{:?} is not a duration such as 50ms, 30s, 10m, 2h or 01:30:00", text);
+  }
+  return Duration(*duration_us);
+}
+
+Duration parse_positive_duration(std::string_view text) {
+  const Duration duration = parse_duration(text);
+  if (duration == Duration::zero()) throw UsageError("{:?} is not a positive duration", text);
+  return duration;
+}
+
+uint64_t parse_size(std::string_view text) {
+  const UnitTable units{{"", 1},         {"b", 1},       {"k", 0x1p10},   {"kb", 0x1p10},
+                        {"kib", 0x1p10}, {"m", 0x1p20},  {"mb", 0x1p20},  {"mib", 0x1p20},
+                        {"g", 0x1p30},   {"gb", 0x1p30}, {"gib", 0x1p30}, {"t", 0x1p40},
+                        {"tb", 0x1p40},  {"tib", 0x1p40}};
+  const uint64_t size_bytes = parse_quantity(text, units).value_or(0);
+  if (size_bytes == 0)
+    throw UsageError("{:?} is not a positive size such as 64K, 512M or 4G", text);
+  return size_bytes;
+}
+
+uint16_t parse_port(std::string_view text) {
+  return static_cast<uint16_t>(parse_integer(text, 1, UINT16_MAX));
+}
+
+PortRange parse_port_range(std::string_view text) {
+  const size_t dash = text.find('-');
+  const uint16_t first = parse_port(text.substr(0, dash));
+  if (dash == std::string_view::npos) return {first, first};
+  return {first, static_cast<uint16_t>(parse_integer(text.substr(dash + 1), first, UINT16_MAX))};
+}
+
+std::vector<std::string> parse_command(const std::string& text) {
+  std::vector<std::string> words;
+  wordexp_t expansion{};
+  if (::wordexp(text.c_str(), &expansion, WRDE_NOCMD | WRDE_UNDEF) == 0) {
+    words.assign(expansion.we_wordv, expansion.we_wordv + expansion.we_wordc);
+    ::wordfree(&expansion);
+  }
+  if (words.empty()) {
+    throw UsageError("{:?} is not a program with arguments; quote special characters", text);
+  }
+  return words;
+}
+
+}  // namespace banyan::cli

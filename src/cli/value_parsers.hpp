@@ -1,0 +1,36 @@
+// Parsers for option values. Each throws UsageError with the text and the expected form.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/base/scheduler.hpp"
+
+namespace banyan::cli {
+
+struct PortRange {
+  uint16_t first = 0;
+  uint16_t last = 0;
+};
+
+// A decimal integer in [minimum, maximum]. Leading zeros do not select octal.
+uint64_t parse_integer(std::string_view text, uint64_t minimum, uint64_t maximum);
+
+// "50ms", "1.5s", "10m", "2h", "1d", "200us", a number of seconds, or "HH:MM:SS".
+Duration parse_duration(std::string_view text);
+Duration parse_positive_duration(std::string_view text);
+
+// A positive number of bytes, with an optional binary unit: "64K", "1.5GiB", "512MB".
+uint64_t parse_size(std::string_view text);
+
+uint16_t parse_port(std::string_view text);
+
+// "FIRST-LAST", or one port.
+PortRange parse_port_range(std::string_view text);
+
+// Splits a command into words by the shell's rules, without running a shell or a substitution.
+std::vector<std::string> parse_command(const std::string& text);
+
+}  // namespace banyan::cli

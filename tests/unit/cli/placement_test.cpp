@@ -1,0 +1,63 @@
+#include "cli/placement.hpp"
+
+#include <gmock/gmock.h>
+
+#include "cli/usage_error.hpp"
+#include "core/topology/job_map.hpp"
+
+namespace banyan::cli {
+namespace {
+
+using testing::ElementsAre;
+
+// Returns "HOST=RANKS" for each node.
+std::vector<std::string> describe_nodes(std::string_view hosts, const PlacementRequest& request) {
+  const Placement placement = place_ranks(parse_host_list(hosts), request);
+  const JobMap map = JobMap::from_blocks(placement.blocks).value();
+  EXPECT_EQ(map.get_rank_count(), placement.rank_count);
+  std::vector<std::string> nodes;
+  for (NodeIndex node = 0; node < placement.node_hosts.size(); ++node) {
+    nodes.push_back(placement.node_hosts[node] + "=" + map.get_ranks(node).to_string());
+  }
+  return nodes;
+}
+
+TEST(Placement, DefaultsToOneRankPerSlot) {
+  EXPECT_THAT(describe_nodes("a,b", {}), ElementsAre("a=0", "b=1"));
+  EXPECT_THAT(describe_nodes("a:3,b,c:2", {}), ElementsAre("a=0-2", "b=3", "c=4-5"));
+}
+
+TEST(Placement, SpreadsRanksOverHostsWithoutSlotCounts) {
+  EXPECT_THAT(describe_nodes("a,b,c", {.rank_count = 7}), ElementsAre("a=0-2", "b=3-4", "c=5-6"));
+}
+
+TEST(Placement, OmitsNodesWithoutRanks) {
+  EXPECT_THAT(describe_nodes("a,b,c", {.rank_count = 2}), ElementsAre("a=0", "b=1"));
+  EXPECT_THAT(describe_nodes("a:4,b:4,c:4", {.rank_count = 5}), ElementsAre("a=0-3", "b=4"));
+}
+
+TEST(Placement, PrefersRanksPerNodeToSlotCounts) {
+  EXPECT_THAT(describe_nodes("a:1,b:9", {.ranks_per_node = 2}), ElementsAre("a=0-1", "b=2-3"));
+}
+
+TEST(Placement, NumbersTheNodesOfAHostConsecutively) {
+  EXPECT_THAT(describe_nodes("a:2,b", {.nodes_per_host = 2}),
+              ElementsAre("a=0-1", "a=2-3", "b=4", "b=5"));
+}
+
+TEST(Placement, DescribesTheLargestJobWithOneBlock) {
+  const Placement placement =
+      place_ranks({{"a"}}, {.ranks_per_node = kMaxRanksPerNode, .nodes_per_host = kMaxNodeCount});
+  EXPECT_EQ(placement.blocks.size(), 1);
+  EXPECT_EQ(placement.rank_count, kMaxNodeCount * kMaxRanksPerNode);
+}
+
+TEST(Placement, RefusesWhatDoesNotFit) {
+  EXPECT_THROW(describe_nodes("a:2,b", {.rank_count = 4}), UsageError);
+  EXPECT_THROW(describe_nodes("a,b", {.rank_count = 5, .ranks_per_node = 2}), UsageError);
+  EXPECT_THROW(describe_nodes("a", {.rank_count = kMaxRanksPerNode + 1}), UsageError);
+  EXPECT_THROW(describe_nodes("a,b", {.nodes_per_host = kMaxNodeCount}), UsageError);
+}
+
+}  // namespace
+}  // namespace banyan::cli

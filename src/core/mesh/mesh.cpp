@@ -7,7 +7,26 @@ Mesh::Mesh(Scheduler& scheduler, std::shared_ptr<const NodeTable> table, NodeInd
       table_(std::move(table)),
       self_(self),
       control_tree_(table_->get_node_count(), table_->radix),
-      data_tree_(control_tree_) {}
+      data_tree_(control_tree_) {
+  update_control_children();
+}
+
+void Mesh::update_control_children() {
+  control_children_.clear();
+  for (const NodeIndex child : control_tree_.get_children(self_)) {
+    control_children_.emplace_back(child, control_tree_.get_subtree(child));
+  }
+}
+
+std::vector<NodeIndex> Mesh::get_control_children(const IndexSet& nodes) const {
+  std::vector<NodeIndex> children;
+  if (control_children_.empty()) return children;
+  const IndexSet live_nodes = nodes - view_.dead_nodes;
+  for (const auto& [child, subtree] : control_children_) {
+    if (live_nodes.intersects(subtree)) children.push_back(child);
+  }
+  return children;
+}
 
 void Mesh::install_view(const View& view) {
   if (view.epoch <= view_.epoch) return;
@@ -17,6 +36,7 @@ void Mesh::install_view(const View& view) {
   control_tree_ =
       Tree(table_->get_node_count(), table_->radix, view.dead_nodes, view.bypassed_nodes);
   data_tree_ = Tree(table_->get_node_count(), table_->radix, view.dead_nodes);
+  update_control_children();
   for (const auto& observer : view_observers_) observer(newly_dead_nodes);
 }
 

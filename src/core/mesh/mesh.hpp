@@ -57,6 +57,10 @@ class Mesh {
   bool is_root() const { return self_ == kRootNode; }
   const View& get_view() const { return view_; }
   const Tree& get_control_tree() const { return control_tree_; }
+  IndexSet get_all_nodes() const { return IndexSet({0, table_->get_node_count()}); }
+  NodeIndex get_control_parent() const { return control_tree_.get_parent(self_); }
+  // The children in the control tree whose subtrees contain a live member of `nodes`.
+  std::vector<NodeIndex> get_control_children(const IndexSet& nodes) const;
   // The control tree without bypasses: it changes only when a node dies.
   const Tree& get_data_tree() const { return data_tree_; }
 
@@ -66,12 +70,15 @@ class Mesh {
   }
 
  private:
+  void update_control_children();
+
   Scheduler& scheduler_;
   std::shared_ptr<const NodeTable> table_;
   NodeIndex self_;
   View view_;
   Tree control_tree_;
   Tree data_tree_;
+  std::vector<std::pair<NodeIndex, IndexRange>> control_children_;  // with their subtrees
   Dispatcher<const Sender&> dispatcher_;
   std::vector<ViewObserver> view_observers_;
   std::function<void()> fenced_out_handler_;

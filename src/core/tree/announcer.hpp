@@ -32,6 +32,7 @@ class Announcer {
     Frame envelope;
   };
 
+  void start_checkpoint_if_due();
   void append_entry(const IndexSet& recipients, const Frame& frame);
   void forward_envelope(const IndexSet& recipients, const Frame& envelope);
 
@@ -39,6 +40,7 @@ class Announcer {
   Dispatcher<> dispatcher_;
   Dispatcher<> relay_dispatcher_;
   uint64_t last_sequence_ = 0;  // the last one announced (root) or handled (node)
+  uint64_t checkpoint_sequence_ = 0;
   std::deque<LogEntry> log_;
   size_t bytes_since_checkpoint_ = 0;
 };

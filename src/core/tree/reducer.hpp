@@ -45,8 +45,10 @@ class Reducer {
   // `voters` contains this node and is the same on every voter. A repeated vote is ignored.
   void cast_vote(const VoteKey& key, const IndexSet& voters, Frame vote);
   // Forgets the ballots of every type under `key`. Call it once the root's decision has arrived.
-  // A relay drops a ballot that never completed when it calls this too, or on the next view change.
   void retire_votes(const VoteKey& key);
+  // Like retire_votes, for a decision that did not wait for all votes. Voters and relays call it;
+  // it also makes the parent drop a vote that crossed the decision on the link.
+  void abandon_votes(const VoteKey& key);
   void retire_job(JobId job_id);
 
   // On the root: handlers of completed ballots.
@@ -65,7 +67,6 @@ class Reducer {
 
   void add_vote(NodeIndex sender, const VoteKey& key, const IndexSet& voters, Frame vote);
   std::set<NodeIndex> get_expected_senders(const IndexSet& voters) const;
-  void retire_range(const BallotId& first, const BallotId& last);
   void resend_votes();
 
   Mesh& mesh_;

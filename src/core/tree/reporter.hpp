@@ -24,9 +24,10 @@ class Reporter {
  public:
   explicit Reporter(Mesh& mesh);
 
-  // On nodes.
-  void send_report(const Frame& frame, Lane lane = Lane::kEvents);
-  size_t get_unacknowledged_bytes(Lane lane) const;
+  // On nodes. Returns the report's sequence number.
+  uint64_t send_report(const Frame& frame, Lane lane = Lane::kEvents);
+  size_t get_unacknowledged_bytes(Lane lane) { return get_state(lane).unacknowledged_bytes; }
+  uint64_t get_acknowledged_sequence(Lane lane) { return get_state(lane).acknowledged_sequence; }
   void set_acknowledgement_handler(std::function<void()> handler) {
     acknowledgement_handler_ = std::move(handler);
   }

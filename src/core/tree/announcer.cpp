@@ -1,0 +1,74 @@
+#include "core/tree/announcer.hpp"
+
+#include "wire/control_tree_generated.h"
+
+namespace banyan {
+namespace {
+
+// Bounds the log, and so what a view change sends again, at the cost of one ballot per interval.
+constexpr size_t kCheckpointIntervalBytes = size_t{64} << 10;
+
+VoteKey get_checkpoint_key(uint64_t sequence) { return {.sequence = sequence}; }
+
+}  // namespace
+
+Announcer::Announcer(Mesh& mesh, Reducer& reducer) : mesh_(mesh) {
+  mesh.get_dispatcher().add_handler<wire::AnnouncementT>(
+      [this](const Sender& sender, const wire::AnnouncementT& announcement, const Frame& envelope) {
+        const auto frame = decode_frame(envelope.payload);
+        if (!frame || mesh_.is_root() || sender.view_epoch != mesh_.get_view().epoch) return;
+        const IndexSet recipients = IndexSet::from_wire(announcement.recipients);
+        forward_envelope(recipients, envelope);
+        if (!recipients.contains(mesh_.get_self())) {
+          relay_dispatcher_.dispatch_frame(*frame);
+        } else if (announcement.sequence > last_sequence_) {
+          last_sequence_ = announcement.sequence;
+          dispatcher_.dispatch_frame(*frame);
+        }
+      });
+  mesh.add_view_observer([this](const IndexSet&) {
+    for (const LogEntry& entry : log_) forward_envelope(entry.recipients, entry.envelope);
+  });
+  dispatcher_.add_handler<wire::CheckpointT>([this, &reducer](const wire::CheckpointT& checkpoint) {
+    reducer.retire_votes(
+        get_checkpoint_key(std::exchange(checkpoint_sequence_, checkpoint.sequence)));
+    reducer.cast_vote(get_checkpoint_key(checkpoint.sequence), mesh_.get_all_nodes(),
+                      make_frame(checkpoint));
+  });
+  reducer.get_dispatcher().add_handler<wire::CheckpointT>(
+      [this](const VoteKey&, const wire::CheckpointT& checkpoint) {
+        while (!log_.empty() && log_.front().sequence <= checkpoint.sequence) log_.pop_front();
+        start_checkpoint_if_due();
+      });
+}
+
+void Announcer::announce_frame(const IndexSet& recipients, const Frame& frame) {
+  append_entry(recipients, frame);
+  bytes_since_checkpoint_ += get_encoded_size(log_.back().envelope);
+  start_checkpoint_if_due();
+}
+
+void Announcer::start_checkpoint_if_due() {
+  const bool is_checkpoint_open = !log_.empty() && log_.front().sequence <= checkpoint_sequence_;
+  if (is_checkpoint_open || bytes_since_checkpoint_ < kCheckpointIntervalBytes) return;
+  bytes_since_checkpoint_ = 0;
+  checkpoint_sequence_ = last_sequence_ + 1;
+  append_entry(mesh_.get_all_nodes(),
+               make_frame(wire::CheckpointT{.sequence = checkpoint_sequence_}));
+}
+
+void Announcer::append_entry(const IndexSet& recipients, const Frame& frame) {
+  const wire::AnnouncementT announcement{.sequence = ++last_sequence_,
+                                         .recipients = recipients.to_wire()};
+  log_.push_back(
+      {announcement.sequence, recipients, make_frame(announcement, encode_frame(frame))});
+  forward_envelope(recipients, log_.back().envelope);
+}
+
+void Announcer::forward_envelope(const IndexSet& recipients, const Frame& envelope) {
+  for (const NodeIndex child : mesh_.get_control_children(recipients)) {
+    mesh_.send_frame(child, Channel::kControl, envelope);
+  }
+}
+
+}  // namespace banyan

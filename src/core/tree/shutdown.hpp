@@ -1,0 +1,35 @@
+// The orderly end of the tree. Failure detection stops from the root down, and processes exit from
+// the leaves up, so no exit looks like a crash. A daemon that the order does not reach ends through
+// failure detection.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "core/mesh/mesh.hpp"
+
+namespace banyan {
+
+class Shutdown {
+ public:
+  struct Callbacks {
+    std::function<void()> on_stopping;
+    // The process may exit once its queued frames are written.
+    std::function<void()> on_stopped;
+  };
+
+  Shutdown(Mesh& mesh, Callbacks callbacks);
+
+  void stop_subtree();
+
+ private:
+  void finish_shutdown();
+
+  Mesh& mesh_;
+  Callbacks callbacks_;
+  bool is_stopping_ = false;
+  std::vector<NodeIndex> running_children_;
+  Timer timeout_;
+};
+
+}  // namespace banyan

@@ -1,0 +1,122 @@
+#include "core/tree/control_tree.hpp"
+
+#include <gtest/gtest.h>
+
+#include "support/simulated_mesh.hpp"
+#include "wire/launcher_generated.h"
+
+namespace banyan {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Any table serves as a test message; `rank` carries the value.
+using Value = wire::RankOutputT;
+
+constexpr uint32_t kNodeCount = 24;
+constexpr uint32_t kStepCount = 300;
+
+class ControlTreeTest : public testing::TestWithParam<uint32_t> {
+ public:
+  ControlTreeTest() {
+    for (NodeIndex node = 0; node < kNodeCount; ++node) nodes.emplace_back(cluster.get_mesh(node));
+  }
+
+  IndexSet draw_nodes(uint32_t count) {
+    IndexSet set;
+    while (count-- > 0) set.insert(random() % kNodeCount);
+    return set;
+  }
+
+  // Runs `step` repeatedly, between deaths, bypasses and pauses, and returns the live nodes.
+  IndexSet run_with_faults(const std::function<void(uint32_t)>& step) {
+    for (uint32_t index = 0; index < kStepCount; ++index) {
+      step(index);
+      const NodeIndex node = random() % kNodeCount;
+      if (random() % 50 == 0) {
+        if (random() % 2 == 0) cluster.silence_node(node);
+        cluster.get_scheduler().schedule_task(
+            5ms, [this, node] { cluster.declare_dead(IndexSet::from_indexes({node})); });
+      }
+      if (random() % 30 == 0) cluster.set_bypassed_nodes(draw_nodes(4));
+      if (random() % 30 == 0) cluster.pause_node(node, 20ms);
+      cluster.get_scheduler().run_for(1ms);
+    }
+    cluster.get_scheduler().run_for(1s);
+    return root.mesh.get_all_nodes() - root.mesh.get_view().dead_nodes;
+  }
+
+  std::mt19937 random{GetParam()};
+  test::SimulatedMeshCluster cluster{
+      {.node_count = kNodeCount, .radix = 2 + GetParam() % 3, .seed = GetParam()}};
+  ControlTree root{cluster.get_mesh(kRootNode)};
+  std::deque<ControlTree> nodes;
+  std::map<NodeIndex, std::vector<uint32_t>> expected;
+  std::map<NodeIndex, std::vector<uint32_t>> received;
+};
+
+TEST_P(ControlTreeTest, AnnouncementsArriveOnceInOrderAndAreTrimmed) {
+  for (NodeIndex node = 0; node < kNodeCount; ++node) {
+    nodes[node].announcer.get_dispatcher().add_handler<Value>(
+        [this, node](const Value& value) { received[node].push_back(value.rank); });
+  }
+  const IndexSet live_nodes = run_with_faults([&](uint32_t index) {
+    const IndexSet recipients = draw_nodes(8);
+    for (const NodeIndex node : recipients.to_vector()) expected[node].push_back(index);
+    root.announcer.announce_frame(
+        recipients, make_frame(Value{.rank = index}, Bytes::move_from(std::string(4096, 'x'))));
+  });
+  for (const NodeIndex node : live_nodes.to_vector()) EXPECT_EQ(received[node], expected[node]);
+  EXPECT_LE(root.announcer.get_log_length(), 16);
+}
+
+TEST_P(ControlTreeTest, ReportsArriveOnceInOrder) {
+  const Lane lane = GetParam() % 2 == 0 ? Lane::kEvents : Lane::kOutput;
+  root.reporter.get_dispatcher().add_handler<Value>([&](NodeIndex origin, const Value& value) {
+    EXPECT_FALSE(root.mesh.get_view().dead_nodes.contains(origin));
+    received[origin].push_back(value.rank);
+  });
+  const IndexSet live_nodes = run_with_faults([&](uint32_t index) {
+    for (const NodeIndex node : draw_nodes(5).to_vector()) {
+      expected[node].push_back(index);
+      nodes[node].reporter.send_report(make_frame(Value{.rank = index}), lane);
+    }
+  });
+  for (const NodeIndex node : live_nodes.to_vector()) {
+    EXPECT_EQ(received[node], expected[node]);
+    EXPECT_EQ(nodes[node].reporter.get_unacknowledged_bytes(lane), 0);
+  }
+}
+
+TEST_P(ControlTreeTest, BallotsCountEachLiveVoterOnce) {
+  const auto add_values = [](Value& total, const Value& vote) { total.rank += vote.rank; };
+  root.reducer.set_merge_function<Value>(add_values);
+  for (ControlTree& node : nodes) node.reducer.set_merge_function<Value>(add_values);
+  std::vector<IndexSet> voters;
+  IndexSet completed_ballots;
+  root.reducer.get_dispatcher().add_handler<Value>([&](const VoteKey& key, const Value& total) {
+    uint32_t expected_total = 0;
+    for (const NodeIndex node :
+         (voters[key.sequence] - root.mesh.get_view().dead_nodes).to_vector()) {
+      expected_total += 1U << node;
+    }
+    EXPECT_EQ(total.rank, expected_total);
+    completed_ballots.insert(key.sequence);
+    for (ControlTree& node : nodes) node.reducer.retire_votes(key);
+  });
+  const IndexSet live_nodes = run_with_faults([&](uint32_t index) {
+    voters.push_back(draw_nodes(6));
+    for (const NodeIndex node : voters.back().to_vector()) {
+      nodes[node].reducer.cast_vote({.job_id = 1, .sequence = index}, voters.back(),
+                                    make_frame(Value{.rank = 1U << node}));
+    }
+  });
+  for (uint32_t index = 0; index < kStepCount; ++index) {
+    EXPECT_TRUE(completed_ballots.contains(index) || (voters[index] & live_nodes).empty());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ControlTreeTest, testing::Range(0U, 60U));
+
+}  // namespace
+}  // namespace banyan

@@ -1,0 +1,224 @@
+#include "core/job/job_coordinator.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+
+namespace banyan {
+namespace {
+
+// After LaunchTimedOut, how long the late nodes have to name themselves.
+constexpr std::chrono::seconds kDiagnosisTimeout{1};
+// After EndJob, how long to wait for processes that SIGKILL does not end.
+constexpr auto kEndTimeout = kTerminationGracePeriod + std::chrono::seconds(10);
+constexpr size_t kMaxNamedHostCount = 4;
+
+}  // namespace
+
+JobCoordinator::JobCoordinator(ControlTree& tree, JobTable& job_table, Ports ports)
+    : tree_(tree), job_table_(job_table), ports_(std::move(ports)) {
+  add_vote_handlers();
+  add_report_handlers();
+  tree.mesh.add_view_observer([this](const IndexSet& newly_dead_nodes) {
+    // handle_lost_nodes may erase the run.
+    for (auto entry = runs_.begin(); entry != runs_.end();)
+      handle_lost_nodes((entry++)->second, newly_dead_nodes);
+  });
+}
+
+void JobCoordinator::add_vote_handlers() {
+  tree_.reducer.set_merge_function<wire::JobDrainedT>(&merge_drained_votes);
+  auto& votes = tree_.reducer.get_dispatcher();
+  votes.add_handler<wire::JobPrepared>([this](const VoteKey& key, const wire::JobPrepared&) {
+    Run* run = find_run(key.job_id);
+    if (run == nullptr || run->phase != Phase::kPreparing) return;
+    run->phase = Phase::kStarting;
+    announce_frame(*run, make_frame(wire::StartJobT{.job_id = key.job_id}));
+    ports_.on_job_prepared();
+    report_phase(key.job_id, "prepared");
+  });
+  votes.add_handler<wire::JobStarted>([this](const VoteKey& key, const wire::JobStarted&) {
+    Run* run = find_run(key.job_id);
+    if (run == nullptr || run->phase != Phase::kStarting) return;
+    run->phase = Phase::kRunning;
+    run->deadline_timer.cancel();
+    report_phase(key.job_id, "started");
+  });
+  votes.add_handler<wire::JobDrainedT>([this](const VoteKey& key, const wire::JobDrainedT& total) {
+    Run* run = find_run(key.job_id);
+    if (run == nullptr) return;
+    run->result.totals = total.totals;
+    run->result.daemon_maximum = total.maximum;
+    finish_job(*run);
+  });
+}
+
+void JobCoordinator::add_report_handlers() {
+  auto& reports = tree_.reporter.get_dispatcher();
+  reports.add_handler<wire::RanksFailedT>(
+      [this](NodeIndex origin, const wire::RanksFailedT& report) {
+        handle_failures(origin, report);
+      });
+  reports.add_handler<wire::AbortJobT>([this](NodeIndex origin, wire::AbortJobT request) {
+    request.reason =
+        fmt::format("{}: {}", describe_nodes(IndexSet::from_indexes({origin})), request.reason);
+    abort_job(request);
+  });
+  reports.add_handler<wire::RankOutput>(
+      [this](NodeIndex, const wire::RankOutput& output, const Frame& frame) {
+        Run* run = find_run(output.job_id());
+        if (run == nullptr) return;
+        run->has_recent_output = true;
+        ports_.send_to_launcher(output.job_id(), frame);
+      });
+}
+
+JobCoordinator::Run* JobCoordinator::find_run(JobId job_id) {
+  const auto entry = runs_.find(job_id);
+  return entry == runs_.end() ? nullptr : &entry->second;
+}
+
+void JobCoordinator::announce_frame(const Run& run, const Frame& frame) {
+  tree_.announcer.announce_frame(run.job.map.get_all_nodes(), frame);
+}
+
+void JobCoordinator::report_phase(JobId job_id, std::string name) const {
+  ports_.send_to_launcher(job_id,
+                          make_frame(wire::PhaseEndedT{.job_id = job_id, .name = std::move(name)}));
+}
+
+void JobCoordinator::submit_job(const wire::JobSpecT& spec, Duration launch_timeout) {
+  const Job* job = job_table_.add_job(spec);
+  if (job == nullptr) {
+    return ports_.send_to_launcher(
+        spec.job_id, make_frame(wire::JobFinishedT{.job_id = spec.job_id,
+                                                   .exit_status = kLaunchFailureStatus,
+                                                   .reason = "the job map or job id is invalid"}));
+  }
+  Run& run = runs_.try_emplace(job->id, *job, tree_.mesh.get_scheduler()).first->second;
+  announce_frame(run, make_frame(spec));
+  run.deadline_timer.start(launch_timeout, [this, &run] { handle_launch_timeout(run); });
+  handle_lost_nodes(run, tree_.mesh.get_view().dead_nodes);
+}
+
+void JobCoordinator::signal_job(const wire::SignalJobT& request) {
+  if (const Run* run = find_run(request.job_id)) announce_frame(*run, make_frame(request));
+}
+
+void JobCoordinator::abort_job(const wire::AbortJobT& request) {
+  Run* run = find_run(request.job_id);
+  if (run == nullptr) return;
+  record_cause(*run, request.exit_status, request.reason);
+  end_job(*run, request.signal_number);
+}
+
+void JobCoordinator::set_output_paused(bool is_paused) {
+  if (std::exchange(is_output_paused_, is_paused) == is_paused) return;
+  for (auto& [job_id, run] : runs_) run.has_recent_output = true;
+  tree_.reporter.set_output_paused(is_paused);
+}
+
+void JobCoordinator::record_cause(Run& run, int exit_status, std::string reason,
+                                  const IndexSet& dead_ranks) {
+  if (run.result.exit_status == 0) {
+    run.result.exit_status = exit_status;
+    run.result.reason = std::move(reason);
+  }
+  if (run.phase != Phase::kEnding) run.failed_ranks |= dead_ranks;
+  run.unannounced_dead_ranks |= dead_ranks - run.job.dead_ranks;
+}
+
+void JobCoordinator::handle_failures(NodeIndex origin, const wire::RanksFailedT& report) {
+  Run* run = find_run(report.job_id);
+  if (run == nullptr) return;
+  record_cause(*run, report.exit_status,
+               fmt::format("rank {} on {} {}", report.rank,
+                           describe_nodes(IndexSet::from_indexes({origin})), report.cause),
+               IndexSet::from_wire(report.dead_ranks));
+  if (report.ends_job) end_job(*run, SIGTERM);
+  if (!run->death_timer.is_pending()) announce_deaths(*run);
+}
+
+void JobCoordinator::handle_lost_nodes(Run& run, const IndexSet& newly_dead_nodes) {
+  const IndexSet lost_nodes = newly_dead_nodes & run.job.map.get_all_nodes();
+  if (lost_nodes.empty()) return;
+  const IndexSet lost_ranks = run.job.map.get_ranks(lost_nodes);
+  const bool is_launching = run.phase < Phase::kRunning;
+  record_cause(run, kLaunchFailureStatus,
+               fmt::format("lost {} with rank{} {}{}", describe_nodes(lost_nodes),
+                           lost_ranks.size() == 1 ? "" : "s", lost_ranks.to_string(),
+                           is_launching ? " during the launch" : ""),
+               lost_ranks);
+  if (is_launching || run.job.spec.failure_policy == wire::FailurePolicy::Abort)
+    end_job(run, SIGTERM);
+  announce_deaths(run);
+  if (tree_.mesh.get_view().dead_nodes.contains(run.job.map.get_all_nodes())) finish_job(run);
+}
+
+void JobCoordinator::handle_launch_timeout(Run& run) {
+  announce_frame(run, make_frame(wire::LaunchTimedOutT{.job_id = run.job.id}));
+  run.deadline_timer.start(kDiagnosisTimeout, [this, &run] {
+    const IndexSet suspects = ports_.get_suspects();
+    record_cause(run, kLaunchFailureStatus,
+                 "the launch timeout expired" +
+                     (suspects.empty() ? "" : ": no response from " + describe_nodes(suspects)));
+    end_job(run, SIGTERM);
+  });
+}
+
+void JobCoordinator::announce_deaths(Run& run) {
+  // After an announcement, further deaths of ranks are collected for this long.
+  constexpr std::chrono::milliseconds kDeathBatchInterval{50};
+  const IndexSet ranks = std::exchange(run.unannounced_dead_ranks, {});
+  if (ranks.empty()) return;
+  announce_frame(run, make_frame(wire::RanksDiedT{.job_id = run.job.id, .ranks = ranks.to_wire()}));
+  job_table_.add_dead_ranks(run.job.id, ranks);
+  run.death_timer.start(kDeathBatchInterval, [this, &run] { announce_deaths(run); });
+}
+
+void JobCoordinator::end_job(Run& run, int signal_number) {
+  if (std::exchange(run.phase, Phase::kEnding) == Phase::kEnding && signal_number != SIGKILL)
+    return;
+  announce_frame(run,
+                 make_frame(wire::EndJobT{.job_id = run.job.id, .signal_number = signal_number}));
+  start_end_timeout(run);
+}
+
+void JobCoordinator::start_end_timeout(Run& run) {
+  run.has_recent_output = false;
+  run.deadline_timer.start(kEndTimeout, [this, &run] {
+    if (is_output_paused_ || run.has_recent_output) return start_end_timeout(run);
+    finish_job(run);
+  });
+}
+
+void JobCoordinator::finish_job(Run& run) {
+  wire::JobFinishedT result = std::move(run.result);
+  result.job_id = run.job.id;
+  result.dead_ranks = run.failed_ranks.to_wire();
+  result.root = ports_.get_statistics();
+  wire::JobDrainedT total{.totals = result.totals};
+  merge_drained_votes(total, {.totals = result.root});
+  result.totals = total.totals;
+  announce_frame(run, make_frame(wire::RemoveJobT{.job_id = result.job_id}));
+  runs_.erase(result.job_id);
+  job_table_.remove_job(result.job_id);
+  tree_.reducer.retire_job(result.job_id);
+  ports_.send_to_launcher(result.job_id, make_frame(result));
+}
+
+std::string JobCoordinator::describe_nodes(const IndexSet& nodes) const {
+  std::vector<std::string> hosts;
+  for (const NodeIndex node : nodes.to_vector()) {
+    std::string host = ports_.get_host_name(node);
+    if (hosts.empty() || hosts.back() != host) hosts.push_back(std::move(host));
+  }
+  if (const size_t host_count = hosts.size(); host_count > kMaxNamedHostCount) {
+    hosts.resize(kMaxNamedHostCount);
+    hosts.push_back(fmt::format("and {} more", host_count - kMaxNamedHostCount));
+  }
+  return fmt::format("{} (node{} {})", fmt::join(hosts, ", "), nodes.size() == 1 ? "" : "s",
+                     nodes.to_string());
+}
+
+}  // namespace banyan

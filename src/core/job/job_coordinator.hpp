@@ -1,0 +1,75 @@
+// The root's side of the job protocol. It decides each job's dead ranks and exit status.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "core/job/job_protocol.hpp"
+#include "core/job/job_table.hpp"
+#include "core/tree/control_tree.hpp"
+
+namespace banyan {
+
+class JobCoordinator {
+ public:
+  struct Ports {
+    // Frames of wire/launcher.fbs.
+    std::function<void(JobId, const Frame&)> send_to_launcher;
+    std::function<std::string(NodeIndex)> get_host_name;
+    // Nodes that failure detection currently cannot reach.
+    std::function<IndexSet()> get_suspects;
+    // Every node of a job has voted.
+    std::function<void()> on_job_prepared;
+    StatisticsSource get_statistics;
+  };
+
+  JobCoordinator(ControlTree& tree, JobTable& job_table, Ports ports);
+
+  void submit_job(const wire::JobSpecT& spec, Duration launch_timeout);
+  void signal_job(const wire::SignalJobT& request);
+  void abort_job(const wire::AbortJobT& request);
+  void report_phase(JobId job_id, std::string name) const;
+  // Stops and resumes the ranks' output, for a launcher that does not keep up.
+  void set_output_paused(bool is_paused);
+
+ private:
+  enum class Phase : uint8_t { kPreparing, kStarting, kRunning, kEnding };
+
+  struct Run {
+    Run(const Job& job, Scheduler& scheduler)
+        : job(job), deadline_timer(scheduler), death_timer(scheduler) {}
+
+    const Job& job;
+    Phase phase = Phase::kPreparing;
+    wire::JobFinishedT result;
+    IndexSet failed_ranks;  // dead ranks, without those that EndJob killed
+    IndexSet unannounced_dead_ranks;
+    bool has_recent_output = false;
+    Timer deadline_timer;  // for the launch, then for the end
+    Timer death_timer;
+  };
+
+  Run* find_run(JobId job_id);
+  void add_vote_handlers();
+  void add_report_handlers();
+  void announce_frame(const Run& run, const Frame& frame);
+  void handle_failures(NodeIndex origin, const wire::RanksFailedT& report);
+  void handle_lost_nodes(Run& run, const IndexSet& newly_dead_nodes);
+  void handle_launch_timeout(Run& run);
+  void announce_deaths(Run& run);
+  void end_job(Run& run, int signal_number);
+  void start_end_timeout(Run& run);
+  void finish_job(Run& run);
+  std::string describe_nodes(const IndexSet& nodes) const;
+
+  static void record_cause(Run& run, int exit_status, std::string reason,
+                           const IndexSet& dead_ranks = {});
+
+  ControlTree& tree_;
+  JobTable& job_table_;
+  Ports ports_;
+  std::map<JobId, Run> runs_;
+  bool is_output_paused_ = false;
+};
+
+}  // namespace banyan

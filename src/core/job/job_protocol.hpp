@@ -1,0 +1,26 @@
+// A job's life on the control tree, between the root's JobCoordinator and each node's JobRunner:
+//
+//   JobSpec (down)     JobPrepared (vote)   programs and directories are checked; nothing runs
+//   StartJob (down)    JobStarted (vote)    ranks are executed; the launch has succeeded
+//   RanksFailed (report), RanksDied (down)  any number of times
+//   AbortJob (report), EndJob (down)        a signal, a grace period, then SIGKILL
+//   JobDrained (vote)  RemoveJob (down)     all ranks have exited and the root has their output
+#pragma once
+
+#include "core/tree/reducer.hpp"
+#include "wire/job_generated.h"
+#include "wire/launcher_generated.h"
+
+namespace banyan {
+
+// From EndJob's signal to SIGKILL.
+inline constexpr std::chrono::seconds kTerminationGracePeriod{5};
+
+// The key of all three ballots; they differ in type.
+inline VoteKey get_job_vote_key(JobId job_id) { return {job_id, UINT64_MAX, UINT64_MAX}; }
+
+void merge_drained_votes(wire::JobDrainedT& total, const wire::JobDrainedT& vote);
+
+using StatisticsSource = std::function<wire::Statistics()>;
+
+}  // namespace banyan

@@ -1,0 +1,245 @@
+#include "core/job/job_runner.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <cstring>
+
+namespace banyan {
+namespace {
+
+// With FailurePolicy::Auto, how long ranks that cannot be told of a death may outlive it.
+constexpr std::chrono::seconds kUnawareRankTimeout{5};
+// After a report of failures, further ones are collected for this long.
+constexpr std::chrono::milliseconds kFailureReportInterval{20};
+
+// Unacknowledged output is limited per node, so that the root holds about this much at most.
+constexpr size_t kTotalOutputWindowBytes = size_t{16} << 20;
+constexpr size_t kMaxOutputWindowBytes = size_t{1} << 20;
+
+std::string describe_exit(RankExit exit, bool is_unfinalized) {
+  if (exit.signal_number == 0) {
+    return fmt::format("exited with status {}{}", exit.exit_code,
+                       is_unfinalized ? " before it finalized" : "");
+  }
+  const char* name = sigabbrev_np(exit.signal_number);
+  return fmt::format("was killed by signal {}{}", exit.signal_number,
+                     name == nullptr ? "" : fmt::format(" (SIG{})", name));
+}
+
+// A failure never yields the exit status 0.
+int get_failure_status(int exit_code) { return std::max(exit_code & 0xff, 1); }
+
+}  // namespace
+
+template <typename Message>
+void JobRunner::add_announcement_handler(void (JobRunner::*handler)(Run&, const Message&)) {
+  tree_.announcer.get_dispatcher().add_handler<Message>([this, handler](const Message& message) {
+    if (Run* run = find_run(message.job_id)) (this->*handler)(*run, message);
+  });
+}
+
+JobRunner::JobRunner(ControlTree& tree, JobTable& job_table, StatisticsSource get_statistics)
+    : tree_(tree),
+      job_table_(job_table),
+      get_statistics_(std::move(get_statistics)),
+      output_window_bytes_(
+          std::min(kTotalOutputWindowBytes / tree.mesh.get_node_table().get_node_count(),
+                   kMaxOutputWindowBytes)) {
+  tree.announcer.get_dispatcher().add_handler<wire::JobSpecT>(
+      [this](const wire::JobSpecT& spec) { prepare_job(spec); });
+  add_announcement_handler(&JobRunner::start_job);
+  add_announcement_handler(&JobRunner::signal_job);
+  add_announcement_handler(&JobRunner::report_slow_launch);
+  add_announcement_handler(&JobRunner::add_dead_ranks);
+  add_announcement_handler(&JobRunner::end_job);
+  add_announcement_handler(&JobRunner::remove_job);
+  tree.reducer.set_merge_function<wire::JobDrainedT>(&merge_drained_votes);
+  tree.announcer.get_relay_dispatcher().add_handler<wire::RemoveJobT>(
+      [this](const wire::RemoveJobT& announcement) {
+        tree_.reducer.retire_job(announcement.job_id);
+      });
+  tree.reporter.set_acknowledgement_handler([this] {
+    update_output_pause();
+    for (auto& [job_id, run] : runs_) vote_if_drained(run);
+  });
+}
+
+JobRunner::Run* JobRunner::find_run(JobId job_id) {
+  const auto entry = runs_.find(job_id);
+  return entry == runs_.end() ? nullptr : &entry->second;
+}
+
+void JobRunner::prepare_job(const wire::JobSpecT& spec) {
+  const Job* job = job_table_.add_job(spec);
+  if (job == nullptr) return;
+  Run& run = runs_.try_emplace(job->id, *job, tree_.mesh.get_scheduler()).first->second;
+  host_->prepare_job(*job, [this, &run](const std::optional<LaunchError>& error) {
+    if (run.phase != Phase::kPreparing) return;
+    run.phase = Phase::kPrepared;
+    finish_launch_step(run, error, make_frame(wire::JobPreparedT{}));
+  });
+}
+
+void JobRunner::start_job(Run& run, const wire::StartJobT& /*announcement*/) {
+  run.phase = Phase::kStarting;
+  host_->start_ranks(run.job, [this, &run](const std::optional<LaunchError>& error) {
+    run.phase = std::max(run.phase, Phase::kRunning);
+    finish_launch_step(run, error, make_frame(wire::JobStartedT{}));
+  });
+}
+
+void JobRunner::finish_launch_step(Run& run, const std::optional<LaunchError>& error, Frame vote) {
+  if (error) return request_abort(run, error->exit_status, error->reason);
+  tree_.reducer.retire_votes(get_job_vote_key(run.job.id));
+  tree_.reducer.cast_vote(get_job_vote_key(run.job.id), run.job.map.get_all_nodes(),
+                          std::move(vote));
+}
+
+void JobRunner::signal_job(Run& run, const wire::SignalJobT& announcement) {
+  if (run.phase >= Phase::kStarting) host_->signal_ranks(run.job.id, announcement.signal_number);
+}
+
+void JobRunner::report_slow_launch(Run& run, const wire::LaunchTimedOutT& /*announcement*/) {
+  if (run.phase != Phase::kPreparing && run.phase != Phase::kStarting) return;
+  request_abort(
+      run, kLaunchFailureStatus,
+      fmt::format("the launch timeout expired while {}",
+                  run.phase == Phase::kPreparing ? "checking the program and working directory"
+                                                 : "starting ranks"));
+}
+
+void JobRunner::add_dead_ranks(Run& run, const wire::RanksDiedT& announcement) {
+  job_table_.add_dead_ranks(run.job.id, IndexSet::from_wire(announcement.ranks));
+  if (run.job.spec.failure_policy != wire::FailurePolicy::Auto) return;
+  run.unaware_rank_timer.start_unless_pending(kUnawareRankTimeout, [this, &run] {
+    const IndexSet unaware_ranks =
+        run.job.local_ranks - run.exited_ranks - run.ranks_receiving_deaths;
+    if (unaware_ranks.empty()) return;
+    request_abort(run, kLaunchFailureStatus,
+                  fmt::format("ranks {} cannot be told of a death", unaware_ranks.to_string()));
+  });
+}
+
+void JobRunner::end_job(Run& run, const wire::EndJobT& announcement) {
+  if (run.phase < Phase::kStarting) return on_job_drained(run.job.id);
+  host_->signal_ranks(run.job.id, announcement.signal_number);
+  host_->signal_ranks(run.job.id, SIGCONT);
+  run.kill_timer.start_unless_pending(kTerminationGracePeriod,
+                                      [this, &run] { host_->signal_ranks(run.job.id, SIGKILL); });
+}
+
+void JobRunner::remove_job(Run& /*run*/, const wire::RemoveJobT& announcement) {
+  runs_.erase(announcement.job_id);
+  host_->remove_job(announcement.job_id);
+  job_table_.remove_job(announcement.job_id);
+  tree_.reducer.retire_job(announcement.job_id);
+}
+
+void JobRunner::on_rank_initialized(JobId job_id, Rank rank, bool receives_deaths) {
+  Run* run = find_run(job_id);
+  if (run == nullptr) return;
+  run->initialized_ranks.insert(rank);
+  if (receives_deaths) run->ranks_receiving_deaths.insert(rank);
+}
+
+void JobRunner::on_rank_finalized(JobId job_id, Rank rank) {
+  if (runs_.contains(job_id)) job_table_.end_local_rank(job_id, rank, /*is_dead=*/false);
+}
+
+void JobRunner::on_rank_aborted(JobId job_id, Rank rank, int exit_code,
+                                const std::string& message) {
+  Run* run = find_run(job_id);
+  if (run == nullptr) return;
+  add_failure(*run, {.job_id = job_id,
+                     .rank = rank,
+                     .exit_status = get_failure_status(exit_code),
+                     .cause = fmt::format("aborted the job with code {}{}{}", exit_code,
+                                          message.empty() ? "" : ": ", message),
+                     .ends_job = true});
+}
+
+void JobRunner::on_rank_exited(JobId job_id, Rank rank, RankExit exit) {
+  Run* run = find_run(job_id);
+  if (run == nullptr) return;
+  run->exited_ranks.insert(rank);
+  const bool is_finalized = run->job.ended_local_ranks.contains(rank);
+  const bool is_unfinalized = !is_finalized && run->initialized_ranks.contains(rank);
+  const int status =
+      exit.signal_number == 0 ? exit.exit_code : kSignalStatusBase + exit.signal_number;
+  const bool is_dead = exit.signal_number != 0 || is_unfinalized || (status != 0 && !is_finalized);
+  if (is_dead || status != 0) {
+    const wire::FailurePolicy policy = run->job.spec.failure_policy;
+    const bool is_fatal =
+        policy == wire::FailurePolicy::Abort ||
+        (policy == wire::FailurePolicy::Auto && !run->ranks_receiving_deaths.contains(rank));
+    wire::RanksFailedT failure{.job_id = job_id,
+                               .rank = rank,
+                               .exit_status = get_failure_status(status),
+                               .cause = describe_exit(exit, is_unfinalized),
+                               .ends_job = is_dead && is_fatal};
+    if (is_dead) failure.dead_ranks.emplace_back(rank, 1);
+    add_failure(*run, std::move(failure));
+  }
+  job_table_.end_local_rank(job_id, rank, is_dead);
+}
+
+void JobRunner::add_failure(Run& run, wire::RanksFailedT failure) {
+  if (auto& batch = run.unreported_failures) {
+    batch->dead_ranks.insert(batch->dead_ranks.end(), failure.dead_ranks.begin(),
+                             failure.dead_ranks.end());
+    batch->ends_job = batch->ends_job || failure.ends_job;
+  } else {
+    batch = std::move(failure);
+  }
+  if (!run.report_timer.is_pending()) report_failures(run);
+}
+
+void JobRunner::report_failures(Run& run) {
+  if (!run.unreported_failures) return;
+  run.last_event_sequence = tree_.reporter.send_report(make_frame(*run.unreported_failures));
+  run.unreported_failures.reset();
+  run.report_timer.start(kFailureReportInterval, [this, &run] { report_failures(run); });
+}
+
+void JobRunner::request_abort(Run& run, int exit_status, std::string reason) {
+  run.last_event_sequence = tree_.reporter.send_report(make_frame(wire::AbortJobT{
+      .job_id = run.job.id, .exit_status = exit_status, .reason = std::move(reason)}));
+}
+
+void JobRunner::on_rank_output(JobId job_id, Rank rank, bool is_stderr, Bytes data) {
+  Run* run = find_run(job_id);
+  if (run == nullptr) return;
+  const wire::RankOutputT header{.job_id = job_id, .rank = rank, .is_stderr = is_stderr};
+  run->last_output_sequence =
+      tree_.reporter.send_report(make_frame(header, std::move(data)), Lane::kOutput);
+  update_output_pause();
+}
+
+void JobRunner::update_output_pause() {
+  const bool is_full =
+      tree_.reporter.get_unacknowledged_bytes(Lane::kOutput) >= output_window_bytes_;
+  if (std::exchange(is_output_paused_, is_full) != is_full) host_->set_output_paused(is_full);
+}
+
+void JobRunner::on_job_drained(JobId job_id) {
+  Run* run = find_run(job_id);
+  if (run == nullptr) return;
+  run->phase = Phase::kDrained;
+  report_failures(*run);
+  vote_if_drained(*run);
+}
+
+void JobRunner::vote_if_drained(Run& run) {
+  if (run.phase != Phase::kDrained ||
+      tree_.reporter.get_acknowledged_sequence(Lane::kEvents) < run.last_event_sequence ||
+      tree_.reporter.get_acknowledged_sequence(Lane::kOutput) < run.last_output_sequence) {
+    return;
+  }
+  const wire::Statistics statistics = get_statistics_();
+  tree_.reducer.cast_vote(
+      get_job_vote_key(run.job.id), run.job.map.get_all_nodes(),
+      make_frame(wire::JobDrainedT{.totals = statistics, .maximum = statistics}));
+}
+
+}  // namespace banyan

@@ -1,0 +1,73 @@
+// A node's side of the job protocol. It decides which local exits are deaths.
+#pragma once
+
+#include <map>
+
+#include "core/job/job_protocol.hpp"
+#include "core/job/rank_host.hpp"
+#include "core/tree/control_tree.hpp"
+
+namespace banyan {
+
+class JobRunner : public RankEvents {
+ public:
+  JobRunner(ControlTree& tree, JobTable& job_table, StatisticsSource get_statistics);
+
+  // Must be called before the first frame is delivered.
+  void set_rank_host(RankHost& host) { host_ = &host; }
+  void poll_ranks(JobId job_id) { host_->poll_ranks(job_id); }
+
+  void on_rank_initialized(JobId job_id, Rank rank, bool receives_deaths) override;
+  void on_rank_finalized(JobId job_id, Rank rank) override;
+  void on_rank_aborted(JobId job_id, Rank rank, int exit_code, const std::string& message) override;
+  void on_rank_exited(JobId job_id, Rank rank, RankExit exit) override;
+  void on_rank_output(JobId job_id, Rank rank, bool is_stderr, Bytes data) override;
+  void on_job_drained(JobId job_id) override;
+
+ private:
+  enum class Phase : uint8_t { kPreparing, kPrepared, kStarting, kRunning, kDrained };
+
+  struct Run {
+    Run(const Job& job, Scheduler& scheduler)
+        : job(job), report_timer(scheduler), unaware_rank_timer(scheduler), kill_timer(scheduler) {}
+
+    const Job& job;
+    Phase phase = Phase::kPreparing;
+    IndexSet initialized_ranks;
+    IndexSet ranks_receiving_deaths;
+    IndexSet exited_ranks;
+    std::optional<wire::RanksFailedT> unreported_failures;
+    uint64_t last_event_sequence = 0;
+    uint64_t last_output_sequence = 0;
+    Timer report_timer;
+    Timer unaware_rank_timer;
+    Timer kill_timer;
+  };
+
+  template <typename Message>
+  void add_announcement_handler(void (JobRunner::*handler)(Run&, const Message&));
+  Run* find_run(JobId job_id);
+  void prepare_job(const wire::JobSpecT& spec);
+  void start_job(Run& run, const wire::StartJobT& announcement);
+  void signal_job(Run& run, const wire::SignalJobT& announcement);
+  void report_slow_launch(Run& run, const wire::LaunchTimedOutT& announcement);
+  void add_dead_ranks(Run& run, const wire::RanksDiedT& announcement);
+  void end_job(Run& run, const wire::EndJobT& announcement);
+  void remove_job(Run& run, const wire::RemoveJobT& announcement);
+  void finish_launch_step(Run& run, const std::optional<LaunchError>& error, Frame vote);
+  void request_abort(Run& run, int exit_status, std::string reason);
+  void add_failure(Run& run, wire::RanksFailedT failure);
+  void report_failures(Run& run);
+  void vote_if_drained(Run& run);
+  void update_output_pause();
+
+  ControlTree& tree_;
+  JobTable& job_table_;
+  StatisticsSource get_statistics_;
+  RankHost* host_ = nullptr;
+  std::map<JobId, Run> runs_;
+  size_t output_window_bytes_;
+  bool is_output_paused_ = false;
+};
+
+}  // namespace banyan

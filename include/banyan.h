@@ -1,4 +1,5 @@
-/* The API of libbanyan, for programs that `banyan run` starts. */
+/* The API of libbanyan, for programs that `banyan run` starts. The library starts no thread. Every
+   function is thread-safe, and a blocked call never blocks another thread's. */
 #ifndef BANYAN_H
 #define BANYAN_H
 
@@ -13,6 +14,11 @@ typedef uint32_t banyan_rank_t;
 typedef uint64_t banyan_request_t;
 #define BANYAN_ANY_RANK UINT32_MAX
 #define BANYAN_NO_TIMEOUT (-1)
+
+/* Limits, in bytes. The key size excludes the terminating null character. */
+#define BANYAN_MAX_KEY_SIZE 255
+#define BANYAN_MAX_VALUE_SIZE 16777216
+#define BANYAN_MAX_MESSAGE_SIZE 16777216
 
 typedef enum {
   BANYAN_OK = 0,
@@ -44,11 +50,13 @@ typedef struct {
   uint64_t job_map_hash;
 } banyan_job_info_t;
 
+/* Returns BANYAN_ERR_DISCONNECTED outside `banyan run` and after banyan_finalize. */
 banyan_status_t banyan_init(void);
 banyan_status_t banyan_finalize(void); /* flushes; reports failed sends not yet reported */
 banyan_status_t banyan_get_job_info(banyan_job_info_t* info);
 banyan_status_t banyan_get_node_index(banyan_rank_t rank, uint32_t* node_index);
 const char* banyan_strerror(banyan_status_t status);
+/* Ends the whole job and does not return. message may be NULL. */
 void banyan_abort(int exit_code, const char* message);
 
 /* A get sees the owner's value as of the last successful fence that both took part in, or a newer
@@ -78,7 +86,8 @@ void banyan_free_message(banyan_message_t* message);
 /* The epoch is 0 while no rank is dead. */
 banyan_status_t banyan_get_dead_ranks(banyan_rank_set_t* dead_ranks, uint64_t* epoch);
 banyan_status_t banyan_wait_for_failure(uint64_t known_epoch, int timeout_ms);
-/* Level-triggered: readable while a message, an outcome or an unread view is waiting. */
+/* Level-triggered: readable while a message, an outcome or an unread view is waiting. The library
+   owns the descriptor: only poll it. Returns -1 on failure. */
 int banyan_get_event_fd(void);
 
 #ifdef __cplusplus

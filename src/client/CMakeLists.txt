@@ -1,0 +1,18 @@
+# libbanyan is loaded by every rank, so it depends on libc alone. It compiles the few sources that
+# it shares with the daemon itself, without exceptions, and runtime_support.cpp keeps the C++
+# runtime's exception machinery and static initializers out of the link.
+file(GLOB sources CONFIGURE_DEPENDS *.[ch]pp)
+add_library(banyan_client SHARED ${sources} ../core/base/index_set.cpp ../core/topology/job_map.cpp
+                                 ../wire/frame.cpp ../wire/frame_reader.cpp)
+set(version_script ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+set_target_properties(banyan_client PROPERTIES OUTPUT_NAME banyan SOVERSION ${PROJECT_VERSION_MAJOR}
+                                               LINK_DEPENDS ${version_script})
+target_include_directories(banyan_client PUBLIC ${PROJECT_SOURCE_DIR}/include)
+target_compile_options(banyan_client PRIVATE -fno-exceptions -fno-rtti -fno-semantic-interposition
+                                             -fvisibility-inlines-hidden)
+target_link_libraries(banyan_client PRIVATE banyan_schemas)
+target_link_options(banyan_client PRIVATE -static-libstdc++ -static-libgcc
+                    LINKER:--version-script=${version_script})
+
+install(TARGETS banyan_client LIBRARY DESTINATION lib)
+install(FILES ${PROJECT_SOURCE_DIR}/include/banyan.h DESTINATION include)

@@ -1,0 +1,167 @@
+#include "client/connection.hpp"
+
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <cerrno>
+
+#include "client/session.hpp"
+
+namespace banyan::client {
+namespace {
+
+constexpr size_t kRetainedOutputCapacityBytes = size_t{1} << 20;
+// A follower cannot wait for the socket and the monitor together, so it alternates.
+constexpr int kFollowerWriteWaitMs = 1;
+
+}  // namespace
+
+Connection::Connection(Monitor& monitor, Session& session, os::FileDescriptor session_socket,
+                       os::FileDescriptor event_socket)
+    : monitor_(monitor),
+      session_(session),
+      replies_{std::move(session_socket)},
+      events_{std::move(event_socket)} {}
+
+void Connection::queue_frame(uint32_t type, ByteSpan payload) {
+  const ByteSpan header(builder_.GetBufferPointer(), builder_.GetSize());
+  const Frame frame{type, Bytes(nullptr, header), Bytes(nullptr, payload)};
+  const size_t offset = output_.size();
+  output_.resize(offset + get_encoded_size(frame));
+  encode_frame(frame, output_.data() + offset);
+  builder_.Clear();
+}
+
+void Connection::write_requests() {
+  while (is_connected_ && get_queued_bytes() > 0) {
+    const ssize_t size = send(replies_.socket.get(), output_.data() + output_offset_,
+                              get_queued_bytes(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (size < 0) {
+      if (errno != EAGAIN) disconnect();
+      break;
+    }
+    output_offset_ += size;
+    written_bytes_ += size;
+  }
+  is_write_blocked_ = get_queued_bytes() > 0;
+  if (output_offset_ < get_queued_bytes()) return;
+  output_.erase(output_.begin(), output_.begin() + static_cast<ptrdiff_t>(output_offset_));
+  output_offset_ = 0;
+  if (output_.empty() && output_.capacity() > kRetainedOutputCapacityBytes) {
+    output_ = std::vector<uint8_t>();
+  }
+}
+
+Status Connection::flush_requests() {
+  const uint64_t target_bytes = written_bytes_ + get_queued_bytes();
+  for (write_requests(); written_bytes_ < target_bytes; write_requests()) {
+    if (!is_connected_) return Status::kDisconnected;
+    wait_for_sockets({});
+  }
+  return Status::kOk;
+}
+
+void Connection::disconnect() {
+  if (!std::exchange(is_connected_, false)) return;
+  // Unlike close, this wakes the leader, and reaches the daemon while a wrapper script has a copy.
+  shutdown(replies_.socket.get(), SHUT_RDWR);
+  monitor_.notify_all();
+}
+
+void Connection::update_event_descriptor() {
+  if (!has_event_descriptor()) return;
+  // Unwritten flow control requests would stall delivery if the application only polled.
+  const bool needs_call = is_write_blocked_ && !has_leader_;
+  event_descriptor_.set_has_events(session_.has_events() || needs_call || !is_connected_);
+}
+
+void Connection::exchange_frames(Deadline deadline) {
+  write_requests();
+  if (is_connected_) wait_for_sockets(deadline);
+}
+
+void Connection::wait_for_sockets(Deadline deadline) {
+  if (has_leader_) {
+    wait_as_follower(deadline);
+  } else {
+    wait_as_leader(deadline);
+  }
+}
+
+void Connection::wait_as_leader(Deadline deadline) {
+  std::array<pollfd, 2> sockets{{{replies_.socket.get(), POLLIN}, {events_.socket.get(), POLLIN}}};
+  if (is_write_blocked_) sockets[0].events |= POLLOUT;
+  has_leader_ = true;
+  update_event_descriptor();
+  monitor_.unlock();
+  poll(sockets.data(), sockets.size(), deadline.get_remaining_ms());  // callers retry after EINTR
+  monitor_.lock();
+  if ((sockets[1].revents & ~POLLOUT) != 0) handle_events();
+  if ((sockets[0].revents & ~POLLOUT) != 0) read_socket(replies_);
+  handle_replies();
+  write_requests();
+  update_event_descriptor();
+  has_leader_ = false;
+  monitor_.notify_all();
+}
+
+void Connection::wait_as_follower(Deadline deadline) {
+  update_event_descriptor();
+  if (deadline.has_passed()) {
+    // Only the leader reads, so it is about to handle whatever is readable now.
+    std::array<pollfd, 2> sockets{
+        {{replies_.socket.get(), POLLIN}, {events_.socket.get(), POLLIN}}};
+    if (poll(sockets.data(), sockets.size(), 0) > 0) monitor_.wait_for_notification();
+  } else if (is_write_blocked_) {
+    pollfd socket{replies_.socket.get(), POLLOUT};
+    monitor_.unlock();
+    poll(&socket, 1, kFollowerWriteWaitMs);
+    monitor_.lock();
+  } else {
+    monitor_.wait_for_notification(deadline);
+  }
+}
+
+void Connection::read_socket(Input& input) {
+  // Reads on while a frame is incomplete, so that one round handles a frame that has arrived whole.
+  constexpr size_t kReadBudgetBytes = size_t{256} << 10;
+  for (size_t read_bytes = 0; read_bytes < kReadBudgetBytes;) {
+    const auto space = input.reader.prepare_space();
+    const ssize_t size = recv(input.socket.get(), space.data(), space.size(), MSG_DONTWAIT);
+    if (size < 0 && errno == EAGAIN) return;
+    if (size <= 0) return disconnect();
+    input.reader.commit_bytes(size);
+    if (static_cast<size_t>(size) < space.size()) return;
+    read_bytes += size;
+  }
+}
+
+// The daemon is trusted, so its frames are not verified.
+void Connection::handle_events() {
+  read_socket(events_);
+  while (const auto frame = events_.reader.take_frame()) {
+    if (frame->type != kFrameType<wire::rank::Events>) return disconnect();
+    session_.handle_events(*flatbuffers::GetRoot<wire::rank::Events>(frame->header.data()),
+                           frame->payload.get_span());
+    ++event_frame_count_;
+  }
+}
+
+void Connection::handle_replies() {
+  if (!next_reply_) next_reply_ = replies_.reader.take_frame();
+  for (; next_reply_; next_reply_ = replies_.reader.take_frame()) {
+    const uint8_t* header = next_reply_->header.data();
+    if (next_reply_->type == kFrameType<wire::rank::Replies>) {
+      const auto& replies = *flatbuffers::GetRoot<wire::rank::Replies>(header);
+      if (replies.preceding_event_frame_count() > event_frame_count_) return;
+      session_.handle_replies(replies);
+    } else if (next_reply_->type == kFrameType<wire::rank::Welcome>) {
+      session_.handle_welcome(*flatbuffers::GetRoot<wire::rank::Welcome>(header));
+    } else {
+      return disconnect();
+    }
+  }
+}
+
+}  // namespace banyan::client

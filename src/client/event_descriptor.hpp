@@ -1,0 +1,45 @@
+#pragma once
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include "os/file_descriptor.hpp"
+
+namespace banyan::client {
+
+// The descriptor of banyan_get_event_fd: an epoll instance over the event socket, for events that
+// the library has not read, and an eventfd, for those that it has read and still holds.
+class EventDescriptor {
+ public:
+  // Returns the descriptor, or -1 if it cannot be created.
+  int open_descriptor(int event_socket) {
+    if (epoll_) return epoll_.get();
+    flag_.reset(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+    epoll_.reset(epoll_create1(EPOLL_CLOEXEC));
+    epoll_event event{.events = EPOLLIN};
+    if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, flag_.get(), &event) != 0 ||
+        epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, event_socket, &event) != 0) {
+      epoll_.reset();
+    }
+    return epoll_.get();
+  }
+
+  bool is_open() const { return static_cast<bool>(epoll_); }
+
+  void set_has_events(bool has_events) {
+    if (!is_open() || std::exchange(has_events_, has_events) == has_events) return;
+    eventfd_t count = 1;
+    if (has_events) {
+      eventfd_write(flag_.get(), count);
+    } else {
+      eventfd_read(flag_.get(), &count);
+    }
+  }
+
+ private:
+  os::FileDescriptor epoll_;
+  os::FileDescriptor flag_;
+  bool has_events_ = false;
+};
+
+}  // namespace banyan::client

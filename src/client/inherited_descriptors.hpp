@@ -1,0 +1,19 @@
+#pragma once
+
+#include <optional>
+
+#include "os/file_descriptor.hpp"
+
+namespace banyan::client {
+
+struct InheritedDescriptors {
+  os::FileDescriptor session_socket;
+  os::FileDescriptor event_socket;
+  os::FileDescriptor store;
+};
+
+// Takes ownership of the descriptors that the environment names and marks them close-on-exec.
+// Returns nullopt, and changes nothing, if they are absent or another process has claimed them.
+std::optional<InheritedDescriptors> claim_inherited_descriptors();
+
+}  // namespace banyan::client

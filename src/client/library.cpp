@@ -1,0 +1,63 @@
+#include "client/library.hpp"
+
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+
+#include "client/inherited_descriptors.hpp"
+
+namespace banyan::client {
+
+constinit Library library;
+
+Status Library::initialize() {
+  if (phase_ == Phase::kClosed) return Status::kDisconnected;
+  const Lock lock(monitor_);
+  while (phase_ == Phase::kInitializing) monitor_.wait_for_notification();
+  if (phase_ != Phase::kUninitialized) return is_active() ? Status::kOk : Status::kDisconnected;
+
+  phase_ = Phase::kInitializing;
+  pthread_atfork(nullptr, nullptr, [] { library.close_in_child(); });
+  const Status status = open_session();
+  if (status != Status::kOk) destroy_session();
+  phase_ = status == Status::kOk ? Phase::kActive : Phase::kClosed;
+  monitor_.notify_all();
+  return status;
+}
+
+Status Library::open_session() {
+  auto descriptors = claim_inherited_descriptors();
+  struct stat store_status {};
+  if (!descriptors || fstat(descriptors->store.get(), &store_status) != 0) {
+    return Status::kDisconnected;
+  }
+  // Never unmapped, because a get in another thread may overlap banyan_finalize.
+  void* segment =
+      mmap(nullptr, store_status.st_size, PROT_READ, MAP_SHARED, descriptors->store.get(), 0);
+  if (segment == MAP_FAILED) {
+    return errno == ENOMEM ? Status::kLimitExceeded : Status::kDisconnected;
+  }
+  // A core dump would otherwise allocate every page of the sparse segment.
+  madvise(segment, store_status.st_size, MADV_DONTDUMP);
+  session_ = new Session(monitor_, std::move(descriptors->session_socket),
+                         std::move(descriptors->event_socket));
+  if (const Status status = session_->initialize(); status != Status::kOk) return status;
+  job_info_ = session_->get_job_info();
+  store_ = StoreReader(segment, job_info_.rank);
+  return Status::kOk;
+}
+
+Status Library::finalize() {
+  if (!is_active()) return Status::kDisconnected;
+  const Lock lock(monitor_);
+  if (phase_.exchange(Phase::kClosed) != Phase::kActive) return Status::kDisconnected;
+  const Status status = session_->finalize();
+  while (active_call_count_ > 0) monitor_.wait_for_notification();
+  destroy_session();
+  return status;
+}
+
+void Library::destroy_session() { delete std::exchange(session_, nullptr); }
+
+}  // namespace banyan::client

@@ -1,0 +1,75 @@
+// The process-wide state of libbanyan.
+#pragma once
+
+#include <atomic>
+
+#include "client/session.hpp"
+#include "core/store/store_reader.hpp"
+
+namespace banyan::client {
+
+// Constant-initialized and trivially destructible: nothing runs when the library is loaded or when
+// the process exits.
+class Library {
+ public:
+  Status initialize();
+  Status finalize();
+
+  // While this is true, get_job_info and get_store are immutable and need no lock.
+  bool is_active() const { return phase_.load(std::memory_order_acquire) == Phase::kActive; }
+  const banyan_job_info_t& get_job_info() const { return job_info_; }
+  const StoreReader& get_store() const { return store_; }
+
+  // Returns operation(Session&), which runs with the monitor locked.
+  template <typename Operation>
+  Status call_session(Operation operation) {
+    if (!is_active()) return Status::kDisconnected;
+    const Lock lock(monitor_);
+    if (!is_active()) return Status::kDisconnected;
+    ++active_call_count_;
+    const Status status = operation(*session_);
+    session_->get_connection().update_event_descriptor();
+    if (--active_call_count_ == 0 && !is_active()) monitor_.notify_all();
+    return status;
+  }
+
+  // Runs in the child of a fork, where the monitor may be locked and must not be used again.
+  void close_in_child() { phase_ = Phase::kClosed; }
+
+ private:
+  enum class Phase : uint8_t { kUninitialized, kInitializing, kActive, kClosed };
+
+  // Also defers thread cancellation, which would leave the session without its leader.
+  class Lock {
+   public:
+    explicit Lock(Monitor& monitor) : monitor_(monitor) {
+      pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state_);
+      monitor_.lock();
+    }
+    Lock(const Lock&) = delete;
+    Lock& operator=(const Lock&) = delete;
+    ~Lock() {
+      monitor_.unlock();
+      pthread_setcancelstate(cancel_state_, nullptr);
+    }
+
+   private:
+    Monitor& monitor_;
+    int cancel_state_ = 0;
+  };
+
+  Status open_session();
+  void destroy_session();
+
+  std::atomic<Phase> phase_ = Phase::kUninitialized;
+  banyan_job_info_t job_info_{};
+  StoreReader store_;
+  // On its own cache line, so that locked calls do not slow other threads' gets.
+  alignas(64) Monitor monitor_;
+  Session* session_ = nullptr;
+  size_t active_call_count_ = 0;
+};
+
+[[gnu::visibility("hidden")]] extern constinit Library library;
+
+}  // namespace banyan::client

@@ -1,0 +1,192 @@
+#include "client/session.hpp"
+
+#include "wire/rank_protocol.hpp"
+#include "wire/struct_span.hpp"
+
+namespace banyan::client {
+namespace {
+
+// Puts are written with the next request, or once they reach this size.
+constexpr size_t kPutBatchBytes = size_t{64} << 10;
+// How long a receive may exceed its timeout for a result that is already in transit.
+constexpr int kImminentReceiveTimeoutMs = 1000;
+
+}  // namespace
+
+Session::Session(Monitor& monitor, os::FileDescriptor session_socket,
+                 os::FileDescriptor event_socket)
+    : connection_(monitor, *this, std::move(session_socket), std::move(event_socket)),
+      sender_(monitor, connection_),
+      receiver_(connection_) {}
+
+Status Session::initialize() {
+  connection_.queue_request(wire::rank::CreateInitialize(connection_.get_builder()));
+  return connection_.wait_until([&] { return job_map_.get_rank_count() > 0; });
+}
+
+Status Session::finalize() {
+  IndexSet failed_destinations;
+  Status status = flush_messages({}, failed_destinations);
+  if (status == Status::kOk && sender_.has_failed_request()) status = Status::kRanksLost;
+  connection_.queue_request(wire::rank::CreateFinalize(connection_.get_builder()));
+  if (connection_.flush_requests() != Status::kOk) status = Status::kDisconnected;
+  connection_.disconnect();
+  return status;
+}
+
+Status Session::abort_job(uint8_t exit_code, std::string_view message) {
+  auto& builder = connection_.get_builder();
+  connection_.queue_request(wire::rank::CreateAbort(
+      builder, exit_code, builder.CreateString(message.data(), message.size())));
+  return connection_.flush_requests();
+}
+
+banyan_job_info_t Session::get_job_info() const {
+  const NodeIndex node = job_map_.get_node(rank_);
+  const IndexSet local_ranks = job_map_.get_ranks(node);
+  return {.rank = rank_,
+          .rank_count = job_map_.get_rank_count(),
+          .local_rank = (local_ranks & IndexSet({0, rank_})).size(),
+          .local_rank_count = local_ranks.size(),
+          .node_index = node,
+          .node_count = job_map_.get_all_nodes().size(),
+          .job_map_hash = job_map_.get_hash()};
+}
+
+Status Session::put_value(std::string_view key, ByteSpan value) {
+  if (!connection_.is_connected()) return Status::kDisconnected;
+  auto& builder = connection_.get_builder();
+  connection_.queue_request(
+      wire::rank::CreatePut(builder, builder.CreateString(key.data(), key.size())), value);
+  ++put_count_;
+  return connection_.get_queued_bytes() < kPutBatchBytes ? Status::kOk
+                                                         : connection_.flush_requests();
+}
+
+Status Session::synchronize_puts() {
+  if (stored_put_count_ == put_count_) return Status::kOk;
+  const uint64_t request_id = ++last_request_id_;
+  connection_.queue_request(wire::rank::CreateSynchronize(connection_.get_builder(), request_id));
+  return wait_for_completion(request_id).status;
+}
+
+Status Session::run_fence(const IndexSet& participants, IndexSet& lost_ranks) {
+  if (!participants.contains(rank_)) return Status::kInvalidArgument;
+  if (!connection_.is_connected()) return Status::kDisconnected;
+  if (pending_requests_.size() >= kMaxPendingRequestCount) return Status::kLimitExceeded;
+  const uint64_t request_id = ++last_request_id_;
+  auto& builder = connection_.get_builder();
+  connection_.queue_request(wire::rank::CreateFence(
+      builder, request_id, builder.CreateVectorOfStructs(participants.to_wire())));
+  Completion completion = wait_for_completion(request_id);
+  lost_ranks = std::move(completion.lost_ranks);
+  return completion.status;
+}
+
+Session::Completion Session::wait_for_completion(uint64_t request_id) {
+  const uint64_t preceding_put_count = put_count_;
+  const auto request = pending_requests_.try_emplace(request_id).first;
+  Completion completion{connection_.wait_until([&] { return request->second.has_value(); })};
+  if (request->second) {
+    completion = std::move(*request->second);
+    stored_put_count_ = std::max(stored_put_count_, preceding_put_count);
+  }
+  pending_requests_.erase(request);
+  return completion;
+}
+
+Status Session::send_message(Rank destination, uint32_t tag, ByteSpan data,
+                             banyan_request_t* request) {
+  if (!connection_.is_connected()) return Status::kDisconnected;
+  if (dead_ranks_.contains(destination)) return Status::kRanksLost;
+  return sender_.send_message(destination, tag, data, request);
+}
+
+Status Session::wait_for_request(banyan_request_t request, Deadline deadline) {
+  return sender_.wait_for_request(request, deadline);
+}
+
+Status Session::flush_messages(Deadline deadline, IndexSet& failed_destinations) {
+  const Status status = sender_.wait_for_messages(deadline);
+  if (status != Status::kOk) return status;
+  failed_destinations = sender_.take_failed_destinations();
+  return failed_destinations.empty() ? Status::kOk : Status::kRanksLost;
+}
+
+Status Session::receive_message(Rank source, Deadline deadline, banyan_message_t& message) {
+  const bool is_any_source = source == BANYAN_ANY_RANK;
+  const auto is_done = [&] {
+    if (receiver_.has_message(source)) return true;
+    if (is_any_source ? epoch_ > received_epoch_ : receiver_.has_ended(source)) return true;
+    receiver_.prepare_receive(source);
+    return false;
+  };
+  Status status = connection_.wait_until(is_done, deadline);
+  if (status == Status::kTimeout && is_receive_imminent(source)) {
+    connection_.wait_until([&] { return is_done() || !is_receive_imminent(source); },
+                           Deadline(kImminentReceiveTimeoutMs));
+    if (is_done()) status = Status::kOk;
+  }
+  if (status != Status::kOk) return status;
+  if (receiver_.has_message(source)) {
+    message = receiver_.take_message(source);
+    return Status::kOk;
+  }
+  if (is_any_source) received_epoch_ = read_epoch_ = epoch_;
+  return Status::kRanksLost;
+}
+
+// The application may already know that a receive has a result: from the dead set, or from the
+// event descriptor, which a large message makes readable with its first fragment.
+bool Session::is_receive_imminent(Rank source) const {
+  if (source != BANYAN_ANY_RANK && dead_ranks_.contains(source)) return true;
+  return connection_.has_event_descriptor() &&
+         (connection_.has_partial_event_frame() || receiver_.has_partial_message(source));
+}
+
+Status Session::read_dead_ranks(IndexSet& dead_ranks, uint64_t& epoch) {
+  connection_.poll_frames();
+  if (!connection_.is_connected()) return Status::kDisconnected;
+  dead_ranks = dead_ranks_;
+  epoch = read_epoch_ = epoch_;
+  return Status::kOk;
+}
+
+Status Session::wait_for_failure(uint64_t known_epoch, Deadline deadline) {
+  return connection_.wait_until([&] { return epoch_ > known_epoch; }, deadline);
+}
+
+void Session::handle_welcome(const wire::rank::Welcome& welcome) {
+  auto job_map = JobMap::from_blocks(as_span(*welcome.map()));
+  if (!job_map) return connection_.disconnect();
+  job_map_ = std::move(*job_map);
+  rank_ = welcome.own_rank();
+  sender_.set_window({welcome.total_window_cost(), welcome.destination_window_cost()});
+}
+
+void Session::handle_replies(const wire::rank::Replies& replies) {
+  for (const auto* completion : *replies.completions()) {
+    const auto request = pending_requests_.find(completion->request_id());
+    if (request == pending_requests_.end()) continue;
+    request->second = {static_cast<Status>(completion->status()),
+                       IndexSet::from_wire(as_span(*completion->lost_ranks()))};
+  }
+  for (const auto* progress : *replies.send_progress()) sender_.handle_progress(*progress);
+  for (const Rank source : *replies.ended_sources()) receiver_.handle_source_end(source);
+}
+
+void Session::handle_events(const wire::rank::Events& events, ByteSpan payload) {
+  if (const auto* dead_set = events.dead_set()) {
+    epoch_ = dead_set->epoch();
+    dead_ranks_ = IndexSet::from_wire(as_span(*dead_set->ranks()));
+  }
+  for (const auto* progress : *events.send_progress()) sender_.handle_progress(*progress);
+  receiver_.handle_fragments(events, payload);
+}
+
+bool Session::has_events() const {
+  return receiver_.has_message(BANYAN_ANY_RANK) || sender_.has_unreported_outcome() ||
+         epoch_ > read_epoch_;
+}
+
+}  // namespace banyan::client

@@ -1,0 +1,11 @@
+add_library(banyan_bench STATIC value_generator.cpp)
+target_include_directories(banyan_bench PUBLIC . ${PROJECT_SOURCE_DIR}/include)
+# GCC 12 vectorizes loops of unknown length only at -O3.
+target_compile_options(banyan_bench PRIVATE -O3)
+
+add_executable(banyan-bench main.cpp wireup.cpp)
+target_compile_options(banyan-bench PRIVATE -fno-exceptions -fno-plt)
+target_link_libraries(banyan-bench PRIVATE banyan_bench banyan_client)
+set_target_properties(banyan-bench PROPERTIES INSTALL_RPATH "$ORIGIN/../lib"
+                                              BUILD_WITH_INSTALL_RPATH ON)
+install(TARGETS banyan-bench RUNTIME DESTINATION bin)

@@ -1,0 +1,51 @@
+// banyan-bench: the rank programs of the benchmarks. Its start-up time is part of every measured
+// launch, so it loads only libc and libbanyan.
+#include <array>
+#include <charconv>
+#include <cinttypes>
+#include <cstdarg>
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+#include <string_view>
+
+#include "command.hpp"
+
+namespace banyan::bench {
+
+void exit_with_usage(int exit_status) {
+  std::fputs(
+      "usage: banyan-bench wireup --pattern sparse|table|all [--value-size 2048] [--seed 0]\n"
+      "Run it under `banyan run`.\n",
+      exit_status == 0 ? stdout : stderr);
+  std::exit(exit_status);
+}
+
+void exit_with_error(const char* format, ...) {
+  std::array<char, 256> message{};
+  va_list arguments;
+  va_start(arguments, format);
+  std::vsnprintf(message.data(), message.size(), format, arguments);
+  va_end(arguments);
+  std::fprintf(stderr, "banyan-bench: %s\n", message.data());
+  std::exit(EXIT_FAILURE);
+}
+
+uint64_t parse_integer(const char* option_name, const char* text, uint64_t maximum) {
+  const char* end = text + std::strlen(text);
+  uint64_t value = 0;
+  const auto result = std::from_chars(text, end, value);
+  if (result.ec == std::errc{} && result.ptr == end && value <= maximum) return value;
+  std::fprintf(stderr, "banyan-bench: %s must be an integer from 0 to %" PRIu64 ", not '%s'\n",
+               option_name, maximum, text);
+  exit_with_usage();
+}
+
+}  // namespace banyan::bench
+
+int main(int argc, char** argv) {
+  const std::string_view subcommand = argc > 1 ? argv[1] : "";
+  if (subcommand == "wireup") return banyan::bench::run_wireup(argc - 1, argv + 1);
+  if (subcommand == "--help" || subcommand == "-h") banyan::bench::exit_with_usage(EXIT_SUCCESS);
+  banyan::bench::exit_with_usage();
+}

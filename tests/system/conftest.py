@@ -1,0 +1,35 @@
+import contextlib
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness import MockSsh, Network, Runner  # noqa: E402
+
+
+@pytest.fixture
+def banyan(request, tmp_path_factory):
+    """Starts commands. The test fails if it leaves a process behind, so it must stop its servers."""
+    runner = Runner(tmp_path_factory.mktemp("output"))
+    yield runner
+    if getattr(request.node, "has_passed", False):
+        runner.assert_no_strays()
+    else:
+        runner.kill_processes()
+
+
+@pytest.fixture
+def mock_ssh(tmp_path_factory):
+    return MockSsh(tmp_path_factory.mktemp("ssh"))
+
+
+@pytest.fixture
+def network():
+    """Private namespaces. Pass prefix=network.launch_host.prefix to run a command inside."""
+    with contextlib.closing(Network()) as private_network:
+        yield private_network
+
+
+def pytest_runtest_makereport(item, call):
+    if call.when == "call":
+        item.has_passed = call.excinfo is None

@@ -1,0 +1,21 @@
+"""Helpers for system tests. conftest.py exposes the stateful ones as fixtures."""
+
+from harness.job import Job, Result
+from harness.mock_ssh import MockSsh
+from harness.network import Namespace, Network
+from harness.paths import BANYAN, BANYAN_BENCH, BUILD_DIRECTORY
+from harness.runner import Runner
+from harness.waiting import wait_until
+
+__all__ = [
+    "BANYAN",
+    "BANYAN_BENCH",
+    "BUILD_DIRECTORY",
+    "Job",
+    "MockSsh",
+    "Namespace",
+    "Network",
+    "Result",
+    "Runner",
+    "wait_until",
+]

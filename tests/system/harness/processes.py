@@ -1,0 +1,34 @@
+"""Identifies a test's processes by an environment variable that they all inherit.
+
+Daemons leave their parent's session and process tree, and other tests run the same executable, so
+neither ancestry nor a name identifies them.
+"""
+
+import contextlib
+from pathlib import Path
+
+import psutil
+
+MARKER_VARIABLE = "SYSTEM_TEST_MARKER"
+
+
+def find_processes(marker_prefix: str) -> list[psutil.Process]:
+    """Returns the live processes whose marker starts with `marker_prefix`."""
+    pattern = f"{MARKER_VARIABLE}={marker_prefix}".encode()
+    processes = []
+    for pid in psutil.pids():
+        with contextlib.suppress(OSError, psutil.Error):
+            if pattern in Path(f"/proc/{pid}/environ").read_bytes():
+                processes.append(psutil.Process(pid))
+    return processes
+
+
+def kill_processes(marker_prefix: str) -> list[str]:
+    """Kills the marked processes and returns a description of each."""
+    descriptions = {}
+    while processes := find_processes(marker_prefix):
+        for process in processes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                descriptions[process.pid] = f"{process.pid} {process.status()} {process.cmdline()}"
+                process.kill()
+    return list(descriptions.values())

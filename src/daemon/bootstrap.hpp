@@ -39,6 +39,8 @@ class Bootstrap {
   const std::string& get_host_name(NodeIndex node) const;
 
  private:
+  LaunchPorts get_ports();
+
   std::unique_ptr<Scheduler> scheduler_;
   std::unique_ptr<net::Network> network_;
   std::unique_ptr<Spawner> spawner_;

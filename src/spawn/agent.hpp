@@ -11,6 +11,9 @@
 
 namespace banyan::spawn {
 
+// Clients know nothing of an agent but its address and key, so all agents have one incarnation id.
+inline constexpr uint64_t kAgentIncarnation = 1;
+
 struct AgentOptions {
   uint16_t port = 0;
   std::string key_file;

@@ -1,0 +1,124 @@
+#include "core/launch/daemon_launch.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "core/launch/node_table_encoding.hpp"
+
+namespace banyan {
+
+DaemonLaunch::DaemonLaunch(LaunchPorts ports, const NodeEntry& self, const wire::TicketT& ticket,
+                           LaunchCallbacks callbacks)
+    : SpawnTree(ports, self, ticket),
+      transport_(ports.transport),
+      callbacks_(std::move(callbacks)),
+      slot_(ticket.slot),
+      incarnation_(self.incarnation),
+      parent_link_(transport_.open_link(*ticket.parent_endpoint, ticket.parent_incarnation)),
+      failure_timer_(ports.scheduler) {
+  wire::CallbackT callback;
+  callback.slot = slot_;
+  callback.incarnation = incarnation_;
+  callback.endpoint = std::make_unique<Endpoint>(self.endpoint);
+  transport_.send_frame(parent_link_, make_frame(callback));
+}
+
+DaemonLaunch::~DaemonLaunch() { close_parent_link(); }
+
+void DaemonLaunch::on_frame(LinkId link, const Frame& frame) {
+  if (link != parent_link_) return SpawnTree::on_frame(link, frame);
+  parent_silent_tick_count_ = 0;
+  if (state_ == State::kCallingBack) return handle_callback_reply(frame);
+  if (frame.type == kFrameType<wire::LaunchHeartbeat>) return;
+  // The root committed before the LaunchFailure reached it, and now detects this node's death.
+  if (state_ == State::kReportingFailure) return fail_launch("the subtree has failed");
+  handle_commit(frame);
+}
+
+void DaemonLaunch::on_link_closed(LinkId link, CloseReason reason, const std::string& detail) {
+  if (link != parent_link_) return SpawnTree::on_link_closed(link, reason, detail);
+  fail_launch(fmt::format("{} to the parent daemon: {}",
+                          state_ == State::kCallingBack ? "cannot connect" : "lost the connection",
+                          detail));
+}
+
+void DaemonLaunch::on_tick() {
+  if (++parent_silent_tick_count_ > kMaxSilentLaunchTicks) {
+    return fail_launch(
+        fmt::format("the parent daemon has not responded for {} s", kLaunchSilenceTimeout.count()));
+  }
+  if (state_ != State::kCallingBack) send_progress({});
+}
+
+void DaemonLaunch::on_progress(std::vector<std::unique_ptr<wire::CallbackT>> callbacks,
+                               const IndexSet& returned_slots) {
+  std::ranges::move(callbacks, std::back_inserter(unreported_callbacks_));
+  const bool has_completed = state_ == State::kSpawning && is_subtree_complete();
+  if (has_completed) state_ = State::kComplete;
+  if (has_completed || !returned_slots.empty()) send_progress(returned_slots);
+}
+
+void DaemonLaunch::on_spawn_failed(SlotIndex slot, const std::string& cause) {
+  if (get_options().spawn_method != wire::SpawnMethod::Ssh) {
+    return SpawnTree::on_spawn_failed(slot, cause);
+  }
+  // Many sites allow ssh only from the launch host.
+  on_progress({}, get_spawn_queue().withdraw_slots(slot));
+}
+
+void DaemonLaunch::on_subtree_failed(SlotIndex slot, const std::string& cause) {
+  state_ = State::kReportingFailure;
+  wire::LaunchFailureT failure;
+  failure.slot = slot;
+  failure.cause = cause;
+  transport_.send_frame(parent_link_, make_frame(failure));
+  // Exiting now could discard the frame. The parent closes the link once it has received it.
+  failure_timer_.start(kLaunchSilenceTimeout, [this, cause] { fail_launch(cause); });
+}
+
+void DaemonLaunch::handle_callback_reply(const Frame& frame) {
+  auto assignment = unpack_header<wire::AssignmentT>(frame);
+  if (assignment) {
+    state_ = assignment->hosts.empty() ? State::kComplete : State::kSpawning;
+    start_subtree(slot_ + 1, std::move(assignment->hosts),
+                  Duration(assignment->callback_latency_us));
+  }
+  callbacks_.on_called_back();
+  if (!assignment) fail_launch("the parent daemon expects no callback for this slot");
+}
+
+void DaemonLaunch::handle_commit(const Frame& frame) {
+  auto table = decode_node_table(frame);
+  if (!table) return fail_launch("the parent daemon sent a malformed frame");
+  const auto entry = std::ranges::find(table->nodes, incarnation_, &NodeEntry::incarnation);
+  if (entry == table->nodes.end()) return fail_launch("this daemon is not in the node table");
+  const auto self = static_cast<NodeIndex>(entry - table->nodes.begin());
+  commit_subtree(frame);
+  close_parent_link();
+  callbacks_.on_committed(std::move(table), self);
+}
+
+void DaemonLaunch::send_progress(const IndexSet& returned_slots) {
+  wire::LaunchProgressT progress;
+  progress.callbacks = std::exchange(unreported_callbacks_, {});
+  progress.returned_slots = returned_slots.to_wire();
+  progress.unresponsive_slots = get_unresponsive_slots().to_wire();
+  progress.is_complete = state_ == State::kComplete;
+  transport_.send_frame(parent_link_, make_frame(progress));
+}
+
+void DaemonLaunch::close_parent_link() {
+  if (std::exchange(state_, State::kFinished) != State::kFinished) {
+    transport_.close_link(parent_link_);
+  }
+}
+
+void DaemonLaunch::fail_launch(const std::string& reason) {
+  abort_subtree();
+  close_parent_link();
+  failure_timer_.cancel();
+  callbacks_.on_failed(reason);
+}
+
+}  // namespace banyan

@@ -1,0 +1,43 @@
+// A compute node's side of the launch protocol (spawn_tree.hpp).
+#pragma once
+
+#include "core/launch/spawn_tree.hpp"
+
+namespace banyan {
+
+class DaemonLaunch final : public SpawnTree {
+ public:
+  // Calls back the parent at once. The ticket needs options and a parent_endpoint.
+  DaemonLaunch(LaunchPorts ports, const NodeEntry& self, const wire::TicketT& ticket,
+               LaunchCallbacks callbacks);
+  ~DaemonLaunch() override;
+
+ private:
+  enum class State : uint8_t { kCallingBack, kSpawning, kComplete, kReportingFailure, kFinished };
+
+  void on_frame(LinkId link, const Frame& frame) override;
+  void on_link_closed(LinkId link, CloseReason reason, const std::string& detail) override;
+  void on_tick() override;
+  void on_progress(std::vector<std::unique_ptr<wire::CallbackT>> callbacks,
+                   const IndexSet& returned_slots) override;
+  void on_spawn_failed(SlotIndex slot, const std::string& cause) override;
+  void on_subtree_failed(SlotIndex slot, const std::string& cause) override;
+
+  void handle_callback_reply(const Frame& frame);
+  void handle_commit(const Frame& frame);
+  void send_progress(const IndexSet& returned_slots);
+  void close_parent_link();
+  void fail_launch(const std::string& reason);
+
+  Transport& transport_;
+  LaunchCallbacks callbacks_;
+  SlotIndex slot_;
+  uint64_t incarnation_;
+  LinkId parent_link_;
+  State state_ = State::kCallingBack;
+  uint32_t parent_silent_tick_count_ = 0;
+  std::vector<std::unique_ptr<wire::CallbackT>> unreported_callbacks_;
+  Timer failure_timer_;
+};
+
+}  // namespace banyan

@@ -1,0 +1,33 @@
+// The root's side of the launch protocol (spawn_tree.hpp).
+#pragma once
+
+#include "core/launch/spawn_tree.hpp"
+
+namespace banyan {
+
+class RootLaunch final : public SpawnTree {
+ public:
+  // Starts spawning at once. tree_spec needs options and at least one host.
+  RootLaunch(LaunchPorts ports, const NodeEntry& self, const wire::TreeSpecT& tree_spec,
+             const std::vector<uint8_t>& key, LaunchCallbacks callbacks);
+
+  // Only after the commit.
+  const std::string& get_host_name(NodeIndex node) const { return get_host(node_slots_.at(node)); }
+
+ private:
+  void on_progress(std::vector<std::unique_ptr<wire::CallbackT>> callbacks,
+                   const IndexSet& returned_slots) override;
+  void on_subtree_failed(SlotIndex slot, const std::string& cause) override;
+  void commit_table();
+  void handle_timeout(uint64_t timeout_ms);
+  std::string format_hosts(const IndexSet& slots) const;
+
+  NodeEntry self_;
+  LaunchCallbacks callbacks_;
+  uint32_t slot_count_;
+  std::map<SlotIndex, NodeEntry> entries_;
+  std::vector<SlotIndex> node_slots_;
+  Timer timeout_timer_;
+};
+
+}  // namespace banyan

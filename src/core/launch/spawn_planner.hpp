@@ -1,0 +1,33 @@
+// Chooses which slot a process spawns next, and how many of the following slots to reserve for that
+// child. With `concurrency` spawns at a time, the number of processes can grow by a factor of
+// concurrency + 1 per round. The planner uses the smallest factor that needs no extra round, so the
+// tree is binomial at concurrency 1, and otherwise no wider than is useful.
+#pragma once
+
+#include "core/base/index_set.hpp"
+
+namespace banyan {
+
+class SpawnPlanner {
+ public:
+  explicit SpawnPlanner(uint32_t concurrency);
+
+  void add_slots(IndexRange slots);
+  // Adds slots that this process must spawn itself, each without a subtree.
+  void add_direct_slots(const IndexSet& slots) { direct_slots_ |= slots; }
+  bool empty() const { return free_slots_.empty() && direct_slots_.empty(); }
+
+  // Removes a contiguous subtree, whose first slot is the child. Requires !empty().
+  IndexRange take_subtree();
+  // Removes the longest prefix of `slots` that is still free, and returns its end.
+  uint32_t take_prefix(IndexRange slots);
+  IndexSet take_all_slots();
+
+ private:
+  uint32_t max_round_width_;
+  uint32_t spawns_left_in_round_ = 0;
+  IndexSet free_slots_;
+  IndexSet direct_slots_;
+};
+
+}  // namespace banyan

@@ -1,0 +1,137 @@
+#include "core/launch/spawn_queue.hpp"
+
+#include <algorithm>
+
+namespace banyan {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A child is overdue after kOverdueFactor times the mean callback latency.
+constexpr int kOverdueFactor = 4;
+constexpr Duration kMinOverdueTimeout = 100ms;
+constexpr Duration kInitialOverdueTimeout = 1s;
+
+uint32_t get_concurrency(const wire::TreeOptionsT& options) {
+  if (options.spawn_concurrency != 0) return options.spawn_concurrency;
+  // By default sshd starts to drop connections when 10 are unauthenticated (MaxStartups).
+  if (options.spawn_method == wire::SpawnMethod::Ssh && options.nodes_per_host > 1) return 8;
+  // Without latency to overlap, a spawn is mostly its parent's CPU time: a narrow tree spreads it.
+  const bool has_high_latency =
+      options.spawn_method == wire::SpawnMethod::Ssh || options.spawn_delay_us != 0;
+  return has_high_latency ? 64 : 8;
+}
+
+}  // namespace
+
+SpawnQueue::SpawnQueue(Scheduler& scheduler, const wire::TreeOptionsT& options,
+                       std::function<void(SlotIndex)> start_child)
+    : scheduler_(scheduler),
+      concurrency_(get_concurrency(options)),
+      spawn_delay_(options.spawn_delay_us),
+      start_child_(std::move(start_child)),
+      planner_(concurrency_),
+      timer_(scheduler) {}
+
+void SpawnQueue::add_slots(IndexRange slots, Duration callback_latency) {
+  if (callback_latency > Duration::zero()) record_callback_latency(callback_latency);
+  planner_.add_slots(slots);
+  advance();
+}
+
+void SpawnQueue::add_direct_slots(const IndexSet& slots) {
+  planner_.add_direct_slots(slots);
+  schedule_advance();
+}
+
+std::optional<IndexRange> SpawnQueue::accept_callback(SlotIndex slot) {
+  const auto entry = started_spawns_.extract(slot);
+  if (!entry) return std::nullopt;
+  const Spawn& spawn = entry.mapped();
+  IndexRange subtree = spawn.subtree;
+  if (spawn.is_overdue) {
+    --overdue_count_;
+    subtree.end = planner_.take_prefix({slot + 1, subtree.end});
+  }
+  record_callback_latency(scheduler_.get_time() - spawn.child_start_time);
+  schedule_advance();
+  return subtree;
+}
+
+IndexSet SpawnQueue::withdraw_slots(SlotIndex slot) {
+  release_reservation(started_spawns_.at(slot));
+  started_spawns_.erase(slot);
+  --overdue_count_;
+  return planner_.take_all_slots() | IndexSet::from_indexes({slot});
+}
+
+IndexSet SpawnQueue::get_slots_awaiting_callback() const {
+  IndexSet slots;
+  for (const auto& [slot, spawn] : started_spawns_) slots.insert(slot);
+  return slots;
+}
+
+Duration SpawnQueue::get_mean_callback_latency() const {
+  return latency_count_ == 0 ? Duration::zero() : latency_sum_ / latency_count_;
+}
+
+// Starts at most one child, so that callbacks are answered between spawns.
+void SpawnQueue::advance() {
+  for (auto& [slot, spawn] : started_spawns_) {
+    if (!spawn.is_overdue && get_overdue_time(spawn) <= scheduler_.get_time()) {
+      release_reservation(spawn);
+    }
+  }
+  while (can_begin_spawn()) begin_spawn();
+  if (!delayed_spawns_.empty() &&
+      delayed_spawns_.front().child_start_time <= scheduler_.get_time()) {
+    const IndexRange subtree = delayed_spawns_.front().subtree;
+    delayed_spawns_.pop_front();
+    started_spawns_.emplace(subtree.first, Spawn{subtree, scheduler_.get_time()});
+    if (can_begin_spawn()) begin_spawn();
+    start_child_(subtree.first);
+  }
+  schedule_advance();
+}
+
+void SpawnQueue::schedule_advance() {
+  const TimePoint now = scheduler_.get_time();
+  TimePoint due_time = can_begin_spawn() ? now : TimePoint::max();
+  if (!delayed_spawns_.empty()) {
+    due_time = std::min(due_time, delayed_spawns_.front().child_start_time);
+  }
+  for (const auto& [slot, spawn] : started_spawns_) {
+    if (!spawn.is_overdue) due_time = std::min(due_time, get_overdue_time(spawn));
+  }
+  if (due_time == TimePoint::max()) return timer_.cancel();
+  timer_.start(std::max(due_time - now, Duration::zero()), [this] { advance(); });
+}
+
+bool SpawnQueue::can_begin_spawn() const {
+  size_t in_flight_count = delayed_spawns_.size();
+  if (spawn_delay_ == Duration::zero()) in_flight_count += started_spawns_.size() - overdue_count_;
+  return !planner_.empty() && in_flight_count < concurrency_;
+}
+
+void SpawnQueue::begin_spawn() {
+  delayed_spawns_.push_back({planner_.take_subtree(), scheduler_.get_time() + spawn_delay_});
+}
+
+void SpawnQueue::release_reservation(Spawn& spawn) {
+  if (std::exchange(spawn.is_overdue, true)) return;
+  ++overdue_count_;
+  planner_.add_slots({spawn.subtree.first + 1, spawn.subtree.end});
+}
+
+TimePoint SpawnQueue::get_overdue_time(const Spawn& spawn) const {
+  if (latency_count_ == 0) return spawn.child_start_time + kInitialOverdueTimeout;
+  return spawn.child_start_time +
+         std::max(kMinOverdueTimeout, kOverdueFactor * get_mean_callback_latency());
+}
+
+void SpawnQueue::record_callback_latency(Duration latency) {
+  latency_sum_ += latency;
+  ++latency_count_;
+}
+
+}  // namespace banyan

@@ -1,0 +1,65 @@
+// Paces one process's spawns.
+//
+// A spawn counts against the concurrency until its child calls back or is overdue. With a spawn
+// delay it counts for exactly that delay instead, at whose end the child starts. The slots reserved
+// for an overdue child go back to the planner; if it calls back later, it gets those that are left.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "core/launch/launch_ports.hpp"
+#include "core/launch/spawn_planner.hpp"
+
+namespace banyan {
+
+class SpawnQueue {
+ public:
+  SpawnQueue(Scheduler& scheduler, const wire::TreeOptionsT& options,
+             std::function<void(SlotIndex)> start_child);
+
+  // callback_latency is a first estimate, or zero if there is none.
+  void add_slots(IndexRange slots, Duration callback_latency);
+  void add_direct_slots(const IndexSet& slots);
+  // Returns the child's subtree, or nullopt if no callback is expected from `slot`.
+  std::optional<IndexRange> accept_callback(SlotIndex slot);
+  // Removes the started spawn of `slot`. Returns that slot and all that no other spawn reserves.
+  IndexSet withdraw_slots(SlotIndex slot);
+
+  bool empty() const {
+    return planner_.empty() && delayed_spawns_.empty() && started_spawns_.empty();
+  }
+  bool is_awaiting_callback(SlotIndex slot) const { return started_spawns_.contains(slot); }
+  IndexSet get_slots_awaiting_callback() const;
+  Duration get_mean_callback_latency() const;
+
+ private:
+  struct Spawn {
+    IndexRange subtree;
+    TimePoint child_start_time;
+    bool is_overdue = false;
+  };
+
+  void advance();
+  void schedule_advance();
+  bool can_begin_spawn() const;
+  void begin_spawn();
+  void release_reservation(Spawn& spawn);
+  TimePoint get_overdue_time(const Spawn& spawn) const;
+  void record_callback_latency(Duration latency);
+
+  Scheduler& scheduler_;
+  uint32_t concurrency_;
+  Duration spawn_delay_;
+  std::function<void(SlotIndex)> start_child_;
+  SpawnPlanner planner_;
+  std::deque<Spawn> delayed_spawns_;
+  std::map<SlotIndex, Spawn> started_spawns_;
+  size_t overdue_count_ = 0;
+  Duration latency_sum_{};
+  uint32_t latency_count_ = 0;
+  Timer timer_;
+};
+
+}  // namespace banyan

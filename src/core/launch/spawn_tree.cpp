@@ -1,0 +1,166 @@
+#include "core/launch/spawn_tree.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace banyan {
+namespace {
+
+// After this many ticks without a frame, a launch timeout names the child instead of its subtree.
+constexpr uint32_t kUnresponsiveTickCount = 3;
+
+}  // namespace
+
+SpawnTree::SpawnTree(LaunchPorts ports, const NodeEntry& self, const wire::TicketT& ticket)
+    : ports_(ports),
+      child_ticket_(ticket),
+      spawn_queue_(std::make_unique<SpawnQueue>(ports.scheduler, get_options(),
+                                                [this](SlotIndex slot) { start_child(slot); })),
+      timer_(ports.scheduler) {
+  child_ticket_.parent_endpoint = std::make_unique<Endpoint>(self.endpoint);
+  child_ticket_.parent_incarnation = self.incarnation;
+  ports_.transport.set_handler(this);
+  schedule_tick();
+}
+
+SpawnTree::~SpawnTree() { abort_subtree(); }
+
+void SpawnTree::start_subtree(SlotIndex first_slot, std::vector<std::string> hosts,
+                              Duration callback_latency) {
+  first_slot_ = first_slot;
+  hosts_ = std::move(hosts);
+  spawn_queue_->add_slots({first_slot, first_slot + static_cast<uint32_t>(hosts_.size())},
+                          callback_latency);
+}
+
+void SpawnTree::commit_subtree(const Frame& commit) {
+  spawn_queue_.reset();
+  for (const auto& [link, child] : children_) ports_.transport.send_frame(link, commit);
+  // Closing now could discard the table. Each child closes its link once it has the table.
+  timer_.start(kLaunchSilenceTimeout, [this] {
+    ports_.spawner.cancel_spawns();
+    close_child_links();
+  });
+}
+
+void SpawnTree::abort_subtree() {
+  spawn_queue_.reset();
+  ports_.spawner.cancel_spawns();
+  close_child_links();
+  timer_.cancel();
+}
+
+bool SpawnTree::is_subtree_complete() const {
+  return spawn_queue_->empty() &&
+         std::ranges::all_of(children_, [](const auto& entry) { return entry.second.is_complete; });
+}
+
+IndexSet SpawnTree::get_unresponsive_slots() const {
+  IndexSet slots = spawn_queue_->get_slots_awaiting_callback();
+  for (const auto& [link, child] : children_) {
+    if (child.silent_tick_count >= kUnresponsiveTickCount) {
+      slots.insert(child.subtree.first);
+    } else if (!child.unresponsive_slots.empty()) {
+      slots |= child.unresponsive_slots;
+    }
+  }
+  return slots;
+}
+
+void SpawnTree::on_spawn_failed(SlotIndex slot, const std::string& cause) {
+  fail_subtree(slot, "cannot start the daemon: " + cause);
+}
+
+void SpawnTree::on_frame(LinkId link, const Frame& frame) {
+  const auto entry = children_.find(link);
+  if (entry == children_.end()) return handle_callback(link, frame);
+  if (is_preparing() && !handle_child_frame(entry->second, frame)) {
+    fail_subtree(entry->second.subtree.first, "the daemon sent a malformed frame");
+  }
+}
+
+void SpawnTree::on_link_closed(LinkId link, CloseReason /*reason*/, const std::string& detail) {
+  const auto entry = children_.extract(link);
+  if (!entry || !is_preparing()) return;
+  fail_subtree(entry.mapped().subtree.first, "lost the connection to the daemon: " + detail);
+}
+
+void SpawnTree::start_child(SlotIndex slot) {
+  child_ticket_.slot = slot;
+  child_ticket_.host = get_host(slot);
+  ports_.spawner.start_spawn(child_ticket_, [this, slot](const std::string& cause) {
+    if (is_preparing() && spawn_queue_->is_awaiting_callback(slot)) on_spawn_failed(slot, cause);
+  });
+}
+
+void SpawnTree::handle_callback(LinkId link, const Frame& frame) {
+  auto callback = unpack_header<wire::CallbackT>(frame);
+  const auto subtree =
+      callback && is_preparing() ? spawn_queue_->accept_callback(callback->slot) : std::nullopt;
+  if (!subtree) {
+    ports_.transport.send_frame(link, make_frame(wire::DismissalT{}));
+    return ports_.transport.close_link(link);
+  }
+  wire::AssignmentT assignment;
+  assignment.hosts.assign(hosts_.begin() + (subtree->first + 1 - first_slot_),
+                          hosts_.begin() + (subtree->end - first_slot_));
+  assignment.callback_latency_us = spawn_queue_->get_mean_callback_latency().count();
+  ports_.transport.send_frame(link, make_frame(assignment));
+  children_.emplace(link, Child{.subtree = *subtree, .is_complete = assignment.hosts.empty()});
+
+  std::vector<std::unique_ptr<wire::CallbackT>> callbacks;
+  callbacks.push_back(std::make_unique<wire::CallbackT>(std::move(*callback)));
+  on_progress(std::move(callbacks), {});
+}
+
+// Returns false, with no effect, if the frame is malformed or concerns another subtree.
+bool SpawnTree::handle_child_frame(Child& child, const Frame& frame) {
+  if (const auto failure = unpack_header<wire::LaunchFailureT>(frame)) {
+    if (!child.subtree.contains(failure->slot)) return false;
+    fail_subtree(failure->slot, failure->cause);
+    return true;
+  }
+  auto progress = unpack_header<wire::LaunchProgressT>(frame);
+  if (!progress) return false;
+  const auto returned_slots = IndexSet::from_wire(progress->returned_slots);
+  const auto unresponsive_slots = IndexSet::from_wire(progress->unresponsive_slots);
+  if (!IndexSet(child.subtree).contains(returned_slots | unresponsive_slots)) return false;
+  for (const auto& callback : progress->callbacks) {
+    if (!child.subtree.contains(callback->slot)) return false;
+  }
+  child.silent_tick_count = 0;
+  child.is_complete = progress->is_complete;
+  child.unresponsive_slots = unresponsive_slots;
+  on_progress(std::move(progress->callbacks), returned_slots);
+  return true;
+}
+
+void SpawnTree::schedule_tick() {
+  timer_.start(kLaunchHeartbeatInterval, [this] { run_tick(); });
+}
+
+void SpawnTree::run_tick() {
+  schedule_tick();
+  const Frame heartbeat = make_frame(wire::LaunchHeartbeatT{});
+  for (auto& [link, child] : children_) {
+    if (++child.silent_tick_count > kMaxSilentLaunchTicks) {
+      return fail_subtree(child.subtree.first, fmt::format("the daemon has not responded for {} s",
+                                                           kLaunchSilenceTimeout.count()));
+    }
+    ports_.transport.send_frame(link, heartbeat);
+  }
+  on_tick();
+}
+
+void SpawnTree::fail_subtree(SlotIndex slot, const std::string& cause) {
+  abort_subtree();
+  on_subtree_failed(slot, cause);
+}
+
+void SpawnTree::close_child_links() {
+  for (const auto& [link, child] : children_) ports_.transport.close_link(link);
+  children_.clear();
+}
+
+}  // namespace banyan

@@ -1,0 +1,90 @@
+// The launch protocol, up to the commit of the NodeTable:
+//
+//   parent spawns child with a Ticket
+//   child -> parent   Callback        the first for a slot wins; others get a Dismissal
+//   parent -> child   Assignment      the hosts of a contiguous subtree, which the child spawns
+//   parent -> child   LaunchHeartbeat every 250 ms
+//   child -> parent   LaunchProgress  every 250 ms, and at once when the subtree is complete
+//   parent -> child   LaunchCommit    the table; the child forwards it and closes the link
+//
+// Before the commit, a failed spawn, a closed link or 10 s of silence sends a LaunchFailure to the
+// root. Each process on its path cancels its spawns and closes its children's links, and a daemon
+// that loses its parent exits. Silence is counted in heartbeat ticks, so that a process does not
+// attribute its own pause to its peers.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "core/launch/launch_ports.hpp"
+#include "core/launch/spawn_queue.hpp"
+
+namespace banyan {
+
+inline constexpr Duration kLaunchHeartbeatInterval = std::chrono::milliseconds(250);
+inline constexpr std::chrono::seconds kLaunchSilenceTimeout{10};
+inline constexpr uint32_t kMaxSilentLaunchTicks = kLaunchSilenceTimeout / kLaunchHeartbeatInterval;
+
+// The parent's side of the protocol, which RootLaunch and DaemonLaunch share.
+class SpawnTree : protected LinkHandler {
+ public:
+  SpawnTree(const SpawnTree&) = delete;
+  SpawnTree& operator=(const SpawnTree&) = delete;
+  ~SpawnTree() override;
+
+ protected:
+  // Children's tickets take their version, key and options from `ticket`.
+  SpawnTree(LaunchPorts ports, const NodeEntry& self, const wire::TicketT& ticket);
+
+  virtual void on_tick() {}
+  // Daemons of the subtree have called back, or it has returned slots to the root.
+  virtual void on_progress(std::vector<std::unique_ptr<wire::CallbackT>> callbacks,
+                           const IndexSet& returned_slots) = 0;
+  virtual void on_spawn_failed(SlotIndex slot, const std::string& cause);
+  // The subtree has been aborted because of `slot`. Runs at most once.
+  virtual void on_subtree_failed(SlotIndex slot, const std::string& cause) = 0;
+
+  void start_subtree(SlotIndex first_slot, std::vector<std::string> hosts,
+                     Duration callback_latency);
+  void commit_subtree(const Frame& commit);
+  void abort_subtree();
+
+  bool is_subtree_complete() const;
+  IndexSet get_unresponsive_slots() const;
+  const std::string& get_host(SlotIndex slot) const { return hosts_.at(slot - first_slot_); }
+  const wire::TreeOptionsT& get_options() const { return *child_ticket_.options; }
+  // Only until the commit or abort.
+  SpawnQueue& get_spawn_queue() { return *spawn_queue_; }
+
+  void on_link_connected(LinkId /*link*/) override {}
+  void on_frame(LinkId link, const Frame& frame) override;
+  void on_link_closed(LinkId link, CloseReason reason, const std::string& detail) override;
+
+ private:
+  struct Child {
+    IndexRange subtree;
+    bool is_complete = false;
+    uint32_t silent_tick_count = 0;
+    IndexSet unresponsive_slots;
+  };
+
+  bool is_preparing() const { return spawn_queue_ != nullptr; }
+  void start_child(SlotIndex slot);
+  void handle_callback(LinkId link, const Frame& frame);
+  bool handle_child_frame(Child& child, const Frame& frame);
+  void schedule_tick();
+  void run_tick();
+  void fail_subtree(SlotIndex slot, const std::string& cause);
+  void close_child_links();
+
+  LaunchPorts ports_;
+  wire::TicketT child_ticket_;
+  SlotIndex first_slot_ = 0;
+  std::vector<std::string> hosts_;
+  std::unique_ptr<SpawnQueue> spawn_queue_;
+  std::map<LinkId, Child> children_;
+  Timer timer_;
+};
+
+}  // namespace banyan

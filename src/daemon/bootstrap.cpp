@@ -1,0 +1,116 @@
+#include "daemon/bootstrap.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <cstring>
+
+#include "core/launch/daemon_launch.hpp"
+#include "core/launch/root_launch.hpp"
+#include "net/asio_scheduler.hpp"
+#include "net/network.hpp"
+#include "os/random.hpp"
+#include "spawn/agent_spawner.hpp"
+#include "spawn/local_spawner.hpp"
+#include "spawn/ssh_spawner.hpp"
+
+namespace banyan {
+namespace {
+
+constexpr size_t kTreeKeySize = 32;
+constexpr const char* kNoTicketMessage =
+    "stdin does not hold a ticket; `banyan daemon` is started by `banyan run`, and an ssh command "
+    "must forward its stdin";
+
+// Does not wait for the end of the input, which a wrapper around ssh may keep open.
+void read_ticket_bytes(int descriptor, std::span<uint8_t> output) {
+  while (!output.empty()) {
+    const ssize_t size = TEMP_FAILURE_RETRY(::read(descriptor, output.data(), output.size()));
+    if (size <= 0) throw std::runtime_error(kNoTicketMessage);
+    output = output.subspan(size);
+  }
+}
+
+net::NetworkOptions make_network_options(const wire::TreeOptionsT& options,
+                                         std::vector<uint8_t> key) {
+  return {.key = std::move(key),
+          .incarnation = os::generate_random_id(),
+          .interface = options.interface,
+          .first_port = options.first_port,
+          .last_port = options.last_port};
+}
+
+std::unique_ptr<Spawner> create_spawner(asio::io_context& context, Scheduler& scheduler,
+                                        wire::SpawnMethod method,
+                                        std::optional<std::string> own_host) {
+  switch (method) {
+    case wire::SpawnMethod::Local:
+      return std::make_unique<spawn::LocalSpawner>(context);
+    case wire::SpawnMethod::Ssh:
+      return std::make_unique<spawn::SshSpawner>(context, scheduler, std::move(own_host));
+    case wire::SpawnMethod::Agent:
+      return std::make_unique<spawn::AgentSpawner>(context);
+  }
+  throw std::runtime_error(fmt::format("unknown spawn method {}", static_cast<int>(method)));
+}
+
+}  // namespace
+
+wire::TicketT read_ticket(int descriptor) {
+  FramePrefix prefix{};
+  read_ticket_bytes(descriptor, {reinterpret_cast<uint8_t*>(&prefix), sizeof prefix});
+  const size_t size = get_encoded_size(prefix);
+  if (prefix.type != kFrameType<wire::Ticket> || size > kMaxFrameSize) {
+    throw std::runtime_error(kNoTicketMessage);
+  }
+  const auto frame = decode_frame(Bytes::create(size, [&](uint8_t* data) {
+    std::memcpy(data, &prefix, sizeof prefix);
+    read_ticket_bytes(descriptor, {data + sizeof prefix, size - sizeof prefix});
+  }));
+  auto ticket = frame ? unpack_header<wire::TicketT>(*frame) : std::nullopt;
+  if (!ticket || !ticket->options || !ticket->parent_endpoint) {
+    throw std::runtime_error(kNoTicketMessage);
+  }
+  if (ticket->version != BANYAN_VERSION) {
+    throw std::runtime_error(fmt::format("this host has banyan {}, but the launcher is version {}",
+                                         BANYAN_VERSION, ticket->version));
+  }
+  return std::move(*ticket);
+}
+
+Bootstrap::Bootstrap(asio::io_context& main_context, asio::io_context& monitor_context,
+                     const wire::TreeSpecT& tree_spec, LaunchCallbacks callbacks)
+    : scheduler_(std::make_unique<net::AsioScheduler>(main_context)) {
+  std::vector<uint8_t> key(kTreeKeySize);
+  os::fill_random_bytes(key);
+  const net::NetworkOptions options = make_network_options(*tree_spec.options, key);
+  network_ = std::make_unique<net::Network>(main_context, monitor_context, options);
+  spawner_ =
+      create_spawner(main_context, *scheduler_, tree_spec.options->spawn_method, std::nullopt);
+  root_launch_ = std::make_unique<RootLaunch>(
+      get_ports(), NodeEntry{network_->get_endpoint(), options.incarnation}, tree_spec, key,
+      std::move(callbacks));
+}
+
+Bootstrap::Bootstrap(asio::io_context& main_context, asio::io_context& monitor_context,
+                     const wire::TicketT& ticket, LaunchCallbacks callbacks)
+    : scheduler_(std::make_unique<net::AsioScheduler>(main_context)) {
+  const net::NetworkOptions options = make_network_options(*ticket.options, ticket.key);
+  network_ = std::make_unique<net::Network>(main_context, monitor_context, options);
+  spawner_ = create_spawner(main_context, *scheduler_, ticket.options->spawn_method, ticket.host);
+  daemon_launch_ = std::make_unique<DaemonLaunch>(
+      get_ports(), NodeEntry{network_->get_endpoint(), options.incarnation}, ticket,
+      std::move(callbacks));
+}
+
+Bootstrap::~Bootstrap() = default;
+
+const std::string& Bootstrap::get_host_name(NodeIndex node) const {
+  return root_launch_->get_host_name(node);
+}
+
+LaunchPorts Bootstrap::get_ports() {
+  return {*scheduler_, network_->get_transport(net::Service::kLaunch), *spawner_};
+}
+
+}  // namespace banyan

@@ -1,0 +1,59 @@
+#include "spawn/agent_spawner.hpp"
+
+#include <fmt/format.h>
+
+#include "core/launch/host_name.hpp"
+#include "spawn/agent.hpp"
+#include "wire/agent_generated.h"
+
+namespace banyan::spawn {
+
+void AgentSpawner::start_spawn(const wire::TicketT& ticket, FailureHandler on_failure) {
+  if (!network_) create_network(*ticket.options);
+  if (!resolver_) resolver_.emplace(context_);
+  wire::AgentRequestT request;
+  request.ticket = std::make_unique<wire::TicketT>(ticket);
+  auto send_request = [this, frame = make_frame(request), on_failure = std::move(on_failure)](
+                          const Endpoint& endpoint, const std::string& error) {
+    if (!error.empty()) return on_failure(error);
+    Transport& transport = network_->get_transport(net::Service::kLaunch);
+    const LinkId link = transport.open_link(endpoint, kAgentIncarnation);
+    transport.send_frame(link, frame);
+    requests_.emplace(link, on_failure);
+  };
+  resolver_->resolve_host(std::string(strip_user_name(ticket.host)), port_,
+                          std::move(send_request));
+}
+
+void AgentSpawner::cancel_spawns() {
+  resolver_.reset();
+  while (!requests_.empty()) finish_request(requests_.begin()->first, {});
+}
+
+void AgentSpawner::create_network(const wire::TreeOptionsT& options) {
+  port_ = options.agent_port;
+  network_.emplace(context_, context_,
+                   net::NetworkOptions{.key = options.agent_key,
+                                       .incarnation = kAgentIncarnation,
+                                       .is_listening = false,
+                                       .has_forward_secrecy = true});
+  network_->get_transport(net::Service::kLaunch).set_handler(this);
+}
+
+void AgentSpawner::finish_request(LinkId link, const std::string& failure) {
+  network_->get_transport(net::Service::kLaunch).close_link(link);
+  const auto request = requests_.extract(link);
+  if (!failure.empty()) request.mapped()(failure);
+}
+
+void AgentSpawner::on_frame(LinkId link, const Frame& frame) {
+  const auto reply = unpack_header<wire::AgentReplyT>(frame);
+  finish_request(link, reply ? reply->failure : "the agent sent a malformed reply");
+}
+
+void AgentSpawner::on_link_closed(LinkId link, CloseReason /*reason*/, const std::string& detail) {
+  finish_request(link,
+                 fmt::format("the connection to the agent on port {} failed: {}", port_, detail));
+}
+
+}  // namespace banyan::spawn

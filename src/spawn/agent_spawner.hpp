@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "core/launch/launch_ports.hpp"
+#include "net/host_resolver.hpp"
+#include "net/network.hpp"
+
+namespace banyan::spawn {
+
+// Starts daemons through the agent of each host (agent.hpp).
+class AgentSpawner final : public Spawner, private LinkHandler {
+ public:
+  explicit AgentSpawner(asio::io_context& context) : context_(context) {}
+
+  void start_spawn(const wire::TicketT& ticket, FailureHandler on_failure) override;
+  void cancel_spawns() override;
+
+ private:
+  void create_network(const wire::TreeOptionsT& options);
+  void finish_request(LinkId link, const std::string& failure);
+
+  void on_link_connected(LinkId /*link*/) override {}
+  void on_frame(LinkId link, const Frame& frame) override;
+  void on_link_closed(LinkId link, CloseReason reason, const std::string& detail) override;
+
+  asio::io_context& context_;
+  uint16_t port_ = 0;
+  // Both are created by the first spawn, which most daemons never make.
+  std::optional<net::Network> network_;
+  std::optional<net::HostResolver> resolver_;
+  std::map<LinkId, FailureHandler> requests_;
+};
+
+}  // namespace banyan::spawn

@@ -1,0 +1,155 @@
+#include "spawn/starter.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <asio/posix/stream_descriptor.hpp>
+#include <asio/post.hpp>
+#include <csignal>
+#include <deque>
+#include <sstream>
+
+#include "os/environment.hpp"
+#include "os/io.hpp"
+#include "os/process.hpp"
+#include "os/system_error.hpp"
+#include "wire/frame.hpp"
+
+namespace banyan::spawn {
+namespace {
+
+// Only the end of stderr is reported, because a banner may precede the error.
+constexpr size_t kMaxStderrSize = 1024;
+constexpr size_t kMaxStderrLineCount = 3;
+constexpr size_t kPipeCapacity = 65536;
+
+os::FileDescriptor create_ticket_pipe(const wire::TicketT& ticket) {
+  const Bytes bytes = encode_frame(make_frame(ticket));
+  os::Pipe pipe = os::create_pipe();
+  os::check_result(::fcntl(pipe.write_end.get(), F_SETFL, O_NONBLOCK), "fcntl");
+  const auto size =
+      os::check_result(::write(pipe.write_end.get(), bytes.data(), bytes.size()), "write");
+  if (static_cast<size_t>(size) != bytes.size()) {
+    throw std::runtime_error(
+        fmt::format("a ticket of {} bytes exceeds a pipe's capacity", bytes.size()));
+  }
+  return std::move(pipe.read_end);
+}
+
+std::string join_last_lines(const std::string& text) {
+  std::deque<std::string> lines;
+  std::istringstream stream(text);
+  for (std::string line; std::getline(stream, line);) {
+    std::ranges::replace(line, '\t', ' ');
+    std::erase_if(line, [](unsigned char character) { return std::iscntrl(character) != 0; });
+    if (!line.empty()) lines.push_back(line);
+    if (lines.size() > kMaxStderrLineCount) lines.pop_front();
+  }
+  return fmt::format("{}", fmt::join(lines, "; "));
+}
+
+}  // namespace
+
+// Outlives its Starter until the process is reaped.
+class Starter::State : public std::enable_shared_from_this<State> {
+ public:
+  State(asio::io_context& context, Completion on_exit)
+      : exit_descriptor_(context), stderr_pipe_(context), on_exit_(std::move(on_exit)) {}
+  ~State() { exit_descriptor_.release(); }
+
+  void start_process(std::vector<std::string> command, const wire::TicketT& ticket) {
+    program_ = command.at(0);
+    try {
+      spawn_process(std::move(command), ticket);
+    } catch (const std::exception& error) {
+      return asio::post(stderr_pipe_.get_executor(),
+                        [self = shared_from_this(),
+                         failure = fmt::format("cannot execute {}: {}", program_, error.what())] {
+                          self->report_exit(failure);
+                        });
+    }
+    wait_for_stderr();
+    wait_for_exit();
+  }
+
+  void kill_process() {
+    on_exit_ = nullptr;
+    if (process_) process_->signal_group(SIGKILL);
+  }
+
+ private:
+  void spawn_process(std::vector<std::string> command, const wire::TicketT& ticket) {
+    const os::FileDescriptor ticket_pipe = create_ticket_pipe(ticket);
+    os::Pipe stderr_pipe = os::create_pipe();
+    stderr_pipe_.assign(stderr_pipe.read_end.release());
+    stderr_pipe_.non_blocking(true);
+    os::ProcessOptions options{.arguments = std::move(command),
+                               .environment = os::get_environment(),
+                               .descriptors = {{ticket_pipe.get(), STDIN_FILENO},
+                                               {stderr_pipe.write_end.get(), STDERR_FILENO}},
+                               .parent_death_signal = SIGKILL};
+    options.executable = os::find_executable(program_, options.environment);
+    process_ = os::spawn_process(options);
+    exit_descriptor_.assign(process_->get_pidfd());
+  }
+
+  void wait_for_stderr() {
+    stderr_pipe_.async_wait(asio::posix::stream_descriptor::wait_read,
+                            [self = shared_from_this()](asio::error_code error) {
+                              if (!error && self->read_stderr()) self->wait_for_stderr();
+                            });
+  }
+
+  // Returns whether more may follow.
+  bool read_stderr() {
+    std::array<char, kPipeCapacity> buffer;
+    asio::error_code error;
+    stderr_text_.append(buffer.data(), stderr_pipe_.read_some(asio::buffer(buffer), error));
+    stderr_text_.erase(0, stderr_text_.size() - std::min(stderr_text_.size(), kMaxStderrSize));
+    return !error || error == asio::error::would_block;
+  }
+
+  void wait_for_exit() {
+    exit_descriptor_.async_wait(asio::posix::stream_descriptor::wait_read,
+                                [self = shared_from_this()](asio::error_code error) {
+                                  if (!error) self->handle_exit(self->process_->wait_for_exit());
+                                });
+  }
+
+  // Does not wait for the end of stderr, which an ssh control master may keep open.
+  void handle_exit(os::ProcessExit exit) {
+    read_stderr();
+    stderr_pipe_.close();
+    if (exit.signal_number == 0 && exit.exit_code == 0) return report_exit({});
+    std::string failure =
+        exit.signal_number != 0
+            ? fmt::format("{} was killed by signal {}", program_, exit.signal_number)
+            : fmt::format("{} exited with status {}", program_, exit.exit_code);
+    if (const std::string lines = join_last_lines(stderr_text_); !lines.empty()) {
+      failure += ": " + lines;
+    }
+    report_exit(failure);
+  }
+
+  void report_exit(const std::string& failure) {
+    if (const Completion on_exit = std::exchange(on_exit_, nullptr)) on_exit(failure);
+  }
+
+  std::string program_;
+  std::optional<os::Process> process_;
+  asio::posix::stream_descriptor exit_descriptor_;  // process_ owns the descriptor
+  asio::posix::stream_descriptor stderr_pipe_;
+  std::string stderr_text_;
+  Completion on_exit_;
+};
+
+Starter::Starter(asio::io_context& context, std::vector<std::string> command,
+                 const wire::TicketT& ticket, Completion on_exit)
+    : state_(std::make_shared<State>(context, std::move(on_exit))) {
+  state_->start_process(std::move(command), ticket);
+}
+
+Starter::~Starter() { state_->kill_process(); }
+
+}  // namespace banyan::spawn

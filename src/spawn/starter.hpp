@@ -1,0 +1,34 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "wire/launch_generated.h"
+
+namespace banyan::spawn {
+
+// One process that starts a daemon: `banyan daemon` itself, or an ssh that runs it. Its stdin holds
+// the ticket, its stdout is /dev/null and its stderr is collected. It is killed if the caller dies.
+class Starter {
+ public:
+  // `failure` is one line with the status and the end of stderr, or empty for exit status 0.
+  using Completion = std::function<void(const std::string& failure)>;
+
+  // on_exit never runs inline or after destruction, and may destroy the Starter.
+  Starter(asio::io_context& context, std::vector<std::string> command, const wire::TicketT& ticket,
+          Completion on_exit);
+  Starter(const Starter&) = delete;
+  Starter& operator=(const Starter&) = delete;
+  // Kills the process group, unless the process has exited.
+  ~Starter();
+
+ private:
+  class State;
+
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace banyan::spawn

@@ -98,6 +98,12 @@ void JobCoordinator::submit_job(const wire::JobSpecT& spec, Duration launch_time
   Run& run = runs_.try_emplace(job->id, *job, tree_.mesh.get_scheduler()).first->second;
   announce_frame(run, make_frame(spec));
   run.deadline_timer.start(launch_timeout, [this, &run] { handle_launch_timeout(run); });
+  if (spec.time_limit_ms != 0) {
+    run.time_limit_timer.start(std::chrono::milliseconds(spec.time_limit_ms), [this, &run] {
+      abort_job(
+          {.job_id = run.job.id, .exit_status = kTimeLimitStatus, .reason = kTimeLimitReason});
+    });
+  }
   handle_lost_nodes(run, tree_.mesh.get_view().dead_nodes);
 }
 

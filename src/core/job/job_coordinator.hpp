@@ -10,6 +10,8 @@
 
 namespace banyan {
 
+inline constexpr const char* kTimeLimitReason = "the time limit expired";
+
 class JobCoordinator {
  public:
   struct Ports {
@@ -37,7 +39,10 @@ class JobCoordinator {
 
   struct Run {
     Run(const Job& job, Scheduler& scheduler)
-        : job(job), deadline_timer(scheduler), death_timer(scheduler) {}
+        : job(job),
+          deadline_timer(scheduler),
+          death_timer(scheduler),
+          time_limit_timer(scheduler) {}
 
     const Job& job;
     Phase phase = Phase::kPreparing;
@@ -47,6 +52,7 @@ class JobCoordinator {
     bool has_recent_output = false;
     Timer deadline_timer;  // for the launch, then for the end
     Timer death_timer;
+    Timer time_limit_timer;
   };
 
   Run* find_run(JobId job_id);

@@ -49,6 +49,12 @@ void Reducer::abandon_votes(const VoteKey& key) {
                        .job_id = key.job_id, .subject = key.subject, .sequence = key.sequence}));
 }
 
+void Reducer::retire_votes_if(const std::function<bool(const VoteKey&)>& is_retired) {
+  const auto has_retired_key = [&](const auto& entry) { return is_retired(entry.first.first); };
+  std::erase_if(own_votes_, has_retired_key);
+  std::erase_if(ballots_, has_retired_key);
+}
+
 void Reducer::retire_job(JobId job_id) {
   const VoteKey last{job_id, UINT64_MAX, UINT64_MAX};
   erase_ballots(own_votes_, {job_id}, last);

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "core/fence/fence_participant.hpp"
+#include "core/job/job_runner.hpp"
+#include "core/messaging/messenger.hpp"
+#include "core/store/store.hpp"
+#include "core/tree/shutdown.hpp"
+
+namespace banyan {
+
+// The protocols on a compute node's main thread.
+struct Node {
+  struct Ports {
+    SegmentFactory create_segment;
+    StatisticsSource get_statistics;
+    std::function<bool()> has_valid_lease;
+    Shutdown::Callbacks shutdown;
+  };
+
+  Node(Mesh& mesh, Ports ports)
+      : mesh(mesh),
+        has_valid_lease(std::move(ports.has_valid_lease)),
+        job_table(mesh.get_self()),
+        control_tree(mesh),
+        job_runner(control_tree, job_table, std::move(ports.get_statistics)),
+        store(mesh, job_table, std::move(ports.create_segment)),
+        fence(control_tree, job_table, store,
+              [this](JobId job_id) { job_runner.poll_ranks(job_id); }),
+        messenger(mesh, job_table),
+        shutdown(mesh, std::move(ports.shutdown)) {}
+
+  Mesh& mesh;
+  // False if the root may have declared this node dead. Then no rank may be given a success.
+  std::function<bool()> has_valid_lease;
+  JobTable job_table;
+  ControlTree control_tree;
+  JobRunner job_runner;
+  Store store;
+  FenceParticipant fence;
+  Messenger messenger;
+  Shutdown shutdown;
+};
+
+}  // namespace banyan

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "core/fence/fence_coordinator.hpp"
+#include "core/job/job_coordinator.hpp"
+#include "core/messaging/messenger.hpp"
+#include "core/tree/shutdown.hpp"
+
+namespace banyan {
+
+// The protocols on the root's main thread.
+struct Root {
+  Root(Mesh& mesh, JobCoordinator::Ports job_ports, Shutdown::Callbacks shutdown_callbacks)
+      : job_table(kRootNode),
+        control_tree(mesh),
+        jobs(control_tree, job_table, std::move(job_ports)),
+        fences(
+            control_tree, job_table,
+            [this](JobId job_id, std::string name) { jobs.report_phase(job_id, std::move(name)); }),
+        messenger(mesh, job_table),
+        shutdown(mesh, std::move(shutdown_callbacks)) {}
+
+  JobTable job_table;
+  ControlTree control_tree;
+  JobCoordinator jobs;
+  FenceCoordinator fences;
+  Messenger messenger;
+  Shutdown shutdown;
+};
+
+}  // namespace banyan

@@ -1,5 +1,13 @@
 // Failure detection, views and leases. One Membership runs in each daemon and in the root, from
 // the launch's commit on. All calls and callbacks belong to the thread of `scheduler`.
+//
+// Every process watches its children in the control tree (Watcher). Once per kHeartbeatInterval the
+// root starts a round: a heartbeat with the lease and the view, which each node forwards at once.
+// A node answers with the descendants that it reaches, and reports changes at once (Responder).
+// For a node that is missing from the reports, the root appoints probers (Coordinator). A prober is
+// one more watcher: it either supplies the node and its subtree with heartbeats, or reports the
+// failures on which the root's verdict rests. Nodes never search for a watcher, so a paused root
+// causes no traffic.
 #pragma once
 
 #include <functional>
@@ -41,10 +49,11 @@ class Membership {
   // Root only: every node has constructed its Membership. Before this call, silence does not count
   // against a node that has never been heard from.
   void end_startup();
-  // Root only: the live nodes that are being probed.
+  // Root only: the live nodes that no watcher reaches and that are being probed.
   IndexSet get_suspects() const;
-  // Orderly shutdown. No callback runs afterwards, and the neighbours of this process are told not
-  // to treat its exit as a failure.
+  // Orderly shutdown. No callback runs afterwards. Stop the root first: then no exit leads to a
+  // probe or a view. A daemon that outlives its parent and the root without this call gets
+  // kRootGone.
   void stop();
 
  private:

@@ -1,0 +1,174 @@
+#include "core/membership/coordinator.hpp"
+
+#include <algorithm>
+
+#include "core/membership/timing.hpp"
+
+namespace banyan::membership {
+namespace {
+
+constexpr size_t kMaxProberCandidates = 16;
+// An evaluation that is later than this shows that the root was stalled.
+constexpr Duration kStallThreshold = milliseconds(250);
+
+}  // namespace
+
+Coordinator::Coordinator(const Context& context, Watcher& watcher,
+                         std::function<void(const View&)> publish_view)
+    : context_(context),
+      watcher_(watcher),
+      publish_view_(std::move(publish_view)),
+      bypass_policy_(context),
+      round_timer_(context.scheduler),
+      evaluation_timer_(context.scheduler),
+      startup_timer_(context.scheduler) {
+  start_round();
+}
+
+void Coordinator::end_startup() {
+  // The votes that end the startup travel on other links, and may overtake the first reports.
+  startup_timer_.start_unless_pending(kHeartbeatInterval, [this] {
+    started_nodes_ = context_.get_live_nodes();
+    schedule_evaluation();
+  });
+}
+
+IndexSet Coordinator::get_suspects() const {
+  IndexSet probed_nodes;
+  for (const auto& [prober, targets] : targets_by_prober_) probed_nodes |= targets;
+  return probed_nodes & unreached_nodes_;
+}
+
+void Coordinator::start_round() {
+  watcher_.start_round(watcher_.get_round() + 1, context_.get_time() + kLeaseDuration);
+  round_timer_.start(kHeartbeatInterval, [this] { start_round(); });
+  if (bypass_policy_.is_restore_due()) schedule_evaluation();
+}
+
+void Coordinator::record_report(NodeIndex node) {
+  if (unreached_nodes_.empty()) return;
+  const Reachability& report = *watcher_.find_report(node);
+  IndexSet nodes = report.descendants | report.responsive_targets | report.target_descendants;
+  nodes.insert(node);
+  recently_reached_nodes_ |= nodes & unreached_nodes_;
+}
+
+void Coordinator::schedule_evaluation() {
+  if (!evaluation_timer_.is_pending()) start_evaluation_timer(kFirstEvaluationDelay);
+}
+
+void Coordinator::start_evaluation_timer(Duration delay) {
+  evaluation_timer_.start(delay, [this, delay, start_time = context_.get_time()] {
+    const Duration elapsed = context_.get_time() - start_time;
+    evidence_time_ += std::min(elapsed, delay + kStallThreshold);
+    if (elapsed <= delay + kStallThreshold) {
+      evaluate_reports();
+      return;
+    }
+    // The reports are out of date: read the sockets and poll the probers before any verdict.
+    watcher_.poll_probers(targets_by_prober_);
+    evaluation_timer_.start(kEvaluationInterval, [this] { evaluate_reports(); });
+  });
+}
+
+void Coordinator::evaluate_reports() {
+  const Survey survey = survey_nodes();
+  update_suspects(survey);
+  if (!unreached_nodes_.empty()) start_evaluation_timer(kEvaluationInterval);
+  record_probe_failures();
+  last_evaluation_time_ = context_.get_time();
+  update_view(survey);
+  send_probe_orders();
+}
+
+Coordinator::Survey Coordinator::survey_nodes() {
+  const Reachability& own = watcher_.get_reachability();
+  Survey survey{.attached_nodes = own.descendants | own.target_descendants,
+                .reached_nodes = own.responsive_targets,
+                .prober_candidates = watcher_.get_responsive_peers()};
+  for (const auto& [prober, targets] : targets_by_prober_) {
+    if (const Reachability* report = watcher_.find_report(prober)) {
+      survey.attached_nodes |= report->target_descendants;
+      survey.reached_nodes |= report->responsive_targets;
+    }
+  }
+  const IndexSet live_nodes = context_.get_live_nodes();
+  survey.reached_nodes = (survey.reached_nodes | survey.attached_nodes) & live_nodes;
+  survey.crashed_nodes = (own.crashed_nodes & live_nodes) - survey.reached_nodes;
+  for (const NodeIndex node : survey.prober_candidates) survey.responsive_probers.insert(node);
+  survey.responsive_probers.insert(kRootNode);
+  survey.prober_candidates.resize(std::min(survey.prober_candidates.size(), kMaxProberCandidates));
+  survey.prober_candidates.push_back(kRootNode);
+  return survey;
+}
+
+void Coordinator::update_suspects(const Survey& survey) {
+  started_nodes_ = (started_nodes_ | survey.reached_nodes) - context_.view.dead_nodes;
+  const IndexSet previously_unreached_nodes =
+      std::exchange(unreached_nodes_, started_nodes_ - survey.reached_nodes);
+  const IndexSet continuously_unreached_nodes =
+      (unreached_nodes_ & previously_unreached_nodes) - std::exchange(recently_reached_nodes_, {});
+  std::erase_if(suspects_,
+                [&](const auto& entry) { return survey.attached_nodes.contains(entry.first); });
+  for (auto& [node, suspect] : suspects_) {
+    if (!continuously_unreached_nodes.contains(node)) suspect.record_contact(evidence_time_);
+  }
+  for (const NodeIndex node : unreached_nodes_.to_vector()) {
+    Suspect& suspect = suspects_.try_emplace(node, evidence_time_).first->second;
+    suspect.assign_probers(context_, node, unreached_nodes_, survey.prober_candidates,
+                           survey.responsive_probers, evidence_time_);
+  }
+}
+
+void Coordinator::record_probe_failures() {
+  for (const auto& [prober, targets] : targets_by_prober_) {
+    const Reachability* report = prober == kRootNode
+                                     ? &watcher_.get_reachability()
+                                     : watcher_.find_report(prober, last_evaluation_time_);
+    if (report == nullptr) continue;
+    for (const NodeIndex node : (report->silent_targets & unreached_nodes_).to_vector()) {
+      suspects_.at(node).record_failure(prober, evidence_time_);
+    }
+  }
+}
+
+void Coordinator::update_view(const Survey& survey) {
+  IndexSet newly_dead_nodes = survey.crashed_nodes;
+  IndexSet silent_nodes;
+  for (const auto& [node, suspect] : suspects_) {
+    if (suspect.has_failed_probes()) silent_nodes.insert(node);
+    if (suspect.is_proven_dead(survey.responsive_probers, evidence_time_)) {
+      newly_dead_nodes.insert(node);
+    }
+  }
+  View view = context_.view;
+  view.dead_nodes |= newly_dead_nodes;
+  view.bypassed_nodes =
+      bypass_policy_.choose_bypassed_nodes(silent_nodes, survey.reached_nodes) - view.dead_nodes;
+  if (view == context_.view) return;
+
+  std::erase_if(suspects_,
+                [&](const auto& entry) { return newly_dead_nodes.contains(entry.first); });
+  for (auto& [node, suspect] : suspects_) {
+    suspect.remove_probers(newly_dead_nodes);
+    if (!survey.crashed_nodes.empty()) suspect.record_crash_view();
+  }
+  ++view.epoch;
+  publish_view_(view);
+}
+
+void Coordinator::send_probe_orders() {
+  targets_by_prober_.clear();
+  for (const auto& [node, suspect] : suspects_) {
+    for (const auto& probe : suspect.get_probes()) targets_by_prober_[probe.prober].insert(node);
+  }
+  // The root watches its own targets and every prober.
+  IndexSet watched_nodes;
+  for (const auto& [prober, targets] : targets_by_prober_) {
+    watched_nodes |= prober == kRootNode ? targets : IndexSet::from_indexes({prober});
+  }
+  watcher_.set_probe_targets(std::move(watched_nodes));
+  watcher_.poll_probers(targets_by_prober_);
+}
+
+}  // namespace banyan::membership

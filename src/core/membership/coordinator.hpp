@@ -1,0 +1,68 @@
+// The root's part of the protocol: starts rounds, appoints probers and creates views.
+//
+// A node is attached if its parent reaches it, and reached if any watcher does, in both cases over
+// a chain of responsive links from the root. A node that is not attached is a Suspect and keeps its
+// probers until it is attached again or dead. Probers are the root and nodes that it watches
+// directly, so no order or result passes through a relay.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "core/membership/bypass_policy.hpp"
+#include "core/membership/suspect.hpp"
+#include "core/membership/watcher.hpp"
+
+namespace banyan::membership {
+
+class Coordinator {
+ public:
+  // `publish_view` must install the view in `context` and `watcher`.
+  Coordinator(const Context& context, Watcher& watcher,
+              std::function<void(const View&)> publish_view);
+
+  void end_startup();
+  IndexSet get_suspects() const;
+  // The Watcher's reachability has changed.
+  void schedule_evaluation();
+  // The Watcher has just handled a report from `node`.
+  void record_report(NodeIndex node);
+
+ private:
+  struct Survey {
+    IndexSet attached_nodes;
+    IndexSet reached_nodes;
+    IndexSet crashed_nodes;
+    IndexSet responsive_probers;
+    std::vector<NodeIndex> prober_candidates;
+  };
+
+  void start_round();
+  void start_evaluation_timer(Duration delay);
+  void evaluate_reports();
+  Survey survey_nodes();
+  void update_suspects(const Survey& survey);
+  void record_probe_failures();
+  void update_view(const Survey& survey);
+  void send_probe_orders();
+
+  const Context& context_;
+  Watcher& watcher_;
+  std::function<void(const View&)> publish_view_;
+  BypassPolicy bypass_policy_;
+  // The nodes whose silence counts: those heard from at least once, and after startup all.
+  IndexSet started_nodes_;
+  // Named as reached in any report since the last evaluation.
+  IndexSet recently_reached_nodes_;
+  IndexSet unreached_nodes_;
+  std::map<NodeIndex, Suspect> suspects_;
+  std::map<NodeIndex, IndexSet> targets_by_prober_;
+  // Runs only while an evaluation is pending, and excludes stalls of the root.
+  TimePoint evidence_time_;
+  TimePoint last_evaluation_time_;
+  Timer round_timer_;
+  Timer evaluation_timer_;
+  Timer startup_timer_;
+};
+
+}  // namespace banyan::membership

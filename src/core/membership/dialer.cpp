@@ -1,0 +1,108 @@
+#include "core/membership/dialer.hpp"
+
+#include <algorithm>
+
+#include "core/membership/timing.hpp"
+
+namespace banyan::membership {
+namespace {
+
+struct AttemptPolicy {
+  Duration interval;
+  size_t max_open_attempts;
+};
+
+constexpr AttemptPolicy kDefaultPolicy{milliseconds(500), 3};
+// Bounds the sockets of a process that has more than kManyPeers peers.
+constexpr AttemptPolicy kManyPeersPolicy{milliseconds(1250), 2};
+constexpr size_t kManyPeers = 256;
+// A peer that is still alive after kBlackholeAttemptCount attempts is reached by another watcher.
+constexpr AttemptPolicy kBlackholePolicy{milliseconds(4000), 1};
+constexpr uint32_t kBlackholeAttemptCount = 20;
+
+constexpr Duration kRedialBackoffUnit = milliseconds(10);
+constexpr uint32_t kMaxRedialExponent = 6;
+
+}  // namespace
+
+Dialer::~Dialer() {
+  while (!peers_.empty()) remove_peer(peers_.begin()->first);
+}
+
+void Dialer::dial_peer(NodeIndex node) {
+  const Peer& peer = peers_.try_emplace(node, context_.scheduler).first->second;
+  if (!peer.attempt_timer.is_pending()) start_attempt(node);
+}
+
+void Dialer::confirm_link(NodeIndex node) {
+  Peer& peer = peers_.at(node);
+  cancel_attempts(peer);
+  peer.attempt_count = 0;
+  peer.close_count = 0;
+}
+
+void Dialer::remove_peer(NodeIndex node) {
+  const auto entry = peers_.extract(node);
+  if (!entry) return;
+  cancel_attempts(entry.mapped());
+  if (const auto link = entry.mapped().link) close_link(*link);
+}
+
+std::optional<LinkId> Dialer::find_link(NodeIndex node) const {
+  const auto entry = peers_.find(node);
+  return entry == peers_.end() ? std::nullopt : entry->second.link;
+}
+
+std::optional<NodeIndex> Dialer::find_peer(LinkId link) const {
+  const auto entry = link_peers_.find(link);
+  return entry == link_peers_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+void Dialer::handle_connected(LinkId link) {
+  Peer& peer = peers_.at(link_peers_.at(link));
+  std::erase(peer.attempts, link);
+  cancel_attempts(peer);
+  if (const auto old_link = std::exchange(peer.link, link)) close_link(*old_link);
+}
+
+void Dialer::handle_closed(LinkId link, CloseReason reason) {
+  const NodeIndex node = link_peers_.extract(link).mapped();
+  Peer& peer = peers_.at(node);
+  std::erase(peer.attempts, link);
+  if (peer.link == link) {
+    peer.link.reset();
+  } else if (reason != CloseReason::kReset) {
+    return;
+  }
+  // An exiting process resets connections just before its port refuses them, so redial promptly.
+  const uint32_t exponent = std::min(peer.close_count++, kMaxRedialExponent);
+  peer.attempt_timer.start(kRedialBackoffUnit * ((1U << exponent) - 1),
+                           [this, node] { start_attempt(node); });
+}
+
+void Dialer::start_attempt(NodeIndex node) {
+  Peer& peer = peers_.at(node);
+  AttemptPolicy policy = peers_.size() > kManyPeers ? kManyPeersPolicy : kDefaultPolicy;
+  if (++peer.attempt_count > kBlackholeAttemptCount) policy = kBlackholePolicy;
+  while (peer.attempts.size() >= policy.max_open_attempts) {
+    const auto abandoned = peer.attempts.begin() + (peer.attempts.size() > 1 ? 1 : 0);
+    close_link(*abandoned);
+    peer.attempts.erase(abandoned);
+  }
+  const NodeEntry& entry = context_.table->get_entry(node);
+  peer.attempts.push_back(context_.transport.open_link(entry.endpoint, entry.incarnation));
+  link_peers_.emplace(peer.attempts.back(), node);
+  peer.attempt_timer.start(policy.interval, [this, node] { start_attempt(node); });
+}
+
+void Dialer::cancel_attempts(Peer& peer) {
+  peer.attempt_timer.cancel();
+  for (const LinkId link : std::exchange(peer.attempts, {})) close_link(link);
+}
+
+void Dialer::close_link(LinkId link) {
+  context_.transport.close_link(link);
+  link_peers_.erase(link);
+}
+
+}  // namespace banyan::membership

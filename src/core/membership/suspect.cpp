@@ -1,0 +1,117 @@
+#include "core/membership/suspect.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+#include "core/membership/timing.hpp"
+
+namespace banyan::membership {
+namespace {
+
+constexpr uint32_t kRequiredProberCount = 2;
+constexpr size_t kMaxProberCount = 5;
+// Runs of this many nodes get the same probers, which keeps the sets of targets compact.
+constexpr uint32_t kAssignmentBlockSize = 8;
+
+// A longer gap between two failure reports is no evidence: the prober was stalled or cut off.
+bool is_recent(std::optional<TimePoint> failure_time, TimePoint now) {
+  return failure_time >= now - kReportTimeout;
+}
+
+}  // namespace
+
+void Suspect::record_contact(TimePoint now) {
+  unreached_time_ = now;
+  crash_view_count_ = 0;
+  failure_duration_ = {};
+  last_failure_time_.reset();
+  for (Probe& probe : probes_) probe = {probe.prober};
+}
+
+void Suspect::record_failure(NodeIndex prober, TimePoint now) {
+  const auto probe = std::ranges::find(probes_, prober, &Probe::prober);
+  if (probe == probes_.end()) return;
+  if (const auto previous = std::exchange(probe->last_failure_time, now);
+      is_recent(previous, now)) {
+    probe->failure_duration += now - *previous;
+  } else {
+    probe->failure_duration = {};
+  }
+  if (const auto previous = std::exchange(last_failure_time_, now); is_recent(previous, now)) {
+    failure_duration_ += now - *previous;
+  }
+}
+
+bool Suspect::is_proven_dead(const IndexSet& responsive_probers, TimePoint now) const {
+  if (failure_duration_ < kVerdictDuration) return false;
+  const auto failed_probe_count = std::ranges::count_if(probes_, [&](const Probe& probe) {
+    return probe.failure_duration >= kProberFailureDuration &&
+           is_recent(probe.last_failure_time, now);
+  });
+  return failed_probe_count >= std::min(kRequiredProberCount, responsive_probers.size());
+}
+
+Duration Suspect::get_probe_delay(const Tree& tree, NodeIndex node,
+                                  const IndexSet& unreached_nodes) const {
+  const NodeIndex parent = tree.get_parent(node);
+  if (!unreached_nodes.contains(parent)) return kProbeDelay;
+  // Consecutive crash views mean that the successors of crashed heads have crashed too. The tree
+  // would find such a run of crashes at the rate of one per view.
+  if (crash_view_count_ > 1 || !unreached_nodes.contains(tree.get_parent(parent))) {
+    return kChildProbeDelay;
+  }
+  return kDescendantProbeDelay;
+}
+
+void Suspect::assign_probers(const Context& context, NodeIndex node,
+                             const IndexSet& unreached_nodes, std::span<const NodeIndex> candidates,
+                             const IndexSet& responsive_probers, TimePoint now) {
+  if (probes_.empty() &&
+      now < unreached_time_ + get_probe_delay(context.tree, node, unreached_nodes)) {
+    return;
+  }
+  // A spare prober joins halfway, so that a prober's failure does not delay the verdict.
+  const uint32_t target_count =
+      kRequiredProberCount + (failure_duration_ >= kVerdictDuration / 2 ? 1 : 0);
+  const auto is_responsive = [&](const Probe& probe) {
+    return responsive_probers.contains(probe.prober);
+  };
+  while (std::ranges::count_if(probes_, is_responsive) < target_count) {
+    const auto prober = choose_prober(context, node, candidates);
+    if (!prober) return;
+    if (probes_.size() == kMaxProberCount) {
+      probes_.erase(std::ranges::find_if_not(probes_, is_responsive));
+    }
+    probes_.push_back({*prober});
+  }
+}
+
+// Prefers network paths that have not been tried, and then spares the root.
+std::optional<NodeIndex> Suspect::choose_prober(const Context& context, NodeIndex node,
+                                                std::span<const NodeIndex> candidates) const {
+  const NodeIndex parent = context.tree.get_parent(node);
+  const auto get_machine = [&](NodeIndex index) {
+    return context.table->get_entry(index).machine_index;
+  };
+  const auto get_cost = [&](NodeIndex candidate) {
+    const bool is_machine_tried = get_machine(candidate) == get_machine(parent) ||
+                                  std::ranges::any_of(probes_, [&](const Probe& probe) {
+                                    return get_machine(probe.prober) == get_machine(candidate);
+                                  });
+    return std::tuple(candidate == parent, is_machine_tried, candidate == kRootNode);
+  };
+  std::optional<NodeIndex> best;
+  for (size_t offset = 0; offset < candidates.size(); ++offset) {
+    const NodeIndex candidate =
+        candidates[(node / kAssignmentBlockSize + offset) % candidates.size()];
+    if (std::ranges::find(probes_, candidate, &Probe::prober) != probes_.end()) continue;
+    if (!best || get_cost(candidate) < get_cost(*best)) best = candidate;
+  }
+  return best;
+}
+
+void Suspect::remove_probers(const IndexSet& probers) {
+  std::erase_if(probes_, [&](const Probe& probe) { return probers.contains(probe.prober); });
+}
+
+}  // namespace banyan::membership

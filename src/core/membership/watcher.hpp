@@ -1,0 +1,82 @@
+// Sends heartbeats to this process's children and probe targets, and sums up their reports.
+// "Unresponsive" is only a hint for the root: no timer of this class leads to a death.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "core/membership/dialer.hpp"
+#include "core/membership/reachability.hpp"
+
+namespace banyan::membership {
+
+class Watcher {
+ public:
+  // `on_change` runs inline when get_reachability or find_report may have a new result. It must
+  // not call the Watcher.
+  Watcher(const Context& context, std::function<void()> on_change);
+
+  // Follows the context's view. Tells the peers that it declares dead.
+  void update_peers();
+  void set_probe_targets(IndexSet targets);
+
+  // Sends a heartbeat to every peer. No peer's lease will outlast `lease_deadline`.
+  void start_round(uint64_t round, std::optional<TimePoint> lease_deadline);
+  uint64_t get_round() const { return round_; }
+  std::optional<TimePoint> get_lease_deadline() const { return lease_deadline_; }
+  // Root only: sets each peer's probe targets, and sends a heartbeat, which asks for a report, to
+  // the peers that have or had any.
+  void poll_probers(const std::map<NodeIndex, IndexSet>& targets_by_prober);
+  void broadcast_frame(const Frame& frame);
+
+  const Reachability& get_reachability();
+  // Children come first.
+  std::vector<NodeIndex> get_responsive_peers() const;
+  // The last report of `node` if it is responsive and the report arrived at or after `min_time`.
+  const Reachability* find_report(NodeIndex node, TimePoint min_time = TimePoint::min()) const;
+
+  std::optional<NodeIndex> find_peer(LinkId link) const { return dialer_.find_peer(link); }
+  // In these functions `node` is the result of find_peer for the link.
+  void handle_connected(NodeIndex node, LinkId link);
+  void handle_report(NodeIndex node, const wire::MembershipReportT& report);
+  void handle_closed(NodeIndex node, LinkId link, CloseReason reason);
+
+ private:
+  struct Peer {
+    bool is_child = false;
+    bool is_responsive = false;
+    bool has_crashed = false;
+    IndexSet probe_targets;
+    Reachability report;
+    TimePoint report_arrival_time;
+    // Set while a heartbeat is unanswered or the link is down.
+    std::optional<TimePoint> report_deadline;
+    // The state of the current link.
+    std::optional<int64_t> report_time_us;  // on the peer's clock
+    uint64_t sent_epoch = 0;
+    TimePoint granted_deadline;
+  };
+
+  void send_heartbeat(NodeIndex node, Peer& peer);
+  void grant_lease(Peer& peer, wire::MembershipHeartbeatT& heartbeat) const;
+  void expect_report(Peer& peer);
+  void expire_report(Peer& peer);
+  void check_deadlines();
+  void schedule_check(const Peer& peer);
+  void record_change();
+  Reachability compute_reachability() const;
+
+  const Context& context_;
+  std::function<void()> on_change_;
+  Dialer dialer_;
+  std::map<NodeIndex, Peer> peers_;
+  IndexSet probe_targets_;
+  uint64_t round_ = 0;
+  std::optional<TimePoint> lease_deadline_;
+  std::optional<Reachability> cached_reachability_;
+  Timer check_timer_;
+  TimePoint check_time_;
+};
+
+}  // namespace banyan::membership

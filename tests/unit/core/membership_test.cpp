@@ -1,0 +1,381 @@
+// Scripted fault scenarios. Times are virtual, so the deadlines do not depend on the machine.
+#include <gmock/gmock.h>
+
+#include "support/membership_cluster.hpp"
+
+namespace banyan::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Shape {
+  uint32_t node_count;
+  uint32_t radix;
+};
+
+class MembershipTest : public testing::TestWithParam<std::tuple<Shape, int>>,
+                       public MembershipCluster {
+ protected:
+  MembershipTest()
+      : MembershipCluster(get_shape().node_count, get_shape().radix, std::get<int>(GetParam())) {}
+
+  void SetUp() override { start_all(); }
+  void TearDown() override { EXPECT_THAT(get_violations(), testing::IsEmpty()); }
+
+  static Shape get_shape() { return std::get<Shape>(GetParam()); }
+  NodeIndex get_leaf() const { return get_node_count() - 1; }
+  IndexSet get_rack() const { return IndexSet({0, get_node_count() / 5}); }
+  IndexSet get_other_processes(const IndexSet& nodes) const {
+    return IndexSet({0, get_node_count() + 1}) - nodes;
+  }
+  IndexSet get_suspects() { return get_member(kRootNode).membership->get_suspects(); }
+  uint64_t count_opened_links() { return sum_counter(&ProcessCounters::links_opened); }
+
+  void crash_nodes(const IndexSet& nodes) {
+    for (const NodeIndex node : nodes.to_vector()) get_process(node).crash();
+  }
+  void lose_machines(const IndexSet& nodes) {
+    for (const NodeIndex node : nodes.to_vector()) get_process(node).lose_machine();
+  }
+
+  // Expects that exactly `nodes`, which have just failed, become known as dead within `timeout`.
+  void expect_deaths(const IndexSet& nodes, Duration timeout) {
+    const TimePoint failure_time = get_time();
+    const IndexSet expected = get_view().dead_nodes | nodes;
+    run_for(timeout);
+    const Duration latency = get_detection_time(nodes) - failure_time;
+    EXPECT_LT(latency.count(), timeout.count());
+    RecordProperty("detection_ms", static_cast<int>(latency / 1ms));
+    expect_final_dead_nodes(expected);
+  }
+
+  void expect_final_dead_nodes(const IndexSet& expected) {
+    run_for(9s);
+    EXPECT_EQ(get_view().dead_nodes.to_string(), expected.to_string());
+    EXPECT_EQ((get_fenced_nodes() - expected).to_string(), "");
+    EXPECT_EQ(get_suspects().to_string(), "");
+  }
+
+  void expect_crashes_detected(const IndexSet& nodes, Duration timeout) {
+    crash_nodes(nodes);
+    expect_deaths(nodes, timeout);
+  }
+
+  void expect_losses_detected(const IndexSet& nodes) {
+    lose_machines(nodes);
+    expect_deaths(nodes, 7s);
+  }
+
+  void expect_fenced_out(const IndexSet& nodes, FencingReason reason) {
+    for (const NodeIndex node : nodes.to_vector()) {
+      ASSERT_EQ(get_member(node).fencing_reason, reason) << "node " << node;
+    }
+  }
+
+  void pause_repeatedly(const IndexSet& nodes) {
+    for (const Duration running_time : {2000ms, 700ms, 100ms, 100ms, 100ms}) {
+      for (const NodeIndex node : nodes.to_vector()) get_process(node).pause_for(3s);
+      run_for(3s + running_time);
+    }
+  }
+};
+
+// These scenarios also run at 2,000 and 16,000 nodes.
+using MembershipScaleTest = MembershipTest;
+
+class MembershipStartupTest : public MembershipTest {
+  void SetUp() override {}
+};
+
+TEST_P(MembershipTest, IdleTreeSendsOneFramePerLinkDirectionAndSecond) {
+  const uint64_t frame_count = sum_counter(&ProcessCounters::frames_sent);
+  run_for(20s);
+  EXPECT_EQ(sum_counter(&ProcessCounters::frames_sent) - frame_count, 20 * 2 * get_node_count());
+  EXPECT_EQ(count_opened_links(), get_node_count());
+  EXPECT_EQ(get_process(kRootNode).get_open_link_count(), get_shape().radix);
+  EXPECT_EQ(get_view().epoch, 0);
+}
+
+TEST_P(MembershipTest, LeafCrashes) {
+  expect_crashes_detected(IndexSet::from_indexes({get_leaf()}), 150ms);
+}
+
+TEST_P(MembershipTest, InteriorNodeCrashes) {
+  expect_crashes_detected(IndexSet::from_indexes({0}), 150ms);
+  EXPECT_EQ(get_view().epoch, 1);
+}
+
+TEST_P(MembershipTest, RackCrashes) { expect_crashes_detected(get_rack(), 1s); }
+
+TEST_P(MembershipTest, TenPercentCrash) {
+  expect_crashes_detected(draw_nodes(get_node_count() / 10), 1s);
+}
+
+TEST_P(MembershipTest, LeafIsLost) { expect_losses_detected(IndexSet::from_indexes({get_leaf()})); }
+
+TEST_P(MembershipTest, InteriorNodeIsLost) { expect_losses_detected(IndexSet::from_indexes({0})); }
+
+TEST_P(MembershipTest, ThreeGenerationsAreLost) { expect_losses_detected(IndexSet({0, 3})); }
+
+TEST_P(MembershipTest, AlternateGenerationsAreLost) {
+  expect_losses_detected(IndexSet::from_indexes({0, 2, 4}));
+}
+
+TEST_P(MembershipTest, RackIsLost) { expect_losses_detected(get_rack()); }
+
+TEST_P(MembershipScaleTest, TenPercentAreLost) {
+  expect_losses_detected(draw_nodes(get_node_count() / 10));
+}
+
+TEST_P(MembershipScaleTest, AllNodesButOneAreLost) {
+  expect_losses_detected(get_all_nodes() - draw_nodes(1));
+}
+
+TEST_P(MembershipTest, AllProbersAreLostJustBeforeTheVerdict) {
+  const auto first_nodes = IndexSet::from_indexes({get_leaf()});
+  const TimePoint failure_time = get_time();
+  lose_machines(first_nodes);
+  run_for(4600ms);
+  IndexSet second_nodes;
+  for (const NodeIndex node : get_tree().get_children(kRootNode)) second_nodes.insert(node);
+  lose_machines(second_nodes);
+  expect_deaths(first_nodes | second_nodes, 7s);
+  EXPECT_LT(get_detection_time(first_nodes), failure_time + 10s);
+}
+
+TEST_P(MembershipTest, RootPausesDuringDetection) {
+  lose_machines(get_rack());
+  get_network().get_scheduler().schedule_task(get_network().draw_duration(5s),
+                                              [this] { get_process(kRootNode).pause_for(3s); });
+  expect_deaths(get_rack(), 10s);
+}
+
+TEST_P(MembershipTest, ViewReachesTheSubtreeOfSilentNodes) {
+  lose_machines(IndexSet({0, 3}));
+  get_process(get_leaf()).crash();
+  run_for(1500ms);
+  EXPECT_LE(get_detection_time(IndexSet::from_indexes({get_leaf()})), get_time());
+}
+
+TEST_P(MembershipTest, PausedInteriorNodeIsBypassedOnceAndRestored) {
+  get_process(0).pause_for(3s);
+  run_for(1900ms);
+  EXPECT_EQ(get_view().bypassed_nodes.to_string(), "0");
+  EXPECT_EQ(get_suspects().to_string(), "0");
+  run_for(2s);
+  pause_repeatedly(IndexSet::from_indexes({0}));
+  EXPECT_EQ(get_view().epoch, 1);
+  run_for(32s);
+  EXPECT_EQ(get_view(), View{.epoch = 2});
+}
+
+TEST_P(MembershipTest, PausedLeafChangesNoView) {
+  pause_repeatedly(IndexSet::from_indexes({get_leaf()}));
+  expect_final_dead_nodes({});
+  EXPECT_EQ(get_view().epoch, 0);
+  EXPECT_LT(count_opened_links() - get_node_count(), 5 * 20);
+}
+
+TEST_P(MembershipTest, FivePercentPauseRepeatedly) {
+  pause_repeatedly(draw_nodes(get_node_count() / 20));
+  expect_final_dead_nodes({});
+}
+
+TEST_P(MembershipTest, PausedRootCausesNoConnection) {
+  pause_repeatedly(IndexSet::from_indexes({kRootNode}));
+  expect_final_dead_nodes({});
+  EXPECT_EQ(get_view().epoch, 0);
+  EXPECT_EQ(count_opened_links(), get_node_count());
+}
+
+TEST_P(MembershipTest, AllProcessesPauseTogether) {
+  pause_repeatedly(get_other_processes({}));
+  expect_final_dead_nodes({});
+}
+
+TEST_P(MembershipScaleTest, BlackoutCausesNoDeath) {
+  get_network().block_all();
+  run_for(3s);
+  get_network().heal_partitions();
+  expect_final_dead_nodes({});
+  EXPECT_EQ(get_process(kRootNode).get_open_link_count(), get_shape().radix);
+}
+
+TEST_P(MembershipTest, PacketLossCausesNoDeath) {
+  get_network().get_conditions().loss_probability = 0.01;
+  run_for(60s);
+  get_network().get_conditions().loss_probability = 0;
+  expect_final_dead_nodes({});
+}
+
+TEST_P(MembershipTest, HealthySubtreeSurvivesWhenConnectingTakesSeconds) {
+  get_network().get_conditions().delay = 300ms;
+  run_for(10s);
+  get_process(0).lose_machine();
+  run_for(15s);
+  get_network().get_conditions() = {};
+  expect_final_dead_nodes(IndexSet::from_indexes({0}));
+}
+
+TEST_P(MembershipTest, ResetLinksChangeNoView) {
+  for (NodeIndex node = 0; node < get_node_count(); ++node) get_network().reset_links(node);
+  expect_final_dead_nodes({});
+  EXPECT_EQ(get_view().epoch, 0);
+}
+
+TEST_P(MembershipTest, BlackholedLinksChangeNoViewAndHideNoCrash) {
+  get_network().block_pair(get_index(kRootNode), 0);
+  get_network().block_pair(get_tree().get_parent(get_leaf()), get_leaf());
+  run_for(30s);
+  expect_final_dead_nodes({});
+  EXPECT_EQ(get_view().epoch, 0);
+  expect_crashes_detected(IndexSet::from_indexes({2}), 150ms);
+}
+
+TEST_P(MembershipTest, AllLinksOfTheRootAreBlackholed) {
+  for (const NodeIndex node : get_tree().get_children(kRootNode)) {
+    get_network().block_pair(get_index(kRootNode), node);
+  }
+  run_for(45s);
+  expect_final_dead_nodes({});
+}
+
+TEST_P(MembershipTest, NodeThatCannotSendEnds) {
+  const auto nodes = IndexSet::from_indexes({0, get_leaf()});
+  get_network().block_one_way(nodes, get_other_processes(nodes));
+  expect_deaths(nodes, 7s);
+  EXPECT_EQ(get_fenced_nodes(), nodes);
+}
+
+TEST_P(MembershipTest, NodeThatCannotReceiveEnds) {
+  const auto nodes = IndexSet::from_indexes({0, get_leaf()});
+  get_network().block_one_way(get_other_processes(nodes), nodes);
+  expect_deaths(nodes, 7s);
+  expect_fenced_out(nodes, FencingReason::kLeaseExpired);
+}
+
+TEST_P(MembershipTest, PartitionedSideEndsWhenItsLeaseExpires) {
+  get_network().partition(get_rack(), get_other_processes(get_rack()));
+  get_network().get_scheduler().schedule_task(
+      8s, [this] { expect_fenced_out(get_rack(), FencingReason::kLeaseExpired); });
+  expect_deaths(get_rack(), 7s);
+}
+
+TEST_P(MembershipTest, NodeThatResumesAfterItsVerdictIsTold) {
+  const auto nodes = IndexSet::from_indexes({0, get_leaf()});
+  for (const NodeIndex node : nodes.to_vector()) get_process(node).pause_for(6s);
+  expect_deaths(nodes, 6s);
+  expect_fenced_out(nodes, FencingReason::kDeclaredDead);
+}
+
+TEST_P(MembershipTest, BufferedHeartbeatsDoNotRenewTheLease) {
+  const TimePoint pause_time = get_time();
+  get_process(get_leaf()).pause_for(6500ms);
+  run_for(4s);
+  get_network().isolate_process(get_leaf());
+  run_for(5s);
+  EXPECT_LE(get_member(get_leaf()).lease_deadline, pause_time + 9s);
+  EXPECT_EQ(get_member(get_leaf()).fencing_reason, FencingReason::kLeaseExpired);
+}
+
+TEST_P(MembershipTest, RootCrashEndsAllNodes) {
+  get_process(kRootNode).crash();
+  run_for(50ms);
+  expect_fenced_out(get_all_nodes(), FencingReason::kRootGone);
+}
+
+TEST_P(MembershipTest, RootCrashEndsTheSubtreeOfACrashedNode) {
+  crash_nodes(IndexSet::from_indexes({0, kRootNode}));
+  run_for(600ms);
+  expect_fenced_out(IndexSet({1, get_node_count()}), FencingReason::kRootGone);
+}
+
+TEST_P(MembershipTest, FrozenRootEndsAllNodesWithoutAConnectionStorm) {
+  get_process(kRootNode).pause();
+  run_for(8s);
+  expect_fenced_out(get_all_nodes(), FencingReason::kLeaseExpired);
+  EXPECT_EQ(get_process(kRootNode).get_counters().links_accepted, 0);
+}
+
+TEST_P(MembershipTest, ShutdownInAnyOrderCausesNoViewAndFewConnections) {
+  get_member(kRootNode).membership->stop();
+  for (NodeIndex node = 0; node < get_node_count(); ++node) {
+    get_process(node).schedule_task(get_network().draw_duration(200ms), [this, node] {
+      get_member(node).membership->stop();
+      get_process(node).crash();
+    });
+  }
+  expect_final_dead_nodes({});
+  EXPECT_LE(count_opened_links(), 2 * get_node_count());
+}
+
+TEST_P(MembershipTest, ViewFromTheMeshIsForwarded) {
+  get_network().block_pair(get_index(kRootNode), 0);
+  const auto nodes = IndexSet::from_indexes({get_leaf()});
+  crash_nodes(nodes);
+  run_for(150ms);
+  ASSERT_EQ(get_detection_time(1, nodes), TimePoint::max());
+  get_member(0).membership->install_view(get_view());
+  run_for(5ms);
+  EXPECT_LE(get_detection_time(1, nodes), get_time());
+}
+
+TEST_P(MembershipTest, ViewFromTheMeshFencesOutADeadNode) {
+  get_member(0).membership->install_view({1, IndexSet::from_indexes({0})});
+  EXPECT_EQ(get_member(0).fencing_reason, FencingReason::kDeclaredDead);
+}
+
+TEST_P(MembershipStartupTest, LateNodesAreSlowRatherThanDead) {
+  start_member(kRootNode);
+  for (NodeIndex node = 0; node < get_node_count(); ++node) {
+    get_process(node).schedule_task(get_network().draw_duration(20s),
+                                    [this, node] { start_member(node); });
+  }
+  run_for(20s);
+  get_member(kRootNode).membership->end_startup();
+  expect_final_dead_nodes({});
+  EXPECT_EQ(get_view().epoch, 0);
+}
+
+TEST_P(MembershipStartupTest, SilenceCountsOnlyAfterStartupButACrashAtOnce) {
+  start_member(kRootNode);
+  for (NodeIndex node = 2; node < get_node_count(); ++node) start_member(node);
+  get_process(0).crash();
+  get_process(1).lose_machine();
+  run_for(20s);
+  EXPECT_EQ(get_view().dead_nodes.to_string(), "0");
+  get_member(kRootNode).membership->end_startup();
+  expect_deaths(IndexSet::from_indexes({1}), 7s);
+}
+
+TEST_P(MembershipStartupTest, FirstLeaseExpiresWithoutARoot) {
+  for (NodeIndex node = 0; node < get_node_count(); ++node) start_member(node);
+  run_for(kFirstLease - 1ms);
+  EXPECT_TRUE(get_fenced_nodes().empty());
+  run_for(1ms);
+  expect_fenced_out(get_all_nodes(), FencingReason::kLeaseExpired);
+}
+
+std::string format_parameters(const testing::TestParamInfo<std::tuple<Shape, int>>& info) {
+  const auto [shape, seed] = info.param;
+  return "nodes" + std::to_string(shape.node_count) + "_radix" + std::to_string(shape.radix) +
+         "_seed" + std::to_string(seed);
+}
+
+auto get_small_parameters() {
+  return testing::Combine(testing::Values(Shape{62, 2}, Shape{320, 16}), testing::Range(1, 5));
+}
+
+INSTANTIATE_TEST_SUITE_P(Small, MembershipTest, get_small_parameters(), format_parameters);
+INSTANTIATE_TEST_SUITE_P(Small, MembershipScaleTest, get_small_parameters(), format_parameters);
+INSTANTIATE_TEST_SUITE_P(Small, MembershipStartupTest, get_small_parameters(), format_parameters);
+INSTANTIATE_TEST_SUITE_P(Large, MembershipTest,
+                         testing::Combine(testing::Values(Shape{2000, 16}), testing::Values(1)),
+                         format_parameters);
+INSTANTIATE_TEST_SUITE_P(Large, MembershipScaleTest,
+                         testing::Combine(testing::Values(Shape{2000, 2}, Shape{16000, 16}),
+                                          testing::Values(1)),
+                         format_parameters);
+
+}  // namespace
+}  // namespace banyan::test

@@ -5,13 +5,15 @@
 #include <sys/resource.h>
 
 #include <algorithm>
-#include <system_error>
+
+#include "os/system_error.hpp"
 
 namespace banyan::os {
 namespace {
 
 constexpr size_t kMaxDefaultLimitBytes = size_t{16} << 30;
 constexpr size_t kMaxLimitBytes = size_t{1} << 40;
+constexpr size_t kMinPopulatedPageCount = 4;
 
 size_t get_page_size() { return static_cast<size_t>(::sysconf(_SC_PAGESIZE)); }
 
@@ -24,35 +26,32 @@ size_t get_resource_limit(int resource) {
 }  // namespace
 
 SharedSegment::SharedSegment(size_t size)
-    : descriptor_(::memfd_create("banyan-store", MFD_CLOEXEC | MFD_ALLOW_SEALING)) {
-  if (!descriptor_ || ::ftruncate(descriptor_.get(), static_cast<off_t>(size)) != 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot create the store's memfd");
-  }
+    : descriptor_(check_result(::memfd_create("banyan-store", MFD_CLOEXEC | MFD_ALLOW_SEALING),
+                               "memfd_create")),
+      size_(size) {
+  check_result(::ftruncate(descriptor_.get(), static_cast<off_t>(size)), "ftruncate");
   void* address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor_.get(), 0);
-  if (address == MAP_FAILED) {
-    throw std::system_error(errno, std::generic_category(), "cannot map the store's memfd");
-  }
-  // F_SEAL_FUTURE_WRITE exempts the mappings that already exist.
-  if (::fcntl(descriptor_.get(), F_ADD_SEALS,
-              F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_FUTURE_WRITE | F_SEAL_SEAL) != 0) {
-    const int error_number = errno;
-    ::munmap(address, size);
-    throw std::system_error(error_number, std::generic_category(), "cannot seal the store's memfd");
-  }
+  if (address == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "mmap");
+  mapping_.reset(static_cast<uint8_t*>(address), [size](uint8_t* data) { ::munmap(data, size); });
   // A core dump would allocate every page of the sparse file.
-  ::madvise(address, size, MADV_DONTDUMP);
-  memory_ = {static_cast<uint8_t*>(address), size};
+  check_result(::madvise(address, size, MADV_DONTDUMP), "madvise");
+  // F_SEAL_FUTURE_WRITE exempts the mappings that already exist.
+  check_result(::fcntl(descriptor_.get(), F_ADD_SEALS,
+                       F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_FUTURE_WRITE | F_SEAL_SEAL),
+               "F_ADD_SEALS");
 }
 
-SharedSegment::~SharedSegment() { ::munmap(memory_.data(), memory_.size()); }
-
 void SharedSegment::write_bytes(size_t offset, ByteSpan bytes) {
-  // One system call replaces a fault per page. If it fails, the copy takes the faults.
-  if (const size_t page_size = get_page_size(); bytes.size() >= 2 * page_size) {
+  uint8_t* destination = mapping_.get() + offset;
+  // Two system calls replace a fault per page; if they fail, the copy takes the faults. The seals
+  // rule out pwrite.
+  if (const size_t page_size = get_page_size();
+      bytes.size() >= kMinPopulatedPageCount * page_size) {
     const size_t page_offset = offset % page_size;
-    ::madvise(&memory_[offset - page_offset], page_offset + bytes.size(), MADV_POPULATE_WRITE);
+    ::fallocate(descriptor_.get(), 0, static_cast<off_t>(offset), static_cast<off_t>(bytes.size()));
+    ::madvise(destination - page_offset, page_offset + bytes.size(), MADV_POPULATE_WRITE);
   }
-  std::ranges::copy(bytes, memory_.data() + offset);
+  std::ranges::copy(bytes, destination);
 }
 
 SegmentFactory make_segment_factory(const NodeTable& table, NodeIndex self) {

@@ -11,17 +11,15 @@ class SharedSegment final : public Segment {
  public:
   // Throws std::system_error.
   explicit SharedSegment(size_t size);
-  SharedSegment(const SharedSegment&) = delete;
-  SharedSegment& operator=(const SharedSegment&) = delete;
-  ~SharedSegment() override;
 
-  std::span<uint8_t> get_memory() const override { return memory_; }
+  std::span<uint8_t> get_memory() const override { return {mapping_.get(), size_}; }
   void write_bytes(size_t offset, ByteSpan bytes) override;
   int get_descriptor() const override { return descriptor_.get(); }
 
  private:
   FileDescriptor descriptor_;
-  std::span<uint8_t> memory_;
+  size_t size_;
+  std::shared_ptr<uint8_t> mapping_;
 };
 
 // Creates SharedSegments for node `self`. The default limit is an equal part, among the nodes on

@@ -9,6 +9,9 @@ constexpr uint32_t kReportedFenceCount = 4;
 // A fence with a fault runs the confirm round only to name all lost ranks. It waits no longer than
 // this for unresponsive nodes.
 constexpr Duration kFailureConfirmTimeout = std::chrono::milliseconds(250);
+// A trim restarts the fences that the root does not know of yet. This minimum interval lets them
+// complete a ballot or send a notice before the next one.
+constexpr Duration kTrimDelay = std::chrono::seconds(1);
 // A trim advances first_sequence by more than the number of fences that one set can have.
 constexpr uint64_t kSequencesPerTrim = uint64_t{1} << 36;
 
@@ -120,6 +123,10 @@ void FenceCoordinator::handle_confirm_vote(const FenceId& id, const wire::FenceC
   advance_fence(*fence);
 }
 
+void FenceCoordinator::on_job_added(const Job& job) {
+  jobs_.try_emplace(job.id, tree_.mesh.get_scheduler(), job);
+}
+
 void FenceCoordinator::on_ranks_died(const Job& job, const IndexSet& newly_dead_ranks) {
   auto& open_fences = jobs_.at(job.id).open_fences;
   for (auto entry = open_fences.begin(); entry != open_fences.end();) {
@@ -167,7 +174,9 @@ void FenceCoordinator::decide_fence(OpenFence& fence) {
   const bool is_new_set = state.next_sequences.insert_or_assign(id.subject, id.sequence + 1).second;
   if (is_new_set || status != Status::kOk) ++state.untrimmed_count;
   // A trim costs every node work in proportion to the open fences.
-  if (state.untrimmed_count >= kTrimThreshold + state.open_fences.size()) trim_records(state);
+  if (state.untrimmed_count >= kTrimThreshold + state.open_fences.size()) {
+    state.trim_timer.start_unless_pending(kTrimDelay, [this, &state] { trim_records(state); });
+  }
 }
 
 void FenceCoordinator::trim_records(JobState& state) {

@@ -44,15 +44,18 @@ class FenceCoordinator : private JobObserver {
     Timer failure_timer;
   };
   struct JobState {
+    JobState(Scheduler& scheduler, const Job& job) : job(job), trim_timer(scheduler) {}
+
     const Job& job;
     uint64_t first_sequence = 0;                  // of a set that is not in next_sequences
     std::map<uint64_t, uint64_t> next_sequences;  // by subject
     std::map<uint64_t, OpenFence> open_fences;    // by subject
     uint32_t untrimmed_count = 0;
     uint32_t reported_fence_count = 0;
+    Timer trim_timer;
   };
 
-  void on_job_added(const Job& job) override { jobs_.emplace(job.id, JobState{job}); }
+  void on_job_added(const Job& job) override;
   void on_ranks_died(const Job& job, const IndexSet& newly_dead_ranks) override;
   void on_job_removed(const Job& job) override { jobs_.erase(job.id); }
 

@@ -22,8 +22,9 @@ FenceRound::FenceRound(Services services, const FenceId& id, const IndexSet& par
 }
 
 void FenceRound::cast_enter_vote() {
-  if (has_confirmed_ || !faults_.empty() || std::exchange(has_entered_, true)) return;
   JobStore& store = services_.store;
+  report_faults({.is_limit_exceeded = !(store.get_refused_ranks() & participants_).empty()});
+  if (has_confirmed_ || !faults_.empty() || std::exchange(has_entered_, true)) return;
   own_slices_ = store.collect_own_slices(nodes_);
   size_t byte_count = 0;
   for (const StoredSlice& stored : own_slices_) byte_count += stored.slice.size();

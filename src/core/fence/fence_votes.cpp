@@ -68,7 +68,11 @@ uint64_t get_sequence_after_trim(const wire::FenceTrimT& trim, uint64_t subject)
   return is_open ? fence->sequence() : trim.first_sequence;
 }
 
-// TODO: retire them once Reducer can select ballots by predicate. The root ignores them.
-void retire_trimmed_votes(Reducer& /*reducer*/, const wire::FenceTrimT& /*trim*/) {}
+void retire_trimmed_votes(Reducer& reducer, const wire::FenceTrimT& trim) {
+  reducer.retire_votes_if([&](const VoteKey& key) {
+    return key.job_id == trim.job_id && is_fence_subject(key.subject) &&
+           key.sequence < get_sequence_after_trim(trim, key.subject);
+  });
+}
 
 }  // namespace banyan

@@ -28,8 +28,7 @@ void NoticeRelay::forward_notice(const wire::FenceNoticeT& notice) {
     return;
   }
   expiry_timer_.start_unless_pending(kDeduplicationPeriod, [this] { forwarded_notices_.clear(); });
-  mesh_.send_frame(mesh_.get_control_tree().get_parent(mesh_.get_self()), Channel::kControl,
-                   make_frame(notice));
+  mesh_.send_frame(mesh_.get_control_parent(), Channel::kControl, make_frame(notice));
 }
 
 }  // namespace banyan

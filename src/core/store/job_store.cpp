@@ -46,6 +46,7 @@ Status JobStore::put_value(Rank rank, std::string_view key, ByteSpan value) {
   const Record record{rank, static_cast<uint32_t>(key.size()), static_cast<uint32_t>(value.size())};
   // A local record is in both directories.
   if (!reserve_bytes(record.get_size() + 2 * RecordIndex::kMaxBytesPerRecord)) {
+    refused_ranks_.insert(rank);
     return Status::kLimitExceeded;
   }
   own_bytes_ += record.get_size() + RecordIndex::kMaxBytesPerRecord;

@@ -38,6 +38,8 @@ class JobStore {
   size_t get_own_bytes() const { return own_bytes_; }
 
   Status put_value(Rank rank, std::string_view key, ByteSpan value);
+  // The ranks with a put that was refused because of the limit.
+  const IndexSet& get_refused_ranks() const { return refused_ranks_; }
 
   // Closes the block of the latest puts, and returns in order the slices of the local blocks that
   // some node in `nodes` may lack.
@@ -78,6 +80,7 @@ class JobStore {
   size_t limit_bytes_;
   size_t reserved_bytes_ = 0;
   size_t own_bytes_ = 0;
+  IndexSet refused_ranks_;
   bool has_open_block_ = false;  // the last local block ends at append_offset_ and may still grow
   std::unordered_map<NodeIndex, BlockLog> logs_;
   // All nodes, partitioned by the latest local version that they are known to hold.

@@ -14,7 +14,8 @@ class Store : private JobObserver {
   Store(Mesh& mesh, JobTable& job_table, SegmentFactory create_segment);
 
   // Copies `key` and `value`. `rank` sees the value at once, and other ranks after a fence.
-  // Returns kLimitExceeded past kMaxKeySize, kMaxValueSize or the job's store limit.
+  // Returns kLimitExceeded past kMaxKeySize, kMaxValueSize or the job's store limit. In the last
+  // case every later fence that includes `rank` fails too, so the caller may ignore the status.
   Status put_value(JobId job_id, Rank rank, std::string_view key, ByteSpan value);
 
   // Both return nullptr if the job is unknown or its segment could not be created.

@@ -1,0 +1,139 @@
+// One job's fence protocol on a SimulatedMeshCluster, with a minimal stand-in for the job protocol.
+#pragma once
+
+#include "core/fence/fence_coordinator.hpp"
+#include "core/fence/fence_participant.hpp"
+#include "core/store/store_reader.hpp"
+#include "support/heap_segment.hpp"
+#include "support/simulated_mesh.hpp"
+
+namespace banyan::test {
+
+class FenceCluster : public SimulatedMeshCluster {
+ public:
+  static constexpr JobId kJobId = 7;
+
+  FenceCluster(const Options& options, uint32_t ranks_per_node, uint64_t store_limit_bytes = 0)
+      : SimulatedMeshCluster(options),
+        ranks_per_node_(ranks_per_node),
+        root_tree_(get_mesh(kRootNode)),
+        coordinator_(root_tree_, root_jobs_,
+                     [this](JobId, std::string name) { phases_.push_back(std::move(name)); }) {
+    wire::JobSpecT spec;
+    spec.job_id = kJobId;
+    spec.map = {{0, options.node_count, ranks_per_node}};
+    spec.store_limit_bytes = store_limit_bytes;
+    root_job_ = root_jobs_.add_job(spec);
+    for (NodeIndex node = 0; node < options.node_count; ++node) {
+      nodes_.emplace_back(get_mesh(node)).jobs.add_job(spec);
+    }
+    root_tree_.mesh.add_view_observer(
+        [this](const IndexSet& nodes) { announce_deaths(root_job_->map.get_ranks(nodes)); });
+  }
+
+  void run_for(Duration duration) { get_scheduler().run_for(duration); }
+  IndexSet get_all_ranks() const { return root_job_->map.get_all_ranks(); }
+  const std::vector<std::string>& get_phases() const { return phases_; }
+  const IndexSet& get_dead_ranks(Rank observer) {
+    return get_node(observer).jobs.find_job(kJobId)->dead_ranks;
+  }
+
+  Status put_value(Rank rank, std::string_view key, std::string_view value) {
+    return get_node(rank).store.put_value(kJobId, rank, key, as_byte_span(value));
+  }
+
+  std::optional<std::string_view> get_value(Rank reader, Rank owner, std::string_view key) {
+    const uint8_t* memory = get_node(reader).store.get_segment(kJobId)->get_memory().data();
+    const StoredValue value = StoreReader(memory, reader).find_value(owner, key);
+    if (value.data == nullptr) return std::nullopt;
+    return as_string_view({value.data, value.size});
+  }
+
+  void enter_fence(Rank rank, const IndexSet& participants, FenceCompletion completion) {
+    get_node(rank).fence.enter_fence(kJobId, rank, participants, std::move(completion));
+  }
+
+  void exit_rank(Rank rank) { get_node(rank).jobs.end_local_rank(kJobId, rank, false); }
+
+  void kill_rank(Rank rank) {
+    get_node(rank).jobs.end_local_rank(kJobId, rank, true);
+    root_tree_.mesh.get_scheduler().schedule_task(std::chrono::milliseconds(100), [this, rank] {
+      announce_deaths(IndexSet::from_indexes({rank}));
+    });
+  }
+
+  // The rank's daemon learns of the death only when it polls.
+  void kill_rank_unnoticed(Rank rank) {
+    get_node(rank).poll_ranks = [this, rank] { kill_rank(rank); };
+  }
+
+  void remove_job() {
+    root_jobs_.remove_job(kJobId);
+    root_tree_.reducer.retire_job(kJobId);
+    for (Node& node : nodes_) {
+      node.jobs.remove_job(kJobId);
+      node.tree.reducer.retire_job(kJobId);
+    }
+  }
+
+  // The most sets, transfers and ballots that the root or a running node holds.
+  size_t get_max_record_count() {
+    size_t count = coordinator_.get_record_count() + root_tree_.reducer.get_ballot_count();
+    for (const Node& node : nodes_) {
+      if (is_silent(node.tree.mesh.get_self())) continue;
+      count = std::max(count, node.fence.get_record_count() + node.tree.reducer.get_ballot_count());
+    }
+    return count;
+  }
+
+ private:
+  // Any table with a set of ranks can serve as the announcement of deaths.
+  using DeathAnnouncement = wire::FenceConfirmVoteT;
+
+  struct Node {
+    explicit Node(Mesh& mesh)
+        : tree(mesh),
+          jobs(mesh.get_self()),
+          store(mesh, jobs, create_heap_segment),
+          fence(tree, jobs, store, [this](JobId) { poll_ranks(); }) {
+      tree.announcer.get_dispatcher().add_handler<DeathAnnouncement>(
+          [this](const DeathAnnouncement& deaths) {
+            jobs.add_dead_ranks(kJobId, IndexSet::from_wire(deaths.dead_ranks));
+          });
+    }
+
+    ControlTree tree;
+    JobTable jobs;
+    Store store;
+    FenceParticipant fence;
+    std::function<void()> poll_ranks = [] {};
+  };
+
+  Node& get_node(Rank rank) { return nodes_.at(rank / ranks_per_node_); }
+
+  void announce_deaths(const IndexSet& ranks) {
+    const IndexSet newly_dead_ranks = ranks - root_job_->dead_ranks;
+    DeathAnnouncement deaths;
+    deaths.dead_ranks = newly_dead_ranks.to_wire();
+    root_tree_.announcer.announce_frame(root_job_->map.get_all_nodes(), make_frame(deaths));
+    root_jobs_.add_dead_ranks(kJobId, newly_dead_ranks);
+  }
+
+  uint32_t ranks_per_node_;
+  ControlTree root_tree_;
+  JobTable root_jobs_{kRootNode};
+  FenceCoordinator coordinator_;
+  const Job* root_job_ = nullptr;
+  std::deque<Node> nodes_;
+  std::vector<std::string> phases_;
+};
+
+// A value of `size` bytes in which every position depends on `seed`.
+inline std::string make_value(uint64_t seed, size_t size) {
+  std::minstd_rand random(seed + 1);
+  std::string value(size, '\0');
+  for (char& character : value) character = static_cast<char>(random());
+  return value;
+}
+
+}  // namespace banyan::test

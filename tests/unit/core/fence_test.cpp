@@ -1,0 +1,292 @@
+#include <gmock/gmock.h>
+
+#include "unit/core/fence_cluster.hpp"
+
+namespace banyan::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Completions counted by status and lost ranks.
+using OutcomeCounts = std::map<std::pair<Status, std::string>, uint32_t>;
+
+OutcomeCounts make_counts(uint32_t count, Status status, const std::string& lost_ranks = "") {
+  return {{{status, lost_ranks}, count}};
+}
+
+class FenceTest : public testing::Test {
+ protected:
+  FenceTest() { start_cluster({.node_count = 16}, 2); }
+
+  void start_cluster(const FenceCluster::Options& options, uint32_t ranks_per_node,
+                     uint64_t store_limit_bytes = 0) {
+    cluster_ = std::make_unique<FenceCluster>(options, ranks_per_node, store_limit_bytes);
+    all_ranks_ = cluster_->get_all_ranks();
+  }
+
+  IndexSet exclude_ranks(std::initializer_list<Rank> ranks) const {
+    return all_ranks_ - IndexSet::from_indexes(ranks);
+  }
+
+  void enter_ranks(const IndexSet& ranks, const IndexSet& participants) {
+    for (const Rank rank : ranks.to_vector()) {
+      cluster_->enter_fence(rank, participants, [this](Status status, const IndexSet& lost_ranks) {
+        ++outcomes_[{status, lost_ranks.to_string()}];
+      });
+    }
+  }
+
+  OutcomeCounts collect_outcomes(Duration duration = 500ms) {
+    cluster_->run_for(duration);
+    return std::exchange(outcomes_, {});
+  }
+
+  void expect_fence_success(const IndexSet& participants) {
+    enter_ranks(participants, participants);
+    EXPECT_EQ(collect_outcomes(), make_counts(participants.size(), Status::kOk));
+  }
+
+  void put_values(const IndexSet& ranks, size_t size) {
+    for (const Rank rank : ranks.to_vector()) {
+      ASSERT_EQ(cluster_->put_value(rank, "key", make_value(rank, size)), Status::kOk);
+    }
+  }
+
+  void expect_values(const IndexSet& readers, const IndexSet& owners, size_t size) {
+    for (const Rank owner : owners.to_vector()) {
+      const std::string expected = make_value(owner, size);
+      for (const Rank reader : readers.to_vector()) {
+        ASSERT_TRUE(cluster_->get_value(reader, owner, "key") == expected)
+            << "reader " << reader << ", owner " << owner;
+      }
+    }
+  }
+
+  std::unique_ptr<FenceCluster> cluster_;
+  IndexSet all_ranks_;
+  OutcomeCounts outcomes_;
+};
+
+TEST_F(FenceTest, DeliversValuesOfEverySizeAndKeepsLargeOnesFromTheRoot) {
+  for (const uint32_t node_count : {1, 2, 11}) {
+    for (const size_t size : {0, 100, 1900, 20'000, 300'000}) {
+      start_cluster({.node_count = node_count, .nodes_per_machine = 3}, 2);
+      put_values(all_ranks_, size);
+      expect_fence_success(all_ranks_);
+      expect_values(all_ranks_, all_ranks_, size);
+      EXPECT_LT(cluster_->get_sent_traffic(kRootNode).byte_count, 3 * kMaxInlineBytes);
+      EXPECT_THAT(cluster_->get_phases(),
+                  testing::ElementsAre("fence_1_entered", "fence_1_completed"));
+    }
+  }
+}
+
+TEST_F(FenceTest, DeliversTheLargestValueFromOneRank) {
+  start_cluster({.node_count = 4}, 1);
+  put_values(IndexSet({3, 4}), kMaxValueSize);
+  expect_fence_success(all_ranks_);
+  expect_values(all_ranks_, IndexSet({3, 4}), kMaxValueSize);
+}
+
+TEST_F(FenceTest, WaitsForALateRankWithDataTransferredButInvisible) {
+  put_values(all_ranks_, 20'000);
+  enter_ranks(exclude_ranks({0}), all_ranks_);
+  EXPECT_THAT(collect_outcomes(1h), testing::IsEmpty());
+  EXPECT_GT(cluster_->get_sent_traffic(0).byte_count, 30 * 20'000U);
+  EXPECT_EQ(cluster_->get_value(0, 31, "key"), std::nullopt);
+  enter_ranks(IndexSet({0, 1}), all_ranks_);
+  EXPECT_EQ(collect_outcomes(), make_counts(32, Status::kOk));
+}
+
+TEST_F(FenceTest, FenceWithoutNewDataTakesFourTraversalsOfSmallFrames) {
+  constexpr uint32_t kNodeCount = 300;
+  start_cluster({.node_count = kNodeCount, .radix = 16}, 1);
+  put_values(all_ranks_, 200);
+  expect_fence_success(all_ranks_);
+  const auto sum_traffic = [&] {
+    auto total = cluster_->get_sent_traffic(kRootNode);
+    for (NodeIndex node = 0; node < kNodeCount; ++node) {
+      total.frame_count += cluster_->get_sent_traffic(node).frame_count;
+      total.byte_count += cluster_->get_sent_traffic(node).byte_count;
+    }
+    return total;
+  };
+  const auto before = sum_traffic();
+  expect_fence_success(all_ranks_);
+  EXPECT_EQ(sum_traffic().frame_count - before.frame_count, 4 * kNodeCount);
+  EXPECT_LT(sum_traffic().byte_count - before.byte_count, 4 * kNodeCount * 200);
+}
+
+TEST_F(FenceTest, PausedReceiverLimitsTheSenderToOneWindow) {
+  start_cluster({.node_count = 2}, 1);
+  put_values(IndexSet({0, 1}), 4 * BlockExchange::kWindowBytes);
+  enter_ranks(all_ranks_, all_ranks_);
+  cluster_->pause_node(1, 3s);
+  EXPECT_THAT(collect_outcomes(2s), testing::IsEmpty());
+  EXPECT_LT(cluster_->get_sent_traffic(0).byte_count,
+            BlockExchange::kWindowBytes + 2 * kMaxSliceSize);
+  EXPECT_EQ(collect_outcomes(2s), make_counts(2, Status::kOk));
+}
+
+TEST_F(FenceTest, NamesExitedRanksOfNodesWhereNoRankEnters) {
+  cluster_->exit_rank(9);
+  cluster_->exit_rank(30);
+  enter_ranks(IndexSet({4, 5}), all_ranks_);
+  EXPECT_EQ(collect_outcomes(), make_counts(1, Status::kRanksLost, "9,30"));
+}
+
+TEST_F(FenceTest, NamesARankThatExitsLongAfterTheFenceOpened) {
+  enter_ranks(IndexSet({4, 5}), all_ranks_);
+  EXPECT_THAT(collect_outcomes(60s), testing::IsEmpty());
+  cluster_->exit_rank(30);
+  EXPECT_EQ(collect_outcomes(), make_counts(1, Status::kRanksLost, "30"));
+}
+
+TEST_F(FenceTest, LateRanksGetTheSameLostRanksDespiteLaterDeaths) {
+  enter_ranks(IndexSet({4, 5}), all_ranks_);
+  cluster_->kill_rank(9);
+  EXPECT_EQ(collect_outcomes(), make_counts(1, Status::kRanksLost, "9"));
+  cluster_->kill_rank(20);
+  cluster_->run_for(1s);
+  enter_ranks(exclude_ranks({4, 9, 20}), all_ranks_);
+  EXPECT_EQ(collect_outcomes(), make_counts(29, Status::kRanksLost, "9"));
+  enter_ranks(exclude_ranks({9, 20}), all_ranks_);
+  EXPECT_EQ(collect_outcomes(), make_counts(30, Status::kRanksLost, "9,20"));
+}
+
+TEST_F(FenceTest, ConfirmRoundFindsARankThatDiedAfterEntering) {
+  enter_ranks(all_ranks_, all_ranks_);
+  cluster_->kill_rank_unnoticed(9);
+  EXPECT_EQ(collect_outcomes(), make_counts(32, Status::kRanksLost, "9"));
+}
+
+TEST_F(FenceTest, NodeThatEntersAndGoesSilentFailsTheFenceAndPutsGoWithTheNext) {
+  put_values(all_ranks_, 20'000);
+  enter_ranks(exclude_ranks({31}), all_ranks_);
+  cluster_->run_for(50ms);
+  cluster_->silence_node(3);
+  enter_ranks(IndexSet({31, 32}), all_ranks_);
+  EXPECT_THAT(collect_outcomes(5s), testing::IsEmpty());
+  cluster_->declare_dead(IndexSet({3, 4}));
+  EXPECT_EQ(collect_outcomes(), make_counts(30, Status::kRanksLost, "6-7"));
+  const IndexSet survivors = exclude_ranks({6, 7});
+  expect_fence_success(survivors);
+  expect_values(survivors, survivors, 20'000);
+}
+
+TEST_F(FenceTest, FailureDoesNotWaitForAnUnresponsiveLeaf) {
+  cluster_->silence_node(15);
+  cluster_->kill_rank(9);
+  enter_ranks(IndexSet({4, 5}), all_ranks_);
+  EXPECT_EQ(collect_outcomes(), make_counts(1, Status::kRanksLost, "9"));
+}
+
+TEST_F(FenceTest, TransferSurvivesABypassAndTheDeathOfANonParticipant) {
+  const IndexSet participants = exclude_ranks({0, 1});
+  put_values(participants, 100'000);
+  enter_ranks(participants, participants);
+  EXPECT_THAT(collect_outcomes(3ms), testing::IsEmpty());
+  cluster_->silence_node(0);
+  cluster_->set_bypassed_nodes(IndexSet({8, 9}));
+  cluster_->declare_dead(IndexSet({0, 1}));
+  EXPECT_EQ(collect_outcomes(), make_counts(30, Status::kOk));
+  expect_values(participants, participants, 100'000);
+}
+
+TEST_F(FenceTest, FencePastTheStoreLimitFailsEverywhere) {
+  for (const size_t size : {500, 50'000}) {
+    start_cluster({.node_count = 16}, 2, 20 * size);
+    put_values(all_ranks_, size);
+    enter_ranks(all_ranks_, all_ranks_);
+    EXPECT_EQ(collect_outcomes(), make_counts(32, Status::kLimitExceeded));
+  }
+}
+
+TEST_F(FenceTest, OneFullNodeFailsTheFenceEverywhere) {
+  for (const size_t size : {3000, 50'000}) {
+    start_cluster({.node_count = 5}, 1, 4 * size);
+    put_values(all_ranks_, size);
+    expect_fence_success(IndexSet({0, 3}));
+    enter_ranks(IndexSet({2, 5}), IndexSet({2, 5}));
+    EXPECT_EQ(collect_outcomes(), make_counts(3, Status::kLimitExceeded));
+    expect_fence_success(IndexSet({0, 3}));
+    expect_values(IndexSet({0, 3}), IndexSet({0, 3}), size);
+  }
+}
+
+TEST_F(FenceTest, RefusedPutFailsEveryFenceThatIncludesItsRank) {
+  start_cluster({.node_count = 4}, 2, 1000);
+  EXPECT_EQ(cluster_->put_value(3, "key", make_value(3, 2000)), Status::kLimitExceeded);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    enter_ranks(all_ranks_, all_ranks_);
+    EXPECT_EQ(collect_outcomes(), make_counts(8, Status::kLimitExceeded));
+  }
+  expect_fence_success(exclude_ranks({3}));
+}
+
+TEST_F(FenceTest, RejectsInvalidSetsAndTooManyPendingFences) {
+  const IndexSet caller({0, 1});
+  enter_ranks(caller, IndexSet({1, 4}));
+  enter_ranks(caller, IndexSet({0, 33}));
+  EXPECT_EQ(collect_outcomes(), make_counts(2, Status::kInvalidArgument));
+  for (uint32_t index = 0; index <= kMaxPendingFencesPerRank; ++index) enter_ranks(caller, caller);
+  EXPECT_EQ(collect_outcomes(0s), make_counts(1, Status::kLimitExceeded));
+  EXPECT_EQ(collect_outcomes(60s), make_counts(kMaxPendingFencesPerRank, Status::kOk));
+}
+
+TEST_F(FenceTest, RecordsStayBoundedOverManySetsAndFailures) {
+  cluster_->exit_rank(31);
+  enter_ranks(IndexSet({0, 1}), IndexSet({0, 31}));
+  std::mt19937 random(1);
+  for (uint32_t index = 0; index < 20 * FenceCoordinator::kTrimThreshold; ++index) {
+    IndexSet participants;
+    while (participants.size() < 6) participants.insert(random() % 32);
+    enter_ranks(participants & IndexSet({0, 31}), participants);
+    ASSERT_EQ(collect_outcomes(), participants.contains(31)
+                                      ? make_counts(5, Status::kRanksLost, "31")
+                                      : make_counts(6, Status::kOk));
+    ASSERT_LE(cluster_->get_max_record_count(), FenceCoordinator::kTrimThreshold + 8);
+  }
+  enter_ranks(IndexSet({1, 31}), IndexSet({0, 31}));
+  EXPECT_EQ(collect_outcomes(), make_counts(31, Status::kOk));
+}
+
+TEST_F(FenceTest, ManyNewSetsDoNotDelayAnotherFencesFailure) {
+  cluster_->exit_rank(31);
+  enter_ranks(IndexSet({0, 1}), all_ranks_);
+  std::mt19937 random(1);
+  for (int index = 0; index < 4000; ++index) {
+    IndexSet participants;
+    while (participants.size() < 4) participants.insert(random() % 31);
+    for (const Rank rank : participants.to_vector()) {
+      cluster_->enter_fence(rank, participants, [](Status, const IndexSet&) {});
+    }
+    cluster_->run_for(100us);
+  }
+  EXPECT_EQ(collect_outcomes(0s), make_counts(1, Status::kRanksLost, "31"));
+}
+
+TEST_F(FenceTest, RemovingTheJobDuringATransferDropsItsState) {
+  start_cluster({.node_count = 2}, 1);
+  put_values(all_ranks_, 4 * BlockExchange::kWindowBytes);
+  enter_ranks(all_ranks_, all_ranks_);
+  cluster_->run_for(3ms);
+  cluster_->remove_job();
+  EXPECT_THAT(collect_outcomes(), testing::IsEmpty());
+  EXPECT_EQ(cluster_->get_max_record_count(), 0U);
+}
+
+TEST_F(FenceTest, RootSendsFewFramesAtTheLargestNodeCount) {
+  start_cluster({.node_count = kMaxNodeCount, .radix = 16}, 2);
+  put_values(IndexSet({0, 1}), 1000);
+  expect_fence_success(all_ranks_);
+  expect_values(all_ranks_, IndexSet({0, 1}), 1000);
+  for (const Rank rank : exclude_ranks({0}).to_vector()) cluster_->exit_rank(rank);
+  enter_ranks(IndexSet({0, 1}), all_ranks_);
+  EXPECT_EQ(collect_outcomes(), make_counts(1, Status::kRanksLost, "1-32767"));
+  EXPECT_LE(cluster_->get_sent_traffic(kRootNode).frame_count, 5 * 16U);
+  EXPECT_LE(cluster_->get_sent_traffic(0).frame_count, 5 * 16U + 5);
+}
+
+}  // namespace
+}  // namespace banyan::test

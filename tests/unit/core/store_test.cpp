@@ -1,0 +1,177 @@
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <thread>
+
+#include "core/store/job_store.hpp"
+#include "core/store/store_reader.hpp"
+#include "core/store/transfer_tree.hpp"
+#include "support/heap_segment.hpp"
+
+namespace banyan {
+namespace {
+
+constexpr uint32_t kRankCount = 8;
+constexpr Rank kOtherRank = 7;
+
+JobStore make_store(NodeIndex node, size_t limit_bytes = 0) {
+  return {test::create_heap_segment(store_layout::get_records_offset(kRankCount), limit_bytes),
+          kRankCount, node};
+}
+
+std::optional<std::string_view> get_value(const JobStore& store, Rank owner, std::string_view key,
+                                          Rank reader = kOtherRank) {
+  const auto value =
+      StoreReader(store.get_segment().get_memory().data(), reader).find_value(owner, key);
+  if (value.data == nullptr) return std::nullopt;
+  return as_string_view({value.data, value.size});
+}
+
+Status put_text(JobStore& store, Rank rank, std::string_view key, std::string_view text) {
+  return store.put_value(rank, key, as_byte_span(text));
+}
+
+bool copy_slice(const JobStore& source, const StoredSlice& stored, JobStore& destination) {
+  const Bytes bytes = source.get_bytes(stored.segment_offset, stored.slice.size());
+  return destination.store_slices({&stored.slice, 1}, bytes.get_span()).has_value();
+}
+
+void replicate_blocks(JobStore& source, JobStore& destination) {
+  const IndexSet nodes({0, 2});
+  for (const StoredSlice& stored : source.collect_own_slices(nodes)) {
+    ASSERT_TRUE(copy_slice(source, stored, destination));
+    destination.publish_blocks(stored.slice.node(), stored.slice.version());
+    source.mark_replicated(nodes, stored.slice.version());
+  }
+}
+
+class StoreTest : public testing::Test {
+ protected:
+  JobStore source_ = make_store(0);
+  JobStore destination_ = make_store(1);
+};
+
+TEST_F(StoreTest, OnlyTheOwnerSeesAnUnfencedPut) {
+  put_text(source_, 0, "key", "fenced");
+  replicate_blocks(source_, source_);
+  put_text(source_, 0, "key", "unfenced");
+  EXPECT_EQ(get_value(source_, 0, "key", 0), "unfenced");
+  EXPECT_EQ(get_value(source_, 0, "key"), "fenced");
+  EXPECT_EQ(get_value(source_, 0, "other"), std::nullopt);
+  EXPECT_EQ(get_value(source_, 1, "key"), std::nullopt);
+  EXPECT_EQ(get_value(source_, kRankCount, "key"), std::nullopt);
+}
+
+TEST_F(StoreTest, AcceptsSizesUpToTheLimits) {
+  const std::string longest_key(kMaxKeySize, 'k');
+  const std::string largest_value(kMaxValueSize, 'v');
+  EXPECT_EQ(put_text(source_, 0, "empty", ""), Status::kOk);
+  EXPECT_EQ(put_text(source_, 0, longest_key, largest_value), Status::kOk);
+  EXPECT_EQ(put_text(source_, 0, longest_key + "k", ""), Status::kLimitExceeded);
+  EXPECT_EQ(put_text(source_, 0, "key", largest_value + "v"), Status::kLimitExceeded);
+  replicate_blocks(source_, destination_);
+  EXPECT_EQ(get_value(destination_, 0, "empty"), "");
+  EXPECT_TRUE(get_value(destination_, 0, longest_key) == largest_value);
+}
+
+TEST_F(StoreTest, OverwritingKeepsEarlierPointersValid) {
+  put_text(source_, 0, "key", "first");
+  replicate_blocks(source_, destination_);
+  const auto first_value = get_value(destination_, 0, "key");
+  for (int version = 0; version < 100'000; ++version) {
+    put_text(source_, 0, "key", std::to_string(version));
+    replicate_blocks(source_, destination_);
+    ASSERT_EQ(get_value(destination_, 0, "key"), std::to_string(version));
+  }
+  EXPECT_EQ(first_value, "first");
+}
+
+TEST_F(StoreTest, FullStoreRefusesPutsAndKeepsEveryKey) {
+  for (size_t limit_bytes = 1; limit_bytes < 20'000'000; limit_bytes = limit_bytes * 3 + 1) {
+    JobStore store = make_store(0, limit_bytes);
+    size_t key_count = 0;
+    while (put_text(store, 0, std::to_string(key_count), "value") == Status::kOk) ++key_count;
+    EXPECT_GE(key_count, limit_bytes / 200);
+    replicate_blocks(store, store);
+    for (size_t index = 0; index < key_count; ++index) {
+      ASSERT_EQ(get_value(store, 0, std::to_string(index)), "value");
+      ASSERT_EQ(get_value(store, 0, std::to_string(index), 0), "value");
+    }
+  }
+}
+
+TEST_F(StoreTest, ReaderNeverMissesAKeyWhileTablesGrow) {
+  constexpr int kKeyCount = 50'000;
+  std::atomic<int> published_count = 0;
+  const std::jthread writer([&] {
+    for (int index = 0; index < kKeyCount; published_count = ++index) {
+      put_text(source_, 0, std::to_string(index), std::to_string(index));
+      replicate_blocks(source_, destination_);
+    }
+  });
+  for (uint64_t attempt = 0; published_count < kKeyCount; ++attempt) {
+    if (published_count == 0) continue;
+    const std::string key = std::to_string(attempt % published_count);
+    ASSERT_EQ(get_value(destination_, 0, key), key);
+  }
+}
+
+TEST_F(StoreTest, CollectsFromTheOldestVersionThatANodeLacks) {
+  for (const NodeIndex peer : {1, 2}) {
+    put_text(source_, 0, "key", "value");
+    const IndexSet nodes = IndexSet::from_indexes({0, peer});
+    source_.mark_replicated(nodes, source_.collect_own_slices(nodes).back().slice.version());
+  }
+  EXPECT_EQ(source_.collect_own_slices(IndexSet::from_indexes({0, 2})).size(), 0U);
+  EXPECT_EQ(source_.collect_own_slices(IndexSet({0, 3})).size(), 1U);
+  EXPECT_EQ(source_.collect_own_slices(IndexSet({0, 4})).size(), 2U);
+}
+
+TEST_F(StoreTest, IgnoresDuplicateSlicesAndRejectsGaps) {
+  const std::string value(2 * kMaxSliceSize, 'v');
+  put_text(source_, 0, "key", value);
+  const auto slices = source_.collect_own_slices(IndexSet({0, 2}));
+  ASSERT_EQ(slices.size(), 3U);
+  EXPECT_FALSE(copy_slice(source_, slices[1], destination_));
+  EXPECT_FALSE(destination_.store_slices({&slices[0].slice, 1}, as_byte_span("truncated")));
+  for (const size_t index : {0, 1, 0})
+    EXPECT_TRUE(copy_slice(source_, slices[index], destination_));
+  destination_.publish_blocks(0, 1);
+  EXPECT_EQ(get_value(destination_, 0, "key"), std::nullopt);
+  replicate_blocks(source_, destination_);
+  EXPECT_TRUE(get_value(destination_, 0, "key") == value);
+}
+
+TEST(TransferTreeTest, SpansTheNodesAndEntersEachMachineOnce) {
+  for (const uint32_t nodes_per_machine : {1, 3, 8, 100}) {
+    NodeTable table;
+    IndexSet nodes;
+    IndexSet machines;
+    for (NodeIndex last_node = 0; last_node < 80; ++last_node) {
+      table.nodes.push_back({.machine_index = last_node / nodes_per_machine});
+      if (last_node % 7 == 0) continue;
+      nodes.insert(last_node);
+      machines.insert(last_node / nodes_per_machine);
+
+      IndexSet reached_nodes;
+      uint32_t crossing_count = 0;
+      std::vector<std::pair<NodeIndex, NodeIndex>> edges{{last_node, last_node}};
+      while (!edges.empty()) {
+        const auto [sender, node] = edges.back();
+        edges.pop_back();
+        ASSERT_FALSE(reached_nodes.contains(node));
+        reached_nodes.insert(node);
+        if (sender / nodes_per_machine != node / nodes_per_machine) ++crossing_count;
+        auto neighbours = get_transfer_neighbours(table, nodes, node);
+        EXPECT_LE(neighbours.size(), 5U);
+        ASSERT_EQ(std::erase(neighbours, sender), sender == node ? 0U : 1U);
+        for (const NodeIndex neighbour : neighbours) edges.emplace_back(node, neighbour);
+      }
+      EXPECT_EQ(reached_nodes, nodes);
+      EXPECT_EQ(crossing_count, machines.size() - 1);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace banyan

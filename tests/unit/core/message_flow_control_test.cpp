@@ -1,0 +1,117 @@
+#include <gtest/gtest.h>
+
+#include "support/messaging_cluster.hpp"
+
+namespace banyan::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMebibyte = 1 << 20;
+
+void expect_heap_below(MessagingCluster& cluster, NodeIndex node, size_t limit_bytes) {
+  const size_t heap_bytes = cluster.destroy_daemon(node);
+  testing::Test::RecordProperty("heap_bytes_" + std::to_string(node), std::to_string(heap_bytes));
+  EXPECT_LT(heap_bytes, limit_bytes) << "node " << node;
+}
+
+void queue_incast(MessagingCluster& cluster, uint32_t rank_count, uint32_t size) {
+  for (Rank source = 1; source < rank_count; ++source) {
+    cluster.get_rank(source).queue_send(0, size);
+    cluster.get_rank(0).queue_receive(source);
+  }
+}
+
+TEST(MessageFlowControl, IncastOf128000RanksIsReceivedInRankOrder) {
+  MessagingCluster cluster({.node_count = 2000, .radix = 16}, 64);
+  queue_incast(cluster, 128000, 2048);
+  // The first message that rank 0 needs is sent after the others have taken all credit.
+  cluster.get_rank(1).set_sleeping(true);
+  cluster.run_for(10s);
+  ASSERT_GE(cluster.get_rank(0).get_peak_backlog_cost(), kRankBacklogLimit);
+  cluster.get_rank(1).set_sleeping(false);
+  int elapsed_s = 0;
+  for (; elapsed_s < 1000 && !cluster.get_rank(0).has_finished_receives(); ++elapsed_s) {
+    cluster.run_for(1s);
+  }
+  RecordProperty("simulated_s", elapsed_s);
+  RecordProperty("peak_backlog_cost", std::to_string(cluster.get_rank(0).get_peak_backlog_cost()));
+  EXPECT_TRUE(cluster.get_rank(0).has_finished_receives());
+  EXPECT_LT(cluster.get_rank(0).get_peak_backlog_cost(), kRankBacklogLimit + kMebibyte);
+  expect_heap_below(cluster, 0, 2 * kMebibyte);
+}
+
+TEST(MessageFlowControl, IncastToASleepingNodeIsBounded) {
+  MessagingCluster cluster({.node_count = 2000, .radix = 16}, 64);
+  for (Rank rank = 0; rank < 64; ++rank) cluster.get_rank(rank).set_sleeping(true);
+  for (Rank source = 64; source < 128000; ++source) {
+    cluster.get_rank(source).queue_send(source % 64, 1000);
+  }
+  cluster.run_for(1min);
+  EXPECT_TRUE(cluster.get_rank(127999).has_written_all_sends());
+  expect_heap_below(cluster, 0, 32 * kMebibyte);
+  expect_heap_below(cluster, kRootNode, 4 * kMebibyte);
+}
+
+TEST(MessageFlowControl, LargeMessagesCompleteWhenPartialOnesFillTheBacklog) {
+  MessagingCluster cluster({.node_count = 8}, 2);
+  queue_incast(cluster, 16, kMaxMessageSize);
+  cluster.run_for(5min);
+  EXPECT_TRUE(cluster.get_rank(0).has_finished_receives());
+  EXPECT_LT(cluster.get_rank(0).get_peak_backlog_cost(), kRankBacklogLimit + 20 * kMebibyte);
+}
+
+TEST(MessageFlowControl, SleepingReceiverBlocksOnlyItsSenders) {
+  MessagingCluster cluster({.node_count = 2}, 64);
+  cluster.get_rank(64).set_sleeping(true);
+  for (Rank source = 0; source < 63; ++source) {
+    cluster.get_rank(source).queue_send(64, kMebibyte);
+    cluster.get_rank(64).queue_receive(source);
+  }
+  cluster.run_for(1min);
+  cluster.get_rank(63).queue_send(65, 4 * kMebibyte);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_rank(63).get_outgoing(65).delivered_count, 1);
+  EXPECT_FALSE(cluster.get_rank(0).has_written_all_sends());
+  cluster.get_rank(64).set_sleeping(false);
+  cluster.run_for(1min);
+  EXPECT_TRUE(cluster.get_rank(64).has_finished_receives());
+}
+
+TEST(MessageFlowControl, SixtyFourLargeTransfersAreBoundedAtBothEnds) {
+  MessagingCluster cluster({.node_count = 2}, 64);
+  for (Rank source = 0; source < 64; ++source) {
+    cluster.get_rank(source).queue_send(64 + source, kMaxMessageSize);
+    cluster.get_rank(64 + source).set_sleeping(true);
+  }
+  cluster.run_for(1min);
+  EXPECT_FALSE(cluster.get_rank(0).has_written_all_sends());
+  expect_heap_below(cluster, 0, 16 * kMebibyte);
+  expect_heap_below(cluster, 1, 16 * kMebibyte);
+}
+
+TEST(MessageFlowControl, SilentNextHopDoesNotGrowARelay) {
+  MessagingCluster cluster({.node_count = 64}, 1);
+  cluster.silence_node(32);
+  for (Rank source = 0; source < 32; ++source) {
+    for (Rank destination = 33; destination < 64; ++destination) {
+      cluster.get_rank(source).queue_send(destination, 100000);
+    }
+  }
+  cluster.run_for(5s);
+  EXPECT_LT(cluster.get_sent_traffic(kRootNode).byte_count, 2 * kMebibyte);
+  expect_heap_below(cluster, kRootNode, 2 * kMebibyte);
+}
+
+TEST(MessageFlowControl, SmallMessageOvertakesALargeOneOnTheSameRoute) {
+  MessagingCluster cluster({.node_count = 8}, 2);
+  cluster.get_rank(6).queue_send(14, kMaxMessageSize);
+  cluster.run_for(10ms);
+  cluster.get_rank(7).queue_send(15, 64);
+  cluster.run_for(40ms);
+  EXPECT_EQ(cluster.get_rank(15).get_incoming(7).complete_count, 1);
+  EXPECT_EQ(cluster.get_rank(14).get_incoming(6).complete_count, 0);
+}
+
+}  // namespace
+}  // namespace banyan::test

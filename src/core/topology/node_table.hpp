@@ -21,6 +21,8 @@ struct NodeTable {
   NodeEntry root;
   std::vector<NodeEntry> nodes;
 
+  uint32_t get_radix() const { return radix; }
+  uint32_t get_machine_index(NodeIndex node) const { return get_entry(node).machine_index; }
   uint32_t get_node_count() const { return static_cast<uint32_t>(nodes.size()); }
   const NodeEntry& get_entry(NodeIndex node) const {
     return node == kRootNode ? root : nodes.at(node);

@@ -62,11 +62,12 @@ std::optional<Frame> FrameReader::take_frame() {
 ReceiveBuffer FrameReader::release_buffer() {
   if (get_buffered_bytes() > 0) return {};
   begin_ = end_ = 0;
+  preferred_capacity_bytes_ = std::max(preferred_capacity_bytes_ / 2, kMinCapacityBytes);
   return std::exchange(buffer_, {});
 }
 
 void FrameReader::borrow_buffer(ReceiveBuffer& buffer) {
-  if (!buffer_.words) buffer_ = std::exchange(buffer, {});
+  if (!buffer_.words && is_exclusive(buffer)) buffer_ = std::exchange(buffer, {});
 }
 
 }  // namespace banyan

@@ -40,16 +40,19 @@ class FrameReader {
 
   // Gives up the buffer unless it holds unread bytes, so that an idle reader owns no memory.
   ReceiveBuffer release_buffer();
-  // Takes `buffer` if the reader has none. Readers on one thread can thereby share a buffer.
+  // Takes `buffer` if the reader has none and no frame refers to it. Readers on one thread can
+  // thereby share a buffer.
   void borrow_buffer(ReceiveBuffer& buffer);
 
  private:
+  static constexpr size_t kMinCapacityBytes = 4096;
+
   // The size of the prefix, while the prefix is incomplete.
   size_t get_next_frame_size() const;
 
   size_t max_frame_size_;
-  // Grows while reads fill the buffer.
-  size_t preferred_capacity_bytes_ = 4096;
+  // Grows while reads fill the buffer, and shrinks whenever the reader is idle.
+  size_t preferred_capacity_bytes_ = kMinCapacityBytes;
   ReceiveBuffer buffer_;
   size_t begin_ = 0;
   size_t end_ = 0;

@@ -1,0 +1,205 @@
+#include "core/mesh/mesh_session.hpp"
+
+#include <algorithm>
+
+namespace banyan {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A receiver acknowledges after this many bytes, or this delay, or together with a frame of its own
+// after kPiggybackBytes. A frame counts as at least the receive buffer that it may keep allocated.
+constexpr size_t kAcknowledgementBytes = size_t{256} << 10;
+constexpr size_t kPiggybackBytes = kAcknowledgementBytes / 2;
+constexpr size_t kMinFrameChargeBytes = 4096;
+constexpr Duration kAcknowledgementDelay = 400ms;
+
+constexpr Duration kProbeInterval = 1s;
+constexpr Duration kSlowProbeInterval = 3s;
+constexpr uint32_t kFastProbeRoundCount = 6;
+constexpr uint32_t kRelaysPerRound = 2;
+
+constexpr Duration kBackoffUnit = 50ms;
+constexpr uint32_t kMaxBackoffExponent = 6;
+// A peer that refuses connections is usually declared dead before this many failures.
+constexpr uint32_t kFailureCountBeforeRelay = 5;
+
+}  // namespace
+
+MeshSession::MeshSession(Scheduler& scheduler, Carrier& carrier, NodeIndex peer, Channel channel)
+    : carrier_(carrier),
+      peer_(peer),
+      channel_(channel),
+      backoff_timer_(scheduler),
+      probe_timer_(scheduler),
+      acknowledgement_timer_(scheduler) {}
+
+void MeshSession::send_frame(Frame frame) {
+  retained_frames_.push_back(std::move(frame));
+  ensure_link();
+  transmit_frames();
+  if (unacknowledged_bytes_ >= kPiggybackBytes && route_ == reply_route_) send_acknowledgement();
+  if (!probe_timer_.is_pending()) start_probe_timer();
+}
+
+LinkId MeshSession::ensure_link() {
+  if (link_ == 0 && !backoff_timer_.is_pending()) link_ = carrier_.open_link(*this);
+  return link_;
+}
+
+void MeshSession::handle_link_connected() {
+  is_link_connected_ = true;
+  needs_relay_ = false;
+  if (sent_count_ == acknowledged_count_) return activate_route({.link = link_});
+  // A probe through the current relay arrives behind the frames that are in flight there.
+  send_probe(route_.value_or(MeshRoute{.link = link_}));
+  route_.reset();
+}
+
+void MeshSession::handle_link_accepted(LinkId link) {
+  // The peer opens a link only after it has given up its previous one.
+  const LinkId previous_link = std::exchange(accepted_link_, link);
+  if (previous_link != 0) carrier_.close_link(previous_link);
+  if (is_link_connected_ && link_ != previous_link) return;
+  if (link_ != 0 && link_ != previous_link) carrier_.close_link(link_);
+  if (route_ && route_->is_direct()) route_.reset();
+  link_ = link;
+  handle_link_connected();
+}
+
+void MeshSession::handle_link_closed(LinkId link, CloseReason reason) {
+  if (link == accepted_link_) accepted_link_ = 0;
+  if (link != link_) return;
+  link_ = 0;
+  is_link_connected_ = false;
+  if (route_ && route_->is_direct()) route_.reset();
+
+  const uint32_t exponent = std::min(link_failure_count_++, kMaxBackoffExponent);
+  backoff_timer_.start(kBackoffUnit * ((1U << exponent) - 1), [this] {
+    if (!retained_frames_.empty()) ensure_link();
+  });
+  if (needs_relay_) return;
+  needs_relay_ =
+      reason == CloseReason::kUnreachable || link_failure_count_ >= kFailureCountBeforeRelay;
+  if (needs_relay_) probe_routes();
+}
+
+void MeshSession::handle_relay_lost(NodeIndex relay) {
+  if (route_ != MeshRoute{.relay = relay}) return;
+  route_.reset();
+  probe_routes();
+}
+
+void MeshSession::activate_route(MeshRoute route) {
+  route_ = route;
+  if (++route_generation_ > 1 && route.is_direct()) {
+    carrier_.send_on_route(*this, route,
+                           make_frame(wire::MeshResumeT{.sequence = acknowledged_count_}), 0);
+  }
+  carrier_.count_resent_frames(sent_count_ - acknowledged_count_);
+  sent_count_ = acknowledged_count_;
+  transmit_frames();
+}
+
+void MeshSession::transmit_frames() {
+  for (; route_ && sent_count_ < acknowledged_count_ + retained_frames_.size(); ++sent_count_) {
+    carrier_.send_on_route(*this, *route_, retained_frames_[sent_count_ - acknowledged_count_],
+                           sent_count_);
+  }
+}
+
+void MeshSession::release_frames(uint64_t received_count) {
+  for (; acknowledged_count_ < std::min(received_count, sent_count_); ++acknowledged_count_) {
+    retained_frames_.pop_front();
+    has_progress_ = true;
+  }
+}
+
+void MeshSession::send_probe(MeshRoute route) {
+  const wire::MeshProbeT probe{.route_generation = route_generation_, .sent_count = sent_count_};
+  carrier_.send_on_route(*this, route, make_frame(probe), 0);
+}
+
+void MeshSession::handle_answer(MeshRoute route, const wire::MeshProbeAnswer& answer) {
+  release_frames(answer.received_count());
+  if (answer.route_generation() != route_generation_) return;
+  has_progress_ = true;
+  if (!route_ || acknowledged_count_ < answer.sent_count()) {
+    activate_route(is_link_connected_ ? MeshRoute{.link = link_} : route);
+  }
+}
+
+void MeshSession::probe_routes() {
+  if (retained_frames_.empty()) return;
+  if (route_ || is_link_connected_) {
+    // On a direct link this gives the transport outstanding data, with which it detects a stall.
+    send_probe(route_.value_or(MeshRoute{.link = link_}));
+  } else if (needs_relay_) {
+    for (uint32_t count = 0; count < kRelaysPerRound; ++count) {
+      if (const auto relay = carrier_.select_relay(peer_, relay_cursor_))
+        send_probe({.relay = *relay});
+    }
+  }
+  start_probe_timer();
+}
+
+void MeshSession::start_probe_timer() {
+  has_progress_ = false;
+  probe_timer_.start(
+      silent_round_count_ < kFastProbeRoundCount ? kProbeInterval : kSlowProbeInterval,
+      [this] { handle_probe_timeout(); });
+}
+
+void MeshSession::handle_probe_timeout() {
+  silent_round_count_ = has_progress_ ? 0 : silent_round_count_ + 1;
+  if (retained_frames_.empty()) return;
+  if (route_ && route_->is_direct()) {
+    if (has_progress_) return start_probe_timer();
+  } else if (route_ && !has_progress_) {
+    send_probe(*route_);  // a relay that is only slow remains a candidate
+    route_.reset();
+  }
+  probe_routes();
+}
+
+bool MeshSession::handle_unnumbered_frame(MeshRoute route, const Frame& frame) {
+  if (const auto* acknowledgement = get_header<wire::MeshAcknowledgement>(frame)) {
+    release_frames(acknowledgement->received_count());
+  } else if (const auto* answer = get_header<wire::MeshProbeAnswer>(frame)) {
+    handle_answer(route, *answer);
+  } else if (const auto* probe = get_header<wire::MeshProbe>(frame)) {
+    const wire::MeshProbeAnswerT reply{.route_generation = probe->route_generation(),
+                                       .sent_count = probe->sent_count(),
+                                       .received_count = received_count_};
+    carrier_.send_on_route(*this, route, make_frame(reply), 0);
+    // The peer has found that direct links fail, so replies need not wait to find that out again.
+    if (!route.is_direct() && !route_ && !is_link_connected_ &&
+        sent_count_ == acknowledged_count_) {
+      needs_relay_ = true;
+      activate_route(route);
+    }
+  } else {
+    return false;
+  }
+  return true;
+}
+
+bool MeshSession::accept_frame(MeshRoute route, const Frame& frame, uint64_t sequence) {
+  if (sequence != received_count_) return false;
+  ++received_count_;
+  reply_route_ = route;
+  unacknowledged_bytes_ += std::max(get_encoded_size(frame), kMinFrameChargeBytes);
+  if (unacknowledged_bytes_ >= kAcknowledgementBytes) send_acknowledgement();
+  acknowledgement_timer_.start_unless_pending(kAcknowledgementDelay,
+                                              [this] { send_acknowledgement(); });
+  return true;
+}
+
+void MeshSession::send_acknowledgement() {
+  if (std::exchange(unacknowledged_bytes_, 0) == 0) return;
+  carrier_.send_on_route(*this, reply_route_,
+                         make_frame(wire::MeshAcknowledgementT{.received_count = received_count_}),
+                         0);
+}
+
+}  // namespace banyan

@@ -1,0 +1,104 @@
+// The lossless stream of frames between this node and one peer on one channel.
+//
+// Each direction numbers its frames by counting them. The sender retains a frame until a lazy,
+// cumulative acknowledgement covers it; the receiver accepts only the next number. Frames take one
+// route at a time: a direct link, or a relay node that keeps no state and may lose them.
+//
+// No timer resends anything. A sender that has lost its route, or sees no acknowledgement, sends a
+// small probe, and the answer's count shows which frames were lost. While direct connections fail,
+// each round also probes through a few more relays, and the first to answer becomes the route.
+//
+// If both sides connect at once, each sends on its own link.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "core/mesh/mesh.hpp"
+#include "wire/mesh_generated.h"
+
+namespace banyan {
+
+struct MeshRoute {
+  LinkId link = 0;  // 0: through `relay`
+  NodeIndex relay = 0;
+
+  bool is_direct() const { return link != 0; }
+  bool operator==(const MeshRoute&) const = default;
+};
+
+class MeshSession {
+ public:
+  // No call destroys a session.
+  class Carrier {
+   public:
+    virtual ~Carrier() = default;
+    virtual LinkId open_link(MeshSession& session) = 0;
+    virtual void close_link(LinkId link) = 0;
+    virtual void send_on_route(const MeshSession& session, MeshRoute route, Frame frame,
+                               uint64_t sequence) = 0;
+    // Returns the next candidate at or after `cursor` and advances it; nullopt if there is none.
+    virtual std::optional<NodeIndex> select_relay(NodeIndex peer, uint32_t& cursor) const = 0;
+    virtual void count_resent_frames(uint64_t frame_count) = 0;
+  };
+
+  MeshSession(Scheduler& scheduler, Carrier& carrier, NodeIndex peer, Channel channel);
+
+  NodeIndex get_peer() const { return peer_; }
+  Channel get_channel() const { return channel_; }
+
+  void send_frame(Frame frame);
+  // Returns the direct link, which may still be connecting, or 0 during a backoff.
+  LinkId ensure_link();
+  // Returns true if `frame` was a probe, an answer or an acknowledgement, which have no number.
+  bool handle_unnumbered_frame(MeshRoute route, const Frame& frame);
+  // Returns true if `frame` is the next one to deliver.
+  bool accept_frame(MeshRoute route, const Frame& frame, uint64_t sequence);
+
+  void handle_link_connected();
+  void handle_link_accepted(LinkId link);
+  void handle_link_closed(LinkId link, CloseReason reason);
+  // The peer has sent a frame on a direct link.
+  void reset_backoff() { link_failure_count_ = 0; }
+  void handle_relay_lost(NodeIndex relay);
+
+ private:
+  void activate_route(MeshRoute route);
+  void transmit_frames();
+  void release_frames(uint64_t received_count);
+  void send_probe(MeshRoute route);
+  void handle_answer(MeshRoute route, const wire::MeshProbeAnswer& answer);
+  void probe_routes();
+  void start_probe_timer();
+  void handle_probe_timeout();
+  void send_acknowledgement();
+
+  Carrier& carrier_;
+  NodeIndex peer_;
+  Channel channel_;
+
+  LinkId link_ = 0;           // the link that this side sends on
+  LinkId accepted_link_ = 0;  // the newest link that the peer opened
+  bool is_link_connected_ = false;
+  bool needs_relay_ = false;
+  uint32_t link_failure_count_ = 0;
+  Timer backoff_timer_;
+
+  std::deque<Frame> retained_frames_;  // numbered from acknowledged_count_
+  uint64_t acknowledged_count_ = 0;
+  uint64_t sent_count_ = 0;
+  std::optional<MeshRoute> route_;
+  uint64_t route_generation_ = 0;
+  uint32_t relay_cursor_ = 0;
+  // Probe timeouts since the peer last acknowledged a frame or answered.
+  uint32_t silent_round_count_ = 0;
+  bool has_progress_ = false;
+  Timer probe_timer_;
+
+  uint64_t received_count_ = 0;
+  MeshRoute reply_route_;
+  size_t unacknowledged_bytes_ = 0;
+  Timer acknowledgement_timer_;
+};
+
+}  // namespace banyan

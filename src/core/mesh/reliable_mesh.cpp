@@ -1,0 +1,208 @@
+#include "core/mesh/reliable_mesh.hpp"
+
+#include <numbers>
+#include <numeric>
+
+namespace banyan {
+
+ReliableMesh::ReliableMesh(Scheduler& scheduler, Transport& transport,
+                           std::shared_ptr<const NodeTable> table, NodeIndex self)
+    : Mesh(scheduler, std::move(table), self), transport_(transport) {
+  add_view_observer(
+      [this](const IndexSet& newly_dead_nodes) { handle_view_change(newly_dead_nodes); });
+  transport_.set_handler(this);
+}
+
+ReliableMesh::~ReliableMesh() {
+  for (const auto& [link, entry] : links_) transport_.close_link(link);
+  transport_.set_handler(nullptr);
+}
+
+void ReliableMesh::send_frame(NodeIndex peer, Channel channel, Frame frame) {
+  if (is_dead(peer)) return;
+  Session& session = get_session(peer, channel);
+  if (std::exchange(session.sent_view_epoch, get_view().epoch) != get_view().epoch) {
+    session.send_frame(view_frame_);
+  }
+  session.send_frame(std::move(frame));
+}
+
+void ReliableMesh::open_channel(NodeIndex peer, Channel channel) {
+  if (!is_dead(peer)) get_session(peer, channel).ensure_link();
+}
+
+ReliableMesh::Session& ReliableMesh::get_session(NodeIndex peer, Channel channel) {
+  MeshSession::Carrier& carrier = *this;
+  return sessions_.try_emplace({peer, channel}, get_scheduler(), carrier, peer, channel)
+      .first->second;
+}
+
+bool ReliableMesh::is_peer(NodeIndex node) const {
+  return node != get_self() && (node == kRootNode || node < get_node_table().get_node_count());
+}
+
+void ReliableMesh::handle_view_change(const IndexSet& newly_dead_nodes) {
+  view_frame_ = make_frame(wire::MeshViewT{.epoch = get_view().epoch,
+                                           .dead_nodes = get_view().dead_nodes.to_wire(),
+                                           .bypassed_nodes = get_view().bypassed_nodes.to_wire()});
+  if (newly_dead_nodes.empty()) return;
+  std::vector<LinkId> dead_links;
+  for (const auto& [link, entry] : links_) {
+    if (is_dead(entry.session->get_peer())) dead_links.push_back(link);
+  }
+  for (const LinkId link : dead_links) fence_link(link);
+
+  std::vector<NodeIndex> dead_peers;
+  for (const auto& [key, session] : sessions_) {
+    if (is_dead(session.get_peer())) dead_peers.push_back(session.get_peer());
+  }
+  std::erase_if(sessions_, [this](const auto& entry) { return is_dead(entry.second.get_peer()); });
+  for (auto& [key, session] : sessions_) {
+    for (const NodeIndex peer : dead_peers) session.handle_relay_lost(peer);
+  }
+}
+
+void ReliableMesh::fence_link(LinkId link) {
+  transport_.send_frame(link, view_frame_);
+  close_link(link);
+}
+
+void ReliableMesh::on_link_connected(LinkId link) {
+  links_.at(link).session->handle_link_connected();
+}
+
+void ReliableMesh::on_link_closed(LinkId link, CloseReason reason, const std::string& /*detail*/) {
+  const auto entry = links_.extract(link);
+  if (!entry || is_fenced_out_) return;
+  Session& closed_session = *entry.mapped().session;
+  closed_session.handle_link_closed(link, reason);
+  for (auto& [key, session] : sessions_) {
+    if (session.get_channel() == closed_session.get_channel()) {
+      session.handle_relay_lost(closed_session.get_peer());
+    }
+  }
+}
+
+void ReliableMesh::on_frame(LinkId link, const Frame& frame) {
+  if (is_fenced_out_) return;
+  const auto entry = links_.find(link);
+  if (entry == links_.end()) return handle_hello(link, frame);
+  auto& [session, next_sequence] = entry->second;
+  session->reset_backoff();
+  if (const auto* resume = get_header<wire::MeshResume>(frame)) {
+    next_sequence = resume->sequence();
+  } else if (const auto* relay = get_header<wire::MeshRelay>(frame)) {
+    handle_relay(*session, *relay, frame);
+  } else if (!session->handle_unnumbered_frame({.link = link}, frame)) {
+    deliver_frame(*session, {.link = link}, frame, next_sequence++);
+  }
+}
+
+void ReliableMesh::handle_hello(LinkId link, const Frame& frame) {
+  const auto* hello = get_header<wire::MeshHello>(frame);
+  if (hello == nullptr || !is_peer(hello->node()) ||
+      hello->channel() > static_cast<uint8_t>(Channel::kBulk) ||
+      hello->incarnation() != get_node_table().get_entry(hello->node()).incarnation) {
+    return close_link(link);
+  }
+  if (is_dead(hello->node())) return fence_link(link);
+  Session& session = get_session(hello->node(), static_cast<Channel>(hello->channel()));
+  links_.emplace(link, Link{&session});
+  session.handle_link_accepted(link);
+}
+
+void ReliableMesh::handle_relay(const Session& carrying_session, const wire::MeshRelay& relay,
+                                const Frame& frame) {
+  const Channel channel = carrying_session.get_channel();
+  if (relay.destination() != get_self()) {
+    if (is_peer(relay.destination())) send_direct(relay.destination(), channel, frame);
+    return;
+  }
+  const auto inner_frame = decode_frame(frame.payload);
+  if (!inner_frame || !is_peer(relay.source())) return;
+  const MeshRoute route{.relay = carrying_session.get_peer()};
+  if (is_dead(relay.source())) {
+    if (inner_frame->type == kFrameType<wire::MeshProbe>) {
+      send_direct(route.relay, channel, wrap_frame(relay.source(), view_frame_, 0));
+    }
+    return;
+  }
+  Session& session = get_session(relay.source(), channel);
+  if (!session.handle_unnumbered_frame(route, *inner_frame)) {
+    deliver_frame(session, route, *inner_frame, relay.sequence());
+  }
+}
+
+// Installing a view, which a handler may also do, can destroy `session`.
+void ReliableMesh::deliver_frame(Session& session, MeshRoute route, const Frame& frame,
+                                 uint64_t sequence) {
+  const auto message = unpack_header<wire::MeshViewT>(frame);
+  if (!message) {
+    const Sender sender = session.sender;
+    if (session.accept_frame(route, frame, sequence))
+      get_dispatcher().dispatch_frame(sender, frame);
+    return;
+  }
+  const View view{message->epoch, IndexSet::from_wire(message->dead_nodes),
+                  IndexSet::from_wire(message->bypassed_nodes)};
+  if (view.dead_nodes.contains(get_self())) {
+    is_fenced_out_ = true;
+    report_fenced_out();
+  } else if (session.accept_frame(route, frame, sequence)) {
+    session.sender = {session.get_peer(), view.epoch, view.dead_nodes.size()};
+    install_view(view);
+  }
+}
+
+LinkId ReliableMesh::open_link(MeshSession& session) {
+  const NodeEntry& peer = get_node_table().get_entry(session.get_peer());
+  const LinkId link = transport_.open_link(peer.endpoint, peer.incarnation);
+  links_.emplace(link, Link{&get_session(session.get_peer(), session.get_channel())});
+  const wire::MeshHelloT hello{.node = get_self(),
+                               .incarnation = get_node_table().get_entry(get_self()).incarnation,
+                               .channel = static_cast<uint8_t>(session.get_channel())};
+  transport_.send_frame(link, make_frame(hello));
+  return link;
+}
+
+void ReliableMesh::close_link(LinkId link) {
+  links_.erase(link);
+  transport_.close_link(link);
+}
+
+void ReliableMesh::send_on_route(const MeshSession& session, MeshRoute route, Frame frame,
+                                 uint64_t sequence) {
+  if (route.is_direct()) return transport_.send_frame(route.link, std::move(frame));
+  send_direct(route.relay, session.get_channel(), wrap_frame(session.get_peer(), frame, sequence));
+}
+
+void ReliableMesh::send_direct(NodeIndex peer, Channel channel, Frame frame) {
+  if (is_dead(peer)) return;
+  if (const LinkId link = get_session(peer, channel).ensure_link()) {
+    transport_.send_frame(link, std::move(frame));
+  }
+}
+
+Frame ReliableMesh::wrap_frame(NodeIndex destination, const Frame& frame, uint64_t sequence) const {
+  return make_frame(
+      wire::MeshRelayT{.source = get_self(), .destination = destination, .sequence = sequence},
+      encode_frame(frame));
+}
+
+// Steps around the ring of all nodes and the root. The stride is coprime to the ring's size, so
+// every node gets a turn, and near its golden section, so consecutive candidates are far apart.
+std::optional<NodeIndex> ReliableMesh::select_relay(NodeIndex peer, uint32_t& cursor) const {
+  const uint32_t root_position = get_node_table().get_node_count();
+  const uint32_t ring_size = root_position + 1;
+  auto stride = static_cast<uint32_t>(ring_size / std::numbers::phi);
+  while (std::gcd(stride, ring_size) != 1) ++stride;
+  for (uint32_t count = 0; count < ring_size; ++count) {
+    cursor = (cursor + stride) % ring_size;
+    const uint32_t position = (std::min(get_self(), root_position) + cursor) % ring_size;
+    const NodeIndex node = position == root_position ? kRootNode : position;
+    if (node != peer && is_peer(node) && !is_dead(node)) return node;
+  }
+  return std::nullopt;
+}
+
+}  // namespace banyan

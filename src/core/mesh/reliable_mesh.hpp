@@ -1,0 +1,74 @@
+// A Mesh over a Transport, with one MeshSession per peer and channel.
+//
+// A link starts with a hello, which must match the node table. A session carries the sender's view
+// ahead of the first frame sent under it. Any node relays frames for two others, over direct links
+// only. A dead node's sessions are dropped, and it is sent the view whenever it makes contact.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "core/base/transport.hpp"
+#include "core/mesh/mesh.hpp"
+#include "core/mesh/mesh_session.hpp"
+
+namespace banyan {
+
+class ReliableMesh : public Mesh, private LinkHandler, private MeshSession::Carrier {
+ public:
+  // Becomes the handler of `transport`, which must outlive the mesh.
+  ReliableMesh(Scheduler& scheduler, Transport& transport, std::shared_ptr<const NodeTable> table,
+               NodeIndex self);
+  ReliableMesh(const ReliableMesh&) = delete;
+  ReliableMesh& operator=(const ReliableMesh&) = delete;
+  ~ReliableMesh() override;
+
+  void send_frame(NodeIndex peer, Channel channel, Frame frame) override;
+  void open_channel(NodeIndex peer, Channel channel) override;
+  uint64_t get_resent_frame_count() const { return resent_frame_count_; }
+
+ private:
+  struct Session : MeshSession {
+    using MeshSession::MeshSession;
+
+    uint64_t sent_view_epoch = 0;
+    Sender sender{get_peer(), 0, 0};
+  };
+
+  struct Link {
+    Session* session;
+    uint64_t next_sequence = 0;
+  };
+
+  Session& get_session(NodeIndex peer, Channel channel);
+  bool is_peer(NodeIndex node) const;
+  bool is_dead(NodeIndex node) const { return get_view().dead_nodes.contains(node); }
+  void handle_view_change(const IndexSet& newly_dead_nodes);
+  void fence_link(LinkId link);
+  void handle_hello(LinkId link, const Frame& frame);
+  void handle_relay(const Session& carrying_session, const wire::MeshRelay& relay,
+                    const Frame& frame);
+  void deliver_frame(Session& session, MeshRoute route, const Frame& frame, uint64_t sequence);
+  void send_direct(NodeIndex peer, Channel channel, Frame frame);
+  Frame wrap_frame(NodeIndex destination, const Frame& frame, uint64_t sequence) const;
+
+  void on_link_connected(LinkId link) override;
+  void on_frame(LinkId link, const Frame& frame) override;
+  void on_link_closed(LinkId link, CloseReason reason, const std::string& detail) override;
+
+  LinkId open_link(MeshSession& session) override;
+  void close_link(LinkId link) override;
+  void send_on_route(const MeshSession& session, MeshRoute route, Frame frame,
+                     uint64_t sequence) override;
+  std::optional<NodeIndex> select_relay(NodeIndex peer, uint32_t& cursor) const override;
+  void count_resent_frames(uint64_t frame_count) override { resent_frame_count_ += frame_count; }
+
+  Transport& transport_;
+  std::map<std::pair<NodeIndex, Channel>, Session> sessions_;
+  std::map<LinkId, Link> links_;
+  Frame view_frame_;
+  uint64_t resent_frame_count_ = 0;
+  bool is_fenced_out_ = false;
+};
+
+}  // namespace banyan

@@ -1,0 +1,307 @@
+#include "net/connection.hpp"
+
+#include <netinet/tcp.h>
+
+#include <asio/post.hpp>
+#include <system_error>
+
+#include "net/listener.hpp"
+
+namespace banyan::net {
+namespace {
+
+using asio::ip::tcp;
+
+// One event reads or writes about this much; then the other links are served.
+constexpr size_t kBatchBytes = size_t{128} << 10;
+constexpr Duration kShutdownTimeout = std::chrono::seconds(5);
+constexpr uint8_t kTlsAlertRecord = 21;
+constexpr uint8_t kTlsHandshakeRecord = 22;
+
+CloseReason classify_error(int error) {
+  if (error == ECONNREFUSED) return CloseReason::kRefused;
+  return error == ECONNRESET || error == EPIPE || error == ECONNABORTED ? CloseReason::kReset
+                                                                        : CloseReason::kUnreachable;
+}
+
+std::string describe_error(int error) { return std::generic_category().message(error); }
+
+template <typename Value>
+void set_option(tcp::socket& socket, int level, int name, Value value) {
+  setsockopt(socket.native_handle(), level, name, &value, sizeof value);
+}
+
+}  // namespace
+
+Connection::Connection(ConnectionContext& context, Observer& observer, LinkId link,
+                       const Preamble& preamble)
+    : context_(context),
+      observer_(observer),
+      link_(link),
+      preamble_(preamble),
+      socket_(context.io_context),
+      progress_timer_(context.scheduler),
+      failure_timer_(context.scheduler) {}
+
+auto Connection::bind_handler(void (Connection::*method)()) {
+  return [weak_self = weak_from_this(), method](const asio::error_code& /*error*/ = {}) {
+    const auto self = weak_self.lock();
+    if (self && self->state_ != State::kClosed) (*self.*method)();
+  };
+}
+
+bool Connection::adopt_socket(os::FileDescriptor socket) {
+  asio::error_code error(errno, asio::system_category());
+  if (socket) socket_.assign(remote_endpoint_.protocol(), socket.get(), error);
+  if (error) {
+    schedule_failure({}, CloseReason::kUnreachable, error.message());
+    return false;
+  }
+  socket.release();
+  return true;
+}
+
+void Connection::start_client(const tcp::endpoint& remote_endpoint) {
+  remote_endpoint_ = remote_endpoint;
+  ++context_.opened_count;
+  const int family = remote_endpoint.protocol().family();
+  if (!adopt_socket(
+          os::FileDescriptor(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)))) {
+    return;
+  }
+  set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
+  if (::connect(socket_.native_handle(), remote_endpoint.data(), remote_endpoint.size()) != 0) {
+    const int error = errno;
+    if (error != EINPROGRESS)
+      return schedule_failure({}, classify_error(error), describe_error(error));
+  }
+  socket_.async_wait(tcp::socket::wait_write, bind_handler(&Connection::handle_connected));
+  watch_progress(StallDetector::kSampleInterval);
+}
+
+void Connection::start_server(os::FileDescriptor socket) {
+  if (!adopt_socket(std::move(socket))) return;
+  state_ = State::kHandshaking;
+  schedule_failure(kAuthenticationTimeout, CloseReason::kReset, "the handshake timed out");
+  resume_reading();
+}
+
+void Connection::handle_connected() {
+  int error = 0;
+  socklen_t size = sizeof error;
+  getsockopt(socket_.native_handle(), SOL_SOCKET, SO_ERROR, &error, &size);
+  if (error != 0) return report_failure(classify_error(error), describe_error(error));
+  // An unconnected socket reports a hang-up when it is registered, which may end the wait early.
+  if (sample_socket(socket_.native_handle()).is_connecting) {
+    return socket_.async_wait(tcp::socket::wait_write, bind_handler(&Connection::handle_connected));
+  }
+  state_ = State::kHandshaking;
+  awaits_first_reply_ = true;
+  const ByteSpan preamble = preamble_.get_bytes();
+  unsent_bytes_.assign(preamble.begin(), preamble.end());
+  tls_.emplace(context_.tls, TlsSession::Role::kClient, preamble);
+  ByteSpan input;
+  advance_handshake(input);
+  wait_readable();
+}
+
+void Connection::resume_reading() {
+  if (is_tcp_connected()) asio::post(context_.io_context, bind_handler(&Connection::read_socket));
+}
+
+void Connection::wait_readable() {
+  if (state_ == State::kClosed || std::exchange(is_read_pending_, true)) return;
+  socket_.async_wait(tcp::socket::wait_read, bind_handler(&Connection::handle_readable));
+}
+
+void Connection::handle_readable() {
+  is_read_pending_ = false;
+  read_socket();
+}
+
+void Connection::read_socket() {
+  deliver_frames();
+  if (state_ == State::kClosed || (state_ == State::kEstablished && !context_.is_reading)) return;
+  auto& buffer = context_.input_buffer;
+  if (!buffer) buffer = std::make_unique_for_overwrite<uint8_t[]>(kBatchBytes);
+  const ssize_t size = recv(socket_.native_handle(), buffer.get(), kBatchBytes, 0);
+  const int error = errno;
+  if (size < 0 && error == EAGAIN) return wait_readable();
+  if (size == 0) return report_failure(CloseReason::kReset, "the peer closed the connection");
+  if (size < 0) {
+    // After the connect, ECONNREFUSED comes from a packet filter and proves nothing.
+    return report_failure(error == ECONNREFUSED ? CloseReason::kUnreachable : classify_error(error),
+                          describe_error(error));
+  }
+  ByteSpan input(buffer.get(), static_cast<size_t>(size));
+  context_.received_bytes += input.size();
+  if (state_ == State::kHandshaking) advance_handshake(input);
+  if (state_ == State::kEstablished && !input.empty()) decrypt_frames(input);
+  wait_readable();
+}
+
+void Connection::advance_handshake(ByteSpan& input) {
+  if (!input.empty() && std::exchange(awaits_first_reply_, false) &&
+      input[0] != kTlsHandshakeRecord && input[0] != kTlsAlertRecord) {
+    return report_failure(CloseReason::kRefused, "another process listens on the port");
+  }
+  if (!tls_) tls_.emplace(context_.tls, TlsSession::Role::kServer, preamble_.get_bytes());
+  const auto status = tls_->advance_handshake(input, unsent_bytes_);
+  if (status == TlsSession::HandshakeStatus::kComplete) {
+    state_ = State::kEstablished;
+    failure_timer_.cancel();
+    set_keepalive(false);
+    if (!unsent_bytes_.empty()) schedule_write();  // together with the first frames
+    return observer_.on_established(*this);
+  }
+  if (!is_write_pending_) handle_writable();
+  if (status == TlsSession::HandshakeStatus::kKeyRejected) {
+    report_failure(CloseReason::kRefused, "authentication failed: the peer has another key");
+  } else if (status == TlsSession::HandshakeStatus::kFailed) {
+    report_failure(CloseReason::kReset, "the TLS handshake failed");
+  }
+}
+
+void Connection::decrypt_frames(ByteSpan input) {
+  reader_.borrow_buffer(context_.frame_buffer);
+  for (bool has_more = true; has_more && state_ == State::kEstablished;) {
+    const auto space = reader_.prepare_space();
+    const auto size = tls_->decrypt_bytes(input, space);
+    if (!size) return report_failure(CloseReason::kReset, "a TLS record is invalid");
+    has_more = !input.empty() || *size == space.size();
+    reader_.commit_bytes(*size);
+    deliver_frames();
+  }
+  ReceiveBuffer buffer = reader_.release_buffer();
+  if (buffer.words && buffer.capacity_bytes <= 4 * kBatchBytes) {
+    context_.frame_buffer = std::move(buffer);
+  }
+}
+
+void Connection::deliver_frames() {
+  while (state_ == State::kEstablished && context_.is_reading) {
+    if (const auto frame = reader_.take_frame()) {
+      observer_.on_frame(*this, *frame);
+    } else if (reader_.has_oversized_frame()) {
+      report_failure(CloseReason::kReset, "a frame exceeds the size limit");
+    } else {
+      return;
+    }
+  }
+}
+
+void Connection::send_frame(Frame frame) {
+  queue_.push_frame(std::move(frame));
+  schedule_write();
+}
+
+void Connection::shut_down() {
+  is_shutting_down_ = true;
+  schedule_failure(kShutdownTimeout, CloseReason::kReset, "the shutdown timed out");
+  schedule_write();
+}
+
+void Connection::schedule_write() {
+  if (std::exchange(is_write_pending_, true)) return;
+  asio::post(context_.io_context, bind_handler(&Connection::handle_writable));
+}
+
+void Connection::handle_writable() {
+  write_available();
+  is_write_pending_ = !unsent_bytes_.empty();
+  if (is_write_pending_) {
+    socket_.async_wait(tcp::socket::wait_write, bind_handler(&Connection::handle_writable));
+  } else if (!queue_.empty()) {
+    schedule_write();
+  } else if (is_shutting_down_) {
+    // Closing a socket with unread input would reset it and discard what the kernel has not sent.
+    shutdown(socket_.native_handle(), SHUT_WR);
+  }
+  watch_progress(StallDetector::kSampleInterval);
+}
+
+void Connection::write_available() {
+  std::vector<uint8_t>& output = context_.output_buffer;
+  output.assign(unsent_bytes_.begin(), unsent_bytes_.end());
+  if (!encrypt_frames(output)) {
+    queue_ = {};
+    shutdown(socket_.native_handle(), SHUT_RDWR);
+  }
+  if (output.empty()) return;
+  const ByteSpan rest = ByteSpan(output).subspan(send_bytes(output));
+  unsent_bytes_ = std::vector(rest.begin(), rest.end());
+}
+
+bool Connection::encrypt_frames(std::vector<uint8_t>& output) {
+  std::array<uint8_t, kMaxTlsPlaintextBytes> record;
+  while (!queue_.empty() && output.size() < kBatchBytes) {
+    iovec first{};
+    queue_.gather_bytes({&first, 1});
+    if (first.iov_len < record.size()) {
+      if (!tls_->encrypt_bytes({record.data(), queue_.take_bytes(record)}, output)) return false;
+      continue;
+    }
+    if (!tls_->encrypt_bytes({static_cast<uint8_t*>(first.iov_base), record.size()}, output))
+      return false;
+    queue_.consume_bytes(record.size());
+  }
+  return true;
+}
+
+// After an error the bytes are dropped, and the read side fails once it has the peer's last frames.
+size_t Connection::send_bytes(ByteSpan bytes) {
+  const ssize_t size = send(socket_.native_handle(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (size < 0 && errno == EAGAIN) return 0;
+  if (size < 0) {
+    shutdown(socket_.native_handle(), SHUT_RDWR);
+    return bytes.size();
+  }
+  context_.sent_bytes += static_cast<size_t>(size);
+  return static_cast<size_t>(size);
+}
+
+void Connection::watch_progress(Duration delay) {
+  if (!context_.detects_stalls || progress_timer_.is_pending()) return;
+  progress_timer_.start(delay, bind_handler(&Connection::check_progress));
+}
+
+void Connection::check_progress() {
+  const TcpSample sample = sample_socket(socket_.native_handle());
+  if (stall_detector_.add_sample(sample, context_.scheduler.get_time())) {
+    set_option(socket_, SOL_SOCKET, SO_LINGER, linger{1, 0});  // stops the retransmissions
+    return report_failure(CloseReason::kUnreachable, "the host does not answer");
+  }
+  // A client that waits for the server's hello has no data outstanding that would reveal a stall.
+  if (state_ == State::kHandshaking) set_keepalive(true);
+  if (sample.has_outstanding_data || state_ != State::kEstablished) {
+    watch_progress(stall_detector_.get_sample_interval());
+  }
+}
+
+void Connection::set_keepalive(bool is_enabled) {
+  if (std::exchange(has_keepalive_, is_enabled) == is_enabled) return;
+  set_option(socket_, IPPROTO_TCP, TCP_KEEPIDLE, 1);
+  set_option(socket_, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, is_enabled ? 1 : 0);
+}
+
+void Connection::close_socket() {
+  state_ = State::kClosed;
+  progress_timer_.cancel();
+  failure_timer_.cancel();
+  asio::error_code error;
+  socket_.close(error);
+}
+
+void Connection::schedule_failure(Duration delay, CloseReason reason, std::string detail) {
+  failure_timer_.start(delay, [this, reason, detail = std::move(detail)] {
+    shared_from_this()->report_failure(reason, detail);
+  });
+}
+
+void Connection::report_failure(CloseReason reason, const std::string& detail) {
+  close_socket();
+  observer_.on_failed(*this, reason, detail);
+}
+
+}  // namespace banyan::net

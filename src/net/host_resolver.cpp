@@ -1,0 +1,24 @@
+#include "net/host_resolver.hpp"
+
+#include <fmt/format.h>
+
+#include "net/address.hpp"
+
+namespace banyan::net {
+
+void HostResolver::resolve_host(const std::string& host_name, uint16_t port, Callback callback) {
+  using Resolver = asio::ip::tcp::resolver;
+  resolver_->async_resolve(
+      host_name, std::to_string(port), Resolver::numeric_service,
+      [resolver = std::weak_ptr(resolver_), host_name, port, callback = std::move(callback)](
+          const asio::error_code& error, const Resolver::results_type& results) {
+        if (resolver.expired()) return;
+        std::vector<Address> addresses;
+        for (const auto& result : results) addresses.push_back(result.endpoint().address());
+        callback(
+            make_endpoint(addresses, port),
+            error ? fmt::format("cannot resolve host '{}': {}", host_name, error.message()) : "");
+      });
+}
+
+}  // namespace banyan::net

@@ -1,0 +1,83 @@
+#include "net/network.hpp"
+
+#include <array>
+#include <asio/post.hpp>
+
+#include "net/address.hpp"
+#include "net/listener.hpp"
+#include "net/tcp_transport.hpp"
+#include "net/tls.hpp"
+
+namespace banyan::net {
+namespace {
+
+std::vector<Address> get_bind_addresses(const std::vector<Address>& advertised_addresses,
+                                        const NetworkOptions& options) {
+  if (!options.interface.empty()) return advertised_addresses;
+  if (std::ranges::any_of(advertised_addresses, &Address::is_v6))
+    return {asio::ip::address_v6::any()};
+  return {asio::ip::address_v4::any()};
+}
+
+}  // namespace
+
+struct Network::State {
+  State(const NetworkOptions& options, const std::vector<InterfaceAddress>& local_addresses)
+      : tls(std::make_shared<TlsContext>(options.key, options.has_forward_secrecy)),
+        address_cache(local_addresses) {}
+
+  std::shared_ptr<TlsContext> tls;
+  AddressCache address_cache;
+  std::array<std::shared_ptr<TcpTransport>, kServiceCount> transports;
+  std::shared_ptr<Listener> listener;
+  Endpoint endpoint;
+};
+
+Network::Network(asio::io_context& main_context, asio::io_context& monitor_context,
+                 const NetworkOptions& options) {
+  const auto local_addresses = list_interface_addresses();
+  state_ = std::make_unique<State>(options, local_addresses);
+  for (const Service service : {Service::kLaunch, Service::kMembership, Service::kMesh}) {
+    state_->transports.at(static_cast<size_t>(service)) = std::make_shared<TcpTransport>(
+        service == Service::kMembership ? monitor_context : main_context, *state_->tls,
+        state_->address_cache, service, options.incarnation);
+  }
+  // The caller can start other processes first; OpenSSL then initializes while they do.
+  asio::post(main_context, [weak_tls = std::weak_ptr(state_->tls)] {
+    if (const auto tls = weak_tls.lock()) tls->initialize();
+  });
+  if (!options.is_listening) return;
+
+  state_->listener = std::make_shared<Listener>(
+      monitor_context, options.incarnation,
+      [state = state_.get()](uint8_t service, os::FileDescriptor socket) {
+        state->transports.at(service)->post_accepted_socket(std::move(socket));
+      });
+  const auto addresses = select_addresses(local_addresses, options.interface);
+  const uint16_t port = state_->listener->bind_port(get_bind_addresses(addresses, options),
+                                                    options.first_port, options.last_port);
+  state_->endpoint = make_endpoint(addresses, port);
+  state_->listener->start_accepting();
+}
+
+Network::~Network() = default;
+
+const Endpoint& Network::get_endpoint() const { return state_->endpoint; }
+
+Transport& Network::get_transport(Service service) {
+  return *state_->transports.at(static_cast<size_t>(service));
+}
+
+wire::Statistics Network::get_statistics() const {
+  uint64_t sent_bytes = 0;
+  uint64_t received_bytes = 0;
+  uint64_t opened_count = 0;
+  for (const auto& transport : state_->transports) {
+    sent_bytes += transport->get_context().sent_bytes;
+    received_bytes += transport->get_context().received_bytes;
+    opened_count += transport->get_context().opened_count;
+  }
+  return {sent_bytes, received_bytes, opened_count, 0, 0};
+}
+
+}  // namespace banyan::net

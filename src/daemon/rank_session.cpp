@@ -1,0 +1,192 @@
+#include "daemon/rank_session.hpp"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <asio/post.hpp>
+
+#include "core/node.hpp"
+#include "os/io.hpp"
+#include "os/system_error.hpp"
+#include "wire/rank_protocol.hpp"
+#include "wire/struct_span.hpp"
+
+namespace banyan {
+namespace {
+
+// More than the receive window and the completions of all pending requests.
+constexpr size_t kMaxOutboxBytes = size_t{32} << 20;
+
+void add_descriptor(RankInheritance& inheritance, const char* variable_name,
+                    os::FileDescriptor descriptor) {
+  inheritance.descriptors.push_back(
+      {variable_name, std::make_shared<os::FileDescriptor>(std::move(descriptor))});
+}
+
+}  // namespace
+
+RankSession::Context::Context(asio::io_context& io_context, Node& node)
+    : io_context(io_context), node(node) {
+  const auto add_handlers = [this]<typename... Requests>() {
+    const auto handler = [](RankSession& session, const auto& request, const Frame& frame) {
+      session.handle_request(request, frame.payload.get_span());
+    };
+    (dispatcher.add_handler<Requests>(handler), ...);
+  };
+  namespace rank = wire::rank;
+  add_handlers.operator()<rank::Initialize, rank::Finalize, rank::Abort, rank::Put,
+                          rank::Synchronize, rank::Fence, rank::Send, rank::ReportConsumed,
+                          rank::PauseDelivery, rank::WatchSource, rank::RequestMessage>();
+}
+
+void RankSession::open_sockets(RankInheritance& inheritance) {
+  auto [session_socket, rank_session_socket] = os::create_socket_pair();
+  auto [event_socket, rank_event_socket] = os::create_socket_pair();
+  struct stat status {};
+  os::check_result(fstat(rank_session_socket.get(), &status), "fstat");
+  inheritance.environment.push_back(fmt::format("{}={}", kSessionInodeVariable, status.st_ino));
+  add_descriptor(inheritance, kSessionSocketVariable, std::move(rank_session_socket));
+  add_descriptor(inheritance, kEventSocketVariable, std::move(rank_event_socket));
+
+  net::FrameStream::Callbacks callbacks{
+      .on_frame = [this](const Frame& frame) { handle_frame(frame); },
+      .on_closed = [this] { close_session(); },
+      .on_drained = [this] { flush_outbox(); }};
+  session_stream_.emplace(context_.io_context, std::move(session_socket), callbacks);
+  event_stream_.emplace(context_.io_context, std::move(event_socket), std::move(callbacks));
+  event_stream_->set_reading_paused(true);
+
+  const SendWindow window = context_.node.messenger.attach_rank(job_.id, rank_, *this);
+  session_stream_->send_frame(
+      make_frame(context_.builder,
+                 wire::rank::CreateWelcomeDirect(context_.builder, rank_, &job_.map.get_blocks(),
+                                                 window.total_cost, window.destination_cost)));
+}
+
+void RankSession::handle_written_requests() {
+  if (is_open()) session_stream_->read_available();
+}
+
+void RankSession::close_session() {
+  if (!is_open()) return;
+  session_stream_.reset();
+  event_stream_.reset();
+  context_.node.messenger.detach_rank(job_.id, rank_);
+  outbox_ = {};
+}
+
+void RankSession::handle_frame(const Frame& frame) {
+  const auto self = shared_from_this();  // a fence may poll the ranks, and so detach this one
+  const bool is_in_order = is_initialized_ != (frame.type == kFrameType<wire::rank::Initialize>);
+  if (!is_in_order || !context_.dispatcher.dispatch_frame(*this, frame)) close_session();
+}
+
+void RankSession::handle_request(const wire::rank::Initialize& /*request*/, ByteSpan /*payload*/) {
+  is_initialized_ = true;
+  context_.node.job_runner.on_rank_initialized(job_.id, rank_, /*receives_deaths=*/true);
+}
+
+void RankSession::handle_request(const wire::rank::Finalize& /*request*/, ByteSpan /*payload*/) {
+  close_session();
+  context_.node.job_runner.on_rank_finalized(job_.id, rank_);
+}
+
+void RankSession::handle_request(const wire::rank::Abort& request, ByteSpan /*payload*/) {
+  const std::string message(request.message()->string_view().substr(0, kMaxAbortMessageSize));
+  context_.node.job_runner.on_rank_aborted(job_.id, rank_, std::max<int>(request.exit_code(), 1),
+                                           message);
+  close_session();
+}
+
+void RankSession::handle_request(const wire::rank::Put& request, ByteSpan payload) {
+  if (request.key()->size() > kMaxKeySize || payload.size() > kMaxValueSize) return close_session();
+  // If the store is full, the rank's next fence fails.
+  context_.node.store.put_value(job_.id, rank_, request.key()->string_view(), payload);
+}
+
+void RankSession::handle_request(const wire::rank::Synchronize& request, ByteSpan /*payload*/) {
+  complete_request(request.request_id(), Status::kOk, {});
+}
+
+void RankSession::handle_request(const wire::rank::Fence& request, ByteSpan /*payload*/) {
+  context_.node.fence.enter_fence(job_.id, rank_,
+                                  IndexSet::from_wire(as_span(*request.participants())),
+                                  [weak_self = weak_from_this(), request_id = request.request_id()](
+                                      Status status, const IndexSet& lost_ranks) {
+                                    if (const auto self = weak_self.lock())
+                                      self->complete_request(request_id, status, lost_ranks);
+                                  });
+}
+
+void RankSession::handle_request(const wire::rank::Send& request, ByteSpan payload) {
+  const wire::rank::Fragment& fragment = *request.fragment();
+  if (!is_valid_rank(fragment.peer())) return close_session();
+  if (fragment.offset() == 0) outbox_.record_send(fragment.peer(), request.is_tracked());
+  const FragmentHeader header{fragment.peer(), fragment.tag(), fragment.message_size(),
+                              fragment.offset()};
+  if (!context_.node.messenger.send_fragment(job_.id, rank_, header, payload)) close_session();
+  if (outbox_.has_send_progress()) schedule_flush();
+}
+
+void RankSession::handle_request(const wire::rank::ReportConsumed& request, ByteSpan /*payload*/) {
+  context_.node.messenger.report_consumed(job_.id, rank_, request.cost());
+}
+
+void RankSession::handle_request(const wire::rank::PauseDelivery& request, ByteSpan /*payload*/) {
+  context_.node.messenger.set_delivery_paused(job_.id, rank_, request.is_paused());
+}
+
+void RankSession::handle_request(const wire::rank::WatchSource& request, ByteSpan /*payload*/) {
+  if (!is_valid_rank(request.source())) return close_session();
+  context_.node.messenger.watch_source(job_.id, rank_, request.source());
+}
+
+void RankSession::handle_request(const wire::rank::RequestMessage& request, ByteSpan /*payload*/) {
+  if (!is_valid_rank(request.source())) return close_session();
+  context_.node.messenger.request_message(job_.id, rank_, request.source());
+}
+
+void RankSession::on_fragment(const FragmentHeader& header, ByteSpan data) {
+  outbox_.add_fragment(header, data);
+  schedule_flush();
+}
+
+void RankSession::on_source_ended(Rank source) {
+  outbox_.add_ended_source(source);
+  schedule_flush();
+}
+
+void RankSession::on_send_outcome(const SendOutcome& outcome) {
+  outbox_.add_send_outcome(outcome);
+  schedule_flush();
+}
+
+void RankSession::complete_request(uint64_t request_id, Status status, const IndexSet& lost_ranks) {
+  outbox_.add_completion(request_id, status, lost_ranks);
+  schedule_flush();
+}
+
+void RankSession::schedule_flush() {
+  if (!is_open() || std::exchange(is_flush_scheduled_, true)) return;
+  asio::post(context_.io_context, [self = shared_from_this()] {
+    self->is_flush_scheduled_ = false;
+    self->flush_outbox();
+  });
+}
+
+// Every result passes through here, so a daemon whose lease has expired reports none.
+void RankSession::flush_outbox() {
+  if (!is_open()) return;
+  if (outbox_.get_byte_count() > kMaxOutboxBytes || !context_.node.has_valid_lease()) {
+    return close_session();
+  }
+  if (session_stream_->get_queued_bytes() > 0 || event_stream_->get_queued_bytes() > 0) return;
+  if (auto frame = outbox_.take_events(context_.builder, job_)) {
+    event_stream_->send_frame(std::move(*frame));
+  }
+  if (auto frame = outbox_.take_replies(context_.builder)) {
+    session_stream_->send_frame(std::move(*frame));
+  }
+}
+
+}  // namespace banyan

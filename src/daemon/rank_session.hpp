@@ -1,0 +1,78 @@
+// The daemon's side of wire/rank.fbs for one rank.
+//
+// The rank is not trusted. The session is closed, which fails the rank's calls and affects no other
+// rank, if it sends a malformed or misplaced request, exceeds its send window, or lets more output
+// accumulate than flow control allows.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <memory>
+
+#include "core/messaging/message_listener.hpp"
+#include "daemon/rank_front_end.hpp"
+#include "daemon/rank_session_outbox.hpp"
+#include "net/frame_stream.hpp"
+#include "wire/dispatcher.hpp"
+
+namespace banyan {
+
+struct Node;
+
+class RankSession final : public std::enable_shared_from_this<RankSession>,
+                          private MessageListener {
+ public:
+  // What the sessions of a daemon share.
+  struct Context {
+    Context(asio::io_context& io_context, Node& node);
+
+    asio::io_context& io_context;
+    Node& node;
+    Dispatcher<RankSession&> dispatcher;
+    flatbuffers::FlatBufferBuilder builder;
+  };
+
+  RankSession(Context& context, const Job& job, Rank rank)
+      : context_(context), job_(job), rank_(rank) {}
+
+  // Creates the sockets and adds the rank's ends to `inheritance`. Throws std::system_error.
+  void open_sockets(RankInheritance& inheritance);
+  void handle_written_requests();
+  // Sends the outbox and the job's dead set after the current event.
+  void schedule_flush();
+  // Afterwards the session uses neither its context nor its job.
+  void close_session();
+
+ private:
+  void handle_frame(const Frame& frame);
+  void handle_request(const wire::rank::Initialize& request, ByteSpan payload);
+  void handle_request(const wire::rank::Finalize& request, ByteSpan payload);
+  void handle_request(const wire::rank::Abort& request, ByteSpan payload);
+  void handle_request(const wire::rank::Put& request, ByteSpan payload);
+  void handle_request(const wire::rank::Synchronize& request, ByteSpan payload);
+  void handle_request(const wire::rank::Fence& request, ByteSpan payload);
+  void handle_request(const wire::rank::Send& request, ByteSpan payload);
+  void handle_request(const wire::rank::ReportConsumed& request, ByteSpan payload);
+  void handle_request(const wire::rank::PauseDelivery& request, ByteSpan payload);
+  void handle_request(const wire::rank::WatchSource& request, ByteSpan payload);
+  void handle_request(const wire::rank::RequestMessage& request, ByteSpan payload);
+
+  void on_fragment(const FragmentHeader& header, ByteSpan data) override;
+  void on_source_ended(Rank source) override;
+  void on_send_outcome(const SendOutcome& outcome) override;
+
+  bool is_open() const { return session_stream_.has_value(); }
+  bool is_valid_rank(Rank rank) const { return rank < job_.map.get_rank_count(); }
+  void complete_request(uint64_t request_id, Status status, const IndexSet& lost_ranks);
+  void flush_outbox();
+
+  Context& context_;
+  const Job& job_;
+  Rank rank_;
+  std::optional<net::FrameStream> session_stream_;
+  std::optional<net::FrameStream> event_stream_;
+  RankSessionOutbox outbox_;
+  bool is_initialized_ = false;
+  bool is_flush_scheduled_ = false;
+};
+
+}  // namespace banyan

@@ -1,0 +1,99 @@
+#include "daemon/rank_session_outbox.hpp"
+
+namespace banyan {
+
+void RankSessionOutbox::record_send(Rank rank, bool is_tracked) {
+  Destination& destination = destinations_[rank];
+  if (destination.has_failed()) return;
+  ++destination.sent_count;
+  if (destination.is_lost) {
+    mark_changed(rank, destination, /*has_outcome=*/true);
+  } else if (is_tracked) {
+    tracked_messages_.emplace(rank, destination.sent_count);
+  }
+}
+
+void RankSessionOutbox::add_send_outcome(const SendOutcome& outcome) {
+  const Rank rank = outcome.destination;
+  Destination& destination = destinations_[rank];
+  if (destination.is_lost) return;
+  destination.delivered_count += outcome.delivered_count;
+  destination.released_cost += outcome.released_cost;
+  destination.is_lost = outcome.is_lost;
+
+  const auto first = tracked_messages_.lower_bound({rank, 0});
+  const auto end = tracked_messages_.upper_bound(
+      {rank, destination.is_lost ? destination.sent_count : destination.delivered_count});
+  mark_changed(rank, destination, first != end || destination.has_failed());
+  tracked_messages_.erase(first, end);
+}
+
+void RankSessionOutbox::mark_changed(Rank rank, Destination& destination, bool has_outcome) {
+  destination.has_outcome |= has_outcome;
+  if (!std::exchange(destination.is_changed, true)) changed_destinations_.push_back(rank);
+}
+
+void RankSessionOutbox::add_fragment(const FragmentHeader& header, ByteSpan data) {
+  fragments_.emplace_back(header.peer, header.tag, header.message_size, header.offset, data.size());
+  fragment_data_.insert(fragment_data_.end(), data.begin(), data.end());
+  event_bytes_ += sizeof(wire::rank::Fragment) + data.size();
+}
+
+void RankSessionOutbox::add_ended_source(Rank source) {
+  ended_sources_.push_back(source);
+  reply_bytes_ += sizeof source;
+}
+
+void RankSessionOutbox::add_completion(uint64_t request_id, Status status,
+                                       const IndexSet& lost_ranks) {
+  auto& completion = completions_.emplace_back();
+  completion.request_id = request_id;
+  completion.status = static_cast<uint8_t>(status);
+  completion.lost_ranks = lost_ranks.to_wire();
+  reply_bytes_ += sizeof completion + std::span(completion.lost_ranks).size_bytes();
+}
+
+std::vector<wire::rank::SendProgress> RankSessionOutbox::take_progress(bool has_outcome) {
+  std::vector<wire::rank::SendProgress> progress;
+  std::erase_if(changed_destinations_, [&](Rank rank) {
+    Destination& destination = destinations_[rank];
+    if (destination.has_outcome != has_outcome) return false;
+    progress.emplace_back(destination.delivered_count, destination.released_cost, rank,
+                          destination.has_failed());
+    destination.is_changed = destination.has_outcome = false;
+    return true;
+  });
+  return progress;
+}
+
+std::optional<Frame> RankSessionOutbox::take_events(flatbuffers::FlatBufferBuilder& builder,
+                                                    const Job& job) {
+  const auto progress = take_progress(/*has_outcome=*/true);
+  flatbuffers::Offset<wire::rank::DeadSet> dead_set;
+  if (std::exchange(sent_epoch_, job.dead_ranks_epoch) != job.dead_ranks_epoch) {
+    const auto ranks = job.dead_ranks.to_wire();
+    dead_set = wire::rank::CreateDeadSetDirect(builder, sent_epoch_, &ranks);
+  } else if (progress.empty() && fragments_.empty()) {
+    return std::nullopt;
+  }
+  const auto fragments = std::exchange(fragments_, {});
+  event_bytes_ = 0;
+  ++event_frame_count_;
+  return make_frame(builder, CreateEventsDirect(builder, dead_set, &progress, &fragments),
+                    Bytes::move_from(std::exchange(fragment_data_, {})));
+}
+
+std::optional<Frame> RankSessionOutbox::take_replies(flatbuffers::FlatBufferBuilder& builder) {
+  const auto progress = take_progress(/*has_outcome=*/false);
+  if (std::exchange(reply_bytes_, 0) == 0 && progress.empty()) return std::nullopt;
+  std::vector<flatbuffers::Offset<wire::rank::Completion>> completions;
+  for (const auto& completion : std::exchange(completions_, {})) {
+    completions.push_back(wire::rank::CreateCompletionDirect(
+        builder, completion.request_id, completion.status, &completion.lost_ranks));
+  }
+  const auto ended_sources = std::exchange(ended_sources_, {});
+  return make_frame(builder, CreateRepliesDirect(builder, event_frame_count_, &completions,
+                                                 &progress, &ended_sources));
+}
+
+}  // namespace banyan

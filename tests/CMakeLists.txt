@@ -19,3 +19,6 @@ foreach(source ${unit_test_sources})
   target_link_libraries(${name} PRIVATE banyan_${layer} banyan_test_support GTest::gmock_main rapidcheck)
   add_test(NAME ${name} COMMAND ${name})
 endforeach()
+
+add_subdirectory(system/programs)
+add_subdirectory(../examples examples)

@@ -1,0 +1,92 @@
+// Rank 3 bypasses the library and misuses its own session socket.
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <cerrno>
+#include <csignal>
+#include <functional>
+
+#include "scenario.hpp"
+#include "wire/frame.hpp"
+#include "wire/rank_generated.h"
+#include "wire/rank_protocol.hpp"
+
+namespace {
+
+namespace rank = banyan::wire::rank;
+
+int get_session_socket() {
+  const char* text = std::getenv(banyan::kSessionSocketVariable);
+  CHECK(text != nullptr);
+  return std::stoi(text);
+}
+
+// Returns false once the daemon has closed the session.
+bool write_bytes(banyan::ByteSpan bytes) {
+  pollfd socket{get_session_socket(), POLLOUT};
+  while (!bytes.empty()) {
+    CHECK(poll(&socket, 1, kTimeoutMs) == 1);
+    const ssize_t size = send(socket.fd, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    if (size < 0 && errno != EAGAIN) return false;
+    if (size > 0) bytes = bytes.subspan(size);
+  }
+  return true;
+}
+
+void write_frame(const banyan::Frame& frame) { write_bytes(encode_frame(frame).get_span()); }
+
+// Checks that `violate` closes rank 3's session and no other. That rank then dies.
+void check_violation_is_contained(const std::function<void()>& violate) {
+  CHECK_OK(fence_all());
+  if (job.rank == 3) {
+    violate();
+    CHECK_STATUS(banyan_wait_for_failure(0, kTimeoutMs), BANYAN_ERR_DISCONNECTED);
+    CHECK_STATUS(send_generated(0, 0, 8), BANYAN_ERR_DISCONNECTED);
+    raise(SIGKILL);
+  }
+  CHECK_OK(banyan_wait_for_failure(0, BANYAN_NO_TIMEOUT));
+  CHECK_OK(send_generated((job.rank + 1) % 3, 0, 8));
+  receive_generated((job.rank + 2) % 3, 8);
+  CHECK_OK(fence_ranks({0, 1, 2}));
+  CHECK(get_dead_ranks() == Ranks{3});
+}
+
+void check_fragment_is_refused(const rank::Fragment& fragment) {
+  rank::SendT request;
+  request.fragment = std::make_unique<rank::Fragment>(fragment);
+  const auto payload = banyan::Bytes::move_from(std::string(8, 'x'));
+  check_violation_is_contained([&] { write_frame(banyan::make_frame(request, payload)); });
+}
+
+}  // namespace
+
+SCENARIO(oversized_frame_is_contained) {
+  check_violation_is_contained([] { write_bytes(std::vector<uint8_t>(64, 0xff)); });
+}
+
+SCENARIO(malformed_header_is_contained) {
+  check_violation_is_contained([] {
+    write_frame({banyan::kFrameType<rank::Put>, banyan::Bytes::move_from(std::string(32, 'x'))});
+  });
+}
+
+SCENARIO(repeated_initialize_is_contained) {
+  check_violation_is_contained([] { write_frame(banyan::make_frame(rank::InitializeT{})); });
+}
+
+SCENARIO(invalid_destination_is_contained) { check_fragment_is_refused({4, 0, 8, 0, 8}); }
+
+SCENARIO(invalid_offset_is_contained) { check_fragment_is_refused({2, 0, 16, 8, 8}); }
+
+SCENARIO(fragment_past_message_size_is_contained) { check_fragment_is_refused({2, 0, 4, 0, 8}); }
+
+SCENARIO(unread_replies_are_bounded) {
+  const banyan::Bytes request = encode_frame(banyan::make_frame(rank::SynchronizeT{}));
+  std::vector<uint8_t> requests;
+  for (int index = 0; index < 4096; ++index) {
+    requests.insert(requests.end(), request.data(), request.data() + request.size());
+  }
+  check_violation_is_contained([&] {
+    for (int batch_count = 0; write_bytes(requests); ++batch_count) CHECK(batch_count < 1000);
+  });
+}

@@ -1,0 +1,118 @@
+"""The C API, exercised by the scenarios in programs/api_scenarios."""
+
+import signal
+import subprocess
+
+import pytest
+from harness import BUILD_DIRECTORY
+
+SCENARIOS = BUILD_DIRECTORY / "tests" / "programs" / "api_scenarios"
+RING = BUILD_DIRECTORY / "examples" / "ring"
+LIBRARY = BUILD_DIRECTORY / "lib" / "libbanyan.so"
+PLACEMENT = ("--local-nodes", 2, "--ppn", 2)
+
+
+def assert_ranks_passed(result, rank_count, exit_status=0):
+    expected_lines = [f"passed {rank}" for rank in range(rank_count)]
+    assert result.get_sorted_lines() == expected_lines, result.stderr
+    assert result.exit_status == exit_status, result.stderr
+
+
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        "job_info_matches_environment",
+        "invalid_arguments_are_refused",
+        "calls_fail_after_finalize",
+        "finalize_wakes_blocked_threads",
+        "forked_child_is_disconnected",
+        "signals_do_not_interrupt_calls",
+        "values_stay_valid_when_overwritten",
+        "keys_and_values_at_the_limits",
+        "fence_sets_are_normalized",
+        "threads_fence_concurrently",
+        "messages_arrive_in_order",
+        "small_messages_from_any_rank",
+        "largest_messages_are_exchanged",
+        "backlog_of_partial_messages_drains",
+        "full_backlog_blocks_only_its_sender",
+        "request_outcome_is_reported_once",
+        "threads_share_a_destination",
+        "exit_fails_fence_but_is_no_death",
+        "failed_sends_are_reported_once",
+        "finalize_reports_failed_sends",
+        "event_descriptor_follows_messages",
+        "event_descriptor_follows_outcomes",
+        "event_descriptor_is_exact_beside_another_thread",
+    ],
+)
+def test_scenario_without_death(banyan, scenario):
+    assert_ranks_passed(banyan.run_job(*PLACEMENT, SCENARIOS, scenario), 4)
+
+
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        "death_fails_fence",
+        "death_fails_send",
+        "death_wakes_blocked_send",
+        "delivered_messages_survive_their_source",
+        "event_descriptor_follows_views",
+        "oversized_frame_is_contained",
+        "malformed_header_is_contained",
+        "repeated_initialize_is_contained",
+        "invalid_destination_is_contained",
+        "invalid_offset_is_contained",
+        "fragment_past_message_size_is_contained",
+        "unread_replies_are_bounded",
+    ],
+)
+def test_scenario_in_which_the_last_rank_is_killed(banyan, scenario):
+    assert_ranks_passed(banyan.run_job(*PLACEMENT, SCENARIOS, scenario), 3, 128 + signal.SIGKILL)
+
+
+def test_put_past_store_limit_fails_fence_on_every_rank(banyan):
+    scenario = "put_past_store_limit_fails_fence"
+    assert_ranks_passed(banyan.run_job(*PLACEMENT, "--store-limit", 2**20, SCENARIOS, scenario), 4)
+
+
+def test_abort_ends_the_job_with_its_code_and_message(banyan):
+    result = banyan.run_job(*PLACEMENT, SCENARIOS, "abort_job")
+    result.assert_failure(42, "rank 3", "the mesh is inverted")
+
+
+def test_ring_example(banyan):
+    result = banyan.run_job("--local-nodes", 2, "--ppn", 1, RING)
+    result.assert_success()
+    assert result.get_sorted_lines() == [
+        "rank 0 on node 0 greets rank 1 on node 1",
+        "rank 1 on node 1 greets rank 0 on node 0",
+    ]
+
+
+def test_only_the_first_program_of_a_wrapper_script_connects(banyan):
+    result = banyan.run_job(*PLACEMENT, "--", "sh", "-c", '"$0" && ! "$0"', RING)
+    result.assert_success()
+    assert result.stdout.count("greets") == 4
+    assert result.stderr.count("not connected") == 4
+
+
+@pytest.mark.parametrize("has_stale_variables", [False, True])
+def test_init_outside_a_job_is_disconnected(has_stale_variables):
+    names = ("SESSION_FD", "EVENT_FD", "STORE_FD", "SESSION_INODE") if has_stale_variables else ()
+    environment = {f"BANYAN_{name}": "1" for name in names}
+    result = subprocess.run([RING], env=environment, capture_output=True, text=True, check=False)
+    assert (result.returncode, result.stdout) == (1, "")
+    assert result.stderr == "ring: not connected to a banyan daemon\n"
+
+
+def test_library_loads_only_libc_and_exports_only_the_api():
+    dynamic_section = subprocess.check_output(["readelf", "--dynamic", LIBRARY], text=True)
+    if "san.so" in dynamic_section:
+        pytest.skip("a sanitizer adds its runtime")
+    needed = [line.split()[-1] for line in dynamic_section.splitlines() if "(NEEDED)" in line]
+    assert needed == ["[libc.so.6]"]
+    symbols = subprocess.check_output(["nm", "-Dj", "--defined-only", LIBRARY], text=True).split()
+    assert "banyan_init" in symbols
+    assert [symbol for symbol in symbols if not symbol.startswith("banyan_")] == []
+    assert "_GLOBAL__sub_I" not in subprocess.check_output(["nm", LIBRARY], text=True)

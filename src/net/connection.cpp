@@ -82,6 +82,7 @@ void Connection::start_client(const tcp::endpoint& remote_endpoint) {
 void Connection::start_server(os::FileDescriptor socket) {
   if (!adopt_socket(std::move(socket))) return;
   state_ = State::kHandshaking;
+  context_.received_bytes += sizeof(Preamble);
   schedule_failure(kAuthenticationTimeout, CloseReason::kReset, "the handshake timed out");
   resume_reading();
 }

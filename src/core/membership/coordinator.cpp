@@ -60,7 +60,7 @@ void Coordinator::schedule_evaluation() {
 void Coordinator::start_evaluation_timer(Duration delay) {
   evaluation_timer_.start(delay, [this, delay, start_time = context_.get_time()] {
     const Duration elapsed = context_.get_time() - start_time;
-    evidence_time_ += std::min(elapsed, delay + kStallThreshold);
+    evaluation_time_.active += std::min(elapsed, delay + kStallThreshold);
     if (elapsed <= delay + kStallThreshold) {
       evaluate_reports();
       return;
@@ -72,11 +72,11 @@ void Coordinator::start_evaluation_timer(Duration delay) {
 }
 
 void Coordinator::evaluate_reports() {
+  const TimePoint previous_time = std::exchange(evaluation_time_.real, context_.get_time());
   const Survey survey = survey_nodes();
   update_suspects(survey);
   if (!unreached_nodes_.empty()) start_evaluation_timer(kEvaluationInterval);
-  record_probe_failures();
-  last_evaluation_time_ = context_.get_time();
+  record_probe_failures(previous_time);
   update_view(survey);
   send_probe_orders();
 }
@@ -111,23 +111,23 @@ void Coordinator::update_suspects(const Survey& survey) {
   std::erase_if(suspects_,
                 [&](const auto& entry) { return survey.attached_nodes.contains(entry.first); });
   for (auto& [node, suspect] : suspects_) {
-    if (!continuously_unreached_nodes.contains(node)) suspect.record_contact(evidence_time_);
+    if (!continuously_unreached_nodes.contains(node)) suspect.record_contact(evaluation_time_);
   }
   for (const NodeIndex node : unreached_nodes_.to_vector()) {
-    Suspect& suspect = suspects_.try_emplace(node, evidence_time_).first->second;
+    Suspect& suspect = suspects_.try_emplace(node, evaluation_time_).first->second;
     suspect.assign_probers(context_, node, unreached_nodes_, survey.prober_candidates,
-                           survey.responsive_probers, evidence_time_);
+                           survey.responsive_probers, evaluation_time_);
   }
 }
 
-void Coordinator::record_probe_failures() {
+void Coordinator::record_probe_failures(TimePoint min_report_time) {
   for (const auto& [prober, targets] : targets_by_prober_) {
     const Reachability* report = prober == kRootNode
                                      ? &watcher_.get_reachability()
-                                     : watcher_.find_report(prober, last_evaluation_time_);
+                                     : watcher_.find_report(prober, min_report_time);
     if (report == nullptr) continue;
     for (const NodeIndex node : (report->silent_targets & unreached_nodes_).to_vector()) {
-      suspects_.at(node).record_failure(prober, evidence_time_);
+      suspects_.at(node).record_failure(prober, evaluation_time_);
     }
   }
 }
@@ -137,7 +137,7 @@ void Coordinator::update_view(const Survey& survey) {
   IndexSet silent_nodes;
   for (const auto& [node, suspect] : suspects_) {
     if (suspect.has_failed_probes()) silent_nodes.insert(node);
-    if (suspect.is_proven_dead(survey.responsive_probers, evidence_time_)) {
+    if (suspect.is_proven_dead(survey.responsive_probers, evaluation_time_)) {
       newly_dead_nodes.insert(node);
     }
   }

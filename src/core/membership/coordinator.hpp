@@ -42,7 +42,7 @@ class Coordinator {
   void evaluate_reports();
   Survey survey_nodes();
   void update_suspects(const Survey& survey);
-  void record_probe_failures();
+  void record_probe_failures(TimePoint min_report_time);
   void update_view(const Survey& survey);
   void send_probe_orders();
 
@@ -57,9 +57,7 @@ class Coordinator {
   IndexSet unreached_nodes_;
   std::map<NodeIndex, Suspect> suspects_;
   std::map<NodeIndex, IndexSet> targets_by_prober_;
-  // Runs only while an evaluation is pending, and excludes stalls of the root.
-  TimePoint evidence_time_;
-  TimePoint last_evaluation_time_;
+  EvaluationTime evaluation_time_;
   Timer round_timer_;
   Timer evaluation_timer_;
   Timer startup_timer_;

@@ -14,36 +14,39 @@ constexpr size_t kMaxProberCount = 5;
 constexpr uint32_t kAssignmentBlockSize = 8;
 
 // A longer gap between two failure reports is no evidence: the prober was stalled or cut off.
-bool is_recent(std::optional<TimePoint> failure_time, TimePoint now) {
-  return failure_time >= now - kReportTimeout;
+bool is_recent(std::optional<TimePoint> failure_time, EvaluationTime now) {
+  return failure_time >= now.active - kReportTimeout;
 }
 
 }  // namespace
 
-void Suspect::record_contact(TimePoint now) {
-  unreached_time_ = now;
+void Suspect::record_contact(EvaluationTime now) {
+  unreached_time_ = now.real;
   crash_view_count_ = 0;
   failure_duration_ = {};
   last_failure_time_.reset();
   for (Probe& probe : probes_) probe = {probe.prober};
 }
 
-void Suspect::record_failure(NodeIndex prober, TimePoint now) {
+void Suspect::record_failure(NodeIndex prober, EvaluationTime now) {
   const auto probe = std::ranges::find(probes_, prober, &Probe::prober);
   if (probe == probes_.end()) return;
-  if (const auto previous = std::exchange(probe->last_failure_time, now);
+  if (const auto previous = std::exchange(probe->last_failure_time, now.active);
       is_recent(previous, now)) {
-    probe->failure_duration += now - *previous;
+    probe->failure_duration += now.active - *previous;
   } else {
     probe->failure_duration = {};
   }
-  if (const auto previous = std::exchange(last_failure_time_, now); is_recent(previous, now)) {
-    failure_duration_ += now - *previous;
+  if (const auto previous = std::exchange(last_failure_time_, now.active);
+      is_recent(previous, now)) {
+    failure_duration_ += now.active - *previous;
   }
 }
 
-bool Suspect::is_proven_dead(const IndexSet& responsive_probers, TimePoint now) const {
-  if (failure_duration_ < kVerdictDuration) return false;
+bool Suspect::is_proven_dead(const IndexSet& responsive_probers, EvaluationTime now) const {
+  if (now.real < unreached_time_ + kVerdictDelay || failure_duration_ < kTotalFailureDuration) {
+    return false;
+  }
   const auto failed_probe_count = std::ranges::count_if(probes_, [&](const Probe& probe) {
     return probe.failure_duration >= kProberFailureDuration &&
            is_recent(probe.last_failure_time, now);
@@ -65,14 +68,14 @@ Duration Suspect::get_probe_delay(const Tree& tree, NodeIndex node,
 
 void Suspect::assign_probers(const Context& context, NodeIndex node,
                              const IndexSet& unreached_nodes, std::span<const NodeIndex> candidates,
-                             const IndexSet& responsive_probers, TimePoint now) {
+                             const IndexSet& responsive_probers, EvaluationTime now) {
   if (probes_.empty() &&
-      now < unreached_time_ + get_probe_delay(context.tree, node, unreached_nodes)) {
+      now.real < unreached_time_ + get_probe_delay(context.tree, node, unreached_nodes)) {
     return;
   }
   // A spare prober joins halfway, so that a prober's failure does not delay the verdict.
   const uint32_t target_count =
-      kRequiredProberCount + (failure_duration_ >= kVerdictDuration / 2 ? 1 : 0);
+      kRequiredProberCount + (failure_duration_ >= kTotalFailureDuration / 2 ? 1 : 0);
   const auto is_responsive = [&](const Probe& probe) {
     return responsive_probers.contains(probe.prober);
   };

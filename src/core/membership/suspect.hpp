@@ -8,8 +8,13 @@
 
 namespace banyan::membership {
 
+struct EvaluationTime {
+  TimePoint real;
+  // Advances only while an evaluation is pending, and excludes stalls of the root.
+  TimePoint active;
+};
+
 // The root's record of a node that its parent does not reach: its probers and their evidence.
-// Times are on the Coordinator's clock, which stops while the root is stalled.
 class Suspect {
  public:
   struct Probe {
@@ -19,30 +24,30 @@ class Suspect {
     std::optional<TimePoint> last_failure_time;
   };
 
-  explicit Suspect(TimePoint now) : unreached_time_(now) {}
+  explicit Suspect(EvaluationTime now) : unreached_time_(now.real) {}
 
   // The node has answered some watcher: discards all evidence.
-  void record_contact(TimePoint now);
-  void record_failure(NodeIndex prober, TimePoint now);
+  void record_contact(EvaluationTime now);
+  void record_failure(NodeIndex prober, EvaluationTime now);
   void record_crash_view() { ++crash_view_count_; }
 
   // Adds probers from `candidates` if `node` has been unreached long enough and too few of its
   // probers are in `responsive_probers`.
   void assign_probers(const Context& context, NodeIndex node, const IndexSet& unreached_nodes,
                       std::span<const NodeIndex> candidates, const IndexSet& responsive_probers,
-                      TimePoint now);
+                      EvaluationTime now);
   void remove_probers(const IndexSet& probers);
 
   const std::vector<Probe>& get_probes() const { return probes_; }
   bool has_failed_probes() const { return failure_duration_ > Duration::zero(); }
-  bool is_proven_dead(const IndexSet& responsive_probers, TimePoint now) const;
+  bool is_proven_dead(const IndexSet& responsive_probers, EvaluationTime now) const;
 
  private:
   Duration get_probe_delay(const Tree& tree, NodeIndex node, const IndexSet& unreached_nodes) const;
   std::optional<NodeIndex> choose_prober(const Context& context, NodeIndex node,
                                          std::span<const NodeIndex> candidates) const;
 
-  TimePoint unreached_time_;
+  TimePoint unreached_time_;  // real; the failure times are active times
   uint32_t crash_view_count_ = 0;
   std::vector<Probe> probes_;
   // The total time that failure reports of any prober cover.

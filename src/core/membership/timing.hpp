@@ -27,11 +27,12 @@ inline constexpr Duration kEvaluationInterval = milliseconds(100);
 // grandparent is, and otherwise. A node that answers a probe accounts for its whole subtree.
 inline constexpr Duration kProbeDelay = milliseconds(100);
 inline constexpr Duration kChildProbeDelay = milliseconds(200);
-inline constexpr Duration kDescendantProbeDelay = milliseconds(800);
+inline constexpr Duration kDescendantProbeDelay = milliseconds(600);
 
-// A verdict needs failed probes over kVerdictDuration, and from each of two probers over the last
-// kProberFailureDuration.
-inline constexpr Duration kVerdictDuration = milliseconds(4000);
+// A verdict needs a node that has been unreached for kVerdictDelay, failure reports that cover
+// kTotalFailureDuration, and from each of two probers the last kProberFailureDuration.
+inline constexpr Duration kVerdictDelay = milliseconds(4500);
+inline constexpr Duration kTotalFailureDuration = milliseconds(3500);
 inline constexpr Duration kProberFailureDuration = milliseconds(1500);
 
 inline constexpr Duration kMinBypassInterval = milliseconds(500);

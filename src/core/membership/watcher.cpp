@@ -37,7 +37,7 @@ Watcher::Watcher(const Context& context, std::function<void()> on_change)
 void Watcher::update_peers() {
   IndexSet children;
   for (const NodeIndex child : context_.tree.get_children(context_.self)) children.insert(child);
-  probe_targets_ = probe_targets_ & context_.get_live_nodes();
+  if (!probe_targets_.empty()) probe_targets_ = probe_targets_ & context_.get_live_nodes();
   const IndexSet nodes = children | probe_targets_;
   for (auto entry = peers_.begin(); entry != peers_.end();) {
     const NodeIndex node = (entry++)->first;

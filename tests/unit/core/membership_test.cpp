@@ -46,6 +46,7 @@ class MembershipTest : public testing::TestWithParam<std::tuple<Shape, int>>,
     const Duration latency = get_detection_time(nodes) - failure_time;
     EXPECT_LT(latency.count(), timeout.count());
     RecordProperty("detection_ms", static_cast<int>(latency / 1ms));
+    RecordProperty("view_count", static_cast<int>(get_view().epoch));
     expect_final_dead_nodes(expected);
   }
 

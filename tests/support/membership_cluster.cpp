@@ -8,11 +8,11 @@ namespace banyan::test {
 
 MembershipCluster::MembershipCluster(uint32_t node_count, uint32_t radix, uint64_t seed)
     : network_(seed), members_(node_count + 1) {
-  table_->radix = radix;
+  std::vector<NodeEntry> entries;
   for (NodeIndex node = 0; node < node_count; ++node) {
-    table_->nodes.push_back(network_.add_process().get_node_entry());
+    entries.push_back(network_.add_process().get_node_entry());
   }
-  table_->root = network_.add_process().get_node_entry();
+  table_ = std::make_shared<NodeTable>(radix, network_.add_process().get_node_entry(), entries);
 }
 
 void MembershipCluster::start_member(NodeIndex node) {

@@ -60,7 +60,7 @@ class MembershipCluster {
   void check_invariant(bool condition, NodeIndex node, const char* description);
 
   SimulatedNetwork network_;
-  std::shared_ptr<NodeTable> table_ = std::make_shared<NodeTable>();
+  std::shared_ptr<const NodeTable> table_;
   std::vector<Member> members_;
   std::vector<View> views_{View{}};  // indexed by epoch
   std::vector<std::string> violations_;

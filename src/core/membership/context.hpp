@@ -15,7 +15,7 @@ struct Context {
   std::shared_ptr<const NodeTable> table;
   NodeIndex self;
   View view;
-  Tree tree{table->get_node_count(), table->radix};
+  Tree tree{table->get_node_count(), table->get_radix()};
 
   TimePoint get_time() const { return scheduler.get_time(); }
   IndexSet get_live_nodes() const {
@@ -23,7 +23,7 @@ struct Context {
   }
   void set_view(const View& new_view) {
     view = new_view;
-    tree = Tree(table->get_node_count(), table->radix, view.dead_nodes, view.bypassed_nodes);
+    tree = Tree(table->get_node_count(), table->get_radix(), view.dead_nodes, view.bypassed_nodes);
   }
 };
 

@@ -89,7 +89,7 @@ void Dialer::start_attempt(NodeIndex node) {
     close_link(*abandoned);
     peer.attempts.erase(abandoned);
   }
-  const NodeEntry& entry = context_.table->get_entry(node);
+  const NodeEntry entry = context_.table->get_entry(node);
   peer.attempts.push_back(context_.transport.open_link(entry.endpoint, entry.incarnation));
   link_peers_.emplace(peer.attempts.back(), node);
   peer.attempt_timer.start(policy.interval, [this, node] { start_attempt(node); });

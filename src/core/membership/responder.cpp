@@ -52,6 +52,7 @@ void Responder::schedule_report() {
 }
 
 void Responder::send_report(WatcherLink& watcher_link) {
+  watcher_.expire_reports();
   watcher_link.needs_report = false;
   context_.transport.send_frame(
       watcher_link.link, make_frame(watcher_.get_reachability().to_wire(context_.get_time())));

@@ -93,9 +93,7 @@ void Suspect::assign_probers(const Context& context, NodeIndex node,
 std::optional<NodeIndex> Suspect::choose_prober(const Context& context, NodeIndex node,
                                                 std::span<const NodeIndex> candidates) const {
   const NodeIndex parent = context.tree.get_parent(node);
-  const auto get_machine = [&](NodeIndex index) {
-    return context.table->get_entry(index).machine_index;
-  };
+  const auto get_machine = [&](NodeIndex index) { return context.table->get_machine_index(index); };
   const auto get_cost = [&](NodeIndex candidate) {
     const bool is_machine_tried = get_machine(candidate) == get_machine(parent) ||
                                   std::ranges::any_of(probes_, [&](const Probe& probe) {

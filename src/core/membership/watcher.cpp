@@ -156,10 +156,14 @@ void Watcher::expect_report(Peer& peer) {
   schedule_check(peer);
 }
 
+void Watcher::expire_reports() {
+  for (auto& [node, peer] : peers_) expire_report(peer);
+}
+
 void Watcher::expire_report(Peer& peer) {
   const TimePoint now = context_.get_time();
-  if (peer.is_responsive &&
-      (now >= peer.report_deadline || now >= peer.report_arrival_time + kMaxReportAge)) {
+  if (peer.is_responsive && (now >= peer.report_deadline.value_or(TimePoint::max()) ||
+                             now >= peer.report_arrival_time + kMaxReportAge)) {
     peer.is_responsive = false;
     record_change();
   }

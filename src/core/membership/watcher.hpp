@@ -30,6 +30,8 @@ class Watcher {
   void poll_probers(const std::map<NodeIndex, IndexSet>& targets_by_prober);
   void broadcast_frame(const Frame& frame);
 
+  // Makes the peers whose last report is too old unresponsive.
+  void expire_reports();
   const Reachability& get_reachability();
   // Children come first.
   std::vector<NodeIndex> get_responsive_peers() const;

@@ -202,11 +202,19 @@ void run_schedule(uint32_t node_count, uint32_t radix, uint64_t seed) {
   RandomSchedule(node_count, radix, seed).run_and_check();
 }
 
+void run_small_schedule(uint64_t seed) {
+  run_schedule(4 + seed % 41, std::array{2, 3, 16}[seed % 3], seed);
+}
+
+TEST(MembershipRandomTest, RegressionSeeds) {
+  for (const uint64_t seed : {11903, 13098, 19128, 23359, 31021, 33426}) run_small_schedule(seed);
+}
+
 TEST(MembershipRandomTest, SmallClusters) {
   const uint64_t first_seed = get_environment_integer("BANYAN_FIRST_SEED", 0);
   const uint64_t seed_count = get_environment_integer("BANYAN_SEED_COUNT", 1000);
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    run_schedule(4 + seed % 41, std::array{2, 3, 16}[seed % 3], seed);
+    run_small_schedule(seed);
   }
 }
 

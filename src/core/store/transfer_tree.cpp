@@ -33,7 +33,7 @@ std::vector<NodeIndex> get_transfer_neighbours(const NodeTable& table, const Ind
   std::vector<NodeIndex> own_run;
   for (const NodeIndex node : nodes.to_vector()) {
     if (run_heads.empty() ||
-        table.nodes[node].machine_index != table.nodes[run_heads.back()].machine_index) {
+        table.get_machine_index(node) != table.get_machine_index(run_heads.back())) {
       run_heads.push_back(node);
       if (node <= self) own_run.clear();
     }

@@ -266,6 +266,26 @@ TEST_F(FenceTest, ManyNewSetsDoNotDelayAnotherFencesFailure) {
   EXPECT_EQ(collect_outcomes(0s), make_counts(1, Status::kRanksLost, "31"));
 }
 
+TEST_F(FenceTest, NoticeLostAtADeadRelayIsSentAgain) {
+  cluster_->silence_node(0);
+  cluster_->exit_rank(31);
+  enter_ranks(IndexSet({4, 5}), exclude_ranks({0, 1}));
+  EXPECT_THAT(collect_outcomes(), testing::IsEmpty());
+  cluster_->declare_dead(IndexSet({0, 1}));
+  EXPECT_EQ(collect_outcomes(), make_counts(1, Status::kRanksLost, "31"));
+}
+
+TEST_F(FenceTest, TrimRemovesBallotsOfVotesThatCameAfterTheDecision) {
+  cluster_->exit_rank(9);
+  cluster_->pause_node(15, 3s);
+  for (uint32_t index = 0; index < FenceCoordinator::kTrimThreshold; ++index) {
+    enter_ranks(exclude_ranks({9}), all_ranks_);
+    ASSERT_EQ(collect_outcomes(), make_counts(31, Status::kRanksLost, "9"));
+  }
+  cluster_->run_for(2s);
+  EXPECT_EQ(cluster_->get_max_record_count(), 1U) << "only the announcer's checkpoint vote remains";
+}
+
 TEST_F(FenceTest, RemovingTheJobDuringATransferDropsItsState) {
   start_cluster({.node_count = 2}, 1);
   put_values(all_ranks_, 4 * BlockExchange::kWindowBytes);

@@ -144,15 +144,16 @@ TEST_F(StoreTest, IgnoresDuplicateSlicesAndRejectsGaps) {
 
 TEST(TransferTreeTest, SpansTheNodesAndEntersEachMachineOnce) {
   for (const uint32_t nodes_per_machine : {1, 3, 8, 100}) {
-    NodeTable table;
+    std::vector<NodeEntry> entries;
     IndexSet nodes;
     IndexSet machines;
     for (NodeIndex last_node = 0; last_node < 80; ++last_node) {
-      table.nodes.push_back({.machine_index = last_node / nodes_per_machine});
+      entries.push_back({.machine_index = last_node / nodes_per_machine});
       if (last_node % 7 == 0) continue;
       nodes.insert(last_node);
       machines.insert(last_node / nodes_per_machine);
 
+      const NodeTable table(2, NodeEntry{}, entries);
       IndexSet reached_nodes;
       uint32_t crossing_count = 0;
       std::vector<std::pair<NodeIndex, NodeIndex>> edges{{last_node, last_node}};

@@ -11,7 +11,9 @@ namespace {
 
 constexpr size_t kSize = size_t{64} << 20;
 
-NodeTable make_table(uint32_t node_count) { return {.nodes = std::vector<NodeEntry>(node_count)}; }
+NodeTable make_table(uint32_t node_count) {
+  return {2, NodeEntry{}, std::vector<NodeEntry>(node_count)};
+}
 
 TEST(SharedSegmentTest, ReadOnlyMappingSeesWritesAndTheFileStaysSparse) {
   SharedSegment segment(kSize);

@@ -1,1 +1,9 @@
-int main() { return 2; }
+#include "cli/command_line.hpp"
+#include "daemon/entry_points.hpp"
+#include "spawn/daemon_command.hpp"
+
+int main(int argument_count, char** arguments) {
+  if (argument_count == 2 && arguments[1] == banyan::spawn::kDaemonSubcommand)
+    return banyan::run_daemon();
+  return banyan::cli::run_command_line(argument_count, arguments, {.run_root = &banyan::run_root});
+}

@@ -1,0 +1,108 @@
+#include <fmt/format.h>
+
+#include <asio/posix/stream_descriptor.hpp>
+#include <csignal>
+
+#include "core/node.hpp"
+#include "daemon/entry_points.hpp"
+#include "daemon/lease.hpp"
+#include "daemon/process_rank_host.hpp"
+#include "daemon/rank_session_server.hpp"
+#include "daemon/tree_process.hpp"
+#include "os/shared_segment.hpp"
+
+namespace banyan {
+namespace {
+
+// Callable from any thread. The ranks are killed.
+[[noreturn]] void exit_with_failure() { os::Watchdog::exit_daemon(kLaunchFailureStatus); }
+
+class Daemon {
+ public:
+  explicit Daemon(os::Watchdog& watchdog)
+      : watchdog_(watchdog),
+        lease_(watchdog),
+        watchdog_death_(process_.context, watchdog.open_death_descriptor().release()) {}
+
+  [[noreturn]] void run_until_exit(const wire::TicketT& ticket) {
+    try {
+      process_.bootstrap.emplace(
+          process_.context, process_.monitor.get_context(), ticket,
+          LaunchCallbacks{
+              .on_called_back = [this] { watchdog_.release_starter(0); },
+              .on_committed = [this](const auto& table, NodeIndex self) { join_tree(table, self); },
+              .on_failed = [this](const std::string& reason) { fail_launch(reason); }});
+      watchdog_death_.async_wait(asio::posix::descriptor_base::wait_read,
+                                 [](std::error_code) { exit_with_failure(); });
+      renew_launch_lease();
+      process_.run_event_loop();
+    } catch (const std::exception& error) {
+      fail_launch(error.what());
+    }
+    os::Watchdog::exit_daemon(0);
+  }
+
+ private:
+  [[noreturn]] void fail_launch(const std::string& reason) {
+    watchdog_.release_starter(kLaunchFailureStatus, reason);
+    exit_with_failure();
+  }
+
+  // Before the commit the lease only shows the watchdog that this process is not frozen.
+  void renew_launch_lease() {
+    lease_.extend_until(process_.scheduler.get_time() + kFirstLease);
+    launch_lease_timer_.start(std::chrono::seconds(1), [this] { renew_launch_lease(); });
+  }
+
+  void join_tree(const std::shared_ptr<const NodeTable>& table, NodeIndex self) {
+    renew_launch_lease();
+    launch_lease_timer_.cancel();
+    process_.join_tree(
+        table, self,
+        {.on_lease_extended = [this](TimePoint deadline) { lease_.extend_until(deadline); },
+         .on_fenced_out =
+             [this](FencingReason) { process_.monitor.run_after_flush(&exit_with_failure); }});
+    process_.mesh->set_fenced_out_handler(&exit_with_failure);
+    node_.emplace(
+        *process_.mesh,
+        Node::Ports{.create_segment = os::make_segment_factory(*table, self),
+                    .get_statistics = [this] { return process_.get_statistics(node_->messenger); },
+                    .has_valid_lease =
+                        [this] {
+                          lease_.wait_until_fresh();
+                          return true;
+                        },
+                    .shutdown = {.on_stopping = [this] { process_.monitor.stop_membership(); },
+                                 .on_stopped = [this] { process_.stop_event_loop(); }}});
+    sessions_.emplace(process_.context, *node_);
+    rank_host_.emplace(process_.context, node_->job_runner, self);
+    rank_host_->add_front_end(*sessions_);
+    node_->job_runner.set_rank_host(*rank_host_);
+    process_.scheduler.schedule_task({}, [this] { watchdog_.arm(); });
+  }
+
+  os::Watchdog& watchdog_;
+  Lease lease_;
+  TreeProcess process_;
+  Timer launch_lease_timer_{process_.scheduler};
+  asio::posix::stream_descriptor watchdog_death_;
+  std::optional<Node> node_;
+  std::optional<RankSessionServer> sessions_;
+  std::optional<ProcessRankHost> rank_host_;
+};
+
+}  // namespace
+
+int run_daemon() {
+  try {
+    std::signal(SIGPIPE, SIG_IGN);
+    const wire::TicketT ticket = read_ticket(STDIN_FILENO);
+    os::Watchdog watchdog = os::Watchdog::start();
+    Daemon(watchdog).run_until_exit(ticket);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "banyan daemon: {}\n", error.what());
+  }
+  return kLaunchFailureStatus;
+}
+
+}  // namespace banyan

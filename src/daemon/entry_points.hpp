@@ -1,0 +1,14 @@
+#pragma once
+
+#include "os/file_descriptor.hpp"
+
+namespace banyan {
+
+// `banyan daemon`: reads a ticket from stdin and forks the node's watchdog and daemon.
+// Returns an exit status only if that fails.
+int run_daemon();
+
+// The root of a tree that belongs to the launcher at the other end of `launcher_socket`.
+[[noreturn]] int run_root(os::FileDescriptor launcher_socket);
+
+}  // namespace banyan

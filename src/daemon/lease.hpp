@@ -1,0 +1,25 @@
+#pragma once
+
+#include <atomic>
+
+#include "core/base/scheduler.hpp"
+#include "os/watchdog.hpp"
+
+namespace banyan {
+
+// A daemon's lease, which the monitor thread extends and the main thread and watchdog obey.
+class Lease {
+ public:
+  explicit Lease(os::Watchdog& watchdog) : watchdog_(watchdog) {}
+
+  void extend_until(TimePoint deadline);
+  // Blocks while the lease is so old that the root may have declared this node dead. If it has, the
+  // process ends during the call, so buffered frames cannot give a rank a success after a verdict.
+  void wait_until_fresh() const;
+
+ private:
+  os::Watchdog& watchdog_;
+  std::atomic<TimePoint> deadline_{};
+};
+
+}  // namespace banyan

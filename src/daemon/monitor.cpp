@@ -1,0 +1,61 @@
+#include "daemon/monitor.hpp"
+
+#include <asio/executor_work_guard.hpp>
+#include <asio/post.hpp>
+#include <future>
+
+#include "os/random.hpp"
+
+namespace banyan {
+
+void schedule_after_flush(Scheduler& scheduler, std::function<void()> task) {
+  scheduler.schedule_task(
+      {}, [&scheduler, task = std::move(task)] { scheduler.schedule_task({}, task); });
+}
+
+void Monitor::stop_thread() {
+  context_.stop();
+  thread_ = {};
+}
+
+void Monitor::start_thread() {
+  thread_ = std::jthread([this] {
+    const auto work_guard = asio::make_work_guard(context_);
+    context_.run();
+  });
+}
+
+void Monitor::start_membership(asio::io_context& main_context, Mesh& mesh, Transport& transport,
+                               std::shared_ptr<const NodeTable> table,
+                               MembershipCallbacks callbacks) {
+  callbacks.on_view = [&](const View& view) {
+    asio::post(main_context, [&mesh, view] { mesh.install_view(view); });
+  };
+  asio::post(context_, [this, &transport, table = std::move(table), self = mesh.get_self(),
+                        callbacks = std::move(callbacks)] {
+    membership_.emplace(scheduler_, transport, table, self, os::generate_random_id(), kFirstLease,
+                        callbacks);
+  });
+  mesh.add_view_observer([this, &mesh](const IndexSet&) {
+    asio::post(context_, [this, view = mesh.get_view()] { membership_->install_view(view); });
+  });
+}
+
+void Monitor::end_startup() {
+  asio::post(context_, [this] { membership_->end_startup(); });
+}
+
+IndexSet Monitor::get_suspects() {
+  std::promise<IndexSet> promise;
+  std::future<IndexSet> suspects = promise.get_future();
+  asio::post(context_, [this, promise = std::move(promise)]() mutable {
+    promise.set_value(membership_->get_suspects());
+  });
+  return suspects.get();
+}
+
+void Monitor::stop_membership() {
+  asio::post(context_, [this] { membership_->stop(); });
+}
+
+}  // namespace banyan

@@ -1,0 +1,51 @@
+// The thread that accepts connections and runs the membership protocol. It does nothing else, so
+// its share of a busy core is enough to answer heartbeats.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <atomic>
+#include <optional>
+#include <thread>
+
+#include "core/membership/membership.hpp"
+#include "core/mesh/mesh.hpp"
+#include "net/asio_scheduler.hpp"
+
+namespace banyan {
+
+// Runs `task` after the transport has written the frames that the current event queues.
+void schedule_after_flush(Scheduler& scheduler, std::function<void()> task);
+
+// Unless noted, member functions belong to the main thread.
+class Monitor {
+ public:
+  Monitor() = default;
+  ~Monitor() { stop_thread(); }
+
+  asio::io_context& get_context() { return context_; }
+  void start_thread();
+  void stop_thread();
+  // From now on views pass between the membership protocol and `mesh`, in both directions.
+  // `callbacks` run on the monitor thread; their on_view is replaced.
+  void start_membership(asio::io_context& main_context, Mesh& mesh, Transport& transport,
+                        std::shared_ptr<const NodeTable> table, MembershipCallbacks callbacks);
+  void end_startup();
+  IndexSet get_suspects();
+  void stop_membership();
+  // On the monitor thread: runs `task` once the membership frames that are queued have been
+  // written.
+  void run_after_flush(std::function<void()> task) {
+    schedule_after_flush(scheduler_, std::move(task));
+  }
+
+ private:
+  asio::io_context context_{1};
+  net::AsioScheduler scheduler_{context_};
+  std::optional<Membership> membership_;
+  std::jthread thread_;
+};
+
+// The timeout for a node's first contact with the root after the commit.
+inline constexpr std::chrono::seconds kFirstLease{20};
+
+}  // namespace banyan

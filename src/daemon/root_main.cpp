@@ -1,0 +1,167 @@
+#include <csignal>
+
+#include "core/root.hpp"
+#include "daemon/entry_points.hpp"
+#include "daemon/tree_process.hpp"
+#include "net/frame_stream.hpp"
+#include "os/resources.hpp"
+
+namespace banyan {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Above this many bytes queued for the launcher, the ranks' output is paused.
+constexpr size_t kMaxQueuedOutputBytes = size_t{1} << 20;
+
+// Serves one launcher: forms the tree that it specifies, and then runs its jobs.
+class RootProcess {
+ public:
+  explicit RootProcess(os::FileDescriptor launcher_socket)
+      : launcher_(process_.context, std::move(launcher_socket),
+                  {.on_frame = [this](const Frame& frame) { requests_.dispatch_frame(frame); },
+                   .on_closed = [this] { stop_tree(); },
+                   .on_drained =
+                       [this] {
+                         if (root_) root_->jobs.set_output_paused(false);
+                       }}) {
+    requests_.add_handler<wire::TreeSpecT>(
+        [this](const wire::TreeSpecT& spec) { start_tree(spec); });
+    requests_.add_handler<wire::JobSpecT>([this](const wire::JobSpecT& spec) { add_job(spec); });
+    requests_.add_handler<wire::AbortJobT>(
+        [this](const wire::AbortJobT& request) { abort_job(request); });
+    requests_.add_handler<wire::SignalJobT>([this](const wire::SignalJobT& request) {
+      if (root_) root_->jobs.signal_job(request);
+    });
+  }
+
+  [[noreturn]] void run_until_exit() {
+    schedule_heartbeat();
+    process_.run_event_loop();
+    if (!root_) {
+      // Ends the spawns that are in flight.
+      process_.monitor.stop_thread();
+      process_.bootstrap.reset();
+    }
+    ::_exit(0);
+  }
+
+ private:
+  // A job that was submitted before the commit.
+  struct WaitingJob {
+    WaitingJob(wire::JobSpecT spec, Scheduler& scheduler)
+        : spec(std::move(spec)), time_limit_timer(scheduler) {}
+
+    wire::JobSpecT spec;
+    Timer time_limit_timer;
+  };
+
+  void schedule_heartbeat() {
+    process_.scheduler.schedule_task(1s, [this] {
+      if (launcher_.get_queued_bytes() == 0)
+        launcher_.send_frame(make_frame(wire::RootHeartbeatT{}));
+      schedule_heartbeat();
+    });
+  }
+
+  void start_tree(const wire::TreeSpecT& spec) {
+    launch_timeout_ = std::chrono::milliseconds(spec.launch_timeout_ms);
+    try {
+      process_.bootstrap.emplace(
+          process_.context, process_.monitor.get_context(), spec,
+          LaunchCallbacks{
+              .on_committed = [this](const auto& table, NodeIndex) { join_tree(table); },
+              .on_failed = [this](const std::string& reason) { fail_launch(reason); }});
+    } catch (const std::exception& error) {
+      fail_launch(error.what());
+    }
+  }
+
+  void fail_launch(const std::string& reason) {
+    launch_failure_ = reason;
+    release_waiting_jobs();
+  }
+
+  void join_tree(const std::shared_ptr<const NodeTable>& table) {
+    process_.join_tree(table, kRootNode, {});
+    root_.emplace(
+        *process_.mesh,
+        JobCoordinator::Ports{
+            .send_to_launcher = [this](JobId, const Frame& frame) { send_to_launcher(frame); },
+            .get_host_name =
+                [this](NodeIndex node) { return process_.bootstrap->get_host_name(node); },
+            .get_suspects = [this] { return process_.monitor.get_suspects(); },
+            .on_job_prepared = [this] { process_.monitor.end_startup(); },
+            .get_statistics = [this] { return process_.get_statistics(root_->messenger); }},
+        Shutdown::Callbacks{.on_stopping = [this] { process_.monitor.stop_membership(); },
+                            .on_stopped = [this] { process_.stop_event_loop(); }});
+    process_.scheduler.schedule_task(kFirstLease / 2, [this] { process_.monitor.end_startup(); });
+    root_->jobs.report_phase(0, "tree_committed");
+    release_waiting_jobs();
+  }
+
+  void send_to_launcher(const Frame& frame) {
+    launcher_.send_frame(frame);
+    if (launcher_.get_queued_bytes() > kMaxQueuedOutputBytes) root_->jobs.set_output_paused(true);
+  }
+
+  void add_job(const wire::JobSpecT& spec) {
+    WaitingJob& job =
+        waiting_jobs_.try_emplace(spec.job_id, spec, process_.scheduler).first->second;
+    if (spec.time_limit_ms != 0) {
+      job.time_limit_timer.start(
+          std::chrono::milliseconds(spec.time_limit_ms), [this, job_id = spec.job_id] {
+            abort_job(
+                {.job_id = job_id, .exit_status = kTimeLimitStatus, .reason = kTimeLimitReason});
+          });
+    }
+    release_waiting_jobs();
+  }
+
+  // Once the tree is committed or has failed, submits or fails the waiting jobs.
+  void release_waiting_jobs() {
+    while (launch_failure_ && !waiting_jobs_.empty()) {
+      abort_job({.job_id = waiting_jobs_.begin()->first,
+                 .exit_status = kLaunchFailureStatus,
+                 .reason = *launch_failure_});
+    }
+    if (!root_) return;
+    const auto elapsed = process_.scheduler.get_time() - start_time_;
+    for (auto& [job_id, job] : std::exchange(waiting_jobs_, {})) {
+      uint64_t& time_limit_ms = job.spec.time_limit_ms;
+      if (time_limit_ms != 0) time_limit_ms -= std::min<uint64_t>(elapsed / 1ms, time_limit_ms - 1);
+      root_->jobs.submit_job(job.spec, launch_timeout_ - elapsed);
+    }
+  }
+
+  void abort_job(const wire::AbortJobT& request) {
+    if (root_) return root_->jobs.abort_job(request);
+    if (waiting_jobs_.erase(request.job_id) == 0) return;
+    launcher_.send_frame(make_frame(wire::JobFinishedT{
+        .job_id = request.job_id, .exit_status = request.exit_status, .reason = request.reason}));
+  }
+
+  void stop_tree() {
+    if (root_) return root_->shutdown.stop_subtree();
+    process_.stop_event_loop();
+  }
+
+  TreeProcess process_;
+  net::FrameStream launcher_;
+  Dispatcher<> requests_;
+  TimePoint start_time_ = process_.scheduler.get_time();
+  Duration launch_timeout_{};
+  std::optional<std::string> launch_failure_;
+  std::map<JobId, WaitingJob> waiting_jobs_;
+  std::optional<Root> root_;
+};
+
+}  // namespace
+
+int run_root(os::FileDescriptor launcher_socket) {
+  std::signal(SIGPIPE, SIG_IGN);
+  os::raise_descriptor_limit();
+  RootProcess(std::move(launcher_socket)).run_until_exit();
+}
+
+}  // namespace banyan

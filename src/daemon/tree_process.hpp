@@ -1,0 +1,32 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <optional>
+
+#include "core/mesh/reliable_mesh.hpp"
+#include "core/messaging/messenger.hpp"
+#include "daemon/bootstrap.hpp"
+#include "daemon/monitor.hpp"
+
+namespace banyan {
+
+// What the root and a daemon have in common: two event loops, the launch and then the mesh.
+// The process exits without destroying it, because the monitor thread uses it until then.
+struct TreeProcess {
+  // Creates the mesh and starts failure detection.
+  void join_tree(const std::shared_ptr<const NodeTable>& table, NodeIndex self,
+                 MembershipCallbacks callbacks);
+  // Returns after stop_event_loop.
+  void run_event_loop();
+  // Lets the transport write the frames that are already queued.
+  void stop_event_loop();
+  wire::Statistics get_statistics(const Messenger& messenger);
+
+  asio::io_context context{1};
+  net::AsioScheduler scheduler{context};
+  Monitor monitor;
+  std::optional<Bootstrap> bootstrap;
+  std::optional<ReliableMesh> mesh;
+};
+
+}  // namespace banyan

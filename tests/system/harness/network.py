@@ -18,7 +18,13 @@ class Namespace:
         assert self._holder.stdout.readline() == b"ready\n", "cannot create a network namespace"
         self.pid = self._holder.pid
         self.address = address
-        self.prefix = ["nsenter", f"--target={self.pid}", "--user", "--net", "--preserve-credentials"]
+        self.prefix = [
+            "nsenter",
+            f"--target={self.pid}",
+            "--user",
+            "--net",
+            "--preserve-credentials",
+        ]
 
     def run_script(self, script: str) -> str:
         """Runs shell commands, such as ip or tc, in the namespace and returns their stdout."""

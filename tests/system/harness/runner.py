@@ -38,7 +38,10 @@ class Runner:
         marker = f"{self._marker}.{len(self._jobs)}."
         directory = self._output_directory / str(len(self._jobs))
         directory.mkdir()
-        with (directory / "stdout").open("wb") as stdout, (directory / "stderr").open("wb") as stderr:
+        with (
+            (directory / "stdout").open("wb") as stdout,
+            (directory / "stderr").open("wb") as stderr,
+        ):
             defaults = {
                 "env": {**os.environ, **(environment or {}), MARKER_VARIABLE: marker},
                 "stdin": subprocess.DEVNULL,

@@ -1,0 +1,117 @@
+"""Signals to the launcher, and pauses or deaths of the launcher and the root."""
+
+import os
+import random
+import signal
+import time
+
+import psutil
+import pytest
+from harness import wait_until
+
+
+def start_ranks(banyan, setup="true", options=(), **popen_options):
+    """Returns once two ranks on two nodes have run `setup`. SIGUSR2 makes them exit with 0."""
+    script = f"trap 'exit 0' USR2; {setup}; echo ready; while :; do sleep 0.1 & wait; done"
+    job = banyan.start_job("--local-nodes", 2, *options, "sh", "-c", script, **popen_options)
+    job.wait_for_output("ready", 2)
+    return job
+
+
+def finish_ranks(job):
+    job.process.send_signal(signal.SIGUSR2)
+    return job.wait_for_exit()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP])
+def test_signal_to_the_foreground_group_reaches_ranks_once(banyan, signal_number):
+    setup = f"trap 'echo caught; exit 0' {int(signal_number)}"
+    job = start_ranks(banyan, setup, prefix=["env", "--default-signal"])
+    os.killpg(job.process.pid, signal_number)
+    result = job.wait_for_exit().assert_failure(128 + signal_number, signal_number.name)
+    banyan.assert_no_strays(timeout_s=0)
+    assert result.stdout.count("caught") == 2
+
+
+def test_second_signal_skips_the_grace_period(banyan):
+    job = start_ranks(banyan, "trap 'echo caught; sleep 1.5; echo survived' INT")
+    job.process.send_signal(signal.SIGINT)
+    job.wait_for_output("caught", 2)
+    job.process.send_signal(signal.SIGINT)
+    assert "survived" not in job.wait_for_exit().assert_failure(130).stdout
+
+
+def test_two_sigints_at_random_times_leave_no_process(banyan):
+    for _ in range(40):
+        delays_s = [random.uniform(0, 0.25) ** 2 for _ in range(2)]
+        job = banyan.start_job(
+            "--local-nodes", 8, "--ppn", 2, "sleep", 600, prefix=["env", "--default-signal"]
+        )
+        for delay_s in delays_s:
+            time.sleep(delay_s)
+            job.process.send_signal(signal.SIGINT)
+        assert job.wait_for_exit(timeout_s=10).exit_status in (130, -signal.SIGINT), delays_s
+        banyan.assert_no_strays(timeout_s=0)
+
+
+def test_sighup_stays_ignored_under_nohup(banyan):
+    job = start_ranks(banyan, prefix=["nohup"])
+    job.process.send_signal(signal.SIGHUP)
+    finish_ranks(job).assert_success()
+
+
+def test_background_launch_is_not_stopped_by_terminal_input(banyan):
+    controller, terminal = os.openpty()
+    with open(controller, "wb", buffering=0) as keyboard, open(terminal, "rb") as stdin:
+        keyboard.write(b"typed text\n")
+        prefix = ["setsid", "--ctty", "sh", "-mc", '"$@" & wait $!', "sh"]
+        result = banyan.run_job("sleep", 0.3, prefix=prefix, stdin=stdin, start_new_session=False)
+    result.assert_success()
+
+
+def test_killed_launcher_ends_the_job(banyan):
+    job = start_ranks(banyan, "trap '' TERM")
+    job.process.kill()
+    banyan.assert_no_strays()
+
+
+def test_launcher_pause_beyond_the_lease_is_harmless(banyan):
+    job = start_ranks(banyan)
+    os.killpg(job.process.pid, signal.SIGSTOP)
+    time.sleep(10)
+    os.killpg(job.process.pid, signal.SIGCONT)
+    finish_ranks(job).assert_success()
+
+
+def test_time_limit_applies_while_the_launcher_is_stopped(banyan):
+    job = start_ranks(banyan, options=["--time-limit", "3s"])
+    job.find_launcher().suspend()
+    wait_until(lambda: not job.find_ranks(), "the ranks end", timeout_s=10)
+    job.find_launcher().resume()
+    job.wait_for_exit().assert_failure(124, "time limit")
+
+
+def test_root_pause_of_three_seconds_is_harmless(banyan):
+    job = start_ranks(banyan)
+    root = job.find_root()
+    root.suspend()
+    time.sleep(3)
+    root.resume()
+    finish_ranks(job).assert_success()
+
+
+@pytest.mark.parametrize("inject_fault", [psutil.Process.suspend, psutil.Process.kill])
+def test_lost_root_ends_the_launcher(banyan, inject_fault):
+    job = start_ranks(banyan)
+    inject_fault(job.find_root())
+    job.wait_for_exit(timeout_s=10).assert_failure(125, "root")
+    banyan.assert_no_strays(timeout_s=0)
+
+
+def test_second_signal_does_not_wait_for_the_lease_of_a_frozen_root(banyan):
+    job = start_ranks(banyan)
+    job.find_root().suspend()
+    job.process.send_signal(signal.SIGINT)
+    time.sleep(0.5)
+    job.process.send_signal(signal.SIGINT)
+    job.wait_for_exit(timeout_s=6.5).assert_failure(130)

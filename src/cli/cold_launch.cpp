@@ -44,7 +44,6 @@ RunResult run_cold_launch(const LaunchPlan& plan, const EntryPoints& entry_point
                      .on_finished = finish_one});
   launcher.start_tree(plan.tree);
   for (const wire::JobSpecT& job : plan.jobs) launcher.submit_job(job);
-  if (plan.time_limit) launcher.set_time_limit(*plan.time_limit);
 
   set_signals_blocked(false);
   context.run();

@@ -1,12 +1,10 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "cli/command_line.hpp"
 #include "cli/line_assembler.hpp"
 #include "cli/run_result.hpp"
-#include "core/base/scheduler.hpp"
 #include "wire/job_spec_generated.h"
 #include "wire/tree_spec_generated.h"
 
@@ -16,7 +14,6 @@ struct LaunchPlan {
   wire::TreeSpecT tree;
   std::vector<wire::JobSpecT> jobs;
   LineOptions line_options;
-  std::optional<Duration> time_limit;
 };
 
 // Forks a root, runs the jobs on a new tree, and returns once the tree's local processes are gone.

@@ -106,7 +106,7 @@ void add_job_options(CLI::App& command, RunRequest& request) {
              "Total number of ranks (default: one per slot)");
   add_option(command, "--ppn", "N", request.ranks_per_node, make_count_parser(1, kMaxRanksPerNode),
              "Ranks per node; overrides the hosts' slot counts");
-  add_option(command, "--time-limit", "TIME", request.time_limit, parse_positive_duration,
+  add_option(command, "--time-limit", "TIME", request.job.time_limit, parse_positive_duration,
              "Limit on the whole job, such as 90s or 01:30:00");
   add_option(command, "--store-limit", "SIZE", request.job.store_limit_bytes, parse_size,
              "Limit on each node's key-value store, such as 4G");

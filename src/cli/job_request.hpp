@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cli/placement.hpp"
+#include "core/base/scheduler.hpp"
 #include "wire/job_spec_generated.h"
 
 namespace banyan::cli {
@@ -13,7 +14,8 @@ namespace banyan::cli {
 struct JobRequest {
   std::vector<std::string> arguments;  // the program, then its arguments
   wire::FailurePolicy failure_policy = wire::FailurePolicy::Auto;
-  uint64_t store_limit_bytes = 0;
+  uint64_t store_limit_bytes = 0;  // 0: the default
+  Duration time_limit{};           // 0: none
 };
 
 // Whether a variable identifies a rank of an enclosing job, so that ranks must not inherit it.

@@ -6,6 +6,8 @@
 #include <csignal>
 #include <cstring>
 
+#include "core/job/job_coordinator.hpp"
+
 namespace banyan::cli {
 namespace {
 
@@ -52,14 +54,11 @@ void Launcher::start_tree(const wire::TreeSpecT& tree) { send_frame(make_frame(t
 void Launcher::submit_job(const wire::JobSpecT& job) {
   running_jobs_.insert(job.job_id);
   send_frame(make_frame(job));
-}
-
-void Launcher::set_time_limit(Duration time_limit) {
-  time_limit_timer_.start(time_limit, [this, time_limit] {
+  if (job.time_limit_ms == 0) return;
+  // The root ends the job at the limit, but its result may be queued behind blocked output.
+  time_limit_timer_.start_unless_pending(std::chrono::milliseconds(job.time_limit_ms), [this] {
     console_.enable_stall_timeout();
-    abort_jobs({kTimeLimitStatus,
-                fmt::format("the time limit of {} s expired", Seconds(time_limit).count())},
-               SIGTERM);
+    record_cause({kTimeLimitStatus, kTimeLimitReason});
   });
 }
 
@@ -141,8 +140,12 @@ void Launcher::watch_root() {
   });
 }
 
-void Launcher::abort_jobs(Outcome cause, int signal_number) {
+void Launcher::record_cause(Outcome cause) {
   if (!abort_cause_) abort_cause_ = std::move(cause);
+}
+
+void Launcher::abort_jobs(Outcome cause, int signal_number) {
+  record_cause(std::move(cause));
   for (const JobId job_id : running_jobs_) {
     send_frame(make_frame(wire::AbortJobT{.job_id = job_id,
                                           .exit_status = abort_cause_->exit_status,
@@ -152,10 +155,8 @@ void Launcher::abort_jobs(Outcome cause, int signal_number) {
 }
 
 void Launcher::handle_root_lost(std::string_view detail) {
-  if (!abort_cause_) {
-    abort_cause_ = {kLaunchFailureStatus,
-                    fmt::format("the root daemon on {} {}", asio::ip::host_name(), detail)};
-  }
+  record_cause({kLaunchFailureStatus,
+                fmt::format("the root daemon on {} {}", asio::ip::host_name(), detail)});
   disconnect_root();
 }
 

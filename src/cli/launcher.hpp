@@ -32,8 +32,8 @@ class Launcher {
            LineOptions line_options, Callbacks callbacks);
 
   void start_tree(const wire::TreeSpecT& tree);
+  // All jobs must have the same time limit.
   void submit_job(const wire::JobSpecT& job);
-  void set_time_limit(Duration time_limit);
   const RunResult& get_result() const { return result_; }
 
  private:
@@ -46,6 +46,7 @@ class Launcher {
   void watch_signals();
   void handle_signal(int signal_number);
   void watch_root();
+  void record_cause(Outcome cause);
   void abort_jobs(Outcome cause, int signal_number);
   void handle_root_lost(std::string_view detail);
   void disconnect_root();

@@ -14,7 +14,6 @@ LaunchPlan make_launch_plan(const RunRequest& request, const Placement& placemen
   LaunchPlan plan;
   plan.tree = make_tree_spec(request.tree, placement.node_hosts);
   plan.jobs.push_back(make_job_spec(request.job, placement));
-  plan.time_limit = request.time_limit;
   plan.line_options.has_labels = request.has_labels;
   // No other rank can split a single rank's lines, so its progress output need not be held back.
   if (placement.rank_count == 1 && !request.has_labels) plan.line_options.max_line_bytes = 0;

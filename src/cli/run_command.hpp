@@ -17,7 +17,6 @@ struct RunRequest {
   JobRequest job;
   std::optional<uint32_t> rank_count;
   std::optional<uint32_t> ranks_per_node;
-  std::optional<Duration> time_limit;
   std::optional<std::string> report_path;
   bool has_labels = false;
 };

@@ -9,7 +9,7 @@ from harness import MockSsh, Network, Runner  # noqa: E402
 
 @pytest.fixture
 def banyan(request, tmp_path_factory):
-    """Starts commands. The test fails if it leaves a process behind, so it must stop its servers."""
+    """Starts commands. A test fails if it leaves a process behind, so it must stop its servers."""
     runner = Runner(tmp_path_factory.mktemp("output"))
     yield runner
     if getattr(request.node, "has_passed", False):

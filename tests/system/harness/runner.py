@@ -42,7 +42,7 @@ class Runner:
             (directory / "stdout").open("wb") as stdout,
             (directory / "stderr").open("wb") as stderr,
         ):
-            defaults = {
+            defaults: dict[str, Any] = {
                 "env": {**os.environ, **(environment or {}), MARKER_VARIABLE: marker},
                 "stdin": subprocess.DEVNULL,
                 "stdout": stdout,

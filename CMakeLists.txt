@@ -11,6 +11,12 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffunction-sec
 add_link_options(LINKER:--gc-sections LINKER:--as-needed)
 
 option(BUILD_TESTING "Build the tests" ON)
+set(BANYAN_SANITIZERS "" CACHE STRING "The value of -fsanitize, or empty for none")
+if(BANYAN_SANITIZERS)
+  add_compile_options(-O1 -g1 -fno-omit-frame-pointer -fsanitize=${BANYAN_SANITIZERS}
+                      -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${BANYAN_SANITIZERS})
+endif()
 
 # banyan must run on a node with nothing installed, so only libc is linked dynamically.
 set(OPENSSL_USE_STATIC_LIBS ON)
@@ -20,6 +26,7 @@ find_package(Threads REQUIRED)
 include(cmake/layers.cmake)
 add_subdirectory(src)
 add_subdirectory(bench)
+add_custom_target(product DEPENDS banyan banyan-bench banyan_client)
 if(BUILD_TESTING)
   enable_testing()
   add_subdirectory(tests)

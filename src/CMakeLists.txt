@@ -11,5 +11,6 @@ add_layer(cli banyan_spawn)
 add_executable(banyan main.cpp)
 target_link_libraries(banyan PRIVATE banyan_cli banyan_daemon)
 target_link_options(banyan PRIVATE -static-libstdc++ -static-libgcc)
+install(TARGETS banyan RUNTIME DESTINATION bin)
 
 add_subdirectory(client)

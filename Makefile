@@ -1,0 +1,75 @@
+# A front end to the CMake presets.
+#
+#   make                              build banyan, banyan-bench and libbanyan.so in build/
+#   make dependencies                 install the Debian packages that `make` needs
+#   make install [PREFIX=/usr/local]
+#   make demo                         launch and wire up a job on this machine
+#   make test [PRESET=asan|tsan]      run the unit and system tests
+#   make lint [FILES='PATH...']       run clang-format, clang-tidy, ruff and mypy
+#   make format [FILES='PATH...']
+#
+# demo, test, lint and format first install the packages that they lack.
+
+PREFIX ?= /usr/local
+PRESET = release
+BUILD_DIRECTORY = $(if $(filter release,$(PRESET)),build,build-$(PRESET))
+export JOB_COUNT := $(or $(JOB_COUNT),$(shell tools/get-job-count))
+
+# Debian 12 has no ruff. Set RUFF to use an installed one in place of conda-forge's.
+LOCAL_RUFF = build-ruff/bin/ruff
+export RUFF ?= $(LOCAL_RUFF)
+
+BUILD_PACKAGES = cmake ninja-build g++ libasio-dev libssl-dev libflatbuffers-dev \
+  flatbuffers-compiler libcli11-dev libfmt-dev nlohmann-json3-dev libxxhash-dev python3
+TEST_PACKAGES = $(BUILD_PACKAGES) librapidcheck-dev libgtest-dev libgmock-dev libbenchmark-dev \
+  python3-pytest python3-pytest-xdist python3-pytest-timeout openssh-server openssh-client \
+  python3-psutil iproute2 nftables
+LINT_PACKAGES = $(TEST_PACKAGES) clang-format clang-tidy-19 mypy
+
+.NOTPARALLEL:
+.PHONY: all install demo test lint format clean configure-tests build-tests \
+  dependencies test-dependencies lint-dependencies
+
+all: $(BUILD_DIRECTORY)/build.ninja
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --target product
+
+install: all
+	cmake --install $(BUILD_DIRECTORY) --prefix "$(PREFIX)"
+
+demo: dependencies all
+	/usr/bin/python3 bench/wireup.py --launches 3 -- --local-nodes 32 --ppn 16 \
+	  --spawn-delay 50ms --spawn-concurrency 1
+
+test: build-tests
+	tools/run-tests $(BUILD_DIRECTORY)
+
+lint: lint-dependencies configure-tests
+	cmake --build build --target banyan_schemas
+	tools/lint $(FILES)
+
+format: lint-dependencies
+	tools/lint --format $(FILES)
+
+clean:
+	rm -rf build build-asan build-tsan build-ruff
+
+$(BUILD_DIRECTORY)/build.ninja:
+	cmake --preset $(PRESET) -DBUILD_TESTING=OFF
+
+configure-tests: test-dependencies
+	cmake --preset $(PRESET) -DBUILD_TESTING=ON
+
+build-tests: configure-tests
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
+
+dependencies:
+	@tools/install-packages $(BUILD_PACKAGES)
+
+test-dependencies:
+	@tools/install-packages $(TEST_PACKAGES)
+
+lint-dependencies: $(filter $(LOCAL_RUFF),$(RUFF))
+	@tools/install-packages $(LINT_PACKAGES)
+
+$(LOCAL_RUFF):
+	micromamba create --yes --quiet --prefix "$(CURDIR)/build-ruff" --channel conda-forge ruff=0.16

@@ -280,9 +280,10 @@ TEST_F(FenceTest, TrimRemovesBallotsOfVotesThatCameAfterTheDecision) {
   cluster_->pause_node(15, 3s);
   for (uint32_t index = 0; index < FenceCoordinator::kTrimThreshold; ++index) {
     enter_ranks(exclude_ranks({9}), all_ranks_);
-    ASSERT_EQ(collect_outcomes(), make_counts(31, Status::kRanksLost, "9"));
+    cluster_->run_for(500ms);
   }
-  cluster_->run_for(2s);
+  EXPECT_EQ(collect_outcomes(2s),
+            make_counts(31 * FenceCoordinator::kTrimThreshold, Status::kRanksLost, "9"));
   EXPECT_EQ(cluster_->get_max_record_count(), 1U) << "only the announcer's checkpoint vote remains";
 }
 

@@ -45,7 +45,7 @@ IndexSet MembershipCluster::draw_nodes(uint32_t count) {
 }
 
 Tree MembershipCluster::get_tree() const {
-  return {get_node_count(), table_->radix, get_view().dead_nodes, get_view().bypassed_nodes};
+  return {get_node_count(), table_->get_radix(), get_view().dead_nodes, get_view().bypassed_nodes};
 }
 
 IndexSet MembershipCluster::get_fenced_nodes() const {

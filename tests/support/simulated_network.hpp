@@ -27,7 +27,7 @@ struct NetworkConditions {
   Duration delay = std::chrono::microseconds(500);   // one way
   Duration jitter = std::chrono::microseconds(200);  // uniform extra delay; links stay ordered
   double loss_probability = 0;                       // per transmission of a segment
-  // Closes established membership and mesh links with kUnreachable.
+  // Closes membership and mesh links with kUnreachable, also while they connect.
   Duration unacknowledged_timeout = std::chrono::seconds(2);
 };
 

@@ -80,9 +80,11 @@ void SimulatedSocket::send_segment(Segment segment) {
 void SimulatedSocket::start_stall(Duration retransmit_timeout) {
   stall_time_ = network_.scheduler_.get_time();
   schedule_retransmission(retransmit_timeout);
-  Duration timeout = network_.conditions_.unacknowledged_timeout + retransmit_timeout;
-  if (transport_.service_ == SimulatedService::kLaunch) timeout = kDefaultUnacknowledgedTimeout;
-  if (!is_established_) timeout = kConnectTimeout;
+  Duration timeout = network_.conditions_.unacknowledged_timeout;
+  if (is_established_) timeout += retransmit_timeout;
+  if (transport_.service_ == SimulatedService::kLaunch) {
+    timeout = is_established_ ? kDefaultUnacknowledgedTimeout : kConnectTimeout;
+  }
   network_.scheduler_.schedule_task(timeout, [weak_self = weak_from_this(), start = stall_time_] {
     const auto self = weak_self.lock();
     if (self && self->stall_time_ == start) self->fail(CloseReason::kUnreachable);

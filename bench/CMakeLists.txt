@@ -6,6 +6,8 @@ target_compile_options(banyan_bench PRIVATE -O3)
 add_executable(banyan-bench main.cpp wireup.cpp)
 target_compile_options(banyan-bench PRIVATE -fno-exceptions -fno-plt)
 target_link_libraries(banyan-bench PRIVATE banyan_bench banyan_client)
+# Fewer segments to map at every start.
+target_link_options(banyan-bench PRIVATE LINKER:-z,noseparate-code)
 set_target_properties(banyan-bench PROPERTIES INSTALL_RPATH "$ORIGIN/../lib"
                                               BUILD_WITH_INSTALL_RPATH ON)
 install(TARGETS banyan-bench RUNTIME DESTINATION bin)

@@ -4,11 +4,9 @@
 
 #include "random.hpp"
 
-// ThreadSanitizer instruments ifunc resolvers, which run before its runtime is initialized.
-#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
-#define BANYAN_VECTOR_CLONES __attribute__((target_clones("avx512f", "avx2", "default")))
-#else
-#define BANYAN_VECTOR_CLONES
+#ifdef __x86_64__
+#include <stdbool.h>  // NOLINT(modernize-deprecated-headers): the next header uses _Bool
+#include <sys/platform/x86.h>
 #endif
 
 namespace banyan::bench {
@@ -37,8 +35,8 @@ class WordGenerator {
 
 constexpr size_t kWordSize = sizeof(uint32_t);
 
-BANYAN_VECTOR_CLONES
-uint32_t find_differing_bits(WordGenerator generator, const uint8_t* data, size_t size) {
+[[gnu::always_inline]] inline uint32_t find_differing_bits(WordGenerator generator,
+                                                           const uint8_t* data, size_t size) {
   const size_t word_count = size / kWordSize;
   uint32_t differing_bits = 0;
   for (size_t index = 0; index < word_count; ++index) {
@@ -51,6 +49,30 @@ uint32_t find_differing_bits(WordGenerator generator, const uint8_t* data, size_
   }
   return differing_bits;
 }
+
+#ifdef __x86_64__
+[[gnu::target("avx512f")]] uint32_t find_differing_bits_avx512(WordGenerator generator,
+                                                               const uint8_t* data, size_t size) {
+  return find_differing_bits(generator, data, size);
+}
+
+[[gnu::target("avx2")]] uint32_t find_differing_bits_avx2(WordGenerator generator,
+                                                          const uint8_t* data, size_t size) {
+  return find_differing_bits(generator, data, size);
+}
+#endif
+
+// Asks glibc for the CPU's features. The target_clones attribute would repeat glibc's CPUID
+// instructions at every start, and each of them traps in a virtual machine.
+auto select_comparison() {
+#ifdef __x86_64__
+  if (CPU_FEATURE_ACTIVE(AVX512F)) return &find_differing_bits_avx512;
+  if (CPU_FEATURE_ACTIVE(AVX2)) return &find_differing_bits_avx2;
+#endif
+  return &find_differing_bits;
+}
+
+const auto kFindDifferingBits = select_comparison();
 
 }  // namespace
 
@@ -67,7 +89,7 @@ void generate_value(uint64_t seed, uint32_t rank, std::span<uint8_t> value) {
 }
 
 bool verify_value(uint64_t seed, uint32_t rank, std::span<const uint8_t> value) {
-  return find_differing_bits(WordGenerator(seed, rank), value.data(), value.size()) == 0;
+  return kFindDifferingBits(WordGenerator(seed, rank), value.data(), value.size()) == 0;
 }
 
 }  // namespace banyan::bench

@@ -12,7 +12,7 @@ target_compile_options(banyan_client PRIVATE -fno-exceptions -fno-rtti -fno-sema
                                              -fvisibility-inlines-hidden)
 target_link_libraries(banyan_client PRIVATE banyan_schemas)
 target_link_options(banyan_client PRIVATE -static-libstdc++ -static-libgcc
-                    LINKER:--version-script=${version_script})
+                    LINKER:--version-script=${version_script} LINKER:-z,noseparate-code)
 
 install(TARGETS banyan_client LIBRARY DESTINATION lib)
 install(FILES ${PROJECT_SOURCE_DIR}/include/banyan.h DESTINATION include)

@@ -97,7 +97,11 @@ void Connection::wait_as_leader(Deadline deadline) {
   monitor_.unlock();
   poll(sockets.data(), sockets.size(), deadline.get_remaining_ms());  // callers retry after EINTR
   monitor_.lock();
-  if ((sockets[1].revents & ~POLLOUT) != 0) handle_events();
+  if (std::exchange(is_poll_requested_, false)) poll(sockets.data(), sockets.size(), 0);
+  if (sockets[1].revents != 0) {
+    event_descriptor_.set_has_events(true);  // stays readable while the events leave the socket
+    handle_events();
+  }
   if ((sockets[0].revents & ~POLLOUT) != 0) read_socket(replies_);
   handle_replies();
   write_requests();
@@ -109,10 +113,13 @@ void Connection::wait_as_leader(Deadline deadline) {
 void Connection::wait_as_follower(Deadline deadline) {
   update_event_descriptor();
   if (deadline.has_passed()) {
-    // Only the leader reads, so it is about to handle whatever is readable now.
+    // Only the leader reads, so a readable socket means that it is about to take the lock. Its
+    // own poll may have returned before the latest frames arrived.
     std::array<pollfd, 2> sockets{
         {{replies_.socket.get(), POLLIN}, {events_.socket.get(), POLLIN}}};
-    if (poll(sockets.data(), sockets.size(), 0) > 0) monitor_.wait_for_notification();
+    if (poll(sockets.data(), sockets.size(), 0) <= 0) return;
+    is_poll_requested_ = true;
+    while (is_poll_requested_) monitor_.wait_for_notification();
   } else if (is_write_blocked_) {
     pollfd socket{replies_.socket.get(), POLLOUT};
     monitor_.unlock();

@@ -90,6 +90,7 @@ class Connection {
   bool is_write_blocked_ = false;
   bool is_connected_ = true;
   bool has_leader_ = false;
+  bool is_poll_requested_ = false;  // by a follower whose call does not block
 };
 
 }  // namespace banyan::client

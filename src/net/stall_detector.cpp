@@ -24,13 +24,13 @@ TcpSample sample_socket(int descriptor) {
           .unanswered_count = is_window_closed && !is_connecting
                                   ? info.tcpi_probes
                                   : std::max(info.tcpi_probes, info.tcpi_retransmits),
-          .acknowledged_bytes = info.tcpi_bytes_acked,
+          .transferred_bytes = info.tcpi_bytes_acked + info.tcpi_bytes_received,
           .time_since_acknowledgement = std::chrono::milliseconds(info.tcpi_last_ack_recv)};
 }
 
 bool StallDetector::add_sample(const TcpSample& sample, TimePoint time) {
   const bool is_stalled = sample.is_connecting || sample.unanswered_count > 0;
-  if (std::exchange(acknowledged_bytes_, sample.acknowledged_bytes) != sample.acknowledged_bytes ||
+  if (std::exchange(transferred_bytes_, sample.transferred_bytes) != sample.transferred_bytes ||
       !is_stalled) {
     stall_time_.reset();
   }

@@ -15,7 +15,8 @@ struct TcpSample {
   bool has_outstanding_data = false;
   // Consecutive retransmissions, window probes or keepalive probes that got no answer.
   uint32_t unanswered_count = 0;
-  uint64_t acknowledged_bytes = 0;
+  // Acknowledged by the peer or received from it.
+  uint64_t transferred_bytes = 0;
   Duration time_since_acknowledgement{};
 };
 
@@ -32,7 +33,7 @@ class StallDetector {
 
  private:
   std::optional<TimePoint> stall_time_;
-  uint64_t acknowledged_bytes_ = 0;
+  uint64_t transferred_bytes_ = 0;
 };
 
 }  // namespace banyan::net

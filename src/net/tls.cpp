@@ -177,6 +177,7 @@ std::optional<size_t> TlsSession::decrypt_bytes(ByteSpan& input, std::span<uint8
 }
 
 bool TlsSession::encrypt_bytes(ByteSpan plaintext, std::vector<uint8_t>& output) {
+  if (++record_count_ % kRecordsPerKey == 0) SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED);
   output_ = &output;
   size_t size = 0;
   const int result = SSL_write_ex(ssl_, plaintext.data(), plaintext.size(), &size);

@@ -14,6 +14,8 @@
 namespace banyan::net {
 
 inline constexpr size_t kMaxTlsPlaintextBytes = 16384;
+// Well below AES-GCM's limit of records per key. OpenSSL does not update keys by itself.
+inline constexpr uint64_t kRecordsPerKey = uint64_t{1} << 18;
 
 // Thread-safe. Initializes OpenSSL on first use, so that a daemon spawns its children before that.
 class TlsContext {
@@ -59,6 +61,7 @@ class TlsSession {
   const TlsContext& context_;
   std::vector<uint8_t> identity_;
   SSL* ssl_ = nullptr;
+  uint64_t record_count_ = 0;
   // Set during a call, for the BIO.
   ByteSpan input_;
   std::vector<uint8_t>* output_ = nullptr;

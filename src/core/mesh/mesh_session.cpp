@@ -19,6 +19,8 @@ constexpr Duration kSlowProbeInterval = 3s;
 constexpr uint32_t kFastProbeRoundCount = 6;
 constexpr uint32_t kRelaysPerRound = 2;
 
+// For a handshake that the transport neither completes nor fails. Longer than any pause.
+constexpr Duration kConnectTimeout = 10s;
 constexpr Duration kBackoffUnit = 50ms;
 constexpr uint32_t kMaxBackoffExponent = 6;
 // A peer that refuses connections is usually declared dead before this many failures.
@@ -30,6 +32,7 @@ MeshSession::MeshSession(Scheduler& scheduler, Carrier& carrier, NodeIndex peer,
     : carrier_(carrier),
       peer_(peer),
       channel_(channel),
+      connect_timer_(scheduler),
       backoff_timer_(scheduler),
       probe_timer_(scheduler),
       acknowledgement_timer_(scheduler) {}
@@ -43,11 +46,17 @@ void MeshSession::send_frame(Frame frame) {
 }
 
 LinkId MeshSession::ensure_link() {
-  if (link_ == 0 && !backoff_timer_.is_pending()) link_ = carrier_.open_link(*this);
+  if (link_ != 0 || backoff_timer_.is_pending()) return link_;
+  link_ = carrier_.open_link(*this);
+  connect_timer_.start(kConnectTimeout, [this] {
+    carrier_.close_link(link_);
+    handle_link_closed(link_, CloseReason::kUnreachable);
+  });
   return link_;
 }
 
 void MeshSession::handle_link_connected() {
+  connect_timer_.cancel();
   is_link_connected_ = true;
   needs_relay_ = false;
   if (sent_count_ == acknowledged_count_) return activate_route({.link = link_});
@@ -70,6 +79,7 @@ void MeshSession::handle_link_accepted(LinkId link) {
 void MeshSession::handle_link_closed(LinkId link, CloseReason reason) {
   if (link == accepted_link_) accepted_link_ = 0;
   if (link != link_) return;
+  connect_timer_.cancel();
   link_ = 0;
   is_link_connected_ = false;
   if (route_ && route_->is_direct()) route_.reset();
@@ -124,7 +134,9 @@ void MeshSession::handle_answer(MeshRoute route, const wire::MeshProbeAnswer& an
   release_frames(answer.received_count());
   if (answer.route_generation() != route_generation_) return;
   has_progress_ = true;
-  if (!route_ || acknowledged_count_ < answer.sent_count()) {
+  const bool has_loss = acknowledged_count_ < answer.sent_count();
+  // The answer to an earlier probe says nothing about the frames that followed that probe.
+  if (has_loss || (!route_ && answer.sent_count() == sent_count_)) {
     activate_route(is_link_connected_ ? MeshRoute{.link = link_} : route);
   }
 }

@@ -82,6 +82,7 @@ class MeshSession {
   bool is_link_connected_ = false;
   bool needs_relay_ = false;
   uint32_t link_failure_count_ = 0;
+  Timer connect_timer_;
   Timer backoff_timer_;
 
   std::deque<Frame> retained_frames_;  // numbered from acknowledged_count_

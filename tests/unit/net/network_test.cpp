@@ -1,11 +1,13 @@
 #include <sys/resource.h>
 
 #include <asio/write.hpp>
+#include <deque>
 #include <thread>
 
 #include "net/host_resolver.hpp"
 #include "net/listener.hpp"
 #include "network_fixture.hpp"
+#include "os/resources.hpp"
 
 namespace banyan::test {
 namespace {
@@ -16,6 +18,8 @@ using testing::ThrowsMessage;
 
 class NetworkTest : public NetworkFixture {
  protected:
+  NetworkTest() { os::raise_descriptor_limit(); }
+
   tcp::socket connect_stranger(ByteSpan bytes) {
     tcp::socket socket(context_);
     socket.connect({asio::ip::address_v4::loopback(), server_.network.get_endpoint().port});
@@ -119,10 +123,6 @@ TEST_F(NetworkTest, SkipsWrongAddressesAndRemembersTheRightOne) {
 }
 
 TEST_F(NetworkTest, StrangersAreBoundedAndDoNotLockPeersOut) {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
   const net::Preamble preamble{.service = static_cast<uint8_t>(net::Service::kMesh),
                                .incarnation = 2};
   const std::string junk(200, 'x');
@@ -215,6 +215,23 @@ TEST_F(NetworkTest, ConstructorNamesTheCauseOfAFailure) {
   EXPECT_THAT(create_network, ThrowsMessage<std::runtime_error>(HasSubstr("missing0")));
   options.interface = "127.0.0.0/33";
   EXPECT_THAT(create_network, ThrowsMessage<std::runtime_error>(HasSubstr("CIDR")));
+}
+
+TEST_F(NetworkTest, ProcessesShareAPortRangeUntilItIsFull) {
+  auto options = make_options(3);
+  options.last_port = server_.network.get_endpoint().port;
+  options.first_port = options.last_port - 200;
+  std::deque<net::Network> networks;
+  const auto fill_range = [&] {
+    for (int index = 0; index < 1000; ++index) networks.emplace_back(context_, context_, options);
+  };
+  EXPECT_THAT(fill_range,
+              ThrowsMessage<std::runtime_error>(HasSubstr("no free port in the port range")));
+  EXPECT_GT(networks.size(), 1);
+  for (const auto& network : networks) {
+    EXPECT_THAT(network.get_endpoint().port,
+                testing::AllOf(testing::Ge(options.first_port), testing::Lt(options.last_port)));
+  }
 }
 
 TEST_F(NetworkTest, ResolvedEndpointIsConnectable) {

@@ -1,0 +1,85 @@
+// Socket filters on this process's own loopback sockets stand in for a network that drops packets.
+#include <linux/filter.h>
+
+#include <asio/ip/tcp.hpp>
+
+#include "network_fixture.hpp"
+
+namespace banyan::test {
+namespace {
+
+using asio::ip::make_address;
+using asio::ip::tcp;
+using UnreachablePeerTest = NetworkFixture;
+
+void drop_incoming_packets(int descriptor) {
+  sock_filter instruction = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog program{1, &instruction};
+  ASSERT_EQ(setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
+}
+
+void drop_incoming_packets(const Peer& peer) {
+  for (int descriptor = 0; descriptor < 1024; ++descriptor) {
+    tcp::endpoint endpoint;
+    socklen_t size = endpoint.capacity();
+    if (getsockname(descriptor, endpoint.data(), &size) == 0 &&
+        endpoint.data()->sa_family == AF_INET &&
+        endpoint.port() == peer.network.get_endpoint().port) {
+      drop_incoming_packets(descriptor);
+    }
+  }
+}
+
+TEST_F(UnreachablePeerTest, SilenceClosesActiveLinksButNotIdleOrLaunchLinks) {
+  Peer client(context_, make_options(1));
+  Peer server(context_, make_options(2));
+  Peer launcher(context_, make_options(3), net::Service::kLaunch);
+  const LinkId active_link = client.open_link(server);
+  const LinkId idle_link = client.open_link(server);
+  ASSERT_TRUE(transfer_frame(client, active_link, server));
+  ASSERT_TRUE(transfer_frame(client, idle_link, server));
+
+  drop_incoming_packets(server);
+  client.transport.send_frame(active_link, make_test_frame(1, 1));
+  const LinkId new_link = client.open_link(server);
+  launcher.open_link(server);
+  context_.run_for(1400ms);
+  EXPECT_TRUE(client.close_reasons.empty());
+  context_.run_for(1800ms);
+  EXPECT_EQ(client.close_reasons,
+            (std::map<LinkId, CloseReason>{{active_link, CloseReason::kUnreachable},
+                                           {new_link, CloseReason::kUnreachable}}));
+  EXPECT_TRUE(launcher.close_reasons.empty());
+}
+
+TEST_F(UnreachablePeerTest, SilenceAfterTheClientHelloIsDetected) {
+  Peer client(context_, make_options(1));
+  tcp::acceptor acceptor(context_, {make_address("127.0.0.1"), 0});
+  const LinkId link = client.transport.open_link(
+      net::make_endpoint({make_address("127.0.0.1")}, acceptor.local_endpoint().port()), 2);
+  tcp::socket socket = acceptor.accept();
+  context_.run_for(300ms);
+  drop_incoming_packets(socket.native_handle());
+  EXPECT_EQ(wait_until_closed(client, link), CloseReason::kUnreachable);
+}
+
+TEST_F(UnreachablePeerTest, RefusalBesideASilentAddressCountsOnlyFromTheVerifiedAddress) {
+  Peer client(context_, make_options(1));
+  Peer new_client(context_, make_options(3));
+  std::optional<Peer> server(std::in_place, context_, make_options(2));
+  const uint16_t port = server->network.get_endpoint().port;
+  tcp::acceptor silent_acceptor(context_, {make_address("127.0.0.2"), port});
+  drop_incoming_packets(silent_acceptor.native_handle());
+  const Endpoint endpoint =
+      net::make_endpoint({make_address("127.0.0.2"), make_address("127.0.0.1")}, port);
+  ASSERT_TRUE(transfer_frame(client, client.transport.open_link(endpoint, 2), *server));
+
+  server.reset();
+  EXPECT_EQ(wait_until_closed(client, client.transport.open_link(endpoint, 2)),
+            CloseReason::kRefused);
+  EXPECT_EQ(wait_until_closed(new_client, new_client.transport.open_link(endpoint, 2)),
+            CloseReason::kUnreachable);
+}
+
+}  // namespace
+}  // namespace banyan::test

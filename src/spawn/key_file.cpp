@@ -2,14 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <openssl/sha.h>
 #include <sys/stat.h>
 
 #include <stdexcept>
 #include <system_error>
 
 #include "os/io.hpp"
-#include "wire/bytes.hpp"
 
 namespace banyan::spawn {
 
@@ -37,11 +35,7 @@ std::vector<uint8_t> read_key_file(const std::string& path) {
     throw make_error(fmt::format("too short: {} bytes, but at least {} are required",
                                  contents.size(), kMinKeyFileSize));
   }
-  std::vector<uint8_t> key(SHA256_DIGEST_LENGTH);
-  if (SHA256(as_byte_span(contents).data(), contents.size(), key.data()) == nullptr) {
-    throw make_error("cannot compute SHA-256");
-  }
-  return key;
+  return {contents.begin(), contents.end()};
 }
 
 }  // namespace banyan::spawn

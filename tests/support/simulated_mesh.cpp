@@ -99,12 +99,11 @@ class SimulatedMeshCluster::Member : public PausableScheduler, public Mesh {
 
 SimulatedMeshCluster::SimulatedMeshCluster(const Options& options)
     : options_(options), random_(options.seed) {
-  auto table = std::make_shared<NodeTable>();
-  table->radix = options.radix;
+  std::vector<NodeEntry> entries;
   for (NodeIndex node = 0; node < options.node_count; ++node) {
-    table->nodes.push_back(
-        {.incarnation = node + 1, .machine_index = node / options.nodes_per_machine});
+    entries.push_back({.incarnation = node + 1, .machine_index = node / options.nodes_per_machine});
   }
+  const auto table = std::make_shared<NodeTable>(options.radix, NodeEntry{}, entries);
   for (NodeIndex node = 0; node < options.node_count; ++node) {
     members_.push_back(std::make_unique<Member>(*this, table, node));
   }

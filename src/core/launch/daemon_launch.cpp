@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "core/launch/node_table_encoding.hpp"
-
 namespace banyan {
 
 DaemonLaunch::DaemonLaunch(LaunchPorts ports, const NodeEntry& self, const wire::TicketT& ticket,
@@ -89,14 +87,13 @@ void DaemonLaunch::handle_callback_reply(const Frame& frame) {
 }
 
 void DaemonLaunch::handle_commit(const Frame& frame) {
-  auto table = decode_node_table(frame);
+  const auto table = NodeTable::from_frame(frame);
   if (!table) return fail_launch("the parent daemon sent a malformed frame");
-  const auto entry = std::ranges::find(table->nodes, incarnation_, &NodeEntry::incarnation);
-  if (entry == table->nodes.end()) return fail_launch("this daemon is not in the node table");
-  const auto self = static_cast<NodeIndex>(entry - table->nodes.begin());
+  const auto self = table->find_node(incarnation_);
+  if (!self) return fail_launch("this daemon is not in the node table");
   commit_subtree(frame);
   close_parent_link();
-  callbacks_.on_committed(std::move(table), self);
+  callbacks_.on_committed(std::make_shared<NodeTable>(*table), *self);
 }
 
 void DaemonLaunch::send_progress(const IndexSet& returned_slots) {

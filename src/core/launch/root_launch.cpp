@@ -6,7 +6,6 @@
 #include <unordered_set>
 
 #include "core/launch/host_name.hpp"
-#include "core/launch/node_table_encoding.hpp"
 
 namespace banyan {
 namespace {
@@ -55,18 +54,17 @@ void RootLaunch::on_subtree_failed(SlotIndex slot, const std::string& cause) {
 
 void RootLaunch::commit_table() {
   timeout_timer_.cancel();
-  auto table = std::make_shared<NodeTable>();
-  table->radix = get_options().radix;
-  table->root = self_;
+  std::vector<NodeEntry> nodes;
   std::unordered_map<std::string_view, uint32_t> machine_indexes;
   for (auto& [slot, entry] : std::exchange(entries_, {})) {
     const std::string_view machine = strip_user_name(get_host(slot));
     entry.machine_index =
         machine_indexes.try_emplace(machine, machine_indexes.size()).first->second;
-    table->nodes.push_back(std::move(entry));
+    nodes.push_back(std::move(entry));
     node_slots_.push_back(slot);
   }
-  commit_subtree(encode_node_table(*table));
+  auto table = std::make_shared<NodeTable>(get_options().radix, self_, nodes);
+  commit_subtree(table->get_frame());
   callbacks_.on_committed(std::move(table), kRootNode);
 }
 

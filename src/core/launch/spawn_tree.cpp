@@ -14,6 +14,7 @@ constexpr uint32_t kUnresponsiveTickCount = 3;
 
 SpawnTree::SpawnTree(LaunchPorts ports, const NodeEntry& self, const wire::TicketT& ticket)
     : ports_(ports),
+      own_name_(ticket.host.empty() ? "the launch host" : "host " + ticket.host),
       child_ticket_(ticket),
       spawn_queue_(std::make_unique<SpawnQueue>(ports.scheduler, get_options(),
                                                 [this](SlotIndex slot) { start_child(slot); })),
@@ -83,7 +84,8 @@ void SpawnTree::on_frame(LinkId link, const Frame& frame) {
 void SpawnTree::on_link_closed(LinkId link, CloseReason /*reason*/, const std::string& detail) {
   const auto entry = children_.extract(link);
   if (!entry || !is_preparing()) return;
-  fail_subtree(entry.mapped().subtree.first, "lost the connection to the daemon: " + detail);
+  fail_subtree(entry.mapped().subtree.first,
+               fmt::format("lost the connection between the daemon and {}: {}", own_name_, detail));
 }
 
 void SpawnTree::start_child(SlotIndex slot) {
@@ -145,8 +147,9 @@ void SpawnTree::run_tick() {
   const Frame heartbeat = make_frame(wire::LaunchHeartbeatT{});
   for (auto& [link, child] : children_) {
     if (++child.silent_tick_count > kMaxSilentLaunchTicks) {
-      return fail_subtree(child.subtree.first, fmt::format("the daemon has not responded for {} s",
-                                                           kLaunchSilenceTimeout.count()));
+      return fail_subtree(child.subtree.first,
+                          fmt::format("the daemon has not responded to {} for {} s", own_name_,
+                                      kLaunchSilenceTimeout.count()));
     }
     ports_.transport.send_frame(link, heartbeat);
   }

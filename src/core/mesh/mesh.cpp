@@ -6,7 +6,7 @@ Mesh::Mesh(Scheduler& scheduler, std::shared_ptr<const NodeTable> table, NodeInd
     : scheduler_(scheduler),
       table_(std::move(table)),
       self_(self),
-      control_tree_(table_->get_node_count(), table_->radix),
+      control_tree_(table_->get_node_count(), table_->get_radix()),
       data_tree_(control_tree_) {
   update_control_children();
 }
@@ -34,8 +34,8 @@ void Mesh::install_view(const View& view) {
   const IndexSet newly_dead_nodes = view.dead_nodes - view_.dead_nodes;
   view_ = view;
   control_tree_ =
-      Tree(table_->get_node_count(), table_->radix, view.dead_nodes, view.bypassed_nodes);
-  data_tree_ = Tree(table_->get_node_count(), table_->radix, view.dead_nodes);
+      Tree(table_->get_node_count(), table_->get_radix(), view.dead_nodes, view.bypassed_nodes);
+  data_tree_ = Tree(table_->get_node_count(), table_->get_radix(), view.dead_nodes);
   update_control_children();
   for (const auto& observer : view_observers_) observer(newly_dead_nodes);
 }

@@ -22,7 +22,8 @@ Router::Router(Mesh& mesh, PacketHandler handler)
     : mesh_(mesh),
       handler_(std::move(handler)),
       link_window_(get_link_window(
-          std::min(mesh.get_node_table().radix, mesh.get_node_table().get_node_count()) + 1)) {
+          std::min(mesh.get_node_table().get_radix(), mesh.get_node_table().get_node_count()) +
+          1)) {
   mesh.get_dispatcher().add_handler<wire::PacketBatch>(
       [this](const Sender& sender, const wire::PacketBatch& batch, const Frame& frame) {
         handle_batch(sender.node, batch, frame.payload);

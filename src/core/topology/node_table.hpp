@@ -1,10 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <span>
 #include <vector>
 
 #include "core/base/transport.hpp"
 #include "core/base/types.hpp"
+#include "wire/node_table_generated.h"
 
 namespace banyan {
 
@@ -15,18 +18,34 @@ struct NodeEntry {
   uint32_t machine_index = 0;
 };
 
-// The result of the launch's commit phase: identical on every daemon, and immutable.
-struct NodeTable {
-  uint32_t radix = 0;
-  NodeEntry root;
-  std::vector<NodeEntry> nodes;
+// The result of the launch's commit phase: identical on every daemon, and immutable. It is read in
+// its wire encoding: 10 bytes per node, plus the addresses once per run of nodes on one machine.
+class NodeTable {
+ public:
+  NodeTable(uint32_t radix, const NodeEntry& root, const std::vector<NodeEntry>& nodes);
+  // Shares the frame's buffer. Returns nullopt if it is not a well-formed wire::NodeColumns.
+  static std::optional<NodeTable> from_frame(const Frame& frame);
+  const Frame& get_frame() const { return frame_; }
 
-  uint32_t get_radix() const { return radix; }
-  uint32_t get_machine_index(NodeIndex node) const { return get_entry(node).machine_index; }
-  uint32_t get_node_count() const { return static_cast<uint32_t>(nodes.size()); }
-  const NodeEntry& get_entry(NodeIndex node) const {
-    return node == kRootNode ? root : nodes.at(node);
-  }
+  uint32_t get_radix() const { return columns_->radix(); }
+  uint32_t get_node_count() const { return node_count_; }
+  // Both accept kRootNode, and throw std::out_of_range for any other index past the last node.
+  NodeEntry get_entry(NodeIndex node) const;
+  uint32_t get_machine_index(NodeIndex node) const;
+  // Linear in the node count. Does not find the root.
+  std::optional<NodeIndex> find_node(uint64_t incarnation) const;
+
+ private:
+  explicit NodeTable(Frame frame);
+
+  bool is_consistent() const;
+  uint32_t get_entry_index(NodeIndex node) const;
+  size_t find_run_index(uint32_t entry_index) const;
+
+  Frame frame_;
+  const wire::NodeColumns* columns_;
+  std::span<const wire::MachineRun> runs_;
+  uint32_t node_count_;
 };
 
 }  // namespace banyan

@@ -1,0 +1,101 @@
+#include "core/topology/node_table.hpp"
+
+#include <algorithm>
+#include <stdexcept>
+
+namespace banyan {
+namespace {
+
+bool is_same_machine(const NodeEntry& left, const NodeEntry& right) {
+  return left.machine_index == right.machine_index &&
+         std::ranges::equal(left.endpoint.addresses, right.endpoint.addresses,
+                            [](const wire::IpAddress& first, const wire::IpAddress& second) {
+                              return first.high() == second.high() && first.low() == second.low();
+                            });
+}
+
+Frame encode_columns(uint32_t radix, const NodeEntry& root, const std::vector<NodeEntry>& nodes) {
+  wire::NodeColumnsT columns{.radix = radix};
+  const NodeEntry* previous_entry = nullptr;
+  const auto append_entry = [&](const NodeEntry& entry) {
+    columns.incarnations.push_back(entry.incarnation);
+    columns.ports.push_back(entry.endpoint.port);
+    if (previous_entry != nullptr && is_same_machine(*previous_entry, entry)) {
+      columns.runs.pop_back();
+    } else {
+      std::ranges::copy(entry.endpoint.addresses, std::back_inserter(columns.addresses));
+    }
+    columns.runs.emplace_back(columns.ports.size(), columns.addresses.size(), entry.machine_index);
+    previous_entry = &entry;
+  };
+  std::ranges::for_each(nodes, append_entry);
+  append_entry(root);
+  return make_frame(columns);
+}
+
+}  // namespace
+
+NodeTable::NodeTable(uint32_t radix, const NodeEntry& root, const std::vector<NodeEntry>& nodes)
+    : NodeTable(encode_columns(radix, root, nodes)) {}
+
+NodeTable::NodeTable(Frame frame)
+    : frame_(std::move(frame)),
+      columns_(flatbuffers::GetRoot<wire::NodeColumns>(frame_.header.data())),
+      runs_(reinterpret_cast<const wire::MachineRun*>(columns_->runs()->Data()),
+            columns_->runs()->size()),
+      node_count_(columns_->ports()->size() - 1) {}
+
+std::optional<NodeTable> NodeTable::from_frame(const Frame& frame) {
+  if (get_header<wire::NodeColumns>(frame) == nullptr) return std::nullopt;
+  NodeTable table(frame);
+  if (!table.is_consistent()) return std::nullopt;
+  return table;
+}
+
+NodeEntry NodeTable::get_entry(NodeIndex node) const {
+  const uint32_t entry_index = get_entry_index(node);
+  const size_t run_index = find_run_index(entry_index);
+  NodeEntry entry{.incarnation = columns_->incarnations()->Get(entry_index),
+                  .machine_index = runs_[run_index].machine_index()};
+  entry.endpoint.port = columns_->ports()->Get(entry_index);
+  const uint32_t first_address = run_index == 0 ? 0 : runs_[run_index - 1].address_end();
+  for (uint32_t index = first_address; index < runs_[run_index].address_end(); ++index) {
+    entry.endpoint.addresses.push_back(*columns_->addresses()->Get(index));
+  }
+  return entry;
+}
+
+uint32_t NodeTable::get_machine_index(NodeIndex node) const {
+  return runs_[find_run_index(get_entry_index(node))].machine_index();
+}
+
+std::optional<NodeIndex> NodeTable::find_node(uint64_t incarnation) const {
+  const std::span incarnations(columns_->incarnations()->data(), node_count_);
+  const auto entry = std::ranges::find(incarnations, incarnation);
+  if (entry == incarnations.end()) return std::nullopt;
+  return entry - incarnations.begin();
+}
+
+bool NodeTable::is_consistent() const {
+  const auto is_decreasing = [](const wire::MachineRun& run, const wire::MachineRun& next_run) {
+    return next_run.entry_end() < run.entry_end() || next_run.address_end() < run.address_end();
+  };
+  const uint32_t entry_count = columns_->ports()->size();
+  return entry_count != 0 && columns_->incarnations()->size() == entry_count && !runs_.empty() &&
+         runs_.back().entry_end() == entry_count &&
+         runs_.back().address_end() == columns_->addresses()->size() &&
+         std::ranges::adjacent_find(runs_, is_decreasing) == runs_.end();
+}
+
+uint32_t NodeTable::get_entry_index(NodeIndex node) const {
+  if (node == kRootNode) return node_count_;
+  if (node >= node_count_) throw std::out_of_range("node index is past the end of the node table");
+  return node;
+}
+
+size_t NodeTable::find_run_index(uint32_t entry_index) const {
+  return std::ranges::upper_bound(runs_, entry_index, {}, &wire::MachineRun::entry_end) -
+         runs_.begin();
+}
+
+}  // namespace banyan

@@ -1,0 +1,360 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "core/launch/daemon_launch.hpp"
+#include "core/launch/root_launch.hpp"
+#include "support/simulated_spawner.hpp"
+
+namespace banyan::test {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::EndsWith;
+using testing::HasSubstr;
+
+constexpr ProcessIndex kRootProcess = 0;
+
+// The root or a daemon. Like a real one, it exits when its launch fails.
+struct LaunchProcess {
+  LaunchProcess(SimulatedHosts& hosts, SimulatedProcess& simulated_process)
+      : process(simulated_process), spawner(hosts, simulated_process) {}
+
+  LaunchPorts get_ports() {
+    return {process, process.get_transport(SimulatedService::kLaunch), spawner};
+  }
+
+  LaunchCallbacks make_callbacks() {
+    return {[this] { has_called_back = true; },
+            [this](std::shared_ptr<const NodeTable> table, NodeIndex self) {
+              EXPECT_FALSE(node);
+              EXPECT_EQ(table->get_entry(self).incarnation, process.get_incarnation());
+              node = self;
+              commit_latency = process.get_time() - start_time;
+              if (self == kRootNode) root_table = std::move(table);
+            },
+            [this](const std::string& reason) {
+              EXPECT_FALSE(node);
+              failures.push_back(reason);
+              process.crash();
+            }};
+  }
+
+  SimulatedProcess& process;
+  SimulatedSpawner spawner;
+  std::unique_ptr<SpawnTree> launch;
+  TimePoint start_time = process.get_time();
+  SlotIndex slot = kRootNode;
+  bool has_called_back = false;
+  std::optional<NodeIndex> node;
+  Duration commit_latency{};
+  std::shared_ptr<const NodeTable> root_table;
+  std::vector<std::string> failures;
+};
+
+struct Cluster {
+  // By default spawns follow the serial model: 50 ms each, one at a time.
+  explicit Cluster(uint32_t node_count, uint64_t seed = 1, NetworkConditions conditions = {})
+      : network(seed, conditions) {
+    for (uint32_t slot = 0; slot < node_count; ++slot)
+      spec.hosts.push_back(fmt::format("n{}", slot));
+    spec.launch_timeout_ms = 3'600'000;
+    spec.options = std::make_unique<wire::TreeOptionsT>();
+    set_spawn_model(50ms, 1);
+    hosts.run_daemon = [this](SimulatedProcess& process, const wire::TicketT& ticket) {
+      LaunchProcess& daemon = processes.emplace_back(hosts, process);
+      daemon.slot = ticket.slot;
+      daemon.launch = std::make_unique<DaemonLaunch>(daemon.get_ports(), process.get_node_entry(),
+                                                     ticket, daemon.make_callbacks());
+    };
+    hosts.choose_behavior = [this](ProcessIndex, const wire::TicketT& ticket) {
+      EXPECT_EQ(ticket.host, spec.hosts.at(ticket.slot));
+      return behaviors.contains(ticket.slot) ? behaviors.at(ticket.slot) : default_behavior;
+    };
+  }
+
+  void set_spawn_model(Duration delay, uint32_t concurrency) const {
+    spec.options->spawn_delay_us = delay.count();
+    spec.options->spawn_concurrency = concurrency;
+  }
+
+  void use_ssh() {
+    set_spawn_model(0ms, 0);
+    spec.options->spawn_method = wire::SpawnMethod::Ssh;
+    default_behavior.latency = 50ms;
+  }
+
+  void launch_and_run_for(Duration duration) {
+    LaunchProcess& root = processes.emplace_back(hosts, network.add_process());
+    root.launch =
+        std::make_unique<RootLaunch>(root.get_ports(), root.process.get_node_entry(), spec,
+                                     std::vector<uint8_t>{1}, root.make_callbacks());
+    network.run_for(duration);
+  }
+
+  LaunchProcess& get_root() { return processes.front(); }
+  SimulatedProcess& get_daemon(SlotIndex slot) {
+    return processes
+        .at(std::ranges::find(processes, slot, &LaunchProcess::slot) - processes.begin())
+        .process;
+  }
+  size_t count_live_processes() const {
+    return std::ranges::count_if(processes,
+                                 [](const auto& entry) { return entry.process.is_alive(); });
+  }
+
+  // Exactly one daemon per host is alive, in host order, and no launch link is open.
+  void expect_committed() {
+    ASSERT_THAT(get_root().failures, ElementsAre());
+    ASSERT_TRUE(get_root().root_table);
+    EXPECT_EQ(get_root().root_table->get_node_count(), spec.hosts.size());
+    EXPECT_EQ(count_live_processes(), spec.hosts.size() + 1);
+    for (const LaunchProcess& entry : processes) {
+      if (!entry.process.is_alive()) continue;
+      ASSERT_EQ(entry.node, entry.slot);
+      ASSERT_EQ(entry.process.get_open_link_count(), 0U);
+    }
+  }
+
+  void expect_failed(const testing::Matcher<std::string>& reason) {
+    EXPECT_THAT(get_root().failures, ElementsAre(reason));
+    EXPECT_EQ(count_live_processes(), 0U);
+  }
+
+  SimulatedNetwork network;
+  SimulatedHosts hosts{network};
+  wire::TreeSpecT spec;
+  SpawnBehavior default_behavior;
+  std::map<SlotIndex, SpawnBehavior> behaviors;
+  std::deque<LaunchProcess> processes;
+};
+
+constexpr NetworkConditions kZeroLatency{.delay = 0us, .jitter = 0us};
+const SpawnBehavior kHungSpawn{.process_count = 0};
+
+TEST(LaunchSchedule, SerialSpawnsDoubleTheProcessCountEveryDelay) {
+  for (const uint32_t node_count : {1, 2, 3, 4, 7, 8, 100, 255, 256, 2000}) {
+    Cluster cluster(node_count, 1, kZeroLatency);
+    cluster.launch_and_run_for(1s);
+    cluster.expect_committed();
+    EXPECT_EQ(cluster.get_root().commit_latency, 50ms * std::bit_width(node_count)) << node_count;
+  }
+}
+
+TEST(LaunchSchedule, LaunchesTheMaximumNodeCount) {
+  Cluster cluster(kMaxNodeCount, 1, kZeroLatency);
+  cluster.launch_and_run_for(1s);
+  cluster.expect_committed();
+  EXPECT_EQ(cluster.get_root().commit_latency, 15 * 50ms);
+}
+
+TEST(LaunchSchedule, OverlappingDelaysTakeTwoRounds) {
+  for (const uint32_t concurrency : {0, 64, 100'000}) {
+    Cluster cluster(2000, 1, kZeroLatency);
+    cluster.set_spawn_model(50ms, concurrency);
+    cluster.launch_and_run_for(1s);
+    cluster.expect_committed();
+    EXPECT_EQ(cluster.get_root().commit_latency, 2 * 50ms);
+    EXPECT_LE(cluster.get_root().process.get_counters().links_accepted, 128U);
+  }
+}
+
+TEST(LaunchSchedule, SshLatencyTakesTwoRounds) {
+  Cluster cluster(2000, 1, kZeroLatency);
+  cluster.use_ssh();
+  cluster.launch_and_run_for(1s);
+  cluster.expect_committed();
+  EXPECT_EQ(cluster.get_root().commit_latency, 2 * 50ms);
+}
+
+TEST(LaunchSchedule, ParentDoesNotWaitForCallbacksBetweenDelayedSpawns) {
+  Cluster cluster(15, 1, {.delay = 4ms});
+  std::vector<Duration> spawn_times;
+  cluster.hosts.choose_behavior = [&](ProcessIndex parent, const wire::TicketT&) {
+    const LaunchProcess& root = cluster.get_root();
+    if (parent == kRootProcess) spawn_times.push_back(root.process.get_time() - root.start_time);
+    return SpawnBehavior{};
+  };
+  cluster.launch_and_run_for(1s);
+  EXPECT_THAT(spawn_times, ElementsAre(50ms, 100ms, 150ms, 200ms));
+}
+
+TEST(LaunchSchedule, SlowHostDoesNotDelayTheSlotsReservedForIt) {
+  Cluster cluster(255, 1, kZeroLatency);
+  cluster.behaviors[127].latency = 2s;  // the root's first child
+  cluster.launch_and_run_for(3s);
+  cluster.expect_committed();
+  EXPECT_EQ(cluster.get_root().commit_latency, 50ms + 2s);
+}
+
+TEST(LaunchSchedule, HungHostDoesNotBlockItsSiblings) {
+  Cluster cluster(31);
+  cluster.set_spawn_model(0ms, 1);
+  cluster.behaviors[15] = kHungSpawn;
+  cluster.launch_and_run_for(2s);
+  EXPECT_EQ(cluster.count_live_processes(), 1U + 30U);
+}
+
+TEST(Launch, NodesOfOneHostShareAMachineIndex) {
+  Cluster cluster(4);
+  cluster.spec.hosts = {"a", "a", "b", "user@a"};
+  cluster.launch_and_run_for(1s);
+  cluster.expect_committed();
+  std::vector<uint32_t> machine_indexes;
+  for (NodeIndex node = 0; node < 4; ++node) {
+    machine_indexes.push_back(cluster.get_root().root_table->get_machine_index(node));
+  }
+  EXPECT_THAT(machine_indexes, ElementsAre(0, 0, 1, 0));
+}
+
+TEST(Launch, DoubledSpawnsAreDismissedWithoutAStarterFailure) {
+  Cluster cluster(50);
+  cluster.default_behavior.process_count = 2;
+  cluster.launch_and_run_for(1s);
+  cluster.expect_committed();
+  EXPECT_EQ(std::ranges::count(cluster.processes, true, &LaunchProcess::has_called_back), 100);
+}
+
+TEST(Launch, RefusedSpawnNamesTheHostAndCause) {
+  for (SlotIndex slot = 0; slot < 20; ++slot) {
+    for (const bool is_ssh : {false, true}) {
+      Cluster cluster(20);
+      if (is_ssh) cluster.spec.options->spawn_method = wire::SpawnMethod::Ssh;
+      cluster.behaviors[slot] = {.process_count = 0, .failure = "no route"};
+      cluster.launch_and_run_for(2s);
+      cluster.expect_failed(
+          fmt::format("launch failed on host n{}: cannot start the daemon: no route", slot));
+    }
+  }
+}
+
+TEST(Launch, SshFallsBackToTheRoot) {
+  // With process_count 1, ssh reports a failure although it has started the daemon.
+  for (const uint32_t process_count : {0, 1}) {
+    Cluster cluster(300);
+    cluster.use_ssh();
+    cluster.hosts.choose_behavior = [&](ProcessIndex parent, const wire::TicketT&) {
+      return parent == kRootProcess ? SpawnBehavior{50ms}
+                                    : SpawnBehavior{20ms, process_count, "denied"};
+    };
+    cluster.launch_and_run_for(1s);
+    cluster.expect_committed();
+    EXPECT_EQ(cluster.get_root().process.get_counters().links_accepted, 300U);
+  }
+}
+
+TEST(Launch, TimeoutNamesOnlyTheHungHosts) {
+  Cluster cluster(63);
+  cluster.spec.launch_timeout_ms = 2000;
+  cluster.behaviors[31] = cluster.behaviors[20] = kHungSpawn;
+  cluster.launch_and_run_for(2100ms);
+  cluster.expect_failed(AllOf(HasSubstr("timed out after 2 s"), HasSubstr("61 of 63"),
+                              EndsWith("from hosts n20, n31")));
+}
+
+TEST(Launch, TimeoutNamesAFrozenInteriorDaemon) {
+  Cluster cluster(63);
+  cluster.spec.launch_timeout_ms = 3000;
+  cluster.launch_and_run_for(180ms);
+  cluster.get_daemon(47).lose_machine();  // the first child of the root's first child
+  cluster.network.run_for(30s);
+  cluster.expect_failed(EndsWith("from host n47"));
+}
+
+TEST(Launch, SlowSpawnIsNotASilentDaemon) {
+  Cluster cluster(15);
+  cluster.behaviors[14].latency = 60s;
+  cluster.launch_and_run_for(61s);
+  cluster.expect_committed();
+}
+
+class SeededLaunch : public testing::TestWithParam<uint64_t> {
+ protected:
+  // Runs until a random time before the commit, which one slow host holds back for 20 s.
+  SeededLaunch() {
+    if (GetParam() % 2 == 0) cluster_.use_ssh();
+    for (SlotIndex slot = 0; slot < kNodeCount; ++slot) {
+      cluster_.behaviors[slot] = {network_.draw_duration(slot % 8 == 0 ? 900ms : 40ms),
+                                  network_.draw_integer(10) == 0 ? 2U : 1U};
+    }
+    cluster_.behaviors[0].latency = 20s;
+    cluster_.launch_and_run_for(200ms + network_.draw_duration(300ms));
+  }
+
+  LaunchProcess& choose_started_daemon() {
+    std::vector<LaunchProcess*> daemons;
+    for (LaunchProcess& entry : cluster_.processes) {
+      if (entry.has_called_back && entry.process.is_alive()) daemons.push_back(&entry);
+    }
+    return *daemons.at(network_.draw_integer(daemons.size()));
+  }
+
+  void expect_failure_of(const LaunchProcess& daemon, const std::string& cause) {
+    cluster_.expect_failed(HasSubstr(fmt::format("host n{}: {}", daemon.slot, cause)));
+  }
+
+  static constexpr uint32_t kNodeCount = 100;
+  Cluster cluster_{kNodeCount, GetParam()};
+  SimulatedNetwork& network_ = cluster_.network;
+};
+
+TEST_P(SeededLaunch, CrashedDaemonIsNamed) {
+  LaunchProcess& daemon = choose_started_daemon();
+  daemon.process.crash();
+  network_.run_for(1s);
+  expect_failure_of(daemon, "lost the connection");
+}
+
+TEST_P(SeededLaunch, SilentDaemonIsNamed) {
+  LaunchProcess& daemon = choose_started_daemon();
+  daemon.process.lose_machine();
+  network_.run_for(30s);
+  expect_failure_of(daemon, "the daemon has not responded");
+}
+
+TEST_P(SeededLaunch, IsolatedDaemonIsNamedAndExits) {
+  const LaunchProcess& daemon = choose_started_daemon();
+  network_.isolate_process(daemon.process.get_index());
+  network_.run_for(30s);
+  expect_failure_of(daemon, "the daemon has not responded");
+}
+
+TEST_P(SeededLaunch, ResetLinksFailTheLaunchOnce) {
+  const LaunchProcess& daemon = choose_started_daemon();
+  network_.reset_links(daemon.process.get_index());
+  network_.run_for(30s);
+  // The first report may concern the link to the daemon's parent or to one of its children.
+  cluster_.expect_failed(
+      AllOf(HasSubstr("lost the connection"), HasSubstr(fmt::format("host n{}:", daemon.slot))));
+}
+
+TEST_P(SeededLaunch, DaemonsExitWhenTheRootIsKilled) {
+  cluster_.get_root().process.crash();
+  network_.run_for(1s);
+  EXPECT_EQ(cluster_.count_live_processes(), 0U);
+}
+
+TEST_P(SeededLaunch, DaemonsExitWhenTheRootIsFrozen) {
+  cluster_.get_root().process.pause();
+  network_.run_for(15s);
+  EXPECT_EQ(cluster_.count_live_processes(), 1U);
+}
+
+TEST_P(SeededLaunch, ToleratesPausesAndABlackoutOfThreeSeconds) {
+  cluster_.get_root().process.pause_for(3s);
+  choose_started_daemon().process.pause_for(3s);
+  network_.run_for(4s);
+  network_.block_all();
+  network_.run_for(3s);
+  network_.heal_partitions();
+  network_.run_for(30s);
+  cluster_.expect_committed();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededLaunch, testing::Range<uint64_t>(1, 41));
+
+}  // namespace
+}  // namespace banyan::test

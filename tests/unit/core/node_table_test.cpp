@@ -1,0 +1,76 @@
+#include "core/topology/node_table.hpp"
+
+#include <gtest/gtest.h>
+
+#include "wire/launch_generated.h"
+
+namespace banyan {
+namespace {
+
+NodeEntry make_entry(uint32_t index, uint32_t machine_index) {
+  NodeEntry entry{.incarnation = 1000 + index, .machine_index = machine_index};
+  entry.endpoint.port = 20000 + index;
+  for (uint32_t address = 0; address <= machine_index % 3; ++address) {
+    entry.endpoint.addresses.emplace_back(address, machine_index);
+  }
+  return entry;
+}
+
+std::vector<NodeEntry> make_entries(uint32_t node_count, uint32_t nodes_per_machine) {
+  std::vector<NodeEntry> entries;
+  for (uint32_t node = 0; node < node_count; ++node) {
+    entries.push_back(make_entry(node, node / nodes_per_machine));
+  }
+  return entries;
+}
+
+const NodeEntry kRootEntry = make_entry(9999, 0);
+
+std::vector<uint64_t> get_fields(const NodeEntry& entry) {
+  std::vector<uint64_t> fields{entry.incarnation, entry.machine_index, entry.endpoint.port};
+  for (const auto& address : entry.endpoint.addresses) {
+    fields.insert(fields.end(), {address.high(), address.low()});
+  }
+  return fields;
+}
+
+TEST(NodeTable, EncodingPreservesEveryEntry) {
+  for (const uint32_t nodes_per_machine : {1, 3, 50}) {
+    std::vector<NodeEntry> entries = make_entries(50, nodes_per_machine);
+    entries[7].endpoint.addresses.emplace_back(9, 9);
+    const auto table = NodeTable::from_frame(NodeTable(4, kRootEntry, entries).get_frame()).value();
+    EXPECT_EQ(table.get_radix(), 4U);
+    EXPECT_EQ(table.get_node_count(), 50U);
+    EXPECT_EQ(get_fields(table.get_entry(kRootNode)), get_fields(kRootEntry));
+    for (NodeIndex node = 0; node < 50; ++node) {
+      EXPECT_EQ(get_fields(table.get_entry(node)), get_fields(entries[node]));
+      EXPECT_EQ(table.get_machine_index(node), entries[node].machine_index);
+      EXPECT_EQ(table.find_node(entries[node].incarnation), node);
+    }
+    EXPECT_FALSE(table.find_node(kRootEntry.incarnation));
+    EXPECT_THROW(table.get_entry(50), std::out_of_range);
+  }
+}
+
+TEST(NodeTable, StoresAddressesOncePerMachine) {
+  const NodeTable table(16, kRootEntry, make_entries(2000, 8));
+  EXPECT_LE(get_encoded_size(table.get_frame()), 2000U * 16);
+}
+
+TEST(NodeTable, RejectsInconsistentColumns) {
+  const NodeTable table(2, kRootEntry, make_entries(9, 2));
+  const auto decode_modified = [&](auto modify) {
+    auto columns = unpack_header<wire::NodeColumnsT>(table.get_frame()).value();
+    modify(columns);
+    return NodeTable::from_frame(make_frame(columns));
+  };
+  EXPECT_FALSE(decode_modified([](auto& columns) { columns = {}; }));
+  EXPECT_FALSE(decode_modified([](auto& columns) { columns.ports.pop_back(); }));
+  EXPECT_FALSE(decode_modified([](auto& columns) { columns.runs.pop_back(); }));
+  EXPECT_FALSE(decode_modified([](auto& columns) { columns.addresses.pop_back(); }));
+  EXPECT_FALSE(decode_modified([](auto& columns) { columns.runs[0] = {2, UINT32_MAX, 0}; }));
+  EXPECT_FALSE(NodeTable::from_frame(make_frame(wire::DismissalT{})));
+}
+
+}  // namespace
+}  // namespace banyan

@@ -1,0 +1,278 @@
+#include "core/mesh/reliable_mesh.hpp"
+
+#include <gtest/gtest.h>
+
+#include <cstring>
+
+#include "support/simulated_network.hpp"
+
+namespace banyan::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct TestPayload {
+  uint64_t sequence;
+  uint64_t view_epoch;
+  uint32_t dead_node_count;
+  Channel channel;
+};
+
+// Checks the Mesh contract on every delivery. The root is the last process.
+class Cluster {
+ public:
+  explicit Cluster(uint32_t node_count, uint64_t seed = 1) : network(seed), root(node_count) {
+    for (uint32_t node = 0; node < node_count; ++node)
+      entries.push_back(network.add_process().get_node_entry());
+    const auto table =
+        std::make_shared<NodeTable>(2, network.add_process().get_node_entry(), entries);
+    for (ProcessIndex index = 0; index <= root; ++index) {
+      SimulatedProcess& process = network.get_process(index);
+      auto& mesh = meshes.emplace_back(process, process.get_transport(SimulatedService::kMesh),
+                                       table, get_node(index));
+      mesh.get_dispatcher().add_handler<wire::Endpoint>(
+          [this, index](const Sender& sender, const wire::Endpoint& /*header*/,
+                        const Frame& frame) { check_delivery(index, sender, frame); });
+      mesh.set_fenced_out_handler([this, index] { fenced_out_nodes.insert(index); });
+    }
+  }
+
+  NodeIndex get_node(ProcessIndex index) const { return index == root ? kRootNode : index; }
+
+  void send_frames(ProcessIndex source, ProcessIndex destination, uint64_t frame_count = 1,
+                   Channel channel = Channel::kControl) {
+    const View& view = meshes[source].get_view();
+    Stream& stream = streams_[{get_node(source), get_node(destination), channel}];
+    for (uint64_t index = 0; index < frame_count; ++index) {
+      const TestPayload payload{stream.sent_count++, view.epoch, view.dead_nodes.size(), channel};
+      const ByteSpan bytes(reinterpret_cast<const uint8_t*>(&payload), sizeof payload);
+      meshes[source].send_frame(get_node(destination), channel,
+                                make_frame(wire::EndpointT{}, Bytes::copy_from(bytes)));
+    }
+  }
+
+  uint64_t count_undelivered_frames(const IndexSet& dead_nodes = {}) const {
+    uint64_t frame_count = 0;
+    for (const auto& [key, stream] : streams_) {
+      const auto [source, destination, channel] = key;
+      if (dead_nodes.contains(source) || dead_nodes.contains(destination)) continue;
+      frame_count += stream.sent_count - stream.received_count;
+    }
+    return frame_count;
+  }
+
+  bool deliver_within(Duration duration) {
+    network.run_for(duration);
+    return count_undelivered_frames() == 0;
+  }
+
+  uint64_t sum_counter(uint64_t ProcessCounters::*counter) {
+    uint64_t sum = 0;
+    for (ProcessIndex index = 0; index <= root; ++index) {
+      sum += network.get_process(index).get_counters().*counter;
+    }
+    return sum;
+  }
+
+  SimulatedNetwork network;
+  ProcessIndex root;
+  std::vector<NodeEntry> entries;
+  std::deque<ReliableMesh> meshes;
+  IndexSet fenced_out_nodes;
+
+ private:
+  struct Stream {
+    uint64_t sent_count = 0;
+    uint64_t received_count = 0;
+  };
+
+  void check_delivery(ProcessIndex index, const Sender& sender, const Frame& frame) {
+    TestPayload payload{};
+    ASSERT_EQ(frame.payload.size(), sizeof payload);
+    std::memcpy(&payload, frame.payload.data(), sizeof payload);
+    Stream& stream = streams_[{sender.node, get_node(index), payload.channel}];
+    ASSERT_EQ(payload.sequence, stream.received_count++);
+    EXPECT_EQ(sender.view_epoch, payload.view_epoch);
+    EXPECT_EQ(sender.dead_node_count, payload.dead_node_count);
+    EXPECT_GE(meshes[index].get_view().epoch, payload.view_epoch);
+    EXPECT_FALSE(meshes[index].get_view().dead_nodes.contains(sender.node));
+  }
+
+  std::map<std::tuple<NodeIndex, NodeIndex, Channel>, Stream> streams_;
+};
+
+View make_view(uint64_t epoch, std::initializer_list<uint32_t> dead_nodes) {
+  return {epoch, IndexSet::from_indexes(dead_nodes), {}};
+}
+
+TEST(ReliableMeshTest, FirstFrameWaitsOnlyForTheHandshake) {
+  Cluster cluster(2);
+  cluster.network.get_conditions() = {.delay = 10ms, .jitter = {}};
+  cluster.send_frames(0, 1);
+  cluster.send_frames(1, 0);
+  EXPECT_TRUE(cluster.deliver_within(51ms));
+}
+
+TEST(ReliableMeshTest, RepliesShareTheLinkAndAcknowledgementsAreRare) {
+  Cluster cluster(2);
+  for (uint32_t index = 0; index < 1000; ++index) {
+    cluster.send_frames(index % 2, 1 - index % 2);
+    ASSERT_TRUE(cluster.deliver_within(5ms));
+  }
+  cluster.network.run_for(60s);
+  EXPECT_EQ(cluster.sum_counter(&ProcessCounters::links_opened), 1);
+  EXPECT_LT(cluster.sum_counter(&ProcessCounters::frames_sent), 1060);
+}
+
+TEST(ReliableMeshTest, PauseCausesNoResendAndNoConnection) {
+  Cluster cluster(8);
+  cluster.send_frames(0, 1);
+  ASSERT_TRUE(cluster.deliver_within(10ms));
+  cluster.network.get_process(1).pause_for(3s);
+  cluster.send_frames(0, 1, 100);
+  cluster.send_frames(0, 1, 100, Channel::kBulk);
+  EXPECT_TRUE(cluster.deliver_within(3010ms));
+  cluster.network.run_for(10s);
+  EXPECT_EQ(cluster.meshes[0].get_resent_frame_count(), 0);
+  EXPECT_EQ(cluster.sum_counter(&ProcessCounters::links_opened), 2);
+}
+
+TEST(ReliableMeshTest, ResendsOnlyLostFrames) {
+  Cluster cluster(1);
+  cluster.send_frames(0, cluster.root, 20);
+  ASSERT_TRUE(cluster.deliver_within(10ms));
+  cluster.network.block_all();
+  cluster.send_frames(0, cluster.root, 5);
+  ASSERT_FALSE(cluster.deliver_within(4s));
+  cluster.network.heal_partitions();
+  EXPECT_TRUE(cluster.deliver_within(4s));
+  EXPECT_EQ(cluster.meshes[0].get_resent_frame_count(), 5);
+}
+
+TEST(ReliableMeshTest, DetoursAroundABlockedPathAndReturns) {
+  for (const bool is_one_way : {false, true}) {
+    for (const bool is_first_contact : {false, true}) {
+      SCOPED_TRACE(testing::Message()
+                   << "one way " << is_one_way << ", first " << is_first_contact);
+      Cluster cluster(16);
+      cluster.send_frames(3, cluster.root, is_first_contact ? 0 : 1);
+      cluster.network.run_for(2s);
+      const IndexSet root = IndexSet::from_indexes({cluster.root});
+      cluster.network.block_one_way(IndexSet::from_indexes({3}), root);
+      if (!is_one_way) cluster.network.block_pair(3, cluster.root);
+      cluster.send_frames(3, cluster.root, 10);
+      cluster.send_frames(cluster.root, 3, 10);
+      ASSERT_TRUE(cluster.deliver_within(2500ms));
+
+      const uint64_t resent_count = cluster.meshes[3].get_resent_frame_count();
+      for (int step = 0; step < 2000; ++step) {
+        if (step == 1000) cluster.network.heal_partitions();
+        if (step == 1900) cluster.network.partition(IndexSet::from_indexes({3}), IndexSet({0, 16}));
+        cluster.send_frames(3, cluster.root);
+        ASSERT_TRUE(cluster.deliver_within(10ms)) << "step " << step;
+      }
+      EXPECT_EQ(cluster.meshes[3].get_resent_frame_count(), resent_count);
+    }
+  }
+}
+
+TEST(ReliableMeshTest, FindsTheOnlyUsableRelay) {
+  for (ProcessIndex relay = 2; relay <= 8; ++relay) {
+    Cluster cluster(8);
+    cluster.network.partition(IndexSet::from_indexes({1}),
+                              IndexSet({0, 9}) - IndexSet::from_indexes({1, relay}));
+    cluster.send_frames(0, 1, 10);
+    EXPECT_TRUE(cluster.deliver_within(6s)) << "relay " << relay;
+  }
+}
+
+TEST(ReliableMeshTest, LostMachineCausesFewConnectionsAndNoneAfterItsVerdict) {
+  Cluster cluster(200);
+  cluster.network.get_process(1).lose_machine();
+  for (int step = 0; step < 550; ++step) {
+    cluster.send_frames(0, 1);
+    cluster.network.run_for(10ms);
+  }
+  const uint64_t link_count = cluster.sum_counter(&ProcessCounters::links_opened);
+  EXPECT_LE(link_count, 20);
+  for (auto& mesh : cluster.meshes) mesh.install_view(make_view(1, {1}));
+  cluster.send_frames(0, 1);
+  cluster.network.run_for(60s);
+  EXPECT_EQ(cluster.sum_counter(&ProcessCounters::links_opened), link_count);
+}
+
+TEST(ReliableMeshTest, DeadNodeIsRejectedAndTold) {
+  for (const bool is_relayed : {false, true}) {
+    Cluster cluster(4);
+    if (is_relayed) cluster.network.block_pair(0, 1);
+    cluster.meshes[1].install_view(make_view(1, {0}));
+    cluster.send_frames(0, 1);
+    EXPECT_FALSE(cluster.deliver_within(3s));
+    EXPECT_EQ(cluster.fenced_out_nodes.to_string(), "0");
+  }
+}
+
+TEST(ReliableMeshTest, RejectsAnIncarnationThatIsNotInTheTable) {
+  Cluster cluster(2);
+  SimulatedProcess& duplicate = cluster.network.add_process();
+  const auto table =
+      std::make_shared<NodeTable>(2, cluster.network.get_process(cluster.root).get_node_entry(),
+                                  std::vector{duplicate.get_node_entry(), cluster.entries[1]});
+  ReliableMesh mesh(duplicate, duplicate.get_transport(SimulatedService::kMesh), table, 0);
+  mesh.send_frame(1, Channel::kControl, make_frame(wire::EndpointT{}));  // fails check_delivery
+  cluster.network.run_for(5s);
+  EXPECT_GT(cluster.network.get_process(1).get_counters().links_accepted, 0);
+  cluster.send_frames(0, 1);
+  EXPECT_TRUE(cluster.deliver_within(10ms));
+}
+
+void run_random_step(Cluster& cluster, View& view) {
+  SimulatedNetwork& network = cluster.network;
+  const auto first = static_cast<ProcessIndex>(network.draw_integer(cluster.root + 1));
+  const auto second = static_cast<ProcessIndex>((first + 1 + network.draw_integer(cluster.root)) %
+                                                (cluster.root + 1));
+  const uint64_t choice = network.draw_integer(100);
+  if (choice < 70) {
+    cluster.send_frames(first, second, 1 + network.draw_integer(20),
+                        static_cast<Channel>(network.draw_integer(3)));
+  } else if (choice < 82) {
+    network.reset_links(first);
+  } else if (choice < 87) {
+    network.block_one_way(IndexSet::from_indexes({first}), IndexSet::from_indexes({second}));
+  } else if (choice < 88) {
+    network.heal_partitions();
+  } else if (choice < 90 && !network.get_process(first).is_paused()) {
+    network.get_process(first).pause_for(network.draw_duration(3s));
+  } else {
+    if (choice == 99 && first < 2) view.dead_nodes.insert(first);
+    ++view.epoch;
+    cluster.meshes[second].install_view(view);
+  }
+  network.run_for(network.draw_duration(choice % 4 == 0 ? 500ms : 2ms));
+}
+
+TEST(ReliableMeshTest, KeepsItsContractUnderRandomFaults) {
+  for (uint64_t seed = 1; seed <= 200 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Cluster cluster(5, seed);
+    cluster.network.get_conditions().loss_probability = seed % 2 == 0 ? 0.01 : 0;
+    View view;
+    for (int step = 0; step < 400; ++step) run_random_step(cluster, view);
+    cluster.network.heal_partitions();
+    cluster.network.block_pair(2, cluster.root);
+    cluster.network.run_for(30s);
+    EXPECT_EQ(cluster.count_undelivered_frames(view.dead_nodes), 0);
+    EXPECT_TRUE(view.dead_nodes.contains(cluster.fenced_out_nodes));
+
+    for (const NodeIndex node : view.dead_nodes.to_vector())
+      cluster.network.get_process(node).crash();
+    for (auto& mesh : cluster.meshes) mesh.install_view(view);
+    cluster.network.run_for(10s);
+    const uint64_t frame_count = cluster.sum_counter(&ProcessCounters::frames_sent);
+    cluster.network.run_for(60s);
+    EXPECT_EQ(cluster.sum_counter(&ProcessCounters::frames_sent), frame_count) << "not idle";
+  }
+}
+
+}  // namespace
+}  // namespace banyan::test

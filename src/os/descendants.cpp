@@ -7,6 +7,7 @@
 #include <csignal>
 #include <filesystem>
 #include <sstream>
+#include <unordered_set>
 #include <vector>
 
 #include "os/io.hpp"
@@ -17,6 +18,7 @@ namespace {
 
 constexpr std::chrono::seconds kKillTimeout{5};
 constexpr std::chrono::milliseconds kRescanInterval{20};
+constexpr int kMaxOrphanScanCount = 16;
 
 std::filesystem::path get_task_directory(pid_t pid) {
   return "/proc/" + std::to_string(pid) + "/task";
@@ -97,10 +99,16 @@ void reap_orphans() {
 size_t kill_orphans(const std::function<bool(pid_t)>& is_selected) {
   if (inspect_thread_children() == ThreadChildren::kNone) return 0;
   reap_orphans();
-  auto orphans = list_orphans();
-  std::erase_if(orphans, std::not_fn(is_selected));
-  kill_process_trees(orphans);
-  return orphans.size();
+  // The children of a process that died before they were listed are new orphans.
+  std::unordered_set<pid_t> killed;
+  for (int scan_count = 0; scan_count < kMaxOrphanScanCount; ++scan_count) {
+    auto orphans = list_orphans();
+    std::erase_if(orphans, [&](pid_t pid) { return killed.contains(pid) || !is_selected(pid); });
+    if (orphans.empty()) break;
+    killed.insert(orphans.begin(), orphans.end());
+    kill_process_trees(std::move(orphans));
+  }
+  return killed.size();
 }
 
 }  // namespace banyan::os

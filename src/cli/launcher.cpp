@@ -69,7 +69,7 @@ void Launcher::add_frame_handlers() {
                           as_string_view(frame.payload.get_span()));
   });
   dispatcher_.add_handler<wire::PhaseEndedT>([this](const wire::PhaseEndedT& phase) {
-    result_.phases.push_back({phase.job_id, phase.name, std::chrono::steady_clock::now()});
+    result_.phases.push_back({phase.job_id, phase.name});
   });
   dispatcher_.add_handler<wire::WarningT>(
       [this](const wire::WarningT& warning) { console_.write_message(warning.text); });
@@ -89,6 +89,7 @@ void Launcher::handle_frame(const Frame& frame) {
 
 void Launcher::handle_job_finished(const wire::JobFinishedT& message) {
   if (running_jobs_.erase(message.job_id) == 0) return;
+  result_.phases.push_back({message.job_id, "finished"});
   result_.finished_jobs.push_back(message);
   if (result_.outcome.exit_status == 0) result_.outcome = {message.exit_status, message.reason};
   if (running_jobs_.empty()) disconnect_root();

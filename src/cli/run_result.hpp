@@ -17,7 +17,7 @@ struct Outcome {
 struct PhaseEnd {
   JobId job_id = 0;  // 0 for a phase of the tree
   std::string name;
-  std::chrono::steady_clock::time_point time;
+  std::chrono::steady_clock::time_point time = std::chrono::steady_clock::now();
 };
 
 struct RunResult {

@@ -170,6 +170,7 @@ Watchdog Watchdog::fork_daemon(FileDescriptor& starter_socket) {
     kill_descendants();
     ::_exit(EXIT_SUCCESS);
   }
+  continue_on_activity(daemon_end.get());
   raise_descriptor_limit();
   return {std::move(starter_socket), std::move(daemon_end), std::move(watchdog_pidfd), deadline};
 }

@@ -5,8 +5,8 @@
 //    |          lease expires, or on SIGTERM, SIGINT or SIGHUP, it kills all descendants and exits.
 //    `- daemon  kills its descendants on its own way out too, in case the watchdog is dead.
 //
-// The watchdog's and the daemon's stdin, stdout and stderr are /dev/null. A stopped watchdog is
-// continued by the kernel when the daemon calls arm or exits for any reason.
+// The watchdog's and the daemon's stdin, stdout and stderr are /dev/null. If one of the two is
+// stopped, the kernel continues it when the other exits, so that it can clean up.
 #pragma once
 
 #include <atomic>

@@ -63,11 +63,11 @@ SegmentFactory make_segment_factory(const NodeTable& table, NodeIndex self) {
   const size_t memory_bytes = static_cast<size_t>(::sysconf(_SC_PHYS_PAGES)) * get_page_size();
   const size_t default_limit_bytes =
       std::min(kMaxDefaultLimitBytes, memory_bytes / 3 * 2 / machine_node_count);
-  return [=](size_t directory_bytes, size_t limit_bytes) -> std::shared_ptr<Segment> {
+  return [=](size_t fixed_bytes, size_t limit_bytes) -> std::shared_ptr<Segment> {
     limit_bytes = limit_bytes == 0 ? default_limit_bytes : std::min(limit_bytes, kMaxLimitBytes);
-    const size_t size = std::min({directory_bytes + limit_bytes, get_resource_limit(RLIMIT_AS) / 4,
+    const size_t size = std::min({fixed_bytes + limit_bytes, get_resource_limit(RLIMIT_AS) / 4,
                                   get_resource_limit(RLIMIT_FSIZE)});
-    if (size < directory_bytes) return nullptr;
+    if (size < fixed_bytes) return nullptr;
     try {
       return std::make_shared<SharedSegment>(size);
     } catch (const std::system_error&) {

@@ -10,6 +10,10 @@ using store_layout::Record;
 
 // A block that has reached this size takes no further record.
 constexpr size_t kFullBlockSize = size_t{64} << 20;
+// Small local records are allocated from an arena, so that they stay adjacent and form one block
+// while other nodes' blocks arrive.
+constexpr size_t kArenaSize = size_t{256} << 10;
+constexpr size_t kMaxArenaRecordSize = size_t{16} << 10;
 constexpr size_t kPrefetchRecordCount = 8;
 
 }  // namespace
@@ -20,8 +24,12 @@ JobStore::JobStore(std::shared_ptr<Segment> segment, uint32_t rank_count, NodeIn
       self_(self),
       index_(segment_->get_memory(), rank_count),
       append_offset_(store_layout::get_records_offset(rank_count)),
-      limit_bytes_(segment_->get_memory().size() - append_offset_),
+      limit_bytes_(segment_->get_memory().size() - get_fixed_bytes(rank_count)),
       nodes_by_version_{{0, IndexSet({0, kRootNode})}} {}
+
+size_t JobStore::get_fixed_bytes(uint32_t rank_count) {
+  return store_layout::get_records_offset(rank_count) + kArenaSize;
+}
 
 Bytes JobStore::get_bytes(size_t segment_offset, size_t size) const {
   return {segment_, segment_->get_memory().subspan(segment_offset, size)};
@@ -33,35 +41,53 @@ bool JobStore::reserve_bytes(size_t byte_count) {
   return true;
 }
 
-JobStore::Block& JobStore::get_open_block() {
+std::optional<size_t> JobStore::allocate_own_record(size_t size) {
+  const size_t free_arena_bytes = arena_end_ - arena_offset_;
+  const bool needs_new_arena = size > free_arena_bytes && size <= kMaxArenaRecordSize;
+  // A local record is in both directories.
+  if (!reserve_bytes(size + 2 * RecordIndex::kMaxBytesPerRecord +
+                     (needs_new_arena ? free_arena_bytes : 0))) {
+    return std::nullopt;
+  }
+  if (needs_new_arena) {
+    arena_offset_ = append_offset_;
+    append_offset_ += kArenaSize;
+    arena_end_ = append_offset_;
+  }
+  size_t& offset = size <= arena_end_ - arena_offset_ ? arena_offset_ : append_offset_;
+  return std::exchange(offset, offset + size);
+}
+
+void JobStore::add_to_open_block(size_t record_offset, size_t record_size) {
   std::vector<Block>& blocks = logs_[self_].blocks;
-  if (!has_open_block_ || blocks.back().size >= kFullBlockSize) blocks.push_back({append_offset_});
-  has_open_block_ = true;
-  return blocks.back();
+  if (!has_open_block_ || blocks.back().size >= kFullBlockSize ||
+      blocks.back().segment_offset + blocks.back().size != record_offset) {
+    blocks.push_back({record_offset});
+    has_open_block_ = true;
+  }
+  Block& block = blocks.back();
+  block.size += static_cast<uint32_t>(record_size);
+  block.stored_size = block.size;
+  ++block.record_count;
 }
 
 Status JobStore::put_value(Rank rank, std::string_view key, ByteSpan value) {
   if (rank >= rank_count_) return Status::kInvalidArgument;
   if (key.size() > kMaxKeySize || value.size() > kMaxValueSize) return Status::kLimitExceeded;
   const Record record{rank, static_cast<uint32_t>(key.size()), static_cast<uint32_t>(value.size())};
-  // A local record is in both directories.
-  if (!reserve_bytes(record.get_size() + 2 * RecordIndex::kMaxBytesPerRecord)) {
+  const std::optional<size_t> offset = allocate_own_record(record.get_size());
+  if (!offset) {
     refused_ranks_.insert(rank);
     return Status::kLimitExceeded;
   }
   own_bytes_ += record.get_size() + RecordIndex::kMaxBytesPerRecord;
+  add_to_open_block(*offset, record.get_size());
 
-  Block& block = get_open_block();
-  block.size += static_cast<uint32_t>(record.get_size());
-  block.stored_size = block.size;
-  ++block.record_count;
-
-  const size_t offset = std::exchange(append_offset_, append_offset_ + record.get_size());
-  segment_->write_bytes(offset + record.get_value_offset(), value);
-  uint8_t* destination = segment_->get_memory().data() + offset;
+  segment_->write_bytes(*offset + record.get_value_offset(), value);
+  uint8_t* destination = segment_->get_memory().data() + *offset;
   std::memcpy(destination, &record, sizeof record);
   std::ranges::copy(key, destination + sizeof record);
-  index_.insert_record(Directory::kOwn, offset);
+  index_.insert_record(Directory::kOwn, *offset);
   return Status::kOk;
 }
 
@@ -106,7 +132,6 @@ JobStore::Block* JobStore::find_or_allocate_block(const wire::BlockSlice& slice)
                      slice.record_count() * RecordIndex::kMaxBytesPerRecord)) {
     return nullptr;
   }
-  has_open_block_ = false;
   blocks.push_back({append_offset_, slice.block_size(), 0, slice.record_count()});
   append_offset_ += store_layout::align_to_word(slice.block_size());
   return &blocks.back();

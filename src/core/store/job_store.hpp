@@ -28,6 +28,8 @@ struct StoredSlice {
 class JobStore {
  public:
   JobStore(std::shared_ptr<Segment> segment, uint32_t rank_count, NodeIndex self);
+  // The part of a segment that does not count towards the limit.
+  static size_t get_fixed_bytes(uint32_t rank_count);
 
   const Segment& get_segment() const { return *segment_; }
   // A reference into the segment, not a copy.
@@ -67,7 +69,9 @@ class JobStore {
   };
 
   bool reserve_bytes(size_t byte_count);
-  Block& get_open_block();
+  // Returns the segment offset, or nullopt at the limit.
+  std::optional<size_t> allocate_own_record(size_t size);
+  void add_to_open_block(size_t record_offset, size_t record_size);
   uint64_t get_replicated_version(const IndexSet& nodes) const;
   Block* find_or_allocate_block(const wire::BlockSlice& slice);
   void index_block(const Block& block);
@@ -77,11 +81,13 @@ class JobStore {
   NodeIndex self_;
   RecordIndex index_;
   size_t append_offset_;
+  size_t arena_offset_ = 0;
+  size_t arena_end_ = 0;
   size_t limit_bytes_;
   size_t reserved_bytes_ = 0;
   size_t own_bytes_ = 0;
   IndexSet refused_ranks_;
-  bool has_open_block_ = false;  // the last local block ends at append_offset_ and may still grow
+  bool has_open_block_ = false;  // the last local block may still grow
   std::unordered_map<NodeIndex, BlockLog> logs_;
   // All nodes, partitioned by the latest local version that they are known to hold.
   std::map<uint64_t, IndexSet> nodes_by_version_;

@@ -21,9 +21,9 @@ class Segment {
   virtual int get_descriptor() const = 0;
 };
 
-// Creates a segment of at most directory_bytes + limit_bytes, and at least directory_bytes. A
+// Creates a segment of at most fixed_bytes + limit_bytes, and at least fixed_bytes. A
 // limit_bytes of 0 selects the default limit. Returns nullptr on failure.
 using SegmentFactory =
-    std::function<std::shared_ptr<Segment>(size_t directory_bytes, size_t limit_bytes)>;
+    std::function<std::shared_ptr<Segment>(size_t fixed_bytes, size_t limit_bytes)>;
 
 }  // namespace banyan

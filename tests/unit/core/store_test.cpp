@@ -15,8 +15,8 @@ constexpr uint32_t kRankCount = 8;
 constexpr Rank kOtherRank = 7;
 
 JobStore make_store(NodeIndex node, size_t limit_bytes = 0) {
-  return {test::create_heap_segment(store_layout::get_records_offset(kRankCount), limit_bytes),
-          kRankCount, node};
+  return {test::create_heap_segment(JobStore::get_fixed_bytes(kRankCount), limit_bytes), kRankCount,
+          node};
 }
 
 std::optional<std::string_view> get_value(const JobStore& store, Rank owner, std::string_view key,
@@ -140,6 +140,15 @@ TEST_F(StoreTest, IgnoresDuplicateSlicesAndRejectsGaps) {
   EXPECT_EQ(get_value(destination_, 0, "key"), std::nullopt);
   replicate_blocks(source_, destination_);
   EXPECT_TRUE(get_value(destination_, 0, "key") == value);
+}
+
+TEST_F(StoreTest, SmallPutsFormOneBlockWhileOtherBlocksArrive) {
+  for (int index = 0; index < 64; ++index) {
+    put_text(destination_, 1, std::to_string(index), std::string(2048, 'v'));
+    put_text(source_, 0, "key", "value");
+    replicate_blocks(source_, destination_);
+  }
+  EXPECT_EQ(destination_.collect_own_slices(IndexSet({0, 2})).back().slice.version(), 1U);
 }
 
 TEST(TransferTreeTest, SpansTheNodesAndEntersEachMachineOnce) {

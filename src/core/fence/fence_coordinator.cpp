@@ -150,7 +150,16 @@ void FenceCoordinator::advance_fence(OpenFence& fence) {
   if (fence.faults.empty()) return;
   if (fence.stage < Stage::kConfirming) request_confirmation(fence);
   fence.failure_timer.start_unless_pending(kFailureConfirmTimeout,
-                                           [this, &fence] { decide_fence(fence); });
+                                           [this, &fence] { end_confirmation(fence); });
+}
+
+void FenceCoordinator::end_confirmation(OpenFence& fence) {
+  fence.stage = Stage::kConfirmed;
+  FenceFaults announced_faults = fence.faults;
+  announced_faults.dead_ranks = fence.faults.dead_ranks & fence.job.dead_ranks;
+  if (announced_faults.empty()) return;  // on_ranks_died continues
+  fence.faults = announced_faults;
+  decide_fence(fence);
 }
 
 void FenceCoordinator::decide_fence(OpenFence& fence) {

@@ -70,6 +70,7 @@ class FenceCoordinator : private JobObserver {
   void request_confirmation(OpenFence& fence, wire::FenceConfirmRequestT request = {});
   // Acts on the fence's faults and stage. It may decide, and so destroy, the fence.
   void advance_fence(OpenFence& fence);
+  void end_confirmation(OpenFence& fence);
   void decide_fence(OpenFence& fence);
   void trim_records(JobState& state);
 

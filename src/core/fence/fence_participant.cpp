@@ -118,6 +118,7 @@ void FenceParticipant::open_round(JobState& state, SetState& set) {
       FenceRound::Services{tree_, notice_relay_, exchange_, state.store}, set.id, set.participants,
       set.nodes);
   set.round->report_faults(find_faults(state.job, set));
+  if (set.has_lost_ranks) set.round->send_notice();
   // The handshakes for a job's first transfer overlap with the wait for the other local ranks.
   if (!state.has_opened_channels &&
       state.store.get_own_bytes() * set.nodes.size() > kMaxInlineBytes) {
@@ -158,6 +159,7 @@ void FenceParticipant::handle_decision(const wire::FenceDecisionT& decision) {
   exchange_.erase_transfer(id);
   set->round.reset();
   ++set->id.sequence;
+  set->has_lost_ranks = outcome.status == Status::kRanksLost;
 
   const std::vector<EntryQueue::Entry> entries = set->queue.apply_outcome(outcome);
   set->queue.trim_failures(state.job.ended_local_ranks);

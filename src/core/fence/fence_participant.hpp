@@ -45,6 +45,7 @@ class FenceParticipant : private JobObserver {
     IndexSet nodes;
     FenceId id;  // of the current fence
     EntryQueue queue;
+    bool has_lost_ranks = false;        // so every later fence fails too
     std::unique_ptr<FenceRound> round;  // null until this node learns of the current fence
   };
   struct JobState {

@@ -166,17 +166,28 @@ class RandomSchedule {
   IndexSet dead_ranks_;
 };
 
-// BANYAN_SEED_COUNT overrides `default_seed_count`.
+uint64_t get_environment_number(const char* name, uint64_t default_value) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? default_value : std::stoull(text);
+}
+
 void run_schedules(uint64_t default_seed_count, uint32_t fence_count) {
-  const char* setting = std::getenv("BANYAN_SEED_COUNT");
-  const uint64_t seed_count = setting == nullptr ? default_seed_count : std::stoull(setting);
-  for (uint64_t seed = 0; seed < seed_count && !testing::Test::HasFailure(); ++seed) {
+  const uint64_t first_seed = get_environment_number("BANYAN_FIRST_SEED", 0);
+  const uint64_t end_seed =
+      first_seed + get_environment_number("BANYAN_SEED_COUNT", default_seed_count);
+  for (uint64_t seed = first_seed; seed < end_seed && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
     RandomSchedule(seed).run_schedule(fence_count);
   }
 }
 
 TEST(FenceScheduleTest, ShortSchedulesKeepThePromise) { run_schedules(300, 20); }
+
+TEST(FenceScheduleTest, FailureNamesOnlyAnnouncedDeaths) { RandomSchedule(1930).run_schedule(20); }
+
+TEST(FenceScheduleTest, RepeatedFailuresSkipTheNoticeDelay) {
+  RandomSchedule(39).run_schedule(1024);
+}
 
 TEST(FenceScheduleTest, SchedulesWithTrimsKeepThePromise) {
   run_schedules(20, 4 * FenceCoordinator::kTrimThreshold);

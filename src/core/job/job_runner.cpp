@@ -83,6 +83,7 @@ void JobRunner::prepare_job(const wire::JobSpecT& spec) {
 
 void JobRunner::start_job(Run& run, const wire::StartJobT& /*announcement*/) {
   run.phase = Phase::kStarting;
+  tree_.reducer.retire_votes(get_job_vote_key(run.job.id));
   host_->start_ranks(run.job, [this, &run](const std::optional<LaunchError>& error) {
     run.phase = std::max(run.phase, Phase::kRunning);
     finish_launch_step(run, error, make_frame(wire::JobStartedT{}));
@@ -91,7 +92,6 @@ void JobRunner::start_job(Run& run, const wire::StartJobT& /*announcement*/) {
 
 void JobRunner::finish_launch_step(Run& run, const std::optional<LaunchError>& error, Frame vote) {
   if (error) return request_abort(run, error->exit_status, error->reason);
-  tree_.reducer.retire_votes(get_job_vote_key(run.job.id));
   tree_.reducer.cast_vote(get_job_vote_key(run.job.id), run.job.map.get_all_nodes(),
                           std::move(vote));
 }

@@ -4,6 +4,8 @@ add_layer(core banyan_wire)
 add_layer(os banyan_core)
 add_layer(net banyan_os OpenSSL::SSL Threads::Threads)
 target_compile_definitions(banyan_net PUBLIC ASIO_SEPARATE_COMPILATION ASIO_NO_DEPRECATED)
+# Asio 1.22's detection of aligned_alloc depends on the include order, so files would disagree.
+target_compile_definitions(banyan_net PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)
 add_layer(spawn banyan_net)
 add_layer(daemon banyan_spawn)
 add_layer(cli banyan_spawn)

@@ -79,8 +79,9 @@ uint64_t parse_size(std::string_view text) {
                         {"g", 0x1p30},   {"gb", 0x1p30}, {"gib", 0x1p30}, {"t", 0x1p40},
                         {"tb", 0x1p40},  {"tib", 0x1p40}};
   const uint64_t size_bytes = parse_quantity(text, units).value_or(0);
-  if (size_bytes == 0)
+  if (size_bytes == 0) {
     throw UsageError("{:?} is not a positive size such as 64K, 512M or 4G", text);
+  }
   return size_bytes;
 }
 

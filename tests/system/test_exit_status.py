@@ -1,9 +1,16 @@
 """The exit status and its one message, and what is left when the launcher returns."""
 
-import os
 import signal
 
 import pytest
+from harness import BUILD_DIRECTORY
+
+END_AFTER_INIT = BUILD_DIRECTORY / "tests" / "programs" / "end_after_init"
+
+
+def scale_repeat_count(repeat_count):
+    """A launch takes many times longer in the sanitizer builds, build-asan and build-tsan."""
+    return repeat_count // 20 if BUILD_DIRECTORY.name.endswith("san") else repeat_count
 
 
 def make_script(rank, action, other_action="exec sleep 600"):
@@ -49,17 +56,29 @@ def test_continue_policy_lets_other_ranks_finish(banyan):
 
 def test_text_and_status_of_a_failure_arrive_every_time(banyan):
     script = make_script(7, "echo out; printf error >&2; exit 42")
-    for _ in range(50):
+    for _ in range(scale_repeat_count(100)):
         result = banyan.run_job("--local-nodes", 4, "--ppn", 2, "--radix", 2, *script)
         assert result.assert_failure(42, "rank 7").stdout == "out\n"
         assert result.stderr.startswith("error\nbanyan: ")
 
 
+def test_exit_after_init_gives_its_status_every_time(banyan):
+    for _ in range(scale_repeat_count(500)):
+        banyan.run_job("--local-nodes", 2, "--ppn", 2, END_AFTER_INIT, "exit", 3).assert_failure(3)
+
+
+@pytest.mark.parametrize(("exit_code", "exit_status"), [(42, 42), (256, 1)])
+def test_text_and_status_of_an_abort_arrive_every_time(banyan, exit_code, exit_status):
+    for _ in range(scale_repeat_count(100)):
+        result = banyan.run_job("--local-nodes", 2, "--ppn", 2, END_AFTER_INIT, "abort", exit_code)
+        result.assert_failure(exit_status, "rank 3", "diverged")
+        assert result.stdout == "before the abort\n"
+
+
 def test_repeated_launches_leak_nothing(banyan, network, tmp_path):
-    launch_count = os.getenv("BANYAN_TEST_LAUNCH_COUNT", "2000")
-    loop = ["sh", "-ec", f'for index in $(seq {launch_count}); do "$@"; done', "sh"]
-    options = {"prefix": [*network.launch_host.prefix, *loop], "cwd": tmp_path, "timeout_s": 170}
-    banyan.run_job("true", environment={"TMPDIR": str(tmp_path)}, **options).assert_success()
+    loop = f'seq {scale_repeat_count(2000)} | xargs --max-args=1 --max-procs=4 "$@"'
+    prefix = [*network.launch_host.prefix, "env", f"TMPDIR={tmp_path}", "sh", "-c", loop, "sh"]
+    banyan.run_job("true", prefix=prefix, cwd=tmp_path, timeout_s=170).assert_success()
     banyan.assert_no_strays(timeout_s=0)
     assert network.launch_host.run_script("ss --no-header --listening --tcp") == ""
     assert not list(tmp_path.iterdir())

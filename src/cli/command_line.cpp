@@ -22,10 +22,10 @@ using Arguments = std::vector<std::string>;
 // Adds an option that sets `target` to parse(text). A parser's error is reported with the option.
 template <typename Target, typename Parser>
 CLI::Option* add_option(CLI::App& command, const std::string& name, const std::string& value_name,
-                        Target& target, Parser parse, const std::string& description) {
-  const auto assign = [name, &target, parse](const std::string& text) {
+                        Target& target, const Parser& parse, const std::string& description) {
+  const auto assign = [name, &target, parser = parse](const std::string& text) {
     try {
-      target = parse(text);
+      target = parser(text);
     } catch (const std::runtime_error& error) {
       throw UsageError("{}: {}", name, error.what());
     }

@@ -41,8 +41,9 @@ std::string get_working_directory() {
 }  // namespace
 
 bool is_identity_variable(std::string_view name) {
-  if (name.starts_with("PMIX_"))
+  if (name.starts_with("PMIX_")) {
     return !name.starts_with("PMIX_MCA_") && name != "PMIX_INSTALL_PREFIX";
+  }
   if (name.starts_with("BANYAN_") && name.ends_with("_FD")) return true;
   return std::ranges::count(kIdentityVariables, name) != 0;
 }

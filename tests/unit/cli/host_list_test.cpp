@@ -10,7 +10,7 @@ namespace {
 
 using namespace std::string_view_literals;
 
-auto ThrowsUsageError(const std::string& text) {
+auto throws_usage_error(const std::string& text) {
   return testing::ThrowsMessage<UsageError>(testing::HasSubstr(text));
 }
 
@@ -42,7 +42,7 @@ TEST(HostList, DoesNotShortenNames) {
   const std::string longest_name(253, 'x');
   EXPECT_EQ(parse_host_list("w.1.x,w.2.x," + longest_name),
             (HostList{{"w.1.x"}, {"w.2.x"}, {longest_name}}));
-  EXPECT_THAT([&] { parse_host_list(longest_name + "x"); }, ThrowsUsageError("253"));
+  EXPECT_THAT([&] { parse_host_list(longest_name + "x"); }, throws_usage_error("253"));
 }
 
 TEST(HostList, RefusesMalformedEntries) {
@@ -62,13 +62,13 @@ TEST(HostList, RefusesExpansionPastTheLimit) {
   EXPECT_EQ(parse_host_list("n[1-16384]").size(), kMaxNodeCount);
   for (const char* text : {"n[0-16384]", "n[0-999999999999999]", "a[1-9999]b[1-9999]c[1-9999]",
                            "a[1-9999],b[1-9999]"}) {
-    EXPECT_THAT([&] { parse_host_list(text); }, ThrowsUsageError("16384")) << text;
+    EXPECT_THAT([&] { parse_host_list(text); }, throws_usage_error("16384")) << text;
   }
 }
 
 TEST(HostFile, AddsUpRepeatedEntries) {
   EXPECT_EQ(parse_host_file("b\na\nb\nc:2\nb\nc", "hosts"), (HostList{{"b", 3}, {"a"}, {"c", 3}}));
-  EXPECT_THAT([] { parse_host_file("a:1024\na", "hosts"); }, ThrowsUsageError("1024 slots"));
+  EXPECT_THAT([] { parse_host_file("a:1024\na", "hosts"); }, throws_usage_error("1024 slots"));
 }
 
 TEST(HostFile, ReadsAttributes) {
@@ -85,16 +85,16 @@ TEST(HostFile, NamesTheLineOfAnError) {
   for (const std::string line :
        {"b 4", "b slots=x", "b:2 slots=2", "b slots=4 max_slots=2", "-b"}) {
     EXPECT_THAT([&] { parse_host_file("a\r\n\r\n" + line, "hosts"); },
-                ThrowsUsageError("hosts:3: "))
+                throws_usage_error("hosts:3: "))
         << line;
   }
 }
 
 TEST(HostFile, NamesTheCauseOfAnUnusableFile) {
-  EXPECT_THAT([] { parse_host_file("# none\n", "hosts"); }, ThrowsUsageError("contains no host"));
-  EXPECT_THAT([] { parse_host_file("\xFF\xFEn\0"sv, "hosts"); }, ThrowsUsageError("UTF-8"));
-  EXPECT_THAT([] { read_host_file("/nonexistent"); }, ThrowsUsageError("No such file"));
-  EXPECT_THAT([] { read_host_file("/"); }, ThrowsUsageError("Is a directory"));
+  EXPECT_THAT([] { parse_host_file("# none\n", "hosts"); }, throws_usage_error("contains no host"));
+  EXPECT_THAT([] { parse_host_file("\xFF\xFEn\0"sv, "hosts"); }, throws_usage_error("UTF-8"));
+  EXPECT_THAT([] { read_host_file("/nonexistent"); }, throws_usage_error("No such file"));
+  EXPECT_THAT([] { read_host_file("/"); }, throws_usage_error("Is a directory"));
 }
 
 }  // namespace

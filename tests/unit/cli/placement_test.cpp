@@ -16,6 +16,7 @@ std::vector<std::string> describe_nodes(std::string_view hosts, const PlacementR
   const JobMap map = JobMap::from_blocks(placement.blocks).value();
   EXPECT_EQ(map.get_rank_count(), placement.rank_count);
   std::vector<std::string> nodes;
+  nodes.reserve(placement.node_hosts.size());
   for (NodeIndex node = 0; node < placement.node_hosts.size(); ++node) {
     nodes.push_back(placement.node_hosts[node] + "=" + map.get_ranks(node).to_string());
   }

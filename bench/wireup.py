@@ -142,6 +142,8 @@ def run_launch(build: Build, pattern: str, arguments: argparse.Namespace) -> Lau
             launch.phases_s = report["phases"]
             if RESULT_PHASE not in launch.phases_s:
                 launch.error = f"the report has no phase {RESULT_PHASE}"
+    if launch.error is not None:
+        print(f"{build.name} {pattern}, seed {launch.seed}: {launch.error}", file=sys.stderr)
     return launch
 
 

@@ -137,7 +137,10 @@ void Connection::read_socket(Input& input) {
     const auto space = input.reader.prepare_space();
     const ssize_t size = recv(input.socket.get(), space.data(), space.size(), MSG_DONTWAIT);
     if (size < 0 && errno == EAGAIN) return;
-    if (size <= 0) return disconnect();
+    if (size <= 0) {
+      disconnect();
+      return;
+    }
     input.reader.commit_bytes(size);
     if (static_cast<size_t>(size) < space.size()) return;
     read_bytes += size;
@@ -148,7 +151,10 @@ void Connection::read_socket(Input& input) {
 void Connection::handle_events() {
   read_socket(events_);
   while (const auto frame = events_.reader.take_frame()) {
-    if (frame->type != kFrameType<wire::rank::Events>) return disconnect();
+    if (frame->type != kFrameType<wire::rank::Events>) {
+      disconnect();
+      return;
+    }
     session_.handle_events(*flatbuffers::GetRoot<wire::rank::Events>(frame->header.data()),
                            frame->payload.get_span());
     ++event_frame_count_;
@@ -166,7 +172,8 @@ void Connection::handle_replies() {
     } else if (next_reply_->type == kFrameType<wire::rank::Welcome>) {
       session_.handle_welcome(*flatbuffers::GetRoot<wire::rank::Welcome>(header));
     } else {
-      return disconnect();
+      disconnect();
+      return;
     }
   }
 }

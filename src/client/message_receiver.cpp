@@ -11,7 +11,10 @@ void MessageReceiver::handle_fragments(const wire::rank::Events& events, ByteSpa
   for (const wire::rank::Fragment* fragment : *events.fragments()) {
     // Accepting any fragment after a dropped one would leave a gap.
     has_dropped_fragment_ = has_dropped_fragment_ || !append_fragment(*fragment, data);
-    if (has_dropped_fragment_) return connection_.disconnect();
+    if (has_dropped_fragment_) {
+      connection_.disconnect();
+      return;
+    }
     data += fragment->size();
   }
   update_flow_control();

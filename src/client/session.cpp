@@ -158,7 +158,10 @@ Status Session::wait_for_failure(uint64_t known_epoch, Deadline deadline) {
 
 void Session::handle_welcome(const wire::rank::Welcome& welcome) {
   auto job_map = JobMap::from_blocks(as_span(*welcome.map()));
-  if (!job_map) return connection_.disconnect();
+  if (!job_map) {
+    connection_.disconnect();
+    return;
+  }
   job_map_ = std::move(*job_map);
   rank_ = welcome.own_rank();
   sender_.set_window({welcome.total_window_cost(), welcome.destination_window_cost()});

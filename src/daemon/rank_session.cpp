@@ -99,7 +99,10 @@ void RankSession::handle_request(const wire::rank::Abort& request, ByteSpan /*pa
 }
 
 void RankSession::handle_request(const wire::rank::Put& request, ByteSpan payload) {
-  if (request.key()->size() > kMaxKeySize || payload.size() > kMaxValueSize) return close_session();
+  if (request.key()->size() > kMaxKeySize || payload.size() > kMaxValueSize) {
+    close_session();
+    return;
+  }
   // If the store is full, the rank's next fence fails.
   context_.node.store.put_value(job_.id, rank_, request.key()->string_view(), payload);
 }
@@ -113,14 +116,18 @@ void RankSession::handle_request(const wire::rank::Fence& request, ByteSpan /*pa
                                   IndexSet::from_wire(as_span(*request.participants())),
                                   [weak_self = weak_from_this(), request_id = request.request_id()](
                                       Status status, const IndexSet& lost_ranks) {
-                                    if (const auto self = weak_self.lock())
+                                    if (const auto self = weak_self.lock()) {
                                       self->complete_request(request_id, status, lost_ranks);
+                                    }
                                   });
 }
 
 void RankSession::handle_request(const wire::rank::Send& request, ByteSpan payload) {
   const wire::rank::Fragment& fragment = *request.fragment();
-  if (!is_valid_rank(fragment.peer())) return close_session();
+  if (!is_valid_rank(fragment.peer())) {
+    close_session();
+    return;
+  }
   if (fragment.offset() == 0) outbox_.record_send(fragment.peer(), request.is_tracked());
   const FragmentHeader header{fragment.peer(), fragment.tag(), fragment.message_size(),
                               fragment.offset()};
@@ -137,12 +144,18 @@ void RankSession::handle_request(const wire::rank::PauseDelivery& request, ByteS
 }
 
 void RankSession::handle_request(const wire::rank::WatchSource& request, ByteSpan /*payload*/) {
-  if (!is_valid_rank(request.source())) return close_session();
+  if (!is_valid_rank(request.source())) {
+    close_session();
+    return;
+  }
   context_.node.messenger.watch_source(job_.id, rank_, request.source());
 }
 
 void RankSession::handle_request(const wire::rank::RequestMessage& request, ByteSpan /*payload*/) {
-  if (!is_valid_rank(request.source())) return close_session();
+  if (!is_valid_rank(request.source())) {
+    close_session();
+    return;
+  }
   context_.node.messenger.request_message(job_.id, rank_, request.source());
 }
 
@@ -178,7 +191,8 @@ void RankSession::schedule_flush() {
 void RankSession::flush_outbox() {
   if (!is_open()) return;
   if (outbox_.get_byte_count() > kMaxOutboxBytes || !context_.node.has_valid_lease()) {
-    return close_session();
+    close_session();
+    return;
   }
   if (session_stream_->get_queued_bytes() > 0 || event_stream_->get_queued_bytes() > 0) return;
   if (auto frame = outbox_.take_events(context_.builder, job_)) {

@@ -52,8 +52,9 @@ SCENARIO(full_backlog_blocks_only_its_sender) {
   if (job.rank == 2) {
     std::atomic<uint32_t> sent_count = 0;
     const std::jthread sender([&] {
-      for (; sent_count < kMessageCount; ++sent_count)
+      for (; sent_count < kMessageCount; ++sent_count) {
         CHECK_OK(send_generated(0, sent_count, kSize));
+      }
     });
     for (uint32_t count = 0; count < 32 || count != sent_count;) {
       count = sent_count;
@@ -64,8 +65,9 @@ SCENARIO(full_backlog_blocks_only_its_sender) {
     CHECK_OK(send_generated(1, 0, kSize));
   } else if (job.rank == 0) {
     receive_generated(3, kSize);
-    for (uint32_t tag = 0; tag < kMessageCount; ++tag)
+    for (uint32_t tag = 0; tag < kMessageCount; ++tag) {
       CHECK(receive_generated(2, kSize).tag == tag);
+    }
   } else {
     receive_generated(job.rank == 1 ? 2 : 1, kSize);
     CHECK_OK(send_generated(job.rank == 1 ? 3 : 0, 0, kSize));

@@ -29,8 +29,9 @@ void fail_check(const char* file, int line, const std::string& description) {
 
 void check_status(const char* file, int line, const char* call, banyan_status_t actual,
                   banyan_status_t expected) {
-  if (actual != expected)
+  if (actual != expected) {
     fail_check(file, line, std::string(call) + ": " + banyan_strerror(actual));
+  }
 }
 
 void exit_passed() {

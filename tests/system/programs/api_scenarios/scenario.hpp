@@ -7,10 +7,10 @@
 #include <string>
 #include <vector>
 
-#define SCENARIO(name)                                                      \
-  static void run_##name();                                                 \
-  static const bool name##_is_registered = add_scenario(#name, run_##name); \
-  static void run_##name()
+#define SCENARIO(name)                                               \
+  void run_##name();                                                 \
+  const bool name##_is_registered = add_scenario(#name, run_##name); \
+  void run_##name()
 
 #define CHECK(condition) ((condition) ? void() : fail_check(__FILE__, __LINE__, #condition))
 #define CHECK_STATUS(call, expected) check_status(__FILE__, __LINE__, #call, call, expected)

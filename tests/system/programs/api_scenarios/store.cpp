@@ -30,8 +30,9 @@ SCENARIO(values_stay_valid_when_overwritten) {
   const auto first_value = get_text(peer, "key");
   CHECK_OK(fence_all());
   put_text("key", "second");
-  for (int index = 0; index < 5000; ++index)
+  for (int index = 0; index < 5000; ++index) {
     put_text(std::to_string(index), std::to_string(-index));
+  }
   CHECK_OK(fence_all());
   CHECK(first_value == "first" && get_text(peer, "key") == "second" && !get_text(peer, "absent"));
   for (int index = 0; index < 5000; ++index) {

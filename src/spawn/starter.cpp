@@ -14,6 +14,7 @@
 #include "os/io.hpp"
 #include "os/process.hpp"
 #include "os/system_error.hpp"
+#include "spawn/daemon_command.hpp"
 #include "wire/frame.hpp"
 
 namespace banyan::spawn {
@@ -48,6 +49,28 @@ std::string join_last_lines(const std::string& text) {
   }
   return fmt::format("{}", fmt::join(lines, "; "));
 }
+
+// Kills a process group when this process dies. PR_SET_PDEATHSIG reaches only the direct child, not
+// the children of a wrapper script. The group inherits the read end of a pipe, and the kernel sends
+// that end's I/O signal, here SIGKILL, when the write end closes.
+class GroupDeathSignal {
+ public:
+  GroupDeathSignal() = default;
+  GroupDeathSignal(const GroupDeathSignal&) = delete;
+  GroupDeathSignal& operator=(const GroupDeathSignal&) = delete;
+  ~GroupDeathSignal() { ::fcntl(get_read_end(), F_SETFL, 0); }
+
+  int get_read_end() const { return pipe_.read_end.get(); }
+
+  void set_group(pid_t group_id) const {
+    os::check_result(::fcntl(get_read_end(), F_SETOWN, -group_id), "F_SETOWN");
+    os::check_result(::fcntl(get_read_end(), F_SETSIG, SIGKILL), "F_SETSIG");
+    os::check_result(::fcntl(get_read_end(), F_SETFL, O_ASYNC), "F_SETFL");
+  }
+
+ private:
+  os::Pipe pipe_ = os::create_pipe();
+};
 
 }  // namespace
 
@@ -90,7 +113,11 @@ class Starter::State : public std::enable_shared_from_this<State> {
                                                {stderr_pipe.write_end.get(), STDERR_FILENO}},
                                .parent_death_signal = SIGKILL};
     options.executable = os::find_executable(program_, options.environment);
+    if (options.arguments != make_daemon_command(program_)) {
+      options.descriptors.push_back({death_signal_.emplace().get_read_end(), STDERR_FILENO + 1});
+    }
     process_ = os::spawn_process(options);
+    if (death_signal_) death_signal_->set_group(process_->get_pid());
     exit_descriptor_.assign(process_->get_pidfd());
   }
 
@@ -121,6 +148,7 @@ class Starter::State : public std::enable_shared_from_this<State> {
   void handle_exit(os::ProcessExit exit) {
     read_stderr();
     stderr_pipe_.close();
+    death_signal_.reset();
     if (exit.signal_number == 0 && exit.exit_code == 0) return report_exit({});
     std::string failure =
         exit.signal_number != 0
@@ -138,6 +166,7 @@ class Starter::State : public std::enable_shared_from_this<State> {
 
   std::string program_;
   std::optional<os::Process> process_;
+  std::optional<GroupDeathSignal> death_signal_;    // unless the process is `banyan daemon` itself
   asio::posix::stream_descriptor exit_descriptor_;  // process_ owns the descriptor
   asio::posix::stream_descriptor stderr_pipe_;
   std::string stderr_text_;

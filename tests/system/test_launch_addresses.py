@@ -1,0 +1,84 @@
+"""Addresses, port ranges and host names."""
+
+import contextlib
+import socket
+
+import psutil
+from harness import wait_until
+
+WAIT_FOR_FILE = ["sh", "-c", 'echo started; until [ -e "$0" ]; do sleep 0.05; done']
+
+
+def test_unreachable_first_address_is_skipped(banyan, mock_ssh, network):
+    hosts = [network.add_host() for _ in range(3)]
+    for index, namespace in enumerate([network.launch_host, *hosts]):
+        # Packets to the other hosts' first addresses go to a MAC address that nobody has.
+        device = "eth0" if index else "bridge0"
+        namespace.run_script(
+            f"ip address flush dev {device};"
+            f"ip address add 198.51.100.{index + 1}/32 dev {device};"
+            f"ip address add {namespace.address}/24 dev {device};"
+            f"ip neighbour add 192.0.2.254 lladdr 02:00:00:00:00:fe dev {device};"
+            "ip route add 198.51.100.0/24 via 192.0.2.254"
+        )
+        mock_ssh.set_namespace(f"n{index}", namespace)
+    options = ["--ssh-command", mock_ssh.path, "--hosts", "n[1-3]", "--spawn-concurrency", 1]
+    result = banyan.run_job(*options, "--ppn", 1, "echo", "ran", prefix=network.launch_host.prefix)
+    assert result.assert_success().stdout == "ran\n" * 3
+
+
+def test_name_of_the_launch_host_need_not_resolve(banyan, mock_ssh, network):
+    mock_ssh.set_namespace("a", network.add_host())
+    rename_host = ["unshare", "--uts", "sh", "-c", 'hostname unknown.invalid && exec "$@"', "sh"]
+    options = ["--ssh-command", mock_ssh.path, "--hosts", "a", "-n", 1]
+    result = banyan.run_job(
+        *options, "hostname", prefix=[*network.launch_host.prefix, *rename_host]
+    )
+    assert result.assert_success().stdout == "unknown.invalid\n"
+
+
+def test_twenty_jobs_share_a_port_range_until_it_is_full(banyan, network, tmp_path):
+    def start_job(node_count):
+        options = ["--local-nodes", node_count, "--ppn", 1, "--port-range", "20000-20061"]
+        return banyan.start_job(
+            *options, *WAIT_FOR_FILE, tmp_path / "finish", prefix=network.launch_host.prefix
+        )
+
+    jobs = [start_job(2) for _ in range(20)]  # 3 ports each
+    for job in jobs:
+        job.wait_for_output("started", 2)
+    start_job(2).wait_for_exit().assert_failure(125, "port", "20000-20061")
+    (tmp_path / "finish").touch()
+    for job in jobs:
+        job.wait_for_exit().assert_success()
+    start_job(61).wait_for_exit().assert_success()
+
+
+def test_junk_connections_do_not_disturb_a_launch(banyan, mock_ssh, tmp_path):
+    mock_ssh.set_login_script("b", f"until [ -e {tmp_path}/resume ]; do sleep 0.05; done")
+    job = banyan.start_job(*mock_ssh.get_options("a,b"), "--ppn", 1, "echo", "ran")
+    root = job.find_root()
+    listeners = wait_until(
+        lambda: [entry for entry in root.connections() if entry.status == psutil.CONN_LISTEN],
+        "the root listens",
+    )
+    address = ("127.0.0.1", listeners[0].laddr.port)
+    socket.create_connection(address).close()
+    with contextlib.ExitStack() as connections:
+        for data in (b"", b"\0", b"GET / HTTP/1.0\r\n\r\n" * 10):
+            connections.enter_context(socket.create_connection(address)).sendall(data)
+        (tmp_path / "resume").touch()
+        assert job.wait_for_exit().assert_success().stdout == "ran\n" * 2
+
+
+def test_host_names_reach_ssh_unchanged(banyan, mock_ssh):
+    hosts = ["w.1.x", "w.2.x", "user@w.3.x", ".".join(["a" * 63] * 4)[:253]]
+    result = banyan.run_job(*mock_ssh.get_options(",".join(hosts)), "--ppn", 1, "echo", "ran")
+    assert result.assert_success().stdout == "ran\n" * 4
+    assert sorted(mock_ssh.get_contacted_hosts()) == sorted(hosts)
+
+
+def test_host_name_is_never_an_ssh_option(banyan, mock_ssh):
+    result = banyan.run_job(*mock_ssh.get_options("a,-oProxyCommand=x"), "true")
+    result.assert_failure(2, "-oProxyCommand=x")
+    assert mock_ssh.get_contacted_hosts() == []

@@ -1,0 +1,132 @@
+"""Either every rank starts once, or one message names the host and no process remains."""
+
+import contextlib
+import signal
+import time
+
+import psutil
+import pytest
+from harness import BANYAN, wait_until
+
+PRINT_RANK = ["sh", "-c", "echo $BANYAN_RANK"]
+ALL_RANKS = [str(rank) for rank in range(7)]
+# With concurrency 1 the root spawns n3, n3 spawns n5, and n5 spawns n6.
+HOSTS_AT_EACH_DEPTH = ["n3", "n5", "n6"]
+
+
+@pytest.fixture
+def start_job(banyan, mock_ssh):
+    def start_on_seven_hosts(*options):
+        tree_options = [*mock_ssh.get_options("n[0-6]"), "--ppn", 1, "--spawn-concurrency", 1]
+        return banyan.start_job(*tree_options, *options, *PRINT_RANK)
+
+    return start_on_seven_hosts
+
+
+@pytest.fixture
+def stalled_job(mock_ssh, start_job, tmp_path):
+    """A launch in which the root's ssh to n0, and n5's to n6, wait for the file `resume`."""
+    for host in ("n0", "n6"):
+        mock_ssh.set_login_script(host, f"until [ -e {tmp_path}/resume ]; do sleep 0.05; done")
+    mock_ssh.set_login_script("n5", "export TEST_HOST=n5")
+    job = start_job("--launch-timeout", "600s")
+    wait_until(lambda: len(mock_ssh.get_contacted_hosts()) == 7, "every spawn has begun")
+    return job
+
+
+def find_interior_daemon(job):
+    """Returns the daemon of n5: the only process of that host with a TCP socket."""
+    for process in job.find_processes():
+        with contextlib.suppress(psutil.Error):
+            if process.environ().get("TEST_HOST") == "n5" and process.connections():
+                return process
+    raise AssertionError("n5 has no daemon")
+
+
+@pytest.mark.parametrize("host", HOSTS_AT_EACH_DEPTH)
+def test_refused_spawn(mock_ssh, start_job, host):
+    mock_ssh.set_login_script(host, r"seq 1000 >&2; printf 'Permission denied\r\n' >&2; exit 255")
+    result = start_job().wait_for_exit(10)
+    result.assert_failure(125, f"host {host}", "status 255", "Permission denied")
+    assert result.stdout == ""
+    assert len(result.stderr.splitlines()) == 1
+
+
+@pytest.mark.parametrize("host", HOSTS_AT_EACH_DEPTH)
+def test_hung_spawn(mock_ssh, start_job, host):
+    mock_ssh.set_login_script(host, "sleep 600")
+    result = start_job("--launch-timeout", "3s").wait_for_exit(10)
+    assert result.assert_failure(125, "6 of 7", f"no response from host {host}").stdout == ""
+
+
+@pytest.mark.parametrize("separator", ["&", ";"], ids=["concurrent", "sequential"])
+def test_doubled_spawn_runs_no_rank_twice(mock_ssh, start_job, tmp_path, separator):
+    for host in HOSTS_AT_EACH_DEPTH:
+        start_daemon = f'sh -c "$*" < {tmp_path}/{host}'
+        script = f"cat > {tmp_path}/{host}; {start_daemon} {separator} {start_daemon}; exit"
+        mock_ssh.set_login_script(host, script)
+    result = start_job().wait_for_exit().assert_success()
+    assert result.get_sorted_lines() == ALL_RANKS
+    assert result.stderr == ""
+
+
+@pytest.mark.parametrize("epilogue", ["exit 255", "exec sleep 600"])
+def test_ssh_is_irrelevant_after_the_callback(mock_ssh, start_job, epilogue):
+    for host in HOSTS_AT_EACH_DEPTH:
+        mock_ssh.set_login_script(host, f'sh -c "$*"; {epilogue}')
+    assert start_job().wait_for_exit(10).assert_success().get_sorted_lines() == ALL_RANKS
+
+
+def test_ssh_that_drops_stdin_is_diagnosed(mock_ssh, start_job):
+    mock_ssh.set_login_script("n5", "exec < /dev/null")
+    start_job().wait_for_exit(10).assert_failure(125, "host n5", "stdin")
+
+
+def test_missing_ssh_command(banyan):
+    result = banyan.run_job(
+        "--ssh-command", "/missing/ssh", "--interface", "lo", "--hosts", "a", "true"
+    )
+    result.assert_failure(125, "host a", "/missing/ssh", "No such file")
+
+
+def test_daemon_refuses_input_that_is_not_a_ticket(banyan):
+    with BANYAN.open("rb") as junk:
+        result = banyan.start_command(BANYAN, "daemon", stdin=junk).wait_for_exit()
+    assert result.exit_status == 125
+    assert "ticket" in result.stderr
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
+def test_interior_daemon_fails_before_the_commit(stalled_job, fault):
+    find_interior_daemon(stalled_job).send_signal(fault)
+    assert stalled_job.wait_for_exit(30).assert_failure(125, "on host n5").stdout == ""
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
+def test_root_fails_before_the_commit(banyan, stalled_job, fault):
+    stalled_job.find_root().send_signal(fault)
+    banyan.assert_no_strays()
+    stalled_job.wait_for_exit().assert_failure(125, "root")
+
+
+def test_launcher_is_killed_before_the_commit(banyan, stalled_job):
+    stalled_job.process.kill()
+    banyan.assert_no_strays()
+
+
+def test_children_of_a_hung_ssh_wrapper_end_with_the_root(banyan, mock_ssh, start_job):
+    for host in ("n0", "n6"):
+        mock_ssh.set_login_script(host, "sleep 600")
+    job = start_job()
+    wait_until(lambda: len(mock_ssh.get_contacted_hosts()) == 7, "every spawn has begun")
+    job.find_root().kill()
+    banyan.assert_no_strays()
+
+
+def test_pauses_before_the_commit_are_tolerated(stalled_job, tmp_path):
+    for process in (stalled_job.find_root(), find_interior_daemon(stalled_job)):
+        process.suspend()
+        time.sleep(3)
+        process.resume()
+    (tmp_path / "resume").touch()
+    assert stalled_job.wait_for_exit().assert_success().get_sorted_lines() == ALL_RANKS

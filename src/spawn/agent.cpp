@@ -36,7 +36,10 @@ class Agent final : private LinkHandler {
  private:
   void wait_for_signal() {
     signals_.async_wait([this](asio::error_code /*error*/, int signal_number) {
-      if (signal_number != SIGCHLD) return context_.stop();
+      if (signal_number != SIGCHLD) {
+        context_.stop();
+        return;
+      }
       os::reap_orphans();
       wait_for_signal();
     });
@@ -46,7 +49,10 @@ class Agent final : private LinkHandler {
 
   void on_frame(LinkId link, const Frame& frame) override {
     const auto request = unpack_header<wire::AgentRequestT>(frame);
-    if (!request) return send_reply(link, "the agent received a malformed request");
+    if (!request) {
+      send_reply(link, "the agent received a malformed request");
+      return;
+    }
     starters_.try_emplace(link, context_, command_, *request->ticket,
                           [this, link](const std::string& failure) { send_reply(link, failure); });
   }

@@ -15,7 +15,10 @@ void AgentSpawner::start_spawn(const wire::TicketT& ticket, FailureHandler on_fa
   request.ticket = std::make_unique<wire::TicketT>(ticket);
   auto send_request = [this, frame = make_frame(request), on_failure = std::move(on_failure)](
                           const Endpoint& endpoint, const std::string& error) {
-    if (!error.empty()) return on_failure(error);
+    if (!error.empty()) {
+      on_failure(error);
+      return;
+    }
     Transport& transport = network_->get_transport(net::Service::kLaunch);
     const LinkId link = transport.open_link(endpoint, kAgentIncarnation);
     transport.send_frame(link, frame);

@@ -49,11 +49,17 @@ SshSpawner::SshSpawner(asio::io_context& context, Scheduler& scheduler,
       local_spawner_(context) {}
 
 void SshSpawner::start_spawn(const wire::TicketT& ticket, FailureHandler on_failure) {
-  if (ticket.host == own_host_) return local_spawner_.start_spawn(ticket, std::move(on_failure));
+  if (ticket.host == own_host_) {
+    local_spawner_.start_spawn(ticket, std::move(on_failure));
+    return;
+  }
   Spawn& spawn = spawns_.try_emplace(ticket.slot, scheduler_).first->second;
   spawn.ticket = ticket;
   spawn.on_failure = std::move(on_failure);
-  if (!ticket.host.starts_with('-')) return start_attempt(spawn);
+  if (!ticket.host.starts_with('-')) {
+    start_attempt(spawn);
+    return;
+  }
   // A wrapper around ssh might not honour "--".
   spawn.timer.start(Duration::zero(),
                     [this, &spawn] { finish_attempt(spawn, "a host name cannot start with '-'"); });
@@ -87,8 +93,9 @@ void SshSpawner::start_attempt(Spawn& spawn) {
 void SshSpawner::finish_attempt(Spawn& spawn, const std::string& failure) {
   if (is_dropped_connection(failure) && spawn.attempt_count < kMaxAttemptCount) {
     const Duration max_delay = kRetryInterval * spawn.attempt_count;
-    return spawn.timer.start(Duration(os::generate_random_id() % max_delay.count()),
-                             [this, &spawn] { start_attempt(spawn); });
+    spawn.timer.start(Duration(os::generate_random_id() % max_delay.count()),
+                      [this, &spawn] { start_attempt(spawn); });
+    return;
   }
   const auto entry = spawns_.extract(spawn.ticket.slot);
   if (!failure.empty()) entry.mapped().on_failure(failure);

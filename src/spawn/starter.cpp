@@ -86,11 +86,12 @@ class Starter::State : public std::enable_shared_from_this<State> {
     try {
       spawn_process(std::move(command), ticket);
     } catch (const std::exception& error) {
-      return asio::post(stderr_pipe_.get_executor(),
-                        [self = shared_from_this(),
-                         failure = fmt::format("cannot execute {}: {}", program_, error.what())] {
-                          self->report_exit(failure);
-                        });
+      asio::post(stderr_pipe_.get_executor(),
+                 [self = shared_from_this(),
+                  failure = fmt::format("cannot execute {}: {}", program_, error.what())] {
+                   self->report_exit(failure);
+                 });
+      return;
     }
     wait_for_stderr();
     wait_for_exit();
@@ -149,7 +150,10 @@ class Starter::State : public std::enable_shared_from_this<State> {
     read_stderr();
     stderr_pipe_.close();
     death_signal_.reset();
-    if (exit.signal_number == 0 && exit.exit_code == 0) return report_exit({});
+    if (exit.signal_number == 0 && exit.exit_code == 0) {
+      report_exit({});
+      return;
+    }
     std::string failure =
         exit.signal_number != 0
             ? fmt::format("{} was killed by signal {}", program_, exit.signal_number)

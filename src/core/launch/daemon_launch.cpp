@@ -25,17 +25,29 @@ DaemonLaunch::DaemonLaunch(LaunchPorts ports, const NodeEntry& self, const wire:
 DaemonLaunch::~DaemonLaunch() { close_parent_link(); }
 
 void DaemonLaunch::on_frame(LinkId link, const Frame& frame) {
-  if (link != parent_link_) return SpawnTree::on_frame(link, frame);
+  if (link != parent_link_) {
+    SpawnTree::on_frame(link, frame);
+    return;
+  }
   parent_silent_tick_count_ = 0;
-  if (state_ == State::kCallingBack) return handle_callback_reply(frame);
+  if (state_ == State::kCallingBack) {
+    handle_callback_reply(frame);
+    return;
+  }
   if (frame.type == kFrameType<wire::LaunchHeartbeat>) return;
   // The root committed before the LaunchFailure reached it, and now detects this node's death.
-  if (state_ == State::kReportingFailure) return fail_launch("the subtree has failed");
+  if (state_ == State::kReportingFailure) {
+    fail_launch("the subtree has failed");
+    return;
+  }
   handle_commit(frame);
 }
 
 void DaemonLaunch::on_link_closed(LinkId link, CloseReason reason, const std::string& detail) {
-  if (link != parent_link_) return SpawnTree::on_link_closed(link, reason, detail);
+  if (link != parent_link_) {
+    SpawnTree::on_link_closed(link, reason, detail);
+    return;
+  }
   fail_launch(fmt::format("{} to the parent daemon: {}",
                           state_ == State::kCallingBack ? "cannot connect" : "lost the connection",
                           detail));
@@ -43,8 +55,9 @@ void DaemonLaunch::on_link_closed(LinkId link, CloseReason reason, const std::st
 
 void DaemonLaunch::on_tick() {
   if (++parent_silent_tick_count_ > kMaxSilentLaunchTicks) {
-    return fail_launch(
+    fail_launch(
         fmt::format("the parent daemon has not responded for {} s", kLaunchSilenceTimeout.count()));
+    return;
   }
   if (state_ != State::kCallingBack) send_progress({});
 }
@@ -59,7 +72,8 @@ void DaemonLaunch::on_progress(std::vector<std::unique_ptr<wire::CallbackT>> cal
 
 void DaemonLaunch::on_spawn_failed(SlotIndex slot, const std::string& cause) {
   if (get_options().spawn_method != wire::SpawnMethod::Ssh) {
-    return SpawnTree::on_spawn_failed(slot, cause);
+    SpawnTree::on_spawn_failed(slot, cause);
+    return;
   }
   // Many sites allow ssh only from the launch host.
   on_progress({}, get_spawn_queue().withdraw_slots(slot));
@@ -88,9 +102,15 @@ void DaemonLaunch::handle_callback_reply(const Frame& frame) {
 
 void DaemonLaunch::handle_commit(const Frame& frame) {
   const auto table = NodeTable::from_frame(frame);
-  if (!table) return fail_launch("the parent daemon sent a malformed frame");
+  if (!table) {
+    fail_launch("the parent daemon sent a malformed frame");
+    return;
+  }
   const auto self = table->find_node(incarnation_);
-  if (!self) return fail_launch("this daemon is not in the node table");
+  if (!self) {
+    fail_launch("this daemon is not in the node table");
+    return;
+  }
   commit_subtree(frame);
   close_parent_link();
   callbacks_.on_committed(std::make_shared<NodeTable>(*table), *self);

@@ -103,7 +103,10 @@ void SpawnQueue::schedule_advance() {
   for (const auto& [slot, spawn] : started_spawns_) {
     if (!spawn.is_overdue) due_time = std::min(due_time, get_overdue_time(spawn));
   }
-  if (due_time == TimePoint::max()) return timer_.cancel();
+  if (due_time == TimePoint::max()) {
+    timer_.cancel();
+    return;
+  }
   timer_.start(std::max(due_time - now, Duration::zero()), [this] { advance(); });
 }
 

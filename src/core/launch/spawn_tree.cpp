@@ -75,7 +75,10 @@ void SpawnTree::on_spawn_failed(SlotIndex slot, const std::string& cause) {
 
 void SpawnTree::on_frame(LinkId link, const Frame& frame) {
   const auto entry = children_.find(link);
-  if (entry == children_.end()) return handle_callback(link, frame);
+  if (entry == children_.end()) {
+    handle_callback(link, frame);
+    return;
+  }
   if (is_preparing() && !handle_child_frame(entry->second, frame)) {
     fail_subtree(entry->second.subtree.first, "the daemon sent a malformed frame");
   }
@@ -102,7 +105,8 @@ void SpawnTree::handle_callback(LinkId link, const Frame& frame) {
       callback && is_preparing() ? spawn_queue_->accept_callback(callback->slot) : std::nullopt;
   if (!subtree) {
     ports_.transport.send_frame(link, make_frame(wire::DismissalT{}));
-    return ports_.transport.close_link(link);
+    ports_.transport.close_link(link);
+    return;
   }
   wire::AssignmentT assignment;
   assignment.hosts.assign(hosts_.begin() + (subtree->first + 1 - first_slot_),
@@ -147,9 +151,9 @@ void SpawnTree::run_tick() {
   const Frame heartbeat = make_frame(wire::LaunchHeartbeatT{});
   for (auto& [link, child] : children_) {
     if (++child.silent_tick_count > kMaxSilentLaunchTicks) {
-      return fail_subtree(child.subtree.first,
-                          fmt::format("the daemon has not responded to {} for {} s", own_name_,
-                                      kLaunchSilenceTimeout.count()));
+      fail_subtree(child.subtree.first, fmt::format("the daemon has not responded to {} for {} s",
+                                                    own_name_, kLaunchSilenceTimeout.count()));
+      return;
     }
     ports_.transport.send_frame(link, heartbeat);
   }

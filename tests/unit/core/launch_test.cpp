@@ -59,8 +59,9 @@ struct Cluster {
   // By default spawns follow the serial model: 50 ms each, one at a time.
   explicit Cluster(uint32_t node_count, uint64_t seed = 1, NetworkConditions conditions = {})
       : network(seed, conditions) {
-    for (uint32_t slot = 0; slot < node_count; ++slot)
+    for (uint32_t slot = 0; slot < node_count; ++slot) {
       spec.hosts.push_back(fmt::format("n{}", slot));
+    }
     spec.launch_timeout_ms = 3'600'000;
     spec.options = std::make_unique<wire::TreeOptionsT>();
     set_spawn_model(50ms, 1);
@@ -203,9 +204,9 @@ TEST(Launch, NodesOfOneHostShareAMachineIndex) {
   cluster.spec.hosts = {"a", "a", "b", "user@a"};
   cluster.launch_and_run_for(1s);
   cluster.expect_committed();
-  std::vector<uint32_t> machine_indexes;
+  std::array<uint32_t, 4> machine_indexes{};
   for (NodeIndex node = 0; node < 4; ++node) {
-    machine_indexes.push_back(cluster.get_root().root_table->get_machine_index(node));
+    machine_indexes.at(node) = cluster.get_root().root_table->get_machine_index(node);
   }
   EXPECT_THAT(machine_indexes, ElementsAre(0, 0, 1, 0));
 }

@@ -18,6 +18,7 @@ NodeEntry make_entry(uint32_t index, uint32_t machine_index) {
 
 std::vector<NodeEntry> make_entries(uint32_t node_count, uint32_t nodes_per_machine) {
   std::vector<NodeEntry> entries;
+  entries.reserve(node_count);
   for (uint32_t node = 0; node < node_count; ++node) {
     entries.push_back(make_entry(node, node / nodes_per_machine));
   }

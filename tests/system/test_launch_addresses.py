@@ -9,6 +9,11 @@ from harness import wait_until
 WAIT_FOR_FILE = ["sh", "-c", 'echo started; until [ -e "$0" ]; do sleep 0.05; done']
 
 
+def route_logins(mock_ssh, host, namespace):
+    """For a launcher that already runs in the network's user namespace."""
+    mock_ssh.set_login_script(host, f'exec nsenter --target={namespace.pid} --net sh -c "$*"')
+
+
 def test_unreachable_first_address_is_skipped(banyan, mock_ssh, network):
     hosts = [network.add_host() for _ in range(3)]
     for index, namespace in enumerate([network.launch_host, *hosts]):
@@ -21,14 +26,14 @@ def test_unreachable_first_address_is_skipped(banyan, mock_ssh, network):
             f"ip neighbour add 192.0.2.254 lladdr 02:00:00:00:00:fe dev {device};"
             "ip route add 198.51.100.0/24 via 192.0.2.254"
         )
-        mock_ssh.set_namespace(f"n{index}", namespace)
+        route_logins(mock_ssh, f"n{index}", namespace)
     options = ["--ssh-command", mock_ssh.path, "--hosts", "n[1-3]", "--spawn-concurrency", 1]
     result = banyan.run_job(*options, "--ppn", 1, "echo", "ran", prefix=network.launch_host.prefix)
     assert result.assert_success().stdout == "ran\n" * 3
 
 
 def test_name_of_the_launch_host_need_not_resolve(banyan, mock_ssh, network):
-    mock_ssh.set_namespace("a", network.add_host())
+    route_logins(mock_ssh, "a", network.add_host())
     rename_host = ["unshare", "--uts", "sh", "-c", 'hostname unknown.invalid && exec "$@"', "sh"]
     options = ["--ssh-command", mock_ssh.path, "--hosts", "a", "-n", 1]
     result = banyan.run_job(

@@ -31,7 +31,7 @@ TEST(MessageFlowControl, IncastOf128000RanksIsReceivedInRankOrder) {
   ASSERT_GE(cluster.get_rank(0).get_peak_backlog_cost(), kRankBacklogLimit);
   cluster.get_rank(1).set_sleeping(false);
   int elapsed_s = 0;
-  for (; elapsed_s < 1000 && !cluster.get_rank(0).has_finished_receives(); ++elapsed_s) {
+  for (; elapsed_s < 60 && !cluster.get_rank(0).has_finished_receives(); ++elapsed_s) {
     cluster.run_for(1s);
   }
   RecordProperty("simulated_s", elapsed_s);
@@ -88,6 +88,22 @@ TEST(MessageFlowControl, SixtyFourLargeTransfersAreBoundedAtBothEnds) {
   EXPECT_FALSE(cluster.get_rank(0).has_written_all_sends());
   expect_heap_below(cluster, 0, 16 * kMebibyte);
   expect_heap_below(cluster, 1, 16 * kMebibyte);
+}
+
+TEST(MessageFlowControl, GrantsOfADeadNodeReturnToThePool) {
+  MessagingCluster cluster({.node_count = 3, .radix = 3}, 64);
+  cluster.get_rank(0).set_sleeping(true);
+  for (Rank source = 64; source < 128; ++source) cluster.get_rank(source).queue_send(0, kMebibyte);
+  cluster.run_for(1s);
+  cluster.silence_node(1);
+  cluster.get_rank(0).set_sleeping(false);
+  cluster.run_for(1s);
+  for (Rank source = 128; source < 192; ++source) cluster.get_rank(source).queue_send(0, 100000);
+  cluster.declare_node_dead(1);
+  cluster.run_for(10s);
+  for (Rank source = 128; source < 192; ++source) {
+    ASSERT_EQ(cluster.get_rank(source).get_outgoing(0).delivered_count, 1);
+  }
 }
 
 TEST(MessageFlowControl, SilentNextHopDoesNotGrowARelay) {

@@ -134,7 +134,7 @@ void SimulatedMessageRank::advance_receives() {
       break;
     }
   }
-  if (is_paused_ != (backlog_cost_ >= backlog_limit_)) {
+  if (is_paused_ != (backlog_cost_ >= (is_paused_ ? backlog_limit_ / 2 : backlog_limit_))) {
     is_paused_ = !is_paused_;
     messenger_.set_delivery_paused(job_id_, rank_, is_paused_);
   }

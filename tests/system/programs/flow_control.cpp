@@ -1,0 +1,131 @@
+// The ranks of test_flow_control.py: flow_control SCENARIO MESSAGE_COUNT MESSAGE_SIZE
+// Every message's order and content are verified. A rank exits with 1 on any error.
+#include <banyan.h>
+
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "value_generator.hpp"
+
+namespace {
+
+banyan_job_info_t job;
+uint32_t message_count = 0;
+size_t message_size = 0;
+
+void check_condition(bool condition, const char* description) {
+  if (condition) return;
+  std::fprintf(stderr, "rank %u: %s\n", job.rank, description);
+  std::exit(1);
+}
+
+void check_status(banyan_status_t status) {
+  check_condition(status == BANYAN_OK, banyan_strerror(status));
+}
+
+void print_line(const char* text) {
+  std::puts(text);
+  std::fflush(stdout);
+}
+
+void send_messages(banyan_rank_t destination) {
+  std::vector<uint8_t> data(message_size);
+  for (uint32_t tag = 0; tag < message_count; ++tag) {
+    banyan::bench::generate_value(tag, job.rank, data);
+    check_status(banyan_send(destination, tag, data.data(), data.size(), nullptr));
+  }
+}
+
+void receive_messages(banyan_rank_t source, uint32_t count = message_count) {
+  static std::vector<uint32_t> next_tags(job.rank_count);
+  for (uint32_t index = 0; index < count; ++index) {
+    banyan_message_t message;
+    check_status(banyan_recv(source, BANYAN_NO_TIMEOUT, &message));
+    check_condition(message.tag == next_tags.at(message.source)++, "message is out of order");
+    const std::span data(static_cast<const uint8_t*>(message.data), message.size);
+    check_condition(data.size() == message_size &&
+                        banyan::bench::verify_value(message.tag, message.source, data),
+                    "message has wrong content");
+    banyan_free_message(&message);
+  }
+}
+
+// Makes no library call until SIGUSR1 arrives.
+void sleep_until_signal() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGUSR1);
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  print_line("sleeping");
+  int signal_number = 0;
+  sigwait(&signals, &signal_number);
+}
+
+banyan_rank_t get_opposite_rank() { return (job.rank + job.rank_count / 2) % job.rank_count; }
+
+void run_ordered_incast() {
+  if (job.rank > 0) return send_messages(0);
+  for (banyan_rank_t source = 1; source < job.rank_count; ++source) receive_messages(source);
+}
+
+void run_any_source_incast() {
+  if (job.rank > 0) return send_messages(0);
+  receive_messages(BANYAN_ANY_RANK, (job.rank_count - 1) * message_count);
+}
+
+void run_exchange() {
+  send_messages(get_opposite_rank());
+  receive_messages(get_opposite_rank());
+}
+
+// Rank 0 sleeps while the other even ranks send to it. Odd ranks exchange messages.
+void run_sleeping_receiver() {
+  if (job.rank == 0) {
+    sleep_until_signal();
+    for (banyan_rank_t source = 2; source < job.rank_count; source += 2) receive_messages(source);
+  } else if (job.rank % 2 == 0) {
+    send_messages(0);
+    print_line("sent");
+  } else {
+    run_exchange();
+    print_line("exchanged");
+  }
+}
+
+// The last rank sends to the last rank of the first half, which sleeps after the first message.
+// The other ranks stay alive, so that the test can find their daemons.
+void run_interrupted_stream() {
+  const banyan_rank_t source = job.rank_count - 1;
+  const banyan_rank_t destination = job.rank_count / 2 - 1;
+  if (job.rank == source) return send_messages(destination);
+  if (job.rank != destination) return sleep_until_signal();
+  receive_messages(source, 1);
+  sleep_until_signal();
+  receive_messages(source, message_count - 1);
+  print_line("received");
+}
+
+}  // namespace
+
+int main(int argument_count, char** arguments) {
+  const std::map<std::string, void (*)()> scenarios{
+      {"ordered_incast", run_ordered_incast},
+      {"any_source_incast", run_any_source_incast},
+      {"exchange", run_exchange},
+      {"sleeping_receiver", run_sleeping_receiver},
+      {"interrupted_stream", run_interrupted_stream},
+  };
+  check_condition(argument_count == 4 && scenarios.contains(arguments[1]),
+                  "usage: flow_control SCENARIO MESSAGE_COUNT MESSAGE_SIZE");
+  message_count = std::stoul(arguments[2]);
+  message_size = std::stoul(arguments[3]);
+  check_status(banyan_init());
+  check_status(banyan_get_job_info(&job));
+  scenarios.at(arguments[1])();
+  check_status(banyan_finalize());
+  print_line("finalized");
+}

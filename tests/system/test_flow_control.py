@@ -1,0 +1,138 @@
+"""Messages under overload: bounded daemons, no deadlock, and no effect on unrelated ranks."""
+
+import json
+import signal
+import time
+
+import pytest
+from harness import BUILD_DIRECTORY
+
+PROGRAM = BUILD_DIRECTORY / "tests" / "programs" / "flow_control"
+KIB = 1 << 10
+MIB = 1 << 20
+
+
+@pytest.fixture
+def report_path(tmp_path):
+    return tmp_path / "report.json"
+
+
+@pytest.fixture
+def start_scenario(banyan, report_path):
+    def start_job(scenario, *, node_count, ranks_per_node, message_count, message_size):
+        return banyan.start_job(
+            *("--local-nodes", node_count, "--ppn", ranks_per_node, "--radix", 2),
+            *("--report", report_path, PROGRAM, scenario, message_count, message_size),
+        )
+
+    return start_job
+
+
+def assert_bounded_success(job, report_path):
+    job.wait_for_exit(120).assert_success()
+    report = json.loads(report_path.read_text())
+    assert report["totals"]["resent_messages"] == 0
+    # The limit is on growth, so applying it to the whole process is stricter.
+    assert 0 < report["daemon_maximum"]["peak_memory_bytes"] < 64 * MIB
+    assert 0 < report["root"]["peak_memory_bytes"] < 64 * MIB
+
+
+def wake_ranks(ranks):
+    for rank in ranks:
+        rank.send_signal(signal.SIGUSR1)
+
+
+@pytest.mark.parametrize("scenario", ["ordered_incast", "any_source_incast"])
+@pytest.mark.parametrize(
+    ("ranks_per_node", "message_count", "message_size"), [(32, 128, 4 * KIB), (2, 1, 16 * MIB)]
+)
+def test_incast_beyond_the_backlog_limit(
+    start_scenario, report_path, scenario, ranks_per_node, message_count, message_size
+):
+    job = start_scenario(
+        scenario,
+        node_count=8,
+        ranks_per_node=ranks_per_node,
+        message_count=message_count,
+        message_size=message_size,
+    )
+    assert_bounded_success(job, report_path)
+
+
+@pytest.mark.parametrize(("node_count", "ranks_per_node"), [(1, 1), (1, 64), (2, 32)])
+def test_all_ranks_send_16_mib_before_receiving(
+    start_scenario, report_path, node_count, ranks_per_node
+):
+    job = start_scenario(
+        "exchange",
+        node_count=node_count,
+        ranks_per_node=ranks_per_node,
+        message_count=1,
+        message_size=16 * MIB,
+    )
+    assert_bounded_success(job, report_path)
+
+
+def test_sleeping_receiver_blocks_only_its_senders(start_scenario, report_path):
+    job = start_scenario(
+        "sleeping_receiver",
+        node_count=4,
+        ranks_per_node=8,
+        message_count=256,
+        message_size=64 * KIB,
+    )
+    job.wait_for_output("sleeping")
+    job.wait_for_output("exchanged", count=16)
+    assert "sent" not in job.read_stdout()
+    wake_ranks([job.find_rank(0)])
+    assert_bounded_success(job, report_path)
+
+
+@pytest.mark.parametrize(("message_count", "message_size"), [(1, 128 * KIB), (512, 64)])
+def test_documented_amount_never_blocks(start_scenario, report_path, message_count, message_size):
+    job = start_scenario(
+        "sleeping_receiver",
+        node_count=2,
+        ranks_per_node=64,
+        message_count=message_count,
+        message_size=message_size,
+    )
+    job.wait_for_output("sleeping")
+    job.wait_for_output("sent", count=63)
+    wake_ranks([job.find_rank(0)])
+    assert_bounded_success(job, report_path)
+
+
+def start_stream_through_stopped_relay(start_scenario):
+    """Rank 7 sends to rank 3 through node 4. Returns the job, node 4's daemon and its rank."""
+    job = start_scenario(
+        "interrupted_stream",
+        node_count=8,
+        ranks_per_node=1,
+        message_count=10000,
+        message_size=10000,
+    )
+    job.wait_for_output("sleeping", count=7)
+    ranks = job.find_ranks()
+    relay = job.find_daemon(4)
+    relay.suspend()
+    wake_ranks(ranks[rank] for rank in (0, 1, 2, 3, 5, 6))
+    return job, relay, ranks[4]
+
+
+def test_paused_relay_causes_no_resend(start_scenario, report_path):
+    job, relay, relay_rank = start_stream_through_stopped_relay(start_scenario)
+    time.sleep(3)
+    assert "received" not in job.read_stdout()
+    relay.resume()
+    wake_ranks([relay_rank])
+    assert_bounded_success(job, report_path)
+
+
+def test_relay_crash_fails_no_send_between_survivors(start_scenario):
+    job, relay, _ = start_stream_through_stopped_relay(start_scenario)
+    time.sleep(0.2)  # packets accumulate in the relay's sockets
+    relay.kill()
+    result = job.wait_for_exit().assert_failure(125)
+    assert "received" in result.stdout
+    assert result.stdout.count("finalized") == 7

@@ -51,8 +51,9 @@ class MessagingCluster : public SimulatedMeshCluster {
 
   uint64_t get_resent_message_count() const {
     uint64_t count = 0;
-    for (const auto& [node, daemon] : daemons_)
+    for (const auto& [node, daemon] : daemons_) {
       count += daemon.messenger.get_resent_message_count();
+    }
     return count;
   }
 

@@ -14,14 +14,14 @@ void require_condition(bool condition, const char* violation) {
 // A slice of one random buffer, chosen by the fragment's identity.
 ByteSpan get_fragment_data(Rank source, Rank destination, const FragmentHeader& header) {
   constexpr uint32_t kStartCount = 65521;
-  static const std::vector<uint8_t> kRandomBytes = [] {
+  static const std::vector<uint8_t> random_bytes = [] {
     std::vector<uint8_t> bytes(kStartCount + kMaxFragmentSize);
     std::ranges::generate(bytes, std::mt19937());
     return bytes;
   }();
   const uint32_t start =
       (source * 7919 + destination * 104729 + header.tag + header.offset) % kStartCount;
-  return ByteSpan(kRandomBytes)
+  return ByteSpan(random_bytes)
       .subspan(start, std::min(kMaxFragmentSize, header.message_size - header.offset));
 }
 
@@ -143,7 +143,7 @@ void SimulatedMessageRank::advance_receives() {
     Incoming& incoming = incoming_[source];
     if (!std::exchange(incoming.is_watched, true)) messenger_.watch_source(job_id_, rank_, source);
     if (is_paused_ && !std::exchange(incoming.is_requested, true)) {
-      messenger_.request_message(job_id_, rank_, source);
+      messenger_.request_message(job_id_, rank_, source, backlog_cost_ < kRankReadAheadLimit);
     }
   }
   if (unreported_cost_ >= kMaxFragmentSize) {

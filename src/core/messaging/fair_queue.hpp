@@ -22,6 +22,13 @@ class FairQueue {
     return std::move(entry.mapped());
   }
 
+  // The oldest item of the smallest key that is at least `key`.
+  std::optional<Item> pop_lower_bound(Key key) {
+    const auto entry = items_.lower_bound(key);
+    if (entry == items_.end()) return std::nullopt;
+    return std::move(items_.extract(entry).mapped());
+  }
+
   // The oldest item of `key`.
   std::optional<Item> pop_item(Key key) {
     const auto entry = items_.lower_bound(key);

@@ -8,7 +8,8 @@ void GrantPool::add_demand(NodeIndex node, uint32_t cost) {
 }
 
 void GrantPool::settle_grant(NodeIndex node, uint32_t cost) {
-  if ((unsettled_grants_[node] -= cost) == 0) unsettled_grants_.erase(node);
+  unsettled_grants_[node] -= cost;
+  if (unsettled_grants_[node] == 0) unsettled_grants_.erase(node);
 }
 
 void GrantPool::release_credit(uint32_t cost) {
@@ -39,7 +40,8 @@ void GrantPool::send_grants() {
     if (demand == demands_.end()) demand = demands_.begin();
     const NodeIndex node = demand->first;
     const auto cost = static_cast<uint32_t>(std::min(demand->second, kMaxGrant));
-    if ((demand->second -= cost) == 0) demands_.erase(demand);
+    demand->second -= cost;
+    if (demand->second == 0) demands_.erase(demand);
     charged_cost_ += cost;
     unsettled_grants_[node] += cost;
     next_node_ = node + 1;

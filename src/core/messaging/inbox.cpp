@@ -22,8 +22,9 @@ void Inbox::watch_source(Rank source) {
   report_end_if_drained(source);
 }
 
-void Inbox::request_message(Rank source) {
+void Inbox::request_message(Rank source, bool allows_read_ahead) {
   if (reported_sources_.contains(source)) return;
+  allows_read_ahead_ = allows_read_ahead;
   if (requested_sources_.insert(source).second) sources_to_check_.insert(source);
   push_queued_fragments();
 }
@@ -38,7 +39,6 @@ void Inbox::handle_fragment(NodeIndex origin, const Record& record, ByteSpan dat
   }
   if (record.kind() == RecordKind::PulledFragment && listener_ != nullptr) {
     // The fragment has no credit with which to stay in the queue.
-    pulled_source_.reset();
     while (const auto earlier = fragments_.pop_item(source)) {
       push_fragment(earlier->record, earlier->data.get_span());
     }
@@ -53,7 +53,7 @@ void Inbox::handle_fragment(NodeIndex origin, const Record& record, ByteSpan dat
   handle_pull_ready(source);
 }
 
-void Inbox::handle_pull_empty(Rank source) {
+void Inbox::handle_pull_end(Rank source) {
   if (pulled_source_ == source) pulled_source_.reset();
   push_queued_fragments();
 }
@@ -138,7 +138,7 @@ void Inbox::serve_requests() {
   pulled_source_ = source;
   // A rank that receives in rank order needs this node and its successors next.
   grant_pool_.set_next_node(node);
-  context_.send_control(node, RecordKind::Pull, source, rank_);
+  context_.send_control(node, RecordKind::Pull, source, rank_, allows_read_ahead_ ? window_ : 0);
 }
 
 }  // namespace banyan::messaging

@@ -2,7 +2,7 @@
 //
 // A fragment keeps its eager or granted credit until it is pushed to the rank, so a rank that does
 // not read stops its senders. While delivery is paused that credit may be exhausted by other
-// sources; a requested message then arrives by Pull, one fragment at a time, outside any credit.
+// sources; a requested message then arrives outside any credit, by one Pull at a time.
 #pragma once
 
 #include <optional>
@@ -26,10 +26,10 @@ class Inbox {
   void report_consumed(uint32_t cost);
   void set_paused(bool is_paused);
   void watch_source(Rank source);
-  void request_message(Rank source);
+  void request_message(Rank source, bool allows_read_ahead);
 
   void handle_fragment(NodeIndex origin, const Record& record, ByteSpan data);
-  void handle_pull_empty(Rank source);
+  void handle_pull_end(Rank source);
   void handle_pull_ready(Rank source);
   // These ranks have exited or died.
   void end_sources(IndexRange sources);
@@ -60,6 +60,7 @@ class Inbox {
   // Subsets of requested_sources_ whose next fragment may be in fragments_, or at the source.
   std::set<Rank> sources_to_check_;
   std::set<Rank> sources_to_pull_;
+  bool allows_read_ahead_ = false;     // of the latest request
   std::optional<Rank> pulled_source_;  // of the one unanswered Pull
 };
 

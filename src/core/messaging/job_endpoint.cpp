@@ -29,19 +29,25 @@ Inbox* JobEndpoint::watch_source(Rank rank, Rank source) {
 void JobEndpoint::handle_record(NodeIndex origin, const Record& record, ByteSpan data) {
   switch (record.kind()) {
     case RecordKind::Delivered:
-      return outbox_.handle_delivered(record);
+      outbox_.handle_delivered(record);
+      break;
     case RecordKind::Grant:
-      return outbox_.handle_grant(origin, record);
+      outbox_.handle_grant(origin, record);
+      break;
     case RecordKind::Pull:
-      return outbox_.handle_pull(origin, record);
+      outbox_.handle_pull(origin, record);
+      break;
     case RecordKind::Watch:
-      return handle_watch(origin, record.source());
+      handle_watch(origin, record.source());
+      break;
     case RecordKind::Exited:
       if (context_.has_ended(record.source())) return;
       context_.exited_ranks.insert(record.source());
-      return end_peers({record.source(), record.source() + 1});
+      end_peers({record.source(), record.source() + 1});
+      break;
     default:
-      return handle_inbox_record(origin, record, data);
+      handle_inbox_record(origin, record, data);
+      break;
   }
 }
 
@@ -56,14 +62,18 @@ void JobEndpoint::handle_inbox_record(NodeIndex origin, const Record& record, By
   }
   switch (record.kind()) {
     case RecordKind::Demand:
-      return inbox->get_grant_pool().add_demand(origin, record.amount());
+      inbox->get_grant_pool().add_demand(origin, record.amount());
+      break;
     case RecordKind::Refund:
       inbox->get_grant_pool().settle_grant(origin, record.amount());
-      return inbox->get_grant_pool().release_credit(record.amount());
-    case RecordKind::PullEmpty:
-      return inbox->handle_pull_empty(record.source());
+      inbox->get_grant_pool().release_credit(record.amount());
+      break;
+    case RecordKind::PullEnd:
+      inbox->handle_pull_end(record.source());
+      break;
     case RecordKind::PullReady:
-      return inbox->handle_pull_ready(record.source());
+      inbox->handle_pull_ready(record.source());
+      break;
     default:
       if (is_fragment(record)) inbox->handle_fragment(origin, record, data);
   }

@@ -11,6 +11,8 @@ namespace banyan {
 inline constexpr uint32_t kMaxFragmentSize = 64 << 10;
 // A library pauses delivery while it holds this cost of fragments that were not received yet.
 inline constexpr size_t kRankBacklogLimit = size_t{32} << 20;
+// Below this backlog, a library allows read-ahead when it requests a message.
+inline constexpr size_t kRankReadAheadLimit = size_t{48} << 20;
 
 // Windows count a fragment's cost: its bytes plus an upper estimate of its bookkeeping.
 constexpr uint32_t get_fragment_cost(size_t size) { return static_cast<uint32_t>(size) + 192; }

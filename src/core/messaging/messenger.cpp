@@ -30,8 +30,9 @@ class Messenger::Implementation : public JobObserver {
     const Job* job = job_table_.find_job(job_id);
     if (job == nullptr || job->local_ranks.empty() || job_id == removed_job_id_) return nullptr;
     uint32_t node_rank_count = 0;
-    for (const auto& [id, other] : job_table_.get_jobs())
+    for (const auto& [id, other] : job_table_.get_jobs()) {
       node_rank_count += other.local_ranks.size();
+    }
     const messaging::JobContext context{*job, streams_, eager_credit_};
     return &endpoints_.try_emplace(job_id, context, node_rank_count).first->second;
   }
@@ -122,9 +123,11 @@ void Messenger::watch_source(JobId job_id, Rank rank, Rank source) {
   }
 }
 
-void Messenger::request_message(JobId job_id, Rank rank, Rank source) {
+void Messenger::request_message(JobId job_id, Rank rank, Rank source, bool allows_read_ahead) {
   if (JobEndpoint* endpoint = implementation_->find_endpoint(job_id)) {
-    if (Inbox* inbox = endpoint->watch_source(rank, source)) inbox->request_message(source);
+    if (Inbox* inbox = endpoint->watch_source(rank, source)) {
+      inbox->request_message(source, allows_read_ahead);
+    }
   }
 }
 

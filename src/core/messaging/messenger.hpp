@@ -43,8 +43,9 @@ class Messenger {
   // Asks for one on_source_ended when `source` has finalized, exited or died.
   void watch_source(JobId job_id, Rank rank, Rank source);
   // Watches `source`, and exempts it from the pause until the last fragment of a message from it
-  // has been pushed. Requests do not accumulate.
-  void request_message(JobId job_id, Rank rank, Rank source);
+  // has been pushed. Requests do not accumulate. With allows_read_ahead, up to one receive window
+  // of later fragments from `source` and the next ranks of its node may follow.
+  void request_message(JobId job_id, Rank rank, Rank source, bool allows_read_ahead = false);
 
   // Messages that were sent again because a node on their route died.
   uint64_t get_resent_message_count() const;

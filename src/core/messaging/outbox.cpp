@@ -110,15 +110,19 @@ void Outbox::handle_grant(NodeIndex origin, const Record& record) {
 }
 
 void Outbox::handle_pull(NodeIndex origin, const Record& record) {
-  if (const auto entry = queues_.find(record.destination()); entry != queues_.end()) {
-    if (const auto fragment = entry->second.fragments.pop_item(record.source())) {
-      transmit_fragment(origin, entry->second, *fragment, RecordKind::PulledFragment);
-      if (entry->second.fragments.empty()) queues_.erase(entry);
-      return;
+  const auto entry = queues_.find(record.destination());
+  if (entry != queues_.end() && entry->second.fragments.contains(record.source())) {
+    DestinationQueue& queue = entry->second;
+    const uint32_t initial_cost = queue.queued_cost;
+    while (const auto fragment = queue.fragments.pop_lower_bound(record.source())) {
+      transmit_fragment(origin, queue, *fragment, RecordKind::PulledFragment);
+      if (initial_cost - queue.queued_cost >= record.amount()) break;
     }
+    if (queue.fragments.empty()) queues_.erase(entry);
+  } else {
+    empty_pulls_.emplace(record.source(), record.destination());
   }
-  empty_pulls_.emplace(record.source(), record.destination());
-  context_.send_control(origin, RecordKind::PullEmpty, record.source(), record.destination());
+  context_.send_control(origin, RecordKind::PullEnd, record.source(), record.destination());
 }
 
 void Outbox::handle_delivered(const Record& record) {

@@ -68,12 +68,18 @@ void sleep_until_signal() {
 banyan_rank_t get_opposite_rank() { return (job.rank + job.rank_count / 2) % job.rank_count; }
 
 void run_ordered_incast() {
-  if (job.rank > 0) return send_messages(0);
+  if (job.rank > 0) {
+    send_messages(0);
+    return;
+  }
   for (banyan_rank_t source = 1; source < job.rank_count; ++source) receive_messages(source);
 }
 
 void run_any_source_incast() {
-  if (job.rank > 0) return send_messages(0);
+  if (job.rank > 0) {
+    send_messages(0);
+    return;
+  }
   receive_messages(BANYAN_ANY_RANK, (job.rank_count - 1) * message_count);
 }
 
@@ -101,8 +107,14 @@ void run_sleeping_receiver() {
 void run_interrupted_stream() {
   const banyan_rank_t source = job.rank_count - 1;
   const banyan_rank_t destination = job.rank_count / 2 - 1;
-  if (job.rank == source) return send_messages(destination);
-  if (job.rank != destination) return sleep_until_signal();
+  if (job.rank == source) {
+    send_messages(destination);
+    return;
+  }
+  if (job.rank != destination) {
+    sleep_until_signal();
+    return;
+  }
   receive_messages(source, 1);
   sleep_until_signal();
   receive_messages(source, message_count - 1);

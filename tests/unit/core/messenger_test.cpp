@@ -222,22 +222,27 @@ class RandomSchedule {
     if (ended_ranks_.contains(rank)) return;
     switch (draw_index(6)) {
       case 0:
-        return cluster_.pause_node(kRootNode, Duration(draw_index(100000)));
+        cluster_.pause_node(kRootNode, Duration(draw_index(100000)));
+        break;
       case 1:
         cluster_.set_bypassed_nodes(IndexSet::from_indexes({node}));
-        return cluster_.pause_node(node, Duration(draw_index(100000)));
+        cluster_.pause_node(node, Duration(draw_index(100000)));
+        break;
       case 2:
         ended_ranks_.insert(rank);
-        return cluster_.exit_rank(rank);
+        cluster_.exit_rank(rank);
+        break;
       case 3:
         ended_ranks_.insert(rank);
-        return cluster_.kill_rank(rank);
+        cluster_.kill_rank(rank);
+        break;
       default:
         has_dead_node_ = true;
         ended_ranks_.insert({node * ranks_per_node_, (node + 1) * ranks_per_node_});
         if (draw_index(4) > 0) cluster_.silence_node(node);
         cluster_.run_for(Duration(draw_index(50000)));
-        return cluster_.declare_node_dead(node);
+        cluster_.declare_node_dead(node);
+        break;
     }
   }
 

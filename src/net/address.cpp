@@ -70,7 +70,7 @@ std::optional<Address> get_routable_address(const sockaddr* address) {
         ntohl(reinterpret_cast<const sockaddr_in*>(address)->sin_addr.s_addr));
   }
   if (address == nullptr || address->sa_family != AF_INET6) return std::nullopt;
-  const asio::ip::address_v6 result(
+  asio::ip::address_v6 result(
       std::bit_cast<Ipv6Bytes>(reinterpret_cast<const sockaddr_in6*>(address)->sin6_addr));
   if (result.is_link_local()) return std::nullopt;
   return result;

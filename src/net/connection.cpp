@@ -72,8 +72,10 @@ void Connection::start_client(const tcp::endpoint& remote_endpoint) {
   set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
   if (::connect(socket_.native_handle(), remote_endpoint.data(), remote_endpoint.size()) != 0) {
     const int error = errno;
-    if (error != EINPROGRESS)
-      return schedule_failure({}, classify_error(error), describe_error(error));
+    if (error != EINPROGRESS) {
+      schedule_failure({}, classify_error(error), describe_error(error));
+      return;
+    }
   }
   socket_.async_wait(tcp::socket::wait_write, bind_handler(&Connection::handle_connected));
   watch_progress(StallDetector::kSampleInterval);
@@ -91,10 +93,14 @@ void Connection::handle_connected() {
   int error = 0;
   socklen_t size = sizeof error;
   getsockopt(socket_.native_handle(), SOL_SOCKET, SO_ERROR, &error, &size);
-  if (error != 0) return report_failure(classify_error(error), describe_error(error));
+  if (error != 0) {
+    report_failure(classify_error(error), describe_error(error));
+    return;
+  }
   // An unconnected socket reports a hang-up when it is registered, which may end the wait early.
   if (sample_socket(socket_.native_handle()).is_connecting) {
-    return socket_.async_wait(tcp::socket::wait_write, bind_handler(&Connection::handle_connected));
+    socket_.async_wait(tcp::socket::wait_write, bind_handler(&Connection::handle_connected));
+    return;
   }
   state_ = State::kHandshaking;
   awaits_first_reply_ = true;
@@ -127,12 +133,19 @@ void Connection::read_socket() {
   if (!buffer) buffer = std::make_unique_for_overwrite<uint8_t[]>(kBatchBytes);
   const ssize_t size = recv(socket_.native_handle(), buffer.get(), kBatchBytes, 0);
   const int error = errno;
-  if (size < 0 && error == EAGAIN) return wait_readable();
-  if (size == 0) return report_failure(CloseReason::kReset, "the peer closed the connection");
+  if (size < 0 && error == EAGAIN) {
+    wait_readable();
+    return;
+  }
+  if (size == 0) {
+    report_failure(CloseReason::kReset, "the peer closed the connection");
+    return;
+  }
   if (size < 0) {
     // After the connect, ECONNREFUSED comes from a packet filter and proves nothing.
-    return report_failure(error == ECONNREFUSED ? CloseReason::kUnreachable : classify_error(error),
-                          describe_error(error));
+    report_failure(error == ECONNREFUSED ? CloseReason::kUnreachable : classify_error(error),
+                   describe_error(error));
+    return;
   }
   ByteSpan input(buffer.get(), static_cast<size_t>(size));
   context_.received_bytes += input.size();
@@ -144,7 +157,8 @@ void Connection::read_socket() {
 void Connection::advance_handshake(ByteSpan& input) {
   if (!input.empty() && std::exchange(awaits_first_reply_, false) &&
       input[0] != kTlsHandshakeRecord && input[0] != kTlsAlertRecord) {
-    return report_failure(CloseReason::kRefused, "another process listens on the port");
+    report_failure(CloseReason::kRefused, "another process listens on the port");
+    return;
   }
   if (!tls_) tls_.emplace(context_.tls, TlsSession::Role::kServer, preamble_.get_bytes());
   const auto status = tls_->advance_handshake(input, unsent_bytes_);
@@ -153,7 +167,8 @@ void Connection::advance_handshake(ByteSpan& input) {
     failure_timer_.cancel();
     set_keepalive(false);
     if (!unsent_bytes_.empty()) schedule_write();  // together with the first frames
-    return observer_.on_established(*this);
+    observer_.on_established(*this);
+    return;
   }
   if (!is_write_pending_) handle_writable();
   if (status == TlsSession::HandshakeStatus::kKeyRejected) {
@@ -168,7 +183,10 @@ void Connection::decrypt_frames(ByteSpan input) {
   for (bool has_more = true; has_more && state_ == State::kEstablished;) {
     const auto space = reader_.prepare_space();
     const auto size = tls_->decrypt_bytes(input, space);
-    if (!size) return report_failure(CloseReason::kReset, "a TLS record is invalid");
+    if (!size) {
+      report_failure(CloseReason::kReset, "a TLS record is invalid");
+      return;
+    }
     has_more = !input.empty() || *size == space.size();
     reader_.commit_bytes(*size);
     deliver_frames();
@@ -242,8 +260,9 @@ bool Connection::encrypt_frames(std::vector<uint8_t>& output) {
       if (!tls_->encrypt_bytes({record.data(), queue_.take_bytes(record)}, output)) return false;
       continue;
     }
-    if (!tls_->encrypt_bytes({static_cast<uint8_t*>(first.iov_base), record.size()}, output))
+    if (!tls_->encrypt_bytes({static_cast<uint8_t*>(first.iov_base), record.size()}, output)) {
       return false;
+    }
     queue_.consume_bytes(record.size());
   }
   return true;
@@ -270,7 +289,8 @@ void Connection::check_progress() {
   const TcpSample sample = sample_socket(socket_.native_handle());
   if (stall_detector_.add_sample(sample, context_.scheduler.get_time())) {
     set_option(socket_, SOL_SOCKET, SO_LINGER, linger{1, 0});  // stops the retransmissions
-    return report_failure(CloseReason::kUnreachable, "the host does not answer");
+    report_failure(CloseReason::kUnreachable, "the host does not answer");
+    return;
   }
   // A client that waits for the server's hello has no data outstanding that would reveal a stall.
   if (state_ == State::kHandshaking) set_keepalive(true);

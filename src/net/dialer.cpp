@@ -35,7 +35,10 @@ void Dialer::start_attempt() {
   untried_addresses_.pop_front();
   attempts_.push_back(std::make_shared<Connection>(context_, observer_, link_, preamble_));
   attempts_.back()->start_client({address, port_});
-  if (untried_addresses_.empty()) return stagger_timer_.cancel();
+  if (untried_addresses_.empty()) {
+    stagger_timer_.cancel();
+    return;
+  }
   stagger_timer_.start(address == verified_address_ ? kLongStaggerDelay : kStaggerDelay,
                        [this] { handle_stagger_timeout(); });
 }
@@ -45,7 +48,10 @@ bool Dialer::has_connected_attempt() const {
 }
 
 void Dialer::handle_stagger_timeout() {
-  if (!has_connected_attempt()) return start_attempt();
+  if (!has_connected_attempt()) {
+    start_attempt();
+    return;
+  }
   // Every address of this host leads to the same listener.
   if (verified_address_ || address_cache_.is_local_host(host_addresses_)) return;
   stagger_timer_.start(kLongStaggerDelay, [this] { start_attempt(); });

@@ -73,13 +73,19 @@ class FrameStream::State : public std::enable_shared_from_this<State> {
         callbacks_.on_frame(*frame);
         continue;
       }
-      if (reader_.has_oversized_frame()) return report_closed();
+      if (reader_.has_oversized_frame()) {
+        report_closed();
+        return;
+      }
       if (budget_bytes == 0) break;
       const auto space = reader_.prepare_space();
       const ssize_t result =
           recv(socket_.native_handle(), space.data(), space.size(), MSG_DONTWAIT);
       if (result < 0 && errno == EAGAIN) break;
-      if (result <= 0) return report_closed();
+      if (result <= 0) {
+        report_closed();
+        return;
+      }
       const auto size = static_cast<size_t>(result);
       reader_.commit_bytes(size);
       budget_bytes -=

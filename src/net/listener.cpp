@@ -104,7 +104,10 @@ void Listener::accept_connections(size_t acceptor_index) {
 void Listener::add_socket(os::FileDescriptor socket) {
   Preamble preamble;
   const ssize_t size = recv(socket.get(), &preamble, sizeof preamble, 0);
-  if (size == sizeof preamble) return route_socket(std::move(socket), preamble);
+  if (size == sizeof preamble) {
+    route_socket(std::move(socket), preamble);
+    return;
+  }
   if (size == 0 || (size < 0 && errno != EAGAIN)) return;
 
   if (pending_sockets_.size() >= get_unauthenticated_limit()) {
@@ -137,7 +140,10 @@ void Listener::read_preamble(uint64_t socket_id) {
                             sizeof(Preamble) - pending.received_bytes, 0);
   if (size > 0 || (size < 0 && errno == EAGAIN)) {
     pending.received_bytes += static_cast<size_t>(std::max<ssize_t>(size, 0));
-    if (pending.received_bytes < sizeof(Preamble)) return wait_for_preamble(socket_id);
+    if (pending.received_bytes < sizeof(Preamble)) {
+      wait_for_preamble(socket_id);
+      return;
+    }
     route_socket(os::FileDescriptor(pending.socket.release()), pending.preamble);
   }
   pending_sockets_.erase(entry);
@@ -145,7 +151,10 @@ void Listener::read_preamble(uint64_t socket_id) {
 
 void Listener::route_socket(os::FileDescriptor socket, const Preamble& preamble) const {
   if (preamble.magic != Preamble::kMagic || preamble.service >= kServiceCount) return;
-  if (preamble.incarnation == incarnation_) return handler_(preamble.service, std::move(socket));
+  if (preamble.incarnation == incarnation_) {
+    handler_(preamble.service, std::move(socket));
+    return;
+  }
   send(socket.get(), &kOtherIncarnationReply, sizeof kOtherIncarnationReply, MSG_NOSIGNAL);
 }
 

@@ -14,8 +14,9 @@ namespace {
 std::vector<Address> get_bind_addresses(const std::vector<Address>& advertised_addresses,
                                         const NetworkOptions& options) {
   if (!options.interface.empty()) return advertised_addresses;
-  if (std::ranges::any_of(advertised_addresses, &Address::is_v6))
+  if (std::ranges::any_of(advertised_addresses, &Address::is_v6)) {
     return {asio::ip::address_v6::any()};
+  }
   return {asio::ip::address_v4::any()};
 }
 

@@ -97,14 +97,18 @@ void TcpTransport::on_established(Connection& connection) {
 }
 
 void TcpTransport::on_frame(Connection& connection, const Frame& frame) {
-  if (!closing_links_.contains(connection.get_link()))
+  if (!closing_links_.contains(connection.get_link())) {
     handler_->on_frame(connection.get_link(), frame);
+  }
 }
 
 void TcpTransport::on_failed(Connection& connection, CloseReason reason,
                              const std::string& detail) {
   const LinkId link = connection.get_link();
-  if (established_links_.erase(link) > 0) return report_closed(link, reason, detail);
+  if (established_links_.erase(link) > 0) {
+    report_closed(link, reason, detail);
+    return;
+  }
   unauthenticated_links_.erase(link);
   closing_links_.erase(link);
   const auto entry = dialing_links_.find(link);

@@ -123,9 +123,9 @@ struct TlsSession::Callbacks {
 TlsSession::TlsSession(TlsContext& context, Role role, ByteSpan identity)
     : context_(context), identity_(identity.begin(), identity.end()) {
   context.initialize();
-  static const BIO_METHOD* const kBioMethod = Callbacks::create_bio_method();
+  static const BIO_METHOD* const bio_method = Callbacks::create_bio_method();
   ssl_ = SSL_new(context.context_);
-  BIO* bio = BIO_new(kBioMethod);
+  BIO* bio = BIO_new(bio_method);
   check_result(ssl_ != nullptr && bio != nullptr, "create a TLS session");
   BIO_set_data(bio, this);
   SSL_set_bio(ssl_, bio, bio);

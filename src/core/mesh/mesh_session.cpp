@@ -59,7 +59,10 @@ void MeshSession::handle_link_connected() {
   connect_timer_.cancel();
   is_link_connected_ = true;
   needs_relay_ = false;
-  if (sent_count_ == acknowledged_count_) return activate_route({.link = link_});
+  if (sent_count_ == acknowledged_count_) {
+    activate_route({.link = link_});
+    return;
+  }
   // A probe through the current relay arrives behind the frames that are in flight there.
   send_probe(route_.value_or(MeshRoute{.link = link_}));
   route_.reset();
@@ -148,8 +151,9 @@ void MeshSession::probe_routes() {
     send_probe(route_.value_or(MeshRoute{.link = link_}));
   } else if (needs_relay_) {
     for (uint32_t count = 0; count < kRelaysPerRound; ++count) {
-      if (const auto relay = carrier_.select_relay(peer_, relay_cursor_))
+      if (const auto relay = carrier_.select_relay(peer_, relay_cursor_)) {
         send_probe({.relay = *relay});
+      }
     }
   }
   start_probe_timer();
@@ -166,7 +170,10 @@ void MeshSession::handle_probe_timeout() {
   silent_round_count_ = has_progress_ ? 0 : silent_round_count_ + 1;
   if (retained_frames_.empty()) return;
   if (route_ && route_->is_direct()) {
-    if (has_progress_) return start_probe_timer();
+    if (has_progress_) {
+      start_probe_timer();
+      return;
+    }
   } else if (route_ && !has_progress_) {
     send_probe(*route_);  // a relay that is only slow remains a candidate
     route_.reset();

@@ -86,7 +86,10 @@ void ReliableMesh::on_link_closed(LinkId link, CloseReason reason, const std::st
 void ReliableMesh::on_frame(LinkId link, const Frame& frame) {
   if (is_fenced_out_) return;
   const auto entry = links_.find(link);
-  if (entry == links_.end()) return handle_hello(link, frame);
+  if (entry == links_.end()) {
+    handle_hello(link, frame);
+    return;
+  }
   auto& [session, next_sequence] = entry->second;
   session->reset_backoff();
   if (const auto* resume = get_header<wire::MeshResume>(frame)) {
@@ -103,9 +106,13 @@ void ReliableMesh::handle_hello(LinkId link, const Frame& frame) {
   if (hello == nullptr || !is_peer(hello->node()) ||
       hello->channel() > static_cast<uint8_t>(Channel::kBulk) ||
       hello->incarnation() != get_node_table().get_entry(hello->node()).incarnation) {
-    return close_link(link);
+    close_link(link);
+    return;
   }
-  if (is_dead(hello->node())) return fence_link(link);
+  if (is_dead(hello->node())) {
+    fence_link(link);
+    return;
+  }
   Session& session = get_session(hello->node(), static_cast<Channel>(hello->channel()));
   links_.emplace(link, Link{&session});
   session.handle_link_accepted(link);
@@ -139,8 +146,9 @@ void ReliableMesh::deliver_frame(Session& session, MeshRoute route, const Frame&
   const auto message = unpack_header<wire::MeshViewT>(frame);
   if (!message) {
     const Sender sender = session.sender;
-    if (session.accept_frame(route, frame, sequence))
+    if (session.accept_frame(route, frame, sequence)) {
       get_dispatcher().dispatch_frame(sender, frame);
+    }
     return;
   }
   const View view{message->epoch, IndexSet::from_wire(message->dead_nodes),
@@ -172,7 +180,10 @@ void ReliableMesh::close_link(LinkId link) {
 
 void ReliableMesh::send_on_route(const MeshSession& session, MeshRoute route, Frame frame,
                                  uint64_t sequence) {
-  if (route.is_direct()) return transport_.send_frame(route.link, std::move(frame));
+  if (route.is_direct()) {
+    transport_.send_frame(route.link, std::move(frame));
+    return;
+  }
   send_direct(route.relay, session.get_channel(), wrap_frame(session.get_peer(), frame, sequence));
 }
 

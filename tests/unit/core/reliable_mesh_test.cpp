@@ -22,8 +22,9 @@ struct TestPayload {
 class Cluster {
  public:
   explicit Cluster(uint32_t node_count, uint64_t seed = 1) : network(seed), root(node_count) {
-    for (uint32_t node = 0; node < node_count; ++node)
+    for (uint32_t node = 0; node < node_count; ++node) {
       entries.push_back(network.add_process().get_node_entry());
+    }
     const auto table =
         std::make_shared<NodeTable>(2, network.add_process().get_node_entry(), entries);
     for (ProcessIndex index = 0; index <= root; ++index) {
@@ -264,8 +265,9 @@ TEST(ReliableMeshTest, KeepsItsContractUnderRandomFaults) {
     EXPECT_EQ(cluster.count_undelivered_frames(view.dead_nodes), 0);
     EXPECT_TRUE(view.dead_nodes.contains(cluster.fenced_out_nodes));
 
-    for (const NodeIndex node : view.dead_nodes.to_vector())
+    for (const NodeIndex node : view.dead_nodes.to_vector()) {
       cluster.network.get_process(node).crash();
+    }
     for (auto& mesh : cluster.meshes) mesh.install_view(view);
     cluster.network.run_for(10s);
     const uint64_t frame_count = cluster.sum_counter(&ProcessCounters::frames_sent);

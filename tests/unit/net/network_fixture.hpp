@@ -17,8 +17,9 @@ using namespace std::chrono_literals;
 inline Frame make_test_frame(uint32_t type, size_t payload_size) {
   return {type, Bytes::copy_from(as_byte_span("header")),
           Bytes::create(payload_size, [&](uint8_t* data) {
-            for (size_t index = 0; index < payload_size; ++index)
+            for (size_t index = 0; index < payload_size; ++index) {
               data[index] = (index + type) % 251;
+            }
           })};
 }
 
@@ -79,8 +80,9 @@ struct Peer : LinkHandler {
 class NetworkFixture : public testing::Test {
  protected:
   std::optional<CloseReason> wait_until_closed(Peer& peer, LinkId link) {
-    if (!run_until(context_, [&] { return peer.close_reasons.contains(link); }))
+    if (!run_until(context_, [&] { return peer.close_reasons.contains(link); })) {
       return std::nullopt;
+    }
     return peer.close_reasons[link];
   }
 

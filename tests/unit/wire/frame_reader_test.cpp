@@ -25,8 +25,10 @@ std::string encode_frames(const std::vector<Frame>& frames) {
 TEST(FrameReaderTest, RetainedFramesSurviveAnySplitAndBufferReuse) {
   std::mt19937 random(1);
   const auto draw_size = [&] { return random() % (size_t{1} << (random() % 19)); };
+  constexpr uint32_t kFrameCount = 3000;
   std::vector<Frame> frames;
-  for (uint32_t type = 0; type < 3000; ++type) {
+  frames.reserve(kFrameCount);
+  for (uint32_t type = 0; type < kFrameCount; ++type) {
     frames.push_back({type, Bytes::move_from(std::vector<uint8_t>(type % 19, ~type)),
                       Bytes::move_from(std::vector<uint8_t>(draw_size(), type))});
   }

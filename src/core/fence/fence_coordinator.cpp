@@ -145,7 +145,8 @@ void FenceCoordinator::request_confirmation(OpenFence& fence, wire::FenceConfirm
 void FenceCoordinator::advance_fence(OpenFence& fence) {
   // The decision follows the deaths that it names, so that survivors find them in the dead set.
   if (fence.stage == Stage::kConfirmed && fence.job.dead_ranks.contains(fence.faults.dead_ranks)) {
-    return decide_fence(fence);
+    decide_fence(fence);
+    return;
   }
   if (fence.faults.empty()) return;
   if (fence.stage < Stage::kConfirming) request_confirmation(fence);

@@ -55,18 +55,24 @@ void FenceParticipant::enter_fence(JobId job_id, Rank rank, const IndexSet& part
                                    FenceCompletion completion) {
   JobState* state = find_job_state(job_id);
   if (state == nullptr || state->job.ended_local_ranks.contains(rank)) {
-    return completion(Status::kDisconnected, {});
+    completion(Status::kDisconnected, {});
+    return;
   }
   if (!state->job.local_ranks.contains(rank) || !participants.contains(rank) ||
       participants.find_next(state->job.map.get_rank_count())) {
-    return completion(Status::kInvalidArgument, {});
+    completion(Status::kInvalidArgument, {});
+    return;
   }
   uint32_t& pending_count = state->pending_counts[rank];
-  if (pending_count == kMaxPendingFencesPerRank) return completion(Status::kLimitExceeded, {});
+  if (pending_count == kMaxPendingFencesPerRank) {
+    completion(Status::kLimitExceeded, {});
+    return;
+  }
 
   SetState& set = find_or_create_set(*state, participants);
   if (const auto outcome = set.queue.enter_failed_fence(rank)) {
-    return completion(outcome->status, outcome->lost_ranks);
+    completion(outcome->status, outcome->lost_ranks);
+    return;
   }
   ++pending_count;
   set.queue.add_entry({rank, std::move(completion)});

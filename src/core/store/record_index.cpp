@@ -17,7 +17,8 @@ void RecordIndex::insert_record(Directory directory, size_t record_offset) {
   uint64_t entry = get_word(entry_offset);
   const bool has_table = get_tag(entry) != 0;
   if (entry == 0 || (!has_table && get_record(segment_, entry).get_key() == record.get_key())) {
-    return store_word(entry_offset, record_offset);
+    store_word(entry_offset, record_offset);
+    return;
   }
   const bool is_full = !has_table || (2 * get_key_count(entry) == get_slot_count(entry) &&
                                       find_slot(segment_, entry, record.get_key()).word == 0);

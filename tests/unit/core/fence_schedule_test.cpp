@@ -30,8 +30,9 @@ class RandomSchedule {
       --remaining_count;
       step_rank(rank);
       if (draw_below(entry_count) < expected_fault_count) inject_fault();
-      if (draw_below(4) == 0)
+      if (draw_below(4) == 0) {
         cluster_.run_for(Duration(draw_below(draw_below(30) == 0 ? 300'000 : 3000)));
+      }
     }
     cluster_.run_for(10s + fence_count * 30ms);
     for (const Fence& fence : fences_) {
@@ -66,12 +67,14 @@ class RandomSchedule {
       } else if (draw_below(3) == 0) {
         participants = fences_[draw_below(fences_.size())].participants;
       } else {
-        for (uint32_t count = 1 + draw_below(8); count > 0; --count)
+        for (uint32_t count = 1 + draw_below(8); count > 0; --count) {
           participants.insert(draw_below(ranks_.size()));
+        }
       }
       fences_.push_back({participants});
-      for (const Rank rank : participants.to_vector())
+      for (const Rank rank : participants.to_vector()) {
         ranks_[rank].planned_fences.push_back(&fences_.back());
+      }
       entry_count += participants.size();
     }
     return entry_count;
@@ -103,17 +106,22 @@ class RandomSchedule {
     switch (draw_below(5)) {
       case 0:
         ended_ranks_.insert(rank);
-        return cluster_.exit_rank(rank);
+        cluster_.exit_rank(rank);
+        return;
       case 1:
         ended_ranks_.insert(rank);
         dead_ranks_.insert(rank);
-        return cluster_.kill_rank(rank);
+        cluster_.kill_rank(rank);
+        return;
       case 2:
-        return kill_node(node);
+        kill_node(node);
+        return;
       case 3:
-        return cluster_.set_bypassed_nodes(IndexSet::from_indexes({node}));
+        cluster_.set_bypassed_nodes(IndexSet::from_indexes({node}));
+        return;
       default:
-        return cluster_.pause_node(node, Duration(draw_below(3'000'000)));
+        cluster_.pause_node(node, Duration(draw_below(3'000'000)));
+        return;
     }
   }
 

@@ -134,8 +134,9 @@ TEST_F(StoreTest, IgnoresDuplicateSlicesAndRejectsGaps) {
   ASSERT_EQ(slices.size(), 3U);
   EXPECT_FALSE(copy_slice(source_, slices[1], destination_));
   EXPECT_FALSE(destination_.store_slices({&slices[0].slice, 1}, as_byte_span("truncated")));
-  for (const size_t index : {0, 1, 0})
+  for (const size_t index : {0, 1, 0}) {
     EXPECT_TRUE(copy_slice(source_, slices[index], destination_));
+  }
   destination_.publish_blocks(0, 1);
   EXPECT_EQ(get_value(destination_, 0, "key"), std::nullopt);
   replicate_blocks(source_, destination_);

@@ -1,0 +1,163 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <csignal>
+
+#include "core/job/job_coordinator.hpp"
+#include "core/job/job_runner.hpp"
+#include "support/simulated_mesh.hpp"
+
+namespace banyan {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+constexpr JobId kJobId = 7;
+constexpr uint32_t kNodeCount = 9;
+
+// A node with one rank, whose number is the node's index.
+class TestNode : public RankHost {
+ public:
+  TestNode(Mesh& mesh, Duration step_delay)
+      : step_delay(step_delay),
+        job_table(mesh.get_self()),
+        tree(mesh),
+        runner(tree, job_table, [] { return wire::Statistics(1, 0, 0, 0, 0); }) {
+    runner.set_rank_host(*this);
+  }
+
+  void prepare_job(const Job& /*job*/, Completion completion) override {
+    tree.mesh.get_scheduler().schedule_task(step_delay, [this, completion] {
+      if (job_table.find_job(kJobId) != nullptr) completion(std::nullopt);
+    });
+  }
+  void start_ranks(const Job& job, Completion completion) override {
+    ++start_count;
+    is_running = true;
+    prepare_job(job, std::move(completion));
+  }
+  void signal_ranks(JobId /*job_id*/, int signal_number) override {
+    if (signal_number == SIGTERM) exit_rank({.signal_number = SIGTERM});
+  }
+  void poll_ranks(JobId /*job_id*/) override {}
+  void set_output_paused(bool /*is_paused*/) override {}
+  void remove_job(JobId /*job_id*/) override { is_running = false; }
+
+  void exit_rank(RankExit exit) {
+    if (!std::exchange(is_running, false)) return;
+    runner.on_rank_exited(kJobId, tree.mesh.get_self(), exit);
+    runner.on_job_drained(kJobId);
+  }
+
+  Duration step_delay;
+  JobTable job_table;
+  ControlTree tree;
+  JobRunner runner;
+  int start_count = 0;
+  bool is_running = false;
+};
+
+class JobProtocolTest : public testing::TestWithParam<uint32_t> {
+ public:
+  JobProtocolTest() {
+    std::mt19937 random(GetParam());
+    for (NodeIndex node = 0; node < kNodeCount; ++node)
+      nodes.emplace_back(cluster.get_mesh(node), Duration(random() % 50000));
+  }
+
+  void launch_job() {
+    coordinator.submit_job({.job_id = kJobId, .map = {{0, kNodeCount, 1}}}, 5s);
+    cluster.get_scheduler().run_for(1s);
+  }
+
+  wire::JobFinishedT wait_for_result(Duration duration = 1s) {
+    cluster.get_scheduler().run_for(duration);
+    return result;
+  }
+
+  void initialize_ranks(bool receives_deaths) {
+    for (Rank rank = 0; rank < kNodeCount; ++rank)
+      nodes[rank].runner.on_rank_initialized(kJobId, rank, receives_deaths);
+  }
+
+  void finish_ranks() {
+    for (Rank rank = 0; rank < kNodeCount; ++rank) {
+      nodes[rank].runner.on_rank_finalized(kJobId, rank);
+      nodes[rank].exit_rank({});
+    }
+  }
+
+  static constexpr int kUnfinished = -1;
+
+  test::SimulatedMeshCluster cluster{{.node_count = kNodeCount, .seed = GetParam()}};
+  std::deque<TestNode> nodes;
+  JobTable job_table{kRootNode};
+  ControlTree tree{cluster.get_mesh(kRootNode)};
+  wire::JobFinishedT result{.exit_status = kUnfinished};
+  JobCoordinator coordinator{
+      tree,
+      job_table,
+      {.send_to_launcher =
+           [this](JobId, const Frame& frame) {
+             result = unpack_header<wire::JobFinishedT>(frame).value_or(result);
+           },
+       .get_host_name = [](NodeIndex node) { return "host" + std::to_string(node); },
+       .get_suspects = [] { return IndexSet(); },
+       .on_job_prepared = [] {},
+       .get_statistics = [] { return wire::Statistics(); }}};
+};
+
+TEST_P(JobProtocolTest, StartsEachRankOnceWhateverTheOrderOfVotes) {
+  for (uint32_t step = 1; step < 20; ++step) {
+    cluster.get_scheduler().schedule_task(step * 7ms, [this, step] {
+      cluster.set_bypassed_nodes(IndexSet::from_indexes({step % kNodeCount}));
+    });
+  }
+  launch_job();
+  finish_ranks();
+  EXPECT_EQ(wait_for_result().exit_status, 0);
+  EXPECT_EQ(result.totals.bytes_sent(), kNodeCount);
+  for (const TestNode& node : nodes) {
+    EXPECT_EQ(node.start_count, 1);
+    EXPECT_EQ(node.tree.reducer.get_ballot_count(), 0);
+  }
+}
+
+TEST_P(JobProtocolTest, ReportsTheFirstCause) {
+  launch_job();
+  nodes[5].exit_rank({.exit_code = 3});
+  EXPECT_EQ(wait_for_result().exit_status, 3);
+  EXPECT_EQ(result.reason, "rank 5 on host5 (node 5) exited with status 3");
+  EXPECT_EQ(IndexSet::from_wire(result.dead_ranks).to_string(), "5");
+}
+
+TEST_P(JobProtocolTest, SurvivorsThatReceiveDeathsCarryOn) {
+  launch_job();
+  initialize_ranks(/*receives_deaths=*/true);
+  cluster.declare_dead(IndexSet::from_indexes({0}));
+  EXPECT_EQ(wait_for_result(60s).exit_status, kUnfinished);
+  EXPECT_EQ(nodes[3].job_table.find_job(kJobId)->dead_ranks.to_string(), "0");
+  finish_ranks();
+  EXPECT_EQ(wait_for_result().exit_status, kLaunchFailureStatus);
+}
+
+TEST_P(JobProtocolTest, EndsAJobWhoseSurvivorsCannotReceiveDeaths) {
+  launch_job();
+  initialize_ranks(/*receives_deaths=*/false);
+  cluster.declare_dead(IndexSet::from_indexes({4}));
+  EXPECT_EQ(wait_for_result(4s).exit_status, kUnfinished);
+  EXPECT_THAT(wait_for_result(2s).reason, HasSubstr("lost host4"));
+}
+
+TEST_P(JobProtocolTest, LaunchTimeoutNamesTheSlowHostAndStartsNoRank) {
+  nodes[6].step_delay = 1h;
+  launch_job();
+  EXPECT_THAT(wait_for_result(6s).reason, HasSubstr("host6 (node 6): the launch timeout expired"));
+  for (const TestNode& node : nodes) EXPECT_EQ(node.start_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, JobProtocolTest, testing::Range(0U, 20U));
+
+}  // namespace
+}  // namespace banyan

@@ -104,7 +104,8 @@ void MessageReceiver::request_message(Rank rank) {
   Source& source = sources_[rank];
   if (std::exchange(source.is_requested, true)) return;
   source.is_watched = true;
-  connection_.queue_request(wire::rank::CreateRequestMessage(connection_.get_builder(), rank));
+  connection_.queue_request(wire::rank::CreateRequestMessage(connection_.get_builder(), rank,
+                                                             backlog_cost_ < kRankReadAheadLimit));
 }
 
 void MessageReceiver::update_flow_control() {

@@ -156,7 +156,8 @@ void RankSession::handle_request(const wire::rank::RequestMessage& request, Byte
     close_session();
     return;
   }
-  context_.node.messenger.request_message(job_.id, rank_, request.source());
+  context_.node.messenger.request_message(job_.id, rank_, request.source(),
+                                          request.allows_read_ahead());
 }
 
 void RankSession::on_fragment(const FragmentHeader& header, ByteSpan data) {

@@ -1,0 +1,109 @@
+#!/usr/bin/python3
+"""Measures the daemons' idle CPU use, and the time until the last survivor knows of node failures.
+
+Each trial is a fresh job with one rank per local node. Prints one JSON object per trial.
+"""
+
+import argparse
+import json
+import random
+import signal
+import statistics
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import psutil
+
+SIGNALS = {"crash": signal.SIGKILL, "freeze": signal.SIGSTOP}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("mode", choices=["idle", *SIGNALS])
+    parser.add_argument("--build-directory", type=Path, default=Path("build"))
+    parser.add_argument("--nodes", type=int, default=272)
+    parser.add_argument("--radix", type=int, default=16)
+    parser.add_argument("--failed-nodes", type=int, default=1, help="counted from node 0")
+    parser.add_argument("--scattered", action="store_true", help="draw the failed nodes at random")
+    parser.add_argument("--idle-seconds", type=float, default=10)
+    parser.add_argument("--trials", type=int, default=3)
+    return parser.parse_args()
+
+
+def read_cpu_time_s(process: psutil.Process) -> float:
+    """Reads the scheduler's nanosecond counters: psutil's resolution is only 10 ms."""
+    paths = Path(f"/proc/{process.pid}/task").glob("*/schedstat")
+    return sum(int(path.read_text().split()[0]) for path in paths) / 1e9
+
+
+def measure_idle_cost(daemons: list[psutil.Process], duration_s: float) -> dict[str, float]:
+    start_times_s = [read_cpu_time_s(daemon) for daemon in daemons]
+    time.sleep(duration_s)
+    percentages = [
+        100 * (read_cpu_time_s(daemon) - start_time_s) / duration_s
+        for daemon, start_time_s in zip(daemons, start_times_s, strict=True)
+    ]
+    return {
+        "median_cpu_percent": statistics.median(percentages),
+        "node_0_cpu_percent": percentages[0],
+        "maximum_cpu_percent": max(percentages),
+    }
+
+
+def measure_detection(
+    daemons: list[psutil.Process], records: Iterator[list[str]], arguments: argparse.Namespace
+) -> dict[str, float]:
+    nodes = list(range(arguments.nodes))
+    if arguments.scattered:
+        random.shuffle(nodes)
+    failure_time = time.monotonic()
+    for node in nodes[: arguments.failed_nodes]:
+        daemons[node].send_signal(SIGNALS[arguments.mode])
+    latencies_s: list[float] = []
+    while len(latencies_s) < arguments.nodes - arguments.failed_nodes:
+        _, _, timestamp, dead_rank_count = next(records)
+        if int(dead_rank_count) > arguments.failed_nodes:
+            raise RuntimeError(f"{dead_rank_count} dead ranks, expected {arguments.failed_nodes}")
+        if int(dead_rank_count) == arguments.failed_nodes:
+            latencies_s.append(float(timestamp) - failure_time)
+    return {"first_survivor_s": min(latencies_s), "last_survivor_s": max(latencies_s)}
+
+
+def run_trial(arguments: argparse.Namespace) -> dict[str, float]:
+    command = [
+        arguments.build_directory / "bin/banyan",
+        "run",
+        f"--local-nodes={arguments.nodes}",
+        f"--radix={arguments.radix}",
+        "--ppn=1",
+        "--launch-timeout=10s",
+        "--on-failure=continue",
+        f"--time-limit={arguments.idle_seconds + 60:.0f}",
+        arguments.build_directory / "tests/programs/failure_observer",
+    ]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as launcher:
+        try:
+            assert launcher.stdout is not None
+            records = (line.split() for line in launcher.stdout)
+            pids = dict(next(records)[1:] for _ in range(arguments.nodes))
+            daemons = [psutil.Process(int(pids[str(node)])) for node in range(arguments.nodes)]
+            time.sleep(random.uniform(2, 3))  # a random phase of the heartbeat round
+            if arguments.mode == "idle":
+                return measure_idle_cost(daemons, arguments.idle_seconds)
+            return measure_detection(daemons, records, arguments)
+        finally:
+            launcher.terminate()
+            launcher.communicate()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    for _ in range(arguments.trials):
+        result = run_trial(arguments)
+        print(json.dumps({name: round(value, 4) for name, value in result.items()}), flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,133 @@
+"""Detection deadlines and tolerated outages with real processes and real TCP."""
+
+import signal
+import time
+
+import pytest
+from harness import BUILD_DIRECTORY, wait_until
+
+OBSERVER = BUILD_DIRECTORY / "tests/programs/failure_observer"
+NODE_COUNT = 8
+# Longer than a lease, so that any verdict or expiry has happened.
+SETTLE_TIME_S = 9
+
+
+class ObservedJob:
+    """One failure_observer rank per node, at radix 2: nodes 0, 2 and 3 are three generations."""
+
+    def __init__(self, banyan, *options, prefix=()):
+        self.job = banyan.start_job(*options, "--ppn=1", "--radix=2", OBSERVER, prefix=prefix)
+        self.job.wait_for_output("ready", NODE_COUNT)
+        self.ranks = self.job.find_ranks()
+        self.daemons = [self.ranks[node].parent() for node in range(NODE_COUNT)]
+
+    def read_detection_times(self, dead_rank_count):
+        records = [line.split() for line in self.job.read_stdout().split("\n")[NODE_COUNT:-1]]
+        assert all(int(record[3]) <= dead_rank_count for record in records)
+        return {
+            int(rank): float(at) for _, rank, at, count in records if int(count) == dead_rank_count
+        }
+
+    def assert_deaths(self, nodes, deadline):
+        survivors = set(range(NODE_COUNT)) - set(nodes)
+        wait_until(
+            lambda: survivors == self.read_detection_times(len(nodes)).keys(),
+            "every survivor knows of the deaths",
+        )
+        assert max(self.read_detection_times(len(nodes)).values()) < deadline
+
+    def wait_for_ranks_to_end(self, nodes):
+        wait_until(lambda: self.job.find_ranks().keys().isdisjoint(nodes), "the ranks end", 10)
+
+    def assert_no_death(self):
+        time.sleep(SETTLE_TIME_S)
+        assert "dead" not in self.job.read_stdout()
+        assert len(self.job.find_ranks()) == NODE_COUNT
+
+    def end_job(self):
+        self.job.process.terminate()
+        self.job.wait_for_exit()
+
+
+@pytest.fixture
+def local_job(banyan):
+    observed = ObservedJob(banyan, "--local-nodes", NODE_COUNT)
+    yield observed
+    observed.end_job()
+
+
+@pytest.fixture
+def networked_job(network, banyan, mock_ssh):
+    names = [f"host{node}" for node in range(NODE_COUNT)]
+    for name in names:
+        mock_ssh.set_namespace(name, network.add_host())
+    options = ["--ssh-command", mock_ssh.path, "--hosts", ",".join(names)]
+    observed = ObservedJob(banyan, *options, prefix=network.launch_host.prefix)
+    yield observed
+    observed.end_job()
+
+
+@pytest.mark.parametrize("nodes", [[0], [7], [0, 2, 3], [0, 1, 2, 4, 5, 6, 7]], ids=str)
+def test_crash_is_known_within_1_s(local_job, nodes):
+    failure_time = time.monotonic()
+    for node in nodes:
+        local_job.daemons[node].kill()
+    local_job.assert_deaths(nodes, failure_time + 1)
+
+
+def test_frozen_generations_are_known_within_7_s_and_end_when_they_resume(local_job):
+    nodes = [0, 2, 3]
+    failure_time = time.monotonic()
+    for node in nodes:
+        local_job.daemons[node].suspend()
+    local_job.assert_deaths(nodes, failure_time + 7)
+    for node in nodes:
+        local_job.daemons[node].resume()
+    local_job.wait_for_ranks_to_end(nodes)
+
+
+def test_pauses_of_3_s_cause_no_death(local_job):
+    for process in (local_job.daemons[0], local_job.job.find_root(), local_job.daemons[0]):
+        process.suspend()
+        time.sleep(3)
+        process.resume()
+        time.sleep(0.3)
+    local_job.assert_no_death()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_loss_of_the_root_ends_all_ranks(local_job, signal_number):
+    root = local_job.job.find_root()
+    root.send_signal(signal_number)
+    local_job.wait_for_ranks_to_end(range(NODE_COUNT))
+    if signal_number == signal.SIGSTOP and root.is_running():
+        root.kill()
+
+
+def test_disconnected_node_is_known_within_7_s_and_ends_itself(network, networked_job):
+    failure_time = time.monotonic()
+    network.set_connected(network.hosts[0], False)
+    networked_job.assert_deaths([0], failure_time + 7)
+    networked_job.wait_for_ranks_to_end([0])
+
+
+def test_blackout_of_3_s_causes_no_death(network, networked_job):
+    ports = " ".join(f"port{node}" for node in range(NODE_COUNT))
+    network.launch_host.run_script(
+        f"for port in {ports}; do ip link set $port nomaster; done; sleep 3;"
+        f"for port in {ports}; do ip link set $port master bridge0; done"
+    )
+    networked_job.assert_no_death()
+
+
+def test_blackholed_link_to_the_root_causes_no_death(network, networked_job):
+    root_host, node_host = network.launch_host, network.hosts[0]
+    for host, peer, device in ((root_host, node_host, "bridge0"), (node_host, root_host, "eth0")):
+        # No interface has this MAC address.
+        host.run_script(
+            f"ip neighbour replace {peer.address} lladdr 02:00:00:00:00:ff dev {device}"
+        )
+    networked_job.assert_no_death()
+    failure_time = time.monotonic()
+    networked_job.daemons[3].kill()
+    networked_job.assert_deaths([3], failure_time + 10)

@@ -6,6 +6,7 @@ Each trial is a fresh job with one rank per local node. Prints one JSON object p
 
 import argparse
 import json
+import os
 import random
 import signal
 import statistics
@@ -13,8 +14,6 @@ import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
-
-import psutil
 
 SIGNALS = {"crash": signal.SIGKILL, "freeze": signal.SIGSTOP}
 
@@ -32,18 +31,18 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def read_cpu_time_s(process: psutil.Process) -> float:
-    """Reads the scheduler's nanosecond counters: psutil's resolution is only 10 ms."""
-    paths = Path(f"/proc/{process.pid}/task").glob("*/schedstat")
+def read_cpu_time_s(pid: int) -> float:
+    """Reads the scheduler's nanosecond counters: /proc/PID/stat has a resolution of 10 ms."""
+    paths = Path(f"/proc/{pid}/task").glob("*/schedstat")
     return sum(int(path.read_text().split()[0]) for path in paths) / 1e9
 
 
-def measure_idle_cost(daemons: list[psutil.Process], duration_s: float) -> dict[str, float]:
-    start_times_s = [read_cpu_time_s(daemon) for daemon in daemons]
+def measure_idle_cost(daemon_pids: list[int], duration_s: float) -> dict[str, float]:
+    start_times_s = [read_cpu_time_s(pid) for pid in daemon_pids]
     time.sleep(duration_s)
     percentages = [
-        100 * (read_cpu_time_s(daemon) - start_time_s) / duration_s
-        for daemon, start_time_s in zip(daemons, start_times_s, strict=True)
+        100 * (read_cpu_time_s(pid) - start_time_s) / duration_s
+        for pid, start_time_s in zip(daemon_pids, start_times_s, strict=True)
     ]
     return {
         "median_cpu_percent": statistics.median(percentages),
@@ -53,14 +52,14 @@ def measure_idle_cost(daemons: list[psutil.Process], duration_s: float) -> dict[
 
 
 def measure_detection(
-    daemons: list[psutil.Process], records: Iterator[list[str]], arguments: argparse.Namespace
+    daemon_pids: list[int], records: Iterator[list[str]], arguments: argparse.Namespace
 ) -> dict[str, float]:
     nodes = list(range(arguments.nodes))
     if arguments.scattered:
         random.shuffle(nodes)
     failure_time = time.monotonic()
     for node in nodes[: arguments.failed_nodes]:
-        daemons[node].send_signal(SIGNALS[arguments.mode])
+        os.kill(daemon_pids[node], SIGNALS[arguments.mode])
     latencies_s: list[float] = []
     while len(latencies_s) < arguments.nodes - arguments.failed_nodes:
         _, _, timestamp, dead_rank_count = next(records)
@@ -88,11 +87,11 @@ def run_trial(arguments: argparse.Namespace) -> dict[str, float]:
             assert launcher.stdout is not None
             records = (line.split() for line in launcher.stdout)
             pids = dict(next(records)[1:] for _ in range(arguments.nodes))
-            daemons = [psutil.Process(int(pids[str(node)])) for node in range(arguments.nodes)]
+            daemon_pids = [int(pids[str(node)]) for node in range(arguments.nodes)]
             time.sleep(random.uniform(2, 3))  # a random phase of the heartbeat round
             if arguments.mode == "idle":
-                return measure_idle_cost(daemons, arguments.idle_seconds)
-            return measure_detection(daemons, records, arguments)
+                return measure_idle_cost(daemon_pids, arguments.idle_seconds)
+            return measure_detection(daemon_pids, records, arguments)
         finally:
             launcher.terminate()
             launcher.communicate()

@@ -9,6 +9,7 @@ namespace banyan::test {
 MembershipCluster::MembershipCluster(uint32_t node_count, uint32_t radix, uint64_t seed)
     : network_(seed), members_(node_count + 1) {
   std::vector<NodeEntry> entries;
+  entries.reserve(node_count);
   for (NodeIndex node = 0; node < node_count; ++node) {
     entries.push_back(network_.add_process().get_node_entry());
   }

@@ -160,12 +160,15 @@ void SimulatedSocket::receive_segment(Segment segment) {
   switch (segment.kind) {
     case Kind::kSynAck:
       is_established_ = true;
-      return send_segment({Kind::kHello});
+      send_segment({Kind::kHello});
+      break;
     case Kind::kFin:
     case Kind::kReset:
-      return fail(CloseReason::kReset);
+      fail(CloseReason::kReset);
+      break;
     case Kind::kRefusal:
-      return fail(CloseReason::kRefused);
+      fail(CloseReason::kRefused);
+      break;
     default:
       transport_.run_event([self = shared_from_this(), segment = std::move(segment)] {
         if (self->is_open_) self->handle_segment(segment);

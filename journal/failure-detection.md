@@ -1,0 +1,66 @@
+# Failure detection
+
+## Problem
+
+A crash must be known everywhere in 1 s and a silent death in 7 s, whatever else fails with it. A
+3 s pause, a 3 s blackout or a blackholed link must kill nobody, a paused root must not be met by
+thousands of connections, and an idle daemon should use under 0.1% of a core.
+
+## Choices made by calculation
+
+The rejected options here were not built or measured.
+
+- **Heartbeats from the child every 250 ms, with an echo.** A parent of 16 would wake up and send 64
+  times a second; at 20 to 50 us each that is 0.13 to 0.32%. The lease would also age by one interval
+  per level, and radix 2 has 13 levels. Chosen: one round a second from the root, forwarded at once.
+  A missing answer shows after 0.5 s, so a silent node is noticed after 1 s on average.
+- **Orphans search for a new parent.** An orphan cannot tell a dead parent from a paused root, so the
+  search needs a bound that still finds the root when all nodes but one are lost. Chosen: orphans
+  wait, and the root's probers find them. A probe and a bypass link are then the same thing. A paused
+  root causes no connection at all, which a test asserts.
+- **Probe orders and results relayed by the tree.** Every relay can fail during the detection.
+  Chosen: probers are nodes that the root watches directly. The cost: in a total blackout the root
+  has no other prober and holds up to two connection attempts per node.
+- **A fresh 3.5 s of failures from a replacement prober.** A prober lost just before the verdict
+  would push it past 10 s. Chosen: evidence adds up across probers, and each of two needs only 1.5 s.
+- **Bypassing every silent node.** A blackout would flatten the tree under the root. Chosen: only
+  nodes with a reached node behind them.
+
+## Counterexamples
+
+The first version passed every scripted scenario that was run and 1,000 random schedules. The
+failures below came from seeds 5,000 to 34,999 of `membership_random_test`, and are now its
+regression seeds. All were late detections; none was a false death.
+
+| Seeds | Detection | Schedule | Change |
+|---|---|---|---|
+| 11903, 13098, 19128, 31021, 33426 | 10.02 to 10.46 s | A silent death, a further failure or pause, and a 3 s pause of the root | The verdict had needed 4 s of evidence on a clock that stops with the root. It now needs 3.5 s of that and 4.5 s of real time since contact was lost. Deep descendants are probed after 0.6 s instead of 0.8 s. |
+| 11903, 23359 (after that change) | 10.58 and 10.12 s | A node fails below a paused ancestor, and the root pauses too | Reports expired only when a new round was forwarded. A resumed node that answered a heartbeat of the old round vouched for its failed descendant, which restarted the detection. Reports now expire before every answer. |
+
+The second cause had been considered during design and wrongly dismissed, on the assumption that a
+resumed node always reads a newer round first. After both changes, seeds 15,000 to 104,999 passed.
+
+Remaining weakness, found by reasoning: a node answers a round before its children do, so its answer
+is up to one round old. Ancestors that each go silent within 0.5 s after answering, in consecutive
+rounds from the bottom up, delay a descendant's detection by 1 s per generation.
+
+## Detection times
+
+Simulated, worst survivor, 62 to 2,000 nodes at radix 2 and 16 (the last row also at 16,000):
+
+| Fault | Time |
+|---|---|
+| One crash | 47 to 67 ms |
+| 10% or a contiguous 20% crash | 66 to 344 ms |
+| Lost rack and a 3 s pause of the root | 7.7 to 8.7 s |
+| Silent loss of one node, three generations or a rack | 5.2 to 6.0 s |
+| Silent loss of 10%, or of all nodes but one | 5.0 to 6.0 s |
+
+## Idle cost
+
+`bench/failure_detection.py idle`, 272 daemons on one 32-core VM. At a load average of about 20 from
+other work, a leaf used 0.016% of a core, and daemons with 16 children 0.16% (node 0) to 0.23%:
+**interior daemons missed the goal**. The guess that a round would cost one or two wake-ups was
+wrong: `perf` counted 14 context switches a second. 62% of the samples were in the kernel, and 22% in
+loopback delivery, which a real network charges to the receiver. The transport adds one timer and one
+`TCP_INFO` call per link and round.

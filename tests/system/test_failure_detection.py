@@ -60,7 +60,8 @@ def local_job(banyan):
 def networked_job(network, banyan, mock_ssh):
     names = [f"host{node}" for node in range(NODE_COUNT)]
     for name in names:
-        mock_ssh.set_namespace(name, network.add_host())
+        pid = network.add_host().pid
+        mock_ssh.set_login_script(name, f'exec nsenter --target={pid} --net sh -c "exec $*"')
     options = ["--ssh-command", mock_ssh.path, "--hosts", ",".join(names)]
     observed = ObservedJob(banyan, *options, prefix=network.launch_host.prefix)
     yield observed

@@ -64,3 +64,22 @@ other work, a leaf used 0.016% of a core, and daemons with 16 children 0.16% (no
 wrong: `perf` counted 14 context switches a second. 62% of the samples were in the kernel, and 22% in
 loopback delivery, which a real network charges to the receiver. The transport adds one timer and one
 `TCP_INFO` call per link and round.
+
+Four builds then ran side by side, one 5 s sample each, on a machine that was not quiet. None met
+the goal for every daemon, and none was kept:
+
+| Build | Median (a leaf) | Node 0 | Maximum |
+|---|---|---|---|
+| Unchanged | 0.014% | 0.135% | 0.18% |
+| The transport's stall checks aligned to a 250 ms grid | 0.016% | 0.122% | 0.24% |
+| No stall checks on established links | 0.011% | 0.092% | 0.24% |
+| The same, and a 3 ms sleep after a burst to batch the answers | 0.011% | 0.085% | 0.29% |
+
+The next step is to repeat this on a quiet machine, with the stall checks off for membership links
+only: a watcher redials an unanswered link by itself.
+
+## Real processes
+
+`bench/failure_detection.py`, 64 local nodes, until the last surviving rank knows. Killing node 0's
+daemon: 54, 56, 59, 103 and 680 ms; the last three ran beside the 1,088 daemons of the comparison
+above. Freezing nodes 0 to 5: 6.06 s, one trial.

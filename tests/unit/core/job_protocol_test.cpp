@@ -67,7 +67,10 @@ class JobProtocolTest : public testing::TestWithParam<uint32_t> {
   }
 
   void launch_job() {
-    coordinator.submit_job({.job_id = kJobId, .map = {{0, kNodeCount, 1}}}, 5s);
+    wire::JobSpecT spec;
+    spec.job_id = kJobId;
+    spec.map.emplace_back(0, kNodeCount, 1);
+    coordinator.submit_job(spec, 5s);
     cluster.get_scheduler().run_for(1s);
   }
 

@@ -26,8 +26,6 @@ void send_to_exited_rank(banyan_request_t* request) {
   CHECK_OK(send_generated(kLostRank, 0, 8, request));
 }
 
-}  // namespace
-
 SCENARIO(death_fails_fence) {
   kill_lost_rank();
   check_fence_names_lost_rank();
@@ -99,3 +97,5 @@ SCENARIO(finalize_reports_failed_sends) {
   CHECK_STATUS(banyan_finalize(), BANYAN_ERR_RANKS_LOST);
   exit_passed();
 }
+
+}  // namespace

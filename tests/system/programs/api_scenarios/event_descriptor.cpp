@@ -13,8 +13,6 @@ bool is_readable(int timeout_ms) {
   return poll(&descriptor, 1, timeout_ms) > 0;
 }
 
-}  // namespace
-
 SCENARIO(event_descriptor_follows_messages) {
   for (const size_t size : {8, 3 << 20}) {
     CHECK(!is_readable(20));
@@ -67,3 +65,5 @@ SCENARIO(event_descriptor_is_exact_beside_another_thread) {
     CHECK(!is_readable(0));
   }
 }
+
+}  // namespace

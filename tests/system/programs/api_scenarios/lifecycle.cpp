@@ -32,8 +32,6 @@ void check_calls_are_disconnected() {
   CHECK(banyan_get_event_fd() == -1);
 }
 
-}  // namespace
-
 SCENARIO(job_info_matches_environment) {
   CHECK(job.rank == read_variable("BANYAN_RANK"));
   CHECK(job.local_rank == read_variable("BANYAN_LOCAL_RANK"));
@@ -126,3 +124,5 @@ SCENARIO(abort_job) {
   if (job.rank == 3) banyan_abort(42, "the mesh is inverted");
   while (true) pause();
 }
+
+}  // namespace

@@ -4,6 +4,8 @@
 
 #include "scenario.hpp"
 
+namespace {
+
 SCENARIO(messages_arrive_in_order) {
   constexpr std::array<size_t, 7> kSizes{0, 1, 64, 65535, 65536, 65537, 300000};
   constexpr uint32_t kMessageCount = 70;
@@ -105,3 +107,5 @@ SCENARIO(threads_share_a_destination) {
     CHECK(tag / kThreadCount == received_counts[tag % kThreadCount]++);
   }
 }
+
+}  // namespace

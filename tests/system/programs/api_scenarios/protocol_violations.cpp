@@ -58,8 +58,6 @@ void check_fragment_is_refused(const rank::Fragment& fragment) {
   check_violation_is_contained([&] { write_frame(banyan::make_frame(request, payload)); });
 }
 
-}  // namespace
-
 SCENARIO(oversized_frame_is_contained) {
   check_violation_is_contained([] { write_bytes(std::vector<uint8_t>(64, 0xff)); });
 }
@@ -90,3 +88,5 @@ SCENARIO(unread_replies_are_bounded) {
     for (int batch_count = 0; write_bytes(requests); ++batch_count) CHECK(batch_count < 1000);
   });
 }
+
+}  // namespace

@@ -19,8 +19,6 @@ std::optional<std::string_view> get_text(banyan_rank_t rank, const std::string& 
   return std::string_view(static_cast<const char*>(value), size);
 }
 
-}  // namespace
-
 SCENARIO(values_stay_valid_when_overwritten) {
   const banyan_rank_t peer = job.rank ^ 2;
   CHECK(!get_text(peer, "key"));
@@ -79,3 +77,5 @@ SCENARIO(put_past_store_limit_fails_fence) {
   if (job.rank == 3) put_text("key", std::string(2 << 20, 'v'));
   CHECK_STATUS(fence_all(), BANYAN_ERR_LIMIT_EXCEEDED);
 }
+
+}  // namespace

@@ -35,7 +35,8 @@ class MockSsh:
         (self._directory / "scripts" / host).write_text(script + "\n")
 
     def set_namespace(self, host: str, namespace: Namespace) -> None:
-        self.set_login_script(host, f'exec {shlex.join(namespace.prefix)} sh -c "exec $*"')
+        """The launcher must run in the same Network, whose user namespace the command keeps."""
+        self.set_login_script(host, f'exec nsenter --target={namespace.pid} --net sh -c "exec $*"')
 
     def get_contacted_hosts(self) -> list[str]:
         return (self._directory / "hosts.log").read_text().splitlines()

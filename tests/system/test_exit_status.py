@@ -63,8 +63,11 @@ def test_text_and_status_of_a_failure_arrive_every_time(banyan):
 
 
 def test_exit_after_init_gives_its_status_every_time(banyan):
-    for _ in range(scale_repeat_count(500)):
-        banyan.run_job("--local-nodes", 2, "--ppn", 2, END_AFTER_INIT, "exit", 3).assert_failure(3)
+    arguments = ["--local-nodes", 2, "--ppn", 2, END_AFTER_INIT, "exit", 3]
+    batch_size = 5
+    for _ in range(scale_repeat_count(500) // batch_size):
+        for job in [banyan.start_job(*arguments) for _ in range(batch_size)]:
+            job.wait_for_exit().assert_failure(3)
 
 
 @pytest.mark.parametrize(("exit_code", "exit_status"), [(42, 42), (256, 1)])

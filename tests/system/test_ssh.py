@@ -35,6 +35,7 @@ class SshServer:
             f"HostKey {self.directory}/host_key",
             f"AuthorizedKeysFile {self.directory}/user_key.pub",
             f"AcceptEnv {MARKER_VARIABLE}",
+            f"SetEnv HOME={self.directory}",  # excludes the user's shell start-up files
             "AuthenticationMethods publickey",
             "KexAlgorithms curve25519-sha256",
             "PidFile none",

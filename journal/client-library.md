@@ -1,7 +1,7 @@
 # The client library and the wireup benchmark
 
 All figures are from a 32-core AMD EPYC virtual machine that was running other builds (load average
-about 17), so only the differences within one table mean much.
+17 or more), so only the differences within one table mean much.
 
 ## Problem
 
@@ -22,8 +22,11 @@ From `banyan_init` to the first fence's result, `strace` shows 2 `sendto`, 2 `po
 The daemon queues the job map before the rank starts, and the put travels with the fence. A put
 therefore has no reply, and a full store fails the next fence instead.
 
-One run each, 64 B messages: 458,000 and 431,000 a second, with round trips of 597 and 432 µs on the
-loaded machine. Neither has been profiled. A get of a cached value took 12 to 13 ns.
+Between two ranks, 64 B messages streamed at 128,000 to 458,000 a second in five runs, and round
+trips took 0.4 to 5.2 ms. Seven more runs of 10,000 round trips hit a timeout of 10 to 18 s; the one
+that printed its progress advanced steadily at 3.5 ms per round trip between two nodes. A pipe round
+trip took 109 µs at that time, so the machine's wake-ups were slow, but the path has not been
+profiled. A get of a cached value took 12 to 18 ns.
 
 One thread polls for all. The first version let a non-blocking call wait for that thread's next
 round, but its `poll` could have returned before the message arrived, so a receive timed out although

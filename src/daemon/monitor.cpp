@@ -5,6 +5,7 @@
 #include <future>
 
 #include "os/random.hpp"
+#include "os/scheduling.hpp"
 
 namespace banyan {
 
@@ -20,6 +21,7 @@ void Monitor::stop_thread() {
 
 void Monitor::start_thread() {
   thread_ = std::jthread([this] {
+    os::request_short_time_slice();
     const auto work_guard = asio::make_work_guard(context_);
     context_.run();
   });

@@ -76,6 +76,7 @@ class Daemon {
                                  .on_stopped = [this] { process_.stop_event_loop(); }}});
     sessions_.emplace(process_.context, *node_);
     rank_host_.emplace(process_.context, node_->job_runner, self);
+    rank_host_->set_machine_node_count(table->count_machine_nodes(self));
     rank_host_->add_front_end(*sessions_);
     node_->job_runner.set_rank_host(*rank_host_);
     process_.scheduler.schedule_task({}, [this] { watchdog_.arm(); });

@@ -21,7 +21,7 @@ void Monitor::stop_thread() {
 
 void Monitor::start_thread() {
   thread_ = std::jthread([this] {
-    os::request_short_time_slice();
+    os::raise_thread_priority();
     const auto work_guard = asio::make_work_guard(context_);
     context_.run();
   });

@@ -16,6 +16,10 @@ void ProcessRankHost::add_front_end(RankFrontEnd& front_end) {
   context_->front_ends.push_back(&front_end);
 }
 
+void ProcessRankHost::set_machine_node_count(uint32_t node_count) {
+  context_->machine_node_count = node_count;
+}
+
 void ProcessRankHost::prepare_job(const Job& job, Completion completion) {
   const auto processes = std::make_shared<JobProcesses>(*context_, job);
   jobs_[job.id] = processes;

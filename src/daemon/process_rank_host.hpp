@@ -26,6 +26,8 @@ class ProcessRankHost : public RankHost {
   // detach_rank follows every attach_rank, also for a rank that could not be executed and, inside
   // remove_job, for one that still runs.
   void add_front_end(RankFrontEnd& front_end);
+  // The number of nodes on this machine, this one included.
+  void set_machine_node_count(uint32_t node_count);
 
   // `job` must stay valid until remove_job is called.
   void prepare_job(const Job& job, Completion completion) override;

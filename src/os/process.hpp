@@ -25,6 +25,7 @@ struct ProcessOptions {
   std::string working_directory;  // empty: the caller's
   // If non-zero, the child receives this signal when the *thread* that spawned it exits.
   int parent_death_signal = 0;
+  int nice_increment = 0;
 };
 
 struct ProcessExit {

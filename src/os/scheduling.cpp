@@ -1,19 +1,19 @@
 #include "os/scheduling.hpp"
 
-#include <linux/sched.h>
-#include <linux/sched/types.h>
-#include <sys/syscall.h>
-#include <unistd.h>
+#include <sched.h>
+#include <sys/resource.h>
 
 namespace banyan::os {
 
-void request_short_time_slice() {
-  constexpr __u64 kMinTimeSliceNs = 100'000;
-  sched_attr attributes{};
-  if (::syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
-  attributes.sched_runtime = kMinTimeSliceNs;
-  attributes.sched_flags |= SCHED_FLAG_RESET_ON_FORK;
-  ::syscall(SYS_sched_setattr, 0, &attributes, 0);
+// On Linux the nice value belongs to the thread.
+void raise_thread_priority() { ::setpriority(PRIO_PROCESS, 0, PRIO_MIN); }
+
+int get_rank_nice_increment(uint32_t machine_rank_count) {
+  constexpr uint32_t kMaxRanksPerCpu = 16;
+  constexpr int kNiceIncrement = 15;  // a 28th of the default weight
+  cpu_set_t cpus;
+  if (::sched_getaffinity(0, sizeof cpus, &cpus) != 0) return 0;
+  return machine_rank_count > kMaxRanksPerCpu * CPU_COUNT(&cpus) ? kNiceIncrement : 0;
 }
 
 }  // namespace banyan::os

@@ -1,10 +1,16 @@
+// CPU priorities that keep failure detection alive beside busy ranks. An equal share is not enough:
+// among 512 runnable ranks on one core, a millisecond of work takes half a second.
 #pragma once
+
+#include <cstdint>
 
 namespace banyan::os {
 
-// Asks the kernel to run the calling thread soon after it wakes, ahead of busy ranks. Needs no
-// privilege, does not increase the thread's share of the CPU and is not inherited. Linux 6.12 and
-// later honour the request; kernels before 6.6 favour waking threads by default.
-void request_short_time_slice();
+// Gives the calling thread the lowest nice value. Has no effect without the privilege to do so.
+void raise_thread_priority();
+
+// What to add to the nice value of each rank: 0 unless `machine_rank_count` ranks heavily
+// oversubscribe the CPUs that this process may use.
+int get_rank_nice_increment(uint32_t machine_rank_count);
 
 }  // namespace banyan::os

@@ -55,15 +55,9 @@ void SharedSegment::write_bytes(size_t offset, ByteSpan bytes) {
 }
 
 SegmentFactory make_segment_factory(const NodeTable& table, NodeIndex self) {
-  size_t machine_node_count = 1;
-  for (NodeIndex node = 0; node < table.get_node_count(); ++node) {
-    if (node != self && table.get_machine_index(node) == table.get_machine_index(self)) {
-      ++machine_node_count;
-    }
-  }
   const size_t memory_bytes = static_cast<size_t>(::sysconf(_SC_PHYS_PAGES)) * get_page_size();
   const size_t default_limit_bytes =
-      std::min(kMaxDefaultLimitBytes, memory_bytes / 3 * 2 / machine_node_count);
+      std::min(kMaxDefaultLimitBytes, memory_bytes / 3 * 2 / table.count_machine_nodes(self));
   return [=](size_t fixed_bytes, size_t limit_bytes) -> std::shared_ptr<Segment> {
     limit_bytes = limit_bytes == 0 ? default_limit_bytes : std::min(limit_bytes, kMaxLimitBytes);
     const size_t size = std::min({fixed_bytes + limit_bytes, get_resource_limit(RLIMIT_AS) / 4,

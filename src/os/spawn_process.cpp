@@ -39,6 +39,7 @@ struct ChildState {
   const rlimit* descriptor_limit;  // nullptr: unchanged
   int parent_death_signal;
   pid_t parent_pid;
+  int nice_value;
   // Written by the child.
   const char* failed_step;
   int error_number;
@@ -96,6 +97,7 @@ BANYAN_CHILD_CODE const char* execute_program(const ChildState& state) {
       ::syscall(SYS_prlimit64, 0, RLIMIT_NOFILE, state.descriptor_limit, nullptr) != 0) {
     return "prlimit";
   }
+  ::syscall(SYS_setpriority, PRIO_PROCESS, 0, state.nice_value);
   reset_signals();
   ::syscall(SYS_execve, state.executable, state.arguments, state.environment);
   return "execve";
@@ -162,7 +164,8 @@ Process spawn_process(const ProcessOptions& options) {
                    .descriptor_count = static_cast<int>(sources.size()),
                    .descriptor_limit = descriptor_limit ? &*descriptor_limit : nullptr,
                    .parent_death_signal = options.parent_death_signal,
-                   .parent_pid = ::getpid()};
+                   .parent_pid = ::getpid(),
+                   .nice_value = ::getpriority(PRIO_PROCESS, 0) + options.nice_increment};
   Process process = clone_child(state);
   if (state.failed_step != nullptr) {
     process.wait_for_exit();

@@ -98,4 +98,13 @@ size_t NodeTable::find_run_index(uint32_t entry_index) const {
          runs_.begin();
 }
 
+uint32_t NodeTable::count_machine_nodes(NodeIndex node) const {
+  const uint32_t machine_index = get_machine_index(node);
+  uint32_t count = 0;
+  for (NodeIndex other = 0; other < get_node_count(); ++other) {
+    if (get_machine_index(other) == machine_index) ++count;
+  }
+  return count;
+}
+
 }  // namespace banyan

@@ -34,6 +34,8 @@ class NodeTable {
   uint32_t get_machine_index(NodeIndex node) const;
   // Linear in the node count. Does not find the root.
   std::optional<NodeIndex> find_node(uint64_t incarnation) const;
+  // The number of nodes on the machine of `node`, itself included.
+  uint32_t count_machine_nodes(NodeIndex node) const;
 
  private:
   explicit NodeTable(Frame frame);

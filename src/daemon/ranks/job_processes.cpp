@@ -37,7 +37,7 @@ JobProcesses::JobProcesses(RankHostContext& context, const Job& job)
     : context_(context),
       job_(&job),
       job_id_(job.id),
-      spawner_(std::make_shared<RankSpawner>(job, context.node)),
+      spawner_(std::make_shared<RankSpawner>(job, context.node, context.machine_node_count)),
       timer_(context.io_context) {
   for (const Rank rank : job.local_ranks.to_vector()) ranks_.push_back({.rank = rank});
 }

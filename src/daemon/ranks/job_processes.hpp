@@ -27,6 +27,7 @@ struct RankHostContext {
   asio::io_context& io_context;
   RankEvents& events;
   NodeIndex node;
+  uint32_t machine_node_count = 1;
   std::vector<RankFrontEnd*> front_ends;
   OutputFlowControl flow_control;
   size_t active_job_count = 0;  // in kRunning or kAwaitingOutput

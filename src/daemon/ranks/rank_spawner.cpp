@@ -6,6 +6,7 @@
 
 #include "os/environment.hpp"
 #include "os/io.hpp"
+#include "os/scheduling.hpp"
 
 namespace banyan {
 namespace {
@@ -50,8 +51,9 @@ void append_missing_variables(std::vector<std::string>& environment,
 
 }  // namespace
 
-RankSpawner::RankSpawner(const Job& job, NodeIndex node)
-    : ranks_without_program_(job.local_ranks),
+RankSpawner::RankSpawner(const Job& job, NodeIndex node, uint32_t machine_node_count)
+    : nice_increment_(os::get_rank_nice_increment(job.local_ranks.size() * machine_node_count)),
+      ranks_without_program_(job.local_ranks),
       working_directory_(job.spec.working_directory),
       job_environment_(job.spec.environment),
       node_variables_{format_variable("BANYAN_SIZE", job.map.get_rank_count()),
@@ -112,7 +114,8 @@ os::ProcessOptions RankSpawner::make_options(Rank rank, uint32_t local_rank,
                              .arguments = program.arguments,
                              .environment = node_variables_,
                              .working_directory = working_directory_,
-                             .parent_death_signal = SIGKILL};
+                             .parent_death_signal = SIGKILL,
+                             .nice_increment = nice_increment_};
   options.environment.push_back(format_variable("BANYAN_RANK", rank));
   options.environment.push_back(format_variable("BANYAN_LOCAL_RANK", local_rank));
   int child_descriptor = kFirstInheritedDescriptor;

@@ -22,7 +22,7 @@ class RankSpawner {
  public:
   using Result = std::variant<SpawnedRank, LaunchError>;
 
-  RankSpawner(const Job& job, NodeIndex node);
+  RankSpawner(const Job& job, NodeIndex node, uint32_t machine_node_count);
 
   // Checks the working directory and finds the executable of every program with a local rank.
   std::optional<LaunchError> resolve_programs();
@@ -39,6 +39,7 @@ class RankSpawner {
   os::ProcessOptions make_options(Rank rank, uint32_t local_rank,
                                   const RankInheritance& inheritance) const;
 
+  int nice_increment_;
   std::vector<Program> programs_;
   IndexSet ranks_without_program_;
   std::string working_directory_;

@@ -20,5 +20,6 @@ foreach(source ${unit_test_sources})
   add_test(NAME ${name} COMMAND ${name})
 endforeach()
 
+add_subdirectory(simulation)
 add_subdirectory(system/programs)
 add_subdirectory(../examples examples)

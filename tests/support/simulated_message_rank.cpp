@@ -8,7 +8,7 @@ namespace banyan::test {
 namespace {
 
 void require_condition(bool condition, const char* violation) {
-  if (!condition) throw std::logic_error(violation);
+  if (!condition) throw std::logic_error(std::string("P3: ") + violation);
 }
 
 // A slice of one random buffer, chosen by the fragment's identity.

@@ -1,0 +1,14 @@
+// One checker per promise of docs/fault-model.md. Each calls report_violation.
+#pragma once
+
+#include "simulation/context.hpp"
+
+namespace banyan::simulation {
+
+std::unique_ptr<Observer> make_launch_checker(Context& context);   // P1, and the end of the job
+std::unique_ptr<Observer> make_fence_checker(Context& context);    // P2
+std::unique_ptr<Observer> make_message_checker(Context& context);  // P3
+std::unique_ptr<Observer> make_death_checker(Context& context);    // P4
+std::unique_ptr<Observer> make_pause_checker(Context& context);    // P5
+
+}  // namespace banyan::simulation

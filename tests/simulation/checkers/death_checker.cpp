@@ -1,0 +1,91 @@
+#include "simulation/checkers/checkers.hpp"
+
+namespace banyan::simulation {
+namespace {
+
+class DeathChecker final : public Observer {
+ public:
+  explicit DeathChecker(Context& context) : context_(context), truth_(context.truth) {}
+
+  void on_view_installed(NodeIndex node, const View& view) override {
+    const auto [entry, is_new] = views_.try_emplace(view.epoch, view);
+    if (entry->second != view) {
+      report_violation("P4: {} has a different view {}", describe_node(node), view.epoch);
+    }
+    if (!is_new) return;
+    context_.trace_event(TraceLevel::kCluster, "view {}: dead nodes {{{}}}, bypassed nodes {{{}}}",
+                         view.epoch, view.dead_nodes.to_string(), view.bypassed_nodes.to_string());
+    declared_nodes_ |= view.dead_nodes;
+    if (truth_.must_job_continue() && !truth_.faulty_nodes.contains(view.dead_nodes)) {
+      report_violation("P4: healthy nodes {} were declared dead",
+                       (view.dead_nodes - truth_.faulty_nodes).to_string());
+    }
+  }
+
+  void on_canary_received(NodeIndex sender, const View& receiver_view) override {
+    if (!receiver_view.dead_nodes.contains(sender)) return;
+    report_violation("P4: a frame of node {} was accepted after its death", sender);
+  }
+
+  void on_fence_returned(Rank rank, Status status, const IndexSet& /*lost_ranks*/) override {
+    if (status == Status::kOk && declared_nodes_.contains(context_.scenario.get_node(rank))) {
+      report_violation("P4: rank {} passed a fence after its node was declared dead", rank);
+    }
+  }
+
+  void on_deaths_reported(NodeIndex node, const Job& job) override {
+    const IndexSet previous_ranks = std::exchange(known_dead_ranks_[node], job.dead_ranks);
+    if (dead_sets_.try_emplace(job.dead_ranks_epoch, job.dead_ranks).first->second !=
+            job.dead_ranks ||
+        !job.dead_ranks.contains(previous_ranks)) {
+      report_violation("P4: node {} has the inconsistent dead set {{{}}} in epoch {}", node,
+                       job.dead_ranks.to_string(), job.dead_ranks_epoch);
+    }
+    if (!truth_.must_survive(node)) return;
+    if (!truth_.faulty_ranks.contains(job.dead_ranks)) {
+      report_violation("P4: healthy ranks {} were declared dead",
+                       (job.dead_ranks - truth_.faulty_ranks).to_string());
+    }
+    for (const Failure& failure : truth_.failures) {
+      if (!failure.is_death || previous_ranks.contains(failure.ranks)) continue;
+      check_deadline(node, failure);
+      Duration& maximum = context_.result.max_detection_time;
+      maximum = std::max(maximum, context_.get_time() - failure.time);
+    }
+  }
+
+  void on_tick() override {
+    for (const Failure& failure : truth_.failures) {
+      if (!failure.is_death ||
+          context_.get_time() < failure.time + context_.scenario.detection_timeout)
+        continue;
+      for (NodeIndex node = 0; node < context_.scenario.node_count; ++node) {
+        if (!known_dead_ranks_[node].contains(failure.ranks)) check_deadline(node, failure);
+      }
+    }
+  }
+
+ private:
+  void check_deadline(NodeIndex node, const Failure& failure) const {
+    if (truth_.running_ranks.intersects(context_.scenario.get_ranks(node)) &&
+        context_.is_overdue(node, failure.time, context_.scenario.detection_timeout)) {
+      report_violation("P4: node {} did not know of the death of ranks {} for {:.3f} s", node,
+                       failure.ranks.to_string(), to_seconds(context_.get_time() - failure.time));
+    }
+  }
+
+  std::map<uint64_t, View> views_;          // by epoch
+  std::map<uint64_t, IndexSet> dead_sets_;  // by epoch
+  std::unordered_map<NodeIndex, IndexSet> known_dead_ranks_;
+  IndexSet declared_nodes_;
+  Context& context_;
+  const GroundTruth& truth_;
+};
+
+}  // namespace
+
+std::unique_ptr<Observer> make_death_checker(Context& context) {
+  return std::make_unique<DeathChecker>(context);
+}
+
+}  // namespace banyan::simulation

@@ -1,0 +1,87 @@
+#include "simulation/cluster/daemon_process.hpp"
+
+#include "core/launch/daemon_launch.hpp"
+#include "simulation/cluster/rank_host.hpp"
+#include "support/heap_segment.hpp"
+
+namespace banyan::simulation {
+namespace {
+
+constexpr Duration kMinFreshLease = 3250ms;
+
+class SimulatedDaemon final : public DaemonProcess {
+ public:
+  SimulatedDaemon(Context& context, test::SimulatedHosts& hosts, test::SimulatedProcess& process,
+                  const wire::TicketT& ticket, const Workload& workload)
+      : DaemonProcess(context, hosts, process, ticket.slot),
+        workload_(workload),
+        launch_(
+            get_launch_ports(), process.get_node_entry(), ticket,
+            {.on_called_back = [] {},
+             .on_committed = [this](const auto& table, NodeIndex self) { join_tree(table, self); },
+             .on_failed = [this](const std::string& reason) { exit_process(reason); }}) {
+    renew_launch_lease();
+  }
+
+  void end_rank(Rank rank, RankExit exit) override {
+    if (rank_host_) rank_host_->end_rank(rank, exit);
+  }
+
+ private:
+  void extend_lease(TimePoint deadline) {
+    lease_deadline_ = deadline;
+    watchdog_timer_.start(deadline - process_.get_time(),
+                          [this] { exit_process("its watchdog enforced the lease"); });
+    main_loop_.unblock_thread();
+  }
+
+  void run_with_fresh_lease(const std::function<void()>& task) {
+    if (lease_deadline_ - process_.get_time() >= kMinFreshLease) return task();
+    context_.trace_event(TraceLevel::kRanks, "node {} blocks on its lease", self_);
+    main_loop_.block_thread([this, task] { run_with_fresh_lease(task); });
+  }
+
+  void renew_launch_lease() {
+    extend_lease(process_.get_time() + kFirstLease);
+    launch_lease_timer_.start(1s, [this] { renew_launch_lease(); });
+  }
+
+  void join_tree(const std::shared_ptr<const NodeTable>& table, NodeIndex self) {
+    if (self != self_) report_violation("P1: the daemon of slot {} became node {}", self_, self);
+    renew_launch_lease();
+    launch_lease_timer_.cancel();
+    const auto exit_after_flush = [this](FencingReason reason) {
+      monitor_loop_.schedule_task({}, [=, this] { exit_process(describe_fencing_reason(reason)); });
+    };
+    Mesh& mesh = join_mesh(
+        table, {.on_lease_extended = [this](TimePoint deadline) { extend_lease(deadline); },
+                .on_fenced_out = exit_after_flush});
+    mesh.set_fenced_out_handler([this] { exit_process("the mesh reported its death"); });
+    node_ = std::make_unique<Node>(
+        mesh, Node::Ports{.create_segment = &test::create_heap_segment,
+                          .get_statistics = [this] { return get_statistics(); },
+                          .shutdown = make_shutdown_callbacks()});
+    messenger_ = &node_->messenger;
+    rank_host_ = std::make_unique<SimulatedRankHost>(
+        context_, workload_, *node_, [this](const auto& task) { run_with_fresh_lease(task); });
+    node_->job_runner.set_rank_host(*rank_host_);
+  }
+
+  const Workload& workload_;
+  DaemonLaunch launch_;
+  TimePoint lease_deadline_;
+  Timer launch_lease_timer_{main_loop_};
+  Timer watchdog_timer_{context_.get_scheduler()};
+  std::unique_ptr<Node> node_;
+  std::unique_ptr<SimulatedRankHost> rank_host_;
+};
+
+}  // namespace
+
+std::unique_ptr<DaemonProcess> start_daemon(Context& context, test::SimulatedHosts& hosts,
+                                            test::SimulatedProcess& process,
+                                            const wire::TicketT& ticket, const Workload& workload) {
+  return std::make_unique<SimulatedDaemon>(context, hosts, process, ticket, workload);
+}
+
+}  // namespace banyan::simulation

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "core/job/rank_host.hpp"
+#include "simulation/cluster/tree_process.hpp"
+#include "simulation/workload/workload.hpp"
+
+namespace banyan::simulation {
+
+// A daemon with its watchdog and ranks. Mirrors src/daemon/daemon_main.cpp and lease.cpp.
+class DaemonProcess : public TreeProcess {
+ public:
+  using TreeProcess::TreeProcess;
+  // With exit status 0 the rank finalizes first.
+  virtual void end_rank(Rank rank, RankExit exit) = 0;
+};
+
+std::unique_ptr<DaemonProcess> start_daemon(Context& context, test::SimulatedHosts& hosts,
+                                            test::SimulatedProcess& process,
+                                            const wire::TicketT& ticket, const Workload& workload);
+
+}  // namespace banyan::simulation

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "simulation/cluster/tree_process.hpp"
+
+namespace banyan::simulation {
+
+// The root and its launcher. Mirrors src/daemon/root_main.cpp.
+class RootProcess : public TreeProcess {
+ public:
+  using TreeProcess::TreeProcess;
+  virtual void close_launcher_socket() = 0;
+};
+
+// Starts the launch of the scenario's job.
+std::unique_ptr<RootProcess> start_root(Context& context, test::SimulatedHosts& hosts);
+
+}  // namespace banyan::simulation

@@ -1,0 +1,87 @@
+#include "simulation/cluster/tree_process.hpp"
+
+namespace banyan::simulation {
+
+using enum test::SimulatedService;
+
+// Any type that no protocol sends through the mesh.
+using Canary = wire::RootHeartbeatT;
+
+TreeProcess::TreeProcess(Context& context, test::SimulatedHosts& hosts,
+                         test::SimulatedProcess& process, NodeIndex self)
+    : context_(context),
+      process_(process),
+      self_(self),
+      spawner_(hosts, process),
+      launch_transport_(context, self, main_loop_, process.get_transport(kLaunch)),
+      mesh_transport_(context, self, main_loop_, process.get_transport(kMesh)),
+      membership_transport_(context, self, monitor_loop_, process.get_transport(kMembership)) {
+  context.trace_event(TraceLevel::kRanks, "{} starts as process {}", describe_node(self),
+                      process.get_index());
+  context.notify_observers(&Observer::on_process_started, self);
+}
+
+void TreeProcess::exit_process(std::string_view reason, bool is_silent) {
+  if (!process_.is_alive()) return;
+  if (is_silent) process_.lose_machine();
+  process_.crash();
+  GroundTruth& truth = context_.truth;
+  if (self_ != kRootNode && mesh_) {
+    truth.running_ranks = truth.running_ranks - IndexSet(context_.scenario.get_ranks(self_));
+  }
+  context_.trace_event(truth.job_end_time ? TraceLevel::kRanks : TraceLevel::kCluster,
+                       "{} ends: {}", describe_node(self_), reason);
+  context_.notify_observers(&Observer::on_process_ended, self_, get_statistics());
+}
+
+void TreeProcess::send_canaries() {
+  main_loop_.schedule_task({}, [this] {
+    if (!mesh_) return;
+    std::vector<NodeIndex> peers = mesh_->get_control_tree().get_children(self_);
+    if (self_ != kRootNode) peers.push_back(mesh_->get_control_parent());
+    for (const NodeIndex peer : peers) {
+      mesh_->send_frame(peer, Channel::kControl, make_frame(Canary{}));
+    }
+  });
+}
+
+Mesh& TreeProcess::join_mesh(const std::shared_ptr<const NodeTable>& table,
+                             MembershipCallbacks callbacks) {
+  mesh_ = std::make_unique<ReliableMesh>(main_loop_, mesh_transport_, table, self_);
+  for (const NodeIndex child : mesh_->get_control_tree().get_children(self_)) {
+    mesh_->open_channel(child, Channel::kControl);
+  }
+  callbacks.on_view = [this](const View& view) {
+    main_loop_.schedule_task({}, [this, view] { mesh_->install_view(view); });
+  };
+  monitor_loop_.schedule_task({}, [this, table, callbacks = std::move(callbacks)] {
+    membership_ = std::make_unique<Membership>(process_, membership_transport_, table, self_,
+                                               context_.network.draw_integer(UINT64_MAX),
+                                               kFirstLease, callbacks);
+  });
+  mesh_->add_view_observer([this](const IndexSet&) {
+    context_.notify_observers(&Observer::on_view_installed, self_, mesh_->get_view());
+    monitor_loop_.schedule_task(
+        {}, [this, view = mesh_->get_view()] { membership_->install_view(view); });
+  });
+  mesh_->get_dispatcher().add_handler<Canary>([this](const Sender& sender, const Canary&) {
+    context_.notify_observers(&Observer::on_canary_received, sender.node, mesh_->get_view());
+  });
+  return *mesh_;
+}
+
+Shutdown::Callbacks TreeProcess::make_shutdown_callbacks() {
+  return {
+      .on_stopping = [this] { monitor_loop_.schedule_task({}, [this] { membership_->stop(); }); },
+      .on_stopped = [this] { main_loop_.schedule_task({}, [this] { exit_process("shutdown"); }); }};
+}
+
+wire::Statistics TreeProcess::get_statistics() const {
+  const uint64_t resent_count = messenger_ == nullptr ? 0
+                                                      : mesh_->get_resent_frame_count() +
+                                                            messenger_->get_resent_message_count();
+  return {process_.get_counters().bytes_sent, 0, process_.get_counters().links_opened, resent_count,
+          0};
+}
+
+}  // namespace banyan::simulation

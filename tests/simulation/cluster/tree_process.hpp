@@ -1,0 +1,46 @@
+#pragma once
+
+#include "core/membership/membership.hpp"
+#include "core/mesh/reliable_mesh.hpp"
+#include "core/messaging/messenger.hpp"
+#include "core/tree/shutdown.hpp"
+#include "simulation/cluster/event_loop.hpp"
+
+namespace banyan::simulation {
+
+inline constexpr Duration kFirstLease = 20s;
+
+// What the root and a daemon have in common. Mirrors src/daemon/tree_process.cpp and monitor.cpp.
+class TreeProcess {
+ public:
+  TreeProcess(Context& context, test::SimulatedHosts& hosts, test::SimulatedProcess& process,
+              NodeIndex self);
+  virtual ~TreeProcess() = default;
+
+  test::SimulatedProcess& get_process() { return process_; }
+  // Also ends the node's ranks. With is_silent, its machine sends no further packet.
+  void exit_process(std::string_view reason, bool is_silent = false);
+  // Sends every tree neighbour a frame that tests fencing, as the next event of the main thread.
+  void send_canaries();
+
+ protected:
+  LaunchPorts get_launch_ports() { return {main_loop_, launch_transport_, spawner_}; }
+  Mesh& join_mesh(const std::shared_ptr<const NodeTable>& table, MembershipCallbacks callbacks);
+  Shutdown::Callbacks make_shutdown_callbacks();
+  wire::Statistics get_statistics() const;
+
+  Context& context_;
+  test::SimulatedProcess& process_;
+  NodeIndex self_;
+  EventLoop main_loop_{process_};
+  EventLoop monitor_loop_{process_};
+  test::SimulatedSpawner spawner_;
+  ObservedTransport launch_transport_;
+  ObservedTransport mesh_transport_;
+  ObservedTransport membership_transport_;
+  std::unique_ptr<ReliableMesh> mesh_;
+  std::unique_ptr<Membership> membership_;
+  const Messenger* messenger_ = nullptr;
+};
+
+}  // namespace banyan::simulation

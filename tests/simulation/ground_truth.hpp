@@ -1,0 +1,63 @@
+// What the injected faults did. Checkers compare the protocols' results with it.
+#pragma once
+
+#include <algorithm>
+
+#include "simulation/scenario.hpp"
+
+namespace banyan::simulation {
+
+struct Failure {
+  TimePoint time;
+  IndexSet ranks;
+  bool is_death = true;  // false for a normal exit
+};
+
+struct Outage {
+  TimePoint start_time;
+  TimePoint end_time;
+  IndexSet nodes;
+};
+
+struct GroundTruth {
+  // TimePoint::max() if none of `ranks` has failed. Normal exits of ignored_exits do not count.
+  TimePoint find_failure_time(const IndexSet& ranks, const IndexSet& ignored_exits = {}) const {
+    for (const Failure& failure : failures) {
+      if (!failure.is_death && ignored_exits.contains(failure.ranks)) continue;
+      if (!(failure.ranks & ranks).empty()) return failure.time;
+    }
+    return TimePoint::max();
+  }
+
+  // `timeout` includes one outage. Each further one extends it, as does one of `node` at its end.
+  TimePoint get_deadline(NodeIndex node, TimePoint start_time, Duration timeout = 10s) const {
+    TimePoint deadline = start_time + timeout;
+    uint32_t outage_count = 0;
+    for (const Outage& outage : outages) {
+      if (outage.end_time < start_time || outage.start_time > deadline) continue;
+      const Duration length = outage.end_time - outage.start_time;
+      deadline += ++outage_count > 1 ? length : std::max(length - kToleratedOutage, Duration{});
+      if (outage.nodes.contains(node)) deadline = std::max(deadline, outage.end_time + 1s);
+    }
+    return deadline;
+  }
+
+  // False once the job may end as a whole, which no healthy node has to survive.
+  bool must_job_continue() const { return !job_end_time && (has_job_started || !may_launch_fail); }
+  bool must_survive(NodeIndex node) const {
+    return must_job_continue() && !faulty_nodes.contains(node);
+  }
+
+  std::vector<Failure> failures;  // in order of time; these ranks must be lost
+  std::vector<Outage> outages;    // in order of time, and disjoint
+  IndexSet faulty_nodes;          // may be lost
+  IndexSet faulty_ranks;          // may be lost
+  IndexSet running_ranks;
+  bool has_job_started = false;
+  bool may_launch_fail = false;
+  bool has_only_pauses = true;
+  // When the launcher got the result, or it or the root failed.
+  std::optional<TimePoint> job_end_time;
+};
+
+}  // namespace banyan::simulation

@@ -1,0 +1,101 @@
+#include <CLI/CLI.hpp>
+
+#include "simulation/faults/cases.hpp"
+#include "simulation/simulation.hpp"
+
+namespace banyan::simulation {
+namespace {
+
+struct Options {
+  std::vector<std::string> case_names{"random"};
+  uint64_t first_seed = 1;
+  uint64_t seed_count = 1;
+  uint32_t node_count = 0;
+  int trace_level = 0;
+  uint64_t max_failure_count = 1;
+  bool checks_determinism = false;
+};
+
+struct Totals {
+  void add_result(const SimulationResult& result) {
+    ++schedule_count;
+    failure_count += result.violation.empty() ? 0 : 1;
+    started_count += result.has_job_started ? 1 : 0;
+    faulty_count += result.fault_triggers.empty() ? 0 : 1;
+    frame_count += result.frame_count;
+    digest ^= result.digest;
+    max_detection_time = std::max(max_detection_time, result.max_detection_time);
+    for (const auto trigger : result.fault_triggers) ++fault_counts[trigger];
+  }
+
+  void print_summary() const {
+    fmt::print("faults by trigger:");
+    for (const auto& [trigger, count] : fault_counts) fmt::print(" {}={}", trigger, count);
+    fmt::print(
+        "\n{} schedules ({} with a triggered fault, {} launched), {} failed; {} frames, digest "
+        "{:016x}; slowest detection {:.3f} s\n",
+        schedule_count, faulty_count, started_count, failure_count, frame_count, digest,
+        to_seconds(max_detection_time));
+  }
+
+  uint64_t schedule_count = 0;
+  uint64_t failure_count = 0;
+  uint64_t started_count = 0;
+  uint64_t faulty_count = 0;
+  uint64_t frame_count = 0;
+  uint64_t digest = 0;
+  Duration max_detection_time{};
+  std::map<std::string_view, uint64_t> fault_counts;
+};
+
+void run_schedule(const Options& options, const std::string& case_name, uint64_t seed,
+                  Totals& totals) {
+  const Scenario scenario = make_scenario(case_name, seed, options.node_count);
+  SimulationResult result = run_simulation(scenario, static_cast<TraceLevel>(options.trace_level));
+  if (options.checks_determinism && result != run_simulation(scenario, TraceLevel::kNone)) {
+    result.violation = "two runs of this seed differ";
+  }
+  totals.add_result(result);
+  if (result.violation.empty()) return;
+  if (options.trace_level == 0 && totals.failure_count == 1)
+    run_simulation(scenario, TraceLevel::kCluster);
+  fmt::print("FAILED {}; replay: banyan-simulate --case {} --seed {} --nodes {} --trace 2\n",
+             result.violation, case_name, seed, options.node_count);
+  std::fflush(stdout);
+}
+
+int run_command(int argument_count, char** arguments) {
+  Options options;
+  std::vector<std::string> valid_names = get_case_names();
+  valid_names.emplace_back("all");
+  CLI::App app("Runs banyan's protocols on a simulated cluster and checks the promises.");
+  app.add_option("--case", options.case_names, "Families of fault schedules")
+      ->check(CLI::IsMember(valid_names));
+  app.add_option("--seed", options.first_seed, "The first seed; even: radix 2, odd: radix 16");
+  app.add_option("--count", options.seed_count, "Seeds per case");
+  app.add_option("--nodes", options.node_count, "Node count; 0: 1 to 33, by seed")
+      ->check(CLI::Range(0U, kMaxNodeCount));
+  app.add_option("--trace", options.trace_level, "1: faults and views, 2: and ranks, 3: and frames")
+      ->check(CLI::Range(0, 3));
+  app.add_option("--max-failures", options.max_failure_count, "Stop after this many failures");
+  app.add_flag("--check-determinism", options.checks_determinism,
+               "Run each seed twice and compare");
+  CLI11_PARSE(app, argument_count, arguments);
+  if (std::ranges::count(options.case_names, "all") != 0) options.case_names = get_case_names();
+
+  Totals totals;
+  const size_t case_count = options.case_names.size();
+  for (uint64_t index = 0;
+       index < options.seed_count * case_count && totals.failure_count < options.max_failure_count;
+       ++index) {
+    run_schedule(options, options.case_names[index % case_count],
+                 options.first_seed + index / case_count, totals);
+  }
+  totals.print_summary();
+  return totals.failure_count == 0 ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace banyan::simulation
+
+int main(int argc, char** argv) { return banyan::simulation::run_command(argc, argv); }

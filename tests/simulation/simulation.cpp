@@ -1,0 +1,42 @@
+#include "simulation/simulation.hpp"
+
+#include "simulation/checkers/checkers.hpp"
+#include "simulation/faults/fault_injector.hpp"
+
+namespace banyan::simulation {
+namespace {
+
+bool has_live_process(test::SimulatedNetwork& network) {
+  for (test::ProcessIndex index = 0; index < network.get_process_count(); ++index) {
+    if (network.get_process(index).is_alive()) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+SimulationResult run_simulation(const Scenario& scenario, TraceLevel trace_level) {
+  Context context(scenario, trace_level);
+  context.trace_event(TraceLevel::kCluster, "{} nodes, radix {}, {} ranks per node",
+                      scenario.node_count, scenario.radix, scenario.ranks_per_node);
+  for (const auto make_checker : {make_launch_checker, make_fence_checker, make_message_checker,
+                                  make_pause_checker, make_death_checker}) {
+    context.observers.push_back(make_checker(context));
+  }
+  Cluster cluster(context);
+  context.observers.push_back(make_fault_scheduler(context, cluster));
+  try {
+    while (has_live_process(context.network)) {
+      context.network.run_for(50ms);
+      context.notify_observers(&Observer::on_tick);
+    }
+  } catch (const std::exception& error) {
+    context.result.violation = error.what();
+    context.trace_event(TraceLevel::kCluster, "VIOLATION {}", error.what());
+  }
+  context.observers.clear();
+  context.result.has_job_started = context.truth.has_job_started;
+  return context.result;
+}
+
+}  // namespace banyan::simulation

@@ -1,0 +1,152 @@
+#include "simulation/workload/simulated_rank.hpp"
+
+#include "core/store/store_reader.hpp"
+
+namespace banyan::simulation {
+namespace {
+
+// Small enough for the workload to pause delivery.
+constexpr size_t kBacklogLimit = size_t{128} << 10;
+
+}  // namespace
+
+SimulatedRank::SimulatedRank(Context& context, const Workload& workload, Node& node,
+                             RankSession& session, JobId job_id, Rank rank)
+    : SimulatedMessageRank(node.mesh.get_scheduler(), node.messenger, job_id, rank, kBacklogLimit),
+      context_(context),
+      workload_(workload),
+      node_(node),
+      session_(session),
+      job_id_(job_id),
+      rank_(rank),
+      members_(IndexRange{0, context.scenario.get_rank_count()}) {
+  session.send_request(rank, [this] {
+    node_.job_runner.on_rank_initialized(job_id_, rank_, /*receives_deaths=*/true);
+  });
+  start_round();
+}
+
+void SimulatedRank::schedule_step(Duration delay, void (SimulatedRank::*step)()) {
+  context_.get_scheduler().schedule_task(delay, [this, step] {
+    if (is_running()) (this->*step)();
+  });
+}
+
+void SimulatedRank::start_round() {
+  if (round_index_ == workload_.rounds.size()) {
+    context_.notify_observers(&Observer::on_rank_completed, rank_);
+    return session_.end_rank(rank_, {});
+  }
+  subset_index_ = 0;
+  schedule_step(get_round().steps[rank_].compute_time, &SimulatedRank::put_and_send);
+}
+
+void SimulatedRank::put_and_send() {
+  const RankStep& step = get_round().steps[rank_];
+  if (step.value) {
+    session_.send_request(rank_, [this, key = get_round().key, value = *step.value] {
+      node_.store.put_value(job_id_, rank_, key, value);
+    });
+  }
+  for (const auto& [destination, size] : step.sends) {
+    context_.trace_event(TraceLevel::kRanks, "rank {} sends {} bytes to rank {}", rank_, size,
+                         destination);
+    context_.notify_observers(&Observer::on_message_submitted, RankPair{rank_, destination});
+    queue_send(destination, size);
+  }
+  for (const Rank source : step.receives) queue_receive(source);
+  is_waiting_for_messages_ = true;
+  poll_messages();
+}
+
+void SimulatedRank::poll_messages() {
+  if (!is_waiting_for_messages_) return;
+  // Longer than the base class takes to react to an event.
+  constexpr Duration kPollDelay{200};
+  node_.mesh.get_scheduler().schedule_task(kPollDelay, [this] {
+    if (!is_waiting_for_messages_ || !is_flushed() || !has_finished_receives()) return;
+    is_waiting_for_messages_ = false;
+    session_.send_reply([this] {
+      schedule_step(get_round().steps[rank_].fence_delay, &SimulatedRank::enter_next_fence);
+    });
+  });
+}
+
+void SimulatedRank::on_fragment(const FragmentHeader& header, ByteSpan data) {
+  SimulatedMessageRank::on_fragment(header, data);
+  poll_messages();
+}
+
+void SimulatedRank::on_source_ended(Rank source) {
+  SimulatedMessageRank::on_source_ended(source);
+  context_.trace_event(TraceLevel::kRanks, "rank {} has drained rank {}", rank_, source);
+  context_.notify_observers(&Observer::on_source_ended, RankPair{source, rank_},
+                            get_incoming(source).complete_count);
+  poll_messages();
+}
+
+void SimulatedRank::on_send_outcome(const SendOutcome& outcome) {
+  SimulatedMessageRank::on_send_outcome(outcome);
+  const uint32_t delivered_count = get_outgoing(outcome.destination).delivered_count;
+  context_.trace_event(TraceLevel::kRanks, "rank {} has delivered {} messages to rank {}{}", rank_,
+                       delivered_count, outcome.destination, outcome.is_lost ? ", now lost" : "");
+  context_.notify_observers(&Observer::on_send_outcome, RankPair{rank_, outcome.destination},
+                            delivered_count, outcome.is_lost);
+  poll_messages();
+}
+
+void SimulatedRank::enter_next_fence() {
+  const std::vector<IndexSet>& subsets = get_round().subsets;
+  while (subset_index_ < subsets.size() && !subsets[subset_index_].contains(rank_)) ++subset_index_;
+  const IndexSet participants =
+      subset_index_ < subsets.size() ? subsets[subset_index_] & members_ : members_;
+  const FenceName name{participants, fence_counts_[participants]++};
+  if (context_.trace_level >= TraceLevel::kRanks) {
+    context_.trace_event(TraceLevel::kRanks, "rank {} enters fence {} over {}", rank_,
+                         name.sequence, participants.to_string());
+  }
+  context_.notify_observers(&Observer::on_fence_entered, rank_, name);
+  session_.send_request(rank_, [this, participants] {
+    node_.fence.enter_fence(
+        job_id_, rank_, participants, [=, this](Status status, const IndexSet& lost_ranks) {
+          if (!is_running()) return;
+          session_.send_reply(
+              [=, this] { handle_fence_outcome(participants, status, lost_ranks); });
+        });
+  });
+}
+
+void SimulatedRank::handle_fence_outcome(const IndexSet& participants, Status status,
+                                         const IndexSet& lost_ranks) {
+  if (!is_running()) return;
+  context_.trace_event(TraceLevel::kRanks, "rank {} leaves its fence: status {}, lost ranks {{{}}}",
+                       rank_, static_cast<int>(status), lost_ranks.to_string());
+  context_.notify_observers(&Observer::on_fence_returned, rank_, status, lost_ranks);
+  if (status == Status::kOk) read_values(participants);
+  if (subset_index_ < get_round().subsets.size()) {
+    ++subset_index_;
+  } else if (status == Status::kOk) {
+    ++round_index_;
+    return start_round();
+  } else {
+    members_ = members_ - lost_ranks;
+  }
+  enter_next_fence();
+}
+
+void SimulatedRank::read_values(const IndexSet& participants) {
+  const StoreReader reader(node_.store.get_segment(job_id_)->get_memory().data(), rank_);
+  for (const Round& round : std::span(workload_.rounds).first(round_index_ + 1)) {
+    for (const Rank owner : round.writers) {
+      const std::optional<ByteSpan>& expected = round.steps[owner].value;
+      if (!expected || !participants.contains(owner)) continue;
+      const StoredValue value = reader.find_value(owner, round.key);
+      const bool is_expected_value =
+          value.data != nullptr &&
+          as_string_view({value.data, value.size}) == as_string_view(*expected);
+      context_.notify_observers(&Observer::on_value_read, rank_, owner, is_expected_value);
+    }
+  }
+}
+
+}  // namespace banyan::simulation

@@ -1,0 +1,80 @@
+#!/usr/bin/python3
+"""Plants bugs in a scratch copy of src/core, and checks that the simulator catches each one."""
+
+import argparse
+import shutil
+import subprocess
+import sys
+import tempfile
+import tomllib
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+SEED_COUNT = 200
+
+
+def copy_sources(directory: Path) -> None:
+    command = ["git", "ls-files", "--cached", "--others", "--exclude-standard"]
+    for name in subprocess.check_output(command, cwd=REPOSITORY, text=True).splitlines():
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(REPOSITORY / name, directory / name)
+
+
+def find_violation(directory: Path, cases: list[str], job_count: int) -> str:
+    """Builds and runs the simulator. Returns its first violation, or an empty string."""
+    subprocess.run(
+        ["ninja", "--quiet", f"-j{job_count}", "banyan-simulate"],
+        cwd=directory / "build",
+        check=True,
+    )
+    command = [
+        f"{directory}/build/tests/banyan-simulate",
+        f"--count={SEED_COUNT}",
+        "--case",
+        *cases,
+    ]
+    result = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
+    for line in result.stdout.splitlines():
+        if line.startswith("FAILED "):
+            return line.removeprefix("FAILED ")
+    result.check_returncode()
+    return ""
+
+
+def check_mutation(directory: Path, mutation: dict[str, str], job_count: int) -> bool:
+    """Returns whether the simulator reports the violation that the mutation expects."""
+    path = directory / "src/core" / mutation["file"]
+    original_text = path.read_text()
+    if original_text.count(mutation["old"]) != 1:
+        print(f"STALE {mutation['name']}: {mutation['file']} must contain {mutation['old']!r} once")
+        return False
+    path.write_text(original_text.replace(mutation["old"], mutation["new"]))
+    violation = find_violation(directory, [mutation["case"]], job_count)
+    path.write_text(original_text)
+    is_caught = violation.startswith(mutation["expected"])
+    print(f"{'caught' if is_caught else 'MISSED'} {mutation['name']}: {violation}", flush=True)
+    return is_caught
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--jobs", type=int, default=4, help="parallel compiler processes")
+    job_count = parser.parse_args().jobs
+    table = tomllib.loads((REPOSITORY / "tests/simulation/mutations.toml").read_text())
+    mutations = table["mutation"]
+    with tempfile.TemporaryDirectory(prefix="banyan-mutants-") as directory_name:
+        directory = Path(directory_name)
+        copy_sources(directory)
+        subprocess.check_output(
+            ["cmake", "--preset=release", "-DCMAKE_CXX_FLAGS=-w"], cwd=directory
+        )
+        cases = sorted({mutation["case"] for mutation in mutations})
+        if violation := find_violation(directory, cases, job_count):
+            sys.exit(f"the code fails without a mutation: {violation}")
+        caught_count = sum(check_mutation(directory, mutation, job_count) for mutation in mutations)
+    print(f"{caught_count} of {len(mutations)} mutations were caught")
+    return 0 if caught_count == len(mutations) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -22,4 +22,5 @@ endforeach()
 
 add_subdirectory(simulation)
 add_subdirectory(system/programs)
+add_subdirectory(promises)
 add_subdirectory(../examples examples)

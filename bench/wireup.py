@@ -13,8 +13,10 @@ launch failed.
 """
 
 import argparse
+import collections
 import dataclasses
 import json
+import re
 import secrets
 import shlex
 import statistics
@@ -26,6 +28,7 @@ from pathlib import Path
 
 PATTERNS = ("sparse", "table", "all")
 RESULT_PHASE = "fence_2_entered"
+MAX_STDERR_LINE_COUNT = 8
 
 
 @dataclasses.dataclass
@@ -117,10 +120,24 @@ def parse_arguments() -> tuple[argparse.Namespace, list[Build]]:
     return arguments, list(builds.values())
 
 
+def print_distinct_lines(path: Path) -> None:
+    """Prints one of each group of lines that differ only in numbers, the launcher's lines first."""
+    groups = collections.defaultdict(list)
+    for line in path.read_text(errors="replace").splitlines():
+        groups[re.sub(r"\d+", "0", line)].append(line)
+    ordered_groups = sorted(groups.values(), key=lambda lines: not lines[0].startswith("banyan:"))
+    for first_line, *similar_lines in ordered_groups[:MAX_STDERR_LINE_COUNT]:
+        suffix = f" (and {len(similar_lines)} similar lines)" if similar_lines else ""
+        print(first_line + suffix, file=sys.stderr)
+    if omitted_count := sum(map(len, ordered_groups[MAX_STDERR_LINE_COUNT:])):
+        print(f"({omitted_count} more lines)", file=sys.stderr)
+
+
 def run_launch(build: Build, pattern: str, arguments: argparse.Namespace) -> Launch:
     launch = Launch(build.name, pattern, seed=secrets.randbits(53))  # exact in any JSON parser
     with tempfile.TemporaryDirectory() as directory:
         report_path = Path(directory) / "report.json"
+        stderr_path = Path(directory) / "stderr"
         command = [
             *(str(build.directory / "bin/banyan"), "run", "--report", str(report_path)),
             *arguments.launcher_options,
@@ -130,12 +147,20 @@ def run_launch(build: Build, pattern: str, arguments: argparse.Namespace) -> Lau
         ]
         start_time_s = time.monotonic()
         try:
-            subprocess.run(command, stdin=subprocess.DEVNULL, timeout=arguments.timeout, check=True)
+            with stderr_path.open("w") as stderr:
+                subprocess.run(
+                    command,
+                    stdin=subprocess.DEVNULL,
+                    stderr=stderr,
+                    timeout=arguments.timeout,
+                    check=True,
+                )
         except subprocess.TimeoutExpired:
             launch.error = f"timeout after {arguments.timeout:g} s"
         except subprocess.CalledProcessError as error:
             launch.error = f"exit status {error.returncode}"
         launch.wall_time_s = time.monotonic() - start_time_s
+        print_distinct_lines(stderr_path)
         if launch.error is None:
             report = json.loads(report_path.read_text())
             launch.report = report

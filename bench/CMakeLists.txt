@@ -11,3 +11,6 @@ target_link_options(banyan-bench PRIVATE LINKER:-z,noseparate-code)
 set_target_properties(banyan-bench PROPERTIES INSTALL_RPATH "$ORIGIN/../lib"
                                               BUILD_WITH_INSTALL_RPATH ON)
 install(TARGETS banyan-bench RUNTIME DESTINATION bin)
+
+add_subdirectory(floor)
+add_subdirectory(peers)

@@ -1,0 +1,178 @@
+// floor-probe: measures a lower bound for launch and wireup, with one instance on each machine.
+//
+// All instances execute the same fixed sequence of phases. For each phase, a start byte travels
+// down the control tree, every machine times its own nodes, and the results travel up.
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <fstream>
+#include <iterator>
+#include <thread>
+
+#include "connections.hpp"
+#include "node.hpp"
+#include "posix.hpp"
+#include "report.hpp"
+
+namespace floor_probe {
+namespace {
+
+constexpr int kUsageExitStatus = 2;
+
+void define_options(CLI::App& app, Options& options, std::string& hosts_path) {
+  app.add_option("--index", options.index, "This machine's index in --hosts, from 0")->required();
+  app.add_option("--hosts", hosts_path, "One host name or IPv4 address per line")
+      ->required()
+      ->check(CLI::ExistingFile);
+  app.add_option("--port", options.port, "The TCP port of every instance")
+      ->required()
+      ->check(CLI::Range(1, 65535));
+  app.add_option("--json", options.json_path, "A file to which index 0 writes the JSON report");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--nodes-per-host", options.nodes_per_host)->check(CLI::Range(1, 16384));
+  app.add_option("--ppn", options.ranks_per_node, "Ranks per node")->check(CLI::Range(1, 4096));
+  app.add_option("--value-size", options.value_size, "Bytes per rank")
+      ->check(CLI::Range(0, 1 << 20));
+  app.add_option("--repeats", options.repeat_count)->check(CLI::Range(1, 1000));
+  app.add_option("--timeout", options.timeout_s, "Seconds for the whole run")
+      ->check(CLI::Range(1, 86400));
+  app.add_option("--start-method", options.start_method)
+      ->check(CLI::IsMember({"posix_spawn", "vfork"}));
+  app.add_option("--send-method", options.send_method)->check(CLI::IsMember({"sendfile", "write"}));
+  app.add_option("--receive-method", options.receive_method)
+      ->check(CLI::IsMember({"splice", "write", "mmap"}));
+}
+
+Options parse_options(int argc, char** argv) {
+  CLI::App app("Measures a lower bound for launch and wireup. Start one instance per machine.");
+  Options options;
+  std::string hosts_path;
+  define_options(app, options, hosts_path);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    std::exit(app.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitStatus);
+  }
+  std::ifstream hosts_file(hosts_path);
+  if (!hosts_file) err(kUsageExitStatus, "cannot read %s", hosts_path.c_str());
+  options.hosts.assign(std::istream_iterator<std::string>(hosts_file), {});
+  if (options.index >= options.hosts.size()) {
+    errx(kUsageExitStatus, "--index is %zu, but --hosts has %zu hosts", options.index,
+         options.hosts.size());
+  }
+  const size_t memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  if (options.get_table_bytes() > memory_bytes / 10 * 9 / options.nodes_per_host) {
+    errx(kUsageExitStatus, "%zu tables of %zu bytes exceed 90%% of this machine's memory",
+         options.nodes_per_host, options.get_table_bytes());
+  }
+  return options;
+}
+
+void exit_on_timeout(int) {
+  constexpr std::string_view kMessage = "floor-probe: --timeout expired\n";
+  std::ignore = write(STDERR_FILENO, kMessage.data(), kMessage.size());
+  _exit(EXIT_FAILURE);
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  check_call(getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
+  limit.rlim_cur = limit.rlim_max;
+  check_call(setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
+}
+
+// Renumbers fds from 3 upward and closes all others. Every spawn copies the descriptor table up to
+// the highest open descriptor.
+void compact_descriptors(std::vector<int*> fds) {
+  std::ranges::sort(fds, {}, [](const int* fd) { return *fd; });
+  int next_fd = STDERR_FILENO + 1;
+  for (int* fd : fds) *fd = check_call(dup2(*fd, next_fd++), "dup2");
+  closefrom(next_fd);
+}
+
+// Returns the node's control socket.
+int fork_node(const Options& options, size_t node_index, std::vector<StreamPair> streams) {
+  int control_fds[2];
+  check_call(socketpair(AF_UNIX, SOCK_STREAM, 0, control_fds), "socketpair");
+  if (check_call(fork(), "fork") > 0) {
+    close(control_fds[1]);
+    return control_fds[0];
+  }
+  check_call(prctl(PR_SET_PDEATHSIG, SIGKILL), "prctl");
+  std::erase_if(streams, [&](const StreamPair& stream) { return stream.node_index != node_index; });
+  std::vector<int*> fds{&control_fds[1]};
+  for (StreamPair& stream : streams) fds.insert(fds.end(), {&stream.send_fd, &stream.receive_fd});
+  compact_descriptors(fds);
+  run_node(options, control_fds[1], streams);
+  _exit(EXIT_SUCCESS);
+}
+
+void gather_results(const Options& options, const Connections& connections,
+                    std::vector<MachineResult>& results) {
+  for (const int fd : connections.child_fds) {
+    uint64_t result_count = 0;
+    read_exactly(fd, &result_count, sizeof result_count);
+    if (result_count > options.hosts.size()) errx(EXIT_FAILURE, "received more results than hosts");
+    const size_t offset = results.size();
+    results.resize(offset + result_count);
+    read_exactly(fd, results.data() + offset, result_count * sizeof(MachineResult));
+  }
+  if (options.index == 0) return;
+  const uint64_t result_count = results.size();
+  write_exactly(connections.parent_fd, &result_count, sizeof result_count);
+  write_exactly(connections.parent_fd, results.data(), result_count * sizeof(MachineResult));
+}
+
+// Returns the results of this machine's subtree.
+std::vector<MachineResult> run_phase(const Options& options, const Connections& connections,
+                                     const std::vector<int>& node_fds, Phase phase) {
+  char start_byte = 0;
+  if (options.index > 0) read_exactly(connections.parent_fd, &start_byte, 1);
+  for (const int fd : connections.child_fds) write_exactly(fd, &start_byte, 1);
+  // Lets the start byte reach every machine before the load can delay it.
+  std::this_thread::sleep_for(std::chrono::milliseconds(50));
+
+  const double start_time_s = get_time_s();
+  for (const int fd : node_fds) write_exactly(fd, &phase, sizeof phase);
+  MachineResult machine{.host_index = options.index};
+  for (const int fd : node_fds) {
+    NodeResult node;
+    read_exactly(fd, &node, sizeof node);
+    machine.duration_s = std::max(machine.duration_s, node.end_time_s - start_time_s);
+    machine.count += node.count;
+  }
+  std::vector results{machine};
+  gather_results(options, connections, results);
+  return results;
+}
+
+void run_probe(const Options& options) {
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGALRM, exit_on_timeout);
+  alarm(options.timeout_s);
+  raise_descriptor_limit();
+  const Connections connections = open_connections(options);
+  std::vector<int> node_fds(options.nodes_per_host);
+  for (size_t index = 0; index < node_fds.size(); ++index) {
+    node_fds[index] = fork_node(options, index, connections.streams);
+  }
+  std::vector<Repeat> repeats(options.repeat_count);
+  for (Repeat& repeat : repeats) {
+    run_phase(options, connections, node_fds, Phase::kReset);
+    repeat.process_start = run_phase(options, connections, node_fds, Phase::kStartProcesses);
+    repeat.process_exit = run_phase(options, connections, node_fds, Phase::kEndProcesses);
+    repeat.transfer = run_phase(options, connections, node_fds, Phase::kTransferTable);
+  }
+  for (const int fd : node_fds) close(fd);
+  for (size_t index = 0; index < node_fds.size(); ++index) check_call(wait(nullptr), "wait");
+  if (options.index == 0) print_report(options, repeats);
+}
+
+}  // namespace
+}  // namespace floor_probe
+
+int main(int argc, char** argv) { floor_probe::run_probe(floor_probe::parse_options(argc, argv)); }

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace floor_probe {
+
+struct Options {
+  std::vector<std::string> hosts;
+  size_t index = 0;
+  uint16_t port = 0;
+  size_t nodes_per_host = 1;
+  size_t ranks_per_node = 64;
+  size_t value_size = 2048;
+  size_t repeat_count = 3;
+  unsigned timeout_s = 120;
+  // The other methods measured slower (journal/floor-probe.md). They exist to check that on another
+  // kernel: the lowest result is the floor.
+  std::string start_method = "posix_spawn";
+  std::string send_method = "sendfile";
+  std::string receive_method = "splice";
+  std::string json_path;
+
+  size_t get_node_count() const { return hosts.size() * nodes_per_host; }
+  size_t get_bytes_per_node() const { return ranks_per_node * value_size; }
+  size_t get_table_bytes() const { return get_node_count() * get_bytes_per_node(); }
+};
+
+}  // namespace floor_probe

@@ -1,0 +1,1 @@
+"""Support code of compare_peers.py."""

@@ -1,0 +1,112 @@
+"""Time one command as process 1 of private namespaces, for compare_peers.py.
+
+Reads a Request as JSON on stdin and prints a Result as JSON. When this process exits, the kernel
+kills every process that is left in its PID namespace.
+"""
+
+import dataclasses
+import ipaddress
+import json
+import os
+import resource
+import select
+import socket
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+# PRRTE does not use loopback devices, so it gets a veth pair with both ends in this namespace.
+NETWORK_COMMANDS = """\
+link set lo up
+link add emulated0 type veth peer name emulated1
+link set emulated0 addrgenmode none
+link set emulated1 addrgenmode none
+address add 127.2.0.1/16 dev emulated0
+link set emulated0 up
+link set emulated1 up
+"""
+GUARD_INTERVAL_S = 0.02
+MAX_OUTPUT_CHARACTERS = 2000
+
+
+@dataclasses.dataclass
+class Request:
+    command: list[str]
+    node_count: int
+    hostfile_suffix: str
+    timeout_s: float
+    max_memory_gib: float
+    max_task_count: int
+
+
+@dataclasses.dataclass
+class Result:
+    wall_time_s: float
+    error: str | None
+    output: str
+
+
+def get_available_memory_gib() -> float:
+    fields = Path("/proc/meminfo").read_text().split()
+    return int(fields[fields.index("MemAvailable:") + 1]) / 2**20
+
+
+def get_machine_task_count() -> int:
+    return int(Path("/proc/loadavg").read_text().split()[3].partition("/")[2])
+
+
+def configure_namespaces(request: Request) -> None:
+    directory = os.environ["MOCK_SSH_DIRECTORY"]
+    subprocess.run(["ip", "-batch", "-"], input=NETWORK_COMMANDS, text=True, check=True)
+    for mount_point in (directory, "/dev/shm"):
+        subprocess.run(["mount", "--types", "tmpfs", "tmpfs", mount_point], check=True)
+    os.chdir(directory)
+    socket.sethostname("launch-host")
+    names = [f"host{index:05}" for index in range(request.node_count)]
+    first_address = ipaddress.IPv4Address("127.1.0.1")
+    entries = [f"{first_address + index} {name}\n" for index, name in enumerate(names)]
+    Path("etc-hosts").write_text("127.0.0.1 localhost\n127.0.0.1 launch-host\n" + "".join(entries))
+    subprocess.run(["mount", "--bind", "etc-hosts", "/etc/hosts"], check=True)
+    Path("hostfile").write_text("".join(f"{name}{request.hostfile_suffix}\n" for name in names))
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
+def time_command(request: Request) -> Result:
+    min_available_gib = get_available_memory_gib() - request.max_memory_gib
+    with Path("output").open("w") as output:
+        start_time_s = time.monotonic()
+        process = subprocess.Popen(
+            request.command,
+            stdin=subprocess.DEVNULL,
+            stdout=output,
+            stderr=output,
+            start_new_session=True,
+        )
+    process_fd = os.pidfd_open(process.pid)
+    error = None
+    while error is None and not select.select([process_fd], [], [], GUARD_INTERVAL_S)[0]:
+        if time.monotonic() - start_time_s > request.timeout_s:
+            error = f"exceeded --timeout {request.timeout_s:g}"
+        elif get_available_memory_gib() < min_available_gib:
+            error = f"exceeded --max-memory {request.max_memory_gib:.3g}"
+        elif get_machine_task_count() > request.max_task_count:
+            error = f"exceeded --max-tasks {request.max_task_count}"
+    wall_time_s = time.monotonic() - start_time_s
+    if error is None and process.wait() != 0:
+        error = f"exit status {process.returncode}"
+    output_text = Path("output").read_text(errors="replace")
+    return Result(wall_time_s, error, output_text[-MAX_OUTPUT_CHARACTERS:])
+
+
+def main() -> None:
+    if os.getpid() != 1:
+        sys.exit("run_isolated.py must be process 1 of private namespaces; use compare_peers.py")
+    request = Request(**json.load(sys.stdin))
+    configure_namespaces(request)
+    print(json.dumps(dataclasses.asdict(time_command(request))))
+
+
+if __name__ == "__main__":
+    main()

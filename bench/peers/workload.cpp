@@ -1,0 +1,37 @@
+// The job of bench/compare_peers.py: put one value, fence, verify 32 evenly spaced peers (sparse)
+// or all peers, fence. Rank 0 then prints a line, because a launcher can exit 0 after a failure.
+#include <err.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <cstdlib>
+#include <string_view>
+
+#include "client.hpp"
+#include "value_generator.hpp"
+
+int main(int argc, char** argv) {
+  using namespace banyan::bench;
+  const std::string_view pattern = argc == 3 ? argv[1] : "";
+  if (pattern != "sparse" && pattern != "all") errx(2, "expected the arguments sparse|all SEED");
+  const uint64_t seed = std::strtoull(argv[2], nullptr, 10);
+
+  const auto [rank, rank_count] = initialize_client();
+  Value own_value;
+  generate_value(seed, rank, own_value);
+  put_value(own_value);
+  run_fence(true);
+
+  const uint64_t other_count = rank_count - 1;
+  const uint64_t peer_count = pattern == "all" ? other_count : std::min<uint64_t>(other_count, 32);
+  for (uint64_t index = 1; index <= peer_count; ++index) {
+    const uint32_t peer = (rank + index * other_count / peer_count) % rank_count;
+    const auto value = get_value(peer);
+    if (value.size() != own_value.size() || !verify_value(seed, peer, value)) {
+      errx(EXIT_FAILURE, "the value of rank %u is wrong", peer);
+    }
+  }
+  run_fence(false);
+  if (rank == 0) std::printf("verified %u ranks\n", rank_count);
+  finalize_client();
+}

@@ -1,0 +1,94 @@
+#!/usr/bin/env python3
+"""Plot launch and wireup time against node count. Needs python3-matplotlib.
+
+    bench/plot_scaling.py --output scaling.svg wireup-*.json floor-*.json
+
+Each input is the JSON of bench/wireup.py or floor-probe at one node count. A line shows the median
+of all runs, and its error bars reach the worst run.
+"""
+
+import argparse
+import collections
+import json
+import statistics
+from collections.abc import Iterator
+from pathlib import Path
+
+import matplotlib  # type: ignore[import]
+from matplotlib.figure import Figure  # type: ignore[import]
+from wireup import RESULT_PHASE
+
+FLOOR_KEYS = {"floor": "floor_s", "launch floor": "launch_floor_s"}
+FLOOR_LINE_FORMATS = {"floor": "k.--", "launch floor": "k.:"}
+
+# Seconds by node count. None stands for a failed launch.
+Series = dict[int, list[float | None]]
+
+
+def read_samples(path: Path) -> Iterator[tuple[str, int, float | None]]:
+    """Yields the label, the node count and the time of each run."""
+    results = json.loads(path.read_text())
+    if "floor_s" in results:
+        for label, key in FLOOR_KEYS.items():
+            for repeat in results["repeats"]:
+                yield label, results["node_count"], repeat[key]
+        return
+    reports = [launch["report"] for launch in results["launches"] if launch["report"]]
+    if not reports:
+        raise ValueError("every launch failed, so the node count is unknown")
+    for launch in results["launches"]:
+        time_s = None if launch["error"] else launch["phases_s"][RESULT_PHASE]
+        yield f"{launch['build']}, {launch['pattern']}", reports[0]["node_count"], time_s
+
+
+def write_plot(series_by_label: dict[str, Series], title: str, output_path: Path) -> None:
+    matplotlib.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "deterministic"})
+    figure = Figure(figsize=(8, 4.5), layout="constrained")
+    axes = figure.subplots()
+    for label, series in series_by_label.items():
+        node_counts, medians_s, excesses_s = [], [], []
+        for node_count, samples in sorted(series.items()):
+            if times_s := [time_s for time_s in samples if time_s is not None]:
+                node_counts.append(node_count)
+                medians_s.append(statistics.median(times_s))
+                excesses_s.append(max(times_s) - medians_s[-1])
+        failed_count = sum(samples.count(None) for samples in series.values())
+        axes.errorbar(
+            node_counts,
+            medians_s,
+            yerr=([0] * len(excesses_s), excesses_s),
+            fmt=FLOOR_LINE_FORMATS.get(label, "o-"),
+            capsize=3,
+            label=f"{label} ({failed_count} failed)" if failed_count else label,
+        )
+    ticks = sorted({node_count for series in series_by_label.values() for node_count in series})
+    axes.set(xscale="log", xlabel="nodes", ylabel="seconds", ylim=(0, None), title=title)
+    axes.set_xticks(ticks, [f"{tick:,}" for tick in ticks])
+    axes.minorticks_off()
+    axes.grid(alpha=0.3)
+    axes.legend()
+    figure.savefig(output_path, metadata={"Date": None})
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("inputs", type=Path, nargs="+", metavar="JSON_FILE")
+    parser.add_argument("--output", type=Path, required=True, metavar="SVG_FILE")
+    parser.add_argument("--title", default="Cold launch and wireup")
+    arguments = parser.parse_args()
+    series_by_label: dict[str, Series] = collections.defaultdict(dict)
+    for path in arguments.inputs:
+        try:
+            for label, node_count, time_s in read_samples(path):
+                series_by_label[label].setdefault(node_count, []).append(time_s)
+        except (OSError, ValueError) as error:
+            parser.error(f"{path}: {error}")
+        except (KeyError, TypeError):
+            parser.error(f"{path} is not the JSON of bench/wireup.py or floor-probe")
+    write_plot(series_by_label, arguments.title, arguments.output)
+
+
+if __name__ == "__main__":
+    main()

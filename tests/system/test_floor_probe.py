@@ -1,0 +1,77 @@
+"""floor-probe, with each machine emulated by a loopback address."""
+
+import json
+import statistics
+
+import pytest
+from harness import BUILD_DIRECTORY
+
+
+@pytest.fixture
+def start_probe(banyan, network, tmp_path):
+    def start_instance(index, host_count, *options):
+        hosts_path = tmp_path / f"hosts-{index}"
+        hosts_path.write_text("".join(f"127.0.0.{host + 1}\r\n\n" for host in range(host_count)))
+        return banyan.start_command(
+            BUILD_DIRECTORY / "bin" / "floor-probe",
+            *("--index", index, "--hosts", hosts_path, "--port", 7000, *options),
+            prefix=network.launch_host.prefix,
+        )
+
+    return start_instance
+
+
+@pytest.mark.parametrize(
+    ("host_count", "nodes_per_host", "spawn_round_count", "method_options"),
+    [
+        (1, 1, 1, ()),
+        (1, 4, 3, ("--receive-method", "mmap")),
+        (3, 1, 2, ("--receive-method", "write", "--send-method", "write")),
+        (19, 2, 6, ()),
+    ],
+)
+def test_every_node_starts_its_ranks_and_receives_the_table(
+    start_probe, host_count, nodes_per_host, spawn_round_count, method_options
+):
+    options = (
+        "--nodes-per-host",
+        nodes_per_host,
+        "--ppn",
+        3,
+        "--value-size",
+        30_001,
+        *method_options,
+    )
+    instances = [start_probe(index, host_count, *options) for index in reversed(range(host_count))]
+    results = [instance.wait_for_exit() for instance in instances]
+    assert [result.exit_status for result in results] == [0] * host_count
+    report = json.loads(results[-1].stdout.splitlines()[-1])
+    node_count = host_count * nodes_per_host
+    assert len(report["repeats"]) == 3
+    for repeat in report["repeats"]:
+        start, transfer = repeat["process_start"], repeat["transfer"]
+        assert start["total_count"] == node_count * 3
+        assert transfer["total_count"] == node_count * (node_count - 1) * 3 * 30_001
+        assert 0 < transfer["min_s"] <= transfer["median_s"] <= transfer["max_s"]
+        assert repeat["launch_floor_s"] == pytest.approx(spawn_round_count * 0.05 + start["max_s"])
+        assert repeat["floor_s"] == pytest.approx(repeat["launch_floor_s"] + transfer["max_s"])
+    assert report["floor_s"] == statistics.median(repeat["floor_s"] for repeat in report["repeats"])
+
+
+def test_missing_instance_causes_a_timeout(start_probe):
+    result = start_probe(0, 2, "--timeout", 1).wait_for_exit()
+    assert result.exit_status == 1
+    assert "--timeout expired" in result.stderr
+
+
+def test_different_options_are_rejected(start_probe):
+    instances = [start_probe(index, 2, "--ppn", index + 1, "--timeout", 5) for index in range(2)]
+    results = [instance.wait_for_exit() for instance in instances]
+    assert [result.exit_status for result in results] == [1, 1]
+    assert any("different options" in result.stderr for result in results)
+
+
+def test_tables_larger_than_memory_are_rejected(start_probe):
+    result = start_probe(0, 1, "--nodes-per-host", 16384).wait_for_exit()
+    assert result.exit_status == 2
+    assert "memory" in result.stderr

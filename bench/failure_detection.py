@@ -37,16 +37,23 @@ def read_cpu_time_s(pid: int) -> float:
     return sum(int(path.read_text().split()[0]) for path in paths) / 1e9
 
 
-def measure_idle_cost(daemon_pids: list[int], duration_s: float) -> dict[str, float]:
-    start_times_s = [read_cpu_time_s(pid) for pid in daemon_pids]
+def find_root_pid(launcher_pid: int) -> int:
+    """The root is the launcher's oldest child."""
+    return int(Path(f"/proc/{launcher_pid}/task/{launcher_pid}/children").read_text().split()[0])
+
+
+def measure_idle_cost(root_pid: int, daemon_pids: list[int], duration_s: float) -> dict[str, float]:
+    pids = [root_pid, *daemon_pids]
+    start_times_s = [read_cpu_time_s(pid) for pid in pids]
     time.sleep(duration_s)
-    percentages = [
+    root_percentage, *percentages = [
         100 * (read_cpu_time_s(pid) - start_time_s) / duration_s
-        for pid, start_time_s in zip(daemon_pids, start_times_s, strict=True)
+        for pid, start_time_s in zip(pids, start_times_s, strict=True)
     ]
     return {
         "median_cpu_percent": statistics.median(percentages),
         "node_0_cpu_percent": percentages[0],
+        "root_cpu_percent": root_percentage,
         "maximum_cpu_percent": max(percentages),
     }
 
@@ -90,7 +97,9 @@ def run_trial(arguments: argparse.Namespace) -> dict[str, float]:
             daemon_pids = [int(pids[str(node)]) for node in range(arguments.nodes)]
             time.sleep(random.uniform(2, 3))  # a random phase of the heartbeat round
             if arguments.mode == "idle":
-                return measure_idle_cost(daemon_pids, arguments.idle_seconds)
+                return measure_idle_cost(
+                    find_root_pid(launcher.pid), daemon_pids, arguments.idle_seconds
+                )
             return measure_detection(daemon_pids, records, arguments)
         finally:
             launcher.terminate()

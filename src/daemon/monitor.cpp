@@ -23,8 +23,22 @@ void Monitor::start_thread() {
   thread_ = std::jthread([this] {
     os::raise_thread_priority();
     const auto work_guard = asio::make_work_guard(context_);
-    context_.run();
+    while (!context_.stopped()) run_event_batch();
   });
+}
+
+// A burst of events after an idle period is a round of heartbeats. Sleeping after it lets the
+// answers accumulate, so that one wake-up reads them all.
+void Monitor::run_event_batch() {
+  constexpr std::chrono::milliseconds kMinIdleDuration{100};
+  constexpr std::chrono::milliseconds kAnswerBatchDelay{3};
+  constexpr size_t kMinBurstEventCount = 6;
+  const TimePoint start_time = scheduler_.get_time();
+  context_.run_one();
+  if (scheduler_.get_time() - start_time >= kMinIdleDuration &&
+      context_.poll() >= kMinBurstEventCount) {
+    std::this_thread::sleep_for(kAnswerBatchDelay);
+  }
 }
 
 void Monitor::start_membership(asio::io_context& main_context, Mesh& mesh, Transport& transport,

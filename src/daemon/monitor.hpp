@@ -39,6 +39,8 @@ class Monitor {
   }
 
  private:
+  void run_event_batch();
+
   asio::io_context context_{1};
   net::AsioScheduler scheduler_{context_};
   std::optional<Membership> membership_;

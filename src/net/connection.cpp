@@ -281,7 +281,9 @@ size_t Connection::send_bytes(ByteSpan bytes) {
 }
 
 void Connection::watch_progress(Duration delay) {
-  if (!context_.detects_stalls || progress_timer_.is_pending()) return;
+  const bool detects_stalls = state_ == State::kEstablished ? context_.detects_write_stalls
+                                                            : context_.detects_connect_stalls;
+  if (!detects_stalls || progress_timer_.is_pending()) return;
   progress_timer_.start(delay, bind_handler(&Connection::check_progress));
 }
 

@@ -22,7 +22,9 @@ namespace banyan::net {
 struct ConnectionContext {
   asio::io_context& io_context;
   TlsContext& tls;
-  bool detects_stalls;
+  // Whether a stall closes a link while it connects, and once it is established.
+  bool detects_connect_stalls;
+  bool detects_write_stalls;
   AsioScheduler scheduler{io_context};
   // While false, established connections are not read.
   bool is_reading = false;

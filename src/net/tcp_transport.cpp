@@ -8,7 +8,11 @@ namespace banyan::net {
 
 TcpTransport::TcpTransport(asio::io_context& context, TlsContext& tls, AddressCache& address_cache,
                            Service service, uint64_t incarnation)
-    : context_{.io_context = context, .tls = tls, .detects_stalls = service != Service::kLaunch},
+    : context_{.io_context = context,
+               .tls = tls,
+               .detects_connect_stalls = service != Service::kLaunch,
+               // The membership protocol replaces an unanswered link by itself.
+               .detects_write_stalls = service == Service::kMesh},
       address_cache_(address_cache),
       own_preamble_{.service = static_cast<uint8_t>(service), .incarnation = incarnation} {}
 

@@ -50,7 +50,7 @@ class Daemon {
 
   // Before the commit the lease only shows the watchdog that this process is not frozen.
   void renew_launch_lease() {
-    lease_.extend_until(process_.scheduler.get_time() + kFirstLease);
+    lease_.renew_before_commit(process_.scheduler.get_time(), kFirstLease);
     launch_lease_timer_.start(std::chrono::seconds(1), [this] { renew_launch_lease(); });
   }
 

@@ -1,23 +1,25 @@
 #include "daemon/lease.hpp"
 
+#include "core/membership/timing.hpp"
+
 namespace banyan {
-namespace {
 
-// A lease lasts 8 s from a contact with the root, and a verdict needs 5 s of silence.
-constexpr std::chrono::milliseconds kMinFreshLease{3250};
-
-}  // namespace
+// Silence counts against a node only after its commit, which is no earlier than `now`.
+void Lease::renew_before_commit(TimePoint now, Duration duration) {
+  watchdog_.extend_lease(now + duration);
+  earliest_verdict_time_ = now + membership::kVerdictDelay;
+}
 
 void Lease::extend_until(TimePoint deadline) {
   watchdog_.extend_lease(deadline);
-  deadline_ = deadline;
-  deadline_.notify_all();
+  earliest_verdict_time_ = deadline - membership::kMinFreshLease;
+  earliest_verdict_time_.notify_all();
 }
 
 void Lease::wait_until_fresh() const {
-  for (TimePoint deadline = deadline_; deadline - std::chrono::steady_clock::now() < kMinFreshLease;
-       deadline = deadline_) {
-    deadline_.wait(deadline);
+  for (TimePoint time = earliest_verdict_time_; time <= std::chrono::steady_clock::now();
+       time = earliest_verdict_time_) {
+    earliest_verdict_time_.wait(time);
   }
 }
 

@@ -12,6 +12,8 @@ class Lease {
  public:
   explicit Lease(os::Watchdog& watchdog) : watchdog_(watchdog) {}
 
+  void renew_before_commit(TimePoint now, Duration duration);
+  // `deadline` was granted by the root.
   void extend_until(TimePoint deadline);
   // Blocks while the lease is so old that the root may have declared this node dead. If it has, the
   // process ends during the call, so buffered frames cannot give a rank a success after a verdict.
@@ -19,7 +21,7 @@ class Lease {
 
  private:
   os::Watchdog& watchdog_;
-  std::atomic<TimePoint> deadline_{};
+  std::atomic<TimePoint> earliest_verdict_time_{};
 };
 
 }  // namespace banyan

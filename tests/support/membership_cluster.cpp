@@ -84,6 +84,9 @@ void MembershipCluster::record_view(NodeIndex node, const View& view) {
   if (node == kRootNode) {
     check_invariant(view.dead_nodes.contains(get_view().dead_nodes), node, "dead_nodes shrank");
     check_invariant((view.dead_nodes & view.bypassed_nodes).empty(), node, "bypassed a dead node");
+    for (const NodeIndex dead_node : (view.dead_nodes - get_view().dead_nodes).to_vector()) {
+      check_lease_is_stale(dead_node);
+    }
     views_.push_back(view);
   }
   auto& install_times = get_member(node).install_times_by_epoch;
@@ -103,6 +106,13 @@ void MembershipCluster::record_lease(NodeIndex node, TimePoint local_deadline) {
     check_invariant(*previous > get_time(), node, "its lease was extended after it had expired");
     check_invariant(*previous < deadline, node, "its lease deadline did not increase");
   }
+  if (get_view().dead_nodes.contains(node)) check_lease_is_stale(node);
+}
+
+void MembershipCluster::check_lease_is_stale(NodeIndex dead_node) {
+  check_invariant(!get_process(dead_node).is_alive() || get_member(dead_node).lease_deadline <=
+                                                            get_time() + membership::kMinFreshLease,
+                  dead_node, "it is declared dead, but its lease exceeds kMinFreshLease");
 }
 
 void MembershipCluster::check_invariant(bool condition, NodeIndex node, const char* description) {

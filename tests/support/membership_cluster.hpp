@@ -57,6 +57,7 @@ class MembershipCluster {
  private:
   void record_view(NodeIndex node, const View& view);
   void record_lease(NodeIndex node, TimePoint local_deadline);
+  void check_lease_is_stale(NodeIndex dead_node);
   void check_invariant(bool condition, NodeIndex node, const char* description);
 
   SimulatedNetwork network_;

@@ -136,6 +136,12 @@ void SimulatedNetwork::block_pair(ProcessIndex first, ProcessIndex second) {
   partition(IndexSet::from_indexes({first}), IndexSet::from_indexes({second}));
 }
 
+void SimulatedNetwork::reject_pair(ProcessIndex first, ProcessIndex second) {
+  rejected_paths_.emplace(first, second);
+  rejected_paths_.emplace(second, first);
+  reset_links(first, second);
+}
+
 void SimulatedNetwork::isolate_process(ProcessIndex index) {
   partition(IndexSet::from_indexes({index}), IndexSet(kAllProcesses));
 }

@@ -9,6 +9,7 @@
 #include <deque>
 #include <memory>
 #include <random>
+#include <set>
 #include <vector>
 
 #include "core/base/index_set.hpp"
@@ -27,7 +28,7 @@ struct NetworkConditions {
   Duration delay = std::chrono::microseconds(500);   // one way
   Duration jitter = std::chrono::microseconds(200);  // uniform extra delay; links stay ordered
   double loss_probability = 0;                       // per transmission of a segment
-  // Closes membership and mesh links with kUnreachable, also while they connect.
+  // Closes mesh links, and membership links that are still connecting, with kUnreachable.
   Duration unacknowledged_timeout = std::chrono::seconds(2);
 };
 
@@ -120,6 +121,8 @@ class SimulatedNetwork {
   // Drops every packet between any two processes.
   void block_all();
   void heal_partitions() { blocked_paths_.clear(); }
+  // A permanent packet filter that resets the links between two processes and refuses new ones.
+  void reject_pair(ProcessIndex first, ProcessIndex second);
 
   // Resets the links of every service between two processes, or all links of one. Each direction
   // loses a random suffix of the frames in flight, and the ends notice at different times.
@@ -141,6 +144,7 @@ class SimulatedNetwork {
   std::mt19937_64 random_;
   NetworkConditions conditions_;
   std::vector<std::pair<IndexSet, IndexSet>> blocked_paths_;
+  std::set<std::pair<ProcessIndex, ProcessIndex>> rejected_paths_;
   std::vector<std::unique_ptr<SimulatedProcess>> processes_;
   LinkId last_link_id_ = 0;
 };

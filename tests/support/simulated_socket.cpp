@@ -84,6 +84,8 @@ void SimulatedSocket::start_stall(Duration retransmit_timeout) {
   if (is_established_) timeout += retransmit_timeout;
   if (transport_.service_ == SimulatedService::kLaunch) {
     timeout = is_established_ ? kDefaultUnacknowledgedTimeout : kConnectTimeout;
+  } else if (transport_.service_ == SimulatedService::kMembership && is_established_) {
+    timeout = kDefaultUnacknowledgedTimeout;
   }
   network_.scheduler_.schedule_task(timeout, [weak_self = weak_from_this(), start = stall_time_] {
     const auto self = weak_self.lock();
@@ -134,7 +136,8 @@ void SimulatedSocket::deliver_segment(Segment segment) {
 }
 
 void SimulatedSocket::deliver_syn() {
-  if (!remote_process_.is_alive_) {
+  if (!remote_process_.is_alive_ ||
+      network_.rejected_paths_.contains({process_.index_, remote_process_.index_})) {
     schedule_kernel_reply(Kind::kRefusal);
     return;
   }

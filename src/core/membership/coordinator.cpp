@@ -36,7 +36,13 @@ void Coordinator::end_startup() {
 IndexSet Coordinator::get_suspects() const {
   IndexSet probed_nodes;
   for (const auto& [prober, targets] : targets_by_prober_) probed_nodes |= targets;
-  return probed_nodes & unreached_nodes_;
+  IndexSet suspects = probed_nodes & unreached_nodes_;
+  // A node that has never answered is not probed during the startup.
+  const IndexSet missing_nodes = context_.get_live_nodes() - (started_nodes_ - unreached_nodes_);
+  for (const NodeIndex node : missing_nodes.to_vector()) {
+    if (!missing_nodes.contains(context_.tree.get_parent(node))) suspects.insert(node);
+  }
+  return suspects;
 }
 
 void Coordinator::start_round() {
@@ -75,7 +81,9 @@ void Coordinator::evaluate_reports() {
   const TimePoint previous_time = std::exchange(evaluation_time_.real, context_.get_time());
   const Survey survey = survey_nodes();
   update_suspects(survey);
-  if (!unreached_nodes_.empty()) start_evaluation_timer(kEvaluationInterval);
+  if (!unreached_nodes_.empty() && !evaluation_timer_.is_pending()) {
+    start_evaluation_timer(kEvaluationInterval);
+  }
   record_probe_failures(previous_time);
   update_view(survey);
   send_probe_orders();
@@ -94,7 +102,7 @@ Coordinator::Survey Coordinator::survey_nodes() {
   }
   const IndexSet live_nodes = context_.get_live_nodes();
   survey.reached_nodes = (survey.reached_nodes | survey.attached_nodes) & live_nodes;
-  survey.crashed_nodes = (own.crashed_nodes & live_nodes) - survey.reached_nodes;
+  survey.refusing_nodes = (own.refusing_nodes & live_nodes) - survey.reached_nodes;
   for (const NodeIndex node : survey.prober_candidates) survey.responsive_probers.insert(node);
   survey.responsive_probers.insert(kRootNode);
   survey.prober_candidates.resize(std::min(survey.prober_candidates.size(), kMaxProberCandidates));
@@ -103,7 +111,8 @@ Coordinator::Survey Coordinator::survey_nodes() {
 }
 
 void Coordinator::update_suspects(const Survey& survey) {
-  started_nodes_ = (started_nodes_ | survey.reached_nodes) - context_.view.dead_nodes;
+  started_nodes_ =
+      (started_nodes_ | survey.reached_nodes | survey.refusing_nodes) - context_.view.dead_nodes;
   const IndexSet previously_unreached_nodes =
       std::exchange(unreached_nodes_, started_nodes_ - survey.reached_nodes);
   const IndexSet continuously_unreached_nodes =
@@ -115,6 +124,9 @@ void Coordinator::update_suspects(const Survey& survey) {
   }
   for (const NodeIndex node : unreached_nodes_.to_vector()) {
     Suspect& suspect = suspects_.try_emplace(node, evaluation_time_).first->second;
+    if (survey.refusing_nodes.contains(node) && suspect.record_refusal()) {
+      start_evaluation_timer(kRefusalEvaluationDelay);
+    }
     suspect.assign_probers(context_, node, unreached_nodes_, survey.prober_candidates,
                            survey.responsive_probers, evaluation_time_);
   }
@@ -132,8 +144,25 @@ void Coordinator::record_probe_failures(TimePoint min_report_time) {
   }
 }
 
+IndexSet Coordinator::find_crashed_nodes(const Survey& survey) {
+  IndexSet crashed_nodes;
+  for (const NodeIndex node : (survey.refusing_nodes & unreached_nodes_).to_vector()) {
+    Suspect& suspect = suspects_.at(node);
+    suspect.update_refused_probes([&](NodeIndex prober) {
+      const Reachability* report =
+          prober == kRootNode ? &watcher_.get_reachability() : watcher_.find_report(prober);
+      return report != nullptr && report->refusing_targets.contains(node);
+    });
+    if (suspect.is_proven_crashed(context_, survey.responsive_probers, evaluation_time_)) {
+      crashed_nodes.insert(node);
+    }
+  }
+  return crashed_nodes;
+}
+
 void Coordinator::update_view(const Survey& survey) {
-  IndexSet newly_dead_nodes = survey.crashed_nodes;
+  const IndexSet crashed_nodes = find_crashed_nodes(survey);
+  IndexSet newly_dead_nodes = crashed_nodes;
   IndexSet silent_nodes;
   for (const auto& [node, suspect] : suspects_) {
     if (suspect.has_failed_probes()) silent_nodes.insert(node);
@@ -151,7 +180,7 @@ void Coordinator::update_view(const Survey& survey) {
                 [&](const auto& entry) { return newly_dead_nodes.contains(entry.first); });
   for (auto& [node, suspect] : suspects_) {
     suspect.remove_probers(newly_dead_nodes);
-    if (!survey.crashed_nodes.empty()) suspect.record_crash_view();
+    if (!crashed_nodes.empty()) suspect.record_crash_view();
   }
   ++view.epoch;
   publish_view_(view);

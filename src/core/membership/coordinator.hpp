@@ -32,7 +32,7 @@ class Coordinator {
   struct Survey {
     IndexSet attached_nodes;
     IndexSet reached_nodes;
-    IndexSet crashed_nodes;
+    IndexSet refusing_nodes;
     IndexSet responsive_probers;
     std::vector<NodeIndex> prober_candidates;
   };
@@ -43,6 +43,7 @@ class Coordinator {
   Survey survey_nodes();
   void update_suspects(const Survey& survey);
   void record_probe_failures(TimePoint min_report_time);
+  IndexSet find_crashed_nodes(const Survey& survey);
   void update_view(const Survey& survey);
   void send_probe_orders();
 

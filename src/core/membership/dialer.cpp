@@ -19,6 +19,9 @@ constexpr size_t kManyPeers = 256;
 // A peer that is still alive after kBlackholeAttemptCount attempts is reached by another watcher.
 constexpr AttemptPolicy kBlackholePolicy{milliseconds(4000), 1};
 constexpr uint32_t kBlackholeAttemptCount = 20;
+// Above kMaxUnslottedPeers, kManyPeersPolicy would open more sockets than one time slot does.
+constexpr uint32_t kNodesPerTimeSlot = 4096;
+constexpr size_t kMaxUnslottedPeers = kNodesPerTimeSlot / kManyPeersPolicy.max_open_attempts;
 
 constexpr Duration kRedialBackoffUnit = milliseconds(10);
 constexpr uint32_t kMaxRedialExponent = 6;
@@ -30,8 +33,14 @@ Dialer::~Dialer() {
 }
 
 void Dialer::dial_peer(NodeIndex node) {
-  const Peer& peer = peers_.try_emplace(node, context_.scheduler).first->second;
-  if (!peer.attempt_timer.is_pending()) start_attempt(node);
+  const auto [entry, is_new] = peers_.try_emplace(node, context_.scheduler);
+  if (is_new && peers_.size() == kMaxUnslottedPeers + 1) {
+    // Moves the running attempts to their time slots.
+    for (const auto& [other_node, peer] : peers_) {
+      if (!peer.attempts.empty()) start_attempt(other_node);
+    }
+  }
+  if (!entry->second.attempt_timer.is_pending()) start_attempt(node);
 }
 
 void Dialer::confirm_link(NodeIndex node) {
@@ -81,6 +90,11 @@ void Dialer::handle_closed(LinkId link, CloseReason reason) {
 }
 
 void Dialer::start_attempt(NodeIndex node) {
+  // Children need no time slot: after a blackout, their answers account for all other nodes.
+  if (peers_.size() > kMaxUnslottedPeers && context_.tree.get_parent(node) != context_.self) {
+    wait_for_time_slot(node);
+    return;
+  }
   Peer& peer = peers_.at(node);
   AttemptPolicy policy = peers_.size() > kManyPeers ? kManyPeersPolicy : kDefaultPolicy;
   if (++peer.attempt_count > kBlackholeAttemptCount) policy = kBlackholePolicy;
@@ -89,10 +103,30 @@ void Dialer::start_attempt(NodeIndex node) {
     close_link(*abandoned);
     peer.attempts.erase(abandoned);
   }
+  open_attempt(node);
+  peer.attempt_timer.start(policy.interval, [this, node] { start_attempt(node); });
+}
+
+void Dialer::wait_for_time_slot(NodeIndex node) {
+  const Duration period = kManyPeersPolicy.interval;
+  const Duration slot_duration =
+      period / ((context_.table->get_node_count() - 1) / kNodesPerTimeSlot + 1);
+  const Duration slot_offset = slot_duration * (node / kNodesPerTimeSlot);
+  const Duration phase = context_.get_time().time_since_epoch() % period;
+  Peer& peer = peers_.at(node);
+  cancel_attempts(peer);
+  peer.attempt_timer.start((period + slot_offset - phase) % period, [=, this, &peer] {
+    open_attempt(node);
+    // Ends early, so that the socket is closed before the next slot's are opened.
+    peer.attempt_timer.start(slot_duration * 9 / 10, [this, node] { start_attempt(node); });
+  });
+}
+
+void Dialer::open_attempt(NodeIndex node) {
+  Peer& peer = peers_.at(node);
   const NodeEntry entry = context_.table->get_entry(node);
   peer.attempts.push_back(context_.transport.open_link(entry.endpoint, entry.incarnation));
   link_peers_.emplace(peer.attempts.back(), node);
-  peer.attempt_timer.start(policy.interval, [this, node] { start_attempt(node); });
 }
 
 void Dialer::cancel_attempts(Peer& peer) {

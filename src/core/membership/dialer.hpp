@@ -3,6 +3,8 @@
 // Attempts overlap. The oldest stays open, because first contact with a peer can take seconds, and
 // new ones follow, because TCP's backoff can silence an old one long after a blackout has ended.
 // The first attempt to connect replaces the peer's link. A link that closes is dialed again.
+//
+// With thousands of peers, groups of nodes take turns in time slots, which bounds the open sockets.
 #pragma once
 
 #include <map>
@@ -46,6 +48,8 @@ class Dialer {
   };
 
   void start_attempt(NodeIndex node);
+  void wait_for_time_slot(NodeIndex node);
+  void open_attempt(NodeIndex node);
   void cancel_attempts(Peer& peer);
   void close_link(LinkId link);
 

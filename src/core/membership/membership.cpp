@@ -55,7 +55,7 @@ class Membership::Implementation : public LinkHandler {
     if (const auto node = watcher_->find_peer(link)) {
       watcher_->handle_connected(*node, link);
     } else if (responder_) {
-      responder_->handle_connected(link);
+      responder_->get_inquiry().handle_connected(link);
     }
   }
 
@@ -73,7 +73,7 @@ class Membership::Implementation : public LinkHandler {
     if (is_stopped()) return;
     if (const auto node = watcher_->find_peer(link)) {
       watcher_->handle_closed(*node, link, reason);
-    } else if (responder_ && reason == CloseReason::kRefused && responder_->is_inquiry_link(link)) {
+    } else if (responder_ && responder_->get_inquiry().handle_closed(link, reason)) {
       fence_out(FencingReason::kRootGone);
     } else if (responder_) {
       responder_->handle_closed(link, reason);
@@ -106,6 +106,9 @@ class Membership::Implementation : public LinkHandler {
         });
     dispatcher_.add_handler<wire::MembershipDeclaredDead>(
         [this](LinkId, const auto&) { fence_out(FencingReason::kDeclaredDead); });
+    dispatcher_.add_handler<wire::MembershipWitnessRequest>([this](LinkId link, const auto&) {
+      responder_->get_inquiry().handle_witness_request(link);
+    });
     dispatcher_.add_handler<wire::MembershipRootGone>(
         [this](LinkId, const auto&) { fence_out(FencingReason::kRootGone); });
   }
@@ -115,6 +118,7 @@ class Membership::Implementation : public LinkHandler {
     if (!node) return;
     watcher_->handle_report(*node, report);
     if (coordinator_) coordinator_->record_report(*node);
+    if (responder_) responder_->refresh_lagging_reports();
   }
 
   void handle_heartbeat(LinkId link, const wire::MembershipHeartbeatT& heartbeat) {
@@ -175,7 +179,9 @@ class Membership::Implementation : public LinkHandler {
 
   void fence_out(FencingReason reason) {
     if (reason == FencingReason::kRootGone) {
-      watcher_->broadcast_frame(make_frame(wire::MembershipRootGoneT{}));
+      const Frame notice = make_frame(wire::MembershipRootGoneT{});
+      watcher_->broadcast_frame(notice);
+      responder_->get_inquiry().answer_witness_requests(notice);
     }
     stop();
     if (callbacks_.on_fenced_out) callbacks_.on_fenced_out(reason);

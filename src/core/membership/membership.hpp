@@ -49,7 +49,8 @@ class Membership {
   // Root only: every node has constructed its Membership. Before this call, silence does not count
   // against a node that has never been heard from.
   void end_startup();
-  // Root only: the live nodes that no watcher reaches and that are being probed.
+  // Root only: the live nodes that no watcher reaches, if they are being probed or their parent is
+  // reached.
   IndexSet get_suspects() const;
   // Orderly shutdown. No callback runs afterwards. Stop the root first: then no exit leads to a
   // probe or a view. A daemon that outlives its parent and the root without this call gets

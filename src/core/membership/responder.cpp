@@ -18,10 +18,9 @@ Responder::Responder(const Context& context, Watcher& watcher, uint64_t seed)
     : context_(context),
       watcher_(watcher),
       report_timer_(context.scheduler),
-      root_dialer_(context),
+      inquiry_(context),
       inquiry_delay_(kMinInquiryDelay +
-                     Duration(std::mt19937_64(seed)() % kMinInquiryDelay.count())),
-      inquiry_timer_(context.scheduler) {}
+                     Duration(std::mt19937_64(seed)() % kMinInquiryDelay.count())) {}
 
 Responder::~Responder() {
   for (const auto& [node, watcher_link] : watcher_links_) {
@@ -30,8 +29,7 @@ Responder::~Responder() {
 }
 
 void Responder::answer_heartbeat(LinkId link, const wire::MembershipHeartbeatT& heartbeat) {
-  inquiry_timer_.cancel();
-  root_dialer_.remove_peer(kRootNode);
+  inquiry_.cancel();
   const auto [entry, is_new] = watcher_links_.try_emplace(heartbeat.watcher);
   if (!is_new && entry->second.link != link) context_.transport.close_link(entry->second.link);
   entry->second = {link, context_.get_time()};
@@ -51,11 +49,20 @@ void Responder::schedule_report() {
   });
 }
 
+void Responder::refresh_lagging_reports() {
+  const auto needs_refresh = [this](const auto& entry) {
+    const uint64_t round = entry.second.reported_round;
+    return round + kMaxRoundLag < watcher_.get_round() && round < watcher_.get_confirmed_round();
+  };
+  if (std::ranges::any_of(watcher_links_, needs_refresh)) schedule_report();
+}
+
 void Responder::send_report(WatcherLink& watcher_link) {
   watcher_.expire_reports();
   watcher_link.needs_report = false;
-  context_.transport.send_frame(
-      watcher_link.link, make_frame(watcher_.get_reachability().to_wire(context_.get_time())));
+  wire::MembershipReportT report = watcher_.get_reachability().to_wire(context_.get_time());
+  report.confirmed_round = watcher_link.reported_round = watcher_.get_confirmed_round();
+  context_.transport.send_frame(watcher_link.link, make_frame(report));
 }
 
 void Responder::close_stale_links() {
@@ -74,19 +81,7 @@ void Responder::remove_watcher(NodeIndex node) {
   if (node == kRootNode) watcher_.set_probe_targets({});
 }
 
-void Responder::handle_connected(LinkId link) {
-  if (!is_inquiry_link(link)) return;
-  root_dialer_.handle_connected(link);
-  wire::MembershipInquiryT inquiry;
-  inquiry.node = context_.self;
-  context_.transport.send_frame(link, make_frame(inquiry));
-}
-
 void Responder::handle_closed(LinkId link, CloseReason reason) {
-  if (is_inquiry_link(link)) {
-    root_dialer_.handle_closed(link, reason);
-    return;
-  }
   const auto entry = std::ranges::find(watcher_links_, link,
                                        [](const auto& candidate) { return candidate.second.link; });
   if (entry == watcher_links_.end()) return;
@@ -96,8 +91,7 @@ void Responder::handle_closed(LinkId link, CloseReason reason) {
   if (reason == CloseReason::kUnreachable) return;
   const bool is_root_suspect = node == kRootNode && context_.tree.get_parent(context_.self) == node;
   if (is_root_suspect || watcher_links_.empty()) {
-    inquiry_timer_.start(is_root_suspect ? Duration::zero() : inquiry_delay_,
-                         [this] { root_dialer_.dial_peer(kRootNode); });
+    inquiry_.start(is_root_suspect ? Duration::zero() : inquiry_delay_);
   }
 }
 

@@ -1,11 +1,12 @@
 // A node's side of the links from its watchers: answers heartbeats and reports changes.
 //
-// A node whose last watcher has closed its link connects to the root until the next heartbeat
-// arrives. That is how it learns that it has been declared dead, or that the root has crashed.
+// A node whose last watcher has closed its link runs a RootInquiry until the next heartbeat
+// arrives.
 #pragma once
 
 #include <map>
 
+#include "core/membership/root_inquiry.hpp"
 #include "core/membership/watcher.hpp"
 
 namespace banyan::membership {
@@ -19,11 +20,12 @@ class Responder {
   void answer_heartbeat(LinkId link, const wire::MembershipHeartbeatT& heartbeat);
   // The Watcher's reachability has changed.
   void schedule_report();
+  // A child has answered: repeats the reports that lagged by more than kMaxRoundLag.
+  void refresh_lagging_reports();
   // Closes the links of watchers that are dead or have sent nothing for kLeaseDuration.
   void close_stale_links();
 
-  bool is_inquiry_link(LinkId link) const { return root_dialer_.find_peer(link).has_value(); }
-  void handle_connected(LinkId link);
+  RootInquiry& get_inquiry() { return inquiry_; }
   void handle_closed(LinkId link, CloseReason reason);
 
  private:
@@ -31,6 +33,7 @@ class Responder {
     LinkId link = 0;
     TimePoint heartbeat_time;
     bool needs_report = false;
+    uint64_t reported_round = 0;
   };
 
   void send_report(WatcherLink& watcher_link);
@@ -40,9 +43,8 @@ class Responder {
   Watcher& watcher_;
   std::map<NodeIndex, WatcherLink> watcher_links_;
   Timer report_timer_;
-  Dialer root_dialer_;
+  RootInquiry inquiry_;
   Duration inquiry_delay_;
-  Timer inquiry_timer_;
 };
 
 }  // namespace banyan::membership

@@ -1,6 +1,7 @@
 #include "core/membership/suspect.hpp"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 #include "core/membership/timing.hpp"
@@ -23,6 +24,7 @@ bool is_recent(std::optional<TimePoint> failure_time, EvaluationTime now) {
 void Suspect::record_contact(EvaluationTime now) {
   unreached_time_ = now.real;
   crash_view_count_ = 0;
+  has_refused_ = false;
   failure_duration_ = {};
   last_failure_time_.reset();
   for (Probe& probe : probes_) probe = {probe.prober};
@@ -54,6 +56,31 @@ bool Suspect::is_proven_dead(const IndexSet& responsive_probers, EvaluationTime 
   return failed_probe_count >= std::min(kRequiredProberCount, responsive_probers.size());
 }
 
+void Suspect::update_refused_probes(const std::function<bool(NodeIndex)>& is_refused) {
+  for (Probe& probe : probes_) probe.is_refused = is_refused(probe.prober);
+}
+
+bool Suspect::is_proven_crashed(const Context& context, const IndexSet& responsive_probers,
+                                EvaluationTime now) const {
+  std::set<uint32_t> probing_machines;
+  std::set<uint32_t> refused_machines;
+  uint32_t refusal_count = 0;
+  for (const Probe& probe : probes_) {
+    if (!responsive_probers.contains(probe.prober)) continue;
+    const uint32_t machine = context.table->get_machine_index(probe.prober);
+    probing_machines.insert(machine);
+    if (!probe.is_refused) continue;
+    refused_machines.insert(machine);
+    ++refusal_count;
+  }
+  if (refusal_count == 1 && responsive_probers.size() == 1) {
+    return context.get_live_nodes().size() == 1 ||
+           now.real >= unreached_time_ + kWitnessSearchTimeout;
+  }
+  return refusal_count >= kRequiredProberCount &&
+         refused_machines.size() >= std::min<size_t>(kRequiredProberCount, probing_machines.size());
+}
+
 Duration Suspect::get_probe_delay(const Tree& tree, NodeIndex node,
                                   const IndexSet& unreached_nodes) const {
   const NodeIndex parent = tree.get_parent(node);
@@ -69,13 +96,15 @@ Duration Suspect::get_probe_delay(const Tree& tree, NodeIndex node,
 void Suspect::assign_probers(const Context& context, NodeIndex node,
                              const IndexSet& unreached_nodes, std::span<const NodeIndex> candidates,
                              const IndexSet& responsive_probers, EvaluationTime now) {
-  if (probes_.empty() &&
+  if (probes_.empty() && !has_refused_ &&
       now.real < unreached_time_ + get_probe_delay(context.tree, node, unreached_nodes)) {
     return;
   }
-  // A spare prober joins halfway, so that a prober's failure does not delay the verdict.
+  // A spare prober joins halfway or after a refusal, so that a prober's failure does not delay the
+  // verdict.
   const uint32_t target_count =
-      kRequiredProberCount + (failure_duration_ >= kTotalFailureDuration / 2 ? 1 : 0);
+      kRequiredProberCount +
+      (has_refused_ || failure_duration_ >= kTotalFailureDuration / 2 ? 1 : 0);
   const auto is_responsive = [&](const Probe& probe) {
     return responsive_probers.contains(probe.prober);
   };

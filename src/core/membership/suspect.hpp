@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -22,6 +23,7 @@ class Suspect {
     // The prober's current, uninterrupted series of failure reports.
     Duration failure_duration{};
     std::optional<TimePoint> last_failure_time;
+    bool is_refused = false;
   };
 
   explicit Suspect(EvaluationTime now) : unreached_time_(now.real) {}
@@ -29,6 +31,11 @@ class Suspect {
   // The node has answered some watcher: discards all evidence.
   void record_contact(EvaluationTime now);
   void record_failure(NodeIndex prober, EvaluationTime now);
+  // Some watcher has been refused. Returns whether that is the first refusal since the last
+  // contact.
+  bool record_refusal() { return !std::exchange(has_refused_, true); }
+  // `is_refused` tells whether the node's port currently refuses a prober.
+  void update_refused_probes(const std::function<bool(NodeIndex prober)>& is_refused);
   void record_crash_view() { ++crash_view_count_; }
 
   // Adds probers from `candidates` if `node` has been unreached long enough and too few of its
@@ -41,6 +48,9 @@ class Suspect {
   const std::vector<Probe>& get_probes() const { return probes_; }
   bool has_failed_probes() const { return failure_duration_ > Duration::zero(); }
   bool is_proven_dead(const IndexSet& responsive_probers, EvaluationTime now) const;
+  // A packet filter can refuse connections too, so this requires refusals on two network paths.
+  bool is_proven_crashed(const Context& context, const IndexSet& responsive_probers,
+                         EvaluationTime now) const;
 
  private:
   Duration get_probe_delay(const Tree& tree, NodeIndex node, const IndexSet& unreached_nodes) const;
@@ -49,6 +59,7 @@ class Suspect {
 
   TimePoint unreached_time_;  // real; the failure times are active times
   uint32_t crash_view_count_ = 0;
+  bool has_refused_ = false;
   std::vector<Probe> probes_;
   // The total time that failure reports of any prober cover.
   Duration failure_duration_{};

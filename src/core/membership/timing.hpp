@@ -13,8 +13,13 @@ inline constexpr Duration kHeartbeatInterval = milliseconds(1000);
 inline constexpr Duration kReportTimeout = milliseconds(500);
 // Changes of reachability are batched for this long at each level of the tree.
 inline constexpr Duration kReportBatchDelay = milliseconds(5);
+// A node answers a round before its children do, so each level of the tree makes a report one round
+// older. A report that lags by more rounds than this is repeated once the children have answered.
+inline constexpr uint64_t kMaxRoundLag = 2;
 
 inline constexpr Duration kLeaseDuration = milliseconds(8000);
+// Heartbeats grant a node no more than this after its last report.
+inline constexpr Duration kMaxLeaseGrant = kLeaseDuration + kHeartbeatInterval;
 // A lease extension of at least this size is forwarded without waiting for the next round.
 inline constexpr Duration kUrgentLeaseExtension = milliseconds(500);
 
@@ -22,6 +27,8 @@ inline constexpr Duration kUrgentLeaseExtension = milliseconds(500);
 // then periodically while a node is unreached.
 inline constexpr Duration kFirstEvaluationDelay = milliseconds(40);
 inline constexpr Duration kEvaluationInterval = milliseconds(100);
+// Replaces kEvaluationInterval once after a new refusal, which the probers confirm in that time.
+inline constexpr Duration kRefusalEvaluationDelay = milliseconds(25);
 
 // How long a node is unreached before it is probed: if its parent is reached, if only its
 // grandparent is, and otherwise. A node that answers a probe accounts for its whole subtree.
@@ -34,6 +41,15 @@ inline constexpr Duration kDescendantProbeDelay = milliseconds(600);
 inline constexpr Duration kVerdictDelay = milliseconds(4500);
 inline constexpr Duration kTotalFailureDuration = milliseconds(3500);
 inline constexpr Duration kProberFailureDuration = milliseconds(1500);
+// How long the root looks for a second prober before a refusal of its own connection is a verdict.
+inline constexpr Duration kWitnessSearchTimeout = milliseconds(400);
+
+// The lease of an unreached node ends at most kMaxLeaseGrant after it became unreached, and its
+// verdict takes at least kVerdictDelay. A node with more lease left than this is therefore not
+// dead.
+inline constexpr Duration kMinFreshLease = kMaxLeaseGrant - kVerdictDelay;
+static_assert(kMinFreshLease < kLeaseDuration - 3 * kHeartbeatInterval,
+              "a lease must stay fresh while probers replace a silent parent");
 
 inline constexpr Duration kMinBypassInterval = milliseconds(500);
 // A node stays bypassed for one to two such intervals.

@@ -11,8 +11,6 @@ namespace {
 constexpr Duration kMaxReportAge = kHeartbeatInterval + kReportTimeout;
 // A new link is not redialed sooner: its peer may just not have learned of the commit yet.
 constexpr Duration kFirstReportTimeout = milliseconds(2000);
-// Heartbeats that are buffered for a paused node grant no more than this after its last report.
-constexpr Duration kMaxLeaseGrant = kLeaseDuration + kHeartbeatInterval;
 
 void append_ranges(std::vector<IndexRange>& ranges, const IndexSet& nodes) {
   ranges.insert(ranges.end(), nodes.get_ranges().begin(), nodes.get_ranges().end());
@@ -66,7 +64,27 @@ void Watcher::set_probe_targets(IndexSet targets) {
 void Watcher::start_round(uint64_t round, std::optional<TimePoint> lease_deadline) {
   round_ = round;
   lease_deadline_ = lease_deadline;
-  for (auto& [node, peer] : peers_) send_heartbeat(node, peer);
+  for (auto& [node, peer] : peers_) {
+    update_lag(peer);
+    send_heartbeat(node, peer);
+  }
+}
+
+void Watcher::update_lag(Peer& peer) {
+  // One more round is allowed, because the current round's answers may be in flight.
+  const bool is_lagging = peer.confirmed_round + kMaxRoundLag + 1 < round_;
+  if (std::exchange(peer.is_lagging, is_lagging) != is_lagging && peer.is_responsive)
+    record_change();
+}
+
+uint64_t Watcher::get_confirmed_round() const {
+  uint64_t round = round_;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.is_child && peer.is_responsive && !peer.is_lagging) {
+      round = std::min(round, peer.confirmed_round);
+    }
+  }
+  return round;
 }
 
 void Watcher::poll_probers(const std::map<NodeIndex, IndexSet>& targets_by_prober) {
@@ -113,7 +131,7 @@ void Watcher::grant_lease(Peer& peer, wire::MembershipHeartbeatT& heartbeat) con
 void Watcher::handle_connected(NodeIndex node, LinkId link) {
   dialer_.handle_connected(link);
   Peer& peer = peers_.at(node);
-  if (std::exchange(peer.has_crashed, false)) record_change();
+  if (std::exchange(peer.is_refusing, false)) record_change();
   peer.report_deadline.reset();
   peer.report_time_us.reset();
   peer.sent_epoch = 0;
@@ -127,9 +145,12 @@ void Watcher::handle_report(NodeIndex node, const wire::MembershipReportT& repor
   peer.report_arrival_time = context_.get_time();
   peer.report_time_us = report.time_us;
   peer.report_deadline.reset();
+  peer.confirmed_round = report.confirmed_round;
+  update_lag(peer);
   Reachability reachability = Reachability::from_wire(report);
   if (!peer.is_responsive || reachability != peer.report) {
     peer.is_responsive = true;
+    peer.is_refusing = false;
     peer.report = std::move(reachability);
     record_change();
   }
@@ -139,8 +160,8 @@ void Watcher::handle_report(NodeIndex node, const wire::MembershipReportT& repor
 void Watcher::handle_closed(NodeIndex node, LinkId link, CloseReason reason) {
   dialer_.handle_closed(link, reason);
   Peer& peer = peers_.at(node);
-  if (reason == CloseReason::kRefused && !peer.has_crashed) {
-    peer.has_crashed = true;
+  if (reason == CloseReason::kRefused && !peer.is_refusing) {
+    peer.is_refusing = true;
     peer.is_responsive = false;
     record_change();
   }
@@ -208,13 +229,18 @@ Reachability Watcher::compute_reachability() const {
   Reachability result;
   std::vector<IndexRange> descendants;
   std::vector<IndexRange> target_descendants;
-  std::vector<IndexRange> crashed_nodes;
+  std::vector<IndexRange> refusing_nodes;
   for (const auto& [node, peer] : peers_) {
-    if (peer.has_crashed) crashed_nodes.push_back({node, node + 1});
+    if (peer.is_refusing) {
+      refusing_nodes.push_back({node, node + 1});
+      if (probe_targets_.contains(node)) result.refusing_targets.insert(node);
+    }
     if (!peer.is_responsive) continue;
-    append_ranges(crashed_nodes, peer.report.crashed_nodes);
+    append_ranges(refusing_nodes, peer.report.refusing_nodes);
     // The report may be from an earlier view, in which the peer had another subtree.
-    const IndexSet reached = peer.report.descendants & IndexSet(context_.tree.get_subtree(node));
+    const IndexSet reached =
+        peer.is_lagging ? IndexSet()
+                        : peer.report.descendants & IndexSet(context_.tree.get_subtree(node));
     if (peer.is_child) {
       descendants.push_back({node, node + 1});
       append_ranges(descendants, reached);
@@ -225,7 +251,7 @@ Reachability Watcher::compute_reachability() const {
     }
   }
   result.descendants = IndexSet::from_ranges(std::move(descendants));
-  result.crashed_nodes = IndexSet::from_ranges(std::move(crashed_nodes));
+  result.refusing_nodes = IndexSet::from_ranges(std::move(refusing_nodes));
   result.target_descendants = IndexSet::from_ranges(std::move(target_descendants));
   result.silent_targets = probe_targets_ - result.responsive_targets;
   return result;

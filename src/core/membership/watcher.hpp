@@ -33,6 +33,8 @@ class Watcher {
   // Makes the peers whose last report is too old unresponsive.
   void expire_reports();
   const Reachability& get_reachability();
+  // The oldest round that this process or one of its reached descendants has last answered.
+  uint64_t get_confirmed_round() const;
   // Children come first.
   std::vector<NodeIndex> get_responsive_peers() const;
   // The last report of `node` if it is responsive and the report arrived at or after `min_time`.
@@ -48,7 +50,10 @@ class Watcher {
   struct Peer {
     bool is_child = false;
     bool is_responsive = false;
-    bool has_crashed = false;
+    bool is_refusing = false;
+    // Its confirmed_round is so old that its report does not count for its descendants.
+    bool is_lagging = false;
+    uint64_t confirmed_round = 0;
     IndexSet probe_targets;
     Reachability report;
     TimePoint report_arrival_time;
@@ -64,6 +69,7 @@ class Watcher {
   void grant_lease(Peer& peer, wire::MembershipHeartbeatT& heartbeat) const;
   void expect_report(Peer& peer);
   void expire_report(Peer& peer);
+  void update_lag(Peer& peer);
   void check_deadlines();
   void schedule_check(const Peer& peer);
   void record_change();

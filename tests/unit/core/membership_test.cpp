@@ -88,10 +88,20 @@ class MembershipStartupTest : public MembershipTest {
   void SetUp() override {}
 };
 
-TEST_P(MembershipTest, IdleTreeSendsOneFramePerLinkDirectionAndSecond) {
+TEST_P(MembershipTest, IdleTreeSendsOneHeartbeatAndOneOrTwoReportsPerLinkAndSecond) {
+  // Nodes with three generations of descendants repeat their report.
+  const Tree tree = get_tree();
+  IndexSet repeating_nodes = get_all_nodes();
+  for (int generation = 0; generation < 3; ++generation) {
+    for (const NodeIndex node : std::exchange(repeating_nodes, {}).to_vector()) {
+      if (tree.get_parent(node) != kRootNode) repeating_nodes.insert(tree.get_parent(node));
+    }
+  }
+  run_for(3s);
   const uint64_t frame_count = sum_counter(&ProcessCounters::frames_sent);
   run_for(20s);
-  EXPECT_EQ(sum_counter(&ProcessCounters::frames_sent) - frame_count, 20 * 2 * get_node_count());
+  EXPECT_EQ(sum_counter(&ProcessCounters::frames_sent) - frame_count,
+            20 * (2 * get_node_count() + repeating_nodes.size()));
   EXPECT_EQ(count_opened_links(), get_node_count());
   EXPECT_EQ(get_process(kRootNode).get_open_link_count(), get_shape().radix);
   EXPECT_EQ(get_view().epoch, 0);
@@ -142,6 +152,60 @@ TEST_P(MembershipTest, AllProbersAreLostJustBeforeTheVerdict) {
   lose_machines(second_nodes);
   expect_deaths(first_nodes | second_nodes, 7s);
   EXPECT_LT(get_detection_time(first_nodes), failure_time + 10s);
+}
+
+TEST_P(MembershipScaleTest, AncestorsAreLostInConsecutiveRounds) {
+  const Tree tree = get_tree();
+  NodeIndex leaf = 0;
+  while (!tree.get_children(leaf).empty()) leaf = tree.get_children(leaf).front();
+  const uint64_t& frame_count = get_process(leaf).get_counters().frames_sent;
+  for (const uint64_t initial_count = frame_count; frame_count == initial_count;) run_for(10ms);
+  // Each node is lost after it has answered a round, and before its child's answer is overdue.
+  run_for(200ms);
+  const TimePoint failure_time = get_time();
+  IndexSet lost_nodes;
+  for (NodeIndex node = leaf; node != kRootNode; node = tree.get_parent(node)) {
+    get_process(node).lose_machine();
+    lost_nodes.insert(node);
+    run_for(1s);
+  }
+  expect_final_dead_nodes(lost_nodes);
+  Duration max_latency{};
+  TimePoint loss_time = failure_time;
+  for (NodeIndex node = leaf; node != kRootNode; node = tree.get_parent(node), loss_time += 1s) {
+    max_latency =
+        std::max(max_latency, get_detection_time(IndexSet::from_indexes({node})) - loss_time);
+  }
+  RecordProperty("detection_ms", static_cast<int>(max_latency / 1ms));
+  EXPECT_LT(max_latency / 1ms, 10000);
+}
+
+TEST_P(MembershipTest, RejectedLinksCauseNoDeathAndHideNoCrash) {
+  for (const NodeIndex node : {NodeIndex{0}, get_leaf()}) {
+    get_network().reject_pair(get_index(get_tree().get_parent(node)), node);
+    expect_final_dead_nodes({});
+    get_process(node).pause_for(3s);
+    expect_final_dead_nodes({});
+  }
+  expect_crashes_detected(IndexSet::from_indexes({0, get_leaf()}), 1s);
+}
+
+TEST_P(MembershipTest, RejectedLinkToTheOnlyChildOfTheRootCausesNoDeath) {
+  const IndexSet other_subtrees = get_all_nodes() - IndexSet(get_tree().get_subtree(0));
+  expect_crashes_detected(other_subtrees, 1s);
+  get_network().reject_pair(get_index(kRootNode), 0);
+  expect_final_dead_nodes(other_subtrees);
+}
+
+TEST_P(MembershipScaleTest, BlackoutOpensABoundedNumberOfLinksAtTheRoot) {
+  get_network().block_all();
+  size_t max_link_count = 0;
+  for (int step = 0; step < 400; ++step) {
+    run_for(10ms);
+    max_link_count = std::max(max_link_count, get_process(kRootNode).get_open_link_count());
+  }
+  RecordProperty("max_link_count", static_cast<int>(max_link_count));
+  EXPECT_LE(max_link_count, 4096 + 4 * get_shape().radix);
 }
 
 TEST_P(MembershipTest, RootPausesDuringDetection) {
@@ -347,6 +411,13 @@ TEST_P(MembershipStartupTest, SilenceCountsOnlyAfterStartupButACrashAtOnce) {
   EXPECT_EQ(get_view().dead_nodes.to_string(), "0");
   get_member(kRootNode).membership->end_startup();
   expect_deaths(IndexSet::from_indexes({1}), 7s);
+}
+
+TEST_P(MembershipStartupTest, NodeThatNeverAnswersIsTheOnlySuspect) {
+  start_member(kRootNode);
+  for (NodeIndex node = 1; node < get_node_count(); ++node) start_member(node);
+  run_for(500ms);
+  EXPECT_EQ(get_suspects().to_string(), "0");
 }
 
 TEST_P(MembershipStartupTest, FirstLeaseExpiresWithoutARoot) {

@@ -147,16 +147,15 @@ void Connection::read_socket(Input& input) {
   }
 }
 
-// The daemon is trusted, so its frames are not verified.
 void Connection::handle_events() {
   read_socket(events_);
   while (const auto frame = events_.reader.take_frame()) {
-    if (frame->type != kFrameType<wire::rank::Events>) {
+    const auto* events = get_header<wire::rank::Events>(*frame);
+    if (events == nullptr) {
       disconnect();
       return;
     }
-    session_.handle_events(*flatbuffers::GetRoot<wire::rank::Events>(frame->header.data()),
-                           frame->payload.get_span());
+    session_.handle_events(*events, frame->payload.get_span());
     ++event_frame_count_;
   }
 }
@@ -164,13 +163,11 @@ void Connection::handle_events() {
 void Connection::handle_replies() {
   if (!next_reply_) next_reply_ = replies_.reader.take_frame();
   for (; next_reply_; next_reply_ = replies_.reader.take_frame()) {
-    const uint8_t* header = next_reply_->header.data();
-    if (next_reply_->type == kFrameType<wire::rank::Replies>) {
-      const auto& replies = *flatbuffers::GetRoot<wire::rank::Replies>(header);
-      if (replies.preceding_event_frame_count() > event_frame_count_) return;
-      session_.handle_replies(replies);
-    } else if (next_reply_->type == kFrameType<wire::rank::Welcome>) {
-      session_.handle_welcome(*flatbuffers::GetRoot<wire::rank::Welcome>(header));
+    if (const auto* replies = get_header<wire::rank::Replies>(*next_reply_)) {
+      if (replies->preceding_event_frame_count() > event_frame_count_) return;
+      session_.handle_replies(*replies);
+    } else if (const auto* welcome = get_header<wire::rank::Welcome>(*next_reply_)) {
+      session_.handle_welcome(*welcome);
     } else {
       disconnect();
       return;

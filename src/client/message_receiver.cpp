@@ -7,15 +7,15 @@
 namespace banyan::client {
 
 void MessageReceiver::handle_fragments(const wire::rank::Events& events, ByteSpan payload) {
-  const uint8_t* data = payload.data();
   for (const wire::rank::Fragment* fragment : *events.fragments()) {
     // Accepting any fragment after a dropped one would leave a gap.
-    has_dropped_fragment_ = has_dropped_fragment_ || !append_fragment(*fragment, data);
+    has_dropped_fragment_ = has_dropped_fragment_ || fragment->size() > payload.size() ||
+                            !append_fragment(*fragment, payload.data());
     if (has_dropped_fragment_) {
       connection_.disconnect();
       return;
     }
-    data += fragment->size();
+    payload = payload.subspan(fragment->size());
   }
   update_flow_control();
 }
@@ -23,11 +23,12 @@ void MessageReceiver::handle_fragments(const wire::rank::Events& events, ByteSpa
 bool MessageReceiver::append_fragment(const wire::rank::Fragment& fragment, const uint8_t* data) {
   Message message{fragment.peer(), fragment.tag()};
   if (fragment.offset() == 0) {
+    message.capacity = fragment.message_size();
     message.data.reset(static_cast<uint8_t*>(std::malloc(std::max(fragment.message_size(), 1U))));
   } else if (auto partial = partial_messages_.extract(fragment.peer())) {
     message = std::move(partial.mapped());
   }
-  if (!message.data) return false;
+  if (!message.data || fragment.size() > message.capacity - message.size) return false;
 
   const uint32_t cost = get_fragment_cost(fragment.size());
   std::copy_n(data, fragment.size(), message.data.get() + message.size);

@@ -39,6 +39,7 @@ class MessageReceiver {
     Rank source = 0;
     uint32_t tag = 0;
     uint32_t size = 0;  // bytes received so far
+    uint32_t capacity = 0;
     uint32_t cost = 0;
     std::unique_ptr<uint8_t, FreeMemory> data;
     std::list<Message>::iterator next_from_source;

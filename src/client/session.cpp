@@ -158,7 +158,7 @@ Status Session::wait_for_failure(uint64_t known_epoch, Deadline deadline) {
 
 void Session::handle_welcome(const wire::rank::Welcome& welcome) {
   auto job_map = JobMap::from_blocks(as_span(*welcome.map()));
-  if (!job_map) {
+  if (!job_map || welcome.own_rank() >= job_map->get_rank_count()) {
     connection_.disconnect();
     return;
   }

@@ -81,8 +81,8 @@ bool NodeTable::is_consistent() const {
     return next_run.entry_end() < run.entry_end() || next_run.address_end() < run.address_end();
   };
   const uint32_t entry_count = columns_->ports()->size();
-  return entry_count != 0 && columns_->incarnations()->size() == entry_count && !runs_.empty() &&
-         runs_.back().entry_end() == entry_count &&
+  return get_radix() >= 2 && entry_count != 0 && columns_->incarnations()->size() == entry_count &&
+         !runs_.empty() && runs_.back().entry_end() == entry_count &&
          runs_.back().address_end() == columns_->addresses()->size() &&
          std::ranges::adjacent_find(runs_, is_decreasing) == runs_.end();
 }

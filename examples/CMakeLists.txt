@@ -1,3 +1,5 @@
-add_executable(ring ring.c)
-target_link_libraries(ring PRIVATE banyan_client)
-set_target_properties(ring PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/examples)
+foreach(name ring survivors)
+  add_executable(${name} ${name}.c)
+  target_link_libraries(${name} PRIVATE banyan_client)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/examples)
+endforeach()

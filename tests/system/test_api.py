@@ -22,6 +22,7 @@ def assert_ranks_passed(result, rank_count, exit_status=0):
     "scenario",
     [
         "job_info_matches_environment",
+        "store_cannot_be_modified",
         "invalid_arguments_are_refused",
         "calls_fail_after_finalize",
         "finalize_wakes_blocked_threads",
@@ -59,6 +60,7 @@ def test_scenario_without_death(banyan, scenario):
         "delivered_messages_survive_their_source",
         "event_descriptor_follows_views",
         "oversized_frame_is_contained",
+        "random_bytes_are_contained",
         "malformed_header_is_contained",
         "repeated_initialize_is_contained",
         "invalid_destination_is_contained",

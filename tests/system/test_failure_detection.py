@@ -1,12 +1,17 @@
 """Detection deadlines and tolerated outages with real processes and real TCP."""
 
+import contextlib
+import os
 import signal
 import time
 
+import psutil
 import pytest
 from harness import BUILD_DIRECTORY, wait_until
 
 OBSERVER = BUILD_DIRECTORY / "tests/programs/failure_observer"
+SPINNING_RANK = BUILD_DIRECTORY / "tests/programs/spinning_rank"
+SURVIVORS = BUILD_DIRECTORY / "examples/survivors"
 NODE_COUNT = 8
 # Longer than a lease, so that any verdict or expiry has happened.
 SETTLE_TIME_S = 9
@@ -132,3 +137,60 @@ def test_blackholed_link_to_the_root_causes_no_death(network, networked_job):
     failure_time = time.monotonic()
     networked_job.daemons[3].kill()
     networked_job.assert_deaths([3], failure_time + 10)
+
+
+@pytest.mark.parametrize("answer", ["tcp reset", "icmp type port-unreachable"])
+def test_rejected_links_cause_no_death(network, networked_job, answer):
+    root_host, hosts = network.launch_host, network.hosts
+    for first, second in ((root_host, hosts[0]), (hosts[2], hosts[3])):
+        for host, peer in ((first, second), (second, first)):
+            host.run_script(
+                "nft 'add table ip filter;"
+                "add chain ip filter input { type filter hook input priority 0; };"
+                f"add rule ip filter input ip saddr {peer.address}"
+                f" tcp flags & rst == 0 reject with {answer}'"
+            )
+    networked_job.assert_no_death()
+    failure_time = time.monotonic()
+    networked_job.daemons[3].kill()
+    networked_job.assert_deaths([3], failure_time + 10)
+
+
+def test_512_ranks_that_spin_on_one_core_during_a_large_fence_cause_no_death(banyan):
+    core = max(os.sched_getaffinity(0))
+    arguments = ["--local-nodes=8", "--ppn=64", SPINNING_RANK, 15, 2**16]
+    banyan.run_job(*arguments, prefix=["taskset", "-c", core], timeout_s=110).assert_success()
+
+
+def test_launch_timeout_names_a_daemon_that_is_frozen_at_the_commit(
+    network, banyan, mock_ssh, tmp_path
+):
+    started_path, release_path = tmp_path / "started", tmp_path / "release"
+    mock_ssh.set_login_script("frozen", f'FROZEN=1 sh -c "exec $*" && touch {started_path}; exit')
+    mock_ssh.set_login_script(
+        "late", f'until [ -e {release_path} ]; do sleep 0.02; done; exec sh -c "exec $*"'
+    )
+    options = ["--ssh-command", mock_ssh.path, "--hosts=frozen,late", "--launch-timeout=4s"]
+    job = banyan.start_job(*options, "--ppn=1", "true", prefix=network.launch_host.prefix)
+    wait_until(started_path.exists, "the first daemon calls back")
+    time.sleep(0.3)  # for its report that it has nothing to spawn
+    frozen_processes = []
+    for process in job.find_processes():
+        with contextlib.suppress(psutil.Error):
+            if "FROZEN" in process.environ():
+                process.suspend()
+                frozen_processes.append(process)
+    release_path.touch()
+    wait_until(job.read_stderr, "the launch fails")
+    for process in frozen_processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.kill()
+    job.wait_for_exit().assert_failure(125, "the launch timeout expired", "frozen (node 0)")
+
+
+def test_example_survives_the_death_of_a_node(banyan):
+    job = banyan.start_job("--local-nodes=4", "--ppn=2", SURVIVORS)
+    job.wait_for_output("step 1: 8 ranks")
+    job.find_daemon(0).kill()
+    result = job.wait_for_exit().assert_failure(125, "node 0")
+    assert result.stdout.endswith("step 20: 6 ranks\n")

@@ -1,10 +1,14 @@
-// Rank 3 bypasses the library and misuses its own session socket.
+// Rank 3 bypasses the library and misuses its own session socket or the store.
+#include <fcntl.h>
 #include <poll.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <cerrno>
 #include <csignal>
 #include <functional>
+#include <random>
 
 #include "scenario.hpp"
 #include "wire/frame.hpp"
@@ -60,6 +64,46 @@ void check_fragment_is_refused(const rank::Fragment& fragment) {
 
 SCENARIO(oversized_frame_is_contained) {
   check_violation_is_contained([] { write_bytes(std::vector<uint8_t>(64, 0xff)); });
+}
+
+SCENARIO(random_bytes_are_contained) {
+  std::vector<uint8_t> bytes(size_t{1} << 20);
+  std::ranges::generate(bytes, std::mt19937(1));
+  check_violation_is_contained([&] { write_bytes(bytes); });
+}
+
+void check_store_is_immutable(int store) {
+  const off_t page_size = getpagesize();
+  CHECK(pwrite(store, "x", 1, 0) < 0 && errno == EPERM);
+  CHECK(ftruncate(store, 0) < 0);
+  CHECK(ftruncate(store, lseek(store, 0, SEEK_END) + page_size) < 0);
+  CHECK(fallocate(store, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, page_size) < 0);
+  CHECK(fcntl(store, F_ADD_SEALS, 0) < 0);
+  CHECK(mmap(nullptr, page_size, PROT_WRITE, MAP_SHARED, store, 0) == MAP_FAILED);
+  void* page = mmap(nullptr, page_size, PROT_READ, MAP_SHARED, store, 0);
+  CHECK(page != MAP_FAILED);
+  CHECK(mprotect(page, page_size, PROT_WRITE) < 0);
+  CHECK(madvise(page, page_size, MADV_REMOVE) < 0);
+}
+
+// Duplicated before banyan_init closes it.
+const int kStoreDescriptor = [] {
+  const char* text = std::getenv(banyan::kStoreDescriptorVariable);
+  return text == nullptr ? -1 : fcntl(std::stoi(text), F_DUPFD_CLOEXEC, 0);
+}();
+
+SCENARIO(store_cannot_be_modified) {
+  CHECK_OK(banyan_put("rank", &job.rank, sizeof job.rank));
+  CHECK_OK(fence_all());
+  check_store_is_immutable(kStoreDescriptor);
+  check_store_is_immutable(
+      open(("/proc/self/fd/" + std::to_string(kStoreDescriptor)).c_str(), O_RDWR));
+  CHECK_OK(fence_all());
+  const banyan_rank_t peer = (job.rank + 1) % job.rank_count;
+  const void* value = nullptr;
+  size_t size = 0;
+  CHECK_OK(banyan_get(peer, "rank", &value, &size));
+  CHECK(*static_cast<const banyan_rank_t*>(value) == peer);
 }
 
 SCENARIO(malformed_header_is_contained) {

@@ -5,13 +5,15 @@
 #   make install [PREFIX=/usr/local]
 #   make demo                         launch and wire up a job on this machine
 #   make test [PRESET=asan|tsan]      run the unit and system tests
+#   make fuzz [FUZZ_SECONDS=60]       run each fuzzer for that long
 #   make lint [FILES='PATH...']       run clang-format, clang-tidy, ruff and mypy
 #   make format [FILES='PATH...']
 #
-# demo, test, lint and format first install the packages that they lack.
+# demo, test, fuzz, lint and format first install the packages that they lack.
 
 PREFIX ?= /usr/local
 PRESET = release
+FUZZ_SECONDS = 60
 BUILD_DIRECTORY = $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 export JOB_COUNT := $(or $(JOB_COUNT),$(shell tools/get-job-count))
 
@@ -24,10 +26,11 @@ BUILD_PACKAGES = cmake ninja-build g++ libasio-dev libssl-dev libflatbuffers-dev
 TEST_PACKAGES = $(BUILD_PACKAGES) librapidcheck-dev libgtest-dev libgmock-dev libbenchmark-dev \
   python3-pytest python3-pytest-xdist python3-pytest-timeout openssh-server openssh-client \
   python3-psutil iproute2 nftables pkgconf libpmix-dev mpich
-LINT_PACKAGES = $(TEST_PACKAGES) clang-format clang-tidy-19 mypy
+FUZZ_PACKAGES = $(TEST_PACKAGES) clang-19 libclang-rt-19-dev llvm-19
+LINT_PACKAGES = $(FUZZ_PACKAGES) clang-format clang-tidy-19 mypy
 
 .NOTPARALLEL:
-.PHONY: all install demo test lint format clean configure-tests build-tests \
+.PHONY: all install demo test fuzz lint format clean configure-tests build-tests \
   dependencies test-dependencies lint-dependencies
 
 all: $(BUILD_DIRECTORY)/build.ninja
@@ -43,6 +46,12 @@ demo: dependencies all
 test: build-tests
 	tools/run-tests $(BUILD_DIRECTORY)
 
+fuzz:
+	@tools/install-packages $(FUZZ_PACKAGES)
+	cmake --preset fuzz
+	cmake --build build-fuzz --parallel $(JOB_COUNT) --target fuzzers
+	tools/run-fuzzers $(FUZZ_SECONDS)
+
 lint: lint-dependencies configure-tests
 	cmake --build build --target banyan_schemas
 	tools/lint $(FILES)
@@ -51,7 +60,7 @@ format: lint-dependencies
 	tools/lint --format $(FILES)
 
 clean:
-	rm -rf build build-asan build-tsan build-ruff
+	rm -rf build build-asan build-tsan build-fuzz build-ruff
 
 $(BUILD_DIRECTORY)/build.ninja:
 	cmake --preset $(PRESET) -DBUILD_TESTING=OFF

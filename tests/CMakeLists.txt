@@ -21,6 +21,7 @@ foreach(source ${unit_test_sources})
 endforeach()
 
 add_subdirectory(simulation)
+add_subdirectory(fuzz)
 add_subdirectory(system/programs)
 add_subdirectory(promises)
 add_subdirectory(../examples examples)

@@ -1,0 +1,25 @@
+// Durations, sizes and port ranges.
+#include "cli/usage_error.hpp"
+#include "cli/value_parsers.hpp"
+#include "fuzz/fuzz_input.hpp"
+
+namespace banyan::test {
+
+void run_fuzz_case(FuzzInput& input) {
+  const int parser_index = input.ConsumeIntegralInRange(0, 2);
+  const std::string text = input.ConsumeRemainingBytesAsString();
+  try {
+    if (parser_index == 0) {
+      check_invariant(cli::parse_duration(text) >= Duration::zero(), "a duration is negative");
+    } else if (parser_index == 1) {
+      check_invariant(cli::parse_size(text) > 0, "a size is 0");
+    } else {
+      const cli::PortRange range = cli::parse_port_range(text);
+      check_invariant(range.first > 0 && range.first <= range.last, "a port range is invalid");
+    }
+  } catch (const cli::UsageError&) {
+    return;
+  }
+}
+
+}  // namespace banyan::test

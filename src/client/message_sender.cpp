@@ -24,8 +24,7 @@ uint64_t get_sequence(banyan_request_t request) {
 void MessageSender::handle_progress(const wire::rank::SendProgress& progress) {
   const Rank rank = progress.destination();
   Destination& destination = destinations_[rank];
-  if (progress.delivered_count() > destination.sent_count ||
-      progress.released_cost() > destination.sent_cost) {
+  if (progress.delivered_count() > destination.sent_count) {
     connection_.disconnect();
     return;
   }

@@ -61,7 +61,9 @@ class Daemon {
         table, self,
         {.on_lease_extended = [this](TimePoint deadline) { lease_.extend_until(deadline); },
          .on_fenced_out =
-             [this](FencingReason) { process_.monitor.run_after_flush(&exit_with_failure); }});
+             [this](FencingReason) { process_.monitor.run_after_flush(&exit_with_failure); },
+         .on_verdict_deferred =
+             [this](TimePoint time) { lease_.set_earliest_verdict_time(time); }});
     process_.mesh->set_fenced_out_handler(&exit_with_failure);
     node_.emplace(
         *process_.mesh,

@@ -10,9 +10,8 @@ void Lease::renew_before_commit(TimePoint now, Duration duration) {
   earliest_verdict_time_ = now + membership::kVerdictDelay;
 }
 
-void Lease::extend_until(TimePoint deadline) {
-  watchdog_.extend_lease(deadline);
-  earliest_verdict_time_ = deadline - membership::kMinFreshLease;
+void Lease::set_earliest_verdict_time(TimePoint time) {
+  earliest_verdict_time_ = time;
   earliest_verdict_time_.notify_all();
 }
 

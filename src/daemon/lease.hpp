@@ -13,8 +13,8 @@ class Lease {
   explicit Lease(os::Watchdog& watchdog) : watchdog_(watchdog) {}
 
   void renew_before_commit(TimePoint now, Duration duration);
-  // `deadline` was granted by the root.
-  void extend_until(TimePoint deadline);
+  void extend_until(TimePoint deadline) { watchdog_.extend_lease(deadline); }
+  void set_earliest_verdict_time(TimePoint time);
   // Blocks while the lease is so old that the root may have declared this node dead. If it has, the
   // process ends during the call, so buffered frames cannot give a rank a success after a verdict.
   void wait_until_fresh() const;

@@ -21,6 +21,10 @@ void MembershipCluster::start_member(NodeIndex node) {
   MembershipCallbacks callbacks;
   callbacks.on_view = [this, node](const View& view) { record_view(node, view); };
   callbacks.on_lease_extended = [this, node](TimePoint deadline) { record_lease(node, deadline); };
+  callbacks.on_verdict_deferred = [this, node, &process](TimePoint local_time) {
+    get_member(node).earliest_verdict_time = get_time() + (local_time - process.get_time());
+    if (get_view().dead_nodes.contains(node)) check_verdict_time(node);
+  };
   callbacks.on_fenced_out = [this, node](FencingReason reason) {
     get_member(node).fencing_reason = reason;
     get_process(node).crash();
@@ -85,7 +89,7 @@ void MembershipCluster::record_view(NodeIndex node, const View& view) {
     check_invariant(view.dead_nodes.contains(get_view().dead_nodes), node, "dead_nodes shrank");
     check_invariant((view.dead_nodes & view.bypassed_nodes).empty(), node, "bypassed a dead node");
     for (const NodeIndex dead_node : (view.dead_nodes - get_view().dead_nodes).to_vector()) {
-      check_lease_is_stale(dead_node);
+      check_verdict_time(dead_node);
     }
     views_.push_back(view);
   }
@@ -106,13 +110,12 @@ void MembershipCluster::record_lease(NodeIndex node, TimePoint local_deadline) {
     check_invariant(*previous > get_time(), node, "its lease was extended after it had expired");
     check_invariant(*previous < deadline, node, "its lease deadline did not increase");
   }
-  if (get_view().dead_nodes.contains(node)) check_lease_is_stale(node);
 }
 
-void MembershipCluster::check_lease_is_stale(NodeIndex dead_node) {
-  check_invariant(!get_process(dead_node).is_alive() || get_member(dead_node).lease_deadline <=
-                                                            get_time() + membership::kMinFreshLease,
-                  dead_node, "it is declared dead, but its lease exceeds kMinFreshLease");
+void MembershipCluster::check_verdict_time(NodeIndex dead_node) {
+  check_invariant(!get_process(dead_node).is_alive() ||
+                      get_member(dead_node).earliest_verdict_time <= get_time(),
+                  dead_node, "it is declared dead before its earliest_verdict_time");
 }
 
 void MembershipCluster::check_invariant(bool condition, NodeIndex node, const char* description) {

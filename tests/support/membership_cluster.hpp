@@ -22,6 +22,7 @@ class MembershipCluster {
     // In global time, as are all times of this class.
     std::map<uint64_t, TimePoint> install_times_by_epoch;
     std::optional<TimePoint> lease_deadline;
+    TimePoint earliest_verdict_time;
     std::optional<FencingReason> fencing_reason;
   };
 
@@ -57,7 +58,7 @@ class MembershipCluster {
  private:
   void record_view(NodeIndex node, const View& view);
   void record_lease(NodeIndex node, TimePoint local_deadline);
-  void check_lease_is_stale(NodeIndex dead_node);
+  void check_verdict_time(NodeIndex dead_node);
   void check_invariant(bool condition, NodeIndex node, const char* description);
 
   SimulatedNetwork network_;

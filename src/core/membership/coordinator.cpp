@@ -46,6 +46,7 @@ IndexSet Coordinator::get_suspects() const {
 }
 
 void Coordinator::start_round() {
+  watcher_.set_unreached_nodes(unreached_nodes_);
   watcher_.start_round(watcher_.get_round() + 1, context_.get_time() + kLeaseDuration);
   round_timer_.start(kHeartbeatInterval, [this] { start_round(); });
   if (bypass_policy_.is_restore_due()) schedule_evaluation();

@@ -131,7 +131,8 @@ class Membership::Implementation : public LinkHandler {
     const TimePoint deadline =
         std::min(TimePoint(Duration(heartbeat.report_time_us)), context_.get_time()) +
         Duration(heartbeat.lease_us);
-    const bool has_new_lease = lease_->accept_grant(deadline);
+    const bool has_new_lease =
+        accept_lease(deadline, IndexSet::from_wire(heartbeat.unreached_nodes));
     const bool is_lease_urgent = has_new_lease && deadline - membership::kUrgentLeaseExtension >=
                                                       watcher_->get_lease_deadline();
     if (has_new_view || is_lease_urgent || heartbeat.round > watcher_->get_round()) {
@@ -140,6 +141,16 @@ class Membership::Implementation : public LinkHandler {
     responder_->answer_heartbeat(link, heartbeat);
     if (has_new_lease && callbacks_.on_lease_extended) callbacks_.on_lease_extended(deadline);
     if (has_new_view) notify_view();
+  }
+
+  bool accept_lease(TimePoint deadline, const IndexSet& unreached_nodes) {
+    if (!lease_->accept_grant(deadline)) return false;
+    watcher_->set_unreached_nodes(unreached_nodes);
+    // An unreached node may get a lease from a watcher whose report never arrives at the root.
+    if (!unreached_nodes.contains(context_.self) && callbacks_.on_verdict_deferred) {
+      callbacks_.on_verdict_deferred(deadline - membership::kMinFreshLease);
+    }
+    return true;
   }
 
   bool reject_if_dead(LinkId link, NodeIndex node) const {

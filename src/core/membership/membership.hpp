@@ -34,6 +34,8 @@ struct MembershipCallbacks {
   std::function<void(TimePoint deadline)> on_lease_extended;
   // The last callback: the daemon must end its ranks and exit. Never called on the root.
   std::function<void(FencingReason)> on_fenced_out;
+  // The root will not declare this node dead for its silence before that time.
+  std::function<void(TimePoint earliest_verdict_time)> on_verdict_deferred;
 };
 
 class Membership {

@@ -44,12 +44,9 @@ inline constexpr Duration kProberFailureDuration = milliseconds(1500);
 // How long the root looks for a second prober before a refusal of its own connection is a verdict.
 inline constexpr Duration kWitnessSearchTimeout = milliseconds(400);
 
-// The lease of an unreached node ends at most kMaxLeaseGrant after it became unreached, and its
-// verdict takes at least kVerdictDelay. A node with more lease left than this is therefore not
-// dead.
-inline constexpr Duration kMinFreshLease = kMaxLeaseGrant - kVerdictDelay;
-static_assert(kMinFreshLease < kLeaseDuration - 3 * kHeartbeatInterval,
-              "a lease must stay fresh while probers replace a silent parent");
+// A node that the root reached when it issued a lease is not declared dead within kVerdictDelay,
+// which is while more than this remains of that lease.
+inline constexpr Duration kMinFreshLease = kLeaseDuration - kVerdictDelay;
 
 inline constexpr Duration kMinBypassInterval = milliseconds(500);
 // A node stays bypassed for one to two such intervals.

@@ -123,6 +123,7 @@ void Watcher::grant_lease(Peer& peer, wire::MembershipHeartbeatT& heartbeat) con
   if (!lease_deadline_ || !peer.report_time_us) return;
   const Duration lease =
       std::clamp(*lease_deadline_ - peer.report_arrival_time, Duration::zero(), kMaxLeaseGrant);
+  heartbeat.unreached_nodes = unreached_nodes_;
   heartbeat.report_time_us = *peer.report_time_us;
   heartbeat.lease_us = static_cast<uint32_t>(lease.count());
   peer.granted_deadline = peer.report_arrival_time + lease;

@@ -23,6 +23,8 @@ class Watcher {
 
   // Sends a heartbeat to every peer. No peer's lease will outlast `lease_deadline`.
   void start_round(uint64_t round, std::optional<TimePoint> lease_deadline);
+  // Accompanies each new lease_deadline: the nodes that were unreached when the root issued it.
+  void set_unreached_nodes(const IndexSet& nodes) { unreached_nodes_ = nodes.to_wire(); }
   uint64_t get_round() const { return round_; }
   std::optional<TimePoint> get_lease_deadline() const { return lease_deadline_; }
   // Root only: sets each peer's probe targets, and sends a heartbeat, which asks for a report, to
@@ -82,6 +84,7 @@ class Watcher {
   IndexSet probe_targets_;
   uint64_t round_ = 0;
   std::optional<TimePoint> lease_deadline_;
+  std::vector<wire::IndexRange> unreached_nodes_;
   std::optional<Reachability> cached_reachability_;
   Timer check_timer_;
   TimePoint check_time_;

@@ -48,6 +48,9 @@ class MembershipTest : public testing::TestWithParam<std::tuple<Shape, int>>,
     RecordProperty("detection_ms", static_cast<int>(latency / 1ms));
     RecordProperty("view_count", static_cast<int>(get_view().epoch));
     expect_final_dead_nodes(expected);
+    for (const NodeIndex node : (get_all_nodes() - expected).to_vector()) {
+      ASSERT_GT(get_member(node).earliest_verdict_time, get_time()) << "node " << node;
+    }
   }
 
   void expect_final_dead_nodes(const IndexSet& expected) {

@@ -22,6 +22,7 @@ void MessageReceiver::handle_fragments(const wire::rank::Events& events, ByteSpa
 
 bool MessageReceiver::append_fragment(const wire::rank::Fragment& fragment, const uint8_t* data) {
   Message message{fragment.peer(), fragment.tag()};
+  if (fragment.message_size() > kMaxMessageSize) return false;
   if (fragment.offset() == 0) {
     message.capacity = fragment.message_size();
     message.data.reset(static_cast<uint8_t*>(std::malloc(std::max(fragment.message_size(), 1U))));

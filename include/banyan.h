@@ -19,6 +19,9 @@ typedef uint64_t banyan_request_t;
 #define BANYAN_MAX_KEY_SIZE 255
 #define BANYAN_MAX_VALUE_SIZE 16777216
 #define BANYAN_MAX_MESSAGE_SIZE 16777216
+#define BANYAN_MAX_BROADCAST_SIZE 16384
+/* Limit on the elements of one allreduce. */
+#define BANYAN_MAX_ALLREDUCE_COUNT 256
 
 typedef enum {
   BANYAN_OK = 0,
@@ -29,6 +32,22 @@ typedef enum {
   BANYAN_ERR_INVALID_ARGUMENT,
   BANYAN_ERR_LIMIT_EXCEEDED
 } banyan_status_t;
+
+typedef enum {
+  BANYAN_INT32 = 0,
+  BANYAN_UINT32,
+  BANYAN_INT64,
+  BANYAN_UINT64,
+  BANYAN_FLOAT,
+  BANYAN_DOUBLE
+} banyan_datatype_t;
+
+typedef enum {
+  BANYAN_SUM = 0, /* integers wrap; floating-point sums are exact, then rounded once */
+  BANYAN_MIN,
+  BANYAN_MAX,
+  BANYAN_BITWISE_AND /* integers only */
+} banyan_operation_t;
 
 typedef struct {
   banyan_rank_t first;
@@ -69,6 +88,23 @@ banyan_status_t banyan_get(banyan_rank_t rank, const char* key, const void** val
  */
 banyan_status_t banyan_fence(const banyan_rank_set_t* participants, banyan_rank_set_t* lost_ranks);
 void banyan_free_rank_set(banyan_rank_set_t* set);
+/* Enters a fence and returns at once. banyan_wait gives its outcome; banyan_wait_fence does the
+   same and also names the lost ranks. It matches banyan_fence on other ranks. */
+banyan_status_t banyan_ifence(const banyan_rank_set_t* participants, banyan_request_t* request);
+banyan_status_t banyan_wait_fence(banyan_request_t request, int timeout_ms,
+                                  banyan_rank_set_t* lost_ranks);
+
+/* Both are also fences, and count in the order of the fences over their set. If the participants'
+   calls or arguments differ, all get BANYAN_ERR_INVALID_ARGUMENT. A failure leaves data and output
+   unchanged. input may equal output. The result's bits do not depend on placement or timing. */
+banyan_status_t banyan_broadcast(const banyan_rank_set_t* participants, banyan_rank_t root,
+                                 void* data, size_t size, banyan_rank_set_t* lost_ranks);
+banyan_status_t banyan_allreduce(const banyan_rank_set_t* participants, const void* input,
+                                 void* output, size_t count, banyan_datatype_t datatype,
+                                 banyan_operation_t operation, banyan_rank_set_t* lost_ranks);
+/* Every live participant calls this with the same set. All get the same survivors: the participants
+   without those that have died or exited. It ends with a successful fence over the survivors. */
+banyan_status_t banyan_shrink(const banyan_rank_set_t* participants, banyan_rank_set_t* survivors);
 
 /* banyan_send copies the data and blocks only on flow control; BANYAN_OK means queued, and an error
    means failed with no request. banyan_wait gives a request's outcome once (a timeout does not

@@ -40,11 +40,9 @@ void define_options(CLI::App& app, Options& options, std::string& hosts_path) {
   app.add_option("--repeats", options.repeat_count)->check(CLI::Range(1, 1000));
   app.add_option("--timeout", options.timeout_s, "Seconds for the whole run")
       ->check(CLI::Range(1, 86400));
-  app.add_option("--start-method", options.start_method)
-      ->check(CLI::IsMember({"posix_spawn", "vfork"}));
   app.add_option("--send-method", options.send_method)->check(CLI::IsMember({"sendfile", "write"}));
   app.add_option("--receive-method", options.receive_method)
-      ->check(CLI::IsMember({"splice", "write", "mmap"}));
+      ->check(CLI::IsMember({"splice", "write"}));
 }
 
 Options parse_options(int argc, char** argv) {

@@ -2,14 +2,12 @@
 
 #include <fcntl.h>
 #include <sched.h>
-#include <spawn.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <array>
-#include <cstring>
 #include <filesystem>
 #include <random>
 #include <thread>
@@ -35,7 +33,10 @@ size_t get_core_count() {
   return CPU_COUNT(&cores);
 }
 
-void start_with_vfork(char** arguments, char** environment, int input_fd, int output_fd) {
+// vfork costs less than posix_spawn (journal/floor-probe.md).
+[[gnu::noinline]] void start_process(const std::string& program, int input_fd, int output_fd) {
+  char* arguments[] = {const_cast<char*>(program.c_str()), nullptr};
+  char* environment[] = {nullptr};
   const pid_t pid = vfork();
   if (pid == 0) {
     dup2(input_fd, STDIN_FILENO);
@@ -47,32 +48,18 @@ void start_with_vfork(char** arguments, char** environment, int input_fd, int ou
 }
 
 // Returns when all processes have reached main. They exit when the returned descriptor is closed.
-int start_processes(std::string program, size_t process_count, size_t thread_count,
-                    bool uses_vfork) {
+int start_processes(const std::string& program, size_t process_count, size_t thread_count) {
   const auto input = create_pipe();
   const auto output = create_pipe();
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, input[0], STDIN_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, output[1], STDOUT_FILENO);
-  char* arguments[] = {program.data(), nullptr};
-  char* environment[] = {nullptr};
   const auto spawn_share = [&](size_t first_index) {
     for (size_t index = first_index; index < process_count; index += thread_count) {
-      if (uses_vfork) {
-        start_with_vfork(arguments, environment, input[0], output[1]);
-        continue;
-      }
-      pid_t pid = 0;
-      const int error = posix_spawn(&pid, arguments[0], &actions, nullptr, arguments, environment);
-      if (error != 0) errx(EXIT_FAILURE, "cannot start %s: %s", arguments[0], std::strerror(error));
+      start_process(program, input[0], output[1]);
     }
   };
   std::vector<std::jthread> threads;
   for (size_t index = 1; index < thread_count; ++index) threads.emplace_back(spawn_share, index);
   spawn_share(0);
   threads.clear();
-  posix_spawn_file_actions_destroy(&actions);
   close(input[0]);
   close(output[1]);
   std::vector<char> notifications(process_count);
@@ -136,28 +123,11 @@ void receive_with_write(const StreamPair& stream, int memory_fd) {
   }
 }
 
-// The kernel zeroes each chunk, and one copy follows while the chunk is in the cache.
-void receive_with_mmap(const StreamPair& stream, int memory_fd) {
-  for (size_t offset = 0; offset < stream.byte_count; offset += kChunkBytes) {
-    const size_t size = std::min(kChunkBytes, stream.byte_count - offset);
-    check_call(ftruncate(memory_fd, offset + size), "ftruncate");
-    void* chunk =
-        mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, memory_fd, offset);
-    if (chunk == MAP_FAILED) err(EXIT_FAILURE, "mmap");
-    read_exactly(stream.receive_fd, chunk, size);
-    munmap(chunk, size);
-  }
-}
-
-auto select_receiver(const std::string& method) {
-  if (method == "splice") return &receive_with_splice;
-  return method == "mmap" ? &receive_with_mmap : &receive_with_write;
-}
-
 // Returns one memory file per stream, because writers of a single file contend for its lock.
 std::vector<int> transfer_table(const Options& options, const Source& source,
                                 const std::vector<StreamPair>& streams) {
-  const auto receive_stream = select_receiver(options.receive_method);
+  const auto receive_stream =
+      options.receive_method == "splice" ? receive_with_splice : receive_with_write;
   std::vector<int> memory_fds;
   std::vector<std::jthread> threads;
   for (const StreamPair& stream : streams) {
@@ -175,6 +145,7 @@ void run_node(const Options& options, int control_fd, const std::vector<StreamPa
       std::filesystem::read_symlink("/proc/self/exe").replace_filename("floor-empty-rank");
   const size_t spawn_thread_count =
       std::clamp<size_t>(get_core_count() / options.nodes_per_host, 1, options.ranks_per_node);
+  check_call(access(program.c_str(), X_OK), program.c_str());
   const Source source;
   std::vector<int> memory_fds;
   int process_input_fd = -1;
@@ -186,8 +157,7 @@ void run_node(const Options& options, int control_fd, const std::vector<StreamPa
         memory_fds.clear();
         break;
       case Phase::kStartProcesses:
-        process_input_fd = start_processes(program, options.ranks_per_node, spawn_thread_count,
-                                           options.start_method == "vfork");
+        process_input_fd = start_processes(program, options.ranks_per_node, spawn_thread_count);
         result.count = options.ranks_per_node;
         break;
       case Phase::kEndProcesses:

@@ -16,9 +16,8 @@ struct Options {
   size_t value_size = 2048;
   size_t repeat_count = 3;
   unsigned timeout_s = 120;
-  // The other methods measured slower (journal/floor-probe.md). They exist to check that on another
-  // kernel: the lowest result is the floor.
-  std::string start_method = "posix_spawn";
+  // "write" adds a copy on either side, yet measured about equal (journal/floor-probe.md). Try it
+  // on other hardware: the lowest result is the floor.
   std::string send_method = "sendfile";
   std::string receive_method = "splice";
   std::string json_path;

@@ -11,8 +11,9 @@ constexpr pmix_key_t kKey = "workload";
 pmix_proc_t own_process;
 
 void check_status(pmix_status_t status, const char* function_name) {
-  if (status != PMIX_SUCCESS)
+  if (status != PMIX_SUCCESS) {
     errx(EXIT_FAILURE, "%s: %s", function_name, PMIx_Error_string(status));
+  }
 }
 
 // The result is valid until the next call.

@@ -25,7 +25,7 @@ def start_probe(banyan, network, tmp_path):
     ("host_count", "nodes_per_host", "spawn_round_count", "method_options"),
     [
         (1, 1, 1, ()),
-        (1, 4, 3, ("--receive-method", "mmap")),
+        (1, 4, 3, ()),
         (3, 1, 2, ("--receive-method", "write", "--send-method", "write")),
         (19, 2, 6, ()),
     ],

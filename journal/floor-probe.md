@@ -17,7 +17,7 @@ cheapest plain method.
 ## Measurements
 
 A 32-core virtual machine; two runs of two repeats each, methods alternating. A first run is left
-out: its virtual CPUs waited 386 s for the host, its times were up to 13 times higher, and it timed
+out: its virtual CPUs waited 386 s for the host, its 32-core times were far higher, and it timed
 out. Commit ff73d36 contains all methods.
 
 Seconds to start the processes:

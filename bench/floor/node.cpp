@@ -37,7 +37,7 @@ size_t get_core_count() {
 [[gnu::noinline]] void start_process(const std::string& program, int input_fd, int output_fd) {
   char* arguments[] = {const_cast<char*>(program.c_str()), nullptr};
   char* environment[] = {nullptr};
-  const pid_t pid = vfork();
+  const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions)
   if (pid == 0) {
     dup2(input_fd, STDIN_FILENO);
     dup2(output_fd, STDOUT_FILENO);

@@ -5,7 +5,7 @@ import re
 from collections.abc import Iterable
 
 
-def format_ranges(ranges: Iterable[tuple[int, int]]) -> str:
+def format_ranges(ranges: Iterable[tuple[int, ...]]) -> str:
     """Each range is (first, count)."""
     return ",".join(
         str(first) if count == 1 else f"{first}-{first + count - 1}" for first, count in ranges

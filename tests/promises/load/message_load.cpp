@@ -144,6 +144,8 @@ void send_messages(const std::stop_token& stop_token, Workload& workload) {
   while (!stop_condition.wait_for(lock, stop_token,
                                   std::chrono::milliseconds(random.draw_uniform(max_delay_ms)),
                                   [&] { return stop_token.stop_requested(); })) {
+    while (exists(workload.options.directory / "spin")) {
+    }
     send_burst(workload, peers, send_counts, random);
     if (random.draw_uniform(4) == 0) flush_sends(workload.recorder);
   }

@@ -1,0 +1,116 @@
+"""Injects faults into a Scenario's own processes and namespaces, and logs them."""
+
+import contextlib
+import re
+import shlex
+import time
+from collections.abc import Iterator, Sequence
+
+import psutil
+from fault_log import Fault, Kind
+from harness import Namespace, wait_until
+from scenario import ROOT, Scenario, has_exited
+
+PAUSE_S = 3
+
+
+@contextlib.contextmanager
+def log_fault(
+    scenario: Scenario, kind: Kind, nodes: Sequence[int] = (), ranks: Sequence[int] = ()
+) -> Iterator[Fault]:
+    """The fault takes effect at some time within the `with` block."""
+    scenario.wait_for_first_fault()
+    fault = Fault(kind, time.time(), ranks=list(ranks), includes_root=ROOT in nodes)
+    fault.nodes = [node for node in nodes if node != ROOT]
+    yield fault
+    fault.uncertainty_s = (time.time() - fault.start_time) / 2
+    fault.start_time += fault.uncertainty_s
+    scenario.faults.append(fault)
+
+
+def sleep_until(end_time: float) -> None:
+    time.sleep(max(0, end_time - time.time()))
+
+
+def kill_process(process: psutil.Process) -> None:
+    process.kill()
+    wait_until(lambda: has_exited(process), f"process {process.pid} exits")
+
+
+def stop_processes(processes: Sequence[psutil.Process]) -> None:
+    for process in processes:
+        process.suspend()
+    wait_until(
+        lambda: all(process.status() == psutil.STATUS_STOPPED for process in processes),
+        "the processes stop",
+    )
+
+
+def resume_processes(processes: Sequence[psutil.Process], fault: Fault) -> None:
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.resume()
+    fault.end_time = time.time()
+
+
+def crash_daemon(scenario: Scenario, node: int) -> None:
+    with log_fault(scenario, Kind.CRASH, [node]):
+        kill_process(scenario.daemons[node])
+
+
+def freeze_daemons(scenario: Scenario, nodes: Sequence[int]) -> Fault:
+    with log_fault(scenario, Kind.FREEZE, nodes) as fault:
+        stop_processes([scenario.daemons[node] for node in nodes])
+    return fault
+
+
+def pause_daemons(scenario: Scenario, nodes: Sequence[int]) -> None:
+    fault = freeze_daemons(scenario, nodes)
+    sleep_until(fault.start_time + PAUSE_S)
+    resume_processes([scenario.daemons[node] for node in nodes], fault)
+
+
+def count_dropped_packets(host: Namespace) -> int:
+    return sum(map(int, re.findall(r"packets (\d+)", host.run_script("nft list ruleset"))))
+
+
+def drop_packets(scenario: Scenario, matches: Sequence[str], definitions: str = "") -> None:
+    """Drops packets in the bridge, so that no sender gets an error from its own kernel."""
+    lines = ["table bridge faults {", definitions]
+    for hook in ("prerouting", "output"):
+        lines += [f"chain {hook} {{", f"type filter hook {hook} priority 0;"]
+        lines += [*(f"{match} counter drop" for match in matches), "}"]
+    scenario.network.launch_host.run_script("nft " + shlex.quote("\n".join([*lines, "}"])))
+
+
+def black_out_network(scenario: Scenario) -> None:
+    """Drops every packet for PAUSE_S. The kernel ends the outage, so its duration is exact."""
+    elements = f"elements = {{ ip timeout {PAUSE_S}s, arp timeout {PAUSE_S}s }}"
+    definitions = f"set protocols {{ typeof ether type; flags timeout; {elements}; }}"
+    with log_fault(scenario, Kind.PARTITION, range(ROOT, scenario.node_count)) as fault:
+        drop_packets(scenario, ["ether type @protocols"], definitions)
+    fault.end_time = fault.start_time + PAUSE_S
+
+
+def format_addresses(scenario: Scenario, nodes: Sequence[int]) -> str:
+    return "{" + ",".join({scenario.get_host(node).address for node in nodes}) + "}"
+
+
+def partition_nodes(
+    scenario: Scenario, nodes: Sequence[int], directions: Sequence[str] = ("inbound", "outbound")
+) -> Fault:
+    addresses = format_addresses(scenario, nodes)
+    matches = {
+        "inbound": f"ip saddr != {addresses} ip daddr {addresses}",
+        "outbound": f"ip saddr {addresses} ip daddr != {addresses}",
+    }
+    with log_fault(scenario, Kind.PARTITION, nodes) as fault:
+        drop_packets(scenario, [matches[direction] for direction in directions])
+    return fault
+
+
+def restore_network(scenario: Scenario, fault: Fault) -> None:
+    start_time = time.time()
+    scenario.network.launch_host.run_script("nft flush ruleset")
+    fault.end_time = (start_time + time.time()) / 2
+    fault.uncertainty_s = max(fault.uncertainty_s, fault.end_time - start_time)

@@ -1,0 +1,229 @@
+"""One run of promise_load on hosts that are network namespaces."""
+
+import contextlib
+import os
+import random
+import time
+from collections.abc import Iterable
+from pathlib import Path
+
+import psutil
+from check_promises import find_violations, format_result, read_evidence
+from deadline_checks import get_termination_deadline
+from evidence import Evidence
+from fault_log import Fault, write_fault_log
+from harness import BUILD_DIRECTORY, MockSsh, Namespace, Network, Runner, wait_until
+from records import LARGE, Event, Record, find_record_files, read_history
+from summary import summarize_machine, write_summary
+
+PROMISE_LOAD = BUILD_DIRECTORY / "tests" / "programs" / "promise_load"
+ROOT = -1  # Stands for the root where a node index is expected.
+HOST_COUNT = 20
+DEFAULT_RADIX = 16
+LARGE_SIZE = 2 << 20
+LATE_RANK = 2
+TERMINATION_TIMEOUT_S = 30
+# Stretches a large fence's transfer, so that a fault can be placed within it.
+RATE_LIMIT = "tbf rate 24mbit burst 64k limit 8m"
+
+
+def get_deepest_path(node_count: int, radix: int) -> list[int]:
+    """Returns the path from the root to the last node. A subtree is a range of node indexes."""
+    path = [ROOT]
+    while descendant_count := node_count - 1 - path[-1]:
+        child_count = min(radix, descendant_count)
+        path.append(path[-1] + 1 + descendant_count * (child_count - 1) // child_count)
+    return path
+
+
+def has_exited(process: psutil.Process) -> bool:
+    with contextlib.suppress(psutil.NoSuchProcess):
+        if process.is_running():
+            return process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1
+    return True
+
+
+class Scenario:
+    def __init__(
+        self,
+        runner: Runner,
+        network: Network,
+        ssh: MockSsh,
+        directory: Path,
+        radix: int | None,
+        is_in_transfer: bool,
+        seed: int,
+    ) -> None:
+        """A `radix` of None is the launcher's default."""
+        self._runner, self._ssh = runner, ssh
+        self.network = network
+        self.directory = directory
+        self.radix = radix
+        self.is_in_transfer = is_in_transfer
+        self.seed = seed
+        self.random = random.Random(seed)
+        # Varies the fault's phase within the heartbeat interval.
+        self.first_fault_delay_s = self.random.random()
+        self.faults: list[Fault] = []
+
+    def start_job(self, nodes_per_host: int = 1, core_count: int | None = None) -> None:
+        """Returns once every rank has completed a few fences."""
+        self.nodes_per_host = nodes_per_host
+        self.node_count = HOST_COUNT * nodes_per_host
+        self.ranks_per_node = 2 if nodes_per_host == 1 else 1
+        self.path = get_deepest_path(self.node_count, self.radix or DEFAULT_RADIX)
+        self.interior, self.child, self.leaf = self.path[1], self.path[2], self.path[-1]
+        self._create_hosts()
+        prefix = list(self.network.launch_host.prefix)
+        if core_count:
+            cores = self.random.choices(sorted(os.sched_getaffinity(0)), k=core_count)
+            prefix += ["taskset", "--cpu-list", ",".join(map(str, cores))]
+        self.job = self._runner.start_job(*self._make_arguments(), prefix=prefix)
+        self._find_processes()
+        wait_until(lambda: self.find_records(0, Event.FENCE_RETURN)[2:], "three fences return")
+        child_address = self.get_host(self.child).address
+        assert child_address in self.get_host(self.interior).run_script("ss -tnH"), (
+            "the control tree differs from get_deepest_path"
+        )
+
+    def _create_hosts(self) -> None:
+        for _ in range(HOST_COUNT):
+            host = self.network.add_host()
+            self._ssh.set_namespace(host.address, host)
+            if self.is_in_transfer:
+                host.run_script(f"tc qdisc add dev eth0 root {RATE_LIMIT}")
+        if self.is_in_transfer:
+            self.network.launch_host.run_script(f"tc qdisc add dev bridge0 root {RATE_LIMIT}")
+
+    def _make_arguments(self) -> list[object]:
+        return [
+            *("--ssh-command", self._ssh.path),
+            *("--hosts", ",".join(host.address for host in self.network.hosts)),
+            *("--nodes-per-host", self.nodes_per_host, "--ppn", self.ranks_per_node),
+            *(("--radix", self.radix) if self.radix else ()),
+            *("--report", self.directory / "report.json"),
+            *(PROMISE_LOAD, "--directory", self.directory, "--seed", self.seed),
+            *("--large-size", LARGE_SIZE, "--late-rank", LATE_RANK),
+            *("--message-interval-ms", 400 * self.nodes_per_host),
+            *("--max-value-size", 2048 // self.nodes_per_host),
+        ]
+
+    def _find_processes(self) -> None:
+        def has_started() -> bool:
+            assert self.job.process.poll() is None, self.job.read_stderr()
+            return len(find_record_files(self.directory)) >= self.node_count * self.ranks_per_node
+
+        wait_until(has_started, "every rank starts", timeout_s=60)
+        histories = {path: read_history(path) for path in find_record_files(self.directory)}
+        self._record_paths = {history.rank: path for path, history in histories.items()}
+        self.ranks = {history.rank: psutil.Process(history.pid) for history in histories.values()}
+        self.daemons = {ROOT: self.job.find_root()}
+        for rank, process in self.ranks.items():
+            daemon_pid = int(process.environ()["BANYAN_DAEMON_PID"])
+            self.daemons[rank // self.ranks_per_node] = psutil.Process(daemon_pid)
+
+    def get_host(self, node: int) -> Namespace:
+        return (
+            self.network.launch_host
+            if node == ROOT
+            else self.network.hosts[node // self.nodes_per_host]
+        )
+
+    def get_ranks(self, nodes: Iterable[int]) -> list[int]:
+        count = self.ranks_per_node
+        return [node * count + offset for node in nodes for offset in range(count)]
+
+    def find_records(self, rank: int, event: Event) -> list[Record]:
+        records = read_history(self._record_paths[rank]).records
+        return [record for record in records if record.event == event]
+
+    def _get_received_size(self) -> int:
+        """Returns the mean number of bytes that the bridge has sent to a host."""
+        lines = Path(f"/proc/{self.network.launch_host.pid}/net/dev").read_text().splitlines()
+        return sum(int(line.split()[9]) for line in lines if "port" in line) // HOST_COUNT
+
+    def wait_for_large_entry(self, rank: int) -> None:
+        wait_until(
+            lambda: self.find_records(rank, Event.FENCE_ENTER)[-1].flags & LARGE,
+            f"rank {rank} enters the large fence",
+        )
+
+    def wait_for_first_fault(self) -> None:
+        """With `is_in_transfer`, returns when a quarter of a large fence's data has arrived."""
+        if self.faults:
+            return
+        time.sleep(self.first_fault_delay_s)
+        if not self.is_in_transfer:
+            return
+        (self.directory / "large").touch()
+        self.wait_for_large_entry(0)
+        size = self._get_received_size() + LARGE_SIZE // 4
+        wait_until(lambda: self._get_received_size() > size, "the large fence's transfer starts")
+
+    def wait_for_verdict(self, observer_rank: int = 0) -> None:
+        wait_until(lambda: self.find_records(observer_rank, Event.VIEW), "the dead set grows")
+
+    def wait_for_termination(self, ranks: Iterable[int]) -> list[str]:
+        """Describes the `ranks` that outlive their deadline; a blocked rank records nothing."""
+        last_times = {}
+        running_ranks = list(ranks)
+        end_time = time.time() + TERMINATION_TIMEOUT_S
+        while running_ranks and (poll_time := time.time()) < end_time:
+            running_ranks = [rank for rank in running_ranks if not has_exited(self.ranks[rank])]
+            last_times |= dict.fromkeys(running_ranks, poll_time)
+            time.sleep(0.05)
+        descriptions = []
+        for rank, last_time in last_times.items():
+            fault = next(
+                fault
+                for fault in self.faults
+                if fault.may_be_fatal
+                and (fault.includes_root or rank in fault.ranks + self.get_ranks(fault.nodes))
+            )
+            if last_time > get_termination_deadline(fault):
+                delay_s = last_time - fault.start_time
+                descriptions.append(f"rank {rank} existed {delay_s:.3f} s after a {fault.kind}")
+        return descriptions
+
+    def finish_job(self, dead_ranks: Iterable[int] = (), is_root_lost: bool = False) -> Evidence:
+        """Stops the load, checks its records, and asserts that exactly `dead_ranks` died."""
+        late_terminations = self.wait_for_termination(self.ranks if is_root_lost else dead_ranks)
+        if dead_ranks:
+            time.sleep(1)
+        write_fault_log(self.faults, self.directory / "faults.json")
+        (self.directory / "stop").touch()
+        try:
+            self.job.wait_for_exit()
+            self._runner.assert_no_strays()
+        finally:
+            summary = summarize_machine(map(read_history, find_record_files(self.directory)))
+            write_summary(summary, self.directory / "machine.pack")
+            evidence = read_evidence(
+                [self.directory], self.directory / "faults.json", self.directory / "report.json"
+            )
+            violations = find_violations(evidence)
+            if late_terminations:
+                violations.setdefault("P4.termination", []).extend(late_terminations)
+            print(
+                f"records: {self.directory}",
+                format_result(evidence, violations),
+                self.job.read_stderr(),
+                sep="\n",
+            )
+        assert not violations, sorted(violations)
+        assert evidence.dead_ranks == set(dead_ranks), f"dead ranks: {evidence.dead_ranks}"
+        assert not self.is_in_transfer or is_within_large_fence(evidence, self.faults[0]), (
+            "the first fault missed the transfer"
+        )
+        return evidence
+
+
+def is_within_large_fence(evidence: Evidence, fault: Fault) -> bool:
+    """Tests whether `fault` began after every entry to a large fence, and before most returns."""
+    for node_groups in evidence.fences.values():
+        groups = [group for _, group in node_groups if group.flags & LARGE]
+        if groups and all(group.last_entry_time < fault.start_time for group in groups):
+            pending_count = sum(group.first_return_time > fault.start_time for group in groups)
+            if 2 * pending_count > len(groups):
+                return True
+    return False

@@ -129,7 +129,8 @@ void FenceParticipant::open_round(JobState& state, SetState& set) {
   if (!state.has_opened_channels &&
       state.store.get_own_bytes() * set.nodes.size() > kMaxInlineBytes) {
     state.has_opened_channels = true;
-    exchange_.open_channels(set.nodes);
+    exchange_.open_channels(set.nodes, state.store.get_mean_rank_bytes() *
+                                           (state.job.local_ranks & set.participants).size());
   }
 }
 

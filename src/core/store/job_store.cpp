@@ -81,6 +81,7 @@ Status JobStore::put_value(Rank rank, std::string_view key, ByteSpan value) {
     return Status::kLimitExceeded;
   }
   own_bytes_ += record.get_size() + RecordIndex::kMaxBytesPerRecord;
+  writer_ranks_.insert(rank);
   add_to_open_block(*offset, record.get_size());
 
   segment_->write_bytes(*offset + record.get_value_offset(), value);

@@ -38,6 +38,8 @@ class JobStore {
   size_t get_limit_bytes() const { return limit_bytes_; }
   // What all local puts count against another node's limit.
   size_t get_own_bytes() const { return own_bytes_; }
+  // get_own_bytes() per local rank that has put.
+  size_t get_mean_rank_bytes() const { return own_bytes_ / std::max(1U, writer_ranks_.size()); }
 
   Status put_value(Rank rank, std::string_view key, ByteSpan value);
   // The ranks with a put that was refused because of the limit.
@@ -86,6 +88,7 @@ class JobStore {
   size_t limit_bytes_;
   size_t reserved_bytes_ = 0;
   size_t own_bytes_ = 0;
+  IndexSet writer_ranks_;
   IndexSet refused_ranks_;
   bool has_open_block_ = false;  // the last local block may still grow
   std::unordered_map<NodeIndex, BlockLog> logs_;

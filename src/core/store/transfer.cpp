@@ -1,0 +1,289 @@
+#include "core/store/transfer.hpp"
+
+#include <algorithm>
+
+#include "core/store/transfer_tree.hpp"
+#include "core/store/tuning.hpp"
+
+namespace banyan {
+namespace {
+
+// Bounds what all nodes together push, so pushes need no flow control.
+const size_t kMaxPushedTableBytes = get_tuning("BANYAN_TUNE_PUSH_KIB", 8192) << 10;
+// Leaves room for the short last slice of a block.
+constexpr size_t kMaxChunkBytes = kMaxSliceSize + kMaxSliceSize / 4;
+// Offers that travel alone are collected for a time that grows with the table.
+const Duration kMaxOfferDelay{get_tuning("BANYAN_TUNE_OFFER_US", 10000)};
+constexpr uint64_t kHeldBytesPerOfferDelayUs = 4096;
+
+}  // namespace
+
+bool is_pushed_contribution(size_t byte_count, uint32_t node_count) {
+  return byte_count <= std::min(kMaxSliceSize, kMaxPushedTableBytes / node_count);
+}
+
+Transfer::Transfer(Mesh& mesh, JobStore& store, const FenceId& id, IndexSet nodes)
+    : mesh_(mesh),
+      store_(store),
+      id_(id),
+      nodes_(std::move(nodes)),
+      incomplete_count_(nodes_.size()),
+      has_lost_nodes_(!(nodes_ & mesh.get_view().dead_nodes).empty()),
+      planner_(mesh.get_node_table(), mesh.get_self()),
+      send_timer_(mesh.get_scheduler()),
+      offer_timer_(mesh.get_scheduler()),
+      stall_timer_(mesh.get_scheduler()) {}
+
+void Transfer::contribute_slices(std::span<const StoredSlice> slices) {
+  const NodeIndex self = mesh_.get_self();
+  const auto count = static_cast<uint32_t>(slices.size());
+  size_t byte_count = 0;
+  for (const StoredSlice& stored : slices) byte_count += stored.slice.size();
+  Events events;
+  if (count == 0) extend_contribution({self, 0, 0, 0}, nullptr, events);
+  for (uint32_t index = 0; index < count; ++index) {
+    extend_contribution({self, index + 1, count, static_cast<uint32_t>(byte_count / count)},
+                        &slices[index], events);
+  }
+  if (is_pushed_contribution(byte_count, nodes_.size())) {
+    push_slices({self, 0, count}, self);
+  } else {
+    offer_to_receivers(self);
+  }
+  schedule_sending();
+}
+
+void Transfer::pull_contribution(NodeIndex owner, NodeIndex holder) {
+  if (holds_contribution(owner)) return;
+  planner_.mark_urgent(owner);
+  peers_[holder].urgent_owners.push_back(owner);
+  schedule_sending();
+}
+
+void Transfer::set_background_paused(bool is_paused) {
+  planner_.set_paused(is_paused);
+  schedule_sending();
+}
+
+void Transfer::handle_deaths(const IndexSet& newly_dead_nodes) {
+  if ((newly_dead_nodes & nodes_).empty()) return;
+  has_lost_nodes_ = true;
+  graph_.reset();
+  for (const auto& [owner, contribution] : contributions_) {
+    if (contribution.can_be_offered()) offer_to_receivers(owner);
+  }
+  schedule_sending();
+}
+
+Transfer::Events Transfer::handle_chunk(NodeIndex sender, const wire::TransferChunkT& chunk,
+                                        ByteSpan data) {
+  Events events;
+  const auto slices = store_.store_slices(chunk.slices, data);
+  if (!slices) {
+    is_limit_exceeded_ = true;
+    return events;
+  }
+  auto next_slice = slices->begin();
+  for (const wire::ContributionPrefix& prefix : chunk.prefixes) {
+    const uint32_t end = prefix.held_count();
+    if (!nodes_.contains(prefix.owner()) || (end > 0 && next_slice == slices->end())) break;
+    const bool is_new = extend_contribution(prefix, end > 0 ? &*next_slice++ : nullptr, events);
+    if (chunk.is_pushed) {
+      push_slices({prefix.owner(), end > 0 ? end - 1 : 0, end}, sender);
+    } else {
+      planner_.record_delivery(sender, prefix);
+      if (is_new) offer_to_receivers(prefix.owner());
+    }
+  }
+  schedule_sending();
+  return events;
+}
+
+Transfer::Events Transfer::handle_update(NodeIndex sender, const wire::TransferUpdateT& update) {
+  Events events;
+  Peer& peer = peers_[sender];
+  peer.needs_offers |= update.needs_offers;
+  peer.requested_slices.insert(peer.requested_slices.end(), update.requests.begin(),
+                               update.requests.end());
+  planner_.set_holder_progress(sender, update.held_bytes);
+  for (const wire::ContributionPrefix& offer : update.offers) {
+    if (!nodes_.contains(offer.owner())) continue;
+    planner_.add_offer(sender, offer);
+    if (offer.slice_count() == 0 && extend_contribution(offer, nullptr, events)) {
+      offer_to_receivers(offer.owner());
+    }
+  }
+  for (const NodeIndex owner : update.urgent_owners) {
+    if (!nodes_.contains(owner)) continue;
+    if (contributions_[owner].can_be_offered()) queue_offer(sender, owner, /*is_urgent=*/true);
+    if (holds_contribution(owner)) continue;
+    urgent_receivers_[owner].insert(sender);
+    if (owner != mesh_.get_self()) events.missing_owners.push_back(owner);
+  }
+  schedule_sending();
+  return events;
+}
+
+bool Transfer::extend_contribution(const wire::ContributionPrefix& prefix,
+                                   const StoredSlice* stored, Events& events) {
+  const NodeIndex owner = prefix.owner();
+  Contribution& contribution = contributions_[owner];
+  if (contribution.is_complete()) return false;
+  if (stored != nullptr) {
+    if (prefix.held_count() != contribution.slices.size() + 1) return false;
+    contribution.slices.push_back(*stored);
+    held_bytes_ += stored->slice.size();
+    planner_.record_progress(prefix);
+  }
+  contribution.slice_count = prefix.slice_count();
+  contribution.mean_slice_size = prefix.mean_slice_size();
+  if (const auto entry = urgent_receivers_.find(owner); entry != urgent_receivers_.end()) {
+    for (const NodeIndex node : entry->second.to_vector())
+      queue_offer(node, owner, /*is_urgent=*/true);
+  }
+  if (contribution.is_complete()) {
+    --incomplete_count_;
+    urgent_receivers_.erase(owner);
+    events.completed_owners.push_back(owner);
+  }
+  return true;
+}
+
+void Transfer::push_slices(const wire::SliceRequest& range, NodeIndex sender) {
+  if (has_lost_nodes_) {
+    offer_to_receivers(range.owner());
+    return;
+  }
+  if (!tree_neighbours_) {
+    tree_neighbours_ = get_transfer_neighbours(mesh_.get_node_table(), nodes_, mesh_.get_self());
+  }
+  for (const NodeIndex node : *tree_neighbours_) {
+    if (node != sender) peers_[node].pushed_slices.push_back(range);
+  }
+}
+
+// After a death any node may be the only holder, so the gateways no longer restrict the offers.
+void Transfer::offer_to_receivers(NodeIndex owner) {
+  if (!graph_) {
+    graph_.emplace(mesh_.get_node_table(), nodes_ - mesh_.get_view().dead_nodes, mesh_.get_self());
+  }
+  for (const NodeIndex node :
+       has_lost_nodes_ ? graph_->get_neighbours() : graph_->get_receivers(owner)) {
+    queue_offer(node, owner, /*is_urgent=*/false);
+  }
+}
+
+void Transfer::queue_offer(NodeIndex receiver, NodeIndex owner, bool is_urgent) {
+  Peer& peer = peers_[receiver];
+  peer.has_urgent_offer |= is_urgent;
+  if (peer.offered_owners.empty() || peer.offered_owners.back() != owner) {
+    peer.offered_owners.push_back(owner);
+  }
+}
+
+TransferState Transfer::get_state() const {
+  if (is_limit_exceeded_) return TransferState::kLimitExceeded;
+  return incomplete_count_ == 0 ? TransferState::kComplete : TransferState::kIncomplete;
+}
+
+bool Transfer::holds_contribution(NodeIndex owner) const {
+  const auto entry = contributions_.find(owner);
+  return entry != contributions_.end() && entry->second.is_complete();
+}
+
+void Transfer::publish_contribution(NodeIndex owner) {
+  const auto entry = contributions_.find(owner);
+  if (entry == contributions_.end() || entry->second.slices.empty()) return;
+  store_.publish_blocks(owner, entry->second.slices.back().slice.version());
+}
+
+void Transfer::publish_contributions() {
+  for (const auto& [owner, contribution] : contributions_) publish_contribution(owner);
+}
+
+// The zero delay lets the answers to frames that arrive together leave together.
+void Transfer::schedule_sending() {
+  send_timer_.start_unless_pending(
+      Duration::zero(), [this] { send_frames(/*are_offers_due=*/incomplete_count_ == 0); });
+}
+
+void Transfer::send_frames(bool are_offers_due) {
+  PullPlanner::Updates updates;
+  if (get_state() == TransferState::kIncomplete) planner_.plan_requests(updates);
+  for (auto& [node, peer] : peers_) {
+    if (!peer.urgent_owners.empty())
+      updates[node].urgent_owners = std::exchange(peer.urgent_owners, {});
+    if (peer.offered_owners.empty()) continue;
+    if (peer.has_urgent_offer || (peer.needs_offers && are_offers_due) || updates.contains(node) ||
+        !peer.requested_slices.empty()) {
+      auto& offers = updates[node].offers;
+      for (const NodeIndex owner : std::exchange(peer.offered_owners, {})) {
+        offers.push_back(get_prefix(owner, contributions_.at(owner).slices.size()));
+      }
+      peer.needs_offers = peer.has_urgent_offer = false;
+    } else if (peer.needs_offers) {
+      offer_timer_.start_unless_pending(
+          std::min(kMaxOfferDelay, Duration(held_bytes_ / kHeldBytesPerOfferDelayUs)),
+          [this] { send_frames(/*are_offers_due=*/true); });
+    }
+  }
+  for (auto& [node, update] : updates) {
+    update.held_bytes = held_bytes_;
+    send_message(node, update);
+  }
+  for (auto& [node, peer] : peers_) {
+    send_chunks(node, std::exchange(peer.pushed_slices, {}), /*is_pushed=*/true);
+    send_chunks(node, std::exchange(peer.requested_slices, {}), /*is_pushed=*/false);
+  }
+  if (!planner_.has_pending_requests()) return;
+  stall_timer_.start_unless_pending(PullPlanner::kStallCheckInterval, [this] {
+    planner_.check_stalls();
+    schedule_sending();
+  });
+}
+
+// A chunk takes slices for as long as they are adjacent in the segment.
+void Transfer::send_chunks(NodeIndex receiver, std::span<const wire::SliceRequest> ranges,
+                           bool is_pushed) {
+  wire::TransferChunkT chunk;
+  size_t offset = 0;
+  size_t size = 0;
+  const auto flush_chunk = [&] {
+    chunk.is_pushed = is_pushed;
+    send_message(receiver, chunk, store_.get_bytes(offset, std::exchange(size, 0)));
+    chunk = {};
+  };
+  for (const wire::SliceRequest& range : ranges) {
+    const auto entry = contributions_.find(range.owner());
+    if (entry == contributions_.end()) continue;
+    const std::vector<StoredSlice>& slices = entry->second.slices;
+    if (entry->second.slice_count == 0) chunk.prefixes.push_back(get_prefix(range.owner(), 0));
+    for (size_t index = range.first(); index < std::min<size_t>(range.end(), slices.size());
+         ++index) {
+      const auto& [slice, segment_offset] = slices[index];
+      if (size > 0 && (segment_offset != offset + size || size + slice.size() > kMaxChunkBytes)) {
+        flush_chunk();
+      }
+      if (size == 0) offset = segment_offset;
+      size += slice.size();
+      chunk.slices.push_back(slice);
+      chunk.prefixes.push_back(get_prefix(range.owner(), index + 1));
+    }
+  }
+  if (!chunk.prefixes.empty()) flush_chunk();
+}
+
+template <typename Message>
+void Transfer::send_message(NodeIndex receiver, Message& message, Bytes payload) {
+  message.id = encode_fence_id(id_);
+  if (!std::exchange(peers_[receiver].knows_nodes, true)) message.nodes = nodes_.to_wire();
+  mesh_.send_frame(receiver, Channel::kBulk, make_frame(message, std::move(payload)));
+}
+
+wire::ContributionPrefix Transfer::get_prefix(NodeIndex owner, size_t held_count) const {
+  const Contribution& contribution = contributions_.at(owner);
+  return {owner, static_cast<uint32_t>(held_count), contribution.slice_count,
+          contribution.mean_slice_size};
+}
+
+}  // namespace banyan

@@ -1,0 +1,107 @@
+// One node's part in the transfer of one fence. A contribution is the sequence of slices that one
+// node, its owner, adds; the transfer is complete on a node that holds every contribution.
+//
+// Small contributions are pushed along the tree of transfer_tree.hpp, which takes the fewest links
+// and no round trip. The others are pulled along the links of transfer_graph.hpp:
+//
+//   holder -> neighbour  TransferUpdate.offers    the prefixes of contributions that it has gained
+//   neighbour -> holder  TransferUpdate.requests  the slices that its PullPlanner selects
+//   holder -> neighbour  TransferChunk            those slices, straight from the segment
+//
+// Offers accompany other frames, and travel alone only to a neighbour that has used up the earlier
+// ones. Nodes relay before their own ranks have entered. When a participant dies, the graph is
+// rebuilt without it and everything is offered again.
+#pragma once
+
+#include <functional>
+
+#include "core/mesh/mesh.hpp"
+#include "core/store/fence_id.hpp"
+#include "core/store/job_store.hpp"
+#include "core/store/pull_planner.hpp"
+#include "core/store/transfer_graph.hpp"
+
+namespace banyan {
+
+enum class TransferState : uint8_t { kIncomplete, kComplete, kLimitExceeded };
+
+// Whether a contribution of byte_count bytes to a transfer among node_count nodes is pushed.
+bool is_pushed_contribution(size_t byte_count, uint32_t node_count);
+
+class Transfer {
+ public:
+  // What a frame has changed.
+  struct Events {
+    std::vector<NodeIndex> completed_owners;
+    std::vector<NodeIndex> missing_owners;  // a peer needs them urgently
+  };
+
+  Transfer(Mesh& mesh, JobStore& store, const FenceId& id, IndexSet nodes);
+
+  void contribute_slices(std::span<const StoredSlice> slices);
+  void pull_contribution(NodeIndex owner, NodeIndex holder);
+  void set_background_paused(bool is_paused);
+  void handle_deaths(const IndexSet& newly_dead_nodes);
+  Events handle_chunk(NodeIndex sender, const wire::TransferChunkT& chunk, ByteSpan data);
+  Events handle_update(NodeIndex sender, const wire::TransferUpdateT& update);
+
+  TransferState get_state() const;
+  bool holds_contribution(NodeIndex owner) const;
+  void publish_contribution(NodeIndex owner);
+  void publish_contributions();
+
+ private:
+  struct Contribution {
+    std::vector<StoredSlice> slices;    // the prefix that this node holds
+    uint32_t slice_count = UINT32_MAX;  // until it is known
+    uint32_t mean_slice_size = 0;
+
+    bool is_complete() const { return slices.size() == slice_count; }
+    bool can_be_offered() const { return !slices.empty() || is_complete(); }
+  };
+  struct Peer {
+    bool knows_nodes = false;
+    bool needs_offers = true;
+    bool has_urgent_offer = false;
+    // All four are unsent.
+    std::vector<NodeIndex> offered_owners;
+    std::vector<NodeIndex> urgent_owners;
+    std::vector<wire::SliceRequest> pushed_slices;
+    std::vector<wire::SliceRequest> requested_slices;
+  };
+
+  // Extends a contribution to `prefix`, which is empty or ends with `stored`. Returns false if
+  // this node holds that prefix already.
+  bool extend_contribution(const wire::ContributionPrefix& prefix, const StoredSlice* stored,
+                           Events& events);
+  void push_slices(const wire::SliceRequest& range, NodeIndex sender);
+  void offer_to_receivers(NodeIndex owner);
+  void queue_offer(NodeIndex receiver, NodeIndex owner, bool is_urgent);
+
+  void schedule_sending();
+  void send_frames(bool are_offers_due);
+  void send_chunks(NodeIndex receiver, std::span<const wire::SliceRequest> ranges, bool is_pushed);
+  template <typename Message>
+  void send_message(NodeIndex receiver, Message& message, Bytes payload = {});
+  wire::ContributionPrefix get_prefix(NodeIndex owner, size_t held_count) const;
+
+  Mesh& mesh_;
+  JobStore& store_;
+  FenceId id_;
+  IndexSet nodes_;
+  uint32_t incomplete_count_;
+  uint64_t held_bytes_ = 0;
+  bool is_limit_exceeded_ = false;
+  bool has_lost_nodes_;
+  std::optional<std::vector<NodeIndex>> tree_neighbours_;  // both computed on first use
+  std::optional<TransferGraph> graph_;
+  std::unordered_map<NodeIndex, Contribution> contributions_;
+  std::map<NodeIndex, IndexSet> urgent_receivers_;  // by owner, of incomplete contributions
+  std::map<NodeIndex, Peer> peers_;
+  PullPlanner planner_;
+  Timer send_timer_;
+  Timer offer_timer_;
+  Timer stall_timer_;
+};
+
+}  // namespace banyan

@@ -48,11 +48,13 @@ void MeshSession::send_frame(Frame frame) {
 LinkId MeshSession::ensure_link() {
   if (link_ != 0 || backoff_timer_.is_pending()) return link_;
   link_ = carrier_.open_link(*this);
-  connect_timer_.start(kConnectTimeout, [this] {
-    carrier_.close_link(link_);
-    handle_link_closed(link_, CloseReason::kUnreachable);
-  });
+  connect_timer_.start(kConnectTimeout, [this] { abandon_link(); });
   return link_;
+}
+
+void MeshSession::abandon_link() {
+  carrier_.close_link(link_);
+  handle_link_closed(link_, CloseReason::kUnreachable);
 }
 
 void MeshSession::handle_link_connected() {
@@ -138,6 +140,11 @@ void MeshSession::handle_answer(MeshRoute route, const wire::MeshProbeAnswer& an
   if (answer.route_generation() != route_generation_) return;
   has_progress_ = true;
   const bool has_loss = acknowledged_count_ < answer.sent_count();
+  // The peer is running, and the overdue frames have still not arrived over the direct link.
+  if (has_loss && acknowledged_count_ < overdue_count_ && !route.is_direct() && route_ &&
+      route_->is_direct()) {
+    abandon_link();
+  }
   // The answer to an earlier probe says nothing about the frames that followed that probe.
   if (has_loss || (!route_ && answer.sent_count() == sent_count_)) {
     activate_route(is_link_connected_ ? MeshRoute{.link = link_} : route);
@@ -150,13 +157,22 @@ void MeshSession::probe_routes() {
     // On a direct link this gives the transport outstanding data, with which it detects a stall.
     send_probe(route_.value_or(MeshRoute{.link = link_}));
   } else if (needs_relay_) {
-    for (uint32_t count = 0; count < kRelaysPerRound; ++count) {
-      if (const auto relay = carrier_.select_relay(peer_, relay_cursor_)) {
-        send_probe({.relay = *relay});
-      }
-    }
+    probe_relays();
   }
   start_probe_timer();
+}
+
+void MeshSession::probe_relays() {
+  for (uint32_t count = 0; count < kRelaysPerRound; ++count) {
+    if (const auto relay = carrier_.select_relay(peer_, relay_cursor_)) {
+      send_probe({.relay = *relay});
+    }
+  }
+}
+
+void MeshSession::check_for_stall() {
+  overdue_count_ = std::exchange(checked_count_, acknowledged_count_ + retained_frames_.size());
+  if (acknowledged_count_ < overdue_count_) probe_relays();
 }
 
 void MeshSession::start_probe_timer() {

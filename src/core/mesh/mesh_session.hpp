@@ -54,6 +54,9 @@ class MeshSession {
   bool handle_unnumbered_frame(MeshRoute route, const Frame& frame);
   // Returns true if `frame` is the next one to deliver.
   bool accept_frame(MeshRoute route, const Frame& frame, uint64_t sequence);
+  // If a frame that was queued before the previous call is unacknowledged, probes through relays
+  // without waiting for the transport to fail the link.
+  void check_for_stall();
 
   void handle_link_connected();
   void handle_link_accepted(LinkId link);
@@ -63,12 +66,14 @@ class MeshSession {
   void handle_relay_lost(NodeIndex relay);
 
  private:
+  void abandon_link();
   void activate_route(MeshRoute route);
   void transmit_frames();
   void release_frames(uint64_t received_count);
   void send_probe(MeshRoute route);
   void handle_answer(MeshRoute route, const wire::MeshProbeAnswer& answer);
   void probe_routes();
+  void probe_relays();
   void start_probe_timer();
   void handle_probe_timeout();
   void send_acknowledgement();
@@ -88,6 +93,8 @@ class MeshSession {
   std::deque<Frame> retained_frames_;  // numbered from acknowledged_count_
   uint64_t acknowledged_count_ = 0;
   uint64_t sent_count_ = 0;
+  uint64_t checked_count_ = 0;  // frames queued before the last check_for_stall
+  uint64_t overdue_count_ = 0;  // and before the one that preceded it
   std::optional<MeshRoute> route_;
   uint64_t route_generation_ = 0;
   uint32_t relay_cursor_ = 0;

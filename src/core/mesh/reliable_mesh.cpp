@@ -4,6 +4,13 @@
 #include <numeric>
 
 namespace banyan {
+namespace {
+
+// Longer than a session's acknowledgement delay.
+constexpr Duration kStallCheckInterval = std::chrono::milliseconds(500);
+constexpr uint32_t kStallCheckCount = 7;
+
+}  // namespace
 
 ReliableMesh::ReliableMesh(Scheduler& scheduler, Transport& transport,
                            std::shared_ptr<const NodeTable> table, NodeIndex self)
@@ -46,6 +53,7 @@ void ReliableMesh::handle_view_change(const IndexSet& newly_dead_nodes) {
                                            .dead_nodes = get_view().dead_nodes.to_wire(),
                                            .bypassed_nodes = get_view().bypassed_nodes.to_wire()});
   if (newly_dead_nodes.empty()) return;
+  schedule_stall_check({}, kStallCheckCount);
   std::vector<LinkId> dead_links;
   for (const auto& [link, entry] : links_) {
     if (is_dead(entry.session->get_peer())) dead_links.push_back(link);
@@ -60,6 +68,15 @@ void ReliableMesh::handle_view_change(const IndexSet& newly_dead_nodes) {
   for (auto& [key, session] : sessions_) {
     for (const NodeIndex peer : dead_peers) session.handle_relay_lost(peer);
   }
+}
+
+void ReliableMesh::schedule_stall_check(Duration delay, uint32_t remaining_count) {
+  stall_check_timer_.start(delay, [this, remaining_count] {
+    for (auto& [key, session] : sessions_) {
+      if (session.get_channel() == Channel::kControl) session.check_for_stall();
+    }
+    if (remaining_count > 1) schedule_stall_check(kStallCheckInterval, remaining_count - 1);
+  });
 }
 
 void ReliableMesh::fence_link(LinkId link) {

@@ -3,6 +3,9 @@
 // A link starts with a hello, which must match the node table. A session carries the sender's view
 // ahead of the first frame sent under it. Any node relays frames for two others, over direct links
 // only. A dead node's sessions are dropped, and it is sent the view whenever it makes contact.
+//
+// A verdict can use most of the 10 s in which ranks must learn of a death. For 3 s after one,
+// control sessions therefore look for a relay after 0.5 s without an acknowledgement.
 #pragma once
 
 #include <map>
@@ -44,6 +47,7 @@ class ReliableMesh : public Mesh, private LinkHandler, private MeshSession::Carr
   bool is_peer(NodeIndex node) const;
   bool is_dead(NodeIndex node) const { return get_view().dead_nodes.contains(node); }
   void handle_view_change(const IndexSet& newly_dead_nodes);
+  void schedule_stall_check(Duration delay, uint32_t remaining_count);
   void fence_link(LinkId link);
   void handle_hello(LinkId link, const Frame& frame);
   void handle_relay(const Session& carrying_session, const wire::MeshRelay& relay,
@@ -67,6 +71,7 @@ class ReliableMesh : public Mesh, private LinkHandler, private MeshSession::Carr
   std::map<std::pair<NodeIndex, Channel>, Session> sessions_;
   std::map<LinkId, Link> links_;
   Frame view_frame_;
+  Timer stall_check_timer_{get_scheduler()};
   uint64_t resent_frame_count_ = 0;
   bool is_fenced_out_ = false;
 };

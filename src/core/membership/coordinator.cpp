@@ -48,7 +48,9 @@ IndexSet Coordinator::get_suspects() const {
 void Coordinator::start_round() {
   watcher_.set_unreached_nodes(unreached_nodes_);
   watcher_.start_round(watcher_.get_round() + 1, context_.get_time() + kLeaseDuration);
-  round_timer_.start(kHeartbeatInterval, [this] { start_round(); });
+  const bool is_fast = context_.get_time() < fast_rounds_end_time_;
+  round_timer_.start(is_fast ? kFastHeartbeatInterval : kHeartbeatInterval,
+                     [this] { start_round(); });
   if (bypass_policy_.is_restore_due()) schedule_evaluation();
 }
 
@@ -182,6 +184,12 @@ void Coordinator::update_view(const Survey& survey) {
   for (auto& [node, suspect] : suspects_) {
     suspect.remove_probers(newly_dead_nodes);
     if (!crashed_nodes.empty()) suspect.record_crash_view();
+  }
+  if (!newly_dead_nodes.empty()) {
+    const TimePoint now = context_.get_time();
+    if (std::exchange(fast_rounds_end_time_, now + kFastRoundsDuration) < now) {
+      round_timer_.start({}, [this] { start_round(); });
+    }
   }
   ++view.epoch;
   publish_view_(view);

@@ -59,6 +59,7 @@ class Coordinator {
   std::map<NodeIndex, Suspect> suspects_;
   std::map<NodeIndex, IndexSet> targets_by_prober_;
   EvaluationTime evaluation_time_;
+  TimePoint fast_rounds_end_time_;
   Timer round_timer_;
   Timer evaluation_timer_;
   Timer startup_timer_;

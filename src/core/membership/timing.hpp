@@ -9,6 +9,9 @@ using std::chrono::milliseconds;
 
 // Between two rounds of heartbeats. The idle cost is inversely proportional to it.
 inline constexpr Duration kHeartbeatInterval = milliseconds(1000);
+// After a verdict, rounds are faster, so that a further failure delays the news of it less.
+inline constexpr Duration kFastHeartbeatInterval = milliseconds(250);
+inline constexpr Duration kFastRoundsDuration = milliseconds(1000);
 // A node that leaves a heartbeat unanswered for this long is unresponsive.
 inline constexpr Duration kReportTimeout = milliseconds(500);
 // Changes of reachability are batched for this long at each level of the tree.

@@ -170,9 +170,11 @@ void MeshSession::probe_relays() {
   }
 }
 
-void MeshSession::check_for_stall() {
+void MeshSession::check_for_stall(std::optional<NodeIndex> known_relay) {
   overdue_count_ = std::exchange(checked_count_, acknowledged_count_ + retained_frames_.size());
-  if (acknowledged_count_ < overdue_count_) probe_relays();
+  if (acknowledged_count_ >= overdue_count_) return;
+  if (known_relay && known_relay != peer_) send_probe({.relay = *known_relay});
+  probe_relays();
 }
 
 void MeshSession::start_probe_timer() {

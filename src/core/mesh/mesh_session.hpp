@@ -55,8 +55,8 @@ class MeshSession {
   // Returns true if `frame` is the next one to deliver.
   bool accept_frame(MeshRoute route, const Frame& frame, uint64_t sequence);
   // If a frame that was queued before the previous call is unacknowledged, probes through relays
-  // without waiting for the transport to fail the link.
-  void check_for_stall();
+  // without waiting for the transport to fail the link. `known_relay` is always among them.
+  void check_for_stall(std::optional<NodeIndex> known_relay);
 
   void handle_link_connected();
   void handle_link_accepted(LinkId link);

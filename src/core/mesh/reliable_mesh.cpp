@@ -72,8 +72,9 @@ void ReliableMesh::handle_view_change(const IndexSet& newly_dead_nodes) {
 
 void ReliableMesh::schedule_stall_check(Duration delay, uint32_t remaining_count) {
   stall_check_timer_.start(delay, [this, remaining_count] {
+    const auto parent = is_root() ? std::nullopt : std::optional(get_control_parent());
     for (auto& [key, session] : sessions_) {
-      if (session.get_channel() == Channel::kControl) session.check_for_stall();
+      if (session.get_channel() == Channel::kControl) session.check_for_stall(parent);
     }
     if (remaining_count > 1) schedule_stall_check(kStallCheckInterval, remaining_count - 1);
   });

@@ -1,13 +1,12 @@
 #include "simulation/cluster/daemon_process.hpp"
 
 #include "core/launch/daemon_launch.hpp"
+#include "core/membership/timing.hpp"
 #include "simulation/cluster/rank_host.hpp"
 #include "support/heap_segment.hpp"
 
 namespace banyan::simulation {
 namespace {
-
-constexpr Duration kMinFreshLease = 3250ms;
 
 class SimulatedDaemon final : public DaemonProcess {
  public:
@@ -29,20 +28,24 @@ class SimulatedDaemon final : public DaemonProcess {
 
  private:
   void extend_lease(TimePoint deadline) {
-    lease_deadline_ = deadline;
     watchdog_timer_.start(deadline - process_.get_time(),
                           [this] { exit_process("its watchdog enforced the lease"); });
+  }
+
+  void defer_verdict(TimePoint time) {
+    earliest_verdict_time_ = time;
     main_loop_.unblock_thread();
   }
 
   void run_with_fresh_lease(const std::function<void()>& task) {
-    if (lease_deadline_ - process_.get_time() >= kMinFreshLease) return task();
+    if (process_.get_time() < earliest_verdict_time_) return task();
     context_.trace_event(TraceLevel::kRanks, "node {} blocks on its lease", self_);
     main_loop_.block_thread([this, task] { run_with_fresh_lease(task); });
   }
 
   void renew_launch_lease() {
     extend_lease(process_.get_time() + kFirstLease);
+    defer_verdict(process_.get_time() + membership::kVerdictDelay);
     launch_lease_timer_.start(1s, [this] { renew_launch_lease(); });
   }
 
@@ -55,7 +58,8 @@ class SimulatedDaemon final : public DaemonProcess {
     };
     Mesh& mesh = join_mesh(
         table, {.on_lease_extended = [this](TimePoint deadline) { extend_lease(deadline); },
-                .on_fenced_out = exit_after_flush});
+                .on_fenced_out = exit_after_flush,
+                .on_verdict_deferred = [this](TimePoint time) { defer_verdict(time); }});
     mesh.set_fenced_out_handler([this] { exit_process("the mesh reported its death"); });
     node_ = std::make_unique<Node>(
         mesh, Node::Ports{.create_segment = &test::create_heap_segment,
@@ -69,7 +73,7 @@ class SimulatedDaemon final : public DaemonProcess {
 
   const Workload& workload_;
   DaemonLaunch launch_;
-  TimePoint lease_deadline_;
+  TimePoint earliest_verdict_time_;
   Timer launch_lease_timer_{main_loop_};
   Timer watchdog_timer_{context_.get_scheduler()};
   std::unique_ptr<Node> node_;

@@ -18,6 +18,8 @@ constexpr Duration kProbeInterval = 1s;
 constexpr Duration kSlowProbeInterval = 3s;
 constexpr uint32_t kFastProbeRoundCount = 6;
 constexpr uint32_t kRelaysPerRound = 2;
+// A handshake that takes longer than any pause may have lost its reply.
+constexpr uint32_t kSilentRoundCountBeforeRelay = 4;
 
 // For a handshake that the transport neither completes nor fails. Longer than any pause.
 constexpr Duration kConnectTimeout = 10s;
@@ -156,7 +158,7 @@ void MeshSession::probe_routes() {
   if (route_ || is_link_connected_) {
     // On a direct link this gives the transport outstanding data, with which it detects a stall.
     send_probe(route_.value_or(MeshRoute{.link = link_}));
-  } else if (needs_relay_) {
+  } else if (needs_relay_ || silent_round_count_ >= kSilentRoundCountBeforeRelay) {
     probe_relays();
   }
   start_probe_timer();

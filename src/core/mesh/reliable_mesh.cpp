@@ -8,7 +8,7 @@ namespace {
 
 // Longer than a session's acknowledgement delay.
 constexpr Duration kStallCheckInterval = std::chrono::milliseconds(500);
-constexpr uint32_t kStallCheckCount = 7;
+constexpr uint32_t kStallCheckCount = 11;
 
 }  // namespace
 

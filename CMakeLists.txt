@@ -18,7 +18,7 @@ if(BANYAN_SANITIZERS)
   add_link_options(-fsanitize=${BANYAN_SANITIZERS})
 endif()
 
-# banyan must run on a node with nothing installed, so only libc is linked dynamically.
+# banyan must run on a node with nothing installed.
 set(OPENSSL_USE_STATIC_LIBS ON)
 find_package(OpenSSL 3 REQUIRED)
 find_package(Threads REQUIRED)

@@ -12,7 +12,12 @@ add_layer(cli banyan_spawn)
 
 add_executable(banyan main.cpp)
 target_link_libraries(banyan PRIVATE banyan_cli banyan_daemon)
-target_link_options(banyan PRIVATE -static-libstdc++ -static-libgcc)
+if(NOT BANYAN_SANITIZERS)
+  # Without a loader and relocations a node takes a third fewer page faults. Code that needs dlopen
+  # belongs in a helper executable. The linker warns about three functions: OpenSSL's calls of dlopen
+  # and gethostbyname are never reached, and HostResolver keeps getaddrinfo from loading modules.
+  target_link_options(banyan PRIVATE -static)
+endif()
 install(TARGETS banyan RUNTIME DESTINATION bin)
 
 add_subdirectory(client)

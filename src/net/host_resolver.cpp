@@ -1,12 +1,18 @@
 #include "net/host_resolver.hpp"
 
 #include <fmt/format.h>
+#include <nss.h>
+
+#include <mutex>
 
 #include "net/address.hpp"
 
 namespace banyan::net {
 
 void HostResolver::resolve_host(const std::string& host_name, uint16_t port, Callback callback) {
+  // A static executable cannot safely load the host's NSS modules. These two are part of libc.
+  static std::once_flag once;
+  std::call_once(once, ::__nss_configure_lookup, "hosts", "files dns");
   using Resolver = asio::ip::tcp::resolver;
   resolver_->async_resolve(
       host_name, std::to_string(port), Resolver::numeric_service,

@@ -20,6 +20,7 @@
 #include "os/process.hpp"
 #include "os/resources.hpp"
 #include "os/system_error.hpp"
+#include "os/temporary_path.hpp"
 
 namespace banyan::os {
 namespace {
@@ -136,6 +137,11 @@ void supervise_daemon(pid_t daemon_pid, int socket, const SharedDeadline& deadli
   }
 }
 
+void clean_up_node() {
+  kill_descendants();
+  remove_temporary_paths();
+}
+
 }  // namespace
 
 Watchdog Watchdog::start() {
@@ -159,6 +165,7 @@ Watchdog Watchdog::start() {
 
 Watchdog Watchdog::fork_daemon(FileDescriptor& starter_socket) {
   auto* deadline = create_shared_deadline();
+  share_temporary_paths();
   auto watchdog_pidfd = open_own_pidfd();
   auto [watchdog_end, daemon_end] = create_socket_pair();
   continue_on_activity(watchdog_end.get());
@@ -167,7 +174,7 @@ Watchdog Watchdog::fork_daemon(FileDescriptor& starter_socket) {
     daemon_end.reset();
     ::prctl(PR_SET_NAME, "banyan-watchdog");
     supervise_daemon(pid, watchdog_end.get(), *deadline);
-    kill_descendants();
+    clean_up_node();
     ::_exit(EXIT_SUCCESS);
   }
   continue_on_activity(daemon_end.get());
@@ -182,7 +189,7 @@ Watchdog::Watchdog(FileDescriptor starter_socket, FileDescriptor watchdog_socket
       watchdog_pidfd_(std::move(watchdog_pidfd)),
       deadline_(deadline) {}
 
-Watchdog::~Watchdog() { kill_descendants(); }
+Watchdog::~Watchdog() { clean_up_node(); }
 
 void Watchdog::release_starter(int exit_status, std::string_view message) {
   if (!starter_socket_) return;
@@ -208,7 +215,7 @@ FileDescriptor Watchdog::open_death_descriptor() const {
 }
 
 void Watchdog::exit_daemon(int exit_status) {
-  kill_descendants();
+  clean_up_node();
   ::_exit(exit_status);
 }
 

@@ -6,7 +6,8 @@
 //    `- daemon  kills its descendants on its own way out too, in case the watchdog is dead.
 //
 // The watchdog's and the daemon's stdin, stdout and stderr are /dev/null. If one of the two is
-// stopped, the kernel continues it when the other exits, so that it can clean up.
+// stopped, the kernel continues it when the other exits, so that it can clean up. Both remove
+// the files of every TemporaryPath once the descendants are gone.
 #pragma once
 
 #include <atomic>

@@ -1,0 +1,34 @@
+// Files that must not outlive a job, even if the daemon is killed. Their paths are listed in memory
+// that the daemon shares with its watchdog.
+#pragma once
+
+#include <cstddef>
+#include <string>
+
+namespace banyan::os {
+
+// Owns the file or directory tree at a path, whether or not it exists yet. For one thread only.
+class TemporaryPath {
+ public:
+  // Throws std::system_error if `path` is too long or the list is full.
+  explicit TemporaryPath(const std::string& path);
+  TemporaryPath(const TemporaryPath&) = delete;
+  TemporaryPath& operator=(const TemporaryPath&) = delete;
+  // Calls remove_files.
+  ~TemporaryPath();
+
+  // Follows no symbolic link, and ignores errors.
+  void remove_files() const;
+
+ private:
+  size_t slot_index_ = 0;
+};
+
+// Makes the caller and the processes that it forks from now on use one list. Throws
+// std::system_error.
+void share_temporary_paths();
+
+// Removes the files of every listed TemporaryPath, for an owner that runs no destructor.
+void remove_temporary_paths();
+
+}  // namespace banyan::os

@@ -112,13 +112,18 @@ void JobRunner::report_slow_launch(Run& run, const wire::LaunchTimedOutT& /*anno
 void JobRunner::add_dead_ranks(Run& run, const wire::RanksDiedT& announcement) {
   job_table_.add_dead_ranks(run.job.id, IndexSet::from_wire(announcement.ranks));
   if (run.job.spec.failure_policy != wire::FailurePolicy::Auto) return;
-  run.unaware_rank_timer.start_unless_pending(kUnawareRankTimeout, [this, &run] {
-    const IndexSet unaware_ranks =
-        run.job.local_ranks - run.exited_ranks - run.ranks_receiving_deaths;
-    if (unaware_ranks.empty()) return;
-    request_abort(run, kLaunchFailureStatus,
-                  fmt::format("ranks {} cannot be told of a death", unaware_ranks.to_string()));
-  });
+  // A rank that has not initialized any library may still call banyan_init.
+  if (abort_unaware_ranks(run, run.initialized_ranks)) return;
+  run.unaware_rank_timer.start_unless_pending(
+      kUnawareRankTimeout, [this, &run] { abort_unaware_ranks(run, run.job.local_ranks); });
+}
+
+bool JobRunner::abort_unaware_ranks(Run& run, const IndexSet& ranks) {
+  const IndexSet unaware_ranks = ranks - run.exited_ranks - run.ranks_receiving_deaths;
+  if (unaware_ranks.empty()) return false;
+  request_abort(run, kLaunchFailureStatus,
+                fmt::format("ranks {} cannot be told of a death", unaware_ranks.to_string()));
+  return true;
 }
 
 void JobRunner::end_job(Run& run, const wire::EndJobT& announcement) {
@@ -139,12 +144,15 @@ void JobRunner::remove_job(Run& /*run*/, const wire::RemoveJobT& announcement) {
 void JobRunner::on_rank_initialized(JobId job_id, Rank rank, bool receives_deaths) {
   Run* run = find_run(job_id);
   if (run == nullptr) return;
+  if (run->initialized_ranks.contains(rank)) run->extra_sessions.insert(rank);
   run->initialized_ranks.insert(rank);
   if (receives_deaths) run->ranks_receiving_deaths.insert(rank);
 }
 
 void JobRunner::on_rank_finalized(JobId job_id, Rank rank) {
-  if (runs_.contains(job_id)) job_table_.end_local_rank(job_id, rank, /*is_dead=*/false);
+  Run* run = find_run(job_id);
+  if (run == nullptr || run->extra_sessions.extract(rank)) return;
+  job_table_.end_local_rank(job_id, rank, /*is_dead=*/false);
 }
 
 void JobRunner::on_rank_aborted(JobId job_id, Rank rank, int exit_code,
@@ -200,6 +208,10 @@ void JobRunner::report_failures(Run& run) {
   run.last_event_sequence = tree_.reporter.send_report(make_frame(*run.unreported_failures));
   run.unreported_failures.reset();
   run.report_timer.start(kFailureReportInterval, [this, &run] { report_failures(run); });
+}
+
+void JobRunner::abort_job(JobId job_id, int exit_status, std::string reason) {
+  if (Run* run = find_run(job_id)) request_abort(*run, exit_status, std::move(reason));
 }
 
 void JobRunner::request_abort(Run& run, int exit_status, std::string reason) {

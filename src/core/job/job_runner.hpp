@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "core/job/job_protocol.hpp"
 #include "core/job/rank_host.hpp"
@@ -16,6 +17,8 @@ class JobRunner : public RankEvents {
   // Must be called before the first frame is delivered.
   void set_rank_host(RankHost& host) { host_ = &host; }
   void poll_ranks(JobId job_id) { host_->poll_ranks(job_id); }
+  // Ends the job whatever its failure policy. The root adds the host to `reason`.
+  void abort_job(JobId job_id, int exit_status, std::string reason);
 
   void on_rank_initialized(JobId job_id, Rank rank, bool receives_deaths) override;
   void on_rank_finalized(JobId job_id, Rank rank) override;
@@ -34,6 +37,8 @@ class JobRunner : public RankEvents {
     const Job& job;
     Phase phase = Phase::kPreparing;
     IndexSet initialized_ranks;
+    // A rank that uses several libraries, such as MPI and libbanyan, ends when the last finalizes.
+    std::multiset<Rank> extra_sessions;
     IndexSet ranks_receiving_deaths;
     IndexSet exited_ranks;
     std::optional<wire::RanksFailedT> unreported_failures;
@@ -52,6 +57,8 @@ class JobRunner : public RankEvents {
   void signal_job(Run& run, const wire::SignalJobT& announcement);
   void report_slow_launch(Run& run, const wire::LaunchTimedOutT& announcement);
   void add_dead_ranks(Run& run, const wire::RanksDiedT& announcement);
+  // Returns false if all of `ranks` have exited or can be told of a death.
+  bool abort_unaware_ranks(Run& run, const IndexSet& ranks);
   void end_job(Run& run, const wire::EndJobT& announcement);
   void remove_job(Run& run, const wire::RemoveJobT& announcement);
   void finish_launch_step(Run& run, const std::optional<LaunchError>& error, Frame vote);

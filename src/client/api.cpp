@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "client/library.hpp"
+#include "core/fence/collective_call.hpp"
 #include "wire/rank_protocol.hpp"
 
 namespace {
@@ -18,10 +19,18 @@ using banyan::Status;
 using banyan::client::Deadline;
 using banyan::client::library;
 using banyan::client::Session;
+using banyan::wire::CollectiveCall;
+using banyan::wire::CollectiveKind;
+using banyan::wire::Datatype;
+using banyan::wire::Operation;
 
 static_assert(BANYAN_MAX_KEY_SIZE == banyan::kMaxKeySize);
 static_assert(BANYAN_MAX_VALUE_SIZE == banyan::kMaxValueSize);
 static_assert(BANYAN_MAX_MESSAGE_SIZE == banyan::kMaxMessageSize);
+static_assert(BANYAN_MAX_BROADCAST_SIZE == banyan::kMaxBroadcastSize);
+static_assert(BANYAN_MAX_ALLREDUCE_COUNT == banyan::kMaxAllreduceCount);
+static_assert(BANYAN_DOUBLE == static_cast<int>(Datatype::Double));
+static_assert(BANYAN_BITWISE_AND == static_cast<int>(Operation::BitwiseAnd));
 static_assert(BANYAN_ERR_LIMIT_EXCEEDED == static_cast<int>(Status::kLimitExceeded));
 
 template <typename Operation>
@@ -60,6 +69,26 @@ void export_rank_set(const IndexSet& ranks, banyan_rank_set_t* set) {
   for (const IndexRange range : ranks.get_ranges()) {
     set->ranges[set->range_count++] = {range.first, range.size()};
   }
+}
+
+// An argument that is out of range stays so.
+template <typename Integer>
+Integer saturate_to(uint64_t value) {
+  return static_cast<Integer>(std::min<uint64_t>(value, std::numeric_limits<Integer>::max()));
+}
+
+banyan_status_t run_collective(const banyan_rank_set_t* participants, const CollectiveCall& call,
+                               const void* input, void* output, banyan_rank_set_t* lost_ranks) {
+  IndexSet lost;
+  const banyan_status_t status = call_session([&](Session& session) {
+    const auto ranks = import_rank_set(participants);
+    if (!ranks || (call.count() > 0 && (input == nullptr || output == nullptr))) {
+      return Status::kInvalidArgument;
+    }
+    return session.run_collective(*ranks, call, input, output, lost);
+  });
+  export_rank_set(lost, lost_ranks);
+  return status;
 }
 
 // Out of line, to keep banyan_get small.
@@ -151,12 +180,50 @@ banyan_status_t banyan_get(banyan_rank_t rank, const char* key, const void** val
 }
 
 banyan_status_t banyan_fence(const banyan_rank_set_t* participants, banyan_rank_set_t* lost_ranks) {
+  return run_collective(participants, CollectiveCall{}, nullptr, nullptr, lost_ranks);
+}
+
+banyan_status_t banyan_ifence(const banyan_rank_set_t* participants, banyan_request_t* request) {
+  if (request != nullptr) *request = 0;
+  return call_session([&](Session& session) {
+    const auto ranks = import_rank_set(participants);
+    if (!ranks || request == nullptr) return Status::kInvalidArgument;
+    return session.start_fence(*ranks, *request);
+  });
+}
+
+banyan_status_t banyan_wait_fence(banyan_request_t request, int timeout_ms,
+                                  banyan_rank_set_t* lost_ranks) {
   IndexSet lost;
   const banyan_status_t status = call_session([&](Session& session) {
-    const auto ranks = import_rank_set(participants);
-    return ranks ? session.run_fence(*ranks, lost) : Status::kInvalidArgument;
+    return session.wait_for_fence(request, Deadline(timeout_ms), lost);
   });
   export_rank_set(lost, lost_ranks);
+  return status;
+}
+
+banyan_status_t banyan_broadcast(const banyan_rank_set_t* participants, banyan_rank_t root,
+                                 void* data, size_t size, banyan_rank_set_t* lost_ranks) {
+  const CollectiveCall call(root, saturate_to<uint32_t>(size), CollectiveKind::Broadcast, {}, {});
+  return run_collective(participants, call, data, data, lost_ranks);
+}
+
+banyan_status_t banyan_allreduce(const banyan_rank_set_t* participants, const void* input,
+                                 void* output, size_t count, banyan_datatype_t datatype,
+                                 banyan_operation_t operation, banyan_rank_set_t* lost_ranks) {
+  const CollectiveCall call(0, saturate_to<uint32_t>(count), CollectiveKind::Allreduce,
+                            Datatype{saturate_to<uint8_t>(datatype)},
+                            Operation{saturate_to<uint8_t>(operation)});
+  return run_collective(participants, call, input, output, lost_ranks);
+}
+
+banyan_status_t banyan_shrink(const banyan_rank_set_t* participants, banyan_rank_set_t* survivors) {
+  std::optional<IndexSet> ranks;
+  const banyan_status_t status = call_session([&](Session& session) {
+    ranks = import_rank_set(participants);
+    return ranks && survivors != nullptr ? session.shrink_set(*ranks) : Status::kInvalidArgument;
+  });
+  export_rank_set(status == BANYAN_OK && ranks ? *ranks : IndexSet(), survivors);
   return status;
 }
 

@@ -1,5 +1,6 @@
 #include "client/session.hpp"
 
+#include "core/fence/collective_call.hpp"
 #include "wire/rank_protocol.hpp"
 #include "wire/struct_span.hpp"
 
@@ -10,6 +11,10 @@ namespace {
 constexpr size_t kPutBatchBytes = size_t{64} << 10;
 // How long a receive may exceed its timeout for a result that is already in transit.
 constexpr int kImminentReceiveTimeoutMs = 1000;
+// Set in the requests of non-blocking fences, and in no request of a send.
+constexpr uint64_t kFenceRequestBit = uint64_t{1} << 63;
+
+bool is_fence_request(uint64_t request) { return (request & kFenceRequestBit) != 0; }
 
 }  // namespace
 
@@ -70,17 +75,75 @@ Status Session::synchronize_puts() {
   return wait_for_completion(request_id).status;
 }
 
-Status Session::run_fence(const IndexSet& participants, IndexSet& lost_ranks) {
+Status Session::queue_fence(uint64_t request_id, const IndexSet& participants,
+                            const wire::CollectiveCall& call, const void* input) {
   if (!participants.contains(rank_)) return Status::kInvalidArgument;
+  if (const Status status = validate_call(call, participants); status != Status::kOk) return status;
   if (!connection_.is_connected()) return Status::kDisconnected;
   if (pending_requests_.size() >= kMaxPendingRequestCount) return Status::kLimitExceeded;
-  const uint64_t request_id = ++last_request_id_;
   auto& builder = connection_.get_builder();
-  connection_.queue_request(wire::rank::CreateFence(
-      builder, request_id, builder.CreateVectorOfStructs(participants.to_wire())));
+  connection_.queue_request(
+      wire::rank::CreateFence(builder, request_id,
+                              builder.CreateVectorOfStructs(participants.to_wire()), &call,
+                              is_fence_request(request_id)),
+      {static_cast<const uint8_t*>(input), get_input_size(call, rank_)});
+  return Status::kOk;
+}
+
+Status Session::run_collective(const IndexSet& participants, const wire::CollectiveCall& call,
+                               const void* input, void* output, IndexSet& lost_ranks) {
+  const uint64_t request_id = ++last_request_id_;
+  const Status status = queue_fence(request_id, participants, call, input);
+  if (status != Status::kOk) return status;
   Completion completion = wait_for_completion(request_id);
   lost_ranks = std::move(completion.lost_ranks);
-  return completion.status;
+  if (completion.status != Status::kOk) return completion.status;
+  if (completion.result.size() != get_result_size(call)) {
+    connection_.disconnect();
+    return Status::kDisconnected;
+  }
+  std::ranges::copy(completion.result, static_cast<uint8_t*>(output));
+  return Status::kOk;
+}
+
+Status Session::start_fence(const IndexSet& participants, banyan_request_t& request) {
+  const uint64_t request_id = ++last_request_id_ | kFenceRequestBit;
+  Status status = queue_fence(request_id, participants, {}, nullptr);
+  if (status != Status::kOk) return status;
+  pending_requests_.try_emplace(request_id);
+  status = connection_.flush_requests();
+  if (status == Status::kOk) request = request_id;
+  return status;
+}
+
+Status Session::wait_for_fence(banyan_request_t request, Deadline deadline, IndexSet& lost_ranks) {
+  if (!is_fence_request(request)) return Status::kInvalidArgument;
+  // Another thread may take the outcome meanwhile.
+  const auto is_done = [&] {
+    const auto entry = pending_requests_.find(request);
+    return entry == pending_requests_.end() || entry->second.has_value();
+  };
+  const Status status = connection_.wait_until(is_done, deadline);
+  if (status != Status::kOk) return status;
+  const auto entry = pending_requests_.extract(request);
+  if (!entry) return Status::kInvalidArgument;
+  --unreported_fence_count_;
+  lost_ranks = std::move(entry.mapped()->lost_ranks);
+  return entry.mapped()->status;
+}
+
+// Survivors may pass through different sets, if they had entered different numbers of failed
+// fences. They still meet: a set with a lost rank fails without waiting, and no live rank is
+// removed.
+Status Session::shrink_set(IndexSet& ranks) {
+  const wire::CollectiveCall call(0, 0, wire::CollectiveKind::Shrink, {}, {});
+  Status status = Status::kRanksLost;
+  while (status == Status::kRanksLost) {
+    IndexSet lost_ranks;
+    status = run_collective(ranks, call, nullptr, nullptr, lost_ranks);
+    ranks = ranks - lost_ranks;
+  }
+  return status;
 }
 
 Session::Completion Session::wait_for_completion(uint64_t request_id) {
@@ -103,7 +166,9 @@ Status Session::send_message(Rank destination, uint32_t tag, ByteSpan data,
 }
 
 Status Session::wait_for_request(banyan_request_t request, Deadline deadline) {
-  return sender_.wait_for_request(request, deadline);
+  IndexSet lost_ranks;
+  return is_fence_request(request) ? wait_for_fence(request, deadline, lost_ranks)
+                                   : sender_.wait_for_request(request, deadline);
 }
 
 Status Session::flush_messages(Deadline deadline, IndexSet& failed_destinations) {
@@ -167,13 +232,18 @@ void Session::handle_welcome(const wire::rank::Welcome& welcome) {
   sender_.set_window({welcome.total_window_cost(), welcome.destination_window_cost()});
 }
 
+void Session::handle_completion(const wire::rank::Completion& completion) {
+  const auto request = pending_requests_.find(completion.request_id());
+  if (request == pending_requests_.end() || request->second) return;
+  const ByteSpan result = flatbuffers::make_span(completion.result());
+  request->second = {static_cast<Status>(completion.status()),
+                     IndexSet::from_wire(as_span(*completion.lost_ranks())),
+                     {result.begin(), result.end()}};
+  if (is_fence_request(request->first)) ++unreported_fence_count_;
+}
+
 void Session::handle_replies(const wire::rank::Replies& replies) {
-  for (const auto* completion : *replies.completions()) {
-    const auto request = pending_requests_.find(completion->request_id());
-    if (request == pending_requests_.end()) continue;
-    request->second = {static_cast<Status>(completion->status()),
-                       IndexSet::from_wire(as_span(*completion->lost_ranks()))};
-  }
+  for (const auto* completion : *replies.completions()) handle_completion(*completion);
   for (const auto* progress : *replies.send_progress()) sender_.handle_progress(*progress);
   for (const Rank source : *replies.ended_sources()) receiver_.handle_source_end(source);
 }
@@ -184,12 +254,15 @@ void Session::handle_events(const wire::rank::Events& events, ByteSpan payload) 
     dead_ranks_ = IndexSet::from_wire(as_span(*dead_set->ranks()));
   }
   for (const auto* progress : *events.send_progress()) sender_.handle_progress(*progress);
+  if (events.completions() != nullptr) {
+    for (const auto* completion : *events.completions()) handle_completion(*completion);
+  }
   receiver_.handle_fragments(events, payload);
 }
 
 bool Session::has_events() const {
   return receiver_.has_message(BANYAN_ANY_RANK) || sender_.has_unreported_outcome() ||
-         epoch_ > read_epoch_;
+         unreported_fence_count_ > 0 || epoch_ > read_epoch_;
 }
 
 }  // namespace banyan::client

@@ -30,7 +30,13 @@ class Session {
   Status put_value(std::string_view key, ByteSpan value);
   // Waits until the daemon has stored every earlier put.
   Status synchronize_puts();
-  Status run_fence(const IndexSet& participants, IndexSet& lost_ranks);
+  // `input` has get_input_size bytes and `output` get_result_size bytes.
+  Status run_collective(const IndexSet& participants, const wire::CollectiveCall& call,
+                        const void* input, void* output, IndexSet& lost_ranks);
+  Status start_fence(const IndexSet& participants, banyan_request_t& request);
+  Status wait_for_fence(banyan_request_t request, Deadline deadline, IndexSet& lost_ranks);
+  // Removes the lost ranks from `ranks`.
+  Status shrink_set(IndexSet& ranks);
 
   Status send_message(Rank destination, uint32_t tag, ByteSpan data, banyan_request_t* request);
   Status wait_for_request(banyan_request_t request, Deadline deadline);
@@ -50,9 +56,13 @@ class Session {
   struct Completion {
     Status status;
     IndexSet lost_ranks;
+    std::vector<uint8_t> result;
   };
 
+  Status queue_fence(uint64_t request_id, const IndexSet& participants,
+                     const wire::CollectiveCall& call, const void* input);
   Completion wait_for_completion(uint64_t request_id);
+  void handle_completion(const wire::rank::Completion& completion);
   bool is_receive_imminent(Rank source) const;
 
   Connection connection_;
@@ -64,6 +74,7 @@ class Session {
   uint64_t stored_put_count_ = 0;
   uint64_t last_request_id_ = 0;
   std::map<uint64_t, std::optional<Completion>> pending_requests_;
+  size_t unreported_fence_count_ = 0;  // completed non-blocking fences in pending_requests_
   IndexSet dead_ranks_;
   uint64_t epoch_ = 0;
   uint64_t read_epoch_ = 0;      // the last one that the application has been given

@@ -108,18 +108,14 @@ void RankSession::handle_request(const wire::rank::Put& request, ByteSpan payloa
 }
 
 void RankSession::handle_request(const wire::rank::Synchronize& request, ByteSpan /*payload*/) {
-  complete_request(request.request_id(), Status::kOk, {});
+  make_completion(request.request_id())(Status::kOk, {}, {});
 }
 
-void RankSession::handle_request(const wire::rank::Fence& request, ByteSpan /*payload*/) {
-  context_.node.fence.enter_fence(job_.id, rank_,
-                                  IndexSet::from_wire(as_span(*request.participants())),
-                                  [weak_self = weak_from_this(), request_id = request.request_id()](
-                                      Status status, const IndexSet& lost_ranks) {
-                                    if (const auto self = weak_self.lock()) {
-                                      self->complete_request(request_id, status, lost_ranks);
-                                    }
-                                  });
+void RankSession::handle_request(const wire::rank::Fence& request, ByteSpan payload) {
+  context_.node.fence.enter_collective(
+      job_.id, rank_, IndexSet::from_wire(as_span(*request.participants())),
+      request.call() != nullptr ? *request.call() : wire::CollectiveCall{}, payload,
+      make_completion(request.request_id(), request.is_nonblocking()));
 }
 
 void RankSession::handle_request(const wire::rank::Send& request, ByteSpan payload) {
@@ -175,9 +171,18 @@ void RankSession::on_send_outcome(const SendOutcome& outcome) {
   schedule_flush();
 }
 
-void RankSession::complete_request(uint64_t request_id, Status status, const IndexSet& lost_ranks) {
-  outbox_.add_completion(request_id, status, lost_ranks);
-  schedule_flush();
+CollectiveCompletion RankSession::make_completion(uint64_t request_id, bool is_event) {
+  return [weak_self = weak_from_this(), request_id, is_event](
+             Status status, const IndexSet& lost_ranks, ByteSpan result) {
+    const auto self = weak_self.lock();
+    if (!self) return;
+    self->outbox_.add_completion({.request_id = request_id,
+                                  .status = static_cast<uint8_t>(status),
+                                  .lost_ranks = lost_ranks.to_wire(),
+                                  .result = {result.begin(), result.end()}},
+                                 is_event);
+    self->schedule_flush();
+  };
 }
 
 void RankSession::schedule_flush() {

@@ -8,6 +8,7 @@
 #include <asio/io_context.hpp>
 #include <memory>
 
+#include "core/fence/entry_queue.hpp"
 #include "core/messaging/message_listener.hpp"
 #include "daemon/rank_front_end.hpp"
 #include "daemon/rank_session_outbox.hpp"
@@ -62,7 +63,8 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
 
   bool is_open() const { return session_stream_.has_value(); }
   bool is_valid_rank(Rank rank) const { return rank < job_.map.get_rank_count(); }
-  void complete_request(uint64_t request_id, Status status, const IndexSet& lost_ranks);
+  // The result may be called after the session has been destroyed.
+  CollectiveCompletion make_completion(uint64_t request_id, bool is_event = false);
   void flush_outbox();
 
   Context& context_;

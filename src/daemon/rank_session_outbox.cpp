@@ -1,6 +1,20 @@
 #include "daemon/rank_session_outbox.hpp"
 
 namespace banyan {
+namespace {
+
+std::vector<flatbuffers::Offset<wire::rank::Completion>> take_completions(
+    flatbuffers::FlatBufferBuilder& builder, std::vector<wire::rank::CompletionT>& completions) {
+  std::vector<flatbuffers::Offset<wire::rank::Completion>> offsets;
+  for (const auto& completion : std::exchange(completions, {})) {
+    offsets.push_back(wire::rank::CreateCompletionDirect(
+        builder, completion.request_id, completion.status, &completion.lost_ranks,
+        completion.result.empty() ? nullptr : &completion.result));
+  }
+  return offsets;
+}
+
+}  // namespace
 
 void RankSessionOutbox::record_send(Rank rank, bool is_tracked) {
   Destination& destination = destinations_[rank];
@@ -44,13 +58,10 @@ void RankSessionOutbox::add_ended_source(Rank source) {
   reply_bytes_ += sizeof source;
 }
 
-void RankSessionOutbox::add_completion(uint64_t request_id, Status status,
-                                       const IndexSet& lost_ranks) {
-  auto& completion = completions_.emplace_back();
-  completion.request_id = request_id;
-  completion.status = static_cast<uint8_t>(status);
-  completion.lost_ranks = lost_ranks.to_wire();
-  reply_bytes_ += sizeof completion + std::span(completion.lost_ranks).size_bytes();
+void RankSessionOutbox::add_completion(wire::rank::CompletionT completion, bool is_event) {
+  (is_event ? event_bytes_ : reply_bytes_) +=
+      sizeof completion + std::span(completion.lost_ranks).size_bytes() + completion.result.size();
+  (is_event ? event_completions_ : reply_completions_).push_back(std::move(completion));
 }
 
 std::vector<wire::rank::SendProgress> RankSessionOutbox::take_progress(bool has_outcome) {
@@ -73,24 +84,23 @@ std::optional<Frame> RankSessionOutbox::take_events(flatbuffers::FlatBufferBuild
   if (std::exchange(sent_epoch_, job.dead_ranks_epoch) != job.dead_ranks_epoch) {
     const auto ranks = job.dead_ranks.to_wire();
     dead_set = wire::rank::CreateDeadSetDirect(builder, sent_epoch_, &ranks);
-  } else if (progress.empty() && fragments_.empty()) {
+  } else if (progress.empty() && fragments_.empty() && event_completions_.empty()) {
     return std::nullopt;
   }
   const auto fragments = std::exchange(fragments_, {});
+  const auto completions = take_completions(builder, event_completions_);
   event_bytes_ = 0;
   ++event_frame_count_;
-  return make_frame(builder, CreateEventsDirect(builder, dead_set, &progress, &fragments),
+  return make_frame(builder,
+                    CreateEventsDirect(builder, dead_set, &progress, &fragments,
+                                       completions.empty() ? nullptr : &completions),
                     Bytes::move_from(std::exchange(fragment_data_, {})));
 }
 
 std::optional<Frame> RankSessionOutbox::take_replies(flatbuffers::FlatBufferBuilder& builder) {
   const auto progress = take_progress(/*has_outcome=*/false);
   if (std::exchange(reply_bytes_, 0) == 0 && progress.empty()) return std::nullopt;
-  std::vector<flatbuffers::Offset<wire::rank::Completion>> completions;
-  for (const auto& completion : std::exchange(completions_, {})) {
-    completions.push_back(wire::rank::CreateCompletionDirect(
-        builder, completion.request_id, completion.status, &completion.lost_ranks));
-  }
+  const auto completions = take_completions(builder, reply_completions_);
   const auto ended_sources = std::exchange(ended_sources_, {});
   return make_frame(builder, CreateRepliesDirect(builder, event_frame_count_, &completions,
                                                  &progress, &ended_sources));

@@ -22,7 +22,8 @@ class RankSessionOutbox {
   void add_send_outcome(const SendOutcome& outcome);
   void add_fragment(const FragmentHeader& header, ByteSpan data);
   void add_ended_source(Rank source);
-  void add_completion(uint64_t request_id, Status status, const IndexSet& lost_ranks);
+  // is_event: the completion makes the event descriptor readable.
+  void add_completion(wire::rank::CompletionT completion, bool is_event);
 
   bool has_send_progress() const { return !changed_destinations_.empty(); }
   // The approximate size of what does not coalesce.
@@ -54,7 +55,8 @@ class RankSessionOutbox {
   std::vector<wire::rank::Fragment> fragments_;
   std::vector<uint8_t> fragment_data_;
   std::vector<Rank> ended_sources_;
-  std::vector<wire::rank::CompletionT> completions_;
+  std::vector<wire::rank::CompletionT> event_completions_;
+  std::vector<wire::rank::CompletionT> reply_completions_;
   size_t event_bytes_ = 0;
   size_t reply_bytes_ = 0;
   uint64_t sent_epoch_ = 0;

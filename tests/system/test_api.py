@@ -32,6 +32,11 @@ def assert_ranks_passed(result, rank_count, exit_status=0):
         "keys_and_values_at_the_limits",
         "fence_sets_are_normalized",
         "threads_fence_concurrently",
+        "nonblocking_fence_matches_blocking_fence",
+        "pending_fences_are_limited",
+        "broadcast_from_every_root",
+        "allreduce_combines_arrays",
+        "invalid_collectives_are_refused",
         "messages_arrive_in_order",
         "small_messages_from_any_rank",
         "largest_messages_are_exchanged",
@@ -44,6 +49,7 @@ def assert_ranks_passed(result, rank_count, exit_status=0):
         "finalize_reports_failed_sends",
         "event_descriptor_follows_messages",
         "event_descriptor_follows_outcomes",
+        "event_descriptor_follows_fences",
         "event_descriptor_is_exact_beside_another_thread",
     ],
 )
@@ -55,6 +61,8 @@ def test_scenario_without_death(banyan, scenario):
     "scenario",
     [
         "death_fails_fence",
+        "death_fails_only_fences_that_include_it",
+        "shrink_excludes_ranks_lost_during_the_call",
         "death_fails_send",
         "death_wakes_blocked_send",
         "delivered_messages_survive_their_source",

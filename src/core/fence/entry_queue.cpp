@@ -14,9 +14,15 @@ std::optional<EntryQueue::Outcome> EntryQueue::enter_failed_fence(Rank rank) {
   return failure->second;
 }
 
-void EntryQueue::add_entry(Entry entry) {
+void EntryQueue::add_entry(Entry entry, const CollectiveState& contribution) {
   const uint64_t index = next_indexes_.at(entry.rank)++;
-  entries_[index].push_back(std::move(entry));
+  EnteredFence& fence = fences_[index];
+  if (fence.entries.empty()) {
+    fence.contribution = contribution;
+  } else {
+    merge_contributions(fence.contribution, contribution);
+  }
+  fence.entries.push_back(std::move(entry));
 }
 
 std::vector<EntryQueue::Entry> EntryQueue::apply_outcome(const Outcome& outcome) {
@@ -28,8 +34,8 @@ std::vector<EntryQueue::Entry> EntryQueue::apply_outcome(const Outcome& outcome)
     }
     failures_.emplace(current_index_, outcome);
   }
-  auto entries = entries_.extract(current_index_++);
-  return entries ? std::move(entries.mapped()) : std::vector<Entry>();
+  auto fence = fences_.extract(current_index_++);
+  return fence ? std::move(fence.mapped().entries) : std::vector<Entry>();
 }
 
 void EntryQueue::trim_failures(const IndexSet& ended_ranks) {
@@ -42,7 +48,7 @@ void EntryQueue::trim_failures(const IndexSet& ended_ranks) {
 }
 
 bool EntryQueue::have_all_entered() const {
-  return has_any_entered() && entries_.begin()->second.size() == next_indexes_.size();
+  return has_any_entered() && fences_.begin()->second.entries.size() == next_indexes_.size();
 }
 
 IndexSet EntryQueue::select_absent_ranks(const IndexSet& local_participants) const {

@@ -6,12 +6,14 @@
 #include <map>
 #include <vector>
 
-#include "core/base/index_set.hpp"
-#include "core/base/types.hpp"
+#include "core/fence/collective.hpp"
 
 namespace banyan {
 
 using FenceCompletion = std::function<void(Status status, const IndexSet& lost_ranks)>;
+// `result` is that of a successful broadcast or allreduce, and otherwise empty.
+using CollectiveCompletion =
+    std::function<void(Status status, const IndexSet& lost_ranks, ByteSpan result)>;
 
 class EntryQueue {
  public:
@@ -23,7 +25,7 @@ class EntryQueue {
   };
   struct Entry {
     Rank rank = 0;
-    FenceCompletion completion;
+    CollectiveCompletion completion;
   };
 
   explicit EntryQueue(const IndexSet& local_participants);
@@ -31,24 +33,30 @@ class EntryQueue {
   // If the next fence of `rank` has already failed, counts it as entered and returns its outcome.
   std::optional<Outcome> enter_failed_fence(Rank rank);
   // Enters the next fence of entry.rank, which must be undecided.
-  void add_entry(Entry entry);
+  void add_entry(Entry entry, const CollectiveState& contribution);
   // Ends the current fence and returns the entries that waited for it.
   std::vector<Entry> apply_outcome(const Outcome& outcome);
   // Forgets the failures that every rank outside `ended_ranks` has received.
   void trim_failures(const IndexSet& ended_ranks);
 
-  // These three describe the current fence.
-  bool has_any_entered() const { return !entries_.empty(); }
+  // These four describe the current fence.
+  bool has_any_entered() const { return !fences_.empty(); }
   bool have_all_entered() const;
+  const CollectiveState& get_contribution() const { return fences_.begin()->second.contribution; }
   IndexSet select_absent_ranks(const IndexSet& local_participants) const;
 
   // Whether a new queue would behave the same.
-  bool empty() const { return entries_.empty() && failures_.empty(); }
+  bool empty() const { return fences_.empty() && failures_.empty(); }
 
  private:
+  struct EnteredFence {
+    std::vector<Entry> entries;
+    CollectiveState contribution;  // merged over the entries
+  };
+
   uint64_t current_index_ = 0;
   std::map<Rank, uint64_t> next_indexes_;
-  std::map<uint64_t, std::vector<Entry>> entries_;  // by fence index
+  std::map<uint64_t, EnteredFence> fences_;  // by fence index
   // Runs of equal outcomes, by the index of their last fence.
   std::map<uint64_t, Outcome> failures_;
 };

@@ -94,6 +94,10 @@ void FenceCoordinator::handle_enter_vote(const FenceId& id, const wire::FenceEnt
     report_phase_(id.job_id, fmt::format("fence_{}_entered", fence->phase_number));
   }
   if (vote.required_store_bytes > vote.store_limit_bytes) fence->faults.is_limit_exceeded = true;
+  if (vote.collective) {
+    fence->faults.is_mismatched = vote.collective->is_mismatched;
+    fence->result = compute_result(*vote.collective);
+  }
 
   if (!fence->faults.empty()) {
     advance_fence(*fence);
@@ -167,12 +171,14 @@ void FenceCoordinator::decide_fence(OpenFence& fence) {
   const FenceId id = fence.id;
   const IndexSet lost_ranks = fence.faults.dead_ranks | fence.faults.exited_ranks;
   Status status = fence.faults.is_limit_exceeded ? Status::kLimitExceeded : Status::kOk;
+  if (fence.faults.is_mismatched) status = Status::kInvalidArgument;
   if (!lost_ranks.empty()) status = Status::kRanksLost;
 
   wire::FenceDecisionT decision;
   decision.id = encode_fence_id(id);
   decision.status = static_cast<uint8_t>(status);
   decision.lost_ranks = lost_ranks.to_wire();
+  if (status == Status::kOk) decision.result = std::move(fence.result);
   tree_.announcer.announce_frame(fence.nodes, make_frame(decision));
   tree_.reducer.retire_votes(id);
   if (fence.phase_number != 0) {

@@ -41,6 +41,7 @@ class FenceCoordinator : private JobObserver {
     bool is_known_to_nodes = false;
     uint32_t phase_number = 0;  // 0: its phases are not reported
     FenceFaults faults;
+    std::vector<uint8_t> result;  // of the collective
     Timer failure_timer;
   };
   struct JobState {

@@ -53,30 +53,46 @@ void FenceParticipant::add_announcement_handlers() {
 
 void FenceParticipant::enter_fence(JobId job_id, Rank rank, const IndexSet& participants,
                                    FenceCompletion completion) {
+  enter_collective(job_id, rank, participants, {}, {},
+                   [completion = std::move(completion)](Status status, const IndexSet& lost_ranks,
+                                                        ByteSpan /*result*/) {
+                     completion(status, lost_ranks);
+                   });
+}
+
+void FenceParticipant::enter_collective(JobId job_id, Rank rank, const IndexSet& participants,
+                                        const wire::CollectiveCall& call, ByteSpan input,
+                                        CollectiveCompletion completion) {
   JobState* state = find_job_state(job_id);
   if (state == nullptr || state->job.ended_local_ranks.contains(rank)) {
-    completion(Status::kDisconnected, {});
+    completion(Status::kDisconnected, {}, {});
     return;
   }
   if (!state->job.local_ranks.contains(rank) || !participants.contains(rank) ||
-      participants.find_next(state->job.map.get_rank_count())) {
-    completion(Status::kInvalidArgument, {});
+      participants.find_next(state->job.map.get_rank_count()) ||
+      validate_call(call, participants) != Status::kOk ||
+      input.size() != get_input_size(call, rank)) {
+    completion(Status::kInvalidArgument, {}, {});
     return;
   }
   uint32_t& pending_count = state->pending_counts[rank];
   if (pending_count == kMaxPendingFencesPerRank) {
-    completion(Status::kLimitExceeded, {});
+    completion(Status::kLimitExceeded, {}, {});
     return;
   }
 
   SetState& set = find_or_create_set(*state, participants);
   if (const auto outcome = set.queue.enter_failed_fence(rank)) {
-    completion(outcome->status, outcome->lost_ranks);
+    completion(outcome->status, outcome->lost_ranks, {});
     return;
   }
   ++pending_count;
-  set.queue.add_entry({rank, std::move(completion)});
+  set.queue.add_entry({rank, std::move(completion)}, make_contribution(call, input));
   advance_set(*state, set);
+}
+
+void FenceParticipant::disable_streaming(JobId job_id) {
+  if (JobState* state = find_job_state(job_id)) state->allows_streaming = false;
 }
 
 size_t FenceParticipant::get_record_count() const {
@@ -136,7 +152,7 @@ void FenceParticipant::open_round(JobState& state, SetState& set) {
 
 void FenceParticipant::advance_set(JobState& state, SetState& set) {
   if (set.queue.has_any_entered()) open_round(state, set);
-  if (set.queue.have_all_entered()) set.round->cast_enter_vote();
+  if (set.queue.have_all_entered()) set.round->cast_enter_vote(set.queue.get_contribution());
 }
 
 void FenceParticipant::handle_opened(const wire::FenceOpenedT& opened) {
@@ -173,7 +189,9 @@ void FenceParticipant::handle_decision(const wire::FenceDecisionT& decision) {
   for (const auto& entry : entries) --state.pending_counts[entry.rank];
   advance_set(state, *set);
   // Completions run last, because they may call enter_fence.
-  for (const auto& entry : entries) entry.completion(outcome.status, outcome.lost_ranks);
+  for (const auto& entry : entries) {
+    entry.completion(outcome.status, outcome.lost_ranks, decision.result);
+  }
 }
 
 void FenceParticipant::handle_trim(const wire::FenceTrimT& trim) {

@@ -33,6 +33,12 @@ class FenceParticipant : private JobObserver {
   // outside the job.
   void enter_fence(JobId job_id, Rank rank, const IndexSet& participants,
                    FenceCompletion completion);
+  // Like enter_fence. If the participants' `call` differs, all complete with kInvalidArgument.
+  void enter_collective(JobId job_id, Rank rank, const IndexSet& participants,
+                        const wire::CollectiveCall& call, ByteSpan input,
+                        CollectiveCompletion completion);
+  // Every fence that this node enters from now on collects its data, whatever --fence-data says.
+  void disable_streaming(JobId job_id);
 
   // The number of participant sets and transfers for which this node holds state.
   size_t get_record_count() const;
@@ -52,6 +58,7 @@ class FenceParticipant : private JobObserver {
     const Job& job;
     JobStore& store;
     uint64_t first_sequence = 0;  // of a set that has no state
+    bool allows_streaming = job.spec.fence_data == wire::FenceData::Stream;
     bool has_opened_channels = false;
     std::map<uint64_t, SetState> sets;  // by subject
     std::unordered_map<Rank, uint32_t> pending_counts;

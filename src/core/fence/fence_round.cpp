@@ -21,7 +21,7 @@ FenceRound::FenceRound(Services services, const FenceId& id, const IndexSet& par
   notice_timer_.start(kNoticeDelay, [this] { send_notice(); });
 }
 
-void FenceRound::cast_enter_vote() {
+void FenceRound::cast_enter_vote(const CollectiveState& contribution) {
   JobStore& store = services_.store;
   report_faults({.is_limit_exceeded = !(store.get_refused_ranks() & participants_).empty()});
   if (has_confirmed_ || !faults_.empty() || std::exchange(has_entered_, true)) return;
@@ -31,6 +31,9 @@ void FenceRound::cast_enter_vote() {
 
   wire::FenceEnterVoteT vote;
   vote.participants = participants_.to_wire();
+  if (contribution.is_mismatched || contribution.call.kind() != wire::CollectiveKind::Fence) {
+    vote.collective = std::make_unique<CollectiveState>(contribution);
+  }
   vote.required_store_bytes = store.get_own_bytes();
   vote.store_limit_bytes = store.get_limit_bytes();
   vote.needs_transfer = byte_count > std::max(kAlwaysInlineBytes, kMaxInlineBytes / nodes_.size());

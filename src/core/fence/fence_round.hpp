@@ -21,7 +21,7 @@ class FenceRound {
              const IndexSet& nodes);
 
   // Every local participant has entered. Repeated calls are ignored.
-  void cast_enter_vote();
+  void cast_enter_vote(const CollectiveState& contribution);
   // Tells the root, unless `faults` is empty or the root needs no further notice.
   void report_faults(const FenceFaults& faults);
   // Does nothing if the root needs no notice.

@@ -8,6 +8,10 @@ namespace {
 constexpr uint64_t kFenceSubjectBit = uint64_t{1} << 63;
 
 void merge_enter_votes(wire::FenceEnterVoteT& total, const wire::FenceEnterVoteT& vote) {
+  if (total.collective || vote.collective) {
+    if (!total.collective) total.collective = std::make_unique<CollectiveState>();
+    merge_contributions(*total.collective, vote.collective ? *vote.collective : CollectiveState{});
+  }
   total.required_store_bytes += vote.required_store_bytes;
   total.store_limit_bytes = std::min(total.store_limit_bytes, vote.store_limit_bytes);
   total.needs_transfer = total.needs_transfer || vote.needs_transfer ||
@@ -31,7 +35,7 @@ void merge_confirm_votes(wire::FenceConfirmVoteT& total, const wire::FenceConfir
 
 FenceFaults FenceFaults::from_wire(const wire::FenceConfirmVoteT& vote) {
   return {IndexSet::from_wire(vote.exited_ranks), IndexSet::from_wire(vote.dead_ranks),
-          vote.is_limit_exceeded};
+          vote.is_limit_exceeded, vote.is_mismatched};
 }
 
 wire::FenceConfirmVoteT FenceFaults::to_wire() const {
@@ -39,6 +43,7 @@ wire::FenceConfirmVoteT FenceFaults::to_wire() const {
   vote.exited_ranks = exited_ranks.to_wire();
   vote.dead_ranks = dead_ranks.to_wire();
   vote.is_limit_exceeded = is_limit_exceeded;
+  vote.is_mismatched = is_mismatched;
   return vote;
 }
 
@@ -46,6 +51,7 @@ FenceFaults& FenceFaults::operator|=(const FenceFaults& other) {
   exited_ranks |= other.exited_ranks;
   dead_ranks |= other.dead_ranks;
   is_limit_exceeded = is_limit_exceeded || other.is_limit_exceeded;
+  is_mismatched = is_mismatched || other.is_mismatched;
   return *this;
 }
 

@@ -1,6 +1,7 @@
 // The contents of a fence's votes, and how they merge on the way to the root.
 #pragma once
 
+#include "core/fence/collective.hpp"
 #include "core/store/fence_id.hpp"
 #include "wire/fence_generated.h"
 
@@ -14,10 +15,13 @@ struct FenceFaults {
   IndexSet exited_ranks;  // finalized or exited without entering
   IndexSet dead_ranks;
   bool is_limit_exceeded = false;
+  bool is_mismatched = false;  // the participants called different collectives
 
   static FenceFaults from_wire(const wire::FenceConfirmVoteT& vote);
   wire::FenceConfirmVoteT to_wire() const;
-  bool empty() const { return exited_ranks.empty() && dead_ranks.empty() && !is_limit_exceeded; }
+  bool empty() const {
+    return exited_ranks.empty() && dead_ranks.empty() && !is_limit_exceeded && !is_mismatched;
+  }
   FenceFaults& operator|=(const FenceFaults& other);
 };
 

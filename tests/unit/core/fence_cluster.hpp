@@ -53,6 +53,8 @@ class FenceCluster : public SimulatedMeshCluster {
     get_node(rank).fence.enter_fence(kJobId, rank, participants, std::move(completion));
   }
 
+  FenceParticipant& get_participant(Rank rank) { return get_node(rank).fence; }
+
   void exit_rank(Rank rank) { get_node(rank).jobs.end_local_rank(kJobId, rank, false); }
 
   void kill_rank(Rank rank) {

@@ -29,6 +29,17 @@ SCENARIO(event_descriptor_follows_messages) {
   CHECK(!is_readable(100));
 }
 
+SCENARIO(event_descriptor_follows_fences) {
+  banyan_request_t request = 0;
+  CHECK(!is_readable(0));
+  CHECK_OK(banyan_ifence(nullptr, &request));
+  CHECK(is_readable(kTimeoutMs));
+  CHECK_OK(fence_all());
+  CHECK(is_readable(0));
+  CHECK_OK(banyan_wait(request, 0));
+  CHECK(!is_readable(20));
+}
+
 SCENARIO(event_descriptor_follows_outcomes) {
   if (job.rank == 0) {
     banyan_request_t request = 0;

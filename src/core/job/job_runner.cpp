@@ -10,6 +10,8 @@ namespace {
 
 // With FailurePolicy::Auto, how long ranks that cannot be told of a death may outlive it.
 constexpr std::chrono::seconds kUnawareRankTimeout{5};
+// Replaces the grace period after that timeout, so that a lost node ends an MPI job within 15 s.
+constexpr std::chrono::seconds kMpiGracePeriod{2};
 // After a report of failures, further ones are collected for this long.
 constexpr std::chrono::milliseconds kFailureReportInterval{20};
 
@@ -112,18 +114,18 @@ void JobRunner::report_slow_launch(Run& run, const wire::LaunchTimedOutT& /*anno
 void JobRunner::add_dead_ranks(Run& run, const wire::RanksDiedT& announcement) {
   job_table_.add_dead_ranks(run.job.id, IndexSet::from_wire(announcement.ranks));
   if (run.job.spec.failure_policy != wire::FailurePolicy::Auto) return;
-  // A rank that has not initialized any library may still call banyan_init.
-  if (abort_unaware_ranks(run, run.initialized_ranks)) return;
-  run.unaware_rank_timer.start_unless_pending(
-      kUnawareRankTimeout, [this, &run] { abort_unaware_ranks(run, run.job.local_ranks); });
+  run.unaware_rank_timer.start_unless_pending(kUnawareRankTimeout,
+                                              [this, &run] { abort_unaware_ranks(run); });
 }
 
-bool JobRunner::abort_unaware_ranks(Run& run, const IndexSet& ranks) {
-  const IndexSet unaware_ranks = ranks - run.exited_ranks - run.ranks_receiving_deaths;
-  if (unaware_ranks.empty()) return false;
+void JobRunner::abort_unaware_ranks(Run& run) {
+  const IndexSet ranks = run.job.local_ranks - run.exited_ranks - run.ranks_receiving_deaths;
+  if (ranks.empty()) return;
   request_abort(run, kLaunchFailureStatus,
-                fmt::format("ranks {} cannot be told of a death", unaware_ranks.to_string()));
-  return true;
+                fmt::format("ranks {} cannot be told of a death", ranks.to_string()));
+  if ((ranks & run.initialized_ranks).empty()) return;
+  run.kill_timer.start_unless_pending(kMpiGracePeriod,
+                                      [this, &run] { host_->signal_ranks(run.job.id, SIGKILL); });
 }
 
 void JobRunner::end_job(Run& run, const wire::EndJobT& announcement) {

@@ -57,8 +57,7 @@ class JobRunner : public RankEvents {
   void signal_job(Run& run, const wire::SignalJobT& announcement);
   void report_slow_launch(Run& run, const wire::LaunchTimedOutT& announcement);
   void add_dead_ranks(Run& run, const wire::RanksDiedT& announcement);
-  // Returns false if all of `ranks` have exited or can be told of a death.
-  bool abort_unaware_ranks(Run& run, const IndexSet& ranks);
+  void abort_unaware_ranks(Run& run);
   void end_job(Run& run, const wire::EndJobT& announcement);
   void remove_job(Run& run, const wire::RemoveJobT& announcement);
   void finish_launch_step(Run& run, const std::optional<LaunchError>& error, Frame vote);

@@ -93,7 +93,9 @@ std::optional<std::string> parse_ipv6_address(std::string_view text) {
   if (text.starts_with('[') && text.ends_with(']')) text = text.substr(1, text.size() - 2);
   const size_t percent = text.find('%');
   in6_addr address{};
-  if (inet_pton(AF_INET6, std::string(text.substr(0, percent)).c_str(), &address) != 1) {
+  // inet_pton would ignore what follows a null character.
+  if (text.find('\0') != kNotFound ||
+      inet_pton(AF_INET6, std::string(text.substr(0, percent)).c_str(), &address) != 1) {
     return std::nullopt;
   }
   if (percent != kNotFound) check_name(text.substr(percent + 1), "interface");

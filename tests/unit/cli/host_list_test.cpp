@@ -14,6 +14,10 @@ auto throws_usage_error(const std::string& text) {
   return testing::ThrowsMessage<UsageError>(testing::HasSubstr(text));
 }
 
+TEST(HostList, RejectsANullCharacterInAnIpv6Address) {
+  EXPECT_THROW(parse_host_file(std::string_view("::1\0;x", 6), "hosts"), UsageError);
+}
+
 TEST(HostList, KeepsOrderAndPadding) {
   EXPECT_EQ(parse_host_list("nid[0009-0010,0002],gpu7:4,n[9-10]"),
             (HostList{{"nid0009"}, {"nid0010"}, {"nid0002"}, {"gpu7", 4}, {"n9"}, {"n10"}}));

@@ -20,7 +20,8 @@ The rejected options here were not built or measured.
   root causes no connection at all, which a test asserts.
 - **Probe orders and results relayed by the tree.** Every relay can fail during the detection.
   Chosen: probers are nodes that the root watches directly. The cost: in a total blackout the root
-  has no other prober and holds up to two connection attempts per node.
+  has no other prober, and held 32,016 connection attempts at 16,000 simulated nodes. Groups of 4,096
+  nodes now take turns (4,140 links), which leaves an attempt 280 ms at that size.
 - **A fresh 3.5 s of failures from a replacement prober.** A prober lost just before the verdict
   would push it past 10 s. Chosen: evidence adds up across probers, and each of two needs only 1.5 s.
 - **Bypassing every silent node.** A blackout would flatten the tree under the root. Chosen: only
@@ -40,9 +41,43 @@ regression seeds. All were late detections; none was a false death.
 The second cause had been considered during design and wrongly dismissed, on the assumption that a
 resumed node always reads a newer round first. After both changes, seeds 15,000 to 104,999 passed.
 
-Remaining weakness, found by reasoning: a node answers a round before its children do, so its answer
+Found by reasoning: a node answers a round before its children do, so its answer
 is up to one round old. Ancestors that each go silent within 0.5 s after answering, in consecutive
-rounds from the bottom up, delay a descendant's detection by 1 s per generation.
+rounds from the bottom up, delay a descendant's detection by 1 s per generation. Constructed at
+2,000 nodes and radix 2, that took 14.9 s, and three healthy nodes lost their leases. Deferring each
+answer until the children's was rejected on paper, because the timeouts nest. Reports now carry the
+oldest round that they rest on, and the same schedule takes 8.9 s. Only nodes with three generations
+below them send a second report per round.
+
+Two of seeds 0 to 29,999 failed afterwards, when the changed traffic drew new schedules. Seed 13230
+took 10.2 s, with 8 nodes failing and 3 s pauses of 6 nodes and of the root. In seed 21115 a paused node
+with a blackholed link to the root died, because both other nodes paused before it resumed: 5.1 s
+without any path. Seed 47508 took 10.4 s, with 25 of 34 nodes failing and pauses of two more and of
+the root.
+
+## Refusals
+
+One refused connection was a verdict, so a firewall REJECT on one link killed a node. Counting the
+parent as one of two witnesses was rejected on paper: relayed reports do not say who was refused.
+Two of three probers must now be refused. One simulated crash takes 79 to 92 ms instead of 47 to 67.
+
+## No success after a verdict
+
+| A daemon answers its ranks while | Result in random schedules |
+|---|---|
+| 3.25 s of its lease remain (a guess) | Violated within the default test runs |
+| 4.5 s remain (the longest grant minus the verdict delay) | Violated in 9 of 30,000 |
+| 3.5 s remain of a lease that the root issued while it reached the node | Kept; every membership test asserts it |
+
+The second derivation assumed that an unreached node gets no new lease. It can, from a watcher whose
+report is then lost to a partition, so no constant alone is sufficient.
+
+## Spinning ranks
+
+8 daemons and 512 spinning ranks on one core, with a fence of 32 MiB, lost a node: the monitor thread
+waited for the ranks' time slices. With 16 further spinning sessions on that core, it waited 0.4 to
+0.8 s per wake-up and a node died. With a 100 us slice it waited 0.08 to 0.22 s and none did (one
+run each). Kernels before 6.12 ignore that request, and were not tested.
 
 ## Detection times
 
@@ -50,8 +85,8 @@ Simulated, worst survivor, 62 to 2,000 nodes at radix 2 and 16 (the last row als
 
 | Fault | Time |
 |---|---|
-| One crash | 47 to 67 ms |
-| 10% or a contiguous 20% crash | 66 to 344 ms |
+| One crash | 79 to 92 ms |
+| 10% or a contiguous 20% crash | 91 to 320 ms |
 | Lost rack and a 3 s pause of the root | 7.7 to 8.7 s |
 | Silent loss of one node, three generations or a rack | 5.2 to 6.0 s |
 | Silent loss of 10%, or of all nodes but one | 5.0 to 6.0 s |

@@ -16,7 +16,8 @@
 namespace banyan::net {
 
 // kMembership belongs to the monitor thread, the others to the main thread. A kLaunch link keeps
-// trying while the peer is silent; the others close with kUnreachable after about 2 s.
+// trying while the peer is silent; the others close with kUnreachable after about 2 s, but a
+// kMembership link only until it is established.
 enum class Service : uint8_t { kLaunch, kMembership, kMesh };
 
 struct NetworkOptions {

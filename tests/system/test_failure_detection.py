@@ -188,9 +188,10 @@ def test_launch_timeout_names_a_daemon_that_is_frozen_at_the_commit(
     job.wait_for_exit().assert_failure(125, "the launch timeout expired", "frozen (node 0)")
 
 
-def test_example_survives_the_death_of_a_node(banyan):
-    job = banyan.start_job("--local-nodes=4", "--ppn=2", SURVIVORS)
+def test_example_survives_the_death_of_a_node(banyan, tmp_path):
+    script = f'echo $BANYAN_DAEMON_PID >{tmp_path}/$BANYAN_RANK; exec "$0"'
+    job = banyan.start_job("--local-nodes=4", "--ppn=2", "--", "sh", "-c", script, SURVIVORS)
     job.wait_for_output("step 1: 8 ranks")
-    job.find_daemon(0).kill()
+    os.kill(int((tmp_path / "0").read_text()), signal.SIGKILL)
     result = job.wait_for_exit().assert_failure(125, "node 0")
     assert result.stdout.endswith("step 20: 6 ranks\n")

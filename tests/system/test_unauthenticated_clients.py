@@ -28,11 +28,10 @@ def find_ports(processes):
     ]
 
 
-def test_empty_silent_and_invalid_connections_do_not_disturb_fences(banyan):
-    job = banyan.start_job("--local-nodes=2", "--ppn=2", SURVIVORS)
-    job.wait_for_output("step 1:")
-    rank = job.find_rank(0)
-    rank.suspend()  # keeps the job from ending
+def test_empty_silent_and_invalid_connections_do_not_disturb_fences(banyan, tmp_path):
+    release_path = tmp_path / "release"
+    script = f'until [ -e {release_path} ]; do sleep 0.05; done; exec "$0"'
+    job = banyan.start_job("--local-nodes=2", "--ppn=2", "--", "sh", "-c", script, SURVIVORS)
     ports = find_ports([job.find_root(), job.find_daemon(0), job.find_daemon(1)])
     assert len(ports) == 3
     with contextlib.ExitStack() as open_clients:
@@ -43,6 +42,6 @@ def test_empty_silent_and_invalid_connections_do_not_disturb_fences(banyan):
                     client.sendall(payload)
                 if index % 2 == 0:
                     client.close()
-        rank.resume()
+        release_path.touch()
         result = job.wait_for_exit().assert_success()
     assert result.stdout.splitlines() == [f"step {step}: 4 ranks" for step in range(1, 21)]

@@ -110,8 +110,18 @@ the goal for every daemon, and none was kept:
 | No stall checks on established links | 0.011% | 0.092% | 0.24% |
 | The same, and a 3 ms sleep after a burst to batch the answers | 0.011% | 0.085% | 0.29% |
 
-The next step is to repeat this on a quiet machine, with the stall checks off for membership links
-only: a watcher redials an unanswered link by itself.
+The last build was kept later, with the stall checks off for membership links only: a watcher redials
+an unanswered link by itself. On a quiet 32-core VM, three 6 s samples each:
+
+| Build | Median (a leaf) | Node 0 | Maximum | Root |
+|---|---|---|---|---|
+| Before | 0.014 to 0.015% | 0.115 to 0.137% | 0.139 to 0.148% | not measured |
+| After | 0.010% | 0.089 to 0.096% | 0.108 to 0.120% | 0.094 to 0.122% |
+
+**The busiest daemon and the root still miss the goal.** On a busy machine, 46% of a parent's samples
+are now in its 17 `send` calls per round, and 27% in the loopback delivery inside them. A heartbeat
+interval of 1.25 s would meet the goal by calculation, but adds 0.25 s to detections that already
+come close to 10 s.
 
 ## Real processes
 

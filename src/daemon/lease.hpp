@@ -21,7 +21,7 @@ class Lease {
 
  private:
   os::Watchdog& watchdog_;
-  std::atomic<TimePoint> earliest_verdict_time_{};
+  std::atomic<TimePoint> earliest_verdict_time_;
 };
 
 }  // namespace banyan

@@ -91,8 +91,9 @@ void run_fuzz_case(FuzzInput& input) {
   while (input.remaining_bytes() > 0) {
     write_frame(event_socket, draw_events(input), input);
     write_frame(session_socket, draw_replies(input), input);
-    if (input.ConsumeBool())
+    if (input.ConsumeBool()) {
       poll_session(session, request, input.ConsumeBool() ? BANYAN_ANY_RANK : 2);
+    }
   }
   // The end of both streams keeps the fence from blocking.
   shutdown(session_socket.get(), SHUT_WR);

@@ -31,8 +31,9 @@ void run_fuzz_case(FuzzInput& input) {
       Node& node = cluster.get_node(rank);
       const Job* job = node.job_table.find_job(kJobId);
       if (job == nullptr || !job->local_ranks.contains(rank) ||
-          job->map.get_rank_count() != kRankCount)
+          job->map.get_rank_count() != kRankCount) {
         continue;
+      }
       if (is_first_round) node.messenger.attach_rank(kJobId, rank, listener);
       node.store.put_value(kJobId, rank, "key",
                            !is_first_round && rank == 0 ? large_value : small_value);

@@ -73,8 +73,9 @@ void Watcher::start_round(uint64_t round, std::optional<TimePoint> lease_deadlin
 void Watcher::update_lag(Peer& peer) {
   // One more round is allowed, because the current round's answers may be in flight.
   const bool is_lagging = peer.confirmed_round + kMaxRoundLag + 1 < round_;
-  if (std::exchange(peer.is_lagging, is_lagging) != is_lagging && peer.is_responsive)
+  if (std::exchange(peer.is_lagging, is_lagging) != is_lagging && peer.is_responsive) {
     record_change();
+  }
 }
 
 uint64_t Watcher::get_confirmed_round() const {

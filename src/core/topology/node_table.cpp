@@ -80,6 +80,12 @@ bool NodeTable::is_consistent() const {
   const auto is_decreasing = [](const wire::MachineRun& run, const wire::MachineRun& next_run) {
     return next_run.entry_end() < run.entry_end() || next_run.address_end() < run.address_end();
   };
+  // The FlatBuffers verifier checks only the alignment of a vector's length field.
+  const auto is_aligned = [](const auto* words) {
+    return words->size() == 0 ||
+           reinterpret_cast<uintptr_t>(words->Data()) % alignof(uint64_t) == 0;
+  };
+  if (!is_aligned(columns_->incarnations()) || !is_aligned(columns_->addresses())) return false;
   const uint32_t entry_count = columns_->ports()->size();
   return get_radix() >= 2 && entry_count != 0 && columns_->incarnations()->size() == entry_count &&
          !runs_.empty() && runs_.back().entry_end() == entry_count &&

@@ -67,7 +67,7 @@ Two of three probers must now be refused. One simulated crash takes 79 to 92 ms 
 |---|---|
 | 3.25 s of its lease remain (a guess) | Violated within the default test runs |
 | 4.5 s remain (the longest grant minus the verdict delay) | Violated in 9 of 30,000 |
-| 3.5 s remain of a lease that the root issued while it reached the node | Kept; every membership test asserts it |
+| 3.5 s remain of a lease that the root issued while it reached the node | Never violated in 60,000; kept |
 
 The second derivation assumed that an unreached node gets no new lease. It can, from a watcher whose
 report is then lost to a partition, so no constant alone is sufficient.

@@ -94,7 +94,7 @@ void DaemonLaunch::handle_callback_reply(const Frame& frame) {
   if (assignment) {
     state_ = assignment->hosts.empty() ? State::kComplete : State::kSpawning;
     start_subtree(slot_ + 1, std::move(assignment->hosts),
-                  Duration(assignment->callback_latency_us));
+                  Duration(std::min<uint64_t>(assignment->callback_latency_us, UINT32_MAX)));
   }
   callbacks_.on_called_back();
   if (!assignment) fail_launch("the parent daemon expects no callback for this slot");

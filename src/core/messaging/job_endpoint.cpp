@@ -1,6 +1,18 @@
 #include "core/messaging/job_endpoint.hpp"
 
 namespace banyan::messaging {
+namespace {
+
+bool has_valid_ranks(const Record& record, uint32_t rank_count) {
+  const RecordKind kind = record.kind();
+  const bool has_source =
+      kind != RecordKind::Demand && kind != RecordKind::Refund && kind != RecordKind::Grant;
+  const bool has_destination = kind != RecordKind::Watch && kind != RecordKind::Exited;
+  return (!has_source || record.source() < rank_count) &&
+         (!has_destination || record.destination() < rank_count);
+}
+
+}  // namespace
 
 JobEndpoint::JobEndpoint(JobContext context, uint32_t node_rank_count)
     : context_(std::move(context)),
@@ -27,6 +39,7 @@ Inbox* JobEndpoint::watch_source(Rank rank, Rank source) {
 }
 
 void JobEndpoint::handle_record(NodeIndex origin, const Record& record, ByteSpan data) {
+  if (!has_valid_ranks(record, context_.job.map.get_rank_count())) return;
   switch (record.kind()) {
     case RecordKind::Delivered:
       outbox_.handle_delivered(record);

@@ -57,8 +57,9 @@ void run_schedule(const Options& options, const std::string& case_name, uint64_t
   }
   totals.add_result(result);
   if (result.violation.empty()) return;
-  if (options.trace_level == 0 && totals.failure_count == 1)
+  if (options.trace_level == 0 && totals.failure_count == 1) {
     run_simulation(scenario, TraceLevel::kCluster);
+  }
   fmt::print("FAILED {}; replay: banyan-simulate --case {} --seed {} --nodes {} --trace 2\n",
              result.violation, case_name, seed, options.node_count);
   std::fflush(stdout);

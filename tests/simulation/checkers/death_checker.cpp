@@ -57,8 +57,9 @@ class DeathChecker final : public Observer {
   void on_tick() override {
     for (const Failure& failure : truth_.failures) {
       if (!failure.is_death ||
-          context_.get_time() < failure.time + context_.scenario.detection_timeout)
+          context_.get_time() < failure.time + context_.scenario.detection_timeout) {
         continue;
+      }
       for (NodeIndex node = 0; node < context_.scenario.node_count; ++node) {
         if (!known_dead_ranks_[node].contains(failure.ranks)) check_deadline(node, failure);
       }

@@ -19,8 +19,11 @@ class FenceChecker final : public Observer {
     const std::pair outcome(status, lost_ranks);
     if (!fence.outcome) {
       fence.outcome = outcome;
-      return status == Status::kOk ? check_success(name, fence)
-                                   : check_failure(name, status, lost_ranks);
+      if (status == Status::kOk) {
+        check_success(name, fence);
+      } else {
+        check_failure(name, status, lost_ranks);
+      }
     }
     if (fence.outcome != outcome) {
       report_violation("P2: {} lost ranks {{{}}} on rank {}, but {{{}}} on another",
@@ -37,8 +40,9 @@ class FenceChecker final : public Observer {
   void on_tick() override {
     for (const auto& [rank, call] : calls_) {
       const NodeIndex node = context_.scenario.get_node(rank);
-      if (!truth_.running_ranks.contains(rank) || !context_.is_overdue(node, call.entry_time))
+      if (!truth_.running_ranks.contains(rank) || !context_.is_overdue(node, call.entry_time)) {
         continue;
+      }
       const auto& [name, fence] = *call.fence;
       if (context_.is_overdue(node,
                               truth_.find_failure_time(name.participants, fence.entered_ranks))) {

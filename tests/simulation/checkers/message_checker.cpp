@@ -61,8 +61,9 @@ class MessageChecker final : public Observer {
 
   void check_peer_failed(RankPair pair, Rank peer) const {
     if (!truth_.must_job_continue() || truth_.faulty_ranks.contains(peer) ||
-        completed_ranks_.contains(peer))
+        completed_ranks_.contains(peer)) {
       return;
+    }
     report_violation("P3: the stream from rank {} to {} ended, but rank {} is healthy", pair.source,
                      pair.destination, peer);
   }

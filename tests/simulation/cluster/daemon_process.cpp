@@ -38,7 +38,10 @@ class SimulatedDaemon final : public DaemonProcess {
   }
 
   void run_with_fresh_lease(const std::function<void()>& task) {
-    if (process_.get_time() < earliest_verdict_time_) return task();
+    if (process_.get_time() < earliest_verdict_time_) {
+      task();
+      return;
+    }
     context_.trace_event(TraceLevel::kRanks, "node {} blocks on its lease", self_);
     main_loop_.block_thread([this, task] { run_with_fresh_lease(task); });
   }

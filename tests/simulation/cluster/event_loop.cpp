@@ -38,7 +38,10 @@ std::vector<std::string_view> get_type_names(const Frame& frame) {
 Scheduler::TaskId EventLoop::schedule_task(Duration delay, std::function<void()> task) {
   const auto task_id = std::make_shared<TaskId>();
   *task_id = process_.schedule_task(delay, [this, task_id, task = std::move(task)] {
-    if (!is_blocked_) return task();
+    if (!is_blocked_) {
+      task();
+      return;
+    }
     held_events_.emplace_back(*task_id, task);
   });
   return *task_id;

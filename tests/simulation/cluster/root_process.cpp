@@ -44,7 +44,10 @@ class SimulatedRoot final : public RootProcess {
   void close_launcher_socket() override {
     if (!context_.truth.job_end_time) context_.truth.job_end_time = context_.get_time();
     main_loop_.schedule_task(1ms, [this] {
-      if (root_) return root_->shutdown.stop_subtree();
+      if (root_) {
+        root_->shutdown.stop_subtree();
+        return;
+      }
       exit_process("the launcher has exited");
     });
   }

@@ -56,9 +56,11 @@ void FaultInjector::inject_fault(const Fault& fault) {
 void FaultInjector::apply_fault(const Fault& fault) {
   switch (fault.kind) {
     case kCrashRank:
-      return end_ranks(fault.targets, {.signal_number = SIGKILL});
+      end_ranks(fault.targets, {.signal_number = SIGKILL});
+      return;
     case kFinalizeRank:
-      return end_ranks(fault.targets, {});
+      end_ranks(fault.targets, {});
+      return;
     case kCrash:
     case kLoseMachine:
       record_node_failure(fault.targets, /*is_certain=*/true);
@@ -72,13 +74,16 @@ void FaultInjector::apply_fault(const Fault& fault) {
     case kBlockOutbound:
       record_node_failure(fault.targets, /*is_certain=*/true);
       faults_awaiting_verdict_.push_back(&fault);
-      return suspend_targets(fault);
+      suspend_targets(fault);
+      return;
     case kPause:
     case kBlackout:
-      return start_outage(fault);
+      start_outage(fault);
+      return;
     case kBlackhole:
     case kBlackholeOneWay:
-      return suspend_targets(fault);
+      suspend_targets(fault);
+      return;
     case kResetLinks:
       for (const auto index : get_process_indexes(fault.targets).to_vector()) {
         context_.network.reset_links(index);
@@ -90,7 +95,8 @@ void FaultInjector::apply_fault(const Fault& fault) {
                                              [this] { context_.network.get_conditions() = {}; });
       return;
     case kKillLauncher:
-      return cluster_.get_root().close_launcher_socket();
+      cluster_.get_root().close_launcher_socket();
+      return;
   }
 }
 
@@ -132,7 +138,8 @@ void FaultInjector::start_outage(const Fault& fault) {
 void FaultInjector::suspend_targets(const Fault& fault) {
   if (fault.kind != kFreeze && fault.kind != kPause) {
     blocked_paths_.emplace_back(&fault, get_blocked_paths(fault));
-    return update_network();
+    update_network();
+    return;
   }
   paused_processes_.emplace_back(&fault, get_process_indexes(fault.targets));
   for (TreeProcess* process : cluster_.find_processes(fault.targets)) {

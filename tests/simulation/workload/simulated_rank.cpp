@@ -35,7 +35,8 @@ void SimulatedRank::schedule_step(Duration delay, void (SimulatedRank::*step)())
 void SimulatedRank::start_round() {
   if (round_index_ == workload_.rounds.size()) {
     context_.notify_observers(&Observer::on_rank_completed, rank_);
-    return session_.end_rank(rank_, {});
+    session_.end_rank(rank_, {});
+    return;
   }
   subset_index_ = 0;
   schedule_step(get_round().steps[rank_].compute_time, &SimulatedRank::put_and_send);
@@ -127,7 +128,8 @@ void SimulatedRank::handle_fence_outcome(const IndexSet& participants, Status st
     ++subset_index_;
   } else if (status == Status::kOk) {
     ++round_index_;
-    return start_round();
+    start_round();
+    return;
   } else {
     members_ = members_ - lost_ranks;
   }

@@ -45,7 +45,18 @@ struct ChildState {
   int error_number;
 };
 
+// Ends the sharing of the caller's descriptor table, and copies only its part up to the last
+// source.
+BANYAN_CHILD_CODE bool unshare_descriptors(const int* sources, int count) {
+  int last_source = 0;
+  for (int target = 0; target < count; ++target) {
+    if (sources[target] > last_source) last_source = sources[target];
+  }
+  return ::syscall(SYS_close_range, last_source + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0;
+}
+
 BANYAN_CHILD_CODE bool map_descriptors(int* sources, int count) {
+  if (!unshare_descriptors(sources, count)) return false;
   // Sources inside the target range move above it first, so that no dup3 overwrites one.
   for (int target = 0; target < count; ++target) {
     if (sources[target] == kUnmapped || sources[target] >= count) continue;
@@ -140,9 +151,9 @@ Process clone_child(ChildState& state) {
   ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
   alignas(16) std::array<char, kChildStackSize> stack;
   int pidfd = -1;
-  const pid_t pid =
-      clone_without_interceptor(run_child, stack.data() + stack.size(),
-                                CLONE_VM | CLONE_VFORK | CLONE_PIDFD | SIGCHLD, &state, &pidfd);
+  const pid_t pid = clone_without_interceptor(
+      run_child, stack.data() + stack.size(),
+      CLONE_VM | CLONE_FILES | CLONE_VFORK | CLONE_PIDFD | SIGCHLD, &state, &pidfd);
   const int error_number = errno;
   ::pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
   if (pid < 0) throw_spawn_error(error_number, state.executable, "clone");

@@ -36,16 +36,19 @@ LaunchError make_launch_error(const std::system_error& error) {
   }
 }
 
+std::string_view get_variable_name(std::string_view entry) {
+  return entry.substr(0, entry.find('='));
+}
+
 // Appends the entries of `defaults` whose names `environment` lacks.
 void append_missing_variables(std::vector<std::string>& environment,
                               const std::vector<std::string>& defaults) {
-  const size_t override_count = environment.size();
-  environment.reserve(override_count + defaults.size());
-  for (const std::string_view entry : defaults) {
-    const auto name = entry.substr(0, entry.find('='));
-    if (!os::find_variable(std::span(environment).first(override_count), name)) {
-      environment.emplace_back(entry);
-    }
+  environment.reserve(environment.size() + defaults.size());  // keeps `names` valid
+  std::vector<std::string_view> names(environment.size());
+  std::ranges::transform(environment, names.begin(), get_variable_name);
+  std::ranges::sort(names);
+  for (const std::string& entry : defaults) {
+    if (!std::ranges::binary_search(names, get_variable_name(entry))) environment.push_back(entry);
   }
 }
 
@@ -92,15 +95,15 @@ std::optional<LaunchError> RankSpawner::resolve_programs() {
 }
 
 RankSpawner::Result RankSpawner::spawn_rank(Rank rank, uint32_t local_rank,
-                                            const RankInheritance& inheritance) const {
+                                            const RankInheritance& inheritance) {
   try {
     auto stdout_pipe = os::create_pipe();
     auto stderr_pipe = os::create_pipe();
     auto options = make_options(rank, local_rank, inheritance);
     options.descriptors.push_back({stdout_pipe.write_end.get(), STDOUT_FILENO});
     options.descriptors.push_back({stderr_pipe.write_end.get(), STDERR_FILENO});
-    return SpawnedRank{os::spawn_process(options), std::move(stdout_pipe.read_end),
-                       std::move(stderr_pipe.read_end)};
+    return SpawnedRank{descriptor_slots_.spawn_process(std::move(options)),
+                       std::move(stdout_pipe.read_end), std::move(stderr_pipe.read_end)};
   } catch (const std::system_error& error) {
     return make_launch_error(error);
   }

@@ -6,7 +6,7 @@
 
 #include "core/job/rank_host.hpp"
 #include "daemon/rank_front_end.hpp"
-#include "os/process.hpp"
+#include "os/descriptor_slots.hpp"
 
 namespace banyan {
 
@@ -27,7 +27,7 @@ class RankSpawner {
   // Checks the working directory and finds the executable of every program with a local rank.
   std::optional<LaunchError> resolve_programs();
   // Requires a successful resolve_programs.
-  Result spawn_rank(Rank rank, uint32_t local_rank, const RankInheritance& inheritance) const;
+  Result spawn_rank(Rank rank, uint32_t local_rank, const RankInheritance& inheritance);
 
  private:
   struct Program {
@@ -45,6 +45,7 @@ class RankSpawner {
   std::string working_directory_;
   std::vector<std::string> job_environment_;
   std::vector<std::string> node_variables_;
+  os::DescriptorSlots descriptor_slots_;
 };
 
 // Whether the process was executed with the BANYAN_JOB_ID of `job_id`.

@@ -1,0 +1,38 @@
+#include "os/descriptor_slots.hpp"
+
+#include <fcntl.h>
+
+#include "os/system_error.hpp"
+
+namespace banyan::os {
+namespace {
+
+FileDescriptor open_null_device() {
+  return FileDescriptor(check_result(::open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"));
+}
+
+}  // namespace
+
+Process DescriptorSlots::spawn_process(ProcessOptions options) {
+  if (!null_device_) null_device_ = open_null_device();
+  while (slots_.size() < options.descriptors.size()) slots_.push_back(open_null_device());
+  try {
+    auto slot = slots_.begin();
+    for (DescriptorMapping& mapping : options.descriptors) {
+      mapping.parent_descriptor =
+          check_result(::dup3(mapping.parent_descriptor, (slot++)->get(), O_CLOEXEC), "dup3");
+    }
+    Process process = os::spawn_process(options);
+    clear_slots();
+    return process;
+  } catch (...) {
+    clear_slots();
+    throw;
+  }
+}
+
+void DescriptorSlots::clear_slots() const {
+  for (const FileDescriptor& slot : slots_) ::dup3(null_device_.get(), slot.get(), O_CLOEXEC);
+}
+
+}  // namespace banyan::os

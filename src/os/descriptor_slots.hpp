@@ -1,0 +1,25 @@
+#pragma once
+
+#include <vector>
+
+#include "os/process.hpp"
+
+namespace banyan::os {
+
+// Reserves low descriptor numbers for a series of spawns. spawn_process copies the descriptor table
+// up to the highest descriptor that the child inherits, so without them a caller that keeps a few
+// descriptors per child takes quadratic time.
+class DescriptorSlots {
+ public:
+  // As os::spawn_process, with options.descriptors duplicated to the slots for the call's duration.
+  // The first call reserves the lowest free numbers.
+  Process spawn_process(ProcessOptions options);
+
+ private:
+  void clear_slots() const;
+
+  FileDescriptor null_device_;  // what a slot refers to between spawns
+  std::vector<FileDescriptor> slots_;
+};
+
+}  // namespace banyan::os

@@ -8,7 +8,8 @@
 namespace banyan {
 
 ProcessRankHost::ProcessRankHost(asio::io_context& io_context, RankEvents& events, NodeIndex self)
-    : context_(std::make_unique<RankHostContext>(io_context, events, self)) {}
+    : context_(std::make_unique<RankHostContext>(io_context, events, self)),
+      reap_timer_(io_context) {}
 
 ProcessRankHost::~ProcessRankHost() = default;
 
@@ -57,18 +58,23 @@ void ProcessRankHost::start_reaping_orphans() {
   os::become_subreaper();
   child_signal_.emplace(context_->io_context, SIGCHLD);
   // Asio installs its handler without SA_RESTART, which would interrupt every thread's calls.
-  struct sigaction action {};
-  ::sigaction(SIGCHLD, nullptr, &action);
-  action.sa_flags |= SA_RESTART | SA_NOCLDSTOP;
-  ::sigaction(SIGCHLD, &action, nullptr);
-  wait_for_child_signal();
+  ::sigaction(SIGCHLD, nullptr, &child_signal_action_);
+  child_signal_action_.sa_flags |= static_cast<int>(SA_RESTART | SA_NOCLDSTOP | SA_RESETHAND);
+  reap_orphans();
 }
 
-void ProcessRankHost::wait_for_child_signal() {
+// The ranks' own exits arrive through their pidfds. SA_RESETHAND lets the kernel discard their
+// signals, except for one per kOrphanReapDelay.
+void ProcessRankHost::reap_orphans() {
+  static constexpr std::chrono::milliseconds kOrphanReapDelay{100};
+  ::sigaction(SIGCHLD, &child_signal_action_, nullptr);
+  os::reap_orphans();
   child_signal_->async_wait([this](const std::error_code& error, int /*signal_number*/) {
     if (error) return;
-    os::reap_orphans();
-    wait_for_child_signal();
+    reap_timer_.expires_after(kOrphanReapDelay);
+    reap_timer_.async_wait([this](const std::error_code& timer_error) {
+      if (!timer_error) reap_orphans();
+    });
   });
 }
 

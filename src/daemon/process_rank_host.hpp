@@ -2,6 +2,8 @@
 
 #include <asio/io_context.hpp>
 #include <asio/signal_set.hpp>
+#include <asio/steady_timer.hpp>
+#include <csignal>
 #include <map>
 #include <memory>
 
@@ -41,11 +43,13 @@ class ProcessRankHost : public RankHost {
  private:
   std::shared_ptr<JobProcesses> find_job(JobId job_id) const;
   void start_reaping_orphans();
-  void wait_for_child_signal();
+  void reap_orphans();
 
   std::unique_ptr<RankHostContext> context_;
   std::map<JobId, std::shared_ptr<JobProcesses>> jobs_;
   std::optional<asio::signal_set> child_signal_;
+  struct sigaction child_signal_action_ {};
+  asio::steady_timer reap_timer_;
 };
 
 }  // namespace banyan

@@ -12,8 +12,8 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// Keeps the spawn thread busy without attaching a whole node's ranks in one event.
-constexpr uint32_t kMaxSpawningCount = 8;
+// Bounds the time that one event takes to attach ranks.
+constexpr uint32_t kSpawnBatchSize = 16;
 constexpr milliseconds kSpawnFlushTimeout{100};
 constexpr milliseconds kOutputGracePeriod{1000};
 // Backpressure extends the grace period, but not for a descendant that writes without end.
@@ -93,7 +93,8 @@ void JobProcesses::remove_job() {
 }
 
 void JobProcesses::submit_spawns() {
-  while (completion_ && submitted_count_ < ranks_.size() && spawning_count_ < kMaxSpawningCount) {
+  if (spawning_count_ > 0) return;
+  while (completion_ && submitted_count_ < ranks_.size() && spawning_count_ < kSpawnBatchSize) {
     submit_spawn(submitted_count_++);
   }
   if (spawning_count_ == 0) run_completion(std::nullopt);

@@ -4,9 +4,14 @@
 #include <utility>
 
 namespace banyan {
+namespace {
+
+constexpr std::chrono::milliseconds kMaxContinuationDelay{50};
+
+}  // namespace
 
 SpawnThread::SpawnThread(asio::io_context& io_context)
-    : io_context_(io_context), thread_([this] { run_tasks(); }) {}
+    : io_context_(io_context), timer_(io_context), thread_([this] { run_tasks(); }) {}
 
 SpawnThread::~SpawnThread() {
   {
@@ -22,7 +27,21 @@ void SpawnThread::submit_task(Task task) {
     const std::lock_guard lock(mutex_);
     tasks_.push_back(std::move(task));
   }
-  task_submitted_.notify_one();
+  // The thread starts after the whole batch, and after the handlers that its submitter has posted.
+  asio::post(io_context_, [this, task_count = ++submitted_task_count_] {
+    if (task_count != submitted_task_count_) return;
+    start_timer();
+    task_submitted_.notify_one();
+  });
+}
+
+void SpawnThread::start_timer() {
+  timer_.expires_after(kMaxContinuationDelay);
+  timer_.async_wait([this](const std::error_code& error) {
+    if (error) return;
+    start_timer();
+    run_continuations();
+  });
 }
 
 void SpawnThread::flush_continuations(std::chrono::milliseconds timeout) {
@@ -48,12 +67,12 @@ void SpawnThread::run_tasks() {
     Continuation continuation = std::exchange(task, nullptr)();
 
     lock.lock();
-    const bool is_posted = !continuations_.empty();
+    const bool is_batch_finished = tasks_.empty();
     continuations_.push_back(std::move(continuation));
     ++finished_task_count_;
     lock.unlock();
     task_finished_.notify_one();
-    if (!is_posted) asio::post(io_context_, [this] { run_continuations(); });
+    if (is_batch_finished) asio::post(io_context_, [this] { run_continuations(); });
   }
 }
 
@@ -61,7 +80,10 @@ void SpawnThread::run_tasks() {
 void SpawnThread::run_continuations() {
   while (true) {
     std::unique_lock lock(mutex_);
-    if (continuations_.empty()) return;
+    if (continuations_.empty()) {
+      if (finished_task_count_ == submitted_task_count_) timer_.cancel();
+      return;
+    }
     const Continuation continuation = std::move(continuations_.front());
     continuations_.pop_front();
     lock.unlock();

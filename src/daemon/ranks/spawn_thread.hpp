@@ -1,6 +1,7 @@
 #pragma once
 
 #include <asio/io_context.hpp>
+#include <asio/steady_timer.hpp>
 #include <chrono>
 #include <condition_variable>
 #include <deque>
@@ -13,6 +14,8 @@ namespace banyan {
 // Runs the calls that can block on a file system, execve among them, in order and off the event
 // loop. The thread lives as long as this object, because its exit sends the ranks' parent-death
 // signal. Callers bound the number of tasks that they have outstanding.
+//
+// To save context switches, continuations run when no task is left, or at the latest after 50 ms.
 class SpawnThread {
  public:
   using Continuation = std::function<void()>;  // runs on the io_context's thread
@@ -28,10 +31,13 @@ class SpawnThread {
   void flush_continuations(std::chrono::milliseconds timeout);
 
  private:
+  void start_timer();
   void run_tasks();
   void run_continuations();
 
   asio::io_context& io_context_;
+  asio::steady_timer timer_;
+  uint64_t submitted_task_count_ = 0;
   std::mutex mutex_;
   std::condition_variable task_submitted_;
   std::condition_variable task_finished_;

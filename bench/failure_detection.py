@@ -23,7 +23,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("mode", choices=["idle", *SIGNALS])
     parser.add_argument("--build-directory", type=Path, default=Path("build"))
     parser.add_argument("--nodes", type=int, default=272)
-    parser.add_argument("--radix", type=int, default=16)
+    parser.add_argument("--radix", type=int, default=8)
     parser.add_argument("--failed-nodes", type=int, default=1, help="counted from node 0")
     parser.add_argument("--scattered", action="store_true", help="draw the failed nodes at random")
     parser.add_argument("--idle-seconds", type=float, default=10)

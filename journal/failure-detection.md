@@ -55,6 +55,9 @@ with a blackholed link to the root died, because both other nodes paused before 
 without any path. Seed 47508 took 10.4 s, with 25 of 34 nodes failing and pauses of two more and of
 the root.
 
+Requiring 3.0 s of failed probes instead of 3.5 s was tried for these, and reverted. In a partial run of
+the same seeds, two others were late (10.02 and 10.31 s) and seed 24415 killed a healthy paused node.
+
 ## Refusals
 
 One refused connection was a verdict, so a firewall REJECT on one link killed a node. Counting the
@@ -77,7 +80,7 @@ report is then lost to a partition, so no constant alone is sufficient.
 8 daemons and 512 spinning ranks on one core, with a fence of 32 MiB, lost a node: the monitor thread
 waited for the ranks' time slices. With 16 further spinning sessions on that core, it waited 0.4 to
 0.8 s per wake-up and a node died. With a 100 us slice it waited 0.08 to 0.22 s and none did (one
-run each). Kernels before 6.12 ignore that request, and were not tested.
+run each). On one-core VMs the slice did not help, and nice values replaced it (`baseline.md`).
 
 ## Detection times
 
@@ -121,7 +124,8 @@ an unanswered link by itself. On a quiet 32-core VM, three 6 s samples each:
 **The busiest daemon and the root still miss the goal.** On a busy machine, 46% of a parent's samples
 are now in its 17 `send` calls per round, and 27% in the loopback delivery inside them. A heartbeat
 interval of 1.25 s would meet the goal by calculation, but adds 0.25 s to detections that already
-come close to 10 s.
+come close to 10 s. The cost is proportional to the number of children, so the default radix went from
+16 to 8 instead. That adds one level at 2,000 nodes.
 
 ## Real processes
 

@@ -19,7 +19,7 @@ from summary import summarize_machine, write_summary
 PROMISE_LOAD = BUILD_DIRECTORY / "tests" / "programs" / "promise_load"
 ROOT = -1  # Stands for the root where a node index is expected.
 HOST_COUNT = 20
-DEFAULT_RADIX = 16
+DEFAULT_RADIX = 8
 LARGE_SIZE = 2 << 20
 LATE_RANK = 2
 TERMINATION_TIMEOUT_S = 30

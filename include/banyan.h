@@ -79,7 +79,9 @@ const char* banyan_strerror(banyan_status_t status);
 void banyan_abort(int exit_code, const char* message);
 
 /* A get sees the owner's value as of the last successful fence that both took part in, or a newer
-   one. It never waits for a future put. *value stays valid until banyan_finalize. */
+   one. It never waits for a future put. *value stays valid until banyan_finalize.
+   With --fence-data stream a get may wait for the network, and fails with BANYAN_ERR_LIMIT_EXCEEDED
+   if the store is full. */
 banyan_status_t banyan_put(const char* key, const void* value, size_t size);
 banyan_status_t banyan_get(banyan_rank_t rank, const char* key, const void** value, size_t* size);
 

@@ -108,6 +108,10 @@ void add_job_options(CLI::App& command, RunRequest& request) {
              "Ranks per node; overrides the hosts' slot counts");
   add_option(command, "--time-limit", "TIME", request.job.time_limit, parse_positive_duration,
              "Limit on the whole job, such as 90s or 01:30:00");
+  add_option(command, "--fence-data", "MODE", request.job.fence_data,
+             make_choice_parser<wire::FenceData>(
+                 {{"collect", wire::FenceData::Collect}, {"stream", wire::FenceData::Stream}}),
+             "collect (default), or stream values after the fence");
   add_option(command, "--store-limit", "SIZE", request.job.store_limit_bytes, parse_size,
              "Limit on each node's key-value store, such as 4G");
   add_option(command, "--on-failure", "POLICY", request.job.failure_policy,

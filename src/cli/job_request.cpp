@@ -60,6 +60,7 @@ wire::JobSpecT make_job_spec(const JobRequest& request, const Placement& placeme
   job.environment = get_rank_environment();
   job.working_directory = get_working_directory();
   job.failure_policy = request.failure_policy;
+  job.fence_data = request.fence_data;
   job.store_limit_bytes = request.store_limit_bytes;
   job.time_limit_ms = std::chrono::ceil<std::chrono::milliseconds>(request.time_limit).count();
   return job;

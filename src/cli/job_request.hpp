@@ -14,6 +14,7 @@ namespace banyan::cli {
 struct JobRequest {
   std::vector<std::string> arguments;  // the program, then its arguments
   wire::FailurePolicy failure_policy = wire::FailurePolicy::Auto;
+  wire::FenceData fence_data = wire::FenceData::Collect;
   uint64_t store_limit_bytes = 0;  // 0: the default
   Duration time_limit{};           // 0: none
 };

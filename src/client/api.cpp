@@ -92,8 +92,11 @@ banyan_status_t run_collective(const banyan_rank_set_t* participants, const Coll
 }
 
 // Out of line, to keep banyan_get small.
-[[gnu::noinline]] banyan_status_t synchronize_puts() {
-  return call_session([](Session& session) { return session.synchronize_puts(); });
+[[gnu::noinline]] banyan_status_t update_store(banyan_rank_t owner) {
+  return call_session([&](Session& session) {
+    return owner == library.get_job_info().rank ? session.synchronize_puts()
+                                                : session.fetch_rank(owner);
+  });
 }
 
 }  // namespace
@@ -170,8 +173,8 @@ banyan_status_t banyan_get(banyan_rank_t rank, const char* key, const void** val
   }
   const std::string_view key_text = read_key(key);
   if (key_text.size() > BANYAN_MAX_KEY_SIZE) return BANYAN_ERR_LIMIT_EXCEEDED;
-  if (rank == library.get_job_info().rank) [[unlikely]] {
-    if (const banyan_status_t status = synchronize_puts(); status != BANYAN_OK) return status;
+  if (rank == library.get_job_info().rank || library.get_store().is_stale(rank)) [[unlikely]] {
+    if (const banyan_status_t status = update_store(rank); status != BANYAN_OK) return status;
   }
   const banyan::StoredValue stored = library.get_store().find_value(rank, key_text);
   *value = stored.data;

@@ -75,6 +75,12 @@ Status Session::synchronize_puts() {
   return wait_for_completion(request_id).status;
 }
 
+Status Session::fetch_rank(Rank owner) {
+  const uint64_t request_id = ++last_request_id_;
+  connection_.queue_request(wire::rank::CreateFetch(connection_.get_builder(), request_id, owner));
+  return wait_for_completion(request_id).status;
+}
+
 Status Session::queue_fence(uint64_t request_id, const IndexSet& participants,
                             const wire::CollectiveCall& call, const void* input) {
   if (!participants.contains(rank_)) return Status::kInvalidArgument;

@@ -30,6 +30,8 @@ class Session {
   Status put_value(std::string_view key, ByteSpan value);
   // Waits until the daemon has stored every earlier put.
   Status synchronize_puts();
+  // Waits until the store has the fenced records of `owner`.
+  Status fetch_rank(Rank owner);
   // `input` has get_input_size bytes and `output` get_result_size bytes.
   Status run_collective(const IndexSet& participants, const wire::CollectiveCall& call,
                         const void* input, void* output, IndexSet& lost_ranks);

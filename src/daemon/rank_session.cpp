@@ -16,6 +16,8 @@ namespace {
 
 // More than the receive window and the completions of all pending requests.
 constexpr size_t kMaxOutboxBytes = size_t{32} << 20;
+// Leaves as many for the gets of a rank's threads as its fences can take.
+constexpr size_t kMaxPendingCompletionCount = 2 * kMaxPendingRequestCount;
 
 void add_descriptor(RankInheritance& inheritance, const char* variable_name,
                     os::FileDescriptor descriptor) {
@@ -34,9 +36,10 @@ RankSession::Context::Context(asio::io_context& io_context, Node& node)
     (dispatcher.add_handler<Requests>(handler), ...);
   };
   namespace rank = wire::rank;
-  add_handlers.operator()<rank::Initialize, rank::Finalize, rank::Abort, rank::Put,
-                          rank::Synchronize, rank::Fence, rank::Send, rank::ReportConsumed,
-                          rank::PauseDelivery, rank::WatchSource, rank::RequestMessage>();
+  add_handlers.
+  operator()<rank::Initialize, rank::Finalize, rank::Abort, rank::Put, rank::Synchronize,
+             rank::Fence, rank::Fetch, rank::Send, rank::ReportConsumed, rank::PauseDelivery,
+             rank::WatchSource, rank::RequestMessage>();
 }
 
 void RankSession::open_sockets(RankInheritance& inheritance) {
@@ -118,6 +121,16 @@ void RankSession::handle_request(const wire::rank::Fence& request, ByteSpan payl
       make_completion(request.request_id(), request.is_nonblocking()));
 }
 
+void RankSession::handle_request(const wire::rank::Fetch& request, ByteSpan /*payload*/) {
+  if (pending_request_count_ >= kMaxPendingCompletionCount) {
+    make_completion(request.request_id())(Status::kLimitExceeded, {}, {});
+    return;
+  }
+  context_.node.fence.fetch_rank(job_.id, request.owner(),
+                                 [completion = make_completion(request.request_id())](
+                                     Status status) { completion(status, {}, {}); });
+}
+
 void RankSession::handle_request(const wire::rank::Send& request, ByteSpan payload) {
   const wire::rank::Fragment& fragment = *request.fragment();
   if (!is_valid_rank(fragment.peer())) {
@@ -172,10 +185,12 @@ void RankSession::on_send_outcome(const SendOutcome& outcome) {
 }
 
 CollectiveCompletion RankSession::make_completion(uint64_t request_id, bool is_event) {
+  ++pending_request_count_;
   return [weak_self = weak_from_this(), request_id, is_event](
              Status status, const IndexSet& lost_ranks, ByteSpan result) {
     const auto self = weak_self.lock();
     if (!self) return;
+    --self->pending_request_count_;
     self->outbox_.add_completion({.request_id = request_id,
                                   .status = static_cast<uint8_t>(status),
                                   .lost_ranks = lost_ranks.to_wire(),

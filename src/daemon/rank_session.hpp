@@ -51,6 +51,7 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   void handle_request(const wire::rank::Put& request, ByteSpan payload);
   void handle_request(const wire::rank::Synchronize& request, ByteSpan payload);
   void handle_request(const wire::rank::Fence& request, ByteSpan payload);
+  void handle_request(const wire::rank::Fetch& request, ByteSpan payload);
   void handle_request(const wire::rank::Send& request, ByteSpan payload);
   void handle_request(const wire::rank::ReportConsumed& request, ByteSpan payload);
   void handle_request(const wire::rank::PauseDelivery& request, ByteSpan payload);
@@ -73,6 +74,7 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   std::optional<net::FrameStream> session_stream_;
   std::optional<net::FrameStream> event_stream_;
   RankSessionOutbox outbox_;
+  size_t pending_request_count_ = 0;
   bool is_initialized_ = false;
   bool is_flush_scheduled_ = false;
 };

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "core/store/fence_stream.hpp"
+
 namespace banyan {
 namespace {
 
@@ -22,6 +24,7 @@ FenceCoordinator::FenceCoordinator(ControlTree& tree, JobTable& job_table,
     : tree_(tree), report_phase_(std::move(report_phase)) {
   job_table.add_observer(*this);
   register_fence_votes(tree.reducer);
+  register_stream_votes(tree);
   tree.mesh.get_dispatcher().add_handler<wire::FenceNoticeT>(
       [this](const Sender&, const wire::FenceNoticeT& notice) { handle_notice(notice); });
   auto& ballots = tree.reducer.get_dispatcher();
@@ -93,7 +96,11 @@ void FenceCoordinator::handle_enter_vote(const FenceId& id, const wire::FenceEnt
     fence->phase_number = ++state.reported_fence_count;
     report_phase_(id.job_id, fmt::format("fence_{}_entered", fence->phase_number));
   }
-  if (vote.required_store_bytes > vote.store_limit_bytes) fence->faults.is_limit_exceeded = true;
+  const bool must_table_fit = fence->job.spec.fence_data == wire::FenceData::Collect ||
+                              (vote.needs_transfer && !vote.can_stream);
+  if (must_table_fit && vote.required_store_bytes > vote.store_limit_bytes) {
+    fence->faults.is_limit_exceeded = true;
+  }
   if (vote.collective) {
     fence->faults.is_mismatched = vote.collective->is_mismatched;
     fence->result = compute_result(*vote.collective);
@@ -105,6 +112,8 @@ void FenceCoordinator::handle_enter_vote(const FenceId& id, const wire::FenceEnt
     fence->stage = Stage::kTransferring;
     wire::FenceTransferRequestT request;
     request.id = encode_fence_id(id);
+    request.streamed_owners = vote.owners;
+    request.required_store_bytes = vote.required_store_bytes;
     tree_.announcer.announce_frame(fence->nodes, make_frame(request));
   } else {
     wire::FenceConfirmRequestT request;

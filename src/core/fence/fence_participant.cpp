@@ -15,12 +15,13 @@ FenceParticipant::FenceParticipant(ControlTree& tree, JobTable& job_table, Store
       store_(store),
       poll_ranks_(std::move(poll_ranks)),
       notice_relay_(tree.mesh),
-      exchange_(tree.mesh, store,
-                {.is_retired = [this](const FenceId& id) { return is_retired(id); },
-                 .on_state_changed =
-                     [this](const FenceId& id) {
-                       if (SetState* set = find_open_set(id)) set->round->check_transfer();
-                     }}) {
+      exchange_(
+          tree.mesh, store,
+          {.is_retired = [this](const FenceId& id) { return is_retired(id); },
+           .on_state_changed = [this](const FenceId& id) { handle_transfer_state(id); },
+           .on_contribution_held = [this](const FenceId& id,
+                                          NodeIndex owner) { handle_contribution(id, owner); }}),
+      streams_(tree, exchange_) {
   job_table.add_observer(*this);
   register_fence_votes(tree.reducer);
   add_announcement_handlers();
@@ -34,7 +35,7 @@ void FenceParticipant::add_announcement_handlers() {
   dispatcher.add_handler<wire::FenceTransferRequestT>(
       [this](const wire::FenceTransferRequestT& request) {
         SetState* set = find_open_set(decode_fence_id(request.id));
-        if (set != nullptr) set->round->handle_transfer_request();
+        if (set != nullptr) set->round->handle_transfer_request(request);
       });
   dispatcher.add_handler<wire::FenceConfirmRequestT>(
       [this](const wire::FenceConfirmRequestT& request) { handle_confirm_request(request); });
@@ -117,6 +118,7 @@ FenceParticipant::SetState* FenceParticipant::find_open_set(const FenceId& id) {
 bool FenceParticipant::is_retired(const FenceId& id) {
   const JobState* state = find_job_state(id.job_id);
   if (state == nullptr) return true;
+  if (streams_.find_stream(id) != nullptr) return false;
   const auto entry = state->sets.find(id.subject);
   return id.sequence <
          (entry == state->sets.end() ? state->first_sequence : entry->second.id.sequence);
@@ -137,8 +139,8 @@ FenceFaults FenceParticipant::find_faults(const Job& job, const SetState& set) {
 void FenceParticipant::open_round(JobState& state, SetState& set) {
   if (set.round) return;
   set.round = std::make_unique<FenceRound>(
-      FenceRound::Services{tree_, notice_relay_, exchange_, state.store}, set.id, set.participants,
-      set.nodes);
+      FenceRound::Services{tree_, notice_relay_, exchange_, streams_, state.store, state.job},
+      set.id, set.participants, set.nodes);
   set.round->report_faults(find_faults(state.job, set));
   if (set.has_lost_ranks) set.round->send_notice();
   // The handshakes for a job's first transfer overlap with the wait for the other local ranks.
@@ -152,7 +154,8 @@ void FenceParticipant::open_round(JobState& state, SetState& set) {
 
 void FenceParticipant::advance_set(JobState& state, SetState& set) {
   if (set.queue.has_any_entered()) open_round(state, set);
-  if (set.queue.have_all_entered()) set.round->cast_enter_vote(set.queue.get_contribution());
+  if (set.queue.have_all_entered())
+    set.round->cast_enter_vote(set.queue.get_contribution(), state.allows_streaming);
 }
 
 void FenceParticipant::handle_opened(const wire::FenceOpenedT& opened) {
@@ -179,7 +182,9 @@ void FenceParticipant::handle_decision(const wire::FenceDecisionT& decision) {
   const EntryQueue::Outcome outcome{static_cast<Status>(decision.status),
                                     IndexSet::from_wire(decision.lost_ranks)};
   if (outcome.status == Status::kOk) set->round->publish_blocks();
-  exchange_.erase_transfer(id);
+  if (outcome.status != Status::kOk || streams_.find_stream(id) == nullptr) {
+    streams_.erase_stream(id);
+  }
   set->round.reset();
   ++set->id.sequence;
   set->has_lost_ranks = outcome.status == Status::kRanksLost;
@@ -214,6 +219,18 @@ void FenceParticipant::handle_trim(const wire::FenceTrimT& trim) {
   exchange_.erase_retired_transfers();
 }
 
+void FenceParticipant::handle_transfer_state(const FenceId& id) {
+  if (FenceStream* stream = streams_.find_stream(id)) stream->handle_transfer_state();
+  if (SetState* set = find_open_set(id)) set->round->check_transfer();
+}
+
+void FenceParticipant::handle_contribution(const FenceId& id, NodeIndex owner) {
+  FenceStream* stream = streams_.find_stream(id);
+  if (stream == nullptr) return;
+  stream->handle_contribution(owner);
+  if (SetState* set = find_open_set(id)) set->round->check_transfer();
+}
+
 void FenceParticipant::resend_notices() {
   for (auto& [job_id, state] : jobs_) {
     for (auto& [subject, set] : state.sets) {
@@ -232,6 +249,10 @@ void FenceParticipant::report_faults(const Job& job) {
 
 void FenceParticipant::on_job_added(const Job& job) {
   if (JobStore* store = store_.find_job_store(job.id)) jobs_.emplace(job.id, JobState{job, *store});
+  // The handshakes overlap with the start of the ranks.
+  if (job.spec.fence_data == wire::FenceData::Stream) {
+    streams_.open_channels(job.map.get_all_nodes());
+  }
 }
 
 void FenceParticipant::on_local_rank_ended(const Job& job, Rank /*rank*/) { report_faults(job); }
@@ -242,6 +263,7 @@ void FenceParticipant::on_ranks_died(const Job& job, const IndexSet& /*newly_dea
 
 void FenceParticipant::on_job_removed(const Job& job) {
   jobs_.erase(job.id);
+  streams_.erase_job_streams(job.id);
   exchange_.erase_retired_transfers();
 }
 

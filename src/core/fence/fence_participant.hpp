@@ -3,10 +3,10 @@
 //
 //   up    FenceEnterVote        the local participants have entered; carries small blocks
 //   down  FenceTransferRequest  only if the blocks do not fit in the votes (BlockExchange)
-//   up    FenceTransferVote     the node holds every block
-//   down  FenceConfirmRequest   carries the small blocks
-//   up    FenceConfirmVote      after a poll of the local ranks; names those that are lost
-//   down  FenceDecision         success makes the blocks visible
+//   up    FenceTransferVote     the node holds every block or, in a stream, its copies
+//   (FenceStream) down  FenceConfirmRequest   carries the small blocks up    FenceConfirmVote after
+//   a poll of the local ranks; names those that are lost down  FenceDecision         success makes
+//   the blocks visible
 //
 // A fence that is slow or has a fault may never complete a ballot, so a node sends a FenceNotice.
 // The root answers with FenceOpened, from which nodes where no rank has entered learn of the fence.
@@ -37,6 +37,11 @@ class FenceParticipant : private JobObserver {
   void enter_collective(JobId job_id, Rank rank, const IndexSet& participants,
                         const wire::CollectiveCall& call, ByteSpan input,
                         CollectiveCompletion completion);
+  // Brings the records of a stale rank (StoreReader::is_stale) up to date. `completion` runs once,
+  // possibly inline, unless the job is removed first. It gets kLimitExceeded if the store is full.
+  void fetch_rank(JobId job_id, Rank owner, FetchCompletion completion) {
+    streams_.fetch_rank(job_id, owner, std::move(completion));
+  }
   // Every fence that this node enters from now on collects its data, whatever --fence-data says.
   void disable_streaming(JobId job_id);
 
@@ -74,6 +79,8 @@ class FenceParticipant : private JobObserver {
   void handle_confirm_request(const wire::FenceConfirmRequestT& request);
   void handle_decision(const wire::FenceDecisionT& decision);
   void handle_trim(const wire::FenceTrimT& trim);
+  void handle_transfer_state(const FenceId& id);
+  void handle_contribution(const FenceId& id, NodeIndex owner);
   void resend_notices();
 
   JobState* find_job_state(JobId job_id);
@@ -91,6 +98,7 @@ class FenceParticipant : private JobObserver {
   std::function<void(JobId)> poll_ranks_;
   NoticeRelay notice_relay_;
   BlockExchange exchange_;
+  StreamTable streams_;
   std::map<JobId, JobState> jobs_;
 };
 

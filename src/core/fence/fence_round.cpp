@@ -21,7 +21,7 @@ FenceRound::FenceRound(Services services, const FenceId& id, const IndexSet& par
   notice_timer_.start(kNoticeDelay, [this] { send_notice(); });
 }
 
-void FenceRound::cast_enter_vote(const CollectiveState& contribution) {
+void FenceRound::cast_enter_vote(const CollectiveState& contribution, bool allows_streaming) {
   JobStore& store = services_.store;
   report_faults({.is_limit_exceeded = !(store.get_refused_ranks() & participants_).empty()});
   if (has_confirmed_ || !faults_.empty() || std::exchange(has_entered_, true)) return;
@@ -37,8 +37,14 @@ void FenceRound::cast_enter_vote(const CollectiveState& contribution) {
   vote.required_store_bytes = store.get_own_bytes();
   vote.store_limit_bytes = store.get_limit_bytes();
   vote.needs_transfer = byte_count > std::max(kAlwaysInlineBytes, kMaxInlineBytes / nodes_.size());
+  vote.can_stream = allows_streaming && services_.streams.can_add_stream(id_.job_id, nodes_);
+  // Offers may overtake the root's request for a stream.
+  if (vote.can_stream) services_.exchange.set_background_paused(id_, nodes_, true);
+  if (vote.can_stream && byte_count > 0) {
+    vote.owners = IndexSet::from_indexes({services_.tree.mesh.get_self()}).to_wire();
+  }
   if (vote.needs_transfer) {
-    start_transfer();
+    if (!vote.can_stream) start_transfer();
   } else {
     for (const auto& [slice, segment_offset] : own_slices_) {
       const Bytes bytes = store.get_bytes(segment_offset, slice.size());
@@ -72,18 +78,28 @@ void FenceRound::start_transfer() {
   services_.exchange.contribute_slices(id_, nodes_, own_slices_);
 }
 
-void FenceRound::handle_transfer_request() {
+void FenceRound::handle_transfer_request(const wire::FenceTransferRequestT& request) {
   mark_known_to_root();
   is_transfer_requested_ = true;
+  const IndexSet owners = IndexSet::from_wire(request.streamed_owners) & nodes_;
+  if (!owners.empty() && nodes_.size() > kHolderCount) {
+    services_.streams.add_stream(services_.job, services_.store,
+                                 {id_, nodes_, owners, request.required_store_bytes});
+  } else {
+    services_.exchange.set_background_paused(id_, nodes_, false);
+  }
   start_transfer();
   check_transfer();
 }
 
 void FenceRound::check_transfer() {
   const TransferState state = services_.exchange.get_state(id_);
+  const FenceStream* stream = services_.streams.find_stream(id_);
+  const bool is_complete =
+      stream != nullptr ? stream->holds_copies() : state == TransferState::kComplete;
   if (state == TransferState::kLimitExceeded) {
     report_faults({.is_limit_exceeded = true});
-  } else if (state == TransferState::kComplete && is_transfer_requested_) {
+  } else if (is_complete && is_transfer_requested_) {
     services_.tree.reducer.cast_vote(id_, nodes_, make_frame(wire::FenceTransferVoteT{}));
   }
 }
@@ -101,6 +117,7 @@ void FenceRound::publish_blocks() {
   for (const wire::BlockSlice& slice : inline_slices_) {
     services_.store.publish_blocks(slice.node(), slice.version());
   }
+  if (FenceStream* stream = services_.streams.find_stream(id_)) stream->handle_success();
   if (!own_slices_.empty()) {
     services_.store.mark_replicated(nodes_, own_slices_.back().slice.version());
   }

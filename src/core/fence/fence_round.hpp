@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/fence/notice_relay.hpp"
-#include "core/store/block_exchange.hpp"
+#include "core/store/stream_table.hpp"
 #include "core/tree/control_tree.hpp"
 
 namespace banyan {
@@ -13,7 +13,9 @@ class FenceRound {
     ControlTree& tree;
     NoticeRelay& notice_relay;
     BlockExchange& exchange;
+    StreamTable& streams;
     JobStore& store;
+    const Job& job;
   };
 
   // `participants` and `nodes` must outlive the round.
@@ -21,13 +23,13 @@ class FenceRound {
              const IndexSet& nodes);
 
   // Every local participant has entered. Repeated calls are ignored.
-  void cast_enter_vote(const CollectiveState& contribution);
+  void cast_enter_vote(const CollectiveState& contribution, bool allows_streaming);
   // Tells the root, unless `faults` is empty or the root needs no further notice.
   void report_faults(const FenceFaults& faults);
   // Does nothing if the root needs no notice.
   void send_notice();
   void mark_known_to_root();
-  void handle_transfer_request();
+  void handle_transfer_request(const wire::FenceTransferRequestT& request);
   void check_transfer();
   void cast_confirm_vote(const wire::FenceConfirmRequestT& request);
   // The fence has succeeded.

@@ -12,6 +12,11 @@ void merge_enter_votes(wire::FenceEnterVoteT& total, const wire::FenceEnterVoteT
     if (!total.collective) total.collective = std::make_unique<CollectiveState>();
     merge_contributions(*total.collective, vote.collective ? *vote.collective : CollectiveState{});
   }
+  total.can_stream = total.can_stream && vote.can_stream;
+  total.owners =
+      total.can_stream
+          ? (IndexSet::from_wire(total.owners) | IndexSet::from_wire(vote.owners)).to_wire()
+          : std::vector<wire::IndexRange>();
   total.required_store_bytes += vote.required_store_bytes;
   total.store_limit_bytes = std::min(total.store_limit_bytes, vote.store_limit_bytes);
   total.needs_transfer = total.needs_transfer || vote.needs_transfer ||

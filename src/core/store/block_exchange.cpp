@@ -77,9 +77,10 @@ TransferState BlockExchange::get_state(const FenceId& id) const {
   return entry == transfers_.end() ? TransferState::kIncomplete : entry->second.get_state();
 }
 
-bool BlockExchange::holds_contribution(const FenceId& id, NodeIndex owner) const {
+const std::vector<StoredSlice>* BlockExchange::find_contribution(const FenceId& id,
+                                                                 NodeIndex owner) const {
   const auto entry = transfers_.find(id);
-  return entry != transfers_.end() && entry->second.holds_contribution(owner);
+  return entry == transfers_.end() ? nullptr : entry->second.find_contribution(owner);
 }
 
 void BlockExchange::publish_blocks(const FenceId& id) {

@@ -42,7 +42,11 @@ class BlockExchange {
   void set_background_paused(const FenceId& id, const IndexSet& nodes, bool is_paused);
 
   TransferState get_state(const FenceId& id) const;
-  bool holds_contribution(const FenceId& id, NodeIndex owner) const;
+  bool holds_contribution(const FenceId& id, NodeIndex owner) const {
+    return find_contribution(id, owner) != nullptr;
+  }
+  // Returns nullptr unless this node holds the whole contribution.
+  const std::vector<StoredSlice>* find_contribution(const FenceId& id, NodeIndex owner) const;
   // Both make the blocks that this node holds visible, and ignore an unknown `id`.
   void publish_blocks(const FenceId& id);
   void publish_contribution(const FenceId& id, NodeIndex owner);

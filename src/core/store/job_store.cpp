@@ -31,6 +31,10 @@ size_t JobStore::get_fixed_bytes(uint32_t rank_count) {
   return store_layout::get_records_offset(rank_count) + kArenaSize;
 }
 
+size_t JobStore::get_charged_bytes(size_t size, uint32_t record_count) {
+  return store_layout::align_to_word(size) + record_count * RecordIndex::kMaxBytesPerRecord;
+}
+
 Bytes JobStore::get_bytes(size_t segment_offset, size_t size) const {
   return {segment_, segment_->get_memory().subspan(segment_offset, size)};
 }
@@ -59,13 +63,16 @@ std::optional<size_t> JobStore::allocate_own_record(size_t size) {
 }
 
 void JobStore::add_to_open_block(size_t record_offset, size_t record_size) {
-  std::vector<Block>& blocks = logs_[self_].blocks;
-  if (!has_open_block_ || blocks.back().size >= kFullBlockSize ||
-      blocks.back().segment_offset + blocks.back().size != record_offset) {
-    blocks.push_back({record_offset});
+  auto& [blocks, unpublished_versions] = logs_[self_];
+  const auto can_append = [&](const Block& block) {
+    return block.size < kFullBlockSize && block.segment_offset + block.size == record_offset;
+  };
+  if (!has_open_block_ || !can_append(blocks.rbegin()->second)) {
+    unpublished_versions.push_back(blocks.size() + 1);
+    blocks.emplace(unpublished_versions.back(), Block{record_offset});
     has_open_block_ = true;
   }
-  Block& block = blocks.back();
+  Block& block = blocks.rbegin()->second;
   block.size += static_cast<uint32_t>(record_size);
   block.stored_size = block.size;
   ++block.record_count;
@@ -74,13 +81,16 @@ void JobStore::add_to_open_block(size_t record_offset, size_t record_size) {
 Status JobStore::put_value(Rank rank, std::string_view key, ByteSpan value) {
   if (rank >= rank_count_) return Status::kInvalidArgument;
   if (key.size() > kMaxKeySize || value.size() > kMaxValueSize) return Status::kLimitExceeded;
-  const Record record{rank, static_cast<uint32_t>(key.size()), static_cast<uint32_t>(value.size())};
-  const std::optional<size_t> offset = allocate_own_record(record.get_size());
+  const Record record{rank, static_cast<uint32_t>(key.size()), static_cast<uint32_t>(value.size()),
+                      put_count_};
+  const std::optional<size_t> offset =
+      put_count_ == UINT32_MAX ? std::nullopt : allocate_own_record(record.get_size());
   if (!offset) {
     refused_ranks_.insert(rank);
     return Status::kLimitExceeded;
   }
-  own_bytes_ += record.get_size() + RecordIndex::kMaxBytesPerRecord;
+  ++put_count_;
+  own_bytes_ += get_charged_bytes(record.get_size(), 1);
   writer_ranks_.insert(rank);
   add_to_open_block(*offset, record.get_size());
 
@@ -112,10 +122,10 @@ void JobStore::mark_replicated(const IndexSet& nodes, uint64_t version) {
 
 std::vector<StoredSlice> JobStore::collect_own_slices(const IndexSet& nodes) {
   has_open_block_ = false;
-  const std::vector<Block>& blocks = logs_[self_].blocks;
+  const auto& blocks = logs_[self_].blocks;
   std::vector<StoredSlice> slices;
   for (uint64_t version = get_replicated_version(nodes) + 1; version <= blocks.size(); ++version) {
-    const Block& block = blocks[version - 1];
+    const Block& block = blocks.at(version);
     for (uint32_t offset = 0; offset < block.size; offset += kMaxSliceSize) {
       const uint32_t size = std::min<uint32_t>(kMaxSliceSize, block.size - offset);
       slices.push_back({{version, self_, block.size, block.record_count, offset, size},
@@ -125,17 +135,24 @@ std::vector<StoredSlice> JobStore::collect_own_slices(const IndexSet& nodes) {
   return slices;
 }
 
+std::optional<RecordRun> JobStore::allocate_records(size_t size, uint32_t record_count) {
+  if (size > limit_bytes_ || !reserve_bytes(get_charged_bytes(size, record_count)))
+    return std::nullopt;
+  const RecordRun run{append_offset_, size, record_count};
+  append_offset_ += store_layout::align_to_word(size);
+  return run;
+}
+
 JobStore::Block* JobStore::find_or_allocate_block(const wire::BlockSlice& slice) {
-  std::vector<Block>& blocks = logs_[slice.node()].blocks;
-  if (slice.version() == 0 || slice.version() > blocks.size() + 1) return nullptr;
-  if (slice.version() <= blocks.size()) return &blocks[slice.version() - 1];
-  if (!reserve_bytes(store_layout::align_to_word(slice.block_size()) +
-                     slice.record_count() * RecordIndex::kMaxBytesPerRecord)) {
-    return nullptr;
-  }
-  blocks.push_back({append_offset_, slice.block_size(), 0, slice.record_count()});
-  append_offset_ += store_layout::align_to_word(slice.block_size());
-  return &blocks.back();
+  auto& [blocks, unpublished_versions] = logs_[slice.node()];
+  if (const auto entry = blocks.find(slice.version()); entry != blocks.end()) return &entry->second;
+  if (slice.node() == self_) return nullptr;
+  const std::optional<RecordRun> run = allocate_records(slice.block_size(), slice.record_count());
+  if (!run) return nullptr;
+  stored_block_bytes_ += get_charged_bytes(run->size, run->record_count);
+  unpublished_versions.push_back(slice.version());
+  const Block block{run->segment_offset, slice.block_size(), 0, slice.record_count()};
+  return &blocks.emplace(slice.version(), block).first->second;
 }
 
 std::optional<std::vector<StoredSlice>> JobStore::store_slices(
@@ -144,8 +161,8 @@ std::optional<std::vector<StoredSlice>> JobStore::store_slices(
   stored_slices.reserve(slices.size());
   for (const wire::BlockSlice& slice : slices) {
     Block* block = find_or_allocate_block(slice);
-    if (block == nullptr || slice.size() > data.size() || slice.offset() > block->stored_size ||
-        slice.size() > block->size - slice.offset()) {
+    if (block == nullptr || slice.block_size() != block->size || slice.size() > data.size() ||
+        slice.offset() > block->stored_size || slice.size() > block->size - slice.offset()) {
       return std::nullopt;
     }
     if (const uint32_t end = slice.offset() + slice.size(); end > block->stored_size) {
@@ -159,29 +176,53 @@ std::optional<std::vector<StoredSlice>> JobStore::store_slices(
   return stored_slices;
 }
 
-void JobStore::publish_blocks(NodeIndex node, uint64_t version) {
-  BlockLog& log = logs_[node];
-  while (log.published_version < std::min<uint64_t>(version, log.blocks.size())) {
-    const Block& block = log.blocks[log.published_version];
-    if (block.stored_size < block.size) return;
-    index_block(block);
-    ++log.published_version;
-  }
-}
-
-void JobStore::index_block(const Block& block) {
+template <typename Visit>
+void JobStore::visit_records(const RecordRun& run, Visit visit) const {
   const uint8_t* memory = segment_->get_memory().data();
-  const size_t end = block.segment_offset + block.size;
-  size_t offset = block.segment_offset;
-  for (uint32_t index = 0; index < block.record_count && offset + sizeof(Record) <= end; ++index) {
+  const size_t end = run.segment_offset + run.size;
+  size_t offset = run.segment_offset;
+  for (uint32_t index = 0; index < run.record_count && offset + sizeof(Record) <= end; ++index) {
     const Record& record = store_layout::get_record(memory, offset);
     if (record.rank >= rank_count_ || record.get_size() > end - offset) return;
     // Each header is a cache miss that depends on the previous one, but sizes tend to be equal.
     __builtin_prefetch(memory +
                        std::min(offset + kPrefetchRecordCount * record.get_size(), append_offset_));
-    index_.insert_record(Directory::kFenced, offset);
+    visit(record, offset);
     offset += record.get_size();
   }
+}
+
+void JobStore::publish_blocks(NodeIndex node, uint64_t version) {
+  BlockLog& log = logs_[node];
+  std::erase_if(log.unpublished_versions, [&](uint64_t block_version) {
+    const Block& block = log.blocks.at(block_version);
+    if (block_version > version || block.stored_size < block.size) return false;
+    publish_records({block.segment_offset, block.size, block.record_count});
+    return true;
+  });
+}
+
+void JobStore::publish_records(const RecordRun& run) {
+  visit_records(run, [&](const Record& /*record*/, size_t offset) {
+    index_.insert_record(Directory::kFenced, offset);
+  });
+}
+
+std::vector<RecordRun> JobStore::find_rank_records(std::span<const StoredSlice> slices,
+                                                   Rank rank) const {
+  std::vector<RecordRun> runs;
+  const auto add_record = [&](const Record& record, size_t offset) {
+    if (record.rank != rank) return;
+    if (runs.empty() || runs.back().segment_offset + runs.back().size != offset)
+      runs.push_back({offset});
+    runs.back().size += record.get_size();
+    ++runs.back().record_count;
+  };
+  for (const auto& [slice, segment_offset] : slices) {
+    if (slice.offset() != 0) continue;
+    visit_records({segment_offset, slice.block_size(), slice.record_count()}, add_record);
+  }
+  return runs;
 }
 
 }  // namespace banyan

@@ -1,8 +1,8 @@
 // One node's copy of one job's key-value data.
 //
 // Local puts are appended to the segment and grouped into immutable blocks, named (node, version)
-// with versions from 1. A store holds a prefix of each node's blocks. Blocks of other nodes arrive
-// in slices, by any route and any number of times, and stay invisible until they are published.
+// with versions from 1. Blocks of other nodes arrive in slices, in any order, by any route and any
+// number of times, and stay invisible until they are published.
 #pragma once
 
 #include <map>
@@ -25,17 +25,28 @@ struct StoredSlice {
   size_t segment_offset = 0;
 };
 
+// Adjacent records in the segment.
+struct RecordRun {
+  size_t segment_offset = 0;
+  size_t size = 0;
+  uint32_t record_count = 0;
+};
+
 class JobStore {
  public:
   JobStore(std::shared_ptr<Segment> segment, uint32_t rank_count, NodeIndex self);
   // The part of a segment that does not count towards the limit.
   static size_t get_fixed_bytes(uint32_t rank_count);
+  // What record_count records of `size` bytes in total count against the limit.
+  static size_t get_charged_bytes(size_t size, uint32_t record_count);
 
   const Segment& get_segment() const { return *segment_; }
   // A reference into the segment, not a copy.
   Bytes get_bytes(size_t segment_offset, size_t size) const;
-  // A record counts against the limit with its size plus RecordIndex::kMaxBytesPerRecord.
   size_t get_limit_bytes() const { return limit_bytes_; }
+  size_t get_reserved_bytes() const { return reserved_bytes_; }
+  // The reserved bytes beyond what the local and the stored blocks count against any node's limit.
+  size_t get_overhead_bytes() const { return reserved_bytes_ - own_bytes_ - stored_block_bytes_; }
   // What all local puts count against another node's limit.
   size_t get_own_bytes() const { return own_bytes_; }
   // get_own_bytes() per local rank that has put.
@@ -58,6 +69,16 @@ class JobStore {
   // Makes the complete blocks of `node` up to `version` visible to readers.
   void publish_blocks(NodeIndex node, uint64_t version);
 
+  // The records of `rank` in the complete blocks that `slices` make up.
+  std::vector<RecordRun> find_rank_records(std::span<const StoredSlice> slices, Rank rank) const;
+  // Space for records that arrive ahead of their block. Returns nullopt at the limit.
+  std::optional<RecordRun> allocate_records(size_t size, uint32_t record_count);
+  void write_bytes(size_t segment_offset, ByteSpan bytes) {
+    segment_->write_bytes(segment_offset, bytes);
+  }
+  void publish_records(const RecordRun& run);
+  void set_stale(Rank rank, bool is_stale) { index_.set_stale(rank, is_stale); }
+
  private:
   struct Block {
     size_t segment_offset = 0;
@@ -66,8 +87,8 @@ class JobStore {
     uint32_t record_count = 0;
   };
   struct BlockLog {
-    std::vector<Block> blocks;  // indexed by version - 1
-    uint64_t published_version = 0;
+    std::map<uint64_t, Block> blocks;  // by version
+    std::vector<uint64_t> unpublished_versions;
   };
 
   bool reserve_bytes(size_t byte_count);
@@ -76,7 +97,9 @@ class JobStore {
   void add_to_open_block(size_t record_offset, size_t record_size);
   uint64_t get_replicated_version(const IndexSet& nodes) const;
   Block* find_or_allocate_block(const wire::BlockSlice& slice);
-  void index_block(const Block& block);
+  // Calls visit(const Record&, size_t segment_offset) up to the first malformed record.
+  template <typename Visit>
+  void visit_records(const RecordRun& run, Visit visit) const;
 
   std::shared_ptr<Segment> segment_;
   uint32_t rank_count_;
@@ -88,6 +111,8 @@ class JobStore {
   size_t limit_bytes_;
   size_t reserved_bytes_ = 0;
   size_t own_bytes_ = 0;
+  size_t stored_block_bytes_ = 0;
+  uint32_t put_count_ = 0;
   IndexSet writer_ranks_;
   IndexSet refused_ranks_;
   bool has_open_block_ = false;  // the last local block may still grow

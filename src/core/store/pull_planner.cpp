@@ -134,10 +134,16 @@ bool PullPlanner::has_pending_requests() const {
 void PullPlanner::check_stalls() {
   for (auto& [node, holder] : holders_) {
     if (holder.is_stalled || std::exchange(holder.due_bytes, holder.requested_bytes) == 0) continue;
-    holder.is_stalled = true;
-    for (auto& [owner, download] : downloads_) {
-      if (download.source == &holder) release_source(owner, download);
-    }
+    mark_stalled(node);
+  }
+}
+
+void PullPlanner::mark_stalled(NodeIndex holder) {
+  const auto entry = holders_.find(holder);
+  if (entry == holders_.end()) return;
+  entry->second.is_stalled = true;
+  for (auto& [owner, download] : downloads_) {
+    if (download.source == &entry->second) release_source(owner, download);
   }
 }
 

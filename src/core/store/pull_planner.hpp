@@ -41,6 +41,8 @@ class PullPlanner {
   bool has_pending_requests() const;
   // To be called every kStallCheckInterval while has_pending_requests().
   void check_stalls();
+  // Moves the requests at `holder` to other holders.
+  void mark_stalled(NodeIndex holder);
 
  private:
   struct Holder {

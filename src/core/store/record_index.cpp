@@ -17,7 +17,7 @@ void RecordIndex::insert_record(Directory directory, size_t record_offset) {
   uint64_t entry = get_word(entry_offset);
   const bool has_table = get_tag(entry) != 0;
   if (entry == 0 || (!has_table && get_record(segment_, entry).get_key() == record.get_key())) {
-    store_word(entry_offset, record_offset);
+    if (is_later_put(record_offset, entry)) store_word(entry_offset, record_offset);
     return;
   }
   const bool is_full = !has_table || (2 * get_key_count(entry) == get_slot_count(entry) &&
@@ -25,6 +25,18 @@ void RecordIndex::insert_record(Directory directory, size_t record_offset) {
   if (is_full) entry = grow_table(entry);
   insert_into_table(entry, record_offset);
   store_word(entry_offset, entry);
+}
+
+void RecordIndex::set_stale(uint32_t rank, bool is_stale) {
+  if (is_stale) store_word(offsetof(SegmentHeader, uses_stale_bits), 1);
+  const size_t offset = get_stale_word_offset(rank);
+  const uint64_t mask = get_stale_mask(rank);
+  store_word(offset, is_stale ? get_word(offset) | mask : get_word(offset) & ~mask);
+}
+
+bool RecordIndex::is_later_put(size_t record_offset, uint64_t word) const {
+  return word == 0 ||
+         get_record(segment_, record_offset).put_index > get_record(segment_, word).put_index;
 }
 
 uint64_t& RecordIndex::get_key_count(uint64_t entry) {
@@ -54,6 +66,7 @@ uint64_t RecordIndex::grow_table(uint64_t entry) {
 void RecordIndex::insert_into_table(uint64_t entry, size_t record_offset) {
   const std::string_view key = get_record(segment_, record_offset).get_key();
   const Slot slot = find_slot(segment_, entry, key);
+  if (!is_later_put(record_offset, slot.word)) return;
   if (slot.word == 0) ++get_key_count(entry);
   store_word(slot.offset, make_word(get_tag(hash_key(key)), record_offset));
 }

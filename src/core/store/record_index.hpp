@@ -15,13 +15,16 @@ class RecordIndex {
 
   RecordIndex(std::span<uint8_t> memory, uint32_t rank_count);
 
-  // Replaces the record with the same rank and key, if there is one.
+  // Of two records with the same rank and key, the later put remains.
   void insert_record(store_layout::Directory directory, size_t record_offset);
+  void set_stale(uint32_t rank, bool is_stale);
 
  private:
   uint64_t& get_word(size_t offset) { return *reinterpret_cast<uint64_t*>(segment_ + offset); }
   // The word before a table's slots counts its keys.
   uint64_t& get_key_count(uint64_t entry);
+  // `word` is 0 or refers to a record with the same rank and key.
+  bool is_later_put(size_t record_offset, uint64_t word) const;
   void store_word(size_t offset, uint64_t word);
   // Returns the directory entry of a larger table that has the records of `entry`.
   uint64_t grow_table(uint64_t entry);

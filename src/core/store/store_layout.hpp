@@ -1,11 +1,13 @@
 // The layout of a store's segment, shared by the daemon (the only writer) and libbanyan.
 //
-//   SegmentHeader | fenced directory | own directory | records ->        <- hash tables
+//   SegmentHeader | stale bits | fenced directory | own directory | records ->     <- hash tables
 //
 // A directory has one word per rank: 0, the offset of the rank's only record, or the offset of its
 // hash table tagged with log2(slot count). A slot is 0 or a record's offset tagged with part of the
 // key's hash; tables use linear probing and are at most half full. Records are immutable, nothing
 // is ever freed, and words change by release stores, so readers need no lock.
+//
+// A rank's stale bit is set while a successful fence has records of it that this node lacks.
 #pragma once
 
 #ifndef XXH_INLINE_ALL
@@ -26,6 +28,7 @@ enum class Directory : uint8_t {
 
 struct SegmentHeader {
   uint64_t rank_count;
+  uint64_t uses_stale_bits;  // 0 until the first one is set, so that readers need not touch them
 };
 
 constexpr size_t align_to_word(size_t size) { return (size + 7) & ~size_t{7}; }
@@ -35,6 +38,7 @@ struct Record {
   uint32_t rank;
   uint32_t key_size;
   uint32_t value_size;
+  uint32_t put_index;  // among the puts on its node, so that records may be indexed in any order
 
   size_t get_value_offset() const { return align_to_word(sizeof(Record) + key_size); }
   size_t get_size() const { return get_value_offset() + align_to_word(value_size); }
@@ -48,9 +52,15 @@ constexpr uint64_t get_tag(uint64_t word) { return word >> kOffsetBits; }
 constexpr uint64_t get_offset(uint64_t word) { return word & ((uint64_t{1} << kOffsetBits) - 1); }
 constexpr uint64_t get_slot_count(uint64_t entry) { return uint64_t{1} << get_tag(entry); }
 
+constexpr size_t get_stale_word_offset(uint64_t rank) {
+  return sizeof(SegmentHeader) + rank / 64 * sizeof(uint64_t);
+}
+
+constexpr uint64_t get_stale_mask(uint64_t rank) { return uint64_t{1} << (rank % 64); }
+
 constexpr size_t get_entry_offset(uint64_t rank_count, Directory directory, uint64_t rank) {
   const uint64_t index = (directory == Directory::kOwn ? rank_count : 0) + rank;
-  return sizeof(SegmentHeader) + index * sizeof(uint64_t);
+  return get_stale_word_offset(rank_count + 63) + index * sizeof(uint64_t);
 }
 
 constexpr size_t get_records_offset(uint64_t rank_count) {

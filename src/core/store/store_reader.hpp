@@ -20,6 +20,14 @@ class StoreReader {
         rank_count_(static_cast<const store_layout::SegmentHeader*>(segment)->rank_count),
         own_rank_(own_rank) {}
 
+  // If so, the daemon must fetch the records of `rank` before find_value is up to date.
+  bool is_stale(uint32_t rank) const {
+    using namespace store_layout;
+    return load_word(segment_, offsetof(SegmentHeader, uses_stale_bits)) != 0 &&
+           rank < rank_count_ &&
+           (load_word(segment_, get_stale_word_offset(rank)) & get_stale_mask(rank)) != 0;
+  }
+
   StoredValue find_value(uint32_t rank, std::string_view key) const {
     using namespace store_layout;
     if (rank >= rank_count_) return {};

@@ -69,6 +69,7 @@ void Transfer::handle_deaths(const IndexSet& newly_dead_nodes) {
   if ((newly_dead_nodes & nodes_).empty()) return;
   has_lost_nodes_ = true;
   graph_.reset();
+  for (const NodeIndex node : newly_dead_nodes.to_vector()) planner_.mark_stalled(node);
   for (const auto& [owner, contribution] : contributions_) {
     if (contribution.can_be_offered()) offer_to_receivers(owner);
   }
@@ -186,9 +187,10 @@ TransferState Transfer::get_state() const {
   return incomplete_count_ == 0 ? TransferState::kComplete : TransferState::kIncomplete;
 }
 
-bool Transfer::holds_contribution(NodeIndex owner) const {
+const std::vector<StoredSlice>* Transfer::find_contribution(NodeIndex owner) const {
   const auto entry = contributions_.find(owner);
-  return entry != contributions_.end() && entry->second.is_complete();
+  return entry != contributions_.end() && entry->second.is_complete() ? &entry->second.slices
+                                                                      : nullptr;
 }
 
 void Transfer::publish_contribution(NodeIndex owner) {

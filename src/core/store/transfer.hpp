@@ -46,7 +46,8 @@ class Transfer {
   Events handle_update(NodeIndex sender, const wire::TransferUpdateT& update);
 
   TransferState get_state() const;
-  bool holds_contribution(NodeIndex owner) const;
+  bool holds_contribution(NodeIndex owner) const { return find_contribution(owner) != nullptr; }
+  const std::vector<StoredSlice>* find_contribution(NodeIndex owner) const;
   void publish_contribution(NodeIndex owner);
   void publish_contributions();
 

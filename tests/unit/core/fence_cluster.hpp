@@ -6,6 +6,7 @@
 #include "core/store/store_reader.hpp"
 #include "support/heap_segment.hpp"
 #include "support/simulated_mesh.hpp"
+#include "wire/launcher_generated.h"
 
 namespace banyan::test {
 
@@ -13,7 +14,8 @@ class FenceCluster : public SimulatedMeshCluster {
  public:
   static constexpr JobId kJobId = 7;
 
-  FenceCluster(const Options& options, uint32_t ranks_per_node, uint64_t store_limit_bytes = 0)
+  FenceCluster(const Options& options, uint32_t ranks_per_node, uint64_t store_limit_bytes = 0,
+               wire::FenceData fence_data = wire::FenceData::Collect)
       : SimulatedMeshCluster(options),
         ranks_per_node_(ranks_per_node),
         root_tree_(get_mesh(kRootNode)),
@@ -23,10 +25,15 @@ class FenceCluster : public SimulatedMeshCluster {
     spec.job_id = kJobId;
     spec.map = {{0, options.node_count, ranks_per_node}};
     spec.store_limit_bytes = store_limit_bytes;
+    spec.fence_data = fence_data;
     root_job_ = root_jobs_.add_job(spec);
     for (NodeIndex node = 0; node < options.node_count; ++node) {
       nodes_.emplace_back(get_mesh(node)).jobs.add_job(spec);
     }
+    root_tree_.reporter.get_dispatcher().add_handler<wire::AbortJobT>(
+        [this](NodeIndex, const wire::AbortJobT& request) {
+          abort_reasons_.push_back(request.reason);
+        });
     root_tree_.mesh.add_view_observer(
         [this](const IndexSet& nodes) { announce_deaths(root_job_->map.get_ranks(nodes)); });
   }
@@ -34,6 +41,7 @@ class FenceCluster : public SimulatedMeshCluster {
   void run_for(Duration duration) { get_scheduler().run_for(duration); }
   IndexSet get_all_ranks() const { return root_job_->map.get_all_ranks(); }
   const std::vector<std::string>& get_phases() const { return phases_; }
+  const std::vector<std::string>& get_abort_reasons() const { return abort_reasons_; }
   const IndexSet& get_dead_ranks(Rank observer) {
     return get_node(observer).jobs.find_job(kJobId)->dead_ranks;
   }
@@ -42,9 +50,12 @@ class FenceCluster : public SimulatedMeshCluster {
     return get_node(rank).store.put_value(kJobId, rank, key, as_byte_span(value));
   }
 
+  StoreReader get_reader(Rank rank) {
+    return {get_node(rank).store.get_segment(kJobId)->get_memory().data(), rank};
+  }
+
   std::optional<std::string_view> get_value(Rank reader, Rank owner, std::string_view key) {
-    const uint8_t* memory = get_node(reader).store.get_segment(kJobId)->get_memory().data();
-    const StoredValue value = StoreReader(memory, reader).find_value(owner, key);
+    const StoredValue value = get_reader(reader).find_value(owner, key);
     if (value.data == nullptr) return std::nullopt;
     return as_string_view({value.data, value.size});
   }
@@ -128,6 +139,7 @@ class FenceCluster : public SimulatedMeshCluster {
   const Job* root_job_ = nullptr;
   std::deque<Node> nodes_;
   std::vector<std::string> phases_;
+  std::vector<std::string> abort_reasons_;
 };
 
 // A value of `size` bytes in which every position depends on `seed`.

@@ -1,0 +1,52 @@
+// Where a stream keeps its copies, and the routes to them. Every node computes the same result.
+//
+// The n nodes form a ring. The holders of a contribution follow its owner at the sums of the
+// distances n/16, n/8, n/4 and n/2, and requests move by powers of two, so a node needs O(log n)
+// links. A holder moves elsewhere if its machine already has its share of the copies.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "core/base/index_set.hpp"
+#include "core/topology/node_table.hpp"
+
+namespace banyan {
+
+inline constexpr uint32_t kHolderCount = 16;
+
+class HolderRing {
+ public:
+  // `nodes` has more than kHolderCount members.
+  HolderRing(const NodeTable& table, const IndexSet& nodes);
+
+  // The first is `owner`. Holder i receives its copy from holder i & (i - 1).
+  std::vector<NodeIndex> select_holders(NodeIndex owner) const;
+  // The live ones of `holders`, and a substitute for each dead one while live nodes remain.
+  std::vector<NodeIndex> replace_dead_holders(std::span<const NodeIndex> holders,
+                                              const IndexSet& dead_nodes) const;
+
+  uint32_t get_distance(NodeIndex left, NodeIndex right) const;
+  // A live node that is closer to `target` than `node` is.
+  NodeIndex select_next_hop(NodeIndex node, NodeIndex target, const IndexSet& dead_nodes) const;
+  // The nodes to which `node` connects. Without deaths and moved holders, copies and requests use
+  // only these links, in both directions.
+  IndexSet get_successors(NodeIndex node) const;
+
+ private:
+  uint32_t get_node_count() const { return static_cast<uint32_t>(nodes_.size()); }
+  NodeIndex get_successor(NodeIndex node, uint64_t distance) const {
+    return nodes_[(positions_[node] + distance) % nodes_.size()];
+  }
+  void add_holder(std::vector<NodeIndex>& holders, NodeIndex preferred_node,
+                  const IndexSet& dead_nodes) const;
+
+  std::vector<NodeIndex> nodes_;
+  // Both by node index.
+  std::vector<uint32_t> positions_;
+  std::vector<uint32_t> machine_indexes_;
+  uint32_t max_copies_per_machine_ = 0;
+};
+
+}  // namespace banyan

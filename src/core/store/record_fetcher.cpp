@@ -1,0 +1,182 @@
+#include "core/store/record_fetcher.hpp"
+
+namespace banyan {
+namespace {
+
+constexpr Duration kDeferralDelay = std::chrono::milliseconds(100);
+// Larger pieces are sent straight from the segment, in a frame of their own.
+constexpr size_t kMaxCopiedPieceSize = size_t{16} << 10;
+
+}  // namespace
+
+RecordFetcher::RecordFetcher(Mesh& mesh, JobStore& store, const FenceId& id, Stream& stream)
+    : mesh_(mesh),
+      store_(store),
+      id_(id),
+      stream_(stream),
+      send_timer_(mesh.get_scheduler()),
+      deferral_timer_(mesh.get_scheduler()) {}
+
+void RecordFetcher::fetch_records(Rank rank, FetchCompletion completion, bool is_deferred) {
+  const auto [entry, is_new] = fetches_.try_emplace(rank);
+  if (completion) entry->second.completions.push_back(std::move(completion));
+  if (!is_new) return;
+  if (!is_deferred) {
+    queue_request(rank);
+    return;
+  }
+  deferred_ranks_.push_back(rank);
+  deferral_timer_.start_unless_pending(kDeferralDelay, [this] {
+    for (const Rank deferred_rank : std::exchange(deferred_ranks_, {}))
+      queue_request(deferred_rank);
+  });
+}
+
+void RecordFetcher::complete_fetch(Rank rank, Status status) {
+  const auto entry = fetches_.extract(rank);
+  if (!entry) return;
+  const Fetch& fetch = entry.mapped();
+  for (const NodeIndex requester : fetch.requesters.to_vector()) {
+    if (const auto runs = find_runs(rank)) {
+      queue_reply(requester, rank, *runs);
+    } else {
+      get_batch(requester).header.refused_ranks.push_back(rank);
+    }
+  }
+  for (const FetchCompletion& completion : fetch.completions) completion(status);
+}
+
+void RecordFetcher::reroute_fetches() {
+  for (const auto& [rank, fetch] : fetches_) queue_request(rank);
+}
+
+void RecordFetcher::handle_batch(NodeIndex sender, const wire::RecordBatchT& batch,
+                                 ByteSpan payload) {
+  for (const wire::RecordPiece& piece : batch.pieces) {
+    if (piece.size() > payload.size()) return;
+    handle_piece(piece, payload.first(piece.size()));
+    payload = payload.subspan(piece.size());
+  }
+  for (const Rank rank : batch.requested_ranks) handle_request(sender, rank);
+  for (const Rank rank : batch.refused_ranks) {
+    if (!is_fetching(rank)) continue;
+    fetches_.at(rank).is_direct = true;
+    fetches_.at(rank).source.reset();
+    queue_request(rank);
+  }
+}
+
+std::optional<std::vector<RecordRun>> RecordFetcher::find_runs(Rank rank) const {
+  if (has_records(rank)) return std::vector{cached_runs_.at(rank)};
+  const std::vector<StoredSlice>* slices = stream_.find_rank_contribution(rank);
+  if (slices == nullptr) return std::nullopt;
+  return store_.find_rank_records(*slices, rank);
+}
+
+void RecordFetcher::handle_request(NodeIndex requester, Rank rank) {
+  if (const auto runs = find_runs(rank)) {
+    queue_reply(requester, rank, *runs);
+    return;
+  }
+  Fetch& fetch = fetches_[rank];
+  fetch.requesters.insert(requester);
+  if (!fetch.source) queue_request(rank);
+}
+
+// After a reroute, two sources may send the same bytes, cut into different pieces.
+void RecordFetcher::handle_piece(const wire::RecordPiece& piece, ByteSpan bytes) {
+  const auto entry = fetches_.find(piece.rank());
+  if (entry == fetches_.end()) return;
+  Fetch& fetch = entry->second;
+  if (piece.offset() > fetch.received_bytes || (!fetch.run && !allocate_run(fetch, piece))) return;
+  const RecordRun run = fetch.run.value_or(RecordRun{});
+  const size_t end = piece.offset() + bytes.size();
+  if (end < fetch.received_bytes || end > run.size) return;
+  store_.write_bytes(run.segment_offset + fetch.received_bytes,
+                     bytes.last(end - fetch.received_bytes));
+  fetch.received_bytes = end;
+  if (end < run.size) return;
+  store_.publish_records(run);
+  cached_runs_.emplace(piece.rank(), run);
+  stream_.on_rank_published(piece.rank());
+  complete_fetch(piece.rank(), Status::kOk);
+}
+
+bool RecordFetcher::allocate_run(Fetch& fetch, const wire::RecordPiece& piece) {
+  const bool can_cache = stream_.can_cache_bytes(
+      JobStore::get_charged_bytes(piece.total_size(), piece.record_count()));
+  const bool is_needed = !fetch.completions.empty();
+  if (is_needed && !can_cache) {
+    fetch.needs_contribution = true;
+    queue_request(piece.rank());
+    if (fetch.needs_contribution) return false;
+  }
+  if (is_needed || can_cache)
+    fetch.run = store_.allocate_records(piece.total_size(), piece.record_count());
+  if (fetch.run) return true;
+  complete_fetch(piece.rank(), Status::kLimitExceeded);
+  return false;
+}
+
+void RecordFetcher::queue_request(Rank rank) {
+  const auto entry = fetches_.find(rank);
+  if (entry == fetches_.end()) return;
+  Fetch& fetch = entry->second;
+  const auto source = stream_.select_source(rank, fetch.is_direct || fetch.needs_contribution);
+  if (!source || (fetch.needs_contribution && stream_.pull_rank_contribution(rank, *source))) {
+    fetch.source.reset();
+    return;
+  }
+  const bool is_reply_arriving = std::exchange(fetch.needs_contribution, false) && fetch.source;
+  if (is_reply_arriving || std::exchange(fetch.source, source) == source) return;
+  get_batch(*source).header.requested_ranks.push_back(rank);
+}
+
+void RecordFetcher::queue_reply(NodeIndex requester, Rank rank, std::span<const RecordRun> runs) {
+  RecordRun total;
+  for (const RecordRun& run : runs) {
+    total.size += run.size;
+    total.record_count += run.record_count;
+  }
+  Batch& batch = get_batch(requester);
+  if (total.size == 0) batch.header.pieces.emplace_back(0, 0, rank, 0, 0);
+  size_t queued_bytes = 0;
+  for (const RecordRun& run : runs) {
+    for (size_t offset = 0; offset < run.size; offset += kMaxSliceSize) {
+      const Bytes bytes =
+          store_.get_bytes(run.segment_offset + offset, std::min(kMaxSliceSize, run.size - offset));
+      const bool is_copied = bytes.size() <= kMaxCopiedPieceSize;
+      if (batch.payload.size() > (is_copied ? kMaxSliceSize : 0)) {
+        send_batch(requester, batch, Bytes::move_from(std::move(batch.payload)));
+      }
+      batch.header.pieces.emplace_back(total.size, queued_bytes, rank, total.record_count,
+                                       bytes.size());
+      queued_bytes += bytes.size();
+      if (is_copied) {
+        batch.payload.insert(batch.payload.end(), bytes.data(), bytes.data() + bytes.size());
+      } else {
+        send_batch(requester, batch, bytes);
+      }
+    }
+  }
+}
+
+RecordFetcher::Batch& RecordFetcher::get_batch(NodeIndex peer) {
+  send_timer_.start_unless_pending(Duration::zero(), [this] {
+    for (auto& [node, batch] : std::exchange(batches_, {})) {
+      const wire::RecordBatchT& header = batch.header;
+      if (header.pieces.empty() && header.requested_ranks.empty() && header.refused_ranks.empty())
+        continue;
+      send_batch(node, batch, Bytes::move_from(std::move(batch.payload)));
+    }
+  });
+  return batches_[peer];
+}
+
+void RecordFetcher::send_batch(NodeIndex peer, Batch& batch, Bytes payload) {
+  batch.header.id = encode_fence_id(id_);
+  mesh_.send_frame(peer, Channel::kBulk, make_frame(batch.header, std::move(payload)));
+  batch = {};
+}
+
+}  // namespace banyan

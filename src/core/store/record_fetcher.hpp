@@ -1,0 +1,88 @@
+// Fetches the records that single ranks put for one streamed fence.
+//
+// A request moves hop by hop towards the nearest holder. Each node on the way merges the requests
+// for one rank and caches the reply, so a holder answers each neighbour once, however popular the
+// rank is. A relay whose store is too full refuses, and the requester then asks a holder directly.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <unordered_map>
+
+#include "core/mesh/mesh.hpp"
+#include "core/store/fence_id.hpp"
+#include "core/store/job_store.hpp"
+#include "wire/stream_generated.h"
+
+namespace banyan {
+
+using FetchCompletion = std::function<void(Status)>;
+
+class RecordFetcher {
+ public:
+  class Stream {
+   public:
+    virtual ~Stream() = default;
+    // Returns nullptr unless this node holds the contribution that has the records of `rank`.
+    virtual const std::vector<StoredSlice>* find_rank_contribution(Rank rank) const = 0;
+    // The nearest holder or the next hop to it. Returns nullopt while no holder is known.
+    virtual std::optional<NodeIndex> select_source(Rank rank, bool is_direct) const = 0;
+    // Whether the store can spare byte_count bytes for records that it does not need.
+    virtual bool can_cache_bytes(size_t byte_count) const = 0;
+    // Returns false if the store has no space reserved for the whole contribution.
+    virtual bool pull_rank_contribution(Rank rank, NodeIndex holder) = 0;
+    virtual void on_rank_published(Rank rank) = 0;
+  };
+
+  RecordFetcher(Mesh& mesh, JobStore& store, const FenceId& id, Stream& stream);
+
+  bool has_records(Rank rank) const { return cached_runs_.contains(rank); }
+  bool is_fetching(Rank rank) const { return fetches_.contains(rank); }
+  // This node must lack the records. `completion` is null for a read-ahead, and never runs inline.
+  // is_deferred: the background transfer gets some time to deliver them first.
+  void fetch_records(Rank rank, FetchCompletion completion, bool is_deferred);
+  // Does nothing unless `rank` is being fetched.
+  void complete_fetch(Rank rank, Status status);
+  // Repeats the requests whose source has changed.
+  void reroute_fetches();
+  void handle_batch(NodeIndex sender, const wire::RecordBatchT& batch, ByteSpan payload);
+
+ private:
+  struct Fetch {
+    std::vector<FetchCompletion> completions;
+    IndexSet requesters;
+    std::optional<NodeIndex> source;  // has the request
+    bool is_direct = false;
+    bool needs_contribution = false;  // the store has no space for a second copy of the records
+    std::optional<RecordRun> run;     // allocated when the first piece arrives
+    size_t received_bytes = 0;
+  };
+  struct Batch {
+    wire::RecordBatchT header;
+    std::vector<uint8_t> payload;
+  };
+
+  std::optional<std::vector<RecordRun>> find_runs(Rank rank) const;
+  void handle_request(NodeIndex requester, Rank rank);
+  void handle_piece(const wire::RecordPiece& piece, ByteSpan bytes);
+  // If it returns false, `fetch` has failed or continues in another way.
+  bool allocate_run(Fetch& fetch, const wire::RecordPiece& piece);
+  void queue_request(Rank rank);
+  void queue_reply(NodeIndex requester, Rank rank, std::span<const RecordRun> runs);
+  // The batch is sent after the events that are ready.
+  Batch& get_batch(NodeIndex peer);
+  void send_batch(NodeIndex peer, Batch& batch, Bytes payload);
+
+  Mesh& mesh_;
+  JobStore& store_;
+  FenceId id_;
+  Stream& stream_;
+  std::map<Rank, Fetch> fetches_;
+  std::unordered_map<Rank, RecordRun> cached_runs_;
+  std::vector<Rank> deferred_ranks_;
+  std::map<NodeIndex, Batch> batches_;
+  Timer send_timer_;
+  Timer deferral_timer_;
+};
+
+}  // namespace banyan

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "core/store/fence_stream.hpp"
+
+namespace banyan {
+
+// A node's unfinished streams (fence_stream.hpp), by fence.
+class StreamTable {
+ public:
+  // A node with this many streams of a job votes to collect the next fence's data.
+  static constexpr size_t kMaxStreamCount = 32;
+
+  StreamTable(ControlTree& tree, BlockExchange& exchange);
+
+  // Connects ahead of a stream among `nodes`.
+  void open_channels(const IndexSet& nodes);
+  bool can_add_stream(JobId job_id, const IndexSet& nodes);
+  void add_stream(const Job& job, JobStore& store, const StreamPlan& plan);
+  FenceStream* find_stream(const FenceId& id);
+  // Also erases the transfer, with or without a stream.
+  void erase_stream(const FenceId& id);
+  void erase_job_streams(JobId job_id);
+
+  // Completes once no stream lacks records of `rank` that it lacks now; inline if there is none.
+  void fetch_rank(JobId job_id, Rank rank, FetchCompletion completion);
+
+ private:
+  using StreamMap = std::map<FenceId, FenceStream>;
+
+  std::ranges::subrange<StreamMap::iterator> get_job_streams(JobId job_id);
+
+  ControlTree& tree_;
+  BlockExchange& exchange_;
+  StreamMap streams_;
+};
+
+}  // namespace banyan

@@ -1,0 +1,31 @@
+"""--fence-data stream, on more nodes than a value has holders."""
+
+import pytest
+from harness import BANYAN_BENCH
+
+NODE_COUNT = 40
+
+
+def run_wireup(banyan, pattern, value_size, *options):
+    return banyan.run_job(
+        *("--local-nodes", NODE_COUNT, "--fence-data", "stream", *options),
+        *(BANYAN_BENCH, "wireup", "--pattern", pattern, "--value-size", value_size),
+    )
+
+
+@pytest.mark.parametrize("pattern", ["sparse", "table", "all"])
+@pytest.mark.parametrize("value_size", [0, 2048, 40_001])
+def test_pattern_is_verified(banyan, pattern, value_size):
+    result = run_wireup(banyan, pattern, value_size, "--ppn", 2)
+    assert (result.exit_status, result.stderr) == (0, "")
+
+
+def test_table_that_barely_fits_is_readable(banyan):
+    result = run_wireup(banyan, "all", 100_000, "--store-limit", NODE_COUNT * 100_200)
+    assert (result.exit_status, result.stderr) == (0, "")
+
+
+def test_get_past_the_store_limit_fails(banyan):
+    result = run_wireup(banyan, "all", 100_000, "--store-limit", 30 * 100_000)
+    assert result.exit_status == 1
+    assert "banyan_get: limit exceeded" in result.stderr

@@ -1,0 +1,296 @@
+#include <gmock/gmock.h>
+
+#include "unit/core/fence_cluster.hpp"
+
+namespace banyan::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+NodeTable make_node_table(uint32_t node_count,
+                          const std::function<uint32_t(NodeIndex)>& get_machine) {
+  std::vector<NodeEntry> entries(node_count);
+  for (NodeIndex node = 0; node < node_count; ++node)
+    entries[node].machine_index = get_machine(node);
+  return {2, NodeEntry{}, entries};
+}
+
+TEST(HolderRingTest, HoldersAreOnAsManyMachinesAsPossible) {
+  for (const uint32_t machine_count : {1, 2, 8, 16, 17, 40}) {
+    for (const bool is_round_robin : {false, true}) {
+      const uint32_t node_count = machine_count * 32;
+      const NodeTable table = make_node_table(node_count, [&](NodeIndex node) {
+        return is_round_robin ? node % machine_count : node / 32;
+      });
+      const HolderRing ring(table, IndexSet({0, node_count}));
+      std::vector<uint32_t> copy_counts(node_count);
+      for (NodeIndex owner = 0; owner < node_count; ++owner) {
+        IndexSet holders;
+        IndexSet machines;
+        for (const NodeIndex holder : ring.select_holders(owner)) {
+          holders.insert(holder);
+          machines.insert(table.get_machine_index(holder));
+          ++copy_counts[holder];
+        }
+        ASSERT_EQ(holders.size(), kHolderCount);
+        ASSERT_EQ(machines.size(), std::min(machine_count, kHolderCount));
+      }
+      EXPECT_LE(std::ranges::max(copy_counts), 2 * kHolderCount);
+    }
+  }
+}
+
+TEST(HolderRingTest, RequestsTakeFewHopsOverTheOpenedLinks) {
+  for (const uint32_t node_count : {17, 250, 2000, 16384}) {
+    const HolderRing ring(make_node_table(node_count, std::identity()), IndexSet({0, node_count}));
+    EXPECT_LE(ring.get_successors(0).size(), std::bit_width(node_count));
+    for (NodeIndex reader = 0; reader < node_count; ++reader) {
+      const NodeIndex holder = std::ranges::min(ring.select_holders(5), {}, [&](NodeIndex node) {
+        return ring.get_distance(reader, node);
+      });
+      uint32_t hop_count = 0;
+      for (NodeIndex node = reader; node != holder; ++hop_count) {
+        const NodeIndex next = ring.select_next_hop(node, holder, {});
+        ASSERT_TRUE(ring.get_successors(node).contains(next) ||
+                    ring.get_successors(next).contains(node));
+        node = next;
+      }
+      ASSERT_LE(hop_count, 5U);
+    }
+  }
+}
+
+class StreamTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kNodeCount = 64;
+  // Too large for the transfer to push it to every node.
+  static constexpr size_t kNodeBytes = 70'000;
+
+  void start_cluster(uint32_t ranks_per_node, uint64_t store_limit_bytes = 0,
+                     uint32_t node_count = kNodeCount) {
+    cluster_ =
+        std::make_unique<FenceCluster>(FenceCluster::Options{.node_count = node_count, .radix = 8},
+                                       ranks_per_node, store_limit_bytes, wire::FenceData::Stream);
+    all_ranks_ = cluster_->get_all_ranks();
+  }
+
+  void put_value(Rank rank, size_t size, const std::string& key = "key") {
+    const std::string& value = values_[{rank, key}] = make_value(++put_count_, size);
+    ASSERT_EQ(cluster_->put_value(rank, key, value), Status::kOk);
+  }
+
+  void run_fence(const IndexSet& ranks) {
+    uint32_t success_count = 0;
+    for (const Rank rank : ranks.to_vector()) {
+      cluster_->enter_fence(rank, ranks, [&](Status status, const IndexSet&) {
+        success_count += status == Status::kOk ? 1 : 0;
+      });
+    }
+    for (int step = 0; step < 500 && success_count < ranks.size(); ++step) cluster_->run_for(1ms);
+    ASSERT_EQ(success_count, ranks.size());
+  }
+
+  void run_wireup(uint32_t ranks_per_node, uint64_t store_limit_bytes = 0,
+                  uint32_t node_count = kNodeCount) {
+    start_cluster(ranks_per_node, store_limit_bytes, node_count);
+    for (const Rank rank : all_ranks_.to_vector()) put_value(rank, kNodeBytes / ranks_per_node);
+    run_fence(all_ranks_);
+  }
+
+  // Like banyan_get. Checks the value and counts the status.
+  void start_read(Rank reader, Rank owner, const std::string& key = "key") {
+    const auto complete_read = [=, this](Status status) {
+      ++read_counts_[status];
+      if (status != Status::kOk) return;
+      const auto expected = values_.find({owner, key});
+      const auto value = cluster_->get_value(reader, owner, key);
+      EXPECT_TRUE(expected == values_.end() ? !value : value == expected->second)
+          << "reader " << reader << ", owner " << owner << ", key " << key;
+    };
+    if (cluster_->get_reader(reader).is_stale(owner)) {
+      cluster_->get_participant(reader).fetch_rank(FenceCluster::kJobId, owner, complete_read);
+    } else {
+      complete_read(Status::kOk);
+    }
+  }
+
+  uint32_t collect_success_count(Duration duration = 300ms) {
+    cluster_->run_for(duration);
+    return std::exchange(read_counts_[Status::kOk], 0);
+  }
+
+  void expect_reads(const IndexSet& readers, const IndexSet& owners,
+                    const std::string& key = "key") {
+    for (const Rank reader : readers.to_vector()) {
+      for (const Rank owner : owners.to_vector()) start_read(reader, owner, key);
+    }
+    EXPECT_EQ(collect_success_count(150ms), readers.size() * owners.size());
+  }
+
+  IndexSet select_up_to_date_readers(Rank owner) {
+    IndexSet readers;
+    for (const Rank reader : all_ranks_.to_vector()) {
+      if (!cluster_->get_reader(reader).is_stale(owner)) readers.insert(reader);
+    }
+    return readers;
+  }
+
+  // Needs one rank per node.
+  void kill_nodes(const IndexSet& nodes) {
+    for (const NodeIndex node : nodes.to_vector()) cluster_->silence_node(node);
+    cluster_->declare_dead(nodes);
+    all_ranks_ = all_ranks_ - nodes;
+  }
+
+  std::vector<uint64_t> take_sent_bytes(uint32_t node_count = kNodeCount) {
+    std::vector<uint64_t> byte_counts;
+    for (NodeIndex node = 0; node < node_count; ++node) {
+      const uint64_t total = cluster_->get_sent_traffic(node).byte_count;
+      byte_counts.push_back(total - std::exchange(counted_bytes_[node], total));
+    }
+    return byte_counts;
+  }
+
+  std::unique_ptr<FenceCluster> cluster_;
+  IndexSet all_ranks_;
+  uint32_t put_count_ = 0;
+  std::map<std::pair<Rank, std::string>, std::string> values_;
+  std::map<Status, uint32_t> read_counts_;
+  std::map<NodeIndex, uint64_t> counted_bytes_;
+};
+
+TEST_F(StreamTest, SucceedsWithSixteenCopiesAndCompletesInTheBackground) {
+  run_wireup(1);
+  for (Rank owner = 0; owner < kNodeCount; ++owner)
+    EXPECT_EQ(select_up_to_date_readers(owner).size(), kHolderCount);
+  cluster_->run_for(2s);
+  for (Rank owner = 0; owner < kNodeCount; ++owner)
+    EXPECT_EQ(select_up_to_date_readers(owner), all_ranks_);
+  expect_reads(all_ranks_, all_ranks_);
+  EXPECT_EQ(cluster_->get_max_record_count(), 1U);
+}
+
+TEST_F(StreamTest, FetchesValuesOfEverySizeAndAbsentKeys) {
+  start_cluster(8);
+  for (Rank rank = 0; const size_t size : {0, 1, 2048, 20'000, 65'536, 1 << 20})
+    put_value(rank++, size);
+  put_value(3, 100, "second");
+  run_fence(all_ranks_);
+  expect_reads(all_ranks_, IndexSet({0, 9}));
+  expect_reads(all_ranks_, IndexSet({0, 9}), "second");
+}
+
+TEST_F(StreamTest, PopularRankIsSentOncePerLink) {
+  run_wireup(4, 0, 256);
+  cluster_->run_for(50ms);
+  take_sent_bytes(256);
+  expect_reads(all_ranks_, IndexSet({0, 1}));
+  EXPECT_LT(std::ranges::max(take_sent_bytes(256)), 9 * kNodeBytes / 4);
+}
+
+TEST_F(StreamTest, OneBusyReaderRarelyWaits) {
+  run_wireup(64);
+  uint32_t miss_count = 0;
+  for (const Rank owner : all_ranks_.to_vector()) {
+    start_read(0, owner);
+    if (read_counts_[Status::kOk] == owner) ++miss_count;
+    for (int step = 0; step < 200 && read_counts_[Status::kOk] == owner; ++step)
+      cluster_->run_for(1ms);
+    ASSERT_EQ(read_counts_[Status::kOk], owner + 1);
+  }
+  EXPECT_LT(miss_count, all_ranks_.size() / 16);
+}
+
+TEST_F(StreamTest, BackgroundYieldsToMissesForALimitedTime) {
+  run_wireup(32);
+  for (Rank owner = 0; owner < 24; ++owner) {
+    expect_reads(all_ranks_, IndexSet::from_indexes({2 * owner}));
+    cluster_->run_for(350ms);
+    if (owner == 10) {
+      EXPECT_EQ(select_up_to_date_readers(1000).size(), 32 * kHolderCount);
+    }
+  }
+  EXPECT_EQ(select_up_to_date_readers(1000), all_ranks_);
+}
+
+TEST_F(StreamTest, LaterSmallFenceCostsABarrierAndItsValuesAreNotOverwritten) {
+  run_wireup(2);
+  cluster_->run_for(50ms);
+  take_sent_bytes();
+  put_value(0, 8);
+  run_fence(all_ranks_);
+  EXPECT_LT(std::ranges::max(take_sent_bytes()), 8000U);
+  expect_reads(IndexSet({0, 60}), IndexSet({0, 2}));
+  cluster_->run_for(3s);
+  expect_reads(all_ranks_, IndexSet({0, 2}));
+}
+
+TEST_F(StreamTest, OverlappingStreamsGiveTheLatestValues) {
+  start_cluster(1, 0, 24);
+  for (uint32_t round = 0; round < 2 * StreamTable::kMaxStreamCount; ++round) {
+    put_value(10, kNodeBytes, std::to_string(round % 3));
+    run_fence(IndexSet({round % 4, 21 + round % 4}));
+    EXPECT_LE(cluster_->get_participant(10).get_record_count(), StreamTable::kMaxStreamCount + 4);
+  }
+  run_fence(all_ranks_);
+  for (const char* key : {"0", "1", "2"}) expect_reads(all_ranks_, IndexSet({10, 11}), key);
+}
+
+TEST_F(StreamTest, FetchIsReroutedWhenItsRelayOrHolderDies) {
+  run_wireup(1);
+  const IndexSet victims = (select_up_to_date_readers(0) - IndexSet({8, 9})) | IndexSet({30, 40});
+  for (const NodeIndex node : victims.to_vector()) cluster_->silence_node(node);
+  for (const Rank reader : (all_ranks_ - victims).to_vector()) start_read(reader, 0);
+  cluster_->run_for(100ms);
+  kill_nodes(victims);
+  EXPECT_EQ(collect_success_count(), all_ranks_.size());
+  cluster_->run_for(5s);
+  EXPECT_EQ(cluster_->get_max_record_count(), 1U);
+}
+
+TEST_F(StreamTest, RestoredCopiesOutliveAllOriginalHolders) {
+  run_wireup(1);
+  const IndexSet holders = select_up_to_date_readers(0);
+  for (const IndexRange range : {IndexRange{0, 32}, IndexRange{32, 64}}) {
+    kill_nodes(holders & IndexSet(range));
+    cluster_->run_for(200ms);
+    EXPECT_GE(select_up_to_date_readers(0).size(), kHolderCount);
+  }
+  EXPECT_NE(select_up_to_date_readers(0), all_ranks_);
+  expect_reads(all_ranks_, IndexSet({0, kNodeCount}));
+  EXPECT_THAT(cluster_->get_abort_reasons(), testing::IsEmpty());
+}
+
+TEST_F(StreamTest, LossOfTheLastHolderEndsTheJob) {
+  run_wireup(1);
+  kill_nodes(select_up_to_date_readers(0));
+  cluster_->run_for(200ms);
+  EXPECT_THAT(cluster_->get_abort_reasons(),
+              testing::ElementsAre(testing::HasSubstr("values of node 0")));
+}
+
+TEST_F(StreamTest, TableThatBarelyFitsIsReadableEverywhere) {
+  run_wireup(1, kNodeCount * (kNodeBytes + 200));
+  expect_reads(all_ranks_, all_ranks_);
+}
+
+TEST_F(StreamTest, TablePastTheLimitIsReadableUntilTheStoreIsFull) {
+  run_wireup(1, 30 * kNodeBytes);
+  cluster_->run_for(3s);
+  expect_reads(all_ranks_, IndexSet({0, 12}));
+  for (Rank owner = 0; owner < kNodeCount; ++owner) start_read(0, owner);
+  EXPECT_EQ(collect_success_count(), 29U);
+  EXPECT_EQ(read_counts_[Status::kLimitExceeded], kNodeCount - 29);
+  run_fence(all_ranks_);
+}
+
+TEST_F(StreamTest, OneNodeCanMakeTheFenceCollect) {
+  start_cluster(1);
+  cluster_->get_participant(7).disable_streaming(FenceCluster::kJobId);
+  put_value(0, kNodeBytes);
+  run_fence(all_ranks_);
+  EXPECT_EQ(select_up_to_date_readers(0), all_ranks_);
+}
+
+}  // namespace
+}  // namespace banyan::test

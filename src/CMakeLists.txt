@@ -7,7 +7,8 @@ target_compile_definitions(banyan_net PUBLIC ASIO_SEPARATE_COMPILATION ASIO_NO_D
 # Asio 1.22's detection of aligned_alloc depends on the include order, so files would disagree.
 target_compile_definitions(banyan_net PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)
 add_layer(spawn banyan_net)
-add_layer(daemon banyan_spawn)
+add_subdirectory(pmi)
+add_layer(daemon banyan_spawn banyan_pmi)
 add_layer(cli banyan_spawn)
 
 add_executable(banyan main.cpp)
@@ -18,6 +19,7 @@ if(NOT BANYAN_SANITIZERS)
   # and gethostbyname are never reached, and HostResolver keeps getaddrinfo from loading modules.
   target_link_options(banyan PRIVATE -static)
 endif()
+add_dependencies(banyan banyan-pmix)
 install(TARGETS banyan RUNTIME DESTINATION bin)
 
 add_subdirectory(client)

@@ -6,6 +6,7 @@
 #include "core/node.hpp"
 #include "daemon/entry_points.hpp"
 #include "daemon/lease.hpp"
+#include "daemon/mpi_front_end.hpp"
 #include "daemon/process_rank_host.hpp"
 #include "daemon/rank_session_server.hpp"
 #include "daemon/tree_process.hpp"
@@ -80,6 +81,8 @@ class Daemon {
     rank_host_.emplace(process_.context, node_->job_runner, self);
     rank_host_->set_machine_node_count(table->count_machine_nodes(self));
     rank_host_->add_front_end(*sessions_);
+    rank_host_->add_front_end(
+        mpi_front_end_.emplace(process_.context, *node_, table->count_machine_nodes(self)));
     node_->job_runner.set_rank_host(*rank_host_);
     process_.scheduler.schedule_task({}, [this] { watchdog_.arm(); });
   }
@@ -91,6 +94,7 @@ class Daemon {
   asio::posix::stream_descriptor watchdog_death_;
   std::optional<Node> node_;
   std::optional<RankSessionServer> sessions_;
+  std::optional<MpiFrontEnd> mpi_front_end_;
   std::optional<ProcessRankHost> rank_host_;
 };
 

@@ -8,12 +8,15 @@ namespace banyan::os {
 // On Linux the nice value belongs to the thread.
 void raise_thread_priority() { ::setpriority(PRIO_PROCESS, 0, PRIO_MIN); }
 
+uint32_t get_allowed_cpu_count() {
+  cpu_set_t cpus;
+  return ::sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? CPU_COUNT(&cpus) : CPU_SETSIZE;
+}
+
 int get_rank_nice_increment(uint32_t machine_rank_count) {
   constexpr uint32_t kMaxRanksPerCpu = 16;
   constexpr int kNiceIncrement = 15;  // a 28th of the default weight
-  cpu_set_t cpus;
-  if (::sched_getaffinity(0, sizeof cpus, &cpus) != 0) return 0;
-  return machine_rank_count > kMaxRanksPerCpu * CPU_COUNT(&cpus) ? kNiceIncrement : 0;
+  return machine_rank_count > kMaxRanksPerCpu * get_allowed_cpu_count() ? kNiceIncrement : 0;
 }
 
 }  // namespace banyan::os

@@ -9,6 +9,9 @@ namespace banyan::os {
 // Gives the calling thread the lowest nice value. Has no effect without the privilege to do so.
 void raise_thread_priority();
 
+// The number of CPUs that the calling thread may use.
+uint32_t get_allowed_cpu_count();
+
 // What to add to the nice value of each rank: 0 unless `machine_rank_count` ranks heavily
 // oversubscribe the CPUs that this process may use.
 int get_rank_nice_increment(uint32_t machine_rank_count);

@@ -1,0 +1,64 @@
+#include "daemon/mpi_front_end.hpp"
+
+#include "core/node.hpp"
+#include "os/scheduling.hpp"
+#include "pmi/pmi1_server.hpp"
+#include "pmi/pmix_server.hpp"
+
+namespace banyan {
+
+struct MpiFrontEnd::JobServers {
+  JobServers(asio::io_context& io_context, Node& node, const Job& job, bool is_oversubscribed)
+      : context(io_context, node, job), pmi1(context), pmix(context, is_oversubscribed) {}
+
+  pmi::JobContext context;
+  pmi::Pmi1Server pmi1;
+  pmi::PmixServer pmix;
+  uint32_t detached_rank_count = 0;
+};
+
+MpiFrontEnd::MpiFrontEnd(asio::io_context& io_context, Node& node, uint32_t machine_node_count)
+    : io_context_(io_context), node_(node), machine_node_count_(machine_node_count) {
+  node.job_table.add_observer(*this);
+}
+
+MpiFrontEnd::~MpiFrontEnd() = default;
+
+void MpiFrontEnd::attach_rank(const Job& job, Rank rank, RankInheritance& inheritance) {
+  if (!jobs_.contains(job.id)) {
+    const bool is_oversubscribed =
+        job.local_ranks.size() * machine_node_count_ > os::get_allowed_cpu_count();
+    jobs_.emplace(job.id, std::make_unique<JobServers>(io_context_, node_, job, is_oversubscribed));
+  }
+  JobServers& servers = *jobs_.at(job.id);
+  auto socket = servers.pmi1.attach_rank(rank, inheritance.environment);
+  inheritance.descriptors.push_back(
+      {"PMI_FD", std::make_shared<os::FileDescriptor>(std::move(socket))});
+  servers.pmix.attach_rank(rank, inheritance.environment);
+}
+
+void MpiFrontEnd::detach_rank(JobId job_id, Rank rank) {
+  JobServers* servers = find_servers(job_id);
+  if (servers == nullptr) return;
+  servers->pmi1.detach_rank(rank);
+  servers->pmix.read_helper_messages();
+  servers->context.detach_rank(rank);
+  // The launcher may return before the job is removed.
+  if (++servers->detached_rank_count == servers->context.get_job().local_ranks.size()) {
+    servers->pmix.stop_helper();
+    servers->context.remove_temporary_files();
+  }
+}
+
+void MpiFrontEnd::on_local_rank_ended(const Job& job, Rank /*rank*/) {
+  if (JobServers* servers = find_servers(job.id)) servers->pmix.check_ended_ranks();
+}
+
+void MpiFrontEnd::on_job_removed(const Job& job) { jobs_.erase(job.id); }
+
+MpiFrontEnd::JobServers* MpiFrontEnd::find_servers(JobId job_id) const {
+  const auto entry = jobs_.find(job_id);
+  return entry == jobs_.end() ? nullptr : entry->second.get();
+}
+
+}  // namespace banyan

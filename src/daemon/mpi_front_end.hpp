@@ -1,0 +1,36 @@
+// The front end that serves MPI libraries. Every rank is offered both PMI-1 and PMIx.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <map>
+
+#include "daemon/rank_front_end.hpp"
+
+namespace banyan {
+
+struct Node;
+
+// Observes node.job_table, so it must exist for as long as that table changes.
+class MpiFrontEnd final : public RankFrontEnd, private JobObserver {
+ public:
+  // `machine_node_count` is the number of nodes on this machine, this one included.
+  MpiFrontEnd(asio::io_context& io_context, Node& node, uint32_t machine_node_count);
+  ~MpiFrontEnd() override;
+
+  void attach_rank(const Job& job, Rank rank, RankInheritance& inheritance) override;
+  void detach_rank(JobId job_id, Rank rank) override;
+
+ private:
+  struct JobServers;
+
+  void on_local_rank_ended(const Job& job, Rank rank) override;
+  void on_job_removed(const Job& job) override;
+  JobServers* find_servers(JobId job_id) const;
+
+  asio::io_context& io_context_;
+  Node& node_;
+  uint32_t machine_node_count_;
+  std::map<JobId, std::unique_ptr<JobServers>> jobs_;
+};
+
+}  // namespace banyan

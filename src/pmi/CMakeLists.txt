@@ -1,0 +1,11 @@
+file(GLOB sources CONFIGURE_DEPENDS *.[ch]pp)
+add_library(banyan_pmi STATIC ${sources})
+target_link_libraries(banyan_pmi PUBLIC banyan_net)
+
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(PMIX REQUIRED IMPORTED_TARGET GLOBAL pmix>=4.2)
+file(GLOB helper_sources CONFIGURE_DEPENDS pmix_helper/*.[ch]pp)
+add_executable(banyan-pmix ${helper_sources})
+target_link_libraries(banyan-pmix PRIVATE banyan_pmi PkgConfig::PMIX)
+target_link_options(banyan-pmix PRIVATE -static-libstdc++ -static-libgcc)
+install(TARGETS banyan-pmix RUNTIME DESTINATION bin)

@@ -1,0 +1,93 @@
+#include "pmi/job_context.hpp"
+
+#include <fmt/format.h>
+
+#include "core/node.hpp"
+#include "wire/rank_protocol.hpp"
+
+namespace banyan::pmi {
+
+JobContext::JobContext(asio::io_context& io_context, Node& node, const Job& job)
+    : io_context_(io_context),
+      node_(node),
+      job_(job),
+      job_name_(fmt::format("banyan-{:016x}", job.id)) {
+  if (node.store.get_segment(job.id) == nullptr) {
+    throw std::system_error(ENOMEM, std::generic_category(), "cannot create the key-value store");
+  }
+}
+
+NodeIndex JobContext::get_node_index() const { return node_.mesh.get_self(); }
+
+const Segment& JobContext::get_segment() const { return *node_.store.get_segment(job_.id); }
+
+void JobContext::initialize_rank(Rank rank) {
+  active_ranks_.insert(rank);
+  if (initialized_ranks_.contains(rank)) return;
+  initialized_ranks_.insert(rank);
+  node_.fence.disable_streaming(job_.id);  // gets read only the local segment
+  node_.job_runner.on_rank_initialized(job_.id, rank, /*receives_deaths=*/false);
+}
+
+void JobContext::abort_rank(Rank rank, int exit_code, std::string_view message) {
+  is_aborted_ = true;
+  const size_t size = std::min<size_t>(message.find('\n'), kMaxAbortMessageSize);
+  node_.job_runner.on_rank_aborted(job_.id, rank, exit_code, std::string(message.substr(0, size)));
+}
+
+void JobContext::detach_rank(Rank rank) {
+  if (initialized_ranks_.contains(rank) && !active_ranks_.contains(rank)) {
+    node_.job_runner.on_rank_finalized(job_.id, rank);
+  }
+}
+
+void JobContext::abort_job(int exit_status, std::string reason) {
+  if (std::exchange(is_aborted_, true)) return;
+  node_.job_runner.abort_job(job_.id, exit_status, std::move(reason));
+}
+
+void JobContext::report_lost_ranks(const IndexSet& lost_ranks) {
+  abort_job(EXIT_FAILURE, fmt::format("MPI ranks wait for rank{} {}, which already ended",
+                                      lost_ranks.size() == 1 ? "" : "s", lost_ranks.to_string()));
+}
+
+void JobContext::put_value(Rank rank, std::string_view key, ByteSpan value) {
+  node_.store.put_value(job_.id, rank, key, value);
+}
+
+void JobContext::enter_fence(Rank rank, const IndexSet& participants, Continuation on_success) {
+  node_.fence.enter_fence(job_.id, rank, participants,
+                          [handle = std::weak_ptr(handle_), on_success = std::move(on_success)](
+                              Status status, const IndexSet& lost_ranks) {
+                            if (const auto self = handle.lock()) {
+                              (*self)->handle_outcome(status, lost_ranks, on_success);
+                            }
+                          });
+}
+
+void JobContext::handle_outcome(Status status, const IndexSet& lost_ranks,
+                                const Continuation& on_success) {
+  if (status == Status::kOk) {
+    if (node_.has_valid_lease()) on_success();
+  } else if (status == Status::kRanksLost) {
+    report_lost_ranks(lost_ranks);
+  } else if (status == Status::kLimitExceeded) {
+    abort_job(EXIT_FAILURE, "the MPI library's key-value data exceeds --store-limit");
+  } else {
+    abort_job(EXIT_FAILURE, "an MPI barrier has a participant outside the job");
+  }
+}
+
+void JobContext::add_temporary_path(const std::string& path) {
+  try {
+    paths_.try_emplace(path, path);
+  } catch (const std::system_error& error) {
+    abort_job(kLaunchFailureStatus, error.what());
+  }
+}
+
+void JobContext::remove_temporary_files() const {
+  for (const auto& [name, path] : paths_) path.remove_files();
+}
+
+}  // namespace banyan::pmi

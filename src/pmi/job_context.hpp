@@ -1,0 +1,67 @@
+// What the PMI-1 and PMIx servers of one job share on a node: the ranks' states, fences and files.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <functional>
+#include <map>
+
+#include "core/job/job_table.hpp"
+#include "core/store/segment.hpp"
+#include "os/temporary_path.hpp"
+#include "wire/bytes.hpp"
+
+namespace banyan {
+struct Node;
+}  // namespace banyan
+
+namespace banyan::pmi {
+
+class JobContext {
+ public:
+  // May run inline. Never runs after the context is destroyed.
+  using Continuation = std::function<void()>;
+
+  // Throws std::system_error if the job has no store.
+  JobContext(asio::io_context& io_context, Node& node, const Job& job);
+
+  asio::io_context& get_io_context() const { return io_context_; }
+  const Job& get_job() const { return job_; }
+  NodeIndex get_node_index() const;
+  // The PMI-1 KVS name and the PMIx namespace. Other users cannot guess it.
+  const std::string& get_job_name() const { return job_name_; }
+  const Segment& get_segment() const;
+
+  // A rank may run several MPI programs in turn, so its finalization is reported in detach_rank.
+  void initialize_rank(Rank rank);
+  void finalize_rank(Rank rank) { active_ranks_.erase(rank); }
+  void abort_rank(Rank rank, int exit_code, std::string_view message);
+  void detach_rank(Rank rank);
+  // Only the first call has an effect.
+  void abort_job(int exit_status, std::string reason);
+  // Aborts the job, because its MPI ranks would wait forever for `lost_ranks`.
+  void report_lost_ranks(const IndexSet& lost_ranks);
+
+  // If the store is full, the next fence of `rank` fails.
+  void put_value(Rank rank, std::string_view key, ByteSpan value);
+  // MPI libraries ignore a barrier's error status, so a failure ends the job instead.
+  void enter_fence(Rank rank, const IndexSet& participants, Continuation on_success);
+
+  // `path` is removed when the job's last local rank ends. A failure ends the job.
+  void add_temporary_path(const std::string& path);
+  void remove_temporary_files() const;
+
+ private:
+  void handle_outcome(Status status, const IndexSet& lost_ranks, const Continuation& on_success);
+
+  asio::io_context& io_context_;
+  Node& node_;
+  const Job& job_;
+  std::string job_name_;
+  IndexSet initialized_ranks_;
+  IndexSet active_ranks_;  // initialized, and not finalized since
+  bool is_aborted_ = false;
+  std::map<std::string, os::TemporaryPath> paths_;
+  std::shared_ptr<JobContext*> handle_ = std::make_shared<JobContext*>(this);  // held weakly
+};
+
+}  // namespace banyan::pmi

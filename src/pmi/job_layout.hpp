@@ -1,0 +1,28 @@
+// A job's placement in the terms of PMI-1 and PMIx.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "core/topology/job_map.hpp"
+
+namespace banyan::pmi {
+
+// MPICH 4.0 overruns a buffer on a longer PMI_process_mapping.
+inline constexpr size_t kMaxProcessMappingSize = 673;
+
+// MPI libraries number a job's nodes from 0 without gaps, whichever nodes of the tree it uses.
+uint32_t get_node_id(const JobMap& map, NodeIndex node);
+
+// The value of PMI_process_mapping, or nullopt if it is longer than kMaxProcessMappingSize. A
+// cyclic pattern is written in full, because Intel MPI does not repeat it.
+std::optional<std::string> format_process_mapping(const JobMap& map);
+
+// The lowest rank of each node, ascending.
+std::vector<Rank> get_node_leaders(const JobMap& map);
+
+// The index of the first program that has `rank`, which is its MPI_APPNUM.
+uint32_t get_program_index(const std::vector<std::unique_ptr<wire::ProgramT>>& programs, Rank rank);
+
+}  // namespace banyan::pmi

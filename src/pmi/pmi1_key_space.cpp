@@ -1,0 +1,83 @@
+#include "pmi/pmi1_key_space.hpp"
+
+#include "pmi/job_layout.hpp"
+#include "wire/frame.hpp"
+
+namespace banyan::pmi {
+namespace {
+
+constexpr size_t kMaxBatchKeyCount = 1024;
+
+// The NUL keeps it apart from every key of banyan_put.
+std::string get_batch_key(uint64_t batch_index) {
+  return std::string("pmi1") + '\0' + std::to_string(batch_index);
+}
+
+}  // namespace
+
+Pmi1KeySpace::Pmi1KeySpace(JobContext& context)
+    : context_(context), reader_(context.get_segment().get_memory().data(), UINT32_MAX) {
+  for (const Rank leader : get_node_leaders(context.get_job().map)) sources_.push_back({leader});
+}
+
+void Pmi1KeySpace::put_value(std::string_view key, std::string_view value) {
+  open_batch_.keys.emplace_back(key);
+  open_batch_.values += value;
+  open_batch_.value_end_offsets.push_back(open_batch_.values.size());
+  if (open_batch_.keys.size() == kMaxBatchKeyCount) store_open_batch();
+}
+
+void Pmi1KeySpace::store_open_batch() {
+  if (open_batch_.keys.empty()) return;
+  context_.put_value(*context_.get_job().local_ranks.find_next(0),
+                     get_batch_key(stored_batch_count_++),
+                     make_frame(std::exchange(open_batch_, {})).header.get_span());
+}
+
+void Pmi1KeySpace::enter_barrier(Rank rank, JobContext::Continuation on_success) {
+  const Job& job = context_.get_job();
+  const uint32_t local_rank_count = job.local_ranks.size();
+  const uint64_t barrier_number = barrier_entry_count_ / local_rank_count + 1;
+  // A fence carries what the node has put when its last participant enters.
+  if (++barrier_entry_count_ % local_rank_count == 0) store_open_batch();
+  context_.enter_fence(rank, job.map.get_all_ranks(),
+                       [this, barrier_number, on_success = std::move(on_success)] {
+                         completed_barrier_count_ = barrier_number;
+                         on_success();
+                       });
+}
+
+void Pmi1KeySpace::index_new_batches(Source& source) {
+  for (;; ++source.indexed_batch_count) {
+    const auto record =
+        reader_.find_value(source.leader, get_batch_key(source.indexed_batch_count));
+    if (record.data == nullptr) return;
+    index_batch(record);
+  }
+}
+
+void Pmi1KeySpace::index_batch(StoredValue record) {
+  using wire::pmi::KeyValueBatch;
+  const auto* batch = get_header<KeyValueBatch>(
+      {kFrameType<KeyValueBatch>, Bytes(nullptr, {record.data, record.size})});
+  if (batch == nullptr || batch->keys()->size() != batch->value_end_offsets()->size()) return;
+  const std::string_view values = batch->values()->string_view();
+  uint32_t offset = 0;
+  for (uint32_t index = 0; index < batch->keys()->size(); ++index) {
+    const uint32_t end_offset = batch->value_end_offsets()->Get(index);
+    if (end_offset < offset || end_offset > values.size()) return;
+    index_.insert_or_assign(batch->keys()->Get(index)->string_view(),
+                            values.substr(offset, end_offset - offset));
+    offset = end_offset;
+  }
+}
+
+std::optional<std::string_view> Pmi1KeySpace::find_value(std::string_view key) {
+  if (std::exchange(indexed_barrier_count_, completed_barrier_count_) != completed_barrier_count_) {
+    for (Source& source : sources_) index_new_batches(source);
+  }
+  const auto entry = index_.find(key);
+  return entry == index_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+}  // namespace banyan::pmi

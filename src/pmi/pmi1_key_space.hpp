@@ -1,0 +1,49 @@
+// PMI-1's key space, whose keys have no owner, on top of the store, whose keys have one.
+//
+// A node packs its ranks' puts into batches, numbered from 0 and stored under its lowest rank. The
+// first get after a barrier adds every node's new batches to a hash table, so a node does constant
+// work per key and per node, and none at all if its ranks read nothing.
+#pragma once
+
+#include <memory_resource>
+#include <unordered_map>
+
+#include "core/store/store_reader.hpp"
+#include "pmi/job_context.hpp"
+#include "wire/pmi_generated.h"
+
+namespace banyan::pmi {
+
+class Pmi1KeySpace {
+ public:
+  explicit Pmi1KeySpace(JobContext& context);
+
+  void put_value(std::string_view key, std::string_view value);
+  void enter_barrier(Rank rank, JobContext::Continuation on_success);
+  // Sees the puts before the last barrier. The result is valid as long as the job.
+  std::optional<std::string_view> find_value(std::string_view key);
+
+ private:
+  struct Source {
+    Rank leader = 0;
+    uint64_t indexed_batch_count = 0;
+  };
+
+  void store_open_batch();
+  void index_new_batches(Source& source);
+  void index_batch(StoredValue record);
+
+  JobContext& context_;
+  StoreReader reader_;
+  wire::pmi::KeyValueBatchT open_batch_;
+  uint64_t stored_batch_count_ = 0;
+  uint64_t barrier_entry_count_ = 0;  // over all local ranks and barriers
+  uint64_t completed_barrier_count_ = 0;
+  uint64_t indexed_barrier_count_ = 0;
+  std::vector<Source> sources_;
+  std::pmr::monotonic_buffer_resource index_memory_;
+  // Keys and values point into the segment.
+  std::pmr::unordered_map<std::string_view, std::string_view> index_{&index_memory_};
+};
+
+}  // namespace banyan::pmi

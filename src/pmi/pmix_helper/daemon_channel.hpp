@@ -1,0 +1,33 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <mutex>
+
+#include "wire/frame_reader.hpp"
+
+namespace banyan::pmi {
+
+// The helper's blocking connection to its daemon. Any thread may send; one thread receives.
+class DaemonChannel {
+ public:
+  explicit DaemonChannel(int socket) : socket_(socket) {}
+
+  // Returns once the daemon can read `frame`, so it precedes the exit of a rank that is answered
+  // afterwards.
+  void send_frame(const Frame& frame);
+  // Returns the id for a request. `on_completed` runs inside complete_request.
+  uint64_t add_request(std::function<void()> on_completed);
+  void complete_request(uint64_t request_id);
+  // Throws std::runtime_error if the connection is closed.
+  Frame receive_frame();
+
+ private:
+  int socket_;
+  FrameReader reader_;
+  std::mutex mutex_;
+  uint64_t next_request_id_ = 0;
+  std::map<uint64_t, std::function<void()>> requests_;
+};
+
+}  // namespace banyan::pmi

@@ -1,0 +1,61 @@
+// C++ conveniences over the OpenPMIx API.
+#pragma once
+
+#include <pmix.h>
+#include <pmix_server.h>
+
+#include <stdexcept>
+#include <string>
+
+namespace banyan::pmi {
+
+inline void check_status(pmix_status_t status, const char* function_name) {
+  if (status == PMIX_SUCCESS || status == PMIX_OPERATION_SUCCEEDED) return;
+  throw std::runtime_error(std::string(function_name) + ": " + PMIx_Error_string(status));
+}
+
+inline pmix_proc_t make_process_name(const std::string& job_name, pmix_rank_t rank) {
+  pmix_proc_t process{.nspace = {}, .rank = rank};
+  job_name.copy(process.nspace, PMIX_MAX_NSLEN);
+  return process;
+}
+
+// Builds an array of pmix_info_t. Values are copied.
+class InfoList {
+ public:
+  InfoList() = default;
+  InfoList(const InfoList&) = delete;
+  InfoList& operator=(const InfoList&) = delete;
+  ~InfoList() {
+    PMIx_Data_array_destruct(&array_);
+    PMIx_Info_list_release(list_);
+  }
+
+  void add_string(const char* key, const std::string& value) {
+    add_value(key, value.c_str(), PMIX_STRING);
+  }
+  void add_flag(const char* key, bool value) { add_value(key, &value, PMIX_BOOL); }
+  void add_uint16(const char* key, uint16_t value) { add_value(key, &value, PMIX_UINT16); }
+  void add_uint32(const char* key, uint32_t value) { add_value(key, &value, PMIX_UINT32); }
+  void add_size(const char* key, size_t value) { add_value(key, &value, PMIX_SIZE); }
+  void add_rank(const char* key, pmix_rank_t value) { add_value(key, &value, PMIX_PROC_RANK); }
+  void add_list(const char* key, InfoList& list) {
+    add_value(key, &list.build_array(), PMIX_DATA_ARRAY);
+  }
+
+  // Call it once, on a list that is not empty. The list owns the result.
+  const pmix_data_array_t& build_array() {
+    check_status(PMIx_Info_list_convert(list_, &array_), "PMIx_Info_list_convert");
+    return array_;
+  }
+
+ private:
+  void add_value(const char* key, const void* value, pmix_data_type_t type) {
+    check_status(PMIx_Info_list_add(list_, key, value, type), "PMIx_Info_list_add");
+  }
+
+  void* list_ = PMIx_Info_list_start();
+  pmix_data_array_t array_{};
+};
+
+}  // namespace banyan::pmi

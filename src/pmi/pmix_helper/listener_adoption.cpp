@@ -1,0 +1,69 @@
+#include "pmi/pmix_helper/listener_adoption.hpp"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+
+#include <atomic>
+#include <condition_variable>
+
+#include "pmi/pmix_listener.hpp"
+
+namespace banyan::pmi {
+namespace {
+
+// OpenPMIx 5 accepts on the thread that also registers the job, so accept cannot wait for that.
+constexpr std::chrono::microseconds kRegistrationTimeout{200};
+
+std::atomic<int> library_listener = -1;
+std::mutex mutex;
+std::condition_variable job_registered;
+std::string registered_job_name;
+
+int bind_socket(int socket, const sockaddr* address, socklen_t address_size) {
+  if (address->sa_family != AF_INET || library_listener >= 0) {
+    return ::syscall(SYS_bind, socket, address, address_size);
+  }
+  library_listener = ::dup3(kHelperListenerDescriptor, socket, O_CLOEXEC);
+  return library_listener < 0 ? -1 : 0;
+}
+
+// The library retries only after ECONNABORTED. After another error it would stop listening and
+// leave the clients waiting, whereas an exit ends the job.
+int accept_connection(int listener, sockaddr* address, socklen_t* address_size) {
+  if (listener != library_listener) return ::accept4(listener, address, address_size, 0);
+  std::unique_lock lock(mutex);
+  if (!job_registered.wait_for(lock, kRegistrationTimeout,
+                               [] { return !registered_job_name.empty(); })) {
+    errno = ECONNABORTED;
+    return -1;
+  }
+  os::FileDescriptor client = accept_pmix_client(listener, registered_job_name);
+  if (!client && errno != ECONNABORTED) {
+    std::perror("cannot accept a client");
+    ::_exit(EXIT_FAILURE);
+  }
+  if (client && address != nullptr) ::getpeername(client.get(), address, address_size);
+  return client.release();
+}
+
+}  // namespace
+
+void start_accepting_clients(const std::string& job_name) {
+  if (library_listener < 0) throw std::runtime_error("libpmix does not listen on an IPv4 socket");
+  const std::lock_guard lock(mutex);
+  registered_job_name = job_name;
+  job_registered.notify_all();
+}
+
+}  // namespace banyan::pmi
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): libc's names are reserved
+extern "C" int bind(int socket, const sockaddr* address, socklen_t address_size) noexcept {
+  return banyan::pmi::bind_socket(socket, address, address_size);
+}
+
+extern "C" int accept(int listener, sockaddr* address, socklen_t* address_size) {
+  return banyan::pmi::accept_connection(listener, address, address_size);
+}
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)

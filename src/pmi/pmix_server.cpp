@@ -1,0 +1,221 @@
+#include "pmi/pmix_server.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <csignal>
+#include <filesystem>
+
+#include "os/environment.hpp"
+#include "os/io.hpp"
+#include "os/random.hpp"
+#include "pmi/pmix_listener.hpp"
+#include "wire/pmi_generated.h"
+
+namespace banyan::pmi {
+namespace {
+
+constexpr const char* kHelperName = "banyan-pmix";
+
+// The job's environment tells the dynamic loader and hwloc about the site.
+std::vector<std::string> make_helper_environment(std::vector<std::string> environment) {
+  std::erase_if(environment, [](const std::string& entry) {
+    return entry.starts_with("PMIX_") || entry.starts_with("LD_PRELOAD=");
+  });
+  environment.insert(environment.end(), {"PMIX_MCA_gds=hash", "PMIX_MCA_psec=native"});
+  return environment;
+}
+
+std::string_view get_last_line(std::string_view text) {
+  text = text.substr(0, text.find_last_not_of('\n') + 1);
+  return text.substr(text.rfind('\n') + 1);
+}
+
+}  // namespace
+
+PmixServer::PmixServer(JobContext& context, bool is_oversubscribed) : context_(context) {
+  // The name is public, so it must not reveal the job's name.
+  const std::string directory_name = fmt::format("banyan-mpi-{:016x}", os::generate_random_id());
+  const auto parent = os::find_variable(context.get_job().spec.environment, "TMPDIR").value_or("");
+  session_directory_ =
+      fmt::format("{}/{}", parent.starts_with('/') ? parent : "/tmp", directory_name);
+  shared_memory_directory_ = "/dev/shm/" + directory_name;
+
+  PmixListener listener = open_pmix_listener();
+  build_job_variables(listener.port, is_oversubscribed);
+  listener_ = std::make_shared<asio::posix::stream_descriptor>(context.get_io_context(),
+                                                               listener.socket.release());
+  wait_for_connection(&PmixServer::start_helper);
+}
+
+void PmixServer::build_job_variables(uint16_t port, bool is_oversubscribed) {
+  // With any other schizo component, Open MPI 4 does not look for a PMIx server.
+  job_variables_ = {"PMIX_NAMESPACE=" + context_.get_job_name(), "PMIX_SECURITY_MODE=native",
+                    "PMIX_GDS_MODULE=hash", "OMPI_MCA_schizo=ompi"};
+  for (const char* version : {"41", "4", "3", "21"}) {
+    job_variables_.push_back(
+        fmt::format("PMIX_SERVER_URI{}={}.0;tcp4://127.0.0.1:{}", version, kServerNamespace, port));
+  }
+  const auto add_default = [this](std::string_view name, std::string_view value) {
+    if (os::find_variable(context_.get_job().spec.environment, name)) return;
+    job_variables_.push_back(fmt::format("{}={}", name, value));
+  };
+  for (const char* component : {"btl_vader", "btl_sm", "osc_sm", "osc_rdma"}) {
+    add_default(fmt::format("OMPI_MCA_{}_backing_directory", component), shared_memory_directory_);
+  }
+  if (is_oversubscribed) add_default("OMPI_MCA_mpi_oversubscribe", "1");
+}
+
+void PmixServer::attach_rank(Rank rank, std::vector<std::string>& environment) const {
+  environment.insert(environment.end(), job_variables_.begin(), job_variables_.end());
+  environment.push_back(fmt::format("PMIX_RANK={}", rank));
+}
+
+void PmixServer::wait_for_connection(void (PmixServer::*handler)()) {
+  listener_->async_wait(asio::posix::descriptor_base::wait_read,
+                        [this, handler, listener = std::weak_ptr(listener_)](std::error_code) {
+                          if (!listener.expired()) (this->*handler)();
+                        });
+}
+
+void PmixServer::start_helper() {
+  try {
+    create_directories();
+    spawn_helper();
+  } catch (const std::system_error& error) {
+    helper_error_ = error.what();
+    reject_client();
+    return;
+  }
+  add_message_handlers();
+  send_job_description();
+}
+
+void PmixServer::create_directories() {
+  for (const std::string& directory : {session_directory_, shared_memory_directory_}) {
+    context_.add_temporary_path(directory);
+    const std::string operation = "cannot create the directory " + directory;
+    os::check_result(::mkdir(directory.c_str(), S_IRWXU), operation.c_str());
+  }
+}
+
+void PmixServer::spawn_helper() {
+  const std::string executable =
+      std::filesystem::read_symlink("/proc/self/exe").replace_filename(kHelperName);
+  auto [daemon_socket, helper_socket] = os::create_socket_pair();
+  // Read only after the helper has exited. What does not fit is dropped.
+  auto [stderr_reader, stderr_writer] = os::create_socket_pair(SOCK_STREAM | SOCK_NONBLOCK);
+  helper_ = os::spawn_process(
+      {.executable = executable,
+       .arguments = {executable},
+       .environment = make_helper_environment(context_.get_job().spec.environment),
+       .descriptors = {{stderr_writer.get(), STDERR_FILENO},
+                       {helper_socket.get(), kHelperSocketDescriptor},
+                       {listener_->native_handle(), kHelperListenerDescriptor},
+                       {context_.get_segment().get_descriptor(), kHelperStoreDescriptor}},
+       .parent_death_signal = SIGKILL});
+  helper_stderr_ = std::move(stderr_reader);
+  helper_stream_.emplace(
+      context_.get_io_context(), std::move(daemon_socket),
+      net::FrameStream::Callbacks{
+          .on_frame = [this](const Frame& frame) { dispatcher_.dispatch_frame(frame); },
+          .on_closed = [this] { handle_helper_exit(); }});
+}
+
+void PmixServer::send_job_description() {
+  const Job& job = context_.get_job();
+  wire::pmi::StartServerT message;
+  message.job_name = context_.get_job_name();
+  message.node = context_.get_node_index();
+  message.map = job.map.get_blocks();
+  message.session_directory = session_directory_;
+  for (const auto& program : job.spec.programs) {
+    message.programs.emplace_back(std::make_unique<wire::ProgramT>())->ranks = program->ranks;
+  }
+  helper_stream_->send_frame(make_frame(message));
+}
+
+void PmixServer::add_message_handlers() {
+  using namespace wire::pmi;
+  dispatcher_.add_handler<ServerStartedT>([this](const auto&) { has_helper_started_ = true; });
+  dispatcher_.add_handler<RankInitializedT>([this](const auto& message) {
+    connected_ranks_.insert(message.rank);
+    context_.initialize_rank(message.rank);
+    check_ended_ranks();
+  });
+  dispatcher_.add_handler<RankFinalizedT>(
+      [this](const auto& message) { context_.finalize_rank(message.rank); });
+  dispatcher_.add_handler<RankAbortedT>([this](const auto& message) {
+    context_.abort_rank(message.rank, message.exit_code, message.message);
+  });
+  dispatcher_.add_handler<PutValueT>([this](const auto& message, const Frame& frame) {
+    context_.put_value(message.rank, message.key, frame.payload.get_span());
+  });
+  dispatcher_.add_handler<EnterFenceT>([this](const auto& message) {
+    enter_fence(message.request_id, IndexSet::from_wire(message.participants));
+  });
+}
+
+// The library asks once for all local participants, and they all get the same outcome.
+void PmixServer::enter_fence(uint64_t request_id, const IndexSet& participants) {
+  const std::vector<Rank> ranks = (context_.get_job().local_ranks & participants).to_vector();
+  for (const Rank rank : ranks) {
+    context_.enter_fence(rank, participants, [this, request_id, is_last = rank == ranks.back()] {
+      if (is_last) complete_request(request_id);
+    });
+  }
+}
+
+void PmixServer::complete_request(uint64_t request_id) {
+  if (!helper_stream_) return;
+  helper_stream_->send_frame(make_frame(wire::pmi::RequestCompletedT{.request_id = request_id}));
+}
+
+void PmixServer::read_helper_messages() {
+  if (helper_stream_) helper_stream_->read_available();
+}
+
+// The library tells nobody of a fence until all local participants have entered it, so it would
+// wait forever for a rank that never connects.
+void PmixServer::check_ended_ranks() {
+  if (connected_ranks_.empty()) return;
+  const Job& job = context_.get_job();
+  const IndexSet lost_ranks = (job.ended_local_ranks - connected_ranks_) | job.dead_local_ranks;
+  if (!lost_ranks.empty()) context_.report_lost_ranks(lost_ranks);
+}
+
+void PmixServer::stop_helper() {
+  if (helper_) helper_->signal_group(SIGKILL);
+  helper_.reset();  // it is reaped as an orphan
+  helper_stream_.reset();
+}
+
+void PmixServer::handle_helper_exit() {
+  helper_->signal_group(SIGKILL);
+  const os::ProcessExit exit = helper_->wait_for_exit();
+  stop_helper();
+  const std::string output = os::read_to_end(helper_stderr_.get());
+  helper_error_ = exit.signal_number == 0
+                      ? fmt::format("{} exited with status {}: {}", kHelperName, exit.exit_code,
+                                    get_last_line(output))
+                      : fmt::format("{} was killed by signal {}", kHelperName, exit.signal_number);
+  if (has_helper_started_) {
+    context_.abort_job(kLaunchFailureStatus, "the PMIx server failed: " + helper_error_);
+  } else {
+    reject_client();
+  }
+}
+
+// The client's connection stays open, so that it waits in MPI_Init until it is terminated.
+void PmixServer::reject_client() {
+  rejected_client_ = accept_pmix_client(listener_->native_handle(), context_.get_job_name());
+  if (!rejected_client_ && errno == ECONNABORTED) {
+    wait_for_connection(&PmixServer::reject_client);
+    return;
+  }
+  context_.abort_job(kLaunchFailureStatus,
+                     "the program needs PMIx, but the PMIx server cannot start: " + helper_error_);
+}
+
+}  // namespace banyan::pmi

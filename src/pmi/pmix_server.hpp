@@ -1,0 +1,59 @@
+// The daemon's side of one job's PMIx service. The daemon only listens on the port that the ranks'
+// environment names. The first connection makes it execute banyan-pmix, which takes over the port
+// and runs the OpenPMIx library; the two speak wire/pmi.fbs.
+//
+// A client whose connection fails runs as a job of size 1. So the port stays open as long as the
+// job, and a missing or crashed banyan-pmix ends the job.
+#pragma once
+
+#include <asio/posix/stream_descriptor.hpp>
+
+#include "net/frame_stream.hpp"
+#include "os/process.hpp"
+#include "pmi/job_context.hpp"
+#include "wire/dispatcher.hpp"
+
+namespace banyan::pmi {
+
+class PmixServer {
+ public:
+  // is_oversubscribed: the machine has more ranks than CPUs. Throws std::system_error.
+  PmixServer(JobContext& context, bool is_oversubscribed);
+  ~PmixServer() { stop_helper(); }
+
+  void attach_rank(Rank rank, std::vector<std::string>& environment) const;
+  // Handles what banyan-pmix has reported so far.
+  void read_helper_messages();
+  // Call it after a change of Job::ended_local_ranks.
+  void check_ended_ranks();
+  void stop_helper();
+
+ private:
+  void build_job_variables(uint16_t port, bool is_oversubscribed);
+  void wait_for_connection(void (PmixServer::*handler)());
+  void start_helper();
+  void create_directories();
+  void spawn_helper();
+  void send_job_description();
+  void add_message_handlers();
+  void enter_fence(uint64_t request_id, const IndexSet& participants);
+  void complete_request(uint64_t request_id);
+  void handle_helper_exit();
+  void reject_client();
+
+  JobContext& context_;
+  std::shared_ptr<asio::posix::stream_descriptor> listener_;  // handlers hold it weakly
+  std::string session_directory_;
+  std::string shared_memory_directory_;
+  std::vector<std::string> job_variables_;
+  std::optional<os::Process> helper_;
+  std::optional<net::FrameStream> helper_stream_;
+  os::FileDescriptor helper_stderr_;
+  Dispatcher<> dispatcher_;
+  bool has_helper_started_ = false;
+  std::string helper_error_;
+  os::FileDescriptor rejected_client_;
+  IndexSet connected_ranks_;  // at any time so far
+};
+
+}  // namespace banyan::pmi

@@ -1,0 +1,104 @@
+// An MPI program whose first argument selects what it does between MPI_Init and MPI_Finalize.
+#include <err.h>
+#include <mpi.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+static int rank;
+static int size;
+
+// Prints what MPI and a reduction through shared memory and the network say about this rank.
+static void describe_rank(void) {
+  MPI_Comm node;
+  MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, rank, MPI_INFO_NULL, &node);
+  int node_size = 0;
+  int node_sum = 0;
+  int world_sum = 0;
+  MPI_Comm_size(node, &node_size);
+  MPI_Allreduce(&rank, &node_sum, 1, MPI_INT, MPI_SUM, node);
+  MPI_Allreduce(&rank, &world_sum, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+  MPI_Comm_free(&node);
+  int* application = NULL;
+  int has_application = 0;
+  MPI_Comm_get_attr(MPI_COMM_WORLD, MPI_APPNUM, (void*)&application, &has_application);
+  char line[128];
+  snprintf(line, sizeof line, "rank=%d size=%d sum=%d node_size=%d node_sum=%d application=%d\n",
+           rank, size, world_sum, node_size, node_sum, has_application ? *application : -1);
+  fputs(line, stdout);
+}
+
+// Creates a ring whose ranks the library may reorder, and checks its edges.
+static void reorder_ring(void) {
+  const int degree = 1;
+  int next = (rank + 1) % size;
+  int previous = 0;
+  int weight = 1;
+  MPI_Comm ring;
+  MPI_Dist_graph_create(MPI_COMM_WORLD, 1, &rank, &degree, &next, &weight, MPI_INFO_NULL, 1, &ring);
+  MPI_Dist_graph_neighbors(ring, 1, &previous, &weight, 1, &next, &weight);
+  int sum = 0;
+  MPI_Allreduce(&previous, &sum, 1, MPI_INT, MPI_SUM, ring);
+  if (sum != size * (size - 1) / 2) errx(EXIT_FAILURE, "the predecessors add up to %d", sum);
+  MPI_Comm_free(&ring);
+}
+
+static void spawn_child(char* program) {
+  MPI_Comm children;
+  MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
+  const int status = MPI_Comm_spawn(program, MPI_ARGV_NULL, 1, MPI_INFO_NULL, 0, MPI_COMM_SELF,
+                                    &children, MPI_ERRCODES_IGNORE);
+  fputs(status == MPI_SUCCESS ? "spawn succeeded\n" : "spawn failed\n", stdout);
+}
+
+// Holds a shared memory window until the rank is killed.
+static void wait_forever(void) {
+  MPI_Comm node;
+  MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, rank, MPI_INFO_NULL, &node);
+  char* memory = NULL;
+  MPI_Win window;
+  MPI_Win_allocate_shared(4096, 1, MPI_INFO_NULL, node, (void*)&memory, &window);
+  MPI_Barrier(MPI_COMM_WORLD);
+  fputs("ready\n", stdout);
+  fflush(stdout);
+  for (;;) pause();
+}
+
+static void abort_job(int exit_code) {
+  if (rank != size - 1) pause();
+  fputs("aborting\n", stdout);
+  fflush(stdout);
+  MPI_Abort(MPI_COMM_WORLD, exit_code);
+}
+
+int main(int argc, char** argv) {
+  if (argc < 2) errx(EXIT_FAILURE, "usage: SCENARIO [EXIT_CODE]");
+  const char* scenario = argv[1];
+  const int exit_code = argc > 2 ? (int)strtol(argv[2], NULL, 10) : 0;
+  MPI_Init(&argc, &argv);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_size(MPI_COMM_WORLD, &size);
+  if (strcmp(scenario, "describe") == 0) {
+    describe_rank();
+  } else if (strcmp(scenario, "reorder") == 0) {
+    reorder_ring();
+    describe_rank();
+  } else if (strcmp(scenario, "spawn") == 0) {
+    spawn_child(argv[0]);
+  } else if (strcmp(scenario, "wait") == 0) {
+    wait_forever();
+  } else if (strcmp(scenario, "ignore-sigterm") == 0) {
+    signal(SIGTERM, SIG_IGN);
+    wait_forever();
+  } else if (strcmp(scenario, "abort") == 0) {
+    abort_job(exit_code);
+  } else if (strcmp(scenario, "exit") == 0) {
+    _exit(exit_code);
+  } else {
+    errx(EXIT_FAILURE, "unknown scenario %s", scenario);
+  }
+  MPI_Finalize();
+  return exit_code;
+}

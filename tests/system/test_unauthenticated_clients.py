@@ -33,7 +33,7 @@ def test_empty_silent_and_invalid_connections_do_not_disturb_fences(banyan, tmp_
     script = f'until [ -e {release_path} ]; do sleep 0.05; done; exec "$0"'
     job = banyan.start_job("--local-nodes=2", "--ppn=2", "--", "sh", "-c", script, SURVIVORS)
     ports = find_ports([job.find_root(), job.find_daemon(0), job.find_daemon(1)])
-    assert len(ports) == 3
+    assert len(ports) == 5  # each daemon also has a PMIx port
     with contextlib.ExitStack() as open_clients:
         for port in ports:
             for index, payload in enumerate(PAYLOADS * 20):

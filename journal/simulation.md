@@ -44,7 +44,7 @@ relay that goes silent just afterwards (about 1.1 s until its bypass) add up to 
 
 | Run | Result |
 |---|---|
-| `--case random --count 17000` from seeds 100000, 200000, ... 500000, and `--case all --seed 1000 --count 400` | 100,600 schedules, 86,662 of them with a triggered fault; 174 million frames; no violation |
+| `--case random --count 17000` from seeds 100000, 200000, ... 500000, and `--case all --seed 1000 --count 400` | 100,600 schedules, 86,728 of them with a triggered fault; 191 million frames; no violation (commit 2545cd0) |
 | Slowest detection in those | 11.3 s, with a deadline that outages had extended |
 | 2,000 nodes: `lose-tenth`, `pause-root` and `freeze-interior` | 6 CPU-seconds, 0.2 GB; slowest detection 5.9 s |
 | 16,000 nodes: `lose-chain` | 40 CPU-seconds, 2.1 GB; detection 5.9 s |

@@ -3,6 +3,7 @@
 #   make                              build banyan, banyan-bench and libbanyan.so in build/
 #   make dependencies                 install the Debian packages that `make` needs
 #   make install [PREFIX=/usr/local]
+#   make deb                          build a Debian package in build/
 #   make demo                         launch and wire up a job on this machine
 #   make test [PRESET=asan|tsan]      run the unit and system tests
 #   make fuzz [FUZZ_SECONDS=60]       run each fuzzer for that long
@@ -21,10 +22,12 @@ export JOB_COUNT := $(or $(JOB_COUNT),$(shell tools/get-job-count))
 LOCAL_RUFF = build-ruff/bin/ruff
 export RUFF ?= $(LOCAL_RUFF)
 
-BUILD_PACKAGES = cmake ninja-build g++ libasio-dev libssl-dev libflatbuffers-dev \
+BUILD_PACKAGES = lowdown cmake ninja-build g++ libasio-dev libssl-dev libflatbuffers-dev \
   flatbuffers-compiler libcli11-dev libfmt-dev nlohmann-json3-dev libxxhash-dev python3 \
   pkgconf libpmix-dev
-TEST_PACKAGES = $(BUILD_PACKAGES) librapidcheck-dev libgtest-dev libgmock-dev libbenchmark-dev \
+DEB_PACKAGES = dpkg-dev file
+TEST_PACKAGES = $(BUILD_PACKAGES) $(DEB_PACKAGES) gfortran \
+  librapidcheck-dev libgtest-dev libgmock-dev libbenchmark-dev \
   python3-pytest python3-pytest-xdist python3-pytest-timeout openssh-server openssh-client \
   python3-matplotlib python3-psutil iproute2 nftables mpich libmpich-dev openmpi-bin libopenmpi-dev \
   gfortran python3-mpi4py hpcc
@@ -32,7 +35,7 @@ FUZZ_PACKAGES = $(TEST_PACKAGES) clang-19 libclang-rt-19-dev llvm-19
 LINT_PACKAGES = $(FUZZ_PACKAGES) clang-format clang-tidy-19 mypy
 
 .NOTPARALLEL:
-.PHONY: all install demo test fuzz lint format clean configure-tests build-tests \
+.PHONY: all install deb demo test fuzz lint format clean configure-tests build-tests \
   dependencies test-dependencies lint-dependencies
 
 all: $(BUILD_DIRECTORY)/build.ninja
@@ -40,6 +43,10 @@ all: $(BUILD_DIRECTORY)/build.ninja
 
 install: all
 	cmake --install $(BUILD_DIRECTORY) --prefix "$(PREFIX)"
+
+deb: dependencies all
+	@tools/install-packages $(DEB_PACKAGES)
+	cpack --config build/CPackConfig.cmake -B build
 
 demo: dependencies all
 	/usr/bin/python3 bench/wireup.py --launches 3 -- --local-nodes 32 --ppn 16 \

@@ -6,13 +6,13 @@ add_library(banyan_client SHARED ${sources} ../core/base/index_set.cpp ../core/t
                                  ../wire/frame.cpp ../wire/frame_reader.cpp)
 set(version_script ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(banyan_client PROPERTIES OUTPUT_NAME banyan SOVERSION ${PROJECT_VERSION_MAJOR}
-                                               LINK_DEPENDS ${version_script})
-target_include_directories(banyan_client PUBLIC ${PROJECT_SOURCE_DIR}/include)
+                                               EXPORT_NAME banyan LINK_DEPENDS ${version_script})
+target_include_directories(banyan_client PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_compile_options(banyan_client PRIVATE -fno-exceptions -fno-rtti -fno-semantic-interposition
                                              -fvisibility-inlines-hidden)
 target_link_libraries(banyan_client PRIVATE banyan_schemas)
 target_link_options(banyan_client PRIVATE -static-libstdc++ -static-libgcc
                     LINKER:--version-script=${version_script} LINKER:-z,noseparate-code)
 
-install(TARGETS banyan_client LIBRARY DESTINATION lib)
+install(TARGETS banyan_client EXPORT banyan LIBRARY DESTINATION lib INCLUDES DESTINATION include)
 install(FILES ${PROJECT_SOURCE_DIR}/include/banyan.h DESTINATION include)

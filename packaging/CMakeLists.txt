@@ -1,0 +1,36 @@
+# What `make install` and the Debian package contain besides the executables and the library.
+include(CMakePackageConfigHelpers)
+
+configure_file(banyan.pc.in banyan.pc @ONLY)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/banyan.pc DESTINATION lib/pkgconfig)
+
+write_basic_package_version_file(banyan-config-version.cmake COMPATIBILITY SameMajorVersion)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/banyan-config-version.cmake DESTINATION lib/cmake/banyan)
+install(EXPORT banyan FILE banyan-config.cmake NAMESPACE banyan:: DESTINATION lib/cmake/banyan)
+
+find_program(LOWDOWN lowdown REQUIRED)
+set(manual_source ${PROJECT_SOURCE_DIR}/docs/command-line.md)
+add_custom_command(
+  OUTPUT banyan.1
+  COMMAND ${CMAKE_COMMAND} -E cat ${CMAKE_CURRENT_SOURCE_DIR}/manual-header.md ${manual_source} |
+          ${LOWDOWN} -s -Tman --out-no-smarty -o banyan.1
+  DEPENDS manual-header.md ${manual_source})
+add_custom_target(manual ALL DEPENDS banyan.1)
+add_dependencies(product manual)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/banyan.1 DESTINATION share/man/man1)
+
+install(FILES banyan.bash DESTINATION share/bash-completion/completions RENAME banyan)
+install(FILES banyan-agent@.service DESTINATION lib/systemd/system)
+install(FILES ../bindings/fortran/banyan.f90 DESTINATION include)
+install(DIRECTORY ../bindings/python/banyan DESTINATION lib/python3/dist-packages
+        PATTERN __pycache__ EXCLUDE)
+install(FILES ../README.md DESTINATION share/doc/banyan)
+install(DIRECTORY ../docs ../examples DESTINATION share/doc/banyan PATTERN CMakeLists.txt EXCLUDE)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "banyan maintainers")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION science)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+include(CPack)

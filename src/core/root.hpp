@@ -19,6 +19,11 @@ struct Root {
         messenger(mesh, job_table),
         shutdown(mesh, std::move(shutdown_callbacks)) {}
 
+  // On a root that succeeds another, before the first frame is delivered. `on_recovered` runs once
+  // this root is elected and has the records and jobs of its predecessors. A job may finish just
+  // before that, after `on_records_restored`.
+  void recover_state(std::function<void()> on_records_restored, std::function<void()> on_recovered);
+
   JobTable job_table;
   ControlTree control_tree;
   JobCoordinator jobs;

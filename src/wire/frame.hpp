@@ -22,6 +22,12 @@ struct Frame {
   Bytes payload;
 };
 
+// A copy that does not keep a receive buffer allocated.
+inline Frame copy_frame(const Frame& frame) {
+  return {frame.type, Bytes::copy_from(frame.header.get_span()),
+          Bytes::copy_from(frame.payload.get_span())};
+}
+
 struct FramePrefix {
   uint32_t type;
   uint32_t header_size;

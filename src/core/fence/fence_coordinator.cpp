@@ -17,6 +17,9 @@ constexpr Duration kTrimDelay = std::chrono::seconds(1);
 // A trim advances first_sequence by more than the number of fences that one set can have.
 constexpr uint64_t kSequencesPerTrim = uint64_t{1} << 36;
 
+// The record holds the job's last FenceTrim, without the open fences.
+std::string get_record_key(JobId job_id) { return fmt::format("fence/{}", job_id); }
+
 }  // namespace
 
 FenceCoordinator::FenceCoordinator(ControlTree& tree, JobTable& job_table,
@@ -140,6 +143,20 @@ void FenceCoordinator::on_job_added(const Job& job) {
   jobs_.try_emplace(job.id, tree_.mesh.get_scheduler(), job);
 }
 
+void FenceCoordinator::on_job_removed(const Job& job) {
+  jobs_.erase(job.id);
+  tree_.records.erase_record(get_record_key(job.id));
+}
+
+void FenceCoordinator::restart_fences() {
+  for (auto& [job_id, state] : jobs_) {
+    const Frame* record = tree_.records.find_record(get_record_key(job_id));
+    const auto* trim = record == nullptr ? nullptr : get_header<wire::FenceTrim>(*record);
+    if (trim != nullptr) state.first_sequence = trim->first_sequence();
+    trim_records(state);
+  }
+}
+
 void FenceCoordinator::on_ranks_died(const Job& job, const IndexSet& newly_dead_ranks) {
   auto& open_fences = jobs_.at(job.id).open_fences;
   for (auto entry = open_fences.begin(); entry != open_fences.end();) {
@@ -212,6 +229,7 @@ void FenceCoordinator::trim_records(JobState& state) {
   wire::FenceTrimT trim;
   trim.job_id = state.job.id;
   trim.first_sequence = state.first_sequence;
+  tree_.records.set_record(get_record_key(trim.job_id), make_frame(trim));
   for (const auto& [subject, fence] : state.open_fences) {
     trim.open_fences.push_back(encode_fence_id(fence.id));
   }

@@ -24,6 +24,9 @@ class FenceCoordinator : private JobObserver {
 
   FenceCoordinator(ControlTree& tree, JobTable& job_table, PhaseHandler report_phase);
 
+  // On a new root, after the jobs are restored: a trim restarts every undecided fence.
+  void restart_fences();
+
   // The number of participant sets for which the root holds state.
   size_t get_record_count() const;
 
@@ -58,7 +61,7 @@ class FenceCoordinator : private JobObserver {
 
   void on_job_added(const Job& job) override;
   void on_ranks_died(const Job& job, const IndexSet& newly_dead_ranks) override;
-  void on_job_removed(const Job& job) override { jobs_.erase(job.id); }
+  void on_job_removed(const Job& job) override;
 
   void handle_notice(const wire::FenceNoticeT& notice);
   void handle_enter_vote(const FenceId& id, const wire::FenceEnterVoteT& vote);

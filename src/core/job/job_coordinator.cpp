@@ -33,6 +33,7 @@ void JobCoordinator::add_vote_handlers() {
     Run* run = find_run(key.job_id);
     if (run == nullptr || run->phase != Phase::kPreparing) return;
     run->phase = Phase::kStarting;
+    save_record(*run);
     announce_frame(*run, make_frame(wire::StartJobT{.job_id = key.job_id}));
     ports_.on_job_prepared();
     report_phase(key.job_id, "prepared");
@@ -41,6 +42,7 @@ void JobCoordinator::add_vote_handlers() {
     Run* run = find_run(key.job_id);
     if (run == nullptr || run->phase != Phase::kStarting) return;
     run->phase = Phase::kRunning;
+    save_record(*run);
     run->deadline_timer.cancel();
     report_phase(key.job_id, "started");
   });
@@ -95,16 +97,25 @@ void JobCoordinator::submit_job(const wire::JobSpecT& spec, Duration launch_time
                                                    .exit_status = kLaunchFailureStatus,
                                                    .reason = "the job map or job id is invalid"}));
   }
-  Run& run = runs_.try_emplace(job->id, *job, tree_.mesh.get_scheduler()).first->second;
+  Run& run = add_run(*job, launch_timeout, /*age=*/{});
+  save_record(run);
   announce_frame(run, make_frame(spec));
+  handle_lost_nodes(run, tree_.mesh.get_view().dead_nodes);
+}
+
+JobCoordinator::Run& JobCoordinator::add_run(const Job& job, Duration launch_timeout,
+                                             Duration age) {
+  Run& run = runs_.try_emplace(job.id, job, tree_.mesh.get_scheduler()).first->second;
+  run.launch_timeout = launch_timeout;
   run.deadline_timer.start(launch_timeout, [this, &run] { handle_launch_timeout(run); });
-  if (spec.time_limit_ms != 0) {
-    run.time_limit_timer.start(std::chrono::milliseconds(spec.time_limit_ms), [this, &run] {
+  if (job.spec.time_limit_ms != 0) {
+    const Duration time_limit = std::chrono::milliseconds(job.spec.time_limit_ms);
+    run.time_limit_timer.start(time_limit - std::min(age, time_limit), [this, &run] {
       abort_job(
           {.job_id = run.job.id, .exit_status = kTimeLimitStatus, .reason = kTimeLimitReason});
     });
   }
-  handle_lost_nodes(run, tree_.mesh.get_view().dead_nodes);
+  return run;
 }
 
 void JobCoordinator::signal_job(const wire::SignalJobT& request) {
@@ -129,6 +140,7 @@ void JobCoordinator::record_cause(Run& run, int exit_status, std::string reason,
   if (run.result.exit_status == 0) {
     run.result.exit_status = exit_status;
     run.result.reason = std::move(reason);
+    save_record(run);
   }
   if (run.phase != Phase::kEnding) run.failed_ranks |= dead_ranks;
   run.unannounced_dead_ranks |= dead_ranks - run.job.dead_ranks;
@@ -185,6 +197,8 @@ void JobCoordinator::announce_deaths(Run& run) {
 void JobCoordinator::end_job(Run& run, int signal_number) {
   if (std::exchange(run.phase, Phase::kEnding) == Phase::kEnding && signal_number != SIGKILL)
     return;
+  run.end_signal_number = signal_number;
+  save_record(run);
   announce_frame(run,
                  make_frame(wire::EndJobT{.job_id = run.job.id, .signal_number = signal_number}));
   start_end_timeout(run);
@@ -199,6 +213,8 @@ void JobCoordinator::start_end_timeout(Run& run) {
 }
 
 void JobCoordinator::finish_job(Run& run) {
+  run.phase = Phase::kFinished;
+  save_record(run);
   wire::JobFinishedT result = std::move(run.result);
   result.job_id = run.job.id;
   result.dead_ranks = run.failed_ranks.to_wire();
@@ -206,11 +222,17 @@ void JobCoordinator::finish_job(Run& run) {
   wire::JobDrainedT total{.totals = result.totals};
   merge_drained_votes(total, {.totals = result.root});
   result.totals = total.totals;
-  announce_frame(run, make_frame(wire::RemoveJobT{.job_id = result.job_id}));
+  // RemoveJob must survive a failover if the erasure of the record does, so it goes to the same
+  // nodes.
+  const bool has_record = tree_.mesh.get_node_table().is_resident();
+  tree_.announcer.announce_frame(
+      has_record ? tree_.mesh.get_all_nodes() : run.job.map.get_all_nodes(),
+      make_frame(wire::RemoveJobT{.job_id = result.job_id}));
   runs_.erase(result.job_id);
   job_table_.remove_job(result.job_id);
   tree_.reducer.retire_job(result.job_id);
   ports_.send_to_launcher(result.job_id, make_frame(result));
+  erase_record(result.job_id);
 }
 
 std::string JobCoordinator::describe_nodes(const IndexSet& nodes) const {

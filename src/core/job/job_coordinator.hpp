@@ -7,6 +7,7 @@
 #include "core/job/job_protocol.hpp"
 #include "core/job/job_table.hpp"
 #include "core/tree/control_tree.hpp"
+#include "wire/job_record_generated.h"
 
 namespace banyan {
 
@@ -33,9 +34,12 @@ class JobCoordinator {
   void report_phase(JobId job_id, std::string name) const;
   // Stops and resumes the ranks' output, for a launcher that does not keep up.
   void set_output_paused(bool is_paused);
+  // On a new root: continues the jobs in the tree's records. A job that was being prepared fails.
+  // The previous root may already have sent a job's JobFinished.
+  void restore_jobs();
 
  private:
-  enum class Phase : uint8_t { kPreparing, kStarting, kRunning, kEnding };
+  enum class Phase : uint8_t { kPreparing, kStarting, kRunning, kEnding, kFinished };
 
   struct Run {
     Run(const Job& job, Scheduler& scheduler)
@@ -49,6 +53,8 @@ class JobCoordinator {
     wire::JobFinishedT result;
     IndexSet failed_ranks;  // dead ranks, without those that EndJob killed
     IndexSet unannounced_dead_ranks;
+    Duration launch_timeout{};
+    int end_signal_number = 0;
     bool has_recent_output = false;
     Timer deadline_timer;  // for the launch, then for the end
     Timer death_timer;
@@ -56,6 +62,10 @@ class JobCoordinator {
   };
 
   Run* find_run(JobId job_id);
+  Run& add_run(const Job& job, Duration launch_timeout, Duration age);
+  void save_record(const Run& run);
+  void erase_record(JobId job_id);
+  void restore_job(const wire::JobRecordT& record, Duration age);
   void add_vote_handlers();
   void add_report_handlers();
   void announce_frame(const Run& run, const Frame& frame);
@@ -68,8 +78,7 @@ class JobCoordinator {
   void finish_job(Run& run);
   std::string describe_nodes(const IndexSet& nodes) const;
 
-  static void record_cause(Run& run, int exit_status, std::string reason,
-                           const IndexSet& dead_ranks = {});
+  void record_cause(Run& run, int exit_status, std::string reason, const IndexSet& dead_ranks = {});
 
   ControlTree& tree_;
   JobTable& job_table_;

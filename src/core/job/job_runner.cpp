@@ -61,6 +61,12 @@ JobRunner::JobRunner(ControlTree& tree, JobTable& job_table, StatisticsSource ge
       [this](const wire::RemoveJobT& announcement) {
         tree_.reducer.retire_job(announcement.job_id);
       });
+  tree.mesh.add_view_observer([this](const IndexSet& newly_dead_nodes) {
+    if (!newly_dead_nodes.contains(kRootNode)) return;
+    for (auto& [job_id, run] : runs_) {
+      for (const Frame& event : std::exchange(run.reported_events, {})) report_event(run, event);
+    }
+  });
   tree.reporter.set_acknowledgement_handler([this] {
     update_output_pause();
     for (auto& [job_id, run] : runs_) vote_if_drained(run);
@@ -84,6 +90,7 @@ void JobRunner::prepare_job(const wire::JobSpecT& spec) {
 }
 
 void JobRunner::start_job(Run& run, const wire::StartJobT& /*announcement*/) {
+  if (run.phase >= Phase::kStarting) return;
   run.phase = Phase::kStarting;
   tree_.reducer.retire_votes(get_job_vote_key(run.job.id));
   host_->start_ranks(run.job, [this, &run](const std::optional<LaunchError>& error) {
@@ -112,7 +119,10 @@ void JobRunner::report_slow_launch(Run& run, const wire::LaunchTimedOutT& /*anno
 }
 
 void JobRunner::add_dead_ranks(Run& run, const wire::RanksDiedT& announcement) {
-  job_table_.add_dead_ranks(run.job.id, IndexSet::from_wire(announcement.ranks));
+  // A new root announces all deaths again.
+  const IndexSet newly_dead_ranks = IndexSet::from_wire(announcement.ranks) - run.job.dead_ranks;
+  if (newly_dead_ranks.empty()) return;
+  job_table_.add_dead_ranks(run.job.id, newly_dead_ranks);
   if (run.job.spec.failure_policy != wire::FailurePolicy::Auto) return;
   run.unaware_rank_timer.start_unless_pending(kUnawareRankTimeout,
                                               [this, &run] { abort_unaware_ranks(run); });
@@ -205,9 +215,14 @@ void JobRunner::add_failure(Run& run, wire::RanksFailedT failure) {
   if (!run.report_timer.is_pending()) report_failures(run);
 }
 
+void JobRunner::report_event(Run& run, const Frame& event) {
+  run.reported_events.push_back(event);
+  run.last_event_sequence = tree_.reporter.send_report(event);
+}
+
 void JobRunner::report_failures(Run& run) {
   if (!run.unreported_failures) return;
-  run.last_event_sequence = tree_.reporter.send_report(make_frame(*run.unreported_failures));
+  report_event(run, make_frame(*run.unreported_failures));
   run.unreported_failures.reset();
   run.report_timer.start(kFailureReportInterval, [this, &run] { report_failures(run); });
 }
@@ -217,8 +232,9 @@ void JobRunner::abort_job(JobId job_id, int exit_status, std::string reason) {
 }
 
 void JobRunner::request_abort(Run& run, int exit_status, std::string reason) {
-  run.last_event_sequence = tree_.reporter.send_report(make_frame(wire::AbortJobT{
-      .job_id = run.job.id, .exit_status = exit_status, .reason = std::move(reason)}));
+  report_event(run,
+               make_frame(wire::AbortJobT{
+                   .job_id = run.job.id, .exit_status = exit_status, .reason = std::move(reason)}));
 }
 
 void JobRunner::on_rank_output(JobId job_id, Rank rank, bool is_stderr, Bytes data) {

@@ -42,6 +42,7 @@ class JobRunner : public RankEvents {
     IndexSet ranks_receiving_deaths;
     IndexSet exited_ranks;
     std::optional<wire::RanksFailedT> unreported_failures;
+    std::vector<Frame> reported_events;  // for a new root
     uint64_t last_event_sequence = 0;
     uint64_t last_output_sequence = 0;
     Timer report_timer;
@@ -64,6 +65,7 @@ class JobRunner : public RankEvents {
   void request_abort(Run& run, int exit_status, std::string reason);
   void add_failure(Run& run, wire::RanksFailedT failure);
   void report_failures(Run& run);
+  void report_event(Run& run, const Frame& event);
   void vote_if_drained(Run& run);
   void update_output_pause();
 

@@ -63,7 +63,8 @@ void RootLaunch::commit_table() {
     nodes.push_back(std::move(entry));
     node_slots_.push_back(slot);
   }
-  auto table = std::make_shared<NodeTable>(get_options().radix, self_, nodes);
+  auto table =
+      std::make_shared<NodeTable>(get_options().radix, self_, nodes, get_options().is_resident);
   commit_subtree(table->get_frame());
   callbacks_.on_committed(std::move(table), kRootNode);
 }

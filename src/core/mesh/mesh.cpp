@@ -28,10 +28,23 @@ std::vector<NodeIndex> Mesh::get_control_children(const IndexSet& nodes) const {
   return children;
 }
 
+NodeEntry Mesh::get_entry(NodeIndex node) const {
+  return node == kRootNode && view_.root ? *view_.root : table_->get_entry(node);
+}
+
+bool Mesh::is_excluded_from(const View& view) const {
+  if (!is_root()) return view.dead_nodes.contains(self_);
+  return view.root && view.root->incarnation != table_->get_entry(kRootNode).incarnation;
+}
+
 void Mesh::install_view(const View& view) {
   if (view.epoch <= view_.epoch) return;
-  if (view.dead_nodes.contains(self_)) return report_fenced_out();
-  const IndexSet newly_dead_nodes = view.dead_nodes - view_.dead_nodes;
+  if (is_excluded_from(view)) {
+    report_fenced_out();
+    return;
+  }
+  IndexSet newly_dead_nodes = view.dead_nodes - view_.dead_nodes;
+  if (!is_root() && view.get_term() != view_.get_term()) newly_dead_nodes.insert(kRootNode);
   view_ = view;
   control_tree_ =
       Tree(table_->get_node_count(), table_->get_radix(), view.dead_nodes, view.bypassed_nodes);

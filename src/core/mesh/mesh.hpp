@@ -31,6 +31,7 @@ struct Sender {
 
 class Mesh {
  public:
+  // On a node, newly_dead_nodes contains kRootNode if the view has a new root.
   using ViewObserver = std::function<void(const IndexSet& newly_dead_nodes)>;
 
   Mesh(Scheduler& scheduler, std::shared_ptr<const NodeTable> table, NodeIndex self);
@@ -43,7 +44,7 @@ class Mesh {
   virtual void open_channel(NodeIndex peer, Channel channel) = 0;
 
   // Ignores a view that is not newer. Observers run in the order in which they were added. A view
-  // in which this node is dead is not installed: the fenced-out handler runs instead.
+  // that excludes this process is not installed: the fenced-out handler runs instead.
   void install_view(const View& view);
   void add_view_observer(ViewObserver observer) { view_observers_.push_back(std::move(observer)); }
   void set_fenced_out_handler(std::function<void()> handler) {
@@ -53,6 +54,8 @@ class Mesh {
   Dispatcher<const Sender&>& get_dispatcher() { return dispatcher_; }
   Scheduler& get_scheduler() const { return scheduler_; }
   const NodeTable& get_node_table() const { return *table_; }
+  // For kRootNode, the root of the current view.
+  NodeEntry get_entry(NodeIndex node) const;
   NodeIndex get_self() const { return self_; }
   bool is_root() const { return self_ == kRootNode; }
   const View& get_view() const { return view_; }
@@ -65,6 +68,8 @@ class Mesh {
   const Tree& get_data_tree() const { return data_tree_; }
 
  protected:
+  // Whether this process is a dead node in `view`, or a root that `view` has replaced.
+  bool is_excluded_from(const View& view) const;
   void report_fenced_out() const {
     if (fenced_out_handler_) fenced_out_handler_();
   }

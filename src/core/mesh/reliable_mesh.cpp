@@ -49,22 +49,22 @@ bool ReliableMesh::is_peer(NodeIndex node) const {
 }
 
 void ReliableMesh::handle_view_change(const IndexSet& newly_dead_nodes) {
-  view_frame_ = make_frame(wire::MeshViewT{.epoch = get_view().epoch,
-                                           .dead_nodes = get_view().dead_nodes.to_wire(),
-                                           .bypassed_nodes = get_view().bypassed_nodes.to_wire()});
+  view_frame_ = make_frame(encode_view<wire::MeshViewT>(get_view()));
   if (newly_dead_nodes.empty()) return;
   schedule_stall_check({}, kStallCheckCount);
   std::vector<LinkId> dead_links;
   for (const auto& [link, entry] : links_) {
-    if (is_dead(entry.session->get_peer())) dead_links.push_back(link);
+    if (newly_dead_nodes.contains(entry.session->get_peer())) dead_links.push_back(link);
   }
   for (const LinkId link : dead_links) fence_link(link);
 
   std::vector<NodeIndex> dead_peers;
   for (const auto& [key, session] : sessions_) {
-    if (is_dead(session.get_peer())) dead_peers.push_back(session.get_peer());
+    if (newly_dead_nodes.contains(session.get_peer())) dead_peers.push_back(session.get_peer());
   }
-  std::erase_if(sessions_, [this](const auto& entry) { return is_dead(entry.second.get_peer()); });
+  std::erase_if(sessions_, [&](const auto& entry) {
+    return newly_dead_nodes.contains(entry.second.get_peer());
+  });
   for (auto& [key, session] : sessions_) {
     for (const NodeIndex peer : dead_peers) session.handle_relay_lost(peer);
   }
@@ -123,7 +123,7 @@ void ReliableMesh::handle_hello(LinkId link, const Frame& frame) {
   const auto* hello = get_header<wire::MeshHello>(frame);
   if (hello == nullptr || !is_peer(hello->node()) ||
       hello->channel() > static_cast<uint8_t>(Channel::kBulk) ||
-      hello->incarnation() != get_node_table().get_entry(hello->node()).incarnation) {
+      hello->incarnation() != get_entry(hello->node()).incarnation) {
     close_link(link);
     return;
   }
@@ -138,6 +138,8 @@ void ReliableMesh::handle_hello(LinkId link, const Frame& frame) {
 
 void ReliableMesh::handle_relay(const Session& carrying_session, const wire::MeshRelay& relay,
                                 const Frame& frame) {
+  const bool involves_root = relay.source() == kRootNode || relay.destination() == kRootNode;
+  if (involves_root && relay.term() != get_view().get_term()) return;
   const Channel channel = carrying_session.get_channel();
   if (relay.destination() != get_self()) {
     if (is_peer(relay.destination())) send_direct(relay.destination(), channel, frame);
@@ -169,9 +171,8 @@ void ReliableMesh::deliver_frame(Session& session, MeshRoute route, const Frame&
     }
     return;
   }
-  const View view{message->epoch, IndexSet::from_wire(message->dead_nodes),
-                  IndexSet::from_wire(message->bypassed_nodes)};
-  if (view.dead_nodes.contains(get_self())) {
+  const View view = decode_view(*message);
+  if (is_excluded_from(view)) {
     is_fenced_out_ = true;
     report_fenced_out();
   } else if (session.accept_frame(route, frame, sequence)) {
@@ -181,11 +182,11 @@ void ReliableMesh::deliver_frame(Session& session, MeshRoute route, const Frame&
 }
 
 LinkId ReliableMesh::open_link(MeshSession& session) {
-  const NodeEntry& peer = get_node_table().get_entry(session.get_peer());
+  const NodeEntry peer = get_entry(session.get_peer());
   const LinkId link = transport_.open_link(peer.endpoint, peer.incarnation);
   links_.emplace(link, Link{&get_session(session.get_peer(), session.get_channel())});
   const wire::MeshHelloT hello{.node = get_self(),
-                               .incarnation = get_node_table().get_entry(get_self()).incarnation,
+                               .incarnation = get_entry(get_self()).incarnation,
                                .channel = static_cast<uint8_t>(session.get_channel())};
   transport_.send_frame(link, make_frame(hello));
   return link;
@@ -213,9 +214,11 @@ void ReliableMesh::send_direct(NodeIndex peer, Channel channel, Frame frame) {
 }
 
 Frame ReliableMesh::wrap_frame(NodeIndex destination, const Frame& frame, uint64_t sequence) const {
-  return make_frame(
-      wire::MeshRelayT{.source = get_self(), .destination = destination, .sequence = sequence},
-      encode_frame(frame));
+  return make_frame(wire::MeshRelayT{.source = get_self(),
+                                     .destination = destination,
+                                     .sequence = sequence,
+                                     .term = get_view().get_term()},
+                    encode_frame(frame));
 }
 
 // Steps around the ring of all nodes and the root. The stride is coprime to the ring's size, so

@@ -145,7 +145,10 @@ void NodeStreams::remove_nodes(const IndexSet& dead_nodes) {
   std::erase_if(streams_, [&](const auto& entry) { return dead_nodes.contains(entry.first); });
   for (auto& [node, stream] : streams_) {
     std::vector<NodeIndex> route = router_.get_route(node);
-    if (route == stream.route) continue;
+    // A new root has the same index as the lost one.
+    const bool has_new_root =
+        dead_nodes.contains(kRootNode) && std::ranges::find(route, kRootNode) != route.end();
+    if (route == stream.route && !has_new_root) continue;
     stream.route = std::move(route);
     for (const Packet& packet : stream.unacknowledged_packets) {
       transmit_packet(node, stream, packet.sequence, packet.body);

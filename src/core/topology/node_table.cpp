@@ -14,8 +14,9 @@ bool is_same_machine(const NodeEntry& left, const NodeEntry& right) {
                             });
 }
 
-Frame encode_columns(uint32_t radix, const NodeEntry& root, const std::vector<NodeEntry>& nodes) {
-  wire::NodeColumnsT columns{.radix = radix};
+Frame encode_columns(uint32_t radix, const NodeEntry& root, const std::vector<NodeEntry>& nodes,
+                     bool is_resident) {
+  wire::NodeColumnsT columns{.radix = radix, .is_resident = is_resident};
   const NodeEntry* previous_entry = nullptr;
   const auto append_entry = [&](const NodeEntry& entry) {
     columns.incarnations.push_back(entry.incarnation);
@@ -35,8 +36,9 @@ Frame encode_columns(uint32_t radix, const NodeEntry& root, const std::vector<No
 
 }  // namespace
 
-NodeTable::NodeTable(uint32_t radix, const NodeEntry& root, const std::vector<NodeEntry>& nodes)
-    : NodeTable(encode_columns(radix, root, nodes)) {}
+NodeTable::NodeTable(uint32_t radix, const NodeEntry& root, const std::vector<NodeEntry>& nodes,
+                     bool is_resident)
+    : NodeTable(encode_columns(radix, root, nodes, is_resident)) {}
 
 NodeTable::NodeTable(Frame frame)
     : frame_(std::move(frame)),
@@ -52,7 +54,14 @@ std::optional<NodeTable> NodeTable::from_frame(const Frame& frame) {
   return table;
 }
 
+std::shared_ptr<const NodeTable> NodeTable::replace_root(const NodeEntry& root) const {
+  auto table = std::make_shared<NodeTable>(*this);
+  table->replaced_root_ = root;
+  return table;
+}
+
 NodeEntry NodeTable::get_entry(NodeIndex node) const {
+  if (node == kRootNode && replaced_root_) return *replaced_root_;
   const uint32_t entry_index = get_entry_index(node);
   const size_t run_index = find_run_index(entry_index);
   NodeEntry entry{.incarnation = columns_->incarnations()->Get(entry_index),
@@ -66,6 +75,7 @@ NodeEntry NodeTable::get_entry(NodeIndex node) const {
 }
 
 uint32_t NodeTable::get_machine_index(NodeIndex node) const {
+  if (node == kRootNode && replaced_root_) return replaced_root_->machine_index;
   return runs_[find_run_index(get_entry_index(node))].machine_index();
 }
 

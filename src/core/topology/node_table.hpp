@@ -22,11 +22,16 @@ struct NodeEntry {
 // its wire encoding: 10 bytes per node, plus the addresses once per run of nodes on one machine.
 class NodeTable {
  public:
-  NodeTable(uint32_t radix, const NodeEntry& root, const std::vector<NodeEntry>& nodes);
+  NodeTable(uint32_t radix, const NodeEntry& root, const std::vector<NodeEntry>& nodes,
+            bool is_resident = false);
   // Shares the frame's buffer. Returns nullopt if it is not a well-formed wire::NodeColumns.
   static std::optional<NodeTable> from_frame(const Frame& frame);
   const Frame& get_frame() const { return frame_; }
+  // A table that shares this one's buffer. Its get_frame still names the first root.
+  std::shared_ptr<const NodeTable> replace_root(const NodeEntry& root) const;
 
+  // A resident tree needs a quorum of its nodes, and replaces a lost root.
+  bool is_resident() const { return columns_->is_resident(); }
   uint32_t get_radix() const { return columns_->radix(); }
   uint32_t get_node_count() const { return node_count_; }
   // Both accept kRootNode, and throw std::out_of_range for any other index past the last node.
@@ -48,6 +53,7 @@ class NodeTable {
   const wire::NodeColumns* columns_;
   std::span<const wire::MachineRun> runs_;
   uint32_t node_count_;
+  std::optional<NodeEntry> replaced_root_;
 };
 
 }  // namespace banyan

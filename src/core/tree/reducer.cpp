@@ -80,6 +80,10 @@ void Reducer::add_vote(NodeIndex sender, const VoteKey& key, const IndexSet& vot
 
   const Frame total = ballot.votes.size() == 1 ? ballot.votes.front() : merge->second(ballot.votes);
   ballots_.erase(entry);
+  if (held_ballots_) {
+    held_ballots_->insert_or_assign({key, total.type}, total);
+    return;
+  }
   if (mesh_.is_root()) {
     dispatcher_.dispatch_frame(key, total);
     return;
@@ -90,6 +94,13 @@ void Reducer::add_vote(NodeIndex sender, const VoteKey& key, const IndexSet& vot
                              .voters = voters.to_wire()};
   mesh_.send_frame(mesh_.get_control_parent(), Channel::kControl,
                    make_frame(envelope, encode_frame(total)));
+}
+
+void Reducer::release_ballots() {
+  const auto ballots = std::exchange(held_ballots_, std::nullopt);
+  if (!ballots) return;
+  for (const auto& [ballot_id, total] : *ballots)
+    dispatcher_.dispatch_frame(ballot_id.first, total);
 }
 
 void Reducer::resend_votes() {

@@ -55,6 +55,9 @@ class Reducer {
 
   // On the root: handlers of completed ballots.
   Dispatcher<const VoteKey&>& get_dispatcher() { return dispatcher_; }
+  // On a new root: completed ballots wait from the first call until the second.
+  void hold_ballots() { held_ballots_.emplace(); }
+  void release_ballots();
 
  private:
   using BallotId = std::pair<VoteKey, uint32_t>;
@@ -74,6 +77,7 @@ class Reducer {
   Mesh& mesh_;
   std::map<BallotId, OwnVote> own_votes_;
   std::map<BallotId, Ballot> ballots_;
+  std::optional<std::map<BallotId, Frame>> held_ballots_;
   std::unordered_map<uint32_t, std::function<Frame(const std::vector<Frame>&)>> merge_functions_;
   Dispatcher<const VoteKey&> dispatcher_;
 };

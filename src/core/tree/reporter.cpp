@@ -43,7 +43,8 @@ bool Reporter::is_routable(const Sender& sender, uint8_t lane, NodeIndex origin)
   if (origin >= mesh_.get_node_table().get_node_count() || view.dead_nodes.contains(origin))
     return false;
   if (Lane{lane} == Lane::kEvents) return sender.view_epoch == view.epoch;
-  return Lane{lane} == Lane::kOutput && sender.dead_node_count == view.dead_nodes.size();
+  return Lane{lane} == Lane::kOutput && sender.dead_node_count == view.dead_nodes.size() &&
+         get_epoch_term(sender.view_epoch) == view.get_term();
 }
 
 void Reporter::route_frame(Lane lane, NodeIndex destination, const Frame& frame) {
@@ -59,17 +60,31 @@ void Reporter::handle_report(const wire::Report& report, const Frame& envelope) 
   LaneState& state = get_state(lane);
   state.origins_to_acknowledge.insert(report.origin());
   acknowledgement_timer_.start_unless_pending({}, [this] { send_acknowledgements(); });
-  uint64_t& handled_sequence = state.handled_sequences[report.origin()];
+  uint64_t& handled_sequence =
+      state.handled_sequences.try_emplace(report.origin(), report.sequence() - 1).first->second;
   if (report.sequence() != handled_sequence + 1) return;
   ++handled_sequence;
-  if (const auto frame = decode_frame(envelope.payload))
+  const auto frame = decode_frame(envelope.payload);
+  if (!frame) return;
+  if (is_holding_) {
+    held_reports_.emplace_back(report.origin(), *frame);
+  } else {
     dispatcher_.dispatch_frame(report.origin(), *frame);
+  }
+}
+
+void Reporter::release_reports() {
+  is_holding_ = false;
+  for (const auto& [origin, frame] : std::exchange(held_reports_, {})) {
+    dispatcher_.dispatch_frame(origin, frame);
+  }
+  send_acknowledgements();
 }
 
 void Reporter::send_acknowledgements() {
   for (const Lane lane : {Lane::kEvents, Lane::kOutput}) {
     LaneState& state = get_state(lane);
-    if (state.is_paused) continue;
+    if (state.is_paused || is_holding_) continue;
     for (const NodeIndex origin : std::exchange(state.origins_to_acknowledge, {})) {
       if (mesh_.get_view().dead_nodes.contains(origin)) continue;
       route_frame(

@@ -1,7 +1,8 @@
 // Frames from one node to the root, not aggregated.
 //
 // The root handles a live node's reports exactly once, in order within a lane. The origin keeps a
-// report until the root acknowledges it, and sends it again when its route changes.
+// report until the root acknowledges it, and sends it again when its route changes. A new root
+// starts with the first unacknowledged report, which its predecessor may have handled too.
 #pragma once
 
 #include <array>
@@ -36,6 +37,9 @@ class Reporter {
   Dispatcher<NodeIndex>& get_dispatcher() { return dispatcher_; }
   // On the root: withholds the output lane's acknowledgements, which stops its senders.
   void set_output_paused(bool is_paused);
+  // On a new root: reports wait, unacknowledged, from the first call until the second.
+  void hold_reports() { is_holding_ = true; }
+  void release_reports();
 
  private:
   struct LaneState {
@@ -61,6 +65,8 @@ class Reporter {
   Dispatcher<NodeIndex> dispatcher_;
   std::function<void()> acknowledgement_handler_;
   Timer acknowledgement_timer_;
+  bool is_holding_ = false;
+  std::vector<std::pair<NodeIndex, Frame>> held_reports_;
 };
 
 }  // namespace banyan

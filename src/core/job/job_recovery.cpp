@@ -1,0 +1,72 @@
+// The part of JobCoordinator that lets a job outlive the root of a resident tree.
+//
+// The root saves a job's record before it announces what follows from a change. A new root repeats
+// the announcement of the recorded phase, which nodes that have handled it ignore. Deaths are not
+// recorded: nodes report theirs again, and the view names the rest.
+#include <fmt/format.h>
+
+#include "core/job/job_coordinator.hpp"
+
+namespace banyan {
+namespace {
+
+std::string get_record_key(JobId job_id) { return fmt::format("job/{}", job_id); }
+
+}  // namespace
+
+void JobCoordinator::save_record(const Run& run) {
+  if (!tree_.mesh.get_node_table().is_resident()) return;
+  wire::JobRecordT record;
+  record.spec = std::make_unique<wire::JobSpecT>(run.job.spec);
+  record.spec->environment.clear();
+  record.phase = static_cast<uint8_t>(run.phase);
+  record.result = std::make_unique<wire::JobFinishedT>(run.result);
+  record.result->dead_ranks = run.failed_ranks.to_wire();
+  record.end_signal_number = run.end_signal_number;
+  record.launch_timeout_us = run.launch_timeout.count();
+  tree_.records.set_record(get_record_key(run.job.id), make_frame(record));
+}
+
+void JobCoordinator::erase_record(JobId job_id) {
+  tree_.records.erase_record(get_record_key(job_id));
+}
+
+void JobCoordinator::restore_jobs() {
+  // A copy, because restore_job changes the records.
+  const auto records = tree_.records.get_records();
+  for (const auto& [key, record] : records) {
+    if (const auto job_record = unpack_header<wire::JobRecordT>(record.frame)) {
+      restore_job(*job_record, tree_.mesh.get_scheduler().get_time() - record.creation_time);
+    }
+  }
+}
+
+void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
+  const Job* job = job_table_.add_job(*record.spec);
+  if (job == nullptr) return;
+  Run& run = add_run(*job, Duration(record.launch_timeout_us), age);
+  run.result = *record.result;
+  run.failed_ranks = IndexSet::from_wire(run.result.dead_ranks);
+  switch (Phase{record.phase}) {
+    case Phase::kPreparing:
+      record_cause(run, kLaunchFailureStatus, "the root was lost before any rank started");
+      [[fallthrough]];
+    case Phase::kFinished:
+      finish_job(run);
+      return;
+    case Phase::kStarting:
+      run.phase = Phase::kStarting;
+      announce_frame(run, make_frame(wire::StartJobT{.job_id = job->id}));
+      break;
+    case Phase::kRunning:
+      run.phase = Phase::kRunning;
+      run.deadline_timer.cancel();
+      break;
+    case Phase::kEnding:
+      end_job(run, record.end_signal_number);
+      break;
+  }
+  handle_lost_nodes(run, tree_.mesh.get_view().dead_nodes);
+}
+
+}  // namespace banyan

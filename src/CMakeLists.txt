@@ -17,7 +17,7 @@ if(NOT BANYAN_SANITIZERS)
   # Without a loader and relocations a node takes a third fewer page faults. Code that needs dlopen
   # belongs in a helper executable. The linker warns about three functions: OpenSSL's calls of dlopen
   # and gethostbyname are never reached, and HostResolver keeps getaddrinfo from loading modules.
-  target_link_options(banyan PRIVATE -static)
+  target_link_options(banyan PRIVATE -static LINKER:--eh-frame-hdr)
 endif()
 add_dependencies(banyan banyan-pmix)
 install(TARGETS banyan RUNTIME DESTINATION bin)

@@ -7,6 +7,8 @@
 #include <cstring>
 #include <stdexcept>
 
+#include "net/tls_provider.hpp"
+
 namespace banyan::net {
 namespace {
 
@@ -37,6 +39,8 @@ void TlsContext::initialize() {
   check_result(OPENSSL_init_crypto(kFlags, nullptr) == 1 &&
                    OPENSSL_init_ssl(kFlags | OPENSSL_INIT_NO_LOAD_SSL_STRINGS, nullptr) == 1,
                "initialize TLS");
+  static const bool is_restricted = restrict_openssl_algorithms();
+  check_result(is_restricted, "load the TLS algorithms");
   check_result(EVP_Q_digest(nullptr, "SHA2-256", nullptr, key_.data(), key_.size(),
                             pre_shared_key_.data(), nullptr) == 1,
                "hash the key");

@@ -11,8 +11,9 @@ from records import Status
 
 CRASH_TARGET_S = 1
 SILENCE_TARGET_S = 7
-LEASE_S = 8
-WATCHDOG_LEASE_S = 9
+MAX_LEASE_S = 9
+SELF_TERMINATION_S = 10
+TERMINATION_AFTER_VERDICT_S = 4
 # The bound for what the documentation calls "at once" or "when the outage ends".
 IMMEDIATE_S = 1
 
@@ -102,20 +103,26 @@ def check_fence_deadlines(evidence: Evidence) -> Violations:
                 yield "P2.deadline", f"a fence on node {node_index} {text}"
 
 
-def get_termination_deadline(fault: Fault) -> float:
+def get_termination_deadline(fault: Fault, verdict_time: float) -> float:
     """Returns the time by which the ranks that a fatal `fault` affects must have ended."""
     if fault.kind == Kind.CRASH:
         return fault.latest_start_time + IMMEDIATE_S
+    is_cut_off = fault.kind == Kind.PARTITION or fault.includes_root
+    deadline = min(
+        fault.latest_start_time + (SELF_TERMINATION_S if is_cut_off else MAX_LEASE_S),
+        verdict_time + TERMINATION_AFTER_VERDICT_S,
+    )
     if fault.kind == Kind.PAUSE:
-        return max(fault.latest_start_time + WATCHDOG_LEASE_S, fault.latest_end_time + IMMEDIATE_S)
-    is_daemon_frozen = fault.kind == Kind.FREEZE and fault.nodes
-    return fault.latest_start_time + (WATCHDOG_LEASE_S if is_daemon_frozen else LEASE_S)
+        return max(deadline, fault.latest_end_time + IMMEDIATE_S)
+    return deadline
 
 
 def check_termination(evidence: Evidence) -> Violations:
     for rank, last_time in evidence.unfinished_ranks.items():
         death = evidence.death_by_rank.get(rank)
-        fault = death.fault if death else evidence.root_loss
-        if fault and last_time > get_termination_deadline(fault) + evidence.clock_skew_s:
+        if not (fault := death.fault if death else evidence.root_loss):
+            continue
+        deadline = get_termination_deadline(fault, evidence.verdict_times.get(rank, math.inf))
+        if last_time > deadline + evidence.clock_skew_s:
             text = f"{last_time - fault.start_time:.3f} s after a fatal {fault.kind}"
             yield "P4.termination", f"rank {rank} was running {text}"

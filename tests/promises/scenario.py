@@ -9,7 +9,6 @@ from pathlib import Path
 
 import psutil
 from check_promises import find_violations, format_result, read_evidence
-from deadline_checks import get_termination_deadline
 from evidence import Evidence
 from fault_log import Fault, write_fault_log
 from harness import BUILD_DIRECTORY, MockSsh, Namespace, Network, Runner, wait_until
@@ -158,13 +157,15 @@ class Scenario:
         (self.directory / "large").touch()
         self.wait_for_large_entry(0)
         size = self._get_received_size() + LARGE_SIZE // 4
+        for rank in self.ranks:
+            self.wait_for_large_entry(rank)
         wait_until(lambda: self._get_received_size() > size, "the large fence's transfer starts")
 
     def wait_for_verdict(self, observer_rank: int = 0) -> None:
         wait_until(lambda: self.find_records(observer_rank, Event.VIEW), "the dead set grows")
 
-    def wait_for_termination(self, ranks: Iterable[int]) -> list[str]:
-        """Describes the `ranks` that outlive their deadline; a blocked rank records nothing."""
+    def wait_for_termination(self, ranks: Iterable[int]) -> dict[int, float]:
+        """Returns when each process last existed; a blocked rank records nothing."""
         last_times = {}
         running_ranks = list(ranks)
         end_time = time.time() + TERMINATION_TIMEOUT_S
@@ -172,22 +173,11 @@ class Scenario:
             running_ranks = [rank for rank in running_ranks if not has_exited(self.ranks[rank])]
             last_times |= dict.fromkeys(running_ranks, poll_time)
             time.sleep(0.05)
-        descriptions = []
-        for rank, last_time in last_times.items():
-            fault = next(
-                fault
-                for fault in self.faults
-                if fault.may_be_fatal
-                and (fault.includes_root or rank in fault.ranks + self.get_ranks(fault.nodes))
-            )
-            if last_time > get_termination_deadline(fault):
-                delay_s = last_time - fault.start_time
-                descriptions.append(f"rank {rank} existed {delay_s:.3f} s after a {fault.kind}")
-        return descriptions
+        return last_times
 
     def finish_job(self, dead_ranks: Iterable[int] = (), is_root_lost: bool = False) -> Evidence:
         """Stops the load, checks its records, and asserts that exactly `dead_ranks` died."""
-        late_terminations = self.wait_for_termination(self.ranks if is_root_lost else dead_ranks)
+        last_times = self.wait_for_termination(self.ranks if is_root_lost else dead_ranks)
         if dead_ranks:
             time.sleep(1)
         write_fault_log(self.faults, self.directory / "faults.json")
@@ -201,9 +191,9 @@ class Scenario:
             evidence = read_evidence(
                 [self.directory], self.directory / "faults.json", self.directory / "report.json"
             )
+            for rank, record_time in evidence.unfinished_ranks.items():
+                evidence.unfinished_ranks[rank] = max(record_time, last_times.get(rank, 0))
             violations = find_violations(evidence)
-            if late_terminations:
-                violations.setdefault("P4.termination", []).extend(late_terminations)
             print(
                 f"records: {self.directory}",
                 format_result(evidence, violations),

@@ -110,6 +110,11 @@ class Run:
         return set(find_violations(self.make_evidence()))
 
 
+def outlive_partition(run, start_time, last_time):
+    run.alter_fault(kind=Kind.PARTITION, start_time=start_time)
+    run.add_record(2, Event.PUT, last_time)
+
+
 ALTERATIONS = [
     ("P1.once", lambda run: run.histories.append(RankHistory("job", 1, 999, []))),
     ("P1.once", lambda run: run.histories.pop()),
@@ -157,6 +162,8 @@ ALTERATIONS = [
     ("P4.fenced_message", lambda run: run.add_record(0, Event.RECEIVE, 5.5, LOST, peer=2)),
     ("P4.fenced_success", lambda run: run.add_fence(2, 9, "2", 9.5, 16, flags=SUBSET)),
     ("P4.termination", lambda run: run.add_record(2, Event.PUT, 19.1)),
+    ("P4.termination", lambda run: outlive_partition(run, 10, 19.6)),
+    ("P4.termination", lambda run: outlive_partition(run, 9, 19.1)),
     ("P5.death", lambda run: run.alter_fault(end_time=13)),
     ("only_failed_lost", lambda run: run.alter_fault(kind=Kind.LINK)),
     ("only_failed_lost", lambda run: run.alter_fault(start_time=16)),

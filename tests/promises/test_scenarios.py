@@ -153,8 +153,8 @@ def test_participant_goes_silent_before_the_last_entry(scenario):
 
 
 def test_parent_child_and_grandchild_go_silent(new_scenario):
-    # At the default radix, a tree has three levels from 273 nodes on.
-    new_scenario.start_job(nodes_per_host=1 if new_scenario.radix else 14)
+    # At the default radix, a tree has three levels from 73 nodes on.
+    new_scenario.start_job(nodes_per_host=1 if new_scenario.radix else 4)
     _, parent, child, grandchild, *_ = new_scenario.path
     freeze_daemons(new_scenario, [parent, child, grandchild])
     new_scenario.finish_job(new_scenario.get_ranks([parent, child, grandchild]))

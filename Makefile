@@ -26,7 +26,7 @@ BUILD_PACKAGES = lowdown cmake ninja-build g++ libasio-dev libssl-dev libflatbuf
   flatbuffers-compiler libcli11-dev libfmt-dev nlohmann-json3-dev libxxhash-dev python3 \
   pkgconf libpmix-dev
 DEB_PACKAGES = dpkg-dev file
-TEST_PACKAGES = $(BUILD_PACKAGES) $(DEB_PACKAGES) gfortran \
+TEST_PACKAGES = $(BUILD_PACKAGES) $(DEB_PACKAGES) \
   librapidcheck-dev libgtest-dev libgmock-dev libbenchmark-dev \
   python3-pytest python3-pytest-xdist python3-pytest-timeout openssh-server openssh-client \
   python3-matplotlib python3-psutil iproute2 nftables mpich libmpich-dev openmpi-bin libopenmpi-dev \

@@ -11,6 +11,7 @@
 #include "daemon/rank_session_server.hpp"
 #include "daemon/tree_process.hpp"
 #include "os/shared_segment.hpp"
+#include "os/system_error.hpp"
 
 namespace banyan {
 namespace {
@@ -104,6 +105,10 @@ int run_daemon() {
   try {
     std::signal(SIGPIPE, SIG_IGN);
     const wire::TicketT ticket = read_ticket(STDIN_FILENO);
+    for (const std::string& path : ticket.options->required_paths) {
+      os::check_result(::access(path.c_str(), X_OK),
+                       fmt::format("cannot access '{}'", path).c_str());
+    }
     os::Watchdog watchdog = os::Watchdog::start();
     Daemon(watchdog).run_until_exit(ticket);
   } catch (const std::exception& error) {

@@ -71,7 +71,11 @@ class RootProcess {
           process_.context, process_.monitor.get_context(), spec,
           LaunchCallbacks{
               .on_committed = [this](const auto& table, NodeIndex) { join_tree(table); },
-              .on_failed = [this](const std::string& reason) { fail_launch(reason); }});
+              .on_failed = [this](const std::string& reason) { fail_launch(reason); },
+              .on_host_replaced =
+                  [this](const std::string& message) {
+                    launcher_.send_frame(make_frame(wire::WarningT{.text = message}));
+                  }});
     } catch (const std::exception& error) {
       fail_launch(error.what());
     }

@@ -14,7 +14,8 @@ DaemonLaunch::DaemonLaunch(LaunchPorts ports, const NodeEntry& self, const wire:
       slot_(ticket.slot),
       incarnation_(self.incarnation),
       parent_link_(transport_.open_link(*ticket.parent_endpoint, ticket.parent_incarnation)),
-      failure_timer_(ports.scheduler) {
+      failure_timer_(ports.scheduler),
+      progress_timer_(ports.scheduler) {
   wire::CallbackT callback;
   callback.slot = slot_;
   callback.incarnation = incarnation_;
@@ -59,15 +60,23 @@ void DaemonLaunch::on_tick() {
         fmt::format("the parent daemon has not responded for {} s", kLaunchSilenceTimeout.count()));
     return;
   }
-  if (state_ != State::kCallingBack) send_progress({});
+  if (state_ != State::kCallingBack) send_progress();
 }
 
-void DaemonLaunch::on_progress(std::vector<std::unique_ptr<wire::CallbackT>> callbacks,
-                               const IndexSet& returned_slots) {
-  std::ranges::move(callbacks, std::back_inserter(unreported_callbacks_));
+void DaemonLaunch::on_progress(wire::LaunchProgressT progress) {
+  std::ranges::move(progress.callbacks, std::back_inserter(unreported_.callbacks));
+  std::ranges::move(progress.failures, std::back_inserter(unreported_.failures));
+  std::ranges::copy(progress.returned_slots, std::back_inserter(unreported_.returned_slots));
   const bool has_completed = state_ == State::kSpawning && is_subtree_complete();
   if (has_completed) state_ = State::kComplete;
-  if (has_completed || !returned_slots.empty()) send_progress(returned_slots);
+  if (has_completed || !unreported_.returned_slots.empty() || !unreported_.failures.empty()) {
+    send_progress();
+  } else if (has_spare_nodes() && !unreported_.callbacks.empty()) {
+    // The root replaces a hung host once callbacks cease, so they must not wait for a tick per
+    // level.
+    progress_timer_.start_unless_pending(kLaunchHeartbeatInterval / 10,
+                                         [this] { send_progress(); });
+  }
 }
 
 void DaemonLaunch::on_spawn_failed(SlotIndex slot, const std::string& cause) {
@@ -76,7 +85,9 @@ void DaemonLaunch::on_spawn_failed(SlotIndex slot, const std::string& cause) {
     return;
   }
   // Many sites allow ssh only from the launch host.
-  on_progress({}, get_spawn_queue().withdraw_slots(slot));
+  wire::LaunchProgressT progress;
+  progress.returned_slots = get_spawn_queue().withdraw_slots(slot).to_wire();
+  on_progress(std::move(progress));
 }
 
 void DaemonLaunch::on_subtree_failed(SlotIndex slot, const std::string& cause) {
@@ -116,16 +127,16 @@ void DaemonLaunch::handle_commit(const Frame& frame) {
   callbacks_.on_committed(std::make_shared<NodeTable>(*table), *self);
 }
 
-void DaemonLaunch::send_progress(const IndexSet& returned_slots) {
-  wire::LaunchProgressT progress;
-  progress.callbacks = std::exchange(unreported_callbacks_, {});
-  progress.returned_slots = returned_slots.to_wire();
+void DaemonLaunch::send_progress() {
+  progress_timer_.cancel();
+  wire::LaunchProgressT progress = std::exchange(unreported_, {});
   progress.unresponsive_slots = get_unresponsive_slots().to_wire();
   progress.is_complete = state_ == State::kComplete;
   transport_.send_frame(parent_link_, make_frame(progress));
 }
 
 void DaemonLaunch::close_parent_link() {
+  progress_timer_.cancel();
   if (std::exchange(state_, State::kFinished) != State::kFinished) {
     transport_.close_link(parent_link_);
   }

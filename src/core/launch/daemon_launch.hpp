@@ -18,14 +18,13 @@ class DaemonLaunch final : public SpawnTree {
   void on_frame(LinkId link, const Frame& frame) override;
   void on_link_closed(LinkId link, CloseReason reason, const std::string& detail) override;
   void on_tick() override;
-  void on_progress(std::vector<std::unique_ptr<wire::CallbackT>> callbacks,
-                   const IndexSet& returned_slots) override;
+  void on_progress(wire::LaunchProgressT progress) override;
   void on_spawn_failed(SlotIndex slot, const std::string& cause) override;
   void on_subtree_failed(SlotIndex slot, const std::string& cause) override;
 
   void handle_callback_reply(const Frame& frame);
   void handle_commit(const Frame& frame);
-  void send_progress(const IndexSet& returned_slots);
+  void send_progress();
   void close_parent_link();
   void fail_launch(const std::string& reason);
 
@@ -36,8 +35,9 @@ class DaemonLaunch final : public SpawnTree {
   LinkId parent_link_;
   State state_ = State::kCallingBack;
   uint32_t parent_silent_tick_count_ = 0;
-  std::vector<std::unique_ptr<wire::CallbackT>> unreported_callbacks_;
+  wire::LaunchProgressT unreported_;
   Timer failure_timer_;
+  Timer progress_timer_;
 };
 
 }  // namespace banyan

@@ -11,6 +11,8 @@ namespace banyan {
 namespace {
 
 constexpr size_t kMaxNamedHostCount = 16;
+// Spare nodes replace the hosts that have not called back this long after the last callback.
+constexpr std::chrono::milliseconds kReplacementDelay{800};
 
 wire::TicketT make_ticket_template(const wire::TreeOptionsT& options,
                                    const std::vector<uint8_t>& key) {
@@ -29,7 +31,8 @@ RootLaunch::RootLaunch(LaunchPorts ports, const NodeEntry& self, const wire::Tre
       self_(self),
       callbacks_(std::move(callbacks)),
       slot_count_(static_cast<uint32_t>(tree_spec.hosts.size())),
-      timeout_timer_(ports.scheduler) {
+      timeout_timer_(ports.scheduler),
+      replacement_timer_(ports.scheduler) {
   if (const uint64_t timeout_ms = tree_spec.launch_timeout_ms) {
     timeout_timer_.start(std::chrono::milliseconds(timeout_ms),
                          [this, timeout_ms] { handle_timeout(timeout_ms); });
@@ -37,31 +40,75 @@ RootLaunch::RootLaunch(LaunchPorts ports, const NodeEntry& self, const wire::Tre
   start_subtree(0, tree_spec.hosts, Duration::zero());
 }
 
-void RootLaunch::on_progress(std::vector<std::unique_ptr<wire::CallbackT>> callbacks,
-                             const IndexSet& returned_slots) {
-  for (const auto& callback : callbacks) {
+void RootLaunch::on_progress(wire::LaunchProgressT progress) {
+  for (const auto& callback : progress.callbacks) {
     entries_.emplace(callback->slot,
                      NodeEntry{std::move(*callback->endpoint), callback->incarnation});
   }
-  if (!returned_slots.empty()) get_spawn_queue().add_direct_slots(returned_slots);
-  if (entries_.size() == slot_count_) commit_table();
+  for (const auto& failure : progress.failures) {
+    entries_.erase(failure->slot);
+    failure_causes_.emplace(failure->slot, failure->cause);
+    if (failure_causes_.size() > get_options().spare_node_count) {
+      fail_subtree(failure->slot, failure->cause + "; no spare node is left");
+      return;
+    }
+  }
+  if (const auto slots = IndexSet::from_wire(progress.returned_slots); !slots.empty()) {
+    for (const SlotIndex slot : slots.to_vector()) entries_.erase(slot);
+    get_spawn_queue().add_direct_slots(slots);
+  }
+  if (has_spare_nodes() && !progress.callbacks.empty()) {
+    replacement_timer_.start(kReplacementDelay, [this] { on_progress({}); });
+  }
+  if (can_commit()) commit_table();
+}
+
+bool RootLaunch::can_commit() const {
+  if (entries_.size() < get_node_count()) return false;
+  if (!has_spare_nodes()) return true;
+  // A daemon that has called back and fallen silent would not forward the table.
+  for (const SlotIndex slot : get_unresponsive_slots().to_vector()) {
+    if (entries_.contains(slot)) return false;
+  }
+  for (SlotIndex slot = 0; slot < get_node_count(); ++slot) {
+    if (!entries_.contains(slot) && !failure_causes_.contains(slot))
+      return !replacement_timer_.is_pending();
+  }
+  return true;
+}
+
+// Spares are used in slot order, so the daemon that spawned a used spare is in the table too.
+void RootLaunch::assign_nodes() {
+  auto spare = entries_.lower_bound(get_node_count());
+  for (SlotIndex slot = 0; slot < get_node_count(); ++slot) {
+    node_slots_.push_back(entries_.contains(slot) ? slot : (spare++)->first);
+    if (node_slots_.back() == slot || !callbacks_.on_host_replaced) continue;
+    const auto cause = failure_causes_.find(slot);
+    callbacks_.on_host_replaced(fmt::format(
+        "spare host {} replaces {} as node {}: {}", get_host(node_slots_.back()), get_host(slot),
+        slot, cause == failure_causes_.end() ? "no response" : cause->second));
+  }
 }
 
 void RootLaunch::on_subtree_failed(SlotIndex slot, const std::string& cause) {
   timeout_timer_.cancel();
+  replacement_timer_.cancel();
   callbacks_.on_failed(fmt::format("launch failed on host {}: {}", get_host(slot), cause));
 }
 
 void RootLaunch::commit_table() {
   timeout_timer_.cancel();
+  replacement_timer_.cancel();
   std::vector<NodeEntry> nodes;
   std::unordered_map<std::string_view, uint32_t> machine_indexes;
-  for (auto& [slot, entry] : std::exchange(entries_, {})) {
+  assign_nodes();
+  auto entries = std::exchange(entries_, {});
+  for (const SlotIndex slot : node_slots_) {
+    NodeEntry& entry = entries.at(slot);
     const std::string_view machine = strip_user_name(get_host(slot));
     entry.machine_index =
         machine_indexes.try_emplace(machine, machine_indexes.size()).first->second;
     nodes.push_back(std::move(entry));
-    node_slots_.push_back(slot);
   }
   auto table =
       std::make_shared<NodeTable>(get_options().radix, self_, nodes, get_options().is_resident);
@@ -77,6 +124,7 @@ void RootLaunch::handle_timeout(uint64_t timeout_ms) {
     }
   }
   abort_subtree();
+  replacement_timer_.cancel();
   callbacks_.on_failed(fmt::format(
       "launch timed out after {:g} s (--launch-timeout) with {} of {} daemons started: no response "
       "from {}",

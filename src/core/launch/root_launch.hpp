@@ -15,9 +15,11 @@ class RootLaunch final : public SpawnTree {
   const std::string& get_host_name(NodeIndex node) const { return get_host(node_slots_.at(node)); }
 
  private:
-  void on_progress(std::vector<std::unique_ptr<wire::CallbackT>> callbacks,
-                   const IndexSet& returned_slots) override;
+  void on_progress(wire::LaunchProgressT progress) override;
   void on_subtree_failed(SlotIndex slot, const std::string& cause) override;
+  uint32_t get_node_count() const { return slot_count_ - get_options().spare_node_count; }
+  bool can_commit() const;
+  void assign_nodes();
   void commit_table();
   void handle_timeout(uint64_t timeout_ms);
   std::string format_hosts(const IndexSet& slots) const;
@@ -27,7 +29,9 @@ class RootLaunch final : public SpawnTree {
   uint32_t slot_count_;
   std::map<SlotIndex, NodeEntry> entries_;
   std::vector<SlotIndex> node_slots_;
+  std::map<SlotIndex, std::string> failure_causes_;
   Timer timeout_timer_;
+  Timer replacement_timer_;  // pending while callbacks keep arriving
 };
 
 }  // namespace banyan

@@ -58,10 +58,15 @@ std::optional<IndexRange> SpawnQueue::accept_callback(SlotIndex slot) {
   return subtree;
 }
 
-IndexSet SpawnQueue::withdraw_slots(SlotIndex slot) {
+void SpawnQueue::remove_spawn(SlotIndex slot) {
   release_reservation(started_spawns_.at(slot));
   started_spawns_.erase(slot);
   --overdue_count_;
+  schedule_advance();
+}
+
+IndexSet SpawnQueue::withdraw_slots(SlotIndex slot) {
+  remove_spawn(slot);
   return planner_.take_all_slots() | IndexSet::from_indexes({slot});
 }
 

@@ -24,7 +24,9 @@ class SpawnQueue {
   void add_direct_slots(const IndexSet& slots);
   // Returns the child's subtree, or nullopt if no callback is expected from `slot`.
   std::optional<IndexRange> accept_callback(SlotIndex slot);
-  // Removes the started spawn of `slot`. Returns that slot and all that no other spawn reserves.
+  // Removes the started spawn of `slot`. The slots reserved for it go back to the planner.
+  void remove_spawn(SlotIndex slot);
+  // Like remove_spawn, and returns that slot and all that no other spawn reserves.
   IndexSet withdraw_slots(SlotIndex slot);
 
   bool empty() const {

@@ -9,6 +9,8 @@ namespace {
 
 // After this many ticks without a frame, a launch timeout names the child instead of its subtree.
 constexpr uint32_t kUnresponsiveTickCount = 3;
+// Replaces kMaxSilentLaunchTicks if there are spare nodes. It exceeds a pause of 3 s.
+constexpr uint32_t kMaxSilentTicksWithSpares = 16;
 
 }  // namespace
 
@@ -70,7 +72,8 @@ IndexSet SpawnTree::get_unresponsive_slots() const {
 }
 
 void SpawnTree::on_spawn_failed(SlotIndex slot, const std::string& cause) {
-  fail_subtree(slot, "cannot start the daemon: " + cause);
+  spawn_queue_->remove_spawn(slot);
+  report_failure(slot, "cannot start the daemon: " + cause, {});
 }
 
 void SpawnTree::on_frame(LinkId link, const Frame& frame) {
@@ -85,10 +88,10 @@ void SpawnTree::on_frame(LinkId link, const Frame& frame) {
 }
 
 void SpawnTree::on_link_closed(LinkId link, CloseReason /*reason*/, const std::string& detail) {
-  const auto entry = children_.extract(link);
-  if (!entry || !is_preparing()) return;
-  fail_subtree(entry.mapped().subtree.first,
-               fmt::format("lost the connection between the daemon and {}: {}", own_name_, detail));
+  if (!is_preparing()) children_.erase(link);
+  if (!children_.contains(link)) return;
+  fail_child(link,
+             fmt::format("lost the connection between the daemon and {}: {}", own_name_, detail));
 }
 
 void SpawnTree::start_child(SlotIndex slot) {
@@ -115,9 +118,9 @@ void SpawnTree::handle_callback(LinkId link, const Frame& frame) {
   ports_.transport.send_frame(link, make_frame(assignment));
   children_.emplace(link, Child{.subtree = *subtree, .is_complete = assignment.hosts.empty()});
 
-  std::vector<std::unique_ptr<wire::CallbackT>> callbacks;
-  callbacks.push_back(std::make_unique<wire::CallbackT>(std::move(*callback)));
-  on_progress(std::move(callbacks), {});
+  wire::LaunchProgressT progress;
+  progress.callbacks.push_back(std::make_unique<wire::CallbackT>(std::move(*callback)));
+  on_progress(std::move(progress));
 }
 
 // Returns false, with no effect, if the frame is malformed or concerns another subtree.
@@ -129,16 +132,21 @@ bool SpawnTree::handle_child_frame(Child& child, const Frame& frame) {
   }
   auto progress = unpack_header<wire::LaunchProgressT>(frame);
   if (!progress) return false;
-  const auto returned_slots = IndexSet::from_wire(progress->returned_slots);
+  auto released_slots = IndexSet::from_wire(progress->returned_slots);
+  for (const auto& failure : progress->failures) {
+    if (!child.subtree.contains(failure->slot)) return false;
+    released_slots.insert(failure->slot);
+  }
   const auto unresponsive_slots = IndexSet::from_wire(progress->unresponsive_slots);
-  if (!IndexSet(child.subtree).contains(returned_slots | unresponsive_slots)) return false;
+  if (!IndexSet(child.subtree).contains(released_slots | unresponsive_slots)) return false;
   for (const auto& callback : progress->callbacks) {
     if (!child.subtree.contains(callback->slot)) return false;
   }
   child.silent_tick_count = 0;
   child.is_complete = progress->is_complete;
   child.unresponsive_slots = unresponsive_slots;
-  on_progress(std::move(progress->callbacks), returned_slots);
+  child.released_slots |= released_slots;
+  on_progress(std::move(*progress));
   return true;
 }
 
@@ -149,15 +157,38 @@ void SpawnTree::schedule_tick() {
 void SpawnTree::run_tick() {
   schedule_tick();
   const Frame heartbeat = make_frame(wire::LaunchHeartbeatT{});
+  const uint32_t max_tick_count =
+      has_spare_nodes() ? kMaxSilentTicksWithSpares : kMaxSilentLaunchTicks;
   for (auto& [link, child] : children_) {
-    if (++child.silent_tick_count > kMaxSilentLaunchTicks) {
-      fail_subtree(child.subtree.first, fmt::format("the daemon has not responded to {} for {} s",
-                                                    own_name_, kLaunchSilenceTimeout.count()));
+    if (++child.silent_tick_count > max_tick_count) {
+      fail_child(link,
+                 fmt::format("the daemon has not responded to {} for {} s", own_name_,
+                             max_tick_count * kLaunchHeartbeatInterval / std::chrono::seconds(1)));
       return;
     }
     ports_.transport.send_frame(link, heartbeat);
   }
   on_tick();
+}
+
+void SpawnTree::fail_child(LinkId link, const std::string& cause) {
+  const Child child = std::move(children_.extract(link).mapped());
+  ports_.transport.close_link(link);
+  report_failure(child.subtree.first, cause,
+                 IndexSet({child.subtree.first + 1, child.subtree.end}) - child.released_slots);
+}
+
+void SpawnTree::report_failure(SlotIndex slot, const std::string& cause,
+                               const IndexSet& orphaned_slots) {
+  if (!has_spare_nodes()) {
+    fail_subtree(slot, cause);
+    return;
+  }
+  wire::LaunchProgressT progress;
+  progress.failures.push_back(
+      std::make_unique<wire::LaunchFailureT>(wire::LaunchFailureT{.slot = slot, .cause = cause}));
+  progress.returned_slots = orphaned_slots.to_wire();
+  on_progress(std::move(progress));
 }
 
 void SpawnTree::fail_subtree(SlotIndex slot, const std::string& cause) {

@@ -11,6 +11,9 @@
 // root. Each process on its path cancels its spawns and closes its children's links, and a daemon
 // that loses its parent exits. Silence is counted in heartbeat ticks, so that a process does not
 // attribute its own pause to its peers.
+//
+// With spare nodes a failure concerns only its slot. It travels in a LaunchProgress, the rest of
+// the failed daemon's subtree is returned to the root, and the root puts a spare in its position.
 #pragma once
 
 #include <map>
@@ -38,9 +41,8 @@ class SpawnTree : protected LinkHandler {
   SpawnTree(LaunchPorts ports, const NodeEntry& self, const wire::TicketT& ticket);
 
   virtual void on_tick() {}
-  // Daemons of the subtree have called back, or it has returned slots to the root.
-  virtual void on_progress(std::vector<std::unique_ptr<wire::CallbackT>> callbacks,
-                           const IndexSet& returned_slots) = 0;
+  // Daemons of the subtree have called back or failed, or it has returned slots to the root.
+  virtual void on_progress(wire::LaunchProgressT progress) = 0;
   virtual void on_spawn_failed(SlotIndex slot, const std::string& cause);
   // The subtree has been aborted because of `slot`. Runs at most once.
   virtual void on_subtree_failed(SlotIndex slot, const std::string& cause) = 0;
@@ -49,7 +51,9 @@ class SpawnTree : protected LinkHandler {
                      Duration callback_latency);
   void commit_subtree(const Frame& commit);
   void abort_subtree();
+  void fail_subtree(SlotIndex slot, const std::string& cause);
 
+  bool has_spare_nodes() const { return get_options().spare_node_count != 0; }
   bool is_subtree_complete() const;
   IndexSet get_unresponsive_slots() const;
   const std::string& get_host(SlotIndex slot) const { return hosts_.at(slot - first_slot_); }
@@ -67,6 +71,7 @@ class SpawnTree : protected LinkHandler {
     bool is_complete = false;
     uint32_t silent_tick_count = 0;
     IndexSet unresponsive_slots;
+    IndexSet released_slots;  // failed, or returned to the root
   };
 
   bool is_preparing() const { return spawn_queue_ != nullptr; }
@@ -75,7 +80,8 @@ class SpawnTree : protected LinkHandler {
   bool handle_child_frame(Child& child, const Frame& frame);
   void schedule_tick();
   void run_tick();
-  void fail_subtree(SlotIndex slot, const std::string& cause);
+  void fail_child(LinkId link, const std::string& cause);
+  void report_failure(SlotIndex slot, const std::string& cause, const IndexSet& orphaned_slots);
   void close_child_links();
 
   LaunchPorts ports_;

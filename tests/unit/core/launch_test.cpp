@@ -357,5 +357,69 @@ TEST_P(SeededLaunch, ToleratesPausesAndABlackoutOfThreeSeconds) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SeededLaunch, testing::Range<uint64_t>(1, 41));
 
+// Returns the hosts of the committed nodes, and checks that no other daemon is alive.
+std::vector<std::string> get_committed_hosts(Cluster& cluster) {
+  EXPECT_THAT(cluster.get_root().failures, ElementsAre());
+  std::vector<std::string> hosts(cluster.spec.hosts.size() -
+                                 cluster.spec.options->spare_node_count);
+  EXPECT_EQ(cluster.count_live_processes(), hosts.size() + 1);
+  for (const LaunchProcess& daemon : cluster.processes) {
+    if (daemon.node && daemon.node != kRootNode)
+      hosts.at(*daemon.node) += cluster.spec.hosts[daemon.slot];
+  }
+  return hosts;
+}
+
+TEST(SpareNodes, AreNotAwaitedIfEveryHostStarts) {
+  Cluster cluster(5);
+  cluster.spec.options->spare_node_count = 2;
+  cluster.behaviors[4].process_count = 0;
+  cluster.launch_and_run_for(30s);
+  EXPECT_THAT(get_committed_hosts(cluster), ElementsAre("n0", "n1", "n2"));
+  EXPECT_LT(cluster.get_root().commit_latency, 200ms);
+}
+
+TEST(SpareNodes, ReplaceARefusedAndAHungHostAtEveryPosition) {
+  for (SlotIndex slot = 0; slot < 120; ++slot) {
+    Cluster cluster(63, slot);
+    if (slot >= 60) cluster.use_ssh();
+    cluster.spec.options->spare_node_count = 3;
+    const SlotIndex refused_slot = slot % 60;
+    const SlotIndex hung_slot = (slot + 17) % 60;
+    cluster.behaviors[refused_slot] = {.process_count = 0, .failure = "refused"};
+    cluster.behaviors[hung_slot].process_count = 0;
+    cluster.launch_and_run_for(30s);
+    std::vector expected(cluster.spec.hosts.begin(), cluster.spec.hosts.begin() + 60);
+    expected[std::min(refused_slot, hung_slot)] = "n60";
+    expected[std::max(refused_slot, hung_slot)] = "n61";
+    ASSERT_EQ(get_committed_hosts(cluster), expected);
+    EXPECT_LT(cluster.get_root().commit_latency / 1ms, 1700) << slot;
+  }
+}
+
+TEST(SpareNodes, ReplaceADaemonThatFailsAfterItsCallbackAndKeepItsSubtree) {
+  for (const bool is_crash : {true, false}) {
+    Cluster cluster(15);
+    cluster.spec.options->spare_node_count = 1;
+    cluster.behaviors[13].latency = 600ms;
+    cluster.launch_and_run_for(400ms);
+    SimulatedProcess& daemon = cluster.get_daemon(7);
+    is_crash ? daemon.crash() : daemon.pause_for(20s);
+    cluster.network.run_for(40s);
+    std::vector expected(cluster.spec.hosts.begin(), cluster.spec.hosts.end() - 1);
+    expected[7] = "n14";
+    EXPECT_EQ(get_committed_hosts(cluster), expected);
+  }
+}
+
+TEST(SpareNodes, LaunchFailsWhenFailuresOutnumberThem) {
+  Cluster cluster(9);
+  cluster.spec.options->spare_node_count = 1;
+  cluster.behaviors[2] = cluster.behaviors[6] = {.process_count = 0, .failure = "refused"};
+  cluster.launch_and_run_for(30s);
+  EXPECT_THAT(cluster.get_root().failures, ElementsAre(EndsWith("refused; no spare node is left")));
+  EXPECT_EQ(cluster.count_live_processes(), 0);
+}
+
 }  // namespace
 }  // namespace banyan::test

@@ -23,7 +23,7 @@ LOCAL_RUFF = build-ruff/bin/ruff
 export RUFF ?= $(LOCAL_RUFF)
 
 BUILD_PACKAGES = lowdown cmake ninja-build g++ libasio-dev libssl-dev libflatbuffers-dev \
-  flatbuffers-compiler libcli11-dev libfmt-dev nlohmann-json3-dev libxxhash-dev python3 \
+  flatbuffers-compiler libcli11-dev libfmt-dev nlohmann-json3-dev libxxhash-dev liblz4-dev python3 \
   pkgconf libpmix-dev
 DEB_PACKAGES = dpkg-dev file
 TEST_PACKAGES = $(BUILD_PACKAGES) $(DEB_PACKAGES) \

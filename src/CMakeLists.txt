@@ -1,6 +1,7 @@
 add_schemas()
 add_layer(wire banyan_schemas)
-add_layer(core banyan_wire)
+find_library(LZ4_ARCHIVE liblz4.a REQUIRED)
+add_layer(core banyan_wire ${LZ4_ARCHIVE})
 add_layer(os banyan_core)
 add_layer(net banyan_os OpenSSL::SSL Threads::Threads)
 target_compile_definitions(banyan_net PUBLIC ASIO_SEPARATE_COMPILATION ASIO_NO_DEPRECATED)

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "core/store/compression.hpp"
+
 namespace banyan {
 namespace {
 
@@ -128,8 +130,12 @@ std::vector<StoredSlice> JobStore::collect_own_slices(const IndexSet& nodes) {
     const Block& block = blocks.at(version);
     for (uint32_t offset = 0; offset < block.size; offset += kMaxSliceSize) {
       const uint32_t size = std::min<uint32_t>(kMaxSliceSize, block.size - offset);
-      slices.push_back({{version, self_, block.size, block.record_count, offset, size},
-                        block.segment_offset + offset});
+      const bool is_compressible =
+          nodes.size() > 1 &&
+          compress_bytes(get_bytes(block.segment_offset + offset, size).get_span());
+      slices.push_back(
+          {{version, self_, block.size, block.record_count, offset, size, is_compressible},
+           block.segment_offset + offset});
     }
   }
   return slices;

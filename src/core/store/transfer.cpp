@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/store/compression.hpp"
 #include "core/store/transfer_tree.hpp"
 #include "core/store/tuning.hpp"
 
@@ -79,6 +80,11 @@ void Transfer::handle_deaths(const IndexSet& newly_dead_nodes) {
 Transfer::Events Transfer::handle_chunk(NodeIndex sender, const wire::TransferChunkT& chunk,
                                         ByteSpan data) {
   Events events;
+  Bytes decompressed;
+  if (chunk.decompressed_size > 0) {
+    decompressed = decompress_bytes(data, chunk.decompressed_size).value_or(Bytes());
+    data = decompressed.get_span();
+  }
   const auto slices = store_.store_slices(chunk.slices, data);
   if (!slices) {
     is_limit_exceeded_ = true;
@@ -252,7 +258,7 @@ void Transfer::send_chunks(NodeIndex receiver, std::span<const wire::SliceReques
   size_t size = 0;
   const auto flush_chunk = [&] {
     chunk.is_pushed = is_pushed;
-    send_message(receiver, chunk, store_.get_bytes(offset, std::exchange(size, 0)));
+    send_chunk(receiver, chunk, store_.get_bytes(offset, std::exchange(size, 0)));
     chunk = {};
   };
   for (const wire::SliceRequest& range : ranges) {
@@ -273,6 +279,18 @@ void Transfer::send_chunks(NodeIndex receiver, std::span<const wire::SliceReques
     }
   }
   if (!chunk.prefixes.empty()) flush_chunk();
+}
+
+void Transfer::send_chunk(NodeIndex receiver, wire::TransferChunkT& chunk, Bytes payload) {
+  const NodeTable& table = mesh_.get_node_table();
+  if (std::ranges::any_of(chunk.slices, &wire::BlockSlice::is_compressible) &&
+      table.get_machine_index(receiver) != table.get_machine_index(mesh_.get_self())) {
+    if (std::optional<Bytes> compressed = compress_bytes(payload.get_span())) {
+      chunk.decompressed_size = static_cast<uint32_t>(payload.size());
+      payload = std::move(*compressed);
+    }
+  }
+  send_message(receiver, chunk, std::move(payload));
 }
 
 template <typename Message>

@@ -82,6 +82,8 @@ class Transfer {
   void schedule_sending();
   void send_frames(bool are_offers_due);
   void send_chunks(NodeIndex receiver, std::span<const wire::SliceRequest> ranges, bool is_pushed);
+  // Compresses `payload` if it leaves the machine.
+  void send_chunk(NodeIndex receiver, wire::TransferChunkT& chunk, Bytes payload);
   template <typename Message>
   void send_message(NodeIndex receiver, Message& message, Bytes payload = {});
   wire::ContributionPrefix get_prefix(NodeIndex owner, size_t held_count) const;

@@ -81,6 +81,23 @@ TEST_F(FenceTest, DeliversValuesOfEverySizeAndKeepsLargeOnesFromTheRoot) {
   }
 }
 
+TEST_F(FenceTest, CompressesValuesOnlyBetweenMachines) {
+  std::string value;
+  for (int index = 0; value.size() < 300'000; ++index)
+    value += "tcp://192.0.2.1:" + std::to_string(index);
+  for (const uint32_t nodes_per_machine : {1, 8}) {
+    start_cluster({.node_count = 8, .nodes_per_machine = nodes_per_machine}, 1);
+    cluster_->put_value(0, "key", value);
+    expect_fence_success(all_ranks_);
+    uint64_t sent_bytes = 0;
+    for (NodeIndex node = 0; node < 8; ++node) {
+      EXPECT_TRUE(cluster_->get_value(node, 0, "key") == value);
+      sent_bytes += cluster_->get_sent_traffic(node).byte_count;
+    }
+    EXPECT_EQ(sent_bytes < 7 * value.size() / 2, nodes_per_machine == 1);
+  }
+}
+
 TEST_F(FenceTest, DeliversTheLargestValueFromOneRank) {
   start_cluster({.node_count = 4}, 1);
   put_values(IndexSet({3, 4}), kMaxValueSize);

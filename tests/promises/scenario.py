@@ -64,6 +64,9 @@ class Scenario:
         # Varies the fault's phase within the heartbeat interval.
         self.first_fault_delay_s = self.random.random()
         self.faults: list[Fault] = []
+        self.launcher_options: list[object] = []
+        self.load_options: list[object] = []
+        self.large_size = LARGE_SIZE
 
     def start_job(self, nodes_per_host: int = 1, core_count: int | None = None) -> None:
         """Returns once every rank has completed a few fences."""
@@ -101,8 +104,10 @@ class Scenario:
             *("--nodes-per-host", self.nodes_per_host, "--ppn", self.ranks_per_node),
             *(("--radix", self.radix) if self.radix else ()),
             *("--report", self.directory / "report.json"),
+            *self.launcher_options,
             *(PROMISE_LOAD, "--directory", self.directory, "--seed", self.seed),
-            *("--large-size", LARGE_SIZE, "--late-rank", LATE_RANK),
+            *self.load_options,
+            *("--large-size", self.large_size, "--late-rank", LATE_RANK),
             *("--message-interval-ms", 400 * self.nodes_per_host),
             *("--max-value-size", 2048 // self.nodes_per_host),
         ]

@@ -50,6 +50,7 @@ struct WorkloadOptions {
   uint32_t max_subset_count = 2;  // per round
   uint32_t max_value_size = 64;
   uint32_t max_message_size = 256;
+  bool has_collectives = false;  // fences are broadcasts and allreduces
   Duration max_compute_time{};
   Duration late_rank_delay{};  // of one rank, before the fences of the last round
 };
@@ -67,6 +68,7 @@ struct Scenario {
   uint32_t ranks_per_node = 1;
   uint32_t spawn_concurrency = 0;
   std::map<SlotIndex, test::SpawnBehavior> faulty_spawns;
+  bool is_streamed = false;  // --fence-data stream
   WorkloadOptions workload;
   std::vector<Fault> faults;
   // From a failure until every survivor knows of it.

@@ -73,7 +73,7 @@ bool FenceLoad::run_fence(const RankSet& participants, uint16_t flags) {
   recorder_.append_record({.event = Event::kFenceEnter, .flags = flags, .sequence = round_},
                           BANYAN_OK, participants);
   banyan_rank_set_t lost_set{};
-  const auto status = banyan_fence(has_all_ranks ? nullptr : &set, &lost_set);
+  const auto status = call_collective(participants, has_all_ranks ? nullptr : &set, lost_set);
   const RankSet lost_ranks = take_rank_set(lost_set);
   if (status == BANYAN_ERR_RANKS_LOST) recorder_.record_view();
   recorder_.record_result({.event = Event::kFenceReturn, .sequence = round_}, status, lost_ranks);
@@ -82,8 +82,53 @@ bool FenceLoad::run_fence(const RankSet& participants, uint16_t flags) {
   if (lost_ranks.empty() || contains_rank(lost_ranks, job_.rank)) {
     throw std::runtime_error("lost_ranks of a failed fence is empty or contains the caller");
   }
-  if ((flags & kSubset) == 0) survivors_ = subtract_ranks(survivors_, lost_ranks);
+  if ((flags & kSubset) != 0) return false;
+  if (options_.has_collectives) {
+    shrink_survivors();
+  } else {
+    survivors_ = subtract_ranks(survivors_, lost_ranks);
+  }
   return false;
+}
+
+banyan_status_t FenceLoad::call_collective(const RankSet& participants,
+                                           const banyan_rank_set_t* set,
+                                           banyan_rank_set_t& lost_set) const {
+  enum Call : uint8_t { kFence, kNonblockingFence, kBroadcast, kAllreduce, kCallCount };
+  const uint32_t call = options_.has_collectives ? round_ % kCallCount : uint32_t{kFence};
+  if (call == kFence) return banyan_fence(set, &lost_set);
+  if (call == kNonblockingFence) {
+    banyan_request_t request = 0;
+    const auto status = banyan_ifence(set, &request);
+    return status == BANYAN_OK ? banyan_wait_fence(request, BANYAN_NO_TIMEOUT, &lost_set) : status;
+  }
+  const banyan_rank_t root = participants.back().first;
+  double sum = 0;
+  for (const auto range : participants)
+    sum += range.count * (round_ + range.first + ((range.count - 1) / 2.0));
+  double value = round_ + job_.rank;
+  const auto status =
+      call == kBroadcast
+          ? banyan_broadcast(set, root, &value, sizeof value, &lost_set)
+          : banyan_allreduce(set, &value, &value, 1, BANYAN_DOUBLE, BANYAN_SUM, &lost_set);
+  if (status == BANYAN_OK && value != (call == kBroadcast ? round_ + root : sum)) {
+    throw std::runtime_error("a broadcast or allreduce returned a wrong value");
+  }
+  return status;
+}
+
+// The next fence records the result, so the checker compares it between ranks.
+void FenceLoad::shrink_survivors() {
+  const banyan_rank_set_t set{survivors_.data(), survivors_.size()};
+  banyan_rank_set_t result{};
+  const auto status = banyan_shrink(&set, &result);
+  const RankSet dead_ranks = recorder_.record_view();
+  const RankSet remaining_ranks = take_rank_set(result);
+  if (status != BANYAN_OK ||
+      !subtract_ranks(subtract_ranks(survivors_, remaining_ranks), dead_ranks).empty()) {
+    throw std::runtime_error("banyan_shrink failed or removed a live rank");
+  }
+  survivors_ = remaining_ranks;
 }
 
 RankSet FenceLoad::choose_subset() const {

@@ -26,6 +26,10 @@ class FenceLoad {
   void run_subset_round();
   void run_full_round();
   bool run_fence(const RankSet& participants, uint16_t flags);
+  // Throws if a successful call has a wrong result.
+  banyan_status_t call_collective(const RankSet& participants, const banyan_rank_set_t* set,
+                                  banyan_rank_set_t& lost_set) const;
+  void shrink_survivors();
   [[nodiscard]] RankSet choose_subset() const;
   [[nodiscard]] Command choose_command() const;
   Command get_command(const std::string& key);

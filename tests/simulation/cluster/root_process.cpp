@@ -25,6 +25,7 @@ wire::JobSpecT make_job_spec(const Scenario& scenario) {
   wire::JobSpecT spec;
   spec.job_id = 1;
   spec.map.emplace_back(0, scenario.node_count, scenario.ranks_per_node);
+  if (scenario.is_streamed) spec.fence_data = wire::FenceData::Stream;
   spec.failure_policy = wire::FailurePolicy::Continue;
   return spec;
 }

@@ -1,5 +1,6 @@
 #include "simulation/faults/cases.hpp"
 
+#include "core/store/holder_ring.hpp"
 #include "simulation/faults/scenario_builder.hpp"
 
 namespace banyan::simulation {
@@ -141,6 +142,32 @@ void add_long_outage(Builder& builder) {
   builder.scenario.faults.back().duration += 1ms + builder.random.draw_duration(4s);
 }
 
+// A job may end once kHolderCount nodes are lost, so these faults destroy fewer.
+void add_stream_faults(Builder& builder) {
+  Scenario& scenario = builder.scenario;
+  Random& random = builder.random;
+  scenario.is_streamed = true;
+  if (scenario.node_count <= kHolderCount)
+    scenario.node_count = kHolderCount + 2 * scenario.node_count;
+  add_random_faults(builder, 1 + random.draw_integer(4), 60);
+  if (random.draw_boolean(50)) {
+    scenario.faults.front().trigger = {.event = Trigger::Event::kFrameSent,
+                                       .frame_name = "RecordBatch",
+                                       .frame_index = random.draw_integer(scenario.node_count)};
+  }
+  IndexSet lost_nodes;
+  for (Fault& fault : scenario.faults) {
+    if (fault.kind < kCrash || fault.kind > kBlockOutbound) continue;
+    for (const NodeIndex node : fault.targets.to_vector()) {
+      if (lost_nodes.size() < kHolderCount - 1) lost_nodes.insert(node);
+    }
+    fault.targets = fault.targets & lost_nodes;
+    if (fault.targets.empty()) fault.kind = kDelayPackets;
+  }
+  scenario.workload.has_collectives = random.draw_boolean(50);
+  scenario.workload.max_value_size = random.draw_boolean(5) ? 1 << 20 : 100'000;
+}
+
 // The fault model covers a blackholed link only while a third process reaches both of its ends.
 void remove_unsupported_blackholes(Builder& builder) {
   const auto is_blackhole = [](const Fault& fault) {
@@ -159,6 +186,11 @@ std::map<std::string, Case> make_cases() {
   std::map<std::string, Case> cases{{"faulty-spawn", add_faulty_spawn},
                                     {"death-after-entry", add_death_after_entry},
                                     {"long-outage", add_long_outage}};
+  cases["stream"] = add_stream_faults;
+  cases["collectives"] = [](Builder& builder) {
+    builder.scenario.workload.has_collectives = true;
+    add_random_faults(builder, 1 + builder.random.draw_integer(3), 60);
+  };
   cases["late-rank"] = [](Builder& builder) { builder.scenario.workload.late_rank_delay = 60s; };
   cases["fault-during-detection"] = [](Builder& builder) {
     builder.add_fault(kLoseMachine, select_node(builder));

@@ -8,6 +8,34 @@ namespace {
 // Small enough for the workload to pause delivery.
 constexpr size_t kBacklogLimit = size_t{128} << 10;
 
+struct CollectiveStep {
+  wire::CollectiveCall call;
+  std::vector<uint8_t> input;
+  std::vector<uint8_t> expected_result;
+};
+
+std::vector<uint8_t> encode_double(double value) {
+  const auto* bytes = reinterpret_cast<const uint8_t*>(&value);
+  return {bytes, bytes + sizeof value};
+}
+
+// A sum, or for every second fence a broadcast from the last participant.
+CollectiveStep make_collective_step(const FenceName& name, Rank rank) {
+  const auto get_term = [&](Rank participant) { return participant + name.sequence + 0.5; };
+  const std::vector<Rank> ranks = name.participants.to_vector();
+  if (name.sequence % 2 == 1) {
+    const std::vector<uint8_t> data = encode_double(get_term(ranks.back()));
+    return {{ranks.back(), sizeof(double), wire::CollectiveKind::Broadcast, {}, {}},
+            rank == ranks.back() ? data : std::vector<uint8_t>(),
+            data};
+  }
+  double sum = 0;
+  for (const Rank participant : ranks) sum += get_term(participant);
+  return {{0, 1, wire::CollectiveKind::Allreduce, wire::Datatype::Double, wire::Operation::Sum},
+          encode_double(get_term(rank)),
+          encode_double(sum)};
+}
+
 }  // namespace
 
 SimulatedRank::SimulatedRank(Context& context, const Workload& workload, Node& node,
@@ -107,10 +135,18 @@ void SimulatedRank::enter_next_fence() {
                          name.sequence, participants.to_string());
   }
   context_.notify_observers(&Observer::on_fence_entered, rank_, name);
-  session_.send_request(rank_, [this, participants] {
-    node_.fence.enter_fence(
-        job_id_, rank_, participants, [=, this](Status status, const IndexSet& lost_ranks) {
+  session_.send_request(rank_, [this, participants, name] {
+    const CollectiveStep step = context_.scenario.workload.has_collectives
+                                    ? make_collective_step(name, rank_)
+                                    : CollectiveStep{};
+    node_.fence.enter_collective(
+        job_id_, rank_, participants, step.call, step.input,
+        [=, this](Status status, const IndexSet& lost_ranks, ByteSpan result) {
           if (!is_running()) return;
+          if (status == Status::kOk && !std::ranges::equal(result, step.expected_result)) {
+            report_violation("P2: rank {} got a wrong result from collective {} over {}", rank_,
+                             name.sequence, participants.to_string());
+          }
           session_.send_reply(
               [=, this] { handle_fence_outcome(participants, status, lost_ranks); });
         });
@@ -123,13 +159,9 @@ void SimulatedRank::handle_fence_outcome(const IndexSet& participants, Status st
   context_.trace_event(TraceLevel::kRanks, "rank {} leaves its fence: status {}, lost ranks {{{}}}",
                        rank_, static_cast<int>(status), lost_ranks.to_string());
   context_.notify_observers(&Observer::on_fence_returned, rank_, status, lost_ranks);
-  if (status == Status::kOk) read_values(participants);
+  if (status == Status::kOk) return read_values(participants);
   if (subset_index_ < get_round().subsets.size()) {
     ++subset_index_;
-  } else if (status == Status::kOk) {
-    ++round_index_;
-    start_round();
-    return;
   } else {
     members_ = members_ - lost_ranks;
   }
@@ -137,18 +169,44 @@ void SimulatedRank::handle_fence_outcome(const IndexSet& participants, Status st
 }
 
 void SimulatedRank::read_values(const IndexSet& participants) {
-  const StoreReader reader(node_.store.get_segment(job_id_)->get_memory().data(), rank_);
+  pending_read_count_ = 1;
   for (const Round& round : std::span(workload_.rounds).first(round_index_ + 1)) {
     for (const Rank owner : round.writers) {
-      const std::optional<ByteSpan>& expected = round.steps[owner].value;
-      if (!expected || !participants.contains(owner)) continue;
-      const StoredValue value = reader.find_value(owner, round.key);
-      const bool is_expected_value =
-          value.data != nullptr &&
-          as_string_view({value.data, value.size}) == as_string_view(*expected);
-      context_.notify_observers(&Observer::on_value_read, rank_, owner, is_expected_value);
+      if (participants.contains(owner)) read_value(round, owner);
     }
   }
+  complete_read();
+}
+
+void SimulatedRank::read_value(const Round& round, Rank owner) {
+  const StoreReader reader(node_.store.get_segment(job_id_)->get_memory().data(), rank_);
+  const auto check_value = [this, reader, &round, owner](Status status) {
+    if (!is_running()) return;
+    const std::optional<ByteSpan>& expected = round.steps[owner].value;
+    const StoredValue value = reader.find_value(owner, round.key);
+    const bool is_expected_value =
+        status == Status::kOk && expected && value.data != nullptr &&
+        as_string_view({value.data, value.size}) == as_string_view(*expected);
+    context_.notify_observers(&Observer::on_value_read, rank_, owner, is_expected_value);
+    complete_read();
+  };
+  ++pending_read_count_;
+  if (!reader.is_stale(owner)) return check_value(Status::kOk);
+  session_.send_request(rank_, [=, this] {
+    node_.fence.fetch_rank(job_id_, owner, [=, this](Status status) {
+      if (is_running()) session_.send_reply([=] { check_value(status); });
+    });
+  });
+}
+
+void SimulatedRank::complete_read() {
+  if (--pending_read_count_ > 0) return;
+  if (subset_index_ < get_round().subsets.size()) {
+    ++subset_index_;
+    return enter_next_fence();
+  }
+  ++round_index_;
+  start_round();
 }
 
 }  // namespace banyan::simulation

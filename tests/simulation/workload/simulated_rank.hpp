@@ -42,6 +42,9 @@ class SimulatedRank final : public test::SimulatedMessageRank {
   void handle_fence_outcome(const IndexSet& participants, Status status,
                             const IndexSet& lost_ranks);
   void read_values(const IndexSet& participants);
+  void read_value(const Round& round, Rank owner);
+  // The last call continues the program.
+  void complete_read();
 
   Context& context_;
   const Workload& workload_;
@@ -52,6 +55,7 @@ class SimulatedRank final : public test::SimulatedMessageRank {
   IndexSet members_;
   size_t round_index_ = 0;
   size_t subset_index_ = 0;  // past the last subset: the fence over all members
+  uint32_t pending_read_count_ = 0;
   bool is_waiting_for_messages_ = false;
   std::map<IndexSet, uint32_t> fence_counts_;
 };

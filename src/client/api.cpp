@@ -135,7 +135,8 @@ const char* banyan_strerror(banyan_status_t status) {
     case BANYAN_ERR_INVALID_ARGUMENT:
       return "invalid argument";
     case BANYAN_ERR_LIMIT_EXCEEDED:
-      return "limit exceeded (key: 255 bytes; value or message: 16 MiB; pending fences: 1024; "
+      return "limit exceeded (key: 255 bytes; value or message: 16 MiB; broadcast: 16 KiB; "
+             "allreduce: 256 elements; pending fences: 1024; "
              "store: --store-limit)";
   }
   return "unknown status";

@@ -13,9 +13,13 @@ FileDescriptor open_null_device() {
 
 }  // namespace
 
-Process DescriptorSlots::spawn_process(ProcessOptions options) {
+void DescriptorSlots::reserve_slots(size_t slot_count) {
   if (!null_device_) null_device_ = open_null_device();
-  while (slots_.size() < options.descriptors.size()) slots_.push_back(open_null_device());
+  while (slots_.size() < slot_count) slots_.push_back(open_null_device());
+}
+
+Process DescriptorSlots::spawn_process(ProcessOptions options) {
+  reserve_slots(options.descriptors.size());
   try {
     auto slot = slots_.begin();
     for (DescriptorMapping& mapping : options.descriptors) {

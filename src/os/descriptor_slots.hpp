@@ -11,8 +11,10 @@ namespace banyan::os {
 // descriptors per child takes quadratic time.
 class DescriptorSlots {
  public:
+  // Adds the lowest free numbers until there are `slot_count` slots. Throws std::system_error.
+  void reserve_slots(size_t slot_count);
   // As os::spawn_process, with options.descriptors duplicated to the slots for the call's duration.
-  // The first call reserves the lowest free numbers.
+  // Reserves more slots if necessary.
   Process spawn_process(ProcessOptions options);
 
  private:

@@ -13,6 +13,7 @@ namespace {
 
 // Wrapper scripts redirect descriptors 3 to 9 for their own use.
 constexpr int kFirstInheritedDescriptor = 10;
+constexpr size_t kTypicalDescriptorCount = 6;
 constexpr std::string_view kJobIdVariable = "BANYAN_JOB_ID";
 
 std::string format_variable(std::string_view name, uint64_t value) {
@@ -84,6 +85,7 @@ std::optional<LaunchError> RankSpawner::resolve_programs() {
                        "cannot enter the working directory '" + working_directory_ + "': " + cause};
   }
   try {
+    descriptor_slots_.reserve_slots(kTypicalDescriptorCount);  // before ranks take the low numbers
     for (Program& program : programs_) {
       program.executable =
           os::find_executable(program.arguments.front(), job_environment_, working_directory_);

@@ -30,7 +30,8 @@ SpawnQueue::SpawnQueue(Scheduler& scheduler, const wire::TreeOptionsT& options,
       concurrency_(get_concurrency(options)),
       spawn_delay_(options.spawn_delay_us),
       start_child_(std::move(start_child)),
-      planner_(concurrency_),
+      is_shape_fixed_(options.fixed_spawn_width != 0),
+      planner_(is_shape_fixed_ ? options.fixed_spawn_width : concurrency_),
       timer_(scheduler) {}
 
 void SpawnQueue::add_slots(IndexRange slots, Duration callback_latency) {
@@ -51,7 +52,7 @@ std::optional<IndexRange> SpawnQueue::accept_callback(SlotIndex slot) {
   IndexRange subtree = spawn.subtree;
   if (spawn.is_overdue) {
     --overdue_count_;
-    subtree.end = planner_.take_prefix({slot + 1, subtree.end});
+    if (!is_shape_fixed_) subtree.end = planner_.take_prefix({slot + 1, subtree.end});
   }
   record_callback_latency(scheduler_.get_time() - spawn.child_start_time);
   schedule_advance();
@@ -128,7 +129,7 @@ void SpawnQueue::begin_spawn() {
 void SpawnQueue::release_reservation(Spawn& spawn) {
   if (std::exchange(spawn.is_overdue, true)) return;
   ++overdue_count_;
-  planner_.add_slots({spawn.subtree.first + 1, spawn.subtree.end});
+  if (!is_shape_fixed_) planner_.add_slots({spawn.subtree.first + 1, spawn.subtree.end});
 }
 
 TimePoint SpawnQueue::get_overdue_time(const Spawn& spawn) const {

@@ -55,6 +55,7 @@ class SpawnQueue {
   uint32_t concurrency_;
   Duration spawn_delay_;
   std::function<void(SlotIndex)> start_child_;
+  bool is_shape_fixed_;
   SpawnPlanner planner_;
   std::deque<Spawn> delayed_spawns_;
   std::map<SlotIndex, Spawn> started_spawns_;

@@ -11,7 +11,7 @@ namespace {
 
 Frame draw_request(FuzzInput& input) {
   namespace rank = wire::rank;
-  switch (input.ConsumeIntegralInRange(0, 12)) {
+  switch (input.ConsumeIntegralInRange(0, 14)) {
     case 0:
       return make_frame(rank::InitializeT{});
     case 1:
@@ -34,6 +34,17 @@ Frame draw_request(FuzzInput& input) {
     case 9:
       return make_frame(rank::RequestMessageT{.source = input.draw_number(),
                                               .allows_read_ahead = input.ConsumeBool()});
+    case 10:
+      return make_frame(rank::FetchT{.owner = input.draw_number()});
+    case 11: {
+      rank::FenceT request{.participants = input.draw_ranges(),
+                           .is_nonblocking = input.ConsumeBool()};
+      const auto draw_byte = [&] { return input.ConsumeIntegralInRange<uint8_t>(0, 6); };
+      request.call = wire::CollectiveCall{
+          input.draw_number(), input.draw_number(), wire::CollectiveKind{draw_byte()},
+          wire::Datatype{draw_byte()}, wire::Operation{draw_byte()}};
+      return make_frame(request, input.draw_payload());
+    }
     default:
       rank::SendT request;
       request.fragment = std::make_unique<rank::Fragment>(rank::Fragment{

@@ -99,7 +99,7 @@ void run_fuzz_case(FuzzInput& input) {
   shutdown(session_socket.get(), SHUT_WR);
   shutdown(event_socket.get(), SHUT_WR);
   IndexSet lost_ranks;
-  session.run_fence(IndexSet({0, 6}), lost_ranks);
+  session.run_collective(IndexSet({0, 6}), {}, nullptr, nullptr, lost_ranks);
 }
 
 }  // namespace banyan::test

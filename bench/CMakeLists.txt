@@ -14,3 +14,4 @@ install(TARGETS banyan-bench RUNTIME DESTINATION bin)
 
 add_subdirectory(floor)
 add_subdirectory(peers)
+add_subdirectory(traffic)

@@ -7,6 +7,8 @@
 
 namespace banyan {
 
+TreeProcess::TreeProcess() { monitor.start_thread(); }
+
 void TreeProcess::join_tree(const std::shared_ptr<const NodeTable>& table, NodeIndex self,
                             MembershipCallbacks callbacks) {
   net::Network& network = bootstrap->get_network();
@@ -18,7 +20,6 @@ void TreeProcess::join_tree(const std::shared_ptr<const NodeTable>& table, NodeI
 }
 
 void TreeProcess::run_event_loop() {
-  monitor.start_thread();
   const auto work_guard = asio::make_work_guard(context);
   context.run();
 }

@@ -13,6 +13,9 @@ namespace banyan {
 // What the root and a daemon have in common: two event loops, the launch and then the mesh.
 // The process exits without destroying it, because the monitor thread uses it until then.
 struct TreeProcess {
+  // Starts the monitor thread.
+  TreeProcess();
+
   // Creates the mesh and starts failure detection.
   void join_tree(const std::shared_ptr<const NodeTable>& table, NodeIndex self,
                  MembershipCallbacks callbacks);

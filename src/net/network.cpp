@@ -20,12 +20,25 @@ std::vector<Address> get_bind_addresses(const std::vector<Address>& advertised_a
   return {asio::ip::address_v4::any()};
 }
 
+// OpenSSL initializes on `context` while the caller opens sockets and starts processes.
+std::shared_ptr<TlsContext> create_tls_context(asio::io_context& context,
+                                               const NetworkOptions& options) {
+  auto tls = std::make_shared<TlsContext>(options.key, options.has_forward_secrecy);
+  asio::post(context, [tls] {
+    try {
+      tls->initialize();
+    } catch (const std::runtime_error&) {
+      return;  // the first handshake repeats the call, and reports the error
+    }
+  });
+  return tls;
+}
+
 }  // namespace
 
 struct Network::State {
-  State(const NetworkOptions& options, const std::vector<InterfaceAddress>& local_addresses)
-      : tls(std::make_shared<TlsContext>(options.key, options.has_forward_secrecy)),
-        address_cache(local_addresses) {}
+  State(std::shared_ptr<TlsContext> tls, const std::vector<InterfaceAddress>& local_addresses)
+      : tls(std::move(tls)), address_cache(local_addresses) {}
 
   std::shared_ptr<TlsContext> tls;
   AddressCache address_cache;
@@ -36,17 +49,14 @@ struct Network::State {
 
 Network::Network(asio::io_context& main_context, asio::io_context& monitor_context,
                  const NetworkOptions& options) {
+  auto tls = create_tls_context(monitor_context, options);
   const auto local_addresses = list_interface_addresses();
-  state_ = std::make_unique<State>(options, local_addresses);
+  state_ = std::make_unique<State>(std::move(tls), local_addresses);
   for (const Service service : {Service::kLaunch, Service::kMembership, Service::kMesh}) {
     state_->transports.at(static_cast<size_t>(service)) = std::make_shared<TcpTransport>(
         service == Service::kMembership ? monitor_context : main_context, *state_->tls,
         state_->address_cache, service, options.incarnation);
   }
-  // The caller can start other processes first; OpenSSL then initializes while they do.
-  asio::post(main_context, [weak_tls = std::weak_ptr(state_->tls)] {
-    if (const auto tls = weak_tls.lock()) tls->initialize();
-  });
   if (!options.is_listening) return;
 
   state_->listener = std::make_shared<Listener>(

@@ -7,7 +7,10 @@
 
 namespace banyan {
 
-TreeProcess::TreeProcess() { monitor.start_thread(); }
+TreeProcess::TreeProcess() {
+  os::configure_heap();
+  monitor.start_thread();
+}
 
 void TreeProcess::join_tree(const std::shared_ptr<const NodeTable>& table, NodeIndex self,
                             MembershipCallbacks callbacks) {

@@ -1,6 +1,7 @@
 #include "os/resources.hpp"
 
 #include <fcntl.h>
+#include <malloc.h>
 
 #include <algorithm>
 #include <string>
@@ -32,6 +33,12 @@ void raise_descriptor_limit() {
 }
 
 std::optional<rlimit> get_original_descriptor_limit() { return original_descriptor_limit; }
+
+void configure_heap() {
+  ::mallopt(M_TOP_PAD, 1 << 20);
+  ::mallopt(M_MMAP_THRESHOLD, 2 << 20);
+  ::mallopt(M_TRIM_THRESHOLD, 4 << 20);
+}
 
 uint64_t get_peak_memory_bytes() {
   // ru_maxrss would include the peak of the process that spawned this one.

@@ -24,6 +24,34 @@ uint32_t choose_round_width(uint32_t slot_count, uint32_t max_width) {
   return width;
 }
 
+// The number of processes that run `duration` after one began to spawn serially. A descendant at
+// depth k has waited for k start latencies, and there are C(n, k) paths of at most n delays to it.
+double count_processes(Duration duration, SpawnCosts costs) {
+  double process_count = 0;
+  for (int64_t depth = 0; depth * (costs.delay + costs.start_latency) <= duration; ++depth) {
+    const int64_t delay_count = (duration - depth * costs.start_latency) / costs.delay;
+    double path_count = 1;
+    for (int64_t index = 0; index < depth; ++index) {
+      path_count *= static_cast<double>(delay_count - index);
+      path_count /= static_cast<double>(index + 1);
+    }
+    process_count += path_count;
+  }
+  return process_count;
+}
+
+// The first child's share of the serial schedule that starts `slot_count` slots soonest.
+uint32_t compute_serial_share(uint32_t slot_count, SpawnCosts costs) {
+  Duration insufficient{};
+  Duration sufficient = count_rounds(slot_count, 1) * (costs.delay + costs.start_latency);
+  while (sufficient - insufficient > Duration(1)) {
+    const Duration middle = (insufficient + sufficient) / 2;
+    (count_processes(middle, costs) > slot_count ? sufficient : insufficient) = middle;
+  }
+  const double child_count = count_processes(sufficient - costs.delay - costs.start_latency, costs);
+  return static_cast<uint32_t>((slot_count + 1) * child_count / count_processes(sufficient, costs));
+}
+
 }  // namespace
 
 SpawnPlanner::SpawnPlanner(uint32_t concurrency)
@@ -35,7 +63,7 @@ void SpawnPlanner::add_slots(IndexRange slots) {
   spawns_left_in_round_ = 0;
 }
 
-IndexRange SpawnPlanner::take_subtree() {
+IndexRange SpawnPlanner::take_subtree(SpawnCosts costs) {
   if (const auto slot = direct_slots_.find_next(0)) {
     direct_slots_.erase(*slot);
     return {*slot, *slot + 1};
@@ -46,7 +74,10 @@ IndexRange SpawnPlanner::take_subtree() {
   }
   // Equal shares for the round's remaining children and this process, which is already running and
   // so keeps the remainder.
-  const uint32_t share = (slot_count + 1) / (spawns_left_in_round_ + 1);
+  uint32_t share = (slot_count + 1) / (spawns_left_in_round_ + 1);
+  if (max_round_width_ == 1 && costs.delay > Duration::zero()) {
+    share = compute_serial_share(slot_count, costs);
+  }
   --spawns_left_in_round_;
   const IndexRange longest_run = std::ranges::max(free_slots_.get_ranges(), {}, &IndexRange::size);
   const IndexRange subtree{longest_run.end - std::clamp(share, 1U, longest_run.size()),

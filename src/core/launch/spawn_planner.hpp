@@ -1,12 +1,19 @@
 // Chooses which slot a process spawns next, and how many of the following slots to reserve for that
 // child. With `concurrency` spawns at a time, the number of processes can grow by a factor of
 // concurrency + 1 per round. The planner uses the smallest factor that needs no extra round, so the
-// tree is binomial at concurrency 1, and otherwise no wider than is useful.
+// tree is binomial at concurrency 1, and otherwise no wider than is useful. A serial parent that
+// does not wait for its children to start is ahead of them, and so keeps more than half.
 #pragma once
 
 #include "core/base/index_set.hpp"
+#include "core/base/scheduler.hpp"
 
 namespace banyan {
+
+struct SpawnCosts {
+  Duration delay;          // how long a spawn occupies its parent; zero: until the callback
+  Duration start_latency;  // from the end of the delay to the callback
+};
 
 class SpawnPlanner {
  public:
@@ -18,7 +25,7 @@ class SpawnPlanner {
   bool empty() const { return free_slots_.empty() && direct_slots_.empty(); }
 
   // Removes a contiguous subtree, whose first slot is the child. Requires !empty().
-  IndexRange take_subtree();
+  IndexRange take_subtree(SpawnCosts costs);
   // Removes the longest prefix of `slots` that is still free, and returns its end.
   uint32_t take_prefix(IndexRange slots);
   IndexSet take_all_slots();

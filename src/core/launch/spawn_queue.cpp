@@ -123,7 +123,10 @@ bool SpawnQueue::can_begin_spawn() const {
 }
 
 void SpawnQueue::begin_spawn() {
-  delayed_spawns_.push_back({planner_.take_subtree(), scheduler_.get_time() + spawn_delay_});
+  // An overestimate, as after one slow host, would cost whole rounds.
+  const Duration start_latency = std::min(min_latency_, spawn_delay_);
+  delayed_spawns_.push_back(
+      {planner_.take_subtree({spawn_delay_, start_latency}), scheduler_.get_time() + spawn_delay_});
 }
 
 void SpawnQueue::release_reservation(Spawn& spawn) {
@@ -139,6 +142,7 @@ TimePoint SpawnQueue::get_overdue_time(const Spawn& spawn) const {
 }
 
 void SpawnQueue::record_callback_latency(Duration latency) {
+  min_latency_ = latency_count_ == 0 ? latency : std::min(min_latency_, latency);
   latency_sum_ += latency;
   ++latency_count_;
 }

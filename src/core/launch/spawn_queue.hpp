@@ -60,6 +60,7 @@ class SpawnQueue {
   std::deque<Spawn> delayed_spawns_;
   std::map<SlotIndex, Spawn> started_spawns_;
   size_t overdue_count_ = 0;
+  Duration min_latency_{};
   Duration latency_sum_{};
   uint32_t latency_count_ = 0;
   Timer timer_;

@@ -184,6 +184,17 @@ TEST(LaunchSchedule, ParentDoesNotWaitForCallbacksBetweenDelayedSpawns) {
   EXPECT_THAT(spawn_times, ElementsAre(50ms, 100ms, 150ms, 200ms));
 }
 
+TEST(LaunchSchedule, SerialSpawnsGiveSmallerSubtreesToChildrenThatStartSlowly) {
+  for (const Duration start_latency : {5ms, 15ms, 40ms}) {
+    Cluster cluster(2000, 1, kZeroLatency);
+    cluster.default_behavior.latency = start_latency;
+    cluster.launch_and_run_for(2s);
+    cluster.expect_committed();
+    const Duration binomial_tree_latency = 11 * 50ms + 10 * start_latency;
+    EXPECT_LT(cluster.get_root().commit_latency, binomial_tree_latency);
+  }
+}
+
 TEST(LaunchSchedule, SlowHostDoesNotDelayTheSlotsReservedForIt) {
   Cluster cluster(255, 1, kZeroLatency);
   cluster.behaviors[127].latency = 2s;  // the root's first child

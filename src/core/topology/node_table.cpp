@@ -117,8 +117,11 @@ size_t NodeTable::find_run_index(uint32_t entry_index) const {
 uint32_t NodeTable::count_machine_nodes(NodeIndex node) const {
   const uint32_t machine_index = get_machine_index(node);
   uint32_t count = 0;
-  for (NodeIndex other = 0; other < get_node_count(); ++other) {
-    if (get_machine_index(other) == machine_index) ++count;
+  uint32_t run_begin = 0;
+  for (const wire::MachineRun& run : runs_) {
+    const uint32_t run_end = std::min(run.entry_end(), node_count_);  // without the root
+    if (run.machine_index() == machine_index) count += run_end - run_begin;
+    run_begin = run_end;
   }
   return count;
 }

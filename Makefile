@@ -24,13 +24,13 @@ export RUFF ?= $(LOCAL_RUFF)
 
 BUILD_PACKAGES = lowdown cmake ninja-build g++ libasio-dev libssl-dev libflatbuffers-dev \
   flatbuffers-compiler libcli11-dev libfmt-dev nlohmann-json3-dev libxxhash-dev liblz4-dev python3 \
-  pkgconf libpmix-dev
+  pkgconf libpmix-dev libhwloc-dev
 DEB_PACKAGES = dpkg-dev file
 TEST_PACKAGES = $(BUILD_PACKAGES) $(DEB_PACKAGES) \
   librapidcheck-dev libgtest-dev libgmock-dev libbenchmark-dev \
   python3-pytest python3-pytest-xdist python3-pytest-timeout openssh-server openssh-client \
   python3-matplotlib python3-psutil iproute2 nftables mpich libmpich-dev openmpi-bin libopenmpi-dev \
-  gfortran python3-mpi4py hpcc
+  gfortran python3-mpi4py hpcc slurmctld slurmd slurm-client
 FUZZ_PACKAGES = $(TEST_PACKAGES) clang-19 libclang-rt-19-dev llvm-19
 LINT_PACKAGES = $(FUZZ_PACKAGES) clang-format clang-tidy-19 mypy
 

@@ -9,6 +9,7 @@ target_compile_definitions(banyan_net PUBLIC ASIO_SEPARATE_COMPILATION ASIO_NO_D
 target_compile_definitions(banyan_net PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)
 add_layer(spawn banyan_net)
 add_subdirectory(pmi)
+add_subdirectory(hwloc_helper)
 add_layer(daemon banyan_spawn banyan_pmi)
 add_layer(cli banyan_spawn)
 
@@ -20,7 +21,10 @@ if(NOT BANYAN_SANITIZERS)
   # and gethostbyname are never reached, and HostResolver keeps getaddrinfo from loading modules.
   target_link_options(banyan PRIVATE -static LINKER:--eh-frame-hdr)
 endif()
-add_dependencies(banyan banyan-pmix)
+add_dependencies(banyan banyan-pmix banyan-hwloc)
 install(TARGETS banyan RUNTIME DESTINATION bin)
+add_custom_command(TARGET banyan POST_BUILD COMMAND ${CMAKE_COMMAND} -E create_symlink banyan
+                                                    $<TARGET_FILE_DIR:banyan>/mpiexec.banyan)
+install(FILES $<TARGET_FILE_DIR:banyan>/mpiexec.banyan DESTINATION bin)
 
 add_subdirectory(client)

@@ -115,7 +115,8 @@ banyan_status_t banyan_get_job_info(banyan_job_info_t* info) {
 banyan_status_t banyan_get_node_index(banyan_rank_t rank, uint32_t* node_index) {
   return call_session([&](Session& session) {
     if (!is_valid_rank(rank) || node_index == nullptr) return Status::kInvalidArgument;
-    *node_index = session.get_job_map().get_node(rank);
+    const auto& map = session.get_job_map();
+    *node_index = map.get_job_node_index(map.get_node(rank));
     return Status::kOk;
   });
 }

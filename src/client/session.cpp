@@ -53,7 +53,7 @@ banyan_job_info_t Session::get_job_info() const {
           .rank_count = job_map_.get_rank_count(),
           .local_rank = (local_ranks & IndexSet({0, rank_})).size(),
           .local_rank_count = local_ranks.size(),
-          .node_index = node,
+          .node_index = job_map_.get_job_node_index(node),
           .node_count = job_map_.get_all_nodes().size(),
           .job_map_hash = job_map_.get_hash()};
 }

@@ -12,6 +12,7 @@
 #include "os/random.hpp"
 #include "spawn/agent_spawner.hpp"
 #include "spawn/local_spawner.hpp"
+#include "spawn/slurm_spawner.hpp"
 #include "spawn/ssh_spawner.hpp"
 
 namespace banyan {
@@ -48,6 +49,8 @@ std::unique_ptr<Spawner> create_spawner(asio::io_context& context, Scheduler& sc
       return std::make_unique<spawn::LocalSpawner>(context);
     case wire::SpawnMethod::Ssh:
       return std::make_unique<spawn::SshSpawner>(context, scheduler, std::move(own_host));
+    case wire::SpawnMethod::Slurm:
+      return std::make_unique<spawn::SlurmSpawner>(context, scheduler);
     case wire::SpawnMethod::Agent:
       return std::make_unique<spawn::AgentSpawner>(context);
   }
@@ -104,6 +107,8 @@ Bootstrap::Bootstrap(asio::io_context& main_context, asio::io_context& monitor_c
 }
 
 Bootstrap::~Bootstrap() = default;
+
+std::string Bootstrap::describe_progress() const { return root_launch_->describe_progress(); }
 
 const std::string& Bootstrap::get_host_name(NodeIndex node) const {
   return root_launch_->get_host_name(node);

@@ -35,6 +35,8 @@ class Bootstrap {
   ~Bootstrap();
 
   net::Network& get_network() { return *network_; }
+  // Only on the root, before the commit or failure.
+  std::string describe_progress() const;
   // Only on the root, after the commit.
   const std::string& get_host_name(NodeIndex node) const;
 

@@ -5,6 +5,7 @@
 
 #include "core/node.hpp"
 #include "daemon/entry_points.hpp"
+#include "daemon/input_front_end.hpp"
 #include "daemon/lease.hpp"
 #include "daemon/mpi_front_end.hpp"
 #include "daemon/process_rank_host.hpp"
@@ -84,6 +85,7 @@ class Daemon {
     rank_host_->add_front_end(*sessions_);
     rank_host_->add_front_end(
         mpi_front_end_.emplace(process_.context, *node_, table->count_machine_nodes(self)));
+    rank_host_->add_front_end(input_front_end_.emplace(process_.context, *process_.mesh));
     node_->job_runner.set_rank_host(*rank_host_);
     process_.scheduler.schedule_task({}, [this] { watchdog_.arm(); });
   }
@@ -96,6 +98,7 @@ class Daemon {
   std::optional<Node> node_;
   std::optional<RankSessionServer> sessions_;
   std::optional<MpiFrontEnd> mpi_front_end_;
+  std::optional<InputFrontEnd> input_front_end_;
   std::optional<ProcessRankHost> rank_host_;
 };
 

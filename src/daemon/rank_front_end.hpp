@@ -18,7 +18,8 @@ struct RankInheritance {
   };
 
   std::vector<Descriptor> descriptors;
-  std::vector<std::string> environment;  // NAME=VALUE
+  std::vector<std::string> environment;                      // NAME=VALUE
+  std::shared_ptr<const os::FileDescriptor> standard_input;  // nullptr: /dev/null
 };
 
 class RankFrontEnd {

@@ -30,6 +30,10 @@ class RootProcess {
     requests_.add_handler<wire::JobSpecT>([this](const wire::JobSpecT& spec) { add_job(spec); });
     requests_.add_handler<wire::AbortJobT>(
         [this](const wire::AbortJobT& request) { abort_job(request); });
+    requests_.add_handler<wire::RankInput>(
+        [this](const wire::RankInput& input, const Frame& frame) {
+          if (root_) root_->jobs.send_input(input.job_id(), frame);
+        });
     requests_.add_handler<wire::SignalJobT>([this](const wire::SignalJobT& request) {
       if (root_) root_->jobs.signal_job(request);
     });
@@ -60,6 +64,10 @@ class RootProcess {
     process_.scheduler.schedule_task(1s, [this] {
       if (launcher_.get_queued_bytes() == 0)
         launcher_.send_frame(make_frame(wire::RootHeartbeatT{}));
+      if (process_.bootstrap && !root_ && !launch_failure_) {
+        launcher_.send_frame(
+            make_frame(wire::LaunchStatusT{.text = process_.bootstrap->describe_progress()}));
+      }
       schedule_heartbeat();
     });
   }

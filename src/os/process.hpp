@@ -1,8 +1,10 @@
 // Child processes. Requires Linux 5.9 (pidfd and close_range).
 #pragma once
 
+#include <sys/resource.h>
 #include <sys/types.h>
 
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <vector>
@@ -16,6 +18,11 @@ struct DescriptorMapping {
   int child_descriptor;
 };
 
+struct ResourceLimit {
+  int resource;
+  rlimit limit;
+};
+
 struct ProcessOptions {
   std::string executable;                // a path; see find_executable
   std::vector<std::string> arguments;    // including argv[0]
@@ -26,6 +33,9 @@ struct ProcessOptions {
   // If non-zero, the child receives this signal when the *thread* that spawned it exits.
   int parent_death_signal = 0;
   int nice_increment = 0;
+  std::vector<ResourceLimit> resource_limits;
+  int file_mode_mask = -1;            // the umask; -1: the caller's
+  std::vector<uint32_t> cpu_numbers;  // the affinity mask; empty: the caller's
 };
 
 struct ProcessExit {

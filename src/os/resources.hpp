@@ -3,10 +3,30 @@
 
 #include <sys/resource.h>
 
+#include <array>
 #include <cstdint>
 #include <optional>
+#include <string_view>
 
 namespace banyan::os {
+
+struct NamedResource {
+  int resource;
+  std::string_view name;
+  bool is_lower_bound = false;  // a node keeps a higher soft limit of its own
+};
+
+// The resources whose soft limits ranks take from the launcher.
+inline constexpr auto kPropagatedResources =
+    std::to_array<NamedResource>({{RLIMIT_STACK, "stack size"},
+                                  {RLIMIT_CORE, "core file size"},
+                                  {RLIMIT_NOFILE, "open files"},
+                                  {RLIMIT_FSIZE, "file size"},
+                                  {RLIMIT_DATA, "data size"},
+                                  {RLIMIT_AS, "address space"},
+                                  {RLIMIT_CPU, "CPU time"},
+                                  // A login node's low limit would break RDMA.
+                                  {RLIMIT_MEMLOCK, "locked memory", true}});
 
 // Raises the soft RLIMIT_NOFILE to the hard limit and preallocates the kernel's descriptor table.
 // Call it after the last fork and before the first thread: in a process with several threads, every

@@ -36,7 +36,11 @@ struct ChildState {
   const char* working_directory;
   int* source_descriptors;  // indexed by the child's descriptor
   int descriptor_count;
-  const rlimit* descriptor_limit;  // nullptr: unchanged
+  const ResourceLimit* resource_limits;
+  size_t resource_limit_count;
+  int file_mode_mask;
+  const cpu_set_t* affinity_mask;
+  size_t affinity_mask_size;  // 0: unchanged
   int parent_death_signal;
   pid_t parent_pid;
   int nice_value;
@@ -104,10 +108,15 @@ BANYAN_CHILD_CODE const char* execute_program(const ChildState& state) {
   if (*state.working_directory != '\0' && ::syscall(SYS_chdir, state.working_directory) != 0) {
     return "chdir";
   }
-  if (state.descriptor_limit != nullptr &&
-      ::syscall(SYS_prlimit64, 0, RLIMIT_NOFILE, state.descriptor_limit, nullptr) != 0) {
-    return "prlimit";
+  for (size_t index = 0; index < state.resource_limit_count; ++index) {
+    const ResourceLimit& entry = state.resource_limits[index];
+    if (::syscall(SYS_prlimit64, 0, entry.resource, &entry.limit, nullptr) != 0) return "prlimit";
   }
+  if (state.affinity_mask_size != 0 &&
+      ::syscall(SYS_sched_setaffinity, 0, state.affinity_mask_size, state.affinity_mask) != 0) {
+    return "sched_setaffinity";
+  }
+  if (state.file_mode_mask >= 0) ::syscall(SYS_umask, state.file_mode_mask);
   ::syscall(SYS_setpriority, PRIO_PROCESS, 0, state.nice_value);
   reset_signals();
   ::syscall(SYS_execve, state.executable, state.arguments, state.environment);
@@ -135,6 +144,24 @@ std::vector<int> make_source_table(const std::vector<DescriptorMapping>& mapping
     sources[index] = mapping.parent_descriptor;
   }
   return sources;
+}
+
+std::vector<ResourceLimit> add_descriptor_limit(std::vector<ResourceLimit> limits) {
+  const auto original_limit = get_original_descriptor_limit();
+  if (original_limit &&
+      std::ranges::count(limits, int{RLIMIT_NOFILE}, &ResourceLimit::resource) == 0) {
+    limits.push_back({RLIMIT_NOFILE, *original_limit});
+  }
+  return limits;
+}
+
+std::vector<cpu_set_t> make_affinity_mask(const std::vector<uint32_t>& cpu_numbers) {
+  std::vector<cpu_set_t> mask;
+  for (const uint32_t cpu_number : cpu_numbers) {
+    mask.resize(std::max<size_t>(mask.size(), cpu_number / CPU_SETSIZE + 1));
+    CPU_SET(cpu_number % CPU_SETSIZE, &mask[cpu_number / CPU_SETSIZE]);
+  }
+  return mask;
 }
 
 [[noreturn]] void throw_spawn_error(int error_number, const std::string& executable,
@@ -166,14 +193,19 @@ Process spawn_process(const ProcessOptions& options) {
   const auto arguments = make_pointer_array(options.arguments);
   const auto environment = make_pointer_array(options.environment);
   auto sources = make_source_table(options.descriptors);
-  const auto descriptor_limit = get_original_descriptor_limit();
+  const auto resource_limits = add_descriptor_limit(options.resource_limits);
+  const auto affinity_mask = make_affinity_mask(options.cpu_numbers);
   ChildState state{.executable = options.executable.c_str(),
                    .arguments = arguments.data(),
                    .environment = environment.data(),
                    .working_directory = options.working_directory.c_str(),
                    .source_descriptors = sources.data(),
                    .descriptor_count = static_cast<int>(sources.size()),
-                   .descriptor_limit = descriptor_limit ? &*descriptor_limit : nullptr,
+                   .resource_limits = resource_limits.data(),
+                   .resource_limit_count = resource_limits.size(),
+                   .file_mode_mask = options.file_mode_mask,
+                   .affinity_mask = affinity_mask.data(),
+                   .affinity_mask_size = affinity_mask.size() * sizeof(cpu_set_t),
                    .parent_death_signal = options.parent_death_signal,
                    .parent_pid = ::getpid(),
                    .nice_value = ::getpriority(PRIO_PROCESS, 0) + options.nice_increment};

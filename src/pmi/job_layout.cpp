@@ -6,9 +6,7 @@
 
 namespace banyan::pmi {
 
-uint32_t get_node_id(const JobMap& map, NodeIndex node) {
-  return (map.get_all_nodes() & IndexSet({0, node})).size();
-}
+uint32_t get_node_id(const JobMap& map, NodeIndex node) { return map.get_job_node_index(node); }
 
 std::optional<std::string> format_process_mapping(const JobMap& map) {
   std::string text = "(vector";

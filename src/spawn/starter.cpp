@@ -25,9 +25,10 @@ constexpr size_t kMaxStderrSize = 1024;
 constexpr size_t kMaxStderrLineCount = 3;
 constexpr size_t kPipeCapacity = 65536;
 
-os::FileDescriptor create_ticket_pipe(const wire::TicketT& ticket) {
-  const Bytes bytes = encode_frame(make_frame(ticket));
+os::FileDescriptor create_ticket_pipe(const Frame& ticket) {
+  const Bytes bytes = encode_frame(ticket);
   os::Pipe pipe = os::create_pipe();
+  if (bytes.size() > kPipeCapacity) ::fcntl(pipe.write_end.get(), F_SETPIPE_SZ, bytes.size());
   os::check_result(::fcntl(pipe.write_end.get(), F_SETFL, O_NONBLOCK), "fcntl");
   const auto size =
       os::check_result(::write(pipe.write_end.get(), bytes.data(), bytes.size()), "write");
@@ -77,11 +78,14 @@ class GroupDeathSignal {
 // Outlives its Starter until the process is reaped.
 class Starter::State : public std::enable_shared_from_this<State> {
  public:
-  State(asio::io_context& context, Completion on_exit)
-      : exit_descriptor_(context), stderr_pipe_(context), on_exit_(std::move(on_exit)) {}
+  State(asio::io_context& context, Completion on_exit, LineHandler on_stderr_line)
+      : exit_descriptor_(context),
+        stderr_pipe_(context),
+        on_exit_(std::move(on_exit)),
+        on_stderr_line_(std::move(on_stderr_line)) {}
   ~State() { exit_descriptor_.release(); }
 
-  void start_process(std::vector<std::string> command, const wire::TicketT& ticket) {
+  void start_process(std::vector<std::string> command, const Frame& ticket) {
     program_ = command.at(0);
     try {
       spawn_process(std::move(command), ticket);
@@ -99,11 +103,12 @@ class Starter::State : public std::enable_shared_from_this<State> {
 
   void kill_process() {
     on_exit_ = nullptr;
+    on_stderr_line_ = nullptr;
     if (process_) process_->signal_group(SIGKILL);
   }
 
  private:
-  void spawn_process(std::vector<std::string> command, const wire::TicketT& ticket) {
+  void spawn_process(std::vector<std::string> command, const Frame& ticket) {
     const os::FileDescriptor ticket_pipe = create_ticket_pipe(ticket);
     os::Pipe stderr_pipe = os::create_pipe();
     stderr_pipe_.assign(stderr_pipe.read_end.release());
@@ -133,9 +138,18 @@ class Starter::State : public std::enable_shared_from_this<State> {
   bool read_stderr() {
     std::array<char, kPipeCapacity> buffer;
     asio::error_code error;
+    const size_t line_begin = stderr_text_.rfind('\n') + 1;
     stderr_text_.append(buffer.data(), stderr_pipe_.read_some(asio::buffer(buffer), error));
+    if (on_stderr_line_) report_lines(std::string_view(stderr_text_).substr(line_begin));
     stderr_text_.erase(0, stderr_text_.size() - std::min(stderr_text_.size(), kMaxStderrSize));
     return !error || error == asio::error::would_block;
+  }
+
+  void report_lines(std::string_view text) const {
+    for (size_t end = 0; (end = text.find('\n')) != std::string_view::npos;
+         text.remove_prefix(end + 1)) {
+      on_stderr_line_(text.substr(0, end));
+    }
   }
 
   void wait_for_exit() {
@@ -175,12 +189,17 @@ class Starter::State : public std::enable_shared_from_this<State> {
   asio::posix::stream_descriptor stderr_pipe_;
   std::string stderr_text_;
   Completion on_exit_;
+  LineHandler on_stderr_line_;
 };
 
 Starter::Starter(asio::io_context& context, std::vector<std::string> command,
                  const wire::TicketT& ticket, Completion on_exit)
-    : state_(std::make_shared<State>(context, std::move(on_exit))) {
-  state_->start_process(std::move(command), ticket);
+    : Starter(context, std::move(command), make_frame(ticket), std::move(on_exit), nullptr) {}
+
+Starter::Starter(asio::io_context& context, std::vector<std::string> command, const Frame& input,
+                 Completion on_exit, LineHandler on_stderr_line)
+    : state_(std::make_shared<State>(context, std::move(on_exit), std::move(on_stderr_line))) {
+  state_->start_process(std::move(command), input);
 }
 
 Starter::~Starter() { state_->kill_process(); }

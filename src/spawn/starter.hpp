@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "wire/frame.hpp"
 #include "wire/launch_generated.h"
 
 namespace banyan::spawn {
@@ -16,10 +17,15 @@ class Starter {
  public:
   // `failure` is one line with the status and the end of stderr, or empty for exit status 0.
   using Completion = std::function<void(const std::string& failure)>;
+  using LineHandler = std::function<void(std::string_view line)>;
 
   // on_exit never runs inline or after destruction, and may destroy the Starter.
   Starter(asio::io_context& context, std::vector<std::string> command, const wire::TicketT& ticket,
           Completion on_exit);
+  // With `input` in place of a ticket. on_stderr_line may be empty, and must not destroy the
+  // Starter.
+  Starter(asio::io_context& context, std::vector<std::string> command, const Frame& input,
+          Completion on_exit, LineHandler on_stderr_line);
   Starter(const Starter&) = delete;
   Starter& operator=(const Starter&) = delete;
   // Kills the process group, unless the process has exited.

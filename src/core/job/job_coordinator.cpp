@@ -11,7 +11,6 @@ namespace {
 constexpr std::chrono::seconds kDiagnosisTimeout{1};
 // After EndJob, how long to wait for processes that SIGKILL does not end.
 constexpr auto kEndTimeout = kTerminationGracePeriod + std::chrono::seconds(10);
-constexpr size_t kMaxNamedHostCount = 4;
 
 }  // namespace
 
@@ -31,7 +30,7 @@ void JobCoordinator::add_vote_handlers() {
   auto& votes = tree_.reducer.get_dispatcher();
   votes.add_handler<wire::JobPrepared>([this](const VoteKey& key, const wire::JobPrepared&) {
     Run* run = find_run(key.job_id);
-    if (run == nullptr || run->phase != Phase::kPreparing) return;
+    if (run == nullptr || run->phase != Phase::kPreparing || run->node_error) return;
     run->phase = Phase::kStarting;
     save_record(*run);
     announce_frame(*run, make_frame(wire::StartJobT{.job_id = key.job_id}));
@@ -61,11 +60,17 @@ void JobCoordinator::add_report_handlers() {
       [this](NodeIndex origin, const wire::RanksFailedT& report) {
         handle_failures(origin, report);
       });
-  reports.add_handler<wire::AbortJobT>([this](NodeIndex origin, wire::AbortJobT request) {
-    request.reason =
-        fmt::format("{}: {}", describe_nodes(IndexSet::from_indexes({origin})), request.reason);
-    abort_job(request);
+  reports.add_handler<wire::AbortJobT>([this](NodeIndex origin, const wire::AbortJobT& request) {
+    handle_node_error(origin, request);
   });
+  reports.add_handler<wire::WarningT>(
+      [this](NodeIndex origin, const wire::WarningT& warning) { handle_warning(origin, warning); });
+  tree_.mesh.get_dispatcher().add_handler<wire::InputConsumedT>(
+      [this](const Sender&, const wire::InputConsumedT& message) {
+        if (runs_.contains(message.job_id)) {
+          ports_.send_to_launcher(message.job_id, make_frame(message));
+        }
+      });
   reports.add_handler<wire::RankOutput>(
       [this](NodeIndex, const wire::RankOutput& output, const Frame& frame) {
         Run* run = find_run(output.job_id());
@@ -120,6 +125,12 @@ JobCoordinator::Run& JobCoordinator::add_run(const Job& job, Duration launch_tim
 
 void JobCoordinator::signal_job(const wire::SignalJobT& request) {
   if (const Run* run = find_run(request.job_id)) announce_frame(*run, make_frame(request));
+}
+
+void JobCoordinator::send_input(JobId job_id, const Frame& frame) {
+  if (const Run* run = find_run(job_id)) {
+    tree_.mesh.send_frame(run->job.map.get_node(0), Channel::kMessage, frame);
+  }
 }
 
 void JobCoordinator::abort_job(const wire::AbortJobT& request) {
@@ -213,6 +224,7 @@ void JobCoordinator::start_end_timeout(Run& run) {
 }
 
 void JobCoordinator::finish_job(Run& run) {
+  finish_diagnostics(run);
   run.phase = Phase::kFinished;
   save_record(run);
   wire::JobFinishedT result = std::move(run.result);
@@ -233,20 +245,6 @@ void JobCoordinator::finish_job(Run& run) {
   tree_.reducer.retire_job(result.job_id);
   ports_.send_to_launcher(result.job_id, make_frame(result));
   erase_record(result.job_id);
-}
-
-std::string JobCoordinator::describe_nodes(const IndexSet& nodes) const {
-  std::vector<std::string> hosts;
-  for (const NodeIndex node : nodes.to_vector()) {
-    std::string host = ports_.get_host_name(node);
-    if (hosts.empty() || hosts.back() != host) hosts.push_back(std::move(host));
-  }
-  if (const size_t host_count = hosts.size(); host_count > kMaxNamedHostCount) {
-    hosts.resize(kMaxNamedHostCount);
-    hosts.push_back(fmt::format("and {} more", host_count - kMaxNamedHostCount));
-  }
-  return fmt::format("{} (node{} {})", fmt::join(hosts, ", "), nodes.size() == 1 ? "" : "s",
-                     nodes.to_string());
 }
 
 }  // namespace banyan

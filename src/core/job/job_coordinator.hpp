@@ -2,6 +2,8 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 
 #include "core/job/job_protocol.hpp"
@@ -30,6 +32,8 @@ class JobCoordinator {
 
   void submit_job(const wire::JobSpecT& spec, Duration launch_timeout);
   void signal_job(const wire::SignalJobT& request);
+  // `frame` is a RankInput.
+  void send_input(JobId job_id, const Frame& frame);
   void abort_job(const wire::AbortJobT& request);
   void report_phase(JobId job_id, std::string name) const;
   // Stops and resumes the ranks' output, for a launcher that does not keep up.
@@ -46,7 +50,8 @@ class JobCoordinator {
         : job(job),
           deadline_timer(scheduler),
           death_timer(scheduler),
-          time_limit_timer(scheduler) {}
+          time_limit_timer(scheduler),
+          warning_timer(scheduler) {}
 
     const Job& job;
     Phase phase = Phase::kPreparing;
@@ -56,9 +61,14 @@ class JobCoordinator {
     Duration launch_timeout{};
     int end_signal_number = 0;
     bool has_recent_output = false;
+    std::optional<std::string> node_error;  // the first cause, if a node's AbortJob gave it
+    IndexSet nodes_with_error;
+    std::map<std::string, IndexSet> pending_warnings;  // with the nodes that sent each
+    std::set<std::string> sent_warnings;
     Timer deadline_timer;  // for the launch, then for the end
     Timer death_timer;
     Timer time_limit_timer;
+    Timer warning_timer;
   };
 
   Run* find_run(JobId job_id);
@@ -76,6 +86,11 @@ class JobCoordinator {
   void end_job(Run& run, int signal_number);
   void start_end_timeout(Run& run);
   void finish_job(Run& run);
+  void handle_node_error(NodeIndex origin, const wire::AbortJobT& request);
+  void handle_warning(NodeIndex origin, const wire::WarningT& warning);
+  void send_warnings(Run& run);
+  void finish_diagnostics(Run& run);
+  std::string format_node_message(const IndexSet& nodes, std::string_view text) const;
   std::string describe_nodes(const IndexSet& nodes) const;
 
   void record_cause(Run& run, int exit_status, std::string reason, const IndexSet& dead_ranks = {});

@@ -237,6 +237,13 @@ void JobRunner::request_abort(Run& run, int exit_status, std::string reason) {
                    .job_id = run.job.id, .exit_status = exit_status, .reason = std::move(reason)}));
 }
 
+void JobRunner::on_job_warning(JobId job_id, const std::string& text) {
+  Run* run = find_run(job_id);
+  if (run == nullptr) return;
+  run->last_event_sequence =
+      tree_.reporter.send_report(make_frame(wire::WarningT{.job_id = job_id, .text = text}));
+}
+
 void JobRunner::on_rank_output(JobId job_id, Rank rank, bool is_stderr, Bytes data) {
   Run* run = find_run(job_id);
   if (run == nullptr) return;

@@ -3,14 +3,14 @@
 #include <fmt/format.h>
 
 #include <unordered_map>
-#include <unordered_set>
 
+#include "core/base/host_ranges.hpp"
 #include "core/launch/host_name.hpp"
 
 namespace banyan {
 namespace {
 
-constexpr size_t kMaxNamedHostCount = 16;
+constexpr size_t kMaxHostRangeCount = 16;
 // Spare nodes replace the hosts that have not called back this long after the last callback.
 constexpr std::chrono::milliseconds kReplacementDelay{800};
 
@@ -116,13 +116,23 @@ void RootLaunch::commit_table() {
   callbacks_.on_committed(std::move(table), kRootNode);
 }
 
-void RootLaunch::handle_timeout(uint64_t timeout_ms) {
+IndexSet RootLaunch::get_awaited_slots() const {
   IndexSet slots = get_unresponsive_slots();
   if (slots.empty()) {
     for (SlotIndex slot = 0; slot < slot_count_; ++slot) {
       if (!entries_.contains(slot)) slots.insert(slot);
     }
   }
+  return slots;
+}
+
+std::string RootLaunch::describe_progress() const {
+  return fmt::format("{} of {} daemons started; waiting for {}", entries_.size(), slot_count_,
+                     format_hosts(get_awaited_slots()));
+}
+
+void RootLaunch::handle_timeout(uint64_t timeout_ms) {
+  const IndexSet slots = get_awaited_slots();
   abort_subtree();
   replacement_timer_.cancel();
   callbacks_.on_failed(fmt::format(
@@ -132,19 +142,12 @@ void RootLaunch::handle_timeout(uint64_t timeout_ms) {
 }
 
 std::string RootLaunch::format_hosts(const IndexSet& slots) const {
-  std::unordered_set<std::string_view> hosts;
-  std::vector<std::string_view> named_hosts;
+  std::vector<std::string> hosts;
   for (const SlotIndex slot : slots.to_vector()) {
-    if (hosts.insert(get_host(slot)).second && named_hosts.size() < kMaxNamedHostCount) {
-      named_hosts.emplace_back(get_host(slot));
-    }
+    if (hosts.empty() || hosts.back() != get_host(slot)) hosts.push_back(get_host(slot));
   }
-  std::string text =
-      fmt::format("{} {}", hosts.size() == 1 ? "host" : "hosts", fmt::join(named_hosts, ", "));
-  if (hosts.size() > named_hosts.size()) {
-    text += fmt::format(" and {} more", hosts.size() - named_hosts.size());
-  }
-  return text;
+  return fmt::format("{} {}", hosts.size() == 1 ? "host" : "hosts",
+                     format_host_ranges(hosts, kMaxHostRangeCount));
 }
 
 }  // namespace banyan

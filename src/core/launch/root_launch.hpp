@@ -11,6 +11,8 @@ class RootLaunch final : public SpawnTree {
   RootLaunch(LaunchPorts ports, const NodeEntry& self, const wire::TreeSpecT& tree_spec,
              const std::vector<uint8_t>& key, LaunchCallbacks callbacks);
 
+  // Names the hosts that the launch waits for. Only before the commit or failure.
+  std::string describe_progress() const;
   // Only after the commit.
   const std::string& get_host_name(NodeIndex node) const { return get_host(node_slots_.at(node)); }
 
@@ -21,6 +23,7 @@ class RootLaunch final : public SpawnTree {
   bool can_commit() const;
   void assign_nodes();
   void commit_table();
+  IndexSet get_awaited_slots() const;
   void handle_timeout(uint64_t timeout_ms);
   std::string format_hosts(const IndexSet& slots) const;
 

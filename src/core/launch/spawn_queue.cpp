@@ -13,6 +13,8 @@ constexpr Duration kMinOverdueTimeout = 100ms;
 constexpr Duration kInitialOverdueTimeout = 1s;
 
 uint32_t get_concurrency(const wire::TreeOptionsT& options) {
+  // One step starts all hosts.
+  if (options.spawn_method == wire::SpawnMethod::Slurm) return kMaxNodeCount;
   if (options.spawn_concurrency != 0) return options.spawn_concurrency;
   // By default sshd starts to drop connections when 10 are unauthenticated (MaxStartups).
   if (options.spawn_method == wire::SpawnMethod::Ssh && options.nodes_per_host > 1) return 8;
@@ -28,6 +30,7 @@ SpawnQueue::SpawnQueue(Scheduler& scheduler, const wire::TreeOptionsT& options,
                        std::function<void(SlotIndex)> start_child)
     : scheduler_(scheduler),
       concurrency_(get_concurrency(options)),
+      is_flat_(options.spawn_method == wire::SpawnMethod::Slurm),
       spawn_delay_(options.spawn_delay_us),
       start_child_(std::move(start_child)),
       is_shape_fixed_(options.fixed_spawn_width != 0),
@@ -36,7 +39,11 @@ SpawnQueue::SpawnQueue(Scheduler& scheduler, const wire::TreeOptionsT& options,
 
 void SpawnQueue::add_slots(IndexRange slots, Duration callback_latency) {
   if (callback_latency > Duration::zero()) record_callback_latency(callback_latency);
-  planner_.add_slots(slots);
+  if (is_flat_) {
+    planner_.add_direct_slots(IndexSet(slots));
+  } else {
+    planner_.add_slots(slots);
+  }
   advance();
 }
 

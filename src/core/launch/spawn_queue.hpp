@@ -53,6 +53,7 @@ class SpawnQueue {
 
   Scheduler& scheduler_;
   uint32_t concurrency_;
+  bool is_flat_;  // no child gets a subtree
   Duration spawn_delay_;
   std::function<void(SlotIndex)> start_child_;
   bool is_shape_fixed_;

@@ -25,6 +25,10 @@ class JobMap {
   const IndexSet& get_all_nodes() const { return nodes_; }
   // `rank` must be less than get_rank_count().
   NodeIndex get_node(Rank rank) const;
+  // The node index that ranks see: the index of `node` in get_all_nodes().
+  uint32_t get_job_node_index(NodeIndex node) const {
+    return (nodes_ & IndexSet({0, node})).size();
+  }
   IndexSet get_nodes(const IndexSet& ranks) const;
   // A rank's local rank is its index in the ascending order of its node's ranks.
   IndexSet get_ranks(const IndexSet& nodes) const;

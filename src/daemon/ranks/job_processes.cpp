@@ -44,9 +44,13 @@ JobProcesses::JobProcesses(RankHostContext& context, const Job& job)
 
 void JobProcesses::prepare_job(RankHost::Completion completion) {
   completion_ = std::move(completion);
-  const auto on_resolved = bind_weakly([this](const auto& error) { run_completion(error); });
+  const auto on_resolved = bind_weakly([this](const auto& error) {
+    for (const std::string& text : spawner_->get_warnings())
+      context_.events.on_job_warning(job_id_, text);
+    run_completion(error);
+  });
   context_.spawn_thread.submit_task([spawner = spawner_, on_resolved] {
-    return [on_resolved, error = spawner->resolve_programs()] { on_resolved(error); };
+    return [on_resolved, error = spawner->prepare_ranks()] { on_resolved(error); };
   });
 }
 
@@ -171,8 +175,10 @@ void JobProcesses::watch_pipe(LocalRank& local, os::FileDescriptor read_end, boo
 
 void JobProcesses::fail_start(LocalRank& local, const LaunchError& error) {
   detach_rank(local);
-  run_completion(
-      LaunchError{error.exit_status, "rank " + std::to_string(local.rank) + ": " + error.reason});
+  // A failure of the first rank is the node's, and the root merges equal reasons of nodes.
+  const std::string prefix =
+      &local == &ranks_.front() ? "" : "rank " + std::to_string(local.rank) + ": ";
+  run_completion(LaunchError{error.exit_status, prefix + error.reason});
 }
 
 void JobProcesses::run_completion(const std::optional<LaunchError>& error) {

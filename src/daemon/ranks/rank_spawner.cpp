@@ -4,6 +4,7 @@
 #include <csignal>
 #include <system_error>
 
+#include "core/base/placeholders.hpp"
 #include "os/environment.hpp"
 #include "os/io.hpp"
 #include "os/scheduling.hpp"
@@ -53,16 +54,31 @@ void append_missing_variables(std::vector<std::string>& environment,
   }
 }
 
+std::vector<std::string> get_rank_arguments(const wire::ProgramT& program, Rank rank) {
+  std::vector<std::string> arguments = program.arguments;
+  if (!program.has_placeholders) return arguments;
+  const uint32_t offset = (IndexSet::from_wire(program.ranks) & IndexSet({0, rank})).size();
+  for (std::string& argument : std::span(arguments).subspan(1)) {
+    argument = expand_placeholders(argument, [&](char letter) -> std::optional<std::string> {
+      if (letter == 't') return std::to_string(rank);
+      if (letter == 'o') return std::to_string(offset);
+      if (letter == '%') return "%";
+      return std::nullopt;
+    });
+  }
+  return arguments;
+}
+
 }  // namespace
 
 RankSpawner::RankSpawner(const Job& job, NodeIndex node, uint32_t machine_node_count)
     : nice_increment_(os::get_rank_nice_increment(job.local_ranks.size() * machine_node_count)),
       ranks_without_program_(job.local_ranks),
-      working_directory_(job.spec.working_directory),
+      settings_(job, node),
       job_environment_(job.spec.environment),
       node_variables_{format_variable("BANYAN_SIZE", job.map.get_rank_count()),
                       format_variable("BANYAN_LOCAL_SIZE", job.local_ranks.size()),
-                      format_variable("BANYAN_NODE_INDEX", node),
+                      format_variable("BANYAN_NODE_INDEX", job.map.get_job_node_index(node)),
                       format_variable("BANYAN_MEMBER_INDEX", job.spec.member_index),
                       format_variable(kJobIdVariable, job.id),
                       format_variable("BANYAN_DAEMON_PID", ::getpid())} {
@@ -70,30 +86,54 @@ RankSpawner::RankSpawner(const Job& job, NodeIndex node, uint32_t machine_node_c
     IndexSet ranks = IndexSet::from_wire(program->ranks) & ranks_without_program_;
     if (ranks.empty() || program->arguments.empty()) continue;
     ranks_without_program_ = ranks_without_program_ - ranks;
-    programs_.push_back({.ranks = std::move(ranks), .arguments = program->arguments});
+    programs_.push_back({.ranks = std::move(ranks), .spec = *program});
+    std::string& directory = programs_.back().spec.working_directory;
+    if (directory.empty()) directory = job.spec.working_directory;
+  }
+  if (!job.spec.binding || !ranks_without_program_.empty()) return;
+  for (const Rank rank : job.local_ranks.to_vector()) {
+    cpu_counts_.push_back(get_program(rank).spec.cpus_per_rank);
   }
 }
 
-std::optional<LaunchError> RankSpawner::resolve_programs() {
+std::optional<LaunchError> RankSpawner::prepare_ranks() {
   if (!ranks_without_program_.empty()) {
     return LaunchError{kLaunchFailureStatus,
                        "no program is given for ranks " + ranks_without_program_.to_string()};
   }
-  if (!working_directory_.empty() && ::access((working_directory_ + "/.").c_str(), X_OK) != 0) {
-    const std::string cause = std::generic_category().message(errno);
-    return LaunchError{kLaunchFailureStatus,
-                       "cannot enter the working directory '" + working_directory_ + "': " + cause};
+  for (Program& program : programs_) {
+    if (auto error = resolve_program(program)) return error;
   }
   try {
     descriptor_slots_.reserve_slots(kTypicalDescriptorCount);  // before ranks take the low numbers
-    for (Program& program : programs_) {
-      program.executable =
-          os::find_executable(program.arguments.front(), job_environment_, working_directory_);
-    }
+    warnings_ = settings_.acquire_resources(cpu_counts_);
+  } catch (const std::runtime_error& error) {
+    return LaunchError{kLaunchFailureStatus, error.what()};
+  }
+  return std::nullopt;
+}
+
+std::optional<LaunchError> RankSpawner::resolve_program(Program& program) const {
+  const std::string& directory = program.spec.working_directory;
+  if (!directory.empty() && ::access((directory + "/.").c_str(), X_OK) != 0) {
+    const std::string cause = std::generic_category().message(errno);
+    return LaunchError{kLaunchFailureStatus,
+                       "cannot enter the working directory '" + directory + "': " + cause};
+  }
+  const bool has_own_path = os::find_variable(program.spec.environment, "PATH").has_value();
+  try {
+    program.executable =
+        os::find_executable(program.spec.arguments.front(),
+                            has_own_path ? program.spec.environment : job_environment_, directory);
   } catch (const std::system_error& error) {
     return make_launch_error(error);
   }
   return std::nullopt;
+}
+
+const RankSpawner::Program& RankSpawner::get_program(Rank rank) const {
+  return *std::ranges::find_if(
+      programs_, [rank](const Program& candidate) { return candidate.ranks.contains(rank); });
 }
 
 RankSpawner::Result RankSpawner::spawn_rank(Rank rank, uint32_t local_rank,
@@ -104,6 +144,7 @@ RankSpawner::Result RankSpawner::spawn_rank(Rank rank, uint32_t local_rank,
     auto options = make_options(rank, local_rank, inheritance);
     options.descriptors.push_back({stdout_pipe.write_end.get(), STDOUT_FILENO});
     options.descriptors.push_back({stderr_pipe.write_end.get(), STDERR_FILENO});
+    settings_.apply_to_options(local_rank, options);
     return SpawnedRank{descriptor_slots_.spawn_process(std::move(options)),
                        std::move(stdout_pipe.read_end), std::move(stderr_pipe.read_end)};
   } catch (const std::system_error& error) {
@@ -113,16 +154,18 @@ RankSpawner::Result RankSpawner::spawn_rank(Rank rank, uint32_t local_rank,
 
 os::ProcessOptions RankSpawner::make_options(Rank rank, uint32_t local_rank,
                                              const RankInheritance& inheritance) const {
-  const Program& program = *std::ranges::find_if(
-      programs_, [rank](const Program& candidate) { return candidate.ranks.contains(rank); });
+  const Program& program = get_program(rank);
   os::ProcessOptions options{.executable = program.executable,
-                             .arguments = program.arguments,
+                             .arguments = get_rank_arguments(program.spec, rank),
                              .environment = node_variables_,
-                             .working_directory = working_directory_,
+                             .working_directory = program.spec.working_directory,
                              .parent_death_signal = SIGKILL,
                              .nice_increment = nice_increment_};
   options.environment.push_back(format_variable("BANYAN_RANK", rank));
   options.environment.push_back(format_variable("BANYAN_LOCAL_RANK", local_rank));
+  if (inheritance.standard_input) {
+    options.descriptors.push_back({inheritance.standard_input->get(), STDIN_FILENO});
+  }
   int child_descriptor = kFirstInheritedDescriptor;
   for (const auto& inherited : inheritance.descriptors) {
     options.environment.push_back(format_variable(inherited.variable_name, child_descriptor));

@@ -6,6 +6,7 @@
 
 #include "core/job/rank_host.hpp"
 #include "daemon/rank_front_end.hpp"
+#include "daemon/ranks/rank_settings.hpp"
 #include "os/descriptor_slots.hpp"
 
 namespace banyan {
@@ -24,25 +25,32 @@ class RankSpawner {
 
   RankSpawner(const Job& job, NodeIndex node, uint32_t machine_node_count);
 
-  // Checks the working directory and finds the executable of every program with a local rank.
-  std::optional<LaunchError> resolve_programs();
-  // Requires a successful resolve_programs.
+  // Checks the working directory and finds the executable of every program with a local rank, then
+  // acquires the resources of RankSettings.
+  std::optional<LaunchError> prepare_ranks();
+  // Those of prepare_ranks.
+  const std::vector<std::string>& get_warnings() const { return warnings_; }
+  // Requires a successful prepare_ranks.
   Result spawn_rank(Rank rank, uint32_t local_rank, const RankInheritance& inheritance);
 
  private:
   struct Program {
     IndexSet ranks;
-    std::vector<std::string> arguments;
+    wire::ProgramT spec;
     std::string executable;
   };
 
+  std::optional<LaunchError> resolve_program(Program& program) const;
+  const Program& get_program(Rank rank) const;
   os::ProcessOptions make_options(Rank rank, uint32_t local_rank,
                                   const RankInheritance& inheritance) const;
 
   int nice_increment_;
   std::vector<Program> programs_;
   IndexSet ranks_without_program_;
-  std::string working_directory_;
+  RankSettings settings_;
+  std::vector<uint32_t> cpu_counts_;  // indexed by local rank
+  std::vector<std::string> warnings_;
   std::vector<std::string> job_environment_;
   std::vector<std::string> node_variables_;
   os::DescriptorSlots descriptor_slots_;

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace banyan {
+
+struct HostRange {
+  std::string pattern;  // "gpu7" or "node[001-100]"
+  size_t host_count = 1;
+};
+
+// Omits repeated hosts, and folds three or more names that differ only in a consecutive last
+// number.
+std::vector<HostRange> fold_host_names(const std::vector<std::string>& hosts);
+
+// For example "node[001-100], gpu7 and 12 more".
+std::string format_host_ranges(const std::vector<std::string>& hosts, size_t max_range_count);
+
+}  // namespace banyan

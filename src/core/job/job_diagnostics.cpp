@@ -1,0 +1,72 @@
+// The part of JobCoordinator that turns equal messages of many nodes into one with a host range.
+#include <fmt/format.h>
+
+#include "core/base/host_ranges.hpp"
+#include "core/job/job_coordinator.hpp"
+
+namespace banyan {
+namespace {
+
+constexpr size_t kMaxHostRangeCount = 4;
+// Equal messages are collected until none has arrived for this long.
+constexpr std::chrono::milliseconds kCollectionInterval{200};
+constexpr size_t kMaxWarningCount = 32;
+
+}  // namespace
+
+void JobCoordinator::handle_node_error(NodeIndex origin, const wire::AbortJobT& request) {
+  Run* run = find_run(request.job_id);
+  if (run == nullptr) return;
+  if (run->result.exit_status == 0) {
+    run->node_error = request.reason;
+    record_cause(*run, request.exit_status,
+                 format_node_message(IndexSet::from_indexes({origin}), request.reason));
+  }
+  if (run->node_error == request.reason) run->nodes_with_error.insert(origin);
+  if (run->phase != Phase::kPreparing || run->nodes_with_error == run->job.map.get_all_nodes()) {
+    end_job(*run, request.signal_number);
+    return;
+  }
+  // No rank runs yet, and EndJob would cancel the checks that other nodes have in progress.
+  run->deadline_timer.start(
+      kCollectionInterval,
+      [this, run, signal_number = request.signal_number] { end_job(*run, signal_number); });
+}
+
+void JobCoordinator::handle_warning(NodeIndex origin, const wire::WarningT& warning) {
+  Run* run = find_run(warning.job_id);
+  if (run == nullptr || run->sent_warnings.contains(warning.text) ||
+      run->sent_warnings.size() >= kMaxWarningCount) {
+    return;
+  }
+  run->pending_warnings[warning.text].insert(origin);
+  run->warning_timer.start(kCollectionInterval, [this, run] { send_warnings(*run); });
+}
+
+void JobCoordinator::send_warnings(Run& run) {
+  for (const auto& [text, nodes] : std::exchange(run.pending_warnings, {})) {
+    run.sent_warnings.insert(text);
+    const wire::WarningT warning{.job_id = run.job.id, .text = format_node_message(nodes, text)};
+    ports_.send_to_launcher(run.job.id, make_frame(warning));
+  }
+}
+
+void JobCoordinator::finish_diagnostics(Run& run) {
+  send_warnings(run);
+  if (run.node_error)
+    run.result.reason = format_node_message(run.nodes_with_error, *run.node_error);
+}
+
+std::string JobCoordinator::format_node_message(const IndexSet& nodes,
+                                                std::string_view text) const {
+  return fmt::format("{}: {}", describe_nodes(nodes), text);
+}
+
+std::string JobCoordinator::describe_nodes(const IndexSet& nodes) const {
+  std::vector<std::string> hosts;
+  for (const NodeIndex node : nodes.to_vector()) hosts.push_back(ports_.get_host_name(node));
+  return fmt::format("{} (node{} {})", format_host_ranges(hosts, kMaxHostRangeCount),
+                     nodes.size() == 1 ? "" : "s", nodes.to_string());
+}
+
+}  // namespace banyan

@@ -1,0 +1,124 @@
+#include "daemon/ranks/cpu_assignment.hpp"
+
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <numeric>
+#include <set>
+
+namespace banyan {
+namespace {
+
+using Level = wire::TopologyLevel;
+// What a rank's CPU count counts: one hardware thread, or all those of one core.
+using Unit = std::vector<HardwareThread>;
+using Domain = std::deque<Unit>;
+
+uint32_t get_object_index(const HardwareThread& thread, Level level) {
+  switch (level) {
+    case Level::HardwareThread:
+      return thread.cpu_number;
+    case Level::Core:
+      return thread.core_index;
+    case Level::L3Cache:
+      return thread.l3_cache_index;
+    case Level::Numa:
+      return thread.numa_index;
+    case Level::Socket:
+      return thread.socket_index;
+    default:
+      return 0;
+  }
+}
+
+std::vector<Unit> find_free_units(const std::vector<HardwareThread>& topology, Level level,
+                                  const std::function<bool(uint32_t)>& is_free) {
+  std::vector<Unit> units;
+  for (const HardwareThread& thread : topology) {
+    if (units.empty() ||
+        get_object_index(units.back().front(), level) != get_object_index(thread, level)) {
+      units.emplace_back();
+    }
+    units.back().push_back(thread);
+  }
+  std::erase_if(units, [&](const Unit& unit) {
+    return !std::ranges::all_of(unit, is_free, &HardwareThread::cpu_number);
+  });
+  return units;
+}
+
+std::vector<Domain> group_units(const std::vector<Unit>& units, Level level) {
+  std::map<uint32_t, size_t> domain_indexes;
+  std::vector<Domain> domains;
+  for (const Unit& unit : units) {
+    const auto [entry, is_new] =
+        domain_indexes.try_emplace(get_object_index(unit.front(), level), domains.size());
+    if (is_new) domains.emplace_back();
+    domains[entry->second].push_back(unit);
+  }
+  return domains;
+}
+
+// Takes `count` units from the first domain at or after `domain_index` that has as many, or else
+// from several. Leaves `domain_index` at the following domain.
+std::vector<Unit> take_units(std::vector<Domain>& domains, size_t& domain_index, uint32_t count) {
+  const auto advance_domain = [&] { domain_index = (domain_index + 1) % domains.size(); };
+  for (size_t step = 0; step < domains.size() && domains[domain_index].size() < count; ++step) {
+    advance_domain();
+  }
+  std::vector<Unit> units;
+  while (units.size() < count) {
+    while (domains[domain_index].empty()) advance_domain();
+    units.push_back(std::move(domains[domain_index].front()));
+    domains[domain_index].pop_front();
+  }
+  advance_domain();
+  return units;
+}
+
+// The hardware threads of every object of `level` that contains the first thread of a unit.
+CpuList make_mask(const std::vector<HardwareThread>& topology, const std::vector<Unit>& units,
+                  Level level, bool uses_one_thread_per_core) {
+  std::set<uint32_t> object_indexes;
+  for (const Unit& unit : units) object_indexes.insert(get_object_index(unit.front(), level));
+  std::set<uint32_t> core_indexes;
+  CpuList mask;
+  for (const HardwareThread& thread : topology) {
+    if (!object_indexes.contains(get_object_index(thread, level))) continue;
+    const bool is_first_of_core = core_indexes.insert(thread.core_index).second;
+    if (is_first_of_core || !uses_one_thread_per_core) mask.push_back(thread.cpu_number);
+  }
+  return mask;
+}
+
+}  // namespace
+
+std::optional<CpuAssignment> assign_cpus(const std::vector<HardwareThread>& topology,
+                                         const std::function<bool(uint32_t)>& is_free,
+                                         const wire::BindingT& binding,
+                                         const std::vector<uint32_t>& cpu_counts) {
+  const uint64_t total_count = std::accumulate(cpu_counts.begin(), cpu_counts.end(), uint64_t{0});
+  Level unit_level = Level::Core;
+  std::vector<Unit> free_units = find_free_units(topology, unit_level, is_free);
+  if (binding.unit == wire::CpuUnit::HardwareThread ||
+      (binding.unit == wire::CpuUnit::Automatic && free_units.size() < total_count)) {
+    unit_level = Level::HardwareThread;
+    free_units = find_free_units(topology, unit_level, is_free);
+  }
+  if (free_units.empty() || free_units.size() < total_count) return std::nullopt;
+
+  std::vector<Domain> domains = group_units(free_units, binding.spread_level);
+  CpuAssignment assignment;
+  size_t domain_index = 0;
+  for (const uint32_t count : cpu_counts) {
+    const std::vector<Unit> units = take_units(domains, domain_index, count);
+    assignment.rank_masks.push_back(make_mask(topology, units,
+                                              std::max(binding.mask_level, unit_level),
+                                              binding.unit == wire::CpuUnit::FirstThreadOfCore));
+    std::ranges::copy(make_mask(topology, units, unit_level, false),
+                      std::back_inserter(assignment.reserved_cpus));
+  }
+  return assignment;
+}
+
+}  // namespace banyan

@@ -1,0 +1,92 @@
+#include "daemon/ranks/cpu_reservation.hpp"
+
+#include <fmt/format.h>
+#include <sys/un.h>
+
+#include <csignal>
+#include <filesystem>
+#include <sstream>
+#include <thread>
+
+#include "os/environment.hpp"
+#include "os/io.hpp"
+#include "os/process.hpp"
+#include "os/system_error.hpp"
+
+namespace banyan {
+namespace {
+
+constexpr const char* kHelperName = "banyan-hwloc";
+// Bounds the wait for a daemon that was stopped while it held the lock.
+constexpr std::chrono::seconds kLockTimeout{2};
+constexpr std::chrono::milliseconds kLockRetryInterval{1};
+
+std::vector<HardwareThread> read_topology() {
+  const std::string path =
+      std::filesystem::read_symlink("/proc/self/exe").replace_filename(kHelperName);
+  os::Pipe pipe = os::create_pipe();
+  os::Process helper = os::spawn_process({.executable = path,
+                                          .arguments = {path},
+                                          .environment = os::get_environment(),
+                                          .descriptors = {{pipe.write_end.get(), STDOUT_FILENO}},
+                                          .parent_death_signal = SIGKILL});
+  pipe.write_end.reset();
+  std::istringstream lines(os::read_to_end(pipe.read_end.get()));
+  if (const os::ProcessExit exit = helper.wait_for_exit();
+      exit.exit_code != 0 || exit.signal_number != 0) {
+    throw std::runtime_error(fmt::format("{} failed with exit code {}, signal {}", path,
+                                         exit.exit_code, exit.signal_number));
+  }
+  std::vector<HardwareThread> topology;
+  for (HardwareThread thread; lines >> thread.cpu_number >> thread.core_index >>
+                              thread.l3_cache_index >> thread.numa_index >> thread.socket_index;) {
+    topology.push_back(thread);
+  }
+  return topology;
+}
+
+// Returns an empty descriptor if another socket has the name.
+os::FileDescriptor bind_abstract_name(const std::string& name) {
+  os::FileDescriptor socket(
+      os::check_result(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const size_t name_size = name.copy(&address.sun_path[1], sizeof(address.sun_path) - 1);
+  const int result = ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address),
+                            offsetof(sockaddr_un, sun_path) + 1 + name_size);
+  if (result != 0 && errno == EADDRINUSE) return {};
+  os::check_result(result, "bind");
+  return socket;
+}
+
+os::FileDescriptor reserve_cpu(uint32_t cpu_number) {
+  return bind_abstract_name(fmt::format("banyan/cpu/{}", cpu_number));
+}
+
+// Serializes assignments, so that each gets adjacent CPUs. Empty after kLockTimeout.
+os::FileDescriptor lock_assignments() {
+  for (auto elapsed = kLockRetryInterval; elapsed < kLockTimeout; elapsed += kLockRetryInterval) {
+    if (auto lock = bind_abstract_name("banyan/cpu/lock")) return lock;
+    std::this_thread::sleep_for(kLockRetryInterval);
+  }
+  return {};
+}
+
+}  // namespace
+
+std::optional<CpuReservation> reserve_cpus(const wire::BindingT& binding,
+                                           const std::vector<uint32_t>& cpu_counts) {
+  const std::vector<HardwareThread> topology = read_topology();
+  const os::FileDescriptor lock = lock_assignments();
+  const auto is_free = [](uint32_t cpu_number) {
+    return static_cast<bool>(reserve_cpu(cpu_number));
+  };
+  auto assignment = assign_cpus(topology, is_free, binding, cpu_counts);
+  if (!assignment) return std::nullopt;
+  CpuReservation reservation{.rank_masks = std::move(assignment->rank_masks)};
+  for (const uint32_t cpu_number : assignment->reserved_cpus) {
+    if (!reservation.sockets.emplace_back(reserve_cpu(cpu_number))) return std::nullopt;
+  }
+  return reservation;
+}
+
+}  // namespace banyan

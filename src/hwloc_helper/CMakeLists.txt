@@ -1,0 +1,5 @@
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(HWLOC REQUIRED IMPORTED_TARGET hwloc>=2.0)
+add_executable(banyan-hwloc main.cpp)
+target_link_libraries(banyan-hwloc PRIVATE PkgConfig::HWLOC)
+install(TARGETS banyan-hwloc RUNTIME DESTINATION bin)

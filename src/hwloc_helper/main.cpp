@@ -1,0 +1,44 @@
+// banyan-hwloc prints the hardware threads in its affinity mask, in topological order, one per
+// line:
+//
+//   CPU_NUMBER CORE_INDEX L3_CACHE_INDEX NUMA_INDEX SOCKET_INDEX
+//
+// It is a separate executable because hwloc loads plugins, which the static `banyan` cannot.
+#include <hwloc.h>
+
+#include <cstdio>
+#include <cstdlib>
+
+namespace {
+
+// The logical index of the first object of `type` that contains `thread`.
+unsigned find_index(hwloc_topology_t topology, hwloc_obj_t thread, hwloc_obj_type_t type,
+                    unsigned default_index = 0) {
+  const hwloc_obj* object =
+      hwloc_get_next_obj_covering_cpuset_by_type(topology, thread->cpuset, type, nullptr);
+  return object == nullptr ? default_index : object->logical_index;
+}
+
+}  // namespace
+
+int main() {
+  hwloc_topology_t topology = nullptr;
+  hwloc_bitmap_t affinity = hwloc_bitmap_alloc();
+  if (hwloc_topology_init(&topology) != 0 || hwloc_topology_load(topology) != 0 ||
+      hwloc_get_cpubind(topology, affinity, HWLOC_CPUBIND_THREAD) != 0) {
+    std::perror("cannot read the CPU topology");
+    return EXIT_FAILURE;
+  }
+  hwloc_obj_t thread = nullptr;
+  while ((thread = hwloc_get_next_obj_inside_cpuset_by_type(topology, affinity, HWLOC_OBJ_PU,
+                                                            thread)) != nullptr) {
+    std::printf("%u %u %u %u %u\n", thread->os_index,
+                find_index(topology, thread, HWLOC_OBJ_CORE, thread->logical_index),
+                find_index(topology, thread, HWLOC_OBJ_L3CACHE),
+                find_index(topology, thread, HWLOC_OBJ_NUMANODE),
+                find_index(topology, thread, HWLOC_OBJ_PACKAGE));
+  }
+  hwloc_bitmap_free(affinity);
+  hwloc_topology_destroy(topology);
+  return EXIT_SUCCESS;
+}

@@ -1,0 +1,111 @@
+#include "spawn/slurm_spawner.hpp"
+
+#include <fmt/format.h>
+#include <sys/wait.h>
+
+#include <charconv>
+
+#include "core/base/host_ranges.hpp"
+#include "os/descendants.hpp"
+#include "os/environment.hpp"
+#include "os/io.hpp"
+#include "spawn/local_spawner.hpp"
+#include "wire/frame.hpp"
+
+namespace banyan::spawn {
+namespace {
+
+constexpr std::chrono::milliseconds kBatchInterval{5};
+// A task writes this, the slot, a space and the cause as one line to stderr.
+constexpr std::string_view kFailurePrefix = "banyan: cannot start slot ";
+
+std::vector<std::string> make_srun_command(const wire::SlurmStepT& step) {
+  size_t host_count = 0;
+  std::vector<std::string> patterns;
+  for (HostRange& range : fold_host_names(step.hosts)) {
+    host_count += range.host_count;
+    patterns.push_back(std::move(range.pattern));
+  }
+  return {"srun", "--job-name=banyan", fmt::format("--nodelist={}", fmt::join(patterns, ",")),
+          fmt::format("--nodes={}", host_count), fmt::format("--ntasks={}", host_count),
+          "--ntasks-per-node=1",
+          // Ranks may use all of the allocation's resources, also beside other steps.
+          "--whole", "--overlap", "--cpu-bind=none",
+          // The loss of one node must not end the step.
+          "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--mpi=none", "--export=ALL",
+          "--input=all", "--chdir=/", "--quiet", step.ticket->options->daemon_path,
+          std::string(kSlurmTaskSubcommand)};
+}
+
+}  // namespace
+
+void SlurmSpawner::start_spawn(const wire::TicketT& ticket, FailureHandler on_failure) {
+  if (!next_step_.ticket) next_step_.ticket = std::make_unique<wire::TicketT>(ticket);
+  next_step_.slots.push_back(ticket.slot);
+  next_step_.hosts.push_back(ticket.host);
+  failure_handlers_.emplace(ticket.slot, std::move(on_failure));
+  batch_timer_.start(kBatchInterval, [this] { start_step(); });
+}
+
+void SlurmSpawner::cancel_spawns() {
+  batch_timer_.cancel();
+  failure_handlers_.clear();
+}
+
+void SlurmSpawner::start_step() {
+  const wire::SlurmStepT step = std::exchange(next_step_, {});
+  steps_.emplace_back(
+      context_, make_srun_command(step), make_frame(step),
+      [this, slots = step.slots](const std::string& failure) {
+        for (const SlotIndex slot : slots) {
+          report_failure(slot, failure.empty() ? "srun exited with status 0" : failure);
+        }
+      },
+      [this](std::string_view line) { handle_stderr_line(line); });
+}
+
+void SlurmSpawner::handle_stderr_line(std::string_view line) {
+  const size_t offset = line.find(kFailurePrefix);
+  if (offset == std::string_view::npos) return;
+  line.remove_prefix(offset + kFailurePrefix.size());
+  SlotIndex slot = 0;
+  const auto [slot_end, error] = std::from_chars(line.begin(), line.end(), slot);
+  if (error == std::errc{} && slot_end != line.end())
+    report_failure(slot, {slot_end + 1, line.end()});
+}
+
+void SlurmSpawner::report_failure(SlotIndex slot, const std::string& cause) {
+  if (const auto entry = failure_handlers_.extract(slot)) entry.mapped()(cause);
+}
+
+int run_slurm_task() {
+  const auto frame = decode_frame(Bytes::copy_from(as_byte_span(os::read_to_end(STDIN_FILENO))));
+  const auto step = frame ? unpack_header<wire::SlurmStepT>(*frame) : std::nullopt;
+  const std::vector<std::string> environment = os::get_environment();
+  const auto host = os::find_variable(environment, "SLURMD_NODENAME");
+  if (!step || !step->ticket->options || step->slots.size() != step->hosts.size() || !host) {
+    fmt::print(stderr, "banyan: {} is started only by `banyan run --spawn slurm`\n",
+               kSlurmTaskSubcommand);
+    return kLaunchFailureStatus;
+  }
+  os::become_subreaper();
+  asio::io_context context;
+  LocalSpawner spawner(context);
+  int exit_status = 0;
+  for (size_t index = 0; index < step->slots.size(); ++index) {
+    if (step->hosts[index] != host) continue;
+    step->ticket->host = *host;
+    step->ticket->slot = step->slots[index];
+    spawner.start_spawn(*step->ticket, [&, index](const std::string& cause) {
+      fmt::print(stderr, "{}{} {}\n", kFailurePrefix, step->slots[index], cause);
+      exit_status = kLaunchFailureStatus;
+    });
+  }
+  context.run();
+  while (TEMP_FAILURE_RETRY(::wait(nullptr)) > 0) {
+    // The watchdogs are reparented to this process.
+  }
+  return exit_status;
+}
+
+}  // namespace banyan::spawn

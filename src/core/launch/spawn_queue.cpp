@@ -131,7 +131,8 @@ bool SpawnQueue::can_begin_spawn() const {
 
 void SpawnQueue::begin_spawn() {
   // An overestimate, as after one slow host, would cost whole rounds.
-  const Duration start_latency = std::min(min_latency_, spawn_delay_);
+  const Duration start_latency =
+      is_shape_fixed_ ? Duration() : std::min(min_latency_, spawn_delay_);
   delayed_spawns_.push_back(
       {planner_.take_subtree({spawn_delay_, start_latency}), scheduler_.get_time() + spawn_delay_});
 }

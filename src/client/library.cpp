@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "client/inherited_descriptors.hpp"
+#include "os/aligned_mapping.hpp"
 
 namespace banyan::client {
 
@@ -34,8 +35,8 @@ Status Library::open_session() {
   }
   // Never unmapped, because a get in another thread may overlap banyan_finalize.
   void* segment =
-      mmap(nullptr, store_status.st_size, PROT_READ, MAP_SHARED, descriptors->store.get(), 0);
-  if (segment == MAP_FAILED) {
+      os::map_file_aligned(descriptors->store.get(), store_status.st_size, PROT_READ).data;
+  if (segment == nullptr) {
     return errno == ENOMEM ? Status::kLimitExceeded : Status::kDisconnected;
   }
   // A core dump would otherwise allocate every page of the sparse segment.

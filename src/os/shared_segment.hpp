@@ -14,17 +14,23 @@ class SharedSegment final : public Segment {
 
   std::span<uint8_t> get_memory() const override { return {mapping_.get(), size_}; }
   void write_bytes(size_t offset, ByteSpan bytes) override;
+  void expect_writes(size_t end_offset) override;
   int get_descriptor() const override { return descriptor_.get(); }
 
  private:
+  // Returns false if a part of the range keeps small pages.
+  bool allocate_huge_pages(size_t offset, size_t size);
+
   FileDescriptor descriptor_;
   size_t size_;
   std::shared_ptr<uint8_t> mapping_;
+  std::vector<bool> is_huge_page_;  // covers the range of expect_writes
+  bool has_collapse_failed_ = false;
 };
 
 // Creates SharedSegments for node `self`. The default limit is an equal part, among the nodes on
-// its machine, of two thirds of the memory, and at most 16 GiB. Every segment is also limited to a
-// quarter of RLIMIT_AS and to RLIMIT_FSIZE.
+// its machine, of two thirds of get_memory_limit_bytes(), and at most 16 GiB. Every segment is also
+// limited to a quarter of RLIMIT_AS and to RLIMIT_FSIZE.
 SegmentFactory make_segment_factory(const NodeTable& table, NodeIndex self);
 
 }  // namespace banyan::os

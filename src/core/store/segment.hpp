@@ -17,6 +17,8 @@ class Segment {
   virtual std::span<uint8_t> get_memory() const = 0;
   // Equivalent to a copy into get_memory(), but faster on pages that were never written.
   virtual void write_bytes(size_t offset, ByteSpan bytes) = 0;
+  // A hint that the segment will be filled up to about end_offset.
+  virtual void expect_writes(size_t /*end_offset*/) {}
   // The file descriptor that ranks map with PROT_READ and MAP_SHARED, or -1 in a simulation.
   virtual int get_descriptor() const = 0;
 };

@@ -85,6 +85,11 @@ Transfer::Events Transfer::handle_chunk(NodeIndex sender, const wire::TransferCh
     decompressed = decompress_bytes(data, chunk.decompressed_size).value_or(Bytes());
     data = decompressed.get_span();
   }
+  if (!chunk.prefixes.empty()) {
+    const wire::ContributionPrefix& sample = chunk.prefixes.front();
+    store_.expect_bytes(size_t{incomplete_count_} * sample.slice_count() *
+                        sample.mean_slice_size());
+  }
   const auto slices = store_.store_slices(chunk.slices, data);
   if (!slices) {
     is_limit_exceeded_ = true;

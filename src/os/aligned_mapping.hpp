@@ -1,0 +1,36 @@
+// Header-only and free of libstdc++, because libbanyan uses it too.
+#pragma once
+
+#include <sys/mman.h>
+
+#include <cstddef>
+#include <cstdint>
+
+namespace banyan::os {
+
+inline constexpr size_t kHugePageSize = size_t{2} << 20;
+
+struct AlignedMapping {
+  uint8_t* data = nullptr;
+  // The arguments for munmap.
+  void* reservation = nullptr;
+  size_t reservation_size = 0;
+};
+
+// Maps a file with MAP_SHARED at a multiple of kHugePageSize, which lets the kernel map a huge page
+// of the file in one fault. On failure `data` is nullptr and errno is set.
+inline AlignedMapping map_file_aligned(int descriptor, size_t size, int protection) {
+  const size_t reservation_size = size + kHugePageSize;
+  void* reservation =
+      mmap(nullptr, reservation_size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (reservation == MAP_FAILED) return {};
+  uint8_t* data = static_cast<uint8_t*>(reservation) +
+                  -reinterpret_cast<uintptr_t>(reservation) % kHugePageSize;
+  if (mmap(data, size, protection, MAP_SHARED | MAP_FIXED, descriptor, 0) == MAP_FAILED) {
+    munmap(reservation, reservation_size);
+    return {};
+  }
+  return {data, reservation, reservation_size};
+}
+
+}  // namespace banyan::os

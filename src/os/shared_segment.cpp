@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "core/store/tuning.hpp"
 #include "os/aligned_mapping.hpp"
@@ -41,6 +42,8 @@ SharedSegment::SharedSegment(size_t size)
                  [mapping](uint8_t*) { ::munmap(mapping.reservation, mapping.reservation_size); });
   // A core dump would allocate every page of the sparse file.
   check_result(::madvise(mapping.data, size, MADV_DONTDUMP), "madvise");
+  // Spares munmap an update of the LRU lists for each page.
+  if (get_tuning("BANYAN_TUNE_RANDOM", 1) != 0) ::madvise(mapping.data, size, MADV_RANDOM);
   // F_SEAL_FUTURE_WRITE exempts the mappings that already exist.
   check_result(::fcntl(descriptor_.get(), F_ADD_SEALS,
                        F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_FUTURE_WRITE | F_SEAL_SEAL),
@@ -85,7 +88,8 @@ void SharedSegment::write_bytes(size_t offset, ByteSpan bytes) {
     ::fallocate(descriptor_.get(), 0, static_cast<off_t>(offset), static_cast<off_t>(bytes.size()));
     ::madvise(destination - page_offset, page_offset + bytes.size(), MADV_POPULATE_WRITE);
   }
-  std::ranges::copy(bytes, destination);
+  // GCC 12 compiles std::ranges::copy to a byte loop here.
+  if (!bytes.empty()) std::memcpy(destination, bytes.data(), bytes.size());
 }
 
 SegmentFactory make_segment_factory(const NodeTable& table, NodeIndex self) {

@@ -37,7 +37,8 @@ class Bytes {
 
   static Bytes copy_from(ByteSpan source) {
     if (source.empty()) return {};
-    return create(source.size(), [&](uint8_t* data) { std::ranges::copy(source, data); });
+    return create(source.size(),
+                  [&](uint8_t* data) { std::copy_n(source.data(), source.size(), data); });
   }
 
   // Takes ownership of a contiguous container of bytes or characters.

@@ -5,7 +5,6 @@
 #include <sys/resource.h>
 
 #include <algorithm>
-#include <cstring>
 
 #include "core/store/tuning.hpp"
 #include "os/aligned_mapping.hpp"
@@ -17,9 +16,18 @@ namespace {
 
 constexpr size_t kMaxDefaultLimitBytes = size_t{16} << 30;
 constexpr size_t kMaxLimitBytes = size_t{1} << 40;
-constexpr size_t kMinPopulatedPageCount = 4;
+constexpr size_t kMinPopulatedBytes = size_t{16} << 10;
 constexpr int kCollapseAdvice = 25;  // MADV_COLLAPSE of Linux 6.1, which glibc 2.36 lacks
-const size_t kHugePagesPerCollapse = get_tuning("BANYAN_TUNE_HUGE", 1);
+const size_t kHugeMode = get_tuning("BANYAN_TUNE_HUGE", 1);  // 0: never, 2: always
+// About what it costs to allocate and free the same memory in small pages.
+constexpr std::chrono::nanoseconds kHugePageTimeBudget = std::chrono::milliseconds(1);
+constexpr std::chrono::nanoseconds kMaxHugePageExcessTime = 4 * kHugePageTimeBudget;
+
+std::chrono::nanoseconds get_thread_cpu_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
 
 size_t get_page_size() { return static_cast<size_t>(::sysconf(_SC_PAGESIZE)); }
 
@@ -50,46 +58,49 @@ SharedSegment::SharedSegment(size_t size)
                "F_ADD_SEALS");
 }
 
-// MADV_COLLAPSE needs no system setting, but one existing page in each huge page.
-bool SharedSegment::allocate_huge_pages(size_t offset, size_t size) {
-  const size_t first_index = offset / kHugePageSize;
-  const size_t end_index = (offset + size + kHugePageSize - 1) / kHugePageSize;
-  if (end_index > is_huge_page_.size() || has_collapse_failed_ || kHugePagesPerCollapse == 0)
-    return false;
-  for (size_t index = first_index; index < end_index; ++index) {
-    size_t count = 0;
-    for (; count < kHugePagesPerCollapse && index + count < is_huge_page_.size() &&
-           !is_huge_page_[index + count];
-         ++count) {
-      is_huge_page_[index + count] = true;
-      ::madvise(mapping_.get() + (index + count) * kHugePageSize, 1, MADV_POPULATE_WRITE);
-    }
-    if (count > 0 && ::madvise(mapping_.get() + index * kHugePageSize, count * kHugePageSize,
-                               kCollapseAdvice) != 0) {
-      has_collapse_failed_ = errno != EAGAIN;
-      return false;
-    }
-  }
-  return true;
-}
-
 void SharedSegment::expect_writes(size_t end_offset) {
-  is_huge_page_.resize(std::max(is_huge_page_.size(), std::min(end_offset, size_) / kHugePageSize));
+  const size_t extent_count = std::min(end_offset, size_) / kHugePageSize;
+  if (extent_count > is_extent_allocated_.size()) is_extent_allocated_.resize(extent_count);
 }
 
 void SharedSegment::write_bytes(size_t offset, ByteSpan bytes) {
-  uint8_t* destination = mapping_.get() + offset;
-  // Two system calls replace a fault per page; if they fail, the copy takes the faults. The seals
-  // rule out pwrite.
-  if (const size_t page_size = get_page_size();
-      bytes.size() >= kMinPopulatedPageCount * page_size &&
-      !allocate_huge_pages(offset, bytes.size())) {
-    const size_t page_offset = offset % page_size;
-    ::fallocate(descriptor_.get(), 0, static_cast<off_t>(offset), static_cast<off_t>(bytes.size()));
-    ::madvise(destination - page_offset, page_offset + bytes.size(), MADV_POPULATE_WRITE);
+  if (bytes.empty()) return;
+  const size_t end_offset = offset + bytes.size();
+  const size_t extents_end_offset = is_extent_allocated_.size() * kHugePageSize;
+  for (size_t index = offset / kHugePageSize;
+       index * kHugePageSize < std::min(end_offset, extents_end_offset); ++index) {
+    if (is_extent_allocated_[index]) continue;
+    is_extent_allocated_[index] = true;
+    if (!allocate_huge_page(index * kHugePageSize))
+      allocate_pages(index * kHugePageSize, kHugePageSize);
   }
+  if (end_offset > extents_end_offset && bytes.size() >= kMinPopulatedBytes)
+    allocate_pages(offset, bytes.size());
   // GCC 12 compiles std::ranges::copy to a byte loop here.
-  if (!bytes.empty()) std::memcpy(destination, bytes.data(), bytes.size());
+  std::memcpy(mapping_.get() + offset, bytes.data(), bytes.size());
+}
+
+// Two system calls replace a fault per page; if they fail, the copy takes the faults. The seals
+// rule out pwrite.
+void SharedSegment::allocate_pages(size_t offset, size_t size) {
+  const size_t page_offset = offset % get_page_size();
+  ::fallocate(descriptor_.get(), 0, static_cast<off_t>(offset), static_cast<off_t>(size));
+  ::madvise(mapping_.get() + offset - page_offset, page_offset + size, MADV_POPULATE_WRITE);
+}
+
+// MADV_COLLAPSE needs no system setting, but one existing page. Huge pages cost more than small
+// ones where memory must be compacted, or where a hypervisor has reclaimed the large free blocks,
+// so they are used only while they stay within a budget of CPU time.
+bool SharedSegment::allocate_huge_page(size_t offset) {
+  if (kHugeMode == 0 || (kHugeMode == 1 && huge_page_excess_time_ > kMaxHugePageExcessTime))
+    return false;
+  uint8_t* address = mapping_.get() + offset;
+  const auto start_time = get_thread_cpu_time();
+  ::madvise(address, 1, MADV_POPULATE_WRITE);
+  const bool is_collapsed = ::madvise(address, kHugePageSize, kCollapseAdvice) == 0;
+  huge_page_excess_time_ += get_thread_cpu_time() - start_time;
+  if (is_collapsed) huge_page_excess_time_ -= std::min(huge_page_excess_time_, kHugePageTimeBudget);
+  return is_collapsed;
 }
 
 SegmentFactory make_segment_factory(const NodeTable& table, NodeIndex self) {

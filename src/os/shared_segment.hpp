@@ -1,5 +1,8 @@
 #pragma once
 
+#include <chrono>
+#include <vector>
+
 #include "core/store/segment.hpp"
 #include "core/topology/node_table.hpp"
 #include "os/file_descriptor.hpp"
@@ -18,14 +21,15 @@ class SharedSegment final : public Segment {
   int get_descriptor() const override { return descriptor_.get(); }
 
  private:
-  // Returns false if a part of the range keeps small pages.
-  bool allocate_huge_pages(size_t offset, size_t size);
+  void allocate_pages(size_t offset, size_t size);
+  bool allocate_huge_page(size_t offset);
 
   FileDescriptor descriptor_;
   size_t size_;
   std::shared_ptr<uint8_t> mapping_;
-  std::vector<bool> is_huge_page_;  // covers the range of expect_writes
-  bool has_collapse_failed_ = false;
+  // The range of expect_writes is allocated in extents of kHugePageSize, each at its first write.
+  std::vector<bool> is_extent_allocated_;
+  std::chrono::nanoseconds huge_page_excess_time_{0};
 };
 
 // Creates SharedSegments for node `self`. The default limit is an equal part, among the nodes on

@@ -57,6 +57,7 @@ void PullPlanner::mark_urgent(NodeIndex owner) {
 void PullPlanner::record_delivery(NodeIndex holder, const wire::ContributionPrefix& prefix) {
   Holder& sender = get_holder(holder);
   const size_t size = downloads_[prefix.owner()].mean_slice_size;
+  throughputs_[sender.is_local ? 1 : 0].interval_bytes += size;
   sender.requested_bytes -= std::min(sender.requested_bytes, size);
   sender.due_bytes -= std::min(sender.due_bytes, size);
   if (sender.requested_bytes == 0) sender.is_stalled = false;
@@ -132,8 +133,16 @@ bool PullPlanner::has_pending_requests() const {
 }
 
 void PullPlanner::check_stalls() {
+  std::array<bool, 2> is_saturated{};
+  for (size_t index = 0; index < throughputs_.size(); ++index) {
+    auto& [interval_bytes, peak_interval_bytes] = throughputs_[index];
+    peak_interval_bytes = std::max(peak_interval_bytes, interval_bytes);
+    is_saturated[index] = std::exchange(interval_bytes, 0) > peak_interval_bytes / 4;
+  }
   for (auto& [node, holder] : holders_) {
-    if (holder.is_stalled || std::exchange(holder.due_bytes, holder.requested_bytes) == 0) continue;
+    if (holder.is_stalled || std::exchange(holder.due_bytes, holder.requested_bytes) == 0 ||
+        is_saturated[holder.is_local ? 1 : 0])
+      continue;
     mark_stalled(node);
   }
 }

@@ -3,9 +3,12 @@
 // Holders on this machine share one window of requested bytes, and the others a second one. Free
 // space goes to the holders that have most of the table, so a node that lags spends its time on
 // receiving. A holder whose requests are overdue stops counting against the window, gets no further
-// request until it has delivered, and its slices may be requested from other holders.
+// request until it has delivered, and its slices may be requested from other holders. That
+// does not apply while this node receives at over a quarter of its peak rate: then the bottleneck
+// is probably its own.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <map>
 #include <unordered_map>
@@ -30,6 +33,7 @@ class PullPlanner {
   void add_offer(NodeIndex holder, const wire::ContributionPrefix& offer);
   // Urgent contributions are requested first, outside the shared windows, and also while paused.
   void mark_urgent(NodeIndex owner);
+  bool is_paused() const { return is_paused_; }
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
   // `holder` has answered the request for the last slice of `prefix`.
   void record_delivery(NodeIndex holder, const wire::ContributionPrefix& prefix);
@@ -57,6 +61,11 @@ class PullPlanner {
     std::deque<NodeIndex> candidates;
     std::deque<NodeIndex> urgent_candidates;
   };
+  // Bytes received between two stall checks.
+  struct Throughput {
+    size_t interval_bytes = 0;
+    size_t peak_interval_bytes = 0;
+  };
   struct Offer {
     Holder* holder = nullptr;
     uint32_t held_count = 0;
@@ -82,6 +91,7 @@ class PullPlanner {
   const NodeTable& table_;
   NodeIndex self_;
   bool is_paused_ = false;
+  std::array<Throughput, 2> throughputs_;  // from remote and from local holders
   std::map<NodeIndex, Holder> holders_;
   std::unordered_map<NodeIndex, Download> downloads_;  // by owner
 };

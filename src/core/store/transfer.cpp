@@ -85,7 +85,7 @@ Transfer::Events Transfer::handle_chunk(NodeIndex sender, const wire::TransferCh
     decompressed = decompress_bytes(data, chunk.decompressed_size).value_or(Bytes());
     data = decompressed.get_span();
   }
-  if (!chunk.prefixes.empty()) {
+  if (!chunk.prefixes.empty() && !planner_.is_paused()) {
     const wire::ContributionPrefix& sample = chunk.prefixes.front();
     store_.expect_bytes(size_t{incomplete_count_} * sample.slice_count() *
                         sample.mean_slice_size());

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Time the same job under banyan, Hydra, ORTE and PRRTE, on nodes emulated on this machine.
 
-    apt-get install iproute2 pkgconf mpich openmpi-bin libpmix-dev
+    apt-get install iproute2 pkgconf mpich libmpich-dev openmpi-bin libopenmpi-dev
     micromamba create -p ~/mpich5 -c conda-forge 'mpich>=5'          # optional
     micromamba create -p ~/openmpi5 -c conda-forge 'openmpi>=5'      # optional
     make && cmake build && cmake --build build --target peer-comparison
@@ -13,6 +13,8 @@ logins overlap; NODES may be `local` for one node without ssh. The workloads:
     sparse   put 2,048 bytes, fence, verify 32 peers, fence (the default)
     all      the same, but verify every peer
     true     /bin/true
+    mpi      MPI_Init and MPI_Finalize with each launcher's own MPI library; banyan-mpich4,
+             banyan-mpich5, banyan-openmpi4 and banyan-openmpi5 are compared with that launcher
     program  the command of --program or --launcher-program
 
 A time covers the whole command. Launchers alternate, every run has a fresh seed and private
@@ -23,6 +25,7 @@ on a cluster. Needs root or user namespaces. The exit status is 1 if a run faile
 
 import argparse
 import dataclasses
+import functools
 import json
 import os
 import re
@@ -36,6 +39,14 @@ from pathlib import Path
 
 from peers import run_isolated
 from wireup import parse_assignment
+
+# The launcher and the compiler of each MPI library.
+MPI_LIBRARIES = {
+    "mpich4": ("hydra4", "mpicc.mpich"),
+    "mpich5": ("hydra5", "mpicc"),
+    "openmpi4": ("orte", "mpicc.openmpi"),
+    "openmpi5": ("prrte", "mpicc"),
+}
 
 
 @dataclasses.dataclass
@@ -58,6 +69,7 @@ class Launcher:
     options: list[str]
     ssh_options: list[str]
     ppn_option: str | None  # None: the host file has slot counts
+    mpi_library: str | None = None
 
 
 @dataclasses.dataclass
@@ -102,11 +114,34 @@ def define_launchers(arguments: argparse.Namespace) -> dict[str, Launcher]:
         # The ranks load the libpmix that belongs to this PRRTE.
         options = ["-x", f"LD_LIBRARY_PATH={arguments.openmpi5 / 'lib'}"]
         add_open_mpi("prrte", arguments.openmpi5 / "bin/prterun", options, ssh_options)
-    return {
+    launchers = {
         name: launcher
         for name, launcher in launchers.items()
         if launcher.executable.exists() and get_workload_path(launcher, arguments).exists()
     }
+    for library, (peer_name, _) in MPI_LIBRARIES.items():
+        if peer_name in launchers:
+            launchers[peer_name].mpi_library = library
+            own_launcher = dataclasses.replace(launchers["banyan"], mpi_library=library)
+            launchers[f"banyan-{library}"] = own_launcher
+    return launchers
+
+
+@functools.cache
+def compile_mpi_workload(compiler: Path, program: Path) -> Path:
+    source = Path(__file__).parent / "peers/mpi_startup.c"
+    subprocess.run(
+        [compiler, source, f"-Wl,-rpath,{compiler.parents[1] / 'lib'}", "-o", program],
+        env={**os.environ, "MPICH_CC": "cc", "OMPI_CC": "cc"},
+        check=True,
+    )
+    return program
+
+
+def build_mpi_command(library: str, arguments: argparse.Namespace) -> list[str]:
+    prefix = getattr(arguments, library, Path("/usr"))
+    compiler = prefix / "bin" / MPI_LIBRARIES[library][1]
+    return [str(compile_mpi_workload(compiler, arguments.build / f"peers/workload-{library}"))]
 
 
 def get_workload_path(launcher: Launcher, arguments: argparse.Namespace) -> Path:
@@ -114,7 +149,7 @@ def get_workload_path(launcher: Launcher, arguments: argparse.Namespace) -> Path
 
 
 def parse_job(text: str) -> Job:
-    match = re.fullmatch(r"(local|[1-9]\d*)x([1-9]\d*)(?::(sparse|all|true|program))?", text)
+    match = re.fullmatch(r"(local|[1-9]\d*)x([1-9]\d*)(?::(sparse|all|true|mpi|program))?", text)
     if match is None:
         raise argparse.ArgumentTypeError(f"expected NODESxPPN[:WORKLOAD], not {text!r}")
     uses_ssh = match[1] != "local"
@@ -200,6 +235,8 @@ def build_command(
     command += ["-n", str(job.rank_count)]
     if job.workload == "true":
         return [*command, "/bin/true"]
+    if job.workload == "mpi" and launcher.mpi_library is not None:
+        return command + build_mpi_command(launcher.mpi_library, arguments)
     if job.workload == "program":
         return command + shlex.split(dict(arguments.launcher_program).get(name, arguments.program))
     workload_path = get_workload_path(launcher, arguments)
@@ -236,7 +273,8 @@ def run_job(
             text=True,
         )
     result = run_isolated.Result(**json.loads(output))
-    expected_line = f"verified {job.rank_count} ranks" if job.workload in ("sparse", "all") else ""
+    is_verified = job.workload in ("sparse", "all", "mpi")
+    expected_line = f"verified {job.rank_count} ranks" if is_verified else ""
     if result.error is None and expected_line not in result.output:
         result.error = f"the output lacks {expected_line!r}"
     if result.error is not None:
@@ -266,6 +304,17 @@ def compare_launchers(
     return summaries
 
 
+def group_launchers(job: Job, launchers: dict[str, Launcher]) -> list[dict[str, Launcher]]:
+    """Returns the sets of launchers whose times for `job` are comparable."""
+    if job.workload != "mpi":
+        mpi_only_names = {f"banyan-{library}" for library in MPI_LIBRARIES}
+        return [{name: launchers[name] for name in launchers if name not in mpi_only_names}]
+    return [
+        {name: launcher for name, launcher in launchers.items() if launcher.mpi_library == library}
+        for library in MPI_LIBRARIES
+    ]
+
+
 def print_summary(summary: Summary) -> None:
     fields = []
     if summary.median_s is not None:
@@ -274,16 +323,17 @@ def print_summary(summary: Summary) -> None:
         fields.append(f"{summary.speedup:5.2f}x the fastest peer's speed")
     if failed_count := sum(run.error is not None for run in summary.runs):
         fields.append(f"{failed_count} of {len(summary.runs)} failed")
-    print(f"{summary.job:<13} {summary.launcher:<13}{', '.join(fields)}", flush=True)
+    print(f"{summary.job:<13} {summary.launcher:<16}{', '.join(fields)}", flush=True)
 
 
 def main() -> int:
     arguments, launchers = parse_arguments()
     summaries = []
     for job in arguments.jobs:
-        for summary in compare_launchers(job, launchers, arguments):
-            print_summary(summary)
-            summaries.append(summary)
+        for group in group_launchers(job, launchers):
+            for summary in compare_launchers(job, group, arguments):
+                print_summary(summary)
+                summaries.append(summary)
     if arguments.json is not None:
         results = {
             "arguments": sys.argv[1:],

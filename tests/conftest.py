@@ -5,6 +5,7 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness import MockSsh, Network, Runner  # noqa: E402
+from harness.mpi import MpiSandbox  # noqa: E402
 
 
 @pytest.fixture
@@ -28,6 +29,12 @@ def network():
     """Private namespaces. Pass prefix=network.launch_host.prefix to run a command inside."""
     with contextlib.closing(Network()) as private_network:
         yield private_network
+
+
+@pytest.fixture
+def mpi(banyan, tmp_path_factory):
+    with contextlib.closing(MpiSandbox(banyan, tmp_path_factory.mktemp("tmpdir"))) as sandbox:
+        yield sandbox
 
 
 def pytest_runtest_makereport(item, call):

@@ -51,7 +51,7 @@ void MpiFrontEnd::detach_rank(JobId job_id, Rank rank) {
 }
 
 void MpiFrontEnd::on_local_rank_ended(const Job& job, Rank /*rank*/) {
-  if (JobServers* servers = find_servers(job.id)) servers->pmix.check_ended_ranks();
+  if (JobServers* servers = find_servers(job.id)) servers->context.check_ended_ranks();
 }
 
 void MpiFrontEnd::on_job_removed(const Job& job) { jobs_.erase(job.id); }

@@ -6,12 +6,20 @@
 #include "wire/rank_protocol.hpp"
 
 namespace banyan::pmi {
+namespace {
+
+// An MPI library aborts when a peer disappears, which it can notice before that peer's daemon does.
+// The delay makes the peer's exit the job's first cause.
+constexpr std::chrono::milliseconds kAbortReportDelay{250};
+
+}  // namespace
 
 JobContext::JobContext(asio::io_context& io_context, Node& node, const Job& job)
     : io_context_(io_context),
       node_(node),
       job_(job),
-      job_name_(fmt::format("banyan-{:016x}", job.id)) {
+      job_name_(fmt::format("banyan-{:016x}", job.id)),
+      abort_timer_(node.mesh.get_scheduler()) {
   if (node.store.get_segment(job.id) == nullptr) {
     throw std::system_error(ENOMEM, std::generic_category(), "cannot create the key-value store");
   }
@@ -27,15 +35,27 @@ void JobContext::initialize_rank(Rank rank) {
   initialized_ranks_.insert(rank);
   node_.fence.disable_streaming(job_.id);  // gets read only the local segment
   node_.job_runner.on_rank_initialized(job_.id, rank, /*receives_deaths=*/false);
+  check_ended_ranks();
 }
 
 void JobContext::abort_rank(Rank rank, int exit_code, std::string_view message) {
   is_aborted_ = true;
-  const size_t size = std::min<size_t>(message.find('\n'), kMaxAbortMessageSize);
-  node_.job_runner.on_rank_aborted(job_.id, rank, exit_code, std::string(message.substr(0, size)));
+  if (aborted_ranks_.empty()) {
+    const size_t size = std::min<size_t>(message.find('\n'), kMaxAbortMessageSize);
+    unreported_abort_ = Abort{rank, exit_code, std::string(message.substr(0, size))};
+    abort_timer_.start(kAbortReportDelay, [this] { report_abort(); });
+  }
+  aborted_ranks_.insert(rank);
+}
+
+void JobContext::report_abort() {
+  if (const auto abort = std::exchange(unreported_abort_, {})) {
+    node_.job_runner.on_rank_aborted(job_.id, abort->rank, abort->exit_code, abort->message);
+  }
 }
 
 void JobContext::detach_rank(Rank rank) {
+  if (aborted_ranks_.contains(rank)) report_abort();
   if (initialized_ranks_.contains(rank) && !active_ranks_.contains(rank)) {
     node_.job_runner.on_rank_finalized(job_.id, rank);
   }
@@ -44,6 +64,14 @@ void JobContext::detach_rank(Rank rank) {
 void JobContext::abort_job(int exit_status, std::string reason) {
   if (std::exchange(is_aborted_, true)) return;
   node_.job_runner.abort_job(job_.id, exit_status, std::move(reason));
+}
+
+// A fence would find these ranks too, but a node's ranks also wait for each other without one:
+// MPICH 5 in shared memory, and PMIx clients in the OpenPMIx library.
+void JobContext::check_ended_ranks() {
+  if (initialized_ranks_.empty()) return;
+  const IndexSet lost_ranks = (job_.ended_local_ranks - initialized_ranks_) | job_.dead_local_ranks;
+  if (!lost_ranks.empty()) report_lost_ranks(lost_ranks);
 }
 
 void JobContext::report_lost_ranks(const IndexSet& lost_ranks) {

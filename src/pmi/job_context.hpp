@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 
+#include "core/base/scheduler.hpp"
 #include "core/job/job_table.hpp"
 #include "core/store/segment.hpp"
 #include "os/temporary_path.hpp"
@@ -38,8 +39,8 @@ class JobContext {
   void detach_rank(Rank rank);
   // Only the first call has an effect.
   void abort_job(int exit_status, std::string reason);
-  // Aborts the job, because its MPI ranks would wait forever for `lost_ranks`.
-  void report_lost_ranks(const IndexSet& lost_ranks);
+  // Call it after a change of Job::ended_local_ranks.
+  void check_ended_ranks();
 
   // If the store is full, the next fence of `rank` fails.
   void put_value(Rank rank, std::string_view key, ByteSpan value);
@@ -51,6 +52,14 @@ class JobContext {
   void remove_temporary_files() const;
 
  private:
+  struct Abort {
+    Rank rank = 0;
+    int exit_code = 0;
+    std::string message;
+  };
+
+  void report_abort();
+  void report_lost_ranks(const IndexSet& lost_ranks);
   void handle_outcome(Status status, const IndexSet& lost_ranks, const Continuation& on_success);
 
   asio::io_context& io_context_;
@@ -59,6 +68,9 @@ class JobContext {
   std::string job_name_;
   IndexSet initialized_ranks_;
   IndexSet active_ranks_;  // initialized, and not finalized since
+  IndexSet aborted_ranks_;
+  std::optional<Abort> unreported_abort_;
+  Timer abort_timer_;
   bool is_aborted_ = false;
   std::map<std::string, os::TemporaryPath> paths_;
   std::shared_ptr<JobContext*> handle_ = std::make_shared<JobContext*>(this);  // held weakly

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "wire/frame.hpp"
@@ -15,20 +16,23 @@ std::vector<std::string> get_named_files(std::string_view kvs_name, uint32_t nod
 }
 
 std::optional<std::string> find_published_file(std::string_view value) {
-  // The value is a path from mkstemp and its NUL, in hexadecimal.
-  constexpr std::string_view kPrefix = "/dev/shm/mpich_shar_tmp";
-  constexpr size_t kPathSize = kPrefix.size() + 6;
-  if (value.size() < 2 * kPathSize || !value.substr(2 * kPathSize).starts_with("00")) {
-    return std::nullopt;
-  }
+  // The value is a path from mkstemp in hexadecimal, with or without its NUL.
+  constexpr size_t kSuffixSize = 6;
+  if (!value.starts_with("2F")) return std::nullopt;
   std::string path;
-  for (size_t offset = 0; offset < 2 * kPathSize; offset += 2) {
+  for (; value.size() >= 2 && !value.starts_with("00"); value.remove_prefix(2)) {
     uint8_t byte = 0;
-    std::from_chars(&value[offset], &value[offset + 2], byte, 16);
-    if (path.size() >= kPrefix.size() && std::isalnum(byte) == 0) return std::nullopt;
+    std::from_chars(value.begin(), value.begin() + 2, byte, 16);
     path += static_cast<char>(byte);
   }
-  return path.starts_with(kPrefix) ? std::optional(path) : std::nullopt;
+  const auto is_alphanumeric = [](uint8_t character) { return std::isalnum(character) != 0; };
+  for (const std::string_view prefix : {"/dev/shm/mpich_shar_tmp", "/dev/shm/Intel_MPI_"}) {
+    if (path.size() == prefix.size() + kSuffixSize && path.starts_with(prefix) &&
+        std::all_of(path.end() - kSuffixSize, path.end(), is_alphanumeric)) {
+      return path;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace banyan::pmi

@@ -1,4 +1,5 @@
-// The shared memory files that a killed MPICH rank leaves behind. Their directory is fixed.
+// The shared memory files that a killed MPICH or Intel MPI rank leaves behind. Their directory is
+// fixed.
 #pragma once
 
 #include <cstdint>

@@ -64,6 +64,9 @@ void PmixServer::build_job_variables(uint16_t port, bool is_oversubscribed) {
   for (const char* component : {"btl_vader", "btl_sm", "osc_sm", "osc_rdma"}) {
     add_default(fmt::format("OMPI_MCA_{}_backing_directory", component), shared_memory_directory_);
   }
+  // The treematch component exits when it cannot get the PMIX_NODEID of a remote rank, which is not
+  // registered in a large job and which OpenPMIx 4.2.2 never returns.
+  if (context_.get_job().map.get_all_nodes().size() > 1) add_default("OMPI_MCA_topo", "basic");
   if (is_oversubscribed) add_default("OMPI_MCA_mpi_oversubscribe", "1");
 }
 
@@ -139,11 +142,8 @@ void PmixServer::send_job_description() {
 void PmixServer::add_message_handlers() {
   using namespace wire::pmi;
   dispatcher_.add_handler<ServerStartedT>([this](const auto&) { has_helper_started_ = true; });
-  dispatcher_.add_handler<RankInitializedT>([this](const auto& message) {
-    connected_ranks_.insert(message.rank);
-    context_.initialize_rank(message.rank);
-    check_ended_ranks();
-  });
+  dispatcher_.add_handler<RankInitializedT>(
+      [this](const auto& message) { context_.initialize_rank(message.rank); });
   dispatcher_.add_handler<RankFinalizedT>(
       [this](const auto& message) { context_.finalize_rank(message.rank); });
   dispatcher_.add_handler<RankAbortedT>([this](const auto& message) {
@@ -174,15 +174,6 @@ void PmixServer::complete_request(uint64_t request_id) {
 
 void PmixServer::read_helper_messages() {
   if (helper_stream_) helper_stream_->read_available();
-}
-
-// The library tells nobody of a fence until all local participants have entered it, so it would
-// wait forever for a rank that never connects.
-void PmixServer::check_ended_ranks() {
-  if (connected_ranks_.empty()) return;
-  const Job& job = context_.get_job();
-  const IndexSet lost_ranks = (job.ended_local_ranks - connected_ranks_) | job.dead_local_ranks;
-  if (!lost_ranks.empty()) context_.report_lost_ranks(lost_ranks);
 }
 
 void PmixServer::stop_helper() {

@@ -24,8 +24,6 @@ class PmixServer {
   void attach_rank(Rank rank, std::vector<std::string>& environment) const;
   // Handles what banyan-pmix has reported so far.
   void read_helper_messages();
-  // Call it after a change of Job::ended_local_ranks.
-  void check_ended_ranks();
   void stop_helper();
 
  private:
@@ -53,7 +51,6 @@ class PmixServer {
   bool has_helper_started_ = false;
   std::string helper_error_;
   os::FileDescriptor rejected_client_;
-  IndexSet connected_ranks_;  // at any time so far
 };
 
 }  // namespace banyan::pmi

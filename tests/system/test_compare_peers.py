@@ -25,6 +25,15 @@ def test_speedup_is_relative_to_the_peer(banyan, tmp_path):
     assert own["speedup"] == peer["median_s"] / own["median_s"]
 
 
+def test_mpi_workload_is_compared_with_the_librarys_own_launcher(banyan, tmp_path):
+    json_path = tmp_path / "results.json"
+    options = ("--launchers", "banyan,banyan-mpich4,hydra4", "--runs", 1, "--json", json_path)
+    run_comparison(banyan, *options, "2x1:mpi").assert_success()
+    own, peer = json.loads(json_path.read_text())["summaries"]
+    assert own["launcher"] == "banyan-mpich4"
+    assert own["speedup"] == peer["median_s"] / own["median_s"]
+
+
 @pytest.mark.parametrize(
     ("options", "expected_error"),
     [

@@ -134,8 +134,8 @@ void JobRunner::abort_unaware_ranks(Run& run) {
   request_abort(run, kLaunchFailureStatus,
                 fmt::format("ranks {} cannot be told of a death", ranks.to_string()));
   if ((ranks & run.initialized_ranks).empty()) return;
-  run.kill_timer.start_unless_pending(kMpiGracePeriod,
-                                      [this, &run] { host_->signal_ranks(run.job.id, SIGKILL); });
+  run.unaware_rank_timer.start(kMpiGracePeriod,
+                               [this, &run] { host_->signal_ranks(run.job.id, SIGKILL); });
 }
 
 void JobRunner::end_job(Run& run, const wire::EndJobT& announcement) {

@@ -81,6 +81,12 @@ void register_job(const StartServerT& job, const JobMap& map, const std::string&
       if (node == job.node) continue;
       describe_node(list, job, map, node, fmt::format("banyan_node_{}", node), program_indexes);
     }
+  } else if (const Rank last_rank = map.get_rank_count() - 1; map.get_node(last_rank) != job.node) {
+    // The library gives a client no description at all unless it has one of the last rank.
+    InfoList process;
+    process.add_rank(PMIX_RANK, last_rank);
+    process.add_uint32(PMIX_APPNUM, get_program_index(job.programs, last_rank));
+    list.add_list(PMIX_PROC_DATA, process);
   }
   for (const uint32_t index : program_indexes.to_vector()) describe_program(list, job, index);
 

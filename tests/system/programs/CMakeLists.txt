@@ -12,3 +12,5 @@ foreach(source ${program_sources})
   add_executable(${name} ${source})
   target_link_libraries(${name} PRIVATE banyan_client banyan_bench Threads::Threads)
 endforeach()
+
+add_subdirectory(mpi)

@@ -1,0 +1,10 @@
+add_executable(pmix_client pmix_client.c)
+target_link_libraries(pmix_client PRIVATE banyan_client PkgConfig::PMIX)
+
+# The tests and bench/compare_peers.py compile these for each MPI library. The target is for the linter.
+pkg_check_modules(MPICH QUIET IMPORTED_TARGET mpich)
+if(MPICH_FOUND)
+  add_library(mpi_programs OBJECT EXCLUDE_FROM_ALL scenarios.c
+              ${PROJECT_SOURCE_DIR}/bench/peers/mpi_startup.c)
+  target_include_directories(mpi_programs SYSTEM PRIVATE ${MPICH_INCLUDE_DIRS})
+endif()

@@ -1,0 +1,79 @@
+// A rank that checks the PMIx server's responses. It needs at least 2 ranks on each of 2 nodes.
+#include <banyan.h>
+#include <err.h>
+#include <pmix.h>
+
+#define CHECK(condition) ((condition) ? (void)0 : errx(1, "line %d: %s", __LINE__, #condition))
+
+static pmix_proc_t self;
+static uint32_t size;
+
+static pmix_proc_t name_process(pmix_rank_t rank) {
+  pmix_proc_t process = self;
+  process.rank = rank;
+  return process;
+}
+
+// Returns UINT32_MAX if the get fails.
+static uint32_t get_number(pmix_rank_t rank, const char* key) {
+  const pmix_proc_t owner = name_process(rank);
+  pmix_value_t* value = NULL;
+  if (PMIx_Get(&owner, key, NULL, 0, &value) != PMIX_SUCCESS) return UINT32_MAX;
+  const uint32_t number = value->data.uint32;
+  free(value);
+  return number;
+}
+
+static void put_number(const char* key, uint32_t number) {
+  pmix_value_t value = {.type = PMIX_UINT32, .data.uint32 = number};
+  CHECK(PMIx_Put(PMIX_GLOBAL, key, &value) == PMIX_SUCCESS);
+  CHECK(PMIx_Commit() == PMIX_SUCCESS);
+}
+
+static pmix_status_t run_fence(const pmix_proc_t* participants, size_t participant_count) {
+  const pmix_info_t collect = {.key = PMIX_COLLECT_DATA, .value = {PMIX_BOOL, {.flag = true}}};
+  return PMIx_Fence(participants, participant_count, &collect, 1);
+}
+
+// Even ranks fill their server's cache with the old values. Odd ranks must see the new ones.
+static void check_replaced_values(void) {
+  for (uint32_t step = 0; step < 2; ++step) {
+    put_number("replaced", 100 * step + self.rank);
+    CHECK(run_fence(NULL, 0) == PMIX_SUCCESS);
+    for (uint32_t peer = 0; peer < size && self.rank % 2 == step; ++peer) {
+      CHECK(get_number(peer, "replaced") == 100 * step + peer);
+    }
+    CHECK(run_fence(NULL, 0) == PMIX_SUCCESS);
+  }
+}
+
+static void check_fence_of_two(void) {
+  if (self.rank != 0 && self.rank != size - 1) return;
+  const pmix_proc_t participants[] = {name_process(0), name_process(size - 1)};
+  const uint32_t peer = size - 1 - self.rank;
+  put_number("pair", self.rank);
+  CHECK(run_fence(participants, 2) == PMIX_SUCCESS);
+  CHECK(get_number(peer, "pair") == peer);
+}
+
+static void check_errors(void) {
+  CHECK(get_number((self.rank + size / 2) % size, "absent") == UINT32_MAX);
+  CHECK(get_number(size, "replaced") == UINT32_MAX);
+  const pmix_info_t service = {.key = "service", .value = {PMIX_BOOL, {.flag = true}}};
+  CHECK(PMIx_Publish(&service, 1) == PMIX_ERR_NOT_SUPPORTED);
+}
+
+int main(void) {
+  CHECK(PMIx_Init(&self, NULL, 0) == PMIX_SUCCESS);
+  size = get_number(PMIX_RANK_WILDCARD, PMIX_JOB_SIZE);
+  // The rank must not end with the first library that it finalizes.
+  CHECK(banyan_init() == BANYAN_OK && banyan_finalize() == BANYAN_OK);
+  CHECK(run_fence(NULL, 0) == PMIX_SUCCESS);  // before any commit
+  check_replaced_values();
+  check_fence_of_two();
+  check_errors();
+  printf("rank=%u size=%u node=%u node_size=%u\n", self.rank, size,
+         get_number(self.rank, PMIX_NODEID), get_number(PMIX_RANK_WILDCARD, PMIX_LOCAL_SIZE));
+  CHECK(PMIx_Finalize(NULL, 0) == PMIX_SUCCESS);
+  return 0;
+}

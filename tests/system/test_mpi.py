@@ -1,0 +1,118 @@
+"""Real MPI libraries and programs across several nodes."""
+
+import re
+import signal
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from harness import wait_until
+from harness.mpi import (
+    COMPILERS,
+    DEBIAN_LIBRARIES,
+    SOURCE_DIRECTORY,
+    compile_program,
+    describe_ranks,
+)
+
+TWO_BY_TWO = ("--local-nodes=2", "--ppn=2")
+EXPECTED_LINES = describe_ranks([[0, 1], [2, 3]])
+
+
+@pytest.fixture(scope="session", params=COMPILERS)
+def program(request, tmp_path_factory):
+    return compile_program(COMPILERS[request.param], "scenarios.c", tmp_path_factory.mktemp("mpi"))
+
+
+@pytest.mark.parametrize(
+    ("options", "nodes"),
+    [
+        ("-n 1", [[0]]),
+        ("-n 3", [[0, 1, 2]]),
+        ("--local-nodes=3 --ppn=2 -n 5", [[0, 1], [2, 3], [4]]),
+        ("--local-nodes=2 --ppn=2 --fence-data=stream", [[0, 1], [2, 3]]),
+    ],
+)
+def test_world_and_node_communicators_follow_the_placement(mpi, program, options, nodes):
+    result = mpi.run_job(*options.split(), program, "describe").assert_success()
+    assert result.get_sorted_lines() == describe_ranks(nodes)
+    assert result.stderr == ""
+    assert mpi.list_files() == []
+
+
+@pytest.mark.parametrize("library", DEBIAN_LIBRARIES)
+def test_fortran(mpi, library, tmp_path):
+    program = compile_program(f"mpifort.{library}", "describe.f90", tmp_path)
+    assert mpi.run_job(*TWO_BY_TWO, program).assert_success().get_sorted_lines() == EXPECTED_LINES
+
+
+def test_mpi4py(mpi):
+    result = mpi.run_job(*TWO_BY_TWO, sys.executable, SOURCE_DIRECTORY / "describe.py")
+    assert result.assert_success().get_sorted_lines() == EXPECTED_LINES
+
+
+def test_hpc_challenge(mpi, tmp_path):
+    example = Path("/usr/share/doc/hpcc/examples/_hpccinf.txt").read_text()
+    (tmp_path / "hpccinf.txt").write_text(re.sub(r"\d+(?= +Ns)", "256", example))
+    mpi.run_job(*TWO_BY_TWO, "env", f"--chdir={tmp_path}", "hpcc").assert_success()
+    lines = (tmp_path / "hpccoutf.txt").read_text().splitlines()
+    assert {"Success=1", "CommWorldProcs=4", "MPIRandomAccess_Errors=0"} <= set(lines)
+
+
+def test_spawn_returns_an_error(mpi, program):
+    result = mpi.run_job("--local-nodes=2", "--ppn=1", program, "spawn").assert_success()
+    assert result.stdout == 2 * "spawn failed\n"
+
+
+@pytest.mark.parametrize("node_count", [1, 2])
+@pytest.mark.parametrize("delay_s", [0, 1])
+def test_exit_0_during_another_ranks_init_fails_the_job(mpi, program, node_count, delay_s):
+    script = f'[ $BANYAN_RANK = 0 ] && exec "$0" describe; sleep {delay_s}'
+    placement = (f"--local-nodes={node_count}", f"--ppn={2 // node_count}")
+    result = mpi.run_job(*placement, "sh", "-c", script, program)
+    result.assert_failure(1, "wait for rank 1,")
+    assert result.duration_s < 10
+    assert mpi.list_files() == []
+
+
+@pytest.mark.parametrize(("exit_code", "expected_status"), [(42, 42), (256, 1), (0, 1)])
+def test_abort_delivers_text_and_status(mpi, program, exit_code, expected_status):
+    for _ in range(3):
+        result = mpi.run_job(*TWO_BY_TWO, program, "abort", exit_code)
+        result.assert_failure(expected_status, "rank 3", f"code {exit_code}")
+        assert "aborting\n" in result.stdout
+        assert mpi.list_files() == []
+
+
+@pytest.mark.parametrize(
+    ("scenario", "exit_code", "expected_status"),
+    [("exit", 3, 3), ("exit", 0, 1), ("describe", 7, 7)],
+)
+def test_exit_status(mpi, program, scenario, exit_code, expected_status):
+    result = mpi.run_job(*TWO_BY_TWO, program, scenario, exit_code)
+    result.assert_failure(expected_status, f"exited with status {exit_code}")
+    assert ("before it finalized" in result.stderr) == (scenario == "exit")
+
+
+@pytest.mark.parametrize("victim", ["rank", "daemon", "watchdog", "launcher"])
+def test_killed_job_leaves_no_files(mpi, program, victim):
+    job = mpi.start_job(*TWO_BY_TWO, program, "wait")
+    job.wait_for_output("ready", 4)
+    process = job.find_launcher() if victim == "launcher" else getattr(job, f"find_{victim}")(1)
+    process.kill()
+    assert job.wait_for_exit().exit_status != 0
+    wait_until(lambda: not job.find_processes(), "the job's processes exit")
+    assert mpi.list_files() == []
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_lost_node_ends_the_job_within_15_s(mpi, program, signal_number):
+    job = mpi.start_job("--local-nodes=3", "--ppn=2", program, "ignore-sigterm")
+    job.wait_for_output("ready", 6)
+    daemon = job.find_daemon(1)
+    start_time = time.monotonic()
+    daemon.send_signal(signal_number)
+    job.wait_for_exit().assert_failure(125, "node 1", "ranks 2-3")
+    assert time.monotonic() - start_time < 15
+    assert mpi.list_files() == []

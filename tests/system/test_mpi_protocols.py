@@ -1,0 +1,126 @@
+"""The PMI-1 and PMIx servers, through minimal clients."""
+
+import shutil
+import sys
+
+import pytest
+from harness import BANYAN, BUILD_DIRECTORY
+from harness.mpi import COMPILERS, SOURCE_DIRECTORY, compile_program, describe_ranks
+
+PMI1_CLIENT = (sys.executable, SOURCE_DIRECTORY / "pmi1_client.py")
+PMIX_CLIENT = BUILD_DIRECTORY / "tests/programs/pmix_client"
+PMI1_INIT = 'echo "cmd=init pmi_version=1 pmi_subversion=1" >&$PMI_FD; read -u $PMI_FD'
+
+
+@pytest.fixture(scope="session", params=[name for name in COMPILERS if name.startswith("openmpi")])
+def pmix_program(request, tmp_path_factory):
+    return compile_program(COMPILERS[request.param], "scenarios.c", tmp_path_factory.mktemp("mpi"))
+
+
+def find_helpers(job):
+    return [process for process in job.find_processes() if process.name() == "banyan-pmix"]
+
+
+@pytest.mark.parametrize(
+    ("options", "rank_count", "expected_mapping"),
+    [
+        ("--local-nodes=3 --ppn=2 -n 5", 5, "(vector,(0,2,2),(2,1,1))"),
+        ("--local-nodes=20 --ppn=1 --fence-data=stream", 20, "(vector,(0,20,1))"),
+    ],
+)
+def test_pmi1_gets_see_the_puts_before_each_barrier(mpi, options, rank_count, expected_mapping):
+    lines = mpi.run_job(*options.split(), *PMI1_CLIENT).assert_success().stdout.splitlines()
+    assert lines == rank_count * [lines[0]]
+    assert lines[0].split()[0] == expected_mapping
+
+
+def test_pmi1_data_past_the_store_limit_ends_the_job(mpi):
+    result = mpi.run_job("--local-nodes=4", "--ppn=2", "--store-limit=64KiB", *PMI1_CLIENT)
+    result.assert_failure(1, "--store-limit")
+
+
+def test_pmi1_protocol_error_ends_the_job(mpi):
+    result = mpi.run_job("-n", 1, "bash", "-c", f"{PMI1_INIT}; echo invalid >&$PMI_FD; sleep 60")
+    result.assert_failure(1, "rank 0: PMI protocol error")
+
+
+def test_exit_after_init_always_gives_its_status(mpi):
+    script = f"{PMI1_INIT}; [ $PMI_RANK = 3 ] && exit 3; echo cmd=barrier_in >&$PMI_FD; sleep 60"
+    for _ in range(50):
+        result = mpi.run_job("--local-nodes=2", "--ppn=2", "bash", "-c", script)
+        result.assert_failure(3, "rank 3")
+
+
+def test_users_variables_are_respected(mpi):
+    variables = {"MPIR_CVAR_PMI_VERSION": "x", "OMPI_MCA_btl_sm_backing_directory": "/data"}
+    result = mpi.run_job("-n", 1, "printenv", *variables, **variables).assert_success()
+    assert result.stdout == "x\n/data\n"
+
+
+# The last job is too large for the server to describe its remote ranks.
+@pytest.mark.parametrize(
+    ("node_count", "node_size", "fence_data"),
+    [(2, 2, "collect"), (20, 2, "stream"), (4, 65, "collect")],
+)
+def test_pmix_fences_and_gets(mpi, node_count, node_size, fence_data):
+    options = (f"--local-nodes={node_count}", f"--ppn={node_size}", f"--fence-data={fence_data}")
+    # libpmix leaks memory.
+    result = mpi.run_job(*options, "env", "ASAN_OPTIONS=detect_leaks=0", PMIX_CLIENT)
+    size = node_count * node_size
+    assert result.assert_success().get_sorted_lines() == sorted(
+        f"rank={rank} size={size} node={rank // node_size} node_size={node_size}"
+        for rank in range(size)
+    )
+
+
+def test_open_mpi_graph_communicator_may_be_reordered(mpi, pmix_program):
+    result = mpi.run_job("--local-nodes=2", "--ppn=2", pmix_program, "reorder").assert_success()
+    assert result.get_sorted_lines() == describe_ranks([[0, 1], [2, 3]])
+
+
+def test_wrapper_script_runs_two_pmix_programs_in_turn(mpi, pmix_program):
+    script = '"$0" describe && "$0" describe'
+    result = mpi.run_job("--local-nodes=2", "--ppn=2", "sh", "-c", script, pmix_program)
+    assert result.assert_success().get_sorted_lines() == sorted(
+        2 * describe_ranks([[0, 1], [2, 3]])
+    )
+
+
+def test_job_without_pmix_starts_no_server(mpi):
+    job = mpi.start_job("-n", 2, "bash", "-c", f"{PMI1_INIT}; echo ready; exec sleep 60")
+    job.wait_for_output("ready", 2)
+    assert find_helpers(job) == []
+    assert mpi.list_files() == []
+    job.process.terminate()
+    job.wait_for_exit()
+
+
+@pytest.mark.parametrize("has_helper", [False, True])
+def test_missing_pmix_fails_the_job_and_says_so(mpi, pmix_program, tmp_path, has_helper):
+    banyan = shutil.copy(BANYAN, tmp_path)
+    if has_helper:
+        helper = tmp_path / "banyan-pmix"
+        helper.write_text("#!/bin/sh\necho 'libpmix.so.2: cannot open' >&2; exit 127\n")
+        helper.chmod(0o755)
+    result = mpi.run_job("--local-nodes=2", "--ppn=2", pmix_program, "describe", banyan=banyan)
+    result.assert_failure(125, "needs PMIx", "libpmix.so.2" if has_helper else "banyan-pmix")
+    assert result.stdout == ""
+    mpi.run_job("-n", 2, *PMI1_CLIENT, banyan=banyan).assert_success()
+
+
+def test_killed_pmix_server_ends_the_job(mpi, pmix_program):
+    job = mpi.start_job("--local-nodes=2", "--ppn=1", pmix_program, "wait")
+    job.wait_for_output("ready", 2)
+    find_helpers(job)[0].kill()
+    job.wait_for_exit().assert_failure(125, "banyan-pmix was killed by signal 9")
+    assert mpi.list_files() == []
+
+
+def test_invalid_connections_to_the_pmix_port_do_not_disturb_the_job(mpi):
+    script = """
+        port=/dev/tcp/127.0.0.1/${PMIX_SERVER_URI4##*:}
+        : <>$port; exec 3<>$port 4<>$port; printf invalid >&4
+        ASAN_OPTIONS=detect_leaks=0 "$0"
+    """
+    result = mpi.run_job("--local-nodes=2", "--ppn=2", "bash", "-ec", script, PMIX_CLIENT)
+    assert result.assert_success().stdout.count("size=4") == 4

@@ -1,0 +1,89 @@
+#include "pmi/pmi1_session.hpp"
+
+#include <gmock/gmock.h>
+
+#include "support/recording_pmi1_host.hpp"
+
+namespace banyan::pmi {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class Pmi1SessionTest : public testing::Test {
+ protected:
+  Pmi1SessionTest() { send_request("cmd=init pmi_version=1 pmi_subversion=1"); }
+
+  // Returns the response, or an empty string if there is none.
+  std::string send_request(const std::string& line) {
+    host.responses.clear();
+    session.handle_input(line + '\n');
+    EXPECT_LE(host.responses.size(), 1);
+    return host.responses.empty() ? "" : host.responses.front();
+  }
+
+  test::RecordingPmi1Host host;
+  Pmi1Session session{host, "kvs", 4};
+};
+
+TEST_F(Pmi1SessionTest, DescribesTheJob) {
+  EXPECT_TRUE(host.is_initialized);
+  EXPECT_EQ(send_request("cmd=get_appnum"), "cmd=appnum rc=0 appnum=2\n");
+  EXPECT_EQ(send_request("cmd=get_universe_size"), "cmd=universe_size rc=0 size=4\n");
+  EXPECT_EQ(send_request("cmd=get_my_kvsname"), "cmd=my_kvsname rc=0 kvsname=kvs\n");
+  EXPECT_EQ(send_request("cmd=finalize"), "cmd=finalize_ack rc=0\n");
+  EXPECT_FALSE(host.is_initialized);
+}
+
+TEST_F(Pmi1SessionTest, AcceptsFieldsInAnyOrderAndValuesWithBlanks) {
+  send_request(" value=a\\ b \t extra=1 key=first  cmd=put kvsname=kvs");
+  send_request("cmd=put kvsname=kvs key=second value=a key=b");
+  send_request("cmd=put kvsname=kvs key=third value=");
+  EXPECT_EQ(send_request("cmd=get kvsname=kvs key=first"), "cmd=get_result rc=0 value=a\\ b\n");
+  EXPECT_EQ(send_request("cmd=get kvsname=kvs key=second"), "cmd=get_result rc=0 value=a key=b\n");
+  EXPECT_EQ(send_request("cmd=get kvsname=kvs key=third"), "cmd=get_result rc=0 value=\n");
+}
+
+TEST_F(Pmi1SessionTest, RefusesPutsPastTheLimits) {
+  const auto put_value = [this](size_t key_size, size_t value_size) {
+    return send_request("cmd=put kvsname=kvs key=" + std::string(key_size, 'k') +
+                        " value=" + std::string(value_size, 'v'));
+  };
+  EXPECT_EQ(put_value(63, 1023), "cmd=put_result rc=0\n");
+  EXPECT_THAT(put_value(64, 1), HasSubstr("keylen_max"));
+  EXPECT_THAT(put_value(1, 1024), HasSubstr("vallen_max"));
+  EXPECT_THAT(send_request("cmd=put kvsname=other key=k value=v"), HasSubstr("unknown_kvsname"));
+  EXPECT_EQ(host.values.size(), 1);
+}
+
+TEST_F(Pmi1SessionTest, AnswersUnsupportedCommandsWithAnError) {
+  EXPECT_THAT(send_request("cmd=publish_name service=s"), StartsWith("cmd=publish_result rc=-1"));
+  EXPECT_THAT(send_request("cmd=lookup_name service=s"), StartsWith("cmd=lookup_result rc=-1"));
+  EXPECT_THAT(send_request("cmd=getbyidx"), HasSubstr("rc=-1"));
+  EXPECT_EQ(send_request("mcmd=spawn\ntotspawns=2\nspawnssofar=1\narg1= cmd=abort\nendcmd"), "");
+  EXPECT_THAT(send_request("mcmd=spawn\ntotspawns=2\nspawnssofar=2\nendcmd"),
+              StartsWith("cmd=spawn_result rc=-1"));
+  EXPECT_THAT(host.failures, ElementsAre());
+}
+
+TEST_F(Pmi1SessionTest, AcceptsAnAbortDuringABarrier) {
+  EXPECT_EQ(send_request("cmd=barrier_in"), "");
+  EXPECT_EQ(send_request("cmd=abort exitcode=-3 message=first line\nsecond line"), "");
+  session.complete_barrier();
+  EXPECT_THAT(host.responses, ElementsAre());
+  EXPECT_THAT(host.failures, ElementsAre("-3: first line"));
+}
+
+TEST_F(Pmi1SessionTest, RefusesPmi2) {
+  EXPECT_THAT(send_request("cmd=init pmi_version=2 pmi_subversion=0"), HasSubstr("rc=-1"));
+  EXPECT_THAT(host.failures, ElementsAre(HasSubstr("pmi_version=1")));
+}
+
+TEST_F(Pmi1SessionTest, FailsOnAnUnterminatedLinePastTheLimit) {
+  session.handle_input(std::string(kMaxPmi1LineSize + 1, 'x'));
+  EXPECT_THAT(host.failures, ElementsAre(HasSubstr("longer than")));
+}
+
+}  // namespace
+}  // namespace banyan::pmi

@@ -154,8 +154,9 @@ void FenceParticipant::open_round(JobState& state, SetState& set) {
 
 void FenceParticipant::advance_set(JobState& state, SetState& set) {
   if (set.queue.has_any_entered()) open_round(state, set);
-  if (set.queue.have_all_entered())
+  if (set.queue.have_all_entered()) {
     set.round->cast_enter_vote(set.queue.get_contribution(), state.allows_streaming);
+  }
 }
 
 void FenceParticipant::handle_opened(const wire::FenceOpenedT& opened) {

@@ -16,8 +16,9 @@ std::optional<Bytes> compress_bytes(ByteSpan bytes) {
   const size_t capacity = bytes.size() / 3 * 2;
   int size = 0;
   const Bytes buffer = Bytes::create(capacity, [&](uint8_t* output) {
-    size = LZ4_compress_default(as_string_view(bytes).data(), reinterpret_cast<char*>(output),
-                                static_cast<int>(bytes.size()), static_cast<int>(capacity));
+    size = LZ4_compress_default(reinterpret_cast<const char*>(bytes.data()),
+                                reinterpret_cast<char*>(output), static_cast<int>(bytes.size()),
+                                static_cast<int>(capacity));
   });
   if (size <= 0) return std::nullopt;
   // The mesh retains frames until they are acknowledged, and counts only their encoded size.
@@ -28,8 +29,9 @@ std::optional<Bytes> decompress_bytes(ByteSpan bytes, size_t size) {
   if (bytes.size() > kMaxFrameSize || size > kMaxFrameSize) return std::nullopt;
   int result = 0;
   Bytes buffer = Bytes::create(size, [&](uint8_t* output) {
-    result = LZ4_decompress_safe(as_string_view(bytes).data(), reinterpret_cast<char*>(output),
-                                 static_cast<int>(bytes.size()), static_cast<int>(size));
+    result = LZ4_decompress_safe(reinterpret_cast<const char*>(bytes.data()),
+                                 reinterpret_cast<char*>(output), static_cast<int>(bytes.size()),
+                                 static_cast<int>(size));
   });
   if (std::cmp_not_equal(result, size)) return std::nullopt;
   return buffer;

@@ -38,8 +38,9 @@ FenceStream::FenceStream(Services services, StreamPlan plan)
   for (const NodeIndex owner : plan_.owners.to_vector()) {
     const std::vector<NodeIndex> holders = ring_.select_holders(owner);
     const size_t index = std::ranges::find(holders, mesh_.get_self()) - holders.begin();
-    if (index == 0 || index == holders.size() || exchange.holds_contribution(plan_.id, owner))
+    if (index == 0 || index == holders.size() || exchange.holds_contribution(plan_.id, owner)) {
       continue;
+    }
     pending_copies_.insert(owner);
     exchange.pull_contribution(plan_.id, plan_.nodes, owner, holders[index & (index - 1)]);
   }
@@ -83,8 +84,9 @@ void FenceStream::fetch_rank(Rank rank, FetchCompletion completion) {
 // Fetches as many ranks after `rank` as were fetched directly before it.
 void FenceStream::read_ahead(Rank rank) {
   uint32_t count = 0;
-  while (count < std::min(rank, kMaxReadAheadRankCount) && fetcher_.has_records(rank - count - 1))
+  while (count < std::min(rank, kMaxReadAheadRankCount) && fetcher_.has_records(rank - count - 1)) {
     ++count;
+  }
   if (count < kMinSequentialRankCount) return;
   for (Rank next_rank = rank + 1; next_rank <= rank + count; ++next_rank) {
     if (!is_missing(next_rank) || fetcher_.is_fetching(next_rank)) continue;
@@ -96,8 +98,9 @@ void FenceStream::read_ahead(Rank rank) {
 void FenceStream::handle_batch(NodeIndex sender, const wire::RecordBatchT& batch,
                                ByteSpan payload) {
   if (!std::ranges::all_of(batch.requested_ranks,
-                           [&](Rank rank) { return is_streamed_rank(rank); }))
+                           [&](Rank rank) { return is_streamed_rank(rank); })) {
     return;
+  }
   if (!batch.requested_ranks.empty()) record_miss();
   fetcher_.handle_batch(sender, batch, payload);
 }
@@ -136,8 +139,9 @@ void FenceStream::record_miss() {
 void FenceStream::update_background() {
   const Duration remaining_pause = pause_end_time_ - mesh_.get_scheduler().get_time();
   const bool is_yielding = remaining_pause > Duration::zero() && !has_dense_readers();
-  if (is_yielding)
+  if (is_yielding) {
     background_timer_.start_unless_pending(remaining_pause, [this] { update_background(); });
+  }
   // A pause does not stop what has been requested, and a block is allocated with its first slice.
   const size_t in_flight_bytes = 2 * BlockExchange::kWindowBytes +
                                  kHolderCount * plan_.required_store_bytes / plan_.owners.size();
@@ -156,8 +160,9 @@ bool FenceStream::can_store_table() const {
 // A table that fits must continue to fit. Otherwise half of the store is kept for local gets.
 bool FenceStream::can_cache_bytes(size_t byte_count) const {
   const JobStore& store = services_.store;
-  if (!can_store_table())
+  if (!can_store_table()) {
     return store.get_reserved_bytes() + byte_count <= store.get_limit_bytes() / 2;
+  }
   return plan_.required_store_bytes + store.get_overhead_bytes() + byte_count <=
          store.get_limit_bytes();
 }
@@ -200,8 +205,9 @@ void FenceStream::handle_deaths() {
   for (const NodeIndex owner : (plan_.owners & mesh_.get_view().dead_nodes).to_vector()) {
     if (find_nearest_holder(owner)) continue;
     vote.dead_node_count = dead_node_count;
-    if (services_.exchange.holds_contribution(plan_.id, owner))
+    if (services_.exchange.holds_contribution(plan_.id, owner)) {
       vote.copies.emplace_back(owner, mesh_.get_self());
+    }
   }
   if (vote.dead_node_count > 0) cast_vote(std::move(vote));
   restore_copies();

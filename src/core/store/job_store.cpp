@@ -142,8 +142,9 @@ std::vector<StoredSlice> JobStore::collect_own_slices(const IndexSet& nodes) {
 }
 
 std::optional<RecordRun> JobStore::allocate_records(size_t size, uint32_t record_count) {
-  if (size > limit_bytes_ || !reserve_bytes(get_charged_bytes(size, record_count)))
+  if (size > limit_bytes_ || !reserve_bytes(get_charged_bytes(size, record_count))) {
     return std::nullopt;
+  }
   const RecordRun run{append_offset_, size, record_count};
   append_offset_ += store_layout::align_to_word(size);
   return run;
@@ -219,8 +220,9 @@ std::vector<RecordRun> JobStore::find_rank_records(std::span<const StoredSlice> 
   std::vector<RecordRun> runs;
   const auto add_record = [&](const Record& record, size_t offset) {
     if (record.rank != rank) return;
-    if (runs.empty() || runs.back().segment_offset + runs.back().size != offset)
+    if (runs.empty() || runs.back().segment_offset + runs.back().size != offset) {
       runs.push_back({offset});
+    }
     runs.back().size += record.get_size();
     ++runs.back().record_count;
   };

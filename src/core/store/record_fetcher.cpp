@@ -27,8 +27,9 @@ void RecordFetcher::fetch_records(Rank rank, FetchCompletion completion, bool is
   }
   deferred_ranks_.push_back(rank);
   deferral_timer_.start_unless_pending(kDeferralDelay, [this] {
-    for (const Rank deferred_rank : std::exchange(deferred_ranks_, {}))
+    for (const Rank deferred_rank : std::exchange(deferred_ranks_, {})) {
       queue_request(deferred_rank);
+    }
   });
 }
 
@@ -111,8 +112,9 @@ bool RecordFetcher::allocate_run(Fetch& fetch, const wire::RecordPiece& piece) {
     queue_request(piece.rank());
     if (fetch.needs_contribution) return false;
   }
-  if (is_needed || can_cache)
+  if (is_needed || can_cache) {
     fetch.run = store_.allocate_records(piece.total_size(), piece.record_count());
+  }
   if (fetch.run) return true;
   complete_fetch(piece.rank(), Status::kLimitExceeded);
   return false;
@@ -165,8 +167,9 @@ RecordFetcher::Batch& RecordFetcher::get_batch(NodeIndex peer) {
   send_timer_.start_unless_pending(Duration::zero(), [this] {
     for (auto& [node, batch] : std::exchange(batches_, {})) {
       const wire::RecordBatchT& header = batch.header;
-      if (header.pieces.empty() && header.requested_ranks.empty() && header.refused_ranks.empty())
+      if (header.pieces.empty() && header.requested_ranks.empty() && header.refused_ranks.empty()) {
         continue;
+      }
       send_batch(node, batch, Bytes::move_from(std::move(batch.payload)));
     }
   });

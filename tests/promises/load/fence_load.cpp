@@ -104,8 +104,9 @@ banyan_status_t FenceLoad::call_collective(const RankSet& participants,
   }
   const banyan_rank_t root = participants.back().first;
   double sum = 0;
-  for (const auto range : participants)
+  for (const auto range : participants) {
     sum += range.count * (round_ + range.first + ((range.count - 1) / 2.0));
+  }
   double value = round_ + job_.rank;
   const auto status =
       call == kBroadcast

@@ -147,8 +147,9 @@ void add_stream_faults(Builder& builder) {
   Scenario& scenario = builder.scenario;
   Random& random = builder.random;
   scenario.is_streamed = true;
-  if (scenario.node_count <= kHolderCount)
+  if (scenario.node_count <= kHolderCount) {
     scenario.node_count = kHolderCount + 2 * scenario.node_count;
+  }
   add_random_faults(builder, 1 + random.draw_integer(4), 60);
   if (random.draw_boolean(50)) {
     scenario.faults.front().trigger = {.event = Trigger::Event::kFrameSent,

@@ -159,7 +159,10 @@ void SimulatedRank::handle_fence_outcome(const IndexSet& participants, Status st
   context_.trace_event(TraceLevel::kRanks, "rank {} leaves its fence: status {}, lost ranks {{{}}}",
                        rank_, static_cast<int>(status), lost_ranks.to_string());
   context_.notify_observers(&Observer::on_fence_returned, rank_, status, lost_ranks);
-  if (status == Status::kOk) return read_values(participants);
+  if (status == Status::kOk) {
+    read_values(participants);
+    return;
+  }
   if (subset_index_ < get_round().subsets.size()) {
     ++subset_index_;
   } else {
@@ -191,7 +194,10 @@ void SimulatedRank::read_value(const Round& round, Rank owner) {
     complete_read();
   };
   ++pending_read_count_;
-  if (!reader.is_stale(owner)) return check_value(Status::kOk);
+  if (!reader.is_stale(owner)) {
+    check_value(Status::kOk);
+    return;
+  }
   session_.send_request(rank_, [=, this] {
     node_.fence.fetch_rank(job_id_, owner, [=, this](Status status) {
       if (is_running()) session_.send_reply([=] { check_value(status); });
@@ -203,7 +209,8 @@ void SimulatedRank::complete_read() {
   if (--pending_read_count_ > 0) return;
   if (subset_index_ < get_round().subsets.size()) {
     ++subset_index_;
-    return enter_next_fence();
+    enter_next_fence();
+    return;
   }
   ++round_index_;
   start_round();

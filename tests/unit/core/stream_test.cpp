@@ -10,8 +10,9 @@ using namespace std::chrono_literals;
 NodeTable make_node_table(uint32_t node_count,
                           const std::function<uint32_t(NodeIndex)>& get_machine) {
   std::vector<NodeEntry> entries(node_count);
-  for (NodeIndex node = 0; node < node_count; ++node)
+  for (NodeIndex node = 0; node < node_count; ++node) {
     entries[node].machine_index = get_machine(node);
+  }
   return {2, NodeEntry{}, entries};
 }
 
@@ -161,19 +162,22 @@ class StreamTest : public testing::Test {
 
 TEST_F(StreamTest, SucceedsWithSixteenCopiesAndCompletesInTheBackground) {
   run_wireup(1);
-  for (Rank owner = 0; owner < kNodeCount; ++owner)
+  for (Rank owner = 0; owner < kNodeCount; ++owner) {
     EXPECT_EQ(select_up_to_date_readers(owner).size(), kHolderCount);
+  }
   cluster_->run_for(2s);
-  for (Rank owner = 0; owner < kNodeCount; ++owner)
+  for (Rank owner = 0; owner < kNodeCount; ++owner) {
     EXPECT_EQ(select_up_to_date_readers(owner), all_ranks_);
+  }
   expect_reads(all_ranks_, all_ranks_);
   EXPECT_EQ(cluster_->get_max_record_count(), 1U);
 }
 
 TEST_F(StreamTest, FetchesValuesOfEverySizeAndAbsentKeys) {
   start_cluster(8);
-  for (Rank rank = 0; const size_t size : {0, 1, 2048, 20'000, 65'536, 1 << 20})
+  for (Rank rank = 0; const size_t size : {0, 1, 2048, 20'000, 65'536, 1 << 20}) {
     put_value(rank++, size);
+  }
   put_value(3, 100, "second");
   run_fence(all_ranks_);
   expect_reads(all_ranks_, IndexSet({0, 9}));
@@ -194,8 +198,9 @@ TEST_F(StreamTest, OneBusyReaderRarelyWaits) {
   for (const Rank owner : all_ranks_.to_vector()) {
     start_read(0, owner);
     if (read_counts_[Status::kOk] == owner) ++miss_count;
-    for (int step = 0; step < 200 && read_counts_[Status::kOk] == owner; ++step)
+    for (int step = 0; step < 200 && read_counts_[Status::kOk] == owner; ++step) {
       cluster_->run_for(1ms);
+    }
     ASSERT_EQ(read_counts_[Status::kOk], owner + 1);
   }
   EXPECT_LT(miss_count, all_ranks_.size() / 16);

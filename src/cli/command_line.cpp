@@ -8,6 +8,7 @@
 #include <map>
 #include <ranges>
 
+#include "cli/resident/commands.hpp"
 #include "cli/run_command.hpp"
 #include "cli/usage_error.hpp"
 #include "cli/value_parsers.hpp"
@@ -128,6 +129,9 @@ CLI::App* add_run_command(CLI::App& application, RunRequest& request) {
   add_host_options(*command, request.tree);
   add_spawn_options(*command, request.tree);
   add_network_options(*command, request.tree);
+  auto* tree =
+      command->add_option("--tree", request.tree_path, "Run on a resident tree")->type_name("FILE");
+  command->add_flag("--detach", request.is_detached, "Print the job id and return")->needs(tree);
   command->footer("The options are followed by [--] PROGRAM [ARGUMENT...].");
   return command;
 }
@@ -168,6 +172,22 @@ int run_subcommand(Arguments arguments, const EntryPoints& entry_points) {
   const CLI::App* run_command = add_run_command(application, run_request);
   const CLI::App* agent_command = add_agent_command(application, agent_options);
 
+  StartRequest start;
+  std::vector<JobId> job_ids;
+  bool is_json = false;
+  for (const std::string name : {"start", "stop", "wait", "kill", "status"}) {
+    CLI::App& command = *application.add_subcommand(name);
+    command.add_option("--tree", start.tree_path, "The tree file")->required(name != "status");
+    if (name == "wait" || name == "kill") command.add_option("JOB", job_ids)->required();
+    if (name == "status") command.add_flag("--json", is_json);
+    if (name != "start") continue;
+    add_option(command, "--ppn", "N", start.slots_per_node, make_count_parser(1, kMaxRanksPerNode),
+               "Slots per node");
+    add_host_options(command, start.tree);
+    add_spawn_options(command, start.tree);
+    add_network_options(command, start.tree);
+  }
+
   if (!arguments.empty() && arguments.front() == run_command->get_name()) {
     run_request.job.arguments = extract_program(*run_command, arguments);
   }
@@ -179,6 +199,14 @@ int run_subcommand(Arguments arguments, const EntryPoints& entry_points) {
     throw UsageError("{}; see --help", error.what());
   }
 
+  if (application.got_subcommand("start")) return execute_start_command(start, entry_points);
+  if (application.got_subcommand("stop")) return execute_stop_command(start.tree_path);
+  if (application.got_subcommand("wait")) return execute_wait_command(start.tree_path, job_ids);
+  if (application.got_subcommand("kill")) return execute_kill_command(start.tree_path, job_ids);
+  if (application.got_subcommand("status")) {
+    return execute_status_command(
+        start.tree_path.empty() ? std::nullopt : std::optional(start.tree_path), is_json);
+  }
   if (agent_command->parsed()) return spawn::run_agent(agent_options);
   if (!run_command->parsed()) throw UsageError("a subcommand is required; see --help");
   if (run_request.job.arguments.empty()) {

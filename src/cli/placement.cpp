@@ -21,15 +21,11 @@ std::vector<uint32_t> spread_ranks(uint32_t rank_count, uint32_t node_count) {
 
 // Returns the slot count of each node.
 std::vector<uint32_t> get_slot_counts(const HostList& hosts, const PlacementRequest& request) {
-  const uint64_t node_count = uint64_t{request.nodes_per_host} * hosts.size();
-  if (node_count > kMaxNodeCount) {
-    throw UsageError("{} hosts with --nodes-per-host {} exceed the limit of {} nodes", hosts.size(),
-                     request.nodes_per_host, kMaxNodeCount);
-  }
+  const uint32_t node_count = check_node_count(hosts, request.nodes_per_host);
   const auto has_slot_count = [](const Host& host) { return host.slot_count.has_value(); };
   if (request.rank_count && !request.ranks_per_node &&
       std::ranges::none_of(hosts, has_slot_count)) {
-    return spread_ranks(*request.rank_count, static_cast<uint32_t>(node_count));
+    return spread_ranks(*request.rank_count, node_count);
   }
   std::vector<uint32_t> counts;
   for (const Host& host : hosts) {
@@ -48,6 +44,15 @@ void append_node(std::vector<wire::MapBlock>& blocks, NodeIndex node, uint32_t r
 }
 
 }  // namespace
+
+uint32_t check_node_count(const HostList& hosts, uint32_t nodes_per_host) {
+  const uint64_t node_count = uint64_t{nodes_per_host} * hosts.size();
+  if (node_count > kMaxNodeCount) {
+    throw UsageError("{} hosts with --nodes-per-host {} exceed the limit of {} nodes", hosts.size(),
+                     nodes_per_host, kMaxNodeCount);
+  }
+  return static_cast<uint32_t>(node_count);
+}
 
 Placement place_ranks(const HostList& hosts, const PlacementRequest& request) {
   const std::vector<uint32_t> slot_counts = get_slot_counts(hosts, request);

@@ -23,6 +23,9 @@ struct Placement {
   uint32_t rank_count = 0;
 };
 
+// Returns the number of nodes. Throws UsageError if it exceeds the limit.
+uint32_t check_node_count(const HostList& hosts, uint32_t nodes_per_host);
+
 // Fills each node's slots in order. If neither `request` nor any host gives a slot count, spreads
 // the ranks evenly. Throws UsageError if the ranks do not fit or a limit is exceeded.
 Placement place_ranks(const HostList& hosts, const PlacementRequest& request);

@@ -6,6 +6,7 @@
 
 #include "cli/cold_launch.hpp"
 #include "cli/report.hpp"
+#include "cli/resident/warm_launch.hpp"
 
 namespace banyan::cli {
 namespace {
@@ -23,14 +24,18 @@ LaunchPlan make_launch_plan(const RunRequest& request, const Placement& placemen
 }  // namespace
 
 int execute_run_command(const RunRequest& request, const EntryPoints& entry_points) {
-  const Placement placement =
-      place_ranks(get_available_hosts(request.tree),
-                  {request.rank_count, request.ranks_per_node, request.tree.nodes_per_host});
+  std::optional<TreeClient> tree;
+  if (request.tree_path) tree.emplace(*request.tree_path);
+  const Placement placement = place_ranks(
+      tree ? list_live_nodes(tree->get_description()) : get_available_hosts(request.tree),
+      {request.rank_count, request.ranks_per_node, request.tree.nodes_per_host});
   const LaunchPlan plan = make_launch_plan(request, placement);
+  if (request.is_detached) return start_detached_jobs(plan, *tree);
   std::optional<ReportFile> report_file;
   if (request.report_path) report_file.emplace(*request.report_path);
 
-  const RunResult result = run_cold_launch(plan, entry_points);
+  const RunResult result =
+      tree ? run_warm_launch(plan, *tree) : run_cold_launch(plan, entry_points);
 
   try {
     if (report_file) report_file->write_report(placement, result, request.start_time);

@@ -19,6 +19,8 @@ struct RunRequest {
   std::optional<uint32_t> ranks_per_node;
   std::optional<std::string> report_path;
   bool has_labels = false;
+  std::optional<std::string> tree_path;
+  bool is_detached = false;
 };
 
 // Returns the exit status. Throws UsageError before anything is started.

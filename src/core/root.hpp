@@ -3,6 +3,7 @@
 #include "core/fence/fence_coordinator.hpp"
 #include "core/job/job_coordinator.hpp"
 #include "core/messaging/messenger.hpp"
+#include "core/status/status_collector.hpp"
 #include "core/tree/shutdown.hpp"
 
 namespace banyan {
@@ -17,6 +18,7 @@ struct Root {
             control_tree, job_table,
             [this](JobId job_id, std::string name) { jobs.report_phase(job_id, std::move(name)); }),
         messenger(mesh, job_table),
+        status(control_tree, job_table, jobs),
         shutdown(mesh, std::move(shutdown_callbacks)) {}
 
   // On a root that succeeds another, before the first frame is delivered. `on_recovered` runs once
@@ -29,6 +31,7 @@ struct Root {
   JobCoordinator jobs;
   FenceCoordinator fences;
   Messenger messenger;
+  StatusCollector status;
   Shutdown shutdown;
 };
 

@@ -83,15 +83,14 @@ wire::TicketT read_ticket(int descriptor) {
 
 Bootstrap::Bootstrap(asio::io_context& main_context, asio::io_context& monitor_context,
                      const wire::TreeSpecT& tree_spec, LaunchCallbacks callbacks)
-    : scheduler_(std::make_unique<net::AsioScheduler>(main_context)) {
-  std::vector<uint8_t> key(kTreeKeySize);
-  os::fill_random_bytes(key);
-  const net::NetworkOptions options = make_network_options(*tree_spec.options, key);
+    : key_(kTreeKeySize), scheduler_(std::make_unique<net::AsioScheduler>(main_context)) {
+  os::fill_random_bytes(key_);
+  const net::NetworkOptions options = make_network_options(*tree_spec.options, key_);
   network_ = std::make_unique<net::Network>(main_context, monitor_context, options);
   spawner_ =
       create_spawner(main_context, *scheduler_, tree_spec.options->spawn_method, std::nullopt);
   root_launch_ = std::make_unique<RootLaunch>(
-      get_ports(), NodeEntry{network_->get_endpoint(), options.incarnation}, tree_spec, key,
+      get_ports(), NodeEntry{network_->get_endpoint(), options.incarnation}, tree_spec, key_,
       std::move(callbacks));
 }
 

@@ -35,6 +35,8 @@ class Bootstrap {
   ~Bootstrap();
 
   net::Network& get_network() { return *network_; }
+  // Only on the root.
+  const std::vector<uint8_t>& get_key() const { return key_; }
   // Only on the root, before the commit or failure.
   std::string describe_progress() const;
   // Only on the root, after the commit.
@@ -43,6 +45,7 @@ class Bootstrap {
  private:
   LaunchPorts get_ports();
 
+  std::vector<uint8_t> key_;
   std::unique_ptr<Scheduler> scheduler_;
   std::unique_ptr<net::Network> network_;
   std::unique_ptr<Spawner> spawner_;

@@ -10,7 +10,9 @@
 #include "daemon/mpi_front_end.hpp"
 #include "daemon/process_rank_host.hpp"
 #include "daemon/rank_session_server.hpp"
+#include "daemon/resident/root_directory.hpp"
 #include "daemon/tree_process.hpp"
+#include "net/network.hpp"
 #include "os/shared_segment.hpp"
 #include "os/system_error.hpp"
 
@@ -79,6 +81,10 @@ class Daemon {
                         },
                     .shutdown = {.on_stopping = [this] { process_.monitor.stop_membership(); },
                                  .on_stopped = [this] { process_.stop_event_loop(); }}});
+    if (table->is_resident()) {
+      root_directory_.emplace(
+          process_.bootstrap->get_network().get_transport(net::Service::kClient), *process_.mesh);
+    }
     sessions_.emplace(process_.context, *node_);
     rank_host_.emplace(process_.context, node_->job_runner, self);
     rank_host_->set_machine_node_count(table->count_machine_nodes(self));
@@ -96,6 +102,7 @@ class Daemon {
   Timer launch_lease_timer_{process_.scheduler};
   asio::posix::stream_descriptor watchdog_death_;
   std::optional<Node> node_;
+  std::optional<RootDirectory> root_directory_;
   std::optional<RankSessionServer> sessions_;
   std::optional<MpiFrontEnd> mpi_front_end_;
   std::optional<InputFrontEnd> input_front_end_;

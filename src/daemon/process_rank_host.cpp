@@ -44,7 +44,12 @@ void ProcessRankHost::set_output_paused(bool is_paused) {
   context_->flow_control.set_paused(is_paused);
 }
 
+void ProcessRankHost::set_job_output_paused(JobId job_id, bool is_paused) {
+  context_->flow_control.set_job_paused(job_id, is_paused);
+}
+
 void ProcessRankHost::remove_job(JobId job_id) {
+  set_job_output_paused(job_id, false);
   if (const auto entry = jobs_.extract(job_id)) entry.mapped()->remove_job();
 }
 

@@ -1,9 +1,13 @@
+#include <asio/ip/host_name.hpp>
 #include <csignal>
 
 #include "core/root.hpp"
 #include "daemon/entry_points.hpp"
+#include "daemon/resident/client_service.hpp"
+#include "daemon/status_server.hpp"
 #include "daemon/tree_process.hpp"
 #include "net/frame_stream.hpp"
+#include "net/network.hpp"
 #include "os/resources.hpp"
 
 namespace banyan {
@@ -14,19 +18,22 @@ using namespace std::chrono_literals;
 // Above this many bytes queued for the launcher, the ranks' output is paused.
 constexpr size_t kMaxQueuedOutputBytes = size_t{1} << 20;
 
-// Serves one launcher: forms the tree that it specifies, and then runs its jobs.
+// Serves one launcher: forms the tree that it specifies, and then runs its jobs. In a resident tree
+// the launcher leaves once the tree has formed, and the ClientService takes the jobs.
 class RootProcess {
  public:
   explicit RootProcess(os::FileDescriptor launcher_socket)
-      : launcher_(process_.context, std::move(launcher_socket),
-                  {.on_frame = [this](const Frame& frame) { requests_.dispatch_frame(frame); },
-                   .on_closed = [this] { stop_tree(); },
-                   .on_drained =
-                       [this] {
-                         if (root_) root_->jobs.set_output_paused(false);
-                       }}) {
+      : launcher_(std::in_place, process_.context, std::move(launcher_socket),
+                  net::FrameStream::Callbacks{
+                      .on_frame = [this](const Frame& frame) { requests_.dispatch_frame(frame); },
+                      .on_closed = [this] { stop_tree(); },
+                      .on_drained =
+                          [this] {
+                            if (root_) root_->jobs.set_output_paused(false);
+                          }}) {
     requests_.add_handler<wire::TreeSpecT>(
         [this](const wire::TreeSpecT& spec) { start_tree(spec); });
+    requests_.add_handler<wire::DetachTree>([this](const wire::DetachTree&) { detach_launcher(); });
     requests_.add_handler<wire::JobSpecT>([this](const wire::JobSpecT& spec) { add_job(spec); });
     requests_.add_handler<wire::AbortJobT>(
         [this](const wire::AbortJobT& request) { abort_job(request); });
@@ -62,10 +69,11 @@ class RootProcess {
 
   void schedule_heartbeat() {
     process_.scheduler.schedule_task(1s, [this] {
-      if (launcher_.get_queued_bytes() == 0)
-        launcher_.send_frame(make_frame(wire::RootHeartbeatT{}));
+      if (!launcher_) return;
+      if (launcher_->get_queued_bytes() == 0)
+        launcher_->send_frame(make_frame(wire::RootHeartbeatT{}));
       if (process_.bootstrap && !root_ && !launch_failure_) {
-        launcher_.send_frame(
+        launcher_->send_frame(
             make_frame(wire::LaunchStatusT{.text = process_.bootstrap->describe_progress()}));
       }
       schedule_heartbeat();
@@ -73,6 +81,10 @@ class RootProcess {
   }
 
   void start_tree(const wire::TreeSpecT& spec) {
+    is_resident_ = spec.options->is_resident;
+    for (size_t index = 0; index < spec.slot_counts.size(); ++index) {
+      host_slot_counts_[spec.hosts.at(index)] = spec.slot_counts[index];
+    }
     launch_timeout_ = std::chrono::milliseconds(spec.launch_timeout_ms);
     try {
       process_.bootstrap.emplace(
@@ -82,7 +94,7 @@ class RootProcess {
               .on_failed = [this](const std::string& reason) { fail_launch(reason); },
               .on_host_replaced =
                   [this](const std::string& message) {
-                    launcher_.send_frame(make_frame(wire::WarningT{.text = message}));
+                    launcher_->send_frame(make_frame(wire::WarningT{.text = message}));
                   }});
     } catch (const std::exception& error) {
       fail_launch(error.what());
@@ -91,6 +103,7 @@ class RootProcess {
 
   void fail_launch(const std::string& reason) {
     launch_failure_ = reason;
+    if (is_resident_) launcher_->send_frame(make_frame(wire::TreeFailedT{.reason = reason}));
     release_waiting_jobs();
   }
 
@@ -99,22 +112,90 @@ class RootProcess {
     root_.emplace(
         *process_.mesh,
         JobCoordinator::Ports{
-            .send_to_launcher = [this](JobId, const Frame& frame) { send_to_launcher(frame); },
-            .get_host_name =
-                [this](NodeIndex node) { return process_.bootstrap->get_host_name(node); },
+            .send_to_launcher = std::bind_front(&RootProcess::send_to_launcher, this),
+            .get_host_name = std::bind_front(&RootProcess::get_host_name, this),
             .get_suspects = [this] { return process_.monitor.get_suspects(); },
             .on_job_prepared = [this] { process_.monitor.end_startup(); },
             .get_statistics = [this] { return process_.get_statistics(root_->messenger); }},
         Shutdown::Callbacks{.on_stopping = [this] { process_.monitor.stop_membership(); },
-                            .on_stopped = [this] { process_.stop_event_loop(); }});
+                            .on_stopped =
+                                [this] {
+                                  if (clients_) clients_->report_tree_stopped();
+                                  process_.stop_event_loop();
+                                }});
     process_.scheduler.schedule_task(kFirstLease / 2, [this] { process_.monitor.end_startup(); });
     root_->jobs.report_phase(0, "tree_committed");
     release_waiting_jobs();
+    if (is_resident_) start_resident_tree(*table);
   }
 
-  void send_to_launcher(const Frame& frame) {
-    launcher_.send_frame(frame);
-    if (launcher_.get_queued_bytes() > kMaxQueuedOutputBytes) root_->jobs.set_output_paused(true);
+  void start_resident_tree(const NodeTable& table) {
+    wire::TreeDescriptionT description{.version = BANYAN_VERSION, .hosts = get_host_names()};
+    for (const std::string& host : description.hosts) {
+      description.slot_counts.push_back(host_slot_counts_[host]);
+    }
+    TreeRecords(root_->control_tree.records).save_description(description);
+    create_client_service();
+    clients_->accept_clients();
+    const Frame started = make_frame(wire::TreeStartedT{.key = process_.bootstrap->get_key()},
+                                     encode_frame(table.get_frame()));
+    // A node that answers has joined the tree and holds the description.
+    root_->status.collect_status([this, started](const wire::TreeStatusT& status) {
+      if (status.suspect_nodes.empty()) process_.monitor.end_startup();
+      launcher_->send_frame(started);
+    });
+  }
+
+  void create_client_service() {
+    clients_.emplace(process_.bootstrap->get_network().get_transport(net::Service::kClient), *root_,
+                     std::bind_front(&RootProcess::collect_status, this));
+  }
+
+  void detach_launcher() {
+    // A caller that reads the stderr of `banyan start` waits until every copy is closed.
+    ::dup2(STDOUT_FILENO, STDERR_FILENO);
+    launcher_.reset();
+  }
+
+  bool has_host_names() const { return is_resident_ ? clients_.has_value() : root_.has_value(); }
+
+  const std::string& get_host_name(NodeIndex node) const {
+    return clients_ ? clients_->get_host_name(node) : process_.bootstrap->get_host_name(node);
+  }
+
+  std::vector<std::string> get_host_names() const {
+    std::vector<std::string> hosts;
+    for (const NodeIndex node : process_.mesh->get_all_nodes().to_vector()) {
+      hosts.push_back(get_host_name(node));
+    }
+    return hosts;
+  }
+
+  void collect_status(const StatusCollector::Completion& completion) {
+    const auto complete_status = [this, completion](wire::TreeStatusT status) {
+      status.is_resident = is_resident_;
+      status.root_host = asio::ip::host_name();
+      status.root_pid = ::getpid();
+      status.launcher_pid = is_resident_ ? 0 : ::getppid();
+      if (has_host_names()) status.hosts = get_host_names();
+      if (clients_) clients_->complete_status(status);
+      completion(std::move(status));
+    };
+    if (has_host_names()) return root_->status.collect_status(complete_status);
+    wire::TreeStatusT status;
+    if (process_.bootstrap && !launch_failure_) {
+      status.launch_progress = process_.bootstrap->describe_progress();
+    }
+    for (const auto& [job_id, job] : waiting_jobs_) {
+      status.jobs.push_back(make_job_status(job.spec, "launching"));
+    }
+    complete_status(std::move(status));
+  }
+
+  void send_to_launcher(JobId job_id, const Frame& frame) {
+    if (clients_) return clients_->route_job_frame(job_id, frame);
+    launcher_->send_frame(frame);
+    if (launcher_->get_queued_bytes() > kMaxQueuedOutputBytes) root_->jobs.set_output_paused(true);
   }
 
   void add_job(const wire::JobSpecT& spec) {
@@ -140,8 +221,7 @@ class RootProcess {
     if (!root_) return;
     const auto elapsed = process_.scheduler.get_time() - start_time_;
     for (auto& [job_id, job] : std::exchange(waiting_jobs_, {})) {
-      uint64_t& time_limit_ms = job.spec.time_limit_ms;
-      if (time_limit_ms != 0) time_limit_ms -= std::min<uint64_t>(elapsed / 1ms, time_limit_ms - 1);
+      reduce_time_limit(job.spec, elapsed);
       root_->jobs.submit_job(job.spec, launch_timeout_ - elapsed);
     }
   }
@@ -149,7 +229,7 @@ class RootProcess {
   void abort_job(const wire::AbortJobT& request) {
     if (root_) return root_->jobs.abort_job(request);
     if (waiting_jobs_.erase(request.job_id) == 0) return;
-    launcher_.send_frame(make_frame(wire::JobFinishedT{
+    launcher_->send_frame(make_frame(wire::JobFinishedT{
         .job_id = request.job_id, .exit_status = request.exit_status, .reason = request.reason}));
   }
 
@@ -159,13 +239,18 @@ class RootProcess {
   }
 
   TreeProcess process_;
-  net::FrameStream launcher_;
+  std::optional<net::FrameStream> launcher_;
   Dispatcher<> requests_;
   TimePoint start_time_ = process_.scheduler.get_time();
   Duration launch_timeout_{};
   std::optional<std::string> launch_failure_;
   std::map<JobId, WaitingJob> waiting_jobs_;
+  bool is_resident_ = false;
+  std::map<std::string, uint32_t> host_slot_counts_;
   std::optional<Root> root_;
+  std::optional<ClientService> clients_;
+  StatusServer status_server_{process_.context, process_.scheduler,
+                              std::bind_front(&RootProcess::collect_status, this)};
 };
 
 }  // namespace

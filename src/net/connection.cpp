@@ -289,7 +289,8 @@ void Connection::watch_progress(Duration delay) {
 
 void Connection::check_progress() {
   const TcpSample sample = sample_socket(socket_.native_handle());
-  if (stall_detector_.add_sample(sample, context_.scheduler.get_time())) {
+  if (stall_detector_.add_sample(sample, context_.scheduler.get_time(),
+                                 context_.min_write_stall_duration)) {
     set_option(socket_, SOL_SOCKET, SO_LINGER, linger{1, 0});  // stops the retransmissions
     report_failure(CloseReason::kUnreachable, "the host does not answer");
     return;

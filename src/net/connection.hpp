@@ -25,6 +25,7 @@ struct ConnectionContext {
   // Whether a stall closes a link while it connects, and once it is established.
   bool detects_connect_stalls;
   bool detects_write_stalls;
+  Duration min_write_stall_duration{};
   AsioScheduler scheduler{io_context};
   // While false, established connections are not read.
   bool is_reading = false;

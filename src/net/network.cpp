@@ -52,7 +52,8 @@ Network::Network(asio::io_context& main_context, asio::io_context& monitor_conte
   auto tls = create_tls_context(monitor_context, options);
   const auto local_addresses = list_interface_addresses();
   state_ = std::make_unique<State>(std::move(tls), local_addresses);
-  for (const Service service : {Service::kLaunch, Service::kMembership, Service::kMesh}) {
+  for (const Service service :
+       {Service::kLaunch, Service::kMembership, Service::kMesh, Service::kClient}) {
     state_->transports.at(static_cast<size_t>(service)) = std::make_shared<TcpTransport>(
         service == Service::kMembership ? monitor_context : main_context, *state_->tls,
         state_->address_cache, service, options.incarnation);

@@ -17,8 +17,8 @@ namespace banyan::net {
 
 // kMembership belongs to the monitor thread, the others to the main thread. A kLaunch link keeps
 // trying while the peer is silent; the others close with kUnreachable after about 2 s, but a
-// kMembership link only until it is established.
-enum class Service : uint8_t { kLaunch, kMembership, kMesh };
+// kMembership link only until it is established, and an established kClient link after about 8 s.
+enum class Service : uint8_t { kLaunch, kMembership, kMesh, kClient };
 
 struct NetworkOptions {
   // Any non-empty length.

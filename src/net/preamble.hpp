@@ -7,7 +7,7 @@
 
 namespace banyan::net {
 
-inline constexpr size_t kServiceCount = 3;
+inline constexpr size_t kServiceCount = 4;
 
 // The first bytes that a client sends, and its TLS PSK identity.
 struct Preamble {

@@ -28,7 +28,8 @@ TcpSample sample_socket(int descriptor) {
           .time_since_acknowledgement = std::chrono::milliseconds(info.tcpi_last_ack_recv)};
 }
 
-bool StallDetector::add_sample(const TcpSample& sample, TimePoint time) {
+bool StallDetector::add_sample(const TcpSample& sample, TimePoint time,
+                               Duration min_write_stall_duration) {
   const bool is_stalled = sample.is_connecting || sample.unanswered_count > 0;
   if (std::exchange(transferred_bytes_, sample.transferred_bytes) != sample.transferred_bytes ||
       !is_stalled) {
@@ -39,6 +40,7 @@ bool StallDetector::add_sample(const TcpSample& sample, TimePoint time) {
   const Duration stall_duration = time - *stall_time_;
   // The stall began up to kSampleInterval before the first sample that showed it.
   if (sample.is_connecting) return sample.unanswered_count > 0 && stall_duration >= 1s;
+  if (stall_duration < min_write_stall_duration) return false;
   if (sample.unanswered_count >= 3) return stall_duration >= 750ms;
   return stall_duration >= 2s && sample.time_since_acknowledgement >= stall_duration;
 }

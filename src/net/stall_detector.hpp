@@ -28,7 +28,7 @@ class StallDetector {
   static constexpr Duration kSampleInterval = std::chrono::seconds(1);
 
   // Returns true if the peer is unreachable.
-  bool add_sample(const TcpSample& sample, TimePoint time);
+  bool add_sample(const TcpSample& sample, TimePoint time, Duration min_write_stall_duration = {});
   Duration get_sample_interval() const;
 
  private:

@@ -12,7 +12,10 @@ TcpTransport::TcpTransport(asio::io_context& context, TlsContext& tls, AddressCa
                .tls = tls,
                .detects_connect_stalls = service != Service::kLaunch,
                // The membership protocol replaces an unanswered link by itself.
-               .detects_write_stalls = service == Service::kMesh},
+               .detects_write_stalls = service == Service::kMesh || service == Service::kClient,
+               // The loss of a client's link ends its jobs, which a short outage must not do.
+               .min_write_stall_duration =
+                   std::chrono::seconds(service == Service::kClient ? 7 : 0)},
       address_cache_(address_cache),
       own_preamble_{.service = static_cast<uint8_t>(service), .incarnation = incarnation} {}
 

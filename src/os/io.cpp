@@ -1,7 +1,9 @@
 #include "os/io.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <poll.h>
+#include <sys/stat.h>
 
 #include <array>
 
@@ -34,6 +36,25 @@ std::string read_to_end(int descriptor) {
     if (size <= 0) return content;
     content.append(buffer.data(), size);
   }
+}
+
+std::string read_private_file(const std::string& path, size_t max_size_bytes) {
+  // O_NONBLOCK: opening a FIFO would otherwise wait for a writer.
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  struct stat status {};
+  if (!file || ::fstat(file.get(), &status) != 0) {
+    throw std::runtime_error(std::generic_category().message(errno));
+  }
+  if (!S_ISREG(status.st_mode)) throw std::runtime_error("not a regular file");
+  if ((status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+    throw std::runtime_error(
+        fmt::format("permissions {:04o} give group or others access; run chmod 600",
+                    status.st_mode & ALLPERMS));
+  }
+  if (static_cast<size_t>(status.st_size) > max_size_bytes) {
+    throw std::runtime_error(fmt::format("too long: the limit is {} bytes", max_size_bytes));
+  }
+  return read_to_end(file.get());
 }
 
 std::string read_proc_file(const std::string& path) {

@@ -26,6 +26,10 @@ bool wait_until_readable(int descriptor, std::chrono::milliseconds timeout);
 // Reads until end of file or an error.
 std::string read_to_end(int descriptor);
 
+// Throws std::runtime_error with the cause if `path` is not a readable regular file, is accessible
+// to group or others, or is longer than max_size_bytes.
+std::string read_private_file(const std::string& path, size_t max_size_bytes);
+
 // Returns an empty string if `path` cannot be read, as when its process has exited.
 std::string read_proc_file(const std::string& path);
 

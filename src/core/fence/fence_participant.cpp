@@ -25,6 +25,7 @@ FenceParticipant::FenceParticipant(ControlTree& tree, JobTable& job_table, Store
   job_table.add_observer(*this);
   register_fence_votes(tree.reducer);
   add_announcement_handlers();
+  add_status_handler();
   tree.mesh.add_view_observer([this](const IndexSet&) { resend_notices(); });
 }
 

@@ -75,6 +75,8 @@ class FenceParticipant : private JobObserver {
   void on_job_removed(const Job& job) override;
 
   void add_announcement_handlers();
+  void add_status_handler();
+  void report_status(uint64_t query_id);
   void handle_opened(const wire::FenceOpenedT& opened);
   void handle_confirm_request(const wire::FenceConfirmRequestT& request);
   void handle_decision(const wire::FenceDecisionT& decision);

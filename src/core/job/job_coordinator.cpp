@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <csignal>
 
 namespace banyan {
@@ -13,6 +14,12 @@ constexpr std::chrono::seconds kDiagnosisTimeout{1};
 constexpr auto kEndTimeout = kTerminationGracePeriod + std::chrono::seconds(10);
 
 }  // namespace
+
+void reduce_time_limit(wire::JobSpecT& spec, Duration elapsed) {
+  if (spec.time_limit_ms == 0) return;
+  spec.time_limit_ms -=
+      std::min<uint64_t>(elapsed / std::chrono::milliseconds(1), spec.time_limit_ms - 1);
+}
 
 JobCoordinator::JobCoordinator(ControlTree& tree, JobTable& job_table, Ports ports)
     : tree_(tree), job_table_(job_table), ports_(std::move(ports)) {
@@ -45,6 +52,8 @@ void JobCoordinator::add_vote_handlers() {
     run->deadline_timer.cancel();
     report_phase(key.job_id, "started");
   });
+  votes.add_handler<wire::PauseOutputT>(
+      [this](const VoteKey&, const wire::PauseOutputT& vote) { handle_pause_vote(vote); });
   votes.add_handler<wire::JobDrainedT>([this](const VoteKey& key, const wire::JobDrainedT& total) {
     Run* run = find_run(key.job_id);
     if (run == nullptr) return;
@@ -71,6 +80,10 @@ void JobCoordinator::add_report_handlers() {
           ports_.send_to_launcher(message.job_id, make_frame(message));
         }
       });
+  reports.add_handler<wire::NodeSpan>(
+      [this](NodeIndex, const wire::NodeSpan& span, const Frame& frame) {
+        ports_.send_to_launcher(span.job_id(), frame);
+      });
   reports.add_handler<wire::RankOutput>(
       [this](NodeIndex, const wire::RankOutput& output, const Frame& frame) {
         Run* run = find_run(output.job_id());
@@ -83,6 +96,12 @@ void JobCoordinator::add_report_handlers() {
 JobCoordinator::Run* JobCoordinator::find_run(JobId job_id) {
   const auto entry = runs_.find(job_id);
   return entry == runs_.end() ? nullptr : &entry->second;
+}
+
+std::string_view JobCoordinator::get_phase_name(JobId job_id) const {
+  constexpr std::array kNames{"preparing", "starting", "running", "ending", "finished"};
+  const auto entry = runs_.find(job_id);
+  return entry == runs_.end() ? "" : kNames.at(static_cast<size_t>(entry->second.phase));
 }
 
 void JobCoordinator::announce_frame(const Run& run, const Frame& frame) {
@@ -218,7 +237,8 @@ void JobCoordinator::end_job(Run& run, int signal_number) {
 void JobCoordinator::start_end_timeout(Run& run) {
   run.has_recent_output = false;
   run.deadline_timer.start(kEndTimeout, [this, &run] {
-    if (is_output_paused_ || run.has_recent_output) return start_end_timeout(run);
+    if (is_output_paused_ || run.is_output_paused || run.has_recent_output)
+      return start_end_timeout(run);
     finish_job(run);
   });
 }
@@ -241,6 +261,7 @@ void JobCoordinator::finish_job(Run& run) {
       has_record ? tree_.mesh.get_all_nodes() : run.job.map.get_all_nodes(),
       make_frame(wire::RemoveJobT{.job_id = result.job_id}));
   runs_.erase(result.job_id);
+  set_pause_pending(result.job_id, false);
   job_table_.remove_job(result.job_id);
   tree_.reducer.retire_job(result.job_id);
   ports_.send_to_launcher(result.job_id, make_frame(result));

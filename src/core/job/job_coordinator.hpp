@@ -15,6 +15,9 @@ namespace banyan {
 
 inline constexpr const char* kTimeLimitReason = "the time limit expired";
 
+// Subtracts the time for which a job has waited from its time limit, if it has one.
+void reduce_time_limit(wire::JobSpecT& spec, Duration elapsed);
+
 class JobCoordinator {
  public:
   struct Ports {
@@ -38,6 +41,11 @@ class JobCoordinator {
   void report_phase(JobId job_id, std::string name) const;
   // Stops and resumes the ranks' output, for a launcher that does not keep up.
   void set_output_paused(bool is_paused);
+  // The same for one job, in a tree with several launchers. A root uses only one of the two.
+  void set_job_output_paused(JobId job_id, bool is_paused);
+  // Empty for an unknown job.
+  std::string_view get_phase_name(JobId job_id) const;
+  IndexSet get_suspects() const { return ports_.get_suspects(); }
   // On a new root: continues the jobs in the tree's records. A job that was being prepared fails.
   // The previous root may already have sent a job's JobFinished.
   void restore_jobs();
@@ -65,6 +73,8 @@ class JobCoordinator {
     IndexSet nodes_with_error;
     std::map<std::string, IndexSet> pending_warnings;  // with the nodes that sent each
     std::set<std::string> sent_warnings;
+    bool is_output_paused = false;
+    uint64_t pause_sequence = 0;
     Timer deadline_timer;  // for the launch, then for the end
     Timer death_timer;
     Timer time_limit_timer;
@@ -82,6 +92,8 @@ class JobCoordinator {
   void handle_failures(NodeIndex origin, const wire::RanksFailedT& report);
   void handle_lost_nodes(Run& run, const IndexSet& newly_dead_nodes);
   void handle_launch_timeout(Run& run);
+  void handle_pause_vote(const wire::PauseOutputT& vote);
+  void set_pause_pending(JobId job_id, bool is_pending);
   void announce_deaths(Run& run);
   void end_job(Run& run, int signal_number);
   void start_end_timeout(Run& run);
@@ -100,6 +112,7 @@ class JobCoordinator {
   Ports ports_;
   std::map<JobId, Run> runs_;
   bool is_output_paused_ = false;
+  std::set<JobId> pausing_jobs_;  // their nodes have not yet voted on a PauseOutput
 };
 
 }  // namespace banyan

@@ -56,6 +56,7 @@ JobRunner::JobRunner(ControlTree& tree, JobTable& job_table, StatisticsSource ge
   add_announcement_handler(&JobRunner::add_dead_ranks);
   add_announcement_handler(&JobRunner::end_job);
   add_announcement_handler(&JobRunner::remove_job);
+  add_announcement_handler(&JobRunner::pause_output);
   tree.reducer.set_merge_function<wire::JobDrainedT>(&merge_drained_votes);
   tree.announcer.get_relay_dispatcher().add_handler<wire::RemoveJobT>(
       [this](const wire::RemoveJobT& announcement) {
@@ -82,9 +83,11 @@ void JobRunner::prepare_job(const wire::JobSpecT& spec) {
   const Job* job = job_table_.add_job(spec);
   if (job == nullptr) return;
   Run& run = runs_.try_emplace(job->id, *job, tree_.mesh.get_scheduler()).first->second;
+  start_span(run);
   host_->prepare_job(*job, [this, &run](const std::optional<LaunchError>& error) {
     if (run.phase != Phase::kPreparing) return;
     run.phase = Phase::kPrepared;
+    end_span(run, "prepare");
     finish_launch_step(run, error, make_frame(wire::JobPreparedT{}));
   });
 }
@@ -93,8 +96,10 @@ void JobRunner::start_job(Run& run, const wire::StartJobT& /*announcement*/) {
   if (run.phase >= Phase::kStarting) return;
   run.phase = Phase::kStarting;
   tree_.reducer.retire_votes(get_job_vote_key(run.job.id));
+  start_span(run);
   host_->start_ranks(run.job, [this, &run](const std::optional<LaunchError>& error) {
     run.phase = std::max(run.phase, Phase::kRunning);
+    end_span(run, "start ranks");
     finish_launch_step(run, error, make_frame(wire::JobStartedT{}));
   });
 }
@@ -151,6 +156,32 @@ void JobRunner::remove_job(Run& /*run*/, const wire::RemoveJobT& announcement) {
   host_->remove_job(announcement.job_id);
   job_table_.remove_job(announcement.job_id);
   tree_.reducer.retire_job(announcement.job_id);
+}
+
+void JobRunner::pause_output(Run& run, const wire::PauseOutputT& announcement) {
+  host_->set_job_output_paused(run.job.id, announcement.is_paused);
+  VoteKey key = get_job_vote_key(run.job.id);
+  key.sequence = std::exchange(run.pause_sequence, announcement.sequence);
+  tree_.reducer.retire_votes(key);
+  if (!announcement.is_paused) return;
+  key.sequence = announcement.sequence;
+  tree_.reducer.cast_vote(key, run.job.map.get_all_nodes(), make_frame(announcement));
+}
+
+void JobRunner::start_span(Run& run) const {
+  if (run.job.spec.is_traced) run.span_start_time = tree_.mesh.get_scheduler().get_time();
+}
+
+void JobRunner::end_span(Run& run, const char* name) {
+  if (!run.job.spec.is_traced) return;
+  const TimePoint start_time = run.span_start_time;
+  start_span(run);
+  run.last_event_sequence = tree_.reporter.send_report(
+      make_frame(wire::NodeSpanT{.job_id = run.job.id,
+                                 .node = tree_.mesh.get_self(),
+                                 .name = name,
+                                 .start_time_us = start_time.time_since_epoch().count(),
+                                 .end_time_us = run.span_start_time.time_since_epoch().count()}));
 }
 
 void JobRunner::on_rank_initialized(JobId job_id, Rank rank, bool receives_deaths) {
@@ -262,6 +293,7 @@ void JobRunner::update_output_pause() {
 void JobRunner::on_job_drained(JobId job_id) {
   Run* run = find_run(job_id);
   if (run == nullptr) return;
+  if (run->phase == Phase::kRunning) end_span(*run, "run");
   run->phase = Phase::kDrained;
   report_failures(*run);
   vote_if_drained(*run);

@@ -46,6 +46,8 @@ class JobRunner : public RankEvents {
     std::vector<Frame> reported_events;  // for a new root
     uint64_t last_event_sequence = 0;
     uint64_t last_output_sequence = 0;
+    uint64_t pause_sequence = 0;
+    TimePoint span_start_time;
     Timer report_timer;
     Timer unaware_rank_timer;
     Timer kill_timer;
@@ -62,6 +64,10 @@ class JobRunner : public RankEvents {
   void abort_unaware_ranks(Run& run);
   void end_job(Run& run, const wire::EndJobT& announcement);
   void remove_job(Run& run, const wire::RemoveJobT& announcement);
+  void pause_output(Run& run, const wire::PauseOutputT& announcement);
+  void start_span(Run& run) const;
+  // Reports the span if the job is traced, and starts the next.
+  void end_span(Run& run, const char* name);
   void finish_launch_step(Run& run, const std::optional<LaunchError>& error, Frame vote);
   void request_abort(Run& run, int exit_status, std::string reason);
   void add_failure(Run& run, wire::RanksFailedT failure);

@@ -56,6 +56,8 @@ class RankHost {
   virtual void poll_ranks(JobId job_id) = 0;
   // While paused, ranks' pipes are not read.
   virtual void set_output_paused(bool is_paused) = 0;
+  // The same for one job, independently.
+  virtual void set_job_output_paused(JobId /*job_id*/, bool /*is_paused*/) {}
   // Kills what remains of the job and releases its resources.
   virtual void remove_job(JobId job_id) = 0;
 };

@@ -169,7 +169,8 @@ void JobProcesses::watch_pipe(LocalRank& local, os::FileDescriptor read_end, boo
   });
   ++open_pipe_count_;
   local.pipes.push_back(std::make_shared<OutputPipe>(context_.io_context, std::move(read_end),
-                                                     context_.flow_control, std::move(callbacks)));
+                                                     context_.flow_control, job_id_,
+                                                     std::move(callbacks)));
   local.pipes.back()->wait_for_data();
 }
 
@@ -228,7 +229,7 @@ void JobProcesses::start_grace_period() {
     if (error || state_ != State::kAwaitingOutput) return;
     const auto& flow_control = context_.flow_control;
     const bool was_paused =
-        flow_control.is_paused() || flow_control.get_resume_count() != resume_count;
+        flow_control.is_paused(job_id_) || flow_control.get_resume_count() != resume_count;
     if (was_paused && late_output_size_ < kMaxLateOutputSizePerRank * ranks_.size()) {
       start_grace_period();
     } else {

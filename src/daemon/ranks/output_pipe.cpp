@@ -13,7 +13,19 @@ constexpr int kMaxBufferedReadCount = 17;
 
 void OutputFlowControl::set_paused(bool is_paused) {
   const bool was_paused = std::exchange(is_paused_, is_paused);
-  if (is_paused || !was_paused) return;
+  if (!is_paused && was_paused) resume_pipes();
+}
+
+void OutputFlowControl::set_job_paused(JobId job_id, bool is_paused) {
+  if (is_paused) {
+    paused_jobs_.insert(job_id);
+  } else if (paused_jobs_.erase(job_id) != 0) {
+    resume_pipes();
+  }
+}
+
+// A pipe that is still paused adds itself again.
+void OutputFlowControl::resume_pipes() {
   ++resume_count_;
   for (const auto& paused_pipe : std::exchange(pipes_, {})) {
     if (const auto pipe = paused_pipe.lock()) pipe->wait_for_data();
@@ -21,9 +33,10 @@ void OutputFlowControl::set_paused(bool is_paused) {
 }
 
 OutputPipe::OutputPipe(asio::io_context& io_context, os::FileDescriptor read_end,
-                       OutputFlowControl& flow_control, Callbacks callbacks)
+                       OutputFlowControl& flow_control, JobId job_id, Callbacks callbacks)
     : descriptor_(io_context, read_end.release()),
       flow_control_(flow_control),
+      job_id_(job_id),
       callbacks_(std::move(callbacks)) {
   descriptor_.non_blocking(true);
 }
@@ -57,7 +70,7 @@ void OutputPipe::close() {
 }
 
 void OutputPipe::handle_readable() {
-  const bool was_paused = flow_control_.is_paused();
+  const bool was_paused = flow_control_.is_paused(job_id_);
   read_once();
   if (was_paused && descriptor_.is_open()) {
     flow_control_.add_paused_pipe(weak_from_this());
@@ -69,7 +82,7 @@ void OutputPipe::handle_readable() {
 bool OutputPipe::read_once() {
   if (!descriptor_.is_open()) return false;
   // A pause holds back data, but not the end of an empty pipe.
-  if (flow_control_.is_paused() && get_buffered_size() > 0) return false;
+  if (flow_control_.is_paused(job_id_) && get_buffered_size() > 0) return false;
 
   std::array<uint8_t, kReadSize> buffer;
   std::error_code error;

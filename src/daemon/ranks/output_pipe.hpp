@@ -5,8 +5,10 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
+#include "core/base/types.hpp"
 #include "os/file_descriptor.hpp"
 #include "wire/bytes.hpp"
 
@@ -14,17 +16,21 @@ namespace banyan {
 
 class OutputPipe;
 
-// Pauses and resumes all of a daemon's pipes. They resume in the order in which they became
-// readable, so that sustained backpressure starves no rank.
+// Pauses and resumes all of a daemon's pipes, or those of one job. They resume in the order in
+// which they became readable, so that sustained backpressure starves no rank.
 class OutputFlowControl {
  public:
-  bool is_paused() const { return is_paused_; }
+  bool is_paused(JobId job_id) const { return is_paused_ || paused_jobs_.contains(job_id); }
   uint64_t get_resume_count() const { return resume_count_; }
   void set_paused(bool is_paused);
+  void set_job_paused(JobId job_id, bool is_paused);
   void add_paused_pipe(std::weak_ptr<OutputPipe> pipe) { pipes_.push_back(std::move(pipe)); }
 
  private:
+  void resume_pipes();
+
   bool is_paused_ = false;
+  std::set<JobId> paused_jobs_;
   uint64_t resume_count_ = 0;
   std::vector<std::weak_ptr<OutputPipe>> pipes_;
 };
@@ -38,7 +44,7 @@ class OutputPipe : public std::enable_shared_from_this<OutputPipe> {
   };
 
   OutputPipe(asio::io_context& io_context, os::FileDescriptor read_end,
-             OutputFlowControl& flow_control, Callbacks callbacks);
+             OutputFlowControl& flow_control, JobId job_id, Callbacks callbacks);
 
   // Starts reading, or resumes after a pause.
   void wait_for_data();
@@ -57,6 +63,7 @@ class OutputPipe : public std::enable_shared_from_this<OutputPipe> {
 
   asio::posix::stream_descriptor descriptor_;
   OutputFlowControl& flow_control_;
+  JobId job_id_;
   Callbacks callbacks_;
   std::optional<size_t> remaining_size_;
   bool is_inside_line_ = false;

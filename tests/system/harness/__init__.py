@@ -4,6 +4,7 @@ from harness.job import Job, Result
 from harness.mock_ssh import MockSsh
 from harness.network import Namespace, Network
 from harness.paths import BANYAN, BANYAN_BENCH, BUILD_DIRECTORY
+from harness.resident_tree import ResidentTree
 from harness.runner import Runner
 from harness.waiting import wait_until
 
@@ -15,6 +16,7 @@ __all__ = [
     "MockSsh",
     "Namespace",
     "Network",
+    "ResidentTree",
     "Result",
     "Runner",
     "wait_until",

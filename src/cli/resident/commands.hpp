@@ -1,0 +1,23 @@
+// The subcommands that use a resident tree. Each returns the exit status.
+#pragma once
+
+#include "cli/run_command.hpp"
+#include "core/base/types.hpp"
+
+namespace banyan::cli {
+
+struct StartRequest {
+  std::string tree_path;
+  TreeRequest tree;
+  std::optional<uint32_t> slots_per_node;
+};
+
+int execute_start_command(const StartRequest& request, const EntryPoints& entry_points);
+int execute_stop_command(const std::string& tree_path);
+// The exit status is that of the first job that failed.
+int execute_wait_command(const std::string& tree_path, const std::vector<JobId>& job_ids);
+int execute_kill_command(const std::string& tree_path, const std::vector<JobId>& job_ids);
+// Without tree_path: every tree of this user whose root is on this machine.
+int execute_status_command(const std::optional<std::string>& tree_path, bool is_json);
+
+}  // namespace banyan::cli

@@ -1,0 +1,66 @@
+#include <csignal>
+
+#include "cli/resident/commands.hpp"
+#include "cli/resident/tree_client.hpp"
+#include "cli/usage_error.hpp"
+#include "wire/launcher_generated.h"
+
+namespace banyan::cli {
+namespace {
+
+// nullopt: the tree does not know the job.
+using JobResults = std::map<JobId, std::optional<wire::JobFinishedT>>;
+
+JobResults wait_for_jobs(const std::string& tree_path, const std::vector<JobId>& job_ids,
+                         std::optional<wire::AbortJobT> abort_request) {
+  std::vector<Frame> requests;
+  for (const JobId job_id : job_ids) {
+    requests.push_back(make_frame(wire::WatchJobT{.job_id = job_id}));
+    if (!abort_request) continue;
+    abort_request->job_id = job_id;
+    requests.push_back(make_frame(*abort_request));
+  }
+  JobResults results;
+  TreeClient(tree_path).exchange_frames(requests, [&](const Frame& frame) {
+    if (const auto result = unpack_header<wire::JobFinishedT>(frame)) {
+      results.emplace(result->job_id, result);
+    } else if (const auto* unknown = get_header<wire::UnknownJob>(frame)) {
+      results.emplace(unknown->job_id(), std::nullopt);
+    }
+    return std::ranges::all_of(job_ids, [&](JobId job_id) { return results.contains(job_id); });
+  });
+  return results;
+}
+
+int report_unknown_job(JobId job_id) {
+  fmt::print(stderr, "banyan: job {} is not running, and the tree has no result of it\n", job_id);
+  return kLaunchFailureStatus;
+}
+
+}  // namespace
+
+int execute_wait_command(const std::string& tree_path, const std::vector<JobId>& job_ids) {
+  const JobResults results = wait_for_jobs(tree_path, job_ids, std::nullopt);
+  int first_status = 0;
+  for (const JobId job_id : job_ids) {
+    const auto& result = results.at(job_id);
+    const int exit_status = result ? result->exit_status : report_unknown_job(job_id);
+    if (result && exit_status != 0) {
+      fmt::print(stderr, "banyan: job {}: {}\n", job_id, result->reason);
+    }
+    if (first_status == 0) first_status = exit_status;
+  }
+  return first_status;
+}
+
+int execute_kill_command(const std::string& tree_path, const std::vector<JobId>& job_ids) {
+  const wire::AbortJobT request{.exit_status = kSignalStatusBase + SIGTERM,
+                                .reason = "the job was ended by banyan kill"};
+  int exit_status = 0;
+  for (const auto& [job_id, result] : wait_for_jobs(tree_path, job_ids, request)) {
+    if (!result) exit_status = report_unknown_job(job_id);
+  }
+  return exit_status;
+}
+
+}  // namespace banyan::cli

@@ -1,0 +1,122 @@
+#include "cli/resident/status_output.hpp"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "core/base/host_ranges.hpp"
+#include "core/base/index_set.hpp"
+
+namespace banyan::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr size_t kMaxNamedHostRangeCount = 8;
+
+std::string format_set(std::span<const wire::IndexRange> ranges) {
+  return IndexSet::from_wire(ranges).to_string();
+}
+
+Json convert_set(std::span<const wire::IndexRange> ranges) {
+  return IndexSet::from_wire(ranges).to_vector();
+}
+
+std::vector<std::pair<std::string, IndexSet>> group_nodes(const wire::TreeStatusT& tree) {
+  const IndexSet all_nodes({0, static_cast<uint32_t>(tree.hosts.size())});
+  const IndexSet suspect_nodes = IndexSet::from_wire(tree.suspect_nodes) & all_nodes;
+  const IndexSet dead_nodes = IndexSet::from_wire(tree.dead_nodes) & all_nodes;
+  return {{"live", all_nodes - suspect_nodes - dead_nodes},
+          {"suspect", suspect_nodes},
+          {"dead", dead_nodes}};
+}
+
+std::string format_nodes(const wire::TreeStatusT& tree) {
+  if (tree.hosts.empty()) return fmt::format("  launching: {}\n", tree.launch_progress);
+  std::string text;
+  for (const auto& [state, nodes] : group_nodes(tree)) {
+    std::vector<std::string> hosts;
+    for (const uint32_t node : nodes.to_vector()) hosts.push_back(tree.hosts[node]);
+    text += fmt::format("  {:<15}{}", state + " nodes:", nodes.size());
+    if (!nodes.empty()) {
+      text += fmt::format(" ({}) on {}", nodes.to_string(),
+                          format_host_ranges(hosts, kMaxNamedHostRangeCount));
+    }
+    text += '\n';
+  }
+  return text;
+}
+
+std::string format_jobs(const wire::TreeStatusT& tree) {
+  if (tree.jobs.empty()) return "  no jobs\n";
+  constexpr std::string_view kRow = "  {:<20}  {:<9}  {:>6}  {:>7}  {:<11}  {}\n";
+  std::string text = fmt::format(kRow, "JOB", "PHASE", "MEMBER", "RANKS", "NODES", "PROGRAM");
+  for (const auto& job : tree.jobs) {
+    text += fmt::format(kRow, job->job_id, job->phase, job->member_index, job->rank_count,
+                        job->nodes.empty() ? "-" : format_set(job->nodes),
+                        job->program + (job->is_detached ? " (detached)" : ""));
+    if (!job->dead_ranks.empty()) {
+      text += fmt::format("    dead ranks: {}\n", format_set(job->dead_ranks));
+    }
+    for (const auto& fence : job->fences) {
+      text += fmt::format("    the fence of ranks {} {}\n", format_set(fence->participants),
+                          fence->missing_ranks.empty()
+                              ? "is exchanging data"
+                              : "waits for ranks " + format_set(fence->missing_ranks));
+    }
+  }
+  return text;
+}
+
+Json convert_job(const wire::JobStatusT& job) {
+  Json fences = Json::array();
+  for (const auto& fence : job.fences) {
+    fences.push_back({{"participants", convert_set(fence->participants)},
+                      {"missing_ranks", convert_set(fence->missing_ranks)}});
+  }
+  // The id is a string, because many JSON readers round 64-bit integers.
+  return {{"job_id", std::to_string(job.job_id)},
+          {"phase", job.phase},
+          {"program", job.program},
+          {"member_index", job.member_index},
+          {"is_detached", job.is_detached},
+          {"rank_count", job.rank_count},
+          {"nodes", convert_set(job.nodes)},
+          {"dead_ranks", convert_set(job.dead_ranks)},
+          {"open_fences", fences}};
+}
+
+Json convert_tree(const wire::TreeStatusT& tree) {
+  Json result{{"is_resident", tree.is_resident},
+              {"root_host", tree.root_host},
+              {"root_pid", tree.root_pid},
+              {"launcher_pid", tree.is_resident ? Json() : Json(tree.launcher_pid)},
+              {"launch_progress", tree.launch_progress},
+              {"hosts", tree.hosts}};
+  for (const auto& [state, nodes] : group_nodes(tree)) result[state + "_nodes"] = nodes.to_vector();
+  result["jobs"] = Json::array();
+  for (const auto& job : tree.jobs) result["jobs"].push_back(convert_job(*job));
+  return result;
+}
+
+}  // namespace
+
+std::string format_status_table(std::span<const wire::TreeStatusT> trees) {
+  std::vector<std::string> sections;
+  for (const wire::TreeStatusT& tree : trees) {
+    const std::string owner =
+        tree.is_resident ? "resident tree" : fmt::format("banyan run (pid {})", tree.launcher_pid);
+    sections.push_back(fmt::format("{}, root on {} (pid {})\n{}{}", owner, tree.root_host,
+                                   tree.root_pid, format_nodes(tree), format_jobs(tree)));
+  }
+  return fmt::to_string(fmt::join(sections, "\n"));
+}
+
+std::string format_status_json(std::span<const wire::TreeStatusT> trees) {
+  Json result{{"trees", Json::array()}};
+  for (const wire::TreeStatusT& tree : trees) result["trees"].push_back(convert_tree(tree));
+  // A program's name need not be UTF-8.
+  return result.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+}
+
+}  // namespace banyan::cli

@@ -1,0 +1,86 @@
+#include <filesystem>
+
+#include "cli/resident/commands.hpp"
+#include "cli/resident/tree_client.hpp"
+#include "cli/root_process.hpp"
+#include "cli/usage_error.hpp"
+#include "net/frame_stream.hpp"
+#include "wire/dispatcher.hpp"
+#include "wire/launcher_generated.h"
+
+namespace banyan::cli {
+namespace {
+
+wire::TreeSpecT make_resident_tree_spec(const StartRequest& request) {
+  const HostList hosts = get_available_hosts(request.tree);
+  const uint32_t nodes_per_host = request.tree.nodes_per_host;
+  check_node_count(hosts, nodes_per_host);
+  std::vector<std::string> node_hosts;
+  std::vector<uint32_t> slot_counts;
+  for (const Host& host : hosts) {
+    node_hosts.insert(node_hosts.end(), nodes_per_host, host.name);
+    slot_counts.insert(slot_counts.end(), nodes_per_host,
+                       request.slots_per_node.value_or(host.slot_count.value_or(0)));
+  }
+  wire::TreeSpecT spec = make_tree_spec(request.tree, std::move(node_hosts));
+  spec.options->is_resident = true;
+  spec.slot_counts = std::move(slot_counts);
+  return spec;
+}
+
+TreeFile make_tree_file(const wire::TreeStartedT& message, const Bytes& payload) {
+  const auto table = NodeTable::from_frame(decode_frame(payload).value_or(Frame{}));
+  if (!table) throw std::runtime_error("the root daemon sent a malformed node table");
+  TreeFile tree{.key = message.key, .root = table->get_entry(kRootNode)};
+  for (NodeIndex node = 0; node < table->get_node_count(); ++node) {
+    tree.nodes.push_back(table->get_entry(node));
+  }
+  return tree;
+}
+
+// Throws if the tree does not start. Closing root_socket then ends it.
+void start_tree(os::FileDescriptor root_socket, const wire::TreeSpecT& spec,
+                const std::string& tree_path) {
+  asio::io_context context;
+  Dispatcher<> answers;
+  net::FrameStream root(context, std::move(root_socket),
+                        {.on_frame = [&](const Frame& frame) { answers.dispatch_frame(frame); },
+                         .on_closed = [&] { context.stop(); }});
+  bool has_started = false;
+  answers.add_handler<wire::TreeStartedT>(
+      [&](const wire::TreeStartedT& message, const Frame& frame) {
+        create_tree_file(tree_path, make_tree_file(message, frame.payload));
+        root.send_frame(make_frame(wire::DetachTreeT{}));
+        has_started = true;
+      });
+  answers.add_handler<wire::TreeFailedT>(
+      [](const wire::TreeFailedT& failure) { throw std::runtime_error(failure.reason); });
+  answers.add_handler<wire::WarningT>(
+      [](const wire::WarningT& warning) { fmt::print(stderr, "banyan: {}\n", warning.text); });
+  root.send_frame(make_frame(spec));
+  context.run();
+  if (!has_started) throw std::runtime_error("the root daemon terminated unexpectedly");
+}
+
+}  // namespace
+
+int execute_start_command(const StartRequest& request, const EntryPoints& entry_points) {
+  const wire::TreeSpecT spec = make_resident_tree_spec(request);
+  check_tree_file_path(request.tree_path);
+  start_tree(fork_root(entry_points).socket, spec, request.tree_path);
+  return 0;
+}
+
+int execute_stop_command(const std::string& tree_path) {
+  try {
+    TreeClient(tree_path).exchange_frames(
+        {make_frame(wire::StopRequestT{})},
+        [](const Frame& frame) { return frame.type == kFrameType<wire::TreeStopped>; });
+  } catch (const TreeNotRunningError& error) {
+    fmt::print(stderr, "banyan: {}\n", error.what());
+  }
+  std::filesystem::remove(tree_path);
+  return 0;
+}
+
+}  // namespace banyan::cli

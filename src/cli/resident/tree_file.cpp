@@ -1,0 +1,152 @@
+#include "cli/resident/tree_file.hpp"
+
+#include <fcntl.h>
+
+#include <charconv>
+#include <filesystem>
+#include <nlohmann/json.hpp>
+
+#include "cli/usage_error.hpp"
+#include "net/address.hpp"
+#include "os/io.hpp"
+#include "spawn/key_file.hpp"
+
+namespace banyan::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr int kFormatVersion = 1;
+constexpr size_t kMaxFileSizeBytes = size_t{16} << 20;
+constexpr int kMaxNestingDepth = 16;
+
+template <typename Integer>
+Integer parse_hexadecimal(std::string_view text) {
+  constexpr int kBase = 16;
+  Integer value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value, kBase);
+  if (text.size() != 2 * sizeof value || error != std::errc{} || end != text.end()) {
+    throw UsageError("a key or incarnation is not hexadecimal, or has the wrong length");
+  }
+  return value;
+}
+
+std::vector<uint8_t> parse_key(std::string_view text) {
+  if (text.size() < 2 * spawn::kMinKeyFileSize) throw UsageError("the key is too short");
+  std::vector<uint8_t> key;
+  for (size_t offset = 0; offset < text.size(); offset += 2) {
+    key.push_back(parse_hexadecimal<uint8_t>(text.substr(offset, 2)));
+  }
+  return key;
+}
+
+Json format_entry(const NodeEntry& entry) {
+  Json addresses = Json::array();
+  for (const net::Address& address : net::get_addresses(entry.endpoint)) {
+    addresses.push_back(address.to_string());
+  }
+  return {{"addresses", addresses},
+          {"port", entry.endpoint.port},
+          {"incarnation", fmt::format("{:016x}", entry.incarnation)}};
+}
+
+NodeEntry parse_entry(const Json& entry) {
+  std::vector<net::Address> addresses;
+  for (const auto& text : entry.at("addresses").get<std::vector<std::string>>()) {
+    std::error_code error;
+    addresses.push_back(asio::ip::make_address(text, error));
+    if (error) throw UsageError("{:?} is not an IP address", text);
+  }
+  const Json& port = entry.at("port");
+  if (!port.is_number_unsigned() || port.get<uint64_t>() > UINT16_MAX) {
+    throw UsageError("a port is not an integer from 0 to {}", UINT16_MAX);
+  }
+  return {net::make_endpoint(addresses, port.get<uint16_t>()),
+          parse_hexadecimal<uint64_t>(entry.at("incarnation").get<std::string>())};
+}
+
+bool check_depth(int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
+  if (depth > kMaxNestingDepth) throw UsageError("not a tree file: nested too deeply");
+  return true;
+}
+
+[[noreturn]] void throw_write_error(const std::string& path) {
+  throw UsageError("cannot create the tree file {}: {}", path,
+                   std::generic_category().message(errno));
+}
+
+// A file with mode 0600 in the directory of `final_path`, whose name is removed on destruction.
+struct TemporaryFile {
+  explicit TemporaryFile(const std::string& final_path)
+      : path(final_path + ".XXXXXX"), descriptor(::mkostemp(path.data(), O_CLOEXEC)) {
+    if (!descriptor) throw_write_error(final_path);
+  }
+  ~TemporaryFile() { ::unlink(path.c_str()); }
+
+  std::string path;
+  os::FileDescriptor descriptor;
+};
+
+// As mktemp creates it.
+bool is_empty_file(const std::string& path) {
+  std::error_code error;
+  return std::filesystem::file_size(path, error) == 0;
+}
+
+}  // namespace
+
+std::string format_tree_file(const TreeFile& tree) {
+  Json nodes = Json::array();
+  for (const NodeEntry& node : tree.nodes) nodes.push_back(format_entry(node));
+  const Json file{{"format_version", kFormatVersion},
+                  {"key", fmt::format("{:02x}", fmt::join(tree.key, ""))},
+                  {"root", format_entry(tree.root)},
+                  {"nodes", std::move(nodes)}};
+  return file.dump() + '\n';
+}
+
+TreeFile parse_tree_file(std::string_view content) {
+  try {
+    const Json file = Json::parse(content, &check_depth);
+    if (file.at("format_version") != kFormatVersion) {
+      throw UsageError("format_version is {}, but this release reads only {}",
+                       file.at("format_version").dump(), kFormatVersion);
+    }
+    TreeFile tree{.key = parse_key(file.at("key").get<std::string>()),
+                  .root = parse_entry(file.at("root"))};
+    for (const Json& node : file.at("nodes")) tree.nodes.push_back(parse_entry(node));
+    return tree;
+  } catch (const Json::parse_error& error) {
+    // error.what() may quote the key.
+    throw UsageError("not a tree file: invalid JSON at byte {}", error.byte);
+  } catch (const Json::exception& error) {
+    throw UsageError("not a tree file: {}", error.what());
+  }
+}
+
+TreeFile read_tree_file(const std::string& path) {
+  try {
+    return parse_tree_file(os::read_private_file(path, kMaxFileSizeBytes));
+  } catch (const std::runtime_error& error) {
+    throw UsageError("tree file {}: {}", path, error.what());
+  }
+}
+
+void check_tree_file_path(const std::string& path) {
+  if (::access(path.c_str(), F_OK) == 0 && !is_empty_file(path)) {
+    throw UsageError("{0} exists; `banyan stop --tree {0}` ends its tree and removes it", path);
+  }
+  const TemporaryFile probe(path);
+}
+
+void create_tree_file(const std::string& path, const TreeFile& tree) {
+  const TemporaryFile file(path);
+  if (is_empty_file(path)) ::unlink(path.c_str());
+  // Unlike rename, link fails if another `banyan start` has created the file meanwhile.
+  if (::dprintf(file.descriptor.get(), "%s", format_tree_file(tree).c_str()) < 0 ||
+      ::fsync(file.descriptor.get()) != 0 || ::link(file.path.c_str(), path.c_str()) != 0) {
+    throw_write_error(path);
+  }
+}
+
+}  // namespace banyan::cli

@@ -1,0 +1,28 @@
+// The tree file: all that a client needs to reach a resident tree. docs/ensembles.md specifies it.
+// Every release must read every earlier format version.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/topology/node_table.hpp"
+
+namespace banyan::cli {
+
+struct TreeFile {
+  std::vector<uint8_t> key;
+  NodeEntry root;  // the first root; any node knows the current one
+  std::vector<NodeEntry> nodes;
+};
+
+std::string format_tree_file(const TreeFile& tree);
+
+// All of these throw UsageError.
+TreeFile parse_tree_file(std::string_view content);
+TreeFile read_tree_file(const std::string& path);
+// Checks that create_tree_file can succeed.
+void check_tree_file_path(const std::string& path);
+// The file appears complete, with mode 0600. It replaces nothing but an empty file.
+void create_tree_file(const std::string& path, const TreeFile& tree);
+
+}  // namespace banyan::cli

@@ -1,0 +1,55 @@
+# Streamed fences
+
+## Problem
+
+A rank of the `sparse` benchmark reads 33 values, but `collect` makes it wait for 262 MB. A stream
+must succeed early, keep the visibility rules, and add no second bulk transfer.
+
+## Decisions
+
+- **The fence's transfer is kept, paused.** The 16 copies and their repair are urgent pulls, and the
+  background is the ordinary pull. Only requests for single ranks are a new protocol, because the
+  transfer's unit, a node's contribution, is 64 times what a miss needs.
+- **Records carry their put order.** With prefixes of blocks, a small fence after a stream would leave
+  a gap and have to stream too. Now the later put wins in any order of arrival. The field costs 4 bytes,
+  and nothing with the benchmark's key.
+- **Requests go to original holders only.** The success proves that they have the data, so no request
+  is ever answered with "not here". Only the loss of all 16 needs a vote.
+
+## Each mechanism's gain
+
+140 x 8 ranks with 16 KiB values (131 KB per node, as at the target) on one 32-core machine with other
+load; median of 3 alternating launches. The bytes vary by under 2%; differences in time under 0.3 s
+are noise.
+
+| | `sparse` | MB sent | `table` | MB sent |
+|---|---|---|---|---|
+| `collect` | 1.13 s | 2,587 | 1.32 s | 2,585 |
+| **`stream`** | 0.71 s | 635 | 1.47 s | 3,104 |
+| background does not yield | 1.30 s | 2,709 | 1.87 s | 2,865 |
+| no read-ahead | 0.72 s | 595 | 1.83 s | 3,643 |
+| dense readers do not start the background | 0.74 s | 636 | 1.43 s | 2,578 |
+
+Without yielding, a stream gains nothing. The last row was a wrong guess: misses alone move the table
+exactly once and are no slower here. The switch stays because the background later fetches whole blocks
+anyway, so without it a node would store the table twice.
+
+The protocols alone at 2,000 x 64, `sparse`, with 256-byte records and a simulated 1.5 ms round trip
+(no bandwidth or CPU limit): the fence takes 34 ms and the gets 90 ms. A node has 1,088 misses and sends
+3,220 frames for them; the busiest sends 3,481 in all, so rank 0's holders are no hot spot.
+
+## Later fences
+
+64 x 4 ranks after a 5 MB table; medians of 101 calls in ms, on the same machine:
+
+| | Barrier | One rank puts 64 B | All put 64 B | Allreduce | Broadcast |
+|---|---|---|---|---|---|
+| `collect` | 4.0 | 4.2 | 6.3 | 4.9 | 4.1 |
+| `stream` | 4.2 | 4.2 | 6.1 | 4.5 | 4.2 |
+
+## What failed
+
+- The first version paused the background when the root requested the stream. Offers overtook that
+  request, and a test counted 17 copies. A node now pauses when it votes.
+- Restored copies were late: a substitute pulled from a dead node whose offer it still had, until the
+  stall check ran. A death now releases that node's requests at once.

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 
-#include "core/store/tuning.hpp"
 #include "os/aligned_mapping.hpp"
 #include "os/memory_limit.hpp"
 #include "os/system_error.hpp"
@@ -18,7 +17,8 @@ constexpr size_t kMaxDefaultLimitBytes = size_t{16} << 30;
 constexpr size_t kMaxLimitBytes = size_t{1} << 40;
 constexpr size_t kMinPopulatedBytes = size_t{16} << 10;
 constexpr int kCollapseAdvice = 25;  // MADV_COLLAPSE of Linux 6.1, which glibc 2.36 lacks
-const size_t kHugeMode = get_tuning("BANYAN_TUNE_HUGE", 1);  // 0: never, 2: always
+// Each collapse takes a system-wide lock, which costs a small table more than it saves.
+constexpr size_t kMinHugePageCount = 4;
 // About what it costs to allocate and free the same memory in small pages.
 constexpr std::chrono::nanoseconds kHugePageTimeBudget = std::chrono::milliseconds(1);
 constexpr std::chrono::nanoseconds kMaxHugePageExcessTime = 4 * kHugePageTimeBudget;
@@ -51,7 +51,7 @@ SharedSegment::SharedSegment(size_t size)
   // A core dump would allocate every page of the sparse file.
   check_result(::madvise(mapping.data, size, MADV_DONTDUMP), "madvise");
   // Spares munmap an update of the LRU lists for each page.
-  if (get_tuning("BANYAN_TUNE_RANDOM", 1) != 0) ::madvise(mapping.data, size, MADV_RANDOM);
+  ::madvise(mapping.data, size, MADV_RANDOM);
   // F_SEAL_FUTURE_WRITE exempts the mappings that already exist.
   check_result(::fcntl(descriptor_.get(), F_ADD_SEALS,
                        F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_FUTURE_WRITE | F_SEAL_SEAL),
@@ -92,8 +92,10 @@ void SharedSegment::allocate_pages(size_t offset, size_t size) {
 // ones where memory must be compacted, or where a hypervisor has reclaimed the large free blocks,
 // so they are used only while they stay within a budget of CPU time.
 bool SharedSegment::allocate_huge_page(size_t offset) {
-  if (kHugeMode == 0 || (kHugeMode == 1 && huge_page_excess_time_ > kMaxHugePageExcessTime))
+  if (is_extent_allocated_.size() < kMinHugePageCount ||
+      huge_page_excess_time_ > kMaxHugePageExcessTime) {
     return false;
+  }
   uint8_t* address = mapping_.get() + offset;
   const auto start_time = get_thread_cpu_time();
   ::madvise(address, 1, MADV_POPULATE_WRITE);

@@ -2,14 +2,11 @@
 
 #include <algorithm>
 
-#include "core/store/tuning.hpp"
-
 namespace banyan {
 namespace {
 
-const size_t kHolderWindowBytes = get_tuning("BANYAN_TUNE_HOLDER_KIB", 1024) << 10;
-const size_t kSharedWindowBytes = get_tuning("BANYAN_TUNE_SHARED_KIB", 2048) << 10;
-const bool kPrefersLeaders = get_tuning("BANYAN_TUNE_LEADERS", 1) != 0;
+constexpr size_t kHolderWindowBytes = size_t{1} << 20;
+constexpr size_t kSharedWindowBytes = size_t{2} << 20;
 
 }  // namespace
 
@@ -91,7 +88,7 @@ void PullPlanner::fill_window(bool is_local, Updates& updates) {
     total_bytes += holder.requested_bytes;
     if (holder.requested_bytes <= kHolderWindowBytes / 2) holders.push_back(&holder);
   }
-  if (kPrefersLeaders) std::ranges::stable_sort(holders, std::greater(), &Holder::held_bytes);
+  std::ranges::stable_sort(holders, std::greater(), &Holder::held_bytes);
   for (Holder* holder : holders) {
     if (total_bytes > kSharedWindowBytes - kHolderWindowBytes / 2) return;
     const size_t other_bytes = total_bytes - holder->requested_bytes;
@@ -140,10 +137,9 @@ void PullPlanner::check_stalls() {
     is_saturated[index] = std::exchange(interval_bytes, 0) > peak_interval_bytes / 4;
   }
   for (auto& [node, holder] : holders_) {
-    if (holder.is_stalled || std::exchange(holder.due_bytes, holder.requested_bytes) == 0 ||
-        is_saturated[holder.is_local ? 1 : 0])
-      continue;
-    mark_stalled(node);
+    if (holder.is_stalled) continue;
+    const bool is_overdue = std::exchange(holder.due_bytes, holder.requested_bytes) > 0;
+    if (is_overdue && !is_saturated[holder.is_local ? 1 : 0]) mark_stalled(node);
   }
 }
 

@@ -4,17 +4,16 @@
 
 #include "core/store/compression.hpp"
 #include "core/store/transfer_tree.hpp"
-#include "core/store/tuning.hpp"
 
 namespace banyan {
 namespace {
 
 // Bounds what all nodes together push, so pushes need no flow control.
-const size_t kMaxPushedTableBytes = get_tuning("BANYAN_TUNE_PUSH_KIB", 8192) << 10;
+constexpr size_t kMaxPushedTableBytes = size_t{8} << 20;
 // Leaves room for the short last slice of a block.
 constexpr size_t kMaxChunkBytes = kMaxSliceSize + kMaxSliceSize / 4;
 // Offers that travel alone are collected for a time that grows with the table.
-const Duration kMaxOfferDelay{get_tuning("BANYAN_TUNE_OFFER_US", 10000)};
+constexpr Duration kMaxOfferDelay = std::chrono::milliseconds(10);
 constexpr uint64_t kHeldBytesPerOfferDelayUs = 4096;
 
 }  // namespace

@@ -3,29 +3,16 @@
 #include <algorithm>
 #include <unordered_map>
 
-#include "core/store/tuning.hpp"
-
 namespace banyan {
 namespace {
 
-const size_t kDistanceRatio = get_tuning("BANYAN_TUNE_RATIO", 4);
-const size_t kShape = get_tuning("BANYAN_TUNE_SHAPE", 0);  // 1: funnel, 2: tree, 3: ring
+constexpr size_t kDistanceRatio = 4;
 
 std::vector<uint32_t> get_adjacent_indexes(size_t index, size_t count) {
   IndexSet indexes;
-  if (kShape == 1)
-    return index == 0 ? IndexSet({1, static_cast<uint32_t>(count)}).to_vector() : std::vector{0U};
-  if (kShape == 2) {
-    if (index > 0) indexes.insert(static_cast<uint32_t>((index - 1) / 2));
-    for (const size_t child : {2 * index + 1, 2 * index + 2}) {
-      if (child < count) indexes.insert(static_cast<uint32_t>(child));
-    }
-    return indexes.to_vector();
-  }
   for (size_t distance = 1; distance < count; distance *= kDistanceRatio) {
     indexes.insert(static_cast<uint32_t>((index + distance) % count));
     indexes.insert(static_cast<uint32_t>((index + count - distance) % count));
-    if (kShape == 3) break;
   }
   return indexes.to_vector();
 }

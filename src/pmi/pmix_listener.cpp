@@ -36,13 +36,13 @@ PmixListener open_pmix_listener() {
 
 os::FileDescriptor accept_pmix_client(int listener, std::string_view job_name) {
   os::FileDescriptor socket(::accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
-  if (!socket && errno != EAGAIN) return {};
+  if (!socket && (errno == EAGAIN || errno == ECONNABORTED)) return {};
+  os::check_result(socket.get(), "cannot accept a PMIx client");
   std::array<char, 1024> handshake;
   const ssize_t size =
       ::recv(socket.get(), handshake.data(), handshake.size(), MSG_PEEK | MSG_DONTWAIT);
   if (size <= 0 || std::string_view(handshake.data(), size).find(job_name) == std::string::npos) {
-    socket.reset();
-    errno = ECONNABORTED;
+    return {};
   }
   return socket;
 }

@@ -25,9 +25,8 @@ struct PmixListener {
 // Throws std::system_error.
 PmixListener open_pmix_listener();
 
-// Accepts one connection and leaves its handshake unread. Returns an empty descriptor and sets
-// errno on failure: ECONNABORTED if no connection was pending, or it was not from a client of the
-// job.
+// Accepts one connection and leaves its handshake unread. Returns an empty descriptor if none was
+// pending, or it was not from a client of the job. Throws std::system_error.
 os::FileDescriptor accept_pmix_client(int listener, std::string_view job_name);
 
 }  // namespace banyan::pmi

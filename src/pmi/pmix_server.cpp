@@ -200,10 +200,14 @@ void PmixServer::handle_helper_exit() {
 
 // The client's connection stays open, so that it waits in MPI_Init until it is terminated.
 void PmixServer::reject_client() {
-  rejected_client_ = accept_pmix_client(listener_->native_handle(), context_.get_job_name());
-  if (!rejected_client_ && errno == ECONNABORTED) {
-    wait_for_connection(&PmixServer::reject_client);
-    return;
+  try {
+    rejected_client_ = accept_pmix_client(listener_->native_handle(), context_.get_job_name());
+    if (!rejected_client_) {
+      wait_for_connection(&PmixServer::reject_client);
+      return;
+    }
+  } catch (const std::system_error& error) {
+    helper_error_ = error.what();
   }
   context_.abort_job(kLaunchFailureStatus,
                      "the program needs PMIx, but the PMIx server cannot start: " + helper_error_);

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <condition_variable>
 
+#include "os/io.hpp"
 #include "pmi/pmix_listener.hpp"
 
 namespace banyan::pmi {
@@ -28,23 +29,27 @@ int bind_socket(int socket, const sockaddr* address, socklen_t address_size) {
   return library_listener < 0 ? -1 : 0;
 }
 
-// The library retries only after ECONNABORTED. After another error it would stop listening and
-// leave the clients waiting, whereas an exit ends the job.
+// Returns an empty descriptor if no client can be served now.
+os::FileDescriptor accept_client() {
+  std::unique_lock lock(mutex);
+  const auto is_registered = [] { return !registered_job_name.empty(); };
+  if (!job_registered.wait_for(lock, kRegistrationTimeout, is_registered)) return {};
+  return accept_pmix_client(library_listener, registered_job_name);
+}
+
+// Every errno makes either OpenPMIx 4 or 5 stop listening, so this never fails. In place of a client
+// it returns a closed connection, which both discard.
 int accept_connection(int listener, sockaddr* address, socklen_t* address_size) {
   if (listener != library_listener) return ::accept4(listener, address, address_size, 0);
-  std::unique_lock lock(mutex);
-  if (!job_registered.wait_for(lock, kRegistrationTimeout,
-                               [] { return !registered_job_name.empty(); })) {
-    errno = ECONNABORTED;
-    return -1;
-  }
-  os::FileDescriptor client = accept_pmix_client(listener, registered_job_name);
-  if (!client && errno != ECONNABORTED) {
-    std::perror("cannot accept a client");
+  try {
+    os::FileDescriptor client = accept_client();
+    if (!client) return os::create_socket_pair().first.release();
+    if (address != nullptr) ::getpeername(client.get(), address, address_size);
+    return client.release();
+  } catch (const std::system_error& error) {
+    std::fprintf(stderr, "%s\n", error.what());
     ::_exit(EXIT_FAILURE);
   }
-  if (client && address != nullptr) ::getpeername(client.get(), address, address_size);
-  return client.release();
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "core/topology/view.hpp"
 #include "simulation/scenario.hpp"
 
 namespace banyan::simulation {
@@ -11,12 +12,14 @@ struct Failure {
   TimePoint time;
   IndexSet ranks;
   bool is_death = true;  // false for a normal exit
+  bool is_cut_off_with_root = false;
 };
 
 struct Outage {
   TimePoint start_time;
   TimePoint end_time;
   IndexSet nodes;
+  bool is_root_loss = false;
 };
 
 struct GroundTruth {
@@ -36,27 +39,34 @@ struct GroundTruth {
     for (const Outage& outage : outages) {
       if (outage.end_time < start_time || outage.start_time > deadline) continue;
       const Duration length = outage.end_time - outage.start_time;
-      deadline += ++outage_count > 1 ? length : std::max(length - kToleratedOutage, Duration{});
+      const Duration included_length = outage.is_root_loss ? length : kToleratedOutage;
+      deadline += ++outage_count > 1 ? length : std::max(length - included_length, Duration{});
       if (outage.nodes.contains(node)) deadline = std::max(deadline, outage.end_time + 1s);
     }
     return deadline;
   }
 
   // False once the job may end as a whole, which no healthy node has to survive.
-  bool must_job_continue() const { return !job_end_time && (has_job_started || !may_launch_fail); }
+  bool must_job_continue() const {
+    return !job_end_time && !may_lose_quorum && (has_job_started || !may_launch_fail);
+  }
   bool must_survive(NodeIndex node) const {
     return must_job_continue() && !faulty_nodes.contains(node);
   }
 
   std::vector<Failure> failures;  // in order of time; these ranks must be lost
-  std::vector<Outage> outages;    // in order of time, and disjoint
+  std::vector<Outage> outages;    // in order of their start; only a root loss overlaps another
   IndexSet faulty_nodes;          // may be lost
   IndexSet faulty_ranks;          // may be lost
   IndexSet running_ranks;
+  View newest_view;               // that any process has installed
+  IndexSet prepared_nodes;        // they have received the job
+  bool is_job_submitted = false;  // to a resident tree
   bool has_job_started = false;
   bool may_launch_fail = false;
   bool has_only_pauses = true;
-  // When the launcher got the result, or it or the root failed.
+  bool may_lose_quorum = false;
+  // When the launcher got the result, or it or the root of a cold tree failed.
   std::optional<TimePoint> job_end_time;
 };
 

@@ -23,6 +23,7 @@ struct Totals {
     started_count += result.has_job_started ? 1 : 0;
     faulty_count += result.fault_triggers.empty() ? 0 : 1;
     frame_count += result.frame_count;
+    failover_count += result.failover_count;
     digest ^= result.digest;
     max_detection_time = std::max(max_detection_time, result.max_detection_time);
     for (const auto trigger : result.fault_triggers) ++fault_counts[trigger];
@@ -33,9 +34,9 @@ struct Totals {
     for (const auto& [trigger, count] : fault_counts) fmt::print(" {}={}", trigger, count);
     fmt::print(
         "\n{} schedules ({} with a triggered fault, {} launched), {} failed; {} frames, digest "
-        "{:016x}; slowest detection {:.3f} s\n",
+        "{:016x}; slowest detection {:.3f} s; {} failovers\n",
         schedule_count, faulty_count, started_count, failure_count, frame_count, digest,
-        to_seconds(max_detection_time));
+        to_seconds(max_detection_time), failover_count);
   }
 
   uint64_t schedule_count = 0;
@@ -43,6 +44,7 @@ struct Totals {
   uint64_t started_count = 0;
   uint64_t faulty_count = 0;
   uint64_t frame_count = 0;
+  uint64_t failover_count = 0;
   uint64_t digest = 0;
   Duration max_detection_time{};
   std::map<std::string_view, uint64_t> fault_counts;

@@ -27,6 +27,15 @@ enum class FaultKind : uint8_t {
 };
 
 inline constexpr Duration kToleratedOutage = 3s;
+// A resident tree has formed by then. Its jobs and faults come later.
+inline constexpr Duration kResidentStartDelay = 3s;
+
+// Whether the fault affects all processes of a machine: a daemon and the roots that it hosts.
+constexpr bool is_machine_fault(FaultKind kind) {
+  using enum FaultKind;
+  return kind == kLoseMachine || kind == kPartition || kind == kBlockInbound ||
+         kind == kBlockOutbound || kind == kBlackout;
+}
 
 struct Trigger {
   enum class Event : uint8_t { kFirstSpawn, kJobStarted, kPreviousFault, kFrameSent };
@@ -40,7 +49,8 @@ struct Trigger {
 
 struct Fault {
   FaultKind kind;
-  IndexSet targets;  // ranks for rank faults, otherwise nodes or kRootNode
+  // Ranks for rank faults, otherwise nodes or kRootNode, which means the newest root process.
+  IndexSet targets;
   Trigger trigger;
   Duration duration{};
 };
@@ -55,11 +65,21 @@ struct WorkloadOptions {
   Duration late_rank_delay{};  // of one rank, before the fences of the last round
 };
 
+struct JobPlan {
+  JobId id = 1;
+  std::optional<IndexRange> nodes;  // all if empty
+  Duration submission_delay{};      // from the start of a resident tree
+};
+
 struct Scenario {
-  uint32_t get_rank_count() const { return node_count * ranks_per_node; }
-  NodeIndex get_node(Rank rank) const { return rank / ranks_per_node; }
+  // These four describe `job`.
+  IndexRange get_job_nodes() const { return job.nodes.value_or(IndexRange{0, node_count}); }
+  uint32_t get_rank_count() const { return get_job_nodes().size() * ranks_per_node; }
+  NodeIndex get_node(Rank rank) const { return get_job_nodes().first + rank / ranks_per_node; }
   IndexRange get_ranks(NodeIndex node) const {
-    return {node * ranks_per_node, (node + 1) * ranks_per_node};
+    if (!get_job_nodes().contains(node)) return {};
+    const Rank first_rank = (node - get_job_nodes().first) * ranks_per_node;
+    return {first_rank, first_rank + ranks_per_node};
   }
 
   uint64_t seed = 0;
@@ -70,6 +90,9 @@ struct Scenario {
   std::map<SlotIndex, test::SpawnBehavior> faulty_spawns;
   bool is_streamed = false;  // --fence-data stream
   WorkloadOptions workload;
+  bool is_resident = false;
+  JobPlan job;
+  std::vector<JobPlan> other_jobs;
   std::vector<Fault> faults;
   // From a failure until every survivor knows of it.
   Duration detection_timeout = 10s;

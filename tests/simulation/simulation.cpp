@@ -16,19 +16,27 @@ bool has_live_process(test::SimulatedNetwork& network) {
 }  // namespace
 
 SimulationResult run_simulation(const Scenario& scenario, TraceLevel trace_level) {
-  Context context(scenario, trace_level);
+  test::SimulatedNetwork network(scenario.seed);
+  SimulationResult result;
+  std::list<Context> jobs;
+  Context& context = jobs.emplace_back(scenario, trace_level, network, result, jobs);
+  for (Scenario job_scenario = scenario; const JobPlan& job : scenario.other_jobs) {
+    job_scenario.job = job;
+    job_scenario.seed += uint64_t{1} << 48;
+    jobs.emplace_back(job_scenario, trace_level, network, result, jobs);
+  }
   context.trace_event(TraceLevel::kCluster, "{} nodes, radix {}, {} ranks per node",
                       scenario.node_count, scenario.radix, scenario.ranks_per_node);
   for (const auto make_checker : {make_launch_checker, make_fence_checker, make_message_checker,
-                                  make_pause_checker, make_death_checker}) {
-    context.observers.push_back(make_checker(context));
+                                  make_pause_checker, make_death_checker, make_failover_checker}) {
+    for (Context& job : jobs) job.observers.push_back(make_checker(job));
   }
   Cluster cluster(context);
   context.observers.push_back(make_fault_scheduler(context, cluster));
   try {
     while (has_live_process(context.network)) {
       context.network.run_for(50ms);
-      context.notify_observers(&Observer::on_tick);
+      context.notify_all_jobs(&Observer::on_tick);
     }
   } catch (const std::exception& error) {
     context.result.violation = error.what();

@@ -210,6 +210,7 @@ void FenceParticipant::handle_trim(const wire::FenceTrimT& trim) {
     const uint64_t sequence = get_sequence_after_trim(trim, subject);
     if (sequence == set.id.sequence) continue;
     // A fence that the root did not know of restarts under its new number.
+    streams_.erase_stream(set.id);
     set.round.reset();
     set.id.sequence = sequence;
     set.queue.trim_failures(state->job.ended_local_ranks);

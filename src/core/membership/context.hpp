@@ -21,7 +21,12 @@ struct Context {
   IndexSet get_live_nodes() const {
     return IndexSet({0, table->get_node_count()}) - view.dead_nodes;
   }
+  void reject_link(LinkId link, const Frame& reason) const {
+    transport.send_frame(link, reason);
+    transport.close_link(link);
+  }
   void set_view(const View& new_view) {
+    if (new_view.root) table = table->replace_root(*new_view.root);
     view = new_view;
     tree = Tree(table->get_node_count(), table->get_radix(), view.dead_nodes, view.bypassed_nodes);
   }

@@ -14,14 +14,30 @@ constexpr Duration kStallThreshold = milliseconds(250);
 }  // namespace
 
 Coordinator::Coordinator(const Context& context, Watcher& watcher,
-                         std::function<void(const View&)> publish_view)
+                         std::function<void(const View&)> publish_view,
+                         std::function<void()> on_lease_expired,
+                         std::optional<wire::CandidacyT> candidacy)
     : context_(context),
       watcher_(watcher),
       publish_view_(std::move(publish_view)),
       bypass_policy_(context),
+      candidacy_(std::move(candidacy)),
       round_timer_(context.scheduler),
       evaluation_timer_(context.scheduler),
       startup_timer_(context.scheduler) {
+  if (context.table->is_resident()) {
+    const auto publish_deaths = [this](const IndexSet& dead_nodes) {
+      create_view(dead_nodes, context_.view.bypassed_nodes);
+      start_fast_rounds();
+      round_timer_.start({}, [this] { start_round(); });
+    };
+    proposer_.emplace(context, watcher,
+                      Proposer::Callbacks{publish_deaths, std::move(on_lease_expired)});
+  }
+  if (candidacy_) {
+    started_nodes_ = context.get_live_nodes();
+    schedule_evaluation();
+  }
   start_round();
 }
 
@@ -45,16 +61,45 @@ IndexSet Coordinator::get_suspects() const {
   return suspects;
 }
 
+bool Coordinator::renew_lease(TimePoint deadline) {
+  if (!proposer_) return true;
+  watcher_.expire_reports();
+  const IndexSet starting_nodes = context_.get_live_nodes() - started_nodes_;
+  return proposer_->renew_lease(survey_nodes().reached_nodes | starting_nodes, deadline);
+}
+
+RootStatus Coordinator::get_root_status(bool has_fast_rounds) const {
+  if (!proposer_) return {.unreached_nodes = unreached_nodes_};
+  RootStatus status{.unreached_nodes = unreached_nodes_ | proposer_->get_proposed_dead_nodes(),
+                    .has_fast_rounds = has_fast_rounds};
+  for (const auto& [node, suspect] : suspects_) {
+    if (suspect.get_failure_duration() >= kInheritedFailureDuration)
+      status.failing_nodes.insert(node);
+  }
+  return status;
+}
+
+void Coordinator::start_fast_rounds() {
+  const TimePoint now = context_.get_time();
+  if (std::exchange(fast_rounds_end_time_, now + kFastRoundsDuration) < now) {
+    round_timer_.start({}, [this] { start_round(); });
+  }
+}
+
 void Coordinator::start_round() {
-  watcher_.set_unreached_nodes(unreached_nodes_);
-  watcher_.start_round(watcher_.get_round() + 1, context_.get_time() + kLeaseDuration);
-  const bool is_fast = context_.get_time() < fast_rounds_end_time_;
+  const TimePoint deadline = context_.get_time() + kLeaseDuration;
+  const bool has_new_lease = renew_lease(deadline);
+  const bool is_fast = !has_new_lease || context_.get_time() < fast_rounds_end_time_;
+  if (has_new_lease) watcher_.set_root_status(get_root_status(is_fast));
+  watcher_.start_round(watcher_.get_round() + 1,
+                       has_new_lease ? deadline : watcher_.get_lease_deadline());
   round_timer_.start(is_fast ? kFastHeartbeatInterval : kHeartbeatInterval,
                      [this] { start_round(); });
   if (bypass_policy_.is_restore_due()) schedule_evaluation();
 }
 
 void Coordinator::record_report(NodeIndex node) {
+  if (proposer_) proposer_->schedule_count();
   if (unreached_nodes_.empty()) return;
   const Reachability& report = *watcher_.find_report(node);
   IndexSet nodes = report.descendants | report.responsive_targets | report.target_descendants;
@@ -84,6 +129,7 @@ void Coordinator::evaluate_reports() {
   const TimePoint previous_time = std::exchange(evaluation_time_.real, context_.get_time());
   const Survey survey = survey_nodes();
   update_suspects(survey);
+  if (const auto candidacy = std::exchange(candidacy_, std::nullopt)) inherit_evidence(*candidacy);
   if (!unreached_nodes_.empty() && !evaluation_timer_.is_pending()) {
     start_evaluation_timer(kEvaluationInterval);
   }
@@ -135,6 +181,22 @@ void Coordinator::update_suspects(const Survey& survey) {
   }
 }
 
+// Without this, a node that fails shortly before the root would need two whole detections.
+void Coordinator::inherit_evidence(const wire::CandidacyT& candidacy) {
+  const Duration lease_age(candidacy.lease_age_us);
+  // The previous root's leases defer no verdict by more than kVerdictDelay from their issue.
+  const Duration unreached_duration = std::clamp(
+      lease_age - kTotalFailureDuration, Duration::zero(), kVerdictDelay - kTotalFailureDuration);
+  const IndexSet failing_nodes = IndexSet::from_wire(candidacy.failing_nodes);
+  for (auto& [node, suspect] : suspects_) {
+    if (failing_nodes.contains(node) && lease_age < kRootTimeout) {
+      suspect.inherit_evidence(kInheritedFailureDuration + lease_age, kInheritedFailureDuration);
+    } else {
+      suspect.inherit_evidence(unreached_duration, Duration::zero());
+    }
+  }
+}
+
 void Coordinator::record_probe_failures(TimePoint min_report_time) {
   for (const auto& [prober, targets] : targets_by_prober_) {
     const Reachability* report = prober == kRootNode
@@ -173,25 +235,30 @@ void Coordinator::update_view(const Survey& survey) {
       newly_dead_nodes.insert(node);
     }
   }
-  View view = context_.view;
-  view.dead_nodes |= newly_dead_nodes;
-  view.bypassed_nodes =
-      bypass_policy_.choose_bypassed_nodes(silent_nodes, survey.reached_nodes) - view.dead_nodes;
-  if (view == context_.view) return;
+  if (proposer_ && !silent_nodes.empty()) start_fast_rounds();
+  if (proposer_ && !proposer_->is_quorum(context_.get_live_nodes() - unreached_nodes_)) return;
+  const bool has_verdict =
+      !newly_dead_nodes.empty() &&
+      (!proposer_ || proposer_->propose_deaths(std::exchange(newly_dead_nodes, {})));
+  if (has_verdict && !crashed_nodes.empty()) {
+    for (auto& [node, suspect] : suspects_) suspect.record_crash_view();
+  }
+  const IndexSet bypassed_nodes =
+      bypass_policy_.choose_bypassed_nodes(silent_nodes, survey.reached_nodes) -
+      context_.view.dead_nodes;
+  if (newly_dead_nodes.empty() && bypassed_nodes == context_.view.bypassed_nodes) return;
+  if (!newly_dead_nodes.empty()) start_fast_rounds();
+  create_view(newly_dead_nodes, bypassed_nodes);
+}
 
+void Coordinator::create_view(const IndexSet& newly_dead_nodes, const IndexSet& bypassed_nodes) {
   std::erase_if(suspects_,
                 [&](const auto& entry) { return newly_dead_nodes.contains(entry.first); });
-  for (auto& [node, suspect] : suspects_) {
-    suspect.remove_probers(newly_dead_nodes);
-    if (!crashed_nodes.empty()) suspect.record_crash_view();
-  }
-  if (!newly_dead_nodes.empty()) {
-    const TimePoint now = context_.get_time();
-    if (std::exchange(fast_rounds_end_time_, now + kFastRoundsDuration) < now) {
-      round_timer_.start({}, [this] { start_round(); });
-    }
-  }
+  for (auto& [node, suspect] : suspects_) suspect.remove_probers(newly_dead_nodes);
+  View view = context_.view;
   ++view.epoch;
+  view.dead_nodes |= newly_dead_nodes;
+  view.bypassed_nodes = bypassed_nodes - view.dead_nodes;
   publish_view_(view);
 }
 

@@ -4,12 +4,15 @@
 // a chain of responsive links from the root. A node that is not attached is a Suspect and keeps its
 // probers until it is attached again or dead. Probers are the root and nodes that it watches
 // directly, so no order or result passes through a relay.
+//
+// In a resident tree, deaths and leases also need the Proposer's quorum.
 #pragma once
 
 #include <functional>
 #include <map>
 
 #include "core/membership/bypass_policy.hpp"
+#include "core/membership/proposer.hpp"
 #include "core/membership/suspect.hpp"
 #include "core/membership/watcher.hpp"
 
@@ -17,9 +20,11 @@ namespace banyan::membership {
 
 class Coordinator {
  public:
-  // `publish_view` must install the view in `context` and `watcher`.
+  // `publish_view` must install the view in `context` and `watcher`. `on_lease_expired` may destroy
+  // the Coordinator. Every root but the first has a `candidacy`.
   Coordinator(const Context& context, Watcher& watcher,
-              std::function<void(const View&)> publish_view);
+              std::function<void(const View&)> publish_view, std::function<void()> on_lease_expired,
+              std::optional<wire::CandidacyT> candidacy);
 
   void end_startup();
   IndexSet get_suspects() const;
@@ -38,19 +43,26 @@ class Coordinator {
   };
 
   void start_round();
+  void start_fast_rounds();
+  bool renew_lease(TimePoint deadline);
+  RootStatus get_root_status(bool has_fast_rounds) const;
   void start_evaluation_timer(Duration delay);
   void evaluate_reports();
   Survey survey_nodes();
   void update_suspects(const Survey& survey);
+  void inherit_evidence(const wire::CandidacyT& candidacy);
   void record_probe_failures(TimePoint min_report_time);
   IndexSet find_crashed_nodes(const Survey& survey);
   void update_view(const Survey& survey);
+  void create_view(const IndexSet& newly_dead_nodes, const IndexSet& bypassed_nodes);
   void send_probe_orders();
 
   const Context& context_;
   Watcher& watcher_;
   std::function<void(const View&)> publish_view_;
   BypassPolicy bypass_policy_;
+  std::optional<Proposer> proposer_;           // in a resident tree
+  std::optional<wire::CandidacyT> candidacy_;  // until the first evaluation
   // The nodes whose silence counts: those heard from at least once, and after startup all.
   IndexSet started_nodes_;
   // Named as reached in any report since the last evaluation.

@@ -8,6 +8,10 @@
 // one more watcher: it either supplies the node and its subtree with heartbeats, or reports the
 // failures on which the root's verdict rests. Nodes never search for a watcher, so a paused root
 // causes no traffic.
+//
+// In a resident tree heartbeats also carry ballots, and reports the votes (ballot.hpp). A node that
+// has lost the root may start a new one (Succession), which runs this same protocol, at first only
+// to be elected (Proposer).
 #pragma once
 
 #include <functional>
@@ -17,10 +21,16 @@
 #include "core/base/transport.hpp"
 #include "core/topology/node_table.hpp"
 #include "core/topology/view.hpp"
+#include "wire/membership_generated.h"
 
 namespace banyan {
 
-enum class FencingReason : uint8_t { kDeclaredDead, kLeaseExpired, kRootGone };
+namespace membership {
+class NodeRole;
+class RootRole;
+}  // namespace membership
+
+enum class FencingReason : uint8_t { kDeclaredDead, kLeaseExpired, kRootGone, kSuperseded };
 
 // For example "its lease expired".
 const char* describe_fencing_reason(FencingReason reason);
@@ -32,18 +42,22 @@ struct MembershipCallbacks {
   // Deadlines increase, except that the first one replaces `first_lease` and may be earlier.
   // Never called on the root.
   std::function<void(TimePoint deadline)> on_lease_extended;
-  // The last callback: the daemon must end its ranks and exit. Never called on the root.
+  // The last callback: the process must end its ranks and exit. On a root, only in a resident tree.
   std::function<void(FencingReason)> on_fenced_out;
   // The root will not declare this node dead for its silence before that time.
   std::function<void(TimePoint earliest_verdict_time)> on_verdict_deferred;
+  // In a resident tree: this node must start a root process, whose Membership gets the argument.
+  std::function<void(const wire::CandidacyT&)> start_root;
 };
 
 class Membership {
  public:
   // Starts the protocol and sets the handler of `transport`. `self` is a node or kRootNode.
   // `first_lease` is the timeout for this node's first contact with the root, through any path.
+  // With a `candidacy`, the root of `table` is this process (NodeTable::replace_root).
   Membership(Scheduler& scheduler, Transport& transport, std::shared_ptr<const NodeTable> table,
-             NodeIndex self, uint64_t seed, Duration first_lease, MembershipCallbacks callbacks);
+             NodeIndex self, uint64_t seed, Duration first_lease, MembershipCallbacks callbacks,
+             std::optional<wire::CandidacyT> candidacy = std::nullopt);
   ~Membership();
 
   // Adopts and forwards a view that arrived through the mesh. Ignores one that is not newer.
@@ -60,8 +74,10 @@ class Membership {
   void stop();
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  Transport& transport_;
+  // Exactly one is set.
+  std::unique_ptr<membership::RootRole> root_;
+  std::unique_ptr<membership::NodeRole> node_;
 };
 
 }  // namespace banyan

@@ -25,6 +25,8 @@ class Responder {
   // Closes the links of watchers that are dead or have sent nothing for kLeaseDuration.
   void close_stale_links();
 
+  void broadcast_frame(const Frame& frame);
+
   RootInquiry& get_inquiry() { return inquiry_; }
   void handle_closed(LinkId link, CloseReason reason);
 

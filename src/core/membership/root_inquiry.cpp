@@ -29,8 +29,9 @@ void RootInquiry::handle_connected(LinkId link) {
   if (!peer) return;
   dialer_.handle_connected(link);
   context_.transport.send_frame(
-      link, peer == kRootNode ? make_frame(wire::MembershipInquiryT{.node = context_.self})
-                              : make_frame(wire::MembershipWitnessRequestT{}));
+      link, peer == kRootNode
+                ? make_frame(wire::MembershipInquiryT{.node = context_.self})
+                : make_frame(wire::MembershipWitnessRequestT{.term = context_.view.get_term()}));
 }
 
 bool RootInquiry::handle_closed(LinkId link, CloseReason reason) {

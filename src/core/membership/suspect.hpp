@@ -36,6 +36,11 @@ class Suspect {
   bool record_refusal() { return !std::exchange(has_refused_, true); }
   // `is_refused` tells whether the node's port currently refuses a prober.
   void update_refused_probes(const std::function<bool(NodeIndex prober)>& is_refused);
+  // Counts what a previous root has observed.
+  void inherit_evidence(Duration unreached_duration, Duration failure_duration) {
+    unreached_time_ -= unreached_duration;
+    failure_duration_ += failure_duration;
+  }
   void record_crash_view() { ++crash_view_count_; }
 
   // Adds probers from `candidates` if `node` has been unreached long enough and too few of its
@@ -47,6 +52,7 @@ class Suspect {
 
   const std::vector<Probe>& get_probes() const { return probes_; }
   bool has_failed_probes() const { return failure_duration_ > Duration::zero(); }
+  Duration get_failure_duration() const { return failure_duration_; }
   bool is_proven_dead(const IndexSet& responsive_probers, EvaluationTime now) const;
   // A packet filter can refuse connections too, so this requires refusals on two network paths.
   bool is_proven_crashed(const Context& context, const IndexSet& responsive_probers,

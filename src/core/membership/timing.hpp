@@ -51,6 +51,19 @@ inline constexpr Duration kWitnessSearchTimeout = milliseconds(400);
 // which is while more than this remains of that lease.
 inline constexpr Duration kMinFreshLease = kLeaseDuration - kVerdictDelay;
 
+// In a resident tree, a node has lost the root if the root has issued no lease for kRootTimeout,
+// and has started no round for kFastRootTimeout. During fast rounds only the latter applies,
+// because a verdict is then using most of the 10 s.
+inline constexpr Duration kRootTimeout = milliseconds(4000);
+inline constexpr Duration kFastRootTimeout = milliseconds(750);
+// It then starts a root, unless a lower node or a candidate was heard from within this time.
+inline constexpr Duration kCandidacyDelay = milliseconds(500);
+// A candidate that is not elected within this time exits.
+inline constexpr Duration kElectionTimeout = milliseconds(3000);
+// The part of kTotalFailureDuration that a new root may inherit from its predecessor.
+inline constexpr Duration kInheritedFailureDuration =
+    kTotalFailureDuration - kProberFailureDuration;
+
 inline constexpr Duration kMinBypassInterval = milliseconds(500);
 // A node stays bypassed for one to two such intervals.
 inline constexpr Duration kRestoreInterval = milliseconds(15000);

@@ -16,14 +16,6 @@ void append_ranges(std::vector<IndexRange>& ranges, const IndexSet& nodes) {
   ranges.insert(ranges.end(), nodes.get_ranges().begin(), nodes.get_ranges().end());
 }
 
-std::unique_ptr<wire::MembershipViewT> encode_view(const View& view) {
-  auto message = std::make_unique<wire::MembershipViewT>();
-  message->epoch = view.epoch;
-  message->dead_nodes = view.dead_nodes.to_wire();
-  message->bypassed_nodes = view.bypassed_nodes.to_wire();
-  return message;
-}
-
 }  // namespace
 
 Watcher::Watcher(const Context& context, std::function<void()> on_change)
@@ -103,16 +95,30 @@ void Watcher::broadcast_frame(const Frame& frame) {
   }
 }
 
+bool Watcher::open_ballot(const Proposal& proposal) {
+  if (proposal.ballot <= tally_.ballot) return false;
+  proposal_ = proposal;
+  tally_ = {.ballot = proposal.ballot};
+  return true;
+}
+
+void Watcher::add_votes(const Tally& tally) {
+  if (tally_.merge_tally(tally)) on_change_();
+}
+
 void Watcher::send_heartbeat(NodeIndex node, Peer& peer) {
   const auto link = dialer_.find_link(node);
   if (!link) return;
   wire::MembershipHeartbeatT heartbeat;
   heartbeat.watcher = context_.self;
   heartbeat.round = round_;
+  heartbeat.term = context_.view.get_term();
+  if (proposal_) heartbeat.proposal = proposal_->to_wire();
   heartbeat.probe_targets = peer.probe_targets.to_wire();
   grant_lease(peer, heartbeat);
   if (std::exchange(peer.sent_epoch, context_.view.epoch) != context_.view.epoch) {
-    heartbeat.view = encode_view(context_.view);
+    heartbeat.view =
+        std::make_unique<wire::MembershipViewT>(encode_view<wire::MembershipViewT>(context_.view));
   }
   context_.transport.send_frame(*link, make_frame(heartbeat));
   expect_report(peer);
@@ -124,7 +130,9 @@ void Watcher::grant_lease(Peer& peer, wire::MembershipHeartbeatT& heartbeat) con
   if (!lease_deadline_ || !peer.report_time_us) return;
   const Duration lease =
       std::clamp(*lease_deadline_ - peer.report_arrival_time, Duration::zero(), kMaxLeaseGrant);
-  heartbeat.unreached_nodes = unreached_nodes_;
+  heartbeat.unreached_nodes = root_status_.unreached_nodes.to_wire();
+  heartbeat.failing_nodes = root_status_.failing_nodes.to_wire();
+  heartbeat.has_fast_rounds = root_status_.has_fast_rounds;
   heartbeat.report_time_us = *peer.report_time_us;
   heartbeat.lease_us = static_cast<uint32_t>(lease.count());
   peer.granted_deadline = peer.report_arrival_time + lease;
@@ -149,6 +157,7 @@ void Watcher::handle_report(NodeIndex node, const wire::MembershipReportT& repor
   peer.report_deadline.reset();
   peer.confirmed_round = report.confirmed_round;
   update_lag(peer);
+  if (report.tally) add_votes(Tally::from_wire(*report.tally));
   Reachability reachability = Reachability::from_wire(report);
   if (!peer.is_responsive || reachability != peer.report) {
     peer.is_responsive = true;

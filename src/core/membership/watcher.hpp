@@ -6,15 +6,25 @@
 #include <map>
 #include <optional>
 
+#include "core/membership/ballot.hpp"
 #include "core/membership/dialer.hpp"
 #include "core/membership/reachability.hpp"
 
 namespace banyan::membership {
 
+// What the root knew when it issued a lease.
+struct RootStatus {
+  IndexSet unreached_nodes;
+  // Those whose probes had failed for kInheritedFailureDuration.
+  IndexSet failing_nodes;
+  // The next round follows within kFastHeartbeatInterval.
+  bool has_fast_rounds = false;
+};
+
 class Watcher {
  public:
-  // `on_change` runs inline when get_reachability or find_report may have a new result. It must
-  // not call the Watcher.
+  // `on_change` runs inline when get_reachability, find_report or get_tally may have a new result.
+  // It must not call the Watcher.
   Watcher(const Context& context, std::function<void()> on_change);
 
   // Follows the context's view. Tells the peers that it declares dead.
@@ -23,14 +33,21 @@ class Watcher {
 
   // Sends a heartbeat to every peer. No peer's lease will outlast `lease_deadline`.
   void start_round(uint64_t round, std::optional<TimePoint> lease_deadline);
-  // Accompanies each new lease_deadline: the nodes that were unreached when the root issued it.
-  void set_unreached_nodes(const IndexSet& nodes) { unreached_nodes_ = nodes.to_wire(); }
+  void repeat_round() { start_round(round_, lease_deadline_); }
+  // Accompanies each new lease_deadline.
+  void set_root_status(RootStatus status) { root_status_ = std::move(status); }
   uint64_t get_round() const { return round_; }
   std::optional<TimePoint> get_lease_deadline() const { return lease_deadline_; }
   // Root only: sets each peer's probe targets, and sends a heartbeat, which asks for a report, to
   // the peers that have or had any.
   void poll_probers(const std::map<NodeIndex, IndexSet>& targets_by_prober);
   void broadcast_frame(const Frame& frame);
+
+  // Later heartbeats carry `proposal`. Returns false, and does nothing, if its ballot is not newer.
+  bool open_ballot(const Proposal& proposal);
+  const std::optional<Proposal>& get_proposal() const { return proposal_; }
+  void add_votes(const Tally& tally);
+  const Tally& get_tally() const { return tally_; }
 
   // Makes the peers whose last report is too old unresponsive.
   void expire_reports();
@@ -84,7 +101,9 @@ class Watcher {
   IndexSet probe_targets_;
   uint64_t round_ = 0;
   std::optional<TimePoint> lease_deadline_;
-  std::vector<wire::IndexRange> unreached_nodes_;
+  RootStatus root_status_;
+  std::optional<Proposal> proposal_;
+  Tally tally_;
   std::optional<Reachability> cached_reachability_;
   Timer check_timer_;
   TimePoint check_time_;

@@ -17,6 +17,7 @@ Announcer::Announcer(Mesh& mesh, Reducer& reducer) : mesh_(mesh) {
         handle_announcement(announcement, envelope);
       });
   mesh.add_view_observer([this](const IndexSet&) {
+    if (!mesh_.is_root()) return;
     for (const LogEntry& entry : log_) forward_envelope(entry.recipients, entry.envelope);
   });
   dispatcher_.add_handler<wire::CheckpointT>([this, &reducer](const wire::CheckpointT& checkpoint) {

@@ -1,3 +1,4 @@
+#include "simulation/checkers/agreement.hpp"
 #include "simulation/checkers/checkers.hpp"
 
 namespace banyan::simulation {
@@ -13,8 +14,6 @@ class DeathChecker final : public Observer {
       report_violation("P4: {} has a different view {}", describe_node(node), view.epoch);
     }
     if (!is_new) return;
-    context_.trace_event(TraceLevel::kCluster, "view {}: dead nodes {{{}}}, bypassed nodes {{{}}}",
-                         view.epoch, view.dead_nodes.to_string(), view.bypassed_nodes.to_string());
     declared_nodes_ |= view.dead_nodes;
     if (truth_.must_job_continue() && !truth_.faulty_nodes.contains(view.dead_nodes)) {
       report_violation("P4: healthy nodes {} were declared dead",
@@ -35,8 +34,8 @@ class DeathChecker final : public Observer {
 
   void on_deaths_reported(NodeIndex node, const Job& job) override {
     const IndexSet previous_ranks = std::exchange(known_dead_ranks_[node], job.dead_ranks);
-    if (dead_sets_.try_emplace(job.dead_ranks_epoch, job.dead_ranks).first->second !=
-            job.dead_ranks ||
+    if (dead_sets_[job.dead_ranks_epoch].add_witness(node, job.dead_ranks, truth_.newest_view) !=
+            nullptr ||
         !job.dead_ranks.contains(previous_ranks)) {
       report_violation("P4: node {} has the inconsistent dead set {{{}}} in epoch {}", node,
                        job.dead_ranks.to_string(), job.dead_ranks_epoch);
@@ -75,8 +74,8 @@ class DeathChecker final : public Observer {
     }
   }
 
-  std::map<uint64_t, View> views_;          // by epoch
-  std::map<uint64_t, IndexSet> dead_sets_;  // by epoch
+  std::map<uint64_t, View> views_;                     // by epoch
+  std::map<uint64_t, Agreement<IndexSet>> dead_sets_;  // by epoch
   std::unordered_map<NodeIndex, IndexSet> known_dead_ranks_;
   IndexSet declared_nodes_;
   Context& context_;

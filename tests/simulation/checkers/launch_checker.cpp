@@ -47,7 +47,8 @@ class LaunchChecker final : public Observer {
 
   void on_tick() override {
     if (process_count_ == 0) return;
-    if (truth_.job_end_time && context_.get_time() > *truth_.job_end_time + 30s) {
+    if (const auto end_time = context_.find_end_time();
+        end_time && context_.get_time() > *end_time + 30s) {
       report_violation("P1: {} processes and ranks {{{}}} remain 30 s after the job's end",
                        process_count_, truth_.running_ranks.to_string());
     }

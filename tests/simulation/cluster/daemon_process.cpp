@@ -2,7 +2,7 @@
 
 #include "core/launch/daemon_launch.hpp"
 #include "core/membership/timing.hpp"
-#include "simulation/cluster/rank_host.hpp"
+#include "simulation/cluster/multi_job_rank_host.hpp"
 #include "support/heap_segment.hpp"
 
 namespace banyan::simulation {
@@ -11,9 +11,9 @@ namespace {
 class SimulatedDaemon final : public DaemonProcess {
  public:
   SimulatedDaemon(Context& context, test::SimulatedHosts& hosts, test::SimulatedProcess& process,
-                  const wire::TicketT& ticket, const Workload& workload)
+                  const wire::TicketT& ticket, RootStarter start_root)
       : DaemonProcess(context, hosts, process, ticket.slot),
-        workload_(workload),
+        start_root_(std::move(start_root)),
         launch_(
             get_launch_ports(), process.get_node_entry(), ticket,
             {.on_called_back = [] {},
@@ -22,8 +22,8 @@ class SimulatedDaemon final : public DaemonProcess {
     renew_launch_lease();
   }
 
-  void end_rank(Rank rank, RankExit exit) override {
-    if (rank_host_) rank_host_->end_rank(rank, exit);
+  void end_rank(JobId job_id, Rank rank, RankExit exit) override {
+    if (rank_host_) rank_host_->end_rank(job_id, rank, exit);
   }
 
  private:
@@ -52,43 +52,46 @@ class SimulatedDaemon final : public DaemonProcess {
     launch_lease_timer_.start(1s, [this] { renew_launch_lease(); });
   }
 
+  void start_root(const wire::CandidacyT& candidacy) {
+    context_.get_scheduler().schedule_task(context_.network.draw_duration(20ms), [this, candidacy] {
+      if (process_.is_alive()) add_hosted_root(start_root_(mesh_->get_node_table(), candidacy));
+    });
+  }
+
   void join_tree(const std::shared_ptr<const NodeTable>& table, NodeIndex self) {
     if (self != self_) report_violation("P1: the daemon of slot {} became node {}", self_, self);
     renew_launch_lease();
     launch_lease_timer_.cancel();
-    const auto exit_after_flush = [this](FencingReason reason) {
-      monitor_loop_.schedule_task({}, [=, this] { exit_process(describe_fencing_reason(reason)); });
-    };
     Mesh& mesh = join_mesh(
-        table, {.on_lease_extended = [this](TimePoint deadline) { extend_lease(deadline); },
-                .on_fenced_out = exit_after_flush,
-                .on_verdict_deferred = [this](TimePoint time) { defer_verdict(time); }});
-    mesh.set_fenced_out_handler([this] { exit_process("the mesh reported its death"); });
+        table,
+        {.on_lease_extended = [this](TimePoint deadline) { extend_lease(deadline); },
+         .on_verdict_deferred = [this](TimePoint time) { defer_verdict(time); },
+         .start_root = [this](const wire::CandidacyT& candidacy) { start_root(candidacy); }});
     node_ = std::make_unique<Node>(
         mesh, Node::Ports{.create_segment = &test::create_heap_segment,
                           .get_statistics = [this] { return get_statistics(); },
                           .shutdown = make_shutdown_callbacks()});
     messenger_ = &node_->messenger;
-    rank_host_ = std::make_unique<SimulatedRankHost>(
-        context_, workload_, *node_, [this](const auto& task) { run_with_fresh_lease(task); });
+    rank_host_ = std::make_unique<MultiJobRankHost>(
+        context_, *node_, [this](const auto& task) { run_with_fresh_lease(task); });
     node_->job_runner.set_rank_host(*rank_host_);
   }
 
-  const Workload& workload_;
+  RootStarter start_root_;
   DaemonLaunch launch_;
   TimePoint earliest_verdict_time_;
   Timer launch_lease_timer_{main_loop_};
   Timer watchdog_timer_{context_.get_scheduler()};
   std::unique_ptr<Node> node_;
-  std::unique_ptr<SimulatedRankHost> rank_host_;
+  std::unique_ptr<MultiJobRankHost> rank_host_;
 };
 
 }  // namespace
 
 std::unique_ptr<DaemonProcess> start_daemon(Context& context, test::SimulatedHosts& hosts,
                                             test::SimulatedProcess& process,
-                                            const wire::TicketT& ticket, const Workload& workload) {
-  return std::make_unique<SimulatedDaemon>(context, hosts, process, ticket, workload);
+                                            const wire::TicketT& ticket, RootStarter start_root) {
+  return std::make_unique<SimulatedDaemon>(context, hosts, process, ticket, std::move(start_root));
 }
 
 }  // namespace banyan::simulation

@@ -16,6 +16,7 @@ SimulatedRankHost::SimulatedRankHost(Context& context, const Workload& workload,
 
 void SimulatedRankHost::prepare_job(const Job& job, Completion completion) {
   job_ = &job;
+  context_.truth.prepared_nodes.insert(node_.mesh.get_self());
   launch_timer_.start(context_.network.draw_duration(3ms), [completion] { completion({}); });
 }
 
@@ -68,7 +69,8 @@ void SimulatedRankHost::remove_job(JobId job_id) {
   job_ = nullptr;
 }
 
-void SimulatedRankHost::on_ranks_died(const Job& /*job*/, const IndexSet& /*newly_dead_ranks*/) {
+void SimulatedRankHost::on_ranks_died(const Job& job, const IndexSet& /*newly_dead_ranks*/) {
+  if (&job != job_) return;
   if (!context_.truth.running_ranks.intersects(
           context_.scenario.get_ranks(node_.mesh.get_self())) &&
       !ranks_.empty()) {

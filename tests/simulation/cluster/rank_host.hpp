@@ -4,7 +4,7 @@
 
 namespace banyan::simulation {
 
-// The rank processes of one node and their sessions.
+// The rank processes of one job on one node, and their sessions.
 class SimulatedRankHost final : public RankHost, private RankSession, private JobObserver {
  public:
   using LeaseGuard = std::function<void(const std::function<void()>&)>;

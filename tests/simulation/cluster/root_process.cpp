@@ -8,96 +8,163 @@ namespace {
 
 constexpr Duration kLaunchTimeout = 30s;
 
+std::string get_host_name(NodeIndex node) { return fmt::format("n{}", node); }
+
 wire::TreeSpecT make_tree_spec(const Scenario& scenario) {
   wire::TreeSpecT spec;
   spec.launch_timeout_ms = kLaunchTimeout / 1ms;
   spec.options = std::make_unique<wire::TreeOptionsT>();
+  spec.options->is_resident = scenario.is_resident;
   spec.options->radix = scenario.radix;
   spec.options->spawn_delay_us = Duration(50ms).count();
   spec.options->spawn_concurrency = scenario.spawn_concurrency;
   for (NodeIndex node = 0; node < scenario.node_count; ++node) {
-    spec.hosts.push_back(fmt::format("n{}", node));
+    spec.hosts.push_back(get_host_name(node));
   }
   return spec;
 }
 
 wire::JobSpecT make_job_spec(const Scenario& scenario) {
   wire::JobSpecT spec;
-  spec.job_id = 1;
-  spec.map.emplace_back(0, scenario.node_count, scenario.ranks_per_node);
   if (scenario.is_streamed) spec.fence_data = wire::FenceData::Stream;
+  spec.job_id = scenario.job.id;
+  spec.map.emplace_back(scenario.get_job_nodes().first, scenario.get_job_nodes().size(),
+                        scenario.ranks_per_node);
   spec.failure_policy = wire::FailurePolicy::Continue;
   return spec;
 }
 
+std::string get_result_key(JobId job_id) { return fmt::format("result/{}", job_id); }
+
 class SimulatedRoot final : public RootProcess {
  public:
   SimulatedRoot(Context& context, test::SimulatedHosts& hosts)
-      : RootProcess(context, hosts, context.network.add_process(), kRootNode),
-        launch_(get_launch_ports(), process_.get_node_entry(), make_tree_spec(context.scenario),
-                {1},
-                {.on_committed = [this](const auto& table, NodeIndex) { join_tree(table); },
-                 .on_failed =
-                     [this](const std::string& reason) {
-                       finish_job({.exit_status = kLaunchFailureStatus, .reason = reason});
-                     }}) {}
+      : RootProcess(context, hosts, context.network.add_process(), kRootNode) {}
+
+  void launch_tree() {
+    launch_ = std::make_unique<RootLaunch>(
+        get_launch_ports(), process_.get_node_entry(), make_tree_spec(context_.scenario),
+        std::vector<uint8_t>{1},
+        LaunchCallbacks{
+            .on_committed = [this](const auto& table, NodeIndex) { handle_commit(table); },
+            .on_failed =
+                [this](const std::string& reason) {
+                  finish_job({.job_id = 1, .exit_status = kLaunchFailureStatus, .reason = reason});
+                }});
+  }
+
+  void succeed_root(const NodeTable& table, const wire::CandidacyT& candidacy) {
+    join_tree(table.replace_root(process_.get_node_entry()), candidacy);
+    root_->recover_state([] {},
+                         [this] {
+                           context_.trace_event(TraceLevel::kCluster, "the new root has recovered");
+                           for (Context& job : context_.jobs) report_missed_result(job);
+                           serve_clients();
+                         });
+  }
 
   void close_launcher_socket() override {
     if (!context_.truth.job_end_time) context_.truth.job_end_time = context_.get_time();
     main_loop_.schedule_task(1ms, [this] {
-      if (root_) {
-        root_->shutdown.stop_subtree();
-        return;
-      }
+      if (root_) return root_->shutdown.stop_subtree();
       exit_process("the launcher has exited");
     });
   }
 
  private:
-  void join_tree(const std::shared_ptr<const NodeTable>& table) {
-    const auto end_startup = [this] {
-      monitor_loop_.schedule_task({}, [this] { membership_->end_startup(); });
-    };
+  void end_startup() {
+    monitor_loop_.schedule_task({}, [this] { membership_->end_startup(); });
+  }
+
+  void join_tree(const std::shared_ptr<const NodeTable>& table,
+                 const std::optional<wire::CandidacyT>& candidacy) {
     root_ = std::make_unique<Root>(
-        join_mesh(table, {}),
+        join_mesh(table, {}, candidacy),
         JobCoordinator::Ports{
             .send_to_launcher = [this](JobId, const Frame& frame) { handle_launcher_frame(frame); },
-            .get_host_name = [this](NodeIndex node) { return launch_.get_host_name(node); },
+            .get_host_name = &get_host_name,
             .get_suspects = [this] { return membership_->get_suspects(); },
-            .on_job_prepared = end_startup,
+            .on_job_prepared = [this] { end_startup(); },
             .get_statistics = [this] { return get_statistics(); }},
         make_shutdown_callbacks());
     messenger_ = &root_->messenger;
-    main_loop_.schedule_task(kFirstLease / 2, end_startup);
+  }
+
+  void handle_commit(const std::shared_ptr<const NodeTable>& table) {
+    join_tree(table, std::nullopt);
+    if (context_.scenario.is_resident) {
+      end_startup();
+      serve_clients();
+      return;
+    }
+    main_loop_.schedule_task(kFirstLease / 2, [this] { end_startup(); });
     root_->jobs.submit_job(make_job_spec(context_.scenario),
                            kLaunchTimeout - (context_.get_time() - context_.start_time));
+  }
+
+  // The clients of a resident tree submit each job once, and stop the tree after the last result.
+  void serve_clients() {
+    if (context_.find_end_time()) return close_launcher_socket();
+    for (Context& job : context_.jobs) {
+      const TimePoint submission_time =
+          job.start_time + kResidentStartDelay + job.scenario.job.submission_delay;
+      if (job.get_time() < submission_time || std::exchange(job.truth.is_job_submitted, true))
+        continue;
+      root_->jobs.submit_job(make_job_spec(job.scenario), kLaunchTimeout);
+    }
+    main_loop_.schedule_task(50ms, [this] { serve_clients(); });
+  }
+
+  void report_missed_result(Context& job) {
+    const JobId job_id = job.scenario.job.id;
+    if (!job.truth.is_job_submitted || root_->job_table.find_job(job_id) != nullptr) return;
+    if (root_->control_tree.records.find_record(get_result_key(job_id)) != nullptr) return;
+    if (!mesh_->get_view().dead_nodes.contains(job.truth.prepared_nodes)) {
+      report_violation("P1: the new root has neither job {} nor its result", job_id);
+    }
+    finish_job({.job_id = job_id,
+                .exit_status = kLaunchFailureStatus,
+                .reason = "the submission was lost"});
   }
 
   void handle_launcher_frame(const Frame& frame) {
     if (const auto result = unpack_header<wire::JobFinishedT>(frame)) finish_job(*result);
     const auto phase = unpack_header<wire::PhaseEndedT>(frame);
     if (!phase) return;
-    context_.trace_event(TraceLevel::kCluster, "phase {}", phase->name);
-    if (phase->name != "started") return;
-    context_.truth.has_job_started = true;
-    context_.notify_observers(&Observer::on_job_started);
+    Context& job = context_.get_job(phase->job_id);
+    job.trace_event(TraceLevel::kCluster, "phase {}", phase->name);
+    if (phase->name != "started" || std::exchange(job.truth.has_job_started, true)) return;
+    job.notify_observers(&Observer::on_job_started);
   }
 
   void finish_job(const wire::JobFinishedT& result) {
-    context_.trace_event(TraceLevel::kCluster, "the job ends with status {} {}", result.exit_status,
-                         result.reason);
-    context_.notify_observers(&Observer::on_job_finished, result);
-    close_launcher_socket();
+    Context& job = context_.get_job(result.job_id);
+    job.trace_event(TraceLevel::kCluster, "the job ends with status {} {}", result.exit_status,
+                    result.reason);
+    job.notify_observers(&Observer::on_job_finished, result);
+    if (!context_.scenario.is_resident) return close_launcher_socket();
+    if (!job.truth.job_end_time) job.truth.job_end_time = job.get_time();
+    root_->control_tree.records.set_record(get_result_key(result.job_id), make_frame(result));
   }
 
-  RootLaunch launch_;
+  std::unique_ptr<RootLaunch> launch_;
   std::unique_ptr<Root> root_;
 };
 
 }  // namespace
 
 std::unique_ptr<RootProcess> start_root(Context& context, test::SimulatedHosts& hosts) {
-  return std::make_unique<SimulatedRoot>(context, hosts);
+  auto root = std::make_unique<SimulatedRoot>(context, hosts);
+  root->launch_tree();
+  return root;
+}
+
+std::unique_ptr<RootProcess> start_successor(Context& context, test::SimulatedHosts& hosts,
+                                             const NodeTable& table,
+                                             const wire::CandidacyT& candidacy) {
+  auto root = std::make_unique<SimulatedRoot>(context, hosts);
+  root->succeed_root(table, candidacy);
+  return root;
 }
 
 }  // namespace banyan::simulation

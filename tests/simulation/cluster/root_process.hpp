@@ -13,5 +13,9 @@ class RootProcess : public TreeProcess {
 
 // Starts the launch of the scenario's job.
 std::unique_ptr<RootProcess> start_root(Context& context, test::SimulatedHosts& hosts);
+// Starts a candidate for the root of a resident tree.
+std::unique_ptr<RootProcess> start_successor(Context& context, test::SimulatedHosts& hosts,
+                                             const NodeTable& table,
+                                             const wire::CandidacyT& candidacy);
 
 }  // namespace banyan::simulation

@@ -18,20 +18,21 @@ TreeProcess::TreeProcess(Context& context, test::SimulatedHosts& hosts,
       membership_transport_(context, self, monitor_loop_, process.get_transport(kMembership)) {
   context.trace_event(TraceLevel::kRanks, "{} starts as process {}", describe_node(self),
                       process.get_index());
-  context.notify_observers(&Observer::on_process_started, self);
+  context.notify_all_jobs(&Observer::on_process_started, self);
 }
 
 void TreeProcess::exit_process(std::string_view reason, bool is_silent) {
   if (!process_.is_alive()) return;
   if (is_silent) process_.lose_machine();
   process_.crash();
-  GroundTruth& truth = context_.truth;
-  if (self_ != kRootNode && mesh_) {
-    truth.running_ranks = truth.running_ranks - IndexSet(context_.scenario.get_ranks(self_));
+  for (Context& job : context_.jobs) {
+    if (mesh_)
+      job.truth.running_ranks = job.truth.running_ranks - IndexSet(job.scenario.get_ranks(self_));
   }
-  context_.trace_event(truth.job_end_time ? TraceLevel::kRanks : TraceLevel::kCluster,
+  context_.trace_event(context_.find_end_time() ? TraceLevel::kRanks : TraceLevel::kCluster,
                        "{} ends: {}", describe_node(self_), reason);
-  context_.notify_observers(&Observer::on_process_ended, self_, get_statistics());
+  context_.notify_all_jobs(&Observer::on_process_ended, self_, get_statistics());
+  for (TreeProcess* root : hosted_roots_) root->exit_process("its host has ended", is_silent);
 }
 
 void TreeProcess::send_canaries() {
@@ -46,28 +47,44 @@ void TreeProcess::send_canaries() {
 }
 
 Mesh& TreeProcess::join_mesh(const std::shared_ptr<const NodeTable>& table,
-                             MembershipCallbacks callbacks) {
+                             MembershipCallbacks callbacks,
+                             const std::optional<wire::CandidacyT>& candidacy) {
   mesh_ = std::make_unique<ReliableMesh>(main_loop_, mesh_transport_, table, self_);
   for (const NodeIndex child : mesh_->get_control_tree().get_children(self_)) {
     mesh_->open_channel(child, Channel::kControl);
   }
+  mesh_->set_fenced_out_handler([this] { exit_process("the mesh reported its death"); });
+  callbacks.on_fenced_out = [this](FencingReason reason) {
+    monitor_loop_.schedule_task({}, [=, this] { exit_process(describe_fencing_reason(reason)); });
+  };
   callbacks.on_view = [this](const View& view) {
     main_loop_.schedule_task({}, [this, view] { mesh_->install_view(view); });
   };
-  monitor_loop_.schedule_task({}, [this, table, callbacks = std::move(callbacks)] {
+  monitor_loop_.schedule_task({}, [this, table, candidacy, callbacks = std::move(callbacks)] {
     membership_ = std::make_unique<Membership>(process_, membership_transport_, table, self_,
                                                context_.network.draw_integer(UINT64_MAX),
-                                               kFirstLease, callbacks);
+                                               kFirstLease, callbacks, candidacy);
   });
   mesh_->add_view_observer([this](const IndexSet&) {
-    context_.notify_observers(&Observer::on_view_installed, self_, mesh_->get_view());
+    record_view(mesh_->get_view());
     monitor_loop_.schedule_task(
         {}, [this, view = mesh_->get_view()] { membership_->install_view(view); });
   });
   mesh_->get_dispatcher().add_handler<Canary>([this](const Sender& sender, const Canary&) {
-    context_.notify_observers(&Observer::on_canary_received, sender.node, mesh_->get_view());
+    context_.notify_all_jobs(&Observer::on_canary_received, sender.node, mesh_->get_view());
   });
   return *mesh_;
+}
+
+void TreeProcess::record_view(const View& view) {
+  if (view.epoch > context_.truth.newest_view.epoch) {
+    context_.trace_event(TraceLevel::kCluster,
+                         "view {:x}: dead nodes {{{}}}, bypassed nodes {{{}}}", view.epoch,
+                         view.dead_nodes.to_string(), view.bypassed_nodes.to_string());
+    if (view.get_term() != context_.truth.newest_view.get_term()) ++context_.result.failover_count;
+    for (Context& job : context_.jobs) job.truth.newest_view = view;
+  }
+  context_.notify_all_jobs(&Observer::on_view_installed, self_, view);
 }
 
 Shutdown::Callbacks TreeProcess::make_shutdown_callbacks() {

@@ -18,6 +18,8 @@ class TreeProcess {
   virtual ~TreeProcess() = default;
 
   test::SimulatedProcess& get_process() { return process_; }
+  // `root` ends with this process.
+  void add_hosted_root(TreeProcess& root) { hosted_roots_.push_back(&root); }
   // Also ends the node's ranks. With is_silent, its machine sends no further packet.
   void exit_process(std::string_view reason, bool is_silent = false);
   // Sends every tree neighbour a frame that tests fencing, as the next event of the main thread.
@@ -25,7 +27,9 @@ class TreeProcess {
 
  protected:
   LaunchPorts get_launch_ports() { return {main_loop_, launch_transport_, spawner_}; }
-  Mesh& join_mesh(const std::shared_ptr<const NodeTable>& table, MembershipCallbacks callbacks);
+  Mesh& join_mesh(const std::shared_ptr<const NodeTable>& table, MembershipCallbacks callbacks,
+                  const std::optional<wire::CandidacyT>& candidacy = std::nullopt);
+  void record_view(const View& view);
   Shutdown::Callbacks make_shutdown_callbacks();
   wire::Statistics get_statistics() const;
 
@@ -41,6 +45,7 @@ class TreeProcess {
   std::unique_ptr<ReliableMesh> mesh_;
   std::unique_ptr<Membership> membership_;
   const Messenger* messenger_ = nullptr;
+  std::vector<TreeProcess*> hosted_roots_;
 };
 
 }  // namespace banyan::simulation

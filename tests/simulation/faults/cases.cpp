@@ -183,6 +183,112 @@ void remove_unsupported_blackholes(Builder& builder) {
   if (relays.empty()) std::erase_if(builder.scenario.faults, is_blackhole);
 }
 
+// With one or two more jobs, on parts of the tree.
+void make_resident(Builder& builder) {
+  Scenario& scenario = builder.scenario;
+  scenario.is_resident = true;
+  for (JobId id = 2, last_id = 2 + builder.random.draw_integer(2); id <= last_id; ++id) {
+    scenario.other_jobs.push_back(
+        {id, builder.draw_contiguous_nodes().get_ranges().front(),
+         builder.random.draw_duration(builder.random.draw_boolean(50) ? 0s : 6s)});
+  }
+}
+
+// The root alone, with the lowest nodes or with scattered ones; at most max_percent of the nodes.
+void add_root_loss(Builder& builder, std::optional<Trigger> trigger = {},
+                   uint32_t max_percent = 49) {
+  constexpr std::array kKinds{kCrash,     kFreeze,       kLoseMachine,
+                              kPartition, kBlockInbound, kBlockOutbound};
+  Random& random = builder.random;
+  IndexSet targets = select_root(builder);
+  const uint32_t node_count =
+      random.draw_integer(1 + builder.scenario.node_count * max_percent / 100);
+  if (node_count > 0 && random.draw_boolean(70)) {
+    targets |= random.draw_boolean(70) ? IndexSet({0, node_count}) : builder.draw_nodes(node_count);
+  }
+  builder.add_fault(kKinds.at(random.draw_integer(kKinds.size())), targets, trigger);
+}
+
+// Fires while a frame of one of these types is in flight, or just after.
+Trigger draw_step(Builder& builder, const std::vector<std::string_view>& frame_names) {
+  Random& random = builder.random;
+  return {.event = Trigger::Event::kFrameSent,
+          .frame_name = frame_names.at(random.draw_integer(frame_names.size())),
+          .frame_index = random.draw_skewed_integer(2 * builder.scenario.node_count),
+          .delay = random.draw_duration(random.draw_boolean(50) ? 0ms : 2ms)};
+}
+
+void add_root_loss_in_view_change(Builder& builder) {
+  Random& random = builder.random;
+  builder.add_fault(random.draw_boolean(50) ? kCrash : kLoseMachine, select_node(builder));
+  const Duration max_delay = random.draw_boolean(40) ? 150ms : 6500ms;
+  add_root_loss(builder,
+                random.draw_boolean(40) ? draw_step(builder, {"MeshView", "RanksDied"})
+                                        : builder.draw_following_trigger(max_delay),
+                30);
+}
+
+void add_two_root_losses(Builder& builder) {
+  Random& random = builder.random;
+  add_root_loss(builder, std::nullopt, 20);
+  Trigger trigger = builder.draw_following_trigger(random.draw_boolean(50) ? 150ms : 10'000ms);
+  if (random.draw_boolean(50)) {
+    trigger = draw_step(builder,
+                        {"MembershipPing", "MembershipSuperseded", "MeshView", "LoggedAnnouncement",
+                         "LogEnd", "RecordRequest", "RecordsEnd", "FenceTrim"});
+  }
+  // An election starts this long after the first pings.
+  if (trigger.frame_name == "MembershipPing") trigger.delay = 500ms + random.draw_duration(100ms);
+  add_root_loss(builder, trigger, 20);
+}
+
+// The root returns before, during or after the election.
+void add_long_root_outage(Builder& builder) {
+  Random& random = builder.random;
+  const IndexSet nodes = random.draw_boolean(50) ? select_rack(builder) : IndexSet();
+  builder.add_fault(random.draw_boolean(50) ? kPause : kBlackout, nodes | select_root(builder));
+  builder.scenario.faults.back().duration += 1ms + random.draw_duration(4s);
+}
+
+std::map<std::string, Case> make_resident_cases() {
+  std::map<std::string, Case> cases{{"failover-in-view-change", add_root_loss_in_view_change},
+                                    {"failover-twice", add_two_root_losses},
+                                    {"failover-long-outage", add_long_root_outage}};
+  cases["failover"] = [](Builder& builder) { add_root_loss(builder); };
+  cases["failover-in-launch"] = [](Builder& builder) {
+    add_root_loss(builder, draw_step(builder, {"RecordUpdate", "JobSpec", "JobPrepared", "StartJob",
+                                               "JobStarted", "JobDrained", "RemoveJob"}));
+  };
+  cases["failover-in-fence"] = [](Builder& builder) {
+    const Trigger trigger = draw_step(
+        builder, {"FenceEnterVote", "FenceNotice", "FenceOpened", "FenceTransferRequest",
+                  "FenceTransferVote", "FenceConfirmRequest", "FenceConfirmVote", "FenceDecision"});
+    if (trigger.frame_name.starts_with("FenceTransfer"))
+      builder.scenario.workload.max_value_size = 40'000;
+    add_root_loss(builder, trigger);
+  };
+  cases["failover-after-rank-crash"] = [](Builder& builder) {
+    builder.add_fault(kCrashRank, select_rank(builder));
+    add_root_loss(builder, builder.draw_following_trigger(25ms));
+    builder.add_fault(kCrashRank, select_rank(builder), builder.draw_following_trigger(5s));
+  };
+  // Either side may be the majority.
+  cases["resident-partition"] = [](Builder& builder) {
+    const IndexSet nodes = select_rack(builder);
+    const bool is_majority = 2 * nodes.size() > builder.scenario.node_count;
+    builder.add_fault(kPartition, is_majority ? select_all(builder) - nodes : nodes);
+  };
+  cases["resident-random"] = [](Builder& builder) {
+    add_random_faults(builder, 1 + builder.random.draw_integer(4), 60);
+    if (builder.random.draw_boolean(50))
+      add_root_loss(builder, builder.draw_following_trigger(6s), 20);
+    for (Fault& fault : builder.scenario.faults) {
+      if (fault.kind == kKillLauncher) fault.kind = kDelayPackets;
+    }
+  };
+  return cases;
+}
+
 std::map<std::string, Case> make_cases() {
   std::map<std::string, Case> cases{{"faulty-spawn", add_faulty_spawn},
                                     {"death-after-entry", add_death_after_entry},
@@ -202,6 +308,12 @@ std::map<std::string, Case> make_cases() {
   };
   for (const SingleFault& fault : get_single_faults()) {
     cases[fault.name] = [&fault](Builder& builder) { add_single_fault(builder, fault); };
+  }
+  for (const auto& [name, add_faults] : make_resident_cases()) {
+    cases[name] = [add_faults = add_faults](Builder& builder) {
+      make_resident(builder);
+      add_faults(builder);
+    };
   }
   return cases;
 }

@@ -9,6 +9,9 @@ using enum FaultKind;
 
 // The fault model requires that nodes answer a heartbeat between two outages.
 constexpr Duration kMinOutageGap = 2s;
+// The outage that the loss of a resident tree's root counts as.
+constexpr Duration kRootLossDuration = 5s;
+const IndexSet kAllNodes({0, kMaxNodeCount});
 
 std::string describe_fault(const Fault& fault) {
   // In the order of FaultKind.
@@ -45,25 +48,38 @@ void FaultInjector::inject_fault(const Fault& fault) {
       return;
     }
   }
-  context_.trace_event(TraceLevel::kCluster, "FAULT {}", describe_fault(fault));
+  const Fault& resolved_fault = resolve_targets(fault);
+  context_.trace_event(TraceLevel::kCluster, "FAULT {}", describe_fault(resolved_fault));
   if (fault.kind != kDelayPackets && (fault.kind != kPause || fault.duration > kToleratedOutage)) {
-    truth.has_only_pauses = false;
-    truth.may_launch_fail = true;
+    for (Context& job : context_.jobs) {
+      job.truth.has_only_pauses = false;
+      job.truth.may_launch_fail = true;
+    }
   }
-  apply_fault(fault);
+  apply_fault(resolved_fault);
+}
+
+const Fault& FaultInjector::resolve_targets(const Fault& fault) {
+  IndexSet& targets = resolved_faults_.emplace_back(fault).targets;
+  if (targets.contains(kRootNode)) {
+    targets.erase(kRootNode);
+    targets.insert(cluster_.find_newest_root());
+  }
+  if (is_machine_fault(fault.kind)) targets = cluster_.add_machine_processes(targets);
+  return resolved_faults_.back();
 }
 
 void FaultInjector::apply_fault(const Fault& fault) {
   switch (fault.kind) {
     case kCrashRank:
-      end_ranks(fault.targets, {.signal_number = SIGKILL});
-      return;
     case kFinalizeRank:
-      end_ranks(fault.targets, {});
+      for (Context& job : context_.jobs) {
+        end_ranks(job, fault.targets, {.signal_number = fault.kind == kCrashRank ? SIGKILL : 0});
+      }
       return;
     case kCrash:
     case kLoseMachine:
-      record_node_failure(fault.targets, /*is_certain=*/true);
+      record_node_failure(fault, /*is_certain=*/true);
       for (TreeProcess* process : cluster_.find_processes(fault.targets)) {
         process->exit_process("an injected fault", /*is_silent=*/fault.kind == kLoseMachine);
       }
@@ -72,8 +88,8 @@ void FaultInjector::apply_fault(const Fault& fault) {
     case kPartition:
     case kBlockInbound:
     case kBlockOutbound:
-      record_node_failure(fault.targets, /*is_certain=*/true);
-      faults_awaiting_verdict_.push_back(&fault);
+      record_node_failure(fault, /*is_certain=*/true);
+      faults_awaiting_verdict_.emplace_back(&fault, context_.truth.newest_view.get_term());
       suspend_targets(fault);
       return;
     case kPause:
@@ -100,37 +116,64 @@ void FaultInjector::apply_fault(const Fault& fault) {
   }
 }
 
-void FaultInjector::end_ranks(const IndexSet& ranks, RankExit exit) {
-  const IndexSet running_ranks = ranks & context_.truth.running_ranks;
-  context_.truth.faulty_ranks |= running_ranks;
-  context_.truth.failures.push_back({context_.get_time(), running_ranks, exit.signal_number != 0});
+void FaultInjector::end_ranks(Context& job, const IndexSet& ranks, RankExit exit) {
+  const IndexSet running_ranks = ranks & job.truth.running_ranks;
+  job.truth.faulty_ranks |= running_ranks;
+  job.truth.failures.push_back({job.get_time(), running_ranks, exit.signal_number != 0});
   for (const Rank rank : running_ranks.to_vector()) {
-    for (DaemonProcess* daemon : cluster_.find_daemons(context_.scenario.get_node(rank))) {
-      daemon->end_rank(rank, exit);
+    for (DaemonProcess* daemon : cluster_.find_daemons(job.scenario.get_node(rank))) {
+      daemon->end_rank(job.scenario.job.id, rank, exit);
     }
   }
 }
 
-void FaultInjector::record_node_failure(const IndexSet& nodes, bool is_certain) {
-  GroundTruth& truth = context_.truth;
-  IndexSet ranks;
-  for (const NodeIndex node : nodes.to_vector()) {
-    if (cluster_.find_daemons(node).empty()) continue;
-    truth.faulty_nodes.insert(node);
-    ranks.insert(context_.scenario.get_ranks(node));
+void FaultInjector::record_node_failure(const Fault& fault, bool is_certain) {
+  const IndexSet& nodes = fault.targets;
+  const IndexSet roots = (nodes - kAllNodes) | cluster_.find_hosted_roots(nodes);
+  if (!roots.empty()) record_root_loss(roots);
+  const bool is_root_running =
+      !roots.empty() && is_machine_fault(fault.kind) && fault.kind != kLoseMachine;
+  for (Context& job : context_.jobs) {
+    GroundTruth& truth = job.truth;
+    IndexSet ranks;
+    for (const NodeIndex node : nodes.to_vector()) {
+      if (cluster_.find_daemons(node).empty()) continue;
+      truth.faulty_nodes.insert(node);
+      ranks.insert(job.scenario.get_ranks(node));
+    }
+    truth.faulty_ranks |= ranks;
+    if (is_certain)
+      truth.failures.push_back({context_.get_time(), ranks, /*is_death=*/true, is_root_running});
+    // Half of the nodes suffice only together with their root.
+    const bool has_lost_root = std::ranges::any_of(truth.outages, &Outage::is_root_loss);
+    truth.may_lose_quorum =
+        job.scenario.is_resident &&
+        2 * truth.faulty_nodes.size() + (has_lost_root ? 1 : 0) > job.scenario.node_count;
   }
-  truth.faulty_ranks |= ranks;
-  if (is_certain) truth.failures.push_back({context_.get_time(), ranks});
-  if (!nodes.contains(kRootNode)) return;
-  if (!truth.job_end_time) truth.job_end_time = context_.get_time();
-  context_.get_scheduler().schedule_task(
-      8s, [this] { cluster_.get_root().exit_process("the launcher killed it"); });
+}
+
+void FaultInjector::record_root_loss(const IndexSet& roots) {
+  const TimePoint now = context_.get_time();
+  if (!context_.scenario.is_resident) {
+    if (!context_.truth.job_end_time) context_.truth.job_end_time = now;
+    context_.get_scheduler().schedule_task(
+        8s, [this] { cluster_.get_root().exit_process("the launcher killed it"); });
+    return;
+  }
+  for (Context& job : context_.jobs) {
+    job.truth.outages.push_back({now, now + kRootLossDuration, {}, /*is_root_loss=*/true});
+  }
+  // A frozen root that no verdict resumes must still end by itself.
+  context_.get_scheduler().schedule_task(20s, [this, roots] {
+    for (TreeProcess* root : cluster_.find_processes(roots)) root->get_process().resume();
+  });
 }
 
 void FaultInjector::start_outage(const Fault& fault) {
   const TimePoint now = context_.get_time();
-  context_.truth.outages.push_back({now, now + fault.duration, fault.targets});
-  if (fault.duration > kToleratedOutage) record_node_failure(fault.targets, /*is_certain=*/false);
+  for (Context& job : context_.jobs)
+    job.truth.outages.push_back({now, now + fault.duration, fault.targets});
+  if (fault.duration > kToleratedOutage) record_node_failure(fault, /*is_certain=*/false);
   suspend_targets(fault);
   schedule_recovery(fault);
 }
@@ -148,9 +191,11 @@ void FaultInjector::suspend_targets(const Fault& fault) {
   }
 }
 
-void FaultInjector::handle_verdict(const IndexSet& dead_nodes) {
-  std::erase_if(faults_awaiting_verdict_, [&](const Fault* fault) {
-    if (!dead_nodes.contains(fault->targets)) return false;
+void FaultInjector::handle_verdict(const View& view) {
+  std::erase_if(faults_awaiting_verdict_, [&](const auto& entry) {
+    const auto& [fault, term] = entry;
+    if (!view.dead_nodes.contains(fault->targets & kAllNodes)) return false;
+    if (!kAllNodes.contains(fault->targets) && view.get_term() <= term) return false;
     schedule_recovery(*fault);
     return true;
   });
@@ -183,7 +228,8 @@ IndexSet FaultInjector::get_process_indexes(const IndexSet& nodes) {
 
 FaultInjector::Paths FaultInjector::get_blocked_paths(const Fault& fault) {
   const IndexSet all_processes({0, UINT32_MAX});
-  IndexSet inside = get_process_indexes(fault.targets);
+  IndexSet inside = get_process_indexes(
+      is_machine_fault(fault.kind) ? cluster_.add_machine_processes(fault.targets) : fault.targets);
   IndexSet outside = fault.kind == kBlackout ? all_processes : all_processes - inside;
   if (fault.kind == kBlackhole || fault.kind == kBlackholeOneWay) {
     const NodeIndex end = fault.targets.to_vector().at(context_.network.draw_integer(2));
@@ -193,6 +239,13 @@ FaultInjector::Paths FaultInjector::get_blocked_paths(const Fault& fault) {
   if (fault.kind == kBlockInbound) return {{outside, inside}};
   if (fault.kind == kBlockOutbound || fault.kind == kBlackholeOneWay) return {{inside, outside}};
   return {{inside, outside}, {outside, inside}};
+}
+
+void FaultInjector::block_new_root() {
+  for (auto& [fault, paths] : blocked_paths_) {
+    if (is_machine_fault(fault->kind)) paths = get_blocked_paths(*fault);
+  }
+  update_network();
 }
 
 void FaultInjector::update_network() {

@@ -9,12 +9,20 @@ class FaultScheduler final : public Observer {
  public:
   FaultScheduler(Context& context, Cluster& cluster)
       : context_(context), faults_(context.scenario.faults), injector_(context, cluster) {
-    fire_triggers(Event::kFirstSpawn);
+    if (is_active_) {
+      fire_triggers(Event::kFirstSpawn);
+      return;
+    }
+    context.get_scheduler().schedule_task(kResidentStartDelay, [this] {
+      is_active_ = true;
+      fire_triggers(Event::kFirstSpawn);
+    });
   }
 
   void on_job_started() override { fire_triggers(Event::kJobStarted); }
 
   void on_frame_sent(std::string_view type_name) override {
+    if (!is_active_) return;
     FrameType& type =
         frame_types_.try_emplace(type_name, FrameType{frame_types_.size()}).first->second;
     const uint32_t frame_index = type.frame_count++;
@@ -29,7 +37,7 @@ class FaultScheduler final : public Observer {
   }
 
   void on_view_installed(NodeIndex node, const View& view) override {
-    if (node == kRootNode) injector_.handle_verdict(view.dead_nodes);
+    if (node == kRootNode) injector_.handle_verdict(view);
   }
 
  private:
@@ -59,6 +67,7 @@ class FaultScheduler final : public Observer {
   Context& context_;
   const std::vector<Fault>& faults_;
   FaultInjector injector_;
+  bool is_active_ = !context_.scenario.is_resident;
   std::unordered_map<std::string_view, FrameType> frame_types_;
 };
 

@@ -1,0 +1,279 @@
+#include "core/membership/node_role.hpp"
+
+#include <algorithm>
+
+namespace banyan::membership {
+
+NodeRole::Follower::Follower(Context node_context, const View& view, uint64_t seed)
+    : context(std::move(node_context)),
+      watcher(context, [this] { responder.schedule_report(); }),
+      responder(context, watcher, seed),
+      expiry_timer(context.scheduler) {
+  context.set_view(view);
+  watcher.update_peers();
+}
+
+NodeRole::NodeRole(Context context, uint64_t seed, Duration first_lease,
+                   MembershipCallbacks callbacks)
+    : context_(std::move(context)),
+      seed_(seed),
+      callbacks_(std::move(callbacks)),
+      lease_(std::make_unique<Lease>(context_.scheduler, first_lease,
+                                     [this] { fence_out(FencingReason::kLeaseExpired); })) {
+  if (context_.table->is_resident()) {
+    const auto cast_pre_votes = [this] {
+      for (auto entry = followers_.upper_bound(promised_term_); entry != followers_.end();
+           ++entry) {
+        cast_vote(entry->second);
+      }
+    };
+    succession_ = std::make_unique<Succession>(context_, cast_pre_votes, callbacks_.start_root);
+  }
+  add_frame_handlers();
+  context_.transport.set_handler(this);
+  add_follower(context_.view);
+}
+
+void NodeRole::add_frame_handlers() {
+  dispatcher_.add_handler<wire::MembershipReportT>(
+      [this](LinkId link, const wire::MembershipReportT& report) { handle_report(link, report); });
+  dispatcher_.add_handler<wire::MembershipHeartbeatT>(
+      [this](LinkId link, const wire::MembershipHeartbeatT& heartbeat) {
+        handle_heartbeat(link, heartbeat);
+      });
+  dispatcher_.add_handler<wire::MembershipDeclaredDead>(
+      [this](LinkId, const auto&) { fence_out(FencingReason::kDeclaredDead); });
+  dispatcher_.add_handler<wire::MembershipWitnessRequest>([this](LinkId link, const auto& request) {
+    if (Follower* follower = find_follower(request.term())) {
+      follower->responder.get_inquiry().handle_witness_request(link);
+    }
+  });
+  dispatcher_.add_handler<wire::MembershipRootGone>(
+      [this](LinkId, const auto& notice) { handle_root_gone(notice.term()); });
+  if (!succession_) return;
+  dispatcher_.add_handler<wire::MembershipSuperseded>(
+      [this](LinkId, const auto& notice) { promise_term(notice.term()); });
+  dispatcher_.add_handler<wire::MembershipPing>([this](LinkId link, const auto& ping) {
+    if (reject_if_dead(link, ping.node()) || !succession_->can_host_root()) return;
+    context_.transport.send_frame(link, make_frame(wire::MembershipPongT{}));
+  });
+  dispatcher_.add_handler<wire::MembershipPong>(
+      [this](LinkId, const auto&) { succession_->handle_pong(); });
+}
+
+void NodeRole::stop() {
+  succession_.reset();
+  followers_.clear();
+  lease_.reset();
+}
+
+NodeRole::Follower* NodeRole::find_follower(Term term) {
+  const auto entry = followers_.find(term);
+  return entry == followers_.end() ? nullptr : &entry->second;
+}
+
+void NodeRole::add_follower(const View& view) {
+  followers_.try_emplace(view.get_term(), context_, view, seed_);
+}
+
+void NodeRole::on_link_connected(LinkId link) {
+  for (auto& [term, follower] : followers_) {
+    if (const auto node = follower.watcher.find_peer(link)) {
+      follower.watcher.handle_connected(*node, link);
+    } else {
+      follower.responder.get_inquiry().handle_connected(link);
+    }
+  }
+  if (succession_) succession_->handle_connected(link);
+}
+
+void NodeRole::on_frame(LinkId link, const Frame& frame) {
+  if (is_stopped()) return;
+  if (lease_->has_expired()) {
+    fence_out(FencingReason::kLeaseExpired);
+  } else if (!dispatcher_.dispatch_frame(link, frame)) {
+    context_.transport.close_link(link);
+    on_link_closed(link, CloseReason::kReset, "malformed frame");
+  }
+}
+
+void NodeRole::on_link_closed(LinkId link, CloseReason reason, const std::string& /*detail*/) {
+  for (auto& [term, follower] : followers_) {
+    if (const auto node = follower.watcher.find_peer(link)) {
+      follower.watcher.handle_closed(*node, link, reason);
+    } else if (follower.responder.get_inquiry().handle_closed(link, reason)) {
+      handle_root_gone(term);
+      return;
+    } else {
+      follower.responder.handle_closed(link, reason);
+    }
+  }
+  if (succession_) succession_->handle_closed(link, reason);
+}
+
+void NodeRole::handle_report(LinkId link, const wire::MembershipReportT& report) {
+  for (auto& [term, follower] : followers_) {
+    if (const auto node = follower.watcher.find_peer(link)) {
+      follower.watcher.handle_report(*node, report);
+      follower.responder.refresh_lagging_reports();
+    }
+  }
+}
+
+void NodeRole::handle_heartbeat(LinkId link, const wire::MembershipHeartbeatT& heartbeat) {
+  if (reject_if_dead(link, heartbeat.watcher)) return;
+  if (heartbeat.term < promised_term_) {
+    context_.reject_link(link, make_frame(wire::MembershipSupersededT{.term = promised_term_}));
+    return;
+  }
+  const uint64_t installed_epoch = context_.view.epoch;
+  const bool has_new_view = heartbeat.view && adopt_view(decode_view(*heartbeat.view));
+  if (Follower* follower = find_follower(heartbeat.term)) {
+    follow_heartbeat(*follower, link, heartbeat, has_new_view);
+  }
+  if (!is_stopped() && context_.view.epoch != installed_epoch && callbacks_.on_view) {
+    callbacks_.on_view(context_.view);
+  }
+}
+
+void NodeRole::follow_heartbeat(Follower& follower, LinkId link,
+                                const wire::MembershipHeartbeatT& heartbeat, bool has_new_view) {
+  Watcher& watcher = follower.watcher;
+  const TimePoint deadline =
+      std::min(TimePoint(Duration(heartbeat.report_time_us)), context_.get_time()) +
+      Duration(heartbeat.lease_us);
+  const bool has_new_lease = accept_lease(follower, deadline, heartbeat);
+  const bool is_lease_urgent =
+      has_new_lease && deadline - kUrgentLeaseExtension >= watcher.get_lease_deadline();
+  const bool has_new_ballot = succession_ && heartbeat.proposal &&
+                              watcher.open_ballot(Proposal::from_wire(*heartbeat.proposal));
+  if (has_new_ballot) cast_vote(follower);
+  if (has_new_view || has_new_ballot || is_lease_urgent || heartbeat.round > watcher.get_round()) {
+    forward_round(follower, std::max(heartbeat.round, watcher.get_round()));
+    record_round(follower);
+  }
+  follower.responder.answer_heartbeat(link, heartbeat);
+  if (has_new_lease && callbacks_.on_lease_extended) callbacks_.on_lease_extended(deadline);
+}
+
+bool NodeRole::accept_lease(Follower& follower, TimePoint deadline,
+                            const wire::MembershipHeartbeatT& heartbeat) {
+  if (!lease_->accept_grant(deadline)) return false;
+  lease_term_ = heartbeat.term;
+  const RootStatus status{IndexSet::from_wire(heartbeat.unreached_nodes),
+                          IndexSet::from_wire(heartbeat.failing_nodes), heartbeat.has_fast_rounds};
+  follower.watcher.set_root_status(status);
+  if (succession_) succession_->record_lease(deadline - kLeaseDuration, status);
+  // An unreached node may get a lease from a watcher whose report never arrives at the root.
+  if (!status.unreached_nodes.contains(context_.self) && callbacks_.on_verdict_deferred) {
+    callbacks_.on_verdict_deferred(deadline - kMinFreshLease);
+  }
+  return true;
+}
+
+void NodeRole::forward_round(Follower& follower, uint64_t round) {
+  const bool has_issued_lease = follower.context.view.get_term() == lease_term_;
+  follower.watcher.start_round(round,
+                               has_issued_lease ? lease_->get_granted_deadline() : std::nullopt);
+}
+
+void NodeRole::record_round(Follower& follower) {
+  if (!succession_) return;
+  const Term term = follower.context.view.get_term();
+  if (term == promised_term_) {
+    succession_->record_root_round();
+    return;
+  }
+  succession_->record_term(term);
+  succession_->record_candidate_round();
+  follower.expiry_timer.start(kElectionTimeout, [this, term] {
+    if (term != promised_term_) followers_.erase(term);
+  });
+}
+
+void NodeRole::install_view(const View& view) {
+  if (is_stopped() || !adopt_view(view)) return;
+  Follower& follower = followers_.at(view.get_term());
+  forward_round(follower, follower.watcher.get_round());
+}
+
+bool NodeRole::adopt_view(const View& view) {
+  const Term term = view.get_term();
+  Follower* follower = find_follower(term);
+  if (follower != nullptr ? view.epoch <= follower->context.view.epoch
+                          : term < promised_term_ || !succession_) {
+    return false;
+  }
+  if (view.dead_nodes.contains(context_.self)) {
+    fence_out(FencingReason::kDeclaredDead);
+    return false;
+  }
+  accepted_.committed_dead_nodes |= view.dead_nodes;
+  // A term's first view only routes the candidate's heartbeats.
+  if (view.epoch != get_first_epoch(term)) {
+    promise_term(term);
+    context_.set_view(view);
+  }
+  if (follower == nullptr) {
+    add_follower(view);
+    return true;
+  }
+  follower->context.set_view(view);
+  follower->watcher.update_peers();
+  follower->responder.close_stale_links();
+  return true;
+}
+
+void NodeRole::cast_vote(Follower& follower) {
+  const std::optional<Proposal>& proposal = follower.watcher.get_proposal();
+  if (!proposal) return;
+  const BallotKind kind = get_ballot_kind(proposal->ballot);
+  if (kind == BallotKind::kPreVote && succession_->can_host_root() && !succession_->has_lost_root())
+    return;
+  if (kind != BallotKind::kPreVote) promise_term(follower.context.view.get_term());
+  if (kind == BallotKind::kAccept) accepted_.merge_proposal(*proposal);
+  follower.watcher.add_votes(
+      {proposal->ballot, IndexSet::from_indexes({context_.self}), accepted_});
+}
+
+void NodeRole::promise_term(Term term) {
+  if (term <= promised_term_) return;
+  promised_term_ = term;
+  while (!followers_.empty() && followers_.begin()->first < term) {
+    followers_.begin()->second.responder.broadcast_frame(
+        make_frame(wire::MembershipSupersededT{.term = term}));
+    followers_.erase(followers_.begin());
+  }
+  succession_->record_term(term);
+  succession_->record_new_root();
+}
+
+void NodeRole::handle_root_gone(Term term) {
+  Follower* follower = find_follower(term);
+  if (follower == nullptr) return;
+  const Frame notice = make_frame(wire::MembershipRootGoneT{.term = term});
+  // Probers can watch each other, so the notice is forwarded once.
+  if (!std::exchange(follower->is_root_gone, true)) follower->watcher.broadcast_frame(notice);
+  follower->responder.get_inquiry().answer_witness_requests(notice);
+  if (term != promised_term_) {
+    followers_.erase(term);
+  } else if (succession_ && succession_->can_host_root()) {
+    follower->responder.get_inquiry().cancel();
+    succession_->record_root_crash();
+  } else {
+    fence_out(FencingReason::kRootGone);
+  }
+}
+
+bool NodeRole::reject_if_dead(LinkId link, NodeIndex node) const {
+  if (!accepted_.committed_dead_nodes.contains(node)) return false;
+  context_.reject_link(link, make_frame(wire::MembershipDeclaredDeadT{}));
+  return true;
+}
+
+void NodeRole::fence_out(FencingReason reason) {
+  stop();
+  if (callbacks_.on_fenced_out) callbacks_.on_fenced_out(reason);
+}
+
+}  // namespace banyan::membership

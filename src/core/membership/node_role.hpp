@@ -1,0 +1,71 @@
+// A node's part of the membership protocol: holds the lease, votes, and routes link events.
+//
+// The node has one Follower per root that it hears from: the root of the promised term and, during
+// an election, the candidates of higher terms.
+#pragma once
+
+#include "core/membership/lease.hpp"
+#include "core/membership/membership.hpp"
+#include "core/membership/responder.hpp"
+#include "core/membership/succession.hpp"
+#include "wire/dispatcher.hpp"
+
+namespace banyan::membership {
+
+class NodeRole final : public LinkHandler {
+ public:
+  NodeRole(Context context, uint64_t seed, Duration first_lease, MembershipCallbacks callbacks);
+
+  void install_view(const View& view);
+  // Cancels all timers and closes all links.
+  void stop();
+
+ private:
+  // This node in the heartbeat tree of one root.
+  struct Follower {
+    Follower(Context node_context, const View& view, uint64_t seed);
+
+    Context context;
+    Watcher watcher;
+    Responder responder;
+    bool is_root_gone = false;
+    Timer expiry_timer;  // of a candidate's Follower
+  };
+
+  void on_link_connected(LinkId link) override;
+  void on_frame(LinkId link, const Frame& frame) override;
+  void on_link_closed(LinkId link, CloseReason reason, const std::string& detail) override;
+
+  bool is_stopped() const { return !lease_; }
+  void add_frame_handlers();
+  Follower* find_follower(Term term);
+  void add_follower(const View& view);
+  void handle_report(LinkId link, const wire::MembershipReportT& report);
+  void handle_heartbeat(LinkId link, const wire::MembershipHeartbeatT& heartbeat);
+  void follow_heartbeat(Follower& follower, LinkId link,
+                        const wire::MembershipHeartbeatT& heartbeat, bool has_new_view);
+  bool accept_lease(Follower& follower, TimePoint deadline,
+                    const wire::MembershipHeartbeatT& heartbeat);
+  void record_round(Follower& follower);
+  void forward_round(Follower& follower, uint64_t round);
+  // Returns false if `view` is not newer for its term, is superseded or fences this node out.
+  bool adopt_view(const View& view);
+  void cast_vote(Follower& follower);
+  void promise_term(Term term);
+  void handle_root_gone(Term term);
+  bool reject_if_dead(LinkId link, NodeIndex node) const;
+  void fence_out(FencingReason reason);
+
+  Context context_;  // its view is the installed one
+  uint64_t seed_;
+  MembershipCallbacks callbacks_;
+  Dispatcher<LinkId> dispatcher_;
+  std::map<Term, Follower> followers_;
+  Term promised_term_ = 0;
+  Proposal accepted_;
+  std::unique_ptr<Lease> lease_;
+  Term lease_term_ = 0;
+  std::unique_ptr<Succession> succession_;  // in a resident tree
+};
+
+}  // namespace banyan::membership

@@ -1,0 +1,70 @@
+#include "simulation/checkers/checkers.hpp"
+
+namespace banyan::simulation {
+namespace {
+
+class FailoverChecker final : public Observer {
+ public:
+  explicit FailoverChecker(Context& context) : context_(context), truth_(context.truth) {}
+
+  // Two sides that both carry on would declare each other dead, so their dead sets would not nest.
+  void on_view_installed(NodeIndex /*node*/, const View& view) override {
+    const auto [entry, is_new] = dead_sets_.try_emplace(view.epoch, view.dead_nodes);
+    if (!is_new) return;
+    const auto next = std::next(entry);
+    if ((entry != dead_sets_.begin() && !view.dead_nodes.contains(std::prev(entry)->second)) ||
+        (next != dead_sets_.end() && !next->second.contains(view.dead_nodes))) {
+      report_violation("P4: the dead nodes {{{}}} of view {:x} are out of order",
+                       view.dead_nodes.to_string(), view.epoch);
+    }
+    if (view.get_term() != 0 && truth_.has_only_pauses && truth_.must_job_continue()) {
+      report_violation("P5: the root was replaced after pauses only");
+    }
+  }
+
+  void on_deaths_reported(NodeIndex node, const Job& job) override {
+    first_dead_ranks_.try_emplace(node, job.dead_ranks);
+  }
+
+  void on_job_finished(const wire::JobFinishedT& result) override {
+    if (!truth_.has_job_started) return;
+    for (const auto& [node, ranks] : first_dead_ranks_) {
+      if (!truth_.must_survive(node)) continue;
+      if (result.exit_status == 0 || !ranks.contains(parse_first_rank(result.reason)) ||
+          !IndexSet::from_wire(result.dead_ranks).contains(ranks)) {
+        report_violation("P4: ranks {} died first, but the job's result is {} {}",
+                         ranks.to_string(), result.exit_status, result.reason);
+      }
+    }
+  }
+
+  void on_tick() override {
+    if (!context_.scenario.is_resident) return;
+    for (const Failure& failure : truth_.failures) {
+      if (context_.get_time() <= failure.time + 10s ||
+          (failure.ranks & truth_.running_ranks).empty())
+        continue;
+      report_violation("P4: ranks {} still run 10 s after they were cut off",
+                       (failure.ranks & truth_.running_ranks).to_string());
+    }
+  }
+
+ private:
+  // Both "rank R on ..." and "lost ... with ranks R-..." name it after the word "rank".
+  static Rank parse_first_rank(const std::string& reason) {
+    return std::stoul(reason.substr(reason.find(' ', reason.find("rank"))));
+  }
+
+  std::map<uint64_t, IndexSet> dead_sets_;  // by epoch
+  std::map<NodeIndex, IndexSet> first_dead_ranks_;
+  Context& context_;
+  const GroundTruth& truth_;
+};
+
+}  // namespace
+
+std::unique_ptr<Observer> make_failover_checker(Context& context) {
+  return std::make_unique<FailoverChecker>(context);
+}
+
+}  // namespace banyan::simulation

@@ -30,11 +30,14 @@ inline constexpr Duration kToleratedOutage = 3s;
 // A resident tree has formed by then. Its jobs and faults come later.
 inline constexpr Duration kResidentStartDelay = 3s;
 
+constexpr bool is_partition(FaultKind kind) {
+  using enum FaultKind;
+  return kind == kPartition || kind == kBlockInbound || kind == kBlockOutbound;
+}
+
 // Whether the fault affects all processes of a machine: a daemon and the roots that it hosts.
 constexpr bool is_machine_fault(FaultKind kind) {
-  using enum FaultKind;
-  return kind == kLoseMachine || kind == kPartition || kind == kBlockInbound ||
-         kind == kBlockOutbound || kind == kBlackout;
+  return is_partition(kind) || kind == FaultKind::kLoseMachine || kind == FaultKind::kBlackout;
 }
 
 struct Trigger {

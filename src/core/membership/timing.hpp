@@ -54,7 +54,7 @@ inline constexpr Duration kMinFreshLease = kLeaseDuration - kVerdictDelay;
 // In a resident tree, a node has lost the root if the root has issued no lease for kRootTimeout,
 // and has started no round for kFastRootTimeout. During fast rounds only the latter applies,
 // because a verdict is then using most of the 10 s.
-inline constexpr Duration kRootTimeout = milliseconds(4000);
+inline constexpr Duration kRootTimeout = milliseconds(3700);
 inline constexpr Duration kFastRootTimeout = milliseconds(750);
 // It then starts a root, unless a lower node or a candidate was heard from within this time.
 inline constexpr Duration kCandidacyDelay = milliseconds(500);

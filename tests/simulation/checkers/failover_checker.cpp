@@ -30,7 +30,7 @@ class FailoverChecker final : public Observer {
     if (!truth_.has_job_started) return;
     for (const auto& [node, ranks] : first_dead_ranks_) {
       if (!truth_.must_survive(node)) continue;
-      if (result.exit_status == 0 || !ranks.contains(parse_first_rank(result.reason)) ||
+      if (result.exit_status == 0 || !is_first_cause(parse_first_rank(result.reason), ranks) ||
           !IndexSet::from_wire(result.dead_ranks).contains(ranks)) {
         report_violation("P4: ranks {} died first, but the job's result is {} {}",
                          ranks.to_string(), result.exit_status, result.reason);
@@ -50,6 +50,12 @@ class FailoverChecker final : public Observer {
   }
 
  private:
+  bool is_first_cause(Rank rank, const IndexSet& first_dead_ranks) const {
+    return first_dead_ranks.contains(rank) ||
+           truth_.find_failure_time(IndexSet::from_indexes({rank})) <=
+               truth_.find_failure_time(first_dead_ranks);
+  }
+
   // Both "rank R on ..." and "lost ... with ranks R-..." name it after the word "rank".
   static Rank parse_first_rank(const std::string& reason) {
     return std::stoul(reason.substr(reason.find(' ', reason.find("rank"))));

@@ -104,6 +104,7 @@ class SimulatedRoot final : public RootProcess {
 
   // The clients of a resident tree submit each job once, and stop the tree after the last result.
   void serve_clients() {
+    if (mesh_->get_view().get_term() < context_.truth.newest_view.get_term()) return;
     if (context_.find_end_time()) return close_launcher_socket();
     for (Context& job : context_.jobs) {
       const TimePoint submission_time =

@@ -274,9 +274,7 @@ std::map<std::string, Case> make_resident_cases() {
   };
   // Either side may be the majority.
   cases["resident-partition"] = [](Builder& builder) {
-    const IndexSet nodes = select_rack(builder);
-    const bool is_majority = 2 * nodes.size() > builder.scenario.node_count;
-    builder.add_fault(kPartition, is_majority ? select_all(builder) - nodes : nodes);
+    builder.add_fault(kPartition, select_rack(builder));
   };
   cases["resident-random"] = [](Builder& builder) {
     add_random_faults(builder, 1 + builder.random.draw_integer(4), 60);

@@ -60,13 +60,28 @@ void FaultInjector::inject_fault(const Fault& fault) {
 }
 
 const Fault& FaultInjector::resolve_targets(const Fault& fault) {
-  IndexSet& targets = resolved_faults_.emplace_back(fault).targets;
+  Fault& resolved_fault = resolved_faults_.emplace_back(fault);
+  IndexSet& targets = resolved_fault.targets;
   if (targets.contains(kRootNode)) {
     targets.erase(kRootNode);
     targets.insert(cluster_.find_newest_root());
   }
   if (is_machine_fault(fault.kind)) targets = cluster_.add_machine_processes(targets);
-  return resolved_faults_.back();
+  if (context_.scenario.is_resident && is_partition(fault.kind) && has_quorum(targets)) {
+    // The same partition, seen from the side that must end.
+    IndexSet processes({0, context_.scenario.node_count});
+    processes.insert(cluster_.find_newest_root());
+    targets = processes - targets;
+    if (fault.kind != kPartition)
+      resolved_fault.kind = fault.kind == kBlockInbound ? kBlockOutbound : kBlockInbound;
+  }
+  return resolved_fault;
+}
+
+bool FaultInjector::has_quorum(const IndexSet& processes) const {
+  const uint32_t voter_count = ((processes & kAllNodes) - context_.truth.faulty_nodes).size();
+  return 2 * voter_count + (processes.contains(cluster_.find_newest_root()) ? 1 : 0) >
+         context_.scenario.node_count - context_.truth.newest_view.dead_nodes.size();
 }
 
 void FaultInjector::apply_fault(const Fault& fault) {
@@ -131,8 +146,7 @@ void FaultInjector::record_node_failure(const Fault& fault, bool is_certain) {
   const IndexSet& nodes = fault.targets;
   const IndexSet roots = (nodes - kAllNodes) | cluster_.find_hosted_roots(nodes);
   if (!roots.empty()) record_root_loss(roots);
-  const bool is_root_running =
-      !roots.empty() && is_machine_fault(fault.kind) && fault.kind != kLoseMachine;
+  const bool is_root_running = !roots.empty() && is_partition(fault.kind);
   for (Context& job : context_.jobs) {
     GroundTruth& truth = job.truth;
     IndexSet ranks;

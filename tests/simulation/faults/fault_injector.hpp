@@ -20,6 +20,7 @@ class FaultInjector {
   using Paths = std::vector<std::pair<IndexSet, IndexSet>>;
 
   const Fault& resolve_targets(const Fault& fault);
+  bool has_quorum(const IndexSet& processes) const;
   void apply_fault(const Fault& fault);
   void end_ranks(Context& job, const IndexSet& ranks, RankExit exit);
   void record_node_failure(const Fault& fault, bool is_certain);

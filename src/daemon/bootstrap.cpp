@@ -105,6 +105,11 @@ Bootstrap::Bootstrap(asio::io_context& main_context, asio::io_context& monitor_c
       std::move(callbacks));
 }
 
+Bootstrap::Bootstrap(asio::io_context& main_context, asio::io_context& monitor_context,
+                     const wire::TreeOptionsT& options, const std::vector<uint8_t>& key)
+    : network_(std::make_unique<net::Network>(main_context, monitor_context,
+                                              make_network_options(options, key))) {}
+
 Bootstrap::~Bootstrap() = default;
 
 std::string Bootstrap::describe_progress() const { return root_launch_->describe_progress(); }

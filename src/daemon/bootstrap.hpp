@@ -32,6 +32,9 @@ class Bootstrap {
   // On a compute node.
   Bootstrap(asio::io_context& main_context, asio::io_context& monitor_context,
             const wire::TicketT& ticket, LaunchCallbacks callbacks);
+  // On a root that succeeds another. It only listens: there is no launch.
+  Bootstrap(asio::io_context& main_context, asio::io_context& monitor_context,
+            const wire::TreeOptionsT& options, const std::vector<uint8_t>& key);
   ~Bootstrap();
 
   net::Network& get_network() { return *network_; }

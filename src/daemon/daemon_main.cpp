@@ -11,6 +11,7 @@
 #include "daemon/process_rank_host.hpp"
 #include "daemon/rank_session_server.hpp"
 #include "daemon/resident/root_directory.hpp"
+#include "daemon/root_host.hpp"
 #include "daemon/tree_process.hpp"
 #include "net/network.hpp"
 #include "os/shared_segment.hpp"
@@ -30,6 +31,7 @@ class Daemon {
         watchdog_death_(process_.context, watchdog.open_death_descriptor().release()) {}
 
   [[noreturn]] void run_until_exit(const wire::TicketT& ticket) {
+    if (ticket.options->is_resident) root_host_.emplace(ticket);
     try {
       process_.bootstrap.emplace(
           process_.context, process_.monitor.get_context(), ticket,
@@ -41,6 +43,7 @@ class Daemon {
                                  [](std::error_code) { exit_with_failure(); });
       renew_launch_lease();
       process_.run_event_loop();
+      if (root_host_) root_host_->wait_for_roots();
     } catch (const std::exception& error) {
       fail_launch(error.what());
     }
@@ -67,8 +70,11 @@ class Daemon {
         {.on_lease_extended = [this](TimePoint deadline) { lease_.extend_until(deadline); },
          .on_fenced_out =
              [this](FencingReason) { process_.monitor.run_after_flush(&exit_with_failure); },
-         .on_verdict_deferred =
-             [this](TimePoint time) { lease_.set_earliest_verdict_time(time); }});
+         .on_verdict_deferred = [this](TimePoint time) { lease_.set_earliest_verdict_time(time); },
+         .start_root =
+             [this, table](const wire::CandidacyT& candidacy) {
+               root_host_->start_root(*table, candidacy);
+             }});
     process_.mesh->set_fenced_out_handler(&exit_with_failure);
     node_.emplace(
         *process_.mesh,
@@ -107,6 +113,7 @@ class Daemon {
   std::optional<MpiFrontEnd> mpi_front_end_;
   std::optional<InputFrontEnd> input_front_end_;
   std::optional<ProcessRankHost> rank_host_;
+  std::optional<RootHost> root_host_;
 };
 
 }  // namespace

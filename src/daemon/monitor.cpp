@@ -43,14 +43,15 @@ void Monitor::run_event_batch() {
 
 void Monitor::start_membership(asio::io_context& main_context, Mesh& mesh, Transport& transport,
                                std::shared_ptr<const NodeTable> table,
-                               MembershipCallbacks callbacks) {
+                               MembershipCallbacks callbacks,
+                               std::optional<wire::CandidacyT> candidacy) {
   callbacks.on_view = [&](const View& view) {
     asio::post(main_context, [&mesh, view] { mesh.install_view(view); });
   };
   asio::post(context_, [this, &transport, table = std::move(table), self = mesh.get_self(),
-                        callbacks = std::move(callbacks)] {
+                        callbacks = std::move(callbacks), candidacy = std::move(candidacy)] {
     membership_.emplace(scheduler_, transport, table, self, os::generate_random_id(), kFirstLease,
-                        callbacks);
+                        callbacks, candidacy);
   });
   mesh.add_view_observer([this, &mesh](const IndexSet&) {
     asio::post(context_, [this, view = mesh.get_view()] { membership_->install_view(view); });

@@ -28,7 +28,8 @@ class Monitor {
   // From now on views pass between the membership protocol and `mesh`, in both directions.
   // `callbacks` run on the monitor thread; their on_view is replaced.
   void start_membership(asio::io_context& main_context, Mesh& mesh, Transport& transport,
-                        std::shared_ptr<const NodeTable> table, MembershipCallbacks callbacks);
+                        std::shared_ptr<const NodeTable> table, MembershipCallbacks callbacks,
+                        std::optional<wire::CandidacyT> candidacy);
   void end_startup();
   IndexSet get_suspects();
   void stop_membership();

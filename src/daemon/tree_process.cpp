@@ -13,13 +13,18 @@ TreeProcess::TreeProcess() {
 }
 
 void TreeProcess::join_tree(const std::shared_ptr<const NodeTable>& table, NodeIndex self,
-                            MembershipCallbacks callbacks) {
+                            MembershipCallbacks callbacks,
+                            std::optional<wire::CandidacyT> candidacy) {
   net::Network& network = bootstrap->get_network();
   mesh.emplace(scheduler, network.get_transport(net::Service::kMesh), table, self);
-  for (const NodeIndex child : mesh->get_control_tree().get_children(self))
-    mesh->open_channel(child, Channel::kControl);
+  // Nodes accept no mesh link from a candidate.
+  if (!candidacy) {
+    for (const NodeIndex child : mesh->get_control_tree().get_children(self)) {
+      mesh->open_channel(child, Channel::kControl);
+    }
+  }
   monitor.start_membership(context, *mesh, network.get_transport(net::Service::kMembership), table,
-                           std::move(callbacks));
+                           std::move(callbacks), std::move(candidacy));
 }
 
 void TreeProcess::run_event_loop() {

@@ -18,7 +18,8 @@ struct TreeProcess {
 
   // Creates the mesh and starts failure detection.
   void join_tree(const std::shared_ptr<const NodeTable>& table, NodeIndex self,
-                 MembershipCallbacks callbacks);
+                 MembershipCallbacks callbacks,
+                 std::optional<wire::CandidacyT> candidacy = std::nullopt);
   // Returns after stop_event_loop.
   void run_event_loop();
   // Lets the transport write the frames that are already queued.

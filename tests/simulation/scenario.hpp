@@ -94,6 +94,7 @@ struct Scenario {
   bool is_streamed = false;  // --fence-data stream
   WorkloadOptions workload;
   bool is_resident = false;
+  IndexSet nodes_failing_root_start;
   JobPlan job;
   std::vector<JobPlan> other_jobs;
   std::vector<Fault> faults;

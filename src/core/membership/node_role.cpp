@@ -228,7 +228,7 @@ void NodeRole::cast_vote(Follower& follower) {
   const std::optional<Proposal>& proposal = follower.watcher.get_proposal();
   if (!proposal) return;
   const BallotKind kind = get_ballot_kind(proposal->ballot);
-  if (kind == BallotKind::kPreVote && succession_->can_host_root() && !succession_->has_lost_root())
+  if (kind == BallotKind::kPreVote && succession_->has_had_lease() && !succession_->has_lost_root())
     return;
   if (kind != BallotKind::kPreVote) promise_term(follower.context.view.get_term());
   if (kind == BallotKind::kAccept) accepted_.merge_proposal(*proposal);
@@ -257,7 +257,7 @@ void NodeRole::handle_root_gone(Term term) {
   follower->responder.get_inquiry().answer_witness_requests(notice);
   if (term != promised_term_) {
     followers_.erase(term);
-  } else if (succession_ && succession_->can_host_root()) {
+  } else if (succession_ && succession_->has_had_lease()) {
     follower->responder.get_inquiry().cancel();
     succession_->record_root_crash();
   } else {

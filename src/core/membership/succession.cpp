@@ -24,6 +24,7 @@ void Succession::record_lease(TimePoint issue_time, const RootStatus& status) {
 
 void Succession::record_root_round() {
   dialer_.reset();
+  root_start_deadline_ = TimePoint::max();
   if (!lease_issue_time_) return;
   const Duration lease_timeout = root_status_.has_fast_rounds
                                      ? Duration::zero()
@@ -37,7 +38,10 @@ void Succession::record_new_root() {
   record_root_round();
 }
 
-void Succession::record_candidate_round() { defer_candidacy(kCandidacyDelay); }
+void Succession::record_candidate_round() {
+  root_start_deadline_ = TimePoint::max();
+  defer_candidacy(kCandidacyDelay);
+}
 
 void Succession::record_root_crash() {
   if (!has_lost_root())
@@ -85,6 +89,7 @@ void Succession::start_candidate() {
   const View view{get_first_epoch(highest_term_), context_.view.dead_nodes,
                   context_.view.bypassed_nodes};
   const TimePoint now = context_.get_time();
+  root_start_deadline_ = std::min(root_start_deadline_, now + kRootStartTimeout - kCandidacyDelay);
   wire::CandidacyT candidacy;
   candidacy.view =
       std::make_unique<wire::MembershipViewT>(encode_view<wire::MembershipViewT>(view));

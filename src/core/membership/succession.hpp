@@ -30,8 +30,11 @@ class Succession {
   void record_term(Term term) { highest_term_ = std::max(highest_term_, term); }
   void record_root_crash();
   bool has_lost_root() const { return dialer_ != nullptr; }
-  // False before the first lease.
-  bool can_host_root() const { return lease_issue_time_.has_value(); }
+  bool has_had_lease() const { return lease_issue_time_.has_value(); }
+  // False also while the root that this node has started is overdue, so that the next node tries.
+  bool can_host_root() const {
+    return has_had_lease() && context_.get_time() < root_start_deadline_;
+  }
 
   // These accept any link.
   void handle_connected(LinkId link);
@@ -53,6 +56,7 @@ class Succession {
   std::optional<TimePoint> lease_issue_time_;
   RootStatus root_status_;
   TimePoint candidacy_time_;
+  TimePoint root_start_deadline_ = TimePoint::max();
   std::unique_ptr<Dialer> dialer_;  // while the root is lost
   Timer timer_;
 };

@@ -40,13 +40,16 @@ class FailoverChecker final : public Observer {
 
   void on_tick() override {
     if (!context_.scenario.is_resident) return;
+    IndexSet overdue_ranks;
     for (const Failure& failure : truth_.failures) {
-      if (context_.get_time() <= failure.time + 10s ||
-          (failure.ranks & truth_.running_ranks).empty())
-        continue;
-      report_violation("P4: ranks {} still run 10 s after they were cut off",
-                       (failure.ranks & truth_.running_ranks).to_string());
+      const bool is_overdue = context_.get_time() > failure.time + 10s;
+      if (is_overdue) overdue_ranks |= failure.ranks & truth_.running_ranks;
+      if (!is_overdue && failure.is_cut_off_with_root)
+        overdue_ranks = overdue_ranks - failure.ranks;
     }
+    if (overdue_ranks.empty()) return;
+    report_violation("P4: ranks {} still run 10 s after they were cut off",
+                     overdue_ranks.to_string());
   }
 
  private:

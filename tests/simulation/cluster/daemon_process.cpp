@@ -53,6 +53,7 @@ class SimulatedDaemon final : public DaemonProcess {
   }
 
   void start_root(const wire::CandidacyT& candidacy) {
+    if (context_.scenario.nodes_failing_root_start.contains(self_)) return;
     context_.get_scheduler().schedule_task(context_.network.draw_duration(20ms), [this, candidacy] {
       if (process_.is_alive()) add_hosted_root(start_root_(mesh_->get_node_table(), candidacy));
     });

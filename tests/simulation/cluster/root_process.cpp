@@ -72,6 +72,11 @@ class SimulatedRoot final : public RootProcess {
   }
 
  private:
+  // Clients have then moved to the new root.
+  bool is_superseded() const {
+    return mesh_->get_view().get_term() < context_.truth.newest_view.get_term();
+  }
+
   void end_startup() {
     monitor_loop_.schedule_task({}, [this] { membership_->end_startup(); });
   }
@@ -104,7 +109,7 @@ class SimulatedRoot final : public RootProcess {
 
   // The clients of a resident tree submit each job once, and stop the tree after the last result.
   void serve_clients() {
-    if (mesh_->get_view().get_term() < context_.truth.newest_view.get_term()) return;
+    if (is_superseded()) return;
     if (context_.find_end_time()) return close_launcher_socket();
     for (Context& job : context_.jobs) {
       const TimePoint submission_time =
@@ -117,6 +122,7 @@ class SimulatedRoot final : public RootProcess {
   }
 
   void report_missed_result(Context& job) {
+    if (is_superseded()) return;
     const JobId job_id = job.scenario.job.id;
     if (!job.truth.is_job_submitted || root_->job_table.find_job(job_id) != nullptr) return;
     if (root_->control_tree.records.find_record(get_result_key(job_id)) != nullptr) return;
@@ -131,7 +137,7 @@ class SimulatedRoot final : public RootProcess {
   void handle_launcher_frame(const Frame& frame) {
     if (const auto result = unpack_header<wire::JobFinishedT>(frame)) finish_job(*result);
     const auto phase = unpack_header<wire::PhaseEndedT>(frame);
-    if (!phase) return;
+    if (!phase || is_superseded()) return;
     Context& job = context_.get_job(phase->job_id);
     job.trace_event(TraceLevel::kCluster, "phase {}", phase->name);
     if (phase->name != "started" || std::exchange(job.truth.has_job_started, true)) return;
@@ -139,13 +145,16 @@ class SimulatedRoot final : public RootProcess {
   }
 
   void finish_job(const wire::JobFinishedT& result) {
+    if (context_.scenario.is_resident) {
+      root_->control_tree.records.set_record(get_result_key(result.job_id), make_frame(result));
+      if (is_superseded()) return;
+    }
     Context& job = context_.get_job(result.job_id);
     job.trace_event(TraceLevel::kCluster, "the job ends with status {} {}", result.exit_status,
                     result.reason);
     job.notify_observers(&Observer::on_job_finished, result);
     if (!context_.scenario.is_resident) return close_launcher_socket();
     if (!job.truth.job_end_time) job.truth.job_end_time = job.get_time();
-    root_->control_tree.records.set_record(get_result_key(result.job_id), make_frame(result));
   }
 
   std::unique_ptr<RootLaunch> launch_;

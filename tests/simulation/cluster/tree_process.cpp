@@ -51,7 +51,7 @@ Mesh& TreeProcess::join_mesh(const std::shared_ptr<const NodeTable>& table,
                              const std::optional<wire::CandidacyT>& candidacy) {
   mesh_ = std::make_unique<ReliableMesh>(main_loop_, mesh_transport_, table, self_);
   for (const NodeIndex child : mesh_->get_control_tree().get_children(self_)) {
-    mesh_->open_channel(child, Channel::kControl);
+    if (!candidacy) mesh_->open_channel(child, Channel::kControl);
   }
   mesh_->set_fenced_out_handler([this] { exit_process("the mesh reported its death"); });
   callbacks.on_fenced_out = [this](FencingReason reason) {

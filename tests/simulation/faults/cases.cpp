@@ -272,6 +272,22 @@ std::map<std::string, Case> make_resident_cases() {
     add_root_loss(builder, builder.draw_following_trigger(25ms));
     builder.add_fault(kCrashRank, select_rank(builder), builder.draw_following_trigger(5s));
   };
+  cases["failover-without-node-0"] = [](Builder& builder) {
+    builder.scenario.node_count = std::max(builder.scenario.node_count, 2U);
+    builder.scenario.nodes_failing_root_start = select_node_zero(builder);
+    add_root_loss(builder, std::nullopt, 0);
+  };
+  cases["failover-streamed"] = [](Builder& builder) {
+    Scenario& scenario = builder.scenario;
+    scenario.is_streamed = true;
+    if (scenario.node_count <= kHolderCount) scenario.node_count += kHolderCount;
+    scenario.workload.has_collectives = true;
+    scenario.workload.max_value_size = 100'000;
+    add_root_loss(
+        builder,
+        draw_step(builder, {"FenceTransferVote", "FenceDecision", "RecordBatch", "StreamVote"}),
+        30);
+  };
   // Either side may be the majority.
   cases["resident-partition"] = [](Builder& builder) {
     builder.add_fault(kPartition, select_rack(builder));

@@ -8,5 +8,7 @@ int main(int argument_count, char** arguments) {
     return banyan::run_daemon();
   if (argument_count == 2 && arguments[1] == banyan::spawn::kSlurmTaskSubcommand)
     return banyan::spawn::run_slurm_task();
+  if (argument_count == 2 && arguments[1] == banyan::kSuccessorSubcommand)
+    return banyan::run_successor_root();
   return banyan::cli::run_command_line(argument_count, arguments, {.run_root = &banyan::run_root});
 }

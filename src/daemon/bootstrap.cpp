@@ -107,8 +107,11 @@ Bootstrap::Bootstrap(asio::io_context& main_context, asio::io_context& monitor_c
 
 Bootstrap::Bootstrap(asio::io_context& main_context, asio::io_context& monitor_context,
                      const wire::TreeOptionsT& options, const std::vector<uint8_t>& key)
-    : network_(std::make_unique<net::Network>(main_context, monitor_context,
-                                              make_network_options(options, key))) {}
+    : key_(key) {
+  const net::NetworkOptions network_options = make_network_options(options, key);
+  incarnation_ = network_options.incarnation;
+  network_ = std::make_unique<net::Network>(main_context, monitor_context, network_options);
+}
 
 Bootstrap::~Bootstrap() = default;
 

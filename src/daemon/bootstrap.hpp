@@ -38,6 +38,8 @@ class Bootstrap {
   ~Bootstrap();
 
   net::Network& get_network() { return *network_; }
+  // Only on a root that succeeds another.
+  uint64_t get_incarnation() const { return incarnation_; }
   // Only on the root.
   const std::vector<uint8_t>& get_key() const { return key_; }
   // Only on the root, before the commit or failure.
@@ -49,6 +51,7 @@ class Bootstrap {
   LaunchPorts get_ports();
 
   std::vector<uint8_t> key_;
+  uint64_t incarnation_ = 0;
   std::unique_ptr<Scheduler> scheduler_;
   std::unique_ptr<net::Network> network_;
   std::unique_ptr<Spawner> spawner_;

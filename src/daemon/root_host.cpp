@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "daemon/entry_points.hpp"
 #include "os/environment.hpp"
 #include "os/io.hpp"
 #include "os/system_error.hpp"

@@ -10,8 +10,6 @@
 
 namespace banyan {
 
-inline constexpr std::string_view kSuccessorSubcommand = "root";
-
 // Starts `banyan root` as a child of this daemon, which it does not outlive. Thread-safe.
 class RootHost {
  public:

@@ -1,3 +1,6 @@
+#include <fmt/format.h>
+#include <sys/prctl.h>
+
 #include <asio/ip/host_name.hpp>
 #include <csignal>
 
@@ -8,7 +11,9 @@
 #include "daemon/tree_process.hpp"
 #include "net/frame_stream.hpp"
 #include "net/network.hpp"
+#include "os/io.hpp"
 #include "os/resources.hpp"
+#include "wire/successor_generated.h"
 
 namespace banyan {
 namespace {
@@ -17,6 +22,9 @@ using namespace std::chrono_literals;
 
 // Above this many bytes queued for the launcher, the ranks' output is paused.
 constexpr size_t kMaxQueuedOutputBytes = size_t{1} << 20;
+
+// Callable from any thread. A root that has lost its quorum or been replaced has nothing to add.
+[[noreturn]] void exit_as_deposed() { ::_exit(kLaunchFailureStatus); }
 
 // Serves one launcher: forms the tree that it specifies, and then runs its jobs. In a resident tree
 // the launcher leaves once the tree has formed, and the ClientService takes the jobs.
@@ -44,6 +52,19 @@ class RootProcess {
     requests_.add_handler<wire::SignalJobT>([this](const wire::SignalJobT& request) {
       if (root_) root_->jobs.signal_job(request);
     });
+  }
+
+  // A candidate for the root of a resident tree. It has no launcher.
+  RootProcess(const wire::SuccessorTicketT& ticket, const NodeTable& table) : is_resident_(true) {
+    Bootstrap& bootstrap = process_.bootstrap.emplace(
+        process_.context, process_.monitor.get_context(), *ticket.options, ticket.key);
+    const NodeIndex host_node = get_host_node(get_epoch_term(ticket.candidacy->view->epoch));
+    create_root(
+        table.replace_root({bootstrap.get_network().get_endpoint(), bootstrap.get_incarnation(),
+                            table.get_machine_index(host_node)}),
+        *ticket.candidacy);
+    root_->recover_state([this] { create_client_service(); },
+                         [this] { clients_->accept_clients(); });
   }
 
   [[noreturn]] void run_until_exit() {
@@ -107,8 +128,12 @@ class RootProcess {
     release_waiting_jobs();
   }
 
-  void join_tree(const std::shared_ptr<const NodeTable>& table) {
-    process_.join_tree(table, kRootNode, {});
+  void create_root(const std::shared_ptr<const NodeTable>& table,
+                   std::optional<wire::CandidacyT> candidacy) {
+    process_.join_tree(table, kRootNode,
+                       {.on_fenced_out = [](FencingReason) { exit_as_deposed(); }},
+                       std::move(candidacy));
+    process_.mesh->set_fenced_out_handler(&exit_as_deposed);
     root_.emplace(
         *process_.mesh,
         JobCoordinator::Ports{
@@ -123,6 +148,10 @@ class RootProcess {
                                   if (clients_) clients_->report_tree_stopped();
                                   process_.stop_event_loop();
                                 }});
+  }
+
+  void join_tree(const std::shared_ptr<const NodeTable>& table) {
+    create_root(table, std::nullopt);
     process_.scheduler.schedule_task(kFirstLease / 2, [this] { process_.monitor.end_startup(); });
     root_->jobs.report_phase(0, "tree_committed");
     release_waiting_jobs();
@@ -254,6 +283,25 @@ class RootProcess {
 };
 
 }  // namespace
+
+int run_successor_root() {
+  std::signal(SIGPIPE, SIG_IGN);
+  os::raise_descriptor_limit();
+  try {
+    const auto frame = decode_frame(Bytes::copy_from(as_byte_span(os::read_to_end(STDIN_FILENO))));
+    const auto ticket = frame ? unpack_header<wire::SuccessorTicketT>(*frame) : std::nullopt;
+    const auto table_frame = ticket ? decode_frame(frame->payload) : std::nullopt;
+    const auto table = table_frame ? NodeTable::from_frame(*table_frame) : std::nullopt;
+    if (!ticket || !table)
+      throw std::runtime_error("stdin does not hold a ticket; only a daemon starts this command");
+    // The kernel names the process after /proc/self/exe.
+    ::prctl(PR_SET_NAME, "banyan");
+    RootProcess(*ticket, *table).run_until_exit();
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "banyan root: {}\n", error.what());
+  }
+  return kLaunchFailureStatus;
+}
 
 int run_root(os::FileDescriptor launcher_socket) {
   std::signal(SIGPIPE, SIG_IGN);

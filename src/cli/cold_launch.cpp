@@ -9,12 +9,15 @@
 #include "os/descendants.hpp"
 
 namespace banyan::cli {
+namespace {
 
 void set_signals_blocked(bool is_blocked) {
   sigset_t all_signals;
   sigfillset(&all_signals);
   ::pthread_sigmask(is_blocked ? SIG_BLOCK : SIG_UNBLOCK, &all_signals, nullptr);
 }
+
+}  // namespace
 
 RunResult run_cold_launch(const LaunchPlan& plan, const EntryPoints& entry_points) {
   // Signals stay pending while no handler is installed, before and after the event loop.
@@ -35,12 +38,12 @@ RunResult run_cold_launch(const LaunchPlan& plan, const EntryPoints& entry_point
   const auto finish_one = [&] {
     if (--pending_count == 0) context.stop();
   };
-  Launcher launcher(context, scheduler, std::move(root.socket), plan.line_options,
+  Launcher launcher(context, scheduler, std::move(root.socket), plan,
                     {.on_root_silent = [&] { reaper.kill_root(); },
                      .on_disconnected = [&] { reaper.wait_for_children(finish_one); },
                      .on_finished = finish_one});
   launcher.start_tree(plan.tree);
-  for (const wire::JobSpecT& job : plan.jobs) launcher.submit_job(job);
+  launcher.submit_jobs();
 
   set_signals_blocked(false);
   context.run();

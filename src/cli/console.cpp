@@ -1,6 +1,8 @@
 #include "cli/console.hpp"
 
 #include <fmt/format.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
 
 namespace banyan::cli {
 namespace {
@@ -17,6 +19,8 @@ Console::Console(asio::io_context& context, Scheduler& scheduler, LineOptions op
       writer_(context, {[this] { handle_progress(); }, callbacks_.on_error}),
       assembler_(options,
                  [this](OutputStream stream, std::string_view text) {
+                   show_progress({});
+                   is_line_open_ = !text.ends_with('\n');
                    writer_.write_text(stream, text);
                    update_backpressure();
                  }),
@@ -30,7 +34,20 @@ void Console::write_output(const OutputSource& source, std::string_view data) {
   }
 }
 
+void Console::show_progress(std::string_view text) {
+  constexpr size_t kDefaultColumnCount = 80;
+  if (std::exchange(is_progress_shown_, false)) writer_.write_text(kStderr, "\r\033[K");
+  winsize size{};
+  if (text.empty() || is_line_open_ || ::ioctl(STDERR_FILENO, TIOCGWINSZ, &size) != 0) return;
+  if (const pid_t group = ::tcgetpgrp(STDERR_FILENO); group > 0 && group != ::getpgrp()) return;
+  // A line that wraps could not be erased.
+  const size_t column_count = size.ws_col == 0 ? kDefaultColumnCount : size.ws_col;
+  writer_.write_text(kStderr, fmt::format("banyan: {}", text).substr(0, column_count - 1));
+  is_progress_shown_ = true;
+}
+
 void Console::flush_output(std::function<void()> on_flushed) {
+  show_progress({});
   assembler_.end_all_sources();
   on_flushed_ = std::move(on_flushed);
   if (writer_.get_queued_bytes() == 0) handle_progress();

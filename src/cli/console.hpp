@@ -26,6 +26,9 @@ class Console {
   // Empty `data` ends the source.
   void write_output(const OutputSource& source, std::string_view data);
   void write_message(std::string_view message) { assembler_.add_message(message); }
+  void write_table(std::string_view text) { assembler_.add_lines(text); }
+  // On a terminal, shows `text` on stderr until the next output. Empty `text` erases it.
+  void show_progress(std::string_view text);
   // Ends all sources, and calls on_flushed once everything is written or discarded.
   void flush_output(std::function<void()> on_flushed);
   // From now on, a stream whose reader has stalled is discarded, so that the launcher can exit.
@@ -42,6 +45,8 @@ class Console {
   Timer stall_timer_;
   std::function<void()> on_flushed_;
   bool is_full_ = false;
+  bool is_progress_shown_ = false;
+  bool is_line_open_ = false;
   int stalled_check_count_ = 0;
 };
 

@@ -1,21 +1,15 @@
 #include "cli/host_list.hpp"
 
-#include <array>
-#include <cerrno>
-#include <fstream>
 #include <span>
-#include <system_error>
 #include <unordered_map>
 
 #include "cli/host_pattern.hpp"
+#include "cli/text_file.hpp"
 #include "cli/usage_error.hpp"
 #include "core/base/types.hpp"
 
 namespace banyan::cli {
 namespace {
-
-constexpr size_t kMaxHostFileSize = size_t{256} << 20;
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 class HostListBuilder {
  public:
@@ -71,7 +65,6 @@ void apply_attributes(std::span<const std::string_view> attributes, HostPattern&
 }
 
 void parse_line(std::string_view line, HostListBuilder& builder) {
-  if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
   const auto fields = split_fields(line.substr(0, line.find('#')), " \t");
   if (fields.empty()) return;
   for (const std::string_view entry : split_fields(fields.front(), ",")) {
@@ -79,15 +72,6 @@ void parse_line(std::string_view line, HostListBuilder& builder) {
     apply_attributes(std::span(fields).subspan(1), pattern);
     builder.add_pattern(pattern);
   }
-}
-
-// Removes the first line and its terminator (LF, CRLF or CR) from `text`.
-std::string_view take_line(std::string_view& text) {
-  const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
-  text.remove_prefix(line.size());
-  if (text.starts_with('\r')) text.remove_prefix(1);
-  if (text.starts_with('\n')) text.remove_prefix(1);
-  return line;
 }
 
 }  // namespace
@@ -101,34 +85,13 @@ HostList parse_host_list(std::string_view text) {
 }
 
 HostList parse_host_file(std::string_view content, std::string_view file_name) {
-  if (content.find('\0') != std::string_view::npos) {
-    throw UsageError("{} contains NUL bytes; save it as UTF-8 text", file_name);
-  }
   HostListBuilder builder;
-  for (size_t line_number = 1; !content.empty(); ++line_number) {
-    try {
-      parse_line(take_line(content), builder);
-    } catch (const UsageError& error) {
-      throw UsageError("{}:{}: {}", file_name, line_number, error.what());
-    }
-  }
+  parse_lines(content, file_name, [&](std::string_view line) { parse_line(line, builder); });
   return builder.take_hosts(file_name);
 }
 
 HostList read_host_file(const std::string& path) {
-  std::ifstream file(path, std::ios::binary);
-  std::string content;
-  std::array<char, 65536> buffer{};
-  while (file.read(buffer.data(), buffer.size()).gcount() > 0) {
-    content.append(buffer.data(), static_cast<size_t>(file.gcount()));
-    if (content.size() >= kMaxHostFileSize) {
-      throw UsageError("{} reaches the limit of {} MiB", path, kMaxHostFileSize >> 20);
-    }
-  }
-  if (!file.eof()) {
-    throw UsageError("cannot read {}: {}", path, std::generic_category().message(errno));
-  }
-  return parse_host_file(content, path);
+  return parse_host_file(read_text_file(path), path);
 }
 
 }  // namespace banyan::cli

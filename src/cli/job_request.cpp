@@ -1,32 +1,59 @@
 #include "cli/job_request.hpp"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <charconv>
 #include <cstdlib>
+#include <filesystem>
 #include <memory>
 #include <system_error>
 
+#include "cli/usage_error.hpp"
+#include "core/base/placeholders.hpp"
+#include "core/topology/job_map.hpp"
 #include "os/environment.hpp"
 #include "os/random.hpp"
+#include "os/resources.hpp"
 
 namespace banyan::cli {
 namespace {
 
-constexpr auto kIdentityVariables = std::to_array<std::string_view>(
-    {"BANYAN_RANK", "BANYAN_SIZE", "BANYAN_LOCAL_RANK", "BANYAN_LOCAL_SIZE", "BANYAN_NODE_INDEX",
-     "BANYAN_MEMBER_INDEX", "BANYAN_JOB_ID", "BANYAN_DAEMON_PID", "BANYAN_SESSION_INODE", "PMI_FD",
-     "PMI_PORT", "PMI_ID", "PMI_RANK", "PMI_SIZE", "PMI_LOCAL_RANK", "PMI_LOCAL_SIZE", "PMI_JOBID",
-     "PMI_KVSNAME", "PMI_SPAWNED"});
+constexpr auto kIdentityVariables = std::to_array<std::string_view>({"BANYAN_RANK",
+                                                                     "BANYAN_SIZE",
+                                                                     "BANYAN_LOCAL_RANK",
+                                                                     "BANYAN_LOCAL_SIZE",
+                                                                     "BANYAN_NODE_INDEX",
+                                                                     "BANYAN_MEMBER_INDEX",
+                                                                     "BANYAN_JOB_ID",
+                                                                     "BANYAN_DAEMON_PID",
+                                                                     "BANYAN_SESSION_INODE",
+                                                                     "PMI_FD",
+                                                                     "PMI_PORT",
+                                                                     "PMI_ID",
+                                                                     "PMI_RANK",
+                                                                     "PMI_SIZE",
+                                                                     "PMI_LOCAL_RANK",
+                                                                     "PMI_LOCAL_SIZE",
+                                                                     "PMI_JOBID",
+                                                                     "PMI_KVSNAME",
+                                                                     "PMI_SPAWNED",
+                                                                     "OMPI_MCA_pmix"});
+constexpr auto kIdentityPrefixes =
+    std::to_array<std::string_view>({"OMPI_COMM_WORLD_", "OMPI_MCA_ess", "OMPI_MCA_orte_"});
 
-std::vector<std::string> get_rank_environment() {
-  std::vector<std::string> environment = os::get_environment();
-  std::erase_if(environment, [](std::string_view variable) {
-    return is_identity_variable(variable.substr(0, variable.find('=')));
+std::string_view get_variable_name(std::string_view variable) {
+  return variable.substr(0, variable.find('='));
+}
+
+void set_variable(std::vector<std::string>& environment, std::string variable) {
+  std::erase_if(environment, [&](std::string_view entry) {
+    return get_variable_name(entry) == get_variable_name(variable);
   });
-  return environment;
+  environment.push_back(std::move(variable));
 }
 
 // Prefers $PWD to the physical path, because a mount point may differ between nodes.
@@ -38,6 +65,154 @@ std::string get_working_directory() {
   return path.get();
 }
 
+std::vector<wire::ResourceLimit> get_soft_limits() {
+  std::vector<wire::ResourceLimit> limits;
+  for (const os::NamedResource& entry : os::kPropagatedResources) {
+    if (rlimit limit{}; ::getrlimit(entry.resource, &limit) == 0) {
+      limits.emplace_back(entry.resource, limit.rlim_cur);
+    }
+  }
+  return limits;
+}
+
+int get_file_mode_mask() {
+  const mode_t mask = ::umask(0);
+  ::umask(mask);
+  return static_cast<int>(mask);
+}
+
+bool is_stdin_null_device() {
+  struct stat input {};
+  struct stat null_device {};
+  return ::fstat(STDIN_FILENO, &input) == 0 && ::stat("/dev/null", &null_device) == 0 &&
+         S_ISCHR(input.st_mode) && input.st_rdev == null_device.st_rdev;
+}
+
+std::unique_ptr<wire::BindingT> make_binding(const JobRequest& request) {
+  using enum wire::TopologyLevel;
+  const BindingRequest& binding = request.binding;
+  const auto has_cpu_count = [](const auto& program) { return program.cpus_per_rank.has_value(); };
+  const bool is_requested = binding.unit || binding.mask_level || binding.spread_level ||
+                            binding.cpus_per_rank ||
+                            std::ranges::any_of(request.programs, has_cpu_count);
+  if (binding.is_disabled || !is_requested) return nullptr;
+  wire::CpuUnit default_unit = wire::CpuUnit::Automatic;
+  if (binding.mask_level == HardwareThread) default_unit = wire::CpuUnit::HardwareThread;
+  if (binding.mask_level == Core) default_unit = wire::CpuUnit::Core;
+  return std::make_unique<wire::BindingT>(
+      wire::BindingT{.unit = binding.unit.value_or(default_unit),
+                     .mask_level = binding.mask_level.value_or(HardwareThread),
+                     .spread_level = binding.spread_level.value_or(Machine)});
+}
+
+// Builds the JobPlan of one member.
+class JobPlanner {
+ public:
+  JobPlanner(const JobRequest& request, uint32_t member_index)
+      : request_(request), member_index_(member_index) {}
+
+  JobPlan make_plan(const RankMap& map) const {
+    JobPlan plan;
+    wire::JobSpecT& job = plan.spec;
+    job.job_id = job_id_;
+    job.map = map;
+    job.member_index = member_index_;
+    job.environment = get_inherited_environment();
+    job.working_directory = launcher_directory_;
+    apply_overrides(request_, job);
+    const auto rank_sets =
+        assign_program_ranks(request_.programs, JobMap::from_blocks(map).value().get_rank_count());
+    for (size_t index = 0; index < rank_sets.size(); ++index) {
+      job.programs.push_back(make_program(request_.programs[index], rank_sets[index]));
+    }
+    job.failure_policy = request_.failure_policy;
+    job.fence_data = request_.fence_data;
+    job.store_limit_bytes = request_.store_limit_bytes;
+    job.time_limit_ms = std::chrono::ceil<std::chrono::milliseconds>(request_.time_limit).count();
+    job.resource_limits = get_soft_limits();
+    job.file_mode_mask = get_file_mode_mask();
+    job.binding = make_binding(request_);
+    job.has_input = request_.forwards_input && member_index_ == 0 && !is_stdin_null_device();
+    route_output(request_.stdout_pattern, job.stdout_path, plan.stdout_path);
+    route_output(
+        request_.stderr_pattern.empty() ? request_.stdout_pattern : request_.stderr_pattern,
+        job.stderr_path, plan.stderr_path);
+    return plan;
+  }
+
+ private:
+  std::string expand_text(const std::string& text) const {
+    return request_.is_ensemble ? expand_member_index(text, member_index_) : text;
+  }
+
+  std::vector<std::string> get_inherited_environment() const {
+    std::vector<std::string> environment = os::get_environment();
+    std::erase_if(environment, [this](std::string_view variable) {
+      const std::string_view name = get_variable_name(variable);
+      return request_.inherits_environment ? is_identity_variable(name) : name != "PATH";
+    });
+    return environment;
+  }
+
+  // Applies the working directory and the variables of a job's or program's request to its spec.
+  template <typename Request, typename Spec>
+  void apply_overrides(const Request& request, Spec& spec) const {
+    if (!request.working_directory.empty()) {
+      spec.working_directory =
+          std::filesystem::path(launcher_directory_) / expand_text(request.working_directory);
+      set_variable(spec.environment, "PWD=" + spec.working_directory);
+    }
+    for (const std::string& variable : request.environment) {
+      set_variable(spec.environment, expand_text(variable));
+    }
+  }
+
+  std::unique_ptr<wire::ProgramT> make_program(const ProgramRequest& request,
+                                               const IndexSet& ranks) const {
+    auto program = std::make_unique<wire::ProgramT>();
+    program->ranks = ranks.to_wire();
+    for (const std::string& argument : request.arguments) {
+      program->arguments.push_back(expand_text(argument));
+    }
+    program->has_placeholders = request.has_placeholders;
+    program->cpus_per_rank = request_.get_cpus_per_rank(request);
+    apply_overrides(request, *program);
+    return program;
+  }
+
+  // Ranks write a file of their own themselves. The launcher writes one that they share, because
+  // appends from several nodes overwrite each other on NFS.
+  void route_output(const std::string& pattern, std::string& rank_path,
+                    std::string& launcher_path) const {
+    if (pattern.empty()) return;
+    std::string letters;
+    expand_placeholders(pattern, [&](char letter) {
+      letters += letter;
+      return std::nullopt;
+    });
+    const bool is_per_rank = letters.find('t') != std::string::npos;
+    if (letters.find_first_not_of(is_per_rank ? "%jtnN" : "%j") != std::string::npos) {
+      throw UsageError("the output file {:?} may contain only %j, %t, %% and, with %t, %n and %N",
+                       pattern);
+    }
+    const std::string path =
+        std::filesystem::path(escape_placeholders(launcher_directory_)) / expand_text(pattern);
+    (is_per_rank ? rank_path : launcher_path) =
+        expand_placeholders(path, [&](char letter) -> std::optional<std::string> {
+          if (letter == '%' && !is_per_rank) return "%";
+          if (letter != 'j') return std::nullopt;
+          const std::string job_id = std::to_string(job_id_);
+          return std::string(
+              os::find_variable(os::get_environment(), "SLURM_JOB_ID").value_or(job_id));
+        });
+  }
+
+  const JobRequest& request_;
+  uint32_t member_index_;
+  JobId job_id_ = os::generate_random_id();
+  std::string launcher_directory_ = get_working_directory();
+};
+
 }  // namespace
 
 bool is_identity_variable(std::string_view name) {
@@ -45,25 +220,34 @@ bool is_identity_variable(std::string_view name) {
     return !name.starts_with("PMIX_MCA_") && name != "PMIX_INSTALL_PREFIX";
   }
   if (name.starts_with("BANYAN_") && name.ends_with("_FD")) return true;
-  return std::ranges::count(kIdentityVariables, name) != 0;
+  return std::ranges::count(kIdentityVariables, name) != 0 ||
+         std::ranges::any_of(kIdentityPrefixes,
+                             [&](auto prefix) { return name.starts_with(prefix); });
 }
 
-wire::JobSpecT make_job_spec(const JobRequest& request, const Placement& placement) {
-  auto program = std::make_unique<wire::ProgramT>();
-  program->ranks = {{0, placement.rank_count}};
-  program->arguments = request.arguments;
+std::string expand_member_index(std::string_view text, uint32_t member_index) {
+  constexpr std::string_view kOpening = "{member";
+  std::string result;
+  for (size_t offset = 0; (offset = text.find(kOpening)) != std::string_view::npos;) {
+    result += text.substr(0, offset);
+    text.remove_prefix(offset + kOpening.size());
+    uint8_t width = 0;
+    std::string_view rest = text;
+    if (rest.starts_with(':'))
+      rest = {std::from_chars(rest.begin() + 1, rest.end(), width).ptr, rest.end()};
+    // ${member} is a variable in a shell script.
+    if (rest.starts_with('}') && !result.ends_with('$')) {
+      result += fmt::format("{:0{}}", member_index, width);
+      text = rest.substr(1);
+    } else {
+      result += kOpening;
+    }
+  }
+  return result += text;
+}
 
-  wire::JobSpecT job;
-  job.job_id = os::generate_random_id();
-  job.map = placement.blocks;
-  job.programs.push_back(std::move(program));
-  job.environment = get_rank_environment();
-  job.working_directory = get_working_directory();
-  job.failure_policy = request.failure_policy;
-  job.fence_data = request.fence_data;
-  job.store_limit_bytes = request.store_limit_bytes;
-  job.time_limit_ms = std::chrono::ceil<std::chrono::milliseconds>(request.time_limit).count();
-  return job;
+JobPlan make_job_plan(const JobRequest& request, const RankMap& map, uint32_t member_index) {
+  return JobPlanner(request, member_index).make_plan(map);
 }
 
 }  // namespace banyan::cli

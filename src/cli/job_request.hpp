@@ -5,24 +5,57 @@
 #include <vector>
 
 #include "cli/placement.hpp"
+#include "cli/program_request.hpp"
 #include "core/base/scheduler.hpp"
 #include "wire/job_spec_generated.h"
 
 namespace banyan::cli {
 
-// What the command line says about a job.
+// Ranks are bound if this or a program's cpus_per_rank has a value, unless is_disabled.
+struct BindingRequest {
+  bool is_disabled = false;
+  std::optional<wire::CpuUnit> unit;
+  std::optional<wire::TopologyLevel> mask_level;
+  std::optional<wire::TopologyLevel> spread_level;
+  std::optional<uint32_t> cpus_per_rank;  // for programs that give none
+};
+
+// What the command line says about a job, or about each member of an ensemble.
 struct JobRequest {
-  std::vector<std::string> arguments;  // the program, then its arguments
+  uint32_t get_cpus_per_rank(const ProgramRequest& program) const {
+    return program.cpus_per_rank.value_or(binding.cpus_per_rank.value_or(1));
+  }
+
+  std::vector<ProgramRequest> programs;
   wire::FailurePolicy failure_policy = wire::FailurePolicy::Auto;
   wire::FenceData fence_data = wire::FenceData::Collect;
   uint64_t store_limit_bytes = 0;  // 0: the default
   Duration time_limit{};           // 0: none
+  BindingRequest binding;
+  bool inherits_environment = true;
+  std::vector<std::string> environment;  // NAME=VALUE; a later entry overrides an earlier one
+  std::string working_directory;         // empty: the launcher's
+  bool forwards_input = true;
+  std::string stdout_pattern;
+  std::string stderr_pattern;  // empty: stdout_pattern
+  bool is_ensemble = false;
+};
+
+struct JobPlan {
+  wire::JobSpecT spec;
+  // Files to which the launcher writes the job's RankOutput; empty: its own stream.
+  std::string stdout_path;
+  std::string stderr_path;
 };
 
 // Whether a variable identifies a rank of an enclosing job, so that ranks must not inherit it.
 bool is_identity_variable(std::string_view name);
 
-// Adds a random job id and the launcher's environment and working directory.
-wire::JobSpecT make_job_spec(const JobRequest& request, const Placement& placement);
+// Replaces {member} by member_index, and {member:W} by member_index padded with zeros to width W.
+std::string expand_member_index(std::string_view text, uint32_t member_index);
+
+// Adds a random job id and the launcher's environment, working directory, limits and umask.
+// Throws UsageError.
+JobPlan make_job_plan(const JobRequest& request, const RankMap& map, uint32_t member_index);
 
 }  // namespace banyan::cli

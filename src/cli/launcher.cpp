@@ -6,6 +6,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "cli/summary.hpp"
 #include "core/job/job_coordinator.hpp"
 
 namespace banyan::cli {
@@ -17,6 +18,8 @@ constexpr Duration kRootCheckInterval = std::chrono::milliseconds(250);
 constexpr Duration kRootTimeout = std::chrono::seconds(8);
 // After a second termination signal. The root sends a heartbeat every second.
 constexpr Duration kForcedRootTimeout = std::chrono::seconds(2);
+constexpr Duration kProgressDelay = std::chrono::seconds(1);
+constexpr Duration kSuspendPollInterval = std::chrono::milliseconds(10);
 
 bool is_signal_ignored(int signal_number) {
   struct sigaction action {};
@@ -27,14 +30,19 @@ bool is_signal_ignored(int signal_number) {
 }  // namespace
 
 Launcher::Launcher(asio::io_context& context, Scheduler& scheduler, os::FileDescriptor root_socket,
-                   LineOptions line_options, Callbacks callbacks)
-    : callbacks_(std::move(callbacks)),
-      console_(context, scheduler, line_options,
+                   const LaunchPlan& plan, Callbacks callbacks)
+    : context_(context),
+      plan_(plan),
+      callbacks_(std::move(callbacks)),
+      console_(context, scheduler, plan.line_options,
                {.on_backpressure = std::bind_front(&Launcher::set_reading_paused, this),
                 .on_error = std::bind_front(&Launcher::handle_write_error, this)}),
+      output_files_(plan.output_files),
       signals_(context),
       root_timer_(scheduler),
-      time_limit_timer_(scheduler) {
+      time_limit_timer_(scheduler),
+      progress_timer_(scheduler),
+      suspend_timer_(scheduler) {
   add_frame_handlers();
   stream_.emplace(context, std::move(root_socket),
                   net::FrameStream::Callbacks{
@@ -44,6 +52,7 @@ Launcher::Launcher(asio::io_context& context, Scheduler& scheduler, os::FileDesc
     signals_.add(signal_number);
   }
   if (!is_signal_ignored(SIGHUP)) signals_.add(SIGHUP);  // nohup ignores it
+  if (!is_signal_ignored(SIGTSTP)) signals_.add(SIGTSTP);
   std::signal(SIGPIPE, SIG_IGN);
   watch_signals();
   watch_root();
@@ -51,25 +60,31 @@ Launcher::Launcher(asio::io_context& context, Scheduler& scheduler, os::FileDesc
 
 void Launcher::start_tree(const wire::TreeSpecT& tree) { send_frame(make_frame(tree)); }
 
-void Launcher::submit_job(const wire::JobSpecT& job) {
-  running_jobs_.insert(job.job_id);
-  send_frame(make_frame(job));
-  if (job.time_limit_ms == 0) return;
+void Launcher::submit_jobs() {
+  for (const JobPlan& job : plan_.jobs) {
+    running_jobs_[job.spec.job_id] = &job.spec;
+    starting_jobs_.insert(job.spec.job_id);
+    send_frame(make_frame(job.spec));
+  }
+  const uint64_t time_limit_ms = plan_.jobs.front().spec.time_limit_ms;
+  if (time_limit_ms == 0) return;
   // The root ends the job at the limit, but its result may be queued behind blocked output.
-  time_limit_timer_.start_unless_pending(std::chrono::milliseconds(job.time_limit_ms), [this] {
+  time_limit_timer_.start(std::chrono::milliseconds(time_limit_ms), [this] {
     console_.enable_stall_timeout();
     record_cause({kTimeLimitStatus, kTimeLimitReason});
   });
 }
 
 void Launcher::add_frame_handlers() {
-  dispatcher_.add_handler<wire::RankOutput>([this](const wire::RankOutput& output,
-                                                   const Frame& frame) {
-    console_.write_output({output.job_id(), output.rank(), output.is_stderr() ? kStderr : kStdout},
-                          as_string_view(frame.payload.get_span()));
-  });
-  dispatcher_.add_handler<wire::PhaseEndedT>([this](const wire::PhaseEndedT& phase) {
-    result_.phases.push_back({phase.job_id, phase.name});
+  dispatcher_.add_handler<wire::RankOutput>(
+      [this](const wire::RankOutput& output, const Frame& frame) {
+        handle_output(output, as_string_view(frame.payload.get_span()));
+      });
+  dispatcher_.add_handler<wire::PhaseEndedT>(std::bind_front(&Launcher::handle_phase_ended, this));
+  dispatcher_.add_handler<wire::LaunchStatusT>(
+      [this](const wire::LaunchStatusT& status) { console_.show_progress(status.text); });
+  dispatcher_.add_handler<wire::InputConsumedT>([this](const wire::InputConsumedT& message) {
+    if (input_) input_->acknowledge_bytes(message.size_bytes);
   });
   dispatcher_.add_handler<wire::WarningT>(
       [this](const wire::WarningT& warning) { console_.write_message(warning.text); });
@@ -87,12 +102,67 @@ void Launcher::handle_frame(const Frame& frame) {
   if (!dispatcher_.dispatch_frame(frame)) handle_root_lost("sent a malformed frame");
 }
 
-void Launcher::handle_job_finished(const wire::JobFinishedT& message) {
-  if (running_jobs_.erase(message.job_id) == 0) return;
+void Launcher::handle_output(const wire::RankOutput& output, std::string_view data) {
+  const auto job = running_jobs_.find(output.job_id());
+  if (job == running_jobs_.end()) return;
+  OutputSource source{output.job_id(), output.rank(), output.is_stderr() ? kStderr : kStdout};
+  if (plan_.is_ensemble) source.member_index = job->second->member_index;
+  if (!output_files_.has_file(source)) {
+    console_.write_output(source, data);
+    return;
+  }
+  try {
+    output_files_.write_output(source, data);
+  } catch (const std::system_error& error) {
+    send_frame(make_frame(wire::AbortJobT{
+        .job_id = source.job_id, .exit_status = kLaunchFailureStatus, .reason = error.what()}));
+  }
+}
+
+void Launcher::handle_phase_ended(const wire::PhaseEndedT& phase) {
+  result_.phases.push_back({phase.job_id, phase.name});
+  if (phase.name == "tree_committed") {
+    progress_timer_.start(kProgressDelay, [this] {
+      console_.show_progress("all daemons started; starting the ranks");
+    });
+  }
+  if (phase.name != "started" || starting_jobs_.erase(phase.job_id) == 0) return;
+  progress_timer_.cancel();
+  console_.show_progress({});
+  if (!running_jobs_.at(phase.job_id)->has_input) return;
+  input_.emplace(context_, [this, job_id = phase.job_id](Bytes data) {
+    send_frame(make_frame(wire::RankInputT{.job_id = job_id}, std::move(data)));
+  });
+}
+
+void Launcher::handle_job_finished(wire::JobFinishedT message) {
+  const auto job = running_jobs_.extract(message.job_id);
+  if (!job) return;
+  starting_jobs_.erase(message.job_id);
+  try {
+    output_files_.finish_job(message.job_id);
+  } catch (const std::system_error& error) {
+    if (message.exit_status == 0) {
+      message.exit_status = kLaunchFailureStatus;
+      message.reason = error.what();
+    }
+  }
   result_.phases.push_back({message.job_id, "finished"});
-  result_.finished_jobs.push_back(message);
   if (result_.outcome.exit_status == 0) result_.outcome = {message.exit_status, message.reason};
+  if (plan_.is_ensemble && message.exit_status != 0) {
+    report_member_failure(job.mapped()->member_index, message.reason);
+  }
+  result_.finished_jobs.emplace(job.key(), std::move(message));
   if (running_jobs_.empty()) disconnect_root();
+}
+
+// A cause that all members share is reported once, at the end.
+void Launcher::report_member_failure(uint32_t member_index, const std::string& reason) {
+  const bool is_tree_failure =
+      plan_.tree.options && result_.phases.front().name != "tree_committed";
+  if (abort_cause_ || is_tree_failure || reason == kTimeLimitReason) return;
+  reported_reasons_.insert(reason);
+  console_.write_message(fmt::format("member {}: {}", member_index, reason));
 }
 
 void Launcher::handle_write_error(OutputStream stream, int error_number) {
@@ -115,11 +185,32 @@ void Launcher::watch_signals() {
   });
 }
 
+void Launcher::signal_jobs(int signal_number) {
+  for (const auto& [job_id, job] : running_jobs_) {
+    send_frame(make_frame(wire::SignalJobT{.job_id = job_id, .signal_number = signal_number}));
+  }
+}
+
+// Stops this process once its requests are written, and continues the ranks when it is continued.
+void Launcher::suspend_process() {
+  suspend_timer_.start(kSuspendPollInterval, [this] {
+    if (stream_ && stream_->get_queued_bytes() > 0) {
+      suspend_process();
+      return;
+    }
+    std::raise(SIGSTOP);
+    signal_jobs(SIGCONT);
+  });
+}
+
 void Launcher::handle_signal(int signal_number) {
   if (signal_number == SIGUSR1 || signal_number == SIGUSR2) {
-    for (const JobId job_id : running_jobs_) {
-      send_frame(make_frame(wire::SignalJobT{.job_id = job_id, .signal_number = signal_number}));
-    }
+    signal_jobs(signal_number);
+    return;
+  }
+  if (signal_number == SIGTSTP) {
+    signal_jobs(SIGSTOP);
+    suspend_process();
     return;
   }
   console_.enable_stall_timeout();
@@ -147,7 +238,7 @@ void Launcher::record_cause(Outcome cause) {
 
 void Launcher::abort_jobs(Outcome cause, int signal_number) {
   record_cause(std::move(cause));
-  for (const JobId job_id : running_jobs_) {
+  for (const auto& [job_id, job] : running_jobs_) {
     send_frame(make_frame(wire::AbortJobT{.job_id = job_id,
                                           .exit_status = abort_cause_->exit_status,
                                           .reason = abort_cause_->reason,
@@ -165,11 +256,14 @@ void Launcher::disconnect_root() {
   stream_.reset();
   root_timer_.cancel();
   time_limit_timer_.cancel();
+  progress_timer_.cancel();
   callbacks_.on_disconnected();
   // The outcome is final only after the flush, which a write error or a signal can still cut short.
   console_.flush_output([this] {
     if (result_.outcome.exit_status == 0 && abort_cause_) result_.outcome = *abort_cause_;
-    if (!result_.outcome.reason.empty()) console_.write_message(result_.outcome.reason);
+    const std::string& reason = result_.outcome.reason;
+    if (!reason.empty() && !reported_reasons_.contains(reason)) console_.write_message(reason);
+    if (plan_.is_ensemble) console_.write_table(format_member_outcomes(plan_, result_));
     console_.flush_output(callbacks_.on_finished);
   });
 }

@@ -9,6 +9,8 @@
 #include <set>
 
 #include "cli/console.hpp"
+#include "cli/input_forwarder.hpp"
+#include "cli/launch_plan.hpp"
 #include "cli/run_result.hpp"
 #include "net/frame_stream.hpp"
 #include "wire/dispatcher.hpp"
@@ -28,19 +30,24 @@ class Launcher {
     std::function<void()> on_finished;
   };
 
+  // `plan` must outlive the launcher.
   Launcher(asio::io_context& context, Scheduler& scheduler, os::FileDescriptor root_socket,
-           LineOptions line_options, Callbacks callbacks);
+           const LaunchPlan& plan, Callbacks callbacks);
 
   void start_tree(const wire::TreeSpecT& tree);
-  // All jobs must have the same time limit.
-  void submit_job(const wire::JobSpecT& job);
+  void submit_jobs();
   const RunResult& get_result() const { return result_; }
 
  private:
   void add_frame_handlers();
   void send_frame(Frame frame);
   void handle_frame(const Frame& frame);
-  void handle_job_finished(const wire::JobFinishedT& message);
+  void handle_output(const wire::RankOutput& output, std::string_view data);
+  void handle_phase_ended(const wire::PhaseEndedT& phase);
+  void report_member_failure(uint32_t member_index, const std::string& reason);
+  void signal_jobs(int signal_number);
+  void suspend_process();
+  void handle_job_finished(wire::JobFinishedT message);
   void handle_write_error(OutputStream stream, int error_number);
   void set_reading_paused(bool is_paused);
   void watch_signals();
@@ -51,14 +58,22 @@ class Launcher {
   void handle_root_lost(std::string_view detail);
   void disconnect_root();
 
+  asio::io_context& context_;
+  const LaunchPlan& plan_;
   Callbacks callbacks_;
   Console console_;
+  OutputFiles output_files_;
+  std::optional<InputForwarder> input_;
   Dispatcher<> dispatcher_;
   std::optional<net::FrameStream> stream_;
   asio::signal_set signals_;
   Timer root_timer_;
   Timer time_limit_timer_;
-  std::set<JobId> running_jobs_;
+  Timer progress_timer_;
+  Timer suspend_timer_;
+  std::map<JobId, const wire::JobSpecT*> running_jobs_;
+  std::set<JobId> starting_jobs_;
+  std::set<std::string> reported_reasons_;
   RunResult result_;
   // The launcher's own first cause. A failure that the root reports takes precedence.
   std::optional<Outcome> abort_cause_;

@@ -5,8 +5,9 @@
 namespace banyan::cli {
 namespace {
 
-std::string label_lines(Rank rank, std::string_view text, bool is_continuation) {
-  const std::string label = std::to_string(rank) + ": ";
+std::string label_lines(const OutputSource& source, std::string_view text, bool is_continuation) {
+  std::string label = std::to_string(source.rank) + ": ";
+  if (source.member_index) label.insert(0, std::to_string(*source.member_index) + '.');
   std::string labelled;
   labelled.reserve(text.size() + label.size());
   for (; !text.empty(); is_continuation = false) {
@@ -40,6 +41,13 @@ void LineAssembler::end_source(const OutputSource& source) {
   }
 }
 
+void LineAssembler::end_job_sources(JobId job_id) {
+  auto entry = partial_lines_.lower_bound({.job_id = job_id});
+  while (entry != partial_lines_.end() && entry->first.job_id == job_id) {
+    end_source(OutputSource((entry++)->first));
+  }
+}
+
 void LineAssembler::end_all_sources() {
   while (!partial_lines_.empty()) end_source(OutputSource(partial_lines_.begin()->first));
   if (!options_.has_labels) return;
@@ -48,10 +56,14 @@ void LineAssembler::end_all_sources() {
 }
 
 void LineAssembler::add_message(std::string_view message) {
-  terminate_line(kStderr);
   std::string line = "banyan: " + std::string(message);
   std::ranges::replace(line, '\n', ' ');
-  sink_(kStderr, line + '\n');
+  add_lines(line + '\n');
+}
+
+void LineAssembler::add_lines(std::string_view text) {
+  terminate_line(kStderr);
+  sink_(kStderr, text);
 }
 
 void LineAssembler::flush_source(const OutputSource& source, std::string_view text) {
@@ -68,7 +80,7 @@ void LineAssembler::write_text(const OutputSource& source, std::string_view text
   if (options_.has_labels) {
     const bool is_continuation = unterminated_source == source;
     if (!is_continuation) terminate_line(source.stream);
-    sink_(source.stream, label_lines(source.rank, text, is_continuation));
+    sink_(source.stream, label_lines(source, text, is_continuation));
   } else {
     sink_(source.stream, text);
   }

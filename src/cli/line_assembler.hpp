@@ -17,6 +17,7 @@ struct OutputSource {
   JobId job_id = 0;
   Rank rank = 0;
   OutputStream stream = kStdout;
+  std::optional<uint32_t> member_index;  // in an ensemble
 
   auto operator<=>(const OutputSource&) const = default;
 };
@@ -40,9 +41,12 @@ class LineAssembler {
   void add_output(const OutputSource& source, std::string_view data);
   // Writes the source's incomplete line.
   void end_source(const OutputSource& source);
+  void end_job_sources(JobId job_id);
   void end_all_sources();
   // Writes a message of the launcher to stderr, on a line of its own.
   void add_message(std::string_view message);
+  // Writes whole lines to stderr as they are.
+  void add_lines(std::string_view text);
 
  private:
   // Writes the source's buffered bytes followed by `text`, in one call to the sink.

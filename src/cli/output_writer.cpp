@@ -1,38 +1,18 @@
 #include "cli/output_writer.hpp"
 
-#include <poll.h>
 #include <unistd.h>
 
 #include <array>
 #include <asio/post.hpp>
-#include <cerrno>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <string>
 #include <utility>
 
+#include "os/io.hpp"
+
 namespace banyan::cli {
-namespace {
-
-// Returns 0 or an errno value.
-int write_fully(OutputStream stream, std::string_view text) {
-  const int descriptor = stream == kStdout ? STDOUT_FILENO : STDERR_FILENO;
-  while (!text.empty()) {
-    const ssize_t written_size = ::write(descriptor, text.data(), text.size());
-    if (written_size >= 0) {
-      text.remove_prefix(static_cast<size_t>(written_size));
-    } else if (errno == EAGAIN) {  // another process has set O_NONBLOCK
-      pollfd request{descriptor, POLLOUT, 0};
-      ::poll(&request, 1, -1);
-    } else if (errno != EINTR) {
-      return errno;
-    }
-  }
-  return 0;
-}
-
-}  // namespace
 
 // Shared with the threads, because a blocked one outlives the writer.
 struct OutputWriter::Queue {
@@ -112,7 +92,8 @@ void OutputWriter::write_batches(const std::shared_ptr<Queue>& queue, uint64_t g
     queue->active_size = batch.size();
 
     lock.unlock();
-    const int error_number = write_fully(stream, batch);
+    const int error_number =
+        os::write_fully(stream == kStdout ? STDOUT_FILENO : STDERR_FILENO, batch);
     lock.lock();
 
     if (is_abandoned()) return;

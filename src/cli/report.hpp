@@ -4,7 +4,7 @@
 #include <fstream>
 #include <string>
 
-#include "cli/placement.hpp"
+#include "cli/launch_plan.hpp"
 #include "cli/run_result.hpp"
 
 namespace banyan::cli {
@@ -16,7 +16,7 @@ class ReportFile {
   explicit ReportFile(std::string path);
 
   // Phase times are relative to `start_time`. Throws std::system_error.
-  void write_report(const Placement& placement, const RunResult& result,
+  void write_report(const Placement& placement, const LaunchPlan& plan, const RunResult& result,
                     std::chrono::steady_clock::time_point start_time);
 
  private:

@@ -2,43 +2,87 @@
 
 #include <fmt/format.h>
 
+#include <filesystem>
+#include <set>
 #include <system_error>
 
 #include "cli/cold_launch.hpp"
 #include "cli/report.hpp"
-#include "cli/resident/warm_launch.hpp"
+#include "cli/summary.hpp"
 
 namespace banyan::cli {
 namespace {
 
-LaunchPlan make_launch_plan(const RunRequest& request, const Placement& placement) {
-  LaunchPlan plan;
-  plan.tree = make_tree_spec(request.tree, placement.node_hosts);
-  plan.jobs.push_back(make_job_spec(request.job, placement));
-  plan.line_options.has_labels = request.has_labels;
-  // No other rank can split a single rank's lines, so its progress output need not be held back.
-  if (placement.rank_count == 1 && !request.has_labels) plan.line_options.max_line_bytes = 0;
-  return plan;
+// The working directories, and the programs that are not looked up in PATH.
+std::set<std::string> list_required_paths(const wire::JobSpecT& job,
+                                          const wire::ProgramT& program) {
+  const std::filesystem::path directory =
+      program.working_directory.empty() ? job.working_directory : program.working_directory;
+  const std::string& name = program.arguments.front();
+  if (name.find('/') == std::string::npos) return {directory};
+  return {directory, directory / name};
+}
+
+// The paths that every rank needs, so that a node without one of them is unusable.
+std::vector<std::string> find_common_paths(const std::vector<JobPlan>& jobs) {
+  auto paths = list_required_paths(jobs.front().spec, *jobs.front().spec.programs.front());
+  for (const JobPlan& job : jobs) {
+    for (const auto& program : job.spec.programs) {
+      const auto program_paths = list_required_paths(job.spec, *program);
+      std::erase_if(paths, [&](const std::string& path) { return !program_paths.contains(path); });
+    }
+  }
+  return {paths.begin(), paths.end()};
+}
+
+void add_tree(const TreeRequest& request, const Placement& placement, LaunchPlan& plan) {
+  std::vector<std::string> hosts = placement.node_hosts;
+  hosts.insert(hosts.end(), placement.spare_hosts.begin(), placement.spare_hosts.end());
+  plan.tree = make_tree_spec(request, std::move(hosts));
+  if (placement.spare_hosts.empty()) return;
+  plan.tree.options->spare_node_count = placement.spare_hosts.size();
+  plan.tree.options->required_paths = find_common_paths(plan.jobs);
+}
+
+uint32_t get_min_cpus_per_rank(const JobRequest& job) {
+  uint32_t count = UINT32_MAX;
+  for (const ProgramRequest& program : job.programs) {
+    count = std::min(count, job.get_cpus_per_rank(program));
+  }
+  return count;
 }
 
 }  // namespace
 
-int execute_run_command(const RunRequest& request, const EntryPoints& entry_points) {
-  std::optional<TreeClient> tree;
-  if (request.tree_path) tree.emplace(*request.tree_path);
-  const Placement placement = place_ranks(
-      tree ? list_live_nodes(tree->get_description()) : get_available_hosts(request.tree),
-      {request.rank_count, request.ranks_per_node, request.tree.nodes_per_host});
-  const LaunchPlan plan = make_launch_plan(request, placement);
-  if (request.is_detached) return start_detached_jobs(plan, *tree);
+LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
+  LaunchPlan plan{.is_ensemble = request.job.is_ensemble};
+  for (const RankMap& map : placement.member_maps) {
+    plan.jobs.push_back(make_job_plan(request.job, map, plan.jobs.size()));
+  }
+  plan.line_options.has_labels = request.has_labels;
+  // No other rank can split a single rank's lines, so its progress output need not be held back.
+  if (placement.rank_count == 1 && !request.has_labels) plan.line_options.max_line_bytes = 0;
+  if (request.is_dry_run) return plan;
+  for (const JobPlan& job : plan.jobs) plan.output_files.add_job(job, plan.line_options);
+  return plan;
+}
+
+int execute_run_command(RunRequest request, const EntryPoints& entry_points) {
+  apply_allocation(request.tree, get_min_cpus_per_rank(request.job));
+  const Placement placement = place_ranks(get_available_hosts(request.tree), request.placement);
+  LaunchPlan plan = plan_jobs(request, placement);
+  add_tree(request.tree, placement, plan);
+  if (request.is_dry_run) {
+    fmt::print("{}", format_placement(plan));
+    return 0;
+  }
   std::optional<ReportFile> report_file;
   if (request.report_path) report_file.emplace(*request.report_path);
 
-  const RunResult result =
-      tree ? run_warm_launch(plan, *tree) : run_cold_launch(plan, entry_points);
+  const RunResult result = run_cold_launch(plan, entry_points);
 
   try {
-    if (report_file) report_file->write_report(placement, result, request.start_time);
+    if (report_file) report_file->write_report(placement, plan, result, request.start_time);
   } catch (const std::system_error& error) {
     fmt::print(stderr, "banyan: {}\n", error.what());
     if (result.outcome.exit_status == 0) return kLaunchFailureStatus;

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "cli/command_line.hpp"
-#include "cli/job_request.hpp"
+#include "cli/launch_plan.hpp"
 #include "cli/tree_request.hpp"
 
 namespace banyan::cli {
@@ -15,15 +15,16 @@ struct RunRequest {
   std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now();
   TreeRequest tree;
   JobRequest job;
-  std::optional<uint32_t> rank_count;
-  std::optional<uint32_t> ranks_per_node;
+  PlacementRequest placement;
   std::optional<std::string> report_path;
   bool has_labels = false;
-  std::optional<std::string> tree_path;
-  bool is_detached = false;
+  bool is_dry_run = false;
 };
 
+// Everything but the tree. Creates the launcher's output files. Throws UsageError.
+LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement);
+
 // Returns the exit status. Throws UsageError before anything is started.
-int execute_run_command(const RunRequest& request, const EntryPoints& entry_points);
+int execute_run_command(RunRequest request, const EntryPoints& entry_points);
 
 }  // namespace banyan::cli

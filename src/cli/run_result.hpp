@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -21,9 +22,17 @@ struct PhaseEnd {
 };
 
 struct RunResult {
+  wire::JobFinishedT get_job_result(JobId job_id) const {
+    const auto entry = finished_jobs.find(job_id);
+    if (entry != finished_jobs.end()) return entry->second;
+    return {.job_id = job_id,
+            .exit_status = kLaunchFailureStatus,
+            .reason = "the root daemon was lost"};
+  }
+
   Outcome outcome;  // of the first failure
   std::vector<PhaseEnd> phases;
-  std::vector<wire::JobFinishedT> finished_jobs;  // incomplete if the root was lost
+  std::map<JobId, wire::JobFinishedT> finished_jobs;  // incomplete if the root was lost
 };
 
 }  // namespace banyan::cli

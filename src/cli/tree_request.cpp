@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <asio/ip/host_name.hpp>
 #include <filesystem>
+#include <set>
 
+#include "cli/allocation.hpp"
 #include "cli/usage_error.hpp"
+#include "os/environment.hpp"
 
 namespace banyan::cli {
 namespace {
@@ -20,6 +23,7 @@ wire::SpawnMethod select_spawn_method(const TreeRequest& request,
   if (request.agent_port != 0 || !request.agent_key.empty()) {
     return wire::SpawnMethod::Agent;
   }
+  if (!request.ssh_command && request.has_slurm_hosts) return wire::SpawnMethod::Slurm;
   if (!request.ssh_command && std::ranges::all_of(node_hosts, is_local_host)) {
     return wire::SpawnMethod::Local;
   }
@@ -31,6 +35,11 @@ std::unique_ptr<wire::TreeOptionsT> make_tree_options(const TreeRequest& request
   if (spawn_method == wire::SpawnMethod::Agent &&
       (request.agent_port == 0 || request.agent_key.empty())) {
     throw UsageError("--spawn agent requires --agent-port and --key-file");
+  }
+  if (spawn_method == wire::SpawnMethod::Slurm && !request.has_slurm_hosts) {
+    throw UsageError(
+        "--spawn slurm requires a Slurm allocation (SLURM_JOB_ID and SLURM_JOB_NODELIST) that "
+        "contains all hosts");
   }
   const bool is_local = request.hosts.empty() || spawn_method == wire::SpawnMethod::Local;
   auto options = std::make_unique<wire::TreeOptionsT>();
@@ -54,6 +63,20 @@ std::unique_ptr<wire::TreeOptionsT> make_tree_options(const TreeRequest& request
 }
 
 }  // namespace
+
+void apply_allocation(TreeRequest& request, uint32_t cpus_per_rank) {
+  const std::vector<std::string> environment = os::get_environment();
+  const bool is_in_slurm_job = os::find_variable(environment, "SLURM_JOB_ID").has_value();
+  if (request.ignores_allocation || (!request.hosts.empty() && !is_in_slurm_job)) return;
+  const Allocation allocation = find_allocation(environment, cpus_per_rank);
+  if (request.hosts.empty()) request.hosts = allocation.hosts;
+  std::set<std::string_view> names;
+  for (const Host& host : allocation.hosts) names.insert(host.name);
+  request.has_slurm_hosts = is_in_slurm_job && allocation.is_slurm &&
+                            std::ranges::all_of(request.hosts, [&](const Host& host) {
+                              return names.contains(host.name);
+                            });
+}
 
 HostList get_available_hosts(const TreeRequest& request) {
   return request.hosts.empty() ? HostList{{.name = "localhost"}} : request.hosts;

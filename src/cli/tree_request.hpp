@@ -14,6 +14,8 @@ namespace banyan::cli {
 // What the command line says about a tree.
 struct TreeRequest {
   HostList hosts;  // empty: this machine, on loopback
+  bool ignores_allocation = false;
+  bool has_slurm_hosts = false;  // all hosts are in the enclosing Slurm allocation
   std::optional<wire::SpawnMethod> spawn_method;
   Duration launch_timeout = std::chrono::seconds(30);
   uint32_t nodes_per_host = 1;
@@ -26,6 +28,9 @@ struct TreeRequest {
   PortRange port_range;
   std::string interface;
 };
+
+// Takes the hosts from the scheduler's allocation, unless `request` names some. Throws UsageError.
+void apply_allocation(TreeRequest& request, uint32_t cpus_per_rank = 1);
 
 // The hosts that ranks may be placed on.
 HostList get_available_hosts(const TreeRequest& request);

@@ -2,10 +2,13 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <ranges>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "cli/usage_error.hpp"
 #include "core/base/scheduler.hpp"
 
 namespace banyan::cli {
@@ -24,6 +27,14 @@ Duration parse_positive_duration(std::string_view text);
 
 // A positive number of bytes, with an optional binary unit: "64K", "1.5GiB", "512MB".
 uint64_t parse_size(std::string_view text);
+
+template <typename Value>
+Value parse_choice(std::string_view text, const std::map<std::string_view, Value>& choices) {
+  if (!choices.contains(text)) {
+    throw UsageError("{:?} is not one of {}", text, fmt::join(std::views::keys(choices), ", "));
+  }
+  return choices.at(text);
+}
 
 uint16_t parse_port(std::string_view text);
 

@@ -28,6 +28,21 @@ bool wait_until_readable(int descriptor, std::chrono::milliseconds timeout) {
   return TEMP_FAILURE_RETRY(::poll(&request, 1, static_cast<int>(timeout.count()))) > 0;
 }
 
+int write_fully(int descriptor, std::string_view text) {
+  while (!text.empty()) {
+    const ssize_t written_size = ::write(descriptor, text.data(), text.size());
+    if (written_size >= 0) {
+      text.remove_prefix(static_cast<size_t>(written_size));
+    } else if (errno == EAGAIN) {
+      pollfd request{descriptor, POLLOUT, 0};
+      ::poll(&request, 1, -1);
+    } else if (errno != EINTR) {
+      return errno;
+    }
+  }
+  return 0;
+}
+
 std::string read_to_end(int descriptor) {
   std::string content;
   std::array<char, 4096> buffer;

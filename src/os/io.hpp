@@ -23,6 +23,9 @@ std::pair<FileDescriptor, FileDescriptor> create_socket_pair(int type = SOCK_STR
 // Returns whether `descriptor` became readable, or reached end of file, within `timeout`.
 bool wait_until_readable(int descriptor, std::chrono::milliseconds timeout);
 
+// Blocks, also if the descriptor is non-blocking. Returns 0 or an errno value.
+int write_fully(int descriptor, std::string_view text);
+
 // Reads until end of file or an error.
 std::string read_to_end(int descriptor);
 

@@ -19,6 +19,16 @@ inline constexpr std::chrono::seconds kTerminationGracePeriod{5};
 // The key of all three ballots; they differ in type.
 inline VoteKey get_job_vote_key(JobId job_id) { return {job_id, UINT64_MAX, UINT64_MAX}; }
 
+template <typename Combine>
+wire::Statistics combine_statistics(const wire::Statistics& left, const wire::Statistics& right,
+                                    Combine combine) {
+  return {combine(left.bytes_sent(), right.bytes_sent()),
+          combine(left.bytes_received(), right.bytes_received()),
+          combine(left.connections_opened(), right.connections_opened()),
+          combine(left.resent_messages(), right.resent_messages()),
+          combine(left.peak_memory_bytes(), right.peak_memory_bytes())};
+}
+
 void merge_drained_votes(wire::JobDrainedT& total, const wire::JobDrainedT& vote);
 
 using StatisticsSource = std::function<wire::Statistics()>;

@@ -61,4 +61,21 @@ uint64_t JobMap::get_hash() const {
   return XXH64(blocks_.data(), blocks_.size() * sizeof(wire::MapBlock), 0);
 }
 
+void append_node_ranks(std::vector<wire::MapBlock>& blocks, NodeIndex node, uint32_t rank_count) {
+  if (blocks.empty() || blocks.back().ranks_per_node() != rank_count ||
+      blocks.back().first_node() + blocks.back().node_count() != node) {
+    blocks.emplace_back(node, 1, rank_count);
+  } else {
+    blocks.back() = {blocks.back().first_node(), blocks.back().node_count() + 1, rank_count};
+  }
+}
+
+std::vector<wire::MapBlock> renumber_nodes(
+    std::vector<wire::MapBlock> blocks, const std::function<NodeIndex(NodeIndex)>& get_new_index) {
+  for (wire::MapBlock& block : blocks) {
+    block = {get_new_index(block.first_node()), block.node_count(), block.ranks_per_node()};
+  }
+  return blocks;
+}
+
 }  // namespace banyan

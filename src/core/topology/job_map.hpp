@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -40,5 +41,12 @@ class JobMap {
   std::vector<Rank> first_ranks_{0};  // one per block, then the rank count
   IndexSet nodes_;
 };
+
+// Puts the next rank_count ranks on `node`, in the last block if they continue it.
+void append_node_ranks(std::vector<wire::MapBlock>& blocks, NodeIndex node, uint32_t rank_count);
+
+// get_new_index must keep the nodes of a block consecutive.
+std::vector<wire::MapBlock> renumber_nodes(
+    std::vector<wire::MapBlock> blocks, const std::function<NodeIndex(NodeIndex)>& get_new_index);
 
 }  // namespace banyan

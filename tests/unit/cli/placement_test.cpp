@@ -13,7 +13,7 @@ using testing::ElementsAre;
 // Returns "HOST=RANKS" for each node.
 std::vector<std::string> describe_nodes(std::string_view hosts, const PlacementRequest& request) {
   const Placement placement = place_ranks(parse_host_list(hosts), request);
-  const JobMap map = JobMap::from_blocks(placement.blocks).value();
+  const JobMap map = JobMap::from_blocks(placement.member_maps.front()).value();
   EXPECT_EQ(map.get_rank_count(), placement.rank_count);
   std::vector<std::string> nodes;
   nodes.reserve(placement.node_hosts.size());
@@ -49,7 +49,7 @@ TEST(Placement, NumbersTheNodesOfAHostConsecutively) {
 TEST(Placement, DescribesTheLargestJobWithOneBlock) {
   const Placement placement =
       place_ranks({{"a"}}, {.ranks_per_node = kMaxRanksPerNode, .nodes_per_host = kMaxNodeCount});
-  EXPECT_EQ(placement.blocks.size(), 1);
+  EXPECT_EQ(placement.member_maps.front().size(), 1);
   EXPECT_EQ(placement.rank_count, kMaxNodeCount * kMaxRanksPerNode);
 }
 

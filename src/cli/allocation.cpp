@@ -1,0 +1,110 @@
+#include "cli/allocation.hpp"
+
+#include <algorithm>
+#include <array>
+
+#include "cli/host_pattern.hpp"
+#include "cli/text_file.hpp"
+#include "cli/usage_error.hpp"
+#include "cli/value_parsers.hpp"
+#include "core/base/types.hpp"
+#include "os/environment.hpp"
+
+namespace banyan::cli {
+namespace {
+
+// Calls parse(value) if the variable is set and not empty, and returns whether it did.
+bool parse_variable(std::span<const std::string> environment, std::string_view name,
+                    const std::function<void(const std::string&)>& parse) {
+  const std::string value(os::find_variable(environment, name).value_or(""));
+  try {
+    if (!value.empty()) parse(value);
+  } catch (const UsageError& error) {
+    throw UsageError("{}: {}", name, error.what());
+  }
+  return !value.empty();
+}
+
+// `text` is one count per host, such as "128(x3),64". Lowers each slot count to count / divisor.
+void limit_slot_counts(std::string_view text, uint32_t divisor, HostList& hosts) {
+  size_t index = 0;
+  for (std::string_view field : split_fields(text, ",")) {
+    size_t repeat_count = 1;
+    if (const size_t offset = field.find("(x");
+        offset != std::string_view::npos && field.ends_with(')')) {
+      repeat_count =
+          parse_integer(field.substr(offset + 2, field.size() - offset - 3), 1, kMaxNodeCount);
+      field = field.substr(0, offset);
+    }
+    const auto count = static_cast<uint32_t>(parse_integer(field, 1, UINT32_MAX)) / divisor;
+    for (const size_t end = index + repeat_count; index < end; ++index) {
+      if (index >= hosts.size()) continue;
+      hosts[index].slot_count =
+          std::clamp(count, 1U, hosts[index].slot_count.value_or(kMaxRanksPerNode));
+    }
+  }
+  if (index != hosts.size()) {
+    throw UsageError("{:?} describes {} hosts, but the node list has {}", text, index,
+                     hosts.size());
+  }
+}
+
+// "a 64 b 64"
+HostList parse_lsf_hosts(const std::string& text) {
+  const auto fields = split_fields(text, " \t");
+  if (fields.size() % 2 != 0) throw UsageError("expected pairs of a host and a slot count");
+  std::string list;
+  for (size_t index = 0; index < fields.size(); index += 2) {
+    list += fmt::format("{}:{},", fields[index], fields[index + 1]);
+  }
+  return parse_host_list(list);
+}
+
+// Lines of "HOST SLOTS QUEUE BINDING".
+HostList read_grid_engine_hosts(const std::string& path) {
+  std::string list;
+  parse_lines(read_text_file(path), path, [&](std::string_view line) {
+    const auto fields = split_fields(line, " \t");
+    if (fields.empty()) return;
+    if (fields.size() < 2) throw UsageError("expected a host and a slot count");
+    list += fmt::format("{}:{},", fields[0], parse_slot_count(fields[1]));
+  });
+  return parse_host_list(list);
+}
+
+HostList parse_slurm_hosts(const std::string& text) { return parse_host_list(text); }
+
+struct HostSource {
+  std::string_view variable;
+  HostList (*parse)(const std::string& value);
+};
+
+constexpr auto kHostSources = std::to_array<HostSource>({{"SLURM_JOB_NODELIST", parse_slurm_hosts},
+                                                         {"PBS_NODEFILE", read_host_file},
+                                                         {"LSB_MCPU_HOSTS", parse_lsf_hosts},
+                                                         {"LSB_DJOB_HOSTFILE", read_host_file},
+                                                         {"PE_HOSTFILE", read_grid_engine_hosts}});
+
+}  // namespace
+
+Allocation find_allocation(std::span<const std::string> environment, uint32_t cpus_per_rank) {
+  Allocation allocation;
+  for (const HostSource& source : kHostSources) {
+    if (parse_variable(environment, source.variable,
+                       [&](const std::string& value) { allocation.hosts = source.parse(value); })) {
+      allocation.is_slurm = source.parse == parse_slurm_hosts;
+      break;
+    }
+  }
+  if (!allocation.is_slurm) return allocation;
+  parse_variable(environment, "SLURM_TASKS_PER_NODE",
+                 [&](const std::string& value) { limit_slot_counts(value, 1, allocation.hosts); });
+  if (cpus_per_rank > 1) {
+    parse_variable(environment, "SLURM_JOB_CPUS_PER_NODE", [&](const std::string& value) {
+      limit_slot_counts(value, cpus_per_rank, allocation.hosts);
+    });
+  }
+  return allocation;
+}
+
+}  // namespace banyan::cli

@@ -1,0 +1,19 @@
+// The hosts that a batch scheduler has allocated to the enclosing job.
+#pragma once
+
+#include <span>
+
+#include "cli/host_list.hpp"
+
+namespace banyan::cli {
+
+struct Allocation {
+  HostList hosts;  // empty outside an allocation
+  bool is_slurm = false;
+};
+
+// Reads the variables of Slurm, PBS, LSF or Grid Engine. Under Slurm a host has at most its CPU
+// count divided by cpus_per_rank slots. Throws UsageError, which names the variable.
+Allocation find_allocation(std::span<const std::string> environment, uint32_t cpus_per_rank = 1);
+
+}  // namespace banyan::cli

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <vector>
+
+#include "cli/job_request.hpp"
+#include "cli/output_files.hpp"
+#include "wire/tree_spec_generated.h"
+
+namespace banyan::cli {
+
+struct LaunchPlan {
+  wire::TreeSpecT tree;
+  std::vector<JobPlan> jobs;  // indexed by member; all have the same time limit
+  bool is_ensemble = false;
+  LineOptions line_options;
+  OutputFiles output_files;
+};
+
+}  // namespace banyan::cli

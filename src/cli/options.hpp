@@ -1,0 +1,42 @@
+// Helpers that declare options with CLI11.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "cli/tree_request.hpp"
+#include "cli/usage_error.hpp"
+#include "cli/value_parsers.hpp"
+
+namespace banyan::cli {
+
+// Adds an option that calls apply(text) for each occurrence. An error is reported with the option.
+CLI::Option* add_action_option(CLI::App& command, const std::string& name,
+                               const std::string& value_name,
+                               std::function<void(const std::string&)> apply,
+                               const std::string& description);
+
+// Adds an option that sets `target` to parse(text).
+template <typename Target, typename Parser>
+CLI::Option* add_option(CLI::App& command, const std::string& name, const std::string& value_name,
+                        Target& target, const Parser& parse, const std::string& description) {
+  return add_action_option(
+      command, name, value_name,
+      [&target, parser = parse](const std::string& text) { target = parser(text); }, description);
+}
+
+inline auto make_count_parser(uint32_t minimum, uint32_t maximum) {
+  return [=](std::string_view text) {
+    return static_cast<uint32_t>(parse_integer(text, minimum, maximum));
+  };
+}
+
+template <typename Value>
+auto make_choice_parser(std::map<std::string_view, Value> choices) {
+  return
+      [choices = std::move(choices)](std::string_view text) { return parse_choice(text, choices); };
+}
+
+// The options for hosts, the start of daemons and the network.
+void add_tree_options(CLI::App& command, TreeRequest& tree);
+
+}  // namespace banyan::cli

@@ -1,0 +1,69 @@
+#include "cli/output_files.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <system_error>
+
+#include "cli/usage_error.hpp"
+#include "os/io.hpp"
+
+namespace banyan::cli {
+
+struct OutputFiles::File {
+  File(std::string file_path, const LineOptions& options)
+      : path(std::move(file_path)),
+        assembler(options,
+                  [this](OutputStream, std::string_view text) {
+                    if (error_number == 0) error_number = os::write_fully(descriptor.get(), text);
+                  }),
+        descriptor(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND | O_CLOEXEC,
+                          DEFFILEMODE)) {
+    if (!descriptor) {
+      throw UsageError("cannot create the output file {}: {}", path,
+                       std::generic_category().message(errno));
+    }
+  }
+
+  void check_writes() const {
+    if (error_number == 0) return;
+    throw std::system_error(error_number, std::generic_category(), "cannot write to " + path);
+  }
+
+  std::string path;
+  LineAssembler assembler;
+  os::FileDescriptor descriptor;
+  int error_number = 0;
+};
+
+void OutputFiles::add_job(const JobPlan& job, const LineOptions& options) {
+  for (const OutputStream stream : {kStdout, kStderr}) {
+    const std::string& path = stream == kStdout ? job.stdout_path : job.stderr_path;
+    if (path.empty()) continue;
+    std::shared_ptr<File>& file = files_by_path_[path];
+    if (!file) file = std::make_shared<File>(path, options);
+    files_[{job.spec.job_id, stream}] = file;
+  }
+}
+
+void OutputFiles::write_output(const OutputSource& source, std::string_view data) {
+  File& file = *files_.at({source.job_id, source.stream});
+  if (file.error_number != 0) return;
+  if (data.empty()) {
+    file.assembler.end_source(source);
+  } else {
+    file.assembler.add_output(source, data);
+  }
+  file.check_writes();
+}
+
+void OutputFiles::finish_job(JobId job_id) {
+  for (const OutputStream stream : {kStdout, kStderr}) {
+    if (const auto entry = files_.extract({job_id, stream})) {
+      entry.mapped()->assembler.end_job_sources(job_id);
+      entry.mapped()->check_writes();
+    }
+  }
+}
+
+}  // namespace banyan::cli

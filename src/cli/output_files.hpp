@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "cli/job_request.hpp"
+#include "cli/line_assembler.hpp"
+#include "os/file_descriptor.hpp"
+
+namespace banyan::cli {
+
+// The output files that the launcher writes. Jobs and streams with the same path share a file.
+// Writes block, which stops the launcher from reading further output.
+class OutputFiles {
+ public:
+  // Creates the job's files. Throws UsageError.
+  void add_job(const JobPlan& job, const LineOptions& options);
+
+  bool has_file(const OutputSource& source) const {
+    return files_.contains({source.job_id, source.stream});
+  }
+  // Requires has_file. Empty `data` ends the source. Throws std::system_error.
+  void write_output(const OutputSource& source, std::string_view data);
+  // Ends all sources of the job. Throws std::system_error.
+  void finish_job(JobId job_id);
+
+ private:
+  struct File;
+
+  std::map<std::pair<JobId, OutputStream>, std::shared_ptr<File>> files_;
+  std::map<std::string, std::shared_ptr<File>> files_by_path_;
+};
+
+}  // namespace banyan::cli

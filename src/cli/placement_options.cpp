@@ -1,0 +1,118 @@
+#include "cli/placement_options.hpp"
+
+#include "cli/host_pattern.hpp"
+#include "core/base/types.hpp"
+
+namespace banyan::cli {
+namespace {
+
+using enum wire::TopologyLevel;
+
+void apply_bind_to(std::string_view text, BindingRequest& binding) {
+  binding.mask_level =
+      parse_choice<std::optional<wire::TopologyLevel>>(text, {{"none", {}},
+                                                              {"depth", {}},
+                                                              {"hwthread", HardwareThread},
+                                                              {"thread", HardwareThread},
+                                                              {"threads", HardwareThread},
+                                                              {"core", Core},
+                                                              {"cores", Core},
+                                                              {"l3cache", L3Cache},
+                                                              {"numa", Numa},
+                                                              {"ldoms", Numa},
+                                                              {"socket", Socket},
+                                                              {"sockets", Socket},
+                                                              {"package", Socket}});
+  binding.is_disabled = text == "none";
+  if (text == "depth" && !binding.unit) binding.unit = wire::CpuUnit::Automatic;
+}
+
+// OBJECT or ppr:N:node, then any of :PE=N and :OVERSUBSCRIBE.
+void apply_map_by(const std::string& text, RunRequest& request) {
+  const std::string lower_case_text = CLI::detail::to_lower(text);
+  auto fields = split_fields(lower_case_text, ":");
+  if (fields.empty()) fields.emplace_back();
+  BindingRequest& binding = request.job.binding;
+  size_t first_modifier = 1;
+  if (fields[0] == "ppr") {
+    if (fields.size() < 3 || fields[2] != "node")
+      throw UsageError("expected ppr:N:node, found {:?}", text);
+    request.placement.ranks_per_node = parse_slot_count(fields[1]);
+    first_modifier = 3;
+  } else {
+    binding.spread_level =
+        parse_choice<std::optional<wire::TopologyLevel>>(fields[0], {{"slot", {}},
+                                                                     {"node", {}},
+                                                                     {"hwthread", Machine},
+                                                                     {"core", Machine},
+                                                                     {"l3cache", L3Cache},
+                                                                     {"numa", Numa},
+                                                                     {"socket", Socket},
+                                                                     {"package", Socket}});
+    if (fields[0] == "node") request.placement.is_cyclic = true;
+    if (fields[0] == "hwthread") binding.unit = wire::CpuUnit::HardwareThread;
+  }
+  for (const std::string_view modifier : std::span(fields).subspan(first_modifier)) {
+    if (modifier.starts_with("pe=")) {
+      binding.cpus_per_rank = make_count_parser(1, kMaxCpusPerRank)(modifier.substr(3));
+    } else if (modifier == "oversubscribe") {
+      request.placement.allows_oversubscription = true;
+    } else {
+      throw UsageError("{:?} is not PE=N or OVERSUBSCRIBE", modifier);
+    }
+  }
+}
+
+// Over nodes, then optionally over the sockets of a node.
+void apply_distribution(std::string_view text, RunRequest& request) {
+  const auto is_cyclic = make_choice_parser<bool>({{"block", false}, {"cyclic", true}});
+  const size_t colon = text.find(':');
+  request.placement.is_cyclic = is_cyclic(text.substr(0, colon));
+  if (colon != std::string_view::npos && is_cyclic(text.substr(colon + 1))) {
+    request.job.binding.spread_level = Socket;
+  }
+}
+
+}  // namespace
+
+void add_placement_options(CLI::App& command, RunRequest& request) {
+  PlacementRequest& placement = request.placement;
+  command.option_defaults()->group("Placement");
+  add_option(command, "--ppn", "N", placement.ranks_per_node,
+             make_count_parser(1, kMaxRanksPerNode),
+             "Ranks per node; overrides the hosts' slot counts");
+  add_option(command, "--nodes", "N", placement.node_count, make_count_parser(1, kMaxNodeCount),
+             "Spread the ranks over the first N nodes");
+  add_action_option(
+      command, "--members", "K",
+      [&](const std::string& text) {
+        placement.member_count = make_count_parser(1, kMaxNodeCount)(text);
+        request.job.is_ensemble = true;
+      },
+      "Split the ranks into K jobs; {member} is a job's index");
+  add_option(command, "--spare-nodes", "K", placement.spare_node_count,
+             make_count_parser(0, kMaxNodeCount),
+             "The last K nodes replace those that fail to launch");
+  command.add_flag_callback(
+      "--oversubscribe", [&] { placement.allows_oversubscription = true; },
+      "Allow more ranks than slots");
+  add_action_option(
+      command, "--distribution", "ORDER",
+      [&](const std::string& text) { apply_distribution(text, request); },
+      "block (default) or cyclic");
+  add_action_option(
+      command, "--map-by", "OBJECT[:PE=N]",
+      [&](const std::string& text) { apply_map_by(text, request); },
+      "Alternate ranks by node, socket, numa or l3cache");
+  add_action_option(
+      command, "--bind-to", "OBJECT",
+      [&](const std::string& text) { apply_bind_to(text, request.job.binding); },
+      "none, hwthread, core, l3cache, numa, socket or depth");
+  add_option(
+      command, "--hint", "HINT", request.job.binding.unit,
+      make_choice_parser<wire::CpuUnit>({{"multithread", wire::CpuUnit::HardwareThread},
+                                         {"nomultithread", wire::CpuUnit::FirstThreadOfCore}}),
+      "multithread, or nomultithread: one thread per core");
+}
+
+}  // namespace banyan::cli

@@ -1,0 +1,43 @@
+// The programs of a job, and the files that list them. Errors are UsageErrors.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/base/index_set.hpp"
+
+namespace banyan::cli {
+
+using Arguments = std::vector<std::string>;
+
+// A program with neither rank_count nor ranks takes the remaining ranks.
+struct ProgramRequest {
+  Arguments arguments;  // the program, then its arguments
+  std::optional<uint32_t> rank_count;
+  IndexSet ranks;
+  bool has_placeholders = false;  // as in wire::Program
+  std::vector<std::string> environment;
+  std::string working_directory;
+  std::optional<uint32_t> cpus_per_rank;
+};
+
+// Splits at blanks, with a shell's quotes and backslashes but no expansion. A # at the start of a
+// word begins a comment. With has_placeholders, from the third word on, doubles each % that does
+// not begin %t or %o, or is in single quotes or escaped.
+Arguments split_words(std::string_view line, bool has_placeholders = false);
+
+// Lines of "RANKS PROGRAM [ARGUMENT...]". `extra_arguments` are appended to each program's.
+std::vector<ProgramRequest> parse_multi_program_file(std::string_view content,
+                                                     std::string_view file_name,
+                                                     std::span<const std::string> extra_arguments);
+
+// The number of ranks that `programs` determine, or nullopt if one takes the remaining ranks.
+std::optional<uint64_t> count_program_ranks(const std::vector<ProgramRequest>& programs);
+
+// Returns each program's ranks in a job of rank_count ranks.
+std::vector<IndexSet> assign_program_ranks(const std::vector<ProgramRequest>& programs,
+                                           uint32_t rank_count);
+
+}  // namespace banyan::cli

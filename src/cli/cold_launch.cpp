@@ -9,15 +9,12 @@
 #include "os/descendants.hpp"
 
 namespace banyan::cli {
-namespace {
 
 void set_signals_blocked(bool is_blocked) {
   sigset_t all_signals;
   sigfillset(&all_signals);
   ::pthread_sigmask(is_blocked ? SIG_BLOCK : SIG_UNBLOCK, &all_signals, nullptr);
 }
-
-}  // namespace
 
 RunResult run_cold_launch(const LaunchPlan& plan, const EntryPoints& entry_points) {
   // Signals stay pending while no handler is installed, before and after the event loop.

@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "cli/options.hpp"
+#include "cli/resident/command_options.hpp"
 #include "cli/run_options.hpp"
 #include "core/base/types.hpp"
 #include "spawn/agent.hpp"
@@ -41,6 +42,7 @@ int run_subcommand(Arguments arguments, const EntryPoints& entry_points) {
   application.set_version_flag("--version", "banyan " BANYAN_VERSION);
   application.require_subcommand(0, 1);
   application.add_subcommand("run", "Run a program as a parallel job");
+  TreeSubcommands tree_subcommands(application);
   const CLI::App* agent_command = add_agent_command(application, agent_options);
 
   try {
@@ -52,6 +54,7 @@ int run_subcommand(Arguments arguments, const EntryPoints& entry_points) {
   }
 
   if (agent_command->parsed()) return spawn::run_agent(agent_options);
+  if (const auto status = tree_subcommands.execute_parsed_command(entry_points)) return *status;
   throw UsageError("a subcommand is required; see --help");
 }
 

@@ -9,8 +9,9 @@
 namespace banyan::cli {
 
 struct LaunchPlan {
-  wire::TreeSpecT tree;
-  std::vector<JobPlan> jobs;  // indexed by member; all have the same time limit
+  wire::TreeSpecT tree;                  // for a resident tree, without options
+  std::optional<std::string> root_host;  // of a resident tree
+  std::vector<JobPlan> jobs;             // indexed by member; all have the same time limit
   bool is_ensemble = false;
   LineOptions line_options;
   OutputFiles output_files;

@@ -90,6 +90,8 @@ void Launcher::add_frame_handlers() {
       [this](const wire::WarningT& warning) { console_.write_message(warning.text); });
   dispatcher_.add_handler<wire::JobFinishedT>(
       [this](const wire::JobFinishedT& message) { handle_job_finished(message); });
+  dispatcher_.add_handler<wire::NodeSpanT>(
+      [this](const wire::NodeSpanT& span) { result_.node_spans.push_back({span}); });
   dispatcher_.add_handler<wire::RootHeartbeat>([](const wire::RootHeartbeat&) {});
 }
 
@@ -247,8 +249,9 @@ void Launcher::abort_jobs(Outcome cause, int signal_number) {
 }
 
 void Launcher::handle_root_lost(std::string_view detail) {
-  record_cause({kLaunchFailureStatus,
-                fmt::format("the root daemon on {} {}", asio::ip::host_name(), detail)});
+  record_cause(
+      {kLaunchFailureStatus, fmt::format("the root daemon on {} {}",
+                                         plan_.root_host.value_or(asio::ip::host_name()), detail)});
   disconnect_root();
 }
 

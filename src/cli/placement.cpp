@@ -175,7 +175,8 @@ Placement place_ranks(const HostList& hosts, const PlacementRequest& request) {
   placement.member_maps = map_members(
       slot_counts, placement.rank_count, request,
       is_unlimited || request.is_cyclic || (request.node_count && !request.ranks_per_node));
-  for (const NodeIndex node : remove_unused_nodes(placement.member_maps)) {
+  placement.node_indexes = remove_unused_nodes(placement.member_maps);
+  for (const NodeIndex node : placement.node_indexes) {
     placement.node_hosts.push_back(get_host(node).name);
   }
   const size_t node_count = hosts.size() * request.nodes_per_host;

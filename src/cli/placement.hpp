@@ -26,6 +26,7 @@ using RankMap = std::vector<wire::MapBlock>;
 
 struct Placement {
   std::vector<std::string> node_hosts;  // the host of each node that has a rank
+  std::vector<uint32_t> node_indexes;   // of those nodes, among all that were available
   std::vector<std::string> spare_hosts;
   std::vector<RankMap> member_maps;
   uint32_t rank_count = 0;  // of all members together

@@ -67,16 +67,23 @@ Json convert_members(const LaunchPlan& plan, const RunResult& result) {
 
 }  // namespace
 
-ReportFile::ReportFile(std::string path) : path_(std::move(path)), file_(path_) {
+ReportFile::ReportFile(std::string_view option_name, std::string path)
+    : path_(std::move(path)), file_(path_) {
   if (!file_) {
-    throw UsageError("--report: cannot write {}: {}", path_,
+    throw UsageError("{}: cannot write {}: {}", option_name, path_,
                      std::generic_category().message(errno));
   }
 }
 
-void ReportFile::write_report(const Placement& placement, const LaunchPlan& plan,
-                              const RunResult& result,
-                              std::chrono::steady_clock::time_point start_time) {
+void ReportFile::write_content(const std::string& content) {
+  file_ << content << '\n';
+  file_.close();
+  if (!file_) throw std::system_error(errno, std::generic_category(), "cannot write " + path_);
+}
+
+std::string format_report(const Placement& placement, const LaunchPlan& plan,
+                          const RunResult& result,
+                          std::chrono::steady_clock::time_point start_time) {
   Json phases = Json::object();
   for (const PhaseEnd& phase : result.phases) {
     phases[phase.name] = std::chrono::duration<double>(phase.time - start_time).count();
@@ -93,9 +100,7 @@ void ReportFile::write_report(const Placement& placement, const LaunchPlan& plan
               {"daemon_maximum", convert_statistics(job.daemon_maximum)}};
   if (plan.is_ensemble) report["members"] = convert_members(plan, result);
   // The reason may quote a path that is not UTF-8.
-  file_ << report.dump(2, ' ', false, Json::error_handler_t::replace) << '\n';
-  file_.close();
-  if (!file_) throw std::system_error(errno, std::generic_category(), "cannot write " + path_);
+  return report.dump(2, ' ', false, Json::error_handler_t::replace);
 }
 
 }  // namespace banyan::cli

@@ -9,15 +9,19 @@
 
 namespace banyan::cli {
 
-// The JSON file of --report.
+// Phase times are relative to `start_time`.
+std::string format_report(const Placement& placement, const LaunchPlan& plan,
+                          const RunResult& result,
+                          std::chrono::steady_clock::time_point start_time);
+
+// The file of --report or --trace.
 class ReportFile {
  public:
   // Creates the file. Throws UsageError, so that a wrong path is refused before the launch.
-  explicit ReportFile(std::string path);
+  ReportFile(std::string_view option_name, std::string path);
 
-  // Phase times are relative to `start_time`. Throws std::system_error.
-  void write_report(const Placement& placement, const LaunchPlan& plan, const RunResult& result,
-                    std::chrono::steady_clock::time_point start_time);
+  // Closes the file. Throws std::system_error.
+  void write_content(const std::string& content);
 
  private:
   std::string path_;

@@ -8,7 +8,9 @@
 
 #include "cli/cold_launch.hpp"
 #include "cli/report.hpp"
+#include "cli/resident/warm_launch.hpp"
 #include "cli/summary.hpp"
+#include "cli/trace.hpp"
 
 namespace banyan::cli {
 namespace {
@@ -52,12 +54,51 @@ uint32_t get_min_cpus_per_rank(const JobRequest& job) {
   return count;
 }
 
+int execute_plan(const RunRequest& request, const Placement& placement, const LaunchPlan& plan,
+                 const std::function<RunResult()>& run_launch) {
+  if (request.is_dry_run) {
+    fmt::print("{}", format_placement(plan));
+    return 0;
+  }
+  std::optional<ReportFile> report_file;
+  std::optional<ReportFile> trace_file;
+  if (request.report_path) report_file.emplace("--report", *request.report_path);
+  if (request.trace_path) trace_file.emplace("--trace", *request.trace_path);
+
+  const RunResult result = run_launch();
+
+  try {
+    if (report_file) {
+      report_file->write_content(format_report(placement, plan, result, request.start_time));
+    }
+    if (trace_file) trace_file->write_content(format_trace(plan, result, request.start_time));
+  } catch (const std::system_error& error) {
+    fmt::print(stderr, "banyan: {}\n", error.what());
+    if (result.outcome.exit_status == 0) return kLaunchFailureStatus;
+  }
+  return result.outcome.exit_status;
+}
+
+int run_on_resident_tree(const RunRequest& request) {
+  TreeClient tree(*request.tree_path);
+  const Placement placement = place_on_live_nodes(tree.get_description(), request.placement);
+  LaunchPlan plan = plan_jobs(request, placement);
+  plan.root_host = tree.get_description().root_host;
+  plan.tree.hosts = tree.get_description().hosts;
+  plan.tree.launch_timeout_ms =
+      std::chrono::ceil<std::chrono::milliseconds>(request.tree.launch_timeout).count();
+  if (request.is_detached && !request.is_dry_run) return start_detached_jobs(plan, tree);
+  return execute_plan(request, placement, plan, [&] { return run_warm_launch(plan, tree); });
+}
+
 }  // namespace
 
 LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
   LaunchPlan plan{.is_ensemble = request.job.is_ensemble};
   for (const RankMap& map : placement.member_maps) {
     plan.jobs.push_back(make_job_plan(request.job, map, plan.jobs.size()));
+    plan.jobs.back().spec.is_traced = request.trace_path.has_value();
+    if (request.is_detached) detach_standard_streams(plan.jobs.back());
   }
   plan.line_options.has_labels = request.has_labels;
   // No other rank can split a single rank's lines, so its progress output need not be held back.
@@ -68,26 +109,13 @@ LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
 }
 
 int execute_run_command(RunRequest request, const EntryPoints& entry_points) {
+  if (request.tree_path) return run_on_resident_tree(request);
   apply_allocation(request.tree, get_min_cpus_per_rank(request.job));
   const Placement placement = place_ranks(get_available_hosts(request.tree), request.placement);
   LaunchPlan plan = plan_jobs(request, placement);
   add_tree(request.tree, placement, plan);
-  if (request.is_dry_run) {
-    fmt::print("{}", format_placement(plan));
-    return 0;
-  }
-  std::optional<ReportFile> report_file;
-  if (request.report_path) report_file.emplace(*request.report_path);
-
-  const RunResult result = run_cold_launch(plan, entry_points);
-
-  try {
-    if (report_file) report_file->write_report(placement, plan, result, request.start_time);
-  } catch (const std::system_error& error) {
-    fmt::print(stderr, "banyan: {}\n", error.what());
-    if (result.outcome.exit_status == 0) return kLaunchFailureStatus;
-  }
-  return result.outcome.exit_status;
+  return execute_plan(request, placement, plan,
+                      [&] { return run_cold_launch(plan, entry_points); });
 }
 
 }  // namespace banyan::cli

@@ -17,6 +17,9 @@ struct RunRequest {
   JobRequest job;
   PlacementRequest placement;
   std::optional<std::string> report_path;
+  std::optional<std::string> trace_path;
+  std::optional<std::string> tree_path;
+  bool is_detached = false;
   bool has_labels = false;
   bool is_dry_run = false;
 };

@@ -3,6 +3,7 @@
 #include "cli/host_pattern.hpp"
 #include "cli/option_spellings.hpp"
 #include "cli/placement_options.hpp"
+#include "cli/resident/command_options.hpp"
 #include "cli/text_file.hpp"
 #include "core/base/types.hpp"
 #include "os/environment.hpp"
@@ -98,6 +99,8 @@ void add_stream_options(CLI::App& command, RunRequest& request) {
              make_choice_parser<bool>({{"0", true}, {"none", false}}),
              "The rank that reads stdin (default: 0)");
   command.add_option("--report", request.report_path, "Write a JSON report")->type_name("FILE");
+  command.add_option("--trace", request.trace_path, "Write the timeline in Chrome trace format")
+      ->type_name("FILE");
 }
 
 class RunParser {
@@ -115,6 +118,7 @@ class RunParser {
     add_stream_options(command_, request_);
     add_placement_options(command_, request_);
     add_tree_options(command_, request_.tree);
+    add_warm_launch_options(command_, request_);
     command_.footer(
         "The options are followed by [--] PROGRAM [ARGUMENT...].\n"
         "Without --, a colon starts the options of a further program.");

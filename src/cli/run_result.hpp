@@ -21,6 +21,11 @@ struct PhaseEnd {
   std::chrono::steady_clock::time_point time = std::chrono::steady_clock::now();
 };
 
+struct ReceivedSpan {
+  wire::NodeSpanT span;
+  std::chrono::steady_clock::time_point arrival_time = std::chrono::steady_clock::now();
+};
+
 struct RunResult {
   wire::JobFinishedT get_job_result(JobId job_id) const {
     const auto entry = finished_jobs.find(job_id);
@@ -32,6 +37,7 @@ struct RunResult {
 
   Outcome outcome;  // of the first failure
   std::vector<PhaseEnd> phases;
+  std::vector<ReceivedSpan> node_spans;
   std::map<JobId, wire::JobFinishedT> finished_jobs;  // incomplete if the root was lost
 };
 

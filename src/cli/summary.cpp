@@ -45,7 +45,8 @@ std::string format_placement(const LaunchPlan& plan) {
     }
   }
   for (const std::string& host :
-       std::span(plan.tree.hosts).last(plan.tree.options->spare_node_count)) {
+       std::span(plan.tree.hosts)
+           .last(plan.tree.options ? plan.tree.options->spare_node_count : 0)) {
     rows.push_back({"-", "spare", host, "-", "-", "-"});
   }
   return format_table(rows, plan.is_ensemble ? 0 : 1);

@@ -7,12 +7,13 @@
 namespace banyan::cli {
 
 struct StartRequest {
-  std::string tree_path;
   TreeRequest tree;
   std::optional<uint32_t> slots_per_node;
+  uint32_t spare_node_count = 0;
 };
 
-int execute_start_command(const StartRequest& request, const EntryPoints& entry_points);
+int execute_start_command(const std::string& tree_path, const StartRequest& request,
+                          const EntryPoints& entry_points);
 int execute_stop_command(const std::string& tree_path);
 // The exit status is that of the first job that failed.
 int execute_wait_command(const std::string& tree_path, const std::vector<JobId>& job_ids);

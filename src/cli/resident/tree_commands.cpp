@@ -11,20 +11,22 @@
 namespace banyan::cli {
 namespace {
 
-wire::TreeSpecT make_resident_tree_spec(const StartRequest& request) {
+wire::TreeSpecT make_resident_tree_spec(StartRequest request) {
+  apply_allocation(request.tree);
   const HostList hosts = get_available_hosts(request.tree);
   const uint32_t nodes_per_host = request.tree.nodes_per_host;
-  check_node_count(hosts, nodes_per_host);
-  std::vector<std::string> node_hosts;
-  std::vector<uint32_t> slot_counts;
-  for (const Host& host : hosts) {
-    node_hosts.insert(node_hosts.end(), nodes_per_host, host.name);
-    slot_counts.insert(slot_counts.end(), nodes_per_host,
-                       request.slots_per_node.value_or(host.slot_count.value_or(0)));
-  }
-  wire::TreeSpecT spec = make_tree_spec(request.tree, std::move(node_hosts));
+  // One rank per node selects every node.
+  Placement nodes = place_ranks(hosts, {.ranks_per_node = 1,
+                                        .nodes_per_host = nodes_per_host,
+                                        .spare_node_count = request.spare_node_count});
+  std::ranges::copy(nodes.spare_hosts, std::back_inserter(nodes.node_hosts));
+  wire::TreeSpecT spec = make_tree_spec(request.tree, std::move(nodes.node_hosts));
   spec.options->is_resident = true;
-  spec.slot_counts = std::move(slot_counts);
+  spec.options->spare_node_count = request.spare_node_count;
+  for (const Host& host : hosts) {
+    spec.slot_counts.insert(spec.slot_counts.end(), nodes_per_host,
+                            request.slots_per_node.value_or(host.slot_count.value_or(0)));
+  }
   return spec;
 }
 
@@ -64,10 +66,11 @@ void start_tree(os::FileDescriptor root_socket, const wire::TreeSpecT& spec,
 
 }  // namespace
 
-int execute_start_command(const StartRequest& request, const EntryPoints& entry_points) {
+int execute_start_command(const std::string& tree_path, const StartRequest& request,
+                          const EntryPoints& entry_points) {
   const wire::TreeSpecT spec = make_resident_tree_spec(request);
-  check_tree_file_path(request.tree_path);
-  start_tree(fork_root(entry_points).socket, spec, request.tree_path);
+  check_tree_file_path(tree_path);
+  start_tree(fork_root(entry_points).socket, spec, tree_path);
   return 0;
 }
 

@@ -4,7 +4,9 @@
 
 #include "cli/launcher.hpp"
 #include "cli/resident/root_relay.hpp"
+#include "cli/usage_error.hpp"
 #include "core/base/placeholders.hpp"
+#include "core/job/slot_allocation.hpp"
 #include "os/io.hpp"
 #include "os/system_error.hpp"
 
@@ -14,15 +16,6 @@ namespace {
 void send_submit_options(const LaunchPlan& plan, TreeClient& tree, bool is_detached) {
   tree.get_connection().send_frame(make_frame(wire::SubmitOptionsT{
       .is_detached = is_detached, .launch_timeout_ms = plan.tree.launch_timeout_ms}));
-}
-
-void redirect_standard_streams(wire::JobSpecT& job) {
-  job.has_input = false;
-  if (job.stdout_path.empty()) {
-    job.stdout_path =
-        fmt::format("{}/banyan-{}.%t.out", escape_placeholders(job.working_directory), job.job_id);
-  }
-  if (job.stderr_path.empty()) job.stderr_path = job.stdout_path;
 }
 
 // The outcome of a job's launch, if `frame` gives one.
@@ -39,44 +32,64 @@ std::optional<wire::JobFinishedT> find_launch_outcome(const Frame& frame) {
 
 }  // namespace
 
-HostList list_live_nodes(const wire::TreeDescriptionT& tree) {
+Placement place_on_live_nodes(const wire::TreeDescriptionT& tree, const PlacementRequest& request) {
   if (tree.version != BANYAN_VERSION) {
     throw std::runtime_error(fmt::format("the tree runs banyan {}, but this is version {}",
                                          tree.version, BANYAN_VERSION));
   }
-  const IndexSet dead_nodes = IndexSet::from_wire(tree.dead_nodes);
-  HostList nodes;
-  for (NodeIndex node = 0; node < tree.hosts.size(); ++node) {
-    if (dead_nodes.contains(node)) continue;
-    nodes.push_back({.name = tree.hosts[node]});
-    if (tree.slot_counts.at(node) != 0) nodes.back().slot_count = tree.slot_counts[node];
+  const IndexSet all_nodes({0, static_cast<uint32_t>(tree.hosts.size())});
+  const auto live_nodes = (all_nodes - IndexSet::from_wire(tree.dead_nodes)).to_vector();
+  HostList hosts;
+  for (const NodeIndex node : live_nodes) {
+    hosts.push_back({.name = tree.hosts[node]});
+    if (tree.slot_counts.at(node) != 0) hosts.back().slot_count = tree.slot_counts[node];
   }
-  return nodes;
+  Placement placement = place_ranks(hosts, request);
+  for (RankMap& map : placement.member_maps) {
+    map = move_nodes(map, [&](NodeIndex node) { return live_nodes[placement.node_indexes[node]]; });
+  }
+  return placement;
 }
 
-RunResult run_warm_launch(const LaunchPlan& plan, TreeClient& tree) {
+RunResult run_warm_launch(LaunchPlan& plan, TreeClient& tree) {
   asio::io_context& context = tree.get_context();
   net::AsioScheduler scheduler(context);
   auto [launcher_socket, relay_socket] = os::create_socket_pair();
-  RootRelay relay(context, tree.get_connection(), std::move(relay_socket));
+  RootRelay relay(context, tree.get_connection(), std::move(relay_socket),
+                  [&plan](const wire::JobAdmittedT& admission) {
+                    plan.jobs.at(admission.member_index).spec.map = admission.map;
+                  });
   set_signals_blocked(true);
   Launcher launcher(
-      context, scheduler, std::move(launcher_socket), plan.line_options,
+      context, scheduler, std::move(launcher_socket), plan,
       {.on_root_silent = [] {}, .on_disconnected = [] {}, .on_finished = [&] { context.stop(); }});
   send_submit_options(plan, tree, /*is_detached=*/false);
-  for (const wire::JobSpecT& job : plan.jobs) launcher.submit_job(job);
+  launcher.submit_jobs();
   set_signals_blocked(false);
   context.run();
   set_signals_blocked(true);
   return launcher.get_result();
 }
 
-int start_detached_jobs(LaunchPlan plan, TreeClient& tree) {
+void detach_standard_streams(JobPlan& job) {
+  if (!job.stdout_path.empty() || !job.stderr_path.empty()) {
+    throw UsageError("with --detach each rank writes its own file: --output and --error need %t");
+  }
+  wire::JobSpecT& spec = job.spec;
+  spec.has_input = false;
+  if (spec.stdout_path.empty()) {
+    spec.stdout_path = fmt::format("{}/banyan-{}.%t.out",
+                                   escape_placeholders(spec.working_directory), spec.job_id);
+  }
+  if (spec.stderr_path.empty()) spec.stderr_path = spec.stdout_path;
+}
+
+int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree) {
   send_submit_options(plan, tree, /*is_detached=*/true);
   std::set<JobId> pending_jobs;
   std::vector<Frame> requests;
-  for (wire::JobSpecT& job : plan.jobs) {
-    redirect_standard_streams(job);
+  for (const JobPlan& member : plan.jobs) {
+    const wire::JobSpecT& job = member.spec;
     tree.get_connection().send_frame(make_frame(job));
     requests.push_back(make_frame(wire::WatchJobT{.job_id = job.job_id}));
     pending_jobs.insert(job.job_id);

@@ -8,13 +8,16 @@
 
 namespace banyan::cli {
 
-// One entry per live node. Throws std::runtime_error if the tree runs another release.
-HostList list_live_nodes(const wire::TreeDescriptionT& tree);
+// The maps have the tree's node indexes. Throws std::runtime_error if the tree runs another
+// release.
+Placement place_on_live_nodes(const wire::TreeDescriptionT& tree, const PlacementRequest& request);
 
-RunResult run_warm_launch(const LaunchPlan& plan, TreeClient& tree);
+// Updates the jobs' maps to the nodes that the root has chosen.
+RunResult run_warm_launch(LaunchPlan& plan, TreeClient& tree);
 
-// Prints the id of each job, and returns once all have started or failed to. Output that has no
-// file gets a default one.
-int start_detached_jobs(LaunchPlan plan, TreeClient& tree);
+// Makes the job's input and output independent of the launcher. Throws UsageError.
+void detach_standard_streams(JobPlan& job);
+// Prints the id of each job, and returns once all have started or failed to.
+int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree);
 
 }  // namespace banyan::cli

@@ -1,18 +1,18 @@
 #include "core/job/slot_allocation.hpp"
 
 namespace banyan {
-namespace {
 
-void append_node(std::vector<wire::MapBlock>& blocks, NodeIndex node, uint32_t rank_count) {
-  if (!blocks.empty() && blocks.back().ranks_per_node() == rank_count &&
-      blocks.back().first_node() + blocks.back().node_count() == node) {
-    blocks.back() = {blocks.back().first_node(), blocks.back().node_count() + 1, rank_count};
-  } else {
-    blocks.emplace_back(node, 1, rank_count);
+std::vector<wire::MapBlock> move_nodes(std::span<const wire::MapBlock> blocks,
+                                       const std::function<NodeIndex(NodeIndex)>& get_target) {
+  std::vector<wire::MapBlock> moved_blocks;
+  for (const wire::MapBlock& block : blocks) {
+    for (uint32_t offset = 0; offset < block.node_count(); ++offset) {
+      append_node_ranks(moved_blocks, get_target(block.first_node() + offset),
+                        block.ranks_per_node());
+    }
   }
+  return moved_blocks;
 }
-
-}  // namespace
 
 void add_rank_counts(const JobMap& map, std::vector<uint32_t>& rank_counts) {
   for (const wire::MapBlock& block : map.get_blocks()) {
@@ -37,13 +37,7 @@ std::optional<std::vector<wire::MapBlock>> allocate_slots(
     if (target == free_slot_counts.size()) return std::nullopt;
     targets[node] = target++;
   }
-  std::vector<wire::MapBlock> blocks;
-  for (const wire::MapBlock& block : map.get_blocks()) {
-    for (uint32_t offset = 0; offset < block.node_count(); ++offset) {
-      append_node(blocks, targets[block.first_node() + offset], block.ranks_per_node());
-    }
-  }
-  return blocks;
+  return move_nodes(map.get_blocks(), [&](NodeIndex node) { return targets[node]; });
 }
 
 }  // namespace banyan

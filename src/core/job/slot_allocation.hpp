@@ -4,6 +4,10 @@
 
 namespace banyan {
 
+// Splits a block whose nodes do not stay consecutive.
+std::vector<wire::MapBlock> move_nodes(std::span<const wire::MapBlock> blocks,
+                                       const std::function<NodeIndex(NodeIndex)>& get_target);
+
 // Moves each node of `map`, in ascending order, to the next node that has enough free slots, so the
 // job keeps its shape. free_slot_counts is indexed by node. Returns nullopt if the job does not
 // fit.

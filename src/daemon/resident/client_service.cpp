@@ -37,6 +37,7 @@ void ClientService::add_job_handlers() {
   requests_.add_handler<wire::SubmitOptionsT>(
       [this](LinkId link, const wire::SubmitOptionsT& options) {
         clients_.at(link).options = options;
+        clients_.at(link).has_found_tree_idle = jobs_.empty();
       });
   requests_.add_handler<wire::JobSpecT>(
       [this](LinkId link, const wire::JobSpecT& spec) { submit_job(link, spec); });
@@ -167,12 +168,17 @@ void ClientService::submit_job(LinkId link, const wire::JobSpecT& spec) {
                                                                .reason = kStopReason}));
     return;
   }
-  queue_.add_job(spec, std::chrono::milliseconds(clients_.at(link).options.launch_timeout_ms));
+  const Client& client = clients_.at(link);
+  queue_.add_job(spec, std::chrono::milliseconds(client.options.launch_timeout_ms),
+                 client.has_found_tree_idle);
 }
 
-void ClientService::handle_admission(JobId job_id) {
+void ClientService::handle_admission(const wire::JobSpecT& spec) {
+  const JobId job_id = spec.job_id;
   root_.jobs.report_phase(job_id, "admitted");
   JobState& job = jobs_.at(job_id);
+  send_frame(job.launcher,
+             make_frame(wire::JobAdmittedT{.member_index = spec.member_index, .map = spec.map}));
   if (!clients_.at(job.launcher).options.is_detached) return;
   records_.mark_detached(job_id);
   job.watchers.insert(std::exchange(job.launcher, 0));

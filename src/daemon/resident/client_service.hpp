@@ -30,6 +30,8 @@ class ClientService : private LinkHandler {
   struct Client {
     wire::SubmitOptionsT options;
     size_t unconsumed_bytes = 0;
+    // The submitted placement of the members, which assumes an idle tree, is then the best one.
+    bool has_found_tree_idle = false;
   };
   // A job that is queued or running.
   struct JobState {
@@ -52,7 +54,7 @@ class ClientService : private LinkHandler {
   void release_bytes(LinkId link, size_t size_bytes);
   void set_output_paused(JobId job_id, bool is_paused);
   void submit_job(LinkId link, const wire::JobSpecT& spec);
-  void handle_admission(JobId job_id);
+  void handle_admission(const wire::JobSpecT& spec);
   void watch_job(LinkId link, JobId job_id);
   void abort_job(LinkId requester, const wire::AbortJobT& request);
   void abort_jobs_if(const std::function<bool(const JobState&)>& is_selected,

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "core/job/slot_allocation.hpp"
 
 namespace banyan {
@@ -32,7 +34,8 @@ JobQueue::JobQueue(Root& root, std::vector<uint32_t> slot_counts, Callbacks call
   });
 }
 
-void JobQueue::add_job(const wire::JobSpecT& spec, Duration launch_timeout) {
+void JobQueue::add_job(const wire::JobSpecT& spec, Duration launch_timeout,
+                       bool prefers_own_nodes) {
   const JobId job_id = spec.job_id;
   Entry& entry = entries_.emplace_back(spec, launch_timeout, mesh_.get_scheduler());
   if (refuse_if_oversized(entry)) return;
@@ -43,7 +46,7 @@ void JobQueue::add_job(const wire::JobSpecT& spec, Duration launch_timeout) {
                  .reason = fmt::format("{} while the job was queued", kTimeLimitReason)});
     });
   }
-  admit_jobs();
+  admit_jobs(prefers_own_nodes && entries_.size() == 1);
   if (entries_.size() > kMaxQueuedJobCount) {
     abort_job({.job_id = job_id,
                .exit_status = kLaunchFailureStatus,
@@ -75,17 +78,17 @@ void JobQueue::append_statuses(wire::TreeStatusT& status) const {
   for (const Entry& entry : entries_) status.jobs.push_back(make_job_status(entry.spec, "queued"));
 }
 
-void JobQueue::admit_jobs() {
+void JobQueue::admit_jobs(bool prefers_own_nodes) {
   while (!entries_.empty()) {
     Entry& entry = entries_.front();
-    auto blocks = choose_nodes(entry.shape);
+    auto blocks = choose_nodes(entry.shape, prefers_own_nodes);
     if (!blocks) return;
     wire::JobSpecT spec = std::move(entry.spec);
     spec.map = std::move(*blocks);
     reduce_time_limit(spec, mesh_.get_scheduler().get_time() - entry.submission_time);
     const Duration launch_timeout = entry.launch_timeout;
     entries_.pop_front();
-    callbacks_.on_admitted(spec.job_id);
+    callbacks_.on_admitted(spec);
     root_.jobs.submit_job(spec, launch_timeout);
   }
 }
@@ -113,20 +116,27 @@ std::vector<uint32_t> JobQueue::get_live_slot_counts() const {
   return counts;
 }
 
-// Prefers idle nodes that answer, so that the loss of a node costs as few jobs as possible.
-std::optional<std::vector<wire::MapBlock>> JobQueue::choose_nodes(const JobMap& shape) const {
-  std::vector<uint32_t> used_counts(slot_counts_.size());
-  for (const auto& [job_id, job] : root_.job_table.get_jobs())
-    add_rank_counts(job.map, used_counts);
+// Prefers the least loaded nodes, so that the loss of a node costs as few jobs as possible.
+// Suspects come last.
+std::optional<std::vector<wire::MapBlock>> JobQueue::choose_nodes(const JobMap& shape,
+                                                                  bool prefers_own_nodes) const {
+  std::vector<uint32_t> costs(slot_counts_.size());
+  for (const auto& [job_id, job] : root_.job_table.get_jobs()) add_rank_counts(job.map, costs);
   const IndexSet suspects = root_.jobs.get_suspects();
   std::vector<uint32_t> free_counts = get_live_slot_counts();
-  std::vector<uint32_t> preferred_counts = free_counts;
-  for (NodeIndex node = 0; node < free_counts.size(); ++node) {
-    free_counts[node] -= std::min(free_counts[node], used_counts[node]);
-    if (used_counts[node] != 0 || suspects.contains(node)) preferred_counts[node] = 0;
+  for (NodeIndex node = 0; node < costs.size(); ++node) {
+    free_counts[node] -= std::min(free_counts[node], costs[node]);
+    costs[node] = prefers_own_nodes && shape.get_all_nodes().contains(node) ? 0 : costs[node] + 1;
+    if (suspects.contains(node)) costs[node] = UINT32_MAX;
   }
-  if (auto blocks = allocate_slots(shape, preferred_counts)) return blocks;
-  return allocate_slots(shape, free_counts);
+  std::vector<uint32_t> usable_counts(costs.size());
+  for (const uint32_t max_cost : std::set(costs.begin(), costs.end())) {
+    for (NodeIndex node = 0; node < costs.size(); ++node) {
+      if (costs[node] == max_cost) usable_counts[node] = free_counts[node];
+    }
+    if (auto blocks = allocate_slots(shape, usable_counts)) return blocks;
+  }
+  return std::nullopt;
 }
 
 }  // namespace banyan

@@ -1,0 +1,83 @@
+#include "cli/resident/command_options.hpp"
+
+#include "cli/options.hpp"
+
+namespace banyan::cli {
+namespace {
+
+void refuse_start_options(const CLI::App& run_command) {
+  CLI::App tree_command;
+  TreeRequest unused_request;
+  add_tree_options(tree_command, unused_request);
+  tree_command.add_option("--spare-nodes");
+  for (const CLI::Option* option : tree_command.get_options()) {
+    const std::string name = option->get_name();
+    if (name == "--launch-timeout" || name == "--help" || run_command.count(name) == 0) continue;
+    throw UsageError("{} does not apply to a running tree; give it to banyan start", name);
+  }
+}
+
+}  // namespace
+
+void add_warm_launch_options(CLI::App& command, RunRequest& request) {
+  command.option_defaults()->group("Resident tree");
+  const auto set_tree_path = [&](const std::string& path) {
+    refuse_start_options(command);
+    request.tree_path = path;
+  };
+  CLI::Option* tree = add_action_option(command, "--tree", "FILE", set_tree_path,
+                                        "Run on the tree that banyan start has started");
+  command.add_flag("--detach", request.is_detached, "Print the job id, and return once it runs")
+      ->needs(tree)
+      ->excludes("--report", "--trace", "--label")
+      ->option_text(" ");
+}
+
+TreeSubcommands::TreeSubcommands(CLI::App& application) : application_(application) {
+  add_start_options(add_command("start", "Start a resident tree of daemons, for run --tree"));
+  add_command("stop", "End a resident tree and its jobs");
+  add_job_ids(add_command("wait", "Wait for detached jobs and return their exit status"));
+  add_job_ids(add_command("kill", "End jobs of a resident tree"));
+  add_command("status", "Show nodes, jobs and open fences (default: all of yours on this machine)",
+              /*requires_tree=*/false)
+      .add_flag("--json", is_json_, "Print JSON");
+}
+
+CLI::App& TreeSubcommands::add_command(const std::string& name, const std::string& description,
+                                       bool requires_tree) {
+  CLI::App& command = *application_.add_subcommand(name, description);
+  command.add_option("--tree", tree_path_, "The tree file")
+      ->type_name("FILE")
+      ->required(requires_tree);
+  return command;
+}
+
+void TreeSubcommands::add_start_options(CLI::App& command) {
+  add_option(command, "--ppn", "N", start_.slots_per_node, make_count_parser(1, kMaxRanksPerNode),
+             "Slots per node (default: the hosts' slot counts, or no limit)");
+  add_option(command, "--spare-nodes", "K", start_.spare_node_count,
+             make_count_parser(0, kMaxNodeCount),
+             "The last K nodes replace those that fail to launch");
+  add_tree_options(command, start_.tree);
+}
+
+void TreeSubcommands::add_job_ids(CLI::App& command) {
+  const auto add_job_id = [this](const std::string& text) {
+    job_ids_.push_back(parse_integer(text, 1, UINT64_MAX));
+  };
+  add_action_option(command, "JOB", "ID", add_job_id, "Job ids, from run --detach or status")
+      ->expected(1, -1)
+      ->allow_extra_args()
+      ->required();
+}
+
+std::optional<int> TreeSubcommands::execute_parsed_command(const EntryPoints& entry_points) {
+  if (application_.got_subcommand("status")) return execute_status_command(tree_path_, is_json_);
+  if (!tree_path_) return std::nullopt;
+  if (application_.got_subcommand("stop")) return execute_stop_command(*tree_path_);
+  if (application_.got_subcommand("wait")) return execute_wait_command(*tree_path_, job_ids_);
+  if (application_.got_subcommand("kill")) return execute_kill_command(*tree_path_, job_ids_);
+  return execute_start_command(*tree_path_, start_, entry_points);
+}
+
+}  // namespace banyan::cli

@@ -40,7 +40,9 @@ Wall time in ms on one core, median (range) of 5 alternating runs:
 - 8 x 64 on one core, with over 200 other runnable threads, took a median of 714 ms of CPU time with
   `posix_spawn` and 1,451 ms with the host. With about 20, four alternating pairs took 1,089/1,347,
   829/781, 711/834 and 1,287/1,574 ms. The suspected cause is wakeups: the event loop wakes for each
-  spawn, each exit and each SIGCHLD. Not yet tried: delivering spawn results in batches.
+  spawn, each exit and each SIGCHLD. startup-cost.md has the effect of batches.
+- At 512 ranks the descriptor table did matter after all, once the cost of closing the copies is
+  counted: see startup-cost.md.
 
 ## Cleanup
 

@@ -20,9 +20,9 @@ to the one above, except where it says otherwise.
 
 The provider was a wrong guess. It was meant to avoid constructing every cipher, but initialization
 stayed at 2.1 ms, and the client failed unless all key management or signature algorithms were
-offered again.
+offered again. A second attempt succeeded; see startup-cost.md.
 
-Initialization is posted to the event loop rather than done in the constructor, so that it overlaps
+Initialization is posted to the monitor thread rather than done in the constructor, so that it overlaps
 with the start of child daemons.
 
 ## Handshakes

@@ -43,10 +43,6 @@ std::unique_ptr<wire::TreeOptionsT> make_tree_options(const TreeRequest& request
   }
   const bool is_local = request.hosts.empty() || spawn_method == wire::SpawnMethod::Local;
   auto options = std::make_unique<wire::TreeOptionsT>();
-  // Only for the comparison in journal/spawn-tree.md. A fixed tree cannot recover a failed spawn.
-  if (const char* width = std::getenv("BANYAN_FIXED_SPAWN_WIDTH")) {
-    options->fixed_spawn_width = std::stoul(width);
-  }
   options->radix = request.radix;
   options->spawn_method = spawn_method;
   options->ssh_command = request.ssh_command.value_or(std::vector<std::string>{"ssh"});

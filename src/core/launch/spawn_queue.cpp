@@ -33,8 +33,7 @@ SpawnQueue::SpawnQueue(Scheduler& scheduler, const wire::TreeOptionsT& options,
       is_flat_(options.spawn_method == wire::SpawnMethod::Slurm),
       spawn_delay_(options.spawn_delay_us),
       start_child_(std::move(start_child)),
-      is_shape_fixed_(options.fixed_spawn_width != 0),
-      planner_(is_shape_fixed_ ? options.fixed_spawn_width : concurrency_),
+      planner_(concurrency_),
       timer_(scheduler) {}
 
 void SpawnQueue::add_slots(IndexRange slots, Duration callback_latency) {
@@ -59,7 +58,7 @@ std::optional<IndexRange> SpawnQueue::accept_callback(SlotIndex slot) {
   IndexRange subtree = spawn.subtree;
   if (spawn.is_overdue) {
     --overdue_count_;
-    if (!is_shape_fixed_) subtree.end = planner_.take_prefix({slot + 1, subtree.end});
+    subtree.end = planner_.take_prefix({slot + 1, subtree.end});
   }
   record_callback_latency(scheduler_.get_time() - spawn.child_start_time);
   schedule_advance();
@@ -131,8 +130,7 @@ bool SpawnQueue::can_begin_spawn() const {
 
 void SpawnQueue::begin_spawn() {
   // An overestimate, as after one slow host, would cost whole rounds.
-  const Duration start_latency =
-      is_shape_fixed_ ? Duration() : std::min(min_latency_, spawn_delay_);
+  const Duration start_latency = std::min(min_latency_, spawn_delay_);
   delayed_spawns_.push_back(
       {planner_.take_subtree({spawn_delay_, start_latency}), scheduler_.get_time() + spawn_delay_});
 }
@@ -140,7 +138,7 @@ void SpawnQueue::begin_spawn() {
 void SpawnQueue::release_reservation(Spawn& spawn) {
   if (std::exchange(spawn.is_overdue, true)) return;
   ++overdue_count_;
-  if (!is_shape_fixed_) planner_.add_slots({spawn.subtree.first + 1, spawn.subtree.end});
+  planner_.add_slots({spawn.subtree.first + 1, spawn.subtree.end});
 }
 
 TimePoint SpawnQueue::get_overdue_time(const Spawn& spawn) const {

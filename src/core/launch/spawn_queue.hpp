@@ -56,7 +56,6 @@ class SpawnQueue {
   bool is_flat_;  // no child gets a subtree
   Duration spawn_delay_;
   std::function<void(SlotIndex)> start_child_;
-  bool is_shape_fixed_;
   SpawnPlanner planner_;
   std::deque<Spawn> delayed_spawns_;
   std::map<SlotIndex, Spawn> started_spawns_;

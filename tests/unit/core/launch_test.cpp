@@ -203,34 +203,18 @@ TEST(LaunchSchedule, SlowHostDoesNotDelayTheSlotsReservedForIt) {
   EXPECT_EQ(cluster.get_root().commit_latency, 50ms + 2s);
 }
 
-Duration simulate_slow_spawns(bool is_serial, Duration slow_latency, uint64_t seed,
-                              uint32_t width) {
-  Cluster cluster(2000, seed);
-  if (!is_serial) cluster.use_ssh();
-  cluster.spec.options->fixed_spawn_width = width;
-  std::mt19937_64 random(seed);
-  while (cluster.behaviors.size() < 40) {
-    cluster.behaviors[random() % 2000].latency = cluster.default_behavior.latency + slow_latency;
-  }
-  cluster.launch_and_run_for(10s);
-  cluster.expect_committed();
-  return cluster.get_root().commit_latency;
-}
-
-TEST(LaunchSchedule, DISABLED_CompareShapes) {
-  for (const bool is_serial : {true, false}) {
-    for (const Duration slow_latency : {0ms, 200ms, 500ms, 2000ms}) {
-      fmt::print("| {} | {} ms |", is_serial ? "serial" : "overlapping", slow_latency / 1ms);
-      for (const uint32_t width : {1, 64, 0}) {
-        std::vector<int64_t> times_ms;
-        for (uint64_t seed = 1; seed <= 9; ++seed) {
-          times_ms.push_back(simulate_slow_spawns(is_serial, slow_latency, seed, width) / 1ms);
-        }
-        std::ranges::sort(times_ms);
-        fmt::print(" {} ({}) |", times_ms[4], times_ms.back());
-      }
-      fmt::print("\n");
+TEST(LaunchSchedule, LatenciesOfSlowHostsDoNotAddUp) {
+  constexpr uint32_t kNodeCount = 2000;
+  for (const uint64_t seed : {1, 2, 3, 4}) {
+    Cluster cluster(kNodeCount, seed);
+    if (seed % 2 == 0) cluster.use_ssh();
+    std::mt19937_64 random(seed);
+    while (cluster.behaviors.size() < kNodeCount / 50) {
+      cluster.behaviors[random() % kNodeCount].latency = 2s;
     }
+    cluster.launch_and_run_for(4s);
+    cluster.expect_committed();
+    EXPECT_LT(cluster.get_root().commit_latency, 3s);
   }
 }
 

@@ -8,6 +8,7 @@
 
 #include "os/aligned_mapping.hpp"
 #include "os/memory_limit.hpp"
+#include "os/scheduling.hpp"
 #include "os/system_error.hpp"
 
 namespace banyan::os {
@@ -19,6 +20,7 @@ constexpr size_t kMinPopulatedBytes = size_t{16} << 10;
 constexpr int kCollapseAdvice = 25;  // MADV_COLLAPSE of Linux 6.1, which glibc 2.36 lacks
 // Each collapse takes a system-wide lock, which costs a small table more than it saves.
 constexpr size_t kMinHugePageCount = 4;
+constexpr size_t kMaxCollapseCount = 16;
 // About what it costs to allocate and free the same memory in small pages.
 constexpr std::chrono::nanoseconds kHugePageTimeBudget = std::chrono::milliseconds(1);
 constexpr std::chrono::nanoseconds kMaxHugePageExcessTime = 4 * kHugePageTimeBudget;
@@ -70,9 +72,8 @@ void SharedSegment::write_bytes(size_t offset, ByteSpan bytes) {
   for (size_t index = offset / kHugePageSize;
        index * kHugePageSize < std::min(end_offset, extents_end_offset); ++index) {
     if (is_extent_allocated_[index]) continue;
+    if (!allocate_huge_pages(index)) allocate_pages(index * kHugePageSize, kHugePageSize);
     is_extent_allocated_[index] = true;
-    if (!allocate_huge_page(index * kHugePageSize))
-      allocate_pages(index * kHugePageSize, kHugePageSize);
   }
   if (end_offset > extents_end_offset && bytes.size() >= kMinPopulatedBytes)
     allocate_pages(offset, bytes.size());
@@ -91,18 +92,30 @@ void SharedSegment::allocate_pages(size_t offset, size_t size) {
 // MADV_COLLAPSE needs no system setting, but one existing page. Huge pages cost more than small
 // ones where memory must be compacted, or where a hypervisor has reclaimed the large free blocks,
 // so they are used only while they stay within a budget of CPU time.
-bool SharedSegment::allocate_huge_page(size_t offset) {
+//
+// Each call also waits for all CPUs under a system-wide lock, so with many CPUs it covers several
+// extents, once the first has proved cheap.
+bool SharedSegment::allocate_huge_pages(size_t first_index) {
   if (is_extent_allocated_.size() < kMinHugePageCount ||
       huge_page_excess_time_ > kMaxHugePageExcessTime) {
     return false;
   }
-  uint8_t* address = mapping_.get() + offset;
+  uint8_t* address = mapping_.get() + first_index * kHugePageSize;
   const auto start_time = get_thread_cpu_time();
-  ::madvise(address, 1, MADV_POPULATE_WRITE);
-  const bool is_collapsed = ::madvise(address, kHugePageSize, kCollapseAdvice) == 0;
+  const size_t max_count = std::min(max_collapse_count_, is_extent_allocated_.size() - first_index);
+  size_t count = 0;
+  for (; count < max_count && !is_extent_allocated_[first_index + count]; ++count) {
+    ::madvise(address + count * kHugePageSize, 1, MADV_POPULATE_WRITE);
+  }
+  const bool is_collapsed = ::madvise(address, count * kHugePageSize, kCollapseAdvice) == 0;
   huge_page_excess_time_ += get_thread_cpu_time() - start_time;
-  if (is_collapsed) huge_page_excess_time_ -= std::min(huge_page_excess_time_, kHugePageTimeBudget);
-  return is_collapsed;
+  if (!is_collapsed) return false;
+  for (size_t index = first_index; index < first_index + count; ++index) {
+    is_extent_allocated_[index] = true;
+    huge_page_excess_time_ -= std::min(huge_page_excess_time_, kHugePageTimeBudget);
+  }
+  max_collapse_count_ = std::clamp<size_t>(get_allowed_cpu_count() / 2, 1, kMaxCollapseCount);
+  return true;
 }
 
 SegmentFactory make_segment_factory(const NodeTable& table, NodeIndex self) {

@@ -22,13 +22,14 @@ class SharedSegment final : public Segment {
 
  private:
   void allocate_pages(size_t offset, size_t size);
-  bool allocate_huge_page(size_t offset);
+  bool allocate_huge_pages(size_t first_index);
 
   FileDescriptor descriptor_;
   size_t size_;
   std::shared_ptr<uint8_t> mapping_;
   // The range of expect_writes is allocated in extents of kHugePageSize, each at its first write.
   std::vector<bool> is_extent_allocated_;
+  size_t max_collapse_count_ = 1;  // extents per call of allocate_huge_pages
   std::chrono::nanoseconds huge_page_excess_time_{0};
 };
 

@@ -172,6 +172,9 @@ os::ProcessOptions RankSpawner::make_options(Rank rank, uint32_t local_rank,
     options.descriptors.push_back({inherited.descriptor->get(), child_descriptor++});
   }
   append_missing_variables(options.environment, inheritance.environment);
+  if (!program.spec.environment.empty()) {
+    append_missing_variables(options.environment, program.spec.environment);
+  }
   append_missing_variables(options.environment, job_environment_);
   return options;
 }

@@ -59,7 +59,7 @@ Json convert_members(const LaunchPlan& plan, const RunResult& result) {
                        {"exit_status", job.exit_status},
                        {"reason", job.reason},
                        {"rank_count", map.get_rank_count()},
-                       {"nodes", map.get_all_nodes().to_vector()},
+                       {"node_count", map.get_all_nodes().size()},
                        {"dead_ranks", IndexSet::from_wire(job.dead_ranks).to_vector()}});
   }
   return members;

@@ -121,6 +121,10 @@ const std::string& Bootstrap::get_host_name(NodeIndex node) const {
   return root_launch_->get_host_name(node);
 }
 
+std::optional<std::string> Bootstrap::translate_map(std::vector<wire::MapBlock>& map) const {
+  return root_launch_->translate_map(map);
+}
+
 LaunchPorts Bootstrap::get_ports() {
   return {*scheduler_, network_->get_transport(net::Service::kLaunch), *spawner_};
 }

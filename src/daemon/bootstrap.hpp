@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/launch/launch_ports.hpp"
+#include "wire/job_spec_generated.h"
 #include "wire/launch_generated.h"
 
 namespace banyan {
@@ -46,6 +47,8 @@ class Bootstrap {
   std::string describe_progress() const;
   // Only on the root, after the commit.
   const std::string& get_host_name(NodeIndex node) const;
+  // As RootLaunch::translate_map.
+  std::optional<std::string> translate_map(std::vector<wire::MapBlock>& map) const;
 
  private:
   LaunchPorts get_ports();

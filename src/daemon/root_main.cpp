@@ -250,6 +250,12 @@ class RootProcess {
     if (!root_) return;
     const auto elapsed = process_.scheduler.get_time() - start_time_;
     for (auto& [job_id, job] : std::exchange(waiting_jobs_, {})) {
+      if (auto failure = process_.bootstrap->translate_map(job.spec.map)) {
+        send_to_launcher(job_id, make_frame(wire::JobFinishedT{.job_id = job_id,
+                                                               .exit_status = kLaunchFailureStatus,
+                                                               .reason = std::move(*failure)}));
+        continue;
+      }
       reduce_time_limit(job.spec, elapsed);
       root_->jobs.submit_job(job.spec, launch_timeout_ - elapsed);
     }

@@ -71,7 +71,7 @@ void DaemonLaunch::on_progress(wire::LaunchProgressT progress) {
   if (has_completed) state_ = State::kComplete;
   if (has_completed || !unreported_.returned_slots.empty() || !unreported_.failures.empty()) {
     send_progress();
-  } else if (has_spare_nodes() && !unreported_.callbacks.empty()) {
+  } else if (tolerates_failures() && !unreported_.callbacks.empty()) {
     // The root replaces a hung host once callbacks cease, so they must not wait for a tick per
     // level.
     progress_timer_.start_unless_pending(kLaunchHeartbeatInterval / 10,

@@ -6,6 +6,7 @@
 
 #include "core/base/host_ranges.hpp"
 #include "core/launch/host_name.hpp"
+#include "core/topology/job_map.hpp"
 
 namespace banyan {
 namespace {
@@ -32,10 +33,15 @@ RootLaunch::RootLaunch(LaunchPorts ports, const NodeEntry& self, const wire::Tre
       callbacks_(std::move(callbacks)),
       slot_count_(static_cast<uint32_t>(tree_spec.hosts.size())),
       timeout_timer_(ports.scheduler),
+      omission_timer_(ports.scheduler),
       replacement_timer_(ports.scheduler) {
   if (const uint64_t timeout_ms = tree_spec.launch_timeout_ms) {
     timeout_timer_.start(std::chrono::milliseconds(timeout_ms),
                          [this, timeout_ms] { handle_timeout(timeout_ms); });
+    // The other half of the timeout remains for the start of the ranks.
+    if (get_options().allows_missing_nodes) {
+      omission_timer_.start(std::chrono::milliseconds(timeout_ms / 2), [this] { on_progress({}); });
+    }
   }
   start_subtree(0, tree_spec.hosts, Duration::zero());
 }
@@ -48,8 +54,11 @@ void RootLaunch::on_progress(wire::LaunchProgressT progress) {
   for (const auto& failure : progress.failures) {
     entries_.erase(failure->slot);
     failure_causes_.emplace(failure->slot, failure->cause);
-    if (failure_causes_.size() > get_options().spare_node_count) {
-      fail_subtree(failure->slot, failure->cause + "; no spare node is left");
+    const uint32_t spare_count = get_options().spare_node_count;
+    if (failure_causes_.size() >
+        (get_options().allows_missing_nodes ? slot_count_ - 1 : spare_count)) {
+      fail_subtree(failure->slot,
+                   failure->cause + (spare_count == 0 ? "" : "; no spare node is left"));
       return;
     }
   }
@@ -57,15 +66,18 @@ void RootLaunch::on_progress(wire::LaunchProgressT progress) {
     for (const SlotIndex slot : slots.to_vector()) entries_.erase(slot);
     get_spawn_queue().add_direct_slots(slots);
   }
-  if (has_spare_nodes() && !progress.callbacks.empty()) {
+  if (tolerates_failures() && !progress.callbacks.empty()) {
     replacement_timer_.start(kReplacementDelay, [this] { on_progress({}); });
   }
   if (can_commit()) commit_table();
 }
 
 bool RootLaunch::can_commit() const {
-  if (entries_.size() < get_node_count()) return false;
-  if (!has_spare_nodes()) return true;
+  const bool can_omit_hosts =
+      get_options().allows_missing_nodes &&
+      (!omission_timer_.is_pending() || entries_.size() + failure_causes_.size() == slot_count_);
+  if (entries_.size() < (can_omit_hosts ? 1 : get_node_count())) return false;
+  if (!tolerates_failures()) return true;
   // A daemon that has called back and fallen silent would not forward the table.
   for (const SlotIndex slot : get_unresponsive_slots().to_vector()) {
     if (entries_.contains(slot)) return false;
@@ -81,24 +93,53 @@ bool RootLaunch::can_commit() const {
 void RootLaunch::assign_nodes() {
   auto spare = entries_.lower_bound(get_node_count());
   for (SlotIndex slot = 0; slot < get_node_count(); ++slot) {
+    if (!entries_.contains(slot) && spare == entries_.end()) {
+      missing_slots_.insert(slot);
+      continue;
+    }
     node_slots_.push_back(entries_.contains(slot) ? slot : (spare++)->first);
     if (node_slots_.back() == slot || !callbacks_.on_host_replaced) continue;
-    const auto cause = failure_causes_.find(slot);
-    callbacks_.on_host_replaced(fmt::format(
-        "spare host {} replaces {} as node {}: {}", get_host(node_slots_.back()), get_host(slot),
-        slot, cause == failure_causes_.end() ? "no response" : cause->second));
+    callbacks_.on_host_replaced(fmt::format("spare host {} replaces {} as node {}: {}",
+                                            get_host(node_slots_.back()), get_host(slot),
+                                            node_slots_.size() - 1, get_failure_cause(slot)));
   }
 }
 
-void RootLaunch::on_subtree_failed(SlotIndex slot, const std::string& cause) {
+std::string RootLaunch::get_failure_cause(SlotIndex slot) const {
+  const auto entry = failure_causes_.find(slot);
+  return entry == failure_causes_.end() ? "no response" : entry->second;
+}
+
+std::string RootLaunch::format_failure(SlotIndex slot, const std::string& cause) const {
+  return fmt::format("launch failed on host {}: {}", get_host(slot), cause);
+}
+
+std::optional<std::string> RootLaunch::translate_map(std::vector<wire::MapBlock>& map) const {
+  for (const wire::MapBlock& block : map) {
+    const auto slot = missing_slots_.find_next(block.first_node());
+    if (slot && *slot - block.first_node() < block.node_count()) {
+      return format_failure(*slot, get_failure_cause(*slot));
+    }
+  }
+  map = renumber_nodes(std::move(map), [this](SlotIndex slot) {
+    return (IndexSet({0, slot}) - missing_slots_).size();
+  });
+  return std::nullopt;
+}
+
+void RootLaunch::cancel_timers() {
   timeout_timer_.cancel();
+  omission_timer_.cancel();
   replacement_timer_.cancel();
-  callbacks_.on_failed(fmt::format("launch failed on host {}: {}", get_host(slot), cause));
+}
+
+void RootLaunch::on_subtree_failed(SlotIndex slot, const std::string& cause) {
+  cancel_timers();
+  callbacks_.on_failed(format_failure(slot, cause));
 }
 
 void RootLaunch::commit_table() {
-  timeout_timer_.cancel();
-  replacement_timer_.cancel();
+  cancel_timers();
   std::vector<NodeEntry> nodes;
   std::unordered_map<std::string_view, uint32_t> machine_indexes;
   assign_nodes();
@@ -134,7 +175,7 @@ std::string RootLaunch::describe_progress() const {
 void RootLaunch::handle_timeout(uint64_t timeout_ms) {
   const IndexSet slots = get_awaited_slots();
   abort_subtree();
-  replacement_timer_.cancel();
+  cancel_timers();
   callbacks_.on_failed(fmt::format(
       "launch timed out after {:g} s (--launch-timeout) with {} of {} daemons started: no response "
       "from {}",

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/launch/spawn_tree.hpp"
+#include "wire/job_spec_generated.h"
 
 namespace banyan {
 
@@ -15,6 +16,9 @@ class RootLaunch final : public SpawnTree {
   std::string describe_progress() const;
   // Only after the commit.
   const std::string& get_host_name(NodeIndex node) const { return get_host(node_slots_.at(node)); }
+  // Only after the commit. Changes the indexes in `map` from those of TreeSpec.hosts to those of
+  // the committed nodes. Returns the failure of a host that `map` needs and the tree lacks.
+  std::optional<std::string> translate_map(std::vector<wire::MapBlock>& map) const;
 
  private:
   void on_progress(wire::LaunchProgressT progress) override;
@@ -22,9 +26,12 @@ class RootLaunch final : public SpawnTree {
   uint32_t get_node_count() const { return slot_count_ - get_options().spare_node_count; }
   bool can_commit() const;
   void assign_nodes();
+  void cancel_timers();
   void commit_table();
   IndexSet get_awaited_slots() const;
   void handle_timeout(uint64_t timeout_ms);
+  std::string get_failure_cause(SlotIndex slot) const;
+  std::string format_failure(SlotIndex slot, const std::string& cause) const;
   std::string format_hosts(const IndexSet& slots) const;
 
   NodeEntry self_;
@@ -33,7 +40,9 @@ class RootLaunch final : public SpawnTree {
   std::map<SlotIndex, NodeEntry> entries_;
   std::vector<SlotIndex> node_slots_;
   std::map<SlotIndex, std::string> failure_causes_;
+  IndexSet missing_slots_;
   Timer timeout_timer_;
+  Timer omission_timer_;     // pending while a silent host without a spare is awaited
   Timer replacement_timer_;  // pending while callbacks keep arriving
 };
 

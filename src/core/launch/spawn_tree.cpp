@@ -158,7 +158,7 @@ void SpawnTree::run_tick() {
   schedule_tick();
   const Frame heartbeat = make_frame(wire::LaunchHeartbeatT{});
   const uint32_t max_tick_count =
-      has_spare_nodes() ? kMaxSilentTicksWithSpares : kMaxSilentLaunchTicks;
+      tolerates_failures() ? kMaxSilentTicksWithSpares : kMaxSilentLaunchTicks;
   for (auto& [link, child] : children_) {
     if (++child.silent_tick_count > max_tick_count) {
       fail_child(link,
@@ -180,7 +180,7 @@ void SpawnTree::fail_child(LinkId link, const std::string& cause) {
 
 void SpawnTree::report_failure(SlotIndex slot, const std::string& cause,
                                const IndexSet& orphaned_slots) {
-  if (!has_spare_nodes()) {
+  if (!tolerates_failures()) {
     fail_subtree(slot, cause);
     return;
   }

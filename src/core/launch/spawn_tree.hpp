@@ -53,7 +53,9 @@ class SpawnTree : protected LinkHandler {
   void abort_subtree();
   void fail_subtree(SlotIndex slot, const std::string& cause);
 
-  bool has_spare_nodes() const { return get_options().spare_node_count != 0; }
+  bool tolerates_failures() const {
+    return get_options().spare_node_count != 0 || get_options().allows_missing_nodes;
+  }
   bool is_subtree_complete() const;
   IndexSet get_unresponsive_slots() const;
   const std::string& get_host(SlotIndex slot) const { return hosts_.at(slot - first_slot_); }

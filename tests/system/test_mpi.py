@@ -31,6 +31,7 @@ def program(request, tmp_path_factory):
         ("-n 1", [[0]]),
         ("-n 3", [[0, 1, 2]]),
         ("--local-nodes=3 --ppn=2 -n 5", [[0, 1], [2, 3], [4]]),
+        ("--local-nodes=2 -n 5 --map-by node", [[0, 2, 4], [1, 3]]),
         ("--local-nodes=2 --ppn=2 --fence-data=stream", [[0, 1], [2, 3]]),
     ],
 )
@@ -38,6 +39,14 @@ def test_world_and_node_communicators_follow_the_placement(mpi, program, options
     result = mpi.run_job(*options.split(), program, "describe").assert_success()
     assert result.get_sorted_lines() == describe_ranks(nodes)
     assert result.stderr == ""
+    assert mpi.list_files() == []
+
+
+@pytest.mark.parametrize(("node_count", "nodes"), [(4, [[0, 1], [2, 3]]), (1, [[0, 1, 2, 3]])])
+def test_each_member_is_its_own_world(mpi, program, node_count, nodes):
+    arguments = ["--members=2", "-n", 3, program, "describe", ":", program, "describe"]
+    result = mpi.run_job(f"--local-nodes={node_count}", *arguments).assert_success()
+    assert result.get_sorted_lines() == sorted(2 * describe_ranks(nodes, [0, 0, 0, 1]))
     assert mpi.list_files() == []
 
 

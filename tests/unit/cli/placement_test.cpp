@@ -53,6 +53,36 @@ TEST(Placement, DescribesTheLargestJobWithOneBlock) {
   EXPECT_EQ(placement.rank_count, kMaxNodeCount * kMaxRanksPerNode);
 }
 
+TEST(Placement, DealsCyclicRanksToNodesWithFreeSlots) {
+  EXPECT_THAT(describe_nodes("a:3,b:1,c:2", {.is_cyclic = true}),
+              ElementsAre("a=0,3,5", "b=1", "c=2,4"));
+}
+
+// Returns the hosts of each member's ranks.
+std::vector<std::string> describe_members(std::string_view hosts, uint32_t rank_count,
+                                          uint32_t member_count) {
+  const Placement placement =
+      place_ranks(parse_host_list(hosts), {.rank_count = rank_count, .member_count = member_count});
+  std::vector<std::string> members;
+  for (const RankMap& blocks : placement.member_maps) {
+    const JobMap map = JobMap::from_blocks(blocks).value();
+    std::string& member = members.emplace_back();
+    for (Rank rank = 0; rank < map.get_rank_count(); ++rank)
+      member += placement.node_hosts.at(map.get_node(rank));
+  }
+  return members;
+}
+
+TEST(Placement, LetsMembersShareANodeOnlyIfNodesAreTooFew) {
+  EXPECT_THAT(describe_members("a:2,b:2,c:2,d:2", 6, 2), ElementsAre("aab", "ccd"));
+  EXPECT_THAT(describe_members("a:2,b:2,c:2", 6, 2), ElementsAre("aab", "bcc"));
+  EXPECT_THAT(describe_members("a:4,b:4", 4, 2), ElementsAre("aa", "bb"));
+  EXPECT_THAT(describe_members("a:5,b:5", 6, 3), ElementsAre("aa", "aa", "bb"));
+  EXPECT_THAT(describe_members("a,b,c", 8, 2), ElementsAre("aaaa", "bbcc"));
+  EXPECT_THAT(describe_members("a,b,c,d,e,f", 4, 2), ElementsAre("ab", "de"));
+  EXPECT_THAT(describe_members("a,b", 4, 4), ElementsAre("a", "a", "b", "b"));
+}
+
 TEST(Placement, RefusesWhatDoesNotFit) {
   EXPECT_THROW(describe_nodes("a:2,b", {.rank_count = 4}), UsageError);
   EXPECT_THROW(describe_nodes("a,b", {.rank_count = 5, .ranks_per_node = 2}), UsageError);

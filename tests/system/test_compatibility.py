@@ -1,0 +1,172 @@
+"""Command lines and files written for mpiexec, mpirun and srun."""
+
+import os
+import shlex
+
+import pytest
+from harness import BUILD_DIRECTORY
+
+MPIEXEC = BUILD_DIRECTORY / "bin" / "mpiexec.banyan"
+BLOCK_LINES = ["0 0 value", "1 0 value", "2 1 value", "3 1 value"]
+
+
+@pytest.fixture
+def mpiexec(banyan, network, mock_ssh, tmp_path):
+    """Runs a command line in a PBS job with two slots on each of the hosts a and b."""
+    network.add_host()
+    (tmp_path / "nodes").write_text("a\nb\na\nb\n")
+    program = tmp_path / "model"
+    program.write_text('#!/bin/sh\necho $BANYAN_RANK $BANYAN_NODE_INDEX $SETTING "$@"\n')
+    program.chmod(0o755)
+    environment = {
+        "PBS_NODEFILE": str(tmp_path / "nodes"),
+        "PATH": f"{mock_ssh.path.parent}:{os.environ['PATH']}",
+        "SETTING": "value",
+    }
+
+    def run_command_line(command_line, **variables):
+        return banyan.start_command(
+            MPIEXEC,
+            *shlex.split(command_line),
+            prefix=network.launch_host.prefix,
+            environment=environment | variables,
+            cwd=tmp_path,
+        ).wait_for_exit()
+
+    return run_command_line
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        "-l --export=ALL --hint=nomultithread --distribution=block:block -n 4 --cpus-per-task=2",
+        "-l -n 4 -ppn 2 --cpu-bind depth --depth 2",
+        "-np 4 --npernode 2 --map-by numa:PE=2 --bind-to hwthread --tag-output -x SETTING",
+        "--allow-run-as-root -prepend-rank -machinefile nodes --map-by ppr:2:node",
+        "--label --nodes=2 --ntasks=4 --ntasks-per-node=2 --nodelist=a,b",
+    ],
+)
+def test_labelled_command_line(mpiexec, options):
+    lines = mpiexec(f"{options} ./model").assert_success().get_sorted_lines()
+    assert lines == [f"{rank}: {line}" for rank, line in enumerate(BLOCK_LINES)]
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_lines"),
+    [
+        ("-n 4 -ppn 2 --hostfile nodes", BLOCK_LINES),
+        ("", BLOCK_LINES),
+        ("--map-by node", ["0 0 value", "1 1 value", "2 0 value", "3 1 value"]),
+        ("-m cyclic -n 3", ["0 0 value", "1 1 value", "2 0 value"]),
+        ("--nodes 2 -n 2", ["0 0 value", "1 1 value"]),
+        ("-H a:1 -np 2 --oversubscribe", ["0 0 value", "1 0 value"]),
+        ("-n 1 -genv SETTING -l", ["0 0 -l"]),
+        ("-n 1 --env SETTING=[a,b]=c", ["0 0 [a,b]=c"]),
+        ("-n 1 -x SETTING=first -x SETTING=last", ["0 0 last"]),
+        ("-n 1 --export=NONE", ["0 0"]),
+        ("-n 1 --export=SETTING", ["0 0 value"]),
+        ("-n 1 --export=ALL,SETTING=new", ["0 0 new"]),
+    ],
+)
+def test_command_line(mpiexec, options, expected_lines):
+    assert mpiexec(f"{options} ./model").assert_success().get_sorted_lines() == expected_lines
+
+
+def test_export_of_an_unset_variable_is_reported(mpiexec):
+    assert "node7: it is not set" in mpiexec("-x node7 true").assert_success().stderr
+
+
+def test_programs_between_colons_have_their_own_options(mpiexec, tmp_path):
+    (tmp_path / "ocean").mkdir()
+    result = mpiexec("-n 2 -env SETTING air ./model a : ./model b : -np 1 -wdir ocean pwd")
+    expected_lines = [str(tmp_path / "ocean"), "0 0 air a", "1 0 air a", "2 1 value b"]
+    assert result.assert_success().get_sorted_lines() == expected_lines
+
+
+def test_colon_after_a_double_dash_is_an_argument(mpiexec):
+    assert mpiexec("-n 1 -- echo a : b").assert_success().stdout == "a : b\n"
+    mpiexec("-n 1 echo a :").assert_failure(2, "use --")
+
+
+def test_config_file(mpiexec, tmp_path):
+    (tmp_path / "config").write_bytes(
+        b"\xef\xbb\xbf# coupled\r\n-n 1 true\r\n\r\n-n 2\t./model 'a  b' $(c) # comment\r\n"
+        b"sh -c 'sleep 0.3; echo late'"
+    )
+    lines = mpiexec("-l -configfile config").assert_success().get_sorted_lines()
+    assert lines == ["1: 1 0 value a  b $(c)", "2: 2 1 value a  b $(c)", "3: late"]
+
+
+def test_multi_program_file_with_an_output_file_per_rank(mpiexec, tmp_path):
+    (tmp_path / "farm").write_text("# tasks\n0,2 ./model %t-%o '%t' +%Y%%\n* echo %o\n")
+    result = mpiexec("--multi-prog --output=mpmd.%j.%t.out -n 4 farm", SLURM_JOB_ID="77")
+    assert result.assert_success().stdout == ""
+    contents = [(tmp_path / f"mpmd.77.{rank}.out").read_text() for rank in range(4)]
+    assert contents == ["0 0 value 0-0 %t +%Y%%\n", "0\n", "2 1 value 2-1 %t +%Y%%\n", "1\n"]
+
+
+@pytest.mark.parametrize(
+    ("options", "content", "expected_text"),
+    [
+        ("-n 3 --multi-prog", "0-1 true", "no program is given for ranks 2"),
+        ("-n 1 --multi-prog", "0-1 true", "the job has 1 rank"),
+        ("--multi-prog", "0-1 true\n1 true", "file:2: ranks 1 already"),
+        ("--multi-prog", "* true\n1 true", "must be the last"),
+        ("--multi-prog", "3-1 true", "file:1"),
+        ("--multi-prog", "# empty", "contains no program"),
+        ("-configfile", "-n 1 true\n-n 1 echo 'a", "file:2: the quote"),
+        ("-configfile", "-n 1 -host a true", "--hosts applies to the whole job"),
+    ],
+)
+def test_invalid_program_file_is_refused(mpiexec, tmp_path, options, content, expected_text):
+    (tmp_path / "file").write_text(content)
+    mpiexec(f"{options} file").assert_failure(2, expected_text)
+
+
+def test_dry_run_prints_the_placement_and_starts_nothing(mpiexec, mock_ssh, tmp_path):
+    result = mpiexec("--dry-run --output log -m cyclic -n 3 --depth 4 air : -n 1 ocean")
+    assert result.assert_success().stdout == (
+        "NODE  HOST  RANKS  CPUS_PER_RANK  PROGRAM\n"
+        "0     a     0,2    4              air\n"
+        "1     b     1      4              air\n"
+        "1     b     3      1              ocean\n"
+    )
+    assert not mock_ssh.get_contacted_hosts()
+    assert not (tmp_path / "log").exists()
+
+
+@pytest.mark.parametrize(
+    ("variables", "content", "expected_rows"),
+    [
+        (
+            {"SLURM_JOB_NODELIST": "nid[0009-0010],gpu7", "SLURM_TASKS_PER_NODE": "128(x2),64"},
+            "",
+            ["nid0009 0-127", "nid0010 128-255", "gpu7 256-319"],
+        ),
+        (
+            {
+                "SLURM_JOB_NODELIST": "b,a",
+                "SLURM_TASKS_PER_NODE": "8,1",
+                "SLURM_JOB_CPUS_PER_NODE": "8(x2)",
+            },
+            "",
+            ["b 0-3", "a 4"],
+        ),
+        ({"PBS_NODEFILE": "file"}, "b\na\nb\n", ["b 0-1", "a 2"]),
+        ({"LSB_DJOB_HOSTFILE": "file"}, "b\r\nb\r\na\r\n", ["b 0-1", "a 2"]),
+        ({"LSB_MCPU_HOSTS": "b 1 a 64 b 2 "}, "", ["b 0-2", "a 3-66"]),
+        ({"PE_HOSTFILE": "file"}, "b 2 all.q@b UNDEFINED\na 1 all.q@a 0,0:0,1\n", ["b 0-1", "a 2"]),
+    ],
+)
+def test_allocation(banyan, tmp_path, variables, content, expected_rows):
+    (tmp_path / "file").write_text(content)
+    result = banyan.run_job("--dry-run", "--depth=2", "true", environment=variables, cwd=tmp_path)
+    rows = [" ".join(line.split()[1:3]) for line in result.assert_success().stdout.splitlines()]
+    assert rows[1:] == expected_rows
+
+
+def test_inconsistent_allocation_is_refused_unless_it_is_unused(banyan):
+    variables = {"SLURM_JOB_NODELIST": "a,b", "SLURM_TASKS_PER_NODE": "4(x3)"}
+    result = banyan.run_job("--dry-run", "true", environment=variables)
+    result.assert_failure(2, "SLURM_TASKS_PER_NODE", "3 hosts")
+    banyan.run_job("--local-nodes", 1, "true", environment=variables).assert_success()

@@ -1,0 +1,69 @@
+#include "daemon/ranks/cpu_assignment.hpp"
+
+#include <gmock/gmock.h>
+
+namespace banyan {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Level = wire::TopologyLevel;
+using wire::CpuUnit;
+
+// Two sockets of two NUMA nodes of two cores. Core N has the hardware threads N and N + 8.
+std::vector<HardwareThread> make_topology() {
+  std::vector<HardwareThread> topology;
+  for (uint32_t core = 0; core < 8; ++core) {
+    for (const uint32_t cpu_number : {core, core + 8}) {
+      topology.push_back({cpu_number, core, core / 4, core / 2, core / 4});
+    }
+  }
+  return topology;
+}
+
+CpuAssignment assign_free_cpus(const wire::BindingT& binding,
+                               const std::vector<uint32_t>& cpu_counts,
+                               const CpuList& reserved_cpus = {}) {
+  const auto is_free = [&](uint32_t number) {
+    return std::ranges::count(reserved_cpus, number) == 0;
+  };
+  return assign_cpus(make_topology(), is_free, binding, cpu_counts).value_or(CpuAssignment{});
+}
+
+TEST(CpuAssignment, UsesWholeCoresUntilTheyRunOut) {
+  EXPECT_THAT(assign_free_cpus({}, {2, 1}).rank_masks,
+              ElementsAre(CpuList{0, 8, 1, 9}, CpuList{2, 10}));
+  EXPECT_THAT(assign_free_cpus({}, {1, 8}).rank_masks.front(), ElementsAre(0));
+  EXPECT_THAT(assign_free_cpus({.unit = CpuUnit::Core}, {1, 8}).rank_masks, IsEmpty());
+  EXPECT_THAT(assign_free_cpus({}, {17}).rank_masks, IsEmpty());
+}
+
+TEST(CpuAssignment, ReservesTheIdleSiblingsOfFirstThreads) {
+  const auto assignment = assign_free_cpus({.unit = CpuUnit::FirstThreadOfCore}, {2});
+  EXPECT_THAT(assignment.rank_masks, ElementsAre(CpuList{0, 1}));
+  EXPECT_THAT(assignment.reserved_cpus, ElementsAre(0, 8, 1, 9));
+}
+
+TEST(CpuAssignment, AlternatesBetweenNumaNodes) {
+  EXPECT_THAT(
+      assign_free_cpus({.unit = CpuUnit::HardwareThread, .spread_level = Level::Numa},
+                       {2, 2, 2, 2, 2})
+          .rank_masks,
+      ElementsAre(CpuList{0, 8}, CpuList{2, 10}, CpuList{4, 12}, CpuList{6, 14}, CpuList{1, 9}));
+}
+
+TEST(CpuAssignment, SplitsARankOverNumaNodesOnlyIfNoneHoldsIt) {
+  const wire::BindingT binding{.unit = CpuUnit::FirstThreadOfCore, .spread_level = Level::Numa};
+  EXPECT_THAT(assign_free_cpus(binding, {2, 3}, {8}).rank_masks,
+              ElementsAre(CpuList{2, 3}, CpuList{4, 5, 6}));
+}
+
+TEST(CpuAssignment, WidensTheMaskToTheSocket) {
+  const auto assignment =
+      assign_free_cpus({.mask_level = Level::Socket, .spread_level = Level::Socket}, {1, 1});
+  EXPECT_THAT(assignment.rank_masks.back(), ElementsAre(4, 12, 5, 13, 6, 14, 7, 15));
+  EXPECT_THAT(assignment.reserved_cpus, ElementsAre(0, 8, 4, 12));
+}
+
+}  // namespace
+}  // namespace banyan

@@ -13,17 +13,24 @@ using namespace std::chrono_literals;
 // later than kMaxPause after the success pauses it.
 constexpr Duration kPauseAfterMiss = 1s;
 constexpr Duration kMaxPause = 10s;
-// The background transfer counts as making progress for this long after a contribution arrives.
-constexpr Duration kProgressPeriod = 100ms;
+// The background transfer counts as making progress for this long after a block starts to arrive.
+constexpr Duration kProgressPeriod = 1s;
+// While it does, the misses of dense readers wait for it, so that they duplicate little of it.
+constexpr size_t kDeferredBytesPerUs = 1;
+constexpr Duration kMinDeferral = 100ms;
+constexpr Duration kMaxDeferral = 2s;
 
 constexpr uint32_t kMinSequentialRankCount = 2;
 constexpr uint32_t kMaxReadAheadRankCount = 32;
+constexpr size_t kMaxReadAheadBytes = size_t{64} << 10;
 
-// Readers are dense, and better served by the whole transfer, once the miss score exceeds both a
-// share of the job's ranks and a number per local rank. A miss scores 1.
-constexpr uint32_t kReadAheadScore = 4;
-constexpr uint32_t kJobRanksPerDenseScore = 32;
-constexpr uint32_t kDenseScorePerLocalRank = 48;
+// Readers are dense, and better served by the whole transfer, once their misses or the ranks read
+// ahead exceed both a share of the job's ranks and a number per local rank. Neighbours in a grid
+// cause up to 4 read-aheads per local rank.
+constexpr uint32_t kJobRanksPerDenseMiss = 32;
+constexpr uint32_t kDenseMissesPerLocalRank = 48;
+constexpr uint32_t kJobRanksPerDenseReadAhead = 128;
+constexpr uint32_t kDenseReadAheadsPerLocalRank = 4;
 
 }  // namespace
 
@@ -33,6 +40,8 @@ FenceStream::FenceStream(Services services, StreamPlan plan)
       plan_(std::move(plan)),
       ring_(mesh_.get_node_table(), plan_.nodes),
       fetcher_(mesh_, services_.store, plan_.id, *this),
+      mean_rank_bytes_(1 + plan_.required_store_bytes /
+                               services_.job.map.get_ranks(plan_.owners).size()),
       background_timer_(mesh_.get_scheduler()) {
   BlockExchange& exchange = services_.exchange;
   for (const NodeIndex owner : plan_.owners.to_vector()) {
@@ -58,6 +67,7 @@ bool FenceStream::is_missing(Rank rank) const {
 
 void FenceStream::handle_success() {
   success_time_ = mesh_.get_scheduler().get_time();
+  stored_block_bytes_ = services_.store.get_stored_block_bytes();
   IndexSet missing_owners;
   for (const NodeIndex owner : plan_.owners.to_vector()) {
     if (!services_.exchange.holds_contribution(plan_.id, owner)) missing_owners.insert(owner);
@@ -72,13 +82,22 @@ void FenceStream::handle_success() {
 
 void FenceStream::fetch_rank(Rank rank, FetchCompletion completion) {
   const bool is_new_miss = !fetcher_.is_fetching(rank);
-  const bool is_deferred = has_dense_readers() &&
-                           last_arrival_time_ > mesh_.get_scheduler().get_time() - kProgressPeriod;
-  fetcher_.fetch_records(rank, std::move(completion), is_deferred);
-  if (!is_new_miss || is_deferred) return;
-  ++miss_score_;
+  const Duration deferral = compute_deferral();
+  fetcher_.fetch_records(rank, std::move(completion), deferral);
+  if (!is_new_miss || deferral > Duration::zero()) return;
+  ++miss_count_;
   read_ahead(rank);
   record_miss();
+}
+
+Duration FenceStream::compute_deferral() {
+  const TimePoint time = mesh_.get_scheduler().get_time();
+  const size_t byte_count = services_.store.get_stored_block_bytes();
+  if (std::exchange(stored_block_bytes_, byte_count) != byte_count) last_arrival_time_ = time;
+  if (!has_dense_readers() || last_arrival_time_ <= time - kProgressPeriod) return Duration::zero();
+  const Duration deferral(mean_rank_bytes_ * services_.job.local_ranks.size() /
+                          kDeferredBytesPerUs);
+  return std::clamp(deferral, kMinDeferral, kMaxDeferral);
 }
 
 // Fetches as many ranks after `rank` as were fetched directly before it.
@@ -88,10 +107,11 @@ void FenceStream::read_ahead(Rank rank) {
     ++count;
   }
   if (count < kMinSequentialRankCount) return;
+  count = std::min<uint32_t>(count, 1 + kMaxReadAheadBytes / mean_rank_bytes_);
   for (Rank next_rank = rank + 1; next_rank <= rank + count; ++next_rank) {
     if (!is_missing(next_rank) || fetcher_.is_fetching(next_rank)) continue;
-    fetcher_.fetch_records(next_rank, nullptr, /*is_deferred=*/false);
-    miss_score_ += kReadAheadScore;
+    fetcher_.fetch_records(next_rank, nullptr, Duration::zero());
+    ++read_ahead_count_;
   }
 }
 
@@ -112,7 +132,6 @@ void FenceStream::handle_contribution(NodeIndex owner) {
   if (has_succeeded()) {
     services_.exchange.publish_contribution(plan_.id, owner);
     for (const Rank rank : ranks) on_rank_published(rank);
-    last_arrival_time_ = mesh_.get_scheduler().get_time();
     update_background();
   }
   for (const Rank rank : ranks) fetcher_.complete_fetch(rank, Status::kOk);
@@ -125,8 +144,12 @@ void FenceStream::handle_transfer_state() {
 }
 
 bool FenceStream::has_dense_readers() const {
-  return miss_score_ > std::max(services_.job.map.get_rank_count() / kJobRanksPerDenseScore,
-                                services_.job.local_ranks.size() * kDenseScorePerLocalRank);
+  const uint32_t job_rank_count = services_.job.map.get_rank_count();
+  const uint32_t local_rank_count = services_.job.local_ranks.size();
+  return miss_count_ > std::max(job_rank_count / kJobRanksPerDenseMiss,
+                                local_rank_count * kDenseMissesPerLocalRank) ||
+         read_ahead_count_ > job_rank_count / kJobRanksPerDenseReadAhead +
+                                 local_rank_count * kDenseReadAheadsPerLocalRank;
 }
 
 void FenceStream::record_miss() {

@@ -62,6 +62,7 @@ class FenceStream : private RecordFetcher::Stream {
   bool is_streamed_rank(Rank rank) const;
   bool can_store_table() const;
   bool has_dense_readers() const;
+  Duration compute_deferral();
   void read_ahead(Rank rank);
   void record_miss();
   void update_background();
@@ -77,11 +78,14 @@ class FenceStream : private RecordFetcher::Stream {
   IndexSet pending_copies_;                          // by owner
   std::map<NodeIndex, NodeIndex> restored_holders_;  // by owner, from the current StreamVote
   uint32_t dead_node_count_ = 0;
-  uint32_t miss_score_ = 0;
+  uint32_t miss_count_ = 0;
+  uint32_t read_ahead_count_ = 0;
   bool is_background_paused_ = true;
   std::optional<TimePoint> success_time_;
   TimePoint pause_end_time_;
   TimePoint last_arrival_time_ = TimePoint::min();
+  size_t stored_block_bytes_ = 0;  // at last_arrival_time_
+  size_t mean_rank_bytes_;
   Timer background_timer_;
 };
 

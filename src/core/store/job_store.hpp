@@ -45,6 +45,7 @@ class JobStore {
   Bytes get_bytes(size_t segment_offset, size_t size) const;
   size_t get_limit_bytes() const { return limit_bytes_; }
   size_t get_reserved_bytes() const { return reserved_bytes_; }
+  size_t get_stored_block_bytes() const { return stored_block_bytes_; }
   // The reserved bytes beyond what the local and the stored blocks count against any node's limit.
   size_t get_overhead_bytes() const { return reserved_bytes_ - own_bytes_ - stored_block_bytes_; }
   // What all local puts count against another node's limit.

@@ -3,7 +3,6 @@
 namespace banyan {
 namespace {
 
-constexpr Duration kDeferralDelay = std::chrono::milliseconds(100);
 // Larger pieces are sent straight from the segment, in a frame of their own.
 constexpr size_t kMaxCopiedPieceSize = size_t{16} << 10;
 
@@ -17,16 +16,16 @@ RecordFetcher::RecordFetcher(Mesh& mesh, JobStore& store, const FenceId& id, Str
       send_timer_(mesh.get_scheduler()),
       deferral_timer_(mesh.get_scheduler()) {}
 
-void RecordFetcher::fetch_records(Rank rank, FetchCompletion completion, bool is_deferred) {
+void RecordFetcher::fetch_records(Rank rank, FetchCompletion completion, Duration deferral) {
   const auto [entry, is_new] = fetches_.try_emplace(rank);
   if (completion) entry->second.completions.push_back(std::move(completion));
   if (!is_new) return;
-  if (!is_deferred) {
+  if (deferral == Duration::zero()) {
     queue_request(rank);
     return;
   }
   deferred_ranks_.push_back(rank);
-  deferral_timer_.start_unless_pending(kDeferralDelay, [this] {
+  deferral_timer_.start_unless_pending(deferral, [this] {
     for (const Rank deferred_rank : std::exchange(deferred_ranks_, {})) {
       queue_request(deferred_rank);
     }

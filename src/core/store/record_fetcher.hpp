@@ -39,8 +39,8 @@ class RecordFetcher {
   bool has_records(Rank rank) const { return cached_runs_.contains(rank); }
   bool is_fetching(Rank rank) const { return fetches_.contains(rank); }
   // This node must lack the records. `completion` is null for a read-ahead, and never runs inline.
-  // is_deferred: the background transfer gets some time to deliver them first.
-  void fetch_records(Rank rank, FetchCompletion completion, bool is_deferred);
+  // The background transfer gets up to `deferral` to deliver them first.
+  void fetch_records(Rank rank, FetchCompletion completion, Duration deferral);
   // Does nothing unless `rank` is being fetched.
   void complete_fetch(Rank rank, Status status);
   // Repeats the requests whose source has changed.

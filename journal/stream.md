@@ -53,3 +53,17 @@ The protocols alone at 2,000 x 64, `sparse`, with 256-byte records and a simulat
   request, and a test counted 17 copies. A node now pauses when it votes.
 - Restored copies were late: a substitute pulled from a dead node whose offer it still had, until the
   stall check ran. A death now releases that node's requests at once.
+- Read-ahead, the deferral of misses and the test for dense readers were sized for 2 KB values. On 64
+  one-core machines (128 x 64, 32,000 B values), `table` took 13.6 s against 5.5 s with `collect`, and
+  each daemon received and stored two tables. Read-ahead and deferral now scale with the value size, and
+  sequential readers count as dense sooner. That run was not repeated, and the tables above precede the
+  change. On 32 network namespaces with 50 MB/s links (64 x 16, 64,000 B values; two runs each):
+
+  | | `table` | MB sent per node |
+  |---|---|---|
+  | `collect` | 1.79, 1.84 s | 64 |
+  | `stream` before | 2.71, 2.76 s | 89 |
+  | `stream` after | 2.26, 2.21 s | 76 |
+
+  `table` is therefore still slower than with `collect`. Records that are fetched before the readers
+  count as dense arrive again with their blocks.

@@ -82,3 +82,41 @@ Of the CPU time of 8 x 64 on one core, 60% now belongs to the ranks' own process
 15% in user mode, two thirds of that in `CPUID` instructions that trap to the hypervisor. `clone` and
 the first half of `execve` take another 7%. No other system call of the daemon exceeds 2.4%. In that
 profiled run a rank took 2.7 ms until it entered the fence, and one of `floor-probe` 1.4 ms.
+
+## Idle CPUs under `MADV_COLLAPSE`
+
+With huge pages 256 x 64 needed 80 s of CPU time instead of 140 s, but the quiet machine was 32% idle.
+The likely cause, not traced: each `MADV_COLLAPSE` call drains the page lists of all CPUs under one lock.
+A call now covers up to one huge page per two CPUs. One profiled run each, on different quiet machines
+and with other commits between them: the fence took 1.09 s before and 0.56 s after, the command 3.59
+and 2.52 s.
+
+## Against the peers
+
+Commit 36c8c93, a fresh 32-core machine, three alternating rounds (nine for `true`), whole command:
+
+| Job | banyan | Fastest peer | Ratio of medians | Goal |
+|---|---|---|---|---|
+| 64 x 16, `all` | 0.30, 0.27, 0.27 s | ORTE: 2.73, 2.60, 2.67 s | 9.8 | 5 |
+| 16 x 16 | 106, 111, 111 ms | Hydra 5: 176, 182, 168 ms | 1.6 | 1 |
+| 64 x 64 | 0.63, 0.63, 0.70 s | Hydra 5: 1.60, 1.55, 1.67 s | 2.5 | 3, missed |
+| 256 x 64 | 15.4, 3.87, 2.64 s | Hydra 5: 10.4, 9.71, 9.27 s | 2.5 | 5, missed |
+| 2,000 x 1 | 4.53, 3.68, 3.37 s | Hydra 5: 12.6, 13.3, 13.4 s | 3.6 | 5, missed |
+| One `true` | 13.3 ms (9.7 to 15.7) | Hydra 4: 8.2 ms (5.9 to 13.1) | 0.6 | 1, missed |
+
+A run of 256 x 64 before the first round took 18.3 s. These two slow runs were the machine's first, and
+its virtual CPUs spent long waiting for the host. First touches of 13 GB are the suspected cause. Two other
+fresh machines took 7.2 and 6.2 s for their first run, before collapses were batched, so batching may
+have made this worse. That is not measured.
+
+What remains:
+
+- **256 x 64.** Ranks start until 1.6 s, where Hydra takes 1.9 s, and the fence takes 0.6 s. The ranks'
+  processes take 32% of the machine, the daemons 46%, and 19% is idle.
+- **2,000 x 1.** The start takes 1.1 s, the fence 1.4 s, and the exit 0.6 s. A table of 4 MB stays in
+  4 KiB pages: with huge pages the machine was half idle and the job took 4.5 to 5.7 s.
+- **One `true`.** In a trace of 13 ms, the launcher and the root start until 2.5 ms. The daemon's
+  `execve` and three forks take 2.2 ms, its sockets and OpenSSL 1.9 ms, three handshakes and the prepare
+  vote 2.5 ms, the rank 2.2 ms, and the exits 1.7 ms. Forking the daemon early from the root would save
+  an estimated 2 ms, which is not enough. Parity probably needs the root and the only node in one process,
+  without TLS. Neither was built.

@@ -75,8 +75,9 @@ void SharedSegment::write_bytes(size_t offset, ByteSpan bytes) {
     if (!allocate_huge_pages(index)) allocate_pages(index * kHugePageSize, kHugePageSize);
     is_extent_allocated_[index] = true;
   }
-  if (end_offset > extents_end_offset && bytes.size() >= kMinPopulatedBytes)
+  if (end_offset > extents_end_offset && bytes.size() >= kMinPopulatedBytes) {
     allocate_pages(offset, bytes.size());
+  }
   // GCC 12 compiles std::ranges::copy to a byte loop here.
   std::memcpy(mapping_.get() + offset, bytes.data(), bytes.size());
 }

@@ -54,6 +54,7 @@ struct ChildState {
 BANYAN_CHILD_CODE bool unshare_descriptors(const int* sources, int count) {
   int last_source = 0;
   for (int target = 0; target < count; ++target) {
+    // NOLINTNEXTLINE(readability-use-std-min-max): sanitizers would instrument std::max
     if (sources[target] > last_source) last_source = sources[target];
   }
   return ::syscall(SYS_close_range, last_source + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0;

@@ -24,6 +24,7 @@ on a cluster. Needs root or user namespaces. The exit status is 1 if a run faile
 """
 
 import argparse
+import contextlib
 import dataclasses
 import functools
 import json
@@ -35,6 +36,7 @@ import statistics
 import subprocess
 import sys
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 
 from peers import run_isolated
@@ -243,17 +245,9 @@ def build_command(
     return [*command, str(workload_path), job.workload, str(secrets.randbits(63))]
 
 
-def run_job(
-    name: str, launcher: Launcher, job: Job, arguments: argparse.Namespace
-) -> run_isolated.Result:
-    request = run_isolated.Request(
-        command=build_command(name, launcher, job, arguments),
-        node_count=job.node_count,
-        hostfile_suffix="" if launcher.ppn_option else f" slots={job.ranks_per_node}",
-        timeout_s=arguments.timeout,
-        max_memory_gib=arguments.max_memory,
-        max_task_count=arguments.max_tasks,
-    )
+@contextlib.contextmanager
+def isolate_command(command: list[str]) -> Iterator[tuple[list[str], dict[str, str]]]:
+    """Yields a command and environment that run `command` as process 1 of private namespaces."""
     unshare = ["unshare", "--pid", "--kill-child", "--mount-proc", "--net", "--uts", "--ipc"]
     if os.geteuid() != 0:
         unshare.append("--map-root-user")
@@ -266,8 +260,23 @@ def run_job(
             "HWLOC_SYNTHETIC": f"package:1 core:{os.cpu_count()} pu:1",
             "HWLOC_THISSYSTEM": "1",
         }
+        yield [*unshare, *command], environment
+
+
+def run_job(
+    name: str, launcher: Launcher, job: Job, arguments: argparse.Namespace
+) -> run_isolated.Result:
+    request = run_isolated.Request(
+        command=build_command(name, launcher, job, arguments),
+        node_count=job.node_count,
+        hostfile_suffix="" if launcher.ppn_option else f" slots={job.ranks_per_node}",
+        timeout_s=arguments.timeout,
+        max_memory_gib=arguments.max_memory,
+        max_task_count=arguments.max_tasks,
+    )
+    with isolate_command([sys.executable, run_isolated.__file__]) as (command, environment):
         output = subprocess.check_output(
-            [*unshare, sys.executable, run_isolated.__file__],
+            command,
             input=json.dumps(dataclasses.asdict(request)),
             env=environment,
             text=True,

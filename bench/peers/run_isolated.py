@@ -56,19 +56,19 @@ def get_machine_task_count() -> int:
     return int(Path("/proc/loadavg").read_text().split()[3].partition("/")[2])
 
 
-def configure_namespaces(request: Request) -> None:
+def configure_namespaces(node_count: int, hostfile_suffix: str) -> None:
     directory = os.environ["MOCK_SSH_DIRECTORY"]
     subprocess.run(["ip", "-batch", "-"], input=NETWORK_COMMANDS, text=True, check=True)
     for mount_point in (directory, "/dev/shm"):
         subprocess.run(["mount", "--types", "tmpfs", "tmpfs", mount_point], check=True)
     os.chdir(directory)
     socket.sethostname("launch-host")
-    names = [f"host{index:05}" for index in range(request.node_count)]
+    names = [f"host{index:05}" for index in range(node_count)]
     first_address = ipaddress.IPv4Address("127.1.0.1")
     entries = [f"{first_address + index} {name}\n" for index, name in enumerate(names)]
     Path("etc-hosts").write_text("127.0.0.1 localhost\n127.0.0.1 launch-host\n" + "".join(entries))
     subprocess.run(["mount", "--bind", "etc-hosts", "/etc/hosts"], check=True)
-    Path("hostfile").write_text("".join(f"{name}{request.hostfile_suffix}\n" for name in names))
+    Path("hostfile").write_text("".join(f"{name}{hostfile_suffix}\n" for name in names))
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
@@ -104,7 +104,7 @@ def main() -> None:
     if os.getpid() != 1:
         sys.exit("run_isolated.py must be process 1 of private namespaces; use compare_peers.py")
     request = Request(**json.load(sys.stdin))
-    configure_namespaces(request)
+    configure_namespaces(request.node_count, request.hostfile_suffix)
     print(json.dumps(dataclasses.asdict(time_command(request))))
 
 

@@ -1,5 +1,6 @@
 """Jobs on a resident tree."""
 
+import json
 import os
 import signal
 import subprocess
@@ -114,6 +115,43 @@ def test_dead_node_is_left_out_of_later_jobs(tree):
     tree.run_command("wait", survivor).assert_success()
     assert tree.find_daemons() == daemons[1:]
     tree.run_command("run", BANYAN_BENCH, "wireup", "--pattern", "all").assert_success()
+
+
+@pytest.mark.parametrize(("node_count", "member_count"), [(4, 2), (2, 4), (6, 4)])
+def test_members_that_fit_start_together(banyan, tmp_path, node_count, member_count):
+    with ResidentTree(banyan, tmp_path, "--local-nodes", node_count, "--ppn", 2) as tree:
+        job_ids = tree.start_detached_job("--members", member_count, *WAIT_FOR_GATE).split()
+        members = {job["member_index"]: job["job_id"] for job in tree.get_status()["jobs"]}
+        assert members == dict(enumerate(job_ids))
+        (tmp_path / "gate").touch()
+        tree.run_command("wait", *job_ids).assert_success()
+
+
+def test_report_has_the_outcome_and_actual_nodes_of_each_member(tree):
+    tree.start_detached_job("-n", 2, *WAIT_FOR_GATE)
+    options = ["--members", 3, "-n", 6, "--report", "report.json", "--output", "out.{member}"]
+    result = tree.run_command("run", *options, "sh", "-c", "[ {member} != 1 ] && echo {member}")
+    assert result.exit_status == 1
+    members = json.loads((tree.directory / "report.json").read_text())["members"]
+    outcomes = [(member["exit_status"], member["nodes"]) for member in members]
+    assert outcomes == [(0, [1]), (1, [2]), (0, [3])]
+    assert (tree.directory / "out.2").read_text() == "2\n2\n"
+
+
+def test_report_omits_the_traffic_of_earlier_jobs(tree):
+    tree.run_command("run", "seq", 200_000).assert_success()
+    tree.run_command("run", "--report", "report.json", "true").assert_success()
+    report = json.loads((tree.directory / "report.json").read_text())
+    assert 0 < report["totals"]["bytes_sent"] < 1 << 20
+
+
+def test_options_that_do_not_apply_are_refused(banyan, tree):
+    for options in (["--hosts", "localhost"], ["--radix", 4], ["--spare-nodes", 1]):
+        tree.run_command("run", *options, "true").assert_failure(2, options[0], "banyan start")
+    tree.run_command("run", "--detach", "--output", "out", "true").assert_failure(2, "%t")
+    tree.run_command("run", "--detach", "--trace", "out", "true").assert_failure(2, "--trace")
+    banyan.run_job("--detach", "true").assert_failure(2, "--tree")
+    assert list(tree.directory.iterdir()) == [tree.path]
 
 
 def test_killed_launcher_ends_only_its_own_job(tree):
@@ -231,7 +269,6 @@ def test_1000_jobs_leak_nothing(banyan, tmp_path):
         before = measure_resources(processes)
         run_jobs(tree, 1000)
         after = measure_resources(processes)
-        print(before, after, sep="\n")
         # The root may not have closed its last client's socket yet.
         for old_values, new_values, tolerance in zip(before, after, (1, 4, 256 << 10), strict=True):
             for old_value, new_value in zip(old_values, new_values, strict=True):

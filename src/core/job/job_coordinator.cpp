@@ -131,6 +131,7 @@ JobCoordinator::Run& JobCoordinator::add_run(const Job& job, Duration launch_tim
                                              Duration age) {
   Run& run = runs_.try_emplace(job.id, job, tree_.mesh.get_scheduler()).first->second;
   run.launch_timeout = launch_timeout;
+  if (tree_.mesh.get_node_table().is_resident()) run.baseline = ports_.get_statistics();
   run.deadline_timer.start(launch_timeout, [this, &run] { handle_launch_timeout(run); });
   if (job.spec.time_limit_ms != 0) {
     const Duration time_limit = std::chrono::milliseconds(job.spec.time_limit_ms);
@@ -250,7 +251,7 @@ void JobCoordinator::finish_job(Run& run) {
   wire::JobFinishedT result = std::move(run.result);
   result.job_id = run.job.id;
   result.dead_ranks = run.failed_ranks.to_wire();
-  result.root = ports_.get_statistics();
+  result.root = subtract_baseline(ports_.get_statistics(), run.baseline);
   wire::JobDrainedT total{.totals = result.totals};
   merge_drained_votes(total, {.totals = result.root});
   result.totals = total.totals;

@@ -75,7 +75,8 @@ class JobCoordinator {
     std::set<std::string> sent_warnings;
     bool is_output_paused = false;
     uint64_t pause_sequence = 0;
-    Timer deadline_timer;  // for the launch, then for the end
+    wire::Statistics baseline;  // of a resident tree: the root's counters before the job
+    Timer deadline_timer;       // for the launch, then for the end
     Timer death_timer;
     Timer time_limit_timer;
     Timer warning_timer;

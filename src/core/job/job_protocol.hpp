@@ -31,6 +31,10 @@ wire::Statistics combine_statistics(const wire::Statistics& left, const wire::St
 
 void merge_drained_votes(wire::JobDrainedT& total, const wire::JobDrainedT& vote);
 
+// The counters' growth since `baseline`, with the current peak memory.
+wire::Statistics subtract_baseline(const wire::Statistics& current,
+                                   const wire::Statistics& baseline);
+
 using StatisticsSource = std::function<wire::Statistics()>;
 
 }  // namespace banyan

@@ -83,6 +83,7 @@ void JobRunner::prepare_job(const wire::JobSpecT& spec) {
   const Job* job = job_table_.add_job(spec);
   if (job == nullptr) return;
   Run& run = runs_.try_emplace(job->id, *job, tree_.mesh.get_scheduler()).first->second;
+  if (tree_.mesh.get_node_table().is_resident()) run.baseline = get_statistics_();
   start_span(run);
   host_->prepare_job(*job, [this, &run](const std::optional<LaunchError>& error) {
     if (run.phase != Phase::kPreparing) return;
@@ -305,7 +306,7 @@ void JobRunner::vote_if_drained(Run& run) {
       tree_.reporter.get_acknowledged_sequence(Lane::kOutput) < run.last_output_sequence) {
     return;
   }
-  const wire::Statistics statistics = get_statistics_();
+  const wire::Statistics statistics = subtract_baseline(get_statistics_(), run.baseline);
   tree_.reducer.cast_vote(
       get_job_vote_key(run.job.id), run.job.map.get_all_nodes(),
       make_frame(wire::JobDrainedT{.totals = statistics, .maximum = statistics}));

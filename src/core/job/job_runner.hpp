@@ -48,6 +48,7 @@ class JobRunner : public RankEvents {
     uint64_t last_output_sequence = 0;
     uint64_t pause_sequence = 0;
     TimePoint span_start_time;
+    wire::Statistics baseline;  // of a resident tree: the daemon's counters before the job
     Timer report_timer;
     Timer unaware_rank_timer;
     Timer kill_timer;

@@ -1,0 +1,160 @@
+#!/usr/bin/env python3
+"""Time `true` on a resident tree, against a resident PRRTE and against no launcher at all.
+
+    make && cmake --build build --target floor-probe peer-comparison
+    micromamba create -p ~/openmpi5 -c conda-forge 'openmpi>=5'      # optional
+    bench/warm_launch.py --nodes 256 --ppn 1 64 --openmpi5 ~/openmpi5
+
+emulates the nodes on this machine, in private namespaces as compare_peers.py does. On a cluster,
+
+    bench/warm_launch.py --tree FILE --ppn 64
+
+times an existing tree; run floor-probe with --value-size 0 on the same machines to compare.
+
+    banyan          the whole command `banyan run --tree`, until every rank has exited
+    banyan-started  until every rank has been executed, from --report
+    prun            the whole command
+    floor           floor-probe's process start plus process exit
+    floor-started   its process start alone
+
+The commands alternate, and no run is discarded.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import shlex
+import signal
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+import compare_peers
+from peers import run_isolated
+
+# Takes the ranks per node, and returns seconds by name.
+Measurement = Callable[[int], dict[str, float]]
+
+RATIOS = (("banyan", "floor"), ("banyan-started", "floor-started"), ("prun", "banyan"))
+# Lets the kernel finish the previous command's deferred work.
+SETTLING_TIME_S = 0.3
+TIMEOUT_S = 120
+
+
+def time_command(*words: object) -> float:
+    time.sleep(SETTLING_TIME_S)
+    command = [str(word) for word in words]
+    # The timeout of subprocess polls, which would add to the time.
+    signal.alarm(TIMEOUT_S)
+    start_time_s = time.monotonic()
+    subprocess.run(command, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, check=True)
+    return time.monotonic() - start_time_s
+
+
+def measure_banyan(arguments: argparse.Namespace, tree: Path, ppn: int) -> dict[str, float]:
+    options = ["--tree", tree, "--ppn", ppn, "--report", "report.json"]
+    time_s = time_command(arguments.build / "bin/banyan", "run", *options, "/bin/true")
+    report = json.loads(Path("report.json").read_text())
+    if arguments.nodes not in (None, report["node_count"]):
+        sys.exit(f"the job ran on {report['node_count']} nodes, not on --nodes {arguments.nodes}")
+    return {"banyan": time_s, "banyan-started": report["phases"]["started"]}
+
+
+def measure_floor(arguments: argparse.Namespace, ppn: int) -> dict[str, float]:
+    Path("floor-hosts").write_text("127.0.0.1\n")
+    options = ["--index", 0, "--hosts", "floor-hosts", "--port", 7391, "--json", "floor.json"]
+    options += ["--nodes-per-host", arguments.nodes, "--ppn", ppn, "--value-size", 0]
+    time_command(arguments.build / "bin/floor-probe", *options, "--repeats", 2)
+    # The second repeat is warm, like a resident daemon.
+    repeat = json.loads(Path("floor.json").read_text())["repeats"][1]
+    start_s = repeat["process_start"]["max_s"]
+    return {"floor": start_s + repeat["process_exit"]["max_s"], "floor-started": start_s}
+
+
+def measure_prun(arguments: argparse.Namespace, ppn: int) -> dict[str, float]:
+    options = ["--dvm-uri", "file:prte-uri", "--allow-run-as-root", "--bind-to", "none"]
+    options += ["--map-by", f"ppr:{ppn}:node", "-n", arguments.nodes * ppn]
+    return {"prun": time_command(arguments.openmpi5 / "bin/prun", *options, "/bin/true")}
+
+
+def start_banyan(arguments: argparse.Namespace) -> Measurement:
+    options = ["--ssh-command", shlex.quote(str(arguments.build / "peers/ssh"))]
+    options += ["--tree", "tree", "--hostfile", "hostfile", "--interface", "lo"]
+    time_command(arguments.build / "bin/banyan", "start", *options)
+    return partial(measure_banyan, arguments, Path("tree"))
+
+
+def start_prrte(arguments: argparse.Namespace) -> Measurement:
+    options = ["--prtemca", "plm_ssh_agent", arguments.build / "peers/ssh"]
+    options += ["--prtemca", "prte_if_include", "emulated0", "--hostfile", "hostfile"]
+    options += ["--allow-run-as-root", "--report-uri", Path("prte-uri").resolve(), "--daemonize"]
+    time_command(arguments.openmpi5 / "bin/prte", *options)
+    return partial(measure_prun, arguments)
+
+
+def compare_measurements(measurements: list[Measurement], ppn: int, run_count: int) -> None:
+    times_ms = defaultdict(list)
+    for _ in range(run_count):
+        for measure_launch in measurements:
+            for name, time_s in measure_launch(ppn).items():
+                times_ms[name].append(1000 * time_s)
+    medians_ms = {name: statistics.median(values) for name, values in times_ms.items()}
+    print(f"--ppn {ppn}: median (range) in ms")
+    for name, values in times_ms.items():
+        print(f"  {name:<15}{medians_ms[name]:8.1f} ({min(values):.1f}-{max(values):.1f})")
+    for numerator, denominator in RATIOS:
+        if {numerator, denominator} <= medians_ms.keys():
+            ratio = medians_ms[numerator] / medians_ms[denominator]
+            print(f"  {numerator} / {denominator} = {ratio:.2f}", flush=True)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    resolve_path = compare_peers.resolve_path
+    nodes = parser.add_mutually_exclusive_group(required=True)
+    nodes.add_argument("--nodes", type=int, help="emulate this many nodes")
+    nodes.add_argument("--tree", type=resolve_path, metavar="FILE", help="use a running tree")
+    parser.add_argument("--ppn", type=int, nargs="+", default=[64], help="default: 64")
+    parser.add_argument("--runs", type=int, default=5, help="default: 5")
+    default_build = str(Path(__file__).parent.parent / "build")
+    parser.add_argument("--build", type=resolve_path, default=default_build, metavar="DIRECTORY")
+    parser.add_argument("--openmpi5", type=resolve_path, metavar="PREFIX", help="adds prun")
+    arguments = parser.parse_args()
+    if arguments.tree and arguments.openmpi5:
+        parser.error("--openmpi5 requires --nodes")
+    return arguments
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    if arguments.nodes is not None and os.getpid() != 1:
+        with compare_peers.isolate_command([sys.executable, *sys.argv]) as (command, environment):
+            return subprocess.call(command, env=environment)
+    signal.signal(signal.SIGALRM, lambda *_: sys.exit(f"a command exceeded {TIMEOUT_S} s"))
+    with contextlib.ExitStack() as stack:
+        measurements: list[Measurement] = []
+        if arguments.tree:
+            os.chdir(stack.enter_context(tempfile.TemporaryDirectory()))
+            measurements.append(partial(measure_banyan, arguments, arguments.tree))
+        else:
+            # The trees end with this process, which is process 1 of their namespace.
+            run_isolated.configure_namespaces(arguments.nodes, f" slots={max(arguments.ppn)}")
+            measurements += [start_banyan(arguments), partial(measure_floor, arguments)]
+        if arguments.openmpi5:
+            measurements.append(start_prrte(arguments))
+        for ppn in arguments.ppn:
+            compare_measurements(measurements, ppn, arguments.runs)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -17,15 +17,15 @@ times an existing tree; run floor-probe with --value-size 0 on the same machines
     floor           floor-probe's process start plus process exit
     floor-started   its process start alone
 
-The commands alternate, and no run is discarded.
+The commands alternate, and no run is discarded. The exit status is 1 if a run failed.
 """
 
 import argparse
 import contextlib
 import json
 import os
+import select
 import shlex
-import signal
 import statistics
 import subprocess
 import sys
@@ -45,22 +45,29 @@ Measurement = Callable[[int], dict[str, float]]
 RATIOS = (("banyan", "floor"), ("banyan-started", "floor-started"), ("prun", "banyan"))
 # Lets the kernel finish the previous command's deferred work.
 SETTLING_TIME_S = 0.3
-TIMEOUT_S = 120
 
 
-def time_command(*words: object) -> float:
+def time_command(*words: object, timeout_s: float = 120) -> float:
+    """Raises SubprocessError if the command fails or exceeds timeout_s."""
     time.sleep(SETTLING_TIME_S)
     command = [str(word) for word in words]
-    # The timeout of subprocess polls, which would add to the time.
-    signal.alarm(TIMEOUT_S)
     start_time_s = time.monotonic()
-    subprocess.run(command, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, check=True)
-    return time.monotonic() - start_time_s
+    with subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL) as process:
+        # Popen.wait with a timeout polls, which would add to the time.
+        with open(os.pidfd_open(process.pid), "rb", buffering=0) as process_file:
+            if not select.select([process_file], [], [], timeout_s)[0]:
+                process.kill()
+                raise subprocess.TimeoutExpired(command[0], timeout_s)
+        time_s = time.monotonic() - start_time_s
+    if process.returncode != 0:
+        raise subprocess.CalledProcessError(process.returncode, command[0])
+    return time_s
 
 
 def measure_banyan(arguments: argparse.Namespace, tree: Path, ppn: int) -> dict[str, float]:
     options = ["--tree", tree, "--ppn", ppn, "--report", "report.json"]
-    time_s = time_command(arguments.build / "bin/banyan", "run", *options, "/bin/true")
+    command = [arguments.build / "bin/banyan", "run", *options, "/bin/true"]
+    time_s = time_command(*command, timeout_s=arguments.timeout)
     report = json.loads(Path("report.json").read_text())
     if arguments.nodes not in (None, report["node_count"]):
         sys.exit(f"the job ran on {report['node_count']} nodes, not on --nodes {arguments.nodes}")
@@ -81,7 +88,8 @@ def measure_floor(arguments: argparse.Namespace, ppn: int) -> dict[str, float]:
 def measure_prun(arguments: argparse.Namespace, ppn: int) -> dict[str, float]:
     options = ["--dvm-uri", "file:prte-uri", "--allow-run-as-root", "--bind-to", "none"]
     options += ["--map-by", f"ppr:{ppn}:node", "-n", arguments.nodes * ppn]
-    return {"prun": time_command(arguments.openmpi5 / "bin/prun", *options, "/bin/true")}
+    command = [arguments.openmpi5 / "bin/prun", *options, "/bin/true"]
+    return {"prun": time_command(*command, timeout_s=arguments.timeout)}
 
 
 def start_banyan(arguments: argparse.Namespace) -> Measurement:
@@ -99,12 +107,18 @@ def start_prrte(arguments: argparse.Namespace) -> Measurement:
     return partial(measure_prun, arguments)
 
 
-def compare_measurements(measurements: list[Measurement], ppn: int, run_count: int) -> None:
+def compare_measurements(measurements: list[Measurement], ppn: int, run_count: int) -> int:
+    """Returns the number of failed runs."""
+    failure_count = 0
     times_ms = defaultdict(list)
     for _ in range(run_count):
         for measure_launch in measurements:
-            for name, time_s in measure_launch(ppn).items():
-                times_ms[name].append(1000 * time_s)
+            try:
+                for name, time_s in measure_launch(ppn).items():
+                    times_ms[name].append(1000 * time_s)
+            except subprocess.SubprocessError as error:
+                print(f"--ppn {ppn}: {error}", file=sys.stderr)
+                failure_count += 1
     medians_ms = {name: statistics.median(values) for name, values in times_ms.items()}
     print(f"--ppn {ppn}: median (range) in ms")
     for name, values in times_ms.items():
@@ -113,6 +127,7 @@ def compare_measurements(measurements: list[Measurement], ppn: int, run_count: i
         if {numerator, denominator} <= medians_ms.keys():
             ratio = medians_ms[numerator] / medians_ms[denominator]
             print(f"  {numerator} / {denominator} = {ratio:.2f}", flush=True)
+    return failure_count
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -125,6 +140,7 @@ def parse_arguments() -> argparse.Namespace:
     nodes.add_argument("--tree", type=resolve_path, metavar="FILE", help="use a running tree")
     parser.add_argument("--ppn", type=int, nargs="+", default=[64], help="default: 64")
     parser.add_argument("--runs", type=int, default=5, help="default: 5")
+    parser.add_argument("--timeout", type=float, default=30, help="seconds per run; default: 30")
     default_build = str(Path(__file__).parent.parent / "build")
     parser.add_argument("--build", type=resolve_path, default=default_build, metavar="DIRECTORY")
     parser.add_argument("--openmpi5", type=resolve_path, metavar="PREFIX", help="adds prun")
@@ -139,7 +155,6 @@ def main() -> int:
     if arguments.nodes is not None and os.getpid() != 1:
         with compare_peers.isolate_command([sys.executable, *sys.argv]) as (command, environment):
             return subprocess.call(command, env=environment)
-    signal.signal(signal.SIGALRM, lambda *_: sys.exit(f"a command exceeded {TIMEOUT_S} s"))
     with contextlib.ExitStack() as stack:
         measurements: list[Measurement] = []
         if arguments.tree:
@@ -151,9 +166,10 @@ def main() -> int:
             measurements += [start_banyan(arguments), partial(measure_floor, arguments)]
         if arguments.openmpi5:
             measurements.append(start_prrte(arguments))
-        for ppn in arguments.ppn:
-            compare_measurements(measurements, ppn, arguments.runs)
-    return 0
+        failure_count = sum(
+            compare_measurements(measurements, ppn, arguments.runs) for ppn in arguments.ppn
+        )
+    return 1 if failure_count else 0
 
 
 if __name__ == "__main__":

@@ -62,11 +62,11 @@ void Monitor::end_startup() {
   asio::post(context_, [this] { membership_->end_startup(); });
 }
 
-IndexSet Monitor::get_suspects() {
+IndexSet Monitor::query_nodes(IndexSet (Membership::*get_nodes)() const) {
   std::promise<IndexSet> promise;
   std::future<IndexSet> suspects = promise.get_future();
-  asio::post(context_, [this, promise = std::move(promise)]() mutable {
-    promise.set_value(membership_->get_suspects());
+  asio::post(context_, [this, get_nodes, promise = std::move(promise)]() mutable {
+    promise.set_value(std::invoke(get_nodes, *membership_));
   });
   return suspects.get();
 }

@@ -31,7 +31,8 @@ class Monitor {
                         std::shared_ptr<const NodeTable> table, MembershipCallbacks callbacks,
                         std::optional<wire::CandidacyT> candidacy);
   void end_startup();
-  IndexSet get_suspects();
+  IndexSet get_suspects() { return query_nodes(&Membership::get_suspects); }
+  IndexSet get_silent_nodes() { return query_nodes(&Membership::get_silent_nodes); }
   void stop_membership();
   // On the monitor thread: runs `task` once the membership frames that are queued have been
   // written.
@@ -41,6 +42,7 @@ class Monitor {
 
  private:
   void run_event_batch();
+  IndexSet query_nodes(IndexSet (Membership::*get_nodes)() const);
 
   asio::io_context context_{1};
   net::AsioScheduler scheduler_{context_};

@@ -141,7 +141,8 @@ class RootProcess {
             .get_host_name = std::bind_front(&RootProcess::get_host_name, this),
             .get_suspects = [this] { return process_.monitor.get_suspects(); },
             .on_job_prepared = [this] { process_.monitor.end_startup(); },
-            .get_statistics = [this] { return process_.get_statistics(root_->messenger); }},
+            .get_statistics = [this] { return process_.get_statistics(root_->messenger); },
+            .get_silent_nodes = [this] { return process_.monitor.get_silent_nodes(); }},
         Shutdown::Callbacks{.on_stopping = [this] { process_.monitor.stop_membership(); },
                             .on_stopped =
                                 [this] {

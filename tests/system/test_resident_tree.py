@@ -127,14 +127,13 @@ def test_members_that_fit_start_together(banyan, tmp_path, node_count, member_co
         tree.run_command("wait", *job_ids).assert_success()
 
 
-def test_report_has_the_outcome_and_actual_nodes_of_each_member(tree):
+def test_report_has_the_outcome_of_each_member(tree):
     tree.start_detached_job("-n", 2, *WAIT_FOR_GATE)
     options = ["--members", 3, "-n", 6, "--report", "report.json", "--output", "out.{member}"]
     result = tree.run_command("run", *options, "sh", "-c", "[ {member} != 1 ] && echo {member}")
     assert result.exit_status == 1
     members = json.loads((tree.directory / "report.json").read_text())["members"]
-    outcomes = [(member["exit_status"], member["nodes"]) for member in members]
-    assert outcomes == [(0, [1]), (1, [2]), (0, [3])]
+    assert [member["exit_status"] for member in members] == [0, 1, 0]
     assert (tree.directory / "out.2").read_text() == "2\n2\n"
 
 

@@ -29,6 +29,8 @@ class JobCoordinator {
     // Every node of a job has voted.
     std::function<void()> on_job_prepared;
     StatisticsSource get_statistics;
+    // The suspects, without nodes whose first answer is not yet due.
+    std::function<IndexSet()> get_silent_nodes = get_suspects;
   };
 
   JobCoordinator(ControlTree& tree, JobTable& job_table, Ports ports);
@@ -45,7 +47,7 @@ class JobCoordinator {
   void set_job_output_paused(JobId job_id, bool is_paused);
   // Empty for an unknown job.
   std::string_view get_phase_name(JobId job_id) const;
-  IndexSet get_suspects() const { return ports_.get_suspects(); }
+  IndexSet get_silent_nodes() const { return ports_.get_silent_nodes(); }
   // On a new root: continues the jobs in the tree's records. A job that was being prepared fails.
   // The previous root may already have sent a job's JobFinished.
   void restore_jobs();

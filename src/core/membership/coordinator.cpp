@@ -49,10 +49,14 @@ void Coordinator::end_startup() {
   });
 }
 
-IndexSet Coordinator::get_suspects() const {
+IndexSet Coordinator::get_silent_nodes() const {
   IndexSet probed_nodes;
   for (const auto& [prober, targets] : targets_by_prober_) probed_nodes |= targets;
-  IndexSet suspects = probed_nodes & unreached_nodes_;
+  return probed_nodes & unreached_nodes_;
+}
+
+IndexSet Coordinator::get_suspects() const {
+  IndexSet suspects = get_silent_nodes();
   // A node that has never answered is not probed during the startup.
   const IndexSet missing_nodes = context_.get_live_nodes() - (started_nodes_ - unreached_nodes_);
   for (const NodeIndex node : missing_nodes.to_vector()) {

@@ -28,6 +28,7 @@ class Coordinator {
 
   void end_startup();
   IndexSet get_suspects() const;
+  IndexSet get_silent_nodes() const;
   // The Watcher's reachability has changed.
   void schedule_evaluation();
   // The Watcher has just handled a report from `node`.

@@ -41,6 +41,11 @@ IndexSet Membership::get_suspects() const {
   return coordinator != nullptr ? coordinator->get_suspects() : IndexSet();
 }
 
+IndexSet Membership::get_silent_nodes() const {
+  const auto* coordinator = root_ ? root_->find_coordinator() : nullptr;
+  return coordinator != nullptr ? coordinator->get_silent_nodes() : IndexSet();
+}
+
 void Membership::stop() { root_ ? root_->stop() : node_->stop(); }
 
 }  // namespace banyan

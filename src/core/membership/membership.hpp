@@ -68,6 +68,8 @@ class Membership {
   // Root only: the live nodes that no watcher reaches, if they are being probed or their parent is
   // reached.
   IndexSet get_suspects() const;
+  // Only those that are being probed, which omits nodes whose first answer is not yet due.
+  IndexSet get_silent_nodes() const;
   // Orderly shutdown. No callback runs afterwards. Stop the root first: then no exit leads to a
   // probe or a view. A daemon that outlives its parent and the root without this call gets
   // kRootGone.

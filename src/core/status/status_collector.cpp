@@ -58,7 +58,7 @@ void StatusCollector::handle_answer(NodeIndex origin, const wire::NodeStatusT& a
 
 void StatusCollector::poll_suspects(Duration elapsed) {
   timer_.start(kSuspectPollInterval, [this, elapsed = elapsed + kSuspectPollInterval] {
-    const IndexSet silent_nodes = jobs_.get_suspects() | tree_.mesh.get_view().dead_nodes;
+    const IndexSet silent_nodes = jobs_.get_silent_nodes() | tree_.mesh.get_view().dead_nodes;
     if (elapsed >= kAnswerTimeout || silent_nodes.contains(pending_nodes_)) {
       finish_query();
     } else {
@@ -80,7 +80,7 @@ wire::TreeStatusT StatusCollector::make_status() const {
   const IndexSet& dead_nodes = tree_.mesh.get_view().dead_nodes;
   wire::TreeStatusT status;
   status.dead_nodes = dead_nodes.to_wire();
-  status.suspect_nodes = ((pending_nodes_ | jobs_.get_suspects()) - dead_nodes).to_wire();
+  status.suspect_nodes = ((pending_nodes_ | jobs_.get_silent_nodes()) - dead_nodes).to_wire();
   for (const auto& [job_id, job] : job_table_.get_jobs()) {
     auto& entry = status.jobs.emplace_back(make_job_status(job.spec, jobs_.get_phase_name(job_id)));
     entry->nodes = job.map.get_all_nodes().to_wire();

@@ -122,7 +122,7 @@ std::optional<std::vector<wire::MapBlock>> JobQueue::choose_nodes(const JobMap& 
                                                                   bool prefers_own_nodes) const {
   std::vector<uint32_t> costs(slot_counts_.size());
   for (const auto& [job_id, job] : root_.job_table.get_jobs()) add_rank_counts(job.map, costs);
-  const IndexSet suspects = root_.jobs.get_suspects();
+  const IndexSet suspects = root_.jobs.get_silent_nodes();
   std::vector<uint32_t> free_counts = get_live_slot_counts();
   for (NodeIndex node = 0; node < costs.size(); ++node) {
     free_counts[node] -= std::min(free_counts[node], costs[node]);

@@ -24,8 +24,9 @@ void copy_input(const os::FileDescriptor& destination) {
   while (true) {
     const ssize_t size = ::read(STDIN_FILENO, buffer.data(), buffer.size());
     if (size > 0) {
-      if (os::write_fully(destination.get(), {buffer.data(), static_cast<size_t>(size)}) != 0)
+      if (os::write_fully(destination.get(), {buffer.data(), static_cast<size_t>(size)}) != 0) {
         return;
+      }
     } else if (size < 0 && (errno == EAGAIN || errno == EINTR)) {
       os::wait_until_readable(STDIN_FILENO, std::chrono::hours(1));
     } else if (size < 0 && errno == EIO && ::tcgetpgrp(STDIN_FILENO) > 0) {

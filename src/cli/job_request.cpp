@@ -233,8 +233,9 @@ std::string expand_member_index(std::string_view text, uint32_t member_index) {
     text.remove_prefix(offset + kOpening.size());
     uint8_t width = 0;
     std::string_view rest = text;
-    if (rest.starts_with(':'))
+    if (rest.starts_with(':')) {
       rest = {std::from_chars(rest.begin() + 1, rest.end(), width).ptr, rest.end()};
+    }
     // ${member} is a variable in a shell script.
     if (rest.starts_with('}') && !result.ends_with('$')) {
       result += fmt::format("{:0{}}", member_index, width);

@@ -163,7 +163,7 @@ void Launcher::report_member_failure(uint32_t member_index, const std::string& r
   const bool is_tree_failure =
       plan_.tree.options && result_.phases.front().name != "tree_committed";
   if (abort_cause_ || is_tree_failure || reason == kTimeLimitReason) return;
-  reported_reasons_.insert(reason);
+  if (!reported_reasons_.insert(reason).second) return;
   console_.write_message(fmt::format("member {}: {}", member_index, reason));
 }
 

@@ -150,8 +150,9 @@ std::vector<RankMap> map_members(const Counts& slot_counts, uint32_t rank_count,
   }
   std::vector<RankMap> maps;
   maps.reserve(members.size());
-  for (const MemberNodes& member : members)
+  for (const MemberNodes& member : members) {
     maps.push_back(make_rank_map(member, request.is_cyclic));
+  }
   return maps;
 }
 

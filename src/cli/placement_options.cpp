@@ -35,8 +35,9 @@ void apply_map_by(const std::string& text, RunRequest& request) {
   BindingRequest& binding = request.job.binding;
   size_t first_modifier = 1;
   if (fields[0] == "ppr") {
-    if (fields.size() < 3 || fields[2] != "node")
+    if (fields.size() < 3 || fields[2] != "node") {
       throw UsageError("expected ppr:N:node, found {:?}", text);
+    }
     request.placement.ranks_per_node = parse_slot_count(fields[1]);
     first_modifier = 3;
   } else {

@@ -159,9 +159,10 @@ class RunParser {
       }
       if (end == arguments.end()) return;
       arguments = {end + 1, arguments.end()};
-      if (arguments.empty() && !config_path_)
+      if (arguments.empty() && !config_path_) {
         throw UsageError(
             "no program follows the last ':'; use -- before a program that has it as an argument");
+      }
     }
   }
 
@@ -204,8 +205,9 @@ class RunParser {
       if (programs.empty()) throw UsageError("{} contains no program", *config_path_);
       return;
     }
-    if (programs.size() != 1)
+    if (programs.size() != 1) {
       throw UsageError("--multi-prog requires one FILE in place of the program");
+    }
     const Arguments& arguments = program_.arguments;
     programs = parse_multi_program_file(read_text_file(arguments[0]), arguments[0],
                                         std::span(arguments).subspan(1));

@@ -70,8 +70,9 @@ void SlurmSpawner::handle_stderr_line(std::string_view line) {
   line.remove_prefix(offset + kFailurePrefix.size());
   SlotIndex slot = 0;
   const auto [slot_end, error] = std::from_chars(line.begin(), line.end(), slot);
-  if (error == std::errc{} && slot_end != line.end())
+  if (error == std::errc{} && slot_end != line.end()) {
     report_failure(slot, {slot_end + 1, line.end()});
+  }
 }
 
 void SlurmSpawner::report_failure(SlotIndex slot, const std::string& cause) {

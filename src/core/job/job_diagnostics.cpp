@@ -53,8 +53,9 @@ void JobCoordinator::send_warnings(Run& run) {
 
 void JobCoordinator::finish_diagnostics(Run& run) {
   send_warnings(run);
-  if (run.node_error)
+  if (run.node_error) {
     run.result.reason = format_node_message(run.nodes_with_error, *run.node_error);
+  }
 }
 
 std::string JobCoordinator::format_node_message(const IndexSet& nodes,

@@ -83,8 +83,9 @@ bool RootLaunch::can_commit() const {
     if (entries_.contains(slot)) return false;
   }
   for (SlotIndex slot = 0; slot < get_node_count(); ++slot) {
-    if (!entries_.contains(slot) && !failure_causes_.contains(slot))
+    if (!entries_.contains(slot) && !failure_causes_.contains(slot)) {
       return !replacement_timer_.is_pending();
+    }
   }
   return true;
 }

@@ -45,8 +45,9 @@ void RankSettings::select_limits(const std::vector<wire::ResourceLimit>& soft_li
     if (requested->value() > inherited.rlim_max) clamped_limit_names_.push_back(name);
     const rlim_t value = std::clamp<rlim_t>(
         requested->value(), is_lower_bound ? inherited.rlim_cur : 0, inherited.rlim_max);
-    if (value != inherited.rlim_cur)
+    if (value != inherited.rlim_cur) {
       changed_limits_.push_back({resource, {value, inherited.rlim_max}});
+    }
   }
 }
 
@@ -65,8 +66,9 @@ std::vector<std::string> RankSettings::acquire_resources(const std::vector<uint3
   for (const Rank rank : ranks_) {
     OutputFiles& files = output_files_.emplace_back();
     files.stdout_file = create_output_file(stdout_pattern_, rank);
-    if (stderr_pattern_ != stdout_pattern_)
+    if (stderr_pattern_ != stdout_pattern_) {
       files.stderr_file = create_output_file(stderr_pattern_, rank);
+    }
   }
   return warnings;
 }

@@ -12,13 +12,18 @@ namespace {
 // The delay makes the peer's exit the job's first cause.
 constexpr std::chrono::milliseconds kAbortReportDelay{250};
 
+// A job id alone is no secret: it appears in command lines.
+std::string make_job_name(JobId job_id, const NodeTable& nodes) {
+  return fmt::format("banyan-{:016x}{:016x}", job_id, nodes.get_entry(kRootNode).incarnation);
+}
+
 }  // namespace
 
 JobContext::JobContext(asio::io_context& io_context, Node& node, const Job& job)
     : io_context_(io_context),
       node_(node),
       job_(job),
-      job_name_(fmt::format("banyan-{:016x}", job.id)),
+      job_name_(make_job_name(job.id, node.mesh.get_node_table())),
       abort_timer_(node.mesh.get_scheduler()) {
   if (node.store.get_segment(job.id) == nullptr) {
     throw std::system_error(ENOMEM, std::generic_category(), "cannot create the key-value store");

@@ -34,14 +34,9 @@ std::string_view get_last_line(std::string_view text) {
 
 }  // namespace
 
-PmixServer::PmixServer(JobContext& context, bool is_oversubscribed) : context_(context) {
-  // The name is public, so it must not reveal the job's name.
-  const std::string directory_name = fmt::format("banyan-mpi-{:016x}", os::generate_random_id());
-  const auto parent = os::find_variable(context.get_job().spec.environment, "TMPDIR").value_or("");
-  session_directory_ =
-      fmt::format("{}/{}", parent.starts_with('/') ? parent : "/tmp", directory_name);
-  shared_memory_directory_ = "/dev/shm/" + directory_name;
-
+PmixServer::PmixServer(JobContext& context, bool is_oversubscribed)
+    : context_(context),
+      session_directory_(fmt::format("/dev/shm/banyan-mpi-{:016x}", os::generate_random_id())) {
   PmixListener listener = open_pmix_listener();
   build_job_variables(listener.port, is_oversubscribed);
   listener_ = std::make_shared<asio::posix::stream_descriptor>(context.get_io_context(),
@@ -62,7 +57,7 @@ void PmixServer::build_job_variables(uint16_t port, bool is_oversubscribed) {
     job_variables_.push_back(fmt::format("{}={}", name, value));
   };
   for (const char* component : {"btl_vader", "btl_sm", "osc_sm", "osc_rdma"}) {
-    add_default(fmt::format("OMPI_MCA_{}_backing_directory", component), shared_memory_directory_);
+    add_default(fmt::format("OMPI_MCA_{}_backing_directory", component), session_directory_);
   }
   // The treematch component exits when it cannot get the PMIX_NODEID of a remote rank, which is not
   // registered in a large job and which OpenPMIx 4.2.2 never returns.
@@ -84,7 +79,7 @@ void PmixServer::wait_for_connection(void (PmixServer::*handler)()) {
 
 void PmixServer::start_helper() {
   try {
-    create_directories();
+    create_session_directory();
     spawn_helper();
   } catch (const std::system_error& error) {
     helper_error_ = error.what();
@@ -95,12 +90,10 @@ void PmixServer::start_helper() {
   send_job_description();
 }
 
-void PmixServer::create_directories() {
-  for (const std::string& directory : {session_directory_, shared_memory_directory_}) {
-    context_.add_temporary_path(directory);
-    const std::string operation = "cannot create the directory " + directory;
-    os::check_result(::mkdir(directory.c_str(), S_IRWXU), operation.c_str());
-  }
+void PmixServer::create_session_directory() {
+  context_.add_temporary_path(session_directory_);
+  const std::string operation = "cannot create the directory " + session_directory_;
+  os::check_result(::mkdir(session_directory_.c_str(), S_IRWXU), operation.c_str());
 }
 
 void PmixServer::spawn_helper() {

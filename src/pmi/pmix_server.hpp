@@ -30,7 +30,7 @@ class PmixServer {
   void build_job_variables(uint16_t port, bool is_oversubscribed);
   void wait_for_connection(void (PmixServer::*handler)());
   void start_helper();
-  void create_directories();
+  void create_session_directory();
   void spawn_helper();
   void send_job_description();
   void add_message_handlers();
@@ -41,8 +41,7 @@ class PmixServer {
 
   JobContext& context_;
   std::shared_ptr<asio::posix::stream_descriptor> listener_;  // handlers hold it weakly
-  std::string session_directory_;
-  std::string shared_memory_directory_;
+  std::string session_directory_;  // also for Open MPI's shared memory files
   std::vector<std::string> job_variables_;
   std::optional<os::Process> helper_;
   std::optional<net::FrameStream> helper_stream_;

@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import wait_until
+from harness import ResidentTree, wait_until
 from harness.mpi import (
     COMPILERS,
     DEBIAN_LIBRARIES,
@@ -48,6 +48,19 @@ def test_each_member_is_its_own_world(mpi, program, node_count, nodes):
     result = mpi.run_job(f"--local-nodes={node_count}", *arguments).assert_success()
     assert result.get_sorted_lines() == sorted(2 * describe_ranks(nodes, [0, 0, 0, 1]))
     assert mpi.list_files() == []
+
+
+def test_jobs_on_a_resident_tree_have_separate_worlds(banyan, mpi, program, tmp_path):
+    options = mpi.make_runner_options()
+    with ResidentTree(banyan, tmp_path, "--local-nodes=3", "--ppn=2", **options) as tree:
+        first = tree.start_command("run", "-n", 3, program, "wait")
+        first.wait_for_output("ready", 3)
+        # This job shares node 1 with the first, and has no rank on node 0.
+        second = tree.run_command("run", "-n", 3, program, "describe").assert_success()
+        assert second.get_sorted_lines() == describe_ranks([[0], [1, 2]])
+        first.process.terminate()
+        assert first.wait_for_exit().exit_status == 128 + signal.SIGTERM
+        assert mpi.list_files() == []
 
 
 @pytest.mark.parametrize("library", DEBIAN_LIBRARIES)

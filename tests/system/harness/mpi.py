@@ -52,15 +52,14 @@ class MpiSandbox:
         self._namespace.prefix.append("--mount")
         self._namespace.run_script("mount -t tmpfs tmpfs /dev/shm; mount -t sysfs sysfs /sys")
 
+    def make_runner_options(self, **variables: str) -> dict[str, Any]:
+        """Returns the options of Runner.start_command that run a command in the sandbox."""
+        defaults = {"TMPDIR": str(self._temporary_directory), "OMPI_MCA_btl_tcp_if_include": "lo"}
+        return {"prefix": self._namespace.prefix, "environment": defaults | variables}
+
     def start_job(self, *arguments: object, banyan: Path = BANYAN, **variables: str) -> Job:
-        environment = {
-            "TMPDIR": str(self._temporary_directory),
-            "OMPI_MCA_btl_tcp_if_include": "lo",
-            **variables,
-        }
-        return self._runner.start_command(
-            banyan, "run", *arguments, prefix=self._namespace.prefix, environment=environment
-        )
+        options = self.make_runner_options(**variables)
+        return self._runner.start_command(banyan, "run", *arguments, **options)
 
     def run_job(self, *arguments: object, **options: Any) -> Result:
         return self.start_job(*arguments, **options).wait_for_exit()

@@ -50,14 +50,26 @@ def test_each_member_is_its_own_world(mpi, program, node_count, nodes):
     assert mpi.list_files() == []
 
 
+def test_mpmd_programs_share_a_world_and_know_their_number(mpi, program):
+    segment = (program, "describe")
+    result = mpi.run_job(*TWO_BY_TWO, "-n", 1, *segment, ":", "-n", 3, *segment).assert_success()
+    assert result.get_sorted_lines() == describe_ranks([[0, 1], [2, 3]], [0, 1, 1, 1])
+
+
+def test_members_that_share_a_node_have_separate_worlds(mpi, program):
+    result = mpi.run_job("--local-nodes=3", "--ppn=2", "--members=2", program, "describe")
+    expected_lines = describe_ranks([[0, 1], [2]]) + describe_ranks([[0], [1, 2]])
+    assert result.assert_success().get_sorted_lines() == sorted(expected_lines)
+
+
 def test_jobs_on_a_resident_tree_have_separate_worlds(banyan, mpi, program, tmp_path):
     options = mpi.make_runner_options()
     with ResidentTree(banyan, tmp_path, "--local-nodes=3", "--ppn=2", **options) as tree:
-        first = tree.start_command("run", "-n", 3, program, "wait")
-        first.wait_for_output("ready", 3)
-        # This job shares node 1 with the first, and has no rank on node 0.
-        second = tree.run_command("run", "-n", 3, program, "describe").assert_success()
-        assert second.get_sorted_lines() == describe_ranks([[0], [1, 2]])
+        first = tree.start_command("run", "-n", 2, program, "wait")
+        first.wait_for_output("ready", 2)
+        # Node 0 is full, so this job runs on nodes 1 and 2.
+        second = tree.run_command("run", "-n", 4, program, "describe").assert_success()
+        assert second.get_sorted_lines() == EXPECTED_LINES
         first.process.terminate()
         assert first.wait_for_exit().exit_status == 128 + signal.SIGTERM
         assert mpi.list_files() == []

@@ -25,6 +25,7 @@ def find_helpers(job):
     ("options", "rank_count", "expected_mapping"),
     [
         ("--local-nodes=3 --ppn=2 -n 5", 5, "(vector,(0,2,2),(2,1,1))"),
+        ("--local-nodes=2 --ppn=2 --distribution=cyclic", 4, "(vector,(0,2,1),(0,2,1))"),
         ("--local-nodes=20 --ppn=1 --fence-data=stream", 20, "(vector,(0,20,1))"),
     ],
 )

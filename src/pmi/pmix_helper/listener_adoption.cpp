@@ -37,8 +37,8 @@ os::FileDescriptor accept_client() {
   return accept_pmix_client(library_listener, registered_job_name);
 }
 
-// Every errno makes either OpenPMIx 4 or 5 stop listening, so this never fails. In place of a client
-// it returns a closed connection, which both discard.
+// Every errno makes either OpenPMIx 4 or 5 stop listening, so this never fails. In place of a
+// client it returns a closed connection, which both discard.
 int accept_connection(int listener, sockaddr* address, socklen_t* address_size) {
   if (listener != library_listener) return ::accept4(listener, address, address_size, 0);
   try {

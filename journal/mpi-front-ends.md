@@ -1,0 +1,54 @@
+# MPI front ends
+
+MPI programs must run with no protocol flag, and a job without MPI must not pay for `PMIx_server_init`.
+
+## Starting PMIx on demand
+
+A daemon listens on one loopback port per job and executes `banyan-pmix` at the first connection. The
+library cannot be given a socket, so the helper defines `bind` and `accept`. Not built: a proxy to the
+library's own port (two more context switches per request, and a second port without our check), and
+inspecting the executable (wrapper scripts).
+
+- Wrong guess: `accept` can fail with `ECONNABORTED` until the job is registered. That works with
+  OpenPMIx 4.2.2, but 5 closes its listener; `EAGAIN` does the reverse. It now returns a closed socket.
+- Fences return no data, and gets read the mapped store. The library caches what it gets, so a
+  replaced value would stay stale; only then is its own collection stored and returned.
+- Above 256 ranks only local ranks are registered; the threshold was not tuned. Without an entry for
+  the last rank, `PMIx_Init` failed.
+
+## What the libraries did
+
+| Observation | Consequence |
+|---|---|
+| MPICH 4 ignores the status of a barrier (source) | a failed fence ends the job and gets no response |
+| MPICH 5 on one node hung in `MPI_Init` after a peer exited with 0 | a daemon checks its own ranks without a fence |
+| Intel MPI left `/dev/shm/Intel_MPI_*`; it and MPICH 4 put the path in hexadecimal | such puts register the file for removal |
+| MPICH 4 ranks failed inside UCX when a peer exited after `MPI_Init` | an abort is reported 250 ms late, or at the rank's exit |
+| Open MPI 4.1.4 exits on a reordered graph communicator across nodes, also under its `mpirun` | `OMPI_MCA_topo=basic` |
+| That program did not finish in 5 s with MPICH 5, also under Hydra | not investigated |
+| MPICH 4 and Intel MPI get SIGPIPE as a rank's second program | tested for PMIx only |
+
+Ending MPI ranks at once after a death broke the documented 5 s. With the normal grace period, a frozen
+node took 15.5 s when ranks ignored SIGTERM, so that period is 2 s for MPI ranks.
+
+## Speed
+
+`bench/compare_peers.py` on 32 idle cores at 8926852; whole command, median (worst) seconds.
+
+| Job | Runs | Library or client | banyan | Own launcher |
+|---|---|---|---|---|
+| 4 x 4 | 5 | MPICH 4 | 0.117 (0.121) | 0.109 (0.119) |
+| | | MPICH 5 | 0.538 (0.543) | 0.532 (0.535) |
+| | | Open MPI 4 | 0.397 (0.402) | 0.458 (0.473) |
+| | | Open MPI 5 | 1.678 (1.680) | 1.733 (1.736) |
+| 64 x 16 | 1 | MPICH 4 | over 25 | over 25 |
+| | | MPICH 5 | 20.9 | over 25 |
+| | | Open MPI 4 | 4.14 | 5.32 |
+| | | Open MPI 5 | 7.75 | 7.31 |
+| 256 x 16 | 3 | PMI-1 (Hydra 5) | 1.79 (1.94) | 3.27 (3.29) |
+| | | PMIx (ORTE) | 2.99 (3.33) | 6.88 (10.0) |
+
+The 6 to 8 ms lost at 4 x 4 are also lost without MPI: `true` took 70 ms against Hydra's 63 ms.
+
+In a profile of the PMI-1 client at 64 x 16, 5.6% of all CPU time was `unix_write_space`: reading a
+request wakes the rank before its response exists. The server now peeks, responds and then consumes.

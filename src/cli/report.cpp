@@ -50,6 +50,22 @@ wire::JobFinishedT combine_members(const LaunchPlan& plan, const RunResult& resu
   return combined;
 }
 
+Json convert_result(const wire::JobFinishedT& job) {
+  return {{"exit_status", job.exit_status},
+          {"reason", job.reason},
+          {"node_count", job.node_count},
+          {"rank_count", job.rank_count},
+          {"dead_ranks", IndexSet::from_wire(job.dead_ranks).to_vector()},
+          {"totals", convert_statistics(job.totals)},
+          {"root", convert_statistics(job.root)},
+          {"daemon_maximum", convert_statistics(job.daemon_maximum)}};
+}
+
+// A reason may quote a path that is not UTF-8.
+std::string format_json(const Json& report) {
+  return report.dump(2, ' ', false, Json::error_handler_t::replace);
+}
+
 Json convert_members(const LaunchPlan& plan, const RunResult& result) {
   Json members = Json::array();
   for (const JobPlan& member : plan.jobs) {
@@ -88,19 +104,19 @@ std::string format_report(const Placement& placement, const LaunchPlan& plan,
   for (const PhaseEnd& phase : result.phases) {
     phases[phase.name] = std::chrono::duration<double>(phase.time - start_time).count();
   }
-  const wire::JobFinishedT job = combine_members(plan, result);
-  Json report{{"exit_status", result.outcome.exit_status},
-              {"reason", result.outcome.reason},
-              {"node_count", placement.node_hosts.size()},
-              {"rank_count", placement.rank_count},
-              {"phases", phases},
-              {"dead_ranks", IndexSet::from_wire(job.dead_ranks).to_vector()},
-              {"totals", convert_statistics(job.totals)},
-              {"root", convert_statistics(job.root)},
-              {"daemon_maximum", convert_statistics(job.daemon_maximum)}};
+  wire::JobFinishedT job = combine_members(plan, result);
+  job.exit_status = result.outcome.exit_status;
+  job.reason = result.outcome.reason;
+  job.node_count = placement.node_hosts.size();
+  job.rank_count = placement.rank_count;
+  Json report = convert_result(job);
+  report["phases"] = phases;
   if (plan.is_ensemble) report["members"] = convert_members(plan, result);
-  // The reason may quote a path that is not UTF-8.
-  return report.dump(2, ' ', false, Json::error_handler_t::replace);
+  return format_json(report);
+}
+
+std::string format_report(const wire::JobFinishedT& result) {
+  return format_json(convert_result(result));
 }
 
 }  // namespace banyan::cli

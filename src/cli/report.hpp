@@ -13,6 +13,8 @@ namespace banyan::cli {
 std::string format_report(const Placement& placement, const LaunchPlan& plan,
                           const RunResult& result,
                           std::chrono::steady_clock::time_point start_time);
+// Of a detached job. It has no phases.
+std::string format_report(const wire::JobFinishedT& result);
 
 // The file of --report or --trace.
 class ReportFile {

@@ -89,7 +89,11 @@ def format_result(evidence: Evidence, violations: dict[str, list[str]]) -> str:
 
 
 def read_evidence(
-    pack_paths: list[Path], fault_log_path: Path, report_path: Path, clock_skew_s: float = 0
+    pack_paths: list[Path],
+    fault_log_path: Path,
+    report_path: Path,
+    clock_skew_s: float = 0,
+    has_failover: bool = False,
 ) -> Evidence:
     machines = [
         read_summary(file)
@@ -97,7 +101,7 @@ def read_evidence(
         for file in (sorted(path.rglob("*.pack")) if path.is_dir() else [path])
     ]
     report = json.loads(report_path.read_text() or "null")
-    return Evidence(machines, read_fault_log(fault_log_path), report, clock_skew_s)
+    return Evidence(machines, read_fault_log(fault_log_path), report, clock_skew_s, has_failover)
 
 
 def main() -> int:
@@ -109,10 +113,15 @@ def main() -> int:
         "--clock-skew-ms", type=float, default=0, help="the maximum difference between two clocks"
     )
     parser.add_argument("--allow-no-faults", action="store_true", help="accept an empty fault log")
+    parser.add_argument("--failover", action="store_true", help="the job must outlive the root")
     arguments = parser.parse_args()
     gc.disable()  # The evidence is millions of acyclic tuples.
     evidence = read_evidence(
-        arguments.packs, arguments.faults, arguments.report, arguments.clock_skew_ms / 1000
+        arguments.packs,
+        arguments.faults,
+        arguments.report,
+        arguments.clock_skew_ms / 1000,
+        arguments.failover,
     )
     violations = find_violations(evidence)
     if not evidence.faults and not arguments.allow_no_faults:

@@ -36,6 +36,8 @@ def find_concurrent_faults(evidence: Evidence, fault: Fault, duration_s: float) 
 
 def get_target_s(evidence: Evidence, fault: Fault) -> float:
     """Returns the detection target, which applies only to a fault with no concurrent one."""
+    if evidence.has_failover and fault.includes_root:
+        return math.inf
     target_s = CRASH_TARGET_S if fault.kind == Kind.CRASH else SILENCE_TARGET_S
     return math.inf if find_concurrent_faults(evidence, fault, target_s) else target_s
 

@@ -35,11 +35,16 @@ class Evidence:
         faults: list[Fault],
         report: dict[str, Any] | None,
         clock_skew_s: float = 0,
+        has_failover: bool = False,
     ) -> None:
-        """`report` is None if the launcher was killed."""
+        """`report` is None if the launcher was killed.
+
+        With `has_failover`, the loss of the root excuses nothing.
+        """
         self.machines = machines
         self.faults = sorted(faults, key=lambda fault: fault.start_time)
         self.report = report
+        self.has_failover = has_failover
         self.clock_skew_s = clock_skew_s
         self.lost_node_indexes = {
             index for fault in faults if fault.kind == Kind.MACHINE_LOSS for index in fault.nodes
@@ -55,7 +60,9 @@ class Evidence:
         self.recorded_ranks = {rank for node in self.nodes for rank in node.ranks}
         self.unfinished_ranks = dict(item for node in self.nodes for item in node.unfinished_ranks)
         self.survivors = self.recorded_ranks - self.unfinished_ranks.keys()
-        self.root_loss = next(filter(self._is_root_loss, self.faults), None)
+        self.root_loss = (
+            None if has_failover else next(filter(self._is_root_loss, self.faults), None)
+        )
 
         # Maps (round, participants) to each node's index and calls.
         self.fences: dict[tuple[int, str], list[tuple[int, FenceGroup]]] = defaultdict(list)

@@ -15,7 +15,7 @@ class Kind(enum.StrEnum):
     CRASH = "crash"  # SIGKILL of `ranks`, of the daemons of `nodes`, or of the root
     FREEZE = "freeze"  # daemons are stopped while their ranks run
     PAUSE = "pause"  # every process of the nodes is stopped
-    PARTITION = "partition"  # `nodes` are cut off from the root, in one direction or both
+    PARTITION = "partition"  # `nodes` are cut off from the rest, in one direction or both
     MACHINE_LOSS = "machine_loss"  # silent and permanent; the records are missing or ignored
     PACKET_LOSS = "packet_loss"
     LINK = "link"  # connections between healthy nodes are reset or blackholed

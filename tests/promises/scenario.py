@@ -11,7 +11,7 @@ import psutil
 from check_promises import find_violations, format_result, read_evidence
 from evidence import Evidence
 from fault_log import Fault, write_fault_log
-from harness import BUILD_DIRECTORY, MockSsh, Namespace, Network, Runner, wait_until
+from harness import BUILD_DIRECTORY, Job, MockSsh, Namespace, Network, Runner, wait_until
 from records import LARGE, Event, Record, find_record_files, read_history
 from summary import summarize_machine, write_summary
 
@@ -43,6 +43,8 @@ def has_exited(process: psutil.Process) -> bool:
 
 
 class Scenario:
+    has_failover = False
+
     def __init__(
         self,
         runner: Runner,
@@ -80,7 +82,7 @@ class Scenario:
         if core_count:
             cores = self.random.choices(sorted(os.sched_getaffinity(0)), k=core_count)
             prefix += ["taskset", "--cpu-list", ",".join(map(str, cores))]
-        self.job = self._runner.start_job(*self._make_arguments(), prefix=prefix)
+        self.job = self._launch_job(prefix)
         self._find_processes()
         wait_until(lambda: self.find_records(0, Event.FENCE_RETURN)[2:], "three fences return")
         child_address = self.get_host(self.child).address
@@ -97,13 +99,29 @@ class Scenario:
         if self.is_in_transfer:
             self.network.launch_host.run_script(f"tc qdisc add dev bridge0 root {RATE_LIMIT}")
 
-    def _make_arguments(self) -> list[object]:
+    def _launch_job(self, prefix: list[str]) -> Job:
+        """Returns the command that ends with the job and writes its report."""
+        report_options = ("--report", self.directory / "report.json")
+        arguments = (*self._make_tree_options(), *report_options, *self._make_job_arguments())
+        return self._runner.start_job(*arguments, prefix=prefix)
+
+    def find_root(self) -> psutil.Process:
+        return self.job.find_root()
+
+    def _stop_tree(self) -> None:
+        """A cold tree ends with its job."""
+
+    def _make_tree_options(self) -> list[object]:
         return [
             *("--ssh-command", self._ssh.path),
             *("--hosts", ",".join(host.address for host in self.network.hosts)),
-            *("--nodes-per-host", self.nodes_per_host, "--ppn", self.ranks_per_node),
+            *("--nodes-per-host", self.nodes_per_host),
             *(("--radix", self.radix) if self.radix else ()),
-            *("--report", self.directory / "report.json"),
+        ]
+
+    def _make_job_arguments(self) -> list[object]:
+        return [
+            *("--ppn", self.ranks_per_node),
             *self.launcher_options,
             *(PROMISE_LOAD, "--directory", self.directory, "--seed", self.seed),
             *self.load_options,
@@ -121,7 +139,7 @@ class Scenario:
         histories = {path: read_history(path) for path in find_record_files(self.directory)}
         self._record_paths = {history.rank: path for path, history in histories.items()}
         self.ranks = {history.rank: psutil.Process(history.pid) for history in histories.values()}
-        self.daemons = {ROOT: self.job.find_root()}
+        self.daemons = {ROOT: self.find_root()}
         for rank, process in self.ranks.items():
             daemon_pid = int(process.environ()["BANYAN_DAEMON_PID"])
             self.daemons[rank // self.ranks_per_node] = psutil.Process(daemon_pid)
@@ -189,12 +207,16 @@ class Scenario:
         (self.directory / "stop").touch()
         try:
             self.job.wait_for_exit()
+            self._stop_tree()
             self._runner.assert_no_strays()
         finally:
             summary = summarize_machine(map(read_history, find_record_files(self.directory)))
             write_summary(summary, self.directory / "machine.pack")
             evidence = read_evidence(
-                [self.directory], self.directory / "faults.json", self.directory / "report.json"
+                [self.directory],
+                self.directory / "faults.json",
+                self.directory / "report.json",
+                has_failover=self.has_failover and not is_root_lost,
             )
             for rank, record_time in evidence.unfinished_ranks.items():
                 evidence.unfinished_ranks[rank] = max(record_time, last_times.get(rank, 0))

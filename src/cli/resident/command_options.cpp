@@ -36,7 +36,11 @@ void add_warm_launch_options(CLI::App& command, RunRequest& request) {
 TreeSubcommands::TreeSubcommands(CLI::App& application) : application_(application) {
   add_start_options(add_command("start", "Start a resident tree of daemons, for run --tree"));
   add_command("stop", "End a resident tree and its jobs");
-  add_job_ids(add_command("wait", "Wait for detached jobs and return their exit status"));
+  CLI::App& wait_command =
+      add_command("wait", "Wait for detached jobs and return their exit status");
+  wait_command.add_option("--report", report_path_, "Write the job's result as JSON")
+      ->type_name("FILE");
+  add_job_ids(wait_command);
   add_job_ids(add_command("kill", "End jobs of a resident tree"));
   add_command("status", "Show nodes, jobs and open fences (default: all of yours on this machine)",
               /*requires_tree=*/false)
@@ -75,7 +79,8 @@ std::optional<int> TreeSubcommands::execute_parsed_command(const EntryPoints& en
   if (application_.got_subcommand("status")) return execute_status_command(tree_path_, is_json_);
   if (!tree_path_) return std::nullopt;
   if (application_.got_subcommand("stop")) return execute_stop_command(*tree_path_);
-  if (application_.got_subcommand("wait")) return execute_wait_command(*tree_path_, job_ids_);
+  if (application_.got_subcommand("wait"))
+    return execute_wait_command(*tree_path_, job_ids_, report_path_);
   if (application_.got_subcommand("kill")) return execute_kill_command(*tree_path_, job_ids_);
   return execute_start_command(*tree_path_, start_, entry_points);
 }

@@ -22,6 +22,7 @@ class TreeSubcommands {
 
   CLI::App& application_;
   std::optional<std::string> tree_path_;
+  std::optional<std::string> report_path_;
   StartRequest start_;
   std::vector<JobId> job_ids_;
   bool is_json_ = false;

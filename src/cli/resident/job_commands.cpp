@@ -1,5 +1,6 @@
 #include <csignal>
 
+#include "cli/report.hpp"
 #include "cli/resident/commands.hpp"
 #include "cli/resident/tree_client.hpp"
 #include "cli/usage_error.hpp"
@@ -39,7 +40,12 @@ int report_unknown_job(JobId job_id) {
 
 }  // namespace
 
-int execute_wait_command(const std::string& tree_path, const std::vector<JobId>& job_ids) {
+int execute_wait_command(const std::string& tree_path, const std::vector<JobId>& job_ids,
+                         const std::optional<std::string>& report_path) {
+  if (report_path && job_ids.size() > 1)
+    throw UsageError("--report takes one job, not {}", job_ids.size());
+  std::optional<ReportFile> report;
+  if (report_path) report.emplace("--report", *report_path);
   const JobResults results = wait_for_jobs(tree_path, job_ids, std::nullopt);
   int first_status = 0;
   for (const JobId job_id : job_ids) {
@@ -48,6 +54,7 @@ int execute_wait_command(const std::string& tree_path, const std::vector<JobId>&
     if (result && exit_status != 0) {
       fmt::print(stderr, "banyan: job {}: {}\n", job_id, result->reason);
     }
+    if (report && result) report->write_content(format_report(*result));
     if (first_status == 0) first_status = exit_status;
   }
   return first_status;

@@ -252,6 +252,8 @@ void JobCoordinator::finish_job(Run& run) {
   result.job_id = run.job.id;
   result.dead_ranks = run.failed_ranks.to_wire();
   result.root = subtract_baseline(ports_.get_statistics(), run.baseline);
+  result.node_count = run.job.map.get_all_nodes().size();
+  result.rank_count = run.job.map.get_rank_count();
   wire::JobDrainedT total{.totals = result.totals};
   merge_drained_votes(total, {.totals = result.root});
   result.totals = total.totals;

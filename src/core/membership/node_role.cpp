@@ -54,7 +54,9 @@ void NodeRole::add_frame_handlers() {
   dispatcher_.add_handler<wire::MembershipSuperseded>(
       [this](LinkId, const auto& notice) { promise_term(notice.term()); });
   dispatcher_.add_handler<wire::MembershipPing>([this](LinkId link, const auto& ping) {
-    if (reject_if_dead(link, ping.node()) || !succession_->can_host_root()) return;
+    if (reject_if_dead(link, ping.node()) || ping.node() < context_.self ||
+        !succession_->can_host_root())
+      return;
     context_.transport.send_frame(link, make_frame(wire::MembershipPongT{}));
   });
   dispatcher_.add_handler<wire::MembershipPong>(

@@ -72,7 +72,11 @@ void Succession::start_search(Duration candidacy_delay) {
 void Succession::continue_search() {
   const TimePoint now = context_.get_time();
   const bool is_unanswered = candidacy_time_ <= now + kCandidacyDelay - kPingInterval;
-  for (const NodeIndex node : select_lower_nodes()) {
+  std::vector<NodeIndex> nodes = select_lower_nodes();
+  // A higher node answers only if this one has been declared dead.
+  if (const auto node = context_.get_live_nodes().find_next(context_.self + 1))
+    nodes.push_back(*node);
+  for (const NodeIndex node : nodes) {
     if (const auto link = dialer_->find_link(node)) {
       send_ping(*link);
     } else if (is_unanswered) {

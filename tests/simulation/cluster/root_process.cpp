@@ -125,7 +125,10 @@ class SimulatedRoot final : public RootProcess {
     if (is_superseded()) return;
     const JobId job_id = job.scenario.job.id;
     if (!job.truth.is_job_submitted || root_->job_table.find_job(job_id) != nullptr) return;
-    if (root_->control_tree.records.find_record(get_result_key(job_id)) != nullptr) return;
+    if (const Frame* result = root_->control_tree.records.find_record(get_result_key(job_id))) {
+      handle_launcher_frame(Frame(*result));
+      return;
+    }
     if (!mesh_->get_view().dead_nodes.contains(job.truth.prepared_nodes)) {
       report_violation("P1: the new root has neither job {} nor its result", job_id);
     }

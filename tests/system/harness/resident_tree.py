@@ -33,6 +33,9 @@ class ResidentTree:
         if exception_type is None and self.path.exists():
             self.run_command("stop").assert_success()
 
+    def set_prefix(self, prefix: list[str]) -> None:
+        self._options["prefix"] = prefix
+
     def start_command(self, subcommand: str, *arguments: object, **options: Any) -> Job:
         command = [BANYAN, subcommand, "--tree", self.path, *arguments]
         return self._runner.start_command(*command, **(self._options | options))

@@ -1,0 +1,42 @@
+"""A Scenario whose job is detached, on a resident tree."""
+
+import psutil
+from harness import Job, ResidentTree, wait_until
+from scenario import ROOT, Scenario
+
+
+class ResidentScenario(Scenario):
+    """The tree starts from the launch host. Later commands run on a host that never fails."""
+
+    has_failover = True
+    CLIENT_NODE = 15
+
+    def _launch_job(self, prefix: list[str]) -> Job:
+        self.tree = ResidentTree(
+            self._runner, self.directory, *self._make_tree_options(), prefix=prefix
+        )
+        self.tree.set_prefix(self.get_host(self.CLIENT_NODE).prefix)
+        job_id = self.tree.start_detached_job(*self._make_job_arguments())
+        return self.tree.start_command("wait", "--report", self.directory / "report.json", job_id)
+
+    def find_root(self) -> psutil.Process:
+        return self.tree.find_root()
+
+    def _stop_tree(self) -> None:
+        """The new root must also run new jobs."""
+        self.tree.run_command("run", "--ppn", 1, "true").assert_success()
+        self.tree.run_command("stop").assert_success()
+
+    def wait_for_successor(self, node: int) -> None:
+        """Returns as soon as `node` has started a root, which need not be elected yet."""
+
+        def find_successor() -> psutil.Process | None:
+            children = self.daemons[node].children()
+            roots = (
+                child
+                for child in children
+                if child != self.daemons[ROOT] and child.cmdline()[1:] == ["root"]
+            )
+            return next(roots, None)
+
+        self.daemons[ROOT] = wait_until(find_successor, f"node {node} starts a root")

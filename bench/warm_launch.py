@@ -35,6 +35,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
+from subprocess import DEVNULL
 
 import compare_peers
 from peers import run_isolated
@@ -47,12 +48,20 @@ RATIOS = (("banyan", "floor"), ("banyan-started", "floor-started"), ("prun", "ba
 SETTLING_TIME_S = 0.3
 
 
+def read_output() -> str:
+    """Returns the start of the last command's output."""
+    return Path("output").read_text(errors="replace")[:200]
+
+
 def time_command(*words: object, timeout_s: float = 120) -> float:
     """Raises SubprocessError if the command fails or exceeds timeout_s."""
     time.sleep(SETTLING_TIME_S)
     command = [str(word) for word in words]
     start_time_s = time.monotonic()
-    with subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL) as process:
+    with (
+        Path("output").open("w") as output,
+        subprocess.Popen(command, stdin=DEVNULL, stdout=output, stderr=output) as process,
+    ):
         # Popen.wait with a timeout polls, which would add to the time.
         with open(os.pidfd_open(process.pid), "rb", buffering=0) as process_file:
             if not select.select([process_file], [], [], timeout_s)[0]:
@@ -60,7 +69,7 @@ def time_command(*words: object, timeout_s: float = 120) -> float:
                 raise subprocess.TimeoutExpired(command[0], timeout_s)
         time_s = time.monotonic() - start_time_s
     if process.returncode != 0:
-        raise subprocess.CalledProcessError(process.returncode, command[0])
+        raise subprocess.SubprocessError(f"{command[0]} failed: {read_output()}")
     return time_s
 
 
@@ -89,7 +98,11 @@ def measure_prun(arguments: argparse.Namespace, ppn: int) -> dict[str, float]:
     options = ["--dvm-uri", "file:prte-uri", "--allow-run-as-root", "--bind-to", "none"]
     options += ["--map-by", f"ppr:{ppn}:node", "-n", arguments.nodes * ppn]
     command = [arguments.openmpi5 / "bin/prun", *options, "/bin/true"]
-    return {"prun": time_command(*command, timeout_s=arguments.timeout)}
+    time_s = time_command(*command, timeout_s=arguments.timeout)
+    # prun can exit with status 0 after a failed launch.
+    if output := read_output():
+        raise subprocess.SubprocessError(f"prun failed: {output}")
+    return {"prun": time_s}
 
 
 def start_banyan(arguments: argparse.Namespace) -> Measurement:

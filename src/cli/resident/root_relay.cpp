@@ -3,8 +3,8 @@
 namespace banyan::cli {
 
 RootRelay::RootRelay(asio::io_context& context, TreeConnection& connection,
-                     os::FileDescriptor socket, AdmissionHandler on_admitted)
-    : connection_(connection), on_admitted_(std::move(on_admitted)) {
+                     os::FileDescriptor socket)
+    : connection_(connection) {
   launcher_.emplace(context, std::move(socket),
                     net::FrameStream::Callbacks{
                         .on_frame = [this](const Frame& frame) { connection_.send_frame(frame); },
@@ -19,11 +19,7 @@ RootRelay::RootRelay(asio::io_context& context, TreeConnection& connection,
 }
 
 void RootRelay::forward_to_launcher(const Frame& frame) {
-  if (const auto admission = unpack_header<wire::JobAdmittedT>(frame)) {
-    on_admitted_(*admission);
-  } else if (launcher_) {
-    launcher_->send_frame(frame);
-  }
+  if (launcher_) launcher_->send_frame(frame);
   handle_progress();
 }
 

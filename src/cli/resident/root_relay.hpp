@@ -8,17 +8,13 @@ namespace banyan::cli {
 // Presents the remote root of a resident tree as the local socket that a Launcher expects.
 class RootRelay {
  public:
-  using AdmissionHandler = std::function<void(const wire::JobAdmittedT&)>;
-
-  RootRelay(asio::io_context& context, TreeConnection& connection, os::FileDescriptor socket,
-            AdmissionHandler on_admitted);
+  RootRelay(asio::io_context& context, TreeConnection& connection, os::FileDescriptor socket);
 
  private:
   void forward_to_launcher(const Frame& frame);
   void handle_progress();
 
   TreeConnection& connection_;
-  AdmissionHandler on_admitted_;
   std::optional<net::FrameStream> launcher_;
   bool is_root_lost_ = false;
 };

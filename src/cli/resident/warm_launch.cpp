@@ -51,14 +51,11 @@ Placement place_on_live_nodes(const wire::TreeDescriptionT& tree, const Placemen
   return placement;
 }
 
-RunResult run_warm_launch(LaunchPlan& plan, TreeClient& tree) {
+RunResult run_warm_launch(const LaunchPlan& plan, TreeClient& tree) {
   asio::io_context& context = tree.get_context();
   net::AsioScheduler scheduler(context);
   auto [launcher_socket, relay_socket] = os::create_socket_pair();
-  RootRelay relay(context, tree.get_connection(), std::move(relay_socket),
-                  [&plan](const wire::JobAdmittedT& admission) {
-                    plan.jobs.at(admission.member_index).spec.map = admission.map;
-                  });
+  RootRelay relay(context, tree.get_connection(), std::move(relay_socket));
   set_signals_blocked(true);
   Launcher launcher(
       context, scheduler, std::move(launcher_socket), plan,

@@ -12,8 +12,7 @@ namespace banyan::cli {
 // release.
 Placement place_on_live_nodes(const wire::TreeDescriptionT& tree, const PlacementRequest& request);
 
-// Updates the jobs' maps to the nodes that the root has chosen.
-RunResult run_warm_launch(LaunchPlan& plan, TreeClient& tree);
+RunResult run_warm_launch(const LaunchPlan& plan, TreeClient& tree);
 
 // Makes the job's input and output independent of the launcher. Throws UsageError.
 void detach_standard_streams(JobPlan& job);

@@ -173,12 +173,9 @@ void ClientService::submit_job(LinkId link, const wire::JobSpecT& spec) {
                  client.has_found_tree_idle);
 }
 
-void ClientService::handle_admission(const wire::JobSpecT& spec) {
-  const JobId job_id = spec.job_id;
+void ClientService::handle_admission(JobId job_id) {
   root_.jobs.report_phase(job_id, "admitted");
   JobState& job = jobs_.at(job_id);
-  send_frame(job.launcher,
-             make_frame(wire::JobAdmittedT{.member_index = spec.member_index, .map = spec.map}));
   if (!clients_.at(job.launcher).options.is_detached) return;
   records_.mark_detached(job_id);
   job.watchers.insert(std::exchange(job.launcher, 0));
@@ -218,8 +215,9 @@ void ClientService::abort_jobs_if(const std::function<bool(const JobState&)>& is
 }
 
 void ClientService::stop_tree_if_idle() {
-  if (is_stopping_ && jobs_.empty())
+  if (is_stopping_ && jobs_.empty()) {
     stop_timer_.start({}, [this] { root_.shutdown.stop_subtree(); });
+  }
 }
 
 void ClientService::report_tree_stopped() {

@@ -88,7 +88,7 @@ void JobQueue::admit_jobs(bool prefers_own_nodes) {
     reduce_time_limit(spec, mesh_.get_scheduler().get_time() - entry.submission_time);
     const Duration launch_timeout = entry.launch_timeout;
     entries_.pop_front();
-    callbacks_.on_admitted(spec);
+    callbacks_.on_admitted(spec.job_id);
     root_.jobs.submit_job(spec, launch_timeout);
   }
 }

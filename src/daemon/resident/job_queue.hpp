@@ -11,7 +11,7 @@ class JobQueue {
  public:
   struct Callbacks {
     // The job is about to be submitted to the JobCoordinator.
-    std::function<void(const wire::JobSpecT&)> on_admitted;
+    std::function<void(JobId)> on_admitted;
     // A Warning, or the JobFinished of a job that leaves the queue without starting.
     std::function<void(JobId, const Frame&)> send_to_launcher;
   };

@@ -51,4 +51,9 @@ node took 15.5 s when ranks ignored SIGTERM, so that period is 2 s for MPI ranks
 The 6 to 8 ms lost at 4 x 4 are also lost without MPI: `true` took 70 ms against Hydra's 63 ms.
 
 In a profile of the PMI-1 client at 64 x 16, 5.6% of all CPU time was `unix_write_space`: reading a
-request wakes the rank before its response exists. The server now peeks, responds and then consumes.
+request wakes the rank before its response exists. Peeking, responding and then consuming (95ac316)
+gained nothing on a loaded machine and was removed: three launches took 25.1 to 27.6 s of CPU time with
+it and 24.4 to 27.1 s without, in four alternations. It was not measured on an idle machine.
+
+The front ends' cost for the main job is below the noise of a loaded machine: three launches at 8 x 64
+took 5.2 to 5.8 s of CPU time with them and 5.5 to 5.8 s without, in five alternations.

@@ -34,26 +34,15 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
   // One read holds a request and an abort, which is all that a rank may have outstanding. Returns
   // false at the end of the stream.
   bool read_requests() {
-    RequestBuffer buffer;
-    discard_handled_bytes(buffer);  // this call may be nested in handle_input
-    // Consuming a request wakes the rank, so that waits until the response is there.
+    std::array<char, 2 * (kMaxPmi1LineSize + 1)> buffer;
     const ssize_t size =
-        ::recv(socket_.native_handle(), buffer.data(), buffer.size(), MSG_DONTWAIT | MSG_PEEK);
+        ::recv(socket_.native_handle(), buffer.data(), buffer.size(), MSG_DONTWAIT);
     if (size <= 0) return size < 0 && errno == EAGAIN;
-    handled_size_ = size;
     session_.handle_input(std::string_view(buffer.data(), size));
-    discard_handled_bytes(buffer);
     return true;
   }
 
  private:
-  using RequestBuffer = std::array<char, 2 * (kMaxPmi1LineSize + 1)>;
-
-  void discard_handled_bytes(RequestBuffer& buffer) {
-    if (handled_size_ == 0) return;
-    ::recv(socket_.native_handle(), buffer.data(), std::exchange(handled_size_, 0), MSG_DONTWAIT);
-  }
-
   void send_response(std::string_view line) override {
     const ssize_t size =
         ::send(socket_.native_handle(), line.data(), line.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
@@ -103,7 +92,6 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
   Rank rank_;
   asio::posix::stream_descriptor socket_;
   Pmi1Session session_;
-  size_t handled_size_ = 0;  // still in the socket
 };
 
 Pmi1Server::Pmi1Server(JobContext& context)

@@ -211,7 +211,10 @@ class RootProcess {
       if (clients_) clients_->complete_status(status);
       completion(std::move(status));
     };
-    if (has_host_names()) return root_->status.collect_status(complete_status);
+    if (has_host_names()) {
+      root_->status.collect_status(complete_status);
+      return;
+    }
     wire::TreeStatusT status;
     if (process_.bootstrap && !launch_failure_) {
       status.launch_progress = process_.bootstrap->describe_progress();
@@ -223,7 +226,10 @@ class RootProcess {
   }
 
   void send_to_launcher(JobId job_id, const Frame& frame) {
-    if (clients_) return clients_->route_job_frame(job_id, frame);
+    if (clients_) {
+      clients_->route_job_frame(job_id, frame);
+      return;
+    }
     launcher_->send_frame(frame);
     if (launcher_->get_queued_bytes() > kMaxQueuedOutputBytes) root_->jobs.set_output_paused(true);
   }
@@ -263,14 +269,20 @@ class RootProcess {
   }
 
   void abort_job(const wire::AbortJobT& request) {
-    if (root_) return root_->jobs.abort_job(request);
+    if (root_) {
+      root_->jobs.abort_job(request);
+      return;
+    }
     if (waiting_jobs_.erase(request.job_id) == 0) return;
     launcher_->send_frame(make_frame(wire::JobFinishedT{
         .job_id = request.job_id, .exit_status = request.exit_status, .reason = request.reason}));
   }
 
   void stop_tree() {
-    if (root_) return root_->shutdown.stop_subtree();
+    if (root_) {
+      root_->shutdown.stop_subtree();
+      return;
+    }
     process_.stop_event_loop();
   }
 

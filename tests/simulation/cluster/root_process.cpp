@@ -66,7 +66,10 @@ class SimulatedRoot final : public RootProcess {
   void close_launcher_socket() override {
     if (!context_.truth.job_end_time) context_.truth.job_end_time = context_.get_time();
     main_loop_.schedule_task(1ms, [this] {
-      if (root_) return root_->shutdown.stop_subtree();
+      if (root_) {
+        root_->shutdown.stop_subtree();
+        return;
+      }
       exit_process("the launcher has exited");
     });
   }
@@ -110,7 +113,10 @@ class SimulatedRoot final : public RootProcess {
   // The clients of a resident tree submit each job once, and stop the tree after the last result.
   void serve_clients() {
     if (is_superseded()) return;
-    if (context_.find_end_time()) return close_launcher_socket();
+    if (context_.find_end_time()) {
+      close_launcher_socket();
+      return;
+    }
     for (Context& job : context_.jobs) {
       const TimePoint submission_time =
           job.start_time + kResidentStartDelay + job.scenario.job.submission_delay;
@@ -156,7 +162,10 @@ class SimulatedRoot final : public RootProcess {
     job.trace_event(TraceLevel::kCluster, "the job ends with status {} {}", result.exit_status,
                     result.reason);
     job.notify_observers(&Observer::on_job_finished, result);
-    if (!context_.scenario.is_resident) return close_launcher_socket();
+    if (!context_.scenario.is_resident) {
+      close_launcher_socket();
+      return;
+    }
     if (!job.truth.job_end_time) job.truth.job_end_time = job.get_time();
   }
 

@@ -115,6 +115,8 @@ def start_banyan(arguments: argparse.Namespace) -> Measurement:
 def start_prrte(arguments: argparse.Namespace) -> Measurement:
     options = ["--prtemca", "plm_ssh_agent", arguments.build / "peers/ssh"]
     options += ["--prtemca", "prte_if_include", "emulated0", "--hostfile", "hostfile"]
+    # With the default radix, prun hung on 128 and on 256 emulated nodes.
+    options += ["--prtemca", "rml_base_radix", max(1024, arguments.nodes)]
     options += ["--allow-run-as-root", "--report-uri", Path("prte-uri").resolve(), "--daemonize"]
     time_command(arguments.openmpi5 / "bin/prte", *options)
     return partial(measure_prun, arguments)

@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import time
 
 import psutil
 import pytest
@@ -227,10 +228,19 @@ def test_stop_ends_jobs_and_removes_the_tree_file(banyan, tree):
     banyan.assert_no_strays(5)
 
 
+def count_idle_descriptors(process):
+    """A daemon closes a job's last descriptors shortly after the job has finished."""
+    counts = []
+    for _ in range(10):
+        time.sleep(0.02)
+        counts.append(process.num_fds())
+    return min(counts)
+
+
 def measure_resources(processes):
     """Returns the descriptor counts, mapping counts and private memory sizes."""
     return (
-        [process.num_fds() for process in processes],
+        [count_idle_descriptors(process) for process in processes],
         [len(process.memory_maps(grouped=False)) for process in processes],
         [process.memory_info().rss - process.memory_info().shared for process in processes],
     )
@@ -268,8 +278,7 @@ def test_1000_jobs_leak_nothing(banyan, tmp_path):
         before = measure_resources(processes)
         run_jobs(tree, 1000)
         after = measure_resources(processes)
-        # The root may not have closed its last client's socket yet.
-        for old_values, new_values, tolerance in zip(before, after, (1, 4, 256 << 10), strict=True):
+        for old_values, new_values, tolerance in zip(before, after, (0, 4, 256 << 10), strict=True):
             for old_value, new_value in zip(old_values, new_values, strict=True):
                 assert new_value <= old_value + tolerance
         children = [child for process in processes for child in process.children()]

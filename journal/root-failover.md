@@ -59,3 +59,6 @@ Real processes, 20 hosts in network namespaces on one machine, one run of each s
 | The root is cut off with 1 to 9 nodes | 7.2 to 8.1 s | 8 |
 | A daemon freezes, and the root is lost within 6 s | 5.8 to 7.6 s | 4 |
 | The root and a daemon crash | 0.09 s; 0.82 s during a transfer at 24 Mbit/s | 2 |
+
+A planted bug that skips the replay was caught at seed 46 of `failover-in-view-change`, but only at
+seed 1,359 of `failover-in-fence`: few schedules deliver a fence's decision to only some survivors.

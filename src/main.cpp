@@ -4,11 +4,14 @@
 #include "spawn/slurm_spawner.hpp"
 
 int main(int argument_count, char** arguments) {
-  if (argument_count == 2 && arguments[1] == banyan::spawn::kDaemonSubcommand)
+  if (argument_count == 2 && arguments[1] == banyan::spawn::kDaemonSubcommand) {
     return banyan::run_daemon();
-  if (argument_count == 2 && arguments[1] == banyan::spawn::kSlurmTaskSubcommand)
+  }
+  if (argument_count == 2 && arguments[1] == banyan::spawn::kSlurmTaskSubcommand) {
     return banyan::spawn::run_slurm_task();
-  if (argument_count == 2 && arguments[1] == banyan::kSuccessorSubcommand)
+  }
+  if (argument_count == 2 && arguments[1] == banyan::kSuccessorSubcommand) {
     return banyan::run_successor_root();
+  }
   return banyan::cli::run_command_line(argument_count, arguments, {.run_root = &banyan::run_root});
 }

@@ -51,8 +51,9 @@ void RootHost::start_root(const NodeTable& table, const wire::CandidacyT& candid
 
 void RootHost::wait_for_roots() {
   const std::scoped_lock lock(mutex_);
-  for (const os::Process& root : roots_)
+  for (const os::Process& root : roots_) {
     os::wait_until_readable(root.get_pidfd(), kRootExitTimeout);
+  }
 }
 
 }  // namespace banyan

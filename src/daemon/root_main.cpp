@@ -91,8 +91,9 @@ class RootProcess {
   void schedule_heartbeat() {
     process_.scheduler.schedule_task(1s, [this] {
       if (!launcher_) return;
-      if (launcher_->get_queued_bytes() == 0)
+      if (launcher_->get_queued_bytes() == 0) {
         launcher_->send_frame(make_frame(wire::RootHeartbeatT{}));
+      }
       if (process_.bootstrap && !root_ && !launch_failure_) {
         launcher_->send_frame(
             make_frame(wire::LaunchStatusT{.text = process_.bootstrap->describe_progress()}));
@@ -311,8 +312,9 @@ int run_successor_root() {
     const auto ticket = frame ? unpack_header<wire::SuccessorTicketT>(*frame) : std::nullopt;
     const auto table_frame = ticket ? decode_frame(frame->payload) : std::nullopt;
     const auto table = table_frame ? NodeTable::from_frame(*table_frame) : std::nullopt;
-    if (!ticket || !table)
+    if (!ticket || !table) {
       throw std::runtime_error("stdin does not hold a ticket; only a daemon starts this command");
+    }
     // The kernel names the process after /proc/self/exe.
     ::prctl(PR_SET_NAME, "banyan");
     RootProcess(*ticket, *table).run_until_exit();

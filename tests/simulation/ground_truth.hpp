@@ -49,8 +49,9 @@ struct GroundTruth {
       const Duration included_length = outage.is_root_loss ? length : kToleratedOutage;
       deadline += ++outage_count > 1 ? length : std::max(length - included_length, Duration{});
       // A new root announces nothing until each silent node has answered or is dead.
-      if (outage.is_root_loss && has_silent_failure(start_time, outage.end_time))
+      if (outage.is_root_loss && has_silent_failure(start_time, outage.end_time)) {
         deadline += 2500ms;
+      }
       if (outage.nodes.contains(node)) deadline = std::max(deadline, outage.end_time + 1s);
     }
     return deadline;

@@ -79,8 +79,9 @@ std::optional<int> TreeSubcommands::execute_parsed_command(const EntryPoints& en
   if (application_.got_subcommand("status")) return execute_status_command(tree_path_, is_json_);
   if (!tree_path_) return std::nullopt;
   if (application_.got_subcommand("stop")) return execute_stop_command(*tree_path_);
-  if (application_.got_subcommand("wait"))
+  if (application_.got_subcommand("wait")) {
     return execute_wait_command(*tree_path_, job_ids_, report_path_);
+  }
   if (application_.got_subcommand("kill")) return execute_kill_command(*tree_path_, job_ids_);
   return execute_start_command(*tree_path_, start_, entry_points);
 }

@@ -42,8 +42,9 @@ int report_unknown_job(JobId job_id) {
 
 int execute_wait_command(const std::string& tree_path, const std::vector<JobId>& job_ids,
                          const std::optional<std::string>& report_path) {
-  if (report_path && job_ids.size() > 1)
+  if (report_path && job_ids.size() > 1) {
     throw UsageError("--report takes one job, not {}", job_ids.size());
+  }
   std::optional<ReportFile> report;
   if (report_path) report.emplace("--report", *report_path);
   const JobResults results = wait_for_jobs(tree_path, job_ids, std::nullopt);

@@ -77,8 +77,9 @@ RootStatus Coordinator::get_root_status(bool has_fast_rounds) const {
   RootStatus status{.unreached_nodes = unreached_nodes_ | proposer_->get_proposed_dead_nodes(),
                     .has_fast_rounds = has_fast_rounds};
   for (const auto& [node, suspect] : suspects_) {
-    if (suspect.get_failure_duration() >= kInheritedFailureDuration)
+    if (suspect.get_failure_duration() >= kInheritedFailureDuration) {
       status.failing_nodes.insert(node);
+    }
   }
   return status;
 }

@@ -55,8 +55,9 @@ void NodeRole::add_frame_handlers() {
       [this](LinkId, const auto& notice) { promise_term(notice.term()); });
   dispatcher_.add_handler<wire::MembershipPing>([this](LinkId link, const auto& ping) {
     if (reject_if_dead(link, ping.node()) || ping.node() < context_.self ||
-        !succession_->can_host_root())
+        !succession_->can_host_root()) {
       return;
+    }
     context_.transport.send_frame(link, make_frame(wire::MembershipPongT{}));
   });
   dispatcher_.add_handler<wire::MembershipPong>(
@@ -230,8 +231,10 @@ void NodeRole::cast_vote(Follower& follower) {
   const std::optional<Proposal>& proposal = follower.watcher.get_proposal();
   if (!proposal) return;
   const BallotKind kind = get_ballot_kind(proposal->ballot);
-  if (kind == BallotKind::kPreVote && succession_->has_had_lease() && !succession_->has_lost_root())
+  if (kind == BallotKind::kPreVote && succession_->has_had_lease() &&
+      !succession_->has_lost_root()) {
     return;
+  }
   if (kind != BallotKind::kPreVote) promise_term(follower.context.view.get_term());
   if (kind == BallotKind::kAccept) accepted_.merge_proposal(*proposal);
   follower.watcher.add_votes(

@@ -44,8 +44,9 @@ void Succession::record_candidate_round() {
 }
 
 void Succession::record_root_crash() {
-  if (!has_lost_root())
+  if (!has_lost_root()) {
     start_search(select_lower_nodes().empty() ? Duration::zero() : kCandidacyDelay);
+  }
 }
 
 void Succession::defer_candidacy(Duration delay) {
@@ -74,8 +75,9 @@ void Succession::continue_search() {
   const bool is_unanswered = candidacy_time_ <= now + kCandidacyDelay - kPingInterval;
   std::vector<NodeIndex> nodes = select_lower_nodes();
   // A higher node answers only if this one has been declared dead.
-  if (const auto node = context_.get_live_nodes().find_next(context_.self + 1))
+  if (const auto node = context_.get_live_nodes().find_next(context_.self + 1)) {
     nodes.push_back(*node);
+  }
   for (const NodeIndex node : nodes) {
     if (const auto link = dialer_->find_link(node)) {
       send_ping(*link);

@@ -74,8 +74,9 @@ void Announcer::announce_frame(const IndexSet& recipients, const Frame& frame) {
 
 void Announcer::start_checkpoint_if_due() {
   const bool is_checkpoint_open = !log_.empty() && log_.front().sequence <= checkpoint_sequence_;
-  if (!is_checkpoint_open && bytes_since_checkpoint_ >= kCheckpointIntervalBytes)
+  if (!is_checkpoint_open && bytes_since_checkpoint_ >= kCheckpointIntervalBytes) {
     start_checkpoint();
+  }
 }
 
 void Announcer::start_checkpoint() {

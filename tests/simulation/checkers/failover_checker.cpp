@@ -44,8 +44,9 @@ class FailoverChecker final : public Observer {
     for (const Failure& failure : truth_.failures) {
       const bool is_overdue = context_.get_time() > failure.time + 10s;
       if (is_overdue) overdue_ranks |= failure.ranks & truth_.running_ranks;
-      if (!is_overdue && failure.is_cut_off_with_root)
+      if (!is_overdue && failure.is_cut_off_with_root) {
         overdue_ranks = overdue_ranks - failure.ranks;
+      }
     }
     if (overdue_ranks.empty()) return;
     report_violation("P4: ranks {} still run 10 s after they were cut off",

@@ -51,8 +51,9 @@ class Cluster {
   NodeIndex find_newest_root() const {
     std::pair<Term, NodeIndex> newest{0, kRootNode};
     for (const auto& [index, successor] : successors_) {
-      if (successor.process->get_process().is_alive())
+      if (successor.process->get_process().is_alive()) {
         newest = std::max(newest, {successor.term, index});
+      }
     }
     return newest.second;
   }
@@ -62,8 +63,9 @@ class Cluster {
     IndexSet roots;
     for (const auto& [index, successor] : successors_) {
       if (nodes.contains(get_host_node(successor.term)) &&
-          successor.process->get_process().is_alive())
+          successor.process->get_process().is_alive()) {
         roots.insert(index);
+      }
     }
     return roots;
   }

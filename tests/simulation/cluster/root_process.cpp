@@ -120,8 +120,9 @@ class SimulatedRoot final : public RootProcess {
     for (Context& job : context_.jobs) {
       const TimePoint submission_time =
           job.start_time + kResidentStartDelay + job.scenario.job.submission_delay;
-      if (job.get_time() < submission_time || std::exchange(job.truth.is_job_submitted, true))
+      if (job.get_time() < submission_time || std::exchange(job.truth.is_job_submitted, true)) {
         continue;
+      }
       root_->jobs.submit_job(make_job_spec(job.scenario), kLaunchTimeout);
     }
     main_loop_.schedule_task(50ms, [this] { serve_clients(); });

@@ -26,8 +26,9 @@ void TreeProcess::exit_process(std::string_view reason, bool is_silent) {
   if (is_silent) process_.lose_machine();
   process_.crash();
   for (Context& job : context_.jobs) {
-    if (mesh_)
+    if (mesh_) {
       job.truth.running_ranks = job.truth.running_ranks - IndexSet(job.scenario.get_ranks(self_));
+    }
   }
   context_.trace_event(context_.find_end_time() ? TraceLevel::kRanks : TraceLevel::kCluster,
                        "{} ends: {}", describe_node(self_), reason);

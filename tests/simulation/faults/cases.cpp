@@ -263,8 +263,9 @@ std::map<std::string, Case> make_resident_cases() {
     const Trigger trigger = draw_step(
         builder, {"FenceEnterVote", "FenceNotice", "FenceOpened", "FenceTransferRequest",
                   "FenceTransferVote", "FenceConfirmRequest", "FenceConfirmVote", "FenceDecision"});
-    if (trigger.frame_name.starts_with("FenceTransfer"))
+    if (trigger.frame_name.starts_with("FenceTransfer")) {
       builder.scenario.workload.max_value_size = 40'000;
+    }
     add_root_loss(builder, trigger);
   };
   cases["failover-after-rank-crash"] = [](Builder& builder) {
@@ -294,8 +295,9 @@ std::map<std::string, Case> make_resident_cases() {
   };
   cases["resident-random"] = [](Builder& builder) {
     add_random_faults(builder, 1 + builder.random.draw_integer(4), 60);
-    if (builder.random.draw_boolean(50))
+    if (builder.random.draw_boolean(50)) {
       add_root_loss(builder, builder.draw_following_trigger(6s), 20);
+    }
     for (Fault& fault : builder.scenario.faults) {
       if (fault.kind == kKillLauncher) fault.kind = kDelayPackets;
     }

@@ -72,8 +72,9 @@ const Fault& FaultInjector::resolve_targets(const Fault& fault) {
     IndexSet processes({0, context_.scenario.node_count});
     processes.insert(cluster_.find_newest_root());
     targets = processes - targets;
-    if (fault.kind != kPartition)
+    if (fault.kind != kPartition) {
       resolved_fault.kind = fault.kind == kBlockInbound ? kBlockOutbound : kBlockInbound;
+    }
   }
   return resolved_fault;
 }
@@ -156,9 +157,10 @@ void FaultInjector::record_node_failure(const Fault& fault, bool is_certain) {
       ranks.insert(job.scenario.get_ranks(node));
     }
     truth.faulty_ranks |= ranks;
-    if (is_certain)
+    if (is_certain) {
       truth.failures.push_back({context_.get_time(), ranks, /*is_death=*/true, is_root_running,
                                 /*is_silent=*/fault.kind != kCrash});
+    }
     // Half of the nodes suffice only together with their root.
     const bool has_lost_root = std::ranges::any_of(truth.outages, &Outage::is_root_loss);
     truth.may_lose_quorum =
@@ -186,8 +188,9 @@ void FaultInjector::record_root_loss(const IndexSet& roots) {
 
 void FaultInjector::start_outage(const Fault& fault) {
   const TimePoint now = context_.get_time();
-  for (Context& job : context_.jobs)
+  for (Context& job : context_.jobs) {
     job.truth.outages.push_back({now, now + fault.duration, fault.targets});
+  }
   if (fault.duration > kToleratedOutage) record_node_failure(fault, /*is_certain=*/false);
   suspend_targets(fault);
   schedule_recovery(fault);

@@ -96,7 +96,7 @@ def measure_floor(arguments: argparse.Namespace, ppn: int) -> dict[str, float]:
 
 def measure_prun(arguments: argparse.Namespace, ppn: int) -> dict[str, float]:
     options = ["--dvm-uri", "file:prte-uri", "--allow-run-as-root", "--bind-to", "none"]
-    options += ["--map-by", f"ppr:{ppn}:node", "-n", arguments.nodes * ppn]
+    options += ["--stdin", "none", "--map-by", f"ppr:{ppn}:node", "-n", arguments.nodes * ppn]
     command = [arguments.openmpi5 / "bin/prun", *options, "/bin/true"]
     time_s = time_command(*command, timeout_s=arguments.timeout)
     # prun can exit with status 0 after a failed launch.
@@ -115,10 +115,19 @@ def start_banyan(arguments: argparse.Namespace) -> Measurement:
 def start_prrte(arguments: argparse.Namespace) -> Measurement:
     options = ["--prtemca", "plm_ssh_agent", arguments.build / "peers/ssh"]
     options += ["--prtemca", "prte_if_include", "emulated0", "--hostfile", "hostfile"]
-    # With the default radix, prun hung on 128 and on 256 emulated nodes.
-    options += ["--prtemca", "rml_base_radix", max(1024, arguments.nodes)]
-    options += ["--allow-run-as-root", "--report-uri", Path("prte-uri").resolve(), "--daemonize"]
-    time_command(arguments.openmpi5 / "bin/prte", *options)
+    # From 128 nodes on prun often hangs, also with this flat tree (journal/resident-tree.md).
+    for parameter in ("rml_base_radix", "plm_ssh_num_concurrent"):
+        options += ["--prtemca", parameter, max(1024, arguments.nodes)]
+    options += ["--allow-run-as-root", "--report-uri", Path("prte-uri").resolve()]
+    command = [str(word) for word in (arguments.openmpi5 / "bin/prte", *options)]
+    log_path = Path("prte-output")
+    with log_path.open("w") as log:
+        process = subprocess.Popen(command, stdin=DEVNULL, stdout=log, stderr=log)
+    deadline_s = time.monotonic() + 60
+    while "DVM ready" not in log_path.read_text():
+        if process.poll() is not None or time.monotonic() > deadline_s:
+            sys.exit(f"prte did not start: {log_path.read_text()}")
+        time.sleep(0.1)
     return partial(measure_prun, arguments)
 
 

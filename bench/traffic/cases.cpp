@@ -128,7 +128,7 @@ void Suite::add_cases_beside_bulk(std::vector<Case>& cases) {
   const Rank source = 2;
   const Rank destination = job_.get_rank(info_.node_count - 1, 2);
   const IndexSet bulk_ranks = IndexSet::from_indexes({source, destination});
-  const auto add_case = [&](const char* name, auto pattern) {
+  const auto add_case = [&](const char* name, const auto& pattern) {
     cases.push_back({name, [=, this](uint64_t duration_ns) {
                        if (!bulk_ranks.contains(info_.rank)) return pattern(duration_ns);
                        run_bulk_stream(job_, source, destination, duration_ns);
@@ -149,8 +149,9 @@ Measurement Suite::run_relay_flood(uint64_t duration_ns) {
   group.run_barrier();
   Measurement measurement = run_flood(job_, flood, duration_ns);
   group.run_barrier();
-  if (info_.node_index == relay_node_)
+  if (info_.node_index == relay_node_) {
     measurement.relay_cpu_ns = get_daemon_cpu_time_ns() - start_cpu_ns;
+  }
   return measurement;
 }
 

@@ -149,8 +149,9 @@ Measurement TcpReference::run_tree_traversals(uint32_t radix, uint64_t duration_
   const banyan_job_info_t& info = job_.get_info();
   if (info.local_rank != 0) return {};
   FileDescriptor parent;
-  if (info.node_index > 0)
+  if (info.node_index > 0) {
     parent = connect_to_rank(job_.get_rank((info.node_index - 1) / radix, 0));
+  }
   std::vector<FileDescriptor> children;
   IndexSet ranks;
   for (NodeIndex node = 0; node < info.node_count; ++node) {

@@ -124,8 +124,9 @@ int update_cipher(Cipher* cipher, uint8_t* output, size_t* output_size, size_t o
 int finalize_cipher(Cipher* cipher, uint8_t* /*output*/, size_t* output_size,
                     size_t /*output_capacity*/) {
   *output_size = 0;
-  if (std::exchange(cipher->state, Cipher::State::kAwaitsIv) != Cipher::State::kAwaitsData)
+  if (std::exchange(cipher->state, Cipher::State::kAwaitsIv) != Cipher::State::kAwaitsData) {
     return 0;
+  }
   if (cipher->is_encrypting) {
     aes_gcm_enc_128_finalize_vaes_avx512(&cipher->key, &cipher->record, cipher->tag.data(),
                                          kTagSize);
@@ -143,7 +144,7 @@ OSSL_DISPATCH make_dispatch_entry(int id, Function* function) {
 }
 
 const OSSL_ALGORITHM* query_algorithms(void* /*provider*/, int operation, int* is_uncacheable) {
-  static const std::array kFunctions{
+  static const std::array dispatch_table{
       make_dispatch_entry(OSSL_FUNC_CIPHER_NEWCTX, create_cipher),
       make_dispatch_entry(OSSL_FUNC_CIPHER_FREECTX, destroy_cipher),
       make_dispatch_entry(OSSL_FUNC_CIPHER_ENCRYPT_INIT, initialize_cipher<true>),
@@ -154,17 +155,17 @@ const OSSL_ALGORITHM* query_algorithms(void* /*provider*/, int operation, int* i
       make_dispatch_entry(OSSL_FUNC_CIPHER_GET_CTX_PARAMS, get_cipher_parameters),
       make_dispatch_entry(OSSL_FUNC_CIPHER_SET_CTX_PARAMS, set_cipher_parameters),
       OSSL_DISPATCH{}};
-  static const std::array<OSSL_ALGORITHM, 2> kAlgorithms{
-      {{"AES-128-GCM:id-aes128-GCM", "provider=vaes", kFunctions.data()}, {}}};
+  static const std::array<OSSL_ALGORITHM, 2> algorithms{
+      {{"AES-128-GCM:id-aes128-GCM", "provider=vaes", dispatch_table.data()}, {}}};
   *is_uncacheable = 0;
-  return operation == OSSL_OP_CIPHER ? kAlgorithms.data() : nullptr;
+  return operation == OSSL_OP_CIPHER ? algorithms.data() : nullptr;
 }
 
 int initialize_provider(const OSSL_CORE_HANDLE* /*core*/, const OSSL_DISPATCH* /*core_functions*/,
                         const OSSL_DISPATCH** functions, void** /*provider*/) {
-  static const std::array kFunctions{
+  static const std::array dispatch_table{
       make_dispatch_entry(OSSL_FUNC_PROVIDER_QUERY_OPERATION, query_algorithms), OSSL_DISPATCH{}};
-  *functions = kFunctions.data();
+  *functions = dispatch_table.data();
   return 1;
 }
 

@@ -1,5 +1,6 @@
 #include "wire/frame.hpp"
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 
@@ -12,7 +13,7 @@ void encode_frame(const Frame& frame, uint8_t* output) {
   std::memcpy(output, &prefix, sizeof prefix);
   output += sizeof prefix;
   for (const ByteSpan part : {frame.header.get_span(), frame.payload.get_span()}) {
-    output = std::copy(part.begin(), part.end(), output);
+    output = std::copy_n(part.data(), part.size(), output);
     output = std::fill_n(output, pad_to_word(part.size()) - part.size(), 0);
   }
 }

@@ -58,8 +58,9 @@ class SimulatedMeshCluster::Member : public PausableScheduler, public Mesh {
 
   void send_frame(NodeIndex peer, Channel channel, Frame frame) override {
     if (peer == get_self()) throw std::logic_error("send_frame: peer is the sender");
-    if (get_encoded_size(frame) > kMaxFrameSize)
+    if (get_encoded_size(frame) > kMaxFrameSize) {
       throw std::logic_error("send_frame: frame exceeds kMaxFrameSize");
+    }
     if (is_stopped() || get_view().dead_nodes.contains(peer)) return;
     ++traffic_.frame_count;
     traffic_.byte_count += get_encoded_size(frame);
@@ -100,6 +101,7 @@ class SimulatedMeshCluster::Member : public PausableScheduler, public Mesh {
 SimulatedMeshCluster::SimulatedMeshCluster(const Options& options)
     : options_(options), random_(options.seed) {
   std::vector<NodeEntry> entries;
+  nodes.reserve(options.node_count);
   for (NodeIndex node = 0; node < options.node_count; ++node) {
     entries.push_back({.incarnation = node + 1, .machine_index = node / options.nodes_per_machine});
   }

@@ -11,7 +11,7 @@ IndexSet IndexSet::from_indexes(std::initializer_list<uint32_t> indexes) {
 }
 
 IndexSet IndexSet::from_ranges(std::vector<IndexRange> ranges) {
-  std::sort(ranges.begin(), ranges.end());
+  std::ranges::sort(ranges);
   IndexSet set;
   for (const IndexRange range : ranges) set.insert(range);
   return set;
@@ -60,8 +60,8 @@ uint32_t IndexSet::size() const {
 }
 
 std::vector<IndexRange>::const_iterator IndexSet::find_range(uint32_t index) const {
-  return std::partition_point(ranges_.begin(), ranges_.end(),
-                              [index](IndexRange range) { return range.end <= index; });
+  return std::ranges::partition_point(ranges_,
+                                      [index](IndexRange range) { return range.end <= index; });
 }
 
 std::optional<uint32_t> IndexSet::find_next(uint32_t index) const {
@@ -77,8 +77,8 @@ uint32_t IndexSet::find_next_absent(uint32_t index) const {
 
 void IndexSet::insert(IndexRange range) {
   if (range.first >= range.end) return;
-  const auto first = std::partition_point(
-      ranges_.begin(), ranges_.end(), [&](IndexRange other) { return other.end < range.first; });
+  const auto first = std::ranges::partition_point(
+      ranges_, [&](IndexRange other) { return other.end < range.first; });
   auto last = first;
   for (; last != ranges_.end() && last->first <= range.end; ++last) {
     range = {std::min(range.first, last->first), std::max(range.end, last->end)};

@@ -27,8 +27,9 @@ JobCoordinator::JobCoordinator(ControlTree& tree, JobTable& job_table, Ports por
   add_report_handlers();
   tree.mesh.add_view_observer([this](const IndexSet& newly_dead_nodes) {
     // handle_lost_nodes may erase the run.
-    for (auto entry = runs_.begin(); entry != runs_.end();)
+    for (auto entry = runs_.begin(); entry != runs_.end();) {
       handle_lost_nodes((entry++)->second, newly_dead_nodes);
+    }
   });
 }
 
@@ -116,10 +117,11 @@ void JobCoordinator::report_phase(JobId job_id, std::string name) const {
 void JobCoordinator::submit_job(const wire::JobSpecT& spec, Duration launch_timeout) {
   const Job* job = job_table_.add_job(spec);
   if (job == nullptr) {
-    return ports_.send_to_launcher(
+    ports_.send_to_launcher(
         spec.job_id, make_frame(wire::JobFinishedT{.job_id = spec.job_id,
                                                    .exit_status = kLaunchFailureStatus,
                                                    .reason = "the job map or job id is invalid"}));
+    return;
   }
   Run& run = add_run(*job, launch_timeout, /*age=*/{});
   save_record(run);
@@ -198,8 +200,9 @@ void JobCoordinator::handle_lost_nodes(Run& run, const IndexSet& newly_dead_node
                            lost_ranks.size() == 1 ? "" : "s", lost_ranks.to_string(),
                            is_launching ? " during the launch" : ""),
                lost_ranks);
-  if (is_launching || run.job.spec.failure_policy == wire::FailurePolicy::Abort)
+  if (is_launching || run.job.spec.failure_policy == wire::FailurePolicy::Abort) {
     end_job(run, SIGTERM);
+  }
   announce_deaths(run);
   if (tree_.mesh.get_view().dead_nodes.contains(run.job.map.get_all_nodes())) finish_job(run);
 }
@@ -226,8 +229,9 @@ void JobCoordinator::announce_deaths(Run& run) {
 }
 
 void JobCoordinator::end_job(Run& run, int signal_number) {
-  if (std::exchange(run.phase, Phase::kEnding) == Phase::kEnding && signal_number != SIGKILL)
+  if (std::exchange(run.phase, Phase::kEnding) == Phase::kEnding && signal_number != SIGKILL) {
     return;
+  }
   run.end_signal_number = signal_number;
   save_record(run);
   announce_frame(run,
@@ -238,8 +242,10 @@ void JobCoordinator::end_job(Run& run, int signal_number) {
 void JobCoordinator::start_end_timeout(Run& run) {
   run.has_recent_output = false;
   run.deadline_timer.start(kEndTimeout, [this, &run] {
-    if (is_output_paused_ || run.is_output_paused || run.has_recent_output)
-      return start_end_timeout(run);
+    if (is_output_paused_ || run.is_output_paused || run.has_recent_output) {
+      start_end_timeout(run);
+      return;
+    }
     finish_job(run);
   });
 }

@@ -106,7 +106,10 @@ void JobRunner::start_job(Run& run, const wire::StartJobT& /*announcement*/) {
 }
 
 void JobRunner::finish_launch_step(Run& run, const std::optional<LaunchError>& error, Frame vote) {
-  if (error) return request_abort(run, error->exit_status, error->reason);
+  if (error) {
+    request_abort(run, error->exit_status, error->reason);
+    return;
+  }
   tree_.reducer.cast_vote(get_job_vote_key(run.job.id), run.job.map.get_all_nodes(),
                           std::move(vote));
 }
@@ -145,7 +148,10 @@ void JobRunner::abort_unaware_ranks(Run& run) {
 }
 
 void JobRunner::end_job(Run& run, const wire::EndJobT& announcement) {
-  if (run.phase < Phase::kStarting) return on_job_drained(run.job.id);
+  if (run.phase < Phase::kStarting) {
+    on_job_drained(run.job.id);
+    return;
+  }
   host_->signal_ranks(run.job.id, announcement.signal_number);
   host_->signal_ranks(run.job.id, SIGCONT);
   run.kill_timer.start_unless_pending(kTerminationGracePeriod,

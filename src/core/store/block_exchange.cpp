@@ -13,12 +13,14 @@ void BlockExchange::dispatch_message(const Message& message, Handler handler) {
   const Transfer::Events events = handler(*transfer);
   const bool has_state_changed = transfer->get_state() != previous_state;
   if (callbacks_.on_contribution_held) {
-    for (const NodeIndex owner : events.completed_owners)
+    for (const NodeIndex owner : events.completed_owners) {
       callbacks_.on_contribution_held(id, owner);
+    }
   }
   if (callbacks_.on_contribution_missing) {
-    for (const NodeIndex owner : events.missing_owners)
+    for (const NodeIndex owner : events.missing_owners) {
       callbacks_.on_contribution_missing(id, owner);
+    }
   }
   if (has_state_changed) callbacks_.on_state_changed(id);
 }
@@ -62,14 +64,16 @@ void BlockExchange::contribute_slices(const FenceId& id, const IndexSet& nodes,
 
 void BlockExchange::pull_contribution(const FenceId& id, const IndexSet& nodes, NodeIndex owner,
                                       NodeIndex holder) {
-  if (Transfer* transfer = find_or_create_transfer(id, nodes))
+  if (Transfer* transfer = find_or_create_transfer(id, nodes)) {
     transfer->pull_contribution(owner, holder);
+  }
 }
 
 void BlockExchange::set_background_paused(const FenceId& id, const IndexSet& nodes,
                                           bool is_paused) {
-  if (Transfer* transfer = find_or_create_transfer(id, nodes))
+  if (Transfer* transfer = find_or_create_transfer(id, nodes)) {
     transfer->set_background_paused(is_paused);
+  }
 }
 
 TransferState BlockExchange::get_state(const FenceId& id) const {

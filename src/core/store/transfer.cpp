@@ -149,8 +149,9 @@ bool Transfer::extend_contribution(const wire::ContributionPrefix& prefix,
   contribution.slice_count = prefix.slice_count();
   contribution.mean_slice_size = prefix.mean_slice_size();
   if (const auto entry = urgent_receivers_.find(owner); entry != urgent_receivers_.end()) {
-    for (const NodeIndex node : entry->second.to_vector())
+    for (const NodeIndex node : entry->second.to_vector()) {
       queue_offer(node, owner, /*is_urgent=*/true);
+    }
   }
   if (contribution.is_complete()) {
     --incomplete_count_;
@@ -223,8 +224,9 @@ void Transfer::send_frames(bool are_offers_due) {
   PullPlanner::Updates updates;
   if (get_state() == TransferState::kIncomplete) planner_.plan_requests(updates);
   for (auto& [node, peer] : peers_) {
-    if (!peer.urgent_owners.empty())
+    if (!peer.urgent_owners.empty()) {
       updates[node].urgent_owners = std::exchange(peer.urgent_owners, {});
+    }
     if (peer.offered_owners.empty()) continue;
     if (peer.has_urgent_offer || (peer.needs_offers && are_offers_due) || updates.contains(node) ||
         !peer.requested_slices.empty()) {

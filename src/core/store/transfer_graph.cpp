@@ -44,8 +44,9 @@ TransferGraph::TransferGraph(const NodeTable& table, const IndexSet& nodes, Node
   for (const uint32_t index : get_adjacent_indexes(position.machine, machines.size())) {
     adjacent_machines_.push_back(machines[index]);
     for (uint32_t lane = 0; lane < lane_count; ++lane) {
-      if (own_machine_.get_gateway(lane) == self)
+      if (own_machine_.get_gateway(lane) == self) {
         neighbours.insert(machines[index].get_gateway(lane));
+      }
     }
   }
   neighbours_ = neighbours.to_vector();

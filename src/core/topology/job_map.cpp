@@ -24,8 +24,7 @@ std::optional<JobMap> JobMap::from_blocks(std::span<const wire::MapBlock> blocks
 }
 
 NodeIndex JobMap::get_node(Rank rank) const {
-  const size_t index =
-      std::upper_bound(first_ranks_.begin(), first_ranks_.end(), rank) - first_ranks_.begin() - 1;
+  const size_t index = std::ranges::upper_bound(first_ranks_, rank) - first_ranks_.begin() - 1;
   return blocks_[index].first_node() +
          (rank - first_ranks_[index]) / blocks_[index].ranks_per_node();
 }

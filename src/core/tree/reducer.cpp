@@ -74,8 +74,9 @@ void Reducer::add_vote(NodeIndex sender, const VoteKey& key, const IndexSet& vot
   if (is_new) ballot.pending_senders = get_expected_senders(voters);
   if (ballot.pending_senders.erase(sender) == 0) return;
   const auto merge = merge_functions_.find(vote.type);
-  if (ballot.votes.empty() || merge != merge_functions_.end())
+  if (ballot.votes.empty() || merge != merge_functions_.end()) {
     ballot.votes.push_back(std::move(vote));
+  }
   if (!ballot.pending_senders.empty()) return;
 
   const Frame total = ballot.votes.size() == 1 ? ballot.votes.front() : merge->second(ballot.votes);
@@ -99,8 +100,9 @@ void Reducer::add_vote(NodeIndex sender, const VoteKey& key, const IndexSet& vot
 void Reducer::release_ballots() {
   const auto ballots = std::exchange(held_ballots_, std::nullopt);
   if (!ballots) return;
-  for (const auto& [ballot_id, total] : *ballots)
+  for (const auto& [ballot_id, total] : *ballots) {
     dispatcher_.dispatch_frame(ballot_id.first, total);
+  }
 }
 
 void Reducer::resend_votes() {

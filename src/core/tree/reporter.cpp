@@ -40,8 +40,9 @@ void Reporter::set_output_paused(bool is_paused) {
 
 bool Reporter::is_routable(const Sender& sender, uint8_t lane, NodeIndex origin) const {
   const View& view = mesh_.get_view();
-  if (origin >= mesh_.get_node_table().get_node_count() || view.dead_nodes.contains(origin))
+  if (origin >= mesh_.get_node_table().get_node_count() || view.dead_nodes.contains(origin)) {
     return false;
+  }
   if (Lane{lane} == Lane::kEvents) return sender.view_epoch == view.epoch;
   return Lane{lane} == Lane::kOutput && sender.dead_node_count == view.dead_nodes.size() &&
          get_epoch_term(sender.view_epoch) == view.get_term();
@@ -56,7 +57,10 @@ void Reporter::route_frame(Lane lane, NodeIndex destination, const Frame& frame)
 
 void Reporter::handle_report(const wire::Report& report, const Frame& envelope) {
   const Lane lane{report.lane()};
-  if (!mesh_.is_root()) return route_frame(lane, kRootNode, envelope);
+  if (!mesh_.is_root()) {
+    route_frame(lane, kRootNode, envelope);
+    return;
+  }
   LaneState& state = get_state(lane);
   state.origins_to_acknowledge.insert(report.origin());
   acknowledgement_timer_.start_unless_pending({}, [this] { send_acknowledgements(); });
@@ -99,8 +103,10 @@ void Reporter::send_acknowledgements() {
 void Reporter::handle_acknowledgement(const wire::ReportAcknowledgement& acknowledgement,
                                       const Frame& frame) {
   const Lane lane{acknowledgement.lane()};
-  if (acknowledgement.origin() != mesh_.get_self())
-    return route_frame(lane, acknowledgement.origin(), frame);
+  if (acknowledgement.origin() != mesh_.get_self()) {
+    route_frame(lane, acknowledgement.origin(), frame);
+    return;
+  }
   LaneState& state = get_state(lane);
   while (state.acknowledged_sequence < acknowledgement.sequence() &&
          !state.unacknowledged.empty()) {
@@ -112,8 +118,9 @@ void Reporter::handle_acknowledgement(const wire::ReportAcknowledgement& acknowl
 }
 
 void Reporter::resend_reports(Lane lane) {
-  for (const Frame& envelope : get_state(lane).unacknowledged)
+  for (const Frame& envelope : get_state(lane).unacknowledged) {
     route_frame(lane, kRootNode, envelope);
+  }
 }
 
 }  // namespace banyan

@@ -15,8 +15,9 @@ Shutdown::Shutdown(Mesh& mesh, Callbacks callbacks)
       [this](const Sender&, const wire::StopTree&) { stop_subtree(); });
   mesh.get_dispatcher().add_handler<wire::SubtreeStopped>(
       [this](const Sender& sender, const wire::SubtreeStopped&) {
-        if (std::erase(running_children_, sender.node) != 0 && running_children_.empty())
+        if (std::erase(running_children_, sender.node) != 0 && running_children_.empty()) {
           finish_shutdown();
+        }
       });
 }
 
@@ -24,7 +25,10 @@ void Shutdown::stop_subtree() {
   if (std::exchange(is_stopping_, true)) return;
   callbacks_.on_stopping();
   running_children_ = mesh_.get_control_children(mesh_.get_all_nodes());
-  if (running_children_.empty()) return finish_shutdown();
+  if (running_children_.empty()) {
+    finish_shutdown();
+    return;
+  }
   for (const NodeIndex child : running_children_) {
     mesh_.send_frame(child, Channel::kControl, make_frame(wire::StopTreeT{}));
   }

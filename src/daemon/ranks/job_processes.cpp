@@ -45,8 +45,9 @@ JobProcesses::JobProcesses(RankHostContext& context, const Job& job)
 void JobProcesses::prepare_job(RankHost::Completion completion) {
   completion_ = std::move(completion);
   const auto on_resolved = bind_weakly([this](const auto& error) {
-    for (const std::string& text : spawner_->get_warnings())
+    for (const std::string& text : spawner_->get_warnings()) {
       context_.events.on_job_warning(job_id_, text);
+    }
     run_completion(error);
   });
   context_.spawn_thread.submit_task([spawner = spawner_, on_resolved] {

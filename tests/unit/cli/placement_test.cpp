@@ -67,8 +67,9 @@ std::vector<std::string> describe_members(std::string_view hosts, uint32_t rank_
   for (const RankMap& blocks : placement.member_maps) {
     const JobMap map = JobMap::from_blocks(blocks).value();
     std::string& member = members.emplace_back();
-    for (Rank rank = 0; rank < map.get_rank_count(); ++rank)
+    for (Rank rank = 0; rank < map.get_rank_count(); ++rank) {
       member += placement.node_hosts.at(map.get_node(rank));
+    }
   }
   return members;
 }

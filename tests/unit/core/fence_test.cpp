@@ -83,8 +83,9 @@ TEST_F(FenceTest, DeliversValuesOfEverySizeAndKeepsLargeOnesFromTheRoot) {
 
 TEST_F(FenceTest, CompressesValuesOnlyBetweenMachines) {
   std::string value;
-  for (int index = 0; value.size() < 300'000; ++index)
+  for (int index = 0; value.size() < 300'000; ++index) {
     value += "tcp://192.0.2.1:" + std::to_string(index);
+  }
   for (const uint32_t nodes_per_machine : {1, 8}) {
     start_cluster({.node_count = 8, .nodes_per_machine = nodes_per_machine}, 1);
     cluster_->put_value(0, "key", value);

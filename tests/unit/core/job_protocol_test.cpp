@@ -62,8 +62,9 @@ class JobProtocolTest : public testing::TestWithParam<uint32_t> {
  public:
   JobProtocolTest() {
     std::mt19937 random(GetParam());
-    for (NodeIndex node = 0; node < kNodeCount; ++node)
+    for (NodeIndex node = 0; node < kNodeCount; ++node) {
       nodes.emplace_back(cluster.get_mesh(node), Duration(random() % 50000));
+    }
   }
 
   void launch_job() {
@@ -80,8 +81,9 @@ class JobProtocolTest : public testing::TestWithParam<uint32_t> {
   }
 
   void initialize_ranks(bool receives_deaths) {
-    for (Rank rank = 0; rank < kNodeCount; ++rank)
+    for (Rank rank = 0; rank < kNodeCount; ++rank) {
       nodes[rank].runner.on_rank_initialized(kJobId, rank, receives_deaths);
+    }
   }
 
   void finish_ranks() {

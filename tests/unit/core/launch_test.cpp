@@ -391,8 +391,9 @@ std::vector<std::string> get_committed_hosts(Cluster& cluster) {
                                  cluster.spec.options->spare_node_count);
   EXPECT_EQ(cluster.count_live_processes(), hosts.size() + 1);
   for (const LaunchProcess& daemon : cluster.processes) {
-    if (daemon.node && daemon.node != kRootNode)
+    if (daemon.node && daemon.node != kRootNode) {
       hosts.at(*daemon.node) += cluster.spec.hosts[daemon.slot];
+    }
   }
   return hosts;
 }

@@ -207,8 +207,9 @@ void run_small_schedule(uint64_t seed) {
 }
 
 TEST(MembershipRandomTest, RegressionSeeds) {
-  for (const uint64_t seed : {3236, 3879, 6498, 8120, 11903, 13098, 19128, 23359, 31021, 33426})
+  for (const uint64_t seed : {3236, 3879, 6498, 8120, 11903, 13098, 19128, 23359, 31021, 33426}) {
     run_small_schedule(seed);
+  }
 }
 
 TEST(MembershipRandomTest, SmallClusters) {

@@ -72,8 +72,9 @@ class TransferTest : public testing::Test {
   double get_traffic_ratio() {
     const size_t count = nodes_.size();
     uint64_t byte_count = 0;
-    for (NodeIndex node = 0; node < count; ++node)
+    for (NodeIndex node = 0; node < count; ++node) {
       byte_count += cluster_->get_sent_traffic(node).byte_count;
+    }
     return static_cast<double>(byte_count) /
            static_cast<double>(count * (count - 1) * kPulledValueSize);
   }

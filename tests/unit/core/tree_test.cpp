@@ -17,10 +17,12 @@ IndexSet check_subtree(const Tree& tree, const IndexSet& dead_nodes, const Index
     EXPECT_EQ(tree.get_parent(child), node);
     const IndexSet descendants = check_subtree(tree, dead_nodes, bypassed_nodes, child);
     EXPECT_TRUE((members & descendants).empty());
-    for (const NodeIndex descendant : descendants.to_vector())
+    for (const NodeIndex descendant : descendants.to_vector()) {
       EXPECT_EQ(tree.get_next_hop(node, descendant), child);
-    for (const IndexRange range : members.get_ranges())
+    }
+    for (const IndexRange range : members.get_ranges()) {
       EXPECT_EQ(tree.get_next_hop(child, range.end - 1), node);
+    }
     members |= descendants;
   }
   EXPECT_EQ(members, IndexSet(tree.get_subtree(node)) - dead_nodes);

@@ -68,8 +68,9 @@ TEST(VaesGcmTest, MatchesOpenSslAndRejectsModifiedRecords) {
     modified_records[0].data[random() % size] ^= 1;
     modified_records[1].header[random() % 5] ^= 1;
     modified_records[2].tag[random() % 16] ^= 1;
-    for (Record& modified : modified_records)
+    for (Record& modified : modified_records) {
       ASSERT_FALSE(transform_record(cipher.get(), false, modified));
+    }
     ASSERT_TRUE(transform_record(cipher.get(), false, record));
     ASSERT_EQ(record.data, original.data);
   }

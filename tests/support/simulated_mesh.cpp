@@ -101,7 +101,7 @@ class SimulatedMeshCluster::Member : public PausableScheduler, public Mesh {
 SimulatedMeshCluster::SimulatedMeshCluster(const Options& options)
     : options_(options), random_(options.seed) {
   std::vector<NodeEntry> entries;
-  nodes.reserve(options.node_count);
+  entries.reserve(options.node_count);
   for (NodeIndex node = 0; node < options.node_count; ++node) {
     entries.push_back({.incarnation = node + 1, .machine_index = node / options.nodes_per_machine});
   }

@@ -7,14 +7,16 @@ import json
 import math
 import sys
 from collections import defaultdict
+from collections.abc import Iterator
 from pathlib import Path
 
 import deadline_checks
 import safety_checks
-from coverage_checks import check_coverage, count_operations
+from coverage_checks import check_coverage, count_operations, is_within_wireup
 from evidence import Death, Evidence
 from fault_log import Fault, read_fault_log
 from rank_sets import format_mask, make_mask
+from records import WIREUP, Status
 from summary import read_summary
 
 PRINTED_VIOLATIONS_PER_CHECK = 5
@@ -73,14 +75,26 @@ def format_death(evidence: Evidence, death: Death) -> str:
     )
 
 
+def format_wireup_fences(evidence: Evidence) -> Iterator[str]:
+    for (round_index, _), node_groups in sorted(evidence.fences.items()):
+        groups = [group for _, group in node_groups if group.flags & WIREUP and group.has_finalized]
+        if groups:
+            entry_time = max(group.last_entry_time for group in groups)
+            duration_s = max(group.longest_calls[-1][1] for group in groups) - entry_time
+            status = Status(groups[0].status).name
+            yield f"wireup fence {round_index}: {status} {duration_s:.3f} s after the last entry"
+
+
 def format_result(evidence: Evidence, violations: dict[str, list[str]]) -> str:
     lines = [", ".join(f"{count} {name}" for name, count in count_operations(evidence).items())]
+    lines.extend(format_wireup_fences(evidence))
     for fault in evidence.faults:
         offset_s = fault.start_time - evidence.faults[0].start_time
         results = (
             format_death(evidence, death) for death in evidence.deaths if death.fault is fault
         )
-        lines.append(f"{offset_s:7.2f} s  {format_fault(fault)}{''.join(results)}")
+        phase = " within a wireup fence" if is_within_wireup(evidence, fault) else ""
+        lines.append(f"{offset_s:7.2f} s  {format_fault(fault)}{phase}{''.join(results)}")
     for name, texts in sorted(violations.items()):
         lines.append(f"VIOLATION {name} ({len(texts)})")
         lines.extend(f"  {text[:500]}" for text in texts[:PRINTED_VIOLATIONS_PER_CHECK])

@@ -1,8 +1,8 @@
 """Refuses a run in which the other checks would pass because too little happened."""
 
 from evidence import Evidence, Violations
-from fault_log import OUTAGE_KINDS
-from records import LARGE, SUBSET, Status
+from fault_log import OUTAGE_KINDS, Fault
+from records import LARGE, SUBSET, WIREUP, Status
 
 
 def count_operations(evidence: Evidence) -> dict[str, int]:
@@ -21,6 +21,19 @@ def count_operations(evidence: Evidence) -> dict[str, int]:
         "undelivered sends": sum(row.sent_count - row.delivered_count for row in sends),
         "receives": sum(row.received_count for node in evidence.nodes for row in node.receives),
     }
+
+
+def is_within_wireup(evidence: Evidence, fault: Fault) -> bool:
+    """Tests whether all ranks of most nodes were inside a wireup fence when `fault` began."""
+    pending_count = sum(
+        any(
+            group.flags & WIREUP
+            and group.last_entry_time < fault.start_time < group.first_return_time
+            for group in node.fences
+        )
+        for node in evidence.nodes
+    )
+    return 2 * pending_count > len(evidence.nodes)
 
 
 def check_coverage(evidence: Evidence) -> Violations:
@@ -45,7 +58,8 @@ def check_coverage(evidence: Evidence) -> Violations:
         needs_target = fault.must_be_fatal or fault.kind in OUTAGE_KINDS
         if needs_target and not (fault.nodes or fault.ranks or fault.includes_root):
             yield "vacuous", f"{name} has no target"
-        if (fault.start_time if needs_target else fault.latest_end_time) < first_time:
+        is_early = (fault.start_time if needs_target else fault.latest_end_time) < first_time
+        if is_early and not is_within_wireup(evidence, fault):
             yield "vacuous", f"{name} precedes the first successful fence"
         if fault.start_time > last_time and not evidence.root_loss:
             yield "vacuous", f"no successful fence follows {name}"

@@ -12,7 +12,7 @@ from rank_sets import format_ranges
 HEADER = struct.Struct("=BBHIIIQQ")
 RANGE = struct.Struct("=II")
 ANY_RANK = 2**32 - 1
-SUBSET, LARGE, HAS_REQUEST, CORRUPT, FROM_WATCHER = 1, 2, 4, 8, 16
+SUBSET, LARGE, HAS_REQUEST, CORRUPT, FROM_WATCHER, WIREUP = 1, 2, 4, 8, 16, 32
 
 
 class Event(enum.IntEnum):

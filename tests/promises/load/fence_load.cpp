@@ -9,6 +9,7 @@ constexpr uint32_t kKeyCount = 4;
 constexpr uint32_t kGetsPerFence = 6;
 constexpr uint32_t kMaxLargeWriterCount = 64;
 constexpr uint32_t kMaxSubsetBlockCount = 32;
+constexpr const char* kWireupKey = "wireup";
 constexpr auto kHoldPollInterval = std::chrono::milliseconds(10);
 
 }  // namespace
@@ -22,6 +23,7 @@ FenceLoad::FenceLoad(Workload& workload)
       large_writer_stride_((job_.rank_count + kMaxLargeWriterCount - 1) / kMaxLargeWriterCount) {}
 
 void FenceLoad::run_until_stop() {
+  if (options_.wireup_value_size != 0) run_wireup();
   for (; command_ != Command::kStop; ++round_) {
     const uint32_t delay_ms = random_.draw_uniform(options_.fence_interval_ms);
     std::this_thread::sleep_for(std::chrono::milliseconds(delay_ms));
@@ -36,6 +38,17 @@ void FenceLoad::run_until_stop() {
 void FenceLoad::synchronize_survivors() {
   for (bool has_succeeded = false; !has_succeeded; ++round_) {
     has_succeeded = run_fence(survivors_, 0);
+  }
+}
+
+void FenceLoad::run_wireup() {
+  put_value(kWireupKey, make_wireup_value(job_.rank));
+  std::this_thread::sleep_until(
+      std::chrono::sys_seconds(std::chrono::seconds(options_.wireup_time_s)));
+  for (bool has_succeeded = false; !has_succeeded; ++round_) {
+    put_values(false);
+    has_succeeded = run_fence(survivors_, kWireup);
+    if (has_succeeded) verify_values(survivors_, false);
   }
 }
 
@@ -192,6 +205,7 @@ void FenceLoad::verify_values(const RankSet& participants, bool is_large) {
     const uint32_t age = ((owner + round_) % options_.put_period) +
                          (random_.draw_zipf(kKeyCount) * options_.put_period);
     if (age <= round_) verify_value(owner, round_ - age, false);
+    if (options_.wireup_value_size != 0) verify_wireup_value(owner);
     const banyan_rank_t writer = owner - (owner % large_writer_stride_);
     if (is_large && contains_rank(participants, writer)) verify_value(writer, round_, true);
   }
@@ -211,6 +225,23 @@ void FenceLoad::verify_value(banyan_rank_t owner, uint32_t round, bool is_large)
                                kCorrupt);
   }
   recorder_.record_result(record, status);
+}
+
+void FenceLoad::verify_wireup_value(banyan_rank_t owner) {
+  const void* data = nullptr;
+  size_t size = 0;
+  const auto status = banyan_get(owner, kWireupKey, &data, &size);
+  const bool is_corrupt =
+      status == BANYAN_OK &&
+      make_wireup_value(owner) != std::string_view(static_cast<const char*>(data), size);
+  recorder_.record_result(
+      {.event = Event::kGet, .flags = select_flag(is_corrupt, kCorrupt), .peer = owner}, status);
+}
+
+std::string FenceLoad::make_wireup_value(banyan_rank_t owner) const {
+  std::string value = make_payload(owner, options_.wireup_value_size, {options_.seed, owner, 'w'});
+  value.resize(options_.wireup_value_size);
+  return value;
 }
 
 std::string FenceLoad::make_key(uint32_t round, bool is_large) const {

@@ -23,6 +23,7 @@ class FenceLoad {
  private:
   enum class Command : uint8_t { kContinue, kLargeFence, kStop };
 
+  void run_wireup();
   void run_subset_round();
   void run_full_round();
   bool run_fence(const RankSet& participants, uint16_t flags);
@@ -37,6 +38,8 @@ class FenceLoad {
   void put_values(bool is_large);
   void verify_values(const RankSet& participants, bool is_large);
   void verify_value(banyan_rank_t owner, uint32_t round, bool is_large);
+  void verify_wireup_value(banyan_rank_t owner);
+  [[nodiscard]] std::string make_wireup_value(banyan_rank_t owner) const;
   [[nodiscard]] std::string make_key(uint32_t round, bool is_large) const;
   [[nodiscard]] std::string make_value(banyan_rank_t owner, uint64_t round, bool is_large) const;
 

@@ -40,6 +40,9 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--large-period", options.large_period,
                  "Rounds per large fence, or 0; DIRECTORY/large requests one more");
   app.add_option("--large-size", options.large_size, "Total bytes of a large fence");
+  app.add_option("--wireup-value-size", options.wireup_value_size,
+                 "Bytes that every rank puts in the first fence, which repeats until it succeeds");
+  app.add_option("--wireup-time-s", options.wireup_time_s, "Earliest Unix time of that fence");
   app.add_option("--message-interval-ms", options.message_interval_ms, "Mean delay before a burst");
   app.add_option("--max-message-size", options.max_message_size, "Maximum bytes of a message");
   app.add_option("--peer-count", options.peer_count, "Destinations per rank");

@@ -13,7 +13,7 @@ namespace promises {
 enum class Event : uint8_t {
   kInit = 1,     // peer: node index; sequence: rank count; value: job map hash; ranges: job map
   kPut,          // sequence: round; value: size
-  kFenceEnter,   // sequence: round; flags: kSubset, kLarge; ranges: participants
+  kFenceEnter,   // sequence: round; flags: kSubset, kLarge, kWireup; ranges: participants
   kFenceReturn,  // sequence: round; ranges: lost ranks
   kGet,          // peer: owner; sequence: round of the expected put; value: round of the result
   kSend,         // peer: destination; sequence; value: time of the call; flags: kHasRequest
@@ -30,6 +30,7 @@ constexpr uint16_t kLarge = 2;
 constexpr uint16_t kHasRequest = 4;
 constexpr uint16_t kCorrupt = 8;
 constexpr uint16_t kFromWatcher = 16;
+constexpr uint16_t kWireup = 32;
 
 constexpr uint16_t select_flag(bool is_set, uint16_t flag) { return is_set ? flag : 0; }
 

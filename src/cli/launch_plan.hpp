@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "cli/job_request.hpp"
-#include "cli/output_files.hpp"
+#include "cli/stdio/output_files.hpp"
 #include "wire/tree_spec_generated.h"
 
 namespace banyan::cli {

@@ -8,10 +8,10 @@
 #include <optional>
 #include <set>
 
-#include "cli/console.hpp"
-#include "cli/input_forwarder.hpp"
 #include "cli/launch_plan.hpp"
 #include "cli/run_result.hpp"
+#include "cli/stdio/console.hpp"
+#include "cli/stdio/input_forwarder.hpp"
 #include "net/frame_stream.hpp"
 #include "wire/dispatcher.hpp"
 #include "wire/job_spec_generated.h"

@@ -1,5 +1,5 @@
 // Without labels, LineAssembler neither loses nor adds a byte; with labels it ends every line.
-#include "cli/line_assembler.hpp"
+#include "cli/stdio/line_assembler.hpp"
 #include "fuzz/fuzz_input.hpp"
 
 namespace banyan::test {

@@ -1,4 +1,4 @@
-#include "cli/line_assembler.hpp"
+#include "cli/stdio/line_assembler.hpp"
 
 #include <gtest/gtest.h>
 

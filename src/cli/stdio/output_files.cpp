@@ -1,4 +1,4 @@
-#include "cli/output_files.hpp"
+#include "cli/stdio/output_files.hpp"
 
 #include <fcntl.h>
 #include <sys/stat.h>

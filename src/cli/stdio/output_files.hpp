@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "cli/job_request.hpp"
-#include "cli/line_assembler.hpp"
+#include "cli/stdio/line_assembler.hpp"
 #include "os/file_descriptor.hpp"
 
 namespace banyan::cli {

@@ -1,4 +1,4 @@
-#include "cli/input_forwarder.hpp"
+#include "cli/stdio/input_forwarder.hpp"
 
 #include <unistd.h>
 

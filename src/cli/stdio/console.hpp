@@ -4,8 +4,8 @@
 #include <functional>
 #include <string_view>
 
-#include "cli/line_assembler.hpp"
-#include "cli/output_writer.hpp"
+#include "cli/stdio/line_assembler.hpp"
+#include "cli/stdio/output_writer.hpp"
 #include "core/base/scheduler.hpp"
 
 namespace banyan::cli {

@@ -1,4 +1,4 @@
-#include "cli/output_writer.hpp"
+#include "cli/stdio/output_writer.hpp"
 
 #include <unistd.h>
 

@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "cli/output_stream.hpp"
+#include "cli/stdio/output_stream.hpp"
 #include "core/base/types.hpp"
 
 namespace banyan::cli {

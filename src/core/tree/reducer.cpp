@@ -22,11 +22,6 @@ Reducer::Reducer(Mesh& mesh) : mesh_(mesh) {
                    IndexSet::from_wire(envelope.voters), std::move(*vote));
         }
       });
-  mesh.get_dispatcher().add_handler<wire::VoteWithdrawalT>(
-      [this](const Sender&, const wire::VoteWithdrawalT& withdrawal) {
-        const VoteKey key{withdrawal.job_id, withdrawal.subject, withdrawal.sequence};
-        erase_ballots(ballots_, key, key);
-      });
   mesh.add_view_observer([this](const IndexSet&) { resend_votes(); });
 }
 
@@ -39,14 +34,6 @@ void Reducer::cast_vote(const VoteKey& key, const IndexSet& voters, Frame vote) 
 void Reducer::retire_votes(const VoteKey& key) {
   erase_ballots(own_votes_, key, key);
   erase_ballots(ballots_, key, key);
-}
-
-void Reducer::abandon_votes(const VoteKey& key) {
-  retire_votes(key);
-  if (mesh_.is_root()) return;
-  mesh_.send_frame(mesh_.get_control_parent(), Channel::kControl,
-                   make_frame(wire::VoteWithdrawalT{
-                       .job_id = key.job_id, .subject = key.subject, .sequence = key.sequence}));
 }
 
 void Reducer::retire_votes_if(const std::function<bool(const VoteKey&)>& is_retired) {

@@ -46,9 +46,6 @@ class Reducer {
   void cast_vote(const VoteKey& key, const IndexSet& voters, Frame vote);
   // Forgets the ballots of every type under `key`. Call it once the root's decision has arrived.
   void retire_votes(const VoteKey& key);
-  // Like retire_votes, for a decision that did not wait for all votes. Voters and relays call it;
-  // it also makes the parent drop a vote that crossed the decision on the link.
-  void abandon_votes(const VoteKey& key);
   void retire_votes_if(const std::function<bool(const VoteKey&)>& is_retired);
   void retire_job(JobId job_id);
   size_t get_ballot_count() const { return own_votes_.size() + ballots_.size(); }

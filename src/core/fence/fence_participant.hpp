@@ -4,9 +4,9 @@
 //   up    FenceEnterVote        the local participants have entered; carries small blocks
 //   down  FenceTransferRequest  only if the blocks do not fit in the votes (BlockExchange)
 //   up    FenceTransferVote     the node holds every block or, in a stream, its copies
-//   (FenceStream) down  FenceConfirmRequest   carries the small blocks up    FenceConfirmVote after
-//   a poll of the local ranks; names those that are lost down  FenceDecision         success makes
-//   the blocks visible
+//   down  FenceConfirmRequest   carries the small blocks
+//   up    FenceConfirmVote      after a poll of the local ranks; names those that are lost
+//   down  FenceDecision         success makes the blocks visible
 //
 // A fence that is slow or has a fault may never complete a ballot, so a node sends a FenceNotice.
 // The root answers with FenceOpened, from which nodes where no rank has entered learn of the fence.

@@ -43,12 +43,12 @@ void SpawnQueue::add_slots(IndexRange slots, Duration callback_latency) {
   } else {
     planner_.add_slots(slots);
   }
-  advance();
+  update_spawns();
 }
 
 void SpawnQueue::add_direct_slots(const IndexSet& slots) {
   planner_.add_direct_slots(slots);
-  schedule_advance();
+  schedule_update();
 }
 
 std::optional<IndexRange> SpawnQueue::accept_callback(SlotIndex slot) {
@@ -61,7 +61,7 @@ std::optional<IndexRange> SpawnQueue::accept_callback(SlotIndex slot) {
     subtree.end = planner_.take_prefix({slot + 1, subtree.end});
   }
   record_callback_latency(scheduler_.get_time() - spawn.child_start_time);
-  schedule_advance();
+  schedule_update();
   return subtree;
 }
 
@@ -69,7 +69,7 @@ void SpawnQueue::remove_spawn(SlotIndex slot) {
   release_reservation(started_spawns_.at(slot));
   started_spawns_.erase(slot);
   --overdue_count_;
-  schedule_advance();
+  schedule_update();
 }
 
 IndexSet SpawnQueue::withdraw_slots(SlotIndex slot) {
@@ -88,7 +88,7 @@ Duration SpawnQueue::get_mean_callback_latency() const {
 }
 
 // Starts at most one child, so that callbacks are answered between spawns.
-void SpawnQueue::advance() {
+void SpawnQueue::update_spawns() {
   for (auto& [slot, spawn] : started_spawns_) {
     if (!spawn.is_overdue && get_overdue_time(spawn) <= scheduler_.get_time()) {
       release_reservation(spawn);
@@ -103,10 +103,10 @@ void SpawnQueue::advance() {
     if (can_begin_spawn()) begin_spawn();
     start_child_(subtree.first);
   }
-  schedule_advance();
+  schedule_update();
 }
 
-void SpawnQueue::schedule_advance() {
+void SpawnQueue::schedule_update() {
   const TimePoint now = scheduler_.get_time();
   TimePoint due_time = can_begin_spawn() ? now : TimePoint::max();
   if (!delayed_spawns_.empty()) {
@@ -119,7 +119,7 @@ void SpawnQueue::schedule_advance() {
     timer_.cancel();
     return;
   }
-  timer_.start(std::max(due_time - now, Duration::zero()), [this] { advance(); });
+  timer_.start(std::max(due_time - now, Duration::zero()), [this] { update_spawns(); });
 }
 
 bool SpawnQueue::can_begin_spawn() const {

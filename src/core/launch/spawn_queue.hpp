@@ -43,8 +43,8 @@ class SpawnQueue {
     bool is_overdue = false;
   };
 
-  void advance();
-  void schedule_advance();
+  void update_spawns();
+  void schedule_update();
   bool can_begin_spawn() const;
   void begin_spawn();
   void release_reservation(Spawn& spawn);

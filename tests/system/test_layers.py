@@ -1,0 +1,52 @@
+"""The include rules of docs/architecture.md."""
+
+import re
+
+import pytest
+from harness.paths import PROJECT_DIRECTORY
+
+SOURCE_DIRECTORY = PROJECT_DIRECTORY / "src"
+# Only main.cpp includes cli and daemon.
+ALLOWED_LAYERS = {
+    "wire": set(),
+    "core": {"wire"},
+    "os": {"wire", "core"},
+    "net": {"wire", "core", "os"},
+    "spawn": {"wire", "core", "os", "net"},
+    "pmi": {"wire", "core", "os", "net"},
+    "daemon": {"wire", "core", "os", "net", "spawn", "pmi"},
+    "cli": {"wire", "core", "os", "net", "spawn"},
+    "client": {"wire", "core", "os"},
+    "hwloc_helper": set(),
+}
+LAYER_INCLUDE = r'^#include "([^/"]+)/'
+SYSTEM_DEPENDENCY = (
+    r"^#include <(?:asio|openssl|sys/|unistd|pthread|thread|mutex|filesystem|fstream|iostream).*"
+    r"|_clock::now|random_device|thread_local"
+)
+
+
+def find_matches(layer, pattern):
+    paths = sorted((SOURCE_DIRECTORY / layer).rglob("*.[ch]pp"))
+    assert paths
+    return [
+        (str(path), match)
+        for path in paths
+        for match in re.findall(pattern, path.read_text(), re.MULTILINE)
+    ]
+
+
+def test_every_layer_has_a_rule():
+    assert {path.name for path in SOURCE_DIRECTORY.glob("*/")} == ALLOWED_LAYERS.keys()
+
+
+@pytest.mark.parametrize("layer", ALLOWED_LAYERS)
+def test_layer_includes_only_lower_layers(layer):
+    allowed_layers = ALLOWED_LAYERS[layer] | {layer}
+    includes = find_matches(layer, LAYER_INCLUDE)
+    assert [(path, name) for path, name in includes if name not in allowed_layers] == []
+
+
+@pytest.mark.parametrize("layer", ["wire", "core"])
+def test_protocols_use_no_io_clock_or_thread(layer):
+    assert find_matches(layer, SYSTEM_DEPENDENCY) == []

@@ -3,14 +3,9 @@
 import signal
 
 import pytest
-from harness import BUILD_DIRECTORY
+from harness import BUILD_DIRECTORY, scale_repeat_count
 
 END_AFTER_INIT = BUILD_DIRECTORY / "tests" / "programs" / "end_after_init"
-
-
-def scale_repeat_count(repeat_count):
-    """A launch takes many times longer in the sanitizer builds, build-asan and build-tsan."""
-    return repeat_count // 20 if BUILD_DIRECTORY.name.endswith("san") else repeat_count
 
 
 def make_script(rank, action, other_action="exec sleep 600"):

@@ -129,11 +129,11 @@ def test_exit_status(mpi, program, scenario, exit_code, expected_status):
     assert ("before it finalized" in result.stderr) == (scenario == "exit")
 
 
-@pytest.mark.parametrize("victim", ["rank", "daemon", "watchdog", "launcher"])
-def test_killed_job_leaves_no_files(mpi, program, victim):
+@pytest.mark.parametrize("role", ["rank", "daemon", "watchdog", "launcher"])
+def test_killed_job_leaves_no_files(mpi, program, role):
     job = mpi.start_job(*TWO_BY_TWO, program, "wait")
     job.wait_for_output("ready", 4)
-    process = job.find_launcher() if victim == "launcher" else getattr(job, f"find_{victim}")(1)
+    process = job.find_launcher() if role == "launcher" else getattr(job, f"find_{role}")(1)
     process.kill()
     assert job.wait_for_exit().exit_status != 0
     wait_until(lambda: not job.find_processes(), "the job's processes exit")

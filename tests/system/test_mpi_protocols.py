@@ -4,7 +4,7 @@ import shutil
 import sys
 
 import pytest
-from harness import BANYAN, BUILD_DIRECTORY
+from harness import BANYAN, BUILD_DIRECTORY, scale_repeat_count
 from harness.mpi import COMPILERS, SOURCE_DIRECTORY, compile_program, describe_ranks
 
 PMI1_CLIENT = (sys.executable, SOURCE_DIRECTORY / "pmi1_client.py")
@@ -47,9 +47,11 @@ def test_pmi1_protocol_error_ends_the_job(mpi):
 
 def test_exit_after_init_always_gives_its_status(mpi):
     script = f"{PMI1_INIT}; [ $PMI_RANK = 3 ] && exit 3; echo cmd=barrier_in >&$PMI_FD; sleep 60"
-    for _ in range(50):
-        result = mpi.run_job("--local-nodes=2", "--ppn=2", "bash", "-c", script)
-        result.assert_failure(3, "rank 3")
+    arguments = ["--local-nodes=2", "--ppn=2", "bash", "-c", script]
+    batch_size = 5
+    for _ in range(max(50, scale_repeat_count(500)) // batch_size):
+        for job in [mpi.start_job(*arguments) for _ in range(batch_size)]:
+            job.wait_for_exit().assert_failure(3, "rank 3")
 
 
 def test_users_variables_are_respected(mpi):

@@ -15,10 +15,12 @@ def test_streams_are_separate_and_labelled(banyan):
     assert sorted(result.stderr.splitlines()) == ["0: error", "1: error"]
 
 
-def test_line_with_a_pause_stays_whole(banyan):
+@pytest.mark.parametrize(("options", "label"), [([], ""), (["-l"], "{}: ")], ids=["plain", "label"])
+def test_line_with_a_pause_stays_whole(banyan, options, label):
     script = "printf first$BANYAN_RANK; sleep 0.3; echo second$BANYAN_RANK"
-    result = banyan.run_job("--local-nodes", 2, "-n", 4, "sh", "-c", script).assert_success()
-    assert result.get_sorted_lines() == [f"first{rank}second{rank}" for rank in range(4)]
+    result = banyan.run_job("--local-nodes", 2, "-n", 4, *options, "sh", "-c", script)
+    expected_lines = [f"{label.format(rank)}first{rank}second{rank}" for rank in range(4)]
+    assert result.assert_success().get_sorted_lines() == expected_lines
 
 
 def test_megabyte_lines_stay_whole_when_both_streams_share_a_pipe(banyan):

@@ -105,12 +105,12 @@ def test_job_that_can_never_fit_is_refused(tree):
 
 def test_dead_node_is_left_out_of_later_jobs(tree):
     daemons = tree.find_daemons()
-    victim = tree.start_detached_job("-n", 2, *WAIT_FOR_GATE)
+    failing_job = tree.start_detached_job("-n", 2, *WAIT_FOR_GATE)
     survivor = tree.start_detached_job("-n", 6, *WAIT_FOR_GATE)
     oversized = tree.start_command("run", "true")
     tree.wait_for_phases("running", "running", "queued")
     daemons[0].kill()
-    tree.run_command("wait", victim).assert_failure(125, "node 0")
+    tree.run_command("wait", failing_job).assert_failure(125, "node 0")
     assert "do not fit" in oversized.wait_for_exit().stderr
     (tree.directory / "gate").touch()
     tree.run_command("wait", survivor).assert_success()

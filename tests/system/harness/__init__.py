@@ -4,6 +4,7 @@ from harness.job import Job, Result
 from harness.mock_ssh import MockSsh
 from harness.network import Namespace, Network
 from harness.paths import BANYAN, BANYAN_BENCH, BUILD_DIRECTORY
+from harness.repetition import scale_repeat_count
 from harness.resident_tree import ResidentTree
 from harness.runner import Runner
 from harness.waiting import wait_until
@@ -19,5 +20,6 @@ __all__ = [
     "ResidentTree",
     "Result",
     "Runner",
+    "scale_repeat_count",
     "wait_until",
 ]

@@ -2,7 +2,7 @@
 
 #include "cli/command_line.hpp"
 #include "cli/launch_plan.hpp"
-#include "cli/run_result.hpp"
+#include "cli/results/run_result.hpp"
 
 namespace banyan::cli {
 

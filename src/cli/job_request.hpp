@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "cli/placement.hpp"
+#include "cli/hosts/placement.hpp"
 #include "cli/program_request.hpp"
 #include "core/base/scheduler.hpp"
 #include "wire/job_spec_generated.h"

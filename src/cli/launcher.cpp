@@ -6,7 +6,7 @@
 #include <csignal>
 #include <cstring>
 
-#include "cli/summary.hpp"
+#include "cli/results/summary.hpp"
 #include "core/job/job_coordinator.hpp"
 
 namespace banyan::cli {

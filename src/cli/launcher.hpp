@@ -9,7 +9,7 @@
 #include <set>
 
 #include "cli/launch_plan.hpp"
-#include "cli/run_result.hpp"
+#include "cli/results/run_result.hpp"
 #include "cli/stdio/console.hpp"
 #include "cli/stdio/input_forwarder.hpp"
 #include "net/frame_stream.hpp"

@@ -1,9 +1,9 @@
 #include "cli/program_request.hpp"
 
-#include "cli/host_pattern.hpp"
-#include "cli/text_file.hpp"
+#include "cli/hosts/host_pattern.hpp"
+#include "cli/parsing/text_file.hpp"
+#include "cli/parsing/value_parsers.hpp"
 #include "cli/usage_error.hpp"
-#include "cli/value_parsers.hpp"
 #include "core/base/placeholders.hpp"
 #include "core/base/types.hpp"
 

@@ -7,10 +7,10 @@
 #include <system_error>
 
 #include "cli/cold_launch.hpp"
-#include "cli/report.hpp"
 #include "cli/resident/warm_launch.hpp"
-#include "cli/summary.hpp"
-#include "cli/trace.hpp"
+#include "cli/results/report.hpp"
+#include "cli/results/summary.hpp"
+#include "cli/results/trace.hpp"
 
 namespace banyan::cli {
 namespace {

@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <set>
 
-#include "cli/allocation.hpp"
+#include "cli/hosts/allocation.hpp"
 #include "cli/usage_error.hpp"
 #include "os/environment.hpp"
 

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "cli/host_list.hpp"
-#include "cli/value_parsers.hpp"
+#include "cli/hosts/host_list.hpp"
+#include "cli/parsing/value_parsers.hpp"
 #include "core/base/scheduler.hpp"
 #include "wire/tree_spec_generated.h"
 

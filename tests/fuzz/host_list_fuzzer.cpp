@@ -1,5 +1,5 @@
 // Host lists and host files.
-#include "cli/host_list.hpp"
+#include "cli/hosts/host_list.hpp"
 #include "cli/usage_error.hpp"
 #include "fuzz/fuzz_input.hpp"
 

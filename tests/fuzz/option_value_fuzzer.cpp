@@ -1,6 +1,6 @@
 // Durations, sizes and port ranges.
+#include "cli/parsing/value_parsers.hpp"
 #include "cli/usage_error.hpp"
-#include "cli/value_parsers.hpp"
 #include "fuzz/fuzz_input.hpp"
 
 namespace banyan::test {

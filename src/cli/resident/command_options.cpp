@@ -1,6 +1,6 @@
 #include "cli/resident/command_options.hpp"
 
-#include "cli/options.hpp"
+#include "cli/parsing/options.hpp"
 
 namespace banyan::cli {
 namespace {

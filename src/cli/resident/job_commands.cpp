@@ -1,8 +1,8 @@
 #include <csignal>
 
-#include "cli/report.hpp"
 #include "cli/resident/commands.hpp"
 #include "cli/resident/tree_client.hpp"
+#include "cli/results/report.hpp"
 #include "cli/usage_error.hpp"
 #include "wire/launcher_generated.h"
 

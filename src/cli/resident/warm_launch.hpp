@@ -3,7 +3,7 @@
 #pragma once
 
 #include "cli/cold_launch.hpp"
-#include "cli/host_list.hpp"
+#include "cli/hosts/host_list.hpp"
 #include "cli/resident/tree_client.hpp"
 
 namespace banyan::cli {

@@ -1,4 +1,4 @@
-#include "cli/host_list.hpp"
+#include "cli/hosts/host_list.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "cli/placement.hpp"
+#include "cli/hosts/placement.hpp"
 
 #include <gmock/gmock.h>
 

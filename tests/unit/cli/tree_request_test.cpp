@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "cli/placement.hpp"
+#include "cli/hosts/placement.hpp"
 #include "cli/usage_error.hpp"
 
 namespace banyan::cli {

@@ -1,4 +1,4 @@
-#include "cli/report.hpp"
+#include "cli/results/report.hpp"
 
 #include <cerrno>
 #include <nlohmann/json.hpp>

@@ -1,6 +1,6 @@
-#include "cli/placement_options.hpp"
+#include "cli/parsing/placement_options.hpp"
 
-#include "cli/host_pattern.hpp"
+#include "cli/hosts/host_pattern.hpp"
 #include "core/base/types.hpp"
 
 namespace banyan::cli {

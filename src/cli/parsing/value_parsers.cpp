@@ -1,4 +1,4 @@
-#include "cli/value_parsers.hpp"
+#include "cli/parsing/value_parsers.hpp"
 
 #include <wordexp.h>
 

@@ -1,9 +1,9 @@
-#include "cli/option_spellings.hpp"
+#include "cli/parsing/option_spellings.hpp"
 
 #include <array>
 #include <numeric>
 
-#include "cli/options.hpp"
+#include "cli/parsing/options.hpp"
 
 namespace banyan::cli {
 namespace {

@@ -1,10 +1,10 @@
-#include "cli/host_list.hpp"
+#include "cli/hosts/host_list.hpp"
 
 #include <span>
 #include <unordered_map>
 
-#include "cli/host_pattern.hpp"
-#include "cli/text_file.hpp"
+#include "cli/hosts/host_pattern.hpp"
+#include "cli/parsing/text_file.hpp"
 #include "cli/usage_error.hpp"
 #include "core/base/types.hpp"
 

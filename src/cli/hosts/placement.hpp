@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "cli/host_list.hpp"
+#include "cli/hosts/host_list.hpp"
 #include "wire/job_spec_generated.h"
 
 namespace banyan::cli {

@@ -1,12 +1,12 @@
-#include "cli/allocation.hpp"
+#include "cli/hosts/allocation.hpp"
 
 #include <algorithm>
 #include <array>
 
-#include "cli/host_pattern.hpp"
-#include "cli/text_file.hpp"
+#include "cli/hosts/host_pattern.hpp"
+#include "cli/parsing/text_file.hpp"
+#include "cli/parsing/value_parsers.hpp"
 #include "cli/usage_error.hpp"
-#include "cli/value_parsers.hpp"
 #include "core/base/types.hpp"
 #include "os/environment.hpp"
 

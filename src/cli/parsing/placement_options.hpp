@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/options.hpp"
+#include "cli/parsing/options.hpp"
 #include "cli/run_command.hpp"
 
 namespace banyan::cli {

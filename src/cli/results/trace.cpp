@@ -1,4 +1,4 @@
-#include "cli/trace.hpp"
+#include "cli/results/trace.hpp"
 
 #include <fmt/format.h>
 

@@ -1,4 +1,4 @@
-#include "cli/summary.hpp"
+#include "cli/results/summary.hpp"
 
 #include <fmt/format.h>
 

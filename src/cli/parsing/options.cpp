@@ -1,4 +1,4 @@
-#include "cli/options.hpp"
+#include "cli/parsing/options.hpp"
 
 #include "core/base/types.hpp"
 #include "spawn/key_file.hpp"

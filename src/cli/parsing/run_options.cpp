@@ -1,10 +1,10 @@
-#include "cli/run_options.hpp"
+#include "cli/parsing/run_options.hpp"
 
-#include "cli/host_pattern.hpp"
-#include "cli/option_spellings.hpp"
-#include "cli/placement_options.hpp"
+#include "cli/hosts/host_pattern.hpp"
+#include "cli/parsing/option_spellings.hpp"
+#include "cli/parsing/placement_options.hpp"
+#include "cli/parsing/text_file.hpp"
 #include "cli/resident/command_options.hpp"
-#include "cli/text_file.hpp"
 #include "core/base/types.hpp"
 #include "os/environment.hpp"
 

@@ -1,4 +1,4 @@
-#include "cli/text_file.hpp"
+#include "cli/parsing/text_file.hpp"
 
 #include <array>
 #include <cerrno>

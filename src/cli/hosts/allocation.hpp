@@ -3,7 +3,7 @@
 
 #include <span>
 
-#include "cli/host_list.hpp"
+#include "cli/hosts/host_list.hpp"
 
 namespace banyan::cli {
 

@@ -1,6 +1,6 @@
 /* Each rank publishes a name, reads the next rank's name and sends that rank a greeting.
  *
- *   cc ring.c -lbanyan -o ring
+ *   cc ring.c $(pkg-config --cflags --libs banyan) -o ring
  *   banyan run --local-nodes 2 --ppn 2 ./ring
  */
 #include <banyan.h>

@@ -1,7 +1,7 @@
 /* Runs 20 steps that each end with a fence. When ranks die, the survivors repeat the step without
  * them. Kill a node's daemon while it runs:
  *
- *   cc survivors.c -lbanyan -o survivors
+ *   cc survivors.c $(pkg-config --cflags --libs banyan) -o survivors
  *   banyan run --local-nodes 4 --ppn 2 ./survivors
  */
 #include <banyan.h>

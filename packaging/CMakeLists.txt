@@ -24,7 +24,7 @@ install(FILES banyan-agent@.service DESTINATION lib/systemd/system)
 install(FILES ../bindings/fortran/banyan.f90 DESTINATION include)
 install(DIRECTORY ../bindings/python/banyan DESTINATION lib/python3/dist-packages
         PATTERN __pycache__ EXCLUDE)
-install(FILES ../README.md DESTINATION share/doc/banyan)
+install(FILES ../README.md ../CHANGELOG.md DESTINATION share/doc/banyan)
 install(DIRECTORY ../docs ../examples DESTINATION share/doc/banyan PATTERN CMakeLists.txt EXCLUDE)
 
 set(CPACK_GENERATOR DEB)

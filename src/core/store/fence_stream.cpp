@@ -9,16 +9,18 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The background transfer pauses for this long after the success and after each miss, but no miss
-// later than kMaxPause after the success pauses it.
-constexpr Duration kPauseAfterMiss = 1s;
+// The background transfer pauses after the success and after each miss, but no miss later than
+// kMaxPause after the success pauses it. The pause grows with the table, as does the cost of
+// resuming while other nodes still have misses.
+constexpr size_t kTableBytesPerPauseUs = 64;
+constexpr Duration kMinPause = 1s;
 constexpr Duration kMaxPause = 10s;
-// The background transfer counts as making progress for this long after a block starts to arrive.
-constexpr Duration kProgressPeriod = 1s;
-// While it does, the misses of dense readers wait for it, so that they duplicate little of it.
-constexpr size_t kDeferredBytesPerUs = 1;
-constexpr Duration kMinDeferral = 100ms;
-constexpr Duration kMaxDeferral = 2s;
+// The misses of dense readers wait for the background transfer until no block has started to arrive
+// for a stall timeout, which grows with the table and with a node's contribution.
+constexpr size_t kTableBytesPerStallUs = 256;
+constexpr size_t kContributionBytesPerStallUs = 1;
+constexpr Duration kMinStallTimeout = 100ms;
+constexpr Duration kMaxStallTimeout = 2s;
 
 constexpr uint32_t kMinSequentialRankCount = 2;
 constexpr uint32_t kMaxReadAheadRankCount = 32;
@@ -31,6 +33,16 @@ constexpr uint32_t kJobRanksPerDenseMiss = 32;
 constexpr uint32_t kDenseMissesPerLocalRank = 48;
 constexpr uint32_t kJobRanksPerDenseReadAhead = 128;
 constexpr uint32_t kDenseReadAheadsPerLocalRank = 4;
+// They are also dense once they have read sequentially in this many contributions. The neighbours
+// in a three-dimensional grid are in at most 18.
+constexpr uint32_t kDenseSequentialOwnerCount = 24;
+
+Duration compute_stall_timeout(const StreamPlan& plan) {
+  const size_t contribution_bytes = plan.required_store_bytes / plan.owners.size();
+  const Duration timeout(plan.required_store_bytes / kTableBytesPerStallUs +
+                         contribution_bytes / kContributionBytesPerStallUs);
+  return std::clamp(timeout, kMinStallTimeout, kMaxStallTimeout);
+}
 
 }  // namespace
 
@@ -85,19 +97,19 @@ void FenceStream::fetch_rank(Rank rank, FetchCompletion completion) {
   const Duration deferral = compute_deferral();
   fetcher_.fetch_records(rank, std::move(completion), deferral);
   if (!is_new_miss || deferral > Duration::zero()) return;
+  const bool had_dense_readers = has_dense_readers();
   ++miss_count_;
   read_ahead(rank);
+  if (!had_dense_readers) last_progress_time_ = mesh_.get_scheduler().get_time();
   record_miss();
 }
 
 Duration FenceStream::compute_deferral() {
   const TimePoint time = mesh_.get_scheduler().get_time();
   const size_t byte_count = services_.store.get_stored_block_bytes();
-  if (std::exchange(stored_block_bytes_, byte_count) != byte_count) last_arrival_time_ = time;
-  if (!has_dense_readers() || last_arrival_time_ <= time - kProgressPeriod) return Duration::zero();
-  const Duration deferral(mean_rank_bytes_ * services_.job.local_ranks.size() /
-                          kDeferredBytesPerUs);
-  return std::clamp(deferral, kMinDeferral, kMaxDeferral);
+  if (std::exchange(stored_block_bytes_, byte_count) != byte_count) last_progress_time_ = time;
+  const Duration remaining_time = last_progress_time_ + compute_stall_timeout(plan_) - time;
+  return has_dense_readers() ? std::max(remaining_time, Duration::zero()) : Duration::zero();
 }
 
 // Fetches as many ranks after `rank` as were fetched directly before it.
@@ -107,6 +119,7 @@ void FenceStream::read_ahead(Rank rank) {
     ++count;
   }
   if (count < kMinSequentialRankCount) return;
+  sequential_owners_.insert(services_.job.map.get_node(rank));
   count = std::min<uint32_t>(count, 1 + kMaxReadAheadBytes / mean_rank_bytes_);
   for (Rank next_rank = rank + 1; next_rank <= rank + count; ++next_rank) {
     if (!is_missing(next_rank) || fetcher_.is_fetching(next_rank)) continue;
@@ -146,7 +159,8 @@ void FenceStream::handle_transfer_state() {
 bool FenceStream::has_dense_readers() const {
   const uint32_t job_rank_count = services_.job.map.get_rank_count();
   const uint32_t local_rank_count = services_.job.local_ranks.size();
-  return miss_count_ > std::max(job_rank_count / kJobRanksPerDenseMiss,
+  return sequential_owners_.size() >= kDenseSequentialOwnerCount ||
+         miss_count_ > std::max(job_rank_count / kJobRanksPerDenseMiss,
                                 local_rank_count * kDenseMissesPerLocalRank) ||
          read_ahead_count_ > job_rank_count / kJobRanksPerDenseReadAhead +
                                  local_rank_count * kDenseReadAheadsPerLocalRank;
@@ -155,7 +169,8 @@ bool FenceStream::has_dense_readers() const {
 void FenceStream::record_miss() {
   const TimePoint time = mesh_.get_scheduler().get_time();
   if (!success_time_ || time > *success_time_ + kMaxPause) return;
-  pause_end_time_ = time + kPauseAfterMiss;
+  pause_end_time_ = time + std::clamp(Duration(plan_.required_store_bytes / kTableBytesPerPauseUs),
+                                      kMinPause, kMaxPause);
   update_background();
 }
 

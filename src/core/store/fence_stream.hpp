@@ -56,13 +56,13 @@ class FenceStream : private RecordFetcher::Stream {
   std::optional<NodeIndex> select_source(Rank rank, bool is_direct) const override;
   bool can_cache_bytes(size_t byte_count) const override;
   bool pull_rank_contribution(Rank rank, NodeIndex holder) override;
+  Duration compute_deferral() override;
   void on_rank_published(Rank rank) override { services_.on_rank_published(rank); }
 
   std::optional<NodeIndex> find_nearest_holder(NodeIndex owner) const;
   bool is_streamed_rank(Rank rank) const;
   bool can_store_table() const;
   bool has_dense_readers() const;
-  Duration compute_deferral();
   void read_ahead(Rank rank);
   void record_miss();
   void update_background();
@@ -77,14 +77,15 @@ class FenceStream : private RecordFetcher::Stream {
   RecordFetcher fetcher_;
   IndexSet pending_copies_;                          // by owner
   std::map<NodeIndex, NodeIndex> restored_holders_;  // by owner, from the current StreamVote
+  IndexSet sequential_owners_;                       // of the ranks that caused a read-ahead
   uint32_t dead_node_count_ = 0;
   uint32_t miss_count_ = 0;
   uint32_t read_ahead_count_ = 0;
   bool is_background_paused_ = true;
   std::optional<TimePoint> success_time_;
   TimePoint pause_end_time_;
-  TimePoint last_arrival_time_ = TimePoint::min();
-  size_t stored_block_bytes_ = 0;  // at last_arrival_time_
+  TimePoint last_progress_time_;   // a block arrived, or the readers became dense
+  size_t stored_block_bytes_ = 0;  // at last_progress_time_
   size_t mean_rank_bytes_;
   Timer background_timer_;
 };

@@ -25,11 +25,15 @@ void RecordFetcher::fetch_records(Rank rank, FetchCompletion completion, Duratio
     return;
   }
   deferred_ranks_.push_back(rank);
-  deferral_timer_.start_unless_pending(deferral, [this] {
-    for (const Rank deferred_rank : std::exchange(deferred_ranks_, {})) {
-      queue_request(deferred_rank);
-    }
-  });
+  deferral_timer_.start_unless_pending(deferral, [this] { handle_deferral_timeout(); });
+}
+
+void RecordFetcher::handle_deferral_timeout() {
+  if (const Duration deferral = stream_.compute_deferral(); deferral > Duration::zero()) {
+    deferral_timer_.start_unless_pending(deferral, [this] { handle_deferral_timeout(); });
+    return;
+  }
+  for (const Rank rank : std::exchange(deferred_ranks_, {})) queue_request(rank);
 }
 
 void RecordFetcher::complete_fetch(Rank rank, Status status) {

@@ -31,6 +31,8 @@ class RecordFetcher {
     virtual bool can_cache_bytes(size_t byte_count) const = 0;
     // Returns false if the store has no space reserved for the whole contribution.
     virtual bool pull_rank_contribution(Rank rank, NodeIndex holder) = 0;
+    // How much longer deferred fetches should wait for the background transfer.
+    virtual Duration compute_deferral() = 0;
     virtual void on_rank_published(Rank rank) = 0;
   };
 
@@ -39,7 +41,7 @@ class RecordFetcher {
   bool has_records(Rank rank) const { return cached_runs_.contains(rank); }
   bool is_fetching(Rank rank) const { return fetches_.contains(rank); }
   // This node must lack the records. `completion` is null for a read-ahead, and never runs inline.
-  // The background transfer gets up to `deferral` to deliver them first.
+  // A nonzero `deferral` delays the request until Stream::compute_deferral returns zero.
   void fetch_records(Rank rank, FetchCompletion completion, Duration deferral);
   // Does nothing unless `rank` is being fetched.
   void complete_fetch(Rank rank, Status status);
@@ -67,6 +69,7 @@ class RecordFetcher {
   void handle_piece(const wire::RecordPiece& piece, ByteSpan bytes);
   // If it returns false, `fetch` has failed or continues in another way.
   bool allocate_run(Fetch& fetch, const wire::RecordPiece& piece);
+  void handle_deferral_timeout();
   void queue_request(Rank rank);
   void queue_reply(NodeIndex requester, Rank rank, std::span<const RecordRun> runs);
   // The batch is sent after the events that are ready.

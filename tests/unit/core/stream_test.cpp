@@ -206,6 +206,25 @@ TEST_F(StreamTest, OneBusyReaderRarelyWaits) {
   EXPECT_LT(miss_count, all_ranks_.size() / 16);
 }
 
+TEST_F(StreamTest, DenseReadersReceiveTheTableAboutOnce) {
+  constexpr uint32_t kRanksPerNode = 64;
+  run_wireup(kRanksPerNode);
+  take_sent_bytes();
+  for (uint32_t offset = 0; offset < kNodeCount; ++offset) {
+    for (const Rank reader : all_ranks_.to_vector()) {
+      start_read(reader, reader % kRanksPerNode * kNodeCount + offset);
+    }
+    for (int step = 0; step < 1000 && read_counts_[Status::kOk] < all_ranks_.size(); ++step) {
+      cluster_->run_for(1ms);
+    }
+    ASSERT_EQ(collect_success_count(0ms), all_ranks_.size());
+  }
+  uint64_t total_bytes = 0;
+  for (const uint64_t byte_count : take_sent_bytes()) total_bytes += byte_count;
+  const size_t missing_bytes = (kNodeCount - kHolderCount) * kNodeBytes;
+  EXPECT_LT(total_bytes / kNodeCount, missing_bytes * 115 / 100);
+}
+
 TEST_F(StreamTest, BackgroundYieldsToMissesForALimitedTime) {
   run_wireup(32);
   for (Rank owner = 0; owner < 24; ++owner) {

@@ -58,6 +58,34 @@ the root.
 Requiring 3.0 s of failed probes instead of 3.5 s was tried for these, and reverted. In a partial run of
 the same seeds, two others were late (10.02 and 10.31 s) and seed 24415 killed a healthy paused node.
 
+## Overlapping pauses
+
+Later traffic changes drew new schedules again, and 3 of seeds 0 to 100,001 failed.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 42969 (10.31 s), 66332 (10.20 s) | Probers paused or failed shortly before the verdict, in 66332 followed by a root pause. The total evidence was complete, but each resumed or new prober started its 1.5 s again. | After 6.5 s unreached, 0.6 s per prober suffices. A node without heartbeats has lost its lease by then, so waiting does not save an overloaded node. |
+| 24415 (false death) | A leaf's parent froze, its grandparent paused, the root paused before probing it, and then the leaf paused. Its lease expired during that pause. | A parent forwards its lease to the children of a child that has been silent for 4 s. No traffic is added while all nodes answer. |
+
+Seed 24415 failed here with 3.5 s of failed probes, so the 3.0 s above was probably not its cause.
+The relay changes that seed's schedule, so `MembershipLeaseRelayTest` scripts it; the leaf dies there
+when the relay is disabled.
+
+A lease of 8.4 s was tried first, and reverted: 12 cases of `membership_test` failed, which checks
+when cut-off nodes end, and seed 53574 took 10.15 s.
+
+Seed 53574 takes 9.95 s. Failures a second apart stay unnoticed for 2.4 s, the root pauses for 3 s,
+and the 4.5 s start only then. Counting them from before the pause was rejected on paper: the root's
+first heartbeat after a pause does not list the node, and so defers its verdict by 4.5 s.
+
+## Crashes during a transfer
+
+With 24 Mbit/s links and 8 MB queues, eight crashes of a daemon or watchdog were known everywhere
+after 0.26 to 0.66 s, and failed the fences after 0.58 to 0.73 s (one run, on a busy machine). Two
+rank crashes, which need no probers, were known after 0.15 and 0.21 s. By the protocol, a daemon's
+crash adds the parent's redial, the probe order, the probers' connection attempts and their reports,
+all in the same queues as the data. These steps were not timed separately, and nothing was changed.
+
 ## Refusals
 
 One refused connection was a verdict, so a firewall REJECT on one link killed a node. Counting the

@@ -49,9 +49,10 @@ bool Suspect::is_proven_dead(const IndexSet& responsive_probers, EvaluationTime 
   if (now.real < unreached_time_ + kVerdictDelay || failure_duration_ < kTotalFailureDuration) {
     return false;
   }
+  const Duration required_duration =
+      now.real < unreached_time_ + kOverdueDelay ? kProberFailureDuration : kOverdueFailureDuration;
   const auto failed_probe_count = std::ranges::count_if(probes_, [&](const Probe& probe) {
-    return probe.failure_duration >= kProberFailureDuration &&
-           is_recent(probe.last_failure_time, now);
+    return probe.failure_duration >= required_duration && is_recent(probe.last_failure_time, now);
   });
   return failed_probe_count >= std::min(kRequiredProberCount, responsive_probers.size());
 }

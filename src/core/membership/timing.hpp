@@ -25,6 +25,9 @@ inline constexpr Duration kLeaseDuration = milliseconds(8000);
 inline constexpr Duration kMaxLeaseGrant = kLeaseDuration + kHeartbeatInterval;
 // A lease extension of at least this size is forwarded without waiting for the next round.
 inline constexpr Duration kUrgentLeaseExtension = milliseconds(500);
+// If the root has not bypassed a silent child this long after the child's last report, its parent
+// forwards its own lease to the child's children.
+inline constexpr Duration kLeaseRelayDelay = kLeaseDuration / 2;
 
 // The root evaluates reports this long after a change, which batches simultaneous crashes, and
 // then periodically while a node is unreached.
@@ -44,6 +47,11 @@ inline constexpr Duration kDescendantProbeDelay = milliseconds(600);
 inline constexpr Duration kVerdictDelay = milliseconds(4500);
 inline constexpr Duration kTotalFailureDuration = milliseconds(3500);
 inline constexpr Duration kProberFailureDuration = milliseconds(1500);
+// A node that has had no heartbeat since it became unreached has no lease after kOverdueDelay. From
+// then on kOverdueFailureDuration replaces kProberFailureDuration, so that a paused or replaced
+// prober delays the verdict less. It exceeds the Dialer's default interval between attempts.
+inline constexpr Duration kOverdueDelay = kLeaseDuration - kHeartbeatInterval - kReportTimeout;
+inline constexpr Duration kOverdueFailureDuration = milliseconds(600);
 // How long the root looks for a second prober before a refusal of its own connection is a verdict.
 inline constexpr Duration kWitnessSearchTimeout = milliseconds(400);
 

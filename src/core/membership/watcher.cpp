@@ -28,7 +28,8 @@ void Watcher::update_peers() {
   IndexSet children;
   for (const NodeIndex child : context_.tree.get_children(context_.self)) children.insert(child);
   if (!probe_targets_.empty()) probe_targets_ = probe_targets_ & context_.get_live_nodes();
-  const IndexSet nodes = children | probe_targets_;
+  update_lease_relay_targets();
+  const IndexSet nodes = children | probe_targets_ | lease_relay_targets_;
   for (auto entry = peers_.begin(); entry != peers_.end();) {
     const NodeIndex node = (entry++)->first;
     if (nodes.contains(node)) continue;
@@ -45,6 +46,39 @@ void Watcher::update_peers() {
     if (is_new) dialer_.dial_peer(node);
   }
   record_change();
+}
+
+bool Watcher::update_lease_relay_targets() {
+  IndexSet targets;
+  Duration next_delay = Duration::max();
+  for (const auto& [node, peer] : peers_) {
+    if (!peer.has_timed_out || context_.view.dead_nodes.contains(node) ||
+        context_.tree.get_parent(node) != context_.self) {
+      continue;
+    }
+    const Duration delay = peer.report_arrival_time + kLeaseRelayDelay - context_.get_time();
+    if (delay > Duration::zero()) {
+      next_delay = std::min(next_delay, delay);
+    } else {
+      for (const NodeIndex child : context_.tree.get_children(node)) targets.insert(child);
+    }
+  }
+  if (next_delay != Duration::max()) schedule_lease_relay_update(next_delay);
+  return std::exchange(lease_relay_targets_, targets) != targets;
+}
+
+void Watcher::schedule_lease_relay_update(Duration delay) {
+  lease_relay_timer_.start(delay, [this] {
+    if (update_lease_relay_targets()) update_peers();
+  });
+}
+
+void Watcher::set_timed_out(Peer& peer, bool has_timed_out) {
+  // The root uses probers instead, and a peer that has never reported is still starting.
+  if (context_.self == kRootNode || peer.report_arrival_time == TimePoint()) return;
+  if (std::exchange(peer.has_timed_out, has_timed_out) != has_timed_out && peer.is_child) {
+    schedule_lease_relay_update({});
+  }
 }
 
 void Watcher::set_probe_targets(IndexSet targets) {
@@ -155,6 +189,7 @@ void Watcher::handle_report(NodeIndex node, const wire::MembershipReportT& repor
   peer.report_arrival_time = context_.get_time();
   peer.report_time_us = report.time_us;
   peer.report_deadline.reset();
+  set_timed_out(peer, false);
   peer.confirmed_round = report.confirmed_round;
   update_lag(peer);
   if (report.tally) add_votes(Tally::from_wire(*report.tally));
@@ -220,6 +255,7 @@ void Watcher::check_deadlines() {
     expire_report(peer);
     if (is_overdue) {
       peer.report_deadline.reset();
+      set_timed_out(peer, true);
       dialer_.dial_peer(node);
     }
     schedule_check(peer);

@@ -1,5 +1,8 @@
 // Sends heartbeats to this process's children and probe targets, and sums up their reports.
 // "Unresponsive" is only a hint for the root: no timer of this class leads to a death.
+//
+// While a child has been silent for kLeaseRelayDelay, its children get heartbeats too. That only
+// extends their leases during an outage of the root: they do not count as reached.
 #pragma once
 
 #include <functional>
@@ -70,6 +73,8 @@ class Watcher {
     bool is_child = false;
     bool is_responsive = false;
     bool is_refusing = false;
+    // A heartbeat has timed out since its last report.
+    bool has_timed_out = false;
     // Its confirmed_round is so old that its report does not count for its descendants.
     bool is_lagging = false;
     uint64_t confirmed_round = 0;
@@ -84,11 +89,15 @@ class Watcher {
     TimePoint granted_deadline;
   };
 
+  // Returns whether lease_relay_targets_ has changed, and schedules its next update.
+  bool update_lease_relay_targets();
+  void schedule_lease_relay_update(Duration delay);
   void send_heartbeat(NodeIndex node, Peer& peer);
   void grant_lease(Peer& peer, wire::MembershipHeartbeatT& heartbeat) const;
   void expect_report(Peer& peer);
   void expire_report(Peer& peer);
   void update_lag(Peer& peer);
+  void set_timed_out(Peer& peer, bool has_timed_out);
   void check_deadlines();
   void schedule_check(const Peer& peer);
   void record_change();
@@ -99,6 +108,7 @@ class Watcher {
   Dialer dialer_;
   std::map<NodeIndex, Peer> peers_;
   IndexSet probe_targets_;
+  IndexSet lease_relay_targets_;
   uint64_t round_ = 0;
   std::optional<TimePoint> lease_deadline_;
   RootStatus root_status_;
@@ -107,6 +117,7 @@ class Watcher {
   std::optional<Reachability> cached_reachability_;
   Timer check_timer_;
   TimePoint check_time_;
+  Timer lease_relay_timer_{context_.scheduler};
 };
 
 }  // namespace banyan::membership

@@ -207,7 +207,8 @@ void run_small_schedule(uint64_t seed) {
 }
 
 TEST(MembershipRandomTest, RegressionSeeds) {
-  for (const uint64_t seed : {3236, 3879, 6498, 8120, 11903, 13098, 19128, 23359, 31021, 33426}) {
+  for (const uint64_t seed : {3236, 3879, 6498, 8120, 11903, 13098, 19128, 23359, 31021, 33426,
+                              13230, 21115, 24415, 42969, 47508, 53574, 66332}) {
     run_small_schedule(seed);
   }
 }

@@ -452,5 +452,27 @@ INSTANTIATE_TEST_SUITE_P(Large, MembershipScaleTest,
                                           testing::Values(1)),
                          format_parameters);
 
+// The root pauses before it probes the leaf, and the leaf is paused when its last lease from the
+// parent expires.
+TEST(MembershipLeaseRelayTest, GrandparentExtendsTheLeaseDuringARootPause) {
+  constexpr NodeIndex kLeaf = 23;
+  MembershipCluster cluster(/*node_count=*/24, /*radix=*/3, /*seed=*/1);
+  cluster.start_all();
+  const NodeIndex parent = cluster.get_tree().get_parent(kLeaf);
+  cluster.run_for(1s - cluster.get_time().time_since_epoch() % 1s);  // to the start of a round
+  auto& scheduler = cluster.get_network().get_scheduler();
+  const auto schedule_pause = [&](NodeIndex node, Duration delay) {
+    scheduler.schedule_task(delay, [&, node] { cluster.get_process(node).pause(); });
+    scheduler.schedule_task(delay + 3s, [&, node] { cluster.get_process(node).resume(); });
+  };
+  scheduler.schedule_task(600ms, [&] { cluster.get_process(parent).lose_machine(); });
+  schedule_pause(cluster.get_tree().get_parent(parent), 1200ms);
+  schedule_pause(kRootNode, 2300ms);
+  schedule_pause(kLeaf, 5200ms);
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.get_view().dead_nodes.to_string(), std::to_string(parent));
+  EXPECT_THAT(cluster.get_violations(), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace banyan::test

@@ -74,6 +74,9 @@ when the relay is disabled.
 A lease of 8.4 s was tried first, and reverted: 12 cases of `membership_test` failed, which checks
 when cut-off nodes end, and seed 53574 took 10.15 s.
 
+With both changes, seeds 0 to 100,001 pass. Schedules within 0.5 s of their deadline, or past it, fell
+from 26 to 10, and all but one keep 0.28 s or more.
+
 Seed 53574 takes 9.95 s. Failures a second apart stay unnoticed for 2.4 s, the root pauses for 3 s,
 and the 4.5 s start only then. Counting them from before the pause was rejected on paper: the root's
 first heartbeat after a pause does not list the node, and so defers its verdict by 4.5 s.
@@ -154,6 +157,10 @@ are now in its 17 `send` calls per round, and 27% in the loopback delivery insid
 interval of 1.25 s would meet the goal by calculation, but adds 0.25 s to detections that already
 come close to 10 s. The cost is proportional to the number of children, so the default radix went from
 16 to 8 instead. That adds one level at 2,000 nodes.
+
+At radix 8 **every process meets the goal**. On a quiet 32-core VM with 272 daemons, three 6 s samples
+(commit 3089480): the median 0.009 to 0.010%, node 0 0.054 to 0.068%, the busiest daemon 0.064 to
+0.077%, and the root 0.074 to 0.087%.
 
 ## Real processes
 

@@ -1,0 +1,44 @@
+# Review of the design and the manual before 0.1.0
+
+The question was whether a new user can follow the manual, and whether the code has the structure
+that it describes. The code review covered the include graph, the protocols' header comments, the
+schemas, and searches for repeated lines, unused names and everyday words. It did not read every function.
+
+## The manual
+
+An unprivileged user ran `make demo` and `make install` into a temporary prefix from a fresh clone, then
+the examples in C, Fortran, Python, MPICH and Open MPI, several programs, ensembles, a resident tree
+and the agent. Local nodes replaced remote hosts, in smaller numbers. The ssh, Slurm and systemd
+examples, package installation, and the long campaigns of `docs/testing.md` were not run.
+
+| Finding | Change |
+|---|---|
+| After `make install`, a program linked with only `-lbanyan` did not start (status 127): the loader's cache lacks the new library. With a private prefix it did not compile | The examples use `pkg-config`, which adds a run path |
+| Both ensemble examples failed with status 127: `./model` is resolved after `--chdir` | `../model`, and the rule is stated |
+| `pack_records.py` failed because its output directory did not exist | The example creates it |
+| One page allowed key files of 65,536 bytes; the code and another page allow 4,096 | Stated once |
+| The security page said that every connection is encrypted, that daemons always listen on all interfaces, and that one refusal proves a crash | Corrected: PMIx is plaintext on loopback, local launches use loopback, and a verdict takes two peers |
+| Build and run-time dependencies, the default store limit and the costs of static linking were missing | Added to `docs/operations.md` |
+
+## The code
+
+| Subject | Finding | Change |
+|---|---|---|
+| Layers | No violation, but all layers share one include path, so nothing prevented one | `test_layers.py` |
+| Duplication | Of the 40 longest pairs of 6 or more similar lines, 2 are identical: a pytest fixture, and two argument lists in the Python binding. Neither is in `src` | None |
+| File sizes | At most 333 lines in `src` and 456 in `tests` | None |
+| Directories | `src/cli` had 58 files; the next in `src` has 32 | Four subdirectories; 20 files remain |
+| Dead code | `Reducer::abandon_votes` with its wire message, and `Proposer::is_elected`, had no caller | Removed |
+| Comments | The formatter had merged three rows of the fence protocol's table | Restored |
+| Names | `SpawnQueue::advance`; `victim` in two tests | Renamed. `start`, `stop`, `arm` and `reap` stay, where the class is the noun |
+
+Every known fault of other launchers that the tests were meant to cover has an asserting test. An exit
+after `banyan_init` already ran 500 times, and one after a PMI-1 init now does too, up from 50. After a
+real `MPI_Init` it runs once per library. The test of a line with a pause in it now also checks the label.
+
+## Not changed
+
+- `libbanyan` and the daemon exchange no version, although they share the store's layout. A program
+  whose run path names an older installation would not be refused. This needs a check before the
+  layout or the rank protocol changes in a second release.
+- The default store limit applies to each job, so jobs that share a node can together exceed its memory.

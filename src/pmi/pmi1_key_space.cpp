@@ -6,11 +6,22 @@
 namespace banyan::pmi {
 namespace {
 
+using wire::pmi::KeyValueBatch;
+
 constexpr size_t kMaxBatchKeyCount = 1024;
 
 // The NUL keeps it apart from every key of banyan_put.
 std::string get_batch_key(uint64_t batch_index) {
   return std::string("pmi1") + '\0' + std::to_string(batch_index);
+}
+
+// Returns nullptr if `record` is malformed.
+const KeyValueBatch* parse_batch(StoredValue record) {
+  const auto* batch = get_header<KeyValueBatch>(
+      {kFrameType<KeyValueBatch>, Bytes(nullptr, {record.data, record.size})});
+  const bool is_valid =
+      batch != nullptr && batch->keys()->size() == batch->value_end_offsets()->size();
+  return is_valid ? batch : nullptr;
 }
 
 }  // namespace
@@ -47,26 +58,32 @@ void Pmi1KeySpace::enter_barrier(Rank rank, JobContext::Continuation on_success)
                        });
 }
 
-void Pmi1KeySpace::index_new_batches(Source& source) {
-  for (;; ++source.indexed_batch_count) {
-    const auto record =
-        reader_.find_value(source.leader, get_batch_key(source.indexed_batch_count));
-    if (record.data == nullptr) return;
-    index_batch(record);
+void Pmi1KeySpace::index_new_batches() {
+  std::vector<const KeyValueBatch*> batches;
+  size_t key_count = index_.size();
+  for (Source& source : sources_) {
+    for (;; ++source.indexed_batch_count) {
+      const auto record =
+          reader_.find_value(source.leader, get_batch_key(source.indexed_batch_count));
+      if (record.data == nullptr) break;
+      if (const auto* batch = parse_batch(record)) {
+        batches.push_back(batch);
+        key_count += batch->keys()->size();
+      }
+    }
   }
+  // Smaller growth is left to the table, whose doubling amortizes it over many barriers.
+  if (key_count > 2 * index_.bucket_count()) index_.reserve(key_count);
+  for (const auto* batch : batches) index_batch(*batch);
 }
 
-void Pmi1KeySpace::index_batch(StoredValue record) {
-  using wire::pmi::KeyValueBatch;
-  const auto* batch = get_header<KeyValueBatch>(
-      {kFrameType<KeyValueBatch>, Bytes(nullptr, {record.data, record.size})});
-  if (batch == nullptr || batch->keys()->size() != batch->value_end_offsets()->size()) return;
-  const std::string_view values = batch->values()->string_view();
+void Pmi1KeySpace::index_batch(const KeyValueBatch& batch) {
+  const std::string_view values = batch.values()->string_view();
   uint32_t offset = 0;
-  for (uint32_t index = 0; index < batch->keys()->size(); ++index) {
-    const uint32_t end_offset = batch->value_end_offsets()->Get(index);
+  for (uint32_t index = 0; index < batch.keys()->size(); ++index) {
+    const uint32_t end_offset = batch.value_end_offsets()->Get(index);
     if (end_offset < offset || end_offset > values.size()) return;
-    index_.insert_or_assign(batch->keys()->Get(index)->string_view(),
+    index_.insert_or_assign(batch.keys()->Get(index)->string_view(),
                             values.substr(offset, end_offset - offset));
     offset = end_offset;
   }
@@ -74,7 +91,7 @@ void Pmi1KeySpace::index_batch(StoredValue record) {
 
 std::optional<std::string_view> Pmi1KeySpace::find_value(std::string_view key) {
   if (std::exchange(indexed_barrier_count_, completed_barrier_count_) != completed_barrier_count_) {
-    for (Source& source : sources_) index_new_batches(source);
+    index_new_batches();
   }
   const auto entry = index_.find(key);
   return entry == index_.end() ? std::nullopt : std::optional(entry->second);

@@ -30,8 +30,8 @@ class Pmi1KeySpace {
   };
 
   void store_open_batch();
-  void index_new_batches(Source& source);
-  void index_batch(StoredValue record);
+  void index_new_batches();
+  void index_batch(const wire::pmi::KeyValueBatch& batch);
 
   JobContext& context_;
   StoreReader reader_;

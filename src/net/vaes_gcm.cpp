@@ -175,14 +175,18 @@ bool has_required_instructions() {
          CPU_FEATURE_ACTIVE(AVX512DQ) && CPU_FEATURE_ACTIVE(AVX512VL) && CPU_FEATURE_ACTIVE(BMI2);
 }
 
+OSSL_PROVIDER* load_provider() {
+  if (!has_required_instructions()) return nullptr;
+  if (OSSL_PROVIDER_add_builtin(nullptr, "vaes", initialize_provider) != 1) return nullptr;
+  return OSSL_PROVIDER_try_load(nullptr, "vaes", /*retain_fallbacks=*/1);
+}
+
 }  // namespace
 
 const char* load_vaes_gcm_provider() {
-  static const bool is_loaded =
-      has_required_instructions() &&
-      OSSL_PROVIDER_add_builtin(nullptr, "vaes", initialize_provider) == 1 &&
-      OSSL_PROVIDER_try_load(nullptr, "vaes", /*retain_fallbacks=*/1) != nullptr;
-  return is_loaded ? "?provider=vaes" : nullptr;
+  // Never unloaded. volatile keeps the pointer in memory, where LeakSanitizer finds it.
+  static const OSSL_PROVIDER* const volatile provider = load_provider();
+  return provider != nullptr ? "?provider=vaes" : nullptr;
 }
 
 }  // namespace banyan::net

@@ -39,6 +39,7 @@ int main(int argc, char** argv) {
   banyan_message_t message;
   check_status(banyan_recv(BANYAN_ANY_RANK, -1, &message), BANYAN_OK);
   check_token(token, message.data, message.size);
+  banyan_free_message(&message);
   if (banyan_recv(BANYAN_ANY_RANK, 0, &message) == BANYAN_OK) errx(1, "unexpected message");
   check_status(banyan_finalize(), BANYAN_OK);
   return 0;

@@ -5,7 +5,7 @@ import signal
 import time
 
 import pytest
-from harness import BUILD_DIRECTORY
+from harness import BUILD_DIRECTORY, IS_SANITIZER_BUILD
 
 PROGRAM = BUILD_DIRECTORY / "tests" / "programs" / "flow_control"
 KIB = 1 << 10
@@ -32,6 +32,8 @@ def assert_bounded_success(job, report_path):
     job.wait_for_exit(120).assert_success()
     report = json.loads(report_path.read_text())
     assert report["totals"]["resent_messages"] == 0
+    if IS_SANITIZER_BUILD:
+        return  # shadow memory and the quarantine dominate the resident size
     # The limit is on growth, so applying it to the whole process is stricter.
     assert 0 < report["daemon_maximum"]["peak_memory_bytes"] < 64 * MIB
     assert 0 < report["root"]["peak_memory_bytes"] < 64 * MIB

@@ -8,7 +8,14 @@ import time
 
 import psutil
 import pytest
-from harness import BANYAN, BANYAN_BENCH, BUILD_DIRECTORY, ResidentTree, wait_until
+from harness import (
+    BANYAN,
+    BANYAN_BENCH,
+    BUILD_DIRECTORY,
+    IS_SANITIZER_BUILD,
+    ResidentTree,
+    wait_until,
+)
 
 GATED_EXCHANGE = BUILD_DIRECTORY / "tests/programs/gated_exchange"
 WAIT_FOR_GATE = ["sh", "-c", "echo ready; until [ -e gate ]; do sleep 0.02; done"]
@@ -174,7 +181,8 @@ def test_stalled_launcher_delays_no_other_job(tree, cause):
     wait_until_output_blocks(stalled)
     result = tree.run_command("run", "--ppn", 1, "seq", 500_000).assert_success()
     assert result.stdout.count("\n") == 2_000_000
-    assert tree.find_root().memory_info().rss < 64 << 20
+    if not IS_SANITIZER_BUILD:
+        assert tree.find_root().memory_info().rss < 64 << 20
     tree.run_command("kill", tree.get_status()["jobs"][0]["job_id"]).assert_success()
     tree.run_command("run", "true").assert_success()
     stalled.process.kill()
@@ -246,6 +254,7 @@ def measure_resources(processes):
     )
 
 
+@pytest.mark.release_only  # a sanitizer's allocator adds mappings and resident memory
 def test_1000_jobs_leak_nothing(banyan, tmp_path):
     environment = {"TMPDIR": str(tmp_path)}
     commands = [

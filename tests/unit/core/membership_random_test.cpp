@@ -213,20 +213,31 @@ TEST(MembershipRandomTest, RegressionSeeds) {
   }
 }
 
-TEST(MembershipRandomTest, SmallClusters) {
+constexpr int kSeedGroupCount = 8;
+
+// The parameter is the seed's offset from BANYAN_FIRST_SEED, modulo kSeedGroupCount.
+using MembershipSeedGroupTest = testing::TestWithParam<int>;
+
+TEST_P(MembershipSeedGroupTest, OnlyFailedNodesDie) {
   const uint64_t first_seed = get_environment_integer("BANYAN_FIRST_SEED", 0);
   const uint64_t seed_count = get_environment_integer("BANYAN_SEED_COUNT", 1000);
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    run_small_schedule(seed);
+  for (uint64_t offset = GetParam(); offset < seed_count; offset += kSeedGroupCount) {
+    run_small_schedule(first_seed + offset);
   }
 }
 
-TEST(MembershipRandomTest, LargeClusters) {
-  const uint64_t seed = get_environment_integer("BANYAN_FIRST_SEED", 0);
-  run_schedule(2000, 2, seed);
-  run_schedule(2000, 16, seed + 1);
-  run_schedule(16000, 16, seed + 2);
+INSTANTIATE_TEST_SUITE_P(Small, MembershipSeedGroupTest, testing::Range(0, kSeedGroupCount));
+
+using MembershipRandomScaleTest = testing::TestWithParam<std::tuple<int, int, int>>;
+
+TEST_P(MembershipRandomScaleTest, OnlyFailedNodesDie) {
+  const auto [node_count, radix, seed_offset] = GetParam();
+  run_schedule(node_count, radix, get_environment_integer("BANYAN_FIRST_SEED", 0) + seed_offset);
 }
+
+INSTANTIATE_TEST_SUITE_P(Large, MembershipRandomScaleTest,
+                         testing::Values(std::tuple{2000, 2, 0}, std::tuple{2000, 16, 1},
+                                         std::tuple{16000, 16, 2}));
 
 }  // namespace
 }  // namespace banyan::test

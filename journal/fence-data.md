@@ -53,7 +53,7 @@ Medians of three alternating launches; differences below 0.3 s are noise.
 `MADV_COLLAPSE` gives a memfd huge pages without a system setting. For 256 MiB, a reader's faults fell
 from about 50 ms to 3 ms and freeing from 150 ms to under 10 ms. Writing took 146 ms once and 857 to
 1,290 ms otherwise, against 290 ms, probably because the hypervisor reclaims large free blocks. So a
-segment uses huge pages only while they cost less than 1 ms of CPU time each.
+segment uses huge pages only while each stays within a budget of CPU time, 1 ms in this table.
 
 | | Never | Always | While cheap |
 |---|---|---|---|
@@ -66,6 +66,54 @@ In the last row the machine was 45% idle, probably on a system-wide lock in each
 under 8 MiB keep small pages. The cause of the failed launch was not recorded.
 
 `all` on the 64 machines took 14.9 to 16.2 s, with 8,192 values of 32,000 bytes.
+
+### Memory that the hypervisor has reclaimed
+
+CPU time to allocate 2 MiB of a memfd, on a busy 32-core virtual machine. Both kinds of page have two
+distinct costs; the higher one is attributed to faults in the host.
+
+| | Backed by the host | Reclaimed |
+|---|---|---|
+| One huge page | 0.8 to 0.9 ms | 9 to 11 ms |
+| 512 small pages | 2.0 to 2.6 ms, and 0.7 ms to free | 9.7 ms in the worst 256 MiB |
+
+The 1 ms budget was therefore a third of the break-even point, and a slightly slower machine would have
+exceeded it. It is now 2 ms. The gain of that change in a whole launch is not measured.
+
+A trace of one of the 250 machines below shows its tables growing by 65 MB per 0.2 s on two busy cores,
+after all data had arrived, and by up to 260 MB at other times. The slow rate is 13 ms per 2 MiB, so
+host faults are probably the largest cost of that fence. The floor probe also writes fresh memory.
+
+Not kept: choosing the page size per extent from moving averages of both costs, with batches that
+grow from 1 to 4 to 16. Whole command, seconds, one quiet machine. "Untouched" runs followed writes to a
+tmpfs that used up the memory of the earlier runs.
+
+| | 1 ms budget | Moving averages | Small pages |
+|---|---|---|---|
+| 2 x 64 on one core, 128 MB, `table` | 0.80, 0.75 | 0.76, 0.75 | 0.91, 0.86 |
+| That, untouched | 2.33, 2.22, 2.05 | 2.15, 2.37, 2.04 | |
+| 64 x 64 | 0.54, 0.54 | 0.55, 0.57 | 0.58, 0.59 |
+| 256 x 64 | 3.78, 4.21 | 4.71, 3.61 | 4.43, 4.21 |
+| That, untouched | 5.96 | 6.01 | 6.83 |
+
+### Other ways to fill small pages
+
+CPU time for 256 MiB in writes of 128 KiB, four runs each:
+
+| Method | Time |
+|---|---|
+| **`fallocate` and `MADV_POPULATE_WRITE` per 2 MiB** | 199 to 258 ms |
+| The same per write | 214 to 245 ms |
+| Only `MADV_POPULATE_WRITE` | 274 to 285 ms |
+| `pwrite` and `MADV_POPULATE_READ` | 196 to 235 ms |
+| `UFFDIO_COPY` | 155 to 170 ms |
+
+The last would save 40 ms per node, too little for a second code path.
+
+## Collecting pushed slices
+
+A delay of 5 ms before each send, to form larger frames, left 2,000 x 1 on one machine unchanged:
+4.00 and 3.51 s, against 3.82 and 3.67 s. Not kept.
 
 ## 2,000 x 64 on 250 two-core machines
 

@@ -106,8 +106,12 @@ Commit 36c8c93, a fresh 32-core machine, three alternating rounds (nine for `tru
 
 A run of 256 x 64 before the first round took 18.3 s. These two slow runs were the machine's first, and
 its virtual CPUs spent long waiting for the host. First touches of 13 GB are the suspected cause. Two other
-fresh machines took 7.2 and 6.2 s for their first run, before collapses were batched, so batching may
-have made this worse. That is not measured.
+fresh machines took 7.2 and 6.2 s for their first run, before collapses were batched.
+
+The guess that batching caused this was not confirmed. With batching, another fresh machine took 4.8 and
+7.2 s for its first two runs. In untouched memory it took 6.0 s, against 6.8 s with small pages only
+(fence-data.md). Later runs there took 3.8 and 4.2 s with batching, 3.3 and 3.9 s without, and 3.7 s
+without the ranks' nice increment, so they do not confirm the gain of batching either.
 
 What remains:
 

@@ -22,8 +22,8 @@ constexpr int kCollapseAdvice = 25;  // MADV_COLLAPSE of Linux 6.1, which glibc 
 constexpr size_t kMinHugePageCount = 4;
 constexpr size_t kMaxCollapseCount = 16;
 // About what it costs to allocate and free the same memory in small pages.
-constexpr std::chrono::nanoseconds kHugePageTimeBudget = std::chrono::milliseconds(1);
-constexpr std::chrono::nanoseconds kMaxHugePageExcessTime = 4 * kHugePageTimeBudget;
+constexpr std::chrono::nanoseconds kHugePageTimeBudget = std::chrono::milliseconds(2);
+constexpr std::chrono::nanoseconds kMaxHugePageExcessTime = 2 * kHugePageTimeBudget;
 
 std::chrono::nanoseconds get_thread_cpu_time() {
   timespec time{};

@@ -114,6 +114,11 @@ banyan_status_t banyan_shrink(const banyan_rank_set_t* participants, banyan_rank
  */
 banyan_status_t banyan_send(banyan_rank_t destination, uint32_t tag, const void* data, size_t size,
                             banyan_request_t* request);
+/* Never blocks and does not copy: data must stay valid and unchanged until banyan_wait has given
+   the outcome. What flow control holds back is sent during later calls. request must not be NULL.
+ */
+banyan_status_t banyan_isend(banyan_rank_t destination, uint32_t tag, const void* data, size_t size,
+                             banyan_request_t* request);
 banyan_status_t banyan_wait(banyan_request_t request, int timeout_ms);
 banyan_status_t banyan_flush(int timeout_ms, banyan_rank_set_t* failed_destinations);
 /* The next message from source, whatever its tag. BANYAN_ERR_RANKS_LOST once source is gone and

@@ -5,15 +5,38 @@
 #include <algorithm>
 #include <cstdio>
 #include <cstdlib>
+#include <ctime>
 #include <string_view>
 
 #include "client.hpp"
 #include "value_generator.hpp"
 
+namespace {
+
+double get_time_ms() {
+  timespec time{};
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return static_cast<double>(time.tv_sec) * 1e3 + static_cast<double>(time.tv_nsec) / 1e6;
+}
+
+void measure_barriers(uint32_t rank) {
+  constexpr int kBarrierCount = 20;
+  banyan::bench::run_fence(false);
+  const double start_ms = get_time_ms();
+  for (int index = 0; index < kBarrierCount; ++index) banyan::bench::run_fence(false);
+  const double mean_ms = (get_time_ms() - start_ms) / kBarrierCount;
+  banyan::bench::run_fence(false);  // no rank exits during the measurement
+  if (rank == 0) std::printf("barrier_ms %.2f\n", mean_ms);
+}
+
+}  // namespace
+
 int main(int argc, char** argv) {
   using namespace banyan::bench;
   const std::string_view pattern = argc == 3 ? argv[1] : "";
-  if (pattern != "sparse" && pattern != "all") errx(2, "expected the arguments sparse|all SEED");
+  if (pattern != "sparse" && pattern != "all" && pattern != "barriers") {
+    errx(2, "expected the arguments sparse|all|barriers SEED");
+  }
   const uint64_t seed = std::strtoull(argv[2], nullptr, 10);
 
   const auto [rank, rank_count] = initialize_client();
@@ -32,6 +55,7 @@ int main(int argc, char** argv) {
     }
   }
   run_fence(false);
+  if (pattern == "barriers") measure_barriers(rank);
   if (rank == 0) std::printf("verified %u ranks\n", rank_count);
   finalize_client();
 }

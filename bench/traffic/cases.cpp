@@ -163,7 +163,11 @@ Measurement Suite::run_relay_crash(uint64_t duration_ns) {
       .batch_size = 4};
   run_flood(job_, flood, duration_ns / 4);
   Group(job_.get_all_ranks()).run_barrier();
-  if (info_.node_index != relay_node_) return run_flood(job_, flood, duration_ns);
+  if (info_.node_index != relay_node_) {
+    const Measurement measurement = run_flood(job_, flood, duration_ns);
+    check_status(banyan_wait_for_failure(0, BANYAN_NO_TIMEOUT), "banyan_wait_for_failure");
+    return measurement;
+  }
   std::this_thread::sleep_for(std::chrono::nanoseconds(duration_ns / 3));
   if (info_.local_rank == 0) kill(get_daemon_pid(), SIGKILL);
   while (true) pause();  // until the watchdog ends this rank

@@ -91,6 +91,19 @@ banyan_status_t run_collective(const banyan_rank_set_t* participants, const Coll
   return status;
 }
 
+banyan_status_t send_message(banyan_rank_t destination, uint32_t tag, const void* data, size_t size,
+                             banyan_request_t* request, bool is_blocking) {
+  if (request != nullptr) *request = 0;
+  return call_session([&](Session& session) {
+    if (!is_valid_rank(destination) || (data == nullptr && size > 0) ||
+        (request == nullptr && !is_blocking)) {
+      return Status::kInvalidArgument;
+    }
+    if (size > BANYAN_MAX_MESSAGE_SIZE) return Status::kLimitExceeded;
+    return session.send_message(destination, tag, as_byte_span(data, size), request, is_blocking);
+  });
+}
+
 // Out of line, to keep banyan_get small.
 [[gnu::noinline]] banyan_status_t update_store(banyan_rank_t owner) {
   return call_session([&](Session& session) {
@@ -238,14 +251,12 @@ void banyan_free_rank_set(banyan_rank_set_t* set) {
 
 banyan_status_t banyan_send(banyan_rank_t destination, uint32_t tag, const void* data, size_t size,
                             banyan_request_t* request) {
-  if (request != nullptr) *request = 0;
-  return call_session([&](Session& session) {
-    if (!is_valid_rank(destination) || (data == nullptr && size > 0)) {
-      return Status::kInvalidArgument;
-    }
-    if (size > BANYAN_MAX_MESSAGE_SIZE) return Status::kLimitExceeded;
-    return session.send_message(destination, tag, as_byte_span(data, size), request);
-  });
+  return send_message(destination, tag, data, size, request, /*is_blocking=*/true);
+}
+
+banyan_status_t banyan_isend(banyan_rank_t destination, uint32_t tag, const void* data, size_t size,
+                             banyan_request_t* request) {
+  return send_message(destination, tag, data, size, request, /*is_blocking=*/false);
 }
 
 banyan_status_t banyan_wait(banyan_request_t request, int timeout_ms) {

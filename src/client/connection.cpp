@@ -7,6 +7,7 @@
 #include <cerrno>
 
 #include "client/session.hpp"
+#include "os/descriptor_passing.hpp"
 
 namespace banyan::client {
 namespace {
@@ -33,7 +34,26 @@ void Connection::queue_frame(uint32_t type, ByteSpan payload) {
   builder_.Clear();
 }
 
-void Connection::write_requests() {
+bool Connection::write_requests() {
+  bool has_taken_fragment = false;
+  while (true) {
+    while (is_connected_ && get_queued_bytes() < kMaxFragmentSize &&
+           session_.get_sender().queue_next_fragment()) {
+      has_taken_fragment = true;
+    }
+    const bool may_have_fragments = get_queued_bytes() >= kMaxFragmentSize;
+    write_output();
+    if (is_write_blocked_ || !may_have_fragments) break;
+  }
+  if (has_taken_fragment) monitor_.notify_all();
+  return has_taken_fragment;
+}
+
+bool Connection::pass_descriptor(int descriptor) const {
+  return os::send_descriptor(events_.socket.get(), descriptor);
+}
+
+void Connection::write_output() {
   while (is_connected_ && get_queued_bytes() > 0) {
     const ssize_t size = send(replies_.socket.get(), output_.data() + output_offset_,
                               get_queued_bytes(), MSG_DONTWAIT | MSG_NOSIGNAL);
@@ -73,11 +93,14 @@ void Connection::update_event_descriptor() {
   if (!has_event_descriptor()) return;
   // Unwritten flow control requests would stall delivery if the application only polled.
   const bool needs_call = is_write_blocked_ && !has_leader_;
+  event_descriptor_.set_socket_watched(replies_.socket.get(),
+                                       session_.get_sender().has_queued_messages());
   event_descriptor_.set_has_events(session_.has_events() || needs_call || !is_connected_);
 }
 
 void Connection::exchange_frames(Deadline deadline) {
-  write_requests();
+  session_.get_sender().end_burst();
+  if (write_requests()) deadline = Deadline(0);  // the caller may wait for just that fragment
   if (is_connected_) wait_for_sockets(deadline);
 }
 

@@ -49,8 +49,11 @@ class Connection {
     return Status::kOk;
   }
 
-  // Writes what the socket accepts without blocking.
-  void write_requests();
+  // Writes what the socket accepts without blocking, including the fragments that the send window
+  // admits. Returns whether it took any such fragment.
+  bool write_requests();
+  // Sends a copy of `descriptor` over the event socket.
+  bool pass_descriptor(int descriptor) const;
   // Blocked calls return kDisconnected.
   void disconnect();
   bool is_connected() const { return is_connected_; }
@@ -67,6 +70,7 @@ class Connection {
   };
 
   void queue_frame(uint32_t type, ByteSpan payload);
+  void write_output();
   // Returns at `deadline` or after any progress.
   void exchange_frames(Deadline deadline);
   void wait_for_sockets(Deadline deadline);

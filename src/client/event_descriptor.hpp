@@ -36,10 +36,18 @@ class EventDescriptor {
     }
   }
 
+  // Queued sends need a call when the send window opens, which the session socket reports.
+  void set_socket_watched(int session_socket, bool is_watched) {
+    if (!is_open() || std::exchange(is_socket_watched_, is_watched) == is_watched) return;
+    epoll_event event{.events = EPOLLIN};
+    epoll_ctl(epoll_.get(), is_watched ? EPOLL_CTL_ADD : EPOLL_CTL_DEL, session_socket, &event);
+  }
+
  private:
   os::FileDescriptor epoll_;
   os::FileDescriptor flag_;
   bool has_events_ = false;
+  bool is_socket_watched_ = false;
 };
 
 }  // namespace banyan::client

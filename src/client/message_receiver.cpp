@@ -2,9 +2,12 @@
 
 #include <algorithm>
 
-#include "core/messaging/message_types.hpp"
-
 namespace banyan::client {
+
+void MessageReceiver::set_fragment_size(uint32_t size) {
+  fragment_size_ = size;
+  update_flow_control();  // fragments may have been read before the Welcome
+}
 
 void MessageReceiver::handle_fragments(const wire::rank::Events& events, ByteSpan payload) {
   for (const wire::rank::Fragment* fragment : *events.fragments()) {
@@ -117,7 +120,7 @@ void MessageReceiver::update_flow_control() {
   if (std::exchange(is_paused_, should_pause) != should_pause) {
     connection_.queue_request(wire::rank::CreatePauseDelivery(builder, is_paused_));
   }
-  if (unreported_cost_ >= kMaxFragmentSize) {
+  if (unreported_cost_ >= fragment_size_) {
     connection_.queue_request(
         wire::rank::CreateReportConsumed(builder, std::exchange(unreported_cost_, 0)));
   }

@@ -10,6 +10,7 @@
 #include <memory>
 
 #include "client/connection.hpp"
+#include "core/messaging/message_types.hpp"
 
 namespace banyan::client {
 
@@ -17,6 +18,7 @@ class MessageReceiver {
  public:
   explicit MessageReceiver(Connection& connection) : connection_(connection) {}
 
+  void set_fragment_size(uint32_t size);
   void handle_fragments(const wire::rank::Events& events, ByteSpan payload);
   void handle_source_end(Rank rank);
 
@@ -66,6 +68,7 @@ class MessageReceiver {
   std::map<Rank, Message> partial_messages_;
   std::map<Rank, Source> sources_;
   size_t backlog_cost_ = 0;
+  uint32_t fragment_size_ = kMaxFragmentSize;
   uint32_t unreported_cost_ = 0;
   bool is_paused_ = false;
   bool has_dropped_fragment_ = false;

@@ -5,6 +5,9 @@
 namespace banyan::client {
 namespace {
 
+constexpr size_t kMaxQueuedMessageCount = 65536;
+// A program that has flushed is likely to flush its next sends too.
+constexpr uint32_t kAwaitedSendCountAfterFlush = 64;
 // A request is a destination and a sequence number.
 constexpr int kSequenceBitCount = 39;
 static_assert(uint64_t{kMaxNodeCount} * kMaxRanksPerNode <= UINT64_MAX >> kSequenceBitCount);
@@ -24,12 +27,16 @@ uint64_t get_sequence(banyan_request_t request) {
 void MessageSender::handle_progress(const wire::rank::SendProgress& progress) {
   const Rank rank = progress.destination();
   Destination& destination = destinations_[rank];
-  if (progress.delivered_count() > destination.sent_count) {
+  if (progress.delivered_count() > destination.get_written_count()) {
     connection_.disconnect();
     return;
   }
   if (destination.is_lost) return;
   destination.is_lost = progress.is_lost();
+  if (destination.is_lost && !destination.queued_messages.empty()) {
+    queued_message_count_ -= std::exchange(destination.queued_messages, {}).size();
+    waiting_destinations_.remove(&destination);
+  }
 
   const uint64_t released_cost =
       destination.is_lost ? destination.sent_cost
@@ -51,45 +58,89 @@ void MessageSender::handle_progress(const wire::rank::SendProgress& progress) {
 Status MessageSender::send_message(Rank rank, uint32_t tag, ByteSpan data,
                                    banyan_request_t* request) {
   Destination& destination = destinations_[rank];
-  while (destination.is_sending) monitor_.wait_for_notification();
-  destination.is_sending = true;
-  const Status status = queue_fragments(
-      destination, {rank, tag, static_cast<uint32_t>(data.size())}, data, request != nullptr);
-  destination.is_sending = false;
-  monitor_.notify_all();
+  if (destination.is_lost) return Status::kRanksLost;
+  const uint64_t sequence = add_message(rank, destination, tag, data, request != nullptr);
+  const Status status =
+      connection_.wait_until([&] { return destination.get_written_count() >= sequence; });
   if (status != Status::kOk) return status;
-
-  const uint64_t sequence = ++destination.sent_count;
+  if (destination.is_lost && sequence > destination.delivered_count) return Status::kRanksLost;
   if (request == nullptr) {
-    destination.last_untracked_sequence = sequence;
+    destination.last_untracked_sequence = std::max(destination.last_untracked_sequence, sequence);
   } else {
-    *request = make_request(rank, sequence);
-    requests_.insert(*request);
+    *request = add_request(rank, destination, sequence);
   }
   return connection_.flush_requests();
 }
 
-Status MessageSender::queue_fragments(Destination& destination, FragmentHeader header,
-                                      ByteSpan data, bool is_tracked) {
-  const auto can_proceed = [&] {
-    return destination.is_lost ||
-           (unreleased_cost_ < window_.total_cost &&
-            destination.sent_cost - destination.released_cost < window_.destination_cost);
-  };
-  while (connection_.wait_until(can_proceed) == Status::kOk) {
-    if (destination.is_lost) return Status::kRanksLost;
-    const uint32_t size = std::min(header.message_size - header.offset, kMaxFragmentSize);
+Status MessageSender::start_send(Rank rank, uint32_t tag, ByteSpan data,
+                                 banyan_request_t& request) {
+  Destination& destination = destinations_[rank];
+  if (destination.is_lost) return Status::kRanksLost;
+  if (queued_message_count_ >= kMaxQueuedMessageCount) return Status::kLimitExceeded;
+  request = add_request(rank, destination,
+                        add_message(rank, destination, tag, data, /*is_tracked=*/true));
+  return Status::kOk;
+}
+
+banyan_request_t MessageSender::add_request(Rank rank, const Destination& destination,
+                                            uint64_t sequence) {
+  if (destination.has_outcome(sequence)) ++completed_request_count_;
+  return *requests_.insert(make_request(rank, sequence)).first;
+}
+
+bool MessageSender::is_window_open(const Destination& destination) const {
+  return unreleased_cost_ < window_.total_cost &&
+         destination.sent_cost - destination.released_cost < window_.destination_cost;
+}
+
+uint64_t MessageSender::add_message(Rank rank, Destination& destination, uint32_t tag,
+                                    ByteSpan data, bool is_tracked) {
+  const bool is_awaited = is_tracked || awaited_send_count_ > 0;
+  if (awaited_send_count_ > 0) --awaited_send_count_;
+  Message message{{rank, tag, static_cast<uint32_t>(data.size()), 0, is_awaited}, data, is_tracked};
+  const bool can_start = destination.queued_messages.empty() && is_window_open(destination);
+  if (!can_start || !queue_fragment(destination, message)) {
+    if (destination.queued_messages.empty()) waiting_destinations_.push_back(&destination);
+    destination.queued_messages.push_back(message);
+    ++queued_message_count_;
+  }
+  ++destination.sent_count;
+  connection_.write_requests();
+  return destination.sent_count;
+}
+
+bool MessageSender::queue_next_fragment() {
+  if (unreleased_cost_ >= window_.total_cost) return false;
+  auto& waiting = waiting_destinations_;
+  for (size_t remaining_count = waiting.size(); remaining_count > 0; --remaining_count) {
+    waiting.splice(waiting.end(), waiting, waiting.begin());
+    Destination& destination = *waiting.back();
+    if (!is_window_open(destination)) continue;
+    if (queue_fragment(destination, destination.queued_messages.front())) {
+      destination.queued_messages.pop_front();
+      --queued_message_count_;
+      if (destination.queued_messages.empty()) waiting.pop_back();
+    }
+    return true;
+  }
+  return false;
+}
+
+bool MessageSender::queue_fragment(Destination& destination, Message& message) {
+  FragmentHeader& header = message.header;
+  const uint32_t size = std::min(header.message_size - header.offset, window_.fragment_size);
+  const ByteSpan data = message.data.subspan(header.offset, size);
+  if (!ring_writer_.offer_fragment(header, data, message.is_tracked, window_)) {
     const wire::rank::Fragment fragment(header.peer, header.tag, header.message_size, header.offset,
                                         size);
-    connection_.queue_request(CreateSend(connection_.get_builder(), &fragment, is_tracked),
-                              data.subspan(header.offset, size));
-    destination.sent_cost += get_fragment_cost(size);
-    unreleased_cost_ += get_fragment_cost(size);
-    header.offset += size;
-    if (header.offset == header.message_size) return Status::kOk;
-    if (connection_.flush_requests() != Status::kOk) break;
+    connection_.queue_request(
+        CreateSend(connection_.get_builder(), &fragment, message.is_tracked, header.is_awaited),
+        data);
   }
-  return Status::kDisconnected;
+  destination.sent_cost += get_fragment_cost(size);
+  unreleased_cost_ += get_fragment_cost(size);
+  header.offset += size;
+  return header.offset == header.message_size;
 }
 
 Status MessageSender::wait_for_request(banyan_request_t request, Deadline deadline) {
@@ -105,6 +156,7 @@ Status MessageSender::wait_for_request(banyan_request_t request, Deadline deadli
 }
 
 Status MessageSender::wait_for_messages(Deadline deadline) {
+  awaited_send_count_ = kAwaitedSendCountAfterFlush;
   std::vector<std::pair<const Destination*, uint64_t>> pending;
   for (const auto& [rank, destination] : destinations_) {
     if (destination.has_outcome(destination.sent_count)) continue;

@@ -6,10 +6,12 @@
 
 #include <banyan.h>
 
+#include <list>
 #include <map>
 #include <set>
 
 #include "client/connection.hpp"
+#include "client/send_ring_writer.hpp"
 #include "core/base/index_set.hpp"
 #include "core/messaging/message_types.hpp"
 
@@ -17,8 +19,8 @@ namespace banyan::client {
 
 class MessageSender {
  public:
-  MessageSender(Monitor& monitor, Connection& connection)
-      : monitor_(monitor), connection_(connection) {}
+  explicit MessageSender(Connection& connection)
+      : connection_(connection), ring_writer_(connection) {}
 
   void set_window(SendWindow window) { window_ = window; }
   void handle_progress(const wire::rank::SendProgress& progress);
@@ -27,6 +29,8 @@ class MessageSender {
   }
 
   Status send_message(Rank rank, uint32_t tag, ByteSpan data, banyan_request_t* request);
+  // `data` is used until the request has an outcome.
+  Status start_send(Rank rank, uint32_t tag, ByteSpan data, banyan_request_t& request);
   Status wait_for_request(banyan_request_t request, Deadline deadline);
   // Waits for the outcome of every message that was sent before the call.
   Status wait_for_messages(Deadline deadline);
@@ -34,7 +38,18 @@ class MessageSender {
   IndexSet take_failed_destinations() { return std::exchange(failed_destinations_, {}); }
   bool has_failed_request() const;
 
+  // Called by the connection. Returns false if the window admits no fragment of a queued message.
+  bool queue_next_fragment();
+  bool has_queued_messages() const { return queued_message_count_ > 0; }
+  void end_burst() { ring_writer_.end_burst(); }
+
  private:
+  struct Message {
+    FragmentHeader header;  // of the next fragment
+    ByteSpan data;
+    bool is_tracked = false;
+  };
+
   struct Destination {
     uint64_t sent_count = 0;
     uint64_t delivered_count = 0;
@@ -42,20 +57,28 @@ class MessageSender {
     uint64_t sent_cost = 0;
     uint64_t released_cost = 0;
     bool is_lost = false;
-    bool is_sending = false;  // a thread is between the fragments of a message
+    std::list<Message> queued_messages;  // the last of the sent_count messages
 
+    uint64_t get_written_count() const { return sent_count - queued_messages.size(); }
     bool has_outcome(uint64_t sequence) const { return is_lost || sequence <= delivered_count; }
   };
 
-  // Queues every fragment, and flushes all but the last.
-  Status queue_fragments(Destination& destination, FragmentHeader header, ByteSpan data,
-                         bool is_tracked);
+  bool is_window_open(const Destination& destination) const;
+  // Returns the message's sequence number.
+  uint64_t add_message(Rank rank, Destination& destination, uint32_t tag, ByteSpan data,
+                       bool is_tracked);
+  // Returns whether the fragment was the last of `message`.
+  bool queue_fragment(Destination& destination, Message& message);
+  banyan_request_t add_request(Rank rank, const Destination& destination, uint64_t sequence);
 
-  Monitor& monitor_;
   Connection& connection_;
+  SendRingWriter ring_writer_;
   SendWindow window_;
   uint64_t unreleased_cost_ = 0;
   std::map<Rank, Destination> destinations_;
+  std::list<Destination*> waiting_destinations_;  // those with queued messages, served round-robin
+  size_t queued_message_count_ = 0;
+  uint32_t awaited_send_count_ = 0;      // this many further sends expect a flush
   std::set<banyan_request_t> requests_;  // whose outcome was not reported yet
   size_t completed_request_count_ = 0;   // of requests_
   IndexSet failed_destinations_;

@@ -21,7 +21,7 @@ bool is_fence_request(uint64_t request) { return (request & kFenceRequestBit) !=
 Session::Session(Monitor& monitor, os::FileDescriptor session_socket,
                  os::FileDescriptor event_socket)
     : connection_(monitor, *this, std::move(session_socket), std::move(event_socket)),
-      sender_(monitor, connection_),
+      sender_(connection_),
       receiver_(connection_) {}
 
 Status Session::initialize() {
@@ -165,10 +165,11 @@ Session::Completion Session::wait_for_completion(uint64_t request_id) {
 }
 
 Status Session::send_message(Rank destination, uint32_t tag, ByteSpan data,
-                             banyan_request_t* request) {
+                             banyan_request_t* request, bool is_blocking) {
   if (!connection_.is_connected()) return Status::kDisconnected;
   if (dead_ranks_.contains(destination)) return Status::kRanksLost;
-  return sender_.send_message(destination, tag, data, request);
+  return is_blocking ? sender_.send_message(destination, tag, data, request)
+                     : sender_.start_send(destination, tag, data, *request);
 }
 
 Status Session::wait_for_request(banyan_request_t request, Deadline deadline) {
@@ -235,7 +236,10 @@ void Session::handle_welcome(const wire::rank::Welcome& welcome) {
   }
   job_map_ = std::move(*job_map);
   rank_ = welcome.own_rank();
-  sender_.set_window({welcome.total_window_cost(), welcome.destination_window_cost()});
+  const uint32_t fragment_size = std::clamp(welcome.fragment_size(), 1U, kMaxFragmentSize);
+  sender_.set_window(
+      {welcome.total_window_cost(), welcome.destination_window_cost(), fragment_size});
+  receiver_.set_fragment_size(fragment_size);
 }
 
 void Session::handle_completion(const wire::rank::Completion& completion) {

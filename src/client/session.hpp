@@ -24,6 +24,7 @@ class Session {
   Status abort_job(uint8_t exit_code, std::string_view message);
 
   Connection& get_connection() { return connection_; }
+  MessageSender& get_sender() { return sender_; }
   const JobMap& get_job_map() const { return job_map_; }
   banyan_job_info_t get_job_info() const;
 
@@ -40,7 +41,8 @@ class Session {
   // Removes the lost ranks from `ranks`.
   Status shrink_set(IndexSet& ranks);
 
-  Status send_message(Rank destination, uint32_t tag, ByteSpan data, banyan_request_t* request);
+  Status send_message(Rank destination, uint32_t tag, ByteSpan data, banyan_request_t* request,
+                      bool is_blocking);
   Status wait_for_request(banyan_request_t request, Deadline deadline);
   Status flush_messages(Deadline deadline, IndexSet& failed_destinations);
   Status receive_message(Rank source, Deadline deadline, banyan_message_t& message);

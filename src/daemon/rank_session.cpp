@@ -38,8 +38,8 @@ RankSession::Context::Context(asio::io_context& io_context, Node& node)
   namespace rank = wire::rank;
   add_handlers.
   operator()<rank::Initialize, rank::Finalize, rank::Abort, rank::Put, rank::Synchronize,
-             rank::Fence, rank::Fetch, rank::Send, rank::ReportConsumed, rank::PauseDelivery,
-             rank::WatchSource, rank::RequestMessage>();
+             rank::Fence, rank::Fetch, rank::Send, rank::AttachRing, rank::DrainRing,
+             rank::ReportConsumed, rank::PauseDelivery, rank::WatchSource, rank::RequestMessage>();
 }
 
 void RankSession::open_sockets(RankInheritance& inheritance) {
@@ -53,25 +53,33 @@ void RankSession::open_sockets(RankInheritance& inheritance) {
 
   net::FrameStream::Callbacks callbacks{
       .on_frame = [this](const Frame& frame) { handle_frame(frame); },
-      .on_closed = [this] { close_session(); },
+      .on_closed =
+          [this] {
+            if (ring_reader_) ring_reader_->drain_ring();
+            close_session();
+          },
       .on_drained = [this] { flush_outbox(); }};
   session_stream_.emplace(context_.io_context, std::move(session_socket), callbacks);
+  event_socket_ = event_socket.get();
   event_stream_.emplace(context_.io_context, std::move(event_socket), std::move(callbacks));
   event_stream_->set_reading_paused(true);
 
   const SendWindow window = context_.node.messenger.attach_rank(job_.id, rank_, *this);
-  session_stream_->send_frame(
-      make_frame(context_.builder,
-                 wire::rank::CreateWelcomeDirect(context_.builder, rank_, &job_.map.get_blocks(),
-                                                 window.total_cost, window.destination_cost)));
+  ring_size_ = SendRing::get_size(window.total_cost);
+  session_stream_->send_frame(make_frame(
+      context_.builder, wire::rank::CreateWelcomeDirect(
+                            context_.builder, rank_, &job_.map.get_blocks(), window.total_cost,
+                            window.destination_cost, window.fragment_size)));
 }
 
 void RankSession::handle_written_requests() {
   if (is_open()) session_stream_->read_available();
+  if (ring_reader_) ring_reader_->drain_ring();
 }
 
 void RankSession::close_session() {
   if (!is_open()) return;
+  if (ring_reader_) ring_reader_->close_ring();
   session_stream_.reset();
   event_stream_.reset();
   context_.node.messenger.detach_rank(job_.id, rank_);
@@ -80,6 +88,8 @@ void RankSession::close_session() {
 
 void RankSession::handle_frame(const Frame& frame) {
   const auto self = shared_from_this();  // a fence may poll the ranks, and so detach this one
+  if (ring_reader_) ring_reader_->drain_ring();
+  if (!is_open()) return;
   const bool is_in_order = is_initialized_ != (frame.type == kFrameType<wire::rank::Initialize>);
   if (!is_in_order || !context_.dispatcher.dispatch_frame(*this, frame)) close_session();
 }
@@ -133,15 +143,40 @@ void RankSession::handle_request(const wire::rank::Fetch& request, ByteSpan /*pa
 
 void RankSession::handle_request(const wire::rank::Send& request, ByteSpan payload) {
   const wire::rank::Fragment& fragment = *request.fragment();
-  if (!is_valid_rank(fragment.peer())) {
+  if (ring_reader_) ring_reader_->count_socket_fragment();
+  submit_fragment({fragment.peer(), fragment.tag(), fragment.message_size(), fragment.offset(),
+                   request.is_awaited()},
+                  payload, request.is_tracked());
+}
+
+void RankSession::submit_fragment(const FragmentHeader& header, ByteSpan data, bool is_tracked) {
+  if (!is_valid_rank(header.peer)) {
     close_session();
     return;
   }
-  if (fragment.offset() == 0) outbox_.record_send(fragment.peer(), request.is_tracked());
-  const FragmentHeader header{fragment.peer(), fragment.tag(), fragment.message_size(),
-                              fragment.offset()};
-  if (!context_.node.messenger.send_fragment(job_.id, rank_, header, payload)) close_session();
+  if (header.offset == 0) outbox_.record_send(header.peer, is_tracked);
+  if (!context_.node.messenger.send_fragment(job_.id, rank_, header, data)) close_session();
   if (outbox_.has_send_progress()) schedule_flush();
+}
+
+void RankSession::handle_request(const wire::rank::AttachRing& /*request*/, ByteSpan /*payload*/) {
+  if (ring_reader_) {
+    close_session();
+    return;
+  }
+  SendRingReader::Callbacks callbacks{
+      .on_message =
+          [this](const SendRing::Entry& entry, ByteSpan data) {
+            submit_fragment({entry.destination, entry.tag, entry.size, 0, entry.is_awaited != 0},
+                            data, entry.is_tracked != 0);
+          },
+      .on_corrupt_ring = [this] { close_session(); }};
+  ring_reader_ = std::make_unique<SendRingReader>(context_.node.mesh.get_scheduler(), event_socket_,
+                                                  ring_size_, std::move(callbacks));
+}
+
+void RankSession::handle_request(const wire::rank::DrainRing& /*request*/, ByteSpan /*payload*/) {
+  if (ring_reader_) ring_reader_->start_polling();
 }
 
 void RankSession::handle_request(const wire::rank::ReportConsumed& request, ByteSpan /*payload*/) {

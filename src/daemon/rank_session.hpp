@@ -12,6 +12,7 @@
 #include "core/messaging/message_listener.hpp"
 #include "daemon/rank_front_end.hpp"
 #include "daemon/rank_session_outbox.hpp"
+#include "daemon/send_ring_reader.hpp"
 #include "net/frame_stream.hpp"
 #include "wire/dispatcher.hpp"
 
@@ -53,6 +54,8 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   void handle_request(const wire::rank::Fence& request, ByteSpan payload);
   void handle_request(const wire::rank::Fetch& request, ByteSpan payload);
   void handle_request(const wire::rank::Send& request, ByteSpan payload);
+  void handle_request(const wire::rank::AttachRing& request, ByteSpan payload);
+  void handle_request(const wire::rank::DrainRing& request, ByteSpan payload);
   void handle_request(const wire::rank::ReportConsumed& request, ByteSpan payload);
   void handle_request(const wire::rank::PauseDelivery& request, ByteSpan payload);
   void handle_request(const wire::rank::WatchSource& request, ByteSpan payload);
@@ -66,6 +69,7 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   bool is_valid_rank(Rank rank) const { return rank < job_.map.get_rank_count(); }
   // The result may be called after the session has been destroyed.
   CollectiveCompletion make_completion(uint64_t request_id, bool is_event = false);
+  void submit_fragment(const FragmentHeader& header, ByteSpan data, bool is_tracked);
   void flush_outbox();
 
   Context& context_;
@@ -73,6 +77,9 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   Rank rank_;
   std::optional<net::FrameStream> session_stream_;
   std::optional<net::FrameStream> event_stream_;
+  int event_socket_ = -1;  // owned by event_stream_
+  size_t ring_size_ = 0;
+  std::unique_ptr<SendRingReader> ring_reader_;
   RankSessionOutbox outbox_;
   size_t pending_request_count_ = 0;
   bool is_initialized_ = false;

@@ -79,7 +79,7 @@ std::vector<wire::rank::SendProgress> RankSessionOutbox::take_progress(bool has_
 
 std::optional<Frame> RankSessionOutbox::take_events(flatbuffers::FlatBufferBuilder& builder,
                                                     const Job& job) {
-  const auto progress = take_progress(/*has_outcome=*/true);
+  auto progress = take_progress(/*has_outcome=*/true);
   flatbuffers::Offset<wire::rank::DeadSet> dead_set;
   if (std::exchange(sent_epoch_, job.dead_ranks_epoch) != job.dead_ranks_epoch) {
     const auto ranks = job.dead_ranks.to_wire();
@@ -87,6 +87,8 @@ std::optional<Frame> RankSessionOutbox::take_events(flatbuffers::FlatBufferBuild
   } else if (progress.empty() && fragments_.empty() && event_completions_.empty()) {
     return std::nullopt;
   }
+  // This frame wakes the rank anyway, so it also carries what would need a Replies frame.
+  std::ranges::copy(take_progress(/*has_outcome=*/false), std::back_inserter(progress));
   const auto fragments = std::exchange(fragments_, {});
   const auto completions = take_completions(builder, event_completions_);
   event_bytes_ = 0;

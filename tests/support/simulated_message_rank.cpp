@@ -12,7 +12,8 @@ void require_condition(bool condition, const char* violation) {
 }
 
 // A slice of one random buffer, chosen by the fragment's identity.
-ByteSpan get_fragment_data(Rank source, Rank destination, const FragmentHeader& header) {
+ByteSpan get_fragment_data(Rank source, Rank destination, const FragmentHeader& header,
+                           uint32_t fragment_size) {
   constexpr uint32_t kStartCount = 65521;
   static const std::vector<uint8_t> random_bytes = [] {
     std::vector<uint8_t> bytes(kStartCount + kMaxFragmentSize);
@@ -22,7 +23,7 @@ ByteSpan get_fragment_data(Rank source, Rank destination, const FragmentHeader& 
   const uint32_t start =
       (source * 7919 + destination * 104729 + header.tag + header.offset) % kStartCount;
   return ByteSpan(random_bytes)
-      .subspan(start, std::min(kMaxFragmentSize, header.message_size - header.offset));
+      .subspan(start, std::min(fragment_size, header.message_size - header.offset));
 }
 
 }  // namespace
@@ -62,7 +63,7 @@ void SimulatedMessageRank::on_fragment(const FragmentHeader& header, ByteSpan da
   require_condition(!incoming.has_ended, "a fragment follows on_source_ended");
   require_condition(header.tag == incoming.complete_count && header.offset == incoming.next_offset,
                     "a fragment is missing, duplicated or out of order");
-  const ByteSpan expected = get_fragment_data(header.peer, rank_, header);
+  const ByteSpan expected = get_fragment_data(header.peer, rank_, header, window_.fragment_size);
   require_condition(as_string_view(data) == as_string_view(expected), "a fragment has wrong data");
   const uint32_t cost = get_fragment_cost(data.size());
   unreported_cost_ += cost;
@@ -114,7 +115,7 @@ void SimulatedMessageRank::advance_sends() {
     FragmentHeader& header = sends_[next_send_index_];
     Outgoing& outgoing = outgoing_[header.peer];
     if (outgoing.pending_cost >= window_.destination_cost) return;
-    const ByteSpan data = get_fragment_data(rank_, header.peer, header);
+    const ByteSpan data = get_fragment_data(rank_, header.peer, header, window_.fragment_size);
     outgoing.pending_cost += get_fragment_cost(data.size());
     pending_cost_ += get_fragment_cost(data.size());
     require_condition(messenger_.send_fragment(job_id_, rank_, header, data),
@@ -146,7 +147,7 @@ void SimulatedMessageRank::advance_receives() {
       messenger_.request_message(job_id_, rank_, source, backlog_cost_ < kRankReadAheadLimit);
     }
   }
-  if (unreported_cost_ >= kMaxFragmentSize) {
+  if (unreported_cost_ >= window_.fragment_size) {
     messenger_.report_consumed(job_id_, rank_, std::exchange(unreported_cost_, 0));
   }
 }

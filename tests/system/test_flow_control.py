@@ -105,21 +105,48 @@ def test_documented_amount_never_blocks(start_scenario, report_path, message_cou
     assert_bounded_success(job, report_path)
 
 
+@pytest.mark.parametrize(
+    ("node_count", "ranks_per_node", "message_size"),
+    [(8, 4, 8 * MIB), (8, 64, 512 * KIB), (1, 1024, 512 * KIB)],
+)
+def test_daemon_growth_with_all_windows_full(
+    start_scenario, report_path, record_property, node_count, ranks_per_node, message_size
+):
+    job = start_scenario(
+        "saturation",
+        node_count=node_count,
+        ranks_per_node=ranks_per_node,
+        message_count=1,
+        message_size=message_size,
+    )
+    rank_count = node_count * ranks_per_node
+    job.wait_for_output("sleeping", count=rank_count)
+    idle_bytes = job.find_daemon(0).memory_info().rss
+    ranks = job.find_ranks().values()
+    wake_ranks(ranks)
+    job.wait_for_output("sleeping", count=2 * rank_count)
+    wake_ranks(ranks)
+    job.wait_for_exit(120).assert_success()
+    peak_bytes = json.loads(report_path.read_text())["daemon_maximum"]["peak_memory_bytes"]
+    record_property("growth_bytes", peak_bytes - idle_bytes)
+    assert 8 * MIB < peak_bytes - idle_bytes < 64 * MIB
+
+
 def start_stream_through_stopped_relay(start_scenario):
-    """Rank 7 sends to rank 3 through node 4. Returns the job, node 4's daemon and its rank."""
+    """Rank 17 sends to rank 0 through node 16. Returns the job, node 16's daemon and its rank."""
     job = start_scenario(
         "interrupted_stream",
-        node_count=8,
+        node_count=18,
         ranks_per_node=1,
         message_count=10000,
         message_size=10000,
     )
-    job.wait_for_output("sleeping", count=7)
+    job.wait_for_output("sleeping", count=17)
     ranks = job.find_ranks()
-    relay = job.find_daemon(4)
+    relay = job.find_daemon(16)
     relay.suspend()
-    wake_ranks(ranks[rank] for rank in (0, 1, 2, 3, 5, 6))
-    return job, relay, ranks[4]
+    wake_ranks(ranks[rank] for rank in range(16))
+    return job, relay, ranks[16]
 
 
 def test_paused_relay_causes_no_resend(start_scenario, report_path):
@@ -137,4 +164,4 @@ def test_relay_crash_fails_no_send_between_survivors(start_scenario):
     relay.kill()
     result = job.wait_for_exit().assert_failure(125)
     assert "received" in result.stdout
-    assert result.stdout.count("finalized") == 7
+    assert result.stdout.count("finalized") == 17

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstdint>
 
 #include "core/messaging/message_types.hpp"
@@ -12,16 +13,21 @@ namespace banyan::messaging {
 inline constexpr uint32_t kKibibyte = 1 << 10;
 inline constexpr uint32_t kMebibyte = 1 << 20;
 
+// Every rank may exceed its windows by a fragment, so crowded nodes need smaller ones.
+constexpr uint32_t get_fragment_size(uint32_t max_ranks_per_node) {
+  return std::min(std::bit_floor(4 * kMebibyte / max_ranks_per_node), kMaxFragmentSize);
+}
+
 // One slow destination can take only half of a rank's window.
-constexpr SendWindow get_send_window(uint32_t local_rank_count) {
+constexpr SendWindow get_send_window(uint32_t local_rank_count, uint32_t fragment_size) {
   const uint32_t total_cost =
-      std::clamp(16 * kMebibyte / local_rank_count, 256 * kKibibyte, 8 * kMebibyte);
-  return {total_cost, total_cost / 2};
+      std::clamp(16 * kMebibyte / local_rank_count, 4 * fragment_size, 8 * kMebibyte);
+  return {total_cost, total_cost / 2, fragment_size};
 }
 
 // Limits both what is granted for a rank and, separately, what is pushed to it.
-constexpr uint32_t get_receive_window(uint32_t local_rank_count) {
-  return std::clamp(8 * kMebibyte / local_rank_count, 128 * kKibibyte, 2 * kMebibyte);
+constexpr uint32_t get_receive_window(uint32_t local_rank_count, uint32_t fragment_size) {
+  return std::clamp(8 * kMebibyte / local_rank_count, 2 * fragment_size, 2 * kMebibyte);
 }
 
 // What one node may send to another without a grant. Adjacent nodes exchange halos and get more.
@@ -30,7 +36,8 @@ constexpr uint32_t get_eager_allowance(uint32_t node_count, NodeIndex first, Nod
   return is_adjacent ? kMebibyte : std::min(8 * kMebibyte / node_count, kMebibyte);
 }
 
-// What a neighbour may send over one link before credit returns.
+// What a neighbour may send over one bulk link before credit returns. An express link gets a
+// quarter of it.
 constexpr uint32_t get_link_window(uint32_t neighbour_count) {
   return std::clamp(8 * kMebibyte / neighbour_count, 16 * kKibibyte, kMebibyte);
 }

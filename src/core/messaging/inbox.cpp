@@ -48,8 +48,13 @@ void Inbox::handle_fragment(NodeIndex origin, const Record& record, ByteSpan dat
   } else {
     fragments_.push_item(source, {record, Bytes::copy_from(data)});
   }
-  context_.send_control(origin, RecordKind::Delivered, source, rank_, cost,
-                        is_last_fragment(record) ? 1 : 0);
+  const Record delivered = make_record(RecordKind::Delivered, record.job_id(), source, rank_, cost,
+                                       is_last_fragment(record) ? 1 : 0);
+  if (record.is_awaited()) {
+    context_.streams.send_record(origin, delivered);
+  } else {
+    context_.streams.defer_record(origin, delivered);
+  }
   handle_pull_ready(source);
 }
 

@@ -11,6 +11,7 @@ struct JobContext {
   const Job& job;
   NodeStreams& streams;
   EagerCredit& eager_credit;
+  uint32_t fragment_size;
   IndexSet exited_ranks;  // those whose Exited record has arrived, local ones included
 
   // No further fragment from `rank` is accepted, and sends to it fail.

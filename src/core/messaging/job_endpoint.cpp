@@ -16,8 +16,8 @@ bool has_valid_ranks(const Record& record, uint32_t rank_count) {
 
 JobEndpoint::JobEndpoint(JobContext context, uint32_t node_rank_count)
     : context_(std::move(context)),
-      receive_window_(get_receive_window(node_rank_count)),
-      outbox_(context_, get_send_window(node_rank_count)) {}
+      receive_window_(get_receive_window(node_rank_count, context_.fragment_size)),
+      outbox_(context_, get_send_window(node_rank_count, context_.fragment_size)) {}
 
 Inbox* JobEndpoint::find_inbox(Rank rank) {
   if (const auto entry = inboxes_.find(rank); entry != inboxes_.end()) return &entry->second;

@@ -24,6 +24,7 @@ struct FragmentHeader {
   uint32_t tag = 0;
   uint32_t message_size = 0;
   uint32_t offset = 0;
+  bool is_awaited = false;  // the sender may wait for the outcome, so it is reported without delay
 };
 
 // The progress of one rank's sends to `destination` since the previous SendOutcome.
@@ -38,6 +39,7 @@ struct SendOutcome {
 struct SendWindow {
   uint32_t total_cost = 0;
   uint32_t destination_cost = 0;
+  uint32_t fragment_size = kMaxFragmentSize;  // the job's maximum
 };
 
 }  // namespace banyan

@@ -33,7 +33,12 @@ class Messenger::Implementation : public JobObserver {
     for (const auto& [id, other] : job_table_.get_jobs()) {
       node_rank_count += other.local_ranks.size();
     }
-    const messaging::JobContext context{*job, streams_, eager_credit_};
+    uint32_t max_ranks_per_node = 1;
+    for (const wire::MapBlock& block : job->map.get_blocks()) {
+      max_ranks_per_node = std::max(max_ranks_per_node, block.ranks_per_node());
+    }
+    const messaging::JobContext context{*job, streams_, eager_credit_,
+                                        messaging::get_fragment_size(max_ranks_per_node)};
     return &endpoints_.try_emplace(job_id, context, node_rank_count).first->second;
   }
 

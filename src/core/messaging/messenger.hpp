@@ -37,7 +37,7 @@ class Messenger {
                                    ByteSpan data);
 
   // The library has read fragments of this total cost since its last report. It must report once
-  // that reaches kMaxFragmentSize, and need not report less.
+  // that reaches SendWindow::fragment_size, and need not report less.
   void report_consumed(JobId job_id, Rank rank, uint32_t cost);
   void set_delivery_paused(JobId job_id, Rank rank, bool is_paused);
   // Asks for one on_source_ended when `source` has finalized, exited or died.

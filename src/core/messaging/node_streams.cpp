@@ -5,9 +5,11 @@
 namespace banyan::messaging {
 namespace {
 
-// Fragments are answered at once by a Delivered record, whose packet carries the acknowledgement.
+// Fragments are answered by a Delivered record, whose packet carries the acknowledgement.
 // This delay applies only to packets that get no answer.
 constexpr Duration kAcknowledgementDelay = std::chrono::milliseconds(50);
+constexpr Duration kDeferredFlushDelay = std::chrono::milliseconds(2);
+constexpr uint32_t kMaxExpressMessageSize = 8 << 10;
 // A packet is closed when its body reaches this size.
 constexpr size_t kPacketSize = 32 << 10;
 
@@ -34,12 +36,34 @@ bool merge_record(uint8_t* target, const Record& record) {
 
 }  // namespace
 
+void NodeStreams::LaneState::release_packets(uint64_t acknowledged_sequence) {
+  while (!unacknowledged_packets.empty() &&
+         unacknowledged_packets.front().sequence <= acknowledged_sequence) {
+    unacknowledged_packets.pop_front();
+  }
+}
+
+Lane NodeStreams::Stream::assign_lane(const Record& record) {
+  if (is_fragment(record)) {
+    const std::pair ranks(record.source(), record.destination());
+    if (record.message_size() <= kMaxExpressMessageSize && !bulk_sequences.contains(ranks)) {
+      return Lane::Express;
+    }
+    bulk_sequences[ranks] = bulk.sent_sequence + 1;
+    return Lane::Bulk;
+  }
+  const bool follows_fragments =
+      record.kind() == RecordKind::PullEnd || record.kind() == RecordKind::Exited;
+  const bool is_bulk_idle = bulk.open_body.empty() && bulk.unacknowledged_packets.empty();
+  return follows_fragments && !is_bulk_idle ? Lane::Bulk : Lane::Express;
+}
+
 NodeStreams::NodeStreams(Mesh& mesh, RecordHandler handler)
     : mesh_(mesh),
       handler_(std::move(handler)),
-      router_(mesh, [this](const wire::PacketHeader& header,
-                           ByteSpan body) { handle_packet(header, body); }),
+      router_(mesh, std::bind_front(&NodeStreams::handle_packet, this)),
       flush_timer_(mesh.get_scheduler()),
+      deferred_flush_timer_(mesh.get_scheduler()),
       acknowledgement_timer_(mesh.get_scheduler()) {}
 
 NodeStreams::Stream& NodeStreams::get_stream(NodeIndex node) {
@@ -51,47 +75,80 @@ NodeStreams::Stream& NodeStreams::get_stream(NodeIndex node) {
 void NodeStreams::send_record(NodeIndex node, const Record& record, ByteSpan data) {
   if (mesh_.get_view().dead_nodes.contains(node)) return;
   Stream& stream = get_stream(node);
-  std::vector<uint8_t>& body = stream.open_body;
+  append_record(node, stream, record, data);
+  schedule_flush(node, stream);
+}
+
+void NodeStreams::defer_record(NodeIndex node, const Record& record) {
+  if (mesh_.get_view().dead_nodes.contains(node)) return;
+  Stream& stream = get_stream(node);
+  append_record(node, stream, record, {});
+  if (std::exchange(stream.is_deferred_flush_scheduled, true)) return;
+  deferred_nodes_.push_back(node);
+  deferred_flush_timer_.start_unless_pending(kDeferredFlushDelay,
+                                             [this] { flush_deferred_streams(); });
+}
+
+void NodeStreams::append_record(NodeIndex node, Stream& stream, const Record& record,
+                                ByteSpan data) {
+  LaneState& lane =
+      stream.get_lane(node == mesh_.get_self() ? Lane::Express : stream.assign_lane(record));
+  std::vector<uint8_t>& body = lane.open_body;
   if (body.empty()) {
     body.reserve(sizeof(record) + data.size());
-    nodes_to_flush_.push_back(node);
-    flush_timer_.start_unless_pending(Duration::zero(), [this] { flush_streams(); });
-  } else if (merge_record(&body[stream.last_record_offset], record)) {
+  } else if (merge_record(&body[lane.last_record_offset], record)) {
     return;
   }
-  stream.last_record_offset = body.size();
+  lane.last_record_offset = body.size();
   const auto* record_bytes = reinterpret_cast<const uint8_t*>(&record);
   body.insert(body.end(), record_bytes, record_bytes + sizeof(record));
   body.insert(body.end(), data.begin(), data.end());
-  if (is_last_fragment(record)) ++stream.open_message_count;
-  if (body.size() >= kPacketSize) close_packet(node, stream);
+  if (is_last_fragment(record)) ++lane.open_message_count;
+  if (body.size() >= kPacketSize) close_packets(node, stream);
 }
 
-void NodeStreams::close_packet(NodeIndex node, Stream& stream) {
-  if (stream.open_body.empty()) return;
-  stream.open_body.shrink_to_fit();
-  Bytes body = Bytes::move_from(std::exchange(stream.open_body, {}));
-  const uint32_t message_count = std::exchange(stream.open_message_count, 0);
+void NodeStreams::close_packet(NodeIndex node, Stream& stream, Lane lane) {
+  LaneState& state = stream.get_lane(lane);
+  if (state.open_body.empty()) return;
+  state.open_body.shrink_to_fit();
+  Bytes body = Bytes::move_from(std::exchange(state.open_body, {}));
+  const uint32_t message_count = std::exchange(state.open_message_count, 0);
   if (node == mesh_.get_self()) {
     loopback_bodies_.push_back(std::move(body));
     return;
   }
-  transmit_packet(node, stream, ++stream.sent_sequence, body);
-  stream.unacknowledged_packets.push_back({stream.sent_sequence, std::move(body), message_count});
+  const uint64_t preceding_express_sequence = stream.express.sent_sequence;
+  state.unacknowledged_packets.push_back(
+      {++state.sent_sequence, preceding_express_sequence, std::move(body), message_count});
+  transmit_packet(node, stream, lane, state.unacknowledged_packets.back());
 }
 
-void NodeStreams::transmit_packet(NodeIndex node, Stream& stream, uint64_t sequence,
-                                  const Bytes& body) {
+void NodeStreams::close_packets(NodeIndex node, Stream& stream) {
+  close_packet(node, stream, Lane::Express);
+  close_packet(node, stream, Lane::Bulk);
+}
+
+void NodeStreams::transmit_packet(NodeIndex node, Stream& stream, Lane lane, const Packet& packet) {
   stream.needs_acknowledgement = false;
-  router_.send_packet({sequence, stream.received_sequence, mesh_.get_self(), node,
-                       static_cast<uint32_t>(body.size())},
-                      body);
+  router_.send_packet(lane,
+                      {packet.sequence, packet.preceding_express_sequence,
+                       stream.express.received_sequence, stream.bulk.received_sequence,
+                       mesh_.get_self(), node, static_cast<uint32_t>(packet.body.size())},
+                      packet.body);
+}
+
+void NodeStreams::schedule_flush(NodeIndex node, Stream& stream) {
+  if (std::exchange(stream.is_flush_scheduled, true)) return;
+  nodes_to_flush_.push_back(node);
+  flush_timer_.start_unless_pending(Duration::zero(), [this] { flush_streams(); });
 }
 
 void NodeStreams::flush_streams() {
   for (const NodeIndex node : nodes_to_flush_) {
     const auto entry = streams_.find(node);
-    if (entry != streams_.end()) close_packet(node, entry->second);
+    if (entry == streams_.end()) continue;
+    entry->second.is_flush_scheduled = false;
+    close_packets(node, entry->second);
   }
   nodes_to_flush_.clear();
   router_.flush_links();
@@ -100,33 +157,62 @@ void NodeStreams::flush_streams() {
   }
 }
 
+void NodeStreams::flush_deferred_streams() {
+  for (const NodeIndex node : std::exchange(deferred_nodes_, {})) {
+    const auto entry = streams_.find(node);
+    if (entry == streams_.end()) continue;
+    entry->second.is_deferred_flush_scheduled = false;
+    schedule_flush(node, entry->second);
+  }
+}
+
+void NodeStreams::schedule_acknowledgement(NodeIndex node, Stream& stream) {
+  stream.needs_acknowledgement = true;
+  if (std::exchange(stream.is_acknowledgement_scheduled, true)) return;
+  nodes_to_acknowledge_.push_back(node);
+  acknowledgement_timer_.start_unless_pending(kAcknowledgementDelay,
+                                              [this] { send_acknowledgements(); });
+}
+
 void NodeStreams::send_acknowledgements() {
   for (const NodeIndex node : std::exchange(nodes_to_acknowledge_, {})) {
     const auto entry = streams_.find(node);
     if (entry == streams_.end()) continue;
-    entry->second.is_acknowledgement_scheduled = false;
-    if (entry->second.needs_acknowledgement) transmit_packet(node, entry->second, 0, {});
+    Stream& stream = entry->second;
+    stream.is_acknowledgement_scheduled = false;
+    if (stream.needs_acknowledgement) transmit_packet(node, stream, Lane::Express, {});
   }
   router_.flush_links();
 }
 
-void NodeStreams::handle_packet(const wire::PacketHeader& header, ByteSpan body) {
+void NodeStreams::handle_packet(Lane lane, const wire::PacketHeader& header, ByteSpan body) {
   Stream& stream = get_stream(header.origin());
-  auto& packets = stream.unacknowledged_packets;
-  while (!packets.empty() && packets.front().sequence <= header.acknowledged_sequence()) {
-    packets.pop_front();
+  stream.express.release_packets(header.acknowledged_express_sequence());
+  const size_t bulk_packet_count = stream.bulk.unacknowledged_packets.size();
+  stream.bulk.release_packets(header.acknowledged_bulk_sequence());
+  if (stream.bulk.unacknowledged_packets.size() < bulk_packet_count) {
+    std::erase_if(stream.bulk_sequences, [&](const auto& entry) {
+      return entry.second <= header.acknowledged_bulk_sequence();
+    });
   }
   if (header.sequence() == 0) return;
   // A duplicate is acknowledged too: the first acknowledgement may have been lost with a relay.
-  stream.needs_acknowledgement = true;
-  if (!std::exchange(stream.is_acknowledgement_scheduled, true)) {
-    nodes_to_acknowledge_.push_back(header.origin());
-    acknowledgement_timer_.start_unless_pending(kAcknowledgementDelay,
-                                                [this] { send_acknowledgements(); });
+  schedule_acknowledgement(header.origin(), stream);
+  uint64_t& received_sequence = stream.get_lane(lane).received_sequence;
+  if (header.sequence() != received_sequence + 1) return;
+  ++received_sequence;
+
+  auto& early_packets = stream.early_packets;
+  if (header.preceding_express_sequence() > stream.express.received_sequence) {
+    early_packets.push_back({header.preceding_express_sequence(), Bytes::copy_from(body)});
+    return;
   }
-  if (header.sequence() != stream.received_sequence + 1) return;
-  ++stream.received_sequence;
   dispatch_records(header.origin(), body);
+  while (!early_packets.empty() &&
+         early_packets.front().preceding_express_sequence <= stream.express.received_sequence) {
+    dispatch_records(header.origin(), early_packets.front().body.get_span());
+    early_packets.pop_front();
+  }
 }
 
 void NodeStreams::dispatch_records(NodeIndex origin, ByteSpan body) {
@@ -150,9 +236,14 @@ void NodeStreams::remove_nodes(const IndexSet& dead_nodes) {
         dead_nodes.contains(kRootNode) && std::ranges::find(route, kRootNode) != route.end();
     if (route == stream.route && !has_new_root) continue;
     stream.route = std::move(route);
-    for (const Packet& packet : stream.unacknowledged_packets) {
-      transmit_packet(node, stream, packet.sequence, packet.body);
-      resent_message_count_ += packet.message_count;
+    if (stream.express.received_sequence + stream.bulk.received_sequence > 0) {
+      schedule_acknowledgement(node, stream);  // the last one may have been lost
+    }
+    for (const Lane lane : {Lane::Express, Lane::Bulk}) {
+      for (const Packet& packet : stream.get_lane(lane).unacknowledged_packets) {
+        transmit_packet(node, stream, lane, packet);
+        resent_message_count_ += packet.message_count;
+      }
     }
   }
   router_.flush_links();

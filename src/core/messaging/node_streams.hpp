@@ -1,9 +1,13 @@
-// A stream of records to every node, this one included: exactly once and in order while both nodes
-// live, whichever relays die. A stream's state is created on first use.
+// A stream of records to every node, this one included: exactly once while both nodes live,
+// whichever relays die. A stream's state is created on first use.
 //
-// The records of one event form a numbered packet, which is kept until a cumulative acknowledgement
-// covers it. There is no retransmit timer. When a death changes a stream's route, its
-// unacknowledged packets are sent again, and the destination accepts only the next sequence number.
+// A stream has two lanes: bulk for the fragments of large messages, and express for the rest. An
+// express record may overtake bulk ones, never the reverse. A record that must stay behind a bulk
+// record uses the bulk lane until that one is acknowledged.
+//
+// The records of one event and lane form a numbered packet, which is kept until a cumulative
+// acknowledgement covers it. There is no retransmit timer. When a death changes a stream's route,
+// its unacknowledged packets are sent again, and the destination accepts only the next number.
 #pragma once
 
 #include <functional>
@@ -24,34 +28,61 @@ class NodeStreams {
 
   // Never runs the handler inline. Ignores a dead node. The callers' windows bound the queue.
   void send_record(NodeIndex node, const Record& record, ByteSpan data = {});
+  // The same, but the record may wait 2 ms to share a packet with a later one.
+  void defer_record(NodeIndex node, const Record& record);
   // Call it when the view has new dead nodes.
   void remove_nodes(const IndexSet& dead_nodes);
   uint64_t get_resent_message_count() const { return resent_message_count_; }
 
  private:
   struct Packet {
-    uint64_t sequence;
+    uint64_t sequence = 0;
+    uint64_t preceding_express_sequence = 0;
     Bytes body;
-    uint32_t message_count;
+    uint32_t message_count = 0;
   };
-  struct Stream {
-    std::vector<NodeIndex> route;
+  struct LaneState {
     std::vector<uint8_t> open_body;
     size_t last_record_offset = 0;
     uint32_t open_message_count = 0;
     uint64_t sent_sequence = 0;
     uint64_t received_sequence = 0;
     std::list<Packet> unacknowledged_packets;
+
+    void release_packets(uint64_t acknowledged_sequence);
+  };
+  struct EarlyPacket {
+    uint64_t preceding_express_sequence;
+    Bytes body;
+  };
+  struct Stream {
+    std::vector<NodeIndex> route;
+    LaneState express;
+    LaneState bulk;
+    // By source and destination rank: the last unacknowledged bulk packet with their fragments.
+    std::map<std::pair<Rank, Rank>, uint64_t> bulk_sequences;
+    // Bulk packets that overtook an express one. The credit of their fragments bounds them.
+    std::list<EarlyPacket> early_packets;
+    bool is_flush_scheduled = false;
+    bool is_deferred_flush_scheduled = false;
     bool needs_acknowledgement = false;
     bool is_acknowledgement_scheduled = false;
+
+    LaneState& get_lane(Lane lane) { return lane == Lane::Bulk ? bulk : express; }
+    Lane assign_lane(const Record& record);
   };
 
   Stream& get_stream(NodeIndex node);
-  void close_packet(NodeIndex node, Stream& stream);
-  void transmit_packet(NodeIndex node, Stream& stream, uint64_t sequence, const Bytes& body);
+  void append_record(NodeIndex node, Stream& stream, const Record& record, ByteSpan data);
+  void close_packet(NodeIndex node, Stream& stream, Lane lane);
+  void close_packets(NodeIndex node, Stream& stream);
+  void transmit_packet(NodeIndex node, Stream& stream, Lane lane, const Packet& packet);
+  void schedule_flush(NodeIndex node, Stream& stream);
   void flush_streams();
+  void flush_deferred_streams();
+  void schedule_acknowledgement(NodeIndex node, Stream& stream);
   void send_acknowledgements();
-  void handle_packet(const wire::PacketHeader& header, ByteSpan body);
+  void handle_packet(Lane lane, const wire::PacketHeader& header, ByteSpan body);
   void dispatch_records(NodeIndex origin, ByteSpan body);
 
   Mesh& mesh_;
@@ -59,10 +90,12 @@ class NodeStreams {
   Router router_;
   std::map<NodeIndex, Stream> streams_;
   std::vector<NodeIndex> nodes_to_flush_;
+  std::vector<NodeIndex> deferred_nodes_;
   std::vector<NodeIndex> nodes_to_acknowledge_;
   std::vector<Bytes> loopback_bodies_;
   uint64_t resent_message_count_ = 0;
   Timer flush_timer_;
+  Timer deferred_flush_timer_;
   Timer acknowledgement_timer_;
 };
 

@@ -23,7 +23,7 @@ void Outbox::remove_source(Rank source) {
 }
 
 bool Outbox::is_valid_fragment(const FragmentHeader& header, size_t size) const {
-  return header.peer < context_.job.map.get_rank_count() && size <= kMaxFragmentSize &&
+  return header.peer < context_.job.map.get_rank_count() && size <= context_.fragment_size &&
          header.message_size <= kMaxMessageSize && header.offset + size <= header.message_size &&
          (size > 0 || header.message_size == 0);
 }
@@ -38,8 +38,10 @@ bool Outbox::send_fragment(Rank source, const FragmentHeader& header, ByteSpan d
     return true;
   }
   if (!charge_window(entry->second, header, size)) return false;
+  const bool is_awaited =
+      header.is_awaited || entry->second.pending_cost >= window_.destination_cost / 4;
   submit_fragment({context_.job.id, source, header.peer, size, 0, header.tag, header.message_size,
-                   header.offset, RecordKind::EagerFragment},
+                   header.offset, RecordKind::EagerFragment, is_awaited},
                   data);
   return true;
 }

@@ -20,13 +20,14 @@ struct Fragment {
 
 inline Record make_record(RecordKind kind, JobId job_id, Rank source, Rank destination,
                           uint32_t amount = 0, uint32_t message_count = 0) {
-  return {job_id, source, destination, amount, message_count, 0, 0, 0, kind};
+  return {job_id, source, destination, amount, message_count, 0, 0, 0, kind, false};
 }
 
 inline Record replace_kind(const Record& record, RecordKind kind) {
   return {record.job_id(),       record.source(),        record.destination(),
           record.amount(),       record.message_count(), record.tag(),
-          record.message_size(), record.offset(),        kind};
+          record.message_size(), record.offset(),        kind,
+          record.is_awaited()};
 }
 
 inline bool is_fragment(const Record& record) {

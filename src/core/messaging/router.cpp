@@ -1,6 +1,7 @@
 #include "core/messaging/router.hpp"
 
 #include "core/messaging/budgets.hpp"
+#include "core/messaging/routes.hpp"
 
 namespace banyan::messaging {
 namespace {
@@ -21,9 +22,7 @@ uint64_t get_flow_key(const wire::PacketHeader& header) {
 Router::Router(Mesh& mesh, PacketHandler handler)
     : mesh_(mesh),
       handler_(std::move(handler)),
-      link_window_(get_link_window(
-          std::min(mesh.get_node_table().get_radix(), mesh.get_node_table().get_node_count()) +
-          1)) {
+      bulk_window_(get_link_window(get_max_link_count(mesh.get_node_table().get_node_count()))) {
   mesh.get_dispatcher().add_handler<wire::PacketBatch>(
       [this](const Sender& sender, const wire::PacketBatch& batch, const Frame& frame) {
         handle_batch(sender.node, batch, frame.payload);
@@ -32,7 +31,15 @@ Router::Router(Mesh& mesh, PacketHandler handler)
 }
 
 NodeIndex Router::choose_next_hop(NodeIndex node, NodeIndex destination) const {
-  return mesh_.get_data_tree().get_next_hop(node, destination);
+  if (kRouteKind >= RouteKind::kPowers) {
+    return messaging::choose_next_hop(node, destination, mesh_.get_view().dead_nodes);
+  }
+  const Tree& tree = mesh_.get_data_tree();
+  const NodeIndex hop = tree.get_next_hop(node, destination);
+  if (kRouteKind == RouteKind::kTree || hop == destination || hop != tree.get_parent(node))
+    return hop;
+  const NodeIndex second_hop = tree.get_next_hop(hop, destination);
+  return second_hop != kRootNode && tree.get_parent(second_hop) == hop ? second_hop : hop;
 }
 
 std::vector<NodeIndex> Router::get_route(NodeIndex destination) const {
@@ -49,21 +56,23 @@ bool Router::is_live_node(NodeIndex node) const {
          !mesh_.get_view().dead_nodes.contains(node);
 }
 
-Router::Link& Router::get_link(NodeIndex neighbour) {
-  Link& link = links_[neighbour];
+Router::Link& Router::get_link(NodeIndex neighbour, Lane lane) {
+  Link& link = links_[{neighbour, lane}];
   link.neighbour = neighbour;
+  link.lane = lane;
+  link.window = lane == Lane::Bulk ? bulk_window_ : bulk_window_ / 4;
   return link;
 }
 
-Router::Link& Router::get_outgoing_link(NodeIndex destination) {
-  Link*& link = links_by_destination_[destination];
-  if (link == nullptr) link = &get_link(choose_next_hop(mesh_.get_self(), destination));
+Router::Link& Router::get_outgoing_link(NodeIndex destination, Lane lane) {
+  Link*& link = links_by_destination_[destination][static_cast<size_t>(lane)];
+  if (link == nullptr) link = &get_link(choose_next_hop(mesh_.get_self(), destination), lane);
   return *link;
 }
 
-void Router::send_packet(const wire::PacketHeader& header, const Bytes& body) {
-  Link& link = get_outgoing_link(header.destination());
-  if (link.used_credit < link_window_) {
+void Router::send_packet(Lane lane, const wire::PacketHeader& header, const Bytes& body) {
+  Link& link = get_outgoing_link(header.destination(), lane);
+  if (link.used_credit < link.window) {
     transmit_packet(link, header, body, 0);
   } else {
     link.waiting_packets.push_item(get_flow_key(header), {header, body, mesh_.get_self()});
@@ -72,7 +81,8 @@ void Router::send_packet(const wire::PacketHeader& header, const Bytes& body) {
 
 void Router::handle_batch(NodeIndex neighbour, const wire::PacketBatch& batch,
                           const Bytes& bodies) {
-  Link& link = get_link(neighbour);
+  if (batch.lane() > Lane::MAX) return;
+  Link& link = get_link(neighbour, batch.lane());
   link.used_credit -= std::min(link.used_credit, batch.returned_credit());
   transmit_waiting_packets(link);
   if (batch.packets() == nullptr) return;
@@ -89,13 +99,13 @@ void Router::handle_packet(Link& incoming_link, const wire::PacketHeader& header
   const ByteSpan body = bodies.get_span().subspan(offset, header.body_size());
   const bool has_live_ends = is_live_node(header.origin()) && is_live_node(header.destination());
   if (has_live_ends && header.destination() == mesh_.get_self()) {
-    handler_(header, body);
+    handler_(incoming_link.lane, header, body);
   } else if (has_live_ends) {
-    Link& link = get_outgoing_link(header.destination());
+    Link& link = get_outgoing_link(header.destination(), incoming_link.lane);
     // A packet that would turn back was routed before a death, so its origin sends it again.
     // Dropping it keeps the credit dependencies free of cycles.
     if (&link != &incoming_link) {
-      if (link.used_credit >= link_window_) {
+      if (link.used_credit >= link.window) {
         link.waiting_packets.push_item(get_flow_key(header),
                                        {header, Bytes::copy_from(body), incoming_link.neighbour});
         return;
@@ -124,20 +134,20 @@ void Router::transmit_packet(Link& link, const wire::PacketHeader& header, const
 }
 
 void Router::transmit_waiting_packets(Link& link) {
-  while (link.used_credit < link_window_ && !link.waiting_packets.empty()) {
+  while (link.used_credit < link.window && !link.waiting_packets.empty()) {
     const WaitingPacket packet = link.waiting_packets.pop_next();
     transmit_packet(link, packet.header, packet.body, 0);
-    return_credit(packet);
+    return_credit(link.lane, packet);
   }
 }
 
 void Router::return_credit(Link& link, const wire::PacketHeader& header) {
   link.credit_to_return += get_packet_cost(header);
-  if (link.credit_to_return >= link_window_ / 4) mark_for_flush(link);
+  if (link.credit_to_return >= link.window / 4) mark_for_flush(link);
 }
 
-void Router::return_credit(const WaitingPacket& packet) {
-  const auto entry = links_.find(packet.previous_hop);
+void Router::return_credit(Lane lane, const WaitingPacket& packet) {
+  const auto entry = links_.find({packet.previous_hop, lane});
   if (entry != links_.end()) return_credit(entry->second, packet.header);
 }
 
@@ -156,22 +166,23 @@ void Router::flush_links() {
 }
 
 void Router::send_batch(Link& link, Bytes bodies) {
-  const auto batch = wire::CreatePacketBatchDirect(builder_, &link.batch_headers,
-                                                   std::exchange(link.credit_to_return, 0));
-  mesh_.send_frame(link.neighbour, Channel::kMessage,
+  const auto batch = wire::CreatePacketBatchDirect(
+      builder_, &link.batch_headers, std::exchange(link.credit_to_return, 0), link.lane);
+  mesh_.send_frame(link.neighbour, link.lane == Lane::Bulk ? Channel::kBulk : Channel::kMessage,
                    make_frame(builder_, batch, std::move(bodies)));
   link.batch_headers.clear();
   link.batch_bodies.clear();
 }
 
 void Router::remove_nodes(const IndexSet& dead_nodes) {
-  for (auto& [neighbour, link] : links_) {
-    if (!dead_nodes.contains(neighbour)) continue;
-    while (!link.waiting_packets.empty()) return_credit(link.waiting_packets.pop_next());
+  for (auto& [key, link] : links_) {
+    if (!dead_nodes.contains(link.neighbour)) continue;
+    while (!link.waiting_packets.empty()) return_credit(link.lane, link.waiting_packets.pop_next());
   }
   flush_links();
   links_by_destination_.clear();
-  std::erase_if(links_, [&](const auto& entry) { return dead_nodes.contains(entry.first); });
+  std::erase_if(links_,
+                [&](const auto& entry) { return dead_nodes.contains(entry.second.neighbour); });
 }
 
 }  // namespace banyan::messaging

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <condition_variable>
+#include <list>
 #include <map>
 #include <set>
 #include <vector>
@@ -11,6 +12,7 @@ namespace {
 
 constexpr uint32_t kEndMarkerTag = UINT32_MAX;
 constexpr uint32_t kMaxBurstLength = 8;
+constexpr uint32_t kLongBurstLength = 48;  // creates the rank's send ring
 constexpr uint32_t kSmallMessageSize = 512;
 constexpr int kDrainTimeoutMs = 500;
 
@@ -44,7 +46,9 @@ void send_burst(Workload& workload, const std::vector<banyan_rank_t>& peers,
                 std::map<banyan_rank_t, uint32_t>& send_counts, Random& random) {
   auto& [options, job, recorder] = workload;
   std::vector<std::pair<banyan_request_t, Record>> requests;
-  const uint32_t burst_length = 1 + random.draw_zipf(kMaxBurstLength);
+  std::list<std::string> buffers;  // banyan_isend uses them until their outcome
+  const uint32_t burst_length =
+      random.draw_uniform(32) == 0 ? kLongBurstLength : 1 + random.draw_zipf(kMaxBurstLength);
   for (uint32_t index = 0; index < burst_length; ++index) {
     const banyan_rank_t peer = peers[random.draw_zipf(peers.size())];
     const bool has_request = random.draw_uniform(2) == 0;
@@ -53,10 +57,12 @@ void send_burst(Workload& workload, const std::vector<banyan_rank_t>& peers,
                         .peer = peer,
                         .sequence = send_counts[peer]++,
                         .value = get_wall_time_us()};
-    const std::string data = make_message(options, job.rank, peer, record.sequence, record.value);
+    const std::string& data =
+        buffers.emplace_back(make_message(options, job.rank, peer, record.sequence, record.value));
+    const auto send_message = has_request && record.sequence % 2 == 0 ? banyan_isend : banyan_send;
     banyan_request_t request = 0;
-    const auto status = banyan_send(peer, record.sequence, data.data(), data.size(),
-                                    has_request ? &request : nullptr);
+    const auto status = send_message(peer, record.sequence, data.data(), data.size(),
+                                     has_request ? &request : nullptr);
     record_outcome(recorder, record, status);
     if (status == BANYAN_OK && has_request) requests.emplace_back(request, record);
   }

@@ -102,11 +102,29 @@ void run_sleeping_receiver() {
   }
 }
 
-// The last rank sends to the last rank of the first half, which sleeps after the first message.
+// Every rank sends to its counterpart on every node, and reads nothing until it is woken.
+void run_saturation() {
+  std::vector<uint8_t> data(message_size);
+  banyan::bench::generate_value(0, job.rank, data);
+  std::vector<banyan_request_t> requests(job.node_count);
+  check_status(banyan_fence(nullptr, nullptr));
+  sleep_until_signal();
+  for (uint32_t offset = 0; offset < job.node_count; ++offset) {
+    const banyan_rank_t destination =
+        (job.rank + (job.local_rank + offset) * job.local_rank_count) % job.rank_count;
+    check_status(banyan_isend(destination, 0, data.data(), data.size(), &requests[offset]));
+  }
+  sleep_until_signal();
+  receive_messages(BANYAN_ANY_RANK, job.node_count);
+  for (const banyan_request_t request : requests)
+    check_status(banyan_wait(request, BANYAN_NO_TIMEOUT));
+}
+
+// The last rank sends to rank 0, which sleeps after the first message.
 // The other ranks stay alive, so that the test can find their daemons.
 void run_interrupted_stream() {
   const banyan_rank_t source = job.rank_count - 1;
-  const banyan_rank_t destination = job.rank_count / 2 - 1;
+  const banyan_rank_t destination = 0;
   if (job.rank == source) {
     send_messages(destination);
     return;
@@ -129,6 +147,7 @@ int main(int argument_count, char** arguments) {
       {"any_source_incast", run_any_source_incast},
       {"exchange", run_exchange},
       {"sleeping_receiver", run_sleeping_receiver},
+      {"saturation", run_saturation},
       {"interrupted_stream", run_interrupted_stream},
   };
   check_condition(argument_count == 4 && scenarios.contains(arguments[1]),

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "core/messaging/routes.hpp"
 #include "support/messaging_cluster.hpp"
 
 namespace banyan::test {
@@ -109,14 +110,76 @@ TEST(MessageFlowControl, GrantsOfADeadNodeReturnToThePool) {
 TEST(MessageFlowControl, SilentNextHopDoesNotGrowARelay) {
   MessagingCluster cluster({.node_count = 64}, 1);
   cluster.silence_node(32);
-  for (Rank source = 0; source < 32; ++source) {
-    for (Rank destination = 33; destination < 64; ++destination) {
-      cluster.get_rank(source).queue_send(destination, 100000);
+  for (Rank source = 0; source < 64; ++source) {
+    for (Rank destination = 0; destination < 64; ++destination) {
+      const auto route = messaging::get_route(source, destination, {});
+      if (std::ranges::count(route, 32) > 0)
+        cluster.get_rank(source).queue_send(destination, 100000);
     }
   }
   cluster.run_for(5s);
-  EXPECT_LT(cluster.get_sent_traffic(kRootNode).byte_count, 2 * kMebibyte);
-  expect_heap_below(cluster, kRootNode, 2 * kMebibyte);
+  for (NodeIndex node = 0; node < 64; ++node) {
+    EXPECT_LT(cluster.get_sent_traffic(node).byte_count, 2 * kMebibyte);
+  }
+  for (NodeIndex node = 0; node < 64; ++node) expect_heap_below(cluster, node, 2 * kMebibyte);
+}
+
+TEST(MessageFlowControl, AllToAllCompletesWhileARunOfRelaysDies) {
+  constexpr uint32_t kNodeCount = 40;
+  const IndexRange dead_nodes{12, 22};
+  MessagingCluster cluster({.node_count = kNodeCount}, 1);
+  for (Rank source = 0; source < kNodeCount; ++source) {
+    for (Rank offset = 0; offset < kNodeCount; ++offset) {
+      cluster.get_rank(source).queue_send((source + offset) % kNodeCount, 200000);
+    }
+  }
+  for (NodeIndex node = dead_nodes.first; node < dead_nodes.end; ++node) {
+    cluster.run_for(1ms);
+    cluster.silence_node(node);
+    cluster.declare_node_dead(node);
+  }
+  cluster.run_for(1s);
+  const auto survivors = (IndexSet({0, kNodeCount}) - IndexSet(dead_nodes)).to_vector();
+  for (const Rank source : survivors) {
+    for (const Rank destination : survivors) {
+      ASSERT_EQ(cluster.get_rank(source).get_outgoing(destination).delivered_count, 1);
+    }
+  }
+  EXPECT_GT(cluster.get_resent_message_count(), 0);
+}
+
+// Node 16 sends to sleeping ranks, its own ranks sleep, and it relays towards silent nodes.
+TEST(MessageFlowControl, AllBudgetsOfOneDaemonSaturateWithinTheBound) {
+  constexpr NodeIndex kNode = 16;
+  for (const uint32_t ranks_per_node : {4, 64, 1024}) {
+    MessagingCluster cluster({.node_count = 33}, ranks_per_node);
+    const auto queue_node_sends = [&](NodeIndex source, NodeIndex destination) {
+      for (Rank index = 0; index < ranks_per_node; ++index) {
+        cluster.get_rank(source * ranks_per_node + index)
+            .queue_send(destination * ranks_per_node + index, kMaxMessageSize);
+      }
+    };
+    for (const NodeIndex node : {0, 17}) cluster.silence_node(node);
+    for (Rank index = 0; index < ranks_per_node; ++index) {
+      // Two destinations, so that the total window fills.
+      const uint32_t size = 7 * kMebibyte / ranks_per_node;
+      cluster.get_rank(kNode * ranks_per_node + index).queue_send(index, size);
+    }
+    queue_node_sends(kNode, 17);
+    cluster.run_for(1s);
+    for (Rank index = 0; index < ranks_per_node; ++index) {
+      cluster.get_rank(kNode * ranks_per_node + index).set_sleeping(true);
+    }
+    for (NodeIndex node = 1; node < 33; ++node) {
+      if (node == kNode || node == 17) continue;
+      cluster.get_rank(node * ranks_per_node).queue_send(0, kMebibyte / 4);
+      queue_node_sends(node, kNode);
+    }
+    cluster.run_for(1min);
+    const size_t heap_bytes = cluster.destroy_daemon(kNode);
+    RecordProperty("heap_bytes_" + std::to_string(ranks_per_node), std::to_string(heap_bytes));
+    EXPECT_LT(heap_bytes, 44 * kMebibyte) << ranks_per_node << " ranks per node";
+  }
 }
 
 TEST(MessageFlowControl, SmallMessageOvertakesALargeOneOnTheSameRoute) {

@@ -10,6 +10,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// A route with one relay, for clusters with one rank per node.
+constexpr NodeIndex kSource = 0;
+constexpr NodeIndex kRelay = 16;
+constexpr NodeIndex kDestination = 17;
+
 void queue_messages(MessagingCluster& cluster, Rank source, Rank destination, uint32_t count,
                     uint32_t size) {
   for (uint32_t index = 0; index < count; ++index) {
@@ -52,35 +57,60 @@ TEST(Messenger, RejectsInvalidFragments) {
 }
 
 TEST(Messenger, PauseAndBypassResendNothing) {
-  MessagingCluster cluster({.node_count = 8}, 1);
-  queue_messages(cluster, 3, 7, 2000, 5000);
+  MessagingCluster cluster({.node_count = kDestination + 1}, 1);
+  queue_messages(cluster, kSource, kDestination, 2000, 5000);
   cluster.run_for(5ms);
-  cluster.pause_node(4, 3s);
+  cluster.pause_node(kRelay, 3s);
   cluster.run_for(1s);
-  ASSERT_FALSE(cluster.get_rank(3).is_flushed());
-  const uint64_t frame_count = cluster.get_sent_traffic(3).frame_count;
-  cluster.set_bypassed_nodes(IndexSet::from_indexes({4}));
+  ASSERT_FALSE(cluster.get_rank(kSource).is_flushed());
+  const uint64_t frame_count = cluster.get_sent_traffic(kSource).frame_count;
+  cluster.set_bypassed_nodes(IndexSet::from_indexes({kRelay}));
   cluster.run_for(1s);
-  EXPECT_EQ(cluster.get_sent_traffic(3).frame_count, frame_count);
+  EXPECT_EQ(cluster.get_sent_traffic(kSource).frame_count, frame_count);
   cluster.run_for(5s);
-  EXPECT_EQ(cluster.get_rank(3).get_outgoing(7).delivered_count, 2000);
+  EXPECT_EQ(cluster.get_rank(kSource).get_outgoing(kDestination).delivered_count, 2000);
   EXPECT_EQ(cluster.get_resent_message_count(), 0);
 }
 
 TEST(Messenger, RelayDeathResendsOnlyOnItsRoutes) {
-  MessagingCluster cluster({.node_count = 8}, 1);
-  queue_messages(cluster, 3, 7, 2000, 5000);
+  MessagingCluster cluster({.node_count = kDestination + 1}, 1);
+  queue_messages(cluster, kSource, kDestination, 2000, 5000);
   queue_messages(cluster, 1, 0, 20000, 5000);
   cluster.run_for(5ms);
-  cluster.silence_node(4);
-  cluster.declare_node_dead(4);
+  cluster.silence_node(kRelay);
+  cluster.declare_node_dead(kRelay);
   cluster.run_for(25ms);
   ASSERT_FALSE(cluster.get_rank(1).is_flushed());
   cluster.run_for(5s);
-  EXPECT_EQ(cluster.get_rank(3).get_outgoing(7).delivered_count, 2000);
+  EXPECT_EQ(cluster.get_rank(kSource).get_outgoing(kDestination).delivered_count, 2000);
   EXPECT_EQ(cluster.get_rank(1).get_outgoing(0).delivered_count, 20000);
-  EXPECT_GT(cluster.get_messenger(3).get_resent_message_count(), 0);
+  EXPECT_GT(cluster.get_messenger(kSource).get_resent_message_count(), 0);
   EXPECT_EQ(cluster.get_messenger(1).get_resent_message_count(), 0);
+}
+
+TEST(Messenger, MessagesOfOnePairKeepTheirOrderAcrossLanes) {
+  MessagingCluster cluster({.node_count = kDestination + 1}, 1);
+  std::mt19937 random(1);
+  for (int index = 0; index < 2000; ++index) {
+    queue_messages(cluster, kSource, kDestination, 1, random() % 4 == 0 ? 20000 : 64);
+    cluster.run_for(Duration(random() % 5000));
+  }
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_rank(kDestination).get_incoming(kSource).complete_count, 2000);
+}
+
+TEST(Messenger, EndOfASourceFollowsItsLastLargeMessage) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    MessagingCluster cluster({.node_count = 2, .seed = seed}, 1);
+    cluster.get_rank(1).queue_receive(0);
+    cluster.run_for(1s);
+    cluster.get_rank(0).queue_send(1, 20000);
+    cluster.run_for(150us);
+    cluster.exit_rank(0);
+    cluster.run_for(1s);
+    EXPECT_EQ(cluster.get_rank(1).get_incoming(0).complete_count, 1) << "seed " << seed;
+    EXPECT_TRUE(cluster.get_rank(1).get_incoming(0).has_ended);
+  }
 }
 
 TEST(Messenger, ExitFailsBlockedAndLaterSendsAndEndsReceives) {
@@ -117,13 +147,13 @@ TEST(Messenger, DeliveredMessagesOutliveTheirSourceNode) {
 
 TEST(Messenger, RejectsMessagesThatARelayHeldUntilAfterTheDeath) {
   for (const bool is_node_death : {false, true}) {
-    MessagingCluster cluster({.node_count = 8}, 1);
-    cluster.pause_node(4, 1s);
-    cluster.get_rank(3).queue_send(7, 10);
+    MessagingCluster cluster({.node_count = kDestination + 1}, 1);
+    cluster.pause_node(kRelay, 1s);
+    cluster.get_rank(kSource).queue_send(kDestination, 10);
     cluster.run_for(100ms);
-    is_node_death ? cluster.declare_node_dead(3) : cluster.kill_rank(3);
+    is_node_death ? cluster.declare_node_dead(kSource) : cluster.kill_rank(kSource);
     cluster.run_for(2s);
-    EXPECT_EQ(cluster.get_rank(7).get_incoming(3).complete_count, 0);
+    EXPECT_EQ(cluster.get_rank(kDestination).get_incoming(kSource).complete_count, 0);
   }
 }
 

@@ -53,6 +53,27 @@ SCENARIO(event_descriptor_follows_outcomes) {
   CHECK_OK(fence_all());
 }
 
+SCENARIO(event_descriptor_drives_a_nonblocking_send) {
+  const std::string data(BANYAN_MAX_MESSAGE_SIZE, 'x');
+  if (job.rank == 0) {
+    banyan_request_t request = 0;
+    CHECK_OK(banyan_isend(2, 0, data.data(), data.size(), &request));
+    banyan_status_t status = BANYAN_ERR_TIMEOUT;
+    while (status == BANYAN_ERR_TIMEOUT) {
+      CHECK(is_readable(kTimeoutMs));
+      status = banyan_wait(request, 0);
+    }
+    CHECK_OK(status);
+    CHECK(!is_readable(20));
+  } else if (job.rank == 2) {
+    banyan_message_t message{};
+    CHECK_OK(banyan_recv(0, kTimeoutMs, &message));
+    CHECK(std::string_view(static_cast<char*>(message.data), message.size) == data);
+    banyan_free_message(&message);
+  }
+  CHECK_OK(fence_all());
+}
+
 SCENARIO(event_descriptor_follows_views) {
   banyan_message_t message{};
   CHECK_STATUS(banyan_recv(3, 0, &message), BANYAN_ERR_TIMEOUT);

@@ -7,13 +7,16 @@
 
 #include <cerrno>
 #include <csignal>
+#include <fstream>
 #include <functional>
 #include <random>
+#include <sstream>
 
 #include "scenario.hpp"
 #include "wire/frame.hpp"
 #include "wire/rank_generated.h"
 #include "wire/rank_protocol.hpp"
+#include "wire/send_ring.hpp"
 
 namespace {
 
@@ -121,6 +124,20 @@ SCENARIO(invalid_destination_is_contained) { check_fragment_is_refused({4, 0, 8,
 SCENARIO(invalid_offset_is_contained) { check_fragment_is_refused({2, 0, 16, 8, 8}); }
 
 SCENARIO(fragment_past_message_size_is_contained) { check_fragment_is_refused({2, 0, 4, 0, 8}); }
+
+SCENARIO(corrupt_send_ring_is_contained) {
+  check_violation_is_contained([] {
+    for (uint32_t tag = 0; tag < 100; ++tag) CHECK_OK(send_generated(3, tag, 8));
+    CHECK_OK(banyan_flush(kTimeoutMs, nullptr));
+    std::ifstream mappings("/proc/self/maps");
+    std::string line;
+    while (line.find("banyan-send-ring") == std::string::npos) CHECK(std::getline(mappings, line));
+    void* address = nullptr;
+    std::istringstream(line) >> address;
+    static_cast<banyan::SendRing::Header*>(address)->write_offset = UINT64_MAX;
+    write_frame(banyan::make_frame(rank::DrainRingT{}));
+  });
+}
 
 SCENARIO(unread_replies_are_bounded) {
   const banyan::Bytes request = encode_frame(banyan::make_frame(rank::SynchronizeT{}));

@@ -1,0 +1,78 @@
+#include "daemon/send_ring_reader.hpp"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <array>
+
+#include "os/descriptor_passing.hpp"
+
+namespace banyan {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::microseconds(200);
+
+// A file that could shrink below `size` would raise SIGBUS in the daemon.
+bool has_sealed_size(int descriptor, size_t size) {
+  const int seals = fcntl(descriptor, F_GET_SEALS);
+  struct stat status {};
+  return seals >= 0 && (seals & F_SEAL_SHRINK) != 0 && fstat(descriptor, &status) == 0 &&
+         static_cast<size_t>(status.st_size) == size;
+}
+
+}  // namespace
+
+SendRingReader::SendRingReader(Scheduler& scheduler, int socket, size_t size, Callbacks callbacks)
+    : callbacks_(std::move(callbacks)), poll_timer_(scheduler) {
+  const os::FileDescriptor file = os::receive_descriptor(socket);
+  if (!file || !has_sealed_size(file.get(), size)) return;
+  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  if (address == MAP_FAILED) return;
+  ring_ = SendRing(address, size);
+  ring_.get_header().state = SendRing::State::kIdle;
+}
+
+void SendRingReader::close_ring() {
+  poll_timer_.cancel();
+  if (ring_.is_mapped()) munmap(ring_.get_memory().data(), ring_.get_memory().size());
+  ring_ = {};
+}
+
+void SendRingReader::drain_ring() {
+  if (!ring_.is_mapped()) return;
+  const uint64_t write_offset = ring_.get_header().write_offset;
+  std::array<uint8_t, SendRing::kMaxMessageSize> data;
+  while (read_offset_ != write_offset) {
+    const uint64_t available_bytes = write_offset - read_offset_;
+    SendRing::Entry entry{};
+    ring_.read_bytes(read_offset_, &entry, sizeof entry);
+    if (available_bytes > ring_.get_capacity() || entry.size > data.size() ||
+        sizeof entry + entry.size > available_bytes) {
+      callbacks_.on_corrupt_ring();
+      return;
+    }
+    if (entry.preceding_fragment_count != socket_fragment_count_) break;
+    ring_.read_bytes(read_offset_ + sizeof entry, data.data(), entry.size);
+    read_offset_ += sizeof entry + entry.size;
+    callbacks_.on_message(entry, {data.data(), entry.size});
+    if (!ring_.is_mapped()) return;
+  }
+  ring_.get_header().read_offset.store(read_offset_, std::memory_order_release);
+}
+
+void SendRingReader::start_polling() {
+  if (ring_.is_mapped()) poll_timer_.start_unless_pending(kPollInterval, [this] { poll_ring(); });
+}
+
+void SendRingReader::poll_ring() {
+  SendRing::Header& header = ring_.get_header();
+  if (header.write_offset == read_offset_) {
+    header.state = SendRing::State::kIdle;
+    if (header.write_offset == read_offset_) return;
+  }
+  drain_ring();
+  start_polling();
+}
+
+}  // namespace banyan

@@ -30,25 +30,8 @@ Router::Router(Mesh& mesh, PacketHandler handler)
       });
 }
 
-NodeIndex Router::choose_next_hop(NodeIndex node, NodeIndex destination) const {
-  if (kRouteKind >= RouteKind::kPowers) {
-    return messaging::choose_next_hop(node, destination, mesh_.get_view().dead_nodes);
-  }
-  const Tree& tree = mesh_.get_data_tree();
-  const NodeIndex hop = tree.get_next_hop(node, destination);
-  if (kRouteKind == RouteKind::kTree || hop == destination || hop != tree.get_parent(node))
-    return hop;
-  const NodeIndex second_hop = tree.get_next_hop(hop, destination);
-  return second_hop != kRootNode && tree.get_parent(second_hop) == hop ? second_hop : hop;
-}
-
 std::vector<NodeIndex> Router::get_route(NodeIndex destination) const {
-  std::vector<NodeIndex> route;
-  for (NodeIndex node = mesh_.get_self(); node != destination;) {
-    node = choose_next_hop(node, destination);
-    route.push_back(node);
-  }
-  return route;
+  return messaging::get_route(mesh_.get_self(), destination, mesh_.get_view().dead_nodes);
 }
 
 bool Router::is_live_node(NodeIndex node) const {
@@ -66,7 +49,10 @@ Router::Link& Router::get_link(NodeIndex neighbour, Lane lane) {
 
 Router::Link& Router::get_outgoing_link(NodeIndex destination, Lane lane) {
   Link*& link = links_by_destination_[destination][static_cast<size_t>(lane)];
-  if (link == nullptr) link = &get_link(choose_next_hop(mesh_.get_self(), destination), lane);
+  if (link == nullptr) {
+    link = &get_link(choose_next_hop(mesh_.get_self(), destination, mesh_.get_view().dead_nodes),
+                     lane);
+  }
   return *link;
 }
 

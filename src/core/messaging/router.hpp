@@ -52,7 +52,6 @@ class Router {
     bool needs_flush = false;
   };
 
-  NodeIndex choose_next_hop(NodeIndex node, NodeIndex destination) const;
   bool is_live_node(NodeIndex node) const;
   Link& get_link(NodeIndex neighbour, Lane lane);
   Link& get_outgoing_link(NodeIndex destination, Lane lane);

@@ -9,14 +9,12 @@ namespace {
 uint32_t get_highest_step(uint32_t distance) {
   uint32_t power = 1;
   while (power * kRouteBase <= distance) power *= kRouteBase;
-  if (kRouteKind == RouteKind::kPowers) return std::min(power, distance);
   return distance - distance % power;
 }
 
 uint32_t get_lowest_step(uint32_t distance) {
   uint32_t power = kRouteBase;
   while (distance % power == 0) power *= kRouteBase;
-  if (kRouteKind == RouteKind::kPowers) return power / kRouteBase;
   return distance % power;
 }
 

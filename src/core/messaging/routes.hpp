@@ -13,9 +13,6 @@
 
 namespace banyan::messaging {
 
-// The candidates that journal/message-routes.md compares.
-enum class RouteKind : uint8_t { kTree, kSiblings, kPowers, kDigits };
-inline constexpr RouteKind kRouteKind = RouteKind::kDigits;
 inline constexpr uint32_t kRouteBase = 4;
 
 // `destination` is a live node other than `node`. The result changes only when that hop dies.

@@ -75,7 +75,8 @@ void run_fuzz_case(FuzzInput& input) {
   const Frame welcome = make_frame(rank::WelcomeT{.own_rank = 1,
                                                   .map = {{0, 2, 3}},
                                                   .total_window_cost = 1 << 20,
-                                                  .destination_window_cost = 1 << 20});
+                                                  .destination_window_cost = 1 << 20,
+                                                  .fragment_size = 1 << 16});
   if (input.ConsumeBool()) {
     write_frame(session_socket, welcome, input);
     shutdown(session_socket.get(), SHUT_WR);
@@ -86,7 +87,7 @@ void run_fuzz_case(FuzzInput& input) {
   write_frame(session_socket, welcome, empty_input);
   banyan_request_t request = 0;
   check_invariant(session.initialize() == Status::kOk &&
-                      session.send_message(2, 0, {}, &request) == Status::kOk,
+                      session.send_message(2, 0, {}, &request, true) == Status::kOk,
                   "the session failed without corruption");
   while (input.remaining_bytes() > 0) {
     write_frame(event_socket, draw_events(input), input);

@@ -106,14 +106,18 @@ def test_documented_amount_never_blocks(start_scenario, report_path, message_cou
 
 
 @pytest.mark.parametrize(
-    ("node_count", "ranks_per_node", "message_size"),
-    [(8, 4, 8 * MIB), (8, 64, 512 * KIB), (1, 1024, 512 * KIB)],
+    ("scenario", "node_count", "ranks_per_node", "message_size"),
+    [
+        ("saturation", 8, 4, 8 * MIB),
+        ("saturation", 8, 64, 512 * KIB),
+        ("local_saturation", 1, 1024, 256 * KIB),
+    ],
 )
 def test_daemon_growth_with_all_windows_full(
-    start_scenario, report_path, record_property, node_count, ranks_per_node, message_size
+    start_scenario, report_path, record_property, scenario, node_count, ranks_per_node, message_size
 ):
     job = start_scenario(
-        "saturation",
+        scenario,
         node_count=node_count,
         ranks_per_node=ranks_per_node,
         message_count=1,

@@ -102,22 +102,39 @@ void run_sleeping_receiver() {
   }
 }
 
-// Every rank sends to its counterpart on every node, and reads nothing until it is woken.
-void run_saturation() {
+// Sends one message to each of `destinations`, and reads nothing until the rank is woken.
+void fill_windows(const std::vector<banyan_rank_t>& destinations, uint32_t receive_count) {
   std::vector<uint8_t> data(message_size);
   banyan::bench::generate_value(0, job.rank, data);
-  std::vector<banyan_request_t> requests(job.node_count);
+  std::vector<banyan_request_t> requests(destinations.size());
   check_status(banyan_fence(nullptr, nullptr));
   sleep_until_signal();
-  for (uint32_t offset = 0; offset < job.node_count; ++offset) {
-    const banyan_rank_t destination =
-        (job.rank + (job.local_rank + offset) * job.local_rank_count) % job.rank_count;
-    check_status(banyan_isend(destination, 0, data.data(), data.size(), &requests[offset]));
+  for (size_t index = 0; index < destinations.size(); ++index) {
+    check_status(banyan_isend(destinations[index], 0, data.data(), data.size(), &requests[index]));
   }
   sleep_until_signal();
-  receive_messages(BANYAN_ANY_RANK, job.node_count);
-  for (const banyan_request_t request : requests)
+  receive_messages(BANYAN_ANY_RANK, receive_count);
+  for (const banyan_request_t request : requests) {
     check_status(banyan_wait(request, BANYAN_NO_TIMEOUT));
+  }
+}
+
+// Every rank sends to its counterpart on every node.
+void run_saturation() {
+  std::vector<banyan_rank_t> destinations(job.node_count);
+  for (uint32_t offset = 0; offset < job.node_count; ++offset) {
+    destinations[offset] =
+        (job.rank + (job.local_rank + offset) * job.local_rank_count) % job.rank_count;
+  }
+  fill_windows(destinations, job.node_count);
+}
+
+// Every 32 ranks send to the first two of them. A send window needs two destinations to fill, and
+// shared destinations keep the fragments in the daemon instead of the receivers' sockets.
+void run_local_saturation() {
+  constexpr uint32_t kGroupSize = 32;
+  const banyan_rank_t first = job.rank - job.rank % kGroupSize;
+  fill_windows({first, first + 1}, job.rank <= first + 1 ? kGroupSize : 0);
 }
 
 // The last rank sends to rank 0, which sleeps after the first message.
@@ -148,6 +165,7 @@ int main(int argument_count, char** arguments) {
       {"exchange", run_exchange},
       {"sleeping_receiver", run_sleeping_receiver},
       {"saturation", run_saturation},
+      {"local_saturation", run_local_saturation},
       {"interrupted_stream", run_interrupted_stream},
   };
   check_condition(argument_count == 4 && scenarios.contains(arguments[1]),

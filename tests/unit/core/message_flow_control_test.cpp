@@ -184,12 +184,17 @@ TEST(MessageFlowControl, AllBudgetsOfOneDaemonSaturateWithinTheBound) {
 
 TEST(MessageFlowControl, SmallMessageOvertakesALargeOneOnTheSameRoute) {
   MessagingCluster cluster({.node_count = 8}, 2);
+  const auto& large = cluster.get_rank(14).get_incoming(6);
+  const auto& small = cluster.get_rank(15).get_incoming(7);
+  const auto run_until = [&](const auto& condition) {
+    for (int step = 0; step < 10000 && !condition(); ++step) cluster.run_for(10us);
+    return condition();
+  };
   cluster.get_rank(6).queue_send(14, kMaxMessageSize);
-  cluster.run_for(10ms);
+  ASSERT_TRUE(run_until([&] { return large.next_offset > 0; }));
   cluster.get_rank(7).queue_send(15, 64);
-  cluster.run_for(40ms);
-  EXPECT_EQ(cluster.get_rank(15).get_incoming(7).complete_count, 1);
-  EXPECT_EQ(cluster.get_rank(14).get_incoming(6).complete_count, 0);
+  ASSERT_TRUE(run_until([&] { return small.complete_count == 1; }));
+  EXPECT_EQ(large.complete_count, 0);
 }
 
 }  // namespace

@@ -113,8 +113,9 @@ TEST(MessageFlowControl, SilentNextHopDoesNotGrowARelay) {
   for (Rank source = 0; source < 64; ++source) {
     for (Rank destination = 0; destination < 64; ++destination) {
       const auto route = messaging::get_route(source, destination, {});
-      if (std::ranges::count(route, 32) > 0)
+      if (std::ranges::count(route, 32) > 0) {
         cluster.get_rank(source).queue_send(destination, 100000);
+      }
     }
   }
   cluster.run_for(5s);

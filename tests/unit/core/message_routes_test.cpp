@@ -41,8 +41,9 @@ TEST(MessageRoutes, HopsApproachTheDestinationOverFewLinksAfterAnyDeaths) {
         neighbours[hop].insert(node);
       }
     }
-    for (const auto& links : neighbours)
+    for (const auto& links : neighbours) {
       ASSERT_LE(links.size(), get_max_link_count(kNodeCount) + 2);
+    }
     previous_dead_nodes = dead_nodes;
     const NodeIndex first = random() % (kNodeCount - 10);
     dead_nodes.insert(IndexRange{first, static_cast<NodeIndex>(first + 1 + random() % 10)});

@@ -54,6 +54,7 @@ SCENARIO(event_descriptor_follows_outcomes) {
 }
 
 SCENARIO(event_descriptor_drives_a_nonblocking_send) {
+  // NOLINTNEXTLINE(bugprone-string-constructor): the size is intended
   const std::string data(BANYAN_MAX_MESSAGE_SIZE, 'x');
   if (job.rank == 0) {
     banyan_request_t request = 0;

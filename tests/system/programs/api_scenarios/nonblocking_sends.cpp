@@ -25,6 +25,7 @@ void receive_text(banyan_rank_t source, uint32_t tag, const std::string& expecte
 
 // Blocking sends of this amount would deadlock.
 SCENARIO(nonblocking_sends_exceed_every_window) {
+  // NOLINTNEXTLINE(bugprone-string-constructor): the size is intended
   const std::string data(BANYAN_MAX_MESSAGE_SIZE, 'x');
   const banyan_rank_t peer = job.rank ^ 2;
   const auto requests = start_sends(peer, 5, data);
@@ -35,6 +36,7 @@ SCENARIO(nonblocking_sends_exceed_every_window) {
 }
 
 SCENARIO(blocking_send_follows_nonblocking_sends) {
+  // NOLINTNEXTLINE(bugprone-string-constructor): the size is intended
   const std::string data(BANYAN_MAX_MESSAGE_SIZE, 'x');
   const banyan_rank_t peer = job.rank ^ 2;
   const auto requests = start_sends(peer, 1, data);
@@ -45,6 +47,7 @@ SCENARIO(blocking_send_follows_nonblocking_sends) {
 }
 
 SCENARIO(death_fails_queued_nonblocking_sends) {
+  // NOLINTNEXTLINE(bugprone-string-constructor): the size is intended
   const std::string data(BANYAN_MAX_MESSAGE_SIZE, 'x');
   if (job.rank == 0) {
     const auto requests = start_sends(3, 65536, data);
@@ -67,10 +70,12 @@ SCENARIO(death_fails_queued_nonblocking_sends) {
 // Small messages use the send ring, and the others the socket.
 SCENARIO(bursts_of_mixed_sizes_keep_their_order) {
   const auto get_size = [](uint32_t tag) { return tag % 97 == 0 ? tag : tag % 300; };
-  for (uint32_t tag = 0; tag < 30000; ++tag)
+  for (uint32_t tag = 0; tag < 30000; ++tag) {
     CHECK_OK(send_generated(job.rank ^ 2, tag, get_size(tag)));
-  for (uint32_t tag = 0; tag < 30000; ++tag)
+  }
+  for (uint32_t tag = 0; tag < 30000; ++tag) {
     CHECK(receive_generated(job.rank ^ 2, get_size(tag)).tag == tag);
+  }
 }
 
 SCENARIO(burst_is_delivered_without_a_further_call) {

@@ -61,6 +61,7 @@ class Scenario:
         self.directory = directory
         self.radix = radix
         self.is_in_transfer = is_in_transfer
+        self.has_rate_limit = is_in_transfer
         self.seed = seed
         self.random = random.Random(seed)
         # Varies the fault's phase within the heartbeat interval.
@@ -72,6 +73,14 @@ class Scenario:
 
     def start_job(self, nodes_per_host: int = 1, core_count: int | None = None) -> None:
         """Returns once every rank has completed a few fences."""
+        self.start_ranks(nodes_per_host, core_count)
+        wait_until(lambda: self.find_records(0, Event.FENCE_RETURN)[2:], "three fences return")
+        child_address = self.get_host(self.child).address
+        assert child_address in self.get_host(self.interior).run_script("ss -tnH"), (
+            "the control tree differs from get_deepest_path"
+        )
+
+    def start_ranks(self, nodes_per_host: int, core_count: int | None = None) -> None:
         self.nodes_per_host = nodes_per_host
         self.node_count = HOST_COUNT * nodes_per_host
         self.ranks_per_node = 2 if nodes_per_host == 1 else 1
@@ -84,19 +93,14 @@ class Scenario:
             prefix += ["taskset", "--cpu-list", ",".join(map(str, cores))]
         self.job = self._launch_job(prefix)
         self._find_processes()
-        wait_until(lambda: self.find_records(0, Event.FENCE_RETURN)[2:], "three fences return")
-        child_address = self.get_host(self.child).address
-        assert child_address in self.get_host(self.interior).run_script("ss -tnH"), (
-            "the control tree differs from get_deepest_path"
-        )
 
     def _create_hosts(self) -> None:
         for _ in range(HOST_COUNT):
             host = self.network.add_host()
             self._ssh.set_namespace(host.address, host)
-            if self.is_in_transfer:
+            if self.has_rate_limit:
                 host.run_script(f"tc qdisc add dev eth0 root {RATE_LIMIT}")
-        if self.is_in_transfer:
+        if self.has_rate_limit:
             self.network.launch_host.run_script(f"tc qdisc add dev bridge0 root {RATE_LIMIT}")
 
     def _launch_job(self, prefix: list[str]) -> Job:

@@ -1,0 +1,73 @@
+# Promise audit
+
+An audit by someone who wrote none of the product: each promise of the README and the docs, and what
+checks it. Option spellings and formats are left to their own tests.
+
+`P2.get` and the like are checks of recorded histories in `tests/promises`. Other names are test files
+without `test_` or `_test`. In the last column, **pass** means that the audit ran it, **once** that it ran a
+check that is not in the suite, and **listed** that it found a test by name and did not run it.
+
+| Promise | Stated in | Check | Result |
+|---|---|---|---|
+| Every rank starts once, with one job map | fault-model | `P1.once`, `P1.job_map` | pass |
+| A dead host fails the launch: 125, named, no rank, no stray in 30 s | fault-model, launch | new: `check_failed_launch.py` | pass |
+| Doubled spawns; crashes and silence before the commit | launch | `launch_failures`, `launch` | listed |
+| A fence is a barrier, and earlier puts are readable | fault-model, api | `P2.barrier`, `P2.get` | pass |
+| A death fails a fence everywhere, with the same lost ranks | fault-model, api | `P2.agreement`, `P2.lost_ranks`, `P2.dead_participant` | pass |
+| It does so in 10 s; a dead node never hangs a job | fault-model, README | `P2.deadline`, `completion` | cold: pass; resident: **finding 1** |
+| The puts of a failed wireup fence go with the next | api | new: `launch_scenarios`, collect and stream | pass |
+| Messages are ordered, without gap or duplicate | fault-model, messaging | `P3.order`, `P3.content`, `P3.unsent` | pass |
+| Delivered means acknowledged; failures are reported, and only after a death | messaging, api | `P3.loss`, `P3.acknowledgement`, `P3.flush`, `P3.outcome_order`, `P3.spurious_failure` | pass |
+| Sends block only past the stated amounts; memory is bounded | messaging | `flow_control`, `message_flow_control` | listed |
+| Deaths are known in 10 s; alone, a crash in 1 s and silence in 7 s | fault-model | `P4.deadline`, `P4.target`, `P4.undetected` | pass; **findings 1, 2** |
+| Dead sets agree and only grow | fault-model, api | `P4.agreement`, `P4.monotonic`, `P4.final_set` | pass |
+| A dead node is fenced out and ends; all end after the loss of a cold root | fault-model | `P4.fenced_message`, `P4.fenced_success`, `P4.termination` | pass |
+| A 3 s pause causes no death or resend | fault-model | `P5.death`, `P5.resend` | pass |
+| Resets, blackholes and a 3 s blackout kill nobody | fault-model | `only_failed_lost` | pass |
+| Packet loss, rejected links and slow ranks kill nobody | fault-model | `scenarios`, `failure_detection` | listed |
+| Streamed values outlive deaths; collectives and shrink agree | fault-model, api | `stream_scenarios`; 12 mixed schedules | pass; 11 of 12, **finding 1** |
+| A stream never leaves a key unreadable | fault-model | `stream`; 38 of 40 nodes cut off | listed; once |
+| Allreduce is exact; statuses, limits, threads, the event descriptor | api | `collective`, `api` | listed |
+| The root is replaced; the majority carries on; first causes survive | fault-model | `failover_scenarios`; new: with stream and collectives | pass |
+| Root loss ends attached and queued jobs, and keeps time limits | ensembles, fault-model | new: `feature_scenarios` | pass |
+| The loss of a majority ends the tree in 10 s | fault-model | new: `feature_scenarios` | pass |
+| `kill` continues with a new root; a queued job that no longer fits is refused | ensembles | by hand | once |
+| Queue order, isolation of jobs, no leaks, status, the tree file | ensembles | `resident_tree`, `status`, `tree_file` | listed |
+| 4,096 queued jobs; 1,024 remembered results | ensembles | no system test found | **unchecked** |
+| Spares replace hosts; a lost node costs one member | launch, command-line | `ensemble`; all history checks per member, with a spare frozen | listed; once |
+| An MPI job ends in 15 s after a lost node, and leaves no files | mpi | `mpi`, `mpi_protocols` | listed |
+| `MPI_Init` survives a pause, a failover and another member's lost node | fault-model, command-line | Open MPI and MPICH | once |
+| Survivors' stdin and output are complete and ordered | command-line | new: `feature_scenarios`; with connection resets, and with rank 0's node lost | pass; once |
+| Slow readers, signals, exit statuses, cleanup | command-line | `output`, `signals`, `exit_status`, `process_cleanup` | listed |
+| The report has the status and the dead ranks | command-line | the history check `report` | pass |
+| ssh, agent and Slurm behave as described | launch, operations | `ssh`, `agent`, `slurm` | listed |
+| Only key holders connect; key files are private | security | `tls`, `network`, `unauthenticated_clients`, `tree_file` | listed |
+| The key is in no process's arguments or environment | security | by hand | once |
+| 16,384 nodes | README | `launch`, `fence`; simulated only | listed |
+
+## Findings
+
+1. **A resident tree can miss the fence's 10 s. Not fixed.** On 40 nodes at radix 2, node 20 freezes. At
+   its verdict the root fails and node 21 crashes; then node 3 freezes. No history had a wrong result.
+
+   | Root | Node 3 freezes after | The fence fails after |
+   |---|---|---|
+   | crashes | 0 s | 10.28 s; under 10 s with another seed |
+   | freezes | 0.6 s | 11.83 s |
+   | freezes | 1.0 s | 10.07 s |
+   | freezes | 1.25 s | 5.97 s |
+   | freezes | 3.4 s | 7.5 s, three times |
+
+   The fault model had this exception only for the notice of a death, and only for a silent root. It now
+   covers fences and crashes. The history checker still rejects these runs.
+2. The fault model itself derives 10.2 s for a failure that an ancestor hides before a pause of the root.
+   The audit did not try to reproduce it.
+
+## Review of changed fault tests
+
+| Change | Verdict |
+|---|---|
+| The simulator allows 2.5 s more if nodes go silent around a root loss | **Weaker than the promise.** The test was right and the system missed the deadline, as finding 1 confirms. The condition is narrow and moves only deadlines, but it applies once per root loss. "No violation" in [root-failover.md](root-failover.md) holds for the relaxed deadline only. |
+| The simulator allows 5 s for a root loss after another outage | **Weaker than the promise**, though documented and bounded. Some such term is unavoidable while only a root declares deaths. |
+| The leak test takes the minimum of 10 descriptor counts | **Accepted; stricter.** A leaked descriptor is in every sample, both ends are sampled alike, and the tolerance fell from 1 to 0. |
+| `ResetLinksFailTheLaunchOnce` accepts a report of either link | **Accepted.** All the daemon's links are reset, so either report is true. It still demands exactly one failure, that daemon's host, and no live process. The earlier form was never committed, so it could not be compared. |

@@ -1,0 +1,72 @@
+"""Faults with several features at once, and their effect on stdin, output and resident jobs."""
+
+import hashlib
+import signal
+import subprocess
+import time
+
+import psutil
+import pytest
+from harness import ResidentTree, wait_until
+from injection import partition_nodes
+from resident_scenario import ResidentScenario
+from scenario import ROOT, has_exited
+
+pytestmark = pytest.mark.release_only
+# Node 0 is the parent of nodes 1 and 2, and node 4 of nodes 5 and 6.
+TREE_OPTIONS = ("--local-nodes", 8, "--radix", 2, "--ppn", 1)
+
+
+def test_root_is_lost_during_streamed_collectives(banyan, network, mock_ssh, tmp_path):
+    scenario = ResidentScenario(banyan, network, mock_ssh, tmp_path, 2, False, seed=1)
+    scenario.launcher_options = ["--fence-data", "stream"]
+    scenario.load_options = ["--collectives", "--large-period", 5, "--wireup-value-size", 100_000]
+    scenario.start_job(nodes_per_host=2)
+    partition_nodes(scenario, range(ROOT, 6))
+    scenario.finish_job(range(6))
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
+def test_survivors_keep_their_input_and_output(banyan, fault):
+    script = """
+        if [ $BANYAN_RANK = 0 ]; then echo ready >&2; exec sha256sum; fi
+        for block in $(seq 0 39); do seq ${block}001 $((block + 1))000; sleep 0.05; done"""
+    options = (*TREE_OPTIONS, "--on-failure", "continue", "-l")
+    job = banyan.start_job(*options, "sh", "-c", script, stdin=subprocess.PIPE)
+    job.wait_for_output("7: 5000\n")
+    data = bytes(range(251)) * 40_000
+    job.find_daemon(4).send_signal(fault)
+    job.process.communicate(data, timeout=30)
+    lines = job.wait_for_exit().assert_failure(125, "node 4").stdout.splitlines()
+    assert f"0: {hashlib.sha256(data).hexdigest()}  -" in lines
+    for rank in (1, 2, 3, 5, 6, 7):
+        numbers = [int(line[3:]) for line in lines if line.startswith(f"{rank}: ")]
+        assert numbers == list(range(1, 40_001))
+
+
+def test_root_crash_ends_attached_and_queued_jobs_and_keeps_time_limits(banyan, tmp_path):
+    with ResidentTree(banyan, tmp_path, *TREE_OPTIONS) as tree:
+        job_id = tree.start_detached_job("-n", 4, "--time-limit", 6, "sleep", 600)
+        start_time = time.monotonic()
+        attached_job = tree.start_command("run", "-n", 4, "sleep", 600)
+        tree.wait_for_phases("running", "running")
+        queued_job = tree.start_command("run", "-n", 8, "true")
+        tree.wait_for_phases("running", "running", "queued")
+        time.sleep(3)
+        tree.find_root().kill()
+        attached_job.wait_for_exit(10).assert_failure(125)
+        assert queued_job.wait_for_exit(10).exit_status == 125
+        tree.run_command("wait", job_id).assert_failure(124)
+        assert 5 < time.monotonic() - start_time < 8.5
+        tree.run_command("run", "-n", 8, "true").assert_success()
+
+
+def test_loss_of_the_majority_ends_the_tree_within_10_s(banyan, tmp_path):
+    tree = ResidentTree(banyan, tmp_path, *TREE_OPTIONS)
+    job = tree.start_command("run", "sh", "-c", "echo $BANYAN_DAEMON_PID $$; exec sleep 600")
+    job.wait_for_output("\n", 8)
+    processes = [psutil.Process(int(pid)) for pid in job.read_stdout().split()]
+    for daemon in processes[:10:2]:
+        daemon.suspend()
+    wait_until(lambda: all(map(has_exited, processes)), "daemons and ranks exit", timeout_s=10)
+    job.wait_for_exit().assert_failure(125)

@@ -65,7 +65,6 @@ class Daemon {
   void join_tree(const std::shared_ptr<const NodeTable>& table, NodeIndex self) {
     renew_launch_lease();
     launch_lease_timer_.cancel();
-    watchdog_.start_arming();
     process_.join_tree(
         table, self,
         {.on_lease_extended = [this](TimePoint deadline) { lease_.extend_until(deadline); },

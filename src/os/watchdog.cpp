@@ -13,7 +13,6 @@
 #include <csignal>
 #include <cstdio>
 #include <string>
-#include <utility>
 
 #include "core/base/types.hpp"
 #include "os/descendants.hpp"
@@ -67,16 +66,18 @@ FileDescriptor open_own_pidfd() {
   return pidfd;
 }
 
-// Forks, exits in the parent, and returns the parent's pidfd in the child.
-FileDescriptor detach_from_starter() {
-  auto intermediate = open_own_pidfd();
+// Forks, and returns in the child once the caller has exited. The watchdog is thus reparented
+// before the daemon exists. If that happened only at the starter's exit, the node that spawned the
+// starter could already be armed, adopt this watchdog, and later kill it as a descendant.
+void detach_from_starter() {
+  const auto intermediate = open_own_pidfd();
   if (check_result(::fork(), "fork") != 0) ::_exit(EXIT_SUCCESS);
   check_result(::setsid(), "setsid");
   const FileDescriptor null_device(check_result(::open("/dev/null", O_RDWR), "open /dev/null"));
   for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
     check_result(::dup2(null_device.get(), stream), "dup2");
   }
-  return intermediate;
+  wait_until_readable(intermediate.get(), std::chrono::milliseconds(INT_MAX));
 }
 
 // Occupies closed standard descriptors, so that no later descriptor is mistaken for one.
@@ -153,7 +154,8 @@ Watchdog Watchdog::start() {
   }
   starter_end.reset();
   try {
-    return fork_daemon(daemon_end, detach_from_starter());
+    detach_from_starter();
+    return fork_daemon(daemon_end);
   } catch (const std::system_error& error) {
     send_release(daemon_end.get(), kLaunchFailureStatus,
                  std::string("cannot start the daemon: ") + error.what());
@@ -161,14 +163,13 @@ Watchdog Watchdog::start() {
   }
 }
 
-Watchdog Watchdog::fork_daemon(FileDescriptor& starter_socket, FileDescriptor intermediate_pidfd) {
+Watchdog Watchdog::fork_daemon(FileDescriptor& starter_socket) {
   auto* deadline = create_shared_deadline();
   share_temporary_paths();
   auto watchdog_pidfd = open_own_pidfd();
   auto [watchdog_end, daemon_end] = create_socket_pair();
   continue_on_activity(watchdog_end.get());
   if (const pid_t pid = check_result(::fork(), "fork"); pid != 0) {
-    intermediate_pidfd.reset();
     starter_socket.reset();
     daemon_end.reset();
     ::prctl(PR_SET_NAME, "banyan-watchdog");
@@ -178,9 +179,6 @@ Watchdog Watchdog::fork_daemon(FileDescriptor& starter_socket, FileDescriptor in
   }
   continue_on_activity(daemon_end.get());
   raise_descriptor_limit();
-  // The watchdog must be reparented before the daemon contacts its parent. Otherwise the node that
-  // spawned the starter could be armed, adopt this watchdog, and later kill it as a descendant.
-  wait_until_readable(intermediate_pidfd.get(), std::chrono::milliseconds(INT_MAX));
   return {std::move(starter_socket), std::move(daemon_end), std::move(watchdog_pidfd), deadline};
 }
 
@@ -199,15 +197,10 @@ void Watchdog::release_starter(int exit_status, std::string_view message) {
   starter_socket_.reset();
 }
 
-void Watchdog::start_arming() {
-  if (!std::exchange(is_arming_, true)) send_request(watchdog_socket_.get(), Request::kArm);
-}
-
 void Watchdog::arm() {
-  start_arming();
   become_subreaper();
+  send_request(watchdog_socket_.get(), Request::kArm);
   receive_request(watchdog_socket_.get());
-  is_arming_ = false;
 }
 
 void Watchdog::extend_lease(Deadline deadline) {

@@ -36,9 +36,6 @@ class Watchdog {
   // The starter prints `message`, unless it is empty, as a line on its stderr and exits with
   // `exit_status`. Later calls do nothing. If the daemon exits first, the status is 125.
   void release_starter(int exit_status, std::string_view message = {});
-  // Optional and non-blocking: sends arm's request early, so that its round trip overlaps other
-  // work.
-  void start_arming();
   // Returns once the daemon and the watchdog (unless it is dead) are both subreapers.
   void arm();
   // Replaces the deadline, also by an earlier one. There is none before the first call.
@@ -52,13 +49,12 @@ class Watchdog {
  private:
   Watchdog(FileDescriptor starter_socket, FileDescriptor watchdog_socket,
            FileDescriptor watchdog_pidfd, std::atomic<Deadline>* deadline);
-  static Watchdog fork_daemon(FileDescriptor& starter_socket, FileDescriptor intermediate_pidfd);
+  static Watchdog fork_daemon(FileDescriptor& starter_socket);
 
   FileDescriptor starter_socket_;
   FileDescriptor watchdog_socket_;
   FileDescriptor watchdog_pidfd_;
   std::atomic<Deadline>* deadline_;  // in memory shared with the watchdog
-  bool is_arming_ = false;
 };
 
 }  // namespace banyan::os

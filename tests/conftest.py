@@ -1,4 +1,5 @@
 import contextlib
+import signal
 
 import pytest
 
@@ -35,6 +36,13 @@ def network():
 def mpi(banyan, tmp_path_factory):
     with contextlib.closing(MpiSandbox(banyan, tmp_path_factory.mktemp("tmpdir"))) as sandbox:
         yield sandbox
+
+
+def pytest_configure():
+    """Children would inherit the signals that `&` and nohup ignore, and the tests send them."""
+    for signal_number in (signal.SIGHUP, signal.SIGINT, signal.SIGQUIT):
+        if signal.getsignal(signal_number) == signal.SIG_IGN:
+            signal.signal(signal_number, signal.SIG_DFL)
 
 
 def pytest_runtest_makereport(item, call):

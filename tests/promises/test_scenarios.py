@@ -275,6 +275,7 @@ def test_network_blackout(scenario):
 
 
 @RELEASE_ONLY
+@pytest.mark.exclusive
 def test_ranks_spin_on_every_core(new_scenario):
     new_scenario.start_job(core_count=2)
     with log_fault(new_scenario, Kind.DELAY) as fault:

@@ -114,7 +114,8 @@ def test_spare_replaces_a_host_long_before_the_timeout(banyan, mock_ssh, script,
     mock_ssh.set_login_script("n2", script)
     result = banyan.run_job(*mock_ssh.get_options("n[1-5]"), "--spare-nodes", 2, *PRINT_IDENTITY)
     assert result.assert_success().get_sorted_lines() == ["0 3 0", "0 3 1", "0 3 2"]
-    assert "spare host n4 replaces n2" in result.stderr
+    # Either spare may be the first to call back.
+    assert sum(f"spare host {spare} replaces n2" in result.stderr for spare in ("n4", "n5")) == 1
     assert cause in result.stderr
     assert result.duration_s < 10
     banyan.assert_no_strays(timeout_s=3)

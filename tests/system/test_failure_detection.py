@@ -156,6 +156,7 @@ def test_rejected_links_cause_no_death(network, networked_job, answer):
     networked_job.assert_deaths([3], failure_time + 10)
 
 
+@pytest.mark.exclusive
 def test_512_ranks_that_spin_on_one_core_during_a_large_fence_cause_no_death(banyan):
     core = max(os.sched_getaffinity(0))
     arguments = ["--local-nodes=8", "--ppn=64", SPINNING_RANK, 15, 2**16]

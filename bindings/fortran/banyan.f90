@@ -117,6 +117,17 @@ module banyan
       integer(c_int64_t), intent(out), optional :: request
     end function
 
+    ! Pass a contiguous array with the asynchronous attribute: it is read until banyan_wait
+    ! gives the outcome, so it must not be a temporary copy.
+    integer(c_int) function banyan_isend(destination, tag, data, size, request) bind(c)
+      import
+      integer(c_int32_t), value :: destination
+      integer(c_int32_t), value :: tag
+      type(*), intent(in), asynchronous, dimension(*) :: data
+      integer(c_size_t), value :: size
+      integer(c_int64_t), intent(out) :: request
+    end function
+
     integer(c_int) function banyan_wait(request, timeout_ms) bind(c)
       import
       integer(c_int64_t), value :: request

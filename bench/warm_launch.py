@@ -74,7 +74,8 @@ def time_command(*words: object, timeout_s: float = 120) -> float:
 
 
 def measure_banyan(arguments: argparse.Namespace, tree: Path, ppn: int) -> dict[str, float]:
-    options = ["--tree", tree, "--ppn", ppn, "--report", "report.json"]
+    # The current directory is temporary and exists only on this machine.
+    options = ["--tree", tree, "--ppn", ppn, "--report", "report.json", "--wdir", "/"]
     command = [arguments.build / "bin/banyan", "run", *options, "/bin/true"]
     time_s = time_command(*command, timeout_s=arguments.timeout)
     report = json.loads(Path("report.json").read_text())

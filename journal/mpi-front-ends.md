@@ -57,3 +57,27 @@ it and 24.4 to 27.1 s without, in four alternations. It was not measured on an i
 
 The front ends' cost for the main job is below the noise of a loaded machine: three launches at 8 x 64
 took 5.2 to 5.8 s of CPU time with them and 5.5 to 5.8 s without, in five alternations.
+
+## A second attempt at the missed goals
+
+Three alternating rounds on 32 idle cores, at 96a3827 and dabcf13; seconds.
+
+| Job | Variant | Rounds |
+|---|---|---|
+| 256 x 16, PMI-1, mean of 2 runs | the index grows by rehashing | 2.04, 1.93, 1.82 |
+| | the index is sized once (kept) | 1.87, 1.82, 1.76 |
+| | Hydra 5 | 3.33, 3.33, 3.21 |
+| 64 x 16, Open MPI 5, 1 run | default | 11.69, 11.19, 7.85 |
+| | `OMPI_MCA_mpi_oversubscribe=0` (not kept) | 7.82, 13.55, 7.83 |
+| | PRRTE | 8.06, 7.83, 7.65 |
+
+Sizing the index won each round, but the ranges overlap and the ratio to Hydra is still 1.83.
+
+Reading with `SO_PEEK_OFF` and consuming requests in bulk cut the context switches by 13% at 16 x 16 on
+two busy cores, but took 6.6 s of CPU time instead of 1.7 s, probably because unconsumed data completes
+each of Asio's waits at once. Not kept.
+
+Three of banyan's six Open MPI 5 runs took 3 to 6 s longer than the others, and none of PRRTE's three
+did. The cause is unknown; the virtual CPUs waited longer for the host in those rounds. At 20 x 16 on a
+busy machine the launchers were level (3.55 and 3.50 s). The ranks took over 96% of the samples under
+banyan, and under both launchers mostly yielded the CPU or read `/proc/kallsyms`.

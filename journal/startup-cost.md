@@ -124,3 +124,30 @@ What remains:
   vote 2.5 ms, the rank 2.2 ms, and the exits 1.7 ms. Forking the daemon early from the root would save
   an estimated 2 ms, which is not enough. Parity probably needs the root and the only node in one process,
   without TLS. Neither was built.
+
+## Attempts on one `true` that gained nothing
+
+System call traces of one `true` and of 4 x 4 show no timer and no RCU grace period on the critical
+path. It is a chain of short steps: five process creations and an `execve` until the daemon exists,
+OpenSSL's initialization, two handshakes in series, and the exits of the daemon and then the watchdog.
+
+Busy machine, `SCHED_RR`, medians of 50 alternating runs; Hydra 4 took 12.8 ms:
+
+| Change in the root and the daemon | One `true` |
+|---|---|
+| None | 21.1 ms |
+| `MADV_POPULATE_READ` on the code | 21.6 ms |
+| `MADV_POPULATE_WRITE` on data and heap before the first thread | 22.9 ms |
+| One malloc arena | 21.4 ms |
+| No wait for the intermediate process's exit or the watchdog's arming (unsafe) | 20.1 ms |
+
+A safe form of the last row overlapped both waits with other work (11566b5). It gained nothing on a
+quiet machine and was reverted. Medians of three rounds, in ms:
+
+| Job | Runs per round | Without | With | Hydra 4 |
+|---|---|---|---|---|
+| One `true` | 15 | 12.6, 11.5, 12.2 | 13.0, 12.1, 11.9 | 6.2, 6.4, 6.2 |
+| 4 x 4, MPICH 4 | 7 | 118, 119, 117 | 122, 120, 117 | 109, 107, 105 |
+
+The static executable sorts its unwind tables at the first exception, which is about 70% of the 11 ms of
+`banyan --version` on a busy machine. It did not appear in the profiles of successful launches.

@@ -67,3 +67,43 @@ The protocols alone at 2,000 x 64, `sparse`, with 256-byte records and a simulat
 
   `table` is therefore still slower than with `collect`. Records that are fetched before the readers
   count as dense arrive again with their blocks.
+
+## CPU-bound machines
+
+At 2,000 x 64 on 250 two-core machines, `sparse` took 5.2 to 6.4 s against a goal of 2 s, and `table`
+27 s against 14 s with `collect`. That run was not repeated after the changes below, which were measured
+on one machine with other load.
+
+**Dense readers.** A deferred miss was requested after a fixed time even while the transfer advanced.
+It now waits until the transfer stalls. Readers also count as dense after sequential reads in 24
+contributions. The protocols alone at 64 x 64, where a node lacks 3.36 MB:
+
+| | MB sent per node |
+|---|---|
+| before | 4.07 |
+| misses wait until the transfer stalls | 4.01 |
+| and readers are dense after 24 contributions | 3.66 |
+
+`table` at 80 x 16 with 32,000 B values on 8 cores, two launches each:
+
+| | Time | MB sent |
+|---|---|---|
+| `collect` | 3.00, 2.18 s | 3,258, 3,261 |
+| `stream` before | 3.90, 3.31 s | 3,765, 3,804 |
+| `stream` after | 2.65, 2.70 s | 3,622, 3,628 |
+
+**The pause.** A node resumed the background 1 s after its last miss, even if slower nodes still had
+misses. The pause is now 1 s per 64 MB of table. `sparse` at 64 x 16 with 140,000 B values on 2 cores:
+
+| | Time | MB sent | The job's end |
+|---|---|---|---|
+| 1 s | 13.1, 12.6, 10.4 s | 3,913, 8,070, 6,083 | 0.4, 3.6, 10.0 s |
+| 2.2 s | 5.9, 9.8, 19.9 s | 3,747, 3,743, 7,811 | 0.6, 1.0, 7.3 s |
+
+The job's end is slow in exactly the launches whose bytes show that the background ran. The longer pause
+does not always prevent that, and three launches do not establish a gain. A node cannot tell from its own
+misses that other nodes have finished reading.
+
+**No gain:** delaying batches by 4 ms while 16 fetches are pending. The gets of `sparse` at 80 x 16 took
+0.06 to 0.09 s with it and 0.06 to 0.08 s without, so it was dropped. It was not tried where packets are
+expensive.

@@ -133,7 +133,8 @@ def test_daemon_growth_with_all_windows_full(
     job.wait_for_exit(120).assert_success()
     peak_bytes = json.loads(report_path.read_text())["daemon_maximum"]["peak_memory_bytes"]
     record_property("growth_bytes", peak_bytes - idle_bytes)
-    assert 8 * MIB < peak_bytes - idle_bytes < 64 * MIB
+    if not IS_SANITIZER_BUILD:
+        assert 8 * MIB < peak_bytes - idle_bytes < 64 * MIB
 
 
 def start_stream_through_stopped_relay(start_scenario):

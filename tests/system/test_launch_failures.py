@@ -98,8 +98,7 @@ def test_daemon_refuses_input_that_is_not_a_ticket(banyan):
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
 def test_interior_daemon_fails_before_the_commit(stalled_job, fault):
-    wait_until(lambda: find_interior_daemon(stalled_job), "n5 has a daemon")
-    find_interior_daemon(stalled_job).send_signal(fault)
+    wait_until(lambda: find_interior_daemon(stalled_job), "n5 has a daemon").send_signal(fault)
     assert stalled_job.wait_for_exit(30).assert_failure(125, "on host n5").stdout == ""
 
 

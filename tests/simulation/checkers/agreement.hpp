@@ -18,8 +18,9 @@ class Agreement {
     };
     witnesses_[value].insert(node);
     for (const auto& [other_value, nodes] : witnesses_) {
-      if (other_value != value && !is_lost(nodes) && !is_lost(witnesses_[value]))
+      if (other_value != value && !is_lost(nodes) && !is_lost(witnesses_[value])) {
         return &other_value;
+      }
     }
     return nullptr;
   }

@@ -53,6 +53,11 @@ def wait_for_new_fence(scenario):
     wait_until(lambda: count_successes() >= expected_count, "fences succeed again")
 
 
+def wait_for_replaced_root_exit(scenario):
+    """Until it exits, a replaced root can answer `banyan status`."""
+    wait_until(lambda: has_exited(scenario.daemons[ROOT]), "the replaced root exits", timeout_s=10)
+
+
 def test_root_crashes(scenario):
     crash_daemon(scenario, ROOT)
     wait_for_new_fence(scenario)
@@ -86,6 +91,7 @@ def test_root_is_cut_off_with_a_minority(scenario, node_count):
     fault = partition_nodes(scenario, range(ROOT, node_count))
     scenario.wait_for_verdict(scenario.get_ranks([scenario.CLIENT_NODE])[0])
     restore_network(scenario, fault)
+    wait_for_replaced_root_exit(scenario)
     assert scenario.find_root().parent() == scenario.daemons[node_count]
     scenario.finish_job(scenario.get_ranks(range(node_count)))
 
@@ -122,6 +128,7 @@ def test_two_machines_with_the_root_are_lost_in_a_row(scenario):
     wait_for_new_fence(scenario)
     scenario.wait_for_termination(scenario.get_ranks([0]))
     restore_network(scenario, fault)
+    wait_for_replaced_root_exit(scenario)
     assert scenario.find_root().parent() == scenario.daemons[1]
     partition_nodes(scenario, [1, 2]).includes_root = True
     scenario.finish_job(scenario.get_ranks([0, 1, 2]))

@@ -28,6 +28,8 @@ class Observer {
   virtual void on_tick() {}
   // Also called for each frame that is nested in another.
   virtual void on_frame_sent(std::string_view /*type_name*/) {}
+  // At most once per process, peer and lane: a link that the process opened has carried packets.
+  virtual void on_route_link_used() {}
   virtual void on_process_started(NodeIndex /*node*/) {}
   virtual void on_process_ended(NodeIndex /*node*/, const wire::Statistics& /*statistics*/) {}
   virtual void on_view_installed(NodeIndex /*node*/, const View& /*view*/) {}

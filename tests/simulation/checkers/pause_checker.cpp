@@ -13,6 +13,8 @@ class PauseChecker final : public Observer {
                      view.dead_nodes.to_string());
   }
 
+  void on_route_link_used() override { ++route_link_count_; }
+
   void on_process_ended(NodeIndex node, const wire::Statistics& statistics) override {
     if (!truth_.has_only_pauses || truth_.may_launch_fail) return;
     if (statistics.resent_messages() != 0) {
@@ -20,8 +22,9 @@ class PauseChecker final : public Observer {
                        statistics.resent_messages());
     }
     link_count_ += statistics.connections_opened();
-    const uint64_t limit =
-        kMaxLinksPerProcess * (context_.scenario.node_count + 1) * (1 + truth_.outages.size());
+    const uint64_t limit = kMaxDialsPerRouteLink * route_link_count_ +
+                           (context_.scenario.node_count + 1) *
+                               (kMaxLinksPerJob + kMaxLinksPerPause * truth_.outages.size());
     if (link_count_ > limit) {
       report_violation("P5: over {} connections were opened during {} pauses", limit,
                        truth_.outages.size());
@@ -29,9 +32,13 @@ class PauseChecker final : public Observer {
   }
 
  private:
-  // On average, for the job itself and for each pause: four watchers that dial twice a second.
-  static constexpr uint64_t kMaxLinksPerProcess = 24;
+  // One dial opens a link of the message routes, and one follows when its peer exits first.
+  static constexpr uint64_t kMaxDialsPerRouteLink = 2;
+  // All other links, on average per process.
+  static constexpr uint64_t kMaxLinksPerJob = 22;
+  static constexpr uint64_t kMaxLinksPerPause = 24;  // four watchers that dial twice a second
 
+  uint64_t route_link_count_ = 0;
   uint64_t link_count_ = 0;
   Context& context_;
   const GroundTruth& truth_;

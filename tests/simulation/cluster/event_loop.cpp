@@ -76,8 +76,10 @@ void ObservedTransport::set_handler(LinkHandler* handler) {
 
 LinkId ObservedTransport::open_link(const Endpoint& endpoint, uint64_t incarnation) {
   const LinkId link = transport_.open_link(endpoint, incarnation);
+  const test::ProcessIndex peer = context_.network.find_process(endpoint)->get_index();
+  peers_by_opened_link_.emplace(link, peer);
   context_.trace_event(TraceLevel::kFrames, "{} opens link {} to process {}", describe_node(node_),
-                       link, context_.network.find_process(endpoint)->get_index());
+                       link, peer);
   return link;
 }
 
@@ -96,6 +98,12 @@ void ObservedTransport::send_frame(LinkId link, Frame frame) {
                          fmt::join(names, "/"), link);
   }
   for (const auto name : names) context_.notify_observers(&Observer::on_frame_sent, name);
+  if (const auto* batch = get_header<wire::PacketBatch>(frame)) {
+    const auto peer = peers_by_opened_link_.extract(link);
+    if (peer && used_route_links_.emplace(peer.mapped(), batch->lane()).second) {
+      context_.notify_observers(&Observer::on_route_link_used);
+    }
+  }
   transport_.send_frame(link, std::move(frame));
 }
 

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "simulation/context.hpp"
+#include "wire/messaging_generated.h"
 
 namespace banyan::simulation {
 
@@ -52,6 +54,8 @@ class ObservedTransport final : public Transport, private LinkHandler {
   Transport& transport_;
   LinkHandler* handler_ = nullptr;
   std::set<LinkId> closed_links_;  // those that may have held events
+  std::map<LinkId, test::ProcessIndex> peers_by_opened_link_;
+  std::set<std::pair<test::ProcessIndex, wire::Lane>> used_route_links_;
 };
 
 }  // namespace banyan::simulation

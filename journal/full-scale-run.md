@@ -32,3 +32,11 @@ The run is incomplete as evidence:
 - The launch machine's files were not retrieved before the machines were released. Its 128 ranks' records
   and the report are lost, so the report was not checked.
 - One fence appeared 73 ms early; the measured clock offsets span 177 ms.
+
+## 2,000 x 64 on 250 two-core VMs
+
+The same commit and faults, where injection is fast enough: the pauses of the root and of 104 daemons
+lasted 3.0 s and killed nobody. The checker passed, with the measured clock skew of 52 ms, on 127,488
+ranks, 12.8 million gets and 2.4 million delivered messages. The lost machine failed the wireup fence after
+5.8 ± 1.5 s, and 20 machines that were cut off were known dead after 5.8 ± 0.8 s. The launch with one dead
+host passed too, and left no process.

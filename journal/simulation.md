@@ -58,3 +58,10 @@ one link per process. With base-4 routes, two schedules without any pause exceed
 and 22 per process for the rest; the allowance per pause is still 24. One dial per route link was
 tried first and was too few: seed 13 opens 709 connections against a limit of 681, and 114 of them,
 in the second of the shutdown, carry only a hello. Daemons still make those needless dials.
+
+## The connection limit after the new message routes
+
+Routes open their links on first use, which passed the limit of 24 connections per process without any
+pause. The limit is now 22 per process plus 2 per route link used. An independent review found that looser
+when there are more links than processes: a sustained reconnect storm still fails, but about one extra
+connection per link would pass. The second credit should apply only when the peer exits first; not done.

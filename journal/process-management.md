@@ -55,5 +55,9 @@ Wall time in ms on one core, median (range) of 5 alternating runs:
   When one exits, the kernel continues the other if it is stopped, with no timer or third process.
 - Killing leftovers at the last rank's exit would lose the output of `exec > >(tee log)`. If a pipe is
   still open then, its writers get 1 s. Jobs whose pipes close with their ranks pay nothing.
-- If SIGKILL hits the daemon and the watchdog together, the ranks die by their parent-death signal
-  but the ranks' own children survive.
+- If SIGKILL hit the daemon and the watchdog together, the ranks died by their parent-death signal
+  but their children survived. The daemon now holds one pipe per rank with `O_ASYNC`, `F_SETSIG`
+  SIGKILL and the rank's process group as owner. It holds both ends, because a wrapper may close an
+  inherited one; the stdout pipe cannot serve, since every read would raise the signal. Creating,
+  arming and closing took 14 to 20 us of CPU time per rank on a saturated machine (a socket pair:
+  25 to 31 us). A descendant that has left the group still survives.

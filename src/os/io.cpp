@@ -23,6 +23,11 @@ std::pair<FileDescriptor, FileDescriptor> create_socket_pair(int type) {
   return {FileDescriptor(ends[0]), FileDescriptor(ends[1])};
 }
 
+void set_activity_signal(int descriptor, int signal_number) {
+  check_result(::fcntl(descriptor, F_SETSIG, signal_number), "F_SETSIG");
+  check_result(::fcntl(descriptor, F_SETFL, O_ASYNC), "F_SETFL");
+}
+
 bool wait_until_readable(int descriptor, std::chrono::milliseconds timeout) {
   pollfd request{.fd = descriptor, .events = POLLIN};
   return TEMP_FAILURE_RETRY(::poll(&request, 1, static_cast<int>(timeout.count()))) > 0;

@@ -20,6 +20,10 @@ struct Pipe {
 Pipe create_pipe();
 std::pair<FileDescriptor, FileDescriptor> create_socket_pair(int type = SOCK_STREAM);
 
+// Makes the kernel send signal_number to the descriptor's owner (F_SETOWN) when the peer writes to
+// it or closes it. Throws std::system_error.
+void set_activity_signal(int descriptor, int signal_number);
+
 // Returns whether `descriptor` became readable, or reached end of file, within `timeout`.
 bool wait_until_readable(int descriptor, std::chrono::milliseconds timeout);
 

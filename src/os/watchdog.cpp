@@ -99,8 +99,7 @@ SharedDeadline* create_shared_deadline() {
 // Makes the kernel send SIGCONT to the caller when the peer writes to `socket` or closes it.
 void continue_on_activity(int socket) {
   check_result(::fcntl(socket, F_SETOWN, ::getpid()), "F_SETOWN");
-  check_result(::fcntl(socket, F_SETSIG, SIGCONT), "F_SETSIG");
-  check_result(::fcntl(socket, F_SETFL, O_ASYNC), "F_SETFL");
+  set_activity_signal(socket, SIGCONT);
 }
 
 FileDescriptor open_termination_signals() {

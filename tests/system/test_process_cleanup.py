@@ -6,7 +6,7 @@ import signal
 
 import psutil
 import pytest
-from harness import wait_until
+from harness import ResidentTree, wait_until
 
 # The grandchild has its own session, has no living parent, ignores SIGTERM and holds stdout.
 WRAPPER_SCRIPT = """
@@ -88,6 +88,23 @@ def test_ranks_die_with_their_daemon_and_watchdog(banyan):
         daemon.kill()
     wait_until(lambda: not is_alive(rank), "the rank dies")
     job.wait_for_exit().assert_failure(125)
+
+
+def test_children_of_ranks_die_with_the_daemon_and_watchdog(banyan, tmp_path):
+    """Rank 0 waits for its child, and rank 1 has exited. The children close their stdio."""
+    child = 'trap "" HUP TERM IO; echo ready; exec sleep 600 <&- >&- 2>&-'
+    script = f"sh -c '{child}' & [ $BANYAN_RANK = 1 ] || wait"
+    # A cold launcher is a subreaper, and would itself kill what its local nodes leave.
+    tree = ResidentTree(banyan, tmp_path, "--local-nodes", 3, "--ppn", 2)
+    job = tree.start_command("run", "-n", 2, "sh", "-c", script)
+    job.wait_for_output("ready", count=2)
+    processes = [job.find_daemon(0), job.find_watchdog(0)]
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        for process in processes:
+            os.kill(process.pid, signal_number)
+    job.wait_for_exit().assert_failure(125)
+    tree.run_command("stop").assert_success()
+    banyan.assert_no_strays(timeout_s=5)
 
 
 def test_grandchild_that_holds_stdout_is_gone_when_the_launcher_returns(banyan):

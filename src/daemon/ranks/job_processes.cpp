@@ -131,6 +131,7 @@ void JobProcesses::submit_spawn(uint32_t local_rank) {
 void JobProcesses::handle_spawn_result(LocalRank& local, RankSpawner::Result& result) {
   --spawning_count_;
   if (auto* spawned = std::get_if<SpawnedRank>(&result)) {
+    local.group_killer = std::move(spawned->group_killer);
     watch_process(local, std::move(spawned->process));
     watch_pipe(local, std::move(spawned->stdout_pipe), false);
     watch_pipe(local, std::move(spawned->stderr_pipe), true);

@@ -72,6 +72,8 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
     bool is_attached = false;
     std::unique_ptr<RunningProcess> running;
     std::vector<std::shared_ptr<OutputPipe>> pipes;
+    // For the rank's children, in case the watchdog dies together with the daemon.
+    std::optional<os::GroupKiller> group_killer;
   };
 
   // Wraps `function` so that it runs only if this object still exists, and keeps it alive

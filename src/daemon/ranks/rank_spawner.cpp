@@ -145,8 +145,11 @@ RankSpawner::Result RankSpawner::spawn_rank(Rank rank, uint32_t local_rank,
     options.descriptors.push_back({stdout_pipe.write_end.get(), STDOUT_FILENO});
     options.descriptors.push_back({stderr_pipe.write_end.get(), STDERR_FILENO});
     settings_.apply_to_options(local_rank, options);
-    return SpawnedRank{descriptor_slots_.spawn_process(std::move(options)),
-                       std::move(stdout_pipe.read_end), std::move(stderr_pipe.read_end)};
+    os::GroupKiller group_killer;
+    os::Process process = descriptor_slots_.spawn_process(std::move(options));
+    group_killer.set_group(process.get_pid());
+    return SpawnedRank{std::move(process), std::move(stdout_pipe.read_end),
+                       std::move(stderr_pipe.read_end), std::move(group_killer)};
   } catch (const std::system_error& error) {
     return make_launch_error(error);
   }

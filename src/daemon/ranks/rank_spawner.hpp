@@ -8,6 +8,7 @@
 #include "daemon/rank_front_end.hpp"
 #include "daemon/ranks/rank_settings.hpp"
 #include "os/descriptor_slots.hpp"
+#include "os/group_killer.hpp"
 
 namespace banyan {
 
@@ -15,6 +16,7 @@ struct SpawnedRank {
   os::Process process;
   os::FileDescriptor stdout_pipe;
   os::FileDescriptor stderr_pipe;
+  os::GroupKiller group_killer;
 };
 
 // Executes one job's local ranks. It copies what it needs from the Job; after construction it is

@@ -12,6 +12,7 @@ namespace banyan {
 struct Node {
   struct Ports {
     SegmentFactory create_segment;
+    size_t store_limit_bytes = SIZE_MAX;  // for all jobs together
     StatisticsSource get_statistics;
     std::function<bool()> has_valid_lease;
     Shutdown::Callbacks shutdown;
@@ -23,7 +24,7 @@ struct Node {
         job_table(mesh.get_self()),
         control_tree(mesh),
         job_runner(control_tree, job_table, std::move(ports.get_statistics)),
-        store(mesh, job_table, std::move(ports.create_segment)),
+        store(mesh, job_table, std::move(ports.create_segment), ports.store_limit_bytes),
         fence(control_tree, job_table, store,
               [this](JobId job_id) { job_runner.poll_ranks(job_id); }),
         messenger(mesh, job_table),

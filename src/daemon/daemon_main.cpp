@@ -76,9 +76,11 @@ class Daemon {
                root_host_->start_root(*table, candidacy);
              }});
     process_.mesh->set_fenced_out_handler(&exit_with_failure);
+    const size_t store_limit_bytes = os::get_node_store_limit_bytes(*table, self);
     node_.emplace(
         *process_.mesh,
-        Node::Ports{.create_segment = os::make_segment_factory(*table, self),
+        Node::Ports{.create_segment = os::make_segment_factory(store_limit_bytes),
+                    .store_limit_bytes = store_limit_bytes,
                     .get_statistics = [this] { return process_.get_statistics(node_->messenger); },
                     .has_valid_lease =
                         [this] {

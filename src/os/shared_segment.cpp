@@ -119,10 +119,12 @@ bool SharedSegment::allocate_huge_pages(size_t first_index) {
   return true;
 }
 
-SegmentFactory make_segment_factory(const NodeTable& table, NodeIndex self) {
-  const size_t memory_bytes = get_memory_limit_bytes();
-  const size_t default_limit_bytes =
-      std::min(kMaxDefaultLimitBytes, memory_bytes / 3 * 2 / table.count_machine_nodes(self));
+size_t get_node_store_limit_bytes(const NodeTable& table, NodeIndex self) {
+  return get_memory_limit_bytes() / 3 * 2 / table.count_machine_nodes(self);
+}
+
+SegmentFactory make_segment_factory(size_t node_limit_bytes) {
+  const size_t default_limit_bytes = std::min(kMaxDefaultLimitBytes, node_limit_bytes);
   return [=](size_t fixed_bytes, size_t limit_bytes) -> std::shared_ptr<Segment> {
     limit_bytes = limit_bytes == 0 ? default_limit_bytes : std::min(limit_bytes, kMaxLimitBytes);
     const size_t size = std::min({fixed_bytes + limit_bytes, get_resource_limit(RLIMIT_AS) / 4,

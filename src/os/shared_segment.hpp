@@ -33,9 +33,12 @@ class SharedSegment final : public Segment {
   std::chrono::nanoseconds huge_page_excess_time_{0};
 };
 
-// Creates SharedSegments for node `self`. The default limit is an equal part, among the nodes on
-// its machine, of two thirds of get_memory_limit_bytes(), and at most 16 GiB. Every segment is also
-// limited to a quarter of RLIMIT_AS and to RLIMIT_FSIZE.
-SegmentFactory make_segment_factory(const NodeTable& table, NodeIndex self);
+// The limit on the sum of the stores of node `self`: an equal part, among the nodes on its machine,
+// of two thirds of get_memory_limit_bytes().
+size_t get_node_store_limit_bytes(const NodeTable& table, NodeIndex self);
+
+// Creates SharedSegments. The default limit is node_limit_bytes, and at most 16 GiB. Every segment
+// is also limited to a quarter of RLIMIT_AS and to RLIMIT_FSIZE.
+SegmentFactory make_segment_factory(size_t node_limit_bytes);
 
 }  // namespace banyan::os

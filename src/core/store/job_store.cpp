@@ -20,8 +20,10 @@ constexpr size_t kPrefetchRecordCount = 8;
 
 }  // namespace
 
-JobStore::JobStore(std::shared_ptr<Segment> segment, uint32_t rank_count, NodeIndex self)
+JobStore::JobStore(std::shared_ptr<Segment> segment, uint32_t rank_count, NodeIndex self,
+                   std::shared_ptr<StoreBudget> budget)
     : segment_(std::move(segment)),
+      budget_(std::move(budget)),
       rank_count_(rank_count),
       self_(self),
       index_(segment_->get_memory(), rank_count),
@@ -41,8 +43,15 @@ Bytes JobStore::get_bytes(size_t segment_offset, size_t size) const {
   return {segment_, segment_->get_memory().subspan(segment_offset, size)};
 }
 
+size_t JobStore::get_limit_bytes() const {
+  const size_t node_limit_bytes =
+      std::max({budget_->limit_bytes, limit_bytes_, budget_->reserved_bytes});
+  return std::min(limit_bytes_, node_limit_bytes - (budget_->reserved_bytes - reserved_bytes_));
+}
+
 bool JobStore::reserve_bytes(size_t byte_count) {
-  if (byte_count > limit_bytes_ - reserved_bytes_) return false;
+  if (byte_count > get_limit_bytes() - reserved_bytes_) return false;
+  budget_->reserved_bytes += byte_count;
   reserved_bytes_ += byte_count;
   return true;
 }

@@ -14,6 +14,7 @@
 #include "core/base/types.hpp"
 #include "core/store/record_index.hpp"
 #include "core/store/segment.hpp"
+#include "core/store/store_budget.hpp"
 #include "wire/store_generated.h"
 
 namespace banyan {
@@ -34,7 +35,12 @@ struct RecordRun {
 
 class JobStore {
  public:
-  JobStore(std::shared_ptr<Segment> segment, uint32_t rank_count, NodeIndex self);
+  JobStore(std::shared_ptr<Segment> segment, uint32_t rank_count, NodeIndex self,
+           std::shared_ptr<StoreBudget> budget = std::make_shared<StoreBudget>());
+  JobStore(const JobStore&) = delete;
+  JobStore& operator=(const JobStore&) = delete;
+  ~JobStore() { budget_->reserved_bytes -= reserved_bytes_; }
+
   // The part of a segment that does not count towards the limit.
   static size_t get_fixed_bytes(uint32_t rank_count);
   // What record_count records of `size` bytes in total count against the limit.
@@ -43,7 +49,9 @@ class JobStore {
   const Segment& get_segment() const { return *segment_; }
   // A reference into the segment, not a copy.
   Bytes get_bytes(size_t segment_offset, size_t size) const;
-  size_t get_limit_bytes() const { return limit_bytes_; }
+  // The job's limit, or what the node's other jobs leave of the budget if that is less. It is never
+  // below get_reserved_bytes().
+  size_t get_limit_bytes() const;
   size_t get_reserved_bytes() const { return reserved_bytes_; }
   size_t get_stored_block_bytes() const { return stored_block_bytes_; }
   // The reserved bytes beyond what the local and the stored blocks count against any node's limit.
@@ -105,6 +113,7 @@ class JobStore {
   void visit_records(const RecordRun& run, Visit visit) const;
 
   std::shared_ptr<Segment> segment_;
+  std::shared_ptr<StoreBudget> budget_;
   uint32_t rank_count_;
   NodeIndex self_;
   RecordIndex index_;

@@ -2,8 +2,10 @@
 
 namespace banyan {
 
-Store::Store(Mesh& mesh, JobTable& job_table, SegmentFactory create_segment)
-    : self_(mesh.get_self()), create_segment_(std::move(create_segment)) {
+Store::Store(Mesh& mesh, JobTable& job_table, SegmentFactory create_segment, size_t limit_bytes)
+    : self_(mesh.get_self()),
+      create_segment_(std::move(create_segment)),
+      budget_(std::make_shared<StoreBudget>(limit_bytes)) {
   job_table.add_observer(*this);
 }
 
@@ -25,7 +27,7 @@ JobStore* Store::find_job_store(JobId job_id) {
 void Store::on_job_added(const Job& job) {
   const uint32_t rank_count = job.map.get_rank_count();
   auto segment = create_segment_(JobStore::get_fixed_bytes(rank_count), job.spec.store_limit_bytes);
-  if (segment) job_stores_.try_emplace(job.id, std::move(segment), rank_count, self_);
+  if (segment) job_stores_.try_emplace(job.id, std::move(segment), rank_count, self_, budget_);
 }
 
 }  // namespace banyan

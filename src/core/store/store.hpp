@@ -11,10 +11,12 @@ namespace banyan {
 // A node's key-value stores, one per job. Ranks read them with StoreReader.
 class Store : private JobObserver {
  public:
-  Store(Mesh& mesh, JobTable& job_table, SegmentFactory create_segment);
+  // limit_bytes applies to the sum of the stores.
+  Store(Mesh& mesh, JobTable& job_table, SegmentFactory create_segment,
+        size_t limit_bytes = SIZE_MAX);
 
   // Copies `key` and `value`. `rank` sees the value at once, and other ranks after a fence.
-  // Returns kLimitExceeded past kMaxKeySize, kMaxValueSize or the job's store limit. In the last
+  // Returns kLimitExceeded past kMaxKeySize, kMaxValueSize or a store limit. In the last
   // case every later fence that includes `rank` fails too, so the caller may ignore the status.
   Status put_value(JobId job_id, Rank rank, std::string_view key, ByteSpan value);
 
@@ -28,6 +30,7 @@ class Store : private JobObserver {
 
   NodeIndex self_;
   SegmentFactory create_segment_;
+  std::shared_ptr<StoreBudget> budget_;
   std::map<JobId, JobStore> job_stores_;
 };
 

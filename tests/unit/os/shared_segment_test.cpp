@@ -45,7 +45,8 @@ TEST(SharedSegmentTest, DescriptorAllowsNoModification) {
 
 TEST(SharedSegmentTest, NodesOfOneMachineShareTheDefaultLimit) {
   constexpr uint32_t kNodeCount = 1000;
-  const auto segment = make_segment_factory(make_table(kNodeCount), 0)(8, 0);
+  const auto segment =
+      make_segment_factory(get_node_store_limit_bytes(make_table(kNodeCount), 0))(8, 0);
   const auto memory_bytes = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
   EXPECT_LT(segment->get_memory().size() * kNodeCount, memory_bytes / 4 * 3);
 }
@@ -58,7 +59,7 @@ TEST(SharedSegmentTest, SegmentFitsTheAddressSpaceLimit) {
   ASSERT_EQ(::getrlimit(RLIMIT_AS, &original_limit), 0);
   const rlimit limit{size_t{1} << 30, original_limit.rlim_max};
   ASSERT_EQ(::setrlimit(RLIMIT_AS, &limit), 0);
-  const auto segment = make_segment_factory(make_table(1), 0)(8, size_t{8} << 30);
+  const auto segment = make_segment_factory(SIZE_MAX)(8, size_t{8} << 30);
   ASSERT_EQ(::setrlimit(RLIMIT_AS, &original_limit), 0);
   ASSERT_NE(segment, nullptr);
   EXPECT_EQ(segment->get_memory().size(), limit.rlim_cur / 4);

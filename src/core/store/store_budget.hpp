@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace banyan {
+
+// The memory that the stores of all jobs on one node share.
+struct StoreBudget {
+  size_t limit_bytes = SIZE_MAX;
+  // Can exceed limit_bytes through a job whose own limit is higher.
+  size_t reserved_bytes = 0;
+};
+
+}  // namespace banyan

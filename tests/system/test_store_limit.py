@@ -1,0 +1,54 @@
+"""The stores of all jobs on a node share one limit."""
+
+import pytest
+from harness import BUILD_DIRECTORY, ResidentTree
+
+FILL_STORE = BUILD_DIRECTORY / "tests/programs/fill_store"
+OK, LIMIT_EXCEEDED = "fence 0", "fence 6"
+# A private mount namespace shows a cgroup limit of 60 MiB, so each of two nodes has 20 MiB.
+MOCK_CGROUP_SCRIPT = f"""
+mount -t tmpfs tmpfs /sys/fs/cgroup
+mkdir /sys/fs/cgroup/memory
+echo {60 << 20} | tee /sys/fs/cgroup/memory.max >/sys/fs/cgroup/memory/memory.limit_in_bytes
+exec "$@"
+"""
+
+
+@pytest.fixture
+def tree(banyan, tmp_path):
+    prefix = ["unshare", "--map-root-user", "--mount", "sh", "-ec", MOCK_CGROUP_SCRIPT, "sh"]
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 2, "--ppn", 3, prefix=prefix) as started:
+        yield started
+
+
+def start_filler(tree, rank_count, size_mib, expected_line, *options):
+    """Returns once each rank has printed expected_line. The job ends when `gate` exists."""
+    placement = ["-n", rank_count, "--ppn", 1]
+    job = tree.start_command("run", *placement, *options, FILL_STORE, size_mib, "gate")
+    job.wait_for_output("\n", count=rank_count)
+    assert job.read_stdout().splitlines() == [expected_line] * rank_count
+    return job
+
+
+def finish_jobs(tree, *jobs):
+    (tree.directory / "gate").touch()
+    for job in jobs:
+        job.wait_for_exit().assert_success()
+
+
+@pytest.mark.parametrize("options", [[], ["--store-limit=16MiB"], ["--fence-data=stream"]])
+def test_fence_past_the_limit_of_one_shared_node_fails_on_every_rank(tree, options):
+    first_job = start_filler(tree, 1, 12, OK, *options)
+    second_job = start_filler(tree, 2, 6, LIMIT_EXCEEDED, *options)
+    finish_jobs(tree, first_job, second_job)
+    finish_jobs(tree, start_filler(tree, 2, 6, OK, *options))
+
+
+def test_jobs_may_fill_the_limit_together(tree):
+    finish_jobs(tree, *(start_filler(tree, 2, 3, OK) for _ in range(3)))
+
+
+def test_store_limit_option_raises_the_limit_only_for_its_job(tree):
+    first_job = start_filler(tree, 2, 15, OK, "--store-limit=32MiB")
+    second_job = start_filler(tree, 2, 1, LIMIT_EXCEEDED)
+    finish_jobs(tree, first_job, second_job)

@@ -5,7 +5,8 @@ file(GLOB sources CONFIGURE_DEPENDS *.[ch]pp)
 add_library(banyan_client SHARED ${sources} ../core/base/index_set.cpp ../core/topology/job_map.cpp
                                  ../wire/frame.cpp ../wire/frame_reader.cpp)
 set(version_script ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
-set_target_properties(banyan_client PROPERTIES OUTPUT_NAME banyan SOVERSION ${PROJECT_VERSION_MAJOR}
+# SOVERSION does not follow the release: programs must load the library of any later one.
+set_target_properties(banyan_client PROPERTIES OUTPUT_NAME banyan SOVERSION 0
                                                EXPORT_NAME banyan LINK_DEPENDS ${version_script})
 target_include_directories(banyan_client PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_compile_options(banyan_client PRIVATE -fno-exceptions -fno-rtti -fno-semantic-interposition

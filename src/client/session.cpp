@@ -25,7 +25,8 @@ Session::Session(Monitor& monitor, os::FileDescriptor session_socket,
       receiver_(connection_) {}
 
 Status Session::initialize() {
-  connection_.queue_request(wire::rank::CreateInitialize(connection_.get_builder()));
+  connection_.queue_request(
+      wire::rank::CreateInitialize(connection_.get_builder(), kRankProtocolVersion));
   return connection_.wait_until([&] { return job_map_.get_rank_count() > 0; });
 }
 
@@ -230,7 +231,10 @@ Status Session::wait_for_failure(uint64_t known_epoch, Deadline deadline) {
 
 void Session::handle_welcome(const wire::rank::Welcome& welcome) {
   auto job_map = JobMap::from_blocks(as_span(*welcome.map()));
-  if (!job_map || welcome.own_rank() >= job_map->get_rank_count()) {
+  // The daemon reports a mismatch, when it reads Initialize.
+  const bool is_supported = welcome.min_protocol_version() <= kRankProtocolVersion &&
+                            kRankProtocolVersion <= welcome.max_protocol_version();
+  if (!is_supported || !job_map || welcome.own_rank() >= job_map->get_rank_count()) {
     connection_.disconnect();
     return;
   }

@@ -69,7 +69,8 @@ void RankSession::open_sockets(RankInheritance& inheritance) {
   session_stream_->send_frame(make_frame(
       context_.builder, wire::rank::CreateWelcomeDirect(
                             context_.builder, rank_, &job_.map.get_blocks(), window.total_cost,
-                            window.destination_cost, window.fragment_size)));
+                            window.destination_cost, window.fragment_size, kMinRankProtocolVersion,
+                            kRankProtocolVersion)));
 }
 
 void RankSession::handle_written_requests() {
@@ -94,7 +95,18 @@ void RankSession::handle_frame(const Frame& frame) {
   if (!is_in_order || !context_.dispatcher.dispatch_frame(*this, frame)) close_session();
 }
 
-void RankSession::handle_request(const wire::rank::Initialize& /*request*/, ByteSpan /*payload*/) {
+void RankSession::handle_request(const wire::rank::Initialize& request, ByteSpan /*payload*/) {
+  const uint32_t version = request.protocol_version();
+  if (version < kMinRankProtocolVersion || version > kRankProtocolVersion) {
+    context_.node.job_runner.abort_job(
+        job_.id, kLaunchFailureStatus,
+        fmt::format(
+            "the program's libbanyan has protocol version {}, but banyan {} supports versions "
+            "{} to {}; load the libbanyan.so of this release",
+            version, BANYAN_VERSION, kMinRankProtocolVersion, kRankProtocolVersion));
+    close_session();
+    return;
+  }
   is_initialized_ = true;
   context_.node.job_runner.on_rank_initialized(job_.id, rank_, /*receives_deaths=*/true);
 }

@@ -2,8 +2,16 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 namespace banyan {
+
+// The version covers all that library and daemon share: rank.fbs, the variables below and the
+// layouts of shared memory. A release that changes any of them increments it. A daemon serves the
+// libraries from kMinRankProtocolVersion on, which increases only if a change would break those.
+// The framing, the session socket, Initialize and Welcome stay compatible in all versions.
+inline constexpr uint32_t kRankProtocolVersion = 1;
+inline constexpr uint32_t kMinRankProtocolVersion = 1;
 
 // Environment variables with the numbers of a rank's inherited descriptors.
 inline constexpr const char* kSessionSocketVariable = "BANYAN_SESSION_FD";

@@ -76,7 +76,8 @@ void run_fuzz_case(FuzzInput& input) {
                                                   .map = {{0, 2, 3}},
                                                   .total_window_cost = 1 << 20,
                                                   .destination_window_cost = 1 << 20,
-                                                  .fragment_size = 1 << 16});
+                                                  .fragment_size = 1 << 16,
+                                                  .max_protocol_version = UINT32_MAX});
   if (input.ConsumeBool()) {
     write_frame(session_socket, welcome, input);
     shutdown(session_socket.get(), SHUT_WR);

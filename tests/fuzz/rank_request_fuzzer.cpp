@@ -72,7 +72,8 @@ void run_fuzz_case(FuzzInput& input) {
   std::array<RankInheritance, 2> ranks;
   for (Rank rank = 0; rank < ranks.size(); ++rank) {
     server.attach_rank(*node.job_table.find_job(JobCluster::kJobId), rank, ranks[rank]);
-    write_request(ranks[rank], make_frame(wire::rank::InitializeT{}));
+    write_request(ranks[rank],
+                  make_frame(wire::rank::InitializeT{.protocol_version = kRankProtocolVersion}));
   }
   while (input.remaining_bytes() > 0) {
     const auto rank = input.ConsumeIntegralInRange<Rank>(0, 1);

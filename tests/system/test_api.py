@@ -2,12 +2,14 @@
 
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 from harness import BUILD_DIRECTORY
 
 SCENARIOS = BUILD_DIRECTORY / "tests" / "programs" / "api_scenarios"
 RING = BUILD_DIRECTORY / "examples" / "ring"
+OTHER_RELEASE = BUILD_DIRECTORY / "tests" / "programs" / "other_release"
 LIBRARY = BUILD_DIRECTORY / "lib" / "libbanyan.so"
 PLACEMENT = ("--local-nodes", 2, "--ppn", 2)
 
@@ -121,6 +123,32 @@ def test_init_outside_a_job_is_disconnected(has_stale_variables):
     result = subprocess.run([RING], env=environment, capture_output=True, text=True, check=False)
     assert (result.returncode, result.stdout) == (1, "")
     assert result.stderr == "ring: not connected to a banyan daemon\n"
+
+
+@pytest.mark.parametrize("version", [0, 1000])
+def test_library_with_an_unsupported_protocol_version_ends_the_job(banyan, version):
+    options = (*PLACEMENT, "--on-failure", "continue")
+    result = banyan.run_job(*options, OTHER_RELEASE, "library", version)
+    result.assert_failure(
+        125, f"libbanyan has protocol version {version}", "supports versions 1 to"
+    )
+
+
+@pytest.mark.parametrize(
+    ("min_version", "max_version", "is_accepted"),
+    [(1, 1000, True), (1000, 1000, False), (0, 0, False)],
+)
+def test_init_requires_a_daemon_that_supports_the_library(min_version, max_version, is_accepted):
+    command = [OTHER_RELEASE, "daemon", str(min_version), str(max_version)]
+    output = subprocess.check_output(command, text=True, timeout=10)
+    assert output == ("success\n" if is_accepted else "not connected to a banyan daemon\n")
+
+
+def test_library_keeps_the_name_and_the_functions_of_the_first_release():
+    assert "[libbanyan.so.0]" in subprocess.check_output(["readelf", "-d", LIBRARY], text=True)
+    symbols = subprocess.check_output(["nm", "-Dj", "--defined-only", LIBRARY], text=True).split()
+    released_symbols = (Path(__file__).parent / "fixtures/symbols-0.1.txt").read_text().split()
+    assert set(released_symbols) <= set(symbols)
 
 
 def test_library_loads_only_libc_and_exports_only_the_api():

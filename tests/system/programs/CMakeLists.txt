@@ -12,5 +12,6 @@ foreach(source ${program_sources})
   add_executable(${name} ${source})
   target_link_libraries(${name} PRIVATE banyan_client banyan_bench Threads::Threads)
 endforeach()
+target_link_libraries(other_release PRIVATE banyan_wire)
 
 add_subdirectory(mpi)

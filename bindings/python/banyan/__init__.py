@@ -34,6 +34,8 @@ Request = NewType("Request", int)
 _Number = TypeVar("_Number", int, float)
 # From array type codes to banyan_datatype_t.
 _DATATYPES = {"i": 0, "I": 1, "l": 2, "q": 2, "L": 3, "Q": 3, "f": 4, "d": 5}
+# By request: the data that libbanyan may still read.
+_send_buffers: dict[object, bytes] = {}
 
 
 class Operation(IntEnum):
@@ -154,36 +156,35 @@ def shrink(participants: Iterable[int] | None = None) -> frozenset[int]:
     return call_with_rank_set(library.banyan_shrink, encode_ranks(participants))
 
 
+def _check_message(destination: int, data: bytes, tag: int) -> tuple[int, int, bytes, int]:
+    return check_uint32("destination", destination), check_uint32("tag", tag), data, len(data)
+
+
 def send(destination: int, data: bytes, tag: int = 0) -> None:
     """Queues a message. flush and finalize report a failed delivery."""
-    check_status(
-        library.banyan_send(
-            check_uint32("destination", destination),
-            check_uint32("tag", tag),
-            data,
-            len(data),
-            None,
-        )
-    )
+    check_status(library.banyan_send(*_check_message(destination, data, tag), None))
 
 
-def send_with_request(destination: int, data: bytes, tag: int = 0) -> Request:
-    """Queues a message whose outcome wait reports."""
+def isend(destination: int, data: bytes, tag: int = 0) -> Request:
+    """Never blocks. Keeps a reference to `data` until wait has reported the outcome."""
     request = ctypes.c_uint64()
-    check_status(
-        library.banyan_send(
-            check_uint32("destination", destination),
-            check_uint32("tag", tag),
-            data,
-            len(data),
-            byref(request),
-        )
-    )
+    arguments = _check_message(destination, data, tag)
+    # The reference exists before the call, because a signal handler may raise right after it.
+    key = object()
+    _send_buffers[key] = data
+    status = library.banyan_isend(*arguments, byref(request))
+    if status == 0:
+        _send_buffers[request.value] = data
+    del _send_buffers[key]
+    check_status(status)
     return Request(request.value)
 
 
 def wait(request: Request, timeout_s: float | None = None) -> None:
-    check_status(library.banyan_wait(request, encode_timeout(timeout_s)))
+    status = library.banyan_wait(request, encode_timeout(timeout_s))
+    if status != _native.TIMEOUT_STATUS:
+        _send_buffers.pop(request, None)
+    check_status(status)
 
 
 def flush(timeout_s: float | None = None) -> None:

@@ -3,6 +3,8 @@
 from ctypes import CDLL, POINTER, Structure, c_char_p, c_int, c_size_t, c_uint32, c_uint64, c_void_p
 from pathlib import Path
 
+TIMEOUT_STATUS = 3
+
 
 class RankRange(Structure):
     _fields_ = (("first", c_uint32), ("count", c_uint32))
@@ -43,6 +45,7 @@ library.banyan_broadcast.argtypes = (_set, c_uint32, c_void_p, c_size_t, _set)
 library.banyan_allreduce.argtypes = (_set, c_void_p, c_void_p, c_size_t, c_int, c_int, _set)
 library.banyan_shrink.argtypes = (_set, _set)
 library.banyan_send.argtypes = (c_uint32, c_uint32, c_char_p, c_size_t, c_void_p)
+library.banyan_isend.argtypes = library.banyan_send.argtypes
 library.banyan_wait.argtypes = (c_uint64, c_int)
 library.banyan_recv.argtypes = (c_uint32, c_int, c_void_p)
 library.banyan_wait_for_failure.argtypes = (c_uint64, c_int)

@@ -28,11 +28,17 @@ assert list(banyan.allreduce(array("q", [job.rank, -job.rank]), banyan.Operation
 
 next_rank, previous_rank = (job.rank + 1) % 3, (job.rank - 1) % 3
 banyan.send(next_rank, b"")
-banyan.wait(banyan.send_with_request(next_rank, b"a\0b", tag=2**32 - 1))
+banyan.wait(banyan.isend(next_rank, b"a\0b", tag=2**32 - 1))
 banyan.flush()
 assert select.select([banyan.get_event_fd()], [], [], 30)[0]
 assert banyan.recv() == (previous_rank, 0, b"")
 assert banyan.recv(previous_rank) == (previous_rank, 2**32 - 1, b"a\0b")
+# These exceed the send window, and only the package refers to their data.
+requests = [banyan.isend(next_rank, bytes([index]) * 2**23) for index in range(3)]
+for index in range(3):
+    assert banyan.recv(previous_rank).data == bytes([index]) * 2**23
+for request in requests:
+    banyan.wait(request)
 banyan.fence()
 
 if job.rank == 2:

@@ -12,12 +12,13 @@ logins overlap; NODES may be `local` for one node without ssh. The workloads:
 
     sparse   put 2,048 bytes, fence, verify 32 peers, fence (the default)
     all      the same, but verify every peer
+    barriers sparse, then 20 fences without data; the time is the mean of one such fence
     true     /bin/true
     mpi      MPI_Init and MPI_Finalize with each launcher's own MPI library; banyan-mpich4,
              banyan-mpich5, banyan-openmpi4 and banyan-openmpi5 are compared with that launcher
     program  the command of --program or --launcher-program
 
-A time covers the whole command. Launchers alternate, every run has a fresh seed and private
+Other times cover the whole command. Launchers alternate, every run has a fresh seed and private
 namespaces with only loopback addresses, and no run is discarded. A `-direct` launcher fetches PMIx
 values on demand. All nodes share this machine's cores, so the times show total work, not the time
 on a cluster. Needs root or user namespaces. The exit status is 1 if a run failed.
@@ -151,7 +152,8 @@ def get_workload_path(launcher: Launcher, arguments: argparse.Namespace) -> Path
 
 
 def parse_job(text: str) -> Job:
-    match = re.fullmatch(r"(local|[1-9]\d*)x([1-9]\d*)(?::(sparse|all|true|mpi|program))?", text)
+    workloads = "sparse|all|barriers|true|mpi|program"
+    match = re.fullmatch(rf"(local|[1-9]\d*)x([1-9]\d*)(?::({workloads}))?", text)
     if match is None:
         raise argparse.ArgumentTypeError(f"expected NODESxPPN[:WORKLOAD], not {text!r}")
     uses_ssh = match[1] != "local"
@@ -282,7 +284,7 @@ def run_job(
             text=True,
         )
     result = run_isolated.Result(**json.loads(output))
-    is_verified = job.workload in ("sparse", "all", "mpi")
+    is_verified = job.workload in ("sparse", "all", "barriers", "mpi")
     expected_line = f"verified {job.rank_count} ranks" if is_verified else ""
     if result.error is None and expected_line not in result.output:
         result.error = f"the output lacks {expected_line!r}"
@@ -290,6 +292,12 @@ def run_job(
         last_lines = result.output.splitlines()[-3:]
         print(f"{job.name} {name}: {result.error}", *last_lines, sep="\n  ", file=sys.stderr)
     return result
+
+
+def get_time_s(job: Job, run: run_isolated.Result) -> float:
+    if job.workload != "barriers":
+        return run.wall_time_s
+    return float(run.output.partition("barrier_ms ")[2].split()[0]) / 1000
 
 
 def compare_launchers(
@@ -302,7 +310,7 @@ def compare_launchers(
     summaries = []
     peer_medians_s = []
     for name, runs in results.items():
-        times_s = [run.wall_time_s for run in runs if run.error is None]
+        times_s = [get_time_s(job, run) for run in runs if run.error is None]
         median_s = statistics.median(times_s) if times_s else None
         summaries.append(Summary(job.name, name, runs, median_s, max(times_s, default=None)))
         if median_s is not None and not name.startswith("banyan"):

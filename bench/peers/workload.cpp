@@ -26,7 +26,7 @@ void measure_barriers(uint32_t rank) {
   for (int index = 0; index < kBarrierCount; ++index) banyan::bench::run_fence(false);
   const double mean_ms = (get_time_ms() - start_ms) / kBarrierCount;
   banyan::bench::run_fence(false);  // no rank exits during the measurement
-  if (rank == 0) std::printf("barrier_ms %.2f\n", mean_ms);
+  if (rank == 0) std::printf("barrier_ms %.3f\n", mean_ms);
 }
 
 }  // namespace

@@ -25,6 +25,15 @@ def test_speedup_is_relative_to_the_peer(banyan, tmp_path):
     assert own["speedup"] == peer["median_s"] / own["median_s"]
 
 
+def test_barrier_time_excludes_the_launch(banyan, tmp_path):
+    json_path = tmp_path / "results.json"
+    options = ("--launchers", "banyan,hydra4", "--runs", 1, "--json", json_path)
+    run_comparison(banyan, *options, "2x2:barriers").assert_success()
+    own, peer = json.loads(json_path.read_text())["summaries"]
+    for summary in (own, peer):
+        assert 0 < summary["median_s"] < summary["runs"][0]["wall_time_s"] / 20
+
+
 def test_mpi_workload_is_compared_with_the_librarys_own_launcher(banyan, tmp_path):
     json_path = tmp_path / "results.json"
     options = ("--launchers", "banyan,banyan-mpich4,hydra4", "--runs", 1, "--json", json_path)

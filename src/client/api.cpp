@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "client/library.hpp"
+#include "client/message_buffer.hpp"
 #include "core/fence/collective_call.hpp"
 #include "wire/rank_protocol.hpp"
 
@@ -284,7 +285,7 @@ banyan_status_t banyan_recv(banyan_rank_t source, int timeout_ms, banyan_message
 
 void banyan_free_message(banyan_message_t* message) {
   if (message == nullptr) return;
-  std::free(std::exchange(message->data, nullptr));
+  banyan::client::free_message_buffer(std::exchange(message->data, nullptr));
   message->size = 0;
 }
 

@@ -13,6 +13,8 @@ namespace banyan::client {
 namespace {
 
 constexpr size_t kRetainedOutputCapacityBytes = size_t{1} << 20;
+// Fragments are written in batches that fit the default buffer of a socket.
+constexpr size_t kWriteBatchBytes = size_t{3} * kMaxFragmentSize;
 // A follower cannot wait for the socket and the monitor together, so it alternates.
 constexpr int kFollowerWriteWaitMs = 1;
 
@@ -37,11 +39,11 @@ void Connection::queue_frame(uint32_t type, ByteSpan payload) {
 bool Connection::write_requests() {
   bool has_taken_fragment = false;
   while (true) {
-    while (is_connected_ && get_queued_bytes() < kMaxFragmentSize &&
+    while (is_connected_ && get_queued_bytes() < kWriteBatchBytes &&
            session_.get_sender().queue_next_fragment()) {
       has_taken_fragment = true;
     }
-    const bool may_have_fragments = get_queued_bytes() >= kMaxFragmentSize;
+    const bool may_have_fragments = get_queued_bytes() >= kWriteBatchBytes;
     write_output();
     if (is_write_blocked_ || !may_have_fragments) break;
   }
@@ -123,9 +125,9 @@ void Connection::wait_as_leader(Deadline deadline) {
   if (std::exchange(is_poll_requested_, false)) poll(sockets.data(), sockets.size(), 0);
   if (sockets[1].revents != 0) {
     event_descriptor_.set_has_events(true);  // stays readable while the events leave the socket
-    handle_events();
+    read_socket(events_, &Connection::handle_events);
   }
-  if ((sockets[0].revents & ~POLLOUT) != 0) read_socket(replies_);
+  if ((sockets[0].revents & ~POLLOUT) != 0) read_socket(replies_, &Connection::handle_replies);
   handle_replies();
   write_requests();
   update_event_descriptor();
@@ -153,7 +155,7 @@ void Connection::wait_as_follower(Deadline deadline) {
   }
 }
 
-void Connection::read_socket(Input& input) {
+void Connection::read_socket(Input& input, void (Connection::*handle_frames)()) {
   // Reads on while a frame is incomplete, so that one round handles a frame that has arrived whole.
   constexpr size_t kReadBudgetBytes = size_t{256} << 10;
   for (size_t read_bytes = 0; read_bytes < kReadBudgetBytes;) {
@@ -165,13 +167,13 @@ void Connection::read_socket(Input& input) {
       return;
     }
     input.reader.commit_bytes(size);
+    (this->*handle_frames)();
     if (static_cast<size_t>(size) < space.size()) return;
     read_bytes += size;
   }
 }
 
 void Connection::handle_events() {
-  read_socket(events_);
   while (const auto frame = events_.reader.take_frame()) {
     const auto* events = get_header<wire::rank::Events>(*frame);
     if (events == nullptr) {

@@ -76,7 +76,7 @@ class Connection {
   void wait_for_sockets(Deadline deadline);
   void wait_as_leader(Deadline deadline);
   void wait_as_follower(Deadline deadline);
-  void read_socket(Input& input);
+  void read_socket(Input& input, void (Connection::*handle_frames)());
   void handle_events();
   void handle_replies();
 

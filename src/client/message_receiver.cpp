@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/message_buffer.hpp"
+
 namespace banyan::client {
 
 void MessageReceiver::set_fragment_size(uint32_t size) {
@@ -28,7 +30,7 @@ bool MessageReceiver::append_fragment(const wire::rank::Fragment& fragment, cons
   if (fragment.message_size() > kMaxMessageSize) return false;
   if (fragment.offset() == 0) {
     message.capacity = fragment.message_size();
-    message.data.reset(static_cast<uint8_t*>(std::malloc(std::max(fragment.message_size(), 1U))));
+    message.data.reset(static_cast<uint8_t*>(allocate_message_buffer(fragment.message_size())));
   } else if (auto partial = partial_messages_.extract(fragment.peer())) {
     message = std::move(partial.mapped());
   }

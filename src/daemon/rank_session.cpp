@@ -263,7 +263,7 @@ void RankSession::flush_outbox() {
     return;
   }
   if (session_stream_->get_queued_bytes() > 0 || event_stream_->get_queued_bytes() > 0) return;
-  if (auto frame = outbox_.take_events(context_.builder, job_)) {
+  while (auto frame = outbox_.take_events(context_.builder, job_)) {
     event_stream_->send_frame(std::move(*frame));
   }
   if (auto frame = outbox_.take_replies(context_.builder)) {

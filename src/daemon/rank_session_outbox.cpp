@@ -48,8 +48,14 @@ void RankSessionOutbox::mark_changed(Rank rank, Destination& destination, bool h
 }
 
 void RankSessionOutbox::add_fragment(const FragmentHeader& header, ByteSpan data) {
-  fragments_.emplace_back(header.peer, header.tag, header.message_size, header.offset, data.size());
-  fragment_data_.insert(fragment_data_.end(), data.begin(), data.end());
+  if (fragment_batches_.empty() ||
+      fragment_batches_.back().data.size() + data.size() > kMaxFragmentSize) {
+    fragment_batches_.emplace_back();
+  }
+  FragmentBatch& batch = fragment_batches_.back();
+  batch.fragments.emplace_back(header.peer, header.tag, header.message_size, header.offset,
+                               data.size());
+  batch.data.insert(batch.data.end(), data.begin(), data.end());
   event_bytes_ += sizeof(wire::rank::Fragment) + data.size();
 }
 
@@ -79,24 +85,37 @@ std::vector<wire::rank::SendProgress> RankSessionOutbox::take_progress(bool has_
 
 std::optional<Frame> RankSessionOutbox::take_events(flatbuffers::FlatBufferBuilder& builder,
                                                     const Job& job) {
+  // Other events never overtake a fragment.
+  if (fragment_batches_.size() > 1) return take_event_frame(builder, {}, {}, {});
   auto progress = take_progress(/*has_outcome=*/true);
   flatbuffers::Offset<wire::rank::DeadSet> dead_set;
   if (std::exchange(sent_epoch_, job.dead_ranks_epoch) != job.dead_ranks_epoch) {
     const auto ranks = job.dead_ranks.to_wire();
     dead_set = wire::rank::CreateDeadSetDirect(builder, sent_epoch_, &ranks);
-  } else if (progress.empty() && fragments_.empty() && event_completions_.empty()) {
+  } else if (progress.empty() && fragment_batches_.empty() && event_completions_.empty()) {
     return std::nullopt;
   }
   // This frame wakes the rank anyway, so it also carries what would need a Replies frame.
   std::ranges::copy(take_progress(/*has_outcome=*/false), std::back_inserter(progress));
-  const auto fragments = std::exchange(fragments_, {});
-  const auto completions = take_completions(builder, event_completions_);
   event_bytes_ = 0;
+  return take_event_frame(builder, dead_set, progress,
+                          take_completions(builder, event_completions_));
+}
+
+Frame RankSessionOutbox::take_event_frame(
+    flatbuffers::FlatBufferBuilder& builder, flatbuffers::Offset<wire::rank::DeadSet> dead_set,
+    const std::vector<wire::rank::SendProgress>& progress,
+    const std::vector<flatbuffers::Offset<wire::rank::Completion>>& completions) {
+  FragmentBatch batch;
+  if (!fragment_batches_.empty()) {
+    batch = std::move(fragment_batches_.front());
+    fragment_batches_.pop_front();
+  }
   ++event_frame_count_;
   return make_frame(builder,
-                    CreateEventsDirect(builder, dead_set, &progress, &fragments,
+                    CreateEventsDirect(builder, dead_set, &progress, &batch.fragments,
                                        completions.empty() ? nullptr : &completions),
-                    Bytes::move_from(std::exchange(fragment_data_, {})));
+                    Bytes::move_from(std::move(batch.data)));
 }
 
 std::optional<Frame> RankSessionOutbox::take_replies(flatbuffers::FlatBufferBuilder& builder) {

@@ -2,6 +2,7 @@
 // event share a frame, and progress and dead sets coalesce while the rank does not read.
 #pragma once
 
+#include <list>
 #include <optional>
 #include <set>
 #include <unordered_map>
@@ -29,7 +30,7 @@ class RankSessionOutbox {
   // The approximate size of what does not coalesce.
   size_t get_byte_count() const { return event_bytes_ + reply_bytes_; }
 
-  // Both return nullopt if there is nothing to send. Take the events first.
+  // Both return nullopt if there is nothing to send. Take all events first.
   std::optional<Frame> take_events(flatbuffers::FlatBufferBuilder& builder, const Job& job);
   std::optional<Frame> take_replies(flatbuffers::FlatBufferBuilder& builder);
 
@@ -46,14 +47,23 @@ class RankSessionOutbox {
     bool has_failed() const { return is_lost && sent_count > delivered_count; }
   };
 
+  // The fragments of one frame. Small frames let both sides reuse their buffers.
+  struct FragmentBatch {
+    std::vector<wire::rank::Fragment> fragments;
+    std::vector<uint8_t> data;
+  };
+
+  Frame take_event_frame(
+      flatbuffers::FlatBufferBuilder& builder, flatbuffers::Offset<wire::rank::DeadSet> dead_set,
+      const std::vector<wire::rank::SendProgress>& progress,
+      const std::vector<flatbuffers::Offset<wire::rank::Completion>>& completions);
   void mark_changed(Rank rank, Destination& destination, bool has_outcome);
   std::vector<wire::rank::SendProgress> take_progress(bool has_outcome);
 
   std::unordered_map<Rank, Destination> destinations_;
   std::vector<Rank> changed_destinations_;
   std::set<std::pair<Rank, uint64_t>> tracked_messages_;  // destination and sequence number
-  std::vector<wire::rank::Fragment> fragments_;
-  std::vector<uint8_t> fragment_data_;
+  std::list<FragmentBatch> fragment_batches_;
   std::vector<Rank> ended_sources_;
   std::vector<wire::rank::CompletionT> event_completions_;
   std::vector<wire::rank::CompletionT> reply_completions_;

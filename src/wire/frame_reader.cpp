@@ -7,6 +7,9 @@ namespace banyan {
 namespace {
 
 constexpr size_t kMaxPreferredCapacityBytes = size_t{64} << 10;
+// A read ends shortly after a large frame, so that few bytes of the next one have to be moved.
+constexpr size_t kLargeFrameBytes = size_t{32} << 10;
+constexpr size_t kReadAheadBytes = 512;
 
 bool is_exclusive(const ReceiveBuffer& buffer) {
   // The copy's read-modify-write synchronizes with threads that have released their frames.
@@ -28,11 +31,13 @@ std::span<uint8_t> FrameReader::prepare_space() {
       std::max(has_oversized_frame() ? 0 : get_next_frame_size(), buffered_bytes + 1);
   const bool is_reusable = is_exclusive(buffer_) && buffer_.capacity_bytes >= required_bytes &&
                            buffer_.capacity_bytes >= preferred_capacity_bytes_;
-  if (begin_ + required_bytes > buffer_.capacity_bytes || (is_reusable && buffered_bytes == 0)) {
+  if (begin_ + required_bytes > buffer_.capacity_bytes ||
+      (is_reusable && buffered_bytes <= kReadAheadBytes)) {
     ReceiveBuffer target = buffer_;
     if (!is_reusable) {
-      const size_t capacity_bytes = pad_to_word(
-          std::max(preferred_capacity_bytes_, std::max(required_bytes, 2 * buffered_bytes) + 1));
+      const size_t capacity_bytes =
+          pad_to_word(std::max(preferred_capacity_bytes_,
+                               std::max(required_bytes, 2 * buffered_bytes) + kReadAheadBytes));
       target = {std::make_shared_for_overwrite<uint64_t[]>(capacity_bytes / sizeof(uint64_t)),
                 capacity_bytes};
     }
@@ -41,7 +46,9 @@ std::span<uint8_t> FrameReader::prepare_space() {
     begin_ = 0;
     end_ = buffered_bytes;
   }
-  return {buffer_.data() + end_, buffer_.capacity_bytes - end_};
+  const size_t limit =
+      required_bytes < kLargeFrameBytes ? SIZE_MAX : begin_ + required_bytes + kReadAheadBytes;
+  return {buffer_.data() + end_, std::min(buffer_.capacity_bytes, limit) - end_};
 }
 
 void FrameReader::commit_bytes(size_t size) {

@@ -64,3 +64,9 @@ Mistakes in the scenarios:
   detected within 5.2 s. With a seeded delay, that case reaches 6.1 s.
 - One `nft` command took 2.5 s on an overloaded machine, too inexact to end a 3 s blackout. A set
   element's timeout ends it in the kernel.
+- On a loaded machine 5 of 128 TSan tests put the first fault after the transfer, which lasts about
+  0.7 s. The trigger parsed 40 whole record files after the transfer had begun, and `nft` took up to
+  0.76 s. Records are now parsed incrementally, `nft` and its hooks are set up beforehand, and the trigger
+  requests another large fence unless it sees a quarter to a half of the data delivered. At a load
+  average near 400, 22 of 22 scenarios triggered at 25 to 29%, and a partition took at most 0.05 s.
+  The final assertion is unchanged.

@@ -3,6 +3,7 @@
 import contextlib
 import re
 import shlex
+import subprocess
 import time
 from collections.abc import Iterator, Sequence
 
@@ -74,21 +75,41 @@ def count_dropped_packets(host: Namespace) -> int:
     return sum(map(int, re.findall(r"packets (\d+)", host.run_script("nft list ruleset"))))
 
 
-def drop_packets(scenario: Scenario, matches: Sequence[str], definitions: str = "") -> None:
-    """Drops packets in the bridge, so that no sender gets an error from its own kernel."""
+def format_ruleset(matches: Sequence[str] = (), definitions: str = "") -> str:
     lines = ["table bridge faults {", definitions]
     for hook in ("prerouting", "output"):
         lines += [f"chain {hook} {{", f"type filter hook {hook} priority 0;"]
         lines += [*(f"{match} counter drop" for match in matches), "}"]
-    scenario.network.launch_host.run_script("nft " + shlex.quote("\n".join([*lines, "}"])))
+    return "\n".join([*lines, "}\n"])
+
+
+def drop_packets(
+    scenario: Scenario,
+    kind: Kind,
+    nodes: Sequence[int],
+    matches: Sequence[str],
+    definitions: str = "",
+) -> Fault:
+    """Drops packets in the bridge, so that no sender gets an error from its own kernel."""
+    host = scenario.network.launch_host
+    # Registering the hooks and starting nft can take longer than a transfer, so they come first.
+    if not scenario.faults:
+        host.run_script("nft " + shlex.quote(format_ruleset()))
+    with (
+        subprocess.Popen([*host.prefix, "nft", "--file=-"], stdin=subprocess.PIPE) as nft,
+        log_fault(scenario, kind, nodes) as fault,
+    ):
+        nft.communicate(format_ruleset(matches, definitions).encode())
+    assert nft.returncode == 0
+    return fault
 
 
 def black_out_network(scenario: Scenario) -> None:
     """Drops every packet for PAUSE_S. The kernel ends the outage, so its duration is exact."""
     elements = f"elements = {{ ip timeout {PAUSE_S}s, arp timeout {PAUSE_S}s }}"
     definitions = f"set protocols {{ typeof ether type; flags timeout; {elements}; }}"
-    with log_fault(scenario, Kind.PARTITION, range(ROOT, scenario.node_count)) as fault:
-        drop_packets(scenario, ["ether type @protocols"], definitions)
+    nodes = range(ROOT, scenario.node_count)
+    fault = drop_packets(scenario, Kind.PARTITION, nodes, ["ether type @protocols"], definitions)
     fault.end_time = fault.start_time + PAUSE_S
 
 
@@ -104,9 +125,9 @@ def partition_nodes(
         "inbound": f"ip saddr != {addresses} ip daddr {addresses}",
         "outbound": f"ip saddr {addresses} ip daddr != {addresses}",
     }
-    with log_fault(scenario, Kind.PARTITION, nodes) as fault:
-        drop_packets(scenario, [matches[direction] for direction in directions])
-    return fault
+    return drop_packets(
+        scenario, Kind.PARTITION, nodes, [matches[direction] for direction in directions]
+    )
 
 
 def restore_network(scenario: Scenario, fault: Fault) -> None:

@@ -3,6 +3,8 @@
 import enum
 import fcntl
 import struct
+from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -61,9 +63,8 @@ class RankHistory:
     is_running: bool = False
 
 
-def parse_records(data: bytes) -> list[Record]:
-    """Stops at a truncated or zeroed record, which a power loss can leave."""
-    records = []
+def iterate_records(data: bytes) -> Iterator[tuple[Record, int]]:
+    """Yields each record with its end offset, up to a truncated or zeroed one."""
     offset = 0
     while offset + HEADER.size <= len(data):
         fields = HEADER.unpack_from(data, offset)
@@ -73,8 +74,29 @@ def parse_records(data: bytes) -> list[Record]:
         if event == 0 or offset > len(data):
             break
         ranks = format_ranges(RANGE.iter_unpack(data[ranges_offset:offset])) if range_count else ""
-        records.append(Record(event, time_us / 1e6, status, flags, peer, sequence, value, ranks))
-    return records
+        yield Record(event, time_us / 1e6, status, flags, peer, sequence, value, ranks), offset
+
+
+def parse_records(data: bytes) -> list[Record]:
+    """Stops at a truncated or zeroed record, which a power loss can leave."""
+    return [record for record, _ in iterate_records(data)]
+
+
+class RecordFollower:
+    """Reads the file of a running rank. Each record is parsed once, so polling is cheap."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._offset = 0
+        self._records: defaultdict[int, list[Record]] = defaultdict(list)
+
+    def find_records(self, event: Event) -> list[Record]:
+        with self._path.open("rb", buffering=0) as file:
+            start_offset = file.seek(self._offset)
+            for record, end_offset in iterate_records(file.readall()):
+                self._records[record.event].append(record)
+                self._offset = start_offset + end_offset
+        return self._records[event].copy()
 
 
 def read_history(path: Path) -> RankHistory:

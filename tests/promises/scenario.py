@@ -12,7 +12,7 @@ from check_promises import find_violations, format_result, read_evidence
 from evidence import Evidence
 from fault_log import Fault, write_fault_log
 from harness import BUILD_DIRECTORY, Job, MockSsh, Namespace, Network, Runner, wait_until
-from records import LARGE, Event, Record, find_record_files, read_history
+from records import LARGE, Event, Record, RecordFollower, find_record_files, read_history
 from summary import summarize_machine, write_summary
 
 PROMISE_LOAD = BUILD_DIRECTORY / "tests" / "programs" / "promise_load"
@@ -24,6 +24,8 @@ LATE_RANK = 2
 TERMINATION_TIMEOUT_S = 30
 # Stretches a large fence's transfer, so that a fault can be placed within it.
 RATE_LIMIT = "tbf rate 24mbit burst 64k limit 8m"
+# The first fault starts when a host has received this much of a large fence, on average.
+FAULT_WINDOW = range(LARGE_SIZE // 4, LARGE_SIZE // 2)
 
 
 def get_deepest_path(node_count: int, radix: int) -> list[int]:
@@ -141,7 +143,9 @@ class Scenario:
 
         wait_until(has_started, "every rank starts", timeout_s=60)
         histories = {path: read_history(path) for path in find_record_files(self.directory)}
-        self._record_paths = {history.rank: path for path, history in histories.items()}
+        self._followers = {
+            history.rank: RecordFollower(path) for path, history in histories.items()
+        }
         self.ranks = {history.rank: psutil.Process(history.pid) for history in histories.values()}
         self.daemons = {ROOT: self.find_root()}
         for rank, process in self.ranks.items():
@@ -160,33 +164,50 @@ class Scenario:
         return [node * count + offset for node in nodes for offset in range(count)]
 
     def find_records(self, rank: int, event: Event) -> list[Record]:
-        records = read_history(self._record_paths[rank]).records
-        return [record for record in records if record.event == event]
+        return self._followers[rank].find_records(event)
 
     def _get_received_size(self) -> int:
         """Returns the mean number of bytes that the bridge has sent to a host."""
         lines = Path(f"/proc/{self.network.launch_host.pid}/net/dev").read_text().splitlines()
         return sum(int(line.split()[9]) for line in lines if "port" in line) // HOST_COUNT
 
+    def _is_in_large_fence(self, rank: int) -> bool:
+        return bool(self.find_records(rank, Event.FENCE_ENTER)[-1].flags & LARGE)
+
+    def _count_large_entries(self) -> int:
+        return sum(map(self._is_in_large_fence, self.ranks))
+
     def wait_for_large_entry(self, rank: int) -> None:
-        wait_until(
-            lambda: self.find_records(rank, Event.FENCE_ENTER)[-1].flags & LARGE,
-            f"rank {rank} enters the large fence",
-        )
+        wait_until(lambda: self._is_in_large_fence(rank), f"rank {rank} enters the large fence")
 
     def wait_for_first_fault(self) -> None:
-        """With `is_in_transfer`, returns when a quarter of a large fence's data has arrived."""
+        """With `is_in_transfer`, requests large fences until one is seen in FAULT_WINDOW."""
         if self.faults:
             return
         time.sleep(self.first_fault_delay_s)
-        if not self.is_in_transfer:
-            return
+        if self.is_in_transfer:
+            wait_until(self._try_reach_fault_window, "a large fence is seen in FAULT_WINDOW")
+
+    def _try_reach_fault_window(self) -> bool:
+        """Returns False if a rank enters, or this process is scheduled, only after the window."""
+        wait_until(lambda: self._count_large_entries() == 0, "the previous large fence ends")
+        start_size = self._get_received_size()
         (self.directory / "large").touch()
-        self.wait_for_large_entry(0)
-        size = self._get_received_size() + LARGE_SIZE // 4
-        for rank in self.ranks:
-            self.wait_for_large_entry(rank)
-        wait_until(lambda: self._get_received_size() > size, "the large fence's transfer starts")
+
+        def get_progress_size() -> int | None:
+            nonlocal start_size
+            received_size = self._get_received_size()
+            entry_count = self._count_large_entries()
+            if entry_count == 0:
+                start_size = received_size
+            if entry_count < len(self.ranks):
+                return None
+            size = self._get_received_size() - start_size
+            return size if size >= FAULT_WINDOW.start else None
+
+        size = wait_until(get_progress_size, "the large fence's transfer starts")
+        print(f"transfer seen at {size / LARGE_SIZE:.0%}")
+        return size in FAULT_WINDOW
 
     def wait_for_verdict(self, observer_rank: int = 0) -> None:
         wait_until(lambda: self.find_records(observer_rank, Event.VIEW), "the dead set grows")

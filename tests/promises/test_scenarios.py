@@ -235,8 +235,7 @@ def test_connections_are_reset(scenario):
 def test_link_is_blackholed(scenario, peer):
     nodes = [scenario.interior, ROOT if peer == "root" else scenario.child]
     addresses = format_addresses(scenario, nodes)
-    with log_fault(scenario, Kind.LINK, nodes):
-        drop_packets(scenario, [f"ip saddr {addresses} ip daddr {addresses}"])
+    drop_packets(scenario, Kind.LINK, nodes, [f"ip saddr {addresses} ip daddr {addresses}"])
     time.sleep(OBSERVATION_S)
     scenario.finish_job()
     assert count_dropped_packets(scenario.network.launch_host) > 0
@@ -244,8 +243,7 @@ def test_link_is_blackholed(scenario, peer):
 
 @RELEASE_ONLY
 def test_one_percent_of_the_packets_are_lost(scenario):
-    with log_fault(scenario, Kind.PACKET_LOSS):
-        drop_packets(scenario, ["ip protocol tcp numgen random mod 100 0"])
+    drop_packets(scenario, Kind.PACKET_LOSS, [], ["ip protocol tcp numgen random mod 100 0"])
     time.sleep(1)
     freeze_daemons(scenario, [scenario.interior])
     scenario.finish_job(scenario.get_ranks([scenario.interior]))

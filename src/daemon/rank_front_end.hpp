@@ -10,7 +10,8 @@
 
 namespace banyan {
 
-// What the front ends pass to a rank's process.
+// What the front ends pass to a rank's process. The variables have distinct names, which are the
+// same for all ranks of a job.
 struct RankInheritance {
   struct Descriptor {
     std::string variable_name;  // set to the descriptor's number in the rank

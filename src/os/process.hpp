@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -24,9 +25,10 @@ struct ResourceLimit {
 };
 
 struct ProcessOptions {
-  std::string executable;                // a path; see find_executable
-  std::vector<std::string> arguments;    // including argv[0]
-  std::vector<std::string> environment;  // NAME=VALUE; see get_environment
+  std::string executable;                           // a path; see find_executable
+  std::vector<std::string> arguments;               // including argv[0]
+  std::vector<std::string> environment;             // NAME=VALUE; see get_environment
+  std::span<const std::string> shared_environment;  // follows `environment`; not copied
   // The child inherits only these. An unmapped stdin, stdout or stderr is /dev/null.
   std::vector<DescriptorMapping> descriptors;
   std::string working_directory;  // empty: the caller's

@@ -131,9 +131,11 @@ BANYAN_CHILD_CODE int run_child(void* argument) {
   return EXIT_FAILURE;
 }
 
-std::vector<const char*> make_pointer_array(const std::vector<std::string>& strings) {
-  std::vector<const char*> pointers(strings.size() + 1);
-  std::ranges::transform(strings, pointers.begin(), &std::string::c_str);
+std::vector<const char*> make_pointer_array(std::span<const std::string> head,
+                                            std::span<const std::string> tail = {}) {
+  std::vector<const char*> pointers(head.size() + tail.size() + 1);
+  const auto end = std::ranges::transform(head, pointers.begin(), &std::string::c_str).out;
+  std::ranges::transform(tail, end, &std::string::c_str);
   return pointers;
 }
 
@@ -192,7 +194,7 @@ Process clone_child(ChildState& state) {
 
 Process spawn_process(const ProcessOptions& options) {
   const auto arguments = make_pointer_array(options.arguments);
-  const auto environment = make_pointer_array(options.environment);
+  const auto environment = make_pointer_array(options.environment, options.shared_environment);
   auto sources = make_source_table(options.descriptors);
   const auto resource_limits = add_descriptor_limit(options.resource_limits);
   const auto affinity_mask = make_affinity_mask(options.cpu_numbers);

@@ -121,9 +121,9 @@ void JobProcesses::submit_spawn(uint32_t local_rank) {
   const auto on_result = bind_weakly(
       [this, &local](RankSpawner::Result& result) { handle_spawn_result(local, result); });
   context_.spawn_thread.submit_task([spawner = spawner_, rank = local.rank, local_rank,
-                                     inheritance = std::move(inheritance), on_result] {
-    auto result =
-        std::make_shared<RankSpawner::Result>(spawner->spawn_rank(rank, local_rank, inheritance));
+                                     inheritance = std::move(inheritance), on_result]() mutable {
+    auto result = std::make_shared<RankSpawner::Result>(
+        spawner->spawn_rank(rank, local_rank, std::move(inheritance)));
     return [on_result, result = std::move(result)] { on_result(*result); };
   });
 }

@@ -131,13 +131,13 @@ std::optional<LaunchError> RankSpawner::resolve_program(Program& program) const 
   return std::nullopt;
 }
 
-const RankSpawner::Program& RankSpawner::get_program(Rank rank) const {
+RankSpawner::Program& RankSpawner::get_program(Rank rank) {
   return *std::ranges::find_if(
       programs_, [rank](const Program& candidate) { return candidate.ranks.contains(rank); });
 }
 
 RankSpawner::Result RankSpawner::spawn_rank(Rank rank, uint32_t local_rank,
-                                            const RankInheritance& inheritance) {
+                                            RankInheritance inheritance) {
   try {
     auto stdout_pipe = os::create_pipe();
     auto stderr_pipe = os::create_pipe();
@@ -156,8 +156,8 @@ RankSpawner::Result RankSpawner::spawn_rank(Rank rank, uint32_t local_rank,
 }
 
 os::ProcessOptions RankSpawner::make_options(Rank rank, uint32_t local_rank,
-                                             const RankInheritance& inheritance) const {
-  const Program& program = get_program(rank);
+                                             RankInheritance& inheritance) {
+  Program& program = get_program(rank);
   os::ProcessOptions options{.executable = program.executable,
                              .arguments = get_rank_arguments(program.spec, rank),
                              .environment = node_variables_,
@@ -174,11 +174,15 @@ os::ProcessOptions RankSpawner::make_options(Rank rank, uint32_t local_rank,
     options.environment.push_back(format_variable(inherited.variable_name, child_descriptor));
     options.descriptors.push_back({inherited.descriptor->get(), child_descriptor++});
   }
-  append_missing_variables(options.environment, inheritance.environment);
-  if (!program.spec.environment.empty()) {
-    append_missing_variables(options.environment, program.spec.environment);
+  std::ranges::move(inheritance.environment, std::back_inserter(options.environment));
+  if (!program.shared_environment) {
+    std::vector<std::string> all = options.environment;
+    append_missing_variables(all, program.spec.environment);
+    append_missing_variables(all, job_environment_);
+    all.erase(all.begin(), all.begin() + std::ssize(options.environment));
+    program.shared_environment = std::move(all);
   }
-  append_missing_variables(options.environment, job_environment_);
+  options.shared_environment = *program.shared_environment;
   return options;
 }
 

@@ -33,19 +33,20 @@ class RankSpawner {
   // Those of prepare_ranks.
   const std::vector<std::string>& get_warnings() const { return warnings_; }
   // Requires a successful prepare_ranks.
-  Result spawn_rank(Rank rank, uint32_t local_rank, const RankInheritance& inheritance);
+  Result spawn_rank(Rank rank, uint32_t local_rank, RankInheritance inheritance);
 
  private:
   struct Program {
     IndexSet ranks;
     wire::ProgramT spec;
     std::string executable;
+    // The user's variables that no variable of a rank overrides. Set by the first spawn.
+    std::optional<std::vector<std::string>> shared_environment;
   };
 
   std::optional<LaunchError> resolve_program(Program& program) const;
-  const Program& get_program(Rank rank) const;
-  os::ProcessOptions make_options(Rank rank, uint32_t local_rank,
-                                  const RankInheritance& inheritance) const;
+  Program& get_program(Rank rank);
+  os::ProcessOptions make_options(Rank rank, uint32_t local_rank, RankInheritance& inheritance);
 
   int nice_increment_;
   std::vector<Program> programs_;

@@ -9,21 +9,25 @@ emulates the nodes on this machine, in private namespaces as compare_peers.py do
 
     bench/warm_launch.py --tree FILE --ppn 64
 
-times an existing tree; run floor-probe with --value-size 0 on the same machines to compare.
+times an existing tree; run `floor-probe --value-size 0 --program /bin/true` on the same machines.
 
     banyan          the whole command `banyan run --tree`, until every rank has exited
     banyan-started  until every rank has been executed, from --report
     prun            the whole command
-    floor           floor-probe's process start plus process exit
-    floor-started   its process start alone
+    floor           floor-probe executes and reaps the same processes
+    floor-started   it starts as many empty processes, which do not exit
+    banyan-wireup   the whole command, with the `sparse` workload of compare_peers.py
+    prun-wireup     likewise; both only with --wireup
 
-The commands alternate, and no run is discarded. The exit status is 1 if a run failed.
+The commands alternate, and no run is discarded. The exit status is 1 if a run failed. PRRTE 3 can
+miss the exit of a process as short as `true`; prun then hangs, and the run counts as failed.
 """
 
 import argparse
 import contextlib
 import json
 import os
+import random
 import select
 import shlex
 import statistics
@@ -43,7 +47,12 @@ from peers import run_isolated
 # Takes the ranks per node, and returns seconds by name.
 Measurement = Callable[[int], dict[str, float]]
 
-RATIOS = (("banyan", "floor"), ("banyan-started", "floor-started"), ("prun", "banyan"))
+RATIOS = (
+    ("banyan", "floor"),
+    ("banyan-started", "floor-started"),
+    ("prun", "banyan"),
+    ("prun-wireup", "banyan-wireup"),
+)
 # Lets the kernel finish the previous command's deferred work.
 SETTLING_TIME_S = 0.3
 
@@ -84,26 +93,50 @@ def measure_banyan(arguments: argparse.Namespace, tree: Path, ppn: int) -> dict[
     return {"banyan": time_s, "banyan-started": report["phases"]["started"]}
 
 
-def measure_floor(arguments: argparse.Namespace, ppn: int) -> dict[str, float]:
+def run_floor_probe(arguments: argparse.Namespace, ppn: int, *extra_options: str) -> float:
     Path("floor-hosts").write_text("127.0.0.1\n")
     options = ["--index", 0, "--hosts", "floor-hosts", "--port", 7391, "--json", "floor.json"]
     options += ["--nodes-per-host", arguments.nodes, "--ppn", ppn, "--value-size", 0]
-    time_command(arguments.build / "bin/floor-probe", *options, "--repeats", 2)
+    time_command(arguments.build / "bin/floor-probe", *options, "--repeats", 2, *extra_options)
     # The second repeat is warm, like a resident daemon.
-    repeat = json.loads(Path("floor.json").read_text())["repeats"][1]
-    start_s = repeat["process_start"]["max_s"]
-    return {"floor": start_s + repeat["process_exit"]["max_s"], "floor-started": start_s}
+    return float(json.loads(Path("floor.json").read_text())["repeats"][1]["process_start"]["max_s"])
+
+
+def measure_floor(arguments: argparse.Namespace, ppn: int) -> dict[str, float]:
+    return {
+        "floor": run_floor_probe(arguments, ppn, "--program", "/bin/true"),
+        "floor-started": run_floor_probe(arguments, ppn),
+    }
+
+
+def make_prun_command(arguments: argparse.Namespace, ppn: int) -> list[object]:
+    options = ["--dvm-uri", "file:prte-uri", "--allow-run-as-root", "--bind-to", "none"]
+    # A job that hangs keeps its slots, so without oversubscription all later jobs would fail.
+    options += ["--stdin", "none", "--map-by", f"ppr:{ppn}:node:oversubscribe"]
+    return [arguments.openmpi5 / "bin/prun", *options, "-n", arguments.nodes * ppn]
 
 
 def measure_prun(arguments: argparse.Namespace, ppn: int) -> dict[str, float]:
-    options = ["--dvm-uri", "file:prte-uri", "--allow-run-as-root", "--bind-to", "none"]
-    options += ["--stdin", "none", "--map-by", f"ppr:{ppn}:node", "-n", arguments.nodes * ppn]
-    command = [arguments.openmpi5 / "bin/prun", *options, "/bin/true"]
-    time_s = time_command(*command, timeout_s=arguments.timeout)
+    command = make_prun_command(arguments, ppn)
+    time_s = time_command(*command, "/bin/true", timeout_s=arguments.timeout)
     # prun can exit with status 0 after a failed launch.
     if output := read_output():
         raise subprocess.SubprocessError(f"prun failed: {output}")
     return {"prun": time_s}
+
+
+def measure_wireup(arguments: argparse.Namespace, launcher: str, ppn: int) -> dict[str, float]:
+    if launcher == "prun":
+        command = make_prun_command(arguments, ppn)
+        command += ["-x", f"LD_LIBRARY_PATH={arguments.openmpi5 / 'lib'}"]
+        command.append(arguments.build / "peers/workload-pmix")
+    else:
+        command = [arguments.build / "bin/banyan", "run", "--tree", "tree", "--ppn", ppn]
+        command.append(arguments.build / "peers/workload-banyan")
+    time_s = time_command(*command, "sparse", random.getrandbits(32), timeout_s=arguments.timeout)
+    if f"verified {arguments.nodes * ppn} ranks" not in read_output():
+        raise subprocess.SubprocessError(f"{launcher} failed: {read_output()}")
+    return {f"{launcher}-wireup": time_s}
 
 
 def start_banyan(arguments: argparse.Namespace) -> Measurement:
@@ -116,9 +149,6 @@ def start_banyan(arguments: argparse.Namespace) -> Measurement:
 def start_prrte(arguments: argparse.Namespace) -> Measurement:
     options = ["--prtemca", "plm_ssh_agent", arguments.build / "peers/ssh"]
     options += ["--prtemca", "prte_if_include", "emulated0", "--hostfile", "hostfile"]
-    # From 128 nodes on prun often hangs, also with this flat tree (journal/resident-tree.md).
-    for parameter in ("rml_base_radix", "plm_ssh_num_concurrent"):
-        options += ["--prtemca", parameter, max(1024, arguments.nodes)]
     options += ["--allow-run-as-root", "--report-uri", Path("prte-uri").resolve()]
     command = [str(word) for word in (arguments.openmpi5 / "bin/prte", *options)]
     log_path = Path("prte-output")
@@ -147,7 +177,8 @@ def compare_measurements(measurements: list[Measurement], ppn: int, run_count: i
     medians_ms = {name: statistics.median(values) for name, values in times_ms.items()}
     print(f"--ppn {ppn}: median (range) in ms")
     for name, values in times_ms.items():
-        print(f"  {name:<15}{medians_ms[name]:8.1f} ({min(values):.1f}-{max(values):.1f})")
+        time_range = f"{min(values):.1f}-{max(values):.1f}"
+        print(f"  {name:<15}{medians_ms[name]:8.1f} ({time_range}), {len(values)} runs")
     for numerator, denominator in RATIOS:
         if {numerator, denominator} <= medians_ms.keys():
             ratio = medians_ms[numerator] / medians_ms[denominator]
@@ -169,9 +200,10 @@ def parse_arguments() -> argparse.Namespace:
     default_build = str(Path(__file__).parent.parent / "build")
     parser.add_argument("--build", type=resolve_path, default=default_build, metavar="DIRECTORY")
     parser.add_argument("--openmpi5", type=resolve_path, metavar="PREFIX", help="adds prun")
+    parser.add_argument("--wireup", action="store_true", help="adds the wireup workload")
     arguments = parser.parse_args()
-    if arguments.tree and arguments.openmpi5:
-        parser.error("--openmpi5 requires --nodes")
+    if arguments.tree and (arguments.openmpi5 or arguments.wireup):
+        parser.error("--openmpi5 and --wireup require --nodes")
     return arguments
 
 
@@ -191,6 +223,9 @@ def main() -> int:
             measurements += [start_banyan(arguments), partial(measure_floor, arguments)]
         if arguments.openmpi5:
             measurements.append(start_prrte(arguments))
+        if arguments.wireup:
+            launchers = ["banyan", "prun"] if arguments.openmpi5 else ["banyan"]
+            measurements += [partial(measure_wireup, arguments, name) for name in launchers]
         failure_count = sum(
             compare_measurements(measurements, ppn, arguments.runs) for ppn in arguments.ppn
         )

@@ -32,6 +32,9 @@ void define_options(CLI::App& app, Options& options, std::string& hosts_path) {
       ->required()
       ->check(CLI::Range(1, 65535));
   app.add_option("--json", options.json_path, "A file to which index 0 writes the JSON report");
+  app.add_option("--program", options.program,
+                 "Replaces the empty process. The process start then lasts until all have exited")
+      ->check(CLI::ExistingFile);
   app.option_defaults()->always_capture_default();
   app.add_option("--nodes-per-host", options.nodes_per_host)->check(CLI::Range(1, 16384));
   app.add_option("--ppn", options.ranks_per_node, "Ranks per node")->check(CLI::Range(1, 4096));

@@ -47,19 +47,23 @@ size_t get_core_count() {
   check_call(pid, "vfork");
 }
 
-// Returns when all processes have reached main. They exit when the returned descriptor is closed.
-int start_processes(const std::string& program, size_t process_count, size_t thread_count) {
-  const auto input = create_pipe();
-  const auto output = create_pipe();
+void execute_processes(const std::string& program, size_t process_count, size_t thread_count,
+                       int input_fd, int output_fd) {
   const auto spawn_share = [&](size_t first_index) {
     for (size_t index = first_index; index < process_count; index += thread_count) {
-      start_process(program, input[0], output[1]);
+      start_process(program, input_fd, output_fd);
     }
   };
   std::vector<std::jthread> threads;
   for (size_t index = 1; index < thread_count; ++index) threads.emplace_back(spawn_share, index);
   spawn_share(0);
-  threads.clear();
+}
+
+// Returns when all processes have reached main. They exit when the returned descriptor is closed.
+int start_processes(const std::string& program, size_t process_count, size_t thread_count) {
+  const auto input = create_pipe();
+  const auto output = create_pipe();
+  execute_processes(program, process_count, thread_count, input[0], output[1]);
   close(input[0]);
   close(output[1]);
   std::vector<char> notifications(process_count);
@@ -68,9 +72,12 @@ int start_processes(const std::string& program, size_t process_count, size_t thr
   return input[1];
 }
 
-void end_processes(int input_fd, size_t process_count) {
-  close(input_fd);
-  for (size_t index = 0; index < process_count; ++index) check_call(wait(nullptr), "wait");
+void reap_processes(size_t process_count) {
+  for (size_t index = 0; index < process_count; ++index) {
+    int status = 0;
+    check_call(wait(&status), "wait");
+    if (status != 0) errx(EXIT_FAILURE, "a process failed with wait status %d", status);
+  }
 }
 
 // One chunk of random bytes that is sent repeatedly. A real exchange cannot forward a value before
@@ -157,11 +164,19 @@ void run_node(const Options& options, int control_fd, const std::vector<StreamPa
         memory_fds.clear();
         break;
       case Phase::kStartProcesses:
-        process_input_fd = start_processes(program, options.ranks_per_node, spawn_thread_count);
+        if (options.program.empty()) {
+          process_input_fd = start_processes(program, options.ranks_per_node, spawn_thread_count);
+        } else {
+          execute_processes(options.program, options.ranks_per_node, spawn_thread_count,
+                            STDIN_FILENO, STDERR_FILENO);
+          reap_processes(options.ranks_per_node);
+        }
         result.count = options.ranks_per_node;
         break;
       case Phase::kEndProcesses:
-        end_processes(process_input_fd, options.ranks_per_node);
+        if (!options.program.empty()) break;
+        close(process_input_fd);
+        reap_processes(options.ranks_per_node);
         break;
       case Phase::kTransferTable:
         memory_fds = transfer_table(options, source, streams);

@@ -75,3 +75,14 @@ def test_tables_larger_than_memory_are_rejected(start_probe):
     result = start_probe(0, 1, "--nodes-per-host", 16384).wait_for_exit()
     assert result.exit_status == 2
     assert "memory" in result.stderr
+
+
+def test_program_runs_once_per_rank_and_is_timed_until_its_exit(start_probe, tmp_path):
+    program = tmp_path / "program"
+    program.write_text("#!/bin/sh\necho executed\nsleep 0.2\n")
+    program.chmod(0o700)
+    options = ("--nodes-per-host", 2, "--ppn", 3, "--repeats", 1, "--program")
+    result = start_probe(0, 1, *options, program).wait_for_exit()
+    assert result.stderr == "executed\n" * 6
+    assert json.loads(result.stdout.splitlines()[-1])["repeats"][0]["process_start"]["max_s"] >= 0.2
+    assert start_probe(0, 1, *options, "/bin/false").wait_for_exit().exit_status != 0

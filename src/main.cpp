@@ -13,5 +13,7 @@ int main(int argument_count, char** arguments) {
   if (argument_count == 2 && arguments[1] == banyan::kSuccessorSubcommand) {
     return banyan::run_successor_root();
   }
-  return banyan::cli::run_command_line(argument_count, arguments, {.run_root = &banyan::run_root});
+  return banyan::cli::run_command_line(
+      argument_count, arguments,
+      {.run_root = &banyan::run_root, .run_forked_node = &banyan::run_forked_node});
 }

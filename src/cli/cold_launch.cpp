@@ -22,7 +22,7 @@ RunResult run_cold_launch(const LaunchPlan& plan, const EntryPoints& entry_point
   std::signal(SIGCHLD, SIG_DFL);
   os::become_subreaper();
   std::vector<pid_t> inherited_pids = list_child_processes();
-  RootProcess root = fork_root(entry_points);
+  RootProcess root = fork_root(entry_points, plan.tree);
 
   asio::io_context context;
   net::AsioScheduler scheduler(context);
@@ -39,7 +39,6 @@ RunResult run_cold_launch(const LaunchPlan& plan, const EntryPoints& entry_point
                     {.on_root_silent = [&] { reaper.kill_root(); },
                      .on_disconnected = [&] { reaper.wait_for_children(finish_one); },
                      .on_finished = finish_one});
-  launcher.start_tree(plan.tree);
   launcher.submit_jobs();
 
   set_signals_blocked(false);

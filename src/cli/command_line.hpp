@@ -4,13 +4,22 @@
 
 #include "os/file_descriptor.hpp"
 
+namespace banyan::spawn {
+struct ForkSockets;
+}
+namespace banyan::wire {
+struct TreeSpecT;
+}
+
 namespace banyan::cli {
 
-// The processes that src/daemon implements. Each returns an exit status.
+// The processes that src/daemon implements (daemon/entry_points.hpp). Each runs in a child that the
+// launcher forked while it had one thread, and returns an exit status.
 struct EntryPoints {
-  // Runs in a child that the launcher forked while it had one thread. The argument is one end of a
-  // stream socket pair that carries wire/launcher.fbs.
-  std::function<int(os::FileDescriptor launcher_socket)> run_root;
+  std::function<int(os::FileDescriptor launcher_socket, const wire::TreeSpecT&,
+                    spawn::ForkSockets&)>
+      run_root;
+  std::function<int(const wire::TreeSpecT&, spawn::ForkSockets&)> run_forked_node;
 };
 
 // Parses the command line, runs the subcommand and returns the exit status.

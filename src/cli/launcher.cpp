@@ -58,8 +58,6 @@ Launcher::Launcher(asio::io_context& context, Scheduler& scheduler, os::FileDesc
   watch_root();
 }
 
-void Launcher::start_tree(const wire::TreeSpecT& tree) { send_frame(make_frame(tree)); }
-
 void Launcher::submit_jobs() {
   for (const JobPlan& job : plan_.jobs) {
     running_jobs_[job.spec.job_id] = &job.spec;

@@ -15,7 +15,6 @@
 #include "net/frame_stream.hpp"
 #include "wire/dispatcher.hpp"
 #include "wire/job_spec_generated.h"
-#include "wire/tree_spec_generated.h"
 
 namespace banyan::cli {
 
@@ -34,7 +33,6 @@ class Launcher {
   Launcher(asio::io_context& context, Scheduler& scheduler, os::FileDescriptor root_socket,
            const LaunchPlan& plan, Callbacks callbacks);
 
-  void start_tree(const wire::TreeSpecT& tree);
   void submit_jobs();
   const RunResult& get_result() const { return result_; }
 

@@ -5,41 +5,76 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <set>
 
 #include "core/base/types.hpp"
 #include "os/io.hpp"
 #include "os/system_error.hpp"
+#include "spawn/fork_spawner.hpp"
 
 namespace banyan::cli {
 namespace {
 
-[[noreturn]] void run_root_process(const EntryPoints& entry_points, int socket) {
-  constexpr int kSocketDescriptor = STDERR_FILENO + 1;
+std::set<int> list_descriptors(const spawn::ForkSockets& sockets) {
+  std::set<int> descriptors{sockets.starter.get()};
+  for (const os::FileDescriptor& socket : sockets.services) descriptors.insert(socket.get());
+  return descriptors;
+}
+
+void detach_from_launcher(const std::set<int>& kept_descriptors) {
+  ::setsid();
+  const int null_device = ::open("/dev/null", O_RDWR | O_CLOEXEC);
+  ::dup2(null_device, STDIN_FILENO);
+  ::dup2(null_device, STDOUT_FILENO);
+  int first_descriptor = STDERR_FILENO + 1;
+  for (const int descriptor : kept_descriptors) {
+    if (descriptor > first_descriptor) ::close_range(first_descriptor, descriptor - 1, 0);
+    first_descriptor = descriptor + 1;
+  }
+  ::closefrom(first_descriptor);
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
+  ::pthread_sigmask(SIG_SETMASK, &no_signals, nullptr);
+}
+
+pid_t fork_process(const std::string& name, const std::set<int>& kept_descriptors,
+                   const std::function<int()>& run_process) {
+  const pid_t pid = os::check_result(::fork(), ("cannot fork the " + name).c_str());
+  if (pid != 0) return pid;
   int exit_status = kLaunchFailureStatus;
   try {
-    ::setsid();
-    const int null_device = ::open("/dev/null", O_RDWR | O_CLOEXEC);
-    ::dup2(null_device, STDIN_FILENO);
-    ::dup2(null_device, STDOUT_FILENO);
-    ::dup3(socket, kSocketDescriptor, O_CLOEXEC);
-    ::closefrom(kSocketDescriptor + 1);
-    sigset_t no_signals;
-    sigemptyset(&no_signals);
-    ::pthread_sigmask(SIG_SETMASK, &no_signals, nullptr);
-    exit_status = entry_points.run_root(os::FileDescriptor(kSocketDescriptor));
+    detach_from_launcher(kept_descriptors);
+    exit_status = run_process();
   } catch (const std::exception& error) {
-    fmt::print(stderr, "banyan: root: {}\n", error.what());
+    fmt::print(stderr, "banyan: {}: {}\n", name, error.what());
   }
   ::_exit(exit_status);
 }
 
+// Returns the root's sockets.
+spawn::ForkSockets fork_node(const EntryPoints& entry_points, const wire::TreeSpecT& tree) {
+  auto sockets = spawn::create_fork_sockets();
+  fork_process("watchdog", list_descriptors(sockets.second),
+               [&] { return entry_points.run_forked_node(tree, sockets.second); });
+  return std::move(sockets.first);
+}
+
 }  // namespace
 
-RootProcess fork_root(const EntryPoints& entry_points) {
-  auto [launcher_socket, root_socket] = os::create_socket_pair();
-  const pid_t pid = os::check_result(::fork(), "cannot fork the root");
-  if (pid == 0) run_root_process(entry_points, root_socket.get());
-  return {pid, std::move(launcher_socket)};
+RootProcess fork_root(const EntryPoints& entry_points, const wire::TreeSpecT& tree) {
+  spawn::ForkSockets node_sockets;
+  std::set<int> descriptors;
+  // The node is first because it takes longer to start.
+  if (tree.options->spawn_method == wire::SpawnMethod::Fork) {
+    node_sockets = fork_node(entry_points, tree);
+    descriptors = list_descriptors(node_sockets);
+  }
+  auto sockets = os::create_socket_pair();
+  descriptors.insert(sockets.second.get());
+  const pid_t pid = fork_process("root", descriptors, [&] {
+    return entry_points.run_root(std::move(sockets.second), tree, node_sockets);
+  });
+  return {pid, std::move(sockets.first)};
 }
 
 }  // namespace banyan::cli

@@ -14,6 +14,7 @@ struct RootProcess {
 
 // Forks the root into its own session, which terminal signals and job control do not reach. Of the
 // caller's descriptors it keeps only stderr. The caller must have one thread and no signal handler.
-RootProcess fork_root(const EntryPoints& entry_points);
+// With SpawnMethod::Fork, the node's watchdog is forked in the same way.
+RootProcess fork_root(const EntryPoints& entry_points, const wire::TreeSpecT& tree);
 
 }  // namespace banyan::cli

@@ -63,7 +63,7 @@ std::unique_ptr<wire::TreeOptionsT> make_tree_options(const TreeRequest& request
 void apply_allocation(TreeRequest& request, uint32_t cpus_per_rank) {
   const std::vector<std::string> environment = os::get_environment();
   const bool is_in_slurm_job = os::find_variable(environment, "SLURM_JOB_ID").has_value();
-  if (request.ignores_allocation || (!request.hosts.empty() && !is_in_slurm_job)) return;
+  if (request.has_local_nodes || (!request.hosts.empty() && !is_in_slurm_job)) return;
   const Allocation allocation = find_allocation(environment, cpus_per_rank);
   if (request.hosts.empty()) request.hosts = allocation.hosts;
   std::set<std::string_view> names;
@@ -85,6 +85,14 @@ wire::TreeSpecT make_tree_spec(const TreeRequest& request, std::vector<std::stri
   tree.launch_timeout_ms =
       std::chrono::ceil<std::chrono::milliseconds>(request.launch_timeout).count();
   return tree;
+}
+
+bool can_fork_node(const TreeRequest& request, const wire::TreeSpecT& tree) {
+  const bool has_explicit_option = request.has_local_nodes || request.spawn_method ||
+                                   request.spawn_delay != Duration::zero() ||
+                                   request.port_range.first != 0 || !request.interface.empty();
+  return tree.hosts.size() == 1 && tree.options->spawn_method == wire::SpawnMethod::Local &&
+         !has_explicit_option;
 }
 
 }  // namespace banyan::cli

@@ -13,8 +13,8 @@ namespace banyan::cli {
 
 // What the command line says about a tree.
 struct TreeRequest {
-  HostList hosts;  // empty: this machine, on loopback
-  bool ignores_allocation = false;
+  HostList hosts;                // empty: this machine, on loopback
+  bool has_local_nodes = false;  // --local-nodes, which ignores the allocation
   bool has_slurm_hosts = false;  // all hosts are in the enclosing Slurm allocation
   std::optional<wire::SpawnMethod> spawn_method;
   Duration launch_timeout = std::chrono::seconds(30);
@@ -37,5 +37,9 @@ HostList get_available_hosts(const TreeRequest& request);
 
 // Throws UsageError if the options contradict each other.
 wire::TreeSpecT make_tree_spec(const TreeRequest& request, std::vector<std::string> node_hosts);
+
+// Whether `tree` is one node on this machine, and `request` says nothing about its spawn or
+// network.
+bool can_fork_node(const TreeRequest& request, const wire::TreeSpecT& tree);
 
 }  // namespace banyan::cli

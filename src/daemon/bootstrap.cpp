@@ -8,7 +8,6 @@
 #include "core/launch/daemon_launch.hpp"
 #include "core/launch/root_launch.hpp"
 #include "net/asio_scheduler.hpp"
-#include "net/network.hpp"
 #include "os/random.hpp"
 #include "spawn/agent_spawner.hpp"
 #include "spawn/local_spawner.hpp"
@@ -41,9 +40,19 @@ net::NetworkOptions make_network_options(const wire::TreeOptionsT& options,
           .last_port = options.last_port};
 }
 
+std::unique_ptr<net::Network> create_network(asio::io_context& main_context,
+                                             asio::io_context& monitor_context,
+                                             const net::NetworkOptions& options,
+                                             net::PairSockets sockets) {
+  if (sockets.front())
+    return std::make_unique<net::Network>(main_context, monitor_context, std::move(sockets));
+  return std::make_unique<net::Network>(main_context, monitor_context, options);
+}
+
 std::unique_ptr<Spawner> create_spawner(asio::io_context& context, Scheduler& scheduler,
                                         wire::SpawnMethod method,
-                                        std::optional<std::string> own_host) {
+                                        std::optional<std::string> own_host,
+                                        os::FileDescriptor starter_socket) {
   switch (method) {
     case wire::SpawnMethod::Local:
       return std::make_unique<spawn::LocalSpawner>(context);
@@ -53,6 +62,8 @@ std::unique_ptr<Spawner> create_spawner(asio::io_context& context, Scheduler& sc
       return std::make_unique<spawn::SlurmSpawner>(context, scheduler);
     case wire::SpawnMethod::Agent:
       return std::make_unique<spawn::AgentSpawner>(context);
+    case wire::SpawnMethod::Fork:
+      return std::make_unique<spawn::ForkSpawner>(context, std::move(starter_socket));
   }
   throw std::runtime_error(fmt::format("unknown spawn method {}", static_cast<int>(method)));
 }
@@ -82,24 +93,27 @@ wire::TicketT read_ticket(int descriptor) {
 }
 
 Bootstrap::Bootstrap(asio::io_context& main_context, asio::io_context& monitor_context,
-                     const wire::TreeSpecT& tree_spec, LaunchCallbacks callbacks)
+                     const wire::TreeSpecT& tree_spec, spawn::ForkSockets sockets,
+                     LaunchCallbacks callbacks)
     : key_(kTreeKeySize), scheduler_(std::make_unique<net::AsioScheduler>(main_context)) {
   os::fill_random_bytes(key_);
   const net::NetworkOptions options = make_network_options(*tree_spec.options, key_);
-  network_ = std::make_unique<net::Network>(main_context, monitor_context, options);
-  spawner_ =
-      create_spawner(main_context, *scheduler_, tree_spec.options->spawn_method, std::nullopt);
+  network_ = create_network(main_context, monitor_context, options, std::move(sockets.services));
+  spawner_ = create_spawner(main_context, *scheduler_, tree_spec.options->spawn_method,
+                            std::nullopt, std::move(sockets.starter));
   root_launch_ = std::make_unique<RootLaunch>(
       get_ports(), NodeEntry{network_->get_endpoint(), options.incarnation}, tree_spec, key_,
       std::move(callbacks));
 }
 
 Bootstrap::Bootstrap(asio::io_context& main_context, asio::io_context& monitor_context,
-                     const wire::TicketT& ticket, LaunchCallbacks callbacks)
+                     const wire::TicketT& ticket, spawn::ForkSockets sockets,
+                     LaunchCallbacks callbacks)
     : scheduler_(std::make_unique<net::AsioScheduler>(main_context)) {
   const net::NetworkOptions options = make_network_options(*ticket.options, ticket.key);
-  network_ = std::make_unique<net::Network>(main_context, monitor_context, options);
-  spawner_ = create_spawner(main_context, *scheduler_, ticket.options->spawn_method, ticket.host);
+  network_ = create_network(main_context, monitor_context, options, std::move(sockets.services));
+  spawner_ =
+      create_spawner(main_context, *scheduler_, ticket.options->spawn_method, ticket.host, {});
   daemon_launch_ = std::make_unique<DaemonLaunch>(
       get_ports(), NodeEntry{network_->get_endpoint(), options.incarnation}, ticket,
       std::move(callbacks));

@@ -8,14 +8,13 @@
 #include <vector>
 
 #include "core/launch/launch_ports.hpp"
+#include "net/network.hpp"
+#include "spawn/fork_spawner.hpp"
 #include "wire/job_spec_generated.h"
 #include "wire/launch_generated.h"
 
 namespace banyan {
 
-namespace net {
-class Network;
-}
 class RootLaunch;
 class DaemonLaunch;
 
@@ -27,12 +26,13 @@ wire::TicketT read_ticket(int descriptor);
 // network, so it lives as long as the process. Destroying it ends the spawns that are in flight.
 class Bootstrap {
  public:
-  // On the root.
+  // On the root. `sockets` are open only with SpawnMethod::Fork.
   Bootstrap(asio::io_context& main_context, asio::io_context& monitor_context,
-            const wire::TreeSpecT& tree_spec, LaunchCallbacks callbacks);
+            const wire::TreeSpecT& tree_spec, spawn::ForkSockets sockets,
+            LaunchCallbacks callbacks);
   // On a compute node.
   Bootstrap(asio::io_context& main_context, asio::io_context& monitor_context,
-            const wire::TicketT& ticket, LaunchCallbacks callbacks);
+            const wire::TicketT& ticket, spawn::ForkSockets sockets, LaunchCallbacks callbacks);
   // On a root that succeeds another. It only listens: there is no launch.
   Bootstrap(asio::io_context& main_context, asio::io_context& monitor_context,
             const wire::TreeOptionsT& options, const std::vector<uint8_t>& key);

@@ -25,16 +25,17 @@ namespace {
 
 class Daemon {
  public:
-  explicit Daemon(os::Watchdog& watchdog)
+  Daemon(os::Watchdog& watchdog, const wire::TreeOptionsT& options)
       : watchdog_(watchdog),
         lease_(watchdog),
+        process_(options),
         watchdog_death_(process_.context, watchdog.open_death_descriptor().release()) {}
 
-  [[noreturn]] void run_until_exit(const wire::TicketT& ticket) {
+  [[noreturn]] void run_until_exit(const wire::TicketT& ticket, spawn::ForkSockets root_sockets) {
     if (ticket.options->is_resident) root_host_.emplace(ticket);
     try {
       process_.bootstrap.emplace(
-          process_.context, process_.monitor.get_context(), ticket,
+          process_.context, process_.monitor.get_context(), ticket, std::move(root_sockets),
           LaunchCallbacks{
               .on_called_back = [this] { watchdog_.release_starter(0); },
               .on_committed = [this](const auto& table, NodeIndex self) { join_tree(table, self); },
@@ -120,6 +121,16 @@ class Daemon {
 
 }  // namespace
 
+int run_forked_node(const wire::TreeSpecT& tree, spawn::ForkSockets& root_sockets) {
+  std::signal(SIGPIPE, SIG_IGN);
+  os::Watchdog watchdog = os::Watchdog::start_in_caller(std::move(root_sockets.starter));
+  wire::TicketT ticket;
+  ticket.options = std::make_unique<wire::TreeOptionsT>(*tree.options);
+  ticket.parent_endpoint = std::make_unique<Endpoint>();
+  ticket.host = tree.hosts.front();
+  Daemon(watchdog, *ticket.options).run_until_exit(ticket, std::move(root_sockets));
+}
+
 int run_daemon() {
   try {
     std::signal(SIGPIPE, SIG_IGN);
@@ -129,7 +140,7 @@ int run_daemon() {
                        fmt::format("cannot access '{}'", path).c_str());
     }
     os::Watchdog watchdog = os::Watchdog::start();
-    Daemon(watchdog).run_until_exit(ticket);
+    Daemon(watchdog, *ticket.options).run_until_exit(ticket, {});
   } catch (const std::exception& error) {
     fmt::print(stderr, "banyan daemon: {}\n", error.what());
   }

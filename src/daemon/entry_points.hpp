@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "os/file_descriptor.hpp"
+#include "spawn/fork_spawner.hpp"
 
 namespace banyan {
 
@@ -10,8 +11,13 @@ namespace banyan {
 // Returns an exit status only if that fails.
 int run_daemon();
 
-// The root of a tree that belongs to the launcher at the other end of `launcher_socket`.
-[[noreturn]] int run_root(os::FileDescriptor launcher_socket);
+// With SpawnMethod::Fork: the caller becomes the watchdog of the only node of `tree`.
+[[noreturn]] int run_forked_node(const wire::TreeSpecT& tree, spawn::ForkSockets& root_sockets);
+
+// The root of `tree`, which belongs to the launcher at the other end of `launcher_socket`
+// (wire/launcher.fbs). `node_sockets` are open only with SpawnMethod::Fork.
+[[noreturn]] int run_root(os::FileDescriptor launcher_socket, const wire::TreeSpecT& tree,
+                          spawn::ForkSockets& node_sockets);
 
 inline constexpr std::string_view kSuccessorSubcommand = "root";
 

@@ -20,6 +20,7 @@ void Monitor::stop_thread() {
 }
 
 void Monitor::start_thread() {
+  if (thread_.joinable()) return;
   thread_ = std::jthread([this] {
     os::raise_thread_priority();
     const auto work_guard = asio::make_work_guard(context_);
@@ -63,6 +64,7 @@ void Monitor::end_startup() {
 }
 
 IndexSet Monitor::query_nodes(IndexSet (Membership::*get_nodes)() const) {
+  start_thread();
   std::promise<IndexSet> promise;
   std::future<IndexSet> suspects = promise.get_future();
   asio::post(context_, [this, get_nodes, promise = std::move(promise)]() mutable {

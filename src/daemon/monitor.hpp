@@ -23,6 +23,7 @@ class Monitor {
   ~Monitor() { stop_thread(); }
 
   asio::io_context& get_context() { return context_; }
+  // Does nothing if the thread is running.
   void start_thread();
   void stop_thread();
   // From now on views pass between the membership protocol and `mesh`, in both directions.

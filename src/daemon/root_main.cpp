@@ -30,8 +30,10 @@ constexpr size_t kMaxQueuedOutputBytes = size_t{1} << 20;
 // the launcher leaves once the tree has formed, and the ClientService takes the jobs.
 class RootProcess {
  public:
-  explicit RootProcess(os::FileDescriptor launcher_socket)
-      : launcher_(std::in_place, process_.context, std::move(launcher_socket),
+  RootProcess(os::FileDescriptor launcher_socket, const wire::TreeSpecT& tree,
+              spawn::ForkSockets node_sockets)
+      : process_(*tree.options),
+        launcher_(std::in_place, process_.context, std::move(launcher_socket),
                   net::FrameStream::Callbacks{
                       .on_frame = [this](const Frame& frame) { requests_.dispatch_frame(frame); },
                       .on_closed = [this] { stop_tree(); },
@@ -39,8 +41,6 @@ class RootProcess {
                           [this] {
                             if (root_) root_->jobs.set_output_paused(false);
                           }}) {
-    requests_.add_handler<wire::TreeSpecT>(
-        [this](const wire::TreeSpecT& spec) { start_tree(spec); });
     requests_.add_handler<wire::DetachTree>([this](const wire::DetachTree&) { detach_launcher(); });
     requests_.add_handler<wire::JobSpecT>([this](const wire::JobSpecT& spec) { add_job(spec); });
     requests_.add_handler<wire::AbortJobT>(
@@ -52,10 +52,12 @@ class RootProcess {
     requests_.add_handler<wire::SignalJobT>([this](const wire::SignalJobT& request) {
       if (root_) root_->jobs.signal_job(request);
     });
+    start_tree(tree, std::move(node_sockets));
   }
 
   // A candidate for the root of a resident tree. It has no launcher.
-  RootProcess(const wire::SuccessorTicketT& ticket, const NodeTable& table) : is_resident_(true) {
+  RootProcess(const wire::SuccessorTicketT& ticket, const NodeTable& table)
+      : process_(*ticket.options), is_resident_(true) {
     Bootstrap& bootstrap = process_.bootstrap.emplace(
         process_.context, process_.monitor.get_context(), *ticket.options, ticket.key);
     const NodeIndex host_node = get_host_node(get_epoch_term(ticket.candidacy->view->epoch));
@@ -102,7 +104,7 @@ class RootProcess {
     });
   }
 
-  void start_tree(const wire::TreeSpecT& spec) {
+  void start_tree(const wire::TreeSpecT& spec, spawn::ForkSockets node_sockets) {
     is_resident_ = spec.options->is_resident;
     for (size_t index = 0; index < spec.slot_counts.size(); ++index) {
       host_slot_counts_[spec.hosts.at(index)] = spec.slot_counts[index];
@@ -110,7 +112,7 @@ class RootProcess {
     launch_timeout_ = std::chrono::milliseconds(spec.launch_timeout_ms);
     try {
       process_.bootstrap.emplace(
-          process_.context, process_.monitor.get_context(), spec,
+          process_.context, process_.monitor.get_context(), spec, std::move(node_sockets),
           LaunchCallbacks{
               .on_committed = [this](const auto& table, NodeIndex) { join_tree(table); },
               .on_failed = [this](const std::string& reason) { fail_launch(reason); },
@@ -324,10 +326,11 @@ int run_successor_root() {
   return kLaunchFailureStatus;
 }
 
-int run_root(os::FileDescriptor launcher_socket) {
+int run_root(os::FileDescriptor launcher_socket, const wire::TreeSpecT& tree,
+             spawn::ForkSockets& node_sockets) {
   std::signal(SIGPIPE, SIG_IGN);
   os::raise_descriptor_limit();
-  RootProcess(std::move(launcher_socket)).run_until_exit();
+  RootProcess(std::move(launcher_socket), tree, std::move(node_sockets)).run_until_exit();
 }
 
 }  // namespace banyan

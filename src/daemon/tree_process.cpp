@@ -7,9 +7,15 @@
 
 namespace banyan {
 
-TreeProcess::TreeProcess() {
+TreeProcess::TreeProcess(const wire::TreeOptionsT& options) {
   os::configure_heap();
-  monitor.start_thread();
+  if (options.spawn_method != wire::SpawnMethod::Fork) {
+    monitor.start_thread();
+    return;
+  }
+  // Without a port to accept on, the thread only detects failures. A short job ends before that.
+  constexpr std::chrono::milliseconds kMonitorStartDelay{20};
+  scheduler.schedule_task(kMonitorStartDelay, [this] { monitor.start_thread(); });
 }
 
 void TreeProcess::join_tree(const std::shared_ptr<const NodeTable>& table, NodeIndex self,

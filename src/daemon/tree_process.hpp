@@ -14,7 +14,7 @@ namespace banyan {
 // The process exits without destroying it, because the monitor thread uses it until then.
 struct TreeProcess {
   // Starts the monitor thread.
-  TreeProcess();
+  explicit TreeProcess(const wire::TreeOptionsT& options);
 
   // Creates the mesh and starts failure detection.
   void join_tree(const std::shared_ptr<const NodeTable>& table, NodeIndex self,

@@ -1,10 +1,10 @@
 #include "net/network.hpp"
 
-#include <array>
 #include <asio/post.hpp>
 
 #include "net/address.hpp"
 #include "net/listener.hpp"
+#include "net/pair_transport.hpp"
 #include "net/tcp_transport.hpp"
 #include "net/tls.hpp"
 
@@ -37,34 +37,54 @@ std::shared_ptr<TlsContext> create_tls_context(asio::io_context& context,
 }  // namespace
 
 struct Network::State {
-  State(std::shared_ptr<TlsContext> tls, const std::vector<InterfaceAddress>& local_addresses)
-      : tls(std::move(tls)), address_cache(local_addresses) {}
+  // In the order of Service.
+  template <typename ServiceTransport>
+  void add_transport(const std::shared_ptr<ServiceTransport>& transport) {
+    transports.push_back(transport);
+    statistics_sources.emplace_back(
+        std::bind_front(&ServiceTransport::get_statistics, transport.get()));
+  }
 
   std::shared_ptr<TlsContext> tls;
-  AddressCache address_cache;
-  std::array<std::shared_ptr<TcpTransport>, kServiceCount> transports;
+  std::optional<AddressCache> address_cache;
+  std::vector<std::shared_ptr<Transport>> transports;
+  std::vector<std::function<wire::Statistics()>> statistics_sources;
   std::shared_ptr<Listener> listener;
   Endpoint endpoint;
 };
 
 Network::Network(asio::io_context& main_context, asio::io_context& monitor_context,
-                 const NetworkOptions& options) {
-  auto tls = create_tls_context(monitor_context, options);
+                 PairSockets sockets)
+    : state_(std::make_unique<State>()) {
+  for (const Service service : {Service::kLaunch, Service::kMembership, Service::kMesh}) {
+    state_->add_transport(std::make_shared<PairTransport>(
+        service == Service::kMembership ? monitor_context : main_context,
+        std::move(sockets.at(static_cast<size_t>(service)))));
+  }
+}
+
+Network::Network(asio::io_context& main_context, asio::io_context& monitor_context,
+                 const NetworkOptions& options)
+    : state_(std::make_unique<State>()) {
+  state_->tls = create_tls_context(monitor_context, options);
   const auto local_addresses = list_interface_addresses();
-  state_ = std::make_unique<State>(std::move(tls), local_addresses);
+  AddressCache& address_cache = state_->address_cache.emplace(local_addresses);
+  std::vector<TcpTransport*> transports;
   for (const Service service :
        {Service::kLaunch, Service::kMembership, Service::kMesh, Service::kClient}) {
-    state_->transports.at(static_cast<size_t>(service)) = std::make_shared<TcpTransport>(
+    const auto transport = std::make_shared<TcpTransport>(
         service == Service::kMembership ? monitor_context : main_context, *state_->tls,
-        state_->address_cache, service, options.incarnation);
+        address_cache, service, options.incarnation);
+    state_->add_transport(transport);
+    transports.push_back(transport.get());
   }
   if (!options.is_listening) return;
 
-  state_->listener = std::make_shared<Listener>(
-      monitor_context, options.incarnation,
-      [state = state_.get()](uint8_t service, os::FileDescriptor socket) {
-        state->transports.at(service)->post_accepted_socket(std::move(socket));
-      });
+  state_->listener =
+      std::make_shared<Listener>(monitor_context, options.incarnation,
+                                 [transports](uint8_t service, os::FileDescriptor socket) {
+                                   transports.at(service)->post_accepted_socket(std::move(socket));
+                                 });
   const auto addresses = select_addresses(local_addresses, options.interface);
   const uint16_t port = state_->listener->bind_port(get_bind_addresses(addresses, options),
                                                     options.first_port, options.last_port);
@@ -84,10 +104,11 @@ wire::Statistics Network::get_statistics() const {
   uint64_t sent_bytes = 0;
   uint64_t received_bytes = 0;
   uint64_t opened_count = 0;
-  for (const auto& transport : state_->transports) {
-    sent_bytes += transport->get_context().sent_bytes;
-    received_bytes += transport->get_context().received_bytes;
-    opened_count += transport->get_context().opened_count;
+  for (const auto& get_transport_statistics : state_->statistics_sources) {
+    const wire::Statistics statistics = get_transport_statistics();
+    sent_bytes += statistics.bytes_sent();
+    received_bytes += statistics.bytes_received();
+    opened_count += statistics.connections_opened();
   }
   return {sent_bytes, received_bytes, opened_count, 0, 0};
 }

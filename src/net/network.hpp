@@ -5,6 +5,7 @@
 // that service's thread. The preamble is also the TLS PSK identity, so the handshake verifies it.
 #pragma once
 
+#include <array>
 #include <asio/io_context.hpp>
 #include <cstdint>
 #include <memory>
@@ -12,6 +13,7 @@
 #include <vector>
 
 #include "core/base/transport.hpp"
+#include "os/file_descriptor.hpp"
 
 namespace banyan::net {
 
@@ -35,12 +37,18 @@ struct NetworkOptions {
   bool has_forward_secrecy = false;
 };
 
+// One end of a stream socket pair for each of kLaunch, kMembership and kMesh.
+using PairSockets = std::array<os::FileDescriptor, 3>;
+
 class Network {
  public:
   // The two contexts may be the same one. Throws std::runtime_error, with a message for the user,
   // if no address matches options.interface or no port is free.
   Network(asio::io_context& main_context, asio::io_context& monitor_context,
           const NetworkOptions& options);
+  // Reaches only the process at the other end of `sockets` (pair_transport.hpp). The endpoint is
+  // empty, and there is no kClient service.
+  Network(asio::io_context& main_context, asio::io_context& monitor_context, PairSockets sockets);
   Network(const Network&) = delete;
   Network& operator=(const Network&) = delete;
   // Closes the port and every link. No other thread may be running either context.

@@ -28,7 +28,9 @@ class TcpTransport : public Transport,
 
   // These two are callable from any thread.
   void post_accepted_socket(os::FileDescriptor socket);
-  const ConnectionContext& get_context() const { return context_; }
+  wire::Statistics get_statistics() const {
+    return {context_.sent_bytes, context_.received_bytes, context_.opened_count, 0, 0};
+  }
 
  private:
   struct DialingLink {

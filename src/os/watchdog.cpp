@@ -42,22 +42,33 @@ std::optional<Request> receive_request(int socket) {
   return request;
 }
 
-// The release is one byte of exit status, then the message, then end of file.
+// A release is one packet: a byte of exit status, then the message.
+constexpr size_t kMaxReleaseSize = 8192;
+
 void send_release(int socket, int exit_status, std::string_view message) {
   const std::string release = static_cast<char>(exit_status) + std::string(message);
-  ::send(socket, release.data(), release.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
-  ::shutdown(socket, SHUT_WR);
+  ::send(socket, release.data(), std::min(release.size(), kMaxReleaseSize),
+         MSG_NOSIGNAL | MSG_DONTWAIT);
+}
+
+[[noreturn]] void exit_with_start_error(int starter_socket, const std::system_error& error) {
+  send_release(starter_socket, kLaunchFailureStatus,
+               std::string("cannot start the daemon: ") + error.what());
+  ::_exit(kLaunchFailureStatus);
 }
 
 [[noreturn]] void run_starter(int socket, pid_t intermediate_pid) {
-  const std::string release = read_to_end(socket);
+  const StarterRelease release = receive_release(socket);
   ::waitpid(intermediate_pid, nullptr, 0);
-  if (release.empty()) {
-    std::fputs("the daemon exited before it contacted its parent\n", stderr);
-    ::_exit(kLaunchFailureStatus);
+  if (!release.message.empty()) std::fprintf(stderr, "%s\n", release.message.c_str());
+  ::_exit(release.exit_status);
+}
+
+void redirect_standard_streams() {
+  const FileDescriptor null_device(check_result(::open("/dev/null", O_RDWR), "open /dev/null"));
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    check_result(::dup2(null_device.get(), stream), "dup2");
   }
-  if (release.size() > 1) std::fprintf(stderr, "%s\n", &release[1]);
-  ::_exit(static_cast<uint8_t>(release[0]));
 }
 
 FileDescriptor open_own_pidfd() {
@@ -73,10 +84,7 @@ void detach_from_starter() {
   const auto intermediate = open_own_pidfd();
   if (check_result(::fork(), "fork") != 0) ::_exit(EXIT_SUCCESS);
   check_result(::setsid(), "setsid");
-  const FileDescriptor null_device(check_result(::open("/dev/null", O_RDWR), "open /dev/null"));
-  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
-    check_result(::dup2(null_device.get(), stream), "dup2");
-  }
+  redirect_standard_streams();
   wait_until_readable(intermediate.get(), std::chrono::milliseconds(INT_MAX));
 }
 
@@ -143,10 +151,17 @@ void clean_up_node() {
 
 }  // namespace
 
+StarterRelease receive_release(int socket) {
+  std::array<char, kMaxReleaseSize> packet;
+  const ssize_t size = TEMP_FAILURE_RETRY(::recv(socket, packet.data(), packet.size(), 0));
+  if (size <= 0) return {kLaunchFailureStatus, "the daemon exited before it contacted its parent"};
+  return {static_cast<uint8_t>(packet[0]), {packet.begin() + 1, packet.begin() + size}};
+}
+
 Watchdog Watchdog::start() {
   reserve_standard_descriptors();
   std::signal(SIGCHLD, SIG_DFL);  // an inherited SIG_IGN would discard exit statuses
-  auto [starter_end, daemon_end] = create_socket_pair();
+  auto [starter_end, daemon_end] = create_socket_pair(SOCK_SEQPACKET);
   if (const pid_t pid = check_result(::fork(), "fork"); pid != 0) {
     daemon_end.reset();
     run_starter(starter_end.get(), pid);
@@ -154,15 +169,23 @@ Watchdog Watchdog::start() {
   starter_end.reset();
   try {
     detach_from_starter();
-    return fork_daemon(daemon_end);
+    return fork_daemon(daemon_end, /*is_armed=*/false);
   } catch (const std::system_error& error) {
-    send_release(daemon_end.get(), kLaunchFailureStatus,
-                 std::string("cannot start the daemon: ") + error.what());
-    ::_exit(kLaunchFailureStatus);
+    exit_with_start_error(daemon_end.get(), error);
   }
 }
 
-Watchdog Watchdog::fork_daemon(FileDescriptor& starter_socket) {
+Watchdog Watchdog::start_in_caller(FileDescriptor starter_socket) {
+  try {
+    redirect_standard_streams();
+    become_subreaper();
+    return fork_daemon(starter_socket, /*is_armed=*/true);
+  } catch (const std::system_error& error) {
+    exit_with_start_error(starter_socket.get(), error);
+  }
+}
+
+Watchdog Watchdog::fork_daemon(FileDescriptor& starter_socket, bool is_armed) {
   auto* deadline = create_shared_deadline();
   share_temporary_paths();
   auto watchdog_pidfd = open_own_pidfd();
@@ -178,15 +201,17 @@ Watchdog Watchdog::fork_daemon(FileDescriptor& starter_socket) {
   }
   continue_on_activity(daemon_end.get());
   raise_descriptor_limit();
-  return {std::move(starter_socket), std::move(daemon_end), std::move(watchdog_pidfd), deadline};
+  return {std::move(starter_socket), std::move(daemon_end), std::move(watchdog_pidfd), deadline,
+          is_armed};
 }
 
 Watchdog::Watchdog(FileDescriptor starter_socket, FileDescriptor watchdog_socket,
-                   FileDescriptor watchdog_pidfd, std::atomic<Deadline>* deadline)
+                   FileDescriptor watchdog_pidfd, std::atomic<Deadline>* deadline, bool is_armed)
     : starter_socket_(std::move(starter_socket)),
       watchdog_socket_(std::move(watchdog_socket)),
       watchdog_pidfd_(std::move(watchdog_pidfd)),
-      deadline_(deadline) {}
+      deadline_(deadline),
+      is_armed_(is_armed) {}
 
 Watchdog::~Watchdog() { clean_up_node(); }
 
@@ -198,6 +223,7 @@ void Watchdog::release_starter(int exit_status, std::string_view message) {
 
 void Watchdog::arm() {
   become_subreaper();
+  if (std::exchange(is_armed_, true)) return;
   send_request(watchdog_socket_.get(), Request::kArm);
   receive_request(watchdog_socket_.get());
 }

@@ -12,11 +12,20 @@
 
 #include <atomic>
 #include <chrono>
+#include <string>
 #include <string_view>
 
 #include "os/file_descriptor.hpp"
 
 namespace banyan::os {
+
+struct StarterRelease {
+  int exit_status = 0;
+  std::string message;
+};
+
+// The starter's side of Watchdog::release_starter. Blocks until `socket` is readable.
+StarterRelease receive_release(int socket);
 
 // The daemon's handle to its watchdog and its starter.
 class Watchdog {
@@ -27,6 +36,10 @@ class Watchdog {
   // thread, no io_context yet, and have read what it needs from stdin. Calls
   // raise_descriptor_limit. Throws std::system_error, in the starter only.
   static Watchdog start();
+  // As start, but the caller, which must lead a session, becomes the watchdog. Another process has
+  // the starter's role, at the other end of the SOCK_SEQPACKET `starter_socket`. The watchdog is
+  // armed at once, so the daemon must not spawn other nodes.
+  static Watchdog start_in_caller(FileDescriptor starter_socket);
 
   Watchdog(const Watchdog&) = delete;
   Watchdog& operator=(const Watchdog&) = delete;
@@ -48,13 +61,14 @@ class Watchdog {
 
  private:
   Watchdog(FileDescriptor starter_socket, FileDescriptor watchdog_socket,
-           FileDescriptor watchdog_pidfd, std::atomic<Deadline>* deadline);
-  static Watchdog fork_daemon(FileDescriptor& starter_socket);
+           FileDescriptor watchdog_pidfd, std::atomic<Deadline>* deadline, bool is_armed);
+  static Watchdog fork_daemon(FileDescriptor& starter_socket, bool is_armed);
 
   FileDescriptor starter_socket_;
   FileDescriptor watchdog_socket_;
   FileDescriptor watchdog_pidfd_;
   std::atomic<Deadline>* deadline_;  // in memory shared with the watchdog
+  bool is_armed_;
 };
 
 }  // namespace banyan::os

@@ -17,7 +17,7 @@ void add_host_options(CLI::App& command, TreeRequest& tree) {
                                     parse_node_count, "Separate daemon nodes on each host");
   auto* local_nodes = add_option(command, "--local-nodes", "N", tree.nodes_per_host,
                                  parse_node_count, "Daemon nodes on this machine, on loopback");
-  local_nodes->each([&tree](const std::string&) { tree.ignores_allocation = true; });
+  local_nodes->each([&tree](const std::string&) { tree.has_local_nodes = true; });
   hosts->excludes(host_file);
   local_nodes->excludes(hosts, host_file, nodes_per_host);
   // Keeps the lists of exclusions out of the help text.

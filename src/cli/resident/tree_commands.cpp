@@ -41,8 +41,7 @@ TreeFile make_tree_file(const wire::TreeStartedT& message, const Bytes& payload)
 }
 
 // Throws if the tree does not start. Closing root_socket then ends it.
-void start_tree(os::FileDescriptor root_socket, const wire::TreeSpecT& spec,
-                const std::string& tree_path) {
+void wait_for_tree(os::FileDescriptor root_socket, const std::string& tree_path) {
   asio::io_context context;
   Dispatcher<> answers;
   net::FrameStream root(context, std::move(root_socket),
@@ -59,7 +58,6 @@ void start_tree(os::FileDescriptor root_socket, const wire::TreeSpecT& spec,
       [](const wire::TreeFailedT& failure) { throw std::runtime_error(failure.reason); });
   answers.add_handler<wire::WarningT>(
       [](const wire::WarningT& warning) { fmt::print(stderr, "banyan: {}\n", warning.text); });
-  root.send_frame(make_frame(spec));
   context.run();
   if (!has_started) throw std::runtime_error("the root daemon terminated unexpectedly");
 }
@@ -70,7 +68,7 @@ int execute_start_command(const std::string& tree_path, const StartRequest& requ
                           const EntryPoints& entry_points) {
   const wire::TreeSpecT spec = make_resident_tree_spec(request);
   check_tree_file_path(tree_path);
-  start_tree(fork_root(entry_points).socket, spec, tree_path);
+  wait_for_tree(fork_root(entry_points, spec).socket, tree_path);
   return 0;
 }
 

@@ -77,13 +77,13 @@ class Job:
         return psutil.Process(self.process.pid)
 
     def find_root(self) -> psutil.Process:
-        """The root is the child that has the launcher's command line."""
+        """The root is the child that has the launcher's command line and name."""
         launcher = self.find_launcher()
 
         def find_fork() -> psutil.Process | None:
             for child in launcher.children():
                 with contextlib.suppress(psutil.Error):
-                    if child.cmdline() == launcher.cmdline():
+                    if (child.cmdline(), child.name()) == (launcher.cmdline(), launcher.name()):
                         return child
             return None
 

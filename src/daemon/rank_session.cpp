@@ -148,7 +148,7 @@ void RankSession::handle_request(const wire::rank::Fetch& request, ByteSpan /*pa
     make_completion(request.request_id())(Status::kLimitExceeded, {}, {});
     return;
   }
-  context_.node.fence.fetch_rank(job_.id, request.owner(),
+  context_.node.fence.fetch_rank(job_.id, rank_, request.owner(),
                                  [completion = make_completion(request.request_id())](
                                      Status status) { completion(status, {}, {}); });
 }

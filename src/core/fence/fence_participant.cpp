@@ -145,7 +145,7 @@ void FenceParticipant::open_round(JobState& state, SetState& set) {
   set.round->report_faults(find_faults(state.job, set));
   if (set.has_lost_ranks) set.round->send_notice();
   // The handshakes for a job's first transfer overlap with the wait for the other local ranks.
-  if (!state.has_opened_channels &&
+  if (!state.has_opened_channels && !(state.allows_streaming && set.nodes.size() > kHolderCount) &&
       state.store.get_own_bytes() * set.nodes.size() > kMaxInlineBytes) {
     state.has_opened_channels = true;
     exchange_.open_channels(set.nodes, state.store.get_mean_rank_bytes() *
@@ -258,7 +258,10 @@ void FenceParticipant::on_job_added(const Job& job) {
   }
 }
 
-void FenceParticipant::on_local_rank_ended(const Job& job, Rank /*rank*/) { report_faults(job); }
+void FenceParticipant::on_local_rank_ended(const Job& job, Rank /*rank*/) {
+  report_faults(job);
+  streams_.handle_rank_end(job.id);
+}
 
 void FenceParticipant::on_ranks_died(const Job& job, const IndexSet& /*newly_dead_ranks*/) {
   report_faults(job);

@@ -39,8 +39,8 @@ class FenceParticipant : private JobObserver {
                         CollectiveCompletion completion);
   // Brings the records of a stale rank (StoreReader::is_stale) up to date. `completion` runs once,
   // possibly inline, unless the job is removed first. It gets kLimitExceeded if the store is full.
-  void fetch_rank(JobId job_id, Rank owner, FetchCompletion completion) {
-    streams_.fetch_rank(job_id, owner, std::move(completion));
+  void fetch_rank(JobId job_id, Rank reader, Rank owner, FetchCompletion completion) {
+    streams_.fetch_rank(job_id, reader, owner, std::move(completion));
   }
   // Every fence that this node enters from now on collects its data, whatever --fence-data says.
   void disable_streaming(JobId job_id);

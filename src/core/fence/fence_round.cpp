@@ -39,12 +39,14 @@ void FenceRound::cast_enter_vote(const CollectiveState& contribution, bool allow
   vote.needs_transfer = byte_count > std::max(kAlwaysInlineBytes, kMaxInlineBytes / nodes_.size());
   vote.can_stream = allows_streaming && services_.streams.can_add_stream(id_.job_id, nodes_);
   // Offers may overtake the root's request for a stream.
-  if (vote.can_stream) services_.exchange.set_background_paused(id_, nodes_, true);
+  if (vote.can_stream) {
+    services_.exchange.set_background_state(id_, nodes_, BackgroundState::kStopped);
+  }
   if (vote.can_stream && byte_count > 0) {
     vote.owners = IndexSet::from_indexes({services_.tree.mesh.get_self()}).to_wire();
   }
   if (vote.needs_transfer) {
-    if (!vote.can_stream) start_transfer();
+    start_transfer(vote.can_stream);
   } else {
     for (const auto& [slice, segment_offset] : own_slices_) {
       const Bytes bytes = store.get_bytes(segment_offset, slice.size());
@@ -73,22 +75,24 @@ void FenceRound::mark_known_to_root() {
   notice_timer_.cancel();
 }
 
-void FenceRound::start_transfer() {
+void FenceRound::start_transfer(bool needs_copies) {
   if (std::exchange(has_started_transfer_, true)) return;
   services_.exchange.contribute_slices(id_, nodes_, own_slices_);
+  if (needs_copies) services_.streams.pull_copies(id_, nodes_);
 }
 
 void FenceRound::handle_transfer_request(const wire::FenceTransferRequestT& request) {
   mark_known_to_root();
   is_transfer_requested_ = true;
   const IndexSet owners = IndexSet::from_wire(request.streamed_owners) & nodes_;
-  if (!owners.empty() && nodes_.size() > kHolderCount) {
+  const bool is_streamed = !owners.empty() && nodes_.size() > kHolderCount;
+  if (is_streamed) {
     services_.streams.add_stream(services_.job, services_.store,
                                  {id_, nodes_, owners, request.required_store_bytes});
   } else {
-    services_.exchange.set_background_paused(id_, nodes_, false);
+    services_.exchange.set_background_state(id_, nodes_, BackgroundState::kRunning);
   }
-  start_transfer();
+  start_transfer(is_streamed);
   check_transfer();
 }
 

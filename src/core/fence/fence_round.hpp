@@ -36,7 +36,7 @@ class FenceRound {
   void publish_blocks();
 
  private:
-  void start_transfer();
+  void start_transfer(bool needs_copies);
 
   Services services_;
   FenceId id_;

@@ -69,10 +69,10 @@ void BlockExchange::pull_contribution(const FenceId& id, const IndexSet& nodes, 
   }
 }
 
-void BlockExchange::set_background_paused(const FenceId& id, const IndexSet& nodes,
-                                          bool is_paused) {
+void BlockExchange::set_background_state(const FenceId& id, const IndexSet& nodes,
+                                         BackgroundState state) {
   if (Transfer* transfer = find_or_create_transfer(id, nodes)) {
-    transfer->set_background_paused(is_paused);
+    transfer->set_background_state(state);
   }
 }
 

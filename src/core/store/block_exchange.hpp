@@ -38,8 +38,7 @@ class BlockExchange {
   // and offers it as soon as it has it. A further call adds a holder.
   void pull_contribution(const FenceId& id, const IndexSet& nodes, NodeIndex owner,
                          NodeIndex holder);
-  // While paused, this node pulls only for pull_contribution. It still serves and relays pushes.
-  void set_background_paused(const FenceId& id, const IndexSet& nodes, bool is_paused);
+  void set_background_state(const FenceId& id, const IndexSet& nodes, BackgroundState state);
 
   TransferState get_state(const FenceId& id) const;
   bool holds_contribution(const FenceId& id, NodeIndex owner) const {

@@ -9,12 +9,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The background transfer pauses after the success and after each miss, but no miss later than
-// kMaxPause after the success pauses it. The pause grows with the table, as does the cost of
-// resuming while other nodes still have misses.
-constexpr size_t kTableBytesPerPauseUs = 64;
-constexpr Duration kMinPause = 1s;
-constexpr Duration kMaxPause = 10s;
+// The background transfer pauses after the success, each miss and the end of each local rank, but
+// no miss later than kMaxYieldTime after the success pauses it.
+constexpr Duration kPause = 1s;
+constexpr Duration kMaxYieldTime = 10s;
 // The misses of dense readers wait for the background transfer until no block has started to arrive
 // for a stall timeout, which grows with the table and with a node's contribution.
 constexpr size_t kTableBytesPerStallUs = 256;
@@ -22,48 +20,40 @@ constexpr size_t kContributionBytesPerStallUs = 1;
 constexpr Duration kMinStallTimeout = 100ms;
 constexpr Duration kMaxStallTimeout = 2s;
 
-constexpr uint32_t kMinSequentialRankCount = 2;
-constexpr uint32_t kMaxReadAheadRankCount = 32;
-constexpr size_t kMaxReadAheadBytes = size_t{64} << 10;
+constexpr size_t kMaxReadAheadBytes = size_t{1} << 20;
 
-// Readers are dense, and better served by the whole transfer, once their misses or the ranks read
-// ahead exceed both a share of the job's ranks and a number per local rank. Neighbours in a grid
-// cause up to 4 read-aheads per local rank.
-constexpr uint32_t kJobRanksPerDenseMiss = 32;
-constexpr uint32_t kDenseMissesPerLocalRank = 48;
-constexpr uint32_t kJobRanksPerDenseReadAhead = 128;
-constexpr uint32_t kDenseReadAheadsPerLocalRank = 4;
-// They are also dense once they have read sequentially in this many contributions. The neighbours
-// in a three-dimensional grid are in at most 18.
-constexpr uint32_t kDenseSequentialOwnerCount = 24;
+size_t get_mean_contribution_bytes(const StreamPlan& plan) {
+  return 1 + plan.required_store_bytes / plan.owners.size();
+}
 
 Duration compute_stall_timeout(const StreamPlan& plan) {
-  const size_t contribution_bytes = plan.required_store_bytes / plan.owners.size();
   const Duration timeout(plan.required_store_bytes / kTableBytesPerStallUs +
-                         contribution_bytes / kContributionBytesPerStallUs);
+                         get_mean_contribution_bytes(plan) / kContributionBytesPerStallUs);
   return std::clamp(timeout, kMinStallTimeout, kMaxStallTimeout);
+}
+
+template <typename Vote>
+void announce_merged_votes(ControlTree& tree) {
+  tree.reducer.get_dispatcher().add_handler<Vote>([&tree](const VoteKey&, const Vote& vote) {
+    tree.announcer.announce_frame(IndexSet::from_wire(vote.nodes), make_frame(vote));
+  });
 }
 
 }  // namespace
 
-FenceStream::FenceStream(Services services, StreamPlan plan)
+FenceStream::FenceStream(Services services, StreamPlan plan,
+                         std::shared_ptr<const StreamLayout> layout)
     : services_(std::move(services)),
       mesh_(services_.tree.mesh),
       plan_(std::move(plan)),
-      ring_(mesh_.get_node_table(), plan_.nodes),
+      layout_(std::move(layout)),
       fetcher_(mesh_, services_.store, plan_.id, *this),
-      mean_rank_bytes_(1 + plan_.required_store_bytes /
-                               services_.job.map.get_ranks(plan_.owners).size()),
+      miss_history_(services_.job),
       background_timer_(mesh_.get_scheduler()) {
-  BlockExchange& exchange = services_.exchange;
-  for (const NodeIndex owner : plan_.owners.to_vector()) {
-    const std::vector<NodeIndex> holders = ring_.select_holders(owner);
-    const size_t index = std::ranges::find(holders, mesh_.get_self()) - holders.begin();
-    if (index == 0 || index == holders.size() || exchange.holds_contribution(plan_.id, owner)) {
-      continue;
+  for (const auto& [owner, source] : layout_->copies) {
+    if (plan_.owners.contains(owner) && !services_.exchange.holds_contribution(plan_.id, owner)) {
+      pending_copies_.insert(owner);
     }
-    pending_copies_.insert(owner);
-    exchange.pull_contribution(plan_.id, plan_.nodes, owner, holders[index & (index - 1)]);
   }
 }
 
@@ -77,6 +67,16 @@ bool FenceStream::is_missing(Rank rank) const {
          !fetcher_.has_records(rank);
 }
 
+IndexSet FenceStream::select_missing_ranks(const IndexSet& ranks) const {
+  IndexSet missing_ranks;
+  const std::optional<Rank> first_rank = ranks.find_next(0);
+  if (!first_rank || find_rank_contribution(*first_rank) != nullptr) return missing_ranks;
+  for (const Rank rank : ranks.to_vector()) {
+    if (is_missing(rank)) missing_ranks.insert(rank);
+  }
+  return missing_ranks;
+}
+
 void FenceStream::handle_success() {
   success_time_ = mesh_.get_scheduler().get_time();
   stored_block_bytes_ = services_.store.get_stored_block_bytes();
@@ -84,48 +84,66 @@ void FenceStream::handle_success() {
   for (const NodeIndex owner : plan_.owners.to_vector()) {
     if (!services_.exchange.holds_contribution(plan_.id, owner)) missing_owners.insert(owner);
   }
-  for (const Rank rank : services_.job.map.get_ranks(missing_owners).to_vector()) {
-    if (!fetcher_.has_records(rank)) services_.store.set_stale(rank, true);
-  }
-  record_miss();
+  const IndexSet missing_ranks =
+      services_.job.map.get_ranks(missing_owners) - fetcher_.get_cached_ranks();
+  for (const IndexRange ranks : missing_ranks.get_ranges()) services_.store.set_stale(ranks, true);
+  pause_background();
   handle_transfer_state();
   handle_deaths();
 }
 
-void FenceStream::fetch_rank(Rank rank, FetchCompletion completion) {
-  const bool is_new_miss = !fetcher_.is_fetching(rank);
+void FenceStream::fetch_rank(Rank reader, Rank rank, FetchCompletion completion) {
+  const bool is_new_fetch = !fetcher_.is_fetching(rank);
+  if (!miss_history_.has_dense_readers()) last_progress_time_ = mesh_.get_scheduler().get_time();
+  if (is_new_fetch) miss_history_.count_fetch();
+  const uint32_t read_ahead_count = miss_history_.record_miss(reader, rank, !is_missing(rank - 1));
   const Duration deferral = compute_deferral();
   fetcher_.fetch_records(rank, std::move(completion), deferral);
-  if (!is_new_miss || deferral > Duration::zero()) return;
-  const bool had_dense_readers = has_dense_readers();
-  ++miss_count_;
-  read_ahead(rank);
-  if (!had_dense_readers) last_progress_time_ = mesh_.get_scheduler().get_time();
-  record_miss();
+  if (deferral == Duration::zero()) read_ahead(rank, read_ahead_count);
+  yield_to_miss();
 }
 
+// Until every node has resumed, blocks arrive only as read-ahead or from a few dense neighbours, so
+// they do not extend the deferral.
 Duration FenceStream::compute_deferral() {
+  if (!miss_history_.has_dense_readers()) return Duration::zero();
   const TimePoint time = mesh_.get_scheduler().get_time();
   const size_t byte_count = services_.store.get_stored_block_bytes();
-  if (std::exchange(stored_block_bytes_, byte_count) != byte_count) last_progress_time_ = time;
-  const Duration remaining_time = last_progress_time_ + compute_stall_timeout(plan_) - time;
-  return has_dense_readers() ? std::max(remaining_time, Duration::zero()) : Duration::zero();
+  if (std::exchange(stored_block_bytes_, byte_count) != byte_count && is_resumed_) {
+    last_progress_time_ = time;
+  }
+  return std::max(last_progress_time_ + compute_stall_timeout(plan_) - time, Duration::zero());
 }
 
-// Fetches as many ranks after `rank` as were fetched directly before it.
-void FenceStream::read_ahead(Rank rank) {
-  uint32_t count = 0;
-  while (count < std::min(rank, kMaxReadAheadRankCount) && fetcher_.has_records(rank - count - 1)) {
-    ++count;
+// Pulls the contributions of the ranks from `rank` on. Unlike single records, a contribution does
+// not arrive again with the background transfer.
+void FenceStream::read_ahead(Rank rank, uint32_t contribution_count) {
+  const JobMap& map = services_.job.map;
+  size_t remaining_count = std::min<size_t>(
+      contribution_count, 1 + kMaxReadAheadBytes / get_mean_contribution_bytes(plan_));
+  for (; remaining_count > 0 && rank < map.get_rank_count(); --remaining_count) {
+    const NodeIndex owner = map.get_node(rank);
+    pull_along_route(owner);
+    rank = map.get_ranks(owner).find_next_absent(rank);
   }
-  if (count < kMinSequentialRankCount) return;
-  sequential_owners_.insert(services_.job.map.get_node(rank));
-  count = std::min<uint32_t>(count, 1 + kMaxReadAheadBytes / mean_rank_bytes_);
-  for (Rank next_rank = rank + 1; next_rank <= rank + count; ++next_rank) {
-    if (!is_missing(next_rank) || fetcher_.is_fetching(next_rank)) continue;
-    fetcher_.fetch_records(next_rank, nullptr, Duration::zero());
-    ++read_ahead_count_;
+}
+
+// No get depends on this pull, so it is not repeated after a death.
+void FenceStream::pull_along_route(NodeIndex owner) {
+  if (!plan_.owners.contains(owner) || pulled_owners_.contains(owner) || !can_store_table() ||
+      services_.exchange.holds_contribution(plan_.id, owner)) {
+    return;
   }
+  const std::optional<NodeIndex> holder = find_nearest_holder(owner);
+  if (!holder) return;
+  pulled_owners_.insert(owner);
+  services_.exchange.pull_contribution(
+      plan_.id, plan_.nodes, owner,
+      layout_->routes.select_next_hop(*holder, mesh_.get_view().dead_nodes));
+}
+
+void FenceStream::handle_missing_contribution(NodeIndex owner) {
+  if (!pending_copies_.contains(owner)) pull_along_route(owner);
 }
 
 void FenceStream::handle_batch(NodeIndex sender, const wire::RecordBatchT& batch,
@@ -134,58 +152,73 @@ void FenceStream::handle_batch(NodeIndex sender, const wire::RecordBatchT& batch
                            [&](Rank rank) { return is_streamed_rank(rank); })) {
     return;
   }
-  if (!batch.requested_ranks.empty()) record_miss();
+  if (!batch.requested_ranks.empty()) yield_to_miss();
   fetcher_.handle_batch(sender, batch, payload);
 }
 
 void FenceStream::handle_contribution(NodeIndex owner) {
   if (!holds_copies()) pending_copies_.erase(owner);
   if (!plan_.owners.contains(owner)) return;
-  const std::vector<Rank> ranks = services_.job.map.get_ranks(owner).to_vector();
+  const IndexSet ranks = services_.job.map.get_ranks(owner);
   if (has_succeeded()) {
     services_.exchange.publish_contribution(plan_.id, owner);
-    for (const Rank rank : ranks) on_rank_published(rank);
+    services_.on_ranks_published(ranks);
     update_background();
   }
-  for (const Rank rank : ranks) fetcher_.complete_fetch(rank, Status::kOk);
+  for (const IndexRange range : ranks.get_ranges()) fetcher_.complete_fetches(range);
 }
 
 void FenceStream::handle_transfer_state() {
   if (!has_succeeded()) return;
-  if (services_.exchange.get_state(plan_.id) == TransferState::kComplete) cast_vote({});
+  if (services_.exchange.get_state(plan_.id) == TransferState::kComplete) {
+    cast_resume_vote();  // later it could arrive after the stream's ballots have been retired
+    cast_vote({});
+  }
   fetcher_.reroute_fetches();
 }
 
-bool FenceStream::has_dense_readers() const {
-  const uint32_t job_rank_count = services_.job.map.get_rank_count();
-  const uint32_t local_rank_count = services_.job.local_ranks.size();
-  return sequential_owners_.size() >= kDenseSequentialOwnerCount ||
-         miss_count_ > std::max(job_rank_count / kJobRanksPerDenseMiss,
-                                local_rank_count * kDenseMissesPerLocalRank) ||
-         read_ahead_count_ > job_rank_count / kJobRanksPerDenseReadAhead +
-                                 local_rank_count * kDenseReadAheadsPerLocalRank;
+void FenceStream::handle_resume() {
+  is_resumed_ = true;
+  last_progress_time_ = mesh_.get_scheduler().get_time();
+  if (has_succeeded()) update_background();
 }
 
-void FenceStream::record_miss() {
-  const TimePoint time = mesh_.get_scheduler().get_time();
-  if (!success_time_ || time > *success_time_ + kMaxPause) return;
-  pause_end_time_ = time + std::clamp(Duration(plan_.required_store_bytes / kTableBytesPerPauseUs),
-                                      kMinPause, kMaxPause);
+// The job is probably ending, which the transfer would only delay.
+void FenceStream::handle_rank_end() {
+  if (has_succeeded()) pause_background();
+}
+
+void FenceStream::yield_to_miss() {
+  if (!success_time_) return;
+  if (mesh_.get_scheduler().get_time() <= *success_time_ + kMaxYieldTime) pause_background();
+}
+
+void FenceStream::pause_background() {
+  pause_end_time_ = mesh_.get_scheduler().get_time() + kPause;
   update_background();
 }
 
 void FenceStream::update_background() {
+  const Job& job = services_.job;
+  const bool needs_table =
+      miss_history_.has_dense_readers() && job.ended_local_ranks != job.local_ranks;
   const Duration remaining_pause = pause_end_time_ - mesh_.get_scheduler().get_time();
-  const bool is_yielding = remaining_pause > Duration::zero() && !has_dense_readers();
+  const bool is_yielding = remaining_pause > Duration::zero() && !needs_table;
   if (is_yielding) {
     background_timer_.start_unless_pending(remaining_pause, [this] { update_background(); });
+  } else {
+    cast_resume_vote();
   }
   // A pause does not stop what has been requested, and a block is allocated with its first slice.
-  const size_t in_flight_bytes = 2 * BlockExchange::kWindowBytes +
-                                 kHolderCount * plan_.required_store_bytes / plan_.owners.size();
-  const bool is_paused = is_yielding || !(can_store_table() || can_cache_bytes(in_flight_bytes));
-  if (std::exchange(is_background_paused_, is_paused) != is_paused) {
-    services_.exchange.set_background_paused(plan_.id, plan_.nodes, is_paused);
+  const size_t in_flight_bytes =
+      2 * BlockExchange::kWindowBytes + kHolderCount * get_mean_contribution_bytes(plan_);
+  const bool has_space = can_store_table() || can_cache_bytes(in_flight_bytes);
+  BackgroundState state = BackgroundState::kStopped;
+  if (is_resumed_ || needs_table) {
+    state = has_space && !is_yielding ? BackgroundState::kRunning : BackgroundState::kPaused;
+  }
+  if (std::exchange(background_state_, state) != state) {
+    services_.exchange.set_background_state(plan_.id, plan_.nodes, state);
   }
 }
 
@@ -219,17 +252,17 @@ bool FenceStream::pull_rank_contribution(Rank rank, NodeIndex holder) {
 std::optional<NodeIndex> FenceStream::select_source(Rank rank, bool is_direct) const {
   const std::optional<NodeIndex> holder = find_nearest_holder(services_.job.map.get_node(rank));
   if (!holder || is_direct) return holder;
-  return ring_.select_next_hop(mesh_.get_self(), *holder, mesh_.get_view().dead_nodes);
+  return layout_->routes.select_next_hop(*holder, mesh_.get_view().dead_nodes);
 }
 
 std::optional<NodeIndex> FenceStream::find_nearest_holder(NodeIndex owner) const {
-  std::vector<NodeIndex> holders = ring_.select_holders(owner);
+  std::vector<NodeIndex> holders = layout_->ring.select_holders(owner);
   if (restored_holders_.contains(owner)) holders.push_back(restored_holders_.at(owner));
   std::erase_if(holders,
                 [&](NodeIndex node) { return mesh_.get_view().dead_nodes.contains(node); });
   if (holders.empty()) return std::nullopt;
-  return std::ranges::min(
-      holders, {}, [&](NodeIndex node) { return ring_.get_distance(mesh_.get_self(), node); });
+  return std::ranges::min(holders, {},
+                          [&](NodeIndex node) { return layout_->routes.get_distance(node); });
 }
 
 void FenceStream::handle_deaths() {
@@ -276,8 +309,8 @@ void FenceStream::handle_restored_copies(const wire::StreamVoteT& vote) {
 void FenceStream::restore_copies() {
   for (const NodeIndex owner : plan_.owners.to_vector()) {
     if (services_.exchange.holds_contribution(plan_.id, owner)) continue;
-    const auto holders =
-        ring_.replace_dead_holders(ring_.select_holders(owner), mesh_.get_view().dead_nodes);
+    const auto holders = layout_->ring.replace_dead_holders(layout_->ring.select_holders(owner),
+                                                            mesh_.get_view().dead_nodes);
     if (std::ranges::find(holders, mesh_.get_self()) == holders.end()) continue;
     if (const auto source = find_nearest_holder(owner)) {
       services_.exchange.pull_contribution(plan_.id, plan_.nodes, owner, *source);
@@ -288,6 +321,13 @@ void FenceStream::restore_copies() {
 // The shift separates these ballots from those of fences, which end with the decision or a trim.
 VoteKey FenceStream::get_vote_key(uint32_t dead_node_count) const {
   return {plan_.id.job_id, (plan_.id.subject >> 2) + dead_node_count, plan_.id.sequence};
+}
+
+void FenceStream::cast_resume_vote() {
+  if (std::exchange(has_voted_to_resume_, true)) return;
+  const wire::StreamResumeVoteT vote{.id = encode_fence_id(plan_.id),
+                                     .nodes = plan_.nodes.to_wire()};
+  services_.tree.reducer.cast_vote(get_vote_key(0), plan_.nodes, make_frame(vote));
 }
 
 void FenceStream::cast_vote(wire::StreamVoteT vote) {
@@ -310,10 +350,8 @@ void register_stream_votes(ControlTree& tree) {
                                &wire::RestoredCopy::owner, &wire::RestoredCopy::owner);
       });
   if (!tree.mesh.is_root()) return;
-  tree.reducer.get_dispatcher().add_handler<wire::StreamVoteT>(
-      [&tree](const VoteKey&, const wire::StreamVoteT& vote) {
-        tree.announcer.announce_frame(IndexSet::from_wire(vote.nodes), make_frame(vote));
-      });
+  announce_merged_votes<wire::StreamVoteT>(tree);
+  announce_merged_votes<wire::StreamResumeVoteT>(tree);
 }
 
 }  // namespace banyan

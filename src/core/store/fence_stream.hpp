@@ -2,15 +2,20 @@
 //
 //   before the success  the node pulls only the contributions of which it is a holder (HolderRing)
 //   at the success      the ranks whose records it lacks become stale, so that gets fetch them
-//   afterwards          the transfer runs in the background while there are no misses
+//   afterwards          a miss fetches one rank's records (RecordFetcher), and sequential misses
+//   pull
+//                       whole contributions along the same routes. The transfer runs in the
+//                       background from a StreamResumeVote on while there are no misses, and at
+//                       once on a node with dense readers
 //   after a death       substitutes pull new copies. If a contribution has lost all its original
 //                       holders, a StreamVote finds a restored copy, or the job is ended
 //   at the end          a StreamVote shows that every live node holds everything
 #pragma once
 
 #include "core/store/block_exchange.hpp"
-#include "core/store/holder_ring.hpp"
+#include "core/store/miss_history.hpp"
 #include "core/store/record_fetcher.hpp"
+#include "core/store/stream_layout.hpp"
 #include "core/tree/control_tree.hpp"
 
 namespace banyan {
@@ -29,23 +34,29 @@ class FenceStream : private RecordFetcher::Stream {
     BlockExchange& exchange;
     JobStore& store;
     const Job& job;
-    // is_missing has become false for the rank.
-    std::function<void(Rank)> on_rank_published;
+    // is_missing has become false for the ranks, which belong to one node.
+    std::function<void(IndexSet)> on_ranks_published;
   };
 
-  // Starts to pull this node's copies. The transfer's background must be paused.
-  FenceStream(Services services, StreamPlan plan);
+  // The transfer's background must be stopped, and the copies of `layout` requested.
+  FenceStream(Services services, StreamPlan plan, std::shared_ptr<const StreamLayout> layout);
 
   bool holds_copies() const { return pending_copies_.empty(); }
   bool has_succeeded() const { return success_time_.has_value(); }
   // Whether readers must see records of `rank` that this node has not published.
   bool is_missing(Rank rank) const;
+  // `ranks` belong to one node.
+  IndexSet select_missing_ranks(const IndexSet& ranks) const;
   // `rank` must be missing.
-  void fetch_rank(Rank rank, FetchCompletion completion);
+  void fetch_rank(Rank reader, Rank rank, FetchCompletion completion);
 
   void handle_success();
   void handle_contribution(NodeIndex owner);
+  // A peer pulls the contribution of `owner` through this node.
+  void handle_missing_contribution(NodeIndex owner);
   void handle_transfer_state();
+  void handle_resume();
+  void handle_rank_end();
   void handle_deaths();
   void handle_batch(NodeIndex sender, const wire::RecordBatchT& batch, ByteSpan payload);
   void handle_restored_copies(const wire::StreamVoteT& vote);
@@ -57,36 +68,40 @@ class FenceStream : private RecordFetcher::Stream {
   bool can_cache_bytes(size_t byte_count) const override;
   bool pull_rank_contribution(Rank rank, NodeIndex holder) override;
   Duration compute_deferral() override;
-  void on_rank_published(Rank rank) override { services_.on_rank_published(rank); }
+  void on_rank_published(Rank rank) override {
+    services_.on_ranks_published(IndexSet({rank, rank + 1}));
+  }
 
   std::optional<NodeIndex> find_nearest_holder(NodeIndex owner) const;
   bool is_streamed_rank(Rank rank) const;
   bool can_store_table() const;
-  bool has_dense_readers() const;
-  void read_ahead(Rank rank);
-  void record_miss();
+  void read_ahead(Rank rank, uint32_t contribution_count);
+  void pull_along_route(NodeIndex owner);
+  void yield_to_miss();
+  void pause_background();
   void update_background();
   void restore_copies();
   VoteKey get_vote_key(uint32_t dead_node_count) const;
+  void cast_resume_vote();
   void cast_vote(wire::StreamVoteT vote);
 
   Services services_;
   Mesh& mesh_;
   StreamPlan plan_;
-  HolderRing ring_;
+  std::shared_ptr<const StreamLayout> layout_;
   RecordFetcher fetcher_;
+  MissHistory miss_history_;
   IndexSet pending_copies_;                          // by owner
   std::map<NodeIndex, NodeIndex> restored_holders_;  // by owner, from the current StreamVote
-  IndexSet sequential_owners_;                       // of the ranks that caused a read-ahead
+  IndexSet pulled_owners_;                           // by pull_along_route
   uint32_t dead_node_count_ = 0;
-  uint32_t miss_count_ = 0;
-  uint32_t read_ahead_count_ = 0;
-  bool is_background_paused_ = true;
+  bool has_voted_to_resume_ = false;
+  bool is_resumed_ = false;  // every node has
+  BackgroundState background_state_ = BackgroundState::kStopped;
   std::optional<TimePoint> success_time_;
   TimePoint pause_end_time_;
   TimePoint last_progress_time_;   // a block arrived, or the readers became dense
   size_t stored_block_bytes_ = 0;  // at last_progress_time_
-  size_t mean_rank_bytes_;
   Timer background_timer_;
 };
 

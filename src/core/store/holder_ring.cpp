@@ -71,38 +71,18 @@ void HolderRing::add_holder(std::vector<NodeIndex>& holders, NodeIndex preferred
   }
 }
 
-uint32_t HolderRing::get_distance(NodeIndex left, NodeIndex right) const {
-  const auto [first, last] = std::minmax(positions_[left], positions_[right]);
-  return std::min(last - first, get_node_count() - (last - first));
-}
-
-NodeIndex HolderRing::select_next_hop(NodeIndex node, NodeIndex target,
-                                      const IndexSet& dead_nodes) const {
-  NodeIndex closest_node = node;
-  const uint32_t max_step = std::bit_ceil(get_distance(node, target));
-  for (uint32_t step = 1; step <= max_step; step *= 2) {
-    for (const uint32_t distance : {step, get_node_count() - step}) {
-      const NodeIndex candidate = get_successor(node, distance);
-      if (get_distance(candidate, target) < get_distance(closest_node, target) &&
-          !dead_nodes.contains(candidate)) {
-        closest_node = candidate;
-      }
-    }
+uint32_t HolderRing::get_max_holder_distance() const {
+  uint32_t largest_gap = get_node_count();  // from the last holder to the owner
+  for (uint32_t bit = 1; bit < kHolderCount; bit *= 2) {
+    largest_gap -= get_node_count() * bit / kHolderCount;
   }
-  return closest_node == node ? target : closest_node;
+  return largest_gap / 2;
 }
 
 IndexSet HolderRing::get_successors(NodeIndex node) const {
   IndexSet successors;
-  uint32_t largest_gap = get_node_count();  // from the last holder to the owner
   for (uint32_t bit = 1; bit < kHolderCount; bit *= 2) {
-    const uint32_t distance = get_node_count() * bit / kHolderCount;
-    successors.insert(get_successor(node, distance));
-    largest_gap -= distance;
-  }
-  // A step is the best one only for distances above 3/4 of it.
-  for (uint32_t step = 1; 3 * step < 2 * largest_gap; step *= 2) {
-    successors.insert(get_successor(node, step));
+    successors.insert(get_successor(node, get_node_count() * bit / kHolderCount));
   }
   return successors;
 }

@@ -1,8 +1,8 @@
-// Where a stream keeps its copies, and the routes to them. Every node computes the same result.
+// Where a stream keeps its copies. Every node computes the same result.
 //
 // The n nodes form a ring. The holders of a contribution follow its owner at the sums of the
-// distances n/16, n/8, n/4 and n/2, and requests move by powers of two, so a node needs O(log n)
-// links. A holder moves elsewhere if its machine already has its share of the copies.
+// distances n/16, n/8, n/4 and n/2. A holder moves elsewhere if its machine already has its share
+// of the copies.
 #pragma once
 
 #include <optional>
@@ -27,11 +27,10 @@ class HolderRing {
   std::vector<NodeIndex> replace_dead_holders(std::span<const NodeIndex> holders,
                                               const IndexSet& dead_nodes) const;
 
-  uint32_t get_distance(NodeIndex left, NodeIndex right) const;
-  // A live node that is closer to `target` than `node` is.
-  NodeIndex select_next_hop(NodeIndex node, NodeIndex target, const IndexSet& dead_nodes) const;
-  // The nodes to which `node` connects. Without deaths and moved holders, copies and requests use
-  // only these links, in both directions.
+  // The largest distance on the ring from any node to the nearest holder, unless holders have
+  // moved.
+  uint32_t get_max_holder_distance() const;
+  // The nodes to which `node` sends copies, unless holders have moved.
   IndexSet get_successors(NodeIndex node) const;
 
  private:

@@ -88,7 +88,7 @@ class JobStore {
     segment_->write_bytes(segment_offset, bytes);
   }
   void publish_records(const RecordRun& run);
-  void set_stale(Rank rank, bool is_stale) { index_.set_stale(rank, is_stale); }
+  void set_stale(IndexRange ranks, bool is_stale) { index_.set_stale(ranks, is_stale); }
 
  private:
   struct Block {

@@ -1,24 +1,22 @@
 #include "core/store/record_fetcher.hpp"
 
 namespace banyan {
-namespace {
-
-// Larger pieces are sent straight from the segment, in a frame of their own.
-constexpr size_t kMaxCopiedPieceSize = size_t{16} << 10;
-
-}  // namespace
 
 RecordFetcher::RecordFetcher(Mesh& mesh, JobStore& store, const FenceId& id, Stream& stream)
-    : mesh_(mesh),
-      store_(store),
-      id_(id),
+    : store_(store),
       stream_(stream),
-      send_timer_(mesh.get_scheduler()),
+      batcher_(mesh, store, id, [this] { return fetches_.size(); }),
       deferral_timer_(mesh.get_scheduler()) {}
+
+IndexSet RecordFetcher::get_cached_ranks() const {
+  IndexSet ranks;
+  for (const auto& [rank, run] : cached_runs_) ranks.insert(rank);
+  return ranks;
+}
 
 void RecordFetcher::fetch_records(Rank rank, FetchCompletion completion, Duration deferral) {
   const auto [entry, is_new] = fetches_.try_emplace(rank);
-  if (completion) entry->second.completions.push_back(std::move(completion));
+  entry->second.completions.push_back(std::move(completion));
   if (!is_new) return;
   if (deferral == Duration::zero()) {
     queue_request(rank);
@@ -36,15 +34,23 @@ void RecordFetcher::handle_deferral_timeout() {
   for (const Rank rank : std::exchange(deferred_ranks_, {})) queue_request(rank);
 }
 
+void RecordFetcher::complete_fetches(IndexRange ranks) {
+  for (auto entry = fetches_.lower_bound(ranks.first);
+       entry != fetches_.end() && entry->first < ranks.end;
+       entry = fetches_.lower_bound(ranks.first)) {
+    complete_fetch(entry->first, Status::kOk);
+  }
+}
+
 void RecordFetcher::complete_fetch(Rank rank, Status status) {
   const auto entry = fetches_.extract(rank);
   if (!entry) return;
   const Fetch& fetch = entry.mapped();
   for (const NodeIndex requester : fetch.requesters.to_vector()) {
     if (const auto runs = find_runs(rank)) {
-      queue_reply(requester, rank, *runs);
+      batcher_.queue_reply(requester, rank, *runs);
     } else {
-      get_batch(requester).header.refused_ranks.push_back(rank);
+      batcher_.queue_refusal(requester, rank);
     }
   }
   for (const FetchCompletion& completion : fetch.completions) completion(status);
@@ -58,6 +64,7 @@ void RecordFetcher::handle_batch(NodeIndex sender, const wire::RecordBatchT& bat
                                  ByteSpan payload) {
   for (const wire::RecordPiece& piece : batch.pieces) {
     if (piece.size() > payload.size()) return;
+    batcher_.record_reply(piece.rank());
     handle_piece(piece, payload.first(piece.size()));
     payload = payload.subspan(piece.size());
   }
@@ -79,7 +86,7 @@ std::optional<std::vector<RecordRun>> RecordFetcher::find_runs(Rank rank) const 
 
 void RecordFetcher::handle_request(NodeIndex requester, Rank rank) {
   if (const auto runs = find_runs(rank)) {
-    queue_reply(requester, rank, *runs);
+    batcher_.queue_reply(requester, rank, *runs);
     return;
   }
   Fetch& fetch = fetches_[rank];
@@ -134,55 +141,7 @@ void RecordFetcher::queue_request(Rank rank) {
   }
   const bool is_reply_arriving = std::exchange(fetch.needs_contribution, false) && fetch.source;
   if (is_reply_arriving || std::exchange(fetch.source, source) == source) return;
-  get_batch(*source).header.requested_ranks.push_back(rank);
-}
-
-void RecordFetcher::queue_reply(NodeIndex requester, Rank rank, std::span<const RecordRun> runs) {
-  RecordRun total;
-  for (const RecordRun& run : runs) {
-    total.size += run.size;
-    total.record_count += run.record_count;
-  }
-  Batch& batch = get_batch(requester);
-  if (total.size == 0) batch.header.pieces.emplace_back(0, 0, rank, 0, 0);
-  size_t queued_bytes = 0;
-  for (const RecordRun& run : runs) {
-    for (size_t offset = 0; offset < run.size; offset += kMaxSliceSize) {
-      const Bytes bytes =
-          store_.get_bytes(run.segment_offset + offset, std::min(kMaxSliceSize, run.size - offset));
-      const bool is_copied = bytes.size() <= kMaxCopiedPieceSize;
-      if (batch.payload.size() > (is_copied ? kMaxSliceSize : 0)) {
-        send_batch(requester, batch, Bytes::move_from(std::move(batch.payload)));
-      }
-      batch.header.pieces.emplace_back(total.size, queued_bytes, rank, total.record_count,
-                                       bytes.size());
-      queued_bytes += bytes.size();
-      if (is_copied) {
-        batch.payload.insert(batch.payload.end(), bytes.data(), bytes.data() + bytes.size());
-      } else {
-        send_batch(requester, batch, bytes);
-      }
-    }
-  }
-}
-
-RecordFetcher::Batch& RecordFetcher::get_batch(NodeIndex peer) {
-  send_timer_.start_unless_pending(Duration::zero(), [this] {
-    for (auto& [node, batch] : std::exchange(batches_, {})) {
-      const wire::RecordBatchT& header = batch.header;
-      if (header.pieces.empty() && header.requested_ranks.empty() && header.refused_ranks.empty()) {
-        continue;
-      }
-      send_batch(node, batch, Bytes::move_from(std::move(batch.payload)));
-    }
-  });
-  return batches_[peer];
-}
-
-void RecordFetcher::send_batch(NodeIndex peer, Batch& batch, Bytes payload) {
-  batch.header.id = encode_fence_id(id_);
-  mesh_.send_frame(peer, Channel::kBulk, make_frame(batch.header, std::move(payload)));
-  batch = {};
+  batcher_.queue_request(*source, rank);
 }
 
 }  // namespace banyan

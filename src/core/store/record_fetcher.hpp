@@ -9,10 +9,7 @@
 #include <map>
 #include <unordered_map>
 
-#include "core/mesh/mesh.hpp"
-#include "core/store/fence_id.hpp"
-#include "core/store/job_store.hpp"
-#include "wire/stream_generated.h"
+#include "core/store/record_batcher.hpp"
 
 namespace banyan {
 
@@ -39,12 +36,13 @@ class RecordFetcher {
   RecordFetcher(Mesh& mesh, JobStore& store, const FenceId& id, Stream& stream);
 
   bool has_records(Rank rank) const { return cached_runs_.contains(rank); }
+  IndexSet get_cached_ranks() const;
   bool is_fetching(Rank rank) const { return fetches_.contains(rank); }
-  // This node must lack the records. `completion` is null for a read-ahead, and never runs inline.
+  // This node must lack the records. `completion` never runs inline.
   // A nonzero `deferral` delays the request until Stream::compute_deferral returns zero.
   void fetch_records(Rank rank, FetchCompletion completion, Duration deferral);
-  // Does nothing unless `rank` is being fetched.
-  void complete_fetch(Rank rank, Status status);
+  // The contribution with the records of `ranks` has arrived.
+  void complete_fetches(IndexRange ranks);
   // Repeats the requests whose source has changed.
   void reroute_fetches();
   void handle_batch(NodeIndex sender, const wire::RecordBatchT& batch, ByteSpan payload);
@@ -59,32 +57,22 @@ class RecordFetcher {
     std::optional<RecordRun> run;     // allocated when the first piece arrives
     size_t received_bytes = 0;
   };
-  struct Batch {
-    wire::RecordBatchT header;
-    std::vector<uint8_t> payload;
-  };
 
   std::optional<std::vector<RecordRun>> find_runs(Rank rank) const;
+  void complete_fetch(Rank rank, Status status);
   void handle_request(NodeIndex requester, Rank rank);
   void handle_piece(const wire::RecordPiece& piece, ByteSpan bytes);
   // If it returns false, `fetch` has failed or continues in another way.
   bool allocate_run(Fetch& fetch, const wire::RecordPiece& piece);
   void handle_deferral_timeout();
   void queue_request(Rank rank);
-  void queue_reply(NodeIndex requester, Rank rank, std::span<const RecordRun> runs);
-  // The batch is sent after the events that are ready.
-  Batch& get_batch(NodeIndex peer);
-  void send_batch(NodeIndex peer, Batch& batch, Bytes payload);
 
-  Mesh& mesh_;
   JobStore& store_;
-  FenceId id_;
   Stream& stream_;
   std::map<Rank, Fetch> fetches_;
   std::unordered_map<Rank, RecordRun> cached_runs_;
   std::vector<Rank> deferred_ranks_;
-  std::map<NodeIndex, Batch> batches_;
-  Timer send_timer_;
+  RecordBatcher batcher_;
   Timer deferral_timer_;
 };
 

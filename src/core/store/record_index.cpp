@@ -27,11 +27,13 @@ void RecordIndex::insert_record(Directory directory, size_t record_offset) {
   store_word(entry_offset, entry);
 }
 
-void RecordIndex::set_stale(uint32_t rank, bool is_stale) {
+void RecordIndex::set_stale(IndexRange ranks, bool is_stale) {
   if (is_stale) store_word(offsetof(SegmentHeader, uses_stale_bits), 1);
-  const size_t offset = get_stale_word_offset(rank);
-  const uint64_t mask = get_stale_mask(rank);
-  store_word(offset, is_stale ? get_word(offset) | mask : get_word(offset) & ~mask);
+  for (uint32_t rank = ranks.first; rank < ranks.end; ++rank) {
+    const size_t offset = get_stale_word_offset(rank);
+    const uint64_t mask = get_stale_mask(rank);
+    store_word(offset, is_stale ? get_word(offset) | mask : get_word(offset) & ~mask);
+  }
 }
 
 bool RecordIndex::is_later_put(size_t record_offset, uint64_t word) const {

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "core/base/index_set.hpp"
 #include "core/store/store_layout.hpp"
 
 namespace banyan {
@@ -17,7 +18,7 @@ class RecordIndex {
 
   // Of two records with the same rank and key, the later put remains.
   void insert_record(store_layout::Directory directory, size_t record_offset);
-  void set_stale(uint32_t rank, bool is_stale);
+  void set_stale(IndexRange ranks, bool is_stale);
 
  private:
   uint64_t& get_word(size_t offset) { return *reinterpret_cast<uint64_t*>(segment_ + offset); }

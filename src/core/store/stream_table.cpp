@@ -19,6 +19,10 @@ StreamTable::StreamTable(ControlTree& tree, BlockExchange& exchange)
           stream->handle_restored_copies(vote);
         }
       });
+  tree.announcer.get_dispatcher().add_handler<wire::StreamResumeVoteT>(
+      [this](const wire::StreamResumeVoteT& vote) {
+        if (FenceStream* stream = find_stream(decode_fence_id(vote.id))) stream->handle_resume();
+      });
   tree.mesh.add_view_observer([this](const IndexSet&) {
     for (auto& [id, stream] : streams_) stream.handle_deaths();
   });
@@ -26,9 +30,24 @@ StreamTable::StreamTable(ControlTree& tree, BlockExchange& exchange)
 
 void StreamTable::open_channels(const IndexSet& nodes) {
   if (nodes.size() <= kHolderCount) return;
-  const HolderRing ring(tree_.mesh.get_node_table(), nodes);
-  for (const NodeIndex node : ring.get_successors(tree_.mesh.get_self()).to_vector()) {
-    tree_.mesh.open_channel(node, Channel::kBulk);
+  const StreamLayout& layout = *find_or_create_layout(nodes);
+  const IndexSet successors =
+      layout.ring.get_successors(tree_.mesh.get_self()) | layout.routes.get_successors();
+  for (const NodeIndex node : successors.to_vector()) tree_.mesh.open_channel(node, Channel::kBulk);
+}
+
+const std::shared_ptr<const StreamLayout>& StreamTable::find_or_create_layout(
+    const IndexSet& nodes) {
+  if (!last_layout_ || last_layout_->nodes != nodes) {
+    last_layout_ =
+        std::make_shared<StreamLayout>(tree_.mesh.get_node_table(), nodes, tree_.mesh.get_self());
+  }
+  return last_layout_;
+}
+
+void StreamTable::pull_copies(const FenceId& id, const IndexSet& nodes) {
+  for (const auto& [owner, source] : find_or_create_layout(nodes)->copies) {
+    exchange_.pull_contribution(id, nodes, owner, source);
   }
 }
 
@@ -38,12 +57,15 @@ bool StreamTable::can_add_stream(JobId job_id, const IndexSet& nodes) {
 }
 
 void StreamTable::add_stream(const Job& job, JobStore& store, const StreamPlan& plan) {
-  const auto update_stale_bit = [this, &store, job_id = job.id](Rank rank) {
-    const auto is_missing = [rank](const auto& entry) { return entry.second.is_missing(rank); };
-    store.set_stale(rank, std::ranges::any_of(get_job_streams(job_id), is_missing));
+  const auto clear_stale_bits = [this, &store, job_id = job.id](IndexSet ranks) {
+    for (const auto& [id, stream] : get_job_streams(job_id)) {
+      ranks = ranks - stream.select_missing_ranks(ranks);
+    }
+    for (const IndexRange range : ranks.get_ranges()) store.set_stale(range, false);
   };
   streams_.try_emplace(plan.id,
-                       FenceStream::Services{tree_, exchange_, store, job, update_stale_bit}, plan);
+                       FenceStream::Services{tree_, exchange_, store, job, clear_stale_bits}, plan,
+                       find_or_create_layout(plan.nodes));
 }
 
 FenceStream* StreamTable::find_stream(const FenceId& id) {
@@ -61,7 +83,11 @@ void StreamTable::erase_job_streams(JobId job_id) {
   streams_.erase(streams.begin(), streams.end());
 }
 
-void StreamTable::fetch_rank(JobId job_id, Rank rank, FetchCompletion completion) {
+void StreamTable::handle_rank_end(JobId job_id) {
+  for (auto& [id, stream] : get_job_streams(job_id)) stream.handle_rank_end();
+}
+
+void StreamTable::fetch_rank(JobId job_id, Rank reader, Rank rank, FetchCompletion completion) {
   struct Join {
     FetchCompletion completion;
     size_t pending_count = 1;
@@ -75,7 +101,7 @@ void StreamTable::fetch_rank(JobId job_id, Rank rank, FetchCompletion completion
   for (auto& [id, stream] : get_job_streams(job_id)) {
     if (!stream.is_missing(rank)) continue;
     ++join->pending_count;
-    stream.fetch_rank(rank, complete_part);
+    stream.fetch_rank(reader, rank, complete_part);
   }
   complete_part(Status::kOk);
 }

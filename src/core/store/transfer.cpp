@@ -60,8 +60,11 @@ void Transfer::pull_contribution(NodeIndex owner, NodeIndex holder) {
   schedule_sending();
 }
 
-void Transfer::set_background_paused(bool is_paused) {
-  planner_.set_paused(is_paused);
+void Transfer::set_background_state(BackgroundState state) {
+  planner_.set_paused(state != BackgroundState::kRunning);
+  if (std::exchange(is_background_stopped_, state == BackgroundState::kStopped)) {
+    offer_all_contributions();
+  }
   schedule_sending();
 }
 
@@ -70,9 +73,7 @@ void Transfer::handle_deaths(const IndexSet& newly_dead_nodes) {
   has_lost_nodes_ = true;
   graph_.reset();
   for (const NodeIndex node : newly_dead_nodes.to_vector()) planner_.mark_stalled(node);
-  for (const auto& [owner, contribution] : contributions_) {
-    if (contribution.can_be_offered()) offer_to_receivers(owner);
-  }
+  offer_all_contributions();
   schedule_sending();
 }
 
@@ -174,8 +175,15 @@ void Transfer::push_slices(const wire::SliceRequest& range, NodeIndex sender) {
   }
 }
 
+void Transfer::offer_all_contributions() {
+  for (const auto& [owner, contribution] : contributions_) {
+    if (contribution.can_be_offered()) offer_to_receivers(owner);
+  }
+}
+
 // After a death any node may be the only holder, so the gateways no longer restrict the offers.
 void Transfer::offer_to_receivers(NodeIndex owner) {
+  if (is_background_stopped_) return;
   if (!graph_) {
     graph_.emplace(mesh_.get_node_table(), nodes_ - mesh_.get_view().dead_nodes, mesh_.get_self());
   }

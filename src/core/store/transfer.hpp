@@ -25,6 +25,13 @@ namespace banyan {
 
 enum class TransferState : uint8_t { kIncomplete, kComplete, kLimitExceeded };
 
+// Pushes and pull_contribution work in every state, and requests are always served.
+enum class BackgroundState : uint8_t {
+  kRunning,
+  kPaused,   // this node pulls nothing else
+  kStopped,  // nor does it offer anything else, so it needs no link of the graph
+};
+
 // Whether a contribution of byte_count bytes to a transfer among node_count nodes is pushed.
 bool is_pushed_contribution(size_t byte_count, uint32_t node_count);
 
@@ -40,7 +47,7 @@ class Transfer {
 
   void contribute_slices(std::span<const StoredSlice> slices);
   void pull_contribution(NodeIndex owner, NodeIndex holder);
-  void set_background_paused(bool is_paused);
+  void set_background_state(BackgroundState state);
   void handle_deaths(const IndexSet& newly_dead_nodes);
   Events handle_chunk(NodeIndex sender, const wire::TransferChunkT& chunk, ByteSpan data);
   Events handle_update(NodeIndex sender, const wire::TransferUpdateT& update);
@@ -76,6 +83,7 @@ class Transfer {
   bool extend_contribution(const wire::ContributionPrefix& prefix, const StoredSlice* stored,
                            Events& events);
   void push_slices(const wire::SliceRequest& range, NodeIndex sender);
+  void offer_all_contributions();
   void offer_to_receivers(NodeIndex owner);
   void queue_offer(NodeIndex receiver, NodeIndex owner, bool is_urgent);
 
@@ -95,6 +103,7 @@ class Transfer {
   uint32_t incomplete_count_;
   uint64_t held_bytes_ = 0;
   bool is_limit_exceeded_ = false;
+  bool is_background_stopped_ = false;
   bool has_lost_nodes_;
   std::optional<std::vector<NodeIndex>> tree_neighbours_;  // both computed on first use
   std::optional<TransferGraph> graph_;

@@ -199,7 +199,7 @@ void SimulatedRank::read_value(const Round& round, Rank owner) {
     return;
   }
   session_.send_request(rank_, [=, this] {
-    node_.fence.fetch_rank(job_id_, owner, [=, this](Status status) {
+    node_.fence.fetch_rank(job_id_, rank_, owner, [=, this](Status status) {
       if (is_running()) session_.send_reply([=] { check_value(status); });
     });
   });

@@ -41,22 +41,39 @@ TEST(HolderRingTest, HoldersAreOnAsManyMachinesAsPossible) {
   }
 }
 
-TEST(HolderRingTest, RequestsTakeFewHopsOverTheOpenedLinks) {
-  for (const uint32_t node_count : {17, 250, 2000, 16384}) {
-    const HolderRing ring(make_node_table(node_count, std::identity()), IndexSet({0, node_count}));
-    EXPECT_LE(ring.get_successors(0).size(), std::bit_width(node_count));
-    for (NodeIndex reader = 0; reader < node_count; ++reader) {
-      const NodeIndex holder = std::ranges::min(ring.select_holders(5), {}, [&](NodeIndex node) {
-        return ring.get_distance(reader, node);
-      });
-      uint32_t hop_count = 0;
-      for (NodeIndex node = reader; node != holder; ++hop_count) {
-        const NodeIndex next = ring.select_next_hop(node, holder, {});
-        ASSERT_TRUE(ring.get_successors(node).contains(next) ||
-                    ring.get_successors(next).contains(node));
+TEST(FetchRoutesTest, RequestsTakeFewHopsOverTheOpenedLinks) {
+  struct Case {
+    uint32_t node_count;
+    uint32_t nodes_per_machine;
+    uint32_t max_remote_hop_count;
+    uint32_t max_successor_count;
+  };
+  for (const Case& test_case :
+       {Case{17, 1, 1, 1}, Case{255, 1, 1, 9}, Case{2000, 8, 1, 8}, Case{2000, 2, 2, 8},
+        Case{2000, 1, 2, 11}, Case{1999, 3, 2, 6}, Case{16384, 1, 3, 14}}) {
+    const NodeTable table = make_node_table(
+        test_case.node_count, [&](NodeIndex node) { return node / test_case.nodes_per_machine; });
+    const IndexSet nodes({0, test_case.node_count});
+    const HolderRing ring(table, nodes);
+    const auto make_routes = [&](NodeIndex node) {
+      return FetchRoutes(table, nodes, node, ring.get_max_holder_distance());
+    };
+    EXPECT_LE(make_routes(0).get_successors().size(), test_case.max_successor_count);
+    const std::vector<NodeIndex> holders = ring.select_holders(5);
+    for (NodeIndex reader = 0; reader < nodes.size(); reader += 1 + nodes.size() / 256) {
+      uint32_t remote_hop_count = 0;
+      for (NodeIndex node = reader; std::ranges::count(holders, node) == 0;) {
+        const FetchRoutes routes = make_routes(node);
+        const NodeIndex next = routes.select_next_hop(
+            std::ranges::min(holders, {},
+                             [&](NodeIndex holder) { return routes.get_distance(holder); }),
+            {});
+        ASSERT_TRUE(routes.get_successors().contains(next) ||
+                    make_routes(next).get_successors().contains(node));
+        if (table.get_machine_index(next) != table.get_machine_index(node)) ++remote_hop_count;
+        ASSERT_LE(remote_hop_count, test_case.max_remote_hop_count);
         node = next;
       }
-      ASSERT_LE(hop_count, 5U);
     }
   }
 }
@@ -69,9 +86,10 @@ class StreamTest : public testing::Test {
 
   void start_cluster(uint32_t ranks_per_node, uint64_t store_limit_bytes = 0,
                      uint32_t node_count = kNodeCount) {
-    cluster_ =
-        std::make_unique<FenceCluster>(FenceCluster::Options{.node_count = node_count, .radix = 8},
-                                       ranks_per_node, store_limit_bytes, wire::FenceData::Stream);
+    cluster_ = std::make_unique<FenceCluster>(
+        FenceCluster::Options{
+            .node_count = node_count, .radix = 8, .nodes_per_machine = nodes_per_machine_},
+        ranks_per_node, store_limit_bytes, wire::FenceData::Stream);
     all_ranks_ = cluster_->get_all_ranks();
   }
 
@@ -109,7 +127,8 @@ class StreamTest : public testing::Test {
           << "reader " << reader << ", owner " << owner << ", key " << key;
     };
     if (cluster_->get_reader(reader).is_stale(owner)) {
-      cluster_->get_participant(reader).fetch_rank(FenceCluster::kJobId, owner, complete_read);
+      cluster_->get_participant(reader).fetch_rank(FenceCluster::kJobId, reader, owner,
+                                                   complete_read);
     } else {
       complete_read(Status::kOk);
     }
@@ -153,6 +172,7 @@ class StreamTest : public testing::Test {
   }
 
   std::unique_ptr<FenceCluster> cluster_;
+  uint32_t nodes_per_machine_ = 1;
   IndexSet all_ranks_;
   uint32_t put_count_ = 0;
   std::map<std::pair<Rank, std::string>, std::string> values_;
@@ -189,7 +209,8 @@ TEST_F(StreamTest, PopularRankIsSentOncePerLink) {
   cluster_->run_for(50ms);
   take_sent_bytes(256);
   expect_reads(all_ranks_, IndexSet({0, 1}));
-  EXPECT_LT(std::ranges::max(take_sent_bytes(256)), 9 * kNodeBytes / 4);
+  constexpr uint32_t kLinkCount = 16;
+  EXPECT_LT(std::ranges::max(take_sent_bytes(256)), (kLinkCount + 1) * kNodeBytes / 4);
 }
 
 TEST_F(StreamTest, OneBusyReaderRarelyWaits) {
@@ -203,7 +224,9 @@ TEST_F(StreamTest, OneBusyReaderRarelyWaits) {
     }
     ASSERT_EQ(read_counts_[Status::kOk], owner + 1);
   }
-  EXPECT_LT(miss_count, all_ranks_.size() / 16);
+  EXPECT_LT(miss_count, all_ranks_.size() / 64);
+  // The other nodes have not started the background transfer for it.
+  EXPECT_EQ(select_up_to_date_readers(64).size(), 64 * (kHolderCount + 1));
 }
 
 TEST_F(StreamTest, DenseReadersReceiveTheTableAboutOnce) {
@@ -222,7 +245,7 @@ TEST_F(StreamTest, DenseReadersReceiveTheTableAboutOnce) {
   uint64_t total_bytes = 0;
   for (const uint64_t byte_count : take_sent_bytes()) total_bytes += byte_count;
   const size_t missing_bytes = (kNodeCount - kHolderCount) * kNodeBytes;
-  EXPECT_LT(total_bytes / kNodeCount, missing_bytes * 115 / 100);
+  EXPECT_LT(total_bytes / kNodeCount, missing_bytes * 107 / 100);
 }
 
 TEST_F(StreamTest, BackgroundYieldsToMissesForALimitedTime) {
@@ -235,6 +258,27 @@ TEST_F(StreamTest, BackgroundYieldsToMissesForALimitedTime) {
     }
   }
   EXPECT_EQ(select_up_to_date_readers(1000), all_ranks_);
+}
+
+TEST_F(StreamTest, BackgroundStartsNowhereWhileOneNodeHasMisses) {
+  run_wireup(8);
+  for (const Rank owner : {8, 10, 12, 14, 16, 18}) {
+    start_read(0, owner);
+    ASSERT_EQ(collect_success_count(500ms), 1U);
+  }
+  EXPECT_EQ(select_up_to_date_readers(300).size(), 8 * kHolderCount);
+  cluster_->run_for(1s);
+  EXPECT_EQ(select_up_to_date_readers(300), all_ranks_);
+}
+
+TEST_F(StreamTest, BackgroundYieldsToEndingRanks) {
+  run_wireup(2);
+  cluster_->run_for(900ms);
+  cluster_->exit_rank(0);
+  cluster_->run_for(900ms);
+  EXPECT_EQ(select_up_to_date_readers(50).size(), 2 * kHolderCount);
+  cluster_->run_for(900ms);
+  EXPECT_EQ(select_up_to_date_readers(50), all_ranks_);
 }
 
 TEST_F(StreamTest, LaterSmallFenceCostsABarrierAndItsValuesAreNotOverwritten) {
@@ -270,6 +314,23 @@ TEST_F(StreamTest, FetchIsReroutedWhenItsRelayOrHolderDies) {
   EXPECT_EQ(collect_success_count(), all_ranks_.size());
   cluster_->run_for(5s);
   EXPECT_EQ(cluster_->get_max_record_count(), 1U);
+}
+
+TEST_F(StreamTest, FetchIsReroutedWhenGatewaysDie) {
+  nodes_per_machine_ = 2;
+  start_cluster(1, 0, 800);  // with two hops between machines
+  for (const Rank owner : {0, 1, 2}) put_value(owner, 12'000);
+  run_fence(all_ranks_);
+  IndexSet victims;
+  for (NodeIndex node = 0; node < all_ranks_.size(); node += 14) victims.insert(node);
+  for (const NodeIndex node : victims.to_vector()) cluster_->silence_node(node);
+  for (const Rank reader : (all_ranks_ - victims).to_vector()) {
+    for (const Rank owner : {0, 1, 2}) start_read(reader, owner);
+  }
+  cluster_->run_for(100ms);
+  EXPECT_LT(read_counts_[Status::kOk], 3 * (all_ranks_ - victims).size());
+  kill_nodes(victims);
+  EXPECT_EQ(collect_success_count(), 3 * all_ranks_.size());
 }
 
 TEST_F(StreamTest, RestoredCopiesOutliveAllOriginalHolders) {

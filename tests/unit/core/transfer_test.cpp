@@ -135,9 +135,11 @@ TEST_F(TransferTest, CompletesAfterTheDeathOfAGatewayAndTreeRoot) {
   }
 }
 
-TEST_F(TransferTest, UrgentPullPassesThroughARelayWhileTheBackgroundIsPaused) {
+TEST_F(TransferTest, UrgentPullPassesThroughARelayWhileTheBackgroundIsStopped) {
   start_cluster({.node_count = 16});
-  for (Node& node : nodes_) node.exchange.set_background_paused(kId, all_nodes_, true);
+  for (Node& node : nodes_) {
+    node.exchange.set_background_state(kId, all_nodes_, BackgroundState::kStopped);
+  }
   contribute_values(all_nodes_, kPulledValueSize);
   nodes_[2].exchange.pull_contribution(kId, all_nodes_, 15, 9);
   run_for(100ms);
@@ -147,7 +149,9 @@ TEST_F(TransferTest, UrgentPullPassesThroughARelayWhileTheBackgroundIsPaused) {
   for (NodeIndex node = 0; node < 15; ++node) {
     EXPECT_EQ(nodes_[node].exchange.holds_contribution(kId, 15), node == 2 || node == 9);
   }
-  for (Node& node : nodes_) node.exchange.set_background_paused(kId, all_nodes_, false);
+  for (Node& node : nodes_) {
+    node.exchange.set_background_state(kId, all_nodes_, BackgroundState::kRunning);
+  }
   run_for(100ms);
   expect_values(all_nodes_, all_nodes_, kPulledValueSize);
 }

@@ -1,0 +1,43 @@
+// The links along which one node's requests for records travel towards a holder.
+//
+// A packet costs more than a record in it, so the routes have few hops and few links, on which many
+// requests share a packet. Consecutive nodes of one machine form a group, whose first node is its
+// gateway. The gateways form a ring, on which each hop removes the highest signed digit of the
+// distance to the holder.
+#pragma once
+
+#include <vector>
+
+#include "core/base/index_set.hpp"
+#include "core/topology/node_table.hpp"
+
+namespace banyan {
+
+class FetchRoutes {
+ public:
+  // `nodes` contains `self`. The nearest holder is at most max_node_distance members away.
+  FetchRoutes(const NodeTable& table, const IndexSet& nodes, NodeIndex self,
+              uint32_t max_node_distance);
+
+  // In groups. Every hop between two gateways reduces it, so requests for the nearest holder never
+  // form a cycle.
+  uint32_t get_distance(NodeIndex target) const;
+  // `target` is another live node. It is its own next hop if the regular one is dead.
+  NodeIndex select_next_hop(NodeIndex target, const IndexSet& dead_nodes) const;
+  // The nodes to which this node connects. Without deaths and moved holders, requests use only
+  // these links, in both directions.
+  IndexSet get_successors() const;
+
+ private:
+  int64_t get_group(NodeIndex node) const;
+  int64_t get_signed_distance(NodeIndex target) const;
+  NodeIndex get_gateway(int64_t signed_distance) const;
+
+  NodeIndex self_;
+  std::vector<NodeIndex> gateways_;  // by group, ascending
+  int64_t own_group_;
+  uint32_t max_distance_;
+  uint32_t radix_;
+};
+
+}  // namespace banyan

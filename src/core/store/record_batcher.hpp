@@ -1,0 +1,58 @@
+// Collects the requests and replies of one stream into a RecordBatch per peer.
+//
+// Batches for this machine leave after the events that are ready. The others wait for a time that
+// is proportional to the number of pending fetches and to the network's round trip: many readers
+// then share each packet, and a single reader or a fast network loses almost nothing.
+#pragma once
+
+#include <map>
+
+#include "core/mesh/mesh.hpp"
+#include "core/store/fence_id.hpp"
+#include "core/store/job_store.hpp"
+#include "wire/stream_generated.h"
+
+namespace banyan {
+
+class RecordBatcher {
+ public:
+  RecordBatcher(Mesh& mesh, const JobStore& store, const FenceId& id,
+                std::function<size_t()> get_fetch_count);
+
+  void queue_request(NodeIndex peer, Rank rank);
+  void queue_refusal(NodeIndex peer, Rank rank);
+  void queue_reply(NodeIndex peer, Rank rank, std::span<const RecordRun> runs);
+  // A piece of the records of `rank` has arrived.
+  void record_reply(Rank rank);
+
+ private:
+  struct Batch {
+    wire::RecordBatchT header;
+    std::vector<uint8_t> payload;
+  };
+  struct Queue {
+    Timer timer;
+    std::map<NodeIndex, Batch> batches;
+  };
+  struct TimedRequest {
+    Rank rank;
+    TimePoint send_time;
+  };
+
+  Batch& get_batch(NodeIndex peer);
+  bool is_local(NodeIndex peer) const;
+  Duration compute_delay() const;
+  void flush_queue(Queue& queue);
+  void send_batch(NodeIndex peer, Batch& batch, Bytes payload);
+
+  Mesh& mesh_;
+  const JobStore& store_;
+  FenceId id_;
+  std::function<size_t()> get_fetch_count_;
+  Queue local_queue_;
+  Queue remote_queue_;
+  std::optional<TimedRequest> timed_request_;
+  Duration min_round_trip_;
+};
+
+}  // namespace banyan

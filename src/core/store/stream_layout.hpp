@@ -1,0 +1,24 @@
+#pragma once
+
+#include "core/store/fetch_routes.hpp"
+#include "core/store/holder_ring.hpp"
+
+namespace banyan {
+
+// What one node derives from the participating nodes alone, and so before the fence.
+struct StreamLayout {
+  struct Copy {
+    NodeIndex owner;
+    NodeIndex source;
+  };
+
+  // `nodes` contains `self` and has more than kHolderCount members.
+  StreamLayout(const NodeTable& table, const IndexSet& nodes, NodeIndex self);
+
+  IndexSet nodes;
+  HolderRing ring;
+  FetchRoutes routes;
+  std::vector<Copy> copies;  // the other nodes' contributions of which this node is a holder
+};
+
+}  // namespace banyan

@@ -29,6 +29,10 @@ function(add_schemas)
   target_include_directories(banyan_schemas SYSTEM INTERFACE ${generated_directory})
   target_include_directories(banyan_schemas INTERFACE ${PROJECT_SOURCE_DIR}/src
                                                       ${PROJECT_SOURCE_DIR}/include)
-  target_compile_definitions(banyan_schemas INTERFACE FMT_HEADER_ONLY XXH_INLINE_ALL
+  target_compile_definitions(banyan_schemas INTERFACE XXH_INLINE_ALL
                                                       BANYAN_VERSION="${PROJECT_VERSION}")
+  find_package(fmt REQUIRED)
+  if(NOT fmt_VERSION_MAJOR EQUAL 9) # see core/base/fmt_library.cpp
+    target_compile_definitions(banyan_schemas INTERFACE FMT_HEADER_ONLY)
+  endif()
 endfunction()

@@ -16,6 +16,8 @@ if(BANYAN_SANITIZERS)
   add_compile_options(-O1 -g1 -fno-omit-frame-pointer -fsanitize=${BANYAN_SANITIZERS}
                       -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${BANYAN_SANITIZERS})
+  # GCC warns about Asio's fences in every file.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
 endif()
 
 # banyan must run on a node with nothing installed.

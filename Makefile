@@ -5,7 +5,7 @@
 #   make install [PREFIX=/usr/local]
 #   make deb                          build a Debian package in build/
 #   make demo                         launch and wire up a job on this machine
-#   make test [PRESET=asan|tsan]      run the unit and system tests
+#   make test [PRESET='asan tsan']    run the tests of one or more presets
 #   make fuzz [FUZZ_SECONDS=60]       run each fuzzer for that long
 #   make lint [FILES='PATH...']       run clang-format, clang-tidy, ruff and mypy
 #   make format [FILES='PATH...']
@@ -15,7 +15,7 @@
 PREFIX ?= /usr/local
 PRESET = release
 FUZZ_SECONDS = 60
-BUILD_DIRECTORY = $(if $(filter release,$(PRESET)),build,build-$(PRESET))
+BUILD_DIRECTORY = $(patsubst build-release,build,$(PRESET:%=build-%))
 export JOB_COUNT := $(or $(JOB_COUNT),$(shell tools/get-job-count))
 
 # Debian 12 has no ruff. Set RUFF to use an installed one in place of conda-forge's.
@@ -32,11 +32,11 @@ TEST_PACKAGES = $(BUILD_PACKAGES) $(DEB_PACKAGES) \
   python3-pytest python3-pytest-xdist python3-pytest-timeout openssh-server openssh-client \
   python3-matplotlib python3-psutil iproute2 nftables mpich libmpich-dev openmpi-bin libopenmpi-dev \
   gfortran python3-mpi4py hpcc slurmctld slurmd slurm-client
-FUZZ_PACKAGES = $(TEST_PACKAGES) clang-19 libclang-rt-19-dev llvm-19
-LINT_PACKAGES = $(FUZZ_PACKAGES) clang-format clang-tidy-19 mypy
+FUZZ_PACKAGES = $(TEST_PACKAGES) clang-22 libclang-rt-22-dev llvm-22
+LINT_PACKAGES = $(FUZZ_PACKAGES) clang-format clang-tidy-22 mypy
 
 .NOTPARALLEL:
-.PHONY: all install deb demo test fuzz lint format clean configure-tests build-tests \
+.PHONY: all install deb demo test fuzz lint format clean configure-lint configure-tests build-tests \
   dependencies test-dependencies lint-dependencies
 
 all: $(BUILD_DIRECTORY)/build.ninja
@@ -54,7 +54,7 @@ demo: dependencies all
 	  --spawn-delay 50ms --spawn-concurrency 1
 
 test: build-tests
-	tools/run-tests $(BUILD_DIRECTORY)
+	tools/run_tests.py --job-count $(JOB_COUNT) $(BUILD_DIRECTORY)
 
 fuzz:
 	@tools/install-packages $(FUZZ_PACKAGES)
@@ -62,8 +62,7 @@ fuzz:
 	cmake --build build-fuzz --parallel $(JOB_COUNT) --target fuzzers
 	tools/run-fuzzers $(FUZZ_SECONDS)
 
-lint: lint-dependencies configure-tests
-	cmake --build build --target banyan_schemas
+lint: configure-lint
 	tools/lint $(FILES)
 
 format: lint-dependencies
@@ -75,11 +74,14 @@ clean:
 $(BUILD_DIRECTORY)/build.ninja:
 	cmake --preset $(PRESET) -DBUILD_TESTING=OFF
 
+configure-lint: lint-dependencies configure-tests
+	cmake --build build --target banyan_schemas
+
 configure-tests: test-dependencies
-	cmake --preset $(PRESET) -DBUILD_TESTING=ON
+	for preset in $(PRESET); do cmake --preset $$preset -DBUILD_TESTING=ON || exit; done
 
 build-tests: configure-tests
-	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
+	for directory in $(BUILD_DIRECTORY); do cmake --build $$directory -j $(JOB_COUNT) || exit; done
 
 dependencies:
 	@tools/install-packages $(BUILD_PACKAGES)

@@ -12,10 +12,16 @@ string(COMPARE EQUAL "${BANYAN_SANITIZERS}" thread is_tsan_build)
 
 set(sharded_tests membership_test membership_random_test)
 
-function(add_unit_test name)
+# The label virtual_time marks tests that depend on no clock; they run at idle priority.
+function(add_unit_test name layer)
   set(command ${name})
+  set(labels ${layer})
+  if(layer STREQUAL "core")
+    list(APPEND labels virtual_time)
+  endif()
   if(NOT name IN_LIST sharded_tests)
     add_test(NAME ${name} COMMAND ${command})
+    set_tests_properties(${name} PROPERTIES LABELS "${labels}")
     return()
   endif()
   if(BANYAN_SANITIZERS)
@@ -23,7 +29,8 @@ function(add_unit_test name)
   endif()
   foreach(shard_index RANGE 7)
     add_test(NAME ${name}_${shard_index} COMMAND ${command})
-    set_tests_properties(${name}_${shard_index} PROPERTIES
+    # A COST makes ctest start these long tests first.
+    set_tests_properties(${name}_${shard_index} PROPERTIES LABELS "${labels}" COST 100
                          ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${shard_index}")
   endforeach()
 endfunction()
@@ -42,7 +49,7 @@ foreach(source ${unit_test_sources})
   add_executable(${name} ${source})
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_link_libraries(${name} PRIVATE banyan_${layer} banyan_test_support GTest::gmock_main rapidcheck)
-  add_unit_test(${name})
+  add_unit_test(${name} ${layer})
 endforeach()
 
 if(NOT is_tsan_build)

@@ -48,3 +48,15 @@ def pytest_configure():
 def pytest_runtest_makereport(item, call):
     if call.when == "call":
         item.has_passed = call.excinfo is None
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(items):
+    """Spreads the long tests among the shorter ones: xdist gives a worker consecutive tests."""
+    longest = [item for item in items if item.get_closest_marker("longest")]
+    scenarios = [item for item in items if "new_scenario" in item.fixturenames]
+    others = [item for item in items if item not in scenarios]
+    positions = {}
+    for group, span in ((others, 1), (scenarios, 0.9), (longest, 0.25)):
+        positions |= {item: span * index / len(group) for index, item in enumerate(group)}
+    items.sort(key=positions.get)

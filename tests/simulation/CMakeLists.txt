@@ -17,6 +17,7 @@ target_link_libraries(banyan-simulate PRIVATE banyan_test_support)
 
 function(add_simulation name)
   add_test(NAME simulation_${name} COMMAND banyan-simulate ${ARGN})
+  set_tests_properties(simulation_${name} PROPERTIES LABELS virtual_time)
 endfunction()
 
 if(BANYAN_SANITIZERS)

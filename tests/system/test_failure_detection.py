@@ -92,6 +92,7 @@ def test_frozen_generations_are_known_within_7_s_and_end_when_they_resume(local_
     local_job.wait_for_ranks_to_end(nodes)
 
 
+@pytest.mark.longest
 def test_pauses_of_3_s_cause_no_death(local_job):
     for process in (local_job.daemons[0], local_job.job.find_root(), local_job.daemons[0]):
         process.suspend()

@@ -62,6 +62,7 @@ def test_incast_beyond_the_backlog_limit(
 
 
 @pytest.mark.parametrize(("node_count", "ranks_per_node"), [(1, 1), (1, 64), (2, 32)])
+@pytest.mark.longest
 def test_all_ranks_send_16_mib_before_receiving(
     start_scenario, report_path, node_count, ranks_per_node
 ):
@@ -113,6 +114,7 @@ def test_documented_amount_never_blocks(start_scenario, report_path, message_cou
         ("local_saturation", 1, 1024, 256 * KIB),
     ],
 )
+@pytest.mark.longest
 def test_daemon_growth_with_all_windows_full(
     start_scenario, report_path, record_property, scenario, node_count, ranks_per_node, message_size
 ):

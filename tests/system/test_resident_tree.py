@@ -255,6 +255,7 @@ def measure_resources(processes):
 
 
 @pytest.mark.release_only  # a sanitizer's allocator adds mappings and resident memory
+@pytest.mark.longest
 def test_1000_jobs_leak_nothing(banyan, tmp_path):
     environment = {"TMPDIR": str(tmp_path)}
     commands = [

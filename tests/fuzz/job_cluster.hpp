@@ -29,7 +29,7 @@ class JobCluster : private RankHost {
     };
     const Shutdown::Callbacks shutdown{[] {}, [] {}};
     for (NodeIndex node = 0; node < kNodeCount; ++node) {
-      nodes_.emplace_back(create_mesh(node), Node::Ports{create_segment, get_statistics,
+      nodes_.emplace_back(create_mesh(node), Node::Ports{create_segment, SIZE_MAX, get_statistics,
                                                          [] { return true; }, shutdown});
       nodes_.back().job_runner.set_rank_host(*this);
     }

@@ -18,7 +18,9 @@ logins overlap; NODES may be `local` for one node without ssh. The workloads:
              banyan-mpich5, banyan-openmpi4 and banyan-openmpi5 are compared with that launcher
     program  the command of --program or --launcher-program
 
-Other times cover the whole command. Launchers alternate, every run has a fresh seed and private
+Other times cover the whole command; `wireup` ends when the last rank has verified its values.
+
+Launchers alternate, every run has a fresh seed and private
 namespaces with only loopback addresses, and no run is discarded. A `-direct` launcher fetches PMIx
 values on demand. All nodes share this machine's cores, so the times show total work, not the time
 on a cluster. Needs root or user namespaces. The exit status is 1 if a run failed.
@@ -84,6 +86,7 @@ class Summary:
     runs: list[run_isolated.Result]
     median_s: float | None
     worst_s: float | None
+    wireup_median_s: float | None
     speedup: float | None = None
 
 
@@ -312,7 +315,10 @@ def compare_launchers(
     for name, runs in results.items():
         times_s = [get_time_s(job, run) for run in runs if run.error is None]
         median_s = statistics.median(times_s) if times_s else None
-        summaries.append(Summary(job.name, name, runs, median_s, max(times_s, default=None)))
+        worst_s = max(times_s, default=None)
+        wireup_times_s = [run.wireup_time_s for run in runs if run.wireup_time_s and not run.error]
+        wireup_median_s = statistics.median(wireup_times_s) if wireup_times_s else None
+        summaries.append(Summary(job.name, name, runs, median_s, worst_s, wireup_median_s))
         if median_s is not None and not name.startswith("banyan"):
             peer_medians_s.append(median_s)
     for summary in summaries:
@@ -336,6 +342,8 @@ def print_summary(summary: Summary) -> None:
     fields = []
     if summary.median_s is not None:
         fields.append(f"median {summary.median_s:7.3f} s, worst {summary.worst_s:7.3f} s")
+    if summary.wireup_median_s is not None:
+        fields.append(f"wireup {summary.wireup_median_s:7.3f} s")
     if summary.speedup is not None:
         fields.append(f"{summary.speedup:5.2f}x the fastest peer's speed")
     if failed_count := sum(run.error is not None for run in summary.runs):

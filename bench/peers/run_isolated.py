@@ -4,6 +4,7 @@ Reads a Request as JSON on stdin and prints a Result as JSON. When this process 
 kills every process that is left in its PID namespace.
 """
 
+import array
 import dataclasses
 import ipaddress
 import json
@@ -26,6 +27,8 @@ address add 127.2.0.1/16 dev emulated0
 link set emulated0 up
 link set emulated1 up
 """
+# Each rank of workload.cpp appends one double: CLOCK_MONOTONIC in milliseconds.
+VERIFICATION_TIMES_PATH = Path("verification-times")
 GUARD_INTERVAL_S = 0.02
 MAX_OUTPUT_CHARACTERS = 2000
 
@@ -45,6 +48,8 @@ class Result:
     wall_time_s: float
     error: str | None
     output: str
+    wireup_time_s: float | None  # until the last rank had verified its values
+    cpu_time_s: float  # of the processes that the launcher has waited for
 
 
 def get_available_memory_gib() -> float:
@@ -75,6 +80,7 @@ def configure_namespaces(node_count: int, hostfile_suffix: str) -> None:
 
 def time_command(request: Request) -> Result:
     min_available_gib = get_available_memory_gib() - request.max_memory_gib
+    VERIFICATION_TIMES_PATH.write_bytes(b"")
     with Path("output").open("w") as output:
         start_time_s = time.monotonic()
         process = subprocess.Popen(
@@ -97,7 +103,15 @@ def time_command(request: Request) -> Result:
     if error is None and process.wait() != 0:
         error = f"exit status {process.returncode}"
     output_text = Path("output").read_text(errors="replace")
-    return Result(wall_time_s, error, output_text[-MAX_OUTPUT_CHARACTERS:])
+    times_ms = array.array("d", VERIFICATION_TIMES_PATH.read_bytes())
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return Result(
+        wall_time_s,
+        error,
+        output_text[-MAX_OUTPUT_CHARACTERS:],
+        wireup_time_s=max(times_ms) / 1e3 - start_time_s if times_ms else None,
+        cpu_time_s=usage.ru_utime + usage.ru_stime,
+    )
 
 
 def main() -> None:

@@ -1,6 +1,8 @@
 // The job of bench/compare_peers.py: put one value, fence, verify 32 evenly spaced peers (sparse)
 // or all peers, fence. Rank 0 then prints a line, because a launcher can exit 0 after a failure.
 #include <err.h>
+#include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -17,6 +19,15 @@ double get_time_ms() {
   timespec time{};
   clock_gettime(CLOCK_MONOTONIC, &time);
   return static_cast<double>(time.tv_sec) * 1e3 + static_cast<double>(time.tv_nsec) / 1e6;
+}
+
+// run_isolated.py has created the file in the working directory.
+void record_verification_time() {
+  const double time_ms = get_time_ms();
+  const int descriptor = open("verification-times", O_WRONLY | O_APPEND | O_CLOEXEC);
+  if (descriptor < 0) return;
+  if (write(descriptor, &time_ms, sizeof time_ms) < 0) err(EXIT_FAILURE, "verification-times");
+  close(descriptor);
 }
 
 void measure_barriers(uint32_t rank) {
@@ -54,6 +65,7 @@ int main(int argc, char** argv) {
       errx(EXIT_FAILURE, "the value of rank %u is wrong", peer);
     }
   }
+  record_verification_time();
   run_fence(false);
   if (pattern == "barriers") measure_barriers(rank);
   if (rank == 0) std::printf("verified %u ranks\n", rank_count);

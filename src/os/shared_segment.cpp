@@ -14,12 +14,16 @@
 namespace banyan::os {
 namespace {
 
+static_assert(kSegmentExtentSize == kHugePageSize);
+
 constexpr size_t kMaxDefaultLimitBytes = size_t{16} << 30;
 constexpr size_t kMaxLimitBytes = size_t{1} << 40;
 constexpr size_t kMinPopulatedBytes = size_t{16} << 10;
+// The table of a smaller job rarely fills a huge page, so its start is not delayed by a mount.
+constexpr uint32_t kMinMountRankCount = 1000;
 constexpr int kCollapseAdvice = 25;  // MADV_COLLAPSE of Linux 6.1, which glibc 2.36 lacks
 // Each collapse takes a system-wide lock, which costs a small table more than it saves.
-constexpr size_t kMinHugePageCount = 4;
+constexpr size_t kMinCollapsedExtentCount = 5;
 constexpr size_t kMaxCollapseCount = 16;
 // About what it costs to allocate and free the same memory in small pages.
 constexpr std::chrono::nanoseconds kHugePageTimeBudget = std::chrono::milliseconds(2);
@@ -41,10 +45,14 @@ size_t get_resource_limit(int resource) {
 
 }  // namespace
 
-SharedSegment::SharedSegment(size_t size)
-    : descriptor_(check_result(::memfd_create("banyan-store", MFD_CLOEXEC | MFD_ALLOW_SEALING),
-                               "memfd_create")),
-      size_(size) {
+SharedSegment::SharedSegment(size_t size, std::optional<HugePageMount::File> file) : size_(size) {
+  if (file) {
+    descriptor_ = std::move(file->writable);
+    read_only_descriptor_ = std::move(file->read_only);
+  } else {
+    descriptor_.reset(check_result(::memfd_create("banyan-store", MFD_CLOEXEC | MFD_ALLOW_SEALING),
+                                   "memfd_create"));
+  }
   check_result(::ftruncate(descriptor_.get(), static_cast<off_t>(size)), "ftruncate");
   const AlignedMapping mapping = map_file_aligned(descriptor_.get(), size, PROT_READ | PROT_WRITE);
   if (mapping.data == nullptr) throw std::system_error(errno, std::generic_category(), "mmap");
@@ -54,14 +62,20 @@ SharedSegment::SharedSegment(size_t size)
   check_result(::madvise(mapping.data, size, MADV_DONTDUMP), "madvise");
   // Spares munmap an update of the LRU lists for each page.
   ::madvise(mapping.data, size, MADV_RANDOM);
+  if (read_only_descriptor_) return;
   // F_SEAL_FUTURE_WRITE exempts the mappings that already exist.
   check_result(::fcntl(descriptor_.get(), F_ADD_SEALS,
                        F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_FUTURE_WRITE | F_SEAL_SEAL),
                "F_ADD_SEALS");
 }
 
-void SharedSegment::expect_writes(size_t end_offset) {
-  const size_t extent_count = std::min(end_offset, size_) / kHugePageSize;
+// A huge page that is half used still costs less than the small pages.
+void SharedSegment::expect_writes(size_t begin_offset, size_t end_offset) {
+  if (end_offset - begin_offset < kHugePageSize / 2) return;
+  const size_t extent_count = std::min(end_offset + kHugePageSize / 2, size_) / kHugePageSize;
+  if (begin_offset > is_extent_allocated_.size() * kHugePageSize) {
+    first_extent_index_ = (begin_offset + kHugePageSize - 1) / kHugePageSize;
+  }
   if (extent_count > is_extent_allocated_.size()) is_extent_allocated_.resize(extent_count);
 }
 
@@ -69,13 +83,15 @@ void SharedSegment::write_bytes(size_t offset, ByteSpan bytes) {
   if (bytes.empty()) return;
   const size_t end_offset = offset + bytes.size();
   const size_t extents_end_offset = is_extent_allocated_.size() * kHugePageSize;
-  for (size_t index = offset / kHugePageSize;
+  for (size_t index = std::max(offset / kHugePageSize, first_extent_index_);
        index * kHugePageSize < std::min(end_offset, extents_end_offset); ++index) {
     if (is_extent_allocated_[index]) continue;
     if (!allocate_huge_pages(index)) allocate_pages(index * kHugePageSize, kHugePageSize);
     is_extent_allocated_[index] = true;
   }
-  if (end_offset > extents_end_offset && bytes.size() >= kMinPopulatedBytes) {
+  const bool is_allocated =
+      offset >= first_extent_index_ * kHugePageSize && end_offset <= extents_end_offset;
+  if (!is_allocated && bytes.size() >= kMinPopulatedBytes) {
     allocate_pages(offset, bytes.size());
   }
   // GCC 12 compiles std::ranges::copy to a byte loop here.
@@ -90,33 +106,42 @@ void SharedSegment::allocate_pages(size_t offset, size_t size) {
   ::madvise(mapping_.get() + offset - page_offset, page_offset + size, MADV_POPULATE_WRITE);
 }
 
-// MADV_COLLAPSE needs no system setting, but one existing page. Huge pages cost more than small
-// ones where memory must be compacted, or where a hypervisor has reclaimed the large free blocks,
-// so they are used only while they stay within a budget of CPU time.
-//
-// Each call also waits for all CPUs under a system-wide lock, so with many CPUs it covers several
-// extents, once the first has proved cheap.
+// Huge pages cost more than small ones where memory must be compacted, or where a hypervisor has
+// reclaimed the large free blocks, so they are used only while they stay within a budget of CPU
+// time.
 bool SharedSegment::allocate_huge_pages(size_t first_index) {
-  if (is_extent_allocated_.size() < kMinHugePageCount ||
-      huge_page_excess_time_ > kMaxHugePageExcessTime) {
-    return false;
-  }
-  uint8_t* address = mapping_.get() + first_index * kHugePageSize;
+  if (huge_page_excess_time_ > kMaxHugePageExcessTime) return false;
   const auto start_time = get_thread_cpu_time();
+  const size_t count =
+      read_only_descriptor_ ? populate_huge_page(first_index) : collapse_extents(first_index);
+  huge_page_excess_time_ += get_thread_cpu_time() - start_time;
+  for (size_t index = first_index; index < first_index + count; ++index) {
+    is_extent_allocated_[index] = true;
+    huge_page_excess_time_ -= std::min(huge_page_excess_time_, kHugePageTimeBudget);
+  }
+  return count > 0;
+}
+
+size_t SharedSegment::populate_huge_page(size_t index) {
+  uint8_t* address = mapping_.get() + index * kHugePageSize;
+  const bool is_populated = ::madvise(address, kHugePageSize, MADV_HUGEPAGE) == 0 &&
+                            ::madvise(address, kHugePageSize, MADV_POPULATE_WRITE) == 0;
+  return is_populated ? 1 : 0;
+}
+
+// MADV_COLLAPSE needs one existing page per extent. Each call waits for all CPUs under a
+// system-wide lock, so with many CPUs it covers several extents, once the first has proved cheap.
+size_t SharedSegment::collapse_extents(size_t first_index) {
+  if (is_extent_allocated_.size() < kMinCollapsedExtentCount) return 0;
+  uint8_t* address = mapping_.get() + first_index * kHugePageSize;
   const size_t max_count = std::min(max_collapse_count_, is_extent_allocated_.size() - first_index);
   size_t count = 0;
   for (; count < max_count && !is_extent_allocated_[first_index + count]; ++count) {
     ::madvise(address + count * kHugePageSize, 1, MADV_POPULATE_WRITE);
   }
-  const bool is_collapsed = ::madvise(address, count * kHugePageSize, kCollapseAdvice) == 0;
-  huge_page_excess_time_ += get_thread_cpu_time() - start_time;
-  if (!is_collapsed) return false;
-  for (size_t index = first_index; index < first_index + count; ++index) {
-    is_extent_allocated_[index] = true;
-    huge_page_excess_time_ -= std::min(huge_page_excess_time_, kHugePageTimeBudget);
-  }
+  if (::madvise(address, count * kHugePageSize, kCollapseAdvice) != 0) return 0;
   max_collapse_count_ = std::clamp<size_t>(get_allowed_cpu_count() / 2, 1, kMaxCollapseCount);
-  return true;
+  return count;
 }
 
 size_t get_node_store_limit_bytes(const NodeTable& table, NodeIndex self) {
@@ -125,13 +150,16 @@ size_t get_node_store_limit_bytes(const NodeTable& table, NodeIndex self) {
 
 SegmentFactory make_segment_factory(size_t node_limit_bytes) {
   const size_t default_limit_bytes = std::min(kMaxDefaultLimitBytes, node_limit_bytes);
-  return [=](size_t fixed_bytes, size_t limit_bytes) -> std::shared_ptr<Segment> {
+  const auto mount = std::make_shared<HugePageMount>();
+  return [=](size_t fixed_bytes, size_t limit_bytes,
+             uint32_t rank_count) -> std::shared_ptr<Segment> {
     limit_bytes = limit_bytes == 0 ? default_limit_bytes : std::min(limit_bytes, kMaxLimitBytes);
     const size_t size = std::min({fixed_bytes + limit_bytes, get_resource_limit(RLIMIT_AS) / 4,
                                   get_resource_limit(RLIMIT_FSIZE)});
     if (size < fixed_bytes) return nullptr;
     try {
-      return std::make_shared<SharedSegment>(size);
+      return std::make_shared<SharedSegment>(
+          size, rank_count >= kMinMountRankCount ? mount->create_file() : std::nullopt);
     } catch (const std::system_error&) {
       return nullptr;
     }

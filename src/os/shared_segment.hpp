@@ -6,28 +6,37 @@
 #include "core/store/segment.hpp"
 #include "core/topology/node_table.hpp"
 #include "os/file_descriptor.hpp"
+#include "os/huge_page_mount.hpp"
 
 namespace banyan::os {
 
-// A sparse memfd, sealed so that it cannot be resized, and written only through this mapping.
+// A sparse file that cannot be modified through get_descriptor(): a file of a HugePageMount, or
+// else a sealed memfd.
 class SharedSegment final : public Segment {
  public:
   // Throws std::system_error.
-  explicit SharedSegment(size_t size);
+  explicit SharedSegment(size_t size, std::optional<HugePageMount::File> file = std::nullopt);
 
   std::span<uint8_t> get_memory() const override { return {mapping_.get(), size_}; }
   void write_bytes(size_t offset, ByteSpan bytes) override;
-  void expect_writes(size_t end_offset) override;
-  int get_descriptor() const override { return descriptor_.get(); }
+  void expect_writes(size_t begin_offset, size_t end_offset) override;
+  int get_descriptor() const override {
+    return read_only_descriptor_ ? read_only_descriptor_.get() : descriptor_.get();
+  }
 
  private:
   void allocate_pages(size_t offset, size_t size);
   bool allocate_huge_pages(size_t first_index);
+  // Both return the number of extents that they have allocated.
+  size_t populate_huge_page(size_t index);
+  size_t collapse_extents(size_t first_index);
 
   FileDescriptor descriptor_;
+  FileDescriptor read_only_descriptor_;  // none for a memfd
   size_t size_;
   std::shared_ptr<uint8_t> mapping_;
   // The range of expect_writes is allocated in extents of kHugePageSize, each at its first write.
+  size_t first_extent_index_ = 0;
   std::vector<bool> is_extent_allocated_;
   size_t max_collapse_count_ = 1;  // extents per call of allocate_huge_pages
   std::chrono::nanoseconds huge_page_excess_time_{0};

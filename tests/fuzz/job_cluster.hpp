@@ -24,7 +24,7 @@ class JobCluster : private RankHost {
     for (NodeEntry& entry : entries) entry = network_.add_process().get_node_entry();
     table_ = std::make_shared<NodeTable>(2, network_.add_process().get_node_entry(), entries);
     const auto get_statistics = [] { return wire::Statistics(); };
-    const auto create_segment = [](size_t fixed_bytes, size_t) {
+    const auto create_segment = [](size_t fixed_bytes, size_t, uint32_t) {
       return std::make_shared<os::SharedSegment>(fixed_bytes + (size_t{1} << 20));
     };
     const Shutdown::Callbacks shutdown{[] {}, [] {}};

@@ -33,7 +33,8 @@ class HeapSegment final : public Segment {
 };
 
 // A SegmentFactory with a default limit of 64 MiB.
-inline std::shared_ptr<Segment> create_heap_segment(size_t fixed_bytes, size_t limit_bytes) {
+inline std::shared_ptr<Segment> create_heap_segment(size_t fixed_bytes, size_t limit_bytes,
+                                                    uint32_t /*rank_count*/ = 0) {
   return std::make_shared<HeapSegment>(fixed_bytes +
                                        (limit_bytes == 0 ? size_t{64} << 20 : limit_bytes));
 }

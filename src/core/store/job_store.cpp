@@ -18,6 +18,12 @@ constexpr size_t kArenaSize = size_t{256} << 10;
 constexpr size_t kMaxArenaRecordSize = size_t{16} << 10;
 constexpr size_t kPrefetchRecordCount = 8;
 
+// Other nodes' blocks start at an extent in which no small page has been allocated.
+size_t get_first_arena_end(uint32_t rank_count) {
+  const size_t min_end = store_layout::get_records_offset(rank_count) + kArenaSize;
+  return (min_end + kSegmentExtentSize - 1) / kSegmentExtentSize * kSegmentExtentSize;
+}
+
 }  // namespace
 
 JobStore::JobStore(std::shared_ptr<Segment> segment, uint32_t rank_count, NodeIndex self,
@@ -27,12 +33,14 @@ JobStore::JobStore(std::shared_ptr<Segment> segment, uint32_t rank_count, NodeIn
       rank_count_(rank_count),
       self_(self),
       index_(segment_->get_memory(), rank_count),
-      append_offset_(store_layout::get_records_offset(rank_count)),
+      append_offset_(get_first_arena_end(rank_count)),
+      arena_offset_(store_layout::get_records_offset(rank_count)),
+      arena_end_(append_offset_),
       limit_bytes_(segment_->get_memory().size() - get_fixed_bytes(rank_count)),
       nodes_by_version_{{0, IndexSet({0, kRootNode})}} {}
 
 size_t JobStore::get_fixed_bytes(uint32_t rank_count) {
-  return store_layout::get_records_offset(rank_count) + kArenaSize;
+  return get_first_arena_end(rank_count) + kArenaSize;
 }
 
 size_t JobStore::get_charged_bytes(size_t size, uint32_t record_count) {
@@ -74,16 +82,15 @@ std::optional<size_t> JobStore::allocate_own_record(size_t size) {
 }
 
 void JobStore::add_to_open_block(size_t record_offset, size_t record_size) {
-  auto& [blocks, unpublished_versions] = logs_[self_];
+  std::vector<Block>& blocks = logs_[self_].blocks;
   const auto can_append = [&](const Block& block) {
     return block.size < kFullBlockSize && block.segment_offset + block.size == record_offset;
   };
-  if (!has_open_block_ || !can_append(blocks.rbegin()->second)) {
-    unpublished_versions.push_back(blocks.size() + 1);
-    blocks.emplace(unpublished_versions.back(), Block{record_offset});
+  if (!has_open_block_ || !can_append(blocks.back())) {
+    blocks.push_back({.version = blocks.size() + 1, .segment_offset = record_offset});
     has_open_block_ = true;
   }
-  Block& block = blocks.rbegin()->second;
+  Block& block = blocks.back();
   block.size += static_cast<uint32_t>(record_size);
   block.stored_size = block.size;
   ++block.record_count;
@@ -136,7 +143,7 @@ std::vector<StoredSlice> JobStore::collect_own_slices(const IndexSet& nodes) {
   const auto& blocks = logs_[self_].blocks;
   std::vector<StoredSlice> slices;
   for (uint64_t version = get_replicated_version(nodes) + 1; version <= blocks.size(); ++version) {
-    const Block& block = blocks.at(version);
+    const Block& block = blocks[version - 1];
     for (uint32_t offset = 0; offset < block.size; offset += kMaxSliceSize) {
       const uint32_t size = std::min<uint32_t>(kMaxSliceSize, block.size - offset);
       const bool is_compressible =
@@ -160,15 +167,17 @@ std::optional<RecordRun> JobStore::allocate_records(size_t size, uint32_t record
 }
 
 JobStore::Block* JobStore::find_or_allocate_block(const wire::BlockSlice& slice) {
-  auto& [blocks, unpublished_versions] = logs_[slice.node()];
-  if (const auto entry = blocks.find(slice.version()); entry != blocks.end()) return &entry->second;
+  if (slice.node() >= kMaxNodeCount) return nullptr;
+  auto& [blocks, first_unpublished_index] = logs_[slice.node()];
+  const auto position = std::ranges::lower_bound(blocks, slice.version(), {}, &Block::version);
+  if (position != blocks.end() && position->version == slice.version()) return &*position;
   if (slice.node() == self_) return nullptr;
   const std::optional<RecordRun> run = allocate_records(slice.block_size(), slice.record_count());
   if (!run) return nullptr;
   stored_block_bytes_ += get_charged_bytes(run->size, run->record_count);
-  unpublished_versions.push_back(slice.version());
-  const Block block{run->segment_offset, slice.block_size(), 0, slice.record_count()};
-  return &blocks.emplace(slice.version(), block).first->second;
+  first_unpublished_index = std::min<size_t>(first_unpublished_index, position - blocks.begin());
+  return &*blocks.insert(position, {slice.version(), run->segment_offset, slice.block_size(), 0,
+                                    slice.record_count()});
 }
 
 std::optional<std::vector<StoredSlice>> JobStore::store_slices(
@@ -209,13 +218,17 @@ void JobStore::visit_records(const RecordRun& run, Visit visit) const {
 }
 
 void JobStore::publish_blocks(NodeIndex node, uint64_t version) {
-  BlockLog& log = logs_[node];
-  std::erase_if(log.unpublished_versions, [&](uint64_t block_version) {
-    const Block& block = log.blocks.at(block_version);
-    if (block_version > version || block.stored_size < block.size) return false;
-    publish_records({block.segment_offset, block.size, block.record_count});
-    return true;
-  });
+  if (node >= kMaxNodeCount) return;
+  auto& [blocks, first_unpublished_index] = logs_[node];
+  for (size_t index = first_unpublished_index;
+       index < blocks.size() && blocks[index].version <= version; ++index) {
+    Block& block = blocks[index];
+    if (block.stored_size < block.size) continue;
+    if (!std::exchange(block.is_published, true)) {
+      publish_records({block.segment_offset, block.size, block.record_count});
+    }
+    if (index == first_unpublished_index) ++first_unpublished_index;
+  }
 }
 
 void JobStore::publish_records(const RecordRun& run) {

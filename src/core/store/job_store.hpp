@@ -7,11 +7,11 @@
 
 #include <map>
 #include <optional>
-#include <unordered_map>
 #include <vector>
 
 #include "core/base/index_set.hpp"
 #include "core/base/types.hpp"
+#include "core/store/node_map.hpp"
 #include "core/store/record_index.hpp"
 #include "core/store/segment.hpp"
 #include "core/store/store_budget.hpp"
@@ -72,7 +72,9 @@ class JobStore {
   void mark_replicated(const IndexSet& nodes, uint64_t version);
 
   // A hint that about byte_count more bytes will be stored.
-  void expect_bytes(size_t byte_count) { segment_->expect_writes(append_offset_ + byte_count); }
+  void expect_bytes(size_t byte_count) {
+    segment_->expect_writes(append_offset_, append_offset_ + byte_count);
+  }
   // Stores slices whose bytes are concatenated in `data`, except the parts that it already holds.
   // Returns nullopt if they would pass the limit, leave a gap or are malformed.
   std::optional<std::vector<StoredSlice>> store_slices(std::span<const wire::BlockSlice> slices,
@@ -92,14 +94,16 @@ class JobStore {
 
  private:
   struct Block {
+    uint64_t version = 0;
     size_t segment_offset = 0;
     uint32_t size = 0;
     uint32_t stored_size = 0;
     uint32_t record_count = 0;
+    bool is_published = false;
   };
   struct BlockLog {
-    std::map<uint64_t, Block> blocks;  // by version
-    std::vector<uint64_t> unpublished_versions;
+    std::vector<Block> blocks;  // sorted by version
+    size_t first_unpublished_index = 0;
   };
 
   bool reserve_bytes(size_t byte_count);
@@ -118,8 +122,8 @@ class JobStore {
   NodeIndex self_;
   RecordIndex index_;
   size_t append_offset_;
-  size_t arena_offset_ = 0;
-  size_t arena_end_ = 0;
+  size_t arena_offset_;
+  size_t arena_end_;
   size_t limit_bytes_;
   size_t reserved_bytes_ = 0;
   size_t own_bytes_ = 0;
@@ -128,7 +132,7 @@ class JobStore {
   IndexSet writer_ranks_;
   IndexSet refused_ranks_;
   bool has_open_block_ = false;  // the last local block may still grow
-  std::unordered_map<NodeIndex, BlockLog> logs_;
+  NodeMap<BlockLog> logs_;
   // All nodes, partitioned by the latest local version that they are known to hold.
   std::map<uint64_t, IndexSet> nodes_by_version_;
 };

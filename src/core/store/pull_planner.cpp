@@ -34,11 +34,14 @@ void PullPlanner::release_source(NodeIndex owner, Download& download) {
   for (const Offer& offer : download.offers) enqueue_candidate(*offer.holder, owner, download);
 }
 
-void PullPlanner::add_offer(NodeIndex holder, const wire::ContributionPrefix& offer) {
+void PullPlanner::add_offer(NodeIndex holder, const wire::ContributionPrefix& offer,
+                            uint32_t held_count) {
   Holder& sender = get_holder(holder);
   sender.knows_offers_are_needed = false;
+  if (offer.held_count() <= held_count) return;
   Download& download = downloads_[offer.owner()];
-  if (offer.held_count() <= download.held_count) return;
+  download.held_count = held_count;
+  download.requested_count = std::max(download.requested_count, held_count);
   download.mean_slice_size = std::max(1U, offer.mean_slice_size());
   std::erase_if(download.offers, [&](const Offer& earlier) { return earlier.holder == &sender; });
   download.offers.push_back({&sender, offer.held_count()});
@@ -61,6 +64,7 @@ void PullPlanner::record_delivery(NodeIndex holder, const wire::ContributionPref
 }
 
 void PullPlanner::record_progress(const wire::ContributionPrefix& prefix) {
+  if (downloads_.find_value(prefix.owner()) == nullptr) return;  // never offered
   Download& download = downloads_[prefix.owner()];
   download.held_count = prefix.held_count();
   std::erase_if(download.offers,
@@ -147,9 +151,9 @@ void PullPlanner::mark_stalled(NodeIndex holder) {
   const auto entry = holders_.find(holder);
   if (entry == holders_.end()) return;
   entry->second.is_stalled = true;
-  for (auto& [owner, download] : downloads_) {
+  downloads_.visit_entries([&](NodeIndex owner, Download& download) {
     if (download.source == &entry->second) release_source(owner, download);
-  }
+  });
 }
 
 }  // namespace banyan

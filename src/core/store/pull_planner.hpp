@@ -11,10 +11,10 @@
 #include <array>
 #include <deque>
 #include <map>
-#include <unordered_map>
 #include <vector>
 
 #include "core/base/scheduler.hpp"
+#include "core/store/node_map.hpp"
 #include "core/topology/node_table.hpp"
 #include "wire/store_generated.h"
 
@@ -30,7 +30,8 @@ class PullPlanner {
   PullPlanner(const NodeTable& table, NodeIndex self) : table_(table), self_(self) {}
 
   void set_holder_progress(NodeIndex holder, uint64_t held_bytes);
-  void add_offer(NodeIndex holder, const wire::ContributionPrefix& offer);
+  // This node holds held_count slices of the offered contribution.
+  void add_offer(NodeIndex holder, const wire::ContributionPrefix& offer, uint32_t held_count);
   // Urgent contributions are requested first, outside the shared windows, and also while paused.
   void mark_urgent(NodeIndex owner);
   bool is_paused() const { return is_paused_; }
@@ -93,7 +94,7 @@ class PullPlanner {
   bool is_paused_ = false;
   std::array<Throughput, 2> throughputs_;  // from remote and from local holders
   std::map<NodeIndex, Holder> holders_;
-  std::unordered_map<NodeIndex, Download> downloads_;  // by owner
+  NodeMap<Download> downloads_;  // by owner
 };
 
 }  // namespace banyan

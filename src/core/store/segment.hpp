@@ -9,6 +9,9 @@
 
 namespace banyan {
 
+// The unit in which a segment allocates the range of expect_writes: one huge page.
+inline constexpr size_t kSegmentExtentSize = size_t{2} << 20;
+
 // The memory of one job's store on one node. It is zero-filled, never moves, and takes physical
 // memory only where it has been written.
 class Segment {
@@ -17,15 +20,15 @@ class Segment {
   virtual std::span<uint8_t> get_memory() const = 0;
   // Equivalent to a copy into get_memory(), but faster on pages that were never written.
   virtual void write_bytes(size_t offset, ByteSpan bytes) = 0;
-  // A hint that the segment will be filled up to about end_offset.
-  virtual void expect_writes(size_t /*end_offset*/) {}
+  // A hint that the segment will be filled from begin_offset up to about end_offset.
+  virtual void expect_writes(size_t /*begin_offset*/, size_t /*end_offset*/) {}
   // The file descriptor that ranks map with PROT_READ and MAP_SHARED, or -1 in a simulation.
   virtual int get_descriptor() const = 0;
 };
 
 // Creates a segment of at most fixed_bytes + limit_bytes, and at least fixed_bytes. A
-// limit_bytes of 0 selects the default limit. Returns nullptr on failure.
-using SegmentFactory =
-    std::function<std::shared_ptr<Segment>(size_t fixed_bytes, size_t limit_bytes)>;
+// limit_bytes of 0 selects the default limit. rank_count is a hint. Returns nullptr on failure.
+using SegmentFactory = std::function<std::shared_ptr<Segment>(
+    size_t fixed_bytes, size_t limit_bytes, uint32_t rank_count)>;
 
 }  // namespace banyan

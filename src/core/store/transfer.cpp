@@ -120,7 +120,7 @@ Transfer::Events Transfer::handle_update(NodeIndex sender, const wire::TransferU
   planner_.set_holder_progress(sender, update.held_bytes);
   for (const wire::ContributionPrefix& offer : update.offers) {
     if (!nodes_.contains(offer.owner())) continue;
-    planner_.add_offer(sender, offer);
+    planner_.add_offer(sender, offer, contributions_[offer.owner()].slices.size());
     if (offer.slice_count() == 0 && extend_contribution(offer, nullptr, events)) {
       offer_to_receivers(offer.owner());
     }
@@ -176,9 +176,9 @@ void Transfer::push_slices(const wire::SliceRequest& range, NodeIndex sender) {
 }
 
 void Transfer::offer_all_contributions() {
-  for (const auto& [owner, contribution] : contributions_) {
+  contributions_.visit_entries([this](NodeIndex owner, const Contribution& contribution) {
     if (contribution.can_be_offered()) offer_to_receivers(owner);
-  }
+  });
 }
 
 // After a death any node may be the only holder, so the gateways no longer restrict the offers.
@@ -207,19 +207,19 @@ TransferState Transfer::get_state() const {
 }
 
 const std::vector<StoredSlice>* Transfer::find_contribution(NodeIndex owner) const {
-  const auto entry = contributions_.find(owner);
-  return entry != contributions_.end() && entry->second.is_complete() ? &entry->second.slices
-                                                                      : nullptr;
+  const Contribution* contribution = contributions_.find_value(owner);
+  return contribution != nullptr && contribution->is_complete() ? &contribution->slices : nullptr;
 }
 
 void Transfer::publish_contribution(NodeIndex owner) {
-  const auto entry = contributions_.find(owner);
-  if (entry == contributions_.end() || entry->second.slices.empty()) return;
-  store_.publish_blocks(owner, entry->second.slices.back().slice.version());
+  const Contribution* contribution = contributions_.find_value(owner);
+  if (contribution == nullptr || contribution->slices.empty()) return;
+  store_.publish_blocks(owner, contribution->slices.back().slice.version());
 }
 
 void Transfer::publish_contributions() {
-  for (const auto& [owner, contribution] : contributions_) publish_contribution(owner);
+  contributions_.visit_entries(
+      [this](NodeIndex owner, const Contribution&) { publish_contribution(owner); });
 }
 
 // The zero delay lets the answers to frames that arrive together leave together.
@@ -240,7 +240,7 @@ void Transfer::send_frames(bool are_offers_due) {
         !peer.requested_slices.empty()) {
       auto& offers = updates[node].offers;
       for (const NodeIndex owner : std::exchange(peer.offered_owners, {})) {
-        offers.push_back(get_prefix(owner, contributions_.at(owner).slices.size()));
+        offers.push_back(get_prefix(owner, contributions_[owner].slices.size()));
       }
       peer.needs_offers = peer.has_urgent_offer = false;
     } else if (peer.needs_offers) {
@@ -276,10 +276,10 @@ void Transfer::send_chunks(NodeIndex receiver, std::span<const wire::SliceReques
     chunk = {};
   };
   for (const wire::SliceRequest& range : ranges) {
-    const auto entry = contributions_.find(range.owner());
-    if (entry == contributions_.end()) continue;
-    const std::vector<StoredSlice>& slices = entry->second.slices;
-    if (entry->second.slice_count == 0) chunk.prefixes.push_back(get_prefix(range.owner(), 0));
+    const Contribution* contribution = contributions_.find_value(range.owner());
+    if (contribution == nullptr) continue;
+    const std::vector<StoredSlice>& slices = contribution->slices;
+    if (contribution->slice_count == 0) chunk.prefixes.push_back(get_prefix(range.owner(), 0));
     for (size_t index = range.first(); index < std::min<size_t>(range.end(), slices.size());
          ++index) {
       const auto& [slice, segment_offset] = slices[index];
@@ -315,7 +315,7 @@ void Transfer::send_message(NodeIndex receiver, Message& message, Bytes payload)
 }
 
 wire::ContributionPrefix Transfer::get_prefix(NodeIndex owner, size_t held_count) const {
-  const Contribution& contribution = contributions_.at(owner);
+  const Contribution& contribution = *contributions_.find_value(owner);
   return {owner, static_cast<uint32_t>(held_count), contribution.slice_count,
           contribution.mean_slice_size};
 }

@@ -107,7 +107,7 @@ class Transfer {
   bool has_lost_nodes_;
   std::optional<std::vector<NodeIndex>> tree_neighbours_;  // both computed on first use
   std::optional<TransferGraph> graph_;
-  std::unordered_map<NodeIndex, Contribution> contributions_;
+  NodeMap<Contribution> contributions_;
   std::map<NodeIndex, IndexSet> urgent_receivers_;  // by owner, of incomplete contributions
   std::map<NodeIndex, Peer> peers_;
   PullPlanner planner_;

@@ -3,8 +3,12 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
+
+#include "os/io.hpp"
 
 namespace banyan::os {
 namespace {
@@ -15,8 +19,7 @@ NodeTable make_table(uint32_t node_count) {
   return {2, NodeEntry{}, std::vector<NodeEntry>(node_count)};
 }
 
-TEST(SharedSegmentTest, ReadOnlyMappingSeesWritesAndTheFileStaysSparse) {
-  SharedSegment segment(kSize);
+void expect_sparse_and_shared(SharedSegment& segment) {
   void* mapping = ::mmap(nullptr, kSize, PROT_READ, MAP_SHARED, segment.get_descriptor(), 0);
   ASSERT_NE(mapping, MAP_FAILED);
   const std::string text(100'001, 'x');
@@ -29,9 +32,11 @@ TEST(SharedSegmentTest, ReadOnlyMappingSeesWritesAndTheFileStaysSparse) {
   ::munmap(mapping, kSize);
 }
 
-TEST(SharedSegmentTest, DescriptorAllowsNoModification) {
-  const SharedSegment segment(kSize);
-  const int descriptor = segment.get_descriptor();
+void expect_unmodifiable(int descriptor) {
+  const std::string path = "/proc/self/fd/" + std::to_string(descriptor);
+  ::fchmod(descriptor, S_IRWXU);
+  const FileDescriptor reopened(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+  EXPECT_EQ(::pwrite(reopened.get(), "x", 1, 0), -1);
   EXPECT_EQ(::mmap(nullptr, kSize, PROT_WRITE, MAP_SHARED, descriptor, 0), MAP_FAILED);
   EXPECT_EQ(::pwrite(descriptor, "x", 1, 0), -1);
   EXPECT_EQ(::ftruncate(descriptor, 0), -1);
@@ -43,10 +48,69 @@ TEST(SharedSegmentTest, DescriptorAllowsNoModification) {
   ::munmap(mapping, kSize);
 }
 
+// Returns the exit status of a child that runs `function` without privileges.
+int run_unprivileged(const std::function<int()>& function) {
+  const pid_t pid = ::fork();
+  if (pid == 0) {
+    constexpr uid_t kNobody = 65534;
+    if (::geteuid() == 0 && (::setgid(kNobody) != 0 || ::setuid(kNobody) != 0)) ::_exit(1);
+    ::prctl(PR_SET_DUMPABLE, 1);
+    ::_exit(function());
+  }
+  int status = -1;
+  ::waitpid(pid, &status, 0);
+  return status;
+}
+
+bool can_mount_in_user_namespace() {
+  return run_unprivileged([] {
+           return ::execlp("unshare", "unshare", "--map-root-user", "--mount", "mount",
+                           "--types=tmpfs", "--options=huge=advise", "tmpfs", "/tmp", nullptr);
+         }) == 0;
+}
+
+TEST(SharedSegmentTest, MemfdIsSparseSharedAndUnmodifiable) {
+  SharedSegment segment(kSize);
+  expect_sparse_and_shared(segment);
+  expect_unmodifiable(segment.get_descriptor());
+}
+
+TEST(SharedSegmentTest, MountedFilesAreSparseSharedAndUnmodifiableWithAndWithoutPrivileges) {
+  if (!can_mount_in_user_namespace()) GTEST_SKIP() << "requires user namespaces";
+  const auto check_files = [] {
+    const std::string expected_mounts = read_proc_file("/proc/self/mountinfo");
+    HugePageMount mount;
+    for (int index = 0; index < 2; ++index) {
+      auto file = mount.create_file();
+      EXPECT_TRUE(file);
+      SharedSegment segment(kSize, std::move(file));
+      expect_sparse_and_shared(segment);
+      expect_unmodifiable(segment.get_descriptor());
+    }
+    EXPECT_EQ(read_proc_file("/proc/self/mountinfo"), expected_mounts);
+    return HasFailure() ? 1 : 0;
+  };
+  check_files();
+  EXPECT_EQ(run_unprivileged(check_files), 0);
+}
+
+TEST(SharedSegmentTest, ExtentAllocationPreservesEarlierWrites) {
+  HugePageMount mount;
+  for (const bool uses_mount : {false, true}) {
+    SharedSegment segment(kSize, uses_mount ? mount.create_file() : std::nullopt);
+    segment.write_bytes(kSegmentExtentSize, as_byte_span("first"));
+    segment.expect_writes(kSegmentExtentSize, kSize);
+    const std::string text(3 * kSegmentExtentSize, 'x');
+    segment.write_bytes(kSegmentExtentSize + 5, as_byte_span(text));
+    EXPECT_TRUE(as_string_view(segment.get_memory().subspan(kSegmentExtentSize))
+                    .starts_with("first" + text + '\0'));
+  }
+}
+
 TEST(SharedSegmentTest, NodesOfOneMachineShareTheDefaultLimit) {
   constexpr uint32_t kNodeCount = 1000;
   const auto segment =
-      make_segment_factory(get_node_store_limit_bytes(make_table(kNodeCount), 0))(8, 0);
+      make_segment_factory(get_node_store_limit_bytes(make_table(kNodeCount), 0))(8, 0, 1);
   const auto memory_bytes = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
   EXPECT_LT(segment->get_memory().size() * kNodeCount, memory_bytes / 4 * 3);
 }
@@ -59,7 +123,7 @@ TEST(SharedSegmentTest, SegmentFitsTheAddressSpaceLimit) {
   ASSERT_EQ(::getrlimit(RLIMIT_AS, &original_limit), 0);
   const rlimit limit{size_t{1} << 30, original_limit.rlim_max};
   ASSERT_EQ(::setrlimit(RLIMIT_AS, &limit), 0);
-  const auto segment = make_segment_factory(SIZE_MAX)(8, size_t{8} << 30);
+  const auto segment = make_segment_factory(SIZE_MAX)(8, size_t{8} << 30, 1);
   ASSERT_EQ(::setrlimit(RLIMIT_AS, &original_limit), 0);
   ASSERT_NE(segment, nullptr);
   EXPECT_EQ(segment->get_memory().size(), limit.rlim_cur / 4);

@@ -1,0 +1,31 @@
+// A tmpfs that only this process can reach, and whose files get huge pages under MADV_HUGEPAGE. A
+// memfd gets them only through MADV_COLLAPSE or a system-wide setting.
+#pragma once
+
+#include <optional>
+
+#include "os/file_descriptor.hpp"
+
+namespace banyan::os {
+
+class HugePageMount {
+ public:
+  struct File {
+    FileDescriptor writable;
+    // On a read-only mount, so it cannot be reopened for writing either.
+    FileDescriptor read_only;
+  };
+
+  // An empty file without a name. The first call creates the mount. Returns nullopt unless this
+  // process may mount file systems or create a user namespace.
+  std::optional<File> create_file();
+
+ private:
+  void open_directories(bool has_own_namespace);
+
+  bool has_tried_mount_ = false;
+  FileDescriptor writable_directory_;
+  FileDescriptor read_only_directory_;
+};
+
+}  // namespace banyan::os

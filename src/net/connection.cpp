@@ -13,7 +13,7 @@ namespace {
 using asio::ip::tcp;
 
 // One event reads or writes about this much; then the other links are served.
-constexpr size_t kBatchBytes = size_t{128} << 10;
+constexpr size_t kBatchBytes = size_t{256} << 10;
 constexpr Duration kShutdownTimeout = std::chrono::seconds(5);
 constexpr uint8_t kTlsAlertRecord = 21;
 constexpr uint8_t kTlsHandshakeRecord = 22;

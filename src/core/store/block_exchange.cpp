@@ -48,12 +48,14 @@ BlockExchange::BlockExchange(Mesh& mesh, Store& store, Callbacks callbacks)
 void BlockExchange::open_channels(const IndexSet& nodes, size_t expected_bytes) {
   const NodeTable& table = mesh_.get_node_table();
   const NodeIndex self = mesh_.get_self();
-  const std::vector<NodeIndex> neighbours =
-      is_pushed_contribution(expected_bytes, nodes.size())
-          ? get_transfer_neighbours(table, nodes, self)
-          : TransferGraph(table, nodes, self).get_neighbours();
-  for (const NodeIndex node : neighbours) {
+  const auto open_channel = [&](NodeIndex node) {
     if (node < self) mesh_.open_channel(node, Channel::kBulk);
+  };
+  if (is_pushed_contribution(expected_bytes, nodes.size())) {
+    std::ranges::for_each(get_transfer_neighbours(table, nodes, self), open_channel,
+                          &TransferNeighbour::node);
+  } else {
+    std::ranges::for_each(TransferGraph(table, nodes, self).get_neighbours(), open_channel);
   }
 }
 

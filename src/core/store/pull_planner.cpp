@@ -36,9 +36,8 @@ void PullPlanner::release_source(NodeIndex owner, Download& download) {
 
 void PullPlanner::add_offer(NodeIndex holder, const wire::ContributionPrefix& offer,
                             uint32_t held_count) {
-  Holder& sender = get_holder(holder);
-  sender.knows_offers_are_needed = false;
   if (offer.held_count() <= held_count) return;
+  Holder& sender = get_holder(holder);
   Download& download = downloads_[offer.owner()];
   download.held_count = held_count;
   download.requested_count = std::max(download.requested_count, held_count);
@@ -99,9 +98,6 @@ void PullPlanner::fill_window(bool is_local, Updates& updates) {
     request_candidates(*holder, holder->candidates,
                        std::min(kHolderWindowBytes, kSharedWindowBytes - other_bytes), updates);
     total_bytes = other_bytes + holder->requested_bytes;
-    if (holder->candidates.empty() && !std::exchange(holder->knows_offers_are_needed, true)) {
-      updates[holder->node].needs_offers = true;
-    }
   }
 }
 

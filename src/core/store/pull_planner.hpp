@@ -41,7 +41,7 @@ class PullPlanner {
   // This node now holds `prefix`.
   void record_progress(const wire::ContributionPrefix& prefix);
 
-  // Sets `requests` and `needs_offers` in the updates for the holders.
+  // Sets `requests` in the updates for the holders.
   void plan_requests(Updates& updates);
   bool has_pending_requests() const;
   // To be called every kStallCheckInterval while has_pending_requests().
@@ -54,7 +54,6 @@ class PullPlanner {
     NodeIndex node = 0;
     bool is_local = false;
     bool is_stalled = false;
-    bool knows_offers_are_needed = true;
     uint64_t held_bytes = 0;
     size_t requested_bytes = 0;
     size_t due_bytes = 0;  // the part of requested_bytes from before the last stall check

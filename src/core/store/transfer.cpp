@@ -13,8 +13,12 @@ constexpr size_t kMaxPushedTableBytes = size_t{8} << 20;
 // Leaves room for the short last slice of a block.
 constexpr size_t kMaxChunkBytes = kMaxSliceSize + kMaxSliceSize / 4;
 // Offers that travel alone are collected for a time that grows with the table.
-constexpr Duration kMaxOfferDelay = std::chrono::milliseconds(10);
-constexpr uint64_t kHeldBytesPerOfferDelayUs = 4096;
+constexpr Duration kMaxOfferDelay = std::chrono::milliseconds(30);
+constexpr uint64_t kHeldBytesPerOfferDelayUs = 2048;
+constexpr uint64_t kMaxOfferBatchBytes = size_t{8} << 20;
+constexpr size_t kPushBatchBytes = size_t{256} << 10;
+// Only a transfer that some node has not entered waits this long.
+constexpr Duration kMaxPushDelay = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -32,6 +36,7 @@ Transfer::Transfer(Mesh& mesh, JobStore& store, const FenceId& id, IndexSet node
       planner_(mesh.get_node_table(), mesh.get_self()),
       send_timer_(mesh.get_scheduler()),
       offer_timer_(mesh.get_scheduler()),
+      push_timer_(mesh.get_scheduler()),
       stall_timer_(mesh.get_scheduler()) {}
 
 void Transfer::contribute_slices(std::span<const StoredSlice> slices) {
@@ -46,7 +51,7 @@ void Transfer::contribute_slices(std::span<const StoredSlice> slices) {
                         &slices[index], events);
   }
   if (is_pushed_contribution(byte_count, nodes_.size())) {
-    push_slices({self, 0, count}, self);
+    push_slices(get_prefix(self, count), 0, self);
   } else {
     offer_to_receivers(self);
   }
@@ -101,7 +106,7 @@ Transfer::Events Transfer::handle_chunk(NodeIndex sender, const wire::TransferCh
     if (!nodes_.contains(prefix.owner()) || (end > 0 && next_slice == slices->end())) break;
     const bool is_new = extend_contribution(prefix, end > 0 ? &*next_slice++ : nullptr, events);
     if (chunk.is_pushed) {
-      push_slices({prefix.owner(), end > 0 ? end - 1 : 0, end}, sender);
+      push_slices(prefix, end > 0 ? end - 1 : 0, sender);
     } else {
       planner_.record_delivery(sender, prefix);
       if (is_new) offer_to_receivers(prefix.owner());
@@ -114,7 +119,6 @@ Transfer::Events Transfer::handle_chunk(NodeIndex sender, const wire::TransferCh
 Transfer::Events Transfer::handle_update(NodeIndex sender, const wire::TransferUpdateT& update) {
   Events events;
   Peer& peer = peers_[sender];
-  peer.needs_offers |= update.needs_offers;
   peer.requested_slices.insert(peer.requested_slices.end(), update.requests.begin(),
                                update.requests.end());
   planner_.set_holder_progress(sender, update.held_bytes);
@@ -162,16 +166,23 @@ bool Transfer::extend_contribution(const wire::ContributionPrefix& prefix,
   return true;
 }
 
-void Transfer::push_slices(const wire::SliceRequest& range, NodeIndex sender) {
+void Transfer::push_slices(const wire::ContributionPrefix& prefix, uint32_t first_index,
+                           NodeIndex sender) {
   if (has_lost_nodes_) {
-    offer_to_receivers(range.owner());
+    offer_to_receivers(prefix.owner());
     return;
   }
-  if (!tree_neighbours_) {
-    tree_neighbours_ = get_transfer_neighbours(mesh_.get_node_table(), nodes_, mesh_.get_self());
+  if (tree_links_.empty()) {
+    for (const auto& [node, node_count] :
+         get_transfer_neighbours(mesh_.get_node_table(), nodes_, mesh_.get_self())) {
+      tree_links_.push_back({.node = node, .awaited_count = nodes_.size() - node_count});
+    }
   }
-  for (const NodeIndex node : *tree_neighbours_) {
-    if (node != sender) peers_[node].pushed_slices.push_back(range);
+  for (TreeLink& link : tree_links_) {
+    if (link.node == sender) continue;
+    link.queued_slices.emplace_back(prefix.owner(), first_index, prefix.held_count());
+    link.queued_bytes += size_t{prefix.held_count() - first_index} * prefix.mean_slice_size();
+    if (prefix.held_count() == prefix.slice_count() && link.awaited_count > 0) --link.awaited_count;
   }
 }
 
@@ -224,8 +235,30 @@ void Transfer::publish_contributions() {
 
 // The zero delay lets the answers to frames that arrive together leave together.
 void Transfer::schedule_sending() {
-  send_timer_.start_unless_pending(
-      Duration::zero(), [this] { send_frames(/*are_offers_due=*/incomplete_count_ == 0); });
+  send_timer_.start_unless_pending(Duration::zero(),
+                                   [this] { send_frames(/*are_offers_due=*/false); });
+}
+
+// Batches grow with the held part of the table, and shrink with the estimated rest.
+bool Transfer::has_offer_batch(const Peer& peer) const {
+  const uint64_t missing_bytes =
+      held_bytes_ * incomplete_count_ / std::max(1U, nodes_.size() - incomplete_count_);
+  return held_bytes_ - peer.offered_bytes >=
+         std::min({peer.offered_bytes, missing_bytes, kMaxOfferBatchBytes});
+}
+
+void Transfer::send_pushes(bool are_all_due) {
+  for (TreeLink& link : tree_links_) {
+    if (link.queued_slices.empty()) continue;
+    if (are_all_due || link.awaited_count == 0 || link.queued_bytes >= kPushBatchBytes) {
+      send_chunks(link.node, link.queued_slices, /*is_pushed=*/true);
+      link.queued_slices.clear();
+      link.queued_bytes = 0;
+    } else {
+      push_timer_.start_unless_pending(kMaxPushDelay,
+                                       [this] { send_pushes(/*are_all_due=*/true); });
+    }
+  }
 }
 
 void Transfer::send_frames(bool are_offers_due) {
@@ -236,14 +269,15 @@ void Transfer::send_frames(bool are_offers_due) {
       updates[node].urgent_owners = std::exchange(peer.urgent_owners, {});
     }
     if (peer.offered_owners.empty()) continue;
-    if (peer.has_urgent_offer || (peer.needs_offers && are_offers_due) || updates.contains(node) ||
-        !peer.requested_slices.empty()) {
+    if (peer.has_urgent_offer || are_offers_due || has_offer_batch(peer) ||
+        updates.contains(node) || !peer.requested_slices.empty()) {
       auto& offers = updates[node].offers;
       for (const NodeIndex owner : std::exchange(peer.offered_owners, {})) {
         offers.push_back(get_prefix(owner, contributions_[owner].slices.size()));
       }
-      peer.needs_offers = peer.has_urgent_offer = false;
-    } else if (peer.needs_offers) {
+      peer.offered_bytes = held_bytes_;
+      peer.has_urgent_offer = false;
+    } else {
       offer_timer_.start_unless_pending(
           std::min(kMaxOfferDelay, Duration(held_bytes_ / kHeldBytesPerOfferDelayUs)),
           [this] { send_frames(/*are_offers_due=*/true); });
@@ -253,8 +287,9 @@ void Transfer::send_frames(bool are_offers_due) {
     update.held_bytes = held_bytes_;
     send_message(node, update);
   }
+  // Contributions that are pulled never count as queued.
+  send_pushes(/*are_all_due=*/graph_.has_value() || planner_.is_paused());
   for (auto& [node, peer] : peers_) {
-    send_chunks(node, std::exchange(peer.pushed_slices, {}), /*is_pushed=*/true);
     send_chunks(node, std::exchange(peer.requested_slices, {}), /*is_pushed=*/false);
   }
   if (!planner_.has_pending_requests()) return;

@@ -2,15 +2,16 @@
 // node, its owner, adds; the transfer is complete on a node that holds every contribution.
 //
 // Small contributions are pushed along the tree of transfer_tree.hpp, which takes the fewest links
-// and no round trip. The others are pulled along the links of transfer_graph.hpp:
+// and no round trip. A link carries them in batches, the last as soon as the sender holds all of
+// its side of the tree. The others are pulled along the links of transfer_graph.hpp:
 //
 //   holder -> neighbour  TransferUpdate.offers    the prefixes of contributions that it has gained
 //   neighbour -> holder  TransferUpdate.requests  the slices that its PullPlanner selects
 //   holder -> neighbour  TransferChunk            those slices, straight from the segment
 //
-// Offers accompany other frames, and travel alone only to a neighbour that has used up the earlier
-// ones. Nodes relay before their own ranks have entered. When a participant dies, the graph is
-// rebuilt without it and everything is offered again.
+// Offers accompany other frames, and otherwise wait for a batch or a short timeout, because each
+// frame costs its receiver a wakeup. Nodes relay before their own ranks have entered. When a
+// participant dies, the graph is rebuilt without it and everything is offered again.
 #pragma once
 
 #include <functional>
@@ -69,26 +70,35 @@ class Transfer {
   };
   struct Peer {
     bool knows_nodes = false;
-    bool needs_offers = true;
     bool has_urgent_offer = false;
-    // All four are unsent.
+    uint64_t offered_bytes = 0;  // held_bytes_ at the last offer
+    // All three are unsent.
     std::vector<NodeIndex> offered_owners;
     std::vector<NodeIndex> urgent_owners;
-    std::vector<wire::SliceRequest> pushed_slices;
     std::vector<wire::SliceRequest> requested_slices;
+  };
+  struct TreeLink {
+    NodeIndex node = 0;
+    uint32_t awaited_count =
+        0;  // contributions from this side of the tree that have not been queued
+    size_t queued_bytes = 0;
+    std::vector<wire::SliceRequest> queued_slices;
   };
 
   // Extends a contribution to `prefix`, which is empty or ends with `stored`. Returns false if
   // this node holds that prefix already.
   bool extend_contribution(const wire::ContributionPrefix& prefix, const StoredSlice* stored,
                            Events& events);
-  void push_slices(const wire::SliceRequest& range, NodeIndex sender);
   void offer_all_contributions();
+  // Forwards the slices of `prefix` from first_index.
+  void push_slices(const wire::ContributionPrefix& prefix, uint32_t first_index, NodeIndex sender);
   void offer_to_receivers(NodeIndex owner);
   void queue_offer(NodeIndex receiver, NodeIndex owner, bool is_urgent);
 
   void schedule_sending();
+  bool has_offer_batch(const Peer& peer) const;
   void send_frames(bool are_offers_due);
+  void send_pushes(bool are_all_due);
   void send_chunks(NodeIndex receiver, std::span<const wire::SliceRequest> ranges, bool is_pushed);
   // Compresses `payload` if it leaves the machine.
   void send_chunk(NodeIndex receiver, wire::TransferChunkT& chunk, Bytes payload);
@@ -105,7 +115,7 @@ class Transfer {
   bool is_limit_exceeded_ = false;
   bool is_background_stopped_ = false;
   bool has_lost_nodes_;
-  std::optional<std::vector<NodeIndex>> tree_neighbours_;  // both computed on first use
+  std::vector<TreeLink> tree_links_;  // both computed on first use
   std::optional<TransferGraph> graph_;
   NodeMap<Contribution> contributions_;
   std::map<NodeIndex, IndexSet> urgent_receivers_;  // by owner, of incomplete contributions
@@ -113,6 +123,7 @@ class Transfer {
   PullPlanner planner_;
   Timer send_timer_;
   Timer offer_timer_;
+  Timer push_timer_;
   Timer stall_timer_;
 };
 

@@ -110,6 +110,12 @@ uint32_t NodeTable::get_entry_index(NodeIndex node) const {
 }
 
 size_t NodeTable::find_run_index(uint32_t entry_index) const {
+  // Most machines have as many nodes as the first.
+  const size_t guess = entry_index / std::max(1U, runs_.front().entry_end());
+  if (guess < runs_.size() && entry_index < runs_[guess].entry_end() &&
+      (guess == 0 || runs_[guess - 1].entry_end() <= entry_index)) {
+    return guess;
+  }
   return std::ranges::upper_bound(runs_, entry_index, {}, &wire::MachineRun::entry_end) -
          runs_.begin();
 }

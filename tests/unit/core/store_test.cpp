@@ -166,17 +166,27 @@ TEST(TransferTreeTest, SpansTheNodesAndEntersEachMachineOnce) {
       const NodeTable table(2, NodeEntry{}, entries);
       IndexSet reached_nodes;
       uint32_t crossing_count = 0;
-      std::vector<std::pair<NodeIndex, NodeIndex>> edges{{last_node, last_node}};
+      std::vector<std::tuple<NodeIndex, NodeIndex, uint32_t>> edges{
+          {last_node, last_node, nodes.size()}};
       while (!edges.empty()) {
-        const auto [sender, node] = edges.back();
+        const auto [sender, node, expected_node_count] = edges.back();
         edges.pop_back();
         ASSERT_FALSE(reached_nodes.contains(node));
         reached_nodes.insert(node);
         if (sender / nodes_per_machine != node / nodes_per_machine) ++crossing_count;
         auto neighbours = get_transfer_neighbours(table, nodes, node);
         EXPECT_LE(neighbours.size(), 5U);
-        ASSERT_EQ(std::erase(neighbours, sender), sender == node ? 0U : 1U);
-        for (const NodeIndex neighbour : neighbours) edges.emplace_back(node, neighbour);
+        ASSERT_EQ(std::erase_if(neighbours,
+                                [sender = sender](const auto& neighbour) {
+                                  return neighbour.node == sender;
+                                }),
+                  sender == node ? 0U : 1U);
+        uint32_t node_count = 1;
+        for (const TransferNeighbour& neighbour : neighbours) {
+          edges.emplace_back(node, neighbour.node, neighbour.node_count);
+          node_count += neighbour.node_count;
+        }
+        ASSERT_EQ(node_count, expected_node_count);
       }
       EXPECT_EQ(reached_nodes, nodes);
       EXPECT_EQ(crossing_count, machines.size() - 1);

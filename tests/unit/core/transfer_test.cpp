@@ -94,6 +94,19 @@ TEST_F(TransferTest, DeliversEachPulledContributionOnce) {
   }
 }
 
+TEST_F(TransferTest, BatchedPushesWaitForNoTimeoutOnceAllNodesHaveContributed) {
+  for (const size_t last_size : {size_t{0}, size_t{5000}, kPulledValueSize}) {
+    for (const uint32_t nodes_per_machine : {1, 3}) {
+      start_cluster({.node_count = 70, .nodes_per_machine = nodes_per_machine});
+      contribute_values(IndexSet({0, 69}), 5000);
+      run_for(10ms);
+      contribute_values(IndexSet({69, 70}), last_size);
+      run_for(100ms);
+      expect_values(all_nodes_, IndexSet({0, 69}), 5000);
+    }
+  }
+}
+
 TEST_F(TransferTest, CombinesEmptyPushedAndPulledContributions) {
   start_cluster({.node_count = 12, .nodes_per_machine = 5});
   contribute_values(IndexSet({0, 4}), 0);

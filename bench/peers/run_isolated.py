@@ -28,7 +28,7 @@ link set emulated0 up
 link set emulated1 up
 """
 # Each rank of workload.cpp appends one double: CLOCK_MONOTONIC in milliseconds.
-VERIFICATION_TIMES_PATH = Path("verification-times")
+VERIFICATION_TIME_PATHS = [Path(f"verification-times-{index}") for index in range(251)]
 GUARD_INTERVAL_S = 0.02
 MAX_OUTPUT_CHARACTERS = 2000
 
@@ -80,7 +80,8 @@ def configure_namespaces(node_count: int, hostfile_suffix: str) -> None:
 
 def time_command(request: Request) -> Result:
     min_available_gib = get_available_memory_gib() - request.max_memory_gib
-    VERIFICATION_TIMES_PATH.write_bytes(b"")
+    for path in VERIFICATION_TIME_PATHS:
+        path.touch()
     with Path("output").open("w") as output:
         start_time_s = time.monotonic()
         process = subprocess.Popen(
@@ -103,7 +104,7 @@ def time_command(request: Request) -> Result:
     if error is None and process.wait() != 0:
         error = f"exit status {process.returncode}"
     output_text = Path("output").read_text(errors="replace")
-    times_ms = array.array("d", VERIFICATION_TIMES_PATH.read_bytes())
+    times_ms = array.array("d", b"".join(path.read_bytes() for path in VERIFICATION_TIME_PATHS))
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
     return Result(
         wall_time_s,

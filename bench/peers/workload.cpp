@@ -21,10 +21,13 @@ double get_time_ms() {
   return static_cast<double>(time.tv_sec) * 1e3 + static_cast<double>(time.tv_nsec) / 1e6;
 }
 
-// run_isolated.py has created the file in the working directory.
-void record_verification_time() {
+// run_isolated.py has created the files. With only one, the ranks would contend for its lock.
+void record_verification_time(uint32_t rank) {
+  constexpr uint32_t kFileCount = 251;
   const double time_ms = get_time_ms();
-  const int descriptor = open("verification-times", O_WRONLY | O_APPEND | O_CLOEXEC);
+  std::array<char, 32> path{};
+  std::snprintf(path.data(), path.size(), "verification-times-%u", rank % kFileCount);
+  const int descriptor = open(path.data(), O_WRONLY | O_APPEND | O_CLOEXEC);
   if (descriptor < 0) return;
   if (write(descriptor, &time_ms, sizeof time_ms) < 0) err(EXIT_FAILURE, "verification-times");
   close(descriptor);
@@ -65,7 +68,7 @@ int main(int argc, char** argv) {
       errx(EXIT_FAILURE, "the value of rank %u is wrong", peer);
     }
   }
-  record_verification_time();
+  record_verification_time(rank);
   run_fence(false);
   if (pattern == "barriers") measure_barriers(rank);
   if (rank == 0) std::printf("verified %u ranks\n", rank_count);

@@ -88,6 +88,7 @@ void Connection::disconnect() {
   if (!std::exchange(is_connected_, false)) return;
   // Unlike close, this wakes the leader, and reaches the daemon while a wrapper script has a copy.
   shutdown(replies_.socket.get(), SHUT_RDWR);
+  session_.handle_disconnect();
   monitor_.notify_all();
 }
 
@@ -191,6 +192,7 @@ void Connection::handle_replies() {
     if (const auto* replies = get_header<wire::rank::Replies>(*next_reply_)) {
       if (replies->preceding_event_frame_count() > event_frame_count_) return;
       session_.handle_replies(*replies);
+      ++reply_frame_count_;
     } else if (const auto* welcome = get_header<wire::rank::Welcome>(*next_reply_)) {
       session_.handle_welcome(*welcome);
     } else {

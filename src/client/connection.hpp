@@ -34,6 +34,9 @@ class Connection {
   size_t get_queued_bytes() const { return output_.size() - output_offset_; }
   // Blocks until the socket has accepted the requests that were queued before the call.
   Status flush_requests();
+  // Returns at `deadline` or after any progress.
+  void exchange_frames(Deadline deadline);
+  uint64_t get_handled_frame_count() const { return event_frame_count_ + reply_frame_count_; }
   // Handles the frames that have arrived.
   void poll_frames() { exchange_frames(Deadline(0)); }
 
@@ -71,8 +74,6 @@ class Connection {
 
   void queue_frame(uint32_t type, ByteSpan payload);
   void write_output();
-  // Returns at `deadline` or after any progress.
-  void exchange_frames(Deadline deadline);
   void wait_for_sockets(Deadline deadline);
   void wait_as_leader(Deadline deadline);
   void wait_as_follower(Deadline deadline);
@@ -86,6 +87,7 @@ class Connection {
   Input events_;
   EventDescriptor event_descriptor_;
   uint64_t event_frame_count_ = 0;
+  uint64_t reply_frame_count_ = 0;
   std::optional<Frame> next_reply_;  // held until the Events frames that precede it are handled
   flatbuffers::FlatBufferBuilder builder_{256};
   std::vector<uint8_t> output_;

@@ -1,9 +1,5 @@
 #include "client/send_ring_writer.hpp"
 
-#include <fcntl.h>
-#include <sys/mman.h>
-#include <sys/resource.h>
-
 namespace banyan::client {
 namespace {
 
@@ -12,21 +8,11 @@ constexpr uint64_t kBurstLengthForPolling = 3;
 
 }  // namespace
 
-SendRingWriter::~SendRingWriter() {
-  if (ring_.is_mapped()) munmap(ring_.get_memory().data(), ring_.get_memory().size());
-}
-
 void SendRingWriter::create_ring(size_t size) {
-  // ftruncate would raise SIGXFSZ.
-  if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) != 0 || limit.rlim_cur < size) return;
-  const os::FileDescriptor file(memfd_create("banyan-send-ring", MFD_CLOEXEC | MFD_ALLOW_SEALING));
-  if (!file || ftruncate(file.get(), static_cast<off_t>(size)) != 0 ||
-      fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK) != 0) {
-    return;
-  }
-  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
-  if (address == MAP_FAILED) return;
-  ring_ = SendRing(address, size);
+  const os::FileDescriptor file = os::create_sealed_file("banyan-send-ring", size);
+  mapping_ = os::map_shared_file(file.get(), size);
+  if (!mapping_) return;
+  ring_ = SendRing(mapping_.get(), size);
   if (!connection_.pass_descriptor(file.get())) return;
   connection_.queue_request(wire::rank::CreateAttachRing(connection_.get_builder()));
   socket_fragment_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include "client/connection.hpp"
 #include "core/messaging/message_types.hpp"
+#include "os/shared_memory.hpp"
 #include "wire/send_ring.hpp"
 
 namespace banyan::client {
@@ -11,9 +12,6 @@ namespace banyan::client {
 class SendRingWriter {
  public:
   explicit SendRingWriter(Connection& connection) : connection_(connection) {}
-  SendRingWriter(const SendRingWriter&) = delete;
-  SendRingWriter& operator=(const SendRingWriter&) = delete;
-  ~SendRingWriter();
 
   // Call it for every fragment. Returns false if the caller must queue a Send request instead.
   bool offer_fragment(const FragmentHeader& header, ByteSpan data, bool is_tracked,
@@ -27,6 +25,7 @@ class SendRingWriter {
   void request_drain();
 
   Connection& connection_;
+  os::SharedMapping mapping_;
   SendRing ring_;
   uint64_t write_offset_ = 0;
   uint64_t announced_offset_ = 0;  // write_offset_ at the last DrainRing

@@ -22,7 +22,8 @@ Session::Session(Monitor& monitor, os::FileDescriptor session_socket,
                  os::FileDescriptor event_socket)
     : connection_(monitor, *this, std::move(session_socket), std::move(event_socket)),
       sender_(connection_),
-      receiver_(connection_) {}
+      receiver_(connection_),
+      barrier_(monitor, connection_) {}
 
 Status Session::initialize() {
   connection_.queue_request(
@@ -87,7 +88,13 @@ Status Session::queue_fence(uint64_t request_id, const IndexSet& participants,
   if (!participants.contains(rank_)) return Status::kInvalidArgument;
   if (const Status status = validate_call(call, participants); status != Status::kOk) return status;
   if (!connection_.is_connected()) return Status::kDisconnected;
-  if (pending_requests_.size() >= kMaxPendingRequestCount) return Status::kLimitExceeded;
+  if (pending_requests_.size() + (is_in_repeated_barrier_ ? 1 : 0) >= kMaxPendingRequestCount) {
+    return Status::kLimitExceeded;
+  }
+  if (participants != last_participants_) {
+    last_participants_ = participants;
+    is_last_set_repeatable_.reset();
+  }
   auto& builder = connection_.get_builder();
   connection_.queue_request(
       wire::rank::CreateFence(builder, request_id,
@@ -99,6 +106,11 @@ Status Session::queue_fence(uint64_t request_id, const IndexSet& participants,
 
 Status Session::run_collective(const IndexSet& participants, const wire::CollectiveCall& call,
                                const void* input, void* output, IndexSet& lost_ranks) {
+  if (call.kind() == wire::CollectiveKind::Fence && prepare_repeated_barrier(participants)) {
+    Completion completion = run_repeated_barrier();
+    lost_ranks = std::move(completion.lost_ranks);
+    return completion.status;
+  }
   const uint64_t request_id = ++last_request_id_;
   const Status status = queue_fence(request_id, participants, call, input);
   if (status != Status::kOk) return status;
@@ -111,6 +123,43 @@ Status Session::run_collective(const IndexSet& participants, const wire::Collect
   }
   std::ranges::copy(completion.result, static_cast<uint8_t*>(output));
   return Status::kOk;
+}
+
+bool Session::prepare_repeated_barrier(const IndexSet& participants) {
+  // An entry in the page could overtake a put or a fence on the socket.
+  if (is_in_repeated_barrier_ || stored_put_count_ != put_count_ || !pending_requests_.empty() ||
+      participants != last_participants_) {
+    return false;
+  }
+  if (!is_last_set_repeatable_) {
+    const IndexSet local_ranks = job_map_.get_ranks(job_map_.get_node(rank_));
+    is_last_set_repeatable_ = local_ranks.size() > 1 && (local_ranks - participants).empty();
+  }
+  if (!*is_last_set_repeatable_) return false;
+  if (barrier_.is_attached()) return true;
+  const banyan_job_info_t info = get_job_info();
+  return barrier_.attach_page(info.local_rank, info.local_rank_count);
+}
+
+Session::Completion Session::run_repeated_barrier() {
+  is_in_repeated_barrier_ = true;
+  sender_.end_burst();
+  barrier_.enter_barrier();
+  Completion completion{Status::kOk};
+  while (!barrier_.has_succeeded()) {
+    if (repeated_barrier_failure_ || !connection_.is_connected()) {
+      completion =
+          std::exchange(repeated_barrier_failure_, {}).value_or(Completion{Status::kDisconnected});
+      break;
+    }
+    barrier_.wait_for_daemon();
+  }
+  is_in_repeated_barrier_ = false;
+  return completion;
+}
+
+void Session::handle_disconnect() const {
+  if (is_in_repeated_barrier_) barrier_.interrupt_wait();
 }
 
 Status Session::start_fence(const IndexSet& participants, banyan_request_t& request) {
@@ -247,6 +296,10 @@ void Session::handle_welcome(const wire::rank::Welcome& welcome) {
 }
 
 void Session::handle_completion(const wire::rank::Completion& completion) {
+  if (completion.request_id() == barrier_.get_request_id()) {
+    repeated_barrier_failure_ = {static_cast<Status>(completion.status()),
+                                 IndexSet::from_wire(as_span(*completion.lost_ranks()))};
+  }
   const auto request = pending_requests_.find(completion.request_id());
   if (request == pending_requests_.end() || request->second) return;
   const ByteSpan result = flatbuffers::make_span(completion.result());

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string_view>
 
+#include "client/barrier_client.hpp"
 #include "client/connection.hpp"
 #include "client/message_receiver.hpp"
 #include "client/message_sender.hpp"
@@ -54,6 +55,7 @@ class Session {
   void handle_welcome(const wire::rank::Welcome& welcome);
   void handle_replies(const wire::rank::Replies& replies);
   void handle_events(const wire::rank::Events& events, ByteSpan payload);
+  void handle_disconnect() const;
   bool has_events() const;
 
  private:
@@ -65,6 +67,9 @@ class Session {
 
   Status queue_fence(uint64_t request_id, const IndexSet& participants,
                      const wire::CollectiveCall& call, const void* input);
+  // Whether the barrier page can replace the Fence request.
+  bool prepare_repeated_barrier(const IndexSet& participants);
+  Completion run_repeated_barrier();
   Completion wait_for_completion(uint64_t request_id);
   void handle_completion(const wire::rank::Completion& completion);
   bool is_receive_imminent(Rank source) const;
@@ -72,6 +77,11 @@ class Session {
   Connection connection_;
   MessageSender sender_;
   MessageReceiver receiver_;
+  BarrierClient barrier_;
+  bool is_in_repeated_barrier_ = false;
+  std::optional<Completion> repeated_barrier_failure_;
+  IndexSet last_participants_;  // of a Fence request
+  std::optional<bool> is_last_set_repeatable_;
   Rank rank_ = 0;
   JobMap job_map_;
   uint64_t put_count_ = 0;

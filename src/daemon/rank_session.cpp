@@ -6,6 +6,7 @@
 #include <asio/post.hpp>
 
 #include "core/node.hpp"
+#include "os/descriptor_passing.hpp"
 #include "os/io.hpp"
 #include "os/system_error.hpp"
 #include "wire/rank_protocol.hpp"
@@ -39,7 +40,8 @@ RankSession::Context::Context(asio::io_context& io_context, Node& node)
   add_handlers.
   operator()<rank::Initialize, rank::Finalize, rank::Abort, rank::Put, rank::Synchronize,
              rank::Fence, rank::Fetch, rank::Send, rank::AttachRing, rank::DrainRing,
-             rank::ReportConsumed, rank::PauseDelivery, rank::WatchSource, rank::RequestMessage>();
+             rank::AttachBarrierPage, rank::DrainBarrierPage, rank::ReportConsumed,
+             rank::PauseDelivery, rank::WatchSource, rank::RequestMessage>();
 }
 
 void RankSession::open_sockets(RankInheritance& inheritance) {
@@ -81,6 +83,7 @@ void RankSession::handle_written_requests() {
 void RankSession::close_session() {
   if (!is_open()) return;
   if (ring_reader_) ring_reader_->close_ring();
+  barriers_.detach_slot(local_rank_);
   session_stream_.reset();
   event_stream_.reset();
   context_.node.messenger.detach_rank(job_.id, rank_);
@@ -89,6 +92,7 @@ void RankSession::close_session() {
 
 void RankSession::handle_frame(const Frame& frame) {
   const auto self = shared_from_this();  // a fence may poll the ranks, and so detach this one
+  barriers_.drain_slot(local_rank_);
   if (ring_reader_) ring_reader_->drain_ring();
   if (!is_open()) return;
   const bool is_in_order = is_initialized_ != (frame.type == kFrameType<wire::rank::Initialize>);
@@ -137,10 +141,40 @@ void RankSession::handle_request(const wire::rank::Synchronize& request, ByteSpa
 }
 
 void RankSession::handle_request(const wire::rank::Fence& request, ByteSpan payload) {
+  last_participants_ = IndexSet::from_wire(as_span(*request.participants()));
+  barriers_.schedule_drain();  // the countdown may include this rank
   context_.node.fence.enter_collective(
-      job_.id, rank_, IndexSet::from_wire(as_span(*request.participants())),
+      job_.id, rank_, last_participants_,
       request.call() != nullptr ? *request.call() : wire::CollectiveCall{}, payload,
       make_completion(request.request_id(), request.is_nonblocking()));
+}
+
+void RankSession::handle_request(const wire::rank::AttachBarrierPage& /*request*/,
+                                 ByteSpan /*payload*/) {
+  // After a failure the rank finds no descriptor, and keeps sending Fence requests.
+  os::send_descriptor(os::receive_descriptor(event_socket_).get(),
+                      barriers_.attach_slot(local_rank_, *this));
+}
+
+void RankSession::handle_request(const wire::rank::DrainBarrierPage& /*request*/,
+                                 ByteSpan /*payload*/) {
+  barriers_.schedule_drain();
+}
+
+void RankSession::on_barrier_entered(uint64_t request_id) {
+  const auto self = shared_from_this();  // as in handle_frame
+  ++pending_request_count_;
+  context_.node.fence.enter_collective(
+      job_.id, rank_, last_participants_, {}, {},
+      [weak_self = weak_from_this(), request_id](Status status, const IndexSet& lost_ranks,
+                                                 ByteSpan /*result*/) {
+        const auto session = weak_self.lock();
+        if (!session || !session->is_open()) return;
+        --session->pending_request_count_;
+        if (status != Status::kOk) session->make_completion(request_id)(status, lost_ranks, {});
+        session->barriers_.record_outcome(session->local_rank_, status == Status::kOk);
+        session->schedule_flush();
+      });
 }
 
 void RankSession::handle_request(const wire::rank::Fetch& request, ByteSpan /*payload*/) {
@@ -265,10 +299,13 @@ void RankSession::flush_outbox() {
   if (session_stream_->get_queued_bytes() > 0 || event_stream_->get_queued_bytes() > 0) return;
   while (auto frame = outbox_.take_events(context_.builder, job_)) {
     event_stream_->send_frame(std::move(*frame));
+    ++sent_frame_count_;
   }
   if (auto frame = outbox_.take_replies(context_.builder)) {
     session_stream_->send_frame(std::move(*frame));
+    ++sent_frame_count_;
   }
+  barriers_.publish_results(local_rank_, sent_frame_count_);
 }
 
 }  // namespace banyan

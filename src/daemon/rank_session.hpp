@@ -10,6 +10,7 @@
 
 #include "core/fence/entry_queue.hpp"
 #include "core/messaging/message_listener.hpp"
+#include "daemon/barrier_server.hpp"
 #include "daemon/rank_front_end.hpp"
 #include "daemon/rank_session_outbox.hpp"
 #include "daemon/send_ring_reader.hpp"
@@ -21,7 +22,8 @@ namespace banyan {
 struct Node;
 
 class RankSession final : public std::enable_shared_from_this<RankSession>,
-                          private MessageListener {
+                          private MessageListener,
+                          private BarrierServer::Participant {
  public:
   // What the sessions of a daemon share.
   struct Context {
@@ -33,15 +35,19 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
     flatbuffers::FlatBufferBuilder builder;
   };
 
-  RankSession(Context& context, const Job& job, Rank rank)
-      : context_(context), job_(job), rank_(rank) {}
+  RankSession(Context& context, const Job& job, BarrierServer& barriers, Rank rank)
+      : context_(context),
+        job_(job),
+        barriers_(barriers),
+        rank_(rank),
+        local_rank_((job.local_ranks & IndexSet({0, rank})).size()) {}
 
   // Creates the sockets and adds the rank's ends to `inheritance`. Throws std::system_error.
   void open_sockets(RankInheritance& inheritance);
   void handle_written_requests();
   // Sends the outbox and the job's dead set after the current event.
   void schedule_flush();
-  // Afterwards the session uses neither its context nor its job.
+  // Afterwards the session uses none of its constructor's arguments.
   void close_session();
 
  private:
@@ -56,6 +62,8 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   void handle_request(const wire::rank::Send& request, ByteSpan payload);
   void handle_request(const wire::rank::AttachRing& request, ByteSpan payload);
   void handle_request(const wire::rank::DrainRing& request, ByteSpan payload);
+  void handle_request(const wire::rank::AttachBarrierPage& request, ByteSpan payload);
+  void handle_request(const wire::rank::DrainBarrierPage& request, ByteSpan payload);
   void handle_request(const wire::rank::ReportConsumed& request, ByteSpan payload);
   void handle_request(const wire::rank::PauseDelivery& request, ByteSpan payload);
   void handle_request(const wire::rank::WatchSource& request, ByteSpan payload);
@@ -64,6 +72,8 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   void on_fragment(const FragmentHeader& header, ByteSpan data) override;
   void on_source_ended(Rank source) override;
   void on_send_outcome(const SendOutcome& outcome) override;
+  void on_barrier_entered(uint64_t request_id) override;
+  bool has_pending_request() const override { return pending_request_count_ > 0; }
 
   bool is_open() const { return session_stream_.has_value(); }
   bool is_valid_rank(Rank rank) const { return rank < job_.map.get_rank_count(); }
@@ -74,7 +84,11 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
 
   Context& context_;
   const Job& job_;
+  BarrierServer& barriers_;
   Rank rank_;
+  uint32_t local_rank_;
+  IndexSet last_participants_;  // of a Fence request
+  uint64_t sent_frame_count_ = 0;
   std::optional<net::FrameStream> session_stream_;
   std::optional<net::FrameStream> event_stream_;
   int event_socket_ = -1;  // owned by event_stream_

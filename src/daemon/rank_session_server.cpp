@@ -21,7 +21,10 @@ class RankSessionServer::Sessions final : private JobObserver {
     JobSessions& job_sessions = jobs_[job.id];
     if (!job_sessions.store) job_sessions.store = duplicate_store_descriptor(job.id);
     inheritance.descriptors.push_back({kStoreDescriptorVariable, job_sessions.store});
-    const auto session = std::make_shared<RankSession>(context_, job, rank);
+    if (!job_sessions.barriers) {
+      job_sessions.barriers.emplace(context_.node.mesh.get_scheduler(), job.local_ranks.size());
+    }
+    const auto session = std::make_shared<RankSession>(context_, job, *job_sessions.barriers, rank);
     session->open_sockets(inheritance);
     job_sessions.sessions.emplace(rank, session);
   }
@@ -42,6 +45,7 @@ class RankSessionServer::Sessions final : private JobObserver {
     }
 
     std::shared_ptr<const os::FileDescriptor> store;
+    std::optional<BarrierServer> barriers;
     std::map<Rank, std::shared_ptr<RankSession>> sessions;
   };
 

@@ -1,7 +1,6 @@
 #include "daemon/send_ring_reader.hpp"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <array>
@@ -27,15 +26,15 @@ SendRingReader::SendRingReader(Scheduler& scheduler, int socket, size_t size, Ca
     : callbacks_(std::move(callbacks)), poll_timer_(scheduler) {
   const os::FileDescriptor file = os::receive_descriptor(socket);
   if (!file || !has_sealed_size(file.get(), size)) return;
-  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
-  if (address == MAP_FAILED) return;
-  ring_ = SendRing(address, size);
+  mapping_ = os::map_shared_file(file.get(), size);
+  if (!mapping_) return;
+  ring_ = SendRing(mapping_.get(), size);
   ring_.get_header().state = SendRing::State::kIdle;
 }
 
 void SendRingReader::close_ring() {
   poll_timer_.cancel();
-  if (ring_.is_mapped()) munmap(ring_.get_memory().data(), ring_.get_memory().size());
+  mapping_.reset();
   ring_ = {};
 }
 

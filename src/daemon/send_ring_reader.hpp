@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "core/base/scheduler.hpp"
+#include "os/shared_memory.hpp"
 #include "wire/send_ring.hpp"
 
 namespace banyan {
@@ -19,7 +20,6 @@ class SendRingReader {
 
   // Maps the memfd that waits on `socket`. If it is absent or unusable, the ring stays detached.
   SendRingReader(Scheduler& scheduler, int socket, size_t size, Callbacks callbacks);
-  ~SendRingReader() { close_ring(); }
 
   // Handles the entries that follow no unhandled Send request.
   void drain_ring();
@@ -31,6 +31,7 @@ class SendRingReader {
   void poll_ring();
 
   Callbacks callbacks_;
+  os::SharedMapping mapping_;
   SendRing ring_;
   uint64_t read_offset_ = 0;
   uint32_t socket_fragment_count_ = 0;

@@ -11,7 +11,7 @@ namespace {
 
 Frame draw_request(FuzzInput& input) {
   namespace rank = wire::rank;
-  switch (input.ConsumeIntegralInRange(0, 14)) {
+  switch (input.ConsumeIntegralInRange(0, 18)) {
     case 0:
       return make_frame(rank::InitializeT{});
     case 1:
@@ -45,6 +45,14 @@ Frame draw_request(FuzzInput& input) {
           wire::Datatype{draw_byte()}, wire::Operation{draw_byte()}};
       return make_frame(request, input.draw_payload());
     }
+    case 12:
+      return make_frame(rank::AttachRingT{});
+    case 13:
+      return make_frame(rank::DrainRingT{});
+    case 14:
+      return make_frame(rank::AttachBarrierPageT{});
+    case 15:
+      return make_frame(rank::DrainBarrierPageT{});
     default:
       rank::SendT request;
       request.fragment = std::make_unique<rank::Fragment>(rank::Fragment{

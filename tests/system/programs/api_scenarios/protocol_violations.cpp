@@ -7,10 +7,8 @@
 
 #include <cerrno>
 #include <csignal>
-#include <fstream>
 #include <functional>
 #include <random>
-#include <sstream>
 
 #include "scenario.hpp"
 #include "wire/frame.hpp"
@@ -129,11 +127,7 @@ SCENARIO(corrupt_send_ring_is_contained) {
   check_violation_is_contained([] {
     for (uint32_t tag = 0; tag < 100; ++tag) CHECK_OK(send_generated(3, tag, 8));
     CHECK_OK(banyan_flush(kTimeoutMs, nullptr));
-    std::ifstream mappings("/proc/self/maps");
-    std::string line;
-    while (line.find("banyan-send-ring") == std::string::npos) CHECK(std::getline(mappings, line));
-    void* address = nullptr;
-    std::istringstream(line) >> address;
+    void* address = find_mapping("banyan-send-ring");
     static_cast<banyan::SendRing::Header*>(address)->write_offset = UINT64_MAX;
     write_frame(banyan::make_frame(rank::DrainRingT{}));
   });

@@ -3,7 +3,9 @@
 #include <unistd.h>
 
 #include <cstdio>
+#include <fstream>
 #include <map>
+#include <sstream>
 
 #include "value_generator.hpp"
 
@@ -37,6 +39,15 @@ void check_status(const char* file, int line, const char* call, banyan_status_t 
 void exit_passed() {
   std::printf("passed %u\n", job.rank);
   std::exit(EXIT_SUCCESS);
+}
+
+void* find_mapping(const char* name) {
+  std::ifstream mappings("/proc/self/maps");
+  std::string line;
+  while (line.find(name) == std::string::npos) CHECK(std::getline(mappings, line));
+  void* address = nullptr;
+  std::istringstream(line) >> address;
+  return address;
 }
 
 Ranks take_ranks(banyan_rank_set_t& set) {

@@ -30,6 +30,9 @@ void check_status(const char* file, int line, const char* call, banyan_status_t 
 // Ends a scenario without banyan_finalize.
 [[noreturn]] void exit_passed();
 
+// The address at which this process has mapped the file `name`.
+void* find_mapping(const char* name);
+
 // Frees `set`.
 Ranks take_ranks(banyan_rank_set_t& set);
 Ranks get_dead_ranks();

@@ -1,0 +1,40 @@
+// Small memfds that a rank and its daemon both write. Header-only: libbanyan includes it.
+#pragma once
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+
+#include <memory>
+
+#include "os/file_descriptor.hpp"
+
+namespace banyan::os {
+
+// A memfd that cannot shrink, so that no access raises SIGBUS. Empty on failure.
+inline FileDescriptor create_sealed_file(const char* name, size_t size) {
+  // ftruncate would raise SIGXFSZ.
+  if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) != 0 || limit.rlim_cur < size) return {};
+  FileDescriptor file(memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  if (!file || ftruncate(file.get(), static_cast<off_t>(size)) != 0 ||
+      fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK) != 0) {
+    return {};
+  }
+  return file;
+}
+
+struct UnmapMemory {
+  size_t size = 0;
+
+  void operator()(void* address) const { munmap(address, size); }
+};
+
+using SharedMapping = std::unique_ptr<void, UnmapMemory>;
+
+// Empty on failure.
+inline SharedMapping map_shared_file(int descriptor, size_t size) {
+  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+  return {address == MAP_FAILED ? nullptr : address, {size}};
+}
+
+}  // namespace banyan::os

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <sys/types.h>
 
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -35,6 +36,7 @@ struct ProcessOptions {
   // If non-zero, the child receives this signal when the *thread* that spawned it exits.
   int parent_death_signal = 0;
   int nice_increment = 0;
+  std::chrono::nanoseconds timer_slack{};  // 0: inherited
   std::vector<ResourceLimit> resource_limits;
   int file_mode_mask = -1;            // the umask; -1: the caller's
   std::vector<uint32_t> cpu_numbers;  // the affinity mask; empty: the caller's

@@ -3,6 +3,8 @@
 #include <sched.h>
 #include <sys/resource.h>
 
+#include <algorithm>
+
 namespace banyan::os {
 
 // On Linux the nice value belongs to the thread.
@@ -17,6 +19,15 @@ int get_rank_nice_increment(uint32_t machine_rank_count) {
   constexpr uint32_t kMaxRanksPerCpu = 16;
   constexpr int kNiceIncrement = 15;  // a 28th of the default weight
   return machine_rank_count > kMaxRanksPerCpu * get_allowed_cpu_count() ? kNiceIncrement : 0;
+}
+
+std::chrono::nanoseconds get_rank_timer_slack(uint32_t machine_rank_count) {
+  // The kernel's default, once per rank that shares a CPU, bounds the wake-up rate of that CPU.
+  constexpr std::chrono::nanoseconds kSlackPerRank = std::chrono::microseconds(50);
+  constexpr std::chrono::nanoseconds kMaxSlack = std::chrono::milliseconds(4);
+  const uint32_t cpu_count = get_allowed_cpu_count();
+  if (machine_rank_count <= cpu_count) return {};
+  return std::min(kSlackPerRank * machine_rank_count / cpu_count, kMaxSlack);
 }
 
 }  // namespace banyan::os

@@ -2,6 +2,7 @@
 // among 512 runnable ranks on one core, a millisecond of work takes half a second.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 
 namespace banyan::os {
@@ -15,5 +16,9 @@ uint32_t get_allowed_cpu_count();
 // What to add to the nice value of each rank: 0 unless `machine_rank_count` ranks heavily
 // oversubscribe the CPUs that this process may use.
 int get_rank_nice_increment(uint32_t machine_rank_count);
+
+// The timer slack of each rank, or 0 unless `machine_rank_count` exceeds the number of CPUs. MPI
+// libraries poll with sleeps of 100 us, and such wake-ups would starve the ranks that have work.
+std::chrono::nanoseconds get_rank_timer_slack(uint32_t machine_rank_count);
 
 }  // namespace banyan::os

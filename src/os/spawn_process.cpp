@@ -44,6 +44,7 @@ struct ChildState {
   int parent_death_signal;
   pid_t parent_pid;
   int nice_value;
+  int64_t timer_slack_ns;  // 0: unchanged
   // Written by the child.
   const char* failed_step;
   int error_number;
@@ -119,6 +120,7 @@ BANYAN_CHILD_CODE const char* execute_program(const ChildState& state) {
   }
   if (state.file_mode_mask >= 0) ::syscall(SYS_umask, state.file_mode_mask);
   ::syscall(SYS_setpriority, PRIO_PROCESS, 0, state.nice_value);
+  if (state.timer_slack_ns != 0) ::syscall(SYS_prctl, PR_SET_TIMERSLACK, state.timer_slack_ns);
   reset_signals();
   ::syscall(SYS_execve, state.executable, state.arguments, state.environment);
   return "execve";
@@ -211,7 +213,8 @@ Process spawn_process(const ProcessOptions& options) {
                    .affinity_mask_size = affinity_mask.size() * sizeof(cpu_set_t),
                    .parent_death_signal = options.parent_death_signal,
                    .parent_pid = ::getpid(),
-                   .nice_value = ::getpriority(PRIO_PROCESS, 0) + options.nice_increment};
+                   .nice_value = ::getpriority(PRIO_PROCESS, 0) + options.nice_increment,
+                   .timer_slack_ns = options.timer_slack.count()};
   Process process = clone_child(state);
   if (state.failed_step != nullptr) {
     process.wait_for_exit();

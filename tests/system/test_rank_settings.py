@@ -56,6 +56,13 @@ def test_unbound_ranks_keep_the_mask_of_taskset(banyan, two_cpus, options):
     assert parse_masks(result) == [CPUS, CPUS]
 
 
+@pytest.mark.parametrize(("ranks_per_node", "expected_slack_ns"), [(1, 50_000), (4, 200_000)])
+def test_timer_slack_grows_with_ranks_per_cpu(banyan, two_cpus, ranks_per_node, expected_slack_ns):
+    arguments = ["--local-nodes=2", "--ppn", ranks_per_node, "cat", "/proc/self/timerslack_ns"]
+    result = banyan.run_job(*arguments, prefix=two_cpus).assert_success()
+    assert result.stdout == 2 * ranks_per_node * f"{expected_slack_ns}\n"
+
+
 @pytest.mark.parametrize(
     "options",
     [

@@ -73,6 +73,7 @@ std::vector<std::string> get_rank_arguments(const wire::ProgramT& program, Rank 
 
 RankSpawner::RankSpawner(const Job& job, NodeIndex node, uint32_t machine_node_count)
     : nice_increment_(os::get_rank_nice_increment(job.local_ranks.size() * machine_node_count)),
+      timer_slack_(os::get_rank_timer_slack(job.local_ranks.size() * machine_node_count)),
       ranks_without_program_(job.local_ranks),
       settings_(job, node),
       job_environment_(job.spec.environment),
@@ -163,7 +164,8 @@ os::ProcessOptions RankSpawner::make_options(Rank rank, uint32_t local_rank,
                              .environment = node_variables_,
                              .working_directory = program.spec.working_directory,
                              .parent_death_signal = SIGKILL,
-                             .nice_increment = nice_increment_};
+                             .nice_increment = nice_increment_,
+                             .timer_slack = timer_slack_};
   options.environment.push_back(format_variable("BANYAN_RANK", rank));
   options.environment.push_back(format_variable("BANYAN_LOCAL_RANK", local_rank));
   if (inheritance.standard_input) {

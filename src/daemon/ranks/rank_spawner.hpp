@@ -49,6 +49,7 @@ class RankSpawner {
   os::ProcessOptions make_options(Rank rank, uint32_t local_rank, RankInheritance& inheritance);
 
   int nice_increment_;
+  std::chrono::nanoseconds timer_slack_;
   std::vector<Program> programs_;
   IndexSet ranks_without_program_;
   RankSettings settings_;

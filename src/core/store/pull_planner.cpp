@@ -72,11 +72,14 @@ void PullPlanner::record_progress(const wire::ContributionPrefix& prefix) {
   if (download.held_count >= download.requested_count) release_source(prefix.owner(), download);
 }
 
-void PullPlanner::plan_requests(Updates& updates) {
+void PullPlanner::plan_urgent_requests(Updates& updates) {
   for (auto& [node, holder] : holders_) {
     if (holder.is_stalled) continue;
     request_candidates(holder, holder.urgent_candidates, 2 * kHolderWindowBytes, updates);
   }
+}
+
+void PullPlanner::plan_background_requests(Updates& updates) {
   if (is_paused_) return;
   fill_window(/*is_local=*/false, updates);
   fill_window(/*is_local=*/true, updates);

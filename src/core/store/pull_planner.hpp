@@ -41,8 +41,9 @@ class PullPlanner {
   // This node now holds `prefix`.
   void record_progress(const wire::ContributionPrefix& prefix);
 
-  // Sets `requests` in the updates for the holders.
-  void plan_requests(Updates& updates);
+  // Both add `requests` to the updates for the holders.
+  void plan_urgent_requests(Updates& updates);
+  void plan_background_requests(Updates& updates);
   bool has_pending_requests() const;
   // To be called every kStallCheckInterval while has_pending_requests().
   void check_stalls();

@@ -13,9 +13,12 @@ constexpr size_t kMaxPushedTableBytes = size_t{8} << 20;
 // Leaves room for the short last slice of a block.
 constexpr size_t kMaxChunkBytes = kMaxSliceSize + kMaxSliceSize / 4;
 // Offers that travel alone are collected for a time that grows with the table.
-constexpr Duration kMaxOfferDelay = std::chrono::milliseconds(30);
+constexpr Duration kMaxIdleOfferDelay = std::chrono::milliseconds(20);
+constexpr Duration kMaxOfferDelay = std::chrono::milliseconds(100);
 constexpr uint64_t kHeldBytesPerOfferDelayUs = 2048;
 constexpr uint64_t kMaxOfferBatchBytes = size_t{8} << 20;
+constexpr Duration kMaxDeferral = std::chrono::seconds(1);
+constexpr uint64_t kTableBytesPerDeferralUs = 32;
 constexpr size_t kPushBatchBytes = size_t{256} << 10;
 // Only a transfer that some node has not entered waits this long.
 constexpr Duration kMaxPushDelay = std::chrono::milliseconds(50);
@@ -34,12 +37,15 @@ Transfer::Transfer(Mesh& mesh, JobStore& store, const FenceId& id, IndexSet node
       incomplete_count_(nodes_.size()),
       has_lost_nodes_(!(nodes_ & mesh.get_view().dead_nodes).empty()),
       planner_(mesh.get_node_table(), mesh.get_self()),
+      deferral_timer_(mesh.get_scheduler()),
       send_timer_(mesh.get_scheduler()),
       offer_timer_(mesh.get_scheduler()),
+      idle_timer_(mesh.get_scheduler()),
       push_timer_(mesh.get_scheduler()),
       stall_timer_(mesh.get_scheduler()) {}
 
 void Transfer::contribute_slices(std::span<const StoredSlice> slices) {
+  deferral_timer_.cancel();
   const NodeIndex self = mesh_.get_self();
   const auto count = static_cast<uint32_t>(slices.size());
   size_t byte_count = 0;
@@ -124,6 +130,7 @@ Transfer::Events Transfer::handle_update(NodeIndex sender, const wire::TransferU
   planner_.set_holder_progress(sender, update.held_bytes);
   for (const wire::ContributionPrefix& offer : update.offers) {
     if (!nodes_.contains(offer.owner())) continue;
+    if (!std::exchange(has_received_offer_, true)) defer_pulls(offer);
     planner_.add_offer(sender, offer, contributions_[offer.owner()].slices.size());
     if (offer.slice_count() == 0 && extend_contribution(offer, nullptr, events)) {
       offer_to_receivers(offer.owner());
@@ -233,6 +240,15 @@ void Transfer::publish_contributions() {
       [this](NodeIndex owner, const Contribution&) { publish_contribution(owner); });
 }
 
+// Pulling takes the CPU from local ranks that are still starting, and every node waits for those.
+void Transfer::defer_pulls(const wire::ContributionPrefix& first_offer) {
+  if (holds_contribution(mesh_.get_self())) return;
+  const uint64_t table_bytes =
+      uint64_t{nodes_.size()} * first_offer.slice_count() * first_offer.mean_slice_size();
+  deferral_timer_.start(std::min(kMaxDeferral, Duration(table_bytes / kTableBytesPerDeferralUs)),
+                        [this] { schedule_sending(); });
+}
+
 // The zero delay lets the answers to frames that arrive together leave together.
 void Transfer::schedule_sending() {
   send_timer_.start_unless_pending(Duration::zero(),
@@ -245,6 +261,23 @@ bool Transfer::has_offer_batch(const Peer& peer) const {
       held_bytes_ * incomplete_count_ / std::max(1U, nodes_.size() - incomplete_count_);
   return held_bytes_ - peer.offered_bytes >=
          std::min({peer.offered_bytes, missing_bytes, kMaxOfferBatchBytes});
+}
+
+// While requests are pending the batches still grow, so only the longer timeout applies.
+void Transfer::update_offer_timers(bool has_unsent_offers) {
+  const auto send_offers = [this] { send_frames(/*are_offers_due=*/true); };
+  if (has_unsent_offers) {
+    offer_timer_.start_unless_pending(kMaxOfferDelay, send_offers);
+  } else {
+    offer_timer_.cancel();
+  }
+  if (has_unsent_offers && !planner_.has_pending_requests()) {
+    idle_timer_.start_unless_pending(
+        std::min(kMaxIdleOfferDelay, Duration(held_bytes_ / kHeldBytesPerOfferDelayUs)),
+        send_offers);
+  } else {
+    idle_timer_.cancel();
+  }
 }
 
 void Transfer::send_pushes(bool are_all_due) {
@@ -263,7 +296,11 @@ void Transfer::send_pushes(bool are_all_due) {
 
 void Transfer::send_frames(bool are_offers_due) {
   PullPlanner::Updates updates;
-  if (get_state() == TransferState::kIncomplete) planner_.plan_requests(updates);
+  if (get_state() == TransferState::kIncomplete) {
+    planner_.plan_urgent_requests(updates);
+    if (!deferral_timer_.is_pending()) planner_.plan_background_requests(updates);
+  }
+  bool has_unsent_offers = false;
   for (auto& [node, peer] : peers_) {
     if (!peer.urgent_owners.empty()) {
       updates[node].urgent_owners = std::exchange(peer.urgent_owners, {});
@@ -278,11 +315,10 @@ void Transfer::send_frames(bool are_offers_due) {
       peer.offered_bytes = held_bytes_;
       peer.has_urgent_offer = false;
     } else {
-      offer_timer_.start_unless_pending(
-          std::min(kMaxOfferDelay, Duration(held_bytes_ / kHeldBytesPerOfferDelayUs)),
-          [this] { send_frames(/*are_offers_due=*/true); });
+      has_unsent_offers = true;
     }
   }
+  update_offer_timers(has_unsent_offers);
   for (auto& [node, update] : updates) {
     update.held_bytes = held_bytes_;
     send_message(node, update);

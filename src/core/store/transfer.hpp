@@ -95,9 +95,11 @@ class Transfer {
   void offer_to_receivers(NodeIndex owner);
   void queue_offer(NodeIndex receiver, NodeIndex owner, bool is_urgent);
 
+  void defer_pulls(const wire::ContributionPrefix& first_offer);
   void schedule_sending();
   bool has_offer_batch(const Peer& peer) const;
   void send_frames(bool are_offers_due);
+  void update_offer_timers(bool has_unsent_offers);
   void send_pushes(bool are_all_due);
   void send_chunks(NodeIndex receiver, std::span<const wire::SliceRequest> ranges, bool is_pushed);
   // Compresses `payload` if it leaves the machine.
@@ -121,8 +123,11 @@ class Transfer {
   std::map<NodeIndex, IndexSet> urgent_receivers_;  // by owner, of incomplete contributions
   std::map<NodeIndex, Peer> peers_;
   PullPlanner planner_;
+  bool has_received_offer_ = false;
+  Timer deferral_timer_;  // pending while pulls wait for this node's own contribution
   Timer send_timer_;
   Timer offer_timer_;
+  Timer idle_timer_;
   Timer push_timer_;
   Timer stall_timer_;
 };

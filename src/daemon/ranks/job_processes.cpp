@@ -3,17 +3,23 @@
 #include <poll.h>
 
 #include <algorithm>
+#include <asio/post.hpp>
 #include <csignal>
 
 #include "os/descendants.hpp"
+#include "os/scheduling.hpp"
 
 namespace banyan {
 namespace {
 
 using std::chrono::milliseconds;
 
-// Bounds the time that one event takes to attach ranks.
-constexpr uint32_t kSpawnBatchSize = 16;
+// Bounds the time that one event takes to stage ranks.
+constexpr uint32_t kStagingBatchSize = 8;
+// A rank takes almost twice as many descriptors until it is executed.
+constexpr size_t kMaxPendingSpawnCount = 64;
+constexpr uint32_t kMaxSpawnThreadCount = 8;
+constexpr uint32_t kMinRanksPerSpawnThread = 2;
 constexpr milliseconds kSpawnFlushTimeout{100};
 constexpr milliseconds kOutputGracePeriod{1000};
 // Backpressure extends the grace period, but not for a descendant that writes without end.
@@ -44,22 +50,28 @@ JobProcesses::JobProcesses(RankHostContext& context, const Job& job)
 
 void JobProcesses::prepare_job(RankHost::Completion completion) {
   completion_ = std::move(completion);
-  const auto on_resolved = bind_weakly([this](const auto& error) {
-    for (const std::string& text : spawner_->get_warnings()) {
-      context_.events.on_job_warning(job_id_, text);
-    }
-    run_completion(error);
-  });
-  context_.spawn_thread.submit_task([spawner = spawner_, on_resolved] {
-    return [on_resolved, error = spawner->prepare_ranks()] { on_resolved(error); };
-  });
+  context_.spawn_pool.reserve_threads(
+      std::min<size_t>({ranks_.size() / kMinRanksPerSpawnThread, kMaxSpawnThreadCount,
+                        os::get_allowed_cpu_count() / context_.machine_node_count}));
+  const auto on_result = bind_weakly([this](const auto& error) { handle_prepare_result(error); });
+  context_.spawn_pool.submit_tasks({[spawner = spawner_, on_result](os::DescriptorSlots&) {
+    return [on_result, error = spawner->prepare_ranks()] { on_result(error); };
+  }});
+}
+
+void JobProcesses::handle_prepare_result(const std::optional<LaunchError>& error) {
+  for (const std::string& text : spawner_->get_warnings()) {
+    context_.events.on_job_warning(job_id_, text);
+  }
+  run_completion(error);
+  if (!error) schedule_staging();
 }
 
 void JobProcesses::start_ranks(RankHost::Completion completion) {
   completion_ = std::move(completion);
   state_ = State::kRunning;
   ++context_.active_job_count;
-  submit_spawns();
+  continue_start();
   advance_state();
 }
 
@@ -74,7 +86,7 @@ void JobProcesses::signal_ranks(int signal_number) {
 
 void JobProcesses::poll_ranks() {
   // A rank can run, and terminate, before the result of its spawn has reached this thread.
-  if (spawning_count_ > 0) context_.spawn_thread.flush_continuations(kSpawnFlushTimeout);
+  if (spawning_count_ > 0) context_.spawn_pool.flush_continuations(kSpawnFlushTimeout);
 
   std::vector<pollfd> requests;
   requests.reserve(ranks_.size());
@@ -88,6 +100,7 @@ void JobProcesses::poll_ranks() {
 void JobProcesses::remove_job() {
   job_ = nullptr;
   completion_ = nullptr;
+  discard_staged_ranks();
   if (state_ == State::kPreparing || state_ == State::kDrained) return;
   context_.removed_jobs.push_back(shared_from_this());
   signal_ranks(SIGKILL);
@@ -97,35 +110,57 @@ void JobProcesses::remove_job() {
   }
 }
 
-void JobProcesses::submit_spawns() {
-  if (spawning_count_ > 0) return;
-  while (completion_ && submitted_count_ < ranks_.size() && spawning_count_ < kSpawnBatchSize) {
-    submit_spawn(submitted_count_++);
-  }
-  if (spawning_count_ == 0) run_completion(std::nullopt);
+bool JobProcesses::can_stage_rank() const {
+  return job_ != nullptr && !start_error_ && next_local_rank_ < ranks_.size() &&
+         staged_spawns_.size() + spawning_count_ < kMaxPendingSpawnCount;
 }
 
-void JobProcesses::submit_spawn(uint32_t local_rank) {
+void JobProcesses::schedule_staging() {
+  if (!can_stage_rank() || std::exchange(is_staging_scheduled_, true)) return;
+  asio::post(context_.io_context, bind_weakly([this] {
+               is_staging_scheduled_ = false;
+               for (uint32_t count = 0; count < kStagingBatchSize && can_stage_rank(); ++count) {
+                 stage_rank(next_local_rank_);
+               }
+               continue_start();
+               advance_state();
+             }));
+}
+
+void JobProcesses::stage_rank(uint32_t local_rank) {
   LocalRank& local = ranks_[local_rank];
-  RankInheritance inheritance;
+  std::shared_ptr<StagedRank> staged;
   local.is_attached = true;
   try {
+    RankInheritance inheritance;
     for (auto* front_end : context_.front_ends) {
       front_end->attach_rank(*job_, local.rank, inheritance);
     }
+    staged = std::make_shared<StagedRank>(
+        spawner_->stage_rank(local.rank, local_rank, std::move(inheritance)));
   } catch (const std::system_error& error) {
     fail_start(local, {kLaunchFailureStatus, error.what()});
     return;
   }
-  ++spawning_count_;
   const auto on_result = bind_weakly(
       [this, &local](RankSpawner::Result& result) { handle_spawn_result(local, result); });
-  context_.spawn_thread.submit_task([spawner = spawner_, rank = local.rank, local_rank,
-                                     inheritance = std::move(inheritance), on_result]() mutable {
-    auto result = std::make_shared<RankSpawner::Result>(
-        spawner->spawn_rank(rank, local_rank, std::move(inheritance)));
+  ++next_local_rank_;
+  staged_spawns_.emplace_back([spawner = spawner_, staged, on_result](os::DescriptorSlots& slots) {
+    auto result =
+        std::make_shared<RankSpawner::Result>(RankSpawner::spawn_rank(std::move(*staged), slots));
     return [on_result, result = std::move(result)] { on_result(*result); };
   });
+}
+
+void JobProcesses::continue_start() {
+  if (state_ == State::kRunning) {
+    spawning_count_ += staged_spawns_.size();
+    context_.spawn_pool.submit_tasks(std::exchange(staged_spawns_, {}));
+    if (spawning_count_ == 0 && (start_error_ || next_local_rank_ == ranks_.size())) {
+      run_completion(start_error_);
+    }
+  }
+  schedule_staging();
 }
 
 void JobProcesses::handle_spawn_result(LocalRank& local, RankSpawner::Result& result) {
@@ -138,7 +173,7 @@ void JobProcesses::handle_spawn_result(LocalRank& local, RankSpawner::Result& re
   } else {
     fail_start(local, std::get<LaunchError>(result));
   }
-  submit_spawns();
+  continue_start();
   advance_state();
 }
 
@@ -178,10 +213,21 @@ void JobProcesses::watch_pipe(LocalRank& local, os::FileDescriptor read_end, boo
 
 void JobProcesses::fail_start(LocalRank& local, const LaunchError& error) {
   detach_rank(local);
-  // A failure of the first rank is the node's, and the root merges equal reasons of nodes.
+  discard_staged_ranks();
+  // Spawns finish in any order. A failure of the first rank is the node's, and the root merges
+  // equal reasons of nodes.
+  if (start_error_ && failed_rank_ < local.rank) return;
   const std::string prefix =
       &local == &ranks_.front() ? "" : "rank " + std::to_string(local.rank) + ": ";
-  run_completion(LaunchError{error.exit_status, prefix + error.reason});
+  failed_rank_ = local.rank;
+  start_error_ = {error.exit_status, prefix + error.reason};
+  // After the other finished spawns, but without waiting for one that hangs.
+  asio::post(context_.io_context, bind_weakly([this] { run_completion(start_error_); }));
+}
+
+void JobProcesses::discard_staged_ranks() {
+  for (; !staged_spawns_.empty(); staged_spawns_.pop_back())
+    detach_rank(ranks_[--next_local_rank_]);
 }
 
 void JobProcesses::run_completion(const std::optional<LaunchError>& error) {

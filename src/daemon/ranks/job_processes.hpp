@@ -1,6 +1,6 @@
 // One job's processes on this node, from the check of its programs to on_job_drained:
 //
-//   kPreparing           until start_ranks
+//   kPreparing           until start_ranks; ranks are staged while the other nodes vote
 //   kRunning             until every rank that was executed has exited
 //   kAwaitingOutput      until the pipes close, or for a grace period in which a descendant such as
 //                        `tee` can write its last output
@@ -15,14 +15,14 @@
 
 #include "daemon/ranks/output_pipe.hpp"
 #include "daemon/ranks/rank_spawner.hpp"
-#include "daemon/ranks/spawn_thread.hpp"
+#include "daemon/ranks/spawn_pool.hpp"
 
 namespace banyan {
 
 // What the jobs of one daemon share.
 struct RankHostContext {
   RankHostContext(asio::io_context& io_context, RankEvents& events, NodeIndex node)
-      : io_context(io_context), events(events), node(node), spawn_thread(io_context) {}
+      : io_context(io_context), events(events), node(node), spawn_pool(io_context) {}
 
   asio::io_context& io_context;
   RankEvents& events;
@@ -33,7 +33,7 @@ struct RankHostContext {
   size_t active_job_count = 0;  // in kRunning or kAwaitingOutput
   // Removed jobs stay here until they are drained, since their processes must still be reaped.
   std::vector<std::shared_ptr<class JobProcesses>> removed_jobs;
-  SpawnThread spawn_thread;
+  SpawnPool spawn_pool;
 };
 
 // The public functions are those of RankHost. The caller must hold a shared_ptr during each call,
@@ -81,13 +81,17 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   template <typename Function>
   auto bind_weakly(Function function);
 
-  void submit_spawns();
-  void submit_spawn(uint32_t local_rank);
+  void handle_prepare_result(const std::optional<LaunchError>& error);
+  bool can_stage_rank() const;
+  void schedule_staging();
+  void stage_rank(uint32_t local_rank);
+  void continue_start();
   void handle_spawn_result(LocalRank& local, RankSpawner::Result& result);
   void watch_process(LocalRank& local, os::Process process);
   void wait_for_exit(LocalRank& local);
   void watch_pipe(LocalRank& local, os::FileDescriptor read_end, bool is_stderr);
   void fail_start(LocalRank& local, const LaunchError& error);
+  void discard_staged_ranks();
   void run_completion(const std::optional<LaunchError>& error);
   void detach_rank(LocalRank& local);
   void report_exit(LocalRank& local);
@@ -105,7 +109,11 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   State state_ = State::kPreparing;
   RankHost::Completion completion_;  // of prepare_job or start_ranks, while that is in progress
   std::vector<int> sent_signals_;    // repeated for ranks executed later; no duplicates
-  uint32_t submitted_count_ = 0;
+  std::optional<LaunchError> start_error_;
+  Rank failed_rank_ = 0;                        // of start_error_
+  std::vector<SpawnPool::Task> staged_spawns_;  // of the ranks just below next_local_rank_
+  uint32_t next_local_rank_ = 0;                // to be staged
+  bool is_staging_scheduled_ = false;
   uint32_t spawning_count_ = 0;
   uint32_t running_count_ = 0;
   uint32_t open_pipe_count_ = 0;

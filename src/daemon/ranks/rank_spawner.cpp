@@ -14,7 +14,6 @@ namespace {
 
 // Wrapper scripts redirect descriptors 3 to 9 for their own use.
 constexpr int kFirstInheritedDescriptor = 10;
-constexpr size_t kTypicalDescriptorCount = 6;
 constexpr std::string_view kJobIdVariable = "BANYAN_JOB_ID";
 
 std::string format_variable(std::string_view name, uint64_t value) {
@@ -106,7 +105,6 @@ std::optional<LaunchError> RankSpawner::prepare_ranks() {
     if (auto error = resolve_program(program)) return error;
   }
   try {
-    descriptor_slots_.reserve_slots(kTypicalDescriptorCount);  // before ranks take the low numbers
     warnings_ = settings_.acquire_resources(cpu_counts_);
   } catch (const std::runtime_error& error) {
     return LaunchError{kLaunchFailureStatus, error.what()};
@@ -137,20 +135,21 @@ RankSpawner::Program& RankSpawner::get_program(Rank rank) {
       programs_, [rank](const Program& candidate) { return candidate.ranks.contains(rank); });
 }
 
-RankSpawner::Result RankSpawner::spawn_rank(Rank rank, uint32_t local_rank,
-                                            RankInheritance inheritance) {
+StagedRank RankSpawner::stage_rank(Rank rank, uint32_t local_rank, RankInheritance inheritance) {
+  StagedRank staged{.options = make_options(rank, local_rank, inheritance)};
+  staged.inheritance = std::move(inheritance);
+  staged.options.descriptors.push_back({staged.stdout_pipe.write_end.get(), STDOUT_FILENO});
+  staged.options.descriptors.push_back({staged.stderr_pipe.write_end.get(), STDERR_FILENO});
+  settings_.apply_to_options(local_rank, staged.options);
+  return staged;
+}
+
+RankSpawner::Result RankSpawner::spawn_rank(StagedRank staged, os::DescriptorSlots& slots) {
   try {
-    auto stdout_pipe = os::create_pipe();
-    auto stderr_pipe = os::create_pipe();
-    auto options = make_options(rank, local_rank, inheritance);
-    options.descriptors.push_back({stdout_pipe.write_end.get(), STDOUT_FILENO});
-    options.descriptors.push_back({stderr_pipe.write_end.get(), STDERR_FILENO});
-    settings_.apply_to_options(local_rank, options);
-    os::GroupKiller group_killer;
-    os::Process process = descriptor_slots_.spawn_process(std::move(options));
-    group_killer.set_group(process.get_pid());
-    return SpawnedRank{std::move(process), std::move(stdout_pipe.read_end),
-                       std::move(stderr_pipe.read_end), std::move(group_killer)};
+    os::Process process = slots.spawn_process(std::move(staged.options));
+    staged.group_killer.set_group(process.get_pid());
+    return SpawnedRank{std::move(process), std::move(staged.stdout_pipe.read_end),
+                       std::move(staged.stderr_pipe.read_end), std::move(staged.group_killer)};
   } catch (const std::system_error& error) {
     return make_launch_error(error);
   }

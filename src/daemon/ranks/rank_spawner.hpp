@@ -12,6 +12,15 @@
 
 namespace banyan {
 
+// Everything that the execution of one rank needs. `options` refers to its RankSpawner.
+struct StagedRank {
+  os::ProcessOptions options;
+  RankInheritance inheritance;
+  os::Pipe stdout_pipe = os::create_pipe();
+  os::Pipe stderr_pipe = os::create_pipe();
+  os::GroupKiller group_killer;
+};
+
 struct SpawnedRank {
   os::Process process;
   os::FileDescriptor stdout_pipe;
@@ -19,8 +28,8 @@ struct SpawnedRank {
   os::GroupKiller group_killer;
 };
 
-// Executes one job's local ranks. It copies what it needs from the Job; after construction it is
-// used only on the spawn thread, since both operations can block on a file system.
+// Executes one job's local ranks. It copies what it needs from the Job. prepare_ranks and
+// spawn_rank can block on a file system, so they belong in the SpawnPool.
 class RankSpawner {
  public:
   using Result = std::variant<SpawnedRank, LaunchError>;
@@ -32,15 +41,16 @@ class RankSpawner {
   std::optional<LaunchError> prepare_ranks();
   // Those of prepare_ranks.
   const std::vector<std::string>& get_warnings() const { return warnings_; }
-  // Requires a successful prepare_ranks.
-  Result spawn_rank(Rank rank, uint32_t local_rank, RankInheritance inheritance);
+  // Requires a successful prepare_ranks. Throws std::system_error.
+  StagedRank stage_rank(Rank rank, uint32_t local_rank, RankInheritance inheritance);
+  static Result spawn_rank(StagedRank staged, os::DescriptorSlots& slots);
 
  private:
   struct Program {
     IndexSet ranks;
     wire::ProgramT spec;
     std::string executable;
-    // The user's variables that no variable of a rank overrides. Set by the first spawn.
+    // The user's variables that no variable of a rank overrides. Set by the first stage_rank.
     std::optional<std::vector<std::string>> shared_environment;
   };
 
@@ -57,7 +67,6 @@ class RankSpawner {
   std::vector<std::string> warnings_;
   std::vector<std::string> job_environment_;
   std::vector<std::string> node_variables_;
-  os::DescriptorSlots descriptor_slots_;
 };
 
 // Whether the process was executed with the BANYAN_JOB_ID of `job_id`.

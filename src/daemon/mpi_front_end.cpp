@@ -9,7 +9,9 @@ namespace banyan {
 
 struct MpiFrontEnd::JobServers {
   JobServers(asio::io_context& io_context, Node& node, const Job& job, bool is_oversubscribed)
-      : context(io_context, node, job), pmi1(context), pmix(context, is_oversubscribed) {}
+      : context(io_context, node, job),
+        pmi1(context, is_oversubscribed),
+        pmix(context, is_oversubscribed) {}
 
   pmi::JobContext context;
   pmi::Pmi1Server pmi1;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/node.hpp"
+#include "os/environment.hpp"
 #include "wire/rank_protocol.hpp"
 
 namespace banyan::pmi {
@@ -33,6 +34,12 @@ JobContext::JobContext(asio::io_context& io_context, Node& node, const Job& job)
 NodeIndex JobContext::get_node_index() const { return node_.mesh.get_self(); }
 
 const Segment& JobContext::get_segment() const { return *node_.store.get_segment(job_.id); }
+
+void JobContext::add_default_variable(std::vector<std::string>& variables, std::string_view name,
+                                      std::string_view value) const {
+  if (os::find_variable(job_.spec.environment, name)) return;
+  variables.push_back(fmt::format("{}={}", name, value));
+}
 
 void JobContext::initialize_rank(Rank rank) {
   active_ranks_.insert(rank);

@@ -31,6 +31,9 @@ class JobContext {
   // The PMI-1 KVS name and the PMIx namespace. Other users cannot guess it.
   const std::string& get_job_name() const { return job_name_; }
   const Segment& get_segment() const;
+  // Appends NAME=VALUE to `variables` unless the job's environment has `name`.
+  void add_default_variable(std::vector<std::string>& variables, std::string_view name,
+                            std::string_view value) const;
 
   // A rank may run several MPI programs in turn, so its finalization is reported in detach_rank.
   void initialize_rank(Rank rank);

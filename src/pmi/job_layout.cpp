@@ -3,19 +3,43 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <span>
 
 namespace banyan::pmi {
+namespace {
 
-uint32_t get_node_id(const JobMap& map, NodeIndex node) { return map.get_job_node_index(node); }
-
-std::optional<std::string> format_process_mapping(const JobMap& map) {
+std::optional<std::string> format_blocks(const JobMap& map,
+                                         std::span<const wire::MapBlock> blocks) {
   std::string text = "(vector";
-  for (const wire::MapBlock& block : map.get_blocks()) {
+  for (const wire::MapBlock& block : blocks) {
     text += fmt::format(",({},{},{})", get_node_id(map, block.first_node()), block.node_count(),
                         block.ranks_per_node());
     if (text.size() >= kMaxProcessMappingSize) return std::nullopt;
   }
   return text + ')';
+}
+
+}  // namespace
+
+uint32_t get_node_id(const JobMap& map, NodeIndex node) { return map.get_job_node_index(node); }
+
+std::optional<std::string> format_process_mapping(const JobMap& map) {
+  return format_blocks(map, map.get_blocks());
+}
+
+std::optional<std::string> format_periodic_process_mapping(const JobMap& map) {
+  const std::span<const wire::MapBlock> blocks = map.get_blocks();
+  const auto round = std::ranges::find_if(blocks, [&map](const wire::MapBlock& block) {
+    return get_node_id(map, block.first_node()) == 0;
+  });
+  const auto repeats_round = [&](const wire::MapBlock& block) {
+    const bool is_truncated = &block == &blocks.back() && block.node_count() < round->node_count();
+    return block.first_node() == round->first_node() &&
+           block.ranks_per_node() == round->ranks_per_node() &&
+           (block.node_count() == round->node_count() || is_truncated);
+  };
+  if (!std::all_of(round, blocks.end(), repeats_round)) return std::nullopt;
+  return format_blocks(map, {blocks.begin(), round + 1});
 }
 
 std::vector<Rank> get_node_leaders(const JobMap& map) {

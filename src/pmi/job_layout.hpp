@@ -15,9 +15,12 @@ inline constexpr size_t kMaxProcessMappingSize = 673;
 // MPI libraries number a job's nodes from 0 without gaps, whichever nodes of the tree it uses.
 uint32_t get_node_id(const JobMap& map, NodeIndex node);
 
-// The value of PMI_process_mapping, or nullopt if it is longer than kMaxProcessMappingSize. A
-// cyclic pattern is written in full, because Intel MPI does not repeat it.
+// The value of PMI_process_mapping, or nullopt if it is longer than kMaxProcessMappingSize.
 std::optional<std::string> format_process_mapping(const JobMap& map);
+
+// The same up to the first full round of a cyclic placement, or nullopt if later rounds differ.
+// MPICH repeats that round, but Intel MPI puts all remaining ranks on node 0.
+std::optional<std::string> format_periodic_process_mapping(const JobMap& map);
 
 // The lowest rank of each node, ascending.
 std::vector<Rank> get_node_leaders(const JobMap& map);

@@ -4,7 +4,6 @@
 
 #include <asio/posix/stream_descriptor.hpp>
 
-#include "os/environment.hpp"
 #include "os/io.hpp"
 #include "pmi/job_layout.hpp"
 #include "pmi/mpich_files.hpp"
@@ -94,13 +93,19 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
   Pmi1Session session_;
 };
 
-Pmi1Server::Pmi1Server(JobContext& context)
+Pmi1Server::Pmi1Server(JobContext& context, bool is_oversubscribed)
     : context_(context),
-      job_variables_{fmt::format("PMI_SIZE={}", context.get_job().map.get_rank_count())} {
+      job_variables_{fmt::format("PMI_SIZE={}", context.get_job().map.get_rank_count())},
+      process_mapping_(format_process_mapping(context.get_job().map)) {
   // MPICH 5 aborts if it finds the variables of both protocols and is not told which to use.
-  if (!os::find_variable(context.get_job().spec.environment, "MPIR_CVAR_PMI_VERSION")) {
-    job_variables_.emplace_back("MPIR_CVAR_PMI_VERSION=1");
-  }
+  context.add_default_variable(job_variables_, "MPIR_CVAR_PMI_VERSION", "1");
+  // Sleeping also yields to other sessions' processes, which sched_yield does not.
+  if (is_oversubscribed)
+    context.add_default_variable(job_variables_, "MPIR_CVAR_ENABLE_HEAVY_YIELD", "1");
+  if (process_mapping_) return;
+  process_mapping_ = format_periodic_process_mapping(context.get_job().map);
+  // Makes Intel MPI exchange host names instead of reading the mapping.
+  if (process_mapping_) job_variables_.emplace_back("I_MPI_NODEMAP_ALGORITHM=pmi_alltoall");
 }
 
 Pmi1Server::~Pmi1Server() = default;
@@ -123,7 +128,6 @@ void Pmi1Server::start_service() {
   if (key_space_) return;
   const JobMap& map = context_.get_job().map;
   key_space_ = std::make_unique<Pmi1KeySpace>(context_);
-  process_mapping_ = format_process_mapping(map);
   const uint32_t node_id = get_node_id(map, context_.get_node_index());
   for (const auto& path : get_named_files(context_.get_job_name(), node_id)) {
     context_.add_temporary_path(path);

@@ -11,7 +11,8 @@ class Pmi1KeySpace;
 
 class Pmi1Server {
  public:
-  explicit Pmi1Server(JobContext& context);
+  // is_oversubscribed: the machine has more ranks than CPUs.
+  Pmi1Server(JobContext& context, bool is_oversubscribed);
   ~Pmi1Server();
 
   // Appends the rank's variables except PMI_FD, and returns the socket for that one. Throws

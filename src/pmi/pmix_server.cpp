@@ -7,7 +7,6 @@
 #include <csignal>
 #include <filesystem>
 
-#include "os/environment.hpp"
 #include "os/io.hpp"
 #include "os/random.hpp"
 #include "pmi/pmix_listener.hpp"
@@ -53,8 +52,7 @@ void PmixServer::build_job_variables(uint16_t port, bool is_oversubscribed) {
         fmt::format("PMIX_SERVER_URI{}={}.0;tcp4://127.0.0.1:{}", version, kServerNamespace, port));
   }
   const auto add_default = [this](std::string_view name, std::string_view value) {
-    if (os::find_variable(context_.get_job().spec.environment, name)) return;
-    job_variables_.push_back(fmt::format("{}={}", name, value));
+    context_.add_default_variable(job_variables_, name, value);
   };
   for (const char* component : {"btl_vader", "btl_sm", "osc_sm", "osc_rdma"}) {
     add_default(fmt::format("OMPI_MCA_{}_backing_directory", component), session_directory_);

@@ -35,6 +35,24 @@ def test_pmi1_gets_see_the_puts_before_each_barrier(mpi, options, rank_count, ex
     assert lines[0].split()[0] == expected_mapping
 
 
+@pytest.mark.parametrize(
+    ("hosts", "expected_output"),
+    [
+        ("a:90,b:89", "rc=0 value=(vector,(0,2,1)) pmi_alltoall"),
+        ("a:90,b:90,c:1", "rc=-1 msg=key_not_found"),
+    ],
+)
+def test_long_cyclic_mapping_is_periodic_or_absent(mpi, hosts, expected_output):
+    script = f"""
+        call() {{ echo "cmd=$1" >&$PMI_FD; read -u $PMI_FD; }}
+        {PMI1_INIT}; call get_my_kvsname; call "get kvsname=${{REPLY##*=}} key=PMI_process_mapping"
+        echo $REPLY $I_MPI_NODEMAP_ALGORITHM; call finalize
+    """
+    placement = ("--spawn=local", f"--hosts={hosts}", "--distribution=cyclic")
+    result = mpi.run_job(*placement, "bash", "-c", script).assert_success()
+    assert set(result.stdout.splitlines()) == {f"cmd=get_result {expected_output}"}
+
+
 def test_pmi1_data_past_the_store_limit_ends_the_job(mpi):
     result = mpi.run_job("--local-nodes=4", "--ppn=2", "--store-limit=64KiB", *PMI1_CLIENT)
     result.assert_failure(1, "--store-limit")

@@ -27,5 +27,20 @@ TEST(JobLayoutTest, OmitsAMappingThatMpichCannotHold) {
   EXPECT_EQ(format_process_mapping(make_map(blocks)), std::nullopt);
 }
 
+TEST(JobLayoutTest, WritesOneRoundOfAPeriodicMap) {
+  std::vector<wire::MapBlock> blocks(128, {4, 2000, 1});
+  EXPECT_EQ(format_periodic_process_mapping(make_map(blocks)), "(vector,(0,2000,1))");
+  blocks.front() = {7, 1997, 1};
+  blocks.back() = {4, 3, 1};
+  EXPECT_EQ(format_periodic_process_mapping(make_map(blocks)), "(vector,(3,1997,1),(0,2000,1))");
+}
+
+TEST(JobLayoutTest, MapWithUnequalRoundsIsNotPeriodic) {
+  EXPECT_FALSE(format_periodic_process_mapping(make_map({{0, 3, 1}, {0, 2, 1}, {0, 2, 1}})));
+  EXPECT_FALSE(format_periodic_process_mapping(make_map({{0, 3, 1}, {1, 2, 1}})));
+  EXPECT_FALSE(format_periodic_process_mapping(make_map({{0, 3, 1}, {0, 1, 2}})));
+  EXPECT_FALSE(format_periodic_process_mapping(make_map({{0, 2, 1}, {0, 3, 1}})));
+}
+
 }  // namespace
 }  // namespace banyan::pmi

@@ -79,6 +79,13 @@ ThreadChildren inspect_thread_children() {
 
 void become_subreaper() { ::prctl(PR_SET_CHILD_SUBREAPER, 1); }
 
+std::vector<pid_t> list_descendants() {
+  std::vector<pid_t> pids;
+  append_children(::getpid(), pids);
+  for (size_t index = 0; index < pids.size(); ++index) append_children(pids[index], pids);
+  return pids;
+}
+
 void kill_descendants() {
   become_subreaper();
   const auto deadline = std::chrono::steady_clock::now() + kKillTimeout;

@@ -9,11 +9,15 @@
 
 #include <cstddef>
 #include <functional>
+#include <vector>
 
 namespace banyan::os {
 
 // From now on, a descendant whose parent exits becomes a child of the calling process.
 void become_subreaper();
+
+// Parents precede their children. Processes that fork or exit meanwhile can be missed.
+std::vector<pid_t> list_descendants();
 
 // Kills and reaps every descendant, including those in other sessions and those forked meanwhile.
 // Makes the caller a subreaper. Blocks until none is left, or for 5 s if one does not respond to

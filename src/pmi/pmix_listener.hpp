@@ -14,6 +14,7 @@ namespace banyan::pmi {
 inline constexpr int kHelperSocketDescriptor = 3;
 inline constexpr int kHelperListenerDescriptor = 4;
 inline constexpr int kHelperStoreDescriptor = 5;
+inline constexpr int kHelperFirstClientDescriptor = 6;
 
 inline constexpr const char* kServerNamespace = "banyan-server";
 

@@ -7,8 +7,10 @@
 #include <csignal>
 #include <filesystem>
 
+#include "os/environment.hpp"
 #include "os/io.hpp"
 #include "os/random.hpp"
+#include "pmi/pmix_library.hpp"
 #include "pmi/pmix_listener.hpp"
 #include "wire/pmi_generated.h"
 
@@ -18,7 +20,16 @@ namespace {
 constexpr const char* kHelperName = "banyan-pmix";
 
 // The job's environment tells the dynamic loader and hwloc about the site.
-std::vector<std::string> make_helper_environment(std::vector<std::string> environment) {
+std::vector<std::string> make_helper_environment(std::vector<std::string> environment,
+                                                 const std::filesystem::path& client_library) {
+  if (!client_library.empty()) {
+    std::string entry = "LD_LIBRARY_PATH=" + client_library.parent_path().string();
+    const auto directories = os::find_variable(environment, "LD_LIBRARY_PATH").value_or("");
+    if (!directories.empty()) entry += fmt::format(":{}", directories);
+    std::erase_if(environment,
+                  [](const auto& other) { return other.starts_with("LD_LIBRARY_PATH="); });
+    environment.push_back(std::move(entry));
+  }
   std::erase_if(environment, [](const std::string& entry) {
     return entry.starts_with("PMIX_") || entry.starts_with("LD_PRELOAD=");
   });
@@ -40,7 +51,7 @@ PmixServer::PmixServer(JobContext& context, bool is_oversubscribed)
   build_job_variables(listener.port, is_oversubscribed);
   listener_ = std::make_shared<asio::posix::stream_descriptor>(context.get_io_context(),
                                                                listener.socket.release());
-  wait_for_connection(&PmixServer::start_helper);
+  wait_for_connection();
 }
 
 void PmixServer::build_job_variables(uint16_t port, bool is_oversubscribed) {
@@ -68,24 +79,37 @@ void PmixServer::attach_rank(Rank rank, std::vector<std::string>& environment) c
   environment.push_back(fmt::format("PMIX_RANK={}", rank));
 }
 
-void PmixServer::wait_for_connection(void (PmixServer::*handler)()) {
+void PmixServer::wait_for_connection() {
   listener_->async_wait(asio::posix::descriptor_base::wait_read,
-                        [this, handler, listener = std::weak_ptr(listener_)](std::error_code) {
-                          if (!listener.expired()) (this->*handler)();
+                        [this, listener = std::weak_ptr(listener_)](std::error_code) {
+                          if (!listener.expired()) accept_first_client();
                         });
+}
+
+void PmixServer::accept_first_client() {
+  try {
+    first_client_ = accept_pmix_client(listener_->native_handle(), context_.get_job_name());
+    if (!first_client_) {
+      wait_for_connection();
+      return;
+    }
+    create_session_directory();
+  } catch (const std::system_error& error) {
+    report_start_failure(error.what());
+    return;
+  }
+  client_library_ = find_client_library(context_.get_job_name());
+  add_message_handlers();
+  start_helper();
 }
 
 void PmixServer::start_helper() {
   try {
-    create_session_directory();
     spawn_helper();
+    send_job_description();
   } catch (const std::system_error& error) {
-    helper_error_ = error.what();
-    reject_client();
-    return;
+    report_start_failure(error.what());
   }
-  add_message_handlers();
-  send_job_description();
 }
 
 void PmixServer::create_session_directory() {
@@ -103,11 +127,12 @@ void PmixServer::spawn_helper() {
   helper_ = os::spawn_process(
       {.executable = executable,
        .arguments = {executable},
-       .environment = make_helper_environment(context_.get_job().spec.environment),
+       .environment = make_helper_environment(context_.get_job().spec.environment, client_library_),
        .descriptors = {{stderr_writer.get(), STDERR_FILENO},
                        {helper_socket.get(), kHelperSocketDescriptor},
                        {listener_->native_handle(), kHelperListenerDescriptor},
-                       {context_.get_segment().get_descriptor(), kHelperStoreDescriptor}},
+                       {context_.get_segment().get_descriptor(), kHelperStoreDescriptor},
+                       {first_client_.get(), kHelperFirstClientDescriptor}},
        .parent_death_signal = SIGKILL});
   helper_stderr_ = std::move(stderr_reader);
   helper_stream_.emplace(
@@ -124,6 +149,7 @@ void PmixServer::send_job_description() {
   message.node = context_.get_node_index();
   message.map = job.map.get_blocks();
   message.session_directory = session_directory_;
+  message.client_library = client_library_;
   for (const auto& program : job.spec.programs) {
     message.programs.emplace_back(std::make_unique<wire::ProgramT>())->ranks = program->ranks;
   }
@@ -178,30 +204,24 @@ void PmixServer::handle_helper_exit() {
   const os::ProcessExit exit = helper_->wait_for_exit();
   stop_helper();
   const std::string output = os::read_to_end(helper_stderr_.get());
-  helper_error_ = exit.signal_number == 0
-                      ? fmt::format("{} exited with status {}: {}", kHelperName, exit.exit_code,
-                                    get_last_line(output))
-                      : fmt::format("{} was killed by signal {}", kHelperName, exit.signal_number);
+  const std::string cause =
+      exit.signal_number == 0
+          ? fmt::format("{} exited with status {}: {}", kHelperName, exit.exit_code,
+                        get_last_line(output))
+          : fmt::format("{} was killed by signal {}", kHelperName, exit.signal_number);
   if (has_helper_started_) {
-    context_.abort_job(kLaunchFailureStatus, "the PMIx server failed: " + helper_error_);
+    context_.abort_job(kLaunchFailureStatus, "the PMIx server failed: " + cause);
+  } else if (!std::exchange(client_library_, {}).empty()) {
+    start_helper();  // the ranks' library can depend on a wrapper script's environment
   } else {
-    reject_client();
+    report_start_failure(cause);
   }
 }
 
-// The client's connection stays open, so that it waits in MPI_Init until it is terminated.
-void PmixServer::reject_client() {
-  try {
-    rejected_client_ = accept_pmix_client(listener_->native_handle(), context_.get_job_name());
-    if (!rejected_client_) {
-      wait_for_connection(&PmixServer::reject_client);
-      return;
-    }
-  } catch (const std::system_error& error) {
-    helper_error_ = error.what();
-  }
+// The clients' connections stay open, so that they wait in MPI_Init until they are terminated.
+void PmixServer::report_start_failure(const std::string& cause) {
   context_.abort_job(kLaunchFailureStatus,
-                     "the program needs PMIx, but the PMIx server cannot start: " + helper_error_);
+                     "the program needs PMIx, but the PMIx server cannot start: " + cause);
 }
 
 }  // namespace banyan::pmi

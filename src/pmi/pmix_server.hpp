@@ -1,5 +1,5 @@
 // The daemon's side of one job's PMIx service. The daemon only listens on the port that the ranks'
-// environment names. The first connection makes it execute banyan-pmix, which takes over the port
+// environment names. The first client makes it execute banyan-pmix, which takes over the port
 // and runs the OpenPMIx library; the two speak wire/pmi.fbs.
 //
 // A client whose connection fails runs as a job of size 1. So the port stays open as long as the
@@ -28,7 +28,8 @@ class PmixServer {
 
  private:
   void build_job_variables(uint16_t port, bool is_oversubscribed);
-  void wait_for_connection(void (PmixServer::*handler)());
+  void wait_for_connection();
+  void accept_first_client();
   void start_helper();
   void create_session_directory();
   void spawn_helper();
@@ -37,19 +38,19 @@ class PmixServer {
   void enter_fence(uint64_t request_id, const IndexSet& participants);
   void complete_request(uint64_t request_id);
   void handle_helper_exit();
-  void reject_client();
+  void report_start_failure(const std::string& cause);
 
   JobContext& context_;
   std::shared_ptr<asio::posix::stream_descriptor> listener_;  // handlers hold it weakly
   std::string session_directory_;  // also for Open MPI's shared memory files
   std::vector<std::string> job_variables_;
+  std::string client_library_;  // empty: the helper loads the system's library
   std::optional<os::Process> helper_;
   std::optional<net::FrameStream> helper_stream_;
   os::FileDescriptor helper_stderr_;
   Dispatcher<> dispatcher_;
   bool has_helper_started_ = false;
-  std::string helper_error_;
-  os::FileDescriptor rejected_client_;
+  os::FileDescriptor first_client_;  // its handshake is left to the helper
 };
 
 }  // namespace banyan::pmi

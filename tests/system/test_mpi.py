@@ -94,6 +94,14 @@ def test_hpc_challenge(mpi, tmp_path):
     assert {"Success=1", "CommWorldProcs=4", "MPIRandomAccess_Errors=0"} <= set(lines)
 
 
+def test_session_creates_communicators_from_groups(mpi, program):
+    result = mpi.run_job("--local-nodes=3", "--ppn=2", program, "session")
+    if "has no sessions" in result.stderr:
+        pytest.skip("the library has no sessions")
+    assert result.assert_success().get_sorted_lines() == describe_ranks([[0, 1], [2, 3], [4, 5]])
+    assert mpi.list_files() == []
+
+
 def test_spawn_returns_an_error(mpi, program):
     result = mpi.run_job("--local-nodes=2", "--ppn=1", program, "spawn").assert_success()
     assert result.stdout == 2 * "spawn failed\n"

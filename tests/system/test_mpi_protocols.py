@@ -2,6 +2,8 @@
 
 import shutil
 import sys
+import sysconfig
+from pathlib import Path
 
 import pytest
 from harness import BANYAN, BUILD_DIRECTORY, scale_repeat_count
@@ -108,7 +110,10 @@ def test_wrapper_script_runs_two_pmix_programs_in_turn(mpi, pmix_program):
 
 
 def test_job_without_pmix_starts_no_server(mpi):
-    job = mpi.start_job("-n", 2, "bash", "-c", f"{PMI1_INIT}; echo ready; exec sleep 60")
+    # read returns when the daemon closes the connection.
+    connection = "exec 3<>/dev/tcp/127.0.0.1/${PMIX_SERVER_URI4##*:}; echo invalid >&3; read -u 3"
+    script = f"{PMI1_INIT}; {connection}; echo ready; exec sleep 60"
+    job = mpi.start_job("-n", 2, "bash", "-c", script)
     job.wait_for_output("ready", 2)
     assert find_helpers(job) == []
     assert mpi.list_files() == []
@@ -127,6 +132,23 @@ def test_missing_pmix_fails_the_job_and_says_so(mpi, pmix_program, tmp_path, has
     result.assert_failure(125, "needs PMIx", "libpmix.so.2" if has_helper else "banyan-pmix")
     assert result.stdout == ""
     mpi.run_job("-n", 2, *PMI1_CLIENT, banyan=banyan).assert_success()
+
+
+@pytest.mark.parametrize("is_loadable", [True, False])
+def test_pmix_server_prefers_the_library_of_the_ranks(mpi, tmp_path, is_loadable):
+    system_library = Path(sysconfig.get_config_var("LIBDIR"), "libpmix.so.2").resolve()
+    library = Path(shutil.copy(system_library, tmp_path))
+    if is_loadable:
+        (tmp_path / "libpmix.so.2").symlink_to(library)
+    else:
+        (tmp_path / "libpmix.so.2").write_text("invalid")
+    program = compile_program(COMPILERS["openmpi"], "scenarios.c", tmp_path)
+    job = mpi.start_job("-n", 1, "env", f"LD_PRELOAD={library}", program, "wait")
+    job.wait_for_output("ready", 1)
+    paths = {Path(mapping.path) for mapping in find_helpers(job)[0].memory_maps()}
+    assert (library if is_loadable else system_library) in paths
+    job.process.terminate()
+    job.wait_for_exit()
 
 
 def test_killed_pmix_server_ends_the_job(mpi, pmix_program):

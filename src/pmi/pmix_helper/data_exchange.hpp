@@ -26,12 +26,20 @@ class DataExchange {
     pmix_modex_cbfunc_t function;
     void* argument;
   };
+  struct Gathered {
+    uint64_t fence_hash = 0;                      // equal on all nodes
+    std::vector<std::string_view> contributions;  // by node; empty if it entered a plain fence
+  };
 
   DataExchange(DaemonChannel& channel, const void* segment, std::string job_name, JobMap map,
                NodeIndex node);
 
   // `collected_data` is empty unless the clients asked for PMIX_COLLECT_DATA.
   void start_fence(const IndexSet& participants, Bytes collected_data, Callback callback);
+  // A fence that also gathers one contribution per node. `on_gathered` runs on the channel's
+  // thread.
+  void start_allgather(const IndexSet& participants, std::string_view contribution,
+                       std::function<void(const Gathered&)> on_gathered);
   void start_get(Rank owner, Callback callback);
 
  private:
@@ -46,16 +54,20 @@ class DataExchange {
     DataExchange* exchange = nullptr;
     IndexSet participants;
     Bytes collected_data;
-    Callback callback{};
-    std::string update_key;  // equal on all nodes, and unique to this fence
+    std::string key;  // equal on all nodes, and unique to this fence
+    std::function<void(const Fence&)> on_completed;
   };
 
+  std::string allocate_fence_key(const IndexSet& participants);
+  // Enters the fence once the local participants' committed data is stored.
+  void prepare_fence(Fence fence);
   void request_rank_data(LocalRank& local);
   void store_rank_data(LocalRank& local, std::string_view data);
   void enter_fence(const std::shared_ptr<const Fence>& fence);
-  // Both run on the channel's thread.
+  // These run on the channel's thread.
   void finish_fence(const Fence& fence);
-  std::string collect_updates(const Fence& fence) const;
+  std::string collect_updates(const Fence& fence);
+  std::string_view find_node_value(const Fence& fence, NodeIndex node, std::string_view key) const;
 
   DaemonChannel& channel_;
   StoreReader reader_;

@@ -4,6 +4,7 @@
 #include <pmix.h>
 #include <pmix_server.h>
 
+#include <span>
 #include <stdexcept>
 #include <string>
 
@@ -18,6 +19,15 @@ inline pmix_proc_t make_process_name(const std::string& job_name, pmix_rank_t ra
   pmix_proc_t process{.nspace = {}, .rank = rank};
   job_name.copy(process.nspace, PMIX_MAX_NSLEN);
   return process;
+}
+
+// Returns nullptr if `key` is absent.
+inline const pmix_value_t* find_directive(std::span<const pmix_info_t> directives,
+                                          std::string_view key) {
+  for (const pmix_info_t& entry : directives) {
+    if (entry.key == key) return &entry.value;
+  }
+  return nullptr;
 }
 
 // Builds an array of pmix_info_t. Values are copied.
@@ -39,6 +49,14 @@ class InfoList {
   void add_uint32(const char* key, uint32_t value) { add_value(key, &value, PMIX_UINT32); }
   void add_size(const char* key, size_t value) { add_value(key, &value, PMIX_SIZE); }
   void add_rank(const char* key, pmix_rank_t value) { add_value(key, &value, PMIX_PROC_RANK); }
+  void add_bytes(const char* key, std::span<char> bytes) {
+    const pmix_byte_object_t object{bytes.data(), bytes.size()};
+    add_value(key, &object, PMIX_BYTE_OBJECT);
+  }
+  void add_processes(const char* key, std::span<pmix_proc_t> processes) {
+    const pmix_data_array_t array{PMIX_PROC, processes.size(), processes.data()};
+    add_value(key, &array, PMIX_DATA_ARRAY);
+  }
   void add_list(const char* key, InfoList& list) {
     add_value(key, &list.build_array(), PMIX_DATA_ARRAY);
   }

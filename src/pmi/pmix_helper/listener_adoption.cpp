@@ -8,6 +8,7 @@
 #include <condition_variable>
 
 #include "os/io.hpp"
+#include "os/system_error.hpp"
 #include "pmi/pmix_listener.hpp"
 
 namespace banyan::pmi {
@@ -20,6 +21,7 @@ std::atomic<int> library_listener = -1;
 std::mutex mutex;
 std::condition_variable job_registered;
 std::string registered_job_name;
+bool is_first_client_accepted = false;
 
 int bind_socket(int socket, const sockaddr* address, socklen_t address_size) {
   if (address->sa_family != AF_INET || library_listener >= 0) {
@@ -34,6 +36,9 @@ os::FileDescriptor accept_client() {
   std::unique_lock lock(mutex);
   const auto is_registered = [] { return !registered_job_name.empty(); };
   if (!job_registered.wait_for(lock, kRegistrationTimeout, is_registered)) return {};
+  if (!std::exchange(is_first_client_accepted, true)) {
+    return os::FileDescriptor(kHelperFirstClientDescriptor);
+  }
   return accept_pmix_client(library_listener, registered_job_name);
 }
 
@@ -52,10 +57,21 @@ int accept_connection(int listener, sockaddr* address, socklen_t* address_size) 
   }
 }
 
+// Makes the library call accept for the client that the daemon has taken from the queue.
+void make_listener_readable() {
+  sockaddr address{};
+  socklen_t address_size = sizeof(address);
+  os::check_result(::getsockname(library_listener, &address, &address_size), "getsockname");
+  const os::FileDescriptor socket(os::check_result(::socket(AF_INET, SOCK_STREAM, 0), "socket"));
+  os::check_result(::connect(socket.get(), &address, address_size), "connect");
+  os::check_result(::send(socket.get(), "", 1, MSG_NOSIGNAL), "send");
+}
+
 }  // namespace
 
 void start_accepting_clients(const std::string& job_name) {
   if (library_listener < 0) throw std::runtime_error("libpmix does not listen on an IPv4 socket");
+  if (!os::wait_until_readable(library_listener, {})) make_listener_readable();
   const std::lock_guard lock(mutex);
   registered_job_name = job_name;
   job_registered.notify_all();

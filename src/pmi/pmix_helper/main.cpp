@@ -4,11 +4,14 @@
 #include <sys/stat.h>
 #include <sys/utsname.h>
 
+#include "os/io.hpp"
 #include "os/resources.hpp"
 #include "os/system_error.hpp"
 #include "pmi/pmix_helper/data_exchange.hpp"
+#include "pmi/pmix_helper/groups.hpp"
 #include "pmi/pmix_helper/job_registration.hpp"
 #include "pmi/pmix_helper/listener_adoption.hpp"
+#include "pmi/pmix_library.hpp"
 #include "pmi/pmix_listener.hpp"
 
 namespace banyan::pmi {
@@ -69,21 +72,38 @@ pmix_status_t handle_abort(const pmix_proc_t* process, void* /*server_object*/, 
   return PMIX_SUCCESS;
 }
 
+// The library also starts a collective from which a local participant has disconnected.
+bool has_lost_participant(std::span<const pmix_info_t> directives) {
+  const pmix_value_t* status = find_directive(directives, PMIX_LOCAL_COLLECTIVE_STATUS);
+  return status != nullptr && status->data.status != PMIX_SUCCESS;
+}
+
 pmix_status_t handle_fence(const pmix_proc_t* processes, size_t process_count,
                            const pmix_info_t* info, size_t info_count, char* data, size_t data_size,
                            pmix_modex_cbfunc_t callback, void* argument) {
   Bytes collected_data(std::shared_ptr<char>(data, &std::free), as_byte_span({data, data_size}));
-  // The library also starts a fence from which a local participant has disconnected.
-  for (const pmix_info_t& entry : std::span(info, info_count)) {
-    if (std::string_view(entry.key) == PMIX_LOCAL_COLLECTIVE_STATUS &&
-        entry.value.data.status != PMIX_SUCCESS) {
-      callback(PMIX_ERR_PROC_TERM_WO_SYNC, nullptr, 0, argument, nullptr, nullptr);
-      return PMIX_SUCCESS;
-    }
+  if (has_lost_participant({info, info_count})) {
+    callback(PMIX_ERR_PROC_TERM_WO_SYNC, nullptr, 0, argument, nullptr, nullptr);
+    return PMIX_SUCCESS;
   }
   const auto participants = convert_to_ranks({processes, process_count});
   if (!participants) return PMIX_ERR_BAD_PARAM;
   get_server().exchange.start_fence(*participants, std::move(collected_data), {callback, argument});
+  return PMIX_SUCCESS;
+}
+
+// NOLINTNEXTLINE(readability-non-const-parameter): the module's signature
+pmix_status_t handle_group(pmix_group_operation_t /*operation*/, char* group_name,
+                           const pmix_proc_t* members, size_t member_count, const pmix_info_t* info,
+                           size_t info_count, pmix_info_cbfunc_t callback, void* argument) {
+  const auto participants = convert_to_ranks({members, member_count});
+  if (!participants || has_lost_participant({info, info_count})) {
+    const pmix_status_t status = participants ? PMIX_ERR_PROC_TERM_WO_SYNC : PMIX_ERR_BAD_PARAM;
+    callback(status, nullptr, 0, argument, nullptr, nullptr);
+  } else {
+    start_group_operation(get_server().exchange, *participants, {info, info_count},
+                          {group_name, {members, members + member_count}, callback, argument});
+  }
   return PMIX_SUCCESS;
 }
 
@@ -101,6 +121,8 @@ void start_library(const Server& server, const std::string& host_name) {
       .abort = &handle_abort,
       .fence_nb = &handle_fence,
       .direct_modex = &handle_get};
+  const std::string library = find_pmix_library(os::read_proc_file("/proc/self/maps"));
+  if (!library.empty() && library == server.job.client_library) module.group = &handle_group;
   InfoList options;
   options.add_string(PMIX_SERVER_NSPACE, kServerNamespace);
   options.add_rank(PMIX_SERVER_RANK, 0);

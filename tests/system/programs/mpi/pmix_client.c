@@ -56,6 +56,40 @@ static void check_fence_of_two(void) {
   CHECK(get_number(peer, "pair") == peer);
 }
 
+// Returns the group's context id, or 0 on failure.
+static size_t construct_group(const char* name, const pmix_proc_t* members, size_t member_count) {
+  const pmix_info_t request = {.key = PMIX_GROUP_ASSIGN_CONTEXT_ID,
+                               .value = {PMIX_BOOL, {.flag = true}}};
+  pmix_info_t* results = NULL;
+  size_t result_count = 0;
+  if (PMIx_Group_construct(name, members, member_count, &request, 1, &results, &result_count) !=
+      PMIX_SUCCESS) {
+    return 0;
+  }
+  CHECK(PMIx_Group_destruct(name, NULL, 0) == PMIX_SUCCESS);
+  for (size_t index = 0; index < result_count; ++index) {
+    if (strcmp(results[index].key, PMIX_GROUP_CONTEXT_ID) == 0) {
+      return results[index].value.data.size;
+    }
+  }
+  errx(1, "group %s has no context id", name);
+}
+
+static void check_groups(void) {
+  const pmix_proc_t all_ranks = name_process(PMIX_RANK_WILDCARD);
+  const size_t first_id = construct_group("all", &all_ranks, 1);
+  put_number("context", first_id);
+  const size_t second_id = construct_group("all", &all_ranks, 1);
+  CHECK(first_id != 0 && second_id != 0 && first_id != second_id);
+  CHECK(get_number(size - 1 - self.rank, "context") == (uint32_t)first_id);
+
+  if (self.rank != 0 && self.rank != size - 1) return;
+  const pmix_proc_t pair[] = {name_process(0), name_process(size - 1)};
+  const size_t pair_id = construct_group("pair", pair, 2);
+  CHECK(pair_id != 0 && pair_id != first_id && pair_id != second_id);
+  CHECK(construct_group(self.rank == 0 ? "first" : "last", pair, 2) == 0);
+}
+
 static void check_errors(void) {
   CHECK(get_number((self.rank + size / 2) % size, "absent") == UINT32_MAX);
   CHECK(get_number(size, "replaced") == UINT32_MAX);
@@ -71,6 +105,7 @@ int main(void) {
   CHECK(run_fence(NULL, 0) == PMIX_SUCCESS);  // before any commit
   check_replaced_values();
   check_fence_of_two();
+  check_groups();
   check_errors();
   printf("rank=%u size=%u node=%u node_size=%u\n", self.rank, size,
          get_number(self.rank, PMIX_NODEID), get_number(PMIX_RANK_WILDCARD, PMIX_LOCAL_SIZE));

@@ -10,25 +10,62 @@
 static int rank;
 static int size;
 
+static int get_application_number(void) {
+  int* application = NULL;
+  int has_application = 0;
+  MPI_Comm_get_attr(MPI_COMM_WORLD, MPI_APPNUM, (void*)&application, &has_application);
+  return has_application ? *application : -1;
+}
+
 // Prints what MPI and a reduction through shared memory and the network say about this rank.
-static void describe_rank(void) {
+static void describe_rank(MPI_Comm world, int application) {
   MPI_Comm node;
-  MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, rank, MPI_INFO_NULL, &node);
+  MPI_Comm_split_type(world, MPI_COMM_TYPE_SHARED, rank, MPI_INFO_NULL, &node);
   int node_size = 0;
   int node_sum = 0;
   int world_sum = 0;
   MPI_Comm_size(node, &node_size);
   MPI_Allreduce(&rank, &node_sum, 1, MPI_INT, MPI_SUM, node);
-  MPI_Allreduce(&rank, &world_sum, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+  MPI_Allreduce(&rank, &world_sum, 1, MPI_INT, MPI_SUM, world);
   MPI_Comm_free(&node);
-  int* application = NULL;
-  int has_application = 0;
-  MPI_Comm_get_attr(MPI_COMM_WORLD, MPI_APPNUM, (void*)&application, &has_application);
   char line[128];
   snprintf(line, sizeof line, "rank=%d size=%d sum=%d node_size=%d node_sum=%d application=%d\n",
-           rank, size, world_sum, node_size, node_sum, has_application ? *application : -1);
+           rank, size, world_sum, node_size, node_sum, application);
   fputs(line, stdout);
 }
+
+// MPICH 4.0 cannot create such communicators without MPI_Init.
+#if defined(MPI_SESSION_NULL) && (!defined(MPICH_NUMVERSION) || MPICH_NUMVERSION >= 40100000)
+// Describes the rank without MPI_Init. Odd ranks first create a communicator of their own, so that
+// the ranks number their communicators differently.
+static int describe_session(void) {
+  MPI_Session session;
+  MPI_Group world_group;
+  MPI_Comm communicator;
+  MPI_Session_init(MPI_INFO_NULL, MPI_ERRORS_ARE_FATAL, &session);
+  MPI_Group_from_session_pset(session, "mpi://WORLD", &world_group);
+  MPI_Group_rank(world_group, &rank);
+  MPI_Group_size(world_group, &size);
+  MPI_Comm odd_communicator = MPI_COMM_NULL;
+  if (rank % 2 == 1) {
+    MPI_Group odd_group;
+    MPI_Group_range_incl(world_group, 1, (int[][3]){{1, size - 1, 2}}, &odd_group);
+    MPI_Comm_create_from_group(odd_group, "odd", MPI_INFO_NULL, MPI_ERRORS_ARE_FATAL,
+                               &odd_communicator);
+    MPI_Barrier(odd_communicator);
+    MPI_Group_free(&odd_group);
+  }
+  MPI_Comm_create_from_group(world_group, "world", MPI_INFO_NULL, MPI_ERRORS_ARE_FATAL,
+                             &communicator);
+  describe_rank(communicator, 0);
+  if (odd_communicator != MPI_COMM_NULL) MPI_Comm_free(&odd_communicator);
+  MPI_Comm_free(&communicator);
+  MPI_Group_free(&world_group);
+  return MPI_Session_finalize(&session);
+}
+#else
+static int describe_session(void) { errx(EXIT_FAILURE, "the library has no sessions"); }
+#endif
 
 // Creates a ring whose ranks the library may reorder, and checks its edges.
 static void reorder_ring(void) {
@@ -77,14 +114,15 @@ int main(int argc, char** argv) {
   if (argc < 2) errx(EXIT_FAILURE, "usage: SCENARIO [EXIT_CODE]");
   const char* scenario = argv[1];
   const int exit_code = argc > 2 ? (int)strtol(argv[2], NULL, 10) : 0;
+  if (strcmp(scenario, "session") == 0) return describe_session();
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
   if (strcmp(scenario, "describe") == 0) {
-    describe_rank();
+    describe_rank(MPI_COMM_WORLD, get_application_number());
   } else if (strcmp(scenario, "reorder") == 0) {
     reorder_ring();
-    describe_rank();
+    describe_rank(MPI_COMM_WORLD, get_application_number());
   } else if (strcmp(scenario, "spawn") == 0) {
     spawn_child(argv[0]);
   } else if (strcmp(scenario, "wait") == 0) {

@@ -16,9 +16,10 @@ void Root::recover_state(std::function<void()> on_records_restored,
     control_tree.reducer.release_ballots();
     on_recovered();
   };
-  control_tree.log_collector.collect_logs([this, resume_jobs = std::move(resume_jobs)] {
-    control_tree.records.fetch_records(resume_jobs);
-  });
+  control_tree.log_collector.collect_logs(
+      [this, resume_jobs = std::move(resume_jobs)](const IndexSet& nodes) {
+        control_tree.records.fetch_records(nodes, resume_jobs);
+      });
 }
 
 }  // namespace banyan

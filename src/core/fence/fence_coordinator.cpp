@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/job/job_protocol.hpp"
 #include "core/store/fence_stream.hpp"
 
 namespace banyan {
@@ -85,7 +86,7 @@ void FenceCoordinator::handle_notice(const wire::FenceNoticeT& notice) {
     wire::FenceOpenedT opened;
     opened.id = notice.id;
     opened.participants = notice.participants;
-    tree_.announcer.announce_frame(fence->nodes, make_frame(opened));
+    tree_.announcer.announce_frame(fence->nodes, make_frame(opened), get_durability(fence->job));
   }
   if (notice.faults) fence->faults |= FenceFaults::from_wire(*notice.faults);
   advance_fence(*fence);
@@ -117,7 +118,7 @@ void FenceCoordinator::handle_enter_vote(const FenceId& id, const wire::FenceEnt
     request.id = encode_fence_id(id);
     request.streamed_owners = vote.owners;
     request.required_store_bytes = vote.required_store_bytes;
-    tree_.announcer.announce_frame(fence->nodes, make_frame(request));
+    tree_.announcer.announce_frame(fence->nodes, make_frame(request), Durability::kTransient);
   } else {
     wire::FenceConfirmRequestT request;
     request.slices = vote.slices;
@@ -169,7 +170,7 @@ void FenceCoordinator::on_ranks_died(const Job& job, const IndexSet& newly_dead_
 void FenceCoordinator::request_confirmation(OpenFence& fence, wire::FenceConfirmRequestT request) {
   fence.stage = Stage::kConfirming;
   request.id = encode_fence_id(fence.id);
-  tree_.announcer.announce_frame(fence.nodes, make_frame(request));
+  tree_.announcer.announce_frame(fence.nodes, make_frame(request), Durability::kTransient);
 }
 
 void FenceCoordinator::advance_fence(OpenFence& fence) {
@@ -205,7 +206,7 @@ void FenceCoordinator::decide_fence(OpenFence& fence) {
   decision.status = static_cast<uint8_t>(status);
   decision.lost_ranks = lost_ranks.to_wire();
   if (status == Status::kOk) decision.result = std::move(fence.result);
-  tree_.announcer.announce_frame(fence.nodes, make_frame(decision));
+  tree_.announcer.announce_frame(fence.nodes, make_frame(decision), get_durability(fence.job));
   tree_.reducer.retire_votes(id);
   if (fence.phase_number != 0) {
     report_phase_(id.job_id, fmt::format("fence_{}_completed", fence.phase_number));
@@ -229,11 +230,14 @@ void FenceCoordinator::trim_records(JobState& state) {
   wire::FenceTrimT trim;
   trim.job_id = state.job.id;
   trim.first_sequence = state.first_sequence;
-  tree_.records.set_record(get_record_key(trim.job_id), make_frame(trim));
+  if (state.job.spec.is_detached) {
+    tree_.records.set_record(get_record_key(trim.job_id), make_frame(trim));
+  }
   for (const auto& [subject, fence] : state.open_fences) {
     trim.open_fences.push_back(encode_fence_id(fence.id));
   }
-  tree_.announcer.announce_frame(state.job.map.get_all_nodes(), make_frame(trim));
+  tree_.announcer.announce_frame(state.job.map.get_all_nodes(), make_frame(trim),
+                                 get_durability(state.job));
   retire_trimmed_votes(tree_.reducer, trim);
 }
 

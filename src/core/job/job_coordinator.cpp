@@ -106,7 +106,7 @@ std::string_view JobCoordinator::get_phase_name(JobId job_id) const {
 }
 
 void JobCoordinator::announce_frame(const Run& run, const Frame& frame) {
-  tree_.announcer.announce_frame(run.job.map.get_all_nodes(), frame);
+  tree_.announcer.announce_frame(run.job.map.get_all_nodes(), frame, get_durability(run.job));
 }
 
 void JobCoordinator::report_phase(JobId job_id, std::string name) const {
@@ -263,12 +263,7 @@ void JobCoordinator::finish_job(Run& run) {
   wire::JobDrainedT total{.totals = result.totals};
   merge_drained_votes(total, {.totals = result.root});
   result.totals = total.totals;
-  // RemoveJob must survive a failover if the erasure of the record does, so it goes to the same
-  // nodes.
-  const bool has_record = tree_.mesh.get_node_table().is_resident();
-  tree_.announcer.announce_frame(
-      has_record ? tree_.mesh.get_all_nodes() : run.job.map.get_all_nodes(),
-      make_frame(wire::RemoveJobT{.job_id = result.job_id}));
+  announce_frame(run, make_frame(wire::RemoveJobT{.job_id = result.job_id}));
   runs_.erase(result.job_id);
   set_pause_pending(result.job_id, false);
   job_table_.remove_job(result.job_id);

@@ -7,7 +7,8 @@
 //   JobDrained (vote)  RemoveJob (down)     all ranks have exited and the root has their output
 #pragma once
 
-#include "core/tree/reducer.hpp"
+#include "core/job/job_table.hpp"
+#include "core/tree/announcer.hpp"
 #include "wire/job_generated.h"
 #include "wire/launcher_generated.h"
 
@@ -18,6 +19,11 @@ inline constexpr std::chrono::seconds kTerminationGracePeriod{5};
 
 // The key of all three ballots; they differ in type.
 inline VoteKey get_job_vote_key(JobId job_id) { return {job_id, UINT64_MAX, UINT64_MAX}; }
+
+// A job that is not detached ends with its root, so no successor needs its announcements.
+inline Durability get_durability(const Job& job) {
+  return job.spec.is_detached ? Durability::kDurable : Durability::kTransient;
+}
 
 template <typename Combine>
 wire::Statistics combine_statistics(const wire::Statistics& left, const wire::Statistics& right,

@@ -1,4 +1,4 @@
-// The part of JobCoordinator that lets a job outlive the root of a resident tree.
+// The part of JobCoordinator that lets a detached job outlive the root of a resident tree.
 //
 // The root saves a job's record before it announces what follows from a change. A new root repeats
 // the announcement of the recorded phase, which nodes that have handled it ignore. Deaths are not
@@ -15,7 +15,7 @@ std::string get_record_key(JobId job_id) { return fmt::format("job/{}", job_id);
 }  // namespace
 
 void JobCoordinator::save_record(const Run& run) {
-  if (!tree_.mesh.get_node_table().is_resident()) return;
+  if (!run.job.spec.is_detached) return;
   wire::JobRecordT record;
   record.spec = std::make_unique<wire::JobSpecT>(run.job.spec);
   record.spec->environment.clear();

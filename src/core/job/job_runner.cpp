@@ -63,15 +63,23 @@ JobRunner::JobRunner(ControlTree& tree, JobTable& job_table, StatisticsSource ge
         tree_.reducer.retire_job(announcement.job_id);
       });
   tree.mesh.add_view_observer([this](const IndexSet& newly_dead_nodes) {
-    if (!newly_dead_nodes.contains(kRootNode)) return;
-    for (auto& [job_id, run] : runs_) {
-      for (const Frame& event : std::exchange(run.reported_events, {})) report_event(run, event);
-    }
+    if (newly_dead_nodes.contains(kRootNode)) handle_new_root();
   });
   tree.reporter.set_acknowledgement_handler([this] {
     update_output_pause();
     for (auto& [job_id, run] : runs_) vote_if_drained(run);
   });
+}
+
+void JobRunner::handle_new_root() {
+  for (auto entry = runs_.begin(); entry != runs_.end();) {
+    Run& run = (entry++)->second;
+    if (run.job.spec.is_detached) {
+      for (const Frame& event : std::exchange(run.reported_events, {})) report_event(run, event);
+    } else {
+      remove_job(run, {.job_id = run.job.id});
+    }
+  }
 }
 
 JobRunner::Run* JobRunner::find_run(JobId job_id) {

@@ -56,6 +56,7 @@ class JobRunner : public RankEvents {
 
   template <typename Message>
   void add_announcement_handler(void (JobRunner::*handler)(Run&, const Message&));
+  void handle_new_root();
   Run* find_run(JobId job_id);
   void prepare_job(const wire::JobSpecT& spec);
   void start_job(Run& run, const wire::StartJobT& announcement);

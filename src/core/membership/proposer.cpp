@@ -17,7 +17,7 @@ Proposer::Proposer(const Context& context, Watcher& watcher, Callbacks callbacks
 
 std::strong_ordering Proposer::compare_sides(const IndexSet& voters,
                                              const IndexSet& dead_nodes) const {
-  return 2 * (voters - dead_nodes).size() <=> context_.table->get_node_count() - dead_nodes.size();
+  return banyan::compare_sides(voters, context_.table->get_node_count(), dead_nodes);
 }
 
 bool Proposer::is_quorum(const IndexSet& nodes) const {

@@ -28,6 +28,10 @@ std::vector<NodeIndex> Mesh::get_control_children(const IndexSet& nodes) const {
   return children;
 }
 
+bool Mesh::is_quorum(const IndexSet& nodes) const {
+  return std::is_gteq(compare_sides(nodes, table_->get_node_count(), view_.dead_nodes));
+}
+
 NodeEntry Mesh::get_entry(NodeIndex node) const {
   return node == kRootNode && view_.root ? *view_.root : table_->get_entry(node);
 }

@@ -61,6 +61,8 @@ class Mesh {
   const View& get_view() const { return view_; }
   const Tree& get_control_tree() const { return control_tree_; }
   IndexSet get_all_nodes() const { return IndexSet({0, table_->get_node_count()}); }
+  // Whether `nodes` include at least half of the live nodes, and so one of every majority.
+  bool is_quorum(const IndexSet& nodes) const;
   NodeIndex get_control_parent() const { return control_tree_.get_parent(self_); }
   // The children in the control tree whose subtrees contain a live member of `nodes`.
   std::vector<NodeIndex> get_control_children(const IndexSet& nodes) const;

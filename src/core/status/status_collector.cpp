@@ -41,7 +41,8 @@ void StatusCollector::start_query() {
   query_id_ = std::max(query_id_, get_first_epoch(view.get_term())) + 1;
   pending_nodes_ = tree_.mesh.get_all_nodes() - view.dead_nodes;
   tree_.announcer.announce_frame(tree_.mesh.get_all_nodes(),
-                                 make_frame(wire::NodeStatusQueryT{.query_id = query_id_}));
+                                 make_frame(wire::NodeStatusQueryT{.query_id = query_id_}),
+                                 Durability::kTransient);
   poll_suspects({});
 }
 
@@ -59,7 +60,9 @@ void StatusCollector::handle_answer(NodeIndex origin, const wire::NodeStatusT& a
 void StatusCollector::poll_suspects(Duration elapsed) {
   timer_.start(kSuspectPollInterval, [this, elapsed = elapsed + kSuspectPollInterval] {
     const IndexSet silent_nodes = jobs_.get_silent_nodes() | tree_.mesh.get_view().dead_nodes;
-    if (elapsed >= kAnswerTimeout || silent_nodes.contains(pending_nodes_)) {
+    const bool may_be_replaced = tree_.mesh.get_node_table().is_resident() &&
+                                 !tree_.mesh.is_quorum(tree_.mesh.get_all_nodes() - pending_nodes_);
+    if (!may_be_replaced && (elapsed >= kAnswerTimeout || silent_nodes.contains(pending_nodes_))) {
       finish_query();
     } else {
       poll_suspects(elapsed);

@@ -3,7 +3,8 @@
 //   down  NodeStatusQuery  ordered with the fence decisions, so all nodes describe the same fences
 //   up    NodeStatus       the local ranks that have entered each open fence
 //
-// The root does not wait for suspects, and for other nodes only until a timeout.
+// The root does not wait for suspects, and for other nodes only until a timeout. In a resident tree
+// it always waits for a quorum, which a root that has been replaced never gets.
 #pragma once
 
 #include "core/job/job_coordinator.hpp"

@@ -39,6 +39,12 @@ struct View {
   }
 };
 
+// Compares the number of live nodes in `nodes` with the number of the other live nodes.
+inline std::strong_ordering compare_sides(const IndexSet& nodes, uint32_t node_count,
+                                          const IndexSet& dead_nodes) {
+  return 2 * (nodes - dead_nodes).size() <=> node_count - dead_nodes.size();
+}
+
 // Message is wire::MeshViewT or wire::MembershipViewT.
 template <typename Message>
 Message encode_view(const View& view) {

@@ -6,30 +6,33 @@ namespace {
 // Bounds the log, and so what a view change sends again, at the cost of one ballot per interval.
 constexpr size_t kCheckpointIntervalBytes = size_t{64} << 10;
 
-VoteKey get_checkpoint_key(uint64_t sequence) { return {.sequence = sequence}; }
+VoteKey get_checkpoint_key(LogPosition position) {
+  return {.subject = position.term, .sequence = position.sequence};
+}
 
 }  // namespace
 
-Announcer::Announcer(Mesh& mesh, Reducer& reducer) : mesh_(mesh) {
+Announcer::Announcer(Mesh& mesh, Reducer& reducer)
+    : mesh_(mesh), replicator_(mesh, [this] { release_held_entries(); }) {
   mesh.get_dispatcher().add_handler<wire::AnnouncementT>(
       [this](const Sender& sender, const wire::AnnouncementT& announcement, const Frame& envelope) {
         if (mesh_.is_root() || sender.view_epoch != mesh_.get_view().epoch) return;
         handle_announcement(announcement, envelope);
       });
   mesh.add_view_observer([this](const IndexSet&) {
-    if (!mesh_.is_root()) return;
-    for (const LogEntry& entry : log_) forward_envelope(entry.recipients, entry.envelope);
+    for (const LogEntry& entry : sent_entries_) forward_envelope(entry.recipients, entry.envelope);
   });
   dispatcher_.add_handler<wire::CheckpointT>([this, &reducer](const wire::CheckpointT& checkpoint) {
-    trim_log(checkpoint.stable_sequence);
-    reducer.retire_votes(
-        get_checkpoint_key(std::exchange(checkpoint_sequence_, checkpoint.sequence)));
-    reducer.cast_vote(get_checkpoint_key(checkpoint.sequence), mesh_.get_all_nodes(),
+    reducer.retire_votes(get_checkpoint_key(std::exchange(checkpoint_position_, last_position_)));
+    reducer.cast_vote(get_checkpoint_key(checkpoint_position_), mesh_.get_all_nodes(),
                       make_frame(checkpoint));
   });
-  reducer.get_dispatcher().add_handler<wire::CheckpointT>(
-      [this](const VoteKey&, const wire::CheckpointT& checkpoint) {
-        trim_log(checkpoint.sequence);
+  reducer.get_dispatcher().add_handler<wire::Checkpoint>(
+      [this](const VoteKey& key, const wire::Checkpoint&) {
+        if (key != get_checkpoint_key(checkpoint_position_)) return;
+        is_checkpoint_open_ = false;
+        trim_log(sent_entries_, checkpoint_position_);
+        replicator_.set_stable_position(checkpoint_position_);
         start_checkpoint_if_due();
       });
 }
@@ -38,61 +41,72 @@ void Announcer::handle_announcement(const wire::AnnouncementT& announcement,
                                     const Frame& envelope) {
   const auto frame = decode_frame(envelope.payload);
   if (!frame) return;
-  announcing_term_ = mesh_.get_view().get_term();
   const IndexSet recipients = IndexSet::from_wire(announcement.recipients);
+  const LogPosition position{announcement.term, announcement.sequence};
   forward_envelope(recipients, envelope);
   if (!recipients.contains(mesh_.get_self())) {
     relay_dispatcher_.dispatch_frame(*frame);
-  } else if (announcement.sequence > last_sequence_) {
-    last_sequence_ = announcement.sequence;
-    if (mesh_.get_node_table().is_resident()) {
-      log_.push_back({last_sequence_, recipients, copy_frame(envelope)});
-    }
+  } else if (position > last_position_) {
+    last_position_ = position;
     dispatcher_.dispatch_frame(*frame);
   }
 }
 
-void Announcer::trim_log(uint64_t stable_sequence) {
-  stable_sequence_ = std::max(stable_sequence_, stable_sequence);
-  while (!log_.empty() && log_.front().sequence <= stable_sequence_) log_.pop_front();
-}
-
-// A node's log always holds the last announcement that it has handled, so no live node has seen a
-// later sequence number.
-void Announcer::adopt_log(std::deque<LogEntry> log) {
-  log_ = std::move(log);
-  if (!log_.empty()) last_sequence_ = log_.back().sequence;
-  for (const LogEntry& entry : log_) forward_envelope(entry.recipients, entry.envelope);
+void Announcer::adopt_log(Log log) {
+  last_position_ = {.term = mesh_.get_view().get_term()};
+  for (const LogEntry& entry : log) send_or_hold_entry(entry, Durability::kDurable);
+  replicator_.adopt_log(std::move(log));
   start_checkpoint();
 }
 
-void Announcer::announce_frame(const IndexSet& recipients, const Frame& frame) {
-  append_entry(recipients, frame);
-  bytes_since_checkpoint_ += get_encoded_size(log_.back().envelope);
+void Announcer::announce_frame(const IndexSet& recipients, const Frame& frame,
+                               Durability durability) {
+  append_entry(recipients, frame, durability);
   start_checkpoint_if_due();
 }
 
 void Announcer::start_checkpoint_if_due() {
-  const bool is_checkpoint_open = !log_.empty() && log_.front().sequence <= checkpoint_sequence_;
-  if (!is_checkpoint_open && bytes_since_checkpoint_ >= kCheckpointIntervalBytes) {
+  if (!is_checkpoint_open_ && bytes_since_checkpoint_ >= kCheckpointIntervalBytes) {
     start_checkpoint();
   }
 }
 
 void Announcer::start_checkpoint() {
+  append_entry(mesh_.get_all_nodes(), make_frame(wire::CheckpointT{}), Durability::kDurable);
+  checkpoint_position_ = last_position_;
+  is_checkpoint_open_ = true;
   bytes_since_checkpoint_ = 0;
-  checkpoint_sequence_ = last_sequence_ + 1;
-  append_entry(mesh_.get_all_nodes(),
-               make_frame(wire::CheckpointT{.sequence = checkpoint_sequence_,
-                                            .stable_sequence = stable_sequence_}));
 }
 
-void Announcer::append_entry(const IndexSet& recipients, const Frame& frame) {
-  const wire::AnnouncementT announcement{.sequence = ++last_sequence_,
-                                         .recipients = recipients.to_wire()};
-  log_.push_back(
-      {announcement.sequence, recipients, make_frame(announcement, encode_frame(frame))});
-  forward_envelope(recipients, log_.back().envelope);
+void Announcer::append_entry(const IndexSet& recipients, const Frame& frame,
+                             Durability durability) {
+  const wire::AnnouncementT announcement{.sequence = ++last_position_.sequence,
+                                         .recipients = recipients.to_wire(),
+                                         .term = last_position_.term};
+  LogEntry entry{last_position_, recipients, make_frame(announcement, encode_frame(frame))};
+  bytes_since_checkpoint_ += get_encoded_size(entry.envelope);
+  if (!mesh_.get_node_table().is_resident()) durability = Durability::kTransient;
+  if (durability == Durability::kDurable) replicator_.append_entry(entry);
+  send_or_hold_entry(std::move(entry), durability);
+}
+
+void Announcer::send_or_hold_entry(LogEntry entry, Durability durability) {
+  const bool needs_commit =
+      durability == Durability::kDurable && entry.position > replicator_.get_committed_position();
+  if (needs_commit || !(held_recipients_ & entry.recipients).empty()) {
+    held_recipients_ |= entry.recipients;
+    held_entries_.emplace_back(std::move(entry), durability);
+    return;
+  }
+  forward_envelope(entry.recipients, entry.envelope);
+  sent_entries_.push_back(std::move(entry));
+}
+
+void Announcer::release_held_entries() {
+  held_recipients_ = {};
+  for (auto& [entry, durability] : std::exchange(held_entries_, {})) {
+    send_or_hold_entry(std::move(entry), durability);
+  }
 }
 
 void Announcer::forward_envelope(const IndexSet& recipients, const Frame& envelope) {

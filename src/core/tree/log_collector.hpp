@@ -1,9 +1,11 @@
-// Brings the nodes' logs of announcements to a new root.
+// Brings the replicated log (log_replicator.hpp) to a new root.
 //
 // A node sends its log up the control tree, then a LogEnd, and repeats both after a view change
-// until the new root announces something. A relay forwards each announcement once per view. The
-// root waits for every live node, so an announcement that any survivor has handled is in the merged
-// log, and one that is missing from it will never be handled by a survivor.
+// until the new root has written its log. A relay forwards each entry once per view.
+//
+// The root adopts the longest log of the highest term. It waits for more than half of the nodes
+// that were live when that log was written. They meet the quorum of every batch that was committed
+// then or later, so the adopted log has every committed entry.
 #pragma once
 
 #include <map>
@@ -15,24 +17,33 @@ namespace banyan {
 
 class LogCollector {
  public:
+  // `nodes` have sent their logs.
+  using Completion = std::function<void(const IndexSet& nodes)>;
+
   LogCollector(Mesh& mesh, Announcer& announcer);
 
-  // On a new root. `on_adopted` runs once the Announcer has adopted the merged log.
-  void collect_logs(std::function<void()> on_adopted) { on_adopted_ = std::move(on_adopted); }
+  // On a new root. `on_adopted` runs once the Announcer has adopted the log.
+  void collect_logs(Completion on_adopted) { on_adopted_ = std::move(on_adopted); }
 
  private:
   void send_log();
-  void add_entry(uint64_t sequence, const Frame& frame);
-  void end_log(NodeIndex node);
+  void add_entry(Term log_term, const Frame& frame);
+  void end_log(const wire::LogEndT& end);
+  // Discards what is older than `log_term`. Returns false if a higher term is known.
+  bool select_log_term(Term log_term);
   void adopt_log_if_complete();
 
   Mesh& mesh_;
   Announcer& announcer_;
   Timer view_timer_;
-  std::set<uint64_t> forwarded_sequences_;  // on nodes, in the current view
-  std::function<void()> on_adopted_;
-  std::map<uint64_t, Announcer::LogEntry> merged_log_;
+  // On nodes, in the current view; by log term.
+  std::set<std::pair<Term, LogPosition>> forwarded_entries_;
+  Completion on_adopted_;
   IndexSet collected_nodes_;
+  // These describe the logs of the highest term.
+  Term log_term_ = 0;
+  uint32_t dead_node_count_ = 0;
+  std::map<LogPosition, LogEntry> merged_log_;
 };
 
 }  // namespace banyan

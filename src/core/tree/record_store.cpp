@@ -51,10 +51,25 @@ void RecordStore::apply_update(const wire::RecordUpdateT& update, const Bytes& p
       copy_frame(*frame);
 }
 
-void RecordStore::fetch_records(std::function<void()> on_fetched) {
+void RecordStore::fetch_records(const IndexSet& nodes, std::function<void()> on_fetched) {
   on_fetched_ = std::move(on_fetched);
-  announcer_.announce_frame(IndexSet::from_indexes({get_host_node(mesh_.get_view().get_term())}),
-                            make_frame(wire::RecordRequestT{}));
+  request_records(nodes, 1);
+}
+
+// No record changes during the fetch, so the answers of several nodes are equal.
+void RecordStore::request_records(const IndexSet& nodes, uint32_t request_count) {
+  constexpr std::chrono::milliseconds kRequestInterval{100};
+  static constexpr uint32_t kMaxRequestCount = 8;
+  if (!on_fetched_ || nodes.empty()) return;
+  const std::vector<NodeIndex> candidates = nodes.to_vector();
+  IndexSet recipients;
+  for (uint32_t index = 0; index < request_count; ++index) {
+    recipients.insert(candidates[index * candidates.size() / request_count]);
+  }
+  announcer_.announce_frame(recipients, make_frame(wire::RecordRequestT{}), Durability::kTransient);
+  request_timer_.start(kRequestInterval, [this, rest = nodes - recipients, request_count] {
+    request_records(rest, std::min(2 * request_count, kMaxRequestCount));
+  });
 }
 
 void RecordStore::send_records() {

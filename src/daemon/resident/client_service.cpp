@@ -75,15 +75,7 @@ void ClientService::add_tree_handlers() {
 }
 
 void ClientService::accept_clients() {
-  for (const auto& [job_id, job] : root_.job_table.get_jobs()) {
-    jobs_.try_emplace(job_id);
-    if (records_.is_detached(job_id)) continue;
-    root_.jobs.set_job_output_paused(job_id, false);
-    root_.jobs.abort_job({.job_id = job_id,
-                          .exit_status = kLaunchFailureStatus,
-                          .reason = "the root was lost, and the job was not detached",
-                          .signal_number = SIGKILL});
-  }
+  for (const auto& [job_id, job] : root_.job_table.get_jobs()) jobs_.try_emplace(job_id);
   transport_.set_handler(this);
   send_heartbeats();
 }
@@ -160,7 +152,7 @@ void ClientService::route_job_frame(JobId job_id, const Frame& frame) {
   stop_tree_if_idle();
 }
 
-void ClientService::submit_job(LinkId link, const wire::JobSpecT& spec) {
+void ClientService::submit_job(LinkId link, wire::JobSpecT spec) {
   if (!jobs_.try_emplace(spec.job_id, JobState{.launcher = link}).second) return;
   if (is_stopping_) {
     route_job_frame(spec.job_id, make_frame(wire::JobFinishedT{.job_id = spec.job_id,
@@ -169,6 +161,7 @@ void ClientService::submit_job(LinkId link, const wire::JobSpecT& spec) {
     return;
   }
   const Client& client = clients_.at(link);
+  spec.is_detached = client.options.is_detached;
   queue_.add_job(spec, std::chrono::milliseconds(client.options.launch_timeout_ms),
                  client.has_found_tree_idle);
 }

@@ -53,7 +53,7 @@ class ClientService : private LinkHandler {
   bool is_congested(LinkId link) const;
   void release_bytes(LinkId link, size_t size_bytes);
   void set_output_paused(JobId job_id, bool is_paused);
-  void submit_job(LinkId link, const wire::JobSpecT& spec);
+  void submit_job(LinkId link, wire::JobSpecT spec);
   void handle_admission(JobId job_id);
   void watch_job(LinkId link, JobId job_id);
   void abort_job(LinkId requester, const wire::AbortJobT& request);

@@ -1,4 +1,3 @@
-#include "simulation/checkers/agreement.hpp"
 #include "simulation/checkers/checkers.hpp"
 
 namespace banyan::simulation {
@@ -34,9 +33,8 @@ class DeathChecker final : public Observer {
 
   void on_deaths_reported(NodeIndex node, const Job& job) override {
     const IndexSet previous_ranks = std::exchange(known_dead_ranks_[node], job.dead_ranks);
-    if (dead_sets_[job.dead_ranks_epoch].add_witness(node, job.dead_ranks, truth_.newest_view) !=
-            nullptr ||
-        !job.dead_ranks.contains(previous_ranks)) {
+    const auto entry = dead_sets_.try_emplace(job.dead_ranks_epoch, job.dead_ranks).first;
+    if (entry->second != job.dead_ranks || !job.dead_ranks.contains(previous_ranks)) {
       report_violation("P4: node {} has the inconsistent dead set {{{}}} in epoch {}", node,
                        job.dead_ranks.to_string(), job.dead_ranks_epoch);
     }
@@ -74,8 +72,8 @@ class DeathChecker final : public Observer {
     }
   }
 
-  std::map<uint64_t, View> views_;                     // by epoch
-  std::map<uint64_t, Agreement<IndexSet>> dead_sets_;  // by epoch
+  std::map<uint64_t, View> views_;          // by epoch
+  std::map<uint64_t, IndexSet> dead_sets_;  // by epoch
   std::unordered_map<NodeIndex, IndexSet> known_dead_ranks_;
   IndexSet declared_nodes_;
   Context& context_;

@@ -1,4 +1,3 @@
-#include "simulation/checkers/agreement.hpp"
 #include "simulation/checkers/checkers.hpp"
 
 namespace banyan::simulation {
@@ -18,14 +17,14 @@ class FenceChecker final : public Observer {
   void on_fence_returned(Rank rank, Status status, const IndexSet& lost_ranks) override {
     auto& [name, fence] = *calls_.extract(rank).mapped().fence;
     const std::pair outcome(status, lost_ranks);
-    if (!fence.outcome.contains(outcome)) {
+    if (!fence.outcome) {
+      fence.outcome = outcome;
       status == Status::kOk ? check_success(name, fence) : check_failure(name, status, lost_ranks);
     }
-    if (const auto* other_outcome = fence.outcome.add_witness(context_.scenario.get_node(rank),
-                                                              outcome, truth_.newest_view)) {
+    if (fence.outcome != outcome) {
       report_violation("P2: {} lost ranks {{{}}} on rank {}, but {{{}}} on another",
                        describe_fence(name), lost_ranks.to_string(), rank,
-                       other_outcome->second.to_string());
+                       fence.outcome->second.to_string());
     }
   }
 
@@ -53,7 +52,7 @@ class FenceChecker final : public Observer {
   struct Fence {
     IndexSet entered_ranks;
     TimePoint last_entry_time;
-    Agreement<std::pair<Status, IndexSet>> outcome;
+    std::optional<std::pair<Status, IndexSet>> outcome;
   };
   struct Call {
     std::map<FenceName, Fence>::iterator fence;
@@ -68,12 +67,6 @@ class FenceChecker final : public Observer {
     if (fence.entered_ranks != name.participants) {
       report_violation("P2: {} succeeded after {} entries", describe_fence(name),
                        fence.entered_ranks.size());
-    }
-    // Until their verdict, ranks that are all cut off together with a root still reach each other.
-    if (std::ranges::any_of(truth_.failures, [&](const Failure& failure) {
-          return failure.is_cut_off_with_root && failure.ranks.contains(name.participants);
-        })) {
-      return;
     }
     if (truth_.find_failure_time(name.participants, fence.entered_ranks) < fence.last_entry_time) {
       report_violation("P2: {} succeeded, but a participant failed before the last entry",

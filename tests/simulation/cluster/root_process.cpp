@@ -30,6 +30,7 @@ wire::JobSpecT make_job_spec(const Scenario& scenario) {
   spec.job_id = scenario.job.id;
   spec.map.emplace_back(scenario.get_job_nodes().first, scenario.get_job_nodes().size(),
                         scenario.ranks_per_node);
+  spec.is_detached = scenario.is_resident;
   spec.failure_policy = wire::FailurePolicy::Continue;
   return spec;
 }

@@ -13,7 +13,6 @@ struct Failure {
   IndexSet ranks;
   bool is_death = true;  // false for a normal exit
   bool is_cut_off_with_root = false;
-  bool is_silent = false;
 };
 
 struct Outage {
@@ -33,25 +32,15 @@ struct GroundTruth {
     return TimePoint::max();
   }
 
-  bool has_silent_failure(TimePoint after_time, TimePoint end_time) const {
-    return std::ranges::any_of(failures, [&](const Failure& failure) {
-      return failure.is_silent && after_time < failure.time && failure.time <= end_time;
-    });
-  }
-
   // `timeout` includes one outage. Each further one extends it, as does one of `node` at its end.
   TimePoint get_deadline(NodeIndex node, TimePoint start_time, Duration timeout = 10s) const {
     TimePoint deadline = start_time + timeout;
     uint32_t outage_count = 0;
     for (const Outage& outage : outages) {
-      if (outage.end_time < start_time || outage.start_time > deadline) continue;
+      if (outage.is_root_loss || outage.end_time < start_time || outage.start_time > deadline)
+        continue;
       const Duration length = outage.end_time - outage.start_time;
-      const Duration included_length = outage.is_root_loss ? length : kToleratedOutage;
-      deadline += ++outage_count > 1 ? length : std::max(length - included_length, Duration{});
-      // A new root announces nothing until each silent node has answered or is dead.
-      if (outage.is_root_loss && has_silent_failure(start_time, outage.end_time)) {
-        deadline += 2500ms;
-      }
+      deadline += ++outage_count > 1 ? length : std::max(length - kToleratedOutage, Duration{});
       if (outage.nodes.contains(node)) deadline = std::max(deadline, outage.end_time + 1s);
     }
     return deadline;

@@ -10,23 +10,26 @@ namespace {
 constexpr size_t kMaxProberCandidates = 16;
 // An evaluation that is later than this shows that the root was stalled.
 constexpr Duration kStallThreshold = milliseconds(250);
+constexpr Duration kRepeatedRoundDelay = milliseconds(60);
 
 }  // namespace
 
 Coordinator::Coordinator(const Context& context, Watcher& watcher,
                          std::function<void(const View&)> publish_view,
                          std::function<void()> on_lease_expired,
-                         std::optional<wire::CandidacyT> candidacy)
+                         const std::optional<wire::CandidacyT>& candidacy)
     : context_(context),
       watcher_(watcher),
       publish_view_(std::move(publish_view)),
       bypass_policy_(context),
-      candidacy_(std::move(candidacy)),
+      earliest_verdict_times_(context.table->get_node_count(), context.get_time()),
       round_timer_(context.scheduler),
       evaluation_timer_(context.scheduler),
       startup_timer_(context.scheduler) {
   if (context.table->is_resident()) {
     const auto publish_deaths = [this](const IndexSet& dead_nodes) {
+      const bool is_first_view = context_.view.epoch == get_first_epoch(context_.view.get_term());
+      if (is_first_view && context_.view.root) urgent_round_count_ = kUrgentRoundCount;
       create_view(dead_nodes, context_.view.bypassed_nodes);
       start_fast_rounds();
       round_timer_.start({}, [this] { start_round(); });
@@ -34,8 +37,9 @@ Coordinator::Coordinator(const Context& context, Watcher& watcher,
     proposer_.emplace(context, watcher,
                       Proposer::Callbacks{publish_deaths, std::move(on_lease_expired)});
   }
-  if (candidacy_) {
+  if (candidacy) {
     started_nodes_ = context.get_live_nodes();
+    accept_handover(*candidacy->handover);
     schedule_evaluation();
   }
   start_round();
@@ -65,23 +69,43 @@ IndexSet Coordinator::get_suspects() const {
   return suspects;
 }
 
-bool Coordinator::renew_lease(TimePoint deadline) {
-  if (!proposer_) return true;
-  watcher_.expire_reports();
-  const IndexSet starting_nodes = context_.get_live_nodes() - started_nodes_;
-  return proposer_->renew_lease(survey_nodes().reached_nodes | starting_nodes, deadline);
+void Coordinator::defer_verdicts(const IndexSet& nodes, TimePoint time) {
+  for (const NodeIndex node : (nodes & context_.get_live_nodes()).to_vector()) {
+    earliest_verdict_times_[node] = std::max(earliest_verdict_times_[node], time);
+  }
 }
 
-RootStatus Coordinator::get_root_status(bool has_fast_rounds) const {
-  if (!proposer_) return {.unreached_nodes = unreached_nodes_};
-  RootStatus status{.unreached_nodes = unreached_nodes_ | proposer_->get_proposed_dead_nodes(),
-                    .has_fast_rounds = has_fast_rounds};
-  for (const auto& [node, suspect] : suspects_) {
-    if (suspect.get_failure_duration() >= kInheritedFailureDuration) {
-      status.failing_nodes.insert(node);
+std::optional<Evidence> Coordinator::collect_evidence() const {
+  if (inherited_evidence_) return std::nullopt;
+  Evidence evidence;
+  for (const NodeIndex node : (unreached_nodes_ - recently_reached_nodes_).to_vector()) {
+    const auto suspect = suspects_.find(node);
+    if (suspect == suspects_.end()) continue;
+    const Duration verdict_delay =
+        std::max(earliest_verdict_times_[node] - context_.get_time(), Duration::zero());
+    evidence.groups[{suspect->second.get_failure_duration(), verdict_delay}].insert(node);
+  }
+  return evidence;
+}
+
+void Coordinator::accept_handover(const wire::MembershipHandoverT& handover) {
+  const TimePoint now = context_.get_time();
+  const TimePoint evidence_time = now - Duration(handover.evidence_age_us);
+  const bool is_candidate = proposer_ && !proposer_->is_elected();
+  if (handover.evidence && evidence_time > inherited_evidence_time_) {
+    inherited_evidence_time_ = evidence_time;
+    const Evidence& evidence = inherited_evidence_.emplace(Evidence::from_wire(*handover.evidence));
+    schedule_evaluation();
+    for (const auto& [progress, nodes] : evidence.groups) {
+      if (is_candidate) defer_verdicts(nodes, evidence_time + progress.verdict_delay);
+      inherited_nodes_ |= nodes;
     }
   }
-  return status;
+  if (!is_candidate) return;
+  // A root that is cut off issues leases until its reports expire.
+  const TimePoint last_lease_time = now - Duration(handover.lease_age_us) + kRoundTimeout;
+  defer_verdicts(context_.get_live_nodes() - inherited_nodes_,
+                 std::min(last_lease_time, now) + kVerdictDelay);
 }
 
 void Coordinator::start_fast_rounds() {
@@ -92,13 +116,35 @@ void Coordinator::start_fast_rounds() {
 }
 
 void Coordinator::start_round() {
-  const TimePoint deadline = context_.get_time() + kLeaseDuration;
-  const bool has_new_lease = renew_lease(deadline);
-  const bool is_fast = !has_new_lease || context_.get_time() < fast_rounds_end_time_;
-  if (has_new_lease) watcher_.set_root_status(get_root_status(is_fast));
+  const TimePoint now = context_.get_time();
+  watcher_.expire_reports();
+  const IndexSet missing_nodes =
+      (started_nodes_ - context_.view.dead_nodes) - survey_nodes().reached_nodes;
+  const IndexSet present_nodes = context_.get_live_nodes() - missing_nodes;
+  const bool has_new_lease =
+      !proposer_ || proposer_->renew_lease(present_nodes, now + kLeaseDuration);
+  if (has_new_lease) {
+    const IndexSet listed_nodes =
+        missing_nodes | (proposer_ ? proposer_->get_proposed_dead_nodes() : IndexSet());
+    watcher_.set_unreached_nodes(listed_nodes);
+    defer_verdicts(present_nodes - listed_nodes, now + kVerdictDelay);
+  } else if (!proposer_->is_elected()) {
+    // The root may be running, and notice the silence of these nodes one round later.
+    defer_verdicts(present_nodes, now + kHeartbeatInterval + kVerdictDelay);
+  }
+
+  // After a stall of the root all reports have expired, so this round defers no verdict. The next
+  // one follows as soon as the healthy nodes have answered.
+  const bool has_expired_reports = !unreached_nodes_.contains(missing_nodes);
+  if (has_expired_reports) fast_rounds_end_time_ = now + kFastRoundsDuration;
+  const bool is_urgent = urgent_round_count_ > 0;
+  const bool is_fast = is_urgent || !has_new_lease || now < fast_rounds_end_time_;
+  if (is_urgent && has_new_lease) --urgent_round_count_;
+  if (proposer_) watcher_.set_round_status({is_fast, is_urgent, collect_evidence()});
   watcher_.start_round(watcher_.get_round() + 1,
-                       has_new_lease ? deadline : watcher_.get_lease_deadline());
-  round_timer_.start(is_fast ? kFastHeartbeatInterval : kHeartbeatInterval,
+                       has_new_lease ? now + kLeaseDuration : watcher_.get_lease_deadline());
+  const Duration interval = is_fast ? kFastHeartbeatInterval : kHeartbeatInterval;
+  round_timer_.start(has_expired_reports ? kRepeatedRoundDelay : interval,
                      [this] { start_round(); });
   if (bypass_policy_.is_restore_due()) schedule_evaluation();
 }
@@ -134,7 +180,8 @@ void Coordinator::evaluate_reports() {
   const TimePoint previous_time = std::exchange(evaluation_time_.real, context_.get_time());
   const Survey survey = survey_nodes();
   update_suspects(survey);
-  if (const auto candidacy = std::exchange(candidacy_, std::nullopt)) inherit_evidence(*candidacy);
+  inherit_failures();
+  assign_probers(survey);
   if (!unreached_nodes_.empty() && !evaluation_timer_.is_pending()) {
     start_evaluation_timer(kEvaluationInterval);
   }
@@ -177,7 +224,13 @@ void Coordinator::update_suspects(const Survey& survey) {
     if (!continuously_unreached_nodes.contains(node)) suspect.record_contact(evaluation_time_);
   }
   for (const NodeIndex node : unreached_nodes_.to_vector()) {
-    Suspect& suspect = suspects_.try_emplace(node, evaluation_time_).first->second;
+    suspects_.try_emplace(node, evaluation_time_);
+  }
+}
+
+void Coordinator::assign_probers(const Survey& survey) {
+  for (const NodeIndex node : unreached_nodes_.to_vector()) {
+    Suspect& suspect = suspects_.at(node);
     if (survey.refusing_nodes.contains(node) && suspect.record_refusal()) {
       start_evaluation_timer(kRefusalEvaluationDelay);
     }
@@ -186,18 +239,12 @@ void Coordinator::update_suspects(const Survey& survey) {
   }
 }
 
-// Without this, a node that fails shortly before the root would need two whole detections.
-void Coordinator::inherit_evidence(const wire::CandidacyT& candidacy) {
-  const Duration lease_age(candidacy.lease_age_us);
-  // The previous root's leases defer no verdict by more than kVerdictDelay from their issue.
-  const Duration unreached_duration = std::clamp(
-      lease_age - kTotalFailureDuration, Duration::zero(), kVerdictDelay - kTotalFailureDuration);
-  const IndexSet failing_nodes = IndexSet::from_wire(candidacy.failing_nodes);
-  for (auto& [node, suspect] : suspects_) {
-    if (failing_nodes.contains(node) && lease_age < kRootTimeout) {
-      suspect.inherit_evidence(kInheritedFailureDuration + lease_age, kInheritedFailureDuration);
-    } else {
-      suspect.inherit_evidence(unreached_duration, Duration::zero());
+void Coordinator::inherit_failures() {
+  const auto evidence = std::exchange(inherited_evidence_, std::nullopt);
+  if (!evidence) return;
+  for (const auto& [progress, nodes] : evidence->groups) {
+    for (const NodeIndex node : (nodes & unreached_nodes_).to_vector()) {
+      suspects_.at(node).inherit_failures(progress.failure_duration, evaluation_time_);
     }
   }
 }
@@ -236,7 +283,11 @@ void Coordinator::update_view(const Survey& survey) {
   IndexSet silent_nodes;
   for (const auto& [node, suspect] : suspects_) {
     if (suspect.has_failed_probes()) silent_nodes.insert(node);
-    if (suspect.is_proven_dead(survey.responsive_probers, evaluation_time_)) {
+    if (suspect.get_failure_duration() >= kTotalFailureDuration && proposer_) {
+      urgent_round_count_ = kUrgentRoundCount;
+    }
+    if (evaluation_time_.real >= earliest_verdict_times_[node] &&
+        suspect.is_proven_dead(survey.responsive_probers, evaluation_time_)) {
       newly_dead_nodes.insert(node);
     }
   }

@@ -5,7 +5,8 @@
 // probers until it is attached again or dead. Probers are the root and nodes that it watches
 // directly, so no order or result passes through a relay.
 //
-// In a resident tree, deaths and leases also need the Proposer's quorum.
+// In a resident tree, deaths and leases also need the Proposer's quorum. A candidate collects
+// evidence like a root, and both continue from the evidence that nodes hand over.
 #pragma once
 
 #include <functional>
@@ -24,7 +25,7 @@ class Coordinator {
   // the Coordinator. Every root but the first has a `candidacy`.
   Coordinator(const Context& context, Watcher& watcher,
               std::function<void(const View&)> publish_view, std::function<void()> on_lease_expired,
-              std::optional<wire::CandidacyT> candidacy);
+              const std::optional<wire::CandidacyT>& candidacy);
 
   void end_startup();
   IndexSet get_suspects() const;
@@ -33,6 +34,7 @@ class Coordinator {
   void schedule_evaluation();
   // The Watcher has just handled a report from `node`.
   void record_report(NodeIndex node);
+  void accept_handover(const wire::MembershipHandoverT& handover);
 
  private:
   struct Survey {
@@ -45,13 +47,14 @@ class Coordinator {
 
   void start_round();
   void start_fast_rounds();
-  bool renew_lease(TimePoint deadline);
-  RootStatus get_root_status(bool has_fast_rounds) const;
+  void defer_verdicts(const IndexSet& nodes, TimePoint time);
+  std::optional<Evidence> collect_evidence() const;
   void start_evaluation_timer(Duration delay);
   void evaluate_reports();
   Survey survey_nodes();
   void update_suspects(const Survey& survey);
-  void inherit_evidence(const wire::CandidacyT& candidacy);
+  void inherit_failures();
+  void assign_probers(const Survey& survey);
   void record_probe_failures(TimePoint min_report_time);
   IndexSet find_crashed_nodes(const Survey& survey);
   void update_view(const Survey& survey);
@@ -62,8 +65,14 @@ class Coordinator {
   Watcher& watcher_;
   std::function<void(const View&)> publish_view_;
   BypassPolicy bypass_policy_;
-  std::optional<Proposer> proposer_;           // in a resident tree
-  std::optional<wire::CandidacyT> candidacy_;  // until the first evaluation
+  std::optional<Proposer> proposer_;  // in a resident tree
+  // By node: until then, a lease may let it answer its ranks.
+  std::vector<TimePoint> earliest_verdict_times_;
+  std::optional<Evidence> inherited_evidence_;  // until the next evaluation
+  TimePoint inherited_evidence_time_ = TimePoint::min();
+  // Nodes whose earliest verdict time under the previous roots is known from their evidence.
+  IndexSet inherited_nodes_;
+  uint32_t urgent_round_count_ = 0;
   // The nodes whose silence counts: those heard from at least once, and after startup all.
   IndexSet started_nodes_;
   // Named as reached in any report since the last evaluation.

@@ -14,12 +14,12 @@ const char* describe_fencing_reason(FencingReason reason) {
 Membership::Membership(Scheduler& scheduler, Transport& transport,
                        std::shared_ptr<const NodeTable> table, NodeIndex self, uint64_t seed,
                        Duration first_lease, MembershipCallbacks callbacks,
-                       std::optional<wire::CandidacyT> candidacy)
+                       const std::optional<wire::CandidacyT>& candidacy)
     : transport_(transport) {
   membership::Context context{scheduler, transport, std::move(table), self};
   if (self == kRootNode) {
-    root_ = std::make_unique<membership::RootRole>(std::move(context), std::move(callbacks),
-                                                   std::move(candidacy));
+    root_ =
+        std::make_unique<membership::RootRole>(std::move(context), std::move(callbacks), candidacy);
   } else {
     node_ = std::make_unique<membership::NodeRole>(std::move(context), seed, first_lease,
                                                    std::move(callbacks));

@@ -9,9 +9,9 @@
 // failures on which the root's verdict rests. Nodes never search for a watcher, so a paused root
 // causes no traffic.
 //
-// In a resident tree heartbeats also carry ballots, and reports the votes (ballot.hpp). A node that
-// has lost the root may start a new one (Succession), which runs this same protocol, at first only
-// to be elected (Proposer).
+// In a resident tree heartbeats also carry ballots, and reports the votes (ballot.hpp). A node
+// whose root is overdue may start a candidate (Succession), which runs this same protocol, but
+// issues no lease and no view until it is elected (Proposer).
 #pragma once
 
 #include <functional>
@@ -57,7 +57,7 @@ class Membership {
   // With a `candidacy`, the root of `table` is this process (NodeTable::replace_root).
   Membership(Scheduler& scheduler, Transport& transport, std::shared_ptr<const NodeTable> table,
              NodeIndex self, uint64_t seed, Duration first_lease, MembershipCallbacks callbacks,
-             std::optional<wire::CandidacyT> candidacy = std::nullopt);
+             const std::optional<wire::CandidacyT>& candidacy = std::nullopt);
   ~Membership();
 
   // Adopts and forwards a view that arrived through the mesh. Ignores one that is not newer.

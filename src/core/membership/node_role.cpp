@@ -54,14 +54,12 @@ void NodeRole::add_frame_handlers() {
   dispatcher_.add_handler<wire::MembershipSuperseded>(
       [this](LinkId, const auto& notice) { promise_term(notice.term()); });
   dispatcher_.add_handler<wire::MembershipPing>([this](LinkId link, const auto& ping) {
-    if (reject_if_dead(link, ping.node()) || ping.node() < context_.self ||
-        !succession_->can_host_root()) {
-      return;
-    }
+    if (reject_if_dead(link, ping.node())) return;
+    if (ping.node() > context_.self && !succession_->can_host_root()) return;
     context_.transport.send_frame(link, make_frame(wire::MembershipPongT{}));
   });
   dispatcher_.add_handler<wire::MembershipPong>(
-      [this](LinkId, const auto&) { succession_->handle_pong(); });
+      [this](LinkId link, const auto&) { succession_->handle_pong(link); });
 }
 
 void NodeRole::stop() {
@@ -142,6 +140,7 @@ void NodeRole::handle_heartbeat(LinkId link, const wire::MembershipHeartbeatT& h
 void NodeRole::follow_heartbeat(Follower& follower, LinkId link,
                                 const wire::MembershipHeartbeatT& heartbeat, bool has_new_view) {
   Watcher& watcher = follower.watcher;
+  if (succession_ && heartbeat.round > watcher.get_round()) accept_round(follower, link, heartbeat);
   const TimePoint deadline =
       std::min(TimePoint(Duration(heartbeat.report_time_us)), context_.get_time()) +
       Duration(heartbeat.lease_us);
@@ -159,16 +158,28 @@ void NodeRole::follow_heartbeat(Follower& follower, LinkId link,
   if (has_new_lease && callbacks_.on_lease_extended) callbacks_.on_lease_extended(deadline);
 }
 
+void NodeRole::accept_round(Follower& follower, LinkId link,
+                            const wire::MembershipHeartbeatT& heartbeat) {
+  RoundStatus status{heartbeat.has_fast_rounds, heartbeat.is_urgent};
+  if (heartbeat.evidence) status.evidence = Evidence::from_wire(*heartbeat.evidence);
+  follower.watcher.set_round_status(std::move(status));
+  // A root that resumes has missed what a candidate has found meanwhile.
+  const bool needs_handover = heartbeat.term == promised_term_ ? succession_->is_root_overdue()
+                                                               : follower.watcher.get_round() == 0;
+  if (needs_handover && heartbeat.watcher == kRootNode) {
+    context_.transport.send_frame(link, make_frame(succession_->make_handover(kRoundTimeout)));
+  }
+}
+
 bool NodeRole::accept_lease(Follower& follower, TimePoint deadline,
                             const wire::MembershipHeartbeatT& heartbeat) {
   if (!lease_->accept_grant(deadline)) return false;
   lease_term_ = heartbeat.term;
-  const RootStatus status{IndexSet::from_wire(heartbeat.unreached_nodes),
-                          IndexSet::from_wire(heartbeat.failing_nodes), heartbeat.has_fast_rounds};
-  follower.watcher.set_root_status(status);
-  if (succession_) succession_->record_lease(deadline - kLeaseDuration, status);
+  const IndexSet unreached_nodes = IndexSet::from_wire(heartbeat.unreached_nodes);
+  follower.watcher.set_unreached_nodes(unreached_nodes);
+  if (succession_) succession_->record_lease(deadline - kLeaseDuration);
   // An unreached node may get a lease from a watcher whose report never arrives at the root.
-  if (!status.unreached_nodes.contains(context_.self) && callbacks_.on_verdict_deferred) {
+  if (!unreached_nodes.contains(context_.self) && callbacks_.on_verdict_deferred) {
     callbacks_.on_verdict_deferred(deadline - kMinFreshLease);
   }
   return true;
@@ -184,11 +195,11 @@ void NodeRole::record_round(Follower& follower) {
   if (!succession_) return;
   const Term term = follower.context.view.get_term();
   if (term == promised_term_) {
-    succession_->record_root_round();
+    succession_->record_root_round(follower.watcher.get_round_status());
     return;
   }
   succession_->record_term(term);
-  succession_->record_candidate_round();
+  succession_->record_candidate_round(follower.watcher.get_round_status());
   follower.expiry_timer.start(kElectionTimeout, [this, term] {
     if (term != promised_term_) followers_.erase(term);
   });

@@ -44,6 +44,7 @@ class NodeRole final : public LinkHandler {
   void handle_heartbeat(LinkId link, const wire::MembershipHeartbeatT& heartbeat);
   void follow_heartbeat(Follower& follower, LinkId link,
                         const wire::MembershipHeartbeatT& heartbeat, bool has_new_view);
+  void accept_round(Follower& follower, LinkId link, const wire::MembershipHeartbeatT& heartbeat);
   bool accept_lease(Follower& follower, TimePoint deadline,
                     const wire::MembershipHeartbeatT& heartbeat);
   void record_round(Follower& follower);

@@ -22,6 +22,7 @@ class Proposer {
   // Starts the election, except in term 0.
   Proposer(const Context& context, Watcher& watcher, Callbacks callbacks);
 
+  bool is_elected() const { return is_elected_; }
   // Whether this root is elected and `nodes` are a quorum of the current view.
   bool is_quorum(const IndexSet& nodes) const;
   // Extends the root's lease, and returns true, if is_quorum(reached_nodes).

@@ -3,7 +3,7 @@
 namespace banyan::membership {
 
 RootRole::RootRole(Context context, MembershipCallbacks callbacks,
-                   std::optional<wire::CandidacyT> candidacy)
+                   const std::optional<wire::CandidacyT>& candidacy)
     : context_(std::move(context)), callbacks_(std::move(callbacks)) {
   if (candidacy) {
     View view = decode_view(*candidacy->view);
@@ -13,7 +13,7 @@ RootRole::RootRole(Context context, MembershipCallbacks callbacks,
   watcher_ = std::make_unique<Watcher>(context_, [this] { coordinator_->schedule_evaluation(); });
   coordinator_ = std::make_unique<Coordinator>(
       context_, *watcher_, [this](const View& view) { publish_view(view); },
-      [this] { fence_out(FencingReason::kLeaseExpired); }, std::move(candidacy));
+      [this] { fence_out(FencingReason::kLeaseExpired); }, candidacy);
   add_frame_handlers();
   context_.transport.set_handler(this);
   watcher_->update_peers();
@@ -32,6 +32,8 @@ void RootRole::add_frame_handlers() {
     context_.reject_link(link, make_frame(wire::MembershipDeclaredDeadT{}));
   });
   if (!context_.table->is_resident()) return;
+  dispatcher_.add_handler<wire::MembershipHandoverT>(
+      [this](LinkId, const auto& handover) { coordinator_->accept_handover(handover); });
   dispatcher_.add_handler<wire::MembershipSuperseded>(
       [this](LinkId, const auto&) { fence_out(FencingReason::kSuperseded); });
 }

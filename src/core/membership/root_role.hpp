@@ -10,7 +10,7 @@ namespace banyan::membership {
 class RootRole final : public LinkHandler {
  public:
   RootRole(Context context, MembershipCallbacks callbacks,
-           std::optional<wire::CandidacyT> candidacy);
+           const std::optional<wire::CandidacyT>& candidacy);
 
   // Returns nullptr after stop.
   Coordinator* find_coordinator() const { return coordinator_.get(); }

@@ -3,9 +3,30 @@
 namespace banyan::membership {
 namespace {
 
-constexpr Duration kPingInterval = kCandidacyDelay / 4;
+constexpr Duration kPingInterval = kCandidacyDelay / 3;
 // From the start of a root process until its first heartbeat.
-constexpr Duration kRootStartTimeout = milliseconds(1000);
+constexpr Duration kRootStartTimeout = milliseconds(800);
+// After a blackout, links return at random times within the Dialer's interval between attempts.
+constexpr Duration kReconnectDuration = milliseconds(600);
+
+// The 1st, 2nd, 4th, 8th ... element of `nodes`.
+std::vector<NodeIndex> select_ping_targets(const std::vector<NodeIndex>& nodes) {
+  std::vector<NodeIndex> targets;
+  for (uint32_t distance = 1; distance <= nodes.size(); distance *= 2) {
+    targets.push_back(nodes[distance - 1]);
+  }
+  return targets;
+}
+
+// Only those on other machines, if there are any.
+std::vector<NodeIndex> find_higher_nodes(const Context& context) {
+  const auto nodes = (context.get_live_nodes() - IndexSet({0, context.self + 1})).to_vector();
+  std::vector<NodeIndex> remote_nodes = nodes;
+  std::erase_if(remote_nodes, [&](NodeIndex node) {
+    return context.table->get_machine_index(node) == context.table->get_machine_index(context.self);
+  });
+  return remote_nodes.empty() ? nodes : remote_nodes;
+}
 
 }  // namespace
 
@@ -16,77 +37,92 @@ Succession::Succession(const Context& context, std::function<void()> on_root_los
       start_root_(std::move(start_root)),
       timer_(context.scheduler) {}
 
-void Succession::record_lease(TimePoint issue_time, const RootStatus& status) {
-  lease_issue_time_ = issue_time;
-  root_status_ = status;
-  record_root_round();
-}
-
-void Succession::record_root_round() {
+void Succession::record_root_round(const RoundStatus& status) {
   dialer_.reset();
   root_start_deadline_ = TimePoint::max();
+  root_round_time_ = context_.get_time();
+  is_urgent_ = status.is_urgent;
+  has_root_crashed_ = false;
+  record_evidence(status);
   if (!lease_issue_time_) return;
-  const Duration lease_timeout = root_status_.has_fast_rounds
-                                     ? Duration::zero()
-                                     : *lease_issue_time_ + kRootTimeout - context_.get_time();
-  timer_.start(std::max(lease_timeout, kFastRootTimeout),
+  timer_.start(status.has_fast_rounds ? kFastRoundTimeout : kRoundTimeout,
                [this] { start_search(kCandidacyDelay); });
 }
 
-void Succession::record_new_root() {
-  root_status_.has_fast_rounds = true;
-  record_root_round();
+void Succession::record_candidate_round(const RoundStatus& status) {
+  root_start_deadline_ = TimePoint::max();
+  contact_time_ = context_.get_time();
+  candidacy_time_ = contact_time_ + kFastRoundTimeout + kPingInterval;
+  if (!is_root_overdue()) return;
+  is_urgent_ = is_urgent_ || status.is_urgent;
+  record_evidence(status);
 }
 
-void Succession::record_candidate_round() {
-  root_start_deadline_ = TimePoint::max();
-  defer_candidacy(kCandidacyDelay);
+void Succession::record_evidence(const RoundStatus& status) {
+  if (!status.evidence) return;
+  evidence_ = *status.evidence;
+  evidence_time_ = context_.get_time();
 }
 
 void Succession::record_root_crash() {
-  if (!has_lost_root()) {
-    start_search(select_lower_nodes().empty() ? Duration::zero() : kCandidacyDelay);
-  }
+  has_root_crashed_ = true;
+  if (is_root_overdue()) return;
+  const bool is_lowest_node = context_.get_live_nodes().find_next(0) == context_.self;
+  start_search(is_lowest_node ? Duration::zero() : kCandidacyDelay);
+  on_root_lost_();
+}
+
+bool Succession::has_root_timed_out() const {
+  return has_root_crashed_ || context_.get_time() - kRootTimeout >= lease_issue_time_;
+}
+
+bool Succession::has_lost_root() const {
+  const bool is_silent = context_.get_time() >= root_round_time_ + kUrgentRootTimeout;
+  return is_root_overdue() &&
+         (has_root_crashed_ || (is_silent && (is_urgent_ || has_root_timed_out())));
 }
 
 void Succession::defer_candidacy(Duration delay) {
   candidacy_time_ = std::max(candidacy_time_, context_.get_time() + delay);
 }
 
-std::vector<NodeIndex> Succession::select_lower_nodes() const {
-  const auto lower_nodes = (IndexSet({0, context_.self}) - context_.view.dead_nodes).to_vector();
-  std::vector<NodeIndex> nodes;
-  for (size_t distance = 1; distance <= lower_nodes.size(); distance *= 2) {
-    nodes.push_back(lower_nodes[lower_nodes.size() - distance]);
-  }
-  return nodes;
-}
-
 void Succession::start_search(Duration candidacy_delay) {
-  candidacy_time_ = context_.get_time() + candidacy_delay;
+  contact_time_ = context_.get_time();
+  candidacy_time_ = contact_time_ + candidacy_delay;
+  const auto nodes = (IndexSet({0, context_.self}) - context_.view.dead_nodes).to_vector();
+  lower_nodes_ = select_ping_targets(std::vector(nodes.rbegin(), nodes.rend()));
+  higher_nodes_ = select_ping_targets(find_higher_nodes(context_));
   dialer_ = std::make_unique<Dialer>(context_);
-  if (const auto nodes = select_lower_nodes(); !nodes.empty()) dialer_->dial_peer(nodes.front());
+  if (!lower_nodes_.empty()) dialer_->dial_peer(lower_nodes_.front());
   timer_.start(std::min(candidacy_delay, kPingInterval), [this] { continue_search(); });
-  on_root_lost_();
 }
 
 void Succession::continue_search() {
   const TimePoint now = context_.get_time();
   const bool is_unanswered = candidacy_time_ <= now + kCandidacyDelay - kPingInterval;
-  std::vector<NodeIndex> nodes = select_lower_nodes();
-  // A higher node answers only if this one has been declared dead.
-  if (const auto node = context_.get_live_nodes().find_next(context_.self + 1)) {
-    nodes.push_back(*node);
-  }
-  for (const NodeIndex node : nodes) {
-    if (const auto link = dialer_->find_link(node)) {
-      send_ping(*link);
-    } else if (is_unanswered) {
-      dialer_->dial_peer(node);
+  for (const auto* nodes : {&lower_nodes_, &higher_nodes_}) {
+    for (const NodeIndex node : *nodes) {
+      if (const auto link = dialer_->find_link(node)) send_ping(*link);
+      // TCP's backoff can silence a link long after a blackout has ended.
+      if (is_unanswered && (!dialer_->find_link(node) || now > contact_time_ + kFastRoundTimeout)) {
+        dialer_->dial_peer(node);
+      }
     }
   }
   timer_.start(kPingInterval, [this] { continue_search(); });
-  if (now >= candidacy_time_) start_candidate();
+  const bool is_connected =
+      higher_nodes_.empty() ? lower_nodes_.empty() : higher_pong_time_ >= now - kCandidacyDelay;
+  if (now >= candidacy_time_ && (is_connected || has_root_timed_out())) start_candidate();
+  if (has_lost_root()) on_root_lost_();
+}
+
+wire::MembershipHandoverT Succession::make_handover(Duration max_evidence_age) const {
+  const TimePoint now = context_.get_time();
+  wire::MembershipHandoverT handover;
+  handover.lease_age_us = (now - lease_issue_time_.value_or(now)).count();
+  handover.evidence_age_us = (now - evidence_time_).count();
+  if (now - evidence_time_ <= max_evidence_age) handover.evidence = evidence_.to_wire();
+  return handover;
 }
 
 void Succession::start_candidate() {
@@ -94,13 +130,12 @@ void Succession::start_candidate() {
   highest_term_ = get_next_term(highest_term_, context_.self);
   const View view{get_first_epoch(highest_term_), context_.view.dead_nodes,
                   context_.view.bypassed_nodes};
-  const TimePoint now = context_.get_time();
-  root_start_deadline_ = std::min(root_start_deadline_, now + kRootStartTimeout - kCandidacyDelay);
+  root_start_deadline_ =
+      std::min(root_start_deadline_, context_.get_time() + kRootStartTimeout - kCandidacyDelay);
   wire::CandidacyT candidacy;
   candidacy.view =
       std::make_unique<wire::MembershipViewT>(encode_view<wire::MembershipViewT>(view));
-  candidacy.failing_nodes = root_status_.failing_nodes.to_wire();
-  candidacy.lease_age_us = (now - lease_issue_time_.value_or(now)).count();
+  candidacy.handover = std::make_unique<wire::MembershipHandoverT>(make_handover(kLeaseDuration));
   if (start_root_) start_root_(candidacy);
 }
 
@@ -116,6 +151,22 @@ void Succession::handle_connected(LinkId link) {
 
 void Succession::handle_closed(LinkId link, CloseReason reason) {
   if (dialer_ && dialer_->find_peer(link)) dialer_->handle_closed(link, reason);
+}
+
+void Succession::handle_pong(LinkId link) {
+  const auto node = dialer_ ? dialer_->find_peer(link) : std::nullopt;
+  if (!node) return;
+  dialer_->confirm_link(*node);
+  const TimePoint now = context_.get_time();
+  // If the first answer took this long, those of the lower nodes may still follow.
+  if (now - std::exchange(contact_time_, now) > kFastRoundTimeout && !lower_nodes_.empty()) {
+    defer_candidacy(kReconnectDuration);
+  }
+  if (*node < context_.self) {
+    defer_candidacy(kCandidacyDelay);
+  } else {
+    higher_pong_time_ = now;
+  }
 }
 
 }  // namespace banyan::membership

@@ -25,6 +25,7 @@ void Suspect::record_contact(EvaluationTime now) {
   unreached_time_ = now.real;
   crash_view_count_ = 0;
   has_refused_ = false;
+  has_inherited_failures_ = false;
   failure_duration_ = {};
   last_failure_time_.reset();
   for (Probe& probe : probes_) probe = {probe.prober};
@@ -45,12 +46,17 @@ void Suspect::record_failure(NodeIndex prober, EvaluationTime now) {
   }
 }
 
+void Suspect::inherit_failures(Duration failure_duration, EvaluationTime now) {
+  if (failure_duration <= failure_duration_) return;
+  failure_duration_ = failure_duration;
+  unreached_time_ = std::min(unreached_time_, now.real - failure_duration);
+  has_inherited_failures_ = true;
+}
+
 bool Suspect::is_proven_dead(const IndexSet& responsive_probers, EvaluationTime now) const {
-  if (now.real < unreached_time_ + kVerdictDelay || failure_duration_ < kTotalFailureDuration) {
-    return false;
-  }
-  const Duration required_duration =
-      now.real < unreached_time_ + kOverdueDelay ? kProberFailureDuration : kOverdueFailureDuration;
+  if (failure_duration_ < kTotalFailureDuration) return false;
+  const bool is_overdue = has_inherited_failures_ || now.real >= unreached_time_ + kOverdueDelay;
+  const Duration required_duration = is_overdue ? kOverdueFailureDuration : kProberFailureDuration;
   const auto failed_probe_count = std::ranges::count_if(probes_, [&](const Probe& probe) {
     return probe.failure_duration >= required_duration && is_recent(probe.last_failure_time, now);
   });

@@ -36,11 +36,8 @@ class Suspect {
   bool record_refusal() { return !std::exchange(has_refused_, true); }
   // `is_refused` tells whether the node's port currently refuses a prober.
   void update_refused_probes(const std::function<bool(NodeIndex prober)>& is_refused);
-  // Counts what a previous root has observed.
-  void inherit_evidence(Duration unreached_duration, Duration failure_duration) {
-    unreached_time_ -= unreached_duration;
-    failure_duration_ += failure_duration;
-  }
+  // Another root or candidate has seen probes fail for `failure_duration`.
+  void inherit_failures(Duration failure_duration, EvaluationTime now);
   void record_crash_view() { ++crash_view_count_; }
 
   // Adds probers from `candidates` if `node` has been unreached long enough and too few of its
@@ -66,6 +63,7 @@ class Suspect {
   TimePoint unreached_time_;  // real; the failure times are active times
   uint32_t crash_view_count_ = 0;
   bool has_refused_ = false;
+  bool has_inherited_failures_ = false;
   std::vector<Probe> probes_;
   // The total time that failure reports of any prober cover.
   Duration failure_duration_{};

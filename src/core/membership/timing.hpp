@@ -42,14 +42,16 @@ inline constexpr Duration kProbeDelay = milliseconds(100);
 inline constexpr Duration kChildProbeDelay = milliseconds(200);
 inline constexpr Duration kDescendantProbeDelay = milliseconds(600);
 
-// A verdict needs a node that has been unreached for kVerdictDelay, failure reports that cover
-// kTotalFailureDuration, and from each of two probers the last kProberFailureDuration.
+// A verdict needs kVerdictDelay since the last lease that did not list the node as unreached,
+// failure reports that cover kTotalFailureDuration, and from each of two probers the last
+// kProberFailureDuration.
 inline constexpr Duration kVerdictDelay = milliseconds(4500);
 inline constexpr Duration kTotalFailureDuration = milliseconds(3500);
 inline constexpr Duration kProberFailureDuration = milliseconds(1500);
 // A node that has had no heartbeat since it became unreached has no lease after kOverdueDelay. From
 // then on kOverdueFailureDuration replaces kProberFailureDuration, so that a paused or replaced
 // prober delays the verdict less. It exceeds the Dialer's default interval between attempts.
+// It also applies if evidence was inherited.
 inline constexpr Duration kOverdueDelay = kLeaseDuration - kHeartbeatInterval - kReportTimeout;
 inline constexpr Duration kOverdueFailureDuration = milliseconds(600);
 // How long the root looks for a second prober before a refusal of its own connection is a verdict.
@@ -59,18 +61,20 @@ inline constexpr Duration kWitnessSearchTimeout = milliseconds(400);
 // which is while more than this remains of that lease.
 inline constexpr Duration kMinFreshLease = kLeaseDuration - kVerdictDelay;
 
-// In a resident tree, a node has lost the root if the root has issued no lease for kRootTimeout,
-// and has started no round for kFastRootTimeout. During fast rounds only the latter applies,
-// because a verdict is then using most of the 10 s.
-inline constexpr Duration kRootTimeout = milliseconds(3700);
-inline constexpr Duration kFastRootTimeout = milliseconds(750);
-// It then starts a root, unless a lower node or a candidate was heard from within this time.
-inline constexpr Duration kCandidacyDelay = milliseconds(500);
+// In a resident tree, the root is overdue this long after a round, or after a fast one.
+inline constexpr Duration kRoundTimeout = kHeartbeatInterval + kReportTimeout;
+inline constexpr Duration kFastRoundTimeout = 2 * kFastHeartbeatInterval;
+// A node then starts a candidate, unless a lower node answers within this time.
+inline constexpr Duration kCandidacyDelay = milliseconds(300);
+// A node has lost the root if the root has issued no lease for kRootTimeout, which a pause of 3 s
+// never causes, and has started no round for kUrgentRootTimeout. With RoundStatus::is_urgent the
+// latter suffices. It exceeds the time in which probers replace a silent parent during fast rounds.
+inline constexpr Duration kRootTimeout = milliseconds(4200);
+inline constexpr Duration kUrgentRootTimeout = milliseconds(1200);
+// Rounds stay urgent for this many leases after an election or the verdict on a silent node.
+inline constexpr uint32_t kUrgentRoundCount = 8;
 // A candidate that is not elected within this time exits.
-inline constexpr Duration kElectionTimeout = milliseconds(3000);
-// The part of kTotalFailureDuration that a new root may inherit from its predecessor.
-inline constexpr Duration kInheritedFailureDuration =
-    kTotalFailureDuration - kProberFailureDuration;
+inline constexpr Duration kElectionTimeout = milliseconds(5000);
 
 inline constexpr Duration kMinBypassInterval = milliseconds(500);
 // A node stays bypassed for one to two such intervals.

@@ -147,6 +147,9 @@ void Watcher::send_heartbeat(NodeIndex node, Peer& peer) {
   heartbeat.watcher = context_.self;
   heartbeat.round = round_;
   heartbeat.term = context_.view.get_term();
+  heartbeat.has_fast_rounds = round_status_.has_fast_rounds;
+  heartbeat.is_urgent = round_status_.is_urgent;
+  if (round_status_.evidence) heartbeat.evidence = round_status_.evidence->to_wire();
   if (proposal_) heartbeat.proposal = proposal_->to_wire();
   heartbeat.probe_targets = peer.probe_targets.to_wire();
   grant_lease(peer, heartbeat);
@@ -164,9 +167,7 @@ void Watcher::grant_lease(Peer& peer, wire::MembershipHeartbeatT& heartbeat) con
   if (!lease_deadline_ || !peer.report_time_us) return;
   const Duration lease =
       std::clamp(*lease_deadline_ - peer.report_arrival_time, Duration::zero(), kMaxLeaseGrant);
-  heartbeat.unreached_nodes = root_status_.unreached_nodes.to_wire();
-  heartbeat.failing_nodes = root_status_.failing_nodes.to_wire();
-  heartbeat.has_fast_rounds = root_status_.has_fast_rounds;
+  heartbeat.unreached_nodes = unreached_nodes_.to_wire();
   heartbeat.report_time_us = *peer.report_time_us;
   heartbeat.lease_us = static_cast<uint32_t>(lease.count());
   peer.granted_deadline = peer.report_arrival_time + lease;

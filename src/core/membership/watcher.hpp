@@ -11,18 +11,10 @@
 
 #include "core/membership/ballot.hpp"
 #include "core/membership/dialer.hpp"
+#include "core/membership/evidence.hpp"
 #include "core/membership/reachability.hpp"
 
 namespace banyan::membership {
-
-// What the root knew when it issued a lease.
-struct RootStatus {
-  IndexSet unreached_nodes;
-  // Those whose probes had failed for kInheritedFailureDuration.
-  IndexSet failing_nodes;
-  // The next round follows within kFastHeartbeatInterval.
-  bool has_fast_rounds = false;
-};
 
 class Watcher {
  public:
@@ -37,8 +29,10 @@ class Watcher {
   // Sends a heartbeat to every peer. No peer's lease will outlast `lease_deadline`.
   void start_round(uint64_t round, std::optional<TimePoint> lease_deadline);
   void repeat_round() { start_round(round_, lease_deadline_); }
-  // Accompanies each new lease_deadline.
-  void set_root_status(RootStatus status) { root_status_ = std::move(status); }
+  // The nodes that the root did not reach when it issued the next lease_deadline.
+  void set_unreached_nodes(IndexSet nodes) { unreached_nodes_ = std::move(nodes); }
+  void set_round_status(RoundStatus status) { round_status_ = std::move(status); }
+  const RoundStatus& get_round_status() const { return round_status_; }
   uint64_t get_round() const { return round_; }
   std::optional<TimePoint> get_lease_deadline() const { return lease_deadline_; }
   // Root only: sets each peer's probe targets, and sends a heartbeat, which asks for a report, to
@@ -111,7 +105,8 @@ class Watcher {
   IndexSet lease_relay_targets_;
   uint64_t round_ = 0;
   std::optional<TimePoint> lease_deadline_;
-  RootStatus root_status_;
+  IndexSet unreached_nodes_;
+  RoundStatus round_status_;
   std::optional<Proposal> proposal_;
   Tally tally_;
   std::optional<Reachability> cached_reachability_;

@@ -158,8 +158,7 @@ void FaultInjector::record_node_failure(const Fault& fault, bool is_certain) {
     }
     truth.faulty_ranks |= ranks;
     if (is_certain) {
-      truth.failures.push_back({context_.get_time(), ranks, /*is_death=*/true, is_root_running,
-                                /*is_silent=*/fault.kind != kCrash});
+      truth.failures.push_back({context_.get_time(), ranks, /*is_death=*/true, is_root_running});
     }
     // Half of the nodes suffice only together with their root.
     const bool has_lost_root = std::ranges::any_of(truth.outages, &Outage::is_root_loss);

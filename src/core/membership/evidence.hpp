@@ -1,0 +1,55 @@
+// What a root or candidate knows against the nodes that it does not reach. Heartbeats copy it to
+// every node of a resident tree, so that a detection continues under the next root.
+#pragma once
+
+#include <map>
+
+#include "core/base/index_set.hpp"
+#include "core/base/scheduler.hpp"
+#include "wire/membership_generated.h"
+
+namespace banyan::membership {
+
+struct Evidence {
+  struct Progress {
+    // The time that failed probes cover.
+    Duration failure_duration;
+    // From the heartbeat until no lease defers the verdict.
+    Duration verdict_delay;
+
+    auto operator<=>(const Progress&) const = default;
+  };
+
+  static Evidence from_wire(const wire::MembershipEvidenceT& message) {
+    Evidence evidence;
+    for (const auto& group : message.groups) {
+      evidence.groups[{Duration(group->failure_duration_us), Duration(group->verdict_delay_us)}] =
+          IndexSet::from_wire(group->nodes);
+    }
+    return evidence;
+  }
+
+  std::unique_ptr<wire::MembershipEvidenceT> to_wire() const {
+    auto message = std::make_unique<wire::MembershipEvidenceT>();
+    for (const auto& [progress, nodes] : groups) {
+      message->groups.push_back(std::make_unique<wire::MembershipSuspectsT>(
+          wire::MembershipSuspectsT{.nodes = nodes.to_wire(),
+                                    .failure_duration_us = progress.failure_duration.count(),
+                                    .verdict_delay_us = progress.verdict_delay.count()}));
+    }
+    return message;
+  }
+
+  std::map<Progress, IndexSet> groups;
+};
+
+// Accompanies each round of a resident tree.
+struct RoundStatus {
+  // The next round follows within kFastHeartbeatInterval.
+  bool has_fast_rounds = false;
+  // A detection has used so much of its deadline that it cannot wait for a paused root.
+  bool is_urgent = false;
+  std::optional<Evidence> evidence;
+};
+
+}  // namespace banyan::membership

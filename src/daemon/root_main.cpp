@@ -41,6 +41,7 @@ class RootProcess {
                           [this] {
                             if (root_) root_->jobs.set_output_paused(false);
                           }}) {
+    start_status_server();
     requests_.add_handler<wire::DetachTree>([this](const wire::DetachTree&) { detach_launcher(); });
     requests_.add_handler<wire::JobSpecT>([this](const wire::JobSpecT& spec) { add_job(spec); });
     requests_.add_handler<wire::AbortJobT>(
@@ -66,7 +67,10 @@ class RootProcess {
                             table.get_machine_index(host_node)}),
         *ticket.candidacy);
     root_->recover_state([this] { create_client_service(); },
-                         [this] { clients_->accept_clients(); });
+                         [this] {
+                           clients_->accept_clients();
+                           start_status_server();
+                         });
   }
 
   [[noreturn]] void run_until_exit() {
@@ -89,6 +93,11 @@ class RootProcess {
     wire::JobSpecT spec;
     Timer time_limit_timer;
   };
+
+  void start_status_server() {
+    status_server_.emplace(process_.context, process_.scheduler,
+                           std::bind_front(&RootProcess::collect_status, this));
+  }
 
   void schedule_heartbeat() {
     process_.scheduler.schedule_task(1s, [this] {
@@ -300,8 +309,7 @@ class RootProcess {
   std::map<std::string, uint32_t> host_slot_counts_;
   std::optional<Root> root_;
   std::optional<ClientService> clients_;
-  StatusServer status_server_{process_.context, process_.scheduler,
-                              std::bind_front(&RootProcess::collect_status, this)};
+  std::optional<StatusServer> status_server_;
 };
 
 }  // namespace

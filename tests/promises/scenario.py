@@ -209,6 +209,16 @@ class Scenario:
         print(f"transfer seen at {size / LARGE_SIZE:.0%}")
         return size in FAULT_WINDOW
 
+    def wait_for_held_fence(self, rank: int) -> None:
+        """Waits until `rank` has been in a fence for 0.5 s that LATE_RANK has not entered."""
+
+        def is_held() -> bool:
+            entry = self.find_records(rank, Event.FENCE_ENTER)[-1]
+            late_entry = self.find_records(LATE_RANK, Event.FENCE_ENTER)[-1]
+            return entry.sequence > late_entry.sequence and time.time() > entry.time + 0.5
+
+        wait_until(is_held, f"rank {rank} waits for rank {LATE_RANK}")
+
     def wait_for_verdict(self, observer_rank: int = 0) -> None:
         wait_until(lambda: self.find_records(observer_rank, Event.VIEW), "the dead set grows")
 

@@ -1,8 +1,6 @@
 """The loss of a resident tree's root under load. The checks are those of every other scenario."""
 
-import os
 import time
-import zlib
 
 import pytest
 from fault_log import Kind
@@ -10,6 +8,8 @@ from harness import wait_until
 from injection import (
     black_out_network,
     crash_daemon,
+    drop_packets,
+    format_addresses,
     freeze_daemons,
     kill_process,
     log_fault,
@@ -17,10 +17,11 @@ from injection import (
     pause_daemons,
     restore_network,
     resume_processes,
+    sleep_until,
 )
 from records import Event, Status
 from resident_scenario import ResidentScenario
-from scenario import ROOT, has_exited
+from scenario import LATE_RANK, ROOT, has_exited
 
 RELEASE_ONLY = pytest.mark.release_only
 
@@ -31,19 +32,12 @@ RELEASE_ONLY = pytest.mark.release_only
         pytest.param((None, False), id="default", marks=RELEASE_ONLY),
     ]
 )
-def new_scenario(request, network, banyan, mock_ssh, tmp_path):
-    seed = zlib.crc32(request.node.name.encode()) + int(os.getenv("PROMISE_SEED", "0"))
-    return ResidentScenario(banyan, network, mock_ssh, tmp_path, *request.param, seed)
+def new_scenario(request, make_scenario):
+    return make_scenario(ResidentScenario, *request.param)
 
 
-@pytest.fixture
-def scenario(new_scenario):
-    new_scenario.start_job()
-    return new_scenario
-
-
-def wait_for_new_fence(scenario):
-    rank = scenario.get_ranks([scenario.CLIENT_NODE])[0]
+def wait_for_new_fence(scenario, node=ResidentScenario.CLIENT_NODE):
+    rank = scenario.get_ranks([node])[0]
 
     def count_successes():
         records = scenario.find_records(rank, Event.FENCE_RETURN)
@@ -51,11 +45,6 @@ def wait_for_new_fence(scenario):
 
     expected_count = count_successes() + 3
     wait_until(lambda: count_successes() >= expected_count, "fences succeed again")
-
-
-def wait_for_replaced_root_exit(scenario):
-    """Until it exits, a replaced root can answer `banyan status`."""
-    wait_until(lambda: has_exited(scenario.daemons[ROOT]), "the replaced root exits", timeout_s=10)
 
 
 def test_root_crashes(scenario):
@@ -91,9 +80,69 @@ def test_root_is_cut_off_with_a_minority(scenario, node_count):
     fault = partition_nodes(scenario, range(ROOT, node_count))
     scenario.wait_for_verdict(scenario.get_ranks([scenario.CLIENT_NODE])[0])
     restore_network(scenario, fault)
-    wait_for_replaced_root_exit(scenario)
     assert scenario.find_root().parent() == scenario.daemons[node_count]
     scenario.finish_job(scenario.get_ranks(range(node_count)))
+
+
+def test_replaced_root_gives_no_status(scenario):
+    """The client's host reaches the old root throughout, and no other host does."""
+    client_host = scenario.network.add_host()
+    other_addresses = format_addresses(scenario, range(scenario.node_count))
+    root_address = format_addresses(scenario, [ROOT])
+    match = f"ip saddr {other_addresses} ip daddr {root_address}"
+    drop_packets(scenario, Kind.PARTITION, [ROOT], [match])
+    wait_for_new_fence(scenario)
+    scenario.tree.set_prefix(client_host.prefix)
+    assert scenario.find_root().parent() == scenario.daemons[0]
+    scenario.finish_job()
+
+
+def test_root_is_cut_off_before_the_last_confirmation(make_scenario):
+    scenario = make_scenario(ResidentScenario, 2, False)
+    scenario.CLIENT_NODE = 30
+    scenario.start_job(nodes_per_host=2)
+    scenario.first_fault_delay_s = 0
+    (scenario.directory / "hold").touch()
+    for rank in set(scenario.ranks) - {LATE_RANK}:
+        scenario.wait_for_held_fence(rank)
+    # Node 3 is a leaf. It has entered, and confirms only after the partition.
+    leaf_pause = freeze_daemons(scenario, [3])
+    (scenario.directory / "hold").unlink()
+    time.sleep(0.5)
+    partition_nodes(scenario, range(ROOT, 18))
+    resume_processes([scenario.daemons[3]], leaf_pause)
+    scenario.finish_job(range(18))
+
+
+@pytest.mark.parametrize("freeze_delay_s", [0.6, pytest.param(1.0, marks=RELEASE_ONLY)])
+def test_root_and_further_nodes_fail_at_a_verdict(make_scenario, freeze_delay_s):
+    scenario = make_scenario(ResidentScenario, 2, False)
+    scenario.start_job(nodes_per_host=2)
+    freeze_daemons(scenario, [20])
+    scenario.wait_for_verdict()
+    freeze_daemons(scenario, [ROOT])
+    crash_daemon(scenario, 21)
+    time.sleep(freeze_delay_s)
+    freeze_daemons(scenario, [3])
+    wait_for_new_fence(scenario)
+    kill_process(scenario.daemons[ROOT])
+    scenario.finish_job([20, 21, 3])
+
+
+@pytest.mark.parametrize("first_loss_delay_s", [0, 4.3], ids=["at_once", "before_verdict"])
+def test_two_roots_freeze_during_one_detection(scenario, first_loss_delay_s):
+    first_root = scenario.daemons[ROOT]
+    fault = freeze_daemons(scenario, [scenario.leaf])
+    time.sleep(first_loss_delay_s)
+    freeze_daemons(scenario, [ROOT])
+    scenario.wait_for_successor(0)
+    # Shortly before the successor's verdict.
+    sleep_until(max(fault.start_time + 4.4, time.time() + 0.5))
+    freeze_daemons(scenario, [ROOT])
+    wait_for_new_fence(scenario)
+    kill_process(first_root)
+    kill_process(scenario.daemons[ROOT])
+    scenario.finish_job(scenario.get_ranks([scenario.leaf]))
 
 
 def test_even_split_goes_to_the_side_of_the_root(scenario):
@@ -128,7 +177,6 @@ def test_two_machines_with_the_root_are_lost_in_a_row(scenario):
     wait_for_new_fence(scenario)
     scenario.wait_for_termination(scenario.get_ranks([0]))
     restore_network(scenario, fault)
-    wait_for_replaced_root_exit(scenario)
     assert scenario.find_root().parent() == scenario.daemons[1]
     partition_nodes(scenario, [1, 2]).includes_root = True
     scenario.finish_job(scenario.get_ranks([0, 1, 2]))

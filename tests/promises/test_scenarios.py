@@ -1,8 +1,6 @@
 """Faults against real processes under load. Scenario.finish_job checks every promise and target."""
 
-import os
 import time
-import zlib
 
 import pytest
 from fault_log import Kind
@@ -38,15 +36,8 @@ RELEASE_ONLY = pytest.mark.release_only
         pytest.param((None, True), id="default_transfer", marks=RELEASE_ONLY),
     ]
 )
-def new_scenario(request, network, banyan, mock_ssh, tmp_path):
-    seed = zlib.crc32(request.node.name.encode()) + int(os.getenv("PROMISE_SEED", "0"))
-    return Scenario(banyan, network, mock_ssh, tmp_path, *request.param, seed)
-
-
-@pytest.fixture
-def scenario(new_scenario):
-    new_scenario.start_job()
-    return new_scenario
+def new_scenario(request, make_scenario):
+    return make_scenario(Scenario, *request.param)
 
 
 @pytest.fixture(params=["leaf", "interior", "node0"])
@@ -59,22 +50,11 @@ def node(request, scenario):
 def test_rank_arrives_a_minute_late(scenario):
     with log_fault(scenario, Kind.DELAY, ranks=[LATE_RANK]) as fault:
         (scenario.directory / "hold").touch()
-    wait_for_held_fence(scenario, 0)
+    scenario.wait_for_held_fence(0)
     time.sleep(60)
     (scenario.directory / "hold").unlink()
     fault.end_time = time.time()
     scenario.finish_job()
-
-
-def wait_for_held_fence(scenario, rank):
-    """Waits until `rank` has been in a fence for 0.5 s that LATE_RANK has not entered."""
-
-    def is_held():
-        entry = scenario.find_records(rank, Event.FENCE_ENTER)[-1]
-        late_entry = scenario.find_records(LATE_RANK, Event.FENCE_ENTER)[-1]
-        return entry.sequence > late_entry.sequence and time.time() > entry.time + 0.5
-
-    wait_until(is_held, f"rank {rank} waits for rank {LATE_RANK}")
 
 
 def test_rank_is_killed(scenario):
@@ -144,7 +124,7 @@ def test_participant_goes_silent_before_the_last_entry(scenario):
             scenario.wait_for_large_entry(rank)
     else:
         for rank in ranks:
-            wait_for_held_fence(scenario, rank)
+            scenario.wait_for_held_fence(rank)
     round_index = scenario.find_records(ranks[0], Event.FENCE_ENTER)[-1].sequence
     partition_nodes(scenario, [scenario.leaf])
     hold_file.unlink()

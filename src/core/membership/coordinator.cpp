@@ -94,6 +94,7 @@ void Coordinator::accept_handover(const wire::MembershipHandoverT& handover) {
   const bool is_candidate = proposer_ && !proposer_->is_elected();
   if (handover.evidence && evidence_time > inherited_evidence_time_) {
     inherited_evidence_time_ = evidence_time;
+    inherited_nodes_ = {};
     const Evidence& evidence = inherited_evidence_.emplace(Evidence::from_wire(*handover.evidence));
     schedule_evaluation();
     for (const auto& [progress, nodes] : evidence.groups) {

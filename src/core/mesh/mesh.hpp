@@ -42,6 +42,9 @@ class Mesh {
   virtual void send_frame(NodeIndex peer, Channel channel, Frame frame) = 0;
   // Connects ahead of the first frame.
   virtual void open_channel(NodeIndex peer, Channel channel) = 0;
+  // For the shutdown: from now on a link that closes is dialed again only if its peer is in
+  // `peers`.
+  void restrict_reconnects(IndexSet peers) { reconnected_peers_ = std::move(peers); }
 
   // Ignores a view that is not newer. Observers run in the order in which they were added. A view
   // that excludes this process is not installed: the fenced-out handler runs instead.
@@ -72,6 +75,9 @@ class Mesh {
  protected:
   // Whether this process is a dead node in `view`, or a root that `view` has replaced.
   bool is_excluded_from(const View& view) const;
+  bool may_reconnect(NodeIndex peer) const {
+    return !reconnected_peers_ || reconnected_peers_->contains(peer);
+  }
   void report_fenced_out() const {
     if (fenced_out_handler_) fenced_out_handler_();
   }
@@ -89,6 +95,7 @@ class Mesh {
   Dispatcher<const Sender&> dispatcher_;
   std::vector<ViewObserver> view_observers_;
   std::function<void()> fenced_out_handler_;
+  std::optional<IndexSet> reconnected_peers_;
 };
 
 }  // namespace banyan

@@ -48,10 +48,18 @@ void MeshSession::send_frame(Frame frame) {
 }
 
 LinkId MeshSession::ensure_link() {
-  if (link_ != 0 || backoff_timer_.is_pending()) return link_;
+  if (link_ != 0 || backoff_timer_.is_pending() || is_stopped_) return link_;
   link_ = carrier_.open_link(*this);
   connect_timer_.start(kConnectTimeout, [this] { abandon_link(); });
   return link_;
+}
+
+void MeshSession::stop() {
+  is_stopped_ = true;
+  connect_timer_.cancel();
+  link_ = 0;
+  is_link_connected_ = false;
+  route_.reset();
 }
 
 void MeshSession::abandon_link() {
@@ -154,7 +162,7 @@ void MeshSession::handle_answer(MeshRoute route, const wire::MeshProbeAnswer& an
 }
 
 void MeshSession::probe_routes() {
-  if (retained_frames_.empty()) return;
+  if (is_stopped_ || retained_frames_.empty()) return;
   if (route_ || is_link_connected_) {
     // On a direct link this gives the transport outstanding data, with which it detects a stall.
     send_probe(route_.value_or(MeshRoute{.link = link_}));
@@ -174,7 +182,7 @@ void MeshSession::probe_relays() {
 
 void MeshSession::check_for_stall(std::optional<NodeIndex> known_relay) {
   overdue_count_ = std::exchange(checked_count_, acknowledged_count_ + retained_frames_.size());
-  if (acknowledged_count_ >= overdue_count_) return;
+  if (is_stopped_ || acknowledged_count_ >= overdue_count_) return;
   if (known_relay && known_relay != peer_) send_probe({.relay = *known_relay});
   probe_relays();
 }

@@ -57,6 +57,8 @@ class MeshSession {
   // If a frame that was queued before the previous call is unacknowledged, probes through relays
   // without waiting for the transport to fail the link. `known_relay` is always among them.
   void check_for_stall(std::optional<NodeIndex> known_relay);
+  // The peer has exited: the session opens no further link and sends no further probe.
+  void stop();
 
   void handle_link_connected();
   void handle_link_accepted(LinkId link);
@@ -85,6 +87,7 @@ class MeshSession {
   LinkId link_ = 0;           // the link that this side sends on
   LinkId accepted_link_ = 0;  // the newest link that the peer opened
   bool is_link_connected_ = false;
+  bool is_stopped_ = false;
   bool needs_relay_ = false;
   uint32_t link_failure_count_ = 0;
   Timer connect_timer_;

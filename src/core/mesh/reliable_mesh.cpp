@@ -93,6 +93,10 @@ void ReliableMesh::on_link_closed(LinkId link, CloseReason reason, const std::st
   const auto entry = links_.extract(link);
   if (!entry || is_fenced_out_) return;
   Session& closed_session = *entry.mapped().session;
+  if (!may_reconnect(closed_session.get_peer())) {
+    closed_session.stop();
+    return;
+  }
   closed_session.handle_link_closed(link, reason);
   for (auto& [key, session] : sessions_) {
     if (session.get_channel() == closed_session.get_channel()) {

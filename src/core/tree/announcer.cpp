@@ -86,7 +86,10 @@ void Announcer::append_entry(const IndexSet& recipients, const Frame& frame,
   LogEntry entry{last_position_, recipients, make_frame(announcement, encode_frame(frame))};
   bytes_since_checkpoint_ += get_encoded_size(entry.envelope);
   if (!mesh_.get_node_table().is_resident()) durability = Durability::kTransient;
-  if (durability == Durability::kDurable) replicator_.append_entry(entry);
+  if (durability == Durability::kDurable) {
+    last_durable_position_ = entry.position;
+    replicator_.append_entry(entry);
+  }
   send_or_hold_entry(std::move(entry), durability);
 }
 
@@ -106,6 +109,21 @@ void Announcer::release_held_entries() {
   held_recipients_ = {};
   for (auto& [entry, durability] : std::exchange(held_entries_, {})) {
     send_or_hold_entry(std::move(entry), durability);
+  }
+  run_held_tasks();
+}
+
+void Announcer::run_after_commit(std::function<void()> task) {
+  held_tasks_.emplace_back(last_durable_position_, std::move(task));
+  run_held_tasks();
+}
+
+void Announcer::run_held_tasks() {
+  while (!held_tasks_.empty() &&
+         held_tasks_.front().first <= replicator_.get_committed_position()) {
+    const auto task = std::move(held_tasks_.front().second);
+    held_tasks_.pop_front();
+    task();
   }
 }
 

@@ -23,6 +23,9 @@ class Announcer {
   // Root only.
   void announce_frame(const IndexSet& recipients, const Frame& frame,
                       Durability durability = Durability::kDurable);
+  // Root only: runs `task`, possibly inline, once the durable announcements so far are committed.
+  // Tasks run in order.
+  void run_after_commit(std::function<void()> task);
   // On a new root, before any announcement: commits and sends the log of the previous roots.
   void adopt_log(Log log);
 
@@ -41,6 +44,7 @@ class Announcer {
   // Holds `entry` while it needs a commit or shares a recipient with a held entry.
   void send_or_hold_entry(LogEntry entry, Durability durability);
   void release_held_entries();
+  void run_held_tasks();
   void forward_envelope(const IndexSet& recipients, const Frame& envelope);
 
   Mesh& mesh_;
@@ -53,6 +57,8 @@ class Announcer {
   Log sent_entries_;
   std::vector<std::pair<LogEntry, Durability>> held_entries_;
   IndexSet held_recipients_;
+  LogPosition last_durable_position_;
+  std::deque<std::pair<LogPosition, std::function<void()>>> held_tasks_;
   size_t bytes_since_checkpoint_ = 0;
 };
 

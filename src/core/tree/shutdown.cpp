@@ -15,9 +15,9 @@ Shutdown::Shutdown(Mesh& mesh, Callbacks callbacks)
       [this](const Sender&, const wire::StopTree&) { stop_subtree(); });
   mesh.get_dispatcher().add_handler<wire::SubtreeStopped>(
       [this](const Sender& sender, const wire::SubtreeStopped&) {
-        if (std::erase(running_children_, sender.node) != 0 && running_children_.empty()) {
-          finish_shutdown();
-        }
+        if (std::erase(running_children_, sender.node) == 0) return;
+        restrict_reconnects();
+        if (running_children_.empty()) finish_shutdown();
       });
 }
 
@@ -25,6 +25,7 @@ void Shutdown::stop_subtree() {
   if (std::exchange(is_stopping_, true)) return;
   callbacks_.on_stopping();
   running_children_ = mesh_.get_control_children(mesh_.get_all_nodes());
+  restrict_reconnects();
   if (running_children_.empty()) {
     finish_shutdown();
     return;
@@ -33,6 +34,12 @@ void Shutdown::stop_subtree() {
     mesh_.send_frame(child, Channel::kControl, make_frame(wire::StopTreeT{}));
   }
   timeout_.start(kChildTimeout, [this] { finish_shutdown(); });
+}
+
+void Shutdown::restrict_reconnects() {
+  IndexSet peers;
+  for (const NodeIndex child : running_children_) peers.insert(child);
+  mesh_.restrict_reconnects(std::move(peers));
 }
 
 void Shutdown::finish_shutdown() {

@@ -23,6 +23,7 @@ class Shutdown {
   void stop_subtree();
 
  private:
+  void restrict_reconnects();
   void finish_shutdown();
 
   Mesh& mesh_;

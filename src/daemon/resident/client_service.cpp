@@ -103,6 +103,11 @@ void ClientService::send_frame(LinkId link, const Frame& frame) {
   transport_.send_frame(link, frame);
 }
 
+// A client must not learn of a start or a result that the next root would not know of.
+void ClientService::send_after_commit(LinkId link, const Frame& frame) {
+  root_.control_tree.announcer.run_after_commit([this, link, frame] { send_frame(link, frame); });
+}
+
 void ClientService::send_heartbeats() {
   const Frame heartbeat = make_frame(wire::RootHeartbeatT{});
   for (const auto& [link, client] : clients_) {
@@ -144,7 +149,7 @@ void ClientService::route_job_frame(JobId job_id, const Frame& frame) {
   // A slice would keep a receive buffer, with other jobs' output, allocated for a stalled launcher.
   send_frame(job.launcher, copy_frame(frame));
   if (is_result || frame.type == kFrameType<wire::Warning> || is_start_of_job(frame)) {
-    for (const LinkId watcher : job.watchers) send_frame(watcher, frame);
+    for (const LinkId watcher : job.watchers) send_after_commit(watcher, frame);
   }
   if (!is_result) return;
   jobs_.erase(entry);
@@ -176,11 +181,11 @@ void ClientService::handle_admission(JobId job_id) {
 
 void ClientService::watch_job(LinkId link, JobId job_id) {
   if (const Frame* result = records_.find_result(job_id)) {
-    send_frame(link, *result);
+    send_after_commit(link, *result);
   } else if (const auto entry = jobs_.find(job_id); entry != jobs_.end()) {
     entry->second.watchers.insert(link);
     if (root_.jobs.get_phase_name(job_id) != "running") return;
-    send_frame(link, make_frame(wire::PhaseEndedT{.job_id = job_id, .name = "started"}));
+    send_after_commit(link, make_frame(wire::PhaseEndedT{.job_id = job_id, .name = "started"}));
   } else {
     send_frame(link, make_frame(wire::UnknownJobT{.job_id = job_id}));
   }
@@ -209,7 +214,8 @@ void ClientService::abort_jobs_if(const std::function<bool(const JobState&)>& is
 
 void ClientService::stop_tree_if_idle() {
   if (is_stopping_ && jobs_.empty()) {
-    stop_timer_.start({}, [this] { root_.shutdown.stop_subtree(); });
+    root_.control_tree.announcer.run_after_commit(
+        [this] { stop_timer_.start({}, [this] { root_.shutdown.stop_subtree(); }); });
   }
 }
 

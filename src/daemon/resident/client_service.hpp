@@ -49,6 +49,7 @@ class ClientService : private LinkHandler {
   void add_job_handlers();
   void add_tree_handlers();
   void send_frame(LinkId link, const Frame& frame);
+  void send_after_commit(LinkId link, const Frame& frame);
   void send_heartbeats();
   bool is_congested(LinkId link) const;
   void release_bytes(LinkId link, size_t size_bytes);

@@ -22,7 +22,6 @@ class LaunchChecker final : public Observer {
   }
 
   void on_job_started() override {
-    start_time_ = context_.get_time();
     const IndexSet missing_ranks = get_all_ranks() - started_ranks_;
     if (missing_ranks.empty()) return;
     report_violation("P1: the launch succeeded without ranks {}", missing_ranks.to_string());
@@ -40,7 +39,6 @@ class LaunchChecker final : public Observer {
                        incomplete_ranks.to_string());
     }
     if (!truth_.must_job_continue()) return;
-    if (result.reason.ends_with("during the launch") && has_started_during_root_loss()) return;
     if (!truth_.faulty_ranks.contains(incomplete_ranks) ||
         (result.exit_status != 0 && truth_.faulty_ranks.empty())) {
       report_violation("P1: no fault explains the job's result: {}", result.reason);
@@ -63,15 +61,6 @@ class LaunchChecker final : public Observer {
  private:
   IndexSet get_all_ranks() const { return IndexSet({0, context_.scenario.get_rank_count()}); }
 
-  // Then no survivor may have learned that the launch succeeded.
-  bool has_started_during_root_loss() const {
-    return std::ranges::any_of(truth_.outages, [this](const Outage& outage) {
-      return outage.is_root_loss && outage.start_time < start_time_ + 100ms &&
-             start_time_ < outage.end_time;
-    });
-  }
-
-  TimePoint start_time_;
   uint32_t process_count_ = 0;
   uint64_t map_hash_ = 0;
   IndexSet started_ranks_;

@@ -22,9 +22,9 @@ class PauseChecker final : public Observer {
                        statistics.resent_messages());
     }
     link_count_ += statistics.connections_opened();
-    const uint64_t limit = kMaxDialsPerRouteLink * route_link_count_ +
-                           (context_.scenario.node_count + 1) *
-                               (kMaxLinksPerJob + kMaxLinksPerPause * truth_.outages.size());
+    const uint64_t limit =
+        route_link_count_ + (context_.scenario.node_count + 1) *
+                                (kMaxLinksPerJob + kMaxLinksPerPause * truth_.outages.size());
     if (link_count_ > limit) {
       report_violation("P5: over {} connections were opened during {} pauses", limit,
                        truth_.outages.size());
@@ -32,9 +32,7 @@ class PauseChecker final : public Observer {
   }
 
  private:
-  // One dial opens a link of the message routes, and one follows when its peer exits first.
-  static constexpr uint64_t kMaxDialsPerRouteLink = 2;
-  // All other links, on average per process.
+  // On average per process, besides one dial for each link of the message routes.
   static constexpr uint64_t kMaxLinksPerJob = 22;
   static constexpr uint64_t kMaxLinksPerPause = 24;  // four watchers that dial twice a second
 

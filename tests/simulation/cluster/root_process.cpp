@@ -132,6 +132,7 @@ class SimulatedRoot final : public RootProcess {
   void report_missed_result(Context& job) {
     if (is_superseded()) return;
     const JobId job_id = job.scenario.job.id;
+    if (root_->jobs.get_phase_name(job_id) == "running") report_start(job);
     if (!job.truth.is_job_submitted || root_->job_table.find_job(job_id) != nullptr) return;
     if (const Frame* result = root_->control_tree.records.find_record(get_result_key(job_id))) {
       handle_launcher_frame(Frame(*result));
@@ -151,8 +152,14 @@ class SimulatedRoot final : public RootProcess {
     if (!phase || is_superseded()) return;
     Context& job = context_.get_job(phase->job_id);
     job.trace_event(TraceLevel::kCluster, "phase {}", phase->name);
-    if (phase->name != "started" || std::exchange(job.truth.has_job_started, true)) return;
-    job.notify_observers(&Observer::on_job_started);
+    if (phase->name == "started") report_start(job);
+  }
+
+  void report_start(Context& job) {
+    root_->control_tree.announcer.run_after_commit([&job] {
+      if (std::exchange(job.truth.has_job_started, true)) return;
+      job.notify_observers(&Observer::on_job_started);
+    });
   }
 
   void finish_job(const wire::JobFinishedT& result) {

@@ -242,6 +242,33 @@ void add_two_root_losses(Builder& builder) {
   add_root_loss(builder, trigger, 20);
 }
 
+// A node goes silent. The root is lost around the verdict, and its successor around the next
+// attempt at that verdict, while further nodes go silent.
+void add_root_losses_at_verdict(Builder& builder) {
+  Random& random = builder.random;
+  const auto draw_delay = [&](Duration min_delay, Duration max_delay) {
+    Trigger trigger = builder.draw_following_trigger(max_delay - min_delay);
+    trigger.delay += min_delay;
+    return trigger;
+  };
+  builder.scenario.node_count = std::max(builder.scenario.node_count, 12U);
+  builder.scenario.workload.max_compute_time = 1s;
+  builder.add_fault(kLoseMachine, select_node(builder), Trigger{.delay = random.draw_duration(1s)});
+  add_root_loss(builder, draw_delay(4s, 5600ms), 15);
+  builder.add_fault(kFreeze, select_node(builder), draw_delay(0ms, 1500ms));
+  add_root_loss(builder, draw_delay(0ms, 1500ms), 15);
+  builder.add_fault(kFreeze, select_leaf(builder), draw_delay(0ms, 1500ms));
+}
+
+// A node goes silent, and its detection meets a pause of the root and a root loss, in either order.
+void add_root_loss_and_pause(Builder& builder) {
+  builder.add_fault(kLoseMachine, select_node(builder));
+  add_root_loss(builder, builder.draw_following_trigger(6s), 20);
+  builder.add_fault(kPause, select_root(builder), builder.draw_following_trigger(6s));
+  auto& faults = builder.scenario.faults;
+  if (builder.random.draw_boolean(50)) std::swap(faults[1], faults[2]);
+}
+
 // The root returns before, during or after the election.
 void add_long_root_outage(Builder& builder) {
   Random& random = builder.random;
@@ -253,6 +280,8 @@ void add_long_root_outage(Builder& builder) {
 std::map<std::string, Case> make_resident_cases() {
   std::map<std::string, Case> cases{{"failover-in-view-change", add_root_loss_in_view_change},
                                     {"failover-twice", add_two_root_losses},
+                                    {"failover-at-verdict", add_root_losses_at_verdict},
+                                    {"failover-and-pause", add_root_loss_and_pause},
                                     {"failover-long-outage", add_long_root_outage}};
   cases["failover"] = [](Builder& builder) { add_root_loss(builder); };
   cases["failover-in-launch"] = [](Builder& builder) {
@@ -288,6 +317,13 @@ std::map<std::string, Case> make_resident_cases() {
         builder,
         draw_step(builder, {"FenceTransferVote", "FenceDecision", "RecordBatch", "StreamVote"}),
         30);
+  };
+  cases["resident-pause"] = [](Builder& builder) {
+    add_single_fault(builder,
+                     {"", kPause, builder.random.draw_boolean(70) ? select_root : select_interior});
+  };
+  cases["resident-blackout"] = [](Builder& builder) {
+    add_single_fault(builder, {"", kBlackout, select_all});
   };
   // Either side may be the majority.
   cases["resident-partition"] = [](Builder& builder) {

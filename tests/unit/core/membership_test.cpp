@@ -183,6 +183,19 @@ TEST_P(MembershipScaleTest, AncestorsAreLostInConsecutiveRounds) {
   EXPECT_LT(max_latency / 1ms, 10000);
 }
 
+// Each fault comes just before the previous one would be noticed.
+TEST_P(MembershipTest, ParentHidesAFailureUntilTheRootPauses) {
+  const NodeIndex node = get_tree().get_children(0).back();
+  const uint64_t& frame_count = get_process(get_leaf()).get_counters().frames_sent;
+  for (const uint64_t initial_count = frame_count; frame_count == initial_count;) run_for(1ms);
+  run_for(10ms);
+  auto& scheduler = get_network().get_scheduler();
+  scheduler.schedule_task(1470ms, [this] { get_process(0).lose_machine(); });
+  scheduler.schedule_task(2470ms, [this] { get_process(kRootNode).pause_for(3s); });
+  lose_machines(IndexSet::from_indexes({node}));
+  expect_deaths(IndexSet::from_indexes({0, node}), 9600ms);
+}
+
 TEST_P(MembershipTest, RejectedLinksCauseNoDeathAndHideNoCrash) {
   for (const NodeIndex node : {NodeIndex{0}, get_leaf()}) {
     get_network().reject_pair(get_index(get_tree().get_parent(node)), node);

@@ -1,6 +1,7 @@
 #include "pmi/pmi1_key_space.hpp"
 
 #include "pmi/job_layout.hpp"
+#include "pmi/text_packing.hpp"
 #include "wire/frame.hpp"
 
 namespace banyan::pmi {
@@ -19,8 +20,7 @@ std::string get_batch_key(uint64_t batch_index) {
 const KeyValueBatch* parse_batch(StoredValue record) {
   const auto* batch = get_header<KeyValueBatch>(
       {kFrameType<KeyValueBatch>, Bytes(nullptr, {record.data, record.size})});
-  const bool is_valid =
-      batch != nullptr && batch->keys()->size() == batch->value_end_offsets()->size();
+  const bool is_valid = batch != nullptr && batch->keys()->size() == batch->values()->size();
   return is_valid ? batch : nullptr;
 }
 
@@ -33,13 +33,18 @@ Pmi1KeySpace::Pmi1KeySpace(JobContext& context)
 
 void Pmi1KeySpace::put_value(std::string_view key, std::string_view value) {
   open_batch_.keys.emplace_back(key);
-  open_batch_.values += value;
-  open_batch_.value_end_offsets.push_back(open_batch_.values.size());
+  open_values_.emplace_back(value);
   if (open_batch_.keys.size() == kMaxBatchKeyCount) store_open_batch();
 }
 
 void Pmi1KeySpace::store_open_batch() {
   if (open_batch_.keys.empty()) return;
+  TextPacker packer(open_values_);
+  for (const std::string& value : std::exchange(open_values_, {})) {
+    open_batch_.values.emplace_back(packer.append_text(value), value.size());
+  }
+  open_batch_.alphabet = packer.get_alphabet();
+  open_batch_.packed_text = packer.take_bytes();
   context_.put_value(*context_.get_job().local_ranks.find_next(0),
                      get_batch_key(stored_batch_count_++),
                      make_frame(std::exchange(open_batch_, {})).header.get_span());
@@ -78,14 +83,9 @@ void Pmi1KeySpace::index_new_batches() {
 }
 
 void Pmi1KeySpace::index_batch(const KeyValueBatch& batch) {
-  const std::string_view values = batch.values()->string_view();
-  uint32_t offset = 0;
   for (uint32_t index = 0; index < batch.keys()->size(); ++index) {
-    const uint32_t end_offset = batch.value_end_offsets()->Get(index);
-    if (end_offset < offset || end_offset > values.size()) return;
     index_.insert_or_assign(batch.keys()->Get(index)->string_view(),
-                            values.substr(offset, end_offset - offset));
-    offset = end_offset;
+                            Entry{&batch, *batch.values()->Get(index)});
   }
 }
 
@@ -94,7 +94,12 @@ std::optional<std::string_view> Pmi1KeySpace::find_value(std::string_view key) {
     index_new_batches();
   }
   const auto entry = index_.find(key);
-  return entry == index_.end() ? std::nullopt : std::optional(entry->second);
+  if (entry == index_.end()) return std::nullopt;
+  const auto& [batch, value] = entry->second;
+  const ByteSpan bytes(batch->packed_text()->data(), batch->packed_text()->size());
+  const bool is_valid = unpack_text(batch->alphabet()->string_view(), bytes, value.byte_offset(),
+                                    value.length(), found_value_);
+  return is_valid ? std::optional<std::string_view>(found_value_) : std::nullopt;
 }
 
 }  // namespace banyan::pmi

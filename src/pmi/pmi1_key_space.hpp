@@ -20,13 +20,17 @@ class Pmi1KeySpace {
 
   void put_value(std::string_view key, std::string_view value);
   void enter_barrier(Rank rank, JobContext::Continuation on_success);
-  // Sees the puts before the last barrier. The result is valid as long as the job.
+  // Sees the puts before the last barrier. The result is valid until the next call.
   std::optional<std::string_view> find_value(std::string_view key);
 
  private:
   struct Source {
     Rank leader = 0;
     uint64_t indexed_batch_count = 0;
+  };
+  struct Entry {
+    const wire::pmi::KeyValueBatch* batch = nullptr;
+    wire::pmi::PackedValue value;
   };
 
   void store_open_batch();
@@ -36,14 +40,16 @@ class Pmi1KeySpace {
   JobContext& context_;
   StoreReader reader_;
   wire::pmi::KeyValueBatchT open_batch_;
+  std::vector<std::string> open_values_;
+  std::string found_value_;
   uint64_t stored_batch_count_ = 0;
   uint64_t barrier_entry_count_ = 0;  // over all local ranks and barriers
   uint64_t completed_barrier_count_ = 0;
   uint64_t indexed_barrier_count_ = 0;
   std::vector<Source> sources_;
   std::pmr::monotonic_buffer_resource index_memory_;
-  // Keys and values point into the segment.
-  std::pmr::unordered_map<std::string_view, std::string_view> index_{&index_memory_};
+  // Keys and batches point into the segment.
+  std::pmr::unordered_map<std::string_view, Entry> index_{&index_memory_};
 };
 
 }  // namespace banyan::pmi

@@ -215,6 +215,18 @@ def test_detached_launch_failure_is_reported_at_once(tree):
     tree.run_command("run", "--detach", "no-such-program").assert_failure(127, "no-such-program")
 
 
+def test_tree_remembers_the_last_1024_detached_jobs(banyan, tmp_path):
+    options = ["--members", 64, "-n", 64, "--output", "log.%t"]
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 1) as tree:
+        oldest_job_id = tree.start_detached_job("true")
+        tree.run_command("wait", oldest_job_id).assert_success()
+        job_ids = []
+        for _ in range(16):
+            job_ids += tree.start_detached_job(*options, "true").split()
+        tree.run_command("wait", *job_ids).assert_success()
+        tree.run_command("wait", oldest_job_id).assert_failure(125, "no result")
+
+
 def test_kill_ends_a_detached_job(tree):
     job_id = tree.start_detached_job("sleep", 600)
     tree.run_command("kill", job_id).assert_success()

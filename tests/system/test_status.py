@@ -113,3 +113,22 @@ def test_resident_tree_shows_dead_nodes_and_ranks(banyan, tmp_path):
         [job] = status["jobs"]
         assert (job["job_id"], job["is_detached"], job["dead_ranks"]) == (job_id, True, [4, 5])
         assert re.search(r"dead nodes: +1 \(2\) on c\n", tree.run_command("status").stdout)
+
+
+def test_pmi_barrier_shows_the_rank_that_it_waits_for(banyan, options):
+    script = """
+        call_server() { echo "$1" >&$PMI_FD; read -u $PMI_FD; }
+        call_server 'cmd=init pmi_version=1 pmi_subversion=1'
+        echo ready
+        [ $PMI_RANK = 2 ] && exec sleep 600
+        call_server cmd=barrier_in
+    """
+    job = banyan.start_job("--local-nodes", 2, "--ppn", 2, "bash", "-c", script, **options)
+    job.wait_for_output("ready", 4)
+    expected_fences = [{"participants": [0, 1, 2, 3], "missing_ranks": [2]}]
+    wait_until(
+        lambda: get_trees(banyan, options)[0]["jobs"][0]["open_fences"] == expected_fences,
+        "the barrier waits for rank 2",
+    )
+    job.process.terminate()
+    job.wait_for_exit()

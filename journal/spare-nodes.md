@@ -16,3 +16,16 @@ positions, under both spawn models.
 
 Programs are checked after the commit, in the job's own prepare round, which is too late to replace a host
 with a stale mount. With spares the starter therefore checks the paths before it calls back.
+
+## A daemon that freezes after its callback
+
+The root used to commit such a daemon if the other hosts finished first. It then forwarded no table, so
+the launch lost its whole spawn subtree. Otherwise its replacement took 4 s.
+
+A tree with spares or members now runs one confirmation round before the commit; other trees pay nothing.
+The root evicts a silent daemon once callbacks have ceased, but only if the spares cover every host that is
+silent or still awaited: otherwise a pause of 3 s could fail a launch. The orphans are spawned again as
+subtrees, where the root used to spawn each itself.
+
+In simulation, 60 nodes with one slow host (400 ms) and a frozen daemon at each position commit in 1.76 to
+1.97 s with serial spawns, and in 1.25 to 1.51 s with overlapping ones.

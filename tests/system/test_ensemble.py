@@ -1,5 +1,6 @@
 """--members and --spare-nodes."""
 
+import contextlib
 import json
 import signal
 
@@ -127,3 +128,43 @@ def test_failure_beyond_the_spares_costs_one_member(banyan, mock_ssh):
     options = [*mock_ssh.get_options("n[1-4]"), "--spare-nodes", 1]
     assert parse_statuses(banyan.run_job(*options, "--members", 3, "true")) == [0, 0, 125]
     banyan.run_job(*options, "true").assert_failure(125, "no spare node is left")
+
+
+def test_spare_replaces_a_host_without_the_working_directory(banyan, mock_ssh, tmp_path):
+    directory = tmp_path / "run"
+    directory.mkdir()
+    hide_directory = f"mount --types tmpfs tmpfs {tmp_path} && exec $*"
+    mock_ssh.set_login_script(
+        "n2", f'exec unshare --map-root-user --mount sh -c "{hide_directory}"'
+    )
+    options = [*mock_ssh.get_options("n[1-3]"), "--spare-nodes", 1, "--chdir", directory]
+    result = banyan.run_job(*options, "true").assert_success()
+    assert "spare host n3 replaces n2" in result.stderr
+    assert f"cannot access '{directory}'" in result.stderr
+
+
+@pytest.mark.parametrize(("spare_count", "expected_statuses"), [(1, [0, 0, 0]), (0, [125, 0, 0])])
+def test_daemon_that_freezes_after_its_callback_costs_at_most_one_member(
+    banyan, mock_ssh, tmp_path, spare_count, expected_statuses
+):
+    called_back, frozen = tmp_path / "called-back", tmp_path / "frozen"
+    mock_ssh.set_login_script("n1", f'IS_VICTIM=1 sh -c "exec $*"; touch {called_back}; exit')
+    mock_ssh.set_login_script("n3", f"until [ -e {frozen} ]; do sleep 0.01; done")
+    mock_ssh.set_login_script("n4", f"until [ -e {frozen} ]; do sleep 0.01; done")
+    options = [*mock_ssh.get_options(f"n[1-{3 + spare_count}]"), "--spare-nodes", spare_count]
+    job = banyan.start_job(*options, "--members", 3, "echo", "started")
+    wait_until(called_back.exists, "n1 has called back")
+    victims = []
+    for process in job.find_processes():
+        with contextlib.suppress(psutil.Error):
+            if "IS_VICTIM" in process.environ():
+                process.suspend()
+                victims.append(process)
+    frozen.touch()
+    job.wait_for_output("started", expected_statuses.count(0))
+    for process in victims:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.resume()
+    result = job.wait_for_exit()
+    assert parse_statuses(result) == expected_statuses
+    assert ("spare host n4 replaces n1" in result.stderr) == (spare_count == 1)

@@ -41,7 +41,14 @@ void DaemonLaunch::on_frame(LinkId link, const Frame& frame) {
     fail_launch("the subtree has failed");
     return;
   }
-  handle_commit(frame);
+  if (const auto request = unpack_header<wire::ConfirmationRequestT>(frame)) {
+    request_confirmations(request->round);
+    on_progress({});
+  } else if (const auto eviction = unpack_header<wire::EvictionT>(frame)) {
+    evict_daemons(IndexSet::from_wire(eviction->slots));
+  } else {
+    handle_commit(frame);
+  }
 }
 
 void DaemonLaunch::on_link_closed(LinkId link, CloseReason reason, const std::string& detail) {
@@ -69,11 +76,15 @@ void DaemonLaunch::on_progress(wire::LaunchProgressT progress) {
   std::ranges::copy(progress.returned_slots, std::back_inserter(unreported_.returned_slots));
   const bool has_completed = state_ == State::kSpawning && is_subtree_complete();
   if (has_completed) state_ = State::kComplete;
-  if (has_completed || !unreported_.returned_slots.empty() || !unreported_.failures.empty()) {
+  const bool has_confirmed =
+      reported_round_ < get_requested_round() && get_confirmed_round() == get_requested_round();
+  if (has_completed || has_confirmed || !unreported_.returned_slots.empty() ||
+      !unreported_.failures.empty()) {
     send_progress();
-  } else if (tolerates_failures() && !unreported_.callbacks.empty()) {
-    // The root replaces a hung host once callbacks cease, so they must not wait for a tick per
-    // level.
+  } else if (tolerates_failures() &&
+             (!unreported_.callbacks.empty() || !progress.unresponsive_slots.empty())) {
+    // The root replaces a hung host once callbacks cease, so neither they nor a silence may wait
+    // for a tick per level.
     progress_timer_.start_unless_pending(kLaunchHeartbeatInterval / 10,
                                          [this] { send_progress(); });
   }
@@ -131,6 +142,7 @@ void DaemonLaunch::send_progress() {
   progress_timer_.cancel();
   wire::LaunchProgressT progress = std::exchange(unreported_, {});
   progress.unresponsive_slots = get_unresponsive_slots().to_wire();
+  progress.confirmed_round = reported_round_ = get_confirmed_round();
   progress.is_complete = state_ == State::kComplete;
   transport_.send_frame(parent_link_, make_frame(progress));
 }

@@ -35,6 +35,7 @@ class DaemonLaunch final : public SpawnTree {
   LinkId parent_link_;
   State state_ = State::kCallingBack;
   uint32_t parent_silent_tick_count_ = 0;
+  uint32_t reported_round_ = 0;
   wire::LaunchProgressT unreported_;
   Timer failure_timer_;
   Timer progress_timer_;

@@ -62,14 +62,38 @@ void RootLaunch::on_progress(wire::LaunchProgressT progress) {
       return;
     }
   }
-  if (const auto slots = IndexSet::from_wire(progress.returned_slots); !slots.empty()) {
-    for (const SlotIndex slot : slots.to_vector()) entries_.erase(slot);
-    get_spawn_queue().add_direct_slots(slots);
-  }
+  respawn_slots(progress);
   if (tolerates_failures() && !progress.callbacks.empty()) {
     replacement_timer_.start(kReplacementDelay, [this] { on_progress({}); });
   }
-  if (can_commit()) commit_table();
+  commit_when_confirmed();
+}
+
+// Slots that are returned without a failure are those that only the launch host may reach.
+void RootLaunch::respawn_slots(const wire::LaunchProgressT& progress) {
+  const auto slots = IndexSet::from_wire(progress.returned_slots);
+  for (const SlotIndex slot : slots.to_vector()) entries_.erase(slot);
+  for (const IndexRange range : slots.get_ranges()) {
+    if (progress.failures.empty()) {
+      get_spawn_queue().add_direct_slots(IndexSet(range));
+    } else {
+      get_spawn_queue().add_orphaned_slots(range);
+    }
+  }
+}
+
+void RootLaunch::on_tick() {
+  const uint32_t spare_count = get_options().spare_node_count;
+  if (spare_count == 0 || replacement_timer_.is_pending()) return;
+  const IndexSet slots = get_unresponsive_slots();
+  if (!slots.empty() && failure_causes_.size() + slots.size() <= spare_count) evict_daemons(slots);
+}
+
+void RootLaunch::commit_when_confirmed() {
+  const bool was_confirming = std::exchange(is_confirming_, can_commit());
+  if (!is_confirming_) return;
+  if (tolerates_failures() && !was_confirming) request_confirmations(get_requested_round() + 1);
+  if (get_confirmed_round() == get_requested_round()) commit_table();
 }
 
 bool RootLaunch::can_commit() const {

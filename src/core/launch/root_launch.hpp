@@ -21,10 +21,13 @@ class RootLaunch final : public SpawnTree {
   std::optional<std::string> translate_map(std::vector<wire::MapBlock>& map) const;
 
  private:
+  void on_tick() override;
   void on_progress(wire::LaunchProgressT progress) override;
   void on_subtree_failed(SlotIndex slot, const std::string& cause) override;
   uint32_t get_node_count() const { return slot_count_ - get_options().spare_node_count; }
+  void respawn_slots(const wire::LaunchProgressT& progress);
   bool can_commit() const;
+  void commit_when_confirmed();
   void assign_nodes();
   void cancel_timers();
   void commit_table();
@@ -41,6 +44,7 @@ class RootLaunch final : public SpawnTree {
   std::vector<SlotIndex> node_slots_;
   std::map<SlotIndex, std::string> failure_causes_;
   IndexSet missing_slots_;
+  bool is_confirming_ = false;  // can_commit has held since the last ConfirmationRequest
   Timer timeout_timer_;
   Timer omission_timer_;     // pending while a silent host without a spare is awaited
   Timer replacement_timer_;  // pending while callbacks keep arriving

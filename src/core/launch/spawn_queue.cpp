@@ -46,6 +46,11 @@ void SpawnQueue::add_slots(IndexRange slots, Duration callback_latency) {
   update_spawns();
 }
 
+void SpawnQueue::add_orphaned_slots(IndexRange slots) {
+  planner_.add_slots(slots);
+  schedule_update();
+}
+
 void SpawnQueue::add_direct_slots(const IndexSet& slots) {
   planner_.add_direct_slots(slots);
   schedule_update();

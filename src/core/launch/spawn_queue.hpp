@@ -21,6 +21,8 @@ class SpawnQueue {
 
   // callback_latency is a first estimate, or zero if there is none.
   void add_slots(IndexRange slots, Duration callback_latency);
+  // As add_slots, but starts no child before it returns.
+  void add_orphaned_slots(IndexRange slots);
   void add_direct_slots(const IndexSet& slots);
   // Returns the child's subtree, or nullopt if no callback is expected from `slot`.
   std::optional<IndexRange> accept_callback(SlotIndex slot);

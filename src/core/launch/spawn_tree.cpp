@@ -39,12 +39,40 @@ void SpawnTree::start_subtree(SlotIndex first_slot, std::vector<std::string> hos
 
 void SpawnTree::commit_subtree(const Frame& commit) {
   spawn_queue_.reset();
-  for (const auto& [link, child] : children_) ports_.transport.send_frame(link, commit);
+  send_to_children(commit);
   // Closing now could discard the table. Each child closes its link once it has the table.
   timer_.start(kLaunchSilenceTimeout, [this] {
     ports_.spawner.cancel_spawns();
     close_child_links();
   });
+}
+
+void SpawnTree::send_to_children(const Frame& frame) {
+  for (const auto& [link, child] : children_) ports_.transport.send_frame(link, frame);
+}
+
+void SpawnTree::request_confirmations(uint32_t round) {
+  requested_round_ = round;
+  send_to_children(make_frame(wire::ConfirmationRequestT{.round = round}));
+}
+
+uint32_t SpawnTree::get_confirmed_round() const {
+  uint32_t round = requested_round_;
+  for (const auto& [link, child] : children_) round = std::min(round, child.confirmed_round);
+  return round;
+}
+
+void SpawnTree::evict_daemons(const IndexSet& slots) {
+  send_to_children(make_frame(wire::EvictionT{.slots = slots.to_wire()}));
+  const auto is_evicted = [&](const auto& entry) {
+    return slots.contains(entry.second.subtree.first) &&
+           entry.second.silent_tick_count >= kUnresponsiveTickCount;
+  };
+  while (is_preparing()) {  // fail_child may end the launch
+    const auto entry = std::ranges::find_if(children_, is_evicted);
+    if (entry == children_.end()) return;
+    fail_child(entry->first, "the daemon stopped responding to " + own_name_);
+  }
 }
 
 void SpawnTree::abort_subtree() {
@@ -116,7 +144,9 @@ void SpawnTree::handle_callback(LinkId link, const Frame& frame) {
                           hosts_.begin() + (subtree->end - first_slot_));
   assignment.callback_latency_us = spawn_queue_->get_mean_callback_latency().count();
   ports_.transport.send_frame(link, make_frame(assignment));
-  children_.emplace(link, Child{.subtree = *subtree, .is_complete = assignment.hosts.empty()});
+  children_.emplace(link, Child{.subtree = *subtree,
+                                .is_complete = assignment.hosts.empty(),
+                                .confirmed_round = requested_round_});
 
   wire::LaunchProgressT progress;
   progress.callbacks.push_back(std::make_unique<wire::CallbackT>(std::move(*callback)));
@@ -144,6 +174,7 @@ bool SpawnTree::handle_child_frame(Child& child, const Frame& frame) {
   }
   child.silent_tick_count = 0;
   child.is_complete = progress->is_complete;
+  child.confirmed_round = std::max(child.confirmed_round, progress->confirmed_round);
   child.unresponsive_slots = unresponsive_slots;
   child.released_slots |= released_slots;
   on_progress(std::move(*progress));

@@ -14,6 +14,9 @@
 //
 // With spare nodes a failure concerns only its slot. It travels in a LaunchProgress, the rest of
 // the failed daemon's subtree is returned to the root, and the root puts a spare in its position.
+// The root then commits only after every daemon has answered a ConfirmationRequest, because one
+// that froze after its callback would not forward the table. If the spares suffice, it evicts a
+// silent daemon early.
 #pragma once
 
 #include <map>
@@ -50,6 +53,8 @@ class SpawnTree : protected LinkHandler {
   void start_subtree(SlotIndex first_slot, std::vector<std::string> hosts,
                      Duration callback_latency);
   void commit_subtree(const Frame& commit);
+  void request_confirmations(uint32_t round);
+  void evict_daemons(const IndexSet& slots);
   void abort_subtree();
   void fail_subtree(SlotIndex slot, const std::string& cause);
 
@@ -57,6 +62,8 @@ class SpawnTree : protected LinkHandler {
     return get_options().spare_node_count != 0 || get_options().allows_missing_nodes;
   }
   bool is_subtree_complete() const;
+  uint32_t get_requested_round() const { return requested_round_; }
+  uint32_t get_confirmed_round() const;
   IndexSet get_unresponsive_slots() const;
   const std::string& get_host(SlotIndex slot) const { return hosts_.at(slot - first_slot_); }
   const wire::TreeOptionsT& get_options() const { return *child_ticket_.options; }
@@ -71,6 +78,7 @@ class SpawnTree : protected LinkHandler {
   struct Child {
     IndexRange subtree;
     bool is_complete = false;
+    uint32_t confirmed_round = 0;
     uint32_t silent_tick_count = 0;
     IndexSet unresponsive_slots;
     IndexSet released_slots;  // failed, or returned to the root
@@ -84,6 +92,7 @@ class SpawnTree : protected LinkHandler {
   void run_tick();
   void fail_child(LinkId link, const std::string& cause);
   void report_failure(SlotIndex slot, const std::string& cause, const IndexSet& orphaned_slots);
+  void send_to_children(const Frame& frame);
   void close_child_links();
 
   LaunchPorts ports_;
@@ -93,6 +102,7 @@ class SpawnTree : protected LinkHandler {
   std::vector<std::string> hosts_;
   std::unique_ptr<SpawnQueue> spawn_queue_;
   std::map<LinkId, Child> children_;
+  uint32_t requested_round_ = 0;
   Timer timer_;
 };
 

@@ -440,6 +440,44 @@ TEST(SpareNodes, ReplaceADaemonThatFailsAfterItsCallbackAndKeepItsSubtree) {
   }
 }
 
+// Runs the launch until `delay` after the daemon of `slot` was created, and returns that daemon.
+SimulatedProcess& launch_until_daemon_exists(Cluster& cluster, SlotIndex slot, Duration delay) {
+  cluster.launch_and_run_for(1ms);
+  while (std::none_of(std::next(cluster.processes.begin()), cluster.processes.end(),
+                      [&](const LaunchProcess& daemon) { return daemon.slot == slot; })) {
+    cluster.network.run_for(1ms);
+  }
+  cluster.network.run_for(delay);
+  return cluster.get_daemon(slot);
+}
+
+TEST(SpareNodes, ReplaceADaemonThatFreezesAtEveryPosition) {
+  for (SlotIndex index = 0; index < 120; ++index) {
+    const SlotIndex slot = index % 60;
+    Cluster cluster(61, index);
+    if (index >= 60) cluster.use_ssh();
+    cluster.spec.options->spare_node_count = 1;
+    cluster.behaviors[slot == 59 ? 58 : 59].latency = 400ms;  // the commit follows the freeze
+    launch_until_daemon_exists(cluster, slot, 30ms).pause_for(20s);
+    cluster.network.run_for(40s);
+    std::vector expected(cluster.spec.hosts.begin(), cluster.spec.hosts.begin() + 60);
+    expected[slot] = "n60";
+    ASSERT_EQ(get_committed_hosts(cluster), expected) << index;
+    EXPECT_LT(cluster.get_root().commit_latency / 1ms, 2500) << index;
+  }
+}
+
+TEST(SpareNodes, PausesThatOutnumberThemAreAwaited) {
+  Cluster cluster(15);
+  cluster.spec.options->spare_node_count = 1;
+  cluster.behaviors[13].latency = 600ms;
+  cluster.launch_and_run_for(400ms);
+  for (const SlotIndex slot : {0, 7}) cluster.get_daemon(slot).pause_for(3s);
+  cluster.network.run_for(40s);
+  EXPECT_EQ(get_committed_hosts(cluster),
+            std::vector(cluster.spec.hosts.begin(), cluster.spec.hosts.end() - 1));
+}
+
 TEST(SpareNodes, LaunchFailsWhenFailuresOutnumberThem) {
   Cluster cluster(9);
   cluster.spec.options->spare_node_count = 1;

@@ -107,10 +107,10 @@ banyan_status_t send_message(banyan_rank_t destination, uint32_t tag, const void
 
 // Out of line, to keep banyan_get small.
 [[gnu::noinline]] banyan_status_t update_store(banyan_rank_t owner) {
-  return call_session([&](Session& session) {
-    return owner == library.get_job_info().rank ? session.synchronize_puts()
-                                                : session.fetch_rank(owner);
-  });
+  if (owner != library.get_job_info().rank) {
+    return static_cast<banyan_status_t>(library.fetch_rank(owner));
+  }
+  return call_session([](Session& session) { return session.synchronize_puts(); });
 }
 
 }  // namespace

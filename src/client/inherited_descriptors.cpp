@@ -44,8 +44,10 @@ std::optional<InheritedDescriptors> claim_inherited_descriptors() {
   if ((flags & O_NONBLOCK) != 0 || fcntl(*session_socket, F_SETFL, flags | O_NONBLOCK) != 0) {
     return std::nullopt;
   }
+  const auto mailbox = parse_variable<int>(kMailboxDescriptorVariable);
   return InheritedDescriptors{adopt_descriptor(*session_socket), adopt_descriptor(*event_socket),
-                              adopt_descriptor(*store)};
+                              adopt_descriptor(*store),
+                              mailbox ? adopt_descriptor(*mailbox) : os::FileDescriptor()};
 }
 
 }  // namespace banyan::client

@@ -10,6 +10,7 @@ struct InheritedDescriptors {
   os::FileDescriptor session_socket;
   os::FileDescriptor event_socket;
   os::FileDescriptor store;
+  os::FileDescriptor fetch_mailbox;  // optional
 };
 
 // Takes ownership of the descriptors that the environment names and marks them close-on-exec.

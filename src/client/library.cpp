@@ -41,12 +41,23 @@ Status Library::open_session() {
   }
   // A core dump would otherwise allocate every page of the sparse segment.
   madvise(segment, store_status.st_size, MADV_DONTDUMP);
+  if (const os::FileDescriptor& file = descriptors->fetch_mailbox) {
+    void* mailbox =
+        mmap(nullptr, sizeof(FetchMailbox), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+    if (mailbox != MAP_FAILED) fetch_mailbox_ = static_cast<FetchMailbox*>(mailbox);
+  }
   session_ = new Session(monitor_, std::move(descriptors->session_socket),
                          std::move(descriptors->event_socket));
   if (const Status status = session_->initialize(); status != Status::kOk) return status;
   job_info_ = session_->get_job_info();
   store_ = StoreReader(segment, job_info_.rank);
   return Status::kOk;
+}
+
+Status Library::fetch_rank(Rank owner) {
+  if (fetch_mailbox_ != nullptr) fetch_mailbox_->request_fetch(job_info_.local_rank, owner);
+  if (!store_.is_stale(owner)) return Status::kOk;
+  return call_session([&](Session& session) { return session.fetch_rank(owner); });
 }
 
 Status Library::finalize() {

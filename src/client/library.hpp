@@ -5,6 +5,7 @@
 
 #include "client/session.hpp"
 #include "core/store/store_reader.hpp"
+#include "wire/fetch_mailbox.hpp"
 
 namespace banyan::client {
 
@@ -19,6 +20,9 @@ class Library {
   bool is_active() const { return phase_.load(std::memory_order_acquire) == Phase::kActive; }
   const banyan_job_info_t& get_job_info() const { return job_info_; }
   const StoreReader& get_store() const { return store_; }
+
+  // Waits until `owner` is not stale. is_active() must have been true.
+  Status fetch_rank(Rank owner);
 
   // Returns operation(Session&), which runs with the monitor locked.
   template <typename Operation>
@@ -64,6 +68,7 @@ class Library {
   std::atomic<Phase> phase_ = Phase::kUninitialized;
   banyan_job_info_t job_info_{};
   StoreReader store_;
+  FetchMailbox* fetch_mailbox_ = nullptr;  // never unmapped
   // On its own cache line, so that locked calls do not slow other threads' gets.
   alignas(64) Monitor monitor_;
   Session* session_ = nullptr;

@@ -178,13 +178,18 @@ void RankSession::on_barrier_entered(uint64_t request_id) {
 }
 
 void RankSession::handle_request(const wire::rank::Fetch& request, ByteSpan /*payload*/) {
+  if (fetch_server_ == nullptr) {
+    close_session();  // no rank of this job is ever stale
+    return;
+  }
   if (pending_request_count_ >= kMaxPendingCompletionCount) {
     make_completion(request.request_id())(Status::kLimitExceeded, {}, {});
     return;
   }
-  context_.node.fence.fetch_rank(job_.id, rank_, request.owner(),
-                                 [completion = make_completion(request.request_id())](
-                                     Status status) { completion(status, {}, {}); });
+  fetch_server_->fetch_rank(rank_, request.owner(),
+                            [completion = make_completion(request.request_id())](Status status) {
+                              completion(status, {}, {});
+                            });
 }
 
 void RankSession::handle_request(const wire::rank::Send& request, ByteSpan payload) {

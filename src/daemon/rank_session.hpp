@@ -11,6 +11,7 @@
 #include "core/fence/entry_queue.hpp"
 #include "core/messaging/message_listener.hpp"
 #include "daemon/barrier_server.hpp"
+#include "daemon/fetch_server.hpp"
 #include "daemon/rank_front_end.hpp"
 #include "daemon/rank_session_outbox.hpp"
 #include "daemon/send_ring_reader.hpp"
@@ -35,11 +36,14 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
     flatbuffers::FlatBufferBuilder builder;
   };
 
-  RankSession(Context& context, const Job& job, BarrierServer& barriers, Rank rank)
+  // fetch_server is null unless the job streams.
+  RankSession(Context& context, const Job& job, BarrierServer& barriers, FetchServer* fetch_server,
+              Rank rank)
       : context_(context),
         job_(job),
         barriers_(barriers),
         rank_(rank),
+        fetch_server_(fetch_server),
         local_rank_((job.local_ranks & IndexSet({0, rank})).size()) {}
 
   // Creates the sockets and adds the rank's ends to `inheritance`. Throws std::system_error.
@@ -86,6 +90,7 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   const Job& job_;
   BarrierServer& barriers_;
   Rank rank_;
+  FetchServer* fetch_server_;
   uint32_t local_rank_;
   IndexSet last_participants_;  // of a Fence request
   uint64_t sent_frame_count_ = 0;

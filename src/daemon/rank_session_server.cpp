@@ -24,7 +24,16 @@ class RankSessionServer::Sessions final : private JobObserver {
     if (!job_sessions.barriers) {
       job_sessions.barriers.emplace(context_.node.mesh.get_scheduler(), job.local_ranks.size());
     }
-    const auto session = std::make_shared<RankSession>(context_, job, *job_sessions.barriers, rank);
+    if (job.spec.fence_data == wire::FenceData::Stream) {
+      auto& server = job_sessions.fetch_server;
+      Node& node = context_.node;
+      if (!server) {
+        server = std::make_shared<FetchServer>(node.mesh.get_scheduler(), node.fence, job);
+      }
+      inheritance.descriptors.push_back({kMailboxDescriptorVariable, server->get_descriptor()});
+    }
+    const auto session = std::make_shared<RankSession>(context_, job, *job_sessions.barriers,
+                                                       job_sessions.fetch_server.get(), rank);
     session->open_sockets(inheritance);
     job_sessions.sessions.emplace(rank, session);
   }
@@ -46,6 +55,7 @@ class RankSessionServer::Sessions final : private JobObserver {
 
     std::shared_ptr<const os::FileDescriptor> store;
     std::optional<BarrierServer> barriers;
+    std::shared_ptr<FetchServer> fetch_server;
     std::map<Rank, std::shared_ptr<RankSession>> sessions;
   };
 

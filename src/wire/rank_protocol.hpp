@@ -17,6 +17,8 @@ inline constexpr uint32_t kMinRankProtocolVersion = 1;
 inline constexpr const char* kSessionSocketVariable = "BANYAN_SESSION_FD";
 inline constexpr const char* kEventSocketVariable = "BANYAN_EVENT_FD";
 inline constexpr const char* kStoreDescriptorVariable = "BANYAN_STORE_FD";
+// Only in a job that has a FetchMailbox.
+inline constexpr const char* kMailboxDescriptorVariable = "BANYAN_MAILBOX_FD";
 // The inode number of the session socket. A descendant of a rank may inherit the variables above
 // while those descriptor numbers refer to unrelated files.
 inline constexpr const char* kSessionInodeVariable = "BANYAN_SESSION_INODE";

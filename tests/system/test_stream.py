@@ -1,14 +1,14 @@
 """--fence-data stream, on more nodes than a value has holders."""
 
 import pytest
-from harness import BANYAN_BENCH
+from harness import BANYAN_BENCH, BUILD_DIRECTORY
 
-NODE_COUNT = 40
+DAEMON_COUNT = 40
 
 
-def run_wireup(banyan, pattern, value_size, *options):
+def run_wireup(banyan, pattern, value_size, *options, node_count=DAEMON_COUNT):
     return banyan.run_job(
-        *("--local-nodes", NODE_COUNT, "--fence-data", "stream", *options),
+        *("--local-nodes", node_count, "--fence-data", "stream", *options),
         *(BANYAN_BENCH, "wireup", "--pattern", pattern, "--value-size", value_size),
     )
 
@@ -20,8 +20,25 @@ def test_pattern_is_verified(banyan, pattern, value_size):
     assert (result.exit_status, result.stderr) == (0, "")
 
 
+def test_values_of_one_mebibyte_are_fetched(banyan):
+    result = run_wireup(banyan, "sparse", 1 << 20, node_count=20)
+    assert (result.exit_status, result.stderr) == (0, "")
+
+
+@pytest.mark.parametrize(
+    "scenario", ["threads_fetch_concurrently", "corrupt_mailbox_gives_no_wrong_value"]
+)
+def test_burst_of_fetches(banyan, scenario):
+    result = banyan.run_job(
+        *("--local-nodes", 32, "--ppn", 8, "--fence-data", "stream"),
+        *(BUILD_DIRECTORY / "tests" / "programs" / "api_scenarios", scenario),
+    )
+    assert (result.exit_status, result.stderr) == (0, "")
+    assert len(result.get_sorted_lines()) == 32 * 8
+
+
 def test_table_that_barely_fits_is_readable(banyan):
-    result = run_wireup(banyan, "all", 100_000, "--store-limit", NODE_COUNT * 100_200)
+    result = run_wireup(banyan, "all", 100_000, "--store-limit", DAEMON_COUNT * 100_200)
     assert (result.exit_status, result.stderr) == (0, "")
 
 

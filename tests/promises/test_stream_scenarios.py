@@ -17,6 +17,7 @@ def scenario(request, network, banyan, mock_ssh, tmp_path):
     scenario = Scenario(banyan, network, mock_ssh, tmp_path, 2, False, seed)
     scenario.launcher_options = ["--fence-data", "stream"]
     scenario.load_options = ["--collectives", "--large-period", 5]
+    scenario.load_options += getattr(request, "param", [])
     scenario.large_size = LARGE_SIZE
     scenario.start_job(nodes_per_host=2)
     return scenario
@@ -43,3 +44,15 @@ def test_holder_is_paused(scenario):
     pause_daemons(scenario, [scenario.interior])
     time.sleep(3)
     scenario.finish_job()
+
+
+@pytest.mark.parametrize(
+    "scenario",
+    [["--busy-reader-period", period] for period in (1, 17)],
+    ids=["all", "few"],
+    indirect=True,
+)
+def test_relays_fail_beside_busy_readers(scenario):
+    pause_daemons(scenario, [4])
+    crash_daemon(scenario, 6)
+    scenario.finish_job(scenario.get_ranks([6]))

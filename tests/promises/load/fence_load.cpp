@@ -209,6 +209,13 @@ void FenceLoad::verify_values(const RankSet& participants, bool is_large) {
     const banyan_rank_t writer = owner - (owner % large_writer_stride_);
     if (is_large && contains_rank(participants, writer)) verify_value(writer, round_, true);
   }
+  if (options_.busy_reader_period == 0 || job_.rank % options_.busy_reader_period != 0) return;
+  for (banyan_rank_t owner = 0; owner < job_.rank_count; ++owner) {
+    if (!contains_rank(participants, owner)) continue;
+    const uint32_t age = (owner + round_) % options_.put_period;
+    if (age <= round_) verify_value(owner, round_ - age, false);
+    if (is_large && owner % large_writer_stride_ == 0) verify_value(owner, round_, true);
+  }
 }
 
 void FenceLoad::verify_value(banyan_rank_t owner, uint32_t round, bool is_large) {

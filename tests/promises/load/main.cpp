@@ -31,6 +31,8 @@ void add_options(CLI::App& app, Options& options) {
       ->trigger_on_parse();
   app.add_flag("--collectives", options.has_collectives,
                "Also use non-blocking fences, broadcasts, allreduces and shrinks");
+  app.add_option("--busy-reader-period", options.busy_reader_period,
+                 "One of this many ranks reads the value of every participant; 0: none");
   app.add_option("--seed", options.seed, "Seed of all sizes, data and delays");
   app.add_option("--duration-s", options.duration_s, "Duration, unless DIRECTORY/stop appears");
   app.add_option("--fence-interval-ms", options.fence_interval_ms, "Maximum delay before a fence");

@@ -30,6 +30,7 @@ struct Options {
   uint32_t message_interval_ms = 400;
   uint32_t max_message_size = 200'000;
   uint32_t peer_count = 12;
+  uint32_t busy_reader_period = 0;
   bool has_collectives = false;
   banyan_rank_t late_rank = BANYAN_ANY_RANK;
 };

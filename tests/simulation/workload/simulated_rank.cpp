@@ -8,6 +8,10 @@ namespace {
 // Small enough for the workload to pause delivery.
 constexpr size_t kBacklogLimit = size_t{128} << 10;
 
+// In a streamed job, one of this many ranks also reads a sequence of ranks, one at a time.
+constexpr uint32_t kRanksPerBusyReader = 13;
+constexpr uint32_t kSequentialReadCount = 64;
+
 struct CollectiveStep {
   wire::CollectiveCall call;
   std::vector<uint8_t> input;
@@ -175,22 +179,33 @@ void SimulatedRank::read_values(const IndexSet& participants) {
   pending_read_count_ = 1;
   for (const Round& round : std::span(workload_.rounds).first(round_index_ + 1)) {
     for (const Rank owner : round.writers) {
-      if (participants.contains(owner)) read_value(round, owner);
+      if (participants.contains(owner)) read_value(round, owner, {});
     }
+  }
+  if (context_.scenario.is_streamed && rank_ % kRanksPerBusyReader == 0) {
+    read_in_sequence(participants & IndexSet({rank_ + 1, rank_ + 1 + kSequentialReadCount}));
   }
   complete_read();
 }
 
-void SimulatedRank::read_value(const Round& round, Rank owner) {
+void SimulatedRank::read_in_sequence(IndexSet owners) {
+  const std::optional<Rank> owner = owners.find_next(0);
+  if (!owner) return;
+  owners.erase(*owner);
+  read_value(get_round(), *owner, owners);
+}
+
+void SimulatedRank::read_value(const Round& round, Rank owner, const IndexSet& later_owners) {
   const StoreReader reader(node_.store.get_segment(job_id_)->get_memory().data(), rank_);
-  const auto check_value = [this, reader, &round, owner](Status status) {
+  const auto check_value = [this, reader, &round, owner, later_owners](Status status) {
     if (!is_running()) return;
     const std::optional<ByteSpan>& expected = round.steps[owner].value;
     const StoredValue value = reader.find_value(owner, round.key);
     const bool is_expected_value =
-        status == Status::kOk && expected && value.data != nullptr &&
-        as_string_view({value.data, value.size}) == as_string_view(*expected);
+        status == Status::kOk && expected.has_value() == (value.data != nullptr) &&
+        (!expected || as_string_view({value.data, value.size}) == as_string_view(*expected));
     context_.notify_observers(&Observer::on_value_read, rank_, owner, is_expected_value);
+    read_in_sequence(later_owners);
     complete_read();
   };
   ++pending_read_count_;

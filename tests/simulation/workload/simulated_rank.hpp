@@ -42,7 +42,8 @@ class SimulatedRank final : public test::SimulatedMessageRank {
   void handle_fence_outcome(const IndexSet& participants, Status status,
                             const IndexSet& lost_ranks);
   void read_values(const IndexSet& participants);
-  void read_value(const Round& round, Rank owner);
+  void read_in_sequence(IndexSet owners);
+  void read_value(const Round& round, Rank owner, const IndexSet& later_owners);
   // The last call continues the program.
   void complete_read();
 

@@ -36,6 +36,9 @@ struct ProcessOptions {
   // If non-zero, the child receives this signal when the *thread* that spawned it exits.
   int parent_death_signal = 0;
   int nice_increment = 0;
+  // Replaces SCHED_OTHER with SCHED_BATCH, so that the process does not preempt the one that wakes
+  // it.
+  bool uses_batch_policy = false;
   std::chrono::nanoseconds timer_slack{};  // 0: inherited
   std::vector<ResourceLimit> resource_limits;
   int file_mode_mask = -1;            // the umask; -1: the caller's

@@ -44,6 +44,7 @@ struct ChildState {
   int parent_death_signal;
   pid_t parent_pid;
   int nice_value;
+  bool uses_batch_policy;
   int64_t timer_slack_ns;  // 0: unchanged
   // Written by the child.
   const char* failed_step;
@@ -120,6 +121,10 @@ BANYAN_CHILD_CODE const char* execute_program(const ChildState& state) {
   }
   if (state.file_mode_mask >= 0) ::syscall(SYS_umask, state.file_mode_mask);
   ::syscall(SYS_setpriority, PRIO_PROCESS, 0, state.nice_value);
+  if (state.uses_batch_policy) {
+    const sched_param parameters{};
+    ::syscall(SYS_sched_setscheduler, 0, SCHED_BATCH, &parameters);
+  }
   if (state.timer_slack_ns != 0) ::syscall(SYS_prctl, PR_SET_TIMERSLACK, state.timer_slack_ns);
   reset_signals();
   ::syscall(SYS_execve, state.executable, state.arguments, state.environment);
@@ -200,21 +205,23 @@ Process spawn_process(const ProcessOptions& options) {
   auto sources = make_source_table(options.descriptors);
   const auto resource_limits = add_descriptor_limit(options.resource_limits);
   const auto affinity_mask = make_affinity_mask(options.cpu_numbers);
-  ChildState state{.executable = options.executable.c_str(),
-                   .arguments = arguments.data(),
-                   .environment = environment.data(),
-                   .working_directory = options.working_directory.c_str(),
-                   .source_descriptors = sources.data(),
-                   .descriptor_count = static_cast<int>(sources.size()),
-                   .resource_limits = resource_limits.data(),
-                   .resource_limit_count = resource_limits.size(),
-                   .file_mode_mask = options.file_mode_mask,
-                   .affinity_mask = affinity_mask.data(),
-                   .affinity_mask_size = affinity_mask.size() * sizeof(cpu_set_t),
-                   .parent_death_signal = options.parent_death_signal,
-                   .parent_pid = ::getpid(),
-                   .nice_value = ::getpriority(PRIO_PROCESS, 0) + options.nice_increment,
-                   .timer_slack_ns = options.timer_slack.count()};
+  ChildState state{
+      .executable = options.executable.c_str(),
+      .arguments = arguments.data(),
+      .environment = environment.data(),
+      .working_directory = options.working_directory.c_str(),
+      .source_descriptors = sources.data(),
+      .descriptor_count = static_cast<int>(sources.size()),
+      .resource_limits = resource_limits.data(),
+      .resource_limit_count = resource_limits.size(),
+      .file_mode_mask = options.file_mode_mask,
+      .affinity_mask = affinity_mask.data(),
+      .affinity_mask_size = affinity_mask.size() * sizeof(cpu_set_t),
+      .parent_death_signal = options.parent_death_signal,
+      .parent_pid = ::getpid(),
+      .nice_value = ::getpriority(PRIO_PROCESS, 0) + options.nice_increment,
+      .uses_batch_policy = options.uses_batch_policy && ::sched_getscheduler(0) == SCHED_OTHER,
+      .timer_slack_ns = options.timer_slack.count()};
   Process process = clone_child(state);
   if (state.failed_step != nullptr) {
     process.wait_for_exit();

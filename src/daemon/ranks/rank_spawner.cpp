@@ -164,6 +164,7 @@ os::ProcessOptions RankSpawner::make_options(Rank rank, uint32_t local_rank,
                              .working_directory = program.spec.working_directory,
                              .parent_death_signal = SIGKILL,
                              .nice_increment = nice_increment_,
+                             .uses_batch_policy = nice_increment_ > 0,
                              .timer_slack = timer_slack_};
   options.environment.push_back(format_variable("BANYAN_RANK", rank));
   options.environment.push_back(format_variable("BANYAN_LOCAL_RANK", local_rank));

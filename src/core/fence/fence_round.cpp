@@ -9,6 +9,12 @@ constexpr Duration kNoticeDelay = std::chrono::milliseconds(100);
 // in which few nodes have put needs no transfer.
 constexpr size_t kAlwaysInlineBytes = size_t{4} << 10;
 
+size_t count_bytes(std::span<const StoredSlice> slices) {
+  size_t byte_count = 0;
+  for (const StoredSlice& stored : slices) byte_count += stored.slice.size();
+  return byte_count;
+}
+
 }  // namespace
 
 FenceRound::FenceRound(Services services, const FenceId& id, const IndexSet& participants,
@@ -26,8 +32,7 @@ void FenceRound::cast_enter_vote(const CollectiveState& contribution, bool allow
   report_faults({.is_limit_exceeded = !(store.get_refused_ranks() & participants_).empty()});
   if (has_confirmed_ || !faults_.empty() || std::exchange(has_entered_, true)) return;
   own_slices_ = store.collect_own_slices(nodes_);
-  size_t byte_count = 0;
-  for (const StoredSlice& stored : own_slices_) byte_count += stored.slice.size();
+  const size_t byte_count = count_bytes(own_slices_);
 
   wire::FenceEnterVoteT vote;
   vote.participants = participants_.to_wire();
@@ -78,7 +83,9 @@ void FenceRound::mark_known_to_root() {
 void FenceRound::start_transfer(bool needs_copies) {
   if (std::exchange(has_started_transfer_, true)) return;
   services_.exchange.contribute_slices(id_, nodes_, own_slices_);
-  if (needs_copies) services_.streams.pull_copies(id_, nodes_);
+  if (!needs_copies) return;
+  services_.store.expect_bytes(kHolderCount * count_bytes(own_slices_));
+  services_.streams.pull_copies(id_, nodes_);
 }
 
 void FenceRound::handle_transfer_request(const wire::FenceTransferRequestT& request) {

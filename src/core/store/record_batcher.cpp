@@ -7,8 +7,12 @@ using namespace std::chrono_literals;
 
 // Larger pieces are sent straight from the segment, in a frame of their own.
 constexpr size_t kMaxCopiedPieceSize = size_t{16} << 10;
-// This many pending fetches delay a batch by the shortest round trip, or by kMaxRoundTrip.
-constexpr int64_t kFetchesPerRoundTrip = 48;
+// The delay reaches kBurstRoundTripCount round trips at kBurstFetchCount pending fetches, and grows
+// by another one per kFetchesPerRoundTrip.
+constexpr int64_t kBurstRoundTripCount = 2;
+constexpr int64_t kBurstFetchCount = 16;
+constexpr int64_t kFetchesPerRoundTrip = 144;
+constexpr uint32_t kMaxSkippedFlushCount = 3;
 constexpr Duration kMaxRoundTrip = 1500us;
 constexpr Duration kMaxDelay = 8ms;
 
@@ -61,8 +65,12 @@ void RecordBatcher::queue_reply(NodeIndex peer, Rank rank, std::span<const Recor
   }
 }
 
-void RecordBatcher::record_reply(Rank rank) {
-  if (!timed_request_ || timed_request_->rank != rank) return;
+void RecordBatcher::record_received_batch(NodeIndex sender, const wire::RecordBatchT& batch) {
+  has_unanswered_request_[sender] = false;
+  if (!timed_request_ ||
+      std::ranges::count(batch.pieces, timed_request_->rank, &wire::RecordPiece::rank) == 0) {
+    return;
+  }
   min_round_trip_ =
       std::min(min_round_trip_, mesh_.get_scheduler().get_time() - timed_request_->send_time);
   timed_request_.reset();
@@ -84,8 +92,10 @@ bool RecordBatcher::is_local(NodeIndex peer) const {
 
 Duration RecordBatcher::compute_delay() const {
   const int64_t other_fetch_count = static_cast<int64_t>(get_fetch_count_()) - 1;
-  return std::clamp(min_round_trip_ * other_fetch_count / kFetchesPerRoundTrip, Duration::zero(),
-                    kMaxDelay);
+  const Duration delay = min_round_trip_ * kBurstRoundTripCount *
+                             std::min(other_fetch_count, kBurstFetchCount) / kBurstFetchCount +
+                         min_round_trip_ * other_fetch_count / kFetchesPerRoundTrip;
+  return std::clamp(delay, Duration::zero(), kMaxDelay);
 }
 
 void RecordBatcher::flush_queue(Queue& queue) {
@@ -94,12 +104,19 @@ void RecordBatcher::flush_queue(Queue& queue) {
     if (header.pieces.empty() && header.requested_ranks.empty() && header.refused_ranks.empty()) {
       continue;
     }
-    send_batch(peer, batch, Bytes::move_from(std::move(batch.payload)));
+    if (has_unanswered_request_[peer] && 2 * get_fetch_count_() > kBurstFetchCount &&
+        batch.skipped_flush_count++ < kMaxSkippedFlushCount) {
+      get_batch(peer) = std::move(batch);
+    } else {
+      send_batch(peer, batch, Bytes::move_from(std::move(batch.payload)));
+    }
   }
 }
 
 void RecordBatcher::send_batch(NodeIndex peer, Batch& batch, Bytes payload) {
-  if (!timed_request_ && !batch.header.requested_ranks.empty() && !is_local(peer)) {
+  const bool has_remote_request = !batch.header.requested_ranks.empty() && !is_local(peer);
+  has_unanswered_request_[peer] = has_remote_request;
+  if (has_remote_request && !timed_request_) {
     timed_request_ = {batch.header.requested_ranks.front(), mesh_.get_scheduler().get_time()};
   }
   batch.header.id = encode_fence_id(id_);

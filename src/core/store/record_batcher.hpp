@@ -1,11 +1,13 @@
 // Collects the requests and replies of one stream into a RecordBatch per peer.
 //
-// Batches for this machine leave after the events that are ready. The others wait for a time that
-// is proportional to the number of pending fetches and to the network's round trip: many readers
-// then share each packet, and a single reader or a fast network loses almost nothing.
+// Batches for this machine leave after the events that are ready. The others wait for a few round
+// trips, the more the more fetches are pending: many readers then share each packet, and a single
+// reader or a fast network loses almost nothing. A batch waits longer while its peer has not
+// answered the previous one, so a slow machine receives fewer packets.
 #pragma once
 
 #include <map>
+#include <unordered_map>
 
 #include "core/mesh/mesh.hpp"
 #include "core/store/fence_id.hpp"
@@ -22,13 +24,13 @@ class RecordBatcher {
   void queue_request(NodeIndex peer, Rank rank);
   void queue_refusal(NodeIndex peer, Rank rank);
   void queue_reply(NodeIndex peer, Rank rank, std::span<const RecordRun> runs);
-  // A piece of the records of `rank` has arrived.
-  void record_reply(Rank rank);
+  void record_received_batch(NodeIndex sender, const wire::RecordBatchT& batch);
 
  private:
   struct Batch {
     wire::RecordBatchT header;
     std::vector<uint8_t> payload;
+    uint32_t skipped_flush_count = 0;
   };
   struct Queue {
     Timer timer;
@@ -51,6 +53,7 @@ class RecordBatcher {
   std::function<size_t()> get_fetch_count_;
   Queue local_queue_;
   Queue remote_queue_;
+  std::unordered_map<NodeIndex, bool> has_unanswered_request_;  // by remote peer
   std::optional<TimedRequest> timed_request_;
   Duration min_round_trip_;
 };

@@ -1,6 +1,13 @@
 #include "core/store/record_fetcher.hpp"
 
 namespace banyan {
+namespace {
+
+// A store that receives records is expected to double, up to this, which spares it a page fault
+// for every few records.
+constexpr size_t kMaxExpectedBytes = size_t{4} << 20;
+
+}  // namespace
 
 RecordFetcher::RecordFetcher(Mesh& mesh, JobStore& store, const FenceId& id, Stream& stream)
     : store_(store),
@@ -62,9 +69,9 @@ void RecordFetcher::reroute_fetches() {
 
 void RecordFetcher::handle_batch(NodeIndex sender, const wire::RecordBatchT& batch,
                                  ByteSpan payload) {
+  batcher_.record_received_batch(sender, batch);
   for (const wire::RecordPiece& piece : batch.pieces) {
     if (piece.size() > payload.size()) return;
-    batcher_.record_reply(piece.rank());
     handle_piece(piece, payload.first(piece.size()));
     payload = payload.subspan(piece.size());
   }
@@ -123,6 +130,7 @@ bool RecordFetcher::allocate_run(Fetch& fetch, const wire::RecordPiece& piece) {
     if (fetch.needs_contribution) return false;
   }
   if (is_needed || can_cache) {
+    store_.expect_bytes(std::min(store_.get_reserved_bytes(), kMaxExpectedBytes));
     fetch.run = store_.allocate_records(piece.total_size(), piece.record_count());
   }
   if (fetch.run) return true;

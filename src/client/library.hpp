@@ -5,7 +5,7 @@
 
 #include "client/session.hpp"
 #include "core/store/store_reader.hpp"
-#include "wire/fetch_mailbox.hpp"
+#include "os/fetch_mailbox.hpp"
 
 namespace banyan::client {
 

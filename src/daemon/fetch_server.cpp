@@ -1,9 +1,6 @@
 #include "daemon/fetch_server.hpp"
 
-#include <fcntl.h>
-#include <sys/mman.h>
-
-#include "os/system_error.hpp"
+#include <system_error>
 
 namespace banyan {
 namespace {
@@ -17,23 +14,6 @@ constexpr size_t kMinPendingCount = 4;
 constexpr Duration kPollDuration = 25ms;
 constexpr Duration kPollInterval = 1ms;
 
-os::FileDescriptor create_mailbox_file() {
-  os::FileDescriptor file(os::check_result(
-      ::memfd_create("banyan-fetch-mailbox", MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd_create"));
-  os::check_result(::ftruncate(file.get(), sizeof(FetchMailbox)), "ftruncate");
-  // A file that a rank could shrink would raise SIGBUS in the daemon.
-  os::check_result(::fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL),
-                   "F_ADD_SEALS");
-  return file;
-}
-
-FetchMailbox* map_mailbox(int descriptor) {
-  void* address =
-      ::mmap(nullptr, sizeof(FetchMailbox), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
-  if (address == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "mmap");
-  return static_cast<FetchMailbox*>(address);
-}
-
 }  // namespace
 
 FetchServer::FetchServer(Scheduler& scheduler, FenceParticipant& fence, const Job& job)
@@ -42,11 +22,15 @@ FetchServer::FetchServer(Scheduler& scheduler, FenceParticipant& fence, const Jo
       job_id_(job.id),
       local_ranks_(job.local_ranks.to_vector()),
       is_slot_pending_(local_ranks_.size()),
-      descriptor_(std::make_shared<os::FileDescriptor>(create_mailbox_file())),
-      mailbox_(map_mailbox(descriptor_->get())),
-      poll_timer_(scheduler) {}
-
-FetchServer::~FetchServer() { ::munmap(mailbox_, sizeof(FetchMailbox)); }
+      descriptor_(std::make_shared<os::FileDescriptor>(
+          os::create_sealed_file("banyan-fetch-mailbox", sizeof(FetchMailbox)))),
+      mapping_(os::map_shared_file(descriptor_->get(), sizeof(FetchMailbox))),
+      mailbox_(static_cast<FetchMailbox*>(mapping_.get())),
+      poll_timer_(scheduler) {
+  if (mailbox_ == nullptr) {
+    throw std::system_error(errno, std::generic_category(), "cannot create the fetch mailbox");
+  }
+}
 
 void FetchServer::fetch_rank(Rank reader, Rank owner, FetchCompletion completion) {
   if (++pending_count_ >= kMinPendingCount) {

@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "core/fence/fence_participant.hpp"
-#include "os/file_descriptor.hpp"
-#include "wire/fetch_mailbox.hpp"
+#include "os/fetch_mailbox.hpp"
+#include "os/shared_memory.hpp"
 
 namespace banyan {
 
@@ -15,7 +15,6 @@ class FetchServer final : public std::enable_shared_from_this<FetchServer> {
  public:
   // Throws std::system_error.
   FetchServer(Scheduler& scheduler, FenceParticipant& fence, const Job& job);
-  ~FetchServer();
 
   const std::shared_ptr<const os::FileDescriptor>& get_descriptor() const { return descriptor_; }
   // As FenceParticipant::fetch_rank.
@@ -31,6 +30,7 @@ class FetchServer final : public std::enable_shared_from_this<FetchServer> {
   std::vector<Rank> local_ranks_;
   std::vector<bool> is_slot_pending_;
   std::shared_ptr<const os::FileDescriptor> descriptor_;
+  os::SharedMapping mapping_;
   FetchMailbox* mailbox_;
   size_t pending_count_ = 0;
   TimePoint poll_end_time_;

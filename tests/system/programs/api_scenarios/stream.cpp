@@ -5,8 +5,8 @@
 #include <sstream>
 #include <thread>
 
+#include "os/fetch_mailbox.hpp"
 #include "scenario.hpp"
-#include "wire/fetch_mailbox.hpp"
 
 namespace {
 

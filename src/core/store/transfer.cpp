@@ -17,8 +17,9 @@ constexpr Duration kMaxIdleOfferDelay = std::chrono::milliseconds(20);
 constexpr Duration kMaxOfferDelay = std::chrono::milliseconds(100);
 constexpr uint64_t kHeldBytesPerOfferDelayUs = 2048;
 constexpr uint64_t kMaxOfferBatchBytes = size_t{8} << 20;
-constexpr Duration kMaxDeferral = std::chrono::seconds(1);
-constexpr uint64_t kTableBytesPerDeferralUs = 32;
+constexpr Duration kMaxDeferral = std::chrono::milliseconds(250);
+constexpr uint64_t kTableBytesPerDeferralUs = 128;
+constexpr int kDeferralFactorBeforeEntry = 4;
 constexpr size_t kPushBatchBytes = size_t{256} << 10;
 // Only a transfer that some node has not entered waits this long.
 constexpr Duration kMaxPushDelay = std::chrono::milliseconds(50);
@@ -45,7 +46,6 @@ Transfer::Transfer(Mesh& mesh, JobStore& store, const FenceId& id, IndexSet node
       stall_timer_(mesh.get_scheduler()) {}
 
 void Transfer::contribute_slices(std::span<const StoredSlice> slices) {
-  deferral_timer_.cancel();
   const NodeIndex self = mesh_.get_self();
   const auto count = static_cast<uint32_t>(slices.size());
   size_t byte_count = 0;
@@ -61,6 +61,7 @@ void Transfer::contribute_slices(std::span<const StoredSlice> slices) {
   } else {
     offer_to_receivers(self);
   }
+  start_deferral_timer();
   schedule_sending();
 }
 
@@ -72,6 +73,7 @@ void Transfer::pull_contribution(NodeIndex owner, NodeIndex holder) {
 }
 
 void Transfer::set_background_state(BackgroundState state) {
+  if (state == BackgroundState::kRunning) is_deferred_ = false;
   planner_.set_paused(state != BackgroundState::kRunning);
   if (std::exchange(is_background_stopped_, state == BackgroundState::kStopped)) {
     offer_all_contributions();
@@ -130,7 +132,11 @@ Transfer::Events Transfer::handle_update(NodeIndex sender, const wire::TransferU
   planner_.set_holder_progress(sender, update.held_bytes);
   for (const wire::ContributionPrefix& offer : update.offers) {
     if (!nodes_.contains(offer.owner())) continue;
-    if (!std::exchange(has_received_offer_, true)) defer_pulls(offer);
+    if (!estimated_table_bytes_) {
+      estimated_table_bytes_ =
+          uint64_t{nodes_.size()} * offer.slice_count() * offer.mean_slice_size();
+      start_deferral_timer();
+    }
     planner_.add_offer(sender, offer, contributions_[offer.owner()].slices.size());
     if (offer.slice_count() == 0 && extend_contribution(offer, nullptr, events)) {
       offer_to_receivers(offer.owner());
@@ -240,13 +246,17 @@ void Transfer::publish_contributions() {
       [this](NodeIndex owner, const Contribution&) { publish_contribution(owner); });
 }
 
-// Pulling takes the CPU from local ranks that are still starting, and every node waits for those.
-void Transfer::defer_pulls(const wire::ContributionPrefix& first_offer) {
-  if (holds_contribution(mesh_.get_self())) return;
-  const uint64_t table_bytes =
-      uint64_t{nodes_.size()} * first_offer.slice_count() * first_offer.mean_slice_size();
-  deferral_timer_.start(std::min(kMaxDeferral, Duration(table_bytes / kTableBytesPerDeferralUs)),
-                        [this] { schedule_sending(); });
+// Pulls take the CPU from ranks that are still starting, and contributions that arrive one by one
+// cost far more frames. So pulls wait until all nodes have entered, or for a timeout.
+void Transfer::start_deferral_timer() {
+  if (!is_deferred_ || !estimated_table_bytes_) return;
+  Duration timeout =
+      std::min(kMaxDeferral, Duration(*estimated_table_bytes_ / kTableBytesPerDeferralUs));
+  if (!holds_contribution(mesh_.get_self())) timeout *= kDeferralFactorBeforeEntry;
+  deferral_timer_.start(timeout, [this] {
+    is_deferred_ = false;
+    schedule_sending();
+  });
 }
 
 // The zero delay lets the answers to frames that arrive together leave together.
@@ -298,7 +308,7 @@ void Transfer::send_frames(bool are_offers_due) {
   PullPlanner::Updates updates;
   if (get_state() == TransferState::kIncomplete) {
     planner_.plan_urgent_requests(updates);
-    if (!deferral_timer_.is_pending()) planner_.plan_background_requests(updates);
+    if (!is_deferred_) planner_.plan_background_requests(updates);
   }
   bool has_unsent_offers = false;
   for (auto& [node, peer] : peers_) {

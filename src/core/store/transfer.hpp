@@ -95,7 +95,7 @@ class Transfer {
   void offer_to_receivers(NodeIndex owner);
   void queue_offer(NodeIndex receiver, NodeIndex owner, bool is_urgent);
 
-  void defer_pulls(const wire::ContributionPrefix& first_offer);
+  void start_deferral_timer();
   void schedule_sending();
   bool has_offer_batch(const Peer& peer) const;
   void send_frames(bool are_offers_due);
@@ -123,8 +123,9 @@ class Transfer {
   std::map<NodeIndex, IndexSet> urgent_receivers_;  // by owner, of incomplete contributions
   std::map<NodeIndex, Peer> peers_;
   PullPlanner planner_;
-  bool has_received_offer_ = false;
-  Timer deferral_timer_;  // pending while pulls wait for this node's own contribution
+  bool is_deferred_ = true;                        // background pulls have not started
+  std::optional<uint64_t> estimated_table_bytes_;  // from the first offer
+  Timer deferral_timer_;
   Timer send_timer_;
   Timer offer_timer_;
   Timer idle_timer_;

@@ -66,6 +66,13 @@ class TransferTest : public testing::Test {
     }
   }
 
+  // As the fence does when all nodes have entered.
+  void start_pulls() {
+    for (Node& node : nodes_) {
+      node.exchange.set_background_state(kId, all_nodes_, BackgroundState::kRunning);
+    }
+  }
+
   void run_for(Duration duration) { cluster_->get_scheduler().run_for(duration); }
 
   // The bytes sent, relative to one copy of every value of kPulledValueSize for each other node.
@@ -101,9 +108,21 @@ TEST_F(TransferTest, BatchedPushesWaitForNoTimeoutOnceAllNodesHaveContributed) {
       contribute_values(IndexSet({0, 69}), 5000);
       run_for(10ms);
       contribute_values(IndexSet({69, 70}), last_size);
+      start_pulls();
       run_for(100ms);
       expect_values(all_nodes_, IndexSet({0, 69}), 5000);
     }
+  }
+}
+
+TEST_F(TransferTest, PullsWaitOnlyBrieflyForANodeThatHasNotEntered) {
+  start_cluster({.node_count = 32});
+  contribute_values(IndexSet({1, 32}), kPulledValueSize);
+  run_for(20ms);
+  EXPECT_FALSE(nodes_[2].exchange.holds_contribution(kId, 1));
+  run_for(300ms);
+  for (NodeIndex owner = 1; owner < 32; ++owner) {
+    EXPECT_TRUE(nodes_[0].exchange.holds_contribution(kId, owner));
   }
 }
 
@@ -112,6 +131,7 @@ TEST_F(TransferTest, CombinesEmptyPushedAndPulledContributions) {
   contribute_values(IndexSet({0, 4}), 0);
   contribute_values(IndexSet({4, 11}), 5000);
   contribute_values(IndexSet({11, 12}), 5'000'000);
+  start_pulls();
   run_for(500ms);
   expect_values(all_nodes_, IndexSet({4, 11}), 5000);
   expect_values(all_nodes_, IndexSet({11, 12}), 5'000'000);
@@ -121,6 +141,7 @@ TEST_F(TransferTest, PausedHolderDelaysNoOtherNodeAndCausesFewDuplicates) {
   for (const Duration pause_time : {8ms, 10ms, 12ms}) {
     start_cluster({.node_count = 32});
     contribute_values(all_nodes_, kPulledValueSize);
+    start_pulls();
     run_for(pause_time);
     ASSERT_EQ(nodes_[6].exchange.get_state(kId), TransferState::kIncomplete);
     cluster_->pause_node(5, 3s);

@@ -12,8 +12,11 @@ namespace {
 
 using asio::ip::tcp;
 
-// One event reads or writes about this much; then the other links are served.
-constexpr size_t kBatchBytes = size_t{256} << 10;
+// Per system call. A daemon's buffers are not cached when it wakes up, so it reuses small ones.
+constexpr size_t kBufferBytes = size_t{64} << 10;
+// After this many system calls the other links are served.
+constexpr int kMaxCallsPerEvent = 8;
+constexpr size_t kMaxSharedFrameBufferBytes = size_t{512} << 10;
 constexpr Duration kShutdownTimeout = std::chrono::seconds(5);
 constexpr uint8_t kTlsAlertRecord = 21;
 constexpr uint8_t kTlsHandshakeRecord = 22;
@@ -128,30 +131,34 @@ void Connection::handle_readable() {
 
 void Connection::read_socket() {
   deliver_frames();
-  if (state_ == State::kClosed || (state_ == State::kEstablished && !context_.is_reading)) return;
-  auto& buffer = context_.input_buffer;
-  if (!buffer) buffer = std::make_unique_for_overwrite<uint8_t[]>(kBatchBytes);
-  const ssize_t size = recv(socket_.native_handle(), buffer.get(), kBatchBytes, 0);
-  const int error = errno;
-  if (size < 0 && error == EAGAIN) {
-    wait_readable();
-    return;
+  for (int count = 0; count < kMaxCallsPerEvent; ++count) {
+    if (state_ == State::kClosed || (state_ == State::kEstablished && !context_.is_reading)) return;
+    if (!receive_bytes()) break;
   }
+  wait_readable();
+}
+
+bool Connection::receive_bytes() {
+  auto& buffer = context_.input_buffer;
+  if (!buffer) buffer = std::make_unique_for_overwrite<uint8_t[]>(kBufferBytes);
+  const ssize_t size = recv(socket_.native_handle(), buffer.get(), kBufferBytes, 0);
+  const int error = errno;
+  if (size < 0 && error == EAGAIN) return false;
   if (size == 0) {
     report_failure(CloseReason::kReset, "the peer closed the connection");
-    return;
+    return false;
   }
   if (size < 0) {
     // After the connect, ECONNREFUSED comes from a packet filter and proves nothing.
     report_failure(error == ECONNREFUSED ? CloseReason::kUnreachable : classify_error(error),
                    describe_error(error));
-    return;
+    return false;
   }
   ByteSpan input(buffer.get(), static_cast<size_t>(size));
   context_.received_bytes += input.size();
   if (state_ == State::kHandshaking) advance_handshake(input);
   if (state_ == State::kEstablished && !input.empty()) decrypt_frames(input);
-  wait_readable();
+  return size == kBufferBytes;
 }
 
 void Connection::advance_handshake(ByteSpan& input) {
@@ -192,7 +199,7 @@ void Connection::decrypt_frames(ByteSpan input) {
     deliver_frames();
   }
   ReceiveBuffer buffer = reader_.release_buffer();
-  if (buffer.words && buffer.capacity_bytes <= 4 * kBatchBytes) {
+  if (buffer.words && buffer.capacity_bytes <= kMaxSharedFrameBufferBytes) {
     context_.frame_buffer = std::move(buffer);
   }
 }
@@ -241,19 +248,23 @@ void Connection::handle_writable() {
 
 void Connection::write_available() {
   std::vector<uint8_t>& output = context_.output_buffer;
-  output.assign(unsent_bytes_.begin(), unsent_bytes_.end());
-  if (!encrypt_frames(output)) {
-    queue_ = {};
-    shutdown(socket_.native_handle(), SHUT_RDWR);
+  for (int count = 1;; ++count) {
+    output.assign(unsent_bytes_.begin(), unsent_bytes_.end());
+    if (!encrypt_frames(output)) {
+      queue_ = {};
+      shutdown(socket_.native_handle(), SHUT_RDWR);
+    }
+    if (output.empty()) return;
+    const bool has_more = !queue_.empty() && count < kMaxCallsPerEvent;
+    const ByteSpan rest = ByteSpan(output).subspan(send_bytes(output, has_more));
+    unsent_bytes_ = std::vector(rest.begin(), rest.end());
+    if (!has_more || !rest.empty()) return;
   }
-  if (output.empty()) return;
-  const ByteSpan rest = ByteSpan(output).subspan(send_bytes(output));
-  unsent_bytes_ = std::vector(rest.begin(), rest.end());
 }
 
 bool Connection::encrypt_frames(std::vector<uint8_t>& output) {
   std::array<uint8_t, kMaxTlsPlaintextBytes> record;
-  while (!queue_.empty() && output.size() < kBatchBytes) {
+  while (!queue_.empty() && output.size() < kBufferBytes) {
     iovec first{};
     queue_.gather_bytes({&first, 1});
     if (first.iov_len < record.size()) {
@@ -269,8 +280,9 @@ bool Connection::encrypt_frames(std::vector<uint8_t>& output) {
 }
 
 // After an error the bytes are dropped, and the read side fails once it has the peer's last frames.
-size_t Connection::send_bytes(ByteSpan bytes) {
-  const ssize_t size = send(socket_.native_handle(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+size_t Connection::send_bytes(ByteSpan bytes, bool has_more) {
+  const ssize_t size = send(socket_.native_handle(), bytes.data(), bytes.size(),
+                            MSG_NOSIGNAL | (has_more ? MSG_MORE : 0));
   if (size < 0 && errno == EAGAIN) return 0;
   if (size < 0) {
     shutdown(socket_.native_handle(), SHUT_RDWR);

@@ -83,13 +83,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void wait_readable();
   void handle_readable();
   void read_socket();
+  // Returns whether the socket may hold more.
+  bool receive_bytes();
   void advance_handshake(ByteSpan& input);
   void decrypt_frames(ByteSpan input);
   void deliver_frames();
   void schedule_write();
   void handle_writable();
   bool encrypt_frames(std::vector<uint8_t>& output);
-  size_t send_bytes(ByteSpan bytes);
+  size_t send_bytes(ByteSpan bytes, bool has_more);
   void watch_progress(Duration delay);
   void check_progress();
   void set_keepalive(bool is_enabled);

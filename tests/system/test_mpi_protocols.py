@@ -1,5 +1,6 @@
 """The PMI-1 and PMIx servers, through minimal clients."""
 
+import os
 import shutil
 import sys
 import sysconfig
@@ -78,6 +79,17 @@ def test_users_variables_are_respected(mpi):
     variables = {"MPIR_CVAR_PMI_VERSION": "x", "OMPI_MCA_btl_sm_backing_directory": "/data"}
     result = mpi.run_job("-n", 1, "printenv", *variables, **variables).assert_success()
     assert result.stdout == "x\n/data\n"
+
+
+@pytest.mark.parametrize(("rank_count", "expected_line"), [(1, ""), (2, "1 1 1")])
+def test_libraries_yield_only_if_ranks_share_a_cpu(banyan, rank_count, expected_line):
+    script = (
+        "echo $OMPI_MCA_mpi_oversubscribe $MPIR_CVAR_CH4_PROGRESS_THROTTLE "
+        "$MPIR_CVAR_ENABLE_HEAVY_YIELD"
+    )
+    one_cpu = ["taskset", "--cpu-list", str(max(os.sched_getaffinity(0)))]
+    result = banyan.run_job("-n", rank_count, "sh", "-c", script, prefix=one_cpu)
+    assert result.assert_success().stdout.splitlines() == rank_count * [expected_line]
 
 
 # The last job is too large for the server to describe its remote ranks.

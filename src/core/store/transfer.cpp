@@ -10,6 +10,8 @@ namespace {
 
 // Bounds what all nodes together push, so pushes need no flow control.
 constexpr size_t kMaxPushedTableBytes = size_t{8} << 20;
+// A larger urgent contribution needs the flow control of requests.
+constexpr size_t kMaxUnrequestedBytes = size_t{256} << 10;
 // Leaves room for the short last slice of a block.
 constexpr size_t kMaxChunkBytes = kMaxSliceSize + kMaxSliceSize / 4;
 // Offers that travel alone are collected for a time that grows with the table.
@@ -144,9 +146,10 @@ Transfer::Events Transfer::handle_update(NodeIndex sender, const wire::TransferU
   }
   for (const NodeIndex owner : update.urgent_owners) {
     if (!nodes_.contains(owner)) continue;
-    if (contributions_[owner].can_be_offered()) queue_offer(sender, owner, /*is_urgent=*/true);
+    const UrgentReceiver receiver{sender, update.is_background_stopped};
+    if (contributions_[owner].can_be_offered()) serve_urgent_receiver(receiver, owner, 0);
     if (holds_contribution(owner)) continue;
-    urgent_receivers_[owner].insert(sender);
+    urgent_receivers_[owner].insert(receiver);
     if (owner != mesh_.get_self()) events.missing_owners.push_back(owner);
   }
   schedule_sending();
@@ -167,8 +170,8 @@ bool Transfer::extend_contribution(const wire::ContributionPrefix& prefix,
   contribution.slice_count = prefix.slice_count();
   contribution.mean_slice_size = prefix.mean_slice_size();
   if (const auto entry = urgent_receivers_.find(owner); entry != urgent_receivers_.end()) {
-    for (const NodeIndex node : entry->second.to_vector()) {
-      queue_offer(node, owner, /*is_urgent=*/true);
+    for (const UrgentReceiver& receiver : entry->second) {
+      serve_urgent_receiver(receiver, owner, stored != nullptr ? prefix.held_count() - 1 : 0);
     }
   }
   if (contribution.is_complete()) {
@@ -196,6 +199,18 @@ void Transfer::push_slices(const wire::ContributionPrefix& prefix, uint32_t firs
     link.queued_slices.emplace_back(prefix.owner(), first_index, prefix.held_count());
     link.queued_bytes += size_t{prefix.held_count() - first_index} * prefix.mean_slice_size();
     if (prefix.held_count() == prefix.slice_count() && link.awaited_count > 0) --link.awaited_count;
+  }
+}
+
+void Transfer::serve_urgent_receiver(const UrgentReceiver& receiver, NodeIndex owner,
+                                     uint32_t first_index) {
+  const Contribution& contribution = contributions_[owner];
+  if (receiver.accepts_slices &&
+      size_t{contribution.slice_count} * contribution.mean_slice_size <= kMaxUnrequestedBytes) {
+    peers_[receiver.node].requested_slices.emplace_back(owner, first_index,
+                                                        contribution.slices.size());
+  } else {
+    queue_offer(receiver.node, owner, /*is_urgent=*/true);
   }
 }
 
@@ -331,6 +346,7 @@ void Transfer::send_frames(bool are_offers_due) {
   update_offer_timers(has_unsent_offers);
   for (auto& [node, update] : updates) {
     update.held_bytes = held_bytes_;
+    update.is_background_stopped = is_background_stopped_;
     send_message(node, update);
   }
   // Contributions that are pulled never count as queued.

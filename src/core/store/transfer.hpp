@@ -15,6 +15,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "core/mesh/mesh.hpp"
 #include "core/store/fence_id.hpp"
@@ -68,6 +69,12 @@ class Transfer {
     bool is_complete() const { return slices.size() == slice_count; }
     bool can_be_offered() const { return !slices.empty() || is_complete(); }
   };
+  struct UrgentReceiver {
+    NodeIndex node;
+    bool accepts_slices;  // that it has not requested
+
+    auto operator<=>(const UrgentReceiver&) const = default;
+  };
   struct Peer {
     bool knows_nodes = false;
     bool has_urgent_offer = false;
@@ -89,6 +96,8 @@ class Transfer {
   // this node holds that prefix already.
   bool extend_contribution(const wire::ContributionPrefix& prefix, const StoredSlice* stored,
                            Events& events);
+  // Sends or offers the held slices from first_index on.
+  void serve_urgent_receiver(const UrgentReceiver& receiver, NodeIndex owner, uint32_t first_index);
   void offer_all_contributions();
   // Forwards the slices of `prefix` from first_index.
   void push_slices(const wire::ContributionPrefix& prefix, uint32_t first_index, NodeIndex sender);
@@ -120,7 +129,8 @@ class Transfer {
   std::vector<TreeLink> tree_links_;  // both computed on first use
   std::optional<TransferGraph> graph_;
   NodeMap<Contribution> contributions_;
-  std::map<NodeIndex, IndexSet> urgent_receivers_;  // by owner, of incomplete contributions
+  // By owner, of incomplete contributions.
+  std::map<NodeIndex, std::set<UrgentReceiver>> urgent_receivers_;
   std::map<NodeIndex, Peer> peers_;
   PullPlanner planner_;
   bool is_deferred_ = true;                        // background pulls have not started

@@ -77,8 +77,9 @@ void Transfer::pull_contribution(NodeIndex owner, NodeIndex holder) {
 void Transfer::set_background_state(BackgroundState state) {
   if (state == BackgroundState::kRunning) is_deferred_ = false;
   planner_.set_paused(state != BackgroundState::kRunning);
-  if (std::exchange(is_background_stopped_, state == BackgroundState::kStopped)) {
-    offer_all_contributions();
+  is_background_stopped_ = state == BackgroundState::kStopped;
+  for (const NodeIndex owner : std::exchange(unoffered_owners_, {}).to_vector()) {
+    offer_to_receivers(owner);
   }
   schedule_sending();
 }
@@ -88,7 +89,9 @@ void Transfer::handle_deaths(const IndexSet& newly_dead_nodes) {
   has_lost_nodes_ = true;
   graph_.reset();
   for (const NodeIndex node : newly_dead_nodes.to_vector()) planner_.mark_stalled(node);
-  offer_all_contributions();
+  contributions_.visit_entries([this](NodeIndex owner, const Contribution& contribution) {
+    if (contribution.can_be_offered()) offer_to_receivers(owner);
+  });
   schedule_sending();
 }
 
@@ -214,15 +217,12 @@ void Transfer::serve_urgent_receiver(const UrgentReceiver& receiver, NodeIndex o
   }
 }
 
-void Transfer::offer_all_contributions() {
-  contributions_.visit_entries([this](NodeIndex owner, const Contribution& contribution) {
-    if (contribution.can_be_offered()) offer_to_receivers(owner);
-  });
-}
-
 // After a death any node may be the only holder, so the gateways no longer restrict the offers.
 void Transfer::offer_to_receivers(NodeIndex owner) {
-  if (is_background_stopped_) return;
+  if (is_background_stopped_) {
+    unoffered_owners_.insert(owner);
+    return;
+  }
   if (!graph_) {
     graph_.emplace(mesh_.get_node_table(), nodes_ - mesh_.get_view().dead_nodes, mesh_.get_self());
   }

@@ -98,7 +98,6 @@ class Transfer {
                            Events& events);
   // Sends or offers the held slices from first_index on.
   void serve_urgent_receiver(const UrgentReceiver& receiver, NodeIndex owner, uint32_t first_index);
-  void offer_all_contributions();
   // Forwards the slices of `prefix` from first_index.
   void push_slices(const wire::ContributionPrefix& prefix, uint32_t first_index, NodeIndex sender);
   void offer_to_receivers(NodeIndex owner);
@@ -125,6 +124,7 @@ class Transfer {
   uint64_t held_bytes_ = 0;
   bool is_limit_exceeded_ = false;
   bool is_background_stopped_ = false;
+  IndexSet unoffered_owners_;  // because of is_background_stopped_
   bool has_lost_nodes_;
   std::vector<TreeLink> tree_links_;  // both computed on first use
   std::optional<TransferGraph> graph_;

@@ -281,6 +281,16 @@ TEST_F(StreamTest, BackgroundYieldsToEndingRanks) {
   EXPECT_EQ(select_up_to_date_readers(50), all_ranks_);
 }
 
+TEST_F(StreamTest, PushedTableIsNotOfferedAfterTheSuccess) {
+  start_cluster(1);
+  for (const Rank rank : all_ranks_.to_vector()) put_value(rank, 20'000);
+  run_fence(all_ranks_);
+  take_sent_bytes();
+  cluster_->run_for(2s);
+  EXPECT_LT(std::ranges::max(take_sent_bytes()), 8000U);
+  EXPECT_EQ(select_up_to_date_readers(0), all_ranks_);
+}
+
 TEST_F(StreamTest, LaterSmallFenceCostsABarrierAndItsValuesAreNotOverwritten) {
   run_wireup(2);
   cluster_->run_for(50ms);

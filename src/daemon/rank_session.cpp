@@ -61,10 +61,9 @@ void RankSession::open_sockets(RankInheritance& inheritance) {
             close_session();
           },
       .on_drained = [this] { flush_outbox(); }};
-  session_stream_.emplace(context_.io_context, std::move(session_socket), callbacks);
+  session_stream_.emplace(context_.io_context, std::move(session_socket), std::move(callbacks));
   event_socket_ = event_socket.get();
-  event_stream_.emplace(context_.io_context, std::move(event_socket), std::move(callbacks));
-  event_stream_->set_reading_paused(true);
+  unused_event_socket_ = std::move(event_socket);
 
   const SendWindow window = context_.node.messenger.attach_rank(job_.id, rank_, *this);
   ring_size_ = SendRing::get_size(window.total_cost);
@@ -73,6 +72,16 @@ void RankSession::open_sockets(RankInheritance& inheritance) {
                             context_.builder, rank_, &job_.map.get_blocks(), window.total_cost,
                             window.destination_cost, window.fragment_size, kMinRankProtocolVersion,
                             kRankProtocolVersion)));
+}
+
+// Most ranks never get an event.
+net::FrameStream& RankSession::get_event_stream() {
+  if (!event_stream_) {
+    event_stream_.emplace(context_.io_context, std::move(unused_event_socket_),
+                          net::FrameStream::Callbacks{.on_drained = [this] { flush_outbox(); }});
+    event_stream_->set_reading_paused(true);
+  }
+  return *event_stream_;
 }
 
 void RankSession::handle_written_requests() {
@@ -86,6 +95,7 @@ void RankSession::close_session() {
   barriers_.detach_slot(local_rank_);
   session_stream_.reset();
   event_stream_.reset();
+  unused_event_socket_.reset();
   context_.node.messenger.detach_rank(job_.id, rank_);
   outbox_ = {};
 }
@@ -301,9 +311,11 @@ void RankSession::flush_outbox() {
     close_session();
     return;
   }
-  if (session_stream_->get_queued_bytes() > 0 || event_stream_->get_queued_bytes() > 0) return;
+  if (session_stream_->get_queued_bytes() > 0 ||
+      (event_stream_ && event_stream_->get_queued_bytes() > 0))
+    return;
   while (auto frame = outbox_.take_events(context_.builder, job_)) {
-    event_stream_->send_frame(std::move(*frame));
+    get_event_stream().send_frame(std::move(*frame));
     ++sent_frame_count_;
   }
   if (auto frame = outbox_.take_replies(context_.builder)) {

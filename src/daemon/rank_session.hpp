@@ -84,6 +84,7 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   // The result may be called after the session has been destroyed.
   CollectiveCompletion make_completion(uint64_t request_id, bool is_event = false);
   void submit_fragment(const FragmentHeader& header, ByteSpan data, bool is_tracked);
+  net::FrameStream& get_event_stream();
   void flush_outbox();
 
   Context& context_;
@@ -96,7 +97,8 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   uint64_t sent_frame_count_ = 0;
   std::optional<net::FrameStream> session_stream_;
   std::optional<net::FrameStream> event_stream_;
-  int event_socket_ = -1;  // owned by event_stream_
+  os::FileDescriptor unused_event_socket_;  // until event_stream_ exists
+  int event_socket_ = -1;                   // owned by one of the two
   size_t ring_size_ = 0;
   std::unique_ptr<SendRingReader> ring_reader_;
   RankSessionOutbox outbox_;

@@ -2,13 +2,15 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+
 #include "os/system_error.hpp"
 
 namespace banyan::os {
 namespace {
 
 FileDescriptor open_null_device() {
-  return FileDescriptor(check_result(::open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"));
+  return FileDescriptor(check_result(::open("/dev/null", O_RDWR | O_CLOEXEC), "open /dev/null"));
 }
 
 }  // namespace
@@ -25,6 +27,10 @@ Process DescriptorSlots::spawn_process(ProcessOptions options) {
     for (DescriptorMapping& mapping : options.descriptors) {
       mapping.parent_descriptor =
           check_result(::dup3(mapping.parent_descriptor, (slot++)->get(), O_CLOEXEC), "dup3");
+    }
+    if (std::ranges::count(options.descriptors, STDIN_FILENO,
+                           &DescriptorMapping::child_descriptor) == 0) {
+      options.descriptors.push_back({null_device_.get(), STDIN_FILENO});  // saves a path lookup
     }
     Process process = os::spawn_process(options);
     clear_slots();

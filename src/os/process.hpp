@@ -35,6 +35,7 @@ struct ProcessOptions {
   std::string working_directory;  // empty: the caller's
   // If non-zero, the child receives this signal when the *thread* that spawned it exits.
   int parent_death_signal = 0;
+  uint64_t signals_to_reset = UINT64_MAX;  // a superset of find_changed_signals()
   int nice_increment = 0;
   // Replaces SCHED_OTHER with SCHED_BATCH, so that the process does not preempt the one that wakes
   // it.
@@ -82,6 +83,10 @@ class Process {
 // the cost does not depend on the caller's memory size. Throws std::system_error with the errno of
 // the step that failed, execve included.
 Process spawn_process(const ProcessOptions& options);
+
+constexpr uint64_t get_signal_bit(int signal_number) { return uint64_t{1} << (signal_number - 1); }
+// The bits of the signals that this process ignores or handles.
+uint64_t find_changed_signals();
 
 // Whether a Process object is responsible for reaping `pid`.
 bool is_owned_process(pid_t pid);

@@ -43,6 +43,7 @@ struct ChildState {
   size_t affinity_mask_size;  // 0: unchanged
   int parent_death_signal;
   pid_t parent_pid;
+  uint64_t signals_to_reset;
   int nice_value;
   bool uses_batch_policy;
   int64_t timer_slack_ns;  // 0: unchanged
@@ -91,11 +92,12 @@ BANYAN_CHILD_CODE bool set_parent_death_signal(int signal_number, pid_t parent_p
   return ::syscall(SYS_getppid) == parent_pid;  // the parent may have died before the prctl
 }
 
-BANYAN_CHILD_CODE void reset_signals() {
+BANYAN_CHILD_CODE void reset_signals(uint64_t signals) {
   // All-zero bytes are SIG_DFL and the empty set in the kernel's layouts too.
   static constexpr struct sigaction kDefaultAction {};
   static constexpr sigset_t kEmptySet{};
-  for (int signal_number = 1; signal_number < NSIG; ++signal_number) {
+  for (int signal_number = 1; signals != 0; ++signal_number, signals >>= 1) {
+    if ((signals & 1) == 0) continue;
     ::syscall(SYS_rt_sigaction, signal_number, &kDefaultAction, nullptr, kKernelSignalSetSize);
   }
   ::syscall(SYS_rt_sigprocmask, SIG_SETMASK, &kEmptySet, nullptr, kKernelSignalSetSize);
@@ -126,7 +128,7 @@ BANYAN_CHILD_CODE const char* execute_program(const ChildState& state) {
     ::syscall(SYS_sched_setscheduler, 0, SCHED_BATCH, &parameters);
   }
   if (state.timer_slack_ns != 0) ::syscall(SYS_prctl, PR_SET_TIMERSLACK, state.timer_slack_ns);
-  reset_signals();
+  reset_signals(state.signals_to_reset);
   ::syscall(SYS_execve, state.executable, state.arguments, state.environment);
   return "execve";
 }
@@ -199,6 +201,18 @@ Process clone_child(ChildState& state) {
 
 }  // namespace
 
+uint64_t find_changed_signals() {
+  uint64_t signals = 0;
+  for (int signal_number = 1; signal_number < NSIG; ++signal_number) {
+    struct sigaction action {};
+    // The call fails for glibc's own signals, which may have handlers.
+    if (::sigaction(signal_number, nullptr, &action) != 0 || action.sa_handler != SIG_DFL) {
+      signals |= get_signal_bit(signal_number);
+    }
+  }
+  return signals;
+}
+
 Process spawn_process(const ProcessOptions& options) {
   const auto arguments = make_pointer_array(options.arguments);
   const auto environment = make_pointer_array(options.environment, options.shared_environment);
@@ -219,6 +233,7 @@ Process spawn_process(const ProcessOptions& options) {
       .affinity_mask_size = affinity_mask.size() * sizeof(cpu_set_t),
       .parent_death_signal = options.parent_death_signal,
       .parent_pid = ::getpid(),
+      .signals_to_reset = options.signals_to_reset,
       .nice_value = ::getpriority(PRIO_PROCESS, 0) + options.nice_increment,
       .uses_batch_policy = options.uses_batch_policy && ::sched_getscheduler(0) == SCHED_OTHER,
       .timer_slack_ns = options.timer_slack.count()};

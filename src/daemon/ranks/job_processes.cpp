@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include <algorithm>
+#include <array>
 #include <asio/post.hpp>
 #include <csignal>
 
@@ -166,10 +167,7 @@ void JobProcesses::continue_start() {
 void JobProcesses::handle_spawn_result(LocalRank& local, RankSpawner::Result& result) {
   --spawning_count_;
   if (auto* spawned = std::get_if<SpawnedRank>(&result)) {
-    local.group_killer = std::move(spawned->group_killer);
-    watch_process(local, std::move(spawned->process));
-    watch_pipe(local, std::move(spawned->stdout_pipe), false);
-    watch_pipe(local, std::move(spawned->stderr_pipe), true);
+    watch_rank(local, std::move(*spawned));
   } else {
     fail_start(local, std::get<LaunchError>(result));
   }
@@ -177,20 +175,38 @@ void JobProcesses::handle_spawn_result(LocalRank& local, RankSpawner::Result& re
   advance_state();
 }
 
-void JobProcesses::watch_process(LocalRank& local, os::Process process) {
-  for (const int signal_number : sent_signals_) process.signal_group(signal_number);
-  local.running = std::make_unique<RunningProcess>(context_.io_context, std::move(process));
+// The event loop is spared a process that has already exited, and a pipe that has already ended.
+void JobProcesses::watch_rank(LocalRank& local, SpawnedRank spawned) {
+  std::array<pollfd, 3> requests{{{spawned.stdout_pipe.get(), POLLIN},
+                                  {spawned.stderr_pipe.get(), POLLIN},
+                                  {spawned.process.get_pidfd(), POLLIN}}};
+  ::poll(requests.data(), requests.size(), 0);
+  for (const int signal_number : sent_signals_) spawned.process.signal_group(signal_number);
+  local.group_killer = std::move(spawned.group_killer);
+  local.running = std::make_unique<RunningProcess>(context_.io_context, std::move(spawned.process));
   ++running_count_;
-  wait_for_exit(local);
+  if (requests[0].revents != POLLHUP) watch_pipe(local, std::move(spawned.stdout_pipe), false);
+  if (requests[1].revents != POLLHUP) watch_pipe(local, std::move(spawned.stderr_pipe), true);
+  if (requests[2].revents == 0) {
+    wait_for_exit(local);
+  } else {
+    // The start completes first.
+    asio::post(context_.io_context, bind_weakly([this, &local] { handle_exit(local); }));
+  }
 }
 
 void JobProcesses::wait_for_exit(LocalRank& local) {
-  local.running->pidfd.async_wait(asio::posix::descriptor_base::wait_read,
-                                  bind_weakly([this, &local](const std::error_code& /*error*/) {
-                                    report_exit(local);
-                                    // A traced process can be reaped only after its debugger.
-                                    if (local.running) wait_for_exit(local);
-                                  }));
+  auto& [process, pidfd] = *local.running;
+  if (!pidfd.is_open()) pidfd.assign(process.get_pidfd());
+  pidfd.async_wait(
+      asio::posix::descriptor_base::wait_read,
+      bind_weakly([this, &local](const std::error_code& /*error*/) { handle_exit(local); }));
+}
+
+void JobProcesses::handle_exit(LocalRank& local) {
+  report_exit(local);
+  // A traced process can be reaped only after its debugger.
+  if (local.running) wait_for_exit(local);
 }
 
 void JobProcesses::watch_pipe(LocalRank& local, os::FileDescriptor read_end, bool is_stderr) {

@@ -60,7 +60,7 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
 
   struct RunningProcess {
     RunningProcess(asio::io_context& io_context, os::Process spawned)
-        : process(std::move(spawned)), pidfd(io_context, process.get_pidfd()) {}
+        : process(std::move(spawned)), pidfd(io_context) {}
     ~RunningProcess() { pidfd.release(); }
 
     os::Process process;
@@ -87,8 +87,9 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   void stage_rank(uint32_t local_rank);
   void continue_start();
   void handle_spawn_result(LocalRank& local, RankSpawner::Result& result);
-  void watch_process(LocalRank& local, os::Process process);
+  void watch_rank(LocalRank& local, SpawnedRank spawned);
   void wait_for_exit(LocalRank& local);
+  void handle_exit(LocalRank& local);
   void watch_pipe(LocalRank& local, os::FileDescriptor read_end, bool is_stderr);
   void fail_start(LocalRank& local, const LaunchError& error);
   void discard_staged_ranks();

@@ -104,6 +104,8 @@ std::optional<LaunchError> RankSpawner::prepare_ranks() {
   for (Program& program : programs_) {
     if (auto error = resolve_program(program)) return error;
   }
+  // Only the disposition of SIGCHLD changes later.
+  changed_signals_ = os::find_changed_signals() | os::get_signal_bit(SIGCHLD);
   try {
     warnings_ = settings_.acquire_resources(cpu_counts_);
   } catch (const std::runtime_error& error) {
@@ -163,6 +165,7 @@ os::ProcessOptions RankSpawner::make_options(Rank rank, uint32_t local_rank,
                              .environment = node_variables_,
                              .working_directory = program.spec.working_directory,
                              .parent_death_signal = SIGKILL,
+                             .signals_to_reset = changed_signals_,
                              .nice_increment = nice_increment_,
                              .uses_batch_policy = nice_increment_ > 0,
                              .timer_slack = timer_slack_};

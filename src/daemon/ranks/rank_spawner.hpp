@@ -58,6 +58,7 @@ class RankSpawner {
   Program& get_program(Rank rank);
   os::ProcessOptions make_options(Rank rank, uint32_t local_rank, RankInheritance& inheritance);
 
+  uint64_t changed_signals_ = 0;
   int nice_increment_;
   std::chrono::nanoseconds timer_slack_;
   std::vector<Program> programs_;

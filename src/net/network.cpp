@@ -24,9 +24,10 @@ std::vector<Address> get_bind_addresses(const std::vector<Address>& advertised_a
 std::shared_ptr<TlsContext> create_tls_context(asio::io_context& context,
                                                const NetworkOptions& options) {
   auto tls = std::make_shared<TlsContext>(options.key, options.has_forward_secrecy);
-  asio::post(context, [tls] {
+  asio::post(context, [tls, warms_up = options.warms_up_tls] {
     try {
       tls->initialize();
+      if (warms_up) tls->warm_up();
     } catch (const std::runtime_error&) {
       return;  // the first handshake repeats the call, and reports the error
     }

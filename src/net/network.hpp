@@ -35,6 +35,8 @@ struct NetworkOptions {
   bool is_listening = true;
   // Adds an X25519 exchange to each handshake, for a long-lived key. Must match the peer's.
   bool has_forward_secrecy = false;
+  // For a process that is idle before its first link: see TlsContext::warm_up.
+  bool warms_up_tls = false;
 };
 
 // One end of a stream socket pair for each of kLaunch, kMembership and kMesh.

@@ -60,6 +60,18 @@ void TlsContext::initialize() {
   context_ = context.release();
 }
 
+void TlsContext::warm_up() {
+  const std::array<uint8_t, 1> identity{};
+  TlsSession client(*this, TlsSession::Role::kClient, identity);
+  TlsSession server(*this, TlsSession::Role::kServer, identity);
+  std::vector<uint8_t> flight;
+  for (TlsSession* session : {&client, &server, &client, &server}) {
+    const std::vector<uint8_t> received = std::exchange(flight, {});
+    ByteSpan input(received);
+    session->advance_handshake(input, flight);
+  }
+}
+
 struct TlsSession::Callbacks {
   static TlsSession& get_owner(SSL* ssl) {
     return *static_cast<TlsSession*>(SSL_get_app_data(ssl));

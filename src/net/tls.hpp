@@ -27,6 +27,8 @@ class TlsContext {
 
   // Idempotent. Throws std::runtime_error if OpenSSL fails.
   void initialize();
+  // Runs a handshake in memory, which takes the page faults and algorithm fetches of the first one.
+  void warm_up();
 
  private:
   friend class TlsSession;

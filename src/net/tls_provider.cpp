@@ -1,24 +1,29 @@
+// RAND_set_rand_method is deprecated; its replacement still creates two generators per thread.
+#define OPENSSL_SUPPRESS_DEPRECATED
+
 #include "net/tls_provider.hpp"
 
 #include <openssl/core_dispatch.h>
 #include <openssl/core_names.h>
 #include <openssl/params.h>
 #include <openssl/provider.h>
+#include <openssl/rand.h>
 
 #include <algorithm>
 #include <array>
 #include <string_view>
 #include <vector>
 
+#include "os/random.hpp"
+
 namespace banyan::net {
 namespace {
 
 constexpr const char* kProviderName = "banyan";
 // Each algorithm's first name. A ClientHello must list a signature algorithm, hence ED25519,
-// which OpenSSL disables without ECDSA. The random generator uses AES-256.
+// which OpenSSL disables without ECDSA.
 constexpr auto kAlgorithmNames = std::to_array<std::string_view>(
-    {"SHA2-256", "AES-128-GCM", "HMAC", "TLS13-KDF", "X25519", "X448", "ED25519", "ECDSA",
-     "CTR-DRBG", "SEED-SRC", "AES-256-CTR", "AES-256-ECB"});
+    {"SHA2-256", "AES-128-GCM", "HMAC", "TLS13-KDF", "X25519", "X448", "ED25519", "ECDSA"});
 
 OSSL_PROVIDER* default_provider = nullptr;
 // Indexed by operation. Each list ends with a zeroed entry.
@@ -70,9 +75,20 @@ int initialize_provider(const OSSL_CORE_HANDLE* /*core*/, const OSSL_DISPATCH* /
   return 1;
 }
 
+int generate_random_bytes(uint8_t* bytes, int size) {
+  try {
+    os::fill_random_bytes({bytes, static_cast<size_t>(size)});
+  } catch (const std::system_error&) {
+    return 0;
+  }
+  return 1;
+}
+
 }  // namespace
 
 bool restrict_openssl_algorithms() {
+  static constexpr RAND_METHOD kRandomMethod{.bytes = generate_random_bytes};
+  if (RAND_set_rand_method(&kRandomMethod) != 1) return false;
   default_provider = OSSL_PROVIDER_load(nullptr, "default");
   if (default_provider == nullptr) return false;
   for (int operation = OSSL_OP_DIGEST; operation < std::ssize(algorithm_lists); ++operation) {

@@ -20,6 +20,10 @@ if(NOT BANYAN_SANITIZERS)
   # belongs in a helper executable. The linker warns about three functions: OpenSSL's calls of dlopen
   # and gethostbyname are never reached, and HostResolver keeps getaddrinfo from loading modules.
   target_link_options(banyan PRIVATE -static LINKER:--eh-frame-hdr)
+  # Leaves crtbeginT.o's weak references to these functions undefined. Otherwise the first exception
+  # sorts all unwind tables instead of searching .eh_frame_hdr.
+  target_link_options(banyan PRIVATE LINKER:--wrap=__register_frame_info
+                                     LINKER:--wrap=__deregister_frame_info)
 endif()
 add_dependencies(banyan banyan-pmix banyan-hwloc)
 install(TARGETS banyan RUNTIME DESTINATION bin)

@@ -97,7 +97,8 @@ Bootstrap::Bootstrap(asio::io_context& main_context, asio::io_context& monitor_c
                      LaunchCallbacks callbacks)
     : key_(kTreeKeySize), scheduler_(std::make_unique<net::AsioScheduler>(main_context)) {
   os::fill_random_bytes(key_);
-  const net::NetworkOptions options = make_network_options(*tree_spec.options, key_);
+  net::NetworkOptions options = make_network_options(*tree_spec.options, key_);
+  options.warms_up_tls = true;
   network_ = create_network(main_context, monitor_context, options, std::move(sockets.services));
   spawner_ = create_spawner(main_context, *scheduler_, tree_spec.options->spawn_method,
                             std::nullopt, std::move(sockets.starter));

@@ -14,6 +14,7 @@
 #include "daemon/root_host.hpp"
 #include "daemon/tree_process.hpp"
 #include "net/network.hpp"
+#include "os/scheduling.hpp"
 #include "os/shared_segment.hpp"
 #include "os/system_error.hpp"
 
@@ -22,6 +23,16 @@ namespace {
 
 // Callable from any thread. The ranks are killed.
 [[noreturn]] void exit_with_failure() { os::Watchdog::exit_daemon(kLaunchFailureStatus); }
+
+os::Watchdog::Options make_watchdog_options(const wire::TicketT& ticket) {
+  // With the other methods, starters are children of an agent or of slurmstepd. An ssh command may
+  // be a wrapper that runs the starter on the same machine.
+  const bool do_parents_execute_starters =
+      ticket.options->spawn_method == wire::SpawnMethod::Local ||
+      ticket.options->spawn_method == wire::SpawnMethod::Ssh;
+  return {.may_descend_from_daemon = do_parents_execute_starters && !ticket.is_parent_root,
+          .may_execute_starters = do_parents_execute_starters && !ticket.is_leaf};
+}
 
 class Daemon {
  public:
@@ -48,6 +59,7 @@ class Daemon {
     } catch (const std::exception& error) {
       fail_launch(error.what());
     }
+    if (can_dismiss_watchdog()) watchdog_.dismiss();
     os::Watchdog::exit_daemon(0);
   }
 
@@ -55,6 +67,12 @@ class Daemon {
   [[noreturn]] void fail_launch(const std::string& reason) {
     watchdog_.release_starter(kLaunchFailureStatus, reason);
     exit_with_failure();
+  }
+
+  // Parallel exits save time only on idle CPUs, and emulated nodes may all be on one machine.
+  bool can_dismiss_watchdog() const {
+    return node_ && node_->job_table.get_jobs().empty() && !root_host_ &&
+           process_.mesh->get_node_table().get_node_count() <= os::get_allowed_cpu_count();
   }
 
   // Before the commit the lease only shows the watchdog that this process is not frozen.
@@ -139,7 +157,7 @@ int run_daemon() {
       os::check_result(::access(path.c_str(), X_OK),
                        fmt::format("cannot access '{}'", path).c_str());
     }
-    os::Watchdog watchdog = os::Watchdog::start();
+    os::Watchdog watchdog = os::Watchdog::start(make_watchdog_options(ticket));
     Daemon(watchdog, *ticket.options).run_until_exit(ticket, {});
   } catch (const std::exception& error) {
     fmt::print(stderr, "banyan daemon: {}\n", error.what());

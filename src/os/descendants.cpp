@@ -77,7 +77,12 @@ ThreadChildren inspect_thread_children() {
 
 }  // namespace
 
-void become_subreaper() { ::prctl(PR_SET_CHILD_SUBREAPER, 1); }
+// Setting the attribute walks all descendants under a lock of the whole kernel.
+void become_subreaper() {
+  int is_subreaper = 0;
+  ::prctl(PR_GET_CHILD_SUBREAPER, &is_subreaper);
+  if (is_subreaper == 0) ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+}
 
 std::vector<pid_t> list_descendants() {
   std::vector<pid_t> pids;

@@ -29,7 +29,7 @@ using SharedDeadline = std::atomic<Watchdog::Deadline>;
 static_assert(SharedDeadline::is_always_lock_free);
 
 // From the daemon to the watchdog, which echoes kArm.
-enum class Request : char { kArm, kReloadDeadline };
+enum class Request : char { kArm, kReloadDeadline, kDismiss };
 
 void send_request(int socket, Request request) {
   ::send(socket, &request, sizeof(request), MSG_NOSIGNAL | MSG_DONTWAIT);
@@ -59,7 +59,7 @@ void send_release(int socket, int exit_status, std::string_view message) {
 
 [[noreturn]] void run_starter(int socket, pid_t intermediate_pid) {
   const StarterRelease release = receive_release(socket);
-  ::waitpid(intermediate_pid, nullptr, 0);
+  if (intermediate_pid != 0) ::waitpid(intermediate_pid, nullptr, 0);
   if (!release.message.empty()) std::fprintf(stderr, "%s\n", release.message.c_str());
   ::_exit(release.exit_status);
 }
@@ -77,15 +77,15 @@ FileDescriptor open_own_pidfd() {
   return pidfd;
 }
 
-// Forks, and returns in the child once the caller has exited. The watchdog is thus reparented
+// With `needs_fork`, returns in a child once the caller has exited. The watchdog is thus reparented
 // before the daemon exists. If that happened only at the starter's exit, the node that spawned the
 // starter could already be armed, adopt this watchdog, and later kill it as a descendant.
-void detach_from_starter() {
-  const auto intermediate = open_own_pidfd();
-  if (check_result(::fork(), "fork") != 0) ::_exit(EXIT_SUCCESS);
+void detach_from_starter(bool needs_fork) {
+  const auto intermediate = needs_fork ? open_own_pidfd() : FileDescriptor();
+  if (needs_fork && check_result(::fork(), "fork") != 0) ::_exit(EXIT_SUCCESS);
   check_result(::setsid(), "setsid");
   redirect_standard_streams();
-  wait_until_readable(intermediate.get(), std::chrono::milliseconds(INT_MAX));
+  if (needs_fork) wait_until_readable(intermediate.get(), std::chrono::milliseconds(INT_MAX));
 }
 
 // Occupies closed standard descriptors, so that no later descriptor is mistaken for one.
@@ -119,6 +119,7 @@ FileDescriptor open_termination_signals() {
 }
 
 // Returns when the daemon has exited, `deadline` has passed or a termination signal has arrived.
+// Exits on kDismiss.
 void supervise_daemon(pid_t daemon_pid, int socket, const SharedDeadline& deadline) {
   const auto daemon = open_pidfd(daemon_pid);
   const auto signals = open_termination_signals();
@@ -137,6 +138,7 @@ void supervise_daemon(pid_t daemon_pid, int socket, const SharedDeadline& deadli
     if (daemon_event.revents != 0 || signal_event.revents != 0) return;
     const auto request = receive_request(socket);
     if (!request) socket_event.fd = -1;
+    if (request == Request::kDismiss) ::_exit(EXIT_SUCCESS);
     if (request == Request::kArm) {
       become_subreaper();
       send_request(socket, Request::kArm);
@@ -158,18 +160,18 @@ StarterRelease receive_release(int socket) {
   return {static_cast<uint8_t>(packet[0]), {packet.begin() + 1, packet.begin() + size}};
 }
 
-Watchdog Watchdog::start() {
+Watchdog Watchdog::start(Options options) {
   reserve_standard_descriptors();
   std::signal(SIGCHLD, SIG_DFL);  // an inherited SIG_IGN would discard exit statuses
   auto [starter_end, daemon_end] = create_socket_pair(SOCK_SEQPACKET);
   if (const pid_t pid = check_result(::fork(), "fork"); pid != 0) {
     daemon_end.reset();
-    run_starter(starter_end.get(), pid);
+    run_starter(starter_end.get(), options.may_descend_from_daemon ? pid : 0);
   }
   starter_end.reset();
   try {
-    detach_from_starter();
-    return fork_daemon(daemon_end, /*is_armed=*/false);
+    detach_from_starter(options.may_descend_from_daemon);
+    return fork_daemon(daemon_end, /*is_armed=*/!options.may_execute_starters);
   } catch (const std::system_error& error) {
     exit_with_start_error(daemon_end.get(), error);
   }
@@ -178,7 +180,6 @@ Watchdog Watchdog::start() {
 Watchdog Watchdog::start_in_caller(FileDescriptor starter_socket) {
   try {
     redirect_standard_streams();
-    become_subreaper();
     return fork_daemon(starter_socket, /*is_armed=*/true);
   } catch (const std::system_error& error) {
     exit_with_start_error(starter_socket.get(), error);
@@ -186,6 +187,7 @@ Watchdog Watchdog::start_in_caller(FileDescriptor starter_socket) {
 }
 
 Watchdog Watchdog::fork_daemon(FileDescriptor& starter_socket, bool is_armed) {
+  if (is_armed) become_subreaper();
   auto* deadline = create_shared_deadline();
   share_temporary_paths();
   auto watchdog_pidfd = open_own_pidfd();
@@ -237,6 +239,12 @@ void Watchdog::extend_lease(Deadline deadline) {
 
 FileDescriptor Watchdog::open_death_descriptor() const {
   return FileDescriptor(check_result(::fcntl(watchdog_pidfd_.get(), F_DUPFD_CLOEXEC, 0), "dup"));
+}
+
+void Watchdog::dismiss() {
+  clean_up_node();
+  const bool has_child = ::waitpid(-1, nullptr, WNOHANG | __WALL) >= 0;
+  if (!has_child) send_request(watchdog_socket_.get(), Request::kDismiss);
 }
 
 void Watchdog::exit_daemon(int exit_status) {

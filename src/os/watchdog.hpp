@@ -32,10 +32,17 @@ class Watchdog {
  public:
   using Deadline = std::chrono::steady_clock::time_point;  // CLOCK_MONOTONIC
 
+  struct Options {
+    // The starter may be a descendant of another node's daemon. Costs one more fork.
+    bool may_descend_from_daemon = true;
+    // The daemon may execute the starters of other nodes. Makes `arm` wait for the watchdog.
+    bool may_execute_starters = true;
+  };
+
   // Forks the watchdog and the daemon, and returns only in the daemon. The caller must have one
   // thread, no io_context yet, and have read what it needs from stdin. Calls
   // raise_descriptor_limit. Throws std::system_error, in the starter only.
-  static Watchdog start();
+  static Watchdog start(Options options);
   // As start, but the caller, which must lead a session, becomes the watchdog. Another process has
   // the starter's role, at the other end of the SOCK_SEQPACKET `starter_socket`. The watchdog is
   // armed at once, so the daemon must not spawn other nodes.
@@ -56,6 +63,9 @@ class Watchdog {
   void extend_lease(Deadline deadline);
   // A new descriptor that becomes readable when the watchdog has died.
   FileDescriptor open_death_descriptor() const;
+  // Cleans up as exit_daemon does, and lets the watchdog exit without waiting for the daemon. The
+  // daemon must exit next, and none of its threads may start another process.
+  void dismiss();
   // Calls kill_descendants, then _exit: for a daemon that exits without running destructors.
   [[noreturn]] static void exit_daemon(int exit_status);
 

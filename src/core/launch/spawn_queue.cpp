@@ -27,7 +27,7 @@ uint32_t get_concurrency(const wire::TreeOptionsT& options) {
 }  // namespace
 
 SpawnQueue::SpawnQueue(Scheduler& scheduler, const wire::TreeOptionsT& options,
-                       std::function<void(SlotIndex)> start_child)
+                       std::function<void(IndexRange)> start_child)
     : scheduler_(scheduler),
       concurrency_(get_concurrency(options)),
       is_flat_(options.spawn_method == wire::SpawnMethod::Slurm),
@@ -106,7 +106,7 @@ void SpawnQueue::update_spawns() {
     delayed_spawns_.pop_front();
     started_spawns_.emplace(subtree.first, Spawn{subtree, scheduler_.get_time()});
     if (can_begin_spawn()) begin_spawn();
-    start_child_(subtree.first);
+    start_child_(subtree);
   }
   schedule_update();
 }

@@ -17,7 +17,7 @@ namespace banyan {
 class SpawnQueue {
  public:
   SpawnQueue(Scheduler& scheduler, const wire::TreeOptionsT& options,
-             std::function<void(SlotIndex)> start_child);
+             std::function<void(IndexRange)> start_child);
 
   // callback_latency is a first estimate, or zero if there is none.
   void add_slots(IndexRange slots, Duration callback_latency);
@@ -57,7 +57,7 @@ class SpawnQueue {
   uint32_t concurrency_;
   bool is_flat_;  // no child gets a subtree
   Duration spawn_delay_;
-  std::function<void(SlotIndex)> start_child_;
+  std::function<void(IndexRange)> start_child_;
   SpawnPlanner planner_;
   std::deque<Spawn> delayed_spawns_;
   std::map<SlotIndex, Spawn> started_spawns_;

@@ -18,11 +18,12 @@ SpawnTree::SpawnTree(LaunchPorts ports, const NodeEntry& self, const wire::Ticke
     : ports_(ports),
       own_name_(ticket.host.empty() ? "the launch host" : "host " + ticket.host),
       child_ticket_(ticket),
-      spawn_queue_(std::make_unique<SpawnQueue>(ports.scheduler, get_options(),
-                                                [this](SlotIndex slot) { start_child(slot); })),
+      spawn_queue_(std::make_unique<SpawnQueue>(
+          ports.scheduler, get_options(), [this](IndexRange subtree) { start_child(subtree); })),
       timer_(ports.scheduler) {
   child_ticket_.parent_endpoint = std::make_unique<Endpoint>(self.endpoint);
   child_ticket_.parent_incarnation = self.incarnation;
+  child_ticket_.is_parent_root = ticket.host.empty();
   ports_.transport.set_handler(this);
   schedule_tick();
 }
@@ -122,7 +123,9 @@ void SpawnTree::on_link_closed(LinkId link, CloseReason /*reason*/, const std::s
              fmt::format("lost the connection between the daemon and {}: {}", own_name_, detail));
 }
 
-void SpawnTree::start_child(SlotIndex slot) {
+void SpawnTree::start_child(IndexRange subtree) {
+  const SlotIndex slot = subtree.first;
+  child_ticket_.is_leaf = subtree.size() == 1;
   child_ticket_.slot = slot;
   child_ticket_.host = get_host(slot);
   ports_.spawner.start_spawn(child_ticket_, [this, slot](const std::string& cause) {

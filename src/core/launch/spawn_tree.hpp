@@ -85,7 +85,7 @@ class SpawnTree : protected LinkHandler {
   };
 
   bool is_preparing() const { return spawn_queue_ != nullptr; }
-  void start_child(SlotIndex slot);
+  void start_child(IndexRange subtree);
   void handle_callback(LinkId link, const Frame& frame);
   bool handle_child_frame(Child& child, const Frame& frame);
   void schedule_tick();

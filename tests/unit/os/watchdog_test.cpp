@@ -44,7 +44,7 @@ class WatchdogTest : public testing::Test {
     if (starter_pid == 0) {
       ::dup2(stderr_pipe.write_end.get(), STDERR_FILENO);
       stderr_pipe = {};
-      auto watchdog = Watchdog::start();
+      auto watchdog = Watchdog::start(options_);
       daemon_main(watchdog);
       Watchdog::exit_daemon(0);
     }
@@ -88,6 +88,7 @@ class WatchdogTest : public testing::Test {
     ASSERT_EQ(::waitpid(pid, nullptr, WUNTRACED), pid);
   }
 
+  Watchdog::Options options_;
   Pipe node_pipe_ = create_pipe();  // every process of the node holds the write end
   std::string starter_stderr_;
 };
@@ -121,6 +122,23 @@ TEST_F(WatchdogTest, ArmContinuesAStoppedWatchdog) {
 
 TEST_F(WatchdogTest, KillsSetsidGrandchildrenOfAKilledDaemon) {
   ::kill(start_node(kSetsidScript).daemon, SIGKILL);
+  EXPECT_TRUE(wait_until_node_is_gone());
+}
+
+TEST_F(WatchdogTest, KillsSetsidGrandchildrenWhenArmedFromItsStart) {
+  options_ = {.may_descend_from_daemon = false, .may_execute_starters = false};
+  ::kill(start_node(kSetsidScript).daemon, SIGKILL);
+  EXPECT_TRUE(wait_until_node_is_gone());
+}
+
+TEST_F(WatchdogTest, DismissedWatchdogExitsBeforeTheDaemonAndLeavesNoDescendant) {
+  const auto pids = start_node(kSetsidScript, [](Watchdog& watchdog) {
+    watchdog.dismiss();
+    std::this_thread::sleep_for(seconds(60));
+  });
+  ASSERT_TRUE(wait_until_readable(open_pidfd(pids.watchdog).get(), seconds(10)));
+  EXPECT_FALSE(wait_until_node_is_gone(milliseconds(50)));
+  ::kill(pids.daemon, SIGKILL);
   EXPECT_TRUE(wait_until_node_is_gone());
 }
 

@@ -141,7 +141,9 @@ std::optional<std::string> Bootstrap::translate_map(std::vector<wire::MapBlock>&
 }
 
 LaunchPorts Bootstrap::get_ports() {
-  return {*scheduler_, network_->get_transport(net::Service::kLaunch), *spawner_};
+  return {*scheduler_, network_->get_transport(net::Service::kLaunch), *spawner_,
+          std::bind_front(&net::Network::offer_launch_link, network_.get()),
+          std::bind_front(&net::Network::hand_over_launch_link, network_.get())};
 }
 
 }  // namespace banyan

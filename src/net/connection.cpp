@@ -18,6 +18,7 @@ constexpr size_t kBufferBytes = size_t{64} << 10;
 constexpr int kMaxCallsPerEvent = 8;
 constexpr size_t kMaxSharedFrameBufferBytes = size_t{512} << 10;
 constexpr Duration kShutdownTimeout = std::chrono::seconds(5);
+constexpr Duration kHandoverTimeout = std::chrono::seconds(10);
 constexpr uint8_t kTlsAlertRecord = 21;
 constexpr uint8_t kTlsHandshakeRecord = 22;
 
@@ -38,8 +39,8 @@ void set_option(tcp::socket& socket, int level, int name, Value value) {
 
 Connection::Connection(ConnectionContext& context, Observer& observer, LinkId link,
                        const Preamble& preamble)
-    : context_(context),
-      observer_(observer),
+    : context_(&context),
+      observer_(&observer),
       link_(link),
       preamble_(preamble),
       socket_(context.io_context),
@@ -66,7 +67,7 @@ bool Connection::adopt_socket(os::FileDescriptor socket) {
 
 void Connection::start_client(const tcp::endpoint& remote_endpoint) {
   remote_endpoint_ = remote_endpoint;
-  ++context_.opened_count;
+  ++context_->opened_count;
   const int family = remote_endpoint.protocol().family();
   if (!adopt_socket(
           os::FileDescriptor(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)))) {
@@ -87,7 +88,7 @@ void Connection::start_client(const tcp::endpoint& remote_endpoint) {
 void Connection::start_server(os::FileDescriptor socket) {
   if (!adopt_socket(std::move(socket))) return;
   state_ = State::kHandshaking;
-  context_.received_bytes += sizeof(Preamble);
+  context_->received_bytes += sizeof(Preamble);
   schedule_failure(kAuthenticationTimeout, CloseReason::kReset, "the handshake timed out");
   resume_reading();
 }
@@ -109,14 +110,14 @@ void Connection::handle_connected() {
   awaits_first_reply_ = true;
   const ByteSpan preamble = preamble_.get_bytes();
   unsent_bytes_.assign(preamble.begin(), preamble.end());
-  tls_.emplace(context_.tls, TlsSession::Role::kClient, preamble);
+  tls_.emplace(context_->tls, TlsSession::Role::kClient, preamble);
   ByteSpan input;
   advance_handshake(input);
   wait_readable();
 }
 
 void Connection::resume_reading() {
-  if (is_tcp_connected()) asio::post(context_.io_context, bind_handler(&Connection::read_socket));
+  if (is_tcp_connected()) asio::post(context_->io_context, bind_handler(&Connection::read_socket));
 }
 
 void Connection::wait_readable() {
@@ -132,14 +133,15 @@ void Connection::handle_readable() {
 void Connection::read_socket() {
   deliver_frames();
   for (int count = 0; count < kMaxCallsPerEvent; ++count) {
-    if (state_ == State::kClosed || (state_ == State::kEstablished && !context_.is_reading)) return;
+    if (state_ == State::kClosed || (state_ == State::kEstablished && !context_->is_reading))
+      return;
     if (!receive_bytes()) break;
   }
   wait_readable();
 }
 
 bool Connection::receive_bytes() {
-  auto& buffer = context_.input_buffer;
+  auto& buffer = context_->input_buffer;
   if (!buffer) buffer = std::make_unique_for_overwrite<uint8_t[]>(kBufferBytes);
   const ssize_t size = recv(socket_.native_handle(), buffer.get(), kBufferBytes, 0);
   const int error = errno;
@@ -155,7 +157,7 @@ bool Connection::receive_bytes() {
     return false;
   }
   ByteSpan input(buffer.get(), static_cast<size_t>(size));
-  context_.received_bytes += input.size();
+  context_->received_bytes += input.size();
   if (state_ == State::kHandshaking) advance_handshake(input);
   if (state_ == State::kEstablished && !input.empty()) decrypt_frames(input);
   return size == kBufferBytes;
@@ -167,14 +169,14 @@ void Connection::advance_handshake(ByteSpan& input) {
     report_failure(CloseReason::kRefused, "another process listens on the port");
     return;
   }
-  if (!tls_) tls_.emplace(context_.tls, TlsSession::Role::kServer, preamble_.get_bytes());
+  if (!tls_) tls_.emplace(context_->tls, TlsSession::Role::kServer, preamble_.get_bytes());
   const auto status = tls_->advance_handshake(input, unsent_bytes_);
   if (status == TlsSession::HandshakeStatus::kComplete) {
     state_ = State::kEstablished;
     failure_timer_.cancel();
     set_keepalive(false);
     if (!unsent_bytes_.empty()) schedule_write();  // together with the first frames
-    observer_.on_established(*this);
+    observer_->on_established(*this);
     return;
   }
   if (!is_write_pending_) handle_writable();
@@ -186,7 +188,7 @@ void Connection::advance_handshake(ByteSpan& input) {
 }
 
 void Connection::decrypt_frames(ByteSpan input) {
-  reader_.borrow_buffer(context_.frame_buffer);
+  reader_.borrow_buffer(context_->frame_buffer);
   for (bool has_more = true; has_more && state_ == State::kEstablished;) {
     const auto space = reader_.prepare_space();
     const auto size = tls_->decrypt_bytes(input, space);
@@ -200,19 +202,43 @@ void Connection::decrypt_frames(ByteSpan input) {
   }
   ReceiveBuffer buffer = reader_.release_buffer();
   if (buffer.words && buffer.capacity_bytes <= kMaxSharedFrameBufferBytes) {
-    context_.frame_buffer = std::move(buffer);
+    context_->frame_buffer = std::move(buffer);
   }
 }
 
 void Connection::deliver_frames() {
-  while (state_ == State::kEstablished && context_.is_reading) {
+  while (state_ == State::kEstablished && context_->is_reading) {
     if (const auto frame = reader_.take_frame()) {
-      observer_.on_frame(*this, *frame);
+      deliver_frame(*frame);
     } else if (reader_.has_oversized_frame()) {
       report_failure(CloseReason::kReset, "a frame exceeds the size limit");
     } else {
       return;
     }
+  }
+}
+
+void Connection::deliver_frame(const Frame& frame) {
+  if (frame.type != kFrameType<wire::LinkHandover>) {
+    if (!awaits_handover_) observer_->on_frame(*this, frame);
+  } else if (!std::exchange(awaits_handover_, false)) {
+    report_failure(CloseReason::kReset, "the peer closed the connection");
+  } else if (!is_shutting_down_) {
+    failure_timer_.cancel();
+    watch_progress(StallDetector::kSampleInterval);
+  }
+}
+
+void Connection::change_service(ConnectionContext& context, Observer& observer, LinkId link,
+                                bool awaits_handover) {
+  context_ = &context;
+  observer_ = &observer;
+  link_ = link;
+  awaits_handover_ = awaits_handover;
+  if (awaits_handover) {
+    schedule_failure(kHandoverTimeout, CloseReason::kUnreachable, "the handover timed out");
+  } else {
+    send_frame(make_frame(wire::LinkHandoverT{}));
   }
 }
 
@@ -229,7 +255,7 @@ void Connection::shut_down() {
 
 void Connection::schedule_write() {
   if (std::exchange(is_write_pending_, true)) return;
-  asio::post(context_.io_context, bind_handler(&Connection::handle_writable));
+  asio::post(context_->io_context, bind_handler(&Connection::handle_writable));
 }
 
 void Connection::handle_writable() {
@@ -247,7 +273,7 @@ void Connection::handle_writable() {
 }
 
 void Connection::write_available() {
-  std::vector<uint8_t>& output = context_.output_buffer;
+  std::vector<uint8_t>& output = context_->output_buffer;
   for (int count = 1;; ++count) {
     output.assign(unsent_bytes_.begin(), unsent_bytes_.end());
     if (!encrypt_frames(output)) {
@@ -288,21 +314,22 @@ size_t Connection::send_bytes(ByteSpan bytes, bool has_more) {
     shutdown(socket_.native_handle(), SHUT_RDWR);
     return bytes.size();
   }
-  context_.sent_bytes += static_cast<size_t>(size);
+  context_->sent_bytes += static_cast<size_t>(size);
   return static_cast<size_t>(size);
 }
 
 void Connection::watch_progress(Duration delay) {
-  const bool detects_stalls = state_ == State::kEstablished ? context_.detects_write_stalls
-                                                            : context_.detects_connect_stalls;
-  if (!detects_stalls || progress_timer_.is_pending()) return;
+  const bool detects_stalls = state_ == State::kEstablished ? context_->detects_write_stalls
+                                                            : context_->detects_connect_stalls;
+  // Until the handover, closing could discard frames that the previous service cannot resend.
+  if (!detects_stalls || awaits_handover_ || progress_timer_.is_pending()) return;
   progress_timer_.start(delay, bind_handler(&Connection::check_progress));
 }
 
 void Connection::check_progress() {
   const TcpSample sample = sample_socket(socket_.native_handle());
-  if (stall_detector_.add_sample(sample, context_.scheduler.get_time(),
-                                 context_.min_write_stall_duration)) {
+  if (stall_detector_.add_sample(sample, context_->scheduler.get_time(),
+                                 context_->min_write_stall_duration)) {
     set_option(socket_, SOL_SOCKET, SO_LINGER, linger{1, 0});  // stops the retransmissions
     report_failure(CloseReason::kUnreachable, "the host does not answer");
     return;
@@ -337,7 +364,7 @@ void Connection::schedule_failure(Duration delay, CloseReason reason, std::strin
 
 void Connection::report_failure(CloseReason reason, const std::string& detail) {
   close_socket();
-  observer_.on_failed(*this, reason, detail);
+  observer_->on_failed(*this, reason, detail);
 }
 
 }  // namespace banyan::net

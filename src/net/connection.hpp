@@ -63,6 +63,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Sends the queued frames and the end of the stream. Fails when the peer closes, or on a timeout.
   void shut_down();
 
+  // Moves an established connection to another service of the same thread. One end sends a
+  // LinkHandover. The other, with `awaits_handover`, discards the frames that precede it; without
+  // this call it treats a LinkHandover as the end of the stream.
+  void change_service(ConnectionContext& context, Observer& observer, LinkId link,
+                      bool awaits_handover);
+
   void resume_reading();
   // Writes the queued frames that the socket accepts without blocking.
   void write_available();
@@ -88,6 +94,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void advance_handshake(ByteSpan& input);
   void decrypt_frames(ByteSpan input);
   void deliver_frames();
+  void deliver_frame(const Frame& frame);
   void schedule_write();
   void handle_writable();
   bool encrypt_frames(std::vector<uint8_t>& output);
@@ -98,8 +105,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void schedule_failure(Duration delay, CloseReason reason, std::string detail);
   void report_failure(CloseReason reason, const std::string& detail);
 
-  ConnectionContext& context_;
-  Observer& observer_;
+  ConnectionContext* context_;
+  Observer* observer_;
   LinkId link_;
   Preamble preamble_;
   asio::ip::tcp::socket socket_;
@@ -114,6 +121,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Timer progress_timer_;
   Timer failure_timer_;
   bool awaits_first_reply_ = false;
+  bool awaits_handover_ = false;
   bool has_keepalive_ = false;
   bool is_read_pending_ = false;
   bool is_write_pending_ = false;

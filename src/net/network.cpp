@@ -38,6 +38,16 @@ std::shared_ptr<TlsContext> create_tls_context(asio::io_context& context,
 }  // namespace
 
 struct Network::State {
+  // A connection that was handed over still uses the timers of the launch service.
+  ~State() {
+    listener.reset();
+    while (!transports.empty()) transports.pop_back();
+  }
+
+  TcpTransport& get_tcp_transport(Service service) {
+    return *tcp_transports.at(static_cast<size_t>(service));
+  }
+
   // In the order of Service.
   template <typename ServiceTransport>
   void add_transport(const std::shared_ptr<ServiceTransport>& transport) {
@@ -49,6 +59,7 @@ struct Network::State {
   std::shared_ptr<TlsContext> tls;
   std::optional<AddressCache> address_cache;
   std::vector<std::shared_ptr<Transport>> transports;
+  std::vector<TcpTransport*> tcp_transports;  // the same, or empty with PairSockets
   std::vector<std::function<wire::Statistics()>> statistics_sources;
   std::shared_ptr<Listener> listener;
   Endpoint endpoint;
@@ -70,22 +81,21 @@ Network::Network(asio::io_context& main_context, asio::io_context& monitor_conte
   state_->tls = create_tls_context(monitor_context, options);
   const auto local_addresses = list_interface_addresses();
   AddressCache& address_cache = state_->address_cache.emplace(local_addresses);
-  std::vector<TcpTransport*> transports;
   for (const Service service :
        {Service::kLaunch, Service::kMembership, Service::kMesh, Service::kClient}) {
     const auto transport = std::make_shared<TcpTransport>(
         service == Service::kMembership ? monitor_context : main_context, *state_->tls,
         address_cache, service, options.incarnation);
     state_->add_transport(transport);
-    transports.push_back(transport.get());
+    state_->tcp_transports.push_back(transport.get());
   }
   if (!options.is_listening) return;
 
-  state_->listener =
-      std::make_shared<Listener>(monitor_context, options.incarnation,
-                                 [transports](uint8_t service, os::FileDescriptor socket) {
-                                   transports.at(service)->post_accepted_socket(std::move(socket));
-                                 });
+  state_->listener = std::make_shared<Listener>(
+      monitor_context, options.incarnation,
+      [state = state_.get()](uint8_t service, os::FileDescriptor socket) {
+        state->tcp_transports.at(service)->post_accepted_socket(std::move(socket));
+      });
   const auto addresses = select_addresses(local_addresses, options.interface);
   const uint16_t port = state_->listener->bind_port(get_bind_addresses(addresses, options),
                                                     options.first_port, options.last_port);
@@ -99,6 +109,18 @@ const Endpoint& Network::get_endpoint() const { return state_->endpoint; }
 
 Transport& Network::get_transport(Service service) {
   return *state_->transports.at(static_cast<size_t>(service));
+}
+
+void Network::offer_launch_link(LinkId link, uint64_t child_incarnation) {
+  if (state_->tcp_transports.empty()) return;
+  state_->get_tcp_transport(Service::kMesh)
+      .offer_link(state_->get_tcp_transport(Service::kLaunch), link, child_incarnation);
+}
+
+void Network::hand_over_launch_link(LinkId link) {
+  if (state_->tcp_transports.empty()) return;
+  state_->get_tcp_transport(Service::kMesh)
+      .adopt_incoming_link(state_->get_tcp_transport(Service::kLaunch), link);
 }
 
 wire::Statistics Network::get_statistics() const {

@@ -3,6 +3,10 @@
 // A connection starts with a plaintext preamble that names the service and the incarnation that it
 // is meant for. The acceptor, on the monitor thread, reads the preamble and passes the socket to
 // that service's thread. The preamble is also the TLS PSK identity, so the handshake verifies it.
+//
+// After the commit, a launch link can become a mesh link, which saves a connect and a handshake.
+// The parent offers the link and the child hands it over. It closes unless the parent's mesh has
+// opened a link to that child in between.
 #pragma once
 
 #include <array>
@@ -58,6 +62,8 @@ class Network {
 
   const Endpoint& get_endpoint() const;
   Transport& get_transport(Service service);
+  void offer_launch_link(LinkId link, uint64_t child_incarnation);
+  void hand_over_launch_link(LinkId link);
   // bytes_sent, bytes_received and connections_opened. Callable from any thread.
   wire::Statistics get_statistics() const;
 

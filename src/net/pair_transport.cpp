@@ -68,6 +68,7 @@ void PairTransport::wait_for_link() {
 
 void PairTransport::accept_link() {
   is_accept_pending_ = false;
+  if (handler_ == nullptr) return;
   if (os::FileDescriptor socket = os::receive_descriptor(socket_)) {
     send_frame(add_link(std::move(socket), /*is_connected=*/true), Frame{});
   } else if (has_peer_exited()) {

@@ -33,6 +33,7 @@ void TcpTransport::set_handler(LinkHandler* handler) {
 }
 
 LinkId TcpTransport::open_link(const Endpoint& endpoint, uint64_t incarnation) {
+  if (const LinkId link = adopt_offered_link(incarnation)) return link;
   const LinkId link = ++last_link_;
   DialingLink& entry = dialing_links_[link];
   if (endpoint.addresses.empty()) {
@@ -63,6 +64,34 @@ void TcpTransport::close_link(LinkId link) {
     entry.mapped()->shut_down();
     closing_links_.insert(std::move(entry));
   }
+}
+
+void TcpTransport::offer_link(TcpTransport& source, LinkId source_link, uint64_t incarnation) {
+  offered_links_[incarnation] = {&source, source_link};
+}
+
+void TcpTransport::adopt_incoming_link(TcpTransport& source, LinkId source_link) {
+  adopt_link(source, source_link, /*awaits_handover=*/false);
+}
+
+LinkId TcpTransport::adopt_offered_link(uint64_t incarnation) {
+  const auto offer = offered_links_.extract(incarnation);
+  if (!offer) return 0;
+  const LinkId link =
+      adopt_link(*offer.mapped().source, offer.mapped().source_link, /*awaits_handover=*/true);
+  context_.scheduler.schedule_task({}, [this, link] {
+    if (handler_ != nullptr && established_links_.contains(link)) handler_->on_link_connected(link);
+  });
+  return link;
+}
+
+LinkId TcpTransport::adopt_link(TcpTransport& source, LinkId source_link, bool awaits_handover) {
+  auto entry = source.established_links_.extract(source_link);
+  if (!entry) return 0;
+  entry.key() = ++last_link_;
+  entry.mapped()->change_service(context_, *this, last_link_, awaits_handover);
+  established_links_.insert(std::move(entry));
+  return last_link_;
 }
 
 void TcpTransport::post_accepted_socket(os::FileDescriptor socket) {

@@ -26,6 +26,11 @@ class TcpTransport : public Transport,
   void send_frame(LinkId link, Frame frame) override;
   void close_link(LinkId link) override;
 
+  // The two ends of a handover (network.hpp). `source` belongs to the same thread and outlives
+  // this.
+  void offer_link(TcpTransport& source, LinkId source_link, uint64_t incarnation);
+  void adopt_incoming_link(TcpTransport& source, LinkId source_link);
+
   // These two are callable from any thread.
   void post_accepted_socket(os::FileDescriptor socket);
   wire::Statistics get_statistics() const {
@@ -38,6 +43,14 @@ class TcpTransport : public Transport,
     std::vector<Frame> frames;
   };
 
+  struct OfferedLink {
+    TcpTransport* source;
+    LinkId source_link;
+  };
+
+  // Returns 0 if `source_link` has closed.
+  LinkId adopt_link(TcpTransport& source, LinkId source_link, bool awaits_handover);
+  LinkId adopt_offered_link(uint64_t incarnation);
   void adopt_accepted_sockets();
   void report_closed(LinkId link, CloseReason reason, const std::string& detail);
   void on_established(Connection& connection) override;
@@ -54,6 +67,7 @@ class TcpTransport : public Transport,
   std::map<LinkId, std::shared_ptr<Connection>> unauthenticated_links_;  // oldest first
   std::unordered_map<LinkId, std::shared_ptr<Connection>> established_links_;
   std::unordered_map<LinkId, std::shared_ptr<Connection>> closing_links_;
+  std::unordered_map<uint64_t, OfferedLink> offered_links_;  // by the incarnation of the peer
 
   std::mutex accepted_sockets_mutex_;
   std::deque<os::FileDescriptor> accepted_sockets_;

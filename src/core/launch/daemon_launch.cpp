@@ -6,8 +6,8 @@
 
 namespace banyan {
 
-DaemonLaunch::DaemonLaunch(LaunchPorts ports, const NodeEntry& self, const wire::TicketT& ticket,
-                           LaunchCallbacks callbacks)
+DaemonLaunch::DaemonLaunch(const LaunchPorts& ports, const NodeEntry& self,
+                           const wire::TicketT& ticket, LaunchCallbacks callbacks)
     : SpawnTree(ports, self, ticket),
       transport_(ports.transport),
       callbacks_(std::move(callbacks)),
@@ -134,6 +134,7 @@ void DaemonLaunch::handle_commit(const Frame& frame) {
     return;
   }
   commit_subtree(frame);
+  if (get_ports().release_parent_link) get_ports().release_parent_link(parent_link_);
   close_parent_link();
   callbacks_.on_committed(std::make_shared<NodeTable>(*table), *self);
 }

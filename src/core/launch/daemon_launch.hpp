@@ -8,7 +8,7 @@ namespace banyan {
 class DaemonLaunch final : public SpawnTree {
  public:
   // Calls back the parent at once. The ticket needs options and a parent_endpoint.
-  DaemonLaunch(LaunchPorts ports, const NodeEntry& self, const wire::TicketT& ticket,
+  DaemonLaunch(const LaunchPorts& ports, const NodeEntry& self, const wire::TicketT& ticket,
                LaunchCallbacks callbacks);
   ~DaemonLaunch() override;
 

@@ -32,6 +32,9 @@ struct LaunchPorts {
   Scheduler& scheduler;
   Transport& transport;
   Spawner& spawner;
+  // Optional. The table has passed `link`, so another protocol may take over its connection.
+  std::function<void(LinkId link, uint64_t child_incarnation)> release_child_link;
+  std::function<void(LinkId link)> release_parent_link;
 };
 
 // Exactly one of on_committed and on_failed runs, once. None may destroy its caller.

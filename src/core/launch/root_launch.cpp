@@ -26,8 +26,9 @@ wire::TicketT make_ticket_template(const wire::TreeOptionsT& options,
 
 }  // namespace
 
-RootLaunch::RootLaunch(LaunchPorts ports, const NodeEntry& self, const wire::TreeSpecT& tree_spec,
-                       const std::vector<uint8_t>& key, LaunchCallbacks callbacks)
+RootLaunch::RootLaunch(const LaunchPorts& ports, const NodeEntry& self,
+                       const wire::TreeSpecT& tree_spec, const std::vector<uint8_t>& key,
+                       LaunchCallbacks callbacks)
     : SpawnTree(ports, self, make_ticket_template(*tree_spec.options, key)),
       self_(self),
       callbacks_(std::move(callbacks)),

@@ -9,7 +9,7 @@ namespace banyan {
 class RootLaunch final : public SpawnTree {
  public:
   // Starts spawning at once. tree_spec needs options and at least one host.
-  RootLaunch(LaunchPorts ports, const NodeEntry& self, const wire::TreeSpecT& tree_spec,
+  RootLaunch(const LaunchPorts& ports, const NodeEntry& self, const wire::TreeSpecT& tree_spec,
              const std::vector<uint8_t>& key, LaunchCallbacks callbacks);
 
   // Names the hosts that the launch waits for. Only before the commit or failure.

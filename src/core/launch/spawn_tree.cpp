@@ -14,7 +14,7 @@ constexpr uint32_t kMaxSilentTicksWithSpares = 16;
 
 }  // namespace
 
-SpawnTree::SpawnTree(LaunchPorts ports, const NodeEntry& self, const wire::TicketT& ticket)
+SpawnTree::SpawnTree(const LaunchPorts& ports, const NodeEntry& self, const wire::TicketT& ticket)
     : ports_(ports),
       own_name_(ticket.host.empty() ? "the launch host" : "host " + ticket.host),
       child_ticket_(ticket),
@@ -41,6 +41,9 @@ void SpawnTree::start_subtree(SlotIndex first_slot, std::vector<std::string> hos
 void SpawnTree::commit_subtree(const Frame& commit) {
   spawn_queue_.reset();
   send_to_children(commit);
+  for (const auto& [link, child] : children_) {
+    if (ports_.release_child_link) ports_.release_child_link(link, child.incarnation);
+  }
   // Closing now could discard the table. Each child closes its link once it has the table.
   timer_.start(kLaunchSilenceTimeout, [this] {
     ports_.spawner.cancel_spawns();
@@ -148,6 +151,7 @@ void SpawnTree::handle_callback(LinkId link, const Frame& frame) {
   assignment.callback_latency_us = spawn_queue_->get_mean_callback_latency().count();
   ports_.transport.send_frame(link, make_frame(assignment));
   children_.emplace(link, Child{.subtree = *subtree,
+                                .incarnation = callback->incarnation,
                                 .is_complete = assignment.hosts.empty(),
                                 .confirmed_round = requested_round_});
 

@@ -41,7 +41,7 @@ class SpawnTree : protected LinkHandler {
 
  protected:
   // Children's tickets take their version, key and options from `ticket`.
-  SpawnTree(LaunchPorts ports, const NodeEntry& self, const wire::TicketT& ticket);
+  SpawnTree(const LaunchPorts& ports, const NodeEntry& self, const wire::TicketT& ticket);
 
   virtual void on_tick() {}
   // Daemons of the subtree have called back or failed, or it has returned slots to the root.
@@ -67,6 +67,7 @@ class SpawnTree : protected LinkHandler {
   IndexSet get_unresponsive_slots() const;
   const std::string& get_host(SlotIndex slot) const { return hosts_.at(slot - first_slot_); }
   const wire::TreeOptionsT& get_options() const { return *child_ticket_.options; }
+  const LaunchPorts& get_ports() const { return ports_; }
   // Only until the commit or abort.
   SpawnQueue& get_spawn_queue() { return *spawn_queue_; }
 
@@ -77,6 +78,7 @@ class SpawnTree : protected LinkHandler {
  private:
   struct Child {
     IndexRange subtree;
+    uint64_t incarnation = 0;
     bool is_complete = false;
     uint32_t confirmed_round = 0;
     uint32_t silent_tick_count = 0;

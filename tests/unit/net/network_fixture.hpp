@@ -44,19 +44,7 @@ inline net::NetworkOptions make_options(uint64_t incarnation) {
   return {.key = {1, 2, 3}, .incarnation = incarnation, .interface = "lo"};
 }
 
-// A Network that records the events of one service.
-struct Peer : LinkHandler {
-  Peer(asio::io_context& context, const net::NetworkOptions& options,
-       net::Service service = net::Service::kMesh)
-      : incarnation(options.incarnation),
-        network(context, context, options),
-        transport(network.get_transport(service)) {
-    transport.set_handler(this);
-  }
-
-  LinkId open_link(const Peer& other) {
-    return transport.open_link(other.network.get_endpoint(), other.incarnation);
-  }
+struct LinkRecorder : LinkHandler {
   void on_link_connected(LinkId link) override { connected_links.insert(link); }
   void on_frame(LinkId link, const Frame& frame) override {
     last_link = link;
@@ -67,14 +55,35 @@ struct Peer : LinkHandler {
     close_detail = detail;
   }
 
-  uint64_t incarnation;
-  net::Network network;
-  Transport& transport;
   std::set<LinkId> connected_links;
   std::vector<Frame> frames;
   LinkId last_link = 0;
   std::map<LinkId, CloseReason> close_reasons;
   std::string close_detail;
+};
+
+// A Network that records the events of one service.
+struct Peer : LinkRecorder {
+  Peer(asio::io_context& context, const net::NetworkOptions& options,
+       net::Service service = net::Service::kMesh)
+      : incarnation(options.incarnation),
+        network(context, context, options),
+        transport(network.get_transport(service)) {
+    transport.set_handler(this);
+  }
+  Peer(asio::io_context& context, net::PairSockets sockets)
+      : network(context, context, std::move(sockets)),
+        transport(network.get_transport(net::Service::kMesh)) {
+    transport.set_handler(this);
+  }
+
+  LinkId open_link(const Peer& other) {
+    return transport.open_link(other.network.get_endpoint(), other.incarnation);
+  }
+
+  uint64_t incarnation = 0;
+  net::Network network;
+  Transport& transport;
 };
 
 class NetworkFixture : public testing::Test {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/post.hpp>
+#include <asio/write.hpp>
 #include <csignal>
 #include <deque>
 #include <sstream>
@@ -24,20 +25,6 @@ namespace {
 constexpr size_t kMaxStderrSize = 1024;
 constexpr size_t kMaxStderrLineCount = 3;
 constexpr size_t kPipeCapacity = 65536;
-
-os::FileDescriptor create_ticket_pipe(const Frame& ticket) {
-  const Bytes bytes = encode_frame(ticket);
-  os::Pipe pipe = os::create_pipe();
-  if (bytes.size() > kPipeCapacity) ::fcntl(pipe.write_end.get(), F_SETPIPE_SZ, bytes.size());
-  os::check_result(::fcntl(pipe.write_end.get(), F_SETFL, O_NONBLOCK), "fcntl");
-  const auto size =
-      os::check_result(::write(pipe.write_end.get(), bytes.data(), bytes.size()), "write");
-  if (static_cast<size_t>(size) != bytes.size()) {
-    throw std::runtime_error(
-        fmt::format("a ticket of {} bytes exceeds a pipe's capacity", bytes.size()));
-  }
-  return std::move(pipe.read_end);
-}
 
 std::string join_last_lines(const std::string& text) {
   std::deque<std::string> lines;
@@ -80,6 +67,7 @@ class Starter::State : public std::enable_shared_from_this<State> {
  public:
   State(asio::io_context& context, Completion on_exit, LineHandler on_stderr_line)
       : exit_descriptor_(context),
+        ticket_pipe_(context),
         stderr_pipe_(context),
         on_exit_(std::move(on_exit)),
         on_stderr_line_(std::move(on_stderr_line)) {}
@@ -90,6 +78,7 @@ class Starter::State : public std::enable_shared_from_this<State> {
     try {
       spawn_process(std::move(command), ticket);
     } catch (const std::exception& error) {
+      ticket_pipe_.close();
       asio::post(stderr_pipe_.get_executor(),
                  [self = shared_from_this(),
                   failure = fmt::format("cannot execute {}: {}", program_, error.what())] {
@@ -108,14 +97,27 @@ class Starter::State : public std::enable_shared_from_this<State> {
   }
 
  private:
+  // The read end stays open meanwhile, so that an early exit of the process raises no SIGPIPE.
+  void write_ticket(const Frame& ticket) {
+    const Bytes bytes = encode_frame(ticket);
+    os::Pipe pipe = os::create_pipe();
+    ticket_read_end_ = std::move(pipe.read_end);
+    ticket_pipe_.assign(pipe.write_end.release());
+    asio::async_write(ticket_pipe_, asio::buffer(bytes.data(), bytes.size()),
+                      [self = shared_from_this(), bytes](asio::error_code, size_t) {
+                        self->ticket_pipe_.close();
+                        self->ticket_read_end_.reset();
+                      });
+  }
+
   void spawn_process(std::vector<std::string> command, const Frame& ticket) {
-    const os::FileDescriptor ticket_pipe = create_ticket_pipe(ticket);
+    write_ticket(ticket);
     os::Pipe stderr_pipe = os::create_pipe();
     stderr_pipe_.assign(stderr_pipe.read_end.release());
     stderr_pipe_.non_blocking(true);
     os::ProcessOptions options{.arguments = std::move(command),
                                .environment = os::get_environment(),
-                               .descriptors = {{ticket_pipe.get(), STDIN_FILENO},
+                               .descriptors = {{ticket_read_end_.get(), STDIN_FILENO},
                                                {stderr_pipe.write_end.get(), STDERR_FILENO}},
                                .parent_death_signal = SIGKILL};
     options.executable = os::find_executable(program_, options.environment);
@@ -163,6 +165,7 @@ class Starter::State : public std::enable_shared_from_this<State> {
   void handle_exit(os::ProcessExit exit) {
     read_stderr();
     stderr_pipe_.close();
+    ticket_pipe_.close();
     death_signal_.reset();
     if (exit.signal_number == 0 && exit.exit_code == 0) {
       report_exit({});
@@ -186,6 +189,8 @@ class Starter::State : public std::enable_shared_from_this<State> {
   std::optional<os::Process> process_;
   std::optional<GroupDeathSignal> death_signal_;    // unless the process is `banyan daemon` itself
   asio::posix::stream_descriptor exit_descriptor_;  // process_ owns the descriptor
+  os::FileDescriptor ticket_read_end_;
+  asio::posix::stream_descriptor ticket_pipe_;
   asio::posix::stream_descriptor stderr_pipe_;
   std::string stderr_text_;
   Completion on_exit_;

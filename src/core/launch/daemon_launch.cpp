@@ -5,6 +5,13 @@
 #include <algorithm>
 
 namespace banyan {
+namespace {
+
+Duration get_callback_latency(const wire::AssignmentT& assignment) {
+  return Duration(std::min<uint64_t>(assignment.callback_latency_us, UINT32_MAX));
+}
+
+}  // namespace
 
 DaemonLaunch::DaemonLaunch(const LaunchPorts& ports, const NodeEntry& self,
                            const wire::TicketT& ticket, LaunchCallbacks callbacks)
@@ -21,6 +28,9 @@ DaemonLaunch::DaemonLaunch(const LaunchPorts& ports, const NodeEntry& self,
   callback.incarnation = incarnation_;
   callback.endpoint = std::make_unique<Endpoint>(self.endpoint);
   transport_.send_frame(parent_link_, make_frame(callback));
+  if (const auto& assignment = ticket.expected_assignment) {
+    start_expected_subtree(slot_ + 1, assignment->hosts, get_callback_latency(*assignment));
+  }
 }
 
 DaemonLaunch::~DaemonLaunch() { close_parent_link(); }
@@ -113,13 +123,13 @@ void DaemonLaunch::on_subtree_failed(SlotIndex slot, const std::string& cause) {
 
 void DaemonLaunch::handle_callback_reply(const Frame& frame) {
   auto assignment = unpack_header<wire::AssignmentT>(frame);
-  if (assignment) {
-    state_ = assignment->hosts.empty() ? State::kComplete : State::kSpawning;
-    start_subtree(slot_ + 1, std::move(assignment->hosts),
-                  Duration(std::min<uint64_t>(assignment->callback_latency_us, UINT32_MAX)));
-  }
   callbacks_.on_called_back();
-  if (!assignment) fail_launch("the parent daemon expects no callback for this slot");
+  if (!assignment) {
+    fail_launch("the parent daemon expects no callback for this slot");
+    return;
+  }
+  state_ = assignment->hosts.empty() ? State::kComplete : State::kSpawning;
+  start_subtree(slot_ + 1, std::move(assignment->hosts), get_callback_latency(*assignment));
 }
 
 void DaemonLaunch::handle_commit(const Frame& frame) {

@@ -22,7 +22,8 @@ class Spawner {
 
   virtual ~Spawner() = default;
   // Starts a daemon on ticket.host. on_failure runs at most once, and never inside this call.
-  // Success is not reported: the daemon calls back. A process spawns a slot at most once.
+  // Success is not reported: the daemon calls back. A slot is spawned again only after
+  // cancel_spawns.
   virtual void start_spawn(const wire::TicketT& ticket, FailureHandler on_failure) = 0;
   // Ends every spawn in flight. No FailureHandler runs afterwards. May be called from one.
   virtual void cancel_spawns() = 0;

@@ -36,6 +36,7 @@ class SpawnQueue {
   }
   bool is_awaiting_callback(SlotIndex slot) const { return started_spawns_.contains(slot); }
   IndexSet get_slots_awaiting_callback() const;
+  void record_callback_latency(Duration latency);
   Duration get_mean_callback_latency() const;
 
  private:
@@ -51,7 +52,6 @@ class SpawnQueue {
   void begin_spawn();
   void release_reservation(Spawn& spawn);
   TimePoint get_overdue_time(const Spawn& spawn) const;
-  void record_callback_latency(Duration latency);
 
   Scheduler& scheduler_;
   uint32_t concurrency_;

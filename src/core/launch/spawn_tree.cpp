@@ -18,8 +18,7 @@ SpawnTree::SpawnTree(const LaunchPorts& ports, const NodeEntry& self, const wire
     : ports_(ports),
       own_name_(ticket.host.empty() ? "the launch host" : "host " + ticket.host),
       child_ticket_(ticket),
-      spawn_queue_(std::make_unique<SpawnQueue>(
-          ports.scheduler, get_options(), [this](IndexRange subtree) { start_child(subtree); })),
+      spawn_queue_(create_spawn_queue()),
       timer_(ports.scheduler) {
   child_ticket_.parent_endpoint = std::make_unique<Endpoint>(self.endpoint);
   child_ticket_.parent_incarnation = self.incarnation;
@@ -30,8 +29,37 @@ SpawnTree::SpawnTree(const LaunchPorts& ports, const NodeEntry& self, const wire
 
 SpawnTree::~SpawnTree() { abort_subtree(); }
 
+std::unique_ptr<SpawnQueue> SpawnTree::create_spawn_queue() {
+  return std::make_unique<SpawnQueue>(ports_.scheduler, get_options(),
+                                      [this](IndexRange subtree) { start_child(subtree); });
+}
+
+void SpawnTree::start_expected_subtree(SlotIndex first_slot, std::vector<std::string> hosts,
+                                       Duration callback_latency) {
+  deferred_events_ = DeferredEvents{};
+  queue_hosts(first_slot, std::move(hosts), callback_latency);
+}
+
 void SpawnTree::start_subtree(SlotIndex first_slot, std::vector<std::string> hosts,
                               Duration callback_latency) {
+  const auto events = std::exchange(deferred_events_, std::nullopt);
+  const bool is_as_expected = events && hosts == hosts_;
+  if (events && !is_as_expected) {
+    // An empty queue dismisses the deferred callbacks and ignores the deferred failures.
+    ports_.spawner.cancel_spawns();
+    spawn_queue_ = create_spawn_queue();
+  }
+  // The ticket of a first child has no estimate yet.
+  if (is_as_expected) spawn_queue_->record_callback_latency(callback_latency);
+  if (events) {
+    for (const auto& [link, frame] : events->callbacks) handle_callback(link, frame);
+    for (const auto& [slot, cause] : events->failure_causes) handle_spawn_failure(slot, cause);
+  }
+  if (!is_as_expected) queue_hosts(first_slot, std::move(hosts), callback_latency);
+}
+
+void SpawnTree::queue_hosts(SlotIndex first_slot, std::vector<std::string> hosts,
+                            Duration callback_latency) {
   first_slot_ = first_slot;
   hosts_ = std::move(hosts);
   spawn_queue_->add_slots({first_slot, first_slot + static_cast<uint32_t>(hosts_.size())},
@@ -120,6 +148,7 @@ void SpawnTree::on_frame(LinkId link, const Frame& frame) {
 }
 
 void SpawnTree::on_link_closed(LinkId link, CloseReason /*reason*/, const std::string& detail) {
+  if (deferred_events_) deferred_events_->callbacks.erase(link);
   if (!is_preparing()) children_.erase(link);
   if (!children_.contains(link)) return;
   fail_child(link,
@@ -128,15 +157,42 @@ void SpawnTree::on_link_closed(LinkId link, CloseReason /*reason*/, const std::s
 
 void SpawnTree::start_child(IndexRange subtree) {
   const SlotIndex slot = subtree.first;
-  child_ticket_.is_leaf = subtree.size() == 1;
+  // If this process starts over, it may accept this daemon for the same slot with a larger subtree.
+  child_ticket_.is_leaf = subtree.size() == 1 && !deferred_events_;
   child_ticket_.slot = slot;
   child_ticket_.host = get_host(slot);
-  ports_.spawner.start_spawn(child_ticket_, [this, slot](const std::string& cause) {
-    if (is_preparing() && spawn_queue_->is_awaiting_callback(slot)) on_spawn_failed(slot, cause);
-  });
+  child_ticket_.expected_assignment.reset();
+  // An overdue child wastes its spawns in flight. In a port range, their daemons could also take
+  // the ports of their replacements.
+  if (get_options().spawn_concurrency == 1 && get_options().first_port == 0 && subtree.size() > 1) {
+    child_ticket_.expected_assignment =
+        std::make_unique<wire::AssignmentT>(make_assignment(subtree));
+  }
+  ports_.spawner.start_spawn(child_ticket_,
+                             std::bind_front(&SpawnTree::handle_spawn_failure, this, slot));
+}
+
+wire::AssignmentT SpawnTree::make_assignment(IndexRange subtree) const {
+  wire::AssignmentT assignment;
+  assignment.hosts.assign(hosts_.begin() + (subtree.first + 1 - first_slot_),
+                          hosts_.begin() + (subtree.end - first_slot_));
+  assignment.callback_latency_us = spawn_queue_->get_mean_callback_latency().count();
+  return assignment;
+}
+
+void SpawnTree::handle_spawn_failure(SlotIndex slot, const std::string& cause) {
+  if (deferred_events_) {
+    deferred_events_->failure_causes.emplace(slot, cause);
+  } else if (is_preparing() && spawn_queue_->is_awaiting_callback(slot)) {
+    on_spawn_failed(slot, cause);
+  }
 }
 
 void SpawnTree::handle_callback(LinkId link, const Frame& frame) {
+  if (deferred_events_) {
+    deferred_events_->callbacks.emplace(link, frame);
+    return;
+  }
   auto callback = unpack_header<wire::CallbackT>(frame);
   const auto subtree =
       callback && is_preparing() ? spawn_queue_->accept_callback(callback->slot) : std::nullopt;
@@ -145,10 +201,7 @@ void SpawnTree::handle_callback(LinkId link, const Frame& frame) {
     ports_.transport.close_link(link);
     return;
   }
-  wire::AssignmentT assignment;
-  assignment.hosts.assign(hosts_.begin() + (subtree->first + 1 - first_slot_),
-                          hosts_.begin() + (subtree->end - first_slot_));
-  assignment.callback_latency_us = spawn_queue_->get_mean_callback_latency().count();
+  const wire::AssignmentT assignment = make_assignment(*subtree);
   ports_.transport.send_frame(link, make_frame(assignment));
   children_.emplace(link, Child{.subtree = *subtree,
                                 .incarnation = callback->incarnation,

@@ -12,6 +12,10 @@
 // that loses its parent exits. Silence is counted in heartbeat ticks, so that a process does not
 // attribute its own pause to its peers.
 //
+// With serial spawns, every level of a deep tree would wait for a handshake. The Ticket then has
+// the expected Assignment, and the child spawns at once. It answers no callback until the
+// Assignment arrives, and starts over if that is smaller because the child was overdue.
+//
 // With spare nodes a failure concerns only its slot. It travels in a LaunchProgress, the rest of
 // the failed daemon's subtree is returned to the root, and the root puts a spare in its position.
 // The root then commits only after every daemon has answered a ConfirmationRequest, because one
@@ -50,6 +54,9 @@ class SpawnTree : protected LinkHandler {
   // The subtree has been aborted because of `slot`. Runs at most once.
   virtual void on_subtree_failed(SlotIndex slot, const std::string& cause) = 0;
 
+  // Defers callbacks and spawn failures until start_subtree.
+  void start_expected_subtree(SlotIndex first_slot, std::vector<std::string> hosts,
+                              Duration callback_latency);
   void start_subtree(SlotIndex first_slot, std::vector<std::string> hosts,
                      Duration callback_latency);
   void commit_subtree(const Frame& commit);
@@ -86,7 +93,16 @@ class SpawnTree : protected LinkHandler {
     IndexSet released_slots;  // failed, or returned to the root
   };
 
+  struct DeferredEvents {
+    std::map<LinkId, Frame> callbacks;
+    std::map<SlotIndex, std::string> failure_causes;
+  };
+
   bool is_preparing() const { return spawn_queue_ != nullptr; }
+  std::unique_ptr<SpawnQueue> create_spawn_queue();
+  void queue_hosts(SlotIndex first_slot, std::vector<std::string> hosts, Duration callback_latency);
+  wire::AssignmentT make_assignment(IndexRange subtree) const;
+  void handle_spawn_failure(SlotIndex slot, const std::string& cause);
   void start_child(IndexRange subtree);
   void handle_callback(LinkId link, const Frame& frame);
   bool handle_child_frame(Child& child, const Frame& frame);
@@ -105,6 +121,7 @@ class SpawnTree : protected LinkHandler {
   std::unique_ptr<SpawnQueue> spawn_queue_;
   std::map<LinkId, Child> children_;
   uint32_t requested_round_ = 0;
+  std::optional<DeferredEvents> deferred_events_;  // while the subtree is only expected
   Timer timer_;
 };
 

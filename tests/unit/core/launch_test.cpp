@@ -195,6 +195,42 @@ TEST(LaunchSchedule, SerialSpawnsGiveSmallerSubtreesToChildrenThatStartSlowly) {
   }
 }
 
+TEST(LaunchSchedule, SerialSpawnBeginsBeforeTheCallback) {
+  Cluster cluster(15, 1, {.delay = 4ms, .jitter = 0us});
+  std::map<ProcessIndex, TimePoint> first_spawn_times;
+  cluster.hosts.choose_behavior = [&](ProcessIndex parent, const wire::TicketT&) {
+    first_spawn_times.emplace(parent, cluster.processes.at(parent).process.get_time());
+    return SpawnBehavior{};
+  };
+  cluster.launch_and_run_for(1s);
+  cluster.expect_committed();
+  ASSERT_GT(first_spawn_times.size(), 1U);
+  for (const auto& [parent, time] : first_spawn_times) {
+    EXPECT_EQ(time - cluster.processes.at(parent).start_time, 50ms);
+  }
+}
+
+TEST(Launch, SpawnsOfAnOverdueChildAreDismissed) {
+  // The root reassigns the child's slots from 1 s on; it has taken all of them by 2 s.
+  for (const Duration latency : {1000ms, 1020ms, 1050ms, 2000ms}) {
+    Cluster cluster(31, 1, {.delay = 4ms});
+    cluster.set_spawn_model(0ms, 1);
+    cluster.behaviors[15].latency = latency;
+    cluster.launch_and_run_for(3s);
+    cluster.expect_committed();
+    EXPECT_GT(cluster.processes.size(), 1U + 31U);
+  }
+}
+
+TEST(Launch, SpawnFailureBeforeTheAssignmentIsReported) {
+  Cluster cluster(31, 1, {.delay = 4ms});
+  cluster.set_spawn_model(0ms, 1);
+  cluster.behaviors[23] = {.process_count = 0,
+                           .failure = "no route"};  // the first child of slot 15
+  cluster.launch_and_run_for(2s);
+  cluster.expect_failed("launch failed on host n23: cannot start the daemon: no route");
+}
+
 TEST(LaunchSchedule, SlowHostDoesNotDelayTheSlotsReservedForIt) {
   Cluster cluster(255, 1, kZeroLatency);
   cluster.behaviors[127].latency = 2s;  // the root's first child

@@ -341,9 +341,9 @@ def group_launchers(job: Job, launchers: dict[str, Launcher]) -> list[dict[str, 
 def print_summary(summary: Summary) -> None:
     fields = []
     if summary.median_s is not None:
-        fields.append(f"median {summary.median_s:7.3f} s, worst {summary.worst_s:7.3f} s")
+        fields.append(f"median {summary.median_s:8.4f} s, worst {summary.worst_s:8.4f} s")
     if summary.wireup_median_s is not None:
-        fields.append(f"wireup {summary.wireup_median_s:7.3f} s")
+        fields.append(f"wireup {summary.wireup_median_s:8.4f} s")
     if summary.speedup is not None:
         fields.append(f"{summary.speedup:5.2f}x the fastest peer's speed")
     if failed_count := sum(run.error is not None for run in summary.runs):

@@ -133,8 +133,9 @@ void Connection::handle_readable() {
 void Connection::read_socket() {
   deliver_frames();
   for (int count = 0; count < kMaxCallsPerEvent; ++count) {
-    if (state_ == State::kClosed || (state_ == State::kEstablished && !context_->is_reading))
+    if (state_ == State::kClosed || (state_ == State::kEstablished && !context_->is_reading)) {
       return;
+    }
     if (!receive_bytes()) break;
   }
   wait_readable();

@@ -1,7 +1,7 @@
 // The processes of one node:
 //
 //   starter     what the spawner executed. Waits for release_starter, then exits, which ends ssh.
-//   watchdog    leads a new session and is no descendant of the starter. When the daemon exits, the
+//   watchdog    leads a new session and outlives the starter. When the daemon exits, the
 //    |          lease expires, or on SIGTERM, SIGINT or SIGHUP, it kills all descendants and exits.
 //    `- daemon  kills its descendants on its own way out too, in case the watchdog is dead.
 //

@@ -5,7 +5,7 @@
 //   parent -> child   Assignment      the hosts of a contiguous subtree, which the child spawns
 //   parent -> child   LaunchHeartbeat every 250 ms
 //   child -> parent   LaunchProgress  every 250 ms, and at once when the subtree is complete
-//   parent -> child   NodeColumns     the table; the child forwards it and closes the link
+//   parent -> child   NodeColumns     the table; the child forwards it and releases the link
 //
 // Before the commit, a failed spawn, a closed link or 10 s of silence sends a LaunchFailure to the
 // root. Each process on its path cancels its spawns and closes its children's links, and a daemon

@@ -41,6 +41,7 @@ def mpiexec(banyan, network, mock_ssh, tmp_path):
     [
         "-l --export=ALL --hint=nomultithread --distribution=block:block -n 4 --cpus-per-task=2",
         "-l -n 4 -ppn 2 --cpu-bind depth --depth 2",
+        "-l --line-buffer -n 4 --cpu-bind verbose,core",
         "-np 4 --npernode 2 --map-by numa:PE=2 --bind-to hwthread --tag-output -x SETTING",
         "--allow-run-as-root -prepend-rank -machinefile nodes --map-by ppr:2:node",
         "--label --nodes=2 --ntasks=4 --ntasks-per-node=2 --nodelist=a,b",
@@ -60,6 +61,7 @@ def test_labelled_command_line(mpiexec, options):
         ("-m cyclic -n 3", ["0 0 value", "1 1 value", "2 0 value"]),
         ("--nodes 2 -n 2", ["0 0 value", "1 1 value"]),
         ("-H a:1 -np 2 --oversubscribe", ["0 0 value", "1 0 value"]),
+        ("-H a:1 -np 2 --map-by :OVERSUBSCRIBE", ["0 0 value", "1 0 value"]),
         ("-n 1 -genv SETTING -l", ["0 0 -l"]),
         ("-n 1 --env SETTING=[a,b]=c", ["0 0 [a,b]=c"]),
         ("-n 1 -x SETTING=first -x SETTING=last", ["0 0 last"]),
@@ -70,6 +72,19 @@ def test_labelled_command_line(mpiexec, options):
 )
 def test_command_line(mpiexec, options, expected_lines):
     assert mpiexec(f"{options} ./model").assert_success().get_sorted_lines() == expected_lines
+
+
+def test_mca_parameters_become_variables(mpiexec):
+    result = mpiexec("--mca btl self,tcp -mca pml ^ucx -n 1 printenv OMPI_MCA_btl OMPI_MCA_pml")
+    assert result.assert_success().stdout == "self,tcp\n^ucx\n"
+
+
+def test_max_slots_limits_oversubscription(mpiexec, tmp_path):
+    (tmp_path / "hosts").write_text("a slots=1 max_slots=1\nb slots=1 max_slots=3\n")
+    lines = mpiexec("-f hosts --oversubscribe -n 3 ./model").assert_success().get_sorted_lines()
+    assert lines == ["0 0 value", "1 1 value", "2 1 value"]
+    mpiexec("-f hosts --oversubscribe -n 5 true").assert_failure(2, "max_slots, which add up to 4")
+    mpiexec("-f hosts --ppn 2 true").assert_failure(2, "max_slots=1 of host a")
 
 
 def test_export_of_an_unset_variable_is_reported(mpiexec):

@@ -13,6 +13,8 @@ from harness import BANYAN
         ("--hostfiel x", "did you mean --hostfile?"),
         ("-npernod 2", "did you mean --npernode?"),
         ("--dry", "did you mean --dry-run?"),
+        ("--mpi=pmi2", "unknown option --mpi; omit it"),
+        ("-launcher ssh", "use --spawn"),
         ("-N 4", "--nodes (as in srun) or --ppn"),
         ("-N4", "-N differs"),
         ("-c 4", "--cpus-per-rank"),

@@ -6,15 +6,16 @@
 #include "cli/hosts/host_pattern.hpp"
 #include "cli/parsing/text_file.hpp"
 #include "cli/usage_error.hpp"
-#include "core/base/types.hpp"
 
 namespace banyan::cli {
 namespace {
 
 class HostListBuilder {
  public:
-  void add_pattern(const HostPattern& pattern) {
-    for (const std::string& name : pattern.names) add_host(name, pattern.slot_count);
+  void add_pattern(const HostPattern& pattern, uint32_t max_slot_count = kMaxRanksPerNode) {
+    for (const std::string& name : pattern.names) {
+      add_host({name, pattern.slot_count, max_slot_count});
+    }
   }
 
   HostList take_hosts(std::string_view source_name) {
@@ -23,17 +24,19 @@ class HostListBuilder {
   }
 
  private:
-  void add_host(const std::string& name, std::optional<uint32_t> slot_count) {
+  void add_host(const Host& added) {
+    const auto& [name, slot_count, max_slot_count] = added;
     const auto [entry, is_new] = indexes_.try_emplace(name, hosts_.size());
     if (is_new) {
       if (hosts_.size() == kMaxNodeCount) {
         throw UsageError("there are more than the limit of {} hosts", kMaxNodeCount);
       }
-      hosts_.push_back({name, slot_count});
+      hosts_.push_back(added);
       return;
     }
     Host& host = hosts_[entry->second];
     host.slot_count = host.slot_count.value_or(1) + slot_count.value_or(1);
+    host.max_slot_count = std::min(host.max_slot_count + max_slot_count, kMaxRanksPerNode);
     if (host.slot_count > kMaxRanksPerNode) {
       throw UsageError("host {} has more than the limit of {} slots", name, kMaxRanksPerNode);
     }
@@ -43,8 +46,8 @@ class HostListBuilder {
   std::unordered_map<std::string, size_t> indexes_;
 };
 
-// Applies "slots=N" and "max_slots=N". The latter is also the default slot count.
-void apply_attributes(std::span<const std::string_view> attributes, HostPattern& pattern) {
+// Applies "slots=N", and returns the N of "max_slots=N", which is also the default slot count.
+uint32_t apply_attributes(std::span<const std::string_view> attributes, HostPattern& pattern) {
   std::optional<uint32_t> max_slot_count;
   for (const std::string_view attribute : attributes) {
     const std::string_view value = attribute.substr(attribute.find('=') + 1);
@@ -57,11 +60,12 @@ void apply_attributes(std::span<const std::string_view> attributes, HostPattern&
       throw UsageError("expected slots=N or max_slots=N after the host, found {:?}", attribute);
     }
   }
-  if (!max_slot_count) return;
+  if (!max_slot_count) return kMaxRanksPerNode;
   if (!pattern.slot_count) pattern.slot_count = max_slot_count;
   if (pattern.slot_count > max_slot_count) {
     throw UsageError("the slot count exceeds max_slots={}", *max_slot_count);
   }
+  return *max_slot_count;
 }
 
 void parse_line(std::string_view line, HostListBuilder& builder) {
@@ -69,8 +73,8 @@ void parse_line(std::string_view line, HostListBuilder& builder) {
   if (fields.empty()) return;
   for (const std::string_view entry : split_fields(fields.front(), ",")) {
     HostPattern pattern = parse_host_pattern(entry);
-    apply_attributes(std::span(fields).subspan(1), pattern);
-    builder.add_pattern(pattern);
+    const uint32_t max_slot_count = apply_attributes(std::span(fields).subspan(1), pattern);
+    builder.add_pattern(pattern, max_slot_count);
   }
 }
 

@@ -7,11 +7,14 @@
 #include <string_view>
 #include <vector>
 
+#include "core/base/types.hpp"
+
 namespace banyan::cli {
 
 struct Host {
-  std::string name;                    // [user@]host; an IPv6 address has no brackets
-  std::optional<uint32_t> slot_count;  // absent if the host is listed once, without a count
+  std::string name;                            // [user@]host; an IPv6 address has no brackets
+  std::optional<uint32_t> slot_count;          // absent if the host is listed once, without a count
+  uint32_t max_slot_count = kMaxRanksPerNode;  // limits --ppn and --oversubscribe
 
   bool operator==(const Host&) const = default;
 };

@@ -107,14 +107,20 @@ uint32_t count_usable_nodes(const HostList& hosts, const PlacementRequest& reque
   return request.node_count.value_or(count);
 }
 
-// Raises `slot_counts` evenly until they hold rank_count ranks.
-void add_slots(Counts& slot_counts, uint32_t rank_count) {
+// Raises `slot_counts` evenly, up to `max_counts`, until they hold rank_count ranks.
+void add_slots(Counts& slot_counts, const Counts& max_counts, uint32_t rank_count) {
   if (rank_count > slot_counts.size() * kMaxRanksPerNode) {
     throw UsageError("-n {} on {} node(s) exceeds the limit of {} ranks per node", rank_count,
                      slot_counts.size(), kMaxRanksPerNode);
   }
+  if (rank_count > sum_counts(max_counts)) {
+    throw UsageError("-n {} exceeds the hosts' max_slots, which add up to {}", rank_count,
+                     sum_counts(max_counts));
+  }
   while (sum_counts(slot_counts) < rank_count) {
-    for (uint32_t& count : slot_counts) count = std::min(count + 1, kMaxRanksPerNode);
+    for (size_t node = 0; node < slot_counts.size(); ++node) {
+      slot_counts[node] = std::min(slot_counts[node] + 1, max_counts[node]);
+    }
   }
 }
 
@@ -164,11 +170,19 @@ Placement place_ranks(const HostList& hosts, const PlacementRequest& request) {
       request.rank_count && !request.ranks_per_node &&
       std::ranges::none_of(hosts, [](const Host& host) { return host.slot_count.has_value(); });
   Counts slot_counts(count_usable_nodes(hosts, request), kMaxRanksPerNode);
+  Counts max_counts = slot_counts;
   for (size_t node = 0; node < slot_counts.size() && !is_unlimited; ++node) {
     slot_counts[node] = request.ranks_per_node.value_or(get_host(node).slot_count.value_or(1));
+    max_counts[node] = get_host(node).max_slot_count;
+    if (slot_counts[node] > max_counts[node]) {
+      throw UsageError("--ppn {} exceeds max_slots={} of host {}", slot_counts[node],
+                       max_counts[node], get_host(node).name);
+    }
   }
   Placement placement{.rank_count = request.rank_count.value_or(sum_counts(slot_counts))};
-  if (is_unlimited || request.allows_oversubscription) add_slots(slot_counts, placement.rank_count);
+  if (is_unlimited || request.allows_oversubscription) {
+    add_slots(slot_counts, max_counts, placement.rank_count);
+  }
   if (placement.rank_count > sum_counts(slot_counts)) {
     throw UsageError("-n {} exceeds the {} slot(s) of {} node(s); add nodes or raise --ppn",
                      placement.rank_count, sum_counts(slot_counts), slot_counts.size());

@@ -40,6 +40,8 @@ constexpr auto kAliases = std::to_array<Spelling>({
     {"o", "--output"},
     {"input", "--stdin"},
     {"timeout", "--time-limit"},
+    {"iface", "--interface"},
+    {"gmca", "--mca"},
     {"V", "--version"},
 });
 
@@ -49,6 +51,28 @@ constexpr auto kAmbiguousOptions = std::to_array<Spelling>({
     {"e", "--error (as in srun) or --env (as in aprun)"},
     {"t", "--time-limit with a unit"},
     {"time", "--time-limit with a unit"},
+});
+
+// Other launchers' options whose counterparts no edit distance finds.
+constexpr auto kSuggestions = std::to_array<Spelling>({
+    {"mpi", "omit it: ranks are offered both PMI-1 and PMIx"},
+    {"kill-on-bad-exit", "use --on-failure"},
+    {"K", "use --on-failure"},
+    {"launcher", "use --spawn"},
+    {"bootstrap", "use --spawn"},
+    {"launcher-exec", "use --ssh-command"},
+    {"bootstrap-exec", "use --ssh-command"},
+    {"genvlist", "use --export NAME,..."},
+    {"envlist", "use --export NAME,..."},
+    {"genvnone", "use --export NONE"},
+    {"output-filename", "use --output"},
+    {"outfile-pattern", "use --output"},
+    {"errfile-pattern", "use --error"},
+    {"rr", "use --distribution cyclic"},
+    {"bynode", "use --distribution cyclic"},
+    {"use-hwthread-cpus", "use --bind-to hwthread"},
+    {"report-bindings", "--dry-run prints the placement"},
+    {"display-map", "--dry-run prints the placement"},
 });
 
 std::optional<std::string_view> find_meaning(std::span<const Spelling> spellings,
@@ -72,6 +96,7 @@ size_t compute_edit_distance(std::string_view left, std::string_view right) {
 }
 
 std::string make_suggestion(const CLI::App& command, std::string_view name) {
+  if (const auto suggestion = find_meaning(kSuggestions, name)) return std::string(*suggestion);
   std::vector<std::string> candidates;
   for (const CLI::Option* option : command.get_options()) {
     std::ranges::copy(option->get_lnames(), std::back_inserter(candidates));
@@ -134,8 +159,9 @@ Arguments take_options(const CLI::App& command, std::span<const std::string>& ar
       continue;
     }
     options.push_back(value ? *value : take_word());
-    // Hydra takes the name and the value as two words.
-    if ((name == "--env" || name == "--genv") && options.back().find('=') == std::string::npos) {
+    // Hydra and mpirun take the name and the value as two words.
+    if ((name == "--env" || name == "--genv" || name == "--mca") &&
+        options.back().find('=') == std::string::npos) {
       options.back() += '=' + take_word();
     }
   }

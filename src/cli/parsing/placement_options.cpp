@@ -9,6 +9,9 @@ namespace {
 using enum wire::TopologyLevel;
 
 void apply_bind_to(std::string_view text, BindingRequest& binding) {
+  for (const std::string_view prefix : {"verbose,", "quiet,"}) {
+    if (text.starts_with(prefix)) text.remove_prefix(prefix.size());
+  }
   binding.mask_level =
       parse_choice<std::optional<wire::TopologyLevel>>(text, {{"none", {}},
                                                               {"depth", {}},
@@ -27,9 +30,10 @@ void apply_bind_to(std::string_view text, BindingRequest& binding) {
   if (text == "depth" && !binding.unit) binding.unit = wire::CpuUnit::Automatic;
 }
 
-// OBJECT or ppr:N:node, then any of :PE=N and :OVERSUBSCRIBE.
+// OBJECT, ppr:N:node or nothing, then any of :PE=N and :OVERSUBSCRIBE.
 void apply_map_by(const std::string& text, RunRequest& request) {
-  const std::string lower_case_text = CLI::detail::to_lower(text);
+  const std::string lower_case_text =
+      CLI::detail::to_lower(text.starts_with(':') ? "slot" + text : text);
   auto fields = split_fields(lower_case_text, ":");
   if (fields.empty()) fields.emplace_back();
   BindingRequest& binding = request.job.binding;

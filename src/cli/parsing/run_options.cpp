@@ -67,6 +67,11 @@ void add_job_options(CLI::App& command, RunRequest& request) {
       [&](const std::string& text) { add_variable(text, job.environment); },
       "Set a variable for all programs")
       ->take_all();
+  add_action_option(
+      command, "--mca", "NAME VALUE",
+      [&](const std::string& text) { add_variable("OMPI_MCA_" + text, job.environment); },
+      "Set a parameter of Open MPI")
+      ->take_all();
   command.add_option("--chdir", job.working_directory, "Working directory of all programs")
       ->type_name("DIRECTORY");
   add_option(command, "--time-limit", "TIME", job.time_limit, parse_positive_duration,
@@ -82,7 +87,7 @@ void add_job_options(CLI::App& command, RunRequest& request) {
                  {{"auto", Auto}, {"continue", Continue}, {"abort", Abort}}),
              "After a rank's death: auto (default), continue or abort");
   command.add_flag("--dry-run", request.is_dry_run, "Print the placement and start nothing");
-  command.add_flag("--allow-run-as-root,--genvall")
+  command.add_flag("--allow-run-as-root,--genvall,--line-buffer")
       ->description("Accepted for compatibility; no effect");
 }
 

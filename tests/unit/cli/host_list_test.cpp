@@ -77,7 +77,7 @@ TEST(HostFile, AddsUpRepeatedEntries) {
 
 TEST(HostFile, ReadsAttributes) {
   EXPECT_EQ(parse_host_file("u@a slots=4 max_slots=8\nb max-slots=2\nc[1-2],d slots=3", "hosts"),
-            (HostList{{"u@a", 4}, {"b", 2}, {"c1", 3}, {"c2", 3}, {"d", 3}}));
+            (HostList{{"u@a", 4, 8}, {"b", 2, 2}, {"c1", 3}, {"c2", 3}, {"d", 3}}));
 }
 
 TEST(HostFile, IgnoresCommentsAndLayout) {

@@ -7,12 +7,11 @@ using namespace std::chrono_literals;
 
 // Larger pieces are sent straight from the segment, in a frame of their own.
 constexpr size_t kMaxCopiedPieceSize = size_t{16} << 10;
-// The delay reaches kBurstRoundTripCount round trips at kBurstFetchCount pending fetches, and grows
-// by another one per kFetchesPerRoundTrip.
-constexpr int64_t kBurstRoundTripCount = 2;
+// The delay reaches one round trip at kBurstFetchCount pending fetches, and grows by another one
+// per kFetchesPerRoundTrip.
 constexpr int64_t kBurstFetchCount = 16;
 constexpr int64_t kFetchesPerRoundTrip = 144;
-constexpr uint32_t kMaxSkippedFlushCount = 3;
+constexpr uint32_t kMaxSkippedFlushCount = 6;
 constexpr Duration kMaxRoundTrip = 1500us;
 constexpr Duration kMaxDelay = 8ms;
 
@@ -92,9 +91,9 @@ bool RecordBatcher::is_local(NodeIndex peer) const {
 
 Duration RecordBatcher::compute_delay() const {
   const int64_t other_fetch_count = static_cast<int64_t>(get_fetch_count_()) - 1;
-  const Duration delay = min_round_trip_ * kBurstRoundTripCount *
-                             std::min(other_fetch_count, kBurstFetchCount) / kBurstFetchCount +
-                         min_round_trip_ * other_fetch_count / kFetchesPerRoundTrip;
+  const Duration delay =
+      min_round_trip_ * std::min(other_fetch_count, kBurstFetchCount) / kBurstFetchCount +
+      min_round_trip_ * other_fetch_count / kFetchesPerRoundTrip;
   return std::clamp(delay, Duration::zero(), kMaxDelay);
 }
 

@@ -1,7 +1,6 @@
 #include "core/store/holder_ring.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <unordered_map>
 
 namespace banyan {
@@ -77,14 +76,6 @@ uint32_t HolderRing::get_max_holder_distance() const {
     largest_gap -= get_node_count() * bit / kHolderCount;
   }
   return largest_gap / 2;
-}
-
-IndexSet HolderRing::get_successors(NodeIndex node) const {
-  IndexSet successors;
-  for (uint32_t bit = 1; bit < kHolderCount; bit *= 2) {
-    successors.insert(get_successor(node, get_node_count() * bit / kHolderCount));
-  }
-  return successors;
 }
 
 }  // namespace banyan

@@ -30,8 +30,6 @@ class HolderRing {
   // The largest distance on the ring from any node to the nearest holder, unless holders have
   // moved.
   uint32_t get_max_holder_distance() const;
-  // The nodes to which `node` sends copies, unless holders have moved.
-  IndexSet get_successors(NodeIndex node) const;
 
  private:
   uint32_t get_node_count() const { return static_cast<uint32_t>(nodes_.size()); }

@@ -31,9 +31,9 @@ StreamTable::StreamTable(ControlTree& tree, BlockExchange& exchange)
 void StreamTable::open_channels(const IndexSet& nodes) {
   if (nodes.size() <= kHolderCount) return;
   const StreamLayout& layout = *find_or_create_layout(nodes);
-  const IndexSet successors =
-      layout.ring.get_successors(tree_.mesh.get_self()) | layout.routes.get_successors();
-  for (const NodeIndex node : successors.to_vector()) tree_.mesh.open_channel(node, Channel::kBulk);
+  IndexSet peers = layout.routes.get_successors();
+  for (const StreamLayout::Copy& copy : layout.copies) peers.insert(copy.source);
+  for (const NodeIndex node : peers.to_vector()) tree_.mesh.open_channel(node, Channel::kBulk);
 }
 
 const std::shared_ptr<const StreamLayout>& StreamTable::find_or_create_layout(

@@ -9,12 +9,13 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/banyan-config-version.cmake DESTINATIO
 install(EXPORT banyan FILE banyan-config.cmake NAMESPACE banyan:: DESTINATION lib/cmake/banyan)
 
 find_program(LOWDOWN lowdown REQUIRED)
-set(manual_source ${PROJECT_SOURCE_DIR}/docs/command-line.md)
+set(manual_sources manual-header.md ../docs/command-line.md manual-footer.md)
 add_custom_command(
-  OUTPUT banyan.1
-  COMMAND ${CMAKE_COMMAND} -E cat ${CMAKE_CURRENT_SOURCE_DIR}/manual-header.md ${manual_source} |
-          ${LOWDOWN} -s -Tman --out-no-smarty -o banyan.1
-  DEPENDS manual-header.md ${manual_source})
+  OUTPUT ${CMAKE_CURRENT_BINARY_DIR}/banyan.1
+  COMMAND sed -E -f manual.sed ${manual_sources} |
+          ${LOWDOWN} -s -Tman --out-no-smarty -o ${CMAKE_CURRENT_BINARY_DIR}/banyan.1
+  WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}
+  DEPENDS manual.sed ${manual_sources})
 add_custom_target(manual ALL DEPENDS banyan.1)
 add_dependencies(product manual)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/banyan.1 DESTINATION share/man/man1)
@@ -31,6 +32,8 @@ set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "banyan maintainers")
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/prerm)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 set(CPACK_DEBIAN_PACKAGE_SECTION science)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 include(CPack)

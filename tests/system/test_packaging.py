@@ -43,6 +43,14 @@ def prefix(tmp_path_factory):
     return directory
 
 
+@pytest.fixture(scope="module")
+def package(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("package")
+    run_command("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", directory)
+    (path,) = directory.glob("banyan_*.deb")
+    return path
+
+
 @pytest.fixture
 def examples(prefix):
     return prefix / "share/doc/banyan/examples"
@@ -52,12 +60,24 @@ def test_installation_runs_the_main_job(banyan, prefix):
     run_main_job(banyan, prefix)
 
 
-def test_debian_package_runs_the_main_job(banyan, tmp_path):
-    run_command("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", tmp_path)
-    (package,) = tmp_path.glob("banyan_*.deb")
+def test_debian_package_runs_the_main_job(banyan, package, tmp_path):
     assert "libc6" in run_command("dpkg-deb", "--field", package, "Depends")
     run_command("dpkg-deb", "--extract", package, tmp_path / "root")
     run_main_job(banyan, tmp_path / "root/usr")
+
+
+def test_purging_the_debian_package_leaves_no_file(package, tmp_path):
+    dpkg = ["unshare", "--map-root-user", "dpkg", f"--root={tmp_path}", "--log=/dev/null"]
+    dpkg += ["--force-depends,script-chrootless,bad-path"]
+    (tmp_path / "var/lib/dpkg").mkdir(parents=True)
+    # The maintainer scripts must not run this machine's ldconfig.
+    (tmp_path / "ldconfig").symlink_to("/bin/true")
+    environment = {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    run_command(*dpkg, "--install", package, env=environment)
+    run_command(*get_python_command(tmp_path / "usr"), "-c", "import banyan", env=environment)
+    assert list(tmp_path.rglob("__pycache__"))
+    run_command(*dpkg, "--purge", "banyan", env=environment)
+    assert list(tmp_path.rglob("*banyan*")) == []
 
 
 def test_cmake_package_builds_a_program(banyan, prefix, examples, tmp_path):
@@ -109,6 +129,7 @@ def test_manual_page_names_the_options(prefix):
     page = (prefix / "share/man/man1/banyan.1").read_text()
     assert '.TH "BANYAN" "1"' in page
     assert "launch-timeout" in page
+    assert "#placement" not in page
 
 
 @pytest.mark.parametrize(

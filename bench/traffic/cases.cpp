@@ -32,13 +32,17 @@ Suite::Suite(Job& job, SuiteOptions options)
       info_(job.get_info()),
       options_(std::move(options)),
       random_(hash_pair(options_.seed, info_.rank)) {
-  while (messaging::get_route(0, relayed_node_, {}).size() < 2) ++relayed_node_;
-  relay_node_ = messaging::choose_next_hop(0, relayed_node_, {});
-  if (info_.node_count <= relayed_node_ || info_.local_rank_count < TcpReference::kLocalRankCount ||
+  if (info_.node_count < 2 || info_.local_rank_count < TcpReference::kLocalRankCount ||
       info_.rank_count != info_.node_count * info_.local_rank_count) {
     throw std::runtime_error(
-        fmt::format("the suite needs at least {} full nodes and --ppn {} or more",
-                    relayed_node_ + 1, TcpReference::kLocalRankCount));
+        fmt::format("the suite needs at least 2 full nodes and --ppn {} or more",
+                    TcpReference::kLocalRankCount));
+  }
+  const messaging::Routes routes(info_.node_count, options_.radix, messaging::Lane::Express);
+  for (NodeIndex node = 1; node < info_.node_count && !has_relay(); ++node) {
+    if (routes.get_route(0, node).size() != 2) continue;
+    relayed_node_ = node;
+    relay_node_ = routes.choose_next_hop(0, node);
   }
 }
 
@@ -67,15 +71,16 @@ std::vector<Case> Suite::list_cases() {
 // hops between the two ends and their daemons.
 void Suite::add_route_cases(std::vector<Case>& cases, const std::string& name, NodeIndex node) {
   const Rank destination = job_.get_rank(node, 1);
-  std::vector<Rank> network_chain{job_.get_rank(0, 2)};
-  for (const NodeIndex hop : messaging::get_route(0, node, {})) {
-    network_chain.push_back(job_.get_rank(hop, 2));
-  }
-  std::vector<Rank> full_chain = network_chain;
-  full_chain.insert(full_chain.begin(), 0);
-  full_chain.push_back(destination);
-
-  const auto add_pattern = [&](const std::string& prefix, auto pattern, auto reference) {
+  const auto add_pattern = [&](const std::string& prefix, messaging::Lane lane, auto pattern,
+                               auto reference) {
+    std::vector<Rank> network_chain{job_.get_rank(0, 2)};
+    for (const NodeIndex hop :
+         messaging::Routes(info_.node_count, options_.radix, lane).get_route(0, node)) {
+      network_chain.push_back(job_.get_rank(hop, 2));
+    }
+    std::vector<Rank> full_chain = network_chain;
+    full_chain.insert(full_chain.begin(), 0);
+    full_chain.push_back(destination);
     const auto run_reference = [this, reference](const std::vector<Rank>& chain,
                                                  uint64_t duration_ns) {
       return (get_tcp_reference().*reference)(chain, duration_ns);
@@ -86,13 +91,14 @@ void Suite::add_route_cases(std::vector<Case>& cases, const std::string& name, N
     cases.push_back(
         {prefix + name + ".tcp_network", std::bind_front(run_reference, network_chain)});
   };
-  add_pattern("ping_", run_ping_pong, &TcpReference::run_ping_pong);
-  add_pattern("bulk_", run_bulk_stream, &TcpReference::run_bulk_stream);
+  add_pattern("ping_", messaging::Lane::Express, run_ping_pong, &TcpReference::run_ping_pong);
+  add_pattern("bulk_", messaging::Lane::Bulk, run_bulk_stream, &TcpReference::run_bulk_stream);
 }
 
 void Suite::add_flood_cases(std::vector<Case>& cases) {
   const auto add_flood = [&](const char* name, Flood flood) {
     flood.ranks = job_.get_all_ranks();
+    flood.max_probe_count = options_.max_probe_count;
     cases.push_back({name, std::bind_front(run_flood, std::ref(job_), std::move(flood))});
   };
   const auto draw_uniform = [this] {
@@ -103,12 +109,17 @@ void Suite::add_flood_cases(std::vector<Case>& cases) {
   };
   Flood incast;
   if (info_.rank != 0) incast.choose_destination = [] { return Rank{0}; };
-  cases.push_back({"relay", std::bind_front(&Suite::run_relay_flood, this)});
+  if (has_relay()) cases.push_back({"relay", std::bind_front(&Suite::run_relay_flood, this)});
   add_flood("incast", incast);
   add_flood("zipf", {.choose_destination = draw_zipf});
   add_flood("random", {.choose_destination = draw_uniform});
-  add_flood("random_16k",
-            {.choose_destination = draw_uniform, .message_size = 16384, .batch_size = 4});
+  add_flood(
+      "random_16k",
+      {.choose_destination = draw_uniform, .message_size = kMediumMessageSize, .batch_size = 4});
+  cases.push_back({"random_16k.tcp_network", [this](uint64_t duration_ns) {
+                     return get_tcp_reference().run_random_flood(random_, kMediumMessageSize,
+                                                                 duration_ns);
+                   }});
 }
 
 void Suite::add_barrier_cases(std::vector<Case>& cases) {

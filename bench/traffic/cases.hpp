@@ -11,6 +11,7 @@ struct SuiteOptions {
   std::string interface = "lo";
   uint16_t first_port = 0;
   uint32_t radix = 8;
+  uint32_t max_probe_count = 8;
   uint64_t seed = 1;
 };
 
@@ -22,9 +23,10 @@ struct Case {
 
 class Suite {
  public:
-  // Throws unless every node has the same number of ranks, at least 3, and some route has a relay.
+  // Throws unless there are several nodes, each with the same number of ranks, at least 3.
   Suite(Job& job, SuiteOptions options);
 
+  bool has_relay() const { return relayed_node_ != 0; }
   std::vector<Case> list_cases();
   // Random traffic between the survivors, while a rank kills the daemon of its node, a relay.
   // Returns only on the survivors.
@@ -46,7 +48,7 @@ class Suite {
   Random random_;
   // The route from node 0 to relayed_node_ crosses only relay_node_.
   NodeIndex relay_node_ = 0;
-  NodeIndex relayed_node_ = 1;
+  NodeIndex relayed_node_ = 0;
   std::optional<TcpReference> tcp_reference_;
 };
 

@@ -30,8 +30,11 @@ void define_options(CLI::App& app, Options& options) {
                  "Name or CIDR block of the TCP references");
   app.add_option("--first-port", options.suite.first_port,
                  "Lowest port of the TCP references; 0 for any");
-  app.add_option("--radix", options.suite.radix, "Of the TCP reference's tree")
+  app.add_option("--radix", options.suite.radix, "As given to `banyan run`")
       ->check(CLI::Range(2, 1024));
+  app.add_option("--window", options.suite.max_probe_count,
+                 "Unanswered batches per rank in a flood; a batch is 128 x 64 B or 4 x 16 KiB")
+      ->check(CLI::PositiveNumber);
   app.add_option("--seed", options.suite.seed, "Of the random destinations");
 }
 
@@ -47,8 +50,9 @@ void run_suite(const Options& options) {
   Suite suite(job, options.suite);
   const std::vector<Case> cases = suite.list_cases();
   for (const std::string& name : options.case_names) {
-    if (name != kCrashCaseName && std::ranges::count(cases, name, &Case::name) == 0) {
-      throw std::runtime_error(fmt::format("--cases: unknown case '{}'", name));
+    if ((name != kCrashCaseName || !suite.has_relay()) &&
+        std::ranges::count(cases, name, &Case::name) == 0) {
+      throw std::runtime_error(fmt::format("--cases: this job has no case '{}'", name));
     }
   }
   Group group(job.get_all_ranks());
@@ -59,7 +63,7 @@ void run_suite(const Options& options) {
     group.run_barrier();
     report_case(job, group, entry.name, entry.run(duration_ns));
   }
-  if (options.selects_case(kCrashCaseName)) {
+  if (suite.has_relay() && options.selects_case(kCrashCaseName)) {
     Group survivors(suite.get_survivors());
     report_case(job, survivors, kCrashCaseName, suite.run_relay_crash(duration_ns));
   }

@@ -9,6 +9,7 @@
 namespace banyan::bench {
 
 inline constexpr size_t kSmallMessageSize = 64;
+inline constexpr size_t kMediumMessageSize = size_t{16} << 10;
 inline constexpr size_t kBulkMessageSize = size_t{1} << 20;
 
 uint64_t get_time_ns(clockid_t clock = CLOCK_MONOTONIC);
@@ -60,7 +61,8 @@ Measurement measure_together(Group& group, uint64_t duration_ns, Operation opera
 
 // Calls send_message for duration_ns, then wait_for_receiver.
 template <typename Send, typename Wait>
-Measurement measure_stream(uint64_t duration_ns, Send send_message, Wait wait_for_receiver) {
+Measurement measure_stream(uint64_t duration_ns, size_t message_size, Send send_message,
+                           Wait wait_for_receiver) {
   Measurement measurement;
   const uint64_t first_ns = get_time_ns();
   for (uint64_t start_ns = first_ns; start_ns - first_ns < duration_ns; start_ns = get_time_ns()) {
@@ -69,7 +71,7 @@ Measurement measure_stream(uint64_t duration_ns, Send send_message, Wait wait_fo
     ++measurement.message_count;
   }
   wait_for_receiver();
-  measurement.byte_count = measurement.message_count * kBulkMessageSize;
+  measurement.byte_count = measurement.message_count * message_size;
   measurement.elapsed_ns = get_time_ns() - first_ns;
   return measurement;
 }

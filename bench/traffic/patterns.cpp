@@ -12,12 +12,11 @@ class FloodRank {
       : job_(job), flood_(flood), initial_balance_(job.get_message_balance()) {}
 
   void send_batches(uint64_t duration_ns) {
-    constexpr size_t kMaxProbeCount = 8;
     const uint64_t start_ns = get_time_ns();
     while (get_time_ns() - start_ns < duration_ns) {
       send_batch();
       handle_available_messages(0);
-      while (probe_times_ns_.size() >= kMaxProbeCount) handle_message(BANYAN_NO_TIMEOUT);
+      while (probe_times_ns_.size() >= flood_.max_probe_count) handle_message(BANYAN_NO_TIMEOUT);
     }
     while (!probe_times_ns_.empty()) handle_message(BANYAN_NO_TIMEOUT);
     serve_until([] { return banyan_flush(0, nullptr); });
@@ -103,7 +102,8 @@ Measurement run_bulk_stream(Job& job, Rank source, Rank destination, uint64_t du
   }
   if (job.get_info().rank != source) return {};
   return measure_stream(
-      duration_ns, [&] { job.send_message(destination, Tag::kData, kBulkMessageSize); },
+      duration_ns, kBulkMessageSize,
+      [&] { job.send_message(destination, Tag::kData, kBulkMessageSize); },
       [&] {
         job.send_message(destination, Tag::kEnd, kSmallMessageSize);
         job.receive_message(destination);

@@ -16,12 +16,14 @@ Measurement run_halo_exchange(Job& job, uint64_t duration_ns);
 Measurement run_barriers(const IndexSet& ranks, uint64_t duration_ns);
 
 // Senders send batches. The last message of each is a probe, which its receiver answers, and a
-// sender has at most 8 unanswered probes. Latency is a probe's round trip, queueing included.
+// sender has at most max_probe_count unanswered probes. Latency is a probe's round trip, queueing
+// included.
 struct Flood {
   IndexSet ranks;
   std::function<Rank()> choose_destination;  // empty on a rank that only receives
   size_t message_size = kSmallMessageSize;
   uint32_t batch_size = 128;
+  uint32_t max_probe_count = 8;
 };
 
 // Ends when every message that was sent has been received.

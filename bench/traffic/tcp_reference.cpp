@@ -4,6 +4,7 @@
 
 #include <asio/ip/tcp.hpp>
 #include <cstring>
+#include <future>
 
 #include "floor/posix.hpp"
 #include "net/address.hpp"
@@ -94,6 +95,14 @@ FileDescriptor TcpReference::accept_connection() const {
   return FileDescriptor(check_call(accept(listener_.get(), nullptr, nullptr), "accept"));
 }
 
+IndexSet TcpReference::get_first_local_ranks() const {
+  IndexSet ranks;
+  for (NodeIndex node = 0; node < job_.get_info().node_count; ++node) {
+    ranks.insert(job_.get_rank(node, 0));
+  }
+  return ranks;
+}
+
 TcpReference::ChainSockets TcpReference::connect_chain(const std::vector<Rank>& chain) const {
   ChainSockets sockets;
   const auto position = std::ranges::find(chain, job_.get_info().rank);
@@ -136,7 +145,7 @@ Measurement TcpReference::run_bulk_stream(const std::vector<Rank>& chain, uint64
   } else if (sockets.next) {
     MessageSocket socket(sockets.next, kBulkMessageSize);
     return measure_stream(
-        duration_ns, [&] { socket.send_message(); },
+        duration_ns, kBulkMessageSize, [&] { socket.send_message(); },
         [&] {
           shutdown(sockets.next.get(), SHUT_WR);
           socket.receive_message();
@@ -153,12 +162,10 @@ Measurement TcpReference::run_tree_traversals(uint32_t radix, uint64_t duration_
     parent = connect_to_rank(job_.get_rank((info.node_index - 1) / radix, 0));
   }
   std::vector<FileDescriptor> children;
-  IndexSet ranks;
   for (NodeIndex node = 0; node < info.node_count; ++node) {
-    ranks.insert(job_.get_rank(node, 0));
     if (node > 0 && (node - 1) / radix == info.node_index) children.push_back(accept_connection());
   }
-  Group group(ranks);
+  Group group(get_first_local_ranks());
   return measure_together(group, duration_ns, [&] {
     for (int round = 0; round < 2; ++round) {
       uint8_t byte = 0;
@@ -170,6 +177,34 @@ Measurement TcpReference::run_tree_traversals(uint32_t radix, uint64_t duration_
       for (const FileDescriptor& child : children) write_exactly(child.get(), &byte, 1);
     }
   });
+}
+
+Measurement TcpReference::run_random_flood(Random& random, size_t message_size,
+                                           uint64_t duration_ns) {
+  const banyan_job_info_t& info = job_.get_info();
+  if (info.local_rank != 0) return {};
+  std::vector<FileDescriptor> sockets;
+  for (NodeIndex node = 0; node < info.node_count; ++node) {
+    if (node < info.node_index) sockets.push_back(connect_to_rank(job_.get_rank(node, 0)));
+    if (node > info.node_index) sockets.push_back(accept_connection());
+  }
+  std::vector<MessageSocket> senders;
+  std::vector<std::future<void>> receivers;
+  for (const FileDescriptor& socket : sockets) {
+    senders.emplace_back(socket, message_size);
+    receivers.push_back(std::async(std::launch::async, [receiver = senders.back()]() mutable {
+      while (receiver.receive_message()) {
+      }
+    }));
+  }
+  Group(get_first_local_ranks()).run_barrier();
+  return measure_stream(
+      duration_ns, message_size,
+      [&] { senders[random.draw_uniform(senders.size())].send_message(); },
+      [&] {
+        for (const FileDescriptor& socket : sockets) shutdown(socket.get(), SHUT_WR);
+        for (auto& receiver : receivers) receiver.get();
+      });
 }
 
 }  // namespace banyan::bench

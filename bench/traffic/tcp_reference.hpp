@@ -3,6 +3,7 @@
 
 #include "measurement.hpp"
 #include "os/file_descriptor.hpp"
+#include "random.hpp"
 
 namespace banyan::bench {
 
@@ -19,6 +20,9 @@ class TcpReference {
   Measurement run_bulk_stream(const std::vector<Rank>& chain, uint64_t duration_ns);
   // Latency is four traversals (up, down, up, down) of a tree of one rank per node.
   Measurement run_tree_traversals(uint32_t radix, uint64_t duration_ns);
+  // One rank of each node sends to random other nodes over direct connections. Latency is the time
+  // of one send.
+  Measurement run_random_flood(Random& random, size_t message_size, uint64_t duration_ns);
 
  private:
   struct ChainSockets {
@@ -27,6 +31,7 @@ class TcpReference {
   };
 
   os::FileDescriptor accept_connection() const;
+  IndexSet get_first_local_ranks() const;
   ChainSockets connect_chain(const std::vector<Rank>& chain) const;
 
   Job& job_;

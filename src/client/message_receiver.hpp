@@ -8,6 +8,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <unordered_map>
 
 #include "client/connection.hpp"
 #include "core/messaging/message_types.hpp"
@@ -66,7 +67,7 @@ class MessageReceiver {
   Connection& connection_;
   std::list<Message> messages_;  // complete, in order of arrival
   std::map<Rank, Message> partial_messages_;
-  std::map<Rank, Source> sources_;
+  std::unordered_map<Rank, Source> sources_;
   size_t backlog_cost_ = 0;
   uint32_t fragment_size_ = kMaxFragmentSize;
   uint32_t unreported_cost_ = 0;

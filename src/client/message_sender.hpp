@@ -7,8 +7,8 @@
 #include <banyan.h>
 
 #include <list>
-#include <map>
 #include <set>
+#include <unordered_map>
 
 #include "client/connection.hpp"
 #include "client/send_ring_writer.hpp"
@@ -75,7 +75,7 @@ class MessageSender {
   SendRingWriter ring_writer_;
   SendWindow window_;
   uint64_t unreleased_cost_ = 0;
-  std::map<Rank, Destination> destinations_;
+  std::unordered_map<Rank, Destination> destinations_;
   std::list<Destination*> waiting_destinations_;  // those with queued messages, served round-robin
   size_t queued_message_count_ = 0;
   uint32_t awaited_send_count_ = 0;      // this many further sends expect a flush

@@ -139,8 +139,17 @@ def test_daemon_growth_with_all_windows_full(
         assert 8 * MIB < peak_bytes - idle_bytes < 64 * MIB
 
 
+def test_flood_over_the_most_direct_links_is_bounded(banyan, report_path):
+    job = banyan.start_job(
+        *("--local-nodes", 16 if IS_SANITIZER_BUILD else 64, "--ppn", 3, "--report", report_path),
+        *(BUILD_DIRECTORY / "bin" / "banyan-traffic", "--cases", "random_16k"),
+        *("--window", 1000, "--duration-ms", 500),
+    )
+    assert_bounded_success(job, report_path)
+
+
 def start_stream_through_stopped_relay(start_scenario):
-    """Rank 17 sends to rank 0 through node 16. Returns the job, node 16's daemon and its rank."""
+    """Rank 17 sends to rank 0 through node 15. Returns the job, node 15's daemon and its rank."""
     job = start_scenario(
         "interrupted_stream",
         node_count=18,
@@ -150,10 +159,10 @@ def start_stream_through_stopped_relay(start_scenario):
     )
     job.wait_for_output("sleeping", count=17)
     ranks = job.find_ranks()
-    relay = job.find_daemon(16)
+    relay = job.find_daemon(15)
     relay.suspend()
-    wake_ranks(ranks[rank] for rank in range(16))
-    return job, relay, ranks[16]
+    wake_ranks(ranks[rank] for rank in (*range(15), 16))
+    return job, relay, ranks[15]
 
 
 def test_paused_relay_causes_no_resend(start_scenario, report_path):

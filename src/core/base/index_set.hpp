@@ -40,7 +40,7 @@ class IndexSet {
   std::vector<uint32_t> to_vector() const;
   bool empty() const { return ranges_.empty(); }
   uint32_t size() const;
-  bool contains(uint32_t index) const { return find_next(index) == index; }
+  bool contains(uint32_t index) const { return !empty() && find_next(index) == index; }
   bool contains(const IndexSet& other) const { return (other - *this).empty(); }
   bool intersects(IndexRange range) const {
     return find_next(range.first).value_or(range.end) < range.end;

@@ -38,8 +38,8 @@ constexpr uint32_t get_eager_allowance(uint32_t node_count, NodeIndex first, Nod
 
 // What a neighbour may send over one bulk link before credit returns. An express link gets a
 // quarter of it.
-constexpr uint32_t get_link_window(uint32_t neighbour_count) {
-  return std::clamp(8 * kMebibyte / neighbour_count, 16 * kKibibyte, kMebibyte);
+constexpr uint32_t get_link_window(uint32_t relay_link_count) {
+  return std::clamp(8 * kMebibyte / std::max(relay_link_count, 1U), 16 * kKibibyte, kMebibyte);
 }
 
 }  // namespace banyan::messaging

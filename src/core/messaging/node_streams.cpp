@@ -1,7 +1,5 @@
 #include "core/messaging/node_streams.hpp"
 
-#include <cstring>
-
 namespace banyan::messaging {
 namespace {
 
@@ -12,27 +10,6 @@ constexpr Duration kDeferredFlushDelay = std::chrono::milliseconds(2);
 constexpr uint32_t kMaxExpressMessageSize = 8 << 10;
 // A packet is closed when its body reaches this size.
 constexpr size_t kPacketSize = 32 << 10;
-
-Record read_record(const uint8_t* data) {
-  Record record;
-  std::memcpy(&record, data, sizeof(record));
-  return record;
-}
-
-// Adds the counts of `record` to the encoded record at `target`, if nothing else differs.
-bool merge_record(uint8_t* target, const Record& record) {
-  if (is_fragment(record)) return false;
-  const Record last = read_record(target);
-  if (last.kind() != record.kind() || last.job_id() != record.job_id() ||
-      last.source() != record.source() || last.destination() != record.destination()) {
-    return false;
-  }
-  const Record sum =
-      make_record(last.kind(), last.job_id(), last.source(), last.destination(),
-                  last.amount() + record.amount(), last.message_count() + record.message_count());
-  std::memcpy(target, &sum, sizeof(sum));
-  return true;
-}
 
 }  // namespace
 
@@ -68,8 +45,17 @@ NodeStreams::NodeStreams(Mesh& mesh, RecordHandler handler)
 
 NodeStreams::Stream& NodeStreams::get_stream(NodeIndex node) {
   const auto [entry, is_new] = streams_.try_emplace(node);
-  if (is_new) entry->second.route = router_.get_route(node);
+  if (is_new) update_routes(node, entry->second);
   return entry->second;
+}
+
+bool NodeStreams::update_routes(NodeIndex node, Stream& stream) const {
+  bool has_changed = false;
+  for (const Lane lane : {Lane::Express, Lane::Bulk}) {
+    const std::vector<NodeIndex> route = router_.get_route(node, lane);
+    has_changed |= std::exchange(stream.get_lane(lane).route, route) != route;
+  }
+  return has_changed;
 }
 
 void NodeStreams::send_record(NodeIndex node, const Record& record, ByteSpan data) {
@@ -93,25 +79,15 @@ void NodeStreams::append_record(NodeIndex node, Stream& stream, const Record& re
                                 ByteSpan data) {
   LaneState& lane =
       stream.get_lane(node == mesh_.get_self() ? Lane::Express : stream.assign_lane(record));
-  std::vector<uint8_t>& body = lane.open_body;
-  if (body.empty()) {
-    body.reserve(sizeof(record) + data.size());
-  } else if (merge_record(&body[lane.last_record_offset], record)) {
-    return;
-  }
-  lane.last_record_offset = body.size();
-  const auto* record_bytes = reinterpret_cast<const uint8_t*>(&record);
-  body.insert(body.end(), record_bytes, record_bytes + sizeof(record));
-  body.insert(body.end(), data.begin(), data.end());
+  lane.open_body.append_record(record, data);
   if (is_last_fragment(record)) ++lane.open_message_count;
-  if (body.size() >= kPacketSize) close_packets(node, stream);
+  if (lane.open_body.size() >= kPacketSize) close_packets(node, stream);
 }
 
 void NodeStreams::close_packet(NodeIndex node, Stream& stream, Lane lane) {
   LaneState& state = stream.get_lane(lane);
   if (state.open_body.empty()) return;
-  state.open_body.shrink_to_fit();
-  Bytes body = Bytes::move_from(std::exchange(state.open_body, {}));
+  Bytes body = state.open_body.take_body();
   const uint32_t message_count = std::exchange(state.open_message_count, 0);
   if (node == mesh_.get_self()) {
     loopback_bodies_.push_back(std::move(body));
@@ -216,26 +192,15 @@ void NodeStreams::handle_packet(Lane lane, const wire::PacketHeader& header, Byt
 }
 
 void NodeStreams::dispatch_records(NodeIndex origin, ByteSpan body) {
-  while (body.size() >= sizeof(Record)) {
-    const Record record = read_record(body.data());
-    body = body.subspan(sizeof(Record));
-    const size_t data_size = is_fragment(record) ? record.amount() : 0;
-    if (data_size > body.size()) return;
-    handler_(origin, record, body.first(data_size));
-    body = body.subspan(data_size);
-  }
+  BodyReader reader(body);
+  while (const auto entry = reader.read_entry()) handler_(origin, entry->record, entry->data);
 }
 
 void NodeStreams::remove_nodes(const IndexSet& dead_nodes) {
   router_.remove_nodes(dead_nodes);
   std::erase_if(streams_, [&](const auto& entry) { return dead_nodes.contains(entry.first); });
   for (auto& [node, stream] : streams_) {
-    std::vector<NodeIndex> route = router_.get_route(node);
-    // A new root has the same index as the lost one.
-    const bool has_new_root =
-        dead_nodes.contains(kRootNode) && std::ranges::find(route, kRootNode) != route.end();
-    if (route == stream.route && !has_new_root) continue;
-    stream.route = std::move(route);
+    if (!update_routes(node, stream)) continue;
     if (stream.express.received_sequence + stream.bulk.received_sequence > 0) {
       schedule_acknowledgement(node, stream);  // the last one may have been lost
     }

@@ -13,9 +13,10 @@
 #include <functional>
 #include <list>
 #include <map>
+#include <unordered_map>
 #include <vector>
 
-#include "core/messaging/record.hpp"
+#include "core/messaging/packet_body.hpp"
 #include "core/messaging/router.hpp"
 
 namespace banyan::messaging {
@@ -42,8 +43,8 @@ class NodeStreams {
     uint32_t message_count = 0;
   };
   struct LaneState {
-    std::vector<uint8_t> open_body;
-    size_t last_record_offset = 0;
+    std::vector<NodeIndex> route;
+    BodyWriter open_body;
     uint32_t open_message_count = 0;
     uint64_t sent_sequence = 0;
     uint64_t received_sequence = 0;
@@ -56,7 +57,6 @@ class NodeStreams {
     Bytes body;
   };
   struct Stream {
-    std::vector<NodeIndex> route;
     LaneState express;
     LaneState bulk;
     // By source and destination rank: the last unacknowledged bulk packet with their fragments.
@@ -73,6 +73,8 @@ class NodeStreams {
   };
 
   Stream& get_stream(NodeIndex node);
+  // Returns whether the route of either lane has changed.
+  bool update_routes(NodeIndex node, Stream& stream) const;
   void append_record(NodeIndex node, Stream& stream, const Record& record, ByteSpan data);
   void close_packet(NodeIndex node, Stream& stream, Lane lane);
   void close_packets(NodeIndex node, Stream& stream);
@@ -88,7 +90,7 @@ class NodeStreams {
   Mesh& mesh_;
   RecordHandler handler_;
   Router router_;
-  std::map<NodeIndex, Stream> streams_;
+  std::unordered_map<NodeIndex, Stream> streams_;
   std::vector<NodeIndex> nodes_to_flush_;
   std::vector<NodeIndex> deferred_nodes_;
   std::vector<NodeIndex> nodes_to_acknowledge_;

@@ -1,6 +1,11 @@
 #include "core/messaging/outbox.hpp"
 
 namespace banyan::messaging {
+namespace {
+
+constexpr uint32_t kMinFurtherDemandCost = 8 << 10;
+
+}  // namespace
 
 void Outbox::add_source(Rank source, MessageListener& listener) {
   sources_[source].listener = &listener;
@@ -40,8 +45,8 @@ bool Outbox::send_fragment(Rank source, const FragmentHeader& header, ByteSpan d
   if (!charge_window(entry->second, header, size)) return false;
   const bool is_awaited =
       header.is_awaited || entry->second.pending_cost >= window_.destination_cost / 4;
-  submit_fragment({context_.job.id, source, header.peer, size, 0, header.tag, header.message_size,
-                   header.offset, RecordKind::EagerFragment, is_awaited},
+  submit_fragment({RecordKind::EagerFragment, is_awaited, source, header.peer, size, 0, header.tag,
+                   header.message_size, header.offset, context_.job.id},
                   data);
   return true;
 }
@@ -67,9 +72,14 @@ void Outbox::submit_fragment(const Record& record, ByteSpan data) {
     context_.streams.send_record(node, record, data);
   } else {
     const QueueEntry entry = queues_.try_emplace(record.destination()).first;
-    entry->second.fragments.push_item(record.source(), {record, Bytes::copy_from(data)});
-    entry->second.queued_cost += cost;
-    send_demand(node, entry);
+    DestinationQueue& queue = entry->second;
+    queue.fragments.push_item(record.source(), {record, Bytes::copy_from(data)});
+    queue.queued_cost += cost;
+    // The grant for an earlier demand is followed by a demand for the rest.
+    if (queue.demanded_cost == 0 ||
+        queue.queued_cost >= queue.demanded_cost + kMinFurtherDemandCost) {
+      send_demand(node, entry);
+    }
   }
   if (empty_pulls_.erase({record.source(), record.destination()}) > 0) {
     context_.send_control(node, RecordKind::PullReady, record.source(), record.destination());

@@ -46,7 +46,7 @@ class Outbox {
   struct DestinationQueue {
     FairQueue<Rank, Fragment> fragments;  // by source; never empty
     uint32_t queued_cost = 0;
-    uint32_t demanded_cost = 0;  // at least queued_cost
+    uint32_t demanded_cost = 0;  // and not granted yet; never 0 between events
   };
   using QueueEntry = std::map<Rank, DestinationQueue>::iterator;
 

@@ -20,14 +20,20 @@ struct Fragment {
 
 inline Record make_record(RecordKind kind, JobId job_id, Rank source, Rank destination,
                           uint32_t amount = 0, uint32_t message_count = 0) {
-  return {job_id, source, destination, amount, message_count, 0, 0, 0, kind, false};
+  return {kind, false, source, destination, amount, message_count, 0, 0, 0, job_id};
 }
 
 inline Record replace_kind(const Record& record, RecordKind kind) {
-  return {record.job_id(),       record.source(),        record.destination(),
-          record.amount(),       record.message_count(), record.tag(),
-          record.message_size(), record.offset(),        kind,
-          record.is_awaited()};
+  return {kind,
+          record.is_awaited(),
+          record.source(),
+          record.destination(),
+          record.amount(),
+          record.message_count(),
+          record.tag(),
+          record.message_size(),
+          record.offset(),
+          record.job_id()};
 }
 
 inline bool is_fragment(const Record& record) {

@@ -1,13 +1,15 @@
 #include "core/messaging/router.hpp"
 
 #include "core/messaging/budgets.hpp"
-#include "core/messaging/routes.hpp"
 
 namespace banyan::messaging {
 namespace {
 
-// A body of this size gets a frame of its own and is not copied.
+// A relayed body of this size gets a frame of its own and is not copied.
 constexpr size_t kBatchSize = kMaxFragmentSize;
+// The same for a body of this node, which keeps no receive buffer allocated.
+constexpr size_t kMinSharedBodySize = 8 << 10;
+constexpr Duration kMaxReplyDelay = std::chrono::milliseconds(25);
 
 uint32_t get_packet_cost(const wire::PacketHeader& header) {
   return get_fragment_cost(header.body_size());
@@ -22,7 +24,10 @@ uint64_t get_flow_key(const wire::PacketHeader& header) {
 Router::Router(Mesh& mesh, PacketHandler handler)
     : mesh_(mesh),
       handler_(std::move(handler)),
-      bulk_window_(get_link_window(get_max_link_count(mesh.get_node_table().get_node_count()))) {
+      express_routes_(mesh.get_node_table().get_node_count(), mesh.get_node_table().get_radix(),
+                      Lane::Express),
+      bulk_routes_(mesh.get_node_table().get_node_count(), mesh.get_node_table().get_radix(),
+                   Lane::Bulk) {
   mesh.get_dispatcher().add_handler<wire::PacketBatch>(
       [this](const Sender& sender, const wire::PacketBatch& batch, const Frame& frame) {
         handle_batch(sender.node, batch, frame.payload);
@@ -30,8 +35,8 @@ Router::Router(Mesh& mesh, PacketHandler handler)
       });
 }
 
-std::vector<NodeIndex> Router::get_route(NodeIndex destination) const {
-  return messaging::get_route(mesh_.get_self(), destination, mesh_.get_view().dead_nodes);
+std::vector<NodeIndex> Router::get_route(NodeIndex destination, Lane lane) const {
+  return get_routes(lane).get_route(mesh_.get_self(), destination, mesh_.get_view().dead_nodes);
 }
 
 bool Router::is_live_node(NodeIndex node) const {
@@ -40,17 +45,19 @@ bool Router::is_live_node(NodeIndex node) const {
 }
 
 Router::Link& Router::get_link(NodeIndex neighbour, Lane lane) {
-  Link& link = links_[{neighbour, lane}];
-  link.neighbour = neighbour;
-  link.lane = lane;
-  link.window = lane == Lane::Bulk ? bulk_window_ : bulk_window_ / 4;
-  return link;
+  if (const auto entry = links_.find({neighbour, lane}); entry != links_.end())
+    return entry->second;
+  const uint32_t window = get_link_window(get_routes(lane).get_relay_link_count());
+  Link link{neighbour, lane, lane == Lane::Bulk ? window : window / 4,
+            BatchPacer(mesh_.get_self() < neighbour)};
+  return links_.emplace(std::pair(neighbour, lane), std::move(link)).first->second;
 }
 
 Router::Link& Router::get_outgoing_link(NodeIndex destination, Lane lane) {
   Link*& link = links_by_destination_[destination][static_cast<size_t>(lane)];
   if (link == nullptr) {
-    link = &get_link(choose_next_hop(mesh_.get_self(), destination, mesh_.get_view().dead_nodes),
+    link = &get_link(get_routes(lane).choose_next_hop(mesh_.get_self(), destination,
+                                                      mesh_.get_view().dead_nodes),
                      lane);
   }
   return *link;
@@ -71,6 +78,7 @@ void Router::handle_batch(NodeIndex neighbour, const wire::PacketBatch& batch,
   Link& link = get_link(neighbour, batch.lane());
   link.used_credit -= std::min(link.used_credit, batch.returned_credit());
   transmit_waiting_packets(link);
+  update_pacer(link, {batch.requests_reply(), batch.is_reply()});
   if (batch.packets() == nullptr) return;
   size_t offset = 0;
   for (const wire::PacketHeader* header : *batch.packets()) {
@@ -105,12 +113,16 @@ void Router::handle_packet(Link& incoming_link, const wire::PacketHeader& header
 void Router::transmit_packet(Link& link, const wire::PacketHeader& header, const Bytes& bodies,
                              size_t offset) {
   const size_t size = header.body_size();
-  if (!link.batch_headers.empty() && link.batch_bodies.size() + size >= kBatchSize) {
-    send_batch(link, Bytes::copy_from(link.batch_bodies));
+  const bool has_own_frame =
+      size >= (header.origin() == mesh_.get_self() ? kMinSharedBodySize : kBatchSize);
+  if (!link.batch_headers.empty() &&
+      (has_own_frame || link.batch_bodies.size() + size >= kBatchSize)) {
+    send_batch(link);
   }
   link.used_credit += get_packet_cost(header);
+  link.pacer.count_packet();
   link.batch_headers.push_back(header);
-  if (size >= kBatchSize) {
+  if (has_own_frame) {
     send_batch(link, bodies.get_slice(offset, size));
     return;
   }
@@ -129,7 +141,7 @@ void Router::transmit_waiting_packets(Link& link) {
 
 void Router::return_credit(Link& link, const wire::PacketHeader& header) {
   link.credit_to_return += get_packet_cost(header);
-  if (link.credit_to_return >= link.window / 4) mark_for_flush(link);
+  if (link.must_return_credit()) mark_for_flush(link);
 }
 
 void Router::return_credit(Lane lane, const WaitingPacket& packet) {
@@ -144,16 +156,49 @@ void Router::mark_for_flush(Link& link) {
 void Router::flush_links() {
   for (Link* link : links_to_flush_) {
     link->needs_flush = false;
-    if (!link->batch_headers.empty() || link->credit_to_return > 0) {
-      send_batch(*link, Bytes::copy_from(link->batch_bodies));
+    if (link->must_return_credit() || (!link->batch_headers.empty() && !link->pacer.is_busy())) {
+      send_batch(*link);
     }
   }
   links_to_flush_.clear();
 }
 
+void Router::update_pacer(Link& link, BatchPacer::Flags flags) {
+  if (flags.is_reply && link.pacer.is_awaiting_reply()) {
+    min_round_trip_ =
+        std::min(min_round_trip_, mesh_.get_scheduler().get_time() - link.request_time);
+  }
+  link.pacer.record_received_batch(flags);
+  if (!link.batch_headers.empty()) mark_for_flush(link);
+  if (!flags.requests_reply) return;
+  links_to_reply_.push_back(&link);
+  if (!reply_timer_.is_pending()) reply_timer_.start(get_reply_delay(), [this] { send_replies(); });
+}
+
+// One stream through a relay, which has two busy links, is not delayed.
+Duration Router::get_reply_delay() const {
+  const int64_t busy_count =
+      std::ranges::count_if(links_, [](const auto& entry) { return entry.second.pacer.is_busy(); });
+  return std::clamp(min_round_trip_ * (busy_count - 2) * 30 / 100, Duration::zero(),
+                    kMaxReplyDelay);
+}
+
+void Router::send_replies() {
+  for (Link* link : links_to_reply_) {
+    if (link->pacer.must_reply()) send_batch(*link);
+  }
+  links_to_reply_.clear();
+}
+
+void Router::send_batch(Link& link) { send_batch(link, Bytes::copy_from(link.batch_bodies)); }
+
 void Router::send_batch(Link& link, Bytes bodies) {
-  const auto batch = wire::CreatePacketBatchDirect(
-      builder_, &link.batch_headers, std::exchange(link.credit_to_return, 0), link.lane);
+  const BatchPacer::Flags flags =
+      link.pacer.record_sent_batch(link.lane == Lane::Express && !link.batch_headers.empty());
+  if (flags.requests_reply) link.request_time = mesh_.get_scheduler().get_time();
+  const auto batch = wire::CreatePacketBatchDirect(builder_, &link.batch_headers,
+                                                   std::exchange(link.credit_to_return, 0),
+                                                   link.lane, flags.requests_reply, flags.is_reply);
   mesh_.send_frame(link.neighbour, link.lane == Lane::Bulk ? Channel::kBulk : Channel::kMessage,
                    make_frame(builder_, batch, std::move(bodies)));
   link.batch_headers.clear();
@@ -166,6 +211,7 @@ void Router::remove_nodes(const IndexSet& dead_nodes) {
     while (!link.waiting_packets.empty()) return_credit(link.lane, link.waiting_packets.pop_next());
   }
   flush_links();
+  send_replies();
   links_by_destination_.clear();
   std::erase_if(links_,
                 [&](const auto& entry) { return dead_nodes.contains(entry.second.neighbour); });

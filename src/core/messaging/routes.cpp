@@ -5,55 +5,49 @@
 namespace banyan::messaging {
 namespace {
 
-// The longest link that is at most `distance`, or 0 if `distance` is 0.
-uint32_t get_highest_step(uint32_t distance) {
-  uint32_t power = 1;
-  while (power * kRouteBase <= distance) power *= kRouteBase;
-  return distance - distance % power;
-}
+// More links would exceed the memory budget, and make batches smaller.
+constexpr uint32_t kMaxRadix = 8;
 
-uint32_t get_lowest_step(uint32_t distance) {
-  uint32_t power = kRouteBase;
-  while (distance % power == 0) power *= kRouteBase;
-  return distance % power;
+// The smallest base in which `digit_count` digits can number all nodes.
+uint32_t find_base(uint32_t node_count, uint32_t digit_count) {
+  for (uint32_t base = 2;; ++base) {
+    uint64_t capacity = 1;
+    for (uint32_t digit = 0; digit < digit_count; ++digit) capacity *= base;
+    if (capacity >= node_count) return base;
+  }
 }
 
 }  // namespace
 
-NodeIndex choose_next_hop(NodeIndex node, NodeIndex destination, const IndexSet& dead_nodes) {
-  const bool is_ascending = node < destination;
-  const uint32_t distance = is_ascending ? destination - node : node - destination;
-  const auto get_hop = [&](uint32_t step) { return is_ascending ? node + step : node - step; };
-  const auto is_live = [&](uint32_t step) { return !dead_nodes.contains(get_hop(step)); };
-
-  uint32_t step = is_ascending ? get_highest_step(distance) : get_lowest_step(distance);
-  if (is_live(step)) return get_hop(step);
-  for (step = get_highest_step(distance); step > 0; step = get_highest_step(step - 1)) {
-    if (is_live(step)) return get_hop(step);
-  }
-  // Only a node next to a run of dead nodes needs a new link.
-  step = 1;
-  while (!is_live(step)) ++step;
-  return get_hop(step);
+Routes::Routes(uint32_t node_count, uint32_t radix, Lane lane)
+    : node_count_(node_count), base_(node_count) {
+  radix = std::min(radix, kMaxRadix);
+  // A relay saves packets by merging small ones, but only adds a copy for large ones.
+  if (lane == Lane::Bulk && node_count <= radix * radix) return;
+  while (base_ > 2 * radix) base_ = find_base(node_count, ++digit_count_);
 }
 
-std::vector<NodeIndex> get_route(NodeIndex source, NodeIndex destination,
-                                 const IndexSet& dead_nodes) {
+NodeIndex Routes::choose_next_hop(NodeIndex node, NodeIndex destination,
+                                  const IndexSet& dead_nodes) const {
+  if (std::max(node, destination) - std::min(node, destination) < base_) return destination;
+  uint32_t modulus = base_;
+  while (node % modulus == destination % modulus) modulus *= base_;
+  const uint32_t low_digits = destination % modulus;
+  // The destination is one of the candidates.
+  for (NodeIndex hop = node - node % modulus + low_digits;; hop += modulus) {
+    if (hop >= node_count_) hop = low_digits;
+    if (hop == destination || !dead_nodes.contains(hop)) return hop;
+  }
+}
+
+std::vector<NodeIndex> Routes::get_route(NodeIndex source, NodeIndex destination,
+                                         const IndexSet& dead_nodes) const {
   std::vector<NodeIndex> route;
   for (NodeIndex node = source; node != destination;) {
     node = choose_next_hop(node, destination, dead_nodes);
     route.push_back(node);
   }
   return route;
-}
-
-uint32_t get_max_link_count(uint32_t node_count) {
-  uint32_t link_count = 0;
-  for (uint32_t step = node_count; step > 1;) {
-    step = get_highest_step(step - 1);
-    link_count += 2 * step < node_count ? 2 : 1;
-  }
-  return std::max(link_count, 1U);
 }
 
 }  // namespace banyan::messaging

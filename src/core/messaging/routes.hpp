@@ -1,26 +1,42 @@
-// The routes of messages, as a pure function of the dead nodes.
+// The routes of one lane, as a pure function of the node count, the radix and the dead nodes.
 //
-// A node has links to the nodes whose distance in index has one non-zero digit in base kRouteBase,
-// and each hop clears one digit of the remaining distance. No hop passes the destination, so the
-// indexes along a route only ascend or only descend, whichever views its relays have. Links
-// therefore never wait for each other's credit in a cycle.
+// Node indexes are read as numbers in one base. A hop replaces the lowest digit that differs from
+// the destination's, so every node relays equally much. If that node is dead or does not exist, the
+// next one with the same low digits substitutes for it. A node that is less than the base
+// away is reached directly, which serves halos.
+//
+// The lowest digit in which a link's ends differ rises along every route, whichever views its
+// relays have. Links therefore never wait for each other's credit in a cycle.
 #pragma once
 
 #include <vector>
 
 #include "core/base/index_set.hpp"
 #include "core/base/types.hpp"
+#include "wire/messaging_generated.h"
 
 namespace banyan::messaging {
 
-inline constexpr uint32_t kRouteBase = 4;
+using wire::Lane;
 
-// `destination` is a live node other than `node`. The result changes only when that hop dies.
-NodeIndex choose_next_hop(NodeIndex node, NodeIndex destination, const IndexSet& dead_nodes);
-// The nodes after `source`. Without deaths, the opposite route crosses the same relays.
-std::vector<NodeIndex> get_route(NodeIndex source, NodeIndex destination,
-                                 const IndexSet& dead_nodes);
-// An upper bound for any node, before deaths add at most two links.
-uint32_t get_max_link_count(uint32_t node_count);
+class Routes {
+ public:
+  // `radix` is that of the control tree. One below the default also makes routes longer.
+  Routes(uint32_t node_count, uint32_t radix, Lane lane);
+
+  // `destination` is a live node other than `node`. The result changes only when that hop dies.
+  NodeIndex choose_next_hop(NodeIndex node, NodeIndex destination,
+                            const IndexSet& dead_nodes = {}) const;
+  // The nodes after `source`.
+  std::vector<NodeIndex> get_route(NodeIndex source, NodeIndex destination,
+                                   const IndexSet& dead_nodes = {}) const;
+  // The most links on which one node forwards the packets of others.
+  uint32_t get_relay_link_count() const { return (digit_count_ - 1) * (base_ - 1); }
+
+ private:
+  uint32_t node_count_;
+  uint32_t base_;
+  uint32_t digit_count_ = 1;
+};
 
 }  // namespace banyan::messaging

@@ -109,10 +109,11 @@ TEST(MessageFlowControl, GrantsOfADeadNodeReturnToThePool) {
 
 TEST(MessageFlowControl, SilentNextHopDoesNotGrowARelay) {
   MessagingCluster cluster({.node_count = 64}, 1);
+  const messaging::Routes routes(64, 2, messaging::Lane::Bulk);
   cluster.silence_node(32);
   for (Rank source = 0; source < 64; ++source) {
     for (Rank destination = 0; destination < 64; ++destination) {
-      const auto route = messaging::get_route(source, destination, {});
+      const auto route = routes.get_route(source, destination);
       if (std::ranges::count(route, 32) > 0) {
         cluster.get_rank(source).queue_send(destination, 100000);
       }
@@ -181,6 +182,28 @@ TEST(MessageFlowControl, AllBudgetsOfOneDaemonSaturateWithinTheBound) {
     RecordProperty("heap_bytes_" + std::to_string(ranks_per_node), std::to_string(heap_bytes));
     EXPECT_LT(heap_bytes, 44 * kMebibyte) << ranks_per_node << " ranks per node";
   }
+}
+
+TEST(MessageFlowControl, BusyLinksBatchAndIdleLinksDoNotWait) {
+  constexpr uint32_t kNodeCount = 16;
+  constexpr uint32_t kRoundCount = 2000;
+  MessagingCluster cluster({.node_count = kNodeCount, .radix = 8}, 1);
+  for (uint32_t round = 0; round < kRoundCount; ++round) {
+    for (Rank peer = 1; peer < kNodeCount; ++peer) {
+      cluster.get_rank(0).queue_send(peer, 64);
+      cluster.get_rank(peer).queue_send(0, 64);
+    }
+    cluster.run_for(200us);
+  }
+  cluster.run_for(1s);
+  EXPECT_TRUE(cluster.get_rank(0).is_flushed());
+  const uint64_t frame_count = cluster.get_sent_traffic(0).frame_count;
+  EXPECT_LT(frame_count, kRoundCount * kNodeCount / 10);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_sent_traffic(0).frame_count, frame_count);
+  cluster.get_rank(0).queue_send(1, 64);
+  cluster.run_for(2500us);  // one hop takes at most 2 ms
+  EXPECT_EQ(cluster.get_rank(1).get_incoming(0).complete_count, kRoundCount + 1);
 }
 
 TEST(MessageFlowControl, SmallMessageOvertakesALargeOneOnTheSameRoute) {

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <map>
+#include <numeric>
 #include <random>
 #include <set>
 
@@ -8,45 +10,86 @@
 namespace banyan::messaging {
 namespace {
 
-TEST(MessageRoutes, OppositeRoutesCrossTheSameRelays) {
-  for (NodeIndex node = 1; node < kMaxNodeCount; ++node) {
-    std::vector<NodeIndex> ascending = get_route(0, node, {});
-    std::vector<NodeIndex> descending = get_route(node, 0, {});
-    ASSERT_LE(ascending.size(), 7);
-    ascending.pop_back();
-    descending.pop_back();
-    std::ranges::reverse(descending);
-    ASSERT_EQ(ascending, descending);
+constexpr uint32_t kDefaultRadix = 8;
+
+using Link = std::pair<NodeIndex, NodeIndex>;
+
+bool has_cycle(std::map<Link, std::set<Link>> next_links) {
+  const auto is_sink = [&](const auto& entry) {
+    return std::ranges::none_of(entry.second, [&](Link link) { return next_links.contains(link); });
+  };
+  while (std::erase_if(next_links, is_sink) > 0) {
   }
+  return !next_links.empty();
 }
 
-TEST(MessageRoutes, HopsApproachTheDestinationOverFewLinksAfterAnyDeaths) {
+size_t find_max_hop_count(uint32_t node_count, Lane lane) {
+  const Routes routes(node_count, kDefaultRadix, lane);
+  size_t hop_count = 0;
+  for (NodeIndex node = 0; node < node_count; ++node) {
+    hop_count = std::max({hop_count, routes.get_route(0, node).size(),
+                          routes.get_route(node_count - 1, node).size()});
+  }
+  return hop_count;
+}
+
+TEST(MessageRoutes, HopCountsAreAsDocumented) {
+  const std::map<uint32_t, size_t> expected_counts{{1, 0},   {16, 1},   {17, 2},           {256, 2},
+                                                   {257, 3}, {4096, 3}, {kMaxNodeCount, 4}};
+  for (const auto& [node_count, hop_count] : expected_counts) {
+    EXPECT_EQ(find_max_hop_count(node_count, Lane::Express), hop_count) << node_count;
+  }
+  EXPECT_EQ(find_max_hop_count(64, Lane::Bulk), 1);
+  EXPECT_EQ(find_max_hop_count(65, Lane::Bulk), 2);
+}
+
+TEST(MessageRoutes, NoNodeRelaysMuchMoreThanTheMean) {
+  constexpr uint32_t kNodeCount = 500;
+  const Routes routes(kNodeCount, kDefaultRadix, Lane::Express);
+  std::vector<uint32_t> route_counts(kNodeCount);
+  for (NodeIndex source = 0; source < kNodeCount; ++source) {
+    for (NodeIndex destination = 0; destination < kNodeCount; ++destination) {
+      for (const NodeIndex hop : routes.get_route(source, destination)) ++route_counts[hop];
+    }
+  }
+  EXPECT_LT(std::ranges::max(route_counts),
+            std::reduce(route_counts.begin(), route_counts.end()) / kNodeCount * 5 / 4);
+}
+
+// The links of all views go into one graph, because a packet may meet relays with different views.
+TEST(MessageRoutes, CreditHasNoCycleAndOnlyDeadHopsAreReplaced) {
   constexpr uint32_t kNodeCount = 150;
-  std::mt19937 random(1);
-  IndexSet previous_dead_nodes;
-  IndexSet dead_nodes;
-  for (int round = 0; round < 20; ++round) {
-    const auto nodes = (IndexSet({0, kNodeCount}) - dead_nodes).to_vector();
-    std::vector<std::set<NodeIndex>> neighbours(kNodeCount);
-    for (const NodeIndex node : nodes) {
-      for (const NodeIndex destination : nodes) {
-        if (node == destination) continue;
-        const NodeIndex hop = choose_next_hop(node, destination, dead_nodes);
-        ASSERT_FALSE(dead_nodes.contains(hop));
-        ASSERT_TRUE(node < destination ? node < hop && hop <= destination
-                                       : destination <= hop && hop < node);
-        const NodeIndex previous_hop = choose_next_hop(node, destination, previous_dead_nodes);
-        ASSERT_TRUE(hop == previous_hop || dead_nodes.contains(previous_hop));
-        neighbours[node].insert(hop);
-        neighbours[hop].insert(node);
+  for (const uint32_t radix : {2U, 3U, kDefaultRadix}) {
+    const Routes routes(kNodeCount, radix, Lane::Express);
+    std::mt19937 random(1);
+    std::vector<IndexSet> views(1);
+    while (views.size() < 12) {
+      const NodeIndex first = random() % (kNodeCount - 10);
+      const NodeIndex end = first + 1 + random() % 10;
+      views.push_back(views.back() | IndexSet({first, end}));
+    }
+    const auto find_hops = [&](NodeIndex node, NodeIndex destination) {
+      std::vector<NodeIndex> hops;
+      for (const IndexSet& dead_nodes : views) {
+        if (node == destination || dead_nodes.contains(destination)) break;
+        const NodeIndex hop = routes.choose_next_hop(node, destination, dead_nodes);
+        EXPECT_TRUE(hop < kNodeCount && !dead_nodes.contains(hop));
+        if (hops.empty() || dead_nodes.contains(hops.back())) hops.push_back(hop);
+        EXPECT_EQ(hop, hops.back());
+      }
+      return hops;
+    };
+    std::map<Link, std::set<Link>> next_links;
+    for (NodeIndex node = 0; node < kNodeCount; ++node) {
+      for (NodeIndex destination = 0; destination < kNodeCount; ++destination) {
+        for (const NodeIndex relay : find_hops(node, destination)) {
+          for (const NodeIndex hop : find_hops(relay, destination)) {
+            next_links[{node, relay}].emplace(relay, hop);
+          }
+        }
       }
     }
-    for (const auto& links : neighbours) {
-      ASSERT_LE(links.size(), get_max_link_count(kNodeCount) + 2);
-    }
-    previous_dead_nodes = dead_nodes;
-    const NodeIndex first = random() % (kNodeCount - 10);
-    dead_nodes.insert(IndexRange{first, static_cast<NodeIndex>(first + 1 + random() % 10)});
+    EXPECT_FALSE(next_links.empty() || has_cycle(next_links)) << "radix " << radix;
   }
 }
 

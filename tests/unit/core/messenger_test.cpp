@@ -10,10 +10,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A route with one relay, for clusters with one rank per node.
+// A route with one relay (in base 3: 000, 002, 202), for clusters with one rank per node.
 constexpr NodeIndex kSource = 0;
-constexpr NodeIndex kRelay = 16;
-constexpr NodeIndex kDestination = 17;
+constexpr NodeIndex kRelay = 2;
+constexpr NodeIndex kDestination = 20;
 
 void queue_messages(MessagingCluster& cluster, Rank source, Rank destination, uint32_t count,
                     uint32_t size) {

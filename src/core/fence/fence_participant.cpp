@@ -145,7 +145,8 @@ void FenceParticipant::open_round(JobState& state, SetState& set) {
   set.round->report_faults(find_faults(state.job, set));
   if (set.has_lost_ranks) set.round->send_notice();
   // The handshakes for a job's first transfer overlap with the wait for the other local ranks.
-  if (!state.has_opened_channels && !(state.allows_streaming && set.nodes.size() > kHolderCount) &&
+  const bool may_stream = state.allows_streaming && set.nodes.size() > kHolderCount;
+  if (!state.has_opened_channels && !may_stream &&
       state.store.get_own_bytes() * set.nodes.size() > kMaxInlineBytes) {
     state.has_opened_channels = true;
     exchange_.open_channels(set.nodes, state.store.get_mean_rank_bytes() *

@@ -9,8 +9,9 @@ StreamLayout::StreamLayout(const NodeTable& table, const IndexSet& nodes, NodeIn
   for (const NodeIndex owner : nodes.to_vector()) {
     const std::vector<NodeIndex> holders = ring.select_holders(owner);
     const size_t index = std::ranges::find(holders, self) - holders.begin();
-    if (index > 0 && index < holders.size())
+    if (index > 0 && index < holders.size()) {
       copies.push_back({owner, holders[index & (index - 1)]});
+    }
   }
 }
 

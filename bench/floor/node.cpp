@@ -34,9 +34,9 @@ size_t get_core_count() {
 }
 
 // vfork costs less than posix_spawn (journal/floor-probe.md).
-[[gnu::noinline]] void start_process(const std::string& program, int input_fd, int output_fd) {
+[[gnu::noinline]] void start_process(const std::string& program, char** environment, int input_fd,
+                                     int output_fd) {
   char* arguments[] = {const_cast<char*>(program.c_str()), nullptr};
-  char* environment[] = {nullptr};
   const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions)
   if (pid == 0) {
     dup2(input_fd, STDIN_FILENO);
@@ -47,11 +47,11 @@ size_t get_core_count() {
   check_call(pid, "vfork");
 }
 
-void execute_processes(const std::string& program, size_t process_count, size_t thread_count,
-                       int input_fd, int output_fd) {
+void execute_processes(const std::string& program, char** environment, size_t process_count,
+                       size_t thread_count, int input_fd, int output_fd) {
   const auto spawn_share = [&](size_t first_index) {
     for (size_t index = first_index; index < process_count; index += thread_count) {
-      start_process(program, input_fd, output_fd);
+      start_process(program, environment, input_fd, output_fd);
     }
   };
   std::vector<std::jthread> threads;
@@ -63,7 +63,8 @@ void execute_processes(const std::string& program, size_t process_count, size_t 
 int start_processes(const std::string& program, size_t process_count, size_t thread_count) {
   const auto input = create_pipe();
   const auto output = create_pipe();
-  execute_processes(program, process_count, thread_count, input[0], output[1]);
+  char* environment[] = {nullptr};
+  execute_processes(program, environment, process_count, thread_count, input[0], output[1]);
   close(input[0]);
   close(output[1]);
   std::vector<char> notifications(process_count);
@@ -167,7 +168,7 @@ void run_node(const Options& options, int control_fd, const std::vector<StreamPa
         if (options.program.empty()) {
           process_input_fd = start_processes(program, options.ranks_per_node, spawn_thread_count);
         } else {
-          execute_processes(options.program, options.ranks_per_node, spawn_thread_count,
+          execute_processes(options.program, environ, options.ranks_per_node, spawn_thread_count,
                             STDIN_FILENO, STDERR_FILENO);
           reap_processes(options.ranks_per_node);
         }

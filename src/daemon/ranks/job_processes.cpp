@@ -17,6 +17,8 @@ using std::chrono::milliseconds;
 
 // Bounds the time that one event takes to stage ranks.
 constexpr uint32_t kStagingBatchSize = 8;
+// Between batches, nodes that share the CPU can cast and relay their prepare votes.
+constexpr milliseconds kStagingIntervalPerNode{2};
 // A rank takes almost twice as many descriptors until it is executed.
 constexpr size_t kMaxPendingSpawnCount = 64;
 constexpr uint32_t kMaxSpawnThreadCount = 8;
@@ -51,9 +53,11 @@ JobProcesses::JobProcesses(RankHostContext& context, const Job& job)
 
 void JobProcesses::prepare_job(RankHost::Completion completion) {
   completion_ = std::move(completion);
+  const uint32_t cpu_count = os::get_allowed_cpu_count();
   context_.spawn_pool.reserve_threads(
       std::min<size_t>({ranks_.size() / kMinRanksPerSpawnThread, kMaxSpawnThreadCount,
-                        os::get_allowed_cpu_count() / context_.machine_node_count}));
+                        cpu_count / context_.machine_node_count}));
+  staging_interval_ = (context_.machine_node_count - 1) / cpu_count * kStagingIntervalPerNode;
   const auto on_result = bind_weakly([this](const auto& error) { handle_prepare_result(error); });
   context_.spawn_pool.submit_tasks({[spawner = spawner_, on_result](os::DescriptorSlots&) {
     return [on_result, error = spawner->prepare_ranks()] { on_result(error); };
@@ -117,15 +121,16 @@ bool JobProcesses::can_stage_rank() const {
 }
 
 void JobProcesses::schedule_staging() {
-  if (!can_stage_rank() || std::exchange(is_staging_scheduled_, true)) return;
-  asio::post(context_.io_context, bind_weakly([this] {
-               is_staging_scheduled_ = false;
-               for (uint32_t count = 0; count < kStagingBatchSize && can_stage_rank(); ++count) {
-                 stage_rank(next_local_rank_);
-               }
-               continue_start();
-               advance_state();
-             }));
+  if (!can_stage_rank()) return;
+  staging_timer_.expires_after(state_ == State::kPreparing ? staging_interval_ : milliseconds(0));
+  staging_timer_.async_wait(bind_weakly([this](const std::error_code& error) {
+    if (error) return;
+    for (uint32_t count = 0; count < kStagingBatchSize && can_stage_rank(); ++count) {
+      stage_rank(next_local_rank_);
+    }
+    continue_start();
+    advance_state();
+  }));
 }
 
 void JobProcesses::stage_rank(uint32_t local_rank) {

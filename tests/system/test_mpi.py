@@ -94,11 +94,13 @@ def test_hpc_challenge(mpi, tmp_path):
     assert {"Success=1", "CommWorldProcs=4", "MPIRandomAccess_Errors=0"} <= set(lines)
 
 
-def test_session_creates_communicators_from_groups(mpi, program):
-    result = mpi.run_job("--local-nodes=3", "--ppn=2", program, "session")
+@pytest.mark.parametrize("nodes", [[[0, 1], [2, 3], [4, 5]], [[0], [1]], [[0, 1, 2, 3]]])
+def test_session_creates_communicators_from_groups(mpi, program, nodes):
+    placement = (f"--local-nodes={len(nodes)}", f"--ppn={len(nodes[0])}")
+    result = mpi.run_job(*placement, program, "session")
     if "has no sessions" in result.stderr:
         pytest.skip("the library has no sessions")
-    assert result.assert_success().get_sorted_lines() == describe_ranks([[0, 1], [2, 3], [4, 5]])
+    assert result.assert_success().get_sorted_lines() == describe_ranks(nodes)
     assert mpi.list_files() == []
 
 

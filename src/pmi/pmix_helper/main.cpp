@@ -93,9 +93,14 @@ pmix_status_t handle_fence(const pmix_proc_t* processes, size_t process_count,
 }
 
 // NOLINTNEXTLINE(readability-non-const-parameter): the module's signature
-pmix_status_t handle_group(pmix_group_operation_t /*operation*/, char* group_name,
+pmix_status_t handle_group(pmix_group_operation_t operation, char* group_name,
                            const pmix_proc_t* members, size_t member_count, const pmix_info_t* info,
                            size_t info_count, pmix_info_cbfunc_t callback, void* argument) {
+  // OpenPMIx 5.0.8 requests this twice, and then uses freed memory, unless it completes at once.
+  if (operation == PMIX_GROUP_DESTRUCT &&
+      find_directive({info, info_count}, PMIX_GROUP_LOCAL_ONLY) != nullptr) {
+    return PMIX_OPERATION_SUCCEEDED;
+  }
   const auto participants = convert_to_ranks({members, member_count});
   if (!participants || has_lost_participant({info, info_count})) {
     const pmix_status_t status = participants ? PMIX_ERR_PROC_TERM_WO_SYNC : PMIX_ERR_BAD_PARAM;

@@ -20,6 +20,8 @@ from pathlib import Path
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[1]
 MIN_JOBS_PER_CONCURRENT_BUILD = 10
 REPORT_LINE_COUNT = 60
+# These check deadlines as short as 1 s, so they do not overlap with tests that saturate the CPU.
+FAULT_TEST_PATHS = ["tests/promises", "tests/system/test_failure_detection.py"]
 
 Command = Sequence[object]
 
@@ -56,10 +58,10 @@ class Build:
             marker_filter += " and not release_only"
         return [sys.executable, "-m", "pytest", "--durations=5", "-m", marker_filter, *options]
 
-    def make_suite_command(self, suite: str) -> Command:
+    def make_suite_command(self, selection: Sequence[str]) -> Command:
         # One test runs tens of processes, which mostly wait.
         worker_count = max(2, self._job_count // (5 if self._has_sanitizers else 3))
-        return self.make_pytest_command("not exclusive", "--numprocesses", worker_count, suite)
+        return self.make_pytest_command("not exclusive", "--numprocesses", worker_count, *selection)
 
 
 class Runner:
@@ -110,8 +112,8 @@ class Runner:
         options = ("--label-exclude", "virtual_time", "--timeout", 600)
         self.run_stage("unit tests", [build.make_ctest_command(*options) for build in self.builds])
 
-    def run_suite(self, suite: str) -> None:
-        self.run_stage(suite, [build.make_suite_command(suite) for build in self.builds])
+    def run_suite(self, name: str, selection: Sequence[str]) -> None:
+        self.run_stage(name, [build.make_suite_command(selection) for build in self.builds])
 
     def run_exclusive_tests(self) -> None:
         """Concurrent builds get disjoint CPUs."""
@@ -130,9 +132,11 @@ class Runner:
         with ThreadPoolExecutor() as executor:
             background_stage = executor.submit(self.run_virtual_time_tests)
             self.run_unit_tests()
-            self.run_suite("tests/system")
+            self.run_suite(
+                "system tests", [f"--ignore={path}" for path in FAULT_TEST_PATHS] + ["tests"]
+            )
             background_stage.result()
-        self.run_suite("tests/promises")
+        self.run_suite("fault tests", FAULT_TEST_PATHS)
         self.run_exclusive_tests()
         for build in self.builds:
             for path in sorted(build.report_directory.iterdir()):

@@ -135,8 +135,8 @@ class Runner:
             self.run_suite(
                 "system tests", [f"--ignore={path}" for path in FAULT_TEST_PATHS] + ["tests"]
             )
+            self.run_suite("fault tests", FAULT_TEST_PATHS)
             background_stage.result()
-        self.run_suite("fault tests", FAULT_TEST_PATHS)
         self.run_exclusive_tests()
         for build in self.builds:
             for path in sorted(build.report_directory.iterdir()):

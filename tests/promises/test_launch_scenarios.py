@@ -10,7 +10,7 @@ from coverage_checks import is_within_wireup
 from harness import wait_until
 from injection import partition_nodes
 from records import Event, RankHistory
-from scenario import PROMISE_LOAD, Scenario
+from scenario import FAULT_WINDOW, PROMISE_LOAD, Scenario
 from summary import summarize_machine
 
 
@@ -47,18 +47,30 @@ def test_each_check_of_a_failed_launch_fires():
     assert len(list(check_failure_report(0, "no response from host node12", "node1"))) == 2
 
 
+class WireupScenario(Scenario):
+    """The ranks wait before the wireup fence until the first fault is ready."""
+
+    def start_ranks(self, nodes_per_host, core_count=None):
+        (self.directory / "hold-wireup").touch()
+        super().start_ranks(nodes_per_host, core_count)
+
+    def wait_for_first_fault(self):
+        size = self._get_received_size() + FAULT_WINDOW.start
+        (self.directory / "hold-wireup").unlink()
+        wait_until(
+            lambda: all(self.find_records(rank, Event.FENCE_ENTER) for rank in self.ranks),
+            "every rank enters the wireup fence",
+        )
+        wait_until(lambda: self._get_received_size() >= size, "the wireup's transfer starts")
+
+
 @pytest.mark.release_only
 @pytest.mark.parametrize("fence_data", ["collect", "stream"])
 def test_machine_is_lost_within_the_wireup_fence(banyan, network, mock_ssh, tmp_path, fence_data):
-    scenario = Scenario(banyan, network, mock_ssh, tmp_path, None, False, seed=1)
+    scenario = WireupScenario(banyan, network, mock_ssh, tmp_path, None, False, seed=1)
     scenario.launcher_options = ["--fence-data", fence_data]
     scenario.load_options = ["--wireup-value-size", 100_000, "--large-period", 0]
     scenario.has_rate_limit = True
-    scenario.first_fault_delay_s = 0.2
     scenario.start_ranks(nodes_per_host=2)
-    wait_until(
-        lambda: all(scenario.find_records(rank, Event.FENCE_ENTER) for rank in scenario.ranks),
-        "every rank enters the wireup fence",
-    )
     fault = partition_nodes(scenario, [20, 21])
     assert is_within_wireup(scenario.finish_job([20, 21]), fault)

@@ -45,6 +45,7 @@ void FenceLoad::run_wireup() {
   put_value(kWireupKey, make_wireup_value(job_.rank));
   std::this_thread::sleep_until(
       std::chrono::sys_seconds(std::chrono::seconds(options_.wireup_time_s)));
+  while (exists(options_.directory / "hold-wireup")) std::this_thread::sleep_for(kHoldPollInterval);
   for (bool has_succeeded = false; !has_succeeded; ++round_) {
     put_values(false);
     has_succeeded = run_fence(survivors_, kWireup);

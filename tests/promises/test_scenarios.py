@@ -4,7 +4,6 @@ import time
 
 import pytest
 from fault_log import Kind
-from harness import wait_until
 from injection import (
     black_out_network,
     count_dropped_packets,

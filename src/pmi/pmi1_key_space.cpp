@@ -1,5 +1,7 @@
 #include "pmi/pmi1_key_space.hpp"
 
+#include <bit>
+
 #include "pmi/job_layout.hpp"
 #include "pmi/text_packing.hpp"
 #include "wire/frame.hpp"
@@ -16,11 +18,14 @@ std::string get_batch_key(uint64_t batch_index) {
   return std::string("pmi1") + '\0' + std::to_string(batch_index);
 }
 
+uint16_t get_slot_tag(uint64_t hash) { return (hash >> 48) | 1; }
+
 // Returns nullptr if `record` is malformed.
 const KeyValueBatch* parse_batch(StoredValue record) {
   const auto* batch = get_header<KeyValueBatch>(
       {kFrameType<KeyValueBatch>, Bytes(nullptr, {record.data, record.size})});
-  const bool is_valid = batch != nullptr && batch->keys()->size() == batch->values()->size();
+  const bool is_valid = batch != nullptr && batch->keys()->size() <= kMaxBatchKeyCount &&
+                        batch->keys()->size() == batch->values()->size();
   return is_valid ? batch : nullptr;
 }
 
@@ -64,28 +69,39 @@ void Pmi1KeySpace::enter_barrier(Rank rank, JobContext::Continuation on_success)
 }
 
 void Pmi1KeySpace::index_new_batches() {
-  std::vector<const KeyValueBatch*> batches;
-  size_t key_count = index_.size();
+  size_t first_batch_index = batches_.size();
   for (Source& source : sources_) {
     for (;; ++source.indexed_batch_count) {
       const auto record =
           reader_.find_value(source.leader, get_batch_key(source.indexed_batch_count));
       if (record.data == nullptr) break;
       if (const auto* batch = parse_batch(record)) {
-        batches.push_back(batch);
-        key_count += batch->keys()->size();
+        batches_.push_back(batch);
+        put_count_ += batch->keys()->size();
       }
     }
   }
-  // Smaller growth is left to the table, whose doubling amortizes it over many barriers.
-  if (key_count > 2 * index_.bucket_count()) index_.reserve(key_count);
-  for (const auto* batch : batches) index_batch(*batch);
+  if (2 * put_count_ >= slots_.size()) {
+    slots_.assign(std::bit_ceil(2 * put_count_ + 1), {});
+    first_batch_index = 0;
+  }
+  for (size_t index = first_batch_index; index < batches_.size(); ++index) index_batch(index);
 }
 
-void Pmi1KeySpace::index_batch(const KeyValueBatch& batch) {
-  for (uint32_t index = 0; index < batch.keys()->size(); ++index) {
-    index_.insert_or_assign(batch.keys()->Get(index)->string_view(),
-                            Entry{&batch, *batch.values()->Get(index)});
+void Pmi1KeySpace::index_batch(uint32_t batch_index) {
+  uint16_t key_index = 0;
+  for (const auto* key : *batches_[batch_index]->keys()) {
+    const uint64_t hash = store_layout::hash_key(key->string_view());
+    find_slot(key->string_view(), hash) = {batch_index, key_index++, get_slot_tag(hash)};
+  }
+}
+
+Pmi1KeySpace::Slot& Pmi1KeySpace::find_slot(std::string_view key, uint64_t hash) {
+  for (uint64_t index = hash;; ++index) {
+    Slot& slot = slots_[index & (slots_.size() - 1)];
+    if (slot.tag == 0) return slot;
+    if (slot.tag != get_slot_tag(hash)) continue;
+    if (batches_[slot.batch_index]->keys()->Get(slot.key_index)->string_view() == key) return slot;
   }
 }
 
@@ -93,9 +109,10 @@ std::optional<std::string_view> Pmi1KeySpace::find_value(std::string_view key) {
   if (std::exchange(indexed_barrier_count_, completed_barrier_count_) != completed_barrier_count_) {
     index_new_batches();
   }
-  const auto entry = index_.find(key);
-  if (entry == index_.end()) return std::nullopt;
-  const auto& [batch, value] = entry->second;
+  const Slot& slot = find_slot(key, store_layout::hash_key(key));
+  if (slot.tag == 0) return std::nullopt;
+  const auto* batch = batches_[slot.batch_index];
+  const auto& value = *batch->values()->Get(slot.key_index);
   const ByteSpan bytes(batch->packed_text()->data(), batch->packed_text()->size());
   const bool is_valid = unpack_text(batch->alphabet()->string_view(), bytes, value.byte_offset(),
                                     value.length(), found_value_);

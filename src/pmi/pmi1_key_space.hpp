@@ -5,9 +5,6 @@
 // work per key and per node, and none at all if its ranks read nothing.
 #pragma once
 
-#include <memory_resource>
-#include <unordered_map>
-
 #include "core/store/store_reader.hpp"
 #include "pmi/job_context.hpp"
 #include "wire/pmi_generated.h"
@@ -28,14 +25,17 @@ class Pmi1KeySpace {
     Rank leader = 0;
     uint64_t indexed_batch_count = 0;
   };
-  struct Entry {
-    const wire::pmi::KeyValueBatch* batch = nullptr;
-    wire::pmi::PackedValue value;
+  struct Slot {
+    uint32_t batch_index = 0;
+    uint16_t key_index = 0;
+    uint16_t tag = 0;  // part of the key's hash; 0 if the slot is empty
   };
 
   void store_open_batch();
   void index_new_batches();
-  void index_batch(const wire::pmi::KeyValueBatch& batch);
+  void index_batch(uint32_t batch_index);
+  // Returns the slot of `key`, or the empty slot for it.
+  Slot& find_slot(std::string_view key, uint64_t hash);
 
   JobContext& context_;
   StoreReader reader_;
@@ -47,9 +47,9 @@ class Pmi1KeySpace {
   uint64_t completed_barrier_count_ = 0;
   uint64_t indexed_barrier_count_ = 0;
   std::vector<Source> sources_;
-  std::pmr::monotonic_buffer_resource index_memory_;
-  // Keys and batches point into the segment.
-  std::pmr::unordered_map<std::string_view, Entry> index_{&index_memory_};
+  std::vector<const wire::pmi::KeyValueBatch*> batches_;  // in the segment
+  size_t put_count_ = 0;                                  // of batches_
+  std::vector<Slot> slots_{Slot{}};  // linear probing; the size is a power of two
 };
 
 }  // namespace banyan::pmi

@@ -24,11 +24,17 @@ void Pmi1Session::handle_input(std::string_view input) {
       fail_session(fmt::format("a request is longer than {} bytes", kMaxPmi1LineSize));
       return;
     }
-    partial_line_ += part;
-    if (part.size() == input.size()) return;
+    if (part.size() == input.size()) {
+      partial_line_ += part;
+      return;
+    }
     input.remove_prefix(part.size() + 1);
-    // The host may call handle_input again from a handler.
-    handle_line(std::exchange(partial_line_, {}));
+    if (partial_line_.empty()) {
+      handle_line(part);
+    } else {
+      // The host may call handle_input again from a handler.
+      handle_line(std::exchange(partial_line_, {}).append(part));
+    }
   }
 }
 
@@ -113,7 +119,9 @@ void Pmi1Session::handle_get(const Pmi1Request& request) {
   if (request.find_field("kvsname") != kvs_name_) {
     send_error("get_result", "unknown_kvsname");
   } else if (const auto value = host_.find_value(request.find_field("key").value_or(""))) {
-    host_.send_response(fmt::format("cmd=get_result rc=0 value={}\n", *value));
+    fmt::basic_memory_buffer<char, 2 * kPmi1ValueCapacity> line;
+    fmt::format_to(std::back_inserter(line), "cmd=get_result rc=0 value={}\n", *value);
+    host_.send_response({line.data(), line.size()});
   } else {
     send_error("get_result", "key_not_found");
   }

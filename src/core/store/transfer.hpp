@@ -10,8 +10,9 @@
 //   holder -> neighbour  TransferChunk            those slices, straight from the segment
 //
 // Offers accompany other frames, and otherwise wait for a batch or a short timeout, because each
-// frame costs its receiver a wakeup. Nodes relay before their own ranks have entered. When a
-// participant dies, the graph is rebuilt without it and everything is offered again.
+// frame costs its receiver a wakeup. Pulls start with BackgroundState::kRunning, which the fence
+// sets when all nodes have entered, or after a timeout. When a participant dies, the graph is
+// rebuilt without it and everything is offered again.
 #pragma once
 
 #include <functional>

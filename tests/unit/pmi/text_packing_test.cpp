@@ -16,13 +16,15 @@ std::string make_text(size_t alphabet_size, size_t length) {
 TEST(TextPackingTest, RestoresTextsOfEveryAlphabetSize) {
   for (size_t alphabet_size = 1; alphabet_size <= 256; ++alphabet_size) {
     std::vector<std::string> texts;
-    for (const size_t length : {0, 1, 7, 8, 9, 1023, 0})
+    for (const size_t length : {0, 1, 7, 8, 9, 1023, 0}) {
       texts.push_back(make_text(alphabet_size, length));
+    }
     TextPacker packer(texts);
     ASSERT_EQ(packer.get_alphabet().size(), alphabet_size);
     std::vector<size_t> offsets(texts.size());
-    for (size_t index = 0; index < texts.size(); ++index)
+    for (size_t index = 0; index < texts.size(); ++index) {
       offsets[index] = packer.append_text(texts[index]);
+    }
     const auto bytes = packer.take_bytes();
     std::string text;
     for (size_t index = 0; index < texts.size(); ++index) {

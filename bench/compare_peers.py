@@ -20,10 +20,10 @@ logins overlap; NODES may be `local` for one node without ssh. The workloads:
 
 Other times cover the whole command; `wireup` ends when the last rank has verified its values.
 
-Launchers alternate, every run has a fresh seed and private
-namespaces with only loopback addresses, and no run is discarded. A `-direct` launcher fetches PMIx
-values on demand. All nodes share this machine's cores, so the times show total work, not the time
-on a cluster. Needs root or user namespaces. The exit status is 1 if a run failed.
+Launchers alternate, every run has a fresh seed and private namespaces with only loopback addresses,
+and no run is discarded. A `-direct` launcher fetches PMIx values on demand. All nodes share this
+machine's cores, so the times show total work, not the time on a cluster. Needs root or user
+namespaces. The exit status is 1 if a run failed.
 """
 
 import argparse

@@ -62,8 +62,9 @@ std::vector<TransferNeighbour> get_transfer_neighbours(const NodeTable& table,
     neighbours.push_back({members[begin], end - begin});
     remaining_count -= end - begin;
   }
-  if (links.parent_position)
+  if (links.parent_position) {
     neighbours.push_back({members[*links.parent_position], remaining_count});
+  }
   return neighbours;
 }
 

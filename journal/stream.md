@@ -121,14 +121,14 @@ slowest of 64 machines is faster than the slowest of 1,000. The first design tak
 
 **The roofline.** A machine has about 2,200 misses, in up to 28 dependent rounds. Their 4.5 MB cost 63 ms
 per hop at the median 71 MB/s. But a rank has one miss outstanding, and 128 of them spread over 3 hops, 2
-directions and 24 links leave nearly every request and reply alone in its packet. The profiles imply about
+directions and 26 links leave nearly every request and reply alone in its packet. The profiles imply about
 0.1 ms for each packet sent or received. So the number of links matters more than the number of hops.
 
 Seconds for the gets, three alternating launches. Each table is another set of VMs.
 
 | Routes | Links | No delay | Batches wait 30 us per pending fetch |
 |---|---|---|---|
-| Powers of two between nodes | 24 | 1.18, 1.05, 1.14 | 1.05, 0.95, 1.00 |
+| Powers of two between nodes | 26 | 1.18, 1.05, 1.14 | 1.05, 0.95, 1.00 |
 | 2 hops, each node with its own links | 30 | 1.19, 1.17, 1.08 | |
 | 1 hop, one gateway per machine | 63 | 1.41, 1.23, 1.35 | 1.36, 1.28, 1.39 |
 | **2 hops, one gateway** | 15 | 0.86, 0.94, 0.95 | 0.73, 0.72, 0.98 |
@@ -170,7 +170,7 @@ The kept combination against the first design: **0.58, 0.59, 0.55 s** against 1.
 an answer it took 0.68, 0.62, 0.71 s.
 
 The median machine is then busy for 0.4 s, and the slowest nearly throughout. An earlier profile, at 0.5 s,
-had 0.17 s in the daemons, 0.08 s in the ranks, 0.12 s in the tunnel, and the rest outside the guest. No
+had 0.17 s in the daemons, 0.08 s in the ranks, 0.12 s in the tunnel, and the rest in no sample. No
 function of the daemon has more than 4%.
 
 ## The fence
@@ -208,3 +208,8 @@ copies in the table.
 | That, 16 copies | | 5.38, 5.35, 5.63 | 34.4 |
 
 With 16 copies in the first job, an eighth of the table, `stream` was 0.4 s slower than `collect`.
+
+The simulator (`stream`, seed 13106) then found too many connections in a job with many subset fences.
+Nodes pulled copies even of empty contributions, and both ends of a link connected when the background
+started. Nodes that wait for the root's request now pull only the owners that it names, and one end of each
+link connects when it votes.

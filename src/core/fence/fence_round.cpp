@@ -51,7 +51,7 @@ void FenceRound::cast_enter_vote(const CollectiveState& contribution, bool allow
     vote.owners = IndexSet::from_indexes({services_.tree.mesh.get_self()}).to_wire();
   }
   if (vote.needs_transfer) {
-    start_transfer(vote.can_stream);
+    start_transfer(vote.can_stream ? nodes_ : IndexSet());
   } else {
     for (const auto& [slice, segment_offset] : own_slices_) {
       const Bytes bytes = store.get_bytes(segment_offset, slice.size());
@@ -80,12 +80,12 @@ void FenceRound::mark_known_to_root() {
   notice_timer_.cancel();
 }
 
-void FenceRound::start_transfer(bool needs_copies) {
+void FenceRound::start_transfer(const IndexSet& streamed_owners) {
   if (std::exchange(has_started_transfer_, true)) return;
   services_.exchange.contribute_slices(id_, nodes_, own_slices_);
-  if (!needs_copies) return;
+  if (streamed_owners.empty()) return;
   services_.store.expect_bytes(kHolderCount * count_bytes(own_slices_));
-  services_.streams.pull_copies(id_, nodes_);
+  services_.streams.pull_copies(id_, nodes_, streamed_owners);
 }
 
 void FenceRound::handle_transfer_request(const wire::FenceTransferRequestT& request) {
@@ -99,7 +99,7 @@ void FenceRound::handle_transfer_request(const wire::FenceTransferRequestT& requ
   } else {
     services_.exchange.set_background_state(id_, nodes_, BackgroundState::kRunning);
   }
-  start_transfer(is_streamed);
+  start_transfer(is_streamed ? owners : IndexSet());
   check_transfer();
 }
 

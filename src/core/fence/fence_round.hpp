@@ -36,7 +36,8 @@ class FenceRound {
   void publish_blocks();
 
  private:
-  void start_transfer(bool needs_copies);
+  // streamed_owners includes every owner of a stream, and is empty if the fence cannot stream.
+  void start_transfer(const IndexSet& streamed_owners);
 
   Services services_;
   FenceId id_;

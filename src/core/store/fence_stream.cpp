@@ -325,6 +325,10 @@ VoteKey FenceStream::get_vote_key(uint32_t dead_node_count) const {
 
 void FenceStream::cast_resume_vote() {
   if (std::exchange(has_voted_to_resume_, true)) return;
+  // Otherwise both ends of each link would connect when the announcement arrives.
+  if (services_.exchange.get_state(plan_.id) == TransferState::kIncomplete) {
+    services_.exchange.open_channels(plan_.nodes, /*expected_bytes=*/SIZE_MAX);
+  }
   const wire::StreamResumeVoteT vote{.id = encode_fence_id(plan_.id),
                                      .nodes = plan_.nodes.to_wire()};
   services_.tree.reducer.cast_vote(get_vote_key(0), plan_.nodes, make_frame(vote));

@@ -45,9 +45,9 @@ const std::shared_ptr<const StreamLayout>& StreamTable::find_or_create_layout(
   return last_layout_;
 }
 
-void StreamTable::pull_copies(const FenceId& id, const IndexSet& nodes) {
+void StreamTable::pull_copies(const FenceId& id, const IndexSet& nodes, const IndexSet& owners) {
   for (const auto& [owner, source] : find_or_create_layout(nodes)->copies) {
-    exchange_.pull_contribution(id, nodes, owner, source);
+    if (owners.contains(owner)) exchange_.pull_contribution(id, nodes, owner, source);
   }
 }
 

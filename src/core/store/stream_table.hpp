@@ -16,7 +16,7 @@ class StreamTable {
   void open_channels(const IndexSet& nodes);
   bool can_add_stream(JobId job_id, const IndexSet& nodes);
   // Starts to pull this node's copies ahead of add_stream. Harmless if the fence then collects.
-  void pull_copies(const FenceId& id, const IndexSet& nodes);
+  void pull_copies(const FenceId& id, const IndexSet& nodes, const IndexSet& owners);
   void add_stream(const Job& job, JobStore& store, const StreamPlan& plan);
   FenceStream* find_stream(const FenceId& id);
   // Also erases the transfer, with or without a stream.

@@ -34,6 +34,7 @@ IndexSet GrantPool::get_waiting_nodes() const {
 }
 
 void GrantPool::send_grants() {
+  if (charged_cost_ > window_ / 4 * 3) return;  // so that several grants share a packet
   const uint64_t max_grant = get_fragment_cost(context_.fragment_size);
   while (charged_cost_ < window_ && !demands_.empty()) {
     auto demand = demands_.lower_bound(next_node_);

@@ -43,11 +43,19 @@ bool Outbox::send_fragment(Rank source, const FragmentHeader& header, ByteSpan d
     return true;
   }
   if (!charge_window(entry->second, header, size)) return false;
-  const bool is_awaited =
-      header.is_awaited || entry->second.pending_cost >= window_.destination_cost / 4;
+  const bool is_awaited = needs_prompt_release(entry->second, size) || header.is_awaited;
   submit_fragment({RecordKind::EagerFragment, is_awaited, source, header.peer, size, 0, header.tag,
                    header.message_size, header.offset, context_.job.id},
                   data);
+  return true;
+}
+
+bool Outbox::needs_prompt_release(Source& source, uint32_t size) const {
+  if (source.pending_cost < window_.destination_cost / 4) return false;
+  // A stream of full fragments needs only a few Delivered records per window.
+  source.deferred_cost += size;
+  if (size == window_.fragment_size && source.deferred_cost < window_.destination_cost / 8) return false;
+  source.deferred_cost = 0;
   return true;
 }
 
@@ -77,7 +85,7 @@ void Outbox::submit_fragment(const Record& record, ByteSpan data) {
     queue.queued_cost += cost;
     // The grant for an earlier demand is followed by a demand for the rest.
     if (queue.demanded_cost == 0 ||
-        queue.queued_cost >= queue.demanded_cost + kMinFurtherDemandCost) {
+        queue.queued_cost >= queue.demanded_cost * 5 / 4 + kMinFurtherDemandCost) {
       send_demand(node, entry);
     }
   }

@@ -41,6 +41,7 @@ class Outbox {
   struct Source {
     MessageListener* listener = nullptr;
     uint32_t pending_cost = 0;
+    uint32_t deferred_cost = 0;  // since needs_prompt_release last returned true
     std::map<Rank, PendingSends> destinations;
   };
   struct DestinationQueue {
@@ -51,6 +52,8 @@ class Outbox {
   using QueueEntry = std::map<Rank, DestinationQueue>::iterator;
 
   bool is_valid_fragment(const FragmentHeader& header, size_t size) const;
+  // Whether the window would close if this fragment's Delivered record were deferred.
+  bool needs_prompt_release(Source& source, uint32_t size) const;
   bool charge_window(Source& source, const FragmentHeader& header, uint32_t size) const;
   void submit_fragment(const Record& record, ByteSpan data);
   void transmit_fragment(NodeIndex node, DestinationQueue& queue, const Fragment& fragment,

@@ -94,6 +94,7 @@ class Connection {
   size_t output_offset_ = 0;
   uint64_t written_bytes_ = 0;
   bool is_write_blocked_ = false;
+  bool has_large_buffer_ = false;
   bool is_connected_ = true;
   bool has_leader_ = false;
   bool is_poll_requested_ = false;  // by a follower whose call does not block

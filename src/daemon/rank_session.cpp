@@ -8,6 +8,7 @@
 #include "core/node.hpp"
 #include "os/descriptor_passing.hpp"
 #include "os/io.hpp"
+#include "os/socket_buffer.hpp"
 #include "os/system_error.hpp"
 #include "wire/rank_protocol.hpp"
 #include "wire/struct_span.hpp"
@@ -266,6 +267,8 @@ void RankSession::handle_request(const wire::rank::RequestMessage& request, Byte
 }
 
 void RankSession::on_fragment(const FragmentHeader& header, ByteSpan data) {
+  if (header.offset > 0 && !std::exchange(has_large_buffer_, true))
+    os::enlarge_send_buffer(event_socket_);
   outbox_.add_fragment(header, data);
   schedule_flush();
 }

@@ -42,6 +42,7 @@ void add_tree(const TreeRequest& request, const Placement& placement, LaunchPlan
   hosts.insert(hosts.end(), placement.spare_hosts.begin(), placement.spare_hosts.end());
   plan.tree = make_tree_spec(request, std::move(hosts));
   if (can_fork_node(request, plan.tree)) plan.tree.options->spawn_method = wire::SpawnMethod::Fork;
+  plan.tree.job_count = plan.jobs.size();
   plan.tree.options->allows_missing_nodes = plan.jobs.size() > 1;
   if (placement.spare_hosts.empty()) return;
   plan.tree.options->spare_node_count = placement.spare_hosts.size();

@@ -39,7 +39,7 @@ class Daemon {
   Daemon(os::Watchdog& watchdog, const wire::TreeOptionsT& options)
       : watchdog_(watchdog),
         lease_(watchdog),
-        process_(options),
+        process_(options, TreeProcess::Role::kDaemon),
         watchdog_death_(process_.context, watchdog.open_death_descriptor().release()) {}
 
   [[noreturn]] void run_until_exit(const wire::TicketT& ticket, spawn::ForkSockets root_sockets) {
@@ -106,7 +106,7 @@ class Daemon {
                           lease_.wait_until_fresh();
                           return true;
                         },
-                    .shutdown = {.on_stopping = [this] { process_.monitor.stop_membership(); },
+                    .shutdown = {.on_stopping = [this] { process_.stop_failure_detection(); },
                                  .on_stopped = [this] { process_.stop_event_loop(); }}});
     if (table->is_resident()) {
       root_directory_.emplace(

@@ -49,22 +49,43 @@ void Monitor::start_membership(asio::io_context& main_context, Mesh& mesh, Trans
   callbacks.on_view = [&](const View& view) {
     asio::post(main_context, [&mesh, view] { mesh.install_view(view); });
   };
-  asio::post(context_, [this, &transport, table = std::move(table), self = mesh.get_self(),
-                        callbacks = std::move(callbacks), candidacy = std::move(candidacy)] {
+  post_task([this, &transport, table = std::move(table), self = mesh.get_self(),
+             callbacks = std::move(callbacks), candidacy = std::move(candidacy)] {
     membership_.emplace(scheduler_, transport, table, self, os::generate_random_id(), kFirstLease,
                         callbacks, candidacy);
   });
   mesh.add_view_observer([this, &mesh](const IndexSet&) {
-    asio::post(context_, [this, view = mesh.get_view()] { membership_->install_view(view); });
+    post_task([this, view = mesh.get_view()] { membership_->install_view(view); });
   });
 }
 
+void Monitor::defer_calls(Scheduler& main_scheduler, Duration delay) {
+  deferred_tasks_.emplace();
+  main_scheduler.schedule_task(delay, [this] { post_deferred_tasks(); });
+}
+
+void Monitor::post_task(std::function<void()> task) {
+  if (deferred_tasks_) {
+    deferred_tasks_->push_back(std::move(task));
+  } else {
+    asio::post(context_, std::move(task));
+  }
+}
+
+void Monitor::post_deferred_tasks() {
+  auto tasks = std::exchange(deferred_tasks_, std::nullopt);
+  if (!tasks) return;
+  for (auto& task : *tasks) post_task(std::move(task));
+}
+
 void Monitor::end_startup() {
-  asio::post(context_, [this] { membership_->end_startup(); });
+  post_task([this] { membership_->end_startup(); });
 }
 
 IndexSet Monitor::query_nodes(IndexSet (Membership::*get_nodes)() const) {
+  if (context_.stopped()) return {};
   start_thread();
+  post_deferred_tasks();
   std::promise<IndexSet> promise;
   std::future<IndexSet> suspects = promise.get_future();
   asio::post(context_, [this, get_nodes, promise = std::move(promise)]() mutable {
@@ -74,7 +95,7 @@ IndexSet Monitor::query_nodes(IndexSet (Membership::*get_nodes)() const) {
 }
 
 void Monitor::stop_membership() {
-  asio::post(context_, [this] { membership_->stop(); });
+  post_task([this] { membership_->stop(); });
 }
 
 }  // namespace banyan

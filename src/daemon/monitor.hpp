@@ -31,10 +31,14 @@ class Monitor {
   void start_membership(asio::io_context& main_context, Mesh& mesh, Transport& transport,
                         std::shared_ptr<const NodeTable> table, MembershipCallbacks callbacks,
                         std::optional<wire::CandidacyT> candidacy);
+  // The calls that follow take effect after `delay`, or at the first query.
+  void defer_calls(Scheduler& main_scheduler, Duration delay);
   void end_startup();
   IndexSet get_suspects() { return query_nodes(&Membership::get_suspects); }
   IndexSet get_silent_nodes() { return query_nodes(&Membership::get_silent_nodes); }
   void stop_membership();
+  // Also stops accepting connections, but leaves the links open, so that no peer reconnects.
+  void stop_event_loop() { context_.stop(); }
   // On the monitor thread: runs `task` once the membership frames that are queued have been
   // written.
   void run_after_flush(std::function<void()> task) {
@@ -42,12 +46,15 @@ class Monitor {
   }
 
  private:
+  void post_task(std::function<void()> task);
+  void post_deferred_tasks();
   void run_event_batch();
   IndexSet query_nodes(IndexSet (Membership::*get_nodes)() const);
 
   asio::io_context context_{1};
   net::AsioScheduler scheduler_{context_};
   std::optional<Membership> membership_;
+  std::optional<std::vector<std::function<void()>>> deferred_tasks_;
   std::jthread thread_;
 };
 

@@ -32,15 +32,12 @@ class RootProcess {
  public:
   RootProcess(os::FileDescriptor launcher_socket, const wire::TreeSpecT& tree,
               spawn::ForkSockets node_sockets)
-      : process_(*tree.options),
+      : process_(*tree.options, TreeProcess::Role::kRoot),
         launcher_(std::in_place, process_.context, std::move(launcher_socket),
                   net::FrameStream::Callbacks{
                       .on_frame = [this](const Frame& frame) { requests_.dispatch_frame(frame); },
                       .on_closed = [this] { stop_tree(); },
-                      .on_drained =
-                          [this] {
-                            if (root_) root_->jobs.set_output_paused(false);
-                          }}) {
+                      .on_drained = [this] { handle_launcher_drained(); }}) {
     start_status_server();
     requests_.add_handler<wire::DetachTree>([this](const wire::DetachTree&) { detach_launcher(); });
     requests_.add_handler<wire::JobSpecT>([this](const wire::JobSpecT& spec) { add_job(spec); });
@@ -58,7 +55,7 @@ class RootProcess {
 
   // A candidate for the root of a resident tree. It has no launcher.
   RootProcess(const wire::SuccessorTicketT& ticket, const NodeTable& table)
-      : process_(*ticket.options), is_resident_(true) {
+      : process_(*ticket.options, TreeProcess::Role::kRoot), is_resident_(true) {
     Bootstrap& bootstrap = process_.bootstrap.emplace(
         process_.context, process_.monitor.get_context(), *ticket.options, ticket.key);
     const NodeIndex host_node = get_host_node(get_epoch_term(ticket.candidacy->view->epoch));
@@ -115,6 +112,7 @@ class RootProcess {
 
   void start_tree(const wire::TreeSpecT& spec, spawn::ForkSockets node_sockets) {
     is_resident_ = spec.options->is_resident;
+    job_count_ = spec.job_count;
     for (size_t index = 0; index < spec.slot_counts.size(); ++index) {
       host_slot_counts_[spec.hosts.at(index)] = spec.slot_counts[index];
     }
@@ -155,7 +153,7 @@ class RootProcess {
             .on_job_prepared = [this] { process_.monitor.end_startup(); },
             .get_statistics = [this] { return process_.get_statistics(root_->messenger); },
             .get_silent_nodes = [this] { return process_.monitor.get_silent_nodes(); }},
-        Shutdown::Callbacks{.on_stopping = [this] { process_.monitor.stop_membership(); },
+        Shutdown::Callbacks{.on_stopping = [this] { process_.stop_failure_detection(); },
                             .on_stopped =
                                 [this] {
                                   if (clients_) clients_->report_tree_stopped();
@@ -243,7 +241,14 @@ class RootProcess {
       return;
     }
     launcher_->send_frame(frame);
+    if (frame.type == kFrameType<wire::JobFinished>) ++finished_job_count_;
     if (launcher_->get_queued_bytes() > kMaxQueuedOutputBytes) root_->jobs.set_output_paused(true);
+  }
+
+  void handle_launcher_drained() {
+    if (!root_) return;
+    root_->jobs.set_output_paused(false);
+    if (job_count_ != 0 && finished_job_count_ == job_count_) stop_tree();
   }
 
   void add_job(const wire::JobSpecT& spec) {
@@ -305,6 +310,8 @@ class RootProcess {
   Duration launch_timeout_{};
   std::optional<std::string> launch_failure_;
   std::map<JobId, WaitingJob> waiting_jobs_;
+  uint32_t job_count_ = 0;
+  uint32_t finished_job_count_ = 0;  // after the commit
   bool is_resident_ = false;
   std::map<std::string, uint32_t> host_slot_counts_;
   std::optional<Root> root_;

@@ -7,15 +7,24 @@
 
 namespace banyan {
 
-TreeProcess::TreeProcess(const wire::TreeOptionsT& options) {
+namespace {
+
+// A short job ends before failure detection starts, and saves its handshakes.
+constexpr std::chrono::milliseconds kFailureDetectionDelay{20};
+
+}  // namespace
+
+TreeProcess::TreeProcess(const wire::TreeOptionsT& options, Role role) {
   os::configure_heap();
-  if (options.spawn_method != wire::SpawnMethod::Fork) {
-    monitor.start_thread();
-    return;
+  const auto start_monitor = [this] { monitor.start_thread(); };
+  if (options.spawn_method == wire::SpawnMethod::Fork) {
+    scheduler.schedule_task(kFailureDetectionDelay,
+                            start_monitor);  // there is no port to accept on
+  } else if (role == Role::kRoot) {
+    scheduler.schedule_task({}, start_monitor);  // after the first spawn
+  } else {
+    start_monitor();  // the thread initializes OpenSSL for the callback
   }
-  // Without a port to accept on, the thread only detects failures. A short job ends before that.
-  constexpr std::chrono::milliseconds kMonitorStartDelay{20};
-  scheduler.schedule_task(kMonitorStartDelay, [this] { monitor.start_thread(); });
 }
 
 void TreeProcess::join_tree(const std::shared_ptr<const NodeTable>& table, NodeIndex self,
@@ -29,8 +38,19 @@ void TreeProcess::join_tree(const std::shared_ptr<const NodeTable>& table, NodeI
       mesh->open_channel(child, Channel::kControl);
     }
   }
+  if (self == kRootNode && !table->is_resident()) {
+    monitor.defer_calls(scheduler, kFailureDetectionDelay);
+  }
   monitor.start_membership(context, *mesh, network.get_transport(net::Service::kMembership), table,
                            std::move(callbacks), std::move(candidacy));
+}
+
+void TreeProcess::stop_failure_detection() {
+  if (mesh->get_node_table().is_resident()) {
+    monitor.stop_membership();
+  } else {
+    monitor.stop_event_loop();
+  }
 }
 
 void TreeProcess::run_event_loop() {

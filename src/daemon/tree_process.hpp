@@ -13,13 +13,16 @@ namespace banyan {
 // What the root and a daemon have in common: two event loops, the launch and then the mesh.
 // The process exits without destroying it, because the monitor thread uses it until then.
 struct TreeProcess {
-  // Starts the monitor thread.
-  explicit TreeProcess(const wire::TreeOptionsT& options);
+  enum class Role : uint8_t { kRoot, kDaemon };
+
+  // Starts the monitor thread, or schedules its start.
+  TreeProcess(const wire::TreeOptionsT& options, Role role);
 
   // Creates the mesh and starts failure detection.
   void join_tree(const std::shared_ptr<const NodeTable>& table, NodeIndex self,
                  MembershipCallbacks callbacks,
                  std::optional<wire::CandidacyT> candidacy = std::nullopt);
+  void stop_failure_detection();
   // Returns after stop_event_loop.
   void run_event_loop();
   // Lets the transport write the frames that are already queued.

@@ -51,9 +51,10 @@ def test_fault_ends_the_ranks_while_the_launcher_is_stopped(banyan, faults, expe
 
 
 @pytest.mark.parametrize(("signal_name", "timeout_s"), [("KILL", 4), ("STOP", 15)])
-def test_daemon_fault_at_the_start_of_the_job_is_reported(banyan, signal_name, timeout_s):
+@pytest.mark.parametrize("options", [[], ["--local-nodes", 1]], ids=str)
+def test_daemon_fault_at_the_start_of_the_job_is_reported(banyan, options, signal_name, timeout_s):
     script = f"kill -{signal_name} $BANYAN_DAEMON_PID; exec sleep 600"
-    result = banyan.run_job("-n", 1, "sh", "-c", script, timeout_s=timeout_s)
+    result = banyan.run_job(*options, "-n", 1, "sh", "-c", script, timeout_s=timeout_s)
     result.assert_failure(125, "lost", "rank 0")
 
 

@@ -247,8 +247,10 @@ void JobProcesses::fail_start(LocalRank& local, const LaunchError& error) {
 }
 
 void JobProcesses::discard_staged_ranks() {
-  for (; !staged_spawns_.empty(); staged_spawns_.pop_back())
+  while (!staged_spawns_.empty()) {
+    staged_spawns_.pop_back();
     detach_rank(ranks_[--next_local_rank_]);
+  }
 }
 
 void JobProcesses::run_completion(const std::optional<LaunchError>& error) {

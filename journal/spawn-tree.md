@@ -81,6 +81,45 @@ callback latency that it knows. Simulated, 2,000 nodes:
 With hosts that are 500 ms slow, the median above rose from 1,178 to 1,215 ms and the worst fell from
 1,273 to 1,224 ms.
 
+### Spawning before the callback
+
+A child learned its hosts only after OpenSSL's initialization and three round trips, at each of 11
+levels. At concurrency 1 its ticket now names them. Simulated, 2,000 nodes, a process start of 4 ms plus
+five one-way delays; ms until the commit:
+
+| One-way delay | After the callback | At once | At once, latency estimate updated by the Assignment (chosen) |
+|---|---|---|---|
+| 0.1 ms | 603 | 597 | 593 |
+| 0.75 ms | 659 | 639 | 638 |
+| 2 ms | 755 | 719 | 706 |
+| 4 ms | 915 | 847 | 800 |
+
+The simulation has no CPU time, so it omits OpenSSL's share. The change was not timed on real machines.
+
+- The first version lost the unequal shares: the tickets along the chain of first children are written
+  before any callback, so they had no latency estimate. With the update, the table above becomes 595,
+  675 and 840 ms.
+- Wider trees do not spawn early. They have 2 to 4 levels, and on an overloaded machine many children
+  are overdue, each of which would waste a whole round of spawns. This was reasoned, not measured.
+
+The fixed trees again, after this change. Simulated as above:
+
+| Spawn model | Slow hosts | Binomial | Wide | Adaptive |
+|---|---|---|---|---|
+| serial | 0 ms | 558 (558) | 4403 (4403) | 558 (558) |
+| serial | 200 ms | 957 (1155) | 4403 (4603) | 856 (906) |
+| serial | 500 ms | 1557 (2055) | 4603 (4903) | 1204 (1304) |
+| serial | 2000 ms | 4557 (6555) | 6103 (7903) | 2704 (2805) |
+
+The overlapping rows did not change. 250 real daemons as above, at f628a2c with the fixed trees patched in:
+
+| Spawn model | Slow hosts | Binomial | Wide | Adaptive |
+|---|---|---|---|---|
+| serial | 0 ms | 442, 438, 438 | 1525, 1514, 1518 | 436, 437, 434 |
+| serial | 500 ms | 929, 1422, 933 | 1820, 1817, 1517 | 933, 1018, 933 |
+| overlapping | 0 ms | 410, 407, 407 | 171, 168, 173 | 165, 163, 164 |
+| overlapping | 500 ms | 846, 792, 1289 | 654, 667, 634 | 648, 662, 641 |
+
 ### Default concurrency
 
 | Case | 1 | 3 | 8 | 16 | 64 |

@@ -32,7 +32,7 @@ under the allocation and release of its 4 KiB pages, took 17 to 21%. The store n
 |---|---|---|
 | Position-independent, shared libc | 2,020 ms | 62,339 |
 | Fixed address, shared libc | 1,950 ms | 51,487 |
-| Static, position-independent, packed relocations | crashed at start; not investigated | |
+| Static, position-independent, packed relocations | crashed at start; worked later (small-jobs.md) | |
 | Static (chosen) | 1,675 ms | 39,138 |
 
 It has three costs. The code's address is not randomized, though the heap's and the stack's are. hwloc
@@ -123,7 +123,7 @@ What remains:
   `execve` and three forks take 2.2 ms, its sockets and OpenSSL 1.9 ms, three handshakes and the prepare
   vote 2.5 ms, the rank 2.2 ms, and the exits 1.7 ms. Forking the daemon early from the root would save
   an estimated 2 ms, which is not enough. Parity probably needs the root and the only node in one process,
-  without TLS. Neither was built.
+  without TLS. That guess was wrong; see small-jobs.md.
 
 ## Attempts on one `true` that gained nothing
 

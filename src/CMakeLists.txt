@@ -19,6 +19,7 @@ if(NOT BANYAN_SANITIZERS)
   # Without a loader and relocations a node takes a third fewer page faults. Code that needs dlopen
   # belongs in a helper executable. The linker warns about three functions: OpenSSL's calls of dlopen
   # and gethostbyname are never reached, and HostResolver keeps getaddrinfo from loading modules.
+  # -static-pie would add 110 page faults to every start (journal/small-jobs.md).
   target_link_options(banyan PRIVATE -static LINKER:--eh-frame-hdr)
   # Leaves crtbeginT.o's weak references to these functions undefined. Otherwise the first exception
   # sorts all unwind tables instead of searching .eh_frame_hdr.

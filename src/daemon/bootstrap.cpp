@@ -44,8 +44,9 @@ std::unique_ptr<net::Network> create_network(asio::io_context& main_context,
                                              asio::io_context& monitor_context,
                                              const net::NetworkOptions& options,
                                              net::PairSockets sockets) {
-  if (sockets.front())
+  if (sockets.front()) {
     return std::make_unique<net::Network>(main_context, monitor_context, std::move(sockets));
+  }
   return std::make_unique<net::Network>(main_context, monitor_context, options);
 }
 

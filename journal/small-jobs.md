@@ -1,0 +1,67 @@
+# Small jobs
+
+## Problem
+
+One `true` took 12 ms against Hydra 4's 6 ms, and tuning had gained nothing (startup-cost.md). The job
+was a chain of five process creations, two initializations of OpenSSL and three handshakes. It took 706
+page faults and 25 ms of CPU time on a busy machine, against Hydra's 445 and 11 ms.
+
+Unless it says "quiet", a figure is a median of 40 to 140 alternating runs under `SCHED_RR` on a busy
+32-core VM, where everything takes about 1.5 times as long. The mock ssh then sleeps 5 ms, not 50.
+Timelines came from an ftrace instance with system calls and page faults. `perf record` was misleading:
+copying its events made every `clone` take 1.5 ms instead of 0.15.
+
+## One local node
+
+| Option | Outcome |
+|---|---|
+| The root and the daemon in one process | Not built. A frozen daemon would freeze `banyan status`, and its death would need a second way to report lost ranks. |
+| A TCP connection that skips TLS | Not built. It keeps the listener and the list of interfaces, and adds a plaintext mode to the code that faces the network. |
+| The launcher forks the watchdog beside the root; a second `Transport` passes socket pairs (chosen) | 17.2 to 9.5 ms and 706 to 382 faults; Hydra took 10.5 ms |
+
+No protocol changed. The figure includes two smaller changes that were not timed alone: the root inherits
+its `TreeSpec`, and both monitor threads start after 20 ms.
+
+## Nodes behind ssh
+
+Each row is one change alone, selected at run time in one executable. Gains in ms, of about 22; the
+noise is about 0.3 ms.
+
+| Change | 2 x 1 | 1 x 1 | |
+|---|---|---|---|
+| The watchdog exits in parallel with the daemon | 0.5 | 0.4 | kept |
+| Random bytes from `getrandom`, not from OpenSSL's generators | 0.4 | 0.4 | kept |
+| No intermediate fork unless the starter may descend from a daemon | 0.3 | 0.6 | kept |
+| The root runs a handshake in memory while it waits | 0.0 | 1.1 | kept |
+| A leaf's watchdog is a subreaper from its start | 0.1 | 0.4 | kept |
+| These five together | | 2.3 | |
+| The cgroup's memory limit is read before the commit | 0.1 | 0.4 | |
+| `MADV_POPULATE_WRITE` on the heap | 0.1 | 0.7 | 20 more pages touched |
+| One malloc arena | -0.2 | | 30 more context switches |
+
+The 1 x 1 series was the noisier one: its single gains add up to more than their combination.
+
+| Later change | Job | Gain in ms |
+|---|---|---|
+| The launch link becomes the mesh link, which saves the root one handshake per child, in series | 1 x 1, 4 x 1 | 0.7, 1.5 |
+| The root starts heartbeats 20 ms after the commit | 2 x 2 on three CPUs, two series | 1.3, 0.4 |
+| The root starts its monitor thread after the first spawn | the same | 0.1, 0.6 |
+| The root stops the tree without waiting for the launcher to close its socket | the same | 0.1, 0.2 |
+| The shutdown leaves heartbeat links open; closing them made each daemon begin a new handshake | the same | none measurable |
+
+The first of these looked like 0.5 ms in a trace of two nodes, and was nearly skipped. Delaying the
+heartbeats gained only 0.3 ms with all CPUs available. But the test machines' scheduler packs a light
+load onto one or two CPUs, so work on another thread is still on the critical path. The delay has a
+cost: a daemon that freezes in those 20 ms still has its first lease, so its watchdog acts after 20 s,
+not 8 s.
+
+## Other attempts
+
+- **Position-independent code.** `-static-pie` works, also with packed relocations; the earlier crash did
+  not reappear. Its 24,633 relocations, with OpenSSL's tables as the largest sources, add 112 page faults
+  to every `execve`. On a quiet machine one `true` took 6.4, 7.1 and 7.6 ms against 6.1, 5.7 and 5.6 ms,
+  which is more than the lead over Hydra. Not kept.
+- **Unwind tables.** `--eh-frame-hdr` alone did nothing, because `crtbeginT.o` registers the tables and
+  the first exception sorts them. Without that registration `banyan --version` takes 3 ms instead of 12.
+- **Spacing out the launcher's `waitpid` passes**, which walk 2,000 children under a kernel lock. The exit
+  of 2,000 local nodes took 0.31 to 0.36 s with it and 0.25 to 0.52 s without (four runs). Not kept.

@@ -23,6 +23,7 @@ Coordinator::Coordinator(const Context& context, Watcher& watcher,
       publish_view_(std::move(publish_view)),
       bypass_policy_(context),
       earliest_verdict_times_(context.table->get_node_count(), context.get_time()),
+      round_time_(context.get_time()),
       round_timer_(context.scheduler),
       evaluation_timer_(context.scheduler),
       startup_timer_(context.scheduler) {
@@ -116,8 +117,7 @@ void Coordinator::start_fast_rounds() {
   }
 }
 
-void Coordinator::start_round() {
-  const TimePoint now = context_.get_time();
+bool Coordinator::issue_lease(TimePoint now) {
   watcher_.expire_reports();
   const IndexSet missing_nodes =
       (started_nodes_ - context_.view.dead_nodes) - survey_nodes().reached_nodes;
@@ -133,10 +133,15 @@ void Coordinator::start_round() {
     // The root may be running, and notice the silence of these nodes one round later.
     defer_verdicts(present_nodes, now + kHeartbeatInterval + kVerdictDelay);
   }
+  return has_new_lease;
+}
 
+void Coordinator::start_round() {
+  const TimePoint now = context_.get_time();
+  const bool has_new_lease = issue_lease(now);
   // After a stall of the root all reports have expired, so this round defers no verdict. The next
   // one follows as soon as the healthy nodes have answered.
-  const bool has_expired_reports = !unreached_nodes_.contains(missing_nodes);
+  const bool has_expired_reports = std::exchange(round_time_, now) + kRoundTimeout <= now;
   if (has_expired_reports) fast_rounds_end_time_ = now + kFastRoundsDuration;
   const bool is_urgent = urgent_round_count_ > 0;
   const bool is_fast = is_urgent || !has_new_lease || now < fast_rounds_end_time_;

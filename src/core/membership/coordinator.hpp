@@ -47,6 +47,8 @@ class Coordinator {
 
   void start_round();
   void start_fast_rounds();
+  // Returns false if this root lacks the quorum for a lease.
+  bool issue_lease(TimePoint now);
   void defer_verdicts(const IndexSet& nodes, TimePoint time);
   std::optional<Evidence> collect_evidence() const;
   void start_evaluation_timer(Duration delay);
@@ -82,6 +84,7 @@ class Coordinator {
   std::map<NodeIndex, IndexSet> targets_by_prober_;
   EvaluationTime evaluation_time_;
   TimePoint fast_rounds_end_time_;
+  TimePoint round_time_;
   Timer round_timer_;
   Timer evaluation_timer_;
   Timer startup_timer_;

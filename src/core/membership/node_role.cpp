@@ -173,9 +173,14 @@ void NodeRole::accept_round(Follower& follower, LinkId link,
 
 bool NodeRole::accept_lease(Follower& follower, TimePoint deadline,
                             const wire::MembershipHeartbeatT& heartbeat) {
-  if (!lease_->accept_grant(deadline)) return false;
-  lease_term_ = heartbeat.term;
   const IndexSet unreached_nodes = IndexSet::from_wire(heartbeat.unreached_nodes);
+  // A root that never reached this node, and has stopped issuing leases, may have been replaced by
+  // one that has declared it dead.
+  const bool is_obsolete = heartbeat.term != lease_term_ &&
+                           unreached_nodes.contains(context_.self) &&
+                           deadline - kLeaseDuration < context_.get_time() - kRoundTimeout;
+  if (is_obsolete || !lease_->accept_grant(deadline)) return false;
+  lease_term_ = heartbeat.term;
   follower.watcher.set_unreached_nodes(unreached_nodes);
   if (succession_) succession_->record_lease(deadline - kLeaseDuration);
   // An unreached node may get a lease from a watcher whose report never arrives at the root.

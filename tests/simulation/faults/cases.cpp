@@ -242,22 +242,33 @@ void add_two_root_losses(Builder& builder) {
   add_root_loss(builder, trigger, 20);
 }
 
+Trigger draw_delay(Builder& builder, Duration min_delay, Duration max_delay) {
+  Trigger trigger = builder.draw_following_trigger(max_delay - min_delay);
+  trigger.delay += min_delay;
+  return trigger;
+}
+
 // A node goes silent. The root is lost around the verdict, and its successor around the next
 // attempt at that verdict, while further nodes go silent.
 void add_root_losses_at_verdict(Builder& builder) {
   Random& random = builder.random;
-  const auto draw_delay = [&](Duration min_delay, Duration max_delay) {
-    Trigger trigger = builder.draw_following_trigger(max_delay - min_delay);
-    trigger.delay += min_delay;
-    return trigger;
-  };
   builder.scenario.node_count = std::max(builder.scenario.node_count, 12U);
   builder.scenario.workload.max_compute_time = 1s;
   builder.add_fault(kLoseMachine, select_node(builder), Trigger{.delay = random.draw_duration(1s)});
-  add_root_loss(builder, draw_delay(4s, 5600ms), 15);
-  builder.add_fault(kFreeze, select_node(builder), draw_delay(0ms, 1500ms));
-  add_root_loss(builder, draw_delay(0ms, 1500ms), 15);
-  builder.add_fault(kFreeze, select_leaf(builder), draw_delay(0ms, 1500ms));
+  add_root_loss(builder, draw_delay(builder, 4s, 5600ms), 15);
+  builder.add_fault(kFreeze, select_node(builder), builder.draw_following_trigger(1500ms));
+  add_root_loss(builder, builder.draw_following_trigger(1500ms), 15);
+  builder.add_fault(kFreeze, select_leaf(builder), builder.draw_following_trigger(1500ms));
+}
+
+// Each of two roots is lost about when it would announce the same death.
+void add_two_losses_at_verdict(Builder& builder) {
+  builder.scenario.node_count = std::max(builder.scenario.node_count, 20U);
+  builder.scenario.workload = {.max_compute_time = 1s};
+  builder.add_fault(kLoseMachine, select_leaf(builder),
+                    Trigger{.delay = builder.random.draw_duration(1s)});
+  add_root_loss(builder, draw_delay(builder, 4400ms, 5600ms), 10);
+  add_root_loss(builder, draw_delay(builder, 1300ms, 1900ms), 10);
 }
 
 // A node goes silent, and its detection meets a pause of the root and a root loss, in either order.
@@ -280,6 +291,7 @@ void add_long_root_outage(Builder& builder) {
 std::map<std::string, Case> make_resident_cases() {
   std::map<std::string, Case> cases{{"failover-in-view-change", add_root_loss_in_view_change},
                                     {"failover-twice", add_two_root_losses},
+                                    {"failover-twice-at-verdict", add_two_losses_at_verdict},
                                     {"failover-at-verdict", add_root_losses_at_verdict},
                                     {"failover-and-pause", add_root_loss_and_pause},
                                     {"failover-long-outage", add_long_root_outage}};

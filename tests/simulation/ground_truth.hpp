@@ -33,12 +33,13 @@ struct GroundTruth {
   }
 
   // `timeout` includes one outage. Each further one extends it, as does one of `node` at its end.
+  // The loss of a root never does.
   TimePoint get_deadline(NodeIndex node, TimePoint start_time, Duration timeout = 10s) const {
     TimePoint deadline = start_time + timeout;
     uint32_t outage_count = 0;
     for (const Outage& outage : outages) {
-      if (outage.is_root_loss || outage.end_time < start_time || outage.start_time > deadline)
-        continue;
+      if (outage.is_root_loss) continue;
+      if (outage.end_time < start_time || outage.start_time > deadline) continue;
       const Duration length = outage.end_time - outage.start_time;
       deadline += ++outage_count > 1 ? length : std::max(length - kToleratedOutage, Duration{});
       if (outage.nodes.contains(node)) deadline = std::max(deadline, outage.end_time + 1s);

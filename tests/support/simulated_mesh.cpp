@@ -105,7 +105,8 @@ SimulatedMeshCluster::SimulatedMeshCluster(const Options& options)
   for (NodeIndex node = 0; node < options.node_count; ++node) {
     entries.push_back({.incarnation = node + 1, .machine_index = node / options.nodes_per_machine});
   }
-  const auto table = std::make_shared<NodeTable>(options.radix, NodeEntry{}, entries);
+  const auto table =
+      std::make_shared<NodeTable>(options.radix, NodeEntry{}, entries, options.is_resident);
   for (NodeIndex node = 0; node < options.node_count; ++node) {
     members_.push_back(std::make_unique<Member>(*this, table, node));
   }

@@ -19,6 +19,7 @@ class SimulatedMeshCluster {
     uint32_t radix = 2;
     uint32_t nodes_per_machine = 1;
     uint64_t seed = 0;
+    bool is_resident = false;
     // A frame's delay is uniform in [min_delay, max_delay], and so is a view's, times 10.
     Duration min_delay{50};
     Duration max_delay{2000};

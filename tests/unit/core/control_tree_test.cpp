@@ -15,6 +15,8 @@ using Value = wire::RankOutputT;
 
 constexpr uint32_t kNodeCount = 24;
 constexpr uint32_t kStepCount = 300;
+// Of a cold tree; as many seeds of a resident tree follow.
+constexpr uint32_t kSeedCount = 60;
 
 class ControlTreeTest : public testing::TestWithParam<uint32_t> {
  public:
@@ -47,8 +49,10 @@ class ControlTreeTest : public testing::TestWithParam<uint32_t> {
   }
 
   std::mt19937 random{GetParam()};
-  test::SimulatedMeshCluster cluster{
-      {.node_count = kNodeCount, .radix = 2 + GetParam() % 3, .seed = GetParam()}};
+  test::SimulatedMeshCluster cluster{{.node_count = kNodeCount,
+                                      .radix = 2 + GetParam() % 3,
+                                      .seed = GetParam(),
+                                      .is_resident = GetParam() >= kSeedCount}};
   ControlTree root{cluster.get_mesh(kRootNode)};
   std::deque<ControlTree> nodes;
   std::map<NodeIndex, std::vector<uint32_t>> expected;
@@ -64,9 +68,13 @@ TEST_P(ControlTreeTest, AnnouncementsArriveOnceInOrderAndAreTrimmed) {
     const IndexSet recipients = draw_nodes(8);
     for (const NodeIndex node : recipients.to_vector()) expected[node].push_back(index);
     root.announcer.announce_frame(
-        recipients, make_frame(Value{.rank = index}, Bytes::move_from(std::string(4096, 'x'))));
+        recipients, make_frame(Value{.rank = index}, Bytes::move_from(std::string(4096, 'x'))),
+        index % 3 == 0 ? Durability::kDurable : Durability::kTransient);
   });
-  for (const NodeIndex node : live_nodes.to_vector()) EXPECT_EQ(received[node], expected[node]);
+  for (const NodeIndex node : live_nodes.to_vector()) {
+    EXPECT_EQ(received[node], expected[node]);
+    EXPECT_LE(nodes[node].announcer.get_replicator().get_log().size(), kStepCount / 6);
+  }
   EXPECT_LE(root.announcer.get_log_length(), 16);
 }
 
@@ -116,7 +124,7 @@ TEST_P(ControlTreeTest, BallotsCountEachLiveVoterOnce) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ControlTreeTest, testing::Range(0U, 60U));
+INSTANTIATE_TEST_SUITE_P(Seeds, ControlTreeTest, testing::Range(0U, 2 * kSeedCount));
 
 }  // namespace
 }  // namespace banyan

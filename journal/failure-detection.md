@@ -81,6 +81,17 @@ Seed 53574 takes 9.95 s. Failures a second apart stay unnoticed for 2.4 s, the r
 and the 4.5 s start only then. Counting them from before the pause was rejected on paper: the root's
 first heartbeat after a pause does not list the node, and so defers its verdict by 4.5 s.
 
+## A pause of the root no longer restarts the verdict delay
+
+By the timers, a failure that one ancestor hid before such a pause took 10.2 s. The objection above goes
+away if the root expires its reports before it issues a lease: the first heartbeat after a pause then
+lists every node, and a second one follows 60 ms later for those that have answered. The 4.5 s now count
+from the last lease that did not list the node, which also gains 0.5 s without a pause.
+
+`ParentHidesAFailureUntilTheRootPauses` takes 9.27 to 9.31 s, and seeds 0 to 99,999 pass. The rest is 2.5 s
+of hiding, the pause and 3.5 s of probes, which cannot start sooner unless nodes connect to each other
+during every pause of a cold tree's root. The detection times further down predate this change.
+
 ## Crashes during a transfer
 
 With 24 Mbit/s links and 8 MB queues, eight crashes of a daemon or watchdog were known everywhere

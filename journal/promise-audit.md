@@ -71,3 +71,8 @@ check that is not in the suite, and **listed** that it found a test by name and 
 | The simulator allows 5 s for a root loss after another outage | **Weaker than the promise**, though documented and bounded. Some such term is unavoidable while only a root declares deaths. |
 | The leak test takes the minimum of 10 descriptor counts | **Accepted; stricter.** A leaked descriptor is in every sample, both ends are sampled alike, and the tolerance fell from 1 to 0. |
 | `ResetLinksFailTheLaunchOnce` accepts a report of either link | **Accepted.** All the daemon's links are reset, so either report is true. It still demands exactly one failure, that daemon's host, and no live process. The earlier form was never committed, so it could not be compared. |
+
+## Afterwards
+
+Added by the author of the fixes, not by the auditor: findings 1 and 2 are fixed, and both allowances of
+the simulator are removed ([root-failover.md](root-failover.md), [failure-detection.md](failure-detection.md)).

@@ -6,7 +6,7 @@ A resident tree must replace its root without a second copy of any protocol and 
 fence. Leases last 8 s, a 3 s pause must kill nobody, and a node that is lost with the root must be
 known dead in 10 s, although a verdict alone takes 4.5 s.
 
-## Decisions
+## First design
 
 The rejected options were compared on paper and not built.
 
@@ -32,7 +32,7 @@ Seeds are those of the simulator at the time.
 | `failover-in-launch` 1, and many more | After a view change, nodes sent their new logs down the tree, as the root does. Their children took that for the end of the recovery, which then hung. | Only the root resends. |
 | `failover-in-view-change` 61 | A node died, and a second later the root stopped receiving. It issued one more lease, and the death took 10.002 s. | The root timeout went from 4 s to 3.7 s. |
 | `resident-random` 2667 | Node 0 resumed after its verdict and got a lease from the deposed root. With no lower node to ping, it was never told, and its ranks outlived the 10 s. | A node that has lost the root also pings the next higher one. |
-| `failover-in-view-change` 22, 29, 67, 69; `resident-random` 230 | A node dies silently. Around its verdict, the root and further nodes go silent. The recovery waits for their verdicts, and the first death takes over 10 s. | **Not fixed**; see below. |
+| `failover-in-view-change` 22, 29, 67, 69; `resident-random` 230 | A node dies silently. Around its verdict, the root and further nodes go silent. The recovery waits for their verdicts, and the first death takes over 10 s. | Not fixed until the second design. |
 | By reading | A fence that a trim restarted kept its stream. A lowest node that cannot start a root blocked the election. | The trim erases the stream. Such a node stops answering pings. |
 
 The unfixed case is a conflict between two promises. A silent node may be paused and hold the only
@@ -46,7 +46,7 @@ The other failures were in the test model: a majority without the root was expec
 (`failover-after-rank-crash` 134), a launch counted as successful although no survivor knew
 (`failover-in-launch` 37), and ranks cut off together with the root counted as dead at once.
 
-## Results
+## Results of the first design
 
 Ten cases with 3,000 seeds each, on 1 to 33 nodes with two or three jobs: 30,000 schedules, 21,349
 failovers and no violation. With one root loss and no earlier silent death, the slowest detection took
@@ -62,3 +62,74 @@ Real processes, 20 hosts in network namespaces on one machine, one run of each s
 
 A planted bug that skips the replay was caught at seed 46 of `failover-in-view-change`, but only at
 seed 1,359 of `failover-in-fence`: few schedules deliver a fence's decision to only some survivors.
+
+## Second design
+
+The first design had three faults:
+
+1. Ranks that were cut off with the root saw a fence succeed that failed for the survivors. The history
+   checker found it once in `test_root_is_cut_off_with_a_minority`; the simulator's checker excused it.
+2. A recovery waited for silent nodes, so a fence took 11.83 s to fail (`promise-audit.md`).
+3. Each new root restarted most of a detection: 14.8 s for two losses.
+
+### Agreement
+
+| Option | Verdict |
+|---|---|
+| A new root decides success if every survivor has confirmed | Wrong, on paper. A participant that died before the last entry never confirmed, and the old root may have told its side of a failure. |
+| A pre-commit round among the fence's participants | Rejected on paper. It stays inside one member, but a failure cannot wait for silent participants, so failures and dead sets would need a quorum as well, and each fence its own recovery. |
+| A few witness nodes | Rejected on paper. A minority that is lost with the root can contain them all. |
+| **A write-ahead log on a quorum** | Built. It also removes fault 2, because a majority's logs hold everything that any node has acted on. |
+
+The first design had rejected the log because "each step of a fence would cross the whole tree". Only
+the decision has to: a trim restarts the other steps. Attached jobs end with their root, so nodes drop
+them at a new term, and they now need neither commits nor the records that used to go to every node.
+Members share batches, and an announcement waits only behind those that share a recipient with it.
+
+Median barrier on a resident tree of 64 local nodes, three alternating runs at a load average of 124:
+
+| Job | Attached, no commit | Detached |
+|---|---|---|
+| All 64 nodes x 4 | 10.4, 8.2, 4.1 ms | 11.4, 10.4, 7.0 ms |
+| 8 nodes x 4 | 2.0, 1.7, 1.0 ms | 3.5, 2.6, 2.0 ms |
+
+### The deadline
+
+Replacing the root after 1.5 s was rejected on paper: every 3 s pause would end the attached jobs, or
+their output and input would need their own recovery. Starting the candidate early gives the same
+time. It probes from 1.8 s on, and is elected only at 4.2 s, or sooner if some node's probes have failed
+for longer than any pause. Heartbeats carry the evidence to all nodes, and nodes hand it to the next
+candidate or back to a root that resumes. A root that inherits evidence confirms it for 0.6 s.
+
+| Build | Schedules | Slowest detection |
+|---|---|---|
+| First design | 1,800 | 12.8 s |
+| With the log | 3,000 | 11.1 s |
+| With early candidates, inherited evidence and the verdict delay of `failure-detection.md` | 12,000 | 9.26 s |
+
+A node starts an early candidate only if a higher node on another machine answers it. Two simulated
+blackouts of 2,000 nodes then started none. A partition of scattered nodes starts one at each node
+that hears a higher node but no lower one: 97 in one schedule at 2,000 nodes, of which one was elected.
+
+| Found by | Finding | Change |
+|---|---|---|
+| `failover-after-rank-crash` 168 | A cut-off root reported a job as started, and its successor ended it as a failed launch. The checker had excused most such runs. | Clients learn of a start or a result after its commit. The excuse is removed. |
+| Four aimed losses, 3 of 3,000 | Two partitions healed. A dead node took a lease from the second deposed root and outlived the 10 s. | A node refuses an old lease of another term that lists it as unreached. |
+
+With real processes, the two schedules of the audit fail their fence after 5.3 and 6.2 s, and two
+frozen roots during one detection after 6.5 to 7.5 s (four runs).
+`test_root_is_cut_off_before_the_last_confirmation` reports `P2.agreement` when the decision skips its commit.
+
+### What no design can do
+
+A decision needs a process that makes it and a message that carries it. If that process goes silent
+just before it sends, the others cannot tell it from a slow one, and must wait for a timeout T > 0 before
+another decides. An adversary repeats this, so k losses cost at least k T, as in the f + 1 round bound for
+consensus. No fixed deadline covers every k. Here a loss costs about 1.6 s: 0.8 s until the candidate and
+0.75 s of fresh probes. Shorter timeouts would replace healthy roots on a loaded network.
+
+| Losses aimed at one verdict | Schedules over 10 s, of 3,000 |
+|---|---|
+| 2 | 0; the slowest detection took 8.4 s |
+| 3 | 1 |
+| 4 | 57 |

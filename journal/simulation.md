@@ -54,14 +54,12 @@ relay that goes silent just afterwards (about 1.1 s until its bypass) add up to 
 
 The P5 check allowed a job 24 connections per process, which assumed that messages follow the tree:
 one link per process. With base-4 routes, two schedules without any pause exceeded it (`stream` seed
-91 and `lose-root` seed 13). The check now allows two dials for each route link that carried packets
+91 and `lose-root` seed 13). The check then allowed two dials for each route link that carried packets
 and 22 per process for the rest; the allowance per pause is still 24. One dial per route link was
 tried first and was too few: seed 13 opens 709 connections against a limit of 681, and 114 of them,
-in the second of the shutdown, carry only a hello. Daemons still make those needless dials.
+in the second of the shutdown, carry only a hello.
 
-## The connection limit after the new message routes
-
-Routes open their links on first use, which passed the limit of 24 connections per process without any
-pause. The limit is now 22 per process plus 2 per route link used. An independent review found that looser
-when there are more links than processes: a sustained reconnect storm still fails, but about one extra
-connection per link would pass. The second credit should apply only when the peer exits first; not done.
+An independent review found that about one extra connection per link would then pass. The second
+dials came from sessions that still held unacknowledged frames when their peer exited. A daemon that is
+shutting down now redials only its running children, and the check allows one dial per route link. In
+280 schedules, the other links came to at most 16 per process without a pause.

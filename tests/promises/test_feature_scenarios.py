@@ -61,6 +61,18 @@ def test_root_crash_ends_attached_and_queued_jobs_and_keeps_time_limits(banyan, 
         tree.run_command("run", "-n", 8, "true").assert_success()
 
 
+def test_attached_job_outlives_a_root_pause_and_its_candidate(banyan, tmp_path):
+    with ResidentTree(banyan, tmp_path, *TREE_OPTIONS) as tree:
+        job = tree.start_command("run", "sh", "-c", "sleep 6; echo done")
+        tree.wait_for_phases("running")
+        root = tree.find_root()
+        root.suspend()
+        time.sleep(3)
+        root.resume()
+        assert job.wait_for_exit().assert_success().stdout == "done\n" * 8
+        assert tree.find_root() == root
+
+
 def test_loss_of_the_majority_ends_the_tree_within_10_s(banyan, tmp_path):
     tree = ResidentTree(banyan, tmp_path, *TREE_OPTIONS)
     job = tree.start_command("run", "sh", "-c", "echo $BANYAN_DAEMON_PID $$; exec sleep 600")

@@ -114,6 +114,7 @@ that hears a higher node but no lower one: 97 in one schedule at 2,000 nodes, of
 | Found by | Finding | Change |
 |---|---|---|
 | `failover-after-rank-crash` 168 | A cut-off root reported a job as started, and its successor ended it as a failed launch. The checker had excused most such runs. | Clients learn of a start or a result after its commit. The excuse is removed. |
+| `test_root_crashes` during a transfer, on an overloaded machine | Another node than the lowest became the root, probably because an answer took over 0.3 s. | After a crash the other nodes wait 0.8 s and need a higher node's answer, and a slow answer extends the wait. |
 | Four aimed losses, 3 of 3,000 | Two partitions healed. A dead node took a lease from the second deposed root and outlived the 10 s. | A node refuses an old lease of another term that lists it as unreached. |
 
 With real processes, the two schedules of the audit fail their fence after 5.3 and 6.2 s, and two

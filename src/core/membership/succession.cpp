@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kPingInterval = kCandidacyDelay / 3;
 // From the start of a root process until its first heartbeat.
 constexpr Duration kRootStartTimeout = milliseconds(800);
+// As long as a silent root takes during fast rounds, which gives congested links the most time.
+constexpr Duration kCrashCandidacyDelay = kFastRoundTimeout + kCandidacyDelay;
 // After a blackout, links return at random times within the Dialer's interval between attempts.
 constexpr Duration kReconnectDuration = milliseconds(600);
 
@@ -53,6 +55,7 @@ void Succession::record_candidate_round(const RoundStatus& status) {
   root_start_deadline_ = TimePoint::max();
   contact_time_ = context_.get_time();
   candidacy_time_ = contact_time_ + kFastRoundTimeout + kPingInterval;
+  is_deferring_ = true;
   if (!is_root_overdue()) return;
   is_urgent_ = is_urgent_ || status.is_urgent;
   record_evidence(status);
@@ -68,12 +71,12 @@ void Succession::record_root_crash() {
   has_root_crashed_ = true;
   if (is_root_overdue()) return;
   const bool is_lowest_node = context_.get_live_nodes().find_next(0) == context_.self;
-  start_search(is_lowest_node ? Duration::zero() : kCandidacyDelay);
+  start_search(is_lowest_node ? Duration::zero() : kCrashCandidacyDelay);
   on_root_lost_();
 }
 
 bool Succession::has_root_timed_out() const {
-  return has_root_crashed_ || context_.get_time() - kRootTimeout >= lease_issue_time_;
+  return context_.get_time() - kRootTimeout >= lease_issue_time_;
 }
 
 bool Succession::has_lost_root() const {
@@ -89,6 +92,7 @@ void Succession::defer_candidacy(Duration delay) {
 void Succession::start_search(Duration candidacy_delay) {
   contact_time_ = context_.get_time();
   candidacy_time_ = contact_time_ + candidacy_delay;
+  is_deferring_ = false;
   const auto nodes = (IndexSet({0, context_.self}) - context_.view.dead_nodes).to_vector();
   lower_nodes_ = select_ping_targets(std::vector(nodes.rbegin(), nodes.rend()));
   higher_nodes_ = select_ping_targets(find_higher_nodes(context_));
@@ -99,7 +103,8 @@ void Succession::start_search(Duration candidacy_delay) {
 
 void Succession::continue_search() {
   const TimePoint now = context_.get_time();
-  const bool is_unanswered = candidacy_time_ <= now + kCandidacyDelay - kPingInterval;
+  const bool is_unanswered =
+      !is_deferring_ || candidacy_time_ <= now + kCandidacyDelay - kPingInterval;
   for (const auto* nodes : {&lower_nodes_, &higher_nodes_}) {
     for (const NodeIndex node : *nodes) {
       if (const auto link = dialer_->find_link(node)) send_ping(*link);
@@ -110,8 +115,8 @@ void Succession::continue_search() {
     }
   }
   timer_.start(kPingInterval, [this] { continue_search(); });
-  const bool is_connected =
-      higher_nodes_.empty() ? lower_nodes_.empty() : higher_pong_time_ >= now - kCandidacyDelay;
+  const bool needs_no_answer = lower_nodes_.empty() && (has_root_crashed_ || higher_nodes_.empty());
+  const bool is_connected = needs_no_answer || higher_pong_time_ >= now - kCandidacyDelay;
   if (now >= candidacy_time_ && (is_connected || has_root_timed_out())) start_candidate();
   if (has_lost_root()) on_root_lost_();
 }
@@ -158,11 +163,13 @@ void Succession::handle_pong(LinkId link) {
   if (!node) return;
   dialer_->confirm_link(*node);
   const TimePoint now = context_.get_time();
-  // If the first answer took this long, those of the lower nodes may still follow.
-  if (now - std::exchange(contact_time_, now) > kFastRoundTimeout && !lower_nodes_.empty()) {
-    defer_candidacy(kReconnectDuration);
+  // If an answer took this long, those of the lower nodes may still follow.
+  const Duration silence = now - std::exchange(contact_time_, now);
+  if (!lower_nodes_.empty() && silence > 2 * kPingInterval) {
+    defer_candidacy(std::min(silence, kReconnectDuration));
   }
   if (*node < context_.self) {
+    is_deferring_ = true;
     defer_candidacy(kCandidacyDelay);
   } else {
     higher_pong_time_ = now;

@@ -72,7 +72,8 @@ class Succession {
   std::vector<NodeIndex> lower_nodes_;
   std::vector<NodeIndex> higher_nodes_;
   TimePoint candidacy_time_;
-  TimePoint contact_time_;  // of the last answer or candidate's round
+  bool is_deferring_ = false;  // to a lower node or a candidate
+  TimePoint contact_time_;     // of the last answer or candidate's round
   TimePoint higher_pong_time_ = TimePoint::min();
   Timer timer_;
 };

@@ -91,7 +91,7 @@ std::optional<HugePageMount::File> HugePageMount::create_file() {
   File file{FileDescriptor(::openat(writable_directory_.get(), kName,
                                     O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR)),
             FileDescriptor(::openat(read_only_directory_.get(), kName, O_RDONLY | O_CLOEXEC))};
-  ::unlinkat(writable_directory_.get(), kName, 0);
+  file.link = {nullptr, [this](void*) { ::unlinkat(writable_directory_.get(), kName, 0); }};
   if (!file.writable || !file.read_only) return std::nullopt;
   return file;
 }

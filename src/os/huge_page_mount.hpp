@@ -2,6 +2,7 @@
 // memfd gets them only through MADV_COLLAPSE or a system-wide setting.
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "os/file_descriptor.hpp"
@@ -14,10 +15,12 @@ class HugePageMount {
     FileDescriptor writable;
     // On a read-only mount, so it cannot be reopened for writing either.
     FileDescriptor read_only;
+    // Unlinks the file on destruction. A later mapping would get no folio below the huge page size.
+    std::shared_ptr<void> link;
   };
 
-  // An empty file without a name. The first call creates the mount. Returns nullopt unless this
-  // process may mount file systems or create a user namespace.
+  // An empty file; the previous File must have been destroyed. The first call creates the mount.
+  // Returns nullopt unless this process may mount file systems or create a user namespace.
   std::optional<File> create_file();
 
  private:

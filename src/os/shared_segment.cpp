@@ -24,6 +24,8 @@ constexpr uint32_t kMinMountRankCount = 1000;
 constexpr int kCollapseAdvice = 25;  // MADV_COLLAPSE of Linux 6.1, which glibc 2.36 lacks
 // Each collapse takes a system-wide lock, which costs a small table more than it saves.
 constexpr size_t kMinCollapsedExtentCount = 5;
+// Still fits the fragments of free memory, but needs far less bookkeeping than single pages.
+constexpr size_t kSmallFolioSize = size_t{256} << 10;
 constexpr size_t kMaxCollapseCount = 16;
 // About what it costs to allocate and free the same memory in small pages.
 constexpr std::chrono::nanoseconds kHugePageTimeBudget = std::chrono::milliseconds(2);
@@ -86,7 +88,9 @@ void SharedSegment::write_bytes(size_t offset, ByteSpan bytes) {
   for (size_t index = std::max(offset / kHugePageSize, first_extent_index_);
        index * kHugePageSize < std::min(end_offset, extents_end_offset); ++index) {
     if (is_extent_allocated_[index]) continue;
-    if (!allocate_huge_pages(index)) allocate_pages(index * kHugePageSize, kHugePageSize);
+    if (!allocate_huge_pages(index) && !populate_extent(index, kSmallFolioSize)) {
+      allocate_pages(index * kHugePageSize, kHugePageSize);
+    }
     is_extent_allocated_[index] = true;
   }
   const bool is_allocated =
@@ -113,7 +117,7 @@ bool SharedSegment::allocate_huge_pages(size_t first_index) {
   if (huge_page_excess_time_ > kMaxHugePageExcessTime) return false;
   const auto start_time = get_thread_cpu_time();
   const size_t count =
-      read_only_descriptor_ ? populate_huge_page(first_index) : collapse_extents(first_index);
+      populate_extent(first_index, kHugePageSize) ? 1 : collapse_extents(first_index);
   huge_page_excess_time_ += get_thread_cpu_time() - start_time;
   for (size_t index = first_index; index < first_index + count; ++index) {
     is_extent_allocated_[index] = true;
@@ -122,11 +126,18 @@ bool SharedSegment::allocate_huge_pages(size_t first_index) {
   return count > 0;
 }
 
-size_t SharedSegment::populate_huge_page(size_t index) {
-  uint8_t* address = mapping_.get() + index * kHugePageSize;
-  const bool is_populated = ::madvise(address, kHugePageSize, MADV_HUGEPAGE) == 0 &&
-                            ::madvise(address, kHugePageSize, MADV_POPULATE_WRITE) == 0;
-  return is_populated ? 1 : 0;
+// A fault allocates the largest folio that fits the advised range. Before Linux 6.14 a folio_size
+// below kHugePageSize gives single pages. Returns false for a memfd.
+bool SharedSegment::populate_extent(size_t index, size_t folio_size) {
+  if (!read_only_descriptor_) return false;
+  for (size_t offset = 0; offset < kHugePageSize; offset += folio_size) {
+    uint8_t* address = mapping_.get() + index * kHugePageSize + offset;
+    if (::madvise(address, folio_size, MADV_HUGEPAGE) != 0 ||
+        ::madvise(address, folio_size, MADV_POPULATE_WRITE) != 0) {
+      return false;
+    }
+  }
+  return true;
 }
 
 // MADV_COLLAPSE needs one existing page per extent. Each call waits for all CPUs under a

@@ -27,8 +27,8 @@ class SharedSegment final : public Segment {
  private:
   void allocate_pages(size_t offset, size_t size);
   bool allocate_huge_pages(size_t first_index);
-  // Both return the number of extents that they have allocated.
-  size_t populate_huge_page(size_t index);
+  bool populate_extent(size_t index, size_t folio_size);
+  // Returns the number of extents that it has allocated.
   size_t collapse_extents(size_t first_index);
 
   FileDescriptor descriptor_;

@@ -61,7 +61,12 @@ void RankSession::open_sockets(RankInheritance& inheritance) {
             if (ring_reader_) ring_reader_->drain_ring();
             close_session();
           },
-      .on_drained = [this] { flush_outbox(); }};
+      .on_drained = [this] { flush_outbox(); },
+      .on_frames_handled =
+          [this] {
+            // The rank may be waiting for an answer. A burst would have used the ring.
+            if (std::exchange(has_small_send_, false)) context_.node.messenger.flush_sends();
+          }};
   session_stream_.emplace(context_.io_context, std::move(session_socket), std::move(callbacks));
   event_socket_ = event_socket.get();
   unused_event_socket_ = std::move(event_socket);
@@ -78,8 +83,16 @@ void RankSession::open_sockets(RankInheritance& inheritance) {
 // Most ranks never get an event.
 net::FrameStream& RankSession::get_event_stream() {
   if (!event_stream_) {
-    event_stream_.emplace(context_.io_context, std::move(unused_event_socket_),
-                          net::FrameStream::Callbacks{.on_drained = [this] { flush_outbox(); }});
+    event_stream_.emplace(
+        context_.io_context, std::move(unused_event_socket_),
+        net::FrameStream::Callbacks{.on_drained = [this] { flush_outbox(); },
+                                    .on_frames_handled =
+                                        [this] {
+                                          // The rank may be waiting for an answer. A burst would
+                                          // have used the ring.
+                                          if (std::exchange(has_small_send_, false))
+                                            context_.node.messenger.flush_sends();
+                                        }});
     event_stream_->set_reading_paused(true);
   }
   return *event_stream_;
@@ -205,6 +218,7 @@ void RankSession::handle_request(const wire::rank::Fetch& request, ByteSpan /*pa
 
 void RankSession::handle_request(const wire::rank::Send& request, ByteSpan payload) {
   const wire::rank::Fragment& fragment = *request.fragment();
+  has_small_send_ = payload.size() <= SendRing::kMaxMessageSize;
   if (ring_reader_) ring_reader_->count_socket_fragment();
   submit_fragment({fragment.peer(), fragment.tag(), fragment.message_size(), fragment.offset(),
                    request.is_awaited()},
@@ -318,13 +332,15 @@ void RankSession::flush_outbox() {
       (event_stream_ && event_stream_->get_queued_bytes() > 0))
     return;
   while (auto frame = outbox_.take_events(context_.builder, job_)) {
-    get_event_stream().send_frame(std::move(*frame));
+    get_event_stream().queue_frame(std::move(*frame));
     ++sent_frame_count_;
   }
   if (auto frame = outbox_.take_replies(context_.builder)) {
-    session_stream_->send_frame(std::move(*frame));
+    session_stream_->queue_frame(std::move(*frame));
     ++sent_frame_count_;
   }
+  if (event_stream_) event_stream_->write_frames();
+  session_stream_->write_frames();
   barriers_.publish_results(local_rank_, sent_frame_count_);
 }
 

@@ -103,6 +103,7 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   std::unique_ptr<SendRingReader> ring_reader_;
   RankSessionOutbox outbox_;
   size_t pending_request_count_ = 0;
+  bool has_small_send_ = false;  // the last Send request of this event
   bool has_large_buffer_ = false;
   bool is_initialized_ = false;
   bool is_flush_scheduled_ = false;

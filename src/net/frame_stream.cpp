@@ -32,6 +32,17 @@ class FrameStream::State : public std::enable_shared_from_this<State> {
     asio::post(context_, [self = shared_from_this()] { self->handle_writable(); });
   }
 
+  void queue_frame(Frame frame) {
+    if (socket_.is_open()) queue_.push_frame(std::move(frame));
+  }
+
+  void write_frames() {
+    if (is_write_pending_) return;
+    write_queue();
+    is_write_pending_ = !queue_.empty();
+    if (is_write_pending_) wait_writable();
+  }
+
   size_t get_queued_bytes() const { return queue_.get_byte_count(); }
 
   void set_reading_paused(bool is_paused) {
@@ -64,6 +75,7 @@ class FrameStream::State : public std::enable_shared_from_this<State> {
  private:
   void handle_readable() {
     read_frames(kReadBudgetBytes, /*is_forced=*/false);
+    if (socket_.is_open() && callbacks_.on_frames_handled) callbacks_.on_frames_handled();
     wait_readable();
   }
 
@@ -100,13 +112,16 @@ class FrameStream::State : public std::enable_shared_from_this<State> {
     if (callbacks_.on_closed) callbacks_.on_closed();
   }
 
+  void wait_writable() {
+    socket_.async_wait(asio::socket_base::wait_write,
+                       [self = shared_from_this()](asio::error_code) { self->handle_writable(); });
+  }
+
   void handle_writable() {
     if (!socket_.is_open()) return;
     write_queue();
     if (!queue_.empty()) {
-      socket_.async_wait(
-          asio::socket_base::wait_write,
-          [self = shared_from_this()](asio::error_code) { self->handle_writable(); });
+      wait_writable();
       return;
     }
     is_write_pending_ = false;
@@ -142,6 +157,10 @@ FrameStream::FrameStream(asio::io_context& context, os::FileDescriptor socket, C
 FrameStream::~FrameStream() { state_->close_socket(); }
 
 void FrameStream::send_frame(Frame frame) { state_->send_frame(std::move(frame)); }
+
+void FrameStream::queue_frame(Frame frame) { state_->queue_frame(std::move(frame)); }
+
+void FrameStream::write_frames() { state_->write_frames(); }
 
 size_t FrameStream::get_queued_bytes() const { return state_->get_queued_bytes(); }
 

@@ -21,6 +21,8 @@ class FrameStream {
     std::function<void()> on_closed;
     // Optional. The send queue has become empty.
     std::function<void()> on_drained;
+    // Optional. The frames of one event have been handled.
+    std::function<void()> on_frames_handled;
   };
 
   FrameStream(asio::io_context& context, os::FileDescriptor socket, Callbacks callbacks);
@@ -32,6 +34,10 @@ class FrameStream {
   // Frames queued in one event are written together. After a write error frames are discarded. The
   // caller bounds the queue.
   void send_frame(Frame frame);
+  // As send_frame, but the caller ends its frames with write_frames, which writes at once.
+  // on_drained follows only if the socket does not accept them all.
+  void queue_frame(Frame frame);
+  void write_frames();
   size_t get_queued_bytes() const;
   // While reading is paused, neither on_frame nor on_closed runs, except inside read_available.
   void set_reading_paused(bool is_paused);

@@ -22,6 +22,7 @@ class Messenger::Implementation : public JobObserver {
   }
 
   uint64_t get_resent_message_count() const { return streams_.get_resent_message_count(); }
+  void flush_sends() { streams_.flush_streams(); }
 
   JobEndpoint* find_endpoint(JobId job_id) {
     if (const auto entry = endpoints_.find(job_id); entry != endpoints_.end()) {
@@ -113,6 +114,8 @@ bool Messenger::send_fragment(JobId job_id, Rank rank, const FragmentHeader& hea
   JobEndpoint* endpoint = implementation_->find_endpoint(job_id);
   return endpoint == nullptr || endpoint->get_outbox().send_fragment(rank, header, data);
 }
+
+void Messenger::flush_sends() { implementation_->flush_sends(); }
 
 void Messenger::report_consumed(JobId job_id, Rank rank, uint32_t cost) {
   if (Inbox* inbox = implementation_->find_inbox(job_id, rank)) inbox->report_consumed(cost);

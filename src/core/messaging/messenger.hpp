@@ -19,7 +19,7 @@
 
 namespace banyan {
 
-// Runs on every node, and on the root, where it only relays. `rank` is a local rank. Calls for a
+// Runs on every node, and unused on the root. `rank` is a local rank. Calls for a
 // rank that is not attached, has ended or whose job was removed are ignored.
 class Messenger {
  public:
@@ -35,6 +35,8 @@ class Messenger {
   // offset, or a full window. Fragments that are still queued when `rank` ends are dropped.
   [[nodiscard]] bool send_fragment(JobId job_id, Rank rank, const FragmentHeader& header,
                                    ByteSpan data);
+  // Transmits now what would otherwise wait for the events that are already ready.
+  void flush_sends();
 
   // The library has read fragments of this total cost since its last report. It must report once
   // that reaches SendWindow::fragment_size, and need not report less.

@@ -31,6 +31,8 @@ class NodeStreams {
   void send_record(NodeIndex node, const Record& record, ByteSpan data = {});
   // The same, but the record may wait 2 ms to share a packet with a later one.
   void defer_record(NodeIndex node, const Record& record);
+  // Runs by itself after the current event. May run the handler.
+  void flush_streams();
   // Call it when the view has new dead nodes.
   void remove_nodes(const IndexSet& dead_nodes);
   uint64_t get_resent_message_count() const { return resent_message_count_; }
@@ -80,7 +82,6 @@ class NodeStreams {
   void close_packets(NodeIndex node, Stream& stream);
   void transmit_packet(NodeIndex node, Stream& stream, Lane lane, const Packet& packet);
   void schedule_flush(NodeIndex node, Stream& stream);
-  void flush_streams();
   void flush_deferred_streams();
   void schedule_acknowledgement(NodeIndex node, Stream& stream);
   void send_acknowledgements();

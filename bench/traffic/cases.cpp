@@ -124,9 +124,13 @@ void Suite::add_flood_cases(std::vector<Case>& cases) {
 
 void Suite::add_barrier_cases(std::vector<Case>& cases) {
   cases.push_back({"barrier", std::bind_front(run_barriers, job_.get_all_ranks())});
-  cases.push_back({"barrier.tcp_network", [this](uint64_t duration_ns) {
-                     return get_tcp_reference().run_tree_traversals(options_.radix, duration_ns);
-                   }});
+  for (const bool has_local_hops : {true, false}) {
+    cases.push_back(
+        {has_local_hops ? "barrier.tcp" : "barrier.tcp_network", [=, this](uint64_t duration_ns) {
+           return get_tcp_reference().run_tree_traversals(options_.radix, has_local_hops,
+                                                          duration_ns);
+         }});
+  }
   constexpr uint64_t kMemberCount = 50;
   const auto get_member = [&](Rank rank) { return rank * kMemberCount / info_.rank_count; };
   IndexRange member{info_.rank, info_.rank + 1};

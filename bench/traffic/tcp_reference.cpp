@@ -63,6 +63,16 @@ class MessageSocket {
   uint32_t received_count_ = 0;
 };
 
+void read_tokens(std::span<const FileDescriptor> sockets) {
+  uint8_t token = 0;
+  for (const FileDescriptor& socket : sockets) read_exactly(socket.get(), &token, 1);
+}
+
+void write_tokens(std::span<const FileDescriptor> sockets) {
+  const uint8_t token = 0;
+  for (const FileDescriptor& socket : sockets) write_exactly(socket.get(), &token, 1);
+}
+
 // Returns false at the end of `input`.
 bool forward_bytes(const FileDescriptor& input, const FileDescriptor& output,
                    std::span<uint8_t> buffer) {
@@ -154,28 +164,36 @@ Measurement TcpReference::run_bulk_stream(const std::vector<Rank>& chain, uint64
   return {};
 }
 
-Measurement TcpReference::run_tree_traversals(uint32_t radix, uint64_t duration_ns) {
+Measurement TcpReference::run_tree_traversals(uint32_t radix, bool has_local_hops,
+                                              uint64_t duration_ns) {
   const banyan_job_info_t& info = job_.get_info();
-  if (info.local_rank != 0) return {};
+  const bool is_in_tree = info.local_rank == 0;
+  if (!is_in_tree && !has_local_hops) return {};
   FileDescriptor parent;
-  if (info.node_index > 0) {
+  if (is_in_tree && info.node_index > 0) {
     parent = connect_to_rank(job_.get_rank((info.node_index - 1) / radix, 0));
   }
   std::vector<FileDescriptor> children;
-  for (NodeIndex node = 0; node < info.node_count; ++node) {
-    if (node > 0 && (node - 1) / radix == info.node_index) children.push_back(accept_connection());
+  for (NodeIndex node = 1; is_in_tree && node < info.node_count; ++node) {
+    if ((node - 1) / radix == info.node_index) children.push_back(accept_connection());
   }
-  Group group(get_first_local_ranks());
+  Group group(has_local_hops ? job_.get_all_ranks() : get_first_local_ranks());
+  group.run_barrier();  // separates the two kinds of connection
+  if (!is_in_tree) parent = connect_to_rank(job_.get_rank(info.node_index, 0));
+  std::vector<FileDescriptor> local_ranks(is_in_tree && has_local_hops ? info.local_rank_count - 1
+                                                                       : 0);
+  for (FileDescriptor& socket : local_ranks) socket = accept_connection();
   return measure_together(group, duration_ns, [&] {
-    for (int round = 0; round < 2; ++round) {
-      uint8_t byte = 0;
-      for (const FileDescriptor& child : children) read_exactly(child.get(), &byte, 1);
+    read_tokens(local_ranks);
+    for (int round = 0; round < (is_in_tree ? 2 : 1); ++round) {
+      read_tokens(children);
       if (parent) {
-        write_exactly(parent.get(), &byte, 1);
-        read_exactly(parent.get(), &byte, 1);
+        write_tokens({&parent, 1});
+        read_tokens({&parent, 1});
       }
-      for (const FileDescriptor& child : children) write_exactly(child.get(), &byte, 1);
+      write_tokens(children);
     }
+    write_tokens(local_ranks);
   });
 }
 

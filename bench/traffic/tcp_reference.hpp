@@ -18,8 +18,9 @@ class TcpReference {
   // The ranks between the two ends of `chain` relay.
   Measurement run_ping_pong(const std::vector<Rank>& chain, uint64_t duration_ns);
   Measurement run_bulk_stream(const std::vector<Rank>& chain, uint64_t duration_ns);
-  // Latency is four traversals (up, down, up, down) of a tree of one rank per node.
-  Measurement run_tree_traversals(uint32_t radix, uint64_t duration_ns);
+  // Latency is four traversals (up, down, up, down) of a tree of one rank per node. With
+  // has_local_hops the other ranks of a node begin the first traversal and end the last.
+  Measurement run_tree_traversals(uint32_t radix, bool has_local_hops, uint64_t duration_ns);
   // One rank of each node sends to random other nodes over direct connections. Latency is the time
   // of one send.
   Measurement run_random_flood(Random& random, size_t message_size, uint64_t duration_ns);

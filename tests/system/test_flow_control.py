@@ -76,7 +76,10 @@ def test_all_ranks_send_16_mib_before_receiving(
     assert_bounded_success(job, report_path)
 
 
-def test_sleeping_receiver_blocks_only_its_senders(start_scenario, report_path):
+@pytest.mark.parametrize(
+    "sleep_s", [0, pytest.param(60, marks=[pytest.mark.release_only, pytest.mark.longest])]
+)
+def test_sleeping_receiver_blocks_only_its_senders(start_scenario, report_path, sleep_s):
     job = start_scenario(
         "sleeping_receiver",
         node_count=4,
@@ -86,6 +89,7 @@ def test_sleeping_receiver_blocks_only_its_senders(start_scenario, report_path):
     )
     job.wait_for_output("sleeping")
     job.wait_for_output("exchanged", count=16)
+    time.sleep(sleep_s)
     assert "sent" not in job.read_stdout()
     wake_ranks([job.find_rank(0)])
     assert_bounded_success(job, report_path)

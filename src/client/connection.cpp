@@ -68,8 +68,9 @@ void Connection::write_output() {
     written_bytes_ += size;
   }
   is_write_blocked_ = get_queued_bytes() > 0;
-  if (is_write_blocked_ && !std::exchange(has_large_buffer_, true))
+  if (is_write_blocked_ && !std::exchange(has_large_buffer_, true)) {
     os::enlarge_send_buffer(replies_.socket.get());
+  }
   if (output_offset_ < get_queued_bytes()) return;
   output_.erase(output_.begin(), output_.begin() + static_cast<ptrdiff_t>(output_offset_));
   output_offset_ = 0;

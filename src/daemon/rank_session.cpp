@@ -90,8 +90,9 @@ net::FrameStream& RankSession::get_event_stream() {
                                         [this] {
                                           // The rank may be waiting for an answer. A burst would
                                           // have used the ring.
-                                          if (std::exchange(has_small_send_, false))
+                                          if (std::exchange(has_small_send_, false)) {
                                             context_.node.messenger.flush_sends();
+                                          }
                                         }});
     event_stream_->set_reading_paused(true);
   }
@@ -281,8 +282,9 @@ void RankSession::handle_request(const wire::rank::RequestMessage& request, Byte
 }
 
 void RankSession::on_fragment(const FragmentHeader& header, ByteSpan data) {
-  if (header.offset > 0 && !std::exchange(has_large_buffer_, true))
+  if (header.offset > 0 && !std::exchange(has_large_buffer_, true)) {
     os::enlarge_send_buffer(event_socket_);
+  }
   outbox_.add_fragment(header, data);
   schedule_flush();
 }
@@ -329,8 +331,9 @@ void RankSession::flush_outbox() {
     return;
   }
   if (session_stream_->get_queued_bytes() > 0 ||
-      (event_stream_ && event_stream_->get_queued_bytes() > 0))
+      (event_stream_ && event_stream_->get_queued_bytes() > 0)) {
     return;
+  }
   while (auto frame = outbox_.take_events(context_.builder, job_)) {
     get_event_stream().queue_frame(std::move(*frame));
     ++sent_frame_count_;

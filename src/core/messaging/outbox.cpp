@@ -54,8 +54,9 @@ bool Outbox::needs_prompt_release(Source& source, uint32_t size) const {
   if (source.pending_cost < window_.destination_cost / 4) return false;
   // A stream of full fragments needs only a few Delivered records per window.
   source.deferred_cost += size;
-  if (size == window_.fragment_size && source.deferred_cost < window_.destination_cost / 8)
+  if (size == window_.fragment_size && source.deferred_cost < window_.destination_cost / 8) {
     return false;
+  }
   source.deferred_cost = 0;
   return true;
 }

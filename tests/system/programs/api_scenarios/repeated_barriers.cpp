@@ -69,14 +69,16 @@ SCENARIO(repeated_barriers_run_beside_a_receiving_thread) {
     }
   });
   for (int count = 0; count < 300; ++count) CHECK_OK(fence_all());
+  messages.get();
 }
 
 SCENARIO(overwritten_barrier_page_releases_no_rank) {
   void* page = attach_barrier_page();
   for (const int value : {0, 0xff}) {
     CHECK_OK(banyan_broadcast(nullptr, 0, nullptr, 0, nullptr));
-    if (job.rank == 3)
+    if (job.rank == 3) {
       std::memset(page, value, banyan::BarrierPage::get_size(job.local_rank_count));
+    }
     CHECK_OK(banyan_broadcast(nullptr, 0, nullptr, 0, nullptr));
     check_barrier_waits_for(2);
   }

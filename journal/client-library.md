@@ -60,3 +60,32 @@ An earlier run, with `target_clones`: empty 956, shared `libbanyan` 1,245, `libb
 | AVX2 (a disturbed run: `memchr` reached 9.9) | 9.8 |
 | AVX-512 | 27.7 |
 | `memchr` over as many bytes | 31.3 |
+
+## Bulk streams
+
+A stream of 1 MiB messages within a one-core node reached 48% of plain TCP. The guess was too many copies,
+but `memmove` had 8 to 16% of the samples. `perf stat` showed one page fault per page instead: the daemon
+grew one frame to the whole receive window, and glibc trimmed the receiver's heap after every second
+message. Three runs of 0.5 s on one core of an overloaded machine, so only the counts are reliable. About
+4,800 faults are the launch's.
+
+| Change, cumulative | MB/s | Page faults (thousands) |
+|---|---|---|
+| Before | 201, 577, 226 | 13, 5, 44 |
+| One frame per 64 KiB | 385, 557, 417 | 16, 5, 5 |
+| A read stops after a large frame | 436, 531, 310 | 28, 13, 9 |
+| Three fragments per write | 509, 467, 325 | 36, 32, 17 |
+| The library keeps one freed buffer | 1,088, 807, 640 | 7, 6, 6 |
+
+Unpinned, the medians were then 833 MB/s, 857 with fewer Demand, Grant and Delivered records, and 1,277 with
+larger socket buffers.
+
+Between two nodes on loopback the same three builds gave 462, 533 and 520 MB/s, against 901 for TCP. The
+sending daemon is the limit: 48% of its time is the TCP `send`, 13% the `recv` from the rank, 8% AES and
+9% copies, so removing every copy cannot reach 70%. Writes of 256 KiB instead of 64 (415 against 458 MB/s,
+medians of six) and a link window of 4 MiB instead of 1 (448) gained nothing.
+
+## Passes through the event loop
+
+A small message took three passes of the event loop in each daemon, and now takes two. On one core a
+two-hop ping-pong went from 215, 204 and 140 to 208, 191 and 140 us in alternating runs: a small gain.

@@ -33,15 +33,55 @@ ranks on each one-core VM, in builds that precede that commit. One run; each cel
 Two more 64 B runs of 1.5 s gave 1,043 / 2,083 and 1,000 / 2,052 for digit4, and 955 / 1,976 and
 943 / 1,966 for digit8.
 
-## Decision
+## First decision
 
-digit4 stays. digit8's throughput is within 15% of it (lower for 64 B, higher for 16 KiB), and digit4
+digit4 stayed. digit8's throughput is within 15% of it (lower for 64 B, higher for 16 KiB), and digit4
 needs fewer links: `get_max_link_count(64)` is 16 against 24. Each link costs two connections and a
 share of the relay budget. On 64 VMs digit4 carries 8.8x the small messages of old, and 14x the large ones.
 
 The cost is latency: the last of 64 nodes is three hops away, against two with digit8, and that
 ping-pong took 8.2 ms (6.5 ms in another run) against 3.4 ms for both digit8 and old.
 
-The growth goal is missed. Only pow4 exceeds 3x, with 16 KiB messages, because it is slow on 16 VMs.
-A probable cause, not profiled: relays share their single core with the ranks, and the mean route gets
-longer with the node count.
+Only pow4 exceeded 3x, with 16 KiB messages, because it is slow on 16 VMs. The guess was that the mean
+route gets longer with the node count. For small messages that guess was mostly wrong.
+
+## Profile
+
+With digit4 and 64 B messages on 64 VMs, the daemon had 19% of the core and the ranks 7%; 5% was idle.
+The rest went to the kernel, the network's tunnel and the host (26% steal). A VM handled about 20,000 TCP
+segments a second, the tunnel's included, at both sizes: the limit was packets, not hops or bytes. A daemon
+woke for every frame and forwarded it at once, so more links meant smaller frames.
+
+## Grid routes and pacing
+
+A hop now replaces one digit of the node index itself, so every node relays equally much. A reply no longer
+crosses the same relays as its request. Each row adds to the one before. One run of 1.6 s on one set
+of VMs; 16 VMs (4 x 4) / 64 VMs (8 x 8).
+
+| Change | 64 B (thousands/s) | 16 KiB (MB/s) |
+|---|---|---|
+| digit4 | 1,051 / 2,050 | 340 / 793 |
+| Grid, large messages sent directly, and reused buffers ([client-library.md](client-library.md#bulk-streams)) | 1,102 / 2,235 | 419 / 991 |
+| Records of 16 bytes instead of 40 | 1,214 / 2,279 | 466 / 1,077 |
+| A busy link sends one batch per round trip | 1,402 / 3,011 | 417 / 1,022 |
+| It stays busy for four idle round trips | 1,584 / 3,132 | 421 / 1,030 |
+| Replies of all links leave together, every 4 ms | 1,873 / 4,194 | 434 / 1,052 |
+
+| Tried on the fifth row | 64 B (thousands/s) | 16 KiB (MB/s) |
+|---|---|---|
+| Delivered records deferred for 20 ms instead of 2 | 1,515 / 3,065 | 417 / 1,010 |
+| Three digits, and two for large messages | 1,397 / 3,026 | 319 / 922 |
+| All messages sent directly, and deferred for 20 ms | 1,520 / 1,558 | 428 / 817 |
+
+Two of these did harm on loopback. The fixed 4 ms halved the throughput (3.1 against 5.9 million/s), so the
+delay became a factor times the smallest round trip times the busy links beyond two. Holding packets after
+any burst of 16 frames slowed a halo exchange from 1.4 to 2.0 ms, so a link now first counts the packets of
+one round trip without holding them (0.8 ms for both). On another set of VMs, 64 B:
+
+| Factor | digit4 | 0 | 0.3 | 0.5 | 0.8 | 1.2 | 2 |
+|---|---|---|---|---|---|---|---|
+| 4 x 4 | 1,052 | 1,275 | 1,411 | 1,497 | 1,621 | 1,527 | 1,293 |
+| 8 x 8 | 2,086 | 2,693 | 3,993 | 3,929 | 3,581 | 2,805 | 2,661 |
+
+There a link needed 12 packets per round trip to become busy. With 4, and a factor of 0.3, direct links
+on 16 VMs reached 1,878.

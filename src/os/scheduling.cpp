@@ -16,7 +16,7 @@ uint32_t get_allowed_cpu_count() {
 }
 
 int get_rank_nice_increment(uint32_t machine_rank_count) {
-  constexpr uint32_t kMaxRanksPerCpu = 16;
+  constexpr uint32_t kMaxRanksPerCpu = 32;
   constexpr int kNiceIncrement = 15;  // a 28th of the default weight
   return machine_rank_count > kMaxRanksPerCpu * get_allowed_cpu_count() ? kNiceIncrement : 0;
 }

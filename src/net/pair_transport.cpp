@@ -10,13 +10,10 @@
 namespace banyan::net {
 
 PairTransport::PairTransport(asio::io_context& context, os::FileDescriptor inherited_socket)
-    : context_(context),
-      socket_(inherited_socket.get()),
-      unregistered_socket_(std::move(inherited_socket)) {}
+    : context_(context), inherited_socket_(context, inherited_socket.release()) {}
 
 void PairTransport::set_handler(LinkHandler* handler) {
   handler_ = handler;
-  if (!acceptor_) acceptor_.emplace(context_, unregistered_socket_.release());
   for (auto& [link, entry] : links_) {
     if (entry.stream) entry.stream->set_reading_paused(handler == nullptr);
   }
@@ -28,7 +25,7 @@ LinkId PairTransport::open_link(const Endpoint& /*endpoint*/, uint64_t /*incarna
   try {
     auto [own_end, peer_end] = os::create_socket_pair();
     // If this fails, own_end reaches the end of its stream.
-    os::send_descriptor(socket_, peer_end.get());
+    os::send_descriptor(inherited_socket_.native_handle(), peer_end.get());
     return add_link(std::move(own_end), /*is_connected=*/false);
   } catch (const std::system_error&) {
     links_.try_emplace(++last_link_);
@@ -60,16 +57,16 @@ LinkId PairTransport::add_link(os::FileDescriptor socket, bool is_connected) {
 
 void PairTransport::wait_for_link() {
   if (handler_ == nullptr || std::exchange(is_accept_pending_, true)) return;
-  acceptor_->async_wait(asio::posix::descriptor_base::wait_read,
-                        [weak_self = weak_from_this()](asio::error_code) {
-                          if (const auto self = weak_self.lock()) self->accept_link();
-                        });
+  inherited_socket_.async_wait(asio::posix::descriptor_base::wait_read,
+                               [weak_self = weak_from_this()](asio::error_code) {
+                                 if (const auto self = weak_self.lock()) self->accept_link();
+                               });
 }
 
 void PairTransport::accept_link() {
   is_accept_pending_ = false;
   if (handler_ == nullptr) return;
-  if (os::FileDescriptor socket = os::receive_descriptor(socket_)) {
+  if (os::FileDescriptor socket = os::receive_descriptor(inherited_socket_.native_handle())) {
     send_frame(add_link(std::move(socket), /*is_connected=*/true), Frame{});
   } else if (has_peer_exited()) {
     return;
@@ -77,8 +74,8 @@ void PairTransport::accept_link() {
   wait_for_link();
 }
 
-bool PairTransport::has_peer_exited() const {
-  pollfd event{.fd = socket_};
+bool PairTransport::has_peer_exited() {
+  pollfd event{.fd = inherited_socket_.native_handle()};
   return ::poll(&event, 1, 0) == 1 && (event.revents & POLLHUP) != 0;
 }
 

@@ -19,7 +19,6 @@ namespace banyan::net {
 // Needs a shared_ptr.
 class PairTransport final : public Transport, public std::enable_shared_from_this<PairTransport> {
  public:
-  // Does not use `context` before the first call of set_handler or open_link.
   PairTransport(asio::io_context& context, os::FileDescriptor inherited_socket);
 
   void set_handler(LinkHandler* handler) override;
@@ -42,14 +41,12 @@ class PairTransport final : public Transport, public std::enable_shared_from_thi
   LinkId add_link(os::FileDescriptor socket, bool is_connected);
   void wait_for_link();
   void accept_link();
-  bool has_peer_exited() const;
+  bool has_peer_exited();
   void handle_frame(LinkId link, const Frame& frame);
   void handle_closed(LinkId link);
 
   asio::io_context& context_;
-  int socket_;  // owned by unregistered_socket_, and from the first set_handler by acceptor_
-  os::FileDescriptor unregistered_socket_;
-  std::optional<asio::posix::stream_descriptor> acceptor_;
+  asio::posix::stream_descriptor inherited_socket_;
   bool is_accept_pending_ = false;
   LinkHandler* handler_ = nullptr;
   LinkId last_link_ = 0;

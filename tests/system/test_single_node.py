@@ -58,6 +58,11 @@ def test_daemon_fault_at_the_start_of_the_job_is_reported(banyan, options, signa
     result.assert_failure(125, "lost", "rank 0")
 
 
+def test_descriptor_limit_is_named(banyan):
+    result = banyan.run_job("-n", 64, "sleep", 600, prefix=["prlimit", "--nofile=64"])
+    result.assert_failure(125, "Too many open files")
+
+
 def test_paused_daemon_is_not_lost(banyan):
     job = banyan.start_job("-n", 1, "sh", "-c", "echo ready; exec sleep 2")
     job.wait_for_output("ready")

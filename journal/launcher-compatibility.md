@@ -29,6 +29,17 @@ would start a checkpoint ballot of all nodes per 64 KiB.
 leave the host range incomplete. So before any rank runs, the root waits until all nodes have reported
 the error, or 200 ms after the last one.
 
+## Checks as a user
+
+Host, PBS, Grid Engine, `--multi-prog` and config files gave the same placement in 49 of 54 variations of
+encoding and layout; the other five were empty files, which are refused. Trying command lines found that
+`max_slots` was parsed but not enforced, and that `--mca` and `--map-by :OVERSUBSCRIBE` were refused.
+
+The Debian package was installed in a minimal Debian 12 with systemd as process 1 of private namespaces.
+The unit passed `systemd-analyze verify`, ran all three wireup patterns as an ordinary user, came back
+after SIGKILL, and kept a job through a restart. Purging left Python's byte code and the running agent
+behind, which unpacking could not show; `prerm` now handles both.
+
 ## Cost
 
 `banyan run true`, 100 alternating runs on a busy 32-core machine. Only the differences are meaningful.

@@ -4,7 +4,7 @@ MPI programs must run with no protocol flag, and a job without MPI must not pay 
 
 ## Starting PMIx on demand
 
-A daemon listens on one loopback port per job and executes `banyan-pmix` at the first connection. The
+A daemon listens on one loopback port per job and executes `banyan-pmix` for the first client. The
 library cannot be given a socket, so the helper defines `bind` and `accept`. Not built: a proxy to the
 library's own port (two more context switches per request, and a second port without our check), and
 inspecting the executable (wrapper scripts).
@@ -15,6 +15,32 @@ inspecting the executable (wrapper scripts).
   replaced value would stay stale; only then is its own collection stored and returned.
 - Above 256 ranks only local ranks are registered; the threshold was not tuned. Without an entry for
   the last rank, `PMIx_Init` failed.
+
+## Groups
+
+Open MPI 5 creates a session's communicator with `PMIx_Group_construct`. That is one fence of the
+members, and the context id is a hash of the fence's name, so no allocator is needed.
+
+Debian's OpenPMIx 4.2.2 cannot serve it to a 5.0.8 client: by their sources, the client expects the
+membership before the context id, and sends it with a destruction. So the daemon looks up the ranks'
+`libpmix` in `/proc` and puts its directory first in the helper's search path.
+
+- An invalid connection used to start the helper, and then no rank had loaded the library yet. The daemon
+  now accepts the first client and passes it on.
+- A group on one node crashed the helper or hung: 5.0.8 lacks a `return`, and requests a local
+  destruction twice. The first test had members on every node. Completing it at once avoids that path;
+  Valgrind then reports no error for either release.
+- MPICH 4.0.2 fails an assertion in the same program, also under Hydra.
+
+## Long cyclic placements
+
+Without `PMI_process_mapping` every rank gets every rank's host name. MPICH repeats a short mapping, but
+against a mock server Intel MPI put all further ranks on node 0, and its requests up to that get equal
+MPICH's. Its own launcher sends the full mapping in segments, which MPICH does not parse. Telling the
+libraries apart by their files was rejected, because two nodes could decide differently. The mapping is
+now short, and `I_MPI_NODEMAP_ALGORITHM` makes Intel MPI ignore it. With 86 and 85 ranks on two nodes, both
+MPICH releases gave those node sizes instead of 171, and Intel MPI kept its fallback. An Intel release
+without that variable was not available for testing.
 
 ## What the libraries did
 
@@ -78,6 +104,23 @@ two busy cores, but took 6.6 s of CPU time instead of 1.7 s, probably because un
 each of Asio's waits at once. Not kept.
 
 Three of banyan's six Open MPI 5 runs took 3 to 6 s longer than the others, and none of PRRTE's three
-did. The cause is unknown; the virtual CPUs waited longer for the host in those rounds. At 20 x 16 on a
+did (mpi-oversubscription.md has the cause); the virtual CPUs waited longer for the host in those rounds. At 20 x 16 on a
 busy machine the launchers were level (3.55 and 3.50 s). The ranks took over 96% of the samples under
 banyan, and under both launchers mostly yielded the CPU or read `/proc/kallsyms`.
+
+## PMI-1 at 256 x 16, third attempt
+
+In a profile on a busy machine, moving and freeing the table took about half of the time and the gets
+30%. Values are now packed into as many bits as their batch's alphabet needs: 6 for the benchmark's
+base64, 4 for hexadecimal. Six alternating runs on 32 idle cores at 858a578, in seconds:
+
+| Variant | Runs | Median |
+|---|---|---|
+| Text | 2.04, 1.65, 1.59, 1.54, 1.51, 1.50 | 1.56 |
+| Packed (kept) | 1.73, 1.60, 1.68, 1.53, 1.46, 1.52 | 1.56 |
+| Packed, and requests consumed after the response | 1.72, 1.62, 1.57, 1.51, 1.56, 1.50 | 1.57 |
+| Hydra 5 | 3.23, 3.39, 3.26, 2.98, 3.15, 3.13 | 3.19 |
+
+Packing was expected to gain 12% and gained nothing here. It stays for the quarter to half of the store
+that it saves. The step from 1.82 s came from the transfer and the rank start. A flat index of 8-byte
+slots in place of `unordered_map` took 1.0% of a profile instead of 1.3%; it was not timed alone.

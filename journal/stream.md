@@ -212,4 +212,6 @@ With 16 copies in the first job, an eighth of the table, `stream` was 0.4 s slow
 The simulator (`stream`, seed 13106) then found too many connections in a job with many subset fences.
 Nodes pulled copies even of empty contributions, and both ends of a link connected when the background
 started. Nodes that wait for the root's request now pull only the owners that it names, and one end of each
-link connects when it votes.
+link connects when it votes. Seed 21407 then showed that routes and copies dialled some pairs from both
+ends; now the higher node always dials. Every subset still has its own links, so a job with hundreds of
+streamed subsets approaches a full mesh.

@@ -36,6 +36,7 @@ add_simulation(determinism --case all --count 2 --check-determinism)
 # Schedules that have found bugs (journal/simulation.md).
 add_simulation(regression_272 --case freeze-leaf --seed 272)
 add_simulation(regression_13106 --case stream --seed 13106)
+add_simulation(regression_21407 --case stream --seed 21407)
 foreach(seed 13634 13865 14967 17067 23248 30908 301170 401337 501797)
   add_simulation(regression_${seed} --case random --seed ${seed})
 endforeach()

@@ -76,17 +76,18 @@ NodeIndex FetchRoutes::select_next_hop(NodeIndex target, const IndexSet& dead_no
   return dead_nodes.contains(next_hop) ? target : next_hop;
 }
 
-IndexSet FetchRoutes::get_successors() const {
+IndexSet FetchRoutes::get_neighbours() const {
   if (get_gateway(0) != self_) return IndexSet::from_indexes({get_gateway(0)});
-  IndexSet successors;
+  IndexSet neighbours;
   const int64_t value_count = 2 * int64_t{max_distance_};
   for (int64_t unit = 1; unit < value_count; unit *= radix_) {
     for (int64_t digit = 1; digit <= radix_ / 2 && (2 * digit - 1) * unit < value_count; ++digit) {
-      successors.insert(get_gateway(digit * unit));
+      neighbours.insert(get_gateway(digit * unit));
+      neighbours.insert(get_gateway(-digit * unit));
     }
   }
-  successors.erase(self_);
-  return successors;
+  neighbours.erase(self_);
+  return neighbours;
 }
 
 }  // namespace banyan

@@ -24,9 +24,9 @@ class FetchRoutes {
   uint32_t get_distance(NodeIndex target) const;
   // `target` is another live node. It is its own next hop if the regular one is dead.
   NodeIndex select_next_hop(NodeIndex target, const IndexSet& dead_nodes) const;
-  // The nodes to which this node connects. Without deaths and moved holders, requests use only
-  // these links, in both directions.
-  IndexSet get_successors() const;
+  // The adjacent gateways of a gateway, or the gateway of any other node. Without deaths and moved
+  // holders, requests use only these links.
+  IndexSet get_neighbours() const;
 
  private:
   int64_t get_group(NodeIndex node) const;

@@ -1,16 +1,20 @@
 #include "core/store/stream_layout.hpp"
 
-#include <algorithm>
-
 namespace banyan {
 
 StreamLayout::StreamLayout(const NodeTable& table, const IndexSet& nodes, NodeIndex self)
-    : nodes(nodes), ring(table, nodes), routes(table, nodes, self, ring.get_max_holder_distance()) {
+    : nodes(nodes),
+      ring(table, nodes),
+      routes(table, nodes, self, ring.get_max_holder_distance()),
+      peers(routes.get_neighbours()) {
   for (const NodeIndex owner : nodes.to_vector()) {
     const std::vector<NodeIndex> holders = ring.select_holders(owner);
-    const size_t index = std::ranges::find(holders, self) - holders.begin();
-    if (index > 0 && index < holders.size()) {
-      copies.push_back({owner, holders[index & (index - 1)]});
+    for (size_t index = 1; index < holders.size(); ++index) {
+      const NodeIndex source = holders[index & (index - 1)];
+      if (source == self) peers.insert(holders[index]);
+      if (holders[index] != self) continue;
+      copies.push_back({owner, source});
+      peers.insert(source);
     }
   }
 }

@@ -30,10 +30,10 @@ StreamTable::StreamTable(ControlTree& tree, BlockExchange& exchange)
 
 void StreamTable::open_channels(const IndexSet& nodes) {
   if (nodes.size() <= kHolderCount) return;
-  const StreamLayout& layout = *find_or_create_layout(nodes);
-  IndexSet peers = layout.routes.get_successors();
-  for (const StreamLayout::Copy& copy : layout.copies) peers.insert(copy.source);
-  for (const NodeIndex node : peers.to_vector()) tree_.mesh.open_channel(node, Channel::kBulk);
+  // Only one end connects, as in BlockExchange::open_channels.
+  for (const NodeIndex node : find_or_create_layout(nodes)->peers.to_vector()) {
+    if (node < tree_.mesh.get_self()) tree_.mesh.open_channel(node, Channel::kBulk);
+  }
 }
 
 const std::shared_ptr<const StreamLayout>& StreamTable::find_or_create_layout(

@@ -58,7 +58,7 @@ TEST(FetchRoutesTest, RequestsTakeFewHopsOverTheOpenedLinks) {
     const auto make_routes = [&](NodeIndex node) {
       return FetchRoutes(table, nodes, node, ring.get_max_holder_distance());
     };
-    EXPECT_LE(make_routes(0).get_successors().size(), test_case.max_successor_count);
+    EXPECT_LE(make_routes(0).get_neighbours().size(), 2 * test_case.max_successor_count);
     const std::vector<NodeIndex> holders = ring.select_holders(5);
     for (NodeIndex reader = 0; reader < nodes.size(); reader += 1 + nodes.size() / 256) {
       uint32_t remote_hop_count = 0;
@@ -68,8 +68,8 @@ TEST(FetchRoutesTest, RequestsTakeFewHopsOverTheOpenedLinks) {
             std::ranges::min(holders, {},
                              [&](NodeIndex holder) { return routes.get_distance(holder); }),
             {});
-        ASSERT_TRUE(routes.get_successors().contains(next) ||
-                    make_routes(next).get_successors().contains(node));
+        ASSERT_TRUE(routes.get_neighbours().contains(next) ||
+                    make_routes(next).get_neighbours().contains(node));
         if (table.get_machine_index(next) != table.get_machine_index(node)) ++remote_hop_count;
         ASSERT_LE(remote_hop_count, test_case.max_remote_hop_count);
         node = next;

@@ -22,9 +22,11 @@ class PauseChecker final : public Observer {
                        statistics.resent_messages());
     }
     link_count_ += statistics.connections_opened();
-    const uint64_t limit =
-        route_link_count_ + (context_.scenario.node_count + 1) *
-                                (kMaxLinksPerJob + kMaxLinksPerPause * truth_.outages.size());
+    const uint64_t process_count = context_.scenario.node_count + 1;
+    uint64_t limit = route_link_count_ + kMaxLinksPerJob * process_count;
+    for (const Outage& pause : truth_.outages) {
+      limit += kMaxLinksPerPause * process_count + kMaxDialsPerPausedProcess * pause.nodes.size();
+    }
     if (link_count_ > limit) {
       report_violation("P5: over {} connections were opened during {} pauses", limit,
                        truth_.outages.size());
@@ -34,7 +36,8 @@ class PauseChecker final : public Observer {
  private:
   // On average per process, besides one dial for each link of the message routes.
   static constexpr uint64_t kMaxLinksPerJob = 22;
-  static constexpr uint64_t kMaxLinksPerPause = 24;  // four watchers that dial twice a second
+  static constexpr uint64_t kMaxLinksPerPause = 4;           // for a bypass, pings and a candidate
+  static constexpr uint64_t kMaxDialsPerPausedProcess = 24;  // four watchers, twice a second
 
   uint64_t route_link_count_ = 0;
   uint64_t link_count_ = 0;

@@ -101,7 +101,7 @@ void ObservedTransport::send_frame(LinkId link, Frame frame) {
   if (const auto* batch = get_header<wire::PacketBatch>(frame)) {
     const auto peer = peers_by_opened_link_.extract(link);
     if (peer && used_route_links_.emplace(peer.mapped(), batch->lane()).second) {
-      context_.notify_observers(&Observer::on_route_link_used);
+      context_.notify_all_jobs(&Observer::on_route_link_used);
     }
   }
   transport_.send_frame(link, std::move(frame));

@@ -63,3 +63,6 @@ An independent review found that about one extra connection per link would then 
 dials came from sessions that still held unacknowledged frames when their peer exited. A daemon that is
 shutting down now redials only its running children, and the check allows one dial per route link. In
 280 schedules, the other links came to at most 16 per process without a pause.
+
+The allowance per pause fell from 24 per process to 4, plus 24 per paused process. A planted redial
+every 50 ms exceeds it. A weaker one, which stops after 20 attempts, does not.

@@ -63,7 +63,7 @@ segment uses huge pages only while each stays within a budget of CPU time, 1 ms 
 | One machine, 2,000 x 1, `sparse` | 2.22, 2.51 | 3.73, 4.31 | 3.89, failed |
 
 In the last row the machine was 45% idle, probably on a system-wide lock in each collapse, so tables
-under 8 MiB keep small pages. The cause of the failed launch was not recorded.
+under 8 MiB keep small pages. table-cost.md explains the failed launch.
 
 `all` on the 64 machines took 14.9 to 16.2 s, with 8,192 values of 32,000 bytes.
 

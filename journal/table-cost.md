@@ -5,7 +5,7 @@
 On one 32-core machine, 256 x 64 and 2,000 x 1 each copy 8.6 GB of table. With `true` as the rank they
 took 1.1 and 1.2 s, and with the table 2.6 to 3.9 s and 3.7 s (startup-cost.md).
 
-"Quiet" figures are from fresh 32-core VMs without AVX-512, a different one per table. The others are from a
+"Quiet" figures are from fresh 32-core VMs without AVX-512; each commit ran on another one. The others are from a
 busy VM that returns free memory to its host.
 
 ## Roofline

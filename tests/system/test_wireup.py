@@ -23,6 +23,15 @@ def test_pattern_is_verified(banyan, pattern, node_count, ranks_per_node, value_
     assert (result.exit_status, result.stderr) == (0, "")
 
 
+@pytest.mark.release_only
+def test_table_in_a_huge_page_mount_is_verified(banyan):
+    result = banyan.run_job(
+        *("--local-nodes", 4, "--ppn", 250),
+        *(BANYAN_BENCH, "wireup", "--pattern", "table", "--value-size", 10_000),
+    )
+    assert (result.exit_status, result.stderr) == (0, "")
+
+
 @pytest.mark.parametrize("pattern", PATTERNS)
 def test_one_wrong_bit_fails_the_job(banyan, pattern):
     script = '[ "$BANYAN_RANK" = 0 ] && exec "$0"; exec "$@"'

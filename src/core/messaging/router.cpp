@@ -45,8 +45,9 @@ bool Router::is_live_node(NodeIndex node) const {
 }
 
 Router::Link& Router::get_link(NodeIndex neighbour, Lane lane) {
-  if (const auto entry = links_.find({neighbour, lane}); entry != links_.end())
+  if (const auto entry = links_.find({neighbour, lane}); entry != links_.end()) {
     return entry->second;
+  }
   const uint32_t window = get_link_window(get_routes(lane).get_relay_link_count());
   Link link{neighbour, lane, lane == Lane::Bulk ? window : window / 4,
             BatchPacer(mesh_.get_self() < neighbour)};

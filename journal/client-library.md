@@ -89,3 +89,10 @@ medians of six) and a link window of 4 MiB instead of 1 (448) gained nothing.
 
 A small message took three passes of the event loop in each daemon, and now takes two. On one core a
 two-hop ping-pong went from 215, 204 and 140 to 208, 191 and 140 us in alternating runs: a small gain.
+
+## Protocol version
+
+`Initialize` carries the library's version, and `Welcome` the range that the daemon serves. Both frames
+existed, so the check costs no round trip. Comparing release numbers was rejected: programs often keep the
+library path of the release that built them. Only the daemon reports a mismatch, because the root merges
+equal messages of nodes, while the library would print one line per rank.

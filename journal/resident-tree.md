@@ -37,16 +37,38 @@ it keeps all its processes alive at once, while `true` exits during the launch.
 
 With one rank per node the goal of 1.5 is missed. In a profile of 256 x 1 on a busy machine, 13% of the
 samples waited for a kernel lock in `waitid` and `prctl`, which emulated nodes share, 9% were in the
-`munmap` of the unused store, and 6% in `send`. Not tried: creating the store on first use, and sending
-a job's replicated record fewer times.
+`munmap` of the unused store, and 6% in `send`.
+
+## A floor with the same processes
+
+That floor ran another program, which did not exit. `floor-probe --program /bin/true` now executes and reaps
+the same processes with the same environment, and is compared with the whole command. The changes of
+rank-start.md and the omission of records for attached jobs took 256 x 1 from 30.3 to 27.9 ms on a quiet
+machine, against floors of 12.0 and 13.7 ms.
+
+That size misses the goal, which allows 7 ms for everything but the processes. The launcher alone needs
+about 5 ms until its job is admitted. The daemons' event loops take 1.7 ms of CPU time per node, down from
+2.6 ms; no function or system call has more than a tenth of that. Two other designs, on a busy machine
+(whole command, medians of 15 runs, two series):
+
+| Design | 256 x 1, local | 256 x 1 on 64 VMs, 7 runs |
+|---|---|---|
+| Prepare vote, radix 8 (kept) | 52.5, 57.5 ms | 42.1 ms |
+| Radix 16 | 53.0, 61.1 ms | |
+| No prepare vote: a node starts its ranks after its own checks | 47.4, 55.4 ms | 36.7 ms |
+
+The last would keep P1 and save 2 to 5 ms, which does not reach the goal. It would also run ranks, with their
+side effects, in a job whose program is missing on one node. It was a patch of three lines, and was not landed.
 
 ## What went wrong
 
-- **No comparison with `prun` at 256 nodes.** On a resident PRRTE it mostly did not return within 3 to
-  11 s from 128 nodes on. A flat routing tree, no tree spawn, `--stdin none` and waiting for `DVM ready`
-  did not cure that, nor did removing banyan's tree; the cause is unknown and may be the emulation. On a
-  busy machine it took 3.8 times as long as banyan at 32 x 1. Its one complete run at 256 x 1 took
-  737 ms, where banyan's medians in other runs were 44 to 79 ms.
+- **`prun` hung from 128 nodes on**, and the emulation was suspected. A flat routing tree, no tree spawn,
+  `--stdin none` and waiting for `DVM ready` did not help. It depends on the program: `true` and `hostname`
+  hang at random, while `sleep 1` and ranks that fence did not hang once. PRRTE's pull request 2713 describes
+  two races with processes that exit at once. A hung job kept its slots, which failed all later ones; the
+  benchmark now lets PRRTE oversubscribe.
+- Seven trees were resident together in one comparison on one-core VMs, and all launches were slow. Time one
+  tree at a time.
 - `prun` exits with 0 after a failed launch, which the benchmark first counted as a run of 41 ms.
 - Failure detection lists a node as suspect until its first report. Status therefore showed healthy
   nodes as suspects, and the queue avoided them. Both now use only the nodes that are being probed.

@@ -50,6 +50,9 @@ int run_subcommand(Arguments arguments, const EntryPoints& entry_points) {
   } catch (const CLI::Success& request) {
     return application.exit(request);
   } catch (const CLI::ParseError& error) {
+    if (!arguments.empty() && application.get_subcommands().empty()) {
+      throw UsageError("\"{}\" is not a subcommand, such as run; see --help", arguments.front());
+    }
     throw UsageError("{}; see --help", error.what());
   }
 

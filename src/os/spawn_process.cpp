@@ -182,6 +182,15 @@ std::vector<cpu_set_t> make_affinity_mask(const std::vector<uint32_t>& cpu_numbe
                           "cannot execute '" + executable + "': " + step);
 }
 
+const char* describe_failed_step(const ChildState& state) {
+  if (std::string_view(state.failed_step) != "execve") return state.failed_step;
+  if (state.error_number == ENOEXEC) return "it has no #! line and is no binary for this machine";
+  if (state.error_number == ENOENT && ::access(state.executable, F_OK) == 0) {
+    return "its interpreter is missing, or its #! line ends with CRLF";
+  }
+  return state.failed_step;
+}
+
 Process clone_child(ChildState& state) {
   // A handler of the caller must not run in the child, which shares its memory.
   sigset_t all_signals;
@@ -240,7 +249,7 @@ Process spawn_process(const ProcessOptions& options) {
   Process process = clone_child(state);
   if (state.failed_step != nullptr) {
     process.wait_for_exit();
-    throw_spawn_error(state.error_number, options.executable, state.failed_step);
+    throw_spawn_error(state.error_number, options.executable, describe_failed_step(state));
   }
   return process;
 }

@@ -98,6 +98,18 @@ def test_program_not_executable(banyan, tmp_path, mode):
     banyan.run_job("--local-nodes", 2, program).assert_failure(126, str(program))
 
 
+@pytest.mark.parametrize(
+    ("script", "expected_status", "expected_text"),
+    [(b"#!/bin/sh\r\ntrue\r\n", 127, "CRLF"), (b"true\n", 126, "no #! line")],
+    ids=["line_ending", "no_interpreter"],
+)
+def test_script_error_names_the_cause(banyan, tmp_path, script, expected_status, expected_text):
+    program = tmp_path / "program"
+    program.write_bytes(script)
+    program.chmod(0o755)
+    banyan.run_job("-n", 2, program).assert_failure(expected_status, str(program), expected_text)
+
+
 def test_program_missing_on_one_node_starts_no_rank(banyan, mock_ssh, tmp_path):
     (tmp_path / "echo").symlink_to("/bin/echo")
     hide_directory(mock_ssh, "node3", tmp_path)

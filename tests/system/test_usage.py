@@ -68,6 +68,8 @@ def test_invalid_option_is_refused(banyan, options, expected_text):
     [
         ("", "subcommand"),
         ("launch", "launch"),
+        ("rnu -n 4 hostname", '"rnu" is not a subcommand'),
+        ("-n 4 hostname", '"-n" is not a subcommand'),
         ("run", "program"),
         ("run -n 2 --", "program"),
         ("run -n", "-n"),

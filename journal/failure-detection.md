@@ -94,11 +94,7 @@ during every pause of a cold tree's root. The detection times further down preda
 
 ## Crashes during a transfer
 
-With 24 Mbit/s links and 8 MB queues, eight crashes of a daemon or watchdog were known everywhere
-after 0.26 to 0.66 s, and failed the fences after 0.58 to 0.73 s (one run, on a busy machine). Two
-rank crashes, which need no probers, were known after 0.15 and 0.21 s. By the protocol, a daemon's
-crash adds the parent's redial, the probe order, the probers' connection attempts and their reports,
-all in the same queues as the data. These steps were not timed separately, and nothing was changed.
+See `slow-links.md`.
 
 ## Refusals
 

@@ -16,6 +16,7 @@ using asio::ip::tcp;
 constexpr size_t kBufferBytes = size_t{64} << 10;
 // After this many system calls the other links are served.
 constexpr int kMaxCallsPerEvent = 8;
+constexpr size_t kMinLimitedWriteBytes = size_t{16} << 10;
 constexpr size_t kMaxSharedFrameBufferBytes = size_t{512} << 10;
 constexpr Duration kShutdownTimeout = std::chrono::seconds(5);
 constexpr Duration kHandoverTimeout = std::chrono::seconds(10);
@@ -260,9 +261,11 @@ void Connection::schedule_write() {
 }
 
 void Connection::handle_writable() {
-  write_available();
-  is_write_pending_ = !unsent_bytes_.empty();
-  if (is_write_pending_) {
+  const bool is_limited = !write_available(find_egress_limiter());
+  is_write_pending_ = is_limited || !unsent_bytes_.empty();
+  if (is_limited) {
+    context_->egress_limiter.wait_until_writable(bind_handler(&Connection::handle_writable));
+  } else if (is_write_pending_) {
     socket_.async_wait(tcp::socket::wait_write, bind_handler(&Connection::handle_writable));
   } else if (!queue_.empty()) {
     schedule_write();
@@ -273,25 +276,45 @@ void Connection::handle_writable() {
   watch_progress(StallDetector::kSampleInterval);
 }
 
-void Connection::write_available() {
+EgressLimiter* Connection::find_egress_limiter() {
+  if (!context_->limits_egress || !context_->egress_limiter.is_enabled() ||
+      queue_.get_byte_count() < kMinLimitedWriteBytes) {
+    return nullptr;
+  }
+  if (!is_peer_local_) {
+    asio::error_code error;
+    const auto address = socket_.remote_endpoint(error).address();
+    is_peer_local_ = address.is_loopback() || address == socket_.local_endpoint(error).address();
+  }
+  return *is_peer_local_ ? nullptr : &context_->egress_limiter;
+}
+
+bool Connection::write_available(EgressLimiter* limiter) {
   std::vector<uint8_t>& output = context_->output_buffer;
+  const size_t target_bytes =
+      limiter == nullptr ? kBufferBytes : std::min(kBufferBytes, limiter->get_max_write_bytes());
   for (int count = 1;; ++count) {
+    if (limiter != nullptr && !limiter->can_write()) return false;
     output.assign(unsent_bytes_.begin(), unsent_bytes_.end());
-    if (!encrypt_frames(output)) {
+    if (!encrypt_frames(output, target_bytes)) {
       queue_ = {};
       shutdown(socket_.native_handle(), SHUT_RDWR);
     }
-    if (output.empty()) return;
+    if (output.empty()) return true;
     const bool has_more = !queue_.empty() && count < kMaxCallsPerEvent;
-    const ByteSpan rest = ByteSpan(output).subspan(send_bytes(output, has_more));
+    // With a limiter the next write may be delayed, so MSG_MORE must not hold back a partial
+    // packet.
+    const size_t sent_count = send_bytes(output, has_more && limiter == nullptr);
+    if (limiter != nullptr) limiter->record_write(socket_.native_handle(), sent_count);
+    const ByteSpan rest = ByteSpan(output).subspan(sent_count);
     unsent_bytes_ = std::vector(rest.begin(), rest.end());
-    if (!has_more || !rest.empty()) return;
+    if (!has_more || !rest.empty()) return true;
   }
 }
 
-bool Connection::encrypt_frames(std::vector<uint8_t>& output) {
+bool Connection::encrypt_frames(std::vector<uint8_t>& output, size_t target_bytes) {
   std::array<uint8_t, kMaxTlsPlaintextBytes> record;
-  while (!queue_.empty() && output.size() < kBufferBytes) {
+  while (!queue_.empty() && output.size() < target_bytes) {
     iovec first{};
     queue_.gather_bytes({&first, 1});
     if (first.iov_len < record.size()) {
@@ -353,6 +376,7 @@ void Connection::close_socket() {
   state_ = State::kClosed;
   progress_timer_.cancel();
   failure_timer_.cancel();
+  context_->egress_limiter.remove_socket(socket_.native_handle());
   asio::error_code error;
   socket_.close(error);
 }

@@ -9,6 +9,7 @@
 
 #include "core/base/transport.hpp"
 #include "net/asio_scheduler.hpp"
+#include "net/egress_limiter.hpp"
 #include "net/frame_queue.hpp"
 #include "net/preamble.hpp"
 #include "net/stall_detector.hpp"
@@ -26,7 +27,9 @@ struct ConnectionContext {
   bool detects_connect_stalls;
   bool detects_write_stalls;
   Duration min_write_stall_duration{};
+  bool limits_egress = false;
   AsioScheduler scheduler{io_context};
+  EgressLimiter egress_limiter{scheduler};
   // While false, established connections are not read.
   bool is_reading = false;
   std::atomic<uint64_t> sent_bytes = 0;
@@ -70,8 +73,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
                       bool awaits_handover);
 
   void resume_reading();
-  // Writes the queued frames that the socket accepts without blocking.
-  void write_available();
+  // Writes the queued frames that the socket accepts without blocking. Returns false if `limiter`
+  // has stopped it.
+  bool write_available(EgressLimiter* limiter = nullptr);
   void close_socket();
 
   LinkId get_link() const { return link_; }
@@ -97,7 +101,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void deliver_frame(const Frame& frame);
   void schedule_write();
   void handle_writable();
-  bool encrypt_frames(std::vector<uint8_t>& output);
+  // Returns null if the queued frames are exempt: they are small, or the peer is on this host.
+  EgressLimiter* find_egress_limiter();
+  bool encrypt_frames(std::vector<uint8_t>& output, size_t target_bytes);
   size_t send_bytes(ByteSpan bytes, bool has_more);
   void watch_progress(Duration delay);
   void check_progress();
@@ -120,6 +126,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   StallDetector stall_detector_;
   Timer progress_timer_;
   Timer failure_timer_;
+  std::optional<bool> is_peer_local_;
   bool awaits_first_reply_ = false;
   bool awaits_handover_ = false;
   bool has_keepalive_ = false;

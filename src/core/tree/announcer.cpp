@@ -4,7 +4,7 @@ namespace banyan {
 namespace {
 
 // Bounds the log, and so what a view change sends again, at the cost of one ballot per interval.
-constexpr size_t kCheckpointIntervalBytes = size_t{64} << 10;
+constexpr size_t kCheckpointIntervalBytes = size_t{16} << 10;
 
 VoteKey get_checkpoint_key(LogPosition position) {
   return {.subject = position.term, .sequence = position.sequence};

@@ -215,3 +215,7 @@ started. Nodes that wait for the root's request now pull only the owners that it
 link connects when it votes. Seed 21407 then showed that routes and copies dialled some pairs from both
 ends; now the higher node always dials. Every subset still has its own links, so a job with hundreds of
 streamed subsets approaches a full mesh.
+
+That is open: seed 40739, one of 9,000 further schedules, has 800 subsets and no fault, and passes the
+simulator's limit with 1,147 connections; `collect` opens 922 there. Streaming in at most 16 sets of nodes
+changed nothing. A lower cap would end streaming after a few shrinks, so none is kept.

@@ -65,3 +65,29 @@ not 8 s.
   the first exception sorts them. Without that registration `banyan --version` takes 3 ms instead of 12.
 - **Spacing out the launcher's `waitpid` passes**, which walk 2,000 children under a kernel lock. The exit
   of 2,000 local nodes took 0.31 to 0.36 s with it and 0.25 to 0.52 s without (four runs). Not kept.
+- **The page cache.** Two quiet runs disagreed on who wins one `true`, because the first had timed a copy
+  of the executable. `cp` leaves a file in large folios, which the 180 code faults map and the exits unmap
+  faster. Default scheduling policy, 150 runs: 15.4 ms after 4 KiB writes, 15.3 ms after eviction from the
+  cache, 12.9 ms after `cp`, 12.6 ms after 4 MiB writes; Hydra took 12.9 ms. A build step that rewrites the
+  file was not kept: its gain ends at the next reboot. The folio sizes are inferred, not inspected.
+- **Ordering the code.** A linker script put the 1,620 sections that a profile had sampled side by side
+  (0.9 MB). Faults fell from 400 to 348, one `true` from 13.9 to 13.1 ms (Hydra: 12.9), and 4 x 4 from 33.1 to
+  32.2 ms. Not kept: it is a generated list of 155 KB that every change of the code would degrade.
+
+## Result
+
+Quiet machine, the executable as the linker wrote it, three alternating rounds of 7 runs, in ms:
+
+| Job | Before (4976458) | After (b69b433) |
+|---|---|---|
+| One `true` | 14.5, 13.7, 13.9 | 7.6, 7.2, 7.6 |
+| 4 x 4 `true`, mock ssh of 50 ms | 72.0, 72.0, 71.4 | 68.7, 68.7, 68.2 |
+
+The goal of never being slower is still missed for the smallest jobs (docs/performance.md). In 31 further
+runs one `true` took 7.2 ms against Hydra 4's 6.4, MPICH 4 at 4 x 4 took 119.5 against 108.9, and with 4
+local ranks 44.0 against 41.3. With a copied executable at f628a2c, on another machine, the three took 7.5
+against 7.9, 118.9 against 112.1, and 40.9 against 41.6.
+
+Behind ssh, a busy machine's trace shows what Hydra does not do: 1.2 ms for OpenSSL's initialization, 1.0 ms
+for the handshake, and about 1 ms from the commit through the prepare vote, before which no rank may start.
+The CPU profile is otherwise flat: page faults take 16% and `execve` 6%.

@@ -120,6 +120,9 @@ class Daemon {
         mpi_front_end_.emplace(process_.context, *node_, table->count_machine_nodes(self)));
     rank_host_->add_front_end(input_front_end_.emplace(process_.context, *process_.mesh));
     node_->job_runner.set_rank_host(*rank_host_);
+    node_->job_runner.set_start_handler([this] {
+      if (lease_.shorten_first_lease(process_.scheduler.get_time())) process_.monitor.end_startup();
+    });
     process_.scheduler.schedule_task({}, [this] { watchdog_.arm(); });
   }
 

@@ -10,6 +10,19 @@ void Lease::renew_before_commit(TimePoint now, Duration duration) {
   earliest_verdict_time_ = now + membership::kVerdictDelay;
 }
 
+bool Lease::shorten_first_lease(TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  if (!std::exchange(is_first_lease_, false)) return false;
+  watchdog_.extend_lease(now + membership::kLeaseDuration);
+  return true;
+}
+
+void Lease::extend_until(TimePoint deadline) {
+  const std::lock_guard lock(mutex_);
+  is_first_lease_ = false;
+  watchdog_.extend_lease(deadline);
+}
+
 void Lease::set_earliest_verdict_time(TimePoint time) {
   earliest_verdict_time_ = time;
   earliest_verdict_time_.notify_all();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 
 #include "core/base/scheduler.hpp"
 #include "os/watchdog.hpp"
@@ -13,7 +14,9 @@ class Lease {
   explicit Lease(os::Watchdog& watchdog) : watchdog_(watchdog) {}
 
   void renew_before_commit(TimePoint now, Duration duration);
-  void extend_until(TimePoint deadline) { watchdog_.extend_lease(deadline); }
+  // Limits the lease of renew_before_commit to a normal one. Returns false if it was replaced.
+  bool shorten_first_lease(TimePoint now);
+  void extend_until(TimePoint deadline);
   void set_earliest_verdict_time(TimePoint time);
   // Blocks while the lease is so old that the root may have declared this node dead. If it has, the
   // process ends during the call, so buffered frames cannot give a rank a success after a verdict.
@@ -21,6 +24,8 @@ class Lease {
 
  private:
   os::Watchdog& watchdog_;
+  std::mutex mutex_;  // guards is_first_lease_, and orders the changes of the watchdog's deadline
+  bool is_first_lease_ = true;
   std::atomic<TimePoint> earliest_verdict_time_;
 };
 

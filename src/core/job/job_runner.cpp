@@ -106,6 +106,7 @@ void JobRunner::start_job(Run& run, const wire::StartJobT& /*announcement*/) {
   run.phase = Phase::kStarting;
   tree_.reducer.retire_votes(get_job_vote_key(run.job.id));
   start_span(run);
+  if (start_handler_) start_handler_();
   host_->start_ranks(run.job, [this, &run](const std::optional<LaunchError>& error) {
     run.phase = std::max(run.phase, Phase::kRunning);
     end_span(run, "start ranks");

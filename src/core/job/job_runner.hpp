@@ -16,6 +16,8 @@ class JobRunner : public RankEvents {
 
   // Must be called before the first frame is delivered.
   void set_rank_host(RankHost& host) { host_ = &host; }
+  // `handler` runs before the first local rank of each job starts.
+  void set_start_handler(std::function<void()> handler) { start_handler_ = std::move(handler); }
   void poll_ranks(JobId job_id) { host_->poll_ranks(job_id); }
   // Ends the job whatever its failure policy. The root adds the host to `reason`.
   void abort_job(JobId job_id, int exit_status, std::string reason);
@@ -82,6 +84,7 @@ class JobRunner : public RankEvents {
   JobTable& job_table_;
   StatisticsSource get_statistics_;
   RankHost* host_ = nullptr;
+  std::function<void()> start_handler_;
   std::map<JobId, Run> runs_;
   size_t output_window_bytes_;
   bool is_output_paused_ = false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 
@@ -28,11 +29,19 @@ class Lease {
 
   // Returns whether the deadline has changed. The first grant replaces the first lease.
   bool accept_grant(TimePoint deadline) {
-    const TimePoint min_deadline = is_granted_ ? deadline_ : scheduler_.get_time() + kMinFirstGrant;
+    const TimePoint min_deadline =
+        is_granted_ ? deadline_ : std::min(deadline_, scheduler_.get_time() + kMinFirstGrant);
     if (has_expired() || deadline <= min_deadline) return false;
     deadline_ = deadline;
     if (!std::exchange(is_granted_, true)) start_timer();
     return true;
+  }
+
+  // Limits the first lease to kLeaseDuration from now.
+  void shorten_first_lease() {
+    if (is_granted_ || has_expired()) return;
+    deadline_ = std::min(deadline_, scheduler_.get_time() + kLeaseDuration);
+    start_timer();
   }
 
  private:

@@ -33,6 +33,7 @@ void Membership::install_view(const View& view) {
 }
 
 void Membership::end_startup() {
+  if (node_) node_->end_startup();
   if (auto* coordinator = root_ ? root_->find_coordinator() : nullptr) coordinator->end_startup();
 }
 

@@ -62,8 +62,9 @@ class Membership {
 
   // Adopts and forwards a view that arrived through the mesh. Ignores one that is not newer.
   void install_view(const View& view);
-  // Root only: every node has constructed its Membership. Before this call, silence does not count
-  // against a node that has never been heard from.
+  // On the root: every node has constructed its Membership. Before this call, silence does not
+  // count against a node that has never been heard from.
+  // On a node: ranks are about to start, so `first_lease` is cut to the length of a normal lease.
   void end_startup();
   // Root only: the live nodes that no watcher reaches, if they are being probed or their parent is
   // reached.

@@ -62,6 +62,12 @@ void NodeRole::add_frame_handlers() {
       [this](LinkId link, const auto&) { succession_->handle_pong(link); });
 }
 
+void NodeRole::end_startup() {
+  if (is_stopped()) return;
+  lease_->shorten_first_lease();
+  if (Follower* follower = find_follower(promised_term_)) follower->responder.expect_heartbeat();
+}
+
 void NodeRole::stop() {
   succession_.reset();
   followers_.clear();

@@ -17,6 +17,7 @@ class NodeRole final : public LinkHandler {
   NodeRole(Context context, uint64_t seed, Duration first_lease, MembershipCallbacks callbacks);
 
   void install_view(const View& view);
+  void end_startup();
   // Cancels all timers and closes all links.
   void stop();
 

@@ -40,6 +40,12 @@ void Responder::answer_heartbeat(LinkId link, const wire::MembershipHeartbeatT& 
   close_stale_links();
 }
 
+void Responder::expect_heartbeat() {
+  if (watcher_links_.empty() && context_.tree.get_parent(context_.self) == kRootNode) {
+    inquiry_.start(kMinInquiryDelay);
+  }
+}
+
 void Responder::schedule_report() {
   for (auto& [node, watcher_link] : watcher_links_) watcher_link.needs_report = true;
   report_timer_.start_unless_pending(kReportBatchDelay, [this] {

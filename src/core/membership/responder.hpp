@@ -18,6 +18,9 @@ class Responder {
 
   // Also passes the root's probe targets to the Watcher, for as long as the root's link lasts.
   void answer_heartbeat(LinkId link, const wire::MembershipHeartbeatT& heartbeat);
+  // A child of the root that has no watcher starts a RootInquiry, since it has no link whose
+  // closure would reveal the root's crash.
+  void expect_heartbeat();
   // The Watcher's reachability has changed.
   void schedule_report();
   // A child has answered: repeats the reports that lagged by more than kMaxRoundLag.

@@ -52,6 +52,12 @@ class SimulatedDaemon final : public DaemonProcess {
     launch_lease_timer_.start(1s, [this] { renew_launch_lease(); });
   }
 
+  void shorten_first_lease() {
+    if (!std::exchange(is_first_lease_, false)) return;
+    extend_lease(process_.get_time() + membership::kLeaseDuration);
+    monitor_loop_.schedule_task({}, [this] { membership_->end_startup(); });
+  }
+
   void start_root(const wire::CandidacyT& candidacy) {
     if (context_.scenario.nodes_failing_root_start.contains(self_)) return;
     context_.get_scheduler().schedule_task(context_.network.draw_duration(20ms), [this, candidacy] {
@@ -65,7 +71,11 @@ class SimulatedDaemon final : public DaemonProcess {
     launch_lease_timer_.cancel();
     Mesh& mesh = join_mesh(
         table,
-        {.on_lease_extended = [this](TimePoint deadline) { extend_lease(deadline); },
+        {.on_lease_extended =
+             [this](TimePoint deadline) {
+               is_first_lease_ = false;
+               extend_lease(deadline);
+             },
          .on_verdict_deferred = [this](TimePoint time) { defer_verdict(time); },
          .start_root = [this](const wire::CandidacyT& candidacy) { start_root(candidacy); }});
     node_ = std::make_unique<Node>(
@@ -76,11 +86,13 @@ class SimulatedDaemon final : public DaemonProcess {
     rank_host_ = std::make_unique<MultiJobRankHost>(
         context_, *node_, [this](const auto& task) { run_with_fresh_lease(task); });
     node_->job_runner.set_rank_host(*rank_host_);
+    node_->job_runner.set_start_handler([this] { shorten_first_lease(); });
   }
 
   RootStarter start_root_;
   DaemonLaunch launch_;
   TimePoint earliest_verdict_time_;
+  bool is_first_lease_ = true;
   Timer launch_lease_timer_{main_loop_};
   Timer watchdog_timer_{context_.get_scheduler()};
   std::unique_ptr<Node> node_;

@@ -14,6 +14,7 @@
 #include "daemon/root_host.hpp"
 #include "daemon/tree_process.hpp"
 #include "net/network.hpp"
+#include "os/resources.hpp"
 #include "os/scheduling.hpp"
 #include "os/shared_segment.hpp"
 #include "os/system_error.hpp"
@@ -43,6 +44,7 @@ class Daemon {
         watchdog_death_(process_.context, watchdog.open_death_descriptor().release()) {}
 
   [[noreturn]] void run_until_exit(const wire::TicketT& ticket, spawn::ForkSockets root_sockets) {
+    if (const auto reason = os::check_descriptor_limit(/*rank_count=*/0)) fail_launch(*reason);
     if (ticket.options->is_resident) root_host_.emplace(ticket);
     try {
       process_.bootstrap.emplace(

@@ -1,6 +1,7 @@
 #include "os/resources.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <malloc.h>
 
 #include <algorithm>
@@ -14,6 +15,10 @@ namespace {
 
 // Enough for kMaxRanksPerNode ranks; the table takes 8 bytes per entry.
 constexpr rlim_t kPreallocatedDescriptorCount = 8192;
+constexpr rlim_t kMinDaemonDescriptorCount = 64;
+constexpr rlim_t kDescriptorsPerRunningRank = 8;
+// Also covers the spawn threads, and ranks that are staged but not yet executed.
+constexpr rlim_t kRecommendedExtraDescriptorCount = 1024;
 
 // Written only while the process has one thread.
 std::optional<rlimit> original_descriptor_limit;
@@ -30,6 +35,17 @@ void raise_descriptor_limit() {
   // The table grows to hold the duplicate, and never shrinks.
   const auto last_descriptor = std::min(limit.rlim_cur, kPreallocatedDescriptorCount) - 1;
   const FileDescriptor duplicate(::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, last_descriptor));
+}
+
+std::optional<std::string> check_descriptor_limit(size_t rank_count) {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  const rlim_t rank_descriptor_count = rank_count * kDescriptorsPerRunningRank;
+  if (limit.rlim_cur >= kMinDaemonDescriptorCount + rank_descriptor_count) return std::nullopt;
+  return fmt::format("the limit of {} open files (ulimit -Hn) is too low for {}; raise it to {}",
+                     limit.rlim_cur,
+                     rank_count == 0 ? "a daemon" : fmt::format("{} rank(s) per node", rank_count),
+                     rank_descriptor_count + kRecommendedExtraDescriptorCount);
 }
 
 std::optional<rlimit> get_original_descriptor_limit() { return original_descriptor_limit; }

@@ -6,6 +6,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 
 namespace banyan::os {
@@ -32,6 +33,9 @@ inline constexpr auto kPropagatedResources =
 // Call it after the last fork and before the first thread: in a process with several threads, every
 // doubling of the table blocks for an RCU grace period. Watchdog::start calls it for the daemon.
 void raise_descriptor_limit();
+
+// Returns a message for the user if RLIMIT_NOFILE is too low for a daemon with rank_count ranks.
+std::optional<std::string> check_descriptor_limit(size_t rank_count);
 
 // RLIMIT_NOFILE before the first raise_descriptor_limit, or nullopt if that was never called.
 std::optional<rlimit> get_original_descriptor_limit();

@@ -58,8 +58,26 @@ def test_daemon_fault_at_the_start_of_the_job_is_reported(banyan, options, signa
     result.assert_failure(125, "lost", "rank 0")
 
 
-def test_descriptor_limit_is_named(banyan):
-    result = banyan.run_job("-n", 64, "sleep", 600, prefix=["prlimit", "--nofile=64"])
+@pytest.mark.parametrize(
+    ("limit", "expected_text"),
+    [(32, "a daemon; raise it to 1024"), (64, "64 rank(s) per node; raise it to 1536")],
+)
+@pytest.mark.parametrize("options", [[], ["--local-nodes", 1]], ids=str)
+def test_low_descriptor_limit_is_refused_before_any_rank_runs(
+    banyan, options, limit, expected_text
+):
+    prefix = ["prlimit", f"--nofile={limit}"]
+    result = banyan.run_job(*options, "-n", 64, "echo", "executed", prefix=prefix)
+    result.assert_failure(125, f"the limit of {limit} open files (ulimit -Hn)", expected_text)
+    assert result.stdout == ""
+
+
+def test_recommended_descriptor_limit_suffices(banyan):
+    banyan.run_job("-n", 64, "sleep", 0.2, prefix=["prlimit", "--nofile=1536"]).assert_success()
+
+
+def test_descriptor_exhaustion_during_the_start_is_named(banyan):
+    result = banyan.run_job("-n", 64, "sleep", 600, prefix=["prlimit", "--nofile=576"])
     result.assert_failure(125, "Too many open files")
 
 

@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "os/descendants.hpp"
+#include "os/resources.hpp"
 #include "os/scheduling.hpp"
 
 namespace banyan {
@@ -53,6 +54,11 @@ JobProcesses::JobProcesses(RankHostContext& context, const Job& job)
 
 void JobProcesses::prepare_job(RankHost::Completion completion) {
   completion_ = std::move(completion);
+  if (const auto reason = os::check_descriptor_limit(ranks_.size())) {
+    const LaunchError error{kLaunchFailureStatus, *reason};
+    asio::post(context_.io_context, bind_weakly([this, error] { run_completion(error); }));
+    return;
+  }
   const uint32_t cpu_count = os::get_allowed_cpu_count();
   context_.spawn_pool.reserve_threads(
       std::min<size_t>({ranks_.size() / kMinRanksPerSpawnThread, kMaxSpawnThreadCount,

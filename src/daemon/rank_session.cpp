@@ -83,17 +83,8 @@ void RankSession::open_sockets(RankInheritance& inheritance) {
 // Most ranks never get an event.
 net::FrameStream& RankSession::get_event_stream() {
   if (!event_stream_) {
-    event_stream_.emplace(
-        context_.io_context, std::move(unused_event_socket_),
-        net::FrameStream::Callbacks{.on_drained = [this] { flush_outbox(); },
-                                    .on_frames_handled =
-                                        [this] {
-                                          // The rank may be waiting for an answer. A burst would
-                                          // have used the ring.
-                                          if (std::exchange(has_small_send_, false)) {
-                                            context_.node.messenger.flush_sends();
-                                          }
-                                        }});
+    event_stream_.emplace(context_.io_context, std::move(unused_event_socket_),
+                          net::FrameStream::Callbacks{.on_drained = [this] { flush_outbox(); }});
     event_stream_->set_reading_paused(true);
   }
   return *event_stream_;

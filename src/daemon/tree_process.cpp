@@ -18,8 +18,8 @@ TreeProcess::TreeProcess(const wire::TreeOptionsT& options, Role role) {
   os::configure_heap();
   const auto start_monitor = [this] { monitor.start_thread(); };
   if (options.spawn_method == wire::SpawnMethod::Fork) {
-    scheduler.schedule_task(kFailureDetectionDelay,
-                            start_monitor);  // there is no port to accept on
+    // There is no port to accept on.
+    scheduler.schedule_task(kFailureDetectionDelay, start_monitor);
   } else if (role == Role::kRoot) {
     scheduler.schedule_task({}, start_monitor);  // after the first spawn
   } else {

@@ -10,10 +10,8 @@
 #include <functional>
 #include <memory>
 
+#include "os/clone.hpp"
 #include "os/io.hpp"
-
-// ThreadSanitizer treats every call of `clone` as a fork, but does not intercept this alias.
-extern "C" int clone_without_interceptor(int (*)(void*), void*, int, void*, ...) __asm__("__clone");
 
 namespace banyan::os {
 namespace {

@@ -10,13 +10,9 @@
 #include <csignal>
 #include <system_error>
 
+#include "os/clone.hpp"
 #include "os/process.hpp"
 #include "os/resources.hpp"
-
-// glibc's clone under its second name. ThreadSanitizer intercepts `clone` and treats it as fork,
-// which corrupts its state under CLONE_VM.
-extern "C" int clone_without_interceptor(int (*function)(void*), void* stack, int flags,
-                                         void* argument, ...) __asm__("__clone");
 
 // Marks code that runs in the child. It makes only raw system calls: no allocation, lock or
 // sanitizer hook may touch the state of the suspended thread.

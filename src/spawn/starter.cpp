@@ -52,8 +52,7 @@ class GroupDeathSignal {
 
   void set_group(pid_t group_id) const {
     os::check_result(::fcntl(get_read_end(), F_SETOWN, -group_id), "F_SETOWN");
-    os::check_result(::fcntl(get_read_end(), F_SETSIG, SIGKILL), "F_SETSIG");
-    os::check_result(::fcntl(get_read_end(), F_SETFL, O_ASYNC), "F_SETFL");
+    os::set_activity_signal(get_read_end(), SIGKILL);
   }
 
  private:

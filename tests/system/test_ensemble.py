@@ -148,21 +148,21 @@ def test_daemon_that_freezes_after_its_callback_costs_at_most_one_member(
     banyan, mock_ssh, tmp_path, spare_count, expected_statuses
 ):
     called_back, frozen = tmp_path / "called-back", tmp_path / "frozen"
-    mock_ssh.set_login_script("n1", f'IS_VICTIM=1 sh -c "exec $*"; touch {called_back}; exit')
+    mock_ssh.set_login_script("n1", f'IS_FAULT_TARGET=1 sh -c "exec $*"; touch {called_back}; exit')
     mock_ssh.set_login_script("n3", f"until [ -e {frozen} ]; do sleep 0.01; done")
     mock_ssh.set_login_script("n4", f"until [ -e {frozen} ]; do sleep 0.01; done")
     options = [*mock_ssh.get_options(f"n[1-{3 + spare_count}]"), "--spare-nodes", spare_count]
     job = banyan.start_job(*options, "--members", 3, "echo", "started")
     wait_until(called_back.exists, "n1 has called back")
-    victims = []
+    target_processes = []
     for process in job.find_processes():
         with contextlib.suppress(psutil.Error):
-            if "IS_VICTIM" in process.environ():
+            if "IS_FAULT_TARGET" in process.environ():
                 process.suspend()
-                victims.append(process)
+                target_processes.append(process)
     frozen.touch()
     job.wait_for_output("started", expected_statuses.count(0))
-    for process in victims:
+    for process in target_processes:
         with contextlib.suppress(psutil.NoSuchProcess):
             process.resume()
     result = job.wait_for_exit()

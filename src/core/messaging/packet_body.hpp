@@ -25,8 +25,8 @@ class BodyWriter {
   std::vector<uint8_t> bytes_;
   Record last_record_;  // the last long one
   size_t last_record_end_ = 0;
-  std::array<uint32_t, 16>
-      delivered_offsets_{};  // of short records, by a hash of their ranks; or 0
+  // Offsets of short Delivered records, by a hash of their ranks; 0 if there is none.
+  std::array<uint32_t, 16> delivered_offsets_{};
 };
 
 class BodyReader {

@@ -3,8 +3,7 @@
 //   before the success  the node pulls only the contributions of which it is a holder (HolderRing)
 //   at the success      the ranks whose records it lacks become stale, so that gets fetch them
 //   afterwards          a miss fetches one rank's records (RecordFetcher), and sequential misses
-//   pull
-//                       whole contributions along the same routes. The transfer runs in the
+//                       pull whole contributions along the same routes. The transfer runs in the
 //                       background from a StreamResumeVote on while there are no misses, and at
 //                       once on a node with dense readers
 //   after a death       substitutes pull new copies. If a contribution has lost all its original
@@ -96,7 +95,7 @@ class FenceStream : private RecordFetcher::Stream {
   IndexSet pulled_owners_;                           // by pull_along_route
   uint32_t dead_node_count_ = 0;
   bool has_voted_to_resume_ = false;
-  bool is_resumed_ = false;  // every node has
+  bool is_resumed_ = false;  // every node has voted to resume
   BackgroundState background_state_ = BackgroundState::kStopped;
   std::optional<TimePoint> success_time_;
   TimePoint pause_end_time_;

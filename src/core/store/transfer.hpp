@@ -87,8 +87,8 @@ class Transfer {
   };
   struct TreeLink {
     NodeIndex node = 0;
-    uint32_t awaited_count =
-        0;  // contributions from this side of the tree that have not been queued
+    // Contributions from this side of the tree that have not been queued.
+    uint32_t awaited_count = 0;
     size_t queued_bytes = 0;
     std::vector<wire::SliceRequest> queued_slices;
   };

@@ -316,11 +316,12 @@ TEST_F(StreamTest, OverlappingStreamsGiveTheLatestValues) {
 
 TEST_F(StreamTest, FetchIsReroutedWhenItsRelayOrHolderDies) {
   run_wireup(1);
-  const IndexSet victims = (select_up_to_date_readers(0) - IndexSet({8, 9})) | IndexSet({30, 40});
-  for (const NodeIndex node : victims.to_vector()) cluster_->silence_node(node);
-  for (const Rank reader : (all_ranks_ - victims).to_vector()) start_read(reader, 0);
+  const IndexSet failed_nodes =
+      (select_up_to_date_readers(0) - IndexSet({8, 9})) | IndexSet({30, 40});
+  for (const NodeIndex node : failed_nodes.to_vector()) cluster_->silence_node(node);
+  for (const Rank reader : (all_ranks_ - failed_nodes).to_vector()) start_read(reader, 0);
   cluster_->run_for(100ms);
-  kill_nodes(victims);
+  kill_nodes(failed_nodes);
   EXPECT_EQ(collect_success_count(), all_ranks_.size());
   cluster_->run_for(5s);
   EXPECT_EQ(cluster_->get_max_record_count(), 1U);
@@ -331,15 +332,15 @@ TEST_F(StreamTest, FetchIsReroutedWhenGatewaysDie) {
   start_cluster(1, 0, 800);  // with two hops between machines
   for (const Rank owner : {0, 1, 2}) put_value(owner, 12'000);
   run_fence(all_ranks_);
-  IndexSet victims;
-  for (NodeIndex node = 0; node < all_ranks_.size(); node += 14) victims.insert(node);
-  for (const NodeIndex node : victims.to_vector()) cluster_->silence_node(node);
-  for (const Rank reader : (all_ranks_ - victims).to_vector()) {
+  IndexSet failed_nodes;
+  for (NodeIndex node = 0; node < all_ranks_.size(); node += 14) failed_nodes.insert(node);
+  for (const NodeIndex node : failed_nodes.to_vector()) cluster_->silence_node(node);
+  for (const Rank reader : (all_ranks_ - failed_nodes).to_vector()) {
     for (const Rank owner : {0, 1, 2}) start_read(reader, owner);
   }
   cluster_->run_for(100ms);
-  EXPECT_LT(read_counts_[Status::kOk], 3 * (all_ranks_ - victims).size());
-  kill_nodes(victims);
+  EXPECT_LT(read_counts_[Status::kOk], 3 * (all_ranks_ - failed_nodes).size());
+  kill_nodes(failed_nodes);
   EXPECT_EQ(collect_success_count(), 3 * all_ranks_.size());
 }
 

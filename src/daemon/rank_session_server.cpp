@@ -62,7 +62,8 @@ class RankSessionServer::Sessions final : private JobObserver {
   std::shared_ptr<const os::FileDescriptor> duplicate_store_descriptor(JobId job_id) const {
     const Segment* segment = context_.node.store.get_segment(job_id);
     if (segment == nullptr) {
-      throw std::system_error(ENOMEM, std::generic_category(), "cannot create the key-value store");
+      throw std::system_error(ENOMEM, std::generic_category(),
+                              "cannot create the key-value store (check ulimit -f and ulimit -v)");
     }
     return std::make_shared<os::FileDescriptor>(
         os::check_result(fcntl(segment->get_descriptor(), F_DUPFD_CLOEXEC, 0), "fcntl"));

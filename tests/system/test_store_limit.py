@@ -52,3 +52,8 @@ def test_store_limit_option_raises_the_limit_only_for_its_job(tree):
     first_job = start_filler(tree, 2, 15, OK, "--store-limit=32MiB")
     second_job = start_filler(tree, 2, 1, LIMIT_EXCEEDED)
     finish_jobs(tree, first_job, second_job)
+
+
+def test_file_size_limit_below_an_empty_store_is_named(banyan):
+    result = banyan.run_job("-n", 2, "true", prefix=["prlimit", "--fsize=1048576"])
+    result.assert_failure(125, "cannot create the key-value store", "ulimit -f")

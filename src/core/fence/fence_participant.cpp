@@ -15,12 +15,16 @@ FenceParticipant::FenceParticipant(ControlTree& tree, JobTable& job_table, Store
       store_(store),
       poll_ranks_(std::move(poll_ranks)),
       notice_relay_(tree.mesh),
-      exchange_(
-          tree.mesh, store,
-          {.is_retired = [this](const FenceId& id) { return is_retired(id); },
-           .on_state_changed = [this](const FenceId& id) { handle_transfer_state(id); },
-           .on_contribution_held = [this](const FenceId& id,
-                                          NodeIndex owner) { handle_contribution(id, owner); }}),
+      exchange_(tree.mesh, store,
+                {.is_retired = [this](const FenceId& id) { return is_retired(id); },
+                 .on_state_changed = [this](const FenceId& id) { handle_transfer_state(id); },
+                 .on_contribution_held =
+                     [this](const FenceId& id, NodeIndex owner) { handle_contribution(id, owner); },
+                 .on_contribution_missing =
+                     [this](const FenceId& id, NodeIndex owner) {
+                       FenceStream* stream = streams_.find_stream(id);
+                       if (stream != nullptr) stream->handle_missing_contribution(owner);
+                     }}),
       streams_(tree, exchange_) {
   job_table.add_observer(*this);
   register_fence_votes(tree.reducer);

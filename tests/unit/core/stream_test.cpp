@@ -147,6 +147,20 @@ class StreamTest : public testing::Test {
     EXPECT_EQ(collect_success_count(150ms), readers.size() * owners.size());
   }
 
+  // Reads every rank in ascending order, one at a time.
+  uint32_t count_sequential_misses(Rank reader) {
+    uint32_t miss_count = 0;
+    for (const Rank owner : all_ranks_.to_vector()) {
+      start_read(reader, owner);
+      if (read_counts_[Status::kOk] == owner) ++miss_count;
+      for (int step = 0; step < 200 && read_counts_[Status::kOk] == owner; ++step) {
+        cluster_->run_for(1ms);
+      }
+      EXPECT_EQ(read_counts_[Status::kOk], owner + 1);
+    }
+    return miss_count;
+  }
+
   IndexSet select_up_to_date_readers(Rank owner) {
     IndexSet readers;
     for (const Rank reader : all_ranks_.to_vector()) {
@@ -215,18 +229,17 @@ TEST_F(StreamTest, PopularRankIsSentOncePerLink) {
 
 TEST_F(StreamTest, OneBusyReaderRarelyWaits) {
   run_wireup(64);
-  uint32_t miss_count = 0;
-  for (const Rank owner : all_ranks_.to_vector()) {
-    start_read(0, owner);
-    if (read_counts_[Status::kOk] == owner) ++miss_count;
-    for (int step = 0; step < 200 && read_counts_[Status::kOk] == owner; ++step) {
-      cluster_->run_for(1ms);
-    }
-    ASSERT_EQ(read_counts_[Status::kOk], owner + 1);
-  }
-  EXPECT_LT(miss_count, all_ranks_.size() / 64);
+  EXPECT_LT(count_sequential_misses(0), all_ranks_.size() / 64);
   // The other nodes have not started the background transfer for it.
   EXPECT_EQ(select_up_to_date_readers(64).size(), 64 * (kHolderCount + 1));
+}
+
+TEST_F(StreamTest, ReadAheadPassesThroughGateways) {
+  nodes_per_machine_ = 2;
+  run_wireup(64);
+  const TimePoint start_time = cluster_->get_scheduler().get_time();
+  EXPECT_LT(count_sequential_misses(64), all_ranks_.size() / 32);
+  EXPECT_LT(cluster_->get_scheduler().get_time() - start_time, 900ms);  // before the background
 }
 
 TEST_F(StreamTest, DenseReadersReceiveTheTableAboutOnce) {

@@ -173,6 +173,16 @@ The median machine is then busy for 0.4 s, and the slowest nearly throughout. An
 had 0.17 s in the daemons, 0.08 s in the ranks, 0.12 s in the tunnel, and the rest in no sample. No
 function of the daemon has more than 4%.
 
+Not kept, for 8 nodes per machine (512 x 64 with 4 copies on 64 VMs), as none gains beyond the noise
+without a loss at 2 nodes:
+
+| | Gets | At 2 nodes per machine |
+|---|---|---|
+| **Unchanged** | 2.09, 2.23, 2.04, 2.23 | 0.54, 0.59, 0.48, 0.50 |
+| Batches within a machine wait too | 2.21, 1.81, 1.78, 2.09 | 0.58, 0.54, 0.66, 0.60 |
+| Copies are held by the gateways | 2.04, 2.25, 2.18, 1.88 | |
+| Two gateways per machine | 2.35, 2.28, 2.82, 2.67 | |
+
 ## The fence
 
 A node now pulls its copies when it enters, not when the root has seen all enter, and connects to the
@@ -207,7 +217,14 @@ copies in the table.
 | 256 x 64 on 32 VMs, 34 MB, 2 copies | 5.24, 4.60, 5.52 | 5.68, 5.11, 5.39 | 34.0, 34.5 |
 | That, 16 copies | | 5.38, 5.35, 5.63 | 34.4 |
 
-With 16 copies in the first job, an eighth of the table, `stream` was 0.4 s slower than `collect`.
+With 16 copies in the first job, an eighth of the table, `stream` was 0.4 s slower than `collect`. In
+the unmodified launches of `docs/performance.md`, where copies are a sixteenth, its median is 13% slower
+with 1% more bytes. Its fence takes 0.35 s there before any other data moves; why the rest varies from
+2.6 to 3.7 s was not found.
+
+At first no relay forwarded a read-ahead, because a callback was not set, and the only test had every
+holder one hop away. Behind a gateway, one reader of 4,096 ranks missed 1,948 times in 11 simulated
+seconds; now under 128 times in under 0.9 s. The launches in this file precede that fix.
 
 The simulator (`stream`, seed 13106) then found too many connections in a job with many subset fences.
 Nodes pulled copies even of empty contributions, and both ends of a link connected when the background

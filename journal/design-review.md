@@ -42,3 +42,36 @@ real `MPI_Init` it runs once per library. The test of a line with a pause in it 
   whose run path names an older installation would not be refused. This needs a check before the
   layout or the rank protocol changes in a second release.
 - The default store limit applies to each job, so jobs that share a node can together exceed its memory.
+
+## Second review, of the changes since 5ef6425
+
+It read the added lines of `src`, `bench`, `tools` and `bindings` up to c722803 with a few lines of context,
+and all of `src/core/messaging`. It looked for local errors, and did not check the safety arguments of the
+election or the replicated log. Both items under "Not changed" had been resolved: the rank protocol has a
+version, and a node's stores share a limit.
+
+| Finding | Change |
+|---|---|
+| `FenceStream::handle_missing_contribution` had no caller, so a read-ahead through a node that is not a holder was never relayed. No get depends on a read-ahead, so no test failed. A search for unused names found it | Connected, with a test (65afe6d) |
+| With a limit of 20 to 40 open files, `-n 64` reported a lost node and no cause. From 48 to 256 the error named whichever system call failed | Refused before any rank runs, with the limit and a sufficient value |
+| An empty store takes over 2 MiB of file size, and a lower `ulimit -f` gave only "Cannot allocate memory" | The message and the manual name the limit |
+| A copied callback on a stream that is never read; `__clone` declared twice; two `fcntl` calls that repeated `set_activity_signal` | Removed |
+| Four comments that the formatter had split; `victims` in two test files | Rewritten; renamed |
+| The manual omitted the links of one local node, the kernel versions of the huge page mount, one fuzzer and `banyan_strerror`, and said that a mailbox is sealed against any resizing | Corrected |
+
+The lowest limits on open files at which 1, 8, 64, 128 and 400 sleeping ranks ran on one node were about 41,
+149, 708, 1,190 and 3,322, by bisection with one run per value. A running rank takes 8 descriptors, and a
+staged one almost twice as many. Refusing below that worst case would reject 64 ranks under a limit of
+1,024, which works. The refusal therefore applies below 8 per rank plus 64, and a start can still fail
+above that, with "Too many open files". Ranks that exit at once used to fit a somewhat lower limit.
+
+There was no layering violation, no experiment switch and no identical run of 6 lines in `src`, whose longest
+file has 420 lines. An unprivileged user's job of 1,000 ranks got the huge page mount. The fallbacks for
+older kernels were read, but not run.
+
+Not changed:
+
+- `GroupKiller` and the starter's `GroupDeathSignal` use the same kernel mechanism. They stay separate
+  because the first kills on destruction and the second must not.
+- `core/store/transfer.cpp` has both the pushes along a tree and the offers for pulls.
+- `tests/unit/core/launch_test.cpp` has 527 lines.

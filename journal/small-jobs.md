@@ -51,9 +51,9 @@ The 1 x 1 series was the noisier one: its single gains add up to more than their
 
 The first of these looked like 0.5 ms in a trace of two nodes, and was nearly skipped. Delaying the
 heartbeats gained only 0.3 ms with all CPUs available. But the test machines' scheduler packs a light
-load onto one or two CPUs, so work on another thread is still on the critical path. The delay has a
-cost: a daemon that freezes in those 20 ms still has its first lease, so its watchdog acts after 20 s,
-not 8 s.
+load onto one or two CPUs, so work on another thread is still on the critical path. The delay widened
+the interval in which ranks ran under the first lease of 20 s. That was first accepted as a cost, wrongly:
+it broke the documented deadlines. The lease is now cut to 8 s when the ranks start (add1842).
 
 ## Other attempts
 

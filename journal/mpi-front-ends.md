@@ -39,8 +39,8 @@ against a mock server Intel MPI put all further ranks on node 0, and its request
 MPICH's. Its own launcher sends the full mapping in segments, which MPICH does not parse. Telling the
 libraries apart by their files was rejected, because two nodes could decide differently. The mapping is
 now short, and `I_MPI_NODEMAP_ALGORITHM` makes Intel MPI ignore it. With 86 and 85 ranks on two nodes, both
-MPICH releases gave those node sizes instead of 171, and Intel MPI kept its fallback. An Intel release
-without that variable was not available for testing.
+MPICH releases gave those node sizes instead of 171, and Intel MPI kept its fallback. Release 2021.13,
+the oldest tested, honours the variable too.
 
 ## What the libraries did
 

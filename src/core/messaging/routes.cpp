@@ -29,7 +29,7 @@ Routes::Routes(uint32_t node_count, uint32_t radix, Lane lane)
 
 NodeIndex Routes::choose_next_hop(NodeIndex node, NodeIndex destination,
                                   const IndexSet& dead_nodes) const {
-  if (std::max(node, destination) - std::min(node, destination) < base_) return destination;
+  if (node + 1 == destination || destination + 1 == node) return destination;
   uint32_t modulus = base_;
   while (node % modulus == destination % modulus) modulus *= base_;
   const uint32_t low_digits = destination % modulus;

@@ -2,8 +2,7 @@
 //
 // Node indexes are read as numbers in one base. A hop replaces the lowest digit that differs from
 // the destination's, so every node relays equally much. If that node is dead or does not exist, the
-// next one with the same low digits substitutes for it. A node that is less than the base
-// away is reached directly, which serves halos.
+// next one with the same low digits substitutes for it. Adjacent nodes are always one hop apart.
 //
 // The lowest digit in which a link's ends differ rises along every route, whichever views its
 // relays have. Links therefore never wait for each other's credit in a cycle.

@@ -89,6 +89,16 @@ These made no difference beyond the noise. Seconds from the last entry to the en
 | Reno instead of the system's BBR | 0.98, 0.91, 0.83 | 1.07 |
 | Half the windows | 0.98, 0.88, 0.85 | 0.93 |
 
+Nor did these variants of 47fd131. Whole command, quiet; 64 x 64 is the median of nine:
+
+| | None | Distances of 8^k | 160 KiB slices | No malloc fastbins | Four times the offer delay |
+|---|---|---|---|---|---|
+| 64 x 64 | 0.492 | 0.491 | 0.489 | 0.497 | 0.491 |
+| 256 x 64 | 2.34, 2.34 | 2.27, 2.30 | 2.29, 2.31 | 2.28, 2.30 | 2.28, 2.32 |
+
+The comparison before the published one, at b1a5c7b, gave 2.9 times Hydra's speed at 64 x 64, 3.3 at
+256 x 64 and 5.4 at 2,000 x 1.
+
 Not built: a TLS record layer outside libssl. By the profile it would save 3 s of CPU time, or 0.1 s.
 
 ## What remains at 256 x 64

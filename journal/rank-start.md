@@ -38,9 +38,21 @@ own processes in the same profile. The first row ran `banyan-bench`, the others 
 Up to eight spawn threads cut a warm 1 x 32 of `true` from 70 to 34 ms on the busy 32-core machine (medians
 of nine alternating runs).
 
-Staging starts right after a node's prepare vote, when the node would be idle. With four nodes per core it
-delayed the others' votes: the prepare phase ended at 56 ms instead of 22. It is therefore paced where nodes
-share a CPU.
+Together the changes took a warm 256 x 64 on 64 one-core VMs from 621 to 549 ms (medians of three series of
+seven runs; the series overlap: 549 to 633 ms before, 533 to 661 ms after).
+
+## Staging during the prepare vote
+
+A node seems idle between its prepare vote and the start, so commit 4ec45c7 staged ranks then, and dff42a1
+paced that on shared CPUs. Both were removed. Milliseconds on 64 one-core VMs; the cold job uses `stream`:
+
+| Staging | Warm 256 x 64: prepared | Whole command, three medians of 7 | Cold 128 x 64: commit to verified, 6 runs |
+|---|---|---|---|
+| After the vote | 41 | 614, 563, 559 | 959 (893-1,089) |
+| After the vote, paced | 18 | 526, 585, 557 | 990 (893-1,218) |
+| At the start (kept) | 17 | 661, 549, 533 | 823 (753-913) |
+
+The likely cause, not profiled: a cold tree opens its links in that interval, so the machines are not idle.
 
 ## What gained nothing
 

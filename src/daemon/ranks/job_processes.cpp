@@ -18,8 +18,6 @@ using std::chrono::milliseconds;
 
 // Bounds the time that one event takes to stage ranks.
 constexpr uint32_t kStagingBatchSize = 8;
-// Between batches, nodes that share the CPU can cast and relay their prepare votes.
-constexpr milliseconds kStagingIntervalPerNode{2};
 // A rank takes almost twice as many descriptors until it is executed.
 constexpr size_t kMaxPendingSpawnCount = 64;
 constexpr uint32_t kMaxSpawnThreadCount = 8;
@@ -63,7 +61,6 @@ void JobProcesses::prepare_job(RankHost::Completion completion) {
   context_.spawn_pool.reserve_threads(
       std::min<size_t>({ranks_.size() / kMinRanksPerSpawnThread, kMaxSpawnThreadCount,
                         cpu_count / context_.machine_node_count}));
-  staging_interval_ = (context_.machine_node_count - 1) / cpu_count * kStagingIntervalPerNode;
   const auto on_result = bind_weakly([this](const auto& error) { handle_prepare_result(error); });
   context_.spawn_pool.submit_tasks({[spawner = spawner_, on_result](os::DescriptorSlots&) {
     return [on_result, error = spawner->prepare_ranks()] { on_result(error); };
@@ -75,7 +72,6 @@ void JobProcesses::handle_prepare_result(const std::optional<LaunchError>& error
     context_.events.on_job_warning(job_id_, text);
   }
   run_completion(error);
-  if (!error) schedule_staging();
 }
 
 void JobProcesses::start_ranks(RankHost::Completion completion) {
@@ -127,16 +123,15 @@ bool JobProcesses::can_stage_rank() const {
 }
 
 void JobProcesses::schedule_staging() {
-  if (!can_stage_rank()) return;
-  staging_timer_.expires_after(state_ == State::kPreparing ? staging_interval_ : milliseconds(0));
-  staging_timer_.async_wait(bind_weakly([this](const std::error_code& error) {
-    if (error) return;
-    for (uint32_t count = 0; count < kStagingBatchSize && can_stage_rank(); ++count) {
-      stage_rank(next_local_rank_);
-    }
-    continue_start();
-    advance_state();
-  }));
+  if (!can_stage_rank() || std::exchange(is_staging_scheduled_, true)) return;
+  asio::post(context_.io_context, bind_weakly([this] {
+               is_staging_scheduled_ = false;
+               for (uint32_t count = 0; count < kStagingBatchSize && can_stage_rank(); ++count) {
+                 stage_rank(next_local_rank_);
+               }
+               continue_start();
+               advance_state();
+             }));
 }
 
 void JobProcesses::stage_rank(uint32_t local_rank) {
@@ -165,12 +160,10 @@ void JobProcesses::stage_rank(uint32_t local_rank) {
 }
 
 void JobProcesses::continue_start() {
-  if (state_ == State::kRunning) {
-    spawning_count_ += staged_spawns_.size();
-    context_.spawn_pool.submit_tasks(std::exchange(staged_spawns_, {}));
-    if (spawning_count_ == 0 && (start_error_ || next_local_rank_ == ranks_.size())) {
-      run_completion(start_error_);
-    }
+  spawning_count_ += staged_spawns_.size();
+  context_.spawn_pool.submit_tasks(std::exchange(staged_spawns_, {}));
+  if (spawning_count_ == 0 && (start_error_ || next_local_rank_ == ranks_.size())) {
+    run_completion(start_error_);
   }
   schedule_staging();
 }

@@ -1,6 +1,6 @@
 // One job's processes on this node, from the check of its programs to on_job_drained:
 //
-//   kPreparing           until start_ranks; ranks are staged while the other nodes vote
+//   kPreparing           until start_ranks
 //   kRunning             until every rank that was executed has exited
 //   kAwaitingOutput      until the pipes close, or for a grace period in which a descendant such as
 //                        `tee` can write its last output
@@ -114,13 +114,12 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   Rank failed_rank_ = 0;                        // of start_error_
   std::vector<SpawnPool::Task> staged_spawns_;  // of the ranks just below next_local_rank_
   uint32_t next_local_rank_ = 0;                // to be staged
-  std::chrono::milliseconds staging_interval_{};
+  bool is_staging_scheduled_ = false;
   uint32_t spawning_count_ = 0;
   uint32_t running_count_ = 0;
   uint32_t open_pipe_count_ = 0;
   size_t late_output_size_ = 0;  // read in kAwaitingOutput
   asio::steady_timer timer_;
-  asio::steady_timer staging_timer_{context_.io_context};
 };
 
 }  // namespace banyan

@@ -190,16 +190,6 @@ TEST_F(ProcessRankHostTest, FailedExecutionStopsTheStartAndDrains) {
             std::ranges::count(record_.events, "detach"));
 }
 
-TEST_F(ProcessRankHostTest, RemovalBeforeTheStartDetachesStagedRanksAndExecutesNone) {
-  host_.prepare_job(*job_table_.add_job(make_spec(1, 3, "echo executed")), [](const auto&) {});
-  run_until([&] { return record_.events.size() == 3; });
-  host_.remove_job(1);
-  io_context_.run_for(milliseconds(100));
-  EXPECT_THAT(record_.events,
-              ElementsAre("attach", "attach", "attach", "detach", "detach", "detach"));
-  EXPECT_EQ(::waitpid(-1, nullptr, WNOHANG), -1);
-}
-
 TEST_F(ProcessRankHostTest, StagingErrorFailsTheStart) {
   on_event_ = [&](const std::string& event) {
     if (event == "attach" && record_.events.size() == 3) {

@@ -85,3 +85,37 @@ one round trip without holding them (0.8 ms for both). On another set of VMs, 64
 
 There a link needed 12 packets per round trip to become busy. With 4, and a factor of 0.3, direct links
 on 16 VMs reached 1,878.
+
+## Further attempts at the growth goal
+
+A third set of VMs, one run of 1 s each, starting from commit b085b79. That commit also links a node
+directly to all nodes less than the base away, for halos; 2ecf587 removes those links. 16 VMs have no relay.
+
+| 64 B | Thousands/s, 16 / 64 VMs |
+|---|---|
+| b085b79 | 2,161 / 3,266 |
+| Without the additional links (kept) | 2,196 / 4,481 |
+| The same, and a stream's packet stays open until its link sends | 1,989 / 4,636 |
+| The same, with `--window 96` instead of 8 | 3,422 / 6,869 |
+| The same, with direct links to all 63 nodes and delays of up to 80 ms | 5,474 on 64 |
+| b085b79 with a factor of 0.2 | 2,066 / 3,156 |
+
+| 16 KiB | Thousands/s, 16 / 64 VMs |
+|---|---|
+| b085b79 | 32.4 / 67.8 |
+| Delivered records return on the direct link | 34.0 / 60.5 |
+| The same, deferred for 30 ms | 33.5 / 61.7 |
+| Express links paced sooner and longer | 30.3 / 66.4 |
+| `--window 64` | 41.6 / 95.0 |
+| The same, and bulk links paced for up to 100 ms | 39.1 / 81.3 |
+
+## Decision
+
+The grid, with a factor of 0.3. Small messages doubled at both sizes and large ones gained about a third, so the
+growth is still 2.1x and the goal is missed. At 64 VMs a message takes 1.75 hops instead of one, the same
+window is spread over four times as many nodes, and the slowest VM sets the pace: it was 2% idle when the
+mean was 30%. Plain TCP grows 3.1 to 3.4x on these VMs.
+
+One variant did grow 3.1x: a 4 x 4 grid on 16 VMs with `--window 128` (1,606 / 4,943). Direct links carried
+2,366 there, so that ratio came from a slow small case, and it was rejected. With the default window the two
+are equal on 16 VMs (2,166 and 2,125), and direct links save a hop.

@@ -110,6 +110,26 @@ In the run of 2.36 s, the last rank enters at 1.10 s, the fence takes 0.81 s, th
 |---|---|---|---|---|---|
 | 27.3 | 6.1 | 4.0 | 8.2 | 1.4 | 18.0 |
 
+## One-core VMs
+
+64 VMs with 2 nodes of 64 ranks, a 262 MB table, `table`; seconds until all have verified, alternating:
+
+| Build | Launches | Median | Last rank entered |
+|---|---|---|---|
+| 5ef6425, before these changes | 8.59, 6.79, 6.90, 7.21, 7.16 | 7.16 | 1.6 |
+| All of them but the 256 KiB folios, and a faster rank start | 7.33, 6.26, 6.27, 6.67, 6.46 | 6.46 | 0.9 |
+| Plus those folios (b1a5c7b) | 6.68, 6.51, 6.59, 6.51, 6.20 | 6.51 | 0.9 |
+| 47fd131, with the egress limiter and other commits | 7.04, 6.74, 6.86, 7.00, 7.29 | 7.00 | 1.0 |
+
+The folios only shortened the exit, from 0.47 to 0.31 s. In the last launch the largest daemon used 273.8 MB and the
+root 8.5 MB. The suspected cause of the last row is that the limiter halved every write; it now does so only after
+it has had to delay one.
+
+In a profile on 32 VMs, before the folios, a launch of 7.1 s cost each VM 1.6 to 1.9 s for allocating the tables
+(1.0 to 1.2 s of that in first touches), 1.2 s for the daemons' other work, 0.8 s in the network's tunnel and 1.3 s of
+steal time. Reno, four times the windows and moving averages for the page size stayed within the noise there.
+Always huge pages took 7.8 s and never 8.8 s, against 7.0 s (medians of three).
+
 ## Slow first runs
 
 A VM's host backs a page at its first touch, and the guest sees that as time in the page-clearing routine. In

@@ -291,8 +291,9 @@ EgressLimiter* Connection::find_egress_limiter() {
 
 bool Connection::write_available(EgressLimiter* limiter) {
   std::vector<uint8_t>& output = context_->output_buffer;
+  const bool is_paced = limiter != nullptr && limiter->has_delayed_write();
   const size_t target_bytes =
-      limiter == nullptr ? kBufferBytes : std::min(kBufferBytes, limiter->get_max_write_bytes());
+      is_paced ? std::min(kBufferBytes, limiter->get_max_write_bytes()) : kBufferBytes;
   for (int count = 1;; ++count) {
     if (limiter != nullptr && !limiter->can_write()) return false;
     output.assign(unsent_bytes_.begin(), unsent_bytes_.end());
@@ -302,9 +303,8 @@ bool Connection::write_available(EgressLimiter* limiter) {
     }
     if (output.empty()) return true;
     const bool has_more = !queue_.empty() && count < kMaxCallsPerEvent;
-    // With a limiter the next write may be delayed, so MSG_MORE must not hold back a partial
-    // packet.
-    const size_t sent_count = send_bytes(output, has_more && limiter == nullptr);
+    // The next paced write may be delayed, so MSG_MORE must not hold back a partial packet.
+    const size_t sent_count = send_bytes(output, has_more && !is_paced);
     if (limiter != nullptr) limiter->record_write(socket_.native_handle(), sent_count);
     const ByteSpan rest = ByteSpan(output).subspan(sent_count);
     unsent_bytes_ = std::vector(rest.begin(), rest.end());

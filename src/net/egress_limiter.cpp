@@ -51,6 +51,7 @@ void EgressLimiter::measure_backlog() {
 }
 
 void EgressLimiter::wait_until_writable(std::function<void()> resume) {
+  has_delayed_write_ = true;
   writers_.push_back(std::move(resume));
   start_wait();
 }

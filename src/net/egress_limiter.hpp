@@ -35,6 +35,8 @@ class EgressLimiter {
       : scheduler_(scheduler), get_backlog_(std::move(get_backlog)) {}
 
   bool is_enabled() const { return limit_bytes_ < kFastLinkLimitBytes; }
+  // Until then the transmit queue has kept up, and writes should form full packets.
+  bool has_delayed_write() const { return has_delayed_write_; }
   // A write becomes one packet, and a queue of one packet would run empty at any link rate.
   size_t get_max_write_bytes() const { return limit_bytes_ / 2; }
   bool can_write();
@@ -60,6 +62,7 @@ class EgressLimiter {
   std::set<int> stalled_descriptors_;
   std::deque<std::function<void()>> writers_;  // at most one per connection
   bool is_resuming_ = false;
+  bool has_delayed_write_ = false;
   TimePoint adjustment_time_ = scheduler_.get_time();
   TimePoint progress_time_;
   Timer poll_timer_{scheduler_};

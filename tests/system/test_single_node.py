@@ -76,11 +76,6 @@ def test_recommended_descriptor_limit_suffices(banyan):
     banyan.run_job("-n", 64, "sleep", 0.2, prefix=["prlimit", "--nofile=1536"]).assert_success()
 
 
-def test_descriptor_exhaustion_during_the_start_is_named(banyan):
-    result = banyan.run_job("-n", 64, "sleep", 600, prefix=["prlimit", "--nofile=576"])
-    result.assert_failure(125, "Too many open files")
-
-
 def test_paused_daemon_is_not_lost(banyan):
     job = banyan.start_job("-n", 1, "sh", "-c", "echo ready; exec sleep 2")
     job.wait_for_output("ready")

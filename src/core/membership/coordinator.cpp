@@ -218,6 +218,10 @@ Coordinator::Survey Coordinator::survey_nodes() {
 }
 
 void Coordinator::update_suspects(const Survey& survey) {
+  // A node that crashed before its first report never accounts for its subtree.
+  if (startup_timer_.is_pending() && !survey.refusing_nodes.empty()) {
+    started_nodes_ = context_.get_live_nodes();
+  }
   started_nodes_ =
       (started_nodes_ | survey.reached_nodes | survey.refusing_nodes) - context_.view.dead_nodes;
   const IndexSet previously_unreached_nodes =

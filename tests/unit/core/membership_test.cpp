@@ -429,6 +429,15 @@ TEST_P(MembershipStartupTest, SilenceCountsOnlyAfterStartupButACrashAtOnce) {
   expect_deaths(IndexSet::from_indexes({1}), 7s);
 }
 
+TEST_P(MembershipStartupTest, CrashesBeforeTheFirstHeartbeatAreKnownWithinOneSecond) {
+  for (NodeIndex node = 0; node < get_node_count(); ++node) start_member(node);
+  const IndexSet nodes = get_all_nodes() - IndexSet::from_indexes({3});
+  crash_nodes(nodes);
+  start_member(kRootNode);
+  get_member(kRootNode).membership->end_startup();
+  expect_deaths(nodes, 1s);
+}
+
 TEST_P(MembershipStartupTest, NodeThatNeverAnswersIsTheOnlySuspect) {
   start_member(kRootNode);
   for (NodeIndex node = 1; node < get_node_count(); ++node) start_member(node);

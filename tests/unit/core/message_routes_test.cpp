@@ -56,6 +56,27 @@ TEST(MessageRoutes, NoNodeRelaysMuchMoreThanTheMean) {
             std::reduce(route_counts.begin(), route_counts.end()) / kNodeCount * 5 / 4);
 }
 
+TEST(MessageRoutes, LinksPerNodeStayBoundedAfterAnyDeaths) {
+  constexpr uint32_t kNodeCount = 150;
+  constexpr uint32_t kBase = 13;
+  const Routes routes(kNodeCount, kDefaultRadix, Lane::Express);
+  std::mt19937 random(1);
+  IndexSet dead_nodes;
+  for (int round = 0; round < 20; ++round) {
+    const auto nodes = (IndexSet({0, kNodeCount}) - dead_nodes).to_vector();
+    for (const NodeIndex node : nodes) {
+      std::set<NodeIndex> hops;
+      for (const NodeIndex destination : nodes) {
+        if (node != destination) hops.insert(routes.choose_next_hop(node, destination, dead_nodes));
+      }
+      // Near nodes on both sides, and the other values of the high digit.
+      ASSERT_LE(hops.size(), 3 * (kBase - 1)) << "node " << node << ", round " << round;
+    }
+    const NodeIndex first = random() % (kNodeCount - 10);
+    dead_nodes.insert(IndexRange{first, static_cast<NodeIndex>(first + 1 + random() % 10)});
+  }
+}
+
 // The links of all views go into one graph, because a packet may meet relays with different views.
 TEST(MessageRoutes, CreditHasNoCycleAndOnlyDeadHopsAreReplaced) {
   constexpr uint32_t kNodeCount = 150;

@@ -50,9 +50,7 @@ void Responder::schedule_report() {
   for (auto& [node, watcher_link] : watcher_links_) watcher_link.needs_report = true;
   report_timer_.start_unless_pending(kReportBatchDelay, [this] {
     for (auto& [node, watcher_link] : watcher_links_) {
-      // A report from a node that receives nothing would restart its detection.
-      const bool is_overdue = context_.get_time() > watcher_link.heartbeat_time + kRoundTimeout;
-      if (watcher_link.needs_report && !is_overdue) send_report(watcher_link);
+      if (watcher_link.needs_report) send_report(watcher_link);
     }
   });
 }

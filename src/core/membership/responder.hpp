@@ -21,8 +21,7 @@ class Responder {
   // A child of the root that has no watcher starts a RootInquiry, since it has no link whose
   // closure would reveal the root's crash.
   void expect_heartbeat();
-  // The Watcher's reachability has changed. A watcher whose heartbeat is overdue gets no report
-  // until its next one.
+  // The Watcher's reachability has changed.
   void schedule_report();
   // A child has answered: repeats the reports that lagged by more than kMaxRoundLag.
   void refresh_lagging_reports();

@@ -50,7 +50,9 @@ void Responder::schedule_report() {
   for (auto& [node, watcher_link] : watcher_links_) watcher_link.needs_report = true;
   report_timer_.start_unless_pending(kReportBatchDelay, [this] {
     for (auto& [node, watcher_link] : watcher_links_) {
-      if (watcher_link.needs_report) send_report(watcher_link);
+      // A report from a node that receives nothing would restart its detection.
+      const bool is_overdue = context_.get_time() > watcher_link.heartbeat_time + kVerdictDelay;
+      if (watcher_link.needs_report && !is_overdue) send_report(watcher_link);
     }
   });
 }

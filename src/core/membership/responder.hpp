@@ -21,7 +21,8 @@ class Responder {
   // A child of the root that has no watcher starts a RootInquiry, since it has no link whose
   // closure would reveal the root's crash.
   void expect_heartbeat();
-  // The Watcher's reachability has changed.
+  // The Watcher's reachability has changed. A watcher that has been silent for kVerdictDelay gets
+  // no report until its next heartbeat.
   void schedule_report();
   // A child has answered: repeats the reports that lagged by more than kMaxRoundLag.
   void refresh_lagging_reports();

@@ -76,3 +76,57 @@ check that is not in the suite, and **listed** that it found a test by name and 
 
 Added by the author of the fixes, not by the auditor: findings 1 and 2 are fixed, and both allowances of
 the simulator are removed ([root-failover.md](root-failover.md), [failure-detection.md](failure-detection.md)).
+
+## Second audit
+
+After the redesigns of failover, streams, routes, barriers and the launch that followed commit 5ef6425.
+The list above still applies. These checks aim at the changes:
+
+| Promise | Check | Result |
+|---|---|---|
+| All history checks, with the root lost around a verdict, twice, or with a minority; collect and stream | `random_schedules`, 8 seeds | pass |
+| They hold while relays and holders pause, freeze and crash | the same | pass |
+| Pauses of the root or of most nodes, and blackouts, fail no attached or detached job | the same; a pause at 6 times around a verdict | pass; **finding 6** |
+| Ranks end in time after a fault at their start, on a forked node too | `early_faults` | **finding 3** |
+| A pause at their start kills nobody | `early_faults` | pass |
+| A crash is known in 1 s | `failure_detection`, one case 40 times | **finding 4** |
+| An aborted launch starts no rank twice, and leaves no process, descriptor or file | `early_faults`, 30 launches | pass |
+| The same for rank starts, if the root or a node is lost during a detached launch | 24 launches | once |
+| The root is replaced right after `banyan start` | 4 trees | once |
+| Repeated barriers wait for all ranks, and fail in the same round everywhere | 8 runs with a fault | once |
+| The simulator catches planted bugs | `tools/mutate_core.py` | 18 of 20; see the review |
+
+No history had a wrong result. In the first 72 random schedules the slowest fence failed after 7.9 s.
+
+3. **Ranks started under the first lease of 20 s. Fixed.** Heartbeats begin 20 ms after the commit, and
+   ranks sooner. After a crash or freeze of the root, or a freeze of the daemon, in that interval, the
+   ranks missed their deadline in 9 of 9 cases. The lease is now cut to 8 s when ranks start, and a
+   child of the root without a heartbeat then probes the root.
+4. **Crashes before the first heartbeat were known after 1.4 s. Fixed.** Seven of eight daemons were
+   killed, and 37 of 40 runs missed 1 s, because their subtrees were exempt for a second. A refusal now
+   ends that exemption: 0 of 40.
+5. **A node that could only send delayed its verdict past 10 s. Fixed for the known schedule** (`stream`,
+   seed 38386). It reported a change 6.3 s after its last heartbeat, which discarded the evidence.
+
+   | Unsolicited reports stop after | Seed 38386 | The random schedule of 16,000 nodes |
+   |---|---|---|
+   | never | fails | about 130 s |
+   | 1.5 s | passes | stopped after 370 s, at twice the memory |
+   | 4.5 s (chosen) | passes | 110 s |
+
+   A report within those 4.5 s still restarts a detection.
+6. **An outage of 3 s can end attached jobs. Not fixed; now documented.** The root was paused 4.6, 5.5 and
+   6.5 s after an unrelated node froze, was replaced, and the job ended with 125. At 0, 1 and 8 s the
+   job succeeded. In simulation the root was also replaced 12 times in 700 schedules of blackouts, and never in 700
+   of pauses. No healthy node dies, and detached jobs continue.
+
+| Changed test | Verdict |
+|---|---|
+| Fault triggers follow the received bytes | **As strict.** Retries precede the fault, and the history must still show it inside the transfer. |
+| Failover tests no longer wait for a replaced root's exit | **Stricter.** |
+| The simulator's deadlines and agreement | **Stricter.** A root loss extends no deadline, and three exemptions are gone. A second outage still extends one, as the fault model says. |
+| The simulator's connection limit | **Stricter** unless nearly all processes pause. Route links count for every job, as the connections that they are compared with do. |
+| Two mutations accepted any violation | **Weaker; restored.** A third now expects the missed fence deadline, which precedes the missed notice. |
+| The planted duplicate packet | **No longer caught** with the new routes. `lose-rack` catches it, in 2 of 200 seeds. |
+| The bound on a node's route links | **Dropped; restored** for outgoing links. |
+| A popular rank's holder may send 17 copies instead of 9 | **Accepted.** It is still one per link. |

@@ -62,3 +62,11 @@ PMI adds 1 ms. The ranks start 5 ms later, because Hydra starts a node's ranks a
 banyan after TLS, the commit and the prepare vote (small-jobs.md). Moving each rank to its own CPU before
 `execve` gave 109.0, 108.6 and 106.4 ms against 111.4, 108.8 and 109.4, and leaving it bound there 108.9,
 105.8 and 105.5; Hydra took 100 to 107. Neither closes the gap, and both ignore other load. Not kept.
+
+## A repeat on a contended host
+
+At 4865064 Open MPI 5 took 20.15, 8.14, 6.85 and 7.21 against PRRTE's 20.56, 9.46, 8.12 and 6.93, and
+MPICH 5 took 20.5 and 19.3 against Hydra's over 35 and 25.1. In two earlier rounds the virtual CPUs waited
+for the host a third to a half of the time. One round timed out without output. In the other, banyan failed
+a correct Open MPI 5 job: a rank "exited with status 0 before it finalized". The likely cause is that
+`PMIx_Finalize` stops waiting for the server, so the daemon saw the exit before the helper's report.

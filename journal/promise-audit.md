@@ -94,7 +94,7 @@ The list above still applies. These checks aim at the changes:
 | The same for rank starts, if the root or a node is lost during a detached launch | 24 launches | once |
 | The root is replaced right after `banyan start` | 4 trees | once |
 | Repeated barriers wait for all ranks, and fail in the same round everywhere | 8 runs with a fault | once |
-| The simulator catches planted bugs | `tools/mutate_core.py` | 18 of 20; see the review |
+| The simulator catches planted bugs | `tools/mutate_core.py` | 18 of 20; all 20 after the changes below |
 
 No history had a wrong result. In the first 72 random schedules the slowest fence failed after 7.9 s.
 

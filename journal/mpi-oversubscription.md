@@ -68,5 +68,6 @@ banyan after TLS, the commit and the prepare vote (small-jobs.md). Moving each r
 At 4865064 Open MPI 5 took 20.15, 8.14, 6.85 and 7.21 against PRRTE's 20.56, 9.46, 8.12 and 6.93, and
 MPICH 5 took 20.5 and 19.3 against Hydra's over 35 and 25.1. In two earlier rounds the virtual CPUs waited
 for the host a third to a half of the time. One round timed out without output. In the other, banyan failed
-a correct Open MPI 5 job: a rank "exited with status 0 before it finalized". The likely cause is that
-`PMIx_Finalize` stops waiting for the server, so the daemon saw the exit before the helper's report.
+a correct Open MPI 5 job: a rank "exited with status 0 before it finalized". `PMIx_Finalize` waits only
+2 s for the server, and pausing the helper reproduced the failure. The daemon now holds back such an exit
+until the helper has handled what its clients wrote, or for 5 s.

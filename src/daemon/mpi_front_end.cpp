@@ -39,6 +39,12 @@ void MpiFrontEnd::attach_rank(const Job& job, Rank rank, RankInheritance& inheri
   servers.pmix.attach_rank(rank, inheritance.environment);
 }
 
+bool MpiFrontEnd::defer_detachment(JobId job_id, Rank rank,
+                                   const std::function<void()>& on_handled) {
+  JobServers* servers = find_servers(job_id);
+  return servers != nullptr && servers->pmix.flush_requests(rank, on_handled);
+}
+
 void MpiFrontEnd::detach_rank(JobId job_id, Rank rank) {
   JobServers* servers = find_servers(job_id);
   if (servers == nullptr) return;

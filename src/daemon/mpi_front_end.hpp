@@ -18,6 +18,7 @@ class MpiFrontEnd final : public RankFrontEnd, private JobObserver {
   ~MpiFrontEnd() override;
 
   void attach_rank(const Job& job, Rank rank, RankInheritance& inheritance) override;
+  bool defer_detachment(JobId job_id, Rank rank, const std::function<void()>& on_handled) override;
   void detach_rank(JobId job_id, Rank rank) override;
 
  private:

@@ -1,6 +1,7 @@
 // A protocol over which ranks talk to their daemon.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -28,6 +29,12 @@ class RankFrontEnd {
   virtual ~RankFrontEnd() = default;
   // Called before the rank is executed. Throws std::system_error.
   virtual void attach_rank(const Job& job, Rank rank, RankInheritance& inheritance) = 0;
+  // Called when the rank has exited with 0. Returns true if another process must first handle its
+  // last requests; `on_handled` then runs once from the event loop, and the result becomes false.
+  virtual bool defer_detachment(JobId /*job_id*/, Rank /*rank*/,
+                                const std::function<void()>& /*on_handled*/) {
+    return false;
+  }
   // Called when the rank's process has terminated, before its exit is reported: handles, before it
   // returns, every request that the rank has written, and closes the rank's session.
   virtual void detach_rank(JobId job_id, Rank rank) = 0;

@@ -18,6 +18,7 @@ namespace banyan::pmi {
 namespace {
 
 constexpr const char* kHelperName = "banyan-pmix";
+constexpr std::chrono::seconds kFlushTimeout{5};
 
 // The job's environment tells the dynamic loader and hwloc about the site.
 std::vector<std::string> make_helper_environment(std::vector<std::string> environment,
@@ -159,10 +160,16 @@ void PmixServer::send_job_description() {
 void PmixServer::add_message_handlers() {
   using namespace wire::pmi;
   dispatcher_.add_handler<ServerStartedT>([this](const auto&) { has_helper_started_ = true; });
-  dispatcher_.add_handler<RankInitializedT>(
-      [this](const auto& message) { context_.initialize_rank(message.rank); });
-  dispatcher_.add_handler<RankFinalizedT>(
-      [this](const auto& message) { context_.finalize_rank(message.rank); });
+  dispatcher_.add_handler<RankInitializedT>([this](const auto& message) {
+    connected_ranks_.insert(message.rank);
+    context_.initialize_rank(message.rank);
+  });
+  dispatcher_.add_handler<RankFinalizedT>([this](const auto& message) {
+    context_.finalize_rank(message.rank);
+    finish_flush(message.rank);
+  });
+  dispatcher_.add_handler<RequestsFlushedT>(
+      [this](const auto& message) { finish_flush(message.rank); });
   dispatcher_.add_handler<RankAbortedT>([this](const auto& message) {
     context_.abort_rank(message.rank, message.exit_code, message.message);
   });
@@ -193,7 +200,28 @@ void PmixServer::read_helper_messages() {
   if (helper_stream_) helper_stream_->read_available();
 }
 
+bool PmixServer::flush_requests(Rank rank, const std::function<void()>& on_flushed) {
+  read_helper_messages();
+  if (!helper_stream_ || !connected_ranks_.contains(rank)) return false;
+  const auto [entry, is_new] =
+      flush_timers_.try_emplace(rank, context_.get_io_context(), kFlushTimeout);
+  if (!is_new) return true;
+  entry->second.async_wait(
+      [this, rank, on_flushed, listener = std::weak_ptr(listener_)](std::error_code) {
+        if (!listener.expired()) finish_flush(rank);
+        on_flushed();
+      });
+  helper_stream_->send_frame(make_frame(wire::pmi::FlushRequestsT{.rank = rank}));
+  return true;
+}
+
+void PmixServer::finish_flush(Rank rank) {
+  connected_ranks_.erase(rank);
+  flush_timers_.erase(rank);
+}
+
 void PmixServer::stop_helper() {
+  flush_timers_.clear();
   if (helper_) helper_->signal_group(SIGKILL);
   helper_.reset();  // it is reaped as an orphan
   helper_stream_.reset();

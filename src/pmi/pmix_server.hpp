@@ -7,6 +7,7 @@
 #pragma once
 
 #include <asio/posix/stream_descriptor.hpp>
+#include <asio/steady_timer.hpp>
 
 #include "net/frame_stream.hpp"
 #include "os/process.hpp"
@@ -24,6 +25,9 @@ class PmixServer {
   void attach_rank(Rank rank, std::vector<std::string>& environment) const;
   // Handles what banyan-pmix has reported so far.
   void read_helper_messages();
+  // PMIx_Finalize waits only 2 s for the server, so a rank can exit before its request is handled.
+  // Returns false if that cannot be the case for `rank`. Otherwise `on_flushed` runs later.
+  bool flush_requests(Rank rank, const std::function<void()>& on_flushed);
   void stop_helper();
 
  private:
@@ -37,6 +41,7 @@ class PmixServer {
   void add_message_handlers();
   void enter_fence(uint64_t request_id, const IndexSet& participants);
   void complete_request(uint64_t request_id);
+  void finish_flush(Rank rank);
   void handle_helper_exit();
   void report_start_failure(const std::string& cause);
 
@@ -49,6 +54,8 @@ class PmixServer {
   std::optional<net::FrameStream> helper_stream_;
   os::FileDescriptor helper_stderr_;
   Dispatcher<> dispatcher_;
+  IndexSet connected_ranks_;
+  std::map<Rank, asio::steady_timer> flush_timers_;  // destroying one runs its on_flushed
   bool has_helper_started_ = false;
   os::FileDescriptor first_client_;  // its handshake is left to the helper
 };

@@ -4,6 +4,7 @@ import os
 import shutil
 import sys
 import sysconfig
+import time
 from pathlib import Path
 
 import pytest
@@ -161,6 +162,25 @@ def test_pmix_server_prefers_the_library_of_the_ranks(mpi, tmp_path, is_loadable
     assert (library if is_loadable else system_library) in paths
     job.process.terminate()
     job.wait_for_exit()
+
+
+@pytest.mark.parametrize(
+    ("mode", "is_resumed"), [("finalize", True), ("exit", True), ("exit", False)]
+)
+def test_rank_ends_while_the_pmix_server_is_paused(mpi, tmp_path, mode, is_resumed):
+    script = 'until [ -e "$0" ]; do sleep 0.05; done | ASAN_OPTIONS=detect_leaks=0 "$@"'
+    job = mpi.start_job("-n", 1, "sh", "-c", script, tmp_path / "paused", PMIX_CLIENT, mode)
+    job.wait_for_output("ready", 1)
+    (helper,) = find_helpers(job)
+    helper.suspend()
+    (tmp_path / "paused").touch()
+    if is_resumed:
+        time.sleep(3)  # PMIx_Finalize returns after 2 s without a response
+        helper.resume()
+    if mode == "finalize":
+        job.wait_for_exit().assert_success()
+    else:
+        job.wait_for_exit().assert_failure(1, "before it finalized")
 
 
 def test_killed_pmix_server_ends_the_job(mpi, pmix_program):

@@ -210,7 +210,7 @@ void JobProcesses::wait_for_exit(LocalRank& local) {
 void JobProcesses::handle_exit(LocalRank& local) {
   report_exit(local);
   // A traced process can be reaped only after its debugger.
-  if (local.running) wait_for_exit(local);
+  if (local.running && !local.is_exit_deferred) wait_for_exit(local);
 }
 
 void JobProcesses::watch_pipe(LocalRank& local, os::FileDescriptor read_end, bool is_stderr) {
@@ -261,11 +261,21 @@ void JobProcesses::detach_rank(LocalRank& local) {
   for (auto* front_end : context_.front_ends) front_end->detach_rank(job_id_, local.rank);
 }
 
+bool JobProcesses::defer_exit(LocalRank& local) {
+  if (!local.is_attached) return false;
+  const std::function<void()> on_handled = bind_weakly([this, &local] { report_exit(local); });
+  local.is_exit_deferred = std::ranges::any_of(context_.front_ends, [&](auto* front_end) {
+    return front_end->defer_detachment(job_id_, local.rank, on_handled);
+  });
+  return local.is_exit_deferred;
+}
+
 // Does nothing unless the rank has terminated and is not yet reported.
 void JobProcesses::report_exit(LocalRank& local) {
   if (!local.running) return;
   const auto exit = local.running->process.poll_exit();
   if (!exit) return;
+  if (exit->exit_code == 0 && exit->signal_number == 0 && defer_exit(local)) return;
   local.running.reset();
   for (const auto& pipe : local.pipes) pipe->read_buffered_data();
   detach_rank(local);

@@ -70,6 +70,7 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   struct LocalRank {
     Rank rank = 0;
     bool is_attached = false;
+    bool is_exit_deferred = false;  // by a front end
     std::unique_ptr<RunningProcess> running;
     std::vector<std::shared_ptr<OutputPipe>> pipes;
     // For the rank's children, in case the watchdog dies together with the daemon.
@@ -95,6 +96,7 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   void discard_staged_ranks();
   void run_completion(const std::optional<LaunchError>& error);
   void detach_rank(LocalRank& local);
+  bool defer_exit(LocalRank& local);
   void report_exit(LocalRank& local);
 
   void advance_state();

@@ -6,6 +6,8 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <set>
+#include <thread>
 
 #include "os/io.hpp"
 #include "os/system_error.hpp"
@@ -22,6 +24,7 @@ std::mutex mutex;
 std::condition_variable job_registered;
 std::string registered_job_name;
 bool is_first_client_accepted = false;
+std::set<int> client_descriptors;  // including closed ones
 
 int bind_socket(int socket, const sockaddr* address, socklen_t address_size) {
   if (address->sa_family != AF_INET || library_listener >= 0) {
@@ -50,6 +53,8 @@ int accept_connection(int listener, sockaddr* address, socklen_t* address_size) 
     os::FileDescriptor client = accept_client();
     if (!client) return os::create_socket_pair().first.release();
     if (address != nullptr) ::getpeername(client.get(), address, address_size);
+    const std::lock_guard lock(mutex);
+    client_descriptors.insert(client.get());
     return client.release();
   } catch (const std::system_error& error) {
     std::fprintf(stderr, "%s\n", error.what());
@@ -75,6 +80,17 @@ void start_accepting_clients(const std::string& job_name) {
   const std::lock_guard lock(mutex);
   registered_job_name = job_name;
   job_registered.notify_all();
+}
+
+void wait_until_clients_are_read() {
+  std::unique_lock lock(mutex);
+  const std::set<int> descriptors = client_descriptors;
+  lock.unlock();
+  for (const int descriptor : descriptors) {
+    for (char byte = 0; ::recv(descriptor, &byte, 1, MSG_PEEK | MSG_DONTWAIT) > 0;) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+  }
 }
 
 }  // namespace banyan::pmi

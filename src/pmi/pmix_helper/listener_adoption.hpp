@@ -11,4 +11,7 @@ namespace banyan::pmi {
 // PMIx_server_init has not adopted the socket.
 void start_accepting_clients(const std::string& job_name);
 
+// Blocks until the library has read what its clients have written so far.
+void wait_until_clients_are_read();
+
 }  // namespace banyan::pmi

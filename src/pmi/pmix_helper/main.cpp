@@ -142,6 +142,16 @@ void start_library(const Server& server, const std::string& host_name) {
                "PMIx_server_init");
 }
 
+// The library's thread runs events in order. The first empty call follows the event that reads a
+// request, and the second the event that handles it.
+void flush_requests() {
+  wait_until_clients_are_read();
+  for (int count = 0; count < 2; ++count) {
+    check_status(PMIx_server_deregister_resources(nullptr, 0, nullptr, nullptr),
+                 "PMIx_server_deregister_resources");
+  }
+}
+
 [[noreturn]] void run_server() {
   Server& server = get_server();
   os::raise_descriptor_limit();
@@ -152,9 +162,14 @@ void start_library(const Server& server, const std::string& host_name) {
   server.channel.send_frame(make_frame(wire::pmi::ServerStartedT{}));
   start_accepting_clients(server.job.job_name);
   while (true) {
-    const auto message =
-        unpack_header<wire::pmi::RequestCompletedT>(server.channel.receive_frame());
-    server.channel.complete_request(message.value().request_id);
+    const Frame frame = server.channel.receive_frame();
+    if (const auto flush = unpack_header<wire::pmi::FlushRequestsT>(frame)) {
+      flush_requests();
+      server.channel.send_frame(make_frame(wire::pmi::RequestsFlushedT{.rank = flush->rank}));
+    } else {
+      const auto message = unpack_header<wire::pmi::RequestCompletedT>(frame);
+      server.channel.complete_request(message.value().request_id);
+    }
   }
 }
 

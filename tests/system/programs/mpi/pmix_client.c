@@ -97,8 +97,18 @@ static void check_errors(void) {
   CHECK(PMIx_Publish(&service, 1) == PMIX_ERR_NOT_SUPPORTED);
 }
 
-int main(void) {
+// Exits with 0 at the end of stdin. `mode` is "finalize" or "exit".
+static int end_after_input(const char* mode) {
+  puts("ready");
+  fflush(stdout);
+  CHECK(getchar() == EOF);
+  if (strcmp(mode, "finalize") == 0) PMIx_Finalize(NULL, 0);
+  return 0;
+}
+
+int main(int argc, char** argv) {
   CHECK(PMIx_Init(&self, NULL, 0) == PMIX_SUCCESS);
+  if (argc > 1) return end_after_input(argv[1]);
   size = get_number(PMIX_RANK_WILDCARD, PMIX_JOB_SIZE);
   // The rank must not end with the first library that it finalizes.
   CHECK(banyan_init() == BANYAN_OK && banyan_finalize() == BANYAN_OK);

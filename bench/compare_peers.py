@@ -264,6 +264,7 @@ def isolate_command(command: list[str]) -> Iterator[tuple[list[str], dict[str, s
             # would be unfair to the launchers that use hwloc.
             "HWLOC_SYNTHETIC": f"package:1 core:{os.cpu_count()} pu:1",
             "HWLOC_THISSYSTEM": "1",
+            **{name: value for name, value in os.environ.items() if name.endswith("SAN_OPTIONS")},
         }
         yield [*unshare, *command], environment
 

@@ -43,7 +43,7 @@ class Build:
             # UBSan ignores log_path beside ASan; it aborts, which ASan reports with the stack.
             "ASAN_OPTIONS": f"{log_option}:handle_abort=1",
             "UBSAN_OPTIONS": f"{log_option}:abort_on_error=1:print_stacktrace=1",
-            # An unjoined std::thread aborts by itself, so thread leaks only follow fatal errors.
+            # An unjoined std::thread aborts by itself, so thread leaks only follow _exit().
             "TSAN_OPTIONS": f"{log_option}:atexit_sleep_ms=0:report_thread_leaks=0",
         }
 

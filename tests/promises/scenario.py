@@ -12,6 +12,7 @@ from check_promises import find_violations, format_result, read_evidence
 from evidence import Evidence
 from fault_log import Fault, write_fault_log
 from harness import BUILD_DIRECTORY, Job, MockSsh, Namespace, Network, Runner, wait_until
+from rank_sets import parse_ranges
 from records import LARGE, Event, Record, RecordFollower, find_record_files, read_history
 from summary import summarize_machine, write_summary
 
@@ -221,6 +222,17 @@ class Scenario:
 
     def wait_for_verdict(self, observer_rank: int = 0) -> None:
         wait_until(lambda: self.find_records(observer_rank, Event.VIEW), "the dead set grows")
+
+    def wait_for_dead_ranks(self, ranks: Iterable[int], observer_rank: int) -> None:
+        """Nodes that fail together may be declared dead in several views."""
+        expected_ranks = set(ranks)
+
+        def has_observed_deaths() -> bool:
+            views = self.find_records(observer_rank, Event.VIEW)
+            dead_ranges = parse_ranges(views[-1].ranks) if views else []
+            return not expected_ranks.difference(*dead_ranges)
+
+        wait_until(has_observed_deaths, f"ranks {sorted(expected_ranks)} are in the dead set")
 
     def wait_for_termination(self, ranks: Iterable[int]) -> dict[int, float]:
         """Returns when each process last existed; a blocked rank records nothing."""

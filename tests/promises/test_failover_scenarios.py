@@ -78,10 +78,11 @@ def test_short_outage_keeps_the_job(scenario, outage):
 @pytest.mark.parametrize("node_count", [3, 9])
 def test_root_is_cut_off_with_a_minority(scenario, node_count):
     fault = partition_nodes(scenario, range(ROOT, node_count))
-    scenario.wait_for_verdict(scenario.get_ranks([scenario.CLIENT_NODE])[0])
+    dead_ranks = scenario.get_ranks(range(node_count))
+    scenario.wait_for_dead_ranks(dead_ranks, scenario.get_ranks([scenario.CLIENT_NODE])[0])
     restore_network(scenario, fault)
     assert scenario.find_root().parent() == scenario.daemons[node_count]
-    scenario.finish_job(scenario.get_ranks(range(node_count)))
+    scenario.finish_job(dead_ranks)
 
 
 def test_replaced_root_gives_no_status(scenario):

@@ -130,3 +130,18 @@ No history had a wrong result. In the first 72 random schedules the slowest fenc
 | The planted duplicate packet | **No longer caught** with the new routes. `lose-rack` catches it, in 2 of 200 seeds. |
 | The bound on a node's route links | **Dropped; restored** for outgoing links. |
 | A popular rank's holder may send 17 copies instead of 9 | **Accepted.** It is still one per link. |
+
+## Repeat at 98a0ff5
+
+With `PROMISE_SEED=924221406`, all 39 random schedules, early faults and detection tests passed on the first run.
+
+`test_root_is_cut_off_with_a_minority` had failed under sanitizers. **The test was wrong:** no promise puts
+simultaneous deaths in one view. **Its replacement was weaker; restored.** It kept the 10 s deadline, but
+reconnected the old root and the first dead nodes only after the last verdict. The root now returns at the
+first verdict, and each node at its own: 28 of 28 runs passed, 13 with two views, the slowest detection in 6.3 s.
+
+One failure also exceeded the documented 6 s: nodes that were lost with the root survived 6.23 s. The new bound
+of 7 s fits these runs, but this test enforces only 10 s, and reconnects no node before its verdict.
+
+From reading c7f6626, not reproduced: `poll_ranks` no longer reports a PMIx rank that exits with 0 without
+finalizing until the helper answers, for up to 5 s. A fence that the rank has entered can be confirmed meanwhile.

@@ -117,17 +117,27 @@ def format_addresses(scenario: Scenario, nodes: Sequence[int]) -> str:
     return "{" + ",".join({scenario.get_host(node).address for node in nodes}) + "}"
 
 
-def partition_nodes(
-    scenario: Scenario, nodes: Sequence[int], directions: Sequence[str] = ("inbound", "outbound")
-) -> Fault:
+def format_partition_matches(scenario: Scenario, nodes: Sequence[int]) -> dict[str, str]:
     addresses = format_addresses(scenario, nodes)
-    matches = {
+    return {
         "inbound": f"ip saddr != {addresses} ip daddr {addresses}",
         "outbound": f"ip saddr {addresses} ip daddr != {addresses}",
     }
+
+
+def partition_nodes(
+    scenario: Scenario, nodes: Sequence[int], directions: Sequence[str] = ("inbound", "outbound")
+) -> Fault:
+    matches = format_partition_matches(scenario, nodes)
     return drop_packets(
         scenario, Kind.PARTITION, nodes, [matches[direction] for direction in directions]
     )
+
+
+def shrink_partition(scenario: Scenario, nodes: Sequence[int]) -> None:
+    """Reconnects every host except those of `nodes`, in one nft transaction."""
+    ruleset = format_ruleset(list(format_partition_matches(scenario, nodes).values()))
+    scenario.network.launch_host.run_script("nft " + shlex.quote("flush ruleset\n" + ruleset))
 
 
 def restore_network(scenario: Scenario, fault: Fault) -> None:

@@ -223,16 +223,16 @@ class Scenario:
     def wait_for_verdict(self, observer_rank: int = 0) -> None:
         wait_until(lambda: self.find_records(observer_rank, Event.VIEW), "the dead set grows")
 
-    def wait_for_dead_ranks(self, ranks: Iterable[int], observer_rank: int) -> None:
-        """Nodes that fail together may be declared dead in several views."""
-        expected_ranks = set(ranks)
+    def wait_for_dead_nodes(self, nodes: set[int], observer_node: int) -> set[int]:
+        """Returns those of `nodes` that `observer_node` knows to be dead, once there is one."""
+        observer_rank = self.get_ranks([observer_node])[0]
 
-        def has_observed_deaths() -> bool:
+        def find_dead_nodes() -> set[int]:
             views = self.find_records(observer_rank, Event.VIEW)
             dead_ranges = parse_ranges(views[-1].ranks) if views else []
-            return not expected_ranks.difference(*dead_ranges)
+            return nodes & {rank // self.ranks_per_node for ranks in dead_ranges for rank in ranks}
 
-        wait_until(has_observed_deaths, f"ranks {sorted(expected_ranks)} are in the dead set")
+        return wait_until(find_dead_nodes, f"one of the nodes {sorted(nodes)} is in the dead set")
 
     def wait_for_termination(self, ranks: Iterable[int]) -> dict[int, float]:
         """Returns when each process last existed; a blocked rank records nothing."""

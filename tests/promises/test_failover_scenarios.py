@@ -17,6 +17,7 @@ from injection import (
     pause_daemons,
     restore_network,
     resume_processes,
+    shrink_partition,
     sleep_until,
 )
 from records import Event, Status
@@ -77,12 +78,15 @@ def test_short_outage_keeps_the_job(scenario, outage):
 
 @pytest.mark.parametrize("node_count", [3, 9])
 def test_root_is_cut_off_with_a_minority(scenario, node_count):
+    """The nodes may die in several views. Each one is reconnected right after its own verdict."""
     fault = partition_nodes(scenario, range(ROOT, node_count))
-    dead_ranks = scenario.get_ranks(range(node_count))
-    scenario.wait_for_dead_ranks(dead_ranks, scenario.get_ranks([scenario.CLIENT_NODE])[0])
+    live_nodes = set(range(node_count))
+    while live_nodes := live_nodes - scenario.wait_for_dead_nodes(live_nodes, scenario.CLIENT_NODE):
+        print(f"nodes {sorted(live_nodes)} have no verdict yet")
+        shrink_partition(scenario, sorted(live_nodes))
     restore_network(scenario, fault)
     assert scenario.find_root().parent() == scenario.daemons[node_count]
-    scenario.finish_job(dead_ranks)
+    scenario.finish_job(scenario.get_ranks(range(node_count)))
 
 
 def test_replaced_root_gives_no_status(scenario):

@@ -124,3 +124,10 @@ base64, 4 for hexadecimal. Six alternating runs on 32 idle cores at 858a578, in 
 Packing was expected to gain 12% and gained nothing here. It stays for the quarter to half of the store
 that it saves. The step from 1.82 s came from the transfer and the rank start. A flat index of 8-byte
 slots in place of `unordered_map` took 1.0% of a profile instead of 1.3%; it was not timed alone.
+
+## A deferred exit inside a fence
+
+The daemon defers a rank's exit for up to 5 s while `banyan-pmix` reads its last requests. An independent
+reading found that a fence could be confirmed in that time. A test reproduced it: rank 0 exited inside a
+fence while its server was paused, and rank 1's fence succeeded. The exit of a rank with an open PMIx fence
+is now reported at once. A server that stalls for over about 7 s during finalization still fails the job.

@@ -1,5 +1,6 @@
 """The PMI-1 and PMIx servers, through minimal clients."""
 
+import contextlib
 import os
 import shutil
 import sys
@@ -7,6 +8,7 @@ import sysconfig
 import time
 from pathlib import Path
 
+import psutil
 import pytest
 from harness import BANYAN, BUILD_DIRECTORY, scale_repeat_count
 from harness.mpi import COMPILERS, SOURCE_DIRECTORY, compile_program, describe_ranks
@@ -22,7 +24,12 @@ def pmix_program(request, tmp_path_factory):
 
 
 def find_helpers(job):
-    return [process for process in job.find_processes() if process.name() == "banyan-pmix"]
+    helpers = []
+    for process in job.find_processes():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if process.name() == "banyan-pmix":
+                helpers.append(process)
+    return helpers
 
 
 @pytest.mark.parametrize(
@@ -164,12 +171,30 @@ def test_pmix_server_prefers_the_library_of_the_ranks(mpi, tmp_path, is_loadable
     job.wait_for_exit()
 
 
+def make_waiting_client_command(path, mode):
+    """The client's stdin ends when `path` exists."""
+    script = 'until [ -e "$0" ]; do sleep 0.05; done | ASAN_OPTIONS=detect_leaks=0 "$@"'
+    return ["sh", "-c", script, path, PMIX_CLIENT, mode]
+
+
+def test_exit_inside_a_fence_fails_it_while_the_pmix_server_is_paused(mpi, tmp_path):
+    command = make_waiting_client_command(tmp_path / "paused", "fence")
+    job = mpi.start_job("--local-nodes=2", "--ppn=1", *command)
+    job.wait_for_output("ready", 2)
+    time.sleep(0.5)  # PMIx_Fence_nb returns before the daemon has the request
+    (helper,) = (helper for helper in find_helpers(job) if helper.parent() == job.find_daemon(0))
+    helper.suspend()
+    (tmp_path / "paused").touch()
+    result = job.wait_for_exit()
+    result.assert_failure(1, "before it finalized")
+    assert "fence succeeded" not in result.stdout
+
+
 @pytest.mark.parametrize(
     ("mode", "is_resumed"), [("finalize", True), ("exit", True), ("exit", False)]
 )
 def test_rank_ends_while_the_pmix_server_is_paused(mpi, tmp_path, mode, is_resumed):
-    script = 'until [ -e "$0" ]; do sleep 0.05; done | ASAN_OPTIONS=detect_leaks=0 "$@"'
-    job = mpi.start_job("-n", 1, "sh", "-c", script, tmp_path / "paused", PMIX_CLIENT, mode)
+    job = mpi.start_job("-n", 1, *make_waiting_client_command(tmp_path / "paused", mode))
     job.wait_for_output("ready", 1)
     (helper,) = find_helpers(job)
     helper.suspend()

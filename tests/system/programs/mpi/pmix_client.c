@@ -2,6 +2,7 @@
 #include <banyan.h>
 #include <err.h>
 #include <pmix.h>
+#include <unistd.h>
 
 #define CHECK(condition) ((condition) ? (void)0 : errx(1, "line %d: %s", __LINE__, #condition))
 
@@ -106,8 +107,24 @@ static int end_after_input(const char* mode) {
   return 0;
 }
 
+static void ignore_status(pmix_status_t status, void* context) {
+  (void)status;
+  (void)context;
+}
+
+// Rank 0 exits inside a fence, which the other ranks enter 1 s later.
+static int exit_inside_fence(void) {
+  if (self.rank == 0) CHECK(PMIx_Fence_nb(NULL, 0, NULL, 0, ignore_status, NULL) == PMIX_SUCCESS);
+  end_after_input("exit");
+  if (self.rank == 0) return 0;
+  sleep(1);
+  if (PMIx_Fence(NULL, 0, NULL, 0) == PMIX_SUCCESS) puts("fence succeeded");
+  return 0;
+}
+
 int main(int argc, char** argv) {
   CHECK(PMIx_Init(&self, NULL, 0) == PMIX_SUCCESS);
+  if (argc > 1 && strcmp(argv[1], "fence") == 0) return exit_inside_fence();
   if (argc > 1) return end_after_input(argv[1]);
   size = get_number(PMIX_RANK_WILDCARD, PMIX_JOB_SIZE);
   // The rank must not end with the first library that it finalizes.

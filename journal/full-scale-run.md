@@ -40,3 +40,55 @@ lasted 3.0 s and killed nobody. The checker passed, with the measured clock skew
 ranks, 12.8 million gets and 2.4 million delivered messages. The lost machine failed the wireup fence after
 5.8 ± 1.5 s, and 20 machines that were cut off were known dead after 5.8 ± 0.8 s. The launch with one dead
 host passed too, and left no process.
+
+## Second run, after the failover, stream and store redesigns
+
+### Launch times
+
+The first run on 1,000 VMs (3b51aab) had a floor of 10.43, 9.17 and 9.09 s:
+
+| Case | First run (s) | Its median | Second run's median |
+|---|---|---|---|
+| `sparse` | 10.41, 10.01, 8.81, 8.39, 8.73 | 8.81 | 9.01 |
+| `table` | 8.40, 8.26, 8.10, 8.34, 7.82 | 8.26 | 9.21 |
+| `all` | 25.05, 25.35, 26.57 | 25.35 | 28.66 |
+| `sparse`, `stream` | 3.78, 3.55, 3.44, 3.61, 3.40 | 3.55 | 2.60 |
+| `sparse`, `baseline` | 22.23, 20.43, 19.27 | 20.43 | 18.53 |
+
+The default was 2 to 13% slower in the second run, on other VMs with the same median floor. To look for a
+regression, 5ef6425 and 613611f alternated on 64 one-core VMs at 128 x 64:
+
+| Case | 5ef6425 (s) | 613611f (s) | Medians |
+|---|---|---|---|
+| `table`, 262 MB | 7.08, 8.39, 8.02, 7.26, 7.47, 6.99 | 8.24, 7.42, 6.54, 6.67, 7.02, 6.37 | 7.37, 6.85 |
+| `sparse`, 262 MB | 6.29, 6.76, 6.56, 6.47 | 6.73, 6.59, 6.59, 6.31 | 6.52, 6.59 |
+| `all`, 17 MB | 2.03, 2.12, 2.04 | 1.93, 1.87, 2.22 | 2.04, 1.93 |
+
+That shows neither a regression nor a clear gain: ranks enter the fence 0.7 s sooner, and the fence takes about
+as much longer. A regression that appears only at 2,000 nodes is not excluded.
+
+The egress limiter was a wrong suspect. At 2,000 x 64 on 250 VMs, `sparse` took 10.55, 9.11, 9.29 and 9.62 s with
+it, and 10.18, 9.76, 9.31 and 8.47 s without, alternating.
+
+### Faults
+
+Each machine now paused its own daemons at a fixed time, so no pause exceeded 3.001 s. The machines to be cut off
+sent a datagram to the launch machine every 0.1 s, and the last one gave the fault's time.
+
+On 1,000 VMs (a9965c6), starting the script on all machines took 61 s instead of the 28 s allowed. The root's pause
+fell in the wireup fence, the machine was lost after that fence, at least one machine's pause was only 1.4 s, and
+the 20 machines were not reconnected in time. The launch with a dead host therefore had 21; no process was left on
+999 machines 18 to 24 s later. The run on 250 VMs (98a0ff5) followed the whole schedule.
+
+**The checker failed on both runs at first**, only for the partition:
+
+| VMs | Violations | Last message that arrived across the partition |
+|---|---|---|
+| 1,000 | 1,658 acknowledgements, one fence's success, 1,958 nodes' deadlines (12.5 s), 412 late terminations | sent 7.18 s after the logged time |
+| 250 | 28 acknowledgements | sent 0.36 s after it |
+
+The datagrams timed only the links to the launch machine. Every late acknowledged message is also in its receiver's
+record, and on 1,000 VMs messages from each of the 20 machines arrived for at least 6 s more, so the other links were
+still up. With the fault's window extended to the last arrival, the checker passed on both: 127,872 and 127,488 ranks,
+10.3 and 10.5 million gets, 1.9 million delivered messages each. That window comes from the same records, so it cannot
+test acknowledgements during the injection. A better probe would connect each cut machine to many others.

@@ -76,7 +76,7 @@ Each machine now paused its own daemons at a fixed time, so no pause exceeded 3.
 sent a datagram to the launch machine every 0.1 s, and the last one gave the fault's time.
 
 On 1,000 VMs (a9965c6), starting the script on all machines took 61 s instead of the 28 s allowed. The root's pause
-fell in the wireup fence, the machine was lost after that fence, at least one machine's pause was only 1.4 s, and
+fell in the wireup fence, the machine was lost after that fence, some pauses began late and lasted as little as 1.4 s, and
 the 20 machines were not reconnected in time. The launch with a dead host therefore had 21; no process was left on
 999 machines 18 to 24 s later. The run on 250 VMs (98a0ff5) followed the whole schedule.
 

@@ -131,3 +131,6 @@ The daemon defers a rank's exit for up to 5 s while `banyan-pmix` reads its last
 reading found that a fence could be confirmed in that time. A test reproduced it: rank 0 exited inside a
 fence while its server was paused, and rank 1's fence succeeded. The exit of a rank with an open PMIx fence
 is now reported at once. A server that stalls for over about 7 s during finalization still fails the job.
+
+ThreadSanitizer then reported that the flush peeked at descriptors while the library closed them. The helper now
+forgets a descriptor in `shutdown`, which the library calls first, under the lock that the peek holds.

@@ -1,6 +1,6 @@
 // Makes the OpenPMIx library serve the daemon's listening socket, on which clients already wait.
-// The library has no parameter for that, so this executable defines bind and accept, and the
-// dynamic loader resolves the library's calls to them.
+// The library has no parameter for that, so this executable defines bind, accept and shutdown, and
+// the dynamic loader resolves the library's calls to them.
 #pragma once
 
 #include <string>

@@ -154,12 +154,7 @@ def test_daemon_that_freezes_after_its_callback_costs_at_most_one_member(
     options = [*mock_ssh.get_options(f"n[1-{3 + spare_count}]"), "--spare-nodes", spare_count]
     job = banyan.start_job(*options, "--members", 3, "echo", "started")
     wait_until(called_back.exists, "n1 has called back")
-    target_processes = []
-    for process in job.find_processes():
-        with contextlib.suppress(psutil.Error):
-            if "IS_FAULT_TARGET" in process.environ():
-                process.suspend()
-                target_processes.append(process)
+    target_processes = job.suspend_processes("IS_FAULT_TARGET")
     frozen.touch()
     job.wait_for_output("started", expected_statuses.count(0))
     for process in target_processes:

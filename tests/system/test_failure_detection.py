@@ -176,12 +176,7 @@ def test_launch_timeout_names_a_daemon_that_is_frozen_at_the_commit(
     job = banyan.start_job(*options, "--ppn=1", "true", prefix=network.launch_host.prefix)
     wait_until(started_path.exists, "the first daemon calls back")
     time.sleep(0.3)  # for its report that it has nothing to spawn
-    frozen_processes = []
-    for process in job.find_processes():
-        with contextlib.suppress(psutil.Error):
-            if "FROZEN" in process.environ():
-                process.suspend()
-                frozen_processes.append(process)
+    frozen_processes = job.suspend_processes("FROZEN")
     release_path.touch()
     wait_until(job.read_stderr, "the launch fails")
     for process in frozen_processes:

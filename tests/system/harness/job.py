@@ -73,6 +73,16 @@ class Job:
         """Returns the command and its descendants, wherever they were reparented."""
         return find_processes(self._marker)
 
+    def suspend_processes(self, variable_name: str) -> list[psutil.Process]:
+        """Suspends and returns the processes whose environment has `variable_name`."""
+        suspended_processes = []
+        for process in self.find_processes():
+            with contextlib.suppress(psutil.Error):
+                if variable_name in process.environ():
+                    process.suspend()
+                    suspended_processes.append(process)
+        return suspended_processes
+
     def find_launcher(self) -> psutil.Process:
         return psutil.Process(self.process.pid)
 

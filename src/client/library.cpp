@@ -8,6 +8,8 @@
 #include "client/inherited_descriptors.hpp"
 #include "os/aligned_mapping.hpp"
 
+#include "os/shared_memory.hpp"
+
 namespace banyan::client {
 
 constinit Library library;
@@ -42,9 +44,8 @@ Status Library::open_session() {
   // A core dump would otherwise allocate every page of the sparse segment.
   madvise(segment, store_status.st_size, MADV_DONTDUMP);
   if (const os::FileDescriptor& file = descriptors->fetch_mailbox) {
-    void* mailbox =
-        mmap(nullptr, sizeof(FetchMailbox), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
-    if (mailbox != MAP_FAILED) fetch_mailbox_ = static_cast<FetchMailbox*>(mailbox);
+    fetch_mailbox_ =
+        static_cast<FetchMailbox*>(os::map_shared_file(file.get(), sizeof(FetchMailbox)).release());
   }
   session_ = new Session(monitor_, std::move(descriptors->session_socket),
                          std::move(descriptors->event_socket));

@@ -2,20 +2,13 @@
 
 #include <algorithm>
 
+#include "core/base/digits.hpp"
+
 namespace banyan::messaging {
 namespace {
 
 // More links would exceed the memory budget, and make batches smaller.
 constexpr uint32_t kMaxRadix = 8;
-
-// The smallest base in which `digit_count` digits can number all nodes.
-uint32_t find_base(uint32_t node_count, uint32_t digit_count) {
-  for (uint32_t base = 2;; ++base) {
-    uint64_t capacity = 1;
-    for (uint32_t digit = 0; digit < digit_count; ++digit) capacity *= base;
-    if (capacity >= node_count) return base;
-  }
-}
 
 }  // namespace
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/base/digits.hpp"
+
 namespace banyan {
 namespace {
 
@@ -26,11 +28,8 @@ std::vector<NodeIndex> select_gateways(const NodeTable& table, const IndexSet& n
 // The smallest radix that represents value_count values in the fewest digits.
 uint32_t select_radix(uint32_t value_count) {
   for (uint32_t digit_count = 1;; ++digit_count) {
-    for (uint32_t radix = 2; radix <= kMaxRadix; ++radix) {
-      uint64_t capacity = 1;
-      for (uint32_t digit = 0; digit < digit_count; ++digit) capacity *= radix;
-      if (capacity >= value_count) return radix;
-    }
+    const uint32_t radix = find_base(value_count, digit_count);
+    if (radix <= kMaxRadix) return radix;
   }
 }
 

@@ -22,7 +22,6 @@ Coordinator::Coordinator(const Context& context, Watcher& watcher,
       watcher_(watcher),
       publish_view_(std::move(publish_view)),
       bypass_policy_(context),
-      earliest_verdict_times_(context.table->get_node_count(), context.get_time()),
       round_time_(context.get_time()),
       round_timer_(context.scheduler),
       evaluation_timer_(context.scheduler),
@@ -70,20 +69,13 @@ IndexSet Coordinator::get_suspects() const {
   return suspects;
 }
 
-void Coordinator::defer_verdicts(const IndexSet& nodes, TimePoint time) {
-  for (const NodeIndex node : (nodes & context_.get_live_nodes()).to_vector()) {
-    earliest_verdict_times_[node] = std::max(earliest_verdict_times_[node], time);
-  }
-}
-
 std::optional<Evidence> Coordinator::collect_evidence() const {
   if (inherited_evidence_) return std::nullopt;
   Evidence evidence;
   for (const NodeIndex node : (unreached_nodes_ - recently_reached_nodes_).to_vector()) {
     const auto suspect = suspects_.find(node);
     if (suspect == suspects_.end()) continue;
-    const Duration verdict_delay =
-        std::max(earliest_verdict_times_[node] - context_.get_time(), Duration::zero());
+    const Duration verdict_delay = deferrals_.get_verdict_delay(node, context_.get_time());
     evidence.groups[{suspect->second.get_failure_duration(), verdict_delay}].insert(node);
   }
   return evidence;
@@ -99,15 +91,15 @@ void Coordinator::accept_handover(const wire::MembershipHandoverT& handover) {
     const Evidence& evidence = inherited_evidence_.emplace(Evidence::from_wire(*handover.evidence));
     schedule_evaluation();
     for (const auto& [progress, nodes] : evidence.groups) {
-      if (is_candidate) defer_verdicts(nodes, evidence_time + progress.verdict_delay);
+      if (is_candidate) deferrals_.defer_verdicts(nodes, evidence_time + progress.verdict_delay);
       inherited_nodes_ |= nodes;
     }
   }
   if (!is_candidate) return;
   // A root that is cut off issues leases until its reports expire.
   const TimePoint last_lease_time = now - Duration(handover.lease_age_us) + kRoundTimeout;
-  defer_verdicts(context_.get_live_nodes() - inherited_nodes_,
-                 std::min(last_lease_time, now) + kVerdictDelay);
+  deferrals_.defer_verdicts(context_.get_live_nodes() - inherited_nodes_,
+                            std::min(last_lease_time, now) + kVerdictDelay);
 }
 
 void Coordinator::start_fast_rounds() {
@@ -119,6 +111,7 @@ void Coordinator::start_fast_rounds() {
 
 bool Coordinator::issue_lease(TimePoint now) {
   watcher_.expire_reports();
+  deferrals_.erase_expired(now);
   const IndexSet missing_nodes =
       (started_nodes_ - context_.view.dead_nodes) - survey_nodes().reached_nodes;
   const IndexSet present_nodes = context_.get_live_nodes() - missing_nodes;
@@ -128,10 +121,10 @@ bool Coordinator::issue_lease(TimePoint now) {
     const IndexSet listed_nodes =
         missing_nodes | (proposer_ ? proposer_->get_proposed_dead_nodes() : IndexSet());
     watcher_.set_unreached_nodes(listed_nodes);
-    defer_verdicts(present_nodes - listed_nodes, now + kVerdictDelay);
+    deferrals_.defer_verdicts(present_nodes - listed_nodes, now + kVerdictDelay);
   } else if (!proposer_->is_elected()) {
     // The root may be running, and notice the silence of these nodes one round later.
-    defer_verdicts(present_nodes, now + kHeartbeatInterval + kVerdictDelay);
+    deferrals_.defer_verdicts(present_nodes, now + kHeartbeatInterval + kVerdictDelay);
   }
   return has_new_lease;
 }
@@ -296,8 +289,8 @@ void Coordinator::update_view(const Survey& survey) {
     if (suspect.get_failure_duration() >= kTotalFailureDuration && proposer_) {
       urgent_round_count_ = kUrgentRoundCount;
     }
-    if (evaluation_time_.real >= earliest_verdict_times_[node] &&
-        suspect.is_proven_dead(survey.responsive_probers, evaluation_time_)) {
+    if (suspect.is_proven_dead(survey.responsive_probers, evaluation_time_) &&
+        deferrals_.get_verdict_delay(node, evaluation_time_.real) == Duration::zero()) {
       newly_dead_nodes.insert(node);
     }
   }

@@ -15,6 +15,7 @@
 #include "core/membership/bypass_policy.hpp"
 #include "core/membership/proposer.hpp"
 #include "core/membership/suspect.hpp"
+#include "core/membership/verdict_deferrals.hpp"
 #include "core/membership/watcher.hpp"
 
 namespace banyan::membership {
@@ -49,7 +50,6 @@ class Coordinator {
   void start_fast_rounds();
   // Returns false if this root lacks the quorum for a lease.
   bool issue_lease(TimePoint now);
-  void defer_verdicts(const IndexSet& nodes, TimePoint time);
   std::optional<Evidence> collect_evidence() const;
   void start_evaluation_timer(Duration delay);
   void evaluate_reports();
@@ -68,8 +68,7 @@ class Coordinator {
   std::function<void(const View&)> publish_view_;
   BypassPolicy bypass_policy_;
   std::optional<Proposer> proposer_;  // in a resident tree
-  // By node: until then, a lease may let it answer its ranks.
-  std::vector<TimePoint> earliest_verdict_times_;
+  VerdictDeferrals deferrals_;
   std::optional<Evidence> inherited_evidence_;  // until the next evaluation
   TimePoint inherited_evidence_time_ = TimePoint::min();
   // Nodes whose earliest verdict time under the previous roots is known from their evidence.

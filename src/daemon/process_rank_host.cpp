@@ -36,8 +36,8 @@ void ProcessRankHost::signal_ranks(JobId job_id, int signal_number) {
   if (const auto processes = find_job(job_id)) processes->signal_ranks(signal_number);
 }
 
-void ProcessRankHost::poll_ranks(JobId job_id) {
-  if (const auto processes = find_job(job_id)) processes->poll_ranks();
+void ProcessRankHost::poll_ranks(JobId job_id, const IndexSet& ranks) {
+  if (const auto processes = find_job(job_id)) processes->poll_ranks(ranks);
 }
 
 void ProcessRankHost::set_output_paused(bool is_paused) {

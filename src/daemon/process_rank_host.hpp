@@ -36,7 +36,7 @@ class ProcessRankHost : public RankHost {
   // Requires a successful prepare_job.
   void start_ranks(const Job& job, Completion completion) override;
   void signal_ranks(JobId job_id, int signal_number) override;
-  void poll_ranks(JobId job_id) override;
+  void poll_ranks(JobId job_id, const IndexSet& ranks) override;
   void set_output_paused(bool is_paused) override;
   void set_job_output_paused(JobId job_id, bool is_paused) override;
   void remove_job(JobId job_id) override;

@@ -31,6 +31,7 @@ class RankFrontEnd {
   virtual void attach_rank(const Job& job, Rank rank, RankInheritance& inheritance) = 0;
   // Called when the rank has exited with 0. Returns true if another process must first handle its
   // last requests; `on_handled` then runs once from the event loop, and the result becomes false.
+  // The confirmation of a fence that includes the rank calls detach_rank without waiting for that.
   virtual bool defer_detachment(JobId /*job_id*/, Rank /*rank*/,
                                 const std::function<void()>& /*on_handled*/) {
     return false;

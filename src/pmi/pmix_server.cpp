@@ -186,9 +186,7 @@ void PmixServer::enter_fence(uint64_t request_id, const IndexSet& participants) 
   const std::vector<Rank> ranks = (context_.get_job().local_ranks & participants).to_vector();
   for (const Rank rank : ranks) {
     const bool is_last = rank == ranks.back();
-    fencing_ranks_.insert(rank);
-    context_.enter_fence(rank, participants, [this, request_id, rank, is_last] {
-      fencing_ranks_.extract(rank);
+    context_.enter_fence(rank, participants, [this, request_id, is_last] {
       if (is_last) complete_request(request_id);
     });
   }
@@ -206,8 +204,6 @@ void PmixServer::read_helper_messages() {
 bool PmixServer::flush_requests(Rank rank, const std::function<void()>& on_flushed) {
   read_helper_messages();
   if (!helper_stream_ || !connected_ranks_.contains(rank)) return false;
-  // The fence must not be confirmed while the report of this exit is deferred.
-  if (fencing_ranks_.contains(rank)) return false;
   const auto [entry, is_new] =
       flush_timers_.try_emplace(rank, context_.get_io_context(), kFlushTimeout);
   if (!is_new) return true;

@@ -9,7 +9,6 @@
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/steady_timer.hpp>
 #include <map>
-#include <set>
 
 #include "net/frame_stream.hpp"
 #include "os/process.hpp"
@@ -57,7 +56,6 @@ class PmixServer {
   os::FileDescriptor helper_stderr_;
   Dispatcher<> dispatcher_;
   IndexSet connected_ranks_;
-  std::multiset<Rank> fencing_ranks_;                // once per fence that has not succeeded
   std::map<Rank, asio::steady_timer> flush_timers_;  // destroying one runs its on_flushed
   bool has_helper_started_ = false;
   os::FileDescriptor first_client_;  // its handshake is left to the helper

@@ -61,7 +61,7 @@ class JobCluster : private RankHost {
   void prepare_job(const Job& /*job*/, Completion completion) override { completion({}); }
   void start_ranks(const Job& /*job*/, Completion completion) override { completion({}); }
   void signal_ranks(JobId /*job_id*/, int /*signal_number*/) override {}
-  void poll_ranks(JobId /*job_id*/) override {}
+  void poll_ranks(JobId /*job_id*/, const IndexSet& /*ranks*/) override {}
   void set_output_paused(bool /*is_paused*/) override {}
   void remove_job(JobId /*job_id*/) override {}
 

@@ -177,8 +177,9 @@ def make_waiting_client_command(path, mode):
     return ["sh", "-c", script, path, PMIX_CLIENT, mode]
 
 
-def test_exit_inside_a_fence_fails_it_while_the_pmix_server_is_paused(mpi, tmp_path):
-    command = make_waiting_client_command(tmp_path / "paused", "fence")
+@pytest.mark.parametrize("function", ["PMIx_Fence", "banyan_fence"])
+def test_exit_inside_a_fence_fails_it_while_the_pmix_server_is_paused(mpi, tmp_path, function):
+    command = make_waiting_client_command(tmp_path / "paused", function)
     job = mpi.start_job("--local-nodes=2", "--ppn=1", *command)
     job.wait_for_output("ready", 2)
     time.sleep(0.5)  # PMIx_Fence_nb returns before the daemon has the request

@@ -10,7 +10,7 @@ FenceParticipant::SetState::SetState(const Job& job, const IndexSet& participant
       queue(job.local_ranks & participants) {}
 
 FenceParticipant::FenceParticipant(ControlTree& tree, JobTable& job_table, Store& store,
-                                   std::function<void(JobId)> poll_ranks)
+                                   RankPoller poll_ranks)
     : tree_(tree),
       store_(store),
       poll_ranks_(std::move(poll_ranks)),
@@ -175,8 +175,8 @@ void FenceParticipant::handle_opened(const wire::FenceOpenedT& opened) {
 
 void FenceParticipant::handle_confirm_request(const wire::FenceConfirmRequestT& request) {
   const FenceId id = decode_fence_id(request.id);
-  if (!jobs_.contains(id.job_id)) return;
-  poll_ranks_(id.job_id);
+  // The participants are copied, because the report of an exit can erase `set`.
+  if (const SetState* set = find_open_set(id)) poll_ranks_(id.job_id, IndexSet(set->participants));
   if (SetState* set = find_open_set(id)) set->round->cast_confirm_vote(request);
 }
 

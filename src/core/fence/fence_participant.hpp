@@ -24,9 +24,10 @@ inline constexpr uint32_t kMaxPendingFencesPerRank = 1024;
 
 class FenceParticipant : private JobObserver {
  public:
-  // poll_ranks(job_id) reports every local rank that has terminated to `job_table`.
-  FenceParticipant(ControlTree& tree, JobTable& job_table, Store& store,
-                   std::function<void(JobId)> poll_ranks);
+  // Reports each local rank in `ranks` that has terminated to the JobTable.
+  using RankPoller = std::function<void(JobId job_id, const IndexSet& ranks)>;
+
+  FenceParticipant(ControlTree& tree, JobTable& job_table, Store& store, RankPoller poll_ranks);
 
   // `completion` runs once, possibly inline and also if `rank` has ended meanwhile, unless the job
   // is removed first. Its status is kInvalidArgument if `participants` lacks `rank` or has a rank
@@ -97,7 +98,7 @@ class FenceParticipant : private JobObserver {
 
   ControlTree& tree_;
   Store& store_;
-  std::function<void(JobId)> poll_ranks_;
+  RankPoller poll_ranks_;
   NoticeRelay notice_relay_;
   BlockExchange exchange_;
   StreamTable streams_;

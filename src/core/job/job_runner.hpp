@@ -18,7 +18,7 @@ class JobRunner : public RankEvents {
   void set_rank_host(RankHost& host) { host_ = &host; }
   // `handler` runs before the first local rank of each job starts.
   void set_start_handler(std::function<void()> handler) { start_handler_ = std::move(handler); }
-  void poll_ranks(JobId job_id) { host_->poll_ranks(job_id); }
+  void poll_ranks(JobId job_id, const IndexSet& ranks) { host_->poll_ranks(job_id, ranks); }
   // Ends the job whatever its failure policy. The root adds the host to `reason`.
   void abort_job(JobId job_id, int exit_status, std::string reason);
 

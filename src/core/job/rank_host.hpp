@@ -52,8 +52,8 @@ class RankHost {
   virtual void start_ranks(const Job& job, Completion completion) = 0;
   // Also applies to ranks that start_ranks has not reached yet.
   virtual void signal_ranks(JobId job_id, int signal_number) = 0;
-  // Reports, before it returns, the exit of every rank that has already terminated.
-  virtual void poll_ranks(JobId job_id) = 0;
+  // Reports, before it returns, the exit of each local rank in `ranks` that has already terminated.
+  virtual void poll_ranks(JobId job_id, const IndexSet& ranks) = 0;
   // While paused, ranks' pipes are not read.
   virtual void set_output_paused(bool is_paused) = 0;
   // The same for one job, independently.

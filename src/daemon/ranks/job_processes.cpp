@@ -91,7 +91,7 @@ void JobProcesses::signal_ranks(int signal_number) {
   advance_state();
 }
 
-void JobProcesses::poll_ranks() {
+void JobProcesses::poll_ranks(const IndexSet& ranks) {
   // A rank can run, and terminate, before the result of its spawn has reached this thread.
   if (spawning_count_ > 0) context_.spawn_pool.flush_continuations(kSpawnFlushTimeout);
 
@@ -101,7 +101,7 @@ void JobProcesses::poll_ranks() {
     requests.push_back({local.running ? local.running->process.get_pidfd() : -1, POLLIN, 0});
   }
   if (TEMP_FAILURE_RETRY(::poll(requests.data(), requests.size(), 0)) == 0) return;
-  for (LocalRank& local : ranks_) report_exit(local);
+  for (LocalRank& local : ranks_) report_exit(local, /*may_defer=*/!ranks.contains(local.rank));
 }
 
 void JobProcesses::remove_job() {
@@ -271,11 +271,11 @@ bool JobProcesses::defer_exit(LocalRank& local) {
 }
 
 // Does nothing unless the rank has terminated and is not yet reported.
-void JobProcesses::report_exit(LocalRank& local) {
+void JobProcesses::report_exit(LocalRank& local, bool may_defer) {
   if (!local.running) return;
   const auto exit = local.running->process.poll_exit();
   if (!exit) return;
-  if (exit->exit_code == 0 && exit->signal_number == 0 && defer_exit(local)) return;
+  if (may_defer && exit->exit_code == 0 && exit->signal_number == 0 && defer_exit(local)) return;
   local.running.reset();
   for (const auto& pipe : local.pipes) pipe->read_buffered_data();
   detach_rank(local);

@@ -45,7 +45,7 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   void prepare_job(RankHost::Completion completion);
   void start_ranks(RankHost::Completion completion);
   void signal_ranks(int signal_number);
-  void poll_ranks();
+  void poll_ranks(const IndexSet& ranks);
   void remove_job();
 
  private:
@@ -97,7 +97,7 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   void run_completion(const std::optional<LaunchError>& error);
   void detach_rank(LocalRank& local);
   bool defer_exit(LocalRank& local);
-  void report_exit(LocalRank& local);
+  void report_exit(LocalRank& local, bool may_defer = true);
 
   void advance_state();
   void start_grace_period();

@@ -28,7 +28,9 @@ class MultiJobRankHost final : public RankHost {
   void signal_ranks(JobId job_id, int signal_number) override {
     get_host(job_id).signal_ranks(job_id, signal_number);
   }
-  void poll_ranks(JobId job_id) override { get_host(job_id).poll_ranks(job_id); }
+  void poll_ranks(JobId job_id, const IndexSet& ranks) override {
+    get_host(job_id).poll_ranks(job_id, ranks);
+  }
   void set_output_paused(bool /*is_paused*/) override {}
   void remove_job(JobId job_id) override { get_host(job_id).remove_job(job_id); }
 

@@ -49,10 +49,10 @@ void SimulatedRankHost::end_rank(Rank rank, RankExit exit) {
   ranks_.at(rank).set_sleeping(true);
   unreported_exits_.emplace(rank, exit);
   // SIGCHLD can take longer than a fence, which must then find the exit by polling.
-  scheduler_.schedule_task(context_.network.draw_duration(20ms), [=, this] { poll_ranks(job_id); });
+  scheduler_.schedule_task(context_.network.draw_duration(20ms), [=, this] { report_exits(job_id); });
 }
 
-void SimulatedRankHost::poll_ranks(JobId job_id) {
+void SimulatedRankHost::report_exits(JobId job_id) {
   while (job_ != nullptr && !unreported_exits_.empty()) {
     const auto entry = unreported_exits_.extract(unreported_exits_.begin());
     handle_requests(entry.key());

@@ -18,13 +18,14 @@ class SimulatedRankHost final : public RankHost, private RankSession, private Jo
   void prepare_job(const Job& job, Completion completion) override;
   void start_ranks(const Job& job, Completion completion) override;
   void signal_ranks(JobId job_id, int signal_number) override;
-  void poll_ranks(JobId job_id) override;
+  void poll_ranks(JobId job_id, const IndexSet& /*ranks*/) override { report_exits(job_id); }
   void set_output_paused(bool /*is_paused*/) override {}
   void remove_job(JobId job_id) override;
   void on_ranks_died(const Job& job, const IndexSet& newly_dead_ranks) override;
   void send_request(Rank rank, std::function<void()> request) override;
   void send_reply(std::function<void()> reply) override;
   void handle_requests(Rank rank);
+  void report_exits(JobId job_id);
 
   Context& context_;
   const Workload& workload_;

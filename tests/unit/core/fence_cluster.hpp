@@ -108,7 +108,7 @@ class FenceCluster : public SimulatedMeshCluster {
         : tree(mesh),
           jobs(mesh.get_self()),
           store(mesh, jobs, create_heap_segment),
-          fence(tree, jobs, store, [this](JobId) { poll_ranks(); }) {
+          fence(tree, jobs, store, [this](JobId, const IndexSet&) { poll_ranks(); }) {
       tree.announcer.get_dispatcher().add_handler<DeathAnnouncement>(
           [this](const DeathAnnouncement& deaths) {
             jobs.add_dead_ranks(kJobId, IndexSet::from_wire(deaths.dead_ranks));

@@ -40,7 +40,7 @@ class TestNode : public RankHost {
   void signal_ranks(JobId /*job_id*/, int signal_number) override {
     if (signal_number == SIGTERM) exit_rank({.signal_number = SIGTERM});
   }
-  void poll_ranks(JobId /*job_id*/) override {}
+  void poll_ranks(JobId /*job_id*/, const IndexSet& /*ranks*/) override {}
   void set_output_paused(bool /*is_paused*/) override {}
   void remove_job(JobId /*job_id*/) override { is_running = false; }
 

@@ -147,11 +147,11 @@ TEST_F(ProcessRankHostTest, PollReportsOutputThenExitWithoutTheEventLoop) {
   ASSERT_FALSE(start_job(make_spec(1, 1, "echo $$; kill -STOP $$; printf partial >&2; exit 5")));
   const pid_t pid = std::stoi(wait_for_line());
   ASSERT_EQ(::waitpid(pid, nullptr, WUNTRACED), pid);
-  host_.poll_ranks(1);
+  host_.poll_ranks(1, IndexSet::from_indexes({0}));
   EXPECT_TRUE(record_.exits.empty());
   host_.signal_ranks(1, SIGCONT);
   ASSERT_TRUE(os::wait_until_readable(os::open_pidfd(pid).get(), seconds(10)));
-  host_.poll_ranks(1);
+  host_.poll_ranks(1, IndexSet::from_indexes({0}));
   EXPECT_THAT(record_.events, ElementsAre("attach", "output", "output", "end of partial line",
                                           "detach", "exit", "drained"));
   EXPECT_EQ(record_.stderr_texts[0], "partial");

@@ -112,20 +112,33 @@ static void ignore_status(pmix_status_t status, void* context) {
   (void)context;
 }
 
+static bool enter_pmix_fence(bool is_blocking) {
+  if (is_blocking) return PMIx_Fence(NULL, 0, NULL, 0) == PMIX_SUCCESS;
+  return PMIx_Fence_nb(NULL, 0, NULL, 0, ignore_status, NULL) == PMIX_SUCCESS;
+}
+
+static bool enter_banyan_fence(bool is_blocking) {
+  CHECK(banyan_init() == BANYAN_OK);
+  banyan_request_t request = 0;
+  return (is_blocking ? banyan_fence(NULL, NULL) : banyan_ifence(NULL, &request)) == BANYAN_OK;
+}
+
 // Rank 0 exits inside a fence, which the other ranks enter 1 s later.
-static int exit_inside_fence(void) {
-  if (self.rank == 0) CHECK(PMIx_Fence_nb(NULL, 0, NULL, 0, ignore_status, NULL) == PMIX_SUCCESS);
+static int exit_inside_fence(bool (*enter_fence)(bool is_blocking)) {
+  if (self.rank == 0) CHECK(enter_fence(false));
   end_after_input("exit");
   if (self.rank == 0) return 0;
   sleep(1);
-  if (PMIx_Fence(NULL, 0, NULL, 0) == PMIX_SUCCESS) puts("fence succeeded");
+  if (enter_fence(true)) puts("fence succeeded");
   return 0;
 }
 
 int main(int argc, char** argv) {
   CHECK(PMIx_Init(&self, NULL, 0) == PMIX_SUCCESS);
-  if (argc > 1 && strcmp(argv[1], "fence") == 0) return exit_inside_fence();
-  if (argc > 1) return end_after_input(argv[1]);
+  const char* mode = argc > 1 ? argv[1] : "";
+  if (strcmp(mode, "PMIx_Fence") == 0) return exit_inside_fence(enter_pmix_fence);
+  if (strcmp(mode, "banyan_fence") == 0) return exit_inside_fence(enter_banyan_fence);
+  if (argc > 1) return end_after_input(mode);
   size = get_number(PMIX_RANK_WILDCARD, PMIX_JOB_SIZE);
   // The rank must not end with the first library that it finalizes.
   CHECK(banyan_init() == BANYAN_OK && banyan_finalize() == BANYAN_OK);

@@ -14,8 +14,9 @@ using asio::ip::tcp;
 
 // Per system call. A daemon's buffers are not cached when it wakes up, so it reuses small ones.
 constexpr size_t kBufferBytes = size_t{64} << 10;
-// After this many system calls the other links are served.
-constexpr int kMaxCallsPerEvent = 8;
+// A busy link moves one buffer, and then lets the event loop run this many times. A small message
+// needs that many iterations to cross the daemon, so it waits for one buffer at most.
+constexpr int kIterationsBetweenBuffers = 3;
 constexpr size_t kMinLimitedWriteBytes = size_t{16} << 10;
 constexpr size_t kMaxSharedFrameBufferBytes = size_t{512} << 10;
 constexpr Duration kShutdownTimeout = std::chrono::seconds(5);
@@ -36,6 +37,18 @@ void set_option(tcp::socket& socket, int level, int name, Value value) {
   setsockopt(socket.native_handle(), level, name, &value, sizeof value);
 }
 
+// Asio polls the descriptors once per iteration.
+template <typename Handler>
+void post_after_iterations(asio::io_context& context, int iteration_count, Handler handler) {
+  asio::post(context, [&context, iteration_count, handler = std::move(handler)]() mutable {
+    if (iteration_count == 0) {
+      handler();
+    } else {
+      post_after_iterations(context, iteration_count - 1, std::move(handler));
+    }
+  });
+}
+
 }  // namespace
 
 Connection::Connection(ConnectionContext& context, Observer& observer, LinkId link,
@@ -53,6 +66,10 @@ auto Connection::bind_handler(void (Connection::*method)()) {
     const auto self = weak_self.lock();
     if (self && self->state_ != State::kClosed) (*self.*method)();
   };
+}
+
+void Connection::schedule_next_buffer(void (Connection::*method)()) {
+  post_after_iterations(context_->io_context, kIterationsBetweenBuffers, bind_handler(method));
 }
 
 bool Connection::adopt_socket(os::FileDescriptor socket) {
@@ -133,13 +150,12 @@ void Connection::handle_readable() {
 
 void Connection::read_socket() {
   deliver_frames();
-  for (int count = 0; count < kMaxCallsPerEvent; ++count) {
-    if (state_ == State::kClosed || (state_ == State::kEstablished && !context_->is_reading)) {
-      return;
-    }
-    if (!receive_bytes()) break;
+  if (state_ == State::kClosed || (state_ == State::kEstablished && !context_->is_reading)) return;
+  if (!receive_bytes()) {
+    wait_readable();
+  } else if (!std::exchange(is_read_pending_, true)) {
+    schedule_next_buffer(&Connection::handle_readable);
   }
-  wait_readable();
 }
 
 bool Connection::receive_bytes() {
@@ -261,14 +277,14 @@ void Connection::schedule_write() {
 }
 
 void Connection::handle_writable() {
-  const bool is_limited = !write_available(find_egress_limiter());
-  is_write_pending_ = is_limited || !unsent_bytes_.empty();
+  const bool is_limited = !write_buffer(find_egress_limiter());
+  is_write_pending_ = is_limited || !unsent_bytes_.empty() || !queue_.empty();
   if (is_limited) {
     context_->egress_limiter.wait_until_writable(bind_handler(&Connection::handle_writable));
-  } else if (is_write_pending_) {
+  } else if (!unsent_bytes_.empty()) {
     socket_.async_wait(tcp::socket::wait_write, bind_handler(&Connection::handle_writable));
   } else if (!queue_.empty()) {
-    schedule_write();
+    schedule_next_buffer(&Connection::handle_writable);
   } else if (is_shutting_down_) {
     // Closing a socket with unread input would reset it and discard what the kernel has not sent.
     shutdown(socket_.native_handle(), SHUT_WR);
@@ -289,27 +305,30 @@ EgressLimiter* Connection::find_egress_limiter() {
   return *is_peer_local_ ? nullptr : &context_->egress_limiter;
 }
 
-bool Connection::write_available(EgressLimiter* limiter) {
+void Connection::write_available() {
+  do {
+    write_buffer(nullptr);
+  } while (unsent_bytes_.empty() && !queue_.empty());
+}
+
+bool Connection::write_buffer(EgressLimiter* limiter) {
   std::vector<uint8_t>& output = context_->output_buffer;
   const bool is_paced = limiter != nullptr && limiter->has_delayed_write();
   const size_t target_bytes =
       is_paced ? std::min(kBufferBytes, limiter->get_max_write_bytes()) : kBufferBytes;
-  for (int count = 1;; ++count) {
-    if (limiter != nullptr && !limiter->can_write()) return false;
-    output.assign(unsent_bytes_.begin(), unsent_bytes_.end());
-    if (!encrypt_frames(output, target_bytes)) {
-      queue_ = {};
-      shutdown(socket_.native_handle(), SHUT_RDWR);
-    }
-    if (output.empty()) return true;
-    const bool has_more = !queue_.empty() && count < kMaxCallsPerEvent;
-    // The next paced write may be delayed, so MSG_MORE must not hold back a partial packet.
-    const size_t sent_count = send_bytes(output, has_more && !is_paced);
-    if (limiter != nullptr) limiter->record_write(socket_.native_handle(), sent_count);
-    const ByteSpan rest = ByteSpan(output).subspan(sent_count);
-    unsent_bytes_ = std::vector(rest.begin(), rest.end());
-    if (!has_more || !rest.empty()) return true;
+  if (limiter != nullptr && !limiter->can_write()) return false;
+  output.assign(unsent_bytes_.begin(), unsent_bytes_.end());
+  if (!encrypt_frames(output, target_bytes)) {
+    queue_ = {};
+    shutdown(socket_.native_handle(), SHUT_RDWR);
   }
+  if (output.empty()) return true;
+  // The next paced write may be delayed, so MSG_MORE must not hold back a partial packet.
+  const size_t sent_count = send_bytes(output, !queue_.empty() && !is_paced);
+  if (limiter != nullptr) limiter->record_write(socket_.native_handle(), sent_count);
+  const ByteSpan rest = ByteSpan(output).subspan(sent_count);
+  unsent_bytes_ = std::vector(rest.begin(), rest.end());
+  return true;
 }
 
 bool Connection::encrypt_frames(std::vector<uint8_t>& output, size_t target_bytes) {

@@ -73,9 +73,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
                       bool awaits_handover);
 
   void resume_reading();
-  // Writes the queued frames that the socket accepts without blocking. Returns false if `limiter`
-  // has stopped it.
-  bool write_available(EgressLimiter* limiter = nullptr);
+  // Writes the queued frames that the socket accepts without blocking.
+  void write_available();
   void close_socket();
 
   LinkId get_link() const { return link_; }
@@ -88,6 +87,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Returns a handler that calls `method` unless the connection has been closed or destroyed.
   auto bind_handler(void (Connection::*method)());
+  void schedule_next_buffer(void (Connection::*method)());
   bool adopt_socket(os::FileDescriptor socket);
   void handle_connected();
   void wait_readable();
@@ -103,6 +103,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void handle_writable();
   // Returns null if the queued frames are exempt: they are small, or the peer is on this host.
   EgressLimiter* find_egress_limiter();
+  // Returns false if `limiter` forbids the write.
+  bool write_buffer(EgressLimiter* limiter);
   bool encrypt_frames(std::vector<uint8_t>& output, size_t target_bytes);
   size_t send_bytes(ByteSpan bytes, bool has_more);
   void watch_progress(Duration delay);

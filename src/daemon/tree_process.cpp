@@ -3,6 +3,7 @@
 #include <asio/executor_work_guard.hpp>
 
 #include "net/network.hpp"
+#include "os/busy_poller.hpp"
 #include "os/resources.hpp"
 
 namespace banyan {
@@ -55,7 +56,11 @@ void TreeProcess::stop_failure_detection() {
 
 void TreeProcess::run_event_loop() {
   const auto work_guard = asio::make_work_guard(context);
-  context.run();
+  os::BusyPoller poller;
+  for (context.poll(); !context.stopped(); context.poll()) {
+    poller.wait_for_event([this] { return context.poll_one() > 0 || context.stopped(); },
+                          [this] { context.run_one(); });
+  }
 }
 
 void TreeProcess::stop_event_loop() {

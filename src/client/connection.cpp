@@ -56,6 +56,13 @@ bool Connection::pass_descriptor(int descriptor) const {
   return os::send_descriptor(events_.socket.get(), descriptor);
 }
 
+os::SharedMapping Connection::share_memory(const char* name, size_t size) const {
+  const os::FileDescriptor file = os::create_sealed_file(name, size);
+  os::SharedMapping memory = os::map_shared_file(file.get(), size);
+  if (memory && !pass_descriptor(file.get())) memory.reset();
+  return memory;
+}
+
 void Connection::write_output() {
   while (is_connected_ && get_queued_bytes() > 0) {
     const ssize_t size = send(replies_.socket.get(), output_.data() + output_offset_,
@@ -125,7 +132,7 @@ void Connection::wait_as_leader(Deadline deadline) {
   has_leader_ = true;
   update_event_descriptor();
   monitor_.unlock();
-  poll(sockets.data(), sockets.size(), deadline.get_remaining_ms());  // callers retry after EINTR
+  poll_sockets(sockets, deadline);
   monitor_.lock();
   if (std::exchange(is_poll_requested_, false)) poll(sockets.data(), sockets.size(), 0);
   if (sockets[1].revents != 0) {
@@ -138,6 +145,16 @@ void Connection::wait_as_leader(Deadline deadline) {
   update_event_descriptor();
   has_leader_ = false;
   monitor_.notify_all();
+}
+
+void Connection::poll_sockets(std::span<pollfd> sockets, Deadline deadline) {
+  const auto poll_once = [&] { return poll(sockets.data(), sockets.size(), 0) != 0; };
+  if (deadline.has_passed()) {
+    poll_once();
+    return;
+  }
+  busy_poller_.wait_for_event(
+      poll_once, [&] { poll(sockets.data(), sockets.size(), deadline.get_remaining_ms()); });
 }
 
 void Connection::wait_as_follower(Deadline deadline) {

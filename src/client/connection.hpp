@@ -5,11 +5,15 @@
 // the monitor locked, and no thread holds the lock while it blocks.
 #pragma once
 
+#include <poll.h>
+
 #include <vector>
 
 #include "client/event_descriptor.hpp"
 #include "client/monitor.hpp"
 #include "core/base/types.hpp"
+#include "os/busy_poller.hpp"
+#include "os/shared_memory.hpp"
 #include "wire/frame_reader.hpp"
 #include "wire/rank_generated.h"
 
@@ -57,6 +61,8 @@ class Connection {
   bool write_requests();
   // Sends a copy of `descriptor` over the event socket.
   bool pass_descriptor(int descriptor) const;
+  // Creates a memfd, maps it and passes it. Empty on failure.
+  os::SharedMapping share_memory(const char* name, size_t size) const;
   // Blocked calls return kDisconnected.
   void disconnect();
   bool is_connected() const { return is_connected_; }
@@ -76,6 +82,8 @@ class Connection {
   void write_output();
   void wait_for_sockets(Deadline deadline);
   void wait_as_leader(Deadline deadline);
+  // Called by the leader, with the monitor unlocked. Callers retry after EINTR.
+  void poll_sockets(std::span<pollfd> sockets, Deadline deadline);
   void wait_as_follower(Deadline deadline);
   void read_socket(Input& input, void (Connection::*handle_frames)());
   void handle_events();
@@ -86,6 +94,7 @@ class Connection {
   Input replies_;
   Input events_;
   EventDescriptor event_descriptor_;
+  os::BusyPoller<> busy_poller_;  // used by the leader
   uint64_t event_frame_count_ = 0;
   uint64_t reply_frame_count_ = 0;
   std::optional<Frame> next_reply_;  // held until the Events frames that precede it are handled

@@ -133,9 +133,10 @@ bool MessageSender::queue_fragment(Destination& destination, Message& message) {
   if (!ring_writer_.offer_fragment(header, data, message.is_tracked, window_)) {
     const wire::rank::Fragment fragment(header.peer, header.tag, header.message_size, header.offset,
                                         size);
-    connection_.queue_request(
-        CreateSend(connection_.get_builder(), &fragment, message.is_tracked, header.is_awaited),
-        data);
+    const auto slot = payload_slots_.write_payload(data);
+    connection_.queue_request(CreateSend(connection_.get_builder(), &fragment, message.is_tracked,
+                                         header.is_awaited, slot ? &*slot : nullptr),
+                              slot ? ByteSpan() : data);
   }
   destination.sent_cost += get_fragment_cost(size);
   unreleased_cost_ += get_fragment_cost(size);

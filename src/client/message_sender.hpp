@@ -11,6 +11,7 @@
 #include <unordered_map>
 
 #include "client/connection.hpp"
+#include "client/payload_slot_client.hpp"
 #include "client/send_ring_writer.hpp"
 #include "core/base/index_set.hpp"
 #include "core/messaging/message_types.hpp"
@@ -19,8 +20,8 @@ namespace banyan::client {
 
 class MessageSender {
  public:
-  explicit MessageSender(Connection& connection)
-      : connection_(connection), ring_writer_(connection) {}
+  MessageSender(Connection& connection, PayloadSlotClient& payload_slots)
+      : connection_(connection), payload_slots_(payload_slots), ring_writer_(connection) {}
 
   void set_window(SendWindow window) { window_ = window; }
   void handle_progress(const wire::rank::SendProgress& progress);
@@ -72,6 +73,7 @@ class MessageSender {
   banyan_request_t add_request(Rank rank, const Destination& destination, uint64_t sequence);
 
   Connection& connection_;
+  PayloadSlotClient& payload_slots_;
   SendRingWriter ring_writer_;
   SendWindow window_;
   uint64_t unreleased_cost_ = 0;

@@ -9,11 +9,9 @@ constexpr uint64_t kBurstLengthForPolling = 3;
 }  // namespace
 
 void SendRingWriter::create_ring(size_t size) {
-  const os::FileDescriptor file = os::create_sealed_file("banyan-send-ring", size);
-  mapping_ = os::map_shared_file(file.get(), size);
+  mapping_ = connection_.share_memory("banyan-send-ring", size);
   if (!mapping_) return;
   ring_ = SendRing(mapping_.get(), size);
-  if (!connection_.pass_descriptor(file.get())) return;
   connection_.queue_request(wire::rank::CreateAttachRing(connection_.get_builder()));
   socket_fragment_count_ = 0;
 }

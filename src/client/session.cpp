@@ -21,7 +21,8 @@ bool is_fence_request(uint64_t request) { return (request & kFenceRequestBit) !=
 Session::Session(Monitor& monitor, os::FileDescriptor session_socket,
                  os::FileDescriptor event_socket)
     : connection_(monitor, *this, std::move(session_socket), std::move(event_socket)),
-      sender_(connection_),
+      payload_slots_(connection_),
+      sender_(connection_, payload_slots_),
       receiver_(connection_),
       barrier_(monitor, connection_) {}
 
@@ -292,6 +293,7 @@ void Session::handle_welcome(const wire::rank::Welcome& welcome) {
   const uint32_t fragment_size = std::clamp(welcome.fragment_size(), 1U, kMaxFragmentSize);
   sender_.set_window(
       {welcome.total_window_cost(), welcome.destination_window_cost(), fragment_size});
+  payload_slots_.set_window_cost(welcome.destination_window_cost());
   receiver_.set_fragment_size(fragment_size);
 }
 
@@ -324,7 +326,19 @@ void Session::handle_events(const wire::rank::Events& events, ByteSpan payload) 
   if (events.completions() != nullptr) {
     for (const auto* completion : *events.completions()) handle_completion(*completion);
   }
-  receiver_.handle_fragments(events, payload);
+  handle_fragments(events, payload);
+}
+
+void Session::handle_fragments(const wire::rank::Events& events, ByteSpan payload) {
+  if (events.slot() == nullptr) {
+    payload_slots_.count_socket_payload(payload.size());
+    receiver_.handle_fragments(events, payload);
+  } else if (const auto shared_payload = payload_slots_.find_payload(*events.slot())) {
+    receiver_.handle_fragments(events, *shared_payload);
+    payload_slots_.release_slot(*events.slot());
+  } else {
+    connection_.disconnect();
+  }
 }
 
 bool Session::has_events() const {

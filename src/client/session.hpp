@@ -72,9 +72,11 @@ class Session {
   Completion run_repeated_barrier();
   Completion wait_for_completion(uint64_t request_id);
   void handle_completion(const wire::rank::Completion& completion);
+  void handle_fragments(const wire::rank::Events& events, ByteSpan payload);
   bool is_receive_imminent(Rank source) const;
 
   Connection connection_;
+  PayloadSlotClient payload_slots_;
   MessageSender sender_;
   MessageReceiver receiver_;
   BarrierClient barrier_;

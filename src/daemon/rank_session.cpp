@@ -20,6 +20,7 @@ namespace {
 constexpr size_t kMaxOutboxBytes = size_t{32} << 20;
 // Leaves as many for the gets of a rank's threads as its fences can take.
 constexpr size_t kMaxPendingCompletionCount = 2 * kMaxPendingRequestCount;
+constexpr Duration kPartialMessageDelay = std::chrono::milliseconds(5);
 
 void add_descriptor(RankInheritance& inheritance, const char* variable_name,
                     os::FileDescriptor descriptor) {
@@ -30,7 +31,7 @@ void add_descriptor(RankInheritance& inheritance, const char* variable_name,
 }  // namespace
 
 RankSession::Context::Context(asio::io_context& io_context, Node& node)
-    : io_context(io_context), node(node) {
+    : io_context(io_context), node(node), scheduler(node.mesh.get_scheduler()) {
   const auto add_handlers = [this]<typename... Requests>() {
     const auto handler = [](RankSession& session, const auto& request, const Frame& frame) {
       session.handle_request(request, frame.payload.get_span());
@@ -40,8 +41,8 @@ RankSession::Context::Context(asio::io_context& io_context, Node& node)
   namespace rank = wire::rank;
   add_handlers.
   operator()<rank::Initialize, rank::Finalize, rank::Abort, rank::Put, rank::Synchronize,
-             rank::Fence, rank::Fetch, rank::Send, rank::AttachRing, rank::DrainRing,
-             rank::AttachBarrierPage, rank::DrainBarrierPage, rank::ReportConsumed,
+             rank::Fence, rank::Fetch, rank::Send, rank::AttachPayloadSlots, rank::AttachRing,
+             rank::DrainRing, rank::AttachBarrierPage, rank::DrainBarrierPage, rank::ReportConsumed,
              rank::PauseDelivery, rank::WatchSource, rank::RequestMessage>();
 }
 
@@ -71,13 +72,12 @@ void RankSession::open_sockets(RankInheritance& inheritance) {
   event_socket_ = event_socket.get();
   unused_event_socket_ = std::move(event_socket);
 
-  const SendWindow window = context_.node.messenger.attach_rank(job_.id, rank_, *this);
-  ring_size_ = SendRing::get_size(window.total_cost);
+  window_ = context_.node.messenger.attach_rank(job_.id, rank_, *this);
   session_stream_->send_frame(make_frame(
       context_.builder, wire::rank::CreateWelcomeDirect(
-                            context_.builder, rank_, &job_.map.get_blocks(), window.total_cost,
-                            window.destination_cost, window.fragment_size, kMinRankProtocolVersion,
-                            kRankProtocolVersion)));
+                            context_.builder, rank_, &job_.map.get_blocks(), window_.total_cost,
+                            window_.destination_cost, window_.fragment_size,
+                            kMinRankProtocolVersion, kRankProtocolVersion)));
 }
 
 // Most ranks never get an event.
@@ -104,6 +104,8 @@ void RankSession::close_session() {
   unused_event_socket_.reset();
   context_.node.messenger.detach_rank(job_.id, rank_);
   outbox_ = {};
+  payload_slots_.reset();
+  partial_message_timer_.cancel();
 }
 
 void RankSession::handle_frame(const Frame& frame) {
@@ -210,21 +212,59 @@ void RankSession::handle_request(const wire::rank::Fetch& request, ByteSpan /*pa
 
 void RankSession::handle_request(const wire::rank::Send& request, ByteSpan payload) {
   const wire::rank::Fragment& fragment = *request.fragment();
-  has_small_send_ = payload.size() <= SendRing::kMaxMessageSize;
+  has_small_send_ = request.slot() == nullptr && payload.size() <= SendRing::kMaxMessageSize;
   if (ring_reader_) ring_reader_->count_socket_fragment();
-  submit_fragment({fragment.peer(), fragment.tag(), fragment.message_size(), fragment.offset(),
-                   request.is_awaited()},
-                  payload, request.is_tracked());
+  const FragmentHeader header{fragment.peer(), fragment.tag(), fragment.message_size(),
+                              fragment.offset(), request.is_awaited()};
+  if (request.slot() == nullptr) {
+    submit_fragment(header, payload, request.is_tracked());
+  } else {
+    submit_slot(header, *request.slot(), request.is_tracked());
+  }
 }
 
-void RankSession::submit_fragment(const FragmentHeader& header, ByteSpan data, bool is_tracked) {
+// The rank can still change the bytes, but the daemon only copies them.
+void RankSession::submit_slot(const FragmentHeader& header, const wire::rank::PayloadSlot& slot,
+                              bool is_tracked) {
+  if (!payload_slots_ ||
+      !payload_slots_->has_slot(PayloadSlots::Direction::kToDaemon, slot.index()) ||
+      slot.size() > PayloadSlots::kSlotSize) {
+    close_session();
+    return;
+  }
+  const uint8_t* data = payload_slots_->get_slot_data(slot.index());
+  const auto release_slot = [slots = payload_slots_, index = slot.index()](const void*) {
+    slots->release_slot(index);
+  };
+  submit_fragment(header, {data, slot.size()}, is_tracked, {data, release_slot});
+}
+
+void RankSession::submit_fragment(const FragmentHeader& header, ByteSpan data, bool is_tracked,
+                                  std::shared_ptr<const void> owner) {
   if (!is_valid_rank(header.peer)) {
     close_session();
     return;
   }
   if (header.offset == 0) outbox_.record_send(header.peer, is_tracked);
-  if (!context_.node.messenger.send_fragment(job_.id, rank_, header, data)) close_session();
+  if (!context_.node.messenger.send_fragment(job_.id, rank_, header, data, std::move(owner))) {
+    close_session();
+  }
   if (outbox_.has_send_progress()) schedule_flush();
+}
+
+void RankSession::handle_request(const wire::rank::AttachPayloadSlots& /*request*/,
+                                 ByteSpan /*payload*/) {
+  if (payload_slots_) {
+    close_session();
+    return;
+  }
+  os::SharedMapping memory =
+      os::map_untrusted_file(os::receive_descriptor(event_socket_).get(),
+                             PayloadSlots::get_size(window_.destination_cost));
+  if (!memory) return;
+  payload_slots_ = std::make_shared<PayloadSlots>(std::move(memory), window_.destination_cost);
+  payload_slots_->mark_attached();
+  outbox_.set_payload_slots(*payload_slots_);
 }
 
 void RankSession::handle_request(const wire::rank::AttachRing& /*request*/, ByteSpan /*payload*/) {
@@ -239,8 +279,9 @@ void RankSession::handle_request(const wire::rank::AttachRing& /*request*/, Byte
                             data, entry.is_tracked != 0);
           },
       .on_corrupt_ring = [this] { close_session(); }};
-  ring_reader_ = std::make_unique<SendRingReader>(context_.node.mesh.get_scheduler(), event_socket_,
-                                                  ring_size_, std::move(callbacks));
+  ring_reader_ = std::make_unique<SendRingReader>(context_.scheduler, event_socket_,
+                                                  SendRing::get_size(window_.total_cost),
+                                                  std::move(callbacks));
 }
 
 void RankSession::handle_request(const wire::rank::DrainRing& /*request*/, ByteSpan /*payload*/) {
@@ -277,7 +318,13 @@ void RankSession::on_fragment(const FragmentHeader& header, ByteSpan data) {
     os::enlarge_send_buffer(event_socket_);
   }
   outbox_.add_fragment(header, data);
-  schedule_flush();
+  // A part of a message completes no receive, so several parts share one wake-up of the rank.
+  if (header.offset + data.size() == header.message_size ||
+      outbox_.get_byte_count() >= window_.destination_cost / 8) {
+    schedule_flush();
+  } else {
+    partial_message_timer_.start_unless_pending(kPartialMessageDelay, [this] { schedule_flush(); });
+  }
 }
 
 void RankSession::on_source_ended(Rank source) {

@@ -32,6 +32,7 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
 
     asio::io_context& io_context;
     Node& node;
+    Scheduler& scheduler;
     Dispatcher<RankSession&> dispatcher;
     flatbuffers::FlatBufferBuilder builder;
   };
@@ -64,6 +65,7 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   void handle_request(const wire::rank::Fence& request, ByteSpan payload);
   void handle_request(const wire::rank::Fetch& request, ByteSpan payload);
   void handle_request(const wire::rank::Send& request, ByteSpan payload);
+  void handle_request(const wire::rank::AttachPayloadSlots& request, ByteSpan payload);
   void handle_request(const wire::rank::AttachRing& request, ByteSpan payload);
   void handle_request(const wire::rank::DrainRing& request, ByteSpan payload);
   void handle_request(const wire::rank::AttachBarrierPage& request, ByteSpan payload);
@@ -83,7 +85,11 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   bool is_valid_rank(Rank rank) const { return rank < job_.map.get_rank_count(); }
   // The result may be called after the session has been destroyed.
   CollectiveCompletion make_completion(uint64_t request_id, bool is_event = false);
-  void submit_fragment(const FragmentHeader& header, ByteSpan data, bool is_tracked);
+  // `owner` is as in Messenger::send_fragment.
+  void submit_fragment(const FragmentHeader& header, ByteSpan data, bool is_tracked,
+                       std::shared_ptr<const void> owner = nullptr);
+  void submit_slot(const FragmentHeader& header, const wire::rank::PayloadSlot& slot,
+                   bool is_tracked);
   net::FrameStream& get_event_stream();
   void flush_outbox();
 
@@ -99,9 +105,11 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   std::optional<net::FrameStream> event_stream_;
   os::FileDescriptor unused_event_socket_;  // until event_stream_ exists
   int event_socket_ = -1;                   // owned by one of the two
-  size_t ring_size_ = 0;
+  SendWindow window_;
+  std::shared_ptr<const PayloadSlots> payload_slots_;  // shared with the queued fragments
   std::unique_ptr<SendRingReader> ring_reader_;
   RankSessionOutbox outbox_;
+  Timer partial_message_timer_{context_.scheduler};
   size_t pending_request_count_ = 0;
   bool has_small_send_ = false;  // the last Send request of this event
   bool has_large_buffer_ = false;

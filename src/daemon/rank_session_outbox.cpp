@@ -3,6 +3,8 @@
 namespace banyan {
 namespace {
 
+static_assert(PayloadSlots::kSlotSize == kMaxFragmentSize);
+
 std::vector<flatbuffers::Offset<wire::rank::Completion>> take_completions(
     flatbuffers::FlatBufferBuilder& builder, std::vector<wire::rank::CompletionT>& completions) {
   std::vector<flatbuffers::Offset<wire::rank::Completion>> offsets;
@@ -48,14 +50,24 @@ void RankSessionOutbox::mark_changed(Rank rank, Destination& destination, bool h
 }
 
 void RankSessionOutbox::add_fragment(const FragmentHeader& header, ByteSpan data) {
-  if (fragment_batches_.empty() ||
-      fragment_batches_.back().data.size() + data.size() > kMaxFragmentSize) {
+  if (fragment_batches_.empty() || fragment_batches_.back().size + data.size() > kMaxFragmentSize) {
     fragment_batches_.emplace_back();
+    if (payload_slots_ != nullptr && PayloadSlots::kMinPayloadSize <= data.size() &&
+        data.size() <= PayloadSlots::kSlotSize) {
+      fragment_batches_.back().slot_index =
+          payload_slots_->acquire_slot(PayloadSlots::Direction::kToRank);
+    }
   }
   FragmentBatch& batch = fragment_batches_.back();
   batch.fragments.emplace_back(header.peer, header.tag, header.message_size, header.offset,
                                data.size());
-  batch.data.insert(batch.data.end(), data.begin(), data.end());
+  if (batch.slot_index) {
+    std::copy_n(data.data(), data.size(),
+                payload_slots_->get_slot_data(*batch.slot_index) + batch.size);
+  } else {
+    batch.data.insert(batch.data.end(), data.begin(), data.end());
+  }
+  batch.size += data.size();
   event_bytes_ += sizeof(wire::rank::Fragment) + data.size();
 }
 
@@ -112,9 +124,11 @@ Frame RankSessionOutbox::take_event_frame(
     fragment_batches_.pop_front();
   }
   ++event_frame_count_;
+  const wire::rank::PayloadSlot slot(batch.slot_index.value_or(0), batch.size);
   return make_frame(builder,
                     CreateEventsDirect(builder, dead_set, &progress, &batch.fragments,
-                                       completions.empty() ? nullptr : &completions),
+                                       completions.empty() ? nullptr : &completions,
+                                       batch.slot_index ? &slot : nullptr),
                     Bytes::move_from(std::move(batch.data)));
 }
 

@@ -10,6 +10,7 @@
 
 #include "core/job/job_table.hpp"
 #include "core/messaging/message_types.hpp"
+#include "os/payload_slots.hpp"
 #include "wire/frame.hpp"
 #include "wire/rank_generated.h"
 
@@ -17,6 +18,8 @@ namespace banyan {
 
 class RankSessionOutbox {
  public:
+  // Later large fragments use `slots`, which outlives the outbox.
+  void set_payload_slots(const PayloadSlots& slots) { payload_slots_ = &slots; }
   // Call for the first fragment of each message, before the messenger sees it.
   void record_send(Rank rank, bool is_tracked);
 
@@ -50,7 +53,9 @@ class RankSessionOutbox {
   // The fragments of one frame. Small frames let both sides reuse their buffers.
   struct FragmentBatch {
     std::vector<wire::rank::Fragment> fragments;
-    std::vector<uint8_t> data;
+    size_t size = 0;
+    std::optional<uint32_t> slot_index;
+    std::vector<uint8_t> data;  // unless a slot has it
   };
 
   Frame take_event_frame(
@@ -60,6 +65,7 @@ class RankSessionOutbox {
   void mark_changed(Rank rank, Destination& destination, bool has_outcome);
   std::vector<wire::rank::SendProgress> take_progress(bool has_outcome);
 
+  const PayloadSlots* payload_slots_ = nullptr;
   std::unordered_map<Rank, Destination> destinations_;
   std::vector<Rank> changed_destinations_;
   std::set<std::pair<Rank, uint64_t>> tracked_messages_;  // destination and sequence number

@@ -1,8 +1,5 @@
 #include "daemon/send_ring_reader.hpp"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-
 #include <array>
 
 #include "os/descriptor_passing.hpp"
@@ -12,21 +9,11 @@ namespace {
 
 constexpr Duration kPollInterval = std::chrono::microseconds(200);
 
-// A file that could shrink below `size` would raise SIGBUS in the daemon.
-bool has_sealed_size(int descriptor, size_t size) {
-  const int seals = fcntl(descriptor, F_GET_SEALS);
-  struct stat status {};
-  return seals >= 0 && (seals & F_SEAL_SHRINK) != 0 && fstat(descriptor, &status) == 0 &&
-         static_cast<size_t>(status.st_size) == size;
-}
-
 }  // namespace
 
 SendRingReader::SendRingReader(Scheduler& scheduler, int socket, size_t size, Callbacks callbacks)
     : callbacks_(std::move(callbacks)), poll_timer_(scheduler) {
-  const os::FileDescriptor file = os::receive_descriptor(socket);
-  if (!file || !has_sealed_size(file.get(), size)) return;
-  mapping_ = os::map_shared_file(file.get(), size);
+  mapping_ = os::map_untrusted_file(os::receive_descriptor(socket).get(), size);
   if (!mapping_) return;
   ring_ = SendRing(mapping_.get(), size);
   ring_.get_header().state = SendRing::State::kIdle;

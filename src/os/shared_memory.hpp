@@ -1,9 +1,10 @@
-// Small memfds that a rank and its daemon both write. Header-only: libbanyan includes it.
+// Memfds that a rank and its daemon both write. Header-only: libbanyan includes it.
 #pragma once
 
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <memory>
 
@@ -35,6 +36,17 @@ using SharedMapping = std::unique_ptr<void, UnmapMemory>;
 inline SharedMapping map_shared_file(int descriptor, size_t size) {
   void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
   return {address == MAP_FAILED ? nullptr : address, {size}};
+}
+
+// Empty unless the file has `size` bytes and cannot shrink, which would raise SIGBUS.
+inline SharedMapping map_untrusted_file(int descriptor, size_t size) {
+  const int seals = fcntl(descriptor, F_GET_SEALS);
+  struct stat status {};
+  if (seals < 0 || (seals & F_SEAL_SHRINK) == 0 || fstat(descriptor, &status) != 0 ||
+      static_cast<size_t>(status.st_size) != size) {
+    return {};
+  }
+  return map_shared_file(descriptor, size);
 }
 
 }  // namespace banyan::os

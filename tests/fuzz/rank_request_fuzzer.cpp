@@ -11,7 +11,7 @@ namespace {
 
 Frame draw_request(FuzzInput& input) {
   namespace rank = wire::rank;
-  switch (input.ConsumeIntegralInRange(0, 18)) {
+  switch (input.ConsumeIntegralInRange(0, 19)) {
     case 0:
       return make_frame(rank::InitializeT{});
     case 1:
@@ -53,6 +53,8 @@ Frame draw_request(FuzzInput& input) {
       return make_frame(rank::AttachBarrierPageT{});
     case 15:
       return make_frame(rank::DrainBarrierPageT{});
+    case 16:
+      return make_frame(rank::AttachPayloadSlotsT{});
     default:
       rank::SendT request;
       request.fragment = std::make_unique<rank::Fragment>(rank::Fragment{

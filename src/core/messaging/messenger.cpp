@@ -109,10 +109,11 @@ void Messenger::detach_rank(JobId job_id, Rank rank) {
   implementation_->find_endpoint(job_id)->get_outbox().remove_source(rank);
 }
 
-bool Messenger::send_fragment(JobId job_id, Rank rank, const FragmentHeader& header,
-                              ByteSpan data) {
+bool Messenger::send_fragment(JobId job_id, Rank rank, const FragmentHeader& header, ByteSpan data,
+                              std::shared_ptr<const void> owner) {
   JobEndpoint* endpoint = implementation_->find_endpoint(job_id);
-  return endpoint == nullptr || endpoint->get_outbox().send_fragment(rank, header, data);
+  return endpoint == nullptr ||
+         endpoint->get_outbox().send_fragment(rank, header, data, std::move(owner));
 }
 
 void Messenger::flush_sends() { implementation_->flush_sends(); }

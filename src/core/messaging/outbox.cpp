@@ -33,7 +33,8 @@ bool Outbox::is_valid_fragment(const FragmentHeader& header, size_t size) const 
          (size > 0 || header.message_size == 0);
 }
 
-bool Outbox::send_fragment(Rank source, const FragmentHeader& header, ByteSpan data) {
+bool Outbox::send_fragment(Rank source, const FragmentHeader& header, ByteSpan data,
+                           std::shared_ptr<const void> owner) {
   const auto entry = sources_.find(source);
   if (entry == sources_.end()) return true;
   if (!is_valid_fragment(header, data.size())) return false;
@@ -46,7 +47,7 @@ bool Outbox::send_fragment(Rank source, const FragmentHeader& header, ByteSpan d
   const bool is_awaited = needs_prompt_release(entry->second, size) || header.is_awaited;
   submit_fragment({RecordKind::EagerFragment, is_awaited, source, header.peer, size, 0, header.tag,
                    header.message_size, header.offset, context_.job.id},
-                  data);
+                  data, std::move(owner));
   return true;
 }
 
@@ -75,7 +76,8 @@ bool Outbox::charge_window(Source& source, const FragmentHeader& header, uint32_
   return true;
 }
 
-void Outbox::submit_fragment(const Record& record, ByteSpan data) {
+void Outbox::submit_fragment(const Record& record, ByteSpan data,
+                             std::shared_ptr<const void> owner) {
   const NodeIndex node = context_.job.map.get_node(record.destination());
   const uint32_t cost = get_fragment_cost(data.size());
   if (!queues_.contains(record.destination()) && context_.eager_credit.acquire_credit(node, cost)) {
@@ -83,7 +85,8 @@ void Outbox::submit_fragment(const Record& record, ByteSpan data) {
   } else {
     const QueueEntry entry = queues_.try_emplace(record.destination()).first;
     DestinationQueue& queue = entry->second;
-    queue.fragments.push_item(record.source(), {record, Bytes::copy_from(data)});
+    queue.fragments.push_item(
+        record.source(), {record, owner ? Bytes(std::move(owner), data) : Bytes::copy_from(data)});
     queue.queued_cost += cost;
     // The grant for an earlier demand is followed by a demand for the rest.
     if (queue.demanded_cost == 0 ||

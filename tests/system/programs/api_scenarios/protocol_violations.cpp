@@ -133,6 +133,32 @@ SCENARIO(corrupt_send_ring_is_contained) {
   });
 }
 
+void check_slot_is_refused(const rank::PayloadSlot& slot, bool creates_slots) {
+  rank::SendT request;
+  request.fragment = std::make_unique<rank::Fragment>(2, 0, slot.size(), 0, slot.size());
+  request.slot = std::make_unique<rank::PayloadSlot>(slot);
+  check_violation_is_contained([&] {
+    if (creates_slots) {
+      CHECK_OK(send_generated(3, 0, size_t{8} << 20));
+      receive_generated(3, size_t{8} << 20);
+      CHECK(find_mapping("banyan-payload-slots") != nullptr);
+    }
+    write_frame(banyan::make_frame(request));
+  });
+}
+
+SCENARIO(unattached_payload_slot_is_contained) {
+  check_slot_is_refused({0, 8}, /*creates_slots=*/false);
+}
+
+SCENARIO(invalid_payload_slot_is_contained) {
+  check_slot_is_refused({1000, 8}, /*creates_slots=*/true);
+}
+
+SCENARIO(oversized_payload_slot_is_contained) {
+  check_slot_is_refused({0, 16 << 20}, /*creates_slots=*/true);
+}
+
 SCENARIO(unread_replies_are_bounded) {
   const banyan::Bytes request = encode_frame(banyan::make_frame(rank::SynchronizeT{}));
   std::vector<uint8_t> requests;

@@ -30,7 +30,8 @@ struct ProcessOptions {
   std::vector<std::string> arguments;               // including argv[0]
   std::vector<std::string> environment;             // NAME=VALUE; see get_environment
   std::span<const std::string> shared_environment;  // follows `environment`; not copied
-  // The child inherits only these. An unmapped stdin, stdout or stderr is /dev/null.
+  // The child inherits only these. An unmapped stdin, stdout or stderr is /dev/null. Of two
+  // mappings to one descriptor, the later applies.
   std::vector<DescriptorMapping> descriptors;
   std::string working_directory;  // empty: the caller's
   // If non-zero, the child receives this signal when the *thread* that spawned it exits.

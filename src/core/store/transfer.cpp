@@ -3,17 +3,12 @@
 #include <algorithm>
 
 #include "core/store/compression.hpp"
-#include "core/store/transfer_tree.hpp"
 
 namespace banyan {
 namespace {
 
-// Bounds what all nodes together push, so pushes need no flow control.
-constexpr size_t kMaxPushedTableBytes = size_t{8} << 20;
 // A larger urgent contribution needs the flow control of requests.
 constexpr size_t kMaxUnrequestedBytes = size_t{256} << 10;
-// Leaves room for the short last slice of a block.
-constexpr size_t kMaxChunkBytes = kMaxSliceSize + kMaxSliceSize / 4;
 // Offers that travel alone are collected for a time that grows with the table.
 constexpr Duration kMaxIdleOfferDelay = std::chrono::milliseconds(20);
 constexpr Duration kMaxOfferDelay = std::chrono::milliseconds(100);
@@ -22,29 +17,22 @@ constexpr uint64_t kMaxOfferBatchBytes = size_t{8} << 20;
 constexpr Duration kMaxDeferral = std::chrono::milliseconds(250);
 constexpr uint64_t kTableBytesPerDeferralUs = 128;
 constexpr int kDeferralFactorBeforeEntry = 4;
-constexpr size_t kPushBatchBytes = size_t{256} << 10;
-// Only a transfer that some node has not entered waits this long.
-constexpr Duration kMaxPushDelay = std::chrono::milliseconds(50);
 
 }  // namespace
-
-bool is_pushed_contribution(size_t byte_count, uint32_t node_count) {
-  return byte_count <= std::min(kMaxSliceSize, kMaxPushedTableBytes / node_count);
-}
 
 Transfer::Transfer(Mesh& mesh, JobStore& store, const FenceId& id, IndexSet nodes)
     : mesh_(mesh),
       store_(store),
-      id_(id),
       nodes_(std::move(nodes)),
       incomplete_count_(nodes_.size()),
       has_lost_nodes_(!(nodes_ & mesh.get_view().dead_nodes).empty()),
+      sender_(mesh, store, id, nodes_, contributions_),
+      push_queue_(mesh, nodes_, sender_),
       planner_(mesh.get_node_table(), mesh.get_self()),
       deferral_timer_(mesh.get_scheduler()),
       send_timer_(mesh.get_scheduler()),
       offer_timer_(mesh.get_scheduler()),
       idle_timer_(mesh.get_scheduler()),
-      push_timer_(mesh.get_scheduler()),
       stall_timer_(mesh.get_scheduler()) {}
 
 void Transfer::contribute_slices(std::span<const StoredSlice> slices) {
@@ -59,7 +47,7 @@ void Transfer::contribute_slices(std::span<const StoredSlice> slices) {
                         &slices[index], events);
   }
   if (is_pushed_contribution(byte_count, nodes_.size())) {
-    push_slices(get_prefix(self, count), 0, self);
+    push_slices(contributions_[self].get_prefix(self, count), 0, self);
   } else {
     offer_to_receivers(self);
   }
@@ -191,18 +179,7 @@ void Transfer::push_slices(const wire::ContributionPrefix& prefix, uint32_t firs
     offer_to_receivers(prefix.owner());
     return;
   }
-  if (tree_links_.empty()) {
-    for (const auto& [node, node_count] :
-         get_transfer_neighbours(mesh_.get_node_table(), nodes_, mesh_.get_self())) {
-      tree_links_.push_back({.node = node, .awaited_count = nodes_.size() - node_count});
-    }
-  }
-  for (TreeLink& link : tree_links_) {
-    if (link.node == sender) continue;
-    link.queued_slices.emplace_back(prefix.owner(), first_index, prefix.held_count());
-    link.queued_bytes += size_t{prefix.held_count() - first_index} * prefix.mean_slice_size();
-    if (prefix.held_count() == prefix.slice_count() && link.awaited_count > 0) --link.awaited_count;
-  }
+  push_queue_.add_slices(prefix, first_index, sender);
 }
 
 void Transfer::serve_urgent_receiver(const UrgentReceiver& receiver, NodeIndex owner,
@@ -305,20 +282,6 @@ void Transfer::update_offer_timers(bool has_unsent_offers) {
   }
 }
 
-void Transfer::send_pushes(bool are_all_due) {
-  for (TreeLink& link : tree_links_) {
-    if (link.queued_slices.empty()) continue;
-    if (are_all_due || link.awaited_count == 0 || link.queued_bytes >= kPushBatchBytes) {
-      send_chunks(link.node, link.queued_slices, /*is_pushed=*/true);
-      link.queued_slices.clear();
-      link.queued_bytes = 0;
-    } else {
-      push_timer_.start_unless_pending(kMaxPushDelay,
-                                       [this] { send_pushes(/*are_all_due=*/true); });
-    }
-  }
-}
-
 void Transfer::send_frames(bool are_offers_due) {
   PullPlanner::Updates updates;
   if (get_state() == TransferState::kIncomplete) {
@@ -335,7 +298,8 @@ void Transfer::send_frames(bool are_offers_due) {
         updates.contains(node) || !peer.requested_slices.empty()) {
       auto& offers = updates[node].offers;
       for (const NodeIndex owner : std::exchange(peer.offered_owners, {})) {
-        offers.push_back(get_prefix(owner, contributions_[owner].slices.size()));
+        const Contribution& contribution = contributions_[owner];
+        offers.push_back(contribution.get_prefix(owner, contribution.slices.size()));
       }
       peer.offered_bytes = held_bytes_;
       peer.has_urgent_offer = false;
@@ -347,74 +311,18 @@ void Transfer::send_frames(bool are_offers_due) {
   for (auto& [node, update] : updates) {
     update.held_bytes = held_bytes_;
     update.is_background_stopped = is_background_stopped_;
-    send_message(node, update);
+    sender_.send_update(node, update);
   }
   // Contributions that are pulled never count as queued.
-  send_pushes(/*are_all_due=*/graph_.has_value() || planner_.is_paused());
+  push_queue_.send_batches(/*are_all_due=*/graph_.has_value() || planner_.is_paused());
   for (auto& [node, peer] : peers_) {
-    send_chunks(node, std::exchange(peer.requested_slices, {}), /*is_pushed=*/false);
+    sender_.send_chunks(node, std::exchange(peer.requested_slices, {}), /*is_pushed=*/false);
   }
   if (!planner_.has_pending_requests()) return;
   stall_timer_.start_unless_pending(PullPlanner::kStallCheckInterval, [this] {
     planner_.check_stalls();
     schedule_sending();
   });
-}
-
-// A chunk takes slices for as long as they are adjacent in the segment.
-void Transfer::send_chunks(NodeIndex receiver, std::span<const wire::SliceRequest> ranges,
-                           bool is_pushed) {
-  wire::TransferChunkT chunk;
-  size_t offset = 0;
-  size_t size = 0;
-  const auto flush_chunk = [&] {
-    chunk.is_pushed = is_pushed;
-    send_chunk(receiver, chunk, store_.get_bytes(offset, std::exchange(size, 0)));
-    chunk = {};
-  };
-  for (const wire::SliceRequest& range : ranges) {
-    const Contribution* contribution = contributions_.find_value(range.owner());
-    if (contribution == nullptr) continue;
-    const std::vector<StoredSlice>& slices = contribution->slices;
-    if (contribution->slice_count == 0) chunk.prefixes.push_back(get_prefix(range.owner(), 0));
-    for (size_t index = range.first(); index < std::min<size_t>(range.end(), slices.size());
-         ++index) {
-      const auto& [slice, segment_offset] = slices[index];
-      if (size > 0 && (segment_offset != offset + size || size + slice.size() > kMaxChunkBytes)) {
-        flush_chunk();
-      }
-      if (size == 0) offset = segment_offset;
-      size += slice.size();
-      chunk.slices.push_back(slice);
-      chunk.prefixes.push_back(get_prefix(range.owner(), index + 1));
-    }
-  }
-  if (!chunk.prefixes.empty()) flush_chunk();
-}
-
-void Transfer::send_chunk(NodeIndex receiver, wire::TransferChunkT& chunk, Bytes payload) {
-  const NodeTable& table = mesh_.get_node_table();
-  if (std::ranges::any_of(chunk.slices, &wire::BlockSlice::is_compressible) &&
-      table.get_machine_index(receiver) != table.get_machine_index(mesh_.get_self())) {
-    if (std::optional<Bytes> compressed = compress_bytes(payload.get_span())) {
-      chunk.decompressed_size = static_cast<uint32_t>(payload.size());
-      payload = std::move(*compressed);
-    }
-  }
-  send_message(receiver, chunk, std::move(payload));
-}
-
-template <typename Message>
-void Transfer::send_message(NodeIndex receiver, Message& message, Bytes payload) {
-  message.id = encode_fence_id(id_);
-  if (!std::exchange(peers_[receiver].knows_nodes, true)) message.nodes = nodes_.to_wire();
-  mesh_.send_frame(receiver, Channel::kBulk, make_frame(message, std::move(payload)));
-}
-
-wire::ContributionPrefix Transfer::get_prefix(NodeIndex owner, size_t held_count) const {
-  const Contribution& contribution = *contributions_.find_value(owner);
-  return {owner, static_cast<uint32_t>(held_count), contribution.slice_count,
-          contribution.mean_slice_size};
 }
 
 }  // namespace banyan

@@ -1,9 +1,8 @@
 // One node's part in the transfer of one fence. A contribution is the sequence of slices that one
 // node, its owner, adds; the transfer is complete on a node that holds every contribution.
 //
-// Small contributions are pushed along the tree of transfer_tree.hpp, which takes the fewest links
-// and no round trip. A link carries them in batches, the last as soon as the sender holds all of
-// its side of the tree. The others are pulled along the links of transfer_graph.hpp:
+// Small contributions are pushed (push_queue.hpp). The others are pulled along the links of
+// transfer_graph.hpp:
 //
 //   holder -> neighbour  TransferUpdate.offers    the prefixes of contributions that it has gained
 //   neighbour -> holder  TransferUpdate.requests  the slices that its PullPlanner selects
@@ -22,6 +21,7 @@
 #include "core/store/fence_id.hpp"
 #include "core/store/job_store.hpp"
 #include "core/store/pull_planner.hpp"
+#include "core/store/push_queue.hpp"
 #include "core/store/transfer_graph.hpp"
 
 namespace banyan {
@@ -34,9 +34,6 @@ enum class BackgroundState : uint8_t {
   kPaused,   // this node pulls nothing else
   kStopped,  // nor does it offer anything else, so it needs no link of the graph
 };
-
-// Whether a contribution of byte_count bytes to a transfer among node_count nodes is pushed.
-bool is_pushed_contribution(size_t byte_count, uint32_t node_count);
 
 class Transfer {
  public:
@@ -62,14 +59,6 @@ class Transfer {
   void publish_contributions();
 
  private:
-  struct Contribution {
-    std::vector<StoredSlice> slices;    // the prefix that this node holds
-    uint32_t slice_count = UINT32_MAX;  // until it is known
-    uint32_t mean_slice_size = 0;
-
-    bool is_complete() const { return slices.size() == slice_count; }
-    bool can_be_offered() const { return !slices.empty() || is_complete(); }
-  };
   struct UrgentReceiver {
     NodeIndex node;
     bool accepts_slices;  // that it has not requested
@@ -77,20 +66,12 @@ class Transfer {
     auto operator<=>(const UrgentReceiver&) const = default;
   };
   struct Peer {
-    bool knows_nodes = false;
     bool has_urgent_offer = false;
     uint64_t offered_bytes = 0;  // held_bytes_ at the last offer
     // All three are unsent.
     std::vector<NodeIndex> offered_owners;
     std::vector<NodeIndex> urgent_owners;
     std::vector<wire::SliceRequest> requested_slices;
-  };
-  struct TreeLink {
-    NodeIndex node = 0;
-    // Contributions from this side of the tree that have not been queued.
-    uint32_t awaited_count = 0;
-    size_t queued_bytes = 0;
-    std::vector<wire::SliceRequest> queued_slices;
   };
 
   // Extends a contribution to `prefix`, which is empty or ends with `stored`. Returns false if
@@ -109,17 +90,9 @@ class Transfer {
   bool has_offer_batch(const Peer& peer) const;
   void send_frames(bool are_offers_due);
   void update_offer_timers(bool has_unsent_offers);
-  void send_pushes(bool are_all_due);
-  void send_chunks(NodeIndex receiver, std::span<const wire::SliceRequest> ranges, bool is_pushed);
-  // Compresses `payload` if it leaves the machine.
-  void send_chunk(NodeIndex receiver, wire::TransferChunkT& chunk, Bytes payload);
-  template <typename Message>
-  void send_message(NodeIndex receiver, Message& message, Bytes payload = {});
-  wire::ContributionPrefix get_prefix(NodeIndex owner, size_t held_count) const;
 
   Mesh& mesh_;
   JobStore& store_;
-  FenceId id_;
   IndexSet nodes_;
   uint32_t incomplete_count_;
   uint64_t held_bytes_ = 0;
@@ -127,9 +100,10 @@ class Transfer {
   bool is_background_stopped_ = false;
   IndexSet unoffered_owners_;  // because of is_background_stopped_
   bool has_lost_nodes_;
-  std::vector<TreeLink> tree_links_;  // both computed on first use
-  std::optional<TransferGraph> graph_;
+  std::optional<TransferGraph> graph_;  // computed on first use
   NodeMap<Contribution> contributions_;
+  TransferSender sender_;
+  PushQueue push_queue_;
   // By owner, of incomplete contributions.
   std::map<NodeIndex, std::set<UrgentReceiver>> urgent_receivers_;
   std::map<NodeIndex, Peer> peers_;
@@ -140,7 +114,6 @@ class Transfer {
   Timer send_timer_;
   Timer offer_timer_;
   Timer idle_timer_;
-  Timer push_timer_;
   Timer stall_timer_;
 };
 

@@ -7,6 +7,7 @@
 #include "cli/root_process.hpp"
 #include "net/asio_scheduler.hpp"
 #include "os/descendants.hpp"
+#include "os/executable_pages.hpp"
 
 namespace banyan::cli {
 
@@ -40,6 +41,7 @@ RunResult run_cold_launch(const LaunchPlan& plan, const EntryPoints& entry_point
                      .on_disconnected = [&] { reaper.wait_for_children(finish_one); },
                      .on_finished = finish_one});
   launcher.submit_jobs();
+  const std::jthread collapse_thread = os::start_collapsing_executable();
 
   set_signals_blocked(false);
   context.run();

@@ -9,6 +9,7 @@
 namespace banyan::os {
 
 inline constexpr size_t kHugePageSize = size_t{2} << 20;
+inline constexpr int kCollapseAdvice = 25;  // MADV_COLLAPSE of Linux 6.1, which glibc 2.36 lacks
 
 struct AlignedMapping {
   uint8_t* data = nullptr;

@@ -21,7 +21,6 @@ constexpr size_t kMaxLimitBytes = size_t{1} << 40;
 constexpr size_t kMinPopulatedBytes = size_t{16} << 10;
 // The table of a smaller job rarely fills a huge page, so its start is not delayed by a mount.
 constexpr uint32_t kMinMountRankCount = 1000;
-constexpr int kCollapseAdvice = 25;  // MADV_COLLAPSE of Linux 6.1, which glibc 2.36 lacks
 // Each collapse takes a system-wide lock, which costs a small table more than it saves.
 constexpr size_t kMinCollapsedExtentCount = 5;
 // Still fits the fragments of free memory, but needs far less bookkeeping than single pages.

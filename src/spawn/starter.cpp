@@ -13,7 +13,7 @@
 
 #include "os/environment.hpp"
 #include "os/io.hpp"
-#include "os/process.hpp"
+#include "os/standby_process.hpp"
 #include "os/system_error.hpp"
 #include "spawn/daemon_command.hpp"
 #include "wire/frame.hpp"
@@ -70,7 +70,6 @@ class Starter::State : public std::enable_shared_from_this<State> {
         stderr_pipe_(context),
         on_exit_(std::move(on_exit)),
         on_stderr_line_(std::move(on_stderr_line)) {}
-  ~State() { exit_descriptor_.release(); }
 
   void start_process(std::vector<std::string> command, const Frame& ticket) {
     program_ = command.at(0);
@@ -79,8 +78,7 @@ class Starter::State : public std::enable_shared_from_this<State> {
     } catch (const std::exception& error) {
       ticket_pipe_.close();
       asio::post(stderr_pipe_.get_executor(),
-                 [self = shared_from_this(),
-                  failure = fmt::format("cannot execute {}: {}", program_, error.what())] {
+                 [self = shared_from_this(), failure = describe_error(error)] {
                    self->report_exit(failure);
                  });
       return;
@@ -92,6 +90,7 @@ class Starter::State : public std::enable_shared_from_this<State> {
   void kill_process() {
     on_exit_ = nullptr;
     on_stderr_line_ = nullptr;
+    wait_for_execution();
     if (process_) process_->signal_group(SIGKILL);
   }
 
@@ -121,11 +120,33 @@ class Starter::State : public std::enable_shared_from_this<State> {
                                .parent_death_signal = SIGKILL};
     options.executable = os::find_executable(program_, options.environment);
     if (options.arguments != make_daemon_command(program_)) {
-      options.descriptors.push_back({death_signal_.emplace().get_read_end(), STDERR_FILENO + 1});
+      options.descriptors.push_back(
+          {death_signal_.emplace().get_read_end(), os::StandbyProcess::kFirstFreeDescriptor});
     }
-    process_ = os::spawn_process(options);
-    if (death_signal_) death_signal_->set_group(process_->get_pid());
-    exit_descriptor_.assign(process_->get_pidfd());
+    if (os::StandbyProcess::is_supported()) {
+      // The caller starts its next child during this one's execve.
+      standby_.emplace(std::exchange(options.descriptors, {})).start_program(std::move(options));
+    } else {
+      process_ = os::spawn_process(options);
+    }
+    const pid_t pid = standby_ ? standby_->get_pid() : process_->get_pid();
+    if (death_signal_) death_signal_->set_group(pid);
+    exit_descriptor_.assign(os::check_result(os::open_pidfd(pid).release(), "pidfd_open"));
+  }
+
+  std::string describe_error(const std::exception& error) const {
+    return fmt::format("cannot execute {}: {}", program_, error.what());
+  }
+
+  // Replaces standby_ with process_ or execution_failure_.
+  void wait_for_execution() {
+    if (!standby_) return;
+    try {
+      process_ = standby_->wait_for_execution();
+    } catch (const std::system_error& error) {
+      execution_failure_ = describe_error(error);
+    }
+    standby_.reset();
   }
 
   void wait_for_stderr() {
@@ -156,16 +177,22 @@ class Starter::State : public std::enable_shared_from_this<State> {
   void wait_for_exit() {
     exit_descriptor_.async_wait(asio::posix::stream_descriptor::wait_read,
                                 [self = shared_from_this()](asio::error_code error) {
-                                  if (!error) self->handle_exit(self->process_->wait_for_exit());
+                                  if (!error) self->handle_exit();
                                 });
   }
 
   // Does not wait for the end of stderr, which an ssh control master may keep open.
-  void handle_exit(os::ProcessExit exit) {
+  void handle_exit() {
     read_stderr();
     stderr_pipe_.close();
     ticket_pipe_.close();
     death_signal_.reset();
+    wait_for_execution();
+    if (!process_) {
+      report_exit(execution_failure_);
+      return;
+    }
+    const os::ProcessExit exit = process_->wait_for_exit();
     if (exit.signal_number == 0 && exit.exit_code == 0) {
       report_exit({});
       return;
@@ -185,9 +212,11 @@ class Starter::State : public std::enable_shared_from_this<State> {
   }
 
   std::string program_;
+  std::optional<os::StandbyProcess> standby_;
   std::optional<os::Process> process_;
-  std::optional<GroupDeathSignal> death_signal_;    // unless the process is `banyan daemon` itself
-  asio::posix::stream_descriptor exit_descriptor_;  // process_ owns the descriptor
+  std::string execution_failure_;
+  std::optional<GroupDeathSignal> death_signal_;  // unless the process is `banyan daemon` itself
+  asio::posix::stream_descriptor exit_descriptor_;
   os::FileDescriptor ticket_read_end_;
   asio::posix::stream_descriptor ticket_pipe_;
   asio::posix::stream_descriptor stderr_pipe_;

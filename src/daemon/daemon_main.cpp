@@ -14,6 +14,7 @@
 #include "daemon/root_host.hpp"
 #include "daemon/tree_process.hpp"
 #include "net/network.hpp"
+#include "os/memory_limit.hpp"
 #include "os/resources.hpp"
 #include "os/scheduling.hpp"
 #include "os/shared_segment.hpp"
@@ -56,6 +57,7 @@ class Daemon {
       watchdog_death_.async_wait(asio::posix::descriptor_base::wait_read,
                                  [](std::error_code) { exit_with_failure(); });
       renew_launch_lease();
+      os::get_memory_limit_bytes();  // fills its cache while OpenSSL initializes
       process_.run_event_loop();
       if (root_host_) root_host_->wait_for_roots();
     } catch (const std::exception& error) {

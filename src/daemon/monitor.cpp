@@ -4,6 +4,7 @@
 #include <asio/post.hpp>
 #include <future>
 
+#include "os/cpu_placement.hpp"
 #include "os/random.hpp"
 #include "os/scheduling.hpp"
 
@@ -26,6 +27,7 @@ void Monitor::start_thread() {
     const auto work_guard = asio::make_work_guard(context_);
     while (!context_.stopped()) run_event_batch();
   });
+  os::migrate_to_other_cpu(thread_.native_handle());
 }
 
 // A burst of events after an idle period is a round of heartbeats. Sleeping after it lets the

@@ -52,10 +52,10 @@ uint64_t get_cgroup_memory_limit_bytes(const std::string& membership,
 }
 
 uint64_t get_memory_limit_bytes() {
-  const auto physical_bytes =
-      static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
-  return std::min(physical_bytes, get_cgroup_memory_limit_bytes(read_proc_file("/proc/self/cgroup"),
-                                                                "/sys/fs/cgroup"));
+  static const uint64_t limit_bytes = std::min<uint64_t>(
+      ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE),
+      get_cgroup_memory_limit_bytes(read_proc_file("/proc/self/cgroup"), "/sys/fs/cgroup"));
+  return limit_bytes;
 }
 
 }  // namespace banyan::os

@@ -11,7 +11,7 @@ namespace banyan::os {
 uint64_t get_cgroup_memory_limit_bytes(const std::string& membership,
                                        const std::string& mount_directory);
 
-// The physical memory, or the calling process's cgroup limit if that is lower.
+// The physical memory, or the calling process's cgroup limit if that is lower, at the first call.
 uint64_t get_memory_limit_bytes();
 
 }  // namespace banyan::os

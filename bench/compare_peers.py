@@ -19,6 +19,7 @@ logins overlap; NODES may be `local` for one node without ssh. The workloads:
     program  the command of --program or --launcher-program
 
 Other times cover the whole command; `wireup` ends when the last rank has verified its values.
+`MPI` runs from the first rank's call of MPI_Init to the last rank's return from MPI_Finalize.
 
 Launchers alternate, every run has a fresh seed and private namespaces with only loopback addresses,
 and no run is discarded. A `-direct` launcher fetches PMIx values on demand. All nodes share this
@@ -39,7 +40,7 @@ import statistics
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from peers import run_isolated
@@ -87,6 +88,7 @@ class Summary:
     median_s: float | None
     worst_s: float | None
     wireup_median_s: float | None
+    mpi_median_s: float | None
     speedup: float | None = None
 
 
@@ -304,6 +306,11 @@ def get_time_s(job: Job, run: run_isolated.Result) -> float:
     return float(run.output.partition("barrier_ms ")[2].split()[0]) / 1000
 
 
+def compute_median(times_s: Iterable[float | None]) -> float | None:
+    known_times_s = [time_s for time_s in times_s if time_s is not None]
+    return statistics.median(known_times_s) if known_times_s else None
+
+
 def compare_launchers(
     job: Job, launchers: dict[str, Launcher], arguments: argparse.Namespace
 ) -> list[Summary]:
@@ -315,11 +322,11 @@ def compare_launchers(
     peer_medians_s = []
     for name, runs in results.items():
         times_s = [get_time_s(job, run) for run in runs if run.error is None]
-        median_s = statistics.median(times_s) if times_s else None
+        median_s = compute_median(times_s)
         worst_s = max(times_s, default=None)
-        wireup_times_s = [run.wireup_time_s for run in runs if run.wireup_time_s and not run.error]
-        wireup_median_s = statistics.median(wireup_times_s) if wireup_times_s else None
-        summaries.append(Summary(job.name, name, runs, median_s, worst_s, wireup_median_s))
+        wireup_s = compute_median(run.wireup_time_s for run in runs if run.error is None)
+        mpi_s = compute_median(run.mpi_time_s for run in runs if run.error is None)
+        summaries.append(Summary(job.name, name, runs, median_s, worst_s, wireup_s, mpi_s))
         if median_s is not None and not name.startswith("banyan"):
             peer_medians_s.append(median_s)
     for summary in summaries:
@@ -345,6 +352,8 @@ def print_summary(summary: Summary) -> None:
         fields.append(f"median {summary.median_s:8.4f} s, worst {summary.worst_s:8.4f} s")
     if summary.wireup_median_s is not None:
         fields.append(f"wireup {summary.wireup_median_s:8.4f} s")
+    if summary.mpi_median_s is not None:
+        fields.append(f"MPI {summary.mpi_median_s:8.4f} s")
     if summary.speedup is not None:
         fields.append(f"{summary.speedup:5.2f}x the fastest peer's speed")
     if failed_count := sum(run.error is not None for run in summary.runs):

@@ -29,6 +29,8 @@ link set emulated1 up
 """
 # Each rank of workload.cpp appends one double: CLOCK_MONOTONIC in milliseconds.
 VERIFICATION_TIME_PATHS = [Path(f"verification-times-{index}") for index in range(251)]
+# Each rank of mpi_startup.c appends two: the same clock in seconds, before and after its MPI calls.
+MPI_TIME_PATH = Path("mpi-times")
 GUARD_INTERVAL_S = 0.02
 MAX_OUTPUT_CHARACTERS = 2000
 
@@ -49,6 +51,7 @@ class Result:
     error: str | None
     output: str
     wireup_time_s: float | None  # until the last rank had verified its values
+    mpi_time_s: float | None  # from the first call of MPI_Init to the last return of MPI_Finalize
     cpu_time_s: float  # of the processes that the launcher has waited for
 
 
@@ -80,7 +83,7 @@ def configure_namespaces(node_count: int, hostfile_suffix: str) -> None:
 
 def time_command(request: Request) -> Result:
     min_available_gib = get_available_memory_gib() - request.max_memory_gib
-    for path in VERIFICATION_TIME_PATHS:
+    for path in (*VERIFICATION_TIME_PATHS, MPI_TIME_PATH):
         path.touch()
     with Path("output").open("w") as output:
         start_time_s = time.monotonic()
@@ -105,12 +108,14 @@ def time_command(request: Request) -> Result:
         error = f"exit status {process.returncode}"
     output_text = Path("output").read_text(errors="replace")
     times_ms = array.array("d", b"".join(path.read_bytes() for path in VERIFICATION_TIME_PATHS))
+    mpi_times_s = array.array("d", MPI_TIME_PATH.read_bytes())
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
     return Result(
         wall_time_s,
         error,
         output_text[-MAX_OUTPUT_CHARACTERS:],
         wireup_time_s=max(times_ms) / 1e3 - start_time_s if times_ms else None,
+        mpi_time_s=max(mpi_times_s) - min(mpi_times_s) if mpi_times_s else None,
         cpu_time_s=usage.ru_utime + usage.ru_stime,
     )
 

@@ -40,6 +40,7 @@ def test_mpi_workload_is_compared_with_the_librarys_own_launcher(banyan, tmp_pat
     run_comparison(banyan, *options, "2x1:mpi").assert_success()
     own, peer = json.loads(json_path.read_text())["summaries"]
     assert own["launcher"] == "banyan-mpich4"
+    assert 0 < own["mpi_median_s"] < own["median_s"] - 0.05  # the login
     assert own["speedup"] == peer["median_s"] / own["median_s"]
 
 

@@ -313,45 +313,55 @@ void Connection::write_available() {
 
 bool Connection::write_buffer(EgressLimiter* limiter) {
   std::vector<uint8_t>& output = context_->output_buffer;
-  const bool is_paced = limiter != nullptr && limiter->has_delayed_write();
-  const size_t target_bytes =
-      is_paced ? std::min(kBufferBytes, limiter->get_max_write_bytes()) : kBufferBytes;
   if (limiter != nullptr && !limiter->can_write()) return false;
   output.assign(unsent_bytes_.begin(), unsent_bytes_.end());
-  if (!encrypt_frames(output, target_bytes)) {
+  if (!encrypt_frames(output, choose_write_size(limiter))) {
     queue_ = {};
     shutdown(socket_.native_handle(), SHUT_RDWR);
   }
   if (output.empty()) return true;
-  // The next paced write may be delayed, so MSG_MORE must not hold back a partial packet.
-  const size_t sent_count = send_bytes(output, !queue_.empty() && !is_paced);
+  const size_t sent_count = send_bytes(output);
   if (limiter != nullptr) limiter->record_write(socket_.native_handle(), sent_count);
   const ByteSpan rest = ByteSpan(output).subspan(sent_count);
   unsent_bytes_ = std::vector(rest.begin(), rest.end());
   return true;
 }
 
+// A write consists of whole segments. A remainder would become a packet of its own, even with
+// MSG_MORE, and under BBR it would wait for a pacing timer.
+size_t Connection::choose_write_size(const EgressLimiter* limiter) {
+  size_t size = kBufferBytes;
+  if (queue_.get_byte_count() < kMinLimitedWriteBytes) return size;
+  if (limiter != nullptr && limiter->has_delayed_write()) {
+    size = std::min(size, limiter->get_max_write_bytes());
+  }
+  uint32_t segment_size = 0;
+  socklen_t option_size = sizeof segment_size;
+  getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_MAXSEG, &segment_size, &option_size);
+  return 0 < segment_size && segment_size < size ? size - size % segment_size : size;
+}
+
 bool Connection::encrypt_frames(std::vector<uint8_t>& output, size_t target_bytes) {
   std::array<uint8_t, kMaxTlsPlaintextBytes> record;
-  while (!queue_.empty() && output.size() < target_bytes) {
+  while (!queue_.empty() && output.size() + kTlsRecordOverheadBytes < target_bytes) {
+    const size_t size =
+        std::min(record.size(), target_bytes - output.size() - kTlsRecordOverheadBytes);
     iovec first{};
     queue_.gather_bytes({&first, 1});
-    if (first.iov_len < record.size()) {
-      if (!tls_->encrypt_bytes({record.data(), queue_.take_bytes(record)}, output)) return false;
+    if (first.iov_len < size) {
+      const ByteSpan plaintext(record.data(), queue_.take_bytes({record.data(), size}));
+      if (!tls_->encrypt_bytes(plaintext, output)) return false;
       continue;
     }
-    if (!tls_->encrypt_bytes({static_cast<uint8_t*>(first.iov_base), record.size()}, output)) {
-      return false;
-    }
-    queue_.consume_bytes(record.size());
+    if (!tls_->encrypt_bytes({static_cast<uint8_t*>(first.iov_base), size}, output)) return false;
+    queue_.consume_bytes(size);
   }
   return true;
 }
 
 // After an error the bytes are dropped, and the read side fails once it has the peer's last frames.
-size_t Connection::send_bytes(ByteSpan bytes, bool has_more) {
-  const ssize_t size = send(socket_.native_handle(), bytes.data(), bytes.size(),
-                            MSG_NOSIGNAL | (has_more ? MSG_MORE : 0));
+size_t Connection::send_bytes(ByteSpan bytes) {
+  const ssize_t size = send(socket_.native_handle(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (size < 0 && errno == EAGAIN) return 0;
   if (size < 0) {
     shutdown(socket_.native_handle(), SHUT_RDWR);

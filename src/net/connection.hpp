@@ -105,8 +105,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   EgressLimiter* find_egress_limiter();
   // Returns false if `limiter` forbids the write.
   bool write_buffer(EgressLimiter* limiter);
+  size_t choose_write_size(const EgressLimiter* limiter);
   bool encrypt_frames(std::vector<uint8_t>& output, size_t target_bytes);
-  size_t send_bytes(ByteSpan bytes, bool has_more);
+  size_t send_bytes(ByteSpan bytes);
   void watch_progress(Duration delay);
   void check_progress();
   void set_keepalive(bool is_enabled);

@@ -14,6 +14,7 @@
 namespace banyan::net {
 
 inline constexpr size_t kMaxTlsPlaintextBytes = 16384;
+inline constexpr size_t kTlsRecordOverheadBytes = 22;  // header, content type and tag
 // Well below AES-GCM's limit of records per key. OpenSSL does not update keys by itself.
 inline constexpr uint64_t kRecordsPerKey = uint64_t{1} << 18;
 

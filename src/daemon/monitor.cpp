@@ -84,6 +84,10 @@ void Monitor::end_startup() {
   post_task([this] { membership_->end_startup(); });
 }
 
+void Monitor::set_takeover_policy(TakeoverPolicy policy) {
+  post_task([this, policy] { membership_->set_takeover_policy(policy); });
+}
+
 IndexSet Monitor::query_nodes(IndexSet (Membership::*get_nodes)() const) {
   if (context_.stopped()) return {};
   start_thread();

@@ -34,6 +34,7 @@ class Monitor {
   // The calls that follow take effect after `delay`, or at the first query.
   void defer_calls(Scheduler& main_scheduler, Duration delay);
   void end_startup();
+  void set_takeover_policy(TakeoverPolicy policy);
   IndexSet get_suspects() { return query_nodes(&Membership::get_suspects); }
   IndexSet get_silent_nodes() { return query_nodes(&Membership::get_silent_nodes); }
   void stop_membership();

@@ -188,7 +188,8 @@ class RootProcess {
 
   void create_client_service() {
     clients_.emplace(process_.bootstrap->get_network().get_transport(net::Service::kClient), *root_,
-                     std::bind_front(&RootProcess::collect_status, this));
+                     std::bind_front(&RootProcess::collect_status, this),
+                     std::bind_front(&Monitor::set_takeover_policy, &process_.monitor));
   }
 
   void detach_launcher() {

@@ -73,6 +73,30 @@ def test_attached_job_outlives_a_root_pause_and_its_candidate(banyan, tmp_path):
         assert tree.find_root() == root
 
 
+@pytest.mark.parametrize(("pause_delay_s", "has_detached_job"), [(4.4, True), (6.0, False)])
+def test_attached_job_outlives_a_root_pause_around_a_verdict(
+    banyan, tmp_path, pause_delay_s, has_detached_job
+):
+    with ResidentTree(banyan, tmp_path, *TREE_OPTIONS) as tree:
+        root, leaf = tree.find_root(), tree.find_daemons()[7]
+        command = ("sh", "-c", "echo ready; until [ -e gate ]; do sleep 0.1; done")
+        job = tree.start_command("run", "-n", 4, *command)
+        job.wait_for_output("ready", 4)
+        if has_detached_job:
+            tree.start_detached_job("-n", 2, *command)
+        leaf.suspend()
+        failure_time = time.monotonic()
+        time.sleep(pause_delay_s)
+        root.suspend()
+        time.sleep(3)
+        root.resume()
+        wait_until(lambda: tree.get_status()["dead_nodes"], "node 7 is declared dead")
+        assert time.monotonic() - failure_time < 10
+        (tmp_path / "gate").touch()
+        job.wait_for_exit().assert_success()
+        assert tree.find_root() == root
+
+
 def test_loss_of_the_majority_ends_the_tree_within_10_s(banyan, tmp_path):
     tree = ResidentTree(banyan, tmp_path, *TREE_OPTIONS)
     job = tree.start_command("run", "sh", "-c", "echo $BANYAN_DAEMON_PID $$; exec sleep 600")

@@ -1,6 +1,7 @@
 // The complete input of one simulation.
 #pragma once
 
+#include "core/membership/takeover_guard.hpp"
 #include "support/simulated_spawner.hpp"
 
 namespace banyan::simulation {
@@ -94,6 +95,10 @@ struct Scenario {
   bool is_streamed = false;  // --fence-data stream
   WorkloadOptions workload;
   bool is_resident = false;
+  // The simulated jobs are durable. Another policy stands for volatile jobs on the first root.
+  TakeoverPolicy takeover_policy = TakeoverPolicy::kAnyOutage;
+  bool must_keep_root = false;
+  bool targets_first_root = false;  // kRootNode in a fault never means a candidate or successor
   IndexSet nodes_failing_root_start;
   JobPlan job;
   std::vector<JobPlan> other_jobs;

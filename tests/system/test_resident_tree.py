@@ -105,6 +105,22 @@ def test_queued_job_ends_on_a_signal_or_its_time_limit(tree):
     assert not (tree.directory / "ran").exists()
 
 
+def test_full_queue_refuses_a_job_until_it_has_room(banyan, tmp_path):
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 4, "--ppn", 1024) as tree:
+        tree.start_detached_job("-n", 1, *WAIT_FOR_GATE)
+        # It needs every slot, and so blocks the jobs behind it.
+        blocking_job = tree.start_command("run", "no-such-program")
+        tree.wait_for_phases("running", "queued")
+        members = tree.start_command("run", "-n", 4095, "--members", 4095, "touch", "ran")
+        tree.wait_for_phases("running", *["queued"] * 4096)
+        tree.run_command("run", "-n", 1, "true").assert_failure(125, "queue is full (4096 jobs)")
+        members.process.kill()
+        tree.wait_for_phases("running", "queued")
+        blocking_job.process.kill()
+        tree.run_command("run", "-n", 1, "true").assert_success()
+    assert not (tmp_path / "ran").exists()
+
+
 def test_job_that_can_never_fit_is_refused(tree):
     tree.run_command("run", "-n", 9, "true").assert_failure(2, "8 slot")
     tree.run_command("run", "--ppn", 3, "true").assert_failure(125, "do not fit", "2 slot")

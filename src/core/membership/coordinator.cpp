@@ -53,6 +53,15 @@ void Coordinator::end_startup() {
   });
 }
 
+void Coordinator::set_takeover_policy(TakeoverPolicy policy) {
+  takeover_guard_.set_policy(policy);
+  // Without fast rounds no verdict is due, so the nodes wait for kRootTimeout in any case.
+  if (watcher_.get_round_status().has_fast_rounds && !takeover_guard_.is_root_protected() &&
+      takeover_guard_.can_protect_root(context_.get_time())) {
+    round_timer_.start({}, [this] { start_round(); });
+  }
+}
+
 IndexSet Coordinator::get_silent_nodes() const {
   IndexSet probed_nodes;
   for (const auto& [prober, targets] : targets_by_prober_) probed_nodes |= targets;
@@ -139,10 +148,16 @@ void Coordinator::start_round() {
   const bool is_urgent = urgent_round_count_ > 0;
   const bool is_fast = is_urgent || !has_new_lease || now < fast_rounds_end_time_;
   if (is_urgent && has_new_lease) --urgent_round_count_;
-  if (proposer_) watcher_.set_round_status({is_fast, is_urgent, collect_evidence()});
+  const Duration interval =
+      is_fast ? kFastHeartbeatInterval : takeover_guard_.get_heartbeat_interval();
+  const TimePoint due_time = std::exchange(next_round_time_, now + interval);
+  if (!has_new_lease || now > due_time + kStallThreshold) takeover_guard_.record_outage(now);
+  if (proposer_) {
+    watcher_.set_round_status(
+        {is_fast, is_urgent, takeover_guard_.start_round(now, interval), collect_evidence()});
+  }
   watcher_.start_round(watcher_.get_round() + 1,
                        has_new_lease ? now + kLeaseDuration : watcher_.get_lease_deadline());
-  const Duration interval = is_fast ? kFastHeartbeatInterval : kHeartbeatInterval;
   round_timer_.start(has_expired_reports ? kRepeatedRoundDelay : interval,
                      [this] { start_round(); });
   if (bypass_policy_.is_restore_due()) schedule_evaluation();

@@ -15,6 +15,7 @@
 #include "core/membership/bypass_policy.hpp"
 #include "core/membership/proposer.hpp"
 #include "core/membership/suspect.hpp"
+#include "core/membership/takeover_guard.hpp"
 #include "core/membership/verdict_deferrals.hpp"
 #include "core/membership/watcher.hpp"
 
@@ -29,6 +30,7 @@ class Coordinator {
               const std::optional<wire::CandidacyT>& candidacy);
 
   void end_startup();
+  void set_takeover_policy(TakeoverPolicy policy);
   IndexSet get_suspects() const;
   IndexSet get_silent_nodes() const;
   // The Watcher's reachability has changed.
@@ -69,6 +71,7 @@ class Coordinator {
   BypassPolicy bypass_policy_;
   std::optional<Proposer> proposer_;  // in a resident tree
   VerdictDeferrals deferrals_;
+  TakeoverGuard takeover_guard_;
   std::optional<Evidence> inherited_evidence_;  // until the next evaluation
   TimePoint inherited_evidence_time_ = TimePoint::min();
   // Nodes whose earliest verdict time under the previous roots is known from their evidence.
@@ -84,6 +87,7 @@ class Coordinator {
   EvaluationTime evaluation_time_;
   TimePoint fast_rounds_end_time_;
   TimePoint round_time_;
+  TimePoint next_round_time_ = round_time_;  // at the latest
   Timer round_timer_;
   Timer evaluation_timer_;
   Timer startup_timer_;

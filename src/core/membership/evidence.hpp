@@ -5,7 +5,7 @@
 #include <map>
 
 #include "core/base/index_set.hpp"
-#include "core/base/scheduler.hpp"
+#include "core/membership/timing.hpp"
 #include "wire/membership_generated.h"
 
 namespace banyan::membership {
@@ -47,8 +47,10 @@ struct Evidence {
 struct RoundStatus {
   // The next round follows within kFastHeartbeatInterval.
   bool has_fast_rounds = false;
-  // A detection has used so much of its deadline that it cannot wait for a paused root.
+  // A detection has used so much of its deadline that nodes do not wait for kRootTimeout.
   bool is_urgent = false;
+  // Nodes keep a root that has not crashed for at least this long after the round.
+  Duration takeover_delay = kEarlyTakeoverDelay;
   std::optional<Evidence> evidence;
 };
 

@@ -37,6 +37,10 @@ void Membership::end_startup() {
   if (auto* coordinator = root_ ? root_->find_coordinator() : nullptr) coordinator->end_startup();
 }
 
+void Membership::set_takeover_policy(TakeoverPolicy policy) {
+  if (auto* coordinator = root_->find_coordinator()) coordinator->set_takeover_policy(policy);
+}
+
 IndexSet Membership::get_suspects() const {
   const auto* coordinator = root_ ? root_->find_coordinator() : nullptr;
   return coordinator != nullptr ? coordinator->get_suspects() : IndexSet();

@@ -19,6 +19,7 @@
 
 #include "core/base/scheduler.hpp"
 #include "core/base/transport.hpp"
+#include "core/membership/takeover_guard.hpp"
 #include "core/topology/node_table.hpp"
 #include "core/topology/view.hpp"
 #include "wire/membership_generated.h"
@@ -66,6 +67,8 @@ class Membership {
   // count against a node that has never been heard from.
   // On a node: ranks are about to start, so `first_lease` is cut to the length of a normal lease.
   void end_startup();
+  // For the root of a resident tree. The initial policy is kAnyOutage.
+  void set_takeover_policy(TakeoverPolicy policy);
   // Root only: the live nodes that no watcher reaches, if they are being probed or their parent is
   // reached.
   IndexSet get_suspects() const;

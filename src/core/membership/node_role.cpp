@@ -166,7 +166,8 @@ void NodeRole::follow_heartbeat(Follower& follower, LinkId link,
 
 void NodeRole::accept_round(Follower& follower, LinkId link,
                             const wire::MembershipHeartbeatT& heartbeat) {
-  RoundStatus status{heartbeat.has_fast_rounds, heartbeat.is_urgent};
+  RoundStatus status{heartbeat.has_fast_rounds, heartbeat.is_urgent,
+                     Duration(heartbeat.takeover_delay_us)};
   if (heartbeat.evidence) status.evidence = Evidence::from_wire(*heartbeat.evidence);
   follower.watcher.set_round_status(std::move(status));
   // A root that resumes has missed what a candidate has found meanwhile.

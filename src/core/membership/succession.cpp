@@ -42,7 +42,7 @@ Succession::Succession(const Context& context, std::function<void()> on_root_los
 void Succession::record_root_round(const RoundStatus& status) {
   dialer_.reset();
   root_start_deadline_ = TimePoint::max();
-  root_round_time_ = context_.get_time();
+  takeover_time_ = context_.get_time() + status.takeover_delay;
   is_urgent_ = status.is_urgent;
   has_root_crashed_ = false;
   record_evidence(status);
@@ -80,7 +80,7 @@ bool Succession::has_root_timed_out() const {
 }
 
 bool Succession::has_lost_root() const {
-  const bool is_silent = context_.get_time() >= root_round_time_ + kUrgentRootTimeout;
+  const bool is_silent = context_.get_time() >= takeover_time_;
   return is_root_overdue() &&
          (has_root_crashed_ || (is_silent && (is_urgent_ || has_root_timed_out())));
 }

@@ -61,7 +61,7 @@ class Succession {
   std::function<void(const wire::CandidacyT&)> start_root_;
   Term highest_term_ = 0;
   std::optional<TimePoint> lease_issue_time_;
-  TimePoint root_round_time_;
+  TimePoint takeover_time_;  // before it, only a crash is a loss of the root
   bool is_urgent_ = false;
   bool has_root_crashed_ = false;
   Evidence evidence_;

@@ -53,10 +53,17 @@ void Suspect::inherit_failures(Duration failure_duration, EvaluationTime now) {
   has_inherited_failures_ = true;
 }
 
+Duration Suspect::get_required_probe_duration(EvaluationTime now) const {
+  if (has_inherited_failures_ && failure_duration_ >= kConclusiveFailureDuration) {
+    return kEvaluationInterval;
+  }
+  const bool is_overdue = has_inherited_failures_ || now.real >= unreached_time_ + kOverdueDelay;
+  return is_overdue ? kOverdueFailureDuration : kProberFailureDuration;
+}
+
 bool Suspect::is_proven_dead(const IndexSet& responsive_probers, EvaluationTime now) const {
   if (failure_duration_ < kTotalFailureDuration) return false;
-  const bool is_overdue = has_inherited_failures_ || now.real >= unreached_time_ + kOverdueDelay;
-  const Duration required_duration = is_overdue ? kOverdueFailureDuration : kProberFailureDuration;
+  const Duration required_duration = get_required_probe_duration(now);
   const auto failed_probe_count = std::ranges::count_if(probes_, [&](const Probe& probe) {
     return probe.failure_duration >= required_duration && is_recent(probe.last_failure_time, now);
   });

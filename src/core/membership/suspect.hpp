@@ -56,6 +56,7 @@ class Suspect {
                          EvaluationTime now) const;
 
  private:
+  Duration get_required_probe_duration(EvaluationTime now) const;
   Duration get_probe_delay(const Tree& tree, NodeIndex node, const IndexSet& unreached_nodes) const;
   std::optional<NodeIndex> choose_prober(const Context& context, NodeIndex node,
                                          std::span<const NodeIndex> candidates) const;

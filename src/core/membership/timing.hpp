@@ -9,6 +9,9 @@ using std::chrono::milliseconds;
 
 // Between two rounds of heartbeats. The idle cost is inversely proportional to it.
 inline constexpr Duration kHeartbeatInterval = milliseconds(1000);
+// With TakeoverPolicy::kRepeatedOutage. A detection that starts 0.5 s sooner has room for a second
+// loss of the root after the nodes have waited for the first.
+inline constexpr Duration kShortHeartbeatInterval = milliseconds(600);
 // After a verdict, rounds are faster, so that a further failure delays the news of it less.
 inline constexpr Duration kFastHeartbeatInterval = milliseconds(250);
 inline constexpr Duration kFastRoundsDuration = milliseconds(1000);
@@ -54,6 +57,9 @@ inline constexpr Duration kProberFailureDuration = milliseconds(1500);
 // It also applies if evidence was inherited.
 inline constexpr Duration kOverdueDelay = kLeaseDuration - kHeartbeatInterval - kReportTimeout;
 inline constexpr Duration kOverdueFailureDuration = milliseconds(600);
+// Inherited failures of this duration exceed any pause by so much that a new or resumed root needs
+// only two consecutive reports from each prober.
+inline constexpr Duration kConclusiveFailureDuration = milliseconds(4500);
 // How long the root looks for a second prober before a refusal of its own connection is a verdict.
 inline constexpr Duration kWitnessSearchTimeout = milliseconds(400);
 
@@ -66,11 +72,16 @@ inline constexpr Duration kRoundTimeout = kHeartbeatInterval + kReportTimeout;
 inline constexpr Duration kFastRoundTimeout = 2 * kFastHeartbeatInterval;
 // A node then starts a candidate, unless a lower node answers within this time.
 inline constexpr Duration kCandidacyDelay = milliseconds(300);
-// A node has lost the root if the root has issued no lease for kRootTimeout, which a pause of 3 s
-// never causes, and has started no round for kUrgentRootTimeout. With RoundStatus::is_urgent the
-// latter suffices. It exceeds the time in which probers replace a silent parent during fast rounds.
-inline constexpr Duration kRootTimeout = milliseconds(4200);
-inline constexpr Duration kUrgentRootTimeout = milliseconds(1200);
+// An outage of 3 s delays a round by less than this.
+inline constexpr Duration kToleratedRootSilence = milliseconds(3200);
+// A node has lost the root if the root has issued no lease for kRootTimeout, and has started no
+// round for RoundStatus::takeover_delay. With RoundStatus::is_urgent the latter suffices.
+inline constexpr Duration kRootTimeout = kHeartbeatInterval + kToleratedRootSilence;
+// The takeover delay of a root that TakeoverGuard does not protect. It exceeds the time in which
+// probers replace a silent parent during fast rounds.
+inline constexpr Duration kEarlyTakeoverDelay = milliseconds(1200);
+// The same, after an outage or an election, which leaves less of the deadline.
+inline constexpr Duration kRepeatedOutageTakeoverDelay = milliseconds(800);
 // Rounds stay urgent for this many leases after an election or the verdict on a silent node.
 inline constexpr uint32_t kUrgentRoundCount = 8;
 // A candidate that is not elected within this time exits.

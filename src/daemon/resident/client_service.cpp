@@ -17,10 +17,12 @@ bool is_start_of_job(const Frame& frame) {
 
 }  // namespace
 
-ClientService::ClientService(Transport& transport, Root& root, StatusSource collect_status)
+ClientService::ClientService(Transport& transport, Root& root, StatusSource collect_status,
+                             std::function<void(TakeoverPolicy)> set_takeover_policy)
     : transport_(transport),
       root_(root),
       collect_status_(std::move(collect_status)),
+      set_takeover_policy_(std::move(set_takeover_policy)),
       records_(root.control_tree.records),
       description_(records_.load_description()),
       queue_(root, description_.slot_counts,
@@ -75,7 +77,11 @@ void ClientService::add_tree_handlers() {
 }
 
 void ClientService::accept_clients() {
-  for (const auto& [job_id, job] : root_.job_table.get_jobs()) jobs_.try_emplace(job_id);
+  for (const auto& [job_id, job] : root_.job_table.get_jobs()) {
+    jobs_.try_emplace(job_id);
+    durable_jobs_.insert(job_id);
+  }
+  update_takeover_policy();
   transport_.set_handler(this);
   send_heartbeats();
 }
@@ -151,14 +157,21 @@ void ClientService::route_job_frame(JobId job_id, const Frame& frame) {
   if (is_result || frame.type == kFrameType<wire::Warning> || is_start_of_job(frame)) {
     for (const LinkId watcher : job.watchers) send_after_commit(watcher, frame);
   }
+  if (job.launcher == 0 && is_start_of_job(frame)) {
+    durable_jobs_.insert(job_id);
+    update_takeover_policy();
+  }
   if (!is_result) return;
   jobs_.erase(entry);
+  durable_jobs_.erase(job_id);
+  update_takeover_policy();
   queue_.schedule_admission();
   stop_tree_if_idle();
 }
 
 void ClientService::submit_job(LinkId link, wire::JobSpecT spec) {
   if (!jobs_.try_emplace(spec.job_id, JobState{.launcher = link}).second) return;
+  update_takeover_policy();
   if (is_stopping_) {
     route_job_frame(spec.job_id, make_frame(wire::JobFinishedT{.job_id = spec.job_id,
                                                                .exit_status = kLaunchFailureStatus,
@@ -217,6 +230,12 @@ void ClientService::stop_tree_if_idle() {
     root_.control_tree.announcer.run_after_commit(
         [this] { stop_timer_.start({}, [this] { root_.shutdown.stop_subtree(); }); });
   }
+}
+
+void ClientService::update_takeover_policy() {
+  const TakeoverPolicy policy =
+      select_takeover_policy(!durable_jobs_.empty(), jobs_.size() > durable_jobs_.size());
+  if (std::exchange(takeover_policy_, policy) != policy) set_takeover_policy_(policy);
 }
 
 void ClientService::report_tree_stopped() {

@@ -6,6 +6,7 @@
 
 #include <set>
 
+#include "core/membership/takeover_guard.hpp"
 #include "daemon/resident/job_queue.hpp"
 #include "daemon/resident/tree_records.hpp"
 
@@ -14,7 +15,8 @@ namespace banyan {
 class ClientService : private LinkHandler {
  public:
   // The tree's description must be in the records of `root`.
-  ClientService(Transport& transport, Root& root, StatusSource collect_status);
+  ClientService(Transport& transport, Root& root, StatusSource collect_status,
+                std::function<void(TakeoverPolicy)> set_takeover_policy);
 
   // On a new root, call this once the jobs are restored. It kills those that had a launcher.
   void accept_clients();
@@ -61,16 +63,20 @@ class ClientService : private LinkHandler {
   void abort_jobs_if(const std::function<bool(const JobState&)>& is_selected,
                      wire::AbortJobT request);
   void stop_tree_if_idle();
+  void update_takeover_policy();
 
   Transport& transport_;
   Root& root_;
   StatusSource collect_status_;
+  std::function<void(TakeoverPolicy)> set_takeover_policy_;
   TreeRecords records_;
   wire::TreeDescriptionT description_;
   JobQueue queue_;
   Dispatcher<LinkId> requests_;
   std::map<LinkId, Client> clients_;
   std::map<JobId, JobState> jobs_;
+  std::set<JobId> durable_jobs_;  // those of jobs_ that the next root would continue
+  std::optional<TakeoverPolicy> takeover_policy_;
   bool is_stopping_ = false;
   Timer heartbeat_timer_;
   Timer stop_timer_;

@@ -20,6 +20,9 @@ class FailoverChecker final : public Observer {
     if (view.get_term() != 0 && truth_.has_only_pauses && truth_.must_job_continue()) {
       report_violation("P5: the root was replaced after pauses only");
     }
+    if (view.get_term() != 0 && context_.scenario.must_keep_root && !truth_.job_end_time) {
+      report_violation("P5: an outage of 3 s replaced a root with volatile jobs");
+    }
   }
 
   void on_deaths_reported(NodeIndex node, const Job& job) override {

@@ -103,6 +103,8 @@ class SimulatedRoot final : public RootProcess {
     join_tree(table, std::nullopt);
     if (context_.scenario.is_resident) {
       end_startup();
+      monitor_loop_.schedule_task(
+          {}, [this] { membership_->set_takeover_policy(context_.scenario.takeover_policy); });
       serve_clients();
       return;
     }

@@ -288,6 +288,68 @@ void add_long_root_outage(Builder& builder) {
   builder.scenario.faults.back().duration += 1ms + random.draw_duration(4s);
 }
 
+// A pause of the root, or a blackout of its machine or of the whole network.
+void add_root_outage(Builder& builder, std::optional<Trigger> trigger) {
+  builder.scenario.must_keep_root = true;
+  builder.scenario.targets_first_root = true;
+  const uint32_t variant = builder.random.draw_integer(3);
+  builder.add_fault(variant == 0 ? kPause : kBlackout,
+                    variant == 2 ? select_all(builder) : select_root(builder), trigger);
+}
+
+// With volatile jobs beside the durable ones. The job runs until well after the verdict.
+void add_silent_node(Builder& builder) {
+  Scenario& scenario = builder.scenario;
+  scenario.takeover_policy = TakeoverPolicy::kRepeatedOutage;
+  scenario.node_count = std::max(scenario.node_count, 12U);
+  scenario.workload = {.max_compute_time = 1s, .late_rank_delay = 12s};
+  builder.add_fault(builder.random.draw_boolean(50) ? kLoseMachine : kFreeze, select_node(builder),
+                    Trigger{.delay = 2s + builder.random.draw_duration(1s)});
+}
+
+// The cases in which the first root has volatile jobs.
+std::map<std::string, Case> make_attached_cases() {
+  std::map<std::string, Case> cases;
+  cases["attached-outage-in-round"] = [](Builder& builder) {
+    builder.scenario.takeover_policy = TakeoverPolicy::kNoOutage;
+    // A heartbeat in flight when the outage starts gives the longest silence.
+    add_root_outage(builder, draw_step(builder, {"MembershipHeartbeat", "MembershipReport"}));
+    Fault& outage = builder.scenario.faults.back();
+    outage.trigger.frame_index += 2 * builder.scenario.node_count;
+    // TCP retransmits exactly 3 s after a send only in the simulator.
+    outage.duration += builder.random.draw_duration(90ms);
+    builder.scenario.workload.late_rank_delay = 12s;
+  };
+  cases["attached-outages"] = [](Builder& builder) {
+    add_silent_node(builder);
+    builder.scenario.takeover_policy = TakeoverPolicy::kNoOutage;
+    for (int count = 0; count < 3; ++count)
+      add_root_outage(builder, builder.draw_following_trigger(7s));
+  };
+  cases["attached-outage-in-detection"] = [](Builder& builder) {
+    add_silent_node(builder);
+    add_root_outage(builder, builder.draw_following_trigger(9s));
+  };
+  cases["attached-failover"] = [](Builder& builder) {
+    add_silent_node(builder);
+    add_root_loss(builder, draw_delay(builder, 3s, 6s), 15);
+    builder.add_fault(kFreeze, select_node(builder), builder.draw_following_trigger(4s));
+  };
+  // The second fault comes about when the delayed verdict is due.
+  cases["attached-failover-twice"] = [](Builder& builder) {
+    add_silent_node(builder);
+    add_root_loss(builder, draw_delay(builder, 4s, 5600ms), 10);
+    add_root_loss(builder, draw_delay(builder, 2500ms, 3700ms), 10);
+  };
+  cases["attached-pause-and-failover"] = [](Builder& builder) {
+    add_silent_node(builder);
+    builder.scenario.targets_first_root = true;
+    builder.add_fault(kPause, select_root(builder), draw_delay(builder, 2s, 5600ms));
+    add_root_loss(builder, draw_delay(builder, 2800ms, 3800ms), 10);
+  };
+  return cases;
+}
+
 std::map<std::string, Case> make_resident_cases() {
   std::map<std::string, Case> cases{{"failover-in-view-change", add_root_loss_in_view_change},
                                     {"failover-twice", add_two_root_losses},
@@ -295,6 +357,7 @@ std::map<std::string, Case> make_resident_cases() {
                                     {"failover-at-verdict", add_root_losses_at_verdict},
                                     {"failover-and-pause", add_root_loss_and_pause},
                                     {"failover-long-outage", add_long_root_outage}};
+  cases.merge(make_attached_cases());
   cases["failover"] = [](Builder& builder) { add_root_loss(builder); };
   cases["failover-in-launch"] = [](Builder& builder) {
     add_root_loss(builder, draw_step(builder, {"RecordUpdate", "JobSpec", "JobPrepared", "StartJob",

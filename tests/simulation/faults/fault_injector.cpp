@@ -62,7 +62,7 @@ void FaultInjector::inject_fault(const Fault& fault) {
 const Fault& FaultInjector::resolve_targets(const Fault& fault) {
   Fault& resolved_fault = resolved_faults_.emplace_back(fault);
   IndexSet& targets = resolved_fault.targets;
-  if (targets.contains(kRootNode)) {
+  if (targets.contains(kRootNode) && !context_.scenario.targets_first_root) {
     targets.erase(kRootNode);
     targets.insert(cluster_.find_newest_root());
   }

@@ -67,7 +67,9 @@ void BarrierClient::wait_for_daemon() {
     return;
   }
   monitor_.unlock();
-  page_.wait_for_wake(wake_count, slot_index_, deadline_.to_timespec());
+  busy_poller_.wait_for_event(
+      [&] { return page_.get_wake_count() != wake_count; },
+      [&] { page_.wait_for_wake(wake_count, slot_index_, deadline_.to_timespec()); });
   monitor_.lock();
 }
 

@@ -35,6 +35,7 @@ class BarrierClient {
   Monitor& monitor_;
   Connection& connection_;
   BarrierPage page_;
+  os::BusyPoller<> busy_poller_;
   uint32_t slot_index_ = 0;
   uint64_t request_id_ = BarrierPage::kRequestIdBase;
   uint64_t drained_request_id_ = 0;  // the last entry that a DrainBarrierPage followed

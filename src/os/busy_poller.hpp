@@ -1,7 +1,8 @@
 // Polls for an event before the thread blocks, because waking a halted CPU costs the sender and the
 // receiver tens of microseconds. A thread polls only if all of these hold:
-//   - its recent waits were shorter than kMaxPollDuration, so an idle thread never polls;
-//   - the machine's runnable threads fit into half of the CPUs that this thread may use;
+//   - its mean wait is shorter than kMaxPollDuration, so an idle thread never polls;
+//   - the machine's runnable threads fit into the CPUs that this thread may use. A longer mean wait
+//     needs more idle CPUs, so that the threads with the most events get them;
 //   - it was not recently preempted or throttled during a poll.
 #pragma once
 
@@ -37,18 +38,17 @@ class BusyPoller {
   template <typename PollOnce, typename Block>
   void wait_for_event(PollOnce poll_once, Block block) {
     const Nanoseconds start_time = probe_.get_time();
-    if (score_ < kMinScore || !poll_for_event(poll_once, start_time)) block();
-    const bool is_short = probe_.get_time() - start_time < kMaxPollDuration;
-    score_ = std::clamp(score_ + (is_short ? 1 : -kLongWaitPenalty), 0, kMaxScore);
+    if (mean_wait_ >= kMaxPollDuration || !poll_for_event(poll_once, start_time)) block();
+    mean_wait_ += (std::min(probe_.get_time() - start_time, kMaxCountedWait) - mean_wait_) / 16;
   }
 
  private:
-  static constexpr int kMinScore = 32;
-  static constexpr int kMaxScore = 48;
-  static constexpr int kLongWaitPenalty = 4;
+  static constexpr Nanoseconds kMaxCountedWait = 8 * kMaxPollDuration;
+  // Up to this mean wait a thread may take the last idle CPU.
+  static constexpr Nanoseconds kShortWait = std::chrono::microseconds(200);
   static constexpr uint32_t kMinCpuCount = 4;
-  static constexpr Nanoseconds kIdleSampleInterval = std::chrono::microseconds(200);
-  static constexpr Nanoseconds kBusySampleInterval = std::chrono::milliseconds(1);
+  static constexpr Nanoseconds kSampleInterval = std::chrono::microseconds(200);
+  static constexpr Nanoseconds kOverloadSuspension = std::chrono::milliseconds(1);
   // A preemption suspends polling for this multiple of its duration.
   static constexpr int kSuspensionFactor = 50;
   static constexpr Nanoseconds kMaxSuspension = std::chrono::seconds(5);
@@ -66,18 +66,23 @@ class BusyPoller {
   }
 
   bool has_idle_cpus(Nanoseconds time) {
-    if (time < next_sample_time_) return has_idle_cpus_;
-    const uint32_t cpu_count = probe_.get_cpu_count();
-    if (cpu_count < kMinCpuCount) {
+    if (time >= next_sample_time_) sample_load(time);
+    return runnable_count_ * std::max(mean_wait_, kShortWait) <= cpu_count_ * kShortWait;
+  }
+
+  void sample_load(Nanoseconds time) {
+    cpu_count_ = probe_.get_cpu_count();
+    if (cpu_count_ < kMinCpuCount) {
       suspend_until(time + kMaxSuspension);
-    } else if (probe_.get_runnable_thread_count() > cpu_count / 2) {
-      suspend_until(time + kBusySampleInterval);
-    } else {
-      has_idle_cpus_ = true;
-      next_sample_time_ = time + kIdleSampleInterval;
-      preemption_count_ = probe_.get_preemption_count();
+      return;
     }
-    return has_idle_cpus_;
+    runnable_count_ = probe_.get_runnable_thread_count();
+    if (runnable_count_ > cpu_count_) {
+      suspend_until(time + kOverloadSuspension);
+      return;
+    }
+    next_sample_time_ = time + kSampleInterval;
+    preemption_count_ = probe_.get_preemption_count();
   }
 
   // A delay without a context switch is the hypervisor's, and blocking would not avoid it.
@@ -87,15 +92,17 @@ class BusyPoller {
   }
 
   void suspend_until(Nanoseconds time) {
-    has_idle_cpus_ = false;
+    runnable_count_ = UINT32_MAX;
     next_sample_time_ = time;
   }
 
   [[no_unique_address]] Probe probe_;
-  int score_ = 0;  // rises with each short wait and falls with each long one
-  bool has_idle_cpus_ = false;
+  Nanoseconds mean_wait_ = kMaxCountedWait;  // an exponential moving average
   Nanoseconds next_sample_time_{};
-  uint64_t preemption_count_ = 0;  // at the last sample
+  // The last sample.
+  uint32_t cpu_count_ = 0;
+  uint32_t runnable_count_ = 0;
+  uint64_t preemption_count_ = 0;
 };
 
 }  // namespace banyan::os

@@ -11,7 +11,7 @@ using std::chrono::nanoseconds;
 struct SimulatedProbe {
   nanoseconds time = 1s;
   uint32_t cpu_count = 8;
-  uint32_t runnable_thread_count = 4;
+  uint32_t runnable_thread_count = 2;
   uint64_t preemption_count = 0;
   // Of the next yield_cpu.
   nanoseconds next_delay{};
@@ -56,12 +56,13 @@ class BusyPollerTest : public testing::Test {
 TEST_F(BusyPollerTest, PollsOnlyAfterManyShortWaits) {
   EXPECT_EQ(wait_for_events(32, 100us), 0ns);
   EXPECT_EQ(probe_.sample_count, 0);
+  wait_for_events(32, 100us);
   EXPECT_EQ(wait_for_events(10, 100us), 1ms);
 }
 
 TEST_F(BusyPollerTest, StopsSoonAfterEventsBecomeRare) {
   wait_for_events(10000, 10us);
-  EXPECT_LE(wait_for_events(10, 2ms), 5ms);
+  EXPECT_LE(wait_for_events(10, 1s), 3ms);
   EXPECT_EQ(wait_for_events(1000, 2ms), 0ns);
 }
 
@@ -78,6 +79,12 @@ TEST_F(BusyPollerTest, FollowsTheRunnableThreadCount) {
   EXPECT_LE(wait_for_events(1000, 100us), 1ms);
   probe_.runnable_thread_count = 4;
   EXPECT_GE(wait_for_events(1000, 100us), 80ms);
+}
+
+TEST_F(BusyPollerTest, OnlyShortWaitsTakeTheLastIdleCpu) {
+  probe_.runnable_thread_count = 8;
+  EXPECT_EQ(wait_for_events(1000, 400us), 0ns);
+  EXPECT_GE(wait_for_events(1000, 100us), 90ms);
 }
 
 TEST_F(BusyPollerTest, PreemptionSuspendsPolling) {

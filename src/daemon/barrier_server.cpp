@@ -1,6 +1,12 @@
 #include "daemon/barrier_server.hpp"
 
 namespace banyan {
+namespace {
+
+// After a success, the first entry of the next barrier goes unnoticed for at most this long.
+constexpr Duration kRepetitionTimeout = std::chrono::milliseconds(50);
+
+}  // namespace
 
 int BarrierServer::attach_slot(uint32_t index, Participant& participant) {
   if (!page_.is_mapped()) {
@@ -43,7 +49,7 @@ void BarrierServer::drain_slots() {
     if (!slots_[index].participant->has_pending_request()) ++absent_count;
   }
   // If the exchange fails, a rank has entered meanwhile and requests another drain.
-  if (has_entry && absent_count > 1) {
+  if ((has_entry || repetition_timer_.is_pending()) && absent_count > 1) {
     page_.get_countdown().compare_exchange_strong(countdown, absent_count);
   }
 }
@@ -56,6 +62,9 @@ void BarrierServer::schedule_drain() {
 
 void BarrierServer::record_outcome(uint32_t index, bool has_succeeded) {
   slots_[index].phase = has_succeeded ? Phase::kSucceeded : Phase::kFailed;
+  if (has_succeeded) {
+    repetition_timer_.start_unless_pending(kRepetitionTimeout, [this] { schedule_drain(); });
+  }
   schedule_drain();
 }
 

@@ -18,7 +18,7 @@ class BarrierServer {
   };
 
   BarrierServer(Scheduler& scheduler, uint32_t slot_count)
-      : slot_count_(slot_count), update_timer_(scheduler) {}
+      : slot_count_(slot_count), update_timer_(scheduler), repetition_timer_(scheduler) {}
 
   // Returns the page's memfd, or -1. The calls below ignore a slot that is not attached.
   int attach_slot(uint32_t index, Participant& participant);
@@ -54,6 +54,7 @@ class BarrierServer {
   uint32_t wake_mask_ = 0;
   bool needs_drain_ = false;
   Timer update_timer_;
+  Timer repetition_timer_;  // while it is pending, only the last rank wakes the daemon
 };
 
 }  // namespace banyan

@@ -4,7 +4,8 @@
 // A rank enters by writing its next request id to its slot. That stands for a Fence request with no
 // call over the set of its last one. It then decrements the countdown, and sends DrainBarrierPage
 // if that reaches 0, or after a second. The daemon sets the countdown so that only the first and
-// the last rank send it. Success is written to the slot; a failure is an ordinary Completion.
+// the last rank send it, and shortly after a success only the last. Success is written to the slot;
+// a failure is an ordinary Completion.
 #pragma once
 
 #include <linux/futex.h>

@@ -20,6 +20,7 @@ logins overlap; NODES may be `local` for one node without ssh. The workloads:
 
 Other times cover the whole command; `wireup` ends when the last rank has verified its values.
 `MPI` runs from the first rank's call of MPI_Init to the last rank's return from MPI_Finalize.
+`last exit` includes the emulated remote processes that outlive the launcher.
 
 Launchers alternate, every run has a fresh seed and private namespaces with only loopback addresses,
 and no run is discarded. A `-direct` launcher fetches PMIx values on demand. All nodes share this
@@ -89,6 +90,7 @@ class Summary:
     worst_s: float | None
     wireup_median_s: float | None
     mpi_median_s: float | None
+    last_exit_median_s: float | None
     speedup: float | None = None
 
 
@@ -321,12 +323,14 @@ def compare_launchers(
     summaries = []
     peer_medians_s = []
     for name, runs in results.items():
-        times_s = [get_time_s(job, run) for run in runs if run.error is None]
+        successful_runs = [run for run in runs if run.error is None]
+        times_s = [get_time_s(job, run) for run in successful_runs]
         median_s = compute_median(times_s)
         worst_s = max(times_s, default=None)
-        wireup_s = compute_median(run.wireup_time_s for run in runs if run.error is None)
-        mpi_s = compute_median(run.mpi_time_s for run in runs if run.error is None)
-        summaries.append(Summary(job.name, name, runs, median_s, worst_s, wireup_s, mpi_s))
+        wireup_s = compute_median(run.wireup_time_s for run in successful_runs)
+        mpi_s = compute_median(run.mpi_time_s for run in successful_runs)
+        exit_s = compute_median(run.last_exit_time_s for run in successful_runs)
+        summaries.append(Summary(job.name, name, runs, median_s, worst_s, wireup_s, mpi_s, exit_s))
         if median_s is not None and not name.startswith("banyan"):
             peer_medians_s.append(median_s)
     for summary in summaries:
@@ -354,6 +358,8 @@ def print_summary(summary: Summary) -> None:
         fields.append(f"wireup {summary.wireup_median_s:8.4f} s")
     if summary.mpi_median_s is not None:
         fields.append(f"MPI {summary.mpi_median_s:8.4f} s")
+    if summary.last_exit_median_s is not None:
+        fields.append(f"last exit {summary.last_exit_median_s:8.4f} s")
     if summary.speedup is not None:
         fields.append(f"{summary.speedup:5.2f}x the fastest peer's speed")
     if failed_count := sum(run.error is not None for run in summary.runs):

@@ -5,6 +5,7 @@ kills every process that is left in its PID namespace.
 """
 
 import array
+import contextlib
 import dataclasses
 import ipaddress
 import json
@@ -32,6 +33,8 @@ VERIFICATION_TIME_PATHS = [Path(f"verification-times-{index}") for index in rang
 # Each rank of mpi_startup.c appends two: the same clock in seconds, before and after its MPI calls.
 MPI_TIME_PATH = Path("mpi-times")
 GUARD_INTERVAL_S = 0.02
+ORPHAN_TIMEOUT_S = 3
+ORPHAN_POLL_INTERVAL_S = 0.0001
 MAX_OUTPUT_CHARACTERS = 2000
 
 
@@ -52,7 +55,8 @@ class Result:
     output: str
     wireup_time_s: float | None  # until the last rank had verified its values
     mpi_time_s: float | None  # from the first call of MPI_Init to the last return of MPI_Finalize
-    cpu_time_s: float  # of the processes that the launcher has waited for
+    cpu_time_s: float  # of the processes that have exited
+    last_exit_time_s: float  # until the processes that outlive the launcher have exited too
 
 
 def get_available_memory_gib() -> float:
@@ -81,6 +85,14 @@ def configure_namespaces(node_count: int, hostfile_suffix: str) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
 
+def reap_orphans() -> None:
+    deadline_s = time.monotonic() + ORPHAN_TIMEOUT_S
+    with contextlib.suppress(ChildProcessError):
+        while time.monotonic() < deadline_s:
+            if os.waitpid(-1, os.WNOHANG)[0] == 0:
+                time.sleep(ORPHAN_POLL_INTERVAL_S)
+
+
 def time_command(request: Request) -> Result:
     min_available_gib = get_available_memory_gib() - request.max_memory_gib
     for path in (*VERIFICATION_TIME_PATHS, MPI_TIME_PATH):
@@ -106,6 +118,9 @@ def time_command(request: Request) -> Result:
     wall_time_s = time.monotonic() - start_time_s
     if error is None and process.wait() != 0:
         error = f"exit status {process.returncode}"
+    if error is None:
+        reap_orphans()
+    last_exit_time_s = time.monotonic() - start_time_s
     output_text = Path("output").read_text(errors="replace")
     times_ms = array.array("d", b"".join(path.read_bytes() for path in VERIFICATION_TIME_PATHS))
     mpi_times_s = array.array("d", MPI_TIME_PATH.read_bytes())
@@ -117,6 +132,7 @@ def time_command(request: Request) -> Result:
         wireup_time_s=max(times_ms) / 1e3 - start_time_s if times_ms else None,
         mpi_time_s=max(mpi_times_s) - min(mpi_times_s) if mpi_times_s else None,
         cpu_time_s=usage.ru_utime + usage.ru_stime,
+        last_exit_time_s=last_exit_time_s,
     )
 
 

@@ -10,6 +10,18 @@
 #include "os/executable_pages.hpp"
 
 namespace banyan::cli {
+namespace {
+
+// After a success the ranks, their descendants and their files are gone, and the root stops the
+// daemons by itself. The next launch may need their fixed ports or their Slurm step's resources,
+// and the CPU time of local ranks reaches the caller only through wait.
+bool can_return_before_shutdown(const wire::TreeOptionsT& options, const RunResult& result) {
+  const bool has_remote_daemons = options.spawn_method == wire::SpawnMethod::Ssh ||
+                                  options.spawn_method == wire::SpawnMethod::Agent;
+  return result.outcome.exit_status == 0 && has_remote_daemons && options.first_port == 0;
+}
+
+}  // namespace
 
 void set_signals_blocked(bool is_blocked) {
   sigset_t all_signals;
@@ -36,10 +48,17 @@ RunResult run_cold_launch(const LaunchPlan& plan, const EntryPoints& entry_point
   const auto finish_one = [&] {
     if (--pending_count == 0) context.stop();
   };
-  Launcher launcher(context, scheduler, std::move(root.socket), plan,
-                    {.on_root_silent = [&] { reaper.kill_root(); },
-                     .on_disconnected = [&] { reaper.wait_for_children(finish_one); },
-                     .on_finished = finish_one});
+  Launcher launcher(
+      context, scheduler, std::move(root.socket), plan,
+      {.on_root_silent = [&] { reaper.kill_root(); },
+       .on_disconnected = [&] { reaper.wait_for_children(finish_one); },
+       .on_finished =
+           [&] {
+             finish_one();
+             if (can_return_before_shutdown(*plan.tree.options, launcher.get_result())) {
+               context.stop();
+             }
+           }});
   launcher.submit_jobs();
   const std::jthread collapse_thread = os::start_collapsing_executable();
 

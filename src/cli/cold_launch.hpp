@@ -8,8 +8,8 @@ namespace banyan::cli {
 
 void set_signals_blocked(bool is_blocked);
 
-// Forks a root, runs the jobs on a new tree, and returns once the tree's local processes are gone.
-// The caller must have one thread.
+// Forks a root, runs the jobs on a new tree, and returns once the tree's local processes are gone,
+// or at once if jobs on remote hosts have succeeded. The caller must have one thread.
 RunResult run_cold_launch(const LaunchPlan& plan, const EntryPoints& entry_points);
 
 }  // namespace banyan::cli

@@ -22,6 +22,7 @@ using namespace std::chrono_literals;
 
 // Above this many bytes queued for the launcher, the ranks' output is paused.
 constexpr size_t kMaxQueuedOutputBytes = size_t{1} << 20;
+constexpr Duration kStatusServerDelay = 10ms;
 
 // Callable from any thread. A root that has lost its quorum or been replaced has nothing to add.
 [[noreturn]] void exit_as_deposed() { ::_exit(kLaunchFailureStatus); }
@@ -38,7 +39,9 @@ class RootProcess {
                       .on_frame = [this](const Frame& frame) { requests_.dispatch_frame(frame); },
                       .on_closed = [this] { stop_tree(); },
                       .on_drained = [this] { handle_launcher_drained(); }}) {
-    start_status_server();
+    // The first spawns do not wait for it.
+    process_.scheduler.schedule_task(tree.options->is_resident ? Duration() : kStatusServerDelay,
+                                     [this] { start_status_server(); });
     requests_.add_handler<wire::DetachTree>([this](const wire::DetachTree&) { detach_launcher(); });
     requests_.add_handler<wire::JobSpecT>([this](const wire::JobSpecT& spec) { add_job(spec); });
     requests_.add_handler<wire::AbortJobT>(
@@ -113,6 +116,7 @@ class RootProcess {
   void start_tree(const wire::TreeSpecT& spec, spawn::ForkSockets node_sockets) {
     is_resident_ = spec.options->is_resident;
     job_count_ = spec.job_count;
+    if (!is_resident_) process_.start_launch_polling(spec.hosts.size());
     for (size_t index = 0; index < spec.slot_counts.size(); ++index) {
       host_slot_counts_[spec.hosts.at(index)] = spec.slot_counts[index];
     }

@@ -3,8 +3,8 @@
 #include <asio/executor_work_guard.hpp>
 
 #include "net/network.hpp"
-#include "os/busy_poller.hpp"
 #include "os/resources.hpp"
+#include "os/scheduling.hpp"
 
 namespace banyan {
 
@@ -22,15 +22,24 @@ TreeProcess::TreeProcess(const wire::TreeOptionsT& options, Role role) {
     // There is no port to accept on.
     scheduler.schedule_task(kFailureDetectionDelay, start_monitor);
   } else if (role == Role::kRoot) {
-    scheduler.schedule_task({}, start_monitor);  // after the first spawn
+    // After the first spawn, or the first few if their callbacks need a login.
+    const bool uses_ssh = options.spawn_method == wire::SpawnMethod::Ssh;
+    scheduler.schedule_task(std::chrono::milliseconds(uses_ssh ? 5 : 0), start_monitor);
   } else {
     start_monitor();  // the thread initializes OpenSSL for the callback
   }
 }
 
+void TreeProcess::start_launch_polling(size_t node_count) {
+  // Emulated nodes may all be on one machine, and a larger launch is not bound by wake-ups.
+  if (node_count > os::get_allowed_cpu_count() / 4) return;
+  poller.start_eager_period(std::chrono::seconds(1));
+}
+
 void TreeProcess::join_tree(const std::shared_ptr<const NodeTable>& table, NodeIndex self,
                             MembershipCallbacks callbacks,
                             std::optional<wire::CandidacyT> candidacy) {
+  if (!table->is_resident()) start_launch_polling(table->get_node_count());
   net::Network& network = bootstrap->get_network();
   mesh.emplace(scheduler, network.get_transport(net::Service::kMesh), table, self);
   // Nodes accept no mesh link from a candidate.
@@ -56,7 +65,6 @@ void TreeProcess::stop_failure_detection() {
 
 void TreeProcess::run_event_loop() {
   const auto work_guard = asio::make_work_guard(context);
-  os::BusyPoller poller;
   for (context.poll(); !context.stopped(); context.poll()) {
     poller.wait_for_event([this] { return context.poll_one() > 0 || context.stopped(); },
                           [this] { context.run_one(); });

@@ -7,6 +7,7 @@
 #include "core/messaging/messenger.hpp"
 #include "daemon/bootstrap.hpp"
 #include "daemon/monitor.hpp"
+#include "os/busy_poller.hpp"
 
 namespace banyan {
 
@@ -18,6 +19,8 @@ struct TreeProcess {
   // Starts the monitor thread, or schedules its start.
   TreeProcess(const wire::TreeOptionsT& options, Role role);
 
+  // A small job's start is a chain of wake-ups of halted CPUs, which polling avoids.
+  void start_launch_polling(size_t node_count);
   // Creates the mesh and starts failure detection.
   void join_tree(const std::shared_ptr<const NodeTable>& table, NodeIndex self,
                  MembershipCallbacks callbacks,
@@ -31,6 +34,7 @@ struct TreeProcess {
 
   asio::io_context context{1};
   net::AsioScheduler scheduler{context};
+  os::BusyPoller<> poller;
   Monitor monitor;
   std::optional<Bootstrap> bootstrap;
   std::optional<ReliableMesh> mesh;

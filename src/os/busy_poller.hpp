@@ -4,6 +4,7 @@
 //   - the machine's runnable threads fit into the CPUs that this thread may use. A longer mean wait
 //     needs more idle CPUs, so that the threads with the most events get them;
 //   - it was not recently preempted or throttled during a poll.
+// During an eager period the mean wait counts as short, and each poll may last longer.
 #pragma once
 
 #include <algorithm>
@@ -31,14 +32,18 @@ class BusyPoller {
   using Nanoseconds = std::chrono::nanoseconds;
 
   static constexpr Nanoseconds kMaxPollDuration = std::chrono::milliseconds(1);
+  static constexpr Nanoseconds kMaxEagerPollDuration = std::chrono::milliseconds(20);
 
   explicit BusyPoller(Probe probe = {}) : probe_(probe) {}
+
+  void start_eager_period(Nanoseconds duration) { eager_end_time_ = probe_.get_time() + duration; }
 
   // Calls poll_once() zero or more times, and then block() unless that has returned true.
   template <typename PollOnce, typename Block>
   void wait_for_event(PollOnce poll_once, Block block) {
     const Nanoseconds start_time = probe_.get_time();
-    if (mean_wait_ >= kMaxPollDuration || !poll_for_event(poll_once, start_time)) block();
+    is_eager_ = start_time < eager_end_time_;
+    if (get_expected_wait() >= kMaxPollDuration || !poll_for_event(poll_once, start_time)) block();
     mean_wait_ += (std::min(probe_.get_time() - start_time, kMaxCountedWait) - mean_wait_) / 16;
   }
 
@@ -46,6 +51,8 @@ class BusyPoller {
   static constexpr Nanoseconds kMaxCountedWait = 8 * kMaxPollDuration;
   // Up to this mean wait a thread may take the last idle CPU.
   static constexpr Nanoseconds kShortWait = std::chrono::microseconds(200);
+  static constexpr Nanoseconds kEagerWait =
+      kShortWait * 4 / 3;  // leaves a quarter of the CPUs idle
   static constexpr uint32_t kMinCpuCount = 4;
   static constexpr Nanoseconds kSampleInterval = std::chrono::microseconds(200);
   static constexpr Nanoseconds kOverloadSuspension = std::chrono::milliseconds(1);
@@ -53,10 +60,14 @@ class BusyPoller {
   static constexpr int kSuspensionFactor = 50;
   static constexpr Nanoseconds kMaxSuspension = std::chrono::seconds(5);
 
+  Nanoseconds get_expected_wait() const {
+    return is_eager_ ? std::min(mean_wait_, kEagerWait) : mean_wait_;
+  }
+
   template <typename PollOnce>
   bool poll_for_event(PollOnce& poll_once, Nanoseconds start_time) {
-    for (Nanoseconds time = start_time;
-         time - start_time < kMaxPollDuration && has_idle_cpus(time);) {
+    const Nanoseconds duration = is_eager_ ? kMaxEagerPollDuration : kMaxPollDuration;
+    for (Nanoseconds time = start_time; time - start_time < duration && has_idle_cpus(time);) {
       if (poll_once()) return true;
       probe_.yield_cpu();  // the kernel may have woken the peer on this CPU
       const Nanoseconds previous_time = std::exchange(time, probe_.get_time());
@@ -67,7 +78,7 @@ class BusyPoller {
 
   bool has_idle_cpus(Nanoseconds time) {
     if (time >= next_sample_time_) sample_load(time);
-    return runnable_count_ * std::max(mean_wait_, kShortWait) <= cpu_count_ * kShortWait;
+    return runnable_count_ * std::max(get_expected_wait(), kShortWait) <= cpu_count_ * kShortWait;
   }
 
   void sample_load(Nanoseconds time) {
@@ -98,6 +109,8 @@ class BusyPoller {
 
   [[no_unique_address]] Probe probe_;
   Nanoseconds mean_wait_ = kMaxCountedWait;  // an exponential moving average
+  Nanoseconds eager_end_time_{};
+  bool is_eager_ = false;  // of the current wait
   Nanoseconds next_sample_time_{};
   // The last sample.
   uint32_t cpu_count_ = 0;

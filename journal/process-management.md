@@ -61,3 +61,18 @@ Wall time in ms on one core, median (range) of 5 alternating runs:
   inherited one; the stdout pipe cannot serve, since every read would raise the signal. Creating,
   arming and closing took 14 to 20 us of CPU time per rank on a saturated machine (a socket pair:
   25 to 31 us). A descendant that has left the group still survives.
+
+### Descendants that leave the rank's process group
+
+After SIGKILL of both the daemon and the watchdog, only the kernel can end them. These options were
+compared from the manual pages; none was built, and the limit is documented.
+
+| Mechanism | Why not |
+|---|---|
+| `PR_SET_PDEATHSIG` | `fork` clears it. |
+| `F_SETOWN` | Its owner is one process or one process group, and `setsid` creates a new group. |
+| A PID namespace with the watchdog as process 1 | It works, but needs `CAP_SYS_ADMIN` and so a user namespace. There the set-user-ID bit of root's programs is silently ignored, and ranks' process ids differ from those that a debugger outside sees. |
+| A cgroup | It needs delegation, and a surviving process to empty it. |
+| `PTRACE_O_EXITKILL` | A process has one tracer, so no debugger could attach, and every signal and `fork` would stop the rank. |
+| A seccomp filter that refuses `setsid` and `setpgid` | It changes what programs do, and needs `no_new_privs`. |
+| A third process | Whatever kills both, usually a kill by name or by user, kills it too. |

@@ -134,3 +134,41 @@ consensus. No fixed deadline covers every k. Here a loss costs about 1.6 s: 0.8 
 | 2 | 0; the slowest detection took 8.4 s |
 | 3 | 1 |
 | 4 | 57 |
+
+## A pause no longer ends attached jobs
+
+Near a verdict the root was replaced after 1.2 s, so a 3 s pause ended its attached jobs
+(`promise-audit.md`, finding 6). Waiting out the pause fits the deadline once: the latest verdict is
+due after 5.6 s, and the wait takes 3.45 s. It left no room for a second loss of the root.
+
+| Option | Verdict |
+|---|---|
+| Attached launchers reconnect to the new root | Rejected on paper. Attached jobs would need the commit, which made barriers up to twice as slow (above), and their output and input an acknowledgement from end to end. |
+| Always wait | Rejected on paper. Detached jobs would lose 2.25 s of slack and gain nothing, and a pause followed by a loss would take 12 s. |
+| **Each round tells the nodes how long to wait**, from the kinds of job and the root's recent outages | Built (`takeover_guard.hpp`). |
+
+`attached-failover-twice` loses a root with volatile jobs just before a verdict, and its successor just
+before the delayed one. Each row includes those above it, except for the rejected one:
+
+| Change | Schedules over 10 s, of 2,000 |
+|---|---|
+| The wait, and a new or resumed root confirms 4.5 s of inherited failures in 0.1 s instead of 0.6 s | 19 |
+| Rejected: heartbeats every 0.5 s while the tree has both kinds of job | 27 |
+| After an outage or an election, a takeover after 0.8 s instead of 1.2 s | 10 |
+| Heartbeats every 0.6 s while the tree has both kinds of job | 0; the slowest detection took 9.80 s |
+
+The guess that 0.5 s would gain the most was wrong. A missing answer is noticed after 0.5 s, just after
+the next lease has deferred the verdict again. The 0.6 s raise the idle cost of such a tree by two thirds,
+by calculation. By the timers, two losses at the worst moments can still take about 10.2 s.
+
+With a pause followed by a loss, the slowest of 2,000 detections took 9.65 s. The shorter confirmation
+and the 0.8 s also help trees with only detached jobs: with three losses aimed at one verdict, 2 of 4,000
+schedules exceed 10 s instead of 7. They were not measured separately there.
+
+### Blackouts
+
+The audit had counted 12 replaced roots in 700 schedules of blackouts. In all six such schedules that
+were traced now, the blackout began while the tree was stopping, so the root had really exited. But the
+others had no slack: a parent's redial and TCP's fourth retransmission both came exactly 3 s after the
+lost heartbeat. With outages of 3.00 to 3.09 s that start during a round, the root was replaced in 6 of 1,000
+schedules. Redials now come every 0.52 s, so one falls at 3.1 s: 0 of 2,000.

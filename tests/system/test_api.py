@@ -1,5 +1,6 @@
 """The C API, exercised by the scenarios in programs/api_scenarios."""
 
+import json
 import signal
 import subprocess
 from pathlib import Path
@@ -15,7 +16,7 @@ PLACEMENT = ("--local-nodes", 2, "--ppn", 2)
 
 
 def assert_ranks_passed(result, rank_count, exit_status=0):
-    expected_lines = [f"passed {rank}" for rank in range(rank_count)]
+    expected_lines = sorted(f"passed {rank}" for rank in range(rank_count))
     assert result.get_sorted_lines() == expected_lines, result.stderr
     assert result.exit_status == exit_status, result.stderr
 
@@ -172,3 +173,11 @@ def test_library_loads_only_libc_and_exports_only_the_api():
     assert "banyan_init" in symbols
     assert [symbol for symbol in symbols if not symbol.startswith("banyan_")] == []
     assert "_GLOBAL__sub_I" not in subprocess.check_output(["nm", LIBRARY], text=True)
+
+
+def test_fences_over_every_pair_of_nodes_open_few_connections(banyan, tmp_path):
+    options = ("--local-nodes", 32, "--ppn", 1, "--report", tmp_path / "report.json")
+    assert_ranks_passed(banyan.run_job(*options, SCENARIOS, "every_pair_exchanges_values"), 32)
+    totals = json.loads((tmp_path / "report.json").read_text())["totals"]
+    assert totals["connections_opened"] < 32 * 31 / 2
+    assert totals["resent_messages"] == 0

@@ -153,8 +153,9 @@ void FenceParticipant::open_round(JobState& state, SetState& set) {
   if (!state.has_opened_channels && !may_stream &&
       state.store.get_own_bytes() * set.nodes.size() > kMaxInlineBytes) {
     state.has_opened_channels = true;
-    exchange_.open_channels(set.nodes, state.store.get_mean_rank_bytes() *
-                                           (state.job.local_ranks & set.participants).size());
+    exchange_.open_channels(
+        state.job.id, set.nodes,
+        state.store.get_mean_rank_bytes() * (state.job.local_ranks & set.participants).size());
   }
 }
 

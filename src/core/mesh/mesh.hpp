@@ -18,8 +18,11 @@
 
 namespace banyan {
 
-// Each channel to a peer is a separate connection, opened on first use.
-enum class Channel : uint8_t { kControl, kMessage, kBulk };
+// Each channel to a peer is a separate connection, opened on first use. The exception is
+// kForwarded, between two nodes: its frames follow the kBulk channels at distances of 4^k, so a
+// node needs O(log n) connections for any number of peers. A silent node in between delays them
+// until its verdict.
+enum class Channel : uint8_t { kControl, kMessage, kBulk, kForwarded };
 
 struct Sender {
   NodeIndex node;

@@ -37,7 +37,9 @@ MeshSession::MeshSession(Scheduler& scheduler, Carrier& carrier, NodeIndex peer,
       connect_timer_(scheduler),
       backoff_timer_(scheduler),
       probe_timer_(scheduler),
-      acknowledgement_timer_(scheduler) {}
+      acknowledgement_timer_(scheduler) {
+  if (channel == Channel::kForwarded) route_ = {.relay = peer};
+}
 
 void MeshSession::send_frame(Frame frame) {
   retained_frames_.push_back(std::move(frame));
@@ -48,7 +50,9 @@ void MeshSession::send_frame(Frame frame) {
 }
 
 LinkId MeshSession::ensure_link() {
-  if (link_ != 0 || backoff_timer_.is_pending() || is_stopped_) return link_;
+  if (link_ != 0 || backoff_timer_.is_pending() || is_stopped_ || channel_ == Channel::kForwarded) {
+    return link_;
+  }
   link_ = carrier_.open_link(*this);
   connect_timer_.start(kConnectTimeout, [this] { abandon_link(); });
   return link_;
@@ -197,7 +201,7 @@ void MeshSession::start_probe_timer() {
 void MeshSession::handle_probe_timeout() {
   silent_round_count_ = has_progress_ ? 0 : silent_round_count_ + 1;
   if (retained_frames_.empty()) return;
-  if (route_ && route_->is_direct()) {
+  if ((route_ && route_->is_direct()) || channel_ == Channel::kForwarded) {
     if (has_progress_) {
       start_probe_timer();
       return;

@@ -9,6 +9,9 @@
 // each round also probes through a few more relays, and the first to answer becomes the route.
 //
 // If both sides connect at once, each sends on its own link.
+//
+// A session of Channel::kForwarded has no link and one permanent route, whose `relay` is the peer.
+// That route loses or reorders frames only when a node on it dies, which the same probes find.
 #pragma once
 
 #include <deque>
@@ -57,6 +60,8 @@ class MeshSession {
   // If a frame that was queued before the previous call is unacknowledged, probes through relays
   // without waiting for the transport to fail the link. `known_relay` is always among them.
   void check_for_stall(std::optional<NodeIndex> known_relay);
+  // Asks the peer which of the unacknowledged frames it has received.
+  void probe_routes();
   // The peer has exited: the session opens no further link and sends no further probe.
   void stop();
 
@@ -74,7 +79,6 @@ class MeshSession {
   void release_frames(uint64_t received_count);
   void send_probe(MeshRoute route);
   void handle_answer(MeshRoute route, const wire::MeshProbeAnswer& answer);
-  void probe_routes();
   void probe_relays();
   void start_probe_timer();
   void handle_probe_timeout();

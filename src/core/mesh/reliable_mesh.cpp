@@ -9,6 +9,21 @@ namespace {
 // Longer than a session's acknowledgement delay.
 constexpr Duration kStallCheckInterval = std::chrono::milliseconds(500);
 constexpr uint32_t kStallCheckCount = 11;
+// As in TransferGraph, so that forwarded frames mostly use the links of the job's own fences.
+constexpr uint32_t kHopDistanceRatio = 4;
+
+// The longest step of 4^k that does not pass `destination`, and then past the dead nodes. A route
+// so stays between its ends, and involves no node of a job that lies beside them.
+NodeIndex select_next_hop(NodeIndex self, NodeIndex destination, const IndexSet& dead_nodes) {
+  const uint32_t distance = std::max(self, destination) - std::min(self, destination);
+  const auto get_node = [&](uint32_t step) {
+    return destination > self ? self + step : self - step;
+  };
+  uint32_t step = 1;
+  while (step * kHopDistanceRatio <= distance) step *= kHopDistanceRatio;
+  while (step < distance && dead_nodes.contains(get_node(step))) ++step;
+  return get_node(step);
+}
 
 }  // namespace
 
@@ -17,6 +32,10 @@ ReliableMesh::ReliableMesh(Scheduler& scheduler, Transport& transport,
     : Mesh(scheduler, std::move(table), self), transport_(transport) {
   add_view_observer(
       [this](const IndexSet& newly_dead_nodes) { handle_view_change(newly_dead_nodes); });
+  get_dispatcher().add_handler<wire::MeshForward>(
+      [this](const Sender&, const wire::MeshForward& header, const Frame& frame) {
+        handle_forward(header, frame);
+      });
   transport_.set_handler(this);
 }
 
@@ -67,6 +86,7 @@ void ReliableMesh::handle_view_change(const IndexSet& newly_dead_nodes) {
   });
   for (auto& [key, session] : sessions_) {
     for (const NodeIndex peer : dead_peers) session.handle_relay_lost(peer);
+    if (session.get_channel() == Channel::kForwarded) session.probe_routes();
   }
 }
 
@@ -164,6 +184,29 @@ void ReliableMesh::handle_relay(const Session& carrying_session, const wire::Mes
   }
 }
 
+void ReliableMesh::handle_forward(const wire::MeshForward& header, const Frame& frame) {
+  const NodeIndex source = header.source();
+  if (std::max(source, header.destination()) >= get_node_table().get_node_count() ||
+      source == get_self() || is_dead(source)) {
+    return;
+  }
+  if (header.destination() != get_self()) {
+    forward_frame(header.destination(), frame);
+    return;
+  }
+  const auto inner_frame = decode_frame(frame.payload);
+  Session& session = get_session(source, Channel::kForwarded);
+  if (inner_frame && !session.handle_unnumbered_frame({.relay = source}, *inner_frame)) {
+    deliver_frame(session, {.relay = source}, *inner_frame, header.sequence());
+  }
+}
+
+void ReliableMesh::forward_frame(NodeIndex destination, Frame frame) {
+  if (is_dead(destination)) return;
+  send_frame(select_next_hop(get_self(), destination, get_view().dead_nodes), Channel::kBulk,
+             std::move(frame));
+}
+
 // Installing a view, which a handler may also do, can destroy `session`.
 void ReliableMesh::deliver_frame(Session& session, MeshRoute route, const Frame& frame,
                                  uint64_t sequence) {
@@ -205,6 +248,12 @@ void ReliableMesh::send_on_route(const MeshSession& session, MeshRoute route, Fr
                                  uint64_t sequence) {
   if (route.is_direct()) {
     transport_.send_frame(route.link, std::move(frame));
+    return;
+  }
+  if (session.get_channel() == Channel::kForwarded) {
+    const wire::MeshForwardT header{
+        .source = get_self(), .destination = session.get_peer(), .sequence = sequence};
+    forward_frame(session.get_peer(), make_frame(header, encode_frame(frame)));
     return;
   }
   send_direct(route.relay, session.get_channel(), wrap_frame(session.get_peer(), frame, sequence));

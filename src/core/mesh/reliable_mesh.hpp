@@ -52,6 +52,8 @@ class ReliableMesh : public Mesh, private LinkHandler, private MeshSession::Carr
   void handle_hello(LinkId link, const Frame& frame);
   void handle_relay(const Session& carrying_session, const wire::MeshRelay& relay,
                     const Frame& frame);
+  void handle_forward(const wire::MeshForward& header, const Frame& frame);
+  void forward_frame(NodeIndex destination, Frame frame);
   void deliver_frame(Session& session, MeshRoute route, const Frame& frame, uint64_t sequence);
   void send_direct(NodeIndex peer, Channel channel, Frame frame);
   Frame wrap_frame(NodeIndex destination, const Frame& frame, uint64_t sequence) const;

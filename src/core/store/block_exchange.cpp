@@ -44,8 +44,15 @@ BlockExchange::BlockExchange(Mesh& mesh, Store& store, Callbacks callbacks)
   });
 }
 
+Channel BlockExchange::select_channel(JobId job_id, const IndexSet& nodes) {
+  JobStore* store = store_.find_job_store(job_id);
+  if (store == nullptr) return Channel::kBulk;
+  return store->get_channel_selector().select_channel(nodes, mesh_.get_view().dead_nodes);
+}
+
 // Only one end connects, because otherwise a pair of nodes would pay for two links.
-void BlockExchange::open_channels(const IndexSet& nodes, size_t expected_bytes) {
+void BlockExchange::open_channels(JobId job_id, const IndexSet& nodes, size_t expected_bytes) {
+  if (select_channel(job_id, nodes) != Channel::kBulk) return;
   const NodeTable& table = mesh_.get_node_table();
   const NodeIndex self = mesh_.get_self();
   const auto open_channel = [&](NodeIndex node) {

@@ -29,8 +29,10 @@ class BlockExchange {
 
   BlockExchange(Mesh& mesh, Store& store, Callbacks callbacks);
 
+  // The channel for the job's transfers among `nodes`.
+  Channel select_channel(JobId job_id, const IndexSet& nodes);
   // Connects ahead of a transfer to which each of `nodes` contributes about expected_bytes.
-  void open_channels(const IndexSet& nodes, size_t expected_bytes);
+  void open_channels(JobId job_id, const IndexSet& nodes, size_t expected_bytes);
   // Each of `nodes` calls this once per transfer.
   void contribute_slices(const FenceId& id, const IndexSet& nodes,
                          std::span<const StoredSlice> slices);

@@ -47,7 +47,8 @@ FenceStream::FenceStream(Services services, StreamPlan plan,
       mesh_(services_.tree.mesh),
       plan_(std::move(plan)),
       layout_(std::move(layout)),
-      fetcher_(mesh_, services_.store, plan_.id, *this),
+      fetcher_(mesh_, services_.store, plan_.id,
+               services_.exchange.select_channel(plan_.id.job_id, plan_.nodes), *this),
       miss_history_(services_.job),
       background_timer_(mesh_.get_scheduler()) {
   for (const auto& [owner, source] : layout_->copies) {
@@ -327,7 +328,7 @@ void FenceStream::cast_resume_vote() {
   if (std::exchange(has_voted_to_resume_, true)) return;
   // Otherwise both ends of each link would connect when the announcement arrives.
   if (services_.exchange.get_state(plan_.id) == TransferState::kIncomplete) {
-    services_.exchange.open_channels(plan_.nodes, /*expected_bytes=*/SIZE_MAX);
+    services_.exchange.open_channels(plan_.id.job_id, plan_.nodes, /*expected_bytes=*/SIZE_MAX);
   }
   const wire::StreamResumeVoteT vote{.id = encode_fence_id(plan_.id),
                                      .nodes = plan_.nodes.to_wire()};

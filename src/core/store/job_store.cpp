@@ -27,9 +27,10 @@ size_t get_first_arena_end(uint32_t rank_count) {
 }  // namespace
 
 JobStore::JobStore(std::shared_ptr<Segment> segment, uint32_t rank_count, NodeIndex self,
-                   std::shared_ptr<StoreBudget> budget)
+                   std::shared_ptr<StoreBudget> budget, IndexSet job_nodes)
     : segment_(std::move(segment)),
       budget_(std::move(budget)),
+      channel_selector_(std::move(job_nodes)),
       rank_count_(rank_count),
       self_(self),
       index_(segment_->get_memory(), rank_count),

@@ -11,6 +11,7 @@
 
 #include "core/base/index_set.hpp"
 #include "core/base/types.hpp"
+#include "core/store/channel_selector.hpp"
 #include "core/store/node_map.hpp"
 #include "core/store/record_index.hpp"
 #include "core/store/segment.hpp"
@@ -36,7 +37,8 @@ struct RecordRun {
 class JobStore {
  public:
   JobStore(std::shared_ptr<Segment> segment, uint32_t rank_count, NodeIndex self,
-           std::shared_ptr<StoreBudget> budget = std::make_shared<StoreBudget>());
+           std::shared_ptr<StoreBudget> budget = std::make_shared<StoreBudget>(),
+           IndexSet job_nodes = {});
   JobStore(const JobStore&) = delete;
   JobStore& operator=(const JobStore&) = delete;
   ~JobStore() { budget_->reserved_bytes -= reserved_bytes_; }
@@ -47,6 +49,7 @@ class JobStore {
   static size_t get_charged_bytes(size_t size, uint32_t record_count);
 
   const Segment& get_segment() const { return *segment_; }
+  ChannelSelector& get_channel_selector() { return channel_selector_; }
   // A reference into the segment, not a copy.
   Bytes get_bytes(size_t segment_offset, size_t size) const;
   // The job's limit, or what the node's other jobs leave of the budget if that is less. It is never
@@ -118,6 +121,7 @@ class JobStore {
 
   std::shared_ptr<Segment> segment_;
   std::shared_ptr<StoreBudget> budget_;
+  ChannelSelector channel_selector_;
   uint32_t rank_count_;
   NodeIndex self_;
   RecordIndex index_;

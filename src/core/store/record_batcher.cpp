@@ -17,11 +17,12 @@ constexpr Duration kMaxDelay = 8ms;
 
 }  // namespace
 
-RecordBatcher::RecordBatcher(Mesh& mesh, const JobStore& store, const FenceId& id,
+RecordBatcher::RecordBatcher(Mesh& mesh, const JobStore& store, const FenceId& id, Channel channel,
                              std::function<size_t()> get_fetch_count)
     : mesh_(mesh),
       store_(store),
       id_(id),
+      channel_(channel),
       get_fetch_count_(std::move(get_fetch_count)),
       local_queue_{Timer(mesh.get_scheduler())},
       remote_queue_{Timer(mesh.get_scheduler())},
@@ -119,7 +120,7 @@ void RecordBatcher::send_batch(NodeIndex peer, Batch& batch, Bytes payload) {
     timed_request_ = {batch.header.requested_ranks.front(), mesh_.get_scheduler().get_time()};
   }
   batch.header.id = encode_fence_id(id_);
-  mesh_.send_frame(peer, Channel::kBulk, make_frame(batch.header, std::move(payload)));
+  mesh_.send_frame(peer, channel_, make_frame(batch.header, std::move(payload)));
   batch = {};
 }
 

@@ -18,7 +18,7 @@ namespace banyan {
 
 class RecordBatcher {
  public:
-  RecordBatcher(Mesh& mesh, const JobStore& store, const FenceId& id,
+  RecordBatcher(Mesh& mesh, const JobStore& store, const FenceId& id, Channel channel,
                 std::function<size_t()> get_fetch_count);
 
   void queue_request(NodeIndex peer, Rank rank);
@@ -50,6 +50,7 @@ class RecordBatcher {
   Mesh& mesh_;
   const JobStore& store_;
   FenceId id_;
+  Channel channel_;
   std::function<size_t()> get_fetch_count_;
   Queue local_queue_;
   Queue remote_queue_;

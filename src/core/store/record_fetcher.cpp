@@ -9,10 +9,11 @@ constexpr size_t kMaxExpectedBytes = size_t{4} << 20;
 
 }  // namespace
 
-RecordFetcher::RecordFetcher(Mesh& mesh, JobStore& store, const FenceId& id, Stream& stream)
+RecordFetcher::RecordFetcher(Mesh& mesh, JobStore& store, const FenceId& id, Channel channel,
+                             Stream& stream)
     : store_(store),
       stream_(stream),
-      batcher_(mesh, store, id, [this] { return fetches_.size(); }),
+      batcher_(mesh, store, id, channel, [this] { return fetches_.size(); }),
       deferral_timer_(mesh.get_scheduler()) {}
 
 IndexSet RecordFetcher::get_cached_ranks() const {

@@ -33,7 +33,7 @@ class RecordFetcher {
     virtual void on_rank_published(Rank rank) = 0;
   };
 
-  RecordFetcher(Mesh& mesh, JobStore& store, const FenceId& id, Stream& stream);
+  RecordFetcher(Mesh& mesh, JobStore& store, const FenceId& id, Channel channel, Stream& stream);
 
   bool has_records(Rank rank) const { return cached_runs_.contains(rank); }
   IndexSet get_cached_ranks() const;

@@ -28,7 +28,9 @@ void Store::on_job_added(const Job& job) {
   const uint32_t rank_count = job.map.get_rank_count();
   auto segment = create_segment_(JobStore::get_fixed_bytes(rank_count), job.spec.store_limit_bytes,
                                  rank_count);
-  if (segment) job_stores_.try_emplace(job.id, std::move(segment), rank_count, self_, budget_);
+  if (!segment) return;
+  job_stores_.try_emplace(job.id, std::move(segment), rank_count, self_, budget_,
+                          job.map.get_all_nodes());
 }
 
 }  // namespace banyan

@@ -67,7 +67,7 @@ void TransferSender::send_message(NodeIndex receiver, Message& message, Bytes pa
     contacted_nodes_.insert(receiver);
     message.nodes = nodes_.to_wire();
   }
-  mesh_.send_frame(receiver, Channel::kBulk, make_frame(message, std::move(payload)));
+  mesh_.send_frame(receiver, channel_, make_frame(message, std::move(payload)));
 }
 
 }  // namespace banyan

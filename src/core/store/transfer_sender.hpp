@@ -10,9 +10,14 @@ namespace banyan {
 class TransferSender {
  public:
   // `nodes` and `contributions` must outlive the sender.
-  TransferSender(Mesh& mesh, const JobStore& store, const FenceId& id, const IndexSet& nodes,
+  TransferSender(Mesh& mesh, JobStore& store, const FenceId& id, const IndexSet& nodes,
                  const NodeMap<Contribution>& contributions)
-      : mesh_(mesh), store_(store), id_(id), nodes_(nodes), contributions_(contributions) {}
+      : mesh_(mesh),
+        store_(store),
+        id_(id),
+        nodes_(nodes),
+        channel_(store.get_channel_selector().select_channel(nodes, mesh.get_view().dead_nodes)),
+        contributions_(contributions) {}
 
   void send_update(NodeIndex receiver, wire::TransferUpdateT& update);
   // Skips the slices that this node does not hold.
@@ -28,6 +33,7 @@ class TransferSender {
   const JobStore& store_;
   FenceId id_;
   const IndexSet& nodes_;
+  Channel channel_;
   const NodeMap<Contribution>& contributions_;
   IndexSet contacted_nodes_;  // have been sent nodes_
 };

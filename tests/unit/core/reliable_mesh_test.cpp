@@ -227,13 +227,15 @@ TEST(ReliableMeshTest, RejectsAnIncarnationThatIsNotInTheTable) {
   EXPECT_TRUE(cluster.deliver_within(10ms));
 }
 
-void run_random_step(Cluster& cluster, View& view) {
+void run_random_step(Cluster& cluster, View& view, bool forwards_frames) {
   SimulatedNetwork& network = cluster.network;
   const auto first = static_cast<ProcessIndex>(network.draw_integer(cluster.root + 1));
   const auto second = static_cast<ProcessIndex>((first + 1 + network.draw_integer(cluster.root)) %
                                                 (cluster.root + 1));
   const uint64_t choice = network.draw_integer(100);
-  if (choice < 70) {
+  if (forwards_frames && choice < 50 && std::max(first, second) != cluster.root) {
+    cluster.send_frames(first, second, 1 + network.draw_integer(20), Channel::kForwarded);
+  } else if (choice < 70) {
     cluster.send_frames(first, second, 1 + network.draw_integer(20),
                         static_cast<Channel>(network.draw_integer(3)));
   } else if (choice < 82) {
@@ -245,20 +247,21 @@ void run_random_step(Cluster& cluster, View& view) {
   } else if (choice < 90 && !network.get_process(first).is_paused()) {
     network.get_process(first).pause_for(network.draw_duration(3s));
   } else {
-    if (choice == 99 && first < 2) view.dead_nodes.insert(first);
+    if (choice == 99 && first < 2) view.dead_nodes.insert(forwards_frames ? first + 3 : first);
     ++view.epoch;
     cluster.meshes[second].install_view(view);
   }
   network.run_for(network.draw_duration(choice % 4 == 0 ? 500ms : 2ms));
 }
 
-TEST(ReliableMeshTest, KeepsItsContractUnderRandomFaults) {
-  for (uint64_t seed = 1; seed <= 200 && !HasFailure(); ++seed) {
+// With forwards_frames, the nodes that may die lie on the routes between the others.
+void check_contract_under_random_faults(bool forwards_frames) {
+  for (uint64_t seed = 1; seed <= 200 && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
-    Cluster cluster(5, seed);
+    Cluster cluster(forwards_frames ? 8 : 5, seed);
     cluster.network.get_conditions().loss_probability = seed % 2 == 0 ? 0.01 : 0;
     View view;
-    for (int step = 0; step < 400; ++step) run_random_step(cluster, view);
+    for (int step = 0; step < 400; ++step) run_random_step(cluster, view, forwards_frames);
     cluster.network.heal_partitions();
     cluster.network.block_pair(2, cluster.root);
     cluster.network.run_for(30s);
@@ -274,6 +277,38 @@ TEST(ReliableMeshTest, KeepsItsContractUnderRandomFaults) {
     cluster.network.run_for(60s);
     EXPECT_EQ(cluster.sum_counter(&ProcessCounters::frames_sent), frame_count) << "not idle";
   }
+}
+
+TEST(ReliableMeshTest, KeepsItsContractUnderRandomFaults) {
+  check_contract_under_random_faults(/*forwards_frames=*/false);
+}
+
+TEST(ReliableMeshTest, ForwardedChannelKeepsTheContractUnderRandomFaults) {
+  check_contract_under_random_faults(/*forwards_frames=*/true);
+}
+
+TEST(ReliableMeshTest, ForwardsBetweenAllPairsOverFewLinksWithoutResendsInAPause) {
+  constexpr uint32_t kNodeCount = 64;
+  Cluster cluster(kNodeCount);
+  cluster.network.get_process(20).pause_for(3s);
+  for (ProcessIndex source = 0; source < kNodeCount; ++source) {
+    for (ProcessIndex destination = 0; destination < kNodeCount; ++destination) {
+      if (source != destination) cluster.send_frames(source, destination, 2, Channel::kForwarded);
+    }
+  }
+  EXPECT_TRUE(cluster.deliver_within(3050ms));
+  // Both directions of the distances 1, 4 and 16.
+  EXPECT_LE(cluster.sum_counter(&ProcessCounters::links_opened), 6 * kNodeCount);
+  for (const auto& mesh : cluster.meshes) EXPECT_EQ(mesh.get_resent_frame_count(), 0);
+}
+
+TEST(ReliableMeshTest, ForwardedFramesArriveRightAfterTheVerdictOnAHop) {
+  Cluster cluster(8);
+  cluster.network.get_process(4).lose_machine();
+  cluster.send_frames(0, 6, 10, Channel::kForwarded);
+  ASSERT_FALSE(cluster.deliver_within(5500ms));
+  cluster.meshes[0].install_view(make_view(1, {4}));
+  EXPECT_TRUE(cluster.deliver_within(20ms));
 }
 
 }  // namespace

@@ -72,6 +72,19 @@ SCENARIO(threads_fence_concurrently) {
   fence_with(job.rank ^ 3);
 }
 
+// Runs on 32 nodes of one rank. The values are too large for a fence's votes.
+SCENARIO(every_pair_exchanges_values) {
+  const auto make_value = [](banyan_rank_t rank) {
+    return std::string(300'000, static_cast<char>('A' + rank));
+  };
+  put_text("key", make_value(job.rank));
+  for (banyan_rank_t mask = 1; mask < job.rank_count; ++mask) {
+    const banyan_rank_t peer = job.rank ^ mask;
+    CHECK_OK(fence_ranks({job.rank, peer}));
+    CHECK(get_text(peer, "key") == make_value(peer));
+  }
+}
+
 // Runs with a store limit of 1 MiB.
 SCENARIO(put_past_store_limit_fails_fence) {
   if (job.rank == 3) put_text("key", std::string(2 << 20, 'v'));

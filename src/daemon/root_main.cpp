@@ -10,6 +10,7 @@
 #include "daemon/status_server.hpp"
 #include "daemon/tree_process.hpp"
 #include "net/frame_stream.hpp"
+#include "net/local_link_transport.hpp"
 #include "net/network.hpp"
 #include "os/io.hpp"
 #include "os/resources.hpp"
@@ -66,7 +67,7 @@ class RootProcess {
         table.replace_root({bootstrap.get_network().get_endpoint(), bootstrap.get_incarnation(),
                             table.get_machine_index(host_node)}),
         *ticket.candidacy);
-    root_->recover_state([this] { create_client_service(); },
+    root_->recover_state([this] { create_client_service(process_.bootstrap->get_incarnation()); },
                          [this] {
                            clients_->accept_clients();
                            start_status_server();
@@ -95,8 +96,7 @@ class RootProcess {
   };
 
   void start_status_server() {
-    status_server_.emplace(process_.context, process_.scheduler,
-                           std::bind_front(&RootProcess::collect_status, this));
+    status_server_.emplace(process_.context, std::bind_front(&RootProcess::collect_status, this));
   }
 
   void schedule_heartbeat() {
@@ -179,7 +179,7 @@ class RootProcess {
       description.slot_counts.push_back(host_slot_counts_[host]);
     }
     TreeRecords(root_->control_tree.records).save_description(description);
-    create_client_service();
+    create_client_service(table.get_entry(kRootNode).incarnation);
     clients_->accept_clients();
     const Frame started = make_frame(wire::TreeStartedT{.key = process_.bootstrap->get_key()},
                                      encode_frame(table.get_frame()));
@@ -190,8 +190,13 @@ class RootProcess {
     });
   }
 
-  void create_client_service() {
-    clients_.emplace(process_.bootstrap->get_network().get_transport(net::Service::kClient), *root_,
+  void create_client_service(uint64_t incarnation) {
+    client_transport_.emplace(
+        process_.context, process_.bootstrap->get_key(), [this]() -> Transport& {
+          return process_.bootstrap->get_network().get_transport(net::Service::kClient);
+        });
+    client_transport_->enable_incoming_links(incarnation);
+    clients_.emplace(*client_transport_, *root_,
                      std::bind_front(&RootProcess::collect_status, this),
                      std::bind_front(&Monitor::set_takeover_policy, &process_.monitor));
   }
@@ -320,6 +325,7 @@ class RootProcess {
   bool is_resident_ = false;
   std::map<std::string, uint32_t> host_slot_counts_;
   std::optional<Root> root_;
+  std::optional<net::LocalLinkTransport> client_transport_;
   std::optional<ClientService> clients_;
   std::optional<StatusServer> status_server_;
 };

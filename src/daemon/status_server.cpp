@@ -1,41 +1,19 @@
 #include "daemon/status_server.hpp"
 
-#include <sys/socket.h>
-
 #include "net/status_socket.hpp"
 
 namespace banyan {
 namespace {
 
 constexpr size_t kMaxClientCount = 256;
-constexpr std::chrono::milliseconds kAcceptRetryDelay{100};
 
 }  // namespace
 
-StatusServer::StatusServer(asio::io_context& context, Scheduler& scheduler,
-                           StatusSource collect_status)
+StatusServer::StatusServer(asio::io_context& context, StatusSource collect_status)
     : context_(context),
       collect_status_(std::move(collect_status)),
-      listener_(context, net::create_status_listener().release()),
-      retry_timer_(scheduler) {
-  wait_for_clients();
-}
-
-void StatusServer::wait_for_clients() {
-  listener_.async_wait(asio::posix::descriptor_base::wait_read, [this](std::error_code error) {
-    if (!error) accept_client();
-  });
-}
-
-void StatusServer::accept_client() {
-  os::FileDescriptor socket(::accept4(listener_.native_handle(), nullptr, nullptr, SOCK_CLOEXEC));
-  if (!socket) {
-    retry_timer_.start(kAcceptRetryDelay, [this] { wait_for_clients(); });
-    return;
-  }
-  if (net::is_peer_same_user(socket.get())) serve_client(std::move(socket));
-  wait_for_clients();
-}
+      listener_(context, net::generate_status_socket_name(),
+                std::bind_front(&StatusServer::serve_client, this)) {}
 
 void StatusServer::serve_client(os::FileDescriptor socket) {
   if (clients_.size() == kMaxClientCount) clients_.erase(clients_.begin());

@@ -1,6 +1,5 @@
-// How `banyan status` finds the roots of one user on one machine. Each root listens on an abstract
-// Unix socket, which is no file and disappears with its process. Such a socket has no permissions,
-// so both sides check the other's user id.
+// How `banyan status` finds the roots of one user on one machine. Each root has a
+// UserSocketListener.
 #pragma once
 
 #include <string>
@@ -11,9 +10,8 @@
 
 namespace banyan::net {
 
-// Non-blocking. Throws std::system_error.
-os::FileDescriptor create_status_listener();
-bool is_peer_same_user(int socket);
+// A random name, which no other user can take first.
+std::string generate_status_socket_name();
 
 // The names of this user's status sockets in `socket_table`, the contents of /proc/net/unix.
 std::vector<std::string> find_status_socket_names(std::string_view socket_table);

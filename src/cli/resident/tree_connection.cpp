@@ -21,8 +21,12 @@ TreeConnection::TreeConnection(asio::io_context& context, const std::string& tre
       tree_path_(tree_path),
       tree_(read_tree_file(tree_path)),
       scheduler_(context),
-      network_(context, context, {.key = tree_.key, .is_listening = false}),
-      transport_(network_.get_transport(net::Service::kClient)),
+      transport_(context, tree_.key,
+                 [this]() -> Transport& {
+                   network_.emplace(context_, context_,
+                                    net::NetworkOptions{.key = tree_.key, .is_listening = false});
+                   return network_->get_transport(net::Service::kClient);
+                 }),
       query_timer_(scheduler_) {
   transport_.set_handler(this);
 }

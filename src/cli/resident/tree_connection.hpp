@@ -10,6 +10,7 @@
 #include "cli/resident/tree_file.hpp"
 #include "core/base/index_set.hpp"
 #include "net/asio_scheduler.hpp"
+#include "net/local_link_transport.hpp"
 #include "net/network.hpp"
 #include "wire/resident_generated.h"
 
@@ -56,8 +57,8 @@ class TreeConnection : private LinkHandler {
   std::string tree_path_;
   TreeFile tree_;
   net::AsioScheduler scheduler_;
-  net::Network network_;
-  Transport& transport_;
+  std::optional<net::Network> network_;  // not needed for a root on this machine
+  net::LocalLinkTransport transport_;
   Callbacks callbacks_;
   LinkId root_link_ = 0;
   size_t unreleased_bytes_ = 0;

@@ -12,6 +12,8 @@ namespace {
 constexpr std::chrono::seconds kDiagnosisTimeout{1};
 // After EndJob, how long to wait for processes that SIGKILL does not end.
 constexpr auto kEndTimeout = kTerminationGracePeriod + std::chrono::seconds(10);
+// Lets a launcher exit before nodes on its machine tear its job down.
+constexpr std::chrono::milliseconds kRemovalDelay{3};
 
 }  // namespace
 
@@ -60,7 +62,7 @@ void JobCoordinator::add_vote_handlers() {
     if (run == nullptr) return;
     run->result.totals = total.totals;
     run->result.daemon_maximum = total.maximum;
-    finish_job(*run);
+    finish_job(*run, /*is_drained=*/true);
   });
 }
 
@@ -115,6 +117,7 @@ void JobCoordinator::report_phase(JobId job_id, std::string name) const {
 }
 
 void JobCoordinator::submit_job(const wire::JobSpecT& spec, Duration launch_timeout) {
+  announce_pending_removal();
   const Job* job = job_table_.add_job(spec);
   if (job == nullptr) {
     ports_.send_to_launcher(
@@ -250,7 +253,16 @@ void JobCoordinator::start_end_timeout(Run& run) {
   });
 }
 
-void JobCoordinator::finish_job(Run& run) {
+void JobCoordinator::announce_pending_removal() {
+  if (const auto removal = std::exchange(pending_removal_, std::nullopt)) {
+    tree_.announcer.announce_frame(removal->second,
+                                   make_frame(wire::RemoveJobT{.job_id = removal->first}),
+                                   Durability::kTransient);
+    tree_.reducer.retire_job(removal->first);
+  }
+}
+
+void JobCoordinator::finish_job(Run& run, bool is_drained) {
   finish_diagnostics(run);
   run.phase = Phase::kFinished;
   save_record(run);
@@ -263,7 +275,13 @@ void JobCoordinator::finish_job(Run& run) {
   wire::JobDrainedT total{.totals = result.totals};
   merge_drained_votes(total, {.totals = result.root});
   result.totals = total.totals;
-  announce_frame(run, make_frame(wire::RemoveJobT{.job_id = result.job_id}));
+  if (is_drained && !run.job.spec.is_detached && tree_.mesh.get_node_table().is_resident()) {
+    announce_pending_removal();
+    pending_removal_.emplace(result.job_id, run.job.map.get_all_nodes());
+    removal_timer_.start(kRemovalDelay, [this] { announce_pending_removal(); });
+  } else {
+    announce_frame(run, make_frame(wire::RemoveJobT{.job_id = result.job_id}));
+  }
   runs_.erase(result.job_id);
   set_pause_pending(result.job_id, false);
   job_table_.remove_job(result.job_id);

@@ -100,7 +100,9 @@ class JobCoordinator {
   void announce_deaths(Run& run);
   void end_job(Run& run, int signal_number);
   void start_end_timeout(Run& run);
-  void finish_job(Run& run);
+  // is_drained: no process of the job is left, so its removal only frees resources.
+  void finish_job(Run& run, bool is_drained = false);
+  void announce_pending_removal();
   void handle_node_error(NodeIndex origin, const wire::AbortJobT& request);
   void handle_warning(NodeIndex origin, const wire::WarningT& warning);
   void send_warnings(Run& run);
@@ -114,6 +116,8 @@ class JobCoordinator {
   JobTable& job_table_;
   Ports ports_;
   std::map<JobId, Run> runs_;
+  std::optional<std::pair<JobId, IndexSet>> pending_removal_;  // with the job's nodes
+  Timer removal_timer_{tree_.mesh.get_scheduler()};
   bool is_output_paused_ = false;
   std::set<JobId> pausing_jobs_;  // their nodes have not yet voted on a PauseOutput
 };

@@ -22,6 +22,9 @@ namespace floor_probe {
 namespace {
 
 constexpr int kUsageExitStatus = 2;
+constexpr char kStartAfterPause = 'p';
+constexpr char kStartWithoutPause = 'n';
+constexpr char kEndOfInput = '\0';
 
 void define_options(CLI::App& app, Options& options, std::string& hosts_path) {
   app.add_option("--index", options.index, "This machine's index in --hosts, from 0")->required();
@@ -35,6 +38,11 @@ void define_options(CLI::App& app, Options& options, std::string& hosts_path) {
   app.add_option("--program", options.program,
                  "Replaces the empty process. The process start then lasts until all have exited")
       ->check(CLI::ExistingFile);
+  app.add_flag(
+         "--interactive", options.is_interactive,
+         "Runs --program once per byte on the stdin of index 0, and prints the seconds of the "
+         "slowest machine and of the round trip. Byte 'n' omits the pause before the start")
+      ->needs("--program");
   app.option_defaults()->always_capture_default();
   app.add_option("--nodes-per-host", options.nodes_per_host)->check(CLI::Range(1, 16384));
   app.add_option("--ppn", options.ranks_per_node, "Ranks per node")->check(CLI::Range(1, 4096));
@@ -128,15 +136,18 @@ void gather_results(const Options& options, const Connections& connections,
   write_exactly(connections.parent_fd, results.data(), result_count * sizeof(MachineResult));
 }
 
-// Returns the results of this machine's subtree.
-std::vector<MachineResult> run_phase(const Options& options, const Connections& connections,
-                                     const std::vector<int>& node_fds, Phase phase) {
-  char start_byte = 0;
+// Returns the start_byte of index 0.
+char broadcast_start_byte(const Options& options, const Connections& connections, char start_byte) {
   if (options.index > 0) read_exactly(connections.parent_fd, &start_byte, 1);
   for (const int fd : connections.child_fds) write_exactly(fd, &start_byte, 1);
   // Lets the start byte reach every machine before the load can delay it.
-  std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  if (start_byte != kStartWithoutPause) std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  return start_byte;
+}
 
+// Returns the results of this machine's subtree.
+std::vector<MachineResult> time_phase(const Options& options, const Connections& connections,
+                                      const std::vector<int>& node_fds, Phase phase) {
   const double start_time_s = get_time_s();
   for (const int fd : node_fds) write_exactly(fd, &phase, sizeof phase);
   MachineResult machine{.host_index = options.index};
@@ -151,6 +162,37 @@ std::vector<MachineResult> run_phase(const Options& options, const Connections& 
   return results;
 }
 
+std::vector<Repeat> run_repeats(const Options& options, const Connections& connections,
+                                const std::vector<int>& node_fds) {
+  const auto run_phase = [&](Phase phase) {
+    broadcast_start_byte(options, connections, kStartAfterPause);
+    return time_phase(options, connections, node_fds, phase);
+  };
+  std::vector<Repeat> repeats(options.repeat_count);
+  for (Repeat& repeat : repeats) {
+    run_phase(Phase::kReset);
+    repeat.process_start = run_phase(Phase::kStartProcesses);
+    repeat.process_exit = run_phase(Phase::kEndProcesses);
+    repeat.transfer = run_phase(Phase::kTransferTable);
+  }
+  return repeats;
+}
+
+void run_interactively(const Options& options, const Connections& connections,
+                       const std::vector<int>& node_fds) {
+  while (true) {
+    char start_byte = kEndOfInput;
+    if (options.index == 0) check_call(read(STDIN_FILENO, &start_byte, 1), "read");
+    const double start_time_s = get_time_s();
+    if (broadcast_start_byte(options, connections, start_byte) == kEndOfInput) return;
+    const auto results = time_phase(options, connections, node_fds, Phase::kStartProcesses);
+    if (options.index > 0) continue;
+    dprintf(STDOUT_FILENO, "%.6f %.6f\n",
+            std::ranges::max(results, {}, &MachineResult::duration_s).duration_s,
+            get_time_s() - start_time_s);
+  }
+}
+
 void run_probe(const Options& options) {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGALRM, exit_on_timeout);
@@ -161,16 +203,15 @@ void run_probe(const Options& options) {
   for (size_t index = 0; index < node_fds.size(); ++index) {
     node_fds[index] = fork_node(options, index, connections.streams);
   }
-  std::vector<Repeat> repeats(options.repeat_count);
-  for (Repeat& repeat : repeats) {
-    run_phase(options, connections, node_fds, Phase::kReset);
-    repeat.process_start = run_phase(options, connections, node_fds, Phase::kStartProcesses);
-    repeat.process_exit = run_phase(options, connections, node_fds, Phase::kEndProcesses);
-    repeat.transfer = run_phase(options, connections, node_fds, Phase::kTransferTable);
+  std::vector<Repeat> repeats;
+  if (options.is_interactive) {
+    run_interactively(options, connections, node_fds);
+  } else {
+    repeats = run_repeats(options, connections, node_fds);
   }
   for (const int fd : node_fds) close(fd);
   for (size_t index = 0; index < node_fds.size(); ++index) check_call(wait(nullptr), "wait");
-  if (options.index == 0) print_report(options, repeats);
+  if (options.index == 0 && !repeats.empty()) print_report(options, repeats);
 }
 
 }  // namespace

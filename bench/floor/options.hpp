@@ -22,6 +22,7 @@ struct Options {
   std::string receive_method = "splice";
   std::string json_path;
   std::string program;  // empty: floor-empty-rank
+  bool is_interactive = false;
 
   size_t get_node_count() const { return hosts.size() * nodes_per_host; }
   size_t get_bytes_per_node() const { return ranks_per_node * value_size; }

@@ -11,6 +11,7 @@
 #include "daemon/process_rank_host.hpp"
 #include "daemon/rank_session_server.hpp"
 #include "daemon/resident/root_directory.hpp"
+#include "daemon/resident/standby_segment.hpp"
 #include "daemon/root_host.hpp"
 #include "daemon/tree_process.hpp"
 #include "net/network.hpp"
@@ -40,6 +41,7 @@ class Daemon {
  public:
   Daemon(os::Watchdog& watchdog, const wire::TreeOptionsT& options)
       : watchdog_(watchdog),
+        standby_rank_count_(options.standby_rank_count),
         lease_(watchdog),
         process_(options, TreeProcess::Role::kDaemon),
         watchdog_death_(process_.context, watchdog.open_death_descriptor().release()) {}
@@ -100,18 +102,20 @@ class Daemon {
              }});
     process_.mesh->set_fenced_out_handler(&exit_with_failure);
     const size_t store_limit_bytes = os::get_node_store_limit_bytes(*table, self);
+    standby_segment_.emplace(os::make_segment_factory(store_limit_bytes));
     node_.emplace(
         *process_.mesh,
-        Node::Ports{.create_segment = os::make_segment_factory(store_limit_bytes),
-                    .store_limit_bytes = store_limit_bytes,
-                    .get_statistics = [this] { return process_.get_statistics(node_->messenger); },
-                    .has_valid_lease =
-                        [this] {
-                          lease_.wait_until_fresh();
-                          return true;
-                        },
-                    .shutdown = {.on_stopping = [this] { process_.stop_failure_detection(); },
-                                 .on_stopped = [this] { process_.stop_event_loop(); }}});
+        Node::Ports{
+            .create_segment = std::bind_front(&StandbySegment::take_segment, &*standby_segment_),
+            .store_limit_bytes = store_limit_bytes,
+            .get_statistics = [this] { return process_.get_statistics(node_->messenger); },
+            .has_valid_lease =
+                [this] {
+                  lease_.wait_until_fresh();
+                  return true;
+                },
+            .shutdown = {.on_stopping = [this] { process_.stop_failure_detection(); },
+                         .on_stopped = [this] { process_.stop_event_loop(); }}});
     if (table->is_resident()) {
       root_directory_.emplace(
           process_.bootstrap->get_network().get_transport(net::Service::kClient), *process_.mesh);
@@ -123,6 +127,12 @@ class Daemon {
     rank_host_->add_front_end(
         mpi_front_end_.emplace(process_.context, *node_, table->count_machine_nodes(self)));
     rank_host_->add_front_end(input_front_end_.emplace(process_.context, *process_.mesh));
+    if (table->is_resident()) {
+      rank_host_->enable_standby_ranks(standby_rank_count_, [this] {
+        standby_segment_->prepare_segment();
+        mpi_front_end_->prepare_next_job();
+      });
+    }
     node_->job_runner.set_rank_host(*rank_host_);
     node_->job_runner.set_start_handler([this] {
       if (lease_.shorten_first_lease(process_.scheduler.get_time())) process_.monitor.end_startup();
@@ -131,10 +141,12 @@ class Daemon {
   }
 
   os::Watchdog& watchdog_;
+  uint32_t standby_rank_count_;
   Lease lease_;
   TreeProcess process_;
   Timer launch_lease_timer_{process_.scheduler};
   asio::posix::stream_descriptor watchdog_death_;
+  std::optional<StandbySegment> standby_segment_;
   std::optional<Node> node_;
   std::optional<RootDirectory> root_directory_;
   std::optional<RankSessionServer> sessions_;

@@ -8,10 +8,11 @@
 namespace banyan {
 
 struct MpiFrontEnd::JobServers {
-  JobServers(asio::io_context& io_context, Node& node, const Job& job, bool is_oversubscribed)
+  JobServers(asio::io_context& io_context, Node& node, const Job& job, bool is_oversubscribed,
+             pmi::PmixListener listener)
       : context(io_context, node, job),
         pmi1(context, is_oversubscribed),
-        pmix(context, is_oversubscribed) {}
+        pmix(context, is_oversubscribed, std::move(listener)) {}
 
   pmi::JobContext context;
   pmi::Pmi1Server pmi1;
@@ -26,17 +27,30 @@ MpiFrontEnd::MpiFrontEnd(asio::io_context& io_context, Node& node, uint32_t mach
 
 MpiFrontEnd::~MpiFrontEnd() = default;
 
+void MpiFrontEnd::prepare_next_job() {
+  try {
+    if (!next_listener_) next_listener_ = pmi::open_pmix_listener();
+  } catch (const std::system_error&) {
+    return;  // attach_rank repeats the call, and reports the error
+  }
+}
+
 void MpiFrontEnd::attach_rank(const Job& job, Rank rank, RankInheritance& inheritance) {
   if (!jobs_.contains(job.id)) {
     const bool is_oversubscribed =
         job.local_ranks.size() * machine_node_count_ > os::get_allowed_cpu_count();
-    jobs_.emplace(job.id, std::make_unique<JobServers>(io_context_, node_, job, is_oversubscribed));
+    if (!next_listener_) next_listener_ = pmi::open_pmix_listener();
+    jobs_.emplace(job.id,
+                  std::make_unique<JobServers>(io_context_, node_, job, is_oversubscribed,
+                                               *std::exchange(next_listener_, std::nullopt)));
   }
   JobServers& servers = *jobs_.at(job.id);
-  auto socket = servers.pmi1.attach_rank(rank, inheritance.environment);
-  inheritance.descriptors.push_back(
-      {"PMI_FD", std::make_shared<os::FileDescriptor>(std::move(socket))});
-  servers.pmix.attach_rank(rank, inheritance.environment);
+  servers.pmi1.attach_rank(rank, inheritance.add_socket("PMI_FD"));
+  inheritance.environment.push_back("PMI_RANK=" + std::to_string(rank));
+  inheritance.environment.push_back("PMIX_RANK=" + std::to_string(rank));
+  inheritance.shared_environments.insert(
+      inheritance.shared_environments.end(),
+      {servers.pmi1.get_job_variables(), servers.pmix.get_job_variables()});
 }
 
 bool MpiFrontEnd::defer_detachment(JobId job_id, Rank rank,

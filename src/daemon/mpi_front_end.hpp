@@ -5,17 +5,22 @@
 #include <map>
 
 #include "daemon/rank_front_end.hpp"
+#include "pmi/pmix_listener.hpp"
 
 namespace banyan {
 
 struct Node;
 
-// Observes node.job_table, so it must exist for as long as that table changes.
+// Observes node.job_table, so it must exist for as long as that table changes. It must follow the
+// RankSessionServer, which refuses the ranks of a job without a store.
 class MpiFrontEnd final : public RankFrontEnd, private JobObserver {
  public:
   // `machine_node_count` is the number of nodes on this machine, this one included.
   MpiFrontEnd(asio::io_context& io_context, Node& node, uint32_t machine_node_count);
   ~MpiFrontEnd() override;
+
+  // Optional. Does a part of the next job's first attach_rank ahead of time.
+  void prepare_next_job();
 
   void attach_rank(const Job& job, Rank rank, RankInheritance& inheritance) override;
   bool defer_detachment(JobId job_id, Rank rank, const std::function<void()>& on_handled) override;
@@ -31,6 +36,7 @@ class MpiFrontEnd final : public RankFrontEnd, private JobObserver {
   asio::io_context& io_context_;
   Node& node_;
   uint32_t machine_node_count_;
+  std::optional<pmi::PmixListener> next_listener_;
   std::map<JobId, std::unique_ptr<JobServers>> jobs_;
 };
 

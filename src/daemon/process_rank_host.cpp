@@ -4,12 +4,14 @@
 
 #include "daemon/ranks/job_processes.hpp"
 #include "os/descendants.hpp"
+#include "os/resources.hpp"
 
 namespace banyan {
 
 ProcessRankHost::ProcessRankHost(asio::io_context& io_context, RankEvents& events, NodeIndex self)
     : context_(std::make_unique<RankHostContext>(io_context, events, self)),
-      reap_timer_(io_context) {}
+      reap_timer_(io_context),
+      idle_timer_(io_context) {}
 
 ProcessRankHost::~ProcessRankHost() = default;
 
@@ -21,14 +23,45 @@ void ProcessRankHost::set_machine_node_count(uint32_t node_count) {
   context_->machine_node_count = node_count;
 }
 
+void ProcessRankHost::enable_standby_ranks(size_t rank_count, std::function<void()> on_idle) {
+  peak_rank_count_ = rank_count;
+  on_idle_ = std::move(on_idle);
+  update_standby_pool();
+}
+
+void ProcessRankHost::update_standby_pool() {
+  // A job that follows another at once does not compete with this work.
+  constexpr std::chrono::milliseconds kIdleDelay{50};
+  static constexpr size_t kMaxStandbyRanksPerMachine = 512;
+  if (!on_idle_) return;
+  size_t rank_count = 0;
+  for (const auto& [job_id, processes] : jobs_) rank_count += processes->get_rank_count();
+  peak_rank_count_ = std::max(peak_rank_count_, rank_count);
+  if (!jobs_.empty()) {
+    context_->standby_pool.set_target_size(0);
+    if (!os::has_spare_descriptors(rank_count)) context_->standby_pool.clear();
+    return;
+  }
+  idle_timer_.expires_after(kIdleDelay);
+  idle_timer_.async_wait([this](const std::error_code& error) {
+    if (error || !jobs_.empty()) return;
+    become_reaper();
+    on_idle_();
+    context_->standby_pool.set_target_size(
+        std::min(peak_rank_count_, kMaxStandbyRanksPerMachine / context_->machine_node_count));
+  });
+}
+
 void ProcessRankHost::prepare_job(const Job& job, Completion completion) {
   const auto processes = std::make_shared<JobProcesses>(*context_, job);
   jobs_[job.id] = processes;
+  update_standby_pool();
   processes->prepare_job(std::move(completion));
 }
 
 void ProcessRankHost::start_ranks(const Job& job, Completion completion) {
-  start_reaping_orphans();
+  become_reaper();
+  if (!std::exchange(is_reaping_, true)) schedule_reaping();
   if (const auto processes = find_job(job.id)) processes->start_ranks(std::move(completion));
 }
 
@@ -51,6 +84,7 @@ void ProcessRankHost::set_job_output_paused(JobId job_id, bool is_paused) {
 void ProcessRankHost::remove_job(JobId job_id) {
   set_job_output_paused(job_id, false);
   if (const auto entry = jobs_.extract(job_id)) entry.mapped()->remove_job();
+  update_standby_pool();
 }
 
 std::shared_ptr<JobProcesses> ProcessRankHost::find_job(JobId job_id) const {
@@ -58,28 +92,33 @@ std::shared_ptr<JobProcesses> ProcessRankHost::find_job(JobId job_id) const {
   return entry == jobs_.end() ? nullptr : entry->second;
 }
 
-void ProcessRankHost::start_reaping_orphans() {
+void ProcessRankHost::become_reaper() {
   if (child_signal_) return;
   os::become_subreaper();
   child_signal_.emplace(context_->io_context, SIGCHLD);
   // Asio installs its handler without SA_RESTART, which would interrupt every thread's calls.
-  ::sigaction(SIGCHLD, nullptr, &child_signal_action_);
+  const struct sigaction default_action {};
+  ::sigaction(SIGCHLD, &default_action, &child_signal_action_);
   child_signal_action_.sa_flags |= static_cast<int>(SA_RESTART | SA_NOCLDSTOP | SA_RESETHAND);
-  reap_orphans();
+}
+
+void ProcessRankHost::schedule_reaping() {
+  constexpr std::chrono::milliseconds kOrphanReapDelay{100};
+  reap_timer_.expires_after(kOrphanReapDelay);
+  reap_timer_.async_wait([this](const std::error_code& error) {
+    if (!error) reap_orphans();
+  });
 }
 
 // The ranks' own exits arrive through their pidfds. SA_RESETHAND lets the kernel discard their
 // signals, except for one per kOrphanReapDelay.
 void ProcessRankHost::reap_orphans() {
-  static constexpr std::chrono::milliseconds kOrphanReapDelay{100};
+  is_reaping_ = !jobs_.empty() || !context_->removed_jobs.empty() || os::has_thread_children();
+  if (!is_reaping_) return;
   ::sigaction(SIGCHLD, &child_signal_action_, nullptr);
   os::reap_orphans();
   child_signal_->async_wait([this](const std::error_code& error, int /*signal_number*/) {
-    if (error) return;
-    reap_timer_.expires_after(kOrphanReapDelay);
-    reap_timer_.async_wait([this](const std::error_code& timer_error) {
-      if (!timer_error) reap_orphans();
-    });
+    if (!error) schedule_reaping();
   });
 }
 

@@ -30,6 +30,9 @@ class ProcessRankHost : public RankHost {
   void add_front_end(RankFrontEnd& front_end);
   // The number of nodes on this machine, this one included.
   void set_machine_node_count(uint32_t node_count);
+  // From now on, a host without jobs keeps standby ranks: rank_count, or as many as it has had
+  // ranks at once. `on_idle` runs when it starts to create them.
+  void enable_standby_ranks(size_t rank_count, std::function<void()> on_idle);
 
   // `job` must stay valid until remove_job is called.
   void prepare_job(const Job& job, Completion completion) override;
@@ -43,7 +46,9 @@ class ProcessRankHost : public RankHost {
 
  private:
   std::shared_ptr<JobProcesses> find_job(JobId job_id) const;
-  void start_reaping_orphans();
+  void update_standby_pool();
+  void become_reaper();
+  void schedule_reaping();
   void reap_orphans();
 
   std::unique_ptr<RankHostContext> context_;
@@ -51,6 +56,10 @@ class ProcessRankHost : public RankHost {
   std::optional<asio::signal_set> child_signal_;
   struct sigaction child_signal_action_ {};
   asio::steady_timer reap_timer_;
+  bool is_reaping_ = false;        // reap_timer_ or child_signal_ is awaited
+  std::function<void()> on_idle_;  // empty: no standby ranks
+  size_t peak_rank_count_ = 0;
+  asio::steady_timer idle_timer_;
 };
 
 }  // namespace banyan

@@ -1,7 +1,6 @@
 #include "daemon/rank_session.hpp"
 
 #include <fmt/format.h>
-#include <sys/stat.h>
 
 #include <asio/post.hpp>
 
@@ -22,12 +21,6 @@ constexpr size_t kMaxOutboxBytes = size_t{32} << 20;
 constexpr size_t kMaxPendingCompletionCount = 2 * kMaxPendingRequestCount;
 constexpr Duration kPartialMessageDelay = std::chrono::milliseconds(5);
 
-void add_descriptor(RankInheritance& inheritance, const char* variable_name,
-                    os::FileDescriptor descriptor) {
-  inheritance.descriptors.push_back(
-      {variable_name, std::make_shared<os::FileDescriptor>(std::move(descriptor))});
-}
-
 }  // namespace
 
 RankSession::Context::Context(asio::io_context& io_context, Node& node)
@@ -47,18 +40,15 @@ RankSession::Context::Context(asio::io_context& io_context, Node& node)
 }
 
 void RankSession::open_sockets(RankInheritance& inheritance) {
-  auto [session_socket, rank_session_socket] = os::create_socket_pair();
-  auto [event_socket, rank_event_socket] = os::create_socket_pair();
-  struct stat status {};
-  os::check_result(fstat(rank_session_socket.get(), &status), "fstat");
-  inheritance.environment.push_back(fmt::format("{}={}", kSessionInodeVariable, status.st_ino));
-  add_descriptor(inheritance, kSessionSocketVariable, std::move(rank_session_socket));
-  add_descriptor(inheritance, kEventSocketVariable, std::move(rank_event_socket));
+  auto session_socket = inheritance.add_socket(kSessionSocketVariable, kSessionInodeVariable);
+  auto event_socket = inheritance.add_socket(kEventSocketVariable);
+  socket_references_ = inheritance.socket_references;
 
   net::FrameStream::Callbacks callbacks{
       .on_frame = [this](const Frame& frame) { handle_frame(frame); },
       .on_closed =
           [this] {
+            release_socket_references();
             if (ring_reader_) ring_reader_->drain_ring();
             close_session();
           },
@@ -108,8 +98,13 @@ void RankSession::close_session() {
   partial_message_timer_.cancel();
 }
 
+void RankSession::release_socket_references() {
+  if (socket_references_) std::exchange(socket_references_, nullptr)->clear();
+}
+
 void RankSession::handle_frame(const Frame& frame) {
   const auto self = shared_from_this();  // a fence may poll the ranks, and so detach this one
+  release_socket_references();
   barriers_.drain_slot(local_rank_);
   if (ring_reader_) ring_reader_->drain_ring();
   if (!is_open()) return;

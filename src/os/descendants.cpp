@@ -103,13 +103,15 @@ void kill_descendants() {
   }
 }
 
+bool has_thread_children() { return inspect_thread_children() != ThreadChildren::kNone; }
+
 void reap_orphans() {
   if (inspect_thread_children() != ThreadChildren::kSomeTerminated) return;
   for (const pid_t pid : list_orphans()) ::waitpid(pid, nullptr, WNOHANG);
 }
 
 size_t kill_orphans(const std::function<bool(pid_t)>& is_selected) {
-  if (inspect_thread_children() == ThreadChildren::kNone) return 0;
+  if (!has_thread_children()) return 0;
   reap_orphans();
   // The children of a process that died before they were listed are new orphans.
   std::unordered_set<pid_t> killed;

@@ -24,6 +24,9 @@ std::vector<pid_t> list_descendants();
 // SIGKILL (uninterruptible sleep, or another user's process).
 void kill_descendants();
 
+// Whether the calling thread has a child, an orphan included.
+bool has_thread_children();
+
 // Reaps the orphans that have terminated. Does not block.
 void reap_orphans();
 

@@ -23,6 +23,12 @@ std::pair<FileDescriptor, FileDescriptor> create_socket_pair(int type) {
   return {FileDescriptor(ends[0]), FileDescriptor(ends[1])};
 }
 
+ino_t get_inode_number(int descriptor) {
+  struct stat status {};
+  check_result(::fstat(descriptor, &status), "fstat");
+  return status.st_ino;
+}
+
 void set_activity_signal(int descriptor, int signal_number) {
   check_result(::fcntl(descriptor, F_SETSIG, signal_number), "F_SETSIG");
   check_result(::fcntl(descriptor, F_SETFL, O_ASYNC), "F_SETFL");

@@ -20,6 +20,9 @@ struct Pipe {
 Pipe create_pipe();
 std::pair<FileDescriptor, FileDescriptor> create_socket_pair(int type = SOCK_STREAM);
 
+// Throws std::system_error.
+ino_t get_inode_number(int descriptor);
+
 // Makes the kernel send signal_number to the descriptor's owner (F_SETOWN) when the peer writes to
 // it or closes it. Throws std::system_error.
 void set_activity_signal(int descriptor, int signal_number);

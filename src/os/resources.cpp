@@ -5,6 +5,7 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <atomic>
 #include <string>
 
 #include "os/io.hpp"
@@ -48,6 +49,13 @@ std::optional<std::string> check_descriptor_limit(size_t rank_count) {
                      rank_descriptor_count + kRecommendedExtraDescriptorCount);
 }
 
+bool has_spare_descriptors(size_t rank_count) {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur >=
+         kRecommendedExtraDescriptorCount + 2 * rank_count * kDescriptorsPerRunningRank;
+}
+
 std::optional<rlimit> get_original_descriptor_limit() { return original_descriptor_limit; }
 
 void configure_heap() {
@@ -57,12 +65,19 @@ void configure_heap() {
 }
 
 uint64_t get_peak_memory_bytes() {
-  // ru_maxrss would include the peak of the process that spawned this one.
+  // ru_maxrss is far cheaper, but includes the peak of a process that spawned this one.
+  static std::atomic<bool> is_usage_own = false;
+  rusage usage{};
+  ::getrusage(RUSAGE_THREAD, &usage);
+  const uint64_t usage_bytes = static_cast<uint64_t>(usage.ru_maxrss) * 1024;
+  if (is_usage_own) return usage_bytes;
   constexpr std::string_view kField = "VmHWM:";
   const std::string status = read_proc_file("/proc/self/status");
   const size_t offset = status.find(kField);
   if (offset == std::string::npos) return 0;
-  return std::stoull(status.substr(offset + kField.size())) * 1024;
+  const uint64_t peak_bytes = std::stoull(status.substr(offset + kField.size())) * 1024;
+  is_usage_own = usage_bytes <= peak_bytes;
+  return peak_bytes;
 }
 
 }  // namespace banyan::os

@@ -4,7 +4,6 @@
 #include <sys/prctl.h>
 
 #include <algorithm>
-#include <csignal>
 #include <cstring>
 
 #include "os/child_code.hpp"
@@ -103,7 +102,7 @@ StandbyProcess::StandbyProcess(std::vector<DescriptorMapping> descriptors) {
 
 StandbyProcess::~StandbyProcess() {
   if (!process_) return;
-  process_->signal_group(SIGKILL);
+  kill_child();
   process_->wait_for_exit();
 }
 
@@ -116,18 +115,27 @@ void StandbyProcess::start_program(ProcessOptions options) {
   send_error_number_ = mappings.size() > kMaxLateDescriptorCount
                            ? EMFILE
                            : send_start_message(control_socket_.get(), mappings);
+  if (send_error_number_ != 0) kill_child();
 }
 
-Process StandbyProcess::wait_for_execution() {
+std::optional<Process> StandbyProcess::poll_execution() {
   const std::string& executable = state_->options.executable;
   if (send_error_number_ != 0)
     child::Failure{"sendmsg", send_error_number_}.throw_error(executable);
   // The result is ECONNRESET if the child was killed before it read the message.
   char byte = 0;
-  const ssize_t result = TEMP_FAILURE_RETRY(::recv(control_socket_.get(), &byte, 1, 0));
+  const ssize_t result = ::recv(control_socket_.get(), &byte, 1, MSG_DONTWAIT);
+  if (result < 0 && errno == EAGAIN) return std::nullopt;
   if (state_->failure.step != nullptr) state_->failure.throw_error(executable);
   if (result < 0) child::Failure{"its process was killed", errno}.throw_error(executable);
-  return *std::exchange(process_, std::nullopt);
+  return std::exchange(process_, std::nullopt);
+}
+
+Process StandbyProcess::wait_for_execution() {
+  while (true) {
+    if (auto process = poll_execution()) return std::move(*process);
+    wait_until_readable(control_socket_.get(), std::chrono::hours(1));
+  }
 }
 
 }  // namespace banyan::os

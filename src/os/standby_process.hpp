@@ -6,6 +6,7 @@
 // execve closes the socket, which tells the parent that the child has left its memory.
 #pragma once
 
+#include <csignal>
 #include <memory>
 
 #include "os/process.hpp"
@@ -23,15 +24,20 @@ class StandbyProcess {
   // `descriptors` is as in ProcessOptions. The child is killed when the calling thread exits.
   // Throws std::system_error.
   explicit StandbyProcess(std::vector<DescriptorMapping> descriptors);
-  // Kills and reaps the child, unless wait_for_execution has returned it.
+  // Kills and reaps the child, unless poll_execution has returned it.
   ~StandbyProcess();
 
   pid_t get_pid() const { return process_->get_pid(); }
+  void kill_child() const { process_->signal_group(SIGKILL); }
   bool has_exited() { return process_->poll_exit().has_value(); }
   // Does not block. options.descriptors, at most kMaxLateDescriptorCount, add to or replace the
-  // constructor's. options.shared_environment must stay valid until wait_for_execution returns.
+  // constructor's. options.shared_environment must stay valid until poll_execution has a result.
   void start_program(ProcessOptions options);
-  // Blocks until execve, and throws as spawn_process does.
+  // Readable once poll_execution has a result.
+  int get_control_descriptor() const { return control_socket_.get(); }
+  // Returns the child once it has executed the program. Throws as spawn_process does.
+  std::optional<Process> poll_execution();
+  // As poll_execution, but blocks.
   Process wait_for_execution();
 
  private:

@@ -25,12 +25,7 @@ JobContext::JobContext(asio::io_context& io_context, Node& node, const Job& job)
       node_(node),
       job_(job),
       job_name_(make_job_name(job.id, node.mesh.get_node_table())),
-      abort_timer_(node.mesh.get_scheduler()) {
-  if (node.store.get_segment(job.id) == nullptr) {
-    throw std::system_error(ENOMEM, std::generic_category(),
-                            "cannot create the key-value store (check ulimit -f and ulimit -v)");
-  }
-}
+      abort_timer_(node.mesh.get_scheduler()) {}
 
 NodeIndex JobContext::get_node_index() const { return node_.mesh.get_self(); }
 

@@ -4,7 +4,6 @@
 
 #include <asio/posix/stream_descriptor.hpp>
 
-#include "os/io.hpp"
 #include "pmi/job_layout.hpp"
 #include "pmi/mpich_files.hpp"
 #include "pmi/pmi1_key_space.hpp"
@@ -114,14 +113,10 @@ Pmi1Server::Pmi1Server(JobContext& context, bool is_oversubscribed)
 
 Pmi1Server::~Pmi1Server() = default;
 
-os::FileDescriptor Pmi1Server::attach_rank(Rank rank, std::vector<std::string>& environment) {
-  environment.insert(environment.end(), job_variables_.begin(), job_variables_.end());
-  environment.push_back(fmt::format("PMI_RANK={}", rank));
-  auto [server_socket, rank_socket] = os::create_socket_pair();
-  const auto connection = std::make_shared<Connection>(*this, rank, std::move(server_socket));
+void Pmi1Server::attach_rank(Rank rank, os::FileDescriptor socket) {
+  const auto connection = std::make_shared<Connection>(*this, rank, std::move(socket));
   connection->wait_for_requests();
   connections_[rank] = connection;
-  return std::move(rank_socket);
 }
 
 void Pmi1Server::detach_rank(Rank rank) {

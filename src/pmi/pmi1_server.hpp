@@ -15,9 +15,10 @@ class Pmi1Server {
   Pmi1Server(JobContext& context, bool is_oversubscribed);
   ~Pmi1Server();
 
-  // Appends the rank's variables except PMI_FD, and returns the socket for that one. Throws
-  // std::system_error.
-  os::FileDescriptor attach_rank(Rank rank, std::vector<std::string>& environment);
+  // A rank also needs PMI_RANK and PMI_FD.
+  std::span<const std::string> get_job_variables() const { return job_variables_; }
+  // `socket` is the peer of the rank's PMI_FD. Throws std::system_error.
+  void attach_rank(Rank rank, os::FileDescriptor socket);
   // Handles the requests that the rank has written, and closes its socket.
   void detach_rank(Rank rank);
 

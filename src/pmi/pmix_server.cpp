@@ -11,7 +11,6 @@
 #include "os/io.hpp"
 #include "os/random.hpp"
 #include "pmi/pmix_library.hpp"
-#include "pmi/pmix_listener.hpp"
 #include "wire/pmi_generated.h"
 
 namespace banyan::pmi {
@@ -45,10 +44,9 @@ std::string_view get_last_line(std::string_view text) {
 
 }  // namespace
 
-PmixServer::PmixServer(JobContext& context, bool is_oversubscribed)
+PmixServer::PmixServer(JobContext& context, bool is_oversubscribed, PmixListener listener)
     : context_(context),
       session_directory_(fmt::format("/dev/shm/banyan-mpi-{:016x}", os::generate_random_id())) {
-  PmixListener listener = open_pmix_listener();
   build_job_variables(listener.port, is_oversubscribed);
   listener_ = std::make_shared<asio::posix::stream_descriptor>(context.get_io_context(),
                                                                listener.socket.release());
@@ -73,11 +71,6 @@ void PmixServer::build_job_variables(uint16_t port, bool is_oversubscribed) {
   // registered in a large job and which OpenPMIx 4.2.2 never returns.
   if (context_.get_job().map.get_all_nodes().size() > 1) add_default("OMPI_MCA_topo", "basic");
   if (is_oversubscribed) add_default("OMPI_MCA_mpi_oversubscribe", "1");
-}
-
-void PmixServer::attach_rank(Rank rank, std::vector<std::string>& environment) const {
-  environment.insert(environment.end(), job_variables_.begin(), job_variables_.end());
-  environment.push_back(fmt::format("PMIX_RANK={}", rank));
 }
 
 void PmixServer::wait_for_connection() {

@@ -13,6 +13,7 @@
 #include "net/frame_stream.hpp"
 #include "os/process.hpp"
 #include "pmi/job_context.hpp"
+#include "pmi/pmix_listener.hpp"
 #include "wire/dispatcher.hpp"
 
 namespace banyan::pmi {
@@ -20,10 +21,11 @@ namespace banyan::pmi {
 class PmixServer {
  public:
   // is_oversubscribed: the machine has more ranks than CPUs. Throws std::system_error.
-  PmixServer(JobContext& context, bool is_oversubscribed);
+  PmixServer(JobContext& context, bool is_oversubscribed, PmixListener listener);
   ~PmixServer() { stop_helper(); }
 
-  void attach_rank(Rank rank, std::vector<std::string>& environment) const;
+  // A rank also needs PMIX_RANK.
+  std::span<const std::string> get_job_variables() const { return job_variables_; }
   // Handles what banyan-pmix has reported so far.
   void read_helper_messages();
   // PMIx_Finalize waits only 2 s for the server, so a rank can exit before its request is handled.

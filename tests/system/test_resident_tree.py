@@ -308,6 +308,7 @@ def test_1000_jobs_leak_nothing(banyan, tmp_path):
             )
             assert result.returncode == expected_status, result.stderr
         tree.wait_for_phases()
+        tree.wait_for_standby_ranks(8)
 
     options = ["--local-nodes", 4, "--ppn", 2, "--radix", 2]
     with ResidentTree(banyan, tmp_path, *options, environment=environment) as tree:

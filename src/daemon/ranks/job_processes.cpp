@@ -20,6 +20,9 @@ using std::chrono::milliseconds;
 constexpr uint32_t kStagingBatchSize = 8;
 // A rank takes almost twice as many descriptors until it is executed.
 constexpr size_t kMaxPendingSpawnCount = 64;
+// Of standby ranks, per CPU. More at once would evict each other from its caches.
+constexpr uint32_t kMaxStartingCount = 16;
+constexpr milliseconds kStandbyPollInterval{50};
 constexpr uint32_t kMaxSpawnThreadCount = 8;
 constexpr uint32_t kMinRanksPerSpawnThread = 2;
 constexpr milliseconds kSpawnFlushTimeout{100};
@@ -46,6 +49,7 @@ JobProcesses::JobProcesses(RankHostContext& context, const Job& job)
       job_(&job),
       job_id_(job.id),
       spawner_(std::make_shared<RankSpawner>(job, context.node, context.machine_node_count)),
+      awaited_control_(context.io_context),
       timer_(context.io_context) {
   for (const Rank rank : job.local_ranks.to_vector()) ranks_.push_back({.rank = rank});
 }
@@ -58,6 +62,7 @@ void JobProcesses::prepare_job(RankHost::Completion completion) {
     return;
   }
   const uint32_t cpu_count = os::get_allowed_cpu_count();
+  max_starting_count_ = kMaxStartingCount * std::max(cpu_count / context_.machine_node_count, 1U);
   context_.spawn_pool.reserve_threads(
       std::min<size_t>({ranks_.size() / kMinRanksPerSpawnThread, kMaxSpawnThreadCount,
                         cpu_count / context_.machine_node_count}));
@@ -88,12 +93,17 @@ void JobProcesses::signal_ranks(int signal_number) {
   for (const LocalRank& local : ranks_) {
     if (local.running) local.running->process.signal_group(signal_number);
   }
+  // Their execve may hang. watch_rank sends the other signals.
+  if (signal_number == SIGKILL) {
+    for (const LocalRank* local : starting_ranks_) local->standby->process->kill_child();
+  }
   advance_state();
 }
 
 void JobProcesses::poll_ranks(const IndexSet& ranks) {
   // A rank can run, and terminate, before the result of its spawn has reached this thread.
   if (spawning_count_ > 0) context_.spawn_pool.flush_continuations(kSpawnFlushTimeout);
+  collect_standby_ranks();
 
   std::vector<pollfd> requests;
   requests.reserve(ranks_.size());
@@ -107,7 +117,6 @@ void JobProcesses::poll_ranks(const IndexSet& ranks) {
 void JobProcesses::remove_job() {
   job_ = nullptr;
   completion_ = nullptr;
-  discard_staged_ranks();
   if (state_ == State::kPreparing || state_ == State::kDrained) return;
   context_.removed_jobs.push_back(shared_from_this());
   signal_ranks(SIGKILL);
@@ -119,49 +128,95 @@ void JobProcesses::remove_job() {
 
 bool JobProcesses::can_stage_rank() const {
   return job_ != nullptr && !start_error_ && next_local_rank_ < ranks_.size() &&
-         staged_spawns_.size() + spawning_count_ < kMaxPendingSpawnCount;
+         spawning_count_ < kMaxPendingSpawnCount && starting_ranks_.size() < max_starting_count_;
 }
 
 void JobProcesses::schedule_staging() {
   if (!can_stage_rank() || std::exchange(is_staging_scheduled_, true)) return;
   asio::post(context_.io_context, bind_weakly([this] {
                is_staging_scheduled_ = false;
-               for (uint32_t count = 0; count < kStagingBatchSize && can_stage_rank(); ++count) {
-                 stage_rank(next_local_rank_);
-               }
+               stage_ranks();
                continue_start();
                advance_state();
              }));
 }
 
-void JobProcesses::stage_rank(uint32_t local_rank) {
-  LocalRank& local = ranks_[local_rank];
-  std::shared_ptr<StagedRank> staged;
-  local.is_attached = true;
+void JobProcesses::stage_ranks() {
+  std::vector<SpawnPool::Task> tasks;
   try {
-    RankInheritance inheritance;
-    for (auto* front_end : context_.front_ends) {
-      front_end->attach_rank(*job_, local.rank, inheritance);
+    for (uint32_t count = 0; count < kStagingBatchSize && can_stage_rank(); ++count) {
+      stage_rank(next_local_rank_, tasks);
+      ++next_local_rank_;
+      ++spawning_count_;
     }
-    staged = std::make_shared<StagedRank>(
-        spawner_->stage_rank(local.rank, local_rank, std::move(inheritance)));
   } catch (const std::system_error& error) {
-    fail_start(local, {kLaunchFailureStatus, error.what()});
+    fail_start(ranks_[next_local_rank_], {kLaunchFailureStatus, error.what()});
+    // Standby ranks come first, so `tasks` belong to the last ranks.
+    for (; !tasks.empty(); tasks.pop_back(), --spawning_count_)
+      detach_rank(ranks_[--next_local_rank_]);
+  }
+  context_.spawn_pool.submit_tasks(std::move(tasks));
+  wait_for_standby_ranks();
+}
+
+void JobProcesses::stage_rank(uint32_t local_rank, std::vector<SpawnPool::Task>& tasks) {
+  LocalRank& local = ranks_[local_rank];
+  std::unique_ptr<StandbyRank> standby = context_.standby_pool.take_rank();
+  RankInheritance inheritance;
+  if (standby) {
+    inheritance.standby_sockets = std::move(standby->sockets);
+    inheritance.socket_references = standby->socket_references;
+  }
+  local.is_attached = true;
+  for (auto* front_end : context_.front_ends) {
+    front_end->attach_rank(*job_, local.rank, inheritance);
+  }
+  if (standby) {
+    spawner_->start_rank(local.rank, local_rank, std::move(inheritance), *standby);
+    local.standby = std::move(standby);
+    starting_ranks_.push_back(&local);
     return;
   }
+  const auto staged = std::make_shared<StagedRank>(
+      spawner_->stage_rank(local.rank, local_rank, std::move(inheritance)));
   const auto on_result = bind_weakly(
       [this, &local](RankSpawner::Result& result) { handle_spawn_result(local, result); });
-  ++next_local_rank_;
-  staged_spawns_.emplace_back([spawner = spawner_, staged, on_result](os::DescriptorSlots& slots) {
+  tasks.emplace_back([spawner = spawner_, staged, on_result](os::DescriptorSlots& slots) {
     auto result =
         std::make_shared<RankSpawner::Result>(RankSpawner::spawn_rank(std::move(*staged), slots));
     return [on_result, result = std::move(result)] { on_result(*result); };
   });
 }
 
+// To save context switches, only the last rank's execve wakes the event loop.
+void JobProcesses::wait_for_standby_ranks() {
+  if (starting_ranks_.empty() || awaited_control_.is_open()) return;
+  const auto on_event = bind_weakly([this](const std::error_code& error) {
+    if (!error) collect_standby_ranks();
+  });
+  awaited_control_.assign(starting_ranks_.back()->standby->process->get_control_descriptor());
+  awaited_control_.async_wait(asio::posix::descriptor_base::wait_read, on_event);
+  if (ranks_.size() == 1) return;
+  timer_.expires_after(kStandbyPollInterval);
+  timer_.async_wait(on_event);
+}
+
+void JobProcesses::collect_standby_ranks() {
+  if (starting_ranks_.empty()) return;
+  awaited_control_.release();
+  for (size_t index = 0; index < starting_ranks_.size();) {
+    LocalRank& local = *starting_ranks_[index];
+    if (auto result = RankSpawner::poll_rank(*local.standby)) {
+      std::erase(starting_ranks_, &local);
+      handle_spawn_result(local, *result);
+    } else {
+      ++index;
+    }
+  }
+  wait_for_standby_ranks();
+}
+
 void JobProcesses::continue_start() {
-  spawning_count_ += staged_spawns_.size();
-  context_.spawn_pool.submit_tasks(std::exchange(staged_spawns_, {}));
   if (spawning_count_ == 0 && (start_error_ || next_local_rank_ == ranks_.size())) {
     run_completion(start_error_);
   }
@@ -189,8 +244,14 @@ void JobProcesses::watch_rank(LocalRank& local, SpawnedRank spawned) {
   local.group_killer = std::move(spawned.group_killer);
   local.running = std::make_unique<RunningProcess>(context_.io_context, std::move(spawned.process));
   ++running_count_;
-  if (requests[0].revents != POLLHUP) watch_pipe(local, std::move(spawned.stdout_pipe), false);
-  if (requests[1].revents != POLLHUP) watch_pipe(local, std::move(spawned.stderr_pipe), true);
+  if (requests[0].revents != POLLHUP)
+    watch_pipe(local, std::exchange(spawned.stdout_pipe, {}), false);
+  if (requests[1].revents != POLLHUP)
+    watch_pipe(local, std::exchange(spawned.stderr_pipe, {}), true);
+  if (local.standby) {
+    local.standby->stdout_pipe = std::move(spawned.stdout_pipe);
+    local.standby->stderr_pipe = std::move(spawned.stderr_pipe);
+  }
   if (requests[2].revents == 0) {
     wait_for_exit(local);
   } else {
@@ -233,7 +294,6 @@ void JobProcesses::watch_pipe(LocalRank& local, os::FileDescriptor read_end, boo
 
 void JobProcesses::fail_start(LocalRank& local, const LaunchError& error) {
   detach_rank(local);
-  discard_staged_ranks();
   // Spawns finish in any order. A failure of the first rank is the node's, and the root merges
   // equal reasons of nodes.
   if (start_error_ && failed_rank_ < local.rank) return;
@@ -245,13 +305,6 @@ void JobProcesses::fail_start(LocalRank& local, const LaunchError& error) {
   asio::post(context_.io_context, bind_weakly([this] { run_completion(start_error_); }));
 }
 
-void JobProcesses::discard_staged_ranks() {
-  while (!staged_spawns_.empty()) {
-    staged_spawns_.pop_back();
-    detach_rank(ranks_[--next_local_rank_]);
-  }
-}
-
 void JobProcesses::run_completion(const std::optional<LaunchError>& error) {
   if (completion_) std::exchange(completion_, nullptr)(error);
 }
@@ -259,6 +312,11 @@ void JobProcesses::run_completion(const std::optional<LaunchError>& error) {
 void JobProcesses::detach_rank(LocalRank& local) {
   if (!std::exchange(local.is_attached, false)) return;
   for (auto* front_end : context_.front_ends) front_end->detach_rank(job_id_, local.rank);
+  if (!local.standby) return;
+  // The rank's descendants must see the end of the sockets. One end of each pair suffices.
+  const auto& references = *local.standby->socket_references;
+  for (size_t index = 0; index < references.size(); index += 2)
+    ::shutdown(references[index].get(), SHUT_RDWR);
 }
 
 bool JobProcesses::defer_exit(LocalRank& local) {
@@ -276,6 +334,7 @@ void JobProcesses::report_exit(LocalRank& local, bool may_defer) {
   const auto exit = local.running->process.poll_exit();
   if (!exit) return;
   if (may_defer && exit->exit_code == 0 && exit->signal_number == 0 && defer_exit(local)) return;
+  if (local.standby) local.standby->reaped_process = std::move(local.running->process);
   local.running.reset();
   for (const auto& pipe : local.pipes) pipe->read_buffered_data();
   detach_rank(local);

@@ -34,6 +34,7 @@ struct RankHostContext {
   // Removed jobs stay here until they are drained, since their processes must still be reaped.
   std::vector<std::shared_ptr<class JobProcesses>> removed_jobs;
   SpawnPool spawn_pool;
+  StandbyPool standby_pool{spawn_pool};
 };
 
 // The public functions are those of RankHost. The caller must hold a shared_ptr during each call,
@@ -41,12 +42,14 @@ struct RankHostContext {
 class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
  public:
   JobProcesses(RankHostContext& context, const Job& job);
+  ~JobProcesses() { awaited_control_.release(); }
 
   void prepare_job(RankHost::Completion completion);
   void start_ranks(RankHost::Completion completion);
   void signal_ranks(int signal_number);
   void poll_ranks(const IndexSet& ranks);
   void remove_job();
+  size_t get_rank_count() const { return ranks_.size(); }
 
  private:
   enum class State {
@@ -71,6 +74,8 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
     Rank rank = 0;
     bool is_attached = false;
     bool is_exit_deferred = false;  // by a front end
+    // Null unless the rank came from the StandbyPool. Its descriptors are closed with the job.
+    std::unique_ptr<StandbyRank> standby;
     std::unique_ptr<RunningProcess> running;
     std::vector<std::shared_ptr<OutputPipe>> pipes;
     // For the rank's children, in case the watchdog dies together with the daemon.
@@ -85,7 +90,11 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   void handle_prepare_result(const std::optional<LaunchError>& error);
   bool can_stage_rank() const;
   void schedule_staging();
-  void stage_rank(uint32_t local_rank);
+  void stage_ranks();
+  // Throws std::system_error.
+  void stage_rank(uint32_t local_rank, std::vector<SpawnPool::Task>& tasks);
+  void wait_for_standby_ranks();
+  void collect_standby_ranks();
   void continue_start();
   void handle_spawn_result(LocalRank& local, RankSpawner::Result& result);
   void watch_rank(LocalRank& local, SpawnedRank spawned);
@@ -93,7 +102,6 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   void handle_exit(LocalRank& local);
   void watch_pipe(LocalRank& local, os::FileDescriptor read_end, bool is_stderr);
   void fail_start(LocalRank& local, const LaunchError& error);
-  void discard_staged_ranks();
   void run_completion(const std::optional<LaunchError>& error);
   void detach_rank(LocalRank& local);
   bool defer_exit(LocalRank& local);
@@ -113,10 +121,12 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   RankHost::Completion completion_;  // of prepare_job or start_ranks, while that is in progress
   std::vector<int> sent_signals_;    // repeated for ranks executed later; no duplicates
   std::optional<LaunchError> start_error_;
-  Rank failed_rank_ = 0;                        // of start_error_
-  std::vector<SpawnPool::Task> staged_spawns_;  // of the ranks just below next_local_rank_
-  uint32_t next_local_rank_ = 0;                // to be staged
+  Rank failed_rank_ = 0;                    // of start_error_
+  std::vector<LocalRank*> starting_ranks_;  // standby ranks that are not known to have executed
+  asio::posix::stream_descriptor awaited_control_;  // of one of them; not owned
+  uint32_t next_local_rank_ = 0;                    // to be staged
   bool is_staging_scheduled_ = false;
+  uint32_t max_starting_count_ = 0;
   uint32_t spawning_count_ = 0;
   uint32_t running_count_ = 0;
   uint32_t open_pipe_count_ = 0;

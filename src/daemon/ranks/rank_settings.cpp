@@ -105,10 +105,8 @@ void RankSettings::apply_to_options(uint32_t local_rank, os::ProcessOptions& opt
   const OutputFiles& files = output_files_[local_rank];
   const auto& stderr_file =
       stderr_pattern_ == stdout_pattern_ ? files.stdout_file : files.stderr_file;
-  for (auto& [source, target] : options.descriptors) {
-    if (target == STDOUT_FILENO && files.stdout_file) source = files.stdout_file.get();
-    if (target == STDERR_FILENO && stderr_file) source = stderr_file.get();
-  }
+  if (files.stdout_file) options.descriptors.push_back({files.stdout_file.get(), STDOUT_FILENO});
+  if (stderr_file) options.descriptors.push_back({stderr_file.get(), STDERR_FILENO});
 }
 
 }  // namespace banyan

@@ -17,7 +17,6 @@ class RankSettings {
   // Reserves the CPUs, creates the files and returns warnings. cpu_counts is indexed by local rank.
   // Blocks, and throws std::runtime_error.
   std::vector<std::string> acquire_resources(const std::vector<uint32_t>& cpu_counts);
-  // An output file replaces the mapping that `options` has for that stream.
   void apply_to_options(uint32_t local_rank, os::ProcessOptions& options) const;
 
  private:

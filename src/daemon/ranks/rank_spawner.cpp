@@ -13,7 +13,7 @@ namespace banyan {
 namespace {
 
 // Wrapper scripts redirect descriptors 3 to 9 for their own use.
-constexpr int kFirstInheritedDescriptor = 10;
+constexpr int kFirstInheritedDescriptor = os::StandbyProcess::kFirstFreeDescriptor;
 constexpr std::string_view kJobIdVariable = "BANYAN_JOB_ID";
 
 std::string format_variable(std::string_view name, uint64_t value) {
@@ -26,11 +26,14 @@ LaunchError make_launch_error(const std::system_error& error) {
     case ENOTDIR:
       return {kNotFoundStatus, error.what()};
     case EAGAIN:
+    case ECONNRESET:
     case EMFILE:
     case ENFILE:
     case ENOMEM:
     case ENOSPC:
     case ENOSYS:
+    case EPIPE:
+    case ETOOMANYREFS:
       return {kLaunchFailureStatus, error.what()};
     default:
       return {kNotExecutableStatus, error.what()};
@@ -104,8 +107,6 @@ std::optional<LaunchError> RankSpawner::prepare_ranks() {
   for (Program& program : programs_) {
     if (auto error = resolve_program(program)) return error;
   }
-  // Only the disposition of SIGCHLD changes later.
-  changed_signals_ = os::find_changed_signals() | os::get_signal_bit(SIGCHLD);
   try {
     warnings_ = settings_.acquire_resources(cpu_counts_);
   } catch (const std::runtime_error& error) {
@@ -140,9 +141,14 @@ RankSpawner::Program& RankSpawner::get_program(Rank rank) {
 StagedRank RankSpawner::stage_rank(Rank rank, uint32_t local_rank, RankInheritance inheritance) {
   StagedRank staged{.options = make_options(rank, local_rank, inheritance)};
   staged.inheritance = std::move(inheritance);
-  staged.options.descriptors.push_back({staged.stdout_pipe.write_end.get(), STDOUT_FILENO});
-  staged.options.descriptors.push_back({staged.stderr_pipe.write_end.get(), STDERR_FILENO});
-  settings_.apply_to_options(local_rank, staged.options);
+  // Only the disposition of SIGCHLD changes later.
+  if (changed_signals_ == 0)
+    changed_signals_ = os::find_changed_signals() | os::get_signal_bit(SIGCHLD);
+  staged.options.signals_to_reset = changed_signals_;
+  // The mappings of output files follow these, and so replace them.
+  staged.options.descriptors.insert(staged.options.descriptors.begin(),
+                                    {{staged.stdout_pipe.write_end.get(), STDOUT_FILENO},
+                                     {staged.stderr_pipe.write_end.get(), STDERR_FILENO}});
   return staged;
 }
 
@@ -157,15 +163,45 @@ RankSpawner::Result RankSpawner::spawn_rank(StagedRank staged, os::DescriptorSlo
   }
 }
 
+void RankSpawner::start_rank(Rank rank, uint32_t local_rank, RankInheritance inheritance,
+                             StandbyRank& standby) {
+  standby.process->start_program(make_options(rank, local_rank, inheritance));
+}
+
+std::optional<RankSpawner::Result> RankSpawner::poll_rank(StandbyRank& standby) {
+  try {
+    auto process = standby.process->poll_execution();
+    if (!process) return std::nullopt;
+    return SpawnedRank{std::move(*process), std::move(standby.stdout_pipe),
+                       std::move(standby.stderr_pipe), std::move(standby.group_killer)};
+  } catch (const std::system_error& error) {
+    return make_launch_error(error);
+  }
+}
+
+std::vector<std::string> RankSpawner::make_shared_environment(
+    const Program& program, const RankInheritance& inheritance,
+    std::vector<std::string> rank_variables) const {
+  const auto rank_variable_count = std::ssize(rank_variables);
+  std::vector<std::string> all = std::move(rank_variables);
+  all.insert(all.end(), node_variables_.begin(), node_variables_.end());
+  for (const auto& variables : inheritance.shared_environments) {
+    all.insert(all.end(), variables.begin(), variables.end());
+  }
+  append_missing_variables(all, program.spec.environment);
+  append_missing_variables(all, job_environment_);
+  all.erase(all.begin(), all.begin() + rank_variable_count);
+  return all;
+}
+
 os::ProcessOptions RankSpawner::make_options(Rank rank, uint32_t local_rank,
                                              RankInheritance& inheritance) {
   Program& program = get_program(rank);
   os::ProcessOptions options{.executable = program.executable,
                              .arguments = get_rank_arguments(program.spec, rank),
-                             .environment = node_variables_,
+                             .environment = std::move(inheritance.environment),
                              .working_directory = program.spec.working_directory,
                              .parent_death_signal = SIGKILL,
-                             .signals_to_reset = changed_signals_,
                              .nice_increment = nice_increment_,
                              .uses_batch_policy = nice_increment_ > 0,
                              .timer_slack = timer_slack_};
@@ -175,19 +211,18 @@ os::ProcessOptions RankSpawner::make_options(Rank rank, uint32_t local_rank,
     options.descriptors.push_back({inheritance.standard_input->get(), STDIN_FILENO});
   }
   int child_descriptor = kFirstInheritedDescriptor;
+  for (const char* variable_name : inheritance.standby_socket_variables) {
+    options.environment.push_back(format_variable(variable_name, child_descriptor++));
+  }
   for (const auto& inherited : inheritance.descriptors) {
     options.environment.push_back(format_variable(inherited.variable_name, child_descriptor));
     options.descriptors.push_back({inherited.descriptor->get(), child_descriptor++});
   }
-  std::ranges::move(inheritance.environment, std::back_inserter(options.environment));
   if (!program.shared_environment) {
-    std::vector<std::string> all = options.environment;
-    append_missing_variables(all, program.spec.environment);
-    append_missing_variables(all, job_environment_);
-    all.erase(all.begin(), all.begin() + std::ssize(options.environment));
-    program.shared_environment = std::move(all);
+    program.shared_environment = make_shared_environment(program, inheritance, options.environment);
   }
   options.shared_environment = *program.shared_environment;
+  settings_.apply_to_options(local_rank, options);
   return options;
 }
 

@@ -7,6 +7,7 @@
 #include "core/job/rank_host.hpp"
 #include "daemon/rank_front_end.hpp"
 #include "daemon/ranks/rank_settings.hpp"
+#include "daemon/ranks/standby_pool.hpp"
 #include "os/descriptor_slots.hpp"
 #include "os/group_killer.hpp"
 
@@ -44,21 +45,28 @@ class RankSpawner {
   // Requires a successful prepare_ranks. Throws std::system_error.
   StagedRank stage_rank(Rank rank, uint32_t local_rank, RankInheritance inheritance);
   static Result spawn_rank(StagedRank staged, os::DescriptorSlots& slots);
+  // The same two steps for a standby rank, without blocking.
+  void start_rank(Rank rank, uint32_t local_rank, RankInheritance inheritance,
+                  StandbyRank& standby);
+  static std::optional<Result> poll_rank(StandbyRank& standby);
 
  private:
   struct Program {
     IndexSet ranks;
     wire::ProgramT spec;
     std::string executable;
-    // The user's variables that no variable of a rank overrides. Set by the first stage_rank.
+    // The variables that are equal for all ranks. Set by the first make_options.
     std::optional<std::vector<std::string>> shared_environment;
   };
 
   std::optional<LaunchError> resolve_program(Program& program) const;
   Program& get_program(Rank rank);
   os::ProcessOptions make_options(Rank rank, uint32_t local_rank, RankInheritance& inheritance);
+  std::vector<std::string> make_shared_environment(const Program& program,
+                                                   const RankInheritance& inheritance,
+                                                   std::vector<std::string> rank_variables) const;
 
-  uint64_t changed_signals_ = 0;
+  uint64_t changed_signals_ = 0;  // set by the first stage_rank
   int nice_increment_;
   std::chrono::nanoseconds timer_slack_;
   std::vector<Program> programs_;

@@ -65,7 +65,9 @@ class ProcessRankHostTest : public testing::Test, public RankEvents, public Rank
     records_[job_id].is_drained = true;
   }
   void attach_rank(const Job& job, Rank, RankInheritance& inheritance) override {
-    inheritance = inheritance_;
+    inheritance.descriptors = inheritance_.descriptors;
+    inheritance.environment = inheritance_.environment;
+    inheritance.standard_input = inheritance_.standard_input;
     record_event(job.id, "attach");
   }
   void detach_rank(JobId job_id, Rank) override { record_event(job_id, "detach"); }
@@ -128,10 +130,10 @@ TEST_F(ProcessRankHostTest, SetsVariablesOnceAndOverridesInheritedOnes) {
   ASSERT_FALSE(start_job(spec));
   run_until_drained();
   EXPECT_EQ(record_.stdout_texts[4],
+            "NAME=front end\nBANYAN_RANK=4\nBANYAN_LOCAL_RANK=1\n"
             "BANYAN_SIZE=5\nBANYAN_LOCAL_SIZE=2\nBANYAN_NODE_INDEX=1\nBANYAN_MEMBER_INDEX=7\n"
             "BANYAN_JOB_ID=1\nBANYAN_DAEMON_PID=" +
-                std::to_string(::getpid()) +
-                "\nBANYAN_RANK=4\nBANYAN_LOCAL_RANK=1\nNAME=front end\nBANYAN_RANKS=kept\n");
+                std::to_string(::getpid()) + "\nBANYAN_RANKS=kept\n");
 }
 
 TEST_F(ProcessRankHostTest, PassesFrontEndDescriptors) {

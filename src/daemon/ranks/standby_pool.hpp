@@ -1,0 +1,49 @@
+// A resident tree is idle for most of the time, so its daemons then create the processes and
+// descriptors of the next job's ranks. Each serves one rank once: no job sees what another has
+// used.
+#pragma once
+
+#include "daemon/rank_front_end.hpp"
+#include "daemon/ranks/spawn_pool.hpp"
+#include "os/group_killer.hpp"
+#include "os/standby_process.hpp"
+
+namespace banyan {
+
+struct StandbyRank {
+  // Throws std::system_error.
+  StandbyRank();
+
+  // The process has their peers from os::StandbyProcess::kFirstFreeDescriptor on.
+  std::vector<RankInheritance::Socket> sockets;
+  std::shared_ptr<std::vector<os::FileDescriptor>> socket_references =
+      std::make_shared<std::vector<os::FileDescriptor>>();
+  os::FileDescriptor stdout_pipe;
+  os::FileDescriptor stderr_pipe;
+  os::GroupKiller group_killer;
+  std::optional<os::StandbyProcess> process;
+  std::optional<os::Process> reaped_process;  // holds the pidfd
+};
+
+class StandbyPool {
+ public:
+  explicit StandbyPool(SpawnPool& spawn_pool) : spawn_pool_(spawn_pool) {}
+
+  bool empty() const { return ranks_.empty(); }
+  // Grows the pool to rank_count in the background, as far as the resource limits allow. A lower
+  // rank_count stops that, and removes nothing.
+  void set_target_size(size_t rank_count);
+  void clear() { ranks_.clear(); }
+  // Returns nullptr if none is left.
+  std::unique_ptr<StandbyRank> take_rank();
+
+ private:
+  void create_missing_ranks();
+
+  SpawnPool& spawn_pool_;
+  std::vector<std::unique_ptr<StandbyRank>> ranks_;
+  size_t target_size_ = 0;
+  bool is_creating_ = false;
+};
+
+}  // namespace banyan

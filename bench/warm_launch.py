@@ -7,15 +7,19 @@
 
 emulates the nodes on this machine, in private namespaces as compare_peers.py does. On a cluster,
 
-    bench/warm_launch.py --tree FILE --ppn 64
+    bench/warm_launch.py --tree FILE --ppn 64 --floor-hosts HOSTS --nodes-per-host K
 
-times an existing tree; run `floor-probe --value-size 0 --program /bin/true` on the same machines.
+times an existing tree from the first machine of HOSTS. Each other machine then runs
+
+    floor-probe --index I --hosts HOSTS --port 7391 --nodes-per-host K --ppn 64 \\
+        --value-size 0 --program /bin/true --interactive
 
     banyan          the whole command `banyan run --tree`, until every rank has exited
+    banyan-again    the same command at once afterwards, which finds no standby ranks
     banyan-started  until every rank has been executed, from --report
     prun            the whole command
-    floor           floor-probe executes and reaps the same processes
-    floor-started   it starts as many empty processes, which do not exit
+    floor           floor-probe executes and reaps the same processes: the slowest machine
+    floor-signalled the same, from a start signal of the first machine until it has all results
     banyan-wireup   the whole command, with the `sparse` workload of compare_peers.py
     prun-wireup     likewise; both only with --wireup
 
@@ -36,10 +40,10 @@ import sys
 import tempfile
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
-from subprocess import DEVNULL
+from subprocess import DEVNULL, PIPE
 
 import compare_peers
 from peers import run_isolated
@@ -49,12 +53,13 @@ Measurement = Callable[[int], dict[str, float]]
 
 RATIOS = (
     ("banyan", "floor"),
-    ("banyan-started", "floor-started"),
+    ("banyan-again", "floor"),
+    ("banyan", "floor-signalled"),
     ("prun", "banyan"),
     ("prun-wireup", "banyan-wireup"),
 )
-# Lets the kernel finish the previous command's deferred work.
-SETTLING_TIME_S = 0.3
+# Lets the kernel and the daemons finish the previous command's deferred work.
+SETTLING_TIME_S = 0.5
 
 
 def read_output() -> str:
@@ -62,9 +67,9 @@ def read_output() -> str:
     return Path("output").read_text(errors="replace")[:200]
 
 
-def time_command(*words: object, timeout_s: float = 120) -> float:
+def time_command(*words: object, timeout_s: float = 120, delay_s: float = SETTLING_TIME_S) -> float:
     """Raises SubprocessError if the command fails or exceeds timeout_s."""
-    time.sleep(SETTLING_TIME_S)
+    time.sleep(delay_s)
     command = [str(word) for word in words]
     start_time_s = time.monotonic()
     with (
@@ -90,23 +95,32 @@ def measure_banyan(arguments: argparse.Namespace, tree: Path, ppn: int) -> dict[
     report = json.loads(Path("report.json").read_text())
     if arguments.nodes not in (None, report["node_count"]):
         sys.exit(f"the job ran on {report['node_count']} nodes, not on --nodes {arguments.nodes}")
-    return {"banyan": time_s, "banyan-started": report["phases"]["started"]}
-
-
-def run_floor_probe(arguments: argparse.Namespace, ppn: int, *extra_options: str) -> float:
-    Path("floor-hosts").write_text("127.0.0.1\n")
-    options = ["--index", 0, "--hosts", "floor-hosts", "--port", 7391, "--json", "floor.json"]
-    options += ["--nodes-per-host", arguments.nodes, "--ppn", ppn, "--value-size", 0]
-    time_command(arguments.build / "bin/floor-probe", *options, "--repeats", 2, *extra_options)
-    # The second repeat is warm, like a resident daemon.
-    return float(json.loads(Path("floor.json").read_text())["repeats"][1]["process_start"]["max_s"])
-
-
-def measure_floor(arguments: argparse.Namespace, ppn: int) -> dict[str, float]:
     return {
-        "floor": run_floor_probe(arguments, ppn, "--program", "/bin/true"),
-        "floor-started": run_floor_probe(arguments, ppn),
+        "banyan": time_s,
+        "banyan-again": time_command(*command, timeout_s=arguments.timeout, delay_s=0),
+        "banyan-started": report["phases"]["started"],
     }
+
+
+@contextlib.contextmanager
+def start_floor_probe(arguments: argparse.Namespace, ppn: int) -> Iterator[Measurement]:
+    options = ["--index", 0, "--hosts", arguments.floor_hosts, "--port", 7391, "--ppn", ppn]
+    options += ["--nodes-per-host", arguments.nodes or arguments.nodes_per_host, "--value-size", 0]
+    options += ["--program", "/bin/true", "--interactive", "--timeout", 3600]
+    command = [str(word) for word in (arguments.build / "bin/floor-probe", *options)]
+    with subprocess.Popen(command, stdin=PIPE, stdout=PIPE, bufsize=0) as probe:
+
+        def time_launch(start_byte: bytes) -> list[float]:
+            assert probe.stdin is not None
+            assert probe.stdout is not None
+            time.sleep(SETTLING_TIME_S)
+            probe.stdin.write(start_byte)
+            if fields := probe.stdout.readline().split():
+                return [float(field) for field in fields]
+            sys.exit("floor-probe failed")
+
+        time_launch(b"p")  # the later launches are warm, like those of a resident daemon
+        yield lambda _: {"floor": time_launch(b"p")[0], "floor-signalled": time_launch(b"n")[1]}
 
 
 def make_prun_command(arguments: argparse.Namespace, ppn: int) -> list[object]:
@@ -195,6 +209,8 @@ def parse_arguments() -> argparse.Namespace:
     nodes.add_argument("--nodes", type=int, help="emulate this many nodes")
     nodes.add_argument("--tree", type=resolve_path, metavar="FILE", help="use a running tree")
     parser.add_argument("--ppn", type=int, nargs="+", default=[64], help="default: 64")
+    parser.add_argument("--floor-hosts", type=resolve_path, metavar="HOSTS", help="with --tree")
+    parser.add_argument("--nodes-per-host", type=int, default=1, help="with --floor-hosts")
     parser.add_argument("--runs", type=int, default=5, help="default: 5")
     parser.add_argument("--timeout", type=float, default=30, help="seconds per run; default: 30")
     default_build = str(Path(__file__).parent.parent / "build")
@@ -220,15 +236,21 @@ def main() -> int:
         else:
             # The trees end with this process, which is process 1 of their namespace.
             run_isolated.configure_namespaces(arguments.nodes, f" slots={max(arguments.ppn)}")
-            measurements += [start_banyan(arguments), partial(measure_floor, arguments)]
+            measurements.append(start_banyan(arguments))
+            arguments.floor_hosts = Path("floor-hosts")
+            arguments.floor_hosts.write_text("127.0.0.1\n")
         if arguments.openmpi5:
             measurements.append(start_prrte(arguments))
         if arguments.wireup:
             launchers = ["banyan", "prun"] if arguments.openmpi5 else ["banyan"]
             measurements += [partial(measure_wireup, arguments, name) for name in launchers]
-        failure_count = sum(
-            compare_measurements(measurements, ppn, arguments.runs) for ppn in arguments.ppn
-        )
+        failure_count = 0
+        for ppn in arguments.ppn:
+            with contextlib.ExitStack() as probes:
+                floors = []
+                if arguments.floor_hosts:
+                    floors.append(probes.enter_context(start_floor_probe(arguments, ppn)))
+                failure_count += compare_measurements(measurements + floors, ppn, arguments.runs)
     return 1 if failure_count else 0
 
 

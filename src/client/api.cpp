@@ -8,6 +8,7 @@
 
 #include "client/library.hpp"
 #include "client/message_buffer.hpp"
+#include "client/scan_optimizer.hpp"
 #include "core/fence/collective_call.hpp"
 #include "wire/rank_protocol.hpp"
 
@@ -33,6 +34,10 @@ static_assert(BANYAN_MAX_ALLREDUCE_COUNT == banyan::kMaxAllreduceCount);
 static_assert(BANYAN_DOUBLE == static_cast<int>(Datatype::Double));
 static_assert(BANYAN_BITWISE_AND == static_cast<int>(Operation::BitwiseAnd));
 static_assert(BANYAN_ERR_LIMIT_EXCEEDED == static_cast<int>(Status::kLimitExceeded));
+
+// The default TLS model would add a dependency on the dynamic loader's __tls_get_addr.
+[[gnu::tls_model(
+    "initial-exec")]] constinit thread_local banyan::client::ScanOptimizer scan_optimizer;
 
 template <typename Operation>
 banyan_status_t call_session(Operation operation) {
@@ -195,7 +200,10 @@ banyan_status_t banyan_get(banyan_rank_t rank, const char* key, const void** val
   const banyan::StoredValue stored = library.get_store().find_value(rank, key_text);
   *value = stored.data;
   *size = stored.size;
-  return stored.data != nullptr ? BANYAN_OK : BANYAN_ERR_NOT_FOUND;
+  if (stored.data == nullptr) return BANYAN_ERR_NOT_FOUND;
+  scan_optimizer.record_get(library.get_store(), rank, key_text, stored.size,
+                            library.get_job_info().local_rank_count);
+  return BANYAN_OK;
 }
 
 banyan_status_t banyan_fence(const banyan_rank_set_t* participants, banyan_rank_set_t* lost_ranks) {

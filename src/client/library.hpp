@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "client/cancellation_guard.hpp"
 #include "client/session.hpp"
 #include "core/store/store_reader.hpp"
 #include "os/fetch_mailbox.hpp"
@@ -46,20 +47,14 @@ class Library {
   // Also defers thread cancellation, which would leave the session without its leader.
   class Lock {
    public:
-    explicit Lock(Monitor& monitor) : monitor_(monitor) {
-      pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state_);
-      monitor_.lock();
-    }
+    explicit Lock(Monitor& monitor) : monitor_(monitor) { monitor_.lock(); }
     Lock(const Lock&) = delete;
     Lock& operator=(const Lock&) = delete;
-    ~Lock() {
-      monitor_.unlock();
-      pthread_setcancelstate(cancel_state_, nullptr);
-    }
+    ~Lock() { monitor_.unlock(); }
 
    private:
     Monitor& monitor_;
-    int cancel_state_ = 0;
+    CancellationGuard cancellation_guard_;
   };
 
   Status open_session();

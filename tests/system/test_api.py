@@ -33,6 +33,7 @@ def assert_ranks_passed(result, rank_count, exit_status=0):
         "signals_do_not_interrupt_calls",
         "values_stay_valid_when_overwritten",
         "keys_and_values_at_the_limits",
+        "scans_return_every_value",
         "fence_sets_are_normalized",
         "threads_fence_concurrently",
         "nonblocking_fence_matches_blocking_fence",

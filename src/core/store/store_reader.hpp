@@ -41,6 +41,14 @@ class StoreReader {
     return {segment_ + get_offset(word) + record.get_value_offset(), record.value_size};
   }
 
+  // Prefetches the header of the only record of `rank`, or the start of its hash table.
+  void prefetch_entry(uint32_t rank) const {
+    using namespace store_layout;
+    if (rank >= rank_count_) return;
+    const size_t entry_offset = get_entry_offset(rank_count_, Directory::kFenced, rank);
+    __builtin_prefetch(segment_ + get_offset(load_word(segment_, entry_offset)));
+  }
+
  private:
   const uint8_t* segment_ = nullptr;
   uint64_t rank_count_ = 0;

@@ -55,6 +55,26 @@ SCENARIO(keys_and_values_at_the_limits) {
   }
 }
 
+// The prefetches pass both ends of the job and meet absent keys, and the scans yield the CPU.
+SCENARIO(scans_return_every_value) {
+  const auto make_value = [](banyan_rank_t rank) {
+    return std::string(size_t{100'000} * rank, static_cast<char>('a' + rank));
+  };
+  put_text("all", make_value(job.rank));
+  if (job.rank % 2 == 0) put_text("even", "value");
+  CHECK_OK(fence_all());
+  const auto scan_ranks = [&](bool is_descending) {
+    for (uint32_t index = 0; index < 20 * job.rank_count; ++index) {
+      const banyan_rank_t offset = index % job.rank_count;
+      const banyan_rank_t rank = is_descending ? job.rank_count - 1 - offset : offset;
+      CHECK(get_text(rank, "all") == make_value(rank));
+      CHECK(get_text(rank, "even").has_value() == (rank % 2 == 0));
+    }
+  };
+  const std::jthread thread(scan_ranks, true);
+  scan_ranks(false);
+}
+
 SCENARIO(fence_sets_are_normalized) {
   put_text("key", "value");
   if (job.rank == 0) CHECK_OK(fence_ranks({0, 2, 3}));

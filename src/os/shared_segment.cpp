@@ -26,9 +26,6 @@ constexpr size_t kMinCollapsedExtentCount = 5;
 // Still fits the fragments of free memory, but needs far less bookkeeping than single pages.
 constexpr size_t kSmallFolioSize = size_t{256} << 10;
 constexpr size_t kMaxCollapseCount = 16;
-// About what it costs to allocate and free the same memory in small pages.
-constexpr std::chrono::nanoseconds kHugePageTimeBudget = std::chrono::milliseconds(2);
-constexpr std::chrono::nanoseconds kMaxHugePageExcessTime = 2 * kHugePageTimeBudget;
 
 std::chrono::nanoseconds get_thread_cpu_time() {
   timespec time{};
@@ -86,11 +83,7 @@ void SharedSegment::write_bytes(size_t offset, ByteSpan bytes) {
   const size_t extents_end_offset = is_extent_allocated_.size() * kHugePageSize;
   for (size_t index = std::max(offset / kHugePageSize, first_extent_index_);
        index * kHugePageSize < std::min(end_offset, extents_end_offset); ++index) {
-    if (is_extent_allocated_[index]) continue;
-    if (!allocate_huge_pages(index) && !populate_extent(index, kSmallFolioSize)) {
-      allocate_pages(index * kHugePageSize, kHugePageSize);
-    }
-    is_extent_allocated_[index] = true;
+    if (!is_extent_allocated_[index]) allocate_extent(index);
   }
   const bool is_allocated =
       offset >= first_extent_index_ * kHugePageSize && end_offset <= extents_end_offset;
@@ -109,18 +102,35 @@ void SharedSegment::allocate_pages(size_t offset, size_t size) {
   ::madvise(mapping_.get() + offset - page_offset, page_offset + size, MADV_POPULATE_WRITE);
 }
 
-// Huge pages cost more than small ones where memory must be compacted, or where a hypervisor has
-// reclaimed the large free blocks, so they are used only while they stay within a budget of CPU
-// time.
+bool SharedSegment::preallocate_extent(size_t end_offset) {
+  const size_t end_index = std::min(end_offset / kHugePageSize, is_extent_allocated_.size());
+  for (size_t index = first_extent_index_; index < end_index; ++index) {
+    if (is_extent_allocated_[index]) continue;
+    allocate_extent(index);
+    return true;
+  }
+  return false;
+}
+
+void SharedSegment::allocate_extent(size_t index) {
+  is_extent_allocated_[index] =
+      page_size_policy_.prefers_huge_pages() && allocate_huge_pages(index);
+  if (is_extent_allocated_[index]) return;
+  const auto start_time = get_thread_cpu_time();
+  if (!populate_extent(index, kSmallFolioSize))
+    allocate_pages(index * kHugePageSize, kHugePageSize);
+  page_size_policy_.record_small_pages(get_thread_cpu_time() - start_time);
+  is_extent_allocated_[index] = true;
+}
+
 bool SharedSegment::allocate_huge_pages(size_t first_index) {
-  if (huge_page_excess_time_ > kMaxHugePageExcessTime) return false;
   const auto start_time = get_thread_cpu_time();
   const size_t count =
       populate_extent(first_index, kHugePageSize) ? 1 : collapse_extents(first_index);
-  huge_page_excess_time_ += get_thread_cpu_time() - start_time;
+  page_size_policy_.record_huge_page((get_thread_cpu_time() - start_time) /
+                                     std::max<size_t>(count, 1));
   for (size_t index = first_index; index < first_index + count; ++index) {
     is_extent_allocated_[index] = true;
-    huge_page_excess_time_ -= std::min(huge_page_excess_time_, kHugePageTimeBudget);
   }
   return count > 0;
 }

@@ -1,12 +1,12 @@
 #pragma once
 
-#include <chrono>
 #include <vector>
 
 #include "core/store/segment.hpp"
 #include "core/topology/node_table.hpp"
 #include "os/file_descriptor.hpp"
 #include "os/huge_page_mount.hpp"
+#include "os/page_size_policy.hpp"
 
 namespace banyan::os {
 
@@ -20,12 +20,14 @@ class SharedSegment final : public Segment {
   std::span<uint8_t> get_memory() const override { return {mapping_.get(), size_}; }
   void write_bytes(size_t offset, ByteSpan bytes) override;
   void expect_writes(size_t begin_offset, size_t end_offset) override;
+  bool preallocate_extent(size_t end_offset) override;
   int get_descriptor() const override {
     return read_only_descriptor_ ? read_only_descriptor_.get() : descriptor_.get();
   }
 
  private:
   void allocate_pages(size_t offset, size_t size);
+  void allocate_extent(size_t index);
   bool allocate_huge_pages(size_t first_index);
   bool populate_extent(size_t index, size_t folio_size);
   // Returns the number of extents that it has allocated.
@@ -39,7 +41,7 @@ class SharedSegment final : public Segment {
   size_t first_extent_index_ = 0;
   std::vector<bool> is_extent_allocated_;
   size_t max_collapse_count_ = 1;  // extents per call of allocate_huge_pages
-  std::chrono::nanoseconds huge_page_excess_time_{0};
+  PageSizePolicy page_size_policy_;
 };
 
 // The limit on the sum of the stores of node `self`: an equal part, among the nodes on its machine,

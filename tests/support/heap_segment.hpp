@@ -26,10 +26,16 @@ class HeapSegment final : public Segment {
   void write_bytes(size_t offset, ByteSpan bytes) override {
     std::ranges::copy(bytes, memory_.data() + offset);
   }
+  bool preallocate_extent(size_t end_offset) override {
+    preallocation_end_offset_ = std::max(preallocation_end_offset_, end_offset);
+    return false;
+  }
   int get_descriptor() const override { return -1; }
+  size_t get_preallocation_end_offset() const { return preallocation_end_offset_; }
 
  private:
   std::span<uint8_t> memory_;
+  size_t preallocation_end_offset_ = 0;
 };
 
 // A SegmentFactory with a default limit of 64 MiB.

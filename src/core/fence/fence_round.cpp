@@ -8,6 +8,8 @@ constexpr Duration kNoticeDelay = std::chrono::milliseconds(100);
 // Up to this size a node's blocks go into its vote however many nodes there are, so that a fence
 // in which few nodes have put needs no transfer.
 constexpr size_t kAlwaysInlineBytes = size_t{4} << 10;
+// Bounds the memory that a wrong estimate wastes before the root has sent the table's size.
+constexpr size_t kMaxSpeculativeBytes = size_t{64} << 20;
 
 size_t count_bytes(std::span<const StoredSlice> slices) {
   size_t byte_count = 0;
@@ -23,7 +25,8 @@ FenceRound::FenceRound(Services services, const FenceId& id, const IndexSet& par
       id_(id),
       participants_(participants),
       nodes_(nodes),
-      notice_timer_(services.tree.mesh.get_scheduler()) {
+      notice_timer_(services.tree.mesh.get_scheduler()),
+      preallocator_(services.tree.mesh.get_scheduler(), services.store) {
   notice_timer_.start(kNoticeDelay, [this] { send_notice(); });
 }
 
@@ -52,6 +55,7 @@ void FenceRound::cast_enter_vote(const CollectiveState& contribution, bool allow
   }
   if (vote.needs_transfer) {
     start_transfer(vote.can_stream ? nodes_ : IndexSet());
+    if (!vote.can_stream) preallocate_table(kMaxSpeculativeBytes);
   } else {
     for (const auto& [slice, segment_offset] : own_slices_) {
       const Bytes bytes = store.get_bytes(segment_offset, slice.size());
@@ -88,6 +92,13 @@ void FenceRound::start_transfer(const IndexSet& streamed_owners) {
   services_.streams.pull_copies(id_, nodes_, streamed_owners);
 }
 
+void FenceRound::preallocate_table(size_t max_bytes) {
+  const JobStore& store = services_.store;
+  preallocator_.start_allocation(
+      std::min({count_bytes(own_slices_) * (nodes_.size() - 1), max_bytes,
+                store.get_limit_bytes() - store.get_reserved_bytes()}));
+}
+
 void FenceRound::handle_transfer_request(const wire::FenceTransferRequestT& request) {
   mark_known_to_root();
   is_transfer_requested_ = true;
@@ -98,6 +109,9 @@ void FenceRound::handle_transfer_request(const wire::FenceTransferRequestT& requ
                                  {id_, nodes_, owners, request.required_store_bytes});
   } else {
     services_.exchange.set_background_state(id_, nodes_, BackgroundState::kRunning);
+    const JobStore& store = services_.store;
+    const size_t held_bytes = store.get_own_bytes() + store.get_stored_block_bytes();
+    preallocate_table(std::max<size_t>(request.required_store_bytes, held_bytes) - held_bytes);
   }
   start_transfer(is_streamed ? owners : IndexSet());
   check_transfer();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/fence/notice_relay.hpp"
+#include "core/store/preallocator.hpp"
 #include "core/store/stream_table.hpp"
 #include "core/tree/control_tree.hpp"
 
@@ -38,6 +39,8 @@ class FenceRound {
  private:
   // streamed_owners includes every owner of a stream, and is empty if the fence cannot stream.
   void start_transfer(const IndexSet& streamed_owners);
+  // Assumes that every node contributes as much as this one, but at most max_bytes in all.
+  void preallocate_table(size_t max_bytes);
 
   Services services_;
   FenceId id_;
@@ -52,6 +55,7 @@ class FenceRound {
   bool has_confirmed_ = false;
   bool is_known_to_root_ = false;
   Timer notice_timer_;
+  Preallocator preallocator_;
 };
 
 }  // namespace banyan

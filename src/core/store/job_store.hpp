@@ -74,10 +74,12 @@ class JobStore {
   // Records that `nodes` hold the local blocks up to `version`.
   void mark_replicated(const IndexSet& nodes, uint64_t version);
 
-  // A hint that about byte_count more bytes will be stored.
-  void expect_bytes(size_t byte_count) {
+  // A hint that about byte_count more bytes will be stored. Returns the offset at which they end.
+  size_t expect_bytes(size_t byte_count) {
     segment_->expect_writes(append_offset_, append_offset_ + byte_count);
+    return append_offset_ + byte_count;
   }
+  bool preallocate_extent(size_t end_offset) { return segment_->preallocate_extent(end_offset); }
   // Stores slices whose bytes are concatenated in `data`, except the parts that it already holds.
   // Returns nullopt if they would pass the limit, leave a gap or are malformed.
   std::optional<std::vector<StoredSlice>> store_slices(std::span<const wire::BlockSlice> slices,

@@ -22,6 +22,9 @@ class Segment {
   virtual void write_bytes(size_t offset, ByteSpan bytes) = 0;
   // A hint that the segment will be filled from begin_offset up to about end_offset.
   virtual void expect_writes(size_t /*begin_offset*/, size_t /*end_offset*/) {}
+  // Allocates one more extent of the range of expect_writes, below end_offset. Returns false if
+  // there is none.
+  virtual bool preallocate_extent(size_t /*end_offset*/) { return false; }
   // The file descriptor that ranks map with PROT_READ and MAP_SHARED, or -1 in a simulation.
   virtual int get_descriptor() const = 0;
 };

@@ -54,6 +54,11 @@ class FenceCluster : public SimulatedMeshCluster {
     return {get_node(rank).store.get_segment(kJobId)->get_memory().data(), rank};
   }
 
+  size_t get_preallocation_end_offset(Rank rank) {
+    return dynamic_cast<const HeapSegment&>(*get_node(rank).store.get_segment(kJobId))
+        .get_preallocation_end_offset();
+  }
+
   std::optional<std::string_view> get_value(Rank reader, Rank owner, std::string_view key) {
     const StoredValue value = get_reader(reader).find_value(owner, key);
     if (value.data == nullptr) return std::nullopt;

@@ -327,5 +327,23 @@ TEST_F(FenceTest, RootSendsFewFramesAtTheLargestNodeCount) {
   EXPECT_LE(cluster_->get_sent_traffic(0).frame_count, 5 * 16U + 5);
 }
 
+TEST_F(FenceTest, EnteredNodesPreallocateTheTableWhileOthersAreLate) {
+  constexpr size_t kValueSize = 100'000;
+  put_values(all_ranks_, kValueSize);
+  enter_ranks(exclude_ranks({31}), all_ranks_);
+  EXPECT_TRUE(collect_outcomes().empty());
+  EXPECT_GE(cluster_->get_preallocation_end_offset(0), 30 * kValueSize);
+  EXPECT_EQ(cluster_->get_preallocation_end_offset(31), 0);
+}
+
+TEST_F(FenceTest, OneLargeContributionCausesBoundedPreallocationOnItsNodeOnly) {
+  start_cluster({.node_count = 32}, 1, size_t{1} << 30);
+  put_values(IndexSet({0, 1}), size_t{3} << 20);
+  enter_ranks(all_ranks_, all_ranks_);
+  EXPECT_EQ(collect_outcomes(5s), make_counts(32, Status::kOk));
+  EXPECT_LE(cluster_->get_preallocation_end_offset(0), size_t{70} << 20);
+  EXPECT_EQ(cluster_->get_preallocation_end_offset(1), 0);
+}
+
 }  // namespace
 }  // namespace banyan::test

@@ -107,6 +107,23 @@ TEST(SharedSegmentTest, ExtentAllocationPreservesEarlierWrites) {
   }
 }
 
+TEST(SharedSegmentTest, PreallocationCoversWholeExpectedExtentsAndPreservesWrites) {
+  HugePageMount mount;
+  for (const bool uses_mount : {false, true}) {
+    SharedSegment segment(kSize, uses_mount ? mount.create_file() : std::nullopt);
+    EXPECT_FALSE(segment.preallocate_extent(kSize));
+    segment.expect_writes(kSegmentExtentSize, 9 * kSegmentExtentSize);
+    segment.write_bytes(2 * kSegmentExtentSize, as_byte_span("first"));
+    EXPECT_FALSE(segment.preallocate_extent(2 * kSegmentExtentSize - 1));
+    while (segment.preallocate_extent(kSize)) {
+    }
+    struct stat status {};
+    ASSERT_EQ(::fstat(segment.get_descriptor(), &status), 0);
+    EXPECT_EQ(status.st_blocks * 512, 8 * kSegmentExtentSize);
+    EXPECT_EQ(as_string_view(segment.get_memory().subspan(2 * kSegmentExtentSize, 5)), "first");
+  }
+}
+
 TEST(SharedSegmentTest, NodesOfOneMachineShareTheDefaultLimit) {
   constexpr uint32_t kNodeCount = 1000;
   const auto segment =

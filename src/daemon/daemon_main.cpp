@@ -59,6 +59,7 @@ class Daemon {
       watchdog_death_.async_wait(asio::posix::descriptor_base::wait_read,
                                  [](std::error_code) { exit_with_failure(); });
       renew_launch_lease();
+      if (!ticket.options->is_resident) create_standby_ranks();
       os::get_memory_limit_bytes();  // fills its cache while OpenSSL initializes
       process_.run_event_loop();
       if (root_host_) root_host_->wait_for_roots();
@@ -73,6 +74,13 @@ class Daemon {
   [[noreturn]] void fail_launch(const std::string& reason) {
     watchdog_.release_starter(kLaunchFailureStatus, reason);
     exit_with_failure();
+  }
+
+  // Uses an idle CPU during the handshake. No program is executed before StartJob.
+  void create_standby_ranks() {
+    if (standby_rank_count_ == 0 || standby_rank_count_ >= os::get_allowed_cpu_count()) return;
+    rank_pools_ = std::make_unique<RankProcessPools>(process_.context);
+    rank_pools_->standby_pool.set_target_size(standby_rank_count_);
   }
 
   // Parallel exits save time only on idle CPUs, and emulated nodes may all be on one machine.
@@ -121,7 +129,7 @@ class Daemon {
           process_.bootstrap->get_network().get_transport(net::Service::kClient), *process_.mesh);
     }
     sessions_.emplace(process_.context, *node_);
-    rank_host_.emplace(process_.context, node_->job_runner, self);
+    rank_host_.emplace(process_.context, node_->job_runner, self, std::move(rank_pools_));
     rank_host_->set_machine_node_count(table->count_machine_nodes(self));
     rank_host_->add_front_end(*sessions_);
     rank_host_->add_front_end(
@@ -152,6 +160,7 @@ class Daemon {
   std::optional<RankSessionServer> sessions_;
   std::optional<MpiFrontEnd> mpi_front_end_;
   std::optional<InputFrontEnd> input_front_end_;
+  std::unique_ptr<RankProcessPools> rank_pools_;  // until rank_host_ exists
   std::optional<ProcessRankHost> rank_host_;
   std::optional<RootHost> root_host_;
 };

@@ -8,8 +8,9 @@
 
 namespace banyan {
 
-ProcessRankHost::ProcessRankHost(asio::io_context& io_context, RankEvents& events, NodeIndex self)
-    : context_(std::make_unique<RankHostContext>(io_context, events, self)),
+ProcessRankHost::ProcessRankHost(asio::io_context& io_context, RankEvents& events, NodeIndex self,
+                                 std::unique_ptr<RankProcessPools> pools)
+    : context_(std::make_unique<RankHostContext>(io_context, events, self, std::move(pools))),
       reap_timer_(io_context),
       idle_timer_(io_context) {}
 
@@ -60,6 +61,7 @@ void ProcessRankHost::prepare_job(const Job& job, Completion completion) {
 }
 
 void ProcessRankHost::start_ranks(const Job& job, Completion completion) {
+  context_->standby_pool.set_target_size(0);
   become_reaper();
   if (!std::exchange(is_reaping_, true)) schedule_reaping();
   if (const auto processes = find_job(job.id)) processes->start_ranks(std::move(completion));

@@ -9,6 +9,7 @@
 
 #include "core/job/rank_host.hpp"
 #include "daemon/rank_front_end.hpp"
+#include "daemon/ranks/standby_pool.hpp"
 
 namespace banyan {
 
@@ -22,7 +23,8 @@ struct RankHostContext;
 // child that no os::Process owns as a descendant of a rank. RankEvents may call back into the host.
 class ProcessRankHost : public RankHost {
  public:
-  ProcessRankHost(asio::io_context& io_context, RankEvents& events, NodeIndex self);
+  ProcessRankHost(asio::io_context& io_context, RankEvents& events, NodeIndex self,
+                  std::unique_ptr<RankProcessPools> pools = nullptr);
   ~ProcessRankHost() override;
 
   // detach_rank follows every attach_rank, also for a rank that could not be executed and, inside

@@ -63,8 +63,10 @@ void JobProcesses::prepare_job(RankHost::Completion completion) {
   }
   const uint32_t cpu_count = os::get_allowed_cpu_count();
   max_starting_count_ = kMaxStartingCount * std::max(cpu_count / context_.machine_node_count, 1U);
+  const size_t spawn_count =
+      ranks_.size() - std::min(ranks_.size(), context_.standby_pool.get_target_size());
   context_.spawn_pool.reserve_threads(
-      std::min<size_t>({ranks_.size() / kMinRanksPerSpawnThread, kMaxSpawnThreadCount,
+      std::min<size_t>({spawn_count / kMinRanksPerSpawnThread, kMaxSpawnThreadCount,
                         cpu_count / context_.machine_node_count}));
   const auto on_result = bind_weakly([this](const auto& error) { handle_prepare_result(error); });
   context_.spawn_pool.submit_tasks({[spawner = spawner_, on_result](os::DescriptorSlots&) {

@@ -21,8 +21,12 @@ namespace banyan {
 
 // What the jobs of one daemon share.
 struct RankHostContext {
-  RankHostContext(asio::io_context& io_context, RankEvents& events, NodeIndex node)
-      : io_context(io_context), events(events), node(node), spawn_pool(io_context) {}
+  RankHostContext(asio::io_context& io_context, RankEvents& events, NodeIndex node,
+                  std::unique_ptr<RankProcessPools> pools)
+      : io_context(io_context),
+        events(events),
+        node(node),
+        pools(pools ? std::move(pools) : std::make_unique<RankProcessPools>(io_context)) {}
 
   asio::io_context& io_context;
   RankEvents& events;
@@ -33,8 +37,9 @@ struct RankHostContext {
   size_t active_job_count = 0;  // in kRunning or kAwaitingOutput
   // Removed jobs stay here until they are drained, since their processes must still be reaped.
   std::vector<std::shared_ptr<class JobProcesses>> removed_jobs;
-  SpawnPool spawn_pool;
-  StandbyPool standby_pool{spawn_pool};
+  std::unique_ptr<RankProcessPools> pools;
+  SpawnPool& spawn_pool = pools->spawn_pool;
+  StandbyPool& standby_pool = pools->standby_pool;
 };
 
 // The public functions are those of RankHost. The caller must hold a shared_ptr during each call,

@@ -30,6 +30,7 @@ class StandbyPool {
   explicit StandbyPool(SpawnPool& spawn_pool) : spawn_pool_(spawn_pool) {}
 
   bool empty() const { return ranks_.empty(); }
+  size_t get_target_size() const { return target_size_; }
   // Grows the pool to rank_count in the background, as far as the resource limits allow. A lower
   // rank_count stops that, and removes nothing.
   void set_target_size(size_t rank_count);
@@ -44,6 +45,14 @@ class StandbyPool {
   std::vector<std::unique_ptr<StandbyRank>> ranks_;
   size_t target_size_ = 0;
   bool is_creating_ = false;
+};
+
+// Needs no job and no node index, so a daemon may fill it before the commit.
+struct RankProcessPools {
+  explicit RankProcessPools(asio::io_context& io_context) : spawn_pool(io_context) {}
+
+  SpawnPool spawn_pool;
+  StandbyPool standby_pool{spawn_pool};
 };
 
 }  // namespace banyan

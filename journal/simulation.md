@@ -66,3 +66,11 @@ shutting down now redials only its running children, and the check allows one di
 
 The allowance per pause fell from 24 per process to 4, plus 24 per paused process. A planted redial
 every 50 ms exceeds it. A weaker one, which stops after 20 attempts, does not.
+
+## Repeated spawns during a pause
+
+A campaign with a modified workload reported a fence that succeeded after a participant's failure. That
+was an error of the model: a repeated spawn had started a healthy daemon on a lost machine, which the
+simulator now refuses. But the trace showed why spawns were repeated. A daemon that spawns before its
+callback is answered defers its children's callbacks, and took those children for overdue, at every level.
+A 3 s pause of the root started 886 daemons for a subtree of 128. It now starts 128.

@@ -82,6 +82,11 @@ IndexSet SpawnQueue::withdraw_slots(SlotIndex slot) {
   return planner_.take_all_slots() | IndexSet::from_indexes({slot});
 }
 
+void SpawnQueue::set_callbacks_deferred(bool are_deferred) {
+  are_callbacks_deferred_ = are_deferred;
+  schedule_update();
+}
+
 IndexSet SpawnQueue::get_slots_awaiting_callback() const {
   IndexSet slots;
   for (const auto& [slot, spawn] : started_spawns_) slots.insert(slot);
@@ -147,6 +152,7 @@ void SpawnQueue::release_reservation(Spawn& spawn) {
 }
 
 TimePoint SpawnQueue::get_overdue_time(const Spawn& spawn) const {
+  if (are_callbacks_deferred_) return TimePoint::max();
   if (latency_count_ == 0) return spawn.child_start_time + kInitialOverdueTimeout;
   return spawn.child_start_time +
          std::max(kMinOverdueTimeout, kOverdueFactor * get_mean_callback_latency());

@@ -30,6 +30,8 @@ class SpawnQueue {
   void remove_spawn(SlotIndex slot);
   // Like remove_spawn, and returns that slot and all that no other spawn reserves.
   IndexSet withdraw_slots(SlotIndex slot);
+  // While the caller defers callbacks, no child is overdue.
+  void set_callbacks_deferred(bool are_deferred);
 
   bool empty() const {
     return planner_.empty() && delayed_spawns_.empty() && started_spawns_.empty();
@@ -56,6 +58,7 @@ class SpawnQueue {
   Scheduler& scheduler_;
   uint32_t concurrency_;
   bool is_flat_;  // no child gets a subtree
+  bool are_callbacks_deferred_ = false;
   Duration spawn_delay_;
   std::function<void(IndexRange)> start_child_;
   SpawnPlanner planner_;

@@ -37,6 +37,7 @@ std::unique_ptr<SpawnQueue> SpawnTree::create_spawn_queue() {
 void SpawnTree::start_expected_subtree(SlotIndex first_slot, std::vector<std::string> hosts,
                                        Duration callback_latency) {
   deferred_events_ = DeferredEvents{};
+  spawn_queue_->set_callbacks_deferred(true);
   queue_hosts(first_slot, std::move(hosts), callback_latency);
 }
 
@@ -49,8 +50,11 @@ void SpawnTree::start_subtree(SlotIndex first_slot, std::vector<std::string> hos
     ports_.spawner.cancel_spawns();
     spawn_queue_ = create_spawn_queue();
   }
-  // The ticket of a first child has no estimate yet.
-  if (is_as_expected) spawn_queue_->record_callback_latency(callback_latency);
+  if (is_as_expected) {
+    // The ticket of a first child has no estimate yet.
+    spawn_queue_->record_callback_latency(callback_latency);
+    spawn_queue_->set_callbacks_deferred(false);
+  }
   if (events) {
     for (const auto& [link, frame] : events->callbacks) handle_callback(link, frame);
     for (const auto& [slot, cause] : events->failure_causes) handle_spawn_failure(slot, cause);

@@ -22,6 +22,11 @@ class Cluster {
                        start_daemon(context, hosts_, process, ticket, start_hosted_root));
     };
     hosts_.choose_behavior = [&](test::ProcessIndex, const wire::TicketT& ticket) {
+      // The checkers take a failure as final, so a repeated spawn must not revive the node.
+      const IndexSet ranks(context.scenario.get_ranks(ticket.slot));
+      if (context.truth.find_failure_time(ranks) != TimePoint::max()) {
+        return test::SpawnBehavior{.process_count = 0};
+      }
       const auto entry = context.scenario.faulty_spawns.find(ticket.slot);
       if (entry == context.scenario.faulty_spawns.end()) {
         return test::SpawnBehavior{.latency = context.network.draw_duration(10ms)};

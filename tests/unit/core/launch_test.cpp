@@ -146,6 +146,18 @@ TEST(LaunchSchedule, SerialSpawnsDoubleTheProcessCountEveryDelay) {
   }
 }
 
+TEST(LaunchSchedule, PauseBeforeTheFirstAssignmentRepeatsNoSpawnMeanwhile) {
+  Cluster cluster(255, 1, kZeroLatency);
+  cluster.default_behavior.latency = 5ms;
+  cluster.launch_and_run_for(52ms);
+  cluster.get_root().process.pause_for(3s);
+  cluster.network.run_for(2999ms);
+  // The root, and the subtree of its first child.
+  EXPECT_EQ(cluster.processes.size(), 1 + 128);
+  cluster.network.run_for(30s);
+  cluster.expect_committed();
+}
+
 TEST(LaunchSchedule, LaunchesTheMaximumNodeCount) {
   Cluster cluster(kMaxNodeCount, 1, kZeroLatency);
   cluster.launch_and_run_for(1s);

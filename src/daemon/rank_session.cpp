@@ -218,30 +218,25 @@ void RankSession::handle_request(const wire::rank::Send& request, ByteSpan paylo
   }
 }
 
-// The rank can still change the bytes, but the daemon only copies them.
 void RankSession::submit_slot(const FragmentHeader& header, const wire::rank::PayloadSlot& slot,
                               bool is_tracked) {
-  if (!payload_slots_ ||
-      !payload_slots_->has_slot(PayloadSlots::Direction::kToDaemon, slot.index()) ||
-      slot.size() > PayloadSlots::kSlotSize) {
+  const FragmentBuffer buffer =
+      payload_slots_ ? payload_slots_->borrow_slot(slot.index()) : nullptr;
+  if (!buffer || slot.size() > PayloadSlots::kSlotSize) {
     close_session();
     return;
   }
-  const uint8_t* data = payload_slots_->get_slot_data(slot.index());
-  const auto release_slot = [slots = payload_slots_, index = slot.index()](const void*) {
-    slots->release_slot(index);
-  };
-  submit_fragment(header, {data, slot.size()}, is_tracked, {data, release_slot});
+  submit_fragment(header, {buffer.get(), slot.size()}, is_tracked, buffer);
 }
 
 void RankSession::submit_fragment(const FragmentHeader& header, ByteSpan data, bool is_tracked,
-                                  std::shared_ptr<const void> owner) {
+                                  FragmentBuffer buffer) {
   if (!is_valid_rank(header.peer)) {
     close_session();
     return;
   }
   if (header.offset == 0) outbox_.record_send(header.peer, is_tracked);
-  if (!context_.node.messenger.send_fragment(job_.id, rank_, header, data, std::move(owner))) {
+  if (!context_.node.messenger.send_fragment(job_.id, rank_, header, data, std::move(buffer))) {
     close_session();
   }
   if (outbox_.has_send_progress()) schedule_flush();
@@ -253,13 +248,9 @@ void RankSession::handle_request(const wire::rank::AttachPayloadSlots& /*request
     close_session();
     return;
   }
-  os::SharedMapping memory =
-      os::map_untrusted_file(os::receive_descriptor(event_socket_).get(),
-                             PayloadSlots::get_size(window_.destination_cost));
-  if (!memory) return;
-  payload_slots_ = std::make_shared<PayloadSlots>(std::move(memory), window_.destination_cost);
-  payload_slots_->mark_attached();
-  outbox_.set_payload_slots(*payload_slots_);
+  payload_slots_ =
+      PayloadSlotServer::attach_slots(os::receive_descriptor(event_socket_).get(), window_);
+  if (payload_slots_) outbox_.set_payload_slots(payload_slots_->get_slots());
 }
 
 void RankSession::handle_request(const wire::rank::AttachRing& /*request*/, ByteSpan /*payload*/) {

@@ -12,6 +12,7 @@
 #include "core/messaging/message_listener.hpp"
 #include "daemon/barrier_server.hpp"
 #include "daemon/fetch_server.hpp"
+#include "daemon/payload_slot_server.hpp"
 #include "daemon/rank_front_end.hpp"
 #include "daemon/rank_session_outbox.hpp"
 #include "daemon/send_ring_reader.hpp"
@@ -86,9 +87,9 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   bool is_valid_rank(Rank rank) const { return rank < job_.map.get_rank_count(); }
   // The result may be called after the session has been destroyed.
   CollectiveCompletion make_completion(uint64_t request_id, bool is_event = false);
-  // `owner` is as in Messenger::send_fragment.
+  // `buffer` is as in Messenger::send_fragment.
   void submit_fragment(const FragmentHeader& header, ByteSpan data, bool is_tracked,
-                       std::shared_ptr<const void> owner = nullptr);
+                       FragmentBuffer buffer = nullptr);
   void submit_slot(const FragmentHeader& header, const wire::rank::PayloadSlot& slot,
                    bool is_tracked);
   net::FrameStream& get_event_stream();
@@ -109,7 +110,7 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   os::FileDescriptor unused_event_socket_;  // until event_stream_ exists
   int event_socket_ = -1;                   // owned by one of the two
   SendWindow window_;
-  std::shared_ptr<const PayloadSlots> payload_slots_;  // shared with the queued fragments
+  std::shared_ptr<PayloadSlotServer> payload_slots_;  // shared with the queued fragments
   std::unique_ptr<SendRingReader> ring_reader_;
   RankSessionOutbox outbox_;
   Timer partial_message_timer_{context_.scheduler};

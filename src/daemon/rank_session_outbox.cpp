@@ -3,8 +3,6 @@
 namespace banyan {
 namespace {
 
-static_assert(PayloadSlots::kSlotSize == kMaxFragmentSize);
-
 std::vector<flatbuffers::Offset<wire::rank::Completion>> take_completions(
     flatbuffers::FlatBufferBuilder& builder, std::vector<wire::rank::CompletionT>& completions) {
   std::vector<flatbuffers::Offset<wire::rank::Completion>> offsets;

@@ -11,6 +11,7 @@
 #include <optional>
 #include <span>
 
+#include "core/messaging/message_types.hpp"
 #include "os/shared_memory.hpp"
 
 namespace banyan {
@@ -19,13 +20,16 @@ class PayloadSlots {
  public:
   enum class Direction : uint8_t { kToDaemon, kToRank };
 
-  static constexpr size_t kSlotSize = size_t{64} << 10;
+  static constexpr size_t kSlotSize = kMaxFragmentSize;
   static constexpr size_t kMinPayloadSize = size_t{8} << 10;
 
   // The size of the file for a rank with this SendWindow::destination_cost; 0 if it gets no slots.
   static constexpr size_t get_size(uint32_t window_cost) {
     const uint32_t slot_count = count_send_slots(window_cost) * 3 / 2;
-    return window_cost < 2 * kSlotSize ? 0 : kHeaderSize + slot_count * kSlotSize;
+    return window_cost < 2 * kSlotSize ? 0 : get_slot_offset(slot_count);
+  }
+  static constexpr size_t get_slot_offset(uint32_t index) {
+    return kHeaderSize + index * kSlotSize;
   }
 
   PayloadSlots() = default;
@@ -37,6 +41,7 @@ class PayloadSlots {
   bool is_attached() const { return memory_ && get_header().is_attached != 0; }
   void mark_attached() const { get_header().is_attached = 1; }
 
+  uint32_t get_send_slot_count() const { return send_slot_count_; }
   bool has_slot(Direction direction, uint32_t index) const {
     return get_first_index(direction) <= index && index < get_end_index(direction);
   }
@@ -57,12 +62,14 @@ class PayloadSlots {
   }
 
   uint8_t* get_slot_data(uint32_t index) const {
-    return static_cast<uint8_t*>(memory_.get()) + kHeaderSize + index * kSlotSize;
+    return static_cast<uint8_t*>(memory_.get()) + get_slot_offset(index);
   }
 
  private:
-  static constexpr size_t kHeaderSize = 4096;
-  static constexpr uint32_t kMaxSendSlotCount = 64;
+  static constexpr size_t kHeaderSize = kSlotSize;  // aligns the slots to any page size
+  // For delivered fragments whose frames the next node has not acknowledged yet.
+  static constexpr uint32_t kRetainedSlotCount = 4;
+  static constexpr uint32_t kMaxSendSlotCount = 64 + kRetainedSlotCount;
 
   struct Header {
     std::atomic<uint8_t> is_attached;
@@ -70,7 +77,9 @@ class PayloadSlots {
   };
 
   static constexpr uint32_t count_send_slots(uint32_t window_cost) {
-    return std::min<uint32_t>((window_cost + kSlotSize - 1) / kSlotSize, kMaxSendSlotCount);
+    const auto count = std::min<uint32_t>((window_cost + kSlotSize - 1) / kSlotSize,
+                                          kMaxSendSlotCount - kRetainedSlotCount);
+    return count + (window_cost >= kMinZeroCopyWindowCost ? kRetainedSlotCount : 0);
   }
 
   uint32_t get_first_index(Direction direction) const {

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 
 #include "core/base/types.hpp"
 
@@ -26,6 +27,13 @@ struct FragmentHeader {
   uint32_t offset = 0;
   bool is_awaited = false;  // the sender may wait for the outcome, so it is reported without delay
 };
+
+// Points to the data of a fragment, keeps it valid, and owns kFragmentHeadroomSize writable bytes
+// before it.
+using FragmentBuffer = std::shared_ptr<uint8_t>;
+inline constexpr size_t kFragmentHeadroomSize = 64;
+// From this SendWindow::destination_cost on, a FragmentBuffer may stay in use after its delivery.
+inline constexpr uint32_t kMinZeroCopyWindowCost = 1 << 20;
 
 // The progress of one rank's sends to `destination` since the previous SendOutcome.
 struct SendOutcome {

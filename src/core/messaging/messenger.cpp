@@ -110,10 +110,10 @@ void Messenger::detach_rank(JobId job_id, Rank rank) {
 }
 
 bool Messenger::send_fragment(JobId job_id, Rank rank, const FragmentHeader& header, ByteSpan data,
-                              std::shared_ptr<const void> owner) {
+                              FragmentBuffer buffer) {
   JobEndpoint* endpoint = implementation_->find_endpoint(job_id);
   return endpoint == nullptr ||
-         endpoint->get_outbox().send_fragment(rank, header, data, std::move(owner));
+         endpoint->get_outbox().send_fragment(rank, header, data, std::move(buffer));
 }
 
 void Messenger::flush_sends() { implementation_->flush_sends(); }

@@ -31,11 +31,11 @@ class Messenger {
   SendWindow attach_rank(JobId job_id, Rank rank, MessageListener& listener);
   void detach_rank(JobId job_id, Rank rank);
 
-  // Copies `data`, unless `owner` keeps it valid while it waits for credit.
+  // Copies `data`, unless `buffer` holds it.
   // Returns false if the rank violated the protocol: an invalid destination, size or
   // offset, or a full window. Fragments that are still queued when `rank` ends are dropped.
   [[nodiscard]] bool send_fragment(JobId job_id, Rank rank, const FragmentHeader& header,
-                                   ByteSpan data, std::shared_ptr<const void> owner = nullptr);
+                                   ByteSpan data, FragmentBuffer buffer = nullptr);
   // Transmits now what would otherwise wait for the events that are already ready.
   void flush_sends();
 

@@ -58,10 +58,11 @@ bool NodeStreams::update_routes(NodeIndex node, Stream& stream) const {
   return has_changed;
 }
 
-void NodeStreams::send_record(NodeIndex node, const Record& record, ByteSpan data) {
+void NodeStreams::send_record(NodeIndex node, const Record& record, ByteSpan data,
+                              const FragmentBuffer& buffer) {
   if (mesh_.get_view().dead_nodes.contains(node)) return;
   Stream& stream = get_stream(node);
-  append_record(node, stream, record, data);
+  append_record(node, stream, record, data, buffer);
   schedule_flush(node, stream);
 }
 
@@ -75,11 +76,15 @@ void NodeStreams::defer_record(NodeIndex node, const Record& record) {
                                              [this] { flush_deferred_streams(); });
 }
 
-void NodeStreams::append_record(NodeIndex node, Stream& stream, const Record& record,
-                                ByteSpan data) {
+void NodeStreams::append_record(NodeIndex node, Stream& stream, const Record& record, ByteSpan data,
+                                const FragmentBuffer& buffer) {
   LaneState& lane =
       stream.get_lane(node == mesh_.get_self() ? Lane::Express : stream.assign_lane(record));
-  lane.open_body.append_record(record, data);
+  if (buffer && data.size() >= kPacketSize && lane.open_body.empty()) {
+    lane.open_body.adopt_fragment(record, buffer);
+  } else {
+    lane.open_body.append_record(record, data);
+  }
   if (is_last_fragment(record)) ++lane.open_message_count;
   if (lane.open_body.size() >= kPacketSize) close_packets(node, stream);
 }

@@ -28,7 +28,9 @@ class NodeStreams {
   NodeStreams(Mesh& mesh, RecordHandler handler);
 
   // Never runs the handler inline. Ignores a dead node. The callers' windows bound the queue.
-  void send_record(NodeIndex node, const Record& record, ByteSpan data = {});
+  // With the `buffer` of `data`, a large fragment is not copied.
+  void send_record(NodeIndex node, const Record& record, ByteSpan data = {},
+                   const FragmentBuffer& buffer = nullptr);
   // The same, but the record may wait 2 ms to share a packet with a later one.
   void defer_record(NodeIndex node, const Record& record);
   // Runs by itself after the current event. May run the handler.
@@ -77,7 +79,8 @@ class NodeStreams {
   Stream& get_stream(NodeIndex node);
   // Returns whether the route of either lane has changed.
   bool update_routes(NodeIndex node, Stream& stream) const;
-  void append_record(NodeIndex node, Stream& stream, const Record& record, ByteSpan data);
+  void append_record(NodeIndex node, Stream& stream, const Record& record, ByteSpan data,
+                     const FragmentBuffer& buffer = nullptr);
   void close_packet(NodeIndex node, Stream& stream, Lane lane);
   void close_packets(NodeIndex node, Stream& stream);
   void transmit_packet(NodeIndex node, Stream& stream, Lane lane, const Packet& packet);

@@ -34,7 +34,7 @@ bool Outbox::is_valid_fragment(const FragmentHeader& header, size_t size) const 
 }
 
 bool Outbox::send_fragment(Rank source, const FragmentHeader& header, ByteSpan data,
-                           std::shared_ptr<const void> owner) {
+                           FragmentBuffer buffer) {
   const auto entry = sources_.find(source);
   if (entry == sources_.end()) return true;
   if (!is_valid_fragment(header, data.size())) return false;
@@ -47,7 +47,7 @@ bool Outbox::send_fragment(Rank source, const FragmentHeader& header, ByteSpan d
   const bool is_awaited = needs_prompt_release(entry->second, size) || header.is_awaited;
   submit_fragment({RecordKind::EagerFragment, is_awaited, source, header.peer, size, 0, header.tag,
                    header.message_size, header.offset, context_.job.id},
-                  data, std::move(owner));
+                  data, std::move(buffer));
   return true;
 }
 
@@ -76,17 +76,19 @@ bool Outbox::charge_window(Source& source, const FragmentHeader& header, uint32_
   return true;
 }
 
-void Outbox::submit_fragment(const Record& record, ByteSpan data,
-                             std::shared_ptr<const void> owner) {
+void Outbox::submit_fragment(const Record& record, ByteSpan data, FragmentBuffer buffer) {
   const NodeIndex node = context_.job.map.get_node(record.destination());
   const uint32_t cost = get_fragment_cost(data.size());
+  const FragmentBuffer packet_buffer =
+      window_.destination_cost >= kMinZeroCopyWindowCost ? buffer : nullptr;
   if (!queues_.contains(record.destination()) && context_.eager_credit.acquire_credit(node, cost)) {
-    context_.streams.send_record(node, record, data);
+    context_.streams.send_record(node, record, data, packet_buffer);
   } else {
     const QueueEntry entry = queues_.try_emplace(record.destination()).first;
     DestinationQueue& queue = entry->second;
     queue.fragments.push_item(
-        record.source(), {record, owner ? Bytes(std::move(owner), data) : Bytes::copy_from(data)});
+        record.source(),
+        {record, buffer ? Bytes(std::move(buffer), data) : Bytes::copy_from(data), packet_buffer});
     queue.queued_cost += cost;
     // The grant for an earlier demand is followed by a demand for the rest.
     if (queue.demanded_cost == 0 ||
@@ -112,7 +114,8 @@ void Outbox::send_demand(NodeIndex node, QueueEntry entry) {
 void Outbox::transmit_fragment(NodeIndex node, DestinationQueue& queue, const Fragment& fragment,
                                RecordKind kind) {
   queue.queued_cost -= get_fragment_cost(fragment.data.size());
-  context_.streams.send_record(node, replace_kind(fragment.record, kind), fragment.data.get_span());
+  context_.streams.send_record(node, replace_kind(fragment.record, kind), fragment.data.get_span(),
+                               fragment.buffer);
 }
 
 void Outbox::handle_grant(NodeIndex origin, const Record& record) {

@@ -24,7 +24,7 @@ class Outbox {
   void remove_source(Rank source);
   // As Messenger::send_fragment.
   bool send_fragment(Rank source, const FragmentHeader& header, ByteSpan data,
-                     std::shared_ptr<const void> owner);
+                     FragmentBuffer buffer);
 
   void handle_delivered(const Record& record);
   void handle_grant(NodeIndex origin, const Record& record);
@@ -56,7 +56,7 @@ class Outbox {
   // Whether the window would close if this fragment's Delivered record were deferred.
   bool needs_prompt_release(Source& source, uint32_t size) const;
   bool charge_window(Source& source, const FragmentHeader& header, uint32_t size) const;
-  void submit_fragment(const Record& record, ByteSpan data, std::shared_ptr<const void> owner);
+  void submit_fragment(const Record& record, ByteSpan data, FragmentBuffer buffer);
   void transmit_fragment(NodeIndex node, DestinationQueue& queue, const Fragment& fragment,
                          RecordKind kind);
   void send_demand(NodeIndex node, QueueEntry entry);

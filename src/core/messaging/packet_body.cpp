@@ -111,7 +111,15 @@ void BodyWriter::append_bytes(ByteSpan header, ByteSpan data) {
   bytes_.insert(bytes_.end(), data.begin(), data.end());
 }
 
+void BodyWriter::adopt_fragment(const Record& record, const FragmentBuffer& buffer) {
+  static_assert(sizeof record <= kFragmentHeadroomSize);
+  uint8_t* start = buffer.get() - sizeof record;
+  std::memcpy(start, &record, sizeof record);
+  adopted_body_ = Bytes(buffer, {start, sizeof record + record.amount()});
+}
+
 Bytes BodyWriter::take_body() {
+  if (!adopted_body_.empty()) return std::exchange(adopted_body_, {});
   std::vector<uint8_t> bytes = std::exchange(bytes_, {});
   return bytes.size() < bytes.capacity() ? Bytes::copy_from(bytes)
                                          : Bytes::move_from(std::move(bytes));

@@ -13,8 +13,10 @@ class BodyWriter {
  public:
   // May add the counts of a record without data to an earlier one, if nothing else differs.
   void append_record(const Record& record, ByteSpan data);
-  size_t size() const { return bytes_.size(); }
-  bool empty() const { return bytes_.empty(); }
+  // Makes the fragment in `buffer` the whole body. Requires empty(), and take_body must follow.
+  void adopt_fragment(const Record& record, const FragmentBuffer& buffer);
+  size_t size() const { return bytes_.size() + adopted_body_.size(); }
+  bool empty() const { return size() == 0; }
   Bytes take_body();
 
  private:
@@ -23,6 +25,7 @@ class BodyWriter {
   void append_bytes(ByteSpan header, ByteSpan data);
 
   std::vector<uint8_t> bytes_;
+  Bytes adopted_body_;
   Record last_record_;  // the last long one
   size_t last_record_end_ = 0;
   // Offsets of short Delivered records, by a hash of their ranks; 0 if there is none.

@@ -16,6 +16,7 @@ inline constexpr Rank kUnusedRank = UINT32_MAX;
 struct Fragment {
   Record record;
   Bytes data;
+  FragmentBuffer buffer;  // if set, `data` is sent from it without a copy
 };
 
 inline Record make_record(RecordKind kind, JobId job_id, Rank source, Rank destination,

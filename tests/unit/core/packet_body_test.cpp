@@ -47,6 +47,24 @@ Record draw_record(std::mt19937& random) {
           record.job_id()};
 }
 
+TEST(PacketBody, AdoptedFragmentIsNotCopied) {
+  constexpr uint32_t kSize = 1000;
+  const auto storage = std::make_shared<std::array<uint8_t, kFragmentHeadroomSize + kSize>>();
+  uint8_t* data = storage->data() + kFragmentHeadroomSize;
+  BodyWriter writer;
+  writer.adopt_fragment(make_record(RecordKind::GrantedFragment, 1, 2, 3, kSize), {storage, data});
+  Bytes body = writer.take_body();
+  EXPECT_TRUE(writer.empty());
+
+  const auto entry = BodyReader(body.get_span()).read_entry().value_or(BodyReader::Entry{});
+  EXPECT_EQ(entry.record.destination(), 3);
+  EXPECT_EQ(entry.data.data(), data);
+  EXPECT_EQ(entry.data.size(), kSize);
+  EXPECT_EQ(storage.use_count(), 2);
+  body = {};
+  EXPECT_EQ(storage.use_count(), 1);
+}
+
 TEST(PacketBody, ShorteningAndMergingKeepTheEffect) {
   std::mt19937 random(1);
   BodyWriter writer;

@@ -18,13 +18,13 @@ constexpr size_t kMaxPendingQueryCount = 128;
 
 TreeConnection::TreeConnection(asio::io_context& context, const std::string& tree_path)
     : context_(context),
-      tree_path_(tree_path),
-      tree_(read_tree_file(tree_path)),
+      tree_(tree_path),
       scheduler_(context),
-      transport_(context, tree_.key,
+      transport_(context, tree_.get_key(),
                  [this]() -> Transport& {
-                   network_.emplace(context_, context_,
-                                    net::NetworkOptions{.key = tree_.key, .is_listening = false});
+                   network_.emplace(
+                       context_, context_,
+                       net::NetworkOptions{.key = tree_.get_key(), .is_listening = false});
                    return network_->get_transport(net::Service::kClient);
                  }),
       query_timer_(scheduler_) {
@@ -34,17 +34,18 @@ TreeConnection::TreeConnection(asio::io_context& context, const std::string& tre
 wire::TreeDescriptionT TreeConnection::connect_to_root() {
   description_.reset();
   callbacks_ = {};
-  try_root(tree_.root.endpoint, tree_.root.incarnation);
+  try_root(tree_.get_root().endpoint, tree_.get_root().incarnation);
   schedule_queries(1);
   const TimePoint deadline = scheduler_.get_time() + kSearchTimeout;
   while (root_link_ == 0 || !description_) {
-    if (candidate_roots_.empty() && refusing_nodes_.size() == tree_.nodes.size()) {
+    if (candidate_roots_.empty() && refusing_nodes_.size() == tree_.get_nodes().size()) {
       throw TreeNotRunningError(
-          fmt::format("the tree of {} is not running: {}", tree_path_, last_failure_));
+          fmt::format("the tree of {} is not running: {}", tree_.get_path(), last_failure_));
     }
     if (scheduler_.get_time() > deadline) {
       throw std::runtime_error(fmt::format("cannot reach the tree of {} within {} s: {}",
-                                           tree_path_, kSearchTimeout.count(), last_failure_));
+                                           tree_.get_path(), kSearchTimeout.count(),
+                                           last_failure_));
     }
     context_.run_one();
   }
@@ -65,8 +66,8 @@ void TreeConnection::try_root(const Endpoint& endpoint, uint64_t incarnation) {
 
 void TreeConnection::query_nodes(size_t node_count) {
   has_queried_nodes_ = true;
-  for (size_t step = 0; step < tree_.nodes.size() && node_count > 0; ++step) {
-    const NodeIndex node = std::exchange(next_node_, (next_node_ + 1) % tree_.nodes.size());
+  for (size_t step = 0; step < tree_.get_nodes().size() && node_count > 0; ++step) {
+    const NodeIndex node = std::exchange(next_node_, (next_node_ + 1) % tree_.get_nodes().size());
     if (refusing_nodes_.contains(node) ||
         std::ranges::count(std::views::values(queried_nodes_), node) != 0) {
       continue;
@@ -74,7 +75,7 @@ void TreeConnection::query_nodes(size_t node_count) {
     if (queried_nodes_.size() == kMaxPendingQueryCount) {
       transport_.close_link(queried_nodes_.extract(queried_nodes_.begin()).key());
     }
-    const NodeEntry& entry = tree_.nodes[node];
+    const NodeEntry& entry = tree_.get_nodes()[node];
     queried_nodes_.emplace(send_hello(entry.endpoint, entry.incarnation), node);
     --node_count;
   }

@@ -54,8 +54,7 @@ class TreeConnection : private LinkHandler {
   void end_search();
 
   asio::io_context& context_;
-  std::string tree_path_;
-  TreeFile tree_;
+  TreeFileReader tree_;
   net::AsioScheduler scheduler_;
   std::optional<net::Network> network_;  // not needed for a root on this machine
   net::LocalLinkTransport transport_;

@@ -47,6 +47,7 @@ std::string_view get_variable_name(std::string_view entry) {
 // Appends the entries of `defaults` whose names `environment` lacks.
 void append_missing_variables(std::vector<std::string>& environment,
                               const std::vector<std::string>& defaults) {
+  if (defaults.empty()) return;
   environment.reserve(environment.size() + defaults.size());  // keeps `names` valid
   std::vector<std::string_view> names(environment.size());
   std::ranges::transform(environment, names.begin(), get_variable_name);
@@ -85,6 +86,8 @@ RankSpawner::RankSpawner(const Job& job, NodeIndex node, uint32_t machine_node_c
                       format_variable("BANYAN_MEMBER_INDEX", job.spec.member_index),
                       format_variable(kJobIdVariable, job.id),
                       format_variable("BANYAN_DAEMON_PID", ::getpid())} {
+  if (const auto path = os::find_variable(job_environment_, "PATH"))
+    path_environment_ = {"PATH=" + std::string(*path)};
   for (const auto& program : job.spec.programs) {
     IndexSet ranks = IndexSet::from_wire(program->ranks) & ranks_without_program_;
     if (ranks.empty() || program->arguments.empty()) continue;
@@ -126,7 +129,7 @@ std::optional<LaunchError> RankSpawner::resolve_program(Program& program) const 
   try {
     program.executable =
         os::find_executable(program.spec.arguments.front(),
-                            has_own_path ? program.spec.environment : job_environment_, directory);
+                            has_own_path ? program.spec.environment : path_environment_, directory);
   } catch (const std::system_error& error) {
     return make_launch_error(error);
   }

@@ -29,8 +29,8 @@ struct SpawnedRank {
   os::GroupKiller group_killer;
 };
 
-// Executes one job's local ranks. It copies what it needs from the Job. prepare_ranks and
-// spawn_rank can block on a file system, so they belong in the SpawnPool.
+// Executes one job's local ranks. Only stage_rank and start_rank need the Job to exist.
+// prepare_ranks and spawn_rank can block on a file system, so they belong in the SpawnPool.
 class RankSpawner {
  public:
   using Result = std::variant<SpawnedRank, LaunchError>;
@@ -74,7 +74,8 @@ class RankSpawner {
   RankSettings settings_;
   std::vector<uint32_t> cpu_counts_;  // indexed by local rank
   std::vector<std::string> warnings_;
-  std::vector<std::string> job_environment_;
+  const std::vector<std::string>& job_environment_;
+  std::vector<std::string> path_environment_;  // its PATH
   std::vector<std::string> node_variables_;
 };
 

@@ -15,7 +15,9 @@ class StandbySegment {
       : create_segment_(std::move(create_segment)) {}
 
   void prepare_segment() {
-    if (!segment_ && arguments_) segment_ = std::apply(create_segment_, *arguments_);
+    if (segment_ || !arguments_) return;
+    segment_ = std::apply(create_segment_, *arguments_);
+    if (segment_) segment_->get_memory().front() = 0;  // every store writes its first page
   }
 
   // A SegmentFactory.
@@ -23,8 +25,7 @@ class StandbySegment {
                                         uint32_t rank_count) {
     const std::tuple arguments(fixed_bytes, limit_bytes, rank_count);
     if (std::exchange(arguments_, arguments) != arguments) segment_.reset();
-    prepare_segment();
-    return std::exchange(segment_, nullptr);
+    return segment_ ? std::exchange(segment_, nullptr) : std::apply(create_segment_, arguments);
   }
 
  private:

@@ -115,6 +115,7 @@ def test_documented_amount_never_blocks(start_scenario, report_path, message_cou
     [
         ("saturation", 8, 4, 8 * MIB),
         ("saturation", 8, 64, 512 * KIB),
+        ("mixed_saturation", 8, 4, 8 * MIB),
         ("local_saturation", 1, 1024, 256 * KIB),
     ],
 )

@@ -1,12 +1,14 @@
 // The ranks of test_flow_control.py: flow_control SCENARIO MESSAGE_COUNT MESSAGE_SIZE
 // Every message's order and content are verified. A rank exits with 1 on any error.
 #include <banyan.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <map>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "value_generator.hpp"
@@ -129,6 +131,26 @@ void run_saturation() {
   fill_windows(destinations, job.node_count);
 }
 
+// Large messages first touch every payload slot. Messages too small for a slot then fill the heap.
+void run_mixed_saturation() {
+  run_saturation();
+  constexpr size_t kSmallMessageSize = 8000;
+  message_count = std::exchange(message_size, kSmallMessageSize) / kSmallMessageSize / 2;
+  std::vector<uint8_t> data(message_count * message_size);
+  check_status(banyan_fence(nullptr, nullptr));
+  for (uint32_t tag = 1; tag <= message_count; ++tag) {
+    const auto message = std::span(data).subspan((tag - 1) * message_size, message_size);
+    banyan::bench::generate_value(tag, job.rank, message);
+    for (banyan_rank_t peer = job.local_rank; peer < job.rank_count; peer += job.local_rank_count) {
+      banyan_request_t request = 0;
+      check_status(banyan_isend(peer, tag, message.data(), message.size(), &request));
+    }
+  }
+  sleep(1);  // the daemons fill their windows
+  receive_messages(BANYAN_ANY_RANK, job.node_count * message_count);
+  check_status(banyan_flush(BANYAN_NO_TIMEOUT, nullptr));
+}
+
 // Every 32 ranks send to the first two of them. A send window needs two destinations to fill, and
 // shared destinations keep the fragments in the daemon instead of the receivers' sockets.
 void run_local_saturation() {
@@ -165,6 +187,7 @@ int main(int argument_count, char** arguments) {
       {"exchange", run_exchange},
       {"sleeping_receiver", run_sleeping_receiver},
       {"saturation", run_saturation},
+      {"mixed_saturation", run_mixed_saturation},
       {"local_saturation", run_local_saturation},
       {"interrupted_stream", run_interrupted_stream},
   };

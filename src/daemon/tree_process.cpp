@@ -68,6 +68,8 @@ void TreeProcess::run_event_loop() {
   for (context.poll(); !context.stopped(); context.poll()) {
     poller.wait_for_event([this] { return context.poll_one() > 0 || context.stopped(); },
                           [this] { context.run_one(); });
+    // Saves the epoll_wait of context.poll().
+    while (poller.is_suspended() && !context.stopped()) context.run_one();
   }
 }
 

@@ -38,6 +38,11 @@ class BusyPoller {
 
   void start_eager_period(Nanoseconds duration) { eager_end_time_ = probe_.get_time() + duration; }
 
+  // While this holds, the caller may as well block without wait_for_event.
+  bool is_suspended() const {
+    return runnable_count_ == UINT32_MAX && probe_.get_time() < next_sample_time_;
+  }
+
   // Calls poll_once() zero or more times, and then block() unless that has returned true.
   template <typename PollOnce, typename Block>
   void wait_for_event(PollOnce poll_once, Block block) {

@@ -151,10 +151,12 @@ void Coordinator::start_round() {
   const Duration interval =
       is_fast ? kFastHeartbeatInterval : takeover_guard_.get_heartbeat_interval();
   const TimePoint due_time = std::exchange(next_round_time_, now + interval);
-  if (!has_new_lease || now > due_time + kStallThreshold) takeover_guard_.record_outage(now);
   if (proposer_) {
-    watcher_.set_round_status(
-        {is_fast, is_urgent, takeover_guard_.start_round(now, interval), collect_evidence()});
+    if (now > due_time + kStallThreshold || watcher_.get_responsive_peers().empty()) {
+      takeover_guard_.record_outage(now);
+    }
+    const Duration takeover_delay = takeover_guard_.start_round(now, interval, has_new_lease);
+    watcher_.set_round_status({is_fast, is_urgent, takeover_delay, collect_evidence()});
   }
   watcher_.start_round(watcher_.get_round() + 1,
                        has_new_lease ? now + kLeaseDuration : watcher_.get_lease_deadline());

@@ -32,18 +32,22 @@ class TakeoverGuard {
     return policy_ == TakeoverPolicy::kRepeatedOutage ? kShortHeartbeatInterval
                                                       : kHeartbeatInterval;
   }
-  // The root has just been stalled, reaches no quorum or is not elected yet.
+  // The root has just been stalled, or reaches no node.
   void record_outage(TimePoint now) { outage_time_ = now; }
 
   // Whether a round that starts now would protect the root from an outage that follows it.
   bool can_protect_root(TimePoint now) const {
     if (policy_ == TakeoverPolicy::kNoOutage) return now > outage_time_;
-    return policy_ == TakeoverPolicy::kRepeatedOutage && !has_recent_outage(now);
+    return policy_ == TakeoverPolicy::kRepeatedOutage && has_quorum_ && !has_recent_outage(now);
   }
   bool is_root_protected() const { return is_root_protected_; }
 
   // Returns RoundStatus::takeover_delay for a round that the next one follows after `interval`.
-  Duration start_round(TimePoint now, Duration interval) {
+  Duration start_round(TimePoint now, Duration interval, bool has_quorum) {
+    has_quorum_ = has_quorum;
+    if (has_quorum) quorum_time_ = now;
+    // A silent node that hides half of the tree is bypassed sooner.
+    if (now - kRoundTimeout > quorum_time_) record_outage(now);
     is_root_protected_ = can_protect_root(now);
     if (is_root_protected_) protection_end_time_ = now + interval + kToleratedRootSilence;
     return std::max(protection_end_time_ - now,
@@ -57,7 +61,9 @@ class TakeoverGuard {
   // A candidate does not know the jobs yet.
   TakeoverPolicy policy_ = TakeoverPolicy::kAnyOutage;
   TimePoint outage_time_ = TimePoint::min();
+  TimePoint quorum_time_ = TimePoint::min();
   TimePoint protection_end_time_;
+  bool has_quorum_ = false;  // a candidate has none
   bool is_root_protected_ = false;
 };
 

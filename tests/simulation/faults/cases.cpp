@@ -330,6 +330,12 @@ std::map<std::string, Case> make_attached_cases() {
     add_silent_node(builder);
     add_root_outage(builder, builder.draw_following_trigger(9s));
   };
+  cases["attached-outage-in-two-detections"] = [](Builder& builder) {
+    add_silent_node(builder);
+    builder.scenario.takeover_policy = TakeoverPolicy::kNoOutage;
+    builder.add_fault(kFreeze, select_interior(builder), builder.draw_following_trigger(6s));
+    add_root_outage(builder, builder.draw_following_trigger(3s));
+  };
   cases["attached-failover"] = [](Builder& builder) {
     add_silent_node(builder);
     add_root_loss(builder, draw_delay(builder, 3s, 6s), 15);

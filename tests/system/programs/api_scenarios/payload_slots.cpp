@@ -23,10 +23,12 @@ SCENARIO(payload_slots_keep_order_and_content) {
   CHECK(find_mapping("banyan-payload-slots") != nullptr);
   // The windows admit more of these messages than there are slots.
   constexpr uint32_t kMessageCount = 1500;
-  for (uint32_t tag = 0; tag < kMessageCount; ++tag)
+  for (uint32_t tag = 0; tag < kMessageCount; ++tag) {
     CHECK_OK(send_generated(job.rank ^ 2, tag, 8200));
-  for (uint32_t tag = 0; tag < kMessageCount; ++tag)
+  }
+  for (uint32_t tag = 0; tag < kMessageCount; ++tag) {
     CHECK(receive_generated(job.rank ^ 2, 8200).tag == tag);
+  }
 }
 
 SCENARIO(large_messages_need_no_payload_slots) {

@@ -33,7 +33,8 @@ void ProcessRankHost::enable_standby_ranks(size_t rank_count, std::function<void
 void ProcessRankHost::update_standby_pool() {
   // A job that follows another at once does not compete with this work.
   constexpr std::chrono::milliseconds kIdleDelay{50};
-  static constexpr size_t kMaxStandbyRanksPerMachine = 512;
+  // Their pipes take half of the default fs.pipe-user-pages-soft.
+  static constexpr size_t kMaxStandbyRanksPerMachine = 256;
   if (!on_idle_) return;
   size_t rank_count = 0;
   for (const auto& [job_id, processes] : jobs_) rank_count += processes->get_rank_count();

@@ -275,7 +275,9 @@ void JobCoordinator::finish_job(Run& run, bool is_drained) {
   wire::JobDrainedT total{.totals = result.totals};
   merge_drained_votes(total, {.totals = result.root});
   result.totals = total.totals;
-  if (is_drained && !run.job.spec.is_detached && tree_.mesh.get_node_table().is_resident()) {
+  // A job of another tree may need the CPUs that a bound job has reserved.
+  if (is_drained && !run.job.spec.is_detached && !run.job.spec.binding &&
+      tree_.mesh.get_node_table().is_resident()) {
     announce_pending_removal();
     pending_removal_.emplace(result.job_id, run.job.map.get_all_nodes());
     removal_timer_.start(kRemovalDelay, [this] { announce_pending_removal(); });

@@ -29,7 +29,6 @@ class StandbyPool {
  public:
   explicit StandbyPool(SpawnPool& spawn_pool) : spawn_pool_(spawn_pool) {}
 
-  bool empty() const { return ranks_.empty(); }
   size_t get_target_size() const { return target_size_; }
   // Grows the pool to rank_count in the background, as far as the resource limits allow. A lower
   // rank_count stops that, and removes nothing.

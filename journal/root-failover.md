@@ -159,7 +159,13 @@ before the delayed one. Each row includes those above it, except for the rejecte
 
 The guess that 0.5 s would gain the most was wrong. A missing answer is noticed after 0.5 s, just after
 the next lease has deferred the verdict again. The 0.6 s raise the idle cost of such a tree by two thirds,
-by calculation. By the timers, two losses at the worst moments can still take about 10.2 s.
+by calculation. By the timers, two losses at the worst moments can still take about 10.2 s, and 1 of 1,500
+further schedules exceeded 10 s (seed 10700: two one-way partitions; the verdict came after 9.70 s, and
+the fence then waited 0.25 s for the cut-off nodes' confirmations).
+
+A first version counted every round without a quorum as an outage. A silent node that hides half of
+the tree causes such rounds until its bypass, and a pause 3 s later replaced the root
+(`attached-outage-in-detection` 7053032). The quorum must now be missing for 1.5 s, or every peer silent.
 
 With a pause followed by a loss, the slowest of 2,000 detections took 9.65 s. The shorter confirmation
 and the 0.8 s also help trees with only detached jobs: with three losses aimed at one verdict, 2 of 4,000
@@ -172,3 +178,9 @@ were traced now, the blackout began while the tree was stopping, so the root had
 others had no slack: a parent's redial and TCP's fourth retransmission both came exactly 3 s after the
 lost heartbeat. With outages of 3.00 to 3.09 s that start during a round, the root was replaced in 6 of 1,000
 schedules. Redials now come every 0.52 s, so one falls at 3.1 s: 0 of 2,000.
+
+### Candidates in scattered partitions
+
+Four scattered partitions of 400 nodes started 4 to 31 candidates. In each, exactly one was on the
+majority's side. The others run on nodes that end within 10 s, and get no quorum, so this was left as it is.
+A stricter condition could also delay the one candidate that matters.

@@ -31,8 +31,9 @@ void TransferSender::send_chunks(NodeIndex receiver, std::span<const wire::Slice
     const Contribution* contribution = contributions_.find_value(range.owner());
     if (contribution == nullptr) continue;
     const std::vector<StoredSlice>& slices = contribution->slices;
-    if (contribution->slice_count == 0)
+    if (contribution->slice_count == 0) {
       chunk.prefixes.push_back(contribution->get_prefix(range.owner(), 0));
+    }
     for (size_t index = range.first(); index < std::min<size_t>(range.end(), slices.size());
          ++index) {
       const auto& [slice, segment_offset] = slices[index];

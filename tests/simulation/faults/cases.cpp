@@ -323,8 +323,9 @@ std::map<std::string, Case> make_attached_cases() {
   cases["attached-outages"] = [](Builder& builder) {
     add_silent_node(builder);
     builder.scenario.takeover_policy = TakeoverPolicy::kNoOutage;
-    for (int count = 0; count < 3; ++count)
+    for (int count = 0; count < 3; ++count) {
       add_root_outage(builder, builder.draw_following_trigger(7s));
+    }
   };
   cases["attached-outage-in-detection"] = [](Builder& builder) {
     add_silent_node(builder);

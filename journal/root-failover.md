@@ -166,6 +166,7 @@ the fence then waited 0.25 s for the cut-off nodes' confirmations).
 A first version counted every round without a quorum as an outage. A silent node that hides half of
 the tree causes such rounds until its bypass, and a pause 3 s later replaced the root
 (`attached-outage-in-detection` 7053032). The quorum must now be missing for 1.5 s, or every peer silent.
+The rounds before a new tree's first quorum had counted too, which the test with real processes found.
 
 With a pause followed by a loss, the slowest of 2,000 detections took 9.65 s. The shorter confirmation
 and the 0.8 s also help trees with only detached jobs: with three losses aimed at one verdict, 2 of 4,000

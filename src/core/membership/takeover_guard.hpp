@@ -27,13 +27,17 @@ namespace membership {
 
 class TakeoverGuard {
  public:
+  explicit TakeoverGuard(bool is_first_root) : is_tree_starting_(is_first_root) {}
+
   void set_policy(TakeoverPolicy policy) { policy_ = policy; }
   Duration get_heartbeat_interval() const {
     return policy_ == TakeoverPolicy::kRepeatedOutage ? kShortHeartbeatInterval
                                                       : kHeartbeatInterval;
   }
   // The root has just been stalled, or reaches no node.
-  void record_outage(TimePoint now) { outage_time_ = now; }
+  void record_outage(TimePoint now) {
+    if (!is_tree_starting_) outage_time_ = now;
+  }
 
   // Whether a round that starts now would protect the root from an outage that follows it.
   bool can_protect_root(TimePoint now) const {
@@ -45,7 +49,10 @@ class TakeoverGuard {
   // Returns RoundStatus::takeover_delay for a round that the next one follows after `interval`.
   Duration start_round(TimePoint now, Duration interval, bool has_quorum) {
     has_quorum_ = has_quorum;
-    if (has_quorum) quorum_time_ = now;
+    if (has_quorum) {
+      quorum_time_ = now;
+      is_tree_starting_ = false;
+    }
     // A silent node that hides half of the tree is bypassed sooner.
     if (now - kRoundTimeout > quorum_time_) record_outage(now);
     is_root_protected_ = can_protect_root(now);
@@ -58,6 +65,7 @@ class TakeoverGuard {
   // An outage can delay the verdict on any node that failed before its end.
   bool has_recent_outage(TimePoint now) const { return now - kVerdictDelay <= outage_time_; }
 
+  bool is_tree_starting_;  // the first root has had no quorum yet
   // A candidate does not know the jobs yet.
   TakeoverPolicy policy_ = TakeoverPolicy::kAnyOutage;
   TimePoint outage_time_ = TimePoint::min();

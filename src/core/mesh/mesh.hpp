@@ -45,6 +45,9 @@ class Mesh {
   virtual void send_frame(NodeIndex peer, Channel channel, Frame frame) = 0;
   // Connects ahead of the first frame.
   virtual void open_channel(NodeIndex peer, Channel channel) = 0;
+  // If both ends connected at once, moves both directions to one connection, so that data carries
+  // TCP's acknowledgements. The move delays this node's next frames by one round trip.
+  virtual void share_link(NodeIndex /*peer*/, Channel /*channel*/) {}
   // For the shutdown: from now on a link that closes is dialed again only if its peer is in
   // `peers`.
   void restrict_reconnects(IndexSet peers) { reconnected_peers_ = std::move(peers); }

@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // A receiver acknowledges after this many bytes, or this delay, or together with a frame of its own
-// after kPiggybackBytes. A frame counts as at least the receive buffer that it may keep allocated.
+// after half of either. A frame counts as at least the receive buffer that it may keep allocated.
 constexpr size_t kAcknowledgementBytes = size_t{256} << 10;
 constexpr size_t kPiggybackBytes = kAcknowledgementBytes / 2;
 constexpr size_t kMinFrameChargeBytes = 4096;
@@ -31,7 +31,8 @@ constexpr uint32_t kFailureCountBeforeRelay = 5;
 }  // namespace
 
 MeshSession::MeshSession(Scheduler& scheduler, Carrier& carrier, NodeIndex peer, Channel channel)
-    : carrier_(carrier),
+    : scheduler_(scheduler),
+      carrier_(carrier),
       peer_(peer),
       channel_(channel),
       connect_timer_(scheduler),
@@ -45,7 +46,10 @@ void MeshSession::send_frame(Frame frame) {
   retained_frames_.push_back(std::move(frame));
   ensure_link();
   transmit_frames();
-  if (unacknowledged_bytes_ >= kPiggybackBytes && route_ == reply_route_) send_acknowledgement();
+  if (unacknowledged_bytes_ > 0 && route_ == reply_route_ &&
+      (unacknowledged_bytes_ >= kPiggybackBytes || scheduler_.get_time() >= piggyback_time_)) {
+    send_acknowledgement();
+  }
   if (!probe_timer_.is_pending()) start_probe_timer();
 }
 
@@ -56,6 +60,16 @@ LinkId MeshSession::ensure_link() {
   link_ = carrier_.open_link(*this);
   connect_timer_.start(kConnectTimeout, [this] { abandon_link(); });
   return link_;
+}
+
+void MeshSession::move_to_accepted_link() {
+  if (accepted_link_ == 0 || accepted_link_ == link_ || !is_link_connected_ ||
+      route_ != MeshRoute{.link = link_} || reply_route_ != MeshRoute{.link = accepted_link_}) {
+    return;
+  }
+  link_ = accepted_link_;
+  start_probe_timer();  // a probe on the new link could overtake frames and report them lost
+  handle_link_connected();
 }
 
 void MeshSession::stop() {
@@ -240,14 +254,18 @@ bool MeshSession::accept_frame(MeshRoute route, const Frame& frame, uint64_t seq
   ++received_count_;
   reply_route_ = route;
   unacknowledged_bytes_ += std::max(get_encoded_size(frame), kMinFrameChargeBytes);
-  if (unacknowledged_bytes_ >= kAcknowledgementBytes) send_acknowledgement();
-  acknowledgement_timer_.start_unless_pending(kAcknowledgementDelay,
-                                              [this] { send_acknowledgement(); });
+  if (unacknowledged_bytes_ >= kAcknowledgementBytes) {
+    send_acknowledgement();
+  } else if (!acknowledgement_timer_.is_pending()) {
+    piggyback_time_ = scheduler_.get_time() + kAcknowledgementDelay / 2;
+    acknowledgement_timer_.start(kAcknowledgementDelay, [this] { send_acknowledgement(); });
+  }
   return true;
 }
 
 void MeshSession::send_acknowledgement() {
   if (std::exchange(unacknowledged_bytes_, 0) == 0) return;
+  acknowledgement_timer_.cancel();
   carrier_.send_on_route(*this, reply_route_,
                          make_frame(wire::MeshAcknowledgementT{.received_count = received_count_}),
                          0);

@@ -8,7 +8,7 @@
 // small probe, and the answer's count shows which frames were lost. While direct connections fail,
 // each round also probes through a few more relays, and the first to answer becomes the route.
 //
-// If both sides connect at once, each sends on its own link.
+// If both sides connect at once, each sends on its own link until move_to_accepted_link.
 //
 // A session of Channel::kForwarded has no link and one permanent route, whose `relay` is the peer.
 // That route loses or reorders frames only when a node on it dies, which the same probes find.
@@ -53,6 +53,8 @@ class MeshSession {
   void send_frame(Frame frame);
   // Returns the direct link, which may still be connecting, or 0 during a backoff.
   LinkId ensure_link();
+  // Does nothing unless each direction works on a direct link of its own. Resends no frame.
+  void move_to_accepted_link();
   // Returns true if `frame` was a probe, an answer or an acknowledgement, which have no number.
   bool handle_unnumbered_frame(MeshRoute route, const Frame& frame);
   // Returns true if `frame` is the next one to deliver.
@@ -84,6 +86,7 @@ class MeshSession {
   void handle_probe_timeout();
   void send_acknowledgement();
 
+  Scheduler& scheduler_;
   Carrier& carrier_;
   NodeIndex peer_;
   Channel channel_;
@@ -113,6 +116,7 @@ class MeshSession {
   uint64_t received_count_ = 0;
   MeshRoute reply_route_;
   size_t unacknowledged_bytes_ = 0;
+  TimePoint piggyback_time_;
   Timer acknowledgement_timer_;
 };
 

@@ -57,6 +57,10 @@ void ReliableMesh::open_channel(NodeIndex peer, Channel channel) {
   if (!is_dead(peer)) get_session(peer, channel).ensure_link();
 }
 
+void ReliableMesh::share_link(NodeIndex peer, Channel channel) {
+  if (peer < get_self() && !is_dead(peer)) get_session(peer, channel).move_to_accepted_link();
+}
+
 ReliableMesh::Session& ReliableMesh::get_session(NodeIndex peer, Channel channel) {
   MeshSession::Carrier& carrier = *this;
   return sessions_.try_emplace({peer, channel}, get_scheduler(), carrier, peer, channel)

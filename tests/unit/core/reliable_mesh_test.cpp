@@ -125,6 +125,29 @@ TEST(ReliableMeshTest, RepliesShareTheLinkAndAcknowledgementsAreRare) {
   EXPECT_LT(cluster.sum_counter(&ProcessCounters::frames_sent), 1060);
 }
 
+TEST(ReliableMeshTest, SharingALinkDelaysOneDirectionOnceAndResendsNothing) {
+  Cluster cluster(2);
+  cluster.network.get_conditions() = {.delay = 10ms, .jitter = {}};
+  const auto send_both_ways = [&] {
+    cluster.send_frames(0, 1, 5);
+    cluster.send_frames(1, 0, 5);
+  };
+  send_both_ways();
+  ASSERT_TRUE(cluster.deliver_within(100ms));
+  for (const uint64_t expected_delayed_count : {5, 0}) {
+    send_both_ways();
+    cluster.meshes[0].share_link(1, Channel::kControl);
+    cluster.meshes[1].share_link(0, Channel::kControl);
+    send_both_ways();
+    cluster.network.run_for(15ms);
+    EXPECT_EQ(cluster.count_undelivered_frames(), expected_delayed_count);
+    EXPECT_TRUE(cluster.deliver_within(20ms));
+  }
+  cluster.network.run_for(10s);
+  EXPECT_EQ(cluster.sum_counter(&ProcessCounters::links_opened), 2);
+  for (const ReliableMesh& mesh : cluster.meshes) EXPECT_EQ(mesh.get_resent_frame_count(), 0);
+}
+
 TEST(ReliableMeshTest, PauseCausesNoResendAndNoConnection) {
   Cluster cluster(8);
   cluster.send_frames(0, 1);

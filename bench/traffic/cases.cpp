@@ -63,6 +63,7 @@ std::vector<Case> Suite::list_cases() {
   add_barrier_cases(cases);
   add_cases_beside_bulk(cases);
   cases.push_back({"halo", std::bind_front(run_halo_exchange, std::ref(job_))});
+  cases.push_back({"all_to_all", std::bind_front(run_all_to_all, std::ref(job_), 1024)});
   add_flood_cases(cases);
   return cases;
 }

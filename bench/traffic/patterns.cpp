@@ -125,6 +125,19 @@ Measurement run_halo_exchange(Job& job, uint64_t duration_ns) {
   });
 }
 
+Measurement run_all_to_all(Job& job, size_t message_size, uint64_t duration_ns) {
+  const banyan_job_info_t& info = job.get_info();
+  std::vector<Rank> peers;
+  for (NodeIndex offset = 1; offset < info.node_count; ++offset) {
+    peers.push_back(job.get_rank((info.node_index + offset) % info.node_count, info.local_rank));
+  }
+  Group group(job.get_all_ranks());
+  return measure_together(group, duration_ns, [&] {
+    for (const Rank peer : peers) job.send_message(peer, Tag::kData, message_size);
+    for (const Rank peer : peers) job.receive_message(peer);
+  });
+}
+
 Measurement run_barriers(const IndexSet& ranks, uint64_t duration_ns) {
   Group group(ranks);
   return measure_together(group, duration_ns, [&] { group.run_barrier(); });

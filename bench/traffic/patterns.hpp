@@ -13,6 +13,8 @@ Measurement run_ping_pong(Job& job, Rank source, Rank destination, uint64_t dura
 Measurement run_bulk_stream(Job& job, Rank source, Rank destination, uint64_t duration_ns);
 // Latency is one exchange of 4 KiB with each of four neighbours on a periodic grid.
 Measurement run_halo_exchange(Job& job, uint64_t duration_ns);
+// Latency is one exchange of message_size bytes with one rank of every other node.
+Measurement run_all_to_all(Job& job, size_t message_size, uint64_t duration_ns);
 Measurement run_barriers(const IndexSet& ranks, uint64_t duration_ns);
 
 // Senders send batches. The last message of each is a probe, which its receiver answers, and a

@@ -31,9 +31,12 @@ constexpr uint32_t get_receive_window(uint32_t local_rank_count, uint32_t fragme
 }
 
 // What one node may send to another without a grant. Adjacent nodes exchange halos and get more.
-constexpr uint32_t get_eager_allowance(uint32_t node_count, NodeIndex first, NodeIndex second) {
+// Without bulk relays, half of their budget is added.
+constexpr uint32_t get_eager_allowance(uint32_t node_count, bool has_bulk_relays, NodeIndex first,
+                                       NodeIndex second) {
   const bool is_adjacent = std::max(first, second) - std::min(first, second) <= 1;
-  return is_adjacent ? kMebibyte : std::min(8 * kMebibyte / node_count, kMebibyte);
+  const uint32_t total_cost = (has_bulk_relays ? 8 : 16) * kMebibyte;
+  return is_adjacent ? kMebibyte : std::min(total_cost / node_count, kMebibyte);
 }
 
 // What a neighbour may send over one bulk link before credit returns. An express link gets a

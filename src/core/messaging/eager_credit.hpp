@@ -26,22 +26,38 @@ class EagerCredit {
 
   // At the destination, when an eager fragment was pushed to its rank or dropped.
   void release_credit(NodeIndex origin, uint32_t cost) {
-    uint32_t& released_cost = released_costs_[origin];
-    released_cost += cost;
-    if (released_cost < get_allowance(origin) / 4) return;
-    streams_.send_record(origin, make_record(RecordKind::EagerRelease, 0, kUnusedRank, kUnusedRank,
-                                             std::exchange(released_cost, 0)));
+    ReleasedCredit& credit = released_credits_[origin];
+    credit.unreported_cost += cost;
+    const uint32_t allowance = get_allowance(origin);
+    if (credit.unreported_cost < std::min(allowance / 4, kMaxUnreportedCost)) return;
+    credit.deferred_cost += credit.unreported_cost;
+    const Record record = make_record(RecordKind::EagerRelease, 0, kUnusedRank, kUnusedRank,
+                                      std::exchange(credit.unreported_cost, 0));
+    if (credit.deferred_cost < allowance / 4) {
+      streams_.defer_record(origin, record);
+    } else {
+      credit.deferred_cost = 0;
+      streams_.send_record(origin, record);
+    }
   }
 
  private:
+  static constexpr uint32_t kMaxUnreportedCost = 16 * kKibibyte;
+
+  struct ReleasedCredit {
+    uint32_t unreported_cost = 0;
+    uint32_t deferred_cost = 0;  // since the last record that was sent at once
+  };
+
   uint32_t get_allowance(NodeIndex peer) const {
-    return get_eager_allowance(mesh_.get_node_table().get_node_count(), mesh_.get_self(), peer);
+    return get_eager_allowance(mesh_.get_node_table().get_node_count(), streams_.has_bulk_relays(),
+                               mesh_.get_self(), peer);
   }
 
   const Mesh& mesh_;
   NodeStreams& streams_;
   std::unordered_map<NodeIndex, uint32_t> used_costs_;
-  std::unordered_map<NodeIndex, uint32_t> released_costs_;
+  std::unordered_map<NodeIndex, ReleasedCredit> released_credits_;
 };
 
 }  // namespace banyan::messaging

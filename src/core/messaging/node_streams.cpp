@@ -10,12 +10,18 @@ constexpr Duration kDeferredFlushDelay = std::chrono::milliseconds(2);
 constexpr uint32_t kMaxExpressMessageSize = 8 << 10;
 // A packet is closed when its body reaches this size.
 constexpr size_t kPacketSize = 32 << 10;
+// The mean backlog of a stream from which express packets use bulk links, until it has halved.
+constexpr size_t kDirectBacklogBytes = 16 << 10;
+// A few streams, however busy, stay below the mean over this many.
+constexpr size_t kMinBacklogStreamCount = 16;
+constexpr Duration kLinkChoiceInterval = std::chrono::milliseconds(5);
 
 }  // namespace
 
 void NodeStreams::LaneState::release_packets(uint64_t acknowledged_sequence) {
   while (!unacknowledged_packets.empty() &&
          unacknowledged_packets.front().sequence <= acknowledged_sequence) {
+    unacknowledged_bytes -= unacknowledged_packets.front().body.size();
     unacknowledged_packets.pop_front();
   }
 }
@@ -38,7 +44,8 @@ Lane NodeStreams::Stream::assign_lane(const Record& record) {
 NodeStreams::NodeStreams(Mesh& mesh, RecordHandler handler)
     : mesh_(mesh),
       handler_(std::move(handler)),
-      router_(mesh, std::bind_front(&NodeStreams::handle_packet, this)),
+      router_(mesh, std::bind_front(&NodeStreams::handle_packet, this),
+              std::bind_front(&NodeStreams::send_express_packet, this)),
       flush_timer_(mesh.get_scheduler()),
       deferred_flush_timer_(mesh.get_scheduler()),
       acknowledgement_timer_(mesh.get_scheduler()) {}
@@ -99,6 +106,7 @@ void NodeStreams::close_packet(NodeIndex node, Stream& stream, Lane lane) {
     return;
   }
   const uint64_t preceding_express_sequence = stream.express.sent_sequence;
+  state.unacknowledged_bytes += body.size();
   state.unacknowledged_packets.push_back(
       {++state.sent_sequence, preceding_express_sequence, std::move(body), message_count});
   transmit_packet(node, stream, lane, state.unacknowledged_packets.back());
@@ -111,11 +119,47 @@ void NodeStreams::close_packets(NodeIndex node, Stream& stream) {
 
 void NodeStreams::transmit_packet(NodeIndex node, Stream& stream, Lane lane, const Packet& packet) {
   stream.needs_acknowledgement = false;
-  router_.send_packet(lane,
+  router_.send_packet(lane == Lane::Express ? express_link_lane_ : lane,
                       {packet.sequence, packet.preceding_express_sequence,
                        stream.express.received_sequence, stream.bulk.received_sequence,
-                       mesh_.get_self(), node, static_cast<uint32_t>(packet.body.size())},
+                       mesh_.get_self(), node, static_cast<uint32_t>(packet.body.size()), lane},
                       packet.body);
+}
+
+void NodeStreams::schedule_express_packet(NodeIndex node, Stream& stream) {
+  if (std::exchange(stream.is_packet_scheduled, true)) return;
+  router_.schedule_packet(express_link_lane_, node);
+}
+
+void NodeStreams::send_express_packet(NodeIndex node) {
+  Stream& stream = streams_.at(node);
+  stream.is_packet_scheduled = false;
+  if (!stream.express.open_body.empty()) {
+    close_packet(node, stream, Lane::Express);
+  } else if (stream.needs_acknowledgement) {
+    transmit_packet(node, stream, Lane::Express, {});
+  }
+}
+
+void NodeStreams::choose_express_links() {
+  if (has_bulk_relays()) return;
+  const TimePoint now = mesh_.get_scheduler().get_time();
+  if (now - link_choice_time_ < kLinkChoiceInterval) return;
+  link_choice_time_ = now;
+  const size_t threshold_bytes = kDirectBacklogBytes / (express_link_lane_ == Lane::Bulk ? 2 : 1);
+  size_t backlog_bytes = 0;
+  for (const auto& [node, stream] : streams_) {
+    // If express links are direct too, the only gain is to share the transmissions of bulk data.
+    const size_t express_bytes =
+        router_.has_relays(Lane::Express)
+            ? stream.express.open_body.size() + stream.express.unacknowledged_bytes
+            : 0;
+    backlog_bytes +=
+        std::min(express_bytes + stream.bulk.unacknowledged_bytes, 3 * threshold_bytes);
+  }
+  const size_t stream_count =
+      std::max<size_t>(mesh_.get_node_table().get_node_count(), kMinBacklogStreamCount);
+  express_link_lane_ = backlog_bytes >= stream_count * threshold_bytes ? Lane::Bulk : Lane::Express;
 }
 
 void NodeStreams::schedule_flush(NodeIndex node, Stream& stream) {
@@ -125,11 +169,14 @@ void NodeStreams::schedule_flush(NodeIndex node, Stream& stream) {
 }
 
 void NodeStreams::flush_streams() {
+  choose_express_links();
   for (const NodeIndex node : nodes_to_flush_) {
     const auto entry = streams_.find(node);
     if (entry == streams_.end()) continue;
-    entry->second.is_flush_scheduled = false;
-    close_packets(node, entry->second);
+    Stream& stream = entry->second;
+    stream.is_flush_scheduled = false;
+    if (node == mesh_.get_self() || !stream.bulk.open_body.empty()) close_packets(node, stream);
+    if (!stream.express.open_body.empty()) schedule_express_packet(node, stream);
   }
   nodes_to_flush_.clear();
   router_.flush_links();
@@ -161,12 +208,12 @@ void NodeStreams::send_acknowledgements() {
     if (entry == streams_.end()) continue;
     Stream& stream = entry->second;
     stream.is_acknowledgement_scheduled = false;
-    if (stream.needs_acknowledgement) transmit_packet(node, stream, Lane::Express, {});
+    if (stream.needs_acknowledgement) schedule_express_packet(node, stream);
   }
   router_.flush_links();
 }
 
-void NodeStreams::handle_packet(Lane lane, const wire::PacketHeader& header, ByteSpan body) {
+void NodeStreams::handle_packet(const wire::PacketHeader& header, ByteSpan body) {
   Stream& stream = get_stream(header.origin());
   stream.express.release_packets(header.acknowledged_express_sequence());
   const size_t bulk_packet_count = stream.bulk.unacknowledged_packets.size();
@@ -179,20 +226,35 @@ void NodeStreams::handle_packet(Lane lane, const wire::PacketHeader& header, Byt
   if (header.sequence() == 0) return;
   // A duplicate is acknowledged too: the first acknowledgement may have been lost with a relay.
   schedule_acknowledgement(header.origin(), stream);
-  uint64_t& received_sequence = stream.get_lane(lane).received_sequence;
+  uint64_t& received_sequence = stream.get_lane(header.lane()).received_sequence;
+  if (header.lane() == Lane::Express && header.sequence() > received_sequence + 1) {
+    stream.reordered_bodies.try_emplace(header.sequence(), Bytes::copy_from(body));
+  }
   if (header.sequence() != received_sequence + 1) return;
   ++received_sequence;
-
-  auto& early_packets = stream.early_packets;
   if (header.preceding_express_sequence() > stream.express.received_sequence) {
-    early_packets.push_back({header.preceding_express_sequence(), Bytes::copy_from(body)});
+    stream.early_packets.push_back({header.preceding_express_sequence(), Bytes::copy_from(body)});
     return;
   }
   dispatch_records(header.origin(), body);
-  while (!early_packets.empty() &&
-         early_packets.front().preceding_express_sequence <= stream.express.received_sequence) {
-    dispatch_records(header.origin(), early_packets.front().body.get_span());
-    early_packets.pop_front();
+  dispatch_waiting_packets(header.origin(), stream);
+}
+
+void NodeStreams::dispatch_waiting_packets(NodeIndex origin, Stream& stream) {
+  uint64_t& express_sequence = stream.express.received_sequence;
+  auto& early_packets = stream.early_packets;
+  while (true) {
+    // An early packet was acknowledged, so the next express packet may depend on it.
+    if (!early_packets.empty() &&
+        early_packets.front().preceding_express_sequence <= express_sequence) {
+      dispatch_records(origin, early_packets.front().body.get_span());
+      early_packets.pop_front();
+    } else if (const auto entry = stream.reordered_bodies.extract(express_sequence + 1)) {
+      ++express_sequence;
+      dispatch_records(origin, entry.mapped().get_span());
+    } else {
+      return;
+    }
   }
 }
 
@@ -205,6 +267,7 @@ void NodeStreams::remove_nodes(const IndexSet& dead_nodes) {
   router_.remove_nodes(dead_nodes);
   std::erase_if(streams_, [&](const auto& entry) { return dead_nodes.contains(entry.first); });
   for (auto& [node, stream] : streams_) {
+    if (stream.is_packet_scheduled) router_.schedule_packet(express_link_lane_, node);
     if (!update_routes(node, stream)) continue;
     if (stream.express.received_sequence + stream.bulk.received_sequence > 0) {
       schedule_acknowledgement(node, stream);  // the last one may have been lost

@@ -5,9 +5,12 @@
 // express record may overtake bulk ones, never the reverse. A record that must stay behind a bulk
 // record uses the bulk lane until that one is acknowledged.
 //
-// The records of one event and lane form a numbered packet, which is kept until a cumulative
-// acknowledgement covers it. There is no retransmit timer. When a death changes a stream's route,
-// its unacknowledged packets are sent again, and the destination accepts only the next number.
+// The records of one lane form numbered packets, which are kept until a cumulative acknowledgement
+// covers them. There is no retransmit timer. When a death changes a stream's route, its
+// unacknowledged packets are sent again, and the destination handles each number once, in order.
+//
+// A relay merges small packets, which is useless if the streams have enough data to fill their own.
+// While they do, express packets use the links of the bulk lane, provided that those are direct.
 #pragma once
 
 #include <functional>
@@ -37,6 +40,7 @@ class NodeStreams {
   void flush_streams();
   // Call it when the view has new dead nodes.
   void remove_nodes(const IndexSet& dead_nodes);
+  bool has_bulk_relays() const { return router_.has_relays(Lane::Bulk); }
   uint64_t get_resent_message_count() const { return resent_message_count_; }
 
  private:
@@ -53,6 +57,7 @@ class NodeStreams {
     uint64_t sent_sequence = 0;
     uint64_t received_sequence = 0;
     std::list<Packet> unacknowledged_packets;
+    size_t unacknowledged_bytes = 0;
 
     void release_packets(uint64_t acknowledged_sequence);
   };
@@ -67,6 +72,9 @@ class NodeStreams {
     std::map<std::pair<Rank, Rank>, uint64_t> bulk_sequences;
     // Bulk packets that overtook an express one. The credit of their fragments bounds them.
     std::list<EarlyPacket> early_packets;
+    // By sequence: express packets that overtook one on another route. Likewise bounded.
+    std::map<uint64_t, Bytes> reordered_bodies;
+    bool is_packet_scheduled = false;  // with the router
     bool is_flush_scheduled = false;
     bool is_deferred_flush_scheduled = false;
     bool needs_acknowledgement = false;
@@ -84,11 +92,15 @@ class NodeStreams {
   void close_packet(NodeIndex node, Stream& stream, Lane lane);
   void close_packets(NodeIndex node, Stream& stream);
   void transmit_packet(NodeIndex node, Stream& stream, Lane lane, const Packet& packet);
+  void schedule_express_packet(NodeIndex node, Stream& stream);
+  void send_express_packet(NodeIndex node);
+  void choose_express_links();
   void schedule_flush(NodeIndex node, Stream& stream);
   void flush_deferred_streams();
   void schedule_acknowledgement(NodeIndex node, Stream& stream);
   void send_acknowledgements();
-  void handle_packet(Lane lane, const wire::PacketHeader& header, ByteSpan body);
+  void handle_packet(const wire::PacketHeader& header, ByteSpan body);
+  void dispatch_waiting_packets(NodeIndex origin, Stream& stream);
   void dispatch_records(NodeIndex origin, ByteSpan body);
 
   Mesh& mesh_;
@@ -99,6 +111,8 @@ class NodeStreams {
   std::vector<NodeIndex> deferred_nodes_;
   std::vector<NodeIndex> nodes_to_acknowledge_;
   std::vector<Bytes> loopback_bodies_;
+  Lane express_link_lane_ = Lane::Express;  // the lane whose links carry express packets
+  TimePoint link_choice_time_;
   uint64_t resent_message_count_ = 0;
   Timer flush_timer_;
   Timer deferred_flush_timer_;

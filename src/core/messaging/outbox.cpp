@@ -137,6 +137,21 @@ void Outbox::handle_grant(NodeIndex origin, const Record& record) {
   }
 }
 
+void Outbox::send_eager_fragments(NodeIndex node) {
+  if (queues_.empty()) return;
+  const IndexSet node_ranks = context_.job.map.get_ranks(node);
+  for (const IndexRange ranks : node_ranks.get_ranges()) {
+    auto entry = queues_.lower_bound(ranks.first);
+    while (entry != queues_.end() && entry->first < ranks.end) {
+      DestinationQueue& queue = entry->second;
+      const uint32_t cost = get_fragment_cost(queue.fragments.peek_next().data.size());
+      if (!context_.eager_credit.acquire_credit(node, cost)) return;
+      transmit_fragment(node, queue, queue.fragments.pop_next(), RecordKind::EagerFragment);
+      if (queue.fragments.empty()) entry = queues_.erase(entry);
+    }
+  }
+}
+
 void Outbox::handle_pull(NodeIndex origin, const Record& record) {
   const auto entry = queues_.find(record.destination());
   if (entry != queues_.end() && entry->second.fragments.contains(record.source())) {

@@ -1,8 +1,9 @@
 // The sending side of one job on one node.
 //
 // A fragment leaves at once on eager credit if nothing waits for its destination. Otherwise it is
-// queued and announced by a Demand, and leaves on a Grant or a Pull. The unused part of a grant is
-// refunded at once, so an idle node holds no credit. State exists only for pending fragments.
+// queued and announced by a Demand, and leaves on a Grant, a Pull or restored eager credit. The
+// unused part of a grant is refunded at once, so an idle node holds no credit. State exists only
+// for pending fragments.
 #pragma once
 
 #include <map>
@@ -28,6 +29,8 @@ class Outbox {
 
   void handle_delivered(const Record& record);
   void handle_grant(NodeIndex origin, const Record& record);
+  // Call it when eager credit for `node` was restored.
+  void send_eager_fragments(NodeIndex node);
   void handle_pull(NodeIndex origin, const Record& record);
   // Fails the pending sends to these ranks.
   void fail_destinations(IndexRange destinations);

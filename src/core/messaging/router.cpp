@@ -9,11 +9,16 @@ namespace {
 constexpr size_t kBatchSize = kMaxFragmentSize;
 // The same for a body of this node, which keeps no receive buffer allocated.
 constexpr size_t kMinSharedBodySize = 8 << 10;
-constexpr Duration kMaxReplyDelay = std::chrono::milliseconds(25);
+constexpr uint32_t kMaxHeldCost = 256 << 10;
+// Held links are examined at least this often, because their interval may shrink.
+constexpr Duration kMaxReleaseDelay = std::chrono::milliseconds(8);
+constexpr int64_t kReleasesPerInterval = 8;
 
 uint32_t get_packet_cost(const wire::PacketHeader& header) {
   return get_fragment_cost(header.body_size());
 }
+
+Channel get_channel(Lane lane) { return lane == Lane::Bulk ? Channel::kBulk : Channel::kMessage; }
 
 uint64_t get_flow_key(const wire::PacketHeader& header) {
   return uint64_t{header.origin()} << 32 | header.destination();
@@ -21,9 +26,20 @@ uint64_t get_flow_key(const wire::PacketHeader& header) {
 
 }  // namespace
 
-Router::Router(Mesh& mesh, PacketHandler handler)
+void Router::Link::close_batch() {
+  if (batch_headers.empty()) return;
+  closed_batches.push_back({std::exchange(batch_headers, {}), Bytes::copy_from(batch_bodies)});
+  batch_bodies.clear();
+}
+
+bool Router::Link::is_urgent() const {
+  return queued_cost >= std::min(window / 2, kMaxHeldCost) || credit_to_return >= window / 2;
+}
+
+Router::Router(Mesh& mesh, PacketHandler handler, PacketSource source)
     : mesh_(mesh),
       handler_(std::move(handler)),
+      source_(std::move(source)),
       express_routes_(mesh.get_node_table().get_node_count(), mesh.get_node_table().get_radix(),
                       Lane::Express),
       bulk_routes_(mesh.get_node_table().get_node_count(), mesh.get_node_table().get_radix(),
@@ -49,8 +65,7 @@ Router::Link& Router::get_link(NodeIndex neighbour, Lane lane) {
     return entry->second;
   }
   const uint32_t window = get_link_window(get_routes(lane).get_relay_link_count());
-  Link link{neighbour, lane, lane == Lane::Bulk ? window : window / 4,
-            BatchPacer(mesh_.get_self() < neighbour)};
+  Link link{neighbour, lane, lane == Lane::Bulk ? window : window / 4};
   return links_.emplace(std::pair(neighbour, lane), std::move(link)).first->second;
 }
 
@@ -73,13 +88,24 @@ void Router::send_packet(Lane lane, const wire::PacketHeader& header, const Byte
   }
 }
 
+void Router::schedule_packet(Lane lane, NodeIndex destination) {
+  Link& link = get_outgoing_link(destination, lane);
+  link.scheduled_destinations.push_back(destination);
+  mark_for_flush(link);
+}
+
 void Router::handle_batch(NodeIndex neighbour, const wire::PacketBatch& batch,
                           const Bytes& bodies) {
   if (batch.lane() > Lane::MAX) return;
   Link& link = get_link(neighbour, batch.lane());
   link.used_credit -= std::min(link.used_credit, batch.returned_credit());
   transmit_waiting_packets(link);
-  update_pacer(link, {batch.requests_reply(), batch.is_reply()});
+  if (const wire::BatchPacing* pacing = batch.pacing()) {
+    get_pacer(link).record_received_batch(
+        link.pacing, mesh_.get_scheduler().get_time(),
+        TimePoint(std::chrono::microseconds(pacing->send_time_us())),
+        std::chrono::microseconds(pacing->interval_us()));
+  }
   if (batch.packets() == nullptr) return;
   size_t offset = 0;
   for (const wire::PacketHeader* header : *batch.packets()) {
@@ -94,7 +120,7 @@ void Router::handle_packet(Link& incoming_link, const wire::PacketHeader& header
   const ByteSpan body = bodies.get_span().subspan(offset, header.body_size());
   const bool has_live_ends = is_live_node(header.origin()) && is_live_node(header.destination());
   if (has_live_ends && header.destination() == mesh_.get_self()) {
-    handler_(incoming_link.lane, header, body);
+    handler_(header, body);
   } else if (has_live_ends) {
     Link& link = get_outgoing_link(header.destination(), incoming_link.lane);
     // A packet that would turn back was routed before a death, so its origin sends it again.
@@ -116,19 +142,16 @@ void Router::transmit_packet(Link& link, const wire::PacketHeader& header, const
   const size_t size = header.body_size();
   const bool has_own_frame =
       size >= (header.origin() == mesh_.get_self() ? kMinSharedBodySize : kBatchSize);
-  if (!link.batch_headers.empty() &&
-      (has_own_frame || link.batch_bodies.size() + size >= kBatchSize)) {
-    send_batch(link);
-  }
+  if (has_own_frame || link.batch_bodies.size() + size >= kBatchSize) link.close_batch();
   link.used_credit += get_packet_cost(header);
-  link.pacer.count_packet();
-  link.batch_headers.push_back(header);
+  link.queued_cost += get_packet_cost(header);
   if (has_own_frame) {
-    send_batch(link, bodies.get_slice(offset, size));
-    return;
+    link.closed_batches.push_back({{header}, bodies.get_slice(offset, size)});
+  } else {
+    const ByteSpan body = bodies.get_span().subspan(offset, size);
+    link.batch_headers.push_back(header);
+    link.batch_bodies.insert(link.batch_bodies.end(), body.begin(), body.end());
   }
-  const ByteSpan body = bodies.get_span().subspan(offset, size);
-  link.batch_bodies.insert(link.batch_bodies.end(), body.begin(), body.end());
   mark_for_flush(link);
 }
 
@@ -142,7 +165,7 @@ void Router::transmit_waiting_packets(Link& link) {
 
 void Router::return_credit(Link& link, const wire::PacketHeader& header) {
   link.credit_to_return += get_packet_cost(header);
-  if (link.must_return_credit()) mark_for_flush(link);
+  if (link.credit_to_return >= link.window / 4) mark_for_flush(link);
 }
 
 void Router::return_credit(Lane lane, const WaitingPacket& packet) {
@@ -155,64 +178,76 @@ void Router::mark_for_flush(Link& link) {
 }
 
 void Router::flush_links() {
-  for (Link* link : links_to_flush_) {
-    link->needs_flush = false;
-    if (link->must_return_credit() || (!link->batch_headers.empty() && !link->pacer.is_busy())) {
-      send_batch(*link);
+  if (links_to_flush_.empty()) return;
+  const TimePoint now = mesh_.get_scheduler().get_time();
+  // The PacketSource may append further links.
+  // NOLINTNEXTLINE(modernize-loop-convert)
+  for (size_t index = 0; index < links_to_flush_.size(); ++index) {
+    Link& link = *links_to_flush_[index];
+    const Duration wait_time = get_pacer(link).get_wait_time(link.pacing, now);
+    if ((wait_time == Duration::zero() && !link.is_held) || link.is_urgent()) {
+      send_batches(link, now);
+    } else {
+      hold_link(link, now, wait_time);
     }
+    link.needs_flush = false;
   }
   links_to_flush_.clear();
 }
 
-void Router::update_pacer(Link& link, BatchPacer::Flags flags) {
-  if (flags.is_reply && link.pacer.is_awaiting_reply()) {
-    min_round_trip_ =
-        std::min(min_round_trip_, mesh_.get_scheduler().get_time() - link.request_time);
+void Router::hold_link(Link& link, TimePoint now, Duration wait_time) {
+  if (std::exchange(link.is_held, true)) return;
+  held_links_.push_back(&link);
+  mesh_.share_link(link.neighbour, get_channel(link.lane));
+  // The minimum makes several links share one wake-up.
+  const Duration delay =
+      std::min(std::max(wait_time, get_pacer(link).get_interval(now) / kReleasesPerInterval),
+               kMaxReleaseDelay);
+  if (release_timer_.is_pending() && release_time_ <= now + delay) return;
+  release_time_ = now + delay;
+  release_timer_.start(delay, [this] { release_held_links(); });
+}
+
+void Router::release_held_links() {
+  for (Link* link : std::exchange(held_links_, {})) {
+    link->is_held = false;
+    mark_for_flush(*link);
   }
-  link.pacer.record_received_batch(flags);
-  if (!link.batch_headers.empty()) mark_for_flush(link);
-  if (!flags.requests_reply) return;
-  links_to_reply_.push_back(&link);
-  if (!reply_timer_.is_pending()) reply_timer_.start(get_reply_delay(), [this] { send_replies(); });
+  flush_links();
 }
 
-// One stream through a relay, which has two busy links, is not delayed.
-Duration Router::get_reply_delay() const {
-  const int64_t busy_count =
-      std::ranges::count_if(links_, [](const auto& entry) { return entry.second.pacer.is_busy(); });
-  return std::clamp(min_round_trip_ * (busy_count - 2) * 30 / 100, Duration::zero(),
-                    kMaxReplyDelay);
-}
-
-void Router::send_replies() {
-  for (Link* link : links_to_reply_) {
-    if (link->pacer.must_reply()) send_batch(*link);
+void Router::send_batches(Link& link, TimePoint now) {
+  for (const NodeIndex destination : link.scheduled_destinations) source_(destination);
+  link.scheduled_destinations.clear();
+  link.close_batch();
+  if (link.closed_batches.empty()) {
+    if (link.credit_to_return < link.window / 4) return;
+    link.closed_batches.emplace_back();
   }
-  links_to_reply_.clear();
-}
-
-void Router::send_batch(Link& link) { send_batch(link, Bytes::copy_from(link.batch_bodies)); }
-
-void Router::send_batch(Link& link, Bytes bodies) {
-  const BatchPacer::Flags flags =
-      link.pacer.record_sent_batch(link.lane == Lane::Express && !link.batch_headers.empty());
-  if (flags.requests_reply) link.request_time = mesh_.get_scheduler().get_time();
-  const auto batch = wire::CreatePacketBatchDirect(builder_, &link.batch_headers,
-                                                   std::exchange(link.credit_to_return, 0),
-                                                   link.lane, flags.requests_reply, flags.is_reply);
-  mesh_.send_frame(link.neighbour, link.lane == Lane::Bulk ? Channel::kBulk : Channel::kMessage,
-                   make_frame(builder_, batch, std::move(bodies)));
-  link.batch_headers.clear();
-  link.batch_bodies.clear();
+  LanePacer& pacer = get_pacer(link);
+  pacer.record_sent_batch(link.pacing, now);
+  constexpr std::chrono::microseconds kUnit(1);
+  const wire::BatchPacing pacing(now.time_since_epoch() / kUnit, pacer.get_interval(now) / kUnit);
+  for (Batch& batch : link.closed_batches) {
+    const auto table = wire::CreatePacketBatchDirect(
+        builder_, &batch.headers, std::exchange(link.credit_to_return, 0), link.lane,
+        &batch == &link.closed_batches.back() ? &pacing : nullptr);
+    mesh_.send_frame(link.neighbour, get_channel(link.lane),
+                     make_frame(builder_, table, std::move(batch.bodies)));
+  }
+  link.closed_batches.clear();
+  link.queued_cost = 0;
 }
 
 void Router::remove_nodes(const IndexSet& dead_nodes) {
   for (auto& [key, link] : links_) {
+    link.scheduled_destinations.clear();
     if (!dead_nodes.contains(link.neighbour)) continue;
     while (!link.waiting_packets.empty()) return_credit(link.lane, link.waiting_packets.pop_next());
   }
-  flush_links();
-  send_replies();
+  const auto is_dead = [&](const Link* link) { return dead_nodes.contains(link->neighbour); };
+  std::erase_if(links_to_flush_, is_dead);
+  std::erase_if(held_links_, is_dead);
   links_by_destination_.clear();
   std::erase_if(links_,
                 [&](const auto& entry) { return dead_nodes.contains(entry.second.neighbour); });

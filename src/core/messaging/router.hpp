@@ -6,8 +6,7 @@
 // the next node. A destination takes every packet at once, so credit cannot deadlock. A death
 // removes only the links of the dead node, so the credit of other links stays valid.
 //
-// Busy express links are paced (batch_pacer.hpp). A node with many of them also delays its replies
-// and sends them together, which limits the share of its time that it spends on frames.
+// A link transmits all that is queued for it at once, at most as often as lane_pacer.hpp allows.
 #pragma once
 
 #include <array>
@@ -17,23 +16,29 @@
 #include <vector>
 
 #include "core/mesh/mesh.hpp"
-#include "core/messaging/batch_pacer.hpp"
 #include "core/messaging/fair_queue.hpp"
+#include "core/messaging/lane_pacer.hpp"
 #include "core/messaging/routes.hpp"
 
 namespace banyan::messaging {
 
 class Router {
  public:
-  using PacketHandler = std::function<void(Lane, const wire::PacketHeader&, ByteSpan body)>;
+  using PacketHandler = std::function<void(const wire::PacketHeader&, ByteSpan body)>;
+  // May call send_packet.
+  using PacketSource = std::function<void(NodeIndex destination)>;
 
-  Router(Mesh& mesh, PacketHandler handler);
+  Router(Mesh& mesh, PacketHandler handler, PacketSource source);
 
-  // The destination is another live node. The packet may wait for flush_links.
+  // The destination is another live node. The packet waits for flush_links, and then for pacing.
   void send_packet(Lane lane, const wire::PacketHeader& header, const Bytes& body);
+  // Runs the PacketSource just before the link to `destination` transmits, so that a packet can
+  // grow while it waits. remove_nodes cancels all such calls.
+  void schedule_packet(Lane lane, NodeIndex destination);
   void flush_links();
   // The nodes after this one on the route to `destination`.
   std::vector<NodeIndex> get_route(NodeIndex destination, Lane lane) const;
+  bool has_relays(Lane lane) const { return get_routes(lane).get_relay_link_count() > 0; }
   void remove_nodes(const IndexSet& dead_nodes);
 
  private:
@@ -42,25 +47,35 @@ class Router {
     Bytes body;
     NodeIndex previous_hop;
   };
+  struct Batch {
+    std::vector<wire::PacketHeader> headers;
+    Bytes bodies;
+  };
   struct Link {
     NodeIndex neighbour = 0;
     Lane lane = Lane::Express;
     uint32_t window = 0;
-    BatchPacer pacer;
-    TimePoint request_time;
+    LanePacer::LinkState pacing;
     uint32_t used_credit = 0;
     uint32_t credit_to_return = 0;
     FairQueue<uint64_t, WaitingPacket> waiting_packets;  // by origin and destination
     std::vector<wire::PacketHeader> batch_headers;
     std::vector<uint8_t> batch_bodies;
+    std::vector<Batch> closed_batches;  // they precede batch_headers
+    uint32_t queued_cost = 0;           // of all batches
+    std::vector<NodeIndex> scheduled_destinations;
     bool needs_flush = false;
+    bool is_held = false;
 
-    bool must_return_credit() const { return credit_to_return >= window / 4; }
+    void close_batch();
+    // Whether waiting would stall a window or save nothing.
+    bool is_urgent() const;
   };
 
   const Routes& get_routes(Lane lane) const {
     return lane == Lane::Bulk ? bulk_routes_ : express_routes_;
   }
+  LanePacer& get_pacer(const Link& link) { return pacers_[static_cast<size_t>(link.lane)]; }
   bool is_live_node(NodeIndex node) const;
   Link& get_link(NodeIndex neighbour, Lane lane);
   Link& get_outgoing_link(NodeIndex destination, Lane lane);
@@ -73,23 +88,22 @@ class Router {
   void return_credit(Link& link, const wire::PacketHeader& header);
   void return_credit(Lane lane, const WaitingPacket& packet);
   void mark_for_flush(Link& link);
-  void update_pacer(Link& link, BatchPacer::Flags flags);
-  Duration get_reply_delay() const;
-  void send_replies();
-  void send_batch(Link& link);
-  void send_batch(Link& link, Bytes bodies);
+  void hold_link(Link& link, TimePoint now, Duration wait_time);
+  void release_held_links();
+  void send_batches(Link& link, TimePoint now);
 
   Mesh& mesh_;
   PacketHandler handler_;
+  PacketSource source_;
   Routes express_routes_;
   Routes bulk_routes_;
   std::map<std::pair<NodeIndex, Lane>, Link> links_;
   std::unordered_map<NodeIndex, std::array<Link*, 2>> links_by_destination_;  // and lane
   std::vector<Link*> links_to_flush_;
-  std::vector<Link*> links_to_reply_;
-  // Estimates the cost of one frame. The initial value is also the upper limit.
-  Duration min_round_trip_ = std::chrono::milliseconds(2);
-  Timer reply_timer_{mesh_.get_scheduler()};
+  std::vector<Link*> held_links_;
+  std::array<LanePacer, 2> pacers_;  // by lane
+  Timer release_timer_{mesh_.get_scheduler()};
+  TimePoint release_time_;
   flatbuffers::FlatBufferBuilder builder_;
 };
 

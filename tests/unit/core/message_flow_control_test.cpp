@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "core/messaging/routes.hpp"
 #include "support/messaging_cluster.hpp"
 
@@ -204,6 +206,78 @@ TEST(MessageFlowControl, BusyLinksBatchAndIdleLinksDoNotWait) {
   cluster.get_rank(0).queue_send(1, 64);
   cluster.run_for(2500us);  // one hop takes at most 2 ms
   EXPECT_EQ(cluster.get_rank(1).get_incoming(0).complete_count, kRoundCount + 1);
+}
+
+void queue_all_to_all(MessagingCluster& cluster, const IndexSet& ranks, uint32_t message_count,
+                      uint32_t size) {
+  for (const Rank source : ranks.to_vector()) {
+    for (uint32_t index = 0; index < message_count; ++index) {
+      for (const Rank peer : ranks.to_vector()) cluster.get_rank(source).queue_send(peer, size);
+    }
+  }
+}
+
+// In a 5 x 5 grid, node 1 relays from node 0 to node 6.
+TEST(MessageFlowControl, BacklogToAllNodesBypassesRelaysAndKeepsTheOrder) {
+  const IndexSet ranks = IndexSet({0, 25}) - IndexSet::from_indexes({1});
+  MessagingCluster cluster({.node_count = 25, .radix = 8}, 1);
+  cluster.pause_node(1, 3s);
+  cluster.get_rank(0).queue_send(6, 64);
+  cluster.run_for(1s);
+  queue_all_to_all(cluster, ranks, 30, 1000);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_rank(11).get_incoming(0).complete_count, 30);
+  EXPECT_EQ(cluster.get_rank(6).get_incoming(0).complete_count, 0);
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.get_rank(6).get_incoming(0).complete_count, 31);
+  EXPECT_EQ(cluster.get_resent_message_count(), 0);
+}
+
+TEST(MessageFlowControl, ChangingRoutesDeliverEverythingWhileRelaysDie) {
+  for (uint64_t seed = 0; seed < 5; ++seed) {
+    std::mt19937_64 random(seed);
+    MessagingCluster cluster({.node_count = 20, .radix = 8, .seed = seed}, 1);
+    IndexSet survivors({0, 20});
+    uint32_t sent_count = 0;
+    for (int round = 0; round < 12; ++round) {
+      const uint32_t message_count = 1 + random() % 8;
+      queue_all_to_all(cluster, survivors, message_count,
+                       random() % (round % 2 == 0 ? 100 : 12000));
+      sent_count += message_count;
+      const NodeIndex node = survivors.to_vector()[random() % survivors.size()];
+      if (round % 4 == 1) cluster.silence_node(node);
+      cluster.run_for(Duration(random() % 20000));
+      if (round % 4 != 1) continue;
+      cluster.declare_node_dead(node);
+      survivors = survivors - IndexSet::from_indexes({node});
+    }
+    cluster.run_for(1s);
+    for (const Rank source : survivors.to_vector()) {
+      for (const Rank peer : survivors.to_vector()) {
+        ASSERT_EQ(cluster.get_rank(source).get_outgoing(peer).delivered_count, sent_count);
+        ASSERT_EQ(cluster.get_rank(peer).get_incoming(source).complete_count, sent_count);
+      }
+    }
+  }
+}
+
+// With direct bulk links the eager allowance is largest.
+TEST(MessageFlowControl, SixtyFourNodesSaturateOneDaemonWithinTheBound) {
+  MessagingCluster cluster({.node_count = 64, .radix = 8}, 64);
+  for (const NodeIndex node : {62, 63}) {
+    cluster.silence_node(node);
+    for (Rank index = 0; index < 64; ++index) {
+      cluster.get_rank(64 + index).queue_send(node * 64 + index, 130000);
+    }
+  }
+  cluster.run_for(1s);
+  for (Rank rank = 64; rank < 128; ++rank) cluster.get_rank(rank).set_sleeping(true);
+  for (Rank source = 0; source < 62 * 64; ++source) {
+    for (int index = 0; index < 20; ++index)
+      cluster.get_rank(source).queue_send(64 + source % 64, 1000);
+  }
+  cluster.run_for(1min);
+  expect_heap_below(cluster, 1, 48 * kMebibyte);
 }
 
 TEST(MessageFlowControl, SmallMessageOvertakesALargeOneOnTheSameRoute) {

@@ -1,0 +1,100 @@
+#include "core/messaging/lane_pacer.hpp"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+namespace banyan::messaging {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Each peer's clock has another offset. The first batch of each link meets no queue.
+struct PacedNode {
+  explicit PacedNode(size_t link_count) : links(link_count) { receive_batches(1, {}); }
+
+  void receive_batches(int round_count, Duration queueing_delay) {
+    for (int round = 0; round < round_count; ++round) {
+      now += 500us;
+      Duration clock_offset = -5h;
+      for (LanePacer::LinkState& link : links) {
+        clock_offset += 1h;
+        pacer.record_received_batch(link, now, now + clock_offset - queueing_delay, {});
+      }
+    }
+  }
+
+  // Returns the number of batches.
+  int send_until_held() {
+    int batch_count = 0;
+    for (; batch_count < 100 && get_wait_time() == 0us; ++batch_count) {
+      pacer.record_sent_batch(links[0], now);
+    }
+    return batch_count;
+  }
+
+  Duration get_interval() const { return pacer.get_interval(now); }
+  Duration get_wait_time() const { return pacer.get_wait_time(links[0], now); }
+
+  LanePacer pacer;
+  std::vector<LanePacer::LinkState> links;
+  TimePoint now{24h};
+};
+
+TEST(LanePacer, NothingWaitsWithoutAQueueOrWithTwoLinks) {
+  PacedNode unloaded_node(64);
+  unloaded_node.receive_batches(100, {});
+  EXPECT_EQ(unloaded_node.send_until_held(), 100);
+  PacedNode relay(2);
+  relay.receive_batches(100, 20ms);
+  EXPECT_EQ(relay.send_until_held(), 100);
+}
+
+TEST(LanePacer, IntervalGrowsWithLinksAndDelayUpToTheMaximum) {
+  const auto measure_interval = [](size_t link_count, Duration queueing_delay) {
+    PacedNode node(link_count);
+    node.receive_batches(100, queueing_delay);
+    return node.get_interval();
+  };
+  EXPECT_GT(measure_interval(16, 1ms), 1ms);
+  EXPECT_GT(measure_interval(16, 4ms), 3 * measure_interval(16, 1ms));
+  EXPECT_GT(measure_interval(64, 1ms), 3 * measure_interval(16, 1ms));
+  EXPECT_EQ(measure_interval(64, 3s), kMaxSendInterval);
+}
+
+TEST(LanePacer, PacingEndsWithTheTraffic) {
+  PacedNode node(64);
+  node.receive_batches(100, 50ms);
+  EXPECT_LT(node.send_until_held(), 5);
+  node.now += 1s;
+  EXPECT_EQ(node.send_until_held(), 100);
+}
+
+TEST(LanePacer, AnswerPrecedesTheDelayedAcknowledgementOfTcp) {
+  PacedNode node(64);
+  node.receive_batches(100, 50ms);
+  node.send_until_held();
+  node.now += 50ms;
+  EXPECT_GT(node.get_wait_time(), 100ms);
+  node.receive_batches(1, 50ms);
+  EXPECT_GT(node.get_wait_time(), 0ms);
+  EXPECT_LT(node.get_wait_time(), 40ms);
+}
+
+TEST(LanePacer, SaturatedPeerPacesAnIdleNodeUntilItsIntervalExpires) {
+  PacedNode node(1);
+  node.pacer.record_received_batch(node.links[0], node.now, node.now, 20ms);
+  node.send_until_held();
+  EXPECT_EQ(node.get_wait_time(), 20ms);
+  node.now += 100ms;
+  EXPECT_EQ(node.send_until_held(), 100);
+}
+
+TEST(LanePacer, ClockDriftIsNoQueue) {
+  PacedNode node(16);
+  for (int step = 0; step < 1000; ++step) node.receive_batches(20, step * 2us);  // 200 ppm
+  EXPECT_EQ(node.get_interval(), 0us);
+}
+
+}  // namespace
+}  // namespace banyan::messaging

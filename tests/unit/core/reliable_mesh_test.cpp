@@ -277,6 +277,23 @@ void run_random_step(Cluster& cluster, View& view, bool forwards_frames) {
   network.run_for(network.draw_duration(choice % 4 == 0 ? 500ms : 2ms));
 }
 
+TEST(ReliableMeshTest, SharedLinksKeepTheContractUnderRandomFaults) {
+  for (uint64_t seed = 1; seed <= 50 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Cluster cluster(5, seed);
+    View view;
+    for (int step = 0; step < 400; ++step) {
+      cluster.send_frames(3, 4, 1, Channel::kBulk);
+      cluster.send_frames(4, 3, 1, Channel::kBulk);
+      cluster.meshes[4].share_link(3, Channel::kBulk);
+      run_random_step(cluster, view, /*forwards_frames=*/false);
+    }
+    cluster.network.heal_partitions();
+    cluster.network.run_for(30s);
+    EXPECT_EQ(cluster.count_undelivered_frames(view.dead_nodes), 0);
+  }
+}
+
 // With forwards_frames, the nodes that may die lie on the routes between the others.
 void check_contract_under_random_faults(bool forwards_frames) {
   for (uint64_t seed = 1; seed <= 200 && !testing::Test::HasFailure(); ++seed) {
@@ -287,6 +304,10 @@ void check_contract_under_random_faults(bool forwards_frames) {
     for (int step = 0; step < 400; ++step) run_random_step(cluster, view, forwards_frames);
     cluster.network.heal_partitions();
     cluster.network.block_pair(2, cluster.root);
+    // A forwarded route avoids a dead node only once membership has announced the view.
+    for (auto& mesh : cluster.meshes) {
+      if (forwards_frames && !view.dead_nodes.empty()) mesh.install_view(view);
+    }
     cluster.network.run_for(30s);
     EXPECT_EQ(cluster.count_undelivered_frames(view.dead_nodes), 0);
     EXPECT_TRUE(view.dead_nodes.contains(cluster.fenced_out_nodes));

@@ -4,7 +4,6 @@
 #include <asio/post.hpp>
 #include <future>
 
-#include "os/cpu_placement.hpp"
 #include "os/random.hpp"
 #include "os/scheduling.hpp"
 

@@ -67,14 +67,6 @@ BANYAN_CHILD_CODE void reset_signals(uint64_t signals) {
   call_kernel(SYS_rt_sigprocmask, SIG_SETMASK, &kEmptySet, 0, kKernelSignalSetSize);
 }
 
-BANYAN_CHILD_CODE int migrate_process(const cpu_set_t* target_mask) {
-  cpu_set_t mask;
-  const int mask_size = call_kernel(SYS_sched_getaffinity, 0, sizeof mask, &mask);
-  if (mask_size < 0 || call_kernel(SYS_sched_setaffinity, 0, sizeof mask, target_mask) < 0)
-    return 0;
-  return call_kernel(SYS_sched_setaffinity, 0, mask_size, &mask);
-}
-
 std::vector<const char*> make_pointer_array(std::span<const std::string> head,
                                             std::span<const std::string> tail = {}) {
   std::vector<const char*> pointers(head.size() + tail.size() + 1);
@@ -152,10 +144,6 @@ Execution::Execution(const ProcessOptions& options)
       environment_table_(make_pointer_array(options.environment, options.shared_environment)),
       limit_table_(add_descriptor_limit(options.resource_limits)),
       affinity_table_(make_affinity_mask(options.cpu_numbers)),
-      initial_cpu_table_(
-          options.initial_cpu_number < 0
-              ? std::vector<cpu_set_t>()
-              : make_affinity_mask({static_cast<uint32_t>(options.initial_cpu_number)})),
       nice_value_(::getpriority(PRIO_PROCESS, 0) + options.nice_increment),
       uses_batch_policy_(options.uses_batch_policy && ::sched_getscheduler(0) == SCHED_OTHER) {}
 
@@ -167,10 +155,6 @@ BANYAN_CHILD_CODE void Execution::execute_program(Failure& failure) const {
   for (const ResourceLimit* entry = limits_; entry != limits_ + limit_count_; ++entry) {
     const int result = call_kernel(SYS_prlimit64, 0, entry->resource, &entry->limit);
     if (!failure.check_result(result, "prlimit")) return;
-  }
-  if (initial_cpu_mask_ != nullptr &&
-      !failure.check_result(migrate_process(initial_cpu_mask_), "sched_setaffinity")) {
-    return;
   }
   if (affinity_mask_size_ != 0) {
     const int result = call_kernel(SYS_sched_setaffinity, 0, affinity_mask_size_, affinity_mask_);

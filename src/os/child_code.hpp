@@ -98,8 +98,6 @@ class Execution {
   std::vector<const char*> environment_table_;
   std::vector<ResourceLimit> limit_table_;
   std::vector<cpu_set_t> affinity_table_;
-  std::vector<cpu_set_t> initial_cpu_table_;
-  const cpu_set_t* initial_cpu_mask_ = initial_cpu_table_.data();  // nullptr: no migration
   const char* executable_ = options_.executable.c_str();
   const char* working_directory_ = options_.working_directory.c_str();
   const char* const* arguments_ = argument_table_.data();

@@ -45,7 +45,6 @@ struct ProcessOptions {
   std::vector<ResourceLimit> resource_limits;
   int file_mode_mask = -1;            // the umask; -1: the caller's
   std::vector<uint32_t> cpu_numbers;  // the affinity mask; empty: the caller's
-  int initial_cpu_number = -1;        // the process migrates there before execve, but is not bound
 };
 
 struct ProcessExit {

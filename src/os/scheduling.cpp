@@ -15,6 +15,15 @@ uint32_t get_allowed_cpu_count() {
   return ::sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? CPU_COUNT(&cpus) : CPU_SETSIZE;
 }
 
+void migrate_to_other_cpu(pthread_t thread) {
+  cpu_set_t cpus;
+  if (::sched_getaffinity(0, sizeof cpus, &cpus) != 0) return;
+  cpu_set_t other_cpus = cpus;
+  CPU_CLR(::sched_getcpu(), &other_cpus);
+  if (::pthread_setaffinity_np(thread, sizeof other_cpus, &other_cpus) != 0) return;
+  ::pthread_setaffinity_np(thread, sizeof cpus, &cpus);
+}
+
 int get_rank_nice_increment(uint32_t machine_rank_count) {
   constexpr uint32_t kMaxRanksPerCpu = 32;
   constexpr int kNiceIncrement = 15;  // a 28th of the default weight

@@ -2,6 +2,8 @@
 // among 512 runnable ranks on one core, a millisecond of work takes half a second.
 #pragma once
 
+#include <pthread.h>
+
 #include <chrono>
 #include <cstdint>
 
@@ -12,6 +14,10 @@ void raise_thread_priority();
 
 // The number of CPUs that the calling thread may use.
 uint32_t get_allowed_cpu_count();
+
+// Moves a new thread off the caller's CPU, where the kernel may queue it although other CPUs are
+// idle, and then gives it the caller's affinity mask.
+void migrate_to_other_cpu(pthread_t thread);
 
 // What to add to the nice value of each rank: 0 unless `machine_rank_count` ranks heavily
 // oversubscribe the CPUs that this process may use.

@@ -7,7 +7,6 @@
 #include <asio/ip/host_name.hpp>
 
 #include "core/base/placeholders.hpp"
-#include "os/cpu_placement.hpp"
 #include "os/resources.hpp"
 #include "os/system_error.hpp"
 
@@ -63,9 +62,6 @@ std::vector<std::string> RankSettings::acquire_resources(const std::vector<uint3
     cpu_reservation_ = reserve_cpus(*binding_, cpu_counts);
     if (!cpu_reservation_) warnings.emplace_back("ranks are not bound: too few CPUs are free");
   }
-  if (!cpu_reservation_) {
-    initial_cpus_ = os::select_initial_cpus(ranks_.size(), job_node_index_ * ranks_.size());
-  }
   if (stdout_pattern_.empty() && stderr_pattern_.empty()) return warnings;
   for (const Rank rank : ranks_) {
     OutputFiles& files = output_files_.emplace_back();
@@ -100,7 +96,6 @@ void RankSettings::apply_to_options(uint32_t local_rank, os::ProcessOptions& opt
   options.resource_limits = changed_limits_;
   options.file_mode_mask = file_mode_mask_;
   if (cpu_reservation_) options.cpu_numbers = cpu_reservation_->rank_masks[local_rank];
-  if (!initial_cpus_.empty()) options.initial_cpu_number = initial_cpus_[local_rank];
   if (output_files_.empty()) return;
   const OutputFiles& files = output_files_[local_rank];
   const auto& stderr_file =

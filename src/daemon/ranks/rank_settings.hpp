@@ -37,7 +37,6 @@ class RankSettings {
   std::vector<os::ResourceLimit> changed_limits_;
   std::vector<std::string_view> clamped_limit_names_;
   std::optional<CpuReservation> cpu_reservation_;
-  std::vector<int> initial_cpus_;          // by local rank, or empty
   std::vector<OutputFiles> output_files_;  // empty, or indexed by local rank
 };
 

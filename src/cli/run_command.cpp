@@ -39,13 +39,14 @@ std::vector<std::string> find_common_paths(const std::vector<JobPlan>& jobs) {
 
 // Only for small jobs, whose nodes have idle CPUs during the launch even if they share a machine.
 uint32_t get_standby_rank_count(const Placement& placement) {
-  constexpr uint32_t kMaxJobRankCount = 64;
+  constexpr uint32_t kMaxSmallNodeCount = 8;
   constexpr uint32_t kMaxNodeRankCount = 8;  // one thread creates them
   if (placement.member_maps.size() != 1) return 0;
   const uint32_t count =
       std::ranges::min(placement.member_maps.front(), {}, &wire::MapBlock::ranks_per_node)
           .ranks_per_node();
-  return placement.rank_count <= kMaxJobRankCount && count <= kMaxNodeRankCount ? count : 0;
+  return placement.node_hosts.size() <= kMaxSmallNodeCount && count <= kMaxNodeRankCount ? count
+                                                                                         : 0;
 }
 
 void add_tree(const TreeRequest& request, const Placement& placement, LaunchPlan& plan) {

@@ -67,8 +67,9 @@ bool read_values(const Options& options, const Segment& segment, Rank rank) {
   bool is_correct = true;
   visit_peers(options.pattern, job, options.seed, [&](Rank peer) {
     const auto [data, size] = store.find_value(peer, kKey);
-    if (!options.is_unoptimized)
+    if (!options.is_unoptimized) {
       optimizer.record_get(store, peer, kKey, size, job.local_rank_count);
+    }
     is_correct &= size == options.value_size && verify_value(options.seed, peer, {data, size});
   });
   return is_correct;

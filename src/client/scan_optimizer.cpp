@@ -44,6 +44,7 @@ void prefetch_value(StoredValue value) {
   const size_t size = std::min(value.size, kMaxPrefetchBytes);
   for (size_t offset = 0; offset < size; offset += kCacheLineSize) {
     __builtin_prefetch(value.data + offset);
+    asm volatile("");  // GCC 12 deletes a loop that only prefetches
   }
 }
 

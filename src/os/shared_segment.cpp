@@ -117,8 +117,9 @@ void SharedSegment::allocate_extent(size_t index) {
       page_size_policy_.prefers_huge_pages() && allocate_huge_pages(index);
   if (is_extent_allocated_[index]) return;
   const auto start_time = get_thread_cpu_time();
-  if (!populate_extent(index, kSmallFolioSize))
+  if (!populate_extent(index, kSmallFolioSize)) {
     allocate_pages(index * kHugePageSize, kHugePageSize);
+  }
   page_size_policy_.record_small_pages(get_thread_cpu_time() - start_time);
   is_extent_allocated_[index] = true;
 }

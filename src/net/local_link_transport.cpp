@@ -49,8 +49,9 @@ Transport& LocalLinkTransport::get_remote_transport() {
 
 LinkId LocalLinkTransport::open_link(const Endpoint& endpoint, uint64_t incarnation) {
   os::FileDescriptor socket = connect_user_socket(get_socket_name(incarnation));
-  if (!socket || has_ambiguous_user_id())
+  if (!socket || has_ambiguous_user_id()) {
     return get_remote_transport().open_link(endpoint, incarnation);
+  }
   const LinkId link = add_link(std::move(socket), /*is_authenticated=*/true);
   send_frame(link, {.payload = key_});
   return link;

@@ -19,7 +19,7 @@
 namespace banyan::os::child {
 
 // Whether call_kernel leaves errno alone, which the child shares with its parent's thread.
-#if defined(__x86_64__)
+#ifdef __x86_64__
 inline constexpr bool kPreservesErrno = true;
 #else
 inline constexpr bool kPreservesErrno = false;
@@ -40,7 +40,7 @@ BANYAN_CHILD_CODE int call_kernel(intptr_t number, First first = 0, Second secon
                                   Third third = 0, Fourth fourth = 0) {
   const intptr_t words[] = {convert_to_word(first), convert_to_word(second), convert_to_word(third),
                             convert_to_word(fourth)};
-#if defined(__x86_64__)
+#ifdef __x86_64__
   __asm__ volatile("mov %4, %%r10\n\tsyscall"
                    : "+a"(number)
                    : "D"(words[0]), "S"(words[1]), "d"(words[2]), "r"(words[3])

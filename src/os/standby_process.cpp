@@ -27,7 +27,8 @@ struct StartMessage {
   iovec vector{&byte, 1};
   alignas(cmsghdr) int control[CMSG_SPACE(StandbyProcess::kMaxLateDescriptorCount * sizeof(int)) /
                                sizeof(int)] = {};
-  int* descriptors = control + CMSG_LEN(0) / sizeof(int);
+  static constexpr size_t kHeaderWordCount = CMSG_LEN(0) / sizeof(int);
+  int* descriptors = &control[kHeaderWordCount];
   msghdr header{.msg_iov = &vector,
                 .msg_iovlen = 1,
                 .msg_control = control,
@@ -120,8 +121,9 @@ void StandbyProcess::start_program(ProcessOptions options) {
 
 std::optional<Process> StandbyProcess::poll_execution() {
   const std::string& executable = state_->options.executable;
-  if (send_error_number_ != 0)
+  if (send_error_number_ != 0) {
     child::Failure{"sendmsg", send_error_number_}.throw_error(executable);
+  }
   // The result is ECONNRESET if the child was killed before it read the message.
   char byte = 0;
   const ssize_t result = ::recv(control_socket_.get(), &byte, 1, MSG_DONTWAIT);

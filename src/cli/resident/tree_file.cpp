@@ -141,8 +141,9 @@ TreeFileReader::TreeFileReader(std::string path) : path_(std::move(path)) {
 
 const std::vector<NodeEntry>& TreeFileReader::get_nodes() {
   try {
-    if (!unparsed_content_.empty())
+    if (!unparsed_content_.empty()) {
       tree_.nodes = parse_tree_file(std::exchange(unparsed_content_, {})).nodes;
+    }
   } catch (const std::runtime_error& error) {
     throw UsageError("tree file {}: {}", path_, error.what());
   }

@@ -119,7 +119,12 @@ void JobProcesses::poll_ranks(const IndexSet& ranks) {
 void JobProcesses::remove_job() {
   job_ = nullptr;
   completion_ = nullptr;
-  if (state_ == State::kPreparing || state_ == State::kDrained) return;
+  if (state_ == State::kPreparing || state_ == State::kDrained) {
+    for (LocalRank& local : ranks_) {
+      if (local.standby) context_.standby_pool.retire_rank(std::move(local.standby));
+    }
+    return;
+  }
   context_.removed_jobs.push_back(shared_from_this());
   signal_ranks(SIGKILL);
   for (LocalRank& local : ranks_) {
@@ -154,8 +159,9 @@ void JobProcesses::stage_ranks() {
   } catch (const std::system_error& error) {
     fail_start(ranks_[next_local_rank_], {kLaunchFailureStatus, error.what()});
     // Standby ranks come first, so `tasks` belong to the last ranks.
-    for (; !tasks.empty(); tasks.pop_back(), --spawning_count_)
+    for (; !tasks.empty(); tasks.pop_back(), --spawning_count_) {
       detach_rank(ranks_[--next_local_rank_]);
+    }
   }
   context_.spawn_pool.submit_tasks(std::move(tasks));
   wait_for_standby_ranks();
@@ -246,10 +252,12 @@ void JobProcesses::watch_rank(LocalRank& local, SpawnedRank spawned) {
   local.group_killer = std::move(spawned.group_killer);
   local.running = std::make_unique<RunningProcess>(context_.io_context, std::move(spawned.process));
   ++running_count_;
-  if (requests[0].revents != POLLHUP)
+  if (requests[0].revents != POLLHUP) {
     watch_pipe(local, std::exchange(spawned.stdout_pipe, {}), false);
-  if (requests[1].revents != POLLHUP)
+  }
+  if (requests[1].revents != POLLHUP) {
     watch_pipe(local, std::exchange(spawned.stderr_pipe, {}), true);
+  }
   if (local.standby) {
     local.standby->stdout_pipe = std::move(spawned.stdout_pipe);
     local.standby->stderr_pipe = std::move(spawned.stderr_pipe);
@@ -317,8 +325,9 @@ void JobProcesses::detach_rank(LocalRank& local) {
   if (!local.standby) return;
   // The rank's descendants must see the end of the sockets. One end of each pair suffices.
   const auto& references = *local.standby->socket_references;
-  for (size_t index = 0; index < references.size(); index += 2)
+  for (size_t index = 0; index < references.size(); index += 2) {
     ::shutdown(references[index].get(), SHUT_RDWR);
+  }
 }
 
 bool JobProcesses::defer_exit(LocalRank& local) {

@@ -86,8 +86,9 @@ RankSpawner::RankSpawner(const Job& job, NodeIndex node, uint32_t machine_node_c
                       format_variable("BANYAN_MEMBER_INDEX", job.spec.member_index),
                       format_variable(kJobIdVariable, job.id),
                       format_variable("BANYAN_DAEMON_PID", ::getpid())} {
-  if (const auto path = os::find_variable(job_environment_, "PATH"))
+  if (const auto path = os::find_variable(job_environment_, "PATH")) {
     path_environment_ = {"PATH=" + std::string(*path)};
+  }
   for (const auto& program : job.spec.programs) {
     IndexSet ranks = IndexSet::from_wire(program->ranks) & ranks_without_program_;
     if (ranks.empty() || program->arguments.empty()) continue;
@@ -145,8 +146,9 @@ StagedRank RankSpawner::stage_rank(Rank rank, uint32_t local_rank, RankInheritan
   StagedRank staged{.options = make_options(rank, local_rank, inheritance)};
   staged.inheritance = std::move(inheritance);
   // Only the disposition of SIGCHLD changes later.
-  if (changed_signals_ == 0)
+  if (changed_signals_ == 0) {
     changed_signals_ = os::find_changed_signals() | os::get_signal_bit(SIGCHLD);
+  }
   staged.options.signals_to_reset = changed_signals_;
   // The mappings of output files follow these, and so replace them.
   staged.options.descriptors.insert(staged.options.descriptors.begin(),

@@ -36,9 +36,15 @@ StandbyRank::StandbyRank() {
 void StandbyPool::set_target_size(size_t rank_count) {
   target_size_ = os::StandbyProcess::is_supported() ? rank_count : 0;
   if (target_size_ > 0) {
+    retired_ranks_.clear();
     std::erase_if(ranks_, [](const auto& rank) { return rank->process->has_exited(); });
   }
   create_missing_ranks();
+}
+
+void StandbyPool::clear() {
+  ranks_.clear();
+  retired_ranks_.clear();
 }
 
 void StandbyPool::create_missing_ranks() {

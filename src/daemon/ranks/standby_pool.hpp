@@ -33,15 +33,19 @@ class StandbyPool {
   // Grows the pool to rank_count in the background, as far as the resource limits allow. A lower
   // rank_count stops that, and removes nothing.
   void set_target_size(size_t rank_count);
-  void clear() { ranks_.clear(); }
+  void clear();
   // Returns nullptr if none is left.
   std::unique_ptr<StandbyRank> take_rank();
+  // Keeps a finished rank's descriptors until the pool next grows, so that a job that follows at
+  // once does not wait for their destruction.
+  void retire_rank(std::unique_ptr<StandbyRank> rank) { retired_ranks_.push_back(std::move(rank)); }
 
  private:
   void create_missing_ranks();
 
   SpawnPool& spawn_pool_;
   std::vector<std::unique_ptr<StandbyRank>> ranks_;
+  std::vector<std::unique_ptr<StandbyRank>> retired_ranks_;
   size_t target_size_ = 0;
   bool is_creating_ = false;
 };

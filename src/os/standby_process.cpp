@@ -99,6 +99,8 @@ StandbyProcess::StandbyProcess(std::vector<DescriptorMapping> descriptors) {
       ProcessOptions{.descriptors = std::move(descriptors), .parent_death_signal = SIGKILL});
   process_ = child::clone_process(&ChildState::run_child, state_.get(), state_->stack,
                                   /*extra_flags=*/0, kProcessName);
+  // signal_group would miss a child that creates its group during that call.
+  ::setpgid(get_pid(), get_pid());
 }
 
 StandbyProcess::~StandbyProcess() {

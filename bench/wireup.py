@@ -86,6 +86,13 @@ def parse_arguments() -> tuple[argparse.Namespace, list[Build]]:
         help="seconds after which a launch is killed and counts as failed; default: 60",
     )
     parser.add_argument(
+        "--pause",
+        type=float,
+        default=0.0,
+        help="seconds before each launch, in which a hypervisor may reclaim the memory of the "
+        "previous one; default: 0",
+    )
+    parser.add_argument(
         "--build",
         type=parse_assignment,
         action="append",
@@ -105,6 +112,8 @@ def parse_arguments() -> tuple[argparse.Namespace, list[Build]]:
     arguments = parser.parse_args()
     if arguments.launches < 1:
         parser.error("--launches must be at least 1")
+    if arguments.pause < 0:
+        parser.error("--pause must not be negative")
 
     assignments = arguments.build or [("build", Path(__file__).parent.parent / "build")]
     builds = {name: Build(name, Path(directory).resolve()) for name, directory in assignments}
@@ -145,6 +154,7 @@ def run_launch(build: Build, pattern: str, arguments: argparse.Namespace) -> Lau
             *("--", str(build.directory / "bin/banyan-bench"), "wireup", "--pattern", pattern),
             *("--value-size", str(arguments.value_size), "--seed", str(launch.seed)),
         ]
+        time.sleep(arguments.pause)
         start_time_s = time.monotonic()
         try:
             with stderr_path.open("w") as stderr:

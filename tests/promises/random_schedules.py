@@ -12,6 +12,7 @@ from injection import (
     pause_daemons,
     restore_network,
     resume_processes,
+    sleep_until,
 )
 from resident_scenario import ResidentScenario
 from scenario import ROOT, Scenario, has_exited
@@ -45,12 +46,25 @@ def sleep_randomly(scenario, max_duration_s):
     time.sleep(scenario.random.uniform(0, max_duration_s))
 
 
+def start_attached_job(scenario):
+    """The job ends when the file `release` exists."""
+    script = "echo ready; until [ -e release ]; do sleep 0.5; done"
+    attached_job = scenario.tree.start_command("run", "-n", 2, "sh", "-c", script)
+    attached_job.wait_for_output("ready", 2)
+    return attached_job
+
+
 def fail_root(scenario):
-    """Crashes or freezes the root. Returns a function that resumes it and awaits its exit."""
-    root = scenario.daemons[ROOT]
+    """Crashes or freezes the root. Returns a function as freeze_root does."""
     if scenario.random.random() < 0.3:
         crash_daemon(scenario, ROOT)
         return lambda: None
+    return freeze_root(scenario)
+
+
+def freeze_root(scenario):
+    """Returns a function that resumes the root and awaits its exit."""
+    root = scenario.daemons[ROOT]
     fault = freeze_daemons(scenario, [ROOT])
 
     def resume_root():
@@ -90,6 +104,40 @@ def test_root_is_lost_twice_during_a_detection(start_scenario):
     scenario.finish_job(nodes)
 
 
+@pytest.mark.parametrize("is_submitted_late", [False, True], ids=["early", "late"])
+def test_root_pause_around_a_verdict_ends_no_attached_job(start_scenario, is_submitted_late):
+    scenario = start_scenario(ResidentScenario)
+    nodes = [scenario.random.randrange(CLIENT_NODE + 1, scenario.node_count)]
+    attached_job = None if is_submitted_late else start_attached_job(scenario)
+    freeze_daemons(scenario, nodes)
+    time.sleep(scenario.random.uniform(2, 7))
+    attached_job = attached_job or start_attached_job(scenario)
+    pause_daemons(scenario, [ROOT])
+    wait_for_new_fence(scenario)
+    (scenario.directory / "release").touch()
+    attached_job.wait_for_exit().assert_success()
+    scenario.finish_job(nodes)
+
+
+def test_root_with_an_attached_job_and_its_successor_are_lost(start_scenario):
+    """Each root freezes about when the verdict is due."""
+    scenario = start_scenario(ResidentScenario)
+    nodes = [scenario.random.randrange(CLIENT_NODE + 1, scenario.node_count)]
+    attached_job = start_attached_job(scenario)
+    freeze_daemons(scenario, nodes)
+    time.sleep(scenario.random.uniform(4.2, 5.4))
+    resume_first_root = freeze_root(scenario)
+    second_loss_time = time.time() + scenario.random.uniform(3, 3.7)
+    scenario.wait_for_successor(0)
+    sleep_until(second_loss_time)
+    resume_second_root = freeze_root(scenario)
+    wait_for_new_fence(scenario)
+    attached_job.wait_for_exit(10).assert_failure(125)
+    resume_first_root()
+    resume_second_root()
+    scenario.finish_job(nodes)
+
+
 def test_minority_is_cut_off_with_the_root(start_scenario):
     scenario = start_scenario(ResidentScenario)
     host_indexes = sorted(set(range(scenario.node_count // 2)) - {CLIENT_NODE // 2})
@@ -107,9 +155,7 @@ def test_minority_is_cut_off_with_the_root(start_scenario):
 
 def test_outages_fail_no_attached_or_detached_job(start_scenario):
     scenario = start_scenario(ResidentScenario)
-    script = "echo ready; until [ -e release ]; do sleep 0.5; done"
-    attached_job = scenario.tree.start_command("run", "-n", 2, "sh", "-c", script)
-    attached_job.wait_for_output("ready", 2)
+    attached_job = start_attached_job(scenario)
     outages = [
         lambda: pause_daemons(scenario, [ROOT]),
         lambda: pause_daemons(scenario, [ROOT, 0, *draw_nodes(scenario, 2)]),

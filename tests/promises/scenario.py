@@ -73,6 +73,8 @@ class Scenario:
         self.launcher_options: list[object] = []
         self.load_options: list[object] = []
         self.large_size = LARGE_SIZE
+        self.message_interval_ms = 400
+        self.max_value_size = 2048
 
     def start_job(self, nodes_per_host: int = 1, core_count: int | None = None) -> None:
         """Returns once every rank has completed a few fences."""
@@ -133,8 +135,8 @@ class Scenario:
             *(PROMISE_LOAD, "--directory", self.directory, "--seed", self.seed),
             *self.load_options,
             *("--large-size", self.large_size, "--late-rank", LATE_RANK),
-            *("--message-interval-ms", 400 * self.nodes_per_host),
-            *("--max-value-size", 2048 // self.nodes_per_host),
+            *("--message-interval-ms", self.message_interval_ms * self.nodes_per_host),
+            *("--max-value-size", self.max_value_size // self.nodes_per_host),
         ]
 
     def _find_processes(self) -> None:

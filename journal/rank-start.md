@@ -76,3 +76,5 @@ The likely cause, not profiled: a cold tree opens its links in that interval, so
 - Of a rank's 64 page faults, 12 follow the start of `main`.
 - Three socket pairs and three pipes take about 150 us to create and close. The daemon cannot know in
   advance whether a program uses PMI-1 or `libbanyan`.
+
+standby-ranks.md continues this for resident trees, with a profile that accounts for the whole difference.

@@ -60,6 +60,8 @@ about 5 ms until its job is admitted. The daemons' event loops take 1.7 ms of CP
 The last would keep P1 and save 2 to 5 ms, which does not reach the goal. It would also run ranks, with their
 side effects, in a job whose program is missing on one node. It was a patch of three lines, and was not landed.
 
+standby-ranks.md has the later work on both sizes.
+
 ## What went wrong
 
 - **`prun` hung from 128 nodes on**, and the emulation was suspected. A flat routing tree, no tree spawn,

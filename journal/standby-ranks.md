@@ -1,0 +1,89 @@
+# Standby ranks
+
+## Problem
+
+A warm launch of 256 x 64 `true` on 64 one-core VMs took 1.7 times as long as the same processes without a
+launcher. rank-start.md blamed slow machines and starved relays, and could explain only a part.
+
+## Where the time went
+
+It was CPU time. Microseconds per rank, mean of 16 VMs with 4 x 64 ranks each, from `perf record -a`:
+
+| | The rank's process | `clone` and the start of `execve` | The rest | Total |
+|---|---|---|---|---|
+| `floor-probe` | 792 | 98 | 23 | 913 |
+| banyan | 830 | 122 | 356 | 1,308 |
+
+Of the rest, user code took 109 (some of it between launches; about 40 variables were allocated per rank),
+`close` 59, creating sockets and pipes 40, and `close_range` 17. Relays are not starved: in traces of the first
+design below, all 64 VMs began to start ranks within 13 ms of each other. The median VM then needed about 330 ms
+and the slowest 550 ms.
+
+## Designs
+
+A resident node is idle between jobs. It now clones the next job's processes then, with `CLONE_VM` and their own
+sockets and pipes. The store and output files follow through `SCM_RIGHTS`; `pidfd_getfd` would need `ptrace`
+access to the parent. Such a child runs beside its parent's thread and shares its `errno`, hence the inline
+system calls.
+
+One core of a busy machine, 4 x 64. Its speed drifted by a factor of two, so the table gives all CPU time of a
+launch in units of the ranks' user time in the same profile. The floor has 2.8 to 3.1.
+
+| Design | CPU time |
+|---|---|
+| Before | 4.6 |
+| Standby ranks and shared variables; the event loop starts a rank, a spawn thread waits for its `execve` | 3.7, 4.3 |
+| The spawn thread does both, one rank at a time | 4.0 |
+| The event loop does both, one rank at a time | 3.8 |
+| The event loop does both, 64 at a time | 3.6 to 3.8 |
+| Also: it waits only for a batch's last rank, and unused sockets are destroyed after the job (kept) | 3.4 |
+
+The wrong guess was that `clone` dominates. The first design saved less than its share, because each exit then woke
+the event loop once per socket. The daemon therefore keeps both ends of a socket until the rank writes to its session.
+
+On 64 VMs, whole command in ms, alternating with the floor; each column is another set of machines or series:
+
+| Ranks started at once per CPU | 8 runs | 11 runs | 13 runs |
+|---|---|---|---|
+| Floor | 373 | 357 | 361 |
+| Before | 594 | 544 | |
+| 1, without the last row above | 552 | | |
+| 64, without the last row above | 508 | | |
+| 64 | | 498 | |
+| 16 (kept); this build also has later small changes | | 463 | 471 |
+
+Three runs with `--trace` of the 508 ms design took 581 ms against 328 ms, and four runs of the kept one under
+`perf` took 599 ms against 404 ms. In that profile a rank took 1,158 us against 913 us.
+
+A job that follows another at once finds no standby ranks. It took 577 ms, of which 35 ms were the destruction of the
+previous job's sockets. That now waits until the node is idle too.
+
+## One rank per node
+
+256 x 1 on a quiet 32-core machine went from 27.8 to 21.5 ms, against floors of 12 to 15 ms. The parts were
+measured on a busy machine:
+
+| Change | Effect |
+|---|---|
+| A Unix socket instead of TLS to a root on the same machine | admitted after 3.1 ms instead of 6.0 ms |
+| The tree file's nodes are parsed only if the first root is gone | 2.4 ms instead of 3.0 ms |
+| `RemoveJob` follows the result by 3 ms | from the result to the exit, 3.2 ms instead of 4.0 ms; without TLS too |
+| Standby ranks alone | 42.7 ms instead of 43.8 ms |
+| Store and PMIx port prepared, no read of `/proc/self/status`, the teardown after the exit | event loop: 0.84 of the rank's CPU time instead of 1.13 |
+| No `SIGCHLD` in a job's first 100 ms, sockets destroyed later | 0.68 |
+
+Two more designs gained nothing on the quiet machine, and were not landed. Medians of 7 runs, three series:
+
+| Design | 256 x 1 |
+|---|---|
+| Kept | 21.2, 23.8, 21.5 |
+| The started vote waits up to 10 ms for the rank's exit, to travel with the drained vote | 21.5, 21.3, 22.3 |
+| Also: the program is checked on the event loop, which a hung file system would block | 21.0, 22.8, 21.6 |
+
+Radix 16 was slower on the VMs: 45 ms against 34 ms.
+
+## The floor's method
+
+The floor was the second repeat of a new `floor-probe`, and on the VMs it ran before the launches, back to back. It is
+now a resident probe that alternates with them, after the same pause. On one machine the old method gave 12.0, 15.8
+and 14.7 ms for 256 x 1, and the new one 13.7, 14.9 and 12.6 ms in between.

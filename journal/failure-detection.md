@@ -169,6 +169,19 @@ At radix 8 **every process meets the goal**. On a quiet 32-core VM with 272 daem
 (commit 3089480): the median 0.009 to 0.010%, node 0 0.054 to 0.068%, the busiest daemon 0.064 to
 0.077%, and the root 0.074 to 0.087%.
 
+Later the root wrote an earliest verdict time for every node in every round. It now keeps one set of
+nodes per round. The root's cost on the same kind of VM, three alternating 6 s samples; the second build also
+has other changes:
+
+| Nodes | Before (fc1fe10) | After (2b69918) |
+|---|---|---|
+| 272 | 0.076, 0.063, 0.062% | 0.071, 0.071, 0.075% |
+| 2,000 | 0.108, 0.100, 0.127% | 0.097, 0.109, 0.097% |
+
+The difference is within the noise, so that loop was not what makes the root of 2,000 nodes more expensive. Its
+monitor thread wakes 14 times a second, against 5 at 272 nodes, which fits the second report that each
+of its 8 children sends once it has three generations below it. That is O(radix), but **at the goal's limit**.
+
 ## Real processes
 
 `bench/failure_detection.py`, 64 local nodes, until the last surviving rank knows. Killing node 0's

@@ -12,6 +12,9 @@ constexpr uint32_t kReportedFenceCount = 4;
 // A fence with a fault runs the confirm round only to name all lost ranks. It waits no longer than
 // this for unresponsive nodes.
 constexpr Duration kFailureConfirmTimeout = std::chrono::milliseconds(250);
+// A failover can leave almost nothing of the 10 s, so a new root at first waits less.
+constexpr Duration kFailoverConfirmTimeout = std::chrono::milliseconds(50);
+constexpr Duration kFailoverDuration = std::chrono::seconds(1);
 // A trim restarts the fences that the root does not know of yet. This minimum interval lets them
 // complete a ballot or send a notice before the next one.
 constexpr Duration kTrimDelay = std::chrono::seconds(1);
@@ -150,6 +153,7 @@ void FenceCoordinator::on_job_removed(const Job& job) {
 }
 
 void FenceCoordinator::restart_fences() {
+  failover_end_time_ = tree_.mesh.get_scheduler().get_time() + kFailoverDuration;
   for (auto& [job_id, state] : jobs_) {
     const Frame* record = tree_.records.find_record(get_record_key(job_id));
     const auto* trim = record == nullptr ? nullptr : get_header<wire::FenceTrim>(*record);
@@ -181,8 +185,10 @@ void FenceCoordinator::advance_fence(OpenFence& fence) {
   }
   if (fence.faults.empty()) return;
   if (fence.stage < Stage::kConfirming) request_confirmation(fence);
-  fence.failure_timer.start_unless_pending(kFailureConfirmTimeout,
-                                           [this, &fence] { end_confirmation(fence); });
+  const bool is_in_failover = tree_.mesh.get_scheduler().get_time() < failover_end_time_;
+  fence.failure_timer.start_unless_pending(
+      is_in_failover ? kFailoverConfirmTimeout : kFailureConfirmTimeout,
+      [this, &fence] { end_confirmation(fence); });
 }
 
 void FenceCoordinator::end_confirmation(OpenFence& fence) {

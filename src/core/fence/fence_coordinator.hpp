@@ -81,6 +81,7 @@ class FenceCoordinator : private JobObserver {
   ControlTree& tree_;
   PhaseHandler report_phase_;
   std::map<JobId, JobState> jobs_;
+  TimePoint failover_end_time_ = TimePoint::min();
 };
 
 }  // namespace banyan

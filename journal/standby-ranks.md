@@ -16,7 +16,7 @@ It was CPU time. Microseconds per rank, mean of 16 VMs with 4 x 64 ranks each, f
 
 Of the rest, user code took 109 (some of it between launches; about 40 variables were allocated per rank),
 `close` 59, creating sockets and pipes 40, and `close_range` 17. Relays are not starved: in traces of the first
-design below, all 64 VMs began to start ranks within 13 ms of each other. The median VM then needed about 330 ms
+design below, all 64 VMs began to start ranks within 11 ms of each other. The median VM then needed about 330 ms
 and the slowest 550 ms.
 
 ## Designs
@@ -27,12 +27,12 @@ access to the parent. Such a child runs beside its parent's thread and shares it
 system calls.
 
 One core of a busy machine, 4 x 64. Its speed drifted by a factor of two, so the table gives all CPU time of a
-launch in units of the ranks' user time in the same profile. The floor has 2.8 to 3.1.
+launch in units of the ranks' user time in the same profile. The floor has 2.7 to 3.1.
 
 | Design | CPU time |
 |---|---|
 | Before | 4.6 |
-| Standby ranks and shared variables; the event loop starts a rank, a spawn thread waits for its `execve` | 3.7, 4.3 |
+| Standby ranks and shared variables; the event loop starts a rank, a spawn thread waits for its `execve` | 3.7, 4.2 |
 | The spawn thread does both, one rank at a time | 4.0 |
 | The event loop does both, one rank at a time | 3.8 |
 | The event loop does both, 64 at a time | 3.6 to 3.8 |

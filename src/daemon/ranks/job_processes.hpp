@@ -90,7 +90,13 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   // Wraps `function` so that it runs only if this object still exists, and keeps it alive
   // meanwhile.
   template <typename Function>
-  auto bind_weakly(Function function);
+  auto bind_weakly(Function function) {
+    return [weak_self = weak_from_this(), function = std::move(function)](auto&&... arguments) {
+      if (const auto self = weak_self.lock()) {
+        function(std::forward<decltype(arguments)>(arguments)...);
+      }
+    };
+  }
 
   void handle_prepare_result(const std::optional<LaunchError>& error);
   bool can_stage_rank() const;

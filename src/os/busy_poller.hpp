@@ -2,7 +2,8 @@
 // receiver tens of microseconds. A thread polls only if all of these hold:
 //   - its mean wait is shorter than kMaxPollDuration, so an idle thread never polls;
 //   - the machine's runnable threads fit into the CPUs that this thread may use. A longer mean wait
-//     needs more idle CPUs, so that the threads with the most events get them;
+//     needs more idle CPUs, so that the threads with the most events get them. Those also poll
+//     through a burst of runnable threads, to which they yield, if half of the CPUs were just idle;
 //   - it was not recently preempted or throttled during a poll.
 // During an eager period the mean wait counts as short, and each poll may last longer.
 #pragma once
@@ -61,7 +62,10 @@ class BusyPoller {
   static constexpr uint32_t kMinCpuCount = 4;
   static constexpr Nanoseconds kSampleInterval = std::chrono::microseconds(200);
   static constexpr Nanoseconds kOverloadSuspension = std::chrono::milliseconds(1);
-  // A preemption suspends polling for this multiple of its duration.
+  static constexpr Nanoseconds kMaxBurstDuration = std::chrono::milliseconds(10);
+  static constexpr Nanoseconds kMaxWaitInBurst = std::chrono::microseconds(300);
+  // A longer preemption suspends polling for kSuspensionFactor times its duration.
+  static constexpr Nanoseconds kMaxPreemption = std::chrono::milliseconds(2);
   static constexpr int kSuspensionFactor = 50;
   static constexpr Nanoseconds kMaxSuspension = std::chrono::seconds(5);
 
@@ -83,7 +87,12 @@ class BusyPoller {
 
   bool has_idle_cpus(Nanoseconds time) {
     if (time >= next_sample_time_) sample_load(time);
+    if (can_ignore_burst(time)) return true;
     return runnable_count_ * std::max(get_expected_wait(), kShortWait) <= cpu_count_ * kShortWait;
+  }
+
+  bool can_ignore_burst(Nanoseconds time) const {
+    return mean_wait_ < kMaxWaitInBurst && time < burst_end_time_;
   }
 
   void sample_load(Nanoseconds time) {
@@ -93,7 +102,8 @@ class BusyPoller {
       return;
     }
     runnable_count_ = probe_.get_runnable_thread_count();
-    if (runnable_count_ > cpu_count_) {
+    if (runnable_count_ <= cpu_count_ / 2) burst_end_time_ = time + kMaxBurstDuration;
+    if (runnable_count_ > cpu_count_ && !can_ignore_burst(time)) {
       suspend_until(time + kOverloadSuspension);
       return;
     }
@@ -103,12 +113,13 @@ class BusyPoller {
 
   // A delay without a context switch is the hypervisor's, and blocking would not avoid it.
   void suspend_if_preempted(Nanoseconds time, Nanoseconds delay) {
-    if (delay < kMaxPollDuration || probe_.get_preemption_count() == preemption_count_) return;
+    if (delay < kMaxPreemption || probe_.get_preemption_count() == preemption_count_) return;
     suspend_until(time + std::min(kSuspensionFactor * delay, kMaxSuspension));
   }
 
   void suspend_until(Nanoseconds time) {
     runnable_count_ = UINT32_MAX;
+    burst_end_time_ = {};
     next_sample_time_ = time;
   }
 
@@ -117,6 +128,7 @@ class BusyPoller {
   Nanoseconds eager_end_time_{};
   bool is_eager_ = false;  // of the current wait
   Nanoseconds next_sample_time_{};
+  Nanoseconds burst_end_time_{};
   // The last sample.
   uint32_t cpu_count_ = 0;
   uint32_t runnable_count_ = 0;

@@ -89,7 +89,8 @@ TEST_F(BusyPollerTest, NeverPollsOnFewCpus) {
 TEST_F(BusyPollerTest, FollowsTheRunnableThreadCount) {
   wait_for_events(100, 100us);
   probe_.runnable_thread_count = 9;
-  EXPECT_LE(wait_for_events(1000, 100us), 1ms);
+  EXPECT_EQ(wait_for_events(50, 100us), 5ms);  // a burst
+  EXPECT_LE(wait_for_events(1000, 100us), 5ms);
   probe_.runnable_thread_count = 4;
   EXPECT_GE(wait_for_events(1000, 100us), 80ms);
 }

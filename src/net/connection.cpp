@@ -330,7 +330,8 @@ bool Connection::write_buffer(EgressLimiter* limiter) {
   }
   if (output.empty()) return true;
   // While frames are queued, another call follows and finishes the worker's send.
-  has_worker_send_ = limiter == nullptr && !queue_.empty() && context_->send_worker.start_send(socket_.native_handle(), output);
+  has_worker_send_ = limiter == nullptr && !queue_.empty() &&
+                     context_->send_worker.start_send(socket_.native_handle(), output);
   if (has_worker_send_) return true;
   record_send(output, send_available(socket_.native_handle(), output));
   if (limiter != nullptr) {

@@ -27,7 +27,8 @@ ssize_t send_available(int socket, ByteSpan bytes) {
 bool is_machine_half_idle() {
   constexpr uint32_t kMinCpuCount = 4;
   const uint32_t cpu_count = os::SchedulerProbe::get_cpu_count();
-  return cpu_count >= kMinCpuCount && os::SchedulerProbe::get_runnable_thread_count() <= cpu_count / 2;
+  return cpu_count >= kMinCpuCount &&
+         os::SchedulerProbe::get_runnable_thread_count() <= cpu_count / 2;
 }
 
 SendWorker::~SendWorker() {
@@ -59,7 +60,8 @@ SendWorker::Result SendWorker::finish_send() {
 
 bool SendWorker::run_submitted_send() {
   State expected = State::kSubmitted;
-  if (state_ != expected || !state_.compare_exchange_strong(expected, State::kSending)) return false;
+  if (state_ != expected || !state_.compare_exchange_strong(expected, State::kSending))
+    return false;
   sent_count_ = send_available(socket_, buffer_);
   state_ = State::kDone;
   return true;

@@ -24,7 +24,7 @@ bool is_machine_half_idle();
 class SendWorker {
  public:
   struct Result {
-    ByteSpan bytes;  // valid until the next start_send
+    ByteSpan bytes;      // valid until the next start_send
     ssize_t sent_count;  // of send_available
   };
 

@@ -1,17 +1,18 @@
 // libbanyan also compiles this file, so it may use only libc.
 #include "os/busy_poller.hpp"
 
-#include <fcntl.h>
 #include <sched.h>
 #include <sys/resource.h>
 
 #include <array>
+#include <atomic>
 #include <charconv>
 #include <ctime>
 #include <string_view>
 
-#include "os/file_descriptor.hpp"
+#include "os/cgroup.hpp"
 #include "os/scheduling.hpp"
+#include "os/small_file.hpp"
 
 namespace banyan::os {
 
@@ -21,13 +22,19 @@ std::chrono::nanoseconds SchedulerProbe::get_time() {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
-uint32_t SchedulerProbe::get_cpu_count() { return get_allowed_cpu_count(); }
+uint32_t SchedulerProbe::get_cpu_count() {
+  static std::atomic<uint64_t> quota_us = 0;  // until it is read
+  if (quota_us == 0) {
+    std::array<char, 4096> buffer;
+    quota_us =
+        get_cgroup_limit(kCpuQuota, read_small_file("/proc/self/cgroup", buffer), "/sys/fs/cgroup");
+  }
+  return quota_us == UINT64_MAX ? get_allowed_cpu_count() : 0;
+}
 
 uint32_t SchedulerProbe::get_runnable_thread_count() {
-  const FileDescriptor file(::open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
   std::array<char, 128> buffer{};  // "0.20 0.18 0.12 RUNNABLE/80 11206"
-  if (::read(file.get(), buffer.data(), buffer.size() - 1) <= 0) return UINT32_MAX;
-  const std::string_view text(buffer.data());
+  const std::string_view text = read_small_file("/proc/loadavg", buffer);
   const size_t offset = text.rfind(' ', text.find('/')) + 1;
   uint32_t count = 0;
   std::from_chars(text.data() + offset, text.data() + text.size(), count);

@@ -4,7 +4,7 @@
 //   - the machine's runnable threads fit into the CPUs that this thread may use. A longer mean wait
 //     needs more idle CPUs, so that the threads with the most events get them. Those also poll
 //     through a burst of runnable threads, to which they yield, if half of the CPUs were just idle;
-//   - it was not recently preempted or throttled during a poll.
+//   - it was not recently preempted during a poll.
 // During an eager period the mean wait counts as short, and each poll may last longer.
 #pragma once
 
@@ -18,6 +18,7 @@ namespace banyan::os {
 // What BusyPoller needs from the kernel. Tests replace it.
 struct SchedulerProbe {
   static std::chrono::nanoseconds get_time();
+  // The CPUs on which the caller may poll: none under a CPU quota, which polls would use up.
   static uint32_t get_cpu_count();
   // Includes the caller. Returns UINT32_MAX if /proc/loadavg does not tell.
   static uint32_t get_runnable_thread_count();

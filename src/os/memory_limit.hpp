@@ -5,9 +5,7 @@
 
 namespace banyan::os {
 
-// The lowest memory limit among a process's cgroups (version 1 or 2) and their ancestors, or
-// UINT64_MAX. `membership` is the text of /proc/PID/cgroup, and the hierarchies are mounted in the
-// conventional layout below mount_directory.
+// As get_cgroup_limit.
 uint64_t get_cgroup_memory_limit_bytes(const std::string& membership,
                                        const std::string& mount_directory);
 

@@ -5,6 +5,8 @@
 #include <filesystem>
 #include <fstream>
 
+#include "os/cgroup.hpp"
+
 namespace banyan::os {
 namespace {
 
@@ -36,6 +38,17 @@ TEST_F(MemoryLimitTest, FindsTheVersion1LimitAtAContainersMountPoint) {
   write_file("memory/memory.limit_in_bytes", "4096");
   EXPECT_EQ(get_cgroup_memory_limit_bytes("5:cpu:/\n4:memory:/docker/1f\n0::/\n", directory_),
             4096U);
+}
+
+TEST_F(MemoryLimitTest, FindsACpuQuotaInBothVersions) {
+  write_file("cpu.max", "max 100000");
+  write_file("job/cpu.max", "200000 100000");
+  write_file("cpu/cpu.cfs_quota_us", "-1");
+  write_file("cpu/job/cpu.cfs_quota_us", "50000");
+  EXPECT_EQ(get_cgroup_limit(kCpuQuota, "0::/job\n", directory_.c_str()), 200000U);
+  EXPECT_EQ(get_cgroup_limit(kCpuQuota, "2:cpu,cpuacct:/job\n", directory_.c_str()), 50000U);
+  EXPECT_EQ(get_cgroup_limit(kCpuQuota, "3:cpuset:/job\n2:cpu:/\n0::/\n", directory_.c_str()),
+            UINT64_MAX);
 }
 
 }  // namespace

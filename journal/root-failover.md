@@ -159,9 +159,19 @@ before the delayed one. Each row includes those above it, except for the rejecte
 
 The guess that 0.5 s would gain the most was wrong. A missing answer is noticed after 0.5 s, just after
 the next lease has deferred the verdict again. The 0.6 s raise the idle cost of such a tree by two thirds,
-by calculation. By the timers, two losses at the worst moments can still take about 10.2 s, and 1 of 1,500
+by calculation. By the timers, two losses at the worst moments could still take about 10.2 s, and 1 of 1,500
 further schedules exceeded 10 s (seed 10700: two one-way partitions; the verdict came after 9.70 s, and
 the fence then waited 0.25 s for the cut-off nodes' confirmations).
+
+An independent check objected to documenting that, so two further delays were removed:
+
+| Change | Over 10 s, of 4,000 | Seeds 10700, 20210, 7076014 |
+|---|---|---|
+| For 1 s after a failover, a failed fence waits 50 ms for confirmations instead of 250 ms | 1 | 20210 fails |
+| Also: a node times its pings from its dials. It had timed them from the lost candidate's last round, took the first answer for slow, and deferred its own candidacy by 0.5 s. | 0; the slowest detection took 9.88 s | pass |
+
+Not fixed: in `resident-random` 7069513, which also failed before these changes, a node is cut off for 3 s, the root is
+lost as that ends, and then its successor. The node's lease expires before the second successor is elected.
 
 A first version counted every round without a quorum as an outage. A silent node that hides half of
 the tree causes such rounds until its bypass, and a pause 3 s later replaced the root

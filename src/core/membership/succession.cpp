@@ -105,6 +105,7 @@ void Succession::continue_search() {
   const TimePoint now = context_.get_time();
   const bool is_unanswered =
       !is_deferring_ || candidacy_time_ <= now + kCandidacyDelay - kPingInterval;
+  if (!is_unanswered) dial_start_time_ = now + kPingInterval;
   for (const auto* nodes : {&lower_nodes_, &higher_nodes_}) {
     for (const NodeIndex node : *nodes) {
       if (const auto link = dialer_->find_link(node)) send_ping(*link);
@@ -164,7 +165,7 @@ void Succession::handle_pong(LinkId link) {
   dialer_->confirm_link(*node);
   const TimePoint now = context_.get_time();
   // If an answer took this long, those of the lower nodes may still follow.
-  const Duration silence = now - std::exchange(contact_time_, now);
+  const Duration silence = now - std::max(std::exchange(contact_time_, now), dial_start_time_);
   if (!lower_nodes_.empty() && silence > 2 * kPingInterval) {
     defer_candidacy(std::min(silence, kReconnectDuration));
   }

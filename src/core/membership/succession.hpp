@@ -74,6 +74,8 @@ class Succession {
   TimePoint candidacy_time_;
   bool is_deferring_ = false;  // to a lower node or a candidate
   TimePoint contact_time_;     // of the last answer or candidate's round
+  // The earliest time of the current dials. No answer to them was due before it.
+  TimePoint dial_start_time_;
   TimePoint higher_pong_time_ = TimePoint::min();
   Timer timer_;
 };

@@ -155,7 +155,9 @@ bool SharedSegment::populate_extent(size_t index, size_t folio_size) {
 size_t SharedSegment::collapse_extents(size_t first_index) {
   if (is_extent_allocated_.size() < kMinCollapsedExtentCount) return 0;
   uint8_t* address = mapping_.get() + first_index * kHugePageSize;
-  const size_t max_count = std::min(max_collapse_count_, is_extent_allocated_.size() - first_index);
+  // The range of expect_writes is an estimate, so a call adds at most half of the filled size.
+  const size_t max_count = std::min({max_collapse_count_, is_extent_allocated_.size() - first_index,
+                                     std::max<size_t>(first_index / 2, 1)});
   size_t count = 0;
   for (; count < max_count && !is_extent_allocated_[first_index + count]; ++count) {
     ::madvise(address + count * kHugePageSize, 1, MADV_POPULATE_WRITE);

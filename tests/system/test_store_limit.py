@@ -1,22 +1,28 @@
 """The stores of all jobs on a node share one limit."""
 
+from pathlib import Path
+
 import pytest
 from harness import BUILD_DIRECTORY, ResidentTree
 
 FILL_STORE = BUILD_DIRECTORY / "tests/programs/fill_store"
 OK, LIMIT_EXCEEDED = "fence 0", "fence 6"
-# A private mount namespace shows a cgroup limit of 60 MiB, so each of two nodes has 20 MiB.
-MOCK_CGROUP_SCRIPT = f"""
+# A private mount namespace shows a cgroup limit of $0 bytes.
+MOCK_CGROUP_SCRIPT = """
 mount -t tmpfs tmpfs /sys/fs/cgroup
 mkdir /sys/fs/cgroup/memory
-echo {60 << 20} | tee /sys/fs/cgroup/memory.max >/sys/fs/cgroup/memory/memory.limit_in_bytes
+echo $0 | tee /sys/fs/cgroup/memory.max >/sys/fs/cgroup/memory/memory.limit_in_bytes
 exec "$@"
 """
 
 
+def make_cgroup_prefix(limit_bytes):
+    return ["unshare", "--map-root-user", "--mount", "sh", "-ec", MOCK_CGROUP_SCRIPT, limit_bytes]
+
+
 @pytest.fixture
 def tree(banyan, tmp_path):
-    prefix = ["unshare", "--map-root-user", "--mount", "sh", "-ec", MOCK_CGROUP_SCRIPT, "sh"]
+    prefix = make_cgroup_prefix(60 << 20)  # 20 MiB for each node
     with ResidentTree(banyan, tmp_path, "--local-nodes", 2, "--ppn", 3, prefix=prefix) as started:
         yield started
 
@@ -52,6 +58,27 @@ def test_store_limit_option_raises_the_limit_only_for_its_job(tree):
     first_job = start_filler(tree, 2, 15, OK, "--store-limit=32MiB")
     second_job = start_filler(tree, 2, 1, LIMIT_EXCEEDED)
     finish_jobs(tree, first_job, second_job)
+
+
+def get_allocated_store_bytes(daemon):
+    paths = Path(f"/proc/{daemon.pid}/fd").iterdir()
+    files = [path.stat() for path in paths if "banyan-store" in path.resolve().name]
+    return sum({file.st_ino: 512 * file.st_blocks for file in files}.values())
+
+
+def test_uneven_puts_allocate_no_more_than_the_limit(banyan, tmp_path):
+    """Only rank 0 puts a large value, and it enters first, so estimates of the table are too high."""
+    prefix = make_cgroup_prefix(768 << 20)  # 32 MiB for each node
+    script = 'if [ $BANYAN_RANK = 0 ]; then exec "$0" 2 gate; fi; sleep 0.3; exec "$0" 0 gate'
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 16, "--ppn", 6, prefix=prefix) as tree:
+        daemons = tree.find_daemons()
+        jobs = []
+        for _ in range(6):
+            jobs.append(tree.start_command("run", "--ppn", 1, "sh", "-c", script, FILL_STORE))
+            jobs[-1].wait_for_output(OK, count=16)
+        allocated_bytes = max(map(get_allocated_store_bytes, daemons))
+        finish_jobs(tree, *jobs)
+    assert 6 * (2 << 20) <= allocated_bytes <= 32 << 20
 
 
 def test_file_size_limit_below_an_empty_store_is_named(banyan):

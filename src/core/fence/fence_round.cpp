@@ -8,8 +8,6 @@ constexpr Duration kNoticeDelay = std::chrono::milliseconds(100);
 // Up to this size a node's blocks go into its vote however many nodes there are, so that a fence
 // in which few nodes have put needs no transfer.
 constexpr size_t kAlwaysInlineBytes = size_t{4} << 10;
-// Bounds the memory that a wrong estimate wastes before the root has sent the table's size.
-constexpr size_t kMaxSpeculativeBytes = size_t{64} << 20;
 
 size_t count_bytes(std::span<const StoredSlice> slices) {
   size_t byte_count = 0;
@@ -55,7 +53,9 @@ void FenceRound::cast_enter_vote(const CollectiveState& contribution, bool allow
   }
   if (vote.needs_transfer) {
     start_transfer(vote.can_stream ? nodes_ : IndexSet());
-    if (!vote.can_stream) preallocate_table(kMaxSpeculativeBytes);
+    if (!vote.can_stream) {
+      preallocator_.start_allocation(store.reserve_speculative_bytes(estimate_remote_bytes()));
+    }
   } else {
     for (const auto& [slice, segment_offset] : own_slices_) {
       const Bytes bytes = store.get_bytes(segment_offset, slice.size());
@@ -92,11 +92,10 @@ void FenceRound::start_transfer(const IndexSet& streamed_owners) {
   services_.streams.pull_copies(id_, nodes_, streamed_owners);
 }
 
-void FenceRound::preallocate_table(size_t max_bytes) {
+size_t FenceRound::estimate_remote_bytes() const {
   const JobStore& store = services_.store;
-  preallocator_.start_allocation(
-      std::min({count_bytes(own_slices_) * (nodes_.size() - 1), max_bytes,
-                store.get_limit_bytes() - store.get_reserved_bytes()}));
+  return std::min(count_bytes(own_slices_) * (nodes_.size() - 1),
+                  store.get_limit_bytes() - store.get_reserved_bytes());
 }
 
 void FenceRound::handle_transfer_request(const wire::FenceTransferRequestT& request) {
@@ -111,7 +110,9 @@ void FenceRound::handle_transfer_request(const wire::FenceTransferRequestT& requ
     services_.exchange.set_background_state(id_, nodes_, BackgroundState::kRunning);
     const JobStore& store = services_.store;
     const size_t held_bytes = store.get_own_bytes() + store.get_stored_block_bytes();
-    preallocate_table(std::max<size_t>(request.required_store_bytes, held_bytes) - held_bytes);
+    const size_t missing_bytes =
+        std::max<size_t>(request.required_store_bytes, held_bytes) - held_bytes;
+    preallocator_.start_allocation(std::min(estimate_remote_bytes(), missing_bytes));
   }
   start_transfer(is_streamed ? owners : IndexSet());
   check_transfer();

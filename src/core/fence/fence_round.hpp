@@ -39,8 +39,8 @@ class FenceRound {
  private:
   // streamed_owners includes every owner of a stream, and is empty if the fence cannot stream.
   void start_transfer(const IndexSet& streamed_owners);
-  // Assumes that every node contributes as much as this one, but at most max_bytes in all.
-  void preallocate_table(size_t max_bytes);
+  // Assumes that every node contributes as much as this one, up to the store's limit.
+  size_t estimate_remote_bytes() const;
 
   Services services_;
   FenceId id_;

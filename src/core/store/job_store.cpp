@@ -17,6 +17,7 @@ constexpr size_t kFullBlockSize = size_t{64} << 20;
 constexpr size_t kArenaSize = size_t{256} << 10;
 constexpr size_t kMaxArenaRecordSize = size_t{16} << 10;
 constexpr size_t kPrefetchRecordCount = 8;
+constexpr size_t kMaxSpeculativeBytes = size_t{64} << 20;
 
 // Other nodes' blocks start at an extent in which no small page has been allocated.
 size_t get_first_arena_end(uint32_t rank_count) {
@@ -40,6 +41,11 @@ JobStore::JobStore(std::shared_ptr<Segment> segment, uint32_t rank_count, NodeIn
       limit_bytes_(segment_->get_memory().size() - get_fixed_bytes(rank_count)),
       nodes_by_version_{{0, IndexSet({0, kRootNode})}} {}
 
+JobStore::~JobStore() {
+  budget_->reserved_bytes -= reserved_bytes_;
+  budget_->speculative_bytes -= speculative_bytes_;
+}
+
 size_t JobStore::get_fixed_bytes(uint32_t rank_count) {
   return get_first_arena_end(rank_count) + kArenaSize;
 }
@@ -62,7 +68,19 @@ bool JobStore::reserve_bytes(size_t byte_count) {
   if (byte_count > get_limit_bytes() - reserved_bytes_) return false;
   budget_->reserved_bytes += byte_count;
   reserved_bytes_ += byte_count;
+  const size_t preallocated_bytes = std::min(byte_count, speculative_bytes_);
+  budget_->speculative_bytes -= preallocated_bytes;
+  speculative_bytes_ -= preallocated_bytes;
   return true;
+}
+
+size_t JobStore::reserve_speculative_bytes(size_t byte_count) {
+  const size_t max_bytes = std::min(kMaxSpeculativeBytes, budget_->limit_bytes / 4);
+  const size_t other_store_bytes = budget_->speculative_bytes - speculative_bytes_;
+  const size_t granted_bytes = std::min(byte_count, max_bytes - other_store_bytes);
+  speculative_bytes_ = std::max(speculative_bytes_, granted_bytes);
+  budget_->speculative_bytes = other_store_bytes + speculative_bytes_;
+  return granted_bytes;
 }
 
 std::optional<size_t> JobStore::allocate_own_record(size_t size) {

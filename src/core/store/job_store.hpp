@@ -41,7 +41,7 @@ class JobStore {
            IndexSet job_nodes = {});
   JobStore(const JobStore&) = delete;
   JobStore& operator=(const JobStore&) = delete;
-  ~JobStore() { budget_->reserved_bytes -= reserved_bytes_; }
+  ~JobStore();
 
   // The part of a segment that does not count towards the limit.
   static size_t get_fixed_bytes(uint32_t rank_count);
@@ -79,6 +79,9 @@ class JobStore {
     segment_->expect_writes(append_offset_, append_offset_ + byte_count);
     return append_offset_ + byte_count;
   }
+  // Returns how many of the next byte_count bytes may be allocated on an estimate. The limit is for
+  // all stores of the node together, because a segment cannot free what a wrong estimate wastes.
+  size_t reserve_speculative_bytes(size_t byte_count);
   bool preallocate_extent(size_t end_offset) { return segment_->preallocate_extent(end_offset); }
   // Stores slices whose bytes are concatenated in `data`, except the parts that it already holds.
   // Returns nullopt if they would pass the limit, leave a gap or are malformed.
@@ -132,6 +135,7 @@ class JobStore {
   size_t arena_end_;
   size_t limit_bytes_;
   size_t reserved_bytes_ = 0;
+  size_t speculative_bytes_ = 0;
   size_t own_bytes_ = 0;
   size_t stored_block_bytes_ = 0;
   uint32_t put_count_ = 0;

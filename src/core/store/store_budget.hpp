@@ -10,6 +10,8 @@ struct StoreBudget {
   size_t limit_bytes = SIZE_MAX;
   // Can exceed limit_bytes through a job whose own limit is higher.
   size_t reserved_bytes = 0;
+  // Allocated on an estimate, and not part of reserved_bytes.
+  size_t speculative_bytes = 0;
 };
 
 }  // namespace banyan

@@ -76,7 +76,9 @@ std::unique_ptr<StandbyRank> StandbyPool::take_rank() {
   while (!ranks_.empty()) {
     std::unique_ptr<StandbyRank> rank = std::move(ranks_.back());
     ranks_.pop_back();
-    if (!rank->process->has_exited()) return rank;
+    if (rank->process->has_exited()) continue;
+    ::kill(rank->process->get_pid(), SIGCONT);  // a stopped process would block the launch
+    return rank;
   }
   return nullptr;
 }

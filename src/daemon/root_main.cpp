@@ -13,6 +13,7 @@
 #include "net/local_link_transport.hpp"
 #include "net/network.hpp"
 #include "os/io.hpp"
+#include "os/process.hpp"
 #include "os/resources.hpp"
 #include "wire/successor_generated.h"
 
@@ -24,6 +25,7 @@ using namespace std::chrono_literals;
 // Above this many bytes queued for the launcher, the ranks' output is paused.
 constexpr size_t kMaxQueuedOutputBytes = size_t{1} << 20;
 constexpr Duration kStatusServerDelay = 10ms;
+constexpr std::chrono::seconds kFinishedRootTimeout{8};
 
 // Callable from any thread. A root that has lost its quorum or been replaced has nothing to add.
 [[noreturn]] void exit_as_deposed() { ::_exit(kLaunchFailureStatus); }
@@ -102,6 +104,7 @@ class RootProcess {
   void schedule_heartbeat() {
     process_.scheduler.schedule_task(1s, [this] {
       if (!launcher_) return;
+      renew_kill_timeout();
       if (launcher_->get_queued_bytes() == 0) {
         launcher_->send_frame(make_frame(wire::RootHeartbeatT{}));
       }
@@ -250,15 +253,25 @@ class RootProcess {
       clients_->route_job_frame(job_id, frame);
       return;
     }
-    launcher_->send_frame(frame);
     if (frame.type == kFrameType<wire::JobFinished>) ++finished_job_count_;
+    renew_kill_timeout();
+    launcher_->send_frame(frame);
     if (launcher_->get_queued_bytes() > kMaxQueuedOutputBytes) root_->jobs.set_output_paused(true);
+  }
+
+  bool has_finished_all_jobs() const {
+    return job_count_ != 0 && finished_job_count_ == job_count_;
+  }
+
+  // The launcher, which kills a frozen root, may exit as soon as it has the last result.
+  void renew_kill_timeout() const {
+    if (has_finished_all_jobs()) os::set_kill_timeout(kFinishedRootTimeout);
   }
 
   void handle_launcher_drained() {
     if (!root_) return;
     root_->jobs.set_output_paused(false);
-    if (job_count_ != 0 && finished_job_count_ == job_count_) stop_tree();
+    if (has_finished_all_jobs()) stop_tree();
   }
 
   void add_job(const wire::JobSpecT& spec) {

@@ -81,6 +81,14 @@ void Process::release_ownership() const {
   owned.pids.extract(pid_);
 }
 
+void set_kill_timeout(std::chrono::seconds timeout) {
+  static timer_t timer{};
+  sigevent event{.sigev_signo = SIGKILL, .sigev_notify = SIGEV_SIGNAL};
+  static const bool has_timer = ::timer_create(CLOCK_MONOTONIC, &event, &timer) == 0;
+  const itimerspec setting{.it_value = {.tv_sec = timeout.count()}};
+  if (has_timer) ::timer_settime(timer, 0, &setting, nullptr);
+}
+
 bool is_owned_process(pid_t pid) {
   auto& owned = get_owned_processes();
   const std::lock_guard lock(owned.mutex);

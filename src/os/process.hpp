@@ -89,6 +89,10 @@ constexpr uint64_t get_signal_bit(int signal_number) { return uint64_t{1} << (si
 // The bits of the signals that this process ignores or handles.
 uint64_t find_changed_signals();
 
+// The kernel kills this process after `timeout`, even if it is stopped. A later call replaces the
+// timeout. Not for a process that forks afterwards.
+void set_kill_timeout(std::chrono::seconds timeout);
+
 // Whether a Process object is responsible for reaping `pid`.
 bool is_owned_process(pid_t pid);
 

@@ -67,7 +67,7 @@ def get_allocated_store_bytes(daemon):
 
 
 def test_uneven_puts_allocate_no_more_than_the_limit(banyan, tmp_path):
-    """Only rank 0 puts a large value, and it enters first, so estimates of the table are too high."""
+    """Only rank 0 puts a large value, and it enters first, so the table is overestimated."""
     prefix = make_cgroup_prefix(768 << 20)  # 32 MiB for each node
     script = 'if [ $BANYAN_RANK = 0 ]; then exec "$0" 2 gate; fi; sleep 0.3; exec "$0" 0 gate'
     with ResidentTree(banyan, tmp_path, "--local-nodes", 16, "--ppn", 6, prefix=prefix) as tree:

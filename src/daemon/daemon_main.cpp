@@ -42,8 +42,6 @@ class Daemon {
   Daemon(os::Watchdog& watchdog, const wire::TreeOptionsT& options)
       : watchdog_(watchdog),
         standby_rank_count_(options.standby_rank_count),
-        is_small_launch_(!options.is_resident && standby_rank_count_ != 0 &&
-                         standby_rank_count_ < os::get_allowed_cpu_count()),
         lease_(watchdog),
         process_(options, TreeProcess::Role::kDaemon),
         watchdog_death_(process_.context, watchdog.open_death_descriptor().release()) {}
@@ -55,16 +53,15 @@ class Daemon {
       process_.bootstrap.emplace(
           process_.context, process_.monitor.get_context(), ticket, std::move(root_sockets),
           LaunchCallbacks{
-              .on_called_back = [this] { schedule_starter_release(); },
+              .on_called_back = [this] { watchdog_.release_starter(0); },
               .on_committed = [this](const auto& table, NodeIndex self) { join_tree(table, self); },
               .on_failed = [this](const std::string& reason) { fail_launch(reason); }});
       watchdog_death_.async_wait(asio::posix::descriptor_base::wait_read,
                                  [](std::error_code) { exit_with_failure(); });
       renew_launch_lease();
-      if (is_small_launch_) use_idle_cpus();
+      if (!ticket.options->is_resident) use_idle_cpus();
       os::get_memory_limit_bytes();  // fills its cache while OpenSSL initializes
       process_.run_event_loop();
-      watchdog_.release_starter(0);
       if (root_host_) root_host_->wait_for_roots();
     } catch (const std::exception& error) {
       fail_launch(error.what());
@@ -75,22 +72,13 @@ class Daemon {
 
  private:
   [[noreturn]] void fail_launch(const std::string& reason) {
-    if (release_timer_.is_pending()) watchdog_.release_starter(0);
     watchdog_.release_starter(kLaunchFailureStatus, reason);
     exit_with_failure();
   }
 
-  // In a small launch the parent would handle the starters' exits between the commit and StartJob.
-  void schedule_starter_release() {
-    if (is_small_launch_) {
-      release_timer_.start(std::chrono::milliseconds(10), [this] { watchdog_.release_starter(0); });
-    } else {
-      watchdog_.release_starter(0);
-    }
-  }
-
   // Polls and creates standby ranks during the handshake. No program is executed before StartJob.
   void use_idle_cpus() {
+    if (standby_rank_count_ == 0 || standby_rank_count_ >= os::get_allowed_cpu_count()) return;
     process_.poller.start_eager_period(std::chrono::milliseconds(5));
     rank_pools_ = std::make_unique<RankProcessPools>(process_.context);
     rank_pools_->standby_pool.set_target_size(standby_rank_count_);
@@ -163,10 +151,8 @@ class Daemon {
 
   os::Watchdog& watchdog_;
   uint32_t standby_rank_count_;
-  bool is_small_launch_;
   Lease lease_;
   TreeProcess process_;
-  Timer release_timer_{process_.scheduler};
   Timer launch_lease_timer_{process_.scheduler};
   asio::posix::stream_descriptor watchdog_death_;
   std::optional<StandbySegment> standby_segment_;

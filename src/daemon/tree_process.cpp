@@ -12,8 +12,6 @@ namespace {
 
 // A short job ends before failure detection starts, and saves its handshakes.
 constexpr std::chrono::milliseconds kFailureDetectionDelay{20};
-// What the root's first connections take.
-constexpr size_t kHandshakeHeapBytes = size_t{512} << 10;
 
 }  // namespace
 
@@ -27,10 +25,6 @@ TreeProcess::TreeProcess(const wire::TreeOptionsT& options, Role role) {
     // After the first spawn, or the first few if their callbacks need a login.
     const bool uses_ssh = options.spawn_method == wire::SpawnMethod::Ssh;
     scheduler.schedule_task(std::chrono::milliseconds(uses_ssh ? 5 : 0), start_monitor);
-    if (uses_ssh) {
-      scheduler.schedule_task(std::chrono::milliseconds(5),
-                              [] { os::prefault_heap(kHandshakeHeapBytes); });
-    }
   } else {
     start_monitor();  // the thread initializes OpenSSL for the callback
   }

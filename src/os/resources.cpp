@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <malloc.h>
-#include <sys/mman.h>
 
 #include <algorithm>
 #include <atomic>
@@ -63,12 +62,6 @@ void configure_heap() {
   ::mallopt(M_TOP_PAD, 1 << 20);
   ::mallopt(M_MMAP_THRESHOLD, 2 << 20);
   ::mallopt(M_TRIM_THRESHOLD, 4 << 20);
-}
-
-void prefault_heap(size_t size_bytes) {
-  void* memory = std::aligned_alloc(::getpagesize(), size_bytes);
-  ::madvise(memory, size_bytes, MADV_POPULATE_WRITE);
-  std::free(memory);
 }
 
 uint64_t get_peak_memory_bytes() {

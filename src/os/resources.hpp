@@ -45,8 +45,6 @@ std::optional<rlimit> get_original_descriptor_limit();
 // Makes malloc grow and shrink its heaps in steps of megabytes. Each step is a system call, and
 // each shrink also interrupts the process's other threads and costs page faults later.
 void configure_heap();
-// Maps the next size_bytes of the calling thread's heap in one system call instead of page faults.
-void prefault_heap(size_t size_bytes);
 
 // The peak resident set size since execve, or 0 if /proc is not mounted.
 uint64_t get_peak_memory_bytes();

@@ -130,3 +130,15 @@ def test_pauses_before_the_commit_are_tolerated(stalled_job, tmp_path):
         process.resume()
     (tmp_path / "resume").touch()
     assert stalled_job.wait_for_exit().assert_success().get_sorted_lines() == ALL_RANKS
+
+
+def test_ssh_command_that_cannot_be_executed_names_the_cause(mock_ssh, start_job):
+    mock_ssh.path.write_text("#!/missing/interpreter\n")
+    start_job().wait_for_exit().assert_failure(125, "cannot execute", "interpreter is missing")
+
+
+def test_descendants_are_gone_when_a_remote_job_has_succeeded(banyan, mock_ssh):
+    script = "setsid sleep 600 >/dev/null 2>&1 & echo $!"
+    result = banyan.run_job(*mock_ssh.get_options("n[0-3]"), "sh", "-c", script).assert_success()
+    assert [psutil.pid_exists(int(pid)) for pid in result.stdout.split()] == [False] * 4
+    banyan.assert_no_strays(timeout_s=3)  # far below a lease: the root has stopped the daemons

@@ -14,20 +14,34 @@ constexpr int64_t kDelayPercentPerLink = 50;
 // A link that was idle may send this many further batches at once.
 constexpr int64_t kBurstBatchCount = 2;
 constexpr int64_t kAverageSampleCount = 32;
-// A link's minimum delay rises by the elapsed time divided by this, which covers clock drift.
-constexpr int64_t kClockDriftDivisor = 2000;
+constexpr int64_t kMaxRoundTripsPerLink = 3;
 // Below the 40 ms after which Linux sends a delayed acknowledgement by itself.
 constexpr Duration kMaxAnswerDelay = 25ms;
 constexpr Duration kMinEpochLength = 1ms;
 
+Duration get_max_drift(TimePoint now) { return now.time_since_epoch() / 2000; }
+
 }  // namespace
+
+std::optional<Duration> AgingMinimum::get_value(TimePoint now) const {
+  if (!value_at_time_zero_) return std::nullopt;
+  return *value_at_time_zero_ + get_max_drift(now);
+}
+
+Duration AgingMinimum::add_sample(Duration sample, TimePoint now) {
+  const Duration minimum = std::min(sample, get_value(now).value_or(sample));
+  value_at_time_zero_ = minimum - get_max_drift(now);
+  return minimum;
+}
 
 Duration LanePacer::get_interval(TimePoint now) const {
   if (now - epoch_start_time_ >= 2 * epoch_length_) return {};
   const int64_t link_count =
       std::max(active_link_count_, previous_active_link_count_) - kUnpacedLinkCount;
-  return std::clamp<Duration>(queueing_delay_ * link_count * kDelayPercentPerLink / 100, {},
-                              kMaxSendInterval);
+  const Duration time_per_link =
+      std::min(queueing_delay_ * kDelayPercentPerLink / 100,
+               kMaxRoundTripsPerLink * min_round_trip_.get_value(now).value_or(kMaxSendInterval));
+  return std::clamp<Duration>(link_count * time_per_link, {}, kMaxSendInterval);
 }
 
 Duration LanePacer::get_link_interval(const LinkState& link, TimePoint now) const {
@@ -46,23 +60,29 @@ Duration LanePacer::get_wait_time(const LinkState& link, TimePoint now) const {
   return std::max(due_time - now, Duration{});
 }
 
-void LanePacer::record_sent_batch(LinkState& link, TimePoint now) {
+wire::BatchPacing LanePacer::record_sent_batch(LinkState& link, TimePoint now) {
   const Duration interval = get_link_interval(link, now);
   link.send_time = now;
   link.unanswered_time.reset();
   link.paced_time = std::clamp(link.paced_time + interval, now - kBurstBatchCount * interval, now);
   count_active_link(link, now);
+  const auto min_delay = link.min_delay.get_value(now);
+  return {now.time_since_epoch() / 1us, min_delay.value_or(0us) / 1us,
+          static_cast<uint32_t>(get_interval(now) / 1us), min_delay.has_value()};
 }
 
-void LanePacer::record_received_batch(LinkState& link, TimePoint now, TimePoint send_time,
-                                      Duration peer_interval) {
-  const Duration delay = now - send_time - now.time_since_epoch() / kClockDriftDivisor;
-  link.min_delay = std::min(link.min_delay, delay);
+void LanePacer::record_received_batch(LinkState& link, TimePoint now,
+                                      const wire::BatchPacing& pacing) {
+  const Duration delay = now.time_since_epoch() - pacing.send_time_us() * 1us;
+  const Duration min_delay = link.min_delay.add_sample(delay, now);
+  if (pacing.has_min_delay()) {
+    min_round_trip_.add_sample(std::max(min_delay + pacing.min_delay_us() * 1us, 0us), now);
+  }
   link.receive_time = now;
   if (!link.unanswered_time) link.unanswered_time = now;
-  link.peer_interval = std::min(peer_interval, kMaxSendInterval);
+  link.peer_interval = std::min(pacing.interval_us() * 1us, kMaxSendInterval);
   // The limit keeps one lost packet or paused peer from dominating the average.
-  const Duration sample = std::min<Duration>(delay - link.min_delay, 4 * queueing_delay_ + 1ms);
+  const Duration sample = std::min<Duration>(delay - min_delay, 4 * queueing_delay_ + 1ms);
   sample_sum_ += sample - queueing_delay_;
   queueing_delay_ = sample_sum_ / kAverageSampleCount;
   count_active_link(link, now);

@@ -4,7 +4,8 @@
 // backlog at the source, where it forms large batches, and not in the queues of the network. The
 // interval is therefore proportional to the number of active links and to the queueing delay of
 // incoming batches: their one-way delay above the link's minimum, which needs no synchronized
-// clocks. Without a queue, or with few active links, the interval is zero.
+// clocks. Without a queue, or with few active links, the interval is zero. The smallest round trip,
+// an estimate of the cost of a transmission, limits it on a fast network.
 //
 // A link that has received a batch sends sooner. Its two ends therefore alternate, and each batch
 // carries TCP's acknowledgement of the previous one, which would otherwise be a further segment.
@@ -14,15 +15,27 @@
 #include <optional>
 
 #include "core/base/scheduler.hpp"
+#include "wire/messaging_generated.h"
 
 namespace banyan::messaging {
 
 inline constexpr Duration kMaxSendInterval = std::chrono::milliseconds(200);
 
+// The minimum of samples that grow by 0.5 ms per second of their age, which covers clock drift.
+class AgingMinimum {
+ public:
+  std::optional<Duration> get_value(TimePoint now) const;
+  // Returns the new minimum.
+  Duration add_sample(Duration sample, TimePoint now);
+
+ private:
+  std::optional<Duration> value_at_time_zero_;
+};
+
 class LanePacer {
  public:
   struct LinkState {
-    Duration min_delay = Duration::max();  // includes the offset between the two clocks
+    AgingMinimum min_delay;  // includes the offset between the two clocks
     TimePoint receive_time;
     Duration peer_interval{};
     TimePoint paced_time;  // advances by one interval per transmission
@@ -36,17 +49,17 @@ class LanePacer {
   // How long `link` must still wait. Zero if it may send.
   Duration get_wait_time(const LinkState& link, TimePoint now) const;
 
-  void record_sent_batch(LinkState& link, TimePoint now);
-  // send_time is on the peer's clock.
-  void record_received_batch(LinkState& link, TimePoint now, TimePoint send_time,
-                             Duration peer_interval);
+  // Returns what the peer passes to record_received_batch.
+  wire::BatchPacing record_sent_batch(LinkState& link, TimePoint now);
+  void record_received_batch(LinkState& link, TimePoint now, const wire::BatchPacing& pacing);
 
  private:
   Duration get_link_interval(const LinkState& link, TimePoint now) const;
   void count_active_link(LinkState& link, TimePoint now);
 
-  Duration queueing_delay_{};  // a moving average over all links
-  Duration sample_sum_{};      // the same before its division
+  Duration queueing_delay_{};    // a moving average over all links
+  Duration sample_sum_{};        // the same before its division
+  AgingMinimum min_round_trip_;  // of all links
   // A link is active if it was used in the current epoch or the previous one.
   uint64_t epoch_ = 1;
   TimePoint epoch_start_time_;

@@ -101,10 +101,7 @@ void Router::handle_batch(NodeIndex neighbour, const wire::PacketBatch& batch,
   link.used_credit -= std::min(link.used_credit, batch.returned_credit());
   transmit_waiting_packets(link);
   if (const wire::BatchPacing* pacing = batch.pacing()) {
-    get_pacer(link).record_received_batch(
-        link.pacing, mesh_.get_scheduler().get_time(),
-        TimePoint(std::chrono::microseconds(pacing->send_time_us())),
-        std::chrono::microseconds(pacing->interval_us()));
+    get_pacer(link).record_received_batch(link.pacing, mesh_.get_scheduler().get_time(), *pacing);
   }
   if (batch.packets() == nullptr) return;
   size_t offset = 0;
@@ -224,10 +221,7 @@ void Router::send_batches(Link& link, TimePoint now) {
     if (link.credit_to_return < link.window / 4) return;
     link.closed_batches.emplace_back();
   }
-  LanePacer& pacer = get_pacer(link);
-  pacer.record_sent_batch(link.pacing, now);
-  constexpr std::chrono::microseconds kUnit(1);
-  const wire::BatchPacing pacing(now.time_since_epoch() / kUnit, pacer.get_interval(now) / kUnit);
+  const wire::BatchPacing pacing = get_pacer(link).record_sent_batch(link.pacing, now);
   for (Batch& batch : link.closed_batches) {
     const auto table = wire::CreatePacketBatchDirect(
         builder_, &batch.headers, std::exchange(link.credit_to_return, 0), link.lane,

@@ -11,7 +11,10 @@ using namespace std::chrono_literals;
 
 // Each peer's clock has another offset. The first batch of each link meets no queue.
 struct PacedNode {
-  explicit PacedNode(size_t link_count) : links(link_count) { receive_batches(1, {}); }
+  explicit PacedNode(size_t link_count, Duration min_round_trip = 2ms)
+      : links(link_count), round_trip(min_round_trip) {
+    receive_batches(1, {});
+  }
 
   void receive_batches(int round_count, Duration queueing_delay) {
     for (int round = 0; round < round_count; ++round) {
@@ -19,7 +22,9 @@ struct PacedNode {
       Duration clock_offset = -5h;
       for (LanePacer::LinkState& link : links) {
         clock_offset += 1h;
-        pacer.record_received_batch(link, now, now + clock_offset - queueing_delay, {});
+        const Duration send_time = now.time_since_epoch() + clock_offset - queueing_delay;
+        pacer.record_received_batch(link, now,
+                                    {send_time / 1us, (clock_offset + round_trip) / 1us, 0, true});
       }
     }
   }
@@ -38,6 +43,7 @@ struct PacedNode {
 
   LanePacer pacer;
   std::vector<LanePacer::LinkState> links;
+  Duration round_trip;
   TimePoint now{24h};
 };
 
@@ -62,6 +68,13 @@ TEST(LanePacer, IntervalGrowsWithLinksAndDelayUpToTheMaximum) {
   EXPECT_EQ(measure_interval(64, 3s), kMaxSendInterval);
 }
 
+TEST(LanePacer, FastNetworkLimitsTheInterval) {
+  PacedNode node(64, 30us);
+  node.receive_batches(10, 50ms);
+  EXPECT_GT(node.get_interval(), 1ms);
+  EXPECT_LT(node.get_interval(), 15ms);
+}
+
 TEST(LanePacer, PacingEndsWithTheTraffic) {
   PacedNode node(64);
   node.receive_batches(100, 50ms);
@@ -83,7 +96,8 @@ TEST(LanePacer, AnswerPrecedesTheDelayedAcknowledgementOfTcp) {
 
 TEST(LanePacer, SaturatedPeerPacesAnIdleNodeUntilItsIntervalExpires) {
   PacedNode node(1);
-  node.pacer.record_received_batch(node.links[0], node.now, node.now, 20ms);
+  node.pacer.record_received_batch(node.links[0], node.now,
+                                   {node.now.time_since_epoch() / 1us, 0, 20000, false});
   node.send_until_held();
   EXPECT_EQ(node.get_wait_time(), 20ms);
   node.now += 100ms;

@@ -12,7 +12,7 @@ constexpr size_t kMinSharedBodySize = 8 << 10;
 constexpr uint32_t kMaxHeldCost = 256 << 10;
 // Held links are examined at least this often, because their interval may shrink.
 constexpr Duration kMaxReleaseDelay = std::chrono::milliseconds(8);
-constexpr int64_t kReleasesPerInterval = 8;
+constexpr int64_t kReleasesPerInterval = 32;
 
 uint32_t get_packet_cost(const wire::PacketHeader& header) {
   return get_fragment_cost(header.body_size());

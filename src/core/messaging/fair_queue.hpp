@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <optional>
 #include <utility>
@@ -10,39 +11,61 @@ namespace banyan::messaging {
 template <typename Key, typename Item>
 class FairQueue {
  public:
-  bool empty() const { return items_.empty(); }
-  bool contains(Key key) const { return items_.contains(key); }
-  void push_item(Key key, Item item) { items_.emplace(key, std::move(item)); }
+  bool empty() const { return queues_.empty(); }
+  bool contains(Key key) const { return queues_.contains(key); }
+  void push_item(Key key, Item item) {
+    const auto entry = queues_.lower_bound(key);
+    if (entry != queues_.end() && entry->first == key) {
+      entry->second.later_items.push_back(std::move(item));
+    } else {
+      queues_.emplace_hint(entry, key, KeyQueue{std::move(item)});
+    }
+  }
 
   // The queue must not be empty.
-  const Item& peek_next() const { return find_next()->second; }
+  const Item& peek_next() { return find_next()->second.oldest_item; }
   Item pop_next() {
-    auto entry = items_.extract(find_next());
-    last_key_ = entry.key();
-    return std::move(entry.mapped());
+    const auto entry = find_next();
+    last_key_ = entry->first;
+    return pop_oldest(entry);
   }
 
   // The oldest item of the smallest key that is at least `key`.
   std::optional<Item> pop_lower_bound(Key key) {
-    const auto entry = items_.lower_bound(key);
-    if (entry == items_.end()) return std::nullopt;
-    return std::move(items_.extract(entry).mapped());
+    const auto entry = queues_.lower_bound(key);
+    if (entry == queues_.end()) return std::nullopt;
+    return pop_oldest(entry);
   }
 
   // The oldest item of `key`.
   std::optional<Item> pop_item(Key key) {
-    const auto entry = items_.lower_bound(key);
-    if (entry == items_.end() || entry->first != key) return std::nullopt;
-    return std::move(items_.extract(entry).mapped());
+    const auto entry = queues_.find(key);
+    if (entry == queues_.end()) return std::nullopt;
+    return pop_oldest(entry);
   }
 
  private:
-  auto find_next() const -> typename std::multimap<Key, Item>::const_iterator {
-    const auto entry = items_.upper_bound(last_key_);
-    return entry == items_.end() ? items_.begin() : entry;
+  // A key with one item takes one allocation.
+  struct KeyQueue {
+    Item oldest_item;
+    std::list<Item> later_items;
+  };
+  using Entry = typename std::map<Key, KeyQueue>::iterator;
+
+  Entry find_next() {
+    const auto entry = queues_.upper_bound(last_key_);
+    return entry == queues_.end() ? queues_.begin() : entry;
   }
 
-  std::multimap<Key, Item> items_;
+  Item pop_oldest(Entry entry) {
+    KeyQueue& queue = entry->second;
+    if (queue.later_items.empty()) return std::move(queues_.extract(entry).mapped().oldest_item);
+    Item item = std::exchange(queue.oldest_item, std::move(queue.later_items.front()));
+    queue.later_items.pop_front();
+    return item;
+  }
+
+  std::map<Key, KeyQueue> queues_;
   Key last_key_{};
 };
 

@@ -51,7 +51,8 @@ The threshold is the smallest that covers this job, and leaves jobs of 64 ranks 
 
 ## 4 x 4
 
-MPICH 4 remains 6 to 10 ms slower than under Hydra. Medians of 15, in ms from the command's start:
+MPICH 4 remained 6 to 10 ms slower than under Hydra until the second round of small-jobs.md.
+Medians of 15, in ms from the command's start:
 
 | | Last rank in `main` | First barrier done | Last rank finalized | Launcher exits |
 |---|---|---|---|---|

@@ -83,7 +83,7 @@ Quiet machine, the executable as the linker wrote it, three alternating rounds o
 | One `true` | 14.5, 13.7, 13.9 | 7.6, 7.2, 7.6 |
 | 4 x 4 `true`, mock ssh of 50 ms | 72.0, 72.0, 71.4 | 68.7, 68.7, 68.2 |
 
-The goal of never being slower is still missed for the smallest jobs (docs/performance.md). In 31 further
+The goal of never being slower was still missed for the smallest jobs. In 31 further
 runs one `true` took 7.2 ms against Hydra 4's 6.4, MPICH 4 at 4 x 4 took 119.5 against 108.9, and with 4
 local ranks 44.0 against 41.3. With a copied executable at f628a2c, on another machine, the three took 7.5
 against 7.9, 118.9 against 112.1, and 40.9 against 41.6.
@@ -91,3 +91,55 @@ against 7.9, 118.9 against 112.1, and 40.9 against 41.6.
 Behind ssh, a busy machine's trace shows what Hydra does not do: 1.2 ms for OpenSSL's initialization, 1.0 ms
 for the handshake, and about 1 ms from the commit through the prepare vote, before which no rank may start.
 The CPU profile is otherwise flat: page faults take 16% and `execve` 6%.
+
+## Second round
+
+The goal was still missed, by 6 to 10 ms for MPICH 4 at 4 x 4. Traces with scheduler events showed losses that
+the first round had not looked for:
+
+- The last of four ssh commands started 4 ms after Hydra's, because the root waited for each `execve`.
+- Two ranks shared a CPU for 15 ms each while other CPUs were idle. The test machines' kernel leaves a
+  `CLONE_VFORK` child on its parent's CPU, but starts Hydra's forked ranks on idle ones.
+- Every PMI request and vote woke a halted virtual CPU.
+- The launcher returned 4 ms after it had the result.
+
+Gains in ms on a quiet machine at 4 x 4, for three rounds of 19 to 23 alternating runs. Each change was
+switched off alone, at run time. A median's noise is about 0.4 ms for `true` and 1 ms for MPICH.
+
+| Change | `true` | MPICH 4 | |
+|---|---|---|---|
+| The root does not wait for ssh's `execve` | 1.0, 0.6, 0.5 | | kept |
+| Standby ranks are created during the handshake, without `CLONE_VFORK` | 0.6, 1.2, 1.2 | not timed alone | kept |
+| The root and the daemons poll during the first second | 0.0, 0.5, 0.7 | 2.9, 1.9, 3.3 | kept |
+| The launcher returns before the shutdown (the time until the last exit) | 0.7, 0.8, 1.1 | 1.1, 1.1, 1.0 | kept |
+| The monitor thread starts on another CPU | 0.1, 0.3, -0.3 | | kept: traces showed it queued for 2 ms |
+| Each rank migrates to its own CPU before `execve`, with `CLONE_VFORK` | 0.1, 0.2, -0.3 | 3.2, 1.9, -2.8 | |
+| The same with standby ranks and polling (3ffa114) | -0.2, -0.1, -0.5 | -4.9, -1.5, -3.5 | removed |
+| Ranks stay bound to that CPU, against the row before the last | | 4.3, 4.5, 6.8 | |
+| The same against standby ranks that do not migrate | | -0.9, 0.1, -0.2 | |
+| Each rank leads a session, as under Hydra | | -0.6, 0.5, -0.4 | |
+| Heartbeats start after 200 ms instead of 20 | | -0.2, 0.6, -0.1 | |
+| Starters exit 10 ms later, and the root prefaults its heap (7dda66a) | -0.1, 0.4, -0.3 | | removed |
+| One malloc arena and a prefaulted heap in every process | 0.3, -0.4, 0.3 | -0.6, 0.4, 0.4 | |
+
+The first guess was that banyan should place the ranks. Binding showed that placement was worth 5 ms, but a
+migration to a fixed CPU lands behind whatever runs there. A plain `clone` lets the kernel choose an idle CPU,
+and is as fast as binding. A session per rank does matter on a machine that others load, where it gives each
+rank its own scheduling group: 154 against 185 ms. It was not kept, because a node's ranks would then outweigh
+their daemon.
+
+The early return had a fault that a review found: a root that froze after the result stayed forever.
+
+**Huge pages for the code.** `MADV_COLLAPSE` on the executable gives what `cp` gave in the first round, and again
+after a reboot. On a busy machine with Linux 7.3 one `true` took 13.8 ms as linked, 12.0 after `cp` and 11.7
+collapsed (41 runs). Aligning the segments to 2 MiB gave 11.6, and `-z noseparate-code` 11.2; neither was kept.
+The quiet machine's Linux 6.18 refuses the call with `EINVAL`, at no measurable cost. There a copied executable is
+still 0.5 to 1.3 ms faster for `true` than the linker's file, which the published figures use.
+
+Not built:
+
+| Option | Why |
+|---|---|
+| The checks in the callback, so that the commit starts the ranks | The vote's round trip took 0.55 ms in a trace without polling. The checks would exist twice, and ranks could run although a node froze after its callback. |
+| ssh's stdin and stdout as the launch link | OpenSSL now initializes beside the daemon's other setup, and the handshake took 0.9 ms in the same trace. With a real ssh, two more processes relay each frame. |
+| A variable that changes UCX's memory hooks | 400 of MPICH 5's 520 ms are eight waits of 50 ms before `main`, around `mprotect` calls on code just after UCX reads its configuration. They are the same under any launcher, and the hooks are the library's choice. |

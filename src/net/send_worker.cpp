@@ -60,8 +60,9 @@ SendWorker::Result SendWorker::finish_send() {
 
 bool SendWorker::run_submitted_send() {
   State expected = State::kSubmitted;
-  if (state_ != expected || !state_.compare_exchange_strong(expected, State::kSending))
+  if (state_ != expected || !state_.compare_exchange_strong(expected, State::kSending)) {
     return false;
+  }
   sent_count_ = send_available(socket_, buffer_);
   state_ = State::kDone;
   return true;

@@ -14,7 +14,7 @@ namespace {
 
 // Removes the text up to and including `separator` from `text`, and returns the part before it.
 std::string_view take_field(std::string_view& text, char separator) {
-  const std::string_view field(text.data(), std::min(text.size(), text.find(separator)));
+  const std::string_view field(text.begin(), std::ranges::find(text, separator));
   text.remove_prefix(std::min(text.size(), field.size() + 1));
   return field;
 }

@@ -115,7 +115,7 @@ switched off alone, at run time. A median's noise is about 0.4 ms for `true` and
 | The monitor thread starts on another CPU | 0.1, 0.3, -0.3 | | kept: traces showed it queued for 2 ms |
 | Each rank migrates to its own CPU before `execve`, with `CLONE_VFORK` | 0.1, 0.2, -0.3 | 3.2, 1.9, -2.8 | |
 | The same with standby ranks and polling (3ffa114) | -0.2, -0.1, -0.5 | -4.9, -1.5, -3.5 | removed |
-| Ranks stay bound to that CPU, against the row before the last | | 4.3, 4.5, 6.8 | |
+| Ranks stay bound to that CPU, against migration with `CLONE_VFORK` | | 4.3, 4.5, 6.8 | |
 | The same against standby ranks that do not migrate | | -0.9, 0.1, -0.2 | |
 | Each rank leads a session, as under Hydra | | -0.6, 0.5, -0.4 | |
 | Heartbeats start after 200 ms instead of 20 | | -0.2, 0.6, -0.1 | |
@@ -129,6 +129,7 @@ rank its own scheduling group: 154 against 185 ms. It was not kept, because a no
 their daemon.
 
 The early return had a fault that a review found: a root that froze after the result stayed forever.
+A kernel timer now kills it (3233c3e).
 
 **Huge pages for the code.** `MADV_COLLAPSE` on the executable gives what `cp` gave in the first round, and again
 after a reboot. On a busy machine with Linux 7.3 one `true` took 13.8 ms as linked, 12.0 after `cp` and 11.7

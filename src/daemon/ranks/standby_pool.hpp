@@ -1,6 +1,6 @@
 // A resident tree is idle for most of the time, so its daemons then create the processes and
 // descriptors of the next job's ranks. Each serves one rank once: no job sees what another has
-// used.
+// used. The daemons of a small cold launch create them during their handshake.
 #pragma once
 
 #include "daemon/rank_front_end.hpp"

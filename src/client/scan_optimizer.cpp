@@ -1,17 +1,14 @@
 #include "client/scan_optimizer.hpp"
 
-#include <fcntl.h>
 #include <sched.h>
 #include <sys/sysinfo.h>
 
 #include <algorithm>
-#include <array>
-#include <cstdlib>
 #include <utility>
 
 #include "client/cancellation_guard.hpp"
 #include "client/deadline.hpp"
-#include "os/file_descriptor.hpp"
+#include "os/busy_poller.hpp"
 
 namespace banyan::client {
 namespace {
@@ -28,16 +25,6 @@ constexpr size_t kWindowBytes = size_t{2} << 20;
 constexpr int kMaxYieldMsPerTask = 1;
 constexpr uint32_t kMaxSlowYieldCount = 2;
 constexpr uint32_t kBackoffWindowCount = 512;
-
-// The fourth field of /proc/loadavg, or 0 on failure.
-long read_runnable_task_count() {
-  const CancellationGuard guard;
-  const os::FileDescriptor file(open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
-  std::array<char, 64> text{};
-  if (read(file.get(), text.data(), text.size() - 1) <= 0) return 0;
-  const std::string_view line(text.data());
-  return std::strtol(text.data() + (line.rfind(' ', line.find('/')) + 1), nullptr, 10);
-}
 
 void prefetch_value(StoredValue value) {
   if (value.size == 0) return;
@@ -74,8 +61,10 @@ void ScanOptimizer::record_get(const StoreReader& store, uint32_t rank, std::str
 void ScanOptimizer::yield_shared_cpu(uint32_t local_rank_count) {
   if (cpu_count_ == 0) cpu_count_ = static_cast<uint32_t>(get_nprocs());
   if (local_rank_count < 2 * cpu_count_) return;
-  const Deadline deadline(static_cast<int>(read_runnable_task_count() / cpu_count_) *
-                          kMaxYieldMsPerTask);
+  const CancellationGuard guard;
+  const uint32_t thread_count = os::SchedulerProbe::get_runnable_thread_count();
+  if (thread_count == UINT32_MAX) return;
+  const Deadline deadline(static_cast<int>(thread_count / cpu_count_) * kMaxYieldMsPerTask);
   sched_yield();
   slow_yield_count_ = deadline.has_passed() ? slow_yield_count_ + 1 : 0;
   if (slow_yield_count_ >= kMaxSlowYieldCount) skipped_window_count_ = kBackoffWindowCount;

@@ -15,7 +15,8 @@ constexpr int64_t kDelayPercentPerLink = 50;
 constexpr int64_t kBurstBatchCount = 2;
 constexpr int64_t kAverageSampleCount = 32;
 constexpr int64_t kMaxRoundTripsPerLink = 3;
-// An answer waits at most the queueing delay, clamped to this range. The maximum is below the 40 ms after which Linux sends a delayed acknowledgement by itself.
+// An answer waits at most the queueing delay, clamped to this range. The maximum is below the 40 ms
+// after which Linux sends a delayed acknowledgement by itself.
 constexpr Duration kMinAnswerDelayLimit = 6ms;
 constexpr Duration kMaxAnswerDelayLimit = 30ms;
 constexpr Duration kMinEpochLength = 1ms;
@@ -54,7 +55,8 @@ Duration LanePacer::get_wait_time(const LinkState& link, TimePoint now) const {
   const Duration interval = get_link_interval(link, now);
   TimePoint due_time = link.paced_time + interval;
   if (link.unanswered_time) {
-    const Duration delay = std::min(interval / 4, std::clamp(queueing_delay_, kMinAnswerDelayLimit, kMaxAnswerDelayLimit));
+    const Duration delay = std::min(
+        interval / 4, std::clamp(queueing_delay_, kMinAnswerDelayLimit, kMaxAnswerDelayLimit));
     due_time =
         std::min(due_time, std::max(*link.unanswered_time + delay, link.send_time + 2 * delay));
   }

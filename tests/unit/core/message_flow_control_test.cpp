@@ -273,8 +273,9 @@ TEST(MessageFlowControl, SixtyFourNodesSaturateOneDaemonWithinTheBound) {
   cluster.run_for(1s);
   for (Rank rank = 64; rank < 128; ++rank) cluster.get_rank(rank).set_sleeping(true);
   for (Rank source = 0; source < 62 * 64; ++source) {
-    for (int index = 0; index < 20; ++index)
+    for (int index = 0; index < 20; ++index) {
       cluster.get_rank(source).queue_send(64 + source % 64, 1000);
+    }
   }
   cluster.run_for(1min);
   expect_heap_below(cluster, 1, 48 * kMebibyte);

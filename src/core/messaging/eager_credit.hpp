@@ -24,15 +24,17 @@ class EagerCredit {
   // At the source, for an EagerRelease record.
   void restore_credit(NodeIndex destination, uint32_t cost) { used_costs_[destination] -= cost; }
 
-  // At the destination, when an eager fragment was pushed to its rank or dropped.
-  void release_credit(NodeIndex origin, uint32_t cost) {
+  // At the destination, when an eager fragment was pushed to its rank or dropped. has_backlog is
+  // true if further fragments wait for that rank.
+  void release_credit(NodeIndex origin, uint32_t cost, bool has_backlog = false) {
     ReleasedCredit& credit = released_credits_[origin];
     credit.unreported_cost += cost;
     const uint32_t allowance = get_allowance(origin);
     if (credit.unreported_cost < std::min(allowance / 4, kMaxUnreportedCost)) return;
     credit.deferred_cost += credit.unreported_cost;
-    const Record record = make_record(RecordKind::EagerRelease, 0, kUnusedRank, kUnusedRank,
-                                      std::exchange(credit.unreported_cost, 0));
+    const Record record =
+        make_record(RecordKind::EagerRelease, 0, kUnusedRank, kUnusedRank,
+                    std::exchange(credit.unreported_cost, 0), has_backlog ? 1 : 0);
     if (credit.deferred_cost < allowance / 4) {
       streams_.defer_record(origin, record);
     } else {

@@ -96,7 +96,8 @@ void Inbox::push_fragment(const Record& record, ByteSpan data) {
 void Inbox::release_credit(const Record& record) {
   const uint32_t cost = get_fragment_cost(record.amount());
   if (record.kind() == RecordKind::EagerFragment) {
-    context_.eager_credit.release_credit(context_.job.map.get_node(record.source()), cost);
+    context_.eager_credit.release_credit(context_.job.map.get_node(record.source()), cost,
+                                         !fragments_.empty());
   } else if (record.kind() == RecordKind::GrantedFragment) {
     grant_pool_.release_credit(cost);
   }

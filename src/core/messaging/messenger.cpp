@@ -67,6 +67,7 @@ class Messenger::Implementation : public JobObserver {
   void handle_record(NodeIndex origin, const Record& record, ByteSpan data) {
     if (record.kind() == RecordKind::EagerRelease) {
       eager_credit_.restore_credit(origin, record.amount());
+      if (record.message_count() > 0) return;  // more data would only lengthen the backlog
       for (auto& [job_id, other] : endpoints_) other.get_outbox().send_eager_fragments(origin);
     } else if (JobEndpoint* endpoint = find_endpoint(record.job_id())) {
       endpoint->handle_record(origin, record, data);

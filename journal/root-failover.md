@@ -170,6 +170,13 @@ An independent check objected to documenting that, so two further delays were re
 | For 1 s after a failover, a failed fence waits 50 ms for confirmations instead of 250 ms | 1 | 20210 fails |
 | Also: a node times its pings from its dials. It had timed them from the lost candidate's last round, took the first answer for slow, and deferred its own candidacy by 0.5 s. | 0; the slowest detection took 9.88 s | pass |
 
+The faster confirmation let a resumed root publish a verdict before any urgent round. If it was lost
+right then, the nodes waited 4.2 s (`attached-pause-and-failover` 900097, 900281). The first urgent round now
+precedes the verdict.
+
+Not fixed: in `attached-outage-in-two-detections` 920130, both children of a root of radix 2 freeze, and it pauses
+0.7 s later. No node hears it for 4.2 s, and it is replaced. A longer timeout would leave an election less of the lease.
+
 Not fixed: in `resident-random` 7069513, which also failed before these changes, a node is cut off for 3 s, the root is
 lost as that ends, and then its successor. The node's lease expires before the second successor is elected.
 

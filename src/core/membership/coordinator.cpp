@@ -312,6 +312,8 @@ void Coordinator::update_view(const Survey& survey) {
       newly_dead_nodes.insert(node);
     }
   }
+  // The nodes must know of the urgency before the verdict: no candidate suspects a dead node.
+  if (urgent_round_count_ > 0 && !watcher_.get_round_status().is_urgent) start_round();
   if (proposer_ && !silent_nodes.empty()) start_fast_rounds();
   if (proposer_ && !proposer_->is_quorum(context_.get_live_nodes() - unreached_nodes_)) return;
   const bool has_verdict =

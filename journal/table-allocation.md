@@ -62,3 +62,25 @@ On other VMs, with 3.5 s:
 These guests return free memory to the host after 2 s. A launch that directly follows another one can allocate
 its table before that, at a tenth of the cost, and preallocation makes that far more likely. That gain is real
 only for jobs in quick succession, so a comparison must state the pause (`bench/wireup.py --pause`).
+
+## Result
+
+32 one-core VMs with values of 64,000 bytes, alternating. "Without" is 5a7e284 with the changes of this entry and
+of table-scans.md reverted.
+
+| Case | Without | 5a7e284 | Medians |
+|---|---|---|---|
+| `table`, 6 s pause | 6.95, 6.74, 6.79, 7.10 | 6.57, 6.51, 6.39, 6.10 | 6.87, 6.45 |
+| `table`, no pause | 5.99, 5.91, 5.94, 6.05 | 4.96, 4.69, 4.74, 4.65 | 5.96, 4.71 |
+| `all`, 6 s pause | 12.26, 13.34, 13.09 | 12.30, 11.56, 11.41 | 13.09, 11.56 |
+| That, whole command | 13.76, 14.78, 14.73 | 12.82, 12.17, 12.02 | 14.73, 12.17 |
+
+So an isolated launch gains 6%. The first touches are overlapped but not removed, because every node must hold
+the table.
+
+One 32-core machine has no idle time to fill. There 256 x 64 took 2.44, 2.11 and 1.98 s before 2ab640f and 2.19,
+2.07 and 1.87 s with it (`sparse`, medians of three, on a machine that sped up), and 2,000 x 1 took 2.38, 2.05 and
+2.15 s against 1.89, 2.15 and 2.09 s.
+
+The daemon's peak memory is unchanged: 274.8 MB on the 32 VMs, which is the table plus 12 MiB. In a local job,
+7 MiB of a daemon's resident memory were pages of the executable.

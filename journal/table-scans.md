@@ -57,3 +57,21 @@ Eight readers on one core of the busy 32-core VM, seconds, five alternating runs
 | From its directory word, which works only for ranks with one key | 0.20, 0.19, 0.18, 0.18, 0.26 | 0.19 |
 
 The first version was 10% slower than no prefetch: GCC 12 had deleted the loop, because it has no side effect.
+
+## Result
+
+`store-reads` on 32 one-core VMs at once, three alternating rounds, seconds:
+
+| Change, cumulative | Median of 96 runs | Slowest VM of each round |
+|---|---|---|
+| Before | 3.48 | 5.70, 5.59, 6.97 |
+| Page size | 3.53 | 6.06, 6.41, 5.57 |
+| Prefetch | 2.81 | 4.74, 4.36, 4.82 |
+| **Yield** | 3.07 | 4.35, 5.74, 5.25 |
+
+The page size shows no gain here. In real launches of `all` on 16 VMs it shortened the reads from 5.7 and 6.2 s to
+4.7 and 4.2 s, and the exit from 1.4 and 1.0 s to 0.7 and 0.5 s. The reads of `table` take 0.09 s with and without
+the last two changes.
+
+Yielding is a trade-off. It costs 9% on these VMs, and it halved the time in the one run in which all cores of a
+machine scanned. It is kept because the second case is the slow one. Its effect on 1,000 VMs was not measured by itself.

@@ -3,7 +3,7 @@
 
     make && cmake --build build --target floor-probe peer-comparison
     micromamba create -p ~/openmpi5 -c conda-forge 'openmpi>=5'      # optional
-    bench/warm_launch.py --nodes 256 --ppn 1 64 --openmpi5 ~/openmpi5
+    bench/warm_launch.py --nodes 256 --ppn 1 8 --openmpi5 ~/openmpi5
 
 emulates the nodes on this machine, in private namespaces as compare_peers.py does. On a cluster,
 
@@ -223,9 +223,17 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
+def check_process_limit(node_count: int, ppn: int) -> None:
+    # The tree's standby ranks exist while the floor's processes run.
+    required_count = node_count * (2 * ppn + 8)
+    if required_count > int(Path("/proc/sys/kernel/pid_max").read_text()) * 9 // 10:
+        sys.exit(f"--nodes and --ppn need {required_count} processes: over 90% of kernel.pid_max")
+
+
 def main() -> int:
     arguments = parse_arguments()
     if arguments.nodes is not None and os.getpid() != 1:
+        check_process_limit(arguments.nodes, max(arguments.ppn))
         with compare_peers.isolate_command([sys.executable, *sys.argv]) as (command, environment):
             return subprocess.call(command, env=environment)
     with contextlib.ExitStack() as stack:

@@ -56,7 +56,17 @@ Three runs with `--trace` of the 508 ms design took 581 ms against 328 ms, and f
 `perf` took 599 ms against 404 ms. In that profile a rank took 1,158 us against 913 us.
 
 A job that follows another at once finds no standby ranks. It took 577 ms, of which 35 ms were the destruction of the
-previous job's sockets. That now waits until the node is idle too.
+previous job's sockets. That now waits until the node is idle too. A third set of 64 VMs then gave these medians; the
+machines differ by more than the designs above:
+
+| | Floor | After a pause | At once after another job |
+|---|---|---|---|
+| Before, 5 rounds | 329 | 527 | 554 |
+| Kept, the same rounds | 329 | 490 | 536 |
+| Kept, 15 rounds | 336 | 489 | 531 |
+
+The cold job did not get slower: 128 x 64 `sparse` took 1,483 and 1,501 ms before, and 1,451 and 1,399 ms after (7 and 6
+alternating runs on the second and third set; the later builds have other changes too).
 
 ## One rank per node
 
@@ -80,10 +90,16 @@ Two more designs gained nothing on the quiet machine, and were not landed. Media
 | The started vote waits up to 10 ms for the rank's exit, to travel with the drained vote | 21.5, 21.3, 22.3 |
 | Also: the program is checked on the event loop, which a hung file system would block | 21.0, 22.8, 21.6 |
 
-Radix 16 was slower on the VMs: 45 ms against 34 ms.
+Radix 16 was slower on the VMs: 45 ms against 34 ms. Forwarding to the most distant child first took 46 ms there against
+43 ms. `SCHED_BATCH` for idle event loops, so that a woken child does not preempt its relay, took 48 ms against 45 and
+48 ms on the busy machine.
 
 ## The floor's method
 
 The floor was the second repeat of a new `floor-probe`, and on the VMs it ran before the launches, back to back. It is
 now a resident probe that alternates with them, after the same pause. On one machine the old method gave 12.0, 15.8
-and 14.7 ms for 256 x 1, and the new one 13.7, 14.9 and 12.6 ms in between.
+and 14.7 ms for 256 x 1, and the new one 13.7, 14.9 and 12.6 ms in between. On the third set of VMs the old method gave 309 ms
+(283 to 385, 7 repeats) for 256 x 64, and the new one 336 ms (298 to 409); against the former, the ratio is 1.59.
+
+Emulated hosts count as separate machines, so at 256 x 64 their 16,384 standby ranks and the floor's processes
+exhausted a `kernel.pid_max` of 32,768. The benchmark now refuses such a size.

@@ -61,8 +61,6 @@ Connection::Connection(ConnectionContext& context, Observer& observer, LinkId li
       progress_timer_(context.scheduler),
       failure_timer_(context.scheduler) {}
 
-Connection::~Connection() { finish_worker_send(); }
-
 auto Connection::bind_handler(void (Connection::*method)()) {
   return [weak_self = weak_from_this(), method](const asio::error_code& /*error*/ = {}) {
     const auto self = weak_self.lock();
@@ -251,7 +249,6 @@ void Connection::deliver_frame(const Frame& frame) {
 
 void Connection::change_service(ConnectionContext& context, Observer& observer, LinkId link,
                                 bool awaits_handover) {
-  finish_worker_send();
   context_ = &context;
   observer_ = &observer;
   link_ = link;
@@ -318,25 +315,15 @@ bool Connection::write_buffer(EgressLimiter* limiter) {
   std::vector<uint8_t>& output = context_->output_buffer;
   if (limiter != nullptr && !limiter->can_write()) return false;
   output.assign(unsent_bytes_.begin(), unsent_bytes_.end());
-  unsent_bytes_ = std::vector<uint8_t>();
   if (!encrypt_frames(output, choose_write_size(limiter))) {
     queue_ = {};
     shutdown(socket_.native_handle(), SHUT_RDWR);
   }
-  finish_worker_send();
-  if (!unsent_bytes_.empty()) {
-    unsent_bytes_.insert(unsent_bytes_.end(), output.begin(), output.end());
-    return true;
-  }
   if (output.empty()) return true;
-  // While frames are queued, another call follows and finishes the worker's send.
-  has_worker_send_ = limiter == nullptr && !queue_.empty() &&
-                     context_->send_worker.start_send(socket_.native_handle(), output);
-  if (has_worker_send_) return true;
-  record_send(output, send_available(socket_.native_handle(), output));
-  if (limiter != nullptr) {
-    limiter->record_write(socket_.native_handle(), output.size() - unsent_bytes_.size());
-  }
+  const size_t sent_count = send_bytes(output);
+  if (limiter != nullptr) limiter->record_write(socket_.native_handle(), sent_count);
+  const ByteSpan rest = ByteSpan(output).subspan(sent_count);
+  unsent_bytes_ = std::vector(rest.begin(), rest.end());
   return true;
 }
 
@@ -373,19 +360,15 @@ bool Connection::encrypt_frames(std::vector<uint8_t>& output, size_t target_byte
 }
 
 // After an error the bytes are dropped, and the read side fails once it has the peer's last frames.
-void Connection::record_send(ByteSpan bytes, ssize_t sent_count) {
-  if (sent_count < 0) {
+size_t Connection::send_bytes(ByteSpan bytes) {
+  const ssize_t size = send(socket_.native_handle(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (size < 0 && errno == EAGAIN) return 0;
+  if (size < 0) {
     shutdown(socket_.native_handle(), SHUT_RDWR);
-    return;
+    return bytes.size();
   }
-  context_->sent_bytes += static_cast<size_t>(sent_count);
-  unsent_bytes_.assign(bytes.begin() + sent_count, bytes.end());
-}
-
-void Connection::finish_worker_send() {
-  if (!std::exchange(has_worker_send_, false)) return;
-  const SendWorker::Result result = context_->send_worker.finish_send();
-  record_send(result.bytes, result.sent_count);
+  context_->sent_bytes += static_cast<size_t>(size);
+  return static_cast<size_t>(size);
 }
 
 void Connection::watch_progress(Duration delay) {
@@ -419,7 +402,6 @@ void Connection::set_keepalive(bool is_enabled) {
 }
 
 void Connection::close_socket() {
-  finish_worker_send();
   state_ = State::kClosed;
   progress_timer_.cancel();
   failure_timer_.cancel();

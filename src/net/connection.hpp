@@ -12,7 +12,6 @@
 #include "net/egress_limiter.hpp"
 #include "net/frame_queue.hpp"
 #include "net/preamble.hpp"
-#include "net/send_worker.hpp"
 #include "net/stall_detector.hpp"
 #include "net/tls.hpp"
 #include "os/file_descriptor.hpp"
@@ -31,7 +30,6 @@ struct ConnectionContext {
   bool limits_egress = false;
   AsioScheduler scheduler{io_context};
   EgressLimiter egress_limiter{scheduler};
-  SendWorker send_worker{is_machine_half_idle};
   // While false, established connections are not read.
   bool is_reading = false;
   std::atomic<uint64_t> sent_bytes = 0;
@@ -58,7 +56,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   };
 
   Connection(ConnectionContext& context, Observer& observer, LinkId link, const Preamble& preamble);
-  ~Connection();
 
   void start_client(const asio::ip::tcp::endpoint& remote_endpoint);
   // The preamble has been read from `socket`.
@@ -110,9 +107,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool write_buffer(EgressLimiter* limiter);
   size_t choose_write_size(const EgressLimiter* limiter);
   bool encrypt_frames(std::vector<uint8_t>& output, size_t target_bytes);
-  // `sent_count` is the result of send_available.
-  void record_send(ByteSpan bytes, ssize_t sent_count);
-  void finish_worker_send();
+  size_t send_bytes(ByteSpan bytes);
   void watch_progress(Duration delay);
   void check_progress();
   void set_keepalive(bool is_enabled);
@@ -138,7 +133,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool awaits_first_reply_ = false;
   bool awaits_handover_ = false;
   bool has_keepalive_ = false;
-  bool has_worker_send_ = false;
   bool is_read_pending_ = false;
   bool is_write_pending_ = false;
   bool is_shutting_down_ = false;

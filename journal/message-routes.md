@@ -109,7 +109,9 @@ directly to all nodes less than the base away, for halos; 2ecf587 removes those 
 | `--window 64` | 41.6 / 95.0 |
 | The same, and bulk links paced for up to 100 ms | 39.1 / 81.3 |
 
-## Decision
+## Second decision
+
+[message-pacing.md](message-pacing.md) later replaced this pacing; the grid stayed.
 
 The grid, with a factor of 0.3. Small messages doubled at both sizes and large ones gained about a third, so the
 growth is still 2.1x and the goal is missed. At 64 VMs a message takes 1.75 hops instead of one, the same

@@ -49,7 +49,8 @@ void SimulatedRankHost::end_rank(Rank rank, RankExit exit) {
   ranks_.at(rank).set_sleeping(true);
   unreported_exits_.emplace(rank, exit);
   // SIGCHLD can take longer than a fence, which must then find the exit by polling.
-  scheduler_.schedule_task(context_.network.draw_duration(20ms), [=, this] { report_exits(job_id); });
+  scheduler_.schedule_task(context_.network.draw_duration(20ms),
+                           [=, this] { report_exits(job_id); });
 }
 
 void SimulatedRankHost::report_exits(JobId job_id) {

@@ -75,3 +75,28 @@ Not changed:
   because the first kills on destruction and the second must not.
 - `core/store/transfer.cpp` has both the pushes along a tree and the offers for pulls.
 - `tests/unit/core/launch_test.cpp` has 527 lines.
+
+## Third review, of the changes since fc1fe10
+
+It read the changes to `src` up to 4b2d8a6, but did not check the timing arguments of the takeover policy.
+
+| Finding | Change |
+|---|---|
+| A kill missed a standby process whose `setpgid` fell between the two system calls of `signal_group`. The destructor would then block the event loop forever. A test with 2,000 kills lost one in 1 of 3 runs | The parent creates the group; 0 of 24 runs (9e30ea3) |
+| The pacer took a change of a clock's offset for a queue. In a model of 16 idle links, a step of 50 ms gave an interval of 200 ms for 40 s | The smallest round trip limits the interval (bd9942c). By reading, a step now suspends pacing instead; no test covers it |
+| A poller learned of a CPU quota only by exhausting it. An attempt to measure that on a busy machine showed nothing | No polling under a quota (baab964) |
+| `libbanyan` parsed `/proc/loadavg` twice; `job_processes.cpp` both started and ended ranks | Merged; split |
+| The manual omitted polling in small launches, the launcher's early return, the executable's huge pages and a standby rank's start time. The changelog listed new features under 0.1.0 | Corrected |
+
+An unprivileged user built, installed and ran a fresh clone: the demo, the examples in three languages, MPICH,
+Open MPI, an ensemble and a resident tree, all on local nodes. Nothing failed, except Open MPI between nodes
+when loopback was the only interface. On two cores, 450 small cold launches and 150 resident jobs left no
+descriptor and no child in the daemon that was examined. The library of fc1fe10 passed four cases of
+`banyan-traffic` with the new daemon. No older kernel and no other architecture was run.
+
+Not changed:
+
+- `banyan_get` yields the CPU in a scan. That acts only with two ranks per CPU, and it gains in some
+  measurements and loses in others (`table-scans.md`).
+- `TreeFileReader` cuts the JSON text at a fixed string to postpone parsing the nodes. Any other layout is parsed whole.
+- `net/connection.cpp` has 424 lines.

@@ -99,7 +99,14 @@ Radix 16 was slower on the VMs: 45 ms against 34 ms. Forwarding to the most dist
 The floor was the second repeat of a new `floor-probe`, and on the VMs it ran before the launches, back to back. It is
 now a resident probe that alternates with them, after the same pause. On one machine the old method gave 12.0, 15.8
 and 14.7 ms for 256 x 1, and the new one 13.7, 14.9 and 12.6 ms in between. On the third set of VMs the old method gave 309 ms
-(283 to 385, 7 repeats) for 256 x 64, and the new one 336 ms (298 to 409); against the former, the ratio is 1.59.
+(283 to 385, 7 repeats) for 256 x 64, and the new one 336 ms (298 to 409); against the former, the ratio is 1.59. A fourth set therefore
+alternated them. The methods agree, and the goal is met with little margin. Medians of 7 runs:
+
+| Old method, no tree running | New method | banyan | Ratio, old | Ratio, new |
+|---|---|---|---|---|
+| 356 | 371 | 550 | 1.54 | 1.48 |
+| 375 | 372 | 547 | 1.46 | 1.47 |
+| 357 | 355 | 511 | 1.43 | 1.44 |
 
 Emulated hosts count as separate machines, so at 256 x 64 their 16,384 standby ranks and the floor's processes
 exhausted a `kernel.pid_max` of 32,768. The benchmark now refuses such a size.

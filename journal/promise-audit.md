@@ -145,3 +145,46 @@ of 7 s fits these runs, but this test enforces only 10 s, and reconnects no node
 
 From reading c7f6626, not reproduced: `poll_ranks` no longer reports a PMIx rank that exits with 0 without
 finalizing until the helper answers, for up to 5 s. A fence that the rank has entered can be confirmed meanwhile.
+
+## Third audit
+
+After standby ranks, payload slots, message pacing, table preallocation, forwarded subset values, the launcher's
+early return, the local client link and the takeover policy, which followed commit fc1fe10. At b7c698e, with
+`PROMISE_SEED=590191710`, the checks below and those of `random_schedules` and `early_faults` passed on the first
+run: 74 tests. No history had a wrong result, and the slowest fence failed after 8.4 s.
+
+| Promise | Check | Result |
+|---|---|---|
+| All history checks while ranks are stopped and killed, relays pause or are lost, and links are reset or blackholed; with large messages, small ones and forwarded values | `flood_schedules`; earlier also under ASan | pass |
+| The same with 1 to 40 ranks per node and messages of up to 16 MB, cold and on standby ranks | 8 runs; earlier 2 under TSan | once |
+| A root pause around a verdict ends no attached job; two root losses keep a detached job's 10 s | `random_schedules` | pass; **finding 7** |
+| A node's stores stay within its limit under uneven puts | `store_limit` | **finding 8** |
+| A killed or stopped standby process starts no rank twice and blocks no launch | `job_boundaries` | **finding 9** |
+| A standby rank has no variable, limit, umask, directory, affinity, signal state or descriptor of the tree or an earlier job | `job_boundaries` | pass |
+| A successful launch leaves no process or open pipe; consecutive jobs fit an exact port range | `job_boundaries` | **finding 10** |
+| Ranks' descendants and temporary files are gone when the launcher returns | 15 launches | once |
+| Local clients survive or report the root's loss; a root lost right after a result leaves no job | 3 trees | once |
+| Repeated barriers wait for all ranks, and fail in the same round everywhere | 4 kinds of fault | once |
+
+7. **Two root losses could take 10.2 s with the new takeover policy. Fixed** by its author, who had first only
+   documented it ([root-failover.md](root-failover.md)).
+8. **Preallocation exceeded the node's memory limit. Fixed.** In each of 8 jobs on 16 nodes, rank 0 put 2 MiB and
+   entered first. Under a limit of 32 MiB its node allocated 184 MiB, and a node that put no data 86 MiB. The
+   allowance for estimates is now per node, and a batch of huge pages is at most half of the filled size. Freeing
+   the pages was not tried, because the memfd's seal forbids punching holes.
+9. **A stopped standby process failed the next launch at its timeout. Fixed** with a SIGCONT.
+10. **A root that froze after the result stayed, with the caller's stderr open. Fixed.** The launcher had already
+    returned, so nobody killed it. From the last result on, the root renews a kernel timer that sends it SIGKILL.
+
+Five simulator seeds that the authors had found still fail at b7c698e, and **are not fixed**
+([simulation.md](simulation.md), [root-failover.md](root-failover.md)). In 7103031 and 7105469 ranks of failed nodes run for over 10 s,
+in 7069513 a healthy node dies, in 920130 a pause replaces a root with attached jobs, and in 7095072 a pause opens too many
+connections. The fault model gained exceptions for the first four.
+
+| Changed test | Verdict |
+|---|---|
+| The leak tests wait for an exact number of standby ranks, and accept those processes | **As strict.** Both descriptor counts are taken with a full pool, and a leaked standby process fails the wait. |
+| The simulator starts no daemon on a node that has failed | **Accepted.** It applied in 0 of 1,200 random and faulty-spawn schedules, which also pass without it. |
+| The mesh's random faults, and the exit inside a PMIx fence, are parametrized | **Stricter.** The old cases remain. |
+| The planted bug for `poll_ranks` follows its new signature | **As strict.** The audit did not run the mutations. |
+| A poller on a busy machine may poll for 5 ms, and 5 ms more, instead of 1 ms | **Looser**, with the policy that it tests. It is no fault test. |

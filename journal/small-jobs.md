@@ -140,7 +140,8 @@ still 0.5 to 1.3 ms faster for `true` than the linker's file, which the publishe
 **Result.** At 7dda66a MPICH 4 took 105.5, 107.8 and 105.4 ms against Hydra's 107.2, 108.9 and 106.1. At dac3e0f, on
 another machine, it took 114.6 against 113.1 and won 34 of 101 pairs, while MPICH 5 won 49 of 61. There the virtual
 CPUs waited for the host for 2% of their time, against 0.2 to 0.4% before. Whether that or the commits in between
-cost the lead is not known. The gap is closed, but a lead above the noise is not shown for MPICH 4.
+cost the lead is not known. A third machine, at b7c698e and 0.7%, gave 109.5 against 109.4 and 61 of 101 pairs.
+The gap is closed, but a lead above the noise is not shown for MPICH 4.
 
 Not built:
 

@@ -126,7 +126,8 @@ bool Coordinator::issue_lease(TimePoint now) {
       (started_nodes_ - context_.view.dead_nodes) - survey_nodes().reached_nodes;
   const IndexSet present_nodes = context_.get_live_nodes() - missing_nodes;
   const bool has_new_lease =
-      !proposer_ || proposer_->renew_lease(present_nodes, now + kLeaseDuration);
+      !proposer_ || proposer_->renew_lease(present_nodes - watcher_.find_unconfirmed_peers(),
+                                           now + kLeaseDuration);
   if (has_new_lease) {
     const IndexSet listed_nodes =
         missing_nodes | (proposer_ ? proposer_->get_proposed_dead_nodes() : IndexSet());

@@ -181,10 +181,11 @@ void NodeRole::accept_round(Follower& follower, LinkId link,
 bool NodeRole::accept_lease(Follower& follower, TimePoint deadline,
                             const wire::MembershipHeartbeatT& heartbeat) {
   const IndexSet unreached_nodes = IndexSet::from_wire(heartbeat.unreached_nodes);
-  // A root that never reached this node, and has stopped issuing leases, may have been replaced by
+  // A root that did not reach this node, and has stopped issuing leases, may have been replaced by
   // one that has declared it dead.
-  const bool is_obsolete = heartbeat.term != lease_term_ &&
-                           unreached_nodes.contains(context_.self) &&
+  const bool may_have_missed_verdict =
+      heartbeat.term != lease_term_ || (succession_ && succession_->is_isolated());
+  const bool is_obsolete = may_have_missed_verdict && unreached_nodes.contains(context_.self) &&
                            deadline - kLeaseDuration < context_.get_time() - kRoundTimeout;
   if (is_obsolete || !lease_->accept_grant(deadline)) return false;
   lease_term_ = heartbeat.term;
@@ -211,6 +212,7 @@ void NodeRole::record_round(Follower& follower) {
     return;
   }
   succession_->record_term(term);
+  if (get_host_node(term) != context_.self) succession_->record_peer_contact();
   succession_->record_candidate_round(follower.watcher.get_round_status());
   follower.expiry_timer.start(kElectionTimeout, [this, term] {
     if (term != promised_term_) followers_.erase(term);

@@ -32,6 +32,9 @@ class Succession {
   void record_candidate_round(const RoundStatus& status);
   void record_term(Term term) { highest_term_ = std::max(highest_term_, term); }
   void record_root_crash();
+  // Another node, which does not know this one as dead, has answered a ping or runs a candidate.
+  void record_peer_contact() { peer_contact_time_ = context_.get_time(); }
+  bool is_isolated() const;
   bool is_root_overdue() const { return dialer_ != nullptr; }
   bool has_lost_root() const;
   bool has_had_lease() const { return lease_issue_time_.has_value(); }
@@ -61,6 +64,7 @@ class Succession {
   std::function<void(const wire::CandidacyT&)> start_root_;
   Term highest_term_ = 0;
   std::optional<TimePoint> lease_issue_time_;
+  TimePoint peer_contact_time_ = TimePoint::min();
   TimePoint takeover_time_;  // before it, only a crash is a loss of the root
   bool is_urgent_ = false;
   bool has_root_crashed_ = false;

@@ -77,6 +77,9 @@ inline constexpr Duration kToleratedRootSilence = milliseconds(3200);
 // A node has lost the root if the root has issued no lease for kRootTimeout, and has started no
 // round for RoundStatus::takeover_delay. With RoundStatus::is_urgent the latter suffices.
 inline constexpr Duration kRootTimeout = kHeartbeatInterval + kToleratedRootSilence;
+// A node is isolated this long after its last lease and its last contact with another node. An
+// outage of 3 s causes at most kRoundTimeout, those 3 s and a reconnection.
+inline constexpr Duration kIsolationTimeout = milliseconds(6000);
 // The takeover delay of a root that TakeoverGuard does not protect. It exceeds the time in which
 // probers replace a silent parent during fast rounds.
 inline constexpr Duration kEarlyTakeoverDelay = milliseconds(1200);

@@ -306,6 +306,20 @@ Reachability Watcher::compute_reachability() const {
   return result;
 }
 
+IndexSet Watcher::find_unconfirmed_peers() const {
+  IndexSet nodes;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.is_responsive && peer.is_lagging) nodes.insert(node);
+  }
+  for (const auto& [node, peer] : peers_) {
+    if (nodes.empty()) break;
+    if (!peer.is_responsive || peer.is_lagging) continue;
+    const Reachability& report = peer.report;
+    nodes = nodes - (report.descendants | report.responsive_targets | report.target_descendants);
+  }
+  return nodes;
+}
+
 std::vector<NodeIndex> Watcher::get_responsive_peers() const {
   std::vector<NodeIndex> nodes;
   for (const auto& [node, peer] : peers_) {

@@ -51,6 +51,9 @@ class Watcher {
   const Reachability& get_reachability();
   // The oldest round that this process or one of its reached descendants has last answered.
   uint64_t get_confirmed_round() const;
+  // The responsive peers that lag and that no other peer reaches. Such a peer has not answered the
+  // last round: a node that receives nothing still reports changes.
+  IndexSet find_unconfirmed_peers() const;
   // Children come first.
   std::vector<NodeIndex> get_responsive_peers() const;
   // The last report of `node` if it is responsive and the report arrived at or after `min_time`.

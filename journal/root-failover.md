@@ -202,3 +202,33 @@ schedules. Redials now come every 0.52 s, so one falls at 3.1 s: 0 of 2,000.
 Four scattered partitions of 400 nodes started 4 to 31 candidates. In each, exactly one was on the
 majority's side. The others run on nodes that end within 10 s, and get no quorum, so this was left as it is.
 A stricter condition could also delay the one candidate that matters.
+
+## Leases of cut-off nodes
+
+In two schedules, cut-off ranks ran for over 10 s.
+
+**`failover-twice` 7103031.** The root and two of five nodes could receive but not send. After 3.8 s a
+frozen node's watchdog ended it, and two nodes of the other side reported the change on their old links.
+The root counted those reports as a quorum and issued a new lease. Now a peer of the root that lags by more
+than three rounds counts for the lease's quorum only if another peer reaches it. A peer that has answered the
+last round never lags. The ranks end after 8.5 s.
+
+**`resident-random` 7105469.** A node resumed 6.2 s after it froze. It had been declared dead, and the tree
+had stopped. The replaced root then granted it a lease that it had issued before it was cut off. Such a lease
+was refused only if its term was new to the node. The seed passes at fc1fe10, but the refusal is older than the
+takeover policy, which changed the timing. A node now also refuses it after 6 s without a lease, a pong or
+another node's candidate. By the timers, a 3 s outage causes at most 5.1 s.
+
+| Rejected on paper | Why |
+|---|---|
+| No unsolicited reports 1.5 s after the last heartbeat | A paused root would miss that a suspect has answered its prober. |
+| Refuse every old lease that lists the node as unreached | The children of a silent node need exactly those during an outage of the root. |
+| Refuse them by the age of the node's lease alone | An outage of the node followed by one of the root gives the same age. |
+
+52,800 schedules of the resident, failover and attached cases, from seeds 8,100,000 and 8,200,000, had one failure.
+It is `attached-outage-in-two-detections` 8101508, which is of the same kind as 920130 and has the same digest without
+these changes.
+
+Not fixed, and found by reading only: a dead node that returns before the 6 s, or that gets pongs from other dead
+nodes, still takes the replaced root's lease. It cannot tell that root from one that is recovering. And only the root
+discounts a lagging peer, so such a peer below another node still counts for 0.5 s after a report.

@@ -81,6 +81,4 @@ Found by a campaign from seed 7,001,000 on, and not fixed. `root-failover.md` ha
 
 | Case and seed | Violation | At fc1fe10 |
 |---|---|---|
-| `failover-twice` 7103031 | Three of five nodes fail, two of them with the second root in a one-way partition. Those two still run ranks after 10 s. | fails too |
-| `resident-random` 7105469 | A frozen node resumes after its verdict, when the tree has stopped and only the replaced root is left. Nobody tells it, and its ranks outlive the 10 s. | passes; the timing differs |
 | `stream` 7095072 | Two nodes pause for 3 s as the tree stops, and the connections exceed the limit. | fails too |

@@ -67,9 +67,9 @@ void MeshSession::move_to_accepted_link() {
       route_ != MeshRoute{.link = link_} || reply_route_ != MeshRoute{.link = accepted_link_}) {
     return;
   }
-  link_ = accepted_link_;
-  start_probe_timer();  // a probe on the new link could overtake frames and report them lost
+  const LinkId previous_link = std::exchange(link_, accepted_link_);
   handle_link_connected();
+  if (!route_) draining_link_ = previous_link;
 }
 
 void MeshSession::stop() {
@@ -89,6 +89,7 @@ void MeshSession::handle_link_connected() {
   connect_timer_.cancel();
   is_link_connected_ = true;
   needs_relay_ = false;
+  draining_link_ = 0;
   if (sent_count_ == acknowledged_count_) {
     activate_route({.link = link_});
     return;
@@ -111,6 +112,10 @@ void MeshSession::handle_link_accepted(LinkId link) {
 
 void MeshSession::handle_link_closed(LinkId link, CloseReason reason) {
   if (link == accepted_link_) accepted_link_ = 0;
+  if (link == draining_link_) {
+    draining_link_ = 0;
+    probe_routes();
+  }
   if (link != link_) return;
   connect_timer_.cancel();
   link_ = 0;
@@ -135,6 +140,7 @@ void MeshSession::handle_relay_lost(NodeIndex relay) {
 
 void MeshSession::activate_route(MeshRoute route) {
   route_ = route;
+  draining_link_ = 0;
   if (++route_generation_ > 1 && route.is_direct()) {
     carrier_.send_on_route(*this, route,
                            make_frame(wire::MeshResumeT{.sequence = acknowledged_count_}), 0);
@@ -183,7 +189,7 @@ void MeshSession::probe_routes() {
   if (is_stopped_ || retained_frames_.empty()) return;
   if (route_ || is_link_connected_) {
     // On a direct link this gives the transport outstanding data, with which it detects a stall.
-    send_probe(route_.value_or(MeshRoute{.link = link_}));
+    send_probe(route_.value_or(MeshRoute{.link = draining_link_ != 0 ? draining_link_ : link_}));
   } else if (needs_relay_ || silent_round_count_ >= kSilentRoundCountBeforeRelay) {
     probe_relays();
   }

@@ -93,6 +93,9 @@ class MeshSession {
 
   LinkId link_ = 0;           // the link that this side sends on
   LinkId accepted_link_ = 0;  // the newest link that the peer opened
+  // The previous link_ during move_to_accepted_link. Probes stay on it, because on the new link
+  // they could overtake its frames and report them lost.
+  LinkId draining_link_ = 0;
   bool is_link_connected_ = false;
   bool is_stopped_ = false;
   bool needs_relay_ = false;

@@ -148,6 +148,23 @@ TEST(ReliableMeshTest, SharingALinkDelaysOneDirectionOnceAndResendsNothing) {
   for (const ReliableMesh& mesh : cluster.meshes) EXPECT_EQ(mesh.get_resent_frame_count(), 0);
 }
 
+// A process that resumes from a pause reads its links in any order.
+TEST(ReliableMeshTest, SharingALinkResendsNothingIfTheOldLinkIsReadLast) {
+  Cluster cluster(2);
+  cluster.network.get_conditions() = {.delay = 10ms, .jitter = {}};
+  cluster.send_frames(0, 1);
+  cluster.send_frames(1, 0);
+  ASSERT_TRUE(cluster.deliver_within(100ms));
+  cluster.network.get_conditions().delay = 3s;
+  cluster.send_frames(1, 0, 2);
+  cluster.meshes[1].share_link(0, Channel::kControl);
+  cluster.network.run_for(100ms);
+  cluster.network.get_conditions().delay = 10ms;
+  cluster.send_frames(1, 0);
+  EXPECT_TRUE(cluster.deliver_within(3100ms));
+  EXPECT_EQ(cluster.meshes[1].get_resent_frame_count(), 0);
+}
+
 TEST(ReliableMeshTest, PauseCausesNoResendAndNoConnection) {
   Cluster cluster(8);
   cluster.send_frames(0, 1);

@@ -23,7 +23,7 @@ Coordinator::Coordinator(const Context& context, Watcher& watcher,
       publish_view_(std::move(publish_view)),
       bypass_policy_(context),
       takeover_guard_(/*is_first_root=*/!candidacy),
-      round_time_(context.get_time()),
+      start_time_(context.get_time()),
       round_timer_(context.scheduler),
       evaluation_timer_(context.scheduler),
       startup_timer_(context.scheduler) {
@@ -40,7 +40,7 @@ Coordinator::Coordinator(const Context& context, Watcher& watcher,
   }
   if (candidacy) {
     started_nodes_ = context.get_live_nodes();
-    accept_handover(*candidacy->handover);
+    inherit_evidence(*candidacy->handover);
     schedule_evaluation();
   }
   start_round();
@@ -92,6 +92,14 @@ std::optional<Evidence> Coordinator::collect_evidence() const {
 }
 
 void Coordinator::accept_handover(const wire::MembershipHandoverT& handover) {
+  inherit_evidence(handover);
+  if (handover.lease_age_us <= 0) return;  // the sender has had no lease
+  // The sender measured the age after start_time_, so no delay of the frame extends the lease.
+  const TimePoint deadline = start_time_ - Duration(handover.lease_age_us) + kLeaseDuration;
+  if (deadline > inherited_lease_deadline_) inherited_lease_deadline_ = deadline;
+}
+
+void Coordinator::inherit_evidence(const wire::MembershipHandoverT& handover) {
   const TimePoint now = context_.get_time();
   const TimePoint evidence_time = now - Duration(handover.evidence_age_us);
   const bool is_candidate = proposer_ && !proposer_->is_elected();
@@ -129,6 +137,7 @@ bool Coordinator::issue_lease(TimePoint now) {
       !proposer_ || proposer_->renew_lease(present_nodes - watcher_.find_unconfirmed_peers(),
                                            now + kLeaseDuration);
   if (has_new_lease) {
+    lease_deadline_ = now + kLeaseDuration;
     const IndexSet listed_nodes =
         missing_nodes | (proposer_ ? proposer_->get_proposed_dead_nodes() : IndexSet());
     watcher_.set_unreached_nodes(listed_nodes);
@@ -136,6 +145,13 @@ bool Coordinator::issue_lease(TimePoint now) {
   } else if (!proposer_->is_elected()) {
     // The root may be running, and notice the silence of these nodes one round later.
     deferrals_.defer_verdicts(present_nodes, now + kHeartbeatInterval + kVerdictDelay);
+    // A majority meets the quorum of every verdict, so no present node has been declared dead.
+    if (inherited_lease_deadline_ && present_nodes.size() > missing_nodes.size() &&
+        !watcher_.is_view_outdated()) {
+      watcher_.set_unreached_nodes(missing_nodes);
+      // A lease of at most kMinFreshLease does not let a daemon answer its ranks.
+      lease_deadline_ = std::min(*inherited_lease_deadline_, now + kMinFreshLease);
+    }
   }
   return has_new_lease;
 }
@@ -160,8 +176,7 @@ void Coordinator::start_round() {
     const Duration takeover_delay = takeover_guard_.start_round(now, interval, has_new_lease);
     watcher_.set_round_status({is_fast, is_urgent, takeover_delay, collect_evidence()});
   }
-  watcher_.start_round(watcher_.get_round() + 1,
-                       has_new_lease ? now + kLeaseDuration : watcher_.get_lease_deadline());
+  watcher_.start_round(watcher_.get_round() + 1, lease_deadline_);
   round_timer_.start(has_expired_reports ? kRepeatedRoundDelay : interval,
                      [this] { start_round(); });
   if (bypass_policy_.is_restore_due()) schedule_evaluation();

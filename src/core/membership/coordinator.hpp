@@ -6,7 +6,8 @@
 // directly, so no order or result passes through a relay.
 //
 // In a resident tree, deaths and leases also need the Proposer's quorum. A candidate collects
-// evidence like a root, and both continue from the evidence that nodes hand over.
+// evidence like a root, and both continue from the evidence that nodes hand over. A candidate that
+// reaches a majority forwards the newest lease of the previous roots to the nodes that missed it.
 #pragma once
 
 #include <functional>
@@ -50,9 +51,10 @@ class Coordinator {
 
   void start_round();
   void start_fast_rounds();
-  // Returns false if this root lacks the quorum for a lease.
+  // Updates lease_deadline_. Returns false if this root lacks the quorum for a new lease.
   bool issue_lease(TimePoint now);
   std::optional<Evidence> collect_evidence() const;
+  void inherit_evidence(const wire::MembershipHandoverT& handover);
   void start_evaluation_timer(Duration delay);
   void evaluate_reports();
   Survey survey_nodes();
@@ -76,6 +78,9 @@ class Coordinator {
   TimePoint inherited_evidence_time_ = TimePoint::min();
   // Nodes whose earliest verdict time under the previous roots is known from their evidence.
   IndexSet inherited_nodes_;
+  // A lower bound on the deadline of the newest lease that a previous root issued.
+  std::optional<TimePoint> inherited_lease_deadline_;
+  std::optional<TimePoint> lease_deadline_;  // that the heartbeats carry
   uint32_t urgent_round_count_ = 0;
   // The nodes whose silence counts: those heard from at least once, and after startup all.
   IndexSet started_nodes_;
@@ -86,7 +91,8 @@ class Coordinator {
   std::map<NodeIndex, IndexSet> targets_by_prober_;
   EvaluationTime evaluation_time_;
   TimePoint fast_rounds_end_time_;
-  TimePoint round_time_;
+  TimePoint start_time_;
+  TimePoint round_time_ = start_time_;
   TimePoint next_round_time_ = round_time_;  // at the latest
   Timer round_timer_;
   Timer evaluation_timer_;

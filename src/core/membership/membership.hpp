@@ -11,7 +11,7 @@
 //
 // In a resident tree heartbeats also carry ballots, and reports the votes (ballot.hpp). A node
 // whose root is overdue may start a candidate (Succession), which runs this same protocol, but
-// issues no lease and no view until it is elected (Proposer).
+// issues no new lease and no view until it is elected (Proposer).
 #pragma once
 
 #include <functional>

@@ -150,7 +150,9 @@ void NodeRole::follow_heartbeat(Follower& follower, LinkId link,
   const TimePoint deadline =
       std::min(TimePoint(Duration(heartbeat.report_time_us)), context_.get_time()) +
       Duration(heartbeat.lease_us);
-  const bool has_new_lease = accept_lease(follower, deadline, heartbeat);
+  const bool has_new_lease = follower.is_root_elected()
+                                 ? accept_lease(follower, deadline, heartbeat)
+                                 : accept_inherited_lease(follower, deadline, heartbeat);
   const bool is_lease_urgent =
       has_new_lease && deadline - kUrgentLeaseExtension >= watcher.get_lease_deadline();
   const bool has_new_ballot = succession_ && heartbeat.proposal &&
@@ -198,7 +200,27 @@ bool NodeRole::accept_lease(Follower& follower, TimePoint deadline,
   return true;
 }
 
+// Changes no state of the election or of a detection.
+bool NodeRole::accept_inherited_lease(Follower& follower, TimePoint deadline,
+                                      const wire::MembershipHeartbeatT& heartbeat) {
+  if (!follower.context.view.dead_nodes.contains(accepted_.committed_dead_nodes |
+                                                 accepted_.proposed_dead_nodes)) {
+    follower.watcher.mark_view_outdated();
+    return false;
+  }
+  if (deadline <= follower.inherited_lease_deadline.value_or(context_.get_time())) return false;
+  follower.inherited_lease_deadline = deadline;
+  const IndexSet unreached_nodes = IndexSet::from_wire(heartbeat.unreached_nodes);
+  follower.watcher.set_unreached_nodes(unreached_nodes);
+  return !unreached_nodes.contains(context_.self) && succession_->has_had_lease() &&
+         lease_->accept_grant(deadline);
+}
+
 void NodeRole::forward_round(Follower& follower, uint64_t round) {
+  if (!follower.is_root_elected()) {
+    follower.watcher.start_round(round, follower.inherited_lease_deadline);
+    return;
+  }
   const bool has_issued_lease = follower.context.view.get_term() == lease_term_;
   follower.watcher.start_round(round,
                                has_issued_lease ? lease_->get_granted_deadline() : std::nullopt);

@@ -26,10 +26,17 @@ class NodeRole final : public LinkHandler {
   struct Follower {
     Follower(Context node_context, const View& view, uint64_t seed);
 
+    bool is_root_elected() const {
+      const Term term = context.view.get_term();
+      return term == 0 || context.view.epoch != get_first_epoch(term);
+    }
+
     Context context;
     Watcher watcher;
     Responder responder;
     bool is_root_gone = false;
+    // Of the lease that a candidate forwards from the previous roots.
+    std::optional<TimePoint> inherited_lease_deadline;
     Timer expiry_timer;  // of a candidate's Follower
   };
 
@@ -48,6 +55,8 @@ class NodeRole final : public LinkHandler {
   void accept_round(Follower& follower, LinkId link, const wire::MembershipHeartbeatT& heartbeat);
   bool accept_lease(Follower& follower, TimePoint deadline,
                     const wire::MembershipHeartbeatT& heartbeat);
+  bool accept_inherited_lease(Follower& follower, TimePoint deadline,
+                              const wire::MembershipHeartbeatT& heartbeat);
   void record_round(Follower& follower);
   void forward_round(Follower& follower, uint64_t round);
   // Returns false if `view` is not newer for its term, is superseded or fences this node out.

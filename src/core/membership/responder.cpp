@@ -70,6 +70,7 @@ void Responder::send_report(WatcherLink& watcher_link) {
   watcher_link.needs_report = false;
   wire::MembershipReportT report = watcher_.get_reachability().to_wire(context_.get_time());
   report.confirmed_round = watcher_link.reported_round = watcher_.get_confirmed_round();
+  report.is_view_outdated = watcher_.is_view_outdated();
   if (watcher_.get_proposal()) report.tally = watcher_.get_tally().to_wire();
   context_.transport.send_frame(watcher_link.link, make_frame(report));
 }

@@ -194,6 +194,7 @@ void Watcher::handle_report(NodeIndex node, const wire::MembershipReportT& repor
   set_timed_out(peer, false);
   peer.confirmed_round = report.confirmed_round;
   update_lag(peer);
+  if (report.is_view_outdated) mark_view_outdated();
   if (report.tally) add_votes(Tally::from_wire(*report.tally));
   Reachability reachability = Reachability::from_wire(report);
   if (!peer.is_responsive || reachability != peer.report) {

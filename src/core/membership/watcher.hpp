@@ -45,6 +45,9 @@ class Watcher {
   const std::optional<Proposal>& get_proposal() const { return proposal_; }
   void add_votes(const Tally& tally);
   const Tally& get_tally() const { return tally_; }
+  // MembershipReport::is_view_outdated, of this node or any report so far.
+  void mark_view_outdated() { is_view_outdated_ = true; }
+  bool is_view_outdated() const { return is_view_outdated_; }
 
   // Makes the peers whose last report is too old unresponsive.
   void expire_reports();
@@ -112,6 +115,7 @@ class Watcher {
   RoundStatus round_status_;
   std::optional<Proposal> proposal_;
   Tally tally_;
+  bool is_view_outdated_ = false;
   std::optional<Reachability> cached_reachability_;
   Timer check_timer_;
   TimePoint check_time_;

@@ -51,6 +51,9 @@ class Mesh {
   // For the shutdown: from now on a link that closes is dialed again only if its peer is in
   // `peers`.
   void restrict_reconnects(IndexSet peers) { reconnected_peers_ = std::move(peers); }
+  // For the shutdown: sends the delayed acknowledgements on the open links, because a peer with
+  // unacknowledged frames redials this process after its exit.
+  virtual void flush_acknowledgements() {}
 
   // Ignores a view that is not newer. Observers run in the order in which they were added. A view
   // that excludes this process is not installed: the fenced-out handler runs instead.

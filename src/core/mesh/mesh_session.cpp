@@ -269,6 +269,10 @@ bool MeshSession::accept_frame(MeshRoute route, const Frame& frame, uint64_t seq
   return true;
 }
 
+void MeshSession::flush_acknowledgement(LinkId link) {
+  if (reply_route_ == MeshRoute{.link = link}) send_acknowledgement();
+}
+
 void MeshSession::send_acknowledgement() {
   if (std::exchange(unacknowledged_bytes_, 0) == 0) return;
   acknowledgement_timer_.cancel();

@@ -64,6 +64,8 @@ class MeshSession {
   void check_for_stall(std::optional<NodeIndex> known_relay);
   // Asks the peer which of the unacknowledged frames it has received.
   void probe_routes();
+  // Sends the delayed acknowledgement now, if one is pending and its route is `link`.
+  void flush_acknowledgement(LinkId link);
   // The peer has exited: the session opens no further link and sends no further probe.
   void stop();
 

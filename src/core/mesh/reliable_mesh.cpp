@@ -61,6 +61,10 @@ void ReliableMesh::share_link(NodeIndex peer, Channel channel) {
   if (peer < get_self() && !is_dead(peer)) get_session(peer, channel).move_to_accepted_link();
 }
 
+void ReliableMesh::flush_acknowledgements() {
+  for (const auto& [link, entry] : links_) entry.session->flush_acknowledgement(link);
+}
+
 ReliableMesh::Session& ReliableMesh::get_session(NodeIndex peer, Channel channel) {
   MeshSession::Carrier& carrier = *this;
   return sessions_.try_emplace({peer, channel}, get_scheduler(), carrier, peer, channel)

@@ -29,6 +29,7 @@ class ReliableMesh : public Mesh, private LinkHandler, private MeshSession::Carr
   void send_frame(NodeIndex peer, Channel channel, Frame frame) override;
   void open_channel(NodeIndex peer, Channel channel) override;
   void share_link(NodeIndex peer, Channel channel) override;
+  void flush_acknowledgements() override;
   uint64_t get_resent_frame_count() const { return resent_frame_count_; }
 
  private:

@@ -45,6 +45,7 @@ void Shutdown::restrict_reconnects() {
 void Shutdown::finish_shutdown() {
   timeout_.cancel();
   running_children_.clear();
+  mesh_.flush_acknowledgements();
   if (!mesh_.is_root()) {
     mesh_.send_frame(mesh_.get_control_parent(), Channel::kControl,
                      make_frame(wire::SubtreeStoppedT{}));

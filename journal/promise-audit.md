@@ -180,7 +180,8 @@ Five simulator seeds that the authors had found still fail at b7c698e, and **are
 ([simulation.md](simulation.md), [root-failover.md](root-failover.md)). In 7103031 and 7105469 ranks of failed nodes run for over 10 s,
 in 7069513 a healthy node dies, in 920130 a pause replaces a root with attached jobs, and in 7095072 a pause opens too many
 connections. The fault model gained exceptions for the first four. The first two
-were [fixed afterwards](root-failover.md#leases-of-cut-off-nodes).
+were [fixed afterwards](root-failover.md#leases-of-cut-off-nodes), as were
+[7069513](root-failover.md#a-node-that-missed-the-last-leases) and [7095072](simulation.md#a-pause-during-the-shutdown).
 
 | Changed test | Verdict |
 |---|---|

@@ -177,9 +177,6 @@ precedes the verdict.
 Not fixed: in `attached-outage-in-two-detections` 920130, both children of a root of radix 2 freeze, and it pauses
 0.7 s later. No node hears it for 4.2 s, and it is replaced. A longer timeout would leave an election less of the lease.
 
-Not fixed: in `resident-random` 7069513, which also failed before these changes, a node is cut off for 3 s, the root is
-lost as that ends, and then its successor. The node's lease expires before the second successor is elected.
-
 A first version counted every round without a quorum as an outage. A silent node that hides half of
 the tree causes such rounds until its bypass, and a pause 3 s later replaced the root
 (`attached-outage-in-detection` 7053032). The quorum must now be missing for 1.5 s, or every peer silent.
@@ -232,3 +229,19 @@ these changes.
 Not fixed, and found by reading only: a dead node that returns before the 6 s, or that gets pongs from other dead
 nodes, still takes the replaced root's lease. It cannot tell that root from one that is recovering. And only the root
 discounts a lagging peer, so such a peer below another node still counts for 0.5 s after a report.
+
+## A node that missed the last leases
+
+In `resident-random` 7069513 a node is cut off for 3 s, the root is lost as that ends, and then the first
+candidate. The node answered that candidate for over 3 s, but its lease dated from before its outage, and
+expired 0.13 s before the second candidate was elected.
+
+| Option | Verdict |
+|---|---|
+| Pongs carry the sender's lease | Rejected on paper. One cut-off node could revive a dead one. |
+| A candidate that reaches a majority issues short leases of its own | Rejected on paper. Candidates that are never elected would keep a tree without a root running. |
+| Such a candidate forwards the newest lease that nodes hand over, at most 3.5 s ahead | Built. It failed 1 of 14,500 schedules: in `failover-at-verdict` 8205104 a dead node resumed, started a candidate, and got the sitting root's lease through it. |
+| **Also: only while no node reports a death that the candidate's view lacks, and only to nodes that it reaches** | Built. A majority meets the quorum of every verdict, so the grant precedes any verdict on the node. 0 of 31,000 schedules from seeds 8,300,000 and 8,400,000 failed. |
+
+A lease of 3.5 s does not let a daemon answer its ranks, and it changes no timer of the election.
+A node still dies if its lease expires before any candidate reaches both it and a majority.

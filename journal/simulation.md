@@ -75,10 +75,15 @@ simulator now refuses. But the trace showed why spawns were repeated. A daemon t
 callback is answered defers its children's callbacks, and took those children for overdue, at every level.
 A 3 s pause of the root started 886 daemons for a subtree of 128. It now starts 128.
 
+## A pause during the shutdown
+
+In `stream` 7095072 a child of the root pauses just before the order to stop reaches it. Its subtree runs on
+while the other half of the tree exits without sending its delayed acknowledgements. Each such session redialed
+and then probed through relays, which exceeded the limit on connections. A process now sends those
+acknowledgements before it exits, and the dials after the job's end fell from 461 to 112. Sessions that
+queue a frame after their peer's exit still redial, with backoff.
+
 ## Open counterexamples
 
-Found by a campaign from seed 7,001,000 on, and not fixed. `root-failover.md` has two more.
-
-| Case and seed | Violation | At fc1fe10 |
-|---|---|---|
-| `stream` 7095072 | Two nodes pause for 3 s as the tree stops, and the connections exceed the limit. | fails too |
+`attached-outage-in-two-detections` 920130 and 8101508: silent nodes cut most of the tree off from a root that then
+pauses for 3 s, and it is replaced ([root-failover.md](root-failover.md)).

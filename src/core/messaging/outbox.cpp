@@ -144,6 +144,11 @@ void Outbox::send_eager_fragments(NodeIndex node) {
     auto entry = queues_.lower_bound(ranks.first);
     while (entry != queues_.end() && entry->first < ranks.end) {
       DestinationQueue& queue = entry->second;
+      // A stream of messages with several fragments is faster on grants alone.
+      if (queue.fragments.peek_next().record.message_size() > window_.fragment_size) {
+        ++entry;
+        continue;
+      }
       const uint32_t cost = get_fragment_cost(queue.fragments.peek_next().data.size());
       if (!context_.eager_credit.acquire_credit(node, cost)) return;
       transmit_fragment(node, queue, queue.fragments.pop_next(), RecordKind::EagerFragment);

@@ -5,7 +5,9 @@
 #include <asio/post.hpp>
 #include <system_error>
 
+#include "core/messaging/message_types.hpp"
 #include "net/listener.hpp"
+#include "wire/messaging_generated.h"
 
 namespace banyan::net {
 namespace {
@@ -14,6 +16,8 @@ using asio::ip::tcp;
 
 // Per system call. A daemon's buffers are not cached when it wakes up, so it reuses small ones.
 constexpr size_t kBufferBytes = size_t{64} << 10;
+// Per read of a stream of full message fragments, so that several share one write to their rank.
+constexpr size_t kStreamReadBytes = size_t{256} << 10;
 // A busy link moves one buffer, and then lets the event loop run this many times. A small message
 // needs that many iterations to cross the daemon, so it waits for one buffer at most.
 constexpr int kIterationsBetweenBuffers = 3;
@@ -160,8 +164,9 @@ void Connection::read_socket() {
 
 bool Connection::receive_bytes() {
   auto& buffer = context_->input_buffer;
-  if (!buffer) buffer = std::make_unique_for_overwrite<uint8_t[]>(kBufferBytes);
-  const ssize_t size = recv(socket_.native_handle(), buffer.get(), kBufferBytes, 0);
+  if (!buffer) buffer = std::make_unique_for_overwrite<uint8_t[]>(kStreamReadBytes);
+  const size_t capacity = is_receiving_stream_ ? kStreamReadBytes : kBufferBytes;
+  const ssize_t size = recv(socket_.native_handle(), buffer.get(), capacity, 0);
   const int error = errno;
   if (size < 0 && error == EAGAIN) return false;
   if (size == 0) {
@@ -178,7 +183,7 @@ bool Connection::receive_bytes() {
   context_->received_bytes += input.size();
   if (state_ == State::kHandshaking) advance_handshake(input);
   if (state_ == State::kEstablished && !input.empty()) decrypt_frames(input);
-  return size == kBufferBytes;
+  return static_cast<size_t>(size) == capacity;
 }
 
 void Connection::advance_handshake(ByteSpan& input) {
@@ -237,6 +242,8 @@ void Connection::deliver_frames() {
 }
 
 void Connection::deliver_frame(const Frame& frame) {
+  is_receiving_stream_ =
+      frame.type == kFrameType<wire::PacketBatch> && frame.payload.size() > kMaxFragmentSize;
   if (frame.type != kFrameType<wire::LinkHandover>) {
     if (!awaits_handover_) observer_->on_frame(*this, frame);
   } else if (!std::exchange(awaits_handover_, false)) {

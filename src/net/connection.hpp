@@ -133,6 +133,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool awaits_first_reply_ = false;
   bool awaits_handover_ = false;
   bool has_keepalive_ = false;
+  bool is_receiving_stream_ = false;  // the last frame held a full message fragment
   bool is_read_pending_ = false;
   bool is_write_pending_ = false;
   bool is_shutting_down_ = false;

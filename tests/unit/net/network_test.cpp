@@ -4,10 +4,12 @@
 #include <deque>
 #include <thread>
 
+#include "core/messaging/message_types.hpp"
 #include "net/host_resolver.hpp"
 #include "net/listener.hpp"
 #include "network_fixture.hpp"
 #include "os/resources.hpp"
+#include "wire/messaging_generated.h"
 
 namespace banyan::test {
 namespace {
@@ -47,6 +49,35 @@ TEST_F(NetworkTest, DeliversFramesOfAllSizesInOrder) {
   EXPECT_EQ(client_.network.get_statistics().bytes_sent(),
             server_.network.get_statistics().bytes_received());
   EXPECT_EQ(client_.network.get_statistics().connections_opened(), 1);
+}
+
+TEST_F(NetworkTest, OnlyFullMessageFragmentsEnlargeReads) {
+  constexpr size_t kFrameCount = 128;
+  asio::io_context receiver_context;
+  Peer receiver(receiver_context, make_options(3));
+  const LinkId link = client_.open_link(receiver);
+  const auto count_bytes = [&] { return receiver.network.get_statistics().bytes_received(); };
+  const auto measure_max_read_bytes = [&](uint32_t type, size_t payload_size) {
+    receiver.frames.clear();
+    const Frame sent_frame = make_test_frame(type, payload_size);
+    for (size_t index = 0; index < kFrameCount; ++index) {
+      client_.transport.send_frame(link, sent_frame);
+    }
+    uint64_t max_read_bytes = 0;
+    EXPECT_TRUE(run_until(context_, [&] {
+      context_.poll();  // fills the socket
+      for (uint64_t start = count_bytes(); receiver_context.poll_one() > 0; start = count_bytes()) {
+        max_read_bytes = std::max(max_read_bytes, count_bytes() - start);
+      }
+      return receiver.frames.size() == kFrameCount;
+    }));
+    for (const Frame& frame : receiver.frames) EXPECT_TRUE(is_intact(frame, payload_size));
+    return max_read_bytes;
+  };
+  EXPECT_LE(measure_max_read_bytes(1, kMaxFragmentSize + 40), 64 << 10);
+  EXPECT_LE(measure_max_read_bytes(kFrameType<wire::PacketBatch>, 40000), 64 << 10);
+  EXPECT_THAT(measure_max_read_bytes(kFrameType<wire::PacketBatch>, kMaxFragmentSize + 40),
+              testing::AllOf(testing::Gt(64 << 10), testing::Le(256 << 10)));
 }
 
 TEST_F(NetworkTest, CloseSendsQueuedFramesAndRaisesNoEvent) {

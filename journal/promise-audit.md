@@ -176,12 +176,11 @@ run: 74 tests. No history had a wrong result, and the slowest fence failed after
 10. **A root that froze after the result stayed, with the caller's stderr open. Fixed.** The launcher had already
     returned, so nobody killed it. From the last result on, the root renews a kernel timer that sends it SIGKILL.
 
-Five simulator seeds that the authors had found still fail at b7c698e, and **are not fixed**
-([simulation.md](simulation.md), [root-failover.md](root-failover.md)). In 7103031 and 7105469 ranks of failed nodes run for over 10 s,
-in 7069513 a healthy node dies, in 920130 a pause replaces a root with attached jobs, and in 7095072 a pause opens too many
-connections. The fault model gained exceptions for the first four. The first two
-were [fixed afterwards](root-failover.md#leases-of-cut-off-nodes), as were
-[7069513](root-failover.md#a-node-that-missed-the-last-leases) and [7095072](simulation.md#a-pause-during-the-shutdown).
+Five simulator seeds that the authors had found failed at b7c698e. They then changed the leases and the shutdown
+([simulation.md](simulation.md), [root-failover.md](root-failover.md)), and fixed a resend after a pause that this audit had
+missed (f893f45). At 555a200 four of the seeds pass. With `PROMISE_SEED=132517041`, so do all 51 tests of `random_schedules`,
+`early_faults`, `flood_schedules` and `job_boundaries`; the slowest fence failed after 8.8 s. **Not fixed:**
+`attached-outage-in-two-detections` 920130 and 8101508, in which a 3 s outage replaces a root with attached jobs.
 
 | Changed test | Verdict |
 |---|---|

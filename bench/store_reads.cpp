@@ -5,7 +5,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "client/scan_optimizer.hpp"
+#include "client/scan_prefetcher.hpp"
 #include "core/store/job_store.hpp"
 #include "os/aligned_mapping.hpp"
 #include "os/shared_segment.hpp"
@@ -25,7 +25,7 @@ struct Options {
   size_t value_size = 2048;
   ReadPattern pattern = ReadPattern::kAll;
   uint64_t seed = 0;
-  bool is_unoptimized = false;
+  bool is_prefetch_disabled = false;
 
   uint32_t get_rank_count() const { return node_count * ranks_per_node; }
 };
@@ -63,13 +63,11 @@ bool read_values(const Options& options, const Segment& segment, Rank rank) {
                               .rank_count = options.get_rank_count(),
                               .local_rank = rank % options.ranks_per_node,
                               .local_rank_count = options.ranks_per_node};
-  client::ScanOptimizer optimizer;
+  client::ScanPrefetcher prefetcher;
   bool is_correct = true;
   visit_peers(options.pattern, job, options.seed, [&](Rank peer) {
     const auto [data, size] = store.find_value(peer, kKey);
-    if (!options.is_unoptimized) {
-      optimizer.record_get(store, peer, kKey, size, job.local_rank_count);
-    }
+    if (!options.is_prefetch_disabled) prefetcher.record_get(store, peer, kKey);
     is_correct &= size == options.value_size && verify_value(options.seed, peer, {data, size});
   });
   return is_correct;
@@ -116,7 +114,7 @@ int main(int argc, char** argv) try {
   app.add_option("--value-size", options.value_size)
       ->check(CLI::Range(size_t{1}, banyan::kMaxValueSize));
   app.add_option("--seed", options.seed);
-  app.add_flag("--unoptimized", options.is_unoptimized, "Neither prefetch nor yield");
+  app.add_flag("--no-prefetch", options.is_prefetch_disabled, "Read without prefetching");
   CLI11_PARSE(app, argc, argv);
   options.pattern = patterns.at(pattern_name);
   return run_benchmark(options);

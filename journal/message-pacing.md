@@ -102,3 +102,10 @@ rate is the window divided by the round trip, which has 3.5 hops on 64 VMs and 2
 Direct links were worse there (1,661, with the old pacer), because 3,072 messages cannot fill 63 of them.
 
 The cost is in the incast's tail: on the VMs its p50 fell from 473 to 122 ms, but its p99 rose from 768 to 1,086 ms.
+
+## A resend after a pause
+
+`test_repeated_pauses` once counted two resent frames with no fault but pauses. Its records were not kept, so the cause
+is inferred. During a move to a shared link, the probe timer sent its probe on the new link after 1 s. A peer that
+resumed from a pause could read that link first, and so report the old link's frames as lost. A unit test with a slow old
+link gave the same resends. Probes now stay on the old link until it has answered or closed.

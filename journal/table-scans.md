@@ -27,7 +27,7 @@ of them share a host's memory bandwidth; that was not measured.
 
 - Huge pages for nearly the whole table: table-allocation.md.
 - A thread that reads ranks at a constant stride prefetches the value two strides ahead.
-- Ranks that share a CPU yield it after every 2 MiB of such a scan. They then stay within one window of each
+- Not kept: ranks that share a CPU yield it after every 2 MiB of such a scan. They then stay within one window of each
   other, and only the first reads it from memory. Without that they drift apart by tens of MB.
 
 The benchmark's verifier is unchanged.
@@ -74,4 +74,5 @@ The page size shows no gain here. In real launches of `all` on 16 VMs it shorten
 the last two changes.
 
 Yielding is a trade-off. It costs 9% on these VMs, and it halved the time in the one run in which all cores of a
-machine scanned. It is kept because the second case is the slow one. Its effect on 1,000 VMs was not measured by itself.
+machine scanned. Commit 3ddcec5 has it. It was removed: it acts only with two or more ranks per CPU, which a
+production node does not have, and the measurements on separate VMs were against it. Its effect on 1,000 VMs is unknown.

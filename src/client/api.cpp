@@ -8,7 +8,7 @@
 
 #include "client/library.hpp"
 #include "client/message_buffer.hpp"
-#include "client/scan_optimizer.hpp"
+#include "client/scan_prefetcher.hpp"
 #include "core/fence/collective_call.hpp"
 #include "wire/rank_protocol.hpp"
 
@@ -37,7 +37,7 @@ static_assert(BANYAN_ERR_LIMIT_EXCEEDED == static_cast<int>(Status::kLimitExceed
 
 // The default TLS model would add a dependency on the dynamic loader's __tls_get_addr.
 [[gnu::tls_model(
-    "initial-exec")]] constinit thread_local banyan::client::ScanOptimizer scan_optimizer;
+    "initial-exec")]] constinit thread_local banyan::client::ScanPrefetcher scan_prefetcher;
 
 template <typename Operation>
 banyan_status_t call_session(Operation operation) {
@@ -201,8 +201,7 @@ banyan_status_t banyan_get(banyan_rank_t rank, const char* key, const void** val
   *value = stored.data;
   *size = stored.size;
   if (stored.data == nullptr) return BANYAN_ERR_NOT_FOUND;
-  scan_optimizer.record_get(library.get_store(), rank, key_text, stored.size,
-                            library.get_job_info().local_rank_count);
+  scan_prefetcher.record_get(library.get_store(), rank, key_text);
   return BANYAN_OK;
 }
 

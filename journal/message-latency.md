@@ -55,14 +55,62 @@ for loopback, and after the fix it made no difference (quiet: 1,092, 967, 890 ag
 
 On one core, two nodes went from 374, 344 and 335 MB/s to 475, 499 and 494 with the third row.
 
-The reference reached 1,410, 1,283 and 1,621 beside the last row, so the goal of 70% is still missed. In local profiles
+The reference reached 1,410, 1,283 and 1,621 beside the last row, so the goal of 70% was still missed. In local profiles
 `send` had 38% of the sender's time, so commit f620cdd ran it on a second, polling thread while the event loop encrypted
 the next buffer. In 12 alternating quiet runs the median was 836 MB/s (613 to 1,019) with the thread and 949 (665 to 1,134)
 without, and it was removed. On the shared machine, when it is idle, the stream equals the reference (medians of 14:
-1,550 against 1,450). The quiet machine was never profiled, so its limit may not be the sender. The untested guesses are
-transfers between distant caches, and the ten or so credit and acknowledgement frames per megabyte.
+1,550 against 1,450). On quiet machines it reached 68 and 66% (5a7e284), and 57% of 1,650 MB/s (293f286).
 
 Two copies inside OpenSSL's record layer remain. Kernel TLS would remove them, but this kernel lacks it.
+
+### The quiet machine's profile
+
+It has another CPU than the shared one: a Zen 3 without AVX-512, so OpenSSL's AES-NI code encrypts. Shares of each
+process's samples, in one run that reached only 679 MB/s under `perf`:
+
+| Process | Largest costs |
+|---|---|
+| Sending rank | generation 9%, copy to the slot 9%; it polls for over half of the time |
+| Sending daemon | AES-GCM 20%, the kernel's copy 12%, `memmove` 9%; the rest is spread over TCP, TLS and the event loop |
+| Receiving daemon | AES-GCM 25%, `memmove` 9%, the kernel's copy 7%; likewise |
+| Receiving rank | copy from the slot 35%, verification 4%; it polls for at least 39% |
+
+So the two daemons are the limit, about equally, and no single cost dominates. Variants ran alternately, on two VMs.
+Each rate is the median of 20 samples, in MB/s; the quartiles are about 10% away from it.
+
+| Variant on the first VM | Rate |
+|---|---|
+| Plain TCP | 1,490 |
+| Before | 858 |
+| A: queued large messages wait for grants, and take no restored eager credit | 987 |
+| A, 4x link window | 944 |
+| A, 4x link window, 2x receive window | 835 |
+| B: 16x eager allowance (no grants at all), 4x link window | 952 |
+| B, no event loop iterations between buffers | 966 |
+| B, OpenSSL keeps its buffers | 1,004 |
+| B, reads and writes of 128 KiB; of 256 KiB | 1,034; 1,116 |
+| B, Reno; with 256 KiB too | 1,058; 1,142 |
+
+| Variant on the second VM | Rate | Ping-pong p99 beside it (us; idle 279) |
+|---|---|---|
+| Plain TCP | 1,611 | |
+| Before | 839 | 516 |
+| A | 935 | 539 |
+| A, a quarter of the `ReportConsumed` frames | 907 | 512 |
+| C: the same, 2x link window | 953 | 530 |
+| C, reads of 256 KiB | 1,035 | 687 |
+| C, writes of 256 KiB | 903 | 853 |
+| C, both of 128 KiB; of 256 KiB | 921; 1,020 | 804; 1,296 |
+| C, reads of 256 KiB, four writes per event | 1,062 | 1,146 |
+
+The guess that windows or credit frames limit the stream was wrong. Larger writes use up the p99 goal. Reno would help only
+emulated nodes, and the reference would keep BBR. A (a90367c) and the larger reads (b489589) stayed. The reads apply only
+after a frame with a full fragment, so fences and floods of smaller messages are read as before. Why A gains is not known.
+
+On a third VM the two commits together gained less: 942 to 997 MB/s in 24 alternating samples each, with overlapping
+quartiles (831 to 976, 901 to 1,075). Five full runs there reached 79 and 84% of TCP, but mostly because its TCP was slower
+(1,321 and 1,244 MB/s). Against the second VM's TCP the goal is still missed. Neither commit was measured on one-core VMs.
+AES-GCM with 256-bit VAES, which this CPU has, was not tried.
 
 ## Barriers
 
@@ -88,6 +136,10 @@ each release makes 192 ranks runnable for a moment. A thread with a mean wait be
 1,261 and 1,097 for the reference, whose third run was disturbed. It is less than the unconditional rows gained. While the host withheld
 3 to 5 of the 32 CPUs on average, barriers took 7.5, 11.6 and 9.7 ms and the reference 2.4, 1.9 and 4.5. A guest cannot see
 that load in its run queue, so polling continues there.
+
+Wider conditions gained nothing later (medians of 10 runs, reference 1,499 us): 1,552 us unchanged, 1,538 if any load that
+fits the CPUs starts the 10 ms, and 1,621 with a mean wait of up to 400 us as well. The ratio fell from 1.44 to 1.04 mostly
+because the reference was slower on those VMs.
 
 Letting only the last rank of a node wake the daemon gained nothing measurable on 32 cores. It stays for one-core nodes:
 two nodes on one core went from 279, 284 and 279 us to 279, 270 and 270, together with the other changes.

@@ -11,6 +11,7 @@ foreach(source ${sources})
 endforeach()
 
 # libbanyan exports only its API, which allows one session per process.
-foreach(name barrier_client connection message_receiver message_sender send_ring_writer session)
+foreach(name barrier_client connection message_receiver message_sender payload_slot_client
+             send_ring_writer session)
   target_sources(daemon_reply_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/src/client/${name}.cpp)
 endforeach()

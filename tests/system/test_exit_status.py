@@ -3,7 +3,7 @@
 import signal
 
 import pytest
-from harness import BUILD_DIRECTORY, scale_repeat_count
+from harness import BUILD_DIRECTORY, scale_repeat_count, wait_until
 
 END_AFTER_INIT = BUILD_DIRECTORY / "tests" / "programs" / "end_after_init"
 
@@ -142,6 +142,7 @@ def test_child_inherited_from_the_shell_is_not_killed(banyan):
 def test_ssh_connection_master_is_not_killed(banyan, mock_ssh):
     mock_ssh.set_login_script("a", "(setsid sleep 600 </dev/null >/dev/null 2>&1 &); sleep 0.2")
     banyan.run_job(*mock_ssh.get_options("a"), "true").assert_success()
+    wait_until(lambda: len(banyan.find_processes()) <= 1, "the tree stops", 10)
     assert [process.cmdline() for process in banyan.find_processes()] == [["sleep", "600"]]
     banyan.kill_processes()
 

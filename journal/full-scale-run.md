@@ -92,3 +92,34 @@ record, and on 1,000 VMs messages from each of the 20 machines arrived for at le
 still up. With the fault's window extended to the last arrival, the checker passed on both: 127,872 and 127,488 ranks,
 10.3 and 10.5 million gets, 1.9 million delivered messages each. That window comes from the same records, so it cannot
 test acknowledgements during the injection. A better probe would connect each cut machine to many others.
+
+### Launch times on 250 two-core VMs, without pauses
+
+8 nodes each; commit c42f288. No launch failed. The floor, measured first, was 11.82 and 7.49 s, and the launch
+floor 1.05 and 0.90 s.
+
+| Case | Launches (s) | Median | Against the floor's median / best |
+|---|---|---|---|
+| `sparse` | 10.55, 10.55, 9.11, 9.29, 9.62 | 9.62 | 1.00x / 1.28x |
+| `table` | 12.07, 8.74, 9.46, 9.21 | 9.34 | 0.97x / 1.25x |
+| `sparse`, `stream` | 3.31, 3.48, 3.77 | 3.48 | 3.6x / 3.9x the launch floor |
+| `table`, `stream` | 10.63, 11.00, 11.08 | 11.00 | 1.14x / 1.47x |
+| `sparse`, tag `baseline` | 16.96 | | |
+
+## Third run: 9656c2b on 250 two-core VMs
+
+The machine budget did not allow 1,000 VMs again. The run was rehearsed on 30.
+
+Preallocating the table (table-allocation.md) gained 6% on 32 one-core VMs, and nothing measurable here. In five
+alternating pairs `sparse` took 13.82, 12.69, 13.47, 12.21 and 11.94 s, against 13.51, 12.89, 12.25, 13.40 and 12.23 s at
+fc1fe10. The last two pairs were added, in the opposite order, because the first three suggested a loss. The last rank
+enters the fence at 3.3 s instead of 2.4, and the fence takes 9.3 s instead of 10.2 (medians). The likely cause, not
+profiled: with eight nodes on two cores, one node's preallocation takes the CPU from the others' starting ranks.
+With a table of 17 MB (128 x 64 on 32 VMs, 14 pairs) the medians were 1.94 s at 4b2d8a6 and 1.87 s at fc1fe10, and both
+means 1.94 s.
+
+This time each machine that was to be cut off exchanged datagrams with every machine on the other side. All 9,160
+directed links went down within 0.6 s, and the checker passed at once with that window: 127,488 ranks, 6.5 million gets
+and 1.5 million delivered messages. The injected faults came about 6 s late, but the machine was still lost inside the wireup
+fence, and the root's pause fell inside the survivors' repetition of it. After the launch with a dead host, no process
+was left on the 249 machines 10 s later.

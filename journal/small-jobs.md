@@ -150,3 +150,30 @@ Not built:
 | The checks in the callback, so that the commit starts the ranks | The vote's round trip took 0.55 ms in a trace without polling. The checks would exist twice, and ranks could run although a node froze after its callback. |
 | ssh's stdin and stdout as the launch link | OpenSSL now initializes beside the daemon's other setup, and the handshake took 0.9 ms in the same trace. With a real ssh, two more processes relay each frame. |
 | A variable that changes UCX's memory hooks | 400 of MPICH 5's 520 ms are eight waits of 50 ms before `main`, around `mprotect` calls on code just after UCX reads its configuration. They are the same under any launcher, and the hooks are the library's choice. |
+
+## MPI series before the published ones
+
+banyan / the library's launcher; the first table is 4 x 4 in milliseconds. The two single MPICH runs at 64 x 16
+suggested a regression, which three further runs did not confirm: 25.3, 26.5 and 19.2 s against over 45, 26.7 and 24.6
+with MPICH 4, and 30.4, 18.7 and 19.4 s against 27.9, 25.9 and 27.2 with MPICH 5.
+
+| Library | Commit, runs | Whole command | Worst | `MPI_Init` to `MPI_Finalize` |
+|---|---|---|---|---|
+| MPICH 4 | 7dda66a, 3 x 23 | 105.5 / 107.2 | 121 / 113 | 39.1 / 42.3 |
+| MPICH 4 | dac3e0f, 101 | **114.6 / 113.1** | 151 / 129 | 46.2 / 46.8 |
+| MPICH 4 | b7c698e, 101 | 109.5 / 109.4 | 129 / 125 | 42.0 / 43.9 |
+| MPICH 5 | dac3e0f, 61 | 532.2 / 538.3 | 587 / 555 | 57.6 / 62.3 |
+| Open MPI 4 | dac3e0f, 31 | 396.8 / 459.9 | 405 / 496 | **327.4 / 323.7** |
+| Open MPI 5 | b7c698e, 7 | 1,665 / 1,733 | 1,696 / 1,745 | 1,187 / 1,190 |
+
+The whole command with MPICH 4 is level with Hydra: its series disagree. The VM's host was busier during the
+dac3e0f series.
+
+The same at 64 x 16, in seconds. With MPICH the ranks spin on shared cores, and runs differ by 10 s or more.
+
+| Library | Runs at b7c698e | Whole command | `MPI_Init` to `MPI_Finalize` | Whole command at 7cb44e6, at least 3 runs |
+|---|---|---|---|---|
+| MPICH 4 | 1 | **28.6 / 28.1** | **28.5 / 28.1** | 20.9 / 24.0 |
+| MPICH 5 | 1 | **29.9 / 29.2** | **29.4 / 28.7** | 18.4 / 25.2 (at 55000f2) |
+| Open MPI 4 | 3 | 3.75 / 5.41 | 3.63 / 5.05 | 3.77 / 5.35 |
+| Open MPI 5 | 3 | 7.26 / 7.72 | 6.73 / 6.86 | 7.34 / 7.72 |

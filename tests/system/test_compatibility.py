@@ -74,6 +74,36 @@ def test_command_line(mpiexec, options, expected_lines):
     assert mpiexec(f"{options} ./model").assert_success().get_sorted_lines() == expected_lines
 
 
+@pytest.mark.parametrize(
+    ("option", "expected_cpu_count"),
+    [
+        ("--cpu-bind=cores,verbose", "1"),
+        ("--cpu_bind=v,threads", "1"),
+        ("--bind-to CORE:overload-allowed", "1"),
+        ("--cpu-bind=verbose -envall", "unbound"),
+        ("--cpus-per-task=2 --cpu-bind=quiet,no", "unbound"),
+    ],
+)
+def test_binding_with_modifiers(mpiexec, option, expected_cpu_count):
+    result = mpiexec(f"--dry-run -n 1 {option} true").assert_success()
+    assert result.stdout.split()[-2] == expected_cpu_count
+
+
+@pytest.mark.parametrize(
+    ("option", "expected_text"),
+    [
+        ("--bind-to core:2", '"core:2" is not one of'),
+        ("--cpu-bind=map_cpu:0,1", '"map_cpu:0,1" is not one of'),
+        ("--bind-to=,", '"," is not one of'),
+        ("--mem=0", "sbatch"),
+        ("--pernode", "--ppn 1"),
+        ("-d 4", "--cpus-per-rank"),
+    ],
+)
+def test_option_without_a_counterpart_is_refused(mpiexec, option, expected_text):
+    mpiexec(f"{option} true").assert_failure(2, expected_text)
+
+
 def test_mca_parameters_become_variables(mpiexec):
     result = mpiexec("--mca btl self,tcp -mca pml ^ucx -n 1 printenv OMPI_MCA_btl OMPI_MCA_pml")
     assert result.assert_success().stdout == "self,tcp\n^ucx\n"

@@ -42,12 +42,14 @@ constexpr auto kAliases = std::to_array<Spelling>({
     {"timeout", "--time-limit"},
     {"iface", "--interface"},
     {"gmca", "--mca"},
+    {"envall", "--genvall"},
     {"V", "--version"},
 });
 
 constexpr auto kAmbiguousOptions = std::to_array<Spelling>({
     {"N", "--nodes (as in srun) or --ppn (as in mpirun)"},
     {"c", "--cpus-per-rank (as in srun) or -n (as in mpirun)"},
+    {"d", "--cpus-per-rank (as in aprun); mpirun's debug output has no counterpart"},
     {"e", "--error (as in srun) or --env (as in aprun)"},
     {"t", "--time-limit with a unit"},
     {"time", "--time-limit with a unit"},
@@ -71,6 +73,13 @@ constexpr auto kSuggestions = std::to_array<Spelling>({
     {"rr", "use --distribution cyclic"},
     {"bynode", "use --distribution cyclic"},
     {"use-hwthread-cpus", "use --bind-to hwthread"},
+    {"threads-per-core", "use --hint nomultithread or --hint multithread"},
+    {"pernode", "use --ppn 1"},
+    {"npersocket", "use --ppn with --map-by socket"},
+    {"mem", "pass it to sbatch or salloc: ranks share the allocation's memory"},
+    {"mem-per-cpu", "pass it to sbatch or salloc: ranks share the allocation's memory"},
+    {"exclusive", "pass it to sbatch or salloc, or use --bind-to for disjoint CPUs"},
+    {"prefix", "omit it: ranks get the launcher's PATH and LD_LIBRARY_PATH"},
     {"report-bindings", "--dry-run prints the placement"},
     {"display-map", "--dry-run prints the placement"},
 });

@@ -8,12 +8,23 @@ namespace {
 
 using enum wire::TopologyLevel;
 
-void apply_bind_to(std::string_view text, BindingRequest& binding) {
-  for (const std::string_view prefix : {"verbose,", "quiet,"}) {
-    if (text.starts_with(prefix)) text.remove_prefix(prefix.size());
-  }
+// Those of srun select messages. Those of Open MPI allow a job that cannot be bound, as banyan
+// does.
+constexpr auto kIgnoredBindingModifiers = std::to_array<std::string_view>(
+    {"verbose", "v", "quiet", "q", "overload-allowed", "if-supported"});
+
+// At most one object, and modifiers, separated by commas or colons.
+void apply_bind_to(const std::string& value, BindingRequest& binding) {
+  const std::string lower_case_value = CLI::detail::to_lower(value);
+  auto fields = split_fields(lower_case_value, ",:");
+  const size_t modifier_count = std::erase_if(fields, [](std::string_view field) {
+    return std::ranges::count(kIgnoredBindingModifiers, field) != 0;
+  });
+  if (fields.empty() && modifier_count > 0) return;
+  const std::string_view text = fields.size() == 1 ? fields.front() : value;
   binding.mask_level =
       parse_choice<std::optional<wire::TopologyLevel>>(text, {{"none", {}},
+                                                              {"no", {}},
                                                               {"depth", {}},
                                                               {"hwthread", HardwareThread},
                                                               {"thread", HardwareThread},
@@ -26,7 +37,7 @@ void apply_bind_to(std::string_view text, BindingRequest& binding) {
                                                               {"socket", Socket},
                                                               {"sockets", Socket},
                                                               {"package", Socket}});
-  binding.is_disabled = text == "none";
+  binding.is_disabled = text == "none" || text == "no";
   if (text == "depth" && !binding.unit) binding.unit = wire::CpuUnit::Automatic;
 }
 

@@ -107,6 +107,16 @@ int run_on_resident_tree(const RunRequest& request) {
   return execute_plan(request, placement, plan, [&] { return run_warm_launch(plan, tree); });
 }
 
+// Every member has a rank 0, which truncates its files when it starts.
+void check_separate_output_files(const wire::JobSpecT& first, const wire::JobSpecT& second) {
+  for (const auto path : {&wire::JobSpecT::stdout_path, &wire::JobSpecT::stderr_path}) {
+    if ((first.*path).empty() || first.*path != second.*path) continue;
+    throw UsageError(
+        "members would overwrite each other's output files {:?}; add {{member}} to the pattern",
+        first.*path);
+  }
+}
+
 }  // namespace
 
 LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
@@ -116,6 +126,7 @@ LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
     plan.jobs.back().spec.is_traced = request.trace_path.has_value();
     if (request.is_detached) detach_standard_streams(plan.jobs.back());
   }
+  if (plan.jobs.size() > 1) check_separate_output_files(plan.jobs[0].spec, plan.jobs[1].spec);
   plan.line_options.has_labels = request.has_labels;
   // No other rank can split a single rank's lines, so its progress output need not be held back.
   if (placement.rank_count == 1 && !request.has_labels) plan.line_options.max_line_bytes = 0;

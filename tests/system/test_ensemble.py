@@ -48,6 +48,16 @@ def test_index_selects_the_directory_arguments_variables_and_output(banyan, tmp_
         assert (tmp_path / f"m0{index}" / "log").read_text() == expected_text
 
 
+@pytest.mark.parametrize(
+    "options", ["--output log.%t", "--output log.%j.%t", "--output out{member}.%t --error log.%t"]
+)
+def test_members_may_not_share_the_output_file_of_a_rank(banyan, tmp_path, options):
+    arguments = ["-n", 2, "--members", 2, *options.split(), "true"]
+    result = banyan.run_job(*arguments, cwd=tmp_path, environment={"SLURM_JOB_ID": "7"})
+    result.assert_failure(2, "overwrite", "add {member}")
+    assert list(tmp_path.glob("log*")) == []
+
+
 def test_several_programs_describe_each_member(banyan):
     arguments = "--members 2 -l -n 2 echo air : -n 1 echo ocean{member}"
     lines = banyan.run_job(*arguments.split()).assert_success().get_sorted_lines()

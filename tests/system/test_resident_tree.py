@@ -232,7 +232,7 @@ def test_detached_launch_failure_is_reported_at_once(tree):
 
 
 def test_tree_remembers_the_last_1024_detached_jobs(banyan, tmp_path):
-    options = ["--members", 64, "-n", 64, "--output", "log.%t"]
+    options = ["--members", 64, "-n", 64, "--output", "log.{member}.%t"]
     with ResidentTree(banyan, tmp_path, "--local-nodes", 1) as tree:
         oldest_job_id = tree.start_detached_job("true")
         tree.run_command("wait", oldest_job_id).assert_success()

@@ -134,7 +134,8 @@ class Daemon {
     rank_host_->set_machine_node_count(table->count_machine_nodes(self));
     rank_host_->add_front_end(*sessions_);
     rank_host_->add_front_end(
-        mpi_front_end_.emplace(process_.context, *node_, table->count_machine_nodes(self)));
+        mpi_front_end_.emplace(process_.context, *node_, table->count_machine_nodes(self),
+                               process_.bootstrap->get_network().is_loopback_only()));
     rank_host_->add_front_end(input_front_end_.emplace(process_.context, *process_.mesh));
     if (table->is_resident()) {
       rank_host_->enable_standby_ranks(standby_rank_count_, [this] {

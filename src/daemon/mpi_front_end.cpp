@@ -8,11 +8,11 @@
 namespace banyan {
 
 struct MpiFrontEnd::JobServers {
-  JobServers(asio::io_context& io_context, Node& node, const Job& job, bool is_oversubscribed,
-             pmi::PmixListener listener)
+  JobServers(asio::io_context& io_context, Node& node, const Job& job,
+             pmi::MachineProperties machine, pmi::PmixListener listener)
       : context(io_context, node, job),
-        pmi1(context, is_oversubscribed),
-        pmix(context, is_oversubscribed, std::move(listener)) {}
+        pmi1(context, machine.is_oversubscribed),
+        pmix(context, machine, std::move(listener)) {}
 
   pmi::JobContext context;
   pmi::Pmi1Server pmi1;
@@ -20,8 +20,12 @@ struct MpiFrontEnd::JobServers {
   uint32_t detached_rank_count = 0;
 };
 
-MpiFrontEnd::MpiFrontEnd(asio::io_context& io_context, Node& node, uint32_t machine_node_count)
-    : io_context_(io_context), node_(node), machine_node_count_(machine_node_count) {
+MpiFrontEnd::MpiFrontEnd(asio::io_context& io_context, Node& node, uint32_t machine_node_count,
+                         bool is_loopback_only)
+    : io_context_(io_context),
+      node_(node),
+      machine_node_count_(machine_node_count),
+      is_loopback_only_(is_loopback_only) {
   node.job_table.add_observer(*this);
 }
 
@@ -37,11 +41,13 @@ void MpiFrontEnd::prepare_next_job() {
 
 void MpiFrontEnd::attach_rank(const Job& job, Rank rank, RankInheritance& inheritance) {
   if (!jobs_.contains(job.id)) {
-    const bool is_oversubscribed =
-        job.local_ranks.size() * machine_node_count_ > os::get_allowed_cpu_count();
+    const pmi::MachineProperties machine{
+        .is_oversubscribed =
+            job.local_ranks.size() * machine_node_count_ > os::get_allowed_cpu_count(),
+        .is_loopback_only = is_loopback_only_};
     if (!next_listener_) next_listener_ = pmi::open_pmix_listener();
     jobs_.emplace(job.id,
-                  std::make_unique<JobServers>(io_context_, node_, job, is_oversubscribed,
+                  std::make_unique<JobServers>(io_context_, node_, job, machine,
                                                *std::exchange(next_listener_, std::nullopt)));
   }
   JobServers& servers = *jobs_.at(job.id);
@@ -51,6 +57,7 @@ void MpiFrontEnd::attach_rank(const Job& job, Rank rank, RankInheritance& inheri
   inheritance.shared_environments.insert(
       inheritance.shared_environments.end(),
       {servers.pmi1.get_job_variables(), servers.pmix.get_job_variables()});
+  inheritance.default_environment = servers.context.get_default_variables();
 }
 
 bool MpiFrontEnd::defer_detachment(JobId job_id, Rank rank,

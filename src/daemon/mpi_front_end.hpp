@@ -16,7 +16,9 @@ struct Node;
 class MpiFrontEnd final : public RankFrontEnd, private JobObserver {
  public:
   // `machine_node_count` is the number of nodes on this machine, this one included.
-  MpiFrontEnd(asio::io_context& io_context, Node& node, uint32_t machine_node_count);
+  // `is_loopback_only` is the result of net::Network::is_loopback_only.
+  MpiFrontEnd(asio::io_context& io_context, Node& node, uint32_t machine_node_count,
+              bool is_loopback_only);
   ~MpiFrontEnd() override;
 
   // Optional. Does a part of the next job's first attach_rank ahead of time.
@@ -36,6 +38,7 @@ class MpiFrontEnd final : public RankFrontEnd, private JobObserver {
   asio::io_context& io_context_;
   Node& node_;
   uint32_t machine_node_count_;
+  bool is_loopback_only_;
   std::optional<pmi::PmixListener> next_listener_;
   std::map<JobId, std::unique_ptr<JobServers>> jobs_;
 };

@@ -41,6 +41,8 @@ struct RankInheritance {
   // Variables that are equal for all local ranks. They are copied before attach_rank's caller
   // returns.
   std::vector<std::span<const std::string>> shared_environments;
+  // Likewise, but a variable of the job or of the rank's program takes precedence.
+  std::span<const std::string> default_environment;
   std::vector<std::string> environment;                      // NAME=VALUE
   std::shared_ptr<const os::FileDescriptor> standard_input;  // nullptr: /dev/null
 };

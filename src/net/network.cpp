@@ -63,6 +63,7 @@ struct Network::State {
   std::vector<std::function<wire::Statistics()>> statistics_sources;
   std::shared_ptr<Listener> listener;
   Endpoint endpoint;
+  bool is_loopback_only = false;
 };
 
 Network::Network(asio::io_context& main_context, asio::io_context& monitor_context,
@@ -100,12 +101,19 @@ Network::Network(asio::io_context& main_context, asio::io_context& monitor_conte
   const uint16_t port = state_->listener->bind_port(get_bind_addresses(addresses, options),
                                                     options.first_port, options.last_port);
   state_->endpoint = make_endpoint(addresses, port);
+  state_->is_loopback_only =
+      addresses.front().is_loopback() &&
+      std::ranges::all_of(local_addresses, [](const InterfaceAddress& local) {
+        return local.address.is_loopback() || local.address.is_v6();
+      });
   state_->listener->start_accepting();
 }
 
 Network::~Network() = default;
 
 const Endpoint& Network::get_endpoint() const { return state_->endpoint; }
+
+bool Network::is_loopback_only() const { return state_->is_loopback_only; }
 
 Transport& Network::get_transport(Service service) {
   return *state_->transports.at(static_cast<size_t>(service));

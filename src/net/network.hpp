@@ -61,6 +61,9 @@ class Network {
   ~Network();
 
   const Endpoint& get_endpoint() const;
+  // Whether the endpoint is a loopback address, and the machine had no other IPv4 address when
+  // the port was opened.
+  bool is_loopback_only() const;
   Transport& get_transport(Service service);
   void offer_launch_link(LinkId link, uint64_t child_incarnation);
   void hand_over_launch_link(LinkId link);

@@ -27,14 +27,21 @@ JobContext::JobContext(asio::io_context& io_context, Node& node, const Job& job)
       job_name_(make_job_name(job.id, node.mesh.get_node_table())),
       abort_timer_(node.mesh.get_scheduler()) {}
 
+Scheduler& JobContext::get_scheduler() const { return node_.mesh.get_scheduler(); }
+
 NodeIndex JobContext::get_node_index() const { return node_.mesh.get_self(); }
 
 const Segment& JobContext::get_segment() const { return *node_.store.get_segment(job_.id); }
 
-void JobContext::add_default_variable(std::vector<std::string>& variables, std::string_view name,
-                                      std::string_view value) const {
-  if (os::find_variable(job_.spec.environment, name)) return;
-  variables.push_back(fmt::format("{}={}", name, value));
+bool JobContext::has_user_variable(std::string_view name) const {
+  return os::find_variable(job_.spec.environment, name) ||
+         std::ranges::any_of(job_.spec.programs, [&](const auto& program) {
+           return os::find_variable(program->environment, name).has_value();
+         });
+}
+
+void JobContext::add_default_variable(std::string_view name, std::string_view value) {
+  default_variables_.push_back(fmt::format("{}={}", name, value));
 }
 
 void JobContext::initialize_rank(Rank rank) {

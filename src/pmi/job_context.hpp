@@ -26,14 +26,17 @@ class JobContext {
   JobContext(asio::io_context& io_context, Node& node, const Job& job);
 
   asio::io_context& get_io_context() const { return io_context_; }
+  Scheduler& get_scheduler() const;
   const Job& get_job() const { return job_; }
   NodeIndex get_node_index() const;
   // The PMI-1 KVS name and the PMIx namespace. Other users cannot guess it.
   const std::string& get_job_name() const { return job_name_; }
   const Segment& get_segment() const;
-  // Appends NAME=VALUE to `variables` unless the job's environment has `name`.
-  void add_default_variable(std::vector<std::string>& variables, std::string_view name,
-                            std::string_view value) const;
+  // Whether the environment of the job, or of any of its programs, has `name`.
+  bool has_user_variable(std::string_view name) const;
+  // Ranks get this variable unless the user has set `name` for them.
+  void add_default_variable(std::string_view name, std::string_view value);
+  std::span<const std::string> get_default_variables() const { return default_variables_; }
 
   // A rank may run several MPI programs in turn, so its finalization is reported in detach_rank.
   void initialize_rank(Rank rank);
@@ -69,6 +72,7 @@ class JobContext {
   Node& node_;
   const Job& job_;
   std::string job_name_;
+  std::vector<std::string> default_variables_;
   IndexSet initialized_ranks_;
   IndexSet active_ranks_;  // initialized, and not finalized since
   IndexSet aborted_ranks_;

@@ -97,13 +97,12 @@ Pmi1Server::Pmi1Server(JobContext& context, bool is_oversubscribed)
       job_variables_{fmt::format("PMI_SIZE={}", context.get_job().map.get_rank_count())},
       process_mapping_(format_process_mapping(context.get_job().map)) {
   // MPICH 5 aborts if it finds the variables of both protocols and is not told which to use.
-  context.add_default_variable(job_variables_, "MPIR_CVAR_PMI_VERSION", "1");
+  context.add_default_variable("MPIR_CVAR_PMI_VERSION", "1");
   if (is_oversubscribed) {
     // A waiting rank of MPICH 5 then sleeps after 64 polls, instead of spinning for its time slice.
-    context.add_default_variable(job_variables_, "MPIR_CVAR_CH4_PROGRESS_THROTTLE", "1");
-    context.add_default_variable(job_variables_,
-                                 "MPIR_CVAR_CH4_PROGRESS_THROTTLE_NO_PROGRESS_COUNT", "64");
-    context.add_default_variable(job_variables_, "MPIR_CVAR_ENABLE_HEAVY_YIELD", "1");
+    context.add_default_variable("MPIR_CVAR_CH4_PROGRESS_THROTTLE", "1");
+    context.add_default_variable("MPIR_CVAR_CH4_PROGRESS_THROTTLE_NO_PROGRESS_COUNT", "64");
+    context.add_default_variable("MPIR_CVAR_ENABLE_HEAVY_YIELD", "1");
   }
   if (process_mapping_) return;
   process_mapping_ = format_periodic_process_mapping(context.get_job().map);

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <asio/post.hpp>
 #include <csignal>
 #include <filesystem>
 
@@ -17,7 +18,7 @@ namespace banyan::pmi {
 namespace {
 
 constexpr const char* kHelperName = "banyan-pmix";
-constexpr std::chrono::seconds kFlushTimeout{5};
+constexpr std::chrono::seconds kResumeInterval{5};
 
 // The job's environment tells the dynamic loader and hwloc about the site.
 std::vector<std::string> make_helper_environment(std::vector<std::string> environment,
@@ -44,16 +45,17 @@ std::string_view get_last_line(std::string_view text) {
 
 }  // namespace
 
-PmixServer::PmixServer(JobContext& context, bool is_oversubscribed, PmixListener listener)
+PmixServer::PmixServer(JobContext& context, MachineProperties machine, PmixListener listener)
     : context_(context),
-      session_directory_(fmt::format("/dev/shm/banyan-mpi-{:016x}", os::generate_random_id())) {
-  build_job_variables(listener.port, is_oversubscribed);
+      session_directory_(fmt::format("/dev/shm/banyan-mpi-{:016x}", os::generate_random_id())),
+      resume_timer_(context.get_scheduler()) {
+  build_job_variables(listener.port, machine);
   listener_ = std::make_shared<asio::posix::stream_descriptor>(context.get_io_context(),
                                                                listener.socket.release());
   wait_for_connection();
 }
 
-void PmixServer::build_job_variables(uint16_t port, bool is_oversubscribed) {
+void PmixServer::build_job_variables(uint16_t port, MachineProperties machine) {
   // With any other schizo component, Open MPI 4 does not look for a PMIx server.
   job_variables_ = {"PMIX_NAMESPACE=" + context_.get_job_name(), "PMIX_SECURITY_MODE=native",
                     "PMIX_GDS_MODULE=hash", "OMPI_MCA_schizo=ompi"};
@@ -61,16 +63,20 @@ void PmixServer::build_job_variables(uint16_t port, bool is_oversubscribed) {
     job_variables_.push_back(
         fmt::format("PMIX_SERVER_URI{}={}.0;tcp4://127.0.0.1:{}", version, kServerNamespace, port));
   }
-  const auto add_default = [this](std::string_view name, std::string_view value) {
-    context_.add_default_variable(job_variables_, name, value);
-  };
   for (const char* component : {"btl_vader", "btl_sm", "osc_sm", "osc_rdma"}) {
-    add_default(fmt::format("OMPI_MCA_{}_backing_directory", component), session_directory_);
+    context_.add_default_variable(fmt::format("OMPI_MCA_{}_backing_directory", component),
+                                  session_directory_);
   }
   // The treematch component exits when it cannot get the PMIX_NODEID of a remote rank, which is not
   // registered in a large job and which OpenPMIx 4.2.2 never returns.
-  if (context_.get_job().map.get_all_nodes().size() > 1) add_default("OMPI_MCA_topo", "basic");
-  if (is_oversubscribed) add_default("OMPI_MCA_mpi_oversubscribe", "1");
+  if (context_.get_job().map.get_all_nodes().size() > 1) {
+    context_.add_default_variable("OMPI_MCA_topo", "basic");
+  }
+  if (machine.is_oversubscribed) context_.add_default_variable("OMPI_MCA_mpi_oversubscribe", "1");
+  // The TCP transport excludes loopback by default, and refuses to have both interface lists.
+  if (machine.is_loopback_only && !context_.has_user_variable("OMPI_MCA_btl_tcp_if_exclude")) {
+    context_.add_default_variable("OMPI_MCA_btl_tcp_if_include", "lo");
+  }
 }
 
 void PmixServer::wait_for_connection() {
@@ -197,25 +203,32 @@ void PmixServer::read_helper_messages() {
 bool PmixServer::flush_requests(Rank rank, const std::function<void()>& on_flushed) {
   read_helper_messages();
   if (!helper_stream_ || !connected_ranks_.contains(rank)) return false;
-  const auto [entry, is_new] =
-      flush_timers_.try_emplace(rank, context_.get_io_context(), kFlushTimeout);
-  if (!is_new) return true;
-  entry->second.async_wait(
-      [this, rank, on_flushed, listener = std::weak_ptr(listener_)](std::error_code) {
-        if (!listener.expired()) finish_flush(rank);
-        on_flushed();
-      });
-  helper_stream_->send_frame(make_frame(wire::pmi::FlushRequestsT{.rank = rank}));
+  if (flush_callbacks_.empty()) schedule_helper_resumption();
+  if (flush_callbacks_.try_emplace(rank, on_flushed).second) {
+    helper_stream_->send_frame(make_frame(wire::pmi::FlushRequestsT{.rank = rank}));
+  }
   return true;
+}
+
+// Only the helper knows whether a rank has finalized, so a flush has no timeout. A helper that a
+// signal has stopped would never respond.
+void PmixServer::schedule_helper_resumption() {
+  resume_timer_.start(kResumeInterval, [this] {
+    helper_->signal_group(SIGCONT);
+    schedule_helper_resumption();
+  });
 }
 
 void PmixServer::finish_flush(Rank rank) {
   connected_ranks_.erase(rank);
-  flush_timers_.erase(rank);
+  if (auto entry = flush_callbacks_.extract(rank)) {
+    asio::post(context_.get_io_context(), std::move(entry.mapped()));
+  }
+  if (flush_callbacks_.empty()) resume_timer_.cancel();
 }
 
 void PmixServer::stop_helper() {
-  flush_timers_.clear();
+  while (!flush_callbacks_.empty()) finish_flush(flush_callbacks_.begin()->first);
   if (helper_) helper_->signal_group(SIGKILL);
   helper_.reset();  // it is reaped as an orphan
   helper_stream_.reset();

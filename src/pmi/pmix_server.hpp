@@ -7,7 +7,6 @@
 #pragma once
 
 #include <asio/posix/stream_descriptor.hpp>
-#include <asio/steady_timer.hpp>
 #include <map>
 
 #include "net/frame_stream.hpp"
@@ -18,10 +17,15 @@
 
 namespace banyan::pmi {
 
+struct MachineProperties {
+  bool is_oversubscribed = false;  // it has more ranks than CPUs
+  bool is_loopback_only = false;   // it has all nodes, and no IPv4 address except loopback
+};
+
 class PmixServer {
  public:
-  // is_oversubscribed: the machine has more ranks than CPUs. Throws std::system_error.
-  PmixServer(JobContext& context, bool is_oversubscribed, PmixListener listener);
+  // Throws std::system_error.
+  PmixServer(JobContext& context, MachineProperties machine, PmixListener listener);
   ~PmixServer() { stop_helper(); }
 
   // A rank also needs PMIX_RANK.
@@ -29,12 +33,13 @@ class PmixServer {
   // Handles what banyan-pmix has reported so far.
   void read_helper_messages();
   // PMIx_Finalize waits only 2 s for the server, so a rank can exit before its request is handled.
-  // Returns false if that cannot be the case for `rank`. Otherwise `on_flushed` runs later.
+  // Returns false if that cannot be the case for `rank`. Otherwise `on_flushed` runs once
+  // banyan-pmix has handled the rank's requests or has ended, however long that takes.
   bool flush_requests(Rank rank, const std::function<void()>& on_flushed);
   void stop_helper();
 
  private:
-  void build_job_variables(uint16_t port, bool is_oversubscribed);
+  void build_job_variables(uint16_t port, MachineProperties machine);
   void wait_for_connection();
   void accept_first_client();
   void start_helper();
@@ -45,6 +50,7 @@ class PmixServer {
   void enter_fence(uint64_t request_id, const IndexSet& participants);
   void complete_request(uint64_t request_id);
   void finish_flush(Rank rank);
+  void schedule_helper_resumption();
   void handle_helper_exit();
   void report_start_failure(const std::string& cause);
 
@@ -58,7 +64,8 @@ class PmixServer {
   os::FileDescriptor helper_stderr_;
   Dispatcher<> dispatcher_;
   IndexSet connected_ranks_;
-  std::map<Rank, asio::steady_timer> flush_timers_;  // destroying one runs its on_flushed
+  std::map<Rank, std::function<void()>> flush_callbacks_;
+  Timer resume_timer_;
   bool has_helper_started_ = false;
   os::FileDescriptor first_client_;  // its handshake is left to the helper
 };

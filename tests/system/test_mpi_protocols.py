@@ -1,8 +1,10 @@
 """The PMI-1 and PMIx servers, through minimal clients."""
 
 import contextlib
+import ctypes
 import os
 import shutil
+import signal
 import sys
 import sysconfig
 import time
@@ -10,7 +12,7 @@ from pathlib import Path
 
 import psutil
 import pytest
-from harness import BANYAN, BUILD_DIRECTORY, scale_repeat_count
+from harness import BANYAN, BUILD_DIRECTORY, scale_repeat_count, wait_until
 from harness.mpi import COMPILERS, SOURCE_DIRECTORY, compile_program, describe_ranks
 
 PMI1_CLIENT = (sys.executable, SOURCE_DIRECTORY / "pmi1_client.py")
@@ -87,6 +89,35 @@ def test_users_variables_are_respected(mpi):
     variables = {"MPIR_CVAR_PMI_VERSION": "x", "OMPI_MCA_btl_sm_backing_directory": "/data"}
     result = mpi.run_job("-n", 1, "printenv", *variables, **variables).assert_success()
     assert result.stdout == "x\n/data\n"
+
+
+@pytest.mark.parametrize("option", ["-x", "--env"])
+def test_variable_of_one_program_replaces_the_default_for_that_program(mpi, option):
+    command = ("printenv", "MPIR_CVAR_PMI_VERSION")
+    result = mpi.run_job("-l", option, "MPIR_CVAR_PMI_VERSION=x", *command, ":", *command)
+    assert result.assert_success().get_sorted_lines() == ["0: x", "1: 1"]
+
+
+@pytest.mark.parametrize(
+    ("options", "has_ipv4_interface", "expected_list"),
+    [
+        ("", False, "lo"),
+        ("", True, ""),
+        ("--mca btl_tcp_if_include eth7", False, "eth7"),
+        ("--mca btl_tcp_if_exclude sppp", False, ""),
+        ("-x OMPI_MCA_btl_tcp_if_exclude=sppp", False, ""),
+    ],
+)
+def test_open_mpi_gets_loopback_only_without_another_interface_or_list(
+    banyan, network, options, has_ipv4_interface, expected_list
+):
+    if has_ipv4_interface:
+        network.add_host()
+    command = ("sh", "-c", "echo $OMPI_MCA_btl_tcp_if_include")
+    result = banyan.run_job(
+        "--local-nodes=2", *options.split(), *command, prefix=network.launch_host.prefix
+    )
+    assert result.assert_success().stdout.splitlines() == 2 * [expected_list]
 
 
 @pytest.mark.parametrize(("rank_count", "expected_line"), [(1, ""), (2, "1 1 1")])
@@ -192,7 +223,8 @@ def test_exit_inside_a_fence_fails_it_while_the_pmix_server_is_paused(mpi, tmp_p
 
 
 @pytest.mark.parametrize(
-    ("mode", "is_resumed"), [("finalize", True), ("exit", True), ("exit", False)]
+    ("mode", "is_resumed"),
+    [("finalize", True), ("finalize", False), ("exit", True), ("exit", False)],
 )
 def test_rank_ends_while_the_pmix_server_is_paused(mpi, tmp_path, mode, is_resumed):
     job = mpi.start_job("-n", 1, *make_waiting_client_command(tmp_path / "paused", mode))
@@ -207,6 +239,45 @@ def test_rank_ends_while_the_pmix_server_is_paused(mpi, tmp_path, mode, is_resum
         job.wait_for_exit().assert_success()
     else:
         job.wait_for_exit().assert_failure(1, "before it finalized")
+
+
+@contextlib.contextmanager
+def stall_threads(process):
+    """Stops the threads as a debugger does, so that SIGCONT has no effect."""
+    ptrace_detach, ptrace_seize, ptrace_interrupt, wait_all_threads = 17, 0x4206, 0x4207, 1 << 30
+    ptrace = ctypes.CDLL(None).ptrace
+    thread_ids = [thread.id for thread in process.threads()]
+    for thread_id in thread_ids:
+        assert ptrace(ptrace_seize, thread_id, None, None) == 0
+        assert ptrace(ptrace_interrupt, thread_id, None, None) == 0
+        os.waitpid(thread_id, wait_all_threads)
+    try:
+        yield
+    finally:
+        for thread_id in reversed(thread_ids):
+            if ptrace(ptrace_detach, thread_id, None, None) != 0:
+                os.waitpid(thread_id, wait_all_threads)  # it was killed
+
+
+def test_pmix_server_that_stalls_in_finalize_only_delays_the_job(mpi, tmp_path):
+    job = mpi.start_job("-n", 1, *make_waiting_client_command(tmp_path / "stalled", "finalize"))
+    job.wait_for_output("ready", 1)
+    with stall_threads(*find_helpers(job)):
+        (tmp_path / "stalled").touch()
+        time.sleep(10)
+    job.wait_for_exit().assert_success()
+
+
+def test_signal_ends_a_job_that_waits_for_a_stalled_pmix_server(mpi, tmp_path):
+    job = mpi.start_job("-n", 1, *make_waiting_client_command(tmp_path / "stalled", "finalize"))
+    job.wait_for_output("ready", 1)
+    (helper,) = find_helpers(job)
+    with stall_threads(helper):
+        (tmp_path / "stalled").touch()
+        wait_until(lambda: not job.find_ranks(), "the rank exits")
+        job.process.terminate()
+        wait_until(lambda: helper.status() == psutil.STATUS_ZOMBIE, "the server is killed")
+    assert job.wait_for_exit().exit_status == 128 + signal.SIGTERM
 
 
 def test_killed_pmix_server_ends_the_job(mpi, pmix_program):

@@ -43,6 +43,10 @@ void JobProcesses::signal_ranks(int signal_number) {
   // Their execve may hang. watch_rank sends the other signals.
   if (signal_number == SIGKILL) {
     for (const LocalRank* local : starting_ranks_) local->standby->process->kill_child();
+    for (LocalRank& local : ranks_) {
+      if (!local.is_exit_deferred) continue;
+      asio::post(context_.io_context, bind_weakly([this, &local] { report_exit(local); }));
+    }
   }
   advance_state();
 }
@@ -150,7 +154,7 @@ void JobProcesses::detach_rank(LocalRank& local) {
 }
 
 bool JobProcesses::defer_exit(LocalRank& local) {
-  if (!local.is_attached) return false;
+  if (!local.is_attached || std::ranges::count(sent_signals_, SIGKILL) > 0) return false;
   const std::function<void()> on_handled = bind_weakly([this, &local] { report_exit(local); });
   local.is_exit_deferred = std::ranges::any_of(context_.front_ends, [&](auto* front_end) {
     return front_end->defer_detachment(job_id_, local.rank, on_handled);

@@ -46,7 +46,7 @@ std::string_view get_variable_name(std::string_view entry) {
 
 // Appends the entries of `defaults` whose names `environment` lacks.
 void append_missing_variables(std::vector<std::string>& environment,
-                              const std::vector<std::string>& defaults) {
+                              std::span<const std::string> defaults) {
   if (defaults.empty()) return;
   environment.reserve(environment.size() + defaults.size());  // keeps `names` valid
   std::vector<std::string_view> names(environment.size());
@@ -195,6 +195,7 @@ std::vector<std::string> RankSpawner::make_shared_environment(
   }
   append_missing_variables(all, program.spec.environment);
   append_missing_variables(all, job_environment_);
+  append_missing_variables(all, inheritance.default_environment);
   all.erase(all.begin(), all.begin() + rank_variable_count);
   return all;
 }

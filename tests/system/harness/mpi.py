@@ -54,7 +54,7 @@ class MpiSandbox:
 
     def make_runner_options(self, **variables: str) -> dict[str, Any]:
         """Returns the options of Runner.start_command that run a command in the sandbox."""
-        defaults = {"TMPDIR": str(self._temporary_directory), "OMPI_MCA_btl_tcp_if_include": "lo"}
+        defaults = {"TMPDIR": str(self._temporary_directory)}
         return {"prefix": self._namespace.prefix, "environment": defaults | variables}
 
     def start_job(self, *arguments: object, banyan: Path = BANYAN, **variables: str) -> Job:

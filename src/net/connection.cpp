@@ -14,14 +14,11 @@ namespace {
 
 using asio::ip::tcp;
 
-// Per system call. A daemon's buffers are not cached when it wakes up, so it reuses small ones.
-constexpr size_t kBufferBytes = size_t{64} << 10;
 // Per read of a stream of full message fragments, so that several share one write to their rank.
 constexpr size_t kStreamReadBytes = size_t{256} << 10;
 // A busy link moves one buffer, and then lets the event loop run this many times. A small message
 // needs that many iterations to cross the daemon, so it waits for one buffer at most.
 constexpr int kIterationsBetweenBuffers = 3;
-constexpr size_t kMinLimitedWriteBytes = size_t{16} << 10;
 constexpr size_t kMaxSharedFrameBufferBytes = size_t{512} << 10;
 constexpr Duration kShutdownTimeout = std::chrono::seconds(5);
 constexpr Duration kHandoverTimeout = std::chrono::seconds(10);
@@ -131,7 +128,7 @@ void Connection::handle_connected() {
   state_ = State::kHandshaking;
   awaits_first_reply_ = true;
   const ByteSpan preamble = preamble_.get_bytes();
-  unsent_bytes_.assign(preamble.begin(), preamble.end());
+  writer_.get_unsent_bytes().assign(preamble.begin(), preamble.end());
   tls_.emplace(context_->tls, TlsSession::Role::kClient, preamble);
   ByteSpan input;
   advance_handshake(input);
@@ -165,7 +162,7 @@ void Connection::read_socket() {
 bool Connection::receive_bytes() {
   auto& buffer = context_->input_buffer;
   if (!buffer) buffer = std::make_unique_for_overwrite<uint8_t[]>(kStreamReadBytes);
-  const size_t capacity = is_receiving_stream_ ? kStreamReadBytes : kBufferBytes;
+  const size_t capacity = is_receiving_stream_ ? kStreamReadBytes : kSocketBufferBytes;
   const ssize_t size = recv(socket_.native_handle(), buffer.get(), capacity, 0);
   const int error = errno;
   if (size < 0 && error == EAGAIN) return false;
@@ -193,12 +190,12 @@ void Connection::advance_handshake(ByteSpan& input) {
     return;
   }
   if (!tls_) tls_.emplace(context_->tls, TlsSession::Role::kServer, preamble_.get_bytes());
-  const auto status = tls_->advance_handshake(input, unsent_bytes_);
+  const auto status = tls_->advance_handshake(input, writer_.get_unsent_bytes());
   if (status == TlsSession::HandshakeStatus::kComplete) {
     state_ = State::kEstablished;
     failure_timer_.cancel();
     set_keepalive(false);
-    if (!unsent_bytes_.empty()) schedule_write();  // together with the first frames
+    if (!writer_.get_unsent_bytes().empty()) schedule_write();  // together with the first frames
     observer_->on_established(*this);
     return;
   }
@@ -268,7 +265,7 @@ void Connection::change_service(ConnectionContext& context, Observer& observer, 
 }
 
 void Connection::send_frame(Frame frame) {
-  queue_.push_frame(std::move(frame));
+  writer_.push_frame(std::move(frame));
   schedule_write();
 }
 
@@ -284,99 +281,27 @@ void Connection::schedule_write() {
 }
 
 void Connection::handle_writable() {
-  const bool is_limited = !write_buffer(find_egress_limiter());
-  is_write_pending_ = is_limited || !unsent_bytes_.empty() || !queue_.empty();
-  if (is_limited) {
-    context_->egress_limiter.wait_until_writable(bind_handler(&Connection::handle_writable));
-  } else if (!unsent_bytes_.empty()) {
-    socket_.async_wait(tcp::socket::wait_write, bind_handler(&Connection::handle_writable));
-  } else if (!queue_.empty()) {
-    schedule_next_buffer(&Connection::handle_writable);
-  } else if (is_shutting_down_) {
-    // Closing a socket with unread input would reset it and discard what the kernel has not sent.
-    shutdown(socket_.native_handle(), SHUT_WR);
+  const EncryptedWriter::Result result = writer_.write_buffer(*context_);
+  is_write_pending_ = result != EncryptedWriter::Result::kDrained;
+  switch (result) {
+    case EncryptedWriter::Result::kLimited:
+      context_->egress_limiter.wait_until_writable(bind_handler(&Connection::handle_writable));
+      break;
+    case EncryptedWriter::Result::kBlocked:
+      socket_.async_wait(tcp::socket::wait_write, bind_handler(&Connection::handle_writable));
+      break;
+    case EncryptedWriter::Result::kHasMoreFrames:
+      schedule_next_buffer(&Connection::handle_writable);
+      break;
+    case EncryptedWriter::Result::kDrained:
+      // Closing a socket with unread input would reset it and discard the kernel's unsent bytes.
+      if (is_shutting_down_) shutdown(socket_.native_handle(), SHUT_WR);
+      break;
   }
   watch_progress(StallDetector::kSampleInterval);
 }
 
-EgressLimiter* Connection::find_egress_limiter() {
-  if (!context_->limits_egress || !context_->egress_limiter.is_enabled() ||
-      queue_.get_byte_count() < kMinLimitedWriteBytes) {
-    return nullptr;
-  }
-  if (!is_peer_local_) {
-    asio::error_code error;
-    const auto address = socket_.remote_endpoint(error).address();
-    is_peer_local_ = address.is_loopback() || address == socket_.local_endpoint(error).address();
-  }
-  return *is_peer_local_ ? nullptr : &context_->egress_limiter;
-}
-
-void Connection::write_available() {
-  do {
-    write_buffer(nullptr);
-  } while (unsent_bytes_.empty() && !queue_.empty());
-}
-
-bool Connection::write_buffer(EgressLimiter* limiter) {
-  std::vector<uint8_t>& output = context_->output_buffer;
-  if (limiter != nullptr && !limiter->can_write()) return false;
-  output.assign(unsent_bytes_.begin(), unsent_bytes_.end());
-  if (!encrypt_frames(output, choose_write_size(limiter))) {
-    queue_ = {};
-    shutdown(socket_.native_handle(), SHUT_RDWR);
-  }
-  if (output.empty()) return true;
-  const size_t sent_count = send_bytes(output);
-  if (limiter != nullptr) limiter->record_write(socket_.native_handle(), sent_count);
-  const ByteSpan rest = ByteSpan(output).subspan(sent_count);
-  unsent_bytes_ = std::vector(rest.begin(), rest.end());
-  return true;
-}
-
-// A write consists of whole segments. A remainder would become a packet of its own, even with
-// MSG_MORE, and under BBR it would wait for a pacing timer.
-size_t Connection::choose_write_size(const EgressLimiter* limiter) {
-  size_t size = kBufferBytes;
-  if (queue_.get_byte_count() < kMinLimitedWriteBytes) return size;
-  if (limiter != nullptr && limiter->has_delayed_write()) {
-    size = std::min(size, limiter->get_max_write_bytes());
-  }
-  uint32_t segment_size = 0;
-  socklen_t option_size = sizeof segment_size;
-  getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_MAXSEG, &segment_size, &option_size);
-  return 0 < segment_size && segment_size < size ? size - size % segment_size : size;
-}
-
-bool Connection::encrypt_frames(std::vector<uint8_t>& output, size_t target_bytes) {
-  std::array<uint8_t, kMaxTlsPlaintextBytes> record;
-  while (!queue_.empty() && output.size() + kTlsRecordOverheadBytes < target_bytes) {
-    const size_t size =
-        std::min(record.size(), target_bytes - output.size() - kTlsRecordOverheadBytes);
-    iovec first{};
-    queue_.gather_bytes({&first, 1});
-    if (first.iov_len < size) {
-      const ByteSpan plaintext(record.data(), queue_.take_bytes({record.data(), size}));
-      if (!tls_->encrypt_bytes(plaintext, output)) return false;
-      continue;
-    }
-    if (!tls_->encrypt_bytes({static_cast<uint8_t*>(first.iov_base), size}, output)) return false;
-    queue_.consume_bytes(size);
-  }
-  return true;
-}
-
-// After an error the bytes are dropped, and the read side fails once it has the peer's last frames.
-size_t Connection::send_bytes(ByteSpan bytes) {
-  const ssize_t size = send(socket_.native_handle(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
-  if (size < 0 && errno == EAGAIN) return 0;
-  if (size < 0) {
-    shutdown(socket_.native_handle(), SHUT_RDWR);
-    return bytes.size();
-  }
-  context_->sent_bytes += static_cast<size_t>(size);
-  return static_cast<size_t>(size);
-}
+void Connection::write_available() { writer_.write_available(*context_); }
 
 void Connection::watch_progress(Duration delay) {
   const bool detects_stalls = state_ == State::kEstablished ? context_->detects_write_stalls

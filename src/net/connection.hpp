@@ -1,16 +1,13 @@
 #pragma once
 
-#include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
-#include <atomic>
 #include <memory>
 #include <optional>
 #include <string>
 
 #include "core/base/transport.hpp"
-#include "net/asio_scheduler.hpp"
-#include "net/egress_limiter.hpp"
-#include "net/frame_queue.hpp"
+#include "net/connection_context.hpp"
+#include "net/encrypted_writer.hpp"
 #include "net/preamble.hpp"
 #include "net/stall_detector.hpp"
 #include "net/tls.hpp"
@@ -18,28 +15,6 @@
 #include "wire/frame_reader.hpp"
 
 namespace banyan::net {
-
-// What the connections of one service share. It outlives them.
-struct ConnectionContext {
-  asio::io_context& io_context;
-  TlsContext& tls;
-  // Whether a stall closes a link while it connects, and once it is established.
-  bool detects_connect_stalls;
-  bool detects_write_stalls;
-  Duration min_write_stall_duration{};
-  bool limits_egress = false;
-  AsioScheduler scheduler{io_context};
-  EgressLimiter egress_limiter{scheduler};
-  // While false, established connections are not read.
-  bool is_reading = false;
-  std::atomic<uint64_t> sent_bytes = 0;
-  std::atomic<uint64_t> received_bytes = 0;
-  std::atomic<uint64_t> opened_count = 0;
-  // Lent to a connection for one event, so that an idle connection holds no buffer.
-  std::unique_ptr<uint8_t[]> input_buffer;
-  std::vector<uint8_t> output_buffer;
-  ReceiveBuffer frame_buffer;
-};
 
 // One TCP socket under TLS. Its owner holds a shared_ptr and may drop it at any time, also in a
 // callback, after calling close_socket. No callback runs inside a call to the connection.
@@ -101,13 +76,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void deliver_frame(const Frame& frame);
   void schedule_write();
   void handle_writable();
-  // Returns null if the queued frames are exempt: they are small, or the peer is on this host.
-  EgressLimiter* find_egress_limiter();
-  // Returns false if `limiter` forbids the write.
-  bool write_buffer(EgressLimiter* limiter);
-  size_t choose_write_size(const EgressLimiter* limiter);
-  bool encrypt_frames(std::vector<uint8_t>& output, size_t target_bytes);
-  size_t send_bytes(ByteSpan bytes);
   void watch_progress(Duration delay);
   void check_progress();
   void set_keepalive(bool is_enabled);
@@ -123,13 +91,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   State state_ = State::kConnecting;
   std::optional<TlsSession> tls_;
   FrameReader reader_;
-  FrameQueue queue_;
-  // Ciphertext that the socket has not accepted yet.
-  std::vector<uint8_t> unsent_bytes_;
+  EncryptedWriter writer_{socket_, tls_};
   StallDetector stall_detector_;
   Timer progress_timer_;
   Timer failure_timer_;
-  std::optional<bool> is_peer_local_;
   bool awaits_first_reply_ = false;
   bool awaits_handover_ = false;
   bool has_keepalive_ = false;

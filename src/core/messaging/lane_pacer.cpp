@@ -77,9 +77,16 @@ wire::BatchPacing LanePacer::record_sent_batch(LinkState& link, TimePoint now) {
 void LanePacer::record_received_batch(LinkState& link, TimePoint now,
                                       const wire::BatchPacing& pacing) {
   const Duration delay = now.time_since_epoch() - pacing.send_time_us() * 1us;
-  const Duration min_delay = link.min_delay.add_sample(delay, now);
+  Duration min_delay = link.min_delay.add_sample(delay, now);
   if (pacing.has_min_delay()) {
-    min_round_trip_.add_sample(std::max(min_delay + pacing.min_delay_us() * 1us, 0us), now);
+    const Duration round_trip = min_delay + pacing.min_delay_us() * 1us;
+    if (round_trip >= 0us) {
+      min_round_trip_.add_sample(round_trip, now);
+    } else {
+      // One clock has stepped, so the minimum of one direction includes an obsolete offset.
+      link.min_delay = {};
+      min_delay = link.min_delay.add_sample(delay, now);
+    }
   }
   link.receive_time = now;
   if (!link.unanswered_time) link.unanswered_time = now;

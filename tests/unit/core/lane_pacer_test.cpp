@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
 #include <vector>
 
 namespace banyan::messaging {
@@ -44,6 +45,44 @@ struct PacedNode {
   LanePacer pacer;
   std::vector<LanePacer::LinkState> links;
   Duration round_trip;
+  TimePoint now{24h};
+};
+
+// Two pacers with 16 links between them, each with a one-way delay of 1 ms.
+struct PacedPair {
+  struct End {
+    LanePacer pacer;
+    std::array<LanePacer::LinkState, 16> links;
+    Duration clock_offset{};
+  };
+
+  PacedPair() { exchange_batches(10, {}); }
+
+  // Each end sends one batch per link and millisecond.
+  void exchange_batches(int round_count, Duration queueing_delay) {
+    for (int round = 0; round < round_count; ++round) {
+      now += 1ms;
+      send_batches(ends[0], ends[1], queueing_delay);
+      send_batches(ends[1], ends[0], queueing_delay);
+    }
+  }
+
+  void send_batches(End& sender, End& receiver, Duration queueing_delay) const {
+    for (size_t index = 0; index < sender.links.size(); ++index) {
+      const wire::BatchPacing pacing =
+          sender.pacer.record_sent_batch(sender.links[index], now + sender.clock_offset);
+      const Duration send_time = pacing.send_time_us() * 1us - 1ms - queueing_delay;
+      receiver.pacer.record_received_batch(
+          receiver.links[index], now + receiver.clock_offset,
+          {send_time / 1us, pacing.min_delay_us(), pacing.interval_us(), pacing.has_min_delay()});
+    }
+  }
+
+  Duration get_interval(const End& end) const {
+    return end.pacer.get_interval(now + end.clock_offset);
+  }
+
+  std::array<End, 2> ends;
   TimePoint now{24h};
 };
 
@@ -108,6 +147,21 @@ TEST(LanePacer, ClockDriftIsNoQueue) {
   PacedNode node(16);
   for (int step = 0; step < 1000; ++step) node.receive_batches(20, step * 2us);  // 200 ppm
   EXPECT_EQ(node.get_interval(), 0us);
+}
+
+// The monotonic clock of a suspended or migrated machine steps relative to its peers' clocks.
+TEST(LanePacer, ClockStepIsNoQueueAndLeavesQueuesDetectable) {
+  for (const Duration step : std::array<Duration, 3>{5ms, 3s, 1h}) {
+    SCOPED_TRACE(testing::Message() << "step of " << step / 1us << " us");
+    PacedPair pair;
+    pair.ends[0].clock_offset += step;
+    pair.exchange_batches(50, {});
+    for (const auto& end : pair.ends) EXPECT_EQ(pair.get_interval(end), 0us);
+    pair.exchange_batches(50, 4ms);
+    for (const auto& end : pair.ends) {
+      EXPECT_NEAR(pair.get_interval(end) / 1ms, 28, 2);  // 14 paced links, half of the delay each
+    }
+  }
 }
 
 }  // namespace

@@ -20,6 +20,12 @@ constexpr int64_t kMaxRoundTripsPerLink = 3;
 constexpr Duration kMinAnswerDelayLimit = 6ms;
 constexpr Duration kMaxAnswerDelayLimit = 30ms;
 constexpr Duration kMinEpochLength = 1ms;
+// 142 years. No sum or product of times below it overflows.
+constexpr int64_t kMaxPeerTimeUs = int64_t{1} << 52;
+
+bool is_valid_time(int64_t time_us) {
+  return -kMaxPeerTimeUs <= time_us && time_us <= kMaxPeerTimeUs;
+}
 
 Duration get_max_drift(TimePoint now) { return now.time_since_epoch() / 2000; }
 
@@ -41,8 +47,9 @@ Duration LanePacer::get_interval(TimePoint now) const {
   const int64_t link_count =
       std::max(active_link_count_, previous_active_link_count_) - kUnpacedLinkCount;
   const Duration time_per_link =
-      std::min(queueing_delay_ * kDelayPercentPerLink / 100,
-               kMaxRoundTripsPerLink * min_round_trip_.get_value(now).value_or(kMaxSendInterval));
+      std::min({queueing_delay_ * kDelayPercentPerLink / 100,
+                kMaxRoundTripsPerLink * min_round_trip_.get_value(now).value_or(kMaxSendInterval),
+                kMaxSendInterval});
   return std::clamp<Duration>(link_count * time_per_link, {}, kMaxSendInterval);
 }
 
@@ -76,6 +83,7 @@ wire::BatchPacing LanePacer::record_sent_batch(LinkState& link, TimePoint now) {
 
 void LanePacer::record_received_batch(LinkState& link, TimePoint now,
                                       const wire::BatchPacing& pacing) {
+  if (!is_valid_time(pacing.send_time_us()) || !is_valid_time(pacing.min_delay_us())) return;
   const Duration delay = now.time_since_epoch() - pacing.send_time_us() * 1us;
   Duration min_delay = link.min_delay.add_sample(delay, now);
   if (pacing.has_min_delay()) {

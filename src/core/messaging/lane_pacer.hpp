@@ -51,6 +51,7 @@ class LanePacer {
 
   // Returns what the peer passes to record_received_batch.
   wire::BatchPacing record_sent_batch(LinkState& link, TimePoint now);
+  // Ignores a batch whose times no clock can have.
   void record_received_batch(LinkState& link, TimePoint now, const wire::BatchPacing& pacing);
 
  private:

@@ -149,6 +149,24 @@ TEST(LanePacer, ClockDriftIsNoQueue) {
   EXPECT_EQ(node.get_interval(), 0us);
 }
 
+TEST(LanePacer, TimesOutOfRangeAreIgnored) {
+  PacedNode node(16);
+  node.receive_batches(100, 4ms);
+  const Duration expected_interval = node.get_interval();
+  for (const int64_t time_us : {INT64_MIN, INT64_MIN / 2, INT64_MAX / 2, INT64_MAX}) {
+    node.pacer.record_received_batch(node.links[0], node.now, {time_us, 0, 0, true});
+    node.pacer.record_received_batch(node.links[1], node.now, {0, time_us, 0, true});
+    EXPECT_EQ(node.get_interval(), expected_interval) << "time_us = " << time_us;
+  }
+}
+
+TEST(LanePacer, LargestValidDelayGivesTheMaximumInterval) {
+  constexpr Duration kDelay{int64_t{1} << 51};
+  PacedNode node(16384, kDelay);
+  node.receive_batches(1, kDelay);
+  EXPECT_EQ(node.get_interval(), kMaxSendInterval);
+}
+
 // The monotonic clock of a suspended or migrated machine steps relative to its peers' clocks.
 TEST(LanePacer, ClockStepIsNoQueueAndLeavesQueuesDetectable) {
   for (const Duration step : std::array<Duration, 3>{5ms, 3s, 1h}) {

@@ -108,6 +108,10 @@ void JobContext::enter_fence(Rank rank, const IndexSet& participants, Continuati
                           });
 }
 
+void JobContext::set_waiting_ranks(const IndexSet& ranks) {
+  node_.fence.set_waiting_ranks(job_.id, ranks);
+}
+
 void JobContext::handle_outcome(Status status, const IndexSet& lost_ranks,
                                 const Continuation& on_success) {
   if (status == Status::kOk) {

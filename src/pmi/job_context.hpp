@@ -52,6 +52,8 @@ class JobContext {
   void put_value(Rank rank, std::string_view key, ByteSpan value);
   // MPI libraries ignore a barrier's error status, so a failure ends the job instead.
   void enter_fence(Rank rank, const IndexSet& participants, Continuation on_success);
+  // See FenceParticipant::set_waiting_ranks.
+  void set_waiting_ranks(const IndexSet& ranks);
 
   // `path` is removed when the job's last local rank ends. A failure ends the job.
   void add_temporary_path(const std::string& path);

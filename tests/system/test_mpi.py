@@ -1,5 +1,6 @@
 """Real MPI libraries and programs across several nodes."""
 
+import json
 import re
 import signal
 import sys
@@ -7,7 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import ResidentTree, wait_until
+from harness import BANYAN, ResidentTree, wait_until
 from harness.mpi import (
     COMPILERS,
     DEBIAN_LIBRARIES,
@@ -137,6 +138,32 @@ def test_exit_status(mpi, program, scenario, exit_code, expected_status):
     result = mpi.run_job(*TWO_BY_TWO, program, scenario, exit_code)
     result.assert_failure(expected_status, f"exited with status {exit_code}")
     assert ("before it finalized" in result.stderr) == (scenario == "exit")
+
+
+@pytest.mark.parametrize(("node_count", "late_rank"), [(1, 3), (2, 2)])
+def test_status_names_the_rank_that_mpi_init_waits_for(
+    banyan, mpi, program, tmp_path, node_count, late_rank
+):
+    options = mpi.make_runner_options()
+    script = (
+        f'[ $BANYAN_RANK = {late_rank} ] && until [ -e "$1" ]; do sleep 0.1; done; exec "$0" wait'
+    )
+    job = mpi.start_job(
+        f"--local-nodes={node_count}", "-n", 4, "sh", "-c", script, program, tmp_path / "gate"
+    )
+
+    def list_open_fences():
+        result = banyan.start_command(BANYAN, "status", "--json", **options).wait_for_exit()
+        trees = json.loads(result.stdout)["trees"]
+        return [fence for tree in trees for entry in tree["jobs"] for fence in entry["open_fences"]]
+
+    expected_fences = [{"participants": [0, 1, 2, 3], "missing_ranks": [late_rank]}]
+    wait_until(lambda: list_open_fences() == expected_fences, "only the late rank is missing")
+    (tmp_path / "gate").touch()
+    job.wait_for_output("ready", 4)
+    assert list_open_fences() == []
+    job.process.terminate()
+    job.wait_for_exit()
 
 
 @pytest.mark.parametrize("role", ["rank", "daemon", "watchdog", "launcher"])

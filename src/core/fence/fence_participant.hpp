@@ -45,6 +45,9 @@ class FenceParticipant : private JobObserver {
   }
   // Every fence that this node enters from now on collects its data, whatever --fence-data says.
   void disable_streaming(JobId job_id);
+  // Only for `banyan status`: these local ranks are about to enter a fence of all ranks, but their
+  // front end enters it for all local ranks at once.
+  void set_waiting_ranks(JobId job_id, const IndexSet& ranks);
 
   // The number of participant sets and transfers for which this node holds state.
   size_t get_record_count() const;
@@ -68,6 +71,7 @@ class FenceParticipant : private JobObserver {
     bool has_opened_channels = false;
     std::map<uint64_t, SetState> sets;  // by subject
     std::unordered_map<Rank, uint32_t> pending_counts;
+    IndexSet waiting_ranks;
   };
 
   void on_job_added(const Job& job) override;

@@ -31,11 +31,12 @@ std::optional<std::string_view> find_variable(std::span<const std::string> envir
 }
 
 std::string find_executable(const std::string& name, std::span<const std::string> environment,
-                            const std::string& working_directory) {
+                            const std::string& working_directory, bool searches_working_directory) {
   const bool is_path = name.find('/') != std::string::npos;
   // An empty entry stands for the working directory.
-  const std::string_view search_path =
-      is_path ? "" : find_variable(environment, "PATH").value_or(kDefaultSearchPath);
+  std::string search_path(
+      is_path ? "" : find_variable(environment, "PATH").value_or(kDefaultSearchPath));
+  if (searches_working_directory && !is_path) search_path += ':';
   int error_number = ENOENT;
   for (size_t begin = 0; begin <= search_path.size() && !name.empty();) {
     const size_t end = std::min(search_path.find(':', begin), search_path.size());

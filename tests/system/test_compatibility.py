@@ -117,6 +117,19 @@ def test_max_slots_limits_oversubscription(mpiexec, tmp_path):
     mpiexec("-f hosts --ppn 2 true").assert_failure(2, "max_slots=1 of host a")
 
 
+def test_max_slots_applies_to_a_spare_host(mpiexec, tmp_path):
+    (tmp_path / "hosts").write_text("a slots=3\nb max_slots=2\n")
+    mpiexec("-f hosts --spare-nodes 1 true").assert_failure(2, "spare host b has max_slots=2")
+    mpiexec("-f hosts --spare-nodes 1 -n 2 true").assert_success()
+
+
+def test_program_is_searched_in_the_working_directory_after_path(mpiexec, tmp_path):
+    (tmp_path / "echo").symlink_to("model")
+    assert mpiexec("-n 1 model").assert_success().stdout == "0 0 value\n"
+    assert mpiexec("-n 1 echo from PATH").assert_success().stdout == "from PATH\n"
+    mpiexec("-n 1 -wdir / model").assert_failure(127, "model")
+
+
 def test_export_of_an_unset_variable_is_reported(mpiexec):
     assert "node7: it is not set" in mpiexec("-x node7 true").assert_success().stderr
 

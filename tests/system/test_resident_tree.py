@@ -151,6 +151,19 @@ def test_members_that_fit_start_together(banyan, tmp_path, node_count, member_co
         tree.run_command("wait", *job_ids).assert_success()
 
 
+def test_members_that_do_not_fit_after_a_death_wait_for_slots(tree):
+    tree.find_daemons()[1].kill()
+    wait_until(lambda: tree.get_status()["dead_nodes"] == [1], "node 1 is dead")
+    result = tree.run_command("run", "--members", 4, "-n", 8, "echo", "{member}").assert_success()
+    assert result.get_sorted_lines() == sorted("00112233")
+    job_ids = tree.start_detached_job(
+        "--members", 5, "-n", 20, BANYAN_BENCH, "wireup", "--pattern", "all"
+    ).split()
+    assert len(job_ids) == 5
+    tree.run_command("wait", *job_ids).assert_success()
+    tree.run_command("run", "--members", 2, "-n", 14, "true").assert_failure(2, "one member")
+
+
 def test_report_has_the_outcome_of_each_member(tree):
     tree.start_detached_job("-n", 2, *WAIT_FOR_GATE)
     options = ["--members", 3, "-n", 6, "--report", "report.json", "--output", "out.{member}"]

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "cli/usage_error.hpp"
+#include "core/job/slot_allocation.hpp"
 #include "core/topology/job_map.hpp"
 
 namespace banyan::cli {
@@ -137,17 +138,29 @@ std::vector<NodeIndex> remove_unused_nodes(std::vector<RankMap>& maps) {
   return nodes;
 }
 
+// A spare takes all ranks of the node that it replaces.
+void check_spare_host(const Host& host, const std::vector<RankMap>& maps) {
+  if (host.max_slot_count == kMaxRanksPerNode) return;
+  Counts rank_counts;
+  for (const RankMap& map : maps) add_rank_counts(JobMap::from_blocks(map).value(), rank_counts);
+  if (const uint32_t count = std::ranges::max(rank_counts); count > host.max_slot_count) {
+    throw UsageError("spare host {} has max_slots={}, but may replace a node with {} ranks",
+                     host.name, host.max_slot_count, count);
+  }
+}
+
 }  // namespace
 
 std::vector<RankMap> map_members(const Counts& slot_counts, uint32_t rank_count,
                                  const PlacementRequest& request, bool is_spread) {
   using enum NodeSharing;
-  const uint32_t member_count = request.member_count;
-  if (rank_count % member_count != 0) {
+  if (rank_count % request.member_count != 0) {
     throw UsageError("--members {} does not divide the {} rank(s); set -n to a multiple",
-                     member_count, rank_count);
+                     request.member_count, rank_count);
   }
-  const uint32_t member_size = rank_count / member_count;
+  const uint32_t member_size = rank_count / request.member_count;
+  const uint32_t member_count =
+      std::min(request.member_count, sum_counts(slot_counts) / member_size);
   std::vector<MemberNodes> members;
   if (is_spread) members = spread_members(slot_counts, member_count, member_size);
   for (const NodeSharing sharing : {kNever, kIfMemberFits, kAlways}) {
@@ -155,9 +168,9 @@ std::vector<RankMap> map_members(const Counts& slot_counts, uint32_t rank_count,
     members = fill_nodes(slot_counts, member_count, member_size, sharing);
   }
   std::vector<RankMap> maps;
-  maps.reserve(members.size());
-  for (const MemberNodes& member : members) {
-    maps.push_back(make_rank_map(member, request.is_cyclic));
+  maps.reserve(request.member_count);
+  for (uint32_t index = 0; index < request.member_count; ++index) {
+    maps.push_back(make_rank_map(members[index % members.size()], request.is_cyclic));
   }
   return maps;
 }
@@ -183,9 +196,12 @@ Placement place_ranks(const HostList& hosts, const PlacementRequest& request) {
   if (is_unlimited || request.allows_oversubscription) {
     add_slots(slot_counts, max_counts, placement.rank_count);
   }
-  if (placement.rank_count > sum_counts(slot_counts)) {
-    throw UsageError("-n {} exceeds the {} slot(s) of {} node(s); add nodes or raise --ppn",
-                     placement.rank_count, sum_counts(slot_counts), slot_counts.size());
+  if (placement.rank_count / (request.can_queue_members ? request.member_count : 1) >
+      sum_counts(slot_counts)) {
+    throw UsageError(
+        "-n {} exceeds the {} slot(s) of {} node(s){}; add nodes or raise --ppn",
+        placement.rank_count, sum_counts(slot_counts), slot_counts.size(),
+        request.can_queue_members && request.member_count > 1 ? ", even for one member" : "");
   }
   placement.member_maps = map_members(
       slot_counts, placement.rank_count, request,
@@ -196,6 +212,7 @@ Placement place_ranks(const HostList& hosts, const PlacementRequest& request) {
   }
   const size_t node_count = hosts.size() * request.nodes_per_host;
   for (size_t node = node_count - request.spare_node_count; node < node_count; ++node) {
+    check_spare_host(get_host(node), placement.member_maps);
     placement.spare_hosts.push_back(get_host(node).name);
   }
   return placement;

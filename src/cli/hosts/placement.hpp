@@ -20,6 +20,7 @@ struct PlacementRequest {
   uint32_t member_count = 1;
   bool is_cyclic = false;
   bool allows_oversubscription = false;
+  bool can_queue_members = false;  // they need not all fit at once
 };
 
 using RankMap = std::vector<wire::MapBlock>;
@@ -32,7 +33,8 @@ struct Placement {
   uint32_t rank_count = 0;  // of all members together
 };
 
-// Returns each member's ranks on nodes with `slot_counts`, which may be 0 and must suffice. Members
+// Returns each member's ranks on nodes with `slot_counts`, which may be 0 and must suffice for
+// one member. Members that do not fit beside the others repeat their maps. Members
 // share a node only if there are too few nodes. is_spread: use all nodes evenly; otherwise fill
 // each node before the next.
 std::vector<RankMap> map_members(const std::vector<uint32_t>& slot_counts, uint32_t rank_count,

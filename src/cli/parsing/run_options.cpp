@@ -143,6 +143,7 @@ class RunParser {
     }
     resolve_counts();
     request_.placement.nodes_per_host = request_.tree.nodes_per_host;
+    request_.placement.can_queue_members = request_.tree_path.has_value();
     return std::move(request_);
   }
 

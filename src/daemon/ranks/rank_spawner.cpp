@@ -128,9 +128,9 @@ std::optional<LaunchError> RankSpawner::resolve_program(Program& program) const 
   }
   const bool has_own_path = os::find_variable(program.spec.environment, "PATH").has_value();
   try {
-    program.executable =
-        os::find_executable(program.spec.arguments.front(),
-                            has_own_path ? program.spec.environment : path_environment_, directory);
+    program.executable = os::find_executable(
+        program.spec.arguments.front(), has_own_path ? program.spec.environment : path_environment_,
+        directory, /*searches_working_directory=*/true);
   } catch (const std::system_error& error) {
     return make_launch_error(error);
   }

@@ -8,6 +8,7 @@
 #include "pmi/mpich_files.hpp"
 #include "pmi/pmi1_key_space.hpp"
 #include "pmi/pmi1_session.hpp"
+#include "pmi/rank_socket.hpp"
 
 namespace banyan::pmi {
 
@@ -34,7 +35,7 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
   bool read_requests() {
     std::array<char, 2 * (kMaxPmi1LineSize + 1)> buffer;
     const ssize_t size =
-        ::recv(socket_.native_handle(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+        receive_from_rank(socket_.native_handle(), buffer, sender_pid_ ? &*sender_pid_ : nullptr);
     if (size <= 0) return size < 0 && errno == EAGAIN;
     session_.handle_input(std::string_view(buffer.data(), size));
     return true;
@@ -50,6 +51,8 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
   }
 
   void initialize_rank() override {
+    enable_sender_ids(socket_.native_handle());
+    sender_pid_ = 0;
     context_.initialize_rank(rank_);
     server_.start_service();
   }
@@ -76,7 +79,9 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
     });
   }
 
+  // MPI_Abort of MPICH 5 returns to the program, which must not run until the job's end reaches it.
   void abort_rank(int exit_code, std::string_view message) override {
+    stop_job_process(sender_pid_.value_or(0), context_.get_job_name());
     context_.abort_rank(rank_, exit_code, message);
   }
 
@@ -90,6 +95,7 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
   Rank rank_;
   asio::posix::stream_descriptor socket_;
   Pmi1Session session_;
+  std::optional<pid_t> sender_pid_;  // of the last request; empty before cmd=init
 };
 
 Pmi1Server::Pmi1Server(JobContext& context, bool is_oversubscribed)

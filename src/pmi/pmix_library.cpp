@@ -24,11 +24,14 @@ std::string find_pmix_library(std::string_view memory_map) {
   return std::string(rest.substr(0, rest.find('\n')));
 }
 
+bool is_job_process(pid_t pid, std::string_view job_name) {
+  const std::string environment = os::read_proc_file(fmt::format("/proc/{}/environ", pid));
+  return environment.find(fmt::format("PMIX_NAMESPACE={}", job_name)) != std::string::npos;
+}
+
 std::string find_client_library(std::string_view job_name) {
-  const std::string variable = fmt::format("PMIX_NAMESPACE={}", job_name);
   for (const pid_t pid : os::list_descendants()) {
-    const std::string environment = os::read_proc_file(fmt::format("/proc/{}/environ", pid));
-    if (environment.find(variable) == std::string::npos) continue;
+    if (!is_job_process(pid, job_name)) continue;
     std::string path = find_pmix_library(os::read_proc_file(fmt::format("/proc/{}/maps", pid)));
     if (!path.empty()) return path;
   }

@@ -7,6 +7,7 @@ import shutil
 import signal
 import sys
 import sysconfig
+import textwrap
 import time
 from pathlib import Path
 
@@ -74,6 +75,20 @@ def test_pmi1_data_past_the_store_limit_ends_the_job(mpi):
 def test_pmi1_protocol_error_ends_the_job(mpi):
     result = mpi.run_job("-n", 1, "bash", "-c", f"{PMI1_INIT}; echo invalid >&$PMI_FD; sleep 60")
     result.assert_failure(1, "rank 0: PMI protocol error")
+
+
+def test_process_that_requests_an_abort_is_stopped(mpi):
+    """MPI_Abort of MPICH 5 returns. The wrapper prints the first change of its child's state."""
+    wrapper = textwrap.dedent("""
+        import signal, subprocess, sys
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD, signal.SIGTERM])
+        child = subprocess.Popen(sys.argv[1:], close_fds=False)
+        print(signal.sigwaitinfo([signal.SIGCHLD]).si_code)
+        child.kill()
+    """)
+    script = f"{PMI1_INIT}; echo cmd=abort exitcode=9 >&$PMI_FD; read -t 4 -u $PMI_FD"
+    result = mpi.run_job("-n", 1, sys.executable, "-c", wrapper, "bash", "-c", script)
+    assert result.assert_failure(9, "rank 0").stdout == f"{os.CLD_STOPPED}\n"
 
 
 def test_exit_after_init_always_gives_its_status(mpi):
@@ -278,6 +293,16 @@ def test_signal_ends_a_job_that_waits_for_a_stalled_pmix_server(mpi, tmp_path):
         job.process.terminate()
         wait_until(lambda: helper.status() == psutil.STATUS_ZOMBIE, "the server is killed")
     assert job.wait_for_exit().exit_status == 128 + signal.SIGTERM
+
+
+def test_pmix_server_ignores_the_signals_of_a_scheduler(mpi, tmp_path):
+    job = mpi.start_job("-n", 1, *make_waiting_client_command(tmp_path / "gate", "finalize"))
+    job.wait_for_output("ready", 1)
+    (helper,) = find_helpers(job)
+    for signal_number in (signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2):
+        helper.send_signal(signal_number)
+    (tmp_path / "gate").touch()
+    job.wait_for_exit().assert_success()
 
 
 def test_killed_pmix_server_ends_the_job(mpi, pmix_program):

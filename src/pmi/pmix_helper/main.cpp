@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <sys/utsname.h>
 
+#include <csignal>
+
 #include "os/io.hpp"
 #include "os/resources.hpp"
 #include "os/system_error.hpp"
@@ -153,6 +155,8 @@ void flush_requests() {
 }
 
 [[noreturn]] void run_server() {
+  // See os/scheduler_signals.hpp. The daemon ends this process with SIGKILL.
+  for (const int signal_number : {SIGTERM, SIGUSR1, SIGUSR2}) std::signal(signal_number, SIG_IGN);
   Server& server = get_server();
   os::raise_descriptor_limit();
   utsname system{};

@@ -17,6 +17,7 @@
 #include "net/network.hpp"
 #include "os/memory_limit.hpp"
 #include "os/resources.hpp"
+#include "os/scheduler_signals.hpp"
 #include "os/scheduling.hpp"
 #include "os/shared_segment.hpp"
 #include "os/system_error.hpp"
@@ -171,6 +172,7 @@ class Daemon {
 
 int run_forked_node(const wire::TreeSpecT& tree, spawn::ForkSockets& root_sockets) {
   std::signal(SIGPIPE, SIG_IGN);
+  os::tolerate_scheduler_signals();
   os::Watchdog watchdog = os::Watchdog::start_in_caller(std::move(root_sockets.starter));
   wire::TicketT ticket;
   ticket.options = std::make_unique<wire::TreeOptionsT>(*tree.options);
@@ -182,6 +184,7 @@ int run_forked_node(const wire::TreeSpecT& tree, spawn::ForkSockets& root_socket
 int run_daemon() {
   try {
     std::signal(SIGPIPE, SIG_IGN);
+    os::tolerate_scheduler_signals();
     const wire::TicketT ticket = read_ticket(STDIN_FILENO);
     for (const std::string& path : ticket.options->required_paths) {
       os::check_result(::access(path.c_str(), X_OK),

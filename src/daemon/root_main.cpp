@@ -15,6 +15,7 @@
 #include "os/io.hpp"
 #include "os/process.hpp"
 #include "os/resources.hpp"
+#include "os/scheduler_signals.hpp"
 #include "wire/successor_generated.h"
 
 namespace banyan {
@@ -347,6 +348,7 @@ class RootProcess {
 
 int run_successor_root() {
   std::signal(SIGPIPE, SIG_IGN);
+  os::tolerate_scheduler_signals();
   os::raise_descriptor_limit();
   try {
     const auto frame = decode_frame(Bytes::copy_from(as_byte_span(os::read_to_end(STDIN_FILENO))));
@@ -368,6 +370,7 @@ int run_successor_root() {
 int run_root(os::FileDescriptor launcher_socket, const wire::TreeSpecT& tree,
              spawn::ForkSockets& node_sockets) {
   std::signal(SIGPIPE, SIG_IGN);
+  os::tolerate_scheduler_signals();
   os::raise_descriptor_limit();
   RootProcess(std::move(launcher_socket), tree, std::move(node_sockets)).run_until_exit();
 }

@@ -19,6 +19,7 @@
 #include "os/io.hpp"
 #include "os/process.hpp"
 #include "os/resources.hpp"
+#include "os/scheduler_signals.hpp"
 #include "os/system_error.hpp"
 #include "os/temporary_path.hpp"
 
@@ -113,7 +114,9 @@ void continue_on_activity(int socket) {
 FileDescriptor open_termination_signals() {
   sigset_t signals;
   ::sigemptyset(&signals);
-  for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) ::sigaddset(&signals, signal_number);
+  for (const int signal_number : {get_termination_signal(), SIGINT, SIGHUP}) {
+    ::sigaddset(&signals, signal_number);
+  }
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return FileDescriptor(::signalfd(-1, &signals, SFD_CLOEXEC));
 }

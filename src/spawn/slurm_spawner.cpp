@@ -9,6 +9,7 @@
 #include "os/descendants.hpp"
 #include "os/environment.hpp"
 #include "os/io.hpp"
+#include "os/scheduler_signals.hpp"
 #include "spawn/local_spawner.hpp"
 #include "wire/frame.hpp"
 
@@ -89,6 +90,7 @@ int run_slurm_task() {
                kSlurmTaskSubcommand);
     return kLaunchFailureStatus;
   }
+  os::tolerate_scheduler_signals();
   os::become_subreaper();
   asio::io_context context;
   LocalSpawner spawner(context);

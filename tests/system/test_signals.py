@@ -115,3 +115,19 @@ def test_second_signal_does_not_wait_for_the_lease_of_a_frozen_root(banyan):
     time.sleep(0.5)
     job.process.send_signal(signal.SIGINT)
     job.wait_for_exit(timeout_s=6.5).assert_failure(130)
+
+
+@pytest.mark.parametrize("placement", ["-n 2", "--local-nodes 2", "--local-nodes 9"])
+def test_ranks_of_a_slurm_job_ignore_no_signal(banyan, placement):
+    command = ["grep", "SigIgn", "/proc/self/status"]
+    result = banyan.run_job(*placement.split(), *command, environment={"SLURM_JOB_ID": "7"})
+    assert {int(line.split()[1], 16) for line in result.assert_success().stdout.splitlines()} == {0}
+
+
+@pytest.mark.parametrize("role", ["daemon", "watchdog"])
+def test_sigterm_still_ends_a_node_of_a_slurm_job(banyan, role):
+    command = ["sh", "-c", "echo ready; exec sleep 600"]
+    job = banyan.start_job("--local-nodes", 1, *command, environment={"SLURM_JOB_ID": "7"})
+    job.wait_for_output("ready")
+    getattr(job, f"find_{role}")(0).terminate()
+    job.wait_for_exit().assert_failure(125, "node 0")

@@ -99,6 +99,28 @@ def test_one_step_lasts_for_the_job_and_survives_a_lost_node(banyan, slurm, tmp_
     assert job.wait_for_exit().assert_failure(125, "lost nid0").stderr.count("succeeded") == 2
 
 
+def test_ranks_handle_the_signals_of_scancel(banyan, slurm, tmp_path):
+    (tmp_path / "rank").write_text(
+        "trap 'echo checkpoint' USR1\n"
+        "trap 'trap \"\" TERM; sleep 2; echo saved; exit' TERM\n"
+        "echo ready; while :; do sleep 0.1 & wait; done\n"
+    )
+    script = f"trap : TERM; {BANYAN} run sh rank; echo status $?"
+    command = ["sbatch", *SALLOC[1:], "--output=log", f"--wrap={script}"]
+    banyan.start_command(*command, prefix=slurm.prefix, cwd=tmp_path).wait_for_exit()
+
+    def wait_for_lines(line, count):
+        log = tmp_path / "log"
+        wait_until(lambda: log.exists() and log.read_text().splitlines().count(line) == count, line)
+
+    wait_for_lines("ready", 6)
+    subprocess.run([*slurm.prefix, "scancel", "--signal=USR1", "1"], check=True)
+    wait_for_lines("checkpoint", 6)
+    subprocess.run([*slurm.prefix, "scancel", "1"], check=True)
+    wait_for_lines("saved", 6)
+    wait_for_lines("status 143", 1)
+
+
 def test_failure_of_one_task_is_reported_before_the_timeout(banyan, slurm):
     """The root and two of the three daemons get a port."""
     result = banyan.run_job("--port-range", "7100-7102", "true", prefix=[*slurm.prefix, *SALLOC])

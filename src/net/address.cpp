@@ -116,9 +116,10 @@ std::vector<Address> select_addresses(const std::vector<InterfaceAddress>& candi
     if (matches_filter(candidate, filter)) addresses.push_back(candidate.address);
   }
   if (addresses.empty()) {
-    throw std::runtime_error(filter.empty()
-                                 ? "no network interface is up"
-                                 : fmt::format("no local address matches interface '{}'", filter));
+    throw std::runtime_error(
+        filter.empty()
+            ? "no network interface is up"
+            : fmt::format("no local address matches interface '{}', or it is down", filter));
   }
   if (!filter.empty()) erase_unless_all(addresses, &Address::is_v6);
   if (filter == "lo") {

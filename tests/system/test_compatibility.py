@@ -68,6 +68,8 @@ def test_labelled_command_line(mpiexec, options):
         ("-n 1 --export=NONE", ["0 0"]),
         ("-n 1 --export=SETTING", ["0 0 value"]),
         ("-n 1 --export=ALL,SETTING=new", ["0 0 new"]),
+        ("-n 1 \"--export=A='x',,SETTING='1,2',ALL\"", ["0 0 '1,2'"]),
+        ('-n 1 "--export=SETTING=it\'s,ALL,"', ["0 0 it's"]),
     ],
 )
 def test_command_line(mpiexec, options, expected_lines):

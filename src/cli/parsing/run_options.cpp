@@ -29,9 +29,25 @@ void add_variable(std::string_view text, std::vector<std::string>& environment) 
   }
 }
 
+// As in srun, a comma between quotes does not separate, and the quotes remain in the field.
+std::vector<std::string_view> split_export_list(std::string_view text) {
+  std::vector<std::string_view> fields;
+  for (size_t end = 0; !text.empty();) {
+    end = std::min(text.find_first_of(",'\"", end), text.size());
+    if (end < text.size() && text[end] != ',') {
+      const size_t closing_quote = text.find(text[end], end + 1);
+      end = (closing_quote == std::string_view::npos ? end : closing_quote) + 1;
+      continue;
+    }
+    if (end > 0) fields.push_back(text.substr(0, end));
+    text.remove_prefix(std::min(std::exchange(end, 0) + 1, text.size()));
+  }
+  return fields;
+}
+
 // ALL or NONE, or variables, or ALL and variables, separated by commas.
 void apply_export(std::string_view text, JobRequest& job) {
-  const auto fields = split_fields(text, ",");
+  const auto fields = split_export_list(text);
   job.inherits_environment = std::ranges::count(fields, "ALL") != 0;
   for (const std::string_view field : fields) {
     if (field != "ALL" && field != "NONE") add_variable(field, job.environment);

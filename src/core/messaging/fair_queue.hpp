@@ -22,6 +22,18 @@ class FairQueue {
     }
   }
 
+  // These two return nullptr if `key` has no item.
+  Item* find_oldest(Key key) {
+    const auto entry = queues_.find(key);
+    return entry == queues_.end() ? nullptr : &entry->second.oldest_item;
+  }
+  Item* find_newest(Key key) {
+    const auto entry = queues_.find(key);
+    if (entry == queues_.end()) return nullptr;
+    KeyQueue& queue = entry->second;
+    return queue.later_items.empty() ? &queue.oldest_item : &queue.later_items.back();
+  }
+
   // The queue must not be empty.
   const Item& peek_next() { return find_next()->second.oldest_item; }
   Item pop_next() {

@@ -1,5 +1,7 @@
 #include "core/messaging/inbox.hpp"
 
+#include "core/messaging/packet_body.hpp"
+
 namespace banyan::messaging {
 
 void Inbox::set_listener(MessageListener* listener) {
@@ -39,14 +41,12 @@ void Inbox::handle_fragment(NodeIndex origin, const Record& record, ByteSpan dat
   }
   if (record.kind() == RecordKind::PulledFragment && listener_ != nullptr) {
     // The fragment has no credit with which to stay in the queue.
-    while (const auto earlier = fragments_.pop_item(source)) {
-      push_fragment(earlier->record, earlier->data.get_span());
-    }
+    while (const auto earlier = fragments_.pop_oldest_chunk(source)) push_chunk(*earlier);
     push_fragment(record, data);
   } else if (can_push() && !is_paused_) {  // implies that fragments_ is empty
     push_fragment(record, data);
   } else {
-    fragments_.push_item(source, {record, Bytes::copy_from(data)});
+    fragments_.push_fragment(record, data);
   }
   const Record delivered = make_record(RecordKind::Delivered, record.job_id(), source, rank_, cost,
                                        is_last_fragment(record) ? 1 : 0);
@@ -79,8 +79,11 @@ void Inbox::end_sources(IndexRange sources) {
 
 void Inbox::discard_fragments() {
   while (!fragments_.empty()) {
-    const Record record = fragments_.pop_next().record;
-    if (record.kind() == RecordKind::EagerFragment) release_credit(record);
+    const FragmentBacklog::Chunk chunk = fragments_.pop_next_chunk();
+    BodyReader reader(chunk.body);
+    while (const auto entry = reader.read_entry()) {
+      if (entry->record.kind() == RecordKind::EagerFragment) release_credit(entry->record);
+    }
   }
 }
 
@@ -90,7 +93,16 @@ void Inbox::push_fragment(const Record& record, ByteSpan data) {
                          data);
   release_credit(record);
   if (is_last_fragment(record)) cancel_request(record.source());
-  report_end_if_drained(record.source());
+}
+
+void Inbox::push_chunk(const FragmentBacklog::Chunk& chunk) {
+  BodyReader reader(chunk.body);
+  Rank source = 0;
+  while (const auto entry = reader.read_entry()) {
+    source = entry->record.source();
+    push_fragment(entry->record, entry->data);
+  }
+  report_end_if_drained(source);
 }
 
 void Inbox::release_credit(const Record& record) {
@@ -124,16 +136,13 @@ void Inbox::push_queued_fragments() {
     serve_requests();
     return;
   }
-  while (can_push() && !fragments_.empty()) {
-    const Fragment fragment = fragments_.pop_next();
-    push_fragment(fragment.record, fragment.data.get_span());
-  }
+  while (can_push() && !fragments_.empty()) push_chunk(fragments_.pop_next_chunk());
 }
 
 void Inbox::serve_requests() {
   while (can_push() && !sources_to_check_.empty()) {
-    if (const auto fragment = fragments_.pop_item(*sources_to_check_.begin())) {
-      push_fragment(fragment->record, fragment->data.get_span());
+    if (const auto chunk = fragments_.pop_oldest_fragment(*sources_to_check_.begin())) {
+      push_chunk(*chunk);
     } else {
       sources_to_pull_.insert(sources_to_check_.extract(sources_to_check_.begin()));
     }

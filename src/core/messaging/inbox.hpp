@@ -8,7 +8,7 @@
 #include <optional>
 #include <set>
 
-#include "core/messaging/fair_queue.hpp"
+#include "core/messaging/fragment_backlog.hpp"
 #include "core/messaging/grant_pool.hpp"
 #include "core/messaging/message_listener.hpp"
 
@@ -39,6 +39,7 @@ class Inbox {
  private:
   bool can_push() const { return listener_ != nullptr && pushed_cost_ < window_; }
   void push_fragment(const Record& record, ByteSpan data);
+  void push_chunk(const FragmentBacklog::Chunk& chunk);
   void release_credit(const Record& record);
   void report_end_if_drained(Rank source);
   void cancel_request(Rank source);
@@ -52,7 +53,7 @@ class Inbox {
   MessageListener* listener_ = nullptr;
   uint32_t pushed_cost_ = 0;
   bool is_paused_ = false;
-  FairQueue<Rank, Fragment> fragments_;  // by source
+  FragmentBacklog fragments_;
   IndexSet watched_sources_;
   IndexSet reported_sources_;  // on_source_ended has run
 

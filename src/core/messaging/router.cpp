@@ -115,10 +115,12 @@ void Router::handle_batch(NodeIndex neighbour, const wire::PacketBatch& batch,
 void Router::handle_packet(Link& incoming_link, const wire::PacketHeader& header,
                            const Bytes& bodies, size_t offset) {
   const ByteSpan body = bodies.get_span().subspan(offset, header.body_size());
-  const bool has_live_ends = is_live_node(header.origin()) && is_live_node(header.destination());
-  if (has_live_ends && header.destination() == mesh_.get_self()) {
+  // No route leads from a node to itself, so such a packet could not be acknowledged.
+  const bool has_valid_ends = header.origin() != header.destination() &&
+                              is_live_node(header.origin()) && is_live_node(header.destination());
+  if (has_valid_ends && header.destination() == mesh_.get_self()) {
     handler_(header, body);
-  } else if (has_live_ends) {
+  } else if (has_valid_ends) {
     Link& link = get_outgoing_link(header.destination(), incoming_link.lane);
     // A packet that would turn back was routed before a death, so its origin sends it again.
     // Dropping it keeps the credit dependencies free of cycles.

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "support/messaging_cluster.hpp"
+#include "wire/messaging_generated.h"
 
 namespace banyan::test {
 namespace {
@@ -54,6 +55,17 @@ TEST(Messenger, RejectsInvalidFragments) {
   EXPECT_TRUE(send_fragment(full, kMaxFragmentSize));
   EXPECT_TRUE(send_fragment(full, kMaxFragmentSize));
   EXPECT_FALSE(send_fragment(full, kMaxFragmentSize)) << "the destination's window is full";
+}
+
+TEST(Messenger, DropsAPacketWhoseOriginIsItsDestination) {
+  MessagingCluster cluster({.node_count = 2}, 1);
+  wire::PacketBatchT batch;
+  batch.packets.emplace_back(1, 0, 0, 0, /*origin=*/1, /*destination=*/1, 0, wire::Lane::Express);
+  cluster.get_mesh(0).send_frame(1, Channel::kMessage, make_frame(batch));
+  cluster.run_for(1s);
+  queue_messages(cluster, 0, 1, 1, 64);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_rank(1).get_incoming(0).complete_count, 1);
 }
 
 TEST(Messenger, PauseAndBypassResendNothing) {

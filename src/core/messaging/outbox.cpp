@@ -129,6 +129,9 @@ void Outbox::handle_grant(NodeIndex origin, const Record& record) {
       credit -= cost;
       transmit_fragment(origin, queue, queue.fragments.pop_next(), RecordKind::GrantedFragment);
     }
+    // Credit that was restored during the receiver's backlog is idle, and no EagerRelease follows.
+    // Without this the node would get a fraction of the rate of nodes that still use theirs.
+    spend_eager_credit(origin, queue);
     send_demand(origin, entry);
     if (queue.fragments.empty()) queues_.erase(entry);
   }
@@ -143,17 +146,21 @@ void Outbox::send_eager_fragments(NodeIndex node) {
   for (const IndexRange ranks : node_ranks.get_ranges()) {
     auto entry = queues_.lower_bound(ranks.first);
     while (entry != queues_.end() && entry->first < ranks.end) {
-      DestinationQueue& queue = entry->second;
-      // A stream of messages with several fragments is faster on grants alone.
-      if (queue.fragments.peek_next().record.message_size() > window_.fragment_size) {
-        ++entry;
-        continue;
-      }
-      const uint32_t cost = get_fragment_cost(queue.fragments.peek_next().data.size());
-      if (!context_.eager_credit.acquire_credit(node, cost)) return;
-      transmit_fragment(node, queue, queue.fragments.pop_next(), RecordKind::EagerFragment);
-      if (queue.fragments.empty()) entry = queues_.erase(entry);
+      spend_eager_credit(node, entry->second);
+      entry = entry->second.fragments.empty() ? queues_.erase(entry) : std::next(entry);
     }
+  }
+}
+
+void Outbox::spend_eager_credit(NodeIndex node, DestinationQueue& queue) {
+  while (!queue.fragments.empty()) {
+    const Fragment& next = queue.fragments.peek_next();
+    // A stream of messages with several fragments is faster on grants alone.
+    if (next.record.message_size() > window_.fragment_size ||
+        !context_.eager_credit.acquire_credit(node, get_fragment_cost(next.data.size()))) {
+      return;
+    }
+    transmit_fragment(node, queue, queue.fragments.pop_next(), RecordKind::EagerFragment);
   }
 }
 

@@ -1,9 +1,9 @@
 // The sending side of one job on one node.
 //
 // A fragment leaves at once on eager credit if nothing waits for its destination. Otherwise it is
-// queued and announced by a Demand, and leaves on a Grant, a Pull or restored eager credit. The
-// unused part of a grant is refunded at once, so an idle node holds no credit. State exists only
-// for pending fragments.
+// queued and announced by a Demand, and leaves on a Grant, a Pull or restored eager credit. If
+// the receiver has a backlog, restored credit waits for the next Grant. The unused part of a grant
+// is refunded at once, so an idle node holds no credit. State exists only for pending fragments.
 #pragma once
 
 #include <map>
@@ -62,6 +62,7 @@ class Outbox {
   void submit_fragment(const Record& record, ByteSpan data, FragmentBuffer buffer);
   void transmit_fragment(NodeIndex node, DestinationQueue& queue, const Fragment& fragment,
                          RecordKind kind);
+  void spend_eager_credit(NodeIndex node, DestinationQueue& queue);
   void send_demand(NodeIndex node, QueueEntry entry);
 
   JobContext& context_;

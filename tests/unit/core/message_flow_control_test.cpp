@@ -56,6 +56,30 @@ TEST(MessageFlowControl, IncastToASleepingNodeIsBounded) {
   expect_heap_below(cluster, kRootNode, 4 * kMebibyte);
 }
 
+// With 16 ranks per node, the grants of rank 0 are a small part of all eager credit.
+TEST(MessageFlowControl, EveryNodeUsesItsEagerCreditAgainAfterABacklog) {
+  constexpr uint32_t kNodeCount = 64;
+  constexpr uint32_t kRanksPerNode = 16;
+  constexpr uint32_t kMessageCount = 2000;
+  MessagingCluster cluster({.node_count = kNodeCount, .radix = 8}, kRanksPerNode);
+  SimulatedMessageRank& receiver = cluster.get_rank(0);
+  receiver.remove_backlog_limit();
+  receiver.set_sleeping(true);
+  // Nodes 0 and 1 have a larger eager allowance.
+  for (NodeIndex node = 2; node < kNodeCount; ++node) {
+    for (uint32_t index = 0; index < kMessageCount; ++index) {
+      cluster.get_rank(node * kRanksPerNode).queue_send(0, 1000);
+    }
+  }
+  cluster.run_for(1s);
+  receiver.set_sleeping(false);
+  cluster.run_for(500ms);  // grants alone need 1.7 s
+  for (NodeIndex node = 2; node < kNodeCount; ++node) {
+    EXPECT_EQ(receiver.get_incoming(node * kRanksPerNode).complete_count, kMessageCount)
+        << "node " << node;
+  }
+}
+
 TEST(MessageFlowControl, LargeMessagesCompleteWhenPartialOnesFillTheBacklog) {
   MessagingCluster cluster({.node_count = 8}, 2);
   queue_incast(cluster, 16, kMaxMessageSize);

@@ -21,9 +21,6 @@ class GrantPool {
   void set_next_node(NodeIndex node) { next_node_ = node; }
   void remove_nodes(const IndexSet& dead_nodes);
   IndexSet get_waiting_nodes() const;
-  bool has_waiting_node_besides(NodeIndex node) const {
-    return demands_.size() > 1 || (!demands_.empty() && demands_.begin()->first != node);
-  }
 
  private:
   void send_grants();

@@ -48,9 +48,8 @@ void Inbox::handle_fragment(NodeIndex origin, const Record& record, ByteSpan dat
   } else {
     fragments_.push_fragment(record, data);
   }
-  const Record delivered(RecordKind::Delivered, grant_pool_.has_waiting_node_besides(origin),
-                         source, rank_, cost, is_last_fragment(record) ? 1 : 0, 0, 0, 0,
-                         record.job_id());
+  const Record delivered = make_record(RecordKind::Delivered, record.job_id(), source, rank_, cost,
+                                       is_last_fragment(record) ? 1 : 0);
   if (record.is_awaited()) {
     context_.streams.send_record(origin, delivered);
   } else {

@@ -81,12 +81,7 @@ void Outbox::submit_fragment(const Record& record, ByteSpan data, FragmentBuffer
   const uint32_t cost = get_fragment_cost(data.size());
   const FragmentBuffer packet_buffer =
       window_.destination_cost >= kMinZeroCopyWindowCost ? buffer : nullptr;
-  // Only a source's first pending fragment may overtake the nodes that await grants.
-  const bool needs_grant =
-      queues_.contains(record.destination()) ||
-      (contended_destinations_.contains(record.destination()) &&
-       sources_[record.source()].destinations[record.destination()].cost > cost);
-  if (!needs_grant && context_.eager_credit.acquire_credit(node, cost)) {
+  if (!queues_.contains(record.destination()) && context_.eager_credit.acquire_credit(node, cost)) {
     context_.streams.send_record(node, record, data, packet_buffer);
   } else {
     const QueueEntry entry = queues_.try_emplace(record.destination()).first;
@@ -151,7 +146,7 @@ void Outbox::send_eager_fragments(NodeIndex node) {
   for (const IndexRange ranks : node_ranks.get_ranges()) {
     auto entry = queues_.lower_bound(ranks.first);
     while (entry != queues_.end() && entry->first < ranks.end) {
-      if (!contended_destinations_.contains(entry->first)) spend_eager_credit(node, entry->second);
+      spend_eager_credit(node, entry->second);
       entry = entry->second.fragments.empty() ? queues_.erase(entry) : std::next(entry);
     }
   }
@@ -186,11 +181,6 @@ void Outbox::handle_pull(NodeIndex origin, const Record& record) {
 }
 
 void Outbox::handle_delivered(const Record& record) {
-  if (record.is_awaited()) {
-    contended_destinations_.insert(record.destination());
-  } else {
-    contended_destinations_.erase(record.destination());
-  }
   const auto entry = sources_.find(record.source());
   if (entry == sources_.end()) return;
   Source& source = entry->second;

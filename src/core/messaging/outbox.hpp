@@ -69,7 +69,6 @@ class Outbox {
   SendWindow window_;
   std::map<Rank, Source> sources_;
   std::map<Rank, DestinationQueue> queues_;
-  std::set<Rank> contended_destinations_;        // other nodes await their grants
   std::set<std::pair<Rank, Rank>> empty_pulls_;  // (source, destination) that await a PullReady
 };
 

@@ -21,16 +21,8 @@ ShortRecordKind get_short_kind(const Record& record) {
 
 Record expand_record(const ShortRecord& record, JobId job_id) {
   if (record.kind() == ShortRecordKind::Delivered) {
-    return {RecordKind::Delivered,
-            record.is_awaited(),
-            record.source(),
-            record.destination(),
-            record.amount(),
-            record.tag_or_message_count(),
-            0,
-            0,
-            0,
-            job_id};
+    return make_record(RecordKind::Delivered, job_id, record.source(), record.destination(),
+                       record.amount(), record.tag_or_message_count());
   }
   return {record.kind() == ShortRecordKind::EagerMessage ? RecordKind::EagerFragment
                                                          : RecordKind::GrantedFragment,
@@ -85,10 +77,9 @@ void BodyWriter::append_record(const Record& record, ByteSpan data) {
 void BodyWriter::append_long_record(const Record& record, ByteSpan data) {
   if (!empty() && last_record_end_ == size() && can_merge(last_record_, record)) {
     bytes_.resize(size() - sizeof record);
-    last_record_ =
-        Record(record.kind(), record.is_awaited(), record.source(), record.destination(),
-               last_record_.amount() + record.amount(),
-               last_record_.message_count() + record.message_count(), 0, 0, 0, record.job_id());
+    last_record_ = make_record(record.kind(), record.job_id(), record.source(),
+                               record.destination(), last_record_.amount() + record.amount(),
+                               last_record_.message_count() + record.message_count());
   } else {
     last_record_ = record;
   }
@@ -109,8 +100,7 @@ void BodyWriter::append_delivered(const ShortRecord& record) {
     append_bytes(get_struct_bytes(record), {});
     return;
   }
-  const ShortRecord sum(record.kind(), record.is_awaited(), amount, record.source(),
-                        record.destination(),
+  const ShortRecord sum(record.kind(), false, amount, record.source(), record.destination(),
                         previous.tag_or_message_count() + record.tag_or_message_count());
   std::memcpy(&bytes_[offset], &sum, sizeof sum);
 }

@@ -20,7 +20,7 @@ FileDescriptor mount_tmpfs() {
   const FileDescriptor context(::fsopen("tmpfs", FSOPEN_CLOEXEC));
   // The default size limit would raise SIGBUS before the store's own limit is reached.
   const bool is_created =
-      context && ::fsconfig(context.get(), FSCONFIG_SET_STRING, "huge", "advise", 0) == 0 &&
+      context && ::fsconfig(context.get(), FSCONFIG_SET_STRING, "huge", "always", 0) == 0 &&
       ::fsconfig(context.get(), FSCONFIG_SET_STRING, "size", "0", 0) == 0 &&
       ::fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) == 0;
   return FileDescriptor(is_created ? ::fsmount(context.get(), FSMOUNT_CLOEXEC, 0) : -1);

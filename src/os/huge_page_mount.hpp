@@ -1,5 +1,5 @@
-// A tmpfs that only this process can reach, and whose files get huge pages under MADV_HUGEPAGE. A
-// memfd gets them only through MADV_COLLAPSE or a system-wide setting.
+// A tmpfs that only this process can reach, and whose files get huge pages and other large folios.
+// A memfd gets them only through MADV_COLLAPSE or a system-wide setting.
 #pragma once
 
 #include <memory>
@@ -15,7 +15,7 @@ class HugePageMount {
     FileDescriptor writable;
     // On a read-only mount, so it cannot be reopened for writing either.
     FileDescriptor read_only;
-    // Unlinks the file on destruction. A later mapping would get no folio below the huge page size.
+    // Unlinks the file on destruction. A later mapping would follow the system-wide settings.
     std::shared_ptr<void> link;
   };
 

@@ -23,8 +23,6 @@ constexpr size_t kMinPopulatedBytes = size_t{16} << 10;
 constexpr uint32_t kMinMountRankCount = 1000;
 // Each collapse takes a system-wide lock, which costs a small table more than it saves.
 constexpr size_t kMinCollapsedExtentCount = 5;
-// Still fits the fragments of free memory, but needs far less bookkeeping than single pages.
-constexpr size_t kSmallFolioSize = size_t{256} << 10;
 constexpr size_t kMaxCollapseCount = 16;
 
 std::chrono::nanoseconds get_thread_cpu_time() {
@@ -60,7 +58,11 @@ SharedSegment::SharedSegment(size_t size, std::optional<HugePageMount::File> fil
   check_result(::madvise(mapping.data, size, MADV_DONTDUMP), "madvise");
   // Spares munmap an update of the LRU lists for each page.
   ::madvise(mapping.data, size, MADV_RANDOM);
-  if (read_only_descriptor_) return;
+  if (read_only_descriptor_) {
+    // A fault allocates a single page, except in the extents of populate_huge_page.
+    ::madvise(mapping.data, size, MADV_NOHUGEPAGE);
+    return;
+  }
   // F_SEAL_FUTURE_WRITE exempts the mappings that already exist.
   check_result(::fcntl(descriptor_.get(), F_ADD_SEALS,
                        F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_FUTURE_WRITE | F_SEAL_SEAL),
@@ -96,7 +98,15 @@ void SharedSegment::write_bytes(size_t offset, ByteSpan bytes) {
 
 // Two system calls replace a fault per page; if they fail, the copy takes the faults. The seals
 // rule out pwrite.
+//
+// On a HugePageMount, since Linux 6.14, fallocate takes the largest aligned folios that overlap no
+// existing page. After one page it therefore fills an extent with folios of 4 KiB to 1 MiB, which
+// still fit the fragments of free memory but need far less bookkeeping than single pages.
 void SharedSegment::allocate_pages(size_t offset, size_t size) {
+  for (size_t position = offset; read_only_descriptor_ && position < offset + size;
+       position += kHugePageSize - position % kHugePageSize) {
+    ::madvise(mapping_.get() + position - position % get_page_size(), 1, MADV_POPULATE_WRITE);
+  }
   const size_t page_offset = offset % get_page_size();
   ::fallocate(descriptor_.get(), 0, static_cast<off_t>(offset), static_cast<off_t>(size));
   ::madvise(mapping_.get() + offset - page_offset, page_offset + size, MADV_POPULATE_WRITE);
@@ -117,17 +127,14 @@ void SharedSegment::allocate_extent(size_t index) {
       page_size_policy_.prefers_huge_pages() && allocate_huge_pages(index);
   if (is_extent_allocated_[index]) return;
   const auto start_time = get_thread_cpu_time();
-  if (!populate_extent(index, kSmallFolioSize)) {
-    allocate_pages(index * kHugePageSize, kHugePageSize);
-  }
+  allocate_pages(index * kHugePageSize, kHugePageSize);
   page_size_policy_.record_small_pages(get_thread_cpu_time() - start_time);
   is_extent_allocated_[index] = true;
 }
 
 bool SharedSegment::allocate_huge_pages(size_t first_index) {
   const auto start_time = get_thread_cpu_time();
-  const size_t count =
-      populate_extent(first_index, kHugePageSize) ? 1 : collapse_extents(first_index);
+  const size_t count = populate_huge_page(first_index) ? 1 : collapse_extents(first_index);
   page_size_policy_.record_huge_page((get_thread_cpu_time() - start_time) /
                                      std::max<size_t>(count, 1));
   for (size_t index = first_index; index < first_index + count; ++index) {
@@ -136,18 +143,11 @@ bool SharedSegment::allocate_huge_pages(size_t first_index) {
   return count > 0;
 }
 
-// A fault allocates the largest folio that fits the advised range. Before Linux 6.14 a folio_size
-// below kHugePageSize gives single pages. Returns false for a memfd.
-bool SharedSegment::populate_extent(size_t index, size_t folio_size) {
-  if (!read_only_descriptor_) return false;
-  for (size_t offset = 0; offset < kHugePageSize; offset += folio_size) {
-    uint8_t* address = mapping_.get() + index * kHugePageSize + offset;
-    if (::madvise(address, folio_size, MADV_HUGEPAGE) != 0 ||
-        ::madvise(address, folio_size, MADV_POPULATE_WRITE) != 0) {
-      return false;
-    }
-  }
-  return true;
+// Returns false for a memfd.
+bool SharedSegment::populate_huge_page(size_t index) {
+  uint8_t* address = mapping_.get() + index * kHugePageSize;
+  return read_only_descriptor_ && ::madvise(address, kHugePageSize, MADV_HUGEPAGE) == 0 &&
+         ::madvise(address, kHugePageSize, MADV_POPULATE_WRITE) == 0;
 }
 
 // MADV_COLLAPSE needs one existing page per extent. Each call waits for all CPUs under a

@@ -29,7 +29,7 @@ class SharedSegment final : public Segment {
   void allocate_pages(size_t offset, size_t size);
   void allocate_extent(size_t index);
   bool allocate_huge_pages(size_t first_index);
-  bool populate_extent(size_t index, size_t folio_size);
+  bool populate_huge_page(size_t index);
   // Returns the number of extents that it has allocated.
   size_t collapse_extents(size_t first_index);
 

@@ -54,7 +54,7 @@ void FenceRound::cast_enter_vote(const CollectiveState& contribution, bool allow
   if (vote.needs_transfer) {
     start_transfer(vote.can_stream ? nodes_ : IndexSet());
     if (!vote.can_stream) {
-      preallocator_.start_allocation(store.reserve_speculative_bytes(estimate_remote_bytes()));
+      preallocator_.start_allocation(store.reserve_speculative_bytes(estimate_unallocated_bytes()));
     }
   } else {
     for (const auto& [slice, segment_offset] : own_slices_) {
@@ -92,9 +92,11 @@ void FenceRound::start_transfer(const IndexSet& streamed_owners) {
   services_.streams.pull_copies(id_, nodes_, streamed_owners);
 }
 
-size_t FenceRound::estimate_remote_bytes() const {
+size_t FenceRound::estimate_unallocated_bytes() const {
   const JobStore& store = services_.store;
-  return std::min(count_bytes(own_slices_) * (nodes_.size() - 1),
+  const size_t remote_bytes = count_bytes(own_slices_) * (nodes_.size() - 1);
+  const size_t started_bytes = services_.exchange.get_started_block_bytes(id_);
+  return std::min(remote_bytes - std::min(remote_bytes, started_bytes),
                   store.get_limit_bytes() - store.get_reserved_bytes());
 }
 
@@ -112,7 +114,7 @@ void FenceRound::handle_transfer_request(const wire::FenceTransferRequestT& requ
     const size_t held_bytes = store.get_own_bytes() + store.get_stored_block_bytes();
     const size_t missing_bytes =
         std::max<size_t>(request.required_store_bytes, held_bytes) - held_bytes;
-    preallocator_.start_allocation(std::min(estimate_remote_bytes(), missing_bytes));
+    preallocator_.start_allocation(std::min(estimate_unallocated_bytes(), missing_bytes));
   }
   start_transfer(is_streamed ? owners : IndexSet());
   check_transfer();

@@ -39,8 +39,9 @@ class FenceRound {
  private:
   // streamed_owners includes every owner of a stream, and is empty if the fence cannot stream.
   void start_transfer(const IndexSet& streamed_owners);
-  // Assumes that every node contributes as much as this one, up to the store's limit.
-  size_t estimate_remote_bytes() const;
+  // The blocks that have not begun to arrive, up to the store's limit. Assumes that every node
+  // contributes as much as this one.
+  size_t estimate_unallocated_bytes() const;
 
   Services services_;
   FenceId id_;

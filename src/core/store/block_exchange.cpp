@@ -90,6 +90,11 @@ TransferState BlockExchange::get_state(const FenceId& id) const {
   return entry == transfers_.end() ? TransferState::kIncomplete : entry->second.get_state();
 }
 
+size_t BlockExchange::get_started_block_bytes(const FenceId& id) const {
+  const auto entry = transfers_.find(id);
+  return entry == transfers_.end() ? 0 : entry->second.get_started_block_bytes();
+}
+
 const std::vector<StoredSlice>* BlockExchange::find_contribution(const FenceId& id,
                                                                  NodeIndex owner) const {
   const auto entry = transfers_.find(id);

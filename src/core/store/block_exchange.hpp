@@ -43,6 +43,7 @@ class BlockExchange {
   void set_background_state(const FenceId& id, const IndexSet& nodes, BackgroundState state);
 
   TransferState get_state(const FenceId& id) const;
+  size_t get_started_block_bytes(const FenceId& id) const;
   bool holds_contribution(const FenceId& id, NodeIndex owner) const {
     return find_contribution(id, owner) != nullptr;
   }

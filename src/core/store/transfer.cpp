@@ -156,6 +156,9 @@ bool Transfer::extend_contribution(const wire::ContributionPrefix& prefix,
     if (prefix.held_count() != contribution.slices.size() + 1) return false;
     contribution.slices.push_back(*stored);
     held_bytes_ += stored->slice.size();
+    if (owner != mesh_.get_self() && stored->slice.offset() == 0) {
+      started_block_bytes_ += stored->slice.block_size();
+    }
     planner_.record_progress(prefix);
   }
   contribution.slice_count = prefix.slice_count();

@@ -53,6 +53,8 @@ class Transfer {
   Events handle_update(NodeIndex sender, const wire::TransferUpdateT& update);
 
   TransferState get_state() const;
+  // The total size of the other nodes' blocks of which a slice has arrived.
+  size_t get_started_block_bytes() const { return started_block_bytes_; }
   bool holds_contribution(NodeIndex owner) const { return find_contribution(owner) != nullptr; }
   const std::vector<StoredSlice>* find_contribution(NodeIndex owner) const;
   void publish_contribution(NodeIndex owner);
@@ -96,6 +98,7 @@ class Transfer {
   IndexSet nodes_;
   uint32_t incomplete_count_;
   uint64_t held_bytes_ = 0;
+  size_t started_block_bytes_ = 0;
   bool is_limit_exceeded_ = false;
   bool is_background_stopped_ = false;
   IndexSet unoffered_owners_;  // because of is_background_stopped_

@@ -336,6 +336,17 @@ TEST_F(FenceTest, EnteredNodesPreallocateTheTableWhileOthersAreLate) {
   EXPECT_EQ(cluster_->get_preallocation_end_offset(31), 0);
 }
 
+TEST_F(FenceTest, LateNodeDoesNotPreallocateTheBlocksThatItHasReceived) {
+  constexpr size_t kValueSize = 100'000;
+  put_values(all_ranks_, kValueSize);
+  enter_ranks(exclude_ranks({31}), all_ranks_);
+  EXPECT_TRUE(collect_outcomes().empty());
+  enter_ranks(IndexSet::from_indexes({31}), all_ranks_);
+  EXPECT_EQ(collect_outcomes(), make_counts(32, Status::kOk));
+  EXPECT_LE(cluster_->get_preallocation_end_offset(31),
+            JobStore::get_fixed_bytes(32) + 32 * kValueSize);
+}
+
 TEST_F(FenceTest, OneLargeContributionCausesBoundedPreallocationOnItsNodeOnly) {
   start_cluster({.node_count = 32}, 1, size_t{1} << 30);
   put_values(IndexSet({0, 1}), size_t{3} << 20);

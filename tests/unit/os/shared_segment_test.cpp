@@ -65,7 +65,7 @@ int run_unprivileged(const std::function<int()>& function) {
 bool can_mount_in_user_namespace() {
   return run_unprivileged([] {
            return ::execlp("unshare", "unshare", "--map-root-user", "--mount", "mount",
-                           "--types=tmpfs", "--options=huge=advise", "tmpfs", "/tmp", nullptr);
+                           "--types=tmpfs", "--options=huge=always", "tmpfs", "/tmp", nullptr);
          }) == 0;
 }
 
@@ -92,6 +92,17 @@ TEST(SharedSegmentTest, MountedFilesAreSparseSharedAndUnmodifiableWithAndWithout
   };
   check_files();
   EXPECT_EQ(run_unprivileged(check_files), 0);
+}
+
+TEST(SharedSegmentTest, UnexpectedWritesAllocateNoHugePage) {
+  HugePageMount mount;
+  for (const size_t size : {size_t{100}, size_t{100'000}}) {
+    SharedSegment segment(kSize, mount.create_file());
+    segment.write_bytes(kSegmentExtentSize, as_byte_span(std::string(size, 'x')));
+    struct stat status {};
+    ASSERT_EQ(::fstat(segment.get_descriptor(), &status), 0);
+    EXPECT_LE(status.st_blocks * 512, 2 * size + ::sysconf(_SC_PAGESIZE));
+  }
 }
 
 TEST(SharedSegmentTest, ExtentAllocationPreservesEarlierWrites) {

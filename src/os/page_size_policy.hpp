@@ -15,6 +15,11 @@ namespace banyan::os {
 class PageSizePolicy {
  public:
   bool prefers_huge_pages() const { return remaining_small_count_ == 0; }
+  // Defers the first attempt at a huge page, unless small pages prove slow.
+  void start_with_small_pages() {
+    huge_extent_time_ = budget_;
+    remaining_small_count_ = kInitialSmallCount;
+  }
 
   // Both take the CPU time of one extent.
   void record_huge_page(std::chrono::nanoseconds cpu_time) {
@@ -35,6 +40,7 @@ class PageSizePolicy {
 
  private:
   static constexpr size_t kBackoffFactor = 4;
+  static constexpr size_t kInitialSmallCount = 16;
 
   // Per huge page: about what it costs to allocate, map and free the same memory in small pages.
   std::chrono::nanoseconds budget_ = std::chrono::milliseconds(2);

@@ -24,6 +24,8 @@ constexpr uint32_t kMinMountRankCount = 1000;
 // Each collapse takes a system-wide lock, which costs a small table more than it saves.
 constexpr size_t kMinCollapsedExtentCount = 5;
 constexpr size_t kMaxCollapseCount = 16;
+// So few readers save less by a huge page than one slow allocation of it costs.
+constexpr uint32_t kMaxSmallFolioReaderCount = 4;
 
 std::chrono::nanoseconds get_thread_cpu_time() {
   timespec time{};
@@ -67,6 +69,12 @@ SharedSegment::SharedSegment(size_t size, std::optional<HugePageMount::File> fil
   check_result(::fcntl(descriptor_.get(), F_ADD_SEALS,
                        F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_FUTURE_WRITE | F_SEAL_SEAL),
                "F_ADD_SEALS");
+}
+
+void SharedSegment::expect_readers(uint32_t reader_count) {
+  if (read_only_descriptor_ && reader_count <= kMaxSmallFolioReaderCount) {
+    page_size_policy_.start_with_small_pages();
+  }
 }
 
 // A huge page that is half used still costs less than the small pages.

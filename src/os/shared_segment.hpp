@@ -19,6 +19,7 @@ class SharedSegment final : public Segment {
 
   std::span<uint8_t> get_memory() const override { return {mapping_.get(), size_}; }
   void write_bytes(size_t offset, ByteSpan bytes) override;
+  void expect_readers(uint32_t reader_count) override;
   void expect_writes(size_t begin_offset, size_t end_offset) override;
   bool preallocate_extent(size_t end_offset) override;
   int get_descriptor() const override {

@@ -20,6 +20,8 @@ class Segment {
   virtual std::span<uint8_t> get_memory() const = 0;
   // Equivalent to a copy into get_memory(), but faster on pages that were never written.
   virtual void write_bytes(size_t offset, ByteSpan bytes) = 0;
+  // A hint, before the first write, that reader_count processes will map the segment.
+  virtual void expect_readers(uint32_t /*reader_count*/) {}
   // A hint that the segment will be filled from begin_offset up to about end_offset.
   virtual void expect_writes(size_t /*begin_offset*/, size_t /*end_offset*/) {}
   // Allocates one more extent of the range of expect_writes, below end_offset. Returns false if

@@ -29,6 +29,7 @@ void Store::on_job_added(const Job& job) {
   auto segment = create_segment_(JobStore::get_fixed_bytes(rank_count), job.spec.store_limit_bytes,
                                  rank_count);
   if (!segment) return;
+  segment->expect_readers(job.local_ranks.size());
   job_stores_.try_emplace(job.id, std::move(segment), rank_count, self_, budget_,
                           job.map.get_all_nodes());
 }

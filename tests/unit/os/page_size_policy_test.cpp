@@ -35,6 +35,14 @@ TEST(PageSizePolicyTest, UsesSmallPagesOnlyWhileTheyAreCheaper) {
   EXPECT_LE(count_huge_pages(policy, 50ms, 9ms), 5);
 }
 
+TEST(PageSizePolicyTest, StartWithSmallPagesLastsOnlyWhileTheyAreCheap) {
+  PageSizePolicy policy;
+  policy.start_with_small_pages();
+  EXPECT_EQ(count_huge_pages(policy, 200us, 300us), 84);
+  policy.start_with_small_pages();
+  EXPECT_EQ(count_huge_pages(policy, 200us, 2ms), 99);
+}
+
 TEST(PageSizePolicyTest, ReturnsToHugePagesThatHaveBecomeCheap) {
   PageSizePolicy policy;
   policy.record_huge_page(9ms);

@@ -19,6 +19,13 @@ namespace {
 constexpr std::chrono::milliseconds kBatchInterval{5};
 // A task writes this, the slot, a space and the cause as one line to stderr.
 constexpr std::string_view kFailurePrefix = "banyan: cannot start slot ";
+// With this variable, a task writes this prefix and its host as one line to stderr.
+constexpr std::string_view kAnnouncementVariable = "BANYAN_ANNOUNCE_TASK";
+constexpr std::string_view kAnnouncementPrefix = "banyan: task started on ";
+// A step is split this long after its last announcement. A needless split costs two more steps.
+constexpr std::chrono::milliseconds kStallTimeout{400};
+// Ends the tasks of a replaced step, whose stdin stays open after its srun is killed.
+constexpr std::chrono::seconds kTicketTimeout{60};
 
 std::vector<std::string> make_srun_command(const wire::SlurmStepT& step) {
   size_t host_count = 0;
@@ -27,14 +34,18 @@ std::vector<std::string> make_srun_command(const wire::SlurmStepT& step) {
     host_count += range.host_count;
     patterns.push_back(std::move(range.pattern));
   }
+  const wire::TreeOptionsT& options = *step.ticket->options;
+  const bool may_split =
+      host_count > 1 && (options.spare_node_count != 0 || options.allows_missing_nodes);
   return {"srun", "--job-name=banyan", fmt::format("--nodelist={}", fmt::join(patterns, ",")),
           fmt::format("--nodes={}", host_count), fmt::format("--ntasks={}", host_count),
           "--ntasks-per-node=1",
           // Ranks may use all of the allocation's resources, also beside other steps.
           "--whole", "--overlap", "--cpu-bind=none",
           // The loss of one node must not end the step.
-          "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--mpi=none", "--export=ALL",
-          "--input=all", "--chdir=/", "--quiet", step.ticket->options->daemon_path,
+          "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--mpi=none",
+          may_split ? fmt::format("--export=ALL,{}=1", kAnnouncementVariable) : "--export=ALL",
+          "--input=all", "--chdir=/", "--quiet", options.daemon_path,
           std::string(kSlurmTaskSubcommand)};
 }
 
@@ -45,27 +56,64 @@ void SlurmSpawner::start_spawn(const wire::TicketT& ticket, FailureHandler on_fa
   next_step_.slots.push_back(ticket.slot);
   next_step_.hosts.push_back(ticket.host);
   failure_handlers_.emplace(ticket.slot, std::move(on_failure));
-  batch_timer_.start(kBatchInterval, [this] { start_step(); });
+  batch_timer_.start(kBatchInterval, [this] { start_step(std::exchange(next_step_, {})); });
 }
 
 void SlurmSpawner::cancel_spawns() {
   batch_timer_.cancel();
   failure_handlers_.clear();
+  for (Step& step : steps_) step.is_replaced = true;
 }
 
-void SlurmSpawner::start_step() {
-  const wire::SlurmStepT step = std::exchange(next_step_, {});
-  steps_.emplace_back(
-      context_, make_srun_command(step), make_frame(step),
-      [this, slots = step.slots](const std::string& failure) {
-        for (const SlotIndex slot : slots) {
-          report_failure(slot, failure.empty() ? "srun exited with status 0" : failure);
-        }
-      },
-      [this](std::string_view line) { handle_stderr_line(line); });
+SlurmSpawner::Step::Step(wire::SlurmStepT step_spec, Scheduler& scheduler)
+    : spec(std::move(step_spec)),
+      silent_hosts(spec.hosts.begin(), spec.hosts.end()),
+      host_count(silent_hosts.size()),
+      stall_timer(scheduler) {}
+
+void SlurmSpawner::start_step(wire::SlurmStepT spec) {
+  Step& step = steps_.emplace_back(std::move(spec), scheduler_);
+  step.srun.emplace(
+      context_, make_srun_command(step.spec), make_frame(step.spec),
+      [this, &step](const std::string& failure) { handle_exit(step, failure); },
+      [this, &step](std::string_view line) { handle_stderr_line(step, line); });
 }
 
-void SlurmSpawner::handle_stderr_line(std::string_view line) {
+// The old srun keeps running: if its last host has just started, its daemons may be the first to
+// call back.
+bool SlurmSpawner::split_step(Step& step) {
+  if (step.is_replaced || step.silent_hosts.empty() ||
+      step.silent_hosts.size() == step.host_count) {
+    return false;
+  }
+  step.is_replaced = true;
+  for (const bool is_silent : {false, true}) {
+    wire::SlurmStepT part;
+    part.ticket = std::make_unique<wire::TicketT>(*step.spec.ticket);
+    for (size_t index = 0; index < step.spec.slots.size(); ++index) {
+      if (step.silent_hosts.contains(step.spec.hosts[index]) != is_silent) continue;
+      part.slots.push_back(step.spec.slots[index]);
+      part.hosts.push_back(step.spec.hosts[index]);
+    }
+    start_step(std::move(part));
+  }
+  return true;
+}
+
+void SlurmSpawner::handle_exit(Step& step, const std::string& failure) {
+  if (step.is_replaced || split_step(step)) return;
+  for (const SlotIndex slot : step.spec.slots) {
+    report_failure(slot, failure.empty() ? "srun exited with status 0" : failure);
+  }
+}
+
+void SlurmSpawner::handle_stderr_line(Step& step, std::string_view line) {
+  if (step.is_replaced) return;
+  if (const size_t offset = line.find(kAnnouncementPrefix); offset != std::string_view::npos) {
+    step.silent_hosts.erase(std::string(line.substr(offset + kAnnouncementPrefix.size())));
+    step.stall_timer.start(kStallTimeout, [this, &step] { split_step(step); });
+    return;
+  }
   const size_t offset = line.find(kFailurePrefix);
   if (offset == std::string_view::npos) return;
   line.remove_prefix(offset + kFailurePrefix.size());
@@ -81,10 +129,14 @@ void SlurmSpawner::report_failure(SlotIndex slot, const std::string& cause) {
 }
 
 int run_slurm_task() {
-  const auto frame = decode_frame(Bytes::copy_from(as_byte_span(os::read_to_end(STDIN_FILENO))));
-  const auto step = frame ? unpack_header<wire::SlurmStepT>(*frame) : std::nullopt;
   const std::vector<std::string> environment = os::get_environment();
   const auto host = os::find_variable(environment, "SLURMD_NODENAME");
+  if (host && os::find_variable(environment, kAnnouncementVariable)) {
+    fmt::print(stderr, "{}{}\n", kAnnouncementPrefix, *host);
+    if (!os::wait_until_readable(STDIN_FILENO, kTicketTimeout)) return kLaunchFailureStatus;
+  }
+  const auto frame = decode_frame(Bytes::copy_from(as_byte_span(os::read_to_end(STDIN_FILENO))));
+  const auto step = frame ? unpack_header<wire::SlurmStepT>(*frame) : std::nullopt;
   if (!step || !step->ticket->options || step->slots.size() != step->hosts.size() || !host) {
     fmt::print(stderr, "banyan: {} is started only by `banyan run --spawn slurm`\n",
                kSlurmTaskSubcommand);

@@ -1,9 +1,14 @@
 // Starts daemons inside a Slurm allocation. One srun runs `banyan slurm-task` on every host, since
 // a step per daemon would cost slurmctld a request each. So all daemons call back the root.
+//
+// srun forwards stdin, and so the ticket, only once every host has started its task. One hung host
+// therefore blocks a whole step. In a tree that tolerates failures, tasks first announce themselves
+// on stderr, and a stalled step is replaced by one for those hosts and one for the silent ones.
 #pragma once
 
 #include <list>
 #include <map>
+#include <set>
 
 #include "core/launch/launch_ports.hpp"
 #include "spawn/starter.hpp"
@@ -15,7 +20,7 @@ inline constexpr std::string_view kSlurmTaskSubcommand = "slurm-task";
 class SlurmSpawner final : public Spawner {
  public:
   SlurmSpawner(asio::io_context& context, Scheduler& scheduler)
-      : context_(context), batch_timer_(scheduler) {}
+      : context_(context), scheduler_(scheduler), batch_timer_(scheduler) {}
 
   // Spawns that follow each other without a pause share a step.
   void start_spawn(const wire::TicketT& ticket, FailureHandler on_failure) override;
@@ -23,15 +28,30 @@ class SlurmSpawner final : public Spawner {
   void cancel_spawns() override;
 
  private:
-  void start_step();
-  void handle_stderr_line(std::string_view line);
+  struct Step {
+    Step(wire::SlurmStepT step_spec, Scheduler& scheduler);
+
+    wire::SlurmStepT spec;
+    std::set<std::string> silent_hosts;
+    size_t host_count;
+    Timer stall_timer;
+    bool is_replaced = false;  // or cancelled: its events are ignored
+    std::optional<Starter> srun;
+  };
+
+  void start_step(wire::SlurmStepT spec);
+  // Returns false, and does nothing, unless `step` has both announced and silent hosts.
+  bool split_step(Step& step);
+  void handle_stderr_line(Step& step, std::string_view line);
+  void handle_exit(Step& step, const std::string& failure);
   void report_failure(SlotIndex slot, const std::string& cause);
 
   asio::io_context& context_;
+  Scheduler& scheduler_;
   wire::SlurmStepT next_step_;
   Timer batch_timer_;
   std::map<SlotIndex, FailureHandler> failure_handlers_;
-  std::list<Starter> steps_;
+  std::list<Step> steps_;
 };
 
 // `banyan slurm-task`: starts the daemons of this host, and returns once they have exited.

@@ -25,11 +25,13 @@ SlurmdSpoolDir={directory}/%n
 NodeName=nid[01-03] NodeHostname=localhost NodeAddr=192.0.2.1 Port=[7001-7003] CPUs=4
 PartitionName=all Nodes=ALL Default=YES
 """
+PRINT_HOST = 'tr "\\0" "\\n" </proc/$BANYAN_DAEMON_PID/environ | sed -n "s/^SLURMD_NODENAME=//p"'
 SALLOC = ["salloc", "--quiet", "--nodes=3", "--ntasks-per-node=2"]
 
 
 class SlurmCluster:
     def __init__(self, network, directory):
+        self.node_daemons = {}
         network.add_host()
         path = directory / "slurm.conf"
         path.write_text(CONFIGURATION.format(directory=directory))
@@ -55,6 +57,7 @@ def slurm(banyan, network, tmp_path_factory):
         lambda: cluster.run_query("sinfo", "--Node", "--format=%T") == ["idle"] * len(NODES),
         "all Slurm nodes are idle",
     )
+    cluster.node_daemons = dict(zip(NODES, daemons[1:], strict=True))
     yield cluster
     wait_until(lambda: not cluster.run_query("squeue"), "all Slurm jobs have ended")
     for daemon in daemons:
@@ -64,8 +67,7 @@ def slurm(banyan, network, tmp_path_factory):
 
 
 def test_allocation_gives_the_hosts_slots_and_spawn_method(banyan, slurm):
-    script = 'tr "\\0" "\\n" </proc/$BANYAN_DAEMON_PID/environ | sed -n "s/^SLURMD_NODENAME=//p"'
-    result = banyan.run_job("-l", "sh", "-c", script, prefix=[*slurm.prefix, *SALLOC])
+    result = banyan.run_job("-l", "sh", "-c", PRINT_HOST, prefix=[*slurm.prefix, *SALLOC])
     lines = result.assert_success().get_sorted_lines()
     assert lines == [f"{rank}: {NODES[rank // 2]}" for rank in range(6)]
 
@@ -119,6 +121,27 @@ def test_ranks_handle_the_signals_of_scancel(banyan, slurm, tmp_path):
     subprocess.run([*slurm.prefix, "scancel", "1"], check=True)
     wait_for_lines("saved", 6)
     wait_for_lines("status 143", 1)
+
+
+@pytest.mark.parametrize(
+    ("option", "expected_status", "expected_text"),
+    [
+        ("--spare-nodes=1", 0, "spare host nid03 replaces nid02"),
+        ("--members=3", 125, "member 1: launch failed on host nid02"),
+    ],
+)
+def test_hung_slurmd_affects_only_its_own_host(
+    banyan, slurm, option, expected_status, expected_text
+):
+    slurmd_pid = slurm.node_daemons["nid02"].process.pid
+    script = f'kill -STOP {slurmd_pid}; "$@"; status=$?; kill -CONT {slurmd_pid}; exit $status'
+    prefix = [*slurm.prefix, *SALLOC, "sh", "-c", script, "sh"]
+    result = banyan.run_job(
+        option, "--ppn=1", "--launch-timeout=12", "sh", "-c", PRINT_HOST, prefix=prefix
+    )
+    assert result.exit_status == expected_status
+    assert expected_text in result.stderr
+    assert result.get_sorted_lines() == ["nid01", "nid03"]
 
 
 def test_failure_of_one_task_is_reported_before_the_timeout(banyan, slurm):

@@ -18,6 +18,7 @@
 #include "os/environment.hpp"
 #include "os/random.hpp"
 #include "os/resources.hpp"
+#include "os/temporary_path.hpp"
 
 namespace banyan::cli {
 namespace {
@@ -149,7 +150,11 @@ class JobPlanner {
     std::vector<std::string> environment = os::get_environment();
     std::erase_if(environment, [this](std::string_view variable) {
       const std::string_view name = get_variable_name(variable);
-      return request_.inherits_environment ? is_identity_variable(name) : name != "PATH";
+      if (!request_.inherits_environment) return name != "PATH";
+      // An enclosing job's directory need not exist, and is absent on other nodes.
+      return is_identity_variable(name) ||
+             (name.starts_with("OMPI_MCA_") &&
+              variable.substr(name.size()).find(os::kMpiDirectoryPrefix) == 1);
     });
     return environment;
   }

@@ -4,8 +4,12 @@
 
 #include <cstddef>
 #include <string>
+#include <string_view>
 
 namespace banyan::os {
+
+// Of the directory that holds one job's MPI files on a node.
+inline constexpr std::string_view kMpiDirectoryPrefix = "/dev/shm/banyan-mpi-";
 
 // Owns the file or directory tree at a path, whether or not it exists yet. For one thread only.
 class TemporaryPath {

@@ -47,7 +47,8 @@ std::string_view get_last_line(std::string_view text) {
 
 PmixServer::PmixServer(JobContext& context, MachineProperties machine, PmixListener listener)
     : context_(context),
-      session_directory_(fmt::format("/dev/shm/banyan-mpi-{:016x}", os::generate_random_id())),
+      session_directory_(
+          fmt::format("{}{:016x}", os::kMpiDirectoryPrefix, os::generate_random_id())),
       resume_timer_(context.get_scheduler()) {
   build_job_variables(listener.port, machine);
   listener_ = std::make_shared<asio::posix::stream_descriptor>(context.get_io_context(),

@@ -57,6 +57,13 @@ def test_mpmd_programs_share_a_world_and_know_their_number(mpi, program):
     assert result.get_sorted_lines() == describe_ranks([[0, 1], [2, 3]], [0, 1, 1, 1])
 
 
+def test_rank_can_launch_an_mpi_job(mpi, program):
+    result = mpi.run_job("-n", 1, BANYAN, "run", *TWO_BY_TWO, program, "describe").assert_success()
+    assert result.get_sorted_lines() == EXPECTED_LINES
+    assert result.stderr == ""
+    assert mpi.list_files() == []
+
+
 def test_members_that_share_a_node_have_separate_worlds(mpi, program):
     result = mpi.run_job("--local-nodes=3", "--ppn=2", "--members=2", program, "describe")
     expected_lines = describe_ranks([[0, 1], [2]]) + describe_ranks([[0], [1, 2]])

@@ -50,7 +50,20 @@ void JobContext::initialize_rank(Rank rank) {
   initialized_ranks_.insert(rank);
   node_.fence.disable_streaming(job_.id);  // gets read only the local segment
   node_.job_runner.on_rank_initialized(job_.id, rank, /*receives_deaths=*/false);
+  update_waiting_ranks();
   check_ended_ranks();
+}
+
+void JobContext::finalize_rank(Rank rank) {
+  active_ranks_.erase(rank);
+  update_waiting_ranks();
+}
+
+// In MPI_Init a node's ranks wait for each other before any of them enters a fence: MPICH 5 in
+// shared memory, and PMIx clients in the OpenPMIx library.
+void JobContext::update_waiting_ranks() {
+  const bool is_node_initialized = initialized_ranks_ == job_.local_ranks;
+  node_.fence.set_waiting_ranks(job_.id, is_node_initialized ? IndexSet() : active_ranks_);
 }
 
 void JobContext::abort_rank(Rank rank, int exit_code, std::string_view message) {
@@ -106,10 +119,6 @@ void JobContext::enter_fence(Rank rank, const IndexSet& participants, Continuati
                               (*self)->handle_outcome(status, lost_ranks, on_success);
                             }
                           });
-}
-
-void JobContext::set_waiting_ranks(const IndexSet& ranks) {
-  node_.fence.set_waiting_ranks(job_.id, ranks);
 }
 
 void JobContext::handle_outcome(Status status, const IndexSet& lost_ranks,

@@ -40,7 +40,7 @@ class JobContext {
 
   // A rank may run several MPI programs in turn, so its finalization is reported in detach_rank.
   void initialize_rank(Rank rank);
-  void finalize_rank(Rank rank) { active_ranks_.erase(rank); }
+  void finalize_rank(Rank rank);
   void abort_rank(Rank rank, int exit_code, std::string_view message);
   void detach_rank(Rank rank);
   // Only the first call has an effect.
@@ -52,8 +52,6 @@ class JobContext {
   void put_value(Rank rank, std::string_view key, ByteSpan value);
   // MPI libraries ignore a barrier's error status, so a failure ends the job instead.
   void enter_fence(Rank rank, const IndexSet& participants, Continuation on_success);
-  // See FenceParticipant::set_waiting_ranks.
-  void set_waiting_ranks(const IndexSet& ranks);
 
   // `path` is removed when the job's last local rank ends. A failure ends the job.
   void add_temporary_path(const std::string& path);
@@ -66,6 +64,7 @@ class JobContext {
     std::string message;
   };
 
+  void update_waiting_ranks();
   void report_abort();
   void report_lost_ranks(const IndexSet& lost_ranks);
   void handle_outcome(Status status, const IndexSet& lost_ranks, const Continuation& on_success);

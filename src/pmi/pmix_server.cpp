@@ -162,12 +162,10 @@ void PmixServer::add_message_handlers() {
   dispatcher_.add_handler<ServerStartedT>([this](const auto&) { has_helper_started_ = true; });
   dispatcher_.add_handler<RankInitializedT>([this](const auto& message) {
     connected_ranks_.insert(message.rank);
-    set_initializing_ranks(initializing_ranks_ | IndexSet({message.rank, message.rank + 1}));
     context_.initialize_rank(message.rank);
   });
   dispatcher_.add_handler<RankFinalizedT>([this](const auto& message) {
     context_.finalize_rank(message.rank);
-    set_initializing_ranks(initializing_ranks_ - IndexSet({message.rank, message.rank + 1}));
     finish_flush(message.rank);
   });
   dispatcher_.add_handler<RequestsFlushedT>(
@@ -185,7 +183,6 @@ void PmixServer::add_message_handlers() {
 
 // The library asks once for all local participants, and they all get the same outcome.
 void PmixServer::enter_fence(uint64_t request_id, const IndexSet& participants) {
-  set_initializing_ranks(initializing_ranks_ - participants);
   const std::vector<Rank> ranks = (context_.get_job().local_ranks & participants).to_vector();
   for (const Rank rank : ranks) {
     const bool is_last = rank == ranks.back();
@@ -193,12 +190,6 @@ void PmixServer::enter_fence(uint64_t request_id, const IndexSet& participants) 
       if (is_last) complete_request(request_id);
     });
   }
-}
-
-// The library does not report a rank's entry into a fence, but MPI_Init always enters one.
-void PmixServer::set_initializing_ranks(IndexSet ranks) {
-  initializing_ranks_ = std::move(ranks);
-  context_.set_waiting_ranks(initializing_ranks_);
 }
 
 void PmixServer::complete_request(uint64_t request_id) {

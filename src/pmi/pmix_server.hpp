@@ -48,7 +48,6 @@ class PmixServer {
   void send_job_description();
   void add_message_handlers();
   void enter_fence(uint64_t request_id, const IndexSet& participants);
-  void set_initializing_ranks(IndexSet ranks);
   void complete_request(uint64_t request_id);
   void finish_flush(Rank rank);
   void schedule_helper_resumption();
@@ -65,7 +64,6 @@ class PmixServer {
   os::FileDescriptor helper_stderr_;
   Dispatcher<> dispatcher_;
   IndexSet connected_ranks_;
-  IndexSet initializing_ranks_;  // connected, and in no fence since
   std::map<Rank, std::function<void()>> flush_callbacks_;
   Timer resume_timer_;
   bool has_helper_started_ = false;

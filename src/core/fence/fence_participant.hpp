@@ -45,8 +45,8 @@ class FenceParticipant : private JobObserver {
   }
   // Every fence that this node enters from now on collects its data, whatever --fence-data says.
   void disable_streaming(JobId job_id);
-  // Only for `banyan status`: these local ranks are about to enter a fence of all ranks, but their
-  // front end enters it for all local ranks at once.
+  // Only for `banyan status`: these local ranks count as having entered the next fence of all
+  // ranks, because they wait for the other local ranks before they enter it.
   void set_waiting_ranks(JobId job_id, const IndexSet& ranks);
 
   // The number of participant sets and transfers for which this node holds state.

@@ -29,7 +29,7 @@ void FenceParticipant::report_status(uint64_t query_id) {
       const IndexSet local_ranks = state.job.local_ranks & set.participants;
       add_fence(set.id, set.participants, local_ranks - set.queue.select_absent_ranks(local_ranks));
     }
-    if (state.waiting_ranks.empty() || state.waiting_ranks == state.job.local_ranks) continue;
+    if (state.waiting_ranks.empty()) continue;
     const IndexSet all_ranks = state.job.map.get_all_ranks();
     FenceId id{job_id, get_fence_subject(all_ranks), state.first_sequence};
     if (const auto set = state.sets.find(id.subject); set != state.sets.end()) id = set->second.id;

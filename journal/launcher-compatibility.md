@@ -50,3 +50,31 @@ behind, which unpacking could not show; `prerm` now handles both.
 | with them, unused | 19.9 ms | 26.1 ms |
 | stdin is a pipe | 21.0 ms | 27.3 ms |
 | `--bind-to core` | 73.1 ms | 83.8 ms |
+
+## A second check as a user
+
+Five MPI libraries, a private Slurm, OpenSSH and the installed package, with new programs and command lines.
+Host, Grid Engine, `--multi-prog` and config files gave the same placement in 52 of 56 variations; the other
+four were empty. Most faults appeared only where two features meet.
+
+| Observation | Change |
+|---|---|
+| `scancel --signal=USR1` killed every daemon, and `scancel` gave the ranks no grace period: Slurm signals all processes of a job | Inside a Slurm job the daemons ignore `SIGUSR1` and `SIGUSR2`, and exit 7 s after `SIGTERM`. Ignoring that too would keep a resident tree until Slurm's `SIGKILL`, which leaves files |
+| With one stopped `slurmd` no daemon started, in spite of a spare: srun forwards stdin only once all hosts have connected, and cancels the step after 20 s | See below |
+| After one death in a full resident tree, the next ensemble was refused as a whole | Members that do not fit are queued |
+| `--members` with `--output log.%t` gave all members the same files | Refused |
+| `mpirun -np 4 wrf.exe` and srun find the program in the working directory; Hydra does not | Searched after `PATH` |
+| `-x` and `--env` lost against banyan's defaults for MPI variables | The defaults are applied last |
+| A job launched by a rank inherited a backing directory that does not exist, and Open MPI lost its shared memory | Dropped from the environment |
+| `--export=A='1,2'` was split at the comma; srun 22.05 keeps the comma and the quotes | The same |
+
+**A hung Slurm host.** The key cannot avoid stdin, and would not help: srun ends a step that failed to launch
+everywhere, also with `--no-kill`. A step per host would cost 2,000 requests and srun processes. stderr is not held
+back, so tasks announce themselves there, and a stalled step is split in two. On three nodes an MPICH job with
+one spare took 1.5 s with a stopped `slurmd` and 1.6 s with a killed one, against 0.26 s without a fault. Before,
+it failed after 20 s. The replaced srun is not killed, because its last host may just have connected. Its tasks
+outlived it when the job ended first, so they wait for stdin for only 60 s. A node that Slurm lists as down still
+prevents the step; bisecting on that error would also bisect an expired allocation down to single hosts.
+
+Left as they are: `--map-by ppr:N:socket` needs the nodes' topology before the placement, and is refused. Inside an
+srun step of fewer hosts than the job, `SLURM_TASKS_PER_NODE` contradicts the node list, which is reported.

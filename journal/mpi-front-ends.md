@@ -130,7 +130,45 @@ slots in place of `unordered_map` took 1.0% of a profile instead of 1.3%; it was
 The daemon defers a rank's exit for up to 5 s while `banyan-pmix` reads its last requests. An independent
 reading found that a fence could be confirmed in that time. A test reproduced it: rank 0 exited inside a
 fence while its server was paused, and rank 1's fence succeeded. The exit of a rank with an open PMIx fence
-is now reported at once. A server that stalls for over about 7 s during finalization still fails the job.
+is now reported at once.
 
 ThreadSanitizer then reported that the flush peeked at descriptors while the library closed them. The helper now
 forgets a descriptor in `shutdown`, which the library calls first, under the lock that the peek holds.
+
+## A server that stalls in finalization
+
+The deferred exit had a timeout of 5 s, after which the rank counted as not finalized. With the 2 s of
+`PMIx_Finalize`, a stall of 7 s therefore failed a correct job.
+
+| Option | Outcome |
+|---|---|
+| Count the rank as finalized at the timeout | Not built: an exit without finalization would succeed |
+| Look for unread requests in `/proc/net/tcp` | Not built: it misses a server that stalls after the read, as in a page fault on NFS |
+| No timeout, and `SIGCONT` to the server every 5 s | Chosen. The verdict is always the server's. The job's `SIGKILL` ends the wait |
+
+## Open MPI with only a loopback interface
+
+`btl_tcp_if_exclude` is `127.0.0.1/8,sppp` by default (`btl_tcp_component.c`, 4.1.4), so ranks of different
+local nodes had no transport. The test harness had set `btl_tcp_if_include=lo`, which hid that. The component
+refuses to open if both lists are set, from any source, and variables take precedence over parameter files.
+
+- Including `lo` for every tree on loopback would break the common file setting `btl_tcp_if_exclude=lo,docker0`.
+- Excluding only `sppp` would break the usual workaround, `btl_tcp_if_include=lo` in a file.
+- Chosen: include `lo` only if the machine has no other IPv4 address. It uses the daemon's existing list of
+  interfaces, so it needs no system call. It conflicts only with an exclude list, in a file or a wrapper
+  script, that omits loopback, which Open MPI's release notes forbid.
+
+## MPI_Abort returns in MPICH 5
+
+Its ch4 device writes `cmd=abort` and returns to the program; Hydra kills the rank at once. banyan reports an
+abort 250 ms late, and in 5 of 5 runs the program went on through an allreduce and printed its result. The tests
+had missed it because their other ranks never joined a later call. Killing the process would report its abort
+at once, ahead of a peer's exit that caused it. The daemon now gets the writer's process id with `SO_PASSCRED` and
+sends it `SIGSTOP`; no result was printed in 4 runs. As under Hydra, the process runs until the request is read.
+
+## Status of MPI_Init
+
+OpenPMIx calls `fence_nb` only when all local ranks have entered, and MPICH 5 first waits in shared memory. So
+`banyan status` blamed whole nodes, or showed no fence. While some local rank has not initialized, those that
+have now count as entered. The first version did this in the PMIx server only, and the new test failed with MPICH 5.
+For `MPI_Finalize` the daemon would have to decode the clients' PMIx messages; not built.

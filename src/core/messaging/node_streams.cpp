@@ -10,8 +10,10 @@ constexpr Duration kDeferredFlushDelay = std::chrono::milliseconds(2);
 constexpr uint32_t kMaxExpressMessageSize = 8 << 10;
 // A packet is closed when its body reaches this size.
 constexpr size_t kPacketSize = 32 << 10;
-// The mean backlog of a stream from which express packets use bulk links, until it has halved.
+// Express packets use bulk links from the first mean backlog of a stream, until it is below the
+// second. A mix of both kinds of links is slower than either, hence the wide hysteresis.
 constexpr size_t kDirectBacklogBytes = 16 << 10;
+constexpr size_t kRelayedBacklogBytes = 4 << 10;
 // A few streams, however busy, stay below the mean over this many.
 constexpr size_t kMinBacklogStreamCount = 16;
 constexpr Duration kLinkChoiceInterval = std::chrono::milliseconds(5);
@@ -146,7 +148,8 @@ void NodeStreams::choose_express_links() {
   const TimePoint now = mesh_.get_scheduler().get_time();
   if (now - link_choice_time_ < kLinkChoiceInterval) return;
   link_choice_time_ = now;
-  const size_t threshold_bytes = kDirectBacklogBytes / (express_link_lane_ == Lane::Bulk ? 2 : 1);
+  const size_t threshold_bytes =
+      express_link_lane_ == Lane::Bulk ? kRelayedBacklogBytes : kDirectBacklogBytes;
   size_t backlog_bytes = 0;
   for (const auto& [node, stream] : streams_) {
     // If express links are direct too, the only gain is to share the transmissions of bulk data.

@@ -217,6 +217,16 @@ def test_pmix_server_prefers_the_library_of_the_ranks(mpi, tmp_path, is_loadable
     job.wait_for_exit()
 
 
+def suspend_all_threads(process):
+    """Other threads run on until the main thread has been scheduled and has taken SIGSTOP."""
+    process.suspend()
+    threads = [psutil.Process(thread.id) for thread in process.threads()]
+    wait_until(
+        lambda: all(thread.status() == psutil.STATUS_STOPPED for thread in threads),
+        "all threads are stopped",
+    )
+
+
 def make_waiting_client_command(path, mode):
     """The client's stdin ends when `path` exists."""
     script = 'until [ -e "$0" ]; do sleep 0.05; done | ASAN_OPTIONS=detect_leaks=0 "$@"'
@@ -230,7 +240,7 @@ def test_exit_inside_a_fence_fails_it_while_the_pmix_server_is_paused(mpi, tmp_p
     job.wait_for_output("ready", 2)
     time.sleep(0.5)  # PMIx_Fence_nb returns before the daemon has the request
     (helper,) = (helper for helper in find_helpers(job) if helper.parent() == job.find_daemon(0))
-    helper.suspend()
+    suspend_all_threads(helper)
     (tmp_path / "paused").touch()
     result = job.wait_for_exit()
     result.assert_failure(1, "before it finalized")
@@ -245,7 +255,7 @@ def test_rank_ends_while_the_pmix_server_is_paused(mpi, tmp_path, mode, is_resum
     job = mpi.start_job("-n", 1, *make_waiting_client_command(tmp_path / "paused", mode))
     job.wait_for_output("ready", 1)
     (helper,) = find_helpers(job)
-    helper.suspend()
+    suspend_all_threads(helper)
     (tmp_path / "paused").touch()
     if is_resumed:
         time.sleep(3)  # PMIx_Finalize returns after 2 s without a response

@@ -5,6 +5,7 @@
 #include "daemon/ranks/job_processes.hpp"
 #include "os/descendants.hpp"
 #include "os/resources.hpp"
+#include "os/scheduling.hpp"
 
 namespace banyan {
 
@@ -44,6 +45,9 @@ void ProcessRankHost::update_standby_pool() {
     if (!os::has_spare_descriptors(rank_count)) context_->standby_pool.clear();
     return;
   }
+  // During the next launch, a wake-up would preempt a relay on this machine before its other sends,
+  // or a rank that holds a lock of the kernel in execve or exit.
+  os::disable_wakeup_preemption();
   idle_timer_.expires_after(kIdleDelay);
   idle_timer_.async_wait([this](const std::error_code& error) {
     if (error || !jobs_.empty()) return;
@@ -67,6 +71,8 @@ void ProcessRankHost::start_ranks(const Job& job, Completion completion) {
   if (!std::exchange(is_reaping_, true)) schedule_reaping();
   if (const auto processes = find_job(job.id)) processes->start_ranks(std::move(completion));
 }
+
+void ProcessRankHost::expect_rank_requests() { os::restore_wakeup_preemption(); }
 
 void ProcessRankHost::signal_ranks(JobId job_id, int signal_number) {
   if (const auto processes = find_job(job_id)) processes->signal_ranks(signal_number);

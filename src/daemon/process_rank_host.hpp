@@ -40,6 +40,7 @@ class ProcessRankHost : public RankHost {
   void prepare_job(const Job& job, Completion completion) override;
   // Requires a successful prepare_job.
   void start_ranks(const Job& job, Completion completion) override;
+  void expect_rank_requests() override;
   void signal_ranks(JobId job_id, int signal_number) override;
   void poll_ranks(JobId job_id, const IndexSet& ranks) override;
   void set_output_paused(bool is_paused) override;

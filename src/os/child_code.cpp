@@ -10,6 +10,7 @@
 
 #include "os/clone.hpp"
 #include "os/resources.hpp"
+#include "os/scheduling.hpp"
 
 namespace banyan::os::child {
 namespace {
@@ -145,7 +146,7 @@ Execution::Execution(const ProcessOptions& options)
       limit_table_(add_descriptor_limit(options.resource_limits)),
       affinity_table_(make_affinity_mask(options.cpu_numbers)),
       nice_value_(::getpriority(PRIO_PROCESS, 0) + options.nice_increment),
-      uses_batch_policy_(options.uses_batch_policy && ::sched_getscheduler(0) == SCHED_OTHER) {}
+      uses_batch_policy_(options.uses_batch_policy && has_default_policy()) {}
 
 BANYAN_CHILD_CODE void Execution::execute_program(Failure& failure) const {
   if (*working_directory_ != '\0' &&
@@ -170,6 +171,7 @@ BANYAN_CHILD_CODE void Execution::execute_program(Failure& failure) const {
 
 Process clone_process(int (*function)(void*), void* argument, std::span<char> stack,
                       int extra_flags, const std::string& executable) {
+  restore_wakeup_preemption();
   // A handler of the caller must not run in the child, which shares its memory.
   sigset_t all_signals;
   sigset_t previous_mask;

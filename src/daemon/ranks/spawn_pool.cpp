@@ -4,6 +4,8 @@
 #include <asio/post.hpp>
 #include <utility>
 
+#include "os/scheduling.hpp"
+
 namespace banyan {
 namespace {
 
@@ -29,6 +31,7 @@ void SpawnPool::add_worker() {
   std::list<Worker> added(1);
   Worker& worker = added.front();
   worker.slots.reserve_slots(kTypicalDescriptorCount);  // before ranks take the low numbers
+  os::restore_wakeup_preemption();
   const std::lock_guard lock(mutex_);
   worker.thread = std::thread([this, &worker] { run_tasks(worker); });
   workers_.splice(workers_.end(), added);

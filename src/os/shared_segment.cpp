@@ -43,7 +43,9 @@ size_t get_resource_limit(int resource) {
 
 }  // namespace
 
-SharedSegment::SharedSegment(size_t size, std::optional<HugePageMount::File> file) : size_(size) {
+SharedSegment::SharedSegment(size_t size, std::optional<HugePageMount::File> file,
+                             std::optional<store_layout::SegmentHeader> header)
+    : size_(size), has_header_(header.has_value()) {
   if (file) {
     descriptor_ = std::move(file->writable);
     read_only_descriptor_ = std::move(file->read_only);
@@ -63,8 +65,12 @@ SharedSegment::SharedSegment(size_t size, std::optional<HugePageMount::File> fil
   if (read_only_descriptor_) {
     // A fault allocates a single page, except in the extents of populate_huge_page.
     ::madvise(mapping.data, size, MADV_NOHUGEPAGE);
+    if (header) std::memcpy(mapping.data, &*header, sizeof *header);
     return;
   }
+  // An unused store so gets no page tables, and its munmap flushes no TLB. In a HugePageMount,
+  // pwrite would allocate a huge page.
+  if (header) check_result(::pwrite(descriptor_.get(), &*header, sizeof *header, 0), "pwrite");
   // F_SEAL_FUTURE_WRITE exempts the mappings that already exist.
   check_result(::fcntl(descriptor_.get(), F_ADD_SEALS,
                        F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_FUTURE_WRITE | F_SEAL_SEAL),
@@ -190,7 +196,8 @@ SegmentFactory make_segment_factory(size_t node_limit_bytes) {
     if (size < fixed_bytes) return nullptr;
     try {
       return std::make_shared<SharedSegment>(
-          size, rank_count >= kMinMountRankCount ? mount->create_file() : std::nullopt);
+          size, rank_count >= kMinMountRankCount ? mount->create_file() : std::nullopt,
+          store_layout::SegmentHeader{.rank_count = rank_count});
     } catch (const std::system_error&) {
       return nullptr;
     }

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "core/store/segment.hpp"
+#include "core/store/store_layout.hpp"
 #include "core/topology/node_table.hpp"
 #include "os/file_descriptor.hpp"
 #include "os/huge_page_mount.hpp"
@@ -15,9 +16,11 @@ namespace banyan::os {
 class SharedSegment final : public Segment {
  public:
   // Throws std::system_error.
-  explicit SharedSegment(size_t size, std::optional<HugePageMount::File> file = std::nullopt);
+  explicit SharedSegment(size_t size, std::optional<HugePageMount::File> file = std::nullopt,
+                         std::optional<store_layout::SegmentHeader> header = std::nullopt);
 
   std::span<uint8_t> get_memory() const override { return {mapping_.get(), size_}; }
+  bool has_header() const override { return has_header_; }
   void write_bytes(size_t offset, ByteSpan bytes) override;
   void expect_readers(uint32_t reader_count) override;
   void expect_writes(size_t begin_offset, size_t end_offset) override;
@@ -37,6 +40,7 @@ class SharedSegment final : public Segment {
   FileDescriptor descriptor_;
   FileDescriptor read_only_descriptor_;  // none for a memfd
   size_t size_;
+  bool has_header_;
   std::shared_ptr<uint8_t> mapping_;
   // The range of expect_writes is allocated in extents of kHugePageSize, each at its first write.
   size_t first_extent_index_ = 0;

@@ -39,7 +39,11 @@ JobStore::JobStore(std::shared_ptr<Segment> segment, uint32_t rank_count, NodeIn
       arena_offset_(store_layout::get_records_offset(rank_count)),
       arena_end_(append_offset_),
       limit_bytes_(segment_->get_memory().size() - get_fixed_bytes(rank_count)),
-      nodes_by_version_{{0, IndexSet({0, kRootNode})}} {}
+      nodes_by_version_{{0, IndexSet({0, kRootNode})}} {
+  if (segment_->has_header()) return;
+  reinterpret_cast<store_layout::SegmentHeader*>(segment_->get_memory().data())->rank_count =
+      rank_count;
+}
 
 JobStore::~JobStore() {
   budget_->reserved_bytes -= reserved_bytes_;

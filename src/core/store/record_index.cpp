@@ -7,9 +7,7 @@ using namespace store_layout;
 RecordIndex::RecordIndex(std::span<uint8_t> memory, uint32_t rank_count)
     : segment_(memory.data()),
       rank_count_(rank_count),
-      tables_offset_(memory.size() - memory.size() % sizeof(uint64_t)) {
-  reinterpret_cast<SegmentHeader*>(segment_)->rank_count = rank_count;
-}
+      tables_offset_(memory.size() - memory.size() % sizeof(uint64_t)) {}
 
 void RecordIndex::insert_record(Directory directory, size_t record_offset) {
   const Record& record = get_record(segment_, record_offset);

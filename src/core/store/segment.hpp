@@ -18,6 +18,8 @@ class Segment {
  public:
   virtual ~Segment() = default;
   virtual std::span<uint8_t> get_memory() const = 0;
+  // Whether the creator has written the store_layout::SegmentHeader.
+  virtual bool has_header() const { return false; }
   // Equivalent to a copy into get_memory(), but faster on pages that were never written.
   virtual void write_bytes(size_t offset, ByteSpan bytes) = 0;
   // A hint, before the first write, that reader_count processes will map the segment.
@@ -32,7 +34,7 @@ class Segment {
 };
 
 // Creates a segment of at most fixed_bytes + limit_bytes, and at least fixed_bytes. A
-// limit_bytes of 0 selects the default limit. rank_count is a hint. Returns nullptr on failure.
+// limit_bytes of 0 selects the default limit. rank_count is the job's. Returns nullptr on failure.
 using SegmentFactory = std::function<std::shared_ptr<Segment>(
     size_t fixed_bytes, size_t limit_bytes, uint32_t rank_count)>;
 

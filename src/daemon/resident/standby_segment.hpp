@@ -15,9 +15,7 @@ class StandbySegment {
       : create_segment_(std::move(create_segment)) {}
 
   void prepare_segment() {
-    if (segment_ || !arguments_) return;
-    segment_ = std::apply(create_segment_, *arguments_);
-    if (segment_) segment_->get_memory().front() = 0;  // every store writes its first page
+    if (!segment_ && arguments_) segment_ = std::apply(create_segment_, *arguments_);
   }
 
   // A SegmentFactory.

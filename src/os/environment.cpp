@@ -7,10 +7,18 @@
 #include <filesystem>
 #include <system_error>
 
+#include "os/local_path.hpp"
+
 namespace banyan::os {
 namespace {
 
 constexpr std::string_view kDefaultSearchPath = "/bin:/usr/bin";
+
+bool is_path(const std::string& name) { return name.find('/') != std::string::npos; }
+
+bool is_executable_file(const std::string& path, const struct stat& status) {
+  return S_ISREG(status.st_mode) && ::access(path.c_str(), X_OK) == 0;
+}
 
 }  // namespace
 
@@ -30,29 +38,51 @@ std::optional<std::string_view> find_variable(std::span<const std::string> envir
   return std::nullopt;
 }
 
-std::string find_executable(const std::string& name, std::span<const std::string> environment,
-                            const std::string& working_directory, bool searches_working_directory) {
-  const bool is_path = name.find('/') != std::string::npos;
+std::vector<std::string> list_executable_paths(const std::string& name,
+                                               std::span<const std::string> environment,
+                                               const std::string& working_directory,
+                                               bool searches_working_directory) {
   // An empty entry stands for the working directory.
   std::string search_path(
-      is_path ? "" : find_variable(environment, "PATH").value_or(kDefaultSearchPath));
-  if (searches_working_directory && !is_path) search_path += ':';
-  int error_number = ENOENT;
+      is_path(name) ? "" : find_variable(environment, "PATH").value_or(kDefaultSearchPath));
+  if (searches_working_directory && !is_path(name)) search_path += ':';
+  std::vector<std::string> paths;
   for (size_t begin = 0; begin <= search_path.size() && !name.empty();) {
     const size_t end = std::min(search_path.find(':', begin), search_path.size());
-    const auto path =
-        std::filesystem::path(working_directory) / search_path.substr(begin, end - begin) / name;
+    paths.push_back(std::filesystem::path(working_directory) /
+                    search_path.substr(begin, end - begin) / name);
     begin = end + 1;
+  }
+  return paths;
+}
+
+std::string select_executable(const std::string& name, std::span<const std::string> paths) {
+  int error_number = ENOENT;
+  for (const std::string& path : paths) {
     struct stat status {};
     if (::stat(path.c_str(), &status) != 0) {
-      if (is_path) error_number = errno;
-    } else if (S_ISREG(status.st_mode) && ::access(path.c_str(), X_OK) == 0) {
+      if (is_path(name)) error_number = errno;
+    } else if (is_executable_file(path, status)) {
       return std::filesystem::absolute(path);
     } else {
       error_number = EACCES;
     }
   }
   throw std::system_error(error_number, std::generic_category(), "cannot execute '" + name + "'");
+}
+
+std::optional<std::string> select_cached_executable(std::span<const std::string> paths) {
+  for (const std::string& path : paths) {
+    if (!is_cached_local_path(path)) break;
+    struct stat status {};
+    if (::stat(path.c_str(), &status) == 0 && is_executable_file(path, status)) return path;
+  }
+  return std::nullopt;
+}
+
+std::string find_executable(const std::string& name, std::span<const std::string> environment,
+ const std::string& working_directory) {
+  return select_executable(name, list_executable_paths(name, environment, working_directory, /*searches_working_directory=*/false));
 }
 
 }  // namespace banyan::os

@@ -15,12 +15,23 @@ std::vector<std::string> get_environment();
 std::optional<std::string_view> find_variable(std::span<const std::string> environment,
                                               std::string_view name);
 
-// Returns the path that execvp would execute for `name` in a process with this environment and
-// working directory (empty: the caller's). Throws std::system_error: ENOENT if no file matches,
-// EACCES if none of the matching files is executable. With `searches_working_directory`, that
-// directory follows those of PATH.
+// The paths that execvp would try for `name` in a process with this environment and working
+// directory (empty: the caller's). With `searches_working_directory`, that directory follows those
+// of PATH.
+std::vector<std::string> list_executable_paths(const std::string& name,
+                                               std::span<const std::string> environment,
+                                               const std::string& working_directory,
+                                               bool searches_working_directory);
+
+// Returns the first executable file among the `paths` of `name`. Throws std::system_error: ENOENT
+// if none exists, EACCES if none is executable.
+std::string select_executable(const std::string& name, std::span<const std::string> paths);
+
+// The same without blocking. Returns nullopt if select_executable would throw or might block.
+std::optional<std::string> select_cached_executable(std::span<const std::string> paths);
+
+// Returns the path that execvp would execute. Throws as select_executable does.
 std::string find_executable(const std::string& name, std::span<const std::string> environment,
-                            const std::string& working_directory = {},
-                            bool searches_working_directory = false);
+                            const std::string& working_directory = {});
 
 }  // namespace banyan::os

@@ -98,6 +98,7 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
     };
   }
 
+  void prepare_ranks();
   void handle_prepare_result(const std::optional<LaunchError>& error);
   bool can_stage_rank() const;
   void schedule_staging();

@@ -37,6 +37,15 @@ void JobProcesses::prepare_job(RankHost::Completion completion) {
   context_.spawn_pool.reserve_threads(
       std::min<size_t>({spawn_count / kMinRanksPerSpawnThread, kMaxSpawnThreadCount,
                         cpu_count / context_.machine_node_count}));
+  // The job's announcement is forwarded first.
+  asio::post(context_.io_context, bind_weakly([this] { prepare_ranks(); }));
+}
+
+void JobProcesses::prepare_ranks() {
+  if (spawner_->try_prepare_ranks()) {
+    handle_prepare_result(std::nullopt);
+    return;
+  }
   const auto on_result = bind_weakly([this](const auto& error) { handle_prepare_result(error); });
   context_.spawn_pool.submit_tasks({[spawner = spawner_, on_result](os::DescriptorSlots&) {
     return [on_result, error = spawner->prepare_ranks()] { on_result(error); };

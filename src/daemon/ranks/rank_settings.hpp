@@ -14,8 +14,11 @@ class RankSettings {
  public:
   RankSettings(const Job& job, NodeIndex node);
 
+  bool needs_resources() const {
+    return binding_ || !stdout_pattern_.empty() || !stderr_pattern_.empty();
+  }
   // Reserves the CPUs, creates the files and returns warnings. cpu_counts is indexed by local rank.
-  // Blocks, and throws std::runtime_error.
+  // If needs_resources, it blocks and throws std::runtime_error.
   std::vector<std::string> acquire_resources(const std::vector<uint32_t>& cpu_counts);
   void apply_to_options(uint32_t local_rank, os::ProcessOptions& options) const;
 

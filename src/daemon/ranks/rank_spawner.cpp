@@ -7,6 +7,7 @@
 #include "core/base/placeholders.hpp"
 #include "os/environment.hpp"
 #include "os/io.hpp"
+#include "os/local_path.hpp"
 #include "os/scheduling.hpp"
 
 namespace banyan {
@@ -119,6 +120,30 @@ std::optional<LaunchError> RankSpawner::prepare_ranks() {
   return std::nullopt;
 }
 
+bool RankSpawner::try_prepare_ranks() {
+  if (!ranks_without_program_.empty() || settings_.needs_resources()) return false;
+  for (Program& program : programs_) {
+    const std::string directory = program.spec.working_directory + "/.";
+    if (program.spec.working_directory.empty() || !os::is_cached_local_path(directory) ||
+        ::access(directory.c_str(), X_OK) != 0) {
+      return false;
+    }
+    auto executable = os::select_cached_executable(list_executable_paths(program));
+    if (!executable) return false;
+    program.executable = std::move(*executable);
+  }
+  warnings_ = settings_.acquire_resources(cpu_counts_);
+  return true;
+}
+
+std::vector<std::string> RankSpawner::list_executable_paths(const Program& program) const {
+  const wire::ProgramT& spec = program.spec;
+  const bool has_own_path = os::find_variable(spec.environment, "PATH").has_value();
+  return os::list_executable_paths(spec.arguments.front(),
+                                   has_own_path ? spec.environment : path_environment_,
+                                   spec.working_directory, /*searches_working_directory=*/true);
+}
+
 std::optional<LaunchError> RankSpawner::resolve_program(Program& program) const {
   const std::string& directory = program.spec.working_directory;
   if (!directory.empty() && ::access((directory + "/.").c_str(), X_OK) != 0) {
@@ -126,11 +151,9 @@ std::optional<LaunchError> RankSpawner::resolve_program(Program& program) const 
     return LaunchError{kLaunchFailureStatus,
                        "cannot enter the working directory '" + directory + "': " + cause};
   }
-  const bool has_own_path = os::find_variable(program.spec.environment, "PATH").has_value();
   try {
-    program.executable = os::find_executable(
-        program.spec.arguments.front(), has_own_path ? program.spec.environment : path_environment_,
-        directory, /*searches_working_directory=*/true);
+    program.executable =
+        os::select_executable(program.spec.arguments.front(), list_executable_paths(program));
   } catch (const std::system_error& error) {
     return make_launch_error(error);
   }

@@ -40,6 +40,8 @@ class RankSpawner {
   // Checks the working directory and finds the executable of every program with a local rank, then
   // acquires the resources of RankSettings.
   std::optional<LaunchError> prepare_ranks();
+  // The same without blocking. Returns false if prepare_ranks would fail or might block.
+  bool try_prepare_ranks();
   // Those of prepare_ranks.
   const std::vector<std::string>& get_warnings() const { return warnings_; }
   // Requires a successful prepare_ranks. Throws std::system_error.
@@ -59,6 +61,7 @@ class RankSpawner {
     std::optional<std::vector<std::string>> shared_environment;
   };
 
+  std::vector<std::string> list_executable_paths(const Program& program) const;
   std::optional<LaunchError> resolve_program(Program& program) const;
   Program& get_program(Rank rank);
   os::ProcessOptions make_options(Rank rank, uint32_t local_rank, RankInheritance& inheritance);

@@ -20,25 +20,30 @@ void DescriptorSlots::reserve_slots(size_t slot_count) {
   while (slots_.size() < slot_count) slots_.push_back(open_null_device());
 }
 
-Process DescriptorSlots::spawn_process(ProcessOptions options) {
-  reserve_slots(options.descriptors.size());
+void DescriptorSlots::run_with_slots(std::vector<DescriptorMapping>& mappings,
+                                     const std::function<void()>& create_child) {
+  reserve_slots(mappings.size());
   try {
     auto slot = slots_.begin();
-    for (DescriptorMapping& mapping : options.descriptors) {
+    for (DescriptorMapping& mapping : mappings) {
       mapping.parent_descriptor =
           check_result(::dup3(mapping.parent_descriptor, (slot++)->get(), O_CLOEXEC), "dup3");
     }
-    if (std::ranges::count(options.descriptors, STDIN_FILENO,
-                           &DescriptorMapping::child_descriptor) == 0) {
-      options.descriptors.push_back({null_device_.get(), STDIN_FILENO});  // saves a path lookup
+    if (std::ranges::count(mappings, STDIN_FILENO, &DescriptorMapping::child_descriptor) == 0) {
+      mappings.push_back({null_device_.get(), STDIN_FILENO});  // saves a path lookup
     }
-    Process process = os::spawn_process(options);
-    clear_slots();
-    return process;
+    create_child();
   } catch (...) {
     clear_slots();
     throw;
   }
+  clear_slots();
+}
+
+Process DescriptorSlots::spawn_process(ProcessOptions options) {
+  std::optional<Process> process;
+  run_with_slots(options.descriptors, [&] { process = os::spawn_process(options); });
+  return std::move(*process);
 }
 
 void DescriptorSlots::clear_slots() const {

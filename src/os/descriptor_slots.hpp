@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "os/process.hpp"
@@ -13,8 +14,11 @@ class DescriptorSlots {
  public:
   // Adds the lowest free numbers until there are `slot_count` slots. Throws std::system_error.
   void reserve_slots(size_t slot_count);
-  // As os::spawn_process, with options.descriptors duplicated to the slots for the call's duration.
-  // Reserves more slots if necessary.
+  // Duplicates `mappings` to the slots for the duration of `create_child`, and updates them. Reserves
+  // more slots if necessary. Throws std::system_error.
+  void run_with_slots(std::vector<DescriptorMapping>& mappings,
+                      const std::function<void()>& create_child);
+  // os::spawn_process within run_with_slots.
   Process spawn_process(ProcessOptions options);
 
  private:

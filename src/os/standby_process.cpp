@@ -1,10 +1,14 @@
 #include "os/standby_process.hpp"
 
 #include <fcntl.h>
+#include <poll.h>
+#include <sched.h>
 #include <sys/prctl.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
+#include <system_error>
 
 #include "os/child_code.hpp"
 #include "os/io.hpp"
@@ -21,6 +25,8 @@ static_assert(kControlDescriptor + StandbyProcess::kMaxLateDescriptorCount <
               StandbyProcess::kFirstFreeDescriptor);
 // The child runs no signal handler and no library code.
 constexpr size_t kStackSize = size_t{4} << 10;
+// Reached only if the child is stopped or starved.
+constexpr int kPreparationTimeoutMs = 1000;
 
 struct StartMessage {
   char byte = 0;
@@ -72,12 +78,14 @@ struct StandbyProcess::ChildState {
     call_kernel(SYS_prctl, PR_SET_NAME, kProcessName);
     if (!state.preparation.prepare_child(state.failure)) return EXIT_FAILURE;
     call_kernel(SYS_fcntl, kControlDescriptor, F_SETFD, FD_CLOEXEC);
+    if (state.reports_preparation) call_kernel(SYS_write, kControlDescriptor, kProcessName, 1);
     if (state.receive_descriptors()) state.execution->execute_program(state.failure);
     return EXIT_FAILURE;
   }
 
   alignas(16) char stack[kStackSize];
   child::Preparation preparation;
+  bool reports_preparation = false;  // with one byte on the control socket
   // Written by the child.
   child::Failure failure;
   StartMessage message;
@@ -91,16 +99,39 @@ struct StandbyProcess::ChildState {
 
 bool StandbyProcess::is_supported() { return child::kPreservesErrno; }
 
-StandbyProcess::StandbyProcess(std::vector<DescriptorMapping> descriptors) {
+StandbyProcess::StandbyProcess(std::vector<DescriptorMapping> descriptors, DescriptorSlots* slots) {
   auto [parent_socket, child_socket] = create_socket_pair();
   control_socket_ = std::move(parent_socket);
   descriptors.push_back({child_socket.get(), kControlDescriptor});
+  if (slots == nullptr) {
+    clone_child(std::move(descriptors), /*shares_descriptors=*/false);
+    return;
+  }
+  slots->run_with_slots(descriptors, [&] {
+    clone_child(descriptors, /*shares_descriptors=*/true);
+    wait_for_preparation();
+  });
+}
+
+void StandbyProcess::clone_child(std::vector<DescriptorMapping> descriptors,
+                                 bool shares_descriptors) {
   state_ = std::make_unique<ChildState>(
       ProcessOptions{.descriptors = std::move(descriptors), .parent_death_signal = SIGKILL});
+  state_->reports_preparation = shares_descriptors;
   process_ = child::clone_process(&ChildState::run_child, state_.get(), state_->stack,
-                                  /*extra_flags=*/0, kProcessName);
+                                  shares_descriptors ? CLONE_FILES : 0, kProcessName);
   // signal_group would miss a child that creates its group during that call.
   ::setpgid(get_pid(), get_pid());
+}
+
+void StandbyProcess::wait_for_preparation() {
+  std::array<pollfd, 2> requests{{{control_socket_.get(), POLLIN}, {process_->get_pidfd(), POLLIN}}};
+  TEMP_FAILURE_RETRY(::poll(requests.data(), requests.size(), kPreparationTimeoutMs));
+  char byte = 0;
+  if (::recv(control_socket_.get(), &byte, 1, MSG_DONTWAIT) == 1) return;
+  kill_child();
+  process_->wait_for_exit();
+  throw std::system_error(ECHILD, std::generic_category(), "a standby process did not start");
 }
 
 StandbyProcess::~StandbyProcess() {

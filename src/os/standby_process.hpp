@@ -9,7 +9,7 @@
 #include <csignal>
 #include <memory>
 
-#include "os/process.hpp"
+#include "os/descriptor_slots.hpp"
 
 namespace banyan::os {
 
@@ -22,8 +22,10 @@ class StandbyProcess {
   static bool is_supported();
 
   // `descriptors` is as in ProcessOptions. The child is killed when the calling thread exits.
-  // Throws std::system_error.
-  explicit StandbyProcess(std::vector<DescriptorMapping> descriptors);
+  // With `slots`, the call waits until the child has taken its descriptors, and its cost does not
+  // grow with the caller's descriptor table. Throws std::system_error.
+  explicit StandbyProcess(std::vector<DescriptorMapping> descriptors,
+                          DescriptorSlots* slots = nullptr);
   // Kills and reaps the child, unless poll_execution has returned it.
   ~StandbyProcess();
 
@@ -42,6 +44,10 @@ class StandbyProcess {
 
  private:
   struct ChildState;
+
+  void clone_child(std::vector<DescriptorMapping> descriptors, bool shares_descriptors);
+  // Throws std::system_error after it has reaped the child.
+  void wait_for_preparation();
 
   std::unique_ptr<ChildState> state_;
   FileDescriptor control_socket_;

@@ -12,10 +12,12 @@ namespace {
 constexpr int kSocketCount = 3;
 // Bounds how long a job's first task waits in the SpawnPool.
 constexpr size_t kCreationBatchSize = 4;
+// In a smaller pool, a copy of the descriptor table costs less than a wait for the child.
+constexpr size_t kMinSizeForSlots = 8;
 
 }  // namespace
 
-StandbyRank::StandbyRank() {
+StandbyRank::StandbyRank(os::DescriptorSlots* slots) {
   os::Pipe output = os::create_pipe();
   os::Pipe errors = os::create_pipe();
   std::vector<os::DescriptorMapping> mappings{{output.write_end.get(), STDOUT_FILENO},
@@ -30,7 +32,7 @@ StandbyRank::StandbyRank() {
     sockets.push_back({std::move(daemon_end), os::get_inode_number(rank_end.get())});
     socket_references->push_back(std::move(rank_end));
   }
-  group_killer.set_group(process.emplace(std::move(mappings)).get_pid());
+  group_killer.set_group(process.emplace(std::move(mappings), slots).get_pid());
 }
 
 void StandbyPool::set_target_size(size_t rank_count) {
@@ -52,10 +54,13 @@ void StandbyPool::create_missing_ranks() {
   const size_t count = std::min(kCreationBatchSize, target_size_ - ranks_.size());
   if (!os::has_spare_descriptors(ranks_.size() + count)) return;
   is_creating_ = true;
-  spawn_pool_.submit_tasks({[this, count](os::DescriptorSlots&) {
+  const bool uses_slots = ranks_.size() >= kMinSizeForSlots;
+  spawn_pool_.submit_tasks({[this, count, uses_slots](os::DescriptorSlots& slots) {
     auto created = std::make_shared<std::vector<std::unique_ptr<StandbyRank>>>();
     try {
-      while (created->size() < count) created->push_back(std::make_unique<StandbyRank>());
+      while (created->size() < count) {
+        created->push_back(std::make_unique<StandbyRank>(uses_slots ? &slots : nullptr));
+      }
     } catch (const std::system_error&) {
       created->clear();
     }

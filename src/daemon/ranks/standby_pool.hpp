@@ -11,8 +11,8 @@
 namespace banyan {
 
 struct StandbyRank {
-  // Throws std::system_error.
-  StandbyRank();
+  // `slots` is as in os::StandbyProcess. Throws std::system_error.
+  explicit StandbyRank(os::DescriptorSlots* slots);
 
   // The process has their peers from os::StandbyProcess::kFirstFreeDescriptor on.
   std::vector<RankInheritance::Socket> sockets;

@@ -1,6 +1,7 @@
 """The processes that an idle resident tree creates for its next job."""
 
 import contextlib
+import os
 import signal
 import time
 
@@ -56,6 +57,35 @@ def test_job_may_be_larger_than_the_pool(banyan, tmp_path):
             command = [BANYAN_BENCH, "wireup", "--pattern", "all"]
             tree.run_command("run", *options, *command).assert_success()
             tree.wait_for_standby_ranks(2 * ranks_per_node)
+
+
+def test_idle_daemon_does_not_pass_on_its_batch_policy(banyan, tmp_path):
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 1) as tree:
+        (daemon,) = tree.find_daemons()
+        # The second job has more ranks than the pool, so the daemon creates spawn threads.
+        for rank_count in (1, 16):
+            wait_until(lambda: os.sched_getscheduler(daemon.pid) == os.SCHED_BATCH, "it is idle")
+            result = tree.run_command("run", "-n", rank_count, "sh", "-c", "chrt -p $$")
+            assert result.assert_success().stdout.count("SCHED_OTHER") == rank_count
+
+
+def test_daemon_of_initialized_ranks_has_the_default_policy(tree):
+    script = f"{BANYAN_BENCH} wireup --pattern all && chrt -p $BANYAN_DAEMON_PID"
+    result = run_on_standby_ranks(tree, "sh", "-c", script).assert_success()
+    assert result.stdout.count("SCHED_OTHER") == RANK_COUNT
+
+
+def test_each_launch_checks_its_program_again(tree):
+    program = tree.directory / "program"
+    program.write_text("#!/bin/sh\n")
+    program.chmod(0o700)
+    run_on_standby_ranks(tree, program).assert_success()
+    arguments = ["-n", 3, "touch", "started", ":", "-n", 1, program]
+    program.chmod(0o600)
+    run_on_standby_ranks(tree, *arguments).assert_failure(126, str(program))
+    program.unlink()
+    run_on_standby_ranks(tree, *arguments).assert_failure(127, str(program))
+    assert not (tree.directory / "started").exists()
 
 
 def test_output_files_replace_the_pipes(tree):

@@ -94,6 +94,20 @@ TEST(SharedSegmentTest, MountedFilesAreSparseSharedAndUnmodifiableWithAndWithout
   EXPECT_EQ(run_unprivileged(check_files), 0);
 }
 
+TEST(SharedSegmentTest, HeaderIsReadableAndTakesOnePage) {
+  HugePageMount mount;
+  for (const bool uses_mount : {false, true}) {
+    const SharedSegment segment(kSize, uses_mount ? mount.create_file() : std::nullopt,
+                                store_layout::SegmentHeader{.rank_count = 7});
+    store_layout::SegmentHeader header{};
+    ASSERT_EQ(::pread(segment.get_descriptor(), &header, sizeof header, 0), sizeof header);
+    EXPECT_EQ(header.rank_count, 7);
+    struct stat status {};
+    ASSERT_EQ(::fstat(segment.get_descriptor(), &status), 0);
+    EXPECT_EQ(status.st_blocks * 512, ::sysconf(_SC_PAGESIZE));
+  }
+}
+
 TEST(SharedSegmentTest, UnexpectedWritesAllocateNoHugePage) {
   HugePageMount mount;
   for (const size_t size : {size_t{100}, size_t{100'000}}) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <list>
+
 #include "os/io.hpp"
 
 namespace banyan::os {
@@ -18,6 +20,23 @@ TEST(StandbyProcessTest, KillReachesAChildThatHasJustBeenCreated) {
     process.kill_child();
     ASSERT_TRUE(wait_until_readable(pidfd.get(), std::chrono::seconds(10)))
         << "the child survived a kill after " << delay_ns << " ns";
+  }
+}
+
+TEST(StandbyProcessTest, ChildrenOfOneSetOfSlotsKeepTheirOwnDescriptors) {
+  if (!StandbyProcess::is_supported()) GTEST_SKIP();
+  DescriptorSlots slots;
+  std::list<std::pair<FileDescriptor, std::optional<StandbyProcess>>> children(100);
+  for (auto& [output, process] : children) {
+    Pipe pipe = create_pipe();
+    process.emplace(std::vector<DescriptorMapping>{{pipe.write_end.get(), STDOUT_FILENO}}, &slots);
+    output = std::move(pipe.read_end);
+  }
+  for (auto& [output, process] : children) {
+    const std::string text = std::to_string(process->get_pid());
+    process->start_program({.executable = "/bin/echo", .arguments = {"echo", text}});
+    EXPECT_EQ(process->wait_for_execution().wait_for_exit().exit_code, 0);
+    EXPECT_EQ(read_to_end(output.get()), text + '\n');
   }
 }
 

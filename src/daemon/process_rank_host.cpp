@@ -48,11 +48,11 @@ void ProcessRankHost::update_standby_pool() {
   // During the next launch, a wake-up would preempt a relay on this machine before its other sends,
   // or a rank that holds a lock of the kernel in execve or exit.
   os::disable_wakeup_preemption();
+  on_idle_();
   idle_timer_.expires_after(kIdleDelay);
   idle_timer_.async_wait([this](const std::error_code& error) {
     if (error || !jobs_.empty()) return;
     become_reaper();
-    on_idle_();
     context_->standby_pool.set_target_size(
         std::min(peak_rank_count_, kMaxStandbyRanksPerMachine / context_->machine_node_count));
   });

@@ -33,7 +33,7 @@ class ProcessRankHost : public RankHost {
   // The number of nodes on this machine, this one included.
   void set_machine_node_count(uint32_t node_count);
   // From now on, a host without jobs keeps standby ranks: rank_count, or as many as it has had
-  // ranks at once. `on_idle` runs when it starts to create them.
+  // ranks at once. `on_idle` runs whenever it is left without jobs.
   void enable_standby_ranks(size_t rank_count, std::function<void()> on_idle);
 
   // `job` must stay valid until remove_job is called.

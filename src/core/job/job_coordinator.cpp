@@ -12,8 +12,9 @@ namespace {
 constexpr std::chrono::seconds kDiagnosisTimeout{1};
 // After EndJob, how long to wait for processes that SIGKILL does not end.
 constexpr auto kEndTimeout = kTerminationGracePeriod + std::chrono::seconds(10);
-// Lets a launcher exit before nodes on its machine tear its job down.
-constexpr std::chrono::milliseconds kRemovalDelay{3};
+// Lets a launcher exit before nodes on its machine tear its job down, and those nodes finish
+// before the next launcher has submitted its job.
+constexpr std::chrono::microseconds kRemovalDelay{700};
 
 }  // namespace
 

@@ -14,8 +14,8 @@ class DescriptorSlots {
  public:
   // Adds the lowest free numbers until there are `slot_count` slots. Throws std::system_error.
   void reserve_slots(size_t slot_count);
-  // Duplicates `mappings` to the slots for the duration of `create_child`, and updates them. Reserves
-  // more slots if necessary. Throws std::system_error.
+  // Duplicates `mappings` to the slots for the duration of `create_child`, and updates them.
+  // Reserves more slots if necessary. Throws std::system_error.
   void run_with_slots(std::vector<DescriptorMapping>& mappings,
                       const std::function<void()>& create_child);
   // os::spawn_process within run_with_slots.

@@ -81,8 +81,9 @@ std::optional<std::string> select_cached_executable(std::span<const std::string>
 }
 
 std::string find_executable(const std::string& name, std::span<const std::string> environment,
- const std::string& working_directory) {
-  return select_executable(name, list_executable_paths(name, environment, working_directory, /*searches_working_directory=*/false));
+                            const std::string& working_directory) {
+  return select_executable(name, list_executable_paths(name, environment, working_directory,
+                                                       /*searches_working_directory=*/false));
 }
 
 }  // namespace banyan::os

@@ -125,7 +125,8 @@ void StandbyProcess::clone_child(std::vector<DescriptorMapping> descriptors,
 }
 
 void StandbyProcess::wait_for_preparation() {
-  std::array<pollfd, 2> requests{{{control_socket_.get(), POLLIN}, {process_->get_pidfd(), POLLIN}}};
+  std::array<pollfd, 2> requests{
+      {{control_socket_.get(), POLLIN}, {process_->get_pidfd(), POLLIN}}};
   TEMP_FAILURE_RETRY(::poll(requests.data(), requests.size(), kPreparationTimeoutMs));
   char byte = 0;
   if (::recv(control_socket_.get(), &byte, 1, MSG_DONTWAIT) == 1) return;

@@ -5,7 +5,7 @@
 #include "daemon/ranks/job_processes.hpp"
 #include "os/descendants.hpp"
 #include "os/resources.hpp"
-#include "os/scheduling.hpp"
+#include "os/wakeup_preemption.hpp"
 
 namespace banyan {
 

@@ -10,7 +10,7 @@
 
 #include "os/clone.hpp"
 #include "os/resources.hpp"
-#include "os/scheduling.hpp"
+#include "os/wakeup_preemption.hpp"
 
 namespace banyan::os::child {
 namespace {

@@ -4,35 +4,11 @@
 #include <sys/resource.h>
 
 #include <algorithm>
-#include <utility>
 
 namespace banyan::os {
-namespace {
-
-thread_local bool is_preemption_disabled = false;
-
-bool set_policy(int policy) {
-  const sched_param parameters{};
-  return ::sched_setscheduler(0, policy, &parameters) == 0;
-}
-
-}  // namespace
 
 // On Linux the nice value belongs to the thread.
 void raise_thread_priority() { ::setpriority(PRIO_PROCESS, 0, PRIO_MIN); }
-
-void disable_wakeup_preemption() {
-  if (is_preemption_disabled || !has_default_policy()) return;
-  is_preemption_disabled = set_policy(SCHED_BATCH);
-}
-
-void restore_wakeup_preemption() {
-  if (std::exchange(is_preemption_disabled, false)) set_policy(SCHED_OTHER);
-}
-
-bool has_default_policy() {
-  return is_preemption_disabled || ::sched_getscheduler(0) == SCHED_OTHER;
-}
 
 uint32_t get_allowed_cpu_count() {
   cpu_set_t cpus;

@@ -12,15 +12,6 @@ namespace banyan::os {
 // Gives the calling thread the lowest nice value. Has no effect without the privilege to do so.
 void raise_thread_priority();
 
-// Gives the calling thread SCHED_BATCH if it has the default policy. It then keeps its share of the
-// CPU, but does not preempt a running thread when it wakes up.
-void disable_wakeup_preemption();
-// Reverts that, if it is in effect. Must precede the creation of a thread or process, which would
-// inherit the policy.
-void restore_wakeup_preemption();
-// Whether the calling thread has SCHED_OTHER, apart from disable_wakeup_preemption.
-bool has_default_policy();
-
 // The number of CPUs that the calling thread may use.
 uint32_t get_allowed_cpu_count();
 

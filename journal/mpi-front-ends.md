@@ -165,6 +165,8 @@ abort 250 ms late, and in 5 of 5 runs the program went on through an allreduce a
 had missed it because their other ranks never joined a later call. Killing the process would report its abort
 at once, ahead of a peer's exit that caused it. The daemon now gets the writer's process id with `SO_PASSCRED` and
 sends it `SIGSTOP`; no result was printed in 4 runs. As under Hydra, the process runs until the request is read.
+The credentials cost less than the noise of a loaded machine: 100,000 requests on one CPU took 1.50 to 1.72 s of CPU
+time with them and 1.50 to 1.66 s without, in five alternations.
 
 ## Status of MPI_Init
 

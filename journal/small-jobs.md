@@ -177,3 +177,6 @@ The same at 64 x 16, in seconds. With MPICH the ranks spin on shared cores, and 
 | MPICH 5 | 1 | **29.9 / 29.2** | **29.4 / 28.7** | 18.4 / 25.2 (at 55000f2) |
 | Open MPI 4 | 3 | 3.75 / 5.41 | 3.63 / 5.05 | 3.77 / 5.35 |
 | Open MPI 5 | 3 | 7.26 / 7.72 | 6.73 / 6.86 | 7.34 / 7.72 |
+
+A trace of one MPICH 4 rank that leads a node at 4 x 4 shows 16 PMI-1 requests, four of them barriers. The library
+makes each of them under any launcher, and waits for each response, so no change of the server was tried.

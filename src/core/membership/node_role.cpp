@@ -147,23 +147,21 @@ void NodeRole::follow_heartbeat(Follower& follower, LinkId link,
                                 const wire::MembershipHeartbeatT& heartbeat, bool has_new_view) {
   Watcher& watcher = follower.watcher;
   if (succession_ && heartbeat.round > watcher.get_round()) accept_round(follower, link, heartbeat);
-  const TimePoint deadline =
-      std::min(TimePoint(Duration(heartbeat.report_time_us)), context_.get_time()) +
-      Duration(heartbeat.lease_us);
-  const bool has_new_lease = follower.is_root_elected()
-                                 ? accept_lease(follower, deadline, heartbeat)
-                                 : accept_inherited_lease(follower, deadline, heartbeat);
+  const bool has_new_lease = accept_lease(follower, heartbeat);
   const bool is_lease_urgent =
-      has_new_lease && deadline - kUrgentLeaseExtension >= watcher.get_lease_deadline();
+      follower.lease_deadline &&
+      *follower.lease_deadline - kUrgentLeaseExtension >= watcher.get_lease_deadline();
   const bool has_new_ballot = succession_ && heartbeat.proposal &&
                               watcher.open_ballot(Proposal::from_wire(*heartbeat.proposal));
   if (has_new_ballot) cast_vote(follower);
   if (has_new_view || has_new_ballot || is_lease_urgent || heartbeat.round > watcher.get_round()) {
-    forward_round(follower, std::max(heartbeat.round, watcher.get_round()));
+    watcher.start_round(std::max(heartbeat.round, watcher.get_round()), follower.lease_deadline);
     record_round(follower);
   }
   follower.responder.answer_heartbeat(link, heartbeat);
-  if (has_new_lease && callbacks_.on_lease_extended) callbacks_.on_lease_extended(deadline);
+  if (has_new_lease && callbacks_.on_lease_extended) {
+    callbacks_.on_lease_extended(*lease_->get_granted_deadline());
+  }
 }
 
 void NodeRole::accept_round(Follower& follower, LinkId link,
@@ -180,50 +178,34 @@ void NodeRole::accept_round(Follower& follower, LinkId link,
   }
 }
 
-bool NodeRole::accept_lease(Follower& follower, TimePoint deadline,
-                            const wire::MembershipHeartbeatT& heartbeat) {
-  const IndexSet unreached_nodes = IndexSet::from_wire(heartbeat.unreached_nodes);
-  // A root that did not reach this node, and has stopped issuing leases, may have been replaced by
-  // one that has declared it dead.
-  const bool may_have_missed_verdict =
-      heartbeat.term != lease_term_ || (succession_ && succession_->is_isolated());
-  const bool is_obsolete = may_have_missed_verdict && unreached_nodes.contains(context_.self) &&
-                           deadline - kLeaseDuration < context_.get_time() - kRoundTimeout;
-  if (is_obsolete || !lease_->accept_grant(deadline)) return false;
-  lease_term_ = heartbeat.term;
-  follower.watcher.set_unreached_nodes(unreached_nodes);
-  if (succession_) succession_->record_lease(deadline - kLeaseDuration);
-  // An unreached node may get a lease from a watcher whose report never arrives at the root.
-  if (!unreached_nodes.contains(context_.self) && callbacks_.on_verdict_deferred) {
-    callbacks_.on_verdict_deferred(deadline - kMinFreshLease);
-  }
-  return true;
-}
-
-// Changes no state of the election or of a detection.
-bool NodeRole::accept_inherited_lease(Follower& follower, TimePoint deadline,
-                                      const wire::MembershipHeartbeatT& heartbeat) {
-  if (!follower.context.view.dead_nodes.contains(accepted_.committed_dead_nodes |
+bool NodeRole::accept_lease(Follower& follower, const wire::MembershipHeartbeatT& heartbeat) {
+  if (!follower.is_root_elected() &&
+      !follower.context.view.dead_nodes.contains(accepted_.committed_dead_nodes |
                                                  accepted_.proposed_dead_nodes)) {
     follower.watcher.mark_view_outdated();
     return false;
   }
-  if (deadline <= follower.inherited_lease_deadline.value_or(context_.get_time())) return false;
-  follower.inherited_lease_deadline = deadline;
+  const TimePoint now = context_.get_time();
+  const TimePoint deadline =
+      std::min(TimePoint(Duration(heartbeat.report_time_us)), now) + Duration(heartbeat.lease_us);
+  if (deadline <= follower.lease_deadline.value_or(now)) return false;
+  follower.lease_deadline = deadline;
   const IndexSet unreached_nodes = IndexSet::from_wire(heartbeat.unreached_nodes);
   follower.watcher.set_unreached_nodes(unreached_nodes);
-  return !unreached_nodes.contains(context_.self) && succession_->has_had_lease() &&
-         lease_->accept_grant(deadline);
-}
-
-void NodeRole::forward_round(Follower& follower, uint64_t round) {
+  const bool is_reached = !unreached_nodes.contains(context_.self);
+  // A lease that a candidate forwards changes no state of the election or of a detection.
   if (!follower.is_root_elected()) {
-    follower.watcher.start_round(round, follower.inherited_lease_deadline);
-    return;
+    return is_reached && succession_->has_had_lease() && lease_->accept_grant(deadline);
   }
-  const bool has_issued_lease = follower.context.view.get_term() == lease_term_;
-  follower.watcher.start_round(round,
-                               has_issued_lease ? lease_->get_granted_deadline() : std::nullopt);
+  const TimePoint issue_time = deadline - kLeaseDuration;
+  const bool is_extended = lease_->accept_grant(
+      succession_ && !is_reached ? issue_time + kUnreachedLeaseDuration : deadline);
+  if (succession_ && lease_->get_granted_deadline()) succession_->record_lease(issue_time);
+  // An unreached node may get a lease from a watcher whose report never arrives at the root.
+  if (is_extended && is_reached && callbacks_.on_verdict_deferred) {
+    callbacks_.on_verdict_deferred(deadline - kMinFreshLease);
+  }
+  return is_extended;
 }
 
 void NodeRole::record_round(Follower& follower) {
@@ -234,7 +216,6 @@ void NodeRole::record_round(Follower& follower) {
     return;
   }
   succession_->record_term(term);
-  if (get_host_node(term) != context_.self) succession_->record_peer_contact();
   succession_->record_candidate_round(follower.watcher.get_round_status());
   follower.expiry_timer.start(kElectionTimeout, [this, term] {
     if (term != promised_term_) followers_.erase(term);
@@ -244,7 +225,7 @@ void NodeRole::record_round(Follower& follower) {
 void NodeRole::install_view(const View& view) {
   if (is_stopped() || !adopt_view(view)) return;
   Follower& follower = followers_.at(view.get_term());
-  forward_round(follower, follower.watcher.get_round());
+  follower.watcher.start_round(follower.watcher.get_round(), follower.lease_deadline);
 }
 
 bool NodeRole::adopt_view(const View& view) {

@@ -35,8 +35,8 @@ class NodeRole final : public LinkHandler {
     Watcher watcher;
     Responder responder;
     bool is_root_gone = false;
-    // Of the lease that a candidate forwards from the previous roots.
-    std::optional<TimePoint> inherited_lease_deadline;
+    // Of the newest lease that the root has issued, or a candidate forwards from the previous roots.
+    std::optional<TimePoint> lease_deadline;
     Timer expiry_timer;  // of a candidate's Follower
   };
 
@@ -53,12 +53,9 @@ class NodeRole final : public LinkHandler {
   void follow_heartbeat(Follower& follower, LinkId link,
                         const wire::MembershipHeartbeatT& heartbeat, bool has_new_view);
   void accept_round(Follower& follower, LinkId link, const wire::MembershipHeartbeatT& heartbeat);
-  bool accept_lease(Follower& follower, TimePoint deadline,
-                    const wire::MembershipHeartbeatT& heartbeat);
-  bool accept_inherited_lease(Follower& follower, TimePoint deadline,
-                              const wire::MembershipHeartbeatT& heartbeat);
+  // Returns whether this node's own lease has been extended.
+  bool accept_lease(Follower& follower, const wire::MembershipHeartbeatT& heartbeat);
   void record_round(Follower& follower);
-  void forward_round(Follower& follower, uint64_t round);
   // Returns false if `view` is not newer for its term, is superseded or fences this node out.
   bool adopt_view(const View& view);
   void cast_vote(Follower& follower);
@@ -75,7 +72,6 @@ class NodeRole final : public LinkHandler {
   Term promised_term_ = 0;
   Proposal accepted_;
   std::unique_ptr<Lease> lease_;
-  Term lease_term_ = 0;
   std::unique_ptr<Succession> succession_;  // in a resident tree
 };
 

@@ -79,12 +79,6 @@ bool Succession::has_root_timed_out() const {
   return context_.get_time() - kRootTimeout >= lease_issue_time_;
 }
 
-bool Succession::is_isolated() const {
-  return lease_issue_time_ &&
-         context_.get_time() >=
-             std::max(*lease_issue_time_, peer_contact_time_) + kIsolationTimeout;
-}
-
 bool Succession::has_lost_root() const {
   const bool is_silent = context_.get_time() >= takeover_time_;
   return is_root_overdue() &&
@@ -169,7 +163,6 @@ void Succession::handle_pong(LinkId link) {
   const auto node = dialer_ ? dialer_->find_peer(link) : std::nullopt;
   if (!node) return;
   dialer_->confirm_link(*node);
-  record_peer_contact();
   const TimePoint now = context_.get_time();
   // If an answer took this long, those of the lower nodes may still follow.
   const Duration silence = now - std::max(std::exchange(contact_time_, now), dial_start_time_);

@@ -24,7 +24,9 @@ class Succession {
   Succession(const Context& context, std::function<void()> on_root_lost,
              std::function<void(const wire::CandidacyT&)> start_root);
 
-  void record_lease(TimePoint issue_time) { lease_issue_time_ = issue_time; }
+  void record_lease(TimePoint issue_time) {
+    lease_issue_time_ = std::max(issue_time, lease_issue_time_.value_or(issue_time));
+  }
   // The root that this node follows has started a round.
   void record_root_round(const RoundStatus& status);
   // This node has promised to follow another root.
@@ -32,9 +34,6 @@ class Succession {
   void record_candidate_round(const RoundStatus& status);
   void record_term(Term term) { highest_term_ = std::max(highest_term_, term); }
   void record_root_crash();
-  // Another node, which does not know this one as dead, has answered a ping or runs a candidate.
-  void record_peer_contact() { peer_contact_time_ = context_.get_time(); }
-  bool is_isolated() const;
   bool is_root_overdue() const { return dialer_ != nullptr; }
   bool has_lost_root() const;
   bool has_had_lease() const { return lease_issue_time_.has_value(); }
@@ -64,7 +63,6 @@ class Succession {
   std::function<void(const wire::CandidacyT&)> start_root_;
   Term highest_term_ = 0;
   std::optional<TimePoint> lease_issue_time_;
-  TimePoint peer_contact_time_ = TimePoint::min();
   TimePoint takeover_time_;  // before it, only a crash is a loss of the root
   bool is_urgent_ = false;
   bool has_root_crashed_ = false;

@@ -26,6 +26,10 @@ inline constexpr uint64_t kMaxRoundLag = 2;
 inline constexpr Duration kLeaseDuration = milliseconds(8000);
 // Heartbeats grant a node no more than this after its last report.
 inline constexpr Duration kMaxLeaseGrant = kLeaseDuration + kHeartbeatInterval;
+// Replaces kLeaseDuration in a resident tree for the nodes that a lease lists as unreached. Another
+// root may declare them dead at any time after it was issued, without the first one's knowledge. It
+// covers a fast round, an outage of 3 s and a reconnection.
+inline constexpr Duration kUnreachedLeaseDuration = milliseconds(4000);
 // A lease extension of at least this size is forwarded without waiting for the next round.
 inline constexpr Duration kUrgentLeaseExtension = milliseconds(500);
 // If the root has not bypassed a silent child this long after the child's last report, its parent
@@ -77,9 +81,6 @@ inline constexpr Duration kToleratedRootSilence = milliseconds(3200);
 // A node has lost the root if the root has issued no lease for kRootTimeout, and has started no
 // round for RoundStatus::takeover_delay. With RoundStatus::is_urgent the latter suffices.
 inline constexpr Duration kRootTimeout = kHeartbeatInterval + kToleratedRootSilence;
-// A node is isolated this long after its last lease and its last contact with another node. An
-// outage of 3 s causes at most kRoundTimeout, those 3 s and a reconnection.
-inline constexpr Duration kIsolationTimeout = milliseconds(6000);
 // The takeover delay of a root that TakeoverGuard does not protect. It exceeds the time in which
 // probers replace a silent parent during fast rounds.
 inline constexpr Duration kEarlyTakeoverDelay = milliseconds(1200);

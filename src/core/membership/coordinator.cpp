@@ -11,6 +11,9 @@ constexpr size_t kMaxProberCandidates = 16;
 // An evaluation that is later than this shows that the root was stalled.
 constexpr Duration kStallThreshold = milliseconds(250);
 constexpr Duration kRepeatedRoundDelay = milliseconds(60);
+// The root watches this many nodes directly while the others must not wait for
+// kIndirectTakeoverDelay. One of them must survive the root's loss.
+constexpr uint32_t kDirectPeerCount = 64;
 
 }  // namespace
 
@@ -170,11 +173,13 @@ void Coordinator::start_round() {
       is_fast ? kFastHeartbeatInterval : takeover_guard_.get_heartbeat_interval();
   const TimePoint due_time = std::exchange(next_round_time_, now + interval);
   if (proposer_) {
-    if (now > due_time + kStallThreshold || watcher_.get_responsive_peers().empty()) {
-      takeover_guard_.record_outage(now);
-    }
+    // Before the fast rounds the only peers are the children, which may all have failed.
+    const bool is_cut_off =
+        watcher_.get_round_status().has_fast_rounds && watcher_.get_responsive_peers().empty();
+    if (now > due_time + kStallThreshold || is_cut_off) takeover_guard_.record_outage(now);
     const Duration takeover_delay = takeover_guard_.start_round(now, interval, has_new_lease);
-    watcher_.set_round_status({is_fast, is_urgent, takeover_delay, collect_evidence()});
+    watcher_.set_round_status({is_fast, is_urgent, takeover_delay, collect_evidence(), proposer_->has_pre_vote()});
+    update_watched_nodes();
   }
   watcher_.start_round(watcher_.get_round() + 1, lease_deadline_);
   round_timer_.start(has_expired_reports ? kRepeatedRoundDelay : interval,
@@ -183,7 +188,12 @@ void Coordinator::start_round() {
 }
 
 void Coordinator::record_report(NodeIndex node) {
-  if (proposer_) proposer_->schedule_count();
+  if (proposer_) {
+    proposer_->schedule_count();
+    if (proposer_->has_pre_vote() && !watcher_.get_round_status().has_pre_vote) {
+      round_timer_.start({}, [this] { start_round(); });
+    }
+  }
   if (unreached_nodes_.empty()) return;
   const Reachability& report = *watcher_.find_report(node);
   IndexSet nodes = report.descendants | report.responsive_targets | report.target_descendants;
@@ -362,13 +372,24 @@ void Coordinator::send_probe_orders() {
   for (const auto& [node, suspect] : suspects_) {
     for (const auto& probe : suspect.get_probes()) targets_by_prober_[probe.prober].insert(node);
   }
-  // The root watches its own targets and every prober.
+  update_watched_nodes();
+  watcher_.poll_probers(targets_by_prober_);
+}
+
+// Besides its children, the root watches its own targets, every prober and the direct peers.
+void Coordinator::update_watched_nodes() {
   IndexSet watched_nodes;
   for (const auto& [prober, targets] : targets_by_prober_) {
     watched_nodes |= prober == kRootNode ? targets : IndexSet::from_indexes({prober});
   }
+  if (watcher_.get_round_status().has_fast_rounds && takeover_guard_.needs_direct_peers()) {
+    const IndexSet live_nodes = context_.get_live_nodes();
+    for (uint32_t index = 0; index < kDirectPeerCount; ++index) {
+      const NodeIndex first_node = index * context_.table->get_node_count() / kDirectPeerCount;
+      if (const auto node = live_nodes.find_next(first_node)) watched_nodes.insert(*node);
+    }
+  }
   watcher_.set_probe_targets(std::move(watched_nodes));
-  watcher_.poll_probers(targets_by_prober_);
 }
 
 }  // namespace banyan::membership

@@ -66,6 +66,7 @@ class Coordinator {
   void update_view(const Survey& survey);
   void create_view(const IndexSet& newly_dead_nodes, const IndexSet& bypassed_nodes);
   void send_probe_orders();
+  void update_watched_nodes();
 
   const Context& context_;
   Watcher& watcher_;

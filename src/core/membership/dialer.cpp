@@ -13,7 +13,7 @@ struct AttemptPolicy {
 };
 
 constexpr AttemptPolicy kDefaultPolicy{milliseconds(500), 3};
-// For a child in a resident tree. The sixth attempt comes 3.1 s after the unanswered heartbeat:
+// For a child, or a peer of the root, in a resident tree. The sixth attempt comes 3.1 s after the unanswered heartbeat:
 // after a blackout of 3 s, and within kToleratedRootSilence.
 constexpr AttemptPolicy kResidentChildPolicy{(milliseconds(3100) - kReportTimeout) / 5, 3};
 // Bounds the sockets of a process that has more than kManyPeers peers.
@@ -101,7 +101,8 @@ void Dialer::start_attempt(NodeIndex node) {
   }
   Peer& peer = peers_.at(node);
   AttemptPolicy policy = peers_.size() > kManyPeers ? kManyPeersPolicy : kDefaultPolicy;
-  if (is_child && context_.table->is_resident()) policy = kResidentChildPolicy;
+  const bool is_root_peer = context_.self == kRootNode && peers_.size() <= kManyPeers;
+  if ((is_child || is_root_peer) && context_.table->is_resident()) policy = kResidentChildPolicy;
   if (++peer.attempt_count > kBlackholeAttemptCount) policy = kBlackholePolicy;
   while (peer.attempts.size() >= policy.max_open_attempts) {
     const auto abandoned = peer.attempts.begin() + (peer.attempts.size() > 1 ? 1 : 0);

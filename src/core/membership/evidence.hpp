@@ -45,6 +45,9 @@ struct Evidence {
 
 // Accompanies each round of a resident tree.
 struct RoundStatus {
+  // Whether the nodes wait for an outage of the root to end.
+  bool is_root_protected() const { return takeover_delay > kEarlyTakeoverDelay; }
+
   // The next round follows within kFastHeartbeatInterval.
   bool has_fast_rounds = false;
   // A detection has used so much of its deadline that nodes do not wait for kRootTimeout.
@@ -52,6 +55,8 @@ struct RoundStatus {
   // Nodes keep a root that has not crashed for at least this long after the round.
   Duration takeover_delay = kEarlyTakeoverDelay;
   std::optional<Evidence> evidence;
+  // From a candidate: some node has lost the root.
+  bool has_pre_vote = false;
 };
 
 }  // namespace banyan::membership

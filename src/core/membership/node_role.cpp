@@ -153,7 +153,7 @@ void NodeRole::follow_heartbeat(Follower& follower, LinkId link,
       *follower.lease_deadline - kUrgentLeaseExtension >= watcher.get_lease_deadline();
   const bool has_new_ballot = succession_ && heartbeat.proposal &&
                               watcher.open_ballot(Proposal::from_wire(*heartbeat.proposal));
-  if (has_new_ballot) cast_vote(follower);
+  if (has_new_ballot || (succession_ && heartbeat.has_pre_vote)) cast_vote(follower);
   if (has_new_view || has_new_ballot || is_lease_urgent || heartbeat.round > watcher.get_round()) {
     watcher.start_round(std::max(heartbeat.round, watcher.get_round()), follower.lease_deadline);
     record_round(follower);
@@ -168,6 +168,7 @@ void NodeRole::accept_round(Follower& follower, LinkId link,
                             const wire::MembershipHeartbeatT& heartbeat) {
   RoundStatus status{heartbeat.has_fast_rounds, heartbeat.is_urgent,
                      Duration(heartbeat.takeover_delay_us)};
+  status.has_pre_vote = heartbeat.has_pre_vote;
   if (heartbeat.evidence) status.evidence = Evidence::from_wire(*heartbeat.evidence);
   follower.watcher.set_round_status(std::move(status));
   // A root that resumes has missed what a candidate has found meanwhile.
@@ -255,14 +256,19 @@ bool NodeRole::adopt_view(const View& view) {
   return true;
 }
 
+bool NodeRole::can_pre_vote(const Follower& candidate) {
+  const Follower* root = find_follower(promised_term_);
+  const bool is_watched_by_root = root != nullptr && root->responder.is_watched_by_root();
+  return !succession_->has_had_lease() ||
+         succession_->has_lost_root(is_watched_by_root ||
+                                    candidate.watcher.get_round_status().has_pre_vote);
+}
+
 void NodeRole::cast_vote(Follower& follower) {
   const std::optional<Proposal>& proposal = follower.watcher.get_proposal();
   if (!proposal) return;
   const BallotKind kind = get_ballot_kind(proposal->ballot);
-  if (kind == BallotKind::kPreVote && succession_->has_had_lease() &&
-      !succession_->has_lost_root()) {
-    return;
-  }
+  if (kind == BallotKind::kPreVote && !can_pre_vote(follower)) return;
   if (kind != BallotKind::kPreVote) promise_term(follower.context.view.get_term());
   if (kind == BallotKind::kAccept) accepted_.merge_proposal(*proposal);
   follower.watcher.add_votes(

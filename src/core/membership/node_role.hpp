@@ -58,6 +58,7 @@ class NodeRole final : public LinkHandler {
   void record_round(Follower& follower);
   // Returns false if `view` is not newer for its term, is superseded or fences this node out.
   bool adopt_view(const View& view);
+  bool can_pre_vote(const Follower& candidate);
   void cast_vote(Follower& follower);
   void promise_term(Term term);
   void handle_root_gone(Term term);

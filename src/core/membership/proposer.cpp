@@ -20,6 +20,11 @@ std::strong_ordering Proposer::compare_sides(const IndexSet& voters,
   return banyan::compare_sides(voters, context_.table->get_node_count(), dead_nodes);
 }
 
+bool Proposer::has_pre_vote() const {
+  return get_ballot_kind(proposal_.ballot) == BallotKind::kPreVote &&
+         !watcher_.get_tally().voters.empty();
+}
+
 bool Proposer::is_quorum(const IndexSet& nodes) const {
   return is_elected_ && std::is_gteq(compare_sides(nodes, context_.view.dead_nodes));
 }

@@ -24,6 +24,8 @@ class Proposer {
 
   bool is_elected() const { return is_elected_; }
   // Whether this root is elected and `nodes` are a quorum of the current view.
+  // Whether the pre-vote is open and has a voter.
+  bool has_pre_vote() const;
   bool is_quorum(const IndexSet& nodes) const;
   // Extends the root's lease, and returns true, if is_quorum(reached_nodes).
   bool renew_lease(const IndexSet& reached_nodes, TimePoint deadline);

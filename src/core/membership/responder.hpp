@@ -29,6 +29,7 @@ class Responder {
   // Closes the links of watchers that are dead or have sent nothing for kLeaseDuration.
   void close_stale_links();
 
+  bool is_watched_by_root() const { return watcher_links_.contains(kRootNode); }
   void broadcast_frame(const Frame& frame);
 
   RootInquiry& get_inquiry() { return inquiry_; }

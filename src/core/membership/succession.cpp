@@ -44,6 +44,7 @@ void Succession::record_root_round(const RoundStatus& status) {
   root_start_deadline_ = TimePoint::max();
   takeover_time_ = context_.get_time() + status.takeover_delay;
   is_urgent_ = status.is_urgent;
+  is_root_protected_ = status.is_root_protected();
   has_root_crashed_ = false;
   record_evidence(status);
   if (!lease_issue_time_) return;
@@ -79,8 +80,10 @@ bool Succession::has_root_timed_out() const {
   return context_.get_time() - kRootTimeout >= lease_issue_time_;
 }
 
-bool Succession::has_lost_root() const {
-  const bool is_silent = context_.get_time() >= takeover_time_;
+bool Succession::has_lost_root(bool is_silence_confirmed) const {
+  const Duration extra_delay =
+      is_root_protected_ && !is_silence_confirmed ? kIndirectTakeoverDelay : Duration::zero();
+  const bool is_silent = context_.get_time() >= takeover_time_ + extra_delay;
   return is_root_overdue() &&
          (has_root_crashed_ || (is_silent && (is_urgent_ || has_root_timed_out())));
 }
@@ -119,7 +122,7 @@ void Succession::continue_search() {
   const bool needs_no_answer = lower_nodes_.empty() && (has_root_crashed_ || higher_nodes_.empty());
   const bool is_connected = needs_no_answer || higher_pong_time_ >= now - kCandidacyDelay;
   if (now >= candidacy_time_ && (is_connected || has_root_timed_out())) start_candidate();
-  if (has_lost_root()) on_root_lost_();
+  if (has_lost_root(/*is_silence_confirmed=*/true)) on_root_lost_();
 }
 
 wire::MembershipHandoverT Succession::make_handover(Duration max_evidence_age) const {

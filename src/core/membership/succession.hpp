@@ -6,7 +6,8 @@
 // answer from a higher node, so that a blackout does not start a candidate on every node.
 //
 // The candidate probes silent nodes at once, but gets no pre-vote while the root may only be
-// paused. Two candidates at once are harmless: the ballots admit one.
+// paused. Only the nodes that the root watches directly know since when it has been silent, so the
+// others wait for one of them, for at most kIndirectTakeoverDelay. Two candidates at once are harmless: the ballots admit one.
 #pragma once
 
 #include <functional>
@@ -20,7 +21,7 @@ namespace banyan::membership {
 class Succession {
  public:
   // `context` holds the node's installed view. `on_root_lost` runs periodically while
-  // has_lost_root, and must not change the Succession.
+  // has_lost_root(true), and must not change the Succession.
   Succession(const Context& context, std::function<void()> on_root_lost,
              std::function<void(const wire::CandidacyT&)> start_root);
 
@@ -35,7 +36,9 @@ class Succession {
   void record_term(Term term) { highest_term_ = std::max(highest_term_, term); }
   void record_root_crash();
   bool is_root_overdue() const { return dialer_ != nullptr; }
-  bool has_lost_root() const;
+  // `is_silence_confirmed`: the root sends this node its rounds directly, or another node has lost
+  // the root. Otherwise silent ancestors may have hidden some rounds.
+  bool has_lost_root(bool is_silence_confirmed) const;
   bool has_had_lease() const { return lease_issue_time_.has_value(); }
   // False also while the root that this node has started is overdue, so that the next node tries.
   bool can_host_root() const {
@@ -65,6 +68,7 @@ class Succession {
   std::optional<TimePoint> lease_issue_time_;
   TimePoint takeover_time_;  // before it, only a crash is a loss of the root
   bool is_urgent_ = false;
+  bool is_root_protected_ = false;
   bool has_root_crashed_ = false;
   Evidence evidence_;
   TimePoint evidence_time_;

@@ -34,6 +34,10 @@ class TakeoverGuard {
     return policy_ == TakeoverPolicy::kRepeatedOutage ? kShortHeartbeatInterval
                                                       : kHeartbeatInterval;
   }
+  // Whether the deadline of a durable job has no room for kIndirectTakeoverDelay.
+  bool needs_direct_peers() const {
+    return is_root_protected_ && policy_ == TakeoverPolicy::kRepeatedOutage;
+  }
   // The root has just been stalled, or reaches no node.
   void record_outage(TimePoint now) {
     if (!is_tree_starting_) outage_time_ = now;
@@ -42,13 +46,12 @@ class TakeoverGuard {
   // Whether a round that starts now would protect the root from an outage that follows it.
   bool can_protect_root(TimePoint now) const {
     if (policy_ == TakeoverPolicy::kNoOutage) return now > outage_time_;
-    return policy_ == TakeoverPolicy::kRepeatedOutage && has_quorum_ && !has_recent_outage(now);
+    return policy_ == TakeoverPolicy::kRepeatedOutage && !has_recent_outage(now);
   }
   bool is_root_protected() const { return is_root_protected_; }
 
   // Returns RoundStatus::takeover_delay for a round that the next one follows after `interval`.
   Duration start_round(TimePoint now, Duration interval, bool has_quorum) {
-    has_quorum_ = has_quorum;
     if (has_quorum) {
       quorum_time_ = now;
       is_tree_starting_ = false;
@@ -71,7 +74,6 @@ class TakeoverGuard {
   TimePoint outage_time_ = TimePoint::min();
   TimePoint quorum_time_ = TimePoint::min();
   TimePoint protection_end_time_;
-  bool has_quorum_ = false;  // a candidate has none
   bool is_root_protected_ = false;
 };
 

@@ -81,6 +81,9 @@ inline constexpr Duration kToleratedRootSilence = milliseconds(3200);
 // A node has lost the root if the root has issued no lease for kRootTimeout, and has started no
 // round for RoundStatus::takeover_delay. With RoundStatus::is_urgent the latter suffices.
 inline constexpr Duration kRootTimeout = kHeartbeatInterval + kToleratedRootSilence;
+// Silent ancestors hide the rounds from a node until it is probed, and an outage of the root can
+// start just before that. This covers kReportTimeout, kDescendantProbeDelay and a reconnection.
+inline constexpr Duration kIndirectTakeoverDelay = milliseconds(1600);
 // The takeover delay of a root that TakeoverGuard does not protect. It exceeds the time in which
 // probers replace a silent parent during fast rounds.
 inline constexpr Duration kEarlyTakeoverDelay = milliseconds(1200);

@@ -149,6 +149,7 @@ void Watcher::send_heartbeat(NodeIndex node, Peer& peer) {
   heartbeat.term = context_.view.get_term();
   heartbeat.has_fast_rounds = round_status_.has_fast_rounds;
   heartbeat.is_urgent = round_status_.is_urgent;
+  heartbeat.has_pre_vote = round_status_.has_pre_vote;
   heartbeat.takeover_delay_us = static_cast<uint32_t>(round_status_.takeover_delay.count());
   if (round_status_.evidence) heartbeat.evidence = round_status_.evidence->to_wire();
   if (proposal_) heartbeat.proposal = proposal_->to_wire();

@@ -4,8 +4,6 @@
 #include <set>
 #include <tuple>
 
-#include "core/membership/timing.hpp"
-
 namespace banyan::membership {
 namespace {
 
@@ -14,11 +12,6 @@ constexpr size_t kMaxProberCount = 5;
 // Runs of this many nodes get the same probers, which keeps the sets of targets compact.
 constexpr uint32_t kAssignmentBlockSize = 8;
 
-// A longer gap between two failure reports is no evidence: the prober was stalled or cut off.
-bool is_recent(std::optional<TimePoint> failure_time, EvaluationTime now) {
-  return failure_time >= now.active - kReportTimeout;
-}
-
 }  // namespace
 
 void Suspect::record_contact(EvaluationTime now) {
@@ -26,46 +19,46 @@ void Suspect::record_contact(EvaluationTime now) {
   crash_view_count_ = 0;
   has_refused_ = false;
   has_inherited_failures_ = false;
-  failure_duration_ = {};
-  last_failure_time_.reset();
+  failures_ = joint_failures_ = {};
   for (Probe& probe : probes_) probe = {probe.prober};
 }
 
 void Suspect::record_failure(NodeIndex prober, EvaluationTime now) {
   const auto probe = std::ranges::find(probes_, prober, &Probe::prober);
   if (probe == probes_.end()) return;
-  if (const auto previous = std::exchange(probe->last_failure_time, now.active);
-      is_recent(previous, now)) {
-    probe->failure_duration += now.active - *previous;
-  } else {
-    probe->failure_duration = {};
-  }
-  if (const auto previous = std::exchange(last_failure_time_, now.active);
-      is_recent(previous, now)) {
-    failure_duration_ += now.active - *previous;
+  if (!probe->failures.is_recent(now)) probe->failures = {};
+  probe->failures.add_report(now);
+  failures_.add_report(now);
+  const auto has_failed_now = [&](const Probe& other) {
+    return other.failures.last_time == now.active;
+  };
+  if (std::ranges::count_if(probes_, has_failed_now) >= kRequiredProberCount) {
+    joint_failures_.add_report(now);
   }
 }
 
 void Suspect::inherit_failures(Duration failure_duration, EvaluationTime now) {
-  if (failure_duration <= failure_duration_) return;
-  failure_duration_ = failure_duration;
+  if (failure_duration <= failures_.duration) return;
+  failures_.duration = failure_duration;
   unreached_time_ = std::min(unreached_time_, now.real - failure_duration);
   has_inherited_failures_ = true;
 }
 
-Duration Suspect::get_required_probe_duration(EvaluationTime now) const {
-  if (has_inherited_failures_ && failure_duration_ >= kConclusiveFailureDuration) {
+Duration Suspect::get_required_probe_duration(const Context& context, EvaluationTime now) const {
+  if ((has_inherited_failures_ && failures_.duration >= kConclusiveFailureDuration) ||
+      (context.table->is_resident() && joint_failures_.duration >= kTotalFailureDuration)) {
     return kEvaluationInterval;
   }
   const bool is_overdue = has_inherited_failures_ || now.real >= unreached_time_ + kOverdueDelay;
   return is_overdue ? kOverdueFailureDuration : kProberFailureDuration;
 }
 
-bool Suspect::is_proven_dead(const IndexSet& responsive_probers, EvaluationTime now) const {
-  if (failure_duration_ < kTotalFailureDuration) return false;
-  const Duration required_duration = get_required_probe_duration(now);
+bool Suspect::is_proven_dead(const Context& context, const IndexSet& responsive_probers,
+                             EvaluationTime now) const {
+  if (failures_.duration < kTotalFailureDuration) return false;
+  const Duration required_duration = get_required_probe_duration(context, now);
   const auto failed_probe_count = std::ranges::count_if(probes_, [&](const Probe& probe) {
-    return probe.failure_duration >= required_duration && is_recent(probe.last_failure_time, now);
+    return probe.failures.duration >= required_duration && probe.failures.is_recent(now);
   });
   return failed_probe_count >= std::min(kRequiredProberCount, responsive_probers.size());
 }
@@ -118,7 +111,7 @@ void Suspect::assign_probers(const Context& context, NodeIndex node,
   // verdict.
   const uint32_t target_count =
       kRequiredProberCount +
-      (has_refused_ || failure_duration_ >= kTotalFailureDuration / 2 ? 1 : 0);
+      (has_refused_ || failures_.duration >= kTotalFailureDuration / 2 ? 1 : 0);
   const auto is_responsive = [&](const Probe& probe) {
     return responsive_probers.contains(probe.prober);
   };

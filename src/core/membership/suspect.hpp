@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/membership/context.hpp"
+#include "core/membership/timing.hpp"
 
 namespace banyan::membership {
 
@@ -15,14 +16,26 @@ struct EvaluationTime {
   TimePoint active;
 };
 
+// The time that a series of failure reports covers, without its gaps.
+struct FailureSeries {
+  // A longer gap between two failure reports is no evidence: the prober was stalled or cut off.
+  bool is_recent(EvaluationTime now) const { return last_time >= now.active - kReportTimeout; }
+  void add_report(EvaluationTime now) {
+    if (last_time && is_recent(now)) duration += now.active - *last_time;
+    last_time = now.active;
+  }
+
+  Duration duration{};
+  std::optional<TimePoint> last_time;
+};
+
 // The root's record of a node that its parent does not reach: its probers and their evidence.
 class Suspect {
  public:
   struct Probe {
     NodeIndex prober;
     // The prober's current, uninterrupted series of failure reports.
-    Duration failure_duration{};
-    std::optional<TimePoint> last_failure_time;
+    FailureSeries failures;
     bool is_refused = false;
   };
 
@@ -48,15 +61,16 @@ class Suspect {
   void remove_probers(const IndexSet& probers);
 
   const std::vector<Probe>& get_probes() const { return probes_; }
-  bool has_failed_probes() const { return failure_duration_ > Duration::zero(); }
-  Duration get_failure_duration() const { return failure_duration_; }
-  bool is_proven_dead(const IndexSet& responsive_probers, EvaluationTime now) const;
+  bool has_failed_probes() const { return failures_.duration > Duration::zero(); }
+  Duration get_failure_duration() const { return failures_.duration; }
+  bool is_proven_dead(const Context& context, const IndexSet& responsive_probers,
+                      EvaluationTime now) const;
   // A packet filter can refuse connections too, so this requires refusals on two network paths.
   bool is_proven_crashed(const Context& context, const IndexSet& responsive_probers,
                          EvaluationTime now) const;
 
  private:
-  Duration get_required_probe_duration(EvaluationTime now) const;
+  Duration get_required_probe_duration(const Context& context, EvaluationTime now) const;
   Duration get_probe_delay(const Tree& tree, NodeIndex node, const IndexSet& unreached_nodes) const;
   std::optional<NodeIndex> choose_prober(const Context& context, NodeIndex node,
                                          std::span<const NodeIndex> candidates) const;
@@ -66,9 +80,8 @@ class Suspect {
   bool has_refused_ = false;
   bool has_inherited_failures_ = false;
   std::vector<Probe> probes_;
-  // The total time that failure reports of any prober cover.
-  Duration failure_duration_{};
-  std::optional<TimePoint> last_failure_time_;
+  FailureSeries failures_;        // of any prober
+  FailureSeries joint_failures_;  // of two probers at once
 };
 
 }  // namespace banyan::membership

@@ -6,8 +6,6 @@ namespace {
 constexpr Duration kPingInterval = kCandidacyDelay / 3;
 // From the start of a root process until its first heartbeat.
 constexpr Duration kRootStartTimeout = milliseconds(800);
-// As long as a silent root takes during fast rounds, which gives congested links the most time.
-constexpr Duration kCrashCandidacyDelay = kFastRoundTimeout + kCandidacyDelay;
 // After a blackout, links return at random times within the Dialer's interval between attempts.
 constexpr Duration kReconnectDuration = milliseconds(600);
 
@@ -47,9 +45,9 @@ void Succession::record_root_round(const RoundStatus& status) {
   is_root_protected_ = status.is_root_protected();
   has_root_crashed_ = false;
   record_evidence(status);
-  if (!lease_issue_time_) return;
-  timer_.start(status.has_fast_rounds ? kFastRoundTimeout : kRoundTimeout,
-               [this] { start_search(kCandidacyDelay); });
+  const Duration round_timeout = status.has_fast_rounds ? kFastRoundTimeout : kRoundTimeout;
+  overdue_time_ = context_.get_time() + round_timeout;
+  if (lease_issue_time_) timer_.start(round_timeout, [this] { start_search(kCandidacyDelay); });
 }
 
 void Succession::record_candidate_round(const RoundStatus& status) {
@@ -72,7 +70,12 @@ void Succession::record_root_crash() {
   has_root_crashed_ = true;
   if (is_root_overdue()) return;
   const bool is_lowest_node = context_.get_live_nodes().find_next(0) == context_.self;
-  start_search(is_lowest_node ? Duration::zero() : kCrashCandidacyDelay);
+  // As long as a silent root takes during fast rounds, which gives congested links the most time,
+  // but no longer than this root's silence alone would take.
+  const Duration remaining_timeout = overdue_time_ - context_.get_time();
+  const Duration delay =
+      kCandidacyDelay + std::clamp(remaining_timeout, Duration::zero(), kFastRoundTimeout);
+  start_search(is_lowest_node ? Duration::zero() : delay);
   on_root_lost_();
 }
 

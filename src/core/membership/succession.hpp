@@ -66,6 +66,7 @@ class Succession {
   std::function<void(const wire::CandidacyT&)> start_root_;
   Term highest_term_ = 0;
   std::optional<TimePoint> lease_issue_time_;
+  TimePoint overdue_time_;   // of the next round
   TimePoint takeover_time_;  // before it, only a crash is a loss of the root
   bool is_urgent_ = false;
   bool is_root_protected_ = false;

@@ -1,3 +1,5 @@
+#include <deque>
+
 #include "simulation/checkers/checkers.hpp"
 
 namespace banyan::simulation {
@@ -11,6 +13,7 @@ class FailoverChecker final : public Observer {
   void on_view_installed(NodeIndex /*node*/, const View& view) override {
     const auto [entry, is_new] = dead_sets_.try_emplace(view.epoch, view.dead_nodes);
     if (!is_new) return;
+    verdicts_.emplace_back(context_.get_time(), view.dead_nodes);
     const auto next = std::next(entry);
     if ((entry != dead_sets_.begin() && !view.dead_nodes.contains(std::prev(entry)->second)) ||
         (next != dead_sets_.end() && !next->second.contains(view.dead_nodes))) {
@@ -43,6 +46,7 @@ class FailoverChecker final : public Observer {
 
   void on_tick() override {
     if (!context_.scenario.is_resident) return;
+    check_dead_nodes_have_ended();
     IndexSet overdue_ranks;
     for (const Failure& failure : truth_.failures) {
       const bool is_overdue = context_.get_time() > failure.time + 10s;
@@ -57,6 +61,16 @@ class FailoverChecker final : public Observer {
   }
 
  private:
+  void check_dead_nodes_have_ended() {
+    for (; !verdicts_.empty() && context_.get_time() > verdicts_.front().first + 4s;
+         verdicts_.pop_front()) {
+      for (const NodeIndex node : verdicts_.front().second.to_vector()) {
+        if (!truth_.running_ranks.intersects(context_.scenario.get_ranks(node))) continue;
+        report_violation("P4: the ranks of node {} still run 4 s after its verdict", node);
+      }
+    }
+  }
+
   bool is_first_cause(Rank rank, const IndexSet& first_dead_ranks) const {
     return first_dead_ranks.contains(rank) ||
            truth_.find_failure_time(IndexSet::from_indexes({rank})) <=
@@ -69,6 +83,7 @@ class FailoverChecker final : public Observer {
   }
 
   std::map<uint64_t, IndexSet> dead_sets_;  // by epoch
+  std::deque<std::pair<TimePoint, IndexSet>> verdicts_;  // the dead nodes of unchecked views
   std::map<NodeIndex, IndexSet> first_dead_ranks_;
   Context& context_;
   const GroundTruth& truth_;

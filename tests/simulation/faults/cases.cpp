@@ -307,6 +307,55 @@ void add_silent_node(Builder& builder) {
                     Trigger{.delay = 2s + builder.random.draw_duration(1s)});
 }
 
+// Every child of the root, or all but one, and at times a run of generations below one of them.
+// They are a minority that hides most of the tree. Changes the tree, so it precedes other draws.
+IndexSet select_top_of_tree(Builder& builder) {
+  Scenario& scenario = builder.scenario;
+  Random& random = builder.random;
+  scenario.radix = std::min(scenario.radix, 4U);
+  scenario.node_count = std::max(scenario.node_count, 20U);
+  std::vector<NodeIndex> children = Tree(scenario.node_count, scenario.radix).get_children(kRootNode);
+  if (random.draw_boolean(30)) {
+    children.erase(children.begin() + random.draw_integer(children.size()));
+  }
+  IndexSet nodes = random.draw_boolean(40) ? select_chain(builder) : IndexSet();
+  for (const NodeIndex child : children) nodes.insert(child);
+  return nodes;
+}
+
+// The root's outage starts before it has bypassed the silent nodes, at times in another detection.
+void add_outage_in_hidden_tree(Builder& builder) {
+  Random& random = builder.random;
+  const IndexSet nodes = select_top_of_tree(builder);
+  add_silent_node(builder);
+  builder.scenario.faults.back().targets = select_leaf(builder);
+  if (random.draw_boolean(50)) builder.scenario.takeover_policy = TakeoverPolicy::kNoOutage;
+  builder.add_fault(random.draw_boolean(50) ? kLoseMachine : kFreeze, nodes,
+                    builder.draw_following_trigger(8s));
+  add_root_outage(builder, builder.draw_following_trigger(2500ms));
+}
+
+// The nodes cannot tell the first loss from add_outage_in_hidden_tree's faults.
+void add_losses_in_hidden_tree(Builder& builder) {
+  const IndexSet nodes = select_top_of_tree(builder);
+  add_silent_node(builder);
+  builder.scenario.faults.back().targets = select_leaf(builder);
+  add_root_loss(builder, draw_delay(builder, builder.random.draw_boolean(50) ? 0s : 4s, 5600ms), 0);
+  builder.scenario.faults.back().targets |= nodes;
+  add_root_loss(builder, draw_delay(builder, 2500ms, 6s), 0);
+}
+
+// Nodes freeze, and are cut off with the root before their verdict. They resume after it.
+void add_return_to_replaced_root(Builder& builder) {
+  Random& random = builder.random;
+  builder.scenario.node_count = std::max(builder.scenario.node_count, 12U);
+  builder.scenario.workload = {.max_compute_time = 1s, .late_rank_delay = 12s};
+  const IndexSet nodes = builder.draw_nodes(1 + random.draw_integer(3));
+  builder.add_fault(kFreeze, nodes, Trigger{.delay = random.draw_duration(1s)});
+  builder.add_fault(kPartition, nodes | select_root(builder), draw_delay(builder, 1s, 5600ms));
+  builder.scenario.faults.back().duration = 10s;
+}
+
 // The cases in which the first root has volatile jobs.
 std::map<std::string, Case> make_attached_cases() {
   std::map<std::string, Case> cases;
@@ -337,6 +386,8 @@ std::map<std::string, Case> make_attached_cases() {
     builder.add_fault(kFreeze, select_interior(builder), builder.draw_following_trigger(6s));
     add_root_outage(builder, builder.draw_following_trigger(3s));
   };
+  cases["attached-outage-in-hidden-tree"] = add_outage_in_hidden_tree;
+  cases["attached-failover-in-hidden-tree"] = add_losses_in_hidden_tree;
   cases["attached-failover"] = [](Builder& builder) {
     add_silent_node(builder);
     add_root_loss(builder, draw_delay(builder, 3s, 6s), 15);
@@ -365,6 +416,7 @@ std::map<std::string, Case> make_resident_cases() {
                                     {"failover-and-pause", add_root_loss_and_pause},
                                     {"failover-long-outage", add_long_root_outage}};
   cases.merge(make_attached_cases());
+  cases["failover-dead-node-returns"] = add_return_to_replaced_root;
   cases["failover"] = [](Builder& builder) { add_root_loss(builder); };
   cases["failover-in-launch"] = [](Builder& builder) {
     add_root_loss(builder, draw_step(builder, {"RecordUpdate", "JobSpec", "JobPrepared", "StartJob",

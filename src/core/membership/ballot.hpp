@@ -24,6 +24,7 @@ struct Proposal {
 
   static Proposal from_wire(const wire::MembershipProposalT& message);
   std::unique_ptr<wire::MembershipProposalT> to_wire() const;
+  IndexSet get_dead_nodes() const { return committed_dead_nodes | proposed_dead_nodes; }
   // Keeps the newer committed set, and the proposed set of the higher ballot.
   void merge_proposal(const Proposal& other);
 };

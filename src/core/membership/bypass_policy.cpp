@@ -17,7 +17,7 @@ IndexSet BypassPolicy::choose_bypassed_nodes(const IndexSet& silent_nodes,
     next_restore_time_ = now + kRestoreInterval;
   }
   if (now < next_bypass_time_) return bypassed_nodes;
-  const IndexSet blocking_nodes = find_blocking_nodes(silent_nodes, reached_nodes);
+  const IndexSet blocking_nodes = find_blocking_nodes(context_.tree, silent_nodes, reached_nodes);
   if (!blocking_nodes.empty()) next_bypass_time_ = now + kMinBypassInterval;
   return bypassed_nodes | blocking_nodes;
 }
@@ -27,11 +27,11 @@ bool BypassPolicy::is_restore_due() const {
 }
 
 // Includes the unreached successors of a silent head, so that the new head is a reached node.
-IndexSet BypassPolicy::find_blocking_nodes(const IndexSet& silent_nodes,
-                                           const IndexSet& reached_nodes) const {
+IndexSet find_blocking_nodes(const Tree& tree, const IndexSet& silent_nodes,
+                                           const IndexSet& reached_nodes) {
   std::vector<IndexRange> ranges;
   for (const NodeIndex node : silent_nodes.to_vector()) {
-    const IndexRange subtree = context_.tree.get_subtree(node);
+    const IndexRange subtree = tree.get_subtree(node);
     if (!reached_nodes.intersects(subtree)) continue;
     ranges.push_back(
         {node, std::min(reached_nodes.find_next(node).value_or(subtree.end), subtree.end)});

@@ -6,6 +6,10 @@
 
 namespace banyan::membership {
 
+// The silent nodes that have a reached node below them.
+IndexSet find_blocking_nodes(const Tree& tree, const IndexSet& silent_nodes,
+                             const IndexSet& reached_nodes);
+
 class BypassPolicy {
  public:
   explicit BypassPolicy(const Context& context) : context_(context) {}
@@ -15,8 +19,6 @@ class BypassPolicy {
   bool is_restore_due() const;
 
  private:
-  IndexSet find_blocking_nodes(const IndexSet& silent_nodes, const IndexSet& reached_nodes) const;
-
   const Context& context_;
   TimePoint next_bypass_time_;
   TimePoint next_restore_time_;

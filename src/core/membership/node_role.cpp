@@ -54,7 +54,8 @@ void NodeRole::add_frame_handlers() {
   dispatcher_.add_handler<wire::MembershipSuperseded>(
       [this](LinkId, const auto& notice) { promise_term(notice.term()); });
   dispatcher_.add_handler<wire::MembershipPing>([this](LinkId link, const auto& ping) {
-    if (reject_if_dead(link, ping.node())) return;
+    // If the lost root has proposed the sender's death, a root on its machine would end with it.
+    if (reject_if_dead(link, ping.node(), accepted_.get_dead_nodes())) return;
     if (ping.node() > context_.self && !succession_->can_host_root()) return;
     context_.transport.send_frame(link, make_frame(wire::MembershipPongT{}));
   });
@@ -128,7 +129,7 @@ void NodeRole::handle_report(LinkId link, const wire::MembershipReportT& report)
 }
 
 void NodeRole::handle_heartbeat(LinkId link, const wire::MembershipHeartbeatT& heartbeat) {
-  if (reject_if_dead(link, heartbeat.watcher)) return;
+  if (reject_if_dead(link, heartbeat.watcher, accepted_.committed_dead_nodes)) return;
   if (heartbeat.term < promised_term_) {
     context_.reject_link(link, make_frame(wire::MembershipSupersededT{.term = promised_term_}));
     return;
@@ -181,8 +182,7 @@ void NodeRole::accept_round(Follower& follower, LinkId link,
 
 bool NodeRole::accept_lease(Follower& follower, const wire::MembershipHeartbeatT& heartbeat) {
   if (!follower.is_root_elected() &&
-      !follower.context.view.dead_nodes.contains(accepted_.committed_dead_nodes |
-                                                 accepted_.proposed_dead_nodes)) {
+      !follower.context.view.dead_nodes.contains(accepted_.get_dead_nodes())) {
     follower.watcher.mark_view_outdated();
     return false;
   }
@@ -304,8 +304,8 @@ void NodeRole::handle_root_gone(Term term) {
   }
 }
 
-bool NodeRole::reject_if_dead(LinkId link, NodeIndex node) const {
-  if (!accepted_.committed_dead_nodes.contains(node)) return false;
+bool NodeRole::reject_if_dead(LinkId link, NodeIndex node, const IndexSet& dead_nodes) const {
+  if (!dead_nodes.contains(node)) return false;
   context_.reject_link(link, make_frame(wire::MembershipDeclaredDeadT{}));
   return true;
 }

@@ -62,7 +62,7 @@ class NodeRole final : public LinkHandler {
   void cast_vote(Follower& follower);
   void promise_term(Term term);
   void handle_root_gone(Term term);
-  bool reject_if_dead(LinkId link, NodeIndex node) const;
+  bool reject_if_dead(LinkId link, NodeIndex node, const IndexSet& dead_nodes) const;
   void fence_out(FencingReason reason);
 
   Context context_;  // its view is the installed one

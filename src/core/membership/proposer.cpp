@@ -57,7 +57,7 @@ void Proposer::count_votes() {
     if (std::is_lt(compare_sides(tally.voters, proposal_.committed_dead_nodes))) return;
     is_ballot_open_ = false;
     is_elected_ = true;
-    on_accepted_(proposal_.committed_dead_nodes | proposal_.proposed_dead_nodes);
+    on_accepted_(proposal_.get_dead_nodes());
     return;
   }
   // An earlier root may have published the newest accepted proposal, so it is proposed again, and

@@ -1,5 +1,7 @@
 #include "core/membership/succession.hpp"
 
+#include "core/membership/bypass_policy.hpp"
+
 namespace banyan::membership {
 namespace {
 
@@ -26,6 +28,19 @@ std::vector<NodeIndex> find_higher_nodes(const Context& context) {
     return context.table->get_machine_index(node) == context.table->get_machine_index(context.self);
   });
   return remote_nodes.empty() ? nodes : remote_nodes;
+}
+
+// The view's bypassed nodes, and those that a candidate would otherwise have to find again.
+IndexSet find_bypassed_nodes(const Context& context, const Evidence& evidence) {
+  const IndexSet live_nodes = context.get_live_nodes();
+  IndexSet silent_nodes;
+  IndexSet reached_nodes = live_nodes;
+  for (const auto& [progress, nodes] : evidence.groups) {
+    if (progress.failure_duration > Duration::zero()) silent_nodes |= nodes & live_nodes;
+    reached_nodes = reached_nodes - nodes;
+  }
+  return context.view.bypassed_nodes |
+         (find_blocking_nodes(context.tree, silent_nodes, reached_nodes) & live_nodes);
 }
 
 }  // namespace
@@ -141,7 +156,7 @@ void Succession::start_candidate() {
   defer_candidacy(kRootStartTimeout);
   highest_term_ = get_next_term(highest_term_, context_.self);
   const View view{get_first_epoch(highest_term_), context_.view.dead_nodes,
-                  context_.view.bypassed_nodes};
+                  find_bypassed_nodes(context_, evidence_)};
   root_start_deadline_ =
       std::min(root_start_deadline_, context_.get_time() + kRootStartTimeout - kCandidacyDelay);
   wire::CandidacyT candidacy;

@@ -30,11 +30,12 @@ std::vector<NodeIndex> find_higher_nodes(const Context& context) {
   return remote_nodes.empty() ? nodes : remote_nodes;
 }
 
-// The view's bypassed nodes, and those that a candidate would otherwise have to find again.
+// The view's bypassed nodes, and those that this node's candidate would otherwise have to find
+// again: the lower nodes have not answered the pings, and the others have failed their probes.
 IndexSet find_bypassed_nodes(const Context& context, const Evidence& evidence) {
   const IndexSet live_nodes = context.get_live_nodes();
-  IndexSet silent_nodes;
-  IndexSet reached_nodes = live_nodes;
+  IndexSet silent_nodes = live_nodes & IndexSet({0, context.self});
+  IndexSet reached_nodes = live_nodes - silent_nodes;
   for (const auto& [progress, nodes] : evidence.groups) {
     if (progress.failure_duration > Duration::zero()) silent_nodes |= nodes & live_nodes;
     reached_nodes = reached_nodes - nodes;

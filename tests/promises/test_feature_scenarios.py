@@ -73,6 +73,27 @@ def test_attached_job_outlives_a_root_pause_and_its_candidate(banyan, tmp_path):
         assert tree.find_root() == root
 
 
+# Whatever the phase of the rounds, one pause starts between a missed round and the first probes.
+@pytest.mark.parametrize("pause_delay_s", [0.6, 1.1])
+def test_attached_job_outlives_a_root_pause_behind_silent_nodes(banyan, tmp_path, pause_delay_s):
+    with ResidentTree(banyan, tmp_path, *TREE_OPTIONS) as tree:
+        root, daemons = tree.find_root(), tree.find_daemons()
+        script = "echo ready; until [ -e gate ]; do sleep 0.1; done; echo done"
+        job = tree.start_command("run", "--on-failure", "continue", "sh", "-c", script)
+        job.wait_for_output("ready", 8)
+        time.sleep(2)  # the fast rounds of the tree's start end
+        for child in (0, 4):
+            daemons[child].suspend()
+        time.sleep(pause_delay_s)
+        root.suspend()
+        time.sleep(3)
+        root.resume()
+        wait_until(lambda: tree.get_status()["dead_nodes"], "nodes 0 and 4 are declared dead")
+        (tmp_path / "gate").touch()
+        assert job.wait_for_exit().assert_failure(125, "node").stdout.count("done") == 6
+        assert tree.find_root() == root
+
+
 @pytest.mark.parametrize(("pause_delay_s", "has_detached_job"), [(4.4, True), (6.0, False)])
 def test_attached_job_outlives_a_root_pause_around_a_verdict(
     banyan, tmp_path, pause_delay_s, has_detached_job

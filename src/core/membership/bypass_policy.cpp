@@ -28,7 +28,7 @@ bool BypassPolicy::is_restore_due() const {
 
 // Includes the unreached successors of a silent head, so that the new head is a reached node.
 IndexSet find_blocking_nodes(const Tree& tree, const IndexSet& silent_nodes,
-                                           const IndexSet& reached_nodes) {
+                             const IndexSet& reached_nodes) {
   std::vector<IndexRange> ranges;
   for (const NodeIndex node : silent_nodes.to_vector()) {
     const IndexRange subtree = tree.get_subtree(node);

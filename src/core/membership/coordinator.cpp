@@ -11,8 +11,8 @@ constexpr size_t kMaxProberCandidates = 16;
 // An evaluation that is later than this shows that the root was stalled.
 constexpr Duration kStallThreshold = milliseconds(250);
 constexpr Duration kRepeatedRoundDelay = milliseconds(60);
-// The root watches this many nodes directly while the others must not wait for
-// kIndirectTakeoverDelay. One of them must survive the root's loss.
+// During fast rounds the root watches this many evenly spread nodes directly, if the TakeoverGuard
+// needs them. One that survives the root's loss spares the others kIndirectTakeoverDelay.
 constexpr uint32_t kDirectPeerCount = 64;
 
 }  // namespace
@@ -178,7 +178,8 @@ void Coordinator::start_round() {
         watcher_.get_round_status().has_fast_rounds && watcher_.get_responsive_peers().empty();
     if (now > due_time + kStallThreshold || is_cut_off) takeover_guard_.record_outage(now);
     const Duration takeover_delay = takeover_guard_.start_round(now, interval, has_new_lease);
-    watcher_.set_round_status({is_fast, is_urgent, takeover_delay, collect_evidence(), proposer_->has_pre_vote()});
+    watcher_.set_round_status(
+        {is_fast, is_urgent, takeover_delay, collect_evidence(), proposer_->has_pre_vote()});
     update_watched_nodes();
   }
   watcher_.start_round(watcher_.get_round() + 1, lease_deadline_);

@@ -13,8 +13,8 @@ struct AttemptPolicy {
 };
 
 constexpr AttemptPolicy kDefaultPolicy{milliseconds(500), 3};
-// For a child, or a peer of the root, in a resident tree. The sixth attempt comes 3.1 s after the unanswered heartbeat:
-// after a blackout of 3 s, and within kToleratedRootSilence.
+// For a child, or a peer of the root, in a resident tree. The sixth attempt comes 3.1 s after the
+// unanswered heartbeat: after a blackout of 3 s, and within kToleratedRootSilence.
 constexpr AttemptPolicy kResidentChildPolicy{(milliseconds(3100) - kReportTimeout) / 5, 3};
 // Bounds the sockets of a process that has more than kManyPeers peers.
 constexpr AttemptPolicy kManyPeersPolicy{milliseconds(1250), 2};

@@ -35,7 +35,8 @@ class NodeRole final : public LinkHandler {
     Watcher watcher;
     Responder responder;
     bool is_root_gone = false;
-    // Of the newest lease that the root has issued, or a candidate forwards from the previous roots.
+    // Of the newest lease that the root has issued, or a candidate forwards from the previous
+    // roots.
     std::optional<TimePoint> lease_deadline;
     Timer expiry_timer;  // of a candidate's Follower
   };

@@ -7,7 +7,8 @@
 //
 // The candidate probes silent nodes at once, but gets no pre-vote while the root may only be
 // paused. Only the nodes that the root watches directly know since when it has been silent, so the
-// others wait for one of them, for at most kIndirectTakeoverDelay. Two candidates at once are harmless: the ballots admit one.
+// others wait for one of them, for at most kIndirectTakeoverDelay. Two candidates at once are
+// harmless: the ballots admit one.
 #pragma once
 
 #include <functional>

@@ -82,7 +82,7 @@ class FailoverChecker final : public Observer {
     return std::stoul(reason.substr(reason.find(' ', reason.find("rank"))));
   }
 
-  std::map<uint64_t, IndexSet> dead_sets_;  // by epoch
+  std::map<uint64_t, IndexSet> dead_sets_;               // by epoch
   std::deque<std::pair<TimePoint, IndexSet>> verdicts_;  // the dead nodes of unchecked views
   std::map<NodeIndex, IndexSet> first_dead_ranks_;
   Context& context_;

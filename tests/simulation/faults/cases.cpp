@@ -314,7 +314,8 @@ IndexSet select_top_of_tree(Builder& builder) {
   Random& random = builder.random;
   scenario.radix = std::min(scenario.radix, 4U);
   scenario.node_count = std::max(scenario.node_count, 20U);
-  std::vector<NodeIndex> children = Tree(scenario.node_count, scenario.radix).get_children(kRootNode);
+  std::vector<NodeIndex> children =
+      Tree(scenario.node_count, scenario.radix).get_children(kRootNode);
   if (random.draw_boolean(30)) {
     children.erase(children.begin() + random.draw_integer(children.size()));
   }

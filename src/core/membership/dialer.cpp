@@ -13,8 +13,8 @@ struct AttemptPolicy {
 };
 
 constexpr AttemptPolicy kDefaultPolicy{milliseconds(500), 3};
-// For a child, or a peer of the root, in a resident tree. The sixth attempt comes 3.1 s after the
-// unanswered heartbeat: after a blackout of 3 s, and within kToleratedRootSilence.
+// For a child in a resident tree. The sixth attempt comes 3.1 s after the unanswered heartbeat:
+// after a blackout of 3 s, and within kToleratedRootSilence.
 constexpr AttemptPolicy kResidentChildPolicy{(milliseconds(3100) - kReportTimeout) / 5, 3};
 // Bounds the sockets of a process that has more than kManyPeers peers.
 constexpr AttemptPolicy kManyPeersPolicy{milliseconds(1250), 2};
@@ -93,16 +93,18 @@ void Dialer::handle_closed(LinkId link, CloseReason reason) {
 }
 
 void Dialer::start_attempt(NodeIndex node) {
-  const bool is_child = context_.tree.get_parent(node) == context_.self;
+  Peer& peer = peers_.at(node);
+  const bool is_resident = context_.table->is_resident();
+  // A node that has a link from a resident root counts the root's silence as a child does.
+  const bool is_child = context_.tree.get_parent(node) == context_.self ||
+                        (is_resident && context_.self == kRootNode && peer.link);
   // Children need no time slot: after a blackout, their answers account for all other nodes.
   if (peers_.size() > kMaxUnslottedPeers && !is_child) {
     wait_for_time_slot(node);
     return;
   }
-  Peer& peer = peers_.at(node);
   AttemptPolicy policy = peers_.size() > kManyPeers ? kManyPeersPolicy : kDefaultPolicy;
-  const bool is_root_peer = context_.self == kRootNode && peers_.size() <= kManyPeers;
-  if ((is_child || is_root_peer) && context_.table->is_resident()) policy = kResidentChildPolicy;
+  if (is_child && is_resident) policy = kResidentChildPolicy;
   if (++peer.attempt_count > kBlackholeAttemptCount) policy = kBlackholePolicy;
   while (peer.attempts.size() >= policy.max_open_attempts) {
     const auto abandoned = peer.attempts.begin() + (peer.attempts.size() > 1 ? 1 : 0);

@@ -95,8 +95,8 @@ void Succession::record_root_crash() {
   on_root_lost_();
 }
 
-bool Succession::has_root_timed_out() const {
-  return context_.get_time() - kRootTimeout >= lease_issue_time_;
+bool Succession::has_root_timed_out(Duration extra_delay) const {
+  return context_.get_time() - kRootTimeout - extra_delay >= lease_issue_time_;
 }
 
 bool Succession::has_lost_root(bool is_silence_confirmed) const {
@@ -140,7 +140,11 @@ void Succession::continue_search() {
   timer_.start(kPingInterval, [this] { continue_search(); });
   const bool needs_no_answer = lower_nodes_.empty() && (has_root_crashed_ || higher_nodes_.empty());
   const bool is_connected = needs_no_answer || higher_pong_time_ >= now - kCandidacyDelay;
-  if (now >= candidacy_time_ && (is_connected || has_root_timed_out())) start_candidate();
+  // A blackout that follows silent ancestors must not start a candidate on every node either.
+  const Duration extra_delay = lower_nodes_.empty() ? Duration::zero() : kIndirectTakeoverDelay;
+  if (now >= candidacy_time_ && (is_connected || has_root_timed_out(extra_delay))) {
+    start_candidate();
+  }
   if (has_lost_root(/*is_silence_confirmed=*/true)) on_root_lost_();
 }
 

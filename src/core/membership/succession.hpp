@@ -58,7 +58,7 @@ class Succession {
   void start_search(Duration candidacy_delay);
   void continue_search();
   void defer_candidacy(Duration delay);
-  bool has_root_timed_out() const;
+  bool has_root_timed_out(Duration extra_delay = {}) const;
   void send_ping(LinkId link) const;
   void start_candidate();
 

@@ -28,6 +28,13 @@ class FailoverChecker final : public Observer {
     }
   }
 
+  void on_process_started(NodeIndex node) override {
+    if (node != kRootNode || !context_.scenario.must_keep_root || truth_.job_end_time) return;
+    if (++root_count_ > kMaxRootCount) {
+      report_violation("P5: outages of 3 s started over {} root processes", kMaxRootCount);
+    }
+  }
+
   void on_deaths_reported(NodeIndex node, const Job& job) override {
     first_dead_ranks_.try_emplace(node, job.dead_ranks);
   }
@@ -61,6 +68,8 @@ class FailoverChecker final : public Observer {
   }
 
  private:
+  static constexpr uint32_t kMaxRootCount = 32;
+
   void check_dead_nodes_have_ended() {
     for (; !verdicts_.empty() && context_.get_time() > verdicts_.front().first + 4s;
          verdicts_.pop_front()) {
@@ -85,6 +94,7 @@ class FailoverChecker final : public Observer {
   std::map<uint64_t, IndexSet> dead_sets_;               // by epoch
   std::deque<std::pair<TimePoint, IndexSet>> verdicts_;  // the dead nodes of unchecked views
   std::map<NodeIndex, IndexSet> first_dead_ranks_;
+  uint32_t root_count_ = 0;
   Context& context_;
   const GroundTruth& truth_;
 };

@@ -45,7 +45,7 @@ class TakeoverGuard {
 
   // Whether a round that starts now would protect the root from an outage that follows it.
   bool can_protect_root(TimePoint now) const {
-    if (policy_ == TakeoverPolicy::kNoOutage) return now > outage_time_;
+    if (policy_ == TakeoverPolicy::kNoOutage) return is_tree_starting_ || !has_lost_quorum(now);
     return policy_ == TakeoverPolicy::kRepeatedOutage && !has_recent_outage(now);
   }
   bool is_root_protected() const { return is_root_protected_; }
@@ -56,8 +56,7 @@ class TakeoverGuard {
       quorum_time_ = now;
       is_tree_starting_ = false;
     }
-    // A silent node that hides half of the tree is bypassed sooner.
-    if (now - kRoundTimeout > quorum_time_) record_outage(now);
+    if (has_lost_quorum(now)) record_outage(now);
     is_root_protected_ = can_protect_root(now);
     if (is_root_protected_) protection_end_time_ = now + interval + kToleratedRootSilence;
     return std::max(protection_end_time_ - now,
@@ -65,6 +64,8 @@ class TakeoverGuard {
   }
 
  private:
+  // Silent nodes that hide half of the tree are bypassed sooner.
+  bool has_lost_quorum(TimePoint now) const { return now - kRoundTimeout > quorum_time_; }
   // An outage can delay the verdict on any node that failed before its end.
   bool has_recent_outage(TimePoint now) const { return now - kVerdictDelay <= outage_time_; }
 

@@ -174,7 +174,7 @@ The faster confirmation let a resumed root publish a verdict before any urgent r
 right then, the nodes waited 4.2 s (`attached-pause-and-failover` 900097, 900281). The first urgent round now
 precedes the verdict.
 
-Not fixed: in `attached-outage-in-two-detections` 920130, both children of a root of radix 2 freeze, and it pauses
+Not fixed until [later](#an-outage-behind-silent-nodes): in `attached-outage-in-two-detections` 920130, both children of a root of radix 2 freeze, and it pauses
 0.7 s later. No node hears it for 4.2 s, and it is replaced. A longer timeout would leave an election less of the lease.
 
 A first version counted every round without a quorum as an outage. A silent node that hides half of
@@ -226,7 +226,7 @@ another node's candidate. By the timers, a 3 s outage causes at most 5.1 s.
 It is `attached-outage-in-two-detections` 8101508, which is of the same kind as 920130 and has the same digest without
 these changes.
 
-Not fixed, and found by reading only: a dead node that returns before the 6 s, or that gets pongs from other dead
+Not fixed until [later](#a-dead-node-that-returns-to-the-replaced-root), and found by reading only: a dead node that returns before the 6 s, or that gets pongs from other dead
 nodes, still takes the replaced root's lease. It cannot tell that root from one that is recovering. And only the root
 discounts a lagging peer, so such a peer below another node still counts for 0.5 s after a report.
 
@@ -245,3 +245,85 @@ expired 0.13 s before the second candidate was elected.
 
 A lease of 3.5 s does not let a daemon answer its ranks, and it changes no timer of the election.
 A node still dies if its lease expires before any candidate reaches both it and a majority.
+
+## An outage behind silent nodes
+
+Nodes counted the root's silence from the last round that reached them, so silent ancestors added up to 2.2 s to
+an outage. The new case `attached-outage-in-hidden-tree` silences all of the root's children, or all but one, and
+starts an outage within 2.5 s. It replaced the root in 61 of 300 schedules.
+
+| Option | Verdict |
+|---|---|
+| Pongs, or vetoes of voters, carry when the root was last heard | Rejected on paper. In 920130 no live node had heard it. |
+| Nodes dial the root, or the root dials grandchildren sooner | Rejected on paper. The timeout has 0.2 s of slack, so either would have to start 0.1 s after a late round. |
+| Every node waits 1.6 s longer | Rejected on paper. It slows every failover, and one loss could take 10.3 s. |
+| **Only nodes that the root watches directly count its silence.** The others pre-vote once the candidate has a pre-vote, or 1.6 s later. | Built. An ordinary failover gains one round trip. |
+
+The 1.6 s do not fit the durable jobs' deadline when the root is really lost with all its children. So a root with both
+kinds of job watches 64 more nodes during fast rounds, which costs an idle tree nothing.
+
+| The result without one change | Failed, of 2,000 |
+|---|---|
+| The wait for a direct peer | 151 |
+| The 64 direct peers | 120; and 81 in `attached-failover-in-hidden-tree`, which loses the root with its children |
+| No responsive peer is an outage only during fast rounds | 13 |
+| A round without a quorum protects the root, until the quorum has been missing for 1.5 s | 1 |
+| The root redials its other peers every 0.52 s too | 0. It is kept for the children's reason: a blackout that starts during a round. |
+
+Two more faults appeared only later:
+
+- Without durable jobs, the first round that a prober delivered could be one that the root had marked as an outage,
+  because it reached no node (9100169; 7 of 5,500). That policy now depends on the quorum alone.
+- At 400 nodes a blackout behind silent nodes started about 150 to 400 candidates, because nodes needed no pong after 4.2 s.
+  Only the lowest node keeps that timeout, and the others wait the 1.6 s. The four traced schedules now start at most one.
+  No check had failed: the simulations only did not finish. The checker now counts root processes.
+
+### Older faults that the new cases found
+
+| Seed | Finding | Change |
+|---|---|---|
+| `attached-outage-in-hidden-tree` 399, 469; 8 of 2,000 | The root's children are its probers. They were lost just before a verdict, their replacements needed 1.5 s, and an outage followed: 10.7 s. | In a resident tree, 3.5 s of failures from two probers at a time are conclusive. A root that is cut off has only one prober, so a blackout does not count. |
+| `attached-failover-in-hidden-tree` 11508 | News of a root's crash arrived late, and restarted the 0.8 s before a candidate. | It no longer delays the candidate. |
+| `attached-failover-in-hidden-tree` 21080 | Each candidate spent 0.3 to 0.7 s finding the same silent ancestors. | Its first view bypasses the nodes whose probes have failed. Slowest of 12,000: over 10 s before, 9.72 s after. |
+| `attached-failover-twice` 100372 | The same, for the lost root's host. | It bypasses the lower nodes too. Slowest of 12,000 other seeds: 9.60 s. |
+| `attached-failover-twice` 15640 | A node resumed after its death was accepted but not committed. Its candidate won, declared it dead, and ended with it. | A node that has voted for a death rejects that node's pings. Not measured separately. |
+
+Not fixed:
+
+- A tree that is not resident has the first of these faults: 8 of 3,000 schedules of the same faults exceed 10 s. With the
+  rule of resident trees none did. Its timers were left unchanged.
+- In `attached-outage-in-hidden-tree` 9403502 and 9406194 (2 of 15,000), two generations of ancestors freeze at the verdict,
+  and the root pauses before the second bypass. Some survivors have not learned of the death after 10 s. The first seed fails
+  the same way without these changes. By the timers, a shorter interval between bypasses only narrows the window.
+
+## A second outage with both kinds of job
+
+This exception stays, because two promises conflict. A node fails at 0 s, and its verdict is due at 5.1 s. The root
+pauses from 5.0 to 8.0 s, sends one round, and goes silent again before the verdict has reached the survivors.
+
+- If it is lost, the 10 s cover one outage and one loss, so a successor must announce the death by 10 s.
+- If it pauses until 11 s, the volatile jobs survive only if it has no successor before 11 s.
+
+Until 11 s the nodes receive the same frames in both runs, so no timeout or vote satisfies both. Announcing the death in
+the first round would not help: the second silence can begin when that round has reached only some nodes. It would take
+volatile jobs that survive a failover, or verdicts without a root. The 4.5 s window is not minimal, because it also follows
+an outage that delayed no verdict. Narrowing it would add a rule and remove no exception.
+
+## A dead node that returns to the replaced root
+
+`failover-dead-node-returns` freezes up to three nodes, cuts them off with the root before their verdict, and resumes
+them after it. A new check requires that ranks end within 4 s of their node's verdict. It failed in 108 of 300
+schedules, and also in 4 of 6,000 of `attached-failover-twice`.
+
+| Option | Verdict |
+|---|---|
+| Refuse every lease that lists the node as unreached | Rejected on paper. A node that answers once between two outages needs one. |
+| Shorten the lease by the time that the node's probes have failed | Rejected on paper. The node's answer erases that evidence, so each lease would have to carry its own. |
+| **In a resident tree, such a lease lasts 4 s instead of 8 s** | Built. The root had a quorum when it issued the lease, so a successor's verdict comes later. |
+
+This replaces both earlier refusals, by term and by 6 s of isolation, and nodes now forward the leases of roots and of
+candidates in the same way. The children of a silent node get a longer lease from the candidate if the root pauses.
+
+Two temporary cases looked for deaths that the shorter lease causes, with 2,000 schedules each. Four outages of one node,
+20 to 800 ms apart, caused none. Overlapping outages of a hidden node, its grandparent and the root caused 111 with either
+lease. In the three that were traced, the node's outage began during the root's blackout, so it was unreached for over 3 s.

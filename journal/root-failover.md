@@ -295,6 +295,8 @@ Not fixed:
 - In `attached-outage-in-hidden-tree` 9403502 and 9406194 (2 of 15,000), two generations of ancestors freeze at the verdict,
   and the root pauses before the second bypass. Some survivors have not learned of the death after 10 s. The first seed fails
   the same way without these changes. By the timers, a shorter interval between bypasses only narrows the window.
+- `attached-outage-in-two-detections` 9702280 is similar, with one ancestor and a blackout of the whole network. It too fails
+  without these changes.
 
 ## A second outage with both kinds of job
 
@@ -327,3 +329,14 @@ candidates in the same way. The children of a silent node get a longer lease fro
 Two temporary cases looked for deaths that the shorter lease causes, with 2,000 schedules each. Four outages of one node,
 20 to 800 ms apart, caused none. Overlapping outages of a hidden node, its grandparent and the root caused 111 with either
 lease. In the three that were traced, the node's outage began during the root's blackout, so it was unreached for over 3 s.
+
+## Results with these rules
+
+| Cases | First seed | Schedules | Failed |
+|---|---|---|---|
+| All 26 resident, failover and attached cases | 9,500,000 | 39,000 | 0 |
+| `attached-outage-in-hidden-tree` | 9,400,000 | 15,000 | 2, listed above |
+| `attached-failover-twice`, `attached-failover-in-hidden-tree`, `attached-outage-in-two-detections` | 9,700,000 | 12,000 | 1, listed above |
+| The other cases | 9,500,000 and 9,600,000 | 6,100 | 0 |
+
+No outage replaced a root that had to stay.

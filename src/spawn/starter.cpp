@@ -183,6 +183,11 @@ class Starter::State : public std::enable_shared_from_this<State> {
 
   // Does not wait for the end of stderr, which an ssh control master may keep open.
   void handle_exit() {
+    // asio reuses the state of a closed descriptor, with any event that was already queued for it.
+    if (!os::wait_until_readable(exit_descriptor_.native_handle(), {})) {
+      wait_for_exit();
+      return;
+    }
     read_stderr();
     stderr_pipe_.close();
     ticket_pipe_.close();

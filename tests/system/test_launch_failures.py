@@ -52,6 +52,27 @@ def test_refused_spawn(mock_ssh, start_job, host):
     assert len(result.stderr.splitlines()) == 1
 
 
+def test_same_refusal_on_all_hosts_is_one_line_with_a_range(banyan, mock_ssh):
+    for host in ("n1", "n2", "n3", "n4"):
+        mock_ssh.set_login_script(host, f"echo connect to host {host}: refused >&2; exit 255")
+    result = banyan.run_job(*mock_ssh.get_options("n[1-4]"), "true")
+    result.assert_failure(125, "on hosts n[1-4]: ", "connect to host HOST: refused")
+    assert len(result.stderr.splitlines()) == 1
+
+
+def test_every_one_of_many_refusals_keeps_its_cause(banyan, mock_ssh):
+    """An ensemble attempts all hosts, so spawns begin while the events of others are queued."""
+    mock_ssh.path.write_text("#!/bin/sh\nsleep 0.002; echo refused >&2; exit 255\n")
+    result = banyan.run_job(*mock_ssh.get_options("n[1-2000]"), "--members=2", "true")
+    result.assert_failure(125, "on hosts n[1-2000]: ", "status 255: refused")
+
+
+def test_refusal_counts_the_hosts_that_were_not_attempted(mock_ssh, start_job):
+    mock_ssh.set_login_script("n3", "exit 255")
+    start_job().wait_for_exit(10).assert_failure(125, "host n3", "6 other hosts were not attempted")
+    assert len(mock_ssh.get_contacted_hosts()) == 1
+
+
 @pytest.mark.parametrize("host", HOSTS_AT_EACH_DEPTH)
 def test_hung_spawn(mock_ssh, start_job, host):
     mock_ssh.set_login_script(host, "sleep 600")

@@ -3,8 +3,9 @@
 #include <fmt/format.h>
 
 #include <unordered_map>
+#include <unordered_set>
 
-#include "core/base/host_ranges.hpp"
+#include "core/launch/failure_message.hpp"
 #include "core/launch/host_name.hpp"
 #include "core/topology/job_map.hpp"
 
@@ -14,6 +15,8 @@ namespace {
 constexpr size_t kMaxHostRangeCount = 16;
 // Spare nodes replace the hosts that have not called back this long after the last callback.
 constexpr std::chrono::milliseconds kReplacementDelay{800};
+// A failed launch waits this long at most for the root's pending spawns, to name all that fail.
+constexpr std::chrono::milliseconds kFailureCollectionTimeout{500};
 
 wire::TicketT make_ticket_template(const wire::TreeOptionsT& options,
                                    const std::vector<uint8_t>& key) {
@@ -35,7 +38,8 @@ RootLaunch::RootLaunch(const LaunchPorts& ports, const NodeEntry& self,
       slot_count_(static_cast<uint32_t>(tree_spec.hosts.size())),
       timeout_timer_(ports.scheduler),
       omission_timer_(ports.scheduler),
-      replacement_timer_(ports.scheduler) {
+      replacement_timer_(ports.scheduler),
+      failure_timer_(ports.scheduler) {
   if (const uint64_t timeout_ms = tree_spec.launch_timeout_ms) {
     timeout_timer_.start(std::chrono::milliseconds(timeout_ms),
                          [this, timeout_ms] { handle_timeout(timeout_ms); });
@@ -52,22 +56,42 @@ void RootLaunch::on_progress(wire::LaunchProgressT progress) {
     entries_.emplace(callback->slot,
                      NodeEntry{std::move(*callback->endpoint), callback->incarnation});
   }
-  for (const auto& failure : progress.failures) {
-    entries_.erase(failure->slot);
-    failure_causes_.emplace(failure->slot, failure->cause);
-    const uint32_t spare_count = get_options().spare_node_count;
-    if (failure_causes_.size() >
-        (get_options().allows_missing_nodes ? slot_count_ - 1 : spare_count)) {
-      fail_subtree(failure->slot,
-                   failure->cause + (spare_count == 0 ? "" : "; no spare node is left"));
-      return;
-    }
+  for (const auto& failure : progress.failures) record_failure(failure->slot, failure->cause);
+  if (fatal_slot_) {
+    fail_when_spawns_end();
+    return;
   }
   respawn_slots(progress);
   if (tolerates_failures() && !progress.callbacks.empty()) {
     replacement_timer_.start(kReplacementDelay, [this] { on_progress({}); });
   }
   commit_when_confirmed();
+}
+
+void RootLaunch::on_spawn_failed(SlotIndex slot, const std::string& cause) {
+  get_spawn_queue().remove_spawn(slot);
+  record_failure(slot, describe_spawn_failure(cause));
+  on_progress({});
+}
+
+void RootLaunch::record_failure(SlotIndex slot, const std::string& cause) {
+  entries_.erase(slot);
+  failure_causes_.emplace(slot, cause);
+  const uint32_t max_failure_count =
+      get_options().allows_missing_nodes ? slot_count_ - 1 : get_options().spare_node_count;
+  if (!fatal_slot_ && failure_causes_.size() > max_failure_count) fatal_slot_ = slot;
+}
+
+void RootLaunch::fail_when_spawns_end() {
+  const auto fail_launch = [this] { fail_subtree(*fatal_slot_, failure_causes_.at(*fatal_slot_)); };
+  get_spawn_queue().stop_spawning();
+  has_pending_spawns_ = get_spawn_queue().has_pending_spawns();
+  if (!has_pending_spawns_) {
+    fail_launch();
+  } else if (!failure_timer_.is_pending()) {
+    cancel_timers();
+    failure_timer_.start(kFailureCollectionTimeout, fail_launch);
+  }
 }
 
 // Slots that are returned without a failure are those that only the launch host may reach.
@@ -137,7 +161,8 @@ std::string RootLaunch::get_failure_cause(SlotIndex slot) const {
 }
 
 std::string RootLaunch::format_failure(SlotIndex slot, const std::string& cause) const {
-  return fmt::format("launch failed on host {}: {}", get_host(slot), cause);
+  const HostFailure failure{get_host(slot), cause};
+  return describe_failures(failure, {failure});
 }
 
 std::optional<std::string> RootLaunch::translate_map(std::vector<wire::MapBlock>& map) const {
@@ -157,11 +182,37 @@ void RootLaunch::cancel_timers() {
   timeout_timer_.cancel();
   omission_timer_.cancel();
   replacement_timer_.cancel();
+  failure_timer_.cancel();
 }
 
 void RootLaunch::on_subtree_failed(SlotIndex slot, const std::string& cause) {
   cancel_timers();
-  callbacks_.on_failed(format_failure(slot, cause));
+  if (!fatal_slot_) {
+    callbacks_.on_failed(format_failure(slot, cause));
+    return;
+  }
+  failure_causes_.emplace(slot, cause);
+  std::vector<HostFailure> failures;
+  failures.reserve(failure_causes_.size());
+  for (const auto& entry : failure_causes_)
+    failures.push_back({get_host(entry.first), entry.second});
+  callbacks_.on_failed(
+      describe_failures({get_host(*fatal_slot_), failure_causes_.at(*fatal_slot_)}, failures) +
+      (get_options().spare_node_count == 0 ? "" : "; no spare node is left") +
+      describe_unreached_hosts());
+}
+
+std::string RootLaunch::describe_unreached_hosts() const {
+  std::unordered_set<std::string_view> hosts;
+  for (SlotIndex slot = 0; slot < slot_count_; ++slot) hosts.insert(get_host(slot));
+  for (const auto& [slot, entry] : entries_) hosts.erase(get_host(slot));
+  for (const auto& [slot, cause] : failure_causes_) hosts.erase(get_host(slot));
+  if (hosts.empty()) return {};
+  // The root does not know which spawns a daemon has begun.
+  const bool may_have_spawns = has_pending_spawns_ || !entries_.empty();
+  return fmt::format("; {} other {} not attempted{}", hosts.size(),
+                     hosts.size() == 1 ? "host was" : "hosts were",
+                     may_have_spawns ? " or had not responded yet" : "");
 }
 
 void RootLaunch::commit_table() {
@@ -210,11 +261,8 @@ void RootLaunch::handle_timeout(uint64_t timeout_ms) {
 
 std::string RootLaunch::format_hosts(const IndexSet& slots) const {
   std::vector<std::string> hosts;
-  for (const SlotIndex slot : slots.to_vector()) {
-    if (hosts.empty() || hosts.back() != get_host(slot)) hosts.push_back(get_host(slot));
-  }
-  return fmt::format("{} {}", hosts.size() == 1 ? "host" : "hosts",
-                     format_host_ranges(hosts, kMaxHostRangeCount));
+  for (const SlotIndex slot : slots.to_vector()) hosts.push_back(get_host(slot));
+  return describe_hosts(hosts, kMaxHostRangeCount);
 }
 
 }  // namespace banyan

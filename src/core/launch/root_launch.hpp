@@ -23,8 +23,12 @@ class RootLaunch final : public SpawnTree {
  private:
   void on_tick() override;
   void on_progress(wire::LaunchProgressT progress) override;
+  void on_spawn_failed(SlotIndex slot, const std::string& cause) override;
   void on_subtree_failed(SlotIndex slot, const std::string& cause) override;
   uint32_t get_node_count() const { return slot_count_ - get_options().spare_node_count; }
+  void record_failure(SlotIndex slot, const std::string& cause);
+  void fail_when_spawns_end();
+  std::string describe_unreached_hosts() const;
   void respawn_slots(const wire::LaunchProgressT& progress);
   bool can_commit() const;
   void commit_when_confirmed();
@@ -43,11 +47,14 @@ class RootLaunch final : public SpawnTree {
   std::map<SlotIndex, NodeEntry> entries_;
   std::vector<SlotIndex> node_slots_;
   std::map<SlotIndex, std::string> failure_causes_;
+  std::optional<SlotIndex> fatal_slot_;  // of the first failure that the tree cannot tolerate
+  bool has_pending_spawns_ = false;      // valid with fatal_slot_; outlives the SpawnQueue
   IndexSet missing_slots_;
   bool is_confirming_ = false;  // can_commit has held since the last ConfirmationRequest
   Timer timeout_timer_;
   Timer omission_timer_;     // pending while a silent host without a spare is awaited
   Timer replacement_timer_;  // pending while callbacks keep arriving
+  Timer failure_timer_;      // pending while the results of pending spawns are awaited
 };
 
 }  // namespace banyan

@@ -135,7 +135,7 @@ void SpawnQueue::schedule_update() {
 bool SpawnQueue::can_begin_spawn() const {
   size_t in_flight_count = delayed_spawns_.size();
   if (spawn_delay_ == Duration::zero()) in_flight_count += started_spawns_.size() - overdue_count_;
-  return !planner_.empty() && in_flight_count < concurrency_;
+  return !is_stopped_ && !planner_.empty() && in_flight_count < concurrency_;
 }
 
 void SpawnQueue::begin_spawn() {

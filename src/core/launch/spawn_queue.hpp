@@ -32,10 +32,11 @@ class SpawnQueue {
   IndexSet withdraw_slots(SlotIndex slot);
   // While the caller defers callbacks, no child is overdue.
   void set_callbacks_deferred(bool are_deferred);
+  // Begins no further spawn. Those in flight continue.
+  void stop_spawning() { is_stopped_ = true; }
 
-  bool empty() const {
-    return planner_.empty() && delayed_spawns_.empty() && started_spawns_.empty();
-  }
+  bool empty() const { return planner_.empty() && !has_pending_spawns(); }
+  bool has_pending_spawns() const { return !delayed_spawns_.empty() || !started_spawns_.empty(); }
   bool is_awaiting_callback(SlotIndex slot) const { return started_spawns_.contains(slot); }
   IndexSet get_slots_awaiting_callback() const;
   void record_callback_latency(Duration latency);
@@ -59,6 +60,7 @@ class SpawnQueue {
   uint32_t concurrency_;
   bool is_flat_;  // no child gets a subtree
   bool are_callbacks_deferred_ = false;
+  bool is_stopped_ = false;
   Duration spawn_delay_;
   std::function<void(IndexRange)> start_child_;
   SpawnPlanner planner_;

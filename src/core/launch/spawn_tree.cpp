@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "core/launch/failure_message.hpp"
+
 namespace banyan {
 namespace {
 
@@ -137,7 +139,7 @@ IndexSet SpawnTree::get_unresponsive_slots() const {
 
 void SpawnTree::on_spawn_failed(SlotIndex slot, const std::string& cause) {
   spawn_queue_->remove_spawn(slot);
-  report_failure(slot, "cannot start the daemon: " + cause, {});
+  report_failure(slot, describe_spawn_failure(cause), {});
 }
 
 void SpawnTree::on_frame(LinkId link, const Frame& frame) {

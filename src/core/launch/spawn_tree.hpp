@@ -10,7 +10,8 @@
 // Before the commit, a failed spawn, a closed link or 10 s of silence sends a LaunchFailure to the
 // root. Each process on its path cancels its spawns and closes its children's links, and a daemon
 // that loses its parent exits. Silence is counted in heartbeat ticks, so that a process does not
-// attribute its own pause to its peers.
+// attribute its own pause to its peers. After one of its own spawns has failed, the root begins no
+// other, and briefly awaits those in flight so that its message names every host that fails.
 //
 // With serial spawns, every level of a deep tree would wait for a handshake. The Ticket then has
 // the expected Assignment, and the child spawns at once. It answers no callback until the

@@ -16,6 +16,7 @@ using testing::AllOf;
 using testing::ElementsAre;
 using testing::EndsWith;
 using testing::HasSubstr;
+using testing::StartsWith;
 
 constexpr ProcessIndex kRootProcess = 0;
 
@@ -301,10 +302,64 @@ TEST(Launch, RefusedSpawnNamesTheHostAndCause) {
       if (is_ssh) cluster.spec.options->spawn_method = wire::SpawnMethod::Ssh;
       cluster.behaviors[slot] = {.process_count = 0, .failure = "no route"};
       cluster.launch_and_run_for(2s);
-      cluster.expect_failed(
-          fmt::format("launch failed on host n{}: cannot start the daemon: no route", slot));
+      cluster.expect_failed(StartsWith(
+          fmt::format("launch failed on host n{}: cannot start the daemon: no route", slot)));
     }
   }
+}
+
+void refuse_ssh(Cluster& cluster, IndexRange slots) {
+  cluster.use_ssh();
+  for (SlotIndex slot = slots.first; slot < slots.end; ++slot) {
+    cluster.behaviors[slot] = {50ms + slot * 10us, 0, fmt::format("n{} port 22: refused", slot)};
+  }
+}
+
+TEST(LaunchFailure, NamesAllRefusingHostsAsSoonAsTheLastFails) {
+  for (const bool allows_missing_nodes : {false, true}) {
+    Cluster cluster(40);
+    cluster.spec.options->allows_missing_nodes = allows_missing_nodes;
+    refuse_ssh(cluster, {0, 40});
+    cluster.launch_and_run_for(60ms);
+    cluster.expect_failed(
+        "launch failed on hosts n[0-39]: cannot start the daemon: HOST port 22: refused");
+  }
+}
+
+TEST(LaunchFailure, CountsTheHostsThatWereNotAttempted) {
+  Cluster cluster(2000);
+  refuse_ssh(cluster, {0, 2000});
+  size_t attempt_count = 0;
+  cluster.hosts.choose_behavior = [&](ProcessIndex, const wire::TicketT& ticket) {
+    ++attempt_count;
+    return cluster.behaviors.at(ticket.slot);
+  };
+  cluster.launch_and_run_for(100ms);
+  EXPECT_EQ(attempt_count, 64U);
+  cluster.expect_failed(AllOf(HasSubstr("on hosts n"), testing::Not(HasSubstr("more")),
+                              EndsWith("22: refused; 1936 other hosts were not attempted")));
+}
+
+TEST(LaunchFailure, SeparatesOtherCausesAndDoesNotWaitForAHungHost) {
+  Cluster cluster(10);
+  refuse_ssh(cluster, {2, 7});
+  cluster.behaviors[6].failure = "unknown host key";
+  cluster.behaviors[8] = kHungSpawn;
+  cluster.launch_and_run_for(600ms);
+  cluster.expect_failed(
+      "launch failed on hosts n[2-5]: cannot start the daemon: HOST port 22: refused; host n6 "
+      "failed with another cause; 1 other host was not attempted or had not responded yet");
+}
+
+TEST(LaunchFailure, KeepsTheFirstCauseIfADaemonCrashesAfterwards) {
+  Cluster cluster(3);
+  refuse_ssh(cluster, {0, 1});
+  cluster.behaviors[2] = kHungSpawn;
+  cluster.launch_and_run_for(100ms);
+  cluster.get_daemon(1).crash();
+  cluster.network.run_for(1s);
+  cluster.expect_failed(
+      HasSubstr("on host n0: cannot start the daemon: n0 port 22: refused; host n1"));
 }
 
 TEST(Launch, SshFallsBackToTheRoot) {
@@ -531,7 +586,9 @@ TEST(SpareNodes, LaunchFailsWhenFailuresOutnumberThem) {
   cluster.spec.options->spare_node_count = 1;
   cluster.behaviors[2] = cluster.behaviors[6] = {.process_count = 0, .failure = "refused"};
   cluster.launch_and_run_for(30s);
-  EXPECT_THAT(cluster.get_root().failures, ElementsAre(EndsWith("refused; no spare node is left")));
+  EXPECT_THAT(
+      cluster.get_root().failures,
+      ElementsAre(HasSubstr("n2, n6: cannot start the daemon: refused; no spare node is left")));
   EXPECT_EQ(cluster.count_live_processes(), 0);
 }
 

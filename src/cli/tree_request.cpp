@@ -65,7 +65,9 @@ void apply_allocation(TreeRequest& request, uint32_t cpus_per_rank) {
   const bool is_in_slurm_job = os::find_variable(environment, "SLURM_JOB_ID").has_value();
   if (request.has_local_nodes || (!request.hosts.empty() && !is_in_slurm_job)) return;
   const Allocation allocation = find_allocation(environment, cpus_per_rank);
-  if (request.hosts.empty()) request.hosts = allocation.hosts;
+  if (request.hosts.empty()) {
+    request.hosts = allocation.step_hosts.empty() ? allocation.hosts : allocation.step_hosts;
+  }
   std::set<std::string_view> names;
   for (const Host& host : allocation.hosts) names.insert(host.name);
   request.has_slurm_hosts = is_in_slurm_job && allocation.is_slurm &&

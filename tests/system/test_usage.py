@@ -24,6 +24,7 @@ from harness import BANYAN
         ("--label=no", "takes no value"),
         ("--map-by numa:span", "PE=N"),
         ("--map-by ppr:2:socket", "ppr:N:node"),
+        ("--map-by ppr:8:socket:PE=4", "--ppn 16 --map-by socket:pe=4"),
         ("--cpu-bind=map_cpu:0,1", "map_cpu"),
         ("--distribution=plane=2", "block, cyclic"),
         ("--nodes 2", "1 available node"),

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include "cli/hosts/host_pattern.hpp"
 #include "cli/parsing/text_file.hpp"
@@ -74,6 +75,25 @@ HostList read_grid_engine_hosts(const std::string& path) {
 
 HostList parse_slurm_hosts(const std::string& text) { return parse_host_list(text); }
 
+// srun sets SLURM_TASKS_PER_NODE to the counts of its step, unless it has --preserve-env.
+HostList find_step_hosts(std::span<const std::string> environment, const HostList& job_hosts) {
+  if (os::find_variable(environment, "SLURM_STEP_TASKS_PER_NODE") !=
+      os::find_variable(environment, "SLURM_TASKS_PER_NODE")) {
+    return {};
+  }
+  HostList hosts;
+  parse_variable(environment, "SLURM_STEP_NODELIST",
+                 [&](const std::string& value) { hosts = parse_host_list(value); });
+  if (hosts.empty() || hosts.size() >= job_hosts.size()) return {};
+  std::map<std::string_view, const Host*> job_entries;
+  for (const Host& host : job_hosts) job_entries.emplace(host.name, &host);
+  for (Host& host : hosts) {
+    if (!job_entries.contains(host.name)) return {};
+    host = *job_entries.at(host.name);
+  }
+  return hosts;
+}
+
 struct HostSource {
   std::string_view variable;
   HostList (*parse)(const std::string& value);
@@ -97,13 +117,16 @@ Allocation find_allocation(std::span<const std::string> environment, uint32_t cp
     }
   }
   if (!allocation.is_slurm) return allocation;
-  parse_variable(environment, "SLURM_TASKS_PER_NODE",
-                 [&](const std::string& value) { limit_slot_counts(value, 1, allocation.hosts); });
   if (cpus_per_rank > 1) {
     parse_variable(environment, "SLURM_JOB_CPUS_PER_NODE", [&](const std::string& value) {
       limit_slot_counts(value, cpus_per_rank, allocation.hosts);
     });
   }
+  allocation.step_hosts = find_step_hosts(environment, allocation.hosts);
+  parse_variable(environment, "SLURM_TASKS_PER_NODE", [&](const std::string& value) {
+    limit_slot_counts(value, 1,
+                      allocation.step_hosts.empty() ? allocation.hosts : allocation.step_hosts);
+  });
   return allocation;
 }
 

@@ -8,7 +8,8 @@
 namespace banyan::cli {
 
 struct Allocation {
-  HostList hosts;  // empty outside an allocation
+  HostList hosts;       // empty outside an allocation
+  HostList step_hosts;  // of the enclosing Slurm step; empty unless it has fewer hosts than the job
   bool is_slurm = false;
 };
 

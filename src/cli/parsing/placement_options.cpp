@@ -41,6 +41,18 @@ void apply_bind_to(const std::string& value, BindingRequest& binding) {
   if (text == "depth" && !binding.unit) binding.unit = wire::CpuUnit::Automatic;
 }
 
+// Ranks are numbered before any node has reported its topology. `fields` are those of
+// ppr:N:OBJECT[:MODIFIER...].
+void reject_ranks_per_object(std::span<const std::string_view> fields) {
+  constexpr auto kObjects =
+      std::to_array<std::string_view>({"socket", "package", "numa", "l3cache"});
+  if (fields.size() < 3 || std::ranges::count(kObjects, fields[2]) == 0) return;
+  throw UsageError(
+      "ppr:{0}:{1} depends on the nodes' topology, and only ppr:N:node is supported; write --ppn "
+      "with {0} times a node's {1} count, as in \"--ppn {2} --map-by {3}\" for a count of 2",
+      fields[1], fields[2], 2 * parse_slot_count(fields[1]), fmt::join(fields.subspan(2), ":"));
+}
+
 // OBJECT, ppr:N:node or nothing, then any of :PE=N and :OVERSUBSCRIBE.
 void apply_map_by(const std::string& text, RunRequest& request) {
   const std::string lower_case_text =
@@ -50,6 +62,7 @@ void apply_map_by(const std::string& text, RunRequest& request) {
   BindingRequest& binding = request.job.binding;
   size_t first_modifier = 1;
   if (fields[0] == "ppr") {
+    reject_ranks_per_object(fields);
     if (fields.size() < 3 || fields[2] != "node") {
       throw UsageError("expected ppr:N:node, found {:?}", text);
     }

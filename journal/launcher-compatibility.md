@@ -73,8 +73,26 @@ everywhere, also with `--no-kill`. A step per host would cost 2,000 requests and
 back, so tasks announce themselves there, and a stalled step is split in two. On three nodes an MPICH job with
 one spare took 1.5 s with a stopped `slurmd` and 1.6 s with a killed one, against 0.26 s without a fault. Before,
 it failed after 20 s. The replaced srun is not killed, because its last host may just have connected. Its tasks
-outlived it when the job ended first, so they wait for stdin for only 60 s. A node that Slurm lists as down still
-prevents the step; bisecting on that error would also bisect an expired allocation down to single hosts.
+outlived it when the job ended first, so they wait for stdin for only 60 s.
 
-Left as they are: `--map-by ppr:N:socket` needs the nodes' topology before the placement, and is refused. Inside an
-srun step of fewer hosts than the job, `SLURM_TASKS_PER_NODE` contradicts the node list, which is reported.
+**A Slurm node that is down.** With `--no-kill`, Slurm removes it from the job, but not from `SLURM_JOB_NODELIST`, and
+srun fails with "Requested node configuration is not available", without naming it. Bisecting on that error would also
+bisect an expired allocation down to single hosts. Asking before every launch would cost each a request. So
+`scontrol show job` runs only after a refusal, and the step is repeated with the nodes that it lists.
+
+**A step with fewer hosts than the job.** There `SLURM_TASKS_PER_NODE` describes `SLURM_STEP_NODELIST`, which is
+now used. `--preserve-env` keeps the job's counts, so the step's list applies only if both count variables agree.
+
+`--map-by ppr:N:socket` needs the nodes' topology before the placement. The launch host's may differ, so it is
+still refused, now with the options to write instead.
+
+## The same error on many hosts
+
+The root failed at the first refusal, and so named one host of 2,000. It now begins no further spawn and waits up to
+0.5 s for those in flight. Attempting the rest would give one range, but also 2,000 failed logins. Causes are
+compared without the host's name, which ssh includes. With a script that refuses at once, 2,000 hosts fail in 19 ms
+(16 ms before), with 64 named and 1,936 counted as not attempted.
+
+Grouping the causes exposed a bug: 15 to 63 of 1,000 such scripts died of `SIGPIPE`, in five runs. asio reuses the
+state of a closed descriptor even if an event for it is queued, so the wait on a new pidfd could complete early. The
+starter then closed the process's stderr and blocked in `waitid`. It now polls the pidfd first: 0 in five runs.

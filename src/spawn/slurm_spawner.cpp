@@ -26,6 +26,16 @@ constexpr std::string_view kAnnouncementPrefix = "banyan: task started on ";
 constexpr std::chrono::milliseconds kStallTimeout{400};
 // Ends the tasks of a replaced step, whose stdin stays open after its srun is killed.
 constexpr std::chrono::seconds kTicketTimeout{60};
+constexpr std::chrono::seconds kNodeQueryTimeout{5};
+// Writes the job's current nodes to stderr, one per line. SLURM_JOB_NODELIST is never updated, and
+// squeue would apply the filters in the user's SQUEUE_* variables.
+constexpr const char* kNodeQueryScript =
+    R"sh(scontrol show job "$SLURM_JOB_ID" | sed -n 's/^ *NodeList=//p' |)sh"
+    R"sh( while read -r list; do scontrol show hostnames "$list"; done >&2)sh";
+
+bool tolerates_failures(const wire::SlurmStepT& step) {
+  return step.ticket->options->spare_node_count != 0 || step.ticket->options->allows_missing_nodes;
+}
 
 std::vector<std::string> make_srun_command(const wire::SlurmStepT& step) {
   size_t host_count = 0;
@@ -35,8 +45,7 @@ std::vector<std::string> make_srun_command(const wire::SlurmStepT& step) {
     patterns.push_back(std::move(range.pattern));
   }
   const wire::TreeOptionsT& options = *step.ticket->options;
-  const bool may_split =
-      host_count > 1 && (options.spare_node_count != 0 || options.allows_missing_nodes);
+  const bool may_split = host_count > 1 && tolerates_failures(step);
   return {"srun", "--job-name=banyan", fmt::format("--nodelist={}", fmt::join(patterns, ",")),
           fmt::format("--nodes={}", host_count), fmt::format("--ntasks={}", host_count),
           "--ntasks-per-node=1",
@@ -79,31 +88,56 @@ void SlurmSpawner::start_step(wire::SlurmStepT spec) {
       [this, &step](std::string_view line) { handle_stderr_line(step, line); });
 }
 
+wire::SlurmStepT SlurmSpawner::select_hosts(const Step& step, bool is_silent) {
+  wire::SlurmStepT part;
+  part.ticket = std::make_unique<wire::TicketT>(*step.spec.ticket);
+  for (size_t index = 0; index < step.spec.slots.size(); ++index) {
+    if (step.silent_hosts.contains(step.spec.hosts[index]) != is_silent) continue;
+    part.slots.push_back(step.spec.slots[index]);
+    part.hosts.push_back(step.spec.hosts[index]);
+  }
+  return part;
+}
+
 // The old srun keeps running: if its last host has just started, its daemons may be the first to
 // call back.
 bool SlurmSpawner::split_step(Step& step) {
-  if (step.is_replaced || step.silent_hosts.empty() ||
-      step.silent_hosts.size() == step.host_count) {
-    return false;
-  }
+  if (step.is_replaced || !step.is_partly_silent()) return false;
   step.is_replaced = true;
-  for (const bool is_silent : {false, true}) {
-    wire::SlurmStepT part;
-    part.ticket = std::make_unique<wire::TicketT>(*step.spec.ticket);
-    for (size_t index = 0; index < step.spec.slots.size(); ++index) {
-      if (step.silent_hosts.contains(step.spec.hosts[index]) != is_silent) continue;
-      part.slots.push_back(step.spec.slots[index]);
-      part.hosts.push_back(step.spec.hosts[index]);
-    }
-    start_step(std::move(part));
-  }
+  for (const bool is_silent : {false, true}) start_step(select_hosts(step, is_silent));
   return true;
 }
 
 void SlurmSpawner::handle_exit(Step& step, const std::string& failure) {
   if (step.is_replaced || split_step(step)) return;
-  for (const SlotIndex slot : step.spec.slots) {
-    report_failure(slot, failure.empty() ? "srun exited with status 0" : failure);
+  if (!failure.empty() && step.host_count > 1 && !step.silent_hosts.empty()) {
+    query_job_nodes(step, failure);
+  } else {
+    report_failures(step.spec, failure.empty() ? "srun exited with status 0" : failure);
+  }
+}
+
+void SlurmSpawner::query_job_nodes(Step& step, const std::string& failure) {
+  // An unresponsive slurmctld must not turn srun's error into a launch timeout.
+  step.stall_timer.start(kNodeQueryTimeout,
+                         [this, &step, failure] { report_failures(step.spec, failure); });
+  step.node_query.emplace(
+      context_, std::vector<std::string>{"/bin/sh", "-c", kNodeQueryScript}, Frame{},
+      [this, &step, failure](const std::string&) { handle_node_list(step, failure); },
+      [&step](std::string_view host) { step.silent_hosts.erase(std::string(host)); });
+}
+
+void SlurmSpawner::handle_node_list(Step& step, const std::string& failure) {
+  if (step.is_replaced || !step.stall_timer.is_pending()) return;
+  step.stall_timer.cancel();
+  if (!step.is_partly_silent()) {
+    report_failures(step.spec, failure);
+    return;
+  }
+  report_failures(select_hosts(step, /*is_silent=*/true),
+                  "Slurm has removed the node from the job's allocation");
+  if (!step.is_replaced && tolerates_failures(step.spec)) {
+    start_step(select_hosts(step, /*is_silent=*/false));
   }
 }
 
@@ -122,6 +156,10 @@ void SlurmSpawner::handle_stderr_line(Step& step, std::string_view line) {
   if (error == std::errc{} && slot_end != line.end()) {
     report_failure(slot, {slot_end + 1, line.end()});
   }
+}
+
+void SlurmSpawner::report_failures(const wire::SlurmStepT& spec, const std::string& cause) {
+  for (const SlotIndex slot : spec.slots) report_failure(slot, cause);
 }
 
 void SlurmSpawner::report_failure(SlotIndex slot, const std::string& cause) {

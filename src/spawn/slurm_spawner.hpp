@@ -4,6 +4,9 @@
 // srun forwards stdin, and so the ticket, only once every host has started its task. One hung host
 // therefore blocks a whole step. In a tree that tolerates failures, tasks first announce themselves
 // on stderr, and a stalled step is replaced by one for those hosts and one for the silent ones.
+//
+// Slurm removes a node that is down from an allocation with --no-kill, and refuses a step that
+// names it. After a refusal, scontrol lists the job's nodes and the step is repeated with those.
 #pragma once
 
 #include <list>
@@ -31,19 +34,29 @@ class SlurmSpawner final : public Spawner {
   struct Step {
     Step(wire::SlurmStepT step_spec, Scheduler& scheduler);
 
+    bool is_partly_silent() const {
+      return !silent_hosts.empty() && silent_hosts.size() != host_count;
+    }
+
     wire::SlurmStepT spec;
     std::set<std::string> silent_hosts;
     size_t host_count;
     Timer stall_timer;
     bool is_replaced = false;  // or cancelled: its events are ignored
     std::optional<Starter> srun;
+    std::optional<Starter> node_query;
   };
 
+  static wire::SlurmStepT select_hosts(const Step& step, bool is_silent);
   void start_step(wire::SlurmStepT spec);
   // Returns false, and does nothing, unless `step` has both announced and silent hosts.
   bool split_step(Step& step);
+  // Removes the job's current nodes from step.silent_hosts, then calls handle_node_list.
+  void query_job_nodes(Step& step, const std::string& failure);
+  void handle_node_list(Step& step, const std::string& failure);
   void handle_stderr_line(Step& step, std::string_view line);
   void handle_exit(Step& step, const std::string& failure);
+  void report_failures(const wire::SlurmStepT& spec, const std::string& cause);
   void report_failure(SlotIndex slot, const std::string& cause);
 
   asio::io_context& context_;

@@ -144,6 +144,41 @@ def test_hung_slurmd_affects_only_its_own_host(
     assert result.get_sorted_lines() == ["nid01", "nid03"]
 
 
+@pytest.mark.parametrize(
+    ("option", "expected_status", "expected_text", "expected_hosts"),
+    [
+        ("--spare-nodes=1", 0, "spare host nid03 replaces nid02", ["nid01", "nid03"]),
+        ("--members=3", 125, "member 1: launch failed on host nid02", ["nid01", "nid03"]),
+        ("--spare-nodes=0", 125, "launch failed on host nid02", []),
+    ],
+)
+def test_node_that_is_down_affects_only_its_own_host(
+    banyan, slurm, option, expected_status, expected_text, expected_hosts
+):
+    script = 'scontrol update nodename=nid02 state=down reason=test && "$@"'
+    prefix = [*slurm.prefix, *SALLOC, "--no-kill", "sh", "-c", script, "sh"]
+    result = banyan.run_job(option, "--ppn=1", "sh", "-c", PRINT_HOST, prefix=prefix)
+    assert result.exit_status == expected_status
+    assert expected_text in result.stderr
+    assert "Slurm has removed the node" in result.stderr
+    assert result.get_sorted_lines() == expected_hosts
+
+
+@pytest.mark.parametrize(
+    ("step_options", "options", "expected_hosts"),
+    [
+        ("--nodes=2 --ntasks=4 --relative=1", "", ["nid02", "nid02", "nid03", "nid03"]),
+        ("--nodes=1 --ntasks=2", "--hosts=nid[01-03]", NODES),
+        ("--nodes=1 --ntasks=2 --preserve-env", "--ppn=1", NODES),
+    ],
+)
+def test_launch_inside_a_smaller_step(banyan, slurm, step_options, options, expected_hosts):
+    first_task_only = ["sh", "-c", '[ "$SLURM_PROCID" != 0 ] || exec "$@"', "sh"]
+    prefix = [*slurm.prefix, *SALLOC, "srun", *step_options.split(), *first_task_only]
+    result = banyan.run_job(*options.split(), "sh", "-c", PRINT_HOST, prefix=prefix)
+    assert result.assert_success().get_sorted_lines() == expected_hosts
+
+
 def test_failure_of_one_task_is_reported_before_the_timeout(banyan, slurm):
     """The root and two of the three daemons get a port."""
     result = banyan.run_job("--port-range", "7100-7102", "true", prefix=[*slurm.prefix, *SALLOC])

@@ -158,6 +158,31 @@ refuses to open if both lists are set, from any source, and variables take prece
   interfaces, so it needs no system call. It conflicts only with an exclude list, in a file or a wrapper
   script, that omits loopback, which Open MPI's release notes forbid.
 
+A file with `btl_tcp_if_exclude=docker0` did fail with that default. An empty `btl_tcp_if_exclude` variable beside
+it fails too (4.1.4): the check compares the sources of the two lists, not their values. So no value is free of
+conflicts, and the daemon now sets none if a variable or a parameter file has either list. It cannot know the
+installation behind a wrapper, so it searches all that the environment refers to. A match in an unused installation
+gives Open MPI's own behaviour. Jobs on one node get no list, and skip the search.
+
+## A wrapper that clears the environment
+
+Two ranks of a program that prints its world size:
+
+| Library and wrapper | banyan | The library's launcher |
+|---|---|---|
+| MPICH 4.0.2, `env -i` | size 1 twice, status 0 | the same |
+| Open MPI 4.1.4, `env -i PATH=... HOME=...` | size 1 twice, status 0 | the same |
+| Open MPI 4.1.4, `env -i` | fails: its singleton daemon finds no ssh | not run |
+
+Such a process sends nothing to the daemon, so only observation from outside remains. None of these was built:
+
+| Option | Why not |
+|---|---|
+| Scan `/proc` for descendants that map `libmpi` and lack the variables | It misses short programs and static links. A mapped library is no `MPI_Init`, and a deliberate singleton in a task farm looks the same |
+| Intercept `execve` with ptrace or seccomp | Every job would pay. ptrace excludes debuggers, and both disable setuid programs such as container runtimes |
+| `LD_PRELOAD` or `LD_AUDIT` | They are variables too |
+| Refuse `env -i` in the command line | It is valid without MPI, and invisible inside a script |
+
 ## MPI_Abort returns in MPICH 5
 
 Its ch4 device writes `cmd=abort` and returns to the program; Hydra kills the rank at once. banyan reports an

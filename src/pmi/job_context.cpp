@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "core/node.hpp"
-#include "os/environment.hpp"
 #include "wire/rank_protocol.hpp"
 
 namespace banyan::pmi {
@@ -32,13 +31,6 @@ Scheduler& JobContext::get_scheduler() const { return node_.mesh.get_scheduler()
 NodeIndex JobContext::get_node_index() const { return node_.mesh.get_self(); }
 
 const Segment& JobContext::get_segment() const { return *node_.store.get_segment(job_.id); }
-
-bool JobContext::has_user_variable(std::string_view name) const {
-  return os::find_variable(job_.spec.environment, name) ||
-         std::ranges::any_of(job_.spec.programs, [&](const auto& program) {
-           return os::find_variable(program->environment, name).has_value();
-         });
-}
 
 void JobContext::add_default_variable(std::string_view name, std::string_view value) {
   default_variables_.push_back(fmt::format("{}={}", name, value));

@@ -32,8 +32,6 @@ class JobContext {
   // The PMI-1 KVS name and the PMIx namespace. Other users cannot guess it.
   const std::string& get_job_name() const { return job_name_; }
   const Segment& get_segment() const;
-  // Whether the environment of the job, or of any of its programs, has `name`.
-  bool has_user_variable(std::string_view name) const;
   // Ranks get this variable unless the user has set `name` for them.
   void add_default_variable(std::string_view name, std::string_view value);
   std::span<const std::string> get_default_variables() const { return default_variables_; }

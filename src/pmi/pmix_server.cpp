@@ -11,6 +11,7 @@
 #include "os/environment.hpp"
 #include "os/io.hpp"
 #include "os/random.hpp"
+#include "pmi/open_mpi_parameters.hpp"
 #include "pmi/pmix_library.hpp"
 #include "wire/pmi_generated.h"
 
@@ -36,6 +37,18 @@ std::vector<std::string> make_helper_environment(std::vector<std::string> enviro
   });
   environment.insert(environment.end(), {"PMIX_MCA_gds=hash", "PMIX_MCA_psec=native"});
   return environment;
+}
+
+bool has_interface_list(const wire::JobSpecT& spec) {
+  return std::ranges::any_of(spec.programs, [&](const auto& program) {
+    std::vector<std::string> environment = program->environment;
+    environment.insert(environment.end(), spec.environment.begin(), spec.environment.end());
+    const auto directory =
+        std::filesystem::path(spec.working_directory) / program->working_directory;
+    return std::ranges::any_of(
+        std::array{"btl_tcp_if_include", "btl_tcp_if_exclude"},
+        [&](const char* name) { return has_open_mpi_parameter(environment, name, directory); });
+  });
 }
 
 std::string_view get_last_line(std::string_view text) {
@@ -70,12 +83,12 @@ void PmixServer::build_job_variables(uint16_t port, MachineProperties machine) {
   }
   // The treematch component exits when it cannot get the PMIX_NODEID of a remote rank, which is not
   // registered in a large job and which OpenPMIx 4.2.2 never returns.
-  if (context_.get_job().map.get_all_nodes().size() > 1) {
-    context_.add_default_variable("OMPI_MCA_topo", "basic");
-  }
+  const bool has_remote_ranks = context_.get_job().map.get_all_nodes().size() > 1;
+  if (has_remote_ranks) context_.add_default_variable("OMPI_MCA_topo", "basic");
   if (machine.is_oversubscribed) context_.add_default_variable("OMPI_MCA_mpi_oversubscribe", "1");
   // The TCP transport excludes loopback by default, and refuses to have both interface lists.
-  if (machine.is_loopback_only && !context_.has_user_variable("OMPI_MCA_btl_tcp_if_exclude")) {
+  if (machine.is_loopback_only && has_remote_ranks &&
+      !has_interface_list(context_.get_job().spec)) {
     context_.add_default_variable("OMPI_MCA_btl_tcp_if_include", "lo");
   }
 }

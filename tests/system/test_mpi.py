@@ -57,6 +57,14 @@ def test_mpmd_programs_share_a_world_and_know_their_number(mpi, program):
     assert result.get_sorted_lines() == describe_ranks([[0, 1], [2, 3]], [0, 1, 1, 1])
 
 
+def test_interface_list_in_a_parameter_file_works_with_only_loopback(mpi, program, tmp_path):
+    (tmp_path / ".openmpi").mkdir()
+    (tmp_path / ".openmpi/mca-params.conf").write_text("btl_tcp_if_exclude = sppp\n")
+    result = mpi.run_job(*TWO_BY_TWO, "-x", f"HOME={tmp_path}", program, "describe")
+    assert result.assert_success().get_sorted_lines() == EXPECTED_LINES
+    assert result.stderr == ""
+
+
 def test_rank_can_launch_an_mpi_job(mpi, program):
     result = mpi.run_job("-n", 1, BANYAN, "run", *TWO_BY_TWO, program, "describe").assert_success()
     assert result.get_sorted_lines() == EXPECTED_LINES

@@ -135,6 +135,29 @@ def test_open_mpi_gets_loopback_only_without_another_interface_or_list(
     assert result.assert_success().stdout.splitlines() == 2 * [expected_list]
 
 
+@pytest.mark.parametrize(
+    ("variable", "path", "content", "expected_list"),
+    [
+        ("HOME={}", ".openmpi/mca-params.conf", "btl_tcp_if_exclude = sppp", ""),
+        ("HOME={}", ".openmpi/mca-params.conf", "btl_tcp_if_include = eth7", ""),
+        ("HOME={}", ".openmpi/mca-params.conf", "# btl_tcp_if_exclude = sppp", "lo"),
+        ("OPAL_PREFIX={}", "etc/openmpi-mca-params.conf", "btl_tcp_if_exclude=sppp", ""),
+        ("PATH=/bin:{}/bin", "etc/openmpi-mca-params.conf", "btl_tcp_if_exclude=sppp", ""),
+        ("OMPI_MCA_mca_base_param_files=a,b", "b", "btl_tcp_if_exclude=sppp", ""),
+    ],
+)
+def test_open_mpi_gets_no_loopback_list_if_a_parameter_file_has_a_list(
+    banyan, network, tmp_path, variable, path, content, expected_list
+):
+    for name in ("bin", "etc", ".openmpi"):
+        (tmp_path / name).mkdir()
+    (tmp_path / path).write_text(content)
+    options = ("--local-nodes=2", "--wdir", tmp_path, "-x", variable.format(tmp_path))
+    command = ("sh", "-c", "echo $OMPI_MCA_btl_tcp_if_include")
+    result = banyan.run_job(*options, *command, prefix=network.launch_host.prefix)
+    assert result.assert_success().stdout.splitlines() == 2 * [expected_list]
+
+
 @pytest.mark.parametrize(("rank_count", "expected_line"), [(1, ""), (2, "1 1 1")])
 def test_libraries_yield_only_if_ranks_share_a_cpu(banyan, rank_count, expected_line):
     script = (

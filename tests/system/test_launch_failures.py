@@ -53,8 +53,10 @@ def test_refused_spawn(mock_ssh, start_job, host):
 
 
 def test_same_refusal_on_all_hosts_is_one_line_with_a_range(banyan, mock_ssh):
+    barrier = 'until [ $(wc -l < "$directory/hosts.log") = 4 ]; do sleep 0.01; done'
     for host in ("n1", "n2", "n3", "n4"):
-        mock_ssh.set_login_script(host, f"echo connect to host {host}: refused >&2; exit 255")
+        refusal = f"echo connect to host {host}: refused >&2; exit 255"
+        mock_ssh.set_login_script(host, f"{barrier}; {refusal}")
     result = banyan.run_job(*mock_ssh.get_options("n[1-4]"), "true")
     result.assert_failure(125, "on hosts n[1-4]: ", "connect to host HOST: refused")
     assert len(result.stderr.splitlines()) == 1

@@ -194,8 +194,9 @@ void RootLaunch::on_subtree_failed(SlotIndex slot, const std::string& cause) {
   failure_causes_.emplace(slot, cause);
   std::vector<HostFailure> failures;
   failures.reserve(failure_causes_.size());
-  for (const auto& entry : failure_causes_)
+  for (const auto& entry : failure_causes_) {
     failures.push_back({get_host(entry.first), entry.second});
+  }
   callbacks_.on_failed(
       describe_failures({get_host(*fatal_slot_), failure_causes_.at(*fatal_slot_)}, failures) +
       (get_options().spare_node_count == 0 ? "" : "; no spare node is left") +

@@ -21,10 +21,13 @@ function(add_schemas)
   add_custom_command(
     OUTPUT ${headers}
     COMMAND ${FLATC} --cpp --scoped-enums --gen-object-api --gen-name-strings
-            -o ${generated_directory}/staging ${schemas}
+            --cpp-include wire/verify_vector.hpp -o ${generated_directory}/staging ${schemas}
+    COMMAND sed --in-place "s/verifier\\.VerifyVector(/banyan::verify_vector(verifier, /"
+            ${staged_headers}
     COMMAND ${CMAKE_COMMAND} -E copy_if_different ${staged_headers} ${generated_directory}/wire
     DEPENDS ${schemas}
-    COMMENT "Compiling wire schemas")
+    COMMENT "Compiling wire schemas"
+    VERBATIM)
   add_library(banyan_schemas INTERFACE ${headers})
   target_include_directories(banyan_schemas SYSTEM INTERFACE ${generated_directory})
   target_include_directories(banyan_schemas INTERFACE ${PROJECT_SOURCE_DIR}/src

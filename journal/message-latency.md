@@ -109,8 +109,13 @@ after a frame with a full fragment, so fences and floods of smaller messages are
 
 On a third VM the two commits together gained less: 942 to 997 MB/s in 24 alternating samples each, with overlapping
 quartiles (831 to 976, 901 to 1,075). Five full runs there reached 79 and 84% of TCP, but mostly because its TCP was slower
-(1,321 and 1,244 MB/s). Against the second VM's TCP the goal is still missed. Neither commit was measured on one-core VMs.
-AES-GCM with 256-bit VAES, which this CPU has, was not tried.
+(1,321 and 1,244 MB/s). Against the second VM's TCP the goal is still missed. AES-GCM with 256-bit VAES, which this
+CPU has, is in neither OpenSSL 3.0 nor Debian's IPsec library 1.3.
+
+On four pairs of one-core VMs, with 20 alternating samples each, the two commits raised the median from 120 to 128 MB/s (93 to 139,
+106 to 153). The p99 of a ping-pong beside the stream stayed at 36 to 38 ms, but its p50 rose from about 3.5 to 4.5 ms. That p99 is
+10 to 20 times the idle one. Plain TCP streams there show stalls of the same length, so the guess is the network's tunnel;
+it was not traced. The published ratio is lower because the farthest ping-pong has a relay, and so a higher idle p99.
 
 ## Barriers
 

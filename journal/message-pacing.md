@@ -102,6 +102,48 @@ rate is the window divided by the round trip, which has 3.5 hops on 64 VMs and 2
 Direct links were worse there (1,661, with the old pacer), because 3,072 messages cannot fill 63 of them.
 
 The cost is in the incast's tail: on the VMs its p50 fell from 473 to 122 ms, but its p99 rose from 768 to 1,086 ms.
+[message-fairness.md](message-fairness.md) has the cause and the fix.
+
+## Further attempts at the growth
+
+With 64 B and window 8, a VM of 64 was 26% idle, and no function took over 2.5% of the rest. By the cost model, 3x needs
+a window of 3,072 messages every 23 ms. That is about 20 ms of work for the mean VM, and the VMs differ by 2x. Cheaper
+messages would help 16 VMs more than 64. So only the pacing constants were varied. Medians of 3 or 4 alternating runs on
+64 VMs, in thousands/s; each column is from its own set of VMs.
+
+| Factor, smallest answer delay | Set 1 | Set 2 | Set 3 | Set 3: 16 VMs | Set 3: halo, all-to-all p50 (ms) |
+|---|---|---|---|---|---|
+| 0.5, 6 ms (kept) | 5,703 | 5,910 | 5,428 | 2,630 | 7.0, 41 |
+| 0.5, 4 ms | | | 5,515 | 2,697 | 6.9, 38 |
+| 1, 6 ms | 6,013 | 6,063 | | | |
+| 1, 4 ms | | 6,438 | 5,796 | 2,870 | 8.6, 34 |
+| 1, 9 ms | | 5,888 | | | |
+| 2, 6 ms | | 5,725 | | | |
+| 2, 3 ms | | 6,353 | | | |
+
+A factor of 1 gains 3 to 9%, on 16 VMs too, so the growth does not change. It slows a halo exchange by a fifth and was rejected.
+
+The rate at window 32 was below that at 24: near the threshold some nodes used direct links and others relays, which is
+slower than either. A lower threshold only moves that dip (8 KiB: 6,388 for 8,651 at window 16). A wider hysteresis removes it.
+
+| Direct links from / until a backlog of | Window 16 | 24 | 32 | 48 |
+|---|---|---|---|---|
+| 16 / 8 KiB | 9,246 | 10,165 | 8,892 | 13,461 |
+| 16 / 4 KiB (kept, c1d040a) | 9,123 | 10,145 | 10,673 | 12,855 |
+| 12 / 4 KiB | 9,091 | 9,602 | 11,243 | 13,042 |
+| Never | 9,132 | 10,355 | 10,552 | 11,083 |
+
+It gains 20% at window 32 and costs 4% at 48.
+
+## Clock steps
+
+The monotonic clock of a suspended or migrated machine steps relative to its peers'. The guess was that the pacer would take
+that for a queue. A unit test showed the opposite: one direction's minimum delay fell at once and the other's aged by
+0.5 ms/s, so their sum, the round trip, was clamped to zero, and both ends stopped pacing for 2,000 times the step.
+A negative sum now restarts the link's minimum. A step below one round trip still ages away, within 2,000 round trips.
+
+The mesh fuzzer found two more defects: corrupted pacing times overflowed, and a packet whose origin was its destination
+made the search for a next hop loop forever. Both are now ignored.
 
 ## A resend after a pause
 

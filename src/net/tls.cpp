@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <openssl/err.h>
-#include <openssl/kdf.h>
 #include <openssl/ssl.h>
 
 #include <cstring>
@@ -29,11 +28,7 @@ TlsContext::TlsContext(std::vector<uint8_t> key, bool has_forward_secrecy)
   if (key_.empty()) throw std::runtime_error("the network key is empty");
 }
 
-TlsContext::~TlsContext() {
-  SSL_CTX_free(context_);
-  EVP_CIPHER_free(algorithms_.cipher);
-  EVP_KDF_free(algorithms_.key_derivation);
-}
+TlsContext::~TlsContext() { SSL_CTX_free(context_); }
 
 void TlsContext::initialize() {
   const std::scoped_lock lock(mutex_);
@@ -62,11 +57,6 @@ void TlsContext::initialize() {
   SSL_CTX_clear_options(context.get(), SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   SSL_CTX_set_options(context.get(), SSL_OP_NO_TICKET);
   if (!has_forward_secrecy_) SSL_CTX_set_options(context.get(), SSL_OP_ALLOW_NO_DHE_KEX);
-  algorithms_ = {EVP_CIPHER_fetch(nullptr, "AES-128-GCM", load_vaes_gcm_provider()),
-                 EVP_KDF_fetch(nullptr, "TLS13-KDF", nullptr)};
-  check_result(algorithms_.cipher != nullptr && algorithms_.key_derivation != nullptr,
-               "fetch the record algorithms");
-  SSL_CTX_set_keylog_callback(context.get(), TlsSession::handle_secret);
   context_ = context.release();
 }
 
@@ -125,10 +115,10 @@ struct TlsSession::Callbacks {
     return 1;
   }
 
+  // Without an output, the data is the alert of a failed decryption, and is dropped.
   static int write_output(BIO* bio, const char* data, size_t size, size_t* written_size) {
     const auto* bytes = reinterpret_cast<const uint8_t*>(data);
-    std::vector<uint8_t>* output = get_owner(bio).output_;
-    output->insert(output->end(), bytes, bytes + size);
+    if (auto* output = get_owner(bio).output_) output->insert(output->end(), bytes, bytes + size);
     *written_size = size;
     return 1;
   }
@@ -148,9 +138,7 @@ struct TlsSession::Callbacks {
 };
 
 TlsSession::TlsSession(TlsContext& context, Role role, ByteSpan identity)
-    : context_(context),
-      identity_(identity.begin(), identity.end()),
-      records_(context.algorithms_) {
+    : context_(context), identity_(identity.begin(), identity.end()) {
   context.initialize();
   static const BIO_METHOD* const bio_method = Callbacks::create_bio_method();
   ssl_ = SSL_new(context.context_);
@@ -174,25 +162,6 @@ TlsSession::TlsSession(TlsContext& context, Role role, ByteSpan identity)
 
 TlsSession::~TlsSession() { SSL_free(ssl_); }
 
-// `line` is "LABEL CLIENT_RANDOM SECRET" in hexadecimal, the only form in which libssl exports
-// them.
-void TlsSession::handle_secret(const SSL* ssl, const char* line) {
-  const bool is_client_secret = std::string_view(line).starts_with("CLIENT_TRAFFIC_SECRET_0 ");
-  if (!is_client_secret && !std::string_view(line).starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
-  TlsSession& session = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
-  TlsRecordCipher& cipher = is_client_secret == (SSL_is_server(ssl) == 0)
-                                ? session.records_.get_encryptor()
-                                : session.records_.get_decryptor();
-  TlsRecordCipher::Secret secret{};
-  size_t size = 0;
-  if (OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, std::strrchr(line, ' ') + 1,
-                            '\0') == 1 &&
-      size == secret.size() && cipher.set_secret(secret)) {
-    ++session.secret_count_;
-  }
-  OPENSSL_cleanse(secret.data(), secret.size());
-}
-
 TlsSession::HandshakeStatus TlsSession::advance_handshake(ByteSpan& input,
                                                           std::vector<uint8_t>& output) {
   input_ = input;
@@ -201,9 +170,7 @@ TlsSession::HandshakeStatus TlsSession::advance_handshake(ByteSpan& input,
   input = std::exchange(input_, {});
   output_ = nullptr;
   if (result == 1) {
-    if (SSL_session_reused(ssl_) != 1 || secret_count_ != 2) return HandshakeStatus::kFailed;
-    SSL_free(std::exchange(ssl_, nullptr));
-    return HandshakeStatus::kComplete;
+    return SSL_session_reused(ssl_) == 1 ? HandshakeStatus::kComplete : HandshakeStatus::kFailed;
   }
   if (SSL_get_error(ssl_, result) == SSL_ERROR_WANT_READ) return HandshakeStatus::kIncomplete;
   const int reason = ERR_GET_REASON(ERR_peek_error());
@@ -212,6 +179,28 @@ TlsSession::HandshakeStatus TlsSession::advance_handshake(ByteSpan& input,
   return reason == SSL_R_TLSV1_ALERT_DECRYPT_ERROR || reason == SSL_R_SSLV3_ALERT_ILLEGAL_PARAMETER
              ? HandshakeStatus::kKeyRejected
              : HandshakeStatus::kFailed;
+}
+
+std::optional<size_t> TlsSession::decrypt_bytes(ByteSpan& input, std::span<uint8_t> plaintext) {
+  if (input.empty() && SSL_pending(ssl_) == 0) return 0;
+  input_ = input;
+  size_t size = 0;
+  const int result = SSL_read_ex(ssl_, plaintext.data(), plaintext.size(), &size);
+  input = std::exchange(input_, {});
+  if (result == 1) return size;
+  if (SSL_get_error(ssl_, result) == SSL_ERROR_WANT_READ) return 0;
+  ERR_clear_error();
+  return std::nullopt;
+}
+
+bool TlsSession::encrypt_bytes(ByteSpan plaintext, std::vector<uint8_t>& output) {
+  if (++record_count_ % kRecordsPerKey == 0) SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED);
+  output_ = &output;
+  size_t size = 0;
+  const int result = SSL_write_ex(ssl_, plaintext.data(), plaintext.size(), &size);
+  output_ = nullptr;
+  if (result != 1) ERR_clear_error();
+  return result == 1;
 }
 
 }  // namespace banyan::net

@@ -1,5 +1,4 @@
 // TLS 1.3 with an external pre-shared key and AES-128-GCM, without certificates, tickets or I/O.
-// libssl performs the handshake, and then passes its traffic secrets to a TlsRecordLayer.
 #pragma once
 
 #include <openssl/types.h>
@@ -10,9 +9,14 @@
 #include <optional>
 #include <vector>
 
-#include "net/tls_record_layer.hpp"
+#include "wire/bytes.hpp"
 
 namespace banyan::net {
+
+inline constexpr size_t kMaxTlsPlaintextBytes = 16384;
+inline constexpr size_t kTlsRecordOverheadBytes = 22;  // header, content type and tag
+// Well below AES-GCM's limit of records per key. OpenSSL does not update keys by itself.
+inline constexpr uint64_t kRecordsPerKey = uint64_t{1} << 18;
 
 // Thread-safe. Initializes OpenSSL on first use, so that a daemon spawns its children before that.
 class TlsContext {
@@ -35,7 +39,6 @@ class TlsContext {
   std::mutex mutex_;
   std::array<uint8_t, 32> pre_shared_key_{};
   SSL_CTX* context_ = nullptr;
-  TlsAlgorithms algorithms_;
 };
 
 class TlsSession {
@@ -49,28 +52,19 @@ class TlsSession {
   TlsSession& operator=(const TlsSession&) = delete;
   ~TlsSession();
 
-  // Consumes ciphertext from the front of `input` and appends ciphertext to `output`. Must not be
-  // called again after kComplete.
+  // These consume ciphertext from the front of `input` and append ciphertext to `output`.
   HandshakeStatus advance_handshake(ByteSpan& input, std::vector<uint8_t>& output);
-  // As in TlsRecordLayer. Both require a complete handshake.
-  std::optional<size_t> decrypt_bytes(ByteSpan& input, std::span<uint8_t> plaintext) {
-    return records_.decrypt_bytes(input, plaintext);
-  }
-  [[nodiscard]] bool encrypt_bytes(ByteSpan plaintext, std::vector<uint8_t>& output) {
-    return records_.encrypt_bytes(plaintext, output);
-  }
+  // Returns the size of the plaintext, 0 once `input` is exhausted, or nullopt on an error.
+  std::optional<size_t> decrypt_bytes(ByteSpan& input, std::span<uint8_t> plaintext);
+  [[nodiscard]] bool encrypt_bytes(ByteSpan plaintext, std::vector<uint8_t>& output);
 
  private:
-  friend class TlsContext;
   struct Callbacks;
-
-  static void handle_secret(const SSL* ssl, const char* line);
 
   const TlsContext& context_;
   std::vector<uint8_t> identity_;
-  SSL* ssl_ = nullptr;  // until the handshake is complete
-  TlsRecordLayer records_;
-  int secret_count_ = 0;  // that records_ has accepted
+  SSL* ssl_ = nullptr;
+  uint64_t record_count_ = 0;
   // Set during a call, for the BIO.
   ByteSpan input_;
   std::vector<uint8_t>* output_ = nullptr;

@@ -145,3 +145,5 @@ After a tmpfs had taken the memory that was already backed, banyan took 6.29 s i
 fence-data.md records one failure without a cause. At commit a2ffd80 of that series, 2 of 3 launches fail with
 "the root daemon on launch-host sent a malformed frame". That matches its launcher's missing handler for the
 status frame, which the root sends when the tree takes over a second.
+
+table-folios.md corrects the 256 KiB folios, which Linux 6.18 does not allocate. tls-records.md builds the record layer.

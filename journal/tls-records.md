@@ -42,3 +42,19 @@ In the untimed first round, while the virtual CPUs waited for the host, one laun
 12.0 s with this change. The latter used only 80 s of CPU time, and its phases were not recorded. The suspect is the
 serialized exits of table-folios.md. It did not recur in 100 launches of 256 x 4 (worst 0.63 s) or in 20 of 256 x 64 on
 the shared VM (worst 8.1 s, of which up to 3.1 s were exits).
+
+## Together with table-folios.md
+
+Quiet VM without AVX-512, four alternating rounds. Commit 38499cf also includes other work. Median (worst) of eight runs in the
+first two rows, and otherwise the median of the rounds' medians:
+
+| Job | c496fe2 | 38499cf | CPU seconds |
+|---|---|---|---|
+| 256 x 64 | 2.24 (2.29) s | 2.17 (2.23) s | 64.3, 62.0 |
+| 2,000 x 1 | 2.11 (2.20) s | 2.05 (2.16) s | 63.6, 61.0 |
+| 16 x 16, 262 MB, `table` | 729 ms | 666 ms | 11.7, 10.7 |
+| 64 x 64: `sparse`, `table`, `all` | 457, 456, 790 ms | 452, 445, 782 ms | |
+| 4 x 4 `sparse`; one local `true` | 65.0; 5.2 ms | 64.7; 5.2 ms | |
+
+Hydra 5 took 8.28 s at 256 x 64, so five times its speed would be 1.66 s, or at most 53 CPU seconds. Starting and ending the
+ranks' processes alone takes about 27.

@@ -288,10 +288,11 @@ Two more faults appeared only later:
 | `attached-failover-twice` 100372 | The same, for the lost root's host. | It bypasses the lower nodes too. Slowest of 12,000 other seeds: 9.60 s. |
 | `attached-failover-twice` 15640 | A node resumed after its death was accepted but not committed. Its candidate won, declared it dead, and ended with it. | A node that has voted for a death rejects that node's pings. Not measured separately. |
 
+A tree that is not resident had the first of these faults too, so the rule now applies to every tree. Of 12,000 schedules
+of `outage-in-hidden-tree`, 18 failed without it and none with it.
+
 Not fixed:
 
-- A tree that is not resident has the first of these faults: 8 of 3,000 schedules of the same faults exceed 10 s. With the
-  rule of resident trees none did. Its timers were left unchanged.
 - In `attached-outage-in-hidden-tree` 9403502 and 9406194 (2 of 15,000), two generations of ancestors freeze at the verdict,
   and the root pauses before the second bypass. Some survivors have not learned of the death after 10 s. The first seed fails
   the same way without these changes. By the timers, a shorter interval between bypasses only narrows the window.

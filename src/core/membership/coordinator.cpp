@@ -334,7 +334,7 @@ void Coordinator::update_view(const Survey& survey) {
     if (suspect.get_failure_duration() >= kTotalFailureDuration && proposer_) {
       urgent_round_count_ = kUrgentRoundCount;
     }
-    if (suspect.is_proven_dead(context_, survey.responsive_probers, evaluation_time_) &&
+    if (suspect.is_proven_dead(survey.responsive_probers, evaluation_time_) &&
         deferrals_.get_verdict_delay(node, evaluation_time_.real) == Duration::zero()) {
       newly_dead_nodes.insert(node);
     }

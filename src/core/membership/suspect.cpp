@@ -44,19 +44,18 @@ void Suspect::inherit_failures(Duration failure_duration, EvaluationTime now) {
   has_inherited_failures_ = true;
 }
 
-Duration Suspect::get_required_probe_duration(const Context& context, EvaluationTime now) const {
+Duration Suspect::get_required_probe_duration(EvaluationTime now) const {
   if ((has_inherited_failures_ && failures_.duration >= kConclusiveFailureDuration) ||
-      (context.table->is_resident() && joint_failures_.duration >= kTotalFailureDuration)) {
+      joint_failures_.duration >= kTotalFailureDuration) {
     return kEvaluationInterval;
   }
   const bool is_overdue = has_inherited_failures_ || now.real >= unreached_time_ + kOverdueDelay;
   return is_overdue ? kOverdueFailureDuration : kProberFailureDuration;
 }
 
-bool Suspect::is_proven_dead(const Context& context, const IndexSet& responsive_probers,
-                             EvaluationTime now) const {
+bool Suspect::is_proven_dead(const IndexSet& responsive_probers, EvaluationTime now) const {
   if (failures_.duration < kTotalFailureDuration) return false;
-  const Duration required_duration = get_required_probe_duration(context, now);
+  const Duration required_duration = get_required_probe_duration(now);
   const auto failed_probe_count = std::ranges::count_if(probes_, [&](const Probe& probe) {
     return probe.failures.duration >= required_duration && probe.failures.is_recent(now);
   });

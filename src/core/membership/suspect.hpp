@@ -63,14 +63,13 @@ class Suspect {
   const std::vector<Probe>& get_probes() const { return probes_; }
   bool has_failed_probes() const { return failures_.duration > Duration::zero(); }
   Duration get_failure_duration() const { return failures_.duration; }
-  bool is_proven_dead(const Context& context, const IndexSet& responsive_probers,
-                      EvaluationTime now) const;
+  bool is_proven_dead(const IndexSet& responsive_probers, EvaluationTime now) const;
   // A packet filter can refuse connections too, so this requires refusals on two network paths.
   bool is_proven_crashed(const Context& context, const IndexSet& responsive_probers,
                          EvaluationTime now) const;
 
  private:
-  Duration get_required_probe_duration(const Context& context, EvaluationTime now) const;
+  Duration get_required_probe_duration(EvaluationTime now) const;
   Duration get_probe_delay(const Tree& tree, NodeIndex node, const IndexSet& unreached_nodes) const;
   std::optional<NodeIndex> choose_prober(const Context& context, NodeIndex node,
                                          std::span<const NodeIndex> candidates) const;

@@ -481,6 +481,7 @@ std::map<std::string, Case> make_cases() {
                                     {"death-after-entry", add_death_after_entry},
                                     {"long-outage", add_long_outage}};
   cases["stream"] = add_stream_faults;
+  cases["outage-in-hidden-tree"] = add_outage_in_hidden_tree;
   cases["collectives"] = [](Builder& builder) {
     builder.scenario.workload.has_collectives = true;
     add_random_faults(builder, 1 + builder.random.draw_integer(3), 60);

@@ -110,3 +110,74 @@ alternated them. The methods agree, and the goal is met with little margin. Medi
 
 Emulated hosts count as separate machines, so at 256 x 64 their 16,384 standby ranks and the floor's processes
 exhausted a `kernel.pid_max` of 32,768. The benchmark now refuses such a size.
+
+## Wake-ups, page tables and the next job
+
+256 x 1 still missed the goal. On a quiet 32-core machine its 22 ms were 1.5 ms until the admission, 4.2 ms for the prepare
+vote, 14 ms from the start to the last exit, and 1.9 ms outside the launcher's clock. The 14 ms equal the floor. A profile
+of a busy machine gave a rank 1.7 ms, of which 0.3 ms were `CPUID` exits and 0.26 ms spinning on semaphores of the kernel. At
+once after another job, the prepare vote took 7 ms: `munmap` of the previous store alone took 0.13 ms per node.
+
+One executable selected each change at run time. Twelve trees were resident on a quiet machine and launched in random order,
+0.27 s apart. Median (range) of 42 runs, in ms. The floor was 15.6 (11.6 to 24), 2 ms above that of a machine with one tree.
+
+| Design | After a pause | At once after another job |
+|---|---|---|
+| Before | 23.2 (21.2-34) | 26.8 (24.6-33) |
+| The next three changes together | 21.0 (19.0-27) | 23.0 (20.5-27) |
+| Without `SCHED_BATCH` for an idle event loop | 22.4 (20.4-33) | 24.1 (21.3-51) |
+| Without the check of a cached local program on the event loop | 22.2 (20.1-30) | 23.8 (21.4-31) |
+| Without `pwrite` for the store's header, and with no page touched in advance | 21.8 (19.7-30) | 25.1 (22.6-31) |
+| The three, `RemoveJob` after 0.7 ms instead of 3, and the next store and port at once (kept) | 21.1 (18.8-38) | 21.8 (19.6-31) |
+
+Two of these had been rejected above: `SCHED_BATCH` on a busy machine, and the inline check from medians of 7 runs, whose noise
+exceeds the gain. This round first made a similar mistake. With the trees in a fixed order and 0.2 s apart, every tree from the
+third on was 2 ms slower, probably from an earlier tree's acknowledgements, which are delayed by 0.4 s.
+
+The inline check must not block. `RESOLVE_CACHED` alone does not ensure that, because the kernel may still revalidate the root
+of an NFS mount, which a home directory often is. The lookup therefore also stays within a local root file system. **A program or
+working directory on any other mount gains nothing from this change.**
+
+Each of these was added to the three changes, and was not landed:
+
+| Design | After a pause | At once | |
+|---|---|---|---|
+| The root announces the job before it tells the launcher | 20.8 | 23.0 | |
+| One PMIx port for all jobs | 20.9 | 22.7 | |
+| `RemoveJob` travels with the next job's announcement | 21.2 | 23.4 | |
+| The event loop waits for the rank's exit, not for its `execve` | 21.2 | 23.1 | |
+| The second and third together, a second spare store, and no `munmap` until the node is idle | 21.3 | 21.7 | helps only the second job of a series |
+| The same with standby ranks for two jobs | 20.7 | 24.1 | its start took 16.7 ms instead of 14.7; not explained |
+
+Other series, of 36 runs or in the fixed order, showed no gain from radix 4 or 16, from forwarding an announcement before
+handling it, from `SCHED_BATCH` for standby ranks, or from creating them without the delay of 50 ms. A time slice of 0.1 ms for
+the event loop, which makes it preempt more, cost 2 ms and suggested the opposite.
+
+**The descriptor table.** Each standby process copied and then closed its daemon's whole table, about 16 descriptors per earlier
+rank. It now shares the table and takes its own from `DescriptorSlots`. For 4 x 64 on one core of a busy machine, all CPU time
+outside the ranks' programs fell from 0.66 and 0.66 of theirs to 0.57 and 0.56 (two alternating profiles of five launches), or by
+about 0.1 ms per rank. That work runs between jobs, so it does not shorten a launch.
+
+**Result: the goal is still missed.** `bench/warm_launch.py` with one tree, three alternating series of 13 runs, in ms:
+
+| Commit | After a pause | At once | Floor | Ratios |
+|---|---|---|---|---|
+| 77d132b | 22.3, 22.7, 22.2 | 24.5, 26.9, 27.2 | 13.7, 15.2, 15.4 | 1.63, 1.49, 1.45; at once 1.79, 1.77, 1.77 |
+| 5240cda | 20.8, 23.0, 20.6 | 20.6, 23.2, 20.7 | 13.1, 17.6, 13.2 | 1.59, 1.30, 1.57; at once 1.58, 1.32, 1.58 |
+
+The low ratios are those of series in which the machine's host was busy, which slows the floor more than the launch. In the
+series with a quiet host, about 1 ms is missing. The launcher takes 3.5 ms of the 20.7 and the prepare vote 3.5 ms. An earlier
+comparison on an overloaded host, with floors of 12 to 53 ms, gave ratios from 1.15 to 2.5 and showed nothing.
+
+For 4 x 64 on one core nothing changed: 258, 248 and 260 ms before, 260, 260 and 264 ms after, against floors of 195 to 219 ms.
+The cold 64 x 64 `sparse` took 0.660, 0.706 and 0.687 s before and 0.679, 0.741 and 0.675 s after (medians of 3), and on another
+machine 0.821 against 0.808 s (9 alternating launches). None of this has run on separate VMs.
+
+Not built:
+
+| Option | Why |
+|---|---|
+| `execve` during the prepare vote, stopped before the first instruction | It could overlap only the kernel's part of a rank, about a quarter, and would compete with the vote. |
+| A cache of earlier checks, to skip the vote | A program that was deleted on one node would start on the others. |
+| Reusing a store that no rank has written | A process that outlives its job could read the next job's keys. |
+| Postponing a checkpoint | One is due after 16 KiB of announcements, and holds `StartJob` until it is committed. That is one launch in a few with a large environment. Not measured. |

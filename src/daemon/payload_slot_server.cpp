@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include "core/messaging/budgets.hpp"
+
 namespace banyan {
 namespace {
 
@@ -11,6 +13,7 @@ size_t get_slot_stride() { return getpagesize() + PayloadSlots::kSlotSize; }
 
 std::shared_ptr<PayloadSlotServer> PayloadSlotServer::attach_slots(int descriptor,
                                                                    SendWindow window) {
+  if (!messaging::allows_payload_slots(window)) return nullptr;
   os::SharedMapping memory =
       os::map_untrusted_file(descriptor, PayloadSlots::get_size(window.destination_cost));
   if (!memory) return nullptr;

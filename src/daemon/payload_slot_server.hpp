@@ -12,7 +12,7 @@ namespace banyan {
 // and the rank can still change only its own payload.
 class PayloadSlotServer : public std::enable_shared_from_this<PayloadSlotServer> {
  public:
-  // Returns null if `descriptor` is not a usable memfd for a rank with this window.
+  // Returns null if a rank with this window gets no slots, or `descriptor` is not a usable memfd.
   static std::shared_ptr<PayloadSlotServer> attach_slots(int descriptor, SendWindow window);
 
   const PayloadSlots& get_slots() const { return slots_; }

@@ -144,6 +144,25 @@ def test_daemon_growth_with_all_windows_full(
         assert 8 * MIB < peak_bytes - idle_bytes < 64 * MIB
 
 
+@pytest.mark.release_only
+@pytest.mark.longest
+def test_daemon_growth_over_phases_of_different_message_sizes(banyan, report_path, record_property):
+    node_count, ranks_per_node = 24, 4
+    bytes_per_peer = 256 * MIB // (node_count * ranks_per_node)
+    job = banyan.start_job(
+        *("--local-nodes", node_count, "--ppn", ranks_per_node, "--report", report_path),
+        *(PROGRAM, "phased_flood", 1, bytes_per_peer),
+    )
+    job.wait_for_output("sleeping", count=node_count * ranks_per_node)
+    idle_bytes = job.find_daemon(node_count - 1).memory_info().rss
+    wake_ranks(job.find_ranks().values())
+    job.wait_for_exit(120).assert_success()
+    peak_bytes = json.loads(report_path.read_text())["daemon_maximum"]["peak_memory_bytes"]
+    record_property("growth_bytes", peak_bytes - idle_bytes)
+    # No single load fills every budget, so the promised 64 MiB must hold with 8 MiB to spare.
+    assert 16 * MIB < peak_bytes - idle_bytes < 56 * MIB
+
+
 def test_flood_over_the_most_direct_links_is_bounded(banyan, report_path):
     job = banyan.start_job(
         *("--local-nodes", 16 if IS_SANITIZER_BUILD else 64, "--ppn", 3, "--report", report_path),

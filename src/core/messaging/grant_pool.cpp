@@ -36,11 +36,12 @@ IndexSet GrantPool::get_waiting_nodes() const {
 void GrantPool::send_grants() {
   if (charged_cost_ > window_ / 4 * 3) return;  // so that several grants share a packet
   const uint64_t max_grant = get_fragment_cost(context_.fragment_size);
-  while (charged_cost_ < window_ && !demands_.empty()) {
+  while (!demands_.empty()) {
     auto demand = demands_.lower_bound(next_node_);
     if (demand == demands_.end()) demand = demands_.begin();
     const NodeIndex node = demand->first;
     const auto cost = static_cast<uint32_t>(std::min(demand->second, max_grant));
+    if (charged_cost_ + cost > window_) return;
     demand->second -= cost;
     if (demand->second == 0) demands_.erase(demand);
     charged_cost_ += cost;

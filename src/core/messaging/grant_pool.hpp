@@ -10,6 +10,7 @@ namespace banyan::messaging {
 
 class GrantPool {
  public:
+  // `window` is at least the cost of a full fragment.
   GrantPool(const JobContext& context, Rank rank, uint32_t window)
       : context_(context), rank_(rank), window_(window) {}
 

@@ -8,6 +8,7 @@
 #include <optional>
 #include <set>
 
+#include "core/messaging/budgets.hpp"
 #include "core/messaging/fragment_backlog.hpp"
 #include "core/messaging/grant_pool.hpp"
 #include "core/messaging/message_listener.hpp"
@@ -16,8 +17,11 @@ namespace banyan::messaging {
 
 class Inbox {
  public:
-  Inbox(JobContext& context, Rank rank, uint32_t window)
-      : context_(context), rank_(rank), window_(window), grant_pool_(context, rank, window) {}
+  Inbox(JobContext& context, Rank rank, uint32_t node_rank_count)
+      : context_(context),
+        rank_(rank),
+        window_(get_push_window(node_rank_count, context.fragment_size)),
+        grant_pool_(context, rank, get_grant_window(node_rank_count, context.fragment_size)) {}
 
   GrantPool& get_grant_pool() { return grant_pool_; }
 

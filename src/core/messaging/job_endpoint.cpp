@@ -16,14 +16,14 @@ bool has_valid_ranks(const Record& record, uint32_t rank_count) {
 
 JobEndpoint::JobEndpoint(JobContext context, uint32_t node_rank_count)
     : context_(std::move(context)),
-      receive_window_(get_receive_window(node_rank_count, context_.fragment_size)),
+      node_rank_count_(node_rank_count),
       outbox_(context_, get_send_window(node_rank_count, context_.fragment_size)) {}
 
 Inbox* JobEndpoint::find_inbox(Rank rank) {
   if (const auto entry = inboxes_.find(rank); entry != inboxes_.end()) return &entry->second;
   const Job& job = context_.job;
   if (!job.local_ranks.contains(rank) || job.ended_local_ranks.contains(rank)) return nullptr;
-  return &inboxes_.try_emplace(rank, context_, rank, receive_window_).first->second;
+  return &inboxes_.try_emplace(rank, context_, rank, node_rank_count_).first->second;
 }
 
 Inbox* JobEndpoint::watch_source(Rank rank, Rank source) {

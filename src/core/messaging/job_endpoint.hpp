@@ -38,7 +38,7 @@ class JobEndpoint {
   void report_exit(NodeIndex node, Rank ended_rank) const;
 
   JobContext context_;
-  uint32_t receive_window_;
+  uint32_t node_rank_count_;
   Outbox outbox_;
   std::map<Rank, Inbox> inboxes_;
   IndexSet watched_sources_;                 // for which this node has sent a Watch

@@ -8,6 +8,7 @@
 #include <cstdlib>
 #include <map>
 #include <string>
+#include <thread>
 #include <utility>
 #include <vector>
 
@@ -18,6 +19,7 @@ namespace {
 banyan_job_info_t job;
 uint32_t message_count = 0;
 size_t message_size = 0;
+std::vector<uint32_t> next_tags;  // by source
 
 void check_condition(bool condition, const char* description) {
   if (condition) return;
@@ -43,7 +45,6 @@ void send_messages(banyan_rank_t destination) {
 }
 
 void receive_messages(banyan_rank_t source, uint32_t count = message_count) {
-  static std::vector<uint32_t> next_tags(job.rank_count);
   for (uint32_t index = 0; index < count; ++index) {
     banyan_message_t message;
     check_status(banyan_recv(source, BANYAN_NO_TIMEOUT, &message));
@@ -151,6 +152,38 @@ void run_mixed_saturation() {
   check_status(banyan_flush(BANYAN_NO_TIMEOUT, nullptr));
 }
 
+// Sends `round_count` messages of `size` bytes to one rank of each other node. The receivers start
+// late, so that every window fills.
+void run_flood_phase(uint32_t round_count, size_t size) {
+  check_status(banyan_fence(nullptr, nullptr));
+  std::jthread sender([=] {
+    std::vector<uint8_t> data(size);
+    for (uint32_t tag = 0; tag < round_count; ++tag) {
+      banyan::bench::generate_value(tag, job.rank, data);
+      for (uint32_t offset = 1; offset < job.node_count; ++offset) {
+        const banyan_rank_t peer = (job.rank + offset * job.local_rank_count) % job.rank_count;
+        check_status(banyan_send(peer, tag, data.data(), data.size(), nullptr));
+      }
+    }
+  });
+  sleep(1);
+  message_size = size;
+  next_tags.assign(job.rank_count, 0);
+  receive_messages(BANYAN_ANY_RANK, round_count * (job.node_count - 1));
+}
+
+// Each phase sends MESSAGE_SIZE bytes to each peer. Its message size selects the memory that fills:
+// payload slots, the heap or the send rings. All of it stays resident for the later phases.
+void run_phased_flood() {
+  const size_t bytes_per_peer = message_size;
+  check_status(banyan_fence(nullptr, nullptr));
+  sleep_until_signal();
+  for (const size_t size : {65536, 500, 16000, 7000, 3500}) {
+    run_flood_phase(bytes_per_peer / (size + 400), size);
+  }
+  check_status(banyan_flush(BANYAN_NO_TIMEOUT, nullptr));
+}
+
 // Every 32 ranks send to the first two of them. A send window needs two destinations to fill, and
 // shared destinations keep the fragments in the daemon instead of the receivers' sockets.
 void run_local_saturation() {
@@ -188,6 +221,7 @@ int main(int argument_count, char** arguments) {
       {"sleeping_receiver", run_sleeping_receiver},
       {"saturation", run_saturation},
       {"mixed_saturation", run_mixed_saturation},
+      {"phased_flood", run_phased_flood},
       {"local_saturation", run_local_saturation},
       {"interrupted_stream", run_interrupted_stream},
   };
@@ -197,6 +231,7 @@ int main(int argument_count, char** arguments) {
   message_size = std::stoul(arguments[3]);
   check_status(banyan_init());
   check_status(banyan_get_job_info(&job));
+  next_tags.resize(job.rank_count);
   scenarios.at(arguments[1])();
   check_status(banyan_finalize());
   print_line("finalized");

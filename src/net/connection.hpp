@@ -10,6 +10,7 @@
 #include "net/encrypted_writer.hpp"
 #include "net/preamble.hpp"
 #include "net/stall_detector.hpp"
+#include "net/stream_rate_limiter.hpp"
 #include "net/tls.hpp"
 #include "os/file_descriptor.hpp"
 #include "wire/frame_reader.hpp"
@@ -93,6 +94,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   FrameReader reader_;
   EncryptedWriter writer_{socket_, tls_};
   StallDetector stall_detector_;
+  StreamRateLimiter rate_limiter_{context_->scheduler};
   Timer progress_timer_;
   Timer failure_timer_;
   bool awaits_first_reply_ = false;

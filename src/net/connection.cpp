@@ -33,10 +33,6 @@ CloseReason classify_error(int error) {
 
 std::string describe_error(int error) { return std::generic_category().message(error); }
 
-bool has_full_fragment(const Frame& frame) {
-  return frame.type == kFrameType<wire::PacketBatch> && frame.payload.size() > kMaxFragmentSize;
-}
-
 template <typename Value>
 void set_option(tcp::socket& socket, int level, int name, Value value) {
   setsockopt(socket.native_handle(), level, name, &value, sizeof value);
@@ -243,7 +239,8 @@ void Connection::deliver_frames() {
 }
 
 void Connection::deliver_frame(const Frame& frame) {
-  is_receiving_stream_ = has_full_fragment(frame);
+  is_receiving_stream_ =
+      frame.type == kFrameType<wire::PacketBatch> && frame.payload.size() > kMaxFragmentSize;
   if (frame.type != kFrameType<wire::LinkHandover>) {
     if (!awaits_handover_) observer_->on_frame(*this, frame);
   } else if (!std::exchange(awaits_handover_, false)) {
@@ -268,9 +265,6 @@ void Connection::change_service(ConnectionContext& context, Observer& observer, 
 }
 
 void Connection::send_frame(Frame frame) {
-  if (state_ == State::kEstablished && has_full_fragment(frame)) {
-    rate_limiter_.record_fragment(socket_.native_handle(), frame.payload.size());
-  }
   writer_.push_frame(std::move(frame));
   schedule_write();
 }
@@ -341,7 +335,6 @@ void Connection::set_keepalive(bool is_enabled) {
 
 void Connection::close_socket() {
   state_ = State::kClosed;
-  rate_limiter_.stop_sampling();
   progress_timer_.cancel();
   failure_timer_.cancel();
   context_->egress_limiter.remove_socket(socket_.native_handle());

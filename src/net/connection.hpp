@@ -10,7 +10,6 @@
 #include "net/encrypted_writer.hpp"
 #include "net/preamble.hpp"
 #include "net/stall_detector.hpp"
-#include "net/stream_rate_limiter.hpp"
 #include "net/tls.hpp"
 #include "os/file_descriptor.hpp"
 #include "wire/frame_reader.hpp"
@@ -94,7 +93,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   FrameReader reader_;
   EncryptedWriter writer_{socket_, tls_};
   StallDetector stall_detector_;
-  StreamRateLimiter rate_limiter_{context_->scheduler};
   Timer progress_timer_;
   Timer failure_timer_;
   bool awaits_first_reply_ = false;

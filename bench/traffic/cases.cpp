@@ -61,7 +61,8 @@ std::vector<Case> Suite::list_cases() {
   add_route_cases(cases, "neighbour", 1);
   add_route_cases(cases, "farthest", info_.node_count - 1);
   add_barrier_cases(cases);
-  add_cases_beside_bulk(cases);
+  add_cases_beside_bulk(cases, "bulk", info_.node_count - 1);
+  add_cases_beside_bulk(cases, "near_bulk", 1);
   cases.push_back({"halo", std::bind_front(run_halo_exchange, std::ref(job_))});
   cases.push_back({"all_to_all", std::bind_front(run_all_to_all, std::ref(job_), 1024)});
   add_flood_cases(cases);
@@ -140,19 +141,21 @@ void Suite::add_barrier_cases(std::vector<Case>& cases) {
   cases.push_back({"member_fences", std::bind_front(run_barriers, IndexSet(member))});
 }
 
-void Suite::add_cases_beside_bulk(std::vector<Case>& cases) {
+// The bulk stream and the ping-pong both run between node 0 and `node`.
+void Suite::add_cases_beside_bulk(std::vector<Case>& cases, const std::string& name,
+                                  NodeIndex node) {
   const Rank source = 2;
-  const Rank destination = job_.get_rank(info_.node_count - 1, 2);
+  const Rank destination = job_.get_rank(node, 2);
   const IndexSet bulk_ranks = IndexSet::from_indexes({source, destination});
-  const auto add_case = [&](const char* name, const auto& pattern) {
-    cases.push_back({name, [=, this](uint64_t duration_ns) {
+  const auto add_case = [&](const char* prefix, const auto& pattern) {
+    cases.push_back({prefix + name, [=, this](uint64_t duration_ns) {
                        if (!bulk_ranks.contains(info_.rank)) return pattern(duration_ns);
                        run_bulk_stream(job_, source, destination, duration_ns);
                        return Measurement{};
                      }});
   };
-  add_case("ping_beside_bulk", std::bind_front(run_ping_pong, std::ref(job_), 0, destination - 1));
-  add_case("barrier_beside_bulk", std::bind_front(run_barriers, job_.get_all_ranks() - bulk_ranks));
+  add_case("ping_beside_", std::bind_front(run_ping_pong, std::ref(job_), 0, destination - 1));
+  add_case("barrier_beside_", std::bind_front(run_barriers, job_.get_all_ranks() - bulk_ranks));
 }
 
 Measurement Suite::run_relay_flood(uint64_t duration_ns) {

@@ -39,7 +39,7 @@ class Suite {
   void add_route_cases(std::vector<Case>& cases, const std::string& name, NodeIndex node);
   void add_flood_cases(std::vector<Case>& cases);
   void add_barrier_cases(std::vector<Case>& cases);
-  void add_cases_beside_bulk(std::vector<Case>& cases);
+  void add_cases_beside_bulk(std::vector<Case>& cases, const std::string& name, NodeIndex node);
   Measurement run_relay_flood(uint64_t duration_ns);
 
   Job& job_;

@@ -10,7 +10,7 @@ def test_every_case_runs_and_survivors_outlive_the_relay(banyan):
     result = banyan.run_job(*placement, TRAFFIC, "--radix", 2, "--duration-ms", 30)
     *case_lines, last_line = result.stdout.splitlines()
     assert last_line == "all messages verified", result.stderr
-    assert len(case_lines) == 31
+    assert len(case_lines) == 33
     assert all(" p99_us=" in line for line in case_lines)
     result.assert_failure(125)
 

@@ -85,5 +85,5 @@ queue a frame after their peer's exit still redial, with backoff.
 
 ## Open counterexamples
 
-`attached-outage-in-two-detections` 920130 and 8101508: silent nodes cut most of the tree off from a root that then
-pauses for 3 s, and it is replaced ([root-failover.md](root-failover.md)).
+`attached-outage-in-hidden-tree` 9403502 and 9406194, and `attached-outage-in-two-detections` 9702280: ancestors go silent
+at a verdict, an outage precedes their bypass, and some survivors learn of the death after 10 s ([root-failover.md](root-failover.md)).

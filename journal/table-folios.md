@@ -73,7 +73,7 @@ happened after a late transfer request, limited by the 72 bytes per record that 
 |---|---|---|
 | Before, three runs | 9.6 | 24.2, 24.5, 24.3 |
 | **Preallocation subtracts the blocks that have begun to arrive** | 9.6 | 11.0 |
-| Plus tls-records.md, which frees each link's libssl state | 9.4 | 10.4 |
+| Plus tls-records.md (not kept), which frees each link's libssl state | 9.4 | 10.4 |
 
 The first suspects, TLS buffers and the per-owner tables, were wrong: all anonymous memory is 1.8 to 2.8 MiB.
 

@@ -12,11 +12,13 @@ link, which are not cached when a daemon wakes up. table-cost.md estimated the g
 |---|---|
 | Kernel TLS | The test machines' kernel lacks it |
 | Keep libssl's buffers during a batch | Not built: it saves only the allocations, an estimated 0.4 s |
-| **Take the traffic secrets after the handshake, and protect records through libcrypto** | Kept |
+| Take the traffic secrets after the handshake, and protect records through libcrypto | Built in 38499cf, and removed in e2fd98c |
+| **Leave the records to libssl** | Kept |
 
-The cipher, the key derivation and the handshake remain OpenSSL's. banyan adds the header, the nonce, reassembly and key
-updates, about 250 lines. The wire format is unchanged, and a unit test runs both directions against libssl. The cost is
-that this code is security-critical and ours; reverting commit 38499cf restores libssl's.
+The cipher, the key derivation and the handshake remain OpenSSL's. That commit adds the header, the nonce, reassembly and key
+updates, about 250 lines. The wire format is unchanged, and a unit test runs both directions against libssl. Two reviews found
+no bug. It was removed all the same: nonces and the key schedule are cryptography, which banyan leaves to libraries, and a mistake
+there would expose every job's data for a gain of about 1% of a launch on a cluster.
 
 ## Result
 

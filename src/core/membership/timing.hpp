@@ -62,8 +62,8 @@ inline constexpr Duration kProberFailureDuration = milliseconds(1500);
 inline constexpr Duration kOverdueDelay = kLeaseDuration - kHeartbeatInterval - kReportTimeout;
 inline constexpr Duration kOverdueFailureDuration = milliseconds(600);
 // Inherited failures of this duration exceed any pause by so much that a new or resumed root needs
-// only two consecutive reports from each prober. In a resident tree so does any root once two
-// probers at a time have failed for kTotalFailureDuration.
+// only two consecutive reports from each prober. So does any root once two probers at a time
+// have failed for kTotalFailureDuration.
 inline constexpr Duration kConclusiveFailureDuration = milliseconds(4500);
 // How long the root looks for a second prober before a refusal of its own connection is a verdict.
 inline constexpr Duration kWitnessSearchTimeout = milliseconds(400);

@@ -23,9 +23,9 @@ class Proposer {
   Proposer(const Context& context, Watcher& watcher, Callbacks callbacks);
 
   bool is_elected() const { return is_elected_; }
-  // Whether this root is elected and `nodes` are a quorum of the current view.
   // Whether the pre-vote is open and has a voter.
   bool has_pre_vote() const;
+  // Whether this root is elected and `nodes` are a quorum of the current view.
   bool is_quorum(const IndexSet& nodes) const;
   // Extends the root's lease, and returns true, if is_quorum(reached_nodes).
   bool renew_lease(const IndexSet& reached_nodes, TimePoint deadline);

@@ -189,3 +189,46 @@ missed (f893f45). At 555a200 four of the seeds pass. With `PROMISE_SEED=13251704
 | The mesh's random faults, and the exit inside a PMIx fence, are parametrized | **Stricter.** The old cases remain. |
 | The planted bug for `poll_ranks` follows its new signature | **As strict.** The audit did not run the mutations. |
 | A poller on a busy machine may poll for 5 ms, and 5 ms more, instead of 1 ms | **Looser**, with the policy that it tests. It is no fault test. |
+
+## Fourth audit
+
+After the new takeover rules and leases, the message backlog and budgets, the warm launch changes and the store's
+large folios, which followed commit c496fe2. At c985e42, with `PROMISE_SEED=651276919` and a load average of 30 to 46
+on 32 cores, all 61 tests of `random_schedules`, `early_faults`, `flood_schedules`, `job_boundaries` and the new
+`resident_schedules` passed on the first run. So they did at e2fd98c with 858741417. No history had a wrong result,
+and the slowest detection or fence failure took 8.8 s.
+
+| Promise | Check | Result |
+|---|---|---|
+| Warm launches start no rank twice during a root loss, and 3 s outages fail none | `resident_schedules` | pass |
+| An outage behind silent children keeps the root; a root lost with them keeps the 10 s | the same | pass |
+| A dead node that returns to the replaced root ends within 4 s; repeated pauses outlast no lease | the same | pass |
+| All history checks with the root and relays lost during message floods | the same | pass |
+| The other scenarios, with the cold tree's new prober rule | 193 tests at 01fa6c0, seed 27918168 | pass |
+| The simulator's checks | 143,840 fresh schedules of all cases; 20,400 of them at c985e42 | pass; **finding 12** |
+| Ordered incast, a receiver that sleeps 60 s, 16 MiB each way before a receive, the event descriptor | up to 200 ranks, messages of 0 B to 16 MiB | once |
+| A daemon grows by less than 64 MiB | floods in phases of different sizes | **finding 11** |
+| A death fails exactly the overlapping fences that include it; collectives are exact and shrinks agree | 400 to 900 sets; up to 33 of 57 ranks killed | once |
+| Stores are correct and no larger than documented; ranks inherit no `SCHED_BATCH` or ignored signal | 1,000 to 1,040 ranks; by hand | once |
+
+11. **A daemon grew by 70 MiB. Fixed** by smaller budgets ([messaging-flow-control.md](messaging-flow-control.md)). On
+    24 nodes of 4 ranks, floods of one size distribution reached 54 MiB, and five in a row 65 and 70 MiB. The same
+    load now reaches 45 MiB, and the worst of five shapes 47 MiB. The budgets are sums for one job.
+12. **A death's report can still exceed 10 s after one outage. Not fixed; documented.** Ancestors go silent at the
+    verdict and an outage precedes their bypass ([root-failover.md](root-failover.md)). A fresh seed hit it,
+    `outage-in-hidden-tree` 49717181 with 10.1 s, and passed, because the simulator allows a node 1 s after its own outage.
+    A second way to miss the 10 s, in cold trees only, was at first only documented too; 01fa6c0 fixes it.
+
+Eight pauses of 3 s in a row killed nobody with gaps of 20 ms or more. With 3 to 5 ms nodes died, before these changes
+too; with 10 ms, in one of two runs. Whether those nodes had answered in between was not recorded.
+
+| Changed test | Verdict |
+|---|---|
+| The PMIx tests wait until all of the server's threads have stopped | **Stricter.** The pause is now certain to precede the rank's exit. |
+| The MPI sandbox no longer sets `btl_tcp_if_include`; a finalized rank with a server that nobody resumes | **Stricter.** |
+| The test of 1,024 remembered jobs adds `{member}` to its output pattern | **As strict.** The old pattern is now refused. |
+| The probe for a private tmpfs uses `huge=always` | **As strict.** It follows the product's option. |
+| A refused spawn's message is matched by its start instead of in full | **Slightly looser.** New tests match the added suffix; it is no deadline or safety check. |
+| The message without a spare node is matched as a substring | **Accepted.** It now also requires both hosts. |
+| The traffic benchmark has 33 cases instead of 31 | **As strict.** |
+| The simulator's checkers and cases | **Stricter.** Only additions: the 4 s after a verdict, a bound on root processes, four cases. |

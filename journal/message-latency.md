@@ -115,7 +115,7 @@ CPU has, is in neither OpenSSL 3.0 nor Debian's IPsec library 1.3.
 On four pairs of one-core VMs, with 20 alternating samples each, the two commits raised the median from 120 to 128 MB/s (93 to 139,
 106 to 153). The p99 of a ping-pong beside the stream stayed at 36 to 38 ms, but its p50 rose from about 3.5 to 4.5 ms. That p99 is
 10 to 20 times the idle one. Plain TCP streams there show stalls of the same length, so the guess is the network's tunnel;
-it was not traced. The published ratio is lower because the farthest ping-pong has a relay, and so a higher idle p99.
+[message-tail.md](message-tail.md) traces it. The published ratio is lower because the farthest ping-pong has a relay, and so a higher idle p99.
 
 ## Barriers
 

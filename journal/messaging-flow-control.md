@@ -117,4 +117,5 @@ old and new overlap in every case except the second local series.
 These runs had no network delay; the smaller windows cost more on a long round trip.
 
 Open: a job's windows are fixed when it first uses messages, from the ranks that the node has then.
-Concurrent jobs of a resident tree can therefore exceed the sum.
+Concurrent jobs of a resident tree can therefore exceed the sum. Phased floods by 4 and 8 jobs of 24 x 1, started 0.3 s apart,
+grew the largest daemon by 55 and 61 MiB, one run each.

@@ -7,9 +7,9 @@
 
 #include "client/scan_prefetcher.hpp"
 #include "core/store/job_store.hpp"
-#include "os/aligned_mapping.hpp"
-#include "os/shared_segment.hpp"
-#include "os/system_error.hpp"
+#include "os/io/system_error.hpp"
+#include "os/memory/aligned_mapping.hpp"
+#include "os/memory/shared_segment.hpp"
 #include "read_pattern.hpp"
 #include "value_generator.hpp"
 

@@ -34,13 +34,13 @@ install(FILES $<TARGET_FILE_DIR:banyan>/mpiexec.banyan DESTINATION bin)
 
 add_subdirectory(client)
 
-# Optional, because the library exists only for x86-64 (net/vaes_gcm.hpp).
+# Optional, because the library exists only for x86-64 (net/tls/vaes_gcm.hpp).
 find_library(IPSEC_MB_LIBRARY libIPSec_MB.a)
 if(IPSEC_MB_LIBRARY)
   include(CheckLibraryExists)
   check_library_exists(${IPSEC_MB_LIBRARY} aes_gcm_init_128_vaes_avx512 "" BANYAN_HAS_VAES_GCM)
 endif()
 if(BANYAN_HAS_VAES_GCM)
-  set_source_files_properties(net/vaes_gcm.cpp PROPERTIES COMPILE_DEFINITIONS BANYAN_HAS_VAES_GCM)
+  set_source_files_properties(net/tls/vaes_gcm.cpp PROPERTIES COMPILE_DEFINITIONS BANYAN_HAS_VAES_GCM)
   target_link_libraries(banyan_net PUBLIC ${IPSEC_MB_LIBRARY})
 endif()

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "measurement.hpp"
-#include "os/file_descriptor.hpp"
+#include "os/io/file_descriptor.hpp"
 #include "random.hpp"
 
 namespace banyan::bench {

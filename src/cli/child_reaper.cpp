@@ -9,8 +9,8 @@
 #include <iterator>
 #include <sstream>
 
-#include "os/descendants.hpp"
-#include "os/io.hpp"
+#include "os/io/io.hpp"
+#include "os/process/descendants.hpp"
 
 namespace banyan::cli {
 namespace {

@@ -6,8 +6,8 @@
 #include "cli/launcher.hpp"
 #include "cli/root_process.hpp"
 #include "net/asio_scheduler.hpp"
-#include "os/descendants.hpp"
-#include "os/executable_pages.hpp"
+#include "os/memory/executable_pages.hpp"
+#include "os/process/descendants.hpp"
 
 namespace banyan::cli {
 namespace {

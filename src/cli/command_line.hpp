@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "os/file_descriptor.hpp"
+#include "os/io/file_descriptor.hpp"
 
 namespace banyan::spawn {
 struct ForkSockets;

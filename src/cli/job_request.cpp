@@ -15,10 +15,10 @@
 #include "cli/usage_error.hpp"
 #include "core/base/placeholders.hpp"
 #include "core/topology/job_map.hpp"
-#include "os/environment.hpp"
-#include "os/random.hpp"
-#include "os/resources.hpp"
-#include "os/temporary_path.hpp"
+#include "os/io/random.hpp"
+#include "os/io/temporary_path.hpp"
+#include "os/process/environment.hpp"
+#include "os/process/resources.hpp"
 
 namespace banyan::cli {
 namespace {

@@ -12,7 +12,7 @@
 #include "cli/results/run_result.hpp"
 #include "cli/stdio/console.hpp"
 #include "cli/stdio/input_forwarder.hpp"
-#include "net/frame_stream.hpp"
+#include "net/local/frame_stream.hpp"
 #include "wire/dispatcher.hpp"
 #include "wire/job_spec_generated.h"
 

@@ -8,8 +8,8 @@
 #include <set>
 
 #include "core/base/types.hpp"
-#include "os/io.hpp"
-#include "os/system_error.hpp"
+#include "os/io/io.hpp"
+#include "os/io/system_error.hpp"
 #include "spawn/fork_spawner.hpp"
 
 namespace banyan::cli {

@@ -3,7 +3,7 @@
 #include <sys/types.h>
 
 #include "cli/command_line.hpp"
-#include "os/file_descriptor.hpp"
+#include "os/io/file_descriptor.hpp"
 
 namespace banyan::cli {
 

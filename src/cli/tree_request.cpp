@@ -7,7 +7,7 @@
 
 #include "cli/hosts/allocation.hpp"
 #include "cli/usage_error.hpp"
-#include "os/environment.hpp"
+#include "os/process/environment.hpp"
 
 namespace banyan::cli {
 namespace {

@@ -3,8 +3,9 @@
 # runtime's exception machinery and static initializers out of the link.
 file(GLOB sources CONFIGURE_DEPENDS *.[ch]pp)
 add_library(banyan_client SHARED ${sources} ../core/base/index_set.cpp ../core/topology/job_map.cpp
-                                 ../os/busy_poller.cpp ../os/cgroup.cpp
-                                 ../os/scheduling.cpp ../wire/frame.cpp ../wire/frame_reader.cpp)
+                                 ../os/scheduling/busy_poller.cpp ../os/process/cgroup.cpp
+                                 ../os/scheduling/scheduling.cpp ../wire/frame.cpp
+                                 ../wire/frame_reader.cpp)
 set(version_script ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 # SOVERSION does not follow the release: programs must load the library of any later one.
 set_target_properties(banyan_client PROPERTIES OUTPUT_NAME banyan SOVERSION 0

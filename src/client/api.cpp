@@ -10,7 +10,7 @@
 #include "client/message_buffer.hpp"
 #include "client/scan_prefetcher.hpp"
 #include "core/fence/collective_call.hpp"
-#include "wire/rank_protocol.hpp"
+#include "rank_abi/rank_protocol.hpp"
 
 namespace {
 

@@ -1,6 +1,6 @@
 #include "client/barrier_client.hpp"
 
-#include "os/descriptor_passing.hpp"
+#include "os/io/descriptor_passing.hpp"
 
 namespace banyan::client {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/connection.hpp"
-#include "os/barrier_page.hpp"
+#include "rank_abi/barrier_page.hpp"
 
 namespace banyan::client {
 

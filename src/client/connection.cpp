@@ -7,8 +7,8 @@
 #include <cerrno>
 
 #include "client/session.hpp"
-#include "os/descriptor_passing.hpp"
-#include "os/socket_buffer.hpp"
+#include "os/io/descriptor_passing.hpp"
+#include "os/io/socket_buffer.hpp"
 
 namespace banyan::client {
 namespace {

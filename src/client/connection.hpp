@@ -12,8 +12,8 @@
 #include "client/event_descriptor.hpp"
 #include "client/monitor.hpp"
 #include "core/base/types.hpp"
-#include "os/busy_poller.hpp"
-#include "os/shared_memory.hpp"
+#include "os/memory/shared_memory.hpp"
+#include "os/scheduling/busy_poller.hpp"
 #include "wire/frame_reader.hpp"
 #include "wire/rank_generated.h"
 

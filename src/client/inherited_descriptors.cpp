@@ -7,7 +7,7 @@
 #include <cstdlib>
 #include <cstring>
 
-#include "wire/rank_protocol.hpp"
+#include "rank_abi/rank_protocol.hpp"
 
 namespace banyan::client {
 namespace {

@@ -6,9 +6,9 @@
 #include <cerrno>
 
 #include "client/inherited_descriptors.hpp"
-#include "os/aligned_mapping.hpp"
+#include "os/memory/aligned_mapping.hpp"
 
-#include "os/shared_memory.hpp"
+#include "os/memory/shared_memory.hpp"
 
 namespace banyan::client {
 

@@ -5,8 +5,8 @@
 
 #include "client/cancellation_guard.hpp"
 #include "client/session.hpp"
-#include "core/store/store_reader.hpp"
-#include "os/fetch_mailbox.hpp"
+#include "rank_abi/fetch_mailbox.hpp"
+#include "rank_abi/store_reader.hpp"
 
 namespace banyan::client {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/connection.hpp"
-#include "os/payload_slots.hpp"
+#include "rank_abi/payload_slots.hpp"
 
 namespace banyan::client {
 

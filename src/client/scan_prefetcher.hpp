@@ -2,7 +2,7 @@
 // so a scan is limited by memory latency, and each get prefetches the value of a later one.
 #pragma once
 
-#include "core/store/store_reader.hpp"
+#include "rank_abi/store_reader.hpp"
 
 namespace banyan::client {
 

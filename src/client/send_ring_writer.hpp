@@ -2,8 +2,8 @@
 
 #include "client/connection.hpp"
 #include "core/messaging/message_types.hpp"
-#include "os/shared_memory.hpp"
-#include "wire/send_ring.hpp"
+#include "os/memory/shared_memory.hpp"
+#include "rank_abi/send_ring.hpp"
 
 namespace banyan::client {
 

@@ -1,7 +1,7 @@
 #include "client/session.hpp"
 
 #include "core/fence/collective_call.hpp"
-#include "wire/rank_protocol.hpp"
+#include "rank_abi/rank_protocol.hpp"
 #include "wire/struct_span.hpp"
 
 namespace banyan::client {

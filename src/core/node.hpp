@@ -1,10 +1,10 @@
 #pragma once
 
+#include "core/collectives/shutdown.hpp"
 #include "core/fence/fence_participant.hpp"
 #include "core/job/job_runner.hpp"
 #include "core/messaging/messenger.hpp"
 #include "core/store/store.hpp"
-#include "core/tree/shutdown.hpp"
 
 namespace banyan {
 

@@ -1,10 +1,10 @@
 #pragma once
 
+#include "core/collectives/shutdown.hpp"
 #include "core/fence/fence_coordinator.hpp"
 #include "core/job/job_coordinator.hpp"
 #include "core/messaging/messenger.hpp"
 #include "core/status/status_collector.hpp"
-#include "core/tree/shutdown.hpp"
 
 namespace banyan {
 

@@ -8,7 +8,7 @@
 #include "core/launch/daemon_launch.hpp"
 #include "core/launch/root_launch.hpp"
 #include "net/asio_scheduler.hpp"
-#include "os/random.hpp"
+#include "os/io/random.hpp"
 #include "spawn/agent_spawner.hpp"
 #include "spawn/local_spawner.hpp"
 #include "spawn/slurm_spawner.hpp"

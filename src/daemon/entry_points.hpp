@@ -2,7 +2,7 @@
 
 #include <string_view>
 
-#include "os/file_descriptor.hpp"
+#include "os/io/file_descriptor.hpp"
 #include "spawn/fork_spawner.hpp"
 
 namespace banyan {

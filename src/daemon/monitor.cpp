@@ -4,8 +4,8 @@
 #include <asio/post.hpp>
 #include <future>
 
-#include "os/random.hpp"
-#include "os/scheduling.hpp"
+#include "os/io/random.hpp"
+#include "os/scheduling/scheduling.hpp"
 
 namespace banyan {
 

@@ -3,8 +3,8 @@
 #include <asio/executor_work_guard.hpp>
 
 #include "net/network.hpp"
-#include "os/resources.hpp"
-#include "os/scheduling.hpp"
+#include "os/process/resources.hpp"
+#include "os/scheduling/scheduling.hpp"
 
 namespace banyan {
 

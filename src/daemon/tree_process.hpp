@@ -7,7 +7,7 @@
 #include "core/messaging/messenger.hpp"
 #include "daemon/bootstrap.hpp"
 #include "daemon/monitor.hpp"
-#include "os/busy_poller.hpp"
+#include "os/scheduling/busy_poller.hpp"
 
 namespace banyan {
 

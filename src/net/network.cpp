@@ -3,10 +3,10 @@
 #include <asio/post.hpp>
 
 #include "net/address.hpp"
-#include "net/listener.hpp"
-#include "net/pair_transport.hpp"
-#include "net/tcp_transport.hpp"
-#include "net/tls.hpp"
+#include "net/local/pair_transport.hpp"
+#include "net/tcp/listener.hpp"
+#include "net/tcp/tcp_transport.hpp"
+#include "net/tls/tls.hpp"
 
 namespace banyan::net {
 namespace {

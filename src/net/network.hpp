@@ -17,7 +17,7 @@
 #include <vector>
 
 #include "core/base/transport.hpp"
-#include "os/file_descriptor.hpp"
+#include "os/io/file_descriptor.hpp"
 
 namespace banyan::net {
 

@@ -1,10 +1,10 @@
-file(GLOB sources CONFIGURE_DEPENDS *.[ch]pp)
+file(GLOB sources CONFIGURE_DEPENDS *.[ch]pp pmi1/*.[ch]pp pmix/*.[ch]pp)
 add_library(banyan_pmi STATIC ${sources})
 target_link_libraries(banyan_pmi PUBLIC banyan_net)
 
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(PMIX REQUIRED IMPORTED_TARGET GLOBAL pmix>=4.2)
-file(GLOB helper_sources CONFIGURE_DEPENDS pmix_helper/*.[ch]pp)
+file(GLOB helper_sources CONFIGURE_DEPENDS pmix/helper/*.[ch]pp)
 add_executable(banyan-pmix ${helper_sources})
 target_link_libraries(banyan-pmix PRIVATE banyan_pmi PkgConfig::PMIX)
 target_link_options(banyan-pmix PRIVATE -static-libstdc++ -static-libgcc)

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/node.hpp"
-#include "wire/rank_protocol.hpp"
+#include "rank_abi/rank_protocol.hpp"
 
 namespace banyan::pmi {
 namespace {

@@ -8,7 +8,7 @@
 #include "core/base/scheduler.hpp"
 #include "core/job/job_table.hpp"
 #include "core/store/segment.hpp"
-#include "os/temporary_path.hpp"
+#include "os/io/temporary_path.hpp"
 #include "wire/bytes.hpp"
 
 namespace banyan {

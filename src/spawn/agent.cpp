@@ -6,8 +6,8 @@
 #include <map>
 
 #include "net/network.hpp"
-#include "os/descendants.hpp"
-#include "os/resources.hpp"
+#include "os/process/descendants.hpp"
+#include "os/process/resources.hpp"
 #include "spawn/daemon_command.hpp"
 #include "spawn/starter.hpp"
 #include "wire/agent_generated.h"

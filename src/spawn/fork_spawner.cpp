@@ -1,7 +1,7 @@
 #include "spawn/fork_spawner.hpp"
 
-#include "os/io.hpp"
-#include "os/watchdog.hpp"
+#include "os/io/io.hpp"
+#include "os/process/watchdog.hpp"
 
 namespace banyan::spawn {
 

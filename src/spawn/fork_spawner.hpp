@@ -1,6 +1,6 @@
 // SpawnMethod::Fork, for a tree whose only node is on the launch host. The launcher forks that
 // node's watchdog at the same time as the root. Nothing is executed, and the root and the daemon
-// are connected by inherited sockets (net/pair_transport.hpp).
+// are connected by inherited sockets (net/local/pair_transport.hpp).
 #pragma once
 
 #include <asio/io_context.hpp>
@@ -13,7 +13,7 @@ namespace banyan::spawn {
 
 // One process's ends of the socket pairs between the root and the forked node.
 struct ForkSockets {
-  os::FileDescriptor starter;  // the root has the role of the starter in os/watchdog.hpp
+  os::FileDescriptor starter;  // the root has the role of the starter in os/process/watchdog.hpp
   net::PairSockets services;
 };
 

@@ -4,7 +4,7 @@
 
 #include <stdexcept>
 
-#include "os/io.hpp"
+#include "os/io/io.hpp"
 
 namespace banyan::spawn {
 

@@ -6,10 +6,10 @@
 #include <charconv>
 
 #include "core/base/host_ranges.hpp"
-#include "os/descendants.hpp"
-#include "os/environment.hpp"
-#include "os/io.hpp"
-#include "os/scheduler_signals.hpp"
+#include "os/io/io.hpp"
+#include "os/process/descendants.hpp"
+#include "os/process/environment.hpp"
+#include "os/process/scheduler_signals.hpp"
 #include "spawn/local_spawner.hpp"
 #include "wire/frame.hpp"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "os/random.hpp"
+#include "os/io/random.hpp"
 #include "spawn/daemon_command.hpp"
 
 namespace banyan::spawn {

@@ -11,10 +11,10 @@
 #include <deque>
 #include <sstream>
 
-#include "os/environment.hpp"
-#include "os/io.hpp"
-#include "os/standby_process.hpp"
-#include "os/system_error.hpp"
+#include "os/io/io.hpp"
+#include "os/io/system_error.hpp"
+#include "os/process/environment.hpp"
+#include "os/process/standby_process.hpp"
 #include "spawn/daemon_command.hpp"
 #include "wire/frame.hpp"
 

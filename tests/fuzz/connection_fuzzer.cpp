@@ -3,7 +3,7 @@
 #include <asio/ip/tcp.hpp>
 #include "fuzz/fuzz_input.hpp"
 #include "net/network.hpp"
-#include "net/preamble.hpp"
+#include "net/tcp/preamble.hpp"
 
 namespace banyan::test {
 namespace {

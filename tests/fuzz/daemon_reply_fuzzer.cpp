@@ -3,7 +3,7 @@
 #include <mutex>
 #include "client/session.hpp"
 #include "fuzz/fuzz_input.hpp"
-#include "os/io.hpp"
+#include "os/io/io.hpp"
 
 namespace banyan::test {
 namespace {

@@ -8,7 +8,7 @@
 #include <cstdio>
 #include <cstdlib>
 
-#include "os/file_descriptor.hpp"
+#include "os/io/file_descriptor.hpp"
 #include "wire/common_generated.h"
 #include "wire/frame.hpp"
 

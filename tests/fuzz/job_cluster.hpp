@@ -7,7 +7,7 @@
 #include "core/node.hpp"
 #include "core/root.hpp"
 #include "fuzz/corrupting_transport.hpp"
-#include "os/shared_segment.hpp"
+#include "os/memory/shared_segment.hpp"
 #include "support/simulated_network.hpp"
 
 namespace banyan::test {

@@ -1,10 +1,10 @@
 // Requests from two ranks to their daemon, in any order and with any field values.
 #include <sys/socket.h>
 #include <asio/io_context.hpp>
-#include "daemon/rank_session_server.hpp"
+#include "daemon/session/rank_session_server.hpp"
 #include "fuzz/job_cluster.hpp"
+#include "rank_abi/rank_protocol.hpp"
 #include "wire/rank_generated.h"
-#include "wire/rank_protocol.hpp"
 
 namespace banyan::test {
 namespace {

@@ -2,10 +2,10 @@
 // drain.
 #include <deque>
 
-#include "daemon/send_ring_reader.hpp"
+#include "daemon/session/send_ring_reader.hpp"
 #include "fuzz/fuzz_input.hpp"
-#include "os/descriptor_passing.hpp"
-#include "os/io.hpp"
+#include "os/io/descriptor_passing.hpp"
+#include "os/io/io.hpp"
 #include "support/simulated_scheduler.hpp"
 
 namespace banyan::test {

@@ -2,7 +2,7 @@
 #include <unistd.h>
 
 #include "fuzz/fuzz_input.hpp"
-#include "net/status_socket.hpp"
+#include "net/local/status_socket.hpp"
 
 namespace banyan::test {
 

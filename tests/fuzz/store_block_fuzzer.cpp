@@ -1,7 +1,7 @@
 // Blocks of key-value records from another node, and lookups in the resulting index.
 #include "core/store/job_store.hpp"
-#include "core/store/store_reader.hpp"
 #include "fuzz/fuzz_input.hpp"
+#include "rank_abi/store_reader.hpp"
 #include "support/heap_segment.hpp"
 
 namespace banyan::test {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "pmi/pmi1_session.hpp"
+#include "pmi/pmi1/pmi1_session.hpp"
 
 namespace banyan::test {
 

@@ -9,14 +9,15 @@ SOURCE_DIRECTORY = PROJECT_DIRECTORY / "src"
 # Only main.cpp includes cli and daemon.
 ALLOWED_LAYERS = {
     "wire": set(),
-    "core": {"wire"},
-    "os": {"wire", "core"},
-    "net": {"wire", "core", "os"},
-    "spawn": {"wire", "core", "os", "net"},
-    "pmi": {"wire", "core", "os", "net"},
-    "daemon": {"wire", "core", "os", "net", "spawn", "pmi"},
-    "cli": {"wire", "core", "os", "net", "spawn"},
-    "client": {"wire", "core", "os"},
+    "rank_abi": {"wire", "core", "os"},
+    "core": {"wire", "rank_abi"},
+    "os": {"wire", "rank_abi", "core"},
+    "net": {"wire", "rank_abi", "core", "os"},
+    "spawn": {"wire", "rank_abi", "core", "os", "net"},
+    "pmi": {"wire", "rank_abi", "core", "os", "net"},
+    "daemon": {"wire", "rank_abi", "core", "os", "net", "spawn", "pmi"},
+    "cli": {"wire", "rank_abi", "core", "os", "net", "spawn"},
+    "client": {"wire", "rank_abi", "core", "os"},
     "hwloc_helper": set(),
 }
 LAYER_INCLUDE = r'^#include "([^/"]+)/'

@@ -9,7 +9,7 @@
 #include "cli/parsing/value_parsers.hpp"
 #include "cli/usage_error.hpp"
 #include "core/base/types.hpp"
-#include "os/environment.hpp"
+#include "os/process/environment.hpp"
 
 namespace banyan::cli {
 namespace {

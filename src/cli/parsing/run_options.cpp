@@ -6,7 +6,7 @@
 #include "cli/parsing/text_file.hpp"
 #include "cli/resident/command_options.hpp"
 #include "core/base/types.hpp"
-#include "os/environment.hpp"
+#include "os/process/environment.hpp"
 
 namespace banyan::cli {
 namespace {

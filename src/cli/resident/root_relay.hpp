@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/resident/tree_connection.hpp"
-#include "net/frame_stream.hpp"
+#include "net/local/frame_stream.hpp"
 
 namespace banyan::cli {
 

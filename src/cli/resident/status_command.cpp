@@ -5,8 +5,8 @@
 #include "cli/resident/commands.hpp"
 #include "cli/resident/status_output.hpp"
 #include "cli/resident/tree_client.hpp"
-#include "net/frame_stream.hpp"
-#include "net/status_socket.hpp"
+#include "net/local/frame_stream.hpp"
+#include "net/local/status_socket.hpp"
 
 namespace banyan::cli {
 namespace {

@@ -4,7 +4,7 @@
 #include "cli/resident/tree_client.hpp"
 #include "cli/root_process.hpp"
 #include "cli/usage_error.hpp"
-#include "net/frame_stream.hpp"
+#include "net/local/frame_stream.hpp"
 #include "wire/dispatcher.hpp"
 #include "wire/launcher_generated.h"
 

@@ -10,7 +10,7 @@
 #include "cli/resident/tree_file.hpp"
 #include "core/base/index_set.hpp"
 #include "net/asio_scheduler.hpp"
-#include "net/local_link_transport.hpp"
+#include "net/local/local_link_transport.hpp"
 #include "net/network.hpp"
 #include "wire/resident_generated.h"
 

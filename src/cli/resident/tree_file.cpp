@@ -8,7 +8,7 @@
 
 #include "cli/usage_error.hpp"
 #include "net/address.hpp"
-#include "os/io.hpp"
+#include "os/io/io.hpp"
 #include "spawn/key_file.hpp"
 
 namespace banyan::cli {

@@ -7,8 +7,8 @@
 #include "cli/usage_error.hpp"
 #include "core/base/placeholders.hpp"
 #include "core/job/slot_allocation.hpp"
-#include "os/io.hpp"
-#include "os/system_error.hpp"
+#include "os/io/io.hpp"
+#include "os/io/system_error.hpp"
 
 namespace banyan::cli {
 namespace {

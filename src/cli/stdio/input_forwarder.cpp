@@ -5,7 +5,7 @@
 #include <csignal>
 #include <thread>
 
-#include "os/io.hpp"
+#include "os/io/io.hpp"
 
 namespace banyan::cli {
 namespace {

@@ -6,7 +6,7 @@
 #include <system_error>
 
 #include "cli/usage_error.hpp"
-#include "os/io.hpp"
+#include "os/io/io.hpp"
 
 namespace banyan::cli {
 

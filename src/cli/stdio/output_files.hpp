@@ -5,7 +5,7 @@
 
 #include "cli/job_request.hpp"
 #include "cli/stdio/line_assembler.hpp"
-#include "os/file_descriptor.hpp"
+#include "os/io/file_descriptor.hpp"
 
 namespace banyan::cli {
 

@@ -10,7 +10,7 @@
 #include <string>
 #include <utility>
 
-#include "os/io.hpp"
+#include "os/io/io.hpp"
 
 namespace banyan::cli {
 

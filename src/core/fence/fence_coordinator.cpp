@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/job/job_protocol.hpp"
-#include "core/store/fence_stream.hpp"
+#include "core/transfer/fence_stream.hpp"
 
 namespace banyan {
 namespace {

@@ -9,9 +9,9 @@
 #include <map>
 #include <string>
 
+#include "core/collectives/control_tree.hpp"
 #include "core/fence/fence_votes.hpp"
 #include "core/job/job_table.hpp"
-#include "core/tree/control_tree.hpp"
 
 namespace banyan {
 

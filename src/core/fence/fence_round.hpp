@@ -1,9 +1,9 @@
 #pragma once
 
+#include "core/collectives/control_tree.hpp"
 #include "core/fence/notice_relay.hpp"
 #include "core/store/preallocator.hpp"
-#include "core/store/stream_table.hpp"
-#include "core/tree/control_tree.hpp"
+#include "core/transfer/stream_table.hpp"
 
 namespace banyan {
 

@@ -6,9 +6,9 @@
 #include <set>
 #include <string>
 
+#include "core/collectives/control_tree.hpp"
 #include "core/job/job_protocol.hpp"
 #include "core/job/job_table.hpp"
-#include "core/tree/control_tree.hpp"
 #include "wire/job_record_generated.h"
 
 namespace banyan {

@@ -7,8 +7,8 @@
 //   JobDrained (vote)  RemoveJob (down)     all ranks have exited and the root has their output
 #pragma once
 
+#include "core/collectives/announcer.hpp"
 #include "core/job/job_table.hpp"
-#include "core/tree/announcer.hpp"
 #include "wire/job_generated.h"
 #include "wire/launcher_generated.h"
 

@@ -4,9 +4,9 @@
 #include <map>
 #include <set>
 
+#include "core/collectives/control_tree.hpp"
 #include "core/job/job_protocol.hpp"
 #include "core/job/rank_host.hpp"
-#include "core/tree/control_tree.hpp"
 
 namespace banyan {
 

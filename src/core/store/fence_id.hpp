@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/tree/reducer.hpp"
+#include "core/collectives/reducer.hpp"
 #include "wire/store_generated.h"
 
 namespace banyan {

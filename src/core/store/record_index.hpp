@@ -3,7 +3,7 @@
 #include <span>
 
 #include "core/base/index_set.hpp"
-#include "core/store/store_layout.hpp"
+#include "rank_abi/store_layout.hpp"
 
 namespace banyan {
 

@@ -8,10 +8,10 @@
 #include <sstream>
 #include <thread>
 
-#include "os/environment.hpp"
-#include "os/io.hpp"
-#include "os/process.hpp"
-#include "os/system_error.hpp"
+#include "os/io/io.hpp"
+#include "os/io/system_error.hpp"
+#include "os/process/environment.hpp"
+#include "os/process/process.hpp"
 
 namespace banyan {
 namespace {

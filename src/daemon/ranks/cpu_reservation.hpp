@@ -3,7 +3,7 @@
 #pragma once
 
 #include "daemon/ranks/cpu_assignment.hpp"
-#include "os/file_descriptor.hpp"
+#include "os/io/file_descriptor.hpp"
 
 namespace banyan {
 

@@ -7,7 +7,7 @@
 #include <asio/post.hpp>
 #include <csignal>
 
-#include "os/descendants.hpp"
+#include "os/process/descendants.hpp"
 
 namespace banyan {
 namespace {

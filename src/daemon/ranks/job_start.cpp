@@ -3,8 +3,8 @@
 #include <asio/post.hpp>
 
 #include "daemon/ranks/job_processes.hpp"
-#include "os/resources.hpp"
-#include "os/scheduling.hpp"
+#include "os/process/resources.hpp"
+#include "os/scheduling/scheduling.hpp"
 
 namespace banyan {
 namespace {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "core/base/types.hpp"
-#include "os/file_descriptor.hpp"
+#include "os/io/file_descriptor.hpp"
 #include "wire/bytes.hpp"
 
 namespace banyan {

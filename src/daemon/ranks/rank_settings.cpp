@@ -7,8 +7,8 @@
 #include <asio/ip/host_name.hpp>
 
 #include "core/base/placeholders.hpp"
-#include "os/resources.hpp"
-#include "os/system_error.hpp"
+#include "os/io/system_error.hpp"
+#include "os/process/resources.hpp"
 
 namespace banyan {
 namespace {

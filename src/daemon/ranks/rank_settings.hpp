@@ -5,7 +5,7 @@
 
 #include "core/job/job_table.hpp"
 #include "daemon/ranks/cpu_reservation.hpp"
-#include "os/process.hpp"
+#include "os/process/process.hpp"
 
 namespace banyan {
 

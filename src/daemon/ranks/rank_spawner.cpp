@@ -5,10 +5,10 @@
 #include <system_error>
 
 #include "core/base/placeholders.hpp"
-#include "os/environment.hpp"
-#include "os/io.hpp"
-#include "os/local_path.hpp"
-#include "os/scheduling.hpp"
+#include "os/io/io.hpp"
+#include "os/io/local_path.hpp"
+#include "os/process/environment.hpp"
+#include "os/scheduling/scheduling.hpp"
 
 namespace banyan {
 namespace {

@@ -5,11 +5,11 @@
 #include <vector>
 
 #include "core/job/rank_host.hpp"
-#include "daemon/rank_front_end.hpp"
+#include "daemon/ranks/rank_front_end.hpp"
 #include "daemon/ranks/rank_settings.hpp"
 #include "daemon/ranks/standby_pool.hpp"
-#include "os/descriptor_slots.hpp"
-#include "os/group_killer.hpp"
+#include "os/process/descriptor_slots.hpp"
+#include "os/process/group_killer.hpp"
 
 namespace banyan {
 

@@ -4,7 +4,7 @@
 #include <asio/post.hpp>
 #include <utility>
 
-#include "os/wakeup_preemption.hpp"
+#include "os/scheduling/wakeup_preemption.hpp"
 
 namespace banyan {
 namespace {

@@ -10,7 +10,7 @@
 #include <mutex>
 #include <thread>
 
-#include "os/descriptor_slots.hpp"
+#include "os/process/descriptor_slots.hpp"
 
 namespace banyan {
 

@@ -2,8 +2,8 @@
 
 #include <fcntl.h>
 
-#include "os/resources.hpp"
-#include "os/system_error.hpp"
+#include "os/io/system_error.hpp"
+#include "os/process/resources.hpp"
 
 namespace banyan {
 namespace {

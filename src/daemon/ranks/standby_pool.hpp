@@ -3,10 +3,10 @@
 // used. The daemons of a small cold launch create them during their handshake.
 #pragma once
 
-#include "daemon/rank_front_end.hpp"
+#include "daemon/ranks/rank_front_end.hpp"
 #include "daemon/ranks/spawn_pool.hpp"
-#include "os/group_killer.hpp"
-#include "os/standby_process.hpp"
+#include "os/process/group_killer.hpp"
+#include "os/process/standby_process.hpp"
 
 namespace banyan {
 

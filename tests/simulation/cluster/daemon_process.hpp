@@ -5,7 +5,7 @@
 
 namespace banyan::simulation {
 
-// A daemon with its watchdog and ranks. Mirrors src/daemon/daemon_main.cpp and lease.cpp.
+// A daemon with its watchdog and ranks. Mirrors src/daemon/node/daemon_main.cpp and lease.cpp.
 class DaemonProcess : public TreeProcess {
  public:
   using TreeProcess::TreeProcess;

@@ -1,9 +1,9 @@
 #pragma once
 
+#include "core/collectives/shutdown.hpp"
 #include "core/membership/membership.hpp"
 #include "core/mesh/reliable_mesh.hpp"
 #include "core/messaging/messenger.hpp"
-#include "core/tree/shutdown.hpp"
 #include "simulation/cluster/event_loop.hpp"
 
 namespace banyan::simulation {

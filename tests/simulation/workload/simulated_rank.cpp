@@ -1,6 +1,6 @@
 #include "simulation/workload/simulated_rank.hpp"
 
-#include "core/store/store_reader.hpp"
+#include "rank_abi/store_reader.hpp"
 
 namespace banyan::simulation {
 namespace {

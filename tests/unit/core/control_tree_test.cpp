@@ -1,4 +1,4 @@
-#include "core/tree/control_tree.hpp"
+#include "core/collectives/control_tree.hpp"
 
 #include <gtest/gtest.h>
 

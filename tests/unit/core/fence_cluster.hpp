@@ -3,7 +3,7 @@
 
 #include "core/fence/fence_coordinator.hpp"
 #include "core/fence/fence_participant.hpp"
-#include "core/store/store_reader.hpp"
+#include "rank_abi/store_reader.hpp"
 #include "support/heap_segment.hpp"
 #include "support/simulated_mesh.hpp"
 #include "wire/launcher_generated.h"

@@ -2,8 +2,8 @@
 
 #include "core/messaging/budgets.hpp"
 #include "core/messaging/routes.hpp"
-#include "os/payload_slots.hpp"
-#include "wire/send_ring.hpp"
+#include "rank_abi/payload_slots.hpp"
+#include "rank_abi/send_ring.hpp"
 
 namespace banyan::messaging {
 namespace {

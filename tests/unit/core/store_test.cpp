@@ -4,8 +4,8 @@
 #include <thread>
 
 #include "core/store/job_store.hpp"
-#include "core/store/store_reader.hpp"
-#include "core/store/transfer_tree.hpp"
+#include "core/transfer/transfer_tree.hpp"
+#include "rank_abi/store_reader.hpp"
 #include "support/heap_segment.hpp"
 
 namespace banyan {

@@ -1,4 +1,4 @@
-#include "daemon/process_rank_host.hpp"
+#include "daemon/ranks/process_rank_host.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -7,9 +7,9 @@
 #include <asio/executor_work_guard.hpp>
 #include <csignal>
 
-#include "os/descendants.hpp"
-#include "os/io.hpp"
-#include "os/process.hpp"
+#include "os/io/io.hpp"
+#include "os/process/descendants.hpp"
+#include "os/process/process.hpp"
 
 namespace banyan {
 namespace {

@@ -1,4 +1,4 @@
-#include "net/egress_limiter.hpp"
+#include "net/tcp/egress_limiter.hpp"
 
 #include <gmock/gmock.h>
 

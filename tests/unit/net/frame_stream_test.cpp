@@ -1,4 +1,4 @@
-#include "net/frame_stream.hpp"
+#include "net/local/frame_stream.hpp"
 
 #include <sys/socket.h>
 

@@ -6,9 +6,9 @@
 
 #include "core/messaging/message_types.hpp"
 #include "net/host_resolver.hpp"
-#include "net/listener.hpp"
+#include "net/tcp/listener.hpp"
 #include "network_fixture.hpp"
-#include "os/resources.hpp"
+#include "os/process/resources.hpp"
 #include "wire/messaging_generated.h"
 
 namespace banyan::test {

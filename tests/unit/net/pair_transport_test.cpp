@@ -1,5 +1,5 @@
 #include "network_fixture.hpp"
-#include "os/io.hpp"
+#include "os/io/io.hpp"
 
 namespace banyan::test {
 namespace {

@@ -1,4 +1,4 @@
-#include "net/vaes_gcm.hpp"
+#include "net/tls/vaes_gcm.hpp"
 
 #include <gtest/gtest.h>
 #include <openssl/evp.h>

@@ -1,4 +1,4 @@
-#include "os/busy_poller.hpp"
+#include "os/scheduling/busy_poller.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,10 +1,10 @@
-#include "os/environment.hpp"
+#include "os/process/environment.hpp"
 
 #include <gtest/gtest.h>
 
 #include <filesystem>
 
-#include "os/local_path.hpp"
+#include "os/io/local_path.hpp"
 
 namespace banyan::os {
 namespace {

@@ -1,11 +1,11 @@
-#include "os/memory_limit.hpp"
+#include "os/memory/memory_limit.hpp"
 
 #include <gtest/gtest.h>
 
 #include <filesystem>
 #include <fstream>
 
-#include "os/cgroup.hpp"
+#include "os/process/cgroup.hpp"
 
 namespace banyan::os {
 namespace {

@@ -1,4 +1,4 @@
-#include "os/page_size_policy.hpp"
+#include "os/memory/page_size_policy.hpp"
 
 #include <gtest/gtest.h>
 

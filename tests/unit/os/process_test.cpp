@@ -1,4 +1,4 @@
-#include "os/process.hpp"
+#include "os/process/process.hpp"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
@@ -8,11 +8,11 @@
 #include <csignal>
 #include <thread>
 
-#include "os/descendants.hpp"
-#include "os/environment.hpp"
-#include "os/io.hpp"
-#include "os/random.hpp"
-#include "os/resources.hpp"
+#include "os/io/io.hpp"
+#include "os/io/random.hpp"
+#include "os/process/descendants.hpp"
+#include "os/process/environment.hpp"
+#include "os/process/resources.hpp"
 
 namespace banyan::os {
 namespace {

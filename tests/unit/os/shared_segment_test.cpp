@@ -1,4 +1,4 @@
-#include "os/shared_segment.hpp"
+#include "os/memory/shared_segment.hpp"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
@@ -8,7 +8,7 @@
 #include <sys/stat.h>
 #include <sys/wait.h>
 
-#include "os/io.hpp"
+#include "os/io/io.hpp"
 
 namespace banyan::os {
 namespace {

@@ -1,10 +1,10 @@
-#include "os/standby_process.hpp"
+#include "os/process/standby_process.hpp"
 
 #include <gtest/gtest.h>
 
 #include <list>
 
-#include "os/io.hpp"
+#include "os/io/io.hpp"
 
 namespace banyan::os {
 namespace {

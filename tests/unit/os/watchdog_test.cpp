@@ -1,4 +1,4 @@
-#include "os/watchdog.hpp"
+#include "os/process/watchdog.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -8,9 +8,9 @@
 #include <functional>
 #include <thread>
 
-#include "os/descendants.hpp"
-#include "os/io.hpp"
-#include "os/process.hpp"
+#include "os/io/io.hpp"
+#include "os/process/descendants.hpp"
+#include "os/process/process.hpp"
 
 namespace banyan::os {
 namespace {

@@ -1,4 +1,4 @@
-#include "pmi/pmi1_session.hpp"
+#include "pmi/pmi1/pmi1_session.hpp"
 
 #include <gmock/gmock.h>
 

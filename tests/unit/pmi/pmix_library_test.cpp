@@ -1,4 +1,4 @@
-#include "pmi/pmix_library.hpp"
+#include "pmi/pmix/pmix_library.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "pmi/text_packing.hpp"
+#include "pmi/pmi1/text_packing.hpp"
 
 #include <gtest/gtest.h>
 

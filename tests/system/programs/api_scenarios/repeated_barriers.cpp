@@ -6,7 +6,7 @@
 #include <cstring>
 #include <future>
 
-#include "os/barrier_page.hpp"
+#include "rank_abi/barrier_page.hpp"
 #include "scenario.hpp"
 
 namespace {

@@ -5,7 +5,7 @@
 #include <sstream>
 #include <thread>
 
-#include "os/fetch_mailbox.hpp"
+#include "rank_abi/fetch_mailbox.hpp"
 #include "scenario.hpp"
 
 namespace {

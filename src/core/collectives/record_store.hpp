@@ -1,0 +1,47 @@
+// The root's state that outlives it: a small map of which every node of a resident tree has a copy.
+//
+// An update is a durable announcement to all nodes. If any node has handled a later announcement,
+// the update therefore survives the root. A new root reads any node's copy. In a
+// tree that is not resident, only the root has the records.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "core/collectives/announcer.hpp"
+
+namespace banyan {
+
+class RecordStore {
+ public:
+  struct Record {
+    Frame frame;
+    // When the key was added, on this process's clock.
+    TimePoint creation_time;
+  };
+
+  RecordStore(Mesh& mesh, Announcer& announcer);
+
+  // Both root only.
+  void set_record(const std::string& key, const Frame& frame);
+  void erase_record(const std::string& key);
+  const Frame* find_record(const std::string& key) const;
+  const std::map<std::string, Record>& get_records() const { return records_; }
+
+  // On a new root, once the Announcer has adopted the log. Asks more of `nodes` until one answers.
+  void fetch_records(const IndexSet& nodes, std::function<void()> on_fetched);
+
+ private:
+  void announce_update(const std::string& key, const Bytes& payload);
+  void apply_update(const wire::RecordUpdateT& update, const Bytes& payload);
+  void request_records(const IndexSet& nodes, uint32_t request_count);
+  void send_records();
+
+  Mesh& mesh_;
+  Announcer& announcer_;
+  std::map<std::string, Record> records_;
+  std::function<void()> on_fetched_;
+  Timer request_timer_{mesh_.get_scheduler()};
+};
+
+}  // namespace banyan

@@ -1,0 +1,126 @@
+#include "core/collectives/reporter.hpp"
+
+namespace banyan {
+
+Reporter::Reporter(Mesh& mesh) : mesh_(mesh), acknowledgement_timer_(mesh.get_scheduler()) {
+  mesh.get_dispatcher().add_handler<wire::Report>(
+      [this](const Sender& sender, const wire::Report& report, const Frame& frame) {
+        if (is_routable(sender, report.lane(), report.origin())) handle_report(report, frame);
+      });
+  mesh.get_dispatcher().add_handler<wire::ReportAcknowledgement>(
+      [this](const Sender& sender, const wire::ReportAcknowledgement& acknowledgement,
+             const Frame& frame) {
+        if (is_routable(sender, acknowledgement.lane(), acknowledgement.origin())) {
+          handle_acknowledgement(acknowledgement, frame);
+        }
+      });
+  mesh.add_view_observer([this](const IndexSet& newly_dead_nodes) {
+    resend_reports(Lane::kEvents);
+    if (!newly_dead_nodes.empty()) resend_reports(Lane::kOutput);
+  });
+}
+
+uint64_t Reporter::send_report(const Frame& frame, Lane lane) {
+  LaneState& state = get_state(lane);
+  const wire::ReportT report{
+      .lane = static_cast<uint8_t>(lane),
+      .origin = mesh_.get_self(),
+      .sequence = state.acknowledged_sequence + state.unacknowledged.size() + 1};
+  const Frame& envelope =
+      state.unacknowledged.emplace_back(make_frame(report, encode_frame(frame)));
+  state.unacknowledged_bytes += get_encoded_size(envelope);
+  route_frame(lane, kRootNode, envelope);
+  return report.sequence;
+}
+
+void Reporter::set_output_paused(bool is_paused) {
+  get_state(Lane::kOutput).is_paused = is_paused;
+  if (!is_paused) send_acknowledgements();
+}
+
+bool Reporter::is_routable(const Sender& sender, uint8_t lane, NodeIndex origin) const {
+  const View& view = mesh_.get_view();
+  if (origin >= mesh_.get_node_table().get_node_count() || view.dead_nodes.contains(origin)) {
+    return false;
+  }
+  if (Lane{lane} == Lane::kEvents) return sender.view_epoch == view.epoch;
+  return Lane{lane} == Lane::kOutput && sender.dead_node_count == view.dead_nodes.size() &&
+         get_epoch_term(sender.view_epoch) == view.get_term();
+}
+
+void Reporter::route_frame(Lane lane, NodeIndex destination, const Frame& frame) {
+  const bool is_output = lane == Lane::kOutput;
+  const Tree& tree = is_output ? mesh_.get_data_tree() : mesh_.get_control_tree();
+  mesh_.send_frame(tree.get_next_hop(mesh_.get_self(), destination),
+                   is_output ? Channel::kMessage : Channel::kControl, frame);
+}
+
+void Reporter::handle_report(const wire::Report& report, const Frame& envelope) {
+  const Lane lane{report.lane()};
+  if (!mesh_.is_root()) {
+    route_frame(lane, kRootNode, envelope);
+    return;
+  }
+  LaneState& state = get_state(lane);
+  state.origins_to_acknowledge.insert(report.origin());
+  acknowledgement_timer_.start_unless_pending({}, [this] { send_acknowledgements(); });
+  uint64_t& handled_sequence =
+      state.handled_sequences.try_emplace(report.origin(), report.sequence() - 1).first->second;
+  if (report.sequence() != handled_sequence + 1) return;
+  ++handled_sequence;
+  const auto frame = decode_frame(envelope.payload);
+  if (!frame) return;
+  if (is_holding_) {
+    held_reports_.emplace_back(report.origin(), *frame);
+  } else {
+    dispatcher_.dispatch_frame(report.origin(), *frame);
+  }
+}
+
+void Reporter::release_reports() {
+  is_holding_ = false;
+  for (const auto& [origin, frame] : std::exchange(held_reports_, {})) {
+    dispatcher_.dispatch_frame(origin, frame);
+  }
+  send_acknowledgements();
+}
+
+void Reporter::send_acknowledgements() {
+  for (const Lane lane : {Lane::kEvents, Lane::kOutput}) {
+    LaneState& state = get_state(lane);
+    if (state.is_paused || is_holding_) continue;
+    for (const NodeIndex origin : std::exchange(state.origins_to_acknowledge, {})) {
+      if (mesh_.get_view().dead_nodes.contains(origin)) continue;
+      route_frame(
+          lane, origin,
+          make_frame(wire::ReportAcknowledgementT{.lane = static_cast<uint8_t>(lane),
+                                                  .origin = origin,
+                                                  .sequence = state.handled_sequences[origin]}));
+    }
+  }
+}
+
+void Reporter::handle_acknowledgement(const wire::ReportAcknowledgement& acknowledgement,
+                                      const Frame& frame) {
+  const Lane lane{acknowledgement.lane()};
+  if (acknowledgement.origin() != mesh_.get_self()) {
+    route_frame(lane, acknowledgement.origin(), frame);
+    return;
+  }
+  LaneState& state = get_state(lane);
+  while (state.acknowledged_sequence < acknowledgement.sequence() &&
+         !state.unacknowledged.empty()) {
+    state.unacknowledged_bytes -= get_encoded_size(state.unacknowledged.front());
+    state.unacknowledged.pop_front();
+    ++state.acknowledged_sequence;
+  }
+  if (acknowledgement_handler_) acknowledgement_handler_();
+}
+
+void Reporter::resend_reports(Lane lane) {
+  for (const Frame& envelope : get_state(lane).unacknowledged) {
+    route_frame(lane, kRootNode, envelope);
+  }
+}
+
+}  // namespace banyan

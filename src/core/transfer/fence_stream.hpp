@@ -1,0 +1,110 @@
+// One node's part in a transfer that continues after its fence has succeeded.
+//
+//   before the success  the node pulls only the contributions of which it is a holder (HolderRing)
+//   at the success      the ranks whose records it lacks become stale, so that gets fetch them
+//   afterwards          a miss fetches one rank's records (RecordFetcher), and sequential misses
+//                       pull whole contributions along the same routes. The transfer runs in the
+//                       background from a StreamResumeVote on while there are no misses, and at
+//                       once on a node with dense readers
+//   after a death       substitutes pull new copies. If a contribution has lost all its original
+//                       holders, a StreamVote finds a restored copy, or the job is ended
+//   at the end          a StreamVote shows that every live node holds everything
+#pragma once
+
+#include "core/collectives/control_tree.hpp"
+#include "core/transfer/block_exchange.hpp"
+#include "core/transfer/miss_history.hpp"
+#include "core/transfer/record_fetcher.hpp"
+#include "core/transfer/stream_layout.hpp"
+
+namespace banyan {
+
+struct StreamPlan {
+  FenceId id;
+  IndexSet nodes;
+  IndexSet owners;  // the nodes whose contribution is not empty
+  uint64_t required_store_bytes = 0;
+};
+
+class FenceStream : private RecordFetcher::Stream {
+ public:
+  struct Services {
+    ControlTree& tree;
+    BlockExchange& exchange;
+    JobStore& store;
+    const Job& job;
+    // is_missing has become false for the ranks, which belong to one node.
+    std::function<void(IndexSet)> on_ranks_published;
+  };
+
+  // The transfer's background must be stopped, and the copies of `layout` requested.
+  FenceStream(Services services, StreamPlan plan, std::shared_ptr<const StreamLayout> layout);
+
+  bool holds_copies() const { return pending_copies_.empty(); }
+  bool has_succeeded() const { return success_time_.has_value(); }
+  // Whether readers must see records of `rank` that this node has not published.
+  bool is_missing(Rank rank) const;
+  // `ranks` belong to one node.
+  IndexSet select_missing_ranks(const IndexSet& ranks) const;
+  // `rank` must be missing.
+  void fetch_rank(Rank reader, Rank rank, FetchCompletion completion);
+
+  void handle_success();
+  void handle_contribution(NodeIndex owner);
+  // A peer pulls the contribution of `owner` through this node.
+  void handle_missing_contribution(NodeIndex owner);
+  void handle_transfer_state();
+  void handle_resume();
+  void handle_rank_end();
+  void handle_deaths();
+  void handle_batch(NodeIndex sender, const wire::RecordBatchT& batch, ByteSpan payload);
+  void handle_restored_copies(const wire::StreamVoteT& vote);
+  void retire_votes();
+
+ private:
+  const std::vector<StoredSlice>* find_rank_contribution(Rank rank) const override;
+  std::optional<NodeIndex> select_source(Rank rank, bool is_direct) const override;
+  bool can_cache_bytes(size_t byte_count) const override;
+  bool pull_rank_contribution(Rank rank, NodeIndex holder) override;
+  Duration compute_deferral() override;
+  void on_rank_published(Rank rank) override {
+    services_.on_ranks_published(IndexSet({rank, rank + 1}));
+  }
+
+  std::optional<NodeIndex> find_nearest_holder(NodeIndex owner) const;
+  bool is_streamed_rank(Rank rank) const;
+  bool can_store_table() const;
+  void read_ahead(Rank rank, uint32_t contribution_count);
+  void pull_along_route(NodeIndex owner);
+  void yield_to_miss();
+  void pause_background();
+  void update_background();
+  void restore_copies();
+  VoteKey get_vote_key(uint32_t dead_node_count) const;
+  void cast_resume_vote();
+  void cast_vote(wire::StreamVoteT vote);
+
+  Services services_;
+  Mesh& mesh_;
+  StreamPlan plan_;
+  std::shared_ptr<const StreamLayout> layout_;
+  RecordFetcher fetcher_;
+  MissHistory miss_history_;
+  IndexSet pending_copies_;                          // by owner
+  std::map<NodeIndex, NodeIndex> restored_holders_;  // by owner, from the current StreamVote
+  IndexSet pulled_owners_;                           // by pull_along_route
+  uint32_t dead_node_count_ = 0;
+  bool has_voted_to_resume_ = false;
+  bool is_resumed_ = false;  // every node has voted to resume
+  BackgroundState background_state_ = BackgroundState::kStopped;
+  std::optional<TimePoint> success_time_;
+  TimePoint pause_end_time_;
+  TimePoint last_progress_time_;   // a block arrived, or the readers became dense
+  size_t stored_block_bytes_ = 0;  // at last_progress_time_
+  Timer background_timer_;
+};
+
+// Registers the merge of StreamVotes and, on the root, their announcement.
+void register_stream_votes(ControlTree& tree);
+
+}  // namespace banyan

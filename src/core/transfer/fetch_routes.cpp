@@ -1,0 +1,92 @@
+#include "core/transfer/fetch_routes.hpp"
+
+#include <algorithm>
+
+#include "core/base/digits.hpp"
+
+namespace banyan {
+namespace {
+
+// Bounds the load on a gateway's thread.
+constexpr uint32_t kMaxGroupSize = 8;
+// Above this radix, a further hop costs less than the further links.
+constexpr uint32_t kMaxRadix = 18;
+
+std::vector<NodeIndex> select_gateways(const NodeTable& table, const IndexSet& nodes) {
+  std::vector<NodeIndex> gateways;
+  for (uint32_t group_size = 0; const NodeIndex node : nodes.to_vector()) {
+    if (gateways.empty() || group_size == kMaxGroupSize ||
+        table.get_machine_index(node) != table.get_machine_index(gateways.back())) {
+      gateways.push_back(node);
+      group_size = 0;
+    }
+    ++group_size;
+  }
+  return gateways;
+}
+
+// The smallest radix that represents value_count values in the fewest digits.
+uint32_t select_radix(uint32_t value_count) {
+  for (uint32_t digit_count = 1;; ++digit_count) {
+    const uint32_t radix = find_base(value_count, digit_count);
+    if (radix <= kMaxRadix) return radix;
+  }
+}
+
+}  // namespace
+
+FetchRoutes::FetchRoutes(const NodeTable& table, const IndexSet& nodes, NodeIndex self,
+                         uint32_t max_node_distance)
+    : self_(self),
+      gateways_(select_gateways(table, nodes)),
+      own_group_(get_group(self)),
+      max_distance_((max_node_distance * gateways_.size() + nodes.size() - 1) / nodes.size()),
+      radix_(select_radix(2 * max_distance_)) {}
+
+int64_t FetchRoutes::get_group(NodeIndex node) const {
+  return std::ranges::upper_bound(gateways_, node) - gateways_.begin() - 1;
+}
+
+int64_t FetchRoutes::get_signed_distance(NodeIndex target) const {
+  const int64_t group_count = std::ssize(gateways_);
+  const int64_t distance = (get_group(target) - own_group_ + group_count) % group_count;
+  return 2 * distance <= group_count ? distance : distance - group_count;
+}
+
+uint32_t FetchRoutes::get_distance(NodeIndex target) const {
+  return static_cast<uint32_t>(std::abs(get_signed_distance(target)));
+}
+
+NodeIndex FetchRoutes::get_gateway(int64_t signed_distance) const {
+  return gateways_[(own_group_ + std::ssize(gateways_) + signed_distance) % std::ssize(gateways_)];
+}
+
+NodeIndex FetchRoutes::select_next_hop(NodeIndex target, const IndexSet& dead_nodes) const {
+  NodeIndex next_hop = get_gateway(0);
+  if (next_hop == self_) {
+    const int64_t signed_distance = get_signed_distance(target);
+    const int64_t distance = std::abs(signed_distance);
+    if (distance == 0) return target;
+    int64_t unit = 1;
+    while (unit * radix_ < 2 * distance) unit *= radix_;
+    const int64_t step = (distance + (unit - 1) / 2) / unit * unit;
+    next_hop = get_gateway(signed_distance > 0 ? step : -step);
+  }
+  return dead_nodes.contains(next_hop) ? target : next_hop;
+}
+
+IndexSet FetchRoutes::get_neighbours() const {
+  if (get_gateway(0) != self_) return IndexSet::from_indexes({get_gateway(0)});
+  IndexSet neighbours;
+  const int64_t value_count = 2 * int64_t{max_distance_};
+  for (int64_t unit = 1; unit < value_count; unit *= radix_) {
+    for (int64_t digit = 1; digit <= radix_ / 2 && (2 * digit - 1) * unit < value_count; ++digit) {
+      neighbours.insert(get_gateway(digit * unit));
+      neighbours.insert(get_gateway(-digit * unit));
+    }
+  }
+  neighbours.erase(self_);
+  return neighbours;
+}
+
+}  // namespace banyan

@@ -1,0 +1,81 @@
+#include "core/transfer/holder_ring.hpp"
+
+#include <algorithm>
+#include <unordered_map>
+
+namespace banyan {
+namespace {
+
+// A prime above kMaxNodeCount, so that probing visits every node.
+constexpr uint64_t kProbeStride = 1'000'003;
+// After this many probes a holder may exceed its machine's share.
+constexpr uint32_t kStrictProbeCount = 256;
+
+}  // namespace
+
+HolderRing::HolderRing(const NodeTable& table, const IndexSet& nodes)
+    : nodes_(nodes.to_vector()),
+      positions_(nodes_.back() + 1),
+      machine_indexes_(positions_.size()) {
+  std::unordered_map<uint32_t, uint32_t> node_counts;  // by machine
+  // Element k is the number of machines with more than k nodes.
+  std::vector<uint32_t> machine_counts(nodes_.size());
+  for (uint32_t position = 0; const NodeIndex node : nodes_) {
+    positions_[node] = position++;
+    machine_indexes_[node] = table.get_machine_index(node);
+    ++machine_counts[node_counts[machine_indexes_[node]]++];
+  }
+  for (uint32_t capacity = 0; capacity < kHolderCount; ++max_copies_per_machine_) {
+    capacity += machine_counts[max_copies_per_machine_];
+  }
+}
+
+std::vector<NodeIndex> HolderRing::select_holders(NodeIndex owner) const {
+  std::vector<NodeIndex> holders;
+  holders.reserve(kHolderCount);
+  for (uint32_t index = 0; index < kHolderCount; ++index) {
+    uint32_t distance = 0;
+    for (uint32_t bit = 1; bit < kHolderCount; bit *= 2) {
+      distance += get_node_count() * (index & bit) / kHolderCount;
+    }
+    add_holder(holders, get_successor(owner, distance), {});
+  }
+  return holders;
+}
+
+std::vector<NodeIndex> HolderRing::replace_dead_holders(std::span<const NodeIndex> holders,
+                                                        const IndexSet& dead_nodes) const {
+  std::vector<NodeIndex> live_holders;
+  for (const NodeIndex holder : holders) {
+    if (!dead_nodes.contains(holder)) live_holders.push_back(holder);
+  }
+  for (const NodeIndex holder : holders) {
+    if (dead_nodes.contains(holder)) add_holder(live_holders, holder, dead_nodes);
+  }
+  return live_holders;
+}
+
+void HolderRing::add_holder(std::vector<NodeIndex>& holders, NodeIndex preferred_node,
+                            const IndexSet& dead_nodes) const {
+  for (uint32_t probe = 0; probe < kStrictProbeCount + get_node_count(); ++probe) {
+    const NodeIndex node = get_successor(preferred_node, probe * kProbeStride);
+    if (dead_nodes.contains(node) || std::ranges::find(holders, node) != holders.end()) continue;
+    const auto copy_count = std::ranges::count_if(holders, [&](NodeIndex holder) {
+      return machine_indexes_[holder] == machine_indexes_[node];
+    });
+    if (copy_count < max_copies_per_machine_ || probe >= kStrictProbeCount) {
+      holders.push_back(node);
+      return;
+    }
+  }
+}
+
+uint32_t HolderRing::get_max_holder_distance() const {
+  uint32_t largest_gap = get_node_count();  // from the last holder to the owner
+  for (uint32_t bit = 1; bit < kHolderCount; bit *= 2) {
+    largest_gap -= get_node_count() * bit / kHolderCount;
+  }
+  return largest_gap / 2;
+}
+
+}  // namespace banyan

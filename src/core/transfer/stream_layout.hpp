@@ -1,0 +1,25 @@
+#pragma once
+
+#include "core/transfer/fetch_routes.hpp"
+#include "core/transfer/holder_ring.hpp"
+
+namespace banyan {
+
+// What one node derives from the participating nodes alone, and so before the fence.
+struct StreamLayout {
+  struct Copy {
+    NodeIndex owner;
+    NodeIndex source;
+  };
+
+  // `nodes` contains `self` and has more than kHolderCount members.
+  StreamLayout(const NodeTable& table, const IndexSet& nodes, NodeIndex self);
+
+  IndexSet nodes;
+  HolderRing ring;
+  FetchRoutes routes;
+  std::vector<Copy> copies;  // the other nodes' contributions of which this node is a holder
+  IndexSet peers;  // the sources and receivers of copies, and the neighbours on the routes
+};
+
+}  // namespace banyan

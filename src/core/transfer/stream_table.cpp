@@ -1,0 +1,113 @@
+#include "core/transfer/stream_table.hpp"
+
+namespace banyan {
+
+StreamTable::StreamTable(ControlTree& tree, BlockExchange& exchange)
+    : tree_(tree), exchange_(exchange) {
+  register_stream_votes(tree);
+  tree.mesh.get_dispatcher().add_handler<wire::RecordBatchT>(
+      [this](const Sender& sender, const wire::RecordBatchT& batch, const Frame& frame) {
+        FenceStream* stream = find_stream(decode_fence_id(batch.id));
+        if (stream != nullptr) stream->handle_batch(sender.node, batch, frame.payload.get_span());
+      });
+  tree.announcer.get_dispatcher().add_handler<wire::StreamVoteT>(
+      [this](const wire::StreamVoteT& vote) {
+        const FenceId id = decode_fence_id(vote.id);
+        if (vote.dead_node_count == 0) {
+          erase_stream(id);
+        } else if (FenceStream* stream = find_stream(id)) {
+          stream->handle_restored_copies(vote);
+        }
+      });
+  tree.announcer.get_dispatcher().add_handler<wire::StreamResumeVoteT>(
+      [this](const wire::StreamResumeVoteT& vote) {
+        if (FenceStream* stream = find_stream(decode_fence_id(vote.id))) stream->handle_resume();
+      });
+  tree.mesh.add_view_observer([this](const IndexSet&) {
+    for (auto& [id, stream] : streams_) stream.handle_deaths();
+  });
+}
+
+void StreamTable::open_channels(const IndexSet& nodes) {
+  if (nodes.size() <= kHolderCount) return;
+  // Only one end connects, as in BlockExchange::open_channels.
+  for (const NodeIndex node : find_or_create_layout(nodes)->peers.to_vector()) {
+    if (node < tree_.mesh.get_self()) tree_.mesh.open_channel(node, Channel::kBulk);
+  }
+}
+
+const std::shared_ptr<const StreamLayout>& StreamTable::find_or_create_layout(
+    const IndexSet& nodes) {
+  if (!last_layout_ || last_layout_->nodes != nodes) {
+    last_layout_ =
+        std::make_shared<StreamLayout>(tree_.mesh.get_node_table(), nodes, tree_.mesh.get_self());
+  }
+  return last_layout_;
+}
+
+void StreamTable::pull_copies(const FenceId& id, const IndexSet& nodes, const IndexSet& owners) {
+  for (const auto& [owner, source] : find_or_create_layout(nodes)->copies) {
+    if (owners.contains(owner)) exchange_.pull_contribution(id, nodes, owner, source);
+  }
+}
+
+bool StreamTable::can_add_stream(JobId job_id, const IndexSet& nodes) {
+  return nodes.size() > kHolderCount &&
+         std::cmp_less(std::ranges::distance(get_job_streams(job_id)), kMaxStreamCount);
+}
+
+void StreamTable::add_stream(const Job& job, JobStore& store, const StreamPlan& plan) {
+  const auto clear_stale_bits = [this, &store, job_id = job.id](IndexSet ranks) {
+    for (const auto& [id, stream] : get_job_streams(job_id)) {
+      ranks = ranks - stream.select_missing_ranks(ranks);
+    }
+    for (const IndexRange range : ranks.get_ranges()) store.set_stale(range, false);
+  };
+  streams_.try_emplace(plan.id,
+                       FenceStream::Services{tree_, exchange_, store, job, clear_stale_bits}, plan,
+                       find_or_create_layout(plan.nodes));
+}
+
+FenceStream* StreamTable::find_stream(const FenceId& id) {
+  const auto entry = streams_.find(id);
+  return entry == streams_.end() ? nullptr : &entry->second;
+}
+
+void StreamTable::erase_stream(const FenceId& id) {
+  if (const auto entry = streams_.extract(id)) entry.mapped().retire_votes();
+  exchange_.erase_transfer(id);
+}
+
+void StreamTable::erase_job_streams(JobId job_id) {
+  const auto streams = get_job_streams(job_id);
+  streams_.erase(streams.begin(), streams.end());
+}
+
+void StreamTable::handle_rank_end(JobId job_id) {
+  for (auto& [id, stream] : get_job_streams(job_id)) stream.handle_rank_end();
+}
+
+void StreamTable::fetch_rank(JobId job_id, Rank reader, Rank rank, FetchCompletion completion) {
+  struct Join {
+    FetchCompletion completion;
+    size_t pending_count = 1;
+    Status status = Status::kOk;
+  };
+  const auto join = std::make_shared<Join>(Join{std::move(completion)});
+  const auto complete_part = [join](Status status) {
+    if (status != Status::kOk) join->status = status;
+    if (--join->pending_count == 0) join->completion(join->status);
+  };
+  for (auto& [id, stream] : get_job_streams(job_id)) {
+    if (!stream.is_missing(rank)) continue;
+    ++join->pending_count;
+    stream.fetch_rank(reader, rank, complete_part);
+  }
+  complete_part(Status::kOk);
+}
+
+std::ranges::subrange<StreamTable::StreamMap::iterator> StreamTable::get_job_streams(JobId job_id) {
+  return {streams_.lower_bound({job_id}), streams_.upper_bound({job_id, UINT64_MAX, UINT64_MAX})};
+}
+
+}  // namespace banyan

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "core/transfer/fence_stream.hpp"
+
+namespace banyan {
+
+// A node's unfinished streams (fence_stream.hpp), by fence.
+class StreamTable {
+ public:
+  // A node with this many streams of a job votes to collect the next fence's data.
+  static constexpr size_t kMaxStreamCount = 32;
+
+  StreamTable(ControlTree& tree, BlockExchange& exchange);
+
+  // Connects ahead of a stream among `nodes`.
+  void open_channels(const IndexSet& nodes);
+  bool can_add_stream(JobId job_id, const IndexSet& nodes);
+  // Starts to pull this node's copies ahead of add_stream. Harmless if the fence then collects.
+  void pull_copies(const FenceId& id, const IndexSet& nodes, const IndexSet& owners);
+  void add_stream(const Job& job, JobStore& store, const StreamPlan& plan);
+  FenceStream* find_stream(const FenceId& id);
+  // Also erases the transfer, with or without a stream.
+  void erase_stream(const FenceId& id);
+  void erase_job_streams(JobId job_id);
+  void handle_rank_end(JobId job_id);
+
+  // Completes once no stream lacks records of `rank` that it lacks now; inline if there is none.
+  void fetch_rank(JobId job_id, Rank reader, Rank rank, FetchCompletion completion);
+
+ private:
+  using StreamMap = std::map<FenceId, FenceStream>;
+
+  std::ranges::subrange<StreamMap::iterator> get_job_streams(JobId job_id);
+  const std::shared_ptr<const StreamLayout>& find_or_create_layout(const IndexSet& nodes);
+
+  ControlTree& tree_;
+  BlockExchange& exchange_;
+  StreamMap streams_;
+  std::shared_ptr<const StreamLayout> last_layout_;
+};
+
+}  // namespace banyan

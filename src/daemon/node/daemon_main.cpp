@@ -1,0 +1,201 @@
+#include <fmt/format.h>
+
+#include <asio/posix/stream_descriptor.hpp>
+#include <csignal>
+
+#include "core/node.hpp"
+#include "daemon/entry_points.hpp"
+#include "daemon/node/lease.hpp"
+#include "daemon/node/root_host.hpp"
+#include "daemon/ranks/input_front_end.hpp"
+#include "daemon/ranks/mpi_front_end.hpp"
+#include "daemon/ranks/process_rank_host.hpp"
+#include "daemon/root/root_directory.hpp"
+#include "daemon/root/standby_segment.hpp"
+#include "daemon/session/rank_session_server.hpp"
+#include "daemon/tree_process.hpp"
+#include "net/network.hpp"
+#include "os/io/system_error.hpp"
+#include "os/memory/memory_limit.hpp"
+#include "os/memory/shared_segment.hpp"
+#include "os/process/resources.hpp"
+#include "os/process/scheduler_signals.hpp"
+#include "os/scheduling/scheduling.hpp"
+
+namespace banyan {
+namespace {
+
+// Callable from any thread. The ranks are killed.
+[[noreturn]] void exit_with_failure() { os::Watchdog::exit_daemon(kLaunchFailureStatus); }
+
+os::Watchdog::Options make_watchdog_options(const wire::TicketT& ticket) {
+  // With the other methods, starters are children of an agent or of slurmstepd. An ssh command may
+  // be a wrapper that runs the starter on the same machine.
+  const bool do_parents_execute_starters =
+      ticket.options->spawn_method == wire::SpawnMethod::Local ||
+      ticket.options->spawn_method == wire::SpawnMethod::Ssh;
+  return {.may_descend_from_daemon = do_parents_execute_starters && !ticket.is_parent_root,
+          .may_execute_starters = do_parents_execute_starters && !ticket.is_leaf};
+}
+
+class Daemon {
+ public:
+  Daemon(os::Watchdog& watchdog, const wire::TreeOptionsT& options)
+      : watchdog_(watchdog),
+        standby_rank_count_(options.standby_rank_count),
+        lease_(watchdog),
+        process_(options, TreeProcess::Role::kDaemon),
+        watchdog_death_(process_.context, watchdog.open_death_descriptor().release()) {}
+
+  [[noreturn]] void run_until_exit(const wire::TicketT& ticket, spawn::ForkSockets root_sockets) {
+    if (const auto reason = os::check_descriptor_limit(/*rank_count=*/0)) fail_launch(*reason);
+    if (ticket.options->is_resident) root_host_.emplace(ticket);
+    try {
+      process_.bootstrap.emplace(
+          process_.context, process_.monitor.get_context(), ticket, std::move(root_sockets),
+          LaunchCallbacks{
+              .on_called_back = [this] { watchdog_.release_starter(0); },
+              .on_committed = [this](const auto& table, NodeIndex self) { join_tree(table, self); },
+              .on_failed = [this](const std::string& reason) { fail_launch(reason); }});
+      watchdog_death_.async_wait(asio::posix::descriptor_base::wait_read,
+                                 [](std::error_code) { exit_with_failure(); });
+      renew_launch_lease();
+      if (!ticket.options->is_resident) use_idle_cpus();
+      os::get_memory_limit_bytes();  // fills its cache while OpenSSL initializes
+      process_.run_event_loop();
+      if (root_host_) root_host_->wait_for_roots();
+    } catch (const std::exception& error) {
+      fail_launch(error.what());
+    }
+    if (can_dismiss_watchdog()) watchdog_.dismiss();
+    os::Watchdog::exit_daemon(0);
+  }
+
+ private:
+  [[noreturn]] void fail_launch(const std::string& reason) {
+    watchdog_.release_starter(kLaunchFailureStatus, reason);
+    exit_with_failure();
+  }
+
+  // Polls and creates standby ranks during the handshake. No program is executed before StartJob.
+  void use_idle_cpus() {
+    if (standby_rank_count_ == 0 || standby_rank_count_ >= os::get_allowed_cpu_count()) return;
+    process_.poller.start_eager_period(std::chrono::milliseconds(5));
+    rank_pools_ = std::make_unique<RankProcessPools>(process_.context);
+    rank_pools_->standby_pool.set_target_size(standby_rank_count_);
+  }
+
+  // Parallel exits save time only on idle CPUs, and emulated nodes may all be on one machine.
+  bool can_dismiss_watchdog() const {
+    return node_ && node_->job_table.get_jobs().empty() && !root_host_ &&
+           process_.mesh->get_node_table().get_node_count() <= os::get_allowed_cpu_count();
+  }
+
+  // Before the commit the lease only shows the watchdog that this process is not frozen.
+  void renew_launch_lease() {
+    lease_.renew_before_commit(process_.scheduler.get_time(), kFirstLease);
+    launch_lease_timer_.start(std::chrono::seconds(1), [this] { renew_launch_lease(); });
+  }
+
+  void join_tree(const std::shared_ptr<const NodeTable>& table, NodeIndex self) {
+    renew_launch_lease();
+    launch_lease_timer_.cancel();
+    process_.join_tree(
+        table, self,
+        {.on_lease_extended = [this](TimePoint deadline) { lease_.extend_until(deadline); },
+         .on_fenced_out =
+             [this](FencingReason) { process_.monitor.run_after_flush(&exit_with_failure); },
+         .on_verdict_deferred = [this](TimePoint time) { lease_.set_earliest_verdict_time(time); },
+         .start_root =
+             [this, table](const wire::CandidacyT& candidacy) {
+               root_host_->start_root(*table, candidacy);
+             }});
+    process_.mesh->set_fenced_out_handler(&exit_with_failure);
+    const size_t store_limit_bytes = os::get_node_store_limit_bytes(*table, self);
+    standby_segment_.emplace(os::make_segment_factory(store_limit_bytes));
+    node_.emplace(
+        *process_.mesh,
+        Node::Ports{
+            .create_segment = std::bind_front(&StandbySegment::take_segment, &*standby_segment_),
+            .store_limit_bytes = store_limit_bytes,
+            .get_statistics = [this] { return process_.get_statistics(node_->messenger); },
+            .has_valid_lease =
+                [this] {
+                  lease_.wait_until_fresh();
+                  return true;
+                },
+            .shutdown = {.on_stopping = [this] { process_.stop_failure_detection(); },
+                         .on_stopped = [this] { process_.stop_event_loop(); }}});
+    if (table->is_resident()) {
+      root_directory_.emplace(
+          process_.bootstrap->get_network().get_transport(net::Service::kClient), *process_.mesh);
+    }
+    sessions_.emplace(process_.context, *node_);
+    rank_host_.emplace(process_.context, node_->job_runner, self, std::move(rank_pools_));
+    rank_host_->set_machine_node_count(table->count_machine_nodes(self));
+    rank_host_->add_front_end(*sessions_);
+    rank_host_->add_front_end(
+        mpi_front_end_.emplace(process_.context, *node_, table->count_machine_nodes(self),
+                               process_.bootstrap->get_network().is_loopback_only()));
+    rank_host_->add_front_end(input_front_end_.emplace(process_.context, *process_.mesh));
+    if (table->is_resident()) {
+      rank_host_->enable_standby_ranks(standby_rank_count_, [this] {
+        standby_segment_->prepare_segment();
+        mpi_front_end_->prepare_next_job();
+      });
+    }
+    node_->job_runner.set_rank_host(*rank_host_);
+    node_->job_runner.set_start_handler([this] {
+      if (lease_.shorten_first_lease(process_.scheduler.get_time())) process_.monitor.end_startup();
+    });
+    process_.scheduler.schedule_task({}, [this] { watchdog_.arm(); });
+  }
+
+  os::Watchdog& watchdog_;
+  uint32_t standby_rank_count_;
+  Lease lease_;
+  TreeProcess process_;
+  Timer launch_lease_timer_{process_.scheduler};
+  asio::posix::stream_descriptor watchdog_death_;
+  std::optional<StandbySegment> standby_segment_;
+  std::optional<Node> node_;
+  std::optional<RootDirectory> root_directory_;
+  std::optional<RankSessionServer> sessions_;
+  std::optional<MpiFrontEnd> mpi_front_end_;
+  std::optional<InputFrontEnd> input_front_end_;
+  std::unique_ptr<RankProcessPools> rank_pools_;  // until rank_host_ exists
+  std::optional<ProcessRankHost> rank_host_;
+  std::optional<RootHost> root_host_;
+};
+
+}  // namespace
+
+int run_forked_node(const wire::TreeSpecT& tree, spawn::ForkSockets& root_sockets) {
+  std::signal(SIGPIPE, SIG_IGN);
+  os::tolerate_scheduler_signals();
+  os::Watchdog watchdog = os::Watchdog::start_in_caller(std::move(root_sockets.starter));
+  wire::TicketT ticket;
+  ticket.options = std::make_unique<wire::TreeOptionsT>(*tree.options);
+  ticket.parent_endpoint = std::make_unique<Endpoint>();
+  ticket.host = tree.hosts.front();
+  Daemon(watchdog, *ticket.options).run_until_exit(ticket, std::move(root_sockets));
+}
+
+int run_daemon() {
+  try {
+    std::signal(SIGPIPE, SIG_IGN);
+    os::tolerate_scheduler_signals();
+    const wire::TicketT ticket = read_ticket(STDIN_FILENO);
+    for (const std::string& path : ticket.options->required_paths) {
+      os::check_result(::access(path.c_str(), X_OK),
+                       fmt::format("cannot access '{}'", path).c_str());
+    }
+    os::Watchdog watchdog = os::Watchdog::start(make_watchdog_options(ticket));
+    Daemon(watchdog, *ticket.options).run_until_exit(ticket, {});
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "banyan daemon: {}\n", error.what());
+  }
+  return kLaunchFailureStatus;
+}
+
+}  // namespace banyan

@@ -1,0 +1,59 @@
+#include "daemon/node/root_host.hpp"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "daemon/entry_points.hpp"
+#include "os/io/io.hpp"
+#include "os/io/system_error.hpp"
+#include "os/process/environment.hpp"
+
+namespace banyan {
+namespace {
+
+constexpr std::chrono::seconds kRootExitTimeout{2};
+
+// A memfd, because writing a large node table to a pipe would block the monitor thread.
+os::FileDescriptor create_input_file(const Bytes& content) {
+  os::FileDescriptor file(
+      os::check_result(::memfd_create("banyan-ticket", MFD_CLOEXEC), "memfd_create"));
+  os::check_result(::pwrite(file.get(), content.data(), content.size(), 0), "pwrite");
+  return file;
+}
+
+}  // namespace
+
+RootHost::RootHost(const wire::TicketT& ticket) {
+  ticket_.key = ticket.key;
+  ticket_.options = std::make_unique<wire::TreeOptionsT>(*ticket.options);
+}
+
+void RootHost::start_root(const NodeTable& table, const wire::CandidacyT& candidacy) {
+  const std::scoped_lock lock(mutex_);
+  roots_.remove_if([](os::Process& root) { return root.poll_exit().has_value(); });
+  ticket_.candidacy = std::make_unique<wire::CandidacyT>(candidacy);
+  try {
+    const os::FileDescriptor input =
+        create_input_file(encode_frame(make_frame(ticket_, encode_frame(table.get_frame()))));
+    // The file at daemon_path may have been replaced since the tree started.
+    roots_.push_back(os::spawn_process(
+        {.executable = "/proc/self/exe",
+         .arguments = {ticket_.options->daemon_path, std::string(kSuccessorSubcommand)},
+         .environment = os::get_environment(),
+         .descriptors = {{input.get(), STDIN_FILENO}},
+         .parent_death_signal = SIGKILL}));
+  } catch (const std::system_error&) {
+    return;
+  }
+}
+
+void RootHost::wait_for_roots() {
+  const std::scoped_lock lock(mutex_);
+  for (const os::Process& root : roots_) {
+    os::wait_until_readable(root.get_pidfd(), kRootExitTimeout);
+  }
+}
+
+}  // namespace banyan

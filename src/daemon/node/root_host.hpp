@@ -1,0 +1,30 @@
+#pragma once
+
+#include <list>
+#include <mutex>
+
+#include "core/topology/node_table.hpp"
+#include "os/process/process.hpp"
+#include "wire/launch_generated.h"
+#include "wire/successor_generated.h"
+
+namespace banyan {
+
+// Starts `banyan root` as a child of this daemon, which it does not outlive. Thread-safe.
+class RootHost {
+ public:
+  explicit RootHost(const wire::TicketT& ticket);
+
+  // The calling thread must run until the daemon exits. If the process cannot be started, the
+  // election passes to the next node.
+  void start_root(const NodeTable& table, const wire::CandidacyT& candidacy);
+  // Gives a root that is stopping the tree the time to finish.
+  void wait_for_roots();
+
+ private:
+  std::mutex mutex_;
+  wire::SuccessorTicketT ticket_;
+  std::list<os::Process> roots_;
+};
+
+}  // namespace banyan

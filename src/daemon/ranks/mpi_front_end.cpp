@@ -1,0 +1,93 @@
+#include "daemon/ranks/mpi_front_end.hpp"
+
+#include "core/node.hpp"
+#include "os/scheduling/scheduling.hpp"
+#include "pmi/pmi1/pmi1_server.hpp"
+#include "pmi/pmix/pmix_server.hpp"
+
+namespace banyan {
+
+struct MpiFrontEnd::JobServers {
+  JobServers(asio::io_context& io_context, Node& node, const Job& job,
+             pmi::MachineProperties machine, pmi::PmixListener listener)
+      : context(io_context, node, job),
+        pmi1(context, machine.is_oversubscribed),
+        pmix(context, machine, std::move(listener)) {}
+
+  pmi::JobContext context;
+  pmi::Pmi1Server pmi1;
+  pmi::PmixServer pmix;
+  uint32_t detached_rank_count = 0;
+};
+
+MpiFrontEnd::MpiFrontEnd(asio::io_context& io_context, Node& node, uint32_t machine_node_count,
+                         bool is_loopback_only)
+    : io_context_(io_context),
+      node_(node),
+      machine_node_count_(machine_node_count),
+      is_loopback_only_(is_loopback_only) {
+  node.job_table.add_observer(*this);
+}
+
+MpiFrontEnd::~MpiFrontEnd() = default;
+
+void MpiFrontEnd::prepare_next_job() {
+  try {
+    if (!next_listener_) next_listener_ = pmi::open_pmix_listener();
+  } catch (const std::system_error&) {
+    return;  // attach_rank repeats the call, and reports the error
+  }
+}
+
+void MpiFrontEnd::attach_rank(const Job& job, Rank rank, RankInheritance& inheritance) {
+  if (!jobs_.contains(job.id)) {
+    const pmi::MachineProperties machine{
+        .is_oversubscribed =
+            job.local_ranks.size() * machine_node_count_ > os::get_allowed_cpu_count(),
+        .is_loopback_only = is_loopback_only_};
+    if (!next_listener_) next_listener_ = pmi::open_pmix_listener();
+    jobs_.emplace(job.id,
+                  std::make_unique<JobServers>(io_context_, node_, job, machine,
+                                               *std::exchange(next_listener_, std::nullopt)));
+  }
+  JobServers& servers = *jobs_.at(job.id);
+  servers.pmi1.attach_rank(rank, inheritance.add_socket("PMI_FD"));
+  inheritance.environment.push_back("PMI_RANK=" + std::to_string(rank));
+  inheritance.environment.push_back("PMIX_RANK=" + std::to_string(rank));
+  inheritance.shared_environments.insert(
+      inheritance.shared_environments.end(),
+      {servers.pmi1.get_job_variables(), servers.pmix.get_job_variables()});
+  inheritance.default_environment = servers.context.get_default_variables();
+}
+
+bool MpiFrontEnd::defer_detachment(JobId job_id, Rank rank,
+                                   const std::function<void()>& on_handled) {
+  JobServers* servers = find_servers(job_id);
+  return servers != nullptr && servers->pmix.flush_requests(rank, on_handled);
+}
+
+void MpiFrontEnd::detach_rank(JobId job_id, Rank rank) {
+  JobServers* servers = find_servers(job_id);
+  if (servers == nullptr) return;
+  servers->pmi1.detach_rank(rank);
+  servers->pmix.read_helper_messages();
+  servers->context.detach_rank(rank);
+  // The launcher may return before the job is removed.
+  if (++servers->detached_rank_count == servers->context.get_job().local_ranks.size()) {
+    servers->pmix.stop_helper();
+    servers->context.remove_temporary_files();
+  }
+}
+
+void MpiFrontEnd::on_local_rank_ended(const Job& job, Rank /*rank*/) {
+  if (JobServers* servers = find_servers(job.id)) servers->context.check_ended_ranks();
+}
+
+void MpiFrontEnd::on_job_removed(const Job& job) { jobs_.erase(job.id); }
+
+MpiFrontEnd::JobServers* MpiFrontEnd::find_servers(JobId job_id) const {
+  const auto entry = jobs_.find(job_id);
+  return entry == jobs_.end() ? nullptr : entry->second.get();
+}
+
+}  // namespace banyan

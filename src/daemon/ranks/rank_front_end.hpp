@@ -1,0 +1,67 @@
+// A protocol over which ranks talk to their daemon.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "core/job/job_table.hpp"
+#include "os/io/file_descriptor.hpp"
+
+namespace banyan {
+
+// What the front ends pass to a rank's process. The variables have distinct names, which are the
+// same for all ranks of a job.
+struct RankInheritance {
+  struct Descriptor {
+    std::string variable_name;  // set to the descriptor's number in the rank
+    std::shared_ptr<const os::FileDescriptor> descriptor;
+  };
+
+  struct Socket {
+    os::FileDescriptor daemon_end;
+    ino_t rank_inode = 0;
+  };
+
+  // Passes a stream socket to the rank, and returns its peer. The optional inode_variable_name is
+  // set to the inode number of the rank's end. Throws std::system_error.
+  os::FileDescriptor add_socket(const char* variable_name,
+                                const char* inode_variable_name = nullptr);
+
+  // The sockets that a standby rank already holds, and the variables of those that add_socket took.
+  std::vector<Socket> standby_sockets;
+  std::vector<const char*> standby_socket_variables;
+  // Further descriptors of both ends of those sockets, or null. They postpone the sockets'
+  // destruction until the job is removed. A front end clears them if a close must reach the peer
+  // before detach_rank.
+  std::shared_ptr<std::vector<os::FileDescriptor>> socket_references;
+  std::vector<Descriptor> descriptors;
+  // Variables that are equal for all local ranks. They are copied before attach_rank's caller
+  // returns.
+  std::vector<std::span<const std::string>> shared_environments;
+  // Likewise, but a variable of the job or of the rank's program takes precedence.
+  std::span<const std::string> default_environment;
+  std::vector<std::string> environment;                      // NAME=VALUE
+  std::shared_ptr<const os::FileDescriptor> standard_input;  // nullptr: /dev/null
+};
+
+class RankFrontEnd {
+ public:
+  virtual ~RankFrontEnd() = default;
+  // Called before the rank is executed. Throws std::system_error.
+  virtual void attach_rank(const Job& job, Rank rank, RankInheritance& inheritance) = 0;
+  // Called when the rank has exited with 0. Returns true if another process must first handle its
+  // last requests; `on_handled` then runs once from the event loop, and the result becomes false.
+  // The confirmation of a fence that includes the rank calls detach_rank without waiting for that.
+  virtual bool defer_detachment(JobId /*job_id*/, Rank /*rank*/,
+                                const std::function<void()>& /*on_handled*/) {
+    return false;
+  }
+  // Called when the rank's process has terminated, before its exit is reported: handles, before it
+  // returns, every request that the rank has written, and closes the rank's session.
+  virtual void detach_rank(JobId job_id, Rank rank) = 0;
+};
+
+}  // namespace banyan

@@ -1,0 +1,378 @@
+#include <fmt/format.h>
+#include <sys/prctl.h>
+
+#include <asio/ip/host_name.hpp>
+#include <csignal>
+
+#include "core/root.hpp"
+#include "daemon/entry_points.hpp"
+#include "daemon/root/client_service.hpp"
+#include "daemon/root/status_server.hpp"
+#include "daemon/tree_process.hpp"
+#include "net/local/frame_stream.hpp"
+#include "net/local/local_link_transport.hpp"
+#include "net/network.hpp"
+#include "os/io/io.hpp"
+#include "os/process/process.hpp"
+#include "os/process/resources.hpp"
+#include "os/process/scheduler_signals.hpp"
+#include "wire/successor_generated.h"
+
+namespace banyan {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Above this many bytes queued for the launcher, the ranks' output is paused.
+constexpr size_t kMaxQueuedOutputBytes = size_t{1} << 20;
+constexpr Duration kStatusServerDelay = 10ms;
+constexpr std::chrono::seconds kFinishedRootTimeout{8};
+
+// Callable from any thread. A root that has lost its quorum or been replaced has nothing to add.
+[[noreturn]] void exit_as_deposed() { ::_exit(kLaunchFailureStatus); }
+
+// Serves one launcher: forms the tree that it specifies, and then runs its jobs. In a resident tree
+// the launcher leaves once the tree has formed, and the ClientService takes the jobs.
+class RootProcess {
+ public:
+  RootProcess(os::FileDescriptor launcher_socket, const wire::TreeSpecT& tree,
+              spawn::ForkSockets node_sockets)
+      : process_(*tree.options, TreeProcess::Role::kRoot),
+        launcher_(std::in_place, process_.context, std::move(launcher_socket),
+                  net::FrameStream::Callbacks{
+                      .on_frame = [this](const Frame& frame) { requests_.dispatch_frame(frame); },
+                      .on_closed = [this] { stop_tree(); },
+                      .on_drained = [this] { handle_launcher_drained(); }}) {
+    // The first spawns do not wait for it.
+    process_.scheduler.schedule_task(tree.options->is_resident ? Duration() : kStatusServerDelay,
+                                     [this] { start_status_server(); });
+    requests_.add_handler<wire::DetachTree>([this](const wire::DetachTree&) { detach_launcher(); });
+    requests_.add_handler<wire::JobSpecT>([this](const wire::JobSpecT& spec) { add_job(spec); });
+    requests_.add_handler<wire::AbortJobT>(
+        [this](const wire::AbortJobT& request) { abort_job(request); });
+    requests_.add_handler<wire::RankInput>(
+        [this](const wire::RankInput& input, const Frame& frame) {
+          if (root_) root_->jobs.send_input(input.job_id(), frame);
+        });
+    requests_.add_handler<wire::SignalJobT>([this](const wire::SignalJobT& request) {
+      if (root_) root_->jobs.signal_job(request);
+    });
+    start_tree(tree, std::move(node_sockets));
+  }
+
+  // A candidate for the root of a resident tree. It has no launcher.
+  RootProcess(const wire::SuccessorTicketT& ticket, const NodeTable& table)
+      : process_(*ticket.options, TreeProcess::Role::kRoot), is_resident_(true) {
+    Bootstrap& bootstrap = process_.bootstrap.emplace(
+        process_.context, process_.monitor.get_context(), *ticket.options, ticket.key);
+    const NodeIndex host_node = get_host_node(get_epoch_term(ticket.candidacy->view->epoch));
+    create_root(
+        table.replace_root({bootstrap.get_network().get_endpoint(), bootstrap.get_incarnation(),
+                            table.get_machine_index(host_node)}),
+        *ticket.candidacy);
+    root_->recover_state([this] { create_client_service(process_.bootstrap->get_incarnation()); },
+                         [this] {
+                           clients_->accept_clients();
+                           start_status_server();
+                         });
+  }
+
+  [[noreturn]] void run_until_exit() {
+    schedule_heartbeat();
+    process_.run_event_loop();
+    if (!root_) {
+      // Ends the spawns that are in flight.
+      process_.monitor.stop_thread();
+      process_.bootstrap.reset();
+    }
+    ::_exit(0);
+  }
+
+ private:
+  // A job that was submitted before the commit.
+  struct WaitingJob {
+    WaitingJob(wire::JobSpecT spec, Scheduler& scheduler)
+        : spec(std::move(spec)), time_limit_timer(scheduler) {}
+
+    wire::JobSpecT spec;
+    Timer time_limit_timer;
+  };
+
+  void start_status_server() {
+    status_server_.emplace(process_.context, std::bind_front(&RootProcess::collect_status, this));
+  }
+
+  void schedule_heartbeat() {
+    process_.scheduler.schedule_task(1s, [this] {
+      if (!launcher_) return;
+      renew_kill_timeout();
+      if (launcher_->get_queued_bytes() == 0) {
+        launcher_->send_frame(make_frame(wire::RootHeartbeatT{}));
+      }
+      if (process_.bootstrap && !root_ && !launch_failure_) {
+        launcher_->send_frame(
+            make_frame(wire::LaunchStatusT{.text = process_.bootstrap->describe_progress()}));
+      }
+      schedule_heartbeat();
+    });
+  }
+
+  void start_tree(const wire::TreeSpecT& spec, spawn::ForkSockets node_sockets) {
+    is_resident_ = spec.options->is_resident;
+    job_count_ = spec.job_count;
+    if (!is_resident_) process_.start_launch_polling(spec.hosts.size());
+    for (size_t index = 0; index < spec.slot_counts.size(); ++index) {
+      host_slot_counts_[spec.hosts.at(index)] = spec.slot_counts[index];
+    }
+    launch_timeout_ = std::chrono::milliseconds(spec.launch_timeout_ms);
+    try {
+      process_.bootstrap.emplace(
+          process_.context, process_.monitor.get_context(), spec, std::move(node_sockets),
+          LaunchCallbacks{
+              .on_committed = [this](const auto& table, NodeIndex) { join_tree(table); },
+              .on_failed = [this](const std::string& reason) { fail_launch(reason); },
+              .on_host_replaced =
+                  [this](const std::string& message) {
+                    launcher_->send_frame(make_frame(wire::WarningT{.text = message}));
+                  }});
+    } catch (const std::exception& error) {
+      fail_launch(error.what());
+    }
+  }
+
+  void fail_launch(const std::string& reason) {
+    launch_failure_ = reason;
+    if (is_resident_) launcher_->send_frame(make_frame(wire::TreeFailedT{.reason = reason}));
+    release_waiting_jobs();
+  }
+
+  void create_root(const std::shared_ptr<const NodeTable>& table,
+                   std::optional<wire::CandidacyT> candidacy) {
+    process_.join_tree(table, kRootNode,
+                       {.on_fenced_out = [](FencingReason) { exit_as_deposed(); }},
+                       std::move(candidacy));
+    process_.mesh->set_fenced_out_handler(&exit_as_deposed);
+    root_.emplace(
+        *process_.mesh,
+        JobCoordinator::Ports{
+            .send_to_launcher = std::bind_front(&RootProcess::send_to_launcher, this),
+            .get_host_name = std::bind_front(&RootProcess::get_host_name, this),
+            .get_suspects = [this] { return process_.monitor.get_suspects(); },
+            .on_job_prepared = [this] { process_.monitor.end_startup(); },
+            .get_statistics = [this] { return process_.get_statistics(root_->messenger); },
+            .get_silent_nodes = [this] { return process_.monitor.get_silent_nodes(); }},
+        Shutdown::Callbacks{.on_stopping = [this] { process_.stop_failure_detection(); },
+                            .on_stopped =
+                                [this] {
+                                  if (clients_) clients_->report_tree_stopped();
+                                  process_.stop_event_loop();
+                                }});
+  }
+
+  void join_tree(const std::shared_ptr<const NodeTable>& table) {
+    create_root(table, std::nullopt);
+    process_.scheduler.schedule_task(kFirstLease / 2, [this] { process_.monitor.end_startup(); });
+    root_->jobs.report_phase(0, "tree_committed");
+    release_waiting_jobs();
+    if (is_resident_) start_resident_tree(*table);
+  }
+
+  void start_resident_tree(const NodeTable& table) {
+    wire::TreeDescriptionT description{.version = BANYAN_VERSION, .hosts = get_host_names()};
+    for (const std::string& host : description.hosts) {
+      description.slot_counts.push_back(host_slot_counts_[host]);
+    }
+    TreeRecords(root_->control_tree.records).save_description(description);
+    create_client_service(table.get_entry(kRootNode).incarnation);
+    clients_->accept_clients();
+    const Frame started = make_frame(wire::TreeStartedT{.key = process_.bootstrap->get_key()},
+                                     encode_frame(table.get_frame()));
+    // A node that answers has joined the tree and holds the description.
+    root_->status.collect_status([this, started](const wire::TreeStatusT& status) {
+      if (status.suspect_nodes.empty()) process_.monitor.end_startup();
+      launcher_->send_frame(started);
+    });
+  }
+
+  void create_client_service(uint64_t incarnation) {
+    client_transport_.emplace(
+        process_.context, process_.bootstrap->get_key(), [this]() -> Transport& {
+          return process_.bootstrap->get_network().get_transport(net::Service::kClient);
+        });
+    client_transport_->enable_incoming_links(incarnation);
+    clients_.emplace(*client_transport_, *root_,
+                     std::bind_front(&RootProcess::collect_status, this),
+                     std::bind_front(&Monitor::set_takeover_policy, &process_.monitor));
+  }
+
+  void detach_launcher() {
+    // A caller that reads the stderr of `banyan start` waits until every copy is closed.
+    ::dup2(STDOUT_FILENO, STDERR_FILENO);
+    launcher_.reset();
+  }
+
+  bool has_host_names() const { return is_resident_ ? clients_.has_value() : root_.has_value(); }
+
+  const std::string& get_host_name(NodeIndex node) const {
+    return clients_ ? clients_->get_host_name(node) : process_.bootstrap->get_host_name(node);
+  }
+
+  std::vector<std::string> get_host_names() const {
+    std::vector<std::string> hosts;
+    for (const NodeIndex node : process_.mesh->get_all_nodes().to_vector()) {
+      hosts.push_back(get_host_name(node));
+    }
+    return hosts;
+  }
+
+  void collect_status(const StatusCollector::Completion& completion) {
+    const auto complete_status = [this, completion](wire::TreeStatusT status) {
+      status.is_resident = is_resident_;
+      status.root_host = asio::ip::host_name();
+      status.root_pid = ::getpid();
+      status.launcher_pid = is_resident_ ? 0 : ::getppid();
+      if (has_host_names()) status.hosts = get_host_names();
+      if (clients_) clients_->complete_status(status);
+      completion(std::move(status));
+    };
+    if (has_host_names()) {
+      root_->status.collect_status(complete_status);
+      return;
+    }
+    wire::TreeStatusT status;
+    if (process_.bootstrap && !launch_failure_) {
+      status.launch_progress = process_.bootstrap->describe_progress();
+    }
+    for (const auto& [job_id, job] : waiting_jobs_) {
+      status.jobs.push_back(make_job_status(job.spec, "launching"));
+    }
+    complete_status(std::move(status));
+  }
+
+  void send_to_launcher(JobId job_id, const Frame& frame) {
+    if (clients_) {
+      clients_->route_job_frame(job_id, frame);
+      return;
+    }
+    if (frame.type == kFrameType<wire::JobFinished>) ++finished_job_count_;
+    renew_kill_timeout();
+    launcher_->send_frame(frame);
+    if (launcher_->get_queued_bytes() > kMaxQueuedOutputBytes) root_->jobs.set_output_paused(true);
+  }
+
+  bool has_finished_all_jobs() const {
+    return job_count_ != 0 && finished_job_count_ == job_count_;
+  }
+
+  // The launcher, which kills a frozen root, may exit as soon as it has the last result.
+  void renew_kill_timeout() const {
+    if (has_finished_all_jobs()) os::set_kill_timeout(kFinishedRootTimeout);
+  }
+
+  void handle_launcher_drained() {
+    if (!root_) return;
+    root_->jobs.set_output_paused(false);
+    if (has_finished_all_jobs()) stop_tree();
+  }
+
+  void add_job(const wire::JobSpecT& spec) {
+    WaitingJob& job =
+        waiting_jobs_.try_emplace(spec.job_id, spec, process_.scheduler).first->second;
+    if (spec.time_limit_ms != 0) {
+      job.time_limit_timer.start(
+          std::chrono::milliseconds(spec.time_limit_ms), [this, job_id = spec.job_id] {
+            abort_job(
+                {.job_id = job_id, .exit_status = kTimeLimitStatus, .reason = kTimeLimitReason});
+          });
+    }
+    release_waiting_jobs();
+  }
+
+  // Once the tree is committed or has failed, submits or fails the waiting jobs.
+  void release_waiting_jobs() {
+    while (launch_failure_ && !waiting_jobs_.empty()) {
+      abort_job({.job_id = waiting_jobs_.begin()->first,
+                 .exit_status = kLaunchFailureStatus,
+                 .reason = *launch_failure_});
+    }
+    if (!root_) return;
+    const auto elapsed = process_.scheduler.get_time() - start_time_;
+    for (auto& [job_id, job] : std::exchange(waiting_jobs_, {})) {
+      if (auto failure = process_.bootstrap->translate_map(job.spec.map)) {
+        send_to_launcher(job_id, make_frame(wire::JobFinishedT{.job_id = job_id,
+                                                               .exit_status = kLaunchFailureStatus,
+                                                               .reason = std::move(*failure)}));
+        continue;
+      }
+      reduce_time_limit(job.spec, elapsed);
+      root_->jobs.submit_job(job.spec, launch_timeout_ - elapsed);
+    }
+  }
+
+  void abort_job(const wire::AbortJobT& request) {
+    if (root_) {
+      root_->jobs.abort_job(request);
+      return;
+    }
+    if (waiting_jobs_.erase(request.job_id) == 0) return;
+    launcher_->send_frame(make_frame(wire::JobFinishedT{
+        .job_id = request.job_id, .exit_status = request.exit_status, .reason = request.reason}));
+  }
+
+  void stop_tree() {
+    if (root_) {
+      root_->shutdown.stop_subtree();
+      return;
+    }
+    process_.stop_event_loop();
+  }
+
+  TreeProcess process_;
+  std::optional<net::FrameStream> launcher_;
+  Dispatcher<> requests_;
+  TimePoint start_time_ = process_.scheduler.get_time();
+  Duration launch_timeout_{};
+  std::optional<std::string> launch_failure_;
+  std::map<JobId, WaitingJob> waiting_jobs_;
+  uint32_t job_count_ = 0;
+  uint32_t finished_job_count_ = 0;  // after the commit
+  bool is_resident_ = false;
+  std::map<std::string, uint32_t> host_slot_counts_;
+  std::optional<Root> root_;
+  std::optional<net::LocalLinkTransport> client_transport_;
+  std::optional<ClientService> clients_;
+  std::optional<StatusServer> status_server_;
+};
+
+}  // namespace
+
+int run_successor_root() {
+  std::signal(SIGPIPE, SIG_IGN);
+  os::tolerate_scheduler_signals();
+  os::raise_descriptor_limit();
+  try {
+    const auto frame = decode_frame(Bytes::copy_from(as_byte_span(os::read_to_end(STDIN_FILENO))));
+    const auto ticket = frame ? unpack_header<wire::SuccessorTicketT>(*frame) : std::nullopt;
+    const auto table_frame = ticket ? decode_frame(frame->payload) : std::nullopt;
+    const auto table = table_frame ? NodeTable::from_frame(*table_frame) : std::nullopt;
+    if (!ticket || !table) {
+      throw std::runtime_error("stdin does not hold a ticket; only a daemon starts this command");
+    }
+    // The kernel names the process after /proc/self/exe.
+    ::prctl(PR_SET_NAME, "banyan");
+    RootProcess(*ticket, *table).run_until_exit();
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "banyan root: {}\n", error.what());
+  }
+  return kLaunchFailureStatus;
+}
+
+int run_root(os::FileDescriptor launcher_socket, const wire::TreeSpecT& tree,
+             spawn::ForkSockets& node_sockets) {
+  std::signal(SIGPIPE, SIG_IGN);
+  os::tolerate_scheduler_signals();
+  os::raise_descriptor_limit();
+  RootProcess(std::move(launcher_socket), tree, std::move(node_sockets)).run_until_exit();
+}
+
+}  // namespace banyan

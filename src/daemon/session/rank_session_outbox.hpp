@@ -1,0 +1,82 @@
+// What a daemon has yet to tell one rank. It accumulates between writes, so the results of one
+// event share a frame, and progress and dead sets coalesce while the rank does not read.
+#pragma once
+
+#include <list>
+#include <optional>
+#include <set>
+#include <unordered_map>
+#include <vector>
+
+#include "core/job/job_table.hpp"
+#include "core/messaging/message_types.hpp"
+#include "rank_abi/payload_slots.hpp"
+#include "wire/frame.hpp"
+#include "wire/rank_generated.h"
+
+namespace banyan {
+
+class RankSessionOutbox {
+ public:
+  // Later large fragments use `slots`, which outlives the outbox.
+  void set_payload_slots(const PayloadSlots& slots) { payload_slots_ = &slots; }
+  // Call for the first fragment of each message, before the messenger sees it.
+  void record_send(Rank rank, bool is_tracked);
+
+  void add_send_outcome(const SendOutcome& outcome);
+  void add_fragment(const FragmentHeader& header, ByteSpan data);
+  void add_ended_source(Rank source);
+  // is_event: the completion makes the event descriptor readable.
+  void add_completion(wire::rank::CompletionT completion, bool is_event);
+
+  bool has_send_progress() const { return !changed_destinations_.empty(); }
+  // The approximate size of what does not coalesce.
+  size_t get_byte_count() const { return event_bytes_ + reply_bytes_; }
+
+  // Both return nullopt if there is nothing to send. Take all events first.
+  std::optional<Frame> take_events(flatbuffers::FlatBufferBuilder& builder, const Job& job);
+  std::optional<Frame> take_replies(flatbuffers::FlatBufferBuilder& builder);
+
+ private:
+  struct Destination {
+    uint64_t sent_count = 0;
+    uint64_t delivered_count = 0;
+    uint64_t released_cost = 0;
+    bool is_lost = false;
+    bool is_changed = false;   // listed in changed_destinations_
+    bool has_outcome = false;  // the change is an event for the application
+
+    // A loss is reported only once it has failed a message, because only then is it an event.
+    bool has_failed() const { return is_lost && sent_count > delivered_count; }
+  };
+
+  // The fragments of one frame. Small frames let both sides reuse their buffers.
+  struct FragmentBatch {
+    std::vector<wire::rank::Fragment> fragments;
+    size_t size = 0;
+    std::optional<uint32_t> slot_index;
+    std::vector<uint8_t> data;  // unless a slot has it
+  };
+
+  Frame take_event_frame(
+      flatbuffers::FlatBufferBuilder& builder, flatbuffers::Offset<wire::rank::DeadSet> dead_set,
+      const std::vector<wire::rank::SendProgress>& progress,
+      const std::vector<flatbuffers::Offset<wire::rank::Completion>>& completions);
+  void mark_changed(Rank rank, Destination& destination, bool has_outcome);
+  std::vector<wire::rank::SendProgress> take_progress(bool has_outcome);
+
+  const PayloadSlots* payload_slots_ = nullptr;
+  std::unordered_map<Rank, Destination> destinations_;
+  std::vector<Rank> changed_destinations_;
+  std::set<std::pair<Rank, uint64_t>> tracked_messages_;  // destination and sequence number
+  std::list<FragmentBatch> fragment_batches_;
+  std::vector<Rank> ended_sources_;
+  std::vector<wire::rank::CompletionT> event_completions_;
+  std::vector<wire::rank::CompletionT> reply_completions_;
+  size_t event_bytes_ = 0;
+  size_t reply_bytes_ = 0;
+  uint64_t sent_epoch_ = 0;
+  uint64_t event_frame_count_ = 0;
+};
+
+}  // namespace banyan

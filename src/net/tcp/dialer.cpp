@@ -1,0 +1,84 @@
+#include "net/tcp/dialer.hpp"
+
+#include <fmt/format.h>
+
+namespace banyan::net {
+namespace {
+
+constexpr Duration kStaggerDelay = std::chrono::milliseconds(50);
+// Applies while an attempt is probably at the right host, and the peer is only busy.
+constexpr Duration kLongStaggerDelay = std::chrono::milliseconds(500);
+// A server resets a handshake when it exits or has too many. A retry tells these cases apart.
+constexpr uint32_t kMaxResetCount = 3;
+
+}  // namespace
+
+Dialer::Dialer(ConnectionContext& context, Connection::Observer& observer,
+               AddressCache& address_cache, LinkId link, const Endpoint& endpoint,
+               const Preamble& preamble)
+    : context_(context),
+      observer_(observer),
+      address_cache_(address_cache),
+      link_(link),
+      preamble_(preamble),
+      host_addresses_(get_addresses(endpoint)),
+      port_(endpoint.port),
+      stagger_timer_(context.scheduler) {
+  const auto ranking = address_cache.rank_addresses(host_addresses_);
+  untried_addresses_.assign(ranking.addresses.begin(), ranking.addresses.end());
+  if (ranking.is_first_verified) verified_address_ = ranking.addresses.front();
+  start_attempt();
+}
+
+void Dialer::start_attempt() {
+  const Address address = untried_addresses_.front();
+  untried_addresses_.pop_front();
+  attempts_.push_back(std::make_shared<Connection>(context_, observer_, link_, preamble_));
+  attempts_.back()->start_client({address, port_});
+  if (untried_addresses_.empty()) {
+    stagger_timer_.cancel();
+    return;
+  }
+  stagger_timer_.start(address == verified_address_ ? kLongStaggerDelay : kStaggerDelay,
+                       [this] { handle_stagger_timeout(); });
+}
+
+bool Dialer::has_connected_attempt() const {
+  return std::ranges::any_of(attempts_, &Connection::is_tcp_connected);
+}
+
+void Dialer::handle_stagger_timeout() {
+  if (!has_connected_attempt()) {
+    start_attempt();
+    return;
+  }
+  // Every address of this host leads to the same listener.
+  if (verified_address_ || address_cache_.is_local_host(host_addresses_)) return;
+  stagger_timer_.start(kLongStaggerDelay, [this] { start_attempt(); });
+}
+
+void Dialer::record_success(const Connection& established_attempt) {
+  address_cache_.record_success(host_addresses_,
+                                established_attempt.get_remote_endpoint().address());
+}
+
+std::optional<Dialer::Failure> Dialer::handle_failure(Connection& attempt, CloseReason reason,
+                                                      const std::string& detail) {
+  const Address address = attempt.get_remote_endpoint().address();
+  std::erase(attempts_, attempt.shared_from_this());
+  if (reason == CloseReason::kReset && ++reset_count_ <= kMaxResetCount) {
+    untried_addresses_.push_front(address);
+  } else {
+    failure_.detail += fmt::format("{}{} port {}: {}", failure_.detail.empty() ? "" : "; ",
+                                   address.to_string(), port_, detail);
+    if (reason != CloseReason::kRefused) failure_.reason = reason;
+    if (address == verified_address_ && reason == CloseReason::kRefused) {
+      return Failure{reason, failure_.detail};
+    }
+  }
+  if (!untried_addresses_.empty()) start_attempt();
+  if (attempts_.empty()) return failure_;
+  return std::nullopt;
+}
+
+}  // namespace banyan::net

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "net/address.hpp"
+#include "net/tcp/connection.hpp"
+
+namespace banyan::net {
+
+// The connection attempts of one outgoing link: one per address, staggered, until a handshake
+// completes. `observer` gets the attempts' events and passes them on to the dialer.
+class Dialer {
+ public:
+  struct Failure {
+    CloseReason reason;
+    std::string detail;
+  };
+
+  // `endpoint` has at least one address.
+  Dialer(ConnectionContext& context, Connection::Observer& observer, AddressCache& address_cache,
+         LinkId link, const Endpoint& endpoint, const Preamble& preamble);
+
+  // Destroying the dialer then closes the other attempts.
+  void record_success(const Connection& established_attempt);
+  // Returns the failure of the whole link, once that is certain.
+  std::optional<Failure> handle_failure(Connection& attempt, CloseReason reason,
+                                        const std::string& detail);
+
+ private:
+  void start_attempt();
+  void handle_stagger_timeout();
+  bool has_connected_attempt() const;
+
+  ConnectionContext& context_;
+  Connection::Observer& observer_;
+  AddressCache& address_cache_;
+  LinkId link_;
+  Preamble preamble_;
+  std::vector<Address> host_addresses_;
+  uint16_t port_;
+  std::optional<Address> verified_address_;
+  std::deque<Address> untried_addresses_;
+  std::vector<std::shared_ptr<Connection>> attempts_;
+  Timer stagger_timer_;
+  uint32_t reset_count_ = 0;
+  // The reason stays kRefused only while every address has refused.
+  Failure failure_{CloseReason::kRefused};
+};
+
+}  // namespace banyan::net

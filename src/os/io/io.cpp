@@ -1,0 +1,91 @@
+#include "os/io/io.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/stat.h>
+
+#include <array>
+
+#include "os/io/system_error.hpp"
+
+namespace banyan::os {
+
+Pipe create_pipe() {
+  std::array<int, 2> ends{};
+  check_result(::pipe2(ends.data(), O_CLOEXEC), "pipe2");
+  return {FileDescriptor(ends[0]), FileDescriptor(ends[1])};
+}
+
+std::pair<FileDescriptor, FileDescriptor> create_socket_pair(int type) {
+  std::array<int, 2> ends{};
+  check_result(::socketpair(AF_UNIX, type | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
+  return {FileDescriptor(ends[0]), FileDescriptor(ends[1])};
+}
+
+ino_t get_inode_number(int descriptor) {
+  struct stat status {};
+  check_result(::fstat(descriptor, &status), "fstat");
+  return status.st_ino;
+}
+
+void set_activity_signal(int descriptor, int signal_number) {
+  check_result(::fcntl(descriptor, F_SETSIG, signal_number), "F_SETSIG");
+  check_result(::fcntl(descriptor, F_SETFL, O_ASYNC), "F_SETFL");
+}
+
+bool wait_until_readable(int descriptor, std::chrono::milliseconds timeout) {
+  pollfd request{.fd = descriptor, .events = POLLIN};
+  return TEMP_FAILURE_RETRY(::poll(&request, 1, static_cast<int>(timeout.count()))) > 0;
+}
+
+int write_fully(int descriptor, std::string_view text) {
+  while (!text.empty()) {
+    const ssize_t written_size = ::write(descriptor, text.data(), text.size());
+    if (written_size >= 0) {
+      text.remove_prefix(static_cast<size_t>(written_size));
+    } else if (errno == EAGAIN) {
+      pollfd request{descriptor, POLLOUT, 0};
+      ::poll(&request, 1, -1);
+    } else if (errno != EINTR) {
+      return errno;
+    }
+  }
+  return 0;
+}
+
+std::string read_to_end(int descriptor) {
+  std::string content;
+  std::array<char, 4096> buffer;
+  while (true) {
+    const ssize_t size = TEMP_FAILURE_RETRY(::read(descriptor, buffer.data(), buffer.size()));
+    if (size <= 0) return content;
+    content.append(buffer.data(), size);
+  }
+}
+
+std::string read_private_file(const std::string& path, size_t max_size_bytes) {
+  // O_NONBLOCK: opening a FIFO would otherwise wait for a writer.
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  struct stat status {};
+  if (!file || ::fstat(file.get(), &status) != 0) {
+    throw std::runtime_error(std::generic_category().message(errno));
+  }
+  if (!S_ISREG(status.st_mode)) throw std::runtime_error("not a regular file");
+  if ((status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+    throw std::runtime_error(
+        fmt::format("permissions {:04o} give group or others access; run chmod 600",
+                    status.st_mode & ALLPERMS));
+  }
+  if (static_cast<size_t>(status.st_size) > max_size_bytes) {
+    throw std::runtime_error(fmt::format("too long: the limit is {} bytes", max_size_bytes));
+  }
+  return read_to_end(file.get());
+}
+
+std::string read_proc_file(const std::string& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  return file ? read_to_end(file.get()) : std::string();
+}
+
+}  // namespace banyan::os

@@ -1,0 +1,28 @@
+// Cryptographically secure random values from the kernel. Both functions throw std::system_error.
+#pragma once
+
+#include <sys/random.h>
+#include <unistd.h>
+
+#include <cstdint>
+#include <span>
+
+#include "os/io/system_error.hpp"
+
+namespace banyan::os {
+
+inline void fill_random_bytes(std::span<uint8_t> bytes) {
+  while (!bytes.empty()) {
+    const ssize_t size = TEMP_FAILURE_RETRY(::getrandom(bytes.data(), bytes.size(), 0));
+    bytes = bytes.subspan(check_result(size, "getrandom"));
+  }
+}
+
+// Never returns 0.
+inline uint64_t generate_random_id() {
+  uint64_t id = 0;
+  while (id == 0) fill_random_bytes({reinterpret_cast<uint8_t*>(&id), sizeof(id)});
+  return id;
+}
+
+}  // namespace banyan::os

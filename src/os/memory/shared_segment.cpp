@@ -1,0 +1,207 @@
+#include "os/memory/shared_segment.hpp"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+
+#include "os/io/system_error.hpp"
+#include "os/memory/aligned_mapping.hpp"
+#include "os/memory/memory_limit.hpp"
+#include "os/scheduling/scheduling.hpp"
+
+namespace banyan::os {
+namespace {
+
+static_assert(kSegmentExtentSize == kHugePageSize);
+
+constexpr size_t kMaxDefaultLimitBytes = size_t{16} << 30;
+constexpr size_t kMaxLimitBytes = size_t{1} << 40;
+constexpr size_t kMinPopulatedBytes = size_t{16} << 10;
+// The table of a smaller job rarely fills a huge page, so its start is not delayed by a mount.
+constexpr uint32_t kMinMountRankCount = 1000;
+// Each collapse takes a system-wide lock, which costs a small table more than it saves.
+constexpr size_t kMinCollapsedExtentCount = 5;
+constexpr size_t kMaxCollapseCount = 16;
+// So few readers save less by a huge page than one slow allocation of it costs.
+constexpr uint32_t kMaxSmallFolioReaderCount = 4;
+
+std::chrono::nanoseconds get_thread_cpu_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+size_t get_page_size() { return static_cast<size_t>(::sysconf(_SC_PAGESIZE)); }
+
+size_t get_resource_limit(int resource) {
+  rlimit limit{};
+  ::getrlimit(resource, &limit);
+  return limit.rlim_cur;
+}
+
+}  // namespace
+
+SharedSegment::SharedSegment(size_t size, std::optional<HugePageMount::File> file,
+                             std::optional<store_layout::SegmentHeader> header)
+    : size_(size), has_header_(header.has_value()) {
+  if (file) {
+    descriptor_ = std::move(file->writable);
+    read_only_descriptor_ = std::move(file->read_only);
+  } else {
+    descriptor_.reset(check_result(::memfd_create("banyan-store", MFD_CLOEXEC | MFD_ALLOW_SEALING),
+                                   "memfd_create"));
+  }
+  check_result(::ftruncate(descriptor_.get(), static_cast<off_t>(size)), "ftruncate");
+  const AlignedMapping mapping = map_file_aligned(descriptor_.get(), size, PROT_READ | PROT_WRITE);
+  if (mapping.data == nullptr) throw std::system_error(errno, std::generic_category(), "mmap");
+  mapping_.reset(mapping.data,
+                 [mapping](uint8_t*) { ::munmap(mapping.reservation, mapping.reservation_size); });
+  // A core dump would allocate every page of the sparse file.
+  check_result(::madvise(mapping.data, size, MADV_DONTDUMP), "madvise");
+  // Spares munmap an update of the LRU lists for each page.
+  ::madvise(mapping.data, size, MADV_RANDOM);
+  if (read_only_descriptor_) {
+    // A fault allocates a single page, except in the extents of populate_huge_page.
+    ::madvise(mapping.data, size, MADV_NOHUGEPAGE);
+    if (header) std::memcpy(mapping.data, &*header, sizeof *header);
+    return;
+  }
+  // An unused store so gets no page tables, and its munmap flushes no TLB. In a HugePageMount,
+  // pwrite would allocate a huge page.
+  if (header) check_result(::pwrite(descriptor_.get(), &*header, sizeof *header, 0), "pwrite");
+  // F_SEAL_FUTURE_WRITE exempts the mappings that already exist.
+  check_result(::fcntl(descriptor_.get(), F_ADD_SEALS,
+                       F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_FUTURE_WRITE | F_SEAL_SEAL),
+               "F_ADD_SEALS");
+}
+
+void SharedSegment::expect_readers(uint32_t reader_count) {
+  if (read_only_descriptor_ && reader_count <= kMaxSmallFolioReaderCount) {
+    page_size_policy_.start_with_small_pages();
+  }
+}
+
+// A huge page that is half used still costs less than the small pages.
+void SharedSegment::expect_writes(size_t begin_offset, size_t end_offset) {
+  if (end_offset - begin_offset < kHugePageSize / 2) return;
+  const size_t extent_count = std::min(end_offset + kHugePageSize / 2, size_) / kHugePageSize;
+  if (begin_offset > is_extent_allocated_.size() * kHugePageSize) {
+    first_extent_index_ = (begin_offset + kHugePageSize - 1) / kHugePageSize;
+  }
+  if (extent_count > is_extent_allocated_.size()) is_extent_allocated_.resize(extent_count);
+}
+
+void SharedSegment::write_bytes(size_t offset, ByteSpan bytes) {
+  if (bytes.empty()) return;
+  const size_t end_offset = offset + bytes.size();
+  const size_t extents_end_offset = is_extent_allocated_.size() * kHugePageSize;
+  for (size_t index = std::max(offset / kHugePageSize, first_extent_index_);
+       index * kHugePageSize < std::min(end_offset, extents_end_offset); ++index) {
+    if (!is_extent_allocated_[index]) allocate_extent(index);
+  }
+  const bool is_allocated =
+      offset >= first_extent_index_ * kHugePageSize && end_offset <= extents_end_offset;
+  if (!is_allocated && bytes.size() >= kMinPopulatedBytes) {
+    allocate_pages(offset, bytes.size());
+  }
+  // GCC 12 compiles std::ranges::copy to a byte loop here.
+  std::memcpy(mapping_.get() + offset, bytes.data(), bytes.size());
+}
+
+// Two system calls replace a fault per page; if they fail, the copy takes the faults. The seals
+// rule out pwrite.
+//
+// On a HugePageMount, since Linux 6.14, fallocate takes the largest aligned folios that overlap no
+// existing page. After one page it therefore fills an extent with folios of 4 KiB to 1 MiB, which
+// still fit the fragments of free memory but need far less bookkeeping than single pages.
+void SharedSegment::allocate_pages(size_t offset, size_t size) {
+  for (size_t position = offset; read_only_descriptor_ && position < offset + size;
+       position += kHugePageSize - position % kHugePageSize) {
+    ::madvise(mapping_.get() + position - position % get_page_size(), 1, MADV_POPULATE_WRITE);
+  }
+  const size_t page_offset = offset % get_page_size();
+  ::fallocate(descriptor_.get(), 0, static_cast<off_t>(offset), static_cast<off_t>(size));
+  ::madvise(mapping_.get() + offset - page_offset, page_offset + size, MADV_POPULATE_WRITE);
+}
+
+bool SharedSegment::preallocate_extent(size_t end_offset) {
+  const size_t end_index = std::min(end_offset / kHugePageSize, is_extent_allocated_.size());
+  for (size_t index = first_extent_index_; index < end_index; ++index) {
+    if (is_extent_allocated_[index]) continue;
+    allocate_extent(index);
+    return true;
+  }
+  return false;
+}
+
+void SharedSegment::allocate_extent(size_t index) {
+  is_extent_allocated_[index] =
+      page_size_policy_.prefers_huge_pages() && allocate_huge_pages(index);
+  if (is_extent_allocated_[index]) return;
+  const auto start_time = get_thread_cpu_time();
+  allocate_pages(index * kHugePageSize, kHugePageSize);
+  page_size_policy_.record_small_pages(get_thread_cpu_time() - start_time);
+  is_extent_allocated_[index] = true;
+}
+
+bool SharedSegment::allocate_huge_pages(size_t first_index) {
+  const auto start_time = get_thread_cpu_time();
+  const size_t count = populate_huge_page(first_index) ? 1 : collapse_extents(first_index);
+  page_size_policy_.record_huge_page((get_thread_cpu_time() - start_time) /
+                                     std::max<size_t>(count, 1));
+  for (size_t index = first_index; index < first_index + count; ++index) {
+    is_extent_allocated_[index] = true;
+  }
+  return count > 0;
+}
+
+// Returns false for a memfd.
+bool SharedSegment::populate_huge_page(size_t index) {
+  uint8_t* address = mapping_.get() + index * kHugePageSize;
+  return read_only_descriptor_ && ::madvise(address, kHugePageSize, MADV_HUGEPAGE) == 0 &&
+         ::madvise(address, kHugePageSize, MADV_POPULATE_WRITE) == 0;
+}
+
+// MADV_COLLAPSE needs one existing page per extent. Each call waits for all CPUs under a
+// system-wide lock, so with many CPUs it covers several extents, once the first has proved cheap.
+size_t SharedSegment::collapse_extents(size_t first_index) {
+  if (is_extent_allocated_.size() < kMinCollapsedExtentCount) return 0;
+  uint8_t* address = mapping_.get() + first_index * kHugePageSize;
+  // The range of expect_writes is an estimate, so a call adds at most half of the filled size.
+  const size_t max_count = std::min({max_collapse_count_, is_extent_allocated_.size() - first_index,
+                                     std::max<size_t>(first_index / 2, 1)});
+  size_t count = 0;
+  for (; count < max_count && !is_extent_allocated_[first_index + count]; ++count) {
+    ::madvise(address + count * kHugePageSize, 1, MADV_POPULATE_WRITE);
+  }
+  if (::madvise(address, count * kHugePageSize, kCollapseAdvice) != 0) return 0;
+  max_collapse_count_ = std::clamp<size_t>(get_allowed_cpu_count() / 2, 1, kMaxCollapseCount);
+  return count;
+}
+
+size_t get_node_store_limit_bytes(const NodeTable& table, NodeIndex self) {
+  return get_memory_limit_bytes() / 3 * 2 / table.count_machine_nodes(self);
+}
+
+SegmentFactory make_segment_factory(size_t node_limit_bytes) {
+  const size_t default_limit_bytes = std::min(kMaxDefaultLimitBytes, node_limit_bytes);
+  const auto mount = std::make_shared<HugePageMount>();
+  return [=](size_t fixed_bytes, size_t limit_bytes,
+             uint32_t rank_count) -> std::shared_ptr<Segment> {
+    limit_bytes = limit_bytes == 0 ? default_limit_bytes : std::min(limit_bytes, kMaxLimitBytes);
+    const size_t size = std::min({fixed_bytes + limit_bytes, get_resource_limit(RLIMIT_AS) / 4,
+                                  get_resource_limit(RLIMIT_FSIZE)});
+    if (size < fixed_bytes) return nullptr;
+    try {
+      return std::make_shared<SharedSegment>(
+          size, rank_count >= kMinMountRankCount ? mount->create_file() : std::nullopt,
+          store_layout::SegmentHeader{.rank_count = rank_count});
+    } catch (const std::system_error&) {
+      return nullptr;
+    }
+  };
+}
+
+}  // namespace banyan::os

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "os/process/process.hpp"
+
+namespace banyan::os {
+
+// Reserves low descriptor numbers for a series of spawns. spawn_process copies the descriptor table
+// up to the highest descriptor that the child inherits, so without them a caller that keeps a few
+// descriptors per child takes quadratic time.
+class DescriptorSlots {
+ public:
+  // Adds the lowest free numbers until there are `slot_count` slots. Throws std::system_error.
+  void reserve_slots(size_t slot_count);
+  // Duplicates `mappings` to the slots for the duration of `create_child`, and updates them.
+  // Reserves more slots if necessary. Throws std::system_error.
+  void run_with_slots(std::vector<DescriptorMapping>& mappings,
+                      const std::function<void()>& create_child);
+  // os::spawn_process within run_with_slots.
+  Process spawn_process(ProcessOptions options);
+
+ private:
+  void clear_slots() const;
+
+  FileDescriptor null_device_;  // what a slot refers to between spawns
+  std::vector<FileDescriptor> slots_;
+};
+
+}  // namespace banyan::os

@@ -1,0 +1,258 @@
+#include "os/process/watchdog.hpp"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <csignal>
+#include <cstdio>
+#include <string>
+
+#include "core/base/types.hpp"
+#include "os/io/io.hpp"
+#include "os/io/system_error.hpp"
+#include "os/io/temporary_path.hpp"
+#include "os/process/descendants.hpp"
+#include "os/process/process.hpp"
+#include "os/process/resources.hpp"
+#include "os/process/scheduler_signals.hpp"
+
+namespace banyan::os {
+namespace {
+
+using SharedDeadline = std::atomic<Watchdog::Deadline>;
+static_assert(SharedDeadline::is_always_lock_free);
+
+// From the daemon to the watchdog, which echoes kArm.
+enum class Request : char { kArm, kReloadDeadline, kDismiss };
+
+void send_request(int socket, Request request) {
+  ::send(socket, &request, sizeof(request), MSG_NOSIGNAL | MSG_DONTWAIT);
+}
+
+// Returns nullopt if the peer has closed the socket.
+std::optional<Request> receive_request(int socket) {
+  Request request{};
+  if (TEMP_FAILURE_RETRY(::recv(socket, &request, sizeof(request), 0)) <= 0) return std::nullopt;
+  return request;
+}
+
+// A release is one packet: a byte of exit status, then the message.
+constexpr size_t kMaxReleaseSize = 8192;
+
+void send_release(int socket, int exit_status, std::string_view message) {
+  const std::string release = static_cast<char>(exit_status) + std::string(message);
+  ::send(socket, release.data(), std::min(release.size(), kMaxReleaseSize),
+         MSG_NOSIGNAL | MSG_DONTWAIT);
+}
+
+[[noreturn]] void exit_with_start_error(int starter_socket, const std::system_error& error) {
+  send_release(starter_socket, kLaunchFailureStatus,
+               std::string("cannot start the daemon: ") + error.what());
+  ::_exit(kLaunchFailureStatus);
+}
+
+[[noreturn]] void run_starter(int socket, pid_t intermediate_pid) {
+  const StarterRelease release = receive_release(socket);
+  if (intermediate_pid != 0) ::waitpid(intermediate_pid, nullptr, 0);
+  if (!release.message.empty()) std::fprintf(stderr, "%s\n", release.message.c_str());
+  ::_exit(release.exit_status);
+}
+
+void redirect_standard_streams() {
+  const FileDescriptor null_device(check_result(::open("/dev/null", O_RDWR), "open /dev/null"));
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    check_result(::dup2(null_device.get(), stream), "dup2");
+  }
+}
+
+FileDescriptor open_own_pidfd() {
+  auto pidfd = open_pidfd(::getpid());
+  check_result(pidfd.get(), "pidfd_open");
+  return pidfd;
+}
+
+// With `needs_fork`, returns in a child once the caller has exited. The watchdog is thus reparented
+// before the daemon exists. If that happened only at the starter's exit, the node that spawned the
+// starter could already be armed, adopt this watchdog, and later kill it as a descendant.
+void detach_from_starter(bool needs_fork) {
+  const auto intermediate = needs_fork ? open_own_pidfd() : FileDescriptor();
+  if (needs_fork && check_result(::fork(), "fork") != 0) ::_exit(EXIT_SUCCESS);
+  check_result(::setsid(), "setsid");
+  redirect_standard_streams();
+  if (needs_fork) wait_until_readable(intermediate.get(), std::chrono::milliseconds(INT_MAX));
+}
+
+// Occupies closed standard descriptors, so that no later descriptor is mistaken for one.
+void reserve_standard_descriptors() {
+  while (true) {
+    FileDescriptor null_device(check_result(::open("/dev/null", O_RDWR), "open /dev/null"));
+    if (null_device.get() > STDERR_FILENO) return;
+    null_device.release();
+  }
+}
+
+SharedDeadline* create_shared_deadline() {
+  void* memory = ::mmap(nullptr, sizeof(SharedDeadline), PROT_READ | PROT_WRITE,
+                        MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "mmap");
+  return new (memory) SharedDeadline(Watchdog::Deadline::max());
+}
+
+// Makes the kernel send SIGCONT to the caller when the peer writes to `socket` or closes it.
+void continue_on_activity(int socket) {
+  check_result(::fcntl(socket, F_SETOWN, ::getpid()), "F_SETOWN");
+  set_activity_signal(socket, SIGCONT);
+}
+
+FileDescriptor open_termination_signals() {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (const int signal_number : {get_termination_signal(), SIGINT, SIGHUP}) {
+    ::sigaddset(&signals, signal_number);
+  }
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return FileDescriptor(::signalfd(-1, &signals, SFD_CLOEXEC));
+}
+
+// Returns when the daemon has exited, `deadline` has passed or a termination signal has arrived.
+// Exits on kDismiss.
+void supervise_daemon(pid_t daemon_pid, int socket, const SharedDeadline& deadline) {
+  const auto daemon = open_pidfd(daemon_pid);
+  const auto signals = open_termination_signals();
+  if (!daemon || !signals) return;
+  std::array<pollfd, 3> events{
+      {{daemon.get(), POLLIN, 0}, {signals.get(), POLLIN, 0}, {socket, POLLIN, 0}}};
+  auto& [daemon_event, signal_event, socket_event] = events;
+  while (true) {
+    // The clock is read first: a pause between the two reads must not expire an extended lease.
+    const auto now = std::chrono::steady_clock::now();
+    const int64_t timeout_ms =
+        std::chrono::ceil<std::chrono::milliseconds>(deadline.load() - now).count();
+    if (timeout_ms <= 0) return;
+    const int poll_timeout_ms = static_cast<int>(std::min<int64_t>(timeout_ms, INT_MAX));
+    if (::poll(events.data(), events.size(), poll_timeout_ms) <= 0) continue;
+    if (daemon_event.revents != 0 || signal_event.revents != 0) return;
+    const auto request = receive_request(socket);
+    if (!request) socket_event.fd = -1;
+    if (request == Request::kDismiss) ::_exit(EXIT_SUCCESS);
+    if (request == Request::kArm) {
+      become_subreaper();
+      send_request(socket, Request::kArm);
+    }
+  }
+}
+
+void clean_up_node() {
+  kill_descendants();
+  remove_temporary_paths();
+}
+
+}  // namespace
+
+StarterRelease receive_release(int socket) {
+  std::array<char, kMaxReleaseSize> packet;
+  const ssize_t size = TEMP_FAILURE_RETRY(::recv(socket, packet.data(), packet.size(), 0));
+  if (size <= 0) return {kLaunchFailureStatus, "the daemon exited before it contacted its parent"};
+  return {static_cast<uint8_t>(packet[0]), {packet.begin() + 1, packet.begin() + size}};
+}
+
+Watchdog Watchdog::start(Options options) {
+  reserve_standard_descriptors();
+  std::signal(SIGCHLD, SIG_DFL);  // an inherited SIG_IGN would discard exit statuses
+  auto [starter_end, daemon_end] = create_socket_pair(SOCK_SEQPACKET);
+  if (const pid_t pid = check_result(::fork(), "fork"); pid != 0) {
+    daemon_end.reset();
+    run_starter(starter_end.get(), options.may_descend_from_daemon ? pid : 0);
+  }
+  starter_end.reset();
+  try {
+    detach_from_starter(options.may_descend_from_daemon);
+    return fork_daemon(daemon_end, /*is_armed=*/!options.may_execute_starters);
+  } catch (const std::system_error& error) {
+    exit_with_start_error(daemon_end.get(), error);
+  }
+}
+
+Watchdog Watchdog::start_in_caller(FileDescriptor starter_socket) {
+  try {
+    redirect_standard_streams();
+    return fork_daemon(starter_socket, /*is_armed=*/true);
+  } catch (const std::system_error& error) {
+    exit_with_start_error(starter_socket.get(), error);
+  }
+}
+
+Watchdog Watchdog::fork_daemon(FileDescriptor& starter_socket, bool is_armed) {
+  if (is_armed) become_subreaper();
+  auto* deadline = create_shared_deadline();
+  share_temporary_paths();
+  auto watchdog_pidfd = open_own_pidfd();
+  auto [watchdog_end, daemon_end] = create_socket_pair();
+  continue_on_activity(watchdog_end.get());
+  if (const pid_t pid = check_result(::fork(), "fork"); pid != 0) {
+    starter_socket.reset();
+    daemon_end.reset();
+    ::prctl(PR_SET_NAME, "banyan-watchdog");
+    supervise_daemon(pid, watchdog_end.get(), *deadline);
+    clean_up_node();
+    ::_exit(EXIT_SUCCESS);
+  }
+  continue_on_activity(daemon_end.get());
+  raise_descriptor_limit();
+  return {std::move(starter_socket), std::move(daemon_end), std::move(watchdog_pidfd), deadline,
+          is_armed};
+}
+
+Watchdog::Watchdog(FileDescriptor starter_socket, FileDescriptor watchdog_socket,
+                   FileDescriptor watchdog_pidfd, std::atomic<Deadline>* deadline, bool is_armed)
+    : starter_socket_(std::move(starter_socket)),
+      watchdog_socket_(std::move(watchdog_socket)),
+      watchdog_pidfd_(std::move(watchdog_pidfd)),
+      deadline_(deadline),
+      is_armed_(is_armed) {}
+
+Watchdog::~Watchdog() { clean_up_node(); }
+
+void Watchdog::release_starter(int exit_status, std::string_view message) {
+  if (!starter_socket_) return;
+  send_release(starter_socket_.get(), exit_status, message);
+  starter_socket_.reset();
+}
+
+void Watchdog::arm() {
+  become_subreaper();
+  if (std::exchange(is_armed_, true)) return;
+  send_request(watchdog_socket_.get(), Request::kArm);
+  receive_request(watchdog_socket_.get());
+}
+
+void Watchdog::extend_lease(Deadline deadline) {
+  // The watchdog sleeps until the deadline that it last read, then reads it again.
+  if (deadline < deadline_->exchange(deadline)) {
+    send_request(watchdog_socket_.get(), Request::kReloadDeadline);
+  }
+}
+
+FileDescriptor Watchdog::open_death_descriptor() const {
+  return FileDescriptor(check_result(::fcntl(watchdog_pidfd_.get(), F_DUPFD_CLOEXEC, 0), "dup"));
+}
+
+void Watchdog::dismiss() {
+  clean_up_node();
+  const bool has_child = ::waitpid(-1, nullptr, WNOHANG | __WALL) >= 0;
+  if (!has_child) send_request(watchdog_socket_.get(), Request::kDismiss);
+}
+
+void Watchdog::exit_daemon(int exit_status) {
+  clean_up_node();
+  ::_exit(exit_status);
+}
+
+}  // namespace banyan::os

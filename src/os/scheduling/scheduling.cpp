@@ -1,0 +1,42 @@
+#include "os/scheduling/scheduling.hpp"
+
+#include <sched.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+
+namespace banyan::os {
+
+// On Linux the nice value belongs to the thread.
+void raise_thread_priority() { ::setpriority(PRIO_PROCESS, 0, PRIO_MIN); }
+
+uint32_t get_allowed_cpu_count() {
+  cpu_set_t cpus;
+  return ::sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? CPU_COUNT(&cpus) : CPU_SETSIZE;
+}
+
+void migrate_to_other_cpu(pthread_t thread) {
+  cpu_set_t cpus;
+  if (::sched_getaffinity(0, sizeof cpus, &cpus) != 0) return;
+  cpu_set_t other_cpus = cpus;
+  CPU_CLR(::sched_getcpu(), &other_cpus);
+  if (::pthread_setaffinity_np(thread, sizeof other_cpus, &other_cpus) != 0) return;
+  ::pthread_setaffinity_np(thread, sizeof cpus, &cpus);
+}
+
+int get_rank_nice_increment(uint32_t machine_rank_count) {
+  constexpr uint32_t kMaxRanksPerCpu = 32;
+  constexpr int kNiceIncrement = 15;  // a 28th of the default weight
+  return machine_rank_count > kMaxRanksPerCpu * get_allowed_cpu_count() ? kNiceIncrement : 0;
+}
+
+std::chrono::nanoseconds get_rank_timer_slack(uint32_t machine_rank_count) {
+  // The kernel's default, once per rank that shares a CPU, bounds the wake-up rate of that CPU.
+  constexpr std::chrono::nanoseconds kSlackPerRank = std::chrono::microseconds(50);
+  constexpr std::chrono::nanoseconds kMaxSlack = std::chrono::milliseconds(4);
+  const uint32_t cpu_count = get_allowed_cpu_count();
+  if (machine_rank_count <= cpu_count) return {};
+  return std::min(kSlackPerRank * machine_rank_count / cpu_count, kMaxSlack);
+}
+
+}  // namespace banyan::os

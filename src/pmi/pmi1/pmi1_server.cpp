@@ -1,0 +1,141 @@
+#include "pmi/pmi1/pmi1_server.hpp"
+
+#include <fmt/format.h>
+
+#include <asio/posix/stream_descriptor.hpp>
+
+#include "pmi/job_layout.hpp"
+#include "pmi/pmi1/mpich_files.hpp"
+#include "pmi/pmi1/pmi1_key_space.hpp"
+#include "pmi/pmi1/pmi1_session.hpp"
+#include "pmi/pmi1/rank_socket.hpp"
+
+namespace banyan::pmi {
+
+class Pmi1Server::Connection final : public std::enable_shared_from_this<Connection>,
+                                     private Pmi1Session::Host {
+ public:
+  Connection(Pmi1Server& server, Rank rank, os::FileDescriptor socket)
+      : server_(server),
+        context_(server.context_),
+        rank_(rank),
+        socket_(context_.get_io_context(), socket.release()),
+        session_(*this, context_.get_job_name(), context_.get_job().map.get_rank_count()) {}
+
+  void wait_for_requests() {
+    socket_.async_wait(asio::posix::descriptor_base::wait_read,
+                       [weak_self = weak_from_this()](const std::error_code& /*error*/) {
+                         const auto self = weak_self.lock();
+                         if (self && self->read_requests()) self->wait_for_requests();
+                       });
+  }
+
+  // One read holds a request and an abort, which is all that a rank may have outstanding. Returns
+  // false at the end of the stream.
+  bool read_requests() {
+    std::array<char, 2 * (kMaxPmi1LineSize + 1)> buffer;
+    const ssize_t size =
+        receive_from_rank(socket_.native_handle(), buffer, sender_pid_ ? &*sender_pid_ : nullptr);
+    if (size <= 0) return size < 0 && errno == EAGAIN;
+    session_.handle_input(std::string_view(buffer.data(), size));
+    return true;
+  }
+
+ private:
+  void send_response(std::string_view line) override {
+    const ssize_t size =
+        ::send(socket_.native_handle(), line.data(), line.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (size < 0 ? errno == EAGAIN : size < std::ssize(line)) {
+      report_protocol_error("responses are not read");
+    }
+  }
+
+  void initialize_rank() override {
+    enable_sender_ids(socket_.native_handle());
+    sender_pid_ = 0;
+    context_.initialize_rank(rank_);
+    server_.start_service();
+  }
+
+  void finalize_rank() override { context_.finalize_rank(rank_); }
+
+  uint32_t get_application_number() const override {
+    return get_program_index(context_.get_job().spec.programs, rank_);
+  }
+
+  void put_value(std::string_view key, std::string_view value) override {
+    if (const auto path = find_published_file(value)) context_.add_temporary_path(*path);
+    server_.key_space_->put_value(key, value);
+  }
+
+  std::optional<std::string_view> find_value(std::string_view key) override {
+    if (key == "PMI_process_mapping") return server_.process_mapping_;
+    return server_.key_space_->find_value(key);
+  }
+
+  void start_barrier() override {
+    server_.key_space_->enter_barrier(rank_, [weak_self = weak_from_this()] {
+      if (const auto self = weak_self.lock()) self->session_.complete_barrier();
+    });
+  }
+
+  // MPI_Abort of MPICH 5 returns to the program, which must not run until the job's end reaches it.
+  void abort_rank(int exit_code, std::string_view message) override {
+    stop_job_process(sender_pid_.value_or(0), context_.get_job_name());
+    context_.abort_rank(rank_, exit_code, message);
+  }
+
+  void report_protocol_error(std::string_view description) override {
+    context_.abort_job(EXIT_FAILURE,
+                       fmt::format("rank {}: PMI protocol error: {}", rank_, description));
+  }
+
+  Pmi1Server& server_;
+  JobContext& context_;
+  Rank rank_;
+  asio::posix::stream_descriptor socket_;
+  Pmi1Session session_;
+  std::optional<pid_t> sender_pid_;  // of the last request; empty before cmd=init
+};
+
+Pmi1Server::Pmi1Server(JobContext& context, bool is_oversubscribed)
+    : context_(context),
+      job_variables_{fmt::format("PMI_SIZE={}", context.get_job().map.get_rank_count())},
+      process_mapping_(format_process_mapping(context.get_job().map)) {
+  // MPICH 5 aborts if it finds the variables of both protocols and is not told which to use.
+  context.add_default_variable("MPIR_CVAR_PMI_VERSION", "1");
+  if (is_oversubscribed) {
+    // A waiting rank of MPICH 5 then sleeps after 64 polls, instead of spinning for its time slice.
+    context.add_default_variable("MPIR_CVAR_CH4_PROGRESS_THROTTLE", "1");
+    context.add_default_variable("MPIR_CVAR_CH4_PROGRESS_THROTTLE_NO_PROGRESS_COUNT", "64");
+    context.add_default_variable("MPIR_CVAR_ENABLE_HEAVY_YIELD", "1");
+  }
+  if (process_mapping_) return;
+  process_mapping_ = format_periodic_process_mapping(context.get_job().map);
+  // Makes Intel MPI exchange host names instead of reading the mapping.
+  if (process_mapping_) job_variables_.emplace_back("I_MPI_NODEMAP_ALGORITHM=pmi_alltoall");
+}
+
+Pmi1Server::~Pmi1Server() = default;
+
+void Pmi1Server::attach_rank(Rank rank, os::FileDescriptor socket) {
+  const auto connection = std::make_shared<Connection>(*this, rank, std::move(socket));
+  connection->wait_for_requests();
+  connections_[rank] = connection;
+}
+
+void Pmi1Server::detach_rank(Rank rank) {
+  if (const auto entry = connections_.extract(rank)) entry.mapped()->read_requests();
+}
+
+void Pmi1Server::start_service() {
+  if (key_space_) return;
+  const JobMap& map = context_.get_job().map;
+  key_space_ = std::make_unique<Pmi1KeySpace>(context_);
+  const uint32_t node_id = get_node_id(map, context_.get_node_index());
+  for (const auto& path : get_named_files(context_.get_job_name(), node_id)) {
+    context_.add_temporary_path(path);
+  }
+}
+
+}  // namespace banyan::pmi

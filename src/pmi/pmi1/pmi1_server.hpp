@@ -1,0 +1,38 @@
+// Serves PMI-1.1 to one job's local ranks, each over an inherited socket. Until a rank initializes,
+// the sockets are its only cost.
+#pragma once
+
+#include "os/io/file_descriptor.hpp"
+#include "pmi/job_context.hpp"
+
+namespace banyan::pmi {
+
+class Pmi1KeySpace;
+
+class Pmi1Server {
+ public:
+  // is_oversubscribed: the machine has more ranks than CPUs.
+  Pmi1Server(JobContext& context, bool is_oversubscribed);
+  ~Pmi1Server();
+
+  // A rank also needs PMI_RANK and PMI_FD.
+  std::span<const std::string> get_job_variables() const { return job_variables_; }
+  // `socket` is the peer of the rank's PMI_FD. Throws std::system_error.
+  void attach_rank(Rank rank, os::FileDescriptor socket);
+  // Handles the requests that the rank has written, and closes its socket.
+  void detach_rank(Rank rank);
+
+ private:
+  class Connection;
+
+  // Does nothing after the first call.
+  void start_service();
+
+  JobContext& context_;
+  std::vector<std::string> job_variables_;
+  std::optional<std::string> process_mapping_;
+  std::unique_ptr<Pmi1KeySpace> key_space_;
+  std::map<Rank, std::shared_ptr<Connection>> connections_;
+};
+
+}  // namespace banyan::pmi

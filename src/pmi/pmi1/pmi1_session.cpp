@@ -1,0 +1,164 @@
+#include "pmi/pmi1/pmi1_session.hpp"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <utility>
+
+namespace banyan::pmi {
+namespace {
+
+int parse_integer_field(const Pmi1Request& request, std::string_view name, int default_value) {
+  const std::string_view text = request.find_field(name).value_or("");
+  int value = default_value;
+  std::from_chars(text.begin(), text.end(), value);
+  return value;
+}
+
+}  // namespace
+
+void Pmi1Session::handle_input(std::string_view input) {
+  while (!input.empty() && state_ != State::kEnded) {
+    const std::string_view part = input.substr(0, input.find('\n'));
+    if (partial_line_.size() + part.size() > kMaxPmi1LineSize) {
+      fail_session(fmt::format("a request is longer than {} bytes", kMaxPmi1LineSize));
+      return;
+    }
+    if (part.size() == input.size()) {
+      partial_line_ += part;
+      return;
+    }
+    input.remove_prefix(part.size() + 1);
+    if (partial_line_.empty()) {
+      handle_line(part);
+    } else {
+      // The host may call handle_input again from a handler.
+      handle_line(std::exchange(partial_line_, {}).append(part));
+    }
+  }
+}
+
+void Pmi1Session::handle_line(std::string_view line) {
+  const Pmi1Request request(line);
+  const auto command = request.find_field("cmd");
+  if (state_ == State::kReadingSpawn) {
+    handle_spawn_line(line);
+  } else if (command == "abort") {
+    handle_abort(request);
+  } else if (state_ == State::kWaiting) {
+    fail_session("a request precedes the response to the previous one");
+  } else if (command == "init") {
+    handle_init(request);
+  } else if (state_ == State::kUninitialized) {
+    fail_session("a request precedes cmd=init");
+  } else if (command) {
+    handle_command(*command, request);
+  } else if (request.find_field("mcmd") == "spawn") {
+    state_ = State::kReadingSpawn;
+    spawn_part_count_ = spawn_part_number_ = 1;
+  } else {
+    fail_session("a request has no cmd field");
+  }
+}
+
+void Pmi1Session::handle_command(std::string_view command, const Pmi1Request& request) {
+  if (command == "get") {
+    handle_get(request);
+  } else if (command == "put") {
+    handle_put(request);
+  } else if (command == "barrier_in") {
+    state_ = State::kWaiting;
+    host_.start_barrier();
+  } else if (command == "get_maxes") {
+    host_.send_response(fmt::format("cmd=maxes rc=0 kvsname_max=256 keylen_max={} vallen_max={}\n",
+                                    kPmi1KeyCapacity, kPmi1ValueCapacity));
+  } else if (command == "get_appnum") {
+    host_.send_response(fmt::format("cmd=appnum rc=0 appnum={}\n", host_.get_application_number()));
+  } else if (command == "get_universe_size") {
+    host_.send_response(fmt::format("cmd=universe_size rc=0 size={}\n", rank_count_));
+  } else if (command == "get_my_kvsname") {
+    host_.send_response(fmt::format("cmd=my_kvsname rc=0 kvsname={}\n", kvs_name_));
+  } else if (command == "finalize") {
+    state_ = State::kUninitialized;
+    host_.finalize_rank();
+    host_.send_response("cmd=finalize_ack rc=0\n");
+  } else {
+    // publish_name is answered by publish_result, and so on.
+    send_error(fmt::format("{}_result", command.substr(0, command.rfind("_name"))),
+               "not_supported_by_banyan");
+  }
+}
+
+void Pmi1Session::handle_init(const Pmi1Request& request) {
+  const bool is_supported = request.find_field("pmi_version") == "1";
+  if (is_supported) {
+    state_ = State::kIdle;
+    host_.initialize_rank();
+  }
+  host_.send_response(fmt::format("cmd=response_to_init pmi_version=1 pmi_subversion=1 rc={}\n",
+                                  is_supported ? 0 : -1));
+  if (!is_supported) fail_session("only pmi_version=1 is supported");
+}
+
+void Pmi1Session::handle_put(const Pmi1Request& request) {
+  const auto key = request.find_field("key");
+  const auto value = request.find_field("value");
+  if (request.find_field("kvsname") != kvs_name_) {
+    send_error("put_result", "unknown_kvsname");
+  } else if (!key || key->size() >= kPmi1KeyCapacity) {
+    send_error("put_result", "key_is_missing_or_exceeds_keylen_max");
+  } else if (!value || value->size() >= kPmi1ValueCapacity) {
+    send_error("put_result", "value_is_missing_or_exceeds_vallen_max");
+  } else {
+    host_.put_value(*key, *value);
+    host_.send_response("cmd=put_result rc=0\n");
+  }
+}
+
+void Pmi1Session::handle_get(const Pmi1Request& request) {
+  if (request.find_field("kvsname") != kvs_name_) {
+    send_error("get_result", "unknown_kvsname");
+  } else if (const auto value = host_.find_value(request.find_field("key").value_or(""))) {
+    fmt::basic_memory_buffer<char, 2 * kPmi1ValueCapacity> line;
+    fmt::format_to(std::back_inserter(line), "cmd=get_result rc=0 value={}\n", *value);
+    host_.send_response({line.data(), line.size()});
+  } else {
+    send_error("get_result", "key_not_found");
+  }
+}
+
+void Pmi1Session::handle_abort(const Pmi1Request& request) {
+  state_ = State::kEnded;
+  host_.abort_rank(parse_integer_field(request, "exitcode", 1),
+                   request.find_field("message").value_or(""));
+}
+
+void Pmi1Session::handle_spawn_line(std::string_view line) {
+  if (line.starts_with("totspawns=")) {
+    spawn_part_count_ = parse_integer_field(Pmi1Request(line), "totspawns", 1);
+  } else if (line.starts_with("spawnssofar=")) {
+    spawn_part_number_ = parse_integer_field(Pmi1Request(line), "spawnssofar", 1);
+  } else if (line == "endcmd") {
+    state_ = State::kIdle;
+    if (spawn_part_number_ >= spawn_part_count_) {
+      send_error("spawn_result", "not_supported_by_banyan");
+    }
+  }
+}
+
+void Pmi1Session::complete_barrier() {
+  if (state_ != State::kWaiting) return;
+  state_ = State::kIdle;
+  host_.send_response("cmd=barrier_out rc=0\n");
+}
+
+void Pmi1Session::send_error(std::string_view response_name, std::string_view message) {
+  host_.send_response(fmt::format("cmd={} rc=-1 msg={}\n", response_name, message));
+}
+
+void Pmi1Session::fail_session(std::string_view description) {
+  state_ = State::kEnded;
+  host_.report_protocol_error(description);
+}
+
+}  // namespace banyan::pmi

@@ -1,0 +1,70 @@
+// The server's side of one rank's PMI-1.1 conversation (Flux RFC 13), without I/O. The rank sends a
+// line and waits for a line:
+//
+//   init, get_maxes, get_appnum, get_universe_size, get_my_kvsname, put, get, barrier_in, finalize
+//   abort                                               no response; the job ends
+//   spawn, publish_name, unpublish_name, lookup_name    an error response, as for unknown commands
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "pmi/pmi1/pmi1_request.hpp"
+
+namespace banyan::pmi {
+
+// The first two count a terminating NUL, and are Hydra's.
+inline constexpr size_t kPmi1KeyCapacity = 64;
+inline constexpr size_t kPmi1ValueCapacity = 1024;
+inline constexpr size_t kMaxPmi1LineSize = 8192;
+
+class Pmi1Session {
+ public:
+  class Host {
+   public:
+    virtual ~Host() = default;
+    // `line` ends with a newline.
+    virtual void send_response(std::string_view line) = 0;
+    virtual void initialize_rank() = 0;
+    virtual void finalize_rank() = 0;
+    virtual uint32_t get_application_number() const = 0;
+    virtual void put_value(std::string_view key, std::string_view value) = 0;
+    virtual std::optional<std::string_view> find_value(std::string_view key) = 0;
+    // Answered, possibly inline, by complete_barrier.
+    virtual void start_barrier() = 0;
+    // After either of these, the session ignores its input.
+    virtual void abort_rank(int exit_code, std::string_view message) = 0;
+    virtual void report_protocol_error(std::string_view description) = 0;
+  };
+
+  // `kvs_name` must outlive the session.
+  Pmi1Session(Host& host, std::string_view kvs_name, uint32_t rank_count)
+      : host_(host), kvs_name_(kvs_name), rank_count_(rank_count) {}
+
+  void handle_input(std::string_view input);
+  void complete_barrier();
+
+ private:
+  enum class State : uint8_t { kUninitialized, kIdle, kWaiting, kReadingSpawn, kEnded };
+
+  void handle_line(std::string_view line);
+  void handle_command(std::string_view command, const Pmi1Request& request);
+  void handle_init(const Pmi1Request& request);
+  void handle_put(const Pmi1Request& request);
+  void handle_get(const Pmi1Request& request);
+  void handle_abort(const Pmi1Request& request);
+  void handle_spawn_line(std::string_view line);
+  void send_error(std::string_view response_name, std::string_view message);
+  void fail_session(std::string_view description);
+
+  Host& host_;
+  std::string_view kvs_name_;
+  uint32_t rank_count_;
+  State state_ = State::kUninitialized;
+  std::string partial_line_;
+  // A spawn request has one part per program, and one response after the last part.
+  int spawn_part_count_ = 0;
+  int spawn_part_number_ = 0;
+};
+
+}  // namespace banyan::pmi

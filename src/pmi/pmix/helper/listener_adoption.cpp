@@ -1,0 +1,120 @@
+#include "pmi/pmix/helper/listener_adoption.hpp"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <atomic>
+#include <condition_variable>
+#include <set>
+#include <thread>
+
+#include "os/io/io.hpp"
+#include "os/io/system_error.hpp"
+#include "pmi/pmix/pmix_listener.hpp"
+
+namespace banyan::pmi {
+namespace {
+
+// OpenPMIx 5 accepts on the thread that also registers the job, so accept cannot wait for that.
+constexpr std::chrono::microseconds kRegistrationTimeout{200};
+
+std::atomic<int> library_listener = -1;
+std::mutex mutex;
+std::condition_variable job_registered;
+std::string registered_job_name;
+bool is_first_client_accepted = false;
+std::mutex client_mutex;
+std::set<int> client_descriptors;
+
+bool has_unread_client_data() {
+  const std::lock_guard lock(client_mutex);
+  return std::ranges::any_of(client_descriptors, [](int descriptor) {
+    char byte = 0;
+    return ::recv(descriptor, &byte, 1, MSG_PEEK | MSG_DONTWAIT) > 0;
+  });
+}
+
+// The library shuts down a client's socket before it closes the descriptor.
+int shut_down_socket(int socket, int direction) {
+  const std::lock_guard lock(client_mutex);
+  client_descriptors.erase(socket);
+  return static_cast<int>(::syscall(SYS_shutdown, socket, direction));
+}
+
+int bind_socket(int socket, const sockaddr* address, socklen_t address_size) {
+  if (address->sa_family != AF_INET || library_listener >= 0) {
+    return ::syscall(SYS_bind, socket, address, address_size);
+  }
+  library_listener = ::dup3(kHelperListenerDescriptor, socket, O_CLOEXEC);
+  return library_listener < 0 ? -1 : 0;
+}
+
+// Returns an empty descriptor if no client can be served now.
+os::FileDescriptor accept_client() {
+  std::unique_lock lock(mutex);
+  const auto is_registered = [] { return !registered_job_name.empty(); };
+  if (!job_registered.wait_for(lock, kRegistrationTimeout, is_registered)) return {};
+  if (!std::exchange(is_first_client_accepted, true)) {
+    return os::FileDescriptor(kHelperFirstClientDescriptor);
+  }
+  return accept_pmix_client(library_listener, registered_job_name);
+}
+
+// Every errno makes either OpenPMIx 4 or 5 stop listening, so this never fails. In place of a
+// client it returns a closed connection, which both discard.
+int accept_connection(int listener, sockaddr* address, socklen_t* address_size) {
+  if (listener != library_listener) return ::accept4(listener, address, address_size, 0);
+  try {
+    os::FileDescriptor client = accept_client();
+    if (!client) return os::create_socket_pair().first.release();
+    if (address != nullptr) ::getpeername(client.get(), address, address_size);
+    const std::lock_guard lock(client_mutex);
+    client_descriptors.insert(client.get());
+    return client.release();
+  } catch (const std::system_error& error) {
+    std::fprintf(stderr, "%s\n", error.what());
+    ::_exit(EXIT_FAILURE);
+  }
+}
+
+// Makes the library call accept for the client that the daemon has taken from the queue.
+void make_listener_readable() {
+  sockaddr address{};
+  socklen_t address_size = sizeof(address);
+  os::check_result(::getsockname(library_listener, &address, &address_size), "getsockname");
+  const os::FileDescriptor socket(os::check_result(::socket(AF_INET, SOCK_STREAM, 0), "socket"));
+  os::check_result(::connect(socket.get(), &address, address_size), "connect");
+  os::check_result(::send(socket.get(), "", 1, MSG_NOSIGNAL), "send");
+}
+
+}  // namespace
+
+void start_accepting_clients(const std::string& job_name) {
+  if (library_listener < 0) throw std::runtime_error("libpmix does not listen on an IPv4 socket");
+  if (!os::wait_until_readable(library_listener, {})) make_listener_readable();
+  const std::lock_guard lock(mutex);
+  registered_job_name = job_name;
+  job_registered.notify_all();
+}
+
+void wait_until_clients_are_read() {
+  while (has_unread_client_data()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+}
+
+}  // namespace banyan::pmi
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): libc's names are reserved
+extern "C" int bind(int socket, const sockaddr* address, socklen_t address_size) noexcept {
+  return banyan::pmi::bind_socket(socket, address, address_size);
+}
+
+extern "C" int accept(int listener, sockaddr* address, socklen_t* address_size) {
+  return banyan::pmi::accept_connection(listener, address, address_size);
+}
+
+extern "C" int shutdown(int socket, int direction) noexcept {
+  return banyan::pmi::shut_down_socket(socket, direction);
+}
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)

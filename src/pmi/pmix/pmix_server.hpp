@@ -1,0 +1,73 @@
+// The daemon's side of one job's PMIx service. The daemon only listens on the port that the ranks'
+// environment names. The first client makes it execute banyan-pmix, which takes over the port
+// and runs the OpenPMIx library; the two speak wire/pmi.fbs.
+//
+// A client whose connection fails runs as a job of size 1. So the port stays open as long as the
+// job, and a missing or crashed banyan-pmix ends the job.
+#pragma once
+
+#include <asio/posix/stream_descriptor.hpp>
+#include <map>
+
+#include "net/local/frame_stream.hpp"
+#include "os/process/process.hpp"
+#include "pmi/job_context.hpp"
+#include "pmi/pmix/pmix_listener.hpp"
+#include "wire/dispatcher.hpp"
+
+namespace banyan::pmi {
+
+struct MachineProperties {
+  bool is_oversubscribed = false;  // it has more ranks than CPUs
+  bool is_loopback_only = false;   // it has all nodes, and no IPv4 address except loopback
+};
+
+class PmixServer {
+ public:
+  // Throws std::system_error.
+  PmixServer(JobContext& context, MachineProperties machine, PmixListener listener);
+  ~PmixServer() { stop_helper(); }
+
+  // A rank also needs PMIX_RANK.
+  std::span<const std::string> get_job_variables() const { return job_variables_; }
+  // Handles what banyan-pmix has reported so far.
+  void read_helper_messages();
+  // PMIx_Finalize waits only 2 s for the server, so a rank can exit before its request is handled.
+  // Returns false if that cannot be the case for `rank`. Otherwise `on_flushed` runs once
+  // banyan-pmix has handled the rank's requests or has ended, however long that takes.
+  bool flush_requests(Rank rank, const std::function<void()>& on_flushed);
+  void stop_helper();
+
+ private:
+  void build_job_variables(uint16_t port, MachineProperties machine);
+  void wait_for_connection();
+  void accept_first_client();
+  void start_helper();
+  void create_session_directory();
+  void spawn_helper();
+  void send_job_description();
+  void add_message_handlers();
+  void enter_fence(uint64_t request_id, const IndexSet& participants);
+  void complete_request(uint64_t request_id);
+  void finish_flush(Rank rank);
+  void schedule_helper_resumption();
+  void handle_helper_exit();
+  void report_start_failure(const std::string& cause);
+
+  JobContext& context_;
+  std::shared_ptr<asio::posix::stream_descriptor> listener_;  // handlers hold it weakly
+  std::string session_directory_;  // also for Open MPI's shared memory files
+  std::vector<std::string> job_variables_;
+  std::string client_library_;  // empty: the helper loads the system's library
+  std::optional<os::Process> helper_;
+  std::optional<net::FrameStream> helper_stream_;
+  os::FileDescriptor helper_stderr_;
+  Dispatcher<> dispatcher_;
+  IndexSet connected_ranks_;
+  std::map<Rank, std::function<void()>> flush_callbacks_;
+  Timer resume_timer_;
+  bool has_helper_started_ = false;
+  os::FileDescriptor first_client_;  // its handshake is left to the helper
+};
+
+}  // namespace banyan::pmi

@@ -26,7 +26,6 @@ BUILD_PACKAGES = lowdown cmake ninja-build g++ libasio-dev libssl-dev libflatbuf
   flatbuffers-compiler libcli11-dev libfmt-dev nlohmann-json3-dev libxxhash-dev liblz4-dev python3 \
   pkgconf libpmix-dev libhwloc-dev
 DEB_PACKAGES = dpkg-dev file
-BUILD_PACKAGES += $(if $(filter x86_64,$(shell uname -m)),libipsec-mb-dev)
 TEST_PACKAGES = $(BUILD_PACKAGES) $(DEB_PACKAGES) \
   librapidcheck-dev libgtest-dev libgmock-dev libbenchmark-dev \
   python3-pytest python3-pytest-xdist python3-pytest-timeout openssh-server openssh-client \

@@ -6,7 +6,6 @@
 #include "cli/launcher.hpp"
 #include "cli/root_process.hpp"
 #include "net/asio_scheduler.hpp"
-#include "os/memory/executable_pages.hpp"
 #include "os/process/descendants.hpp"
 
 namespace banyan::cli {
@@ -60,7 +59,6 @@ RunResult run_cold_launch(const LaunchPlan& plan, const EntryPoints& entry_point
              }
            }});
   launcher.submit_jobs();
-  const std::jthread collapse_thread = os::start_collapsing_executable();
 
   set_signals_blocked(false);
   context.run();

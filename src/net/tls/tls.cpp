@@ -7,9 +7,6 @@
 #include <cstring>
 #include <stdexcept>
 
-#include "net/tls/tls_provider.hpp"
-#include "net/tls/vaes_gcm.hpp"
-
 namespace banyan::net {
 namespace {
 
@@ -40,13 +37,11 @@ void TlsContext::initialize() {
   check_result(OPENSSL_init_crypto(kFlags, nullptr) == 1 &&
                    OPENSSL_init_ssl(kFlags | OPENSSL_INIT_NO_LOAD_SSL_STRINGS, nullptr) == 1,
                "initialize TLS");
-  static const bool is_restricted = restrict_openssl_algorithms();
-  check_result(is_restricted, "load the TLS algorithms");
   check_result(EVP_Q_digest(nullptr, "SHA2-256", nullptr, key_.data(), key_.size(),
                             pre_shared_key_.data(), nullptr) == 1,
                "hash the key");
-  std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context(
-      SSL_CTX_new_ex(nullptr, load_vaes_gcm_provider(), TLS_method()), SSL_CTX_free);
+  std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context(SSL_CTX_new(TLS_method()),
+                                                            SSL_CTX_free);
   check_result(context && SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION) == 1 &&
                    SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256") == 1 &&
                    SSL_CTX_set1_groups_list(context.get(), "X25519") == 1 &&

@@ -13,6 +13,8 @@ using Duration = std::chrono::microseconds;
 // In a real process: CLOCK_MONOTONIC. Never comparable between nodes.
 using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 
+struct Event;  // core/base/event_log.hpp
+
 class Scheduler {
  public:
   using TaskId = uint64_t;  // never 0
@@ -23,6 +25,17 @@ class Scheduler {
   virtual TaskId schedule_task(Duration delay, std::function<void()> task) = 0;
   // The task will not run. Ignores tasks that have run.
   virtual void cancel_task(TaskId task_id) = 0;
+
+  // The event log of the protocols that run on this scheduler. Without a handler it discards.
+  void set_event_handler(std::function<void(const Event&)> handler) {
+    event_handler_ = std::move(handler);
+  }
+  void log_event(const Event& event) const {
+    if (event_handler_) event_handler_(event);
+  }
+
+ private:
+  std::function<void(const Event&)> event_handler_;
 };
 
 // At most one scheduled task, which is cancelled on destruction.

@@ -1,5 +1,7 @@
 #include "simulation/cluster/tree_process.hpp"
 
+#include "core/base/event_log.hpp"
+
 namespace banyan::simulation {
 
 using enum test::SimulatedService;
@@ -19,6 +21,13 @@ TreeProcess::TreeProcess(Context& context, test::SimulatedHosts& hosts,
   context.trace_event(TraceLevel::kRanks, "{} starts as process {}", describe_node(self),
                       process.get_index());
   context.notify_all_jobs(&Observer::on_process_started, self);
+  const auto trace_event = [&context, self](const Event& event) {
+    context.trace_event(TraceLevel::kCluster, "{} logs {} {{{}}}: {}", describe_node(self),
+                        event.type, event.nodes.to_string(), event.message);
+  };
+  process.set_event_handler(trace_event);
+  main_loop_.set_event_handler(trace_event);
+  monitor_loop_.set_event_handler(trace_event);
 }
 
 void TreeProcess::exit_process(std::string_view reason, bool is_silent) {

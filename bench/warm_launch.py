@@ -15,7 +15,6 @@ times an existing tree from the first machine of HOSTS. Each other machine then 
         --value-size 0 --program /bin/true --interactive
 
     banyan          the whole command `banyan run --tree`, until every rank has exited
-    banyan-again    the same command at once afterwards, which finds no standby ranks
     banyan-started  until every rank has been executed, from --report
     prun            the whole command
     floor           floor-probe executes and reaps the same processes: the slowest machine
@@ -53,7 +52,6 @@ Measurement = Callable[[int], dict[str, float]]
 
 RATIOS = (
     ("banyan", "floor"),
-    ("banyan-again", "floor"),
     ("banyan", "floor-signalled"),
     ("prun", "banyan"),
     ("prun-wireup", "banyan-wireup"),
@@ -67,9 +65,9 @@ def read_output() -> str:
     return Path("output").read_text(errors="replace")[:200]
 
 
-def time_command(*words: object, timeout_s: float = 120, delay_s: float = SETTLING_TIME_S) -> float:
+def time_command(*words: object, timeout_s: float = 120) -> float:
     """Raises SubprocessError if the command fails or exceeds timeout_s."""
-    time.sleep(delay_s)
+    time.sleep(SETTLING_TIME_S)
     command = [str(word) for word in words]
     start_time_s = time.monotonic()
     with (
@@ -97,7 +95,6 @@ def measure_banyan(arguments: argparse.Namespace, tree: Path, ppn: int) -> dict[
         sys.exit(f"the job ran on {report['node_count']} nodes, not on --nodes {arguments.nodes}")
     return {
         "banyan": time_s,
-        "banyan-again": time_command(*command, timeout_s=arguments.timeout, delay_s=0),
         "banyan-started": report["phases"]["started"],
     }
 
@@ -224,8 +221,7 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def check_process_limit(node_count: int, ppn: int) -> None:
-    # The tree's standby ranks exist while the floor's processes run.
-    required_count = node_count * (2 * ppn + 8)
+    required_count = node_count * (ppn + 8)
     if required_count > int(Path("/proc/sys/kernel/pid_max").read_text()) * 9 // 10:
         sys.exit(f"--nodes and --ppn need {required_count} processes: over 90% of kernel.pid_max")
 

@@ -181,3 +181,14 @@ Not built:
 | A cache of earlier checks, to skip the vote | A program that was deleted on one node would start on the others. |
 | Reusing a store that no rank has written | A process that outlives its job could read the next job's keys. |
 | Postponing a checkpoint | One is due after 16 KiB of announcements, and holds `StartJob` until it is committed. That is one launch in a few with a large environment. Not measured. |
+
+## Removal
+
+The goal of a warm launch at one rank per node was withdrawn, and none of these mechanisms gained 5% on the main job or
+20% on anything else that users wait for. Their last commit is 63c718e:
+
+| Removed | What it did |
+|---|---|
+| `daemon/ranks/standby_pool`, `os/process/standby_process`, `daemon/root/standby_segment` | created the next job's processes, sockets, store and PMIx listener on an idle node; `spawn/starter` also used it to overlap two `execve` calls |
+| `os/io/local_path` | checked a cached, local program on the event loop instead of in a spawn thread |
+| `os/scheduling/wakeup_preemption` | gave an idle daemon `SCHED_BATCH` |

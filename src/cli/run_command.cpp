@@ -37,24 +37,11 @@ std::vector<std::string> find_common_paths(const std::vector<JobPlan>& jobs) {
   return {paths.begin(), paths.end()};
 }
 
-// Only for small jobs, whose nodes have idle CPUs during the launch even if they share a machine.
-uint32_t get_standby_rank_count(const Placement& placement) {
-  constexpr uint32_t kMaxSmallNodeCount = 8;
-  constexpr uint32_t kMaxNodeRankCount = 8;  // one thread creates them
-  if (placement.member_maps.size() != 1) return 0;
-  const uint32_t count =
-      std::ranges::min(placement.member_maps.front(), {}, &wire::MapBlock::ranks_per_node)
-          .ranks_per_node();
-  return placement.node_hosts.size() <= kMaxSmallNodeCount && count <= kMaxNodeRankCount ? count
-                                                                                         : 0;
-}
-
 void add_tree(const TreeRequest& request, const Placement& placement, LaunchPlan& plan) {
   std::vector<std::string> hosts = placement.node_hosts;
   hosts.insert(hosts.end(), placement.spare_hosts.begin(), placement.spare_hosts.end());
   plan.tree = make_tree_spec(request, std::move(hosts));
   if (can_fork_node(request, plan.tree)) plan.tree.options->spawn_method = wire::SpawnMethod::Fork;
-  plan.tree.options->standby_rank_count = get_standby_rank_count(placement);
   plan.tree.job_count = plan.jobs.size();
   plan.tree.options->allows_missing_nodes = plan.jobs.size() > 1;
   if (placement.spare_hosts.empty()) return;

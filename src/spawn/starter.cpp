@@ -14,7 +14,7 @@
 #include "os/io/io.hpp"
 #include "os/io/system_error.hpp"
 #include "os/process/environment.hpp"
-#include "os/process/standby_process.hpp"
+#include "os/process/process.hpp"
 #include "spawn/daemon_command.hpp"
 #include "wire/frame.hpp"
 
@@ -90,7 +90,6 @@ class Starter::State : public std::enable_shared_from_this<State> {
   void kill_process() {
     on_exit_ = nullptr;
     on_stderr_line_ = nullptr;
-    wait_for_execution();
     if (process_) process_->signal_group(SIGKILL);
   }
 
@@ -121,32 +120,16 @@ class Starter::State : public std::enable_shared_from_this<State> {
     options.executable = os::find_executable(program_, options.environment);
     if (options.arguments != make_daemon_command(program_)) {
       options.descriptors.push_back(
-          {death_signal_.emplace().get_read_end(), os::StandbyProcess::kFirstFreeDescriptor});
+          {death_signal_.emplace().get_read_end(), os::kFirstFreeDescriptor});
     }
-    if (os::StandbyProcess::is_supported()) {
-      // The caller starts its next child during this one's execve.
-      standby_.emplace(std::exchange(options.descriptors, {})).start_program(std::move(options));
-    } else {
-      process_ = os::spawn_process(options);
-    }
-    const pid_t pid = standby_ ? standby_->get_pid() : process_->get_pid();
+    process_ = os::spawn_process(options);
+    const pid_t pid = process_->get_pid();
     if (death_signal_) death_signal_->set_group(pid);
     exit_descriptor_.assign(os::check_result(os::open_pidfd(pid).release(), "pidfd_open"));
   }
 
   std::string describe_error(const std::exception& error) const {
     return fmt::format("cannot execute {}: {}", program_, error.what());
-  }
-
-  // Replaces standby_ with process_ or execution_failure_.
-  void wait_for_execution() {
-    if (!standby_) return;
-    try {
-      process_ = standby_->wait_for_execution();
-    } catch (const std::system_error& error) {
-      execution_failure_ = describe_error(error);
-    }
-    standby_.reset();
   }
 
   void wait_for_stderr() {
@@ -192,11 +175,6 @@ class Starter::State : public std::enable_shared_from_this<State> {
     stderr_pipe_.close();
     ticket_pipe_.close();
     death_signal_.reset();
-    wait_for_execution();
-    if (!process_) {
-      report_exit(execution_failure_);
-      return;
-    }
     const os::ProcessExit exit = process_->wait_for_exit();
     if (exit.signal_number == 0 && exit.exit_code == 0) {
       report_exit({});
@@ -217,9 +195,7 @@ class Starter::State : public std::enable_shared_from_this<State> {
   }
 
   std::string program_;
-  std::optional<os::StandbyProcess> standby_;
   std::optional<os::Process> process_;
-  std::string execution_failure_;
   std::optional<GroupDeathSignal> death_signal_;  // unless the process is `banyan daemon` itself
   asio::posix::stream_descriptor exit_descriptor_;
   os::FileDescriptor ticket_read_end_;

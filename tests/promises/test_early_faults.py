@@ -76,7 +76,7 @@ def test_aborted_launches_leak_nothing(banyan, tmp_path):
     with ResidentTree(banyan, tmp_path, "--local-nodes", 3, "--ppn", 70, **options) as tree:
         daemons = tree.find_daemons()
         launch_duration_s = tree.run_command("run", "true").assert_success().duration_s
-        tree.wait_for_standby_ranks(3 * 70)
+        tree.wait_for_phases()
         max_descriptor_count = sum(daemon.num_fds() for daemon in daemons)
         expected_files = set(temporary_directory.rglob("*"))
         expected_processes = set(tree.find_processes())
@@ -91,7 +91,6 @@ def test_aborted_launches_leak_nothing(banyan, tmp_path):
             assert job.wait_for_exit().exit_status != 0
             tree.wait_for_phases()
             assert_unique_ranks(path)
-        expected_processes |= set(tree.wait_for_standby_ranks(3 * 70))
         wait_until(lambda: set(banyan.find_processes()) == expected_processes, "no rank remains")
         wait_until(
             lambda: sum(daemon.num_fds() for daemon in daemons) <= max_descriptor_count,

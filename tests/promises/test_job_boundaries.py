@@ -1,16 +1,12 @@
-"""Faults in what outlives or precedes a job: standby ranks, and a tree that is still stopping."""
+"""Faults in what outlives or precedes a job: a resident daemon's state, and a tree that is still stopping."""
 
 import contextlib
 import os
-import random
 import signal
 import subprocess
-import time
 
-import psutil
 import pytest
 from harness import ResidentTree
-from injection import stop_processes
 
 pytestmark = pytest.mark.release_only
 RANK_COUNT = 8
@@ -22,34 +18,7 @@ cat /proc/self/limits; ls /proc/self/fd; nice; pwd; env | grep ^ORIGIN_
 """
 
 
-@pytest.fixture
-def tree(banyan, tmp_path):
-    with ResidentTree(banyan, tmp_path, "--local-nodes", 2, "--ppn", RANK_COUNT // 2) as started:
-        yield started
-
-
-def test_stopped_standby_process_blocks_no_launch(tree):
-    stop_processes(tree.wait_for_standby_ranks(RANK_COUNT)[::3])
-    result = tree.run_command("run", "--launch-timeout", 10, *PRINT_RANK).assert_success()
-    assert result.get_sorted_lines() == EXPECTED_RANKS
-
-
-def test_standby_process_killed_during_a_launch_starts_no_rank_twice(tree):
-    generator = random.Random(1)
-    duration_s = tree.run_command("run", *PRINT_RANK).assert_success().duration_s
-    for _ in range(20):
-        process = generator.choice(tree.wait_for_standby_ranks(RANK_COUNT))
-        job = tree.start_command("run", *PRINT_RANK)
-        time.sleep(generator.uniform(0, duration_s))
-        with contextlib.suppress(psutil.NoSuchProcess):
-            process.kill()
-        result = job.wait_for_exit(10)
-        lines = result.get_sorted_lines()
-        assert len(lines) == len(set(lines))
-        assert result.exit_status in (125, 128 + signal.SIGKILL) or lines == EXPECTED_RANKS
-
-
-def test_standby_rank_inherits_nothing_from_the_tree_or_an_earlier_job(banyan, tmp_path):
+def test_rank_inherits_nothing_from_the_tree_or_an_earlier_job(banyan, tmp_path):
     def make_options(origin, script):
         prefix = ["sh", "-ec", f'{script}; exec "$@"', "sh"]
         return {"prefix": prefix, "environment": {f"ORIGIN_{origin}": "1"}}
@@ -63,9 +32,7 @@ def test_standby_rank_inherits_nothing_from_the_tree_or_an_earlier_job(banyan, t
     expected_output = banyan.run_job(*arguments, **options).assert_success().stdout
     assert "0027" in expected_output
     with ResidentTree(banyan, tmp_path, "--local-nodes", 1, "--ppn", 2, **tree_options) as tree:
-        tree.wait_for_standby_ranks(2)
         tree.run_command("run", "--bind-to", "core", *arguments, **earlier_options).assert_success()
-        tree.wait_for_standby_ranks(2)
         result = tree.run_command("run", *arguments, **options)
         assert result.assert_success().stdout == expected_output
 

@@ -321,7 +321,6 @@ def test_1000_jobs_leak_nothing(banyan, tmp_path):
             )
             assert result.returncode == expected_status, result.stderr
         tree.wait_for_phases()
-        tree.wait_for_standby_ranks(8)
 
     options = ["--local-nodes", 4, "--ppn", 2, "--radix", 2]
     with ResidentTree(banyan, tmp_path, *options, environment=environment) as tree:
@@ -336,3 +335,26 @@ def test_1000_jobs_leak_nothing(banyan, tmp_path):
         children = [child for process in processes for child in process.children()]
         assert all(child.status() != psutil.STATUS_ZOMBIE for child in children)
         assert list(tmp_path.iterdir()) == [tree.path]
+
+
+def test_each_launch_checks_its_program_again(banyan, tmp_path):
+    program = tmp_path / "program"
+    program.write_text("#!/bin/sh\n")
+    program.chmod(0o700)
+    arguments = ["-n", 3, "touch", "started", ":", "-n", 1, program]
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 2, "--ppn", 2) as tree:
+        tree.run_command("run", program).assert_success()
+        program.chmod(0o600)
+        tree.run_command("run", *arguments).assert_failure(126, str(program))
+        program.unlink()
+        tree.run_command("run", *arguments).assert_failure(127, str(program))
+    assert not (tmp_path / "started").exists()
+
+
+def test_descendant_sees_the_end_of_an_unused_socket(banyan, tmp_path):
+    script = """
+        if [ $BANYAN_RANK = 0 ]; then (cat <&$PMI_FD; touch closed) & exit; fi
+        until [ -e closed ]; do sleep 0.02; done
+    """
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 2, "--ppn", 2) as tree:
+        tree.run_command("run", "bash", "-c", script).assert_success()

@@ -27,7 +27,6 @@ wire::TreeSpecT make_resident_tree_spec(StartRequest request) {
     spec.slot_counts.insert(spec.slot_counts.end(), nodes_per_host,
                             request.slots_per_node.value_or(host.slot_count.value_or(0)));
   }
-  spec.options->standby_rank_count = std::ranges::min(spec.slot_counts);
   return spec;
 }
 

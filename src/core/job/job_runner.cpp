@@ -203,7 +203,6 @@ void JobRunner::end_span(Run& run, const char* name) {
 void JobRunner::on_rank_initialized(JobId job_id, Rank rank, bool receives_deaths) {
   Run* run = find_run(job_id);
   if (run == nullptr) return;
-  host_->expect_rank_requests();
   if (run->initialized_ranks.contains(rank)) run->extra_sessions.insert(rank);
   run->initialized_ranks.insert(rank);
   if (receives_deaths) run->ranks_receiving_deaths.insert(rank);

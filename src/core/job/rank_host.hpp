@@ -50,8 +50,6 @@ class RankHost {
   virtual void prepare_job(const Job& job, Completion completion) = 0;
   // Completes when every local rank has been executed, or at the first failure.
   virtual void start_ranks(const Job& job, Completion completion) = 0;
-  // A hint that a local rank has initialized, and may from now on wait for this node's answers.
-  virtual void expect_rank_requests() {}
   // Also applies to ranks that start_ranks has not reached yet.
   virtual void signal_ranks(JobId job_id, int signal_number) = 0;
   // Reports, before it returns, the exit of each local rank in `ranks` that has already terminated.

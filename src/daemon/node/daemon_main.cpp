@@ -11,7 +11,6 @@
 #include "daemon/ranks/mpi_front_end.hpp"
 #include "daemon/ranks/process_rank_host.hpp"
 #include "daemon/root/root_directory.hpp"
-#include "daemon/root/standby_segment.hpp"
 #include "daemon/session/rank_session_server.hpp"
 #include "daemon/tree_process.hpp"
 #include "net/network.hpp"
@@ -42,7 +41,6 @@ class Daemon {
  public:
   Daemon(os::Watchdog& watchdog, const wire::TreeOptionsT& options)
       : watchdog_(watchdog),
-        standby_rank_count_(options.standby_rank_count),
         lease_(watchdog),
         process_(options, TreeProcess::Role::kDaemon),
         watchdog_death_(process_.context, watchdog.open_death_descriptor().release()) {}
@@ -60,7 +58,6 @@ class Daemon {
       watchdog_death_.async_wait(asio::posix::descriptor_base::wait_read,
                                  [](std::error_code) { exit_with_failure(); });
       renew_launch_lease();
-      if (!ticket.options->is_resident) use_idle_cpus();
       os::get_memory_limit_bytes();  // fills its cache while OpenSSL initializes
       process_.run_event_loop();
       if (root_host_) root_host_->wait_for_roots();
@@ -75,14 +72,6 @@ class Daemon {
   [[noreturn]] void fail_launch(const std::string& reason) {
     watchdog_.release_starter(kLaunchFailureStatus, reason);
     exit_with_failure();
-  }
-
-  // Polls and creates standby ranks during the handshake. No program is executed before StartJob.
-  void use_idle_cpus() {
-    if (standby_rank_count_ == 0 || standby_rank_count_ >= os::get_allowed_cpu_count()) return;
-    process_.poller.start_eager_period(std::chrono::milliseconds(5));
-    rank_pools_ = std::make_unique<RankProcessPools>(process_.context);
-    rank_pools_->standby_pool.set_target_size(standby_rank_count_);
   }
 
   // Parallel exits save time only on idle CPUs, and emulated nodes may all be on one machine.
@@ -112,38 +101,30 @@ class Daemon {
              }});
     process_.mesh->set_fenced_out_handler(&exit_with_failure);
     const size_t store_limit_bytes = os::get_node_store_limit_bytes(*table, self);
-    standby_segment_.emplace(os::make_segment_factory(store_limit_bytes));
     node_.emplace(
         *process_.mesh,
-        Node::Ports{
-            .create_segment = std::bind_front(&StandbySegment::take_segment, &*standby_segment_),
-            .store_limit_bytes = store_limit_bytes,
-            .get_statistics = [this] { return process_.get_statistics(node_->messenger); },
-            .has_valid_lease =
-                [this] {
-                  lease_.wait_until_fresh();
-                  return true;
-                },
-            .shutdown = {.on_stopping = [this] { process_.stop_failure_detection(); },
-                         .on_stopped = [this] { process_.stop_event_loop(); }}});
+        Node::Ports{.create_segment = os::make_segment_factory(store_limit_bytes),
+                    .store_limit_bytes = store_limit_bytes,
+                    .get_statistics = [this] { return process_.get_statistics(node_->messenger); },
+                    .has_valid_lease =
+                        [this] {
+                          lease_.wait_until_fresh();
+                          return true;
+                        },
+                    .shutdown = {.on_stopping = [this] { process_.stop_failure_detection(); },
+                                 .on_stopped = [this] { process_.stop_event_loop(); }}});
     if (table->is_resident()) {
       root_directory_.emplace(
           process_.bootstrap->get_network().get_transport(net::Service::kClient), *process_.mesh);
     }
     sessions_.emplace(process_.context, *node_);
-    rank_host_.emplace(process_.context, node_->job_runner, self, std::move(rank_pools_));
+    rank_host_.emplace(process_.context, node_->job_runner, self);
     rank_host_->set_machine_node_count(table->count_machine_nodes(self));
     rank_host_->add_front_end(*sessions_);
     rank_host_->add_front_end(
         mpi_front_end_.emplace(process_.context, *node_, table->count_machine_nodes(self),
                                process_.bootstrap->get_network().is_loopback_only()));
     rank_host_->add_front_end(input_front_end_.emplace(process_.context, *process_.mesh));
-    if (table->is_resident()) {
-      rank_host_->enable_standby_ranks(standby_rank_count_, [this] {
-        standby_segment_->prepare_segment();
-        mpi_front_end_->prepare_next_job();
-      });
-    }
     node_->job_runner.set_rank_host(*rank_host_);
     node_->job_runner.set_start_handler([this] {
       if (lease_.shorten_first_lease(process_.scheduler.get_time())) process_.monitor.end_startup();
@@ -152,18 +133,15 @@ class Daemon {
   }
 
   os::Watchdog& watchdog_;
-  uint32_t standby_rank_count_;
   Lease lease_;
   TreeProcess process_;
   Timer launch_lease_timer_{process_.scheduler};
   asio::posix::stream_descriptor watchdog_death_;
-  std::optional<StandbySegment> standby_segment_;
   std::optional<Node> node_;
   std::optional<RootDirectory> root_directory_;
   std::optional<RankSessionServer> sessions_;
   std::optional<MpiFrontEnd> mpi_front_end_;
   std::optional<InputFrontEnd> input_front_end_;
-  std::unique_ptr<RankProcessPools> rank_pools_;  // until rank_host_ exists
   std::optional<ProcessRankHost> rank_host_;
   std::optional<RootHost> root_host_;
 };

@@ -29,7 +29,6 @@ JobProcesses::JobProcesses(RankHostContext& context, const Job& job)
       job_(&job),
       job_id_(job.id),
       spawner_(std::make_shared<RankSpawner>(job, context.node, context.machine_node_count)),
-      awaited_control_(context.io_context),
       timer_(context.io_context) {
   for (const Rank rank : job.local_ranks.to_vector()) ranks_.push_back({.rank = rank});
 }
@@ -40,9 +39,7 @@ void JobProcesses::signal_ranks(int signal_number) {
   for (const LocalRank& local : ranks_) {
     if (local.running) local.running->process.signal_group(signal_number);
   }
-  // Their execve may hang. watch_rank sends the other signals.
   if (signal_number == SIGKILL) {
-    for (const LocalRank* local : starting_ranks_) local->standby->process->kill_child();
     for (LocalRank& local : ranks_) {
       if (!local.is_exit_deferred) continue;
       asio::post(context_.io_context, bind_weakly([this, &local] { report_exit(local); }));
@@ -54,7 +51,6 @@ void JobProcesses::signal_ranks(int signal_number) {
 void JobProcesses::poll_ranks(const IndexSet& ranks) {
   // A rank can run, and terminate, before the result of its spawn has reached this thread.
   if (spawning_count_ > 0) context_.spawn_pool.flush_continuations(kSpawnFlushTimeout);
-  collect_standby_ranks();
 
   std::vector<pollfd> requests;
   requests.reserve(ranks_.size());
@@ -68,12 +64,7 @@ void JobProcesses::poll_ranks(const IndexSet& ranks) {
 void JobProcesses::remove_job() {
   job_ = nullptr;
   completion_ = nullptr;
-  if (state_ == State::kPreparing || state_ == State::kDrained) {
-    for (LocalRank& local : ranks_) {
-      if (local.standby) context_.standby_pool.retire_rank(std::move(local.standby));
-    }
-    return;
-  }
+  if (state_ == State::kPreparing || state_ == State::kDrained) return;
   context_.removed_jobs.push_back(shared_from_this());
   signal_ranks(SIGKILL);
   for (LocalRank& local : ranks_) {
@@ -93,14 +84,10 @@ void JobProcesses::watch_rank(LocalRank& local, SpawnedRank spawned) {
   local.running = std::make_unique<RunningProcess>(context_.io_context, std::move(spawned.process));
   ++running_count_;
   if (requests[0].revents != POLLHUP) {
-    watch_pipe(local, std::exchange(spawned.stdout_pipe, {}), false);
+    watch_pipe(local, std::move(spawned.stdout_pipe), false);
   }
   if (requests[1].revents != POLLHUP) {
-    watch_pipe(local, std::exchange(spawned.stderr_pipe, {}), true);
-  }
-  if (local.standby) {
-    local.standby->stdout_pipe = std::move(spawned.stdout_pipe);
-    local.standby->stderr_pipe = std::move(spawned.stderr_pipe);
+    watch_pipe(local, std::move(spawned.stderr_pipe), true);
   }
   if (requests[2].revents == 0) {
     wait_for_exit(local);
@@ -145,12 +132,6 @@ void JobProcesses::watch_pipe(LocalRank& local, os::FileDescriptor read_end, boo
 void JobProcesses::detach_rank(LocalRank& local) {
   if (!std::exchange(local.is_attached, false)) return;
   for (auto* front_end : context_.front_ends) front_end->detach_rank(job_id_, local.rank);
-  if (!local.standby) return;
-  // The rank's descendants must see the end of the sockets. One end of each pair suffices.
-  const auto& references = *local.standby->socket_references;
-  for (size_t index = 0; index < references.size(); index += 2) {
-    ::shutdown(references[index].get(), SHUT_RDWR);
-  }
 }
 
 bool JobProcesses::defer_exit(LocalRank& local) {
@@ -168,7 +149,6 @@ void JobProcesses::report_exit(LocalRank& local, bool may_defer) {
   const auto exit = local.running->process.poll_exit();
   if (!exit) return;
   if (may_defer && exit->exit_code == 0 && exit->signal_number == 0 && defer_exit(local)) return;
-  if (local.standby) local.standby->reaped_process = std::move(local.running->process);
   local.running.reset();
   for (const auto& pipe : local.pipes) pipe->read_buffered_data();
   detach_rank(local);

@@ -21,12 +21,8 @@ namespace banyan {
 
 // What the jobs of one daemon share.
 struct RankHostContext {
-  RankHostContext(asio::io_context& io_context, RankEvents& events, NodeIndex node,
-                  std::unique_ptr<RankProcessPools> pools)
-      : io_context(io_context),
-        events(events),
-        node(node),
-        pools(pools ? std::move(pools) : std::make_unique<RankProcessPools>(io_context)) {}
+  RankHostContext(asio::io_context& io_context, RankEvents& events, NodeIndex node)
+      : io_context(io_context), events(events), node(node) {}
 
   asio::io_context& io_context;
   RankEvents& events;
@@ -37,9 +33,7 @@ struct RankHostContext {
   size_t active_job_count = 0;  // in kRunning or kAwaitingOutput
   // Removed jobs stay here until they are drained, since their processes must still be reaped.
   std::vector<std::shared_ptr<class JobProcesses>> removed_jobs;
-  std::unique_ptr<RankProcessPools> pools;
-  SpawnPool& spawn_pool = pools->spawn_pool;
-  StandbyPool& standby_pool = pools->standby_pool;
+  SpawnPool spawn_pool{io_context};
 };
 
 // The public functions are those of RankHost. The caller must hold a shared_ptr during each call,
@@ -47,7 +41,6 @@ struct RankHostContext {
 class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
  public:
   JobProcesses(RankHostContext& context, const Job& job);
-  ~JobProcesses() { awaited_control_.release(); }
 
   void prepare_job(RankHost::Completion completion);
   void start_ranks(RankHost::Completion completion);
@@ -79,8 +72,6 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
     Rank rank = 0;
     bool is_attached = false;
     bool is_exit_deferred = false;  // by a front end
-    // Null unless the rank came from the StandbyPool. Its descriptors are closed with the job.
-    std::unique_ptr<StandbyRank> standby;
     std::unique_ptr<RunningProcess> running;
     std::vector<std::shared_ptr<OutputPipe>> pipes;
     // For the rank's children, in case the watchdog dies together with the daemon.
@@ -105,8 +96,6 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   void stage_ranks();
   // Throws std::system_error.
   void stage_rank(uint32_t local_rank, std::vector<SpawnPool::Task>& tasks);
-  void wait_for_standby_ranks();
-  void collect_standby_ranks();
   void continue_start();
   void handle_spawn_result(LocalRank& local, RankSpawner::Result& result);
   void watch_rank(LocalRank& local, SpawnedRank spawned);
@@ -133,12 +122,9 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   RankHost::Completion completion_;  // of prepare_job or start_ranks, while that is in progress
   std::vector<int> sent_signals_;    // repeated for ranks executed later; no duplicates
   std::optional<LaunchError> start_error_;
-  Rank failed_rank_ = 0;                    // of start_error_
-  std::vector<LocalRank*> starting_ranks_;  // standby ranks that are not known to have executed
-  asio::posix::stream_descriptor awaited_control_;  // of one of them; not owned
-  uint32_t next_local_rank_ = 0;                    // to be staged
+  Rank failed_rank_ = 0;          // of start_error_
+  uint32_t next_local_rank_ = 0;  // to be staged
   bool is_staging_scheduled_ = false;
-  uint32_t max_starting_count_ = 0;
   uint32_t spawning_count_ = 0;
   uint32_t running_count_ = 0;
   uint32_t open_pipe_count_ = 0;

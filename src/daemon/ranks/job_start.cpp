@@ -9,15 +9,10 @@
 namespace banyan {
 namespace {
 
-using std::chrono::milliseconds;
-
 // Bounds the time that one event takes to stage ranks.
 constexpr uint32_t kStagingBatchSize = 8;
 // A rank takes almost twice as many descriptors until it is executed.
 constexpr size_t kMaxPendingSpawnCount = 64;
-// Of standby ranks, per CPU. More at once would evict each other from its caches.
-constexpr uint32_t kMaxStartingCount = 16;
-constexpr milliseconds kStandbyPollInterval{50};
 constexpr uint32_t kMaxSpawnThreadCount = 8;
 constexpr uint32_t kMinRanksPerSpawnThread = 2;
 
@@ -31,21 +26,14 @@ void JobProcesses::prepare_job(RankHost::Completion completion) {
     return;
   }
   const uint32_t cpu_count = os::get_allowed_cpu_count();
-  max_starting_count_ = kMaxStartingCount * std::max(cpu_count / context_.machine_node_count, 1U);
-  const size_t spawn_count =
-      ranks_.size() - std::min(ranks_.size(), context_.standby_pool.get_target_size());
   context_.spawn_pool.reserve_threads(
-      std::min<size_t>({spawn_count / kMinRanksPerSpawnThread, kMaxSpawnThreadCount,
+      std::min<size_t>({ranks_.size() / kMinRanksPerSpawnThread, kMaxSpawnThreadCount,
                         cpu_count / context_.machine_node_count}));
   // The job's announcement is forwarded first.
   asio::post(context_.io_context, bind_weakly([this] { prepare_ranks(); }));
 }
 
 void JobProcesses::prepare_ranks() {
-  if (spawner_->try_prepare_ranks()) {
-    handle_prepare_result(std::nullopt);
-    return;
-  }
   const auto on_result = bind_weakly([this](const auto& error) { handle_prepare_result(error); });
   context_.spawn_pool.submit_tasks({[spawner = spawner_, on_result](os::DescriptorSlots&) {
     return [on_result, error = spawner->prepare_ranks()] { on_result(error); };
@@ -69,7 +57,7 @@ void JobProcesses::start_ranks(RankHost::Completion completion) {
 
 bool JobProcesses::can_stage_rank() const {
   return job_ != nullptr && !start_error_ && next_local_rank_ < ranks_.size() &&
-         spawning_count_ < kMaxPendingSpawnCount && starting_ranks_.size() < max_starting_count_;
+         spawning_count_ < kMaxPendingSpawnCount;
 }
 
 void JobProcesses::schedule_staging() {
@@ -92,32 +80,19 @@ void JobProcesses::stage_ranks() {
     }
   } catch (const std::system_error& error) {
     fail_start(ranks_[next_local_rank_], {kLaunchFailureStatus, error.what()});
-    // Standby ranks come first, so `tasks` belong to the last ranks.
     for (; !tasks.empty(); tasks.pop_back(), --spawning_count_) {
       detach_rank(ranks_[--next_local_rank_]);
     }
   }
   context_.spawn_pool.submit_tasks(std::move(tasks));
-  wait_for_standby_ranks();
 }
 
 void JobProcesses::stage_rank(uint32_t local_rank, std::vector<SpawnPool::Task>& tasks) {
   LocalRank& local = ranks_[local_rank];
-  std::unique_ptr<StandbyRank> standby = context_.standby_pool.take_rank();
   RankInheritance inheritance;
-  if (standby) {
-    inheritance.standby_sockets = std::move(standby->sockets);
-    inheritance.socket_references = standby->socket_references;
-  }
   local.is_attached = true;
   for (auto* front_end : context_.front_ends) {
     front_end->attach_rank(*job_, local.rank, inheritance);
-  }
-  if (standby) {
-    spawner_->start_rank(local.rank, local_rank, std::move(inheritance), *standby);
-    local.standby = std::move(standby);
-    starting_ranks_.push_back(&local);
-    return;
   }
   const auto staged = std::make_shared<StagedRank>(
       spawner_->stage_rank(local.rank, local_rank, std::move(inheritance)));
@@ -128,34 +103,6 @@ void JobProcesses::stage_rank(uint32_t local_rank, std::vector<SpawnPool::Task>&
         std::make_shared<RankSpawner::Result>(RankSpawner::spawn_rank(std::move(*staged), slots));
     return [on_result, result = std::move(result)] { on_result(*result); };
   });
-}
-
-// To save context switches, only the last rank's execve wakes the event loop.
-void JobProcesses::wait_for_standby_ranks() {
-  if (starting_ranks_.empty() || awaited_control_.is_open()) return;
-  const auto on_event = bind_weakly([this](const std::error_code& error) {
-    if (!error) collect_standby_ranks();
-  });
-  awaited_control_.assign(starting_ranks_.back()->standby->process->get_control_descriptor());
-  awaited_control_.async_wait(asio::posix::descriptor_base::wait_read, on_event);
-  if (ranks_.size() == 1) return;
-  timer_.expires_after(kStandbyPollInterval);
-  timer_.async_wait(on_event);
-}
-
-void JobProcesses::collect_standby_ranks() {
-  if (starting_ranks_.empty()) return;
-  awaited_control_.release();
-  for (size_t index = 0; index < starting_ranks_.size();) {
-    LocalRank& local = *starting_ranks_[index];
-    if (auto result = RankSpawner::poll_rank(*local.standby)) {
-      std::erase(starting_ranks_, &local);
-      handle_spawn_result(local, *result);
-    } else {
-      ++index;
-    }
-  }
-  wait_for_standby_ranks();
 }
 
 void JobProcesses::continue_start() {

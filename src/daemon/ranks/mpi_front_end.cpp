@@ -3,6 +3,7 @@
 #include "core/node.hpp"
 #include "os/scheduling/scheduling.hpp"
 #include "pmi/pmi1/pmi1_server.hpp"
+#include "pmi/pmix/pmix_listener.hpp"
 #include "pmi/pmix/pmix_server.hpp"
 
 namespace banyan {
@@ -31,24 +32,14 @@ MpiFrontEnd::MpiFrontEnd(asio::io_context& io_context, Node& node, uint32_t mach
 
 MpiFrontEnd::~MpiFrontEnd() = default;
 
-void MpiFrontEnd::prepare_next_job() {
-  try {
-    if (!next_listener_) next_listener_ = pmi::open_pmix_listener();
-  } catch (const std::system_error&) {
-    return;  // attach_rank repeats the call, and reports the error
-  }
-}
-
 void MpiFrontEnd::attach_rank(const Job& job, Rank rank, RankInheritance& inheritance) {
   if (!jobs_.contains(job.id)) {
     const pmi::MachineProperties machine{
         .is_oversubscribed =
             job.local_ranks.size() * machine_node_count_ > os::get_allowed_cpu_count(),
         .is_loopback_only = is_loopback_only_};
-    if (!next_listener_) next_listener_ = pmi::open_pmix_listener();
-    jobs_.emplace(job.id,
-                  std::make_unique<JobServers>(io_context_, node_, job, machine,
-                                               *std::exchange(next_listener_, std::nullopt)));
+    jobs_.emplace(job.id, std::make_unique<JobServers>(io_context_, node_, job, machine,
+                                                       pmi::open_pmix_listener()));
   }
   JobServers& servers = *jobs_.at(job.id);
   servers.pmi1.attach_rank(rank, inheritance.add_socket("PMI_FD"));

@@ -5,7 +5,6 @@
 #include <map>
 
 #include "daemon/ranks/rank_front_end.hpp"
-#include "pmi/pmix/pmix_listener.hpp"
 
 namespace banyan {
 
@@ -20,9 +19,6 @@ class MpiFrontEnd final : public RankFrontEnd, private JobObserver {
   MpiFrontEnd(asio::io_context& io_context, Node& node, uint32_t machine_node_count,
               bool is_loopback_only);
   ~MpiFrontEnd() override;
-
-  // Optional. Does a part of the next job's first attach_rank ahead of time.
-  void prepare_next_job();
 
   void attach_rank(const Job& job, Rank rank, RankInheritance& inheritance) override;
   bool defer_detachment(JobId job_id, Rank rank, const std::function<void()>& on_handled) override;
@@ -39,7 +35,6 @@ class MpiFrontEnd final : public RankFrontEnd, private JobObserver {
   Node& node_;
   uint32_t machine_node_count_;
   bool is_loopback_only_;
-  std::optional<pmi::PmixListener> next_listener_;
   std::map<JobId, std::unique_ptr<JobServers>> jobs_;
 };
 

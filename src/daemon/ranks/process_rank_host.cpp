@@ -4,16 +4,12 @@
 
 #include "daemon/ranks/job_processes.hpp"
 #include "os/process/descendants.hpp"
-#include "os/process/resources.hpp"
-#include "os/scheduling/wakeup_preemption.hpp"
 
 namespace banyan {
 
-ProcessRankHost::ProcessRankHost(asio::io_context& io_context, RankEvents& events, NodeIndex self,
-                                 std::unique_ptr<RankProcessPools> pools)
-    : context_(std::make_unique<RankHostContext>(io_context, events, self, std::move(pools))),
-      reap_timer_(io_context),
-      idle_timer_(io_context) {}
+ProcessRankHost::ProcessRankHost(asio::io_context& io_context, RankEvents& events, NodeIndex self)
+    : context_(std::make_unique<RankHostContext>(io_context, events, self)),
+      reap_timer_(io_context) {}
 
 ProcessRankHost::~ProcessRankHost() = default;
 
@@ -25,54 +21,17 @@ void ProcessRankHost::set_machine_node_count(uint32_t node_count) {
   context_->machine_node_count = node_count;
 }
 
-void ProcessRankHost::enable_standby_ranks(size_t rank_count, std::function<void()> on_idle) {
-  peak_rank_count_ = rank_count;
-  on_idle_ = std::move(on_idle);
-  update_standby_pool();
-}
-
-void ProcessRankHost::update_standby_pool() {
-  // A job that follows another at once does not compete with this work.
-  constexpr std::chrono::milliseconds kIdleDelay{50};
-  // Their pipes take half of the default fs.pipe-user-pages-soft.
-  static constexpr size_t kMaxStandbyRanksPerMachine = 256;
-  if (!on_idle_) return;
-  size_t rank_count = 0;
-  for (const auto& [job_id, processes] : jobs_) rank_count += processes->get_rank_count();
-  peak_rank_count_ = std::max(peak_rank_count_, rank_count);
-  if (!jobs_.empty()) {
-    context_->standby_pool.set_target_size(0);
-    if (!os::has_spare_descriptors(rank_count)) context_->standby_pool.clear();
-    return;
-  }
-  // During the next launch, a wake-up would preempt a relay on this machine before its other sends,
-  // or a rank that holds a lock of the kernel in execve or exit.
-  os::disable_wakeup_preemption();
-  on_idle_();
-  idle_timer_.expires_after(kIdleDelay);
-  idle_timer_.async_wait([this](const std::error_code& error) {
-    if (error || !jobs_.empty()) return;
-    become_reaper();
-    context_->standby_pool.set_target_size(
-        std::min(peak_rank_count_, kMaxStandbyRanksPerMachine / context_->machine_node_count));
-  });
-}
-
 void ProcessRankHost::prepare_job(const Job& job, Completion completion) {
   const auto processes = std::make_shared<JobProcesses>(*context_, job);
   jobs_[job.id] = processes;
-  update_standby_pool();
   processes->prepare_job(std::move(completion));
 }
 
 void ProcessRankHost::start_ranks(const Job& job, Completion completion) {
-  context_->standby_pool.set_target_size(0);
   become_reaper();
   if (!std::exchange(is_reaping_, true)) schedule_reaping();
   if (const auto processes = find_job(job.id)) processes->start_ranks(std::move(completion));
 }
-
-void ProcessRankHost::expect_rank_requests() { os::restore_wakeup_preemption(); }
 
 void ProcessRankHost::signal_ranks(JobId job_id, int signal_number) {
   if (const auto processes = find_job(job_id)) processes->signal_ranks(signal_number);
@@ -93,7 +52,6 @@ void ProcessRankHost::set_job_output_paused(JobId job_id, bool is_paused) {
 void ProcessRankHost::remove_job(JobId job_id) {
   set_job_output_paused(job_id, false);
   if (const auto entry = jobs_.extract(job_id)) entry.mapped()->remove_job();
-  update_standby_pool();
 }
 
 std::shared_ptr<JobProcesses> ProcessRankHost::find_job(JobId job_id) const {

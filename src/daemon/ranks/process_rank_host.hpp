@@ -9,7 +9,6 @@
 
 #include "core/job/rank_host.hpp"
 #include "daemon/ranks/rank_front_end.hpp"
-#include "daemon/ranks/standby_pool.hpp"
 
 namespace banyan {
 
@@ -23,8 +22,7 @@ struct RankHostContext;
 // child that no os::Process owns as a descendant of a rank. RankEvents may call back into the host.
 class ProcessRankHost : public RankHost {
  public:
-  ProcessRankHost(asio::io_context& io_context, RankEvents& events, NodeIndex self,
-                  std::unique_ptr<RankProcessPools> pools = nullptr);
+  ProcessRankHost(asio::io_context& io_context, RankEvents& events, NodeIndex self);
   ~ProcessRankHost() override;
 
   // detach_rank follows every attach_rank, also for a rank that could not be executed and, inside
@@ -32,15 +30,11 @@ class ProcessRankHost : public RankHost {
   void add_front_end(RankFrontEnd& front_end);
   // The number of nodes on this machine, this one included.
   void set_machine_node_count(uint32_t node_count);
-  // From now on, a host without jobs keeps standby ranks: rank_count, or as many as it has had
-  // ranks at once. `on_idle` runs whenever it is left without jobs.
-  void enable_standby_ranks(size_t rank_count, std::function<void()> on_idle);
 
   // `job` must stay valid until remove_job is called.
   void prepare_job(const Job& job, Completion completion) override;
   // Requires a successful prepare_job.
   void start_ranks(const Job& job, Completion completion) override;
-  void expect_rank_requests() override;
   void signal_ranks(JobId job_id, int signal_number) override;
   void poll_ranks(JobId job_id, const IndexSet& ranks) override;
   void set_output_paused(bool is_paused) override;
@@ -49,7 +43,6 @@ class ProcessRankHost : public RankHost {
 
  private:
   std::shared_ptr<JobProcesses> find_job(JobId job_id) const;
-  void update_standby_pool();
   void become_reaper();
   void schedule_reaping();
   void reap_orphans();
@@ -59,10 +52,7 @@ class ProcessRankHost : public RankHost {
   std::optional<asio::signal_set> child_signal_;
   struct sigaction child_signal_action_ {};
   asio::steady_timer reap_timer_;
-  bool is_reaping_ = false;        // reap_timer_ or child_signal_ is awaited
-  std::function<void()> on_idle_;  // empty: no standby ranks
-  size_t peak_rank_count_ = 0;
-  asio::steady_timer idle_timer_;
+  bool is_reaping_ = false;  // reap_timer_ or child_signal_ is awaited
 };
 
 }  // namespace banyan

@@ -20,23 +20,11 @@ struct RankInheritance {
     std::shared_ptr<const os::FileDescriptor> descriptor;
   };
 
-  struct Socket {
-    os::FileDescriptor daemon_end;
-    ino_t rank_inode = 0;
-  };
-
   // Passes a stream socket to the rank, and returns its peer. The optional inode_variable_name is
   // set to the inode number of the rank's end. Throws std::system_error.
   os::FileDescriptor add_socket(const char* variable_name,
                                 const char* inode_variable_name = nullptr);
 
-  // The sockets that a standby rank already holds, and the variables of those that add_socket took.
-  std::vector<Socket> standby_sockets;
-  std::vector<const char*> standby_socket_variables;
-  // Further descriptors of both ends of those sockets, or null. They postpone the sockets'
-  // destruction until the job is removed. A front end clears them if a close must reach the peer
-  // before detach_rank.
-  std::shared_ptr<std::vector<os::FileDescriptor>> socket_references;
   std::vector<Descriptor> descriptors;
   // Variables that are equal for all local ranks. They are copied before attach_rank's caller
   // returns.

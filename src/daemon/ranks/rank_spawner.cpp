@@ -6,15 +6,12 @@
 
 #include "core/base/placeholders.hpp"
 #include "os/io/io.hpp"
-#include "os/io/local_path.hpp"
 #include "os/process/environment.hpp"
 #include "os/scheduling/scheduling.hpp"
 
 namespace banyan {
 namespace {
 
-// Wrapper scripts redirect descriptors 3 to 9 for their own use.
-constexpr int kFirstInheritedDescriptor = os::StandbyProcess::kFirstFreeDescriptor;
 constexpr std::string_view kJobIdVariable = "BANYAN_JOB_ID";
 
 std::string format_variable(std::string_view name, uint64_t value) {
@@ -27,14 +24,11 @@ LaunchError make_launch_error(const std::system_error& error) {
     case ENOTDIR:
       return {kNotFoundStatus, error.what()};
     case EAGAIN:
-    case ECONNRESET:
     case EMFILE:
     case ENFILE:
     case ENOMEM:
     case ENOSPC:
     case ENOSYS:
-    case EPIPE:
-    case ETOOMANYREFS:
       return {kLaunchFailureStatus, error.what()};
     default:
       return {kNotExecutableStatus, error.what()};
@@ -120,22 +114,6 @@ std::optional<LaunchError> RankSpawner::prepare_ranks() {
   return std::nullopt;
 }
 
-bool RankSpawner::try_prepare_ranks() {
-  if (!ranks_without_program_.empty() || settings_.needs_resources()) return false;
-  for (Program& program : programs_) {
-    const std::string directory = program.spec.working_directory + "/.";
-    if (program.spec.working_directory.empty() || !os::is_cached_local_path(directory) ||
-        ::access(directory.c_str(), X_OK) != 0) {
-      return false;
-    }
-    auto executable = os::select_cached_executable(list_executable_paths(program));
-    if (!executable) return false;
-    program.executable = std::move(*executable);
-  }
-  warnings_ = settings_.acquire_resources(cpu_counts_);
-  return true;
-}
-
 std::vector<std::string> RankSpawner::list_executable_paths(const Program& program) const {
   const wire::ProgramT& spec = program.spec;
   const bool has_own_path = os::find_variable(spec.environment, "PATH").has_value();
@@ -191,22 +169,6 @@ RankSpawner::Result RankSpawner::spawn_rank(StagedRank staged, os::DescriptorSlo
   }
 }
 
-void RankSpawner::start_rank(Rank rank, uint32_t local_rank, RankInheritance inheritance,
-                             StandbyRank& standby) {
-  standby.process->start_program(make_options(rank, local_rank, inheritance));
-}
-
-std::optional<RankSpawner::Result> RankSpawner::poll_rank(StandbyRank& standby) {
-  try {
-    auto process = standby.process->poll_execution();
-    if (!process) return std::nullopt;
-    return SpawnedRank{std::move(*process), std::move(standby.stdout_pipe),
-                       std::move(standby.stderr_pipe), std::move(standby.group_killer)};
-  } catch (const std::system_error& error) {
-    return make_launch_error(error);
-  }
-}
-
 std::vector<std::string> RankSpawner::make_shared_environment(
     const Program& program, const RankInheritance& inheritance,
     std::vector<std::string> rank_variables) const {
@@ -239,10 +201,7 @@ os::ProcessOptions RankSpawner::make_options(Rank rank, uint32_t local_rank,
   if (inheritance.standard_input) {
     options.descriptors.push_back({inheritance.standard_input->get(), STDIN_FILENO});
   }
-  int child_descriptor = kFirstInheritedDescriptor;
-  for (const char* variable_name : inheritance.standby_socket_variables) {
-    options.environment.push_back(format_variable(variable_name, child_descriptor++));
-  }
+  int child_descriptor = os::kFirstFreeDescriptor;
   for (const auto& inherited : inheritance.descriptors) {
     options.environment.push_back(format_variable(inherited.variable_name, child_descriptor));
     options.descriptors.push_back({inherited.descriptor->get(), child_descriptor++});

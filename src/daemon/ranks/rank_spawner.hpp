@@ -7,7 +7,6 @@
 #include "core/job/rank_host.hpp"
 #include "daemon/ranks/rank_front_end.hpp"
 #include "daemon/ranks/rank_settings.hpp"
-#include "daemon/ranks/standby_pool.hpp"
 #include "os/process/descriptor_slots.hpp"
 #include "os/process/group_killer.hpp"
 
@@ -29,7 +28,7 @@ struct SpawnedRank {
   os::GroupKiller group_killer;
 };
 
-// Executes one job's local ranks. Only stage_rank and start_rank need the Job to exist.
+// Executes one job's local ranks. Only stage_rank needs the Job to exist.
 // prepare_ranks and spawn_rank can block on a file system, so they belong in the SpawnPool.
 class RankSpawner {
  public:
@@ -40,17 +39,11 @@ class RankSpawner {
   // Checks the working directory and finds the executable of every program with a local rank, then
   // acquires the resources of RankSettings.
   std::optional<LaunchError> prepare_ranks();
-  // The same without blocking. Returns false if prepare_ranks would fail or might block.
-  bool try_prepare_ranks();
   // Those of prepare_ranks.
   const std::vector<std::string>& get_warnings() const { return warnings_; }
   // Requires a successful prepare_ranks. Throws std::system_error.
   StagedRank stage_rank(Rank rank, uint32_t local_rank, RankInheritance inheritance);
   static Result spawn_rank(StagedRank staged, os::DescriptorSlots& slots);
-  // The same two steps for a standby rank, without blocking.
-  void start_rank(Rank rank, uint32_t local_rank, RankInheritance inheritance,
-                  StandbyRank& standby);
-  static std::optional<Result> poll_rank(StandbyRank& standby);
 
  private:
   struct Program {

@@ -4,8 +4,6 @@
 #include <asio/post.hpp>
 #include <utility>
 
-#include "os/scheduling/wakeup_preemption.hpp"
-
 namespace banyan {
 namespace {
 
@@ -31,7 +29,6 @@ void SpawnPool::add_worker() {
   std::list<Worker> added(1);
   Worker& worker = added.front();
   worker.slots.reserve_slots(kTypicalDescriptorCount);  // before ranks take the low numbers
-  os::restore_wakeup_preemption();
   const std::lock_guard lock(mutex_);
   worker.thread = std::thread([this, &worker] { run_tasks(worker); });
   workers_.splice(workers_.end(), added);

@@ -42,13 +42,11 @@ RankSession::Context::Context(asio::io_context& io_context, Node& node)
 void RankSession::open_sockets(RankInheritance& inheritance) {
   auto session_socket = inheritance.add_socket(kSessionSocketVariable, kSessionInodeVariable);
   auto event_socket = inheritance.add_socket(kEventSocketVariable);
-  socket_references_ = inheritance.socket_references;
 
   net::FrameStream::Callbacks callbacks{
       .on_frame = [this](const Frame& frame) { handle_frame(frame); },
       .on_closed =
           [this] {
-            release_socket_references();
             if (ring_reader_) ring_reader_->drain_ring();
             close_session();
           },
@@ -98,13 +96,8 @@ void RankSession::close_session() {
   partial_message_timer_.cancel();
 }
 
-void RankSession::release_socket_references() {
-  if (socket_references_) std::exchange(socket_references_, nullptr)->clear();
-}
-
 void RankSession::handle_frame(const Frame& frame) {
   const auto self = shared_from_this();  // a fence may poll the ranks, and so detach this one
-  release_socket_references();
   barriers_.drain_slot(local_rank_);
   if (ring_reader_) ring_reader_->drain_ring();
   if (!is_open()) return;

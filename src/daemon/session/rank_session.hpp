@@ -57,7 +57,6 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   void close_session();
 
  private:
-  void release_socket_references();
   void handle_frame(const Frame& frame);
   void handle_request(const wire::rank::Initialize& request, ByteSpan payload);
   void handle_request(const wire::rank::Finalize& request, ByteSpan payload);
@@ -103,8 +102,6 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   uint32_t local_rank_;
   IndexSet last_participants_;  // of a Fence request
   uint64_t sent_frame_count_ = 0;
-  // Of RankInheritance; until the rank first writes to the session.
-  std::shared_ptr<std::vector<os::FileDescriptor>> socket_references_;
   std::optional<net::FrameStream> session_stream_;
   std::optional<net::FrameStream> event_stream_;
   os::FileDescriptor unused_event_socket_;  // until event_stream_ exists

@@ -10,7 +10,6 @@
 
 #include "os/process/clone.hpp"
 #include "os/process/resources.hpp"
-#include "os/scheduling/wakeup_preemption.hpp"
 
 namespace banyan::os::child {
 namespace {
@@ -146,7 +145,7 @@ Execution::Execution(const ProcessOptions& options)
       limit_table_(add_descriptor_limit(options.resource_limits)),
       affinity_table_(make_affinity_mask(options.cpu_numbers)),
       nice_value_(::getpriority(PRIO_PROCESS, 0) + options.nice_increment),
-      uses_batch_policy_(options.uses_batch_policy && has_default_policy()) {}
+      uses_batch_policy_(options.uses_batch_policy && ::sched_getscheduler(0) == SCHED_OTHER) {}
 
 BANYAN_CHILD_CODE void Execution::execute_program(Failure& failure) const {
   if (*working_directory_ != '\0' &&
@@ -171,7 +170,6 @@ BANYAN_CHILD_CODE void Execution::execute_program(Failure& failure) const {
 
 Process clone_process(int (*function)(void*), void* argument, std::span<char> stack,
                       int extra_flags, const std::string& executable) {
-  restore_wakeup_preemption();
   // A handler of the caller must not run in the child, which shares its memory.
   sigset_t all_signals;
   sigset_t previous_mask;

@@ -18,13 +18,6 @@
 
 namespace banyan::os::child {
 
-// Whether call_kernel leaves errno alone, which the child shares with its parent's thread.
-#ifdef __x86_64__
-inline constexpr bool kPreservesErrno = true;
-#else
-inline constexpr bool kPreservesErrno = false;
-#endif
-
 template <typename Value>
 BANYAN_CHILD_CODE intptr_t convert_to_word(Value value) {
   if constexpr (std::is_pointer_v<Value>) {
@@ -40,16 +33,8 @@ BANYAN_CHILD_CODE int call_kernel(intptr_t number, First first = 0, Second secon
                                   Third third = 0, Fourth fourth = 0) {
   const intptr_t words[] = {convert_to_word(first), convert_to_word(second), convert_to_word(third),
                             convert_to_word(fourth)};
-#ifdef __x86_64__
-  __asm__ volatile("mov %4, %%r10\n\tsyscall"
-                   : "+a"(number)
-                   : "D"(words[0]), "S"(words[1]), "d"(words[2]), "r"(words[3])
-                   : "rcx", "r10", "r11", "memory");
-  return static_cast<int>(number);
-#else
   const auto result = ::syscall(number, words[0], words[1], words[2], words[3]);
   return result < 0 ? -errno : static_cast<int>(result);
-#endif
 }
 
 // Written by the child, and read once it has executed a program or exited.

@@ -20,8 +20,8 @@ void DescriptorSlots::reserve_slots(size_t slot_count) {
   while (slots_.size() < slot_count) slots_.push_back(open_null_device());
 }
 
-void DescriptorSlots::run_with_slots(std::vector<DescriptorMapping>& mappings,
-                                     const std::function<void()>& create_child) {
+Process DescriptorSlots::spawn_process(ProcessOptions options) {
+  std::vector<DescriptorMapping>& mappings = options.descriptors;
   reserve_slots(mappings.size());
   try {
     auto slot = slots_.begin();
@@ -32,18 +32,13 @@ void DescriptorSlots::run_with_slots(std::vector<DescriptorMapping>& mappings,
     if (std::ranges::count(mappings, STDIN_FILENO, &DescriptorMapping::child_descriptor) == 0) {
       mappings.push_back({null_device_.get(), STDIN_FILENO});  // saves a path lookup
     }
-    create_child();
+    Process process = os::spawn_process(options);
+    clear_slots();
+    return process;
   } catch (...) {
     clear_slots();
     throw;
   }
-  clear_slots();
-}
-
-Process DescriptorSlots::spawn_process(ProcessOptions options) {
-  std::optional<Process> process;
-  run_with_slots(options.descriptors, [&] { process = os::spawn_process(options); });
-  return std::move(*process);
 }
 
 void DescriptorSlots::clear_slots() const {

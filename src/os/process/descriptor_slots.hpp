@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <vector>
 
 #include "os/process/process.hpp"
@@ -14,11 +13,8 @@ class DescriptorSlots {
  public:
   // Adds the lowest free numbers until there are `slot_count` slots. Throws std::system_error.
   void reserve_slots(size_t slot_count);
-  // Duplicates `mappings` to the slots for the duration of `create_child`, and updates them.
-  // Reserves more slots if necessary. Throws std::system_error.
-  void run_with_slots(std::vector<DescriptorMapping>& mappings,
-                      const std::function<void()>& create_child);
-  // os::spawn_process within run_with_slots.
+  // os::spawn_process, with options.descriptors duplicated to the slots meanwhile. Reserves more
+  // slots if necessary.
   Process spawn_process(ProcessOptions options);
 
  private:

@@ -7,8 +7,6 @@
 #include <filesystem>
 #include <system_error>
 
-#include "os/io/local_path.hpp"
-
 namespace banyan::os {
 namespace {
 
@@ -69,15 +67,6 @@ std::string select_executable(const std::string& name, std::span<const std::stri
     }
   }
   throw std::system_error(error_number, std::generic_category(), "cannot execute '" + name + "'");
-}
-
-std::optional<std::string> select_cached_executable(std::span<const std::string> paths) {
-  for (const std::string& path : paths) {
-    if (!is_cached_local_path(path)) break;
-    struct stat status {};
-    if (::stat(path.c_str(), &status) == 0 && is_executable_file(path, status)) return path;
-  }
-  return std::nullopt;
 }
 
 std::string find_executable(const std::string& name, std::span<const std::string> environment,

@@ -27,9 +27,6 @@ std::vector<std::string> list_executable_paths(const std::string& name,
 // if none exists, EACCES if none is executable.
 std::string select_executable(const std::string& name, std::span<const std::string> paths);
 
-// The same without blocking. Returns nullopt if select_executable would throw or might block.
-std::optional<std::string> select_cached_executable(std::span<const std::string> paths);
-
 // Returns the path that execvp would execute. Throws as select_executable does.
 std::string find_executable(const std::string& name, std::span<const std::string> environment,
                             const std::string& working_directory = {});

@@ -15,6 +15,9 @@
 
 namespace banyan::os {
 
+// Wrapper scripts redirect descriptors 3 to 9 for their own use, so inherited ones start here.
+inline constexpr int kFirstFreeDescriptor = 10;
+
 struct DescriptorMapping {
   int parent_descriptor;
   int child_descriptor;

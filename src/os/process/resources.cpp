@@ -49,13 +49,6 @@ std::optional<std::string> check_descriptor_limit(size_t rank_count) {
                      rank_descriptor_count + kRecommendedExtraDescriptorCount);
 }
 
-bool has_spare_descriptors(size_t rank_count) {
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  return limit.rlim_cur >=
-         kRecommendedExtraDescriptorCount + 2 * rank_count * kDescriptorsPerRunningRank;
-}
-
 std::optional<rlimit> get_original_descriptor_limit() { return original_descriptor_limit; }
 
 void configure_heap() {

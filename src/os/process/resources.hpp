@@ -36,8 +36,6 @@ void raise_descriptor_limit();
 
 // Returns a message for the user if RLIMIT_NOFILE is too low for a daemon with rank_count ranks.
 std::optional<std::string> check_descriptor_limit(size_t rank_count);
-// Whether the limit allows twice the descriptors that rank_count ranks need.
-bool has_spare_descriptors(size_t rank_count);
 
 // RLIMIT_NOFILE before the first raise_descriptor_limit, or nullopt if that was never called.
 std::optional<rlimit> get_original_descriptor_limit();

@@ -10,7 +10,6 @@ from pathlib import Path
 import psutil
 
 MARKER_VARIABLE = "SYSTEM_TEST_MARKER"
-STANDBY_NAME = "banyan-standby"
 
 
 def find_processes(marker_prefix: str) -> list[psutil.Process]:
@@ -22,16 +21,6 @@ def find_processes(marker_prefix: str) -> list[psutil.Process]:
             if pattern in Path(f"/proc/{pid}/environ").read_bytes():
                 processes.append(psutil.Process(pid))
     return processes
-
-
-def exclude_standby_ranks(processes: list[psutil.Process]) -> list[psutil.Process]:
-    """Also omits the processes that have exited meanwhile."""
-    others = []
-    for process in processes:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            if process.name() != STANDBY_NAME:
-                others.append(process)
-    return others
 
 
 def kill_processes(marker_prefix: str) -> list[str]:

@@ -1,6 +1,5 @@
 """A tree that `banyan start` has started."""
 
-import contextlib
 import json
 from pathlib import Path
 from typing import Any
@@ -9,7 +8,6 @@ import psutil
 
 from harness.job import Job, Result
 from harness.paths import BANYAN
-from harness.processes import STANDBY_NAME, exclude_standby_ranks
 from harness.runner import Runner
 from harness.waiting import wait_until
 
@@ -71,18 +69,4 @@ class ResidentTree:
 
     def find_processes(self) -> list[psutil.Process]:
         """Returns the root, the daemons and the watchdogs."""
-        return exclude_standby_ranks(self._starter.find_processes())
-
-    def wait_for_standby_ranks(self, rank_count: int) -> list[psutil.Process]:
-        """Waits until the tree has exactly rank_count standby ranks, and returns them."""
-        ranks: list[psutil.Process] = []
-
-        def has_rank_count() -> bool:
-            ranks.clear()
-            with contextlib.suppress(psutil.NoSuchProcess):
-                processes = self._starter.find_processes()
-                ranks[:] = [process for process in processes if process.name() == STANDBY_NAME]
-            return len(ranks) == rank_count
-
-        wait_until(has_rank_count, f"the tree has {rank_count} standby ranks")
-        return ranks
+        return self._starter.find_processes()

@@ -1,5 +1,6 @@
 add_schemas()
 add_layer(wire banyan_schemas)
+target_compile_options(banyan_wire PUBLIC -fPIE) # not every compiler's default
 find_library(LZ4_ARCHIVE liblz4.a REQUIRED)
 add_layer(core banyan_wire ${LZ4_ARCHIVE})
 add_layer(os banyan_core)

@@ -14,8 +14,8 @@
 #include "core/base/types.hpp"
 #include "os/memory/shared_memory.hpp"
 #include "os/scheduling/busy_poller.hpp"
+#include "rank_abi/rank_generated.h"
 #include "wire/frame_reader.hpp"
-#include "wire/rank_generated.h"
 
 namespace banyan::client {
 

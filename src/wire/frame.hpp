@@ -75,12 +75,18 @@ Frame make_frame(const Message& message, Bytes payload = {}) {
   return make_frame(builder, Message::TableType::Pack(builder, &message), std::move(payload));
 }
 
+// FlatBuffers verifies the alignment of a vector's 4-byte length, but not that of 8-byte elements.
+// `table` has passed that verification, in a buffer that is aligned to 8.
+bool has_aligned_vectors(const flatbuffers::Table& table, const flatbuffers::TypeTable& type);
+
 // Returns the verified header, or nullptr if the frame has another type or is malformed.
 template <typename Table>
 const Table* get_header(const Frame& frame) {
   if (frame.type != kFrameType<Table> || frame.header.empty()) return nullptr;
   flatbuffers::Verifier verifier(frame.header.data(), frame.header.size());
   if (!verifier.VerifyBuffer<Table>(nullptr)) return nullptr;
+  const auto* root = flatbuffers::GetRoot<flatbuffers::Table>(frame.header.data());
+  if (!has_aligned_vectors(*root, *Table::MiniReflectTypeTable())) return nullptr;
   return flatbuffers::GetRoot<Table>(frame.header.data());
 }
 

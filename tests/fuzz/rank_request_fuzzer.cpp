@@ -3,8 +3,8 @@
 #include <asio/io_context.hpp>
 #include "daemon/session/rank_session_server.hpp"
 #include "fuzz/job_cluster.hpp"
+#include "rank_abi/rank_generated.h"
 #include "rank_abi/rank_protocol.hpp"
-#include "wire/rank_generated.h"
 
 namespace banyan::test {
 namespace {

@@ -11,8 +11,8 @@
 #include "core/job/job_table.hpp"
 #include "core/messaging/message_types.hpp"
 #include "rank_abi/payload_slots.hpp"
+#include "rank_abi/rank_generated.h"
 #include "wire/frame.hpp"
-#include "wire/rank_generated.h"
 
 namespace banyan {
 

@@ -11,9 +11,9 @@
 #include <cstdio>
 #include <string>
 
+#include "rank_abi/rank_generated.h"
 #include "rank_abi/rank_protocol.hpp"
 #include "wire/frame.hpp"
-#include "wire/rank_generated.h"
 
 namespace banyan {
 namespace {

@@ -10,11 +10,11 @@
 #include <functional>
 #include <random>
 
+#include "rank_abi/rank_generated.h"
 #include "rank_abi/rank_protocol.hpp"
 #include "rank_abi/send_ring.hpp"
 #include "scenario.hpp"
 #include "wire/frame.hpp"
-#include "wire/rank_generated.h"
 
 namespace {
 

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "rank_abi/rank_generated.h"
 #include "wire/frame.hpp"
-#include "wire/rank_generated.h"
 
 namespace banyan {
 namespace {
@@ -29,7 +29,7 @@ Frame make_replies(size_t padding_word_count) {
   return make_frame(builder, replies.Finish());
 }
 
-TEST(VerifyVectorTest, RejectsMisalignedElements) {
+TEST(FrameTest, RejectsMisalignedVectorElements) {
   EXPECT_NE(get_header<Replies>(make_replies(0)), nullptr);
   EXPECT_EQ(get_header<Replies>(make_replies(1)), nullptr);
   EXPECT_NE(get_header<Replies>(make_replies(2)), nullptr);

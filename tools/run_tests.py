@@ -19,6 +19,7 @@ from pathlib import Path
 
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[1]
 MIN_JOBS_PER_CONCURRENT_BUILD = 10
+MIN_JOBS_FOR_CONCURRENT_FLOODS = 24
 REPORT_LINE_COUNT = 60
 # These check deadlines as short as 1 s, so they do not overlap with tests that saturate the CPU.
 FAULT_TEST_PATHS = ["tests/promises", "tests/system/test_failure_detection.py"]
@@ -31,6 +32,8 @@ class Build:
         self.directory = directory.resolve()
         self.report_directory = self.directory / "sanitizer-reports"
         self._job_count = job_count
+        is_small = job_count < MIN_JOBS_FOR_CONCURRENT_FLOODS
+        self.exclusive_filter = "(exclusive or flood)" if is_small else "exclusive"
         cache = (self.directory / "CMakeCache.txt").read_text()
         self._has_sanitizers = bool(re.search(r"^BANYAN_SANITIZERS:STRING=.", cache, re.MULTILINE))
 
@@ -61,7 +64,9 @@ class Build:
     def make_suite_command(self, selection: Sequence[str]) -> Command:
         # One test runs tens of processes, which mostly wait.
         worker_count = max(2, self._job_count // (5 if self._has_sanitizers else 3))
-        return self.make_pytest_command("not exclusive", "--numprocesses", worker_count, *selection)
+        return self.make_pytest_command(
+            f"not {self.exclusive_filter}", "--numprocesses", worker_count, *selection
+        )
 
 
 class Runner:
@@ -122,7 +127,7 @@ class Runner:
         for index, build in enumerate(self.builds):
             cpus = all_cpus[index :: len(self.builds)] if self.is_concurrent else all_cpus
             prefix = ["taskset", "--cpu-list", ",".join(map(str, cpus))]
-            commands.append([*prefix, *build.make_pytest_command("exclusive")])
+            commands.append([*prefix, *build.make_pytest_command(build.exclusive_filter)])
         self.run_stage("exclusive tests", commands)
 
     def run_all_tests(self) -> None:

@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import pytest
-from flood_schedules import start_message_flood
 from injection import (
     black_out_network,
     crash_daemon,
@@ -19,6 +18,7 @@ from random_schedules import CLIENT_NODE, draw_nodes, fail_root, freeze_root, sl
 from resident_scenario import ResidentScenario
 from scenario import DEFAULT_RADIX, ROOT
 from test_failover_scenarios import wait_for_new_fence
+from test_flood_scenarios import start_message_flood
 
 LAUNCH_RANK_COUNT = 12
 LAUNCH_FAILURE_STATUS = 125

@@ -1,7 +1,4 @@
-"""Faults while payload slots, send rings and forwarded fence values are in constant use.
-
-The loads would starve concurrent tests on a small machine. Run by naming this file.
-"""
+"""Faults while payload slots, send rings and forwarded fence values are in constant use."""
 
 import time
 from pathlib import Path
@@ -26,6 +23,8 @@ from injection import (
 from records import Event
 from scenario import Scenario
 from test_failover_scenarios import wait_for_new_fence
+
+pytestmark = pytest.mark.release_only
 
 # Enough for more sets of nodes than get direct links.
 FENCE_COUNT_FOR_FORWARDING = 24
@@ -61,7 +60,13 @@ def start_subset_flood(scenario):
     )
 
 
-@pytest.fixture(params=["large_messages", "small_messages", "subset_values"])
+@pytest.fixture(
+    params=[
+        pytest.param("large_messages", marks=pytest.mark.flood),
+        pytest.param("small_messages", marks=pytest.mark.flood),
+        "subset_values",
+    ]
+)
 def scenario(request, new_scenario):
     if request.param == "large_messages":
         start_message_flood(new_scenario, 8 << 20, 80, "banyan-payload-slots")

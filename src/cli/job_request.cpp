@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <asio/ip/host_name.hpp>
 #include <cerrno>
 #include <charconv>
 #include <cstdlib>
@@ -42,20 +43,10 @@ constexpr auto kIdentityVariables = std::to_array<std::string_view>({"BANYAN_RAN
                                                                      "PMI_JOBID",
                                                                      "PMI_KVSNAME",
                                                                      "PMI_SPAWNED",
+                                                                     "SLURM_TASK_PID",
                                                                      "OMPI_MCA_pmix"});
 constexpr auto kIdentityPrefixes =
     std::to_array<std::string_view>({"OMPI_COMM_WORLD_", "OMPI_MCA_ess", "OMPI_MCA_orte_"});
-
-std::string_view get_variable_name(std::string_view variable) {
-  return variable.substr(0, variable.find('='));
-}
-
-void set_variable(std::vector<std::string>& environment, std::string variable) {
-  std::erase_if(environment, [&](std::string_view entry) {
-    return get_variable_name(entry) == get_variable_name(variable);
-  });
-  environment.push_back(std::move(variable));
-}
 
 // Prefers $PWD to the physical path, because a mount point may differ between nodes.
 std::string get_working_directory() {
@@ -121,6 +112,10 @@ class JobPlanner {
     job.environment = get_inherited_environment();
     job.working_directory = launcher_directory_;
     apply_overrides(request_, job);
+    for (const std::string& variable : request_.environment) {
+      job.explicit_variable_names.emplace_back(os::get_variable_name(variable));
+    }
+    job.launch_host = asio::ip::host_name();
     const auto rank_sets =
         assign_program_ranks(request_.programs, JobMap::from_blocks(map).value().get_rank_count());
     for (size_t index = 0; index < rank_sets.size(); ++index) {
@@ -149,7 +144,7 @@ class JobPlanner {
   std::vector<std::string> get_inherited_environment() const {
     std::vector<std::string> environment = os::get_environment();
     std::erase_if(environment, [this](std::string_view variable) {
-      const std::string_view name = get_variable_name(variable);
+      const std::string_view name = os::get_variable_name(variable);
       if (!request_.inherits_environment) return name != "PATH";
       // An enclosing job's directory need not exist, and is absent on other nodes.
       return is_identity_variable(name) ||
@@ -165,10 +160,10 @@ class JobPlanner {
     if (!request.working_directory.empty()) {
       spec.working_directory =
           std::filesystem::path(launcher_directory_) / expand_text(request.working_directory);
-      set_variable(spec.environment, "PWD=" + spec.working_directory);
+      os::set_variable(spec.environment, "PWD=" + spec.working_directory);
     }
     for (const std::string& variable : request.environment) {
-      set_variable(spec.environment, expand_text(variable));
+      os::set_variable(spec.environment, expand_text(variable));
     }
   }
 

@@ -45,7 +45,7 @@ std::unique_ptr<wire::TreeOptionsT> make_tree_options(const TreeRequest& request
   auto options = std::make_unique<wire::TreeOptionsT>();
   options->radix = request.radix;
   options->spawn_method = spawn_method;
-  options->ssh_command = request.ssh_command.value_or(std::vector<std::string>{"ssh"});
+  options->ssh_command = request.ssh_command.value_or(request.default_ssh_command);
   options->daemon_path = std::filesystem::read_symlink("/proc/self/exe");
   options->agent_port = request.agent_port;
   options->agent_key = request.agent_key;
@@ -55,6 +55,11 @@ std::unique_ptr<wire::TreeOptionsT> make_tree_options(const TreeRequest& request
   options->last_port = request.port_range.last;
   options->interface = is_local && request.interface.empty() ? "lo" : request.interface;
   options->nodes_per_host = request.nodes_per_host;
+  for (const HostList& hosts : request.slurm_components) {
+    auto& component =
+        options->slurm_components.emplace_back(std::make_unique<wire::SlurmComponentT>());
+    for (const Host& host : hosts) component->hosts.push_back(host.name);
+  }
   return options;
 }
 
@@ -68,6 +73,7 @@ void apply_allocation(TreeRequest& request, uint32_t cpus_per_rank) {
   if (request.hosts.empty()) {
     request.hosts = allocation.step_hosts.empty() ? allocation.hosts : allocation.step_hosts;
   }
+  request.slurm_components = allocation.components;
   std::set<std::string_view> names;
   for (const Host& host : allocation.hosts) names.insert(host.name);
   request.has_slurm_hosts = is_in_slurm_job && allocation.is_slurm &&

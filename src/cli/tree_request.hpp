@@ -13,13 +13,15 @@ namespace banyan::cli {
 
 // What the command line says about a tree.
 struct TreeRequest {
-  HostList hosts;                // empty: this machine, on loopback
-  bool has_local_nodes = false;  // --local-nodes, which ignores the allocation
-  bool has_slurm_hosts = false;  // all hosts are in the enclosing Slurm allocation
+  HostList hosts;                          // empty: this machine, on loopback
+  bool has_local_nodes = false;            // --local-nodes, which ignores the allocation
+  bool has_slurm_hosts = false;            // all hosts are in the enclosing Slurm allocation
+  std::vector<HostList> slurm_components;  // of a heterogeneous Slurm job
   std::optional<wire::SpawnMethod> spawn_method;
   Duration launch_timeout = std::chrono::seconds(30);
   uint32_t nodes_per_host = 1;
   std::optional<std::vector<std::string>> ssh_command;
+  std::vector<std::string> default_ssh_command{"ssh"};  // unlike ssh_command, does not select ssh
   uint16_t agent_port = 0;
   std::vector<uint8_t> agent_key;
   Duration spawn_delay{};

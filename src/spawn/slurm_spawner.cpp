@@ -11,6 +11,7 @@
 #include "os/process/environment.hpp"
 #include "os/process/scheduler_signals.hpp"
 #include "spawn/local_spawner.hpp"
+#include "spawn/slurm_environment.hpp"
 #include "wire/frame.hpp"
 
 namespace banyan::spawn {
@@ -37,6 +38,15 @@ bool tolerates_failures(const wire::SlurmStepT& step) {
   return step.ticket->options->spare_node_count != 0 || step.ticket->options->allows_missing_nodes;
 }
 
+// The index of the host's component in a heterogeneous job, else 0.
+uint32_t find_component(const wire::TicketT& ticket) {
+  const auto& components = ticket.options->slurm_components;
+  for (uint32_t index = 1; index < components.size(); ++index) {
+    if (std::ranges::count(components[index]->hosts, ticket.host) != 0) return index;
+  }
+  return 0;
+}
+
 std::vector<std::string> make_srun_command(const wire::SlurmStepT& step) {
   size_t host_count = 0;
   std::vector<std::string> patterns;
@@ -46,26 +56,35 @@ std::vector<std::string> make_srun_command(const wire::SlurmStepT& step) {
   }
   const wire::TreeOptionsT& options = *step.ticket->options;
   const bool may_split = host_count > 1 && tolerates_failures(step);
-  return {"srun", "--job-name=banyan", fmt::format("--nodelist={}", fmt::join(patterns, ",")),
-          fmt::format("--nodes={}", host_count), fmt::format("--ntasks={}", host_count),
-          "--ntasks-per-node=1",
-          // Ranks may use all of the allocation's resources, also beside other steps.
-          "--whole", "--overlap", "--cpu-bind=none",
-          // The loss of one node must not end the step.
-          "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--mpi=none",
-          may_split ? fmt::format("--export=ALL,{}=1", kAnnouncementVariable) : "--export=ALL",
-          "--input=all", "--chdir=/", "--quiet", options.daemon_path,
-          std::string(kSlurmTaskSubcommand)};
+  std::vector<std::string> command = {
+      "srun", "--job-name=banyan", fmt::format("--nodelist={}", fmt::join(patterns, ",")),
+      fmt::format("--nodes={}", host_count), fmt::format("--ntasks={}", host_count),
+      "--ntasks-per-node=1",
+      // Ranks may use all of the allocation's resources, also beside other steps.
+      "--whole", "--overlap", "--cpu-bind=none",
+      // The loss of one node must not end the step.
+      "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--mpi=none",
+      may_split ? fmt::format("--export=ALL,{}=1", kAnnouncementVariable) : "--export=ALL",
+      "--input=all", "--chdir=/", "--quiet", options.daemon_path,
+      std::string(kSlurmTaskSubcommand)};
+  if (!options.slurm_components.empty()) {
+    command.insert(command.begin() + 1,
+                   fmt::format("--het-group={}", find_component(*step.ticket)));
+  }
+  return command;
 }
 
 }  // namespace
 
 void SlurmSpawner::start_spawn(const wire::TicketT& ticket, FailureHandler on_failure) {
-  if (!next_step_.ticket) next_step_.ticket = std::make_unique<wire::TicketT>(ticket);
-  next_step_.slots.push_back(ticket.slot);
-  next_step_.hosts.push_back(ticket.host);
+  wire::SlurmStepT& step = next_steps_[find_component(ticket)];
+  if (!step.ticket) step.ticket = std::make_unique<wire::TicketT>(ticket);
+  step.slots.push_back(ticket.slot);
+  step.hosts.push_back(ticket.host);
   failure_handlers_.emplace(ticket.slot, std::move(on_failure));
-  batch_timer_.start(kBatchInterval, [this] { start_step(std::exchange(next_step_, {})); });
+  batch_timer_.start(kBatchInterval, [this] {
+    for (auto& [component, spec] : std::exchange(next_steps_, {})) start_step(std::move(spec));
+  });
 }
 
 void SlurmSpawner::cancel_spawns() {
@@ -81,9 +100,12 @@ SlurmSpawner::Step::Step(wire::SlurmStepT step_spec, Scheduler& scheduler)
       stall_timer(scheduler) {}
 
 void SlurmSpawner::start_step(wire::SlurmStepT spec) {
+  spec.srun_environment =
+      make_srun_environment(os::get_environment(), find_component(*spec.ticket),
+                            tolerates_failures(spec) || spec.ticket->options->is_resident);
   Step& step = steps_.emplace_back(std::move(spec), scheduler_);
   step.srun.emplace(
-      context_, make_srun_command(step.spec), make_frame(step.spec),
+      context_, make_srun_command(step.spec), step.spec.srun_environment, make_frame(step.spec),
       [this, &step](const std::string& failure) { handle_exit(step, failure); },
       [this, &step](std::string_view line) { handle_stderr_line(step, line); });
 }
@@ -122,7 +144,8 @@ void SlurmSpawner::query_job_nodes(Step& step, const std::string& failure) {
   step.stall_timer.start(kNodeQueryTimeout,
                          [this, &step, failure] { report_failures(step.spec, failure); });
   step.node_query.emplace(
-      context_, std::vector<std::string>{"/bin/sh", "-c", kNodeQueryScript}, Frame{},
+      context_, std::vector<std::string>{"/bin/sh", "-c", kNodeQueryScript},
+      step.spec.srun_environment, Frame{},
       [this, &step, failure](const std::string&) { handle_node_list(step, failure); },
       [&step](std::string_view host) { step.silent_hosts.erase(std::string(host)); });
 }
@@ -180,6 +203,7 @@ int run_slurm_task() {
                kSlurmTaskSubcommand);
     return kLaunchFailureStatus;
   }
+  step->ticket->step_variables = find_step_variables(step->srun_environment, environment);
   os::tolerate_scheduler_signals();
   os::become_subreaper();
   asio::io_context context;

@@ -25,7 +25,8 @@ class SlurmSpawner final : public Spawner {
   SlurmSpawner(asio::io_context& context, Scheduler& scheduler)
       : context_(context), scheduler_(scheduler), batch_timer_(scheduler) {}
 
-  // Spawns that follow each other without a pause share a step.
+  // Spawns that follow each other without a pause share a step, one for each component of a
+  // heterogeneous job.
   void start_spawn(const wire::TicketT& ticket, FailureHandler on_failure) override;
   // srun keeps running, because Slurm kills the processes of a step that ends.
   void cancel_spawns() override;
@@ -61,7 +62,7 @@ class SlurmSpawner final : public Spawner {
 
   asio::io_context& context_;
   Scheduler& scheduler_;
-  wire::SlurmStepT next_step_;
+  std::map<uint32_t, wire::SlurmStepT> next_steps_;  // by component
   Timer batch_timer_;
   std::map<SlotIndex, FailureHandler> failure_handlers_;
   std::list<Step> steps_;

@@ -71,10 +71,11 @@ class Starter::State : public std::enable_shared_from_this<State> {
         on_exit_(std::move(on_exit)),
         on_stderr_line_(std::move(on_stderr_line)) {}
 
-  void start_process(std::vector<std::string> command, const Frame& ticket) {
+  void start_process(std::vector<std::string> command, std::vector<std::string> environment,
+                     const Frame& ticket) {
     program_ = command.at(0);
     try {
-      spawn_process(std::move(command), ticket);
+      spawn_process(std::move(command), std::move(environment), ticket);
     } catch (const std::exception& error) {
       ticket_pipe_.close();
       asio::post(stderr_pipe_.get_executor(),
@@ -107,13 +108,14 @@ class Starter::State : public std::enable_shared_from_this<State> {
                       });
   }
 
-  void spawn_process(std::vector<std::string> command, const Frame& ticket) {
+  void spawn_process(std::vector<std::string> command, std::vector<std::string> environment,
+                     const Frame& ticket) {
     write_ticket(ticket);
     os::Pipe stderr_pipe = os::create_pipe();
     stderr_pipe_.assign(stderr_pipe.read_end.release());
     stderr_pipe_.non_blocking(true);
     os::ProcessOptions options{.arguments = std::move(command),
-                               .environment = os::get_environment(),
+                               .environment = std::move(environment),
                                .descriptors = {{ticket_read_end_.get(), STDIN_FILENO},
                                                {stderr_pipe.write_end.get(), STDERR_FILENO}},
                                .parent_death_signal = SIGKILL};
@@ -208,12 +210,14 @@ class Starter::State : public std::enable_shared_from_this<State> {
 
 Starter::Starter(asio::io_context& context, std::vector<std::string> command,
                  const wire::TicketT& ticket, Completion on_exit)
-    : Starter(context, std::move(command), make_frame(ticket), std::move(on_exit), nullptr) {}
+    : Starter(context, std::move(command), os::get_environment(), make_frame(ticket),
+              std::move(on_exit), nullptr) {}
 
-Starter::Starter(asio::io_context& context, std::vector<std::string> command, const Frame& input,
-                 Completion on_exit, LineHandler on_stderr_line)
+Starter::Starter(asio::io_context& context, std::vector<std::string> command,
+                 std::vector<std::string> environment, const Frame& input, Completion on_exit,
+                 LineHandler on_stderr_line)
     : state_(std::make_shared<State>(context, std::move(on_exit), std::move(on_stderr_line))) {
-  state_->start_process(std::move(command), input);
+  state_->start_process(std::move(command), std::move(environment), input);
 }
 
 Starter::~Starter() { state_->kill_process(); }

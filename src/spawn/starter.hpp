@@ -22,10 +22,11 @@ class Starter {
   // on_exit never runs inline or after destruction, and may destroy the Starter.
   Starter(asio::io_context& context, std::vector<std::string> command, const wire::TicketT& ticket,
           Completion on_exit);
-  // With `input` in place of a ticket. on_stderr_line may be empty, and must not destroy the
-  // Starter.
-  Starter(asio::io_context& context, std::vector<std::string> command, const Frame& input,
-          Completion on_exit, LineHandler on_stderr_line);
+  // With `input` in place of a ticket, and `environment` in place of the caller's. on_stderr_line
+  // may be empty, and must not destroy the Starter.
+  Starter(asio::io_context& context, std::vector<std::string> command,
+          std::vector<std::string> environment, const Frame& input, Completion on_exit,
+          LineHandler on_stderr_line);
   Starter(const Starter&) = delete;
   Starter& operator=(const Starter&) = delete;
   // Kills the process group, unless the process has exited.

@@ -94,6 +94,40 @@ HostList find_step_hosts(std::span<const std::string> environment, const HostLis
   return hosts;
 }
 
+// `suffix` is that of a component's variables.
+void limit_slots_to_cpus(std::span<const std::string> environment, const std::string& suffix,
+                         uint32_t cpus_per_rank, HostList& hosts) {
+  if (cpus_per_rank == 1) return;
+  parse_variable(environment, "SLURM_JOB_CPUS_PER_NODE" + suffix,
+                 [&](const std::string& value) { limit_slot_counts(value, cpus_per_rank, hosts); });
+}
+
+void limit_slots_to_tasks(std::span<const std::string> environment, const std::string& suffix,
+                          HostList& hosts) {
+  parse_variable(environment, "SLURM_TASKS_PER_NODE" + suffix,
+                 [&](const std::string& value) { limit_slot_counts(value, 1, hosts); });
+}
+
+Allocation find_heterogeneous_allocation(std::span<const std::string> environment,
+                                         uint32_t cpus_per_rank) {
+  Allocation allocation{.is_slurm = true};
+  std::string all_hosts;
+  for (HostList hosts;; hosts.clear()) {
+    const std::string suffix = fmt::format("_HET_GROUP_{}", allocation.components.size());
+    parse_variable(environment, "SLURM_JOB_NODELIST" + suffix,
+                   [&](const std::string& value) { hosts = parse_host_list(value); });
+    if (hosts.empty()) break;
+    limit_slots_to_cpus(environment, suffix, cpus_per_rank, hosts);
+    limit_slots_to_tasks(environment, suffix, hosts);
+    for (const Host& host : hosts) {
+      all_hosts += fmt::format("{}:{},", host.name, host.slot_count.value_or(1));
+    }
+    allocation.components.push_back(hosts);
+  }
+  if (!all_hosts.empty()) allocation.hosts = parse_host_list(all_hosts);
+  return allocation;
+}
+
 struct HostSource {
   std::string_view variable;
   HostList (*parse)(const std::string& value);
@@ -108,6 +142,9 @@ constexpr auto kHostSources = std::to_array<HostSource>({{"SLURM_JOB_NODELIST", 
 }  // namespace
 
 Allocation find_allocation(std::span<const std::string> environment, uint32_t cpus_per_rank) {
+  if (os::find_variable(environment, "SLURM_JOB_NODELIST_HET_GROUP_1")) {
+    return find_heterogeneous_allocation(environment, cpus_per_rank);
+  }
   Allocation allocation;
   for (const HostSource& source : kHostSources) {
     if (parse_variable(environment, source.variable,
@@ -117,16 +154,10 @@ Allocation find_allocation(std::span<const std::string> environment, uint32_t cp
     }
   }
   if (!allocation.is_slurm) return allocation;
-  if (cpus_per_rank > 1) {
-    parse_variable(environment, "SLURM_JOB_CPUS_PER_NODE", [&](const std::string& value) {
-      limit_slot_counts(value, cpus_per_rank, allocation.hosts);
-    });
-  }
+  limit_slots_to_cpus(environment, "", cpus_per_rank, allocation.hosts);
   allocation.step_hosts = find_step_hosts(environment, allocation.hosts);
-  parse_variable(environment, "SLURM_TASKS_PER_NODE", [&](const std::string& value) {
-    limit_slot_counts(value, 1,
-                      allocation.step_hosts.empty() ? allocation.hosts : allocation.step_hosts);
-  });
+  limit_slots_to_tasks(environment, "",
+                       allocation.step_hosts.empty() ? allocation.hosts : allocation.step_hosts);
   return allocation;
 }
 

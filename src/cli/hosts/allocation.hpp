@@ -10,6 +10,7 @@ namespace banyan::cli {
 struct Allocation {
   HostList hosts;       // empty outside an allocation
   HostList step_hosts;  // of the enclosing Slurm step; empty unless it has fewer hosts than the job
+  std::vector<HostList> components;  // of a heterogeneous Slurm job; `hosts` has all of them
   bool is_slurm = false;
 };
 

@@ -47,6 +47,7 @@ class Daemon {
 
   [[noreturn]] void run_until_exit(const wire::TicketT& ticket, spawn::ForkSockets root_sockets) {
     if (const auto reason = os::check_descriptor_limit(/*rank_count=*/0)) fail_launch(*reason);
+    node_environment_ = get_node_environment(ticket);
     if (ticket.options->is_resident) root_host_.emplace(ticket);
     try {
       process_.bootstrap.emplace(
@@ -120,6 +121,7 @@ class Daemon {
     sessions_.emplace(process_.context, *node_);
     rank_host_.emplace(process_.context, node_->job_runner, self);
     rank_host_->set_machine_node_count(table->count_machine_nodes(self));
+    rank_host_->set_node_environment(std::move(node_environment_));
     rank_host_->add_front_end(*sessions_);
     rank_host_->add_front_end(
         mpi_front_end_.emplace(process_.context, *node_, table->count_machine_nodes(self),
@@ -134,6 +136,7 @@ class Daemon {
 
   os::Watchdog& watchdog_;
   Lease lease_;
+  NodeEnvironment node_environment_;  // until rank_host_ takes it
   TreeProcess process_;
   Timer launch_lease_timer_{process_.scheduler};
   asio::posix::stream_descriptor watchdog_death_;

@@ -28,7 +28,8 @@ JobProcesses::JobProcesses(RankHostContext& context, const Job& job)
     : context_(context),
       job_(&job),
       job_id_(job.id),
-      spawner_(std::make_shared<RankSpawner>(job, context.node, context.machine_node_count)),
+      spawner_(std::make_shared<RankSpawner>(job, context.node, context.machine_node_count,
+                                             context.node_environment)),
       timer_(context.io_context) {
   for (const Rank rank : job.local_ranks.to_vector()) ranks_.push_back({.rank = rank});
 }

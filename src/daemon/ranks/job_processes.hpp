@@ -28,6 +28,7 @@ struct RankHostContext {
   RankEvents& events;
   NodeIndex node;
   uint32_t machine_node_count = 1;
+  NodeEnvironment node_environment;
   std::vector<RankFrontEnd*> front_ends;
   OutputFlowControl flow_control;
   size_t active_job_count = 0;  // in kRunning or kAwaitingOutput

@@ -21,6 +21,10 @@ void ProcessRankHost::set_machine_node_count(uint32_t node_count) {
   context_->machine_node_count = node_count;
 }
 
+void ProcessRankHost::set_node_environment(NodeEnvironment environment) {
+  context_->node_environment = std::move(environment);
+}
+
 void ProcessRankHost::prepare_job(const Job& job, Completion completion) {
   const auto processes = std::make_shared<JobProcesses>(*context_, job);
   jobs_[job.id] = processes;

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "core/job/rank_host.hpp"
+#include "daemon/ranks/node_environment.hpp"
 #include "daemon/ranks/rank_front_end.hpp"
 
 namespace banyan {
@@ -30,6 +31,7 @@ class ProcessRankHost : public RankHost {
   void add_front_end(RankFrontEnd& front_end);
   // The number of nodes on this machine, this one included.
   void set_machine_node_count(uint32_t node_count);
+  void set_node_environment(NodeEnvironment environment);
 
   // `job` must stay valid until remove_job is called.
   void prepare_job(const Job& job, Completion completion) override;

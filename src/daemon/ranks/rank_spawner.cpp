@@ -12,8 +12,6 @@
 namespace banyan {
 namespace {
 
-constexpr std::string_view kJobIdVariable = "BANYAN_JOB_ID";
-
 std::string format_variable(std::string_view name, uint64_t value) {
   return std::string(name) + '=' + std::to_string(value);
 }
@@ -35,20 +33,17 @@ LaunchError make_launch_error(const std::system_error& error) {
   }
 }
 
-std::string_view get_variable_name(std::string_view entry) {
-  return entry.substr(0, entry.find('='));
-}
-
 // Appends the entries of `defaults` whose names `environment` lacks.
 void append_missing_variables(std::vector<std::string>& environment,
                               std::span<const std::string> defaults) {
   if (defaults.empty()) return;
   environment.reserve(environment.size() + defaults.size());  // keeps `names` valid
   std::vector<std::string_view> names(environment.size());
-  std::ranges::transform(environment, names.begin(), get_variable_name);
+  std::ranges::transform(environment, names.begin(), os::get_variable_name);
   std::ranges::sort(names);
   for (const std::string& entry : defaults) {
-    if (!std::ranges::binary_search(names, get_variable_name(entry))) environment.push_back(entry);
+    if (!std::ranges::binary_search(names, os::get_variable_name(entry)))
+      environment.push_back(entry);
   }
 }
 
@@ -69,21 +64,14 @@ std::vector<std::string> get_rank_arguments(const wire::ProgramT& program, Rank 
 
 }  // namespace
 
-RankSpawner::RankSpawner(const Job& job, NodeIndex node, uint32_t machine_node_count)
+RankSpawner::RankSpawner(const Job& job, NodeIndex node, uint32_t machine_node_count,
+                         const NodeEnvironment& node_environment)
     : nice_increment_(os::get_rank_nice_increment(job.local_ranks.size() * machine_node_count)),
       timer_slack_(os::get_rank_timer_slack(job.local_ranks.size() * machine_node_count)),
       ranks_without_program_(job.local_ranks),
       settings_(job, node),
-      job_environment_(job.spec.environment),
-      node_variables_{format_variable("BANYAN_SIZE", job.map.get_rank_count()),
-                      format_variable("BANYAN_LOCAL_SIZE", job.local_ranks.size()),
-                      format_variable("BANYAN_NODE_INDEX", job.map.get_job_node_index(node)),
-                      format_variable("BANYAN_MEMBER_INDEX", job.spec.member_index),
-                      format_variable(kJobIdVariable, job.id),
-                      format_variable("BANYAN_DAEMON_PID", ::getpid())} {
-  if (const auto path = os::find_variable(job_environment_, "PATH")) {
-    path_environment_ = {"PATH=" + std::string(*path)};
-  }
+      job_environment_(node_environment.make_job_environment(job.spec)),
+      variables_(job, node, job_environment_) {
   for (const auto& program : job.spec.programs) {
     IndexSet ranks = IndexSet::from_wire(program->ranks) & ranks_without_program_;
     if (ranks.empty() || program->arguments.empty()) continue;
@@ -118,7 +106,7 @@ std::vector<std::string> RankSpawner::list_executable_paths(const Program& progr
   const wire::ProgramT& spec = program.spec;
   const bool has_own_path = os::find_variable(spec.environment, "PATH").has_value();
   return os::list_executable_paths(spec.arguments.front(),
-                                   has_own_path ? spec.environment : path_environment_,
+                                   has_own_path ? spec.environment : job_environment_,
                                    spec.working_directory, /*searches_working_directory=*/true);
 }
 
@@ -174,7 +162,7 @@ std::vector<std::string> RankSpawner::make_shared_environment(
     std::vector<std::string> rank_variables) const {
   const auto rank_variable_count = std::ssize(rank_variables);
   std::vector<std::string> all = std::move(rank_variables);
-  all.insert(all.end(), node_variables_.begin(), node_variables_.end());
+  variables_.append_shared_variables(program.spec, all);
   for (const auto& variables : inheritance.shared_environments) {
     all.insert(all.end(), variables.begin(), variables.end());
   }
@@ -196,8 +184,7 @@ os::ProcessOptions RankSpawner::make_options(Rank rank, uint32_t local_rank,
                              .nice_increment = nice_increment_,
                              .uses_batch_policy = nice_increment_ > 0,
                              .timer_slack = timer_slack_};
-  options.environment.push_back(format_variable("BANYAN_RANK", rank));
-  options.environment.push_back(format_variable("BANYAN_LOCAL_RANK", local_rank));
+  variables_.append_rank_variables(program.spec, rank, local_rank, options.environment);
   if (inheritance.standard_input) {
     options.descriptors.push_back({inheritance.standard_input->get(), STDIN_FILENO});
   }

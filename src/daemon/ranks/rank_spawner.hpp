@@ -5,8 +5,10 @@
 #include <vector>
 
 #include "core/job/rank_host.hpp"
+#include "daemon/ranks/node_environment.hpp"
 #include "daemon/ranks/rank_front_end.hpp"
 #include "daemon/ranks/rank_settings.hpp"
+#include "daemon/ranks/rank_variables.hpp"
 #include "os/process/descriptor_slots.hpp"
 #include "os/process/group_killer.hpp"
 
@@ -34,7 +36,8 @@ class RankSpawner {
  public:
   using Result = std::variant<SpawnedRank, LaunchError>;
 
-  RankSpawner(const Job& job, NodeIndex node, uint32_t machine_node_count);
+  RankSpawner(const Job& job, NodeIndex node, uint32_t machine_node_count,
+              const NodeEnvironment& node_environment);
 
   // Checks the working directory and finds the executable of every program with a local rank, then
   // acquires the resources of RankSettings.
@@ -70,9 +73,8 @@ class RankSpawner {
   RankSettings settings_;
   std::vector<uint32_t> cpu_counts_;  // indexed by local rank
   std::vector<std::string> warnings_;
-  const std::vector<std::string>& job_environment_;
-  std::vector<std::string> path_environment_;  // its PATH
-  std::vector<std::string> node_variables_;
+  std::vector<std::string> job_environment_;
+  RankVariables variables_;
 };
 
 // Whether the process was executed with the BANYAN_JOB_ID of `job_id`.

@@ -36,6 +36,23 @@ std::optional<std::string_view> find_variable(std::span<const std::string> envir
   return std::nullopt;
 }
 
+bool match_variable_name(std::string_view name, std::span<const std::string_view> patterns) {
+  return std::ranges::any_of(patterns, [name](std::string_view pattern) {
+    return pattern.ends_with('*') ? name.starts_with(pattern.substr(0, pattern.size() - 1))
+                                  : name == pattern;
+  });
+}
+
+void remove_variable(std::vector<std::string>& environment, std::string_view name) {
+  std::erase_if(environment,
+                [name](std::string_view entry) { return get_variable_name(entry) == name; });
+}
+
+void set_variable(std::vector<std::string>& environment, std::string entry) {
+  remove_variable(environment, get_variable_name(entry));
+  environment.push_back(std::move(entry));
+}
+
 std::vector<std::string> list_executable_paths(const std::string& name,
                                                std::span<const std::string> environment,
                                                const std::string& working_directory,

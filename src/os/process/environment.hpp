@@ -1,6 +1,7 @@
 // Environments, as lists of NAME=VALUE, and the lookup of programs in them.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <span>
 #include <string>
@@ -9,11 +10,27 @@
 
 namespace banyan::os {
 
+// The variables with which a scheduler tells a process its GPUs.
+inline constexpr auto kGpuListVariables = std::to_array<std::string_view>(
+    {"CUDA_VISIBLE_DEVICES", "ROCR_VISIBLE_DEVICES", "HIP_VISIBLE_DEVICES", "GPU_DEVICE_ORDINAL",
+     "ZE_AFFINITY_MASK"});
+
 // The calling process's environment.
 std::vector<std::string> get_environment();
 
 std::optional<std::string_view> find_variable(std::span<const std::string> environment,
                                               std::string_view name);
+
+inline std::string_view get_variable_name(std::string_view entry) {
+  return entry.substr(0, entry.find('='));
+}
+
+// A pattern is a name, or a prefix followed by *.
+bool match_variable_name(std::string_view name, std::span<const std::string_view> patterns);
+
+void remove_variable(std::vector<std::string>& environment, std::string_view name);
+// Replaces the entries with the name of `entry`.
+void set_variable(std::vector<std::string>& environment, std::string entry);
 
 // The paths that execvp would try for `name` in a process with this environment and working
 // directory (empty: the caller's). With `searches_working_directory`, that directory follows those

@@ -1,0 +1,35 @@
+// The variables that tell a rank its position in the job: banyan's own, and those of Open MPI's
+// mpirun, Hydra and srun, which wrapper scripts and libraries read.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/job/job_table.hpp"
+
+namespace banyan {
+
+inline constexpr std::string_view kJobIdVariable = "BANYAN_JOB_ID";
+
+// An option that sets one of the other launchers' variables takes precedence. Refers to the Job.
+class RankVariables {
+ public:
+  // srun's variables are set if `job_environment` has SLURM_JOB_ID.
+  RankVariables(const Job& job, NodeIndex node, std::span<const std::string> job_environment);
+
+  // Those that are equal for the program's local ranks.
+  void append_shared_variables(const wire::ProgramT& program,
+                               std::vector<std::string>& environment) const;
+  void append_rank_variables(const wire::ProgramT& program, Rank rank, uint32_t local_rank,
+                             std::vector<std::string>& environment) const;
+
+ private:
+  void append_variables(std::initializer_list<std::string_view> names, const std::string& value,
+                        const wire::ProgramT& program, std::vector<std::string>& environment) const;
+
+  const Job& job_;
+  uint32_t job_node_index_;
+  bool is_in_slurm_job_;
+};
+
+}  // namespace banyan

@@ -26,7 +26,7 @@ from harness import BANYAN
         ("--map-by ppr:2:socket", "ppr:N:node"),
         ("--map-by ppr:8:socket:PE=4", "--ppn 16 --map-by socket:pe=4"),
         ("--cpu-bind=map_cpu:0,1", "map_cpu"),
-        ("--distribution=plane=2", "block, cyclic"),
+        ("--distribution=block:fcyclic", "block, cyclic"),
         ("--nodes 2", "1 available node"),
         ("--local-nodes 2 --spare-nodes 2", "--spare-nodes"),
         ("--members 2 -n 3", "does not divide"),

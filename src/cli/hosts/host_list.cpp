@@ -1,5 +1,6 @@
 #include "cli/hosts/host_list.hpp"
 
+#include <algorithm>
 #include <span>
 #include <unordered_map>
 
@@ -25,23 +26,25 @@ class HostListBuilder {
 
  private:
   void add_host(const Host& added) {
-    const auto& [name, slot_count, max_slot_count] = added;
-    const auto [entry, is_new] = indexes_.try_emplace(name, hosts_.size());
-    if (is_new) {
-      if (hosts_.size() == kMaxNodeCount) {
-        throw UsageError("there are more than the limit of {} hosts", kMaxNodeCount);
-      }
-      hosts_.push_back(added);
-      return;
+    const auto [entry, is_new] = indexes_.try_emplace(added.name, hosts_.size());
+    if (is_new && hosts_.size() == kMaxNodeCount) {
+      throw UsageError("there are more than the limit of {} hosts", kMaxNodeCount);
     }
-    Host& host = hosts_[entry->second];
-    host.slot_count = host.slot_count.value_or(1) + slot_count.value_or(1);
-    host.max_slot_count = std::min(host.max_slot_count + max_slot_count, kMaxRanksPerNode);
+    Host& host = is_new ? hosts_.emplace_back(added) : hosts_[entry->second];
+    host.entries.push_back({entry_count_++, added.slot_count.value_or(1)});
+    if (is_new) return;
+    host.slot_count = host.slot_count.value_or(1) + added.slot_count.value_or(1);
+    host.max_slot_count = std::min(host.max_slot_count, added.max_slot_count);
     if (host.slot_count > kMaxRanksPerNode) {
-      throw UsageError("host {} has more than the limit of {} slots", name, kMaxRanksPerNode);
+      throw UsageError("host {} has more than the limit of {} slots", host.name, kMaxRanksPerNode);
+    }
+    if (host.slot_count > host.max_slot_count) {
+      throw UsageError("the entries of host {} add up to {} slots, which exceeds max_slots={}",
+                       host.name, *host.slot_count, host.max_slot_count);
     }
   }
 
+  uint32_t entry_count_ = 0;
   HostList hosts_;
   std::unordered_map<std::string, size_t> indexes_;
 };
@@ -55,6 +58,7 @@ uint32_t apply_attributes(std::span<const std::string_view> attributes, HostPatt
       if (pattern.slot_count) throw UsageError("the slot count is given twice");
       pattern.slot_count = parse_slot_count(value);
     } else if (attribute.starts_with("max_slots=") || attribute.starts_with("max-slots=")) {
+      if (max_slot_count) throw UsageError("max_slots is given twice");
       max_slot_count = parse_slot_count(value);
     } else {
       throw UsageError("expected slots=N or max_slots=N after the host, found {:?}", attribute);
@@ -71,12 +75,17 @@ uint32_t apply_attributes(std::span<const std::string_view> attributes, HostPatt
 void parse_line(std::string_view line, HostListBuilder& builder) {
   const auto fields = split_fields(line.substr(0, line.find('#')), " \t");
   if (fields.empty()) return;
-  for (const std::string_view entry : split_fields(fields.front(), ",")) {
+  size_t list_size = 1;  // a blank may follow a comma
+  while (list_size < fields.size() && fields[list_size - 1].ends_with(',')) ++list_size;
+  const std::string_view list(fields.front().begin(), fields[list_size - 1].end());
+  for (const std::string_view entry : split_fields(list, ", \t")) {
     HostPattern pattern = parse_host_pattern(entry);
-    const uint32_t max_slot_count = apply_attributes(std::span(fields).subspan(1), pattern);
+    const uint32_t max_slot_count = apply_attributes(std::span(fields).subspan(list_size), pattern);
     builder.add_pattern(pattern, max_slot_count);
   }
 }
+
+std::string_view remove_user_name(std::string_view name) { return name.substr(name.find('@') + 1); }
 
 }  // namespace
 
@@ -96,6 +105,19 @@ HostList parse_host_file(std::string_view content, std::string_view file_name) {
 
 HostList read_host_file(const std::string& path) {
   return parse_host_file(read_text_file(path), path);
+}
+
+HostList read_host_list_or_file(const std::string& text) {
+  return text.find('/') == std::string::npos ? parse_host_list(text) : read_host_file(text);
+}
+
+bool contains_host(const HostList& hosts, std::string_view name) {
+  const auto get_short_name = [](std::string_view text) { return text.substr(0, text.find('.')); };
+  name = remove_user_name(name);
+  return std::ranges::any_of(hosts, [&](const Host& host) {
+    const std::string_view other = remove_user_name(host.name);
+    return other == name || other == get_short_name(name) || get_short_name(other) == name;
+  });
 }
 
 }  // namespace banyan::cli

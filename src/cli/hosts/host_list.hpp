@@ -11,12 +11,23 @@
 
 namespace banyan::cli {
 
+// One occurrence of a host in a list or file.
+struct HostEntry {
+  uint32_t index = 0;  // among all entries of the list
+  uint32_t slot_count = 1;
+};
+
 struct Host {
   std::string name;                            // [user@]host; an IPv6 address has no brackets
   std::optional<uint32_t> slot_count;          // absent if the host is listed once, without a count
   uint32_t max_slot_count = kMaxRanksPerNode;  // limits --ppn and --oversubscribe
+  std::vector<HostEntry> entries;
 
-  bool operator==(const Host&) const = default;
+  // Ignores `entries`.
+  bool operator==(const Host& other) const {
+    return name == other.name && slot_count == other.slot_count &&
+           max_slot_count == other.max_slot_count;
+  }
 };
 
 // Distinct hosts, in the order of their first entries. The slots of repeated entries add up.
@@ -28,5 +39,11 @@ HostList parse_host_list(std::string_view text);
 // `file_name` is for error messages.
 HostList parse_host_file(std::string_view content, std::string_view file_name);
 HostList read_host_file(const std::string& path);
+
+// As in srun, `text` is the path of a host file if it contains a slash, and otherwise a list.
+HostList read_host_list_or_file(const std::string& text);
+
+// Compares without user names. A name without a domain matches that name in any domain.
+bool contains_host(const HostList& hosts, std::string_view name);
 
 }  // namespace banyan::cli

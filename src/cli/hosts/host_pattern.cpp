@@ -102,9 +102,22 @@ std::optional<std::string> parse_ipv6_address(std::string_view text) {
   return std::string(text);
 }
 
+// The resolver would read "4" or "4.0" as an IPv4 address.
+void check_not_number(std::string_view text) {
+  if (!text.empty() && text.find_first_not_of("0123456789.") == kNotFound &&
+      std::ranges::count(text, '.') != 3) {
+    throw UsageError("{0:?} is a number, not a host name; write a slot count as HOST:{0}", text);
+  }
+}
+
 }  // namespace
 
 HostPattern parse_host_pattern(std::string_view text) {
+  uint64_t repeat_count = 1;
+  if (const size_t asterisk = text.find('*'); asterisk != kNotFound) {
+    repeat_count = parse_slot_count(text.substr(asterisk + 1));
+    text = text.substr(0, asterisk);
+  }
   std::string_view user_prefix;
   if (const size_t at = text.find('@'); at != kNotFound) {
     check_name(text.substr(0, at), "user");
@@ -116,9 +129,13 @@ HostPattern parse_host_pattern(std::string_view text) {
     pattern.slot_count = parse_slot_count(text.substr(colon + 1));
     text = text.substr(0, colon);
   }
+  check_not_number(text);
   const auto address = parse_ipv6_address(text);
-  pattern.names = address ? std::vector{*address} : expand_names(text);
-  for (std::string& name : pattern.names) name.insert(0, user_prefix);
+  const std::vector<std::string> names = address ? std::vector{*address} : expand_names(text);
+  check_expansion_size(repeat_count * names.size());
+  for (; repeat_count > 0; --repeat_count) {
+    for (const std::string& name : names) pattern.names.push_back(std::string(user_prefix) + name);
+  }
   return pattern;
 }
 

@@ -15,7 +15,8 @@ struct HostPattern {
 };
 
 // Parses [USER@]HOST[:SLOTS]. HOST is an IPv6 address, with brackets if SLOTS follows, or a name
-// with any number of bracketed range lists such as "rack[1-2]node[01-04,09]".
+// with any number of bracketed range lists such as "rack[1-2]node[01-04,09]". As in srun, a
+// suffix *N repeats the entry N times.
 HostPattern parse_host_pattern(std::string_view text);
 
 uint32_t parse_slot_count(std::string_view text);

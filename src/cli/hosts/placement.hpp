@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -11,6 +12,15 @@
 
 namespace banyan::cli {
 
+enum class Distribution : uint8_t {
+  kBlock,
+  kPackedBlock,  // with a node_count, one rank on each node before the first is filled
+  kSpreadBlock,  // equal counts on all nodes
+  kCyclic,       // plane_size ranks to each node in turn
+  kArbitrary,    // in the order of the hosts' entries, one rank per slot of an entry
+  kSequential,   // likewise, one rank per entry
+};
+
 struct PlacementRequest {
   std::optional<uint32_t> rank_count;      // of all members together
   std::optional<uint32_t> ranks_per_node;  // overrides the hosts' slot counts
@@ -18,9 +28,11 @@ struct PlacementRequest {
   std::optional<uint32_t> node_count;  // spreads the ranks over the first nodes
   uint32_t spare_node_count = 0;
   uint32_t member_count = 1;
-  bool is_cyclic = false;
+  Distribution distribution = Distribution::kBlock;
+  uint32_t plane_size = 1;
   bool allows_oversubscription = false;
   bool can_queue_members = false;  // they need not all fit at once
+  HostList excluded_hosts;
 };
 
 using RankMap = std::vector<wire::MapBlock>;
@@ -33,15 +45,13 @@ struct Placement {
   uint32_t rank_count = 0;  // of all members together
 };
 
-// Returns each member's ranks on nodes with `slot_counts`, which may be 0 and must suffice for
-// one member. Members that do not fit beside the others repeat their maps. Members
-// share a node only if there are too few nodes. is_spread: use all nodes evenly; otherwise fill
-// each node before the next.
-std::vector<RankMap> map_members(const std::vector<uint32_t>& slot_counts, uint32_t rank_count,
-                                 const PlacementRequest& request, bool is_spread);
-
+// Returns each member's ranks on `nodes`, which has the host of each node. Members share a node
+// only if there are too few nodes, and those that do not fit beside the others repeat their maps.
 // Spreads the ranks if the request is cyclic or has a node_count, or if nothing gives a slot count.
 // Throws UsageError if the ranks do not fit or a limit is exceeded.
+std::vector<RankMap> map_ranks(std::span<const Host> nodes, const PlacementRequest& request);
+
+// Leaves out the excluded hosts and the spares, and calls map_ranks.
 Placement place_ranks(const HostList& hosts, const PlacementRequest& request);
 
 }  // namespace banyan::cli

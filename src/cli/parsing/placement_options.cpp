@@ -72,13 +72,16 @@ void apply_map_by(const std::string& text, RunRequest& request) {
     binding.spread_level =
         parse_choice<std::optional<wire::TopologyLevel>>(fields[0], {{"slot", {}},
                                                                      {"node", {}},
+                                                                     {"seq", {}},
+                                                                     {"sequential", {}},
                                                                      {"hwthread", Machine},
                                                                      {"core", Machine},
                                                                      {"l3cache", L3Cache},
                                                                      {"numa", Numa},
                                                                      {"socket", Socket},
                                                                      {"package", Socket}});
-    if (fields[0] == "node") request.placement.is_cyclic = true;
+    if (fields[0] == "node") request.placement.distribution = Distribution::kCyclic;
+    if (fields[0].starts_with("seq")) request.placement.distribution = Distribution::kSequential;
     if (fields[0] == "hwthread") binding.unit = wire::CpuUnit::HardwareThread;
   }
   for (const std::string_view modifier : std::span(fields).subspan(first_modifier)) {
@@ -92,13 +95,35 @@ void apply_map_by(const std::string& text, RunRequest& request) {
   }
 }
 
-// Over nodes, then optionally over the sockets of a node.
-void apply_distribution(std::string_view text, RunRequest& request) {
-  const auto is_cyclic = make_choice_parser<bool>({{"block", false}, {"cyclic", true}});
-  const size_t colon = text.find(':');
-  request.placement.is_cyclic = is_cyclic(text.substr(0, colon));
-  if (colon != std::string_view::npos && is_cyclic(text.substr(colon + 1))) {
+// srun's plane=N, or NODES[:SOCKETS[:CORES]][,Pack|,NoPack]. An asterisk selects the default.
+void apply_distribution(const std::string& value, RunRequest& request) {
+  using enum Distribution;
+  PlacementRequest& placement = request.placement;
+  const std::string text = CLI::detail::to_lower(value);
+  if (constexpr std::string_view kPrefix = "plane="; text.starts_with(kPrefix)) {
+    placement.distribution = kCyclic;
+    placement.plane_size = make_count_parser(1, kMaxRanksPerNode)(text.substr(kPrefix.size()));
+    return;
+  }
+  auto fields = split_fields(text, ",");
+  Distribution block = kBlock;
+  if (!fields.empty() && (fields.back() == "pack" || fields.back() == "nopack")) {
+    block = fields.back() == "pack" ? kPackedBlock : kSpreadBlock;
+    fields.pop_back();
+    if (fields.empty()) fields.emplace_back("*");
+  }
+  const auto levels = split_fields(fields.size() == 1 ? fields.front() : text, ":");
+  if (levels.empty() || levels.size() > 3 || text.starts_with(':')) {
+    throw UsageError("expected NODES[:SOCKETS[:CORES]] or plane=N, found {:?}", value);
+  }
+  placement.distribution = parse_choice<Distribution>(
+      levels[0], {{"*", block}, {"block", block}, {"cyclic", kCyclic}, {"arbitrary", kArbitrary}});
+  if (levels.size() > 1 &&
+      parse_choice<bool>(levels[1], {{"*", false}, {"block", false}, {"cyclic", true}})) {
     request.job.binding.spread_level = Socket;
+  }
+  if (levels.size() > 2 && levels[2] != "*" && levels[2] != "block") {
+    throw UsageError("the distribution over cores must be block or *, found {:?}", levels[2]);
   }
 }
 
@@ -122,13 +147,19 @@ void add_placement_options(CLI::App& command, RunRequest& request) {
   add_option(command, "--spare-nodes", "K", placement.spare_node_count,
              make_count_parser(0, kMaxNodeCount),
              "The last K nodes replace those that fail to launch");
+  add_option(
+      command, "--exclude", "HOSTS", placement.excluded_hosts,
+      [](const std::string& text) {
+        return text.empty() ? HostList() : read_host_list_or_file(text);
+      },
+      "Place no rank on these hosts");
   command.add_flag_callback(
       "--oversubscribe", [&] { placement.allows_oversubscription = true; },
       "Allow more ranks than slots");
   add_action_option(
       command, "--distribution", "ORDER",
       [&](const std::string& text) { apply_distribution(text, request); },
-      "block (default) or cyclic");
+      "block (default), cyclic, plane=N, or arbitrary: in the order of the host entries");
   add_action_option(
       command, "--map-by", "OBJECT[:PE=N]",
       [&](const std::string& text) { apply_map_by(text, request); },

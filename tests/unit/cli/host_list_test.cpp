@@ -80,6 +80,26 @@ TEST(HostFile, ReadsAttributes) {
             (HostList{{"u@a", 4, 8}, {"b", 2, 2}, {"c1", 3}, {"c2", 3}, {"d", 3}}));
 }
 
+TEST(HostFile, ReadsTheFormsOfSrun) {
+  EXPECT_EQ(parse_host_file("a*2\nb, c[1-2]*3,\na", "hosts"),
+            (HostList{{"a", 3}, {"b"}, {"c1", 3}, {"c2", 3}}));
+}
+
+TEST(HostFile, RefusesANumberAsAHost) {
+  for (const std::string line : {"a,4", "a, 4", "a,4.0", "4", "a,4:2", "10.1"}) {
+    EXPECT_THAT([&] { parse_host_file(line, "hosts"); }, throws_usage_error("is a number")) << line;
+  }
+  EXPECT_THAT([] { parse_host_list("a 4"); }, throws_usage_error("HOST:4"));
+}
+
+TEST(HostFile, AppliesMaxSlotsToAllEntriesOfAHost) {
+  EXPECT_EQ(parse_host_file("a slots=1 max_slots=3\na", "hosts"), (HostList{{"a", 2, 3}}));
+  for (const char* text : {"a slots=2\na slots=2 max_slots=3", "a max_slots=1\na",
+                           "a max_slots=2\na max_slots=2", "a max_slots=2 max_slots=9"}) {
+    EXPECT_THAT([&] { parse_host_file(text, "hosts"); }, throws_usage_error("max_slots")) << text;
+  }
+}
+
 TEST(HostFile, IgnoresCommentsAndLayout) {
   EXPECT_EQ(parse_host_file("\uFEFFa:2\r\n\r\n# rack 2\r\n\t b\tslots=3 # spare\rc \n \n", "hosts"),
             (HostList{{"a", 2}, {"b", 3}, {"c"}}));

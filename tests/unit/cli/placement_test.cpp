@@ -9,6 +9,7 @@ namespace banyan::cli {
 namespace {
 
 using testing::ElementsAre;
+using enum Distribution;
 
 // Returns "HOST=RANKS" for each node.
 std::vector<std::string> describe_nodes(std::string_view hosts, const PlacementRequest& request) {
@@ -54,8 +55,53 @@ TEST(Placement, DescribesTheLargestJobWithOneBlock) {
 }
 
 TEST(Placement, DealsCyclicRanksToNodesWithFreeSlots) {
-  EXPECT_THAT(describe_nodes("a:3,b:1,c:2", {.is_cyclic = true}),
+  EXPECT_THAT(describe_nodes("a:3,b:1,c:2", {.distribution = kCyclic}),
               ElementsAre("a=0,3,5", "b=1", "c=2,4"));
+}
+
+TEST(Placement, DealsPlanesAsSrunDoes) {
+  PlacementRequest request{.distribution = kCyclic, .plane_size = 2};
+  EXPECT_THAT(describe_nodes("a:4,b:1,c:1", request), ElementsAre("a=0-1,4-5", "b=2", "c=3"));
+  request.rank_count = 9;
+  EXPECT_THAT(describe_nodes("a:4,b:4,c:4", request), ElementsAre("a=0-1,6-7", "b=2-3,8", "c=4-5"));
+  request = {.rank_count = 6, .distribution = kCyclic, .plane_size = 4};
+  EXPECT_THAT(describe_nodes("a:4,b:4,c:4", request), ElementsAre("a=0-3", "b=4", "c=5"));
+}
+
+TEST(Placement, PacksOrSpreadsBlocks) {
+  EXPECT_THAT(describe_nodes("a:4,b:4,c:4", {.rank_count = 5, .distribution = kSpreadBlock}),
+              ElementsAre("a=0-1", "b=2-3", "c=4"));
+  EXPECT_THAT(describe_nodes("a:4,b:4,c:4",
+                             {.rank_count = 5, .node_count = 2, .distribution = kPackedBlock}),
+              ElementsAre("a=0-3", "b=4"));
+}
+
+TEST(Placement, FollowsTheOrderOfHostEntries) {
+  EXPECT_THAT(describe_nodes("c,a,c,b", {.distribution = kArbitrary}),
+              ElementsAre("c=0,2", "a=1", "b=3"));
+  EXPECT_THAT(describe_nodes("a:2,b*2,a,c", {.rank_count = 5, .distribution = kArbitrary}),
+              ElementsAre("a=0-1,4", "b=2-3"));
+  EXPECT_THAT(describe_nodes("a:2,b*2,a", {.distribution = kSequential}),
+              ElementsAre("a=0,3", "b=1-2"));
+}
+
+TEST(Placement, RefusesOptionsThatContradictTheHostEntries) {
+  for (PlacementRequest request :
+       std::vector<PlacementRequest>{{.rank_count = 4}, {.ranks_per_node = 1}, {.node_count = 1}}) {
+    request.distribution = kArbitrary;
+    EXPECT_THROW(describe_nodes("a,b,a", request), UsageError);
+  }
+  EXPECT_THROW(place_ranks({{"a"}}, {.distribution = kSequential}), UsageError);
+}
+
+TEST(Placement, OmitsExcludedHosts) {
+  const PlacementRequest request{.spare_node_count = 1,
+                                 .excluded_hosts = parse_host_list("a,c.x,w.1.x,f,absent")};
+  const Placement placement = place_ranks(parse_host_list("u@a.x,b,c,w.1.x,w.2.x,e,f"), request);
+  EXPECT_THAT(placement.node_hosts, ElementsAre("b", "w.2.x"));
+  EXPECT_THAT(placement.node_indexes, ElementsAre(1, 4));
+  EXPECT_THAT(placement.spare_hosts, ElementsAre("e"));
+  EXPECT_THROW(describe_nodes("a,f", request), UsageError);
 }
 
 // Returns the hosts of each member's ranks.

@@ -66,7 +66,7 @@ bool read_values(const Options& options, const Segment& segment, Rank rank) {
   client::ScanPrefetcher prefetcher;
   bool is_correct = true;
   visit_peers(options.pattern, job, options.seed, [&](Rank peer) {
-    const auto [data, size] = store.find_value(peer, kKey);
+    const auto [data, size, required_mapping_size] = store.find_value(peer, kKey);
     if (!options.is_prefetch_disabled) prefetcher.record_get(store, peer, kKey);
     is_correct &= size == options.value_size && verify_value(options.seed, peer, {data, size});
   });

@@ -194,14 +194,16 @@ banyan_status_t banyan_get(banyan_rank_t rank, const char* key, const void** val
   }
   const std::string_view key_text = read_key(key);
   if (key_text.size() > BANYAN_MAX_KEY_SIZE) return BANYAN_ERR_LIMIT_EXCEEDED;
-  if (rank == library.get_job_info().rank || library.get_store().is_stale(rank)) [[unlikely]] {
+  if (rank == library.get_job_info().rank || library.get_store().get_reader().is_stale(rank))
+      [[unlikely]] {
     if (const banyan_status_t status = update_store(rank); status != BANYAN_OK) return status;
   }
   const banyan::StoredValue stored = library.get_store().find_value(rank, key_text);
   *value = stored.data;
   *size = stored.size;
+  if (stored.required_mapping_size != 0) return BANYAN_ERR_LIMIT_EXCEEDED;
   if (stored.data == nullptr) return BANYAN_ERR_NOT_FOUND;
-  scan_prefetcher.record_get(library.get_store(), rank, key_text);
+  scan_prefetcher.record_get(library.get_store().get_reader(), rank, key_text);
   return BANYAN_OK;
 }
 

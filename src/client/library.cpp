@@ -1,13 +1,8 @@
 #include "client/library.hpp"
 
-#include <sys/mman.h>
-#include <sys/stat.h>
-
 #include <cerrno>
 
 #include "client/inherited_descriptors.hpp"
-#include "os/memory/aligned_mapping.hpp"
-
 #include "os/memory/shared_memory.hpp"
 
 namespace banyan::client {
@@ -31,18 +26,7 @@ Status Library::initialize() {
 
 Status Library::open_session() {
   auto descriptors = claim_inherited_descriptors();
-  struct stat store_status {};
-  if (!descriptors || fstat(descriptors->store.get(), &store_status) != 0) {
-    return Status::kDisconnected;
-  }
-  // Never unmapped, because a get in another thread may overlap banyan_finalize.
-  void* segment =
-      os::map_file_aligned(descriptors->store.get(), store_status.st_size, PROT_READ).data;
-  if (segment == nullptr) {
-    return errno == ENOMEM ? Status::kLimitExceeded : Status::kDisconnected;
-  }
-  // A core dump would otherwise allocate every page of the sparse segment.
-  madvise(segment, store_status.st_size, MADV_DONTDUMP);
+  if (!descriptors) return Status::kDisconnected;
   if (const os::FileDescriptor& file = descriptors->fetch_mailbox) {
     fetch_mailbox_ =
         static_cast<FetchMailbox*>(os::map_shared_file(file.get(), sizeof(FetchMailbox)).release());
@@ -51,13 +35,14 @@ Status Library::open_session() {
                          std::move(descriptors->event_socket));
   if (const Status status = session_->initialize(); status != Status::kOk) return status;
   job_info_ = session_->get_job_info();
-  store_ = StoreReader(segment, job_info_.rank);
-  return Status::kOk;
+  // Never closed, because a get in another thread may overlap banyan_finalize.
+  if (store_.open_file(descriptors->store.release(), job_info_.rank)) return Status::kOk;
+  return errno == ENOMEM || errno == EAGAIN ? Status::kLimitExceeded : Status::kDisconnected;
 }
 
 Status Library::fetch_rank(Rank owner) {
   if (fetch_mailbox_ != nullptr) fetch_mailbox_->request_fetch(job_info_.local_rank, owner);
-  if (!store_.is_stale(owner)) return Status::kOk;
+  if (!store_.get_reader().is_stale(owner)) return Status::kOk;
   return call_session([&](Session& session) { return session.fetch_rank(owner); });
 }
 

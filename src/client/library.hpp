@@ -6,7 +6,7 @@
 #include "client/cancellation_guard.hpp"
 #include "client/session.hpp"
 #include "rank_abi/fetch_mailbox.hpp"
-#include "rank_abi/store_reader.hpp"
+#include "rank_abi/mapped_store.hpp"
 
 namespace banyan::client {
 
@@ -17,10 +17,10 @@ class Library {
   Status initialize();
   Status finalize();
 
-  // While this is true, get_job_info and get_store are immutable and need no lock.
+  // While this is true, get_job_info and get_store need no lock.
   bool is_active() const { return phase_.load(std::memory_order_acquire) == Phase::kActive; }
   const banyan_job_info_t& get_job_info() const { return job_info_; }
-  const StoreReader& get_store() const { return store_; }
+  MappedStore& get_store() { return store_; }
 
   // Waits until `owner` is not stale. is_active() must have been true.
   Status fetch_rank(Rank owner);
@@ -62,7 +62,7 @@ class Library {
 
   std::atomic<Phase> phase_ = Phase::kUninitialized;
   banyan_job_info_t job_info_{};
-  StoreReader store_;
+  MappedStore store_;
   FetchMailbox* fetch_mailbox_ = nullptr;  // never unmapped
   // On its own cache line, so that locked calls do not slow other threads' gets.
   alignas(64) Monitor monitor_;

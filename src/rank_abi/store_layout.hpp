@@ -1,6 +1,6 @@
 // The layout of a store's segment, shared by the daemon (the only writer) and libbanyan.
 //
-//   SegmentHeader | stale bits | fenced directory | own directory | records ->     <- hash tables
+//   SegmentHeader | stale bits | fenced directory | own directory | records and hash tables ->
 //
 // A directory has one word per rank: 0, the offset of the rank's only record, or the offset of its
 // hash table tagged with log2(slot count). A slot is 0 or a record's offset tagged with part of the
@@ -13,6 +13,7 @@
 #ifndef XXH_INLINE_ALL
 #define XXH_INLINE_ALL
 #endif
+#include <banyan.h>
 #include <xxhash.h>
 
 #include <cstddef>
@@ -51,6 +52,9 @@ constexpr uint64_t make_word(uint64_t tag, uint64_t offset) { return tag << kOff
 constexpr uint64_t get_tag(uint64_t word) { return word >> kOffsetBits; }
 constexpr uint64_t get_offset(uint64_t word) { return word & ((uint64_t{1} << kOffsetBits) - 1); }
 constexpr uint64_t get_slot_count(uint64_t entry) { return uint64_t{1} << get_tag(entry); }
+constexpr size_t get_table_end(uint64_t entry) {
+  return get_offset(entry) + get_slot_count(entry) * sizeof(uint64_t);
+}
 
 constexpr size_t get_stale_word_offset(uint64_t rank) {
   return sizeof(SegmentHeader) + rank / 64 * sizeof(uint64_t);
@@ -82,15 +86,23 @@ struct Slot {
   uint64_t word;
 };
 
+// Bounds the offset at which the key of the record that `word` refers to ends.
+constexpr size_t get_max_key_end(uint64_t word) {
+  return get_offset(word) + sizeof(Record) + BANYAN_MAX_KEY_SIZE;
+}
+
 // The slot of `key`, or the empty slot for it, in the hash table of the directory entry `entry`.
-inline Slot find_slot(const uint8_t* segment, uint64_t entry, std::string_view key) {
+// Stops at a candidate whose key may end beyond mapped_size.
+inline Slot find_slot(const uint8_t* segment, uint64_t entry, std::string_view key,
+                      size_t mapped_size = SIZE_MAX) {
   const uint64_t hash = hash_key(key);
   const uint64_t index_mask = get_slot_count(entry) - 1;
   for (uint64_t index = hash;; ++index) {
     const size_t offset = get_offset(entry) + (index & index_mask) * sizeof(uint64_t);
     const uint64_t word = load_word(segment, offset);
     if (word == 0 ||
-        (get_tag(word) == get_tag(hash) && get_record(segment, word).get_key() == key)) {
+        (get_tag(word) == get_tag(hash) &&
+         (get_max_key_end(word) > mapped_size || get_record(segment, word).get_key() == key))) {
       return {offset, word};
     }
   }

@@ -8,6 +8,8 @@ struct StoredValue {
   // nullptr if the key was not found. Aligned to 8, and valid as long as the segment is mapped.
   const uint8_t* data = nullptr;
   size_t size = 0;
+  // If not 0, the lookup is incomplete, and must be repeated in a mapping of this many bytes.
+  size_t required_mapping_size = 0;
 };
 
 // Looks up values in a mapped segment: lock-free, from any thread, and without libstdc++.
@@ -15,10 +17,14 @@ class StoreReader {
  public:
   StoreReader() = default;
   // `own_rank` also sees those of its own puts that the daemon has handled but not yet fenced.
-  StoreReader(const void* segment, uint32_t own_rank)
+  // mapped_size covers at least the directories.
+  StoreReader(const void* segment, uint32_t own_rank, size_t mapped_size = SIZE_MAX)
       : segment_(static_cast<const uint8_t*>(segment)),
+        mapped_size_(mapped_size),
         rank_count_(static_cast<const store_layout::SegmentHeader*>(segment)->rank_count),
         own_rank_(own_rank) {}
+
+  uint64_t get_rank_count() const { return rank_count_; }
 
   // If so, the daemon must fetch the records of `rank` before find_value is up to date.
   bool is_stale(uint32_t rank) const {
@@ -34,10 +40,14 @@ class StoreReader {
     const Directory directory = rank == own_rank_ ? Directory::kOwn : Directory::kFenced;
     const uint64_t entry = load_word(segment_, get_entry_offset(rank_count_, directory, rank));
     const bool has_table = get_tag(entry) != 0;
-    const uint64_t word = has_table ? find_slot(segment_, entry, key).word : entry;
+    if (has_table && get_table_end(entry) > mapped_size_) return {nullptr, 0, get_table_end(entry)};
+    const uint64_t word = has_table ? find_slot(segment_, entry, key, mapped_size_).word : entry;
     if (word == 0) return {};
+    if (get_max_key_end(word) > mapped_size_) return {nullptr, 0, get_max_key_end(word)};
     const Record& record = get_record(segment_, word);
     if (!has_table && record.get_key() != key) return {};
+    const size_t record_end = get_offset(word) + record.get_size();
+    if (record_end > mapped_size_) return {nullptr, 0, record_end};
     return {segment_ + get_offset(word) + record.get_value_offset(), record.value_size};
   }
 
@@ -51,6 +61,7 @@ class StoreReader {
 
  private:
   const uint8_t* segment_ = nullptr;
+  size_t mapped_size_ = 0;
   uint64_t rank_count_ = 0;
   uint32_t own_rank_ = 0;
 };

@@ -1,11 +1,13 @@
 """The stores of all jobs on a node share one limit."""
 
+import os
 from pathlib import Path
 
 import pytest
 from harness import BUILD_DIRECTORY, ResidentTree
 
 FILL_STORE = BUILD_DIRECTORY / "tests/programs/fill_store"
+STORE_MEMORY = BUILD_DIRECTORY / "tests/programs/store_memory"
 OK, LIMIT_EXCEEDED = "fence 0", "fence 6"
 # A private mount namespace shows a cgroup limit of $0 bytes.
 MOCK_CGROUP_SCRIPT = """
@@ -84,3 +86,30 @@ def test_uneven_puts_allocate_no_more_than_the_limit(banyan, tmp_path):
 def test_file_size_limit_below_an_empty_store_is_named(banyan):
     result = banyan.run_job("-n", 2, "true", prefix=["prlimit", "--fsize=1048576"])
     result.assert_failure(125, "cannot create the key-value store", "ulimit -f")
+
+
+@pytest.mark.release_only
+@pytest.mark.skipif(os.geteuid() != 0, reason="requires CAP_IPC_LOCK")
+@pytest.mark.parametrize("mode", ["lock-before", "lock-after"])
+def test_mlockall_does_not_allocate_the_store_limit(banyan, mode):
+    result = banyan.run_job("-n", 1, "--store-limit=1G", STORE_MEMORY, mode)
+    result.assert_success()
+    assert int(result.stdout) < 20 << 10
+
+
+@pytest.mark.parametrize("limit", ["9M", "10M", "11M", "12M"])
+def test_calls_without_puts_succeed_once_the_store_is_full(banyan, limit):
+    result = banyan.run_job(
+        "--local-nodes", 2, "--ppn", 2, "--store-limit", limit, STORE_MEMORY, "overwrite"
+    )
+    result.assert_success()
+    assert result.get_sorted_lines() == ["6 0 0 4 0"] * 4
+
+
+@pytest.mark.release_only
+def test_many_stores_grow_under_an_address_space_limit(banyan):
+    result = banyan.run_job(
+        *("--members", 8, "-n", 16, STORE_MEMORY, "grow"), prefix=["prlimit", f"--as={6 << 30}"]
+    )
+    result.assert_success()
+    assert result.stdout.count("verified") == 16

@@ -103,11 +103,7 @@ void FenceCoordinator::handle_enter_vote(const FenceId& id, const wire::FenceEnt
     fence->phase_number = ++state.reported_fence_count;
     report_phase_(id.job_id, fmt::format("fence_{}_entered", fence->phase_number));
   }
-  const bool must_table_fit = fence->job.spec.fence_data == wire::FenceData::Collect ||
-                              (vote.needs_transfer && !vote.can_stream);
-  if (must_table_fit && vote.required_store_bytes > vote.store_limit_bytes) {
-    fence->faults.is_limit_exceeded = true;
-  }
+  if (vote.has_lost_puts) fence->faults.is_limit_exceeded = true;
   if (vote.collective) {
     fence->faults.is_mismatched = vote.collective->is_mismatched;
     fence->result = compute_result(*vote.collective);
@@ -120,7 +116,7 @@ void FenceCoordinator::handle_enter_vote(const FenceId& id, const wire::FenceEnt
     wire::FenceTransferRequestT request;
     request.id = encode_fence_id(id);
     request.streamed_owners = vote.owners;
-    request.required_store_bytes = vote.required_store_bytes;
+    request.table_size = vote.table_size;
     tree_.announcer.announce_frame(fence->nodes, make_frame(request), Durability::kTransient);
   } else {
     wire::FenceConfirmRequestT request;

@@ -190,6 +190,7 @@ void FenceParticipant::handle_decision(const wire::FenceDecisionT& decision) {
   const EntryQueue::Outcome outcome{static_cast<Status>(decision.status),
                                     IndexSet::from_wire(decision.lost_ranks)};
   if (outcome.status == Status::kOk) set->round->publish_blocks();
+  if (outcome.status == Status::kLimitExceeded) set->round->abandon_puts();
   if (outcome.status != Status::kOk || streams_.find_stream(id) == nullptr) {
     streams_.erase_stream(id);
   }

@@ -15,6 +15,15 @@ size_t count_bytes(std::span<const StoredSlice> slices) {
   return byte_count;
 }
 
+size_t count_charged_bytes(std::span<const StoredSlice> slices) {
+  size_t byte_count = 0;
+  for (const auto& [slice, segment_offset] : slices) {
+    if (slice.offset() != 0) continue;
+    byte_count += JobStore::get_charged_bytes(slice.block_size(), slice.record_count());
+  }
+  return byte_count;
+}
+
 }  // namespace
 
 FenceRound::FenceRound(Services services, const FenceId& id, const IndexSet& participants,
@@ -30,7 +39,6 @@ FenceRound::FenceRound(Services services, const FenceId& id, const IndexSet& par
 
 void FenceRound::cast_enter_vote(const CollectiveState& contribution, bool allows_streaming) {
   JobStore& store = services_.store;
-  report_faults({.is_limit_exceeded = !(store.get_refused_ranks() & participants_).empty()});
   if (has_confirmed_ || !faults_.empty() || std::exchange(has_entered_, true)) return;
   own_slices_ = store.collect_own_slices(nodes_);
   const size_t byte_count = count_bytes(own_slices_);
@@ -40,8 +48,8 @@ void FenceRound::cast_enter_vote(const CollectiveState& contribution, bool allow
   if (contribution.is_mismatched || contribution.call.kind() != wire::CollectiveKind::Fence) {
     vote.collective = std::make_unique<CollectiveState>(contribution);
   }
-  vote.required_store_bytes = store.get_own_bytes();
-  vote.store_limit_bytes = store.get_limit_bytes();
+  vote.table_size = {store.get_own_bytes(), count_charged_bytes(own_slices_)};
+  vote.has_lost_puts = store.has_lost_puts(participants_, nodes_);
   vote.needs_transfer = byte_count > std::max(kAlwaysInlineBytes, kMaxInlineBytes / nodes_.size());
   vote.can_stream = allows_streaming && services_.streams.can_add_stream(id_.job_id, nodes_);
   // Offers may overtake the root's request for a stream.
@@ -100,6 +108,16 @@ size_t FenceRound::estimate_unallocated_bytes() const {
                   store.get_limit_bytes() - store.get_reserved_bytes());
 }
 
+// Both terms are upper bounds: this node may hold new blocks from an earlier fence, and may lack
+// old ones that were abandoned.
+size_t FenceRound::count_missing_bytes(const wire::TableSize& table_size) const {
+  const auto subtract = [](size_t left, size_t right) { return left - std::min(left, right); };
+  return std::min(
+      subtract(table_size.total_bytes(), services_.store.count_stored_bytes(nodes_)),
+      subtract(table_size.new_bytes(),
+               count_charged_bytes(own_slices_) + services_.exchange.get_started_block_bytes(id_)));
+}
+
 void FenceRound::handle_transfer_request(const wire::FenceTransferRequestT& request) {
   mark_known_to_root();
   is_transfer_requested_ = true;
@@ -107,27 +125,30 @@ void FenceRound::handle_transfer_request(const wire::FenceTransferRequestT& requ
   const bool is_streamed = !owners.empty() && nodes_.size() > kHolderCount;
   if (is_streamed) {
     services_.streams.add_stream(services_.job, services_.store,
-                                 {id_, nodes_, owners, request.required_store_bytes});
+                                 {id_, nodes_, owners, request.table_size.total_bytes()});
   } else {
+    const size_t missing_bytes = count_missing_bytes(request.table_size);
+    const size_t estimated_bytes = estimate_unallocated_bytes();
+    if (!services_.exchange.reserve_bytes(id_, nodes_, missing_bytes)) {
+      report_faults({.is_limit_exceeded = true});
+      return;
+    }
     services_.exchange.set_background_state(id_, nodes_, BackgroundState::kRunning);
-    const JobStore& store = services_.store;
-    const size_t held_bytes = store.get_own_bytes() + store.get_stored_block_bytes();
-    const size_t missing_bytes =
-        std::max<size_t>(request.required_store_bytes, held_bytes) - held_bytes;
-    preallocator_.start_allocation(std::min(estimate_unallocated_bytes(), missing_bytes));
+    preallocator_.start_allocation(std::min(estimated_bytes, missing_bytes));
   }
   start_transfer(is_streamed ? owners : IndexSet());
   check_transfer();
 }
 
 void FenceRound::check_transfer() {
+  if (!is_transfer_requested_) return;
   const TransferState state = services_.exchange.get_state(id_);
   const FenceStream* stream = services_.streams.find_stream(id_);
   const bool is_complete =
       stream != nullptr ? stream->holds_copies() : state == TransferState::kComplete;
   if (state == TransferState::kLimitExceeded) {
     report_faults({.is_limit_exceeded = true});
-  } else if (is_complete && is_transfer_requested_) {
+  } else if (is_complete) {
     services_.tree.reducer.cast_vote(id_, nodes_, make_frame(wire::FenceTransferVoteT{}));
   }
 }
@@ -138,6 +159,11 @@ void FenceRound::cast_confirm_vote(const wire::FenceConfirmRequestT& request) {
   inline_slices_ = request.slices;
   if (!services_.store.store_slices(request.slices, request.data)) faults_.is_limit_exceeded = true;
   services_.tree.reducer.cast_vote(id_, nodes_, make_frame(faults_.to_wire()));
+}
+
+void FenceRound::abandon_puts() {
+  services_.store.abandon_puts(participants_, nodes_,
+                               own_slices_.empty() ? 0 : own_slices_.back().slice.version());
 }
 
 void FenceRound::publish_blocks() {

@@ -35,6 +35,8 @@ class FenceRound {
   void cast_confirm_vote(const wire::FenceConfirmRequestT& request);
   // The fence has succeeded.
   void publish_blocks();
+  // The fence has exceeded a store limit. Its blocks would make every later one fail too.
+  void abandon_puts();
 
  private:
   // streamed_owners includes every owner of a stream, and is empty if the fence cannot stream.
@@ -42,6 +44,7 @@ class FenceRound {
   // The blocks that have not begun to arrive, up to the store's limit. Assumes that every node
   // contributes as much as this one.
   size_t estimate_unallocated_bytes() const;
+  size_t count_missing_bytes(const wire::TableSize& table_size) const;
 
   Services services_;
   FenceId id_;

@@ -17,8 +17,9 @@ void merge_enter_votes(wire::FenceEnterVoteT& total, const wire::FenceEnterVoteT
       total.can_stream
           ? (IndexSet::from_wire(total.owners) | IndexSet::from_wire(vote.owners)).to_wire()
           : std::vector<wire::IndexRange>();
-  total.required_store_bytes += vote.required_store_bytes;
-  total.store_limit_bytes = std::min(total.store_limit_bytes, vote.store_limit_bytes);
+  total.table_size = {total.table_size.total_bytes() + vote.table_size.total_bytes(),
+                      total.table_size.new_bytes() + vote.table_size.new_bytes()};
+  total.has_lost_puts = total.has_lost_puts || vote.has_lost_puts;
   total.needs_transfer = total.needs_transfer || vote.needs_transfer ||
                          total.data.size() + vote.data.size() > kMaxInlineBytes;
   if (total.needs_transfer) {

@@ -34,13 +34,13 @@ JobStore::JobStore(std::shared_ptr<Segment> segment, uint32_t rank_count, NodeIn
       channel_selector_(std::move(job_nodes)),
       rank_count_(rank_count),
       self_(self),
-      index_(segment_->get_memory(), rank_count),
       append_offset_(get_first_arena_end(rank_count)),
+      index_(rank_count, append_offset_),
       arena_offset_(store_layout::get_records_offset(rank_count)),
       arena_end_(append_offset_),
-      limit_bytes_(segment_->get_memory().size() - get_fixed_bytes(rank_count)),
+      limit_bytes_(segment_->get_capacity() - get_fixed_bytes(rank_count)),
       nodes_by_version_{{0, IndexSet({0, kRootNode})}} {
-  if (segment_->has_header()) return;
+  index_.set_mapping(segment_->get_memory().data());
   reinterpret_cast<store_layout::SegmentHeader*>(segment_->get_memory().data())->rank_count =
       rank_count;
 }
@@ -69,13 +69,39 @@ size_t JobStore::get_limit_bytes() const {
 }
 
 bool JobStore::reserve_bytes(size_t byte_count) {
-  if (byte_count > get_limit_bytes() - reserved_bytes_) return false;
+  if (byte_count > get_limit_bytes() - reserved_bytes_ ||
+      !segment_->map_prefix(get_fixed_bytes(rank_count_) + reserved_bytes_ + byte_count)) {
+    return false;
+  }
+  index_.set_mapping(segment_->get_memory().data());
   budget_->reserved_bytes += byte_count;
   reserved_bytes_ += byte_count;
   const size_t preallocated_bytes = std::min(byte_count, speculative_bytes_);
   budget_->speculative_bytes -= preallocated_bytes;
   speculative_bytes_ -= preallocated_bytes;
   return true;
+}
+
+bool JobStore::extend_reservation(Reservation& reservation, size_t byte_count) {
+  if (byte_count <= reservation.byte_count_) return true;
+  if (!reserve_bytes(byte_count - reservation.byte_count_)) return false;
+  reservation.store_ = this;
+  reservation.byte_count_ = byte_count;
+  return true;
+}
+
+JobStore::Reservation::~Reservation() {
+  if (store_ == nullptr) return;
+  store_->budget_->reserved_bytes -= byte_count_;
+  store_->reserved_bytes_ -= byte_count_;
+}
+
+size_t JobStore::count_stored_bytes(const IndexSet& nodes) const {
+  size_t byte_count = 0;
+  for (const NodeIndex node : nodes.to_vector()) {
+    if (const BlockLog* log = logs_.find_value(node)) byte_count += log->charged_bytes;
+  }
+  return byte_count;
 }
 
 size_t JobStore::reserve_speculative_bytes(size_t byte_count) {
@@ -127,11 +153,11 @@ Status JobStore::put_value(Rank rank, std::string_view key, ByteSpan value) {
   const std::optional<size_t> offset =
       put_count_ == UINT32_MAX ? std::nullopt : allocate_own_record(record.get_size());
   if (!offset) {
-    refused_ranks_.insert(rank);
+    lost_puts_[IndexSet({0, kRootNode})].insert(rank);
     return Status::kLimitExceeded;
   }
   ++put_count_;
-  own_bytes_ += get_charged_bytes(record.get_size(), 1);
+  logs_[self_].charged_bytes += get_charged_bytes(record.get_size(), 1);
   writer_ranks_.insert(rank);
   add_to_open_block(*offset, record.get_size());
 
@@ -161,6 +187,30 @@ void JobStore::mark_replicated(const IndexSet& nodes, uint64_t version) {
   std::erase_if(nodes_by_version_, [](const auto& entry) { return entry.second.empty(); });
 }
 
+bool JobStore::has_lost_puts(const IndexSet& ranks, const IndexSet& nodes) const {
+  return std::ranges::any_of(lost_puts_, [&](const auto& entry) {
+    return !(entry.first & nodes).empty() && !(entry.second & ranks).empty();
+  });
+}
+
+void JobStore::abandon_puts(const IndexSet& informed_ranks, const IndexSet& nodes,
+                            uint64_t version) {
+  const std::vector<Block>& blocks = logs_[self_].blocks;
+  for (const auto& [held_version, holders] : nodes_by_version_) {
+    if ((holders & nodes).empty()) continue;
+    IndexSet& writers = lost_puts_[holders & nodes];
+    for (uint64_t index = held_version; index < version; ++index) {
+      visit_records({blocks[index].segment_offset, blocks[index].size, blocks[index].record_count},
+                    [&](const Record& record, size_t) { writers.insert(record.rank); });
+    }
+  }
+  mark_replicated(nodes, version);
+  for (auto& [lacking_nodes, writers] : lost_puts_) {
+    if (!(lacking_nodes & nodes).empty()) writers = writers - informed_ranks;
+  }
+  std::erase_if(lost_puts_, [](const auto& entry) { return entry.second.empty(); });
+}
+
 std::vector<StoredSlice> JobStore::collect_own_slices(const IndexSet& nodes) {
   has_open_block_ = false;
   const auto& blocks = logs_[self_].blocks;
@@ -180,23 +230,30 @@ std::vector<StoredSlice> JobStore::collect_own_slices(const IndexSet& nodes) {
   return slices;
 }
 
-std::optional<RecordRun> JobStore::allocate_records(size_t size, uint32_t record_count) {
-  if (size > limit_bytes_ || !reserve_bytes(get_charged_bytes(size, record_count))) {
-    return std::nullopt;
-  }
+std::optional<RecordRun> JobStore::allocate_records(size_t size, uint32_t record_count,
+                                                    Reservation* reservation) {
+  if (size > limit_bytes_) return std::nullopt;
+  const size_t byte_count = get_charged_bytes(size, record_count);
+  const size_t prepaid_bytes =
+      reservation == nullptr ? 0 : std::min(byte_count, reservation->byte_count_);
+  if (byte_count > prepaid_bytes && !reserve_bytes(byte_count - prepaid_bytes)) return std::nullopt;
+  if (prepaid_bytes > 0) reservation->byte_count_ -= prepaid_bytes;
   const RecordRun run{append_offset_, size, record_count};
   append_offset_ += store_layout::align_to_word(size);
   return run;
 }
 
-JobStore::Block* JobStore::find_or_allocate_block(const wire::BlockSlice& slice) {
+JobStore::Block* JobStore::find_or_allocate_block(const wire::BlockSlice& slice,
+                                                  Reservation* reservation) {
   if (slice.node() >= kMaxNodeCount) return nullptr;
-  auto& [blocks, first_unpublished_index] = logs_[slice.node()];
+  auto& [blocks, first_unpublished_index, charged_bytes] = logs_[slice.node()];
   const auto position = std::ranges::lower_bound(blocks, slice.version(), {}, &Block::version);
   if (position != blocks.end() && position->version == slice.version()) return &*position;
   if (slice.node() == self_) return nullptr;
-  const std::optional<RecordRun> run = allocate_records(slice.block_size(), slice.record_count());
+  const std::optional<RecordRun> run =
+      allocate_records(slice.block_size(), slice.record_count(), reservation);
   if (!run) return nullptr;
+  charged_bytes += get_charged_bytes(run->size, run->record_count);
   stored_block_bytes_ += get_charged_bytes(run->size, run->record_count);
   first_unpublished_index = std::min<size_t>(first_unpublished_index, position - blocks.begin());
   return &*blocks.insert(position, {slice.version(), run->segment_offset, slice.block_size(), 0,
@@ -204,11 +261,11 @@ JobStore::Block* JobStore::find_or_allocate_block(const wire::BlockSlice& slice)
 }
 
 std::optional<std::vector<StoredSlice>> JobStore::store_slices(
-    std::span<const wire::BlockSlice> slices, ByteSpan data) {
+    std::span<const wire::BlockSlice> slices, ByteSpan data, Reservation* reservation) {
   std::vector<StoredSlice> stored_slices;
   stored_slices.reserve(slices.size());
   for (const wire::BlockSlice& slice : slices) {
-    Block* block = find_or_allocate_block(slice);
+    Block* block = find_or_allocate_block(slice, reservation);
     if (block == nullptr || slice.block_size() != block->size || slice.size() > data.size() ||
         slice.offset() > block->stored_size || slice.size() > block->size - slice.offset()) {
       return std::nullopt;
@@ -242,7 +299,7 @@ void JobStore::visit_records(const RecordRun& run, Visit visit) const {
 
 void JobStore::publish_blocks(NodeIndex node, uint64_t version) {
   if (node >= kMaxNodeCount) return;
-  auto& [blocks, first_unpublished_index] = logs_[node];
+  auto& [blocks, first_unpublished_index, charged_bytes] = logs_[node];
   for (size_t index = first_unpublished_index;
        index < blocks.size() && blocks[index].version <= version; ++index) {
     Block& block = blocks[index];

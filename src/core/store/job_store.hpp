@@ -36,6 +36,23 @@ struct RecordRun {
 
 class JobStore {
  public:
+  // Space that counts against the limit, for blocks that have yet to arrive. It must not outlive
+  // the store.
+  class Reservation {
+   public:
+    Reservation() = default;
+    Reservation(const Reservation&) = delete;
+    Reservation& operator=(const Reservation&) = delete;
+    ~Reservation();
+
+    size_t get_byte_count() const { return byte_count_; }
+
+   private:
+    friend JobStore;
+    JobStore* store_ = nullptr;
+    size_t byte_count_ = 0;
+  };
+
   JobStore(std::shared_ptr<Segment> segment, uint32_t rank_count, NodeIndex self,
            std::shared_ptr<StoreBudget> budget = std::make_shared<StoreBudget>(),
            IndexSet job_nodes = {});
@@ -58,15 +75,26 @@ class JobStore {
   size_t get_reserved_bytes() const { return reserved_bytes_; }
   size_t get_stored_block_bytes() const { return stored_block_bytes_; }
   // The reserved bytes beyond what the local and the stored blocks count against any node's limit.
-  size_t get_overhead_bytes() const { return reserved_bytes_ - own_bytes_ - stored_block_bytes_; }
+  size_t get_overhead_bytes() const {
+    return reserved_bytes_ - get_own_bytes() - stored_block_bytes_;
+  }
   // What all local puts count against another node's limit.
-  size_t get_own_bytes() const { return own_bytes_; }
+  size_t get_own_bytes() const { return count_stored_bytes(IndexSet({self_, self_ + 1})); }
+  // What this node's copies of the blocks of `nodes` count against any node's limit.
+  size_t count_stored_bytes(const IndexSet& nodes) const;
+  // Makes `reservation` hold at least byte_count bytes. Returns false at the limit.
+  bool extend_reservation(Reservation& reservation, size_t byte_count);
   // get_own_bytes() per local rank that has put.
-  size_t get_mean_rank_bytes() const { return own_bytes_ / std::max(1U, writer_ranks_.size()); }
+  size_t get_mean_rank_bytes() const {
+    return get_own_bytes() / std::max(1U, writer_ranks_.size());
+  }
 
   Status put_value(Rank rank, std::string_view key, ByteSpan value);
-  // The ranks with a put that was refused because of the limit.
-  const IndexSet& get_refused_ranks() const { return refused_ranks_; }
+  // Whether one of `ranks` has yet to learn that the limit keeps its put from one of `nodes`.
+  bool has_lost_puts(const IndexSet& ranks, const IndexSet& nodes) const;
+  // A fence has told informed_ranks that the limit is exceeded. The local blocks up to `version`
+  // will not be offered to `nodes` again, and count as lost puts of the other ranks.
+  void abandon_puts(const IndexSet& informed_ranks, const IndexSet& nodes, uint64_t version);
 
   // Closes the block of the latest puts, and returns in order the slices of the local blocks that
   // some node in `nodes` may lack.
@@ -86,14 +114,16 @@ class JobStore {
   // Stores slices whose bytes are concatenated in `data`, except the parts that it already holds.
   // Returns nullopt if they would pass the limit, leave a gap or are malformed.
   std::optional<std::vector<StoredSlice>> store_slices(std::span<const wire::BlockSlice> slices,
-                                                       ByteSpan data);
+                                                       ByteSpan data,
+                                                       Reservation* reservation = nullptr);
   // Makes the complete blocks of `node` up to `version` visible to readers.
   void publish_blocks(NodeIndex node, uint64_t version);
 
   // The records of `rank` in the complete blocks that `slices` make up.
   std::vector<RecordRun> find_rank_records(std::span<const StoredSlice> slices, Rank rank) const;
   // Space for records that arrive ahead of their block. Returns nullopt at the limit.
-  std::optional<RecordRun> allocate_records(size_t size, uint32_t record_count);
+  std::optional<RecordRun> allocate_records(size_t size, uint32_t record_count,
+                                            Reservation* reservation = nullptr);
   void write_bytes(size_t segment_offset, ByteSpan bytes) {
     segment_->write_bytes(segment_offset, bytes);
   }
@@ -112,6 +142,7 @@ class JobStore {
   struct BlockLog {
     std::vector<Block> blocks;  // sorted by version
     size_t first_unpublished_index = 0;
+    size_t charged_bytes = 0;
   };
 
   bool reserve_bytes(size_t byte_count);
@@ -119,7 +150,7 @@ class JobStore {
   std::optional<size_t> allocate_own_record(size_t size);
   void add_to_open_block(size_t record_offset, size_t record_size);
   uint64_t get_replicated_version(const IndexSet& nodes) const;
-  Block* find_or_allocate_block(const wire::BlockSlice& slice);
+  Block* find_or_allocate_block(const wire::BlockSlice& slice, Reservation* reservation);
   // Calls visit(const Record&, size_t segment_offset) up to the first malformed record.
   template <typename Visit>
   void visit_records(const RecordRun& run, Visit visit) const;
@@ -129,19 +160,18 @@ class JobStore {
   ChannelSelector channel_selector_;
   uint32_t rank_count_;
   NodeIndex self_;
-  RecordIndex index_;
   size_t append_offset_;
+  RecordIndex index_;
   size_t arena_offset_;
   size_t arena_end_;
   size_t limit_bytes_;
   size_t reserved_bytes_ = 0;
   size_t speculative_bytes_ = 0;
-  size_t own_bytes_ = 0;
   size_t stored_block_bytes_ = 0;
   uint32_t put_count_ = 0;
   IndexSet writer_ranks_;
-  IndexSet refused_ranks_;
-  bool has_open_block_ = false;  // the last local block may still grow
+  std::map<IndexSet, IndexSet> lost_puts_;  // the writers, by the nodes that lack their puts
+  bool has_open_block_ = false;             // the last local block may still grow
   NodeMap<BlockLog> logs_;
   // All nodes, partitioned by the latest local version that they are known to hold.
   std::map<uint64_t, IndexSet> nodes_by_version_;

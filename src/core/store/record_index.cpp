@@ -4,11 +4,6 @@ namespace banyan {
 
 using namespace store_layout;
 
-RecordIndex::RecordIndex(std::span<uint8_t> memory, uint32_t rank_count)
-    : segment_(memory.data()),
-      rank_count_(rank_count),
-      tables_offset_(memory.size() - memory.size() % sizeof(uint64_t)) {}
-
 void RecordIndex::insert_record(Directory directory, size_t record_offset) {
   const Record& record = get_record(segment_, record_offset);
   const size_t entry_offset = get_entry_offset(rank_count_, directory, record.rank);
@@ -50,9 +45,8 @@ void RecordIndex::store_word(size_t offset, uint64_t word) {
 uint64_t RecordIndex::grow_table(uint64_t entry) {
   const bool has_table = get_tag(entry) != 0;
   const uint64_t slot_count_log2 = has_table ? get_tag(entry) + 1 : 2;
-  const size_t slots_offset = tables_offset_ - (sizeof(uint64_t) << slot_count_log2);
-  tables_offset_ = slots_offset - sizeof(uint64_t);
-  const uint64_t new_entry = make_word(slot_count_log2, slots_offset);
+  const uint64_t new_entry = make_word(slot_count_log2, append_offset_ + sizeof(uint64_t));
+  append_offset_ = get_table_end(new_entry);
   if (!has_table) {
     insert_into_table(new_entry, entry);
     return new_entry;

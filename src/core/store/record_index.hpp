@@ -1,7 +1,5 @@
 #pragma once
 
-#include <span>
-
 #include "core/base/index_set.hpp"
 #include "rank_abi/store_layout.hpp"
 
@@ -14,7 +12,11 @@ class RecordIndex {
   // than 4n slots, and the tables that it has outgrown are smaller than that in total.
   static constexpr size_t kMaxBytesPerRecord = 72;
 
-  RecordIndex(std::span<uint8_t> memory, uint32_t rank_count);
+  // New tables are allocated at append_offset, which must outlive the index.
+  RecordIndex(uint32_t rank_count, size_t& append_offset)
+      : rank_count_(rank_count), append_offset_(append_offset) {}
+
+  void set_mapping(uint8_t* segment) { segment_ = segment; }
 
   // Of two records with the same rank and key, the later put remains.
   void insert_record(store_layout::Directory directory, size_t record_offset);
@@ -31,9 +33,9 @@ class RecordIndex {
   uint64_t grow_table(uint64_t entry);
   void insert_into_table(uint64_t entry, size_t record_offset);
 
-  uint8_t* segment_;
+  uint8_t* segment_ = nullptr;
   uint32_t rank_count_;
-  size_t tables_offset_;
+  size_t& append_offset_;
 };
 
 }  // namespace banyan

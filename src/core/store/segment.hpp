@@ -12,14 +12,16 @@ namespace banyan {
 // The unit in which a segment allocates the range of expect_writes: one huge page.
 inline constexpr size_t kSegmentExtentSize = size_t{2} << 20;
 
-// The memory of one job's store on one node. It is zero-filled, never moves, and takes physical
-// memory only where it has been written.
+// The memory of one job's store on one node. It is zero-filled, and takes physical memory only
+// where it has been written.
 class Segment {
  public:
   virtual ~Segment() = default;
+  virtual size_t get_capacity() const { return get_memory().size(); }
+  // The mapped prefix of the segment. Earlier results stay valid, and show the same bytes.
   virtual std::span<uint8_t> get_memory() const = 0;
-  // Whether the creator has written the store_layout::SegmentHeader.
-  virtual bool has_header() const { return false; }
+  // Extends get_memory() to at least `size` bytes. Returns false if it cannot.
+  virtual bool map_prefix(size_t size) { return size <= get_memory().size(); }
   // Equivalent to a copy into get_memory(), but faster on pages that were never written.
   virtual void write_bytes(size_t offset, ByteSpan bytes) = 0;
   // A hint, before the first write, that reader_count processes will map the segment.
@@ -33,8 +35,9 @@ class Segment {
   virtual int get_descriptor() const = 0;
 };
 
-// Creates a segment of at most fixed_bytes + limit_bytes, and at least fixed_bytes. A
-// limit_bytes of 0 selects the default limit. rank_count is the job's. Returns nullptr on failure.
+// Creates a segment of at most fixed_bytes + limit_bytes, and at least fixed_bytes, which are
+// mapped. A limit_bytes of 0 selects the default limit. rank_count is the job's. Returns nullptr on
+// failure.
 using SegmentFactory = std::function<std::shared_ptr<Segment>(
     size_t fixed_bytes, size_t limit_bytes, uint32_t rank_count)>;
 

@@ -78,6 +78,11 @@ void BlockExchange::pull_contribution(const FenceId& id, const IndexSet& nodes, 
   }
 }
 
+bool BlockExchange::reserve_bytes(const FenceId& id, const IndexSet& nodes, size_t byte_count) {
+  Transfer* transfer = find_or_create_transfer(id, nodes);
+  return transfer != nullptr && transfer->reserve_bytes(byte_count);
+}
+
 void BlockExchange::set_background_state(const FenceId& id, const IndexSet& nodes,
                                          BackgroundState state) {
   if (Transfer* transfer = find_or_create_transfer(id, nodes)) {

@@ -40,6 +40,8 @@ class BlockExchange {
   // and offers it as soon as it has it. A further call adds a holder.
   void pull_contribution(const FenceId& id, const IndexSet& nodes, NodeIndex owner,
                          NodeIndex holder);
+  // As Transfer::reserve_bytes.
+  bool reserve_bytes(const FenceId& id, const IndexSet& nodes, size_t byte_count);
   void set_background_state(const FenceId& id, const IndexSet& nodes, BackgroundState state);
 
   TransferState get_state(const FenceId& id) const;

@@ -96,7 +96,7 @@ Transfer::Events Transfer::handle_chunk(NodeIndex sender, const wire::TransferCh
     store_.expect_bytes(size_t{incomplete_count_} * sample.slice_count() *
                         sample.mean_slice_size());
   }
-  const auto slices = store_.store_slices(chunk.slices, data);
+  const auto slices = store_.store_slices(chunk.slices, data, &reservation_);
   if (!slices) {
     is_limit_exceeded_ = true;
     return events;
@@ -157,7 +157,8 @@ bool Transfer::extend_contribution(const wire::ContributionPrefix& prefix,
     contribution.slices.push_back(*stored);
     held_bytes_ += stored->slice.size();
     if (owner != mesh_.get_self() && stored->slice.offset() == 0) {
-      started_block_bytes_ += stored->slice.block_size();
+      started_block_bytes_ +=
+          JobStore::get_charged_bytes(stored->slice.block_size(), stored->slice.record_count());
     }
     planner_.record_progress(prefix);
   }

@@ -47,13 +47,17 @@ class Transfer {
 
   void contribute_slices(std::span<const StoredSlice> slices);
   void pull_contribution(NodeIndex owner, NodeIndex holder);
+  // Reserves store space for byte_count more bytes of blocks. Returns false at the limit.
+  bool reserve_bytes(size_t byte_count) {
+    return store_.extend_reservation(reservation_, byte_count);
+  }
   void set_background_state(BackgroundState state);
   void handle_deaths(const IndexSet& newly_dead_nodes);
   Events handle_chunk(NodeIndex sender, const wire::TransferChunkT& chunk, ByteSpan data);
   Events handle_update(NodeIndex sender, const wire::TransferUpdateT& update);
 
   TransferState get_state() const;
-  // The total size of the other nodes' blocks of which a slice has arrived.
+  // What the other nodes' blocks of which a slice has arrived count against the store's limit.
   size_t get_started_block_bytes() const { return started_block_bytes_; }
   bool holds_contribution(NodeIndex owner) const { return find_contribution(owner) != nullptr; }
   const std::vector<StoredSlice>* find_contribution(NodeIndex owner) const;
@@ -95,6 +99,7 @@ class Transfer {
 
   Mesh& mesh_;
   JobStore& store_;
+  JobStore::Reservation reservation_;
   IndexSet nodes_;
   uint32_t incomplete_count_;
   uint64_t held_bytes_ = 0;

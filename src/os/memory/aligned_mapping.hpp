@@ -18,20 +18,28 @@ struct AlignedMapping {
   size_t reservation_size = 0;
 };
 
-// Maps a file with MAP_SHARED at a multiple of kHugePageSize, which lets the kernel map a huge page
-// of the file in one fault. On failure `data` is nullptr and errno is set.
-inline AlignedMapping map_file_aligned(int descriptor, size_t size, int protection) {
+// Calls map(address) with a reserved range of `size` bytes at a multiple of kHugePageSize, which
+// lets the kernel map a huge page of a file in one fault. On failure `data` is nullptr and errno is
+// set.
+template <typename Map>
+AlignedMapping map_aligned(size_t size, Map map) {
   const size_t reservation_size = size + kHugePageSize;
   void* reservation =
       mmap(nullptr, reservation_size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (reservation == MAP_FAILED) return {};
   uint8_t* data = static_cast<uint8_t*>(reservation) +
                   -reinterpret_cast<uintptr_t>(reservation) % kHugePageSize;
-  if (mmap(data, size, protection, MAP_SHARED | MAP_FIXED, descriptor, 0) == MAP_FAILED) {
+  if (map(data) == MAP_FAILED) {
     munmap(reservation, reservation_size);
     return {};
   }
   return {data, reservation, reservation_size};
+}
+
+inline AlignedMapping map_file_aligned(int descriptor, size_t size, int protection) {
+  return map_aligned(size, [&](void* address) {
+    return mmap(address, size, protection, MAP_SHARED | MAP_FIXED, descriptor, 0);
+  });
 }
 
 }  // namespace banyan::os

@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "os/io/system_error.hpp"
 #include "os/memory/aligned_mapping.hpp"
@@ -44,8 +45,8 @@ size_t get_resource_limit(int resource) {
 }  // namespace
 
 SharedSegment::SharedSegment(size_t size, std::optional<HugePageMount::File> file,
-                             std::optional<store_layout::SegmentHeader> header)
-    : size_(size), has_header_(header.has_value()) {
+                             size_t mapped_size)
+    : size_(size) {
   if (file) {
     descriptor_ = std::move(file->writable);
     read_only_descriptor_ = std::move(file->read_only);
@@ -54,27 +55,40 @@ SharedSegment::SharedSegment(size_t size, std::optional<HugePageMount::File> fil
                                    "memfd_create"));
   }
   check_result(::ftruncate(descriptor_.get(), static_cast<off_t>(size)), "ftruncate");
-  const AlignedMapping mapping = map_file_aligned(descriptor_.get(), size, PROT_READ | PROT_WRITE);
+  const AlignedMapping mapping =
+      map_file_aligned(descriptor_.get(), std::min(mapped_size, size), PROT_READ | PROT_WRITE);
   if (mapping.data == nullptr) throw std::system_error(errno, std::generic_category(), "mmap");
-  mapping_.reset(mapping.data,
-                 [mapping](uint8_t*) { ::munmap(mapping.reservation, mapping.reservation_size); });
+  add_mapping(mapping, std::min(mapped_size, size));
   // A core dump would allocate every page of the sparse file.
-  check_result(::madvise(mapping.data, size, MADV_DONTDUMP), "madvise");
+  check_result(::madvise(memory_.data(), memory_.size(), MADV_DONTDUMP), "madvise");
   // Spares munmap an update of the LRU lists for each page.
-  ::madvise(mapping.data, size, MADV_RANDOM);
+  ::madvise(memory_.data(), memory_.size(), MADV_RANDOM);
   if (read_only_descriptor_) {
     // A fault allocates a single page, except in the extents of populate_huge_page.
-    ::madvise(mapping.data, size, MADV_NOHUGEPAGE);
-    if (header) std::memcpy(mapping.data, &*header, sizeof *header);
+    ::madvise(memory_.data(), memory_.size(), MADV_NOHUGEPAGE);
     return;
   }
-  // An unused store so gets no page tables, and its munmap flushes no TLB. In a HugePageMount,
-  // pwrite would allocate a huge page.
-  if (header) check_result(::pwrite(descriptor_.get(), &*header, sizeof *header, 0), "pwrite");
   // F_SEAL_FUTURE_WRITE exempts the mappings that already exist.
   check_result(::fcntl(descriptor_.get(), F_ADD_SEALS,
                        F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_FUTURE_WRITE | F_SEAL_SEAL),
                "F_ADD_SEALS");
+}
+
+void SharedSegment::add_mapping(const AlignedMapping& mapping, size_t size) {
+  mappings_.emplace_back(mapping.reservation, UnmapMemory{mapping.reservation_size});
+  memory_ = {mapping.data, size};
+}
+
+// The seals forbid a new writable mmap, but mremap with an old size of 0 duplicates a mapping with
+// its permissions and advice.
+bool SharedSegment::map_prefix(size_t size) {
+  if (size <= memory_.size() || size > size_) return size <= size_;
+  size = std::min(std::bit_ceil(size), size_);
+  const AlignedMapping mapping = map_aligned(size, [&](void* address) {
+    return ::mremap(memory_.data(), 0, size, MREMAP_MAYMOVE | MREMAP_FIXED, address);
+  });
+  if (mapping.data != nullptr) add_mapping(mapping, size);
+  return mapping.data != nullptr;
 }
 
 void SharedSegment::expect_readers(uint32_t reader_count) {
@@ -86,7 +100,9 @@ void SharedSegment::expect_readers(uint32_t reader_count) {
 // A huge page that is half used still costs less than the small pages.
 void SharedSegment::expect_writes(size_t begin_offset, size_t end_offset) {
   if (end_offset - begin_offset < kHugePageSize / 2) return;
-  const size_t extent_count = std::min(end_offset + kHugePageSize / 2, size_) / kHugePageSize;
+  map_prefix(std::min(end_offset + kHugePageSize / 2, size_));
+  const size_t extent_count =
+      std::min(end_offset + kHugePageSize / 2, memory_.size()) / kHugePageSize;
   if (begin_offset > is_extent_allocated_.size() * kHugePageSize) {
     first_extent_index_ = (begin_offset + kHugePageSize - 1) / kHugePageSize;
   }
@@ -107,7 +123,7 @@ void SharedSegment::write_bytes(size_t offset, ByteSpan bytes) {
     allocate_pages(offset, bytes.size());
   }
   // GCC 12 compiles std::ranges::copy to a byte loop here.
-  std::memcpy(mapping_.get() + offset, bytes.data(), bytes.size());
+  std::memcpy(memory_.data() + offset, bytes.data(), bytes.size());
 }
 
 // Two system calls replace a fault per page; if they fail, the copy takes the faults. The seals
@@ -119,11 +135,11 @@ void SharedSegment::write_bytes(size_t offset, ByteSpan bytes) {
 void SharedSegment::allocate_pages(size_t offset, size_t size) {
   for (size_t position = offset; read_only_descriptor_ && position < offset + size;
        position += kHugePageSize - position % kHugePageSize) {
-    ::madvise(mapping_.get() + position - position % get_page_size(), 1, MADV_POPULATE_WRITE);
+    ::madvise(memory_.data() + position - position % get_page_size(), 1, MADV_POPULATE_WRITE);
   }
   const size_t page_offset = offset % get_page_size();
   ::fallocate(descriptor_.get(), 0, static_cast<off_t>(offset), static_cast<off_t>(size));
-  ::madvise(mapping_.get() + offset - page_offset, page_offset + size, MADV_POPULATE_WRITE);
+  ::madvise(memory_.data() + offset - page_offset, page_offset + size, MADV_POPULATE_WRITE);
 }
 
 bool SharedSegment::preallocate_extent(size_t end_offset) {
@@ -159,7 +175,7 @@ bool SharedSegment::allocate_huge_pages(size_t first_index) {
 
 // Returns false for a memfd.
 bool SharedSegment::populate_huge_page(size_t index) {
-  uint8_t* address = mapping_.get() + index * kHugePageSize;
+  uint8_t* address = memory_.data() + index * kHugePageSize;
   return read_only_descriptor_ && ::madvise(address, kHugePageSize, MADV_HUGEPAGE) == 0 &&
          ::madvise(address, kHugePageSize, MADV_POPULATE_WRITE) == 0;
 }
@@ -168,7 +184,7 @@ bool SharedSegment::populate_huge_page(size_t index) {
 // system-wide lock, so with many CPUs it covers several extents, once the first has proved cheap.
 size_t SharedSegment::collapse_extents(size_t first_index) {
   if (is_extent_allocated_.size() < kMinCollapsedExtentCount) return 0;
-  uint8_t* address = mapping_.get() + first_index * kHugePageSize;
+  uint8_t* address = memory_.data() + first_index * kHugePageSize;
   // The range of expect_writes is an estimate, so a call adds at most half of the filled size.
   const size_t max_count = std::min({max_collapse_count_, is_extent_allocated_.size() - first_index,
                                      std::max<size_t>(first_index / 2, 1)});
@@ -197,7 +213,7 @@ SegmentFactory make_segment_factory(size_t node_limit_bytes) {
     try {
       return std::make_shared<SharedSegment>(
           size, rank_count >= kMinMountRankCount ? mount->create_file() : std::nullopt,
-          store_layout::SegmentHeader{.rank_count = rank_count});
+          get_resource_limit(RLIMIT_AS) == RLIM_INFINITY ? size : fixed_bytes);
     } catch (const std::system_error&) {
       return nullptr;
     }

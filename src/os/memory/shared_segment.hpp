@@ -5,9 +5,10 @@
 #include "core/store/segment.hpp"
 #include "core/topology/node_table.hpp"
 #include "os/io/file_descriptor.hpp"
+#include "os/memory/aligned_mapping.hpp"
 #include "os/memory/huge_page_mount.hpp"
 #include "os/memory/page_size_policy.hpp"
-#include "rank_abi/store_layout.hpp"
+#include "os/memory/shared_memory.hpp"
 
 namespace banyan::os {
 
@@ -15,12 +16,13 @@ namespace banyan::os {
 // else a sealed memfd.
 class SharedSegment final : public Segment {
  public:
-  // Throws std::system_error.
+  // Maps at most mapped_size bytes. Throws std::system_error.
   explicit SharedSegment(size_t size, std::optional<HugePageMount::File> file = std::nullopt,
-                         std::optional<store_layout::SegmentHeader> header = std::nullopt);
+                         size_t mapped_size = SIZE_MAX);
 
-  std::span<uint8_t> get_memory() const override { return {mapping_.get(), size_}; }
-  bool has_header() const override { return has_header_; }
+  size_t get_capacity() const override { return size_; }
+  std::span<uint8_t> get_memory() const override { return memory_; }
+  bool map_prefix(size_t size) override;
   void write_bytes(size_t offset, ByteSpan bytes) override;
   void expect_readers(uint32_t reader_count) override;
   void expect_writes(size_t begin_offset, size_t end_offset) override;
@@ -30,6 +32,7 @@ class SharedSegment final : public Segment {
   }
 
  private:
+  void add_mapping(const AlignedMapping& mapping, size_t size);
   void allocate_pages(size_t offset, size_t size);
   void allocate_extent(size_t index);
   bool allocate_huge_pages(size_t first_index);
@@ -40,8 +43,8 @@ class SharedSegment final : public Segment {
   FileDescriptor descriptor_;
   FileDescriptor read_only_descriptor_;  // none for a memfd
   size_t size_;
-  bool has_header_;
-  std::shared_ptr<uint8_t> mapping_;
+  std::vector<SharedMapping> mappings_;
+  std::span<uint8_t> memory_;  // in the last of mappings_
   // The range of expect_writes is allocated in extents of kHugePageSize, each at its first write.
   size_t first_extent_index_ = 0;
   std::vector<bool> is_extent_allocated_;
@@ -54,7 +57,8 @@ class SharedSegment final : public Segment {
 size_t get_node_store_limit_bytes(const NodeTable& table, NodeIndex self);
 
 // Creates SharedSegments. The default limit is node_limit_bytes, and at most 16 GiB. Every segment
-// is also limited to a quarter of RLIMIT_AS and to RLIMIT_FSIZE.
+// is also limited to a quarter of RLIMIT_AS and to RLIMIT_FSIZE. Under an RLIMIT_AS it is mapped
+// only as it fills.
 SegmentFactory make_segment_factory(size_t node_limit_bytes);
 
 }  // namespace banyan::os

@@ -217,6 +217,7 @@ TEST_F(FenceTest, FencePastTheStoreLimitFailsEverywhere) {
     put_values(all_ranks_, size);
     enter_ranks(all_ranks_, all_ranks_);
     EXPECT_EQ(collect_outcomes(), make_counts(32, Status::kLimitExceeded));
+    expect_fence_success(all_ranks_);
   }
 }
 
@@ -232,14 +233,34 @@ TEST_F(FenceTest, OneFullNodeFailsTheFenceEverywhere) {
   }
 }
 
-TEST_F(FenceTest, RefusedPutFailsEveryFenceThatIncludesItsRank) {
+TEST_F(FenceTest, RefusedPutFailsTheNextFenceThatIncludesItsRank) {
   start_cluster({.node_count = 4}, 2, 1000);
   EXPECT_EQ(cluster_->put_value(3, "key", make_value(3, 2000)), Status::kLimitExceeded);
-  for (int attempt = 0; attempt < 2; ++attempt) {
-    enter_ranks(all_ranks_, all_ranks_);
-    EXPECT_EQ(collect_outcomes(), make_counts(8, Status::kLimitExceeded));
-  }
   expect_fence_success(exclude_ranks({3}));
+  enter_ranks(all_ranks_, all_ranks_);
+  EXPECT_EQ(collect_outcomes(), make_counts(8, Status::kLimitExceeded));
+  expect_fence_success(all_ranks_);
+}
+
+TEST_F(FenceTest, RankThatWasNotInTheFailedFenceLearnsOfItsLostPut) {
+  start_cluster({.node_count = 4}, 2, 150'000);
+  put_values(all_ranks_, 50'000);
+  enter_ranks(exclude_ranks({3}), exclude_ranks({3}));
+  EXPECT_EQ(collect_outcomes(), make_counts(7, Status::kLimitExceeded));
+  expect_fence_success(exclude_ranks({3}));
+  enter_ranks(all_ranks_, all_ranks_);
+  EXPECT_EQ(collect_outcomes(), make_counts(8, Status::kLimitExceeded));
+  expect_fence_success(all_ranks_);
+}
+
+TEST_F(FenceTest, SmallerPutsSucceedAfterATableThatDidNotFit) {
+  start_cluster({.node_count = 16}, 2, 1'000'000);
+  put_values(all_ranks_, 50'000);
+  enter_ranks(all_ranks_, all_ranks_);
+  EXPECT_EQ(collect_outcomes(), make_counts(32, Status::kLimitExceeded));
+  put_values(all_ranks_, 5000);
+  expect_fence_success(all_ranks_);
+  expect_values(all_ranks_, all_ranks_, 5000);
 }
 
 TEST_F(FenceTest, RejectsInvalidSetsAndTooManyPendingFences) {

@@ -94,17 +94,17 @@ TEST(SharedSegmentTest, MountedFilesAreSparseSharedAndUnmodifiableWithAndWithout
   EXPECT_EQ(run_unprivileged(check_files), 0);
 }
 
-TEST(SharedSegmentTest, HeaderIsReadableAndTakesOnePage) {
+TEST(SharedSegmentTest, LargerMappingIsWritableAndSharesTheEarlierBytes) {
   HugePageMount mount;
   for (const bool uses_mount : {false, true}) {
-    const SharedSegment segment(kSize, uses_mount ? mount.create_file() : std::nullopt,
-                                store_layout::SegmentHeader{.rank_count = 7});
-    store_layout::SegmentHeader header{};
-    ASSERT_EQ(::pread(segment.get_descriptor(), &header, sizeof header, 0), sizeof header);
-    EXPECT_EQ(header.rank_count, 7);
-    struct stat status {};
-    ASSERT_EQ(::fstat(segment.get_descriptor(), &status), 0);
-    EXPECT_EQ(status.st_blocks * 512, ::sysconf(_SC_PAGESIZE));
+    SharedSegment segment(kSize, uses_mount ? mount.create_file() : std::nullopt, kSize / 16);
+    const std::span<uint8_t> first_memory = segment.get_memory();
+    EXPECT_EQ(first_memory.size(), kSize / 16);
+    EXPECT_FALSE(segment.map_prefix(kSize + 1));
+    ASSERT_TRUE(segment.map_prefix(kSize));
+    segment.write_bytes(0, as_byte_span("first"));
+    EXPECT_EQ(as_string_view(first_memory.first(5)), "first");
+    expect_sparse_and_shared(segment);
   }
 }
 
@@ -168,7 +168,8 @@ TEST(SharedSegmentTest, SegmentFitsTheAddressSpaceLimit) {
   const auto segment = make_segment_factory(SIZE_MAX)(8, size_t{8} << 30, 1);
   ASSERT_EQ(::setrlimit(RLIMIT_AS, &original_limit), 0);
   ASSERT_NE(segment, nullptr);
-  EXPECT_EQ(segment->get_memory().size(), limit.rlim_cur / 4);
+  EXPECT_EQ(segment->get_capacity(), limit.rlim_cur / 4);
+  EXPECT_EQ(segment->get_memory().size(), 8U);
 }
 
 }  // namespace

@@ -246,6 +246,8 @@ void Transfer::publish_contributions() {
 // cost far more frames. So pulls wait until all nodes have entered, or for a timeout.
 void Transfer::start_deferral_timer() {
   if (!is_deferred_ || !estimated_table_bytes_) return;
+  // Blocks are never freed, so a fence that is likely to fail must not fill the store.
+  if (*estimated_table_bytes_ > store_.get_limit_bytes() - store_.get_reserved_bytes()) return;
   Duration timeout =
       std::min(kMaxDeferral, Duration(*estimated_table_bytes_ / kTableBytesPerDeferralUs));
   if (!holds_contribution(mesh_.get_self())) timeout *= kDeferralFactorBeforeEntry;

@@ -20,8 +20,9 @@ if(BANYAN_SANITIZERS)
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
 endif()
 
-# banyan must run on a node with nothing installed.
-set(OPENSSL_USE_STATIC_LIBS ON)
+# A static banyan runs on a node with nothing installed, and starts sooner.
+option(BANYAN_STATIC "Link banyan with the static archives of glibc, OpenSSL and LZ4" ON)
+set(OPENSSL_USE_STATIC_LIBS ${BANYAN_STATIC})
 find_package(OpenSSL 3 REQUIRED)
 find_package(Threads REQUIRED)
 

@@ -6,6 +6,7 @@
 #   make deb                          build a Debian package in build/
 #   make demo                         launch and wire up a job on this machine
 #   make test [PRESET='asan tsan']    run the tests of one or more presets
+#   make test-rhel9                   build with the compiler and glibc of RHEL 9, and run a job
 #   make fuzz [FUZZ_SECONDS=60]       run each fuzzer for that long
 #   make lint [FILES='PATH...']       run clang-format, clang-tidy, ruff and mypy
 #   make format [FILES='PATH...']
@@ -21,6 +22,7 @@ export JOB_COUNT := $(or $(JOB_COUNT),$(shell tools/get-job-count))
 # Debian 12 has no ruff. Set RUFF to use an installed one in place of conda-forge's.
 LOCAL_RUFF = build-ruff/bin/ruff
 export RUFF ?= $(LOCAL_RUFF)
+CONDA_PLATFORM = linux-$(subst x86_,,$(shell uname -m))
 
 BUILD_PACKAGES = lowdown cmake ninja-build g++ libasio-dev libssl-dev libflatbuffers-dev \
   flatbuffers-compiler libcli11-dev libfmt-dev nlohmann-json3-dev libxxhash-dev liblz4-dev python3 \
@@ -35,7 +37,7 @@ FUZZ_PACKAGES = $(TEST_PACKAGES) clang-22 libclang-rt-22-dev llvm-22
 LINT_PACKAGES = $(FUZZ_PACKAGES) clang-format clang-tidy-22 mypy
 
 .NOTPARALLEL:
-.PHONY: all install deb demo test fuzz lint format clean configure-lint configure-tests build-tests \
+.PHONY: all install deb demo test test-rhel9 fuzz lint format clean configure-lint configure-tests build-tests \
   dependencies test-dependencies lint-dependencies
 
 all: $(BUILD_DIRECTORY)/build.ninja
@@ -55,6 +57,13 @@ demo: dependencies all
 test: build-tests
 	tools/run_tests.py --job-count $(JOB_COUNT) $(BUILD_DIRECTORY)
 
+test-rhel9: dependencies build-rhel9/toolchain
+	dpkg --listfiles $(BUILD_PACKAGES) | grep '^/usr/include/.*\.' | \
+	  xargs cp --parents --preserve=timestamps --target-directory=build-rhel9
+	cmake --preset rhel9
+	cmake --build build-rhel9 --parallel $(JOB_COUNT) --target product
+	build-rhel9/bin/banyan run --local-nodes 4 --ppn 4 build-rhel9/bin/banyan-bench wireup --pattern all
+
 fuzz:
 	@tools/install-packages $(FUZZ_PACKAGES)
 	cmake --preset fuzz
@@ -68,7 +77,7 @@ format: lint-dependencies
 	tools/lint --format $(FILES)
 
 clean:
-	rm -rf build build-asan build-tsan build-fuzz build-ruff
+	rm -rf build build-asan build-tsan build-fuzz build-rhel9 build-ruff
 
 $(BUILD_DIRECTORY)/build.ninja:
 	cmake --preset $(PRESET) -DBUILD_TESTING=OFF
@@ -90,6 +99,10 @@ test-dependencies:
 
 lint-dependencies: $(filter $(LOCAL_RUFF),$(RUFF))
 	@tools/install-packages $(LINT_PACKAGES)
+
+build-rhel9/toolchain:
+	micromamba create --yes --quiet --prefix "$(CURDIR)/$@" --channel conda-forge \
+	  gxx_impl_$(CONDA_PLATFORM)=11 sysroot_$(CONDA_PLATFORM)=2.34
 
 $(LOCAL_RUFF):
 	micromamba create --yes --quiet --prefix "$(CURDIR)/build-ruff" --channel conda-forge ruff=0.16

@@ -1,8 +1,12 @@
 add_schemas()
 add_layer(wire banyan_schemas)
 target_compile_options(banyan_wire PUBLIC -fPIE) # not every compiler's default
-find_library(LZ4_ARCHIVE liblz4.a REQUIRED)
-add_layer(core banyan_wire ${LZ4_ARCHIVE})
+if(BANYAN_STATIC)
+  find_library(LZ4_LIBRARY liblz4.a REQUIRED)
+else()
+  find_library(LZ4_LIBRARY lz4 REQUIRED)
+endif()
+add_layer(core banyan_wire ${LZ4_LIBRARY})
 add_layer(os banyan_core)
 add_layer(net banyan_os OpenSSL::SSL Threads::Threads)
 target_compile_definitions(banyan_net PUBLIC ASIO_SEPARATE_COMPILATION ASIO_NO_DEPRECATED)
@@ -16,11 +20,14 @@ add_layer(cli banyan_spawn)
 
 add_executable(banyan main.cpp)
 target_link_libraries(banyan PRIVATE banyan_cli banyan_daemon)
-if(NOT BANYAN_SANITIZERS)
+if(BANYAN_STATIC AND NOT BANYAN_SANITIZERS)
   # Without a loader a node takes fewer page faults. Code that needs dlopen belongs in a helper
   # executable. The linker warns about three functions: OpenSSL's calls of dlopen and gethostbyname
   # are never reached, and HostResolver keeps getaddrinfo from loading modules.
   target_link_options(banyan PRIVATE -static-pie)
+  add_custom_command(TARGET banyan POST_BUILD
+                     COMMAND ${CMAKE_COMMAND} -DEXECUTABLE=$<TARGET_FILE:banyan> -P
+                             ${PROJECT_SOURCE_DIR}/cmake/remove_rpath.cmake)
 endif()
 add_dependencies(banyan banyan-pmix banyan-hwloc)
 install(TARGETS banyan RUNTIME DESTINATION bin)

@@ -1,14 +1,33 @@
+#include <fmt/format.h>
+
 #include "cli/command_line.hpp"
+#include "core/base/types.hpp"
 #include "daemon/entry_points.hpp"
+#include "os/process/kernel_features.hpp"
 #include "spawn/daemon_command.hpp"
 #include "spawn/slurm_spawner.hpp"
 
+namespace {
+
+// A node's kernel may be older than the launch host's.
+int run_on_node(int (*run_subcommand)()) {
+  try {
+    banyan::os::check_kernel_features();
+    return run_subcommand();
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "banyan: {}\n", error.what());
+    return banyan::kLaunchFailureStatus;
+  }
+}
+
+}  // namespace
+
 int main(int argument_count, char** arguments) {
   if (argument_count == 2 && arguments[1] == banyan::spawn::kDaemonSubcommand) {
-    return banyan::run_daemon();
+    return run_on_node(&banyan::run_daemon);
   }
   if (argument_count == 2 && arguments[1] == banyan::spawn::kSlurmTaskSubcommand) {
-    return banyan::spawn::run_slurm_task();
+    return run_on_node(&banyan::spawn::run_slurm_task);
   }
   if (argument_count == 2 && arguments[1] == banyan::kSuccessorSubcommand) {
     return banyan::run_successor_root();

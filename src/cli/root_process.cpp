@@ -10,6 +10,7 @@
 #include "core/base/types.hpp"
 #include "os/io/io.hpp"
 #include "os/io/system_error.hpp"
+#include "os/process/kernel_features.hpp"
 #include "spawn/fork_spawner.hpp"
 
 namespace banyan::cli {
@@ -62,6 +63,7 @@ spawn::ForkSockets fork_node(const EntryPoints& entry_points, const wire::TreeSp
 }  // namespace
 
 RootProcess fork_root(const EntryPoints& entry_points, const wire::TreeSpecT& tree) {
+  os::check_kernel_features();
   spawn::ForkSockets node_sockets;
   std::set<int> descriptors;
   // The node is first because it takes longer to start.

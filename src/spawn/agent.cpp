@@ -7,6 +7,7 @@
 
 #include "net/network.hpp"
 #include "os/process/descendants.hpp"
+#include "os/process/kernel_features.hpp"
 #include "os/process/resources.hpp"
 #include "spawn/daemon_command.hpp"
 #include "spawn/starter.hpp"
@@ -80,6 +81,7 @@ class Agent final : private LinkHandler {
 }  // namespace
 
 int run_agent(const AgentOptions& options) {
+  os::check_kernel_features();
   os::raise_descriptor_limit();
   // A container's init process often does not reap, and every node leaves an orphaned watchdog.
   os::become_subreaper();

@@ -19,6 +19,15 @@ inline std::string_view as_string_view(ByteSpan bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
+// Uninitialized memory. The library of GCC 11 needs a second allocation for the reference count.
+inline std::shared_ptr<uint64_t[]> allocate_words(size_t word_count) {
+#if __cpp_lib_shared_ptr_arrays >= 201707L
+  return std::make_shared_for_overwrite<uint64_t[]>(word_count);
+#else
+  return std::make_unique_for_overwrite<uint64_t[]>(word_count);
+#endif
+}
+
 // An immutable, reference-counted slice of a buffer. A slice keeps the whole buffer allocated, so
 // copy a small slice of a receive buffer before storing it for an unbounded time.
 class Bytes {
@@ -29,7 +38,7 @@ class Bytes {
   // Allocates `size` uninitialized bytes, aligned to 8, and calls fill(uint8_t*) to write them.
   template <typename Fill>
   static Bytes create(size_t size, Fill&& fill) {
-    auto words = std::make_shared_for_overwrite<uint64_t[]>(size / sizeof(uint64_t) + 1);
+    auto words = allocate_words(size / sizeof(uint64_t) + 1);
     auto* data = reinterpret_cast<uint8_t*>(words.get());
     fill(data);
     return {std::move(words), {data, size}};

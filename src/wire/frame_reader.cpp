@@ -38,8 +38,7 @@ std::span<uint8_t> FrameReader::prepare_space() {
       const size_t capacity_bytes =
           pad_to_word(std::max(preferred_capacity_bytes_,
                                std::max(required_bytes, 2 * buffered_bytes) + kReadAheadBytes));
-      target = {std::make_shared_for_overwrite<uint64_t[]>(capacity_bytes / sizeof(uint64_t)),
-                capacity_bytes};
+      target = {allocate_words(capacity_bytes / sizeof(uint64_t)), capacity_bytes};
     }
     if (buffered_bytes > 0) std::memmove(target.data(), buffer_.data() + begin_, buffered_bytes);
     buffer_ = std::move(target);

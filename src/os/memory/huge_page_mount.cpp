@@ -2,8 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/mount.h>
 #include <sched.h>
-#include <sys/mount.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -16,20 +17,30 @@
 namespace banyan::os {
 namespace {
 
+// glibc before 2.36 has no wrappers for the mount API.
+template <typename... Arguments>
+int call_mount_api(long number, Arguments... arguments) {
+  return static_cast<int>(::syscall(number, arguments...));
+}
+
 FileDescriptor mount_tmpfs() {
-  const FileDescriptor context(::fsopen("tmpfs", FSOPEN_CLOEXEC));
+  const FileDescriptor context(call_mount_api(SYS_fsopen, "tmpfs", FSOPEN_CLOEXEC));
   // The default size limit would raise SIGBUS before the store's own limit is reached.
   const bool is_created =
-      context && ::fsconfig(context.get(), FSCONFIG_SET_STRING, "huge", "always", 0) == 0 &&
-      ::fsconfig(context.get(), FSCONFIG_SET_STRING, "size", "0", 0) == 0 &&
-      ::fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) == 0;
-  return FileDescriptor(is_created ? ::fsmount(context.get(), FSMOUNT_CLOEXEC, 0) : -1);
+      context &&
+      call_mount_api(SYS_fsconfig, context.get(), FSCONFIG_SET_STRING, "huge", "always", 0) == 0 &&
+      call_mount_api(SYS_fsconfig, context.get(), FSCONFIG_SET_STRING, "size", "0", 0) == 0 &&
+      call_mount_api(SYS_fsconfig, context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) == 0;
+  return FileDescriptor(is_created ? call_mount_api(SYS_fsmount, context.get(), FSMOUNT_CLOEXEC, 0)
+                                   : -1);
 }
 
 FileDescriptor clone_read_only(int mount) {
-  FileDescriptor clone(::open_tree(mount, "", AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+  FileDescriptor clone(call_mount_api(SYS_open_tree, mount, "",
+                                      AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
   mount_attr attributes{.attr_set = MOUNT_ATTR_RDONLY};
-  if (::mount_setattr(clone.get(), "", AT_EMPTY_PATH, &attributes, sizeof attributes) != 0) {
+  if (call_mount_api(SYS_mount_setattr, clone.get(), "", AT_EMPTY_PATH, &attributes,
+                     sizeof attributes) != 0) {
     return {};
   }
   return clone;
@@ -72,7 +83,8 @@ void HugePageMount::open_directories(bool has_own_namespace) {
   FileDescriptor mount = mount_tmpfs();
   if (!mount) return;
   // Before Linux 6.15 only an attached mount can be cloned.
-  if (has_own_namespace) ::move_mount(mount.get(), "", AT_FDCWD, "/proc", MOVE_MOUNT_F_EMPTY_PATH);
+  if (has_own_namespace)
+    call_mount_api(SYS_move_mount, mount.get(), "", AT_FDCWD, "/proc", MOVE_MOUNT_F_EMPTY_PATH);
   read_only_directory_ = clone_read_only(mount.get());
   if (read_only_directory_) writable_directory_ = std::move(mount);
 }

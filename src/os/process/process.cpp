@@ -62,7 +62,7 @@ ProcessExit Process::wait_for_exit() {
 
 void Process::reap(int wait_flags) {
   siginfo_t info{};
-  if (::waitid(P_PIDFD, pidfd_.get(), &info, WEXITED | wait_flags) != 0) {
+  if (::waitid(kPidfdIdType, pidfd_.get(), &info, WEXITED | wait_flags) != 0) {
     if (errno == EINTR) return;
     exit_ = {.exit_code = kUnknownExitCode};
   } else if (info.si_pid == 0) {

@@ -1,8 +1,9 @@
-// Child processes. Requires Linux 5.9 (pidfd and close_range).
+// Child processes.
 #pragma once
 
 #include <sys/resource.h>
 #include <sys/types.h>
+#include <sys/wait.h>
 
 #include <chrono>
 #include <cstdint>
@@ -14,6 +15,8 @@
 #include "os/io/file_descriptor.hpp"
 
 namespace banyan::os {
+
+inline constexpr auto kPidfdIdType = static_cast<idtype_t>(3);  // P_PIDFD, which glibc 2.34 lacks
 
 // Wrapper scripts redirect descriptors 3 to 9 for their own use, so inherited ones start here.
 inline constexpr int kFirstFreeDescriptor = 10;

@@ -4,11 +4,14 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <sstream>
 
 #include "core/launch/daemon_launch.hpp"
+#include "core/launch/host_name.hpp"
 #include "core/launch/root_launch.hpp"
 #include "net/asio_scheduler.hpp"
 #include "os/io/random.hpp"
+#include "os/process/environment.hpp"
 #include "spawn/agent_spawner.hpp"
 #include "spawn/local_spawner.hpp"
 #include "spawn/slurm_spawner.hpp"
@@ -38,6 +41,22 @@ net::NetworkOptions make_network_options(const wire::TreeOptionsT& options,
           .interface = options.interface,
           .first_port = options.first_port,
           .last_port = options.last_port};
+}
+
+std::vector<std::string> list_own_host_names(const wire::TicketT& ticket) {
+  const wire::SpawnMethod method = ticket.options->spawn_method;
+  if (method == wire::SpawnMethod::Local || method == wire::SpawnMethod::Fork) return {};
+  std::vector<std::string> names{std::string(strip_user_name(ticket.host))};
+  if (method != wire::SpawnMethod::Ssh) return names;
+  // Covers the names that only ssh can resolve, such as the aliases of its configuration.
+  const std::vector<std::string> environment = os::get_environment();
+  std::istringstream fields(
+      std::string(os::find_variable(environment, "SSH_CONNECTION").value_or("")));
+  std::string client_address;
+  std::string client_port;
+  std::string server_address;
+  if (fields >> client_address >> client_port >> server_address) names.push_back(server_address);
+  return names;
 }
 
 std::unique_ptr<net::Network> create_network(asio::io_context& main_context,
@@ -112,7 +131,8 @@ Bootstrap::Bootstrap(asio::io_context& main_context, asio::io_context& monitor_c
                      const wire::TicketT& ticket, spawn::ForkSockets sockets,
                      LaunchCallbacks callbacks)
     : scheduler_(std::make_unique<net::AsioScheduler>(main_context)) {
-  const net::NetworkOptions options = make_network_options(*ticket.options, ticket.key);
+  net::NetworkOptions options = make_network_options(*ticket.options, ticket.key);
+  options.own_host_names = list_own_host_names(ticket);
   network_ = create_network(main_context, monitor_context, options, std::move(sockets.services));
   spawner_ =
       create_spawner(main_context, *scheduler_, ticket.options->spawn_method, ticket.host, {});

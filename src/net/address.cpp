@@ -76,6 +76,14 @@ std::optional<Address> get_routable_address(const sockaddr* address) {
   return result;
 }
 
+int get_prefix_length(const sockaddr* netmask) {
+  const auto mask = get_routable_address(netmask);
+  if (!mask) return 128;
+  if (mask->is_v4()) return 96 + std::popcount(mask->to_v4().to_uint());
+  const wire::IpAddress words = encode_address(*mask);
+  return std::popcount(words.high()) + std::popcount(words.low());
+}
+
 }  // namespace
 
 Endpoint make_endpoint(const std::vector<Address>& addresses, uint16_t port) {
@@ -102,7 +110,7 @@ std::vector<InterfaceAddress> list_interface_addresses() {
     for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
       if (std::cmp_not_equal(entry->ifa_flags & (IFF_UP | IFF_RUNNING), flags)) continue;
       if (const auto address = get_routable_address(entry->ifa_addr)) {
-        addresses.push_back({entry->ifa_name, *address});
+        addresses.push_back({entry->ifa_name, *address, get_prefix_length(entry->ifa_netmask)});
       }
     }
   }
@@ -133,12 +141,28 @@ std::vector<Address> select_addresses(const std::vector<InterfaceAddress>& candi
   return addresses;
 }
 
-AddressCache::AddressCache(const std::vector<InterfaceAddress>& local_addresses) {
+std::optional<InterfaceAddress> find_interface(const std::vector<InterfaceAddress>& candidates,
+                                               const std::vector<Address>& addresses) {
+  for (const Address& address : addresses) {
+    const auto candidate = std::ranges::find(candidates, address, &InterfaceAddress::address);
+    if (candidate != candidates.end() && !address.is_loopback()) return *candidate;
+  }
+  return std::nullopt;
+}
+
+AddressCache::AddressCache(const std::vector<InterfaceAddress>& local_addresses,
+                           std::optional<InterfaceAddress> named_interface)
+    : named_interface_(std::move(named_interface)) {
   for (const auto& entry : local_addresses) local_addresses_.push_back(entry.address);
 }
 
 bool AddressCache::is_local(const Address& address) const {
   return std::ranges::find(local_addresses_, address) != local_addresses_.end();
+}
+
+bool AddressCache::is_on_named_subnet(const Address& address) const {
+  return named_interface_ && get_common_prefix_length(address, named_interface_->address) >=
+                                 named_interface_->prefix_length;
 }
 
 bool AddressCache::is_local_host(const std::vector<Address>& host_addresses) const {
@@ -154,8 +178,10 @@ AddressCache::Ranking AddressCache::rank_addresses(
   std::ranges::stable_sort(ranking.addresses, std::greater(), [&](const Address& address) {
     return std::tuple(
         ranking.is_first_verified && verified->second == address, !is_local(address),
+        is_on_named_subnet(address),
         last_remote_address_ ? get_common_prefix_length(address, *last_remote_address_) : 0);
   });
+  ranking.is_first_on_named_subnet = is_on_named_subnet(ranking.addresses.front());
   return ranking;
 }
 
@@ -163,7 +189,7 @@ void AddressCache::record_success(const std::vector<Address>& host_addresses,
                                   const Address& address) {
   const std::scoped_lock lock(mutex_);
   verified_addresses_.insert_or_assign(host_addresses, address);
-  if (!is_local(address)) last_remote_address_ = address;
+  if (!named_interface_ && !is_local(address)) last_remote_address_ = address;
 }
 
 }  // namespace banyan::net

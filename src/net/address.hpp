@@ -19,6 +19,7 @@ std::vector<Address> get_addresses(const Endpoint& endpoint);
 struct InterfaceAddress {
   std::string interface_name;
   Address address;
+  int prefix_length = 128;  // of the subnet, in the bits of the IPv6 form
 };
 
 // The addresses of the interfaces that are up, those with a carrier first. No IPv6 link-local ones.
@@ -30,6 +31,10 @@ std::vector<InterfaceAddress> list_interface_addresses();
 std::vector<Address> select_addresses(const std::vector<InterfaceAddress>& candidates,
                                       const std::string& filter);
 
+// Returns the candidate, other than loopback, that has the first possible one of `addresses`.
+std::optional<InterfaceAddress> find_interface(const std::vector<InterfaceAddress>& candidates,
+                                               const std::vector<Address>& addresses);
+
 // Remembers which address of each host completed a handshake. Thread-safe.
 class AddressCache {
  public:
@@ -37,11 +42,17 @@ class AddressCache {
     std::vector<Address> addresses;
     // The first address has led to this host before.
     bool is_first_verified = false;
+    // The first address is on the subnet of named_interface.
+    bool is_first_on_named_subnet = false;
   };
 
-  explicit AddressCache(const std::vector<InterfaceAddress>& local_addresses);
+  // named_interface has the address to which this host's name resolves.
+  explicit AddressCache(const std::vector<InterfaceAddress>& local_addresses,
+                        std::optional<InterfaceAddress> named_interface = std::nullopt);
 
-  // Puts the verified address first, then those nearest to the last one that worked on any host.
+  // Puts the verified address first. With a named_interface, those on its subnet follow, and then
+  // the host's own order, which begins with its named address. Without one, those nearest to the
+  // last address that worked on any host follow.
   // An address that this host has too goes last, because it leads to this host.
   Ranking rank_addresses(const std::vector<Address>& host_addresses) const;
   void record_success(const std::vector<Address>& host_addresses, const Address& address);
@@ -49,8 +60,10 @@ class AddressCache {
 
  private:
   bool is_local(const Address& address) const;
+  bool is_on_named_subnet(const Address& address) const;
 
   std::vector<Address> local_addresses_;
+  std::optional<InterfaceAddress> named_interface_;
   mutable std::mutex mutex_;
   std::map<std::vector<Address>, Address> verified_addresses_;
   std::optional<Address> last_remote_address_;

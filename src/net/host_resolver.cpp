@@ -3,26 +3,55 @@
 #include <fmt/format.h>
 #include <nss.h>
 
+#include <future>
 #include <mutex>
-
-#include "net/address.hpp"
+#include <thread>
 
 namespace banyan::net {
+namespace {
 
-void HostResolver::resolve_host(const std::string& host_name, uint16_t port, Callback callback) {
-  // A static executable cannot safely load the host's NSS modules. These two are part of libc.
+using Resolver = asio::ip::tcp::resolver;
+
+// A static executable cannot safely load the host's NSS modules. These two are part of libc.
+void restrict_name_services() {
   static std::once_flag once;
   std::call_once(once, ::__nss_configure_lookup, "hosts", "files dns");
-  using Resolver = asio::ip::tcp::resolver;
+}
+
+std::vector<Address> list_addresses(const Resolver::results_type& results) {
+  std::vector<Address> addresses;
+  for (const auto& result : results) addresses.push_back(result.endpoint().address());
+  return addresses;
+}
+
+}  // namespace
+
+std::vector<Address> resolve_host_within(const std::string& host_name,
+                                         std::chrono::milliseconds timeout) {
+  restrict_name_services();
+  std::packaged_task<std::vector<Address>()> lookup([host_name] {
+    asio::io_context context;
+    return list_addresses(Resolver(context).resolve(host_name, "0", Resolver::numeric_service));
+  });
+  auto addresses = lookup.get_future();
+  try {
+    std::thread(std::move(lookup)).detach();  // getaddrinfo cannot be cancelled
+    if (addresses.wait_for(timeout) != std::future_status::ready) return {};
+    return addresses.get();
+  } catch (const std::system_error&) {
+    return {};
+  }
+}
+
+void HostResolver::resolve_host(const std::string& host_name, uint16_t port, Callback callback) {
+  restrict_name_services();
   resolver_->async_resolve(
       host_name, std::to_string(port), Resolver::numeric_service,
       [resolver = std::weak_ptr(resolver_), host_name, port, callback = std::move(callback)](
           const asio::error_code& error, const Resolver::results_type& results) {
         if (resolver.expired()) return;
-        std::vector<Address> addresses;
-        for (const auto& result : results) addresses.push_back(result.endpoint().address());
         callback(
-            make_endpoint(addresses, port),
+            make_endpoint(list_addresses(results), port),
             error ? fmt::format("cannot resolve host '{}': {}", host_name, error.message()) : "");
       });
 }

@@ -2,13 +2,20 @@
 
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "core/base/transport.hpp"
+#include "net/address.hpp"
 
 namespace banyan::net {
+
+// Blocks for at most `timeout`. Returns no address after that or on any failure.
+std::vector<Address> resolve_host_within(const std::string& host_name,
+                                         std::chrono::milliseconds timeout);
 
 // Resolves host names and address literals without blocking the context's thread.
 class HostResolver {

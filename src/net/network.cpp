@@ -3,6 +3,7 @@
 #include <asio/post.hpp>
 
 #include "net/address.hpp"
+#include "net/host_resolver.hpp"
 #include "net/local/pair_transport.hpp"
 #include "net/tcp/listener.hpp"
 #include "net/tcp/tcp_transport.hpp"
@@ -18,6 +19,22 @@ std::vector<Address> get_bind_addresses(const std::vector<Address>& advertised_a
     return {asio::ip::address_v6::any()};
   }
   return {asio::ip::address_v4::any()};
+}
+
+std::optional<InterfaceAddress> find_named_interface(
+    const std::vector<InterfaceAddress>& local_addresses, const NetworkOptions& options) {
+  // A name server that does not answer delays each level of the spawn tree by this much.
+  constexpr std::chrono::milliseconds kLookupTimeout{250};
+  if (!options.interface.empty() || options.own_host_names.empty() ||
+      select_addresses(local_addresses, {}).size() == 1) {
+    return std::nullopt;
+  }
+  for (const std::string& name : options.own_host_names) {
+    if (auto match = find_interface(local_addresses, resolve_host_within(name, kLookupTimeout))) {
+      return match;
+    }
+  }
+  return std::nullopt;
 }
 
 // OpenSSL initializes on `context` while the caller opens sockets and starts processes.
@@ -81,7 +98,8 @@ Network::Network(asio::io_context& main_context, asio::io_context& monitor_conte
     : state_(std::make_unique<State>()) {
   state_->tls = create_tls_context(monitor_context, options);
   const auto local_addresses = list_interface_addresses();
-  AddressCache& address_cache = state_->address_cache.emplace(local_addresses);
+  const auto named_interface = find_named_interface(local_addresses, options);
+  AddressCache& address_cache = state_->address_cache.emplace(local_addresses, named_interface);
   for (const Service service :
        {Service::kLaunch, Service::kMembership, Service::kMesh, Service::kClient}) {
     const auto transport = std::make_shared<TcpTransport>(
@@ -97,7 +115,11 @@ Network::Network(asio::io_context& main_context, asio::io_context& monitor_conte
       [state = state_.get()](uint8_t service, os::FileDescriptor socket) {
         state->tcp_transports.at(service)->post_accepted_socket(std::move(socket));
       });
-  const auto addresses = select_addresses(local_addresses, options.interface);
+  auto addresses = select_addresses(local_addresses, options.interface);
+  if (named_interface) {
+    std::erase(addresses, named_interface->address);
+    addresses.insert(addresses.begin(), named_interface->address);
+  }
   const uint16_t port = state_->listener->bind_port(get_bind_addresses(addresses, options),
                                                     options.first_port, options.last_port);
   state_->endpoint = make_endpoint(addresses, port);

@@ -32,6 +32,9 @@ struct NetworkOptions {
   uint64_t incarnation = 0;
   // An interface name or a CIDR block. Empty: every interface.
   std::string interface;
+  // Without `interface`, links prefer the network of the first of these names or address literals
+  // that resolves to an address of this host.
+  std::vector<std::string> own_host_names;
   // Inclusive. 0: a port that the kernel chooses.
   uint16_t first_port = 0;
   uint16_t last_port = 0;

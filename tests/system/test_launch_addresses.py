@@ -4,7 +4,8 @@ import contextlib
 import socket
 
 import psutil
-from harness import wait_until
+import pytest
+from harness import BANYAN_BENCH, wait_until
 
 WAIT_FOR_FILE = ["sh", "-c", 'echo started; until [ -e "$0" ]; do sleep 0.05; done']
 
@@ -30,6 +31,53 @@ def test_unreachable_first_address_is_skipped(banyan, mock_ssh, network):
     options = ["--ssh-command", mock_ssh.path, "--hosts", "n[1-3]", "--spawn-concurrency", 1]
     result = banyan.run_job(*options, "--ppn", 1, "echo", "ran", prefix=network.launch_host.prefix)
     assert result.assert_success().stdout == "ran\n" * 3
+
+
+def add_second_network(network, includes_launch_host):
+    """Gives host N the address 198.51.100.N on ib0, which it lists after eth0."""
+    network.launch_host.run_script("ip link add fabric type bridge; ip link set fabric up")
+    if includes_launch_host:
+        network.launch_host.run_script("ip address add 198.51.100.254/24 dev fabric")
+    for number, host in enumerate(network.hosts, start=1):
+        network.launch_host.run_script(
+            f"ip link add fabric{number} type veth peer name ib0 netns {host.pid};"
+            f"ip link set fabric{number} master fabric up"
+        )
+        host.run_script(f"ip address add 198.51.100.{number}/24 dev ib0; ip link set ib0 up")
+
+
+@pytest.mark.parametrize(
+    ("naming", "includes_launch_host"),
+    [("literal", True), ("hosts_file", True), ("hosts_file", False), ("ssh_alias", True)],
+)
+def test_links_use_the_network_of_the_host_names(
+    banyan, mock_ssh, network, tmp_path, naming, includes_launch_host
+):
+    hosts = [network.add_host() for _ in range(4)]
+    add_second_network(network, includes_launch_host)
+    addresses = [f"198.51.100.{number}" for number in range(1, 5)]
+    names = addresses if naming == "literal" else [f"n{number}-ib" for number in range(1, 5)]
+    entries = [f"{address} {name}\n" for address, name in zip(addresses, names, strict=True)]
+    (tmp_path / "hosts").write_text("".join(entries) if naming == "hosts_file" else "")
+    for name, address, host in zip(names, addresses, hosts, strict=True):
+        server_address = address if naming == "ssh_alias" else host.address
+        mock_ssh.set_login_script(
+            name,
+            f"export SSH_CONNECTION='192.0.2.1 50000 {server_address} 22';"
+            f'exec nsenter --target={host.pid} --net sh -c "$*"',
+        )
+    use_hosts_file = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"']
+    script = '"$0" wireup --pattern all >&2 && ss --tcp --numeric --no-header state established'
+    result = banyan.run_job(
+        *("--ssh-command", mock_ssh.path, "--hosts", ",".join(names), "--radix", 2, "--ppn", 1),
+        *("sh", "-c", script, BANYAN_BENCH),
+        prefix=[*network.launch_host.prefix, *use_hosts_file, tmp_path / "hosts"],
+    )
+    peers = {
+        line.split()[-1].rpartition(":")[0] for line in result.assert_success().stdout.splitlines()
+    }
+    assert len(peers & set(addresses)) >= 2
+    assert peers - set(addresses) == {"198.51.100.254" if includes_launch_host else "192.0.2.1"}
 
 
 def test_name_of_the_launch_host_need_not_resolve(banyan, mock_ssh, network):

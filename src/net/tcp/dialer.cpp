@@ -27,6 +27,9 @@ Dialer::Dialer(ConnectionContext& context, Connection::Observer& observer,
   const auto ranking = address_cache.rank_addresses(host_addresses_);
   untried_addresses_.assign(ranking.addresses.begin(), ranking.addresses.end());
   if (ranking.is_first_verified) verified_address_ = ranking.addresses.front();
+  if (ranking.is_first_verified || ranking.is_first_on_named_subnet) {
+    preferred_address_ = ranking.addresses.front();
+  }
   start_attempt();
 }
 
@@ -39,7 +42,7 @@ void Dialer::start_attempt() {
     stagger_timer_.cancel();
     return;
   }
-  stagger_timer_.start(address == verified_address_ ? kLongStaggerDelay : kStaggerDelay,
+  stagger_timer_.start(address == preferred_address_ ? kLongStaggerDelay : kStaggerDelay,
                        [this] { handle_stagger_timeout(); });
 }
 

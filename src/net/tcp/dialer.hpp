@@ -29,11 +29,11 @@ class Dialer {
   // Returns the failure of the whole link, once that is certain.
   std::optional<Failure> handle_failure(Connection& attempt, CloseReason reason,
                                         const std::string& detail);
+  bool has_connected_attempt() const;
 
  private:
   void start_attempt();
   void handle_stagger_timeout();
-  bool has_connected_attempt() const;
 
   ConnectionContext& context_;
   Connection::Observer& observer_;
@@ -43,6 +43,7 @@ class Dialer {
   std::vector<Address> host_addresses_;
   uint16_t port_;
   std::optional<Address> verified_address_;
+  std::optional<Address> preferred_address_;
   std::deque<Address> untried_addresses_;
   std::vector<std::shared_ptr<Connection>> attempts_;
   Timer stagger_timer_;

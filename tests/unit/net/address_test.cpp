@@ -50,5 +50,18 @@ TEST(AddressTest, CachePrefersTheNetworkThatWorkedAndAvoidsLocalAddresses) {
   EXPECT_FALSE(ranking.is_first_verified);
 }
 
+TEST(AddressTest, CachePrefersTheNamedSubnetAndThenTheOrderOfTheHost) {
+  AddressCache cache(make_interfaces(),
+                     InterfaceAddress{"eth0", make_address("10.1.0.7"), 96 + 16});
+  // The launch host is reachable only over another network.
+  cache.record_success(parse_addresses({"192.168.0.1"}), make_address("192.168.0.1"));
+  const auto ranking = cache.rank_addresses(parse_addresses({"192.168.0.9", "10.1.9.9"}));
+  EXPECT_EQ(ranking.addresses, parse_addresses({"10.1.9.9", "192.168.0.9"}));
+  EXPECT_TRUE(ranking.is_first_on_named_subnet);
+  const auto routed_host = parse_addresses({"172.20.0.9", "192.168.0.9", "10.2.0.9"});
+  EXPECT_EQ(cache.rank_addresses(routed_host).addresses, routed_host);
+  EXPECT_FALSE(cache.rank_addresses(routed_host).is_first_on_named_subnet);
+}
+
 }  // namespace
 }  // namespace banyan::net

@@ -1,5 +1,6 @@
 #include "cli/job_request.hpp"
 
+#include <paths.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -13,6 +14,7 @@
 #include <memory>
 #include <system_error>
 
+#include "cli/stdio/output_keywords.hpp"
 #include "cli/usage_error.hpp"
 #include "core/base/placeholders.hpp"
 #include "core/topology/job_map.hpp"
@@ -129,6 +131,9 @@ class JobPlanner {
     job.file_mode_mask = get_file_mode_mask();
     job.binding = make_binding(request_);
     job.has_input = request_.forwards_input && member_index_ == 0 && !is_stdin_null_device();
+    job.is_unbuffered = request_.is_unbuffered;
+    job.filter_timeout_ms =
+        std::chrono::ceil<std::chrono::milliseconds>(request_.filter_timeout).count();
     route_output(request_.stdout_pattern, job.stdout_path, plan.stdout_path);
     route_output(
         request_.stderr_pattern.empty() ? request_.stdout_pattern : request_.stderr_pattern,
@@ -184,7 +189,11 @@ class JobPlanner {
   // appends from several nodes overwrite each other on NFS.
   void route_output(const std::string& pattern, std::string& rank_path,
                     std::string& launcher_path) const {
-    if (pattern.empty()) return;
+    if (pattern.empty() || pattern == kLauncherStreamPattern) return;
+    if (pattern == kDiscardPattern) {
+      rank_path = _PATH_DEVNULL;
+      return;
+    }
     std::string letters;
     expand_placeholders(pattern, [&](char letter) {
       letters += letter;

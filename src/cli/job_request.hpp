@@ -38,6 +38,8 @@ struct JobRequest {
   bool forwards_input = true;
   std::string stdout_pattern;
   std::string stderr_pattern;  // empty: stdout_pattern
+  bool is_unbuffered = false;
+  Duration filter_timeout = std::chrono::milliseconds(wire::JobSpecT().filter_timeout_ms);
   bool is_ensemble = false;
 };
 

@@ -19,13 +19,6 @@ constexpr Duration kRootTimeout = std::chrono::seconds(8);
 // After a second termination signal. The root sends a heartbeat every second.
 constexpr Duration kForcedRootTimeout = std::chrono::seconds(2);
 constexpr Duration kProgressDelay = std::chrono::seconds(1);
-constexpr Duration kSuspendPollInterval = std::chrono::milliseconds(10);
-
-bool is_signal_ignored(int signal_number) {
-  struct sigaction action {};
-  ::sigaction(signal_number, nullptr, &action);
-  return action.sa_handler == SIG_IGN;
-}
 
 }  // namespace
 
@@ -42,7 +35,10 @@ Launcher::Launcher(asio::io_context& context, Scheduler& scheduler, os::FileDesc
       root_timer_(scheduler),
       time_limit_timer_(scheduler),
       progress_timer_(scheduler),
-      suspend_timer_(scheduler) {
+      suspension_(
+          context, scheduler,
+          {.signal_ranks = std::bind_front(&Launcher::signal_jobs, this),
+           .has_unsent_requests = [this] { return stream_ && stream_->get_queued_bytes() > 0; }}) {
   add_frame_handlers();
   stream_.emplace(context, std::move(root_socket),
                   net::FrameStream::Callbacks{
@@ -52,7 +48,6 @@ Launcher::Launcher(asio::io_context& context, Scheduler& scheduler, os::FileDesc
     signals_.add(signal_number);
   }
   if (!is_signal_ignored(SIGHUP)) signals_.add(SIGHUP);  // nohup ignores it
-  if (!is_signal_ignored(SIGTSTP)) signals_.add(SIGTSTP);
   std::signal(SIGPIPE, SIG_IGN);
   watch_signals();
   watch_root();
@@ -130,9 +125,12 @@ void Launcher::handle_phase_ended(const wire::PhaseEndedT& phase) {
   progress_timer_.cancel();
   console_.show_progress({});
   if (!running_jobs_.at(phase.job_id)->has_input) return;
-  input_.emplace(context_, [this, job_id = phase.job_id](Bytes data) {
-    send_frame(make_frame(wire::RankInputT{.job_id = job_id}, std::move(data)));
-  });
+  input_.emplace(
+      context_,
+      [this, job_id = phase.job_id](Bytes data) {
+        send_frame(make_frame(wire::RankInputT{.job_id = job_id}, std::move(data)));
+      },
+      std::bind_front(&Launcher::handle_read_error, this));
 }
 
 void Launcher::handle_job_finished(wire::JobFinishedT message) {
@@ -172,6 +170,14 @@ void Launcher::handle_write_error(OutputStream stream, int error_number) {
              SIGTERM);
 }
 
+// The job continues, because rank 0 may not read its input at all.
+void Launcher::handle_read_error(int error_number) {
+  const std::string reason = "cannot read stdin: " + std::generic_category().message(error_number);
+  console_.write_message(reason);
+  reported_reasons_.insert(reason);
+  record_cause({kLaunchFailureStatus, reason});
+}
+
 void Launcher::set_reading_paused(bool is_paused) {
   is_reading_paused_ = is_paused;
   if (stream_) stream_->set_reading_paused(is_paused);
@@ -191,26 +197,9 @@ void Launcher::signal_jobs(int signal_number) {
   }
 }
 
-// Stops this process once its requests are written, and continues the ranks when it is continued.
-void Launcher::suspend_process() {
-  suspend_timer_.start(kSuspendPollInterval, [this] {
-    if (stream_ && stream_->get_queued_bytes() > 0) {
-      suspend_process();
-      return;
-    }
-    std::raise(SIGSTOP);
-    signal_jobs(SIGCONT);
-  });
-}
-
 void Launcher::handle_signal(int signal_number) {
   if (signal_number == SIGUSR1 || signal_number == SIGUSR2) {
     signal_jobs(signal_number);
-    return;
-  }
-  if (signal_number == SIGTSTP) {
-    signal_jobs(SIGSTOP);
-    suspend_process();
     return;
   }
   console_.enable_stall_timeout();

@@ -12,6 +12,7 @@
 #include "cli/results/run_result.hpp"
 #include "cli/stdio/console.hpp"
 #include "cli/stdio/input_forwarder.hpp"
+#include "cli/stdio/suspension.hpp"
 #include "net/local/frame_stream.hpp"
 #include "wire/dispatcher.hpp"
 #include "wire/job_spec_generated.h"
@@ -44,9 +45,9 @@ class Launcher {
   void handle_phase_ended(const wire::PhaseEndedT& phase);
   void report_member_failure(uint32_t member_index, const std::string& reason);
   void signal_jobs(int signal_number);
-  void suspend_process();
   void handle_job_finished(wire::JobFinishedT message);
   void handle_write_error(OutputStream stream, int error_number);
+  void handle_read_error(int error_number);
   void set_reading_paused(bool is_paused);
   void watch_signals();
   void handle_signal(int signal_number);
@@ -68,7 +69,7 @@ class Launcher {
   Timer root_timer_;
   Timer time_limit_timer_;
   Timer progress_timer_;
-  Timer suspend_timer_;
+  Suspension suspension_;
   std::map<JobId, const wire::JobSpecT*> running_jobs_;
   std::set<JobId> starting_jobs_;
   std::set<std::string> reported_reasons_;

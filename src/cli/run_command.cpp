@@ -1,6 +1,7 @@
 #include "cli/run_command.hpp"
 
 #include <fmt/format.h>
+#include <paths.h>
 
 #include <filesystem>
 #include <set>
@@ -67,6 +68,8 @@ int execute_plan(const RunRequest& request, const Placement& placement, const La
   std::optional<ReportFile> trace_file;
   if (request.report_path) report_file.emplace("--report", *request.report_path);
   if (request.trace_path) trace_file.emplace("--trace", *request.trace_path);
+  if (report_file) report_file->check_separate(plan.output_files, trace_file);
+  if (trace_file) trace_file->check_separate(plan.output_files, report_file);
 
   const RunResult result = run_launch();
 
@@ -97,7 +100,8 @@ int run_on_resident_tree(const RunRequest& request) {
 // Every member has a rank 0, which truncates its files when it starts.
 void check_separate_output_files(const wire::JobSpecT& first, const wire::JobSpecT& second) {
   for (const auto path : {&wire::JobSpecT::stdout_path, &wire::JobSpecT::stderr_path}) {
-    if ((first.*path).empty() || first.*path != second.*path) continue;
+    if ((first.*path).empty() || first.*path == _PATH_DEVNULL || first.*path != second.*path)
+      continue;
     throw UsageError(
         "members would overwrite each other's output files {:?}; add {{member}} to the pattern",
         first.*path);
@@ -116,7 +120,9 @@ LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
   if (plan.jobs.size() > 1) check_separate_output_files(plan.jobs[0].spec, plan.jobs[1].spec);
   plan.line_options.has_labels = request.has_labels;
   // No other rank can split a single rank's lines, so its progress output need not be held back.
-  if (placement.rank_count == 1 && !request.has_labels) plan.line_options.max_line_bytes = 0;
+  if (request.job.is_unbuffered || (placement.rank_count == 1 && !request.has_labels)) {
+    plan.line_options.max_line_bytes = 0;
+  }
   if (request.is_dry_run) return plan;
   for (const JobPlan& job : plan.jobs) plan.output_files.add_job(job, plan.line_options);
   return plan;

@@ -131,3 +131,27 @@ def test_sigterm_still_ends_a_node_of_a_slurm_job(banyan, role):
     job.wait_for_output("ready")
     getattr(job, f"find_{role}")(0).terminate()
     job.wait_for_exit().assert_failure(125, "node 0")
+
+
+def test_sigcont_right_after_sigtstp_leaves_nothing_stopped(banyan):
+    job = start_ranks(banyan, "trap 'echo alive' USR1", start_new_session=False, process_group=0)
+    for index, gap_s in enumerate([0, 0.0001, 0.001, 0.005, 0.01, 0.011, 0.02]):
+        job.process.send_signal(signal.SIGTSTP)
+        time.sleep(gap_s)
+        job.process.send_signal(signal.SIGCONT)
+        time.sleep(0.05)
+        job.process.send_signal(signal.SIGUSR1)
+        job.wait_for_output("alive", 2 * (index + 1))
+    finish_ranks(job).assert_success()
+
+
+@pytest.mark.parametrize("placement", ["-n 4", "--local-nodes 2"])
+def test_sigint_to_the_group_during_the_launch_is_the_only_cause(banyan, placement):
+    options = {"prefix": ["env", "--default-signal"]}
+    duration_s = banyan.run_job(*placement.split(), "true", **options).duration_s
+    for _ in range(60):
+        job = banyan.start_job(*placement.split(), "sleep", 600, **options)
+        time.sleep(random.random() ** 2 * duration_s)
+        os.killpg(job.process.pid, signal.SIGINT)
+        result = job.wait_for_exit(timeout_s=4)
+        assert result.exit_status in (130, -signal.SIGINT), result.stderr

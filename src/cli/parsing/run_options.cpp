@@ -5,6 +5,7 @@
 #include "cli/parsing/placement_options.hpp"
 #include "cli/parsing/text_file.hpp"
 #include "cli/resident/command_options.hpp"
+#include "cli/stdio/output_keywords.hpp"
 #include "core/base/types.hpp"
 #include "os/process/environment.hpp"
 
@@ -110,12 +111,25 @@ void add_job_options(CLI::App& command, RunRequest& request) {
 void add_stream_options(CLI::App& command, RunRequest& request) {
   command.option_defaults()->group("Input and output");
   command.add_flag("-l,--label", request.has_labels, "Prefix each output line with its rank");
-  command
-      .add_option("--output", request.job.stdout_pattern, "Write output to files; %t is the rank")
-      ->type_name("PATTERN");
-  command
-      .add_option("--error", request.job.stderr_pattern, "The same for stderr (default: --output)")
-      ->type_name("PATTERN");
+  command.add_flag("--unbuffered", request.job.is_unbuffered,
+                   "Give each rank a terminal as stdout, and forward partial lines too");
+  const auto add_output_option = [&](const std::string& name, std::string& pattern,
+                                     const std::string& description) {
+    const auto apply_value = [name, &pattern, &request](const std::string& value) {
+      const OutputDirective directive = parse_output_directive(name, value);
+      pattern = directive.pattern;
+      request.has_labels |= directive.has_labels;
+      request.job.is_unbuffered |= directive.is_unbuffered;
+    };
+    command.add_option_function<std::string>(name, apply_value, description)->type_name("PATTERN");
+  };
+  add_output_option("--output", request.job.stdout_pattern,
+                    "Write output to files; %t is the rank");
+  add_output_option("--error", request.job.stderr_pattern,
+                    "The same for stderr (default: --output)");
+  add_option(command, "--filter-timeout", "TIME", request.job.filter_timeout,
+             parse_positive_duration,
+             "Limit for output filters that outlast their rank (default: 60s)");
   add_option(command, "--stdin", "0|none", request.job.forwards_input,
              make_choice_parser<bool>({{"0", true}, {"none", false}}),
              "The rank that reads stdin (default: 0)");

@@ -1,5 +1,7 @@
 #include "cli/results/report.hpp"
 
+#include <sys/stat.h>
+
 #include <cerrno>
 #include <nlohmann/json.hpp>
 #include <system_error>
@@ -7,6 +9,7 @@
 #include "cli/usage_error.hpp"
 #include "core/job/job_protocol.hpp"
 #include "core/topology/job_map.hpp"
+#include "os/io/io.hpp"
 
 namespace banyan::cli {
 namespace {
@@ -84,17 +87,39 @@ Json convert_members(const LaunchPlan& plan, const RunResult& result) {
 }  // namespace
 
 ReportFile::ReportFile(std::string_view option_name, std::string path)
-    : path_(std::move(path)), file_(path_) {
+    : option_name_(option_name), path_(std::move(path)), file_(open_result_file(path_)) {
   if (!file_) {
     throw UsageError("{}: cannot write {}: {}", option_name, path_,
                      std::generic_category().message(errno));
   }
 }
 
+bool ReportFile::is_standard_stream() const {
+  return os::is_same_regular_file(file_.get(), STDOUT_FILENO) ||
+         os::is_same_regular_file(file_.get(), STDERR_FILENO);
+}
+
+void ReportFile::check_separate(const OutputFiles& output_files,
+                                const std::optional<ReportFile>& other) const {
+  if (output_files.contains_file(file_.get())) {
+    throw UsageError("{}: {} is also the file of --output or --error", option_name_, path_);
+  }
+  if (other && os::is_same_regular_file(file_.get(), other->file_.get())) {
+    throw UsageError("{}: {} is also the file of {}", option_name_, path_, other->option_name_);
+  }
+}
+
 void ReportFile::write_content(const std::string& content) {
-  file_ << content << '\n';
-  file_.close();
-  if (!file_) throw std::system_error(errno, std::generic_category(), "cannot write " + path_);
+  struct stat status {};
+  if (::fstat(file_.get(), &status) == 0 && S_ISREG(status.st_mode) && status.st_size > 0 &&
+      !is_standard_stream()) {
+    throw std::system_error(EEXIST, std::generic_category(),
+                            fmt::format("{}: another process has written {}", option_name_, path_));
+  }
+  int error_number = os::write_fully(file_.get(), content + '\n');
+  if (::close(file_.release()) != 0 && error_number == 0) error_number = errno;
+  if (error_number == 0) return;
+  throw std::system_error(error_number, std::generic_category(), "cannot write " + path_);
 }
 
 std::string format_report(const Placement& placement, const LaunchPlan& plan,

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <chrono>
-#include <fstream>
 #include <string>
 
 #include "cli/launch_plan.hpp"
@@ -22,12 +21,18 @@ class ReportFile {
   // Creates the file. Throws UsageError, so that a wrong path is refused before the launch.
   ReportFile(std::string_view option_name, std::string path);
 
-  // Closes the file. Throws std::system_error.
+  // Throws UsageError if this is also one of the other files.
+  void check_separate(const OutputFiles& output_files,
+                      const std::optional<ReportFile>& other) const;
+  // Closes the file. Throws std::system_error, also if it holds what another process has written.
   void write_content(const std::string& content);
 
  private:
+  bool is_standard_stream() const;
+
+  std::string option_name_;
   std::string path_;
-  std::ofstream file_;
+  os::FileDescriptor file_;
 };
 
 }  // namespace banyan::cli

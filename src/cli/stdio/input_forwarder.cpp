@@ -14,12 +14,14 @@ constexpr size_t kChunkSize = size_t{64} << 10;
 constexpr size_t kWindowSize = size_t{512} << 10;
 constexpr std::chrono::milliseconds kForegroundPollInterval{100};
 
-void copy_input(const os::FileDescriptor& destination) {
+void copy_input(const os::FileDescriptor& destination,
+                const std::shared_ptr<std::atomic<int>>& error_number) {
   // With SIGTTIN blocked, a read of the terminal from the background fails with EIO instead of
   // stopping the process.
   sigset_t all_signals;
   sigfillset(&all_signals);
   ::pthread_sigmask(SIG_BLOCK, &all_signals, nullptr);
+  const bool is_terminal = ::isatty(STDIN_FILENO) != 0;
   std::array<char, kChunkSize> buffer;
   while (true) {
     const ssize_t size = ::read(STDIN_FILENO, buffer.data(), buffer.size());
@@ -32,6 +34,8 @@ void copy_input(const os::FileDescriptor& destination) {
     } else if (size < 0 && errno == EIO && ::tcgetpgrp(STDIN_FILENO) > 0) {
       std::this_thread::sleep_for(kForegroundPollInterval);
     } else {
+      // A terminal's hangup is the end of its input.
+      if (size < 0 && !is_terminal) *error_number = errno;
       return;
     }
   }
@@ -39,11 +43,15 @@ void copy_input(const os::FileDescriptor& destination) {
 
 }  // namespace
 
-InputForwarder::InputForwarder(asio::io_context& context, std::function<void(Bytes)> send_input)
-    : socket_(context), send_input_(std::move(send_input)), buffer_(kChunkSize) {
+InputForwarder::InputForwarder(asio::io_context& context, std::function<void(Bytes)> send_input,
+                               std::function<void(int)> on_error)
+    : socket_(context),
+      send_input_(std::move(send_input)),
+      on_error_(std::move(on_error)),
+      buffer_(kChunkSize) {
   auto [read_end, write_end] = os::create_socket_pair();
   socket_.assign(read_end.release());
-  std::thread(copy_input, std::move(write_end)).detach();
+  std::thread(copy_input, std::move(write_end), error_number_).detach();
   read_input();
 }
 
@@ -57,6 +65,7 @@ void InputForwarder::read_input() {
   is_reading_ = true;
   socket_.async_read_some(asio::buffer(buffer_), [this](const std::error_code& error, size_t size) {
     unacknowledged_bytes_ += size;
+    if (error && *error_number_ != 0) on_error_(*error_number_);
     send_input_(Bytes::copy_from({buffer_.data(), size}));
     if (error) return;
     is_reading_ = false;

@@ -2,7 +2,9 @@
 
 #include <asio/io_context.hpp>
 #include <asio/posix/stream_descriptor.hpp>
+#include <atomic>
 #include <functional>
+#include <memory>
 #include <vector>
 
 #include "wire/bytes.hpp"
@@ -14,9 +16,10 @@ namespace banyan::cli {
 // socket.
 class InputForwarder {
  public:
-  // send_input receives empty data at the end of the input. `context` must not run after the
-  // forwarder's destruction.
-  InputForwarder(asio::io_context& context, std::function<void(Bytes data)> send_input);
+  // send_input receives empty data at the end of the input; on_error precedes that if a read has
+  // failed. `context` must not run after the forwarder's destruction.
+  InputForwarder(asio::io_context& context, std::function<void(Bytes data)> send_input,
+                 std::function<void(int error_number)> on_error);
 
   void acknowledge_bytes(size_t size_bytes);
 
@@ -25,6 +28,8 @@ class InputForwarder {
 
   asio::posix::stream_descriptor socket_;
   std::function<void(Bytes)> send_input_;
+  std::function<void(int)> on_error_;
+  std::shared_ptr<std::atomic<int>> error_number_ = std::make_shared<std::atomic<int>>();
   std::vector<uint8_t> buffer_;
   size_t unacknowledged_bytes_ = 0;
   bool is_reading_ = false;  // stays true after the end of the input

@@ -3,12 +3,27 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <system_error>
 
 #include "cli/usage_error.hpp"
 #include "os/io/io.hpp"
 
 namespace banyan::cli {
+
+os::FileDescriptor open_result_file(const std::string& path) {
+  os::FileDescriptor file(
+      ::open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, DEFFILEMODE));
+  if (!file) return file;
+  for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
+    if (os::is_same_regular_file(file.get(), stream)) {
+      return os::FileDescriptor(::fcntl(stream, F_DUPFD_CLOEXEC, 0));
+    }
+  }
+  // EINVAL: it is no regular file.
+  if (::ftruncate(file.get(), 0) != 0 && errno != EINVAL) return {};
+  return file;
+}
 
 struct OutputFiles::File {
   File(std::string file_path, const LineOptions& options)
@@ -17,8 +32,7 @@ struct OutputFiles::File {
                   [this](OutputStream, std::string_view text) {
                     if (error_number == 0) error_number = os::write_fully(descriptor.get(), text);
                   }),
-        descriptor(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND | O_CLOEXEC,
-                          DEFFILEMODE)) {
+        descriptor(open_result_file(path)) {
     if (!descriptor) {
       throw UsageError("cannot create the output file {}: {}", path,
                        std::generic_category().message(errno));
@@ -44,6 +58,12 @@ void OutputFiles::add_job(const JobPlan& job, const LineOptions& options) {
     if (!file) file = std::make_shared<File>(path, options);
     files_[{job.spec.job_id, stream}] = file;
   }
+}
+
+bool OutputFiles::contains_file(int descriptor) const {
+  return std::ranges::any_of(files_by_path_, [&](const auto& entry) {
+    return os::is_same_regular_file(entry.second->descriptor.get(), descriptor);
+  });
 }
 
 void OutputFiles::write_output(const OutputSource& source, std::string_view data) {

@@ -9,6 +9,10 @@
 
 namespace banyan::cli {
 
+// Creates or truncates a file. If the launcher's stdout or stderr already is that file, it returns
+// a duplicate instead, so that neither overwrites the other. Sets errno on failure.
+os::FileDescriptor open_result_file(const std::string& path);
+
 // The output files that the launcher writes. Jobs and streams with the same path share a file.
 // Writes block, which stops the launcher from reading further output.
 class OutputFiles {
@@ -16,6 +20,8 @@ class OutputFiles {
   // Creates the job's files. Throws UsageError.
   void add_job(const JobPlan& job, const LineOptions& options);
 
+  // Whether one of the files is the regular file that `descriptor` refers to.
+  bool contains_file(int descriptor) const;
   bool has_file(const OutputSource& source) const {
     return files_.contains({source.job_id, source.stream});
   }

@@ -300,6 +300,15 @@ void JobRunner::on_rank_output(JobId job_id, Rank rank, bool is_stderr, Bytes da
   update_output_pause();
 }
 
+void JobRunner::on_output_lost(JobId job_id, Rank rank, const std::string& cause) {
+  Run* run = find_run(job_id);
+  if (run == nullptr) return;
+  add_failure(*run, {.job_id = job_id,
+                     .rank = rank,
+                     .exit_status = kLaunchFailureStatus,
+                     .cause = "lost output: " + cause});
+}
+
 void JobRunner::update_output_pause() {
   const bool is_full =
       tree_.reporter.get_unacknowledged_bytes(Lane::kOutput) >= output_window_bytes_;

@@ -33,6 +33,8 @@ class RankEvents {
   virtual void on_rank_exited(JobId job_id, Rank rank, RankExit exit) = 0;
   // `data` is as in wire::RankOutput.
   virtual void on_rank_output(JobId job_id, Rank rank, bool is_stderr, Bytes data) = 0;
+  // Fails the job without ending it.
+  virtual void on_output_lost(JobId job_id, Rank rank, const std::string& cause) = 0;
   // `text` omits the host, and values that differ between nodes: the root merges equal texts.
   virtual void on_job_warning(JobId /*job_id*/, const std::string& /*text*/) {}
   // Follows every start_ranks, also a failed one: all started ranks have exited, their remaining

@@ -7,20 +7,12 @@
 #include <asio/post.hpp>
 #include <csignal>
 
-#include "os/process/descendants.hpp"
-
 namespace banyan {
 namespace {
 
 using std::chrono::milliseconds;
 
 constexpr milliseconds kSpawnFlushTimeout{100};
-constexpr milliseconds kOutputGracePeriod{1000};
-// Backpressure extends the grace period, but not for a descendant that writes without end.
-constexpr size_t kMaxLateOutputSizePerRank = size_t{1} << 20;
-// The delay doubles. A descendant that outlasts the maximum does not respond to SIGKILL.
-constexpr milliseconds kFirstKillRetryDelay{1};
-constexpr milliseconds kMaxKillRetryDelay{2048};
 
 }  // namespace
 
@@ -30,6 +22,7 @@ JobProcesses::JobProcesses(RankHostContext& context, const Job& job)
       job_id_(job.id),
       spawner_(std::make_shared<RankSpawner>(job, context.node, context.machine_node_count,
                                              context.node_environment)),
+      filter_timeout_(job.spec.filter_timeout_ms),
       timer_(context.io_context) {
   for (const Rank rank : job.local_ranks.to_vector()) ranks_.push_back({.rank = rank});
 }
@@ -51,7 +44,7 @@ void JobProcesses::signal_ranks(int signal_number) {
 
 void JobProcesses::poll_ranks(const IndexSet& ranks) {
   // A rank can run, and terminate, before the result of its spawn has reached this thread.
-  if (spawning_count_ > 0) context_.spawn_pool.flush_continuations(kSpawnFlushTimeout);
+  if (spawning_count_ > 0) context_.spawn_pool.flush_continuations(job_id_, kSpawnFlushTimeout);
 
   std::vector<pollfd> requests;
   requests.reserve(ranks_.size());
@@ -84,10 +77,12 @@ void JobProcesses::watch_rank(LocalRank& local, SpawnedRank spawned) {
   local.group_killer = std::move(spawned.group_killer);
   local.running = std::make_unique<RunningProcess>(context_.io_context, std::move(spawned.process));
   ++running_count_;
-  if (requests[0].revents != POLLHUP) {
+  if (spawned.stdout_file) {
+    start_copier(local, std::move(spawned.stdout_pipe), std::move(spawned.stdout_file));
+  } else if (spawned.stdout_pipe && requests[0].revents != POLLHUP) {
     watch_pipe(local, std::move(spawned.stdout_pipe), false);
   }
-  if (requests[1].revents != POLLHUP) {
+  if (spawned.stderr_pipe && requests[1].revents != POLLHUP) {
     watch_pipe(local, std::move(spawned.stderr_pipe), true);
   }
   if (requests[2].revents == 0) {
@@ -120,14 +115,33 @@ void JobProcesses::watch_pipe(LocalRank& local, os::FileDescriptor read_end, boo
     if (job_ != nullptr) context_.events.on_rank_output(job_id_, rank, is_stderr, std::move(data));
   });
   callbacks.on_closed = bind_weakly([this] {
-    --open_pipe_count_;
+    --open_stream_count_;
     advance_state();
   });
-  ++open_pipe_count_;
+  ++open_stream_count_;
   local.pipes.push_back(std::make_shared<OutputPipe>(context_.io_context, std::move(read_end),
                                                      context_.flow_control, job_id_,
                                                      std::move(callbacks)));
   local.pipes.back()->wait_for_data();
+}
+
+void JobProcesses::start_copier(LocalRank& local, os::FileDescriptor terminal,
+                                os::FileDescriptor file) {
+  const auto on_finished = bind_weakly([this, rank = local.rank](int error_number) {
+    if (error_number != 0 && job_ != nullptr) {
+      context_.events.on_output_lost(
+          job_id_, rank, "cannot write its file: " + std::generic_category().message(error_number));
+    }
+    --open_stream_count_;
+    advance_state();
+  });
+  try {
+    local.copier = std::make_unique<OutputCopier>(context_.io_context, std::move(terminal),
+                                                  std::move(file), on_finished);
+    ++open_stream_count_;
+  } catch (const std::system_error& error) {
+    fail_start(local, {kLaunchFailureStatus, error.what()});
+  }
 }
 
 void JobProcesses::detach_rank(LocalRank& local) {
@@ -158,65 +172,6 @@ void JobProcesses::report_exit(LocalRank& local, bool may_defer) {
   }
   --running_count_;
   advance_state();
-}
-
-void JobProcesses::advance_state() {
-  if (state_ == State::kRunning && !completion_ && spawning_count_ == 0 && running_count_ == 0) {
-    state_ = State::kAwaitingOutput;
-    if (open_pipe_count_ > 0) start_grace_period();
-  }
-  if (state_ == State::kAwaitingOutput &&
-      (open_pipe_count_ == 0 || std::ranges::count(sent_signals_, SIGKILL) > 0)) {
-    start_killing_descendants();
-  }
-  if (state_ == State::kFlushingOutput && open_pipe_count_ == 0) {
-    state_ = State::kDrained;
-    std::erase(context_.removed_jobs, shared_from_this());
-    if (job_ != nullptr) context_.events.on_job_drained(job_id_);
-  }
-}
-
-void JobProcesses::start_grace_period() {
-  timer_.expires_after(kOutputGracePeriod);
-  timer_.async_wait(bind_weakly([this, resume_count = context_.flow_control.get_resume_count()](
-                                    const std::error_code& error) {
-    if (error || state_ != State::kAwaitingOutput) return;
-    const auto& flow_control = context_.flow_control;
-    const bool was_paused =
-        flow_control.is_paused(job_id_) || flow_control.get_resume_count() != resume_count;
-    if (was_paused && late_output_size_ < kMaxLateOutputSizePerRank * ranks_.size()) {
-      start_grace_period();
-    } else {
-      start_killing_descendants();
-      advance_state();
-    }
-  }));
-}
-
-void JobProcesses::start_killing_descendants() {
-  state_ = State::kKillingDescendants;
-  --context_.active_job_count;
-  kill_descendants(kFirstKillRetryDelay);
-}
-
-// With the ranks gone, every remaining descendant is an orphan or below one. An orphan that has
-// replaced its environment belongs to no identifiable job, and is killed when no job is active.
-void JobProcesses::kill_descendants(milliseconds retry_delay) {
-  const size_t orphan_count = os::kill_orphans([this](pid_t pid) {
-    return context_.active_job_count == 0 || has_job_environment(pid, job_id_);
-  });
-  if (orphan_count > 0 && retry_delay <= kMaxKillRetryDelay) {
-    timer_.expires_after(retry_delay);
-    timer_.async_wait(bind_weakly([this, retry_delay](const std::error_code& /*error*/) {
-      kill_descendants(2 * retry_delay);
-      advance_state();
-    }));
-    return;
-  }
-  for (const LocalRank& local : ranks_) {
-    for (const auto& pipe : local.pipes) pipe->close_after_buffered_data();
-  }
-  state_ = State::kFlushingOutput;
 }
 
 }  // namespace banyan

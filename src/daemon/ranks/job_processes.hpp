@@ -2,8 +2,9 @@
 //
 //   kPreparing           until start_ranks
 //   kRunning             until every rank that was executed has exited
-//   kAwaitingOutput      until the pipes close, or for a grace period in which a descendant such as
-//                        `tee` can write its last output
+//   kAwaitingOutput      until the pipes close and no descendant is left, or for a grace period
+//   kAwaitingFilters     until the descendants that consume the ranks' output, such as `tee`, have
+//                        finished, or for JobSpec.filter_timeout_ms; the others are killed
 //   kKillingDescendants  until none of the job's orphans is left
 //   kFlushingOutput      until what the pipes hold is reported
 //   kDrained
@@ -13,6 +14,8 @@
 #include <memory>
 #include <vector>
 
+#include "daemon/ranks/job_descendants.hpp"
+#include "daemon/ranks/output_copier.hpp"
 #include "daemon/ranks/output_pipe.hpp"
 #include "daemon/ranks/rank_spawner.hpp"
 #include "daemon/ranks/spawn_pool.hpp"
@@ -31,7 +34,8 @@ struct RankHostContext {
   NodeEnvironment node_environment;
   std::vector<RankFrontEnd*> front_ends;
   OutputFlowControl flow_control;
-  size_t active_job_count = 0;  // in kRunning or kAwaitingOutput
+  std::shared_ptr<JobDescendants::ActiveTags> active_tags =
+      std::make_shared<JobDescendants::ActiveTags>();
   // Removed jobs stay here until they are drained, since their processes must still be reaped.
   std::vector<std::shared_ptr<class JobProcesses>> removed_jobs;
   SpawnPool spawn_pool{io_context};
@@ -48,13 +52,13 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   void signal_ranks(int signal_number);
   void poll_ranks(const IndexSet& ranks);
   void remove_job();
-  size_t get_rank_count() const { return ranks_.size(); }
 
  private:
   enum class State {
     kPreparing,
     kRunning,
     kAwaitingOutput,
+    kAwaitingFilters,
     kKillingDescendants,
     kFlushingOutput,
     kDrained
@@ -75,6 +79,7 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
     bool is_exit_deferred = false;  // by a front end
     std::unique_ptr<RunningProcess> running;
     std::vector<std::shared_ptr<OutputPipe>> pipes;
+    std::unique_ptr<OutputCopier> copier;
     // For the rank's children, in case the watchdog dies together with the daemon.
     std::optional<os::GroupKiller> group_killer;
   };
@@ -103,6 +108,7 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   void wait_for_exit(LocalRank& local);
   void handle_exit(LocalRank& local);
   void watch_pipe(LocalRank& local, os::FileDescriptor read_end, bool is_stderr);
+  void start_copier(LocalRank& local, os::FileDescriptor terminal, os::FileDescriptor file);
   void fail_start(LocalRank& local, const LaunchError& error);
   void run_completion(const std::optional<LaunchError>& error);
   void detach_rank(LocalRank& local);
@@ -110,8 +116,11 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   void report_exit(LocalRank& local, bool may_defer = true);
 
   void advance_state();
-  void start_grace_period();
-  void start_killing_descendants();
+  void poll_descendants(std::chrono::milliseconds delay);
+  // Returns whether to wait further. If not, it has reported what is cut short.
+  bool await_descendants();
+  std::string get_leftover_name() const;
+  void report_killed_filter(const JobDescendants::Filter& filter, bool is_job_killed);
   void kill_descendants(std::chrono::milliseconds retry_delay);
 
   RankHostContext& context_;
@@ -128,8 +137,12 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   bool is_staging_scheduled_ = false;
   uint32_t spawning_count_ = 0;
   uint32_t running_count_ = 0;
-  uint32_t open_pipe_count_ = 0;
-  size_t late_output_size_ = 0;  // read in kAwaitingOutput
+  uint32_t open_stream_count_ = 0;             // pipes and copiers
+  size_t late_output_size_ = 0;                // read in kAwaitingOutput
+  std::optional<JobDescendants> descendants_;  // from kRunning to kKillingDescendants
+  std::chrono::milliseconds filter_timeout_;
+  std::chrono::milliseconds waiting_time_{};  // since the last exit, without backpressure
+  std::string leftover_name_;                 // of an orphan that outlasted the grace period
   asio::steady_timer timer_;
 };
 

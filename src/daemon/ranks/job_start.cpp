@@ -35,9 +35,11 @@ void JobProcesses::prepare_job(RankHost::Completion completion) {
 
 void JobProcesses::prepare_ranks() {
   const auto on_result = bind_weakly([this](const auto& error) { handle_prepare_result(error); });
-  context_.spawn_pool.submit_tasks({[spawner = spawner_, on_result](os::DescriptorSlots&) {
-    return [on_result, error = spawner->prepare_ranks()] { on_result(error); };
-  }});
+  context_.spawn_pool.submit_tasks(job_id_, {[spawner = spawner_, on_result](os::DescriptorSlots&) {
+                                     return [on_result, error = spawner->prepare_ranks()] {
+                                       on_result(error);
+                                     };
+                                   }});
 }
 
 void JobProcesses::handle_prepare_result(const std::optional<LaunchError>& error) {
@@ -50,7 +52,7 @@ void JobProcesses::handle_prepare_result(const std::optional<LaunchError>& error
 void JobProcesses::start_ranks(RankHost::Completion completion) {
   completion_ = std::move(completion);
   state_ = State::kRunning;
-  ++context_.active_job_count;
+  descendants_.emplace(job_id_, context_.active_tags);
   continue_start();
   advance_state();
 }
@@ -84,7 +86,7 @@ void JobProcesses::stage_ranks() {
       detach_rank(ranks_[--next_local_rank_]);
     }
   }
-  context_.spawn_pool.submit_tasks(std::move(tasks));
+  context_.spawn_pool.submit_tasks(job_id_, std::move(tasks));
 }
 
 void JobProcesses::stage_rank(uint32_t local_rank, std::vector<SpawnPool::Task>& tasks) {
@@ -94,8 +96,17 @@ void JobProcesses::stage_rank(uint32_t local_rank, std::vector<SpawnPool::Task>&
   for (auto* front_end : context_.front_ends) {
     front_end->attach_rank(*job_, local.rank, inheritance);
   }
+  if (inheritance.standard_input) {
+    descendants_->set_input_pipe(os::get_inode_number(inheritance.standard_input->get()));
+  }
+  const bool lacked_terminals = spawner_->lacks_terminals();
   const auto staged = std::make_shared<StagedRank>(
       spawner_->stage_rank(local.rank, local_rank, std::move(inheritance)));
+  descendants_->add_tag(staged->options);
+  if (spawner_->lacks_terminals() && !lacked_terminals) {
+    context_.events.on_job_warning(
+        job_id_, "--unbuffered: no pseudo-terminal is left (kernel.pty.max), so ranks may buffer");
+  }
   const auto on_result = bind_weakly(
       [this, &local](RankSpawner::Result& result) { handle_spawn_result(local, result); });
   tasks.emplace_back([spawner = spawner_, staged, on_result](os::DescriptorSlots& slots) {

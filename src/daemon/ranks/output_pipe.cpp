@@ -1,12 +1,16 @@
 #include "daemon/ranks/output_pipe.hpp"
 
+#include <poll.h>
+
 #include <array>
 
 namespace banyan {
 namespace {
 
 constexpr size_t kReadSize = size_t{64} << 10;
-// Enough to empty a pipe of the default fs.pipe-max-size, 1 MiB, and see its end of file.
+// The default fs.pipe-max-size, and more than a terminal holds.
+constexpr size_t kMaxBufferedSize = size_t{1} << 20;
+// Enough to empty such a pipe and see its end of file.
 constexpr int kMaxBufferedReadCount = 17;
 
 }  // namespace
@@ -26,7 +30,6 @@ void OutputFlowControl::set_job_paused(JobId job_id, bool is_paused) {
 
 // A pipe that is still paused adds itself again.
 void OutputFlowControl::resume_pipes() {
-  ++resume_count_;
   for (const auto& paused_pipe : std::exchange(pipes_, {})) {
     if (const auto pipe = paused_pipe.lock()) pipe->wait_for_data();
   }
@@ -58,8 +61,8 @@ void OutputPipe::read_buffered_data() {
 
 void OutputPipe::close_after_buffered_data() {
   if (!descriptor_.is_open()) return;
-  remaining_size_ = get_buffered_size();
-  if (remaining_size_ == 0U) close();
+  remaining_size_ = kMaxBufferedSize;
+  if (!has_data()) close();
 }
 
 void OutputPipe::close() {
@@ -82,7 +85,7 @@ void OutputPipe::handle_readable() {
 bool OutputPipe::read_once() {
   if (!descriptor_.is_open()) return false;
   // A pause holds back data, but not the end of an empty pipe.
-  if (flow_control_.is_paused(job_id_) && get_buffered_size() > 0) return false;
+  if (flow_control_.is_paused(job_id_) && has_data()) return false;
 
   std::array<uint8_t, kReadSize> buffer;
   std::error_code error;
@@ -94,14 +97,14 @@ bool OutputPipe::read_once() {
     if (remaining_size_) *remaining_size_ -= size;
     callbacks_.on_data(Bytes::copy_from({buffer.data(), size}));
   }
-  if (error || remaining_size_ == 0U) close();
+  if (error || remaining_size_ == 0U || (remaining_size_ && !has_data())) close();
   return descriptor_.is_open();
 }
 
-size_t OutputPipe::get_buffered_size() {
-  asio::posix::descriptor_base::bytes_readable command;
-  descriptor_.io_control(command);
-  return command.get();
+// Unlike FIONREAD, poll also sees the data that a terminal has not yet passed to its reader.
+bool OutputPipe::has_data() {
+  pollfd request{descriptor_.native_handle(), POLLIN};
+  return ::poll(&request, 1, 0) > 0 && (request.revents & POLLIN) != 0;
 }
 
 }  // namespace banyan

@@ -21,7 +21,6 @@ class OutputPipe;
 class OutputFlowControl {
  public:
   bool is_paused(JobId job_id) const { return is_paused_ || paused_jobs_.contains(job_id); }
-  uint64_t get_resume_count() const { return resume_count_; }
   void set_paused(bool is_paused);
   void set_job_paused(JobId job_id, bool is_paused);
   void add_paused_pipe(std::weak_ptr<OutputPipe> pipe) { pipes_.push_back(std::move(pipe)); }
@@ -31,11 +30,10 @@ class OutputFlowControl {
 
   bool is_paused_ = false;
   std::set<JobId> paused_jobs_;
-  uint64_t resume_count_ = 0;
   std::vector<std::weak_ptr<OutputPipe>> pipes_;
 };
 
-// The read end of a rank's stdout or stderr. Must be owned by a shared_ptr.
+// The read end of a rank's stdout or stderr, a pipe or a terminal. Must be owned by a shared_ptr.
 class OutputPipe : public std::enable_shared_from_this<OutputPipe> {
  public:
   struct Callbacks {
@@ -59,7 +57,7 @@ class OutputPipe : public std::enable_shared_from_this<OutputPipe> {
   void handle_readable();
   // Returns whether more data may be available at once.
   bool read_once();
-  size_t get_buffered_size();
+  bool has_data();
 
   asio::posix::stream_descriptor descriptor_;
   OutputFlowControl& flow_control_;

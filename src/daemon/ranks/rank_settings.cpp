@@ -1,13 +1,7 @@
 #include "daemon/ranks/rank_settings.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/stat.h>
 
-#include <asio/ip/host_name.hpp>
-
-#include "core/base/placeholders.hpp"
-#include "os/io/system_error.hpp"
 #include "os/process/resources.hpp"
 
 namespace banyan {
@@ -20,19 +14,9 @@ rlimit get_inherited_limit(int resource) {
   return resource == RLIMIT_NOFILE ? os::get_original_descriptor_limit().value_or(limit) : limit;
 }
 
-std::string get_short_host_name() {
-  const std::string name = asio::ip::host_name();
-  return name.substr(0, name.find('.'));
-}
-
 }  // namespace
 
-RankSettings::RankSettings(const Job& job, NodeIndex node)
-    : ranks_(job.local_ranks.to_vector()),
-      job_node_index_(job.map.get_job_node_index(node)),
-      file_mode_mask_(job.spec.file_mode_mask),
-      stdout_pattern_(job.spec.stdout_path),
-      stderr_pattern_(job.spec.stderr_path) {
+RankSettings::RankSettings(const Job& job) : file_mode_mask_(job.spec.file_mode_mask) {
   if (job.spec.binding) binding_ = *job.spec.binding;
   select_limits(job.spec.resource_limits);
 }
@@ -62,46 +46,13 @@ std::vector<std::string> RankSettings::acquire_resources(const std::vector<uint3
     cpu_reservation_ = reserve_cpus(*binding_, cpu_counts);
     if (!cpu_reservation_) warnings.emplace_back("ranks are not bound: too few CPUs are free");
   }
-  if (stdout_pattern_.empty() && stderr_pattern_.empty()) return warnings;
-  for (const Rank rank : ranks_) {
-    OutputFiles& files = output_files_.emplace_back();
-    files.stdout_file = create_output_file(stdout_pattern_, rank);
-    if (stderr_pattern_ != stdout_pattern_) {
-      files.stderr_file = create_output_file(stderr_pattern_, rank);
-    }
-  }
   return warnings;
-}
-
-os::FileDescriptor RankSettings::create_output_file(const std::string& pattern, Rank rank) const {
-  if (pattern.empty()) return {};
-  const std::string path =
-      expand_placeholders(pattern, [&](char letter) -> std::optional<std::string> {
-        if (letter == 't') return std::to_string(rank);
-        if (letter == 'n') return std::to_string(job_node_index_);
-        if (letter == 'N') return get_short_host_name();
-        if (letter == '%') return "%";
-        return std::nullopt;
-      });
-  const bool is_new = ::access(path.c_str(), F_OK) != 0;
-  const std::string description = fmt::format("cannot create the output file '{}'", pattern);
-  os::FileDescriptor file(os::check_result(
-      ::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND | O_CLOEXEC, DEFFILEMODE),
-      description.c_str()));
-  if (is_new && file_mode_mask_ >= 0) ::fchmod(file.get(), DEFFILEMODE & ~file_mode_mask_);
-  return file;
 }
 
 void RankSettings::apply_to_options(uint32_t local_rank, os::ProcessOptions& options) const {
   options.resource_limits = changed_limits_;
   options.file_mode_mask = file_mode_mask_;
   if (cpu_reservation_) options.cpu_numbers = cpu_reservation_->rank_masks[local_rank];
-  if (output_files_.empty()) return;
-  const OutputFiles& files = output_files_[local_rank];
-  const auto& stderr_file =
-      stderr_pattern_ == stdout_pattern_ ? files.stdout_file : files.stderr_file;
-  if (files.stdout_file) options.descriptors.push_back({files.stdout_file.get(), STDOUT_FILENO});
-  if (stderr_file) options.descriptors.push_back({stderr_file.get(), STDERR_FILENO});
 }
 
 }  // namespace banyan

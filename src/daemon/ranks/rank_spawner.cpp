@@ -69,7 +69,8 @@ RankSpawner::RankSpawner(const Job& job, NodeIndex node, uint32_t machine_node_c
     : nice_increment_(os::get_rank_nice_increment(job.local_ranks.size() * machine_node_count)),
       timer_slack_(os::get_rank_timer_slack(job.local_ranks.size() * machine_node_count)),
       ranks_without_program_(job.local_ranks),
-      settings_(job, node),
+      settings_(job),
+      output_(job, node),
       job_environment_(node_environment.make_job_environment(job.spec)),
       variables_(job, node, job_environment_) {
   for (const auto& program : job.spec.programs) {
@@ -96,6 +97,7 @@ std::optional<LaunchError> RankSpawner::prepare_ranks() {
   }
   try {
     warnings_ = settings_.acquire_resources(cpu_counts_);
+    output_.create_files();
   } catch (const std::runtime_error& error) {
     return LaunchError{kLaunchFailureStatus, error.what()};
   }
@@ -139,10 +141,11 @@ StagedRank RankSpawner::stage_rank(Rank rank, uint32_t local_rank, RankInheritan
     changed_signals_ = os::find_changed_signals() | os::get_signal_bit(SIGCHLD);
   }
   staged.options.signals_to_reset = changed_signals_;
-  // The mappings of output files follow these, and so replace them.
-  staged.options.descriptors.insert(staged.options.descriptors.begin(),
-                                    {{staged.stdout_pipe.write_end.get(), STDOUT_FILENO},
-                                     {staged.stderr_pipe.write_end.get(), STDERR_FILENO}});
+  staged.streams = output_.open_streams(local_rank);
+  const int stdout_end = staged.streams.stdout_pipe.write_end.get();
+  const os::FileDescriptor& stderr_end = staged.streams.stderr_pipe.write_end;
+  staged.options.descriptors.push_back({stdout_end, STDOUT_FILENO});
+  staged.options.descriptors.push_back({stderr_end ? stderr_end.get() : stdout_end, STDERR_FILENO});
   return staged;
 }
 
@@ -150,8 +153,10 @@ RankSpawner::Result RankSpawner::spawn_rank(StagedRank staged, os::DescriptorSlo
   try {
     os::Process process = slots.spawn_process(std::move(staged.options));
     staged.group_killer.set_group(process.get_pid());
-    return SpawnedRank{std::move(process), std::move(staged.stdout_pipe.read_end),
-                       std::move(staged.stderr_pipe.read_end), std::move(staged.group_killer)};
+    auto& [stdout_pipe, stderr_pipe, stdout_file] = staged.streams;
+    return SpawnedRank{std::move(process), std::move(stdout_pipe.read_end),
+                       std::move(stderr_pipe.read_end), std::move(stdout_file),
+                       std::move(staged.group_killer)};
   } catch (const std::system_error& error) {
     return make_launch_error(error);
   }
@@ -169,6 +174,7 @@ std::vector<std::string> RankSpawner::make_shared_environment(
   append_missing_variables(all, program.spec.environment);
   append_missing_variables(all, job_environment_);
   append_missing_variables(all, inheritance.default_environment);
+  append_missing_variables(all, output_.get_default_variables());
   all.erase(all.begin(), all.begin() + rank_variable_count);
   return all;
 }
@@ -199,11 +205,6 @@ os::ProcessOptions RankSpawner::make_options(Rank rank, uint32_t local_rank,
   options.shared_environment = *program.shared_environment;
   settings_.apply_to_options(local_rank, options);
   return options;
-}
-
-bool has_job_environment(pid_t pid, JobId job_id) {
-  const std::string environment = os::read_proc_file("/proc/" + std::to_string(pid) + "/environ");
-  return environment.find(format_variable(kJobIdVariable, job_id) + '\0') != std::string::npos;
 }
 
 }  // namespace banyan

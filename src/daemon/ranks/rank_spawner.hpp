@@ -6,6 +6,7 @@
 
 #include "core/job/rank_host.hpp"
 #include "daemon/ranks/node_environment.hpp"
+#include "daemon/ranks/output_settings.hpp"
 #include "daemon/ranks/rank_front_end.hpp"
 #include "daemon/ranks/rank_settings.hpp"
 #include "daemon/ranks/rank_variables.hpp"
@@ -18,8 +19,7 @@ namespace banyan {
 struct StagedRank {
   os::ProcessOptions options;
   RankInheritance inheritance;
-  os::Pipe stdout_pipe = os::create_pipe();
-  os::Pipe stderr_pipe = os::create_pipe();
+  RankStreams streams;
   os::GroupKiller group_killer;
 };
 
@@ -27,6 +27,7 @@ struct SpawnedRank {
   os::Process process;
   os::FileDescriptor stdout_pipe;
   os::FileDescriptor stderr_pipe;
+  os::FileDescriptor stdout_file;  // the three are as in RankStreams
   os::GroupKiller group_killer;
 };
 
@@ -40,10 +41,11 @@ class RankSpawner {
               const NodeEnvironment& node_environment);
 
   // Checks the working directory and finds the executable of every program with a local rank, then
-  // acquires the resources of RankSettings.
+  // acquires the resources of RankSettings and OutputSettings.
   std::optional<LaunchError> prepare_ranks();
   // Those of prepare_ranks.
   const std::vector<std::string>& get_warnings() const { return warnings_; }
+  bool lacks_terminals() const { return output_.lacks_terminals(); }
   // Requires a successful prepare_ranks. Throws std::system_error.
   StagedRank stage_rank(Rank rank, uint32_t local_rank, RankInheritance inheritance);
   static Result spawn_rank(StagedRank staged, os::DescriptorSlots& slots);
@@ -71,13 +73,11 @@ class RankSpawner {
   std::vector<Program> programs_;
   IndexSet ranks_without_program_;
   RankSettings settings_;
+  OutputSettings output_;
   std::vector<uint32_t> cpu_counts_;  // indexed by local rank
   std::vector<std::string> warnings_;
   std::vector<std::string> job_environment_;
   RankVariables variables_;
 };
-
-// Whether the process was executed with the BANYAN_JOB_ID of `job_id`.
-bool has_job_environment(pid_t pid, JobId job_id);
 
 }  // namespace banyan

@@ -29,6 +29,13 @@ ino_t get_inode_number(int descriptor) {
   return status.st_ino;
 }
 
+bool is_same_regular_file(int descriptor, int other_descriptor) {
+  struct stat file {};
+  struct stat other {};
+  return ::fstat(descriptor, &file) == 0 && ::fstat(other_descriptor, &other) == 0 &&
+         S_ISREG(file.st_mode) && file.st_dev == other.st_dev && file.st_ino == other.st_ino;
+}
+
 void set_activity_signal(int descriptor, int signal_number) {
   check_result(::fcntl(descriptor, F_SETSIG, signal_number), "F_SETSIG");
   check_result(::fcntl(descriptor, F_SETFL, O_ASYNC), "F_SETFL");

@@ -23,6 +23,8 @@ std::pair<FileDescriptor, FileDescriptor> create_socket_pair(int type = SOCK_STR
 // Throws std::system_error.
 ino_t get_inode_number(int descriptor);
 
+bool is_same_regular_file(int descriptor, int other_descriptor);
+
 // Makes the kernel send signal_number to the descriptor's owner (F_SETOWN) when the peer writes to
 // it or closes it. Throws std::system_error.
 void set_activity_signal(int descriptor, int signal_number);

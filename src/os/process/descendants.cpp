@@ -84,10 +84,15 @@ void become_subreaper() {
   if (is_subreaper == 0) ::prctl(PR_SET_CHILD_SUBREAPER, 1);
 }
 
-std::vector<pid_t> list_descendants() {
-  std::vector<pid_t> pids;
-  append_children(::getpid(), pids);
+std::vector<pid_t> list_process_tree(pid_t pid) {
+  std::vector<pid_t> pids{pid};
   for (size_t index = 0; index < pids.size(); ++index) append_children(pids[index], pids);
+  return pids;
+}
+
+std::vector<pid_t> list_descendants() {
+  std::vector<pid_t> pids = list_process_tree(::getpid());
+  pids.erase(pids.begin());
   return pids;
 }
 
@@ -108,6 +113,12 @@ bool has_thread_children() { return inspect_thread_children() != ThreadChildren:
 void reap_orphans() {
   if (inspect_thread_children() != ThreadChildren::kSomeTerminated) return;
   for (const pid_t pid : list_orphans()) ::waitpid(pid, nullptr, WNOHANG);
+}
+
+std::vector<pid_t> list_live_orphans() {
+  if (!has_thread_children()) return {};
+  reap_orphans();
+  return list_orphans();
 }
 
 size_t kill_orphans(const std::function<bool(pid_t)>& is_selected) {

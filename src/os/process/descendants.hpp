@@ -18,6 +18,8 @@ void become_subreaper();
 
 // Parents precede their children. Processes that fork or exit meanwhile can be missed.
 std::vector<pid_t> list_descendants();
+// Likewise `pid` and its descendants.
+std::vector<pid_t> list_process_tree(pid_t pid);
 
 // Kills and reaps every descendant, including those in other sessions and those forked meanwhile.
 // Makes the caller a subreaper. Blocks until none is left, or for 5 s if one does not respond to
@@ -29,6 +31,8 @@ bool has_thread_children();
 
 // Reaps the orphans that have terminated. Does not block.
 void reap_orphans();
+// Reaps likewise, and returns the others.
+std::vector<pid_t> list_live_orphans();
 
 // Sends SIGKILL to each orphan that `is_selected` accepts and to its descendants, without blocking.
 // Returns the number of such orphans. A concurrent fork can escape one call: repeat until it is 0.

@@ -60,6 +60,7 @@ class ProcessRankHostTest : public testing::Test, public RankEvents, public Rank
     texts[rank] += as_string_view(data.get_span());
     record_event(job_id, data.empty() ? "end of partial line" : "output");
   }
+  void on_output_lost(JobId, Rank, const std::string& cause) override { ADD_FAILURE() << cause; }
   void on_job_drained(JobId job_id) override {
     record_event(job_id, "drained");
     records_[job_id].is_drained = true;
@@ -130,10 +131,14 @@ TEST_F(ProcessRankHostTest, SetsVariablesOnceAndOverridesInheritedOnes) {
   ASSERT_FALSE(start_job(spec));
   run_until_drained();
   EXPECT_EQ(record_.stdout_texts[4],
-            "NAME=front end\nBANYAN_RANK=4\nBANYAN_LOCAL_RANK=1\n"
-            "BANYAN_SIZE=5\nBANYAN_LOCAL_SIZE=2\nBANYAN_NODE_INDEX=1\nBANYAN_MEMBER_INDEX=7\n"
-            "BANYAN_JOB_ID=1\nBANYAN_DAEMON_PID=" +
-                std::to_string(::getpid()) + "\nBANYAN_RANKS=kept\n");
+            "NAME=front end\nBANYAN_RANK=4\nOMPI_COMM_WORLD_RANK=4\nBANYAN_LOCAL_RANK=1\n"
+            "OMPI_COMM_WORLD_LOCAL_RANK=1\nOMPI_COMM_WORLD_NODE_RANK=1\nMPI_LOCALRANKID=1\n"
+            "BANYAN_SIZE=5\nOMPI_COMM_WORLD_SIZE=5\nBANYAN_LOCAL_SIZE=2\n"
+            "OMPI_COMM_WORLD_LOCAL_SIZE=2\nMPI_LOCALNRANKS=2\nBANYAN_NODE_INDEX=1\n"
+            "BANYAN_MEMBER_INDEX=7\nBANYAN_JOB_ID=1\nBANYAN_DAEMON_PID=" +
+                std::to_string(::getpid()) +
+                "\nBANYAN_RANKS=kept\nOMPI_MCA_ess_base_stream_buffering=0\n"
+                "OMPI_MCA_ompi_stream_buffering=0\nPYTHONUNBUFFERED=1\n");
 }
 
 TEST_F(ProcessRankHostTest, PassesFrontEndDescriptors) {

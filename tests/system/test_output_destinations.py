@@ -1,0 +1,90 @@
+"""Keywords, permissions and collisions of the files that a job writes, and errors of its input."""
+
+import json
+import os
+import struct
+
+import pytest
+from harness import ResidentTree
+
+PRINT_BOTH = ("sh", "-c", "echo out; echo error >&2")
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_stdout", "expected_stderr"),
+    [
+        ("--output all", "out\n", "error\n"),
+        ("--output :raw", "out\n", "error\n"),
+        ("--output TAG:raw", "0: out\n", "0: error\n"),
+        ("--output none", "", ""),
+        ("--error none", "out\n", ""),
+        ("--output none --error all", "", "error\n"),
+    ],
+)
+def test_keywords_name_no_file(banyan, tmp_path, options, expected_stdout, expected_stderr):
+    directory = tmp_path / "empty"
+    directory.mkdir()
+    result = banyan.run_job(*options.split(), *PRINT_BOTH, cwd=directory).assert_success()
+    assert (result.stdout, result.stderr) == (expected_stdout, expected_stderr)
+    assert list(directory.iterdir()) == []
+
+
+@pytest.mark.parametrize("value", ["timestamp", "tag,xml", "dir=logs:nocopy", "file=a/b", "0"])
+def test_keywords_without_a_counterpart_are_refused(banyan, tmp_path, value):
+    banyan.run_job("--output", value, "true", cwd=tmp_path).assert_failure(2, f"./{value}")
+
+
+@pytest.mark.parametrize("name", ["./tag", "tag.log", "rank:1"])
+def test_names_that_resemble_keywords_are_files(banyan, tmp_path, name):
+    banyan.run_job("--output", name, "echo", "out", cwd=tmp_path).assert_success()
+    assert (tmp_path / name).read_text() == "out\n"
+
+
+@pytest.mark.parametrize(
+    "options", ["--output f --report ./f", "--error f --trace link", "--report f --trace link"]
+)
+def test_report_or_trace_in_another_file_of_the_job_is_refused(banyan, tmp_path, options):
+    (tmp_path / "link").symlink_to("f")
+    result = banyan.run_job(*options.split(), "touch", "started", cwd=tmp_path)
+    result.assert_failure(2, "is also the file of")
+    assert not (tmp_path / "started").exists()
+
+
+def test_report_does_not_overwrite_a_ranks_file(banyan, tmp_path):
+    result = banyan.run_job("--output", "f%t", "--report", "f0", "echo", "out", cwd=tmp_path)
+    result.assert_failure(125, "--report")
+    assert (tmp_path / "f0").read_text() == "out\n"
+
+
+@pytest.mark.parametrize("mode", ["w", "a"])
+def test_files_that_are_the_launchers_stdout_follow_its_content(banyan, tmp_path, mode):
+    with open(tmp_path / "log", mode) as log:
+        print("earlier", file=log, flush=True)
+        banyan.run_job("--output", "/dev/stdout", "echo", "first", stdout=log).assert_success()
+        banyan.run_job("--report", "/dev/stdout", "echo", "second", stdout=log).assert_success()
+    *lines, report = (tmp_path / "log").read_text().split("\n", 3)
+    assert lines == ["earlier", "first", "second"]
+    assert json.loads(report)["exit_status"] == 0
+
+
+def test_read_error_on_stdin_is_a_failure(banyan, tmp_path):
+    directory = os.open(tmp_path, os.O_RDONLY)
+    result = banyan.run_job("wc", "-c", stdin=directory)
+    os.close(directory)
+    result.assert_failure(125, "stdin", "Is a directory")
+
+
+def test_rank_files_get_the_default_acl_or_the_launchers_umask(banyan, tmp_path):
+    def make_prefix(mask):
+        return ["sh", "-c", f'umask {mask}; exec "$@"', "sh"]
+
+    # u::rwx,g::rwx,o::---
+    entries = [struct.pack("<HHi", tag, bits, -1) for tag, bits in ((1, 7), (4, 7), (32, 0))]
+    (tmp_path / "project").mkdir()
+    acl = struct.pack("<I", 2) + b"".join(entries)
+    os.setxattr(tmp_path / "project", "system.posix_acl_default", acl)
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 1, prefix=make_prefix("077")) as tree:
+        options = ["--output", "project/out%t", "--error", "error%t"]
+        tree.run_command("run", *options, "true", prefix=make_prefix("022")).assert_success()
+    assert (tmp_path / "project/out0").stat().st_mode & 0o777 == 0o660
+    assert (tmp_path / "error0").stat().st_mode & 0o777 == 0o644

@@ -1,0 +1,148 @@
+"""Output that is still on its way when a rank ends: in a filter, or in a runtime's buffer."""
+
+import gzip
+import os
+import random
+import subprocess
+import sys
+import time
+
+import pytest
+from harness import ResidentTree, wait_until
+from harness.mpi import COMPILERS, compile_program
+
+NUMBERS = "".join(f"{number}\n" for number in range(1, 1001))
+# Each outlasts the grace period of other descendants, and compresses NUMBERS to result.RANK.gz.
+FILTER_SCRIPTS = {
+    "substitution": "seq 1000 > >(sleep 1.5; gzip >$RESULT)",
+    "chain": "exec > >(cat > >(sleep 1.5; gzip >$RESULT)); seq 1000",
+    "fifo": "mkfifo $$; (sh -c 'sleep 1.5; gzip' <$$ >$$.gz; sleep 0.2; mv $$.gz $RESULT) &"
+    "seq 1000 >$$",
+    "idle_writer": "exec > >(gzip >$RESULT); sleep 600 & seq 1000",
+    "renamed": "seq 1000 > >(exec env -i setsid sh -c 'sleep 1.5; gzip' >$RESULT)",
+}
+# perl buffers its stdout unless that is a terminal.
+PRINT_AND_DIE = ("perl", "-e", r'print "line\n"; kill 9, $$')
+
+
+def test_filters_finish_after_their_ranks(banyan, tmp_path):
+    jobs = {}
+    for name, script in FILTER_SCRIPTS.items():
+        for mode, options in {"pipes": [], "files": ["--output", "log.%t"]}.items():
+            directory = tmp_path / f"{name}-{mode}"
+            directory.mkdir()
+            command = ["bash", "-c", f"RESULT=result.$BANYAN_RANK.gz; {script}"]
+            jobs[directory] = banyan.start_job("-n", 2, *options, *command, cwd=directory)
+    for directory, job in jobs.items():
+        assert job.wait_for_exit(20).assert_success().stderr == ""
+        for rank in range(2):
+            assert (
+                gzip.decompress((directory / f"result.{rank}.gz").read_bytes()).decode() == NUMBERS
+            )
+
+
+def test_filter_of_a_detached_job_finishes_beside_another_job(banyan, tmp_path):
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 1, "--ppn", 2) as tree:
+        tree.start_detached_job("-n", 1, "sleep", 600)
+        command = ["bash", "-c", "exec > >(sleep 1.5; gzip); seq 1000"]
+        job_id = tree.start_detached_job("-n", 1, "--output", "log.%t", *command)
+        tree.run_command("wait", job_id).assert_success()
+    assert gzip.decompress((tmp_path / "log.0").read_bytes()).decode() == NUMBERS
+
+
+def test_filter_timeout_fails_the_job_without_ending_other_ranks(banyan):
+    script = "if [ $BANYAN_RANK = 1 ]; then echo > >(exec sleep 600); else sleep 1; echo end; fi"
+    result = banyan.run_job("--local-nodes", 2, "--filter-timeout", 0.3, "bash", "-c", script)
+    result.assert_failure(125, "rank 1", "'sleep'", "--filter-timeout")
+    assert result.stdout == "end\n"
+
+
+def test_slow_reader_does_not_count_against_the_filter_timeout(banyan):
+    command = ["bash", "-c", "echo 2000000 > >(xargs seq)"]
+    job = banyan.start_job("--filter-timeout", 2, *command, stdout=subprocess.PIPE)
+    time.sleep(3)
+    assert job.process.communicate(timeout=60)[0].count(b"\n") == 2000000
+    job.wait_for_exit().assert_success()
+
+
+def test_other_descendants_do_not_get_the_filter_timeout(banyan):
+    script = "sleep 600 | cat & (sleep 600 | cat) & setsid --fork sleep 600"
+    job = banyan.start_job("bash", "-c", script, stdin=subprocess.PIPE)
+    job.wait_for_exit(20).assert_success()
+
+
+def test_killed_descendant_that_could_still_write_is_named(banyan):
+    result = banyan.run_job("sh", "-c", "sleep 600 &", timeout_s=20).assert_success()
+    assert "killed 'sleep'" in result.stderr
+
+
+@pytest.fixture(
+    scope="session",
+    params=[(compiler, "print_and_wait.c") for compiler in COMPILERS.values()]
+    + [("mpifort.openmpi", "print_and_wait.f90")],
+    ids=[*COMPILERS, "fortran"],
+)
+def mpi_program(request, tmp_path_factory):
+    return compile_program(*request.param, tmp_path_factory.mktemp("mpi"))
+
+
+@pytest.mark.parametrize("pattern", ["log", "log.%t"])
+def test_killed_mpi_ranks_lose_no_line(mpi, mpi_program, tmp_path, pattern):
+    job = mpi.start_job("-n", 2, "--chdir", tmp_path, "--output", tmp_path / pattern, mpi_program)
+    wait_until(lambda: len(list(tmp_path.glob("ready.*"))) == 2, "the ranks have printed")
+    job.process.terminate()
+    job.wait_for_exit()
+    lines = [line for path in tmp_path.glob("log*") for line in path.read_text().splitlines()]
+    assert (lines.count("before"), lines.count("after")) == (2, 2)
+
+
+def test_killed_python_rank_loses_no_line_unless_the_user_asks_for_buffering(banyan):
+    command = [sys.executable, "-c", "import os; print('line'); os.kill(os.getpid(), 9)"]
+    assert banyan.run_job(*command).stdout == "line\n"
+    assert banyan.run_job("-x", "PYTHONUNBUFFERED=", *command).stdout == ""
+
+
+@pytest.mark.parametrize("pattern", ["log", "log.%t"])
+def test_unbuffered_keeps_the_lines_of_any_killed_program(banyan, tmp_path, pattern):
+    options = ["-n", 2, "--on-failure", "continue", "--unbuffered", "--output", pattern]
+    banyan.run_job(*options, *PRINT_AND_DIE, cwd=tmp_path).assert_failure(137)
+    assert "".join(path.read_text() for path in tmp_path.glob("log*")) == "line\n" * 2
+
+
+def test_unbuffered_detached_job_keeps_the_order_of_its_streams(banyan, tmp_path):
+    command = ["perl", "-e", r'print "first\n"; warn "second\n"; kill 9, $$']
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 1) as tree:
+        job_id = tree.start_detached_job("--unbuffered", *command)
+        assert tree.run_command("wait", job_id).exit_status == 137
+    assert (tmp_path / f"banyan-{job_id}.0.out").read_text() == "first\nsecond\n"
+
+
+def test_unbuffered_forwards_partial_lines(banyan):
+    job = banyan.start_job("-n", 2, "--unbuffered", "sh", "-c", "printf part; exec sleep 600")
+    job.wait_for_output("part", 2)
+    job.process.terminate()
+    assert job.wait_for_exit().stdout == "partpart"
+
+
+@pytest.mark.parametrize("pattern", ["log.0", "log.%t"])
+def test_unbuffered_binary_output_is_unchanged(banyan, tmp_path, pattern):
+    data = random.randbytes(3 << 20)
+    (tmp_path / "data").write_bytes(data)
+    command = ["sh", "-c", "sleep 600 & cat data"]
+    banyan.run_job("--unbuffered", "--output", pattern, *command, cwd=tmp_path).assert_success()
+    assert (tmp_path / "log.0").read_bytes() == data
+
+
+def test_unbuffered_reports_a_full_disk(banyan, tmp_path):
+    os.symlink("/dev/full", tmp_path / "log.0")
+    result = banyan.run_job("--unbuffered", "--output", "log.%t", "echo", cwd=tmp_path)
+    result.assert_failure(125, "rank 0", "No space left")
+
+
+def test_unbuffered_warns_without_terminals(banyan):
+    script = 'mount -t devpts -o newinstance,max=1 devpts /dev/pts && exec "$@"'
+    prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "sh"]
+    command = ["sh", "-c", "echo line; sleep 0.5"]
+    result = banyan.run_job("-n", 2, "--unbuffered", *command, prefix=prefix).assert_success()
+    assert result.stdout == "line\n" * 2
+    assert "kernel.pty.max" in result.stderr

@@ -43,7 +43,10 @@ def get_target_s(evidence: Evidence, fault: Fault) -> float:
 
 
 def is_deadline_missed(evidence: Evidence, node_index: int, start_time: float, time: float) -> bool:
-    """Each outage of the root after the first extends the deadline, as does the node's own."""
+    """Each outage of the root or the network after the first extends the deadline.
+
+    So does an outage of the node alone.
+    """
     deadline = start_time + PROMISED_DEADLINE_S + evidence.clock_skew_s
     if time <= deadline:
         return False
@@ -56,7 +59,8 @@ def is_deadline_missed(evidence: Evidence, node_index: int, start_time: float, t
         root_outage_count += fault.includes_root
         if fault.includes_root and root_outage_count > 1:
             deadline += fault.duration_s
-        if node_index in fault.nodes and fault.latest_end_time > deadline:
+        is_node_outage = node_index in fault.nodes and not fault.includes_root
+        if is_node_outage and fault.latest_end_time > deadline:
             deadline = fault.latest_end_time + IMMEDIATE_S
     return time > deadline
 

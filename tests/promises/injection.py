@@ -104,13 +104,22 @@ def drop_packets(
     return fault
 
 
-def black_out_network(scenario: Scenario) -> None:
+def black_out_network(scenario: Scenario) -> Fault:
     """Drops every packet for PAUSE_S. The kernel ends the outage, so its duration is exact."""
     elements = f"elements = {{ ip timeout {PAUSE_S}s, arp timeout {PAUSE_S}s }}"
     definitions = f"set protocols {{ typeof ether type; flags timeout; {elements}; }}"
     nodes = range(ROOT, scenario.node_count)
     fault = drop_packets(scenario, Kind.PARTITION, nodes, ["ether type @protocols"], definitions)
     fault.end_time = fault.start_time + PAUSE_S
+    return fault
+
+
+def run_outage(scenario: Scenario, outage: str) -> None:
+    """`outage` is "pause", of the root, or "blackout". Returns when it has ended."""
+    if outage == "pause":
+        pause_daemons(scenario, [ROOT])
+    else:
+        sleep_until(black_out_network(scenario).start_time + PAUSE_S)
 
 
 def format_addresses(scenario: Scenario, nodes: Sequence[int]) -> str:

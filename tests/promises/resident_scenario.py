@@ -1,4 +1,4 @@
-"""A Scenario whose job is detached, on a resident tree."""
+"""Scenarios on a resident tree."""
 
 import psutil
 from harness import Job, ResidentTree, wait_until
@@ -16,6 +16,9 @@ class ResidentScenario(Scenario):
             self._runner, self.directory, *self._make_tree_options(), prefix=prefix
         )
         self.tree.set_prefix(self.get_host(self.CLIENT_NODE).prefix)
+        return self._submit_job()
+
+    def _submit_job(self) -> Job:
         job_id = self.tree.start_detached_job(*self._make_job_arguments())
         return self.tree.start_command("wait", "--report", self.directory / "report.json", job_id)
 
@@ -26,6 +29,17 @@ class ResidentScenario(Scenario):
         """The new root must also run new jobs."""
         self.tree.run_command("run", "--ppn", 1, "true").assert_success()
         self.tree.run_command("stop").assert_success()
+
+    def start_attached_job(self) -> Job:
+        """Starts a second job, on nodes 0 and 1, which runs until finish_attached_job."""
+        script = "echo ready; until [ -e release ]; do sleep 0.1; done; echo done"
+        job = self.tree.start_command("run", "-n", 2, "sh", "-c", script)
+        job.wait_for_output("ready", 2)
+        return job
+
+    def finish_attached_job(self, job: Job) -> None:
+        (self.directory / "release").touch()
+        assert job.wait_for_exit().assert_success().stdout == "ready\nready\ndone\ndone\n"
 
     def wait_for_successor(self, node: int) -> None:
         """Returns as soon as `node` has started a root, which need not be elected yet."""
@@ -40,3 +54,11 @@ class ResidentScenario(Scenario):
             return next(roots, None)
 
         self.daemons[ROOT] = wait_until(find_successor, f"node {node} starts a root")
+
+
+class AttachedScenario(ResidentScenario):
+    """The job is attached, and its launcher is not on the root's host."""
+
+    def _submit_job(self) -> Job:
+        report_options = ("--report", self.directory / "report.json")
+        return self.tree.start_command("run", *report_options, *self._make_job_arguments())

@@ -13,12 +13,20 @@ from evidence import Evidence
 from fault_log import Fault, write_fault_log
 from harness import BUILD_DIRECTORY, Job, MockSsh, Namespace, Network, Runner, wait_until
 from rank_sets import parse_ranges
-from records import LARGE, Event, Record, RecordFollower, find_record_files, read_history
+from records import (
+    LARGE,
+    SUBSET,
+    Event,
+    Record,
+    RecordFollower,
+    Status,
+    find_record_files,
+    read_history,
+)
 from summary import summarize_machine, write_summary
 
 PROMISE_LOAD = BUILD_DIRECTORY / "tests" / "programs" / "promise_load"
 ROOT = -1  # Stands for the root where a node index is expected.
-HOST_COUNT = 20
 DEFAULT_RADIX = 8
 LARGE_SIZE = 2 << 20
 LATE_RANK = 2
@@ -70,6 +78,9 @@ class Scenario:
         # Varies the fault's phase within the heartbeat interval.
         self.first_fault_delay_s = self.random.random()
         self.faults: list[Fault] = []
+        self.host_count = 20
+        # Shell commands that run in each namespace before the launch.
+        self.host_setup_script = ""
         self.launcher_options: list[object] = []
         self.load_options: list[object] = []
         self.large_size = LARGE_SIZE
@@ -87,7 +98,7 @@ class Scenario:
 
     def start_ranks(self, nodes_per_host: int, core_count: int | None = None) -> None:
         self.nodes_per_host = nodes_per_host
-        self.node_count = HOST_COUNT * nodes_per_host
+        self.node_count = self.host_count * nodes_per_host
         self.ranks_per_node = 2 if nodes_per_host == 1 else 1
         self.path = get_deepest_path(self.node_count, self.radix or DEFAULT_RADIX)
         self.interior, self.child, self.leaf = self.path[1], self.path[2], self.path[-1]
@@ -100,13 +111,16 @@ class Scenario:
         self._find_processes()
 
     def _create_hosts(self) -> None:
-        for _ in range(HOST_COUNT):
+        for _ in range(self.host_count):
             host = self.network.add_host()
             self._ssh.set_namespace(host.address, host)
             if self.has_rate_limit:
                 host.run_script(f"tc qdisc add dev eth0 root {RATE_LIMIT}")
         if self.has_rate_limit:
             self.network.launch_host.run_script(f"tc qdisc add dev bridge0 root {RATE_LIMIT}")
+        if self.host_setup_script:
+            for host in (self.network.launch_host, *self.network.hosts):
+                host.run_script(self.host_setup_script)
 
     def _launch_job(self, prefix: list[str]) -> Job:
         """Returns the command that ends with the job and writes its report."""
@@ -172,7 +186,7 @@ class Scenario:
     def _get_received_size(self) -> int:
         """Returns the mean number of bytes that the bridge has sent to a host."""
         lines = Path(f"/proc/{self.network.launch_host.pid}/net/dev").read_text().splitlines()
-        return sum(int(line.split()[9]) for line in lines if "port" in line) // HOST_COUNT
+        return sum(int(line.split()[9]) for line in lines if "port" in line) // self.host_count
 
     def _is_in_large_fence(self, rank: int) -> bool:
         return bool(self.find_records(rank, Event.FENCE_ENTER)[-1].flags & LARGE)
@@ -221,6 +235,23 @@ class Scenario:
             return entry.sequence > late_entry.sequence and time.time() > entry.time + 0.5
 
         wait_until(is_held, f"rank {rank} waits for rank {LATE_RANK}")
+
+    def wait_for_full_fence(self, rank: int, earliest_entry_time: float) -> None:
+        """Returns as soon as `rank` has passed a fence of all survivors that it entered later."""
+
+        def has_passed() -> bool:
+            assert self.job.process.poll() is None, self.job.read_stderr()
+            returns = self.find_records(rank, Event.FENCE_RETURN)
+            return any(
+                entry.time > earliest_entry_time
+                and not entry.flags & SUBSET
+                and result.status == Status.OK
+                for entry, result in zip(
+                    self.find_records(rank, Event.FENCE_ENTER), returns, strict=False
+                )
+            )
+
+        wait_until(has_passed, f"rank {rank} passes a fence of all survivors")
 
     def wait_for_verdict(self, observer_rank: int = 0) -> None:
         wait_until(lambda: self.find_records(observer_rank, Event.VIEW), "the dead set grows")

@@ -229,6 +229,13 @@ def test_outages_extend_only_the_documented_deadlines(rank, time, expected):
     assert run.find_failed_checks() == expected
 
 
+def test_one_outage_of_the_network_extends_no_deadline():
+    run = Run()
+    run.faults.append(Fault(Kind.PARTITION, 17.2, 20.2, nodes=[0, 1], includes_root=True))
+    run.alter_records([1], 15.6, time=20.3)
+    assert run.find_failed_checks() == {"P4.deadline"}
+
+
 def test_worst_times_are_printed():
     text = format_result(Run().make_evidence(), {})
     assert "worst detection 5.600 s, worst fence failure 4.700 s" in text

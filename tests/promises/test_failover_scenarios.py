@@ -3,6 +3,7 @@
 import time
 
 import pytest
+from deadline_checks import CRASH_TARGET_S, SILENCE_TARGET_S
 from fault_log import Kind
 from harness import wait_until
 from injection import (
@@ -21,7 +22,7 @@ from injection import (
     sleep_until,
 )
 from records import Event, Status
-from resident_scenario import ResidentScenario
+from resident_scenario import AttachedScenario, ResidentScenario
 from scenario import LATE_RANK, ROOT, has_exited
 
 RELEASE_ONLY = pytest.mark.release_only
@@ -195,3 +196,23 @@ def test_first_cause_outlives_the_root(scenario):
     crash_daemon(scenario, 5)
     report = scenario.finish_job([7, *scenario.get_ranks([5])]).report
     assert (report["exit_status"], report["reason"][:7]) == (137, "rank 7 ")
+
+
+@RELEASE_ONLY
+@pytest.mark.parametrize("action", ["drop", "reject"])
+def test_targets_hold_behind_a_firewall_that_passes_only_tcp(make_scenario, action):
+    """finish_job requires 1 s for the crash and 7 s for the silent death, which do not overlap."""
+    scenario = make_scenario(AttachedScenario, 2, False)
+    scenario.host_setup_script = (
+        "nft 'add table ip filter;"
+        "add chain ip filter input { type filter hook input priority 0; };"
+        f"add rule ip filter input ip protocol != {{ tcp, icmp }} {action}'"
+    )
+    scenario.start_job()
+    crash_daemon(scenario, 1)
+    time.sleep(CRASH_TARGET_S + 0.2)
+    partition_nodes(scenario, [scenario.interior])
+    time.sleep(SILENCE_TARGET_S + 0.2)
+    pause_daemons(scenario, [ROOT, scenario.child])
+    wait_for_new_fence(scenario)
+    scenario.finish_job(scenario.get_ranks([1, scenario.interior]))

@@ -33,6 +33,12 @@ void detach_from_launcher(const std::set<int>& kept_descriptors) {
     first_descriptor = descriptor + 1;
   }
   ::closefrom(first_descriptor);
+  // Before setsid, signals to the launcher's process group also reached this process.
+  sigset_t all_signals;
+  sigfillset(&all_signals);
+  const timespec no_timeout{};
+  while (::sigtimedwait(&all_signals, nullptr, &no_timeout) > 0) {
+  }
   sigset_t no_signals;
   sigemptyset(&no_signals);
   ::pthread_sigmask(SIG_SETMASK, &no_signals, nullptr);

@@ -4,7 +4,6 @@
 
 #include "net/network.hpp"
 #include "os/process/resources.hpp"
-#include "os/scheduling/scheduling.hpp"
 
 namespace banyan {
 
@@ -30,16 +29,9 @@ TreeProcess::TreeProcess(const wire::TreeOptionsT& options, Role role) {
   }
 }
 
-void TreeProcess::start_launch_polling(size_t node_count) {
-  // Emulated nodes may all be on one machine, and a larger launch is not bound by wake-ups.
-  if (node_count > os::get_allowed_cpu_count() / 4) return;
-  poller.start_eager_period(std::chrono::seconds(1));
-}
-
 void TreeProcess::join_tree(const std::shared_ptr<const NodeTable>& table, NodeIndex self,
                             MembershipCallbacks callbacks,
                             std::optional<wire::CandidacyT> candidacy) {
-  if (!table->is_resident()) start_launch_polling(table->get_node_count());
   net::Network& network = bootstrap->get_network();
   mesh.emplace(scheduler, network.get_transport(net::Service::kMesh), table, self);
   // Nodes accept no mesh link from a candidate.

@@ -19,8 +19,6 @@ struct TreeProcess {
   // Starts the monitor thread, or schedules its start.
   TreeProcess(const wire::TreeOptionsT& options, Role role);
 
-  // A small job's start is a chain of wake-ups of halted CPUs, which polling avoids.
-  void start_launch_polling(size_t node_count);
   // Creates the mesh and starts failure detection.
   void join_tree(const std::shared_ptr<const NodeTable>& table, NodeIndex self,
                  MembershipCallbacks callbacks,

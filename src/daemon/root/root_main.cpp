@@ -120,7 +120,6 @@ class RootProcess {
   void start_tree(const wire::TreeSpecT& spec, spawn::ForkSockets node_sockets) {
     is_resident_ = spec.options->is_resident;
     job_count_ = spec.job_count;
-    if (!is_resident_) process_.start_launch_polling(spec.hosts.size());
     for (size_t index = 0; index < spec.slot_counts.size(); ++index) {
       host_slot_counts_[spec.hosts.at(index)] = spec.slot_counts[index];
     }

@@ -5,7 +5,6 @@
 //     needs more idle CPUs, so that the threads with the most events get them. Those also poll
 //     through a burst of runnable threads, to which they yield, if half of the CPUs were just idle;
 //   - it was not recently preempted during a poll.
-// During an eager period the mean wait counts as short, and each poll may last longer.
 #pragma once
 
 #include <algorithm>
@@ -34,11 +33,8 @@ class BusyPoller {
   using Nanoseconds = std::chrono::nanoseconds;
 
   static constexpr Nanoseconds kMaxPollDuration = std::chrono::milliseconds(1);
-  static constexpr Nanoseconds kMaxEagerPollDuration = std::chrono::milliseconds(20);
 
   explicit BusyPoller(Probe probe = {}) : probe_(probe) {}
-
-  void start_eager_period(Nanoseconds duration) { eager_end_time_ = probe_.get_time() + duration; }
 
   // While this holds, the caller may as well block without wait_for_event.
   bool is_suspended() const {
@@ -49,8 +45,7 @@ class BusyPoller {
   template <typename PollOnce, typename Block>
   void wait_for_event(PollOnce poll_once, Block block) {
     const Nanoseconds start_time = probe_.get_time();
-    is_eager_ = start_time < eager_end_time_;
-    if (get_expected_wait() >= kMaxPollDuration || !poll_for_event(poll_once, start_time)) block();
+    if (mean_wait_ >= kMaxPollDuration || !poll_for_event(poll_once, start_time)) block();
     mean_wait_ += (std::min(probe_.get_time() - start_time, kMaxCountedWait) - mean_wait_) / 16;
   }
 
@@ -58,8 +53,6 @@ class BusyPoller {
   static constexpr Nanoseconds kMaxCountedWait = 8 * kMaxPollDuration;
   // Up to this mean wait a thread may take the last idle CPU.
   static constexpr Nanoseconds kShortWait = std::chrono::microseconds(200);
-  static constexpr Nanoseconds kEagerWait =
-      kShortWait * 4 / 3;  // leaves a quarter of the CPUs idle
   static constexpr uint32_t kMinCpuCount = 4;
   static constexpr Nanoseconds kSampleInterval = std::chrono::microseconds(200);
   static constexpr Nanoseconds kOverloadSuspension = std::chrono::milliseconds(1);
@@ -70,14 +63,10 @@ class BusyPoller {
   static constexpr int kSuspensionFactor = 50;
   static constexpr Nanoseconds kMaxSuspension = std::chrono::seconds(5);
 
-  Nanoseconds get_expected_wait() const {
-    return is_eager_ ? std::min(mean_wait_, kEagerWait) : mean_wait_;
-  }
-
   template <typename PollOnce>
   bool poll_for_event(PollOnce& poll_once, Nanoseconds start_time) {
-    const Nanoseconds duration = is_eager_ ? kMaxEagerPollDuration : kMaxPollDuration;
-    for (Nanoseconds time = start_time; time - start_time < duration && has_idle_cpus(time);) {
+    for (Nanoseconds time = start_time;
+         time - start_time < kMaxPollDuration && has_idle_cpus(time);) {
       if (poll_once()) return true;
       probe_.yield_cpu();  // the kernel may have woken the peer on this CPU
       const Nanoseconds previous_time = std::exchange(time, probe_.get_time());
@@ -89,7 +78,7 @@ class BusyPoller {
   bool has_idle_cpus(Nanoseconds time) {
     if (time >= next_sample_time_) sample_load(time);
     if (can_ignore_burst(time)) return true;
-    return runnable_count_ * std::max(get_expected_wait(), kShortWait) <= cpu_count_ * kShortWait;
+    return runnable_count_ * std::max(mean_wait_, kShortWait) <= cpu_count_ * kShortWait;
   }
 
   bool can_ignore_burst(Nanoseconds time) const {
@@ -126,8 +115,6 @@ class BusyPoller {
 
   [[no_unique_address]] Probe probe_;
   Nanoseconds mean_wait_ = kMaxCountedWait;  // an exponential moving average
-  Nanoseconds eager_end_time_{};
-  bool is_eager_ = false;  // of the current wait
   Nanoseconds next_sample_time_{};
   Nanoseconds burst_end_time_{};
   // The last sample.

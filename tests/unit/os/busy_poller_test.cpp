@@ -66,19 +66,6 @@ TEST_F(BusyPollerTest, StopsSoonAfterEventsBecomeRare) {
   EXPECT_EQ(wait_for_events(1000, 2ms), 0ns);
 }
 
-TEST_F(BusyPollerTest, EagerPeriodPollsAtOnceAndEnds) {
-  poller_.start_eager_period(1s);
-  EXPECT_EQ(wait_for_events(2, 10ms), 20ms);
-  EXPECT_EQ(wait_for_events(1, 1s), 20ms);
-  EXPECT_EQ(wait_for_events(10, 10ms), 0ns);
-}
-
-TEST_F(BusyPollerTest, EagerPeriodLeavesCpusIdle) {
-  poller_.start_eager_period(1s);
-  probe_.runnable_thread_count = 7;
-  EXPECT_EQ(wait_for_events(10, 10ms), 0ns);
-}
-
 TEST_F(BusyPollerTest, NeverPollsOnFewCpus) {
   probe_.cpu_count = 2;
   probe_.runnable_thread_count = 1;

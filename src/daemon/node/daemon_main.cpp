@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "core/node.hpp"
+#include "daemon/descriptor_watch.hpp"
 #include "daemon/entry_points.hpp"
 #include "daemon/node/lease.hpp"
 #include "daemon/node/root_host.hpp"
@@ -17,12 +18,15 @@
 #include "os/io/system_error.hpp"
 #include "os/memory/memory_limit.hpp"
 #include "os/memory/shared_segment.hpp"
+#include "os/process/describe_exception.hpp"
 #include "os/process/resources.hpp"
 #include "os/process/scheduler_signals.hpp"
 #include "os/scheduling/scheduling.hpp"
 
 namespace banyan {
 namespace {
+
+constexpr Duration kAbortDeliveryTimeout = std::chrono::milliseconds(500);
 
 // Callable from any thread. The ranks are killed.
 [[noreturn]] void exit_with_failure() { os::Watchdog::exit_daemon(kLaunchFailureStatus); }
@@ -60,10 +64,10 @@ class Daemon {
                                  [](std::error_code) { exit_with_failure(); });
       renew_launch_lease();
       os::get_memory_limit_bytes();  // fills its cache while OpenSSL initializes
-      process_.run_event_loop();
+      run_event_loop();
       if (root_host_) root_host_->wait_for_roots();
     } catch (const std::exception& error) {
-      fail_launch(error.what());
+      fail_launch(os::describe_exception(error));
     }
     if (can_dismiss_watchdog()) watchdog_.dismiss();
     os::Watchdog::exit_daemon(0);
@@ -73,6 +77,30 @@ class Daemon {
   [[noreturn]] void fail_launch(const std::string& reason) {
     watchdog_.release_starter(kLaunchFailureStatus, reason);
     exit_with_failure();
+  }
+
+  // An exception, as when memory or threads run out, may leave any state half updated. The loop
+  // then runs on only to send the cause to the root.
+  void run_event_loop() {
+    try {
+      process_.run_event_loop();
+    } catch (const std::exception& error) {
+      if (!node_) throw;
+      abort_jobs(os::describe_exception(error));
+      process_.scheduler.schedule_task(kAbortDeliveryTimeout, &exit_with_failure);
+      process_.run_event_loop();
+    }
+  }
+
+  void abort_jobs(const std::string& reason) {
+    for (const auto& [job_id, job] : node_->job_table.get_jobs()) {
+      node_->job_runner.abort_job(job_id, kLaunchFailureStatus, reason);
+    }
+  }
+
+  void handle_descriptor_shortage(const std::string& message, bool is_final) {
+    if (!node_ || is_final) fail_launch(message);
+    abort_jobs(message);
   }
 
   // Parallel exits save time only on idle CPUs, and emulated nodes may all be on one machine.
@@ -139,6 +167,8 @@ class Daemon {
   NodeEnvironment node_environment_;  // until rank_host_ takes it
   TreeProcess process_;
   Timer launch_lease_timer_{process_.scheduler};
+  DescriptorWatch descriptor_watch_{process_.scheduler,
+                                    std::bind_front(&Daemon::handle_descriptor_shortage, this)};
   asio::posix::stream_descriptor watchdog_death_;
   std::optional<Node> node_;
   std::optional<RootDirectory> root_directory_;
@@ -148,6 +178,16 @@ class Daemon {
   std::optional<ProcessRankHost> rank_host_;
   std::optional<RootHost> root_host_;
 };
+
+[[noreturn]] void run_supervised_daemon(os::Watchdog& watchdog, const wire::TicketT& ticket,
+                                        spawn::ForkSockets root_sockets) {
+  try {
+    Daemon(watchdog, *ticket.options).run_until_exit(ticket, std::move(root_sockets));
+  } catch (const std::exception& error) {
+    watchdog.release_starter(kLaunchFailureStatus, os::describe_exception(error));
+    exit_with_failure();
+  }
+}
 
 }  // namespace
 
@@ -159,7 +199,7 @@ int run_forked_node(const wire::TreeSpecT& tree, spawn::ForkSockets& root_socket
   ticket.options = std::make_unique<wire::TreeOptionsT>(*tree.options);
   ticket.parent_endpoint = std::make_unique<Endpoint>();
   ticket.host = tree.hosts.front();
-  Daemon(watchdog, *ticket.options).run_until_exit(ticket, std::move(root_sockets));
+  run_supervised_daemon(watchdog, ticket, std::move(root_sockets));
 }
 
 int run_daemon() {
@@ -172,9 +212,9 @@ int run_daemon() {
                        fmt::format("cannot access '{}'", path).c_str());
     }
     os::Watchdog watchdog = os::Watchdog::start(make_watchdog_options(ticket));
-    Daemon(watchdog, *ticket.options).run_until_exit(ticket, {});
+    run_supervised_daemon(watchdog, ticket, {});
   } catch (const std::exception& error) {
-    fmt::print(stderr, "banyan daemon: {}\n", error.what());
+    fmt::print(stderr, "banyan daemon: {}\n", os::describe_exception(error));
   }
   return kLaunchFailureStatus;
 }

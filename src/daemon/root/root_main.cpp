@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "core/root.hpp"
+#include "daemon/descriptor_watch.hpp"
 #include "daemon/entry_points.hpp"
 #include "daemon/root/client_service.hpp"
 #include "daemon/root/status_server.hpp"
@@ -129,7 +130,8 @@ class RootProcess {
           process_.context, process_.monitor.get_context(), spec, std::move(node_sockets),
           LaunchCallbacks{
               .on_committed = [this](const auto& table, NodeIndex) { join_tree(table); },
-              .on_failed = [this](const std::string& reason) { fail_launch(reason); },
+              .on_failed =
+                  [this](const std::string& reason) { fail_launch(add_descriptor_hint(reason)); },
               .on_host_replaced =
                   [this](const std::string& message) {
                     launcher_->send_frame(make_frame(wire::WarningT{.text = message}));
@@ -143,6 +145,22 @@ class RootProcess {
     launch_failure_ = reason;
     if (is_resident_) launcher_->send_frame(make_frame(wire::TreeFailedT{.reason = reason}));
     release_waiting_jobs();
+  }
+
+  // A resident root's shortage comes from its clients, and ends when some of them leave.
+  void handle_descriptor_shortage(const std::string& cause, bool is_final) {
+    const std::string reason = "the root on the launch host: " + cause;
+    if (!root_) {
+      if (launcher_ && !launch_failure_) fail_launch(reason);
+      return;
+    }
+    if (is_resident_) return;
+    if (is_final) throw std::runtime_error(cause);
+    std::vector<JobId> job_ids;
+    for (const auto& [job_id, job] : root_->job_table.get_jobs()) job_ids.push_back(job_id);
+    for (const JobId job_id : job_ids) {
+      abort_job({.job_id = job_id, .exit_status = kLaunchFailureStatus, .reason = reason});
+    }
   }
 
   void create_root(const std::shared_ptr<const NodeTable>& table,
@@ -327,6 +345,8 @@ class RootProcess {
   }
 
   TreeProcess process_;
+  DescriptorWatch descriptor_watch_{
+      process_.scheduler, std::bind_front(&RootProcess::handle_descriptor_shortage, this)};
   std::optional<net::FrameStream> launcher_;
   Dispatcher<> requests_;
   TimePoint start_time_ = process_.scheduler.get_time();

@@ -36,6 +36,13 @@ TEST_PACKAGES = $(BUILD_PACKAGES) $(DEB_PACKAGES) \
 FUZZ_PACKAGES = $(TEST_PACKAGES) clang-22 libclang-rt-22-dev llvm-22
 LINT_PACKAGES = $(FUZZ_PACKAGES) clang-format clang-tidy-22 mypy
 
+# MPI libraries that Debian lacks. conda-forge's Open MPI 4.1 has its own PMIx 3.2.
+MPI_PACKAGE_openmpi4 = openmpi=4.1.6
+MPI_PACKAGE_openmpi5 = openmpi=5.0
+MPI_PACKAGE_mpich5 = mpich=5.0
+MPI_PACKAGE_intel = impi_rt=2021.17
+MPI_DIRECTORIES = $(addprefix build-mpi/,openmpi4 openmpi5 mpich5 $(if $(filter linux-64,$(CONDA_PLATFORM)),intel))
+
 .NOTPARALLEL:
 .PHONY: all install deb demo test test-rhel9 fuzz lint format clean configure-lint configure-tests build-tests \
   dependencies test-dependencies lint-dependencies
@@ -54,7 +61,7 @@ demo: dependencies all
 	/usr/bin/python3 bench/wireup.py --launches 3 -- --local-nodes 32 --ppn 16 \
 	  --spawn-delay 50ms --spawn-concurrency 1
 
-test: build-tests
+test: build-tests $(MPI_DIRECTORIES)
 	tools/run_tests.py --job-count $(JOB_COUNT) $(BUILD_DIRECTORY)
 
 test-rhel9: dependencies build-rhel9/toolchain
@@ -77,7 +84,7 @@ format: lint-dependencies
 	tools/lint --format $(FILES)
 
 clean:
-	rm -rf build build-asan build-tsan build-fuzz build-rhel9 build-ruff
+	rm -rf build build-asan build-tsan build-fuzz build-mpi build-rhel9 build-ruff
 
 $(BUILD_DIRECTORY)/build.ninja:
 	cmake --preset $(PRESET) -DBUILD_TESTING=OFF
@@ -103,6 +110,9 @@ lint-dependencies: $(filter $(LOCAL_RUFF),$(RUFF))
 build-rhel9/toolchain:
 	micromamba create --yes --quiet --prefix "$(CURDIR)/$@" --channel conda-forge \
 	  gxx_impl_$(CONDA_PLATFORM)=11 sysroot_$(CONDA_PLATFORM)=2.34
+
+$(MPI_DIRECTORIES): build-mpi/%:
+	micromamba create --yes --quiet --prefix "$(CURDIR)/$@" --channel conda-forge $(MPI_PACKAGE_$*)
 
 $(LOCAL_RUFF):
 	micromamba create --yes --quiet --prefix "$(CURDIR)/build-ruff" --channel conda-forge ruff=0.16

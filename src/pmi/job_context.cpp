@@ -86,11 +86,17 @@ void JobContext::abort_job(int exit_status, std::string reason) {
   node_.job_runner.abort_job(job_.id, exit_status, std::move(reason));
 }
 
+void JobContext::reject_call(Rank rank, std::string_view call_name) {
+  abort_job(EXIT_FAILURE,
+            fmt::format("rank {} called {}, which banyan does not support", rank, call_name));
+}
+
 // A fence would find these ranks too, but a node's ranks also wait for each other without one:
 // MPICH 5 in shared memory, and PMIx clients in the OpenPMIx library.
 void JobContext::check_ended_ranks() {
   if (initialized_ranks_.empty()) return;
-  const IndexSet lost_ranks = (job_.ended_local_ranks - initialized_ranks_) | job_.dead_local_ranks;
+  IndexSet lost_ranks = job_.ended_local_ranks - initialized_ranks_;
+  if (!continues_after_deaths()) lost_ranks |= job_.dead_local_ranks;
   if (!lost_ranks.empty()) report_lost_ranks(lost_ranks);
 }
 
@@ -103,20 +109,25 @@ void JobContext::put_value(Rank rank, std::string_view key, ByteSpan value) {
   node_.store.put_value(job_.id, rank, key, value);
 }
 
-void JobContext::enter_fence(Rank rank, const IndexSet& participants, Continuation on_success) {
+void JobContext::enter_fence(Rank rank, const IndexSet& participants, Continuation on_completed) {
   node_.fence.enter_fence(job_.id, rank, participants,
-                          [handle = std::weak_ptr(handle_), on_success = std::move(on_success)](
+                          [handle = std::weak_ptr(handle_), on_completed = std::move(on_completed)](
                               Status status, const IndexSet& lost_ranks) {
                             if (const auto self = handle.lock()) {
-                              (*self)->handle_outcome(status, lost_ranks, on_success);
+                              (*self)->handle_outcome(status, lost_ranks, on_completed);
                             }
                           });
 }
 
 void JobContext::handle_outcome(Status status, const IndexSet& lost_ranks,
-                                const Continuation& on_success) {
+                                const Continuation& on_completed) {
+  // OpenPMIx completes a fence of local ranks itself.
+  const bool may_have_fenced = has_completed_fence_ || job_.map.get_all_nodes().size() == 1;
   if (status == Status::kOk) {
-    if (node_.has_valid_lease()) on_success();
+    has_completed_fence_ = true;
+    if (node_.has_valid_lease()) on_completed(/*has_succeeded=*/true);
+  } else if (status == Status::kRanksLost && continues_after_deaths() && may_have_fenced) {
+    on_completed(/*has_succeeded=*/false);
   } else if (status == Status::kRanksLost) {
     report_lost_ranks(lost_ranks);
   } else if (status == Status::kLimitExceeded) {
@@ -124,6 +135,17 @@ void JobContext::handle_outcome(Status status, const IndexSet& lost_ranks,
   } else {
     abort_job(EXIT_FAILURE, "an MPI barrier has a participant outside the job");
   }
+}
+
+void JobContext::send_to_node(NodeIndex node, Frame frame) {
+  node_.mesh.send_frame(node, Channel::kForwarded, std::move(frame));
+}
+
+bool JobContext::write_output(Rank rank, bool is_stderr, std::string text) {
+  if (text.empty()) return true;
+  if (!(is_stderr ? job_.spec.stderr_path : job_.spec.stdout_path).empty()) return false;
+  node_.job_runner.on_rank_output(job_.id, rank, is_stderr, Bytes::move_from(std::move(text)));
+  return true;
 }
 
 void JobContext::add_temporary_path(const std::string& path) {

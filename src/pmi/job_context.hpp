@@ -9,7 +9,7 @@
 #include "core/job/job_table.hpp"
 #include "core/store/segment.hpp"
 #include "os/io/temporary_path.hpp"
-#include "wire/bytes.hpp"
+#include "wire/frame.hpp"
 
 namespace banyan {
 struct Node;
@@ -20,7 +20,7 @@ namespace banyan::pmi {
 class JobContext {
  public:
   // May run inline. Never runs after the context is destroyed.
-  using Continuation = std::function<void()>;
+  using Continuation = std::function<void(bool has_succeeded)>;
 
   // Throws std::system_error if the job has no store.
   JobContext(asio::io_context& io_context, Node& node, const Job& job);
@@ -41,15 +41,30 @@ class JobContext {
   void finalize_rank(Rank rank);
   void abort_rank(Rank rank, int exit_code, std::string_view message);
   void detach_rank(Rank rank);
+  // Whether `rank` has yet to initialize or to finalize.
+  bool is_unfinished(Rank rank) const {
+    return active_ranks_.contains(rank) || !initialized_ranks_.contains(rank);
+  }
   // Only the first call has an effect.
   void abort_job(int exit_status, std::string reason);
+  // The other ranks of a collective call would wait forever for one that gets an error.
+  void reject_call(Rank rank, std::string_view call_name);
   // Call it after a change of Job::ended_local_ranks.
   void check_ended_ranks();
 
   // If the store is full, the next fence of `rank` fails.
   void put_value(Rank rank, std::string_view key, ByteSpan value);
-  // MPI libraries ignore a barrier's error status, so a failure ends the job instead.
-  void enter_fence(Rank rank, const IndexSet& participants, Continuation on_success);
+  // MPI libraries ignore the status of their first barrier, so a failure ends the job instead. Only
+  // with FailurePolicy::Continue does a later fence complete with a failure.
+  void enter_fence(Rank rank, const IndexSet& participants, Continuation on_completed);
+  bool continues_after_deaths() const {
+    return job_.spec.failure_policy == wire::FailurePolicy::Continue;
+  }
+
+  // `node` is another node of the job.
+  void send_to_node(NodeIndex node, Frame frame);
+  // Adds `text` to the output of `rank`. Returns false if that goes to a file.
+  bool write_output(Rank rank, bool is_stderr, std::string text);
 
   // `path` is removed when the job's last local rank ends. A failure ends the job.
   void add_temporary_path(const std::string& path);
@@ -65,7 +80,7 @@ class JobContext {
   void update_waiting_ranks();
   void report_abort();
   void report_lost_ranks(const IndexSet& lost_ranks);
-  void handle_outcome(Status status, const IndexSet& lost_ranks, const Continuation& on_success);
+  void handle_outcome(Status status, const IndexSet& lost_ranks, const Continuation& on_completed);
 
   asio::io_context& io_context_;
   Node& node_;
@@ -78,6 +93,7 @@ class JobContext {
   std::optional<Abort> unreported_abort_;
   Timer abort_timer_;
   bool is_aborted_ = false;
+  bool has_completed_fence_ = false;
   std::map<std::string, os::TemporaryPath> paths_;
   std::shared_ptr<JobContext*> handle_ = std::make_shared<JobContext*>(this);  // held weakly
 };

@@ -8,13 +8,13 @@
 namespace banyan::pmi {
 namespace {
 
-std::optional<std::string> format_blocks(const JobMap& map,
-                                         std::span<const wire::MapBlock> blocks) {
+std::optional<std::string> format_blocks(const JobMap& map, std::span<const wire::MapBlock> blocks,
+                                         size_t max_size) {
   std::string text = "(vector";
   for (const wire::MapBlock& block : blocks) {
     text += fmt::format(",({},{},{})", get_node_id(map, block.first_node()), block.node_count(),
                         block.ranks_per_node());
-    if (text.size() >= kMaxProcessMappingSize) return std::nullopt;
+    if (text.size() >= max_size) return std::nullopt;
   }
   return text + ')';
 }
@@ -23,8 +23,8 @@ std::optional<std::string> format_blocks(const JobMap& map,
 
 uint32_t get_node_id(const JobMap& map, NodeIndex node) { return map.get_job_node_index(node); }
 
-std::optional<std::string> format_process_mapping(const JobMap& map) {
-  return format_blocks(map, map.get_blocks());
+std::optional<std::string> format_process_mapping(const JobMap& map, size_t max_size) {
+  return format_blocks(map, map.get_blocks(), max_size);
 }
 
 std::optional<std::string> format_periodic_process_mapping(const JobMap& map) {
@@ -39,7 +39,7 @@ std::optional<std::string> format_periodic_process_mapping(const JobMap& map) {
            (block.node_count() == round->node_count() || is_truncated);
   };
   if (!std::all_of(round, blocks.end(), repeats_round)) return std::nullopt;
-  return format_blocks(map, {blocks.begin(), round + 1});
+  return format_blocks(map, {blocks.begin(), round + 1}, kMaxProcessMappingSize);
 }
 
 std::vector<Rank> get_node_leaders(const JobMap& map) {

@@ -12,11 +12,16 @@ namespace banyan::pmi {
 // MPICH 4.0 overruns a buffer on a longer PMI_process_mapping.
 inline constexpr size_t kMaxProcessMappingSize = 673;
 
+// Only the PMIx clients of a small job get every rank's description and collected data, because
+// the library does work per rank of the job for both.
+inline bool is_small_job(const JobMap& map) { return map.get_rank_count() <= 256; }
+
 // MPI libraries number a job's nodes from 0 without gaps, whichever nodes of the tree it uses.
 uint32_t get_node_id(const JobMap& map, NodeIndex node);
 
-// The value of PMI_process_mapping, or nullopt if it is longer than kMaxProcessMappingSize.
-std::optional<std::string> format_process_mapping(const JobMap& map);
+// The value of PMI_process_mapping and PMIX_ANL_MAP, or nullopt if it is longer than `max_size`.
+std::optional<std::string> format_process_mapping(const JobMap& map,
+                                                  size_t max_size = kMaxProcessMappingSize);
 
 // The same up to the first full round of a cyclic placement, or nullopt if later rounds differ.
 // MPICH repeats that round, but Intel MPI puts all remaining ranks on node 0.

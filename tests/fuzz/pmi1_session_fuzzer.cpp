@@ -16,8 +16,7 @@ constexpr std::string_view kTokens[] = {"\n",
                                         "cmd=barrier_in",
                                         "cmd=abort exitcode=",
                                         "cmd=finalize",
-                                        "mcmd=spawn\ntotspawns=",
-                                        "endcmd"};
+                                        "mcmd=spawn"};
 
 RecordingPmi1Host run_session(std::string_view text, size_t chunk_size) {
   RecordingPmi1Host host;
@@ -26,7 +25,7 @@ RecordingPmi1Host run_session(std::string_view text, size_t chunk_size) {
     const size_t line_size = std::min(text.find('\n'), text.size() - 1) + 1;
     const std::string chunk(text.substr(0, std::min(chunk_size, line_size)));
     session.handle_input(chunk);
-    if (host.barrier_count < 3) session.complete_barrier();
+    if (host.barrier_count < 3) session.complete_barrier(host.barrier_count < 2);
     text.remove_prefix(chunk.size());
   }
   return host;

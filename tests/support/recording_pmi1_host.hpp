@@ -26,6 +26,7 @@ struct RecordingPmi1Host final : pmi::Pmi1Session::Host {
   void abort_rank(int exit_code, std::string_view message) override {
     failures.push_back(std::to_string(exit_code) + ": " + std::string(message));
   }
+  void reject_call(std::string_view call_name) override { failures.emplace_back(call_name); }
   void report_protocol_error(std::string_view description) override {
     failures.emplace_back(description);
   }

@@ -110,21 +110,6 @@ def test_hpc_challenge(mpi, tmp_path):
     assert {"Success=1", "CommWorldProcs=4", "MPIRandomAccess_Errors=0"} <= set(lines)
 
 
-@pytest.mark.parametrize("nodes", [[[0, 1], [2, 3], [4, 5]], [[0], [1]], [[0, 1, 2, 3]]])
-def test_session_creates_communicators_from_groups(mpi, program, nodes):
-    placement = (f"--local-nodes={len(nodes)}", f"--ppn={len(nodes[0])}")
-    result = mpi.run_job(*placement, program, "session")
-    if "has no sessions" in result.stderr:
-        pytest.skip("the library has no sessions")
-    assert result.assert_success().get_sorted_lines() == describe_ranks(nodes)
-    assert mpi.list_files() == []
-
-
-def test_spawn_returns_an_error(mpi, program):
-    result = mpi.run_job("--local-nodes=2", "--ppn=1", program, "spawn").assert_success()
-    assert result.stdout == 2 * "spawn failed\n"
-
-
 @pytest.mark.parametrize("node_count", [1, 2])
 @pytest.mark.parametrize("delay_s", [0, 1])
 def test_exit_0_during_another_ranks_init_fails_the_job(mpi, program, node_count, delay_s):

@@ -14,7 +14,7 @@ from pathlib import Path
 import psutil
 import pytest
 from harness import BANYAN, BUILD_DIRECTORY, scale_repeat_count, wait_until
-from harness.mpi import COMPILERS, SOURCE_DIRECTORY, compile_program, describe_ranks
+from harness.mpi import COMPILERS, SOURCE_DIRECTORY, compile_program, describe_ranks, find_helpers
 
 PMI1_CLIENT = (sys.executable, SOURCE_DIRECTORY / "pmi1_client.py")
 PMIX_CLIENT = BUILD_DIRECTORY / "tests/programs/pmix_client"
@@ -24,15 +24,6 @@ PMI1_INIT = 'echo "cmd=init pmi_version=1 pmi_subversion=1" >&$PMI_FD; read -u $
 @pytest.fixture(scope="session", params=[name for name in COMPILERS if name.startswith("openmpi")])
 def pmix_program(request, tmp_path_factory):
     return compile_program(COMPILERS[request.param], "scenarios.c", tmp_path_factory.mktemp("mpi"))
-
-
-def find_helpers(job):
-    helpers = []
-    for process in job.find_processes():
-        with contextlib.suppress(psutil.NoSuchProcess):
-            if process.name() == "banyan-pmix":
-                helpers.append(process)
-    return helpers
 
 
 @pytest.mark.parametrize(

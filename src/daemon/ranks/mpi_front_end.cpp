@@ -21,6 +21,20 @@ struct MpiFrontEnd::JobServers {
   uint32_t detached_rank_count = 0;
 };
 
+template <typename Message, typename Handler>
+void MpiFrontEnd::add_mesh_handler(Handler handler) {
+  node_.mesh.get_dispatcher().add_handler<Message>(
+      [this, handler](const Sender& sender, const Message& message, const Frame& frame) {
+        const Job* job = node_.job_table.find_job(message.job_id);
+        if (job == nullptr || node_.store.get_segment(job->id) == nullptr) return;
+        try {
+          handler(find_or_create_servers(*job).pmix, sender.node, message, frame);
+        } catch (const std::system_error& error) {
+          node_.job_runner.abort_job(job->id, kLaunchFailureStatus, error.what());
+        }
+      });
+}
+
 MpiFrontEnd::MpiFrontEnd(asio::io_context& io_context, Node& node, uint32_t machine_node_count,
                          bool is_loopback_only)
     : io_context_(io_context),
@@ -28,11 +42,21 @@ MpiFrontEnd::MpiFrontEnd(asio::io_context& io_context, Node& node, uint32_t mach
       machine_node_count_(machine_node_count),
       is_loopback_only_(is_loopback_only) {
   node.job_table.add_observer(*this);
+  add_mesh_handler<wire::pmi::RankDataRequestT>(
+      [](pmi::PmixServer& server, NodeIndex sender, const auto& request, const Frame&) {
+        server.get_direct_gets().handle_request(sender, request);
+      });
+  add_mesh_handler<wire::pmi::RankDataResponseT>(
+      [](pmi::PmixServer& server, NodeIndex, const auto& response, const Frame& frame) {
+        server.get_direct_gets().handle_response(response, frame.payload);
+      });
+  add_mesh_handler<wire::pmi::RankEventT>([](pmi::PmixServer& server, NodeIndex, const auto&,
+                                             const Frame& frame) { server.deliver_event(frame); });
 }
 
 MpiFrontEnd::~MpiFrontEnd() = default;
 
-void MpiFrontEnd::attach_rank(const Job& job, Rank rank, RankInheritance& inheritance) {
+MpiFrontEnd::JobServers& MpiFrontEnd::find_or_create_servers(const Job& job) {
   if (!jobs_.contains(job.id)) {
     const pmi::MachineProperties machine{
         .is_oversubscribed =
@@ -41,7 +65,11 @@ void MpiFrontEnd::attach_rank(const Job& job, Rank rank, RankInheritance& inheri
     jobs_.emplace(job.id, std::make_unique<JobServers>(io_context_, node_, job, machine,
                                                        pmi::open_pmix_listener()));
   }
-  JobServers& servers = *jobs_.at(job.id);
+  return *jobs_.at(job.id);
+}
+
+void MpiFrontEnd::attach_rank(const Job& job, Rank rank, RankInheritance& inheritance) {
+  JobServers& servers = find_or_create_servers(job);
   servers.pmi1.attach_rank(rank, inheritance.add_socket("PMI_FD"));
   inheritance.environment.push_back("PMI_RANK=" + std::to_string(rank));
   inheritance.environment.push_back("PMIX_RANK=" + std::to_string(rank));
@@ -61,7 +89,7 @@ void MpiFrontEnd::detach_rank(JobId job_id, Rank rank) {
   JobServers* servers = find_servers(job_id);
   if (servers == nullptr) return;
   servers->pmi1.detach_rank(rank);
-  servers->pmix.read_helper_messages();
+  servers->pmix.detach_rank(rank);
   servers->context.detach_rank(rank);
   // The launcher may return before the job is removed.
   if (++servers->detached_rank_count == servers->context.get_job().local_ranks.size()) {
@@ -72,6 +100,10 @@ void MpiFrontEnd::detach_rank(JobId job_id, Rank rank) {
 
 void MpiFrontEnd::on_local_rank_ended(const Job& job, Rank /*rank*/) {
   if (JobServers* servers = find_servers(job.id)) servers->context.check_ended_ranks();
+}
+
+void MpiFrontEnd::on_ranks_died(const Job& job, const IndexSet& newly_dead_ranks) {
+  if (JobServers* servers = find_servers(job.id)) servers->pmix.handle_deaths(newly_dead_ranks);
 }
 
 void MpiFrontEnd::on_job_removed(const Job& job) { jobs_.erase(job.id); }

@@ -28,7 +28,13 @@ class MpiFrontEnd final : public RankFrontEnd, private JobObserver {
   struct JobServers;
 
   void on_local_rank_ended(const Job& job, Rank rank) override;
+  void on_ranks_died(const Job& job, const IndexSet& newly_dead_ranks) override;
   void on_job_removed(const Job& job) override;
+  // Handles a PMIx message of another node, whose ranks may have started before ours.
+  template <typename Message, typename Handler>
+  void add_mesh_handler(Handler handler);
+  // Throws std::system_error.
+  JobServers& find_or_create_servers(const Job& job);
   JobServers* find_servers(JobId job_id) const;
 
   asio::io_context& io_context_;

@@ -31,8 +31,7 @@ const KeyValueBatch* parse_batch(StoredValue record) {
 
 }  // namespace
 
-Pmi1KeySpace::Pmi1KeySpace(JobContext& context)
-    : context_(context), reader_(context.get_segment().get_memory().data(), UINT32_MAX) {
+Pmi1KeySpace::Pmi1KeySpace(JobContext& context) : context_(context) {
   for (const Rank leader : get_node_leaders(context.get_job().map)) sources_.push_back({leader});
 }
 
@@ -55,25 +54,27 @@ void Pmi1KeySpace::store_open_batch() {
                      make_frame(std::exchange(open_batch_, {})).header.get_span());
 }
 
-void Pmi1KeySpace::enter_barrier(Rank rank, JobContext::Continuation on_success) {
+void Pmi1KeySpace::enter_barrier(Rank rank, JobContext::Continuation on_completed) {
   const Job& job = context_.get_job();
   const uint32_t local_rank_count = job.local_ranks.size();
   const uint64_t barrier_number = barrier_entry_count_ / local_rank_count + 1;
   // A fence carries what the node has put when its last participant enters.
   if (++barrier_entry_count_ % local_rank_count == 0) store_open_batch();
-  context_.enter_fence(rank, job.map.get_all_ranks(),
-                       [this, barrier_number, on_success = std::move(on_success)] {
-                         completed_barrier_count_ = barrier_number;
-                         on_success();
-                       });
+  context_.enter_fence(
+      rank, job.map.get_all_ranks(),
+      [this, barrier_number, on_completed = std::move(on_completed)](bool has_succeeded) {
+        completed_barrier_count_ = barrier_number;
+        on_completed(has_succeeded);
+      });
 }
 
 void Pmi1KeySpace::index_new_batches() {
+  const StoreReader reader(context_.get_segment().get_memory().data(), UINT32_MAX);
   size_t first_batch_index = batches_.size();
   for (Source& source : sources_) {
     for (;; ++source.indexed_batch_count) {
       const auto record =
-          reader_.find_value(source.leader, get_batch_key(source.indexed_batch_count));
+          reader.find_value(source.leader, get_batch_key(source.indexed_batch_count));
       if (record.data == nullptr) break;
       if (const auto* batch = parse_batch(record)) {
         batches_.push_back(batch);

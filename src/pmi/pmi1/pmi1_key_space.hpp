@@ -16,7 +16,7 @@ class Pmi1KeySpace {
   explicit Pmi1KeySpace(JobContext& context);
 
   void put_value(std::string_view key, std::string_view value);
-  void enter_barrier(Rank rank, JobContext::Continuation on_success);
+  void enter_barrier(Rank rank, JobContext::Continuation on_completed);
   // Sees the puts before the last barrier. The result is valid until the next call.
   std::optional<std::string_view> find_value(std::string_view key);
 
@@ -38,7 +38,6 @@ class Pmi1KeySpace {
   Slot& find_slot(std::string_view key, uint64_t hash);
 
   JobContext& context_;
-  StoreReader reader_;
   wire::pmi::KeyValueBatchT open_batch_;
   std::vector<std::string> open_values_;
   std::string found_value_;

@@ -74,8 +74,8 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
   }
 
   void start_barrier() override {
-    server_.key_space_->enter_barrier(rank_, [weak_self = weak_from_this()] {
-      if (const auto self = weak_self.lock()) self->session_.complete_barrier();
+    server_.key_space_->enter_barrier(rank_, [weak_self = weak_from_this()](bool has_succeeded) {
+      if (const auto self = weak_self.lock()) self->session_.complete_barrier(has_succeeded);
     });
   }
 
@@ -84,6 +84,8 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
     stop_job_process(sender_pid_.value_or(0), context_.get_job_name());
     context_.abort_rank(rank_, exit_code, message);
   }
+
+  void reject_call(std::string_view call_name) override { context_.reject_call(rank_, call_name); }
 
   void report_protocol_error(std::string_view description) override {
     context_.abort_job(EXIT_FAILURE,

@@ -41,9 +41,7 @@ void Pmi1Session::handle_input(std::string_view input) {
 void Pmi1Session::handle_line(std::string_view line) {
   const Pmi1Request request(line);
   const auto command = request.find_field("cmd");
-  if (state_ == State::kReadingSpawn) {
-    handle_spawn_line(line);
-  } else if (command == "abort") {
+  if (command == "abort") {
     handle_abort(request);
   } else if (state_ == State::kWaiting) {
     fail_session("a request precedes the response to the previous one");
@@ -54,8 +52,8 @@ void Pmi1Session::handle_line(std::string_view line) {
   } else if (command) {
     handle_command(*command, request);
   } else if (request.find_field("mcmd") == "spawn") {
-    state_ = State::kReadingSpawn;
-    spawn_part_count_ = spawn_part_number_ = 1;
+    state_ = State::kEnded;
+    host_.reject_call("MPI_Comm_spawn");
   } else {
     fail_session("a request has no cmd field");
   }
@@ -133,23 +131,14 @@ void Pmi1Session::handle_abort(const Pmi1Request& request) {
                    request.find_field("message").value_or(""));
 }
 
-void Pmi1Session::handle_spawn_line(std::string_view line) {
-  if (line.starts_with("totspawns=")) {
-    spawn_part_count_ = parse_integer_field(Pmi1Request(line), "totspawns", 1);
-  } else if (line.starts_with("spawnssofar=")) {
-    spawn_part_number_ = parse_integer_field(Pmi1Request(line), "spawnssofar", 1);
-  } else if (line == "endcmd") {
-    state_ = State::kIdle;
-    if (spawn_part_number_ >= spawn_part_count_) {
-      send_error("spawn_result", "not_supported_by_banyan");
-    }
-  }
-}
-
-void Pmi1Session::complete_barrier() {
+void Pmi1Session::complete_barrier(bool has_succeeded) {
   if (state_ != State::kWaiting) return;
   state_ = State::kIdle;
-  host_.send_response("cmd=barrier_out rc=0\n");
+  if (has_succeeded) {
+    host_.send_response("cmd=barrier_out rc=0\n");
+  } else {
+    send_error("barrier_out", "a_rank_has_died");
+  }
 }
 
 void Pmi1Session::send_error(std::string_view response_name, std::string_view message) {

@@ -2,8 +2,8 @@
 // line and waits for a line:
 //
 //   init, get_maxes, get_appnum, get_universe_size, get_my_kvsname, put, get, barrier_in, finalize
-//   abort                                               no response; the job ends
-//   spawn, publish_name, unpublish_name, lookup_name    an error response, as for unknown commands
+//   abort, spawn                                 no response; the job ends
+//   publish_name, unpublish_name, lookup_name    an error response, as for unknown commands
 #pragma once
 
 #include <cstdint>
@@ -32,8 +32,9 @@ class Pmi1Session {
     virtual std::optional<std::string_view> find_value(std::string_view key) = 0;
     // Answered, possibly inline, by complete_barrier.
     virtual void start_barrier() = 0;
-    // After either of these, the session ignores its input.
+    // After any of these, the session ignores its input.
     virtual void abort_rank(int exit_code, std::string_view message) = 0;
+    virtual void reject_call(std::string_view call_name) = 0;
     virtual void report_protocol_error(std::string_view description) = 0;
   };
 
@@ -42,10 +43,10 @@ class Pmi1Session {
       : host_(host), kvs_name_(kvs_name), rank_count_(rank_count) {}
 
   void handle_input(std::string_view input);
-  void complete_barrier();
+  void complete_barrier(bool has_succeeded);
 
  private:
-  enum class State : uint8_t { kUninitialized, kIdle, kWaiting, kReadingSpawn, kEnded };
+  enum class State : uint8_t { kUninitialized, kIdle, kWaiting, kEnded };
 
   void handle_line(std::string_view line);
   void handle_command(std::string_view command, const Pmi1Request& request);
@@ -53,7 +54,6 @@ class Pmi1Session {
   void handle_put(const Pmi1Request& request);
   void handle_get(const Pmi1Request& request);
   void handle_abort(const Pmi1Request& request);
-  void handle_spawn_line(std::string_view line);
   void send_error(std::string_view response_name, std::string_view message);
   void fail_session(std::string_view description);
 
@@ -62,9 +62,6 @@ class Pmi1Session {
   uint32_t rank_count_;
   State state_ = State::kUninitialized;
   std::string partial_line_;
-  // A spawn request has one part per program, and one response after the last part.
-  int spawn_part_count_ = 0;
-  int spawn_part_number_ = 0;
 };
 
 }  // namespace banyan::pmi

@@ -17,6 +17,12 @@ void set_tcp_option(int socket, int option, int value) {
   os::check_result(::setsockopt(socket, IPPROTO_TCP, option, &value, sizeof(value)), "setsockopt");
 }
 
+std::string peek_handshake(int socket) {
+  std::array<char, 1024> buffer;
+  const ssize_t size = ::recv(socket, buffer.data(), buffer.size(), MSG_PEEK | MSG_DONTWAIT);
+  return {buffer.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))};
+}
+
 }  // namespace
 
 PmixListener open_pmix_listener() {
@@ -38,13 +44,20 @@ os::FileDescriptor accept_pmix_client(int listener, std::string_view job_name) {
   os::FileDescriptor socket(::accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
   if (!socket && (errno == EAGAIN || errno == ECONNABORTED)) return {};
   os::check_result(socket.get(), "cannot accept a PMIx client");
-  std::array<char, 1024> handshake;
-  const ssize_t size =
-      ::recv(socket.get(), handshake.data(), handshake.size(), MSG_PEEK | MSG_DONTWAIT);
-  if (size <= 0 || std::string_view(handshake.data(), size).find(job_name) == std::string::npos) {
-    return {};
-  }
+  if (peek_handshake(socket.get()).find(job_name) == std::string::npos) return {};
   return socket;
+}
+
+// The namespace is followed by a 4-byte rank, the library's version and the encoding. Strings end
+// with a NUL.
+std::string peek_client_encoding(int socket, std::string_view job_name) {
+  const std::string handshake = peek_handshake(socket);
+  const size_t name_offset = handshake.find(job_name);
+  if (name_offset == std::string::npos) return {};
+  const size_t version_end =
+      handshake.find('\0', name_offset + job_name.size() + 1 + sizeof(uint32_t));
+  if (version_end == std::string::npos) return {};
+  return handshake.substr(version_end + 1, handshake.find('\0', version_end + 1) - version_end - 1);
 }
 
 }  // namespace banyan::pmi

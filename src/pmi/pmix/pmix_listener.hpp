@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 #include "os/io/file_descriptor.hpp"
@@ -29,5 +30,8 @@ PmixListener open_pmix_listener();
 // Accepts one connection and leaves its handshake unread. Returns an empty descriptor if none was
 // pending, or it was not from a client of the job. Throws std::system_error.
 os::FileDescriptor accept_pmix_client(int listener, std::string_view job_name);
+
+// The name of the buffer encoding, such as "v3", in the unread handshake of an accepted client.
+std::string peek_client_encoding(int socket, std::string_view job_name);
 
 }  // namespace banyan::pmi

@@ -2,17 +2,20 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <sys/stat.h>
 
 #include <asio/post.hpp>
 #include <csignal>
 #include <filesystem>
+#include <sstream>
 
 #include "os/io/io.hpp"
 #include "os/io/random.hpp"
 #include "os/process/environment.hpp"
 #include "pmi/pmix/open_mpi_parameters.hpp"
 #include "pmi/pmix/pmix_library.hpp"
+#include "pmi/pmix/rank_data.hpp"
 #include "wire/pmi_generated.h"
 
 namespace banyan::pmi {
@@ -20,6 +23,8 @@ namespace {
 
 constexpr const char* kHelperName = "banyan-pmix";
 constexpr std::chrono::seconds kResumeInterval{5};
+// As many as OpenPMIx keeps for clients that register a handler late.
+constexpr size_t kMaxEarlyEventCount = 512;
 
 // The job's environment tells the dynamic loader and hwloc about the site.
 std::vector<std::string> make_helper_environment(std::vector<std::string> environment,
@@ -35,7 +40,6 @@ std::vector<std::string> make_helper_environment(std::vector<std::string> enviro
   std::erase_if(environment, [](const std::string& entry) {
     return entry.starts_with("PMIX_") || entry.starts_with("LD_PRELOAD=");
   });
-  environment.insert(environment.end(), {"PMIX_MCA_gds=hash", "PMIX_MCA_psec=native"});
   return environment;
 }
 
@@ -56,12 +60,28 @@ std::string_view get_last_line(std::string_view text) {
   return text.substr(text.rfind('\n') + 1);
 }
 
+// The kernel sets PF_EXITING, in the ninth field of the file, before it closes any descriptor.
+bool is_process_exiting(pid_t pid) {
+  constexpr uint64_t kExitingFlag = 0x4;
+  const std::string status = os::read_proc_file(fmt::format("/proc/{}/stat", pid));
+  std::istringstream fields(status.substr(status.rfind(')') + 1));
+  std::string skipped_field;
+  for (int number = 3; number < 9; ++number) fields >> skipped_field;
+  uint64_t flags = 0;
+  fields >> flags;
+  return (flags & kExitingFlag) != 0;
+}
+
 }  // namespace
 
 PmixServer::PmixServer(JobContext& context, MachineProperties machine, PmixListener listener)
     : context_(context),
       session_directory_(
           fmt::format("{}{:016x}", os::kMpiDirectoryPrefix, os::generate_random_id())),
+      direct_gets_(context,
+                   [this](Rank rank) {
+                     return send_to_helper(make_frame(wire::pmi::StoreRankDataT{.rank = rank}));
+                   }),
       resume_timer_(context.get_scheduler()) {
   build_job_variables(listener.port, machine);
   listener_ = std::make_shared<asio::posix::stream_descriptor>(context.get_io_context(),
@@ -91,6 +111,11 @@ void PmixServer::build_job_variables(uint16_t port, MachineProperties machine) {
       !has_interface_list(context_.get_job().spec)) {
     context_.add_default_variable("OMPI_MCA_btl_tcp_if_include", "lo");
   }
+}
+
+void PmixServer::set_cpu_masks(std::span<const std::vector<uint32_t>> masks) {
+  if (!cpu_lists_.empty()) return;
+  for (const auto& mask : masks) cpu_lists_.push_back(fmt::to_string(fmt::join(mask, ",")));
 }
 
 void PmixServer::wait_for_connection() {
@@ -159,20 +184,29 @@ void PmixServer::spawn_helper() {
 void PmixServer::send_job_description() {
   const Job& job = context_.get_job();
   wire::pmi::StartServerT message;
+  message.job_id = job.id;
+  message.cpu_lists = cpu_lists_;
   message.job_name = context_.get_job_name();
   message.node = context_.get_node_index();
   message.map = job.map.get_blocks();
   message.session_directory = session_directory_;
   message.client_library = client_library_;
   for (const auto& program : job.spec.programs) {
-    message.programs.emplace_back(std::make_unique<wire::ProgramT>())->ranks = program->ranks;
+    auto& copy = *message.programs.emplace_back(std::make_unique<wire::ProgramT>());
+    copy.ranks = program->ranks;
+    copy.arguments = program->arguments;
+    copy.working_directory =
+        program->working_directory.empty()
+            ? job.spec.working_directory
+            : (std::filesystem::path(job.spec.working_directory) / program->working_directory)
+                  .string();
   }
   helper_stream_->send_frame(make_frame(message));
 }
 
 void PmixServer::add_message_handlers() {
   using namespace wire::pmi;
-  dispatcher_.add_handler<ServerStartedT>([this](const auto&) { has_helper_started_ = true; });
+  dispatcher_.add_handler<ServerStartedT>([this](const auto&) { handle_helper_start(); });
   dispatcher_.add_handler<RankInitializedT>([this](const auto& message) {
     connected_ranks_.insert(message.rank);
     context_.initialize_rank(message.rank);
@@ -188,30 +222,97 @@ void PmixServer::add_message_handlers() {
   });
   dispatcher_.add_handler<PutValueT>([this](const auto& message, const Frame& frame) {
     context_.put_value(message.rank, message.key, frame.payload.get_span());
+    if (message.key == kRankDataKey) direct_gets_.answer_requests(message.rank);
   });
   dispatcher_.add_handler<EnterFenceT>([this](const auto& message) {
     enter_fence(message.request_id, IndexSet::from_wire(message.participants));
   });
+  dispatcher_.add_handler<GetRankDataT>([this](const auto& message) {
+    direct_gets_.start_get(message, [this, id = message.request_id](std::optional<Bytes> data) {
+      complete_request(id, data.has_value(), data.value_or(Bytes()));
+    });
+  });
+  dispatcher_.add_handler<RankDataStoredT>(
+      [this](const auto& message) { direct_gets_.answer_requests(message.rank); });
+  dispatcher_.add_handler<WriteLogT>([this](const auto& message) {
+    complete_request(
+        message.request_id,
+        context_.write_output(message.rank, /*is_stderr=*/false, message.stdout_text) &&
+            context_.write_output(message.rank, /*is_stderr=*/true, message.stderr_text));
+  });
+  dispatcher_.add_handler<RankEventT>(
+      [this](const auto& /*event*/, const Frame& frame) { broadcast_event(frame); });
+  dispatcher_.add_handler<CallRejectedT>(
+      [this](const auto& message) { context_.reject_call(message.rank, message.call_name); });
+  dispatcher_.add_handler<EndJobT>(
+      [this](const auto& message) { context_.abort_job(EXIT_FAILURE, message.reason); });
+}
+
+void PmixServer::handle_helper_start() {
+  has_helper_started_ = true;
+  direct_gets_.repeat_store_requests();
+  for (const Frame& event : std::exchange(early_events_, {})) deliver_event(event);
+  handle_deaths(context_.get_job().dead_ranks);
+}
+
+void PmixServer::broadcast_event(const Frame& frame) {
+  const Frame event = copy_frame(frame);
+  for (const NodeIndex node : context_.get_job().map.get_all_nodes().to_vector()) {
+    if (node != context_.get_node_index()) context_.send_to_node(node, event);
+  }
+}
+
+void PmixServer::deliver_event(const Frame& frame) {
+  if (!has_helper_started_) {
+    if (early_events_.size() == kMaxEarlyEventCount) early_events_.pop_front();
+    early_events_.push_back(copy_frame(frame));
+  } else {
+    send_to_helper(frame);
+  }
+}
+
+// Otherwise the job ends, and a rank that got an error first could be reported as the cause.
+void PmixServer::handle_deaths(const IndexSet& ranks) {
+  if (!context_.continues_after_deaths() || ranks.empty()) return;
+  direct_gets_.fail_gets(ranks);
+  send_to_helper(make_frame(wire::pmi::RanksLostT{.ranks = ranks.to_wire()}));
 }
 
 // The library asks once for all local participants, and they all get the same outcome.
 void PmixServer::enter_fence(uint64_t request_id, const IndexSet& participants) {
-  const std::vector<Rank> ranks = (context_.get_job().local_ranks & participants).to_vector();
+  const Job& job = context_.get_job();
+  const auto ranks = ((job.local_ranks - job.ended_local_ranks) & participants).to_vector();
   for (const Rank rank : ranks) {
     const bool is_last = rank == ranks.back();
-    context_.enter_fence(rank, participants, [this, request_id, is_last] {
-      if (is_last) complete_request(request_id);
+    context_.enter_fence(rank, participants, [this, request_id, is_last](bool has_succeeded) {
+      if (is_last) complete_request(request_id, has_succeeded);
     });
   }
 }
 
-void PmixServer::complete_request(uint64_t request_id) {
-  if (!helper_stream_) return;
-  helper_stream_->send_frame(make_frame(wire::pmi::RequestCompletedT{.request_id = request_id}));
+void PmixServer::complete_request(uint64_t request_id, bool has_succeeded, Bytes payload) {
+  send_to_helper(make_frame(
+      wire::pmi::RequestCompletedT{.request_id = request_id, .has_succeeded = has_succeeded},
+      std::move(payload)));
+}
+
+bool PmixServer::send_to_helper(Frame frame) {
+  if (!has_helper_started_ || !helper_stream_) return false;
+  helper_stream_->send_frame(std::move(frame));
+  return true;
 }
 
 void PmixServer::read_helper_messages() {
   if (helper_stream_) helper_stream_->read_available();
+}
+
+// A rank can notice its closed connection, and exit, before the helper's socket to us is closed.
+void PmixServer::detach_rank(Rank rank) {
+  read_helper_messages();
+  if (helper_ && context_.is_unfinished(rank) && is_process_exiting(helper_->get_pid())) {
+    handle_helper_exit();
+  }
+  direct_gets_.handle_rank_exit(rank);
 }
 
 bool PmixServer::flush_requests(Rank rank, const std::function<void()>& on_flushed) {

@@ -7,11 +7,13 @@
 #pragma once
 
 #include <asio/posix/stream_descriptor.hpp>
+#include <deque>
 #include <map>
 
 #include "net/local/frame_stream.hpp"
 #include "os/process/process.hpp"
 #include "pmi/job_context.hpp"
+#include "pmi/pmix/direct_gets.hpp"
 #include "pmi/pmix/pmix_listener.hpp"
 #include "wire/dispatcher.hpp"
 
@@ -30,8 +32,15 @@ class PmixServer {
 
   // A rank also needs PMIX_RANK.
   std::span<const std::string> get_job_variables() const { return job_variables_; }
-  // Handles what banyan-pmix has reported so far.
-  void read_helper_messages();
+  // Indexed by local rank; empty if the ranks are not bound. Call it before a rank runs.
+  void set_cpu_masks(std::span<const std::vector<uint32_t>> masks);
+  DirectGets& get_direct_gets() { return direct_gets_; }
+  // `frame` is another node's RankEvent.
+  void deliver_event(const Frame& frame);
+  void handle_deaths(const IndexSet& ranks);
+  // The process of `rank` has terminated. Handles what banyan-pmix has reported so far, including
+  // its own exit, which may be the cause.
+  void detach_rank(Rank rank);
   // PMIx_Finalize waits only 2 s for the server, so a rank can exit before its request is handled.
   // Returns false if that cannot be the case for `rank`. Otherwise `on_flushed` runs once
   // banyan-pmix has handled the rank's requests or has ended, however long that takes.
@@ -48,7 +57,12 @@ class PmixServer {
   void send_job_description();
   void add_message_handlers();
   void enter_fence(uint64_t request_id, const IndexSet& participants);
-  void complete_request(uint64_t request_id);
+  void complete_request(uint64_t request_id, bool has_succeeded, Bytes payload = {});
+  void broadcast_event(const Frame& frame);
+  void handle_helper_start();
+  // Returns false unless banyan-pmix is running.
+  bool send_to_helper(Frame frame);
+  void read_helper_messages();
   void finish_flush(Rank rank);
   void schedule_helper_resumption();
   void handle_helper_exit();
@@ -59,6 +73,9 @@ class PmixServer {
   std::string session_directory_;  // also for Open MPI's shared memory files
   std::vector<std::string> job_variables_;
   std::string client_library_;  // empty: the helper loads the system's library
+  std::vector<std::string> cpu_lists_;
+  DirectGets direct_gets_;
+  std::deque<Frame> early_events_;  // until the helper has started
   std::optional<os::Process> helper_;
   std::optional<net::FrameStream> helper_stream_;
   os::FileDescriptor helper_stderr_;

@@ -1,15 +1,19 @@
 """The MPI libraries under test, and jobs whose MPI traffic stays in a private network namespace.
 
-BANYAN_TEST_MPI_COMPILERS adds libraries to Debian's, as NAME=COMMAND;... The name of a library
+BANYAN_TEST_MPI_COMPILERS adds libraries to the Makefile's, as NAME=COMMAND;... The name of a library
 that uses PMIx must start with `openmpi`.
 """
 
+import contextlib
 import os
+import platform
 import shlex
 import subprocess
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
+
+import psutil
 
 from harness.job import Job, Result
 from harness.network import Namespace
@@ -18,9 +22,26 @@ from harness.runner import Runner
 
 SOURCE_DIRECTORY = PROJECT_DIRECTORY / "tests/system/programs/mpi"
 DEBIAN_LIBRARIES = ("mpich", "openmpi")
+CONDA_DIRECTORY = PROJECT_DIRECTORY / "build-mpi"
+# Each library, and the one whose mpi.h it is compiled with.
+CONDA_LIBRARIES = {"openmpi4": "openmpi4", "openmpi5": "openmpi5", "mpich5": "mpich5"}
+if platform.machine() == "x86_64":
+    CONDA_LIBRARIES["intel"] = "mpich5"
+
+
+def make_conda_compiler(name: str) -> str:
+    """conda-forge's mpicc needs its own C compiler."""
+    headers = CONDA_DIRECTORY / CONDA_LIBRARIES[name] / "include"
+    libraries = CONDA_DIRECTORY / name / "lib"
+    return shlex.join(["cc", f"-I{headers}", f"-L{libraries}", f"-Wl,-rpath,{libraries}", "-lmpi"])
+
+
+# Every test of a real MPI program runs with these.
 COMPILERS = {name: f"mpicc.{name}" for name in DEBIAN_LIBRARIES} | dict(
     entry.split("=", 1) for entry in os.getenv("BANYAN_TEST_MPI_COMPILERS", "").split(";") if entry
 )
+# The tests of what differs between libraries run with these.
+ALL_COMPILERS = {name: make_conda_compiler(name) for name in CONDA_LIBRARIES} | COMPILERS
 
 
 def compile_program(compiler: str, source_name: str, directory: Path, *options: str) -> Path:
@@ -40,6 +61,23 @@ def describe_ranks(nodes: Sequence[Sequence[int]], applications: Sequence[int] =
         for ranks in nodes
         for rank in ranks
     )
+
+
+def find_helpers(job: Job) -> list[psutil.Process]:
+    helpers = []
+    for process in job.find_processes():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if process.name() == "banyan-pmix":
+                helpers.append(process)
+    return helpers
+
+
+def make_topology_variables(has_one_socket: bool) -> dict[str, str]:
+    """Makes hwloc see one socket with all CPUs, or a socket per CPU. Each is one NUMA node."""
+    cpu_count = max(os.sched_getaffinity(0)) + 1
+    socket_count, core_count = (1, cpu_count) if has_one_socket else (cpu_count, 1)
+    topology = f"package:{socket_count} [numa] l3:1 core:{core_count} pu:1"
+    return {"HWLOC_SYNTHETIC": topology, "HWLOC_THISSYSTEM": "1"}
 
 
 class MpiSandbox:

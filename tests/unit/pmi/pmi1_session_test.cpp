@@ -61,16 +61,24 @@ TEST_F(Pmi1SessionTest, AnswersUnsupportedCommandsWithAnError) {
   EXPECT_THAT(send_request("cmd=publish_name service=s"), StartsWith("cmd=publish_result rc=-1"));
   EXPECT_THAT(send_request("cmd=lookup_name service=s"), StartsWith("cmd=lookup_result rc=-1"));
   EXPECT_THAT(send_request("cmd=getbyidx"), HasSubstr("rc=-1"));
-  EXPECT_EQ(send_request("mcmd=spawn\ntotspawns=2\nspawnssofar=1\narg1= cmd=abort\nendcmd"), "");
-  EXPECT_THAT(send_request("mcmd=spawn\ntotspawns=2\nspawnssofar=2\nendcmd"),
-              StartsWith("cmd=spawn_result rc=-1"));
   EXPECT_THAT(host.failures, ElementsAre());
+}
+
+TEST_F(Pmi1SessionTest, RejectsASpawnOnce) {
+  EXPECT_EQ(send_request("mcmd=spawn\ntotspawns=1\nspawnssofar=1\narg1= cmd=abort\nendcmd"), "");
+  EXPECT_THAT(host.failures, ElementsAre("MPI_Comm_spawn"));
+}
+
+TEST_F(Pmi1SessionTest, ReportsAFailedBarrier) {
+  EXPECT_EQ(send_request("cmd=barrier_in"), "");
+  session.complete_barrier(/*has_succeeded=*/false);
+  EXPECT_THAT(host.responses, ElementsAre(StartsWith("cmd=barrier_out rc=-1")));
 }
 
 TEST_F(Pmi1SessionTest, AcceptsAnAbortDuringABarrier) {
   EXPECT_EQ(send_request("cmd=barrier_in"), "");
   EXPECT_EQ(send_request("cmd=abort exitcode=-3 message=first line\nsecond line"), "");
-  session.complete_barrier();
+  session.complete_barrier(/*has_succeeded=*/true);
   EXPECT_THAT(host.responses, ElementsAre());
   EXPECT_THAT(host.failures, ElementsAre("-3: first line"));
 }

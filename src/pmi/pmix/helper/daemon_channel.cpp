@@ -16,17 +16,18 @@ void DaemonChannel::send_frame(const Frame& frame) {
   }
 }
 
-uint64_t DaemonChannel::add_request(std::function<void()> on_completed) {
+uint64_t DaemonChannel::add_request(Completion on_completed) {
   const std::lock_guard lock(mutex_);
   requests_[next_request_id_] = std::move(on_completed);
   return next_request_id_++;
 }
 
-void DaemonChannel::complete_request(uint64_t request_id) {
+void DaemonChannel::complete_request(uint64_t request_id, bool has_succeeded,
+                                     const Bytes& payload) {
   std::unique_lock lock(mutex_);
   const auto request = requests_.extract(request_id);
   lock.unlock();
-  if (request) request.mapped()();
+  if (request) request.mapped()(has_succeeded, payload);
 }
 
 Frame DaemonChannel::receive_frame() {

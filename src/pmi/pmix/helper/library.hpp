@@ -4,6 +4,8 @@
 #include <pmix.h>
 #include <pmix_server.h>
 
+#include <functional>
+#include <memory>
 #include <span>
 #include <stdexcept>
 #include <string>
@@ -30,6 +32,32 @@ inline const pmix_value_t* find_directive(std::span<const pmix_info_t> directive
   return nullptr;
 }
 
+// The library's thread handles calls in order, so an empty one completes after all earlier ones.
+inline void wait_for_pending_calls() {
+  check_status(PMIx_server_deregister_resources(nullptr, 0, nullptr, nullptr),
+               "PMIx_server_deregister_resources");
+}
+
+// Likewise, but `task` runs on the library's thread, which may also be the caller.
+inline void run_after_pending_calls(std::function<void()> task) {
+  using Task = std::function<void()>;
+  const auto run_task = [](pmix_status_t /*status*/, void* argument) {
+    (*std::unique_ptr<Task>(static_cast<Task*>(argument)))();
+  };
+  check_status(PMIx_server_deregister_resources(nullptr, 0, run_task, new Task(std::move(task))),
+               "PMIx_server_deregister_resources");
+}
+
+// The library's encoding of `count` values. Throws std::runtime_error.
+inline std::string pack_values(const void* values, size_t count, pmix_data_type_t type) {
+  pmix_data_buffer_t buffer{};
+  const pmix_status_t status = PMIx_Data_pack(nullptr, &buffer, const_cast<void*>(values),
+                                              static_cast<int32_t>(count), type);
+  const std::unique_ptr<char, void (*)(void*)> owner(buffer.base_ptr, &std::free);
+  check_status(status, "PMIx_Data_pack");
+  return {buffer.base_ptr, buffer.bytes_used};
+}
+
 // Builds an array of pmix_info_t. Values are copied.
 class InfoList {
  public:
@@ -44,6 +72,7 @@ class InfoList {
   void add_string(const char* key, const std::string& value) {
     add_value(key, value.c_str(), PMIX_STRING);
   }
+  void add_null_string(const char* key) { add_value(key, nullptr, PMIX_STRING); }
   void add_flag(const char* key, bool value) { add_value(key, &value, PMIX_BOOL); }
   void add_uint16(const char* key, uint16_t value) { add_value(key, &value, PMIX_UINT16); }
   void add_uint32(const char* key, uint32_t value) { add_value(key, &value, PMIX_UINT32); }
@@ -52,6 +81,9 @@ class InfoList {
   void add_bytes(const char* key, std::span<char> bytes) {
     const pmix_byte_object_t object{bytes.data(), bytes.size()};
     add_value(key, &object, PMIX_BYTE_OBJECT);
+  }
+  void add_process(const char* key, const pmix_proc_t& process) {
+    add_value(key, &process, PMIX_PROC);
   }
   void add_processes(const char* key, std::span<pmix_proc_t> processes) {
     const pmix_data_array_t array{PMIX_PROC, processes.size(), processes.data()};

@@ -84,10 +84,45 @@ static void reorder_ring(void) {
 
 static void spawn_child(char* program) {
   MPI_Comm children;
-  MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
-  const int status = MPI_Comm_spawn(program, MPI_ARGV_NULL, 1, MPI_INFO_NULL, 0, MPI_COMM_SELF,
-                                    &children, MPI_ERRCODES_IGNORE);
-  fputs(status == MPI_SUCCESS ? "spawn succeeded\n" : "spawn failed\n", stdout);
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPI_Comm_spawn(program, MPI_ARGV_NULL, 1, MPI_INFO_NULL, 0, MPI_COMM_WORLD, &children,
+                 MPI_ERRCODES_IGNORE);
+}
+
+// Rank 0 accepts a connection of all other ranks.
+static void connect_ranks(void) {
+  char port[MPI_MAX_PORT_NAME] = "";
+  MPI_Comm side;
+  MPI_Comm other_side;
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPI_Comm_split(MPI_COMM_WORLD, rank > 0, 0, &side);
+  if (rank == 0) MPI_Open_port(MPI_INFO_NULL, port);
+  MPI_Bcast(port, sizeof port, MPI_CHAR, 0, MPI_COMM_WORLD);
+  (rank == 0 ? MPI_Comm_accept : MPI_Comm_connect)(port, MPI_INFO_NULL, 0, side, &other_side);
+}
+
+static void print_hardware_communicators(void) {
+#ifdef OPEN_MPI
+  const int types[] = {OMPI_COMM_TYPE_SOCKET, OMPI_COMM_TYPE_NUMA, OMPI_COMM_TYPE_L3CACHE,
+                       OMPI_COMM_TYPE_CORE};
+  int sizes[4];
+  for (int index = 0; index < 4; ++index) {
+    MPI_Comm part;
+    MPI_Comm_split_type(MPI_COMM_WORLD, types[index], rank, MPI_INFO_NULL, &part);
+    MPI_Comm_size(part, &sizes[index]);
+    MPI_Comm_free(&part);
+  }
+  printf("socket=%d numa=%d l3=%d core=%d\n", sizes[0], sizes[1], sizes[2], sizes[3]);
+#endif
+}
+
+// Rank 1 dies. MPI_Finalize would wait for it in some libraries.
+static void outlive_rank(void) {
+  MPI_Barrier(MPI_COMM_WORLD);
+  usleep(rank == 1 ? 300000 : 1000000);
+  if (rank == 1) _exit(3);
+  fputs("survived\n", stdout);
+  exit(EXIT_SUCCESS);
 }
 
 // Holds a shared memory window until the rank is killed.
@@ -125,6 +160,12 @@ int main(int argc, char** argv) {
     describe_rank(MPI_COMM_WORLD, get_application_number());
   } else if (strcmp(scenario, "spawn") == 0) {
     spawn_child(argv[0]);
+  } else if (strcmp(scenario, "connect") == 0) {
+    connect_ranks();
+  } else if (strcmp(scenario, "hardware") == 0) {
+    print_hardware_communicators();
+  } else if (strcmp(scenario, "outlive") == 0) {
+    outlive_rank();
   } else if (strcmp(scenario, "wait") == 0) {
     wait_forever();
   } else if (strcmp(scenario, "ignore-sigterm") == 0) {

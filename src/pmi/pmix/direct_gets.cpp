@@ -1,0 +1,103 @@
+#include "pmi/pmix/direct_gets.hpp"
+
+#include "pmi/pmix/rank_data.hpp"
+#include "rank_abi/store_reader.hpp"
+
+namespace banyan::pmi {
+namespace {
+
+// How long a get without a timeout waits for a missing key. OpenPMIx has this for local owners.
+constexpr std::chrono::seconds kDefaultKeyTimeout{2};
+constexpr std::chrono::milliseconds kRetryInterval{50};
+
+}  // namespace
+
+void DirectGets::start_get(const wire::pmi::GetRankDataT& request, Completion completion) {
+  const Job& job = context_.get_job();
+  const Rank owner = request.owner;
+  // The library passes on a get of a local rank only after that rank's death.
+  if (job.local_ranks.contains(owner) ||
+      (context_.continues_after_deaths() && job.dead_ranks.contains(owner))) {
+    completion(Bytes());
+    return;
+  }
+  Get& get = gets_.try_emplace(owner, context_.get_scheduler()).first->second;
+  get.request = request;
+  get.completion = std::move(completion);
+  if (request.timeout_s != 0) {
+    get.timeout_timer.start(std::chrono::seconds(request.timeout_s),
+                            [this, owner] { complete_get(owner, std::nullopt); });
+  }
+  send_request(get);
+}
+
+void DirectGets::send_request(const Get& get) {
+  const Job& job = context_.get_job();
+  context_.send_to_node(
+      job.map.get_node(get.request.owner),
+      make_frame(wire::pmi::RankDataRequestT{.job_id = job.id,
+                                             .owner = get.request.owner,
+                                             .waits_for_commit = get.request.waits_for_commit}));
+}
+
+void DirectGets::handle_response(const wire::pmi::RankDataResponseT& response, const Bytes& data) {
+  const auto entry = gets_.find(response.owner);
+  if (entry == gets_.end()) return;
+  Get& get = entry->second;
+  const TimePoint now = context_.get_scheduler().get_time();
+  if (!get.first_response_time) get.first_response_time = now;
+  if (response.is_final || has_packed_key(data.get_span(), get.request.packed_key) ||
+      (get.request.timeout_s == 0 && now - *get.first_response_time >= kDefaultKeyTimeout)) {
+    complete_get(response.owner, data);
+  } else {
+    get.retry_timer.start(kRetryInterval, [this, &get] { send_request(get); });
+  }
+}
+
+void DirectGets::fail_gets(const IndexSet& dead_owners) {
+  for (auto entry = gets_.begin(); entry != gets_.end();) {
+    const Rank owner = (entry++)->first;
+    if (dead_owners.contains(owner)) complete_get(owner, Bytes());
+  }
+}
+
+void DirectGets::complete_get(Rank owner, std::optional<Bytes> data) {
+  gets_.extract(owner).mapped().completion(std::move(data));
+}
+
+void DirectGets::handle_request(NodeIndex reader, const wire::pmi::RankDataRequestT& request) {
+  const Rank owner = request.owner;
+  if (!context_.get_job().local_ranks.contains(owner)) return;
+  requests_[owner][reader] = request.waits_for_commit;
+  if (exited_ranks_.contains(owner) || !request_storage_(owner)) answer_requests(owner);
+}
+
+void DirectGets::answer_requests(Rank owner) {
+  const auto entry = requests_.find(owner);
+  if (entry == requests_.end()) return;
+  const StoredValue value = StoreReader(context_.get_segment().get_memory().data(), owner)
+                                .find_value(owner, kRankDataKey);
+  const bool is_final = exited_ranks_.contains(owner);
+  const Frame response = make_frame(
+      wire::pmi::RankDataResponseT{
+          .job_id = context_.get_job().id, .owner = owner, .is_final = is_final},
+      Bytes::copy_from({value.data, value.size}));
+  std::erase_if(entry->second, [&](const auto& request) {
+    const auto& [reader, waits_for_commit] = request;
+    if (waits_for_commit && value.data == nullptr && !is_final) return false;
+    context_.send_to_node(reader, response);
+    return true;
+  });
+  if (entry->second.empty()) requests_.erase(entry);
+}
+
+void DirectGets::repeat_store_requests() {
+  for (const auto& [owner, readers] : requests_) request_storage_(owner);
+}
+
+void DirectGets::handle_rank_exit(Rank rank) {
+  exited_ranks_.insert(rank);
+  answer_requests(rank);
+}
+
+}  // namespace banyan::pmi

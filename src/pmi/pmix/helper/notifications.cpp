@@ -1,0 +1,109 @@
+#include "pmi/pmix/helper/notifications.hpp"
+
+#include <fmt/format.h>
+
+#include "pmi/pmix/helper/server.hpp"
+
+namespace banyan::pmi {
+namespace {
+
+constexpr size_t kMaxLogSize = size_t{1} << 20;
+
+void notify_clients(pmix_status_t code, Rank source, pmix_data_range_t range,
+                    const pmix_data_array_t& info) {
+  const pmix_proc_t process = make_process_name(get_server().job.job_name, source);
+  check_status(PMIx_Notify_event(
+                   code, &process, range, static_cast<pmix_info_t*>(info.array), info.size,
+                   [](pmix_status_t, void*) {}, nullptr),
+               "PMIx_Notify_event");
+}
+
+}  // namespace
+
+pmix_status_t forward_event(pmix_status_t code, const pmix_proc_t* source, pmix_data_range_t range,
+                            pmix_info_t* info, size_t info_count, pmix_op_cbfunc_t /*callback*/,
+                            void* /*argument*/) {
+  Server& server = get_server();
+  const bool is_local =
+      range == PMIX_RANGE_RM || range == PMIX_RANGE_LOCAL || range == PMIX_RANGE_PROC_LOCAL;
+  if (is_local || source->nspace != server.job.job_name) return PMIX_OPERATION_SUCCEEDED;
+  std::string packed_info = pack_values(info, info_count, PMIX_INFO);
+  if (packed_info.size() > kMaxValueSize) {  // the library ignores an error status
+    server.channel.send_frame(make_frame(wire::pmi::EndJobT{
+        .reason = fmt::format("rank {} sent a PMIx event of {} bytes, but the limit is {} MiB",
+                              source->rank, packed_info.size(), kMaxValueSize >> 20)}));
+    return PMIX_OPERATION_SUCCEEDED;
+  }
+  server.channel.send_frame(
+      make_frame(wire::pmi::RankEventT{.job_id = server.job.job_id,
+                                       .code = code,
+                                       .source = source->rank,
+                                       .range = range,
+                                       .info_count = static_cast<uint32_t>(info_count)},
+                 Bytes::move_from(std::move(packed_info))));
+  return PMIX_OPERATION_SUCCEEDED;
+}
+
+void deliver_event(const wire::pmi::RankEventT& event, const Bytes& packed_info) {
+  std::string bytes(as_string_view(packed_info.get_span()));
+  pmix_data_buffer_t buffer{.base_ptr = bytes.data(),
+                            .pack_ptr = bytes.data() + bytes.size(),
+                            .unpack_ptr = bytes.data(),
+                            .bytes_allocated = bytes.size(),
+                            .bytes_used = bytes.size()};
+  pmix_data_array_t info{PMIX_INFO, event.info_count,
+                         std::calloc(event.info_count, sizeof(pmix_info_t))};
+  auto count = static_cast<int32_t>(event.info_count);
+  check_status(PMIx_Data_unpack(nullptr, &buffer, info.array, &count, PMIX_INFO),
+               "PMIx_Data_unpack");
+  notify_clients(event.code, event.source, event.range, info);
+  PMIx_Data_array_destruct(&info);
+}
+
+void report_lost_ranks(const IndexSet& ranks) {
+  const Server& server = get_server();
+  for (const Rank rank : ranks.to_vector()) {
+    const pmix_proc_t process = make_process_name(server.job.job_name, rank);
+    // Otherwise the library would wait for it in a fence that names it.
+    if (server.map.get_node(rank) == server.job.node) {
+      PMIx_server_deregister_client(&process, nullptr, nullptr);
+    }
+    InfoList info;
+    info.add_process(PMIX_EVENT_AFFECTED_PROC, process);
+    info.add_flag(PMIX_EVENT_NON_DEFAULT, true);
+    notify_clients(PMIX_ERR_PROC_TERM_WO_SYNC, rank, PMIX_RANGE_LOCAL, info.build_array());
+  }
+}
+
+// The library holds a lock that `callback` takes, so even an error is returned through the daemon.
+void forward_log(const pmix_proc_t* source, const pmix_info_t* entries, size_t entry_count,
+                 const pmix_info_t* /*directives*/, size_t /*directive_count*/,
+                 pmix_op_cbfunc_t callback, void* argument) {
+  wire::pmi::WriteLogT request{.rank = source->rank};
+  bool is_supported = true;
+  for (const pmix_info_t& entry : std::span(entries, entry_count)) {
+    // The library sets a reserved flag on an entry that it has handled, as for syslog.
+    if ((entry.flags & PMIX_INFO_DIR_RESERVED) != 0) continue;
+    const std::string_view channel = entry.key;
+    const bool is_text = entry.value.type == PMIX_STRING && entry.value.data.string != nullptr;
+    if (is_text && channel == PMIX_LOG_STDOUT) {
+      request.stdout_text += entry.value.data.string;
+    } else if (is_text && channel == PMIX_LOG_STDERR) {
+      request.stderr_text += entry.value.data.string;
+    } else {
+      is_supported = false;
+    }
+  }
+  if (request.stdout_text.size() + request.stderr_text.size() > kMaxLogSize) {
+    request = {.rank = source->rank};
+    is_supported = false;
+  }
+  DaemonChannel& channel = get_server().channel;
+  request.request_id =
+      channel.add_request([callback, argument, is_supported](bool has_succeeded, const Bytes&) {
+        callback(is_supported && has_succeeded ? PMIX_SUCCESS : PMIX_ERR_NOT_SUPPORTED, argument);
+      });
+  channel.send_frame(make_frame(request));
+}
+
+}  // namespace banyan::pmi

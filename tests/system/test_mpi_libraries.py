@@ -1,0 +1,76 @@
+"""What differs between MPI libraries, with Debian's and conda-forge's."""
+
+import sys
+
+import pytest
+from harness.mpi import ALL_COMPILERS, CONDA_LIBRARIES, compile_program, describe_ranks
+
+TWO_BY_TWO = ("--local-nodes=2", "--ppn=2")
+OPEN_MPI_LIBRARIES = [name for name in ALL_COMPILERS if name.startswith("openmpi")]
+
+
+def with_libraries(names):
+    return pytest.mark.parametrize("program", sorted(names), indirect=True)
+
+
+@pytest.fixture(scope="session", params=ALL_COMPILERS)
+def program(request, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("mpi")
+    return compile_program(ALL_COMPILERS[request.param], "scenarios.c", directory)
+
+
+def test_communicators_follow_a_cyclic_placement(mpi, program):
+    result = mpi.run_job("--local-nodes=2", "-n", 5, "--map-by=node", program, "describe")
+    assert result.assert_success().get_sorted_lines() == describe_ranks([[0, 2, 4], [1, 3]])
+    assert result.stderr == ""
+    assert mpi.list_files() == []
+
+
+@with_libraries(CONDA_LIBRARIES.keys() - {"openmpi4"})
+@pytest.mark.parametrize("nodes", [[[0, 1], [2, 3], [4, 5]], [[0], [1]], [[0, 1, 2, 3]]])
+def test_session_creates_communicators_from_groups(mpi, program, nodes):
+    placement = (f"--local-nodes={len(nodes)}", f"--ppn={len(nodes[0])}")
+    result = mpi.run_job(*placement, program, "session")
+    assert result.assert_success().get_sorted_lines() == describe_ranks(nodes)
+    assert mpi.list_files() == []
+
+
+@with_libraries(OPEN_MPI_LIBRARIES)
+@pytest.mark.parametrize("collects_data", [0, 1])
+def test_open_mpi_starts_asynchronously(mpi, program, collects_data):
+    variables = {
+        "OMPI_MCA_pmix_base_async_modex": "1",
+        "OMPI_MCA_async_mpi_init": "1",
+        "OMPI_MCA_pmix_base_collect_data": str(collects_data),
+    }
+    result = mpi.run_job("--local-nodes=3", "--ppn=1", program, "describe", **variables)
+    assert result.assert_success().get_sorted_lines() == describe_ranks([[0], [1], [2]])
+    assert result.stderr == ""
+
+
+def test_abort_ends_the_job_and_leaves_no_files(mpi, program):
+    result = mpi.run_job(*TWO_BY_TWO, program, "abort", 42).assert_failure(42, "rank 3")
+    assert "aborting\n" in result.stdout
+    assert mpi.list_files() == []
+
+
+def test_ranks_outlive_a_death_if_told_to_continue(mpi, program):
+    result = mpi.run_job(*TWO_BY_TWO, "--on-failure=continue", program, "outlive")
+    assert result.assert_failure(3, "rank 1").stdout == 3 * "survived\n"
+
+
+@with_libraries(ALL_COMPILERS.keys() - {"mpich"})  # Debian's returns an error on all ranks itself
+def test_spawn_ends_the_job(mpi, program):
+    mpi.run_job(*TWO_BY_TWO, program, "spawn").assert_failure(1, "rank 0 called MPI_Comm_spawn")
+
+
+@with_libraries(OPEN_MPI_LIBRARIES)
+def test_connect_ends_the_job(mpi, program):
+    mpi.run_job(*TWO_BY_TWO, program, "connect").assert_failure(
+        1, "called MPI_Comm_", "not support"
+    )
+
+
+def test_pool_executor_ends_the_job(mpi):
+    script = "from mpi4py.futures import MPIPoolExecutor; MPIPoolExecutor(2).submit(id, 0).result()"
+    mpi.run_job("-n", 1, sys.executable, "-c", script).assert_failure(1, "called MPI_Comm_spawn")

@@ -1,0 +1,77 @@
+"""What a PMIx client gets besides fences: direct gets, events, logs and the job's keys."""
+
+import pytest
+from harness import BUILD_DIRECTORY
+from harness.mpi import find_helpers
+
+# libpmix leaks memory.
+CLIENT = ("env", "ASAN_OPTIONS=detect_leaks=0", BUILD_DIRECTORY / "tests/programs/pmix_services")
+TWO_BY_TWO = ("--local-nodes=2", "--ppn=2")
+MEBIBYTE = 1 << 20
+
+
+def test_get_without_a_fence_waits_for_the_key(mpi):
+    result = mpi.run_job(*TWO_BY_TWO, *CLIENT, "without-fence").assert_success()
+    assert result.stdout == "first=1\nt=2\nabsent=NOT-FOUND\n"
+
+
+def test_get_waits_for_a_node_without_a_client(mpi):
+    script = '[ $BANYAN_RANK = 0 ] || sleep 0.5; exec "$@" without-fence'
+    result = mpi.run_job("--local-nodes=2", "--ppn=1", "sh", "-c", script, "sh", *CLIENT)
+    assert result.assert_success().stdout == "first=1\nt=2\nabsent=NOT-FOUND\n"
+
+
+def test_committed_data_outlives_the_ranks_of_its_node(mpi):
+    assert mpi.run_job(*TWO_BY_TWO, *CLIENT, "after-exit").assert_success().stdout == "second=2\n"
+
+
+def test_get_honours_its_directives(mpi):
+    result = mpi.run_job(*TWO_BY_TWO, *CLIENT, "directives").assert_success()
+    assert result.stdout == "number=1\nabsent=TIMEOUT\nnumber=2\nlate=3\n"
+
+
+def test_replaced_values_of_a_node_may_exceed_the_value_limit(mpi):
+    result = mpi.run_job(*TWO_BY_TWO, *CLIENT, "large", 9 * MEBIBYTE).assert_success()
+    assert result.get_sorted_lines() == [f"large={9 * MEBIBYTE} times {letter}" for letter in "ab"]
+
+
+def test_data_of_a_rank_past_the_value_limit_ends_the_job(mpi):
+    result = mpi.run_job(*TWO_BY_TWO, *CLIENT, "large", 16 * MEBIBYTE)
+    result.assert_failure(1, "bytes of PMIx data, but the limit is 16 MiB")
+    assert result.stdout == ""
+
+
+def test_event_reaches_nodes_whose_clients_start_later(mpi):
+    script = '[ $BANYAN_RANK -lt 4 ] || sleep 0.5; exec "$@" event'
+    result = mpi.run_job("--local-nodes=3", "--ppn=2", "sh", "-c", script, "sh", *CLIENT)
+    expected_lines = [f"{rank} from 0: hello" for rank in range(1, 6)]
+    assert result.assert_success().get_sorted_lines() == expected_lines
+
+
+def test_log_entries_become_the_output_of_the_rank(mpi):
+    result = mpi.run_job(*TWO_BY_TWO, "--label", *CLIENT, "log").assert_success()
+    assert (result.stdout, result.stderr) == ("3: to stdout\n", "3: to stderr\n")
+
+
+def test_log_is_refused_if_the_rank_writes_its_own_file(mpi, tmp_path):
+    mpi.run_job("-n", 1, f"--output={tmp_path}/%t", *CLIENT, "log").assert_success()
+    assert (tmp_path / "0").read_text() == "refused\n"
+
+
+@pytest.mark.parametrize("node_count", [1, 2])
+def test_survivors_get_an_event_and_failed_fences(mpi, node_count):
+    options = (f"--local-nodes={node_count}", "-n", 4, "--on-failure=continue")
+    result = mpi.run_job(*options, *CLIENT, "death").assert_failure(3, "rank 1")
+    assert result.get_sorted_lines() == ["0 from 1: ", "2 from 1: ", "3 from 1: ", "survivor=3"]
+
+
+def test_ranks_of_one_job_can_connect(mpi):
+    assert mpi.run_job(*TWO_BY_TWO, *CLIENT, "connect").assert_success().stdout == 4 * "connected\n"
+
+
+def test_killed_server_is_the_cause_and_not_its_clients(mpi):
+    for _ in range(5):
+        job = mpi.start_job("--local-nodes=2", "--ppn=8", *CLIENT, "until-error")
+        job.wait_for_output("ready", 16)
+        find_helpers(job)[0].kill()
+        job.wait_for_exit().assert_failure(125, "banyan-pmix was killed by signal 9")

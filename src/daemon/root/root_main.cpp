@@ -341,7 +341,8 @@ class RootProcess {
       root_->shutdown.stop_subtree();
       return;
     }
-    process_.stop_event_loop();
+    // At once: a commit in between would leave daemons that no longer depend on their parents.
+    process_.context.stop();
   }
 
   TreeProcess process_;

@@ -76,7 +76,7 @@ int run_command_line(int argument_count, char** arguments, const EntryPoints& en
   try {
     const std::string name = std::filesystem::path(arguments[0]).filename();
     const Arguments words(arguments + 1, arguments + argument_count);
-    if (name.starts_with("mpiexec") || name.starts_with("mpirun")) {
+    if (name.starts_with("mpiexec") || name.starts_with("mpirun") || name == "srun.banyan") {
       return run_program(name, words, entry_points);
     }
     return run_subcommand(words, entry_points);

@@ -8,12 +8,12 @@
 #include <array>
 #include <asio/ip/host_name.hpp>
 #include <cerrno>
-#include <charconv>
 #include <cstdlib>
 #include <filesystem>
 #include <memory>
 #include <system_error>
 
+#include "cli/member_placeholder.hpp"
 #include "cli/stdio/output_keywords.hpp"
 #include "cli/usage_error.hpp"
 #include "core/base/placeholders.hpp"
@@ -82,23 +82,6 @@ bool is_stdin_null_device() {
          S_ISCHR(input.st_mode) && input.st_rdev == null_device.st_rdev;
 }
 
-std::unique_ptr<wire::BindingT> make_binding(const JobRequest& request) {
-  using enum wire::TopologyLevel;
-  const BindingRequest& binding = request.binding;
-  const auto has_cpu_count = [](const auto& program) { return program.cpus_per_rank.has_value(); };
-  const bool is_requested = binding.unit || binding.mask_level || binding.spread_level ||
-                            binding.cpus_per_rank ||
-                            std::ranges::any_of(request.programs, has_cpu_count);
-  if (binding.is_disabled || !is_requested) return nullptr;
-  wire::CpuUnit default_unit = wire::CpuUnit::Automatic;
-  if (binding.mask_level == HardwareThread) default_unit = wire::CpuUnit::HardwareThread;
-  if (binding.mask_level == Core) default_unit = wire::CpuUnit::Core;
-  return std::make_unique<wire::BindingT>(
-      wire::BindingT{.unit = binding.unit.value_or(default_unit),
-                     .mask_level = binding.mask_level.value_or(HardwareThread),
-                     .spread_level = binding.spread_level.value_or(Machine)});
-}
-
 // Builds the JobPlan of one member.
 class JobPlanner {
  public:
@@ -118,10 +101,9 @@ class JobPlanner {
       job.explicit_variable_names.emplace_back(os::get_variable_name(variable));
     }
     job.launch_host = asio::ip::host_name();
-    const auto rank_sets =
-        assign_program_ranks(request_.programs, JobMap::from_blocks(map).value().get_rank_count());
-    for (size_t index = 0; index < rank_sets.size(); ++index) {
-      job.programs.push_back(make_program(request_.programs[index], rank_sets[index]));
+    for (const ProgramRequest& program : assign_program_ranks(
+             request_.programs, JobMap::from_blocks(map).value().get_rank_count())) {
+      job.programs.push_back(make_program(program));
     }
     job.failure_policy = request_.failure_policy;
     job.fence_data = request_.fence_data;
@@ -129,7 +111,12 @@ class JobPlanner {
     job.time_limit_ms = std::chrono::ceil<std::chrono::milliseconds>(request_.time_limit).count();
     job.resource_limits = get_soft_limits();
     job.file_mode_mask = get_file_mode_mask();
-    job.binding = make_binding(request_);
+    const auto has_cpu_count = [](const auto& program) {
+      return program.cpus_per_rank.has_value();
+    };
+    job.binding =
+        make_binding(request_.binding, std::ranges::any_of(request_.programs, has_cpu_count));
+    job.reports_cpu_masks = request_.binding.is_verbose;
     job.has_input = request_.forwards_input && member_index_ == 0 && !is_stdin_null_device();
     job.is_unbuffered = request_.is_unbuffered;
     job.filter_timeout_ms =
@@ -172,10 +159,9 @@ class JobPlanner {
     }
   }
 
-  std::unique_ptr<wire::ProgramT> make_program(const ProgramRequest& request,
-                                               const IndexSet& ranks) const {
+  std::unique_ptr<wire::ProgramT> make_program(const ProgramRequest& request) const {
     auto program = std::make_unique<wire::ProgramT>();
-    program->ranks = ranks.to_wire();
+    program->ranks = IndexSet::from_ranges(request.ranks).to_wire();
     for (const std::string& argument : request.arguments) {
       program->arguments.push_back(expand_text(argument));
     }
@@ -232,28 +218,6 @@ bool is_identity_variable(std::string_view name) {
   return std::ranges::count(kIdentityVariables, name) != 0 ||
          std::ranges::any_of(kIdentityPrefixes,
                              [&](auto prefix) { return name.starts_with(prefix); });
-}
-
-std::string expand_member_index(std::string_view text, uint32_t member_index) {
-  constexpr std::string_view kOpening = "{member";
-  std::string result;
-  for (size_t offset = 0; (offset = text.find(kOpening)) != std::string_view::npos;) {
-    result += text.substr(0, offset);
-    text.remove_prefix(offset + kOpening.size());
-    uint8_t width = 0;
-    std::string_view rest = text;
-    if (rest.starts_with(':')) {
-      rest = {std::from_chars(rest.begin() + 1, rest.end(), width).ptr, rest.end()};
-    }
-    // ${member} is a variable in a shell script.
-    if (rest.starts_with('}') && !result.ends_with('$')) {
-      result += fmt::format("{:0{}}", member_index, width);
-      text = rest.substr(1);
-    } else {
-      result += kOpening;
-    }
-  }
-  return result += text;
 }
 
 JobPlan make_job_plan(const JobRequest& request, const RankMap& map, uint32_t member_index) {

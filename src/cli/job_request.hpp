@@ -4,21 +4,13 @@
 #include <string_view>
 #include <vector>
 
+#include "cli/binding_request.hpp"
 #include "cli/hosts/placement.hpp"
 #include "cli/program_request.hpp"
 #include "core/base/scheduler.hpp"
 #include "wire/job_spec_generated.h"
 
 namespace banyan::cli {
-
-// Ranks are bound if this or a program's cpus_per_rank has a value, unless is_disabled.
-struct BindingRequest {
-  bool is_disabled = false;
-  std::optional<wire::CpuUnit> unit;
-  std::optional<wire::TopologyLevel> mask_level;
-  std::optional<wire::TopologyLevel> spread_level;
-  std::optional<uint32_t> cpus_per_rank;  // for programs that give none
-};
 
 // What the command line says about a job, or about each member of an ensemble.
 struct JobRequest {
@@ -52,9 +44,6 @@ struct JobPlan {
 
 // Whether a variable identifies a rank of an enclosing job, so that ranks must not inherit it.
 bool is_identity_variable(std::string_view name);
-
-// Replaces {member} by member_index, and {member:W} by member_index padded with zeros to width W.
-std::string expand_member_index(std::string_view text, uint32_t member_index);
 
 // Adds a random job id and the launcher's environment, working directory, limits and umask.
 // Throws UsageError.

@@ -1,6 +1,7 @@
 #include "cli/program_request.hpp"
 
-#include "cli/hosts/host_pattern.hpp"
+#include <algorithm>
+
 #include "cli/parsing/text_file.hpp"
 #include "cli/parsing/value_parsers.hpp"
 #include "cli/usage_error.hpp"
@@ -11,6 +12,11 @@ namespace banyan::cli {
 namespace {
 
 constexpr std::string_view kBlanks = " \t";
+
+class LineContinuation : public UsageError {
+ public:
+  LineContinuation() : UsageError("the last line cannot end with a backslash") {}
+};
 
 // Removes the word at the start of `line`.
 std::string take_word(std::string_view& line, bool has_placeholders) {
@@ -25,8 +31,11 @@ std::string take_word(std::string_view& line, bool has_placeholders) {
       continue;
     }
     const bool is_escapable = quote == 0 || (quote == '"' && line.find_first_of("\"\\") == 0);
+    if (character == '\\' && line.empty()) throw LineContinuation();
     if (character == '\\' && is_escapable) {
-      if (line.empty()) throw UsageError("a line cannot end with a backslash");
+      if (line.find_first_not_of(kBlanks) == std::string_view::npos) {
+        throw UsageError("blanks follow the backslash at the end of the line");
+      }
       character = line.front();
       line.remove_prefix(1);
     }
@@ -36,18 +45,39 @@ std::string take_word(std::string_view& line, bool has_placeholders) {
   return word;
 }
 
-// "0,2-5"
-IndexSet parse_rank_ranges(std::string_view text) {
-  constexpr Rank kMaxRank = kMaxNodeCount * kMaxRanksPerNode - 1;
-  IndexSet ranks;
-  for (const std::string_view range : split_fields(text, ",")) {
-    const size_t dash = range.find('-');
-    const auto first = static_cast<Rank>(parse_integer(range.substr(0, dash), 0, kMaxRank));
-    const auto last = static_cast<Rank>(parse_integer(range.substr(dash + 1), first, kMaxRank));
-    ranks.insert({first, last + 1});
+void append_rank_programs(const ProgramRequest& program, std::vector<ProgramRequest>& programs) {
+  ProgramRequest single = program;
+  single.has_placeholders = false;
+  uint32_t offset = 0;
+  for (const IndexRange range : program.ranks) {
+    for (Rank rank = range.first; rank < range.end; ++rank, ++offset) {
+      single.ranks = {{rank, rank + 1}};
+      std::ranges::transform(
+          program.arguments, single.arguments.begin(), [&](const auto& argument) {
+            return expand_placeholders(argument, [&](char letter) {
+              return letter == '%' ? "%" : std::to_string(letter == 't' ? rank : offset);
+            });
+          });
+      programs.push_back(single);
+    }
   }
-  if (ranks.empty()) throw UsageError("{:?} is not a list of ranks such as 0,2-5 or *", text);
-  return ranks;
+}
+
+bool has_placeholder(std::string_view text, char letter) {
+  bool is_found = false;
+  expand_placeholders(text, [&](char other) {
+    is_found |= other == letter;
+    return std::nullopt;
+  });
+  return is_found;
+}
+
+bool needs_rank_programs(const ProgramRequest& program) {
+  if (!program.has_placeholders) return false;
+  const auto has_offset = [](const std::string& text) { return has_placeholder(text, 'o'); };
+  return program.arguments.front().find('%') != std::string::npos ||
+         (!std::ranges::is_sorted(program.ranks) &&
+          std::ranges::any_of(program.arguments, has_offset));
 }
 
 }  // namespace
@@ -57,8 +87,25 @@ Arguments split_words(std::string_view line, bool has_placeholders) {
   while (true) {
     line.remove_prefix(std::min(line.find_first_not_of(kBlanks), line.size()));
     if (line.empty() || line.starts_with('#')) return words;
-    words.push_back(take_word(line, has_placeholders && words.size() >= 2));
+    words.push_back(take_word(line, has_placeholders && !words.empty()));
   }
+}
+
+void parse_word_lines(std::string_view content, std::string_view file_name, bool has_placeholders,
+                      const std::function<void(const Arguments&)>& parse_words) {
+  std::string text;  // of the lines that are continued
+  parse_lines(content, file_name, [&](std::string_view line) {
+    text += line;
+    try {
+      if (const Arguments words = split_words(text, has_placeholders); !words.empty()) {
+        parse_words(words);
+      }
+      text.clear();
+    } catch (const LineContinuation&) {
+      text.pop_back();
+    }
+  });
+  if (!text.empty()) throw UsageError("{}: {}", file_name, LineContinuation().what());
 }
 
 std::vector<ProgramRequest> parse_multi_program_file(std::string_view content,
@@ -66,19 +113,21 @@ std::vector<ProgramRequest> parse_multi_program_file(std::string_view content,
                                                      std::span<const std::string> extra_arguments) {
   std::vector<ProgramRequest> programs;
   IndexSet listed_ranks;
-  parse_lines(content, file_name, [&](std::string_view line) {
-    const Arguments words = split_words(line, /*has_placeholders=*/true);
-    if (words.empty()) return;
+  constexpr Rank kMaxRank = kMaxNodeCount * kMaxRanksPerNode - 1;
+  parse_word_lines(content, file_name, /*has_placeholders=*/true, [&](const Arguments& words) {
     if (words.size() < 2) throw UsageError("expected RANKS PROGRAM [ARGUMENT...]");
     if (!programs.empty() && programs.back().ranks.empty()) {
       throw UsageError("the line with * must be the last");
     }
     ProgramRequest program{.arguments = {words.begin() + 1, words.end()}, .has_placeholders = true};
-    if (words.front() != "*") program.ranks = parse_rank_ranges(words.front());
-    if (const IndexSet repeated = program.ranks & listed_ranks; !repeated.empty()) {
-      throw UsageError("ranks {} already have a program", repeated.to_string());
+    if (words.front() != "*") program.ranks = parse_index_ranges(words.front(), kMaxRank);
+    for (const IndexRange range : program.ranks) {
+      if (listed_ranks.intersects(range)) {
+        throw UsageError("ranks {} already have a program",
+                         (listed_ranks & IndexSet(range)).to_string());
+      }
+      listed_ranks.insert(range);
     }
-    listed_ranks |= program.ranks;
     for (const std::string& argument : extra_arguments) {
       program.arguments.push_back(escape_placeholders(argument));
     }
@@ -94,7 +143,7 @@ std::optional<uint64_t> count_program_ranks(const std::vector<ProgramRequest>& p
     if (program.rank_count) {
       count += *program.rank_count;
     } else if (!program.ranks.empty()) {
-      count = std::max<uint64_t>(count, program.ranks.get_ranges().back().end);
+      count = std::max<uint64_t>(count, std::ranges::max(program.ranks).end);
     } else {
       return std::nullopt;
     }
@@ -102,28 +151,33 @@ std::optional<uint64_t> count_program_ranks(const std::vector<ProgramRequest>& p
   return count;
 }
 
-std::vector<IndexSet> assign_program_ranks(const std::vector<ProgramRequest>& programs,
-                                           uint32_t rank_count) {
-  std::vector<IndexSet> rank_sets;
+std::vector<ProgramRequest> assign_program_ranks(const std::vector<ProgramRequest>& programs,
+                                                 uint32_t rank_count) {
+  std::vector<ProgramRequest> assigned_programs;
   IndexSet remaining_ranks({0, rank_count});
   Rank next_rank = 0;
-  for (const ProgramRequest& program : programs) {
-    IndexSet ranks = program.ranks.empty() ? remaining_ranks : program.ranks;
+  for (ProgramRequest program : programs) {
     if (program.rank_count) {
-      ranks = IndexSet({next_rank, next_rank + *program.rank_count});
+      program.ranks = {{next_rank, next_rank + *program.rank_count}};
       next_rank += *program.rank_count;
     }
+    if (program.ranks.empty()) program.ranks = remaining_ranks.get_ranges();
+    const IndexSet ranks = IndexSet::from_ranges(program.ranks);
     if (!remaining_ranks.contains(ranks)) {
       throw UsageError("{} is given for ranks {}, but the job has {} rank(s)",
                        program.arguments.front(), ranks.to_string(), rank_count);
     }
     remaining_ranks = remaining_ranks - ranks;
-    rank_sets.push_back(std::move(ranks));
+    if (needs_rank_programs(program)) {
+      append_rank_programs(program, assigned_programs);
+    } else {
+      assigned_programs.push_back(std::move(program));
+    }
   }
   if (!remaining_ranks.empty()) {
     throw UsageError("no program is given for ranks {}", remaining_ranks.to_string());
   }
-  return rank_sets;
+  return assigned_programs;
 }
 
 }  // namespace banyan::cli

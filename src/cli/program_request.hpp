@@ -1,11 +1,13 @@
 // The programs of a job, and the files that list them. Errors are UsageErrors.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "cli/hosts/placement.hpp"
 #include "core/base/index_set.hpp"
 
 namespace banyan::cli {
@@ -16,17 +18,23 @@ using Arguments = std::vector<std::string>;
 struct ProgramRequest {
   Arguments arguments;  // the program, then its arguments
   std::optional<uint32_t> rank_count;
-  IndexSet ranks;
+  std::vector<IndexRange> ranks;  // in the order that %o counts
   bool has_placeholders = false;  // as in wire::Program
   std::vector<std::string> environment;
+  bool has_export_list = false;  // replaces the variables of the job's --export
   std::string working_directory;
   std::optional<uint32_t> cpus_per_rank;
+  std::optional<PlacementRequest> placement;  // absent: that of the job
 };
 
 // Splits at blanks, with a shell's quotes and backslashes but no expansion. A # at the start of a
-// word begins a comment. With has_placeholders, from the third word on, doubles each % that does
+// word begins a comment. With has_placeholders, from the second word on, doubles each % that does
 // not begin %t or %o, or is in single quotes or escaped.
 Arguments split_words(std::string_view line, bool has_placeholders = false);
+
+// Passes the words of each line that has some. A backslash at the end of a line continues it.
+void parse_word_lines(std::string_view content, std::string_view file_name, bool has_placeholders,
+                      const std::function<void(const Arguments& words)>& parse_words);
 
 // Lines of "RANKS PROGRAM [ARGUMENT...]". `extra_arguments` are appended to each program's.
 std::vector<ProgramRequest> parse_multi_program_file(std::string_view content,
@@ -36,8 +44,10 @@ std::vector<ProgramRequest> parse_multi_program_file(std::string_view content,
 // The number of ranks that `programs` determine, or nullopt if one takes the remaining ranks.
 std::optional<uint64_t> count_program_ranks(const std::vector<ProgramRequest>& programs);
 
-// Returns each program's ranks in a job of rank_count ranks.
-std::vector<IndexSet> assign_program_ranks(const std::vector<ProgramRequest>& programs,
-                                           uint32_t rank_count);
+// Returns `programs` with their `ranks` in a job of rank_count ranks. One whose placeholders a
+// daemon cannot expand, because they are in its name or its ranks are not ascending, becomes one
+// per rank.
+std::vector<ProgramRequest> assign_program_ranks(const std::vector<ProgramRequest>& programs,
+                                                 uint32_t rank_count);
 
 }  // namespace banyan::cli

@@ -113,7 +113,8 @@ void check_separate_output_files(const wire::JobSpecT& first, const wire::JobSpe
 LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
   LaunchPlan plan{.is_ensemble = request.job.is_ensemble};
   for (const RankMap& map : placement.member_maps) {
-    plan.jobs.push_back(make_job_plan(request.job, map, plan.jobs.size()));
+    plan.jobs.push_back(
+        make_job_plan(request.job, map, placement.member_indexes[plan.jobs.size()]));
     plan.jobs.back().spec.is_traced = request.trace_path.has_value();
     if (request.is_detached) detach_standard_streams(plan.jobs.back());
   }
@@ -131,7 +132,8 @@ LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
 int execute_run_command(RunRequest request, const EntryPoints& entry_points) {
   if (request.tree_path) return run_on_resident_tree(request);
   apply_allocation(request.tree, get_min_cpus_per_rank(request.job));
-  const Placement placement = place_ranks(get_available_hosts(request.tree), request.placement);
+  const Placement placement =
+      place_ranks(add_program_hosts(request.tree, request.placement), request.placement);
   LaunchPlan plan = plan_jobs(request, placement);
   add_tree(request.tree, placement, plan);
   return execute_plan(request, placement, plan,

@@ -86,6 +86,26 @@ HostList get_available_hosts(const TreeRequest& request) {
   return request.hosts.empty() ? HostList{{.name = "localhost"}} : request.hosts;
 }
 
+HostList add_program_hosts(TreeRequest& request, const PlacementRequest& placement) {
+  if (request.hosts.empty() && !placement.programs.empty()) {
+    request.hosts = placement.programs.front().request.hosts;
+  }
+  HostList job_hosts = get_available_hosts(request);
+  std::set<std::string> names;
+  for (const Host& host : request.hosts) names.insert(host.name);
+  const size_t host_count = names.size();
+  for (const ProgramPlacement& program : placement.programs) {
+    if (request.has_local_nodes && !program.request.hosts.empty()) {
+      throw UsageError("--local-nodes excludes a program's --hosts");
+    }
+    for (const Host& host : program.request.hosts) {
+      if (names.insert(host.name).second) request.hosts.push_back(host);
+    }
+  }
+  if (names.size() > host_count) apply_allocation(request);  // updates has_slurm_hosts
+  return job_hosts;
+}
+
 wire::TreeSpecT make_tree_spec(const TreeRequest& request, std::vector<std::string> node_hosts) {
   wire::TreeSpecT tree;
   tree.options = make_tree_options(request, select_spawn_method(request, node_hosts));

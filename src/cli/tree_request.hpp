@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "cli/hosts/host_list.hpp"
+#include "cli/hosts/placement.hpp"
 #include "cli/parsing/value_parsers.hpp"
 #include "core/base/scheduler.hpp"
 #include "wire/tree_spec_generated.h"
@@ -36,6 +36,10 @@ void apply_allocation(TreeRequest& request, uint32_t cpus_per_rank = 1);
 
 // The hosts that ranks may be placed on.
 HostList get_available_hosts(const TreeRequest& request);
+
+// Adds the hosts that only programs name to `request`. Returns the hosts for the other programs:
+// those that `request` had, else those of the first program, else this machine.
+HostList add_program_hosts(TreeRequest& request, const PlacementRequest& placement);
 
 // Throws UsageError if the options contradict each other.
 wire::TreeSpecT make_tree_spec(const TreeRequest& request, std::vector<std::string> node_hosts);

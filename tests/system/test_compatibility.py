@@ -69,6 +69,12 @@ def test_labelled_command_line(mpiexec, options):
         ("-n 1 --export=SETTING", ["0 0 value"]),
         ("-n 1 --export=ALL,SETTING=new", ["0 0 new"]),
         ("-n 1 \"--export=A='x',,SETTING='1,2',ALL\"", ["0 0 '1,2'"]),
+        ("-n 1 --export=all", ["0 0 value"]),
+        ("-n 1 --export=None", ["0 0"]),
+        ("-H b,a,b -m arbitrary", ["0 0 value", "1 1 value", "2 0 value"]),
+        ("--map-by seq", ["0 0 value", "1 1 value", "2 0 value", "3 1 value"]),
+        ("-w ./nodes", BLOCK_LINES),
+        ("--exclude a", ["0 0 value", "1 0 value"]),
         ('-n 1 "--export=SETTING=it\'s,ALL,"', ["0 0 it's"]),
     ],
 )
@@ -94,8 +100,8 @@ def test_binding_with_modifiers(mpiexec, option, expected_cpu_count):
 @pytest.mark.parametrize(
     ("option", "expected_text"),
     [
-        ("--bind-to core:2", '"core:2" is not one of'),
-        ("--cpu-bind=map_cpu:0,1", '"map_cpu:0,1" is not one of'),
+        ("--bind-to socket:2", '"socket:2" is not supported'),
+        ("--cpu-bind=rank_ldom", '"rank_ldom" is not one of'),
         ("--bind-to=,", '"," is not one of'),
         ("--mem=0", "sbatch"),
         ("--pernode", "--ppn 1"),
@@ -175,7 +181,12 @@ def test_multi_program_file_with_an_output_file_per_rank(mpiexec, tmp_path):
         ("--multi-prog", "3-1 true", "file:1"),
         ("--multi-prog", "# empty", "contains no program"),
         ("-configfile", "-n 1 true\n-n 1 echo 'a", "file:2: the quote"),
-        ("-configfile", "-n 1 -host a true", "--hosts applies to the whole job"),
+        ("-configfile", "-n 1 true\n-l true", "file:2: --label applies to the whole job"),
+        ("-configfile", "-n 1 true\n-ppn 1", "file:2: a program is missing"),
+        ("-configfile", "-n 1 echo \\ \nword", "file:1: blanks follow the backslash"),
+        ("-configfile", "-n 1 echo \\\n", "cannot end with a backslash"),
+        ("-n 3 -configfile", "-host a true\n-host b true", "-n 3 differs"),
+        ("--multi-prog", "0,0 true", "ranks 0 already"),
     ],
 )
 def test_invalid_program_file_is_refused(mpiexec, tmp_path, options, content, expected_text):

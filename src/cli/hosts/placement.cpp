@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cli/hosts/program_placement.hpp"
 #include "cli/usage_error.hpp"
 #include "core/job/slot_allocation.hpp"
 #include "core/topology/job_map.hpp"
@@ -56,23 +57,56 @@ void check_spare_host(const Host& host, const std::vector<RankMap>& maps) {
   }
 }
 
+uint32_t count_ranks(const std::vector<RankMap>& maps) {
+  return maps.size() * JobMap::from_blocks(maps.front()).value().get_rank_count();
+}
+
+// The request for an ensemble of only the selected members, each with its share of the ranks and of
+// --nodes.
+PlacementRequest select_members(std::span<const Host> nodes, PlacementRequest request) {
+  if (request.member_indexes.empty()) return request;
+  if (const auto index = request.member_indexes.find_next(request.member_count)) {
+    throw UsageError("--member-indexes has {}, but --members {} has the indexes 0 to {}", *index,
+                     request.member_count, request.member_count - 1);
+  }
+  const uint32_t count = request.member_indexes.size();
+  if (!request.rank_count && request.node_count && request.ranks_per_node) {
+    request.rank_count = *request.node_count * *request.ranks_per_node;
+  }
+  const uint32_t rank_count =
+      request.rank_count ? *request.rank_count : count_ranks(map_ranks(nodes, request));
+  request.rank_count = get_member_size(rank_count, request.member_count) * count;
+  if (request.node_count) {
+    request.node_count = (*request.node_count * count - 1) / request.member_count + 1;
+  }
+  request.member_count = count;
+  return request;
+}
+
 }  // namespace
 
 Placement place_ranks(const HostList& hosts, const PlacementRequest& request) {
-  const std::vector<NodeIndex> node_indexes = list_available_nodes(hosts, request);
+  std::vector<NodeIndex> node_indexes = list_available_nodes(hosts, request);
   std::vector<Host> nodes;
   nodes.reserve(node_indexes.size());
   for (const NodeIndex node : node_indexes) nodes.push_back(hosts[node / request.nodes_per_host]);
-  const auto rank_nodes = std::span(nodes).first(nodes.size() - request.spare_node_count);
-  Placement placement{.member_maps = map_ranks(rank_nodes, request)};
-  placement.rank_count =
-      request.member_count *
-      JobMap::from_blocks(placement.member_maps.front()).value().get_rank_count();
+  const HostList spares(nodes.end() - request.spare_node_count, nodes.end());
+  nodes.resize(nodes.size() - spares.size());
+  node_indexes.resize(nodes.size());
+
+  PlacementRequest selection = select_members(nodes, request);
+  std::ranges::copy(spares, std::back_inserter(selection.excluded_hosts));
+  Placement placement{.member_maps = request.programs.empty() ? map_ranks(nodes, selection)
+                                                              : map_programs(nodes, selection)};
+  placement.member_indexes = (request.member_indexes.empty() ? IndexSet({0, request.member_count})
+                                                             : request.member_indexes)
+                                 .to_vector();
+  placement.rank_count = count_ranks(placement.member_maps);
   for (const NodeIndex node : remove_unused_nodes(placement.member_maps)) {
-    placement.node_indexes.push_back(node_indexes[node]);
+    if (node < node_indexes.size()) placement.node_indexes.push_back(node_indexes[node]);
     placement.node_hosts.push_back(nodes[node].name);
   }
-  for (const Host& host : std::span(nodes).last(request.spare_node_count)) {
+  for (const Host& host : spares) {
     check_spare_host(host, placement.member_maps);
     placement.spare_hosts.push_back(host.name);
   }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cli/hosts/host_list.hpp"
+#include "core/base/index_set.hpp"
 #include "wire/job_spec_generated.h"
 
 namespace banyan::cli {
@@ -21,6 +22,8 @@ enum class Distribution : uint8_t {
   kSequential,   // likewise, one rank per entry
 };
 
+struct ProgramPlacement;
+
 struct PlacementRequest {
   std::optional<uint32_t> rank_count;      // of all members together
   std::optional<uint32_t> ranks_per_node;  // overrides the hosts' slot counts
@@ -33,17 +36,35 @@ struct PlacementRequest {
   bool allows_oversubscription = false;
   bool can_queue_members = false;  // they need not all fit at once
   HostList excluded_hosts;
+  IndexSet member_indexes;                 // the members to place; empty: all
+  HostList hosts;                          // only in a ProgramPlacement
+  std::vector<ProgramPlacement> programs;  // empty unless one is separate
+};
+
+struct ProgramPlacement {
+  PlacementRequest request;  // only its rank_count unless is_separate
+  bool is_separate = false;  // the program has placement options of its own
 };
 
 using RankMap = std::vector<wire::MapBlock>;
 
 struct Placement {
   std::vector<std::string> node_hosts;  // the host of each node that has a rank
-  std::vector<uint32_t> node_indexes;   // of those nodes, among all that were available
+  std::vector<uint32_t> node_indexes;   // of those nodes, unless only a program names them
   std::vector<std::string> spare_hosts;
   std::vector<RankMap> member_maps;
-  uint32_t rank_count = 0;  // of all members together
+  std::vector<uint32_t> member_indexes;  // of member_maps
+  uint32_t rank_count = 0;               // of all members together
 };
+
+// Throws UsageError unless member_count divides rank_count.
+uint32_t get_member_size(uint32_t rank_count, uint32_t member_count);
+
+// `rank_nodes` has the node of each rank.
+RankMap compress_rank_nodes(std::span<const NodeIndex> rank_nodes);
+
+// The request's node_count, or that of `nodes`. Throws UsageError if it exceeds them.
+uint32_t count_requested_nodes(std::span<const Host> nodes, const PlacementRequest& request);
 
 // Returns each member's ranks on `nodes`, which has the host of each node. Members share a node
 // only if there are too few nodes, and those that do not fit beside the others repeat their maps.
@@ -51,7 +72,7 @@ struct Placement {
 // Throws UsageError if the ranks do not fit or a limit is exceeded.
 std::vector<RankMap> map_ranks(std::span<const Host> nodes, const PlacementRequest& request);
 
-// Leaves out the excluded hosts and the spares, and calls map_ranks.
+// Leaves out the excluded hosts and the spares, and calls map_ranks or map_programs.
 Placement place_ranks(const HostList& hosts, const PlacementRequest& request);
 
 }  // namespace banyan::cli

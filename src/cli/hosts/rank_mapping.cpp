@@ -113,14 +113,6 @@ void add_slots(Counts& slot_counts, const Counts& max_counts, uint32_t rank_coun
   }
 }
 
-uint32_t get_member_size(uint32_t rank_count, uint32_t member_count) {
-  if (rank_count % member_count != 0) {
-    throw UsageError("--members {} does not divide the {} rank(s); set -n to a multiple",
-                     member_count, rank_count);
-  }
-  return rank_count / member_count;
-}
-
 // slot_counts must suffice for one member. is_spread: use all nodes; otherwise fill each node
 // before the next.
 std::vector<RankMap> map_members(const Counts& slot_counts, uint32_t rank_count,
@@ -153,7 +145,7 @@ std::vector<RankMap> map_slots(std::span<const Host> nodes, const PlacementReque
   const bool is_unlimited =
       request.rank_count && !request.ranks_per_node &&
       std::ranges::none_of(nodes, [](const Host& host) { return host.slot_count.has_value(); });
-  Counts slot_counts(request.node_count.value_or(nodes.size()), kMaxRanksPerNode);
+  Counts slot_counts(count_requested_nodes(nodes, request), kMaxRanksPerNode);
   Counts max_counts = slot_counts;
   for (size_t node = 0; node < slot_counts.size() && !is_unlimited; ++node) {
     slot_counts[node] = request.ranks_per_node.value_or(nodes[node].slot_count.value_or(1));
@@ -227,22 +219,42 @@ std::vector<RankMap> map_entries(std::span<const Host> nodes, const PlacementReq
   rank_nodes.resize(request.rank_count.value_or(rank_nodes.size()));
   check_entry_limits(nodes, rank_nodes, request);
   const uint32_t member_size = get_member_size(rank_nodes.size(), request.member_count);
-  std::vector<RankMap> maps(request.member_count);
-  for (size_t first = 0, end = 1; first < rank_nodes.size(); ++end) {
-    if (end % member_size != 0 && rank_nodes[end] == rank_nodes[first]) continue;
-    append_node_ranks(maps[first / member_size], rank_nodes[first], end - first);
-    first = end;
+  std::vector<RankMap> maps;
+  for (size_t first = 0; first < rank_nodes.size(); first += member_size) {
+    maps.push_back(compress_rank_nodes(std::span(rank_nodes).subspan(first, member_size)));
   }
   return maps;
 }
 
 }  // namespace
 
-std::vector<RankMap> map_ranks(std::span<const Host> nodes, const PlacementRequest& request) {
+uint32_t get_member_size(uint32_t rank_count, uint32_t member_count) {
+  if (rank_count % member_count != 0) {
+    throw UsageError("--members {} does not divide the {} rank(s); set -n to a multiple",
+                     member_count, rank_count);
+  }
+  return rank_count / member_count;
+}
+
+RankMap compress_rank_nodes(std::span<const NodeIndex> rank_nodes) {
+  RankMap map;
+  for (size_t first = 0, end = 1; first < rank_nodes.size(); ++end) {
+    if (end < rank_nodes.size() && rank_nodes[end] == rank_nodes[first]) continue;
+    append_node_ranks(map, rank_nodes[first], end - first);
+    first = end;
+  }
+  return map;
+}
+
+uint32_t count_requested_nodes(std::span<const Host> nodes, const PlacementRequest& request) {
   if (request.node_count > nodes.size()) {
     throw UsageError("--nodes {} exceeds the {} available node(s)", *request.node_count,
                      nodes.size());
   }
+  return request.node_count.value_or(nodes.size());
+}
+
+std::vector<RankMap> map_ranks(std::span<const Host> nodes, const PlacementRequest& request) {
   const bool follows_entries = request.distribution == Distribution::kArbitrary ||
                                request.distribution == Distribution::kSequential;
   return follows_entries ? map_entries(nodes, request) : map_slots(nodes, request);

@@ -44,6 +44,21 @@ constexpr auto kAliases = std::to_array<Spelling>({
     {"gmca", "--mca"},
     {"envall", "--genvall"},
     {"V", "--version"},
+    {"launcher", "--spawn"},
+    {"bootstrap", "--spawn"},
+    {"overcommit", "--oversubscribe"},
+    {"K", "--kill-on-bad-exit"},
+});
+
+// Only for the command srun.banyan.
+constexpr auto kSrunAliases = std::to_array<Spelling>({
+    {"N", "--nodes"},
+    {"c", "--cpus-per-rank"},
+    {"e", "--error"},
+    {"x", "--exclude"},
+    {"i", "--stdin"},
+    {"O", "--oversubscribe"},
+    {"u", "--unbuffered"},
 });
 
 constexpr auto kAmbiguousOptions = std::to_array<Spelling>({
@@ -57,11 +72,6 @@ constexpr auto kAmbiguousOptions = std::to_array<Spelling>({
 
 // Other launchers' options whose counterparts no edit distance finds.
 constexpr auto kSuggestions = std::to_array<Spelling>({
-    {"mpi", "omit it: ranks are offered both PMI-1 and PMIx"},
-    {"kill-on-bad-exit", "use --on-failure"},
-    {"K", "use --on-failure"},
-    {"launcher", "use --spawn"},
-    {"bootstrap", "use --spawn"},
     {"launcher-exec", "use --ssh-command"},
     {"bootstrap-exec", "use --ssh-command"},
     {"genvlist", "use --export NAME,..."},
@@ -80,7 +90,10 @@ constexpr auto kSuggestions = std::to_array<Spelling>({
     {"mem-per-cpu", "pass it to sbatch or salloc: ranks share the allocation's memory"},
     {"exclusive", "pass it to sbatch or salloc, or use --bind-to for disjoint CPUs"},
     {"prefix", "omit it: ranks get the launcher's PATH and LD_LIBRARY_PATH"},
-    {"report-bindings", "--dry-run prints the placement"},
+    {"report-bindings", "use --bind-to verbose"},
+    {"rankfile", "use --map-by seq with --bind-to list:CPUS:..."},
+    {"het-group", "use --hosts"},
+    {"path", "give the program's path, or set PATH with --env"},
     {"display-map", "--dry-run prints the placement"},
 });
 
@@ -136,7 +149,11 @@ ParsedOption parse_option(const CLI::App& command, const std::string& word) {
   const size_t name_begin = word.starts_with("--") ? 2 : 1;
   const bool has_attached_number = name_begin == 1 && word.find_first_of("0123456789") == 2;
   const size_t name_end = has_attached_number ? 2 : std::min(word.find('='), word.size());
-  const std::string name = word.substr(name_begin, name_end - name_begin);
+  std::string name = word.substr(name_begin, name_end - name_begin);
+  if (const auto meaning = find_meaning(kSrunAliases, name);
+      meaning && command.get_name() == "srun.banyan") {
+    name = meaning->substr(2);
+  }
   if (const auto replacement = find_meaning(kAmbiguousOptions, name)) {
     throw UsageError("{} differs between launchers; use {}", word.substr(0, name_end),
                      *replacement);
@@ -150,10 +167,20 @@ ParsedOption parse_option(const CLI::App& command, const std::string& word) {
   return parsed;
 }
 
+// Replaces an option whose values differ from those of its counterpart.
+void translate_value(Option& option) {
+  if (option.name == "--kill-on-bad-exit") {
+    const bool ends_job = parse_integer(option.value.value_or("1"), 0, UINT32_MAX) != 0;
+    option = {"--on-failure", ends_job ? "abort" : "continue"};
+  } else if (option.name == "--spawn" && option.value == "fork") {
+    option.value = "local";
+  }
+}
+
 }  // namespace
 
-Arguments take_options(const CLI::App& command, std::span<const std::string>& arguments) {
-  Arguments options;
+Options take_options(const CLI::App& command, std::span<const std::string>& arguments) {
+  Options options;
   while (!arguments.empty() && arguments.front().starts_with('-') && arguments.front() != "--") {
     const std::string word = arguments.front();
     const auto take_word = [&] {
@@ -162,19 +189,34 @@ Arguments take_options(const CLI::App& command, std::span<const std::string>& ar
     };
     auto [option, value] = parse_option(command, take_word());
     const std::string name = option->get_name();
-    options.push_back(name);
-    if (option->get_items_expected_min() == 0) {
-      if (value) throw UsageError("{} takes no value", name);
-      continue;
+    const bool is_flag = option->get_items_expected_min() == 0;
+    if (is_flag && value && name != "--kill-on-bad-exit") {
+      throw UsageError("{} takes no value", name);
     }
-    options.push_back(value ? *value : take_word());
+    if (!is_flag && !value) value = take_word();
     // Hydra and mpirun take the name and the value as two words.
-    if ((name == "--env" || name == "--genv" || name == "--mca") &&
-        options.back().find('=') == std::string::npos) {
-      options.back() += '=' + take_word();
+    if ((name == "--env" || name == "--genv" || name == "--mca") && value &&
+        value->find('=') == std::string::npos) {
+      *value += '=' + take_word();
     }
+    translate_value(options.emplace_back(Option{name, value}));
   }
   return options;
+}
+
+void parse_options(CLI::App& command, const Options& options) {
+  Arguments words;
+  for (const auto& [name, value] : options) {
+    words.push_back(name);
+    if (value) words.push_back(*value);
+  }
+  try {
+    command.parse(Arguments(words.rbegin(), words.rend()));
+  } catch (const CLI::Success&) {
+    throw;
+  } catch (const CLI::ParseError& error) {
+    throw UsageError("{}; see --help", error.what());
+  }
 }
 
 }  // namespace banyan::cli

@@ -9,7 +9,7 @@ namespace {
 void add_host_options(CLI::App& command, TreeRequest& tree) {
   command.option_defaults()->group("Nodes");
   const auto parse_node_count = make_count_parser(1, kMaxNodeCount);
-  auto* hosts = add_option(command, "--hosts", "LIST", tree.hosts, parse_host_list,
+  auto* hosts = add_option(command, "--hosts", "LIST", tree.hosts, read_host_list_or_file,
                            "Hosts, such as node[001-100],gpu7:4 (default: the allocation)");
   auto* host_file = add_option(command, "--hostfile", "FILE", tree.hosts, read_host_file,
                                "File with one host or one slot per line");

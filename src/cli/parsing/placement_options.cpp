@@ -8,39 +8,6 @@ namespace {
 
 using enum wire::TopologyLevel;
 
-// Those of srun select messages. Those of Open MPI allow a job that cannot be bound, as banyan
-// does.
-constexpr auto kIgnoredBindingModifiers = std::to_array<std::string_view>(
-    {"verbose", "v", "quiet", "q", "overload-allowed", "if-supported"});
-
-// At most one object, and modifiers, separated by commas or colons.
-void apply_bind_to(const std::string& value, BindingRequest& binding) {
-  const std::string lower_case_value = CLI::detail::to_lower(value);
-  auto fields = split_fields(lower_case_value, ",:");
-  const size_t modifier_count = std::erase_if(fields, [](std::string_view field) {
-    return std::ranges::count(kIgnoredBindingModifiers, field) != 0;
-  });
-  if (fields.empty() && modifier_count > 0) return;
-  const std::string_view text = fields.size() == 1 ? fields.front() : value;
-  binding.mask_level =
-      parse_choice<std::optional<wire::TopologyLevel>>(text, {{"none", {}},
-                                                              {"no", {}},
-                                                              {"depth", {}},
-                                                              {"hwthread", HardwareThread},
-                                                              {"thread", HardwareThread},
-                                                              {"threads", HardwareThread},
-                                                              {"core", Core},
-                                                              {"cores", Core},
-                                                              {"l3cache", L3Cache},
-                                                              {"numa", Numa},
-                                                              {"ldoms", Numa},
-                                                              {"socket", Socket},
-                                                              {"sockets", Socket},
-                                                              {"package", Socket}});
-  binding.is_disabled = text == "none" || text == "no";
-  if (text == "depth" && !binding.unit) binding.unit = wire::CpuUnit::Automatic;
-}
-
 // Ranks are numbered before any node has reported its topology. `fields` are those of
 // ppr:N:OBJECT[:MODIFIER...].
 void reject_ranks_per_object(std::span<const std::string_view> fields) {
@@ -66,7 +33,12 @@ void apply_map_by(const std::string& text, RunRequest& request) {
     if (fields.size() < 3 || fields[2] != "node") {
       throw UsageError("expected ppr:N:node, found {:?}", text);
     }
-    request.placement.ranks_per_node = parse_slot_count(fields[1]);
+    const uint32_t count = parse_slot_count(fields[1]);
+    if (request.placement.ranks_per_node.value_or(count) != count) {
+      throw UsageError("ppr:{}:node contradicts --ppn {}", count,
+                       *request.placement.ranks_per_node);
+    }
+    request.placement.ranks_per_node = count;
     first_modifier = 3;
   } else {
     binding.spread_level =
@@ -80,7 +52,10 @@ void apply_map_by(const std::string& text, RunRequest& request) {
                                                                      {"numa", Numa},
                                                                      {"socket", Socket},
                                                                      {"package", Socket}});
-    if (fields[0] == "node") request.placement.distribution = Distribution::kCyclic;
+    if (fields[0] == "node") {
+      request.placement.distribution = Distribution::kCyclic;
+      request.placement.plane_size = 1;
+    }
     if (fields[0].starts_with("seq")) request.placement.distribution = Distribution::kSequential;
     if (fields[0] == "hwthread") binding.unit = wire::CpuUnit::HardwareThread;
   }
@@ -100,6 +75,7 @@ void apply_distribution(const std::string& value, RunRequest& request) {
   using enum Distribution;
   PlacementRequest& placement = request.placement;
   const std::string text = CLI::detail::to_lower(value);
+  placement.plane_size = 1;
   if (constexpr std::string_view kPrefix = "plane="; text.starts_with(kPrefix)) {
     placement.distribution = kCyclic;
     placement.plane_size = make_count_parser(1, kMaxRanksPerNode)(text.substr(kPrefix.size()));
@@ -122,6 +98,7 @@ void apply_distribution(const std::string& value, RunRequest& request) {
       parse_choice<bool>(levels[1], {{"*", false}, {"block", false}, {"cyclic", true}})) {
     request.job.binding.spread_level = Socket;
   }
+  request.job.binding.fills_sockets = levels.size() > 1 && levels[1] == "block";
   if (levels.size() > 2 && levels[2] != "*" && levels[2] != "block") {
     throw UsageError("the distribution over cores must be block or *, found {:?}", levels[2]);
   }
@@ -144,6 +121,14 @@ void add_placement_options(CLI::App& command, RunRequest& request) {
         request.job.is_ensemble = true;
       },
       "Split the ranks into K jobs; {member} is a job's index");
+  add_option(
+      command, "--member-indexes", "LIST", placement.member_indexes,
+      [](const std::string& text) {
+        return IndexSet::from_ranges(parse_index_ranges(text, kMaxNodeCount - 1));
+      },
+      "Run only these members, such as 7,23 or 1-50")
+      ->needs("--members")
+      ->option_text("LIST");
   add_option(command, "--spare-nodes", "K", placement.spare_node_count,
              make_count_parser(0, kMaxNodeCount),
              "The last K nodes replace those that fail to launch");
@@ -167,11 +152,13 @@ void add_placement_options(CLI::App& command, RunRequest& request) {
   add_action_option(
       command, "--bind-to", "OBJECT",
       [&](const std::string& text) { apply_bind_to(text, request.job.binding); },
-      "none, hwthread, core, l3cache, numa, socket or depth");
+      "none, hwthread, core, l3cache, numa, socket, depth or list:CPUS:...; verbose prints masks")
+      ->take_all();
   add_option(
       command, "--hint", "HINT", request.job.binding.unit,
       make_choice_parser<wire::CpuUnit>({{"multithread", wire::CpuUnit::HardwareThread},
-                                         {"nomultithread", wire::CpuUnit::FirstThreadOfCore}}),
+                                         {"nomultithread", wire::CpuUnit::FirstThreadOfCore},
+                                         {"compute_bound", wire::CpuUnit::FirstThreadOfCore}}),
       "multithread, or nomultithread: one thread per core");
 }
 

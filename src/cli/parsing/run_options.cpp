@@ -1,84 +1,27 @@
 #include "cli/parsing/run_options.hpp"
 
-#include "cli/hosts/host_pattern.hpp"
-#include "cli/parsing/option_spellings.hpp"
+#include "cli/member_placeholder.hpp"
 #include "cli/parsing/placement_options.hpp"
+#include "cli/parsing/program_counts.hpp"
+#include "cli/parsing/program_options.hpp"
 #include "cli/parsing/text_file.hpp"
 #include "cli/resident/command_options.hpp"
 #include "cli/stdio/output_keywords.hpp"
-#include "core/base/types.hpp"
-#include "os/process/environment.hpp"
 
 namespace banyan::cli {
 namespace {
 
-constexpr uint32_t kMaxRankCount = kMaxNodeCount * kMaxRanksPerNode;
-constexpr const char* kProgramGroup = "Each program";
-
-// `text` is NAME=VALUE, or NAME for the launcher's value.
-void add_variable(std::string_view text, std::vector<std::string>& environment) {
-  if (text.empty() || text.starts_with('=')) throw UsageError("{:?} has no variable name", text);
-  const std::vector<std::string> own_environment = os::get_environment();
-  if (text.find('=') != std::string_view::npos) {
-    environment.emplace_back(text);
-  } else if (const auto value = os::find_variable(own_environment, text)) {
-    environment.push_back(fmt::format("{}={}", text, *value));
-  } else if (text.find_first_of("[,.-") != std::string_view::npos) {
-    throw UsageError("{:?} is not a variable name; this option does not exclude hosts", text);
-  } else {
-    fmt::print(stderr, "banyan: cannot export the variable {}: it is not set\n", text);
+// srun's names for PMI-1 or PMIx. Its pmi2 plugin also serves PMI-1, which MPICH and Intel MPI use.
+void check_mpi_type(const std::string& text) {
+  if (text != "pmi2" && text != "pmix" && !text.starts_with("pmix_v")) {
+    throw UsageError("{:?} is not pmix or pmi2; omit it: ranks are offered PMI-1 and PMIx", text);
   }
-}
-
-// As in srun, a comma between quotes does not separate, and the quotes remain in the field.
-std::vector<std::string_view> split_export_list(std::string_view text) {
-  std::vector<std::string_view> fields;
-  for (size_t end = 0; !text.empty();) {
-    end = std::min(text.find_first_of(",'\"", end), text.size());
-    if (end < text.size() && text[end] != ',') {
-      const size_t closing_quote = text.find(text[end], end + 1);
-      end = (closing_quote == std::string_view::npos ? end : closing_quote) + 1;
-      continue;
-    }
-    if (end > 0) fields.push_back(text.substr(0, end));
-    text.remove_prefix(std::min(std::exchange(end, 0) + 1, text.size()));
-  }
-  return fields;
-}
-
-// ALL or NONE, or variables, or ALL and variables, separated by commas.
-void apply_export(std::string_view text, JobRequest& job) {
-  const auto fields = split_export_list(text);
-  job.inherits_environment = std::ranges::count(fields, "ALL") != 0;
-  for (const std::string_view field : fields) {
-    if (field != "ALL" && field != "NONE") add_variable(field, job.environment);
-  }
-}
-
-void add_program_options(CLI::App& command, ProgramRequest& program) {
-  command.option_defaults()->group(kProgramGroup);
-  add_option(command, "-n", "N", program.rank_count, make_count_parser(1, kMaxRankCount),
-             "Number of ranks (default: one per slot)");
-  add_option(command, "--cpus-per-rank", "N", program.cpus_per_rank,
-             make_count_parser(1, kMaxCpusPerRank), "Bind each rank to N CPUs");
-  const auto add_program_variable = [&](const std::string& text) {
-    add_variable(text, program.environment);
-  };
-  add_action_option(command, "--env", "NAME=VALUE", add_program_variable, "Set a variable")
-      ->take_all();
-  add_action_option(command, "-x", "NAME[=VALUE]", add_program_variable, "Export a variable")
-      ->take_all();
-  command.add_option("--wdir", program.working_directory, "Working directory")
-      ->type_name("DIRECTORY");
 }
 
 void add_job_options(CLI::App& command, RunRequest& request) {
   using enum wire::FailurePolicy;
   JobRequest& job = request.job;
   command.option_defaults()->group("Job");
-  add_action_option(
-      command, "--export", "LIST", [&](const std::string& text) { apply_export(text, job); },
-      "ALL (default) or NONE, and NAME[=VALUE] entries");
   add_action_option(
       command, "--genv", "NAME=VALUE",
       [&](const std::string& text) { add_variable(text, job.environment); },
@@ -103,6 +46,9 @@ void add_job_options(CLI::App& command, RunRequest& request) {
              make_choice_parser<wire::FailurePolicy>(
                  {{"auto", Auto}, {"continue", Continue}, {"abort", Abort}}),
              "After a rank's death: auto (default), continue or abort");
+  command.add_flag("--kill-on-bad-exit")
+      ->description("--on-failure abort, or with =0 --on-failure continue");
+  add_action_option(command, "--mpi", "TYPE", check_mpi_type, "pmix or pmi2; no effect");
   command.add_flag("--dry-run", request.is_dry_run, "Print the placement and start nothing");
   command.add_flag("--allow-run-as-root,--genvall,--line-buffer")
       ->description("Accepted for compatibility; no effect");
@@ -138,6 +84,32 @@ void add_stream_options(CLI::App& command, RunRequest& request) {
       ->type_name("FILE");
 }
 
+bool has_option(const Options& options, std::string_view name) {
+  return std::ranges::count(options, name, &Option::name) != 0;
+}
+
+// A placeholder that nothing expands would make all runs share a directory, a file or a seed.
+void check_member_placeholders(const RunRequest& request, bool has_verbatim_arguments) {
+  const auto check_texts = [](const Arguments& texts, std::string_view advice) {
+    const auto text = std::ranges::find_if(texts, has_member_placeholder);
+    if (text != texts.end()) throw UsageError("{:?} contains {{member}}, {}", *text, advice);
+  };
+  check_texts({request.report_path.value_or(""), request.trace_path.value_or("")},
+              "but --report and --trace write one file for all members");
+  const JobRequest& job = request.job;
+  if (job.is_ensemble) return;
+  constexpr std::string_view kAdvice = "which requires --members";
+  check_texts({job.working_directory, job.stdout_pattern, job.stderr_pattern}, kAdvice);
+  check_texts(job.environment, kAdvice);
+  for (const ProgramRequest& program : job.programs) {
+    check_texts({program.working_directory}, kAdvice);
+    check_texts(program.environment, kAdvice);
+    if (has_verbatim_arguments) continue;
+    check_texts(program.arguments,
+                "which requires --members; put -- before the program to pass it unchanged");
+  }
+}
+
 class RunParser {
  public:
   explicit RunParser(const std::string& command_name)
@@ -145,6 +117,12 @@ class RunParser {
     command_.set_version_flag("--version", "banyan " BANYAN_VERSION);
     add_program_options(command_, program_);
     add_job_options(command_, request_);
+    add_action_option(
+        command_, "--export", "LIST",
+        [this](const std::string& text) {
+          request_.job.inherits_environment = add_exported_variables(text, exported_variables_);
+        },
+        "ALL (default) or NONE, and NAME[=VALUE] entries");
     command_
         .add_option("--configfile", config_path_, "File with one program and its options per line")
         ->type_name("FILE");
@@ -161,8 +139,7 @@ class RunParser {
 
   std::optional<RunRequest> parse_arguments(std::span<const std::string> arguments) {
     try {
-      parse_segments(arguments);
-      read_program_files();
+      parse_segments(split_segments(command_, arguments, /*is_file_line=*/false));
     } catch (const CLI::Success& success) {
       command_.exit(success);
       return std::nullopt;
@@ -171,114 +148,154 @@ class RunParser {
       throw UsageError("a program is required: {} [OPTIONS] [--] PROGRAM [ARGUMENT...]",
                        command_.get_name());
     }
-    resolve_counts();
+    apply_exported_variables();
+    check_member_placeholders(request_, has_verbatim_arguments_);
+    resolve_program_counts(request_, config_path_ || is_multi_program_);
     request_.placement.nodes_per_host = request_.tree.nodes_per_host;
     request_.placement.can_queue_members = request_.tree_path.has_value();
     return std::move(request_);
   }
 
  private:
-  void parse_segments(std::span<const std::string> arguments) {
-    while (!arguments.empty()) {
-      const bool is_first = segment_count_++ == 0;
-      parse_options(take_options(command_, arguments), is_first);
-      const bool is_verbatim = !arguments.empty() && arguments.front() == "--";
-      const auto end = is_verbatim ? arguments.end() : std::ranges::find(arguments, ":");
-      program_.arguments.assign(arguments.begin() + (is_verbatim ? 1 : 0), end);
-      if (!program_.arguments.empty()) {
-        request_.job.programs.push_back(program_);
-      } else if (!is_first || end != arguments.end()) {
-        throw UsageError(
-            "program {} is missing after its options; use -- before a program that has ':' as an "
-            "argument",
-            request_.job.programs.size() + 1);
-      }
-      if (end == arguments.end()) return;
-      arguments = {end + 1, arguments.end()};
-      if (arguments.empty() && !config_path_) {
-        throw UsageError(
-            "no program follows the last ':'; use -- before a program that has it as an argument");
-      }
-    }
-  }
-
-  void parse_options(const Arguments& options, bool allows_job_options) {
-    program_ = default_program_;
-    CLI::App program_command;
-    if (!allows_job_options) {
-      add_program_options(program_command, program_);
-      // Each of these options has one value.
-      for (size_t index = 0; index < options.size(); index += 2) {
-        if (program_command.get_option_no_throw(options[index]) != nullptr) continue;
-        throw UsageError(
-            "{} applies to the whole job; put it on the command line before the first program",
-            options[index]);
-      }
-    }
-    try {
-      (allows_job_options ? command_ : program_command)
-          .parse(Arguments(options.rbegin(), options.rend()));
-    } catch (const CLI::Success&) {
-      throw;
-    } catch (const CLI::ParseError& error) {
-      throw UsageError("{}; see --help", error.what());
-    }
-  }
-
-  // The program options of the command line are the defaults of a file's programs, and -n is their
-  // total.
-  void read_program_files() {
-    std::vector<ProgramRequest>& programs = request_.job.programs;
-    if (!config_path_ && !is_multi_program_) return;
-    if (config_path_ && (is_multi_program_ || !programs.empty())) {
+  void parse_segments(const std::vector<Segment>& segments) {
+    const Segment& first = segments.front();
+    const auto later_segments = std::span(segments).subspan(1);
+    job_options_ = first.options;
+    const Options first_placement = take_first_placement(later_segments);
+    for (const Segment& segment : later_segments) add_global_variables(segment);
+    const std::string config_text = read_config_file();
+    parse_options(command_, job_options_);
+    has_verbatim_arguments_ = first.is_verbatim;
+    if (config_path_ && (is_multi_program_ || !first.arguments.empty())) {
       throw UsageError("--configfile excludes --multi-prog and a program on the command line");
     }
-    request_.placement.rank_count = std::exchange(program_.rank_count, std::nullopt);
-    default_program_ = program_;
-    if (config_path_) {
-      parse_lines(read_text_file(*config_path_), *config_path_,
-                  [this](std::string_view line) { parse_segments(split_words(line)); });
-      if (programs.empty()) throw UsageError("{} contains no program", *config_path_);
-      return;
+    if (config_path_ || is_multi_program_) {
+      // The program options of the command line are the defaults of a file's programs.
+      request_.placement.rank_count = std::exchange(program_.rank_count, std::nullopt);
+      config_path_ ? add_config_programs(config_text) : add_multi_programs(segments);
+    } else if (!first.arguments.empty()) {
+      add_program({first_placement, first.arguments}, program_);
+      for (const Segment& segment : later_segments) add_program(segment, {});
     }
-    if (programs.size() != 1) {
+  }
+
+  // The placement options before the first program apply to the job, unless a later program has its
+  // own, or they select hosts from a host file. Then this returns them, and the job keeps only
+  // those that can be defaults.
+  Options take_first_placement(std::span<const Segment> later_segments) {
+    const auto is_own_placement = [this](const Option& option) {
+      const bool is_order = option.name == "--distribution" || option.name == "--map-by";
+      return is_placement_option(option) &&
+             (!is_order || std::ranges::count(job_options_, option) == 0);
+    };
+    const bool selects_hosts =
+        has_option(job_options_, "--hosts") && has_option(job_options_, "--hostfile");
+    if (std::ranges::none_of(later_segments, [&](const Segment& segment) {
+          return selects_hosts || std::ranges::any_of(segment.options, is_own_placement);
+        })) {
+      return {};
+    }
+    Options placement;
+    std::ranges::copy_if(job_options_, std::back_inserter(placement), [](const Option& option) {
+      return is_placement_option(option) && option.name != "--hostfile";
+    });
+    std::erase_if(job_options_, [](const Option& option) {
+      return option.name == "--hosts" || option.name == "--nodes";
+    });
+    return placement;
+  }
+
+  void add_global_variables(const Segment& segment) {
+    std::ranges::copy_if(segment.options, std::back_inserter(job_options_),
+                         [](const Option& option) { return option.name == "--genv"; });
+  }
+
+  // Returns the content of the --configfile, if any. Its first line may have options of the job,
+  // and needs no program.
+  std::string read_config_file() {
+    const auto option = std::ranges::find(job_options_, "--configfile", &Option::name);
+    if (option == job_options_.end()) return "";
+    const std::string path = option->value.value_or("");
+    std::string text = read_text_file(path);
+    bool is_first = true;
+    parse_word_lines(text, path, /*has_placeholders=*/false, [&](const Arguments& words) {
+      for (const Segment& segment : split_segments(command_, words, /*is_file_line=*/true)) {
+        if (segment.arguments.empty() && (!is_first || has_option(segment.options, "-n"))) {
+          throw UsageError("a program is missing after the options");
+        }
+        if (!std::exchange(is_first, false)) {
+          add_global_variables(segment);
+          continue;
+        }
+        for (const Option& line_option : segment.options) {
+          if ((segment.arguments.empty() || !is_program_option(line_option)) &&
+              std::ranges::count(job_options_, line_option) == 0) {
+            job_options_.push_back(line_option);
+          }
+        }
+      }
+    });
+    return text;
+  }
+
+  void add_config_programs(std::string_view text) {
+    const std::string path = config_path_.value_or("");
+    parse_word_lines(text, path, /*has_placeholders=*/false, [this](const Arguments& words) {
+      for (const Segment& segment : split_segments(command_, words, /*is_file_line=*/true)) {
+        if (!segment.arguments.empty()) add_program(segment, program_);
+      }
+    });
+    if (request_.job.programs.empty()) throw UsageError("{} contains no program", path);
+  }
+
+  void add_multi_programs(const std::vector<Segment>& segments) {
+    const Arguments& arguments = segments.front().arguments;
+    if (segments.size() != 1 || arguments.empty()) {
       throw UsageError("--multi-prog requires one FILE in place of the program");
     }
-    const Arguments& arguments = program_.arguments;
-    programs = parse_multi_program_file(read_text_file(arguments[0]), arguments[0],
-                                        std::span(arguments).subspan(1));
-    for (ProgramRequest& program : programs) {
+    request_.job.programs = parse_multi_program_file(read_text_file(arguments[0]), arguments[0],
+                                                     std::span(arguments).subspan(1));
+    for (ProgramRequest& program : request_.job.programs) {
       program.environment = program_.environment;
       program.working_directory = program_.working_directory;
       program.cpus_per_rank = program_.cpus_per_rank;
     }
   }
 
-  // The -n of a single program counts the ranks of all members; several programs describe one
-  // member.
-  void resolve_counts() {
-    std::vector<ProgramRequest>& programs = request_.job.programs;
-    PlacementRequest& placement = request_.placement;
-    if (programs.size() == 1 && !config_path_ && !is_multi_program_) {
-      placement.rank_count = std::exchange(programs.front().rank_count, std::nullopt);
+  // An option of the job may be repeated with the same value.
+  void add_program(const Segment& segment, ProgramRequest program) {
+    for (const Option& option : segment.options) {
+      if (is_program_option(option) || std::ranges::count(job_options_, option) != 0) continue;
+      throw UsageError(
+          "{} applies to the whole job; put it on the command line before the first program",
+          option.name);
+    }
+    if (!segment.options.empty()) apply_program_options(segment.options, request_, program);
+    program.arguments = segment.arguments;
+    has_verbatim_arguments_ |= segment.is_verbatim;
+    request_.job.programs.push_back(std::move(program));
+  }
+
+  // As in srun, the first --export also applies to the later programs that have none.
+  void apply_exported_variables() {
+    const auto prepend_to = [this](std::vector<std::string>& environment) {
+      environment.insert(environment.begin(), exported_variables_.begin(),
+                         exported_variables_.end());
+    };
+    if (std::ranges::none_of(request_.job.programs, &ProgramRequest::has_export_list)) {
+      prepend_to(request_.job.environment);
       return;
     }
-    for (ProgramRequest& program : programs) {
-      if (!is_multi_program_ && !program.rank_count) program.rank_count = 1;
+    for (ProgramRequest& program : request_.job.programs) {
+      if (!program.has_export_list) prepend_to(program.environment);
     }
-    const auto member_size = count_program_ranks(programs);
-    if (!member_size || placement.rank_count) return;
-    const uint64_t rank_count = *member_size * placement.member_count;
-    if (rank_count > kMaxRankCount) {
-      throw UsageError("{} ranks exceed the limit of {}", rank_count, kMaxRankCount);
-    }
-    placement.rank_count = static_cast<uint32_t>(rank_count);
   }
 
   RunRequest request_;
-  ProgramRequest program_;  // of the segment that is being parsed
-  ProgramRequest default_program_;
-  size_t segment_count_ = 0;
+  Options job_options_;
+  ProgramRequest program_;  // the program options among job_options_
+  std::vector<std::string> exported_variables_;
+  bool has_verbatim_arguments_ = false;
   std::optional<std::string> config_path_;
   bool is_multi_program_ = false;
   CLI::App command_;

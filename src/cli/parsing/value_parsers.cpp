@@ -10,6 +10,7 @@
 #include <optional>
 #include <string>
 
+#include "cli/hosts/host_pattern.hpp"
 #include "cli/usage_error.hpp"
 
 namespace banyan::cli {
@@ -54,6 +55,20 @@ uint64_t parse_integer(std::string_view text, uint64_t minimum, uint64_t maximum
     throw UsageError("{:?} is not an integer from {} to {}", text, minimum, maximum);
   }
   return value;
+}
+
+std::vector<IndexRange> parse_index_ranges(std::string_view text, uint32_t max_index,
+                                           std::string_view separators) {
+  std::vector<IndexRange> ranges;
+  for (const std::string_view range : split_fields(text, separators)) {
+    const size_t dash = range.find('-');
+    const auto first = static_cast<uint32_t>(parse_integer(range.substr(0, dash), 0, max_index));
+    const auto last =
+        static_cast<uint32_t>(parse_integer(range.substr(dash + 1), first, max_index));
+    ranges.push_back({first, last + 1});
+  }
+  if (ranges.empty()) throw UsageError("{:?} is not a list such as 0,2-5", text);
+  return ranges;
 }
 
 Duration parse_duration(std::string_view text) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cli/usage_error.hpp"
+#include "core/base/index_set.hpp"
 #include "core/base/scheduler.hpp"
 
 namespace banyan::cli {
@@ -20,6 +21,10 @@ struct PortRange {
 
 // A decimal integer in [minimum, maximum]. Leading zeros do not select octal.
 uint64_t parse_integer(std::string_view text, uint64_t minimum, uint64_t maximum);
+
+// A non-empty list such as "7,2-5", in its own order.
+std::vector<IndexRange> parse_index_ranges(std::string_view text, uint32_t max_index,
+                                           std::string_view separators = ",");
 
 // "50ms", "1.5s", "10m", "2h", "1d", "200us", a number of seconds, or "HH:MM:SS".
 Duration parse_duration(std::string_view text);

@@ -1,10 +1,13 @@
 #include "daemon/ranks/cpu_assignment.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <deque>
 #include <map>
 #include <numeric>
 #include <set>
+#include <stdexcept>
 
 namespace banyan {
 namespace {
@@ -91,12 +94,47 @@ CpuList make_mask(const std::vector<HardwareThread>& topology, const std::vector
   return mask;
 }
 
+CpuAssignment assign_listed_cpus(const std::vector<HardwareThread>& topology,
+                                 const std::function<bool(uint32_t)>& is_free,
+                                 const std::vector<wire::ListedCpus>& listed_cpus,
+                                 size_t rank_count) {
+  std::map<uint32_t, IndexSet> entries;
+  for (const wire::ListedCpus& cpus : listed_cpus) {
+    entries[cpus.entry_index()].insert({cpus.first(), cpus.first() + cpus.count()});
+  }
+  const IndexSet allowed_cpus = get_cpu_numbers(topology);
+  IndexSet used_cpus;
+  CpuAssignment assignment;
+  for (auto entry = entries.begin(); assignment.rank_masks.size() < rank_count;) {
+    if (!allowed_cpus.contains(entry->second)) {
+      throw std::runtime_error(
+          fmt::format("--bind-to lists the CPUs {}, but ranks may use only the CPUs {}",
+                      entry->second.to_string(), allowed_cpus.to_string()));
+    }
+    assignment.rank_masks.push_back(entry->second.to_vector());
+    used_cpus |= entry->second;
+    if (++entry == entries.end()) entry = entries.begin();
+  }
+  std::ranges::copy_if(used_cpus.to_vector(), std::back_inserter(assignment.reserved_cpus),
+                       is_free);
+  return assignment;
+}
+
 }  // namespace
+
+IndexSet get_cpu_numbers(const std::vector<HardwareThread>& topology) {
+  IndexSet cpus;
+  for (const HardwareThread& thread : topology) cpus.insert(thread.cpu_number);
+  return cpus;
+}
 
 std::optional<CpuAssignment> assign_cpus(const std::vector<HardwareThread>& topology,
                                          const std::function<bool(uint32_t)>& is_free,
                                          const wire::BindingT& binding,
                                          const std::vector<uint32_t>& cpu_counts) {
+  if (!binding.listed_cpus.empty()) {
+    return assign_listed_cpus(topology, is_free, binding.listed_cpus, cpu_counts.size());
+  }
   const uint64_t total_count = std::accumulate(cpu_counts.begin(), cpu_counts.end(), uint64_t{0});
   Level unit_level = Level::Core;
   std::vector<Unit> free_units = find_free_units(topology, unit_level, is_free);

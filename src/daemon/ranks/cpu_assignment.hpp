@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/base/index_set.hpp"
 #include "wire/job_spec_generated.h"
 
 namespace banyan {
@@ -24,8 +25,11 @@ struct CpuAssignment {
   CpuList reserved_cpus;  // a subset of the masks if ranks are bound to more than cores
 };
 
+IndexSet get_cpu_numbers(const std::vector<HardwareThread>& topology);
+
 // Gives each rank cpu_counts[index] cores or hardware threads of its own. `topology` is in
-// topological order. Returns nullopt if too few are free.
+// topological order. Returns nullopt if too few are free. Listed CPUs need not be free, but throw
+// std::runtime_error unless they are in `topology`.
 std::optional<CpuAssignment> assign_cpus(const std::vector<HardwareThread>& topology,
                                          const std::function<bool(uint32_t cpu_number)>& is_free,
                                          const wire::BindingT& binding,

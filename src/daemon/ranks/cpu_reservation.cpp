@@ -89,4 +89,18 @@ std::optional<CpuReservation> reserve_cpus(const wire::BindingT& binding,
   return reservation;
 }
 
+std::string describe_cpu_masks(std::span<const Rank> ranks,
+                               const std::optional<CpuReservation>& reservation) {
+  std::string text = reservation ? "CPUs of the bound ranks" : "CPUs of the unbound ranks";
+  const IndexSet unbound_cpus = reservation ? IndexSet() : get_cpu_numbers(read_topology());
+  for (size_t index = 0; index < ranks.size(); ++index) {
+    IndexSet cpus = unbound_cpus;
+    if (reservation) {
+      for (const uint32_t cpu_number : reservation->rank_masks[index]) cpus.insert(cpu_number);
+    }
+    text += fmt::format("\n  rank {}: {}", ranks[index], cpus.to_string());
+  }
+  return text;
+}
+
 }  // namespace banyan

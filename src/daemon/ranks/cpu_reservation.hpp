@@ -2,6 +2,10 @@
 // abstract Unix socket per CPU: it needs no shared file, and the kernel releases it with its owner.
 #pragma once
 
+#include <span>
+#include <string>
+
+#include "core/base/types.hpp"
 #include "daemon/ranks/cpu_assignment.hpp"
 #include "os/io/file_descriptor.hpp"
 
@@ -16,5 +20,10 @@ struct CpuReservation {
 // std::runtime_error.
 std::optional<CpuReservation> reserve_cpus(const wire::BindingT& binding,
                                            const std::vector<uint32_t>& cpu_counts);
+
+// A heading, and one line with the CPUs of each of a node's `ranks`. Without a reservation, runs
+// banyan-hwloc and blocks.
+std::string describe_cpu_masks(std::span<const Rank> ranks,
+                               const std::optional<CpuReservation>& reservation);
 
 }  // namespace banyan

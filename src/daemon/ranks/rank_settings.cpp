@@ -17,6 +17,7 @@ rlimit get_inherited_limit(int resource) {
 }  // namespace
 
 RankSettings::RankSettings(const Job& job) : file_mode_mask_(job.spec.file_mode_mask) {
+  if (job.spec.reports_cpu_masks) reported_ranks_ = job.local_ranks;
   if (job.spec.binding) binding_ = *job.spec.binding;
   select_limits(job.spec.resource_limits);
 }
@@ -45,6 +46,9 @@ std::vector<std::string> RankSettings::acquire_resources(const std::vector<uint3
   if (binding_) {
     cpu_reservation_ = reserve_cpus(*binding_, cpu_counts);
     if (!cpu_reservation_) warnings.emplace_back("ranks are not bound: too few CPUs are free");
+  }
+  if (!reported_ranks_.empty()) {
+    warnings.push_back(describe_cpu_masks(reported_ranks_.to_vector(), cpu_reservation_));
   }
   return warnings;
 }

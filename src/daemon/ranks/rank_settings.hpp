@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -18,11 +19,16 @@ class RankSettings {
   // May block. Throws std::runtime_error.
   std::vector<std::string> acquire_resources(const std::vector<uint32_t>& cpu_counts);
   void apply_to_options(uint32_t local_rank, os::ProcessOptions& options) const;
+  // Indexed by local rank; empty if the ranks are not bound.
+  std::span<const CpuList> get_cpu_masks() const {
+    return cpu_reservation_ ? cpu_reservation_->rank_masks : std::span<const CpuList>();
+  }
 
  private:
   void select_limits(const std::vector<wire::ResourceLimit>& soft_limits);
 
   int file_mode_mask_;
+  IndexSet reported_ranks_;  // those whose CPUs a warning lists
   std::optional<wire::BindingT> binding_;
   std::vector<os::ResourceLimit> changed_limits_;
   std::vector<std::string_view> clamped_limit_names_;

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "cli/job_request.hpp"
+#include "cli/member_placeholder.hpp"
+#include "cli/program_request.hpp"
 #include "cli/usage_error.hpp"
 #include "core/base/host_ranges.hpp"
 #include "core/base/placeholders.hpp"
@@ -27,6 +28,13 @@ TEST(Placeholders, ReplacesOnlyKnownLetters) {
 TEST(MemberIndex, LeavesOtherBracesUnchanged) {
   EXPECT_EQ(expand_member_index("{member}/{member:03} ${member} {members} {} {member", 7),
             "7/007 ${member} {members} {} {member");
+}
+
+TEST(MemberIndex, AcceptsOnlyAWidthAsItsFormat) {
+  EXPECT_EQ(expand_member_index("{member:03d} {member:2} {member: 1}", 7), "007 07 {member: 1}");
+  for (const char* text : {"{member:03x}", "{member:>3}", "{member:999}", "{member:}"}) {
+    EXPECT_THROW(expand_member_index(text, 7), UsageError) << text;
+  }
 }
 
 TEST(Words, FollowShellQuotingWithoutExpansion) {

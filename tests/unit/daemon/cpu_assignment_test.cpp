@@ -65,5 +65,20 @@ TEST(CpuAssignment, WidensTheMaskToTheSocket) {
   EXPECT_THAT(assignment.reserved_cpus, ElementsAre(0, 8, 4, 12));
 }
 
+TEST(CpuAssignment, CountsHardwareThreadsIfCoresAreTooFew) {
+  const auto masks =
+      assign_free_cpus({.mask_level = Level::Core}, std::vector<uint32_t>(8, 2)).rank_masks;
+  ASSERT_EQ(masks.size(), 8);
+  EXPECT_THAT(masks.back(), ElementsAre(7, 15));
+}
+
+TEST(CpuAssignment, RepeatsListedCpusAndReservesTheFreeOnes) {
+  const wire::BindingT binding{.listed_cpus = {{0, 4, 2}, {0, 9, 1}, {1, 0, 1}}};
+  const auto assignment = assign_free_cpus(binding, {1, 1, 1}, {5});
+  EXPECT_THAT(assignment.rank_masks, ElementsAre(CpuList{4, 5, 9}, CpuList{0}, CpuList{4, 5, 9}));
+  EXPECT_THAT(assignment.reserved_cpus, ElementsAre(0, 4, 9));
+  EXPECT_THROW(assign_free_cpus({.listed_cpus = {{0, 15, 2}}}, {1}), std::runtime_error);
+}
+
 }  // namespace
 }  // namespace banyan

@@ -1,0 +1,16 @@
+// The values of --bind-to in the syntax of mpirun, Hydra, srun and Cray PALS.
+#pragma once
+
+#include <string>
+
+#include "cli/binding_request.hpp"
+
+namespace banyan::cli {
+
+// Also the limit on CPU numbers.
+inline constexpr uint32_t kMaxCpusPerRank = 8192;
+
+// `value` has modifiers, and at most one object or list of CPUs. Throws UsageError.
+void apply_bind_to(const std::string& value, BindingRequest& binding);
+
+}  // namespace banyan::cli

@@ -1,0 +1,55 @@
+#include "cli/parsing/program_counts.hpp"
+
+#include <algorithm>
+
+#include "cli/parsing/program_options.hpp"
+#include "cli/usage_error.hpp"
+
+namespace banyan::cli {
+namespace {
+
+// As in srun, one rank per node unless --ppn gives more.
+uint32_t get_default_rank_count(const ProgramRequest& program) {
+  if (!program.placement) return 1;
+  const PlacementRequest& placement = *program.placement;
+  const size_t host_count = placement.ranks_per_node ? placement.hosts.size() : 1;
+  return placement.node_count.value_or(std::max<size_t>(host_count, 1)) *
+         placement.ranks_per_node.value_or(1);
+}
+
+}  // namespace
+
+void resolve_program_counts(RunRequest& request, bool has_program_file) {
+  std::vector<ProgramRequest>& programs = request.job.programs;
+  PlacementRequest& placement = request.placement;
+  if (programs.size() == 1 && !has_program_file) {
+    placement.rank_count = std::exchange(programs.front().rank_count, std::nullopt);
+    return;
+  }
+  for (ProgramRequest& program : programs) {
+    if (!program.has_placeholders && !program.rank_count) {
+      program.rank_count = get_default_rank_count(program);
+    }
+  }
+  const auto member_size = count_program_ranks(programs);
+  if (!member_size) return;
+  const uint64_t rank_count = *member_size * placement.member_count;
+  if (rank_count > kMaxRankCount) {
+    throw UsageError("{} ranks exceed the limit of {}", rank_count, kMaxRankCount);
+  }
+  if (!placement.rank_count) placement.rank_count = static_cast<uint32_t>(rank_count);
+  if (std::ranges::none_of(programs,
+                           [](const auto& program) { return program.placement.has_value(); }))
+    return;
+  if (placement.rank_count != rank_count) {
+    throw UsageError("-n {} differs from the programs' {} rank(s)", *placement.rank_count,
+                     rank_count);
+  }
+  for (const ProgramRequest& program : programs) {
+    placement.programs.push_back(
+        {program.placement.value_or(PlacementRequest()), program.placement.has_value()});
+    placement.programs.back().request.rank_count = program.rank_count;
+  }
+}
+
+}  // namespace banyan::cli

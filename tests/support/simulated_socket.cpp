@@ -21,6 +21,12 @@ SimulatedSocket::SimulatedSocket(SimulatedTransport& transport, SimulatedProcess
       network_(process_.network_),
       link_(++network_.last_link_id_) {}
 
+// The kernel's first retransmission timeout follows a loss probe.
+bool SimulatedSocket::is_stalled() const {
+  return !is_established_ ||
+         (stall_time_ && network_.scheduler_.get_time() > *stall_time_ + 2 * kMinRetransmitTimeout);
+}
+
 void SimulatedSocket::connect(uint64_t incarnation) {
   expected_incarnation_ = incarnation;
   is_visible_ = true;
@@ -249,6 +255,11 @@ void SimulatedTransport::send_frame(LinkId link, Frame frame) {
 void SimulatedTransport::close_link(LinkId link) {
   const auto entry = sockets_.find(link);
   if (entry != sockets_.end()) entry->second->close();
+}
+
+bool SimulatedTransport::is_link_stalled(LinkId link) const {
+  const auto entry = sockets_.find(link);
+  return entry != sockets_.end() && entry->second->is_stalled();
 }
 
 void SimulatedTransport::close_all_links() {

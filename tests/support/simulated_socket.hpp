@@ -17,6 +17,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
 
   LinkId get_link() const { return link_; }
   ProcessIndex get_remote_index() const { return remote_process_.get_index(); }
+  bool is_stalled() const;
   void connect(uint64_t incarnation);
   void send_frame(Frame frame);
   void close();
@@ -68,6 +69,7 @@ class SimulatedTransport : public Transport {
   LinkId open_link(const Endpoint& endpoint, uint64_t incarnation) override;
   void send_frame(LinkId link, Frame frame) override;
   void close_link(LinkId link) override;
+  bool is_link_stalled(LinkId link) const override;
 
   void close_all_links();
   const auto& get_sockets() const { return sockets_; }

@@ -50,6 +50,9 @@ class Transport {
   // Ends the link without a further event. If it is connected, queued frames are still sent, on a
   // best-effort basis.
   virtual void close_link(LinkId link) = 0;
+  // Whether the peer's kernel has yet to answer the connect, or a retransmission. The link may then
+  // stay silent long after the network has recovered. A slow or paused peer stalls no link.
+  virtual bool is_link_stalled(LinkId /*link*/) const { return false; }
 };
 
 }  // namespace banyan

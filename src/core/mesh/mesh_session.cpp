@@ -85,6 +85,12 @@ void MeshSession::abandon_link() {
   handle_link_closed(link_, CloseReason::kUnreachable);
 }
 
+void MeshSession::redial_if_stalled() {
+  if (link_ != 0 && carrier_.is_link_stalled(link_)) abandon_link();
+  backoff_timer_.cancel();
+  if (!retained_frames_.empty()) ensure_link();
+}
+
 void MeshSession::handle_link_connected() {
   connect_timer_.cancel();
   is_link_connected_ = true;

@@ -38,6 +38,7 @@ class MeshSession {
     virtual ~Carrier() = default;
     virtual LinkId open_link(MeshSession& session) = 0;
     virtual void close_link(LinkId link) = 0;
+    virtual bool is_link_stalled(LinkId link) const = 0;
     virtual void send_on_route(const MeshSession& session, MeshRoute route, Frame frame,
                                uint64_t sequence) = 0;
     // Returns the next candidate at or after `cursor` and advances it; nullopt if there is none.
@@ -62,6 +63,8 @@ class MeshSession {
   // If a frame that was queued before the previous call is unacknowledged, probes through relays
   // without waiting for the transport to fail the link. `known_relay` is always among them.
   void check_for_stall(std::optional<NodeIndex> known_relay);
+  // Replaces a link that waits in a backoff, TCP's or this session's.
+  void redial_if_stalled();
   // Asks the peer which of the unacknowledged frames it has received.
   void probe_routes();
   // Sends the delayed acknowledgement now, if one is pending and its route is `link`.

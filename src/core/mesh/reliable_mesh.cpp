@@ -65,6 +65,12 @@ void ReliableMesh::flush_acknowledgements() {
   for (const auto& [link, entry] : links_) entry.session->flush_acknowledgement(link);
 }
 
+void ReliableMesh::redial_stalled_links() {
+  for (auto& [key, session] : sessions_) {
+    if (session.get_channel() == Channel::kControl) session.redial_if_stalled();
+  }
+}
+
 ReliableMesh::Session& ReliableMesh::get_session(NodeIndex peer, Channel channel) {
   MeshSession::Carrier& carrier = *this;
   return sessions_.try_emplace({peer, channel}, get_scheduler(), carrier, peer, channel)

@@ -30,6 +30,8 @@ class ReliableMesh : public Mesh, private LinkHandler, private MeshSession::Carr
   void open_channel(NodeIndex peer, Channel channel) override;
   void share_link(NodeIndex peer, Channel channel) override;
   void flush_acknowledgements() override;
+  // An outage has ended: replaces the control links that it has left in a backoff.
+  void redial_stalled_links();
   uint64_t get_resent_frame_count() const { return resent_frame_count_; }
 
  private:
@@ -66,6 +68,7 @@ class ReliableMesh : public Mesh, private LinkHandler, private MeshSession::Carr
 
   LinkId open_link(MeshSession& session) override;
   void close_link(LinkId link) override;
+  bool is_link_stalled(LinkId link) const override { return transport_.is_link_stalled(link); }
   void send_on_route(const MeshSession& session, MeshRoute route, Frame frame,
                      uint64_t sequence) override;
   std::optional<NodeIndex> select_relay(NodeIndex peer, uint32_t& cursor) const override;

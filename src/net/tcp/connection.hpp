@@ -56,6 +56,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Of a client.
   const asio::ip::tcp::endpoint& get_remote_endpoint() const { return remote_endpoint_; }
   bool is_tcp_connected() const { return state_ != State::kConnecting; }
+  bool is_retransmitting() { return sample_socket(socket_.native_handle()).unanswered_count > 0; }
 
  private:
   enum class State : uint8_t { kConnecting, kHandshaking, kEstablished, kClosed };

@@ -114,6 +114,20 @@ TEST(ReliableMeshTest, FirstFrameWaitsOnlyForTheHandshake) {
   EXPECT_TRUE(cluster.deliver_within(51ms));
 }
 
+TEST(ReliableMeshTest, RedialEndsTheBackoffAfterAnOutage) {
+  for (Duration outage = 700ms; outage < 4s; outage += 100ms) {
+    Cluster cluster(2);
+    cluster.send_frames(0, 1);
+    ASSERT_TRUE(cluster.deliver_within(1s));
+    cluster.network.block_all();
+    cluster.send_frames(0, 1);
+    ASSERT_FALSE(cluster.deliver_within(outage));
+    cluster.network.heal_partitions();
+    cluster.meshes[0].redial_stalled_links();
+    EXPECT_TRUE(cluster.deliver_within(10ms)) << outage / 1ms << " ms";
+  }
+}
+
 TEST(ReliableMeshTest, RepliesShareTheLinkAndAcknowledgementsAreRare) {
   Cluster cluster(2);
   for (uint32_t index = 0; index < 1000; ++index) {

@@ -155,3 +155,13 @@ def test_sigint_to_the_group_during_the_launch_is_the_only_cause(banyan, placeme
         os.killpg(job.process.pid, signal.SIGINT)
         result = job.wait_for_exit(timeout_s=4)
         assert result.exit_status in (130, -signal.SIGINT), result.stderr
+
+
+def test_launcher_killed_during_the_launch_leaves_no_process(banyan):
+    duration_s = banyan.run_job("-n", 4, "true").duration_s
+    for _ in range(200):
+        job = banyan.start_job("-n", 4, "sleep", 600)
+        time.sleep(random.random() ** 2 * duration_s)
+        job.process.kill()
+        job.process.wait()
+    banyan.assert_no_strays(timeout_s=5)

@@ -10,6 +10,7 @@
 #include "cli/parsing/run_options.hpp"
 #include "cli/resident/command_options.hpp"
 #include "core/base/types.hpp"
+#include "os/process/describe_exception.hpp"
 #include "spawn/agent.hpp"
 
 namespace banyan::cli {
@@ -84,7 +85,7 @@ int run_command_line(int argument_count, char** arguments, const EntryPoints& en
     fmt::print(stderr, "banyan: {}\n", error.what());
     return kUsageErrorStatus;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "banyan: {}\n", error.what());
+    fmt::print(stderr, "banyan: {}\n", os::describe_exception(error));
     return kLaunchFailureStatus;
   }
 }

@@ -10,6 +10,7 @@
 #include "core/base/types.hpp"
 #include "os/io/io.hpp"
 #include "os/io/system_error.hpp"
+#include "os/process/describe_exception.hpp"
 #include "os/process/kernel_features.hpp"
 #include "spawn/fork_spawner.hpp"
 
@@ -53,7 +54,7 @@ pid_t fork_process(const std::string& name, const std::set<int>& kept_descriptor
     detach_from_launcher(kept_descriptors);
     exit_status = run_process();
   } catch (const std::exception& error) {
-    fmt::print(stderr, "banyan: {}: {}\n", name, error.what());
+    fmt::print(stderr, "banyan: {}: {}\n", name, os::describe_exception(error));
   }
   ::_exit(exit_status);
 }

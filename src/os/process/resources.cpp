@@ -6,6 +6,8 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cstdlib>
+#include <new>
 #include <string>
 
 #include "os/io/io.hpp"
@@ -20,6 +22,8 @@ constexpr rlim_t kMinDaemonDescriptorCount = 64;
 constexpr rlim_t kDescriptorsPerRunningRank = 8;
 // Also covers the spawn threads, and ranks that are staged but not yet executed.
 constexpr rlim_t kRecommendedExtraDescriptorCount = 1024;
+
+constexpr size_t kHeapReserveBytes = size_t{1} << 20;  // never touched, so not resident
 
 // Written only while the process has one thread.
 std::optional<rlimit> original_descriptor_limit;
@@ -55,6 +59,11 @@ void configure_heap() {
   ::mallopt(M_TOP_PAD, 1 << 20);
   ::mallopt(M_MMAP_THRESHOLD, 2 << 20);
   ::mallopt(M_TRIM_THRESHOLD, 4 << 20);
+  static std::atomic<void*> reserve = std::malloc(kHeapReserveBytes);
+  std::set_new_handler([] {
+    std::free(reserve.exchange(nullptr));
+    throw std::bad_alloc();
+  });
 }
 
 uint64_t get_peak_memory_bytes() {

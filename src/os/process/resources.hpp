@@ -41,7 +41,8 @@ std::optional<std::string> check_descriptor_limit(size_t rank_count);
 std::optional<rlimit> get_original_descriptor_limit();
 
 // Makes malloc grow and shrink its heaps in steps of megabytes. Each step is a system call, and
-// each shrink also interrupts the process's other threads and costs page faults later.
+// each shrink also interrupts the process's other threads and costs page faults later. The
+// first std::bad_alloc releases a reserve, with which the process can report it.
 void configure_heap();
 
 // The peak resident set size since execve, or 0 if /proc is not mounted.

@@ -25,6 +25,10 @@ def test_committed_data_outlives_the_ranks_of_its_node(mpi):
     assert mpi.run_job(*TWO_BY_TWO, *CLIENT, "after-exit").assert_success().stdout == "second=2\n"
 
 
+def test_fenced_data_is_readable_after_all_other_ranks_exit(mpi):
+    assert mpi.run_job(*TWO_BY_TWO, *CLIENT, "last-client").assert_success().stdout == "number=1\n"
+
+
 def test_get_honours_its_directives(mpi):
     result = mpi.run_job(*TWO_BY_TWO, *CLIENT, "directives").assert_success()
     assert result.stdout == "number=1\nabsent=TIMEOUT\nnumber=2\nlate=3\n"

@@ -69,6 +69,15 @@ static void read_after_exit(void) {
   }
 }
 
+// The library stores a remote rank's data through its first client, which has exited here.
+static void read_as_last_client(void) {
+  put_number("number", self.rank);
+  CHECK(PMIx_Fence(NULL, 0, NULL, 0) == PMIX_SUCCESS);
+  if (self.rank != size - 1) return;
+  usleep(500000);
+  print_value(1, "number", NULL);
+}
+
 static void read_with_directives(void) {
   const pmix_info_t immediate = {.key = PMIX_IMMEDIATE, .value = {PMIX_BOOL, {.flag = true}}};
   const pmix_info_t refresh = {.key = PMIX_GET_REFRESH_CACHE, .value = {PMIX_BOOL, {.flag = true}}};
@@ -195,7 +204,7 @@ int main(int argc, char** argv) {
     void (*run)(void);
   } services[] = {{"without-fence", read_without_fence},
                   {"after-exit", read_after_exit},
-                  {"directives", read_with_directives},
+                  {"last-client", read_as_last_client}, {"directives", read_with_directives},
                   {"event", send_event},
                   {"log", write_log},
                   {"death", survive_death},

@@ -3,7 +3,13 @@
 import sys
 
 import pytest
-from harness.mpi import ALL_COMPILERS, CONDA_LIBRARIES, compile_program, describe_ranks
+from harness.mpi import (
+    ALL_COMPILERS,
+    CONDA_LIBRARIES,
+    compile_program,
+    describe_ranks,
+    make_topology_variables,
+)
 
 TWO_BY_TWO = ("--local-nodes=2", "--ppn=2")
 OPEN_MPI_LIBRARIES = [name for name in ALL_COMPILERS if name.startswith("openmpi")]
@@ -46,6 +52,14 @@ def test_open_mpi_starts_asynchronously(mpi, program, collects_data):
     result = mpi.run_job("--local-nodes=3", "--ppn=1", program, "describe", **variables)
     assert result.assert_success().get_sorted_lines() == describe_ranks([[0], [1], [2]])
     assert result.stderr == ""
+
+
+@with_libraries(OPEN_MPI_LIBRARIES)
+@pytest.mark.parametrize(("has_one_socket", "size"), [(True, 2), (False, 1)])
+def test_bound_ranks_share_hardware_communicators(mpi, program, has_one_socket, size):
+    variables = make_topology_variables(has_one_socket)
+    result = mpi.run_job("-n", 2, "--bind-to=core", program, "hardware", **variables)
+    assert result.assert_success().stdout == 2 * f"socket={size} numa={size} l3={size} core=1\n"
 
 
 def test_abort_ends_the_job_and_leaves_no_files(mpi, program):

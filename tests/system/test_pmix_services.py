@@ -1,8 +1,11 @@
 """What a PMIx client gets besides fences: direct gets, events, logs and the job's keys."""
 
+import os
+import re
+
 import pytest
 from harness import BUILD_DIRECTORY
-from harness.mpi import find_helpers
+from harness.mpi import find_helpers, make_topology_variables
 
 # libpmix leaks memory.
 CLIENT = ("env", "ASAN_OPTIONS=detect_leaks=0", BUILD_DIRECTORY / "tests/programs/pmix_services")
@@ -79,3 +82,38 @@ def test_killed_server_is_the_cause_and_not_its_clients(mpi):
         job.wait_for_output("ready", 16)
         find_helpers(job)[0].kill()
         job.wait_for_exit().assert_failure(125, "banyan-pmix was killed by signal 9")
+
+
+def read_keys(mpi, *options, **variables):
+    result = mpi.run_job(*options, *CLIENT, "keys", **variables).assert_success()
+    return dict(line.split("=", 1) for line in result.stdout.splitlines())
+
+
+@pytest.mark.parametrize("node_size", [2, 86])
+def test_job_keys(mpi, tmp_path, node_size):
+    keys = read_keys(
+        mpi, "--spawn=local", "--hosts=a,b,c", f"--ppn={node_size}", "--wdir", tmp_path
+    )
+    assert re.fullmatch("[0-9a-f]{16}-[0-9a-f]{16}", keys.pop("pmix.cred"))
+    assert re.fullmatch(f"/dev/shm/.*/{3 * node_size - 1}", keys.pop("pmix.pdir"))
+    assert len(set(keys.pop("pmix.nlist").split(","))) == 3
+    assert keys == {
+        "pmix.anlmap": f"(vector,(0,3,{node_size}))",
+        "pmix.lprocs": f"{node_size} elements",
+        "pmix.wdir": str(tmp_path),
+        "pmix.app.argv": " ".join(map(str, [*CLIENT, "keys"])),
+        "pmix.offset": "0",
+        "pmix.locstr": "",
+        "pmix.cpuset": "NOT-FOUND",
+        "pmix.pkgrank": "NOT-FOUND",
+        "pmix.reinc": "0",
+    }
+
+
+@pytest.mark.parametrize("has_one_socket", [True, False])
+def test_keys_of_a_bound_rank(mpi, has_one_socket):
+    keys = read_keys(mpi, "-n", 2, "--bind-to=core", **make_topology_variables(has_one_socket))
+    cpu = sorted(os.sched_getaffinity(0))[1]
+    assert keys["pmix.cpuset"] == str(cpu)
+    assert f"SK{0 if has_one_socket else cpu}:" in keys["pmix.locstr"]
+    assert keys["pmix.pkgrank"] == ("1" if has_one_socket else "0")

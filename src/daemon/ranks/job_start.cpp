@@ -91,7 +91,7 @@ void JobProcesses::stage_ranks() {
 
 void JobProcesses::stage_rank(uint32_t local_rank, std::vector<SpawnPool::Task>& tasks) {
   LocalRank& local = ranks_[local_rank];
-  RankInheritance inheritance;
+  RankInheritance inheritance{.cpu_masks = spawner_->get_cpu_masks()};
   local.is_attached = true;
   for (auto* front_end : context_.front_ends) {
     front_end->attach_rank(*job_, local.rank, inheritance);

@@ -25,6 +25,8 @@ struct RankInheritance {
   os::FileDescriptor add_socket(const char* variable_name,
                                 const char* inode_variable_name = nullptr);
 
+  // For the front ends: the CPUs of all local ranks, by local rank; empty if they are not bound.
+  std::span<const std::vector<uint32_t>> cpu_masks;
   std::vector<Descriptor> descriptors;
   // Variables that are equal for all local ranks. They are copied before attach_rank's caller
   // returns.

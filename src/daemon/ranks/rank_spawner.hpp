@@ -45,6 +45,7 @@ class RankSpawner {
   std::optional<LaunchError> prepare_ranks();
   // Those of prepare_ranks.
   const std::vector<std::string>& get_warnings() const { return warnings_; }
+  std::span<const CpuList> get_cpu_masks() const { return settings_.get_cpu_masks(); }
   bool lacks_terminals() const { return output_.lacks_terminals(); }
   // Requires a successful prepare_ranks. Throws std::system_error.
   StagedRank stage_rank(Rank rank, uint32_t local_rank, RankInheritance inheritance);

@@ -185,6 +185,7 @@ void PmixServer::send_job_description() {
   const Job& job = context_.get_job();
   wire::pmi::StartServerT message;
   message.job_id = job.id;
+  message.host_names = job.spec.host_names;
   message.cpu_lists = cpu_lists_;
   message.job_name = context_.get_job_name();
   message.node = context_.get_node_index();
@@ -228,7 +229,7 @@ void PmixServer::add_message_handlers() {
     enter_fence(message.request_id, IndexSet::from_wire(message.participants));
   });
   dispatcher_.add_handler<GetRankDataT>([this](const auto& message) {
-    direct_gets_.start_get(message, [this, id = message.request_id](std::optional<Bytes> data) {
+    direct_gets_.start_get(message, [this, id = message.request_id](const auto& data) {
       complete_request(id, data.has_value(), data.value_or(Bytes()));
     });
   });

@@ -1,6 +1,6 @@
 """The MPI libraries under test, and jobs whose MPI traffic stays in a private network namespace.
 
-BANYAN_TEST_MPI_COMPILERS adds libraries to the Makefile's, as NAME=COMMAND;... The name of a library
+BANYAN_TEST_MPI_COMPILERS adds further libraries, as NAME=COMMAND;... The name of a library
 that uses PMIx must start with `openmpi`.
 """
 

@@ -204,7 +204,8 @@ int main(int argc, char** argv) {
     void (*run)(void);
   } services[] = {{"without-fence", read_without_fence},
                   {"after-exit", read_after_exit},
-                  {"last-client", read_as_last_client}, {"directives", read_with_directives},
+                  {"last-client", read_as_last_client},
+                  {"directives", read_with_directives},
                   {"event", send_event},
                   {"log", write_log},
                   {"death", survive_death},

@@ -15,8 +15,19 @@ namespace banyan::bench {
 
 void exit_with_usage(int exit_status) {
   std::fputs(
-      "usage: banyan-bench wireup --pattern sparse|table|all [--value-size 2048] [--seed 0]\n"
-      "Run it under `banyan run`.\n",
+      "usage: banyan-bench wireup --pattern PATTERN [OPTIONS]\n"
+      "Run it under `banyan run`. Each rank puts, fences, verifies its peers' values and fences.\n"
+      "  --pattern sparse|table|all\n"
+      "  --pattern scattered|zipf|run|stride   K peers: uniform, Zipf, consecutive, or a grid "
+      "column\n"
+      "  --read-count K        default: 150\n"
+      "  --reader-interval N   one rank in N reads the pattern, and the others `sparse`; default: "
+      "1\n"
+      "  --key-count N         values per rank; default: 1\n"
+      "  --value-size BYTES    default: 2048\n"
+      "  --uneven-sizes        sizes vary from 1/32 to 32 times that, with about the same mean\n"
+      "  --prefetch            name the peers with banyan_prefetch first\n"
+      "  --seed N              default: 0\n",
       exit_status == 0 ? stdout : stderr);
   std::exit(exit_status);
 }

@@ -1,7 +1,8 @@
-// The wireup benchmark: put one value, fence, read and verify peers' values, fence again. The time
+// The wireup benchmark: put values, fence, read and verify peers' values, fence again. The time
 // at which the last rank enters the second fence is the result.
 #include <getopt.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdio>
 #include <cstdlib>
@@ -14,28 +15,41 @@
 namespace banyan::bench {
 namespace {
 
-constexpr const char* kKey = "wireup";
+constexpr uint32_t kMaxKeyCount = 64;
+constexpr size_t kMaxSizeFactor = 32;
 
 struct WireupOptions {
   ReadPattern pattern = ReadPattern::kSparse;
+  uint32_t read_count = 150;
+  uint32_t reader_interval = 1;
+  uint32_t key_count = 1;
   size_t value_size = 2048;
+  bool has_uneven_sizes = false;
+  bool is_prefetched = false;
   uint64_t seed = 0;
 };
 
 ReadPattern parse_pattern(std::string_view name) {
-  if (name == "sparse") return ReadPattern::kSparse;
-  if (name == "table") return ReadPattern::kTable;
-  if (name == "all") return ReadPattern::kAll;
-  std::fputs("banyan-bench: --pattern must be sparse, table or all\n", stderr);
+  constexpr std::array kNames{"sparse", "table", "all", "scattered", "zipf", "run", "stride"};
+  for (size_t index = 0; index < kNames.size(); ++index) {
+    if (name == kNames[index]) return static_cast<ReadPattern>(index);
+  }
+  std::fputs("banyan-bench: --pattern must be sparse, table, all, scattered, zipf, run or stride\n",
+             stderr);
   exit_with_usage();
 }
 
 WireupOptions parse_options(int argc, char** argv) {
-  const std::array<option, 5> definitions{{{"pattern", required_argument, nullptr, 'p'},
-                                           {"value-size", required_argument, nullptr, 'v'},
-                                           {"seed", required_argument, nullptr, 's'},
-                                           {"help", no_argument, nullptr, 'h'},
-                                           {}}};
+  const std::array<option, 10> definitions{{{"pattern", required_argument, nullptr, 'p'},
+                                            {"read-count", required_argument, nullptr, 'r'},
+                                            {"reader-interval", required_argument, nullptr, 'i'},
+                                            {"key-count", required_argument, nullptr, 'k'},
+                                            {"value-size", required_argument, nullptr, 'v'},
+                                            {"uneven-sizes", no_argument, nullptr, 'u'},
+                                            {"prefetch", no_argument, nullptr, 'f'},
+                                            {"seed", required_argument, nullptr, 's'},
+                                            {"help", no_argument, nullptr, 'h'},
+                                            {}}};
   WireupOptions options;
   std::string_view pattern_name;
   for (int code = 0; (code = getopt_long(argc, argv, "h", definitions.data(), nullptr)) != -1;) {
@@ -43,8 +57,23 @@ WireupOptions parse_options(int argc, char** argv) {
       case 'p':
         pattern_name = optarg;
         break;
+      case 'r':
+        options.read_count = parse_integer("--read-count", optarg, INT32_MAX);
+        break;
+      case 'i':
+        options.reader_interval = parse_integer("--reader-interval", optarg, INT32_MAX);
+        break;
+      case 'k':
+        options.key_count = parse_integer("--key-count", optarg, kMaxKeyCount);
+        break;
       case 'v':
         options.value_size = parse_integer("--value-size", optarg, BANYAN_MAX_VALUE_SIZE);
+        break;
+      case 'u':
+        options.has_uneven_sizes = true;
+        break;
+      case 'f':
+        options.is_prefetched = true;
         break;
       case 's':
         options.seed = parse_integer("--seed", optarg, UINT64_MAX);
@@ -55,30 +84,72 @@ WireupOptions parse_options(int argc, char** argv) {
         exit_with_usage();
     }
   }
-  if (optind != argc) exit_with_usage();
+  if (optind != argc || options.reader_interval == 0) exit_with_usage();
   options.pattern = parse_pattern(pattern_name);
   return options;
 }
 
-void put_own_value(const WireupOptions& options, banyan_rank_t rank) {
-  auto* value = static_cast<uint8_t*>(std::malloc(options.value_size + 1));
-  if (value == nullptr) exit_with_error("cannot allocate %zu bytes", options.value_size);
-  generate_value(options.seed, rank, {value, options.value_size});
-  check_status(banyan_put(kKey, value, options.value_size), "banyan_put");
+// The first key is "wireup".
+std::array<char, 8> make_key(uint32_t key_index) {
+  return {'w', 'i', 'r', 'e', 'u', 'p', static_cast<char>(key_index == 0 ? 0 : '0' + key_index)};
+}
+
+// With uneven sizes, each doubling is half as frequent.
+size_t get_value_size(const WireupOptions& options, banyan_rank_t rank, uint32_t key_index) {
+  if (!options.has_uneven_sizes) return options.value_size;
+  const uint64_t bits = hash_pair(options.seed + key_index, rank);
+  const size_t max_size =
+      std::min<size_t>(options.value_size * kMaxSizeFactor, BANYAN_MAX_VALUE_SIZE);
+  const size_t size = (options.value_size / 5) << std::min(std::countr_zero(bits), 8);
+  return std::min(bits >> 60 == 0 ? options.value_size / kMaxSizeFactor : size, max_size);
+}
+
+void put_own_value(const WireupOptions& options, banyan_rank_t rank, uint32_t key_index) {
+  const size_t size = get_value_size(options, rank, key_index);
+  auto* value = static_cast<uint8_t*>(std::malloc(size + 1));
+  if (value == nullptr) exit_with_error("cannot allocate %zu bytes", size);
+  generate_value(options.seed + key_index, rank, {value, size});
+  check_status(banyan_put(make_key(key_index).data(), value, size), "banyan_put");
   std::free(value);
 }
 
-void verify_peer_value(const WireupOptions& options, banyan_rank_t peer) {
+void verify_peer_value(const WireupOptions& options, banyan_rank_t peer, uint32_t key_index) {
   const void* value = nullptr;
   size_t size = 0;
-  check_status(banyan_get(peer, kKey, &value, &size), "banyan_get");
-  if (size != options.value_size) {
-    exit_with_error("the value of rank %u has %zu bytes, expected %zu", peer, size,
-                    options.value_size);
+  check_status(banyan_get(peer, make_key(key_index).data(), &value, &size), "banyan_get");
+  if (const size_t expected_size = get_value_size(options, peer, key_index);
+      size != expected_size) {
+    exit_with_error("the value of rank %u has %zu bytes, expected %zu", peer, size, expected_size);
   }
-  if (!verify_value(options.seed, peer, {static_cast<const uint8_t*>(value), size})) {
+  if (!verify_value(options.seed + key_index, peer, {static_cast<const uint8_t*>(value), size})) {
     exit_with_error("the value of rank %u has a wrong byte", peer);
   }
+}
+
+template <typename Visit>
+void visit_own_peers(const WireupOptions& options, const banyan_job_info_t& job, Visit visit) {
+  const bool is_reader = job.rank % options.reader_interval == 0;
+  visit_peers(is_reader ? options.pattern : ReadPattern::kSparse, job, options.seed, visit,
+              options.read_count);
+}
+
+void prefetch_peers(const WireupOptions& options, const banyan_job_info_t& job) {
+  std::array<banyan_rank_range_t, 512> ranges;
+  banyan_rank_set_t peers{ranges.data(), 0};
+  const auto send_hint = [&] {
+    check_status(banyan_prefetch(&peers), "banyan_prefetch");
+    peers.range_count = 0;
+  };
+  visit_own_peers(options, job, [&](banyan_rank_t peer) {
+    banyan_rank_range_t* last = peers.range_count > 0 ? &ranges[peers.range_count - 1] : nullptr;
+    if (last != nullptr && last->first + last->count == peer) {
+      ++last->count;
+      return;
+    }
+    if (peers.range_count == ranges.size()) send_hint();
+    ranges[peers.range_count++] = {peer, 1};
+  });
+  send_hint();
 }
 
 }  // namespace
@@ -88,10 +159,14 @@ int run_wireup(int argc, char** argv) {
   banyan_job_info_t job{};
   check_status(banyan_init(), "banyan_init");
   check_status(banyan_get_job_info(&job), "banyan_get_job_info");
-  put_own_value(options, job.rank);
+  for (uint32_t index = 0; index < options.key_count; ++index)
+    put_own_value(options, job.rank, index);
   check_status(banyan_fence(nullptr, nullptr), "banyan_fence");
-  visit_peers(options.pattern, job, options.seed,
-              [&](banyan_rank_t peer) { verify_peer_value(options, peer); });
+  if (options.is_prefetched) prefetch_peers(options, job);
+  visit_own_peers(options, job, [&](banyan_rank_t peer) {
+    for (uint32_t index = 0; index < options.key_count; ++index)
+      verify_peer_value(options, peer, index);
+  });
   check_status(banyan_fence(nullptr, nullptr), "banyan_fence");
   check_status(banyan_finalize(), "banyan_finalize");
   return EXIT_SUCCESS;

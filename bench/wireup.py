@@ -75,7 +75,10 @@ def parse_arguments() -> tuple[argparse.Namespace, list[Build]]:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument(
-        "--pattern", choices=PATTERNS, action="append", help="repeatable; default: all three"
+        "--pattern",
+        action="append",
+        help="a pattern of banyan-bench and its options, such as 'scattered --read-count 64'; "
+        "repeatable; default: sparse, table and all",
     )
     parser.add_argument("--launches", type=int, default=5, help="per build and pattern; default: 5")
     parser.add_argument("--value-size", type=int, default=2048, help="bytes; default: 2048")
@@ -151,7 +154,8 @@ def run_launch(build: Build, pattern: str, arguments: argparse.Namespace) -> Lau
             *(str(build.directory / "bin/banyan"), "run", "--report", str(report_path)),
             *arguments.launcher_options,
             *build.launcher_options,
-            *("--", str(build.directory / "bin/banyan-bench"), "wireup", "--pattern", pattern),
+            *("--", str(build.directory / "bin/banyan-bench"), "wireup", "--pattern"),
+            *shlex.split(pattern),
             *("--value-size", str(arguments.value_size), "--seed", str(launch.seed)),
         ]
         time.sleep(arguments.pause)

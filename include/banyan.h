@@ -80,10 +80,13 @@ void banyan_abort(int exit_code, const char* message);
 
 /* A get sees the owner's value as of the last successful fence that both took part in, or a newer
    one. It never waits for a future put. *value stays valid until banyan_finalize.
-   With --fence-data stream a get may wait for the network, and fails with BANYAN_ERR_LIMIT_EXCEEDED
-   if the store is full. */
+   A get may wait for the network, except with --fence-data collect. With --fence-data stream it
+   fails with BANYAN_ERR_LIMIT_EXCEEDED if the store is full. */
 banyan_status_t banyan_put(const char* key, const void* value, size_t size);
 banyan_status_t banyan_get(banyan_rank_t rank, const char* key, const void** value, size_t* size);
+/* A hint that returns at once: the caller will get the fenced values of these ranks, or of all if
+   ranks is NULL. They then arrive together, instead of in one round trip each. */
+banyan_status_t banyan_prefetch(const banyan_rank_set_t* ranks);
 
 /* participants == NULL means all ranks, dead ones included, so after a death survivors pass a set.
    Sets are compared after sorting and merging, and must contain the caller. lost_ranks may be NULL.

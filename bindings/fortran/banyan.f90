@@ -63,6 +63,11 @@ module banyan
       type(banyan_rank_set_t), intent(out), optional :: lost_ranks
     end function
 
+    integer(c_int) function banyan_prefetch(ranks) bind(c)
+      import
+      type(banyan_rank_set_t), intent(in), optional :: ranks
+    end function
+
     subroutine banyan_free_rank_set(set) bind(c)
       import
       type(banyan_rank_set_t), intent(inout) :: set

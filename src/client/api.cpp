@@ -207,6 +207,15 @@ banyan_status_t banyan_get(banyan_rank_t rank, const char* key, const void** val
   return BANYAN_OK;
 }
 
+banyan_status_t banyan_prefetch(const banyan_rank_set_t* ranks) {
+  return call_session([&](Session& session) {
+    const auto owners = import_rank_set(ranks);
+    if (!owners) return Status::kInvalidArgument;
+    return library.get_store().get_reader().may_have_stale_ranks() ? session.prefetch_ranks(*owners)
+                                                                   : Status::kOk;
+  });
+}
+
 banyan_status_t banyan_fence(const banyan_rank_set_t* participants, banyan_rank_set_t* lost_ranks) {
   return run_collective(participants, CollectiveCall{}, nullptr, nullptr, lost_ranks);
 }

@@ -84,6 +84,14 @@ Status Session::fetch_rank(Rank owner) {
   return wait_for_completion(request_id).status;
 }
 
+Status Session::prefetch_ranks(const IndexSet& owners) {
+  if (!connection_.is_connected()) return Status::kDisconnected;
+  auto& builder = connection_.get_builder();
+  connection_.queue_request(
+      wire::rank::CreatePrefetch(builder, builder.CreateVectorOfStructs(owners.to_wire())));
+  return connection_.flush_requests();
+}
+
 Status Session::queue_fence(uint64_t request_id, const IndexSet& participants,
                             const wire::CollectiveCall& call, const void* input) {
   if (!participants.contains(rank_)) return Status::kInvalidArgument;

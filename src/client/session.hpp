@@ -34,6 +34,7 @@ class Session {
   Status synchronize_puts();
   // Waits until the store has the fenced records of `owner`.
   Status fetch_rank(Rank owner);
+  Status prefetch_ranks(const IndexSet& owners);
   // `input` has get_input_size bytes and `output` get_result_size bytes.
   Status run_collective(const IndexSet& participants, const wire::CollectiveCall& call,
                         const void* input, void* output, IndexSet& lost_ranks);

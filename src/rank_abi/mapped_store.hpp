@@ -40,11 +40,11 @@ class MappedStore {
 
   // The result has a required_mapping_size only if the address space is exhausted.
   StoredValue find_value(uint32_t rank, std::string_view key) {
-    for (;;) {
-      const StoredValue value = get_reader().find_value(rank, key);
-      if (value.required_mapping_size == 0 || !map_prefix(value.required_mapping_size))
-        return value;
-    }
+    StoredValue value;
+    do {
+      value = get_reader().find_value(rank, key);
+    } while (value.required_mapping_size != 0 && map_prefix(value.required_mapping_size));
+    return value;
   }
 
  private:

@@ -10,7 +10,7 @@ namespace banyan {
 // layouts of shared memory. A release that changes any of them increments it. A daemon serves the
 // libraries from kMinRankProtocolVersion on, which increases only if a change would break those.
 // The framing, the session socket, Initialize and Welcome stay compatible in all versions.
-inline constexpr uint32_t kRankProtocolVersion = 2;
+inline constexpr uint32_t kRankProtocolVersion = 3;
 inline constexpr uint32_t kMinRankProtocolVersion = 1;
 
 // Environment variables with the numbers of a rank's inherited descriptors.

@@ -26,11 +26,15 @@ class StoreReader {
 
   uint64_t get_rank_count() const { return rank_count_; }
 
+  bool may_have_stale_ranks() const {
+    using namespace store_layout;
+    return load_word(segment_, offsetof(SegmentHeader, uses_stale_bits)) != 0;
+  }
+
   // If so, the daemon must fetch the records of `rank` before find_value is up to date.
   bool is_stale(uint32_t rank) const {
     using namespace store_layout;
-    return load_word(segment_, offsetof(SegmentHeader, uses_stale_bits)) != 0 &&
-           rank < rank_count_ &&
+    return may_have_stale_ranks() && rank < rank_count_ &&
            (load_word(segment_, get_stale_word_offset(rank)) & get_stale_mask(rank)) != 0;
   }
 

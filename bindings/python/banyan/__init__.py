@@ -104,6 +104,11 @@ def get(rank: int, key: str) -> bytes:
     return ctypes.string_at(value, size.value)
 
 
+def prefetch(ranks: Iterable[int] | None = None) -> None:
+    """A hint that the caller will get the values of `ranks`, by default of all."""
+    check_status(library.banyan_prefetch(encode_ranks(ranks)))
+
+
 def fence(participants: Iterable[int] | None = None) -> None:
     call_with_rank_set(library.banyan_fence, encode_ranks(participants))
 

@@ -38,6 +38,7 @@ library.banyan_strerror.restype = c_char_p
 library.banyan_get_node_index.argtypes = (c_uint32, c_void_p)
 library.banyan_put.argtypes = (c_char_p, c_char_p, c_size_t)
 library.banyan_get.argtypes = (c_uint32, c_char_p, c_void_p, c_void_p)
+library.banyan_prefetch.argtypes = (_set,)
 library.banyan_fence.argtypes = (_set, _set)
 library.banyan_ifence.argtypes = (_set, c_void_p)
 library.banyan_wait_fence.argtypes = (c_uint64, c_int, _set)

@@ -24,6 +24,11 @@ FenceParticipant::FenceParticipant(ControlTree& tree, JobTable& job_table, Store
                      [this](const FenceId& id, NodeIndex owner) {
                        FenceStream* stream = streams_.find_stream(id);
                        if (stream != nullptr) stream->handle_missing_contribution(owner);
+                     },
+                 .on_chunk =
+                     [this](const FenceId& id, NodeIndex sender) {
+                       if (FenceStream* stream = streams_.find_stream(id))
+                         stream->handle_chunk(sender);
                      }}),
       streams_(tree, exchange_) {
   job_table.add_observer(*this);
@@ -149,13 +154,18 @@ void FenceParticipant::open_round(JobState& state, SetState& set) {
   set.round->report_faults(find_faults(state.job, set));
   if (set.has_lost_ranks) set.round->send_notice();
   // The handshakes for a job's first transfer overlap with the wait for the other local ranks.
-  const bool may_stream = state.allows_streaming && set.nodes.size() > kHolderCount;
-  if (!state.has_opened_channels && !may_stream &&
-      state.store.get_own_bytes() * set.nodes.size() > kMaxInlineBytes) {
-    state.has_opened_channels = true;
-    exchange_.open_channels(
-        state.job.id, set.nodes,
-        state.store.get_mean_rank_bytes() * (state.job.local_ranks & set.participants).size());
+  if (state.has_opened_channels ||
+      state.store.get_own_bytes() * set.nodes.size() <= kMaxInlineBytes) {
+    return;
+  }
+  state.has_opened_channels = true;
+  const size_t expected_bytes =
+      state.store.get_mean_rank_bytes() * (state.job.local_ranks & set.participants).size();
+  if (state.allows_streaming && streams_.can_add_stream(state.job.id, set.nodes) &&
+      should_stream(state.job, expected_bytes * set.nodes.size(), set.nodes, set.participants)) {
+    streams_.open_channels(state.job.id, set.nodes);
+  } else {
+    exchange_.open_channels(state.job.id, set.nodes, expected_bytes);
   }
 }
 
@@ -259,10 +269,6 @@ void FenceParticipant::report_faults(const Job& job) {
 
 void FenceParticipant::on_job_added(const Job& job) {
   if (JobStore* store = store_.find_job_store(job.id)) jobs_.emplace(job.id, JobState{job, *store});
-  // The handshakes overlap with the start of the ranks.
-  if (job.spec.fence_data == wire::FenceData::Stream) {
-    streams_.open_channels(job.map.get_all_nodes());
-  }
 }
 
 void FenceParticipant::on_local_rank_ended(const Job& job, Rank /*rank*/) {

@@ -43,6 +43,12 @@ class FenceParticipant : private JobObserver {
   void fetch_rank(JobId job_id, Rank reader, Rank owner, FetchCompletion completion) {
     streams_.fetch_rank(job_id, reader, owner, std::move(completion));
   }
+  // A hint that local ranks will get the records of `ranks`.
+  void prefetch_ranks(JobId job_id, const IndexSet& ranks) {
+    streams_.prefetch_ranks(job_id, ranks);
+  }
+  // Any death ends the job, so its streams need not complete the table in the background.
+  void skip_background(JobId job_id) { streams_.skip_background(job_id); }
   // Every fence that this node enters from now on collects its data, whatever --fence-data says.
   void disable_streaming(JobId job_id);
   // Only for `banyan status`: these local ranks count as having entered the next fence of all
@@ -67,7 +73,7 @@ class FenceParticipant : private JobObserver {
     const Job& job;
     JobStore& store;
     uint64_t first_sequence = 0;  // of a set that has no state
-    bool allows_streaming = job.spec.fence_data == wire::FenceData::Stream;
+    bool allows_streaming = job.spec.fence_data != wire::FenceData::Collect;
     bool has_opened_channels = false;
     std::map<uint64_t, SetState> sets;  // by subject
     std::unordered_map<Rank, uint32_t> pending_counts;

@@ -52,16 +52,19 @@ void FenceRound::cast_enter_vote(const CollectiveState& contribution, bool allow
   vote.has_lost_puts = store.has_lost_puts(participants_, nodes_);
   vote.needs_transfer = byte_count > std::max(kAlwaysInlineBytes, kMaxInlineBytes / nodes_.size());
   vote.can_stream = allows_streaming && services_.streams.can_add_stream(id_.job_id, nodes_);
+  const bool is_stream_likely =
+      vote.can_stream && should_stream(services_.job, vote.table_size.new_bytes() * nodes_.size(),
+                                       nodes_, participants_);
   // Offers may overtake the root's request for a stream.
-  if (vote.can_stream) {
+  if (is_stream_likely) {
     services_.exchange.set_background_state(id_, nodes_, BackgroundState::kStopped);
   }
   if (vote.can_stream && byte_count > 0) {
     vote.owners = IndexSet::from_indexes({services_.tree.mesh.get_self()}).to_wire();
   }
   if (vote.needs_transfer) {
-    start_transfer(vote.can_stream ? nodes_ : IndexSet());
-    if (!vote.can_stream) {
+    start_transfer(is_stream_likely ? nodes_ : IndexSet());
+    if (!is_stream_likely) {
       preallocator_.start_allocation(store.reserve_speculative_bytes(estimate_unallocated_bytes()));
     }
   } else {
@@ -93,9 +96,10 @@ void FenceRound::mark_known_to_root() {
 }
 
 void FenceRound::start_transfer(const IndexSet& streamed_owners) {
-  if (std::exchange(has_started_transfer_, true)) return;
-  services_.exchange.contribute_slices(id_, nodes_, own_slices_);
-  if (streamed_owners.empty()) return;
+  if (!std::exchange(has_contributed_, true)) {
+    services_.exchange.contribute_slices(id_, nodes_, own_slices_);
+  }
+  if (streamed_owners.empty() || std::exchange(has_pulled_copies_, true)) return;
   services_.store.expect_bytes(kHolderCount * count_bytes(own_slices_));
   services_.streams.pull_copies(id_, nodes_, streamed_owners);
 }
@@ -122,18 +126,24 @@ void FenceRound::handle_transfer_request(const wire::FenceTransferRequestT& requ
   mark_known_to_root();
   is_transfer_requested_ = true;
   const IndexSet owners = IndexSet::from_wire(request.streamed_owners) & nodes_;
-  const bool is_streamed = !owners.empty() && nodes_.size() > kHolderCount;
+  const bool is_streamed =
+      !owners.empty() && nodes_.size() > kHolderCount &&
+      should_stream(services_.job, request.table_size.new_bytes(), nodes_, participants_);
+  const size_t missing_bytes = count_missing_bytes(request.table_size);
+  const size_t estimated_bytes = estimate_unallocated_bytes();
+  const bool can_store_table = services_.exchange.reserve_bytes(id_, nodes_, missing_bytes);
+  if (!can_store_table &&
+      !(is_streamed && services_.job.spec.fence_data == wire::FenceData::Stream)) {
+    report_faults({.is_limit_exceeded = true});
+    return;
+  }
+  services_.exchange.set_background_state(
+      id_, nodes_, is_streamed ? BackgroundState::kStopped : BackgroundState::kRunning);
   if (is_streamed) {
-    services_.streams.add_stream(services_.job, services_.store,
-                                 {id_, nodes_, owners, request.table_size.total_bytes()});
+    services_.streams.add_stream(
+        services_.job, services_.store,
+        {id_, nodes_, owners, request.table_size.new_bytes(), can_store_table});
   } else {
-    const size_t missing_bytes = count_missing_bytes(request.table_size);
-    const size_t estimated_bytes = estimate_unallocated_bytes();
-    if (!services_.exchange.reserve_bytes(id_, nodes_, missing_bytes)) {
-      report_faults({.is_limit_exceeded = true});
-      return;
-    }
-    services_.exchange.set_background_state(id_, nodes_, BackgroundState::kRunning);
     preallocator_.start_allocation(std::min(estimated_bytes, missing_bytes));
   }
   start_transfer(is_streamed ? owners : IndexSet());

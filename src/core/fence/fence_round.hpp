@@ -54,7 +54,8 @@ class FenceRound {
   std::vector<wire::BlockSlice> inline_slices_;
   FenceFaults faults_;
   bool has_entered_ = false;
-  bool has_started_transfer_ = false;
+  bool has_contributed_ = false;
+  bool has_pulled_copies_ = false;
   bool is_transfer_requested_ = false;
   bool has_confirmed_ = false;
   bool is_known_to_root_ = false;

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include "core/transfer/stream_plan.hpp"
+
 namespace banyan {
 namespace {
 
@@ -59,6 +61,12 @@ FenceFaults& FenceFaults::operator|=(const FenceFaults& other) {
   is_limit_exceeded = is_limit_exceeded || other.is_limit_exceeded;
   is_mismatched = is_mismatched || other.is_mismatched;
   return *this;
+}
+
+bool should_stream(const Job& job, uint64_t table_bytes, const IndexSet& nodes,
+                   const IndexSet& participants) {
+  return job.spec.fence_data == wire::FenceData::Stream ||
+         is_streaming_cheaper(table_bytes, nodes.size(), participants.size());
 }
 
 uint64_t get_fence_subject(const IndexSet& participants) {

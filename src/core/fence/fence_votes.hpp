@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/fence/collective.hpp"
+#include "core/job/job_table.hpp"
 #include "core/store/fence_id.hpp"
 #include "wire/fence_generated.h"
 
@@ -24,6 +25,11 @@ struct FenceFaults {
   }
   FenceFaults& operator|=(const FenceFaults& other);
 };
+
+// Whether a fence that can stream its table of table_bytes does so, or else collects it. With
+// --fence-data stream it always does, because a later table may need the store's space.
+bool should_stream(const Job& job, uint64_t table_bytes, const IndexSet& nodes,
+                   const IndexSet& participants);
 
 // The FenceId::subject of the fences over `participants`.
 uint64_t get_fence_subject(const IndexSet& participants);

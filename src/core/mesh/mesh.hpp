@@ -22,7 +22,7 @@ namespace banyan {
 // kForwarded, between two nodes: its frames follow the kBulk channels at distances of 4^k, so a
 // node needs O(log n) connections for any number of peers. A silent node in between delays them
 // until its verdict.
-enum class Channel : uint8_t { kControl, kMessage, kBulk, kForwarded };
+enum class Channel : uint8_t { kControl, kMessage, kFetch, kBulk, kForwarded };
 
 struct Sender {
   NodeIndex node;

@@ -254,7 +254,6 @@ JobStore::Block* JobStore::find_or_allocate_block(const wire::BlockSlice& slice,
       allocate_records(slice.block_size(), slice.record_count(), reservation);
   if (!run) return nullptr;
   charged_bytes += get_charged_bytes(run->size, run->record_count);
-  stored_block_bytes_ += get_charged_bytes(run->size, run->record_count);
   first_unpublished_index = std::min<size_t>(first_unpublished_index, position - blocks.begin());
   return &*blocks.insert(position, {slice.version(), run->segment_offset, slice.block_size(), 0,
                                     slice.record_count()});

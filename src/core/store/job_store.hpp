@@ -73,11 +73,6 @@ class JobStore {
   // below get_reserved_bytes().
   size_t get_limit_bytes() const;
   size_t get_reserved_bytes() const { return reserved_bytes_; }
-  size_t get_stored_block_bytes() const { return stored_block_bytes_; }
-  // The reserved bytes beyond what the local and the stored blocks count against any node's limit.
-  size_t get_overhead_bytes() const {
-    return reserved_bytes_ - get_own_bytes() - stored_block_bytes_;
-  }
   // What all local puts count against another node's limit.
   size_t get_own_bytes() const { return count_stored_bytes(IndexSet({self_, self_ + 1})); }
   // What this node's copies of the blocks of `nodes` count against any node's limit.
@@ -167,7 +162,6 @@ class JobStore {
   size_t limit_bytes_;
   size_t reserved_bytes_ = 0;
   size_t speculative_bytes_ = 0;
-  size_t stored_block_bytes_ = 0;
   uint32_t put_count_ = 0;
   IndexSet writer_ranks_;
   std::map<IndexSet, IndexSet> lost_puts_;  // the writers, by the nodes that lack their puts

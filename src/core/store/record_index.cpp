@@ -22,9 +22,10 @@ void RecordIndex::insert_record(Directory directory, size_t record_offset) {
 
 void RecordIndex::set_stale(IndexRange ranks, bool is_stale) {
   if (is_stale) store_word(offsetof(SegmentHeader, uses_stale_bits), 1);
-  for (uint32_t rank = ranks.first; rank < ranks.end; ++rank) {
+  for (uint32_t rank = ranks.first; rank < ranks.end; rank += 64 - rank % 64) {
     const size_t offset = get_stale_word_offset(rank);
-    const uint64_t mask = get_stale_mask(rank);
+    const uint32_t bit_count = std::min(ranks.end - rank, 64 - rank % 64);
+    const uint64_t mask = UINT64_MAX >> (64 - bit_count) << (rank % 64);
     store_word(offset, is_stale ? get_word(offset) | mask : get_word(offset) & ~mask);
   }
 }

@@ -23,8 +23,18 @@ std::optional<JobMap> JobMap::from_blocks(std::span<const wire::MapBlock> blocks
   return map;
 }
 
+size_t JobMap::find_block_index(Rank rank) const {
+  return std::ranges::upper_bound(first_ranks_, rank) - first_ranks_.begin() - 1;
+}
+
+Rank JobMap::find_run_end(Rank rank) const {
+  const size_t index = find_block_index(rank);
+  const uint32_t run_size = blocks_[index].ranks_per_node();
+  return rank - (rank - first_ranks_[index]) % run_size + run_size;
+}
+
 NodeIndex JobMap::get_node(Rank rank) const {
-  const size_t index = std::ranges::upper_bound(first_ranks_, rank) - first_ranks_.begin() - 1;
+  const size_t index = find_block_index(rank);
   return blocks_[index].first_node() +
          (rank - first_ranks_[index]) / blocks_[index].ranks_per_node();
 }

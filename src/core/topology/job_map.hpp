@@ -26,6 +26,8 @@ class JobMap {
   const IndexSet& get_all_nodes() const { return nodes_; }
   // `rank` must be less than get_rank_count().
   NodeIndex get_node(Rank rank) const;
+  // The end of the consecutive ranks from `rank` on that its block puts on the same node.
+  Rank find_run_end(Rank rank) const;
   // The node index that ranks see: the index of `node` in get_all_nodes().
   uint32_t get_job_node_index(NodeIndex node) const {
     return (nodes_ & IndexSet({0, node})).size();
@@ -37,6 +39,8 @@ class JobMap {
   uint64_t get_hash() const;
 
  private:
+  size_t find_block_index(Rank rank) const;
+
   std::vector<wire::MapBlock> blocks_;
   std::vector<Rank> first_ranks_{0};  // one per block, then the rank count
   IndexSet nodes_;

@@ -29,6 +29,7 @@ BlockExchange::BlockExchange(Mesh& mesh, Store& store, Callbacks callbacks)
     : mesh_(mesh), store_(store), callbacks_(std::move(callbacks)) {
   mesh.get_dispatcher().add_handler<wire::TransferChunkT>(
       [this](const Sender& sender, const wire::TransferChunkT& chunk, const Frame& frame) {
+        if (callbacks_.on_chunk) callbacks_.on_chunk(decode_fence_id(chunk.id), sender.node);
         dispatch_message(chunk, [&](Transfer& transfer) {
           return transfer.handle_chunk(sender.node, chunk, frame.payload.get_span());
         });
@@ -93,6 +94,11 @@ void BlockExchange::set_background_state(const FenceId& id, const IndexSet& node
 TransferState BlockExchange::get_state(const FenceId& id) const {
   const auto entry = transfers_.find(id);
   return entry == transfers_.end() ? TransferState::kIncomplete : entry->second.get_state();
+}
+
+uint32_t BlockExchange::get_missing_count(const FenceId& id) const {
+  const auto entry = transfers_.find(id);
+  return entry == transfers_.end() ? 0 : entry->second.get_missing_count();
 }
 
 size_t BlockExchange::get_started_block_bytes(const FenceId& id) const {

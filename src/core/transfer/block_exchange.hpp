@@ -25,6 +25,8 @@ class BlockExchange {
     std::function<void(const FenceId&, NodeIndex owner)> on_contribution_held;
     // Optional. A peer's pull_contribution waits for a contribution that this node lacks.
     std::function<void(const FenceId&, NodeIndex owner)> on_contribution_missing;
+    // Optional. Runs before the others, and must not erase the transfer.
+    std::function<void(const FenceId&, NodeIndex sender)> on_chunk;
   };
 
   BlockExchange(Mesh& mesh, Store& store, Callbacks callbacks);
@@ -45,6 +47,8 @@ class BlockExchange {
   void set_background_state(const FenceId& id, const IndexSet& nodes, BackgroundState state);
 
   TransferState get_state(const FenceId& id) const;
+  // The number of contributions that this node lacks.
+  uint32_t get_missing_count(const FenceId& id) const;
   size_t get_started_block_bytes(const FenceId& id) const;
   bool holds_contribution(const FenceId& id, NodeIndex owner) const {
     return find_contribution(id, owner) != nullptr;

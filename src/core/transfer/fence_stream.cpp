@@ -13,23 +13,12 @@ using namespace std::chrono_literals;
 // no miss later than kMaxYieldTime after the success pauses it.
 constexpr Duration kPause = 1s;
 constexpr Duration kMaxYieldTime = 10s;
-// The misses of dense readers wait for the background transfer until no block has started to arrive
-// for a stall timeout, which grows with the table and with a node's contribution.
-constexpr size_t kTableBytesPerStallUs = 256;
-constexpr size_t kContributionBytesPerStallUs = 1;
-constexpr Duration kMinStallTimeout = 100ms;
-constexpr Duration kMaxStallTimeout = 2s;
+// A scan is read ahead by at most this, which keeps the puller's window full.
+constexpr size_t kMaxReadAheadBytes = 4 * kStreamWindowBytes;
 
-constexpr size_t kMaxReadAheadBytes = size_t{1} << 20;
-
-size_t get_mean_contribution_bytes(const StreamPlan& plan) {
-  return 1 + plan.required_store_bytes / plan.owners.size();
-}
-
-Duration compute_stall_timeout(const StreamPlan& plan) {
-  const Duration timeout(plan.required_store_bytes / kTableBytesPerStallUs +
-                         get_mean_contribution_bytes(plan) / kContributionBytesPerStallUs);
-  return std::clamp(timeout, kMinStallTimeout, kMaxStallTimeout);
+Channel select_fetch_channel(BlockExchange& exchange, const StreamPlan& plan) {
+  const Channel channel = exchange.select_channel(plan.id.job_id, plan.nodes);
+  return channel == Channel::kBulk ? Channel::kFetch : channel;
 }
 
 template <typename Vote>
@@ -47,15 +36,28 @@ FenceStream::FenceStream(Services services, StreamPlan plan,
       mesh_(services_.tree.mesh),
       plan_(std::move(plan)),
       layout_(std::move(layout)),
-      fetcher_(mesh_, services_.store, plan_.id,
-               services_.exchange.select_channel(plan_.id.job_id, plan_.nodes), *this),
-      miss_history_(services_.job),
+      fetcher_(mesh_, services_.store, plan_.id, select_fetch_channel(services_.exchange, plan_),
+               get_mean_rank_bytes(), *this),
+      puller_(mesh_, services_.exchange, services_.store, plan_,
+              [this](NodeIndex owner, const IndexSet& suspects) {
+                return select_owner_source(owner, /*is_direct=*/false, suspects);
+              }),
+      scan_detector_(services_.job.map.get_rank_count(),
+                     1 + kMaxReadAheadBytes / (get_mean_rank_bytes() + sizeof(IndexRange)),
+                     [this](Rank rank) { return is_missing(rank); }),
+      start_time_(mesh_.get_scheduler().get_time()),
       background_timer_(mesh_.get_scheduler()) {
   for (const auto& [owner, source] : layout_->copies) {
     if (plan_.owners.contains(owner) && !services_.exchange.holds_contribution(plan_.id, owner)) {
       pending_copies_.insert(owner);
     }
   }
+}
+
+size_t FenceStream::get_mean_rank_bytes() const {
+  const JobMap& map = services_.job.map;
+  return 1 +
+         plan_.get_mean_contribution_bytes() * map.get_all_nodes().size() / map.get_rank_count();
 }
 
 bool FenceStream::is_streamed_rank(Rank rank) const {
@@ -80,7 +82,9 @@ IndexSet FenceStream::select_missing_ranks(const IndexSet& ranks) const {
 
 void FenceStream::handle_success() {
   success_time_ = mesh_.get_scheduler().get_time();
-  stored_block_bytes_ = services_.store.get_stored_block_bytes();
+  // The copies and two ballots are the only measure of the load so far.
+  fetcher_.get_monitor().set_initial_timeout(*success_time_ - start_time_);
+  puller_.get_monitor().set_initial_timeout(2 * (*success_time_ - start_time_));
   IndexSet missing_owners;
   for (const NodeIndex owner : plan_.owners.to_vector()) {
     if (!services_.exchange.holds_contribution(plan_.id, owner)) missing_owners.insert(owner);
@@ -94,57 +98,63 @@ void FenceStream::handle_success() {
 }
 
 void FenceStream::fetch_rank(Rank reader, Rank rank, FetchCompletion completion) {
-  const bool is_new_fetch = !fetcher_.is_fetching(rank);
-  if (!miss_history_.has_dense_readers()) last_progress_time_ = mesh_.get_scheduler().get_time();
-  if (is_new_fetch) miss_history_.count_fetch();
-  const uint32_t read_ahead_count = miss_history_.record_miss(reader, rank, !is_missing(rank - 1));
-  const Duration deferral = compute_deferral();
-  fetcher_.fetch_records(rank, std::move(completion), deferral);
-  if (deferral == Duration::zero()) read_ahead(rank, read_ahead_count);
+  using State = ContributionPuller::State;
+  using Priority = RecordFetcher::Priority;
+  const NodeIndex owner = services_.job.map.get_node(rank);
+  ++demand_counts_[owner];
+  prefetch_ranks(scan_detector_.record_miss(reader, rank));
+  puller_.prioritize_contribution(owner);
+  Priority priority = Priority::kImmediate;
+  if (puller_.get_state(owner) == State::kQueued) {
+    // A scan would miss again at once.
+    priority = scan_detector_.is_scanning(reader) ? Priority::kNone : Priority::kLimited;
+  }
+  if (puller_.get_state(owner) == State::kRequested) priority = Priority::kNone;
+  fetcher_.fetch_records(rank, std::move(completion), priority);
+  update_puller();
   yield_to_miss();
 }
 
-// Until every node has resumed, blocks arrive only as read-ahead or from a few dense neighbours, so
-// they do not extend the deferral.
-Duration FenceStream::compute_deferral() {
-  if (!miss_history_.has_dense_readers()) return Duration::zero();
-  const TimePoint time = mesh_.get_scheduler().get_time();
-  const size_t byte_count = services_.store.get_stored_block_bytes();
-  if (std::exchange(stored_block_bytes_, byte_count) != byte_count && is_resumed_) {
-    last_progress_time_ = time;
-  }
-  return std::max(last_progress_time_ + compute_stall_timeout(plan_) - time, Duration::zero());
+void FenceStream::update_puller() {
+  if (!fetcher_.has_waiting_readers()) return;
+  puller_.handle_waiting_readers(fetcher_.get_wait_time(), scan_detector_.get_round_count());
 }
 
-// Pulls the contributions of the ranks from `rank` on. Unlike single records, a contribution does
-// not arrive again with the background transfer.
-void FenceStream::read_ahead(Rank rank, uint32_t contribution_count) {
+// A contribution is pulled whole once the fetches of its ranks would cost as much. Unlike single
+// records, it does not arrive again with the background transfer.
+void FenceStream::prefetch_ranks(const IndexSet& ranks) {
+  if (!has_succeeded() || ranks.empty()) return;
   const JobMap& map = services_.job.map;
-  size_t remaining_count = std::min<size_t>(
-      contribution_count, 1 + kMaxReadAheadBytes / get_mean_contribution_bytes(plan_));
-  for (; remaining_count > 0 && rank < map.get_rank_count(); --remaining_count) {
-    const NodeIndex owner = map.get_node(rank);
-    pull_along_route(owner);
-    rank = map.get_ranks(owner).find_next_absent(rank);
+  const size_t fetch_bytes = get_mean_rank_bytes() + kFetchOverheadBytes;
+  std::vector<IndexRange> record_runs;
+  for (const IndexRange range : ranks.get_ranges()) {
+    for (Rank first = range.first; first < std::min(range.end, map.get_rank_count());) {
+      const IndexRange run{first, std::min(range.end, map.find_run_end(first))};
+      first = run.end;
+      if (!is_streamed_rank(run.first) || find_rank_contribution(run.first) != nullptr) continue;
+      const NodeIndex owner = map.get_node(run.first);
+      demand_counts_[owner] += run.size();
+      if (demand_counts_[owner] * fetch_bytes >= plan_.get_mean_contribution_bytes()) {
+        puller_.queue_contribution(owner);
+      }
+      record_runs.push_back(run);
+    }
   }
-}
-
-// No get depends on this pull, so it is not repeated after a death.
-void FenceStream::pull_along_route(NodeIndex owner) {
-  if (!plan_.owners.contains(owner) || pulled_owners_.contains(owner) || !can_store_table() ||
-      services_.exchange.holds_contribution(plan_.id, owner)) {
-    return;
+  for (const IndexRange run : record_runs) {
+    if (puller_.get_state(map.get_node(run.first)) != ContributionPuller::State::kIdle) continue;
+    for (Rank rank = run.first; rank < run.end; ++rank) fetcher_.prefetch_records(rank);
   }
-  const std::optional<NodeIndex> holder = find_nearest_holder(owner);
-  if (!holder) return;
-  pulled_owners_.insert(owner);
-  services_.exchange.pull_contribution(
-      plan_.id, plan_.nodes, owner,
-      layout_->routes.select_next_hop(*holder, mesh_.get_view().dead_nodes));
+  yield_to_miss();
 }
 
 void FenceStream::handle_missing_contribution(NodeIndex owner) {
-  if (!pending_copies_.contains(owner)) pull_along_route(owner);
+  if (!pending_copies_.contains(owner)) puller_.pull_contribution(owner);
+}
+
+void FenceStream::reroute_requests() {
+  nearest_holders_ = {};
+  fetcher_.reroute_fetches();
+  puller_.reroute_pulls();
 }
 
 void FenceStream::handle_batch(NodeIndex sender, const wire::RecordBatchT& batch,
@@ -166,6 +176,8 @@ void FenceStream::handle_contribution(NodeIndex owner) {
     services_.on_ranks_published(ranks);
     update_background();
   }
+  puller_.handle_contribution(owner);
+  update_puller();
   for (const IndexRange range : ranks.get_ranges()) fetcher_.complete_fetches(range);
 }
 
@@ -175,12 +187,10 @@ void FenceStream::handle_transfer_state() {
     cast_resume_vote();  // later it could arrive after the stream's ballots have been retired
     cast_vote({});
   }
-  fetcher_.reroute_fetches();
 }
 
 void FenceStream::handle_resume() {
   is_resumed_ = true;
-  last_progress_time_ = mesh_.get_scheduler().get_time();
   if (has_succeeded()) update_background();
 }
 
@@ -200,70 +210,81 @@ void FenceStream::pause_background() {
 }
 
 void FenceStream::update_background() {
-  const Job& job = services_.job;
-  const bool needs_table =
-      miss_history_.has_dense_readers() && job.ended_local_ranks != job.local_ranks;
+  if (services_.are_deaths_fatal()) return;
   const Duration remaining_pause = pause_end_time_ - mesh_.get_scheduler().get_time();
-  const bool is_yielding = remaining_pause > Duration::zero() && !needs_table;
+  const bool is_yielding = remaining_pause > Duration::zero();
   if (is_yielding) {
     background_timer_.start_unless_pending(remaining_pause, [this] { update_background(); });
   } else {
     cast_resume_vote();
   }
+  if (!is_resumed_) return;
   // A pause does not stop what has been requested, and a block is allocated with its first slice.
   const size_t in_flight_bytes =
-      2 * BlockExchange::kWindowBytes + kHolderCount * get_mean_contribution_bytes(plan_);
-  const bool has_space = can_store_table() || can_cache_bytes(in_flight_bytes);
-  BackgroundState state = BackgroundState::kStopped;
-  if (is_resumed_ || needs_table) {
-    state = has_space && !is_yielding ? BackgroundState::kRunning : BackgroundState::kPaused;
-  }
+      2 * BlockExchange::kWindowBytes + kHolderCount * plan_.get_mean_contribution_bytes();
+  const bool has_space = plan_.can_store_table || can_cache_bytes(in_flight_bytes);
+  const BackgroundState state =
+      has_space && !is_yielding ? BackgroundState::kRunning : BackgroundState::kPaused;
   if (std::exchange(background_state_, state) != state) {
     services_.exchange.set_background_state(plan_.id, plan_.nodes, state);
   }
 }
 
-bool FenceStream::can_store_table() const {
-  const JobStore& store = services_.store;
-  return plan_.required_store_bytes + store.get_overhead_bytes() <= store.get_limit_bytes() &&
-         services_.exchange.get_state(plan_.id) != TransferState::kLimitExceeded;
-}
-
-// A table that fits must continue to fit. Otherwise half of the store is kept for local gets.
+// Half of the space is kept: for later puts if the table is reserved, and otherwise for local gets.
 bool FenceStream::can_cache_bytes(size_t byte_count) const {
   const JobStore& store = services_.store;
-  if (!can_store_table()) {
-    return store.get_reserved_bytes() + byte_count <= store.get_limit_bytes() / 2;
-  }
-  return plan_.required_store_bytes + store.get_overhead_bytes() + byte_count <=
-         store.get_limit_bytes();
+  const size_t free_bytes = store.get_limit_bytes() - store.get_reserved_bytes();
+  const size_t used_bytes =
+      plan_.can_store_table ? fetcher_.get_cached_bytes() : store.get_reserved_bytes();
+  return used_bytes + 2 * byte_count <= free_bytes;
 }
 
 const std::vector<StoredSlice>* FenceStream::find_rank_contribution(Rank rank) const {
   return services_.exchange.find_contribution(plan_.id, services_.job.map.get_node(rank));
 }
 
-bool FenceStream::pull_rank_contribution(Rank rank, NodeIndex holder) {
-  if (!can_store_table()) return false;
-  services_.exchange.pull_contribution(plan_.id, plan_.nodes, services_.job.map.get_node(rank),
-                                       holder);
-  return true;
+bool FenceStream::pull_rank_contribution(Rank rank) {
+  puller_.pull_contribution(services_.job.map.get_node(rank));
+  return plan_.can_store_table;
 }
 
-std::optional<NodeIndex> FenceStream::select_source(Rank rank, bool is_direct) const {
-  const std::optional<NodeIndex> holder = find_nearest_holder(services_.job.map.get_node(rank));
-  if (!holder || is_direct) return holder;
-  return layout_->routes.select_next_hop(*holder, mesh_.get_view().dead_nodes);
+std::optional<NodeIndex> FenceStream::select_source(Rank rank, bool is_direct,
+                                                    const IndexSet& suspects) const {
+  return select_owner_source(services_.job.map.get_node(rank), is_direct, suspects);
 }
 
-std::optional<NodeIndex> FenceStream::find_nearest_holder(NodeIndex owner) const {
+// Only the nearest holder is approached through relays, because they would turn back to it.
+std::optional<NodeIndex> FenceStream::select_owner_source(NodeIndex owner, bool is_direct,
+                                                          const IndexSet& suspects) const {
+  std::optional<NodeIndex>& holder = nearest_holders_[owner];
+  if (!holder) holder = find_nearest_holder(owner);
+  if (!holder) return std::nullopt;
+  const FetchRoutes& routes = layout_->routes;
+  // A silent gateway may be a silent machine, unless it is this node's own.
+  const auto is_suspected_holder = [&](NodeIndex node) {
+    const NodeIndex gateway = routes.find_gateway(node);
+    return suspects.contains(node) ||
+           (suspects.contains(gateway) && gateway != routes.find_gateway(mesh_.get_self()));
+  };
+  if (!suspects.empty() && is_suspected_holder(*holder)) {
+    return find_nearest_holder(owner, is_suspected_holder);
+  }
+  if (is_direct) return holder;
+  return routes.select_next_hop(*holder, [&](NodeIndex node) {
+    return suspects.contains(node) || mesh_.get_view().dead_nodes.contains(node);
+  });
+}
+
+std::optional<NodeIndex> FenceStream::find_nearest_holder(
+    NodeIndex owner, const std::function<bool(NodeIndex)>& is_avoided) const {
   std::vector<NodeIndex> holders = layout_->ring.select_holders(owner);
   if (restored_holders_.contains(owner)) holders.push_back(restored_holders_.at(owner));
   std::erase_if(holders,
                 [&](NodeIndex node) { return mesh_.get_view().dead_nodes.contains(node); });
   if (holders.empty()) return std::nullopt;
-  return std::ranges::min(holders, {},
-                          [&](NodeIndex node) { return layout_->routes.get_distance(node); });
+  return std::ranges::min(holders, {}, [&](NodeIndex node) {
+    return std::pair(is_avoided && is_avoided(node), layout_->routes.get_distance(node));
+  });
 }
 
 void FenceStream::handle_deaths() {
@@ -283,7 +304,7 @@ void FenceStream::handle_deaths() {
   }
   if (vote.dead_node_count > 0) cast_vote(std::move(vote));
   restore_copies();
-  fetcher_.reroute_fetches();
+  reroute_requests();
 }
 
 void FenceStream::handle_restored_copies(const wire::StreamVoteT& vote) {
@@ -292,7 +313,7 @@ void FenceStream::handle_restored_copies(const wire::StreamVoteT& vote) {
     if (plan_.nodes.contains(copy.holder())) restored_holders_[copy.owner()] = copy.holder();
   }
   restore_copies();
-  fetcher_.reroute_fetches();
+  reroute_requests();
 
   const IndexSet& dead_nodes = mesh_.get_view().dead_nodes;
   if ((plan_.nodes - dead_nodes).find_next(0) != mesh_.get_self()) return;
@@ -301,7 +322,8 @@ void FenceStream::handle_restored_copies(const wire::StreamVoteT& vote) {
     services_.tree.reporter.send_report(make_frame(wire::AbortJobT{
         .job_id = plan_.id.job_id,
         .exit_status = kLaunchFailureStatus,
-        .reason = fmt::format("every copy of the values of node {} was lost (--fence-data stream)",
+        .reason = fmt::format("every copy of the values of node {} was lost before the table was "
+                              "complete; --fence-data collect avoids that",
                               owner)}));
     return;
   }

@@ -2,10 +2,11 @@
 //
 //   before the success  the node pulls only the contributions of which it is a holder (HolderRing)
 //   at the success      the ranks whose records it lacks become stale, so that gets fetch them
-//   afterwards          a miss fetches one rank's records (RecordFetcher), and sequential misses
-//                       pull whole contributions along the same routes. The transfer runs in the
-//                       background from a StreamResumeVote on while there are no misses, and at
-//                       once on a node with dense readers
+//   afterwards          a miss fetches one rank's records (RecordFetcher). Scans and prefetches
+//   load
+//                       records or whole contributions ahead of need, and a node whose readers wait
+//                       too long pulls the table (ContributionPuller), all along the same routes
+//   once reads end      from a StreamResumeVote on, the transfer runs in the background
 //   after a death       substitutes pull new copies. If a contribution has lost all its original
 //                       holders, a StreamVote finds a restored copy, or the job is ended
 //   at the end          a StreamVote shows that every live node holds everything
@@ -13,18 +14,12 @@
 
 #include "core/collectives/control_tree.hpp"
 #include "core/transfer/block_exchange.hpp"
-#include "core/transfer/miss_history.hpp"
+#include "core/transfer/contribution_puller.hpp"
 #include "core/transfer/record_fetcher.hpp"
+#include "core/transfer/scan_detector.hpp"
 #include "core/transfer/stream_layout.hpp"
 
 namespace banyan {
-
-struct StreamPlan {
-  FenceId id;
-  IndexSet nodes;
-  IndexSet owners;  // the nodes whose contribution is not empty
-  uint64_t required_store_bytes = 0;
-};
 
 class FenceStream : private RecordFetcher::Stream {
  public:
@@ -35,6 +30,8 @@ class FenceStream : private RecordFetcher::Stream {
     const Job& job;
     // is_missing has become false for the ranks, which belong to one node.
     std::function<void(IndexSet)> on_ranks_published;
+    // Whether any death ends the job, so that nobody needs further copies.
+    std::function<bool()> are_deaths_fatal;
   };
 
   // The transfer's background must be stopped, and the copies of `layout` requested.
@@ -48,11 +45,14 @@ class FenceStream : private RecordFetcher::Stream {
   IndexSet select_missing_ranks(const IndexSet& ranks) const;
   // `rank` must be missing.
   void fetch_rank(Rank reader, Rank rank, FetchCompletion completion);
+  // Ignores the ranks that are not missing.
+  void prefetch_ranks(const IndexSet& ranks);
 
   void handle_success();
   void handle_contribution(NodeIndex owner);
   // A peer pulls the contribution of `owner` through this node.
   void handle_missing_contribution(NodeIndex owner);
+  void handle_chunk(NodeIndex sender) { puller_.record_answer(sender); }
   void handle_transfer_state();
   void handle_resume();
   void handle_rank_end();
@@ -63,19 +63,23 @@ class FenceStream : private RecordFetcher::Stream {
 
  private:
   const std::vector<StoredSlice>* find_rank_contribution(Rank rank) const override;
-  std::optional<NodeIndex> select_source(Rank rank, bool is_direct) const override;
+  std::optional<NodeIndex> select_source(Rank rank, bool is_direct,
+                                         const IndexSet& suspects) const override;
   bool can_cache_bytes(size_t byte_count) const override;
-  bool pull_rank_contribution(Rank rank, NodeIndex holder) override;
-  Duration compute_deferral() override;
+  bool pull_rank_contribution(Rank rank) override;
   void on_rank_published(Rank rank) override {
     services_.on_ranks_published(IndexSet({rank, rank + 1}));
   }
 
-  std::optional<NodeIndex> find_nearest_holder(NodeIndex owner) const;
+  // Prefers a holder for which is_avoided is false.
+  std::optional<NodeIndex> find_nearest_holder(
+      NodeIndex owner, const std::function<bool(NodeIndex)>& is_avoided = {}) const;
+  std::optional<NodeIndex> select_owner_source(NodeIndex owner, bool is_direct,
+                                               const IndexSet& suspects) const;
   bool is_streamed_rank(Rank rank) const;
-  bool can_store_table() const;
-  void read_ahead(Rank rank, uint32_t contribution_count);
-  void pull_along_route(NodeIndex owner);
+  size_t get_mean_rank_bytes() const;
+  void reroute_requests();
+  void update_puller();
   void yield_to_miss();
   void pause_background();
   void update_background();
@@ -89,18 +93,19 @@ class FenceStream : private RecordFetcher::Stream {
   StreamPlan plan_;
   std::shared_ptr<const StreamLayout> layout_;
   RecordFetcher fetcher_;
-  MissHistory miss_history_;
+  ContributionPuller puller_;
+  ScanDetector scan_detector_;
+  NodeMap<uint32_t> demand_counts_;                  // of missed and prefetched ranks, by owner
   IndexSet pending_copies_;                          // by owner
   std::map<NodeIndex, NodeIndex> restored_holders_;  // by owner, from the current StreamVote
-  IndexSet pulled_owners_;                           // by pull_along_route
+  mutable NodeMap<std::optional<NodeIndex>> nearest_holders_;  // a cache, by owner
   uint32_t dead_node_count_ = 0;
   bool has_voted_to_resume_ = false;
   bool is_resumed_ = false;  // every node has voted to resume
   BackgroundState background_state_ = BackgroundState::kStopped;
   std::optional<TimePoint> success_time_;
   TimePoint pause_end_time_;
-  TimePoint last_progress_time_;   // a block arrived, or the readers became dense
-  size_t stored_block_bytes_ = 0;  // at last_progress_time_
+  TimePoint start_time_;
   Timer background_timer_;
 };
 

@@ -61,18 +61,17 @@ NodeIndex FetchRoutes::get_gateway(int64_t signed_distance) const {
   return gateways_[(own_group_ + std::ssize(gateways_) + signed_distance) % std::ssize(gateways_)];
 }
 
-NodeIndex FetchRoutes::select_next_hop(NodeIndex target, const IndexSet& dead_nodes) const {
-  NodeIndex next_hop = get_gateway(0);
-  if (next_hop == self_) {
-    const int64_t signed_distance = get_signed_distance(target);
-    const int64_t distance = std::abs(signed_distance);
-    if (distance == 0) return target;
-    int64_t unit = 1;
-    while (unit * radix_ < 2 * distance) unit *= radix_;
-    const int64_t step = (distance + (unit - 1) / 2) / unit * unit;
-    next_hop = get_gateway(signed_distance > 0 ? step : -step);
-  }
-  return dead_nodes.contains(next_hop) ? target : next_hop;
+NodeIndex FetchRoutes::select_next_hop(NodeIndex target,
+                                       const std::function<bool(NodeIndex)>& is_avoided) const {
+  if (get_gateway(0) != self_ && !is_avoided(get_gateway(0))) return get_gateway(0);
+  const int64_t signed_distance = get_signed_distance(target);
+  const int64_t distance = std::abs(signed_distance);
+  if (distance == 0) return target;
+  int64_t unit = 1;
+  while (unit * radix_ < 2 * distance) unit *= radix_;
+  const int64_t step = (distance + (unit - 1) / 2) / unit * unit;
+  const NodeIndex next_hop = get_gateway(signed_distance > 0 ? step : -step);
+  return is_avoided(next_hop) ? target : next_hop;
 }
 
 IndexSet FetchRoutes::get_neighbours() const {

@@ -6,6 +6,7 @@
 // distance to the holder.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "core/base/index_set.hpp"
@@ -22,8 +23,11 @@ class FetchRoutes {
   // In groups. Every hop between two gateways reduces it, so requests for the nearest holder never
   // form a cycle.
   uint32_t get_distance(NodeIndex target) const;
-  // `target` is another live node. It is its own next hop if the regular one is dead.
-  NodeIndex select_next_hop(NodeIndex target, const IndexSet& dead_nodes) const;
+  // The first node on the route to `target` that is not to be avoided, or else `target` itself.
+  // Beyond the next gateway, only `target` is considered.
+  NodeIndex select_next_hop(NodeIndex target,
+                            const std::function<bool(NodeIndex)>& is_avoided) const;
+  NodeIndex find_gateway(NodeIndex node) const { return gateways_[get_group(node)]; }
   // The adjacent gateways of a gateway, or the gateway of any other node. Without deaths and moved
   // holders, requests use only these links.
   IndexSet get_neighbours() const;

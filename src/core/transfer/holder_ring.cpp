@@ -6,8 +6,8 @@
 namespace banyan {
 namespace {
 
-// A prime above kMaxNodeCount, so that probing visits every node.
-constexpr uint64_t kProbeStride = 1'000'003;
+// Leaves a run of dead nodes. It is a prime above kMaxNodeCount, so that probing visits every node.
+constexpr uint64_t kSubstituteStride = 1'000'003;
 // After this many probes a holder may exceed its machine's share.
 constexpr uint32_t kStrictProbeCount = 256;
 
@@ -36,9 +36,9 @@ std::vector<NodeIndex> HolderRing::select_holders(NodeIndex owner) const {
   for (uint32_t index = 0; index < kHolderCount; ++index) {
     uint32_t distance = 0;
     for (uint32_t bit = 1; bit < kHolderCount; bit *= 2) {
-      distance += get_node_count() * (index & bit) / kHolderCount;
+      distance += get_step(index & bit);
     }
-    add_holder(holders, get_successor(owner, distance), {});
+    add_holder(holders, get_successor(owner, distance), /*stride=*/1, {});
   }
   return holders;
 }
@@ -50,15 +50,16 @@ std::vector<NodeIndex> HolderRing::replace_dead_holders(std::span<const NodeInde
     if (!dead_nodes.contains(holder)) live_holders.push_back(holder);
   }
   for (const NodeIndex holder : holders) {
-    if (dead_nodes.contains(holder)) add_holder(live_holders, holder, dead_nodes);
+    if (dead_nodes.contains(holder))
+      add_holder(live_holders, holder, kSubstituteStride, dead_nodes);
   }
   return live_holders;
 }
 
 void HolderRing::add_holder(std::vector<NodeIndex>& holders, NodeIndex preferred_node,
-                            const IndexSet& dead_nodes) const {
+                            uint64_t stride, const IndexSet& dead_nodes) const {
   for (uint32_t probe = 0; probe < kStrictProbeCount + get_node_count(); ++probe) {
-    const NodeIndex node = get_successor(preferred_node, probe * kProbeStride);
+    const NodeIndex node = get_successor(preferred_node, probe * stride);
     if (dead_nodes.contains(node) || std::ranges::find(holders, node) != holders.end()) continue;
     const auto copy_count = std::ranges::count_if(holders, [&](NodeIndex holder) {
       return machine_indexes_[holder] == machine_indexes_[node];
@@ -73,9 +74,9 @@ void HolderRing::add_holder(std::vector<NodeIndex>& holders, NodeIndex preferred
 uint32_t HolderRing::get_max_holder_distance() const {
   uint32_t largest_gap = get_node_count();  // from the last holder to the owner
   for (uint32_t bit = 1; bit < kHolderCount; bit *= 2) {
-    largest_gap -= get_node_count() * bit / kHolderCount;
+    largest_gap -= get_step(bit);
   }
-  return largest_gap / 2;
+  return std::max(largest_gap, get_step(1) + 1) / 2;
 }
 
 }  // namespace banyan

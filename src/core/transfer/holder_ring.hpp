@@ -1,8 +1,8 @@
 // Where a stream keeps its copies. Every node computes the same result.
 //
 // The n nodes form a ring. The holders of a contribution follow its owner at the sums of the
-// distances n/16, n/8, n/4 and n/2. A holder moves elsewhere if its machine already has its share
-// of the copies.
+// distances n/16, n/8, n/4 and n/2. A holder moves on along the ring if its machine already has its
+// share of the copies.
 #pragma once
 
 #include <optional>
@@ -33,10 +33,14 @@ class HolderRing {
 
  private:
   uint32_t get_node_count() const { return static_cast<uint32_t>(nodes_.size()); }
+  // index / kHolderCount of the ring, rounded to nearest.
+  uint32_t get_step(uint32_t index) const {
+    return (get_node_count() * index + kHolderCount / 2) / kHolderCount;
+  }
   NodeIndex get_successor(NodeIndex node, uint64_t distance) const {
     return nodes_[(positions_[node] + distance) % nodes_.size()];
   }
-  void add_holder(std::vector<NodeIndex>& holders, NodeIndex preferred_node,
+  void add_holder(std::vector<NodeIndex>& holders, NodeIndex preferred_node, uint64_t stride,
                   const IndexSet& dead_nodes) const;
 
   std::vector<NodeIndex> nodes_;

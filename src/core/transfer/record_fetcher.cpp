@@ -1,5 +1,7 @@
 #include "core/transfer/record_fetcher.hpp"
 
+#include "core/transfer/stream_plan.hpp"
+
 namespace banyan {
 namespace {
 
@@ -7,14 +9,21 @@ namespace {
 // for every few records.
 constexpr size_t kMaxExpectedBytes = size_t{4} << 20;
 
+// Requests of Priority::kLimited take this fraction of the cost of the bulk's window.
+constexpr size_t kWindowsPerLimitedWindow = 8;
+
 }  // namespace
 
 RecordFetcher::RecordFetcher(Mesh& mesh, JobStore& store, const FenceId& id, Channel channel,
-                             Stream& stream)
-    : store_(store),
+                             size_t mean_rank_bytes, Stream& stream)
+    : scheduler_(mesh.get_scheduler()),
+      store_(store),
       stream_(stream),
+      limited_window_{kStreamWindowBytes / kWindowsPerLimitedWindow /
+                      (mean_rank_bytes + kFetchOverheadBytes)},
+      prefetch_window_{1 + kStreamWindowBytes / (mean_rank_bytes + sizeof(Fetch))},
       batcher_(mesh, store, id, channel, [this] { return fetches_.size(); }),
-      deferral_timer_(mesh.get_scheduler()) {}
+      monitor_(scheduler_, [this] { reroute_fetches(); }) {}
 
 IndexSet RecordFetcher::get_cached_ranks() const {
   IndexSet ranks;
@@ -22,24 +31,39 @@ IndexSet RecordFetcher::get_cached_ranks() const {
   return ranks;
 }
 
-void RecordFetcher::fetch_records(Rank rank, FetchCompletion completion, Duration deferral) {
-  const auto [entry, is_new] = fetches_.try_emplace(rank);
-  entry->second.completions.push_back(std::move(completion));
-  if (!is_new) return;
-  if (deferral == Duration::zero()) {
-    queue_request(rank);
-    return;
-  }
-  deferred_ranks_.push_back(rank);
-  deferral_timer_.start_unless_pending(deferral, [this] { handle_deferral_timeout(); });
+Duration RecordFetcher::get_wait_time() const {
+  return earlier_wait_time_ +
+         (has_waiting_readers() ? scheduler_.get_time() - wait_start_time_ : Duration::zero());
 }
 
-void RecordFetcher::handle_deferral_timeout() {
-  if (const Duration deferral = stream_.compute_deferral(); deferral > Duration::zero()) {
-    deferral_timer_.start_unless_pending(deferral, [this] { handle_deferral_timeout(); });
-    return;
+void RecordFetcher::fetch_records(Rank rank, FetchCompletion completion, Priority priority) {
+  if (reader_count_++ == 0) wait_start_time_ = scheduler_.get_time();
+  Fetch& fetch = fetches_[rank];
+  fetch.completions.push_back(std::move(completion));
+  if (fetch.request || priority == Priority::kNone) return;
+  if (priority == Priority::kImmediate) {
+    queue_request(rank);
+  } else {
+    limited_window_.queued_ranks.push_back(rank);
+    fill_window(limited_window_);
   }
-  for (const Rank rank : std::exchange(deferred_ranks_, {})) queue_request(rank);
+}
+
+void RecordFetcher::prefetch_records(Rank rank) {
+  prefetch_window_.queued_ranks.push_back(rank);
+  fill_window(prefetch_window_);
+}
+
+void RecordFetcher::fill_window(Window& window) {
+  for (; window.free_count > 0 && !window.queued_ranks.empty(); window.queued_ranks.pop_front()) {
+    const Rank rank = window.queued_ranks.front();
+    if (has_records(rank) || stream_.find_rank_contribution(rank) != nullptr) continue;
+    Fetch& fetch = fetches_[rank];
+    if (fetch.request || fetch.window != nullptr) continue;
+    fetch.window = &window;
+    --window.free_count;
+    queue_request(rank);
+  }
 }
 
 void RecordFetcher::complete_fetches(IndexRange ranks) {
@@ -61,16 +85,28 @@ void RecordFetcher::complete_fetch(Rank rank, Status status) {
       batcher_.queue_refusal(requester, rank);
     }
   }
+  if (fetch.request) monitor_.complete_request(*fetch.request);
+  if (reader_count_ == fetch.completions.size()) earlier_wait_time_ = get_wait_time();
+  reader_count_ -= fetch.completions.size();
+  if (fetch.window != nullptr) {
+    ++fetch.window->free_count;
+    // A prefetch that found the store too full would be followed by the whole queue.
+    if (status != Status::kOk) fetch.window->queued_ranks.clear();
+    fill_window(*fetch.window);
+  }
   for (const FetchCompletion& completion : fetch.completions) completion(status);
 }
 
 void RecordFetcher::reroute_fetches() {
-  for (const auto& [rank, fetch] : fetches_) queue_request(rank);
+  for (const auto& [rank, fetch] : fetches_) {
+    if (fetch.request || fetch.lacks_source) queue_request(rank);
+  }
 }
 
 void RecordFetcher::handle_batch(NodeIndex sender, const wire::RecordBatchT& batch,
                                  ByteSpan payload) {
   batcher_.record_received_batch(sender, batch);
+  if (!batch.pieces.empty() || !batch.refused_ranks.empty()) monitor_.record_answer(sender);
   for (const wire::RecordPiece& piece : batch.pieces) {
     if (piece.size() > payload.size()) return;
     handle_piece(piece, payload.first(piece.size()));
@@ -78,9 +114,9 @@ void RecordFetcher::handle_batch(NodeIndex sender, const wire::RecordBatchT& bat
   }
   for (const Rank rank : batch.requested_ranks) handle_request(sender, rank);
   for (const Rank rank : batch.refused_ranks) {
-    if (!is_fetching(rank)) continue;
+    if (!fetches_.contains(rank)) continue;
     fetches_.at(rank).is_direct = true;
-    fetches_.at(rank).source.reset();
+    cancel_request(fetches_.at(rank));
     queue_request(rank);
   }
 }
@@ -99,7 +135,7 @@ void RecordFetcher::handle_request(NodeIndex requester, Rank rank) {
   }
   Fetch& fetch = fetches_[rank];
   fetch.requesters.insert(requester);
-  if (!fetch.source) queue_request(rank);
+  if (!fetch.request) queue_request(rank);
 }
 
 // After a reroute, two sources may send the same bytes, cut into different pieces.
@@ -117,6 +153,7 @@ void RecordFetcher::handle_piece(const wire::RecordPiece& piece, ByteSpan bytes)
   if (end < run.size) return;
   store_.publish_records(run);
   cached_runs_.emplace(piece.rank(), run);
+  cached_bytes_ += JobStore::get_charged_bytes(run.size, run.record_count);
   stream_.on_rank_published(piece.rank());
   complete_fetch(piece.rank(), Status::kOk);
 }
@@ -125,10 +162,9 @@ bool RecordFetcher::allocate_run(Fetch& fetch, const wire::RecordPiece& piece) {
   const bool can_cache = stream_.can_cache_bytes(
       JobStore::get_charged_bytes(piece.total_size(), piece.record_count()));
   const bool is_needed = !fetch.completions.empty();
-  if (is_needed && !can_cache) {
-    fetch.needs_contribution = true;
-    queue_request(piece.rank());
-    if (fetch.needs_contribution) return false;
+  if (is_needed && !can_cache && stream_.pull_rank_contribution(piece.rank())) {
+    cancel_request(fetch);
+    return false;
   }
   if (is_needed || can_cache) {
     store_.expect_bytes(std::min(store_.get_reserved_bytes(), kMaxExpectedBytes));
@@ -139,17 +175,19 @@ bool RecordFetcher::allocate_run(Fetch& fetch, const wire::RecordPiece& piece) {
   return false;
 }
 
+void RecordFetcher::cancel_request(Fetch& fetch) {
+  if (fetch.request) monitor_.cancel_request(*fetch.request);
+  fetch.request.reset();
+}
+
 void RecordFetcher::queue_request(Rank rank) {
-  const auto entry = fetches_.find(rank);
-  if (entry == fetches_.end()) return;
-  Fetch& fetch = entry->second;
-  const auto source = stream_.select_source(rank, fetch.is_direct || fetch.needs_contribution);
-  if (!source || (fetch.needs_contribution && stream_.pull_rank_contribution(rank, *source))) {
-    fetch.source.reset();
-    return;
-  }
-  const bool is_reply_arriving = std::exchange(fetch.needs_contribution, false) && fetch.source;
-  if (is_reply_arriving || std::exchange(fetch.source, source) == source) return;
+  Fetch& fetch = fetches_.at(rank);
+  const auto source = stream_.select_source(rank, fetch.is_direct, monitor_.get_suspects());
+  if (fetch.request && fetch.request->peer == source) return;
+  cancel_request(fetch);
+  fetch.lacks_source = !source;
+  if (!source) return;
+  fetch.request = monitor_.start_request(*source);
   batcher_.queue_request(*source, rank);
 }
 

@@ -3,13 +3,16 @@
 // A request moves hop by hop towards the nearest holder. Each node on the way merges the requests
 // for one rank and caches the reply, so a holder answers each neighbour once, however popular the
 // rank is. A relay whose store is too full refuses, and the requester then asks a holder directly.
+// Each hop hedges the requests that its next hop leaves unanswered (RequestMonitor).
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <unordered_map>
 
 #include "core/transfer/record_batcher.hpp"
+#include "core/transfer/request_monitor.hpp"
 
 namespace banyan {
 
@@ -23,24 +26,37 @@ class RecordFetcher {
     // Returns nullptr unless this node holds the contribution that has the records of `rank`.
     virtual const std::vector<StoredSlice>* find_rank_contribution(Rank rank) const = 0;
     // The nearest holder or the next hop to it. Returns nullopt while no holder is known.
-    virtual std::optional<NodeIndex> select_source(Rank rank, bool is_direct) const = 0;
+    virtual std::optional<NodeIndex> select_source(Rank rank, bool is_direct,
+                                                   const IndexSet& suspects) const = 0;
     // Whether the store can spare byte_count bytes for records that it does not need.
     virtual bool can_cache_bytes(size_t byte_count) const = 0;
     // Returns false if the store has no space reserved for the whole contribution.
-    virtual bool pull_rank_contribution(Rank rank, NodeIndex holder) = 0;
-    // How much longer deferred fetches should wait for the background transfer.
-    virtual Duration compute_deferral() = 0;
+    virtual bool pull_rank_contribution(Rank rank) = 0;
     virtual void on_rank_published(Rank rank) = 0;
   };
 
-  RecordFetcher(Mesh& mesh, JobStore& store, const FenceId& id, Channel channel, Stream& stream);
+  enum class Priority : uint8_t {
+    kImmediate,
+    kLimited,  // the records will also arrive in bulk, which few requests at a time may compete
+               // with
+    kNone,     // the records are arriving in bulk
+  };
 
+  // A rank's records have about mean_rank_bytes.
+  RecordFetcher(Mesh& mesh, JobStore& store, const FenceId& id, Channel channel,
+                size_t mean_rank_bytes, Stream& stream);
+
+  RequestMonitor& get_monitor() { return monitor_; }
   bool has_records(Rank rank) const { return cached_runs_.contains(rank); }
   IndexSet get_cached_ranks() const;
-  bool is_fetching(Rank rank) const { return fetches_.contains(rank); }
+  size_t get_cached_bytes() const { return cached_bytes_; }
+  bool has_waiting_readers() const { return reader_count_ > 0; }
+  // The time during which any completion was pending.
+  Duration get_wait_time() const;
   // This node must lack the records. `completion` never runs inline.
-  // A nonzero `deferral` delays the request until Stream::compute_deferral returns zero.
-  void fetch_records(Rank rank, FetchCompletion completion, Duration deferral);
+  void fetch_records(Rank rank, FetchCompletion completion, Priority priority);
+  // Fetches the records within a window, unless they have arrived by then or the store is too full.
+  void prefetch_records(Rank rank);
   // The contribution with the records of `ranks` has arrived.
   void complete_fetches(IndexRange ranks);
   // Repeats the requests whose source has changed.
@@ -48,13 +64,18 @@ class RecordFetcher {
   void handle_batch(NodeIndex sender, const wire::RecordBatchT& batch, ByteSpan payload);
 
  private:
+  struct Window {
+    size_t free_count = 0;
+    std::deque<Rank> queued_ranks;
+  };
   struct Fetch {
     std::vector<FetchCompletion> completions;
     IndexSet requesters;
-    std::optional<NodeIndex> source;  // has the request
+    std::optional<RequestMonitor::Request> request;
+    Window* window = nullptr;  // in which the request counts
     bool is_direct = false;
-    bool needs_contribution = false;  // the store has no space for a second copy of the records
-    std::optional<RecordRun> run;     // allocated when the first piece arrives
+    bool lacks_source = false;     // no holder was known
+    std::optional<RecordRun> run;  // allocated when the first piece arrives
     size_t received_bytes = 0;
   };
 
@@ -64,16 +85,23 @@ class RecordFetcher {
   void handle_piece(const wire::RecordPiece& piece, ByteSpan bytes);
   // If it returns false, `fetch` has failed or continues in another way.
   bool allocate_run(Fetch& fetch, const wire::RecordPiece& piece);
-  void handle_deferral_timeout();
+  void cancel_request(Fetch& fetch);
+  void fill_window(Window& window);
   void queue_request(Rank rank);
 
+  Scheduler& scheduler_;
   JobStore& store_;
   Stream& stream_;
   std::map<Rank, Fetch> fetches_;
   std::unordered_map<Rank, RecordRun> cached_runs_;
-  std::vector<Rank> deferred_ranks_;
+  size_t cached_bytes_ = 0;
+  Window limited_window_;
+  Window prefetch_window_;
+  size_t reader_count_ = 0;  // pending completions
+  TimePoint wait_start_time_;
+  Duration earlier_wait_time_{};
   RecordBatcher batcher_;
-  Timer deferral_timer_;
+  RequestMonitor monitor_;
 };
 
 }  // namespace banyan

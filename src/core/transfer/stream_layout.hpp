@@ -19,7 +19,7 @@ struct StreamLayout {
   HolderRing ring;
   FetchRoutes routes;
   std::vector<Copy> copies;  // the other nodes' contributions of which this node is a holder
-  IndexSet peers;  // the sources and receivers of copies, and the neighbours on the routes
+  IndexSet copy_peers;       // the sources and receivers of copies
 };
 
 }  // namespace banyan

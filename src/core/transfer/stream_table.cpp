@@ -28,12 +28,17 @@ StreamTable::StreamTable(ControlTree& tree, BlockExchange& exchange)
   });
 }
 
-void StreamTable::open_channels(const IndexSet& nodes) {
-  if (nodes.size() <= kHolderCount) return;
+void StreamTable::open_channels(JobId job_id, const IndexSet& nodes) {
+  if (exchange_.select_channel(job_id, nodes) != Channel::kBulk) return;
   // Only one end connects, as in BlockExchange::open_channels.
-  for (const NodeIndex node : find_or_create_layout(nodes)->peers.to_vector()) {
-    if (node < tree_.mesh.get_self()) tree_.mesh.open_channel(node, Channel::kBulk);
-  }
+  const auto open_channels = [&](const IndexSet& peers, Channel channel) {
+    for (const NodeIndex node : (peers & IndexSet({0, tree_.mesh.get_self()})).to_vector()) {
+      tree_.mesh.open_channel(node, channel);
+    }
+  };
+  const StreamLayout& layout = *find_or_create_layout(nodes);
+  open_channels(layout.copy_peers, Channel::kBulk);
+  open_channels(layout.routes.get_neighbours(), Channel::kFetch);
 }
 
 const std::shared_ptr<const StreamLayout>& StreamTable::find_or_create_layout(
@@ -63,9 +68,14 @@ void StreamTable::add_stream(const Job& job, JobStore& store, const StreamPlan& 
     }
     for (const IndexRange range : ranks.get_ranges()) store.set_stale(range, false);
   };
-  streams_.try_emplace(plan.id,
-                       FenceStream::Services{tree_, exchange_, store, job, clear_stale_bits}, plan,
-                       find_or_create_layout(plan.nodes));
+  const auto are_deaths_fatal = [this, &job] {
+    return job.spec.failure_policy == wire::FailurePolicy::Abort ||
+           jobs_with_fatal_deaths_.contains(job.id);
+  };
+  streams_.try_emplace(
+      plan.id,
+      FenceStream::Services{tree_, exchange_, store, job, clear_stale_bits, are_deaths_fatal}, plan,
+      find_or_create_layout(plan.nodes));
 }
 
 FenceStream* StreamTable::find_stream(const FenceId& id) {
@@ -81,10 +91,15 @@ void StreamTable::erase_stream(const FenceId& id) {
 void StreamTable::erase_job_streams(JobId job_id) {
   const auto streams = get_job_streams(job_id);
   streams_.erase(streams.begin(), streams.end());
+  jobs_with_fatal_deaths_.erase(job_id);
 }
 
 void StreamTable::handle_rank_end(JobId job_id) {
   for (auto& [id, stream] : get_job_streams(job_id)) stream.handle_rank_end();
+}
+
+void StreamTable::prefetch_ranks(JobId job_id, const IndexSet& ranks) {
+  for (auto& [id, stream] : get_job_streams(job_id)) stream.prefetch_ranks(ranks);
 }
 
 void StreamTable::fetch_rank(JobId job_id, Rank reader, Rank rank, FetchCompletion completion) {

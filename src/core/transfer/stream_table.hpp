@@ -12,8 +12,8 @@ class StreamTable {
 
   StreamTable(ControlTree& tree, BlockExchange& exchange);
 
-  // Connects ahead of a stream among `nodes`.
-  void open_channels(const IndexSet& nodes);
+  // Connects ahead of a stream among `nodes`, of which there are more than kHolderCount.
+  void open_channels(JobId job_id, const IndexSet& nodes);
   bool can_add_stream(JobId job_id, const IndexSet& nodes);
   // Starts to pull this node's copies ahead of add_stream. Harmless if the fence then collects.
   void pull_copies(const FenceId& id, const IndexSet& nodes, const IndexSet& owners);
@@ -26,6 +26,8 @@ class StreamTable {
 
   // Completes once no stream lacks records of `rank` that it lacks now; inline if there is none.
   void fetch_rank(JobId job_id, Rank reader, Rank rank, FetchCompletion completion);
+  void prefetch_ranks(JobId job_id, const IndexSet& ranks);
+  void skip_background(JobId job_id) { jobs_with_fatal_deaths_.insert(job_id); }
 
  private:
   using StreamMap = std::map<FenceId, FenceStream>;
@@ -36,6 +38,7 @@ class StreamTable {
   ControlTree& tree_;
   BlockExchange& exchange_;
   StreamMap streams_;
+  std::set<JobId> jobs_with_fatal_deaths_;
   std::shared_ptr<const StreamLayout> last_layout_;
 };
 

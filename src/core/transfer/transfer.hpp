@@ -57,6 +57,7 @@ class Transfer {
   Events handle_update(NodeIndex sender, const wire::TransferUpdateT& update);
 
   TransferState get_state() const;
+  uint32_t get_missing_count() const { return incomplete_count_; }
   // What the other nodes' blocks of which a slice has arrived count against the store's limit.
   size_t get_started_block_bytes() const { return started_block_bytes_; }
   bool holds_contribution(NodeIndex owner) const { return find_contribution(owner) != nullptr; }

@@ -34,9 +34,9 @@ RankSession::Context::Context(asio::io_context& io_context, Node& node)
   namespace rank = wire::rank;
   add_handlers.
   operator()<rank::Initialize, rank::Finalize, rank::Abort, rank::Put, rank::Synchronize,
-             rank::Fence, rank::Fetch, rank::Send, rank::AttachPayloadSlots, rank::AttachRing,
-             rank::DrainRing, rank::AttachBarrierPage, rank::DrainBarrierPage, rank::ReportConsumed,
-             rank::PauseDelivery, rank::WatchSource, rank::RequestMessage>();
+             rank::Fence, rank::Fetch, rank::Prefetch, rank::Send, rank::AttachPayloadSlots,
+             rank::AttachRing, rank::DrainRing, rank::AttachBarrierPage, rank::DrainBarrierPage,
+             rank::ReportConsumed, rank::PauseDelivery, rank::WatchSource, rank::RequestMessage>();
 }
 
 void RankSession::open_sockets(RankInheritance& inheritance) {
@@ -196,6 +196,10 @@ void RankSession::handle_request(const wire::rank::Fetch& request, ByteSpan /*pa
                             [completion = make_completion(request.request_id())](Status status) {
                               completion(status, {}, {});
                             });
+}
+
+void RankSession::handle_request(const wire::rank::Prefetch& request, ByteSpan /*payload*/) {
+  context_.node.fence.prefetch_ranks(job_.id, IndexSet::from_wire(as_span(*request.owners())));
 }
 
 void RankSession::handle_request(const wire::rank::Send& request, ByteSpan payload) {

@@ -38,7 +38,7 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
     flatbuffers::FlatBufferBuilder builder;
   };
 
-  // fetch_server is null unless the job streams.
+  // fetch_server is null unless the job can stream.
   RankSession(Context& context, const Job& job, BarrierServer& barriers, FetchServer* fetch_server,
               Rank rank)
       : context_(context),
@@ -65,6 +65,7 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   void handle_request(const wire::rank::Synchronize& request, ByteSpan payload);
   void handle_request(const wire::rank::Fence& request, ByteSpan payload);
   void handle_request(const wire::rank::Fetch& request, ByteSpan payload);
+  void handle_request(const wire::rank::Prefetch& request, ByteSpan payload);
   void handle_request(const wire::rank::Send& request, ByteSpan payload);
   void handle_request(const wire::rank::AttachPayloadSlots& request, ByteSpan payload);
   void handle_request(const wire::rank::AttachRing& request, ByteSpan payload);

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "unit/core/fence_cluster.hpp"
 
 namespace banyan::test {
@@ -41,6 +43,23 @@ TEST(HolderRingTest, HoldersAreOnAsManyMachinesAsPossible) {
   }
 }
 
+TEST(HolderRingTest, EveryTenthOfTheRingHasAHolder) {
+  for (uint32_t node_count = 4 * kHolderCount; node_count < 700; ++node_count) {
+    for (const uint32_t nodes_per_machine : {1, 3, 8, 1000}) {
+      const NodeTable table =
+          make_node_table(node_count, [&](NodeIndex node) { return node / nodes_per_machine; });
+      for (const NodeIndex owner : {0U, 5U, node_count - 1}) {
+        auto holders = HolderRing(table, IndexSet({0, node_count})).select_holders(owner);
+        std::ranges::sort(holders);
+        holders.push_back(holders.front() + node_count);
+        std::adjacent_difference(holders.begin(), holders.end(), holders.begin());
+        ASSERT_LE(*std::max_element(holders.begin() + 1, holders.end()), (node_count + 9) / 10)
+            << node_count << " nodes, " << nodes_per_machine << " per machine";
+      }
+    }
+  }
+}
+
 TEST(FetchRoutesTest, RequestsTakeFewHopsOverTheOpenedLinks) {
   struct Case {
     uint32_t node_count;
@@ -67,7 +86,7 @@ TEST(FetchRoutesTest, RequestsTakeFewHopsOverTheOpenedLinks) {
         const NodeIndex next = routes.select_next_hop(
             std::ranges::min(holders, {},
                              [&](NodeIndex holder) { return routes.get_distance(holder); }),
-            {});
+            [](NodeIndex) { return false; });
         ASSERT_TRUE(routes.get_neighbours().contains(next) ||
                     make_routes(next).get_neighbours().contains(node));
         if (table.get_machine_index(next) != table.get_machine_index(node)) ++remote_hop_count;
@@ -117,7 +136,9 @@ class StreamTest : public testing::Test {
   }
 
   // Like banyan_get. Checks the value and counts the status.
-  void start_read(Rank reader, Rank owner, const std::string& key = "key") {
+  void start_read(
+      Rank reader, Rank owner, const std::string& key = "key",
+      const std::function<void()>& on_success = [] {}) {
     const auto complete_read = [=, this](Status status) {
       ++read_counts_[status];
       if (status != Status::kOk) return;
@@ -125,13 +146,21 @@ class StreamTest : public testing::Test {
       const auto value = cluster_->get_value(reader, owner, key);
       EXPECT_TRUE(expected == values_.end() ? !value : value == expected->second)
           << "reader " << reader << ", owner " << owner << ", key " << key;
+      cluster_->get_scheduler().schedule_task({}, on_success);
     };
     if (cluster_->get_reader(reader).is_stale(owner)) {
+      ++miss_count_;
       cluster_->get_participant(reader).fetch_rank(FenceCluster::kJobId, reader, owner,
                                                    complete_read);
     } else {
       complete_read(Status::kOk);
     }
+  }
+
+  void start_dependent_reads(Rank reader, uint32_t count, const std::function<Rank()>& draw_owner) {
+    if (count == 0) return;
+    start_read(reader, draw_owner(), "key",
+               [=, this] { start_dependent_reads(reader, count - 1, draw_owner); });
   }
 
   uint32_t collect_success_count(Duration duration = 300ms) {
@@ -189,6 +218,7 @@ class StreamTest : public testing::Test {
   uint32_t nodes_per_machine_ = 1;
   IndexSet all_ranks_;
   uint32_t put_count_ = 0;
+  uint32_t miss_count_ = 0;
   std::map<std::pair<Rank, std::string>, std::string> values_;
   std::map<Status, uint32_t> read_counts_;
   std::map<NodeIndex, uint64_t> counted_bytes_;
@@ -258,13 +288,14 @@ TEST_F(StreamTest, DenseReadersReceiveTheTableAboutOnce) {
   uint64_t total_bytes = 0;
   for (const uint64_t byte_count : take_sent_bytes()) total_bytes += byte_count;
   const size_t missing_bytes = (kNodeCount - kHolderCount) * kNodeBytes;
-  EXPECT_LT(total_bytes / kNodeCount, missing_bytes * 107 / 100);
+  // The first three values of each scan arrive twice, and headers add 3%.
+  EXPECT_LT(total_bytes / kNodeCount, missing_bytes * (103 + 3 * 100 / 64.0) / 100 + 4096);
 }
 
 TEST_F(StreamTest, BackgroundYieldsToMissesForALimitedTime) {
   run_wireup(32);
   for (Rank owner = 0; owner < 24; ++owner) {
-    expect_reads(all_ranks_, IndexSet::from_indexes({2 * owner}));
+    expect_reads(all_ranks_, IndexSet::from_indexes({owner * owner / 2 + owner}));
     cluster_->run_for(350ms);
     if (owner == 10) {
       EXPECT_EQ(select_up_to_date_readers(1000).size(), 32 * kHolderCount);
@@ -275,7 +306,7 @@ TEST_F(StreamTest, BackgroundYieldsToMissesForALimitedTime) {
 
 TEST_F(StreamTest, BackgroundStartsNowhereWhileOneNodeHasMisses) {
   run_wireup(8);
-  for (const Rank owner : {8, 10, 12, 14, 16, 18}) {
+  for (const Rank owner : {8, 10, 13, 17, 22, 28}) {
     start_read(0, owner);
     ASSERT_EQ(collect_success_count(500ms), 1U);
   }
@@ -325,6 +356,81 @@ TEST_F(StreamTest, OverlappingStreamsGiveTheLatestValues) {
   }
   run_fence(all_ranks_);
   for (const char* key : {"0", "1", "2"}) expect_reads(all_ranks_, IndexSet({10, 11}), key);
+}
+
+// The nodes that still run read 20 random ranks each, one at a time.
+TEST_F(StreamTest, GetsAvoidSilentNodesWithinASecond) {
+  constexpr uint32_t kLargeNodeCount = 640;
+  for (const uint32_t nodes_per_machine : {1, 2, 8}) {
+    for (const bool is_machine_frozen : {false, true}) {
+      nodes_per_machine_ = nodes_per_machine;
+      start_cluster(1, 0, kLargeNodeCount);
+      for (const Rank rank : all_ranks_.to_vector()) put_value(rank, 14'000);
+      run_fence(all_ranks_);
+      std::minstd_rand random(nodes_per_machine);
+      IndexSet silent_nodes({80, 80 + nodes_per_machine});
+      while (!is_machine_frozen && silent_nodes.size() < kLargeNodeCount / 20) {
+        silent_nodes.insert(random() % kLargeNodeCount);
+      }
+      for (const NodeIndex node : silent_nodes.to_vector()) cluster_->silence_node(node);
+      const IndexSet readers = all_ranks_ - silent_nodes;
+      for (const Rank reader : readers.to_vector()) {
+        start_dependent_reads(reader, 20, [&] { return random() % kLargeNodeCount; });
+      }
+      EXPECT_EQ(collect_success_count(1s), 20 * readers.size())
+          << nodes_per_machine << " nodes per machine, frozen " << is_machine_frozen;
+    }
+  }
+}
+
+TEST_F(StreamTest, ScanAvoidsSilentNodes) {
+  nodes_per_machine_ = 2;
+  run_wireup(16, 0, 256);
+  for (const NodeIndex node : {2, 3, 5}) cluster_->silence_node(node);
+  Rank owner = 0;
+  start_dependent_reads(16, all_ranks_.size(), [&] { return owner++; });
+  EXPECT_EQ(collect_success_count(2s), all_ranks_.size());
+}
+
+TEST_F(StreamTest, ScanAtAnyStrideTakesFewRoundTrips) {
+  for (const int stride : {-1, 7, 64, -65}) {
+    run_wireup(64);
+    int owner = stride < 0 ? 4095 : 0;
+    start_dependent_reads(2048, 60, [&] { return std::exchange(owner, owner + stride); });
+    EXPECT_EQ(collect_success_count(), 60U);
+    EXPECT_LE(std::exchange(miss_count_, 0), 16U) << "stride " << stride;
+  }
+}
+
+TEST_F(StreamTest, PrefetchLoadsOnlyWhatItNames) {
+  run_wireup(64);
+  const IndexSet owners = IndexSet({64, 100}) | IndexSet::from_indexes({130, 650, 4000});
+  cluster_->get_participant(0).prefetch_ranks(FenceCluster::kJobId, owners);
+  cluster_->run_for(50ms);
+  expect_reads(IndexSet({0, 1}), owners);
+  EXPECT_EQ(miss_count_, 0U);
+  EXPECT_TRUE(cluster_->get_reader(0).is_stale(131));
+}
+
+TEST_F(StreamTest, RandomReaderBuysTheTableForItsNodeAlone) {
+  run_wireup(64);
+  std::minstd_rand random(1);
+  start_dependent_reads(0, 4000, [&] { return random() % all_ranks_.size(); });
+  EXPECT_EQ(collect_success_count(800ms), 4000U);
+  EXPECT_LT(miss_count_, 100U);
+  EXPECT_EQ(select_up_to_date_readers(64).size(), 64 * (kHolderCount + 1));
+}
+
+TEST_F(StreamTest, JobWithFatalDeathsHasNoBackground) {
+  start_cluster(1);
+  for (const Rank rank : all_ranks_.to_vector()) {
+    cluster_->get_participant(rank).skip_background(FenceCluster::kJobId);
+    put_value(rank, kNodeBytes);
+  }
+  run_fence(all_ranks_);
+  cluster_->run_for(15s);
+  EXPECT_EQ(select_up_to_date_readers(0).size(), kHolderCount);
+  expect_reads(all_ranks_, IndexSet({0, 4}));
 }
 
 TEST_F(StreamTest, FetchIsReroutedWhenItsRelayOrHolderDies) {

@@ -1,0 +1,115 @@
+#include "core/transfer/contribution_puller.hpp"
+
+#include <algorithm>
+#include <random>
+
+namespace banyan {
+namespace {
+
+// A window costs about one round trip, so measuring the rate slows readers by this fraction.
+constexpr uint32_t kRoundsPerProbe = 32;
+// The table is bought when the rent reaches this fraction of its price. Readers that stop soon
+// afterwards have then waited at most 1 + 1 / kPricePerRent times as long as for the table alone.
+constexpr int kPricePerRent = 2;
+
+}  // namespace
+
+ContributionPuller::ContributionPuller(Mesh& mesh, BlockExchange& exchange, JobStore& store,
+                                       const StreamPlan& plan, SourceSelector select_source)
+    : mesh_(mesh),
+      exchange_(exchange),
+      store_(store),
+      plan_(plan),
+      select_source_(std::move(select_source)),
+      monitor_(mesh.get_scheduler(), [this] { reroute_pulls(); }),
+      max_window_count_(
+          std::max<size_t>(2, kStreamWindowBytes / plan.get_mean_contribution_bytes())) {}
+
+bool ContributionPuller::is_missing(NodeIndex owner) const {
+  return plan_.can_store_table && plan_.owners.contains(owner) && !pulls_.contains(owner) &&
+         !exchange_.holds_contribution(plan_.id, owner);
+}
+
+ContributionPuller::State ContributionPuller::get_state(NodeIndex owner) const {
+  if (pulls_.contains(owner)) return State::kRequested;
+  const bool* is_queued = is_queued_.find_value(owner);
+  return is_queued != nullptr && *is_queued ? State::kQueued : State::kIdle;
+}
+
+void ContributionPuller::queue_contribution(NodeIndex owner) {
+  if (!is_missing(owner) || std::exchange(is_queued_[owner], true)) return;
+  queue_.push_back(owner);
+  pull_queued_contributions();
+}
+
+void ContributionPuller::prioritize_contribution(NodeIndex owner) {
+  if ((!is_table_bought_ && get_state(owner) != State::kQueued) || !is_missing(owner)) return;
+  is_queued_[owner] = true;
+  queue_.push_front(owner);
+  pull_queued_contributions();
+}
+
+void ContributionPuller::pull_contribution(NodeIndex owner) {
+  if (is_missing(owner)) start_pull(owner, /*is_in_window=*/false);
+}
+
+void ContributionPuller::pull_queued_contributions() {
+  for (; !queue_.empty() && has_window_space(); queue_.pop_front()) {
+    if (is_missing(queue_.front())) start_pull(queue_.front(), /*is_in_window=*/true);
+  }
+}
+
+// A random order spreads each window over the peers.
+void ContributionPuller::pull_other_contributions() {
+  if (!std::exchange(has_shuffled_owners_, true)) {
+    other_owners_ = plan_.owners.to_vector();
+    std::ranges::shuffle(other_owners_, std::minstd_rand(mesh_.get_self() + 1));
+  }
+  for (; !other_owners_.empty() && has_window_space(); other_owners_.pop_back()) {
+    if (is_missing(other_owners_.back())) start_pull(other_owners_.back(), /*is_in_window=*/true);
+  }
+}
+
+void ContributionPuller::handle_waiting_readers(Duration wait_time, uint32_t round_count) {
+  if (!is_table_bought_ && pulled_count_ >= max_window_count_) {
+    const size_t missing_count = exchange_.get_missing_count(plan_.id);
+    is_table_bought_ = wait_time * kPricePerRent * pulled_count_ >= busy_time_ * missing_count;
+  }
+  const uint32_t probe_count = round_count / kRoundsPerProbe;
+  if (std::exchange(probe_count_, probe_count) < probe_count || is_table_bought_) {
+    pull_other_contributions();
+  }
+}
+
+void ContributionPuller::start_pull(NodeIndex owner, bool is_in_window) {
+  store_.expect_bytes(exchange_.get_missing_count(plan_.id) * plan_.get_mean_contribution_bytes());
+  if (is_in_window && window_count_++ == 0) busy_start_time_ = mesh_.get_scheduler().get_time();
+  send_request(owner, pulls_[owner] = {.is_in_window = is_in_window});
+}
+
+void ContributionPuller::send_request(NodeIndex owner, Pull& pull) {
+  const std::optional<NodeIndex> source = select_source_(owner, monitor_.get_suspects());
+  if (!source || (pull.request && pull.request->peer == source)) return;
+  if (pull.request) monitor_.cancel_request(*pull.request);
+  pull.request = monitor_.start_request(*source);
+  exchange_.pull_contribution(plan_.id, plan_.nodes, owner, *source);
+}
+
+void ContributionPuller::reroute_pulls() {
+  for (auto& [owner, pull] : pulls_) send_request(owner, pull);
+}
+
+void ContributionPuller::handle_contribution(NodeIndex owner) {
+  const auto entry = pulls_.extract(owner);
+  if (!entry) return;
+  const auto& [request, is_in_window] = entry.mapped();
+  if (request) monitor_.complete_request(*request);
+  if (!is_in_window) return;
+  const TimePoint time = mesh_.get_scheduler().get_time();
+  busy_time_ += time - std::exchange(busy_start_time_, time);
+  ++pulled_count_;
+  --window_count_;
+  pull_queued_contributions();
+}
+
+}  // namespace banyan

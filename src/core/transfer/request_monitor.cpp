@@ -1,0 +1,54 @@
+#include "core/transfer/request_monitor.hpp"
+
+#include <algorithm>
+
+namespace banyan {
+namespace {
+
+// Above the scheduling delays of a busy machine, because a hedge may open further links.
+constexpr Duration kMinTimeout = std::chrono::milliseconds(100);
+constexpr int kLatenciesPerTimeout = 4;
+constexpr int kLatencySampleCount = 64;
+constexpr uint32_t kChecksPerTimeout = 4;
+
+}  // namespace
+
+void RequestMonitor::set_initial_timeout(Duration timeout) {
+  mean_latency_ = timeout / kLatenciesPerTimeout;
+}
+
+RequestMonitor::Request RequestMonitor::start_request(NodeIndex peer) {
+  if (Peer& state = peers_[peer]; state.request_count++ == 0) state.silent_check_count = 0;
+  schedule_check();
+  return {peer, scheduler_.get_time()};
+}
+
+void RequestMonitor::complete_request(const Request& request) {
+  cancel_request(request);
+  mean_latency_ +=
+      (scheduler_.get_time() - request.send_time - mean_latency_) / kLatencySampleCount;
+}
+
+void RequestMonitor::record_answer(NodeIndex peer) {
+  peers_[peer].silent_check_count = 0;
+  if (suspects_.contains(peer)) suspects_.erase(peer);
+}
+
+void RequestMonitor::schedule_check() {
+  const Duration timeout = std::max(kMinTimeout, kLatenciesPerTimeout * mean_latency_);
+  timer_.start_unless_pending(timeout / kChecksPerTimeout, [this] { check_peers(); });
+}
+
+void RequestMonitor::check_peers() {
+  bool has_new_suspect = false;
+  for (auto& [node, peer] : peers_) {
+    if (peer.request_count == 0 || suspects_.contains(node)) continue;
+    schedule_check();
+    if (++peer.silent_check_count <= kChecksPerTimeout) continue;
+    suspects_.insert(node);
+    has_new_suspect = true;
+  }
+  if (has_new_suspect) on_suspicion_();
+}
+
+}  // namespace banyan

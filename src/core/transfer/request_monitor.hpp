@@ -1,0 +1,55 @@
+// Suspects the peers that leave all of this node's requests unanswered for a timeout, so that the
+// requests can be hedged long before such a peer is declared dead or resumes.
+//
+// The timeout follows the requests' latency. It is counted in runs of a timer, so a pause of this
+// node makes no peer a suspect.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "core/base/index_set.hpp"
+#include "core/base/scheduler.hpp"
+#include "core/base/types.hpp"
+
+namespace banyan {
+
+class RequestMonitor {
+ public:
+  struct Request {
+    NodeIndex peer = 0;
+    TimePoint send_time;
+  };
+
+  // on_suspicion runs when get_suspects() has grown.
+  RequestMonitor(Scheduler& scheduler, std::function<void()> on_suspicion)
+      : scheduler_(scheduler), on_suspicion_(std::move(on_suspicion)), timer_(scheduler) {}
+
+  // The timeout until requests have been answered.
+  void set_initial_timeout(Duration timeout);
+  Request start_request(NodeIndex peer);
+  // Each request is either completed or cancelled.
+  void complete_request(const Request& request);
+  void cancel_request(const Request& request) { --peers_[request.peer].request_count; }
+  // Also a partial or late answer.
+  void record_answer(NodeIndex peer);
+  const IndexSet& get_suspects() const { return suspects_; }
+
+ private:
+  struct Peer {
+    uint32_t request_count = 0;
+    uint32_t silent_check_count = 0;
+  };
+
+  void schedule_check();
+  void check_peers();
+
+  Scheduler& scheduler_;
+  std::function<void()> on_suspicion_;
+  std::map<NodeIndex, Peer> peers_;
+  IndexSet suspects_;
+  Duration mean_latency_{};
+  Timer timer_;
+};
+
+}  // namespace banyan

@@ -1,0 +1,30 @@
+// What the root knows about a fence's table, and the costs from which a node chooses how to move
+// it.
+#pragma once
+
+#include "core/base/index_set.hpp"
+#include "core/store/fence_id.hpp"
+
+namespace banyan {
+
+// What a node requests ahead of need in one round trip. It is near the bandwidth-delay product of a
+// route, on slow and on fast networks. A get can wait behind this much in the network's queues.
+inline constexpr size_t kStreamWindowBytes = size_t{1} << 20;
+// A fetch takes the CPU time of about this many bytes in bulk, beside its own bytes.
+inline constexpr size_t kFetchOverheadBytes = size_t{16} << 10;
+
+struct StreamPlan {
+  FenceId id;
+  IndexSet nodes;
+  IndexSet owners;  // the nodes whose contribution is not empty
+  uint64_t table_bytes = 0;
+  // Whether the store has reserved space for every contribution.
+  bool can_store_table = false;
+
+  size_t get_mean_contribution_bytes() const { return 1 + table_bytes / owners.size(); }
+};
+
+// Whether --fence-data auto streams a table of table_bytes, or else collects it.
+bool is_streaming_cheaper(uint64_t table_bytes, uint32_t node_count, uint32_t rank_count);
+
+}  // namespace banyan

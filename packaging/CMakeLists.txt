@@ -9,7 +9,7 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/banyan-config-version.cmake DESTINATIO
 install(EXPORT banyan FILE banyan-config.cmake NAMESPACE banyan:: DESTINATION lib/cmake/banyan)
 
 find_program(LOWDOWN lowdown REQUIRED)
-set(manual_sources manual-header.md ../docs/command-line.md manual-footer.md)
+set(manual_sources manual-header.md ../docs/command-line.md ../docs/placement.md manual-footer.md)
 add_custom_command(
   OUTPUT ${CMAKE_CURRENT_BINARY_DIR}/banyan.1
   COMMAND sed -E -f manual.sed ${manual_sources} |

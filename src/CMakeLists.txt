@@ -31,8 +31,10 @@ if(BANYAN_STATIC AND NOT BANYAN_SANITIZERS)
 endif()
 add_dependencies(banyan banyan-pmix banyan-hwloc)
 install(TARGETS banyan RUNTIME DESTINATION bin)
-add_custom_command(TARGET banyan POST_BUILD COMMAND ${CMAKE_COMMAND} -E create_symlink banyan
-                                                    $<TARGET_FILE_DIR:banyan>/mpiexec.banyan)
-install(FILES $<TARGET_FILE_DIR:banyan>/mpiexec.banyan DESTINATION bin)
+foreach(link_name mpiexec.banyan srun.banyan)
+  add_custom_command(TARGET banyan POST_BUILD COMMAND ${CMAKE_COMMAND} -E create_symlink banyan
+                                                      $<TARGET_FILE_DIR:banyan>/${link_name})
+  install(FILES $<TARGET_FILE_DIR:banyan>/${link_name} DESTINATION bin)
+endforeach()
 
 add_subdirectory(client)

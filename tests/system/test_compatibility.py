@@ -2,6 +2,7 @@
 
 import os
 import shlex
+import socket
 
 import pytest
 from harness import BUILD_DIRECTORY
@@ -75,6 +76,8 @@ def test_labelled_command_line(mpiexec, options):
         ("--map-by seq", ["0 0 value", "1 1 value", "2 0 value", "3 1 value"]),
         ("-w ./nodes", BLOCK_LINES),
         ("--exclude a", ["0 0 value", "1 0 value"]),
+        ("--exclude /dev/null", BLOCK_LINES),
+        ("-n 1 --export=NONE -x SETT*", ["0 0 value"]),
         ('-n 1 "--export=SETTING=it\'s,ALL,"', ["0 0 it's"]),
     ],
 )
@@ -149,6 +152,47 @@ def test_programs_between_colons_have_their_own_options(mpiexec, tmp_path):
     assert result.assert_success().get_sorted_lines() == expected_lines
 
 
+def test_programs_have_their_own_nodes_and_export_lists(mpiexec):
+    result = mpiexec(
+        "-l --kill-on-bad-exit=1 --cpu_bind=none --hint=nomultithread --nodes=1 --ntasks=1"
+        " --export=ALL,SETTING=air ./model : --hint=nomultithread --nodes=1 --ntasks=3"
+        " --ntasks-per-node=3 --cpus-per-task=2 --export=ALL ./model"
+    )
+    expected_lines = ["0: 0 0 air", "1: 1 1 value", "2: 2 1 value", "3: 3 1 value"]
+    assert result.assert_success().get_sorted_lines() == expected_lines
+
+
+def test_hosts_select_the_first_programs_node_from_a_host_file(mpiexec):
+    result = mpiexec("-hostfile nodes -host b ./model : -genv SETTING all -n 3 ./model")
+    assert result.assert_success().get_sorted_lines() == [
+        "0 1 all",
+        "1 0 all",
+        "2 0 all",
+        "3 1 all",
+    ]
+
+
+def test_this_machine_can_be_excluded_by_its_name(banyan):
+    banyan.run_job("--exclude", socket.gethostname(), "true").assert_failure(2, "leaves none")
+
+
+@pytest.mark.parametrize(("option", "expected_output"), [("-K", ""), ("-K0", "late\n")])
+def test_kill_on_bad_exit(banyan, option, expected_output):
+    delay_s = 1 if expected_output else 600
+    result = banyan.run_job(option, "false", ":", "sh", "-c", f"sleep {delay_s}; echo late")
+    assert (result.exit_status, result.stdout) == (1, expected_output)
+
+
+def test_srun_link_reads_short_options_as_srun_does(banyan):
+    options = "--mpi=pmi2 --label -l -K -n 6 -N 2 -x n1 --cpu_bind=cores -c 2 -m plane=4"
+    result = banyan.start_command(
+        MPIEXEC.with_name("srun.banyan"),
+        *f"--dry-run -w n[1-4]:4 {options} true".split(),
+    ).wait_for_exit()
+    rows = [line.split()[1:4] for line in result.assert_success().stdout.splitlines()]
+    assert rows[1:] == [["n2", "0-3", "2"], ["n3", "4-5", "2"]]
+
+
 def test_colon_after_a_double_dash_is_an_argument(mpiexec):
     assert mpiexec("-n 1 -- echo a : b").assert_success().stdout == "a : b\n"
     mpiexec("-n 1 echo a :").assert_failure(2, "use --")
@@ -161,6 +205,23 @@ def test_config_file(mpiexec, tmp_path):
     )
     lines = mpiexec("-l -configfile config").assert_success().get_sorted_lines()
     assert lines == ["1: 1 0 value a  b $(c)", "2: 2 1 value a  b $(c)", "3: late"]
+
+
+def test_config_file_with_job_options_hosts_and_continued_lines(mpiexec, tmp_path):
+    (tmp_path / "config").write_bytes(
+        b"-l -genv SETTING all\r\n# no continuation \\\r\n-n 2 -host b \\\r\n  ./model x\\\r\ny\r\n"
+        b"-host a ./model\r\n"
+    )
+    lines = mpiexec("-configfile config").assert_success().get_sorted_lines()
+    assert lines == ["0: 0 1 all xy", "1: 1 1 all xy", "2: 2 0 all"]
+
+
+def test_multi_program_placeholders_in_unordered_ranks_and_program_names(mpiexec, tmp_path):
+    for rank in (1, 2):
+        (tmp_path / f"task{rank}").symlink_to("/bin/echo")
+    (tmp_path / "farm").write_text("3,0 echo \\\n %o 5%\n* ./task%t\n")
+    lines = mpiexec("-l -n 4 --multi-prog farm %t").assert_success().get_sorted_lines()
+    assert lines == ["0: 1 5% %t", "1: %t", "2: %t", "3: 0 5% %t"]
 
 
 def test_multi_program_file_with_an_output_file_per_rank(mpiexec, tmp_path):

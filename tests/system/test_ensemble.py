@@ -6,7 +6,7 @@ import signal
 
 import psutil
 import pytest
-from harness import BANYAN_BENCH, wait_until
+from harness import BANYAN_BENCH, ResidentTree, wait_until
 
 PRINT_IDENTITY = ["sh", "-c", "echo $BANYAN_MEMBER_INDEX $BANYAN_SIZE $BANYAN_NODE_INDEX"]
 REFUSE = "echo 'Connection refused' >&2; exit 255"
@@ -34,6 +34,25 @@ def test_each_member_numbers_its_own_ranks_and_nodes(banyan):
 def test_members_exchange_values_separately(banyan, options):
     command = [BANYAN_BENCH, "wireup", "--pattern", "all"]
     banyan.run_job("--local-nodes", 6, "--ppn", 4, *options.split(), *command).assert_success()
+
+
+@pytest.mark.parametrize("is_resident", [False, True])
+def test_member_indexes_rerun_members_with_per_program_nodes(banyan, tmp_path, is_resident):
+    options = ["--members", 50, "--member-indexes", "23,7", "-l"]
+    programs = ["--ppn", 2, "-n", 2, *PRINT_IDENTITY, ":", "--nodes", 1, "echo", "io{member:02}"]
+    if is_resident:
+        with ResidentTree(banyan, tmp_path, "--local-nodes", 3, "--ppn", 2) as tree:
+            result = tree.run_command("run", *options, *programs)
+    else:
+        result = banyan.run_job("--local-nodes", 4, *options, *programs)
+    assert result.assert_success().get_sorted_lines() == [
+        *("23.0: 23 3 0", "23.1: 23 3 0", "23.2: io23"),
+        *("7.0: 7 3 0", "7.1: 7 3 0", "7.2: io07"),
+    ]
+
+
+def test_placeholder_after_a_double_dash_needs_no_members(banyan):
+    assert banyan.run_job("--", "echo", "{member}").assert_success().stdout == "{member}\n"
 
 
 def test_index_selects_the_directory_arguments_variables_and_output(banyan, tmp_path):

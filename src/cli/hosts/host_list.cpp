@@ -1,6 +1,7 @@
 #include "cli/hosts/host_list.hpp"
 
 #include <algorithm>
+#include <asio/ip/host_name.hpp>
 #include <span>
 #include <unordered_map>
 
@@ -19,10 +20,7 @@ class HostListBuilder {
     }
   }
 
-  HostList take_hosts(std::string_view source_name) {
-    if (hosts_.empty()) throw UsageError("{} contains no host", source_name);
-    return std::move(hosts_);
-  }
+  HostList take_hosts() { return std::move(hosts_); }
 
  private:
   void add_host(const Host& added) {
@@ -87,20 +85,35 @@ void parse_line(std::string_view line, HostListBuilder& builder) {
 
 std::string_view remove_user_name(std::string_view name) { return name.substr(name.find('@') + 1); }
 
-}  // namespace
-
-HostList parse_host_list(std::string_view text) {
+HostList parse_list_entries(std::string_view text) {
   HostListBuilder builder;
   for (const std::string_view entry : split_fields(text, ", \t\r\n")) {
     builder.add_pattern(parse_host_pattern(entry));
   }
-  return builder.take_hosts("the list");
+  return builder.take_hosts();
+}
+
+HostList parse_file_entries(std::string_view content, std::string_view file_name) {
+  HostListBuilder builder;
+  parse_lines(content, file_name, [&](std::string_view line) { parse_line(line, builder); });
+  return builder.take_hosts();
+}
+
+HostList require_hosts(HostList hosts, std::string_view source_name) {
+  if (hosts.empty()) throw UsageError("{} contains no host", source_name);
+  return hosts;
+}
+
+bool is_path(std::string_view text) { return text.find('/') != std::string_view::npos; }
+
+}  // namespace
+
+HostList parse_host_list(std::string_view text) {
+  return require_hosts(parse_list_entries(text), "the list");
 }
 
 HostList parse_host_file(std::string_view content, std::string_view file_name) {
-  HostListBuilder builder;
-  parse_lines(content, file_name, [&](std::string_view line) { parse_line(line, builder); });
-  return builder.take_hosts(file_name);
+  return require_hosts(parse_file_entries(content, file_name), file_name);
 }
 
 HostList read_host_file(const std::string& path) {
@@ -108,7 +121,17 @@ HostList read_host_file(const std::string& path) {
 }
 
 HostList read_host_list_or_file(const std::string& text) {
-  return text.find('/') == std::string::npos ? parse_host_list(text) : read_host_file(text);
+  return is_path(text) ? read_host_file(text) : parse_host_list(text);
+}
+
+HostList read_excluded_hosts(const std::string& text) {
+  HostList hosts =
+      is_path(text) ? parse_file_entries(read_text_file(text), text) : parse_list_entries(text);
+  const std::string own_name = asio::ip::host_name();
+  if (contains_host(hosts, own_name) || contains_host(hosts, "localhost")) {
+    hosts.insert(hosts.end(), {{own_name}, {"localhost"}});
+  }
+  return hosts;
 }
 
 bool contains_host(const HostList& hosts, std::string_view name) {

@@ -132,12 +132,8 @@ void add_placement_options(CLI::App& command, RunRequest& request) {
   add_option(command, "--spare-nodes", "K", placement.spare_node_count,
              make_count_parser(0, kMaxNodeCount),
              "The last K nodes replace those that fail to launch");
-  add_option(
-      command, "--exclude", "HOSTS", placement.excluded_hosts,
-      [](const std::string& text) {
-        return text.empty() ? HostList() : read_host_list_or_file(text);
-      },
-      "Place no rank on these hosts");
+  add_option(command, "--exclude", "HOSTS", placement.excluded_hosts, read_excluded_hosts,
+             "Place no rank on these hosts");
   command.add_flag_callback(
       "--oversubscribe", [&] { placement.allows_oversubscription = true; },
       "Allow more ranks than slots");

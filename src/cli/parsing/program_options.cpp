@@ -47,6 +47,10 @@ void add_variable(std::string_view text, std::vector<std::string>& environment) 
   const std::vector<std::string> own_environment = os::get_environment();
   if (text.find('=') != std::string_view::npos) {
     environment.emplace_back(text);
+  } else if (text.ends_with('*')) {
+    std::ranges::copy_if(own_environment, std::back_inserter(environment), [&](const auto& entry) {
+      return os::match_variable_name(os::get_variable_name(entry), {&text, 1});
+    });
   } else if (const auto value = os::find_variable(own_environment, text)) {
     environment.push_back(fmt::format("{}={}", text, *value));
   } else if (text.find_first_of("[,.-") != std::string_view::npos) {

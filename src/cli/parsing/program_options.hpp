@@ -8,7 +8,7 @@ namespace banyan::cli {
 
 inline constexpr uint32_t kMaxRankCount = kMaxNodeCount * kMaxRanksPerNode;
 
-// `text` is NAME=VALUE, or NAME for the launcher's value.
+// `text` is NAME=VALUE, or NAME or PREFIX* for the launcher's values.
 void add_variable(std::string_view text, std::vector<std::string>& environment);
 
 // Appends the variables of srun's --export list, and returns whether it has ALL.

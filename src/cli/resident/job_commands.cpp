@@ -1,4 +1,6 @@
 #include <csignal>
+#include <ranges>
+#include <set>
 
 #include "cli/resident/commands.hpp"
 #include "cli/resident/tree_client.hpp"
@@ -12,25 +14,39 @@ namespace {
 // nullopt: the tree does not know the job.
 using JobResults = std::map<JobId, std::optional<wire::JobFinishedT>>;
 
-JobResults wait_for_jobs(const std::string& tree_path, const std::vector<JobId>& job_ids,
+JobResults wait_for_jobs(TreeClient& tree, const std::vector<JobId>& job_ids,
                          std::optional<wire::AbortJobT> abort_request) {
-  std::vector<Frame> requests;
-  for (const JobId job_id : job_ids) {
-    requests.push_back(make_frame(wire::WatchJobT{.job_id = job_id}));
-    if (!abort_request) continue;
-    abort_request->job_id = job_id;
-    requests.push_back(make_frame(*abort_request));
-  }
-  JobResults results;
-  TreeClient(tree_path).exchange_frames(requests, [&](const Frame& frame) {
-    if (const auto result = unpack_header<wire::JobFinishedT>(frame)) {
-      results.emplace(result->job_id, result);
-    } else if (const auto* unknown = get_header<wire::UnknownJob>(frame)) {
-      results.emplace(unknown->job_id(), std::nullopt);
+  std::set<JobId> pending_jobs(job_ids.begin(), job_ids.end());
+  const auto make_requests = [&] {
+    std::vector<Frame> requests;
+    // From the last, so that the end of one job of an ensemble does not start the next.
+    for (const JobId job_id : std::views::reverse(job_ids)) {
+      if (!pending_jobs.contains(job_id)) continue;
+      requests.push_back(make_frame(wire::WatchJobT{.job_id = job_id}));
+      if (!abort_request) continue;
+      abort_request->job_id = job_id;
+      requests.push_back(make_frame(*abort_request));
     }
-    return std::ranges::all_of(job_ids, [&](JobId job_id) { return results.contains(job_id); });
+    requests.push_back(make_frame(wire::CommitRequestT{}));
+    return requests;
+  };
+  JobResults results;
+  tree.exchange_frames(make_requests, [&](const Frame& frame) {
+    if (const auto result = unpack_header<wire::JobFinishedT>(frame)) {
+      if (pending_jobs.erase(result->job_id) != 0) results.emplace(result->job_id, result);
+    } else if (const auto* unknown = get_header<wire::UnknownJob>(frame)) {
+      if (pending_jobs.erase(unknown->job_id()) != 0)
+        results.emplace(unknown->job_id(), std::nullopt);
+    }
+    return pending_jobs.empty();
   });
   return results;
+}
+
+// Best effort: without it the tree only keeps the results longer.
+void release_results(TreeClient& tree, const std::vector<JobId>& job_ids) {
+  tree.get_connection().send_frame(make_frame(wire::ReleaseResultsT{.job_ids = job_ids}));
+  tree.get_context().poll();
 }
 
 int report_unknown_job(JobId job_id) {
@@ -47,7 +63,9 @@ int execute_wait_command(const std::string& tree_path, const std::vector<JobId>&
   }
   std::optional<ReportFile> report;
   if (report_path) report.emplace("--report", *report_path);
-  const JobResults results = wait_for_jobs(tree_path, job_ids, std::nullopt);
+  TreeClient tree(tree_path);
+  const JobResults results = wait_for_jobs(tree, job_ids, std::nullopt);
+  release_results(tree, job_ids);
   int first_status = 0;
   for (const JobId job_id : job_ids) {
     const auto& result = results.at(job_id);
@@ -65,7 +83,8 @@ int execute_kill_command(const std::string& tree_path, const std::vector<JobId>&
   const wire::AbortJobT request{.exit_status = kSignalStatusBase + SIGTERM,
                                 .reason = "the job was ended by banyan kill"};
   int exit_status = 0;
-  for (const auto& [job_id, result] : wait_for_jobs(tree_path, job_ids, request)) {
+  TreeClient tree(tree_path);
+  for (const auto& [job_id, result] : wait_for_jobs(tree, job_ids, request)) {
     if (!result) exit_status = report_unknown_job(job_id);
   }
   return exit_status;

@@ -1,33 +1,47 @@
 #include "cli/resident/root_relay.hpp"
 
-namespace banyan::cli {
+#include <csignal>
 
-RootRelay::RootRelay(asio::io_context& context, TreeConnection& connection,
+#include "core/admission/client_timing.hpp"
+
+namespace banyan::cli {
+namespace {
+
+constexpr size_t kMaxQueuedBytes = size_t{1} << 20;
+
+}  // namespace
+
+RootRelay::RootRelay(TreeClient& tree, const wire::SubmitOptionsT& options,
                      os::FileDescriptor socket)
-    : connection_(connection) {
-  launcher_.emplace(context, std::move(socket),
-                    net::FrameStream::Callbacks{
-                        .on_frame = [this](const Frame& frame) { connection_.send_frame(frame); },
-                        .on_closed = [this] { connection_.close_link(); },
-                        .on_drained = [this] { handle_progress(); }});
-  const auto on_closed = [this] {
-    is_root_lost_ = true;
-    handle_progress();
-  };
-  connection.set_callbacks(
-      {.on_frame = std::bind_front(&RootRelay::forward_to_launcher, this), .on_closed = on_closed});
+    : connection_(tree.get_connection()),
+      submitter_(tree.get_scheduler(), connection_, options,
+                 {.on_frame = std::bind_front(&RootRelay::forward_to_launcher, this)}),
+      launcher_(tree.get_context(), std::move(socket),
+                {.on_frame = std::bind_front(&RootRelay::forward_to_root, this),
+                 .on_closed = [this] { connection_.close_links(); },
+                 .on_drained = [this] { submitter_.set_output_paused(false); }}),
+      heartbeat_timer_(tree.get_scheduler()) {
+  send_heartbeat();
+}
+
+void RootRelay::forward_to_root(const Frame& frame) {
+  submitter_.send_request(frame);
+  // After a second termination signal the launcher does not wait for a search.
+  const auto* abort = get_header<wire::AbortJob>(frame);
+  if (abort != nullptr && abort->signal_number() == SIGKILL) heartbeat_timer_.cancel();
 }
 
 void RootRelay::forward_to_launcher(const Frame& frame) {
-  if (launcher_) launcher_->send_frame(frame);
-  handle_progress();
+  launcher_.send_frame(frame);
+  if (launcher_.get_queued_bytes() > kMaxQueuedBytes) submitter_.set_output_paused(true);
 }
 
-void RootRelay::handle_progress() {
-  if (!launcher_) return;
-  const size_t queued_bytes = launcher_->get_queued_bytes();
-  connection_.release_frames(queued_bytes);
-  if (is_root_lost_ && queued_bytes == 0) launcher_.reset();
+// The Submitter decides when the tree is lost.
+void RootRelay::send_heartbeat() {
+  heartbeat_timer_.start(client_timing::kHeartbeatInterval, [this] {
+    if (launcher_.get_queued_bytes() == 0) launcher_.send_frame(make_frame(wire::RootHeartbeatT{}));
+    send_heartbeat();
+  });
 }
 
 }  // namespace banyan::cli

@@ -1,22 +1,25 @@
 #pragma once
 
-#include "cli/resident/tree_connection.hpp"
+#include "cli/resident/tree_client.hpp"
+#include "core/admission/submitter.hpp"
 #include "net/local/frame_stream.hpp"
 
 namespace banyan::cli {
 
-// Presents the remote root of a resident tree as the local socket that a Launcher expects.
+// Presents the roots of a resident tree as the one local socket that a Launcher expects.
 class RootRelay {
  public:
-  RootRelay(asio::io_context& context, TreeConnection& connection, os::FileDescriptor socket);
+  RootRelay(TreeClient& tree, const wire::SubmitOptionsT& options, os::FileDescriptor socket);
 
  private:
+  void forward_to_root(const Frame& frame);
   void forward_to_launcher(const Frame& frame);
-  void handle_progress();
+  void send_heartbeat();
 
-  TreeConnection& connection_;
-  std::optional<net::FrameStream> launcher_;
-  bool is_root_lost_ = false;
+  RootConnection& connection_;
+  Submitter submitter_;
+  net::FrameStream launcher_;
+  Timer heartbeat_timer_;
 };
 
 }  // namespace banyan::cli

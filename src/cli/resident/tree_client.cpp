@@ -1,44 +1,68 @@
 #include "cli/resident/tree_client.hpp"
 
+#include <fmt/format.h>
+
+#include "core/admission/client_timing.hpp"
+
 namespace banyan::cli {
-namespace {
-
-// The root sends a heartbeat every second. Silence is counted in polls, not by the clock, so a
-// pause of the client adds one.
-constexpr std::chrono::seconds kPollInterval{1};
-constexpr int kMaxSilentPollCount = 6;
-
-}  // namespace
 
 TreeClient::TreeClient(const std::string& tree_path)
-    : connection_(context_, tree_path), description_(connection_.connect_to_root()) {}
-
-void TreeClient::exchange_frames(const std::vector<Frame>& requests,
-                                 const AnswerHandler& handle_answer) {
-  while (true) {
-    for (const Frame& request : requests) connection_.send_frame(request);
-    if (wait_for_answer(handle_answer)) return;
-    connection_.close_link();
-    description_ = connection_.connect_to_root();
-  }
+    : tree_(tree_path),
+      transport_(context_, tree_.get_key(),
+                 [this]() -> Transport& {
+                   network_.emplace(
+                       context_, context_,
+                       net::NetworkOptions{.key = tree_.get_key(), .is_listening = false});
+                   return network_->get_transport(net::Service::kClient);
+                 }),
+      connection_(scheduler_, transport_, tree_.get_root(),
+                  std::bind_front(&TreeFileReader::get_nodes, &tree_)) {
+  bool is_connected = false;
+  run_until(is_connected, {.on_connected = [&] { is_connected = true; }});
 }
 
-bool TreeClient::wait_for_answer(const AnswerHandler& handle_answer) {
+void TreeClient::run_until(const bool& is_done, RootConnection::Callbacks callbacks) {
+  std::optional<RootConnection::Failure> failure;
+  callbacks.on_failed = [&](const RootConnection::Failure& cause) { failure = cause; };
+  connection_.set_callbacks(std::move(callbacks));
+  connection_.connect_to_root();
+  while (!is_done && !failure) context_.run_one();
+  connection_.set_callbacks({});
+  if (is_done || !failure) return;
+  if (failure->is_tree_gone) {
+    throw TreeNotRunningError(
+        fmt::format("the tree of {} is not running: {}", tree_.get_path(), failure->detail));
+  }
+  throw std::runtime_error(fmt::format("cannot reach the tree of {} within {} s: {}",
+                                       tree_.get_path(), client_timing::kClientTimeout.count(),
+                                       failure->detail));
+}
+
+void TreeClient::exchange_frames(const std::function<std::vector<Frame>()>& make_requests,
+                                 const AnswerHandler& handle_answer) {
+  const auto send_requests = [&] {
+    for (Frame& request : make_requests()) connection_.send_frame(std::move(request));
+  };
+  if (connection_.is_connected()) send_requests();
   bool is_answered = false;
-  bool is_closed = false;
-  int silent_poll_count = 0;
   const auto on_frame = [&](const Frame& frame) {
-    silent_poll_count = 0;
-    connection_.release_frames(0);
     is_answered = is_answered || handle_answer(frame);
   };
-  connection_.set_callbacks({.on_frame = on_frame, .on_closed = [&] { is_closed = true; }});
-  while (!is_answered && !is_closed && silent_poll_count < kMaxSilentPollCount) {
-    if (context_.run_one_for(kPollInterval) == 0) ++silent_poll_count;
-  }
-  connection_.set_callbacks({});
-  context_.restart();
-  return is_answered;
+  run_until(is_answered, {.on_connected = send_requests, .on_frame = on_frame});
+}
+
+void TreeClient::exchange_frames(const Frame& request, const AnswerHandler& handle_answer) {
+  exchange_frames([&] { return std::vector{request}; }, handle_answer);
+}
+
+void TreeClient::commit_requests(std::vector<Frame> requests) {
+  const uint64_t request_count = requests.size();
+  requests.push_back(make_frame(wire::CommitRequestT{.request_count = request_count}));
+  exchange_frames([&] { return requests; },
+                  [&](const Frame& frame) {
+                    const auto* committed = get_header<wire::RequestsCommitted>(frame);
+                    return committed != nullptr && committed->request_count() == request_count;
+                  });
 }
 
 }  // namespace banyan::cli

@@ -1,32 +1,53 @@
 #pragma once
 
-#include "cli/resident/tree_connection.hpp"
+#include <stdexcept>
+
+#include "cli/resident/tree_file.hpp"
+#include "core/admission/root_connection.hpp"
+#include "net/asio_scheduler.hpp"
+#include "net/local/local_link_transport.hpp"
+#include "net/network.hpp"
 
 namespace banyan::cli {
 
-// Blocking requests to a resident tree, which outlast the loss of its root.
+// Every node has refused the connection.
+class TreeNotRunningError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Blocking requests to a resident tree, which outlast the loss of its root. They throw
+// std::runtime_error if no root answers.
 class TreeClient {
  public:
   // Returns true once the request is answered.
   using AnswerHandler = std::function<bool(const Frame&)>;
 
-  // Connects; throws as TreeConnection does.
+  // Connects. Throws UsageError if the tree file is unusable.
   explicit TreeClient(const std::string& tree_path);
 
-  // Sends `requests`, and again to each new root, until they are answered. They must be idempotent.
-  void exchange_frames(const std::vector<Frame>& requests, const AnswerHandler& handle_answer);
+  // Sends the requests, and again on each new link, until they are answered. They must be
+  // idempotent.
+  void exchange_frames(const std::function<std::vector<Frame>()>& make_requests,
+                       const AnswerHandler& handle_answer);
+  void exchange_frames(const Frame& request, const AnswerHandler& handle_answer);
+  // Returns once the requests will survive the root.
+  void commit_requests(std::vector<Frame> requests);
 
   asio::io_context& get_context() { return context_; }
-  TreeConnection& get_connection() { return connection_; }
-  const wire::TreeDescriptionT& get_description() const { return description_; }
+  Scheduler& get_scheduler() { return scheduler_; }
+  RootConnection& get_connection() { return connection_; }
+  const wire::TreeDescriptionT& get_description() const { return connection_.get_description(); }
 
  private:
-  // Returns false if the root was lost.
-  bool wait_for_answer(const AnswerHandler& handle_answer);
+  void run_until(const bool& is_done, RootConnection::Callbacks callbacks);
 
   asio::io_context context_;
-  TreeConnection connection_;
-  wire::TreeDescriptionT description_;
+  TreeFileReader tree_;
+  net::AsioScheduler scheduler_{context_};
+  std::optional<net::Network> network_;  // not needed for a root on this machine
+  net::LocalLinkTransport transport_;
+  RootConnection connection_;
 };
 
 }  // namespace banyan::cli

@@ -74,9 +74,9 @@ int execute_start_command(const std::string& tree_path, const StartRequest& requ
 
 int execute_stop_command(const std::string& tree_path) {
   try {
-    TreeClient(tree_path).exchange_frames(
-        {make_frame(wire::StopRequestT{})},
-        [](const Frame& frame) { return frame.type == kFrameType<wire::TreeStopped>; });
+    TreeClient(tree_path).exchange_frames(make_frame(wire::StopRequestT{}), [](const Frame& frame) {
+      return frame.type == kFrameType<wire::TreeStopped>;
+    });
   } catch (const TreeNotRunningError& error) {
     fmt::print(stderr, "banyan: {}\n", error.what());
   }

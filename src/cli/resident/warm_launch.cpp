@@ -8,26 +8,27 @@
 #include "core/base/placeholders.hpp"
 #include "core/job/slot_allocation.hpp"
 #include "os/io/io.hpp"
+#include "os/io/random.hpp"
 #include "os/io/system_error.hpp"
 
 namespace banyan::cli {
 namespace {
 
-void send_submit_options(const LaunchPlan& plan, TreeClient& tree, bool is_detached) {
-  tree.get_connection().send_frame(make_frame(wire::SubmitOptionsT{
-      .is_detached = is_detached, .launch_timeout_ms = plan.tree.launch_timeout_ms}));
+wire::SubmitOptionsT make_submit_options(const LaunchPlan& plan, bool is_detached) {
+  return {.submission_id = os::generate_random_id(),
+          .job_count = static_cast<uint32_t>(plan.jobs.size()),
+          .is_detached = is_detached,
+          .launch_timeout_ms = plan.tree.launch_timeout_ms};
 }
 
 // The outcome of a job's launch, if `frame` gives one.
 std::optional<wire::JobFinishedT> find_launch_outcome(const Frame& frame) {
   if (const auto phase = unpack_header<wire::PhaseEndedT>(frame)) {
     if (phase->name == "started") return wire::JobFinishedT{.job_id = phase->job_id};
-  } else if (const auto* unknown = get_header<wire::UnknownJob>(frame)) {
-    return wire::JobFinishedT{.job_id = unknown->job_id(),
-                              .exit_status = kLaunchFailureStatus,
-                              .reason = "the root was lost before the job started"};
   }
-  return unpack_header<wire::JobFinishedT>(frame);
+  auto result = unpack_header<wire::JobFinishedT>(frame);
+  if (result && result->has_started) result->exit_status = 0;
+  return result;
 }
 
 }  // namespace
@@ -55,12 +56,11 @@ RunResult run_warm_launch(const LaunchPlan& plan, TreeClient& tree) {
   asio::io_context& context = tree.get_context();
   net::AsioScheduler scheduler(context);
   auto [launcher_socket, relay_socket] = os::create_socket_pair();
-  RootRelay relay(context, tree.get_connection(), std::move(relay_socket));
+  RootRelay relay(tree, make_submit_options(plan, /*is_detached=*/false), std::move(relay_socket));
   set_signals_blocked(true);
   Launcher launcher(
       context, scheduler, std::move(launcher_socket), plan,
       {.on_root_silent = [] {}, .on_disconnected = [] {}, .on_finished = [&] { context.stop(); }});
-  send_submit_options(plan, tree, /*is_detached=*/false);
   launcher.submit_jobs();
   set_signals_blocked(false);
   context.run();
@@ -82,30 +82,30 @@ void detach_standard_streams(JobPlan& job) {
 }
 
 int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree) {
-  send_submit_options(plan, tree, /*is_detached=*/true);
+  const wire::SubmitOptionsT options = make_submit_options(plan, /*is_detached=*/true);
   std::set<JobId> pending_jobs;
-  std::vector<Frame> requests;
   for (const JobPlan& member : plan.jobs) {
-    const wire::JobSpecT& job = member.spec;
-    tree.get_connection().send_frame(make_frame(job));
-    requests.push_back(make_frame(wire::WatchJobT{.job_id = job.job_id}));
-    pending_jobs.insert(job.job_id);
-    fmt::print("{}\n", job.job_id);
+    pending_jobs.insert(member.spec.job_id);
+    fmt::print("{}\n", member.spec.job_id);
   }
-  // No frame has been written yet, so no job runs whose id the caller lacks.
+  // No job runs whose id the caller lacks.
   os::check_result(std::fflush(stdout), "cannot write to stdout");
   int exit_status = 0;
-  tree.exchange_frames(requests, [&](const Frame& frame) {
+  std::set<std::string> reported_reasons;
+  const auto on_frame = [&](const Frame& frame) {
     if (const auto warning = unpack_header<wire::WarningT>(frame)) {
       fmt::print(stderr, "banyan: {}\n", warning->text);
     }
     const auto outcome = find_launch_outcome(frame);
-    if (outcome && pending_jobs.erase(outcome->job_id) != 0 && outcome->exit_status != 0) {
+    if (!outcome || pending_jobs.erase(outcome->job_id) == 0 || outcome->exit_status == 0) return;
+    if (reported_reasons.insert(outcome->reason).second) {
       fmt::print(stderr, "banyan: job {}: {}\n", outcome->job_id, outcome->reason);
-      if (exit_status == 0) exit_status = outcome->exit_status;
     }
-    return pending_jobs.empty();
-  });
+    if (exit_status == 0) exit_status = outcome->exit_status;
+  };
+  Submitter submitter(tree.get_scheduler(), tree.get_connection(), options, {.on_frame = on_frame});
+  for (const JobPlan& member : plan.jobs) submitter.send_request(make_frame(member.spec));
+  while (!pending_jobs.empty()) tree.get_context().run_one();
   return exit_status;
 }
 

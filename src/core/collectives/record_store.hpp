@@ -26,6 +26,10 @@ class RecordStore {
   void set_record(const std::string& key, const Frame& frame);
   void erase_record(const std::string& key);
   const Frame* find_record(const std::string& key) const;
+  // The time since `key`, which must exist, was added.
+  Duration get_age(const std::string& key) const {
+    return mesh_.get_scheduler().get_time() - records_.at(key).creation_time;
+  }
   const std::map<std::string, Record>& get_records() const { return records_; }
 
   // On a new root, once the Announcer has adopted the log. Asks more of `nodes` until one answers.

@@ -89,7 +89,7 @@ void FenceCoordinator::handle_notice(const wire::FenceNoticeT& notice) {
     wire::FenceOpenedT opened;
     opened.id = notice.id;
     opened.participants = notice.participants;
-    tree_.announcer.announce_frame(fence->nodes, make_frame(opened), get_durability(fence->job));
+    tree_.announcer.announce_frame(fence->nodes, make_frame(opened));
   }
   if (notice.faults) fence->faults |= FenceFaults::from_wire(*notice.faults);
   advance_fence(*fence);
@@ -208,7 +208,7 @@ void FenceCoordinator::decide_fence(OpenFence& fence) {
   decision.status = static_cast<uint8_t>(status);
   decision.lost_ranks = lost_ranks.to_wire();
   if (status == Status::kOk) decision.result = std::move(fence.result);
-  tree_.announcer.announce_frame(fence.nodes, make_frame(decision), get_durability(fence.job));
+  tree_.announcer.announce_frame(fence.nodes, make_frame(decision));
   tree_.reducer.retire_votes(id);
   if (fence.phase_number != 0) {
     report_phase_(id.job_id, fmt::format("fence_{}_completed", fence.phase_number));
@@ -232,14 +232,13 @@ void FenceCoordinator::trim_records(JobState& state) {
   wire::FenceTrimT trim;
   trim.job_id = state.job.id;
   trim.first_sequence = state.first_sequence;
-  if (state.job.spec.is_detached) {
+  if (tree_.mesh.get_node_table().is_resident()) {
     tree_.records.set_record(get_record_key(trim.job_id), make_frame(trim));
   }
   for (const auto& [subject, fence] : state.open_fences) {
     trim.open_fences.push_back(encode_fence_id(fence.id));
   }
-  tree_.announcer.announce_frame(state.job.map.get_all_nodes(), make_frame(trim),
-                                 get_durability(state.job));
+  tree_.announcer.announce_frame(state.job.map.get_all_nodes(), make_frame(trim));
   retire_trimmed_votes(tree_.reducer, trim);
 }
 

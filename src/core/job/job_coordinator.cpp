@@ -12,9 +12,6 @@ namespace {
 constexpr std::chrono::seconds kDiagnosisTimeout{1};
 // After EndJob, how long to wait for processes that SIGKILL does not end.
 constexpr auto kEndTimeout = kTerminationGracePeriod + std::chrono::seconds(10);
-// Lets a launcher exit before nodes on its machine tear its job down, and those nodes finish
-// before the next launcher has submitted its job.
-constexpr std::chrono::microseconds kRemovalDelay{700};
 
 }  // namespace
 
@@ -52,18 +49,19 @@ void JobCoordinator::add_vote_handlers() {
     Run* run = find_run(key.job_id);
     if (run == nullptr || run->phase != Phase::kStarting) return;
     run->phase = Phase::kRunning;
+    run->result.has_started = true;
     save_record(*run);
     run->deadline_timer.cancel();
     report_phase(key.job_id, "started");
   });
-  votes.add_handler<wire::PauseOutputT>(
-      [this](const VoteKey&, const wire::PauseOutputT& vote) { handle_pause_vote(vote); });
+  votes.add_handler<wire::RanksExited>(
+      [this](const VoteKey& key, const wire::RanksExited&) { ports_.on_ranks_exited(key.job_id); });
   votes.add_handler<wire::JobDrainedT>([this](const VoteKey& key, const wire::JobDrainedT& total) {
     Run* run = find_run(key.job_id);
     if (run == nullptr) return;
     run->result.totals = total.totals;
     run->result.daemon_maximum = total.maximum;
-    finish_job(*run, /*is_drained=*/true);
+    finish_job(*run);
   });
 }
 
@@ -76,6 +74,7 @@ void JobCoordinator::add_report_handlers() {
   reports.add_handler<wire::AbortJobT>([this](NodeIndex origin, const wire::AbortJobT& request) {
     handle_node_error(origin, request);
   });
+  reports.add_handler<wire::JobRefusedT>(std::bind_front(&JobCoordinator::handle_refusal, this));
   reports.add_handler<wire::WarningT>(
       [this](NodeIndex origin, const wire::WarningT& warning) { handle_warning(origin, warning); });
   tree_.mesh.get_dispatcher().add_handler<wire::InputConsumedT>(
@@ -109,7 +108,13 @@ std::string_view JobCoordinator::get_phase_name(JobId job_id) const {
 }
 
 void JobCoordinator::announce_frame(const Run& run, const Frame& frame) {
-  tree_.announcer.announce_frame(run.job.map.get_all_nodes(), frame, get_durability(run.job));
+  tree_.announcer.announce_frame(run.job.map.get_all_nodes(), frame);
+}
+
+// A new root repeats it, so the log needs no copy. It still waits for the commit of the record.
+void JobCoordinator::announce_spec(const Run& run, const wire::JobSpecT& spec) {
+  tree_.announcer.announce_frame(run.job.map.get_all_nodes(), make_frame(spec),
+                                 Durability::kTransient);
 }
 
 void JobCoordinator::report_phase(JobId job_id, std::string name) const {
@@ -117,8 +122,10 @@ void JobCoordinator::report_phase(JobId job_id, std::string name) const {
                           make_frame(wire::PhaseEndedT{.job_id = job_id, .name = std::move(name)}));
 }
 
-void JobCoordinator::submit_job(const wire::JobSpecT& spec, Duration launch_timeout) {
-  announce_pending_removal();
+void JobCoordinator::submit_job(wire::JobSpecT spec, Duration launch_timeout) {
+  const IndexSet nodes = JobMap::from_blocks(spec.map).value_or(JobMap{}).get_all_nodes();
+  spec.host_names =
+      fmt::to_string(fmt::join(get_host_names(nodes & tree_.mesh.get_all_nodes()), ","));
   const Job* job = job_table_.add_job(spec);
   if (job == nullptr) {
     ports_.send_to_launcher(
@@ -129,7 +136,7 @@ void JobCoordinator::submit_job(const wire::JobSpecT& spec, Duration launch_time
   }
   Run& run = add_run(*job, launch_timeout, /*age=*/{});
   save_record(run);
-  announce_frame(run, make_frame(spec));
+  announce_spec(run, job->spec);
   handle_lost_nodes(run, tree_.mesh.get_view().dead_nodes);
 }
 
@@ -173,10 +180,11 @@ void JobCoordinator::set_output_paused(bool is_paused) {
 }
 
 void JobCoordinator::record_cause(Run& run, int exit_status, std::string reason,
-                                  const IndexSet& dead_ranks) {
+                                  const IndexSet& nodes, const IndexSet& dead_ranks) {
   if (run.result.exit_status == 0) {
     run.result.exit_status = exit_status;
     run.result.reason = std::move(reason);
+    run.result.cause_nodes = nodes.to_wire();
     save_record(run);
   }
   if (run.phase != Phase::kEnding) run.failed_ranks |= dead_ranks;
@@ -189,7 +197,7 @@ void JobCoordinator::handle_failures(NodeIndex origin, const wire::RanksFailedT&
   record_cause(*run, report.exit_status,
                fmt::format("rank {} on {} {}", report.rank,
                            describe_nodes(IndexSet::from_indexes({origin})), report.cause),
-               IndexSet::from_wire(report.dead_ranks));
+               IndexSet::from_indexes({origin}), IndexSet::from_wire(report.dead_ranks));
   if (report.ends_job) end_job(*run, SIGTERM);
   if (!run->death_timer.is_pending()) announce_deaths(*run);
 }
@@ -198,17 +206,28 @@ void JobCoordinator::handle_lost_nodes(Run& run, const IndexSet& newly_dead_node
   const IndexSet lost_nodes = newly_dead_nodes & run.job.map.get_all_nodes();
   if (lost_nodes.empty()) return;
   const IndexSet lost_ranks = run.job.map.get_ranks(lost_nodes);
+  run.result.may_have_live_ranks |= run.phase != Phase::kPreparing;
   const bool is_launching = run.phase < Phase::kRunning;
   record_cause(run, kLaunchFailureStatus,
                fmt::format("lost {} with rank{} {}{}", describe_nodes(lost_nodes),
                            lost_ranks.size() == 1 ? "" : "s", lost_ranks.to_string(),
                            is_launching ? " during the launch" : ""),
-               lost_ranks);
+               lost_nodes, lost_ranks);
   if (is_launching || run.job.spec.failure_policy == wire::FailurePolicy::Abort) {
     end_job(run, SIGTERM);
   }
   announce_deaths(run);
   if (tree_.mesh.get_view().dead_nodes.contains(run.job.map.get_all_nodes())) finish_job(run);
+}
+
+// No rank runs, and the node that has refused the job will not vote on its end.
+void JobCoordinator::handle_refusal(NodeIndex origin, const wire::JobRefusedT& refusal) {
+  Run* run = find_run(refusal.job_id);
+  if (run == nullptr || (run->phase != Phase::kPreparing && run->phase != Phase::kEnding)) return;
+  const IndexSet nodes = IndexSet::from_indexes({origin});
+  if (run->result.exit_status == 0) run->result.node_job_capacity = refusal.job_count;
+  record_cause(*run, kLaunchFailureStatus, format_node_message(nodes, refusal.reason), nodes);
+  finish_job(*run);
 }
 
 void JobCoordinator::handle_launch_timeout(Run& run) {
@@ -217,7 +236,8 @@ void JobCoordinator::handle_launch_timeout(Run& run) {
     const IndexSet suspects = ports_.get_suspects();
     record_cause(run, kLaunchFailureStatus,
                  "the launch timeout expired" +
-                     (suspects.empty() ? "" : ": no response from " + describe_nodes(suspects)));
+                     (suspects.empty() ? "" : ": no response from " + describe_nodes(suspects)),
+                 suspects);
     end_job(run, SIGTERM);
   });
 }
@@ -246,24 +266,17 @@ void JobCoordinator::end_job(Run& run, int signal_number) {
 void JobCoordinator::start_end_timeout(Run& run) {
   run.has_recent_output = false;
   run.deadline_timer.start(kEndTimeout, [this, &run] {
-    if (is_output_paused_ || run.is_output_paused || run.has_recent_output) {
+    if (is_output_paused_ || run.has_recent_output ||
+        (!run.is_output_discarded && ports_.is_output_pending(run.job.id))) {
       start_end_timeout(run);
       return;
     }
+    run.result.may_have_live_ranks = true;
     finish_job(run);
   });
 }
 
-void JobCoordinator::announce_pending_removal() {
-  if (const auto removal = std::exchange(pending_removal_, std::nullopt)) {
-    tree_.announcer.announce_frame(removal->second,
-                                   make_frame(wire::RemoveJobT{.job_id = removal->first}),
-                                   Durability::kTransient);
-    tree_.reducer.retire_job(removal->first);
-  }
-}
-
-void JobCoordinator::finish_job(Run& run, bool is_drained) {
+void JobCoordinator::finish_job(Run& run) {
   finish_diagnostics(run);
   run.phase = Phase::kFinished;
   save_record(run);
@@ -276,17 +289,8 @@ void JobCoordinator::finish_job(Run& run, bool is_drained) {
   wire::JobDrainedT total{.totals = result.totals};
   merge_drained_votes(total, {.totals = result.root});
   result.totals = total.totals;
-  // A job of another tree may need the CPUs that a bound job has reserved.
-  if (is_drained && !run.job.spec.is_detached && !run.job.spec.binding &&
-      tree_.mesh.get_node_table().is_resident()) {
-    announce_pending_removal();
-    pending_removal_.emplace(result.job_id, run.job.map.get_all_nodes());
-    removal_timer_.start(kRemovalDelay, [this] { announce_pending_removal(); });
-  } else {
-    announce_frame(run, make_frame(wire::RemoveJobT{.job_id = result.job_id}));
-  }
+  announce_frame(run, make_frame(wire::RemoveJobT{.job_id = result.job_id}));
   runs_.erase(result.job_id);
-  set_pause_pending(result.job_id, false);
   job_table_.remove_job(result.job_id);
   tree_.reducer.retire_job(result.job_id);
   ports_.send_to_launcher(result.job_id, make_frame(result));

@@ -31,11 +31,24 @@ class JobCoordinator {
     StatisticsSource get_statistics;
     // The suspects, without nodes whose first answer is not yet due.
     std::function<IndexSet()> get_silent_nodes = get_suspects;
+    // The job's slots are free, but its output may not be consumed yet.
+    std::function<void(JobId)> on_ranks_exited = [](JobId) {};
+    // The job's launcher has not consumed all output, which its nodes therefore wait for.
+    std::function<bool(JobId)> is_output_pending = [](JobId) { return false; };
+    // For a restored job, whose record does not have it.
+    std::function<std::vector<std::string>(JobId)> get_environment = [](JobId) {
+      return std::vector<std::string>();
+    };
+  };
+
+  struct RecordedRun {
+    JobMap map;
+    Duration age;
   };
 
   JobCoordinator(ControlTree& tree, JobTable& job_table, Ports ports);
 
-  void submit_job(const wire::JobSpecT& spec, Duration launch_timeout);
+  void submit_job(wire::JobSpecT spec, Duration launch_timeout);
   void signal_job(const wire::SignalJobT& request);
   // `frame` is a RankInput.
   void send_input(JobId job_id, const Frame& frame);
@@ -43,14 +56,18 @@ class JobCoordinator {
   void report_phase(JobId job_id, std::string name) const;
   // Stops and resumes the ranks' output, for a launcher that does not keep up.
   void set_output_paused(bool is_paused);
-  // The same for one job, in a tree with several launchers. A root uses only one of the two.
-  void set_job_output_paused(JobId job_id, bool is_paused);
+  // These three are for jobs with an output window.
+  void acknowledge_output(std::span<const wire::OutputPosition> positions);
+  void resend_output(JobId job_id);
+  void discard_output(JobId job_id);
   // Empty for an unknown job.
   std::string_view get_phase_name(JobId job_id) const;
   IndexSet get_silent_nodes() const { return ports_.get_silent_nodes(); }
-  // On a new root: continues the jobs in the tree's records. A job that was being prepared fails.
-  // The previous root may already have sent a job's JobFinished.
+  // On a new root: continues the jobs in the tree's records. The previous root may already have
+  // sent a job's JobFinished.
   void restore_jobs();
+  std::optional<RecordedRun> find_recorded_run(JobId job_id) const;
+  std::string describe_nodes(const IndexSet& nodes) const;
 
  private:
   enum class Phase : uint8_t { kPreparing, kStarting, kRunning, kEnding, kFinished };
@@ -75,8 +92,7 @@ class JobCoordinator {
     IndexSet nodes_with_error;
     std::map<std::string, IndexSet> pending_warnings;  // with the nodes that sent each
     std::set<std::string> sent_warnings;
-    bool is_output_paused = false;
-    uint64_t pause_sequence = 0;
+    bool is_output_discarded = false;
     wire::Statistics baseline;  // of a resident tree: the root's counters before the job
     Timer deadline_timer;       // for the launch, then for the end
     Timer death_timer;
@@ -95,31 +111,27 @@ class JobCoordinator {
   void handle_failures(NodeIndex origin, const wire::RanksFailedT& report);
   void handle_lost_nodes(Run& run, const IndexSet& newly_dead_nodes);
   void handle_launch_timeout(Run& run);
-  void handle_pause_vote(const wire::PauseOutputT& vote);
-  void set_pause_pending(JobId job_id, bool is_pending);
+  void announce_spec(const Run& run, const wire::JobSpecT& spec);
+  void handle_refusal(NodeIndex origin, const wire::JobRefusedT& refusal);
   void announce_deaths(Run& run);
   void end_job(Run& run, int signal_number);
   void start_end_timeout(Run& run);
-  // is_drained: no process of the job is left, so its removal only frees resources.
-  void finish_job(Run& run, bool is_drained = false);
-  void announce_pending_removal();
+  void finish_job(Run& run);
   void handle_node_error(NodeIndex origin, const wire::AbortJobT& request);
   void handle_warning(NodeIndex origin, const wire::WarningT& warning);
   void send_warnings(Run& run);
   void finish_diagnostics(Run& run);
+  std::vector<std::string> get_host_names(const IndexSet& nodes) const;
   std::string format_node_message(const IndexSet& nodes, std::string_view text) const;
-  std::string describe_nodes(const IndexSet& nodes) const;
 
-  void record_cause(Run& run, int exit_status, std::string reason, const IndexSet& dead_ranks = {});
+  void record_cause(Run& run, int exit_status, std::string reason, const IndexSet& nodes = {},
+                    const IndexSet& dead_ranks = {});
 
   ControlTree& tree_;
   JobTable& job_table_;
   Ports ports_;
   std::map<JobId, Run> runs_;
-  std::optional<std::pair<JobId, IndexSet>> pending_removal_;  // with the job's nodes
-  Timer removal_timer_{tree_.mesh.get_scheduler()};
   bool is_output_paused_ = false;
-  std::set<JobId> pausing_jobs_;  // their nodes have not yet voted on a PauseOutput
 };
 
 }  // namespace banyan

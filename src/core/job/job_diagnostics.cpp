@@ -20,7 +20,8 @@ void JobCoordinator::handle_node_error(NodeIndex origin, const wire::AbortJobT& 
   if (run->result.exit_status == 0) {
     run->node_error = request.reason;
     record_cause(*run, request.exit_status,
-                 format_node_message(IndexSet::from_indexes({origin}), request.reason));
+                 format_node_message(IndexSet::from_indexes({origin}), request.reason),
+                 IndexSet::from_indexes({origin}));
   }
   if (run->node_error == request.reason) run->nodes_with_error.insert(origin);
   if (run->phase != Phase::kPreparing || run->nodes_with_error == run->job.map.get_all_nodes()) {
@@ -35,10 +36,10 @@ void JobCoordinator::handle_node_error(NodeIndex origin, const wire::AbortJobT& 
 
 void JobCoordinator::handle_warning(NodeIndex origin, const wire::WarningT& warning) {
   Run* run = find_run(warning.job_id);
-  if (run == nullptr || run->sent_warnings.contains(warning.text) ||
-      run->sent_warnings.size() >= kMaxWarningCount) {
-    return;
-  }
+  if (run == nullptr || run->sent_warnings.contains(warning.text)) return;
+  const size_t mask_count =
+      run->job.spec.reports_cpu_masks ? run->job.map.get_all_nodes().size() : 0;
+  if (run->sent_warnings.size() >= kMaxWarningCount + mask_count) return;
   run->pending_warnings[warning.text].insert(origin);
   run->warning_timer.start(kCollectionInterval, [this, run] { send_warnings(*run); });
 }
@@ -55,6 +56,7 @@ void JobCoordinator::finish_diagnostics(Run& run) {
   send_warnings(run);
   if (run.node_error) {
     run.result.reason = format_node_message(run.nodes_with_error, *run.node_error);
+    run.result.cause_nodes = run.nodes_with_error.to_wire();
   }
 }
 
@@ -63,10 +65,15 @@ std::string JobCoordinator::format_node_message(const IndexSet& nodes,
   return fmt::format("{}: {}", describe_nodes(nodes), text);
 }
 
-std::string JobCoordinator::describe_nodes(const IndexSet& nodes) const {
+std::vector<std::string> JobCoordinator::get_host_names(const IndexSet& nodes) const {
   std::vector<std::string> hosts;
   for (const NodeIndex node : nodes.to_vector()) hosts.push_back(ports_.get_host_name(node));
-  return fmt::format("{} (node{} {})", format_host_ranges(hosts, kMaxHostRangeCount),
+  return hosts;
+}
+
+std::string JobCoordinator::describe_nodes(const IndexSet& nodes) const {
+  return fmt::format("{} (node{} {})",
+                     format_host_ranges(get_host_names(nodes), kMaxHostRangeCount),
                      nodes.size() == 1 ? "" : "s", nodes.to_string());
 }
 

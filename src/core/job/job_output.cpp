@@ -1,32 +1,42 @@
-// The part of JobCoordinator that pauses the output of one job.
+// The part of JobCoordinator that passes a launcher's receipts to the nodes (stdio_relay.hpp).
 //
-// The output lane's window is shared by all jobs of a node. The root withholds its acknowledgements
-// only until the job's nodes have voted that they no longer read its pipes. That bounds the output
-// in flight, and delays the other jobs by one round trip.
+// The announcements are transient, because a launcher asks each new root for a ResendOutput.
 #include "core/job/job_coordinator.hpp"
 
 namespace banyan {
 
-void JobCoordinator::set_job_output_paused(JobId job_id, bool is_paused) {
+void JobCoordinator::acknowledge_output(std::span<const wire::OutputPosition> positions) {
+  // Every recipient gets all positions of an announcement.
+  constexpr size_t kMaxPositionCount = 32;
+  while (!positions.empty()) {
+    const auto part = positions.first(std::min(positions.size(), kMaxPositionCount));
+    positions = positions.subspan(part.size());
+    IndexSet nodes;
+    for (const wire::OutputPosition& position : part) {
+      Run* run = find_run(position.job_id());
+      if (run == nullptr || !run->job.map.get_all_nodes().contains(position.node())) continue;
+      run->has_recent_output = true;
+      nodes.insert(position.node());
+    }
+    if (nodes.empty()) continue;
+    const wire::OutputConsumedT announcement{.positions = {part.begin(), part.end()}};
+    tree_.announcer.announce_frame(nodes, make_frame(announcement), Durability::kTransient);
+  }
+}
+
+void JobCoordinator::resend_output(JobId job_id) {
   Run* run = find_run(job_id);
-  if (run == nullptr) return;
-  run->is_output_paused = is_paused;
+  if (run == nullptr || run->job.spec.output_window_bytes == 0) return;
   run->has_recent_output = true;
-  announce_frame(*run,
-                 make_frame(wire::PauseOutputT{
-                     .job_id = job_id, .is_paused = is_paused, .sequence = ++run->pause_sequence}));
-  set_pause_pending(job_id, is_paused);
+  tree_.announcer.announce_frame(run->job.map.get_all_nodes(),
+                                 make_frame(wire::ResendOutputT{.job_id = job_id}),
+                                 Durability::kTransient);
 }
 
-void JobCoordinator::handle_pause_vote(const wire::PauseOutputT& vote) {
-  const Run* run = find_run(vote.job_id);
-  if (run != nullptr && run->pause_sequence == vote.sequence) set_pause_pending(vote.job_id, false);
-}
-
-void JobCoordinator::set_pause_pending(JobId job_id, bool is_pending) {
-  const bool has_changed =
-      is_pending ? pausing_jobs_.insert(job_id).second : pausing_jobs_.erase(job_id) != 0;
-  if (has_changed) set_output_paused(!pausing_jobs_.empty());
+void JobCoordinator::discard_output(JobId job_id) {
+  Run* run = find_run(job_id);
+  if (run == nullptr || std::exchange(run->is_output_discarded, true)) return;
+  announce_frame(*run, make_frame(wire::DiscardOutputT{.job_id = job_id}));
 }
 
 }  // namespace banyan

@@ -5,6 +5,8 @@
 //   RanksFailed (report), RanksDied (down)  any number of times
 //   AbortJob (report), EndJob (down)        a signal, a grace period, then SIGKILL
 //   JobDrained (vote)  RemoveJob (down)     all ranks have exited and the root has their output
+//
+// In a resident tree a new root continues every job (job_recovery.cpp, stdio_relay.hpp).
 #pragma once
 
 #include "core/collectives/announcer.hpp"
@@ -17,13 +19,8 @@ namespace banyan {
 // From EndJob's signal to SIGKILL.
 inline constexpr std::chrono::seconds kTerminationGracePeriod{5};
 
-// The key of all three ballots; they differ in type.
+// The key of all its ballots; they differ in type.
 inline VoteKey get_job_vote_key(JobId job_id) { return {job_id, UINT64_MAX, UINT64_MAX}; }
-
-// A job that is not detached ends with its root, so no successor needs its announcements.
-inline Durability get_durability(const Job& job) {
-  return job.spec.is_detached ? Durability::kDurable : Durability::kTransient;
-}
 
 template <typename Combine>
 wire::Statistics combine_statistics(const wire::Statistics& left, const wire::Statistics& right,

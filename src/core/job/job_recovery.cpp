@@ -1,9 +1,11 @@
-// The part of JobCoordinator that lets a detached job outlive the root of a resident tree.
+// The part of JobCoordinator that lets a job outlive the root of a resident tree.
 //
 // The root saves a job's record before it announces what follows from a change. A new root repeats
 // the announcement of the recorded phase, which nodes that have handled it ignore. Deaths are not
 // recorded: nodes report theirs again, and the view names the rest.
 #include <fmt/format.h>
+
+#include <csignal>
 
 #include "core/job/job_coordinator.hpp"
 
@@ -15,7 +17,7 @@ std::string get_record_key(JobId job_id) { return fmt::format("job/{}", job_id);
 }  // namespace
 
 void JobCoordinator::save_record(const Run& run) {
-  if (!run.job.spec.is_detached) return;
+  if (!tree_.mesh.get_node_table().is_resident()) return;
   wire::JobRecordT record;
   record.spec = std::make_unique<wire::JobSpecT>(run.job.spec);
   record.spec->environment.clear();
@@ -29,6 +31,15 @@ void JobCoordinator::save_record(const Run& run) {
 
 void JobCoordinator::erase_record(JobId job_id) {
   tree_.records.erase_record(get_record_key(job_id));
+}
+
+std::optional<JobCoordinator::RecordedRun> JobCoordinator::find_recorded_run(JobId job_id) const {
+  const std::string key = get_record_key(job_id);
+  const Frame* frame = tree_.records.find_record(key);
+  const auto record = frame == nullptr ? std::nullopt : unpack_header<wire::JobRecordT>(*frame);
+  auto map = record ? JobMap::from_blocks(record->spec->map) : std::nullopt;
+  if (!map) return std::nullopt;
+  return RecordedRun{std::move(*map), tree_.records.get_age(key)};
 }
 
 void JobCoordinator::restore_jobs() {
@@ -47,10 +58,16 @@ void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
   Run& run = add_run(*job, Duration(record.launch_timeout_us), age);
   run.result = *record.result;
   run.failed_ranks = IndexSet::from_wire(run.result.dead_ranks);
+  const auto repeat_spec = [&] {
+    wire::JobSpecT spec = job->spec;
+    spec.environment = ports_.get_environment(job->id);
+    announce_spec(run, spec);
+  };
   switch (Phase{record.phase}) {
     case Phase::kPreparing:
-      record_cause(run, kLaunchFailureStatus, "the root was lost before any rank started");
-      [[fallthrough]];
+      repeat_spec();
+      if (run.result.exit_status != 0) end_job(run, SIGTERM);
+      break;
     case Phase::kFinished:
       finish_job(run);
       return;
@@ -63,6 +80,7 @@ void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
       run.deadline_timer.cancel();
       break;
     case Phase::kEnding:
+      repeat_spec();  // a node that never had it would not vote
       end_job(run, record.end_signal_number);
       break;
   }

@@ -45,6 +45,9 @@ JobRunner::JobRunner(ControlTree& tree, JobTable& job_table, StatisticsSource ge
     : tree_(tree),
       job_table_(job_table),
       get_statistics_(std::move(get_statistics)),
+      stdio_relay_(tree, job_table,
+                   {.report_output = std::bind_front(&JobRunner::report_output, this),
+                    .on_window_changed = std::bind_front(&JobRunner::handle_window_change, this)}),
       output_window_bytes_(
           std::min(kTotalOutputWindowBytes / tree.mesh.get_node_table().get_node_count(),
                    kMaxOutputWindowBytes)) {
@@ -56,7 +59,6 @@ JobRunner::JobRunner(ControlTree& tree, JobTable& job_table, StatisticsSource ge
   add_announcement_handler(&JobRunner::add_dead_ranks);
   add_announcement_handler(&JobRunner::end_job);
   add_announcement_handler(&JobRunner::remove_job);
-  add_announcement_handler(&JobRunner::pause_output);
   tree.reducer.set_merge_function<wire::JobDrainedT>(&merge_drained_votes);
   tree.announcer.get_relay_dispatcher().add_handler<wire::RemoveJobT>(
       [this](const wire::RemoveJobT& announcement) {
@@ -72,13 +74,8 @@ JobRunner::JobRunner(ControlTree& tree, JobTable& job_table, StatisticsSource ge
 }
 
 void JobRunner::handle_new_root() {
-  for (auto entry = runs_.begin(); entry != runs_.end();) {
-    Run& run = (entry++)->second;
-    if (run.job.spec.is_detached) {
-      for (const Frame& event : std::exchange(run.reported_events, {})) report_event(run, event);
-    } else {
-      remove_job(run, {.job_id = run.job.id});
-    }
+  for (auto& [job_id, run] : runs_) {
+    for (const Frame& event : std::exchange(run.reported_events, {})) report_event(run, event);
   }
 }
 
@@ -87,7 +84,22 @@ JobRunner::Run* JobRunner::find_run(JobId job_id) {
   return entry == runs_.end() ? nullptr : &entry->second;
 }
 
+bool JobRunner::refuse_if_full(const wire::JobSpecT& spec) {
+  if (!check_capacity_ || runs_.empty()) return false;
+  size_t rank_count =
+      JobMap::from_blocks(spec.map).value_or(JobMap{}).get_ranks(tree_.mesh.get_self()).size();
+  for (const auto& [job_id, run] : runs_) rank_count += run.job.local_ranks.size();
+  auto reason = check_capacity_(runs_.size() + 1, rank_count);
+  if (!reason) return false;
+  tree_.reporter.send_report(
+      make_frame(wire::JobRefusedT{.job_id = spec.job_id,
+                                   .job_count = static_cast<uint32_t>(runs_.size()),
+                                   .reason = std::move(*reason)}));
+  return true;
+}
+
 void JobRunner::prepare_job(const wire::JobSpecT& spec) {
+  if (runs_.contains(spec.job_id) || refuse_if_full(spec)) return;
   const Job* job = job_table_.add_job(spec);
   if (job == nullptr) return;
   Run& run = runs_.try_emplace(job->id, *job, tree_.mesh.get_scheduler()).first->second;
@@ -124,6 +136,8 @@ void JobRunner::finish_launch_step(Run& run, const std::optional<LaunchError>& e
 }
 
 void JobRunner::signal_job(Run& run, const wire::SignalJobT& announcement) {
+  const uint64_t request_id = announcement.request_id;
+  if (request_id != 0 && !run.signal_request_ids.insert(request_id).second) return;
   if (run.phase >= Phase::kStarting) host_->signal_ranks(run.job.id, announcement.signal_number);
 }
 
@@ -157,6 +171,11 @@ void JobRunner::abort_unaware_ranks(Run& run) {
 }
 
 void JobRunner::end_job(Run& run, const wire::EndJobT& announcement) {
+  // A new root announces the end again.
+  if (std::exchange(run.end_signal_number, announcement.signal_number) ==
+      announcement.signal_number) {
+    return;
+  }
   if (run.phase < Phase::kStarting) {
     on_job_drained(run.job.id);
     return;
@@ -172,16 +191,6 @@ void JobRunner::remove_job(Run& /*run*/, const wire::RemoveJobT& announcement) {
   host_->remove_job(announcement.job_id);
   job_table_.remove_job(announcement.job_id);
   tree_.reducer.retire_job(announcement.job_id);
-}
-
-void JobRunner::pause_output(Run& run, const wire::PauseOutputT& announcement) {
-  host_->set_job_output_paused(run.job.id, announcement.is_paused);
-  VoteKey key = get_job_vote_key(run.job.id);
-  key.sequence = std::exchange(run.pause_sequence, announcement.sequence);
-  tree_.reducer.retire_votes(key);
-  if (!announcement.is_paused) return;
-  key.sequence = announcement.sequence;
-  tree_.reducer.cast_vote(key, run.job.map.get_all_nodes(), make_frame(announcement));
 }
 
 void JobRunner::start_span(Run& run) const {
@@ -292,11 +301,18 @@ void JobRunner::on_job_warning(JobId job_id, const std::string& text) {
 }
 
 void JobRunner::on_rank_output(JobId job_id, Rank rank, bool is_stderr, Bytes data) {
+  stdio_relay_.send_output(job_id, rank, is_stderr, std::move(data));
+}
+
+void JobRunner::handle_window_change(JobId job_id, bool is_full) {
+  host_->set_job_output_paused(job_id, is_full);
+  if (Run* run = find_run(job_id)) vote_if_drained(*run);
+}
+
+void JobRunner::report_output(JobId job_id, const Frame& frame) {
   Run* run = find_run(job_id);
   if (run == nullptr) return;
-  const wire::RankOutputT header{.job_id = job_id, .rank = rank, .is_stderr = is_stderr};
-  run->last_output_sequence =
-      tree_.reporter.send_report(make_frame(header, std::move(data)), Lane::kOutput);
+  run->last_output_sequence = tree_.reporter.send_report(frame, Lane::kOutput);
   update_output_pause();
 }
 
@@ -321,11 +337,16 @@ void JobRunner::on_job_drained(JobId job_id) {
   if (run->phase == Phase::kRunning) end_span(*run, "run");
   run->phase = Phase::kDrained;
   report_failures(*run);
+  // A bound job has its CPUs until it is removed.
+  if (run->job.spec.output_window_bytes != 0 && !run->job.spec.binding) {
+    tree_.reducer.cast_vote(get_job_vote_key(job_id), run->job.map.get_all_nodes(),
+                            make_frame(wire::RanksExitedT{}));
+  }
   vote_if_drained(*run);
 }
 
 void JobRunner::vote_if_drained(Run& run) {
-  if (run.phase != Phase::kDrained ||
+  if (run.phase != Phase::kDrained || stdio_relay_.has_unconsumed_output(run.job.id) ||
       tree_.reporter.get_acknowledged_sequence(Lane::kEvents) < run.last_event_sequence ||
       tree_.reporter.get_acknowledged_sequence(Lane::kOutput) < run.last_output_sequence) {
     return;

@@ -7,17 +7,25 @@
 #include "core/collectives/control_tree.hpp"
 #include "core/job/job_protocol.hpp"
 #include "core/job/rank_host.hpp"
+#include "core/job/stdio_relay.hpp"
 
 namespace banyan {
 
 class JobRunner : public RankEvents {
  public:
+  // Returns what the node lacks to run that many jobs and ranks at once, if anything.
+  using CapacityCheck =
+      std::function<std::optional<std::string>(size_t job_count, size_t rank_count)>;
+
   JobRunner(ControlTree& tree, JobTable& job_table, StatisticsSource get_statistics);
 
   // Must be called before the first frame is delivered.
   void set_rank_host(RankHost& host) { host_ = &host; }
   // `handler` runs before the first local rank of each job starts.
   void set_start_handler(std::function<void()> handler) { start_handler_ = std::move(handler); }
+  // The root keeps a job that fails the check waiting, unless it would be the node's only one.
+  void set_capacity_check(CapacityCheck check) { check_capacity_ = std::move(check); }
+  StdioRelay& get_stdio_relay() { return stdio_relay_; }
   void poll_ranks(JobId job_id, const IndexSet& ranks) { host_->poll_ranks(job_id, ranks); }
   // Ends the job whatever its failure policy. The root adds the host to `reason`.
   void abort_job(JobId job_id, int exit_status, std::string reason);
@@ -49,7 +57,8 @@ class JobRunner : public RankEvents {
     std::vector<Frame> reported_events;  // for a new root
     uint64_t last_event_sequence = 0;
     uint64_t last_output_sequence = 0;
-    uint64_t pause_sequence = 0;
+    std::set<uint64_t> signal_request_ids;
+    std::optional<int> end_signal_number;
     TimePoint span_start_time;
     wire::Statistics baseline;  // of a resident tree: the daemon's counters before the job
     Timer report_timer;
@@ -61,6 +70,7 @@ class JobRunner : public RankEvents {
   void add_announcement_handler(void (JobRunner::*handler)(Run&, const Message&));
   void handle_new_root();
   Run* find_run(JobId job_id);
+  bool refuse_if_full(const wire::JobSpecT& spec);
   void prepare_job(const wire::JobSpecT& spec);
   void start_job(Run& run, const wire::StartJobT& announcement);
   void signal_job(Run& run, const wire::SignalJobT& announcement);
@@ -69,7 +79,6 @@ class JobRunner : public RankEvents {
   void abort_unaware_ranks(Run& run);
   void end_job(Run& run, const wire::EndJobT& announcement);
   void remove_job(Run& run, const wire::RemoveJobT& announcement);
-  void pause_output(Run& run, const wire::PauseOutputT& announcement);
   void start_span(Run& run) const;
   // Reports the span if the job is traced, and starts the next.
   void end_span(Run& run, const char* name);
@@ -79,6 +88,8 @@ class JobRunner : public RankEvents {
   void report_failures(Run& run);
   void report_event(Run& run, const Frame& event);
   void vote_if_drained(Run& run);
+  void report_output(JobId job_id, const Frame& frame);
+  void handle_window_change(JobId job_id, bool is_full);
   void update_output_pause();
 
   ControlTree& tree_;
@@ -86,6 +97,8 @@ class JobRunner : public RankEvents {
   StatisticsSource get_statistics_;
   RankHost* host_ = nullptr;
   std::function<void()> start_handler_;
+  CapacityCheck check_capacity_;
+  StdioRelay stdio_relay_;
   std::map<JobId, Run> runs_;
   size_t output_window_bytes_;
   bool is_output_paused_ = false;

@@ -3,6 +3,7 @@
 #include <asio/posix/stream_descriptor.hpp>
 #include <csignal>
 
+#include "core/admission/root_directory.hpp"
 #include "core/node.hpp"
 #include "daemon/descriptor_watch.hpp"
 #include "daemon/entry_points.hpp"
@@ -11,7 +12,6 @@
 #include "daemon/ranks/input_front_end.hpp"
 #include "daemon/ranks/mpi_front_end.hpp"
 #include "daemon/ranks/process_rank_host.hpp"
-#include "daemon/root/root_directory.hpp"
 #include "daemon/session/rank_session_server.hpp"
 #include "daemon/tree_process.hpp"
 #include "net/network.hpp"
@@ -39,6 +39,13 @@ os::Watchdog::Options make_watchdog_options(const wire::TicketT& ticket) {
       ticket.options->spawn_method == wire::SpawnMethod::Ssh;
   return {.may_descend_from_daemon = do_parents_execute_starters && !ticket.is_parent_root,
           .may_execute_starters = do_parents_execute_starters && !ticket.is_leaf};
+}
+
+// A job needs as many descriptors of its own as a rank.
+std::optional<std::string> find_descriptor_shortage(size_t job_count, size_t rank_count) {
+  if (!os::check_descriptor_limit(job_count + rank_count)) return std::nullopt;
+  return fmt::format("the limit on open files (ulimit -Hn) is too low for {} jobs with {} ranks",
+                     job_count, rank_count);
 }
 
 class Daemon {
@@ -154,8 +161,10 @@ class Daemon {
     rank_host_->add_front_end(
         mpi_front_end_.emplace(process_.context, *node_, table->count_machine_nodes(self),
                                process_.bootstrap->get_network().is_loopback_only()));
-    rank_host_->add_front_end(input_front_end_.emplace(process_.context, *process_.mesh));
+    rank_host_->add_front_end(
+        input_front_end_.emplace(process_.context, node_->job_runner.get_stdio_relay()));
     node_->job_runner.set_rank_host(*rank_host_);
+    node_->job_runner.set_capacity_check(&find_descriptor_shortage);
     node_->job_runner.set_start_handler([this] {
       if (lease_.shorten_first_lease(process_.scheduler.get_time())) process_.monitor.end_startup();
     });

@@ -5,7 +5,6 @@
 #include <deque>
 
 #include "os/io/io.hpp"
-#include "wire/launcher_generated.h"
 
 namespace banyan {
 
@@ -14,15 +13,14 @@ struct InputFrontEnd::InputPipe {
   std::deque<Bytes> chunks;  // the first is being written; an empty one is the end of the input
 };
 
-InputFrontEnd::InputFrontEnd(asio::io_context& context, Mesh& mesh)
-    : context_(context), mesh_(mesh) {
-  mesh.get_dispatcher().add_handler<wire::RankInput>(
-      [this](const Sender&, const wire::RankInput& input, const Frame& frame) {
-        const auto entry = pipes_.find(input.job_id());
-        if (entry == pipes_.end()) return;
-        entry->second->chunks.push_back(Bytes::copy_from(frame.payload.get_span()));
-        if (entry->second->chunks.size() == 1) write_next_chunk(entry->first, entry->second);
-      });
+InputFrontEnd::InputFrontEnd(asio::io_context& context, StdioRelay& relay)
+    : context_(context), relay_(relay) {
+  relay.set_input_handler([this](JobId job_id, const Bytes& data) {
+    const auto entry = pipes_.find(job_id);
+    if (entry == pipes_.end()) return;
+    entry->second->chunks.push_back(Bytes::copy_from(data.get_span()));
+    if (entry->second->chunks.size() == 1) write_next_chunk(job_id, entry->second);
+  });
 }
 
 void InputFrontEnd::attach_rank(const Job& job, Rank rank, RankInheritance& inheritance) {
@@ -45,8 +43,7 @@ void InputFrontEnd::write_next_chunk(JobId job_id, const std::shared_ptr<InputPi
   }
   const std::function on_written = [this, job_id, pipe](std::error_code error, size_t size) {
     if (error) return;
-    mesh_.send_frame(kRootNode, Channel::kMessage,
-                     make_frame(wire::InputConsumedT{.job_id = job_id, .size_bytes = size}));
+    relay_.report_input_consumed(job_id, size);
     pipe->chunks.pop_front();
     if (!pipe->chunks.empty()) write_next_chunk(job_id, pipe);
   };

@@ -6,14 +6,14 @@
 #include <map>
 #include <memory>
 
-#include "core/mesh/mesh.hpp"
+#include "core/job/stdio_relay.hpp"
 #include "daemon/ranks/rank_front_end.hpp"
 
 namespace banyan {
 
 class InputFrontEnd : public RankFrontEnd {
  public:
-  InputFrontEnd(asio::io_context& context, Mesh& mesh);
+  InputFrontEnd(asio::io_context& context, StdioRelay& relay);
 
   void attach_rank(const Job& job, Rank rank, RankInheritance& inheritance) override;
   void detach_rank(JobId job_id, Rank rank) override;
@@ -24,7 +24,7 @@ class InputFrontEnd : public RankFrontEnd {
   void write_next_chunk(JobId job_id, const std::shared_ptr<InputPipe>& pipe);
 
   asio::io_context& context_;
-  Mesh& mesh_;
+  StdioRelay& relay_;
   std::map<JobId, std::shared_ptr<InputPipe>> pipes_;
 };
 

@@ -1,13 +1,13 @@
 #include <fmt/format.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 
 #include <asio/ip/host_name.hpp>
 #include <csignal>
 
-#include "core/root.hpp"
+#include "core/admission/client_service.hpp"
 #include "daemon/descriptor_watch.hpp"
 #include "daemon/entry_points.hpp"
-#include "daemon/root/client_service.hpp"
 #include "daemon/root/status_server.hpp"
 #include "daemon/tree_process.hpp"
 #include "net/local/frame_stream.hpp"
@@ -32,6 +32,15 @@ constexpr std::chrono::seconds kFinishedRootTimeout{8};
 // Callable from any thread. A root that has lost its quorum or been replaced has nothing to add.
 [[noreturn]] void exit_as_deposed() { ::_exit(kLaunchFailureStatus); }
 
+int64_t get_wall_time_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
+
+// The other descriptors are for the nodes, and for clients that have just arrived.
+size_t get_max_client_count() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur / 3;
+}
+
 // Serves one launcher: forms the tree that it specifies, and then runs its jobs. In a resident tree
 // the launcher leaves once the tree has formed, and the ClientService takes the jobs.
 class RootProcess {
@@ -48,16 +57,16 @@ class RootProcess {
     process_.scheduler.schedule_task(tree.options->is_resident ? Duration() : kStatusServerDelay,
                                      [this] { start_status_server(); });
     requests_.add_handler<wire::DetachTree>([this](const wire::DetachTree&) { detach_launcher(); });
-    requests_.add_handler<wire::JobSpecT>([this](const wire::JobSpecT& spec) { add_job(spec); });
+    requests_.add_handler<wire::JobSpecT>(
+        [this](const wire::JobSpecT& spec) { queue_.add_job(kColdSubmissionId, spec); });
     requests_.add_handler<wire::AbortJobT>(
-        [this](const wire::AbortJobT& request) { abort_job(request); });
+        [this](const wire::AbortJobT& request) { queue_.abort_job(request); });
     requests_.add_handler<wire::RankInput>(
         [this](const wire::RankInput& input, const Frame& frame) {
-          if (root_) root_->jobs.send_input(input.job_id(), frame);
+          queue_.send_input(input.job_id(), frame);
         });
-    requests_.add_handler<wire::SignalJobT>([this](const wire::SignalJobT& request) {
-      if (root_) root_->jobs.signal_job(request);
-    });
+    requests_.add_handler<wire::SignalJobT>(
+        [this](const wire::SignalJobT& request) { queue_.signal_job(request); });
     start_tree(tree, std::move(node_sockets));
   }
 
@@ -90,14 +99,17 @@ class RootProcess {
   }
 
  private:
-  // A job that was submitted before the commit.
-  struct WaitingJob {
-    WaitingJob(wire::JobSpecT spec, Scheduler& scheduler)
-        : spec(std::move(spec)), time_limit_timer(scheduler) {}
+  // The jobs of a cold launch.
+  static constexpr SubmissionId kColdSubmissionId = 1;
 
-    wire::JobSpecT spec;
-    Timer time_limit_timer;
-  };
+  JobQueue::Ports make_queue_ports() {
+    return {.send_to_submitter = std::bind_front(&RootProcess::send_to_submitter, this),
+            .get_wall_time_ms = &get_wall_time_ms,
+            .can_start_job =
+                [this](SubmissionId id) { return !clients_ || clients_->can_start_job(id); },
+            .is_output_pending =
+                [this](SubmissionId id) { return clients_ && clients_->is_output_pending(id); }};
+  }
 
   void start_status_server() {
     status_server_.emplace(process_.context, std::bind_front(&RootProcess::collect_status, this));
@@ -124,7 +136,10 @@ class RootProcess {
     for (size_t index = 0; index < spec.slot_counts.size(); ++index) {
       host_slot_counts_[spec.hosts.at(index)] = spec.slot_counts[index];
     }
-    launch_timeout_ = std::chrono::milliseconds(spec.launch_timeout_ms);
+    if (!is_resident_) {
+      queue_.open_submission(
+          {.submission_id = kColdSubmissionId, .launch_timeout_ms = spec.launch_timeout_ms});
+    }
     try {
       process_.bootstrap.emplace(
           process_.context, process_.monitor.get_context(), spec, std::move(node_sockets),
@@ -144,7 +159,7 @@ class RootProcess {
   void fail_launch(const std::string& reason) {
     launch_failure_ = reason;
     if (is_resident_) launcher_->send_frame(make_frame(wire::TreeFailedT{.reason = reason}));
-    release_waiting_jobs();
+    queue_.fail_cold_tree(reason);
   }
 
   // A resident root's shortage comes from its clients, and ends when some of them leave.
@@ -156,10 +171,8 @@ class RootProcess {
     }
     if (is_resident_) return;
     if (is_final) throw std::runtime_error(cause);
-    std::vector<JobId> job_ids;
-    for (const auto& [job_id, job] : root_->job_table.get_jobs()) job_ids.push_back(job_id);
-    for (const JobId job_id : job_ids) {
-      abort_job({.job_id = job_id, .exit_status = kLaunchFailureStatus, .reason = reason});
+    for (const JobId job_id : queue_.get_unfinished_jobs()) {
+      queue_.abort_job({.job_id = job_id, .exit_status = kLaunchFailureStatus, .reason = reason});
     }
   }
 
@@ -171,13 +184,12 @@ class RootProcess {
     process_.mesh->set_fenced_out_handler(&exit_as_deposed);
     root_.emplace(
         *process_.mesh,
-        JobCoordinator::Ports{
-            .send_to_launcher = std::bind_front(&RootProcess::send_to_launcher, this),
-            .get_host_name = std::bind_front(&RootProcess::get_host_name, this),
-            .get_suspects = [this] { return process_.monitor.get_suspects(); },
-            .on_job_prepared = [this] { process_.monitor.end_startup(); },
-            .get_statistics = [this] { return process_.get_statistics(root_->messenger); },
-            .get_silent_nodes = [this] { return process_.monitor.get_silent_nodes(); }},
+        queue_.add_coordinator_ports(
+            {.get_host_name = std::bind_front(&RootProcess::get_host_name, this),
+             .get_suspects = [this] { return process_.monitor.get_suspects(); },
+             .on_job_prepared = [this] { process_.monitor.end_startup(); },
+             .get_statistics = [this] { return process_.get_statistics(root_->messenger); },
+             .get_silent_nodes = [this] { return process_.monitor.get_silent_nodes(); }}),
         Shutdown::Callbacks{.on_stopping = [this] { process_.stop_failure_detection(); },
                             .on_stopped =
                                 [this] {
@@ -189,9 +201,13 @@ class RootProcess {
   void join_tree(const std::shared_ptr<const NodeTable>& table) {
     create_root(table, std::nullopt);
     process_.scheduler.schedule_task(kFirstLease / 2, [this] { process_.monitor.end_startup(); });
-    root_->jobs.report_phase(0, "tree_committed");
-    release_waiting_jobs();
-    if (is_resident_) start_resident_tree(*table);
+    if (is_resident_) {
+      start_resident_tree(*table);
+      return;
+    }
+    launcher_->send_frame(make_frame(wire::PhaseEndedT{.name = "tree_committed"}));
+    queue_.start_cold_tree(*root_,
+                           std::bind_front(&Bootstrap::translate_map, &*process_.bootstrap));
   }
 
   void start_resident_tree(const NodeTable& table) {
@@ -199,7 +215,7 @@ class RootProcess {
     for (const std::string& host : description.hosts) {
       description.slot_counts.push_back(host_slot_counts_[host]);
     }
-    TreeRecords(root_->control_tree.records).save_description(description);
+    ClientService::save_description(*root_, description);
     create_client_service(table.get_entry(kRootNode).incarnation);
     clients_->accept_clients();
     const Frame started = make_frame(wire::TreeStartedT{.key = process_.bootstrap->get_key()},
@@ -217,9 +233,11 @@ class RootProcess {
           return process_.bootstrap->get_network().get_transport(net::Service::kClient);
         });
     client_transport_->enable_incoming_links(incarnation);
-    clients_.emplace(*client_transport_, *root_,
-                     std::bind_front(&RootProcess::collect_status, this),
-                     std::bind_front(&Monitor::set_takeover_policy, &process_.monitor));
+    clients_.emplace(
+        *client_transport_, *root_, queue_,
+        ClientService::Ports{.collect_status = std::bind_front(&RootProcess::collect_status, this),
+                             .root_host = asio::ip::host_name(),
+                             .max_link_count = get_max_client_count()});
   }
 
   void detach_launcher() {
@@ -249,7 +267,7 @@ class RootProcess {
       status.root_pid = ::getpid();
       status.launcher_pid = is_resident_ ? 0 : ::getppid();
       if (has_host_names()) status.hosts = get_host_names();
-      if (clients_) clients_->complete_status(status);
+      queue_.complete_status(status);
       completion(std::move(status));
     };
     if (has_host_names()) {
@@ -260,20 +278,18 @@ class RootProcess {
     if (process_.bootstrap && !launch_failure_) {
       status.launch_progress = process_.bootstrap->describe_progress();
     }
-    for (const auto& [job_id, job] : waiting_jobs_) {
-      status.jobs.push_back(make_job_status(job.spec, "launching"));
-    }
     complete_status(std::move(status));
   }
 
-  void send_to_launcher(JobId job_id, const Frame& frame) {
+  void send_to_submitter(SubmissionId submission_id, JobId job_id, const Frame& frame) {
     if (clients_) {
-      clients_->route_job_frame(job_id, frame);
+      clients_->route_job_frame(submission_id, job_id, frame);
       return;
     }
+    launcher_->send_frame(frame);
+    if (!root_) return;
     if (frame.type == kFrameType<wire::JobFinished>) ++finished_job_count_;
     renew_kill_timeout();
-    launcher_->send_frame(frame);
     if (launcher_->get_queued_bytes() > kMaxQueuedOutputBytes) root_->jobs.set_output_paused(true);
   }
 
@@ -292,50 +308,6 @@ class RootProcess {
     if (has_finished_all_jobs()) stop_tree();
   }
 
-  void add_job(const wire::JobSpecT& spec) {
-    WaitingJob& job =
-        waiting_jobs_.try_emplace(spec.job_id, spec, process_.scheduler).first->second;
-    if (spec.time_limit_ms != 0) {
-      job.time_limit_timer.start(
-          std::chrono::milliseconds(spec.time_limit_ms), [this, job_id = spec.job_id] {
-            abort_job(
-                {.job_id = job_id, .exit_status = kTimeLimitStatus, .reason = kTimeLimitReason});
-          });
-    }
-    release_waiting_jobs();
-  }
-
-  // Once the tree is committed or has failed, submits or fails the waiting jobs.
-  void release_waiting_jobs() {
-    while (launch_failure_ && !waiting_jobs_.empty()) {
-      abort_job({.job_id = waiting_jobs_.begin()->first,
-                 .exit_status = kLaunchFailureStatus,
-                 .reason = *launch_failure_});
-    }
-    if (!root_) return;
-    const auto elapsed = process_.scheduler.get_time() - start_time_;
-    for (auto& [job_id, job] : std::exchange(waiting_jobs_, {})) {
-      if (auto failure = process_.bootstrap->translate_map(job.spec.map)) {
-        send_to_launcher(job_id, make_frame(wire::JobFinishedT{.job_id = job_id,
-                                                               .exit_status = kLaunchFailureStatus,
-                                                               .reason = std::move(*failure)}));
-        continue;
-      }
-      reduce_time_limit(job.spec, elapsed);
-      root_->jobs.submit_job(job.spec, launch_timeout_ - elapsed);
-    }
-  }
-
-  void abort_job(const wire::AbortJobT& request) {
-    if (root_) {
-      root_->jobs.abort_job(request);
-      return;
-    }
-    if (waiting_jobs_.erase(request.job_id) == 0) return;
-    launcher_->send_frame(make_frame(wire::JobFinishedT{
-        .job_id = request.job_id, .exit_status = request.exit_status, .reason = request.reason}));
-  }
-
   void stop_tree() {
     if (root_) {
       root_->shutdown.stop_subtree();
@@ -350,10 +322,8 @@ class RootProcess {
       process_.scheduler, std::bind_front(&RootProcess::handle_descriptor_shortage, this)};
   std::optional<net::FrameStream> launcher_;
   Dispatcher<> requests_;
-  TimePoint start_time_ = process_.scheduler.get_time();
-  Duration launch_timeout_{};
   std::optional<std::string> launch_failure_;
-  std::map<JobId, WaitingJob> waiting_jobs_;
+  JobQueue queue_{process_.scheduler, make_queue_ports()};
   uint32_t job_count_ = 0;
   uint32_t finished_job_count_ = 0;  // after the commit
   bool is_resident_ = false;

@@ -91,7 +91,7 @@ void LocalLinkTransport::handle_frame(LinkId link, const Frame& frame) {
 
 void LocalLinkTransport::handle_closed(LinkId link) {
   if (links_.extract(link).mapped().is_authenticated) {
-    handler_->on_link_closed(link, CloseReason::kReset, "the peer closed the connection");
+    handler_->on_link_closed(link, CloseReason::kRefused, "the peer closed the connection");
   }
 }
 

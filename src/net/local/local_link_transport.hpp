@@ -14,7 +14,8 @@
 
 namespace banyan::net {
 
-// It never calls on_link_connected for a local link.
+// It never calls on_link_connected for a local link. No network can break one, so it closes with
+// kRefused.
 class LocalLinkTransport final : public Transport {
  public:
   // get_remote_transport runs once, when that transport is first needed.

@@ -1,0 +1,255 @@
+// The part of ClientService that handles links, and the requests that need no submission.
+#include "core/admission/client_service.hpp"
+
+#include <csignal>
+
+#include "core/admission/client_timing.hpp"
+#include "core/base/event_log.hpp"
+
+namespace banyan {
+namespace {
+
+constexpr const char* kDescriptionKey = "description";
+constexpr const char* kStopReason = "the tree was stopped";
+// Bounds what is queued for a stopped client.
+constexpr uint32_t kMaxUnansweredHeartbeatCount = 4096;
+constexpr size_t kMaxJobsPerList = 256;
+
+wire::TreeDescriptionT load_description(const RecordStore& records) {
+  const Frame* frame = records.find_record(kDescriptionKey);
+  auto description = unpack_header<wire::TreeDescriptionT>(frame == nullptr ? Frame{} : *frame);
+  if (!description) throw std::runtime_error("the root was lost before the tree had started");
+  return std::move(*description);
+}
+
+}  // namespace
+
+void ClientService::save_description(Root& root, const wire::TreeDescriptionT& description) {
+  root.control_tree.records.set_record(kDescriptionKey, make_frame(description));
+}
+
+ClientService::ClientService(Transport& transport, Root& root, JobQueue& queue, Ports ports)
+    : transport_(transport),
+      root_(root),
+      queue_(queue),
+      ports_(std::move(ports)),
+      description_(load_description(root.control_tree.records)),
+      heartbeat_timer_(root.control_tree.mesh.get_scheduler()),
+      dismissal_timer_(root.control_tree.mesh.get_scheduler()),
+      stop_timer_(root.control_tree.mesh.get_scheduler()) {
+  description_.root_host = ports_.root_host;
+  queue.attach_resident_tree(root, description_.slot_counts);
+  for (const auto& [submission_id, submission] : queue.get_ledger().get_submissions()) {
+    if (submission.get_options().is_detached ||
+        (submission.entry.is_released && submission.unfinished_count == 0)) {
+      continue;
+    }
+    sessions_[submission_id] = {
+        .max_absence_count = client_timing::kSearchTimeout / client_timing::kHeartbeatInterval,
+        .absence_cause = "it did not connect to the new root"};
+  }
+  add_job_handlers();
+  add_tree_handlers();
+}
+
+void ClientService::add_job_handlers() {
+  requests_.add_handler<wire::SubmitOptionsT>(std::bind_front(&ClientService::open_session, this));
+  requests_.add_handler<wire::JobSpecT>([this](LinkId link, const wire::JobSpecT& spec) {
+    submit_job(link, spec);
+    if (!is_stopping_) return;
+    queue_.abort_job(
+        {.job_id = spec.job_id, .exit_status = kLaunchFailureStatus, .reason = kStopReason});
+  });
+  requests_.add_handler<wire::OutputReceiptT>(
+      std::bind_front(&ClientService::consume_output, this));
+  requests_.add_handler<wire::WatchJob>(
+      [this](LinkId link, const wire::WatchJob& request) { watch_job(link, request.job_id()); });
+  requests_.add_handler<wire::ReleaseResultsT>(
+      [this](LinkId, const wire::ReleaseResultsT& request) {
+        for (const JobId job_id : request.job_ids) queue_.get_ledger().release_result(job_id);
+      });
+  requests_.add_handler<wire::AbortJobT>([this](LinkId link, const wire::AbortJobT& request) {
+    abort_job(clients_.at(link).submission_id, request);
+  });
+  requests_.add_handler<wire::SignalJobT>(
+      [this](LinkId, const wire::SignalJobT& request) { queue_.signal_job(request); });
+  requests_.add_handler<wire::RankInput>(
+      [this](LinkId, const wire::RankInput& input, const Frame& frame) {
+        queue_.send_input(input.job_id(), frame);
+      });
+}
+
+void ClientService::add_tree_handlers() {
+  requests_.add_handler<wire::ClientHello>([this](LinkId link, const wire::ClientHello&) {
+    const View& view = root_.control_tree.mesh.get_view();
+    description_.term = view.get_term();
+    description_.dead_nodes = view.dead_nodes.to_wire();
+    description_.drained_nodes = queue_.get_drained_nodes().to_wire();
+    send_frame(link, make_frame(description_));
+  });
+  requests_.add_handler<wire::ClientHeartbeat>([](LinkId, const wire::ClientHeartbeat&) {});
+  requests_.add_handler<wire::CommitRequest>([this](LinkId link,
+                                                    const wire::CommitRequest& request) {
+    root_.control_tree.announcer.run_after_commit([this, link, count = request.request_count()] {
+      if (!clients_.contains(link)) return;
+      send_frame(link, make_frame(wire::RequestsCommittedT{.request_count = count}));
+      clients_.at(link).is_waiting = true;
+      dismissal_timer_.start_unless_pending({}, [this] { dismiss_surplus_clients(); });
+    });
+  });
+  requests_.add_handler<wire::StatusRequest>([this](LinkId link, const wire::StatusRequest&) {
+    ports_.collect_status(
+        [this, link](const wire::TreeStatusT& status) { send_frame(link, make_frame(status)); });
+  });
+  requests_.add_handler<wire::ListJobs>(
+      [this](LinkId link, const wire::ListJobs&) { send_job_list(link); });
+  requests_.add_handler<wire::LogRequest>([this](LinkId link, const wire::LogRequest&) {
+    ports_.read_event_log([this, link](const std::string& content) {
+      send_frame(link, make_frame(wire::LogContentT{}, Bytes::copy_from(as_byte_span(content))));
+    });
+  });
+  requests_.add_handler<wire::DrainNodesT>([this](LinkId, const wire::DrainNodesT& request) {
+    queue_.set_nodes_drained(IndexSet::from_wire(request.nodes), request.is_drained);
+  });
+  requests_.add_handler<wire::StopRequest>([this](LinkId, const wire::StopRequest&) {
+    if (!std::exchange(is_stopping_, true)) {
+      log_event(root_.control_tree.mesh.get_scheduler(), "tree_stopping", {}, "banyan stop");
+      queue_.stop_admission();
+    }
+    for (const JobId job_id : queue_.get_unfinished_jobs()) {
+      abort_job(
+          /*requester=*/0,
+          {.job_id = job_id, .exit_status = kSignalStatusBase + SIGTERM, .reason = kStopReason});
+    }
+    stop_tree_if_idle();
+  });
+}
+
+void ClientService::accept_clients() {
+  transport_.set_handler(this);
+  queue_.start_admission();
+  send_heartbeats();
+}
+
+void ClientService::on_frame(LinkId link, const Frame& frame) {
+  Client& client = clients_[link];
+  if (client.is_dismissed) return;
+  client.unanswered_heartbeat_count = 0;
+  if (!requests_.dispatch_frame(link, frame)) close_link(link, "malformed request");
+}
+
+void ClientService::close_link(LinkId link, const std::string& detail) {
+  transport_.close_link(link);
+  on_link_closed(link, CloseReason::kReset, detail);
+}
+
+void ClientService::on_link_closed(LinkId link, CloseReason reason, const std::string& detail) {
+  auto entry = clients_.extract(link);
+  if (!entry) return;
+  Client& client = entry.mapped();
+  for (const JobId job_id : client.watched_jobs) {
+    const auto watchers = watchers_.find(job_id);
+    if (watchers == watchers_.end()) continue;
+    watchers->second.erase(link);
+    if (watchers->second.empty()) watchers_.erase(watchers);
+  }
+  const SubmissionId submission_id = client.submission_id;
+  unlink_session(client, client_timing::kReconnectTimeout / client_timing::kHeartbeatInterval,
+                 detail);
+  if (reason == CloseReason::kRefused && sessions_.contains(submission_id)) {
+    end_session(submission_id);
+  }
+}
+
+void ClientService::send_frame(LinkId link, const Frame& frame) {
+  if (clients_.contains(link)) transport_.send_frame(link, frame);
+}
+
+// A client must not learn of a start or a result that the next root would not know of.
+void ClientService::send_after_commit(LinkId link, const Frame& frame) {
+  root_.control_tree.announcer.run_after_commit([this, link, frame] { send_frame(link, frame); });
+}
+
+void ClientService::send_heartbeats() {
+  const Frame heartbeat = make_frame(wire::RootHeartbeatT{});
+  for (auto entry = clients_.begin(); entry != clients_.end();) {
+    auto& [link, client] = *entry++;
+    if (client.is_dismissed && client.unanswered_heartbeat_count != 0) {
+      close_link(LinkId{link}, "it was told to poll");
+    } else if (client.unanswered_heartbeat_count < kMaxUnansweredHeartbeatCount) {
+      ++client.unanswered_heartbeat_count;
+      transport_.send_frame(link, heartbeat);
+    }
+  }
+  check_sessions();
+  heartbeat_timer_.start(client_timing::kHeartbeatInterval, [this] { send_heartbeats(); });
+}
+
+void ClientService::route_job_frame(SubmissionId submission_id, JobId job_id, const Frame& frame) {
+  const bool is_result = frame.type == kFrameType<wire::JobFinished>;
+  const auto session = sessions_.find(submission_id);
+  if (session != sessions_.end() && session->second.link != 0) {
+    const LinkId link = session->second.link;
+    if (frame.type == kFrameType<wire::RankOutput>) ++clients_.at(link).sent_output_count;
+    if (is_result || session->second.is_detached) {
+      send_after_commit(link, frame);
+    } else {
+      // A slice would keep a receive buffer, with other jobs' output, for a stalled launcher.
+      send_frame(link, copy_frame(frame));
+    }
+  }
+  if (!is_result) return;
+  if (const auto watchers = watchers_.extract(job_id)) {
+    for (const LinkId link : watchers.mapped()) send_after_commit(link, frame);
+  }
+  stop_tree_if_idle();
+}
+
+void ClientService::watch_job(LinkId link, JobId job_id) {
+  const wire::JobEntryT* job = queue_.get_ledger().find_job(job_id);
+  if (job == nullptr) {
+    send_frame(link, make_frame(wire::UnknownJobT{.job_id = job_id}));
+  } else if (job->spec) {
+    watchers_[job_id].insert(link);
+    clients_.at(link).watched_jobs.insert(job_id);
+  } else {
+    send_after_commit(link, make_frame(*job->result));
+  }
+}
+
+void ClientService::send_job_list(LinkId link) {
+  std::map<uint64_t, const wire::JobEntryT*> jobs_by_order;
+  for (const auto& [job_id, job] : queue_.get_ledger().get_jobs()) jobs_by_order[job.order] = &job;
+  wire::JobListT list;
+  for (const auto& [order, job] : jobs_by_order) {
+    list.jobs.push_back(queue_.summarize_job(*job));
+    if (list.jobs.size() == kMaxJobsPerList) {
+      send_after_commit(link, make_frame(std::exchange(list, {})));
+    }
+  }
+  list.is_last = true;
+  send_after_commit(link, make_frame(list));
+}
+
+void ClientService::abort_job(SubmissionId requester, wire::AbortJobT request) {
+  const wire::JobEntryT* job = queue_.get_ledger().find_job(request.job_id);
+  if (job == nullptr) return;
+  const auto session = sessions_.find(job->submission_id);
+  if (session != sessions_.end() && requester != job->submission_id) {
+    session->second.killed_jobs.insert(request.job_id);
+  }
+  queue_.abort_job(std::move(request));
+}
+
+void ClientService::stop_tree_if_idle() {
+  if (is_stopping_ && queue_.is_idle()) {
+    root_.control_tree.announcer.run_after_commit(
+        [this] { stop_timer_.start({}, [this] { root_.shutdown.stop_subtree(); }); });
+  }
+}
+
+void ClientService::report_tree_stopped() {
+  for (const auto& [link, client] : clients_) send_frame(link, make_frame(wire::TreeStoppedT{}));
+}
+
+}  // namespace banyan

@@ -1,0 +1,113 @@
+// The root's side of wire/resident.fbs: it serves the clients of a resident tree.
+//
+//   ClientHello, TreeDescription          on every link
+//   SubmitOptions, JobSpec...             opens a submission, or resumes it on a new link or root
+//   CommitRequest, RequestsCommitted      until then the client repeats its requests on each link
+//   RankOutput, OutputReceipt             nodes keep output until the launcher has consumed it
+//   JobFinished                           after its commit
+//
+// Every request is idempotent. Detached jobs need no client. Attached ones start only while their
+// launcher is connected, and are killed if it has exited or does not reconnect in time.
+//
+// Above a limit on links, clients that only wait are told to poll. They keep their places.
+#pragma once
+
+#include <set>
+
+#include "core/admission/job_queue.hpp"
+#include "core/base/transport.hpp"
+
+namespace banyan {
+
+class ClientService : private LinkHandler {
+ public:
+  struct Ports {
+    StatusSource collect_status;
+    std::function<void(std::function<void(const std::string&)>)> read_event_log;
+    std::string root_host;
+    size_t max_link_count = SIZE_MAX;
+  };
+
+  // Keeps the tree's description for the ClientService of this root and of later ones.
+  static void save_description(Root& root, const wire::TreeDescriptionT& description);
+
+  // Attaches `queue` to `root`. On a new root, construct it before the runs are restored.
+  ClientService(Transport& transport, Root& root, JobQueue& queue, Ports ports);
+
+  // On a new root, call this once the runs are restored.
+  void accept_clients();
+  const std::string& get_host_name(NodeIndex node) const { return description_.hosts.at(node); }
+  // Call when the daemons have stopped.
+  void report_tree_stopped();
+
+  // For JobQueue::Ports.
+  void route_job_frame(SubmissionId submission_id, JobId job_id, const Frame& frame);
+  bool can_start_job(SubmissionId submission_id) const;
+  bool is_output_pending(SubmissionId submission_id) const;
+
+ private:
+  struct Client {
+    SubmissionId submission_id = 0;
+    std::set<JobId> watched_jobs;
+    bool is_waiting = false;    // its requests are committed
+    bool is_dismissed = false;  // it has been told to poll
+    uint32_t unanswered_heartbeat_count = 0;
+    uint64_t sent_output_count = 0;
+    uint64_t consumed_output_count = 0;
+  };
+  // A submission and its submitter. Times are counted in heartbeats, so that a pause of the root
+  // expires none.
+  struct Session {
+    bool is_detached = false;
+    LinkId link = 0;  // 0: none
+    uint32_t absence_count = 0;
+    uint32_t max_absence_count = 0;
+    std::string absence_cause;
+    bool is_abandoned = false;
+    // Other clients have ended these jobs, which must not wait for a stalled launcher.
+    std::set<JobId> killed_jobs;
+    uint32_t stall_count = 0;
+  };
+
+  void on_link_connected(LinkId /*link*/) override {}
+  void on_frame(LinkId link, const Frame& frame) override;
+  void on_link_closed(LinkId link, CloseReason reason, const std::string& detail) override;
+
+  void add_job_handlers();
+  void add_tree_handlers();
+  void send_frame(LinkId link, const Frame& frame);
+  void send_after_commit(LinkId link, const Frame& frame);
+  void send_heartbeats();
+  void close_link(LinkId link, const std::string& detail);
+  void send_job_list(LinkId link);
+  void watch_job(LinkId link, JobId job_id);
+  void abort_job(SubmissionId requester, wire::AbortJobT request);
+  void stop_tree_if_idle();
+
+  void open_session(LinkId link, const wire::SubmitOptionsT& options);
+  void resume_jobs(LinkId link, SubmissionId submission_id);
+  void submit_job(LinkId link, const wire::JobSpecT& spec);
+  void consume_output(LinkId link, const wire::OutputReceiptT& receipt);
+  void unlink_session(Client& client, uint32_t max_absence_count, const std::string& cause);
+  void end_session(SubmissionId submission_id);
+  void abandon_jobs(SubmissionId submission_id);
+  void check_sessions();
+  void dismiss_surplus_clients();
+  std::optional<uint64_t> find_waiting_order(const Client& client) const;
+
+  Transport& transport_;
+  Root& root_;
+  JobQueue& queue_;
+  Ports ports_;
+  wire::TreeDescriptionT description_;
+  Dispatcher<LinkId> requests_;
+  std::map<LinkId, Client> clients_;
+  std::map<SubmissionId, Session> sessions_;
+  std::map<JobId, std::set<LinkId>> watchers_;
+  bool is_stopping_ = false;
+  Timer heartbeat_timer_;
+  Timer dismissal_timer_;
+  Timer stop_timer_;
+};
+
+}  // namespace banyan

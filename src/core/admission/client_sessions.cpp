@@ -1,0 +1,174 @@
+// The part of ClientService that follows each submitter across links and roots.
+#include <csignal>
+
+#include "core/admission/client_service.hpp"
+#include "core/admission/client_timing.hpp"
+
+namespace banyan {
+namespace {
+
+using client_timing::kHeartbeatInterval;
+
+// A killed job's output is discarded once its launcher has consumed none for this many heartbeats.
+constexpr uint32_t kMaxStallCount = 2;
+
+}  // namespace
+
+void ClientService::open_session(LinkId link, const wire::SubmitOptionsT& options) {
+  const SubmissionId submission_id = options.submission_id;
+  if (submission_id == 0 || clients_.at(link).submission_id != 0) return;
+  if (const auto entry = sessions_.find(submission_id);
+      entry != sessions_.end() && entry->second.link != 0) {
+    close_link(LinkId{entry->second.link}, "it has reconnected");
+  }
+  if (auto refusal = queue_.open_submission(options)) {
+    send_frame(link, make_frame(wire::SubmissionRefusedT{.reason = std::move(*refusal)}));
+    return;
+  }
+  clients_.at(link).submission_id = submission_id;
+  Session& session = sessions_[submission_id];
+  session.is_detached = options.is_detached;
+  session.link = link;
+  resume_jobs(link, submission_id);
+  queue_.schedule_admission();
+}
+
+// Repeats what an earlier link may have lost.
+void ClientService::resume_jobs(LinkId link, SubmissionId submission_id) {
+  for (const JobId job_id : queue_.get_ledger().find_submission(submission_id)->job_ids) {
+    const wire::JobEntryT& job = *queue_.get_ledger().find_job(job_id);
+    if (!job.spec) send_after_commit(link, make_frame(*job.result));
+    const auto run_id = queue_.find_run_id(job_id);
+    if (!run_id) continue;
+    root_.jobs.resend_output(*run_id);
+    if (root_.jobs.get_phase_name(*run_id) == "running")
+      root_.jobs.report_phase(*run_id, "started");
+  }
+}
+
+void ClientService::submit_job(LinkId link, const wire::JobSpecT& spec) {
+  const SubmissionId submission_id = clients_.at(link).submission_id;
+  if (submission_id == 0) return;
+  queue_.add_job(submission_id, spec);
+  if (sessions_.at(submission_id).is_abandoned) {
+    queue_.abort_job({.job_id = spec.job_id,
+                      .exit_status = kLaunchFailureStatus,
+                      .reason = "the launcher reconnected too late"});
+  }
+}
+
+void ClientService::consume_output(LinkId link, const wire::OutputReceiptT& receipt) {
+  Client& client = clients_.at(link);
+  if (client.submission_id == 0) return;
+  client.consumed_output_count = receipt.frame_count;
+  sessions_.at(client.submission_id).stall_count = 0;
+  root_.jobs.acknowledge_output(receipt.positions);
+}
+
+bool ClientService::is_output_pending(SubmissionId submission_id) const {
+  const auto entry = sessions_.find(submission_id);
+  if (entry == sessions_.end() || entry->second.is_detached) return false;
+  if (entry->second.link == 0) return true;
+  const Client& client = clients_.at(entry->second.link);
+  return client.consumed_output_count < client.sent_output_count;
+}
+
+bool ClientService::can_start_job(SubmissionId submission_id) const {
+  if (queue_.get_ledger().find_submission(submission_id)->get_options().is_detached) return true;
+  const auto session = sessions_.find(submission_id);
+  if (session == sessions_.end() || session->second.link == 0 || session->second.is_abandoned) {
+    return false;
+  }
+  // A launcher with a running job needs its link.
+  const auto needs_link = [this](const auto& entry) {
+    return !entry.second.is_detached && queue_.has_running_job(entry.first);
+  };
+  return sessions_.size() <= ports_.max_link_count || needs_link(*session) ||
+         std::cmp_less(std::ranges::count_if(sessions_, needs_link), ports_.max_link_count);
+}
+
+void ClientService::unlink_session(Client& client, uint32_t max_absence_count,
+                                   const std::string& cause) {
+  const auto entry = sessions_.find(std::exchange(client.submission_id, 0));
+  if (entry == sessions_.end()) return;
+  queue_.close_submission(entry->first);
+  Session& session = entry->second;
+  if (session.is_detached) {
+    sessions_.erase(entry);
+    return;
+  }
+  session.link = 0;
+  session.absence_count = 0;
+  session.max_absence_count = max_absence_count;
+  session.absence_cause = cause;
+}
+
+void ClientService::abandon_jobs(SubmissionId submission_id) {
+  Session& session = sessions_.at(submission_id);
+  const JobLedger::Submission* submission = queue_.get_ledger().find_submission(submission_id);
+  if (std::exchange(session.is_abandoned, true) || submission == nullptr) return;
+  for (const JobId job_id : submission->job_ids) {
+    queue_.discard_output(job_id);
+    queue_.abort_job({.job_id = job_id,
+                      .exit_status = kLaunchFailureStatus,
+                      .reason = "the launcher was lost: " + session.absence_cause,
+                      .signal_number = SIGKILL});
+  }
+}
+
+void ClientService::end_session(SubmissionId submission_id) {
+  abandon_jobs(submission_id);
+  sessions_.erase(submission_id);
+  queue_.get_ledger().release_submission(submission_id);
+}
+
+void ClientService::check_sessions() {
+  for (auto entry = sessions_.begin(); entry != sessions_.end();) {
+    const SubmissionId submission_id = entry->first;
+    Session& session = (entry++)->second;
+    session.stall_count = is_output_pending(submission_id) ? session.stall_count + 1 : 0;
+    if (session.link != 0 && session.stall_count >= kMaxStallCount) {
+      for (const JobId job_id : std::exchange(session.killed_jobs, {})) {
+        queue_.discard_output(job_id);
+      }
+    }
+    if (session.link != 0) continue;
+    if (++session.absence_count > client_timing::kSessionTimeout / kHeartbeatInterval) {
+      end_session(submission_id);
+    } else if (session.absence_count > session.max_absence_count) {
+      abandon_jobs(submission_id);
+    }
+  }
+}
+
+// nullopt if the client needs its link. The higher the order, the longer it will wait.
+std::optional<uint64_t> ClientService::find_waiting_order(const Client& client) const {
+  if (!client.is_waiting || client.is_dismissed) return std::nullopt;
+  if (client.submission_id == 0 || sessions_.at(client.submission_id).is_detached) {
+    return UINT64_MAX;
+  }
+  if (queue_.has_running_job(client.submission_id)) return std::nullopt;
+  const auto& job_ids = queue_.get_ledger().find_submission(client.submission_id)->job_ids;
+  return job_ids.empty() ? UINT64_MAX : queue_.get_ledger().find_job(job_ids.front())->order;
+}
+
+void ClientService::dismiss_surplus_clients() {
+  if (clients_.size() <= ports_.max_link_count) return;
+  size_t link_count = 0;
+  std::set<std::pair<uint64_t, LinkId>, std::greater<>> candidates;
+  for (const auto& [link, client] : clients_) {
+    if (client.is_waiting && !client.is_dismissed) ++link_count;
+    if (const auto order = find_waiting_order(client)) candidates.emplace(*order, link);
+  }
+  for (const auto& [order, link] : candidates) {
+    if (link_count-- <= ports_.max_link_count) return;
+    Client& client = clients_.at(link);
+    client.is_dismissed = true;
+    client.unanswered_heartbeat_count = 0;
+    unlink_session(client, client_timing::kSearchTimeout / kHeartbeatInterval,
+                   "it stopped polling");
+    send_frame(link, make_frame(wire::ReconnectLaterT{}));
+  }
+}
+
+}  // namespace banyan

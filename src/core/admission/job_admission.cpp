@@ -1,0 +1,140 @@
+// The part of JobQueue that starts runs.
+#include <fmt/format.h>
+
+#include "core/admission/job_queue.hpp"
+
+namespace banyan {
+namespace {
+
+// Output that a launcher has not consumed, over all nodes of its jobs and on one of them.
+constexpr size_t kSubmissionOutputWindowBytes = size_t{16} << 20;
+constexpr size_t kMinOutputWindowBytes = size_t{4} << 10;
+constexpr size_t kMaxOutputWindowBytes = size_t{1} << 20;
+
+// Keeps the files that the ranks of earlier attempts have written.
+void add_retry_suffix(std::string& path, uint32_t retry_count) {
+  if (retry_count == 0 || path.empty() || path.starts_with("/dev/")) return;
+  path += fmt::format(".retry{}", retry_count);
+}
+
+}  // namespace
+
+void JobQueue::schedule_admission() {
+  if (!waiting_jobs_.empty()) admission_timer_.start_unless_pending({}, [this] { admit_jobs(); });
+}
+
+// A job that waits for anything but slots or its launcher lets later ones pass.
+void JobQueue::admit_jobs(const Job* preferred_job) {
+  if (!is_admitting_) return;
+  for (auto entry = waiting_jobs_.begin(); entry != waiting_jobs_.end();) {
+    const QueueKey key = entry->first;
+    Job& job = *(entry++)->second;
+    if (job.lease_timer.is_pending() || job.needs_drained_node) continue;
+    if (job.is_pinned) {
+      if (!(job.shape.get_all_nodes() & pool_->get_full_nodes() & pool_->get_live_nodes())
+               .empty()) {
+        continue;
+      }
+      start_run(job, job.shape.get_blocks());
+    } else if (const auto nodes = select_usable_nodes(job)) {
+      if (!ports_.can_start_job(job.entry.submission_id)) return;
+      auto blocks = pool_->choose_nodes(job.shape, *nodes, &job == preferred_job,
+                                        [this] { return root_->jobs.get_silent_nodes(); });
+      if (!blocks) return;
+      start_run(job, std::move(*blocks));
+    } else if (!refuse_if_oversized(job)) {
+      job.needs_drained_node = true;
+    }
+    entry = waiting_jobs_.upper_bound(key);
+  }
+}
+
+bool JobQueue::refuse_if_oversized(Job& job) {
+  const IndexSet excluded_nodes = IndexSet::from_wire(get_options(job).excluded_nodes);
+  const IndexSet nodes = pool_->get_live_nodes() - excluded_nodes;
+  if (job.is_pinned || (job.shape.get_rank_count() != 0 && pool_->can_hold(job.shape, nodes))) {
+    return false;
+  }
+  if (job.entry.result) {
+    wire::JobFinishedT result = *job.entry.result;
+    result.reason += "; too few nodes are left for a retry";
+    finish_job(job, std::move(result));
+    return true;
+  }
+  finish_job(job, {.exit_status = kLaunchFailureStatus,
+                   .reason = fmt::format(
+                       "{} rank(s) on {} node(s) do not fit in the tree, which has {} live "
+                       "node(s){} with at most {} slot(s) each",
+                       job.shape.get_rank_count(), job.shape.get_all_nodes().size(), nodes.size(),
+                       excluded_nodes.empty() ? "" : " that are not excluded",
+                       pool_->get_max_slot_count(nodes))});
+  return true;
+}
+
+// A retry avoids the nodes of earlier attempts, or at least those that made them fail.
+std::optional<IndexSet> JobQueue::select_usable_nodes(const Job& job) const {
+  if (job.shape.get_rank_count() == 0) return std::nullopt;
+  const IndexSet live_nodes =
+      pool_->get_live_nodes() - IndexSet::from_wire(get_options(job).excluded_nodes);
+  const IndexSet open_nodes = live_nodes - pool_->get_drained_nodes();
+  std::vector<IndexSet> choices{open_nodes - IndexSet::from_wire(job.entry.attempted_nodes),
+                                open_nodes - IndexSet::from_wire(job.entry.cause_nodes),
+                                open_nodes};
+  // Nobody could resume a node of a cold launch.
+  if (translate_map_) choices.push_back(live_nodes);
+  for (IndexSet& nodes : choices) {
+    if (pool_->can_hold(job.shape, nodes)) return std::move(nodes);
+  }
+  return std::nullopt;
+}
+
+void JobQueue::start_run(Job& job, std::vector<wire::MapBlock> blocks) {
+  const wire::SubmitOptionsT& options = get_options(job);
+  const bool is_resident = !translate_map_;
+  const bool is_first_cold_run = !is_resident && job.entry.run_index == 0;
+  const Duration launch_delay = scheduler_.get_time() - creation_time_;
+  wire::JobSpecT spec = *job.entry.spec;
+  spec.job_id = job.get_run_id();
+  spec.map = std::move(blocks);
+  spec.environment = ledger_.get_environment(job.entry);
+  spec.is_detached = options.is_detached;
+  if (is_resident && !options.is_detached) {
+    const size_t stream_count =
+        size_t{job.shape.get_all_nodes().size()} * std::max(options.job_count, 1U);
+    spec.output_window_bytes = std::clamp(kSubmissionOutputWindowBytes / stream_count,
+                                          kMinOutputWindowBytes, kMaxOutputWindowBytes);
+  }
+  if (spec.max_retry_count != 0) {
+    spec.environment.push_back(fmt::format("BANYAN_RETRY_COUNT={}", job.entry.retry_count));
+  }
+  add_retry_suffix(spec.stdout_path, job.entry.retry_count);
+  add_retry_suffix(spec.stderr_path, job.entry.retry_count);
+  reduce_time_limit(spec, scheduler_.get_time() - job.submission_time);
+
+  const JobMap map = JobMap::from_blocks(spec.map).value_or(JobMap{});
+  job.entry.start_time_ms = ports_.get_wall_time_ms();
+  add_run(job, map);
+  log_job_event(
+      job.entry, "job_started", map.get_all_nodes(),
+      fmt::format("attempt {} with {} rank(s)", job.entry.retry_count + 1, map.get_rank_count()));
+  if (is_resident) root_->jobs.report_phase(spec.job_id, "admitted");
+  root_->jobs.submit_job(std::move(spec), std::chrono::milliseconds(options.launch_timeout_ms) -
+                                              (is_first_cold_run ? launch_delay : Duration()));
+}
+
+void JobQueue::add_run(Job& job, JobMap map) {
+  waiting_jobs_.erase(get_queue_key(job));
+  running_jobs_.emplace(job.get_run_id(), &job);
+  ++run_counts_[job.entry.submission_id];
+  pool_->add_job(map);
+  job.run_map = std::move(map);
+  job.has_freed_slots = false;
+}
+
+void JobQueue::free_slots(Job& job) {
+  if (!job.run_map || std::exchange(job.has_freed_slots, true)) return;
+  pool_->free_slots(*job.run_map);
+  schedule_admission();
+}
+
+}  // namespace banyan

@@ -1,0 +1,202 @@
+#include "core/admission/job_ledger.hpp"
+
+#include <fmt/format.h>
+
+#include "core/topology/job_map.hpp"
+
+namespace banyan {
+namespace {
+
+constexpr size_t kMaxResultCount = 2 * kMaxQueuedJobCount;
+
+std::string get_submission_key(SubmissionId id) { return fmt::format("submission/{}", id); }
+std::string get_job_key(JobId job_id) { return fmt::format("entry/{}", job_id); }
+
+}  // namespace
+
+void JobLedger::attach_records(RecordStore& records) {
+  records_ = &records;
+  std::map<uint64_t, JobId> jobs_by_order;
+  for (const auto& [key, record] : records.get_records()) {
+    if (auto entry = unpack_header<wire::SubmissionEntryT>(record.frame)) {
+      const SubmissionId submission_id = entry->options->submission_id;
+      submissions_[submission_id].entry = std::move(*entry);
+    } else if (auto job = unpack_header<wire::JobEntryT>(record.frame)) {
+      const JobId job_id = job->job_id;
+      jobs_by_order.emplace(job->order, job_id);
+      jobs_.emplace(job_id, std::move(*job));
+    }
+  }
+  std::map<SubmissionId, int64_t> end_times_ms;
+  for (const auto& [order, job_id] : jobs_by_order) {
+    const wire::JobEntryT& job = jobs_.at(job_id);
+    Submission& submission = submissions_.at(job.submission_id);
+    submission.job_ids.push_back(job_id);
+    if (job.spec) ++submission.unfinished_count;
+    end_times_ms[job.submission_id] = std::max(end_times_ms[job.submission_id], job.end_time_ms);
+    last_order_ = order;
+  }
+  std::multimap<int64_t, Submission*> finished_submissions;
+  for (auto& [id, submission] : submissions_) {
+    if (submission.unfinished_count == 0)
+      finished_submissions.emplace(end_times_ms[id], &submission);
+  }
+  for (const auto& [end_time_ms, submission] : finished_submissions) add_to_history(*submission);
+}
+
+void JobLedger::add_submission(const wire::SubmitOptionsT& options) {
+  const auto [entry, is_new] = submissions_.try_emplace(options.submission_id);
+  if (!is_new) return;
+  entry->second.entry.options = std::make_unique<wire::SubmitOptionsT>(options);
+  trim_history(get_history(entry->second));
+}
+
+wire::JobEntryT& JobLedger::add_job(SubmissionId submission_id, wire::JobSpecT spec,
+                                    int64_t time_ms) {
+  Submission& submission = submissions_.at(submission_id);
+  remove_from_history(submission);
+  if (submission.unfinished_count++ == 0) {
+    submission.entry.environment = spec.environment;
+    save_submission(submission);
+  }
+  submission.job_ids.push_back(spec.job_id);
+
+  wire::JobEntryT& job = jobs_[spec.job_id];
+  job.job_id = spec.job_id;
+  job.submission_id = submission_id;
+  job.order = ++last_order_;
+  job.member_index = spec.member_index;
+  job.rank_count = JobMap::from_blocks(spec.map).value_or(JobMap{}).get_rank_count();
+  if (!spec.programs.empty() && !spec.programs.front()->arguments.empty()) {
+    job.program = spec.programs.front()->arguments.front();
+  }
+  job.submission_time_ms = time_ms;
+  const std::vector<std::string>& shared_variables = submission.entry.environment;
+  std::vector<std::string> variables = std::exchange(spec.environment, {});
+  job.variable_count = variables.size();
+  for (uint32_t index = 0; index < variables.size(); ++index) {
+    if (index < shared_variables.size() && variables[index] == shared_variables[index]) continue;
+    job.variable_indexes.push_back(index);
+    spec.environment.push_back(std::move(variables[index]));
+  }
+  job.spec = std::make_unique<wire::JobSpecT>(std::move(spec));
+  save_job(job);
+  return job;
+}
+
+std::vector<std::string> JobLedger::get_environment(const wire::JobEntryT& job) const {
+  std::vector<std::string> variables = submissions_.at(job.submission_id).entry.environment;
+  variables.resize(job.variable_count);
+  for (size_t index = 0; index < job.variable_indexes.size(); ++index) {
+    variables.at(job.variable_indexes[index]) = job.spec->environment.at(index);
+  }
+  return variables;
+}
+
+Duration JobLedger::get_age(JobId job_id) const { return records_->get_age(get_job_key(job_id)); }
+
+void JobLedger::save_job(const wire::JobEntryT& job) {
+  if (records_ != nullptr) records_->set_record(get_job_key(job.job_id), make_frame(job));
+}
+
+void JobLedger::save_submission(const Submission& submission) {
+  if (records_ == nullptr) return;
+  records_->set_record(get_submission_key(submission.get_options().submission_id),
+                       make_frame(submission.entry));
+}
+
+void JobLedger::finish_job(wire::JobEntryT& job, const wire::JobFinishedT& result,
+                           int64_t time_ms) {
+  job.spec.reset();
+  job.variable_indexes = {};
+  job.result = std::make_unique<wire::JobFinishedT>(result);
+  job.end_time_ms = time_ms;
+  save_job(job);
+  Submission& submission = submissions_.at(job.submission_id);
+  if (--submission.unfinished_count != 0) return;
+  submission.entry.environment = std::vector<std::string>();
+  save_submission(submission);
+  add_to_history(submission);
+}
+
+void JobLedger::release_result(JobId job_id) {
+  const wire::JobEntryT* job = find_job(job_id);
+  if (job == nullptr || job->spec) return;
+  Submission& submission = submissions_.at(job->submission_id);
+  if (!submission.get_options().is_detached || submission.entry.is_released) return;
+  if (delivered_jobs_.insert(job_id).second &&
+      ++submission.delivered_count == submission.job_ids.size()) {
+    release_submission(job->submission_id);
+  }
+}
+
+void JobLedger::release_submission(SubmissionId submission_id) {
+  const auto entry = submissions_.find(submission_id);
+  if (entry == submissions_.end()) return;
+  Submission& submission = entry->second;
+  if (submission.job_ids.empty()) {
+    erase_submission(submission_id);
+    return;
+  }
+  if (!std::exchange(submission.entry.is_released, true)) save_submission(submission);
+  for (const JobId job_id : submission.job_ids) delivered_jobs_.erase(job_id);
+  History& history = get_history(submission);
+  if (submission.result_index != 0) history.released_indexes.insert(submission.result_index);
+  trim_history(history);
+}
+
+wire::JobEntryT* JobLedger::find_job(JobId job_id) {
+  const auto entry = jobs_.find(job_id);
+  return entry == jobs_.end() ? nullptr : &entry->second;
+}
+
+const JobLedger::Submission* JobLedger::find_submission(SubmissionId submission_id) const {
+  const auto entry = submissions_.find(submission_id);
+  return entry == submissions_.end() ? nullptr : &entry->second;
+}
+
+JobLedger::History& JobLedger::get_history(const Submission& submission) {
+  return submission.get_options().is_detached ? detached_history_ : attached_history_;
+}
+
+void JobLedger::add_to_history(Submission& submission) {
+  History& history = get_history(submission);
+  history.result_count += submission.job_ids.size();
+  history.last_result_index += std::max<size_t>(submission.job_ids.size(), 1);
+  submission.result_index = history.last_result_index;
+  history.submissions.emplace(submission.result_index, submission.get_options().submission_id);
+  if (submission.entry.is_released) history.released_indexes.insert(submission.result_index);
+}
+
+void JobLedger::remove_from_history(Submission& submission) {
+  if (submission.result_index == 0) return;
+  History& history = get_history(submission);
+  history.result_count -= submission.job_ids.size();
+  history.submissions.erase(submission.result_index);
+  history.released_indexes.erase(std::exchange(submission.result_index, 0));
+}
+
+void JobLedger::trim_history(History& history) {
+  while (!history.released_indexes.empty() &&
+         history.last_result_index - *history.released_indexes.begin() >=
+             history.min_result_count) {
+    erase_submission(history.submissions.at(*history.released_indexes.begin()));
+  }
+  // An attached submission is released soon after its launcher has left.
+  while (&history == &detached_history_ && history.result_count > kMaxResultCount) {
+    erase_submission(history.submissions.begin()->second);
+  }
+}
+
+void JobLedger::erase_submission(SubmissionId submission_id) {
+  auto entry = submissions_.extract(submission_id);
+  remove_from_history(entry.mapped());
+  for (const JobId job_id : entry.mapped().job_ids) {
+    jobs_.erase(job_id);
+    delivered_jobs_.erase(job_id);
+    if (records_ != nullptr) records_->erase_record(get_job_key(job_id));
+  }
+  if (records_ != nullptr) records_->erase_record(get_submission_key(submission_id));
+}
+
+}  // namespace banyan

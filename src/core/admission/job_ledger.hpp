@@ -1,0 +1,81 @@
+// Every job that the root knows: queued, running or recently finished.
+//
+// In a resident tree each entry is a record, which a new root loads. Only a prefix of the updates
+// may have survived, so each update leaves a consistent ledger.
+//
+// Results are forgotten by whole submissions: once they have been delivered and enough newer ones
+// exist, or else when there are too many.
+#pragma once
+
+#include <set>
+
+#include "core/collectives/record_store.hpp"
+#include "wire/job_ledger_generated.h"
+
+namespace banyan {
+
+using SubmissionId = uint64_t;
+
+// The jobs that may wait for slots. A submission is accepted or refused as a whole.
+inline constexpr size_t kMaxQueuedJobCount = 16384;
+
+class JobLedger {
+ public:
+  struct Submission {
+    const wire::SubmitOptionsT& get_options() const { return *entry.options; }
+
+    wire::SubmissionEntryT entry;
+    std::vector<JobId> job_ids;
+    uint32_t unfinished_count = 0;
+    uint32_t delivered_count = 0;
+    uint64_t result_index = 0;  // of its last result, among those of its kind; 0 until then
+  };
+
+  // Loads the entries in `records`, and saves all changes there.
+  void attach_records(RecordStore& records);
+
+  // Ignores a known submission. May erase finished ones.
+  void add_submission(const wire::SubmitOptionsT& options);
+  wire::JobEntryT& add_job(SubmissionId submission_id, wire::JobSpecT spec, int64_t time_ms);
+  void save_job(const wire::JobEntryT& job);
+  void finish_job(wire::JobEntryT& job, const wire::JobFinishedT& result, int64_t time_ms);
+  // These two may erase finished submissions.
+  void release_result(JobId job_id);
+  void release_submission(SubmissionId submission_id);
+
+  wire::JobEntryT* find_job(JobId job_id);
+  const Submission* find_submission(SubmissionId submission_id) const;
+  std::map<JobId, wire::JobEntryT>& get_jobs() { return jobs_; }
+  const std::map<SubmissionId, Submission>& get_submissions() const { return submissions_; }
+  // The time since the submission of a job that was loaded from the records.
+  Duration get_age(JobId job_id) const;
+  // Of an unfinished job.
+  std::vector<std::string> get_environment(const wire::JobEntryT& job) const;
+
+ private:
+  // The finished submissions of one kind, attached or detached, by result_index.
+  struct History {
+    size_t min_result_count;
+    uint64_t last_result_index = 0;
+    size_t result_count = 0;
+    std::map<uint64_t, SubmissionId> submissions = {};
+    std::set<uint64_t> released_indexes = {};
+  };
+
+  History& get_history(const Submission& submission);
+  void save_submission(const Submission& submission);
+  void add_to_history(Submission& submission);
+  void remove_from_history(Submission& submission);
+  void trim_history(History& history);
+  void erase_submission(SubmissionId submission_id);
+
+  RecordStore* records_ = nullptr;
+  std::map<SubmissionId, Submission> submissions_;
+  std::map<JobId, wire::JobEntryT> jobs_;
+  std::set<JobId> delivered_jobs_;  // of submissions that are not yet released
+  uint64_t last_order_ = 0;
+  History attached_history_{.min_result_count = 128};
+  History detached_history_{.min_result_count = 1024};
+};
+
+}  // namespace banyan

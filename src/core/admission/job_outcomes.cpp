@@ -1,0 +1,135 @@
+// The part of JobQueue that passes on what a run reports, and decides what follows its end.
+#include <fmt/format.h>
+
+#include "core/admission/job_queue.hpp"
+
+namespace banyan {
+namespace {
+
+// No rank outlives the loss of its node for longer (docs/fault-model.md).
+constexpr std::chrono::seconds kLostRankLifetime{10};
+
+template <typename Message>
+bool replace_job_id(Frame& frame, const wire::JobEntryT& entry) {
+  auto message = unpack_header<Message>(frame);
+  if (!message) return false;
+  message->job_id = entry.job_id;
+  if constexpr (std::is_same_v<Message, wire::RankOutputT>) message->run_index = entry.run_index;
+  frame = make_frame(*message, frame.payload);
+  return true;
+}
+
+template <typename... Messages>
+Frame translate_frame(Frame frame, const wire::JobEntryT& entry) {
+  if (entry.run_index != 0) (replace_job_id<Messages>(frame, entry) || ...);
+  return frame;
+}
+
+}  // namespace
+
+void JobQueue::route_frame(JobId run_id, const Frame& frame) {
+  Job* job = find_running_job(run_id);
+  if (job == nullptr) return;
+  if (auto result = unpack_header<wire::JobFinishedT>(frame)) {
+    end_run(*job, std::move(*result));
+    return;
+  }
+  ports_.send_to_submitter(
+      job->entry.submission_id, job->entry.job_id,
+      translate_frame<wire::RankOutputT, wire::PhaseEndedT, wire::WarningT, wire::InputConsumedT,
+                      wire::NodeSpanT>(frame, job->entry));
+}
+
+void JobQueue::end_run(Job& job, wire::JobFinishedT result) {
+  free_slots(job);
+  const JobMap map = std::exchange(job.run_map, std::nullopt).value_or(JobMap{});
+  pool_->remove_job(map);
+  running_jobs_.erase(job.get_run_id());
+  if (--run_counts_.at(job.entry.submission_id) == 0) run_counts_.erase(job.entry.submission_id);
+  schedule_admission();
+
+  if (result.node_job_capacity != 0 && !job.entry.is_cancelled) {
+    handle_refusal(job, result);
+    return;
+  }
+  result.nodes = map.get_all_nodes().to_wire();
+  const IndexSet cause_nodes = IndexSet::from_wire(result.cause_nodes);
+  if (result.exit_status == 0) {
+    const IndexSet drained_nodes =
+        pool_->record_success(map.get_all_nodes(), IndexSet::from_wire(job.entry.cause_nodes));
+    if (!drained_nodes.empty()) {
+      send_warning(job, fmt::format("drained {}: jobs keep failing there that succeed elsewhere",
+                                    root_->jobs.describe_nodes(drained_nodes)));
+    }
+  } else if (!job.entry.is_cancelled) {
+    pool_->record_failure(cause_nodes);
+  }
+  end_attempt(job, result);
+}
+
+void JobQueue::handle_refusal(Job& job, const wire::JobFinishedT& result) {
+  pool_->limit_job_count(IndexSet::from_wire(result.cause_nodes), result.node_job_capacity);
+  job.entry.start_time_ms = 0;
+  requeue_job(job);
+  log_job_event(job.entry, "job_queued", IndexSet::from_wire(result.cause_nodes), result.reason);
+  const auto open = open_submissions_.find(job.entry.submission_id);
+  if (open != open_submissions_.end() && !std::exchange(open->second.has_reported_refusal, true)) {
+    send_warning(job, "waiting for other jobs to end: " + result.reason);
+  }
+}
+
+void JobQueue::end_attempt(Job& job, const wire::JobFinishedT& result) {
+  wire::JobEntryT& entry = job.entry;
+  wire::JobFinishedT numbered_result = result;
+  numbered_result.attempt_count = entry.retry_count + 1;
+  if (result.exit_status == 0 || result.reason == kTimeLimitReason || entry.is_cancelled ||
+      entry.retry_count >= entry.spec->max_retry_count) {
+    finish_job(job, std::move(numbered_result));
+    return;
+  }
+  const auto add_nodes = [](auto& nodes, const auto& added_nodes) {
+    nodes = (IndexSet::from_wire(nodes) | IndexSet::from_wire(added_nodes)).to_wire();
+  };
+  add_nodes(entry.attempted_nodes, result.nodes);
+  add_nodes(entry.cause_nodes, result.cause_nodes);
+  entry.result = std::make_unique<wire::JobFinishedT>(std::move(numbered_result));
+  const std::string text = fmt::format("retry {} of {} follows: {}", ++entry.retry_count,
+                                       entry.spec->max_retry_count, result.reason);
+  log_job_event(entry, "job_retried", IndexSet::from_wire(result.cause_nodes), text);
+  send_warning(job, fmt::format("member {}: {}", entry.member_index, text));
+  job.is_pinned = false;
+  requeue_job(job);
+  wait_for_lease(job);
+}
+
+void JobQueue::requeue_job(Job& job) {
+  ++job.entry.run_index;
+  ledger_.save_job(job.entry);
+  waiting_jobs_.emplace(get_queue_key(job), &job);
+  schedule_admission();
+}
+
+void JobQueue::wait_for_lease(Job& job) {
+  if (!job.entry.result || !job.entry.result->may_have_live_ranks) return;
+  job.lease_timer.start(kLostRankLifetime, [this, &job] {
+    if (job.entry.result) job.entry.result->may_have_live_ranks = false;
+    ledger_.save_job(job.entry);
+    schedule_admission();
+  });
+}
+
+void JobQueue::finish_job(Job& job, wire::JobFinishedT result) {
+  wire::JobEntryT& entry = job.entry;
+  result.job_id = entry.job_id;
+  result.attempt_count = std::max(result.attempt_count, entry.retry_count);
+  waiting_jobs_.erase(get_queue_key(job));
+  jobs_.erase(entry.job_id);
+  schedule_admission();
+  ledger_.finish_job(entry, result, ports_.get_wall_time_ms());
+  log_job_event(entry, "job_finished", IndexSet::from_wire(result.nodes),
+                fmt::format("status {}{}{}", result.exit_status, result.reason.empty() ? "" : ": ",
+                            result.reason));
+  ports_.send_to_submitter(entry.submission_id, entry.job_id, make_frame(result));
+}
+
+}  // namespace banyan

@@ -1,0 +1,313 @@
+// The part of JobQueue that takes jobs and requests, and describes them.
+#include "core/admission/job_queue.hpp"
+
+#include "core/base/event_log.hpp"
+
+namespace banyan {
+
+using std::chrono::milliseconds;
+
+JobQueue::Job::Job(wire::JobEntryT& entry, Scheduler& scheduler)
+    : entry(entry),
+      shape(JobMap::from_blocks(entry.spec->map).value_or(JobMap{})),
+      time_limit_timer(scheduler),
+      lease_timer(scheduler) {}
+
+JobQueue::JobQueue(Scheduler& scheduler, Ports ports)
+    : scheduler_(scheduler),
+      ports_(std::move(ports)),
+      creation_time_(scheduler.get_time()),
+      admission_timer_(scheduler) {}
+
+JobCoordinator::Ports JobQueue::add_coordinator_ports(JobCoordinator::Ports ports) {
+  ports.send_to_launcher = std::bind_front(&JobQueue::route_frame, this);
+  ports.on_ranks_exited = [this](JobId run_id) {
+    if (Job* job = find_running_job(run_id)) free_slots(*job);
+  };
+  ports.is_output_pending = [this](JobId run_id) {
+    const Job* job = find_running_job(run_id);
+    return job != nullptr && ports_.is_output_pending(job->entry.submission_id);
+  };
+  ports.get_environment = [this](JobId run_id) {
+    const Job* job = find_running_job(run_id);
+    return job == nullptr ? std::vector<std::string>() : ledger_.get_environment(job->entry);
+  };
+  return ports;
+}
+
+void JobQueue::attach_root(Root& root, std::vector<uint32_t> slot_counts) {
+  root_ = &root;
+  pool_.emplace(root.control_tree, std::move(slot_counts));
+  root.control_tree.mesh.add_view_observer([this](const IndexSet& newly_dead_nodes) {
+    if (newly_dead_nodes.empty() || !is_admitting_) return;
+    for (auto entry = waiting_jobs_.begin(); entry != waiting_jobs_.end();) {
+      refuse_if_oversized(*(entry++)->second);
+    }
+    schedule_admission();
+  });
+}
+
+void JobQueue::start_cold_tree(Root& root, MapTranslator translate_map) {
+  attach_root(root, std::vector<uint32_t>(root.control_tree.mesh.get_all_nodes().size()));
+  translate_map_ = std::move(translate_map);
+  for (const JobId job_id : get_unfinished_jobs()) pin_job(jobs_.at(job_id));
+  start_admission();
+}
+
+void JobQueue::fail_cold_tree(const std::string& reason) {
+  tree_failure_ = reason;
+  for (const JobId job_id : get_unfinished_jobs()) {
+    abort_job({.job_id = job_id, .exit_status = kLaunchFailureStatus, .reason = reason});
+  }
+}
+
+void JobQueue::attach_resident_tree(Root& root, std::vector<uint32_t> slot_counts) {
+  std::ranges::replace(slot_counts, 0U, kMaxRanksPerNode);
+  attach_root(root, std::move(slot_counts));
+  ledger_.attach_records(root.control_tree.records);
+  for (auto& [job_id, entry] : ledger_.get_jobs()) {
+    if (!entry.spec) continue;
+    Job& job = track_job(entry, ledger_.get_age(job_id));
+    if (auto run = root.jobs.find_recorded_run(job.get_run_id())) {
+      entry.start_time_ms = ports_.get_wall_time_ms() - run->age / milliseconds(1);
+      add_run(job, std::move(run->map));
+    } else {
+      wait_for_lease(job);
+    }
+  }
+}
+
+void JobQueue::start_admission() {
+  is_admitting_ = true;
+  admit_jobs();
+}
+
+std::optional<std::string> JobQueue::open_submission(const wire::SubmitOptionsT& options) {
+  close_submission(options.submission_id);
+  const JobLedger::Submission* known = ledger_.find_submission(options.submission_id);
+  const size_t queued_count = waiting_jobs_.size() + reserved_job_count_;
+  if (known == nullptr && options.is_resumed) return "the tree has forgotten the jobs";
+  if (known == nullptr && queued_count + options.job_count > kMaxQueuedJobCount) {
+    return fmt::format("the tree's queue is full: it has {} of {} jobs, and no room for {} more",
+                       queued_count, kMaxQueuedJobCount, options.job_count);
+  }
+  const size_t known_count = known == nullptr ? 0 : known->job_ids.size();
+  const auto missing_count =
+      static_cast<uint32_t>(options.job_count - std::min<size_t>(known_count, options.job_count));
+  reserved_job_count_ += missing_count;
+  open_submissions_[options.submission_id] = {.missing_job_count = missing_count,
+                                              .has_found_tree_idle = jobs_.empty()};
+  ledger_.add_submission(options);
+  return std::nullopt;
+}
+
+void JobQueue::close_submission(SubmissionId submission_id) {
+  const auto entry = open_submissions_.extract(submission_id);
+  if (!entry) return;
+  reserved_job_count_ -= entry.mapped().missing_job_count;
+  const JobLedger::Submission* submission = ledger_.find_submission(submission_id);
+  if (submission != nullptr && submission->job_ids.empty()) {
+    ledger_.release_submission(submission_id);
+  }
+}
+
+void JobQueue::add_job(SubmissionId submission_id, wire::JobSpecT spec) {
+  const auto open = open_submissions_.find(submission_id);
+  const JobId job_id = spec.job_id;
+  if (open == open_submissions_.end() || ledger_.find_job(job_id) != nullptr ||
+      ledger_.find_submission(submission_id) == nullptr) {
+    return;
+  }
+  const bool is_announced = open->second.missing_job_count != 0;
+  if (is_announced) --reserved_job_count_;
+  const bool is_last = is_announced && --open->second.missing_job_count == 0;
+  Job& job = track_job(ledger_.add_job(submission_id, std::move(spec), ports_.get_wall_time_ms()),
+                       /*age=*/{});
+  if (tree_failure_) {
+    abort_job({.job_id = job_id, .exit_status = kLaunchFailureStatus, .reason = *tree_failure_});
+  } else if (root_ != nullptr && (translate_map_ ? pin_job(job) : !refuse_if_oversized(job))) {
+    if (waiting_jobs_.size() == 1 || is_last) {
+      admit_jobs(open->second.has_found_tree_idle ? &job : nullptr);
+    } else {
+      schedule_admission();
+    }
+  }
+  if (is_last) report_waiting_jobs(submission_id);
+}
+
+JobQueue::Job& JobQueue::track_job(wire::JobEntryT& entry, Duration age) {
+  Job& job = jobs_.try_emplace(entry.job_id, entry, scheduler_).first->second;
+  job.submission_time = scheduler_.get_time() - age;
+  waiting_jobs_.emplace(get_queue_key(job), &job);
+  if (entry.spec->time_limit_ms == 0) return job;
+  job.time_limit_timer.start(milliseconds(entry.spec->time_limit_ms) - age, [this, &job] {
+    job.entry.is_cancelled = true;
+    if (job.run_map) return;  // the JobCoordinator ends it
+    abort_job({.job_id = job.entry.job_id,
+               .exit_status = kTimeLimitStatus,
+               .reason = fmt::format("{}{}", kTimeLimitReason,
+                                     root_ == nullptr ? "" : " while the job was queued")});
+  });
+  return job;
+}
+
+// Returns false if the job's first attempt has failed instead.
+bool JobQueue::pin_job(Job& job) {
+  std::vector<wire::MapBlock> blocks = job.entry.spec->map;
+  std::optional<std::string> failure = translate_map_(blocks);
+  auto map = JobMap::from_blocks(blocks);
+  if (!failure &&
+      (!map || !root_->control_tree.mesh.get_all_nodes().contains(map->get_all_nodes()))) {
+    failure = "the job map is invalid";
+  }
+  waiting_jobs_.erase(get_queue_key(job));
+  if (failure || !map) {
+    end_attempt(job, {.exit_status = kLaunchFailureStatus, .reason = failure.value_or("")});
+    return false;
+  }
+  job.shape = std::move(*map);
+  job.is_pinned = true;
+  pool_->add_slots(job.shape);
+  waiting_jobs_.emplace(get_queue_key(job), &job);
+  return true;
+}
+
+void JobQueue::report_waiting_jobs(SubmissionId submission_id) {
+  const std::vector<JobId>& job_ids = ledger_.find_submission(submission_id)->job_ids;
+  std::vector<const Job*> jobs;
+  for (const JobId job_id : job_ids) {
+    const Job* job = find_job(job_id);
+    if (job != nullptr && !job->run_map) jobs.push_back(job);
+  }
+  if (jobs.empty()) return;
+  const Job& first = *jobs.front();
+  const std::string text = fmt::format(
+      "{}waiting for {} (position {} in the queue)",
+      job_ids.size() == 1 ? "" : fmt::format("{} of {} members are ", jobs.size(), job_ids.size()),
+      first.needs_drained_node ? "drained nodes to be resumed" : "free slots",
+      std::distance(waiting_jobs_.begin(), waiting_jobs_.find(get_queue_key(first))) + 1);
+  log_job_event(first.entry, "job_queued", {}, text);
+  send_warning(first, text);
+}
+
+void JobQueue::send_warning(const Job& job, std::string text) const {
+  ports_.send_to_submitter(
+      job.entry.submission_id, job.entry.job_id,
+      make_frame(wire::WarningT{.job_id = job.entry.job_id, .text = std::move(text)}));
+}
+
+void JobQueue::log_job_event(const wire::JobEntryT& entry, std::string type, IndexSet nodes,
+                             const std::string& text) const {
+  scheduler_.log_event(
+      {.type = std::move(type),
+       .message = fmt::format("{} (member {}): {}", entry.program, entry.member_index, text),
+       .nodes = std::move(nodes),
+       .job_id = entry.job_id});
+}
+
+void JobQueue::abort_job(wire::AbortJobT request) {
+  Job* job = find_job(request.job_id);
+  if (job == nullptr) return;
+  if (!job->run_map) {
+    finish_job(*job, {.exit_status = request.exit_status, .reason = std::move(request.reason)});
+    return;
+  }
+  if (!std::exchange(job->entry.is_cancelled, true)) ledger_.save_job(job->entry);
+  request.job_id = job->get_run_id();
+  root_->jobs.abort_job(request);
+}
+
+void JobQueue::signal_job(wire::SignalJobT request) {
+  const auto run_id = find_run_id(request.job_id);
+  if (!run_id) return;
+  request.job_id = *run_id;
+  root_->jobs.signal_job(request);
+}
+
+void JobQueue::send_input(JobId job_id, const Frame& frame) {
+  const auto run_id = find_run_id(job_id);
+  auto input = unpack_header<wire::RankInputT>(frame);
+  if (!run_id || !input) return;
+  input->job_id = *run_id;
+  root_->jobs.send_input(*run_id, make_frame(*input, frame.payload));
+}
+
+void JobQueue::discard_output(JobId job_id) {
+  if (const auto run_id = find_run_id(job_id)) root_->jobs.discard_output(*run_id);
+}
+
+void JobQueue::set_nodes_drained(const IndexSet& nodes, bool is_drained) {
+  pool_->set_drained(nodes, is_drained, is_drained ? "banyan nodes drain" : "banyan nodes resume");
+  for (const auto& [key, job] : waiting_jobs_) job->needs_drained_node = false;
+  schedule_admission();
+}
+
+const wire::SubmitOptionsT& JobQueue::get_options(const Job& job) const {
+  return ledger_.get_submissions().at(job.entry.submission_id).get_options();
+}
+
+JobQueue::Job* JobQueue::find_job(JobId job_id) {
+  const auto entry = jobs_.find(job_id);
+  return entry == jobs_.end() ? nullptr : &entry->second;
+}
+
+JobQueue::Job* JobQueue::find_running_job(JobId run_id) {
+  const auto entry = running_jobs_.find(run_id);
+  return entry == running_jobs_.end() ? nullptr : entry->second;
+}
+
+std::optional<JobId> JobQueue::find_run_id(JobId job_id) const {
+  const auto entry = jobs_.find(job_id);
+  if (entry == jobs_.end() || !entry->second.run_map) return std::nullopt;
+  return entry->second.get_run_id();
+}
+
+std::vector<JobId> JobQueue::get_unfinished_jobs() const {
+  std::vector<JobId> job_ids;
+  job_ids.reserve(jobs_.size());
+  for (const auto& [key, job] : waiting_jobs_) job_ids.push_back(job->entry.job_id);
+  for (const auto& [run_id, job] : running_jobs_) job_ids.push_back(job->entry.job_id);
+  return job_ids;
+}
+
+void JobQueue::complete_status(wire::TreeStatusT& status) const {
+  for (const auto& job : status.jobs) {
+    const auto entry = running_jobs_.find(job->job_id);
+    if (entry == running_jobs_.end()) continue;
+    job->job_id = entry->second->entry.job_id;
+    job->is_detached = get_options(*entry->second).is_detached;
+  }
+  for (const auto& [key, job] : waiting_jobs_) {
+    status.jobs.push_back(
+        make_job_status(*job->entry.spec, root_ == nullptr ? "launching" : "queued"));
+    status.jobs.back()->is_detached = get_options(*job).is_detached;
+  }
+}
+
+std::unique_ptr<wire::JobSummaryT> JobQueue::summarize_job(const wire::JobEntryT& entry) const {
+  auto summary = std::make_unique<wire::JobSummaryT>(wire::JobSummaryT{
+      .job_id = entry.job_id,
+      .member_index = entry.member_index,
+      .program = entry.program,
+      .is_detached = ledger_.get_submissions().at(entry.submission_id).get_options().is_detached,
+      .rank_count = entry.rank_count,
+      .phase = "queued",
+      .attempt_count = entry.retry_count,
+      .submission_time_ms = entry.submission_time_ms,
+      .start_time_ms = entry.start_time_ms,
+      .end_time_ms = entry.end_time_ms});
+  if (!entry.spec) {
+    summary->phase = "finished";
+    summary->attempt_count = entry.result->attempt_count;
+    summary->nodes = entry.result->nodes;
+    summary->exit_status = entry.result->exit_status;
+    summary->reason = entry.result->reason;
+  } else if (const Job& job = jobs_.at(entry.job_id); job.run_map) {
+    summary->phase = root_->jobs.get_phase_name(job.get_run_id());
+    summary->nodes = job.run_map->get_all_nodes().to_wire();
+    ++summary->attempt_count;
+  }
+  return summary;
+}
+
+}  // namespace banyan

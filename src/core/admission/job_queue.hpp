@@ -1,0 +1,141 @@
+// Takes a job from its submission to its one result, in a cold launch and in a resident tree.
+//
+//   waiting   for the tree to form, for free slots, or for a lost node's lease to expire
+//   running   as a *run* of the JobCoordinator, whose id is the job's plus its run_index
+//   finished  the JobLedger has the result
+//
+// A job waits again if a node refuses its run for lack of resources, or if the run fails and the
+// job has retries left. Jobs start in the order of submission. In a cold launch a job's first
+// attempt has its own nodes, and the slots are those of all first attempts.
+#pragma once
+
+#include "core/admission/job_ledger.hpp"
+#include "core/admission/node_pool.hpp"
+#include "core/root.hpp"
+
+namespace banyan {
+
+class JobQueue {
+ public:
+  struct Ports {
+    // Frames of wire/launcher.fbs, with the job's id and not the run's.
+    std::function<void(SubmissionId, JobId, const Frame&)> send_to_submitter;
+    std::function<int64_t()> get_wall_time_ms;
+    // While this is false, the submission's next job holds its place and does not start.
+    std::function<bool(SubmissionId)> can_start_job = [](SubmissionId) { return true; };
+    // The submitter has not yet consumed all output that it was sent.
+    std::function<bool(SubmissionId)> is_output_pending = [](SubmissionId) { return false; };
+  };
+  // Renumbers a submitted map for the tree that has formed, or returns why the job cannot run.
+  using MapTranslator = std::function<std::optional<std::string>(std::vector<wire::MapBlock>&)>;
+
+  JobQueue(Scheduler& scheduler, Ports ports);
+
+  // Fills in the ports through which the JobCoordinator reports to this queue.
+  JobCoordinator::Ports add_coordinator_ports(JobCoordinator::Ports ports);
+  void start_cold_tree(Root& root, MapTranslator translate_map);
+  // Fails every job, present and future.
+  void fail_cold_tree(const std::string& reason);
+  // Loads the queue from the records; on a new root, before it restores the runs. slot_counts is as
+  // in wire::TreeDescription. Nothing starts before start_admission.
+  void attach_resident_tree(Root& root, std::vector<uint32_t> slot_counts);
+  void start_admission();
+  void stop_admission() { is_admitting_ = false; }
+  // Call when Ports::can_start_job may have changed.
+  void schedule_admission();
+
+  // Returns the reason if the queue has no room for the jobs that it does not have yet. Otherwise
+  // reserves that room until close_submission.
+  std::optional<std::string> open_submission(const wire::SubmitOptionsT& options);
+  void close_submission(SubmissionId submission_id);
+  // spec.map gives the job's shape. Ignores a known job.
+  void add_job(SubmissionId submission_id, wire::JobSpecT spec);
+  // These four ignore a finished job. The last three also ignore a waiting one.
+  void abort_job(wire::AbortJobT request);
+  void signal_job(wire::SignalJobT request);
+  void send_input(JobId job_id, const Frame& frame);
+  void discard_output(JobId job_id);
+  void set_nodes_drained(const IndexSet& nodes, bool is_drained);
+
+  JobLedger& get_ledger() { return ledger_; }
+  const IndexSet& get_drained_nodes() const { return pool_->get_drained_nodes(); }
+  std::optional<JobId> find_run_id(JobId job_id) const;
+  std::vector<JobId> get_unfinished_jobs() const;
+  bool is_idle() const { return jobs_.empty(); }
+  bool has_running_job(SubmissionId id) const { return run_counts_.contains(id); }
+  // Adds the waiting jobs, and gives the running ones their own ids.
+  void complete_status(wire::TreeStatusT& status) const;
+  std::unique_ptr<wire::JobSummaryT> summarize_job(const wire::JobEntryT& entry) const;
+
+ private:
+  // An unfinished job.
+  struct Job {
+    Job(wire::JobEntryT& entry, Scheduler& scheduler);
+    JobId get_run_id() const { return entry.job_id + entry.run_index; }
+
+    wire::JobEntryT& entry;
+    JobMap shape;
+    std::optional<JobMap> run_map;  // while it runs
+    bool has_freed_slots = false;
+    bool is_pinned = false;  // to the nodes of `shape`
+    bool needs_drained_node = false;
+    TimePoint submission_time;
+    Timer time_limit_timer;
+    Timer lease_timer;
+  };
+  // While its submitter is connected.
+  struct OpenSubmission {
+    uint32_t missing_job_count = 0;
+    // The submitted placement of the members, which assumes an idle tree, is then the best one.
+    bool has_found_tree_idle = false;
+    bool has_reported_refusal = false;
+  };
+  // Pinned jobs come first.
+  using QueueKey = std::pair<bool, uint64_t>;
+
+  static QueueKey get_queue_key(const Job& job) { return {!job.is_pinned, job.entry.order}; }
+  const wire::SubmitOptionsT& get_options(const Job& job) const;
+  Job* find_job(JobId job_id);
+  Job* find_running_job(JobId run_id);
+  void attach_root(Root& root, std::vector<uint32_t> slot_counts);
+  Job& track_job(wire::JobEntryT& entry, Duration age);
+  bool pin_job(Job& job);
+  void report_waiting_jobs(SubmissionId submission_id);
+  void send_warning(const Job& job, std::string text) const;
+  void log_job_event(const wire::JobEntryT& entry, std::string type, IndexSet nodes,
+                     const std::string& text) const;
+
+  void admit_jobs(const Job* preferred_job = nullptr);
+  bool refuse_if_oversized(Job& job);
+  std::optional<IndexSet> select_usable_nodes(const Job& job) const;
+  void start_run(Job& job, std::vector<wire::MapBlock> blocks);
+  void add_run(Job& job, JobMap map);
+  void free_slots(Job& job);
+
+  void route_frame(JobId run_id, const Frame& frame);
+  void end_run(Job& job, wire::JobFinishedT result);
+  void handle_refusal(Job& job, const wire::JobFinishedT& result);
+  void end_attempt(Job& job, const wire::JobFinishedT& result);
+  void requeue_job(Job& job);
+  void wait_for_lease(Job& job);
+  void finish_job(Job& job, wire::JobFinishedT result);
+
+  Scheduler& scheduler_;
+  Ports ports_;
+  Root* root_ = nullptr;
+  std::optional<NodePool> pool_;
+  MapTranslator translate_map_;  // only in a cold launch
+  std::optional<std::string> tree_failure_;
+  bool is_admitting_ = false;
+  TimePoint creation_time_;
+  JobLedger ledger_;
+  std::map<SubmissionId, OpenSubmission> open_submissions_;
+  size_t reserved_job_count_ = 0;
+  std::map<JobId, Job> jobs_;
+  std::map<QueueKey, Job*> waiting_jobs_;
+  std::map<JobId, Job*> running_jobs_;           // by run id
+  std::map<SubmissionId, uint32_t> run_counts_;  // without zeros
+  Timer admission_timer_;
+};
+
+}  // namespace banyan

@@ -1,0 +1,147 @@
+#include "core/admission/node_pool.hpp"
+
+#include "core/base/event_log.hpp"
+#include "core/job/slot_allocation.hpp"
+#include "wire/resident_generated.h"
+
+namespace banyan {
+namespace {
+
+constexpr const char* kDrainedNodesKey = "drained";
+// A node is drained when this many jobs in a row have failed on it and then succeeded elsewhere.
+constexpr uint32_t kDrainFailureCount = 3;
+// That never drains more than one in this many live nodes, or one node of a smaller tree.
+constexpr uint32_t kNodesPerDrainedNode = 4;
+
+}  // namespace
+
+NodePool::NodePool(ControlTree& tree, std::vector<uint32_t> slot_counts)
+    : tree_(tree),
+      slot_counts_(std::move(slot_counts)),
+      rank_counts_(slot_counts_.size()),
+      job_counts_(slot_counts_.size()) {
+  const Frame* record = tree.records.find_record(kDrainedNodesKey);
+  if (const auto drained = record ? unpack_header<wire::DrainNodesT>(*record) : std::nullopt) {
+    drained_nodes_ = IndexSet::from_wire(drained->nodes);
+  }
+}
+
+void NodePool::add_slots(const JobMap& map) { add_rank_counts(map, slot_counts_); }
+
+IndexSet NodePool::get_live_nodes() const {
+  return IndexSet({0, static_cast<uint32_t>(job_counts_.size())}) -
+         tree_.mesh.get_view().dead_nodes;
+}
+
+uint32_t NodePool::get_max_slot_count(const IndexSet& nodes) const {
+  uint32_t count = 0;
+  for (const NodeIndex node : nodes.to_vector()) count = std::max(count, slot_counts_[node]);
+  return count;
+}
+
+bool NodePool::can_hold(const JobMap& shape, const IndexSet& nodes) const {
+  std::vector<uint32_t> counts(slot_counts_.size());
+  for (const NodeIndex node : nodes.to_vector()) counts[node] = slot_counts_[node];
+  return allocate_slots(shape, counts).has_value();
+}
+
+std::optional<std::vector<wire::MapBlock>> NodePool::choose_nodes(
+    const JobMap& shape, const IndexSet& nodes, bool prefers_own_nodes,
+    const std::function<IndexSet()>& get_suspects) const {
+  const std::vector<NodeIndex> candidates = (nodes - get_full_nodes()).to_vector();
+  std::vector<uint32_t> free_counts(slot_counts_.size());
+  for (const NodeIndex node : candidates) {
+    free_counts[node] = slot_counts_[node] - std::min(slot_counts_[node], rank_counts_[node]);
+  }
+  if (!allocate_slots(shape, free_counts)) return std::nullopt;
+
+  const IndexSet suspects = get_suspects();
+  std::map<uint32_t, std::vector<NodeIndex>> nodes_by_cost;
+  for (const NodeIndex node : candidates) {
+    const bool is_preferred = prefers_own_nodes && shape.get_all_nodes().contains(node);
+    const uint32_t cost = is_preferred ? 0 : rank_counts_[node] + 1;
+    nodes_by_cost[suspects.contains(node) ? UINT32_MAX : cost].push_back(node);
+  }
+  std::vector<uint32_t> usable_counts(slot_counts_.size());
+  for (const auto& [cost, added_nodes] : nodes_by_cost) {
+    for (const NodeIndex node : added_nodes) usable_counts[node] = free_counts[node];
+    if (auto blocks = allocate_slots(shape, usable_counts)) return blocks;
+  }
+  return std::nullopt;
+}
+
+void NodePool::add_job(const JobMap& map) {
+  add_rank_counts(map, rank_counts_);
+  for (const NodeIndex node : map.get_all_nodes().to_vector()) ++job_counts_.at(node);
+}
+
+void NodePool::free_slots(const JobMap& map) {
+  for (const wire::MapBlock& block : map.get_blocks()) {
+    for (uint32_t offset = 0; offset < block.node_count(); ++offset) {
+      rank_counts_[block.first_node() + offset] -= block.ranks_per_node();
+    }
+  }
+}
+
+void NodePool::remove_job(const JobMap& map) {
+  for (const NodeIndex node : map.get_all_nodes().to_vector()) {
+    --job_counts_[node];
+    const auto limit = job_count_limits_.find(node);
+    if (limit == job_count_limits_.end()) continue;
+    if (++limit->second > kMaxRanksPerNode) job_count_limits_.erase(limit);
+  }
+}
+
+void NodePool::limit_job_count(const IndexSet& nodes, uint32_t job_count) {
+  for (const NodeIndex node : nodes.to_vector()) job_count_limits_[node] = job_count;
+}
+
+IndexSet NodePool::get_full_nodes() const {
+  IndexSet nodes;
+  for (const auto& [node, limit] : job_count_limits_) {
+    if (job_counts_.at(node) >= limit) nodes.insert(node);
+  }
+  return nodes;
+}
+
+void NodePool::set_drained(const IndexSet& nodes, bool is_drained, std::string_view cause) {
+  const IndexSet changed_nodes =
+      is_drained ? (nodes & get_live_nodes()) - drained_nodes_ : nodes & drained_nodes_;
+  if (changed_nodes.empty()) return;
+  drained_nodes_ = is_drained ? drained_nodes_ | changed_nodes : drained_nodes_ - changed_nodes;
+  for (const NodeIndex node : changed_nodes.to_vector()) failures_.erase(node);
+  tree_.records.set_record(kDrainedNodesKey,
+                           make_frame(wire::DrainNodesT{.nodes = drained_nodes_.to_wire()}));
+  log_event(tree_.mesh.get_scheduler(), is_drained ? "node_drained" : "node_resumed", changed_nodes,
+            "{}", cause);
+}
+
+void NodePool::record_failure(const IndexSet& cause_nodes) {
+  for (const NodeIndex node : cause_nodes.to_vector()) {
+    failures_.try_emplace(node, FailureSeries{first_attempt_success_count_});
+  }
+}
+
+IndexSet NodePool::record_success(const IndexSet& nodes, const IndexSet& earlier_cause_nodes) {
+  std::erase_if(failures_, [&](const auto& entry) { return nodes.contains(entry.first); });
+  if (earlier_cause_nodes.empty()) ++first_attempt_success_count_;
+  const IndexSet live_nodes = get_live_nodes();
+  const uint32_t max_drained_count = std::max(live_nodes.size() / kNodesPerDrainedNode, 1U);
+  IndexSet newly_drained_nodes;
+  for (const NodeIndex node : ((earlier_cause_nodes & live_nodes) - drained_nodes_).to_vector()) {
+    const auto series = failures_.find(node);
+    // If no job succeeds at its first attempt, the fault is the program's.
+    if (series == failures_.end() || ++series->second.recovered_job_count < kDrainFailureCount ||
+        series->second.first_attempt_success_count == first_attempt_success_count_ ||
+        (drained_nodes_ & live_nodes).size() >= max_drained_count) {
+      continue;
+    }
+    newly_drained_nodes.insert(node);
+    set_drained(IndexSet::from_indexes({node}), true,
+                fmt::format("{} jobs in a row failed there and then succeeded elsewhere",
+                            series->second.recovered_job_count));
+  }
+  return newly_drained_nodes;
+}
+
+}  // namespace banyan

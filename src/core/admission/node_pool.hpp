@@ -1,0 +1,58 @@
+// The nodes as the job queue sees them: their slots, their load, and which ones take no jobs.
+#pragma once
+
+#include "core/collectives/control_tree.hpp"
+#include "core/topology/job_map.hpp"
+
+namespace banyan {
+
+class NodePool {
+ public:
+  // slot_counts is indexed by node. Loads the drained nodes from the records of `tree`.
+  NodePool(ControlTree& tree, std::vector<uint32_t> slot_counts);
+
+  // Adds a slot for each rank of `map`.
+  void add_slots(const JobMap& map);
+  IndexSet get_live_nodes() const;
+  uint32_t get_max_slot_count(const IndexSet& nodes) const;
+  // Whether the job would fit if `nodes` were idle.
+  bool can_hold(const JobMap& shape, const IndexSet& nodes) const;
+  // Prefers the least loaded of `nodes`, so that the loss of a node costs as few jobs as possible,
+  // or with prefers_own_nodes those of `shape`. Suspects come last.
+  std::optional<std::vector<wire::MapBlock>> choose_nodes(
+      const JobMap& shape, const IndexSet& nodes, bool prefers_own_nodes,
+      const std::function<IndexSet()>& get_suspects) const;
+
+  void add_job(const JobMap& map);
+  // The job's ranks have exited. It holds its nodes' other resources until remove_job.
+  void free_slots(const JobMap& map);
+  void remove_job(const JobMap& map);
+  // The nodes have refused a job beside job_count others. Each job that ends raises the limit.
+  void limit_job_count(const IndexSet& nodes, uint32_t job_count);
+  IndexSet get_full_nodes() const;
+
+  const IndexSet& get_drained_nodes() const { return drained_nodes_; }
+  void set_drained(const IndexSet& nodes, bool is_drained, std::string_view cause);
+
+  // The evidence for draining a node. record_success returns the nodes that it has drained.
+  void record_failure(const IndexSet& cause_nodes);
+  IndexSet record_success(const IndexSet& nodes, const IndexSet& earlier_cause_nodes);
+
+ private:
+  // A node's failures since its last success.
+  struct FailureSeries {
+    uint64_t first_attempt_success_count;  // of the whole tree, at the first failure
+    uint32_t recovered_job_count = 0;      // that then succeeded elsewhere
+  };
+
+  ControlTree& tree_;
+  std::vector<uint32_t> slot_counts_;
+  std::vector<uint32_t> rank_counts_;
+  std::vector<uint32_t> job_counts_;
+  std::map<NodeIndex, uint32_t> job_count_limits_;
+  IndexSet drained_nodes_;
+  std::map<NodeIndex, FailureSeries> failures_;
+  uint64_t first_attempt_success_count_ = 0;
+};
+
+}  // namespace banyan

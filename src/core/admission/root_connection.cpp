@@ -1,0 +1,188 @@
+#include "core/admission/root_connection.hpp"
+
+#include <ranges>
+
+#include "core/admission/client_timing.hpp"
+#include "wire/launcher_generated.h"
+
+namespace banyan {
+namespace {
+
+constexpr std::chrono::milliseconds kWatchInterval{500};
+constexpr std::chrono::milliseconds kSearchInterval{100};
+// The number of queries per step doubles up to this, to get past a lost machine's nodes.
+constexpr size_t kMaxQueriesPerStep = 32;
+constexpr size_t kMaxPendingQueryCount = 128;
+// A root is dialed afresh this often, because TCP's backoff can miss the gap between two outages.
+constexpr uint32_t kStepsPerRedial = 2;
+
+}  // namespace
+
+RootConnection::RootConnection(Scheduler& scheduler, Transport& transport, NodeEntry first_root,
+                               NodeSource get_nodes)
+    : transport_(transport),
+      last_root_(std::move(first_root)),
+      get_nodes_(std::move(get_nodes)),
+      watch_timer_(scheduler),
+      poll_timer_(scheduler),
+      search_timer_(scheduler) {
+  transport_.set_handler(this);
+}
+
+void RootConnection::connect_to_root() {
+  if (root_link_ == 0) start_search();
+}
+
+void RootConnection::send_frame(Frame frame) {
+  if (root_link_ != 0) transport_.send_frame(root_link_, std::move(frame));
+}
+
+void RootConnection::close_links() {
+  end_search();
+  watch_timer_.cancel();
+  poll_timer_.cancel();
+  close_previous_links();
+  if (root_link_ != 0) transport_.close_link(std::exchange(root_link_, 0));
+}
+
+void RootConnection::close_previous_links() {
+  for (const LinkId link : std::exchange(previous_links_, {})) transport_.close_link(link);
+}
+
+void RootConnection::on_frame(LinkId link, const Frame& frame) {
+  if (link == root_link_) {
+    handle_root_frame(frame);
+  } else if (const auto location = unpack_header<wire::RootLocationT>(frame)) {
+    if (!queried_nodes_.contains(link)) return;
+    query_count_ = 1;
+    dial_root({*location->root->endpoint, location->root->incarnation}, /*is_repeated=*/false);
+  } else if (auto description = unpack_header<wire::TreeDescriptionT>(frame)) {
+    if (candidate_roots_.contains(link) && description->term >= description_.term) {
+      adopt_link(link, std::move(*description));
+    }
+  }
+}
+
+void RootConnection::handle_root_frame(const Frame& frame) {
+  silence_ = {};
+  end_search();
+  if (frame.type == kFrameType<wire::RootHeartbeat>) {
+    send_frame(make_frame(wire::ClientHeartbeatT{}));
+  } else if (frame.type == kFrameType<wire::ReconnectLater>) {
+    close_links();
+    poll_timer_.start(client_timing::kPollInterval, [this] { start_search(); });
+  } else {
+    if (frame.type == kFrameType<wire::RequestsCommitted>) close_previous_links();
+    callbacks_.on_frame(frame);
+  }
+}
+
+void RootConnection::adopt_link(LinkId link, wire::TreeDescriptionT description) {
+  last_root_ = std::move(candidate_roots_.extract(link).mapped());
+  is_last_root_gone_ = false;
+  description_ = std::move(description);
+  end_search();
+  if (root_link_ != 0) previous_links_.push_back(root_link_);
+  root_link_ = link;
+  silence_ = {};
+  watch_root();
+  callbacks_.on_connected();
+}
+
+void RootConnection::on_link_closed(LinkId link, CloseReason reason, const std::string& detail) {
+  if (link == root_link_) {
+    root_link_ = 0;
+    watch_timer_.cancel();
+    start_search();
+    return;
+  }
+  std::erase(previous_links_, link);
+  const auto node = queried_nodes_.extract(link);
+  const auto root = candidate_roots_.extract(link);
+  if (!node && !root) return;
+  if (reason != CloseReason::kReset) last_failure_ = detail;
+  if (reason != CloseReason::kRefused) return;
+  if (node) refusing_nodes_.insert(node.mapped());
+  const bool is_last_root = root && root.mapped().incarnation == last_root_.incarnation;
+  if (node || (is_last_root && !std::exchange(is_last_root_gone_, true))) query_nodes(1);
+  if (candidate_roots_.empty() && refusing_nodes_.size() == get_nodes_().size()) {
+    fail_search(/*is_tree_gone=*/true);
+  }
+}
+
+void RootConnection::watch_root() {
+  watch_timer_.start(kWatchInterval, [this] {
+    watch_root();
+    // The first interval may have begun before the last frame.
+    if (std::exchange(silence_, silence_ + kWatchInterval) >= client_timing::kSilenceTimeout) {
+      start_search();
+    }
+  });
+}
+
+void RootConnection::start_search() {
+  if (search_timer_.is_pending()) return;
+  poll_timer_.cancel();
+  step_count_ = 0;
+  query_count_ = 1;
+  dial_root(last_root_, /*is_repeated=*/false);
+  search_timer_.start(kSearchInterval, [this] { continue_search(); });
+}
+
+void RootConnection::continue_search() {
+  if (++step_count_ * kSearchInterval > client_timing::kClientTimeout) {
+    fail_search(/*is_tree_gone=*/false);
+    return;
+  }
+  search_timer_.start(kSearchInterval, [this] { continue_search(); });
+  if (step_count_ % kStepsPerRedial == 0 && !is_last_root_gone_) {
+    dial_root(last_root_, /*is_repeated=*/true);
+  }
+  query_nodes(std::exchange(query_count_, std::min(2 * query_count_, kMaxQueriesPerStep)));
+}
+
+void RootConnection::end_search() {
+  search_timer_.cancel();
+  for (const auto& [link, node] : std::exchange(queried_nodes_, {})) transport_.close_link(link);
+  for (const auto& [link, root] : std::exchange(candidate_roots_, {})) transport_.close_link(link);
+}
+
+void RootConnection::fail_search(bool is_tree_gone) {
+  close_links();
+  callbacks_.on_failed({is_tree_gone, last_failure_});
+}
+
+LinkId RootConnection::send_hello(const NodeEntry& process) {
+  const LinkId link = transport_.open_link(process.endpoint, process.incarnation);
+  transport_.send_frame(link, make_frame(wire::ClientHelloT{}));
+  return link;
+}
+
+// The oldest attempt stays, so that a slow handshake can complete. A repeated one replaces others.
+void RootConnection::dial_root(const NodeEntry& root, bool is_repeated) {
+  std::vector<LinkId> links;
+  for (const auto& [link, candidate] : candidate_roots_) {
+    if (candidate.incarnation == root.incarnation) links.push_back(link);
+  }
+  if (!links.empty() && !is_repeated) return;
+  if (links.size() > 1) transport_.close_link(candidate_roots_.extract(links.back()).key());
+  candidate_roots_.emplace(send_hello(root), root);
+}
+
+void RootConnection::query_nodes(size_t node_count) {
+  const std::vector<NodeEntry>& nodes = get_nodes_();
+  for (size_t step = 0; step < nodes.size() && node_count > 0; ++step) {
+    const NodeIndex node = std::exchange(next_node_, (next_node_ + 1) % nodes.size());
+    if (refusing_nodes_.contains(node) ||
+        std::ranges::count(std::views::values(queried_nodes_), node) != 0) {
+      continue;
+    }
+    if (queried_nodes_.size() == kMaxPendingQueryCount) {
+      transport_.close_link(queried_nodes_.extract(queried_nodes_.begin()).key());
+    }
+    queried_nodes_.emplace(send_hello(nodes[node]), node);
+    --node_count;
+  }
+}
+
+}  // namespace banyan

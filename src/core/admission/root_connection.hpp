@@ -1,0 +1,90 @@
+// A client's link to the current root of a resident tree, which it keeps across outages and roots.
+//
+// It dials the last root that it knows. If that one does not answer at once, it asks the nodes in
+// turn where the root is, and dials every root that they name. The first to answer wins. It
+// searches again when the link closes or goes silent. A silent link stays open until the next one
+// has taken over, because the root would take its end for the client's.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "core/base/index_set.hpp"
+#include "core/base/scheduler.hpp"
+#include "core/base/transport.hpp"
+#include "core/topology/node_table.hpp"
+#include "wire/resident_generated.h"
+
+namespace banyan {
+
+class RootConnection : private LinkHandler {
+ public:
+  struct Failure {
+    bool is_tree_gone;  // every node has refused the connection; otherwise the search timed out
+    std::string detail;
+  };
+  struct Callbacks {
+    // A new link has replaced any earlier one, whose last frames in both directions may be lost.
+    std::function<void()> on_connected = [] {};
+    std::function<void(const Frame&)> on_frame = [](const Frame&) {};
+    // The last event.
+    std::function<void(const Failure&)> on_failed = [](const Failure&) {};
+  };
+  using NodeSource = std::function<const std::vector<NodeEntry>&()>;
+
+  // get_nodes is called only if first_root does not answer at once.
+  RootConnection(Scheduler& scheduler, Transport& transport, NodeEntry first_root,
+                 NodeSource get_nodes);
+
+  void set_callbacks(Callbacks callbacks) { callbacks_ = std::move(callbacks); }
+  // Starts a search, unless there is a link or one is in progress.
+  void connect_to_root();
+  bool is_connected() const { return root_link_ != 0; }
+  // Of the last root that has answered.
+  const wire::TreeDescriptionT& get_description() const { return description_; }
+  // Dropped without a link.
+  void send_frame(Frame frame);
+  // No callback follows.
+  void close_links();
+
+ private:
+  void on_link_connected(LinkId /*link*/) override {}
+  void on_frame(LinkId link, const Frame& frame) override;
+  void on_link_closed(LinkId link, CloseReason reason, const std::string& detail) override;
+
+  void handle_root_frame(const Frame& frame);
+  void adopt_link(LinkId link, wire::TreeDescriptionT description);
+  void close_previous_links();
+  void watch_root();
+  void start_search();
+  void continue_search();
+  void end_search();
+  void fail_search(bool is_tree_gone);
+  LinkId send_hello(const NodeEntry& process);
+  void dial_root(const NodeEntry& root, bool is_repeated);
+  void query_nodes(size_t node_count);
+
+  Transport& transport_;
+  NodeEntry last_root_;
+  NodeSource get_nodes_;
+  Callbacks callbacks_;
+  wire::TreeDescriptionT description_;
+  LinkId root_link_ = 0;
+  std::vector<LinkId> previous_links_;
+  Duration silence_{};
+  Timer watch_timer_;
+  Timer poll_timer_;
+
+  // The state of the search. Its time is counted in steps, so a pause of the client adds one.
+  std::map<LinkId, NodeEntry> candidate_roots_;
+  std::map<LinkId, NodeIndex> queried_nodes_;
+  IndexSet refusing_nodes_;
+  NodeIndex next_node_ = 0;
+  size_t query_count_ = 1;  // of the next step
+  uint32_t step_count_ = 0;
+  bool is_last_root_gone_ = false;
+  std::string last_failure_ = "no answer";
+  Timer search_timer_;
+};
+
+}  // namespace banyan

@@ -1,0 +1,169 @@
+#include "core/admission/submitter.hpp"
+
+#include <fmt/format.h>
+
+#include "core/admission/client_timing.hpp"
+#include "wire/job_spec_generated.h"
+
+namespace banyan {
+
+Submitter::Submitter(Scheduler& scheduler, RootConnection& connection, wire::SubmitOptionsT options,
+                     Callbacks callbacks)
+    : connection_(connection),
+      options_(std::move(options)),
+      callbacks_(std::move(callbacks)),
+      commit_timer_(scheduler),
+      receipt_timer_(scheduler) {
+  const auto on_failed = [this](const RootConnection::Failure& failure) {
+    const std::string& host = connection_.get_description().root_host;
+    fail_jobs(failure.is_tree_gone
+                  ? fmt::format("the root daemon on {} and all nodes have terminated", host)
+                  : fmt::format("the root daemon on {} was silent for {} s, and no other answered",
+                                host, client_timing::kClientTimeout.count()));
+  };
+  connection.set_callbacks({.on_connected = [this] { open_session(); },
+                            .on_frame = [this](const Frame& frame) { handle_frame(frame); },
+                            .on_failed = on_failed});
+  connection.send_frame(make_frame(options_));
+  connection.connect_to_root();
+}
+
+void Submitter::open_session() {
+  output_frame_count_ = 0;
+  connection_.send_frame(make_frame(options_));
+  for (const auto& [frame, job_id] : uncommitted_requests_) {
+    if (job_id == 0 || jobs_.contains(job_id)) connection_.send_frame(frame);
+  }
+  for (const auto& [job_id, job] : jobs_) {
+    for (const InputChunk& chunk : job.unconsumed_input) connection_.send_frame(chunk.frame);
+  }
+  request_commit();
+}
+
+void Submitter::send_request(const Frame& frame) {
+  if (const auto* input = get_header<wire::RankInput>(frame)) {
+    send_input(input->job_id(), frame.payload);
+    return;
+  }
+  const uint64_t request_index = committed_request_count_ + uncommitted_requests_.size();
+  auto& [request, new_job_id] = uncommitted_requests_.emplace_back(copy_frame(frame), 0);
+  if (const auto* spec = get_header<wire::JobSpec>(frame)) {
+    new_job_id = spec->job_id();
+    jobs_.try_emplace(new_job_id);
+  } else if (auto signal = unpack_header<wire::SignalJobT>(frame)) {
+    signal->request_id = options_.submission_id + request_index;
+    request = make_frame(*signal);
+  }
+  if (failure_) {
+    fail_jobs(std::string(*failure_));
+    return;
+  }
+  connection_.send_frame(request);
+  connection_.connect_to_root();
+  commit_timer_.start_unless_pending({}, [this] { request_commit(); });
+}
+
+void Submitter::send_input(JobId job_id, const Bytes& data) {
+  const auto entry = jobs_.find(job_id);
+  if (entry == jobs_.end()) return;
+  JobState& job = entry->second;
+  const Frame frame =
+      make_frame(wire::RankInputT{.job_id = job_id, .sequence = ++job.input_sequence},
+                 Bytes::copy_from(data.get_span()));
+  job.sent_input_bytes += data.size();
+  // Nothing acknowledges the end of the input.
+  job.unconsumed_input.push_back({frame, data.empty() ? UINT64_MAX : job.sent_input_bytes});
+  connection_.send_frame(frame);
+}
+
+void Submitter::request_commit() {
+  connection_.send_frame(make_frame(wire::CommitRequestT{
+      .request_count = committed_request_count_ + uncommitted_requests_.size()}));
+}
+
+void Submitter::handle_commit(uint64_t request_count) {
+  for (; committed_request_count_ < request_count && !uncommitted_requests_.empty();
+       ++committed_request_count_) {
+    uncommitted_requests_.pop_front();
+    options_.is_resumed = true;
+  }
+  if (uncommitted_requests_.empty()) callbacks_.on_committed();
+}
+
+void Submitter::handle_frame(const Frame& frame) {
+  if (const auto* output = get_header<wire::RankOutput>(frame)) {
+    if (accept_output(*output)) callbacks_.on_frame(frame);
+  } else if (const auto* committed = get_header<wire::RequestsCommitted>(frame)) {
+    handle_commit(committed->request_count());
+  } else if (const auto consumed = unpack_header<wire::InputConsumedT>(frame)) {
+    handle_input_consumed(*consumed);
+  } else if (const auto* result = get_header<wire::JobFinished>(frame)) {
+    if (jobs_.erase(result->job_id()) != 0) callbacks_.on_frame(frame);
+  } else if (const auto phase = unpack_header<wire::PhaseEndedT>(frame)) {
+    const auto job = jobs_.find(phase->job_id);
+    if (job == jobs_.end() || job->second.has_started) return;
+    job->second.has_started = phase->name == "started";
+    callbacks_.on_frame(frame);
+  } else if (const auto refusal = unpack_header<wire::SubmissionRefusedT>(frame)) {
+    connection_.close_links();
+    fail_jobs(refusal->reason);
+  } else if (frame.type == kFrameType<wire::TreeStopped>) {
+    connection_.close_links();
+    fail_jobs("the tree was stopped");
+  } else {
+    callbacks_.on_frame(frame);
+  }
+}
+
+bool Submitter::accept_output(const wire::RankOutput& output) {
+  ++output_frame_count_;
+  schedule_receipt();
+  const auto job = jobs_.find(output.job_id());
+  if (job == jobs_.end()) return false;
+  const std::pair stream(output.job_id() + output.run_index(), output.node());
+  uint64_t& sequence = job->second.output_sequences[stream];
+  const bool is_next = output.sequence() == sequence + 1;
+  if (is_next) ++sequence;
+  // A duplicate shows that its receipt may have been lost.
+  unacknowledged_sequences_[stream] = sequence;
+  return is_next;
+}
+
+void Submitter::set_output_paused(bool is_paused) {
+  if (std::exchange(is_output_paused_, is_paused) && !is_paused) schedule_receipt();
+}
+
+void Submitter::schedule_receipt() {
+  receipt_timer_.start_unless_pending({}, [this] {
+    if (is_output_paused_) return;
+    wire::OutputReceiptT receipt{.frame_count = output_frame_count_};
+    for (const auto& [stream, sequence] : std::exchange(unacknowledged_sequences_, {})) {
+      receipt.positions.emplace_back(stream.first, sequence, stream.second);
+    }
+    connection_.send_frame(make_frame(receipt));
+  });
+}
+
+void Submitter::handle_input_consumed(wire::InputConsumedT message) {
+  const auto entry = jobs_.find(message.job_id);
+  if (entry == jobs_.end() || message.total_bytes <= entry->second.consumed_input_bytes) return;
+  JobState& job = entry->second;
+  message.size_bytes =
+      message.total_bytes - std::exchange(job.consumed_input_bytes, message.total_bytes);
+  while (!job.unconsumed_input.empty() &&
+         job.unconsumed_input.front().end_offset <= message.total_bytes) {
+    job.unconsumed_input.pop_front();
+  }
+  callbacks_.on_frame(make_frame(message));
+}
+
+void Submitter::fail_jobs(const std::string& reason) {
+  failure_ = reason;
+  uncommitted_requests_.clear();
+  for (const auto& [job_id, job] : std::exchange(jobs_, {})) {
+    callbacks_.on_frame(make_frame(wire::JobFinishedT{
+        .job_id = job_id, .exit_status = kLaunchFailureStatus, .reason = reason}));
+  }
+}
+
+}  // namespace banyan

@@ -1,0 +1,78 @@
+// The client's side of a submission (client_service.hpp). It hides new links and new roots: the
+// caller exchanges the frames of wire/launcher.fbs as if with one root, each exactly once.
+//
+//   requests  are repeated on each link until they are committed; a signal has an id for the nodes
+//   stdin     is repeated until the rank has consumed it; the node drops what it has
+//   output    is numbered per run and node; what is not the next frame is dropped, and the nodes
+//             repeat what has no receipt
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "core/admission/root_connection.hpp"
+#include "wire/launcher_generated.h"
+
+namespace banyan {
+
+class Submitter {
+ public:
+  struct Callbacks {
+    std::function<void(const Frame&)> on_frame;
+    // Every request so far will survive the root.
+    std::function<void()> on_committed = [] {};
+  };
+
+  // Takes over the callbacks of `connection`. If the tree is lost or refuses the submission, each
+  // unfinished job gets a JobFinished that says so.
+  Submitter(Scheduler& scheduler, RootConnection& connection, wire::SubmitOptionsT options,
+            Callbacks callbacks);
+  Submitter(const Submitter&) = delete;
+  Submitter& operator=(const Submitter&) = delete;
+  ~Submitter() { connection_.set_callbacks({}); }
+
+  // A JobSpec, SignalJob, AbortJob or RankInput.
+  void send_request(const Frame& frame);
+  // While paused, no output is acknowledged, which stops the ranks once their windows are full.
+  void set_output_paused(bool is_paused);
+
+ private:
+  struct InputChunk {
+    Frame frame;
+    uint64_t end_offset;
+  };
+  struct JobState {
+    bool has_started = false;
+    std::map<std::pair<JobId, NodeIndex>, uint64_t> output_sequences;  // by run id and node
+    std::deque<InputChunk> unconsumed_input;
+    uint64_t input_sequence = 0;
+    uint64_t sent_input_bytes = 0;
+    uint64_t consumed_input_bytes = 0;
+  };
+
+  void open_session();
+  void send_input(JobId job_id, const Bytes& data);
+  void request_commit();
+  void handle_frame(const Frame& frame);
+  void handle_commit(uint64_t request_count);
+  bool accept_output(const wire::RankOutput& output);
+  void handle_input_consumed(wire::InputConsumedT message);
+  void schedule_receipt();
+  void fail_jobs(const std::string& reason);
+
+  RootConnection& connection_;
+  wire::SubmitOptionsT options_;
+  Callbacks callbacks_;
+  std::optional<std::string> failure_;
+  std::map<JobId, JobState> jobs_;  // unfinished
+  // With the job of a JobSpec, and otherwise 0.
+  std::deque<std::pair<Frame, JobId>> uncommitted_requests_;
+  uint64_t committed_request_count_ = 0;
+  uint64_t output_frame_count_ = 0;  // of this link
+  std::map<std::pair<JobId, NodeIndex>, uint64_t> unacknowledged_sequences_;
+  bool is_output_paused_ = false;
+  Timer commit_timer_;
+  Timer receipt_timer_;
+};
+
+}  // namespace banyan

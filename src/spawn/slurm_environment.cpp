@@ -90,6 +90,8 @@ std::vector<std::string> find_step_variables(std::span<const std::string> srun_e
   std::vector<std::string> variables;
   for (const std::string& entry : task_environment) {
     const std::string_view name = os::get_variable_name(entry);
+    // Slurm's default must not replace the TMPDIR of a later job on a resident tree.
+    if (entry == "TMPDIR=/tmp" && !os::find_variable(srun_environment, name)) continue;
     // On the batch host, these have the same values as before the step.
     const bool is_set_by_slurm = name.starts_with("SLURM") ||
                                  (has_gpus && os::match_variable_name(name, os::kGpuListVariables));

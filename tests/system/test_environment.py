@@ -4,6 +4,7 @@ import os
 
 import pytest
 from harness import BANYAN
+from harness.mpi import ALL_COMPILERS, compile_program, describe_ranks
 
 UNUSUAL_STRINGS = [
     "",
@@ -96,3 +97,95 @@ def test_relative_program_runs_in_the_working_directory(banyan, mock_ssh, tmp_pa
 def test_rank_can_launch_a_job(banyan):
     result = banyan.run_job("-n", 2, "-l", BANYAN, "run", "-n", 2, "printenv", "BANYAN_RANK")
     assert result.assert_success().get_sorted_lines() == ["0: 0", "0: 1", "1: 0", "1: 1"]
+
+
+def test_position_variables_of_other_launchers(banyan):
+    """Two members of two programs, placed cyclically inside a Slurm job."""
+    script = (
+        "echo $OMPI_COMM_WORLD_RANK/$OMPI_COMM_WORLD_SIZE $SLURM_PROCID/$SLURM_NTASKS"
+        " $OMPI_COMM_WORLD_LOCAL_RANK/$OMPI_COMM_WORLD_LOCAL_SIZE $MPI_LOCALRANKID/$MPI_LOCALNRANKS"
+        " $SLURM_LOCALID $SLURM_NODEID $SLURM_GTIDS $SLURM_TASK_PID"
+    )
+    batch_variables = dict.fromkeys(["SLURM_JOB_ID", "SLURM_PROCID", "SLURM_TASK_PID"], "9")
+    options = ["--local-nodes=4", "--members=2", "--map-by=node"]
+    programs = ["-n2", "sh", "-c", script, ":", "sh", "-c", script]
+    result = banyan.run_job(*options, *programs, environment=batch_variables).assert_success()
+    assert result.get_sorted_lines() == sorted(
+        2 * ["0/3 0/3 0/2 0/2 0 0 0,2", "1/3 1/3 0/1 0/1 0 1 1", "2/3 2/3 1/2 1/2 1 0 0,2"]
+    )
+
+
+def test_options_override_only_the_variables_of_other_launchers(banyan):
+    options = ["--genv=MPI_LOCALNRANKS=7", "--env=OMPI_COMM_WORLD_RANK=8", "--env=BANYAN_RANK=9"]
+    result = banyan.run_job(*options, "env").assert_success()
+    names = ("MPI_LOCALNRANKS=", "OMPI_COMM_WORLD_RANK=", "BANYAN_RANK=", "SLURM_")
+    lines = [line for line in result.get_sorted_lines() if line.startswith(names)]
+    assert lines == ["BANYAN_RANK=0", "MPI_LOCALNRANKS=7", "OMPI_COMM_WORLD_RANK=8"]
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_counts"), [("--ppn=2", "2(x2)"), ("--ppn=1", ""), ("-n4 -m cyclic", "")]
+)
+def test_ranks_get_slurm_task_counts_only_if_they_are_true(banyan, options, expected_counts):
+    variables = {"SLURM_JOB_ID": "1", "SLURM_TASKS_PER_NODE": "2(x2)"}
+    arguments = ["--local-nodes=2", *options.split(), "sh", "-c", "echo =$SLURM_TASKS_PER_NODE"]
+    result = banyan.run_job(*arguments, environment=variables).assert_success()
+    assert set(result.get_sorted_lines()) == {f"={expected_counts}"}
+
+
+@pytest.mark.parametrize(
+    ("launcher_variables", "options", "expected_line"),
+    [
+        ("", "", "node /node"),
+        ("CUDA_VISIBLE_DEVICES=user TMPDIR=/user", "", "user /user"),
+        ("PBS_JOBID=1 CUDA_VISIBLE_DEVICES=first TMPDIR=/first", "", "node /node"),
+        ("LSB_JOBID=1 CUDA_VISIBLE_DEVICES=first", "-x CUDA_VISIBLE_DEVICES", "first /node"),
+    ],
+)
+def test_login_gives_the_resources_of_a_node(
+    banyan, mock_ssh, launcher_variables, options, expected_line
+):
+    mock_ssh.set_login_script("a", "export CUDA_VISIBLE_DEVICES=node TMPDIR=/node SETTING=login")
+    prefix = ["env", "-u", "TMPDIR", "-u", "CUDA_VISIBLE_DEVICES", *launcher_variables.split()]
+    arguments = [*options.split(), "sh", "-c", "echo $CUDA_VISIBLE_DEVICES $TMPDIR $SETTING"]
+    result = banyan.run_job(*mock_ssh.get_options("a"), *arguments, prefix=prefix)
+    assert result.assert_success().stdout == f"{expected_line}\n"
+
+
+def test_gpus_and_name_of_the_launch_host_reach_no_other_host(banyan, mock_ssh, network):
+    login = "unset CUDA_VISIBLE_DEVICES PBS_NODENUM"
+    mock_ssh.set_login_script("a", login)
+    mock_ssh.set_login_script("b", f'{login}; exec unshare --uts sh -c "hostname b; exec $*"')
+    variables = {"PBS_JOBID": "1", "PBS_NODENUM": "0", "CUDA_VISIBLE_DEVICES": "GPU-5e"}
+    result = banyan.run_job(
+        *mock_ssh.get_options("a,b"),
+        *["-l", "sh", "-c", "echo $HOSTNAME $PBS_NODENUM $CUDA_VISIBLE_DEVICES"],
+        prefix=network.launch_host.prefix,
+        environment=variables | {"HOSTNAME": os.uname().nodename},
+    )
+    assert result.assert_success().get_sorted_lines() == [
+        f"0: {os.uname().nodename} 0 GPU-5e",
+        "1: b",
+    ]
+
+
+def test_h5py_selects_its_parallel_build(mpi, tmp_path):
+    script = (
+        "import sys, h5py; from mpi4py.MPI import COMM_WORLD as world\n"
+        "with h5py.File(sys.argv[1], 'w', driver='mpio', comm=world) as file:\n"
+        "    file.create_dataset('ranks', (world.size,), 'i')[world.rank] = world.rank + 1\n"
+        "world.barrier()\n"
+        "print(*h5py.File(sys.argv[1], 'r')['ranks'])\n"
+    )
+    result = mpi.run_job("--local-nodes=2", "/usr/bin/python3", "-c", script, tmp_path / "data")
+    assert result.assert_success().get_sorted_lines() == ["1 2", "1 2"]
+
+
+@pytest.mark.parametrize("library", ALL_COMPILERS)
+def test_mpi_takes_its_placement_from_banyan_inside_a_slurm_step(mpi, tmp_path, library):
+    program = compile_program(ALL_COMPILERS[library], "scenarios.c", tmp_path)
+    variables = dict.fromkeys(["SLURM_JOB_ID", "SLURM_JOBID", "SLURM_STEP_ID", "SLURM_STEPID"], "1")
+    variables |= {"SLURM_NODELIST": "n[1-2]", "SLURM_TASKS_PER_NODE": "2(x2)"}
+    options = ["--local-nodes=2", "-n4", "--map-by=node"]
+    result = mpi.run_job(*options, program, "describe", **variables).assert_success()
+    assert result.get_sorted_lines() == describe_ranks([[0, 2], [1, 3]])

@@ -17,15 +17,23 @@ ProctrackType=proctrack/linuxproc
 SelectType=select/cons_tres
 SelectTypeParameters=CR_CPU
 SlurmdParameters=config_overrides
+GresTypes=gpu
+SchedulerParameters=bf_interval=1
+TaskProlog={directory}/prolog
 MailProg=/bin/true
 StateSaveLocation={directory}
 SlurmctldPidFile={directory}/slurmctld.pid
 SlurmdPidFile={directory}/%n.pid
 SlurmdSpoolDir={directory}/%n
-NodeName=nid[01-03] NodeHostname=localhost NodeAddr=192.0.2.1 Port=[7001-7003] CPUs=4
+NodeName=nid[01-03] NodeHostname=localhost NodeAddr=192.0.2.1 Port=[7001-7003] CPUs=4 Gres=gpu:4
 PartitionName=all Nodes=ALL Default=YES
 """
-PRINT_HOST = 'tr "\\0" "\\n" </proc/$BANYAN_DAEMON_PID/environ | sed -n "s/^SLURMD_NODENAME=//p"'
+PROLOG = """#!/bin/sh
+echo "export NODE_DIRECTORY=/scratch/$SLURMD_NODENAME"
+echo "unset REMOVED_BY_PROLOG"
+"""
+GPU_FILES = ["/dev/null", "/dev/zero", "/dev/full", "/dev/urandom"]
+PRINT_HOST = "echo $SLURMD_NODENAME"
 SALLOC = ["salloc", "--quiet", "--nodes=3", "--ntasks-per-node=2"]
 
 
@@ -35,6 +43,9 @@ class SlurmCluster:
         network.add_host()
         path = directory / "slurm.conf"
         path.write_text(CONFIGURATION.format(directory=directory))
+        (directory / "gres.conf").write_text("".join(f"Name=gpu File={x}\n" for x in GPU_FILES))
+        (directory / "prolog").write_text(PROLOG)
+        (directory / "prolog").chmod(0o755)
         # As an ordinary user, slurmd runs that user's jobs and needs no privilege.
         as_user = ["unshare", "--map-user=daemon", "--map-group=daemon"]
         self.prefix = [*network.launch_host.prefix, *as_user, "env", f"SLURM_CONF={path}"]
@@ -42,6 +53,15 @@ class SlurmCluster:
     def run_query(self, *command):
         arguments = [*self.prefix, *command, "--noheader"]
         return subprocess.run(arguments, capture_output=True, text=True, check=False).stdout.split()
+
+    def run_batch_script(self, banyan, directory, options, script):
+        """Returns the sorted lines of the script's stdout and stderr."""
+        (directory / "script").write_text(f"#!/bin/sh\n{script}\n")
+        command = ["sbatch", "--output=log", *options.split(), "script"]
+        job = banyan.start_command(*command, prefix=self.prefix, cwd=directory)
+        job.wait_for_exit().assert_success()
+        wait_until(lambda: not self.run_query("squeue"), "the batch job ends", timeout_s=60)
+        return sorted((directory / "log").read_text().splitlines())
 
     def list_steps(self):
         return self.run_query("squeue", "--steps", "--format=%j")
@@ -189,3 +209,98 @@ def test_expired_allocation_is_reported(banyan, slurm):
     variables = {"SLURM_JOB_ID": "99", "SLURM_JOB_NODELIST": "nid[01-03]"}
     result = banyan.run_job("true", prefix=slurm.prefix, environment=variables)
     result.assert_failure(125, "srun exited", "99")
+
+
+def test_ranks_get_the_variables_of_their_node(banyan, slurm, tmp_path):
+    """Another job has GPU 0 of the batch host."""
+    other_job = ["salloc", "--quiet", "--nodelist=nid01", "--gres=gpu:1"]
+    (tmp_path / "rank").write_text(
+        "echo $SLURM_PROCID/$SLURM_NTASKS $SLURM_LOCALID $SLURM_GTIDS $SLURM_NODEID/$SLURM_NNODES"
+        " $SLURMD_NODENAME $CUDA_VISIBLE_DEVICES $SLURM_JOB_GPUS $NODE_DIRECTORY"
+        " ${REMOVED_BY_PROLOG-unset} $SETTING $SLURM_JOB_NAME $SLURM_CPUS_PER_TASK\n"
+    )
+    (tmp_path / "script").write_text(
+        f"#!/bin/sh\nREMOVED_BY_PROLOG=1 SETTING=user {BANYAN} run -n 3 sh rank\n"
+        f"{BANYAN} run --ppn 1 --genv CUDA_VISIBLE_DEVICES=7 printenv CUDA_VISIBLE_DEVICES\n"
+        f"{BANYAN} run --ppn 1 --export NONE printenv CUDA_VISIBLE_DEVICES\n: >finished\n"
+    )
+    options = "-Jmodel --nodelist=nid[01-02] --ntasks-per-node=2 -c1 --gres=gpu:1 --output=log"
+    script = 'sbatch "$@" script && until [ -e finished ]; do sleep 0.1; done'
+    # sbatch would inherit the other job's variables.
+    command = ["env", "-i", "PATH=/usr/bin", slurm.prefix[-1], "sh", "-c", script, "sh"]
+    job = banyan.start_command(
+        *other_job, *command, *options.split(), prefix=slurm.prefix, cwd=tmp_path
+    )
+    job.wait_for_exit().assert_success()
+    assert sorted((tmp_path / "log").read_text().splitlines()) == [
+        "0",
+        "0/3 0 0,1 0/2 nid01 1 1 /scratch/nid01 unset user model 1",
+        "1",
+        "1/3 1 0,1 0/2 nid01 1 1 /scratch/nid01 unset user model 1",
+        "2/3 0 2 1/2 nid02 0 0 /scratch/nid02 unset user model 1",
+        "7",
+        "7",
+    ]
+
+
+def test_resident_tree_gives_its_node_variables_to_each_job(banyan, slurm, tmp_path):
+    """The first job is submitted from outside the allocation, with a TMPDIR of its own."""
+    run = f"{BANYAN} run --tree tree --members 2 sh -c"
+    rank = "echo $SLURM_PROCID $SLURMD_NODENAME $CUDA_VISIBLE_DEVICES $TMPDIR"
+    script = (
+        f"unset TMPDIR; {BANYAN} start --tree tree\n"
+        f"env -i PATH=$PATH TMPDIR=/user {run} '{rank}'\n"
+        f"{run} 'echo $NODE_DIRECTORY'\n{BANYAN} stop --tree tree"
+    )
+    options = "--nodes=2 --ntasks-per-node=1 --gres=gpu:2 --error=errors"
+    assert slurm.run_batch_script(banyan, tmp_path, options, script) == [
+        "/scratch/nid01",
+        "/scratch/nid02",
+        "0 nid01 0,1 /user",
+        "0 nid02 0,1 /user",
+    ]
+
+
+@pytest.mark.parametrize(
+    ("options", "variables", "expected_cpu_count", "expected_gpu_count"),
+    [
+        ("--ntasks-per-node=4 --gpus-per-task=1", "", 8, 8),
+        ("--ntasks=8 --ntasks-per-gpu=2", "", 8, 4),
+        ("--ntasks-per-node=2 --gpus=5", "", 4, 5),
+        (
+            "--ntasks-per-node=2 --cpus-per-task=2 --gres=gpu:3",
+            "SRUN_CPUS_PER_TASK=2 SLURM_EXACT=1 SLURM_GRES=gpu:1 SLURM_DEBUG=1 SLURM_MEM_PER_NODE=9",
+            8,
+            6,
+        ),
+    ],
+)
+def test_daemons_get_the_whole_allocation(
+    banyan, slurm, options, variables, expected_cpu_count, expected_gpu_count
+):
+    prefix = [*slurm.prefix, *SALLOC[:2], "--nodes=2", *options.split(), "env", *variables.split()]
+    script = "echo $SLURM_CPUS_ON_NODE $CUDA_VISIBLE_DEVICES"
+    result = banyan.run_job("--ppn=1", "sh", "-c", script, prefix=prefix).assert_success()
+    nodes = [line.split() for line in result.get_sorted_lines()]
+    assert sum(int(cpu_count) for cpu_count, _ in nodes) == expected_cpu_count
+    assert sum(len(gpus.split(",")) for _, gpus in nodes) == expected_gpu_count
+
+
+def test_heterogeneous_job_has_one_program_per_component(banyan, slurm, tmp_path):
+    rank = "sh -c 'echo $SLURM_PROCID $SLURMD_NODENAME $0 $CUDA_VISIBLE_DEVICES'"
+    script = f"{BANYAN} run {rank} model : {rank} server"
+    options = "--nodes=2 --ntasks-per-node=1 : --ntasks=2 --nodes=1 --gpus-per-task=1"
+    assert slurm.run_batch_script(banyan, tmp_path, options, script) == [
+        "0 nid01 model",
+        "1 nid02 model",
+        "2 nid03 server 0,1",
+        "3 nid03 server 0,1",
+    ]
+
+
+def test_host_file_gives_the_order_of_ranks(banyan, slurm, tmp_path):
+    hosts = ["nid03", "nid01", "nid03", "nid02"]
+    (tmp_path / "layout").write_text("\n".join(hosts))
+    prefix = [*slurm.prefix, *SALLOC, "env", "SLURM_HOSTFILE=layout", "SLURM_LABELIO=1"]
+    result = banyan.run_job("sh", "-c", PRINT_HOST, prefix=prefix, cwd=tmp_path).assert_success()
+    assert result.get_sorted_lines() == [f"{rank}: {host}" for rank, host in enumerate(hosts)]

@@ -14,18 +14,6 @@
 namespace banyan::cli {
 namespace {
 
-// Calls parse(value) if the variable is set and not empty, and returns whether it did.
-bool parse_variable(std::span<const std::string> environment, std::string_view name,
-                    const std::function<void(const std::string&)>& parse) {
-  const std::string value(os::find_variable(environment, name).value_or(""));
-  try {
-    if (!value.empty()) parse(value);
-  } catch (const UsageError& error) {
-    throw UsageError("{}: {}", name, error.what());
-  }
-  return !value.empty();
-}
-
 // `text` is one count per host, such as "128(x3),64". Lowers each slot count to count / divisor.
 void limit_slot_counts(std::string_view text, uint32_t divisor, HostList& hosts) {
   size_t index = 0;
@@ -140,6 +128,28 @@ constexpr auto kHostSources = std::to_array<HostSource>({{"SLURM_JOB_NODELIST", 
                                                          {"PE_HOSTFILE", read_grid_engine_hosts}});
 
 }  // namespace
+
+bool parse_variable(std::span<const std::string> environment, std::string_view name,
+                    const std::function<void(const std::string&)>& parse) {
+  const std::string value(os::find_variable(environment, name).value_or(""));
+  try {
+    if (!value.empty()) parse(value);
+  } catch (const UsageError& error) {
+    throw UsageError("{}: {}", name, error.what());
+  }
+  return !value.empty();
+}
+
+uint32_t count_slurm_cpus(std::span<const std::string> environment) {
+  HostList hosts;
+  parse_variable(environment, "SLURM_JOB_NODELIST",
+                 [&](const std::string& value) { hosts = parse_host_list(value); });
+  parse_variable(environment, "SLURM_JOB_CPUS_PER_NODE",
+                 [&](const std::string& value) { limit_slot_counts(value, 1, hosts); });
+  uint32_t count = 0;
+  for (const Host& host : hosts) count += host.slot_count.value_or(kMaxRanksPerNode);
+  return count;
+}
 
 Allocation find_allocation(std::span<const std::string> environment, uint32_t cpus_per_rank) {
   if (os::find_variable(environment, "SLURM_JOB_NODELIST_HET_GROUP_1")) {

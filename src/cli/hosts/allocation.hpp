@@ -1,6 +1,7 @@
 // The hosts that a batch scheduler has allocated to the enclosing job.
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "cli/hosts/host_list.hpp"
@@ -13,6 +14,14 @@ struct Allocation {
   std::vector<HostList> components;  // of a heterogeneous Slurm job; `hosts` has all of them
   bool is_slurm = false;
 };
+
+// Calls parse(value) if the variable is set and not empty, and returns whether it did. Adds the
+// variable's name to a UsageError.
+bool parse_variable(std::span<const std::string> environment, std::string_view name,
+                    const std::function<void(const std::string&)>& parse);
+
+// The CPUs of the enclosing Slurm job, counting at most kMaxRanksPerNode on each host.
+uint32_t count_slurm_cpus(std::span<const std::string> environment);
 
 // Reads the variables of Slurm, PBS, LSF or Grid Engine. Under Slurm a host has at most its CPU
 // count divided by cpus_per_rank slots. Throws UsageError, which names the variable.

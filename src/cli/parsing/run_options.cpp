@@ -1,4 +1,5 @@
 #include "cli/parsing/run_options.hpp"
+#include "cli/inherited/inherited_settings.hpp"
 
 #include "cli/member_placeholder.hpp"
 #include "cli/parsing/placement_options.hpp"
@@ -148,6 +149,7 @@ class RunParser {
       throw UsageError("a program is required: {} [OPTIONS] [--] PROGRAM [ARGUMENT...]",
                        command_.get_name());
     }
+    apply_inherited_settings(command_, request_);
     apply_exported_variables();
     check_member_placeholders(request_, has_verbatim_arguments_);
     resolve_program_counts(request_, config_path_ || is_multi_program_);

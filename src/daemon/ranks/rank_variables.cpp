@@ -8,12 +8,43 @@
 #include "os/process/environment.hpp"
 
 namespace banyan {
+namespace {
+
+// Whether Slurm's variables describe `map`, in counts such as "128(x3),64".
+bool match_slurm_placement(const JobMap& map, std::span<const std::string> environment) {
+  std::vector<std::string> counts;
+  size_t node_count = 0;
+  for (const wire::MapBlock& block : map.get_blocks()) {
+    counts.push_back(std::to_string(block.ranks_per_node()));
+    if (block.node_count() > 1) counts.back() += fmt::format("(x{})", block.node_count());
+    node_count += block.node_count();
+  }
+  return node_count == map.get_all_nodes().size() &&
+         os::find_variable(environment, "SLURM_DISTRIBUTION")
+             .value_or("block")
+             .starts_with("block") &&
+         os::find_variable(environment, "SLURM_TASKS_PER_NODE") ==
+             fmt::to_string(fmt::join(counts, ","));
+}
+
+}  // namespace
 
 RankVariables::RankVariables(const Job& job, NodeIndex node,
-                             std::span<const std::string> job_environment)
+                             std::vector<std::string>& job_environment)
     : job_(job),
       job_node_index_(job.map.get_job_node_index(node)),
-      is_in_slurm_job_(os::find_variable(job_environment, "SLURM_JOB_ID").has_value()) {}
+      is_in_slurm_job_(os::find_variable(job_environment, "SLURM_JOB_ID").has_value()) {
+  // Intel MPI prefers SLURM_TASKS_PER_NODE to PMI_process_mapping.
+  if (!os::find_variable(job_environment, "SLURM_TASKS_PER_NODE") ||
+      match_slurm_placement(job.map, job_environment)) {
+    return;
+  }
+  for (const char* name : {"SLURM_TASKS_PER_NODE", "SLURM_STEP_TASKS_PER_NODE"}) {
+    if (std::ranges::count(job.spec.explicit_variable_names, name) == 0) {
+      os::remove_variable(job_environment, name);
+    }
+  }
+}
 
 void RankVariables::append_shared_variables(const wire::ProgramT& program,
                                             std::vector<std::string>& environment) const {

@@ -1,0 +1,116 @@
+#include "cli/inherited/setting_table.hpp"
+
+#include <array>
+
+#include "cli/inherited/setting_values.hpp"
+
+namespace banyan::cli {
+namespace {
+
+constexpr std::string_view kHostOptions = "--hosts --hostfile --local-nodes --tree";
+constexpr std::string_view kNetworkOptions = "--local-nodes --tree";
+constexpr std::string_view kCountOptions = "--ppn --map-by";
+constexpr std::string_view kOrderOptions = "--distribution --map-by";
+constexpr std::string_view kBindingOptions = "--bind-to --map-by --cpus-per-rank --hint";
+
+// clang-format off
+constexpr auto kInheritedSettings = std::to_array<InheritedSetting>({
+    // srun
+    {"SLURM_HOSTFILE", "--distribution", select_arbitrary,
+     "--hosts --hostfile --local-nodes --tree --ppn --nodes"},
+    {"SLURM_HOSTFILE", "--hostfile", nullptr, kHostOptions},
+    {"SLURM_ARBITRARY_NODELIST", "--distribution", select_arbitrary,
+     "--hosts --hostfile --local-nodes --tree --ppn --nodes --map-by --members --spare-nodes"},
+    {"SLURM_ARBITRARY_NODELIST", "--hosts", nullptr, kHostOptions},
+    {"SLURM_DISTRIBUTION", "--distribution", translate_slurm_distribution, kOrderOptions},
+    {"SLURM_OVERCOMMIT", "--oversubscribe", translate_flag},
+    {"SLURM_HINT", "--hint", translate_slurm_hint, "--bind-to"},
+    {"SLURM_CPU_BIND", "--bind-to", translate_slurm_binding},
+    {"SRUN_CPUS_PER_TASK", "--cpus-per-rank"},
+    {"SLURM_TIMELIMIT", "--time-limit", translate_slurm_time},
+    {"SLURM_KILL_BAD_EXIT", "--on-failure", translate_abort_flag},
+    {"SLURM_LABELIO", "--label", translate_flag, "--detach"},
+    {"SLURM_UNBUFFEREDIO", "--unbuffered", translate_flag},
+    {"SRUN_OUTPUT SLURM_STDOUTMODE", "--output"},
+    {"SRUN_ERROR SLURM_STDERRMODE", "--error"},
+    {"SRUN_INPUT SLURM_STDINMODE", "--stdin"},
+    {"SLURM_WORKING_DIR SLURM_REMOTE_CWD", "--chdir"},
+    {"SRUN_EXPORT_ENV", "--export"},
+    // mpirun
+    {"orte_default_hostfile prte_default_hostfile", "--hostfile", translate_default_hosts, kHostOptions},
+    {"orte_default_dash_host prte_default_dash_host", "--hosts", translate_default_hosts, kHostOptions},
+    {"rmaps_base_n_pernode rmaps_ppr_n_pernode", "--ppn", translate_count, kCountOptions},
+    {"rmaps_base_pernode rmaps_ppr_pernode", "--ppn", translate_flag_to_one, kCountOptions},
+    {"rmaps_base_pattern rmaps_ppr_pattern", "--map-by", translate_pattern, kCountOptions},
+    {"rmaps_base_bynode", "--distribution", translate_cyclic_flag, kOrderOptions},
+    {"rmaps_base_cpus_per_proc rmaps_base_cpus_per_rank", "--cpus-per-rank", translate_count, "--map-by"},
+    {"rmaps_default_mapping_policy rmaps_base_mapping_policy rmaps_base_schedule_policy", "--map-by",
+     nullptr, "--distribution"},
+    {"rmaps_base_oversubscribe", "--oversubscribe", translate_flag},
+    {"hwloc_default_binding_policy hwloc_base_binding_policy", "--bind-to"},
+    {"hwloc_base_bind_to_core rmaps_base_bycore", "--bind-to", translate_core_flag},
+    {"hwloc_base_bind_to_socket", "--bind-to", translate_socket_flag},
+    {"orte_tag_output", "--label", translate_flag, "--detach"},
+    {"orte_startup_timeout", "--launch-timeout", translate_timeout},
+    {"orte_enable_recovery", "--on-failure", translate_continue_flag},
+    {"orte_abort_on_non_zero_status state_base_error_nonzero_exit", "--on-failure", translate_abort_flag},
+    {"oob_tcp_if_include oob_tcp_include prte_if_include", "--interface", translate_interfaces, kNetworkOptions},
+    {"oob_tcp_dynamic_ipv4_ports", "--port-range", translate_port_range, "--tree"},
+    {"plm", "--spawn", translate_launcher, "--local-nodes --tree --agent-port --key-file"},
+    // Hydra
+    {"HYDRA_HOST_FILE I_MPI_HYDRA_HOST_FILE", "--hostfile", nullptr, kHostOptions},
+    {"I_MPI_PERHOST", "--ppn", translate_intel_ranks_per_node, kCountOptions},
+    {"HYDRA_MAPPING", "--map-by", nullptr, "--distribution"},
+    {"HYDRA_BINDING", "--bind-to"},
+    {"I_MPI_PIN_DOMAIN", "--bind-to", translate_intel_domain_object, kBindingOptions},
+    {"I_MPI_PIN_DOMAIN", "--cpus-per-rank", translate_intel_domain_size, kBindingOptions},
+    {"I_MPI_PIN_PROCESSOR_LIST I_MPI_PIN_PROCS", "--bind-to", translate_intel_cpu_list, kBindingOptions},
+    {"I_MPI_JOB_TIMEOUT I_MPI_MPIEXEC_TIMEOUT MPIEXEC_TIMEOUT", "--time-limit", translate_timeout},
+    {"I_MPI_JOB_STARTUP_TIMEOUT", "--launch-timeout", translate_timeout},
+    {"I_MPI_FAULT_CONTINUE", "--on-failure", translate_continue_flag},
+    {"HYDRA_ENV I_MPI_HYDRA_ENV", "--export", translate_hydra_environment},
+    {"HYDRA_IFACE I_MPI_HYDRA_IFACE", "--interface", nullptr, kNetworkOptions},
+    {"MPIR_CVAR_PORTRANGE MPIR_CVAR_PORT_RANGE MPICH_PORTRANGE MPICH_PORT_RANGE MPIEXEC_PORTRANGE "
+     "MPIEXEC_PORT_RANGE I_MPI_PORT_RANGE", "--port-range", translate_port_range, "--tree"},
+    {"HYDRA_LAUNCHER HYDRA_BOOTSTRAP I_MPI_HYDRA_BOOTSTRAP", "--spawn", translate_launcher,
+     "--local-nodes --tree --agent-port --key-file"}});
+
+constexpr auto kRefusedSettings = std::to_array<RefusedSetting>({
+    {"SLURM_GPU_BIND SLURM_TRES_BIND",
+     "every rank sees all GPUs of its node; select one by BANYAN_LOCAL_RANK",
+     // sbatch derives the last two forms from --gpus-per-task and --ntasks-per-gpu.
+     "none verbose,none gres/gpu:none per_task gres/gpu:per_task single gres/gpu:single"},
+    {"SLURM_MEM_BIND HYDRA_MEMBIND hwloc_base_mem_alloc_policy hwloc_default_mem_alloc_policy I_MPI_BIND_NUMA",
+     "memory is allocated on the NUMA node that first uses it; start the program with numactl",
+     "no local quiet, verbose,no verbose,local firsttouch"},
+    {"rmaps_rank_file_path orte_rankfile", "use --hostfile with --map-by seq", "", "--map-by"},
+    {"rmaps_base_n_persocket rmaps_ppr_n_persocket", "use --ppn with --map-by socket", "", kCountOptions},
+    {"rmaps_base_ranking_policy rmaps_default_ranking_policy", "use --distribution", "slot core", kOrderOptions},
+    {"rmaps_base_no_schedule_local", "use --exclude", "", "--exclude"},
+    {"orte_max_vm_size prte_max_vm_size", "use --nodes", "-", "--nodes"},
+    {"hwloc_base_cpu_list hwloc_base_cpu_set hwloc_base_slot_list hwloc_default_cpu_list",
+     "use --bind-to, which selects among the CPUs that taskset or a cgroup allows", "none"},
+    {"I_MPI_PIN_PROCESSOR_EXCLUDE_LIST",
+     "use --bind-to, which selects among the CPUs that taskset or a cgroup allows", "", kBindingOptions},
+    {"SLURM_WAIT", "use --time-limit"},
+    {"I_MPI_JOB_TIMEOUT_SIGNAL MPIEXEC_TIMEOUT_SIGNAL I_MPI_JOB_ABORT_SIGNAL",
+     "ranks get SIGTERM, then SIGKILL", "15 9"},
+    {"orte_max_restarts", "a rank is not restarted"},
+    {"SLURM_BCAST", "copy the program with sbcast"},
+    {"SLURM_SRUN_MULTI", "use --multi-prog", "", "--multi-prog"},
+    {"HYDRA_CONFIG_FILE", "use --configfile", "", "--configfile"},
+    {"orte_fork_agent odls_base_exec_agent orte_xterm I_MPI_GTOOL HYDRA_USE_VALGRIND HYDRA_USE_STRACE",
+     "put the tool before the program on the command line"},
+    {"orte_timestamp_output orte_xml_output orte_xml_file", "output is forwarded unchanged; see --label"},
+    {"iof_base_redirect_app_stderr_to_stdout", "redirect with 2>&1"},
+    {"orte_do_not_launch", "use --dry-run", "", "--dry-run"},
+    {"oob_tcp_static_ipv4_ports", "use --port-range", "", "--port-range --tree"}});
+// clang-format on
+
+}  // namespace
+
+std::span<const InheritedSetting> get_inherited_settings() { return kInheritedSettings; }
+
+std::span<const RefusedSetting> get_refused_settings() { return kRefusedSettings; }
+
+}  // namespace banyan::cli

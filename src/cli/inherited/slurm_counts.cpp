@@ -1,0 +1,154 @@
+#include "cli/inherited/slurm_counts.hpp"
+
+#include <algorithm>
+
+#include "cli/hosts/allocation.hpp"
+#include "cli/parsing/binding_values.hpp"
+#include "cli/parsing/value_parsers.hpp"
+#include "cli/usage_error.hpp"
+#include "os/process/environment.hpp"
+
+namespace banyan::cli {
+namespace {
+
+std::optional<uint32_t> find_count(Environment environment, const std::string& name,
+                                   uint32_t maximum) {
+  std::optional<uint32_t> count;
+  parse_variable(environment, name,
+                 [&](const std::string& value) { count = parse_integer(value, 1, maximum); });
+  return count;
+}
+
+uint32_t get_slot_count(const Host& host) { return host.slot_count.value_or(1); }
+
+// Of the nodes that `placement` may use.
+uint32_t count_slots(std::span<const Host> hosts, const PlacementRequest& placement) {
+  uint32_t count = 0;
+  for (const Host& host :
+       hosts.first(std::min<size_t>(hosts.size(), placement.node_count.value_or(UINT32_MAX)))) {
+    count += placement.ranks_per_node.value_or(get_slot_count(host));
+  }
+  return count;
+}
+
+// -n of the whole job, or null if its programs determine the count.
+std::optional<uint32_t>* find_job_rank_count(RunRequest& request) {
+  std::vector<ProgramRequest>& programs = request.job.programs;
+  if (programs.front().has_placeholders) {
+    return count_program_ranks(programs) ? nullptr : &request.placement.rank_count;
+  }
+  return programs.size() == 1 ? &programs.front().rank_count : nullptr;
+}
+
+// srun reads these variables. Slurm sets them consistently with the slots, so a difference is a
+// script's request.
+void apply_changed_counts(Environment environment, const HostList& hosts, RunRequest& request) {
+  PlacementRequest& placement = request.placement;
+  if (placement.ranks_per_node || placement.node_count || placement.spare_node_count != 0) return;
+  const uint32_t slot_count = count_slots(hosts, placement);
+  const uint32_t max_slot_count = get_slot_count(std::ranges::max(hosts, {}, get_slot_count));
+  const auto task_count = find_count(environment, "SLURM_NTASKS", kMaxNodeCount * kMaxRanksPerNode);
+  // With --ntasks, sbatch's --ntasks-per-node is only an upper bound.
+  if (const auto count = find_count(environment, "SLURM_NTASKS_PER_NODE", kMaxRanksPerNode);
+      count && (count < max_slot_count || (count > max_slot_count && task_count != slot_count))) {
+    placement.ranks_per_node = count;
+  }
+  if (const auto count = find_count(environment, "SLURM_JOB_NUM_NODES", kMaxNodeCount);
+      count && count < hosts.size()) {
+    placement.node_count = count;
+  }
+  std::optional<uint32_t>* rank_count = find_job_rank_count(request);
+  if (!task_count || task_count == slot_count || rank_count == nullptr || *rank_count) return;
+  *rank_count = task_count;
+  if (task_count <= count_slots(hosts, placement) || placement.allows_oversubscription) return;
+  if (const uint32_t cpu_count = count_slurm_cpus(environment); task_count > cpu_count) {
+    throw UsageError("SLURM_NTASKS={} exceeds the job's {} CPU(s); give -n or --oversubscribe",
+                     *task_count, cpu_count);
+  }
+  placement.allows_oversubscription = true;
+}
+
+// As in srun, each program has its component, and a single program the first. A job that does not
+// fit that way uses all hosts in order, as in mpirun.
+void assign_components(Environment environment, size_t component_count, RunRequest& request) {
+  std::vector<ProgramRequest> programs = request.job.programs;
+  const PlacementRequest& job_placement = request.placement;
+  const auto get_hosts = [&](size_t index) {
+    return find_allocation(environment, request.job.get_cpus_per_rank(programs[index]))
+        .components[index];
+  };
+  if (const std::optional<uint32_t>* rank_count = find_job_rank_count(request)) {
+    const HostList hosts = get_hosts(0);
+    if (job_placement.spare_node_count == 0 && job_placement.node_count <= hosts.size() &&
+        *rank_count <= count_slots(hosts, job_placement)) {
+      request.tree.hosts = hosts;
+    }
+    return;
+  }
+  if (programs.size() > component_count || programs.front().has_placeholders ||
+      job_placement.member_count > 1 || job_placement.spare_node_count != 0) {
+    return;
+  }
+  for (size_t index = 0; index < programs.size(); ++index) {
+    ProgramRequest& program = programs[index];
+    PlacementRequest placement = program.placement.value_or(job_placement);
+    if (placement.hosts.empty()) {
+      placement.hosts = get_hosts(index);
+      const uint32_t slot_count = count_slots(placement.hosts, placement);
+      if (program.rank_count > slot_count && !job_placement.allows_oversubscription) return;
+      program.rank_count = program.rank_count.value_or(slot_count);
+    }
+    program.placement = std::move(placement);
+  }
+  request.job.programs = std::move(programs);
+}
+
+// A bound rank gets the CPUs that the job has for a task, unless its node has more ranks than
+// tasks.
+void apply_cpus_per_task(Environment environment, const Allocation& allocation,
+                         RunRequest& request) {
+  BindingRequest& binding = request.job.binding;
+  const auto spec = make_binding(binding, /*has_cpu_counts=*/false);
+  const uint32_t max_slot_count =
+      get_slot_count(std::ranges::max(allocation.hosts, {}, get_slot_count));
+  if (!spec || spec->mask_level > wire::TopologyLevel::Core || binding.cpus_per_rank ||
+      !binding.listed_cpus.empty() || request.placement.ranks_per_node > max_slot_count) {
+    return;
+  }
+  std::vector<ProgramRequest>& programs = request.job.programs;
+  for (size_t index = 0; index < programs.size(); ++index) {
+    const std::string suffix =
+        allocation.components.empty()
+            ? ""
+            : fmt::format("_HET_GROUP_{}", programs[index].placement ? index : 0);
+    const auto count = find_count(environment, "SLURM_CPUS_PER_TASK" + suffix, kMaxCpusPerRank);
+    if (programs[index].cpus_per_rank || count <= 1U) continue;
+    programs[index].cpus_per_rank = count;
+    // Slurm may count hardware threads.
+    if (binding.default_unit == wire::CpuUnit::Core)
+      binding.default_unit = wire::CpuUnit::Automatic;
+  }
+}
+
+}  // namespace
+
+void apply_slurm_counts(Environment environment, RunRequest& request) {
+  // In a rank of an enclosing job, the counts are that job's.
+  if (request.tree_path || request.tree.has_local_nodes || request.tree.nodes_per_host > 1 ||
+      os::find_variable(environment, "BANYAN_RANK") ||
+      (!request.tree.hosts.empty() && !os::find_variable(environment, "SLURM_JOB_ID"))) {
+    return;
+  }
+  const Allocation allocation = find_allocation(environment);
+  if (!allocation.is_slurm) return;
+  if (request.tree.hosts.empty() && allocation.components.empty()) {
+    apply_changed_counts(environment,
+                         allocation.step_hosts.empty() ? allocation.hosts : allocation.step_hosts,
+                         request);
+  } else if (request.tree.hosts.empty()) {
+    assign_components(environment, allocation.components.size(), request);
+  }
+  apply_cpus_per_task(environment, allocation, request);
+}
+
+}  // namespace banyan::cli

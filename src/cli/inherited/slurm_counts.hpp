@@ -1,0 +1,14 @@
+// What a Slurm job's variables say about ranks, beyond its hosts and slots.
+#pragma once
+
+#include "cli/inherited/setting_table.hpp"
+#include "cli/run_command.hpp"
+
+namespace banyan::cli {
+
+// Where `request` gives none, sets the counts of ranks and nodes that a script has changed in the
+// variables, the hosts of each program in a heterogeneous job, and the CPUs of bound ranks. Throws
+// UsageError, which names the variable.
+void apply_slurm_counts(Environment environment, RunRequest& request);
+
+}  // namespace banyan::cli

@@ -86,9 +86,16 @@ HostList get_available_hosts(const TreeRequest& request) {
   return request.hosts.empty() ? HostList{{.name = "localhost"}} : request.hosts;
 }
 
-HostList add_program_hosts(TreeRequest& request, const PlacementRequest& placement) {
+HostList add_program_hosts(TreeRequest& request, PlacementRequest& placement) {
   if (request.hosts.empty() && !placement.programs.empty()) {
-    request.hosts = placement.programs.front().request.hosts;
+    auto& [first, is_separate] = placement.programs.front();
+    request.hosts = first.hosts;
+    if (std::ranges::all_of(std::span(placement.programs).subspan(1),
+                            [](const auto& program) { return program.request.hosts.empty(); })) {
+      first.hosts.clear();
+      is_separate =
+          first.node_count || first.ranks_per_node || first.distribution != placement.distribution;
+    }
   }
   HostList job_hosts = get_available_hosts(request);
   std::set<std::string> names;

@@ -38,8 +38,9 @@ void apply_allocation(TreeRequest& request, uint32_t cpus_per_rank = 1);
 HostList get_available_hosts(const TreeRequest& request);
 
 // Adds the hosts that only programs name to `request`. Returns the hosts for the other programs:
-// those that `request` had, else those of the first program, else this machine.
-HostList add_program_hosts(TreeRequest& request, const PlacementRequest& placement);
+// those that `request` had, else those of the first program, else this machine. In the second case
+// they stop being the first program's own, unless another program names hosts too.
+HostList add_program_hosts(TreeRequest& request, PlacementRequest& placement);
 
 // Throws UsageError if the options contradict each other.
 wire::TreeSpecT make_tree_spec(const TreeRequest& request, std::vector<std::string> node_hosts);

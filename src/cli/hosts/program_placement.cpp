@@ -82,8 +82,9 @@ class ProgramMapper {
 
   Candidates list_named_nodes(const HostList& hosts) {
     std::map<std::string, NodeIndex> first_nodes;
-    for (NodeIndex node = 0; node < nodes_.size(); ++node)
+    for (NodeIndex node = 0; node < nodes_.size(); ++node) {
       first_nodes.emplace(nodes_[node].name, node);
+    }
     Candidates candidates;
     for (const Host& host : hosts) {
       if (contains_host(request_.excluded_hosts, host.name)) continue;
@@ -129,12 +130,11 @@ class ProgramMapper {
     const std::vector<NodeIndex> unused_nodes = list_unused_nodes(index);
     Candidates candidates;
     for (NodeIndex node = job_nodes_.first; node < job_nodes_.end; ++node) {
+      if (exclusive_nodes_.contains(node)) continue;
       Host host = nodes_[node];
       if (request_.ranks_per_node) host.slot_count = request_.ranks_per_node;
       if (const auto used = rank_counts_.find(node); used == rank_counts_.end()) {
         if (!std::ranges::binary_search(unused_nodes, node)) continue;
-      } else if (exclusive_nodes_.contains(node)) {
-        continue;
       } else if (host.slot_count > used->second) {
         *host.slot_count -= used->second;
       } else if (!unused_nodes.empty() || (host.slot_count && !request_.allows_oversubscription)) {

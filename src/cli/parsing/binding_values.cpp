@@ -50,13 +50,14 @@ struct ListSyntax {
   std::string_view prefix;
   std::string_view separator;  // between the entries of ranks
   IndexSet (*parse_entry)(std::string_view text);
+  bool is_repeated = true;  // otherwise the ranks after the last entry are not bound
 };
 
 constexpr auto kListSyntaxes = std::to_array<ListSyntax>({{"map_cpu:", ",", parse_cpu_number},
                                                           {"mask_cpu:", ",", parse_cpu_mask},
                                                           {"list:", ":", parse_cpu_ranges},
                                                           {"mask:", ":", parse_cpu_mask},
-                                                          {"user:", ",", parse_cpu_ranges}});
+                                                          {"user:", ",", parse_cpu_ranges, false}});
 
 // A suffix *N repeats an entry.
 std::vector<wire::ListedCpus> parse_cpu_list(std::string_view text, const ListSyntax& syntax) {
@@ -78,6 +79,7 @@ std::vector<wire::ListedCpus> parse_cpu_list(std::string_view text, const ListSy
     }
   }
   if (listed_cpus.empty()) throw UsageError("no CPU follows {}", syntax.prefix);
+  if (!syntax.is_repeated) listed_cpus.emplace_back(entry_count, 0, 0);
   return listed_cpus;
 }
 

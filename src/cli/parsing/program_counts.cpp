@@ -38,16 +38,15 @@ void resolve_program_counts(RunRequest& request, bool has_program_file) {
     throw UsageError("{} ranks exceed the limit of {}", rank_count, kMaxRankCount);
   }
   if (!placement.rank_count) placement.rank_count = static_cast<uint32_t>(rank_count);
-  if (std::ranges::none_of(programs,
-                           [](const auto& program) { return program.placement.has_value(); }))
-    return;
+  const auto is_separate = [](const auto& program) { return program.placement.has_value(); };
+  if (std::ranges::none_of(programs, is_separate)) return;
   if (placement.rank_count != rank_count) {
     throw UsageError("-n {} differs from the programs' {} rank(s)", *placement.rank_count,
                      rank_count);
   }
   for (const ProgramRequest& program : programs) {
     placement.programs.push_back(
-        {program.placement.value_or(PlacementRequest()), program.placement.has_value()});
+        {program.placement.value_or(PlacementRequest()), is_separate(program)});
     placement.programs.back().request.rank_count = program.rank_count;
   }
 }

@@ -54,11 +54,12 @@ IndexSet JobMap::get_ranks(const IndexSet& nodes) const {
   IndexSet ranks;
   for (size_t index = 0; index < blocks_.size(); ++index) {
     const auto& block = blocks_[index];
+    const IndexRange block_range{block.first_node(), block.first_node() + block.node_count()};
+    if (!nodes.intersects(block_range)) continue;
     const auto get_first_rank = [&](NodeIndex node) {
       return first_ranks_[index] + (node - block.first_node()) * block.ranks_per_node();
     };
-    const IndexSet block_nodes =
-        IndexSet({block.first_node(), block.first_node() + block.node_count()}) & nodes;
+    const IndexSet block_nodes = IndexSet(block_range) & nodes;
     for (const IndexRange range : block_nodes.get_ranges()) {
       ranks.insert({get_first_rank(range.first), get_first_rank(range.end)});
     }

@@ -62,6 +62,25 @@ std::vector<Domain> group_units(const std::vector<Unit>& units, Level level) {
   return domains;
 }
 
+// The domains between which ranks alternate. If masks are smaller than the objects of spread_level,
+// all objects of mask_level get a rank before one gets a second.
+std::vector<Domain> list_domains(const std::vector<Unit>& units, const wire::BindingT& binding) {
+  if (binding.mask_level <= Level::Core || binding.mask_level >= binding.spread_level ||
+      binding.spread_level == Level::Machine) {
+    return group_units(units, binding.spread_level);
+  }
+  std::map<uint32_t, uint32_t> domain_counts;  // by object of spread_level
+  std::multimap<uint32_t, Domain> rounds;
+  for (Domain& domain : group_units(units, binding.mask_level)) {
+    const uint32_t object_index = get_object_index(domain.front().front(), binding.spread_level);
+    rounds.emplace(domain_counts[object_index]++, std::move(domain));
+  }
+  std::vector<Domain> domains;
+  domains.reserve(rounds.size());
+  for (auto& [round, domain] : rounds) domains.push_back(std::move(domain));
+  return domains;
+}
+
 // Takes `count` units from the first domain at or after `domain_index` that has as many, or else
 // from several. Leaves `domain_index` at the following domain.
 std::vector<Unit> take_units(std::vector<Domain>& domains, size_t& domain_index, uint32_t count) {
@@ -106,6 +125,10 @@ CpuAssignment assign_listed_cpus(const std::vector<HardwareThread>& topology,
   IndexSet used_cpus;
   CpuAssignment assignment;
   for (auto entry = entries.begin(); assignment.rank_masks.size() < rank_count;) {
+    if (entry->second.empty()) {
+      assignment.rank_masks.resize(rank_count, allowed_cpus.to_vector());
+      break;
+    }
     if (!allowed_cpus.contains(entry->second)) {
       throw std::runtime_error(
           fmt::format("--bind-to lists the CPUs {}, but ranks may use only the CPUs {}",
@@ -145,7 +168,7 @@ std::optional<CpuAssignment> assign_cpus(const std::vector<HardwareThread>& topo
   }
   if (free_units.empty() || free_units.size() < total_count) return std::nullopt;
 
-  std::vector<Domain> domains = group_units(free_units, binding.spread_level);
+  std::vector<Domain> domains = list_domains(free_units, binding);
   CpuAssignment assignment;
   size_t domain_index = 0;
   for (const uint32_t count : cpu_counts) {

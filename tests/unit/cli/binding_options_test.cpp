@@ -71,7 +71,7 @@ TEST(BindingOptions, ReadsListsOfCpus) {
   EXPECT_THAT(list_cpus("map_cpu:7*2,0,v"), ElementsAre("7;", "7;", "0;"));
   EXPECT_THAT(list_cpus("mask_cpu:0xF0,10000000000000001"), ElementsAre("4-7;", "0;64;"));
   EXPECT_THAT(list_cpus("mask:3:c"), ElementsAre("0-1;", "2-3;"));
-  EXPECT_THAT(list_cpus("user:0+2,1"), ElementsAre("0;2;", "1;"));
+  EXPECT_THAT(list_cpus("user:0+2,1"), ElementsAre("0;2;", "1;", ";"));
   for (const char* value : {"list:", "list:3-1", "map_cpu:0-1", "mask_cpu:0", "mask_cpu:0xg",
                             "map_cpu:8192", "map_cpu:0*1024,1"}) {
     EXPECT_THROW(list_cpus(value), UsageError) << value;

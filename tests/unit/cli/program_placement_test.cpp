@@ -35,6 +35,13 @@ TEST(ProgramPlacement, AppliesTheFirstProgramsOptionsToTheJobIfNoOtherHasAny) {
   EXPECT_EQ(list_hosts("a:4,b:4", "-m cyclic -n 1 air : -m cyclic -n 2 sea"), "aba");
 }
 
+TEST(ProgramPlacement, UsesTheOnlyHostListForAllPrograms) {
+  EXPECT_EQ(list_hosts("", "--hosts a,b,c -n 4 air : --nodes 1 io"), "aabbc");
+  EXPECT_EQ(list_hosts("", "--hosts a,b,c,d --members 2 -ppn 2 -n 2 air : -ppn 1 io"),
+            "0=aab 1=ccd");
+  EXPECT_EQ(list_hosts("a,b,c", "-w c -n 2 air : --nodes 1 io"), "cca");
+}
+
 TEST(ProgramPlacement, RunsEachProgramOnItsHosts) {
   EXPECT_EQ(list_hosts("", "-host a:2 -n 2 air : -host b:1 -n 1 sea"), "aab");
   EXPECT_EQ(list_hosts("", "-host a,b -n 4 air : -host b,a -n 2 sea : -host a ice"), "aabbbaa");

@@ -72,6 +72,19 @@ TEST(CpuAssignment, CountsHardwareThreadsIfCoresAreTooFew) {
   EXPECT_THAT(masks.back(), ElementsAre(7, 15));
 }
 
+TEST(CpuAssignment, UsesEveryNumaNodeOfAlternatingSockets) {
+  EXPECT_THAT(
+      assign_free_cpus({.mask_level = Level::Numa, .spread_level = Level::Socket}, {1, 1, 1, 1})
+          .rank_masks,
+      ElementsAre(CpuList{0, 8, 1, 9}, CpuList{4, 12, 5, 13}, CpuList{2, 10, 3, 11},
+                  CpuList{6, 14, 7, 15}));
+}
+
+TEST(CpuAssignment, GivesAllCpusToTheRanksFromAnEmptyEntryOn) {
+  EXPECT_THAT(assign_free_cpus({.listed_cpus = {{0, 3, 1}, {1, 0, 0}}}, {1, 1, 1}).rank_masks,
+              ElementsAre(CpuList{3}, testing::SizeIs(16), testing::SizeIs(16)));
+}
+
 TEST(CpuAssignment, RepeatsListedCpusAndReservesTheFreeOnes) {
   const wire::BindingT binding{.listed_cpus = {{0, 4, 2}, {0, 9, 1}, {1, 0, 1}}};
   const auto assignment = assign_free_cpus(binding, {1, 1, 1}, {5});

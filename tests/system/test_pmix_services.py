@@ -96,8 +96,8 @@ def test_job_keys(mpi, tmp_path, node_size):
     )
     assert re.fullmatch("[0-9a-f]{16}-[0-9a-f]{16}", keys.pop("pmix.cred"))
     assert re.fullmatch(f"/dev/shm/.*/{3 * node_size - 1}", keys.pop("pmix.pdir"))
-    assert len(set(keys.pop("pmix.nlist").split(","))) == 3
     assert keys == {
+        "pmix.nlist": "a,b,c",
         "pmix.anlmap": f"(vector,(0,3,{node_size}))",
         "pmix.lprocs": f"{node_size} elements",
         "pmix.wdir": str(tmp_path),

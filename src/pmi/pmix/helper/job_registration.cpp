@@ -27,7 +27,6 @@ std::vector<std::string> list_node_names(const StartServerT& job, const JobMap& 
   for (size_t node_id = 0; node_id < names.size(); ++node_id) {
     std::string host;
     std::getline(text, host, ',');
-    if (host.empty()) host = "banyan";
     host.erase(0, host.find('@') + 1);
     names[node_id] = hosts.insert(host).second ? host : fmt::format("{}_node{}", host, node_id);
   }

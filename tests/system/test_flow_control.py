@@ -146,6 +146,28 @@ def test_daemon_growth_with_all_windows_full(
 
 @pytest.mark.release_only
 @pytest.mark.longest
+def test_daemon_growth_with_all_windows_of_many_jobs_full(banyan, report_path, record_property):
+    member_count, ranks_per_member = 200, 4
+    rank_count = member_count * ranks_per_member
+    job = banyan.start_job(
+        *("--members", member_count, "-n", rank_count, "--oversubscribe"),
+        *("--report", report_path, PROGRAM, "saturation", 1, MIB),
+    )
+    job.wait_for_output("sleeping", count=rank_count)
+    daemon = job.find_daemon(0)
+    idle_bytes = daemon.memory_info().rss
+    ranks = daemon.children()
+    wake_ranks(ranks)
+    job.wait_for_output("sleeping", count=2 * rank_count)
+    wake_ranks(ranks)
+    job.wait_for_exit(120).assert_success()
+    peak_bytes = json.loads(report_path.read_text())["daemon_maximum"]["peak_memory_bytes"]
+    record_property("growth_bytes", peak_bytes - idle_bytes)
+    assert 8 * MIB < peak_bytes - idle_bytes < 256 * MIB
+
+
+@pytest.mark.release_only
+@pytest.mark.longest
 def test_daemon_growth_over_phases_of_different_message_sizes(banyan, report_path, record_property):
     node_count, ranks_per_node = 24, 4
     bytes_per_peer = 256 * MIB // (node_count * ranks_per_node)

@@ -1,5 +1,7 @@
 #include "core/job/job_table.hpp"
 
+#include <algorithm>
+
 namespace banyan {
 
 const Job* JobTable::find_job(JobId job_id) const {
@@ -14,6 +16,7 @@ const Job* JobTable::add_job(const wire::JobSpecT& spec) {
   job.id = spec.job_id;
   job.spec = spec;
   job.map = std::move(*map);
+  if (self_ == kRootNode) job.spec.shared_rank_count = update_rank_counts(job.map, 1);
   job.local_ranks = job.map.get_ranks(self_);
   for (JobObserver* observer : observers_) observer->on_job_added(job);
   return &job;
@@ -37,7 +40,27 @@ void JobTable::add_dead_ranks(JobId job_id, const IndexSet& newly_dead_ranks) {
 void JobTable::remove_job(JobId job_id) {
   const Job& job = jobs_.at(job_id);
   for (size_t index = observers_.size(); index-- > 0;) observers_[index]->on_job_removed(job);
+  if (self_ == kRootNode) update_rank_counts(job.map, -1);
   jobs_.erase(job_id);
+}
+
+uint32_t JobTable::update_rank_counts(const JobMap& map, int sign) {
+  const auto& blocks = map.get_blocks();
+  const auto get_counts = [this](const wire::MapBlock& block) {
+    const size_t end = size_t{block.first_node()} + block.node_count();
+    rank_counts_.resize(std::max(rank_counts_.size(), end));
+    return std::span(rank_counts_).subspan(block.first_node(), block.node_count());
+  };
+  const bool is_shared = std::ranges::any_of(
+      blocks, [&](const wire::MapBlock& block) { return std::ranges::max(get_counts(block)) > 0; });
+  uint32_t max_count = 0;
+  for (const wire::MapBlock& block : blocks) {
+    for (uint32_t& count : get_counts(block)) {
+      count += sign * block.ranks_per_node();
+      max_count = std::max(max_count, count);
+    }
+  }
+  return is_shared ? max_count : 0;
 }
 
 }  // namespace banyan

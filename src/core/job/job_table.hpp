@@ -47,7 +47,8 @@ class JobTable {
   const Job* find_job(JobId job_id) const;
   const std::map<JobId, Job>& get_jobs() const { return jobs_; }
 
-  // Returns nullptr if spec.map is invalid or spec.job_id is in use.
+  // Returns nullptr if spec.map is invalid or spec.job_id is in use. On the root, it sets
+  // shared_rank_count in the job's copy of `spec`.
   const Job* add_job(const wire::JobSpecT& spec);
   // Ignores a rank that has already ended.
   void end_local_rank(JobId job_id, Rank rank, bool is_dead);
@@ -56,7 +57,11 @@ class JobTable {
   void remove_job(JobId job_id);
 
  private:
+  // Adds or, with a `sign` of -1, subtracts the ranks of `map`. Returns JobSpec.shared_rank_count.
+  uint32_t update_rank_counts(const JobMap& map, int sign);
+
   NodeIndex self_;
+  std::vector<uint32_t> rank_counts_;  // on the root: of all jobs, by node
   std::map<JobId, Job> jobs_;
   std::vector<JobObserver*> observers_;
 };

@@ -13,6 +13,15 @@ namespace banyan::messaging {
 inline constexpr uint32_t kKibibyte = 1 << 10;
 inline constexpr uint32_t kMebibyte = 1 << 20;
 
+// The local rank count for which a job's windows are sized. A job cannot take back the windows of
+// those that started before it, so a later job takes less than its share while that is above the
+// amount that never blocks. shared_rank_count is that of JobSpec.
+constexpr uint32_t get_sizing_rank_count(uint32_t local_rank_count, uint32_t shared_rank_count) {
+  constexpr uint32_t kMaxRankCount = 16384;
+  return std::max({local_rank_count, std::min(shared_rank_count, kMaxRankCount),
+                   4 * std::min(shared_rank_count, 16U)});
+}
+
 // Every rank may exceed its windows by a fragment, so crowded nodes need smaller ones.
 constexpr uint32_t get_fragment_size(uint32_t max_ranks_per_node) {
   return std::min(std::bit_floor(4 * kMebibyte / max_ranks_per_node), kMaxFragmentSize);

@@ -14,7 +14,7 @@ namespace banyan::messaging {
 
 class JobEndpoint {
  public:
-  // node_rank_count is the number of local ranks of all jobs, which share the daemon's memory.
+  // node_rank_count is the result of get_sizing_rank_count.
   JobEndpoint(JobContext context, uint32_t node_rank_count);
   JobEndpoint(const JobEndpoint&) = delete;
   JobEndpoint& operator=(const JobEndpoint&) = delete;

@@ -30,17 +30,18 @@ class Messenger::Implementation : public JobObserver {
     }
     const Job* job = job_table_.find_job(job_id);
     if (job == nullptr || job->local_ranks.empty() || job_id == removed_job_id_) return nullptr;
-    uint32_t node_rank_count = 0;
-    for (const auto& [id, other] : job_table_.get_jobs()) {
-      node_rank_count += other.local_ranks.size();
-    }
     uint32_t max_ranks_per_node = 1;
     for (const wire::MapBlock& block : job->map.get_blocks()) {
       max_ranks_per_node = std::max(max_ranks_per_node, block.ranks_per_node());
     }
-    const messaging::JobContext context{*job, streams_, eager_credit_,
-                                        messaging::get_fragment_size(max_ranks_per_node)};
-    return &endpoints_.try_emplace(job_id, context, node_rank_count).first->second;
+    const auto get_sizing_count = [job](uint32_t rank_count) {
+      return messaging::get_sizing_rank_count(rank_count, job->spec.shared_rank_count);
+    };
+    const messaging::JobContext context{
+        *job, streams_, eager_credit_,
+        messaging::get_fragment_size(get_sizing_count(max_ranks_per_node))};
+    return &endpoints_.try_emplace(job_id, context, get_sizing_count(job->local_ranks.size()))
+                .first->second;
   }
 
   Inbox* find_inbox(JobId job_id, Rank rank) {

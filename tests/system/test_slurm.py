@@ -269,7 +269,7 @@ def test_resident_tree_gives_its_node_variables_to_each_job(banyan, slurm, tmp_p
         ("--ntasks-per-node=2 --gpus=5", "", 4, 5),
         (
             "--ntasks-per-node=2 --cpus-per-task=2 --gres=gpu:3",
-            "SRUN_CPUS_PER_TASK=2 SLURM_EXACT=1 SLURM_GRES=gpu:1 SLURM_DEBUG=1 SLURM_MEM_PER_NODE=9",
+            "SRUN_CPUS_PER_TASK=2 SLURM_EXACT=1 SLURM_GRES=gpu:1 SLURM_DEBUG=1",
             8,
             6,
         ),

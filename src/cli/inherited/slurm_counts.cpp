@@ -40,8 +40,8 @@ std::optional<uint32_t>* find_job_rank_count(RunRequest& request) {
   return programs.size() == 1 ? &programs.front().rank_count : nullptr;
 }
 
-// srun reads these variables. Slurm sets them consistently with the slots, so a difference is a
-// script's request.
+// srun reads these variables. They differ from the slots if a script has changed them, or if the
+// job's --ntasks is below its --ntasks-per-node on all nodes.
 void apply_changed_counts(Environment environment, const HostList& hosts, RunRequest& request) {
   PlacementRequest& placement = request.placement;
   if (placement.ranks_per_node || placement.node_count || placement.spare_node_count != 0) return;
@@ -125,8 +125,9 @@ void apply_cpus_per_task(Environment environment, const Allocation& allocation,
     if (programs[index].cpus_per_rank || count <= 1U) continue;
     programs[index].cpus_per_rank = count;
     // Slurm may count hardware threads.
-    if (binding.default_unit == wire::CpuUnit::Core)
+    if (binding.default_unit == wire::CpuUnit::Core) {
       binding.default_unit = wire::CpuUnit::Automatic;
+    }
   }
 }
 

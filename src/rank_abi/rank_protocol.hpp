@@ -11,7 +11,7 @@ namespace banyan {
 // libraries from kMinRankProtocolVersion on, which increases only if a change would break those.
 // The framing, the session socket, Initialize and Welcome stay compatible in all versions.
 inline constexpr uint32_t kRankProtocolVersion = 3;
-inline constexpr uint32_t kMinRankProtocolVersion = 1;
+inline constexpr uint32_t kMinRankProtocolVersion = 2;
 
 // Environment variables with the numbers of a rank's inherited descriptors.
 inline constexpr const char* kSessionSocketVariable = "BANYAN_SESSION_FD";

@@ -138,12 +138,12 @@ def test_init_outside_a_job_is_disconnected(has_stale_variables):
     assert result.stderr == "ring: not connected to a banyan daemon\n"
 
 
-@pytest.mark.parametrize("version", [0, 1000])
+@pytest.mark.parametrize("version", [0, 1, 1000])
 def test_library_with_an_unsupported_protocol_version_ends_the_job(banyan, version):
     options = (*PLACEMENT, "--on-failure", "continue")
     result = banyan.run_job(*options, OTHER_RELEASE, "library", version)
     result.assert_failure(
-        125, f"libbanyan has protocol version {version}", "supports versions 1 to"
+        125, f"libbanyan has protocol version {version}", "supports versions 2 to"
     )
 
 

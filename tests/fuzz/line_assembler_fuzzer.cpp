@@ -1,19 +1,17 @@
 // Without labels, LineAssembler neither loses nor adds a byte; with labels it ends every line.
-#include "cli/stdio/line_assembler.hpp"
+#include "core/job/line_assembler.hpp"
 #include "fuzz/fuzz_input.hpp"
 
 namespace banyan::test {
 
 void run_fuzz_case(FuzzInput& input) {
-  const cli::LineOptions options{input.ConsumeBool(), input.ConsumeIntegralInRange<size_t>(1, 64),
-                                 input.ConsumeIntegralInRange<size_t>(1, 128)};
+  const LineOptions options{input.ConsumeBool(), input.ConsumeIntegralInRange<size_t>(1, 64),
+                            input.ConsumeIntegralInRange<size_t>(1, 128)};
   std::string written;
   std::string expected;
-  cli::LineAssembler assembler(options,
-                               [&](cli::OutputStream, std::string_view text) { written += text; });
+  LineAssembler assembler(options, [&](OutputStream, std::string_view text) { written += text; });
   while (input.remaining_bytes() > 0) {
-    const cli::OutputSource source{0, input.draw_number(),
-                                   input.ConsumeBool() ? cli::kStdout : cli::kStderr};
+    const OutputSource source{0, input.draw_number(), input.ConsumeBool() ? kStdout : kStderr};
     const std::string data = input.ConsumeRandomLengthString();
     expected += data;
     data.empty() ? assembler.end_source(source) : assembler.add_output(source, data);

@@ -1,4 +1,4 @@
-"""Faults in what outlives or precedes a job: a resident daemon's state, and a tree that is still stopping."""
+"""Faults in what precedes or outlives a job: a resident daemon, and a tree that is stopping."""
 
 import contextlib
 import os

@@ -4,9 +4,9 @@
 #include <functional>
 #include <string_view>
 
-#include "cli/stdio/line_assembler.hpp"
 #include "cli/stdio/output_writer.hpp"
 #include "core/base/scheduler.hpp"
+#include "core/job/line_assembler.hpp"
 
 namespace banyan::cli {
 

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "cli/job_request.hpp"
-#include "cli/stdio/line_assembler.hpp"
+#include "core/job/line_assembler.hpp"
 #include "os/io/file_descriptor.hpp"
 
 namespace banyan::cli {

@@ -8,7 +8,7 @@
 #include <string_view>
 #include <thread>
 
-#include "cli/stdio/output_stream.hpp"
+#include "core/job/output_stream.hpp"
 
 namespace banyan::cli {
 

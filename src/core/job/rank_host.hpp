@@ -1,12 +1,15 @@
 // The boundary between the job protocol and a node's rank processes, real or simulated.
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "core/job/job_table.hpp"
 #include "wire/bytes.hpp"
+#include "wire/rank_status_generated.h"
 
 namespace banyan {
 
@@ -18,7 +21,31 @@ struct LaunchError {
 struct RankExit {
   int exit_code = 0;
   int signal_number = 0;  // non-zero if a signal ended the process
+  bool is_out_of_memory = false;
+  // Both include the descendants that the rank has waited for.
+  std::chrono::microseconds cpu_time{};
+  uint64_t peak_memory_bytes = 0;
 };
+
+// As in wire::StackGroup.
+struct RankStack {
+  std::vector<std::string> frames;
+  std::string error;
+
+  auto operator<=>(const RankStack&) const = default;
+};
+
+// As in wire::NodeRanks.
+struct RankProcess {
+  Rank rank = 0;
+  int pid = 0;
+  int program_pid = 0;
+  wire::RankState state = wire::RankState::Unknown;
+  std::optional<RankStack> stack;
+};
+
+// For the stacks of all ranks of a node.
+inline constexpr std::chrono::seconds kStackTraceTimeout{25};
 
 // What the job protocol learns about local ranks. Events of removed jobs are ignored.
 class RankEvents {
@@ -46,6 +73,7 @@ class RankHost {
  public:
   // May run inline. Never runs after remove_job.
   using Completion = std::function<void(const std::optional<LaunchError>&)>;
+  using InspectionCompletion = std::function<void(const std::vector<RankProcess>&)>;
 
   virtual ~RankHost() = default;
   // Checks the programs and the working directory. Executes nothing.
@@ -56,6 +84,11 @@ class RankHost {
   virtual void signal_ranks(JobId job_id, int signal_number) = 0;
   // Reports, before it returns, the exit of each local rank in `ranks` that has already terminated.
   virtual void poll_ranks(JobId job_id, const IndexSet& ranks) = 0;
+  // One entry per local rank, in order. `completion` may run inline, and after remove_job.
+  virtual void inspect_ranks(JobId /*job_id*/, bool /*has_stacks*/,
+                             const InspectionCompletion& completion) {
+    completion({});
+  }
   // While paused, ranks' pipes are not read.
   virtual void set_output_paused(bool is_paused) = 0;
   // The same for one job, independently.

@@ -37,7 +37,8 @@ void JobProcesses::advance_state() {
              !await_descendants()) {
     kill_descendants(kFirstPollDelay);
   }
-  if (state_ == State::kFlushingOutput && open_stream_count_ == 0) {
+  if (state_ == State::kFlushingOutput && open_pipe_count_ == 0 &&
+      (!file_writer_ || file_writer_->is_idle())) {
     state_ = State::kDrained;
     std::erase(context_.removed_jobs, shared_from_this());
     if (job_ != nullptr) context_.events.on_job_drained(job_id_);
@@ -64,10 +65,10 @@ bool JobProcesses::await_descendants() {
   const bool is_killed = std::ranges::count(sent_signals_, SIGKILL) > 0;
   if (state_ == State::kAwaitingOutput) {
     if (!is_killed && waiting_time_ < std::min(kOutputGracePeriod, filter_timeout_)) {
-      return open_stream_count_ > 0 || !descendants_->list_orphans().empty();
+      return open_pipe_count_ > 0 || !descendants_->list_orphans().empty();
     }
     state_ = State::kAwaitingFilters;
-    if (open_stream_count_ > 0 && std::ranges::none_of(sent_signals_, is_termination_signal)) {
+    if (open_pipe_count_ > 0 && std::ranges::none_of(sent_signals_, is_termination_signal)) {
       leftover_name_ = get_leftover_name();
     }
   }
@@ -117,7 +118,6 @@ void JobProcesses::kill_descendants(milliseconds retry_delay) {
   descendants_.reset();
   for (const LocalRank& local : ranks_) {
     for (const auto& pipe : local.pipes) pipe->close_after_buffered_data();
-    if (local.copier) local.copier->close_after_buffered_data();
   }
   state_ = State::kFlushingOutput;
 }

@@ -69,21 +69,17 @@ void JobProcesses::remove_job() {
 
 // The event loop is spared a process that has already exited, and a pipe that has already ended.
 void JobProcesses::watch_rank(LocalRank& local, SpawnedRank spawned) {
-  std::array<pollfd, 3> requests{{{spawned.stdout_pipe.get(), POLLIN},
-                                  {spawned.stderr_pipe.get(), POLLIN},
+  std::array<pollfd, 3> requests{{{spawned.streams[kStdout].pipe.read_end.get(), POLLIN},
+                                  {spawned.streams[kStderr].pipe.read_end.get(), POLLIN},
                                   {spawned.process.get_pidfd(), POLLIN}}};
   ::poll(requests.data(), requests.size(), 0);
   for (const int signal_number : sent_signals_) spawned.process.signal_group(signal_number);
   local.group_killer = std::move(spawned.group_killer);
   local.running = std::make_unique<RunningProcess>(context_.io_context, std::move(spawned.process));
   ++running_count_;
-  if (spawned.stdout_file) {
-    start_copier(local, std::move(spawned.stdout_pipe), std::move(spawned.stdout_file));
-  } else if (spawned.stdout_pipe && requests[0].revents != POLLHUP) {
-    watch_pipe(local, std::move(spawned.stdout_pipe), false);
-  }
-  if (spawned.stderr_pipe && requests[1].revents != POLLHUP) {
-    watch_pipe(local, std::move(spawned.stderr_pipe), true);
+  for (const OutputStream stream : {kStdout, kStderr}) {
+    if (!spawned.streams[stream].pipe.read_end || requests[stream].revents == POLLHUP) continue;
+    watch_pipe(local, std::move(spawned.streams[stream]), stream);
   }
   if (requests[2].revents == 0) {
     wait_for_exit(local);
@@ -107,41 +103,56 @@ void JobProcesses::handle_exit(LocalRank& local) {
   if (local.running && !local.is_exit_deferred) wait_for_exit(local);
 }
 
-void JobProcesses::watch_pipe(LocalRank& local, os::FileDescriptor read_end, bool is_stderr) {
+void JobProcesses::watch_pipe(LocalRank& local, RankStream source, OutputStream stream) {
   if (job_ == nullptr) return;
+  if (source.file && !file_writer_) create_file_writer();
   OutputPipe::Callbacks callbacks;
-  callbacks.on_data = bind_weakly([this, rank = local.rank, is_stderr](Bytes data) {
-    if (state_ == State::kAwaitingOutput) late_output_size_ += data.size();
-    if (job_ != nullptr) context_.events.on_rank_output(job_id_, rank, is_stderr, std::move(data));
-  });
+  callbacks.on_data =
+      bind_weakly([this, rank = local.rank, stream, file = source.file](Bytes data) {
+        if (state_ == State::kAwaitingOutput) late_output_size_ += data.size();
+        if (file) {
+          file_writer_->write_output(file, rank, stream, as_string_view(data.get_span()));
+        } else if (job_ != nullptr) {
+          context_.events.on_rank_output(job_id_, rank, stream == kStderr, std::move(data));
+        }
+      });
   callbacks.on_closed = bind_weakly([this] {
-    --open_stream_count_;
+    --open_pipe_count_;
     advance_state();
   });
-  ++open_stream_count_;
-  local.pipes.push_back(std::make_shared<OutputPipe>(context_.io_context, std::move(read_end),
-                                                     context_.flow_control, job_id_,
-                                                     std::move(callbacks)));
+  ++open_pipe_count_;
+  local.pipes.push_back(
+      std::make_shared<OutputPipe>(context_.io_context, std::move(source.pipe.read_end),
+                                   context_.flow_control, job_id_, std::move(callbacks)));
   local.pipes.back()->wait_for_data();
 }
 
-void JobProcesses::start_copier(LocalRank& local, os::FileDescriptor terminal,
-                                os::FileDescriptor file) {
-  const auto on_finished = bind_weakly([this, rank = local.rank](int error_number) {
-    if (error_number != 0 && job_ != nullptr) {
-      context_.events.on_output_lost(
-          job_id_, rank, "cannot write its file: " + std::generic_category().message(error_number));
-    }
-    --open_stream_count_;
-    advance_state();
+void JobProcesses::create_file_writer() {
+  OutputFileWriter::Callbacks callbacks;
+  callbacks.on_progress = bind_weakly([this] {
+    context_.flow_control.set_job_paused(job_id_, OutputFlowControl::Consumer::kFile,
+                                         file_writer_->is_full());
+    if (state_ == State::kFlushingOutput && file_writer_->is_idle()) advance_state();
   });
-  try {
-    local.copier = std::make_unique<OutputCopier>(context_.io_context, std::move(terminal),
-                                                  std::move(file), on_finished);
-    ++open_stream_count_;
-  } catch (const std::system_error& error) {
-    fail_start(local, {kLaunchFailureStatus, error.what()});
+  callbacks.on_error = bind_weakly([this](Rank rank, int error_number) {
+    if (job_ == nullptr) return;
+    context_.events.on_output_lost(
+        job_id_, rank, "cannot write its file: " + std::generic_category().message(error_number));
+  });
+  file_writer_ =
+      std::make_shared<OutputFileWriter>(context_.spawn_pool, job_->spec, std::move(callbacks));
+}
+
+std::vector<RankProcess> JobProcesses::list_ranks() const {
+  std::vector<RankProcess> processes;
+  processes.reserve(ranks_.size());
+  for (const LocalRank& local : ranks_) {
+    processes.push_back(
+        {.rank = local.rank,
+         .pid = local.running ? local.running->process.get_pid() : 0,
+         .state = local.has_exited ? wire::RankState::Exited : wire::RankState::Starting});
   }
+  return processes;
 }
 
 void JobProcesses::detach_rank(LocalRank& local) {
@@ -165,10 +176,18 @@ void JobProcesses::report_exit(LocalRank& local, bool may_defer) {
   if (!exit) return;
   if (may_defer && exit->exit_code == 0 && exit->signal_number == 0 && defer_exit(local)) return;
   local.running.reset();
+  local.has_exited = true;
   for (const auto& pipe : local.pipes) pipe->read_buffered_data();
   detach_rank(local);
   if (job_ != nullptr) {
-    context_.events.on_rank_exited(job_id_, local.rank, {exit->exit_code, exit->signal_number});
+    // A shell passes on its child's signal as a status.
+    const bool is_killed =
+        exit->signal_number == SIGKILL || exit->exit_code == kSignalStatusBase + SIGKILL;
+    const bool is_out_of_memory = is_killed && std::ranges::count(sent_signals_, SIGKILL) == 0 &&
+                                  context_.out_of_memory_watch.has_recent_kill();
+    context_.events.on_rank_exited(job_id_, local.rank,
+                                   {exit->exit_code, exit->signal_number, is_out_of_memory,
+                                    exit->cpu_time, exit->peak_memory_bytes});
   }
   --running_count_;
   advance_state();

@@ -14,9 +14,10 @@
 #include <memory>
 #include <vector>
 
+#include "daemon/inspection/out_of_memory_watch.hpp"
+#include "daemon/output/output_file_writer.hpp"
+#include "daemon/output/output_pipe.hpp"
 #include "daemon/ranks/job_descendants.hpp"
-#include "daemon/ranks/output_copier.hpp"
-#include "daemon/ranks/output_pipe.hpp"
 #include "daemon/ranks/rank_spawner.hpp"
 #include "daemon/ranks/spawn_pool.hpp"
 
@@ -38,6 +39,7 @@ struct RankHostContext {
       std::make_shared<JobDescendants::ActiveTags>();
   // Removed jobs stay here until they are drained, since their processes must still be reaped.
   std::vector<std::shared_ptr<class JobProcesses>> removed_jobs;
+  OutOfMemoryWatch out_of_memory_watch{io_context};
   SpawnPool spawn_pool{io_context};
 };
 
@@ -52,6 +54,8 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   void signal_ranks(int signal_number);
   void poll_ranks(const IndexSet& ranks);
   void remove_job();
+  // With only the process ids, and the states of ranks that have no process.
+  std::vector<RankProcess> list_ranks() const;
 
  private:
   enum class State {
@@ -76,10 +80,10 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   struct LocalRank {
     Rank rank = 0;
     bool is_attached = false;
+    bool has_exited = false;
     bool is_exit_deferred = false;  // by a front end
     std::unique_ptr<RunningProcess> running;
     std::vector<std::shared_ptr<OutputPipe>> pipes;
-    std::unique_ptr<OutputCopier> copier;
     // For the rank's children, in case the watchdog dies together with the daemon.
     std::optional<os::GroupKiller> group_killer;
   };
@@ -107,8 +111,8 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   void watch_rank(LocalRank& local, SpawnedRank spawned);
   void wait_for_exit(LocalRank& local);
   void handle_exit(LocalRank& local);
-  void watch_pipe(LocalRank& local, os::FileDescriptor read_end, bool is_stderr);
-  void start_copier(LocalRank& local, os::FileDescriptor terminal, os::FileDescriptor file);
+  void watch_pipe(LocalRank& local, RankStream source, OutputStream stream);
+  void create_file_writer();
   void fail_start(LocalRank& local, const LaunchError& error);
   void run_completion(const std::optional<LaunchError>& error);
   void detach_rank(LocalRank& local);
@@ -137,9 +141,10 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   bool is_staging_scheduled_ = false;
   uint32_t spawning_count_ = 0;
   uint32_t running_count_ = 0;
-  uint32_t open_stream_count_ = 0;             // pipes and copiers
-  size_t late_output_size_ = 0;                // read in kAwaitingOutput
-  std::optional<JobDescendants> descendants_;  // from kRunning to kKillingDescendants
+  uint32_t open_pipe_count_ = 0;
+  size_t late_output_size_ = 0;                    // read in kAwaitingOutput
+  std::shared_ptr<OutputFileWriter> file_writer_;  // null until a pipe needs it
+  std::optional<JobDescendants> descendants_;      // from kRunning to kKillingDescendants
   std::chrono::milliseconds filter_timeout_;
   std::chrono::milliseconds waiting_time_{};  // since the last exit, without backpressure
   std::string leftover_name_;                 // of an orphan that outlasted the grace period

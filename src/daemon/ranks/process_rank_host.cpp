@@ -2,8 +2,10 @@
 
 #include <csignal>
 
+#include "daemon/inspection/rank_inspection.hpp"
 #include "daemon/ranks/job_processes.hpp"
 #include "os/process/descendants.hpp"
+#include "os/process/resources.hpp"
 
 namespace banyan {
 
@@ -33,6 +35,9 @@ void ProcessRankHost::prepare_job(const Job& job, Completion completion) {
 
 void ProcessRankHost::start_ranks(const Job& job, Completion completion) {
   become_reaper();
+  if (context_->active_tags->empty()) context_->out_of_memory_watch.start_sampling();
+  // A rank's peak starts at that of its parent, which includes the stores of earlier jobs.
+  if (std::exchange(has_started_job_, true)) os::restart_peak_memory();
   if (!std::exchange(is_reaping_, true)) schedule_reaping();
   if (const auto processes = find_job(job.id)) processes->start_ranks(std::move(completion));
 }
@@ -45,12 +50,20 @@ void ProcessRankHost::poll_ranks(JobId job_id, const IndexSet& ranks) {
   if (const auto processes = find_job(job_id)) processes->poll_ranks(ranks);
 }
 
+void ProcessRankHost::inspect_ranks(JobId job_id, bool has_stacks,
+                                    const InspectionCompletion& completion) {
+  const auto processes = find_job(job_id);
+  inspect_processes(context_->spawn_pool,
+                    processes ? processes->list_ranks() : std::vector<RankProcess>(), has_stacks,
+                    completion);
+}
+
 void ProcessRankHost::set_output_paused(bool is_paused) {
   context_->flow_control.set_paused(is_paused);
 }
 
 void ProcessRankHost::set_job_output_paused(JobId job_id, bool is_paused) {
-  context_->flow_control.set_job_paused(job_id, is_paused);
+  context_->flow_control.set_job_paused(job_id, OutputFlowControl::Consumer::kLauncher, is_paused);
 }
 
 void ProcessRankHost::remove_job(JobId job_id) {

@@ -39,6 +39,8 @@ class ProcessRankHost : public RankHost {
   void start_ranks(const Job& job, Completion completion) override;
   void signal_ranks(JobId job_id, int signal_number) override;
   void poll_ranks(JobId job_id, const IndexSet& ranks) override;
+  void inspect_ranks(JobId job_id, bool has_stacks,
+                     const InspectionCompletion& completion) override;
   void set_output_paused(bool is_paused) override;
   void set_job_output_paused(JobId job_id, bool is_paused) override;
   void remove_job(JobId job_id) override;
@@ -54,6 +56,7 @@ class ProcessRankHost : public RankHost {
   std::optional<asio::signal_set> child_signal_;
   struct sigaction child_signal_action_ {};
   asio::steady_timer reap_timer_;
+  bool has_started_job_ = false;
   bool is_reaping_ = false;  // reap_timer_ or child_signal_ is awaited
 };
 

@@ -142,8 +142,8 @@ StagedRank RankSpawner::stage_rank(Rank rank, uint32_t local_rank, RankInheritan
   }
   staged.options.signals_to_reset = changed_signals_;
   staged.streams = output_.open_streams(local_rank);
-  const int stdout_end = staged.streams.stdout_pipe.write_end.get();
-  const os::FileDescriptor& stderr_end = staged.streams.stderr_pipe.write_end;
+  const int stdout_end = staged.streams[kStdout].pipe.write_end.get();
+  const os::FileDescriptor& stderr_end = staged.streams[kStderr].pipe.write_end;
   staged.options.descriptors.push_back({stdout_end, STDOUT_FILENO});
   staged.options.descriptors.push_back({stderr_end ? stderr_end.get() : stdout_end, STDERR_FILENO});
   return staged;
@@ -153,9 +153,8 @@ RankSpawner::Result RankSpawner::spawn_rank(StagedRank staged, os::DescriptorSlo
   try {
     os::Process process = slots.spawn_process(std::move(staged.options));
     staged.group_killer.set_group(process.get_pid());
-    auto& [stdout_pipe, stderr_pipe, stdout_file] = staged.streams;
-    return SpawnedRank{std::move(process), std::move(stdout_pipe.read_end),
-                       std::move(stderr_pipe.read_end), std::move(stdout_file),
+    for (RankStream& stream : staged.streams) stream.pipe.write_end.reset();
+    return SpawnedRank{std::move(process), std::move(staged.streams),
                        std::move(staged.group_killer)};
   } catch (const std::system_error& error) {
     return make_launch_error(error);

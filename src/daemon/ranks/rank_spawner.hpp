@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "core/job/rank_host.hpp"
+#include "daemon/output/output_settings.hpp"
 #include "daemon/ranks/node_environment.hpp"
-#include "daemon/ranks/output_settings.hpp"
 #include "daemon/ranks/rank_front_end.hpp"
 #include "daemon/ranks/rank_settings.hpp"
 #include "daemon/ranks/rank_variables.hpp"
@@ -25,9 +25,7 @@ struct StagedRank {
 
 struct SpawnedRank {
   os::Process process;
-  os::FileDescriptor stdout_pipe;
-  os::FileDescriptor stderr_pipe;
-  os::FileDescriptor stdout_file;  // the three are as in RankStreams
+  RankStreams streams;  // without their write ends
   os::GroupKiller group_killer;
 };
 

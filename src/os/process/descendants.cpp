@@ -84,6 +84,12 @@ void become_subreaper() {
   if (is_subreaper == 0) ::prctl(PR_SET_CHILD_SUBREAPER, 1);
 }
 
+std::vector<pid_t> list_children(pid_t pid) {
+  std::vector<pid_t> children;
+  append_children(pid, children);
+  return children;
+}
+
 std::vector<pid_t> list_process_tree(pid_t pid) {
   std::vector<pid_t> pids{pid};
   for (size_t index = 0; index < pids.size(); ++index) append_children(pids[index], pids);

@@ -16,6 +16,7 @@ namespace banyan::os {
 // From now on, a descendant whose parent exits becomes a child of the calling process.
 void become_subreaper();
 
+std::vector<pid_t> list_children(pid_t pid);
 // Parents precede their children. Processes that fork or exit meanwhile can be missed.
 std::vector<pid_t> list_descendants();
 // Likewise `pid` and its descendants.

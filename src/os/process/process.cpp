@@ -62,7 +62,9 @@ ProcessExit Process::wait_for_exit() {
 
 void Process::reap(int wait_flags) {
   siginfo_t info{};
-  if (::waitid(kPidfdIdType, pidfd_.get(), &info, WEXITED | wait_flags) != 0) {
+  rusage usage{};
+  // glibc's waitid lacks the last argument.
+  if (::syscall(SYS_waitid, kPidfdIdType, pidfd_.get(), &info, WEXITED | wait_flags, &usage) != 0) {
     if (errno == EINTR) return;
     exit_ = {.exit_code = kUnknownExitCode};
   } else if (info.si_pid == 0) {
@@ -72,6 +74,9 @@ void Process::reap(int wait_flags) {
   } else {
     exit_ = {.signal_number = info.si_status};
   }
+  exit_->cpu_time = std::chrono::seconds(usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) +
+                    std::chrono::microseconds(usage.ru_utime.tv_usec + usage.ru_stime.tv_usec);
+  exit_->peak_memory_bytes = static_cast<uint64_t>(usage.ru_maxrss) * 1024;
   release_ownership();
 }
 

@@ -56,6 +56,10 @@ struct ProcessOptions {
 struct ProcessExit {
   int exit_code = 0;
   int signal_number = 0;  // non-zero if a signal ended the process
+  // Both include the descendants that the process has waited for. The peak is at least that of the
+  // caller at the time of spawn_process.
+  std::chrono::microseconds cpu_time{};
+  uint64_t peak_memory_bytes = 0;
 };
 
 // A child that leads its own process group. Destruction neither signals nor reaps it.

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <filesystem>
+#include <sstream>
 
 #include "os/io/io.hpp"
 
@@ -28,6 +29,24 @@ void add_descriptor(const std::filesystem::path& link, OpenPipes& pipes) {
 std::string read_process_name(pid_t pid) {
   const std::string line = read_proc_file(fmt::format("/proc/{}/comm", pid));
   return line.substr(0, line.find('\n'));
+}
+
+ProcessState read_process_state(pid_t pid) {
+  constexpr int kFieldsBetweenStateAndResidentSize = 20;
+  const std::string line = read_proc_file(fmt::format("/proc/{}/stat", pid));
+  // The name before it may contain any character.
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  ProcessState state;
+  fields >> state.letter;
+  std::string skipped;
+  for (int index = 0; index < kFieldsBetweenStateAndResidentSize; ++index) fields >> skipped;
+  fields >> state.resident_page_count;
+  return state;
+}
+
+bool is_waiting_for_child(pid_t pid) {
+  const std::string function = read_proc_file(fmt::format("/proc/{}/wchan", pid));
+  return function.starts_with("do_wait") || function.find("sigsuspend") != std::string::npos;
 }
 
 std::optional<std::string> read_process_variable(pid_t pid, std::string_view name) {

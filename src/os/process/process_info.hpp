@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
 #include <optional>
 #include <set>
 #include <span>
@@ -12,6 +13,15 @@
 namespace banyan::os {
 
 std::string read_process_name(pid_t pid);
+
+struct ProcessState {
+  char letter = 'X';  // as in ps
+  uint64_t resident_page_count = 0;
+};
+
+ProcessState read_process_state(pid_t pid);
+// Whether the process blocks in wait or, like `timeout`, in sigsuspend.
+bool is_waiting_for_child(pid_t pid);
 
 // From the environment that the process was executed with, unless it has overwritten that.
 std::optional<std::string> read_process_variable(pid_t pid, std::string_view name);

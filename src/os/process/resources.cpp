@@ -66,7 +66,11 @@ void configure_heap() {
   });
 }
 
-uint64_t get_peak_memory_bytes() {
+namespace {
+
+std::atomic<uint64_t> earlier_peak_bytes = 0;
+
+uint64_t read_peak_memory_bytes() {
   // ru_maxrss is far cheaper, but includes the peak of a process that spawned this one.
   static std::atomic<bool> is_usage_own = false;
   rusage usage{};
@@ -80,6 +84,18 @@ uint64_t get_peak_memory_bytes() {
   const uint64_t peak_bytes = std::stoull(status.substr(offset + kField.size())) * 1024;
   is_usage_own = usage_bytes <= peak_bytes;
   return peak_bytes;
+}
+
+}  // namespace
+
+uint64_t get_peak_memory_bytes() {
+  return std::max(earlier_peak_bytes.load(), read_peak_memory_bytes());
+}
+
+void restart_peak_memory() {
+  earlier_peak_bytes = get_peak_memory_bytes();
+  const FileDescriptor file(::open("/proc/self/clear_refs", O_WRONLY | O_CLOEXEC));
+  write_fully(file.get(), "5");
 }
 
 }  // namespace banyan::os

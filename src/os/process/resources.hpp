@@ -47,5 +47,7 @@ void configure_heap();
 
 // The peak resident set size since execve, or 0 if /proc is not mounted.
 uint64_t get_peak_memory_bytes();
+// Lowers the peak that children inherit to the current size. get_peak_memory_bytes keeps its value.
+void restart_peak_memory();
 
 }  // namespace banyan::os

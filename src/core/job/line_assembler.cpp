@@ -1,8 +1,8 @@
-#include "cli/stdio/line_assembler.hpp"
+#include "core/job/line_assembler.hpp"
 
 #include <algorithm>
 
-namespace banyan::cli {
+namespace banyan {
 namespace {
 
 std::string label_lines(const OutputSource& source, std::string_view text, bool is_continuation) {
@@ -92,4 +92,4 @@ void LineAssembler::terminate_line(OutputStream stream) {
   unterminated_sources_[stream].reset();
 }
 
-}  // namespace banyan::cli
+}  // namespace banyan

@@ -20,16 +20,19 @@ class OutputPipe;
 // which they became readable, so that sustained backpressure starves no rank.
 class OutputFlowControl {
  public:
-  bool is_paused(JobId job_id) const { return is_paused_ || paused_jobs_.contains(job_id); }
+  // What does not keep up with a job's output.
+  enum class Consumer : uint8_t { kLauncher, kFile };
+
+  bool is_paused(JobId job_id) const;
   void set_paused(bool is_paused);
-  void set_job_paused(JobId job_id, bool is_paused);
+  void set_job_paused(JobId job_id, Consumer consumer, bool is_paused);
   void add_paused_pipe(std::weak_ptr<OutputPipe> pipe) { pipes_.push_back(std::move(pipe)); }
 
  private:
   void resume_pipes();
 
   bool is_paused_ = false;
-  std::set<JobId> paused_jobs_;
+  std::set<std::pair<JobId, Consumer>> paused_jobs_;
   std::vector<std::weak_ptr<OutputPipe>> pipes_;
 };
 

@@ -1,7 +1,8 @@
-#include "daemon/ranks/output_settings.hpp"
+#include "daemon/output/output_settings.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <paths.h>
 #include <sched.h>
 #include <sys/stat.h>
 
@@ -31,26 +32,47 @@ int open_with_umask(const std::string& path, int flags, int file_mode_mask) {
   return descriptor;
 }
 
+bool has_rank_placeholder(const std::string& pattern) {
+  bool has_rank = false;
+  expand_placeholders(pattern, [&](char letter) {
+    has_rank = has_rank || letter == 't';
+    return std::nullopt;
+  });
+  return has_rank;
+}
+
 }  // namespace
 
 OutputSettings::OutputSettings(const Job& job, NodeIndex node)
     : ranks_(job.local_ranks.to_vector()),
       job_node_index_(job.map.get_job_node_index(node)),
       file_mode_mask_(job.spec.file_mode_mask),
-      stdout_pattern_(job.spec.stdout_path),
-      stderr_pattern_(job.spec.stderr_path),
+      stdout_{job.spec.stdout_path},
+      stderr_{job.spec.stderr_path},
       is_unbuffered_(job.spec.is_unbuffered) {}
 
 void OutputSettings::create_files() {
-  for (const Rank rank : ranks_) {
-    Files& files = files_.emplace_back();
-    files.stdout_file = create_file(stdout_pattern_, rank);
-    if (stderr_pattern_ != stdout_pattern_) files.stderr_file = create_file(stderr_pattern_, rank);
+  create_files(stdout_);
+  if (stderr_.pattern == stdout_.pattern) {
+    stderr_.shared_file = stdout_.shared_file;
+  } else {
+    create_files(stderr_);
   }
 }
 
+// Every node truncates a shared file, which is safe because no rank has started yet.
+void OutputSettings::create_files(Destination& destination) const {
+  const std::string& pattern = destination.pattern;
+  if (pattern.empty()) return;
+  if (pattern != _PATH_DEVNULL && !has_rank_placeholder(pattern)) {
+    destination.shared_file =
+        std::make_shared<OutputFile>(OutputFile{create_file(pattern, 0), /*is_shared=*/true});
+    return;
+  }
+  for (const Rank rank : ranks_) destination.rank_files.push_back(create_file(pattern, rank));
+}
+
 os::FileDescriptor OutputSettings::create_file(const std::string& pattern, Rank rank) const {
-  if (pattern.empty()) return {};
   const std::string path =
       expand_placeholders(pattern, [&](char letter) -> std::optional<std::string> {
         if (letter == 't') return std::to_string(rank);
@@ -66,22 +88,23 @@ os::FileDescriptor OutputSettings::create_file(const std::string& pattern, Rank 
 }
 
 RankStreams OutputSettings::open_streams(uint32_t local_rank) {
-  Files& files = files_[local_rank];
-  RankStreams streams;
-  if (files.stderr_file) {
-    streams.stderr_pipe.write_end = std::move(files.stderr_file);
-  } else if (stderr_pattern_.empty()) {
-    streams.stderr_pipe = os::create_pipe();
+  RankStreams streams{open_stream(stdout_, local_rank, is_unbuffered_)};
+  if (stdout_.rank_files.empty() || stderr_.pattern != stdout_.pattern) {
+    streams[kStderr] = open_stream(stderr_, local_rank, /*needs_terminal=*/false);
   }
-  if (auto terminal = is_unbuffered_ ? os::create_raw_terminal() : std::nullopt) {
-    streams.stdout_pipe = std::move(*terminal);
-    streams.stdout_file = std::move(files.stdout_file);
-    return streams;
-  }
-  lacks_terminals_ = is_unbuffered_;
-  streams.stdout_pipe =
-      files.stdout_file ? os::Pipe{.write_end = std::move(files.stdout_file)} : os::create_pipe();
   return streams;
+}
+
+RankStream OutputSettings::open_stream(Destination& destination, uint32_t local_rank,
+                                       bool needs_terminal) {
+  auto terminal = needs_terminal ? os::create_raw_terminal() : std::nullopt;
+  if (needs_terminal && !terminal) lacks_terminals_ = true;
+  if (destination.rank_files.empty()) {
+    return {terminal ? std::move(*terminal) : os::create_pipe(), destination.shared_file};
+  }
+  os::FileDescriptor& file = destination.rank_files[local_rank];
+  if (!terminal) return {.pipe = {.write_end = std::move(file)}};
+  return {std::move(*terminal), std::make_shared<OutputFile>(OutputFile{std::move(file)})};
 }
 
 // MPICH and its derivatives make stdout unbuffered in MPI_Init. Open MPI relies on mpirun's
@@ -91,7 +114,7 @@ std::vector<std::string> OutputSettings::get_default_variables() const {
   std::vector<std::string> variables{"OMPI_MCA_ess_base_stream_buffering=0",  // Open MPI 4
                                      "OMPI_MCA_ompi_stream_buffering=0",      // Open MPI 5
                                      "PYTHONUNBUFFERED=1"};
-  if (!stdout_pattern_.empty() || !stderr_pattern_.empty()) {
+  if (!stdout_.rank_files.empty() || !stderr_.rank_files.empty()) {
     variables.emplace_back("GFORTRAN_UNBUFFERED_PRECONNECTED=y");
   }
   return variables;

@@ -1,20 +1,29 @@
 #pragma once
 
+#include <array>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "core/job/job_table.hpp"
+#include "core/job/output_stream.hpp"
 #include "os/io/io.hpp"
 
 namespace banyan {
 
-// One rank's stdout and stderr. A read_end is empty if the rank writes a file itself.
-struct RankStreams {
-  os::Pipe stdout_pipe;
-  os::Pipe stderr_pipe;  // entirely empty if stderr is stdout
-  // If set, stdout_pipe is a terminal whose data belongs in this file.
-  os::FileDescriptor stdout_file;
+// A file that the daemon writes.
+struct OutputFile {
+  os::FileDescriptor descriptor;
+  bool is_shared = false;  // by all ranks of the job
 };
+
+struct RankStream {
+  os::Pipe pipe;                           // read_end is empty if the rank writes a file itself
+  std::shared_ptr<const OutputFile> file;  // for the data of read_end; null: the launcher gets it
+};
+
+// Indexed by OutputStream. The entry of stderr is empty if it is the same as stdout.
+using RankStreams = std::array<RankStream, kOutputStreamCount>;
 
 // Where one job's local ranks write their stdout and stderr.
 class OutputSettings {
@@ -31,21 +40,24 @@ class OutputSettings {
   std::vector<std::string> get_default_variables() const;
 
  private:
-  struct Files {
-    os::FileDescriptor stdout_file;
-    os::FileDescriptor stderr_file;
+  // Of stdout or stderr.
+  struct Destination {
+    std::string pattern;
+    std::shared_ptr<const OutputFile> shared_file;
+    std::vector<os::FileDescriptor> rank_files;  // empty, or indexed by local rank
   };
 
+  void create_files(Destination& destination) const;
   os::FileDescriptor create_file(const std::string& pattern, Rank rank) const;
+  RankStream open_stream(Destination& destination, uint32_t local_rank, bool needs_terminal);
 
   std::vector<Rank> ranks_;
   uint32_t job_node_index_;
   int file_mode_mask_;
-  std::string stdout_pattern_;
-  std::string stderr_pattern_;
+  Destination stdout_;
+  Destination stderr_;
   bool is_unbuffered_;
   bool lacks_terminals_ = false;
-  std::vector<Files> files_;  // indexed by local rank
 };
 
 }  // namespace banyan

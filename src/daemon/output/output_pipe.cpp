@@ -1,4 +1,4 @@
-#include "daemon/ranks/output_pipe.hpp"
+#include "daemon/output/output_pipe.hpp"
 
 #include <poll.h>
 
@@ -15,15 +15,20 @@ constexpr int kMaxBufferedReadCount = 17;
 
 }  // namespace
 
+bool OutputFlowControl::is_paused(JobId job_id) const {
+  return is_paused_ || paused_jobs_.contains({job_id, Consumer::kLauncher}) ||
+         paused_jobs_.contains({job_id, Consumer::kFile});
+}
+
 void OutputFlowControl::set_paused(bool is_paused) {
   const bool was_paused = std::exchange(is_paused_, is_paused);
   if (!is_paused && was_paused) resume_pipes();
 }
 
-void OutputFlowControl::set_job_paused(JobId job_id, bool is_paused) {
+void OutputFlowControl::set_job_paused(JobId job_id, Consumer consumer, bool is_paused) {
   if (is_paused) {
-    paused_jobs_.insert(job_id);
-  } else if (paused_jobs_.erase(job_id) != 0) {
+    paused_jobs_.emplace(job_id, consumer);
+  } else if (paused_jobs_.erase({job_id, consumer}) != 0) {
     resume_pipes();
   }
 }

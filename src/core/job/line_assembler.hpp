@@ -8,10 +8,10 @@
 #include <string>
 #include <string_view>
 
-#include "cli/stdio/output_stream.hpp"
 #include "core/base/types.hpp"
+#include "core/job/output_stream.hpp"
 
-namespace banyan::cli {
+namespace banyan {
 
 struct OutputSource {
   JobId job_id = 0;
@@ -62,4 +62,4 @@ class LineAssembler {
   std::array<std::optional<OutputSource>, kOutputStreamCount> unterminated_sources_;
 };
 
-}  // namespace banyan::cli
+}  // namespace banyan

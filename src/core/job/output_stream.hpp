@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <string_view>
 
-namespace banyan::cli {
+namespace banyan {
 
 // Unscoped because the values index arrays.
 enum OutputStream : uint8_t { kStdout, kStderr };
@@ -15,4 +15,4 @@ constexpr std::string_view get_stream_name(OutputStream stream) {
   return stream == kStdout ? "stdout" : "stderr";
 }
 
-}  // namespace banyan::cli
+}  // namespace banyan

@@ -1,8 +1,8 @@
-#include "cli/stdio/line_assembler.hpp"
+#include "core/job/line_assembler.hpp"
 
 #include <gtest/gtest.h>
 
-namespace banyan::cli {
+namespace banyan {
 namespace {
 
 constexpr OutputSource kRank0{.rank = 0};
@@ -63,4 +63,4 @@ TEST_F(LineAssemblerTest, WritesAMessageOnOneLineOfItsOwn) {
 }
 
 }  // namespace
-}  // namespace banyan::cli
+}  // namespace banyan

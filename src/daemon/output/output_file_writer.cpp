@@ -1,0 +1,88 @@
+#include "daemon/output/output_file_writer.hpp"
+
+#include <fcntl.h>
+
+namespace banyan {
+namespace {
+
+constexpr size_t kMaxBatchSize = size_t{1} << 20;
+
+void change_lock(int descriptor, int16_t type) {
+  const flock request{.l_type = type, .l_whence = SEEK_SET};
+  TEMP_FAILURE_RETRY(::fcntl(descriptor, F_OFD_SETLKW, &request));
+}
+
+// NFS has no atomic append, but a client refreshes the file's size when it takes a lock, and writes
+// its data back before it releases it. File systems without locks append atomically.
+int append_text(const OutputFile& file, std::string_view text) {
+  if (file.is_shared) change_lock(file.descriptor.get(), F_WRLCK);
+  int error_number = os::write_fully(file.descriptor.get(), text);
+  // Every close writes back, so the last one, on the event loop, has nothing to wait for.
+  const int duplicate = ::fcntl(file.descriptor.get(), F_DUPFD_CLOEXEC, 0);
+  if (duplicate >= 0 && ::close(duplicate) != 0 && error_number == 0) error_number = errno;
+  if (file.is_shared) change_lock(file.descriptor.get(), F_UNLCK);
+  return error_number;
+}
+
+}  // namespace
+
+OutputFileWriter::OutputFileWriter(SpawnPool& spawn_pool, const wire::JobSpecT& spec,
+                                   Callbacks callbacks)
+    : spawn_pool_(spawn_pool),
+      job_id_(spec.job_id),
+      shared_options_{},
+      callbacks_(std::move(callbacks)) {
+  if (spec.is_unbuffered) shared_options_.max_line_bytes = 0;
+}
+
+void OutputFileWriter::write_output(const std::shared_ptr<const OutputFile>& file, Rank rank,
+                                    OutputStream stream, std::string_view data) {
+  Target& target = targets_[file];
+  if (target.has_failed) return;
+  target.rank = rank;
+  if (!target.assembler) {
+    target.assembler.emplace(file->is_shared ? shared_options_ : LineOptions{.max_line_bytes = 0},
+                             [this, file](OutputStream, std::string_view text) {
+                               next_batch_[file] += text;
+                               next_batch_size_ += text.size();
+                             });
+  }
+  const OutputSource source{job_id_, rank, stream};
+  if (data.empty()) {
+    target.assembler->end_source(source);
+  } else {
+    target.assembler->add_output(source, data);
+  }
+  submit_batch();
+  if (is_full()) callbacks_.on_progress();
+}
+
+bool OutputFileWriter::is_full() const { return next_batch_size_ >= kMaxBatchSize; }
+
+void OutputFileWriter::submit_batch() {
+  if (next_batch_.empty() || std::exchange(is_writing_, true)) return;
+  next_batch_size_ = 0;
+  spawn_pool_.submit_tasks(
+      job_id_, {[weak_self = weak_from_this(), batch = std::make_shared<Batch>(std::exchange(
+                                                   next_batch_, {}))](os::DescriptorSlots&) {
+        Errors errors;
+        for (const auto& [file, text] : *batch) {
+          if (const int error_number = append_text(*file, text)) errors[file] = error_number;
+        }
+        return [weak_self, errors] {
+          if (const auto self = weak_self.lock()) self->finish_batch(errors);
+        };
+      }});
+}
+
+void OutputFileWriter::finish_batch(const Errors& errors) {
+  is_writing_ = false;
+  submit_batch();
+  for (const auto& [file, error_number] : errors) {
+    Target& target = targets_.at(file);
+    if (!std::exchange(target.has_failed, true)) callbacks_.on_error(target.rank, error_number);
+  }
+  callbacks_.on_progress();
+}
+
+}  // namespace banyan

@@ -46,14 +46,6 @@ def sleep_randomly(scenario, max_duration_s):
     time.sleep(scenario.random.uniform(0, max_duration_s))
 
 
-def start_attached_job(scenario):
-    """The job ends when the file `release` exists."""
-    script = "echo ready; until [ -e release ]; do sleep 0.5; done"
-    attached_job = scenario.tree.start_command("run", "-n", 2, "sh", "-c", script)
-    attached_job.wait_for_output("ready", 2)
-    return attached_job
-
-
 def fail_root(scenario):
     """Crashes or freezes the root. Returns a function as freeze_root does."""
     if scenario.random.random() < 0.3:
@@ -108,14 +100,13 @@ def test_root_is_lost_twice_during_a_detection(start_scenario):
 def test_root_pause_around_a_verdict_ends_no_attached_job(start_scenario, is_submitted_late):
     scenario = start_scenario(ResidentScenario)
     nodes = [scenario.random.randrange(CLIENT_NODE + 1, scenario.node_count)]
-    attached_job = None if is_submitted_late else start_attached_job(scenario)
+    attached_job = None if is_submitted_late else scenario.start_attached_job()
     freeze_daemons(scenario, nodes)
     time.sleep(scenario.random.uniform(2, 7))
-    attached_job = attached_job or start_attached_job(scenario)
+    attached_job = attached_job or scenario.start_attached_job()
     pause_daemons(scenario, [ROOT])
     wait_for_new_fence(scenario)
-    (scenario.directory / "release").touch()
-    attached_job.wait_for_exit().assert_success()
+    scenario.finish_attached_job(attached_job)
     scenario.finish_job(nodes)
 
 
@@ -123,7 +114,7 @@ def test_root_with_an_attached_job_and_its_successor_are_lost(start_scenario):
     """Each root freezes about when the verdict is due."""
     scenario = start_scenario(ResidentScenario)
     nodes = [scenario.random.randrange(CLIENT_NODE + 1, scenario.node_count)]
-    attached_job = start_attached_job(scenario)
+    attached_job = scenario.start_attached_job()
     freeze_daemons(scenario, nodes)
     time.sleep(scenario.random.uniform(4.2, 5.4))
     resume_first_root = freeze_root(scenario)
@@ -132,7 +123,7 @@ def test_root_with_an_attached_job_and_its_successor_are_lost(start_scenario):
     sleep_until(second_loss_time)
     resume_second_root = freeze_root(scenario)
     wait_for_new_fence(scenario)
-    attached_job.wait_for_exit(10).assert_failure(125)
+    scenario.finish_attached_job(attached_job)
     resume_first_root()
     resume_second_root()
     scenario.finish_job(nodes)
@@ -155,7 +146,7 @@ def test_minority_is_cut_off_with_the_root(start_scenario):
 
 def test_outages_fail_no_attached_or_detached_job(start_scenario):
     scenario = start_scenario(ResidentScenario)
-    attached_job = start_attached_job(scenario)
+    attached_job = scenario.start_attached_job()
     outages = [
         lambda: pause_daemons(scenario, [ROOT]),
         lambda: pause_daemons(scenario, [ROOT, 0, *draw_nodes(scenario, 2)]),
@@ -166,8 +157,7 @@ def test_outages_fail_no_attached_or_detached_job(start_scenario):
         inject_outage()
         wait_for_new_fence(scenario)
         sleep_randomly(scenario, 1)
-    (scenario.directory / "release").touch()
-    attached_job.wait_for_exit().assert_success()
+    scenario.finish_attached_job(attached_job)
     scenario.finish_job()
 
 

@@ -1,8 +1,24 @@
 """Scenarios on a resident tree."""
 
+import contextlib
+
 import psutil
 from harness import Job, ResidentTree, wait_until
-from scenario import ROOT, Scenario
+from scenario import ROOT, Scenario, has_exited
+
+
+def assert_single_root(tree: ResidentTree, first_root: psutil.Process) -> None:
+    """An outage may replace `first_root`. Every root or candidate but one must then exit."""
+
+    def find_roots() -> set[psutil.Process]:
+        roots = {first_root}
+        for process in tree.find_processes():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if process.cmdline()[1:] == ["root"]:
+                    roots.add(process)
+        return {root for root in roots if not has_exited(root)}
+
+    wait_until(lambda: find_roots() == {tree.find_root()}, "one root remains", timeout_s=10)
 
 
 class ResidentScenario(Scenario):

@@ -15,7 +15,7 @@ from injection import (
     pause_daemons,
 )
 from random_schedules import CLIENT_NODE, draw_nodes, fail_root, freeze_root, sleep_randomly
-from resident_scenario import ResidentScenario
+from resident_scenario import ResidentScenario, assert_single_root
 from scenario import DEFAULT_RADIX, ROOT
 from test_failover_scenarios import wait_for_new_fence
 from test_flood_scenarios import start_message_flood
@@ -46,7 +46,7 @@ def launch_job(scenario, index):
 
 @contextlib.contextmanager
 def launch_repeatedly(scenario):
-    """Yields the growing list of exit statuses. Each launch changes the takeover policy twice."""
+    """Yields the growing list of exit statuses."""
     statuses = []
     is_stopping = threading.Event()
     interval_s = scenario.random.choice([0.02, 0.3, 1])
@@ -152,7 +152,7 @@ def test_outage_behind_silent_children_ends_no_attached_job(deep_scenario, outag
     wait_for_new_fence(scenario)
     (scenario.directory / "release").touch()
     assert attached_job.wait_for_exit().stdout.count("done") == scenario.node_count - len(nodes)
-    assert scenario.find_root() == scenario.daemons[ROOT]
+    assert_single_root(scenario.tree, scenario.daemons[ROOT])
     scenario.finish_job(scenario.get_ranks(nodes))
 
 
@@ -165,7 +165,9 @@ def test_root_is_lost_with_its_children_during_a_detection(deep_scenario):
     resume_root = freeze_root(scenario)
     freeze_daemons(scenario, children)
     wait_for_new_fence(scenario)
-    attached_job.wait_for_exit(10).assert_failure(LAUNCH_FAILURE_STATUS)
+    (scenario.directory / "release").touch()
+    survivor_count = scenario.node_count - len(children) - 1
+    assert attached_job.wait_for_exit().stdout.count("done") == survivor_count
     resume_root()
     scenario.finish_job(scenario.get_ranks([*children, scenario.leaf]))
 

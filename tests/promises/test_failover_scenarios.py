@@ -22,7 +22,7 @@ from injection import (
     sleep_until,
 )
 from records import Event, Status
-from resident_scenario import AttachedScenario, ResidentScenario
+from resident_scenario import AttachedScenario, ResidentScenario, assert_single_root
 from scenario import LATE_RANK, ROOT, has_exited
 
 RELEASE_ONLY = pytest.mark.release_only
@@ -73,7 +73,7 @@ def test_short_outage_keeps_the_job(scenario, outage):
     else:
         black_out_network(scenario)
     wait_for_new_fence(scenario)
-    assert outage == "blackout" or scenario.find_root() == scenario.daemons[ROOT]
+    assert_single_root(scenario.tree, scenario.daemons[ROOT])
     scenario.finish_job()
 
 

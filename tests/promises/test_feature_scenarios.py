@@ -9,7 +9,7 @@ import psutil
 import pytest
 from harness import ResidentTree, wait_until
 from injection import partition_nodes
-from resident_scenario import ResidentScenario
+from resident_scenario import ResidentScenario, assert_single_root
 from scenario import ROOT, has_exited
 
 pytestmark = pytest.mark.release_only
@@ -44,20 +44,20 @@ def test_survivors_keep_their_input_and_output(banyan, fault):
         assert numbers == list(range(1, 40_001))
 
 
-def test_root_crash_ends_attached_and_queued_jobs_and_keeps_time_limits(banyan, tmp_path):
+def test_root_crash_keeps_time_limits(banyan, tmp_path):
     with ResidentTree(banyan, tmp_path, *TREE_OPTIONS) as tree:
         job_id = tree.start_detached_job("-n", 4, "--time-limit", 6, "sleep", 600)
         start_time = time.monotonic()
-        attached_job = tree.start_command("run", "-n", 4, "sleep", 600)
+        attached_job = tree.start_command("run", "-n", 4, "--time-limit", 6, "sleep", 600)
         tree.wait_for_phases("running", "running")
         queued_job = tree.start_command("run", "-n", 8, "true")
         tree.wait_for_phases("running", "running", "queued")
         time.sleep(3)
         tree.find_root().kill()
-        attached_job.wait_for_exit(10).assert_failure(125)
-        assert queued_job.wait_for_exit(10).exit_status == 125
         tree.run_command("wait", job_id).assert_failure(124)
         assert 5 < time.monotonic() - start_time < 8.5
+        assert 5 < attached_job.wait_for_exit(10).assert_failure(124).duration_s < 8.5
+        queued_job.wait_for_exit(10).assert_success()
         tree.run_command("run", "-n", 8, "true").assert_success()
 
 
@@ -70,7 +70,7 @@ def test_attached_job_outlives_a_root_pause_and_its_candidate(banyan, tmp_path):
         time.sleep(3)
         root.resume()
         assert job.wait_for_exit().assert_success().stdout == "done\n" * 8
-        assert tree.find_root() == root
+        assert_single_root(tree, root)
 
 
 # Whatever the phase of the rounds, one pause starts between a missed round and the first probes.
@@ -91,7 +91,7 @@ def test_attached_job_outlives_a_root_pause_behind_silent_nodes(banyan, tmp_path
         wait_until(lambda: tree.get_status()["dead_nodes"], "nodes 0 and 4 are declared dead")
         (tmp_path / "gate").touch()
         assert job.wait_for_exit().assert_failure(125, "node").stdout.count("done") == 6
-        assert tree.find_root() == root
+        assert_single_root(tree, root)
 
 
 @pytest.mark.parametrize(("pause_delay_s", "has_detached_job"), [(4.4, True), (6.0, False)])
@@ -115,7 +115,7 @@ def test_attached_job_outlives_a_root_pause_around_a_verdict(
         assert time.monotonic() - failure_time < 10
         (tmp_path / "gate").touch()
         job.wait_for_exit().assert_success()
-        assert tree.find_root() == root
+        assert_single_root(tree, root)
 
 
 def test_loss_of_the_majority_ends_the_tree_within_10_s(banyan, tmp_path):

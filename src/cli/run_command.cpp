@@ -8,10 +8,12 @@
 #include <system_error>
 
 #include "cli/cold_launch.hpp"
+#include "cli/hosts/allocation.hpp"
 #include "cli/resident/warm_launch.hpp"
 #include "cli/results/report.hpp"
 #include "cli/results/summary.hpp"
 #include "cli/results/trace.hpp"
+#include "os/process/environment.hpp"
 
 namespace banyan::cli {
 namespace {
@@ -132,6 +134,8 @@ LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
 int execute_run_command(RunRequest request, const EntryPoints& entry_points) {
   if (request.tree_path) return run_on_resident_tree(request);
   apply_allocation(request.tree, get_min_cpus_per_rank(request.job));
+  if (!request.placement.cpu_demands.empty())
+    add_cpu_counts(os::get_environment(), request.tree.hosts);
   const Placement placement =
       place_ranks(add_program_hosts(request.tree, request.placement), request.placement);
   LaunchPlan plan = plan_jobs(request, placement);

@@ -297,6 +297,26 @@ def test_allocation(banyan, tmp_path, variables, content, expected_rows):
     assert rows[1:] == expected_rows
 
 
+@pytest.mark.parametrize(
+    ("options", "expected_rows"),
+    [
+        ("-n 3 --depth 4 air : -n 5 sea", ["n1 0-1", "n2 2", "n2 3-6", "n3 7"]),
+        ("-n 3 --depth 4 air : --nodes 1 -n 5 sea", ["n1 0-1", "n2 2", "n3 3-7"]),
+        ("--ppn 8 -n 3 --depth 4 air : -n 5 sea", ["n1 0-2", "n1 3-7"]),
+        ("-n 7 --depth 4 air : -n 1 sea", ["n1 0-6", "n1 7"]),
+    ],
+)
+def test_programs_with_different_cpu_counts_fill_the_cpus_of_a_node(banyan, options, expected_rows):
+    variables = {
+        "SLURM_JOB_NODELIST": "n[1-3]",
+        "SLURM_TASKS_PER_NODE": "8(x3)",
+        "SLURM_JOB_CPUS_PER_NODE": "8(x3)",
+    }
+    result = banyan.run_job("--dry-run", *options.split(), environment=variables)
+    rows = [" ".join(line.split()[1:3]) for line in result.assert_success().stdout.splitlines()]
+    assert rows[1:] == expected_rows
+
+
 def test_inconsistent_allocation_is_refused_unless_it_is_unused(banyan):
     variables = {"SLURM_JOB_NODELIST": "a,b", "SLURM_TASKS_PER_NODE": "4(x3)"}
     result = banyan.run_job("--dry-run", "true", environment=variables)

@@ -72,8 +72,13 @@ def test_timer_slack_grows_with_ranks_per_cpu(banyan, two_cpus, ranks_per_node, 
         "-n 2 --members 2 --hint multithread",
     ],
 )
-def test_bound_ranks_get_disjoint_cpus_within_the_mask_of_taskset(banyan, two_cpus, options):
-    result = banyan.run_job(*options.split(), *PRINT_AFFINITY, prefix=two_cpus)
+def test_bound_ranks_get_disjoint_cpus_within_the_mask_of_taskset(
+    banyan, two_cpus, tmp_path, options
+):
+    # A member that has ended releases its CPU, so each rank waits until both run.
+    script = 'touch $$.rank; until [ $(ls *.rank | wc -l) = 2 ]; do sleep 0.01; done; exec "$@"'
+    command = ["sh", "-c", script, "sh", *PRINT_AFFINITY]
+    result = banyan.run_job(*options.split(), *command, prefix=two_cpus, cwd=tmp_path)
     assert parse_masks(result) == [CPUS[:1], CPUS[1:]]
 
 

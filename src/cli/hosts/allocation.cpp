@@ -63,6 +63,17 @@ HostList read_grid_engine_hosts(const std::string& path) {
 
 HostList parse_slurm_hosts(const std::string& text) { return parse_host_list(text); }
 
+// The job's hosts, with their CPU counts as slot counts.
+HostList list_slurm_cpus(std::span<const std::string> environment) {
+  HostList hosts;
+  if (parse_variable(environment, "SLURM_JOB_NODELIST",
+                     [&](const std::string& value) { hosts = parse_host_list(value); })) {
+    parse_variable(environment, "SLURM_JOB_CPUS_PER_NODE",
+                   [&](const std::string& value) { limit_slot_counts(value, 1, hosts); });
+  }
+  return hosts;
+}
+
 // srun sets SLURM_TASKS_PER_NODE to the counts of its step, unless it has --preserve-env.
 HostList find_step_hosts(std::span<const std::string> environment, const HostList& job_hosts) {
   if (os::find_variable(environment, "SLURM_STEP_TASKS_PER_NODE") !=
@@ -141,14 +152,17 @@ bool parse_variable(std::span<const std::string> environment, std::string_view n
 }
 
 uint32_t count_slurm_cpus(std::span<const std::string> environment) {
-  HostList hosts;
-  parse_variable(environment, "SLURM_JOB_NODELIST",
-                 [&](const std::string& value) { hosts = parse_host_list(value); });
-  parse_variable(environment, "SLURM_JOB_CPUS_PER_NODE",
-                 [&](const std::string& value) { limit_slot_counts(value, 1, hosts); });
   uint32_t count = 0;
-  for (const Host& host : hosts) count += host.slot_count.value_or(kMaxRanksPerNode);
+  for (const Host& host : list_slurm_cpus(environment)) {
+    count += host.slot_count.value_or(kMaxRanksPerNode);
+  }
   return count;
+}
+
+void add_cpu_counts(std::span<const std::string> environment, HostList& hosts) {
+  std::map<std::string, std::optional<uint32_t>> cpu_counts;
+  for (const Host& host : list_slurm_cpus(environment)) cpu_counts[host.name] = host.slot_count;
+  for (Host& host : hosts) host.cpu_count = cpu_counts[host.name];
 }
 
 Allocation find_allocation(std::span<const std::string> environment, uint32_t cpus_per_rank) {

@@ -27,4 +27,7 @@ uint32_t count_slurm_cpus(std::span<const std::string> environment);
 // count divided by cpus_per_rank slots. Throws UsageError, which names the variable.
 Allocation find_allocation(std::span<const std::string> environment, uint32_t cpus_per_rank = 1);
 
+// Sets the cpu_count of those `hosts` that are in the enclosing Slurm job.
+void add_cpu_counts(std::span<const std::string> environment, HostList& hosts);
+
 }  // namespace banyan::cli

@@ -22,8 +22,9 @@ struct Host {
   std::optional<uint32_t> slot_count;          // absent if the host is listed once, without a count
   uint32_t max_slot_count = kMaxRanksPerNode;  // limits --ppn and --oversubscribe
   std::vector<HostEntry> entries;
+  std::optional<uint32_t> cpu_count;  // see add_cpu_counts
 
-  // Ignores `entries`.
+  // Ignores `entries` and cpu_count.
   bool operator==(const Host& other) const {
     return name == other.name && slot_count == other.slot_count &&
            max_slot_count == other.max_slot_count;

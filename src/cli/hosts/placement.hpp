@@ -22,6 +22,11 @@ enum class Distribution : uint8_t {
   kSequential,   // likewise, one rank per entry
 };
 
+struct CpuDemand {
+  uint32_t rank_count = 0;
+  uint32_t cpus_per_rank = 1;
+};
+
 struct ProgramPlacement;
 
 struct PlacementRequest {
@@ -35,6 +40,8 @@ struct PlacementRequest {
   uint32_t plane_size = 1;
   bool allows_oversubscription = false;
   bool can_queue_members = false;  // they need not all fit at once
+  std::vector<CpuDemand>
+      cpu_demands;  // of a member's programs; empty if their CPU counts are equal
   HostList excluded_hosts;
   IndexSet member_indexes;                 // the members to place; empty: all
   HostList hosts;                          // only in a ProgramPlacement
@@ -42,7 +49,7 @@ struct PlacementRequest {
 };
 
 struct ProgramPlacement {
-  PlacementRequest request;  // only its rank_count unless is_separate
+  PlacementRequest request;  // only its rank_count and cpu_demands unless is_separate
   bool is_separate = false;  // the program has placement options of its own
 };
 

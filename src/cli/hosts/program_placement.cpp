@@ -146,14 +146,15 @@ class ProgramMapper {
   }
 
   void place_remaining_programs(size_t first_index) {
-    uint32_t rank_count = 0;
+    PlacementRequest common{.distribution = request_.distribution,
+                            .plane_size = request_.plane_size};
     for (const auto& [request, is_separate] : request_.programs) {
-      if (!is_separate) rank_count += request.rank_count.value_or(1);
+      if (is_separate) continue;
+      common.rank_count = common.rank_count.value_or(0) + request.rank_count.value_or(1);
+      if (request_.ranks_per_node) continue;
+      std::ranges::copy(request.cpu_demands, std::back_inserter(common.cpu_demands));
     }
-    const std::vector<NodeIndex> nodes =
-        map_candidates(list_free_slots(first_index), {.rank_count = rank_count,
-                                                      .distribution = request_.distribution,
-                                                      .plane_size = request_.plane_size});
+    const std::vector<NodeIndex> nodes = map_candidates(list_free_slots(first_index), common);
     auto next = nodes.begin();
     for (size_t index = first_index; index < request_.programs.size(); ++index) {
       const auto& [request, is_separate] = request_.programs[index];

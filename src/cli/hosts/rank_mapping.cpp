@@ -3,6 +3,7 @@
 #include <numeric>
 #include <span>
 #include <tuple>
+#include <utility>
 
 #include "cli/hosts/placement.hpp"
 #include "cli/usage_error.hpp"
@@ -141,6 +142,34 @@ std::vector<RankMap> map_members(const Counts& slot_counts, uint32_t rank_count,
   return maps;
 }
 
+// Lowers `slot_counts` so that the ranks which fill a node have enough of its CPUs, and each member
+// starts on a new node. Changes nothing if the nodes are too few for that.
+void fit_slots_to_cpus(std::span<const Host> nodes, const PlacementRequest& request,
+                       Counts& slot_counts) {
+  Counts counts = slot_counts;
+  size_t node = 0;
+  for (uint32_t member = 0; member < request.member_count; ++member) {
+    uint32_t rank_count = 0;
+    uint32_t cpu_count = 0;
+    for (const auto [demand_rank_count, cpus_per_rank] : request.cpu_demands) {
+      for (uint32_t remaining_count = demand_rank_count; remaining_count > 0;) {
+        if (node == counts.size() || !nodes[node].cpu_count) return;
+        if (rank_count == 0 ||
+            (rank_count < counts[node] && cpu_count + cpus_per_rank <= nodes[node].cpu_count)) {
+          ++rank_count;
+          cpu_count += cpus_per_rank;
+          --remaining_count;
+        } else {
+          counts[node++] = std::exchange(rank_count, 0);
+          cpu_count = 0;
+        }
+      }
+    }
+    counts[node++] = rank_count;
+  }
+  slot_counts = std::move(counts);
+}
+
 std::vector<RankMap> map_slots(std::span<const Host> nodes, const PlacementRequest& request) {
   const bool is_unlimited =
       request.rank_count && !request.ranks_per_node &&
@@ -166,10 +195,13 @@ std::vector<RankMap> map_slots(std::span<const Host> nodes, const PlacementReque
         sum_counts(slot_counts), slot_counts.size(),
         request.can_queue_members && request.member_count > 1 ? ", even for one member" : "");
   }
-  return map_members(slot_counts, rank_count, request,
-                     is_unlimited || request.distribution == Distribution::kCyclic ||
+  const bool is_spread = is_unlimited || request.distribution == Distribution::kCyclic ||
                          request.distribution == Distribution::kSpreadBlock ||
-                         (request.node_count && !request.ranks_per_node));
+                         (request.node_count && !request.ranks_per_node);
+  if (!is_spread && !request.ranks_per_node && !request.cpu_demands.empty()) {
+    fit_slots_to_cpus(nodes, request, slot_counts);
+  }
+  return map_members(slot_counts, rank_count, request, is_spread);
 }
 
 // The node of each rank that the hosts' entries describe.

@@ -17,6 +17,17 @@ uint32_t get_default_rank_count(const ProgramRequest& program) {
          placement.ranks_per_node.value_or(1);
 }
 
+std::vector<CpuDemand> list_cpu_demands(const JobRequest& job) {
+  std::vector<CpuDemand> demands;
+  demands.reserve(job.programs.size());
+  for (const ProgramRequest& program : job.programs) {
+    demands.push_back({program.rank_count.value_or(0), job.get_cpus_per_rank(program)});
+  }
+  const auto [smallest, largest] = std::ranges::minmax(demands, {}, &CpuDemand::cpus_per_rank);
+  if (smallest.cpus_per_rank == largest.cpus_per_rank) demands.clear();
+  return demands;
+}
+
 }  // namespace
 
 void resolve_program_counts(RunRequest& request, bool has_program_file) {
@@ -38,16 +49,19 @@ void resolve_program_counts(RunRequest& request, bool has_program_file) {
     throw UsageError("{} ranks exceed the limit of {}", rank_count, kMaxRankCount);
   }
   if (!placement.rank_count) placement.rank_count = static_cast<uint32_t>(rank_count);
+  if (placement.rank_count == rank_count) placement.cpu_demands = list_cpu_demands(request.job);
   const auto is_separate = [](const auto& program) { return program.placement.has_value(); };
   if (std::ranges::none_of(programs, is_separate)) return;
   if (placement.rank_count != rank_count) {
     throw UsageError("-n {} differs from the programs' {} rank(s)", *placement.rank_count,
                      rank_count);
   }
-  for (const ProgramRequest& program : programs) {
-    placement.programs.push_back(
-        {program.placement.value_or(PlacementRequest()), is_separate(program)});
-    placement.programs.back().request.rank_count = program.rank_count;
+  for (size_t index = 0; index < programs.size(); ++index) {
+    const ProgramRequest& program = programs[index];
+    PlacementRequest own = program.placement.value_or(PlacementRequest());
+    own.rank_count = program.rank_count;
+    if (!placement.cpu_demands.empty()) own.cpu_demands = {placement.cpu_demands[index]};
+    placement.programs.push_back({std::move(own), is_separate(program)});
   }
 }
 

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Time repeated cold launches of `banyan-bench wireup`.
+"""Time repeated cold launches of `banyan-bench wireup`, or of the same job over PMI-1 or PMIx.
 
     bench/wireup.py --pattern table --launches 5 -- --local-nodes 16 --ppn 64
+    bench/wireup.py --client pmix --pattern sparse -- --local-nodes 16 --ppn 64
     bench/wireup.py --build old=../old/build --build new=build \\
         --build-options 'old=--agent-port 7001' --build-options 'new=--agent-port 7002' \\
         -- --spawn agent --key-file key --hostfile hosts --ppn 64
@@ -80,6 +81,12 @@ def parse_arguments() -> tuple[argparse.Namespace, list[Build]]:
         help="a pattern of banyan-bench and its options, such as 'scattered --read-count 64'; "
         "repeatable; default: sparse, table and all",
     )
+    parser.add_argument(
+        "--client",
+        default="banyan",
+        help="pmi1, pmix or another NAME runs peers/workload-NAME of the target peer-comparison, "
+        "which has the default patterns and value size only; default: banyan",
+    )
     parser.add_argument("--launches", type=int, default=5, help="per build and pattern; default: 5")
     parser.add_argument("--value-size", type=int, default=2048, help="bytes; default: 2048")
     parser.add_argument(
@@ -118,6 +125,9 @@ def parse_arguments() -> tuple[argparse.Namespace, list[Build]]:
     if arguments.pause < 0:
         parser.error("--pause must not be negative")
 
+    if arguments.client != "banyan" and arguments.value_size != parser.get_default("value_size"):
+        parser.error(f"--client {arguments.client} cannot change --value-size")
+
     assignments = arguments.build or [("build", Path(__file__).parent.parent / "build")]
     builds = {name: Build(name, Path(directory).resolve()) for name, directory in assignments}
     if len(builds) != len(assignments):
@@ -145,6 +155,17 @@ def print_distinct_lines(path: Path) -> None:
         print(f"({omitted_count} more lines)", file=sys.stderr)
 
 
+def make_rank_command(build: Build, launch: Launch, arguments: argparse.Namespace) -> list[str]:
+    if arguments.client != "banyan":
+        program = build.directory / f"peers/workload-{arguments.client}"
+        return [str(program), launch.pattern, str(launch.seed)]
+    return [
+        *(str(build.directory / "bin/banyan-bench"), "wireup", "--pattern"),
+        *shlex.split(launch.pattern),
+        *("--value-size", str(arguments.value_size), "--seed", str(launch.seed)),
+    ]
+
+
 def run_launch(build: Build, pattern: str, arguments: argparse.Namespace) -> Launch:
     launch = Launch(build.name, pattern, seed=secrets.randbits(53))  # exact in any JSON parser
     with tempfile.TemporaryDirectory() as directory:
@@ -154,9 +175,8 @@ def run_launch(build: Build, pattern: str, arguments: argparse.Namespace) -> Lau
             *(str(build.directory / "bin/banyan"), "run", "--report", str(report_path)),
             *arguments.launcher_options,
             *build.launcher_options,
-            *("--", str(build.directory / "bin/banyan-bench"), "wireup", "--pattern"),
-            *shlex.split(pattern),
-            *("--value-size", str(arguments.value_size), "--seed", str(launch.seed)),
+            "--",
+            *make_rank_command(build, launch, arguments),
         ]
         time.sleep(arguments.pause)
         start_time_s = time.monotonic()

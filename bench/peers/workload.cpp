@@ -1,5 +1,6 @@
-// The job of bench/compare_peers.py: put one value, fence, verify 32 evenly spaced peers (sparse)
-// or all peers, fence. Rank 0 then prints a line, because a launcher can exit 0 after a failure.
+// The job of bench/compare_peers.py and of bench/wireup.py --client: put one value, fence, verify
+// peers, fence. The peers are 32 evenly spaced ones (sparse), all, or one slice of the job per rank
+// of a node (table). Rank 0 then prints a line, because a launcher can exit 0 after a failure.
 #include <err.h>
 #include <fcntl.h>
 #include <unistd.h>
@@ -33,6 +34,29 @@ void record_verification_time(uint32_t rank) {
   close(descriptor);
 }
 
+// Hydra sets the first variable, Open MPI's launchers the second, and banyan both.
+uint64_t read_variable(const char* hydra_name, const char* open_mpi_name) {
+  const char* text = std::getenv(hydra_name);
+  if (text == nullptr) text = std::getenv(open_mpi_name);
+  if (text == nullptr) errx(2, "the pattern table needs the variable %s", hydra_name);
+  return std::strtoull(text, nullptr, 10);
+}
+
+void verify_peer(uint64_t seed, uint32_t peer) {
+  const auto value = banyan::bench::get_value(peer);
+  if (value.size() != sizeof(banyan::bench::Value) ||
+      !banyan::bench::verify_value(seed, peer, value)) {
+    errx(EXIT_FAILURE, "the value of rank %u is wrong", peer);
+  }
+}
+
+void verify_slice(uint64_t seed, uint32_t rank_count) {
+  const uint64_t index = read_variable("MPI_LOCALRANKID", "OMPI_COMM_WORLD_LOCAL_RANK");
+  const uint64_t count = read_variable("MPI_LOCALNRANKS", "OMPI_COMM_WORLD_LOCAL_SIZE");
+  const uint64_t end_peer = (index + 1) * rank_count / count;
+  for (uint64_t peer = index * rank_count / count; peer < end_peer; ++peer) verify_peer(seed, peer);
+}
+
 void measure_barriers(uint32_t rank) {
   constexpr int kBarrierCount = 20;
   banyan::bench::run_fence(false);
@@ -48,8 +72,8 @@ void measure_barriers(uint32_t rank) {
 int main(int argc, char** argv) {
   using namespace banyan::bench;
   const std::string_view pattern = argc == 3 ? argv[1] : "";
-  if (pattern != "sparse" && pattern != "all" && pattern != "barriers") {
-    errx(2, "expected the arguments sparse|all|barriers SEED");
+  if (pattern != "sparse" && pattern != "table" && pattern != "all" && pattern != "barriers") {
+    errx(2, "expected the arguments sparse|table|all|barriers SEED");
   }
   const uint64_t seed = std::strtoull(argv[2], nullptr, 10);
 
@@ -59,13 +83,14 @@ int main(int argc, char** argv) {
   put_value(own_value);
   run_fence(true);
 
-  const uint64_t other_count = rank_count - 1;
-  const uint64_t peer_count = pattern == "all" ? other_count : std::min<uint64_t>(other_count, 32);
-  for (uint64_t index = 1; index <= peer_count; ++index) {
-    const uint32_t peer = (rank + index * other_count / peer_count) % rank_count;
-    const auto value = get_value(peer);
-    if (value.size() != own_value.size() || !verify_value(seed, peer, value)) {
-      errx(EXIT_FAILURE, "the value of rank %u is wrong", peer);
+  if (pattern == "table") {
+    verify_slice(seed, rank_count);
+  } else {
+    const uint64_t other_count = rank_count - 1;
+    const uint64_t peer_count =
+        pattern == "all" ? other_count : std::min<uint64_t>(other_count, 32);
+    for (uint64_t index = 1; index <= peer_count; ++index) {
+      verify_peer(seed, (rank + index * other_count / peer_count) % rank_count);
     }
   }
   record_verification_time(rank);

@@ -52,6 +52,17 @@ def test_invalid_options_are_usage_errors(banyan, options):
     assert "must be" in result.stderr
 
 
+@pytest.mark.release_only  # libpmix leaks memory
+@pytest.mark.parametrize("client", ["pmi1", "pmix"])
+def test_driver_times_the_mpi_interfaces(banyan, client):
+    result = banyan.start_command(
+        *(sys.executable, PROJECT_DIRECTORY / "bench" / "wireup.py", "--client", client),
+        *("--launches", 1, "--", "--local-nodes", 3, "--ppn", 2),
+    ).wait_for_exit()
+    assert result.assert_success().stdout.count("verified 6 ranks") == len(PATTERNS)
+    assert result.stdout.count("0 of 1 failed") == len(PATTERNS)
+
+
 def test_driver_alternates_builds_and_counts_failures(banyan, tmp_path):
     result = banyan.start_command(
         *(sys.executable, PROJECT_DIRECTORY / "bench" / "wireup.py"),

@@ -39,8 +39,8 @@ void add_job_options(CLI::App& command, RunRequest& request) {
              "Limit on the whole job, such as 90s or 01:30:00");
   add_option(command, "--fence-data", "MODE", job.fence_data,
              make_choice_parser<wire::FenceData>(
-                 {{"collect", wire::FenceData::Collect}, {"stream", wire::FenceData::Stream}}),
-             "collect (default), or stream values after the fence");
+                 {{"auto", wire::FenceData::Auto}, {"collect", wire::FenceData::Collect}, {"stream", wire::FenceData::Stream}}),
+             "auto (default), collect every value on every node, or stream a table of any size");
   add_option(command, "--store-limit", "SIZE", job.store_limit_bytes, parse_size,
              "Limit on each node's key-value store, such as 4G");
   add_option(command, "--on-failure", "POLICY", job.failure_policy,

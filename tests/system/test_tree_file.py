@@ -83,16 +83,17 @@ def test_wrong_key_runs_nothing(banyan, tmp_path):
         assert result.assert_failure(125, "another key").stdout == ""
 
 
-def test_local_client_needs_no_port_and_reads_the_nodes_only_without_a_root(banyan, tmp_path):
+def test_local_client_needs_no_port_and_checks_every_node(banyan, tmp_path):
     path = tmp_path / "copy"
     path.touch(0o600)
     with ResidentTree(banyan, tmp_path, "--local-nodes", 2) as tree:
         content = json.loads(tree.path.read_text())
         content["root"]["port"] = 0
+        path.write_text(json.dumps(content))
+        banyan.run_job("--tree", path, "true").assert_success()
         content["nodes"][1]["port"] = -1
         path.write_text(json.dumps(content, separators=(",", ":")) + "\n")
-        banyan.run_job("--tree", path, "true").assert_success()
-    banyan.run_job("--tree", path, "true").assert_failure(2, "a port is not an integer")
+        banyan.run_job("--tree", path, "true").assert_failure(2, "a port is not an integer")
 
 
 def test_failed_start_leaves_no_file(banyan, mock_ssh, tmp_path):

@@ -7,16 +7,15 @@
 namespace banyan::cli {
 
 TreeClient::TreeClient(const std::string& tree_path)
-    : tree_(tree_path),
-      transport_(context_, tree_.get_key(),
+    : tree_path_(tree_path),
+      tree_(read_tree_file(tree_path)),
+      transport_(context_, tree_.key,
                  [this]() -> Transport& {
-                   network_.emplace(
-                       context_, context_,
-                       net::NetworkOptions{.key = tree_.get_key(), .is_listening = false});
+                   network_.emplace(context_, context_,
+                                    net::NetworkOptions{.key = tree_.key, .is_listening = false});
                    return network_->get_transport(net::Service::kClient);
                  }),
-      connection_(scheduler_, transport_, tree_.get_root(),
-                  std::bind_front(&TreeFileReader::get_nodes, &tree_)) {
+      connection_(scheduler_, transport_, tree_.root, tree_.nodes) {
   bool is_connected = false;
   run_until(is_connected, {.on_connected = [&] { is_connected = true; }});
 }
@@ -31,11 +30,10 @@ void TreeClient::run_until(const bool& is_done, RootConnection::Callbacks callba
   if (is_done || !failure) return;
   if (failure->is_tree_gone) {
     throw TreeNotRunningError(
-        fmt::format("the tree of {} is not running: {}", tree_.get_path(), failure->detail));
+        fmt::format("the tree of {} is not running: {}", tree_path_, failure->detail));
   }
-  throw std::runtime_error(fmt::format("cannot reach the tree of {} within {} s: {}",
-                                       tree_.get_path(), client_timing::kClientTimeout.count(),
-                                       failure->detail));
+  throw std::runtime_error(fmt::format("cannot reach the tree of {} within {} s: {}", tree_path_,
+                                       client_timing::kClientTimeout.count(), failure->detail));
 }
 
 void TreeClient::exchange_frames(const std::function<std::vector<Frame>()>& make_requests,

@@ -43,7 +43,8 @@ class TreeClient {
   void run_until(const bool& is_done, RootConnection::Callbacks callbacks);
 
   asio::io_context context_;
-  TreeFileReader tree_;
+  std::string tree_path_;
+  TreeFile tree_;
   net::AsioScheduler scheduler_{context_};
   std::optional<net::Network> network_;  // not needed for a root on this machine
   net::LocalLinkTransport transport_;

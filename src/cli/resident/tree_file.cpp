@@ -124,30 +124,12 @@ TreeFile parse_tree_file(std::string_view content) {
   }
 }
 
-TreeFileReader::TreeFileReader(std::string path) : path_(std::move(path)) {
+TreeFile read_tree_file(const std::string& path) {
   try {
-    std::string content = os::read_private_file(path_, kMaxFileSizeBytes);
-    // As format_tree_file writes them, the nodes follow the root and end the file.
-    const size_t nodes_offset = content.find(R"("},"nodes":[)");
-    if (nodes_offset != std::string::npos && content.ends_with("}]}\n")) {
-      unparsed_content_ =
-          std::exchange(content, content.substr(0, nodes_offset) + R"("},"nodes":[]})");
-    }
-    tree_ = parse_tree_file(content);
+    return parse_tree_file(os::read_private_file(path, kMaxFileSizeBytes));
   } catch (const std::runtime_error& error) {
-    throw UsageError("tree file {}: {}", path_, error.what());
+    throw UsageError("tree file {}: {}", path, error.what());
   }
-}
-
-const std::vector<NodeEntry>& TreeFileReader::get_nodes() {
-  try {
-    if (!unparsed_content_.empty()) {
-      tree_.nodes = parse_tree_file(std::exchange(unparsed_content_, {})).nodes;
-    }
-  } catch (const std::runtime_error& error) {
-    throw UsageError("tree file {}: {}", path_, error.what());
-  }
-  return tree_.nodes;
 }
 
 void check_tree_file_path(const std::string& path) {

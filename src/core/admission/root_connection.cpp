@@ -19,10 +19,10 @@ constexpr uint32_t kStepsPerRedial = 2;
 }  // namespace
 
 RootConnection::RootConnection(Scheduler& scheduler, Transport& transport, NodeEntry first_root,
-                               NodeSource get_nodes)
+                               std::vector<NodeEntry> nodes)
     : transport_(transport),
       last_root_(std::move(first_root)),
-      get_nodes_(std::move(get_nodes)),
+      nodes_(std::move(nodes)),
       watch_timer_(scheduler),
       poll_timer_(scheduler),
       search_timer_(scheduler) {
@@ -105,7 +105,7 @@ void RootConnection::on_link_closed(LinkId link, CloseReason reason, const std::
   if (node) refusing_nodes_.insert(node.mapped());
   const bool is_last_root = root && root.mapped().incarnation == last_root_.incarnation;
   if (node || (is_last_root && !std::exchange(is_last_root_gone_, true))) query_nodes(1);
-  if (candidate_roots_.empty() && refusing_nodes_.size() == get_nodes_().size()) {
+  if (candidate_roots_.empty() && refusing_nodes_.size() == nodes_.size()) {
     fail_search(/*is_tree_gone=*/true);
   }
 }
@@ -170,9 +170,8 @@ void RootConnection::dial_root(const NodeEntry& root, bool is_repeated) {
 }
 
 void RootConnection::query_nodes(size_t node_count) {
-  const std::vector<NodeEntry>& nodes = get_nodes_();
-  for (size_t step = 0; step < nodes.size() && node_count > 0; ++step) {
-    const NodeIndex node = std::exchange(next_node_, (next_node_ + 1) % nodes.size());
+  for (size_t step = 0; step < nodes_.size() && node_count > 0; ++step) {
+    const NodeIndex node = std::exchange(next_node_, (next_node_ + 1) % nodes_.size());
     if (refusing_nodes_.contains(node) ||
         std::ranges::count(std::views::values(queried_nodes_), node) != 0) {
       continue;
@@ -180,7 +179,7 @@ void RootConnection::query_nodes(size_t node_count) {
     if (queried_nodes_.size() == kMaxPendingQueryCount) {
       transport_.close_link(queried_nodes_.extract(queried_nodes_.begin()).key());
     }
-    queried_nodes_.emplace(send_hello(nodes[node]), node);
+    queried_nodes_.emplace(send_hello(nodes_[node]), node);
     --node_count;
   }
 }

@@ -30,11 +30,9 @@ class RootConnection : private LinkHandler {
     // The last event.
     std::function<void(const Failure&)> on_failed = [](const Failure&) {};
   };
-  using NodeSource = std::function<const std::vector<NodeEntry>&()>;
-
-  // get_nodes is called only if first_root does not answer at once.
+  // `nodes` are asked for the root if first_root does not answer at once.
   RootConnection(Scheduler& scheduler, Transport& transport, NodeEntry first_root,
-                 NodeSource get_nodes);
+                 std::vector<NodeEntry> nodes);
 
   void set_callbacks(Callbacks callbacks) { callbacks_ = std::move(callbacks); }
   // Starts a search, unless there is a link or one is in progress.
@@ -66,7 +64,7 @@ class RootConnection : private LinkHandler {
 
   Transport& transport_;
   NodeEntry last_root_;
-  NodeSource get_nodes_;
+  std::vector<NodeEntry> nodes_;
   Callbacks callbacks_;
   wire::TreeDescriptionT description_;
   LinkId root_link_ = 0;

@@ -11,7 +11,7 @@
 #include <unordered_map>
 
 #include "client/connection.hpp"
-#include "core/messaging/message_types.hpp"
+#include "rank_abi/message_types.hpp"
 
 namespace banyan::client {
 

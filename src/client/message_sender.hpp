@@ -14,7 +14,7 @@
 #include "client/payload_slot_client.hpp"
 #include "client/send_ring_writer.hpp"
 #include "core/base/index_set.hpp"
-#include "core/messaging/message_types.hpp"
+#include "rank_abi/message_types.hpp"
 
 namespace banyan::client {
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "client/connection.hpp"
-#include "core/messaging/message_types.hpp"
 #include "os/memory/shared_memory.hpp"
+#include "rank_abi/message_types.hpp"
 #include "rank_abi/send_ring.hpp"
 
 namespace banyan::client {

@@ -11,8 +11,8 @@
 #include <optional>
 #include <span>
 
-#include "core/messaging/message_types.hpp"
 #include "os/memory/shared_memory.hpp"
+#include "rank_abi/message_types.hpp"
 
 namespace banyan {
 

@@ -16,9 +16,6 @@
 
 namespace banyan {
 
-// From EndJob's signal to SIGKILL.
-inline constexpr std::chrono::seconds kTerminationGracePeriod{5};
-
 // The key of all its ballots; they differ in type.
 inline VoteKey get_job_vote_key(JobId job_id) { return {job_id, UINT64_MAX, UINT64_MAX}; }
 

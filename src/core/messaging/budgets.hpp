@@ -6,7 +6,8 @@
 #include <bit>
 #include <cstdint>
 
-#include "core/messaging/message_types.hpp"
+#include "core/base/types.hpp"
+#include "rank_abi/message_types.hpp"
 
 namespace banyan::messaging {
 

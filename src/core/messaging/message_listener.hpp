@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/messaging/message_types.hpp"
+#include "rank_abi/message_types.hpp"
 #include "wire/bytes.hpp"
 
 namespace banyan {

@@ -1,4 +1,11 @@
 // Ordered messages between ranks. A rank needs no round trip to its daemon to send or receive.
+// Between the daemons, in records that NodeStreams delivers exactly once:
+//
+//   source -> destination   EagerFragment     at once, within the two nodes' allowance
+//   source -> destination   Demand            otherwise; the fragment waits in the Outbox
+//   destination -> source   Grant or Pull     the Inbox has room, or its rank needs this source
+//   source -> destination   GrantedFragment or PulledFragment
+//   destination -> source   Delivered         the send has succeeded, and its window reopens
 //
 // Sending: the library writes fragments within its SendWindow, and SendOutcomes reopen the window.
 //

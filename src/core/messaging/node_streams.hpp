@@ -9,6 +9,10 @@
 // covers them. There is no retransmit timer. When a death changes a stream's route, its
 // unacknowledged packets are sent again, and the destination handles each number once, in order.
 //
+// This lies on top of MeshSession, and neither can replace the other. A session repairs one hop
+// after a connection fails, which keeps that link's credit exact and costs the other hops nothing;
+// it cannot recover what a dead relay had acknowledged. A stream repairs only that loss.
+//
 // A relay merges small packets, which is useless if the streams have enough data to fill their own.
 // While they do, express packets use the links of the bulk lane, provided that those are direct.
 #pragma once

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "core/messaging/message_types.hpp"
+#include "core/base/types.hpp"
+#include "rank_abi/message_types.hpp"
 #include "wire/bytes.hpp"
 #include "wire/messaging_generated.h"
 

@@ -6,6 +6,10 @@
 //
 // The lowest digit in which a link's ends differ rises along every route, whichever views its
 // relays have. Links therefore never wait for each other's credit in a cycle.
+//
+// The other multi-hop routes lack that order, and these lack what they need: the control Tree
+// merges votes towards one root, Channel::kForwarded reuses the links that a fence has opened, and
+// FetchRoutes leads to any of several holders through one gateway per machine.
 #pragma once
 
 #include <vector>

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "core/messaging/message_types.hpp"
+#include "rank_abi/message_types.hpp"
 #include "rank_abi/payload_slots.hpp"
 
 namespace banyan {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "core/job/job_table.hpp"
-#include "core/messaging/message_types.hpp"
+#include "rank_abi/message_types.hpp"
 #include "rank_abi/payload_slots.hpp"
 #include "rank_abi/rank_generated.h"
 #include "wire/frame.hpp"

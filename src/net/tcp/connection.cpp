@@ -5,8 +5,8 @@
 #include <asio/post.hpp>
 #include <system_error>
 
-#include "core/messaging/message_types.hpp"
 #include "net/tcp/listener.hpp"
+#include "rank_abi/message_types.hpp"
 #include "wire/messaging_generated.h"
 
 namespace banyan::net {

@@ -5,7 +5,7 @@
 #include <csignal>
 #include <cstdlib>
 
-#include "core/job/job_protocol.hpp"
+#include "wire/job_end.hpp"
 
 namespace banyan::os {
 namespace {

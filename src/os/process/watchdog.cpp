@@ -14,7 +14,6 @@
 #include <cstdio>
 #include <string>
 
-#include "core/base/types.hpp"
 #include "os/io/io.hpp"
 #include "os/io/system_error.hpp"
 #include "os/io/temporary_path.hpp"
@@ -22,6 +21,7 @@
 #include "os/process/process.hpp"
 #include "os/process/resources.hpp"
 #include "os/process/scheduler_signals.hpp"
+#include "wire/job_end.hpp"
 
 namespace banyan::os {
 namespace {

@@ -4,11 +4,11 @@
 #include <deque>
 #include <thread>
 
-#include "core/messaging/message_types.hpp"
 #include "net/host_resolver.hpp"
 #include "net/tcp/listener.hpp"
 #include "network_fixture.hpp"
 #include "os/process/resources.hpp"
+#include "rank_abi/message_types.hpp"
 #include "wire/messaging_generated.h"
 
 namespace banyan::test {

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <memory>
 
-#include "core/base/types.hpp"
+#include "rank_abi/rank_types.hpp"
 
 namespace banyan {
 

@@ -102,8 +102,9 @@ int run_on_resident_tree(const RunRequest& request) {
 // Every member has a rank 0, which truncates its files when it starts.
 void check_separate_output_files(const wire::JobSpecT& first, const wire::JobSpecT& second) {
   for (const auto path : {&wire::JobSpecT::stdout_path, &wire::JobSpecT::stderr_path}) {
-    if ((first.*path).empty() || first.*path == _PATH_DEVNULL || first.*path != second.*path)
+    if ((first.*path).empty() || first.*path == _PATH_DEVNULL || first.*path != second.*path) {
       continue;
+    }
     throw UsageError(
         "members would overwrite each other's output files {:?}; add {{member}} to the pattern",
         first.*path);
@@ -134,8 +135,9 @@ LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
 int execute_run_command(RunRequest request, const EntryPoints& entry_points) {
   if (request.tree_path) return run_on_resident_tree(request);
   apply_allocation(request.tree, get_min_cpus_per_rank(request.job));
-  if (!request.placement.cpu_demands.empty())
+  if (!request.placement.cpu_demands.empty()) {
     add_cpu_counts(os::get_environment(), request.tree.hosts);
+  }
   const Placement placement =
       place_ranks(add_program_hosts(request.tree, request.placement), request.placement);
   LaunchPlan plan = plan_jobs(request, placement);

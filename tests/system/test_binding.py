@@ -44,4 +44,4 @@ def test_listed_cpu_outside_the_affinity_mask_starts_no_rank(run_on_two_cpus):
 def test_verbose_binding_prints_the_real_mask_of_each_rank(run_on_two_cpus, options):
     result = run_on_two_cpus(options).assert_success()
     assert result.stdout
-    assert sorted(re.findall(r"rank \d+: \S+", result.stderr)) == result.get_sorted_lines()
+    assert sorted(re.findall(r"rank \d+: [\d,-]+", result.stderr)) == result.get_sorted_lines()

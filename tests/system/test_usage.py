@@ -31,6 +31,8 @@ from harness import BANYAN
         ("--time=10", "--time-limit"),
         ("--label=no", "takes no value"),
         ("--map-by numa:span", "PE=N"),
+        ("--gpu-bind=closest", "select one by BANYAN_LOCAL_RANK"),
+        ("--map-by ppr:1:core:PE=2", "--map-by core:pe=2"),
         ("--map-by ppr:2:socket", "ppr:N:node"),
         ("--map-by ppr:8:socket:PE=4", "--ppn 16 --map-by socket:pe=4"),
         ("--cpu-bind=map_ldom:0,1", "map_ldom"),

@@ -13,6 +13,10 @@ using enum wire::TopologyLevel;
 void reject_ranks_per_object(std::span<const std::string_view> fields) {
   constexpr auto kObjects =
       std::to_array<std::string_view>({"socket", "package", "numa", "l3cache"});
+  if (fields.size() >= 3 && fields[1] == "1" && (fields[2] == "core" || fields[2] == "hwthread")) {
+    throw UsageError("ppr:1:{} depends on the nodes' topology; write --map-by {} with -n or --ppn",
+                     fields[2], fmt::join(fields.subspan(2), ":"));
+  }
   if (fields.size() < 3 || std::ranges::count(kObjects, fields[2]) == 0) return;
   throw UsageError(
       "ppr:{0}:{1} depends on the nodes' topology, and only ppr:N:node is supported; write --ppn "

@@ -98,7 +98,7 @@ std::string describe_cpu_masks(std::span<const Rank> ranks,
     if (reservation) {
       for (const uint32_t cpu_number : reservation->rank_masks[index]) cpus.insert(cpu_number);
     }
-    text += fmt::format("\n  rank {}: {}", ranks[index], cpus.to_string());
+    text += fmt::format("; rank {}: {}", ranks[index], cpus.to_string());
   }
   return text;
 }

@@ -21,7 +21,7 @@ struct CpuReservation {
 std::optional<CpuReservation> reserve_cpus(const wire::BindingT& binding,
                                            const std::vector<uint32_t>& cpu_counts);
 
-// A heading, and one line with the CPUs of each of a node's `ranks`. Without a reservation, runs
+// One line with the CPUs of each of a node's `ranks`. Without a reservation, runs
 // banyan-hwloc and blocks.
 std::string describe_cpu_masks(std::span<const Rank> ranks,
                                const std::optional<CpuReservation>& reservation);

@@ -89,7 +89,7 @@ links gave 13.1 against 11.3 million/s on 64 VMs, and 184,000 against 163,000/s 
 
 ## Result
 
-[performance.md](../docs/performance.md#messages-and-barriers) has the current figures. The old code on the same
+[performance-history.md](performance-history.md#messages-and-barriers) has the later figures. The old code on the same
 VMs, for 5 s:
 
 | Window | 64 B | 16 KiB |

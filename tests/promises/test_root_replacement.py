@@ -13,7 +13,7 @@ import psutil
 import pytest
 from harness import ResidentTree, wait_until
 
-NODE_COUNT = 6
+DAEMON_COUNT = 6
 # Each rank numbers its lines on both streams, and stores their count in a file.
 WRITER = """
 import os, time
@@ -30,7 +30,7 @@ WAIT_FOR_RELEASE = "until [ -e release ]; do sleep 0.05; done"
 
 @pytest.fixture
 def tree(banyan, tmp_path):
-    options = ["--local-nodes", NODE_COUNT, "--ppn", 1, "--radix", 2]
+    options = ["--local-nodes", DAEMON_COUNT, "--ppn", 1, "--radix", 2]
     with ResidentTree(banyan, tmp_path, *options) as started_tree:
         yield started_tree
 
@@ -62,7 +62,7 @@ def assert_lines_arrived_once(text, directory):
             rank, index, padding = line.split(" ")
             assert padding == "x" * (int(index) % 997)
             indexes[int(rank)].append(int(index))
-    for rank in range(NODE_COUNT):
+    for rank in range(DAEMON_COUNT):
         expected_count = int((directory / f"count.{rank}").read_text())
         is_complete = indexes[rank] == list(range(expected_count))
         assert is_complete, (
@@ -72,7 +72,7 @@ def assert_lines_arrived_once(text, directory):
 
 def test_output_arrives_exactly_once(tree):
     job = tree.start_command("run", sys.executable, "-c", WRITER)
-    job.wait_for_output(" 0 \n", NODE_COUNT)
+    job.wait_for_output(" 0 \n", DAEMON_COUNT)
     replace_root_three_times(tree)
     size = len(job.read_stdout())
     wait_until(lambda: len(job.read_stdout()) > size, "output resumes")
@@ -87,19 +87,19 @@ def test_buffered_output_arrives_exactly_once(tree, cause):
     """Every buffer between the ranks and the reader is full when the root is lost."""
     script = 'echo >started.$BANYAN_RANK; exec seq -f "$BANYAN_RANK %.0f" 1000000'
     job = tree.start_command("run", "sh", "-c", script, stdout=subprocess.PIPE)
-    wait_until(lambda: len(list(tree.directory.glob("started.*"))) == NODE_COUNT, "ranks start")
+    wait_until(lambda: len(list(tree.directory.glob("started.*"))) == DAEMON_COUNT, "ranks start")
     if cause == "stopped_launcher":
         job.process.send_signal(signal.SIGSTOP)
     replace_root_three_times(tree)
     job.process.send_signal(signal.SIGCONT)
     output, _ = job.process.communicate(timeout=90)
     job.wait_for_exit().assert_success()
-    counts = [0] * NODE_COUNT
+    counts = [0] * DAEMON_COUNT
     for line in output.splitlines():
         rank, number = map(int, line.split())
         counts[rank] += 1
         assert number == counts[rank]
-    assert counts == [1_000_000] * NODE_COUNT
+    assert counts == [1_000_000] * DAEMON_COUNT
 
 
 def test_input_arrives_exactly_once(tree):
@@ -144,7 +144,7 @@ def test_job_that_ends_without_a_root_keeps_its_output_and_status(tree, signal_n
 )
 def test_launcher_that_ends_without_a_root_ends_its_job(tree, signal_number, exit_status):
     job = tree.start_command("run", "sh", "-c", "echo ready; exec sleep 600")
-    job.wait_for_output("ready", NODE_COUNT)
+    job.wait_for_output("ready", DAEMON_COUNT)
     root = tree.find_root()
     root.suspend()
     job.process.send_signal(signal_number)
@@ -167,8 +167,8 @@ def test_queued_jobs_stay_queued_and_run_once_in_order(tree):
     assert not (tree.directory / "order").exists()
     (tree.directory / "release").touch()
     outputs = [job.wait_for_exit().assert_success().stdout for job in jobs]
-    assert outputs[::2] == [f"job {index}\n" * NODE_COUNT for index in (0, 2)]
+    assert outputs[::2] == [f"job {index}\n" * DAEMON_COUNT for index in (0, 2)]
     tree.run_command("wait", *(output.strip() for output in outputs[1::2])).assert_success()
     starts = [tuple(map(int, line.split())) for line in (tree.directory / "order").open()]
-    assert sorted(starts) == [(index, rank) for index in range(4) for rank in range(NODE_COUNT)]
+    assert sorted(starts) == [(index, rank) for index in range(4) for rank in range(DAEMON_COUNT)]
     assert starts == sorted(starts, key=lambda start: start[0])

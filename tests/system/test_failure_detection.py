@@ -12,7 +12,7 @@ from harness import BUILD_DIRECTORY, wait_until
 OBSERVER = BUILD_DIRECTORY / "tests/programs/failure_observer"
 SPINNING_RANK = BUILD_DIRECTORY / "tests/programs/spinning_rank"
 SURVIVORS = BUILD_DIRECTORY / "examples/survivors"
-NODE_COUNT = 8
+DAEMON_COUNT = 8
 # Longer than a lease, so that any verdict or expiry has happened.
 SETTLE_TIME_S = 9
 
@@ -22,19 +22,19 @@ class ObservedJob:
 
     def __init__(self, banyan, *options, prefix=()):
         self.job = banyan.start_job(*options, "--ppn=1", "--radix=2", OBSERVER, prefix=prefix)
-        self.job.wait_for_output("ready", NODE_COUNT)
+        self.job.wait_for_output("ready", DAEMON_COUNT)
         self.ranks = self.job.find_ranks()
-        self.daemons = [self.ranks[node].parent() for node in range(NODE_COUNT)]
+        self.daemons = [self.ranks[node].parent() for node in range(DAEMON_COUNT)]
 
     def read_detection_times(self, dead_rank_count):
-        records = [line.split() for line in self.job.read_stdout().split("\n")[NODE_COUNT:-1]]
+        records = [line.split() for line in self.job.read_stdout().split("\n")[DAEMON_COUNT:-1]]
         assert all(int(record[3]) <= dead_rank_count for record in records)
         return {
             int(rank): float(at) for _, rank, at, count in records if int(count) == dead_rank_count
         }
 
     def assert_deaths(self, nodes, deadline):
-        survivors = set(range(NODE_COUNT)) - set(nodes)
+        survivors = set(range(DAEMON_COUNT)) - set(nodes)
         wait_until(
             lambda: survivors == self.read_detection_times(len(nodes)).keys(),
             "every survivor knows of the deaths",
@@ -47,7 +47,7 @@ class ObservedJob:
     def assert_no_death(self):
         time.sleep(SETTLE_TIME_S)
         assert "dead" not in self.job.read_stdout()
-        assert len(self.job.find_ranks()) == NODE_COUNT
+        assert len(self.job.find_ranks()) == DAEMON_COUNT
 
     def end_job(self):
         self.job.process.terminate()
@@ -56,14 +56,14 @@ class ObservedJob:
 
 @pytest.fixture
 def local_job(banyan):
-    observed = ObservedJob(banyan, "--local-nodes", NODE_COUNT)
+    observed = ObservedJob(banyan, "--local-nodes", DAEMON_COUNT)
     yield observed
     observed.end_job()
 
 
 @pytest.fixture
 def networked_job(network, banyan, mock_ssh):
-    names = [f"host{node}" for node in range(NODE_COUNT)]
+    names = [f"host{node}" for node in range(DAEMON_COUNT)]
     for name in names:
         pid = network.add_host().pid
         mock_ssh.set_login_script(name, f'exec nsenter --target={pid} --net sh -c "exec $*"')
@@ -106,7 +106,7 @@ def test_pauses_of_3_s_cause_no_death(local_job):
 def test_loss_of_the_root_ends_all_ranks(local_job, signal_number):
     root = local_job.job.find_root()
     root.send_signal(signal_number)
-    local_job.wait_for_ranks_to_end(range(NODE_COUNT))
+    local_job.wait_for_ranks_to_end(range(DAEMON_COUNT))
     if signal_number == signal.SIGSTOP and root.is_running():
         root.kill()
 
@@ -119,7 +119,7 @@ def test_disconnected_node_is_known_within_7_s_and_ends_itself(network, networke
 
 
 def test_blackout_of_3_s_causes_no_death(network, networked_job):
-    ports = " ".join(f"port{node}" for node in range(NODE_COUNT))
+    ports = " ".join(f"port{node}" for node in range(DAEMON_COUNT))
     network.launch_host.run_script(
         f"for port in {ports}; do ip link set $port nomaster; done; sleep 3;"
         f"for port in {ports}; do ip link set $port master bridge0; done"

@@ -48,7 +48,11 @@ def get_rank_hosts(dry_run):
         ("SLURM_HOSTFILE=layout", "", "n3 n1 n3 n2"),
         ("SLURM_HOSTFILE=layout SLURM_DISTRIBUTION=block", "-n 3", "n3 n1 n3"),
         ("SLURM_HOSTFILE=layout", "--hosts n2", "n2"),
-        ("SLURM_DISTRIBUTION=arbitrary SLURM_ARBITRARY_NODELIST=n2,n1,n2", "", "n2 n1 n2"),
+        (
+            "SLURM_DISTRIBUTION=arbitrary SLURM_NTASKS=3 SLURM_ARBITRARY_NODELIST=n2,n1,n2",
+            "",
+            "n2 n1 n2",
+        ),
         ("SLURM_DISTRIBUTION=cyclic", "", CYCLIC_HOSTS),
         ("SLURM_DISTRIBUTION=cyclic", "-m block", BLOCK_HOSTS),
         (
@@ -173,6 +177,7 @@ def test_ssh_command_is_used_only_for_remote_hosts(run_with, mock_ssh, name):
         ("MPIEXEC_TIMEOUT=soon", "", "MPIEXEC_TIMEOUT=soon: --time-limit"),
         ("SLURM_HOSTFILE=absent", "", "SLURM_HOSTFILE=absent"),
         (f"{SLURM_JOB} SLURM_NTASKS=13", "", "SLURM_NTASKS"),
+        (f"{SLURM_JOB} SLURM_ARBITRARY_NODELIST=n[1-3]", "", "fewer than the 6 tasks"),
         ("SLURM_OPEN_MODE=append", "--output log", "SLURM_OPEN_MODE"),
     ],
 )

@@ -19,7 +19,7 @@ constexpr auto kInheritedSettings = std::to_array<InheritedSetting>({
     {"SLURM_HOSTFILE", "--distribution", select_arbitrary,
      "--hosts --hostfile --local-nodes --tree --ppn --nodes"},
     {"SLURM_HOSTFILE", "--hostfile", nullptr, kHostOptions},
-    {"SLURM_ARBITRARY_NODELIST", "--distribution", select_arbitrary,
+    {"SLURM_ARBITRARY_NODELIST", "--distribution", translate_slurm_task_hosts,
      "--hosts --hostfile --local-nodes --tree --ppn --nodes --map-by --members --spare-nodes"},
     {"SLURM_ARBITRARY_NODELIST", "--hosts", nullptr, kHostOptions},
     {"SLURM_DISTRIBUTION", "--distribution", translate_slurm_distribution, kOrderOptions},

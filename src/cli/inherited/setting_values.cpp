@@ -93,6 +93,18 @@ OptionValue select_arbitrary(const std::string& /*value*/, Environment /*environ
   return "arbitrary";
 }
 
+// The sbatch of Slurm 22.05 exports the job's distinct hosts, without the order of its tasks.
+OptionValue translate_slurm_task_hosts(const std::string& value, Environment environment) {
+  uint64_t entry_count = 0;
+  for (const Host& host : parse_host_list(value)) entry_count += host.slot_count.value_or(1);
+  const std::string task_count = get_variable(environment, "SLURM_NTASKS");
+  if (!task_count.empty() && parse_integer(task_count, 1, UINT32_MAX) > entry_count) {
+    throw UsageError("it lists fewer than the {} tasks; list their hosts in SLURM_HOSTFILE",
+                     task_count);
+  }
+  return "arbitrary";
+}
+
 OptionValue translate_slurm_distribution(const std::string& value, Environment environment) {
   // srun sets cyclic by itself in a step with one task per node.
   const std::string task_count = get_variable(environment, "SLURM_STEP_NUM_TASKS");

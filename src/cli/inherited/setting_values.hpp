@@ -26,6 +26,7 @@ OptionValue translate_port_range(const std::string& value, Environment environme
 OptionValue translate_launcher(const std::string& value, Environment environment);
 
 OptionValue select_arbitrary(const std::string& value, Environment environment);
+OptionValue translate_slurm_task_hosts(const std::string& value, Environment environment);
 OptionValue translate_slurm_distribution(const std::string& value, Environment environment);
 OptionValue translate_slurm_hint(const std::string& value, Environment environment);
 OptionValue translate_slurm_binding(const std::string& value, Environment environment);

@@ -19,11 +19,6 @@ inline constexpr int kHelperFirstClientDescriptor = 6;
 
 inline constexpr const char* kServerNamespace = "banyan-server";
 
-// Selects OpenPMIx's shared store, which makes wide reads 3 times as fast. It is off because it
-// costs each node time and memory per rank of the job, and because a client can use it only if
-// banyan-pmix has started before it. See journal/pmix-speed.md.
-inline constexpr const char* kSharedStoreVariable = "BANYAN_PMIX_SHARED_STORE";
-
 struct PmixListener {
   os::FileDescriptor socket;  // non-blocking; readable once a connection has sent data
   uint16_t port = 0;

@@ -93,10 +93,6 @@ void PmixServer::build_job_variables(uint16_t port, MachineProperties machine) {
   // With any other schizo component, Open MPI 4 does not look for a PMIx server.
   job_variables_ = {"PMIX_NAMESPACE=" + context_.get_job_name(), "PMIX_SECURITY_MODE=native",
                     "PMIX_GDS_MODULE=hash", "OMPI_MCA_schizo=ompi"};
-  if (os::find_variable(context_.get_job().spec.environment, kSharedStoreVariable)) {
-    job_variables_[2] = "PMIX_GDS_MODULE=ds21,hash";
-    job_variables_.push_back("PMIX_DSTORE_21_BASE_PATH=" + session_directory_ + "/store");
-  }
   for (const char* version : {"41", "4", "3", "21"}) {
     job_variables_.push_back(
         fmt::format("PMIX_SERVER_URI{}={}.0;tcp4://127.0.0.1:{}", version, kServerNamespace, port));

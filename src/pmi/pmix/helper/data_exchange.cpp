@@ -127,7 +127,7 @@ void DataExchange::enter_fence(const std::shared_ptr<const Fence>& fence) {
   const std::vector<Rank> ranks = (local_rank_set_ & fence->participants).to_vector();
   const auto has_changed = [this](Rank rank) { return local_ranks_.at(rank).has_changed; };
   if (!fence->collected_data.empty() &&
-      (is_small_job(map_) || uses_shared_store() || std::ranges::any_of(ranks, has_changed))) {
+      (is_small_job(map_) || std::ranges::any_of(ranks, has_changed))) {
     put_node_value(fence->participants, fence->key,
                    as_string_view(fence->collected_data.get_span()));
     if (fence->participants == map_.get_all_ranks()) {
@@ -161,7 +161,7 @@ std::string DataExchange::find_node_value(const Fence& fence, NodeIndex node,
 std::string DataExchange::collect_updates(const Fence& fence) {
   std::string updates;
   if (fence.collected_data.empty()) return updates;
-  if (is_small_job(map_) || uses_shared_store()) {
+  if (is_small_job(map_)) {
     for (const NodeIndex node : map_.get_all_nodes().to_vector()) {
       if (node != node_) cached_nodes_.insert(node);
     }

@@ -120,14 +120,7 @@ class JobDescription {
 
   // The library gives a client no description at all unless it has one of the last rank.
   void describe_last_rank() {
-    const Rank rank_count = map_.get_rank_count();
-    // The shared store needs one of every rank.
-    for (Rank rank = uses_shared_store() ? 0 : rank_count - 1; rank < rank_count; ++rank) {
-      describe_remote_rank(rank);
-    }
-  }
-
-  void describe_remote_rank(Rank rank) {
+    const Rank rank = map_.get_rank_count() - 1;
     if (map_.get_node(rank) == job_.node) return;
     InfoList process;
     process.add_rank(PMIX_RANK, rank);

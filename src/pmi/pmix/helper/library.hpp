@@ -10,11 +10,7 @@
 #include <stdexcept>
 #include <string>
 
-#include "pmi/pmix/pmix_listener.hpp"
-
 namespace banyan::pmi {
-
-inline bool uses_shared_store() { return std::getenv(kSharedStoreVariable) != nullptr; }
 
 inline void check_status(pmix_status_t status, const char* function_name) {
   if (status == PMIX_SUCCESS || status == PMIX_OPERATION_SUCCEEDED) return;

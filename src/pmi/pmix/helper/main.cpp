@@ -24,7 +24,7 @@ void set_parameter(const char* name, const std::string& value) {
 }
 
 void set_library_parameters(const Server& server) {
-  set_parameter("PMIX_MCA_gds", uses_shared_store() ? "^ds12" : "hash");
+  set_parameter("PMIX_MCA_gds", "hash");
   set_parameter("PMIX_MCA_psec", "native");
   set_parameter("PMIX_MCA_plog", "^stdfd");  // it would write to this process's stdout and stderr
   // The library packs the response to a get of a remote rank in its own preferred encoding,
@@ -94,11 +94,6 @@ void add_message_handlers(Dispatcher<>& dispatcher, Server& server) {
   utsname system{};
   os::check_result(::uname(&system), "uname");
   start_library(server, system.nodename);
-  if (uses_shared_store()) {
-    const std::string directory = "pmix_dstor_ds21_" + std::to_string(::getpid());
-    os::check_result(
-        ::symlink(directory.c_str(), (server.job.session_directory + "/store").c_str()), "symlink");
-  }
   register_job(server.job, server.map, system.nodename);
   server.channel.send_frame(make_frame(wire::pmi::ServerStartedT{}));
   start_accepting_clients(server.job.job_name);

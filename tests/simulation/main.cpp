@@ -1,10 +1,13 @@
 #include <CLI/CLI.hpp>
 
+#include "simulation/admission/simulation.hpp"
 #include "simulation/faults/cases.hpp"
 #include "simulation/simulation.hpp"
 
 namespace banyan::simulation {
 namespace {
+
+constexpr const char* kAdmissionCase = "admission";
 
 struct Options {
   std::vector<std::string> case_names{"random"};
@@ -52,15 +55,19 @@ struct Totals {
 
 void run_schedule(const Options& options, const std::string& case_name, uint64_t seed,
                   Totals& totals) {
-  const Scenario scenario = make_scenario(case_name, seed, options.node_count);
-  SimulationResult result = run_simulation(scenario, static_cast<TraceLevel>(options.trace_level));
-  if (options.checks_determinism && result != run_simulation(scenario, TraceLevel::kNone)) {
+  const auto run_once = [&](TraceLevel level) {
+    return case_name == kAdmissionCase
+               ? admission::run_simulation(seed, level)
+               : run_simulation(make_scenario(case_name, seed, options.node_count), level);
+  };
+  SimulationResult result = run_once(static_cast<TraceLevel>(options.trace_level));
+  if (options.checks_determinism && result != run_once(TraceLevel::kNone)) {
     result.violation = "two runs of this seed differ";
   }
   totals.add_result(result);
   if (result.violation.empty()) return;
   if (options.trace_level == 0 && totals.failure_count == 1) {
-    run_simulation(scenario, TraceLevel::kCluster);
+    run_once(TraceLevel::kCluster);
   }
   fmt::print("FAILED {}; replay: banyan-simulate --case {} --seed {} --nodes {} --trace 2\n",
              result.violation, case_name, seed, options.node_count);
@@ -69,7 +76,9 @@ void run_schedule(const Options& options, const std::string& case_name, uint64_t
 
 int run_command(int argument_count, char** arguments) {
   Options options;
-  std::vector<std::string> valid_names = get_case_names();
+  std::vector<std::string> all_names = get_case_names();
+  all_names.emplace_back(kAdmissionCase);
+  std::vector<std::string> valid_names = all_names;
   valid_names.emplace_back("all");
   CLI::App app("Runs banyan's protocols on a simulated cluster and checks the promises.");
   app.add_option("--case", options.case_names, "Families of fault schedules")
@@ -84,7 +93,7 @@ int run_command(int argument_count, char** arguments) {
   app.add_flag("--check-determinism", options.checks_determinism,
                "Run each seed twice and compare");
   CLI11_PARSE(app, argument_count, arguments);
-  if (std::ranges::count(options.case_names, "all") != 0) options.case_names = get_case_names();
+  if (std::ranges::count(options.case_names, "all") != 0) options.case_names = all_names;
 
   Totals totals;
   const size_t case_count = options.case_names.size();

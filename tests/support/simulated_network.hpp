@@ -19,7 +19,7 @@
 
 namespace banyan::test {
 
-enum class SimulatedService : uint8_t { kLaunch, kMembership, kMesh };
+enum class SimulatedService : uint8_t { kLaunch, kMembership, kMesh, kClient };
 
 // Processes are numbered from 0 in the order of creation.
 using ProcessIndex = uint32_t;
@@ -92,7 +92,7 @@ class SimulatedProcess : public Scheduler {
   bool is_paused_ = false;
   std::map<TaskId, std::function<void()>> held_timers_;
   std::deque<std::function<void()>> held_link_events_;
-  std::array<std::unique_ptr<SimulatedTransport>, 3> transports_;
+  std::array<std::unique_ptr<SimulatedTransport>, 4> transports_;
   ProcessCounters counters_;
 };
 

@@ -11,6 +11,8 @@ constexpr Duration kMaxRetransmitTimeout = 120s;
 constexpr Duration kSynRetransmitTimeout = 1s;
 constexpr Duration kConnectTimeout = 127s;
 constexpr Duration kDefaultUnacknowledgedTimeout = 924s;
+// As in net::Network.
+constexpr Duration kClientUnacknowledgedTimeout = 8s;
 
 }  // namespace
 
@@ -92,6 +94,8 @@ void SimulatedSocket::start_stall(Duration retransmit_timeout) {
     timeout = is_established_ ? kDefaultUnacknowledgedTimeout : kConnectTimeout;
   } else if (transport_.service_ == SimulatedService::kMembership && is_established_) {
     timeout = kDefaultUnacknowledgedTimeout;
+  } else if (transport_.service_ == SimulatedService::kClient && is_established_) {
+    timeout = kClientUnacknowledgedTimeout;
   }
   network_.scheduler_.schedule_task(timeout, [weak_self = weak_from_this(), start = stall_time_] {
     const auto self = weak_self.lock();

@@ -1,24 +1,44 @@
 #include "cli/resident/root_relay.hpp"
 
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
 #include <csignal>
 
 #include "core/admission/client_timing.hpp"
+#include "core/admission/submitter.hpp"
+#include "net/local/frame_stream.hpp"
+#include "os/io/io.hpp"
+#include "os/io/system_error.hpp"
+#include "os/process/describe_exception.hpp"
 
 namespace banyan::cli {
 namespace {
 
 constexpr size_t kMaxQueuedBytes = size_t{1} << 20;
 
-}  // namespace
+class RootRelay {
+ public:
+  RootRelay(TreeClient& tree, const wire::SubmitOptionsT& options, os::FileDescriptor socket);
+
+ private:
+  void forward_to_root(const Frame& frame);
+  void forward_to_launcher(const Frame& frame);
+  void send_heartbeat();
+
+  Submitter submitter_;
+  net::FrameStream launcher_;
+  Timer heartbeat_timer_;
+};
 
 RootRelay::RootRelay(TreeClient& tree, const wire::SubmitOptionsT& options,
                      os::FileDescriptor socket)
-    : connection_(tree.get_connection()),
-      submitter_(tree.get_scheduler(), connection_, options,
+    : submitter_(tree.get_scheduler(), tree.get_connection(), options,
                  {.on_frame = std::bind_front(&RootRelay::forward_to_launcher, this)}),
       launcher_(tree.get_context(), std::move(socket),
                 {.on_frame = std::bind_front(&RootRelay::forward_to_root, this),
-                 .on_closed = [this] { connection_.close_links(); },
+                 .on_closed = [] { ::_exit(0); },
                  .on_drained = [this] { submitter_.set_output_paused(false); }}),
       heartbeat_timer_(tree.get_scheduler()) {
   send_heartbeat();
@@ -42,6 +62,27 @@ void RootRelay::send_heartbeat() {
     if (launcher_.get_queued_bytes() == 0) launcher_.send_frame(make_frame(wire::RootHeartbeatT{}));
     send_heartbeat();
   });
+}
+
+}  // namespace
+
+RootProcess fork_root_relay(TreeClient& tree, const wire::SubmitOptionsT& options) {
+  auto [launcher_socket, relay_socket] = os::create_socket_pair();
+  const pid_t pid = os::check_result(::fork(), "cannot fork the relay to the root");
+  if (pid != 0) return {pid, std::move(launcher_socket)};
+  try {
+    ::setsid();
+    launcher_socket = {};
+    const os::FileDescriptor null_device(::open("/dev/null", O_RDWR));
+    ::dup2(null_device.get(), STDIN_FILENO);
+    ::dup2(null_device.get(), STDOUT_FILENO);
+    tree.get_context().notify_fork(asio::execution_context::fork_child);
+    const RootRelay relay(tree, options, std::move(relay_socket));
+    tree.get_context().run();
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "banyan: the relay to the root: {}\n", os::describe_exception(error));
+  }
+  ::_exit(kLaunchFailureStatus);
 }
 
 }  // namespace banyan::cli

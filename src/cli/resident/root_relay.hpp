@@ -1,25 +1,16 @@
+// Presents the roots of a resident tree as the one local socket that a Launcher expects.
+//
+// The relay is a process in a session of its own, so it follows the root while the launcher is
+// stopped. It exits when the launcher closes the socket or is killed.
 #pragma once
 
 #include "cli/resident/tree_client.hpp"
-#include "core/admission/submitter.hpp"
-#include "net/local/frame_stream.hpp"
+#include "cli/root_process.hpp"
 
 namespace banyan::cli {
 
-// Presents the roots of a resident tree as the one local socket that a Launcher expects.
-class RootRelay {
- public:
-  RootRelay(TreeClient& tree, const wire::SubmitOptionsT& options, os::FileDescriptor socket);
-
- private:
-  void forward_to_root(const Frame& frame);
-  void forward_to_launcher(const Frame& frame);
-  void send_heartbeat();
-
-  RootConnection& connection_;
-  Submitter submitter_;
-  net::FrameStream launcher_;
-  Timer heartbeat_timer_;
-};
+// The relay takes over the connection of `tree`, which the caller must not use again. The caller
+// must have blocked all signals.
+RootProcess fork_root_relay(TreeClient& tree, const wire::SubmitOptionsT& options);
 
 }  // namespace banyan::cli

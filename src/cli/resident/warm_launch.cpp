@@ -1,10 +1,14 @@
 #include "cli/resident/warm_launch.hpp"
 
 #include <fmt/format.h>
+#include <sys/wait.h>
+
+#include <csignal>
 
 #include "cli/launcher.hpp"
 #include "cli/resident/root_relay.hpp"
 #include "cli/usage_error.hpp"
+#include "core/admission/submitter.hpp"
 #include "core/base/placeholders.hpp"
 #include "core/job/slot_allocation.hpp"
 #include "os/io/io.hpp"
@@ -53,18 +57,19 @@ Placement place_on_live_nodes(const wire::TreeDescriptionT& tree, const Placemen
 }
 
 RunResult run_warm_launch(const LaunchPlan& plan, TreeClient& tree) {
-  asio::io_context& context = tree.get_context();
-  net::AsioScheduler scheduler(context);
-  auto [launcher_socket, relay_socket] = os::create_socket_pair();
-  RootRelay relay(tree, make_submit_options(plan, /*is_detached=*/false), std::move(relay_socket));
   set_signals_blocked(true);
-  Launcher launcher(
-      context, scheduler, std::move(launcher_socket), plan,
-      {.on_root_silent = [] {}, .on_disconnected = [] {}, .on_finished = [&] { context.stop(); }});
+  RootProcess relay = fork_root_relay(tree, make_submit_options(plan, /*is_detached=*/false));
+  asio::io_context context;
+  net::AsioScheduler scheduler(context);
+  Launcher launcher(context, scheduler, std::move(relay.socket), plan,
+                    {.on_root_silent = [&] { ::kill(relay.pid, SIGKILL); },
+                     .on_disconnected = [] {},
+                     .on_finished = [&] { context.stop(); }});
   launcher.submit_jobs();
   set_signals_blocked(false);
   context.run();
   set_signals_blocked(true);
+  ::waitpid(relay.pid, nullptr, 0);
   return launcher.get_result();
 }
 

@@ -1,0 +1,110 @@
+#include "simulation/admission/checker.hpp"
+
+namespace banyan::simulation::admission {
+
+void Checker::on_job_submitted(JobId job_id) {
+  for (const auto& [other_id, other] : jobs_) {
+    if (other.is_committed) get_job(job_id).predecessors.push_back(other_id);
+  }
+}
+
+void Checker::on_job_committed(JobId job_id) { get_job(job_id).is_committed = true; }
+
+void Checker::on_job_admitted(JobId job_id) {
+  JobState& job = get_job(job_id);
+  job.is_admitted = true;
+  for (const JobId other_id : job.predecessors) {
+    if (is_order_strict && !get_job(other_id).is_admitted) {
+      report_violation("queue: job {:x} starts before the earlier job {:x}", job_id, other_id);
+    }
+  }
+}
+
+void Checker::on_rank_started(JobId run_id, Rank rank, NodeIndex node,
+                              std::function<bool()> is_running) {
+  context_.result.has_job_started = true;
+  JobState& job = get_job(run_id);
+  uint32_t node_rank_count = 0;
+  for (const auto& [job_id, other_job] : jobs_) {
+    for (const auto& [other_run_id, ranks] : other_job.runs) {
+      for (const auto& [other_rank, state] : ranks) {
+        if (!state.is_running()) continue;
+        if (state.node == node) ++node_rank_count;
+        if (&other_job == &job && other_run_id != run_id) {
+          report_violation("queue: run {:x} starts while run {:x} still has a rank on node {}",
+                           run_id, other_run_id, state.node);
+        }
+      }
+    }
+  }
+  if (node_rank_count >= slot_count) report_violation("queue: node {} has no free slot", node);
+  if (!job.runs[run_id].try_emplace(rank, RankState{node, std::move(is_running)}).second) {
+    report_violation("P1: rank {} of run {:x} starts twice", rank, run_id);
+  }
+  if (job.runs.size() > job.script.max_retry_count + 1 ||
+      (job.exit_status && !failed_nodes_.contains(node))) {
+    report_violation("queue: job {:x} runs once too often", job.script.id);
+  }
+}
+
+void Checker::on_output_received(const wire::RankOutput& output, uint32_t chunk_index) {
+  const JobId run_id = output.job_id() + output.run_index();
+  RankState& rank = get_rank(run_id, output.rank());
+  if (chunk_index != rank.received_count++ || get_job(run_id).exit_status) {
+    report_violation("output: rank {} of run {:x} delivers chunk {} in place of {}", output.rank(),
+                     run_id, chunk_index, rank.received_count - 1);
+  }
+}
+
+void Checker::on_result_received(const wire::JobFinishedT& result) {
+  JobState& job = get_job(result.job_id);
+  if (job.exit_status) report_violation("queue: job {:x} has two results", result.job_id);
+  check_result(job, result);
+  for (const auto& [run_id, ranks] : job.runs) {
+    for (const auto& [rank, state] : ranks) {
+      if (job.script.is_detached || state.received_count == state.written_count ||
+          (failed_nodes_.contains(state.node) &&
+           (result.exit_status != 0 || run_id != job.runs.rbegin()->first))) {
+        continue;
+      }
+      report_violation("output: rank {} of run {:x} wrote {} chunks, and {} arrived", rank, run_id,
+                       state.written_count, state.received_count);
+    }
+  }
+}
+
+void Checker::check_recorded_result(JobId job_id, const wire::JobFinishedT* result) {
+  JobState& job = get_job(job_id);
+  if (result == nullptr) {
+    if (job.is_committed) report_violation("queue: job {:x} has no recorded result", job_id);
+    return;
+  }
+  if (job.exit_status.value_or(result->exit_status) != result->exit_status) {
+    report_violation("queue: job {:x} had status {}, and now has {}", job_id, *job.exit_status,
+                     result->exit_status);
+  }
+  check_result(job, *result);
+}
+
+void Checker::check_result(JobState& job, const wire::JobFinishedT& result) {
+  job.exit_status = result.exit_status;
+  if (result.exit_status == 0) {
+    if (job.runs.empty() || job.runs.rbegin()->second.size() != result.rank_count) {
+      report_violation("queue: job {:x} succeeds without all of its ranks", result.job_id);
+    }
+    return;
+  }
+  if (job.script.is_endless && result.reason.starts_with("the launcher was lost")) return;
+  IndexSet faulty_nodes = failed_nodes_;
+  if (bad_node) faulty_nodes.insert(*bad_node);
+  const IndexSet cause_nodes = IndexSet::from_wire(result.cause_nodes);
+  const bool has_used_retries = result.attempt_count == job.script.max_retry_count + 1 &&
+                                result.attempt_count <= faulty_nodes.size();
+  if (cause_nodes.empty() || !faulty_nodes.contains(cause_nodes) ||
+      (!has_used_retries && !job.script.is_endless)) {
+    report_violation("queue: job {:x} fails after {} attempt(s) with status {}: {}", result.job_id,
+                     result.attempt_count, result.exit_status, result.reason);
+  }
+}
+
+}  // namespace banyan::simulation::admission

@@ -1,0 +1,258 @@
+#include "simulation/admission/simulation.hpp"
+
+#include "simulation/admission/processes.hpp"
+#include "simulation/random.hpp"
+
+namespace banyan::simulation::admission {
+namespace {
+
+constexpr Duration kTimeout = 400s;
+// Between two faults, so that each is within the fault model by itself.
+constexpr Duration kFaultInterval = 7s;
+// A client redials and completes a handshake within it.
+constexpr Duration kMinOutageGap = 300ms;
+// A fault comes at one of these frames, where the protocols change state.
+constexpr std::array kTriggerNames{
+    "JobSpec",        "JobPrepared",       "StartJob",       "JobStarted", "RankOutput",
+    "OutputConsumed", "RankInput",         "InputConsumed",  "SignalJob",  "RanksFailed",
+    "EndJob",         "RanksExited",       "JobDrained",     "RemoveJob",  "JobFinished",
+    "LogAppend",      "LogBatchEnd",       "RecordUpdate",   "JobRefused", "ResendOutput",
+    "ReconnectLater", "RequestsCommitted", "TreeDescription"};
+
+class Simulation final : public Observer {
+ public:
+  explicit Simulation(Context& context) : context_(context), random_(context.scenario.seed) {
+    checker_.slot_count = draw_integer(1, 3);
+    const uint32_t node_count = context.scenario.node_count;
+    if (random_.draw_boolean(25)) checker_.bad_node = random_.draw_integer(node_count);
+    if (random_.draw_boolean(25)) max_link_count_ = draw_integer(1, 2);
+    checker_.is_order_strict = random_.draw_boolean(75);
+    start_tree(checker_.is_order_strict ? SIZE_MAX : 1);
+    for (uint32_t count = draw_integer(1, 6); count > 0; --count) add_client();
+    remaining_fault_count_ = draw_integer(1, 5);
+    schedule_task(kResidentStartDelay, [this] { arm_fault(); });
+  }
+
+  void run_to_end() {
+    while (!is_complete()) {
+      context_.network.run_for(100ms);
+      if (context_.get_time() > context_.start_time + kTimeout) {
+        report_violation("queue: jobs or clients remain after {} s", to_seconds(kTimeout));
+      }
+    }
+    for (const Client& client : clients_) {
+      for (const JobScript& script : client.get_plan().jobs) {
+        const wire::JobEntryT* job = find_root()->get_queue().get_ledger().find_job(script.id);
+        checker_.check_recorded_result(script.id, job == nullptr ? nullptr : job->result.get());
+      }
+    }
+  }
+
+ private:
+  uint32_t draw_integer(uint32_t minimum, uint32_t maximum) {
+    return minimum + random_.draw_integer(maximum - minimum + 1);
+  }
+  Duration draw_duration(Duration maximum) { return context_.network.draw_duration(maximum); }
+  void schedule_task(Duration delay, std::function<void()> task) {
+    context_.get_scheduler().schedule_task(delay, std::move(task));
+  }
+
+  void start_tree(size_t max_job_count) {
+    std::vector<NodeEntry> entries;
+    for (NodeIndex node = 0; node < context_.scenario.node_count; ++node) {
+      daemons_.emplace_back(context_, hosts_, context_.network.add_process(), node);
+      entries.push_back(daemons_.back().get_process().get_node_entry());
+    }
+    ResidentRoot& root =
+        roots_.emplace_back(context_, hosts_, context_.network.add_process(), kRootNode);
+    table_ =
+        std::make_shared<NodeTable>(context_.scenario.radix, root.get_process().get_node_entry(),
+                                    entries, /*is_resident=*/true);
+    for (Daemon& daemon : daemons_) {
+      daemon.join_tree(checker_, table_, max_job_count, [this, &daemon](const auto& candidacy) {
+        schedule_task(draw_duration(20ms),
+                      [this, &daemon, candidacy] { start_successor(daemon, candidacy); });
+      });
+    }
+    root.join_tree(checker_, table_, max_link_count_, std::nullopt);
+  }
+
+  void start_successor(Daemon& host, const wire::CandidacyT& candidacy) {
+    if (!host.get_process().is_alive()) return;
+    ResidentRoot& root =
+        roots_.emplace_back(context_, hosts_, context_.network.add_process(), kRootNode);
+    host.add_hosted_root(root);
+    root.join_tree(checker_,
+                   host.get_node_table().replace_root(root.get_process().get_node_entry()),
+                   max_link_count_, candidacy);
+  }
+
+  void add_client() {
+    const bool is_detached = random_.draw_boolean(30);
+    const bool is_killed = !is_detached && random_.draw_boolean(15);
+    const uint32_t max_retry_count = random_.draw_boolean(40) ? draw_integer(1, 2) : 0;
+    const bool is_fed = !is_detached && max_retry_count == 0;
+    Client::Plan plan{.shape = {0, draw_integer(1, 2), draw_integer(1, checker_.slot_count)},
+                      .exits_after_commit = is_detached && random_.draw_boolean(50)};
+    for (uint32_t count = draw_integer(1, 6); count > 0; --count) {
+      plan.jobs.push_back({.id = ++job_count_ * Checker::kJobIdStep,
+                           .output_count = draw_integer(0, 60),
+                           .output_size = random_.draw_boolean(20) ? 60'000U : 10U,
+                           .output_interval = 1ms + draw_duration(150ms),
+                           .input_count = is_fed ? draw_integer(0, 20) : 0,
+                           .signal_count = is_fed ? draw_integer(0, 4) : 0,
+                           .max_retry_count = max_retry_count,
+                           .is_detached = is_detached,
+                           .is_endless = is_killed});
+    }
+    Client& client = clients_.emplace_back(context_, checker_, *table_, std::move(plan));
+    const Duration start_delay = kResidentStartDelay + draw_duration(15s);
+    client.get_process().schedule_task(start_delay, [&client] { client.submit_jobs(); });
+    if (random_.draw_boolean(25)) {
+      client.get_process().schedule_task(
+          start_delay + draw_duration(3s),
+          [&client, duration = draw_duration(40s)] { client.stall_output(duration); });
+    }
+    if (!is_killed) return;
+    schedule_task(start_delay + draw_duration(10s),
+                  [&client, is_silent = random_.draw_boolean(50)] {
+                    is_silent ? client.get_process().lose_machine() : client.get_process().crash();
+                  });
+  }
+
+  ResidentRoot* find_root() {
+    ResidentRoot* newest = nullptr;
+    for (ResidentRoot& root : roots_) {
+      if (root.is_serving() && (newest == nullptr || root.get_term() > newest->get_term())) {
+        newest = &root;
+      }
+    }
+    return newest;
+  }
+
+  bool is_complete() {
+    const auto is_busy = [](Daemon& daemon) {
+      return daemon.get_process().is_alive() && daemon.has_jobs();
+    };
+    const auto is_alive = [](Client& client) { return client.get_process().is_alive(); };
+    ResidentRoot* root = find_root();
+    return root != nullptr && root->get_term() == context_.truth.newest_view.get_term() &&
+           root->get_queue().is_idle() && std::ranges::none_of(daemons_, is_busy) &&
+           std::ranges::none_of(clients_, is_alive);
+  }
+
+  void arm_fault() {
+    if (remaining_fault_count_-- == 0) return;
+    trigger_name_ = kTriggerNames.at(random_.draw_integer(kTriggerNames.size()));
+    skipped_frame_count_ = random_.draw_skewed_integer(20);
+    fault_timer_.start(draw_duration(15s), [this] { inject_fault("time"); });
+  }
+
+  void on_frame_sent(std::string_view type_name) override {
+    if (type_name != trigger_name_ || skipped_frame_count_-- != 0) return;
+    fault_timer_.start(draw_duration(random_.draw_boolean(50) ? 3ms : 0ms),
+                       [this, name = std::exchange(trigger_name_, {})] { inject_fault(name); });
+  }
+
+  void inject_fault(std::string_view trigger_name) {
+    trigger_name_ = {};
+    context_.result.fault_triggers.push_back(trigger_name);
+    Duration duration{};
+    ResidentRoot* root = find_root();
+    const uint32_t kind = random_.draw_integer(8);
+    if (kind == 0) {
+      duration = cut_off_client();
+    } else if (kind == 1) {
+      fail_node();
+    } else if (root != nullptr) {
+      duration = disturb_root(*root, kind - 2);
+    }
+    schedule_task(duration + kFaultInterval, [this] { arm_fault(); });
+  }
+
+  Duration disturb_root(ResidentRoot& root, uint32_t kind) {
+    test::SimulatedProcess& process = root.get_process();
+    context_.trace_event(TraceLevel::kCluster, "FAULT {} of the root, process {}",
+                         std::array{"crash", "crash", "loss", "pause", "freeze", "reset"}.at(kind),
+                         process.get_index());
+    if (kind <= 2) root.exit_process("a fault", /*is_silent=*/kind == 2);
+    if (kind == 5) context_.network.reset_links(process.get_index());
+    const Duration duration = kind == 3 ? 3s : kind == 4 ? 5s + draw_duration(5s) : 0s;
+    if (duration != 0s) process.pause_for(duration);
+    return duration;
+  }
+
+  Duration cut_off_client() {
+    const test::ProcessIndex index =
+        clients_[random_.draw_integer(clients_.size())].get_process().get_index();
+    Duration delay{};
+    for (uint32_t count = draw_integer(1, 8); count > 0; --count) {
+      schedule_task(delay, [this, index] {
+        context_.trace_event(TraceLevel::kCluster, "FAULT outage of client process {}", index);
+        context_.network.isolate_process(index);
+      });
+      schedule_task(delay + kToleratedOutage, [this] { context_.network.heal_partitions(); });
+      delay += kToleratedOutage + kMinOutageGap + draw_duration(700ms);
+    }
+    return delay;
+  }
+
+  // A node that is cut off keeps its ranks until its lease expires.
+  void fail_node() {
+    if (++failed_node_count_ > 2) return;
+    const NodeIndex node =
+        daemons_.size() - failed_node_count_ - (random_.draw_boolean(50) ? 0 : 2);
+    Daemon& daemon = daemons_[node];
+    const bool is_cut_off = random_.draw_boolean(50);
+    context_.trace_event(TraceLevel::kCluster, "FAULT {} of node {}",
+                         is_cut_off ? "partition" : "crash", node);
+    checker_.set_node_failed(node);
+    if (is_cut_off) {
+      context_.network.isolate_process(daemon.get_process().get_index());
+    } else {
+      daemon.exit_process("a fault");
+    }
+  }
+
+  Context& context_;
+  Random random_;
+  Checker checker_{context_};
+  test::SimulatedHosts hosts_{context_.network};
+  std::shared_ptr<const NodeTable> table_;
+  std::deque<Daemon> daemons_;
+  std::deque<ResidentRoot> roots_;
+  std::deque<Client> clients_;
+  size_t max_link_count_ = SIZE_MAX;
+  uint32_t job_count_ = 0;
+  uint32_t remaining_fault_count_ = 0;
+  uint32_t failed_node_count_ = 0;
+  std::string_view trigger_name_;
+  uint32_t skipped_frame_count_ = 0;
+  Timer fault_timer_{context_.get_scheduler()};
+};
+
+}  // namespace
+
+SimulationResult run_simulation(uint64_t seed, TraceLevel trace_level) {
+  test::SimulatedNetwork network(seed);
+  SimulationResult result;
+  std::list<Context> contexts;
+  const Scenario scenario{.seed = seed,
+                          .node_count = static_cast<uint32_t>(7 + seed / 2 % 6),
+                          .radix = seed % 2 == 0 ? 2U : 16U,
+                          .is_resident = true};
+  Context& context = contexts.emplace_back(scenario, trace_level, network, result, contexts);
+  auto simulation = std::make_unique<Simulation>(context);
+  Simulation& observer = *simulation;
+  context.observers.push_back(std::move(simulation));
+  try {
+    observer.run_to_end();
+  } catch (const std::exception& error) {
+    result.violation = error.what();
+    context.trace_event(TraceLevel::kCluster, "VIOLATION {}", error.what());
+  }
+  const auto observers = std::exchange(context.observers, {});
+  return result;
+}
+
+}  // namespace banyan::simulation::admission

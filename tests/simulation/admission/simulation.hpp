@@ -1,0 +1,11 @@
+// A resident tree's job queue, client service and submitters under faults. The ranks only write
+// output, read stdin and count signals.
+#pragma once
+
+#include "simulation/context.hpp"
+
+namespace banyan::simulation::admission {
+
+SimulationResult run_simulation(uint64_t seed, TraceLevel trace_level);
+
+}  // namespace banyan::simulation::admission

@@ -14,13 +14,13 @@ struct Node {
     SegmentFactory create_segment;
     size_t store_limit_bytes = SIZE_MAX;  // for all jobs together
     StatisticsSource get_statistics;
-    std::function<bool()> has_valid_lease;
+    std::function<void()> wait_for_lease;
     Shutdown::Callbacks shutdown;
   };
 
   Node(Mesh& mesh, Ports ports)
       : mesh(mesh),
-        has_valid_lease(std::move(ports.has_valid_lease)),
+        wait_for_lease(std::move(ports.wait_for_lease)),
         job_table(mesh.get_self()),
         control_tree(mesh),
         job_runner(control_tree, job_table, std::move(ports.get_statistics)),
@@ -32,8 +32,9 @@ struct Node {
         shutdown(mesh, std::move(ports.shutdown)) {}
 
   Mesh& mesh;
-  // False if the root may have declared this node dead. Then no rank may be given a success.
-  std::function<bool()> has_valid_lease;
+  // Precedes every result for a rank. Blocks while the root may have declared this node dead, and
+  // never returns if it has.
+  std::function<void()> wait_for_lease;
   JobTable job_table;
   ControlTree control_tree;
   JobRunner job_runner;

@@ -4,7 +4,7 @@
 #include <asio/post.hpp>
 #include <future>
 
-#include "os/io/random.hpp"
+#include "core/membership/node_membership.hpp"
 #include "os/scheduling/scheduling.hpp"
 
 namespace banyan {
@@ -43,20 +43,30 @@ void Monitor::run_event_batch() {
   }
 }
 
-void Monitor::start_membership(asio::io_context& main_context, Mesh& mesh, Transport& transport,
-                               std::shared_ptr<const NodeTable> table,
+void Monitor::start_membership(asio::io_context& main_context, ReliableMesh& mesh,
+                               Transport& transport, std::shared_ptr<const NodeTable> table,
                                MembershipCallbacks callbacks,
                                std::optional<wire::CandidacyT> candidacy) {
   callbacks.on_view = [&](const View& view) {
     asio::post(main_context, [&mesh, view] { mesh.install_view(view); });
   };
+  callbacks.on_outage_ended = [&] {
+    asio::post(main_context, [&mesh] { mesh.redial_stalled_links(); });
+  };
+  callbacks.on_round = [this](bool has_suspects) { has_suspects_ = has_suspects; };
   post_task([this, &transport, table = std::move(table), self = mesh.get_self(),
              callbacks = std::move(callbacks), candidacy = std::move(candidacy)] {
-    membership_.emplace(scheduler_, transport, table, self, os::generate_random_id(), kFirstLease,
-                        callbacks, candidacy);
+    if (self == kRootNode) {
+      membership_ =
+          std::make_unique<RootMembership>(scheduler_, transport, table, callbacks, candidacy);
+    } else {
+      membership_ = std::make_unique<NodeMembership>(scheduler_, transport, table, self, callbacks);
+    }
   });
   mesh.add_view_observer([this, &mesh](const IndexSet&) {
-    post_task([this, view = mesh.get_view()] { membership_->install_view(view); });
+    post_task([this, view = mesh.get_view()] {
+      if (membership_) membership_->install_view(view);
+    });
   });
 }
 
@@ -80,27 +90,34 @@ void Monitor::post_deferred_tasks() {
 }
 
 void Monitor::end_startup() {
-  post_task([this] { membership_->end_startup(); });
+  post_task([this] {
+    if (membership_) membership_->end_startup();
+  });
 }
 
-void Monitor::set_takeover_policy(TakeoverPolicy policy) {
-  post_task([this, policy] { membership_->set_takeover_policy(policy); });
+void Monitor::record_confirmation(const IndexSet& nodes, TimePoint request_time) {
+  // A fence in a healthy tree does not pay for waking the thread.
+  if (!has_suspects_) return;
+  post_task([this, nodes, request_time] {
+    if (auto* root = find_root_membership()) root->record_confirmation(nodes, request_time);
+  });
 }
 
-IndexSet Monitor::query_nodes(IndexSet (Membership::*get_nodes)() const) {
+IndexSet Monitor::query_nodes(IndexSet (RootMembership::*get_nodes)() const) {
   if (context_.stopped()) return {};
   start_thread();
   post_deferred_tasks();
   std::promise<IndexSet> promise;
   std::future<IndexSet> suspects = promise.get_future();
   asio::post(context_, [this, get_nodes, promise = std::move(promise)]() mutable {
-    promise.set_value(std::invoke(get_nodes, *membership_));
+    const RootMembership* root = find_root_membership();
+    promise.set_value(root == nullptr ? IndexSet() : std::invoke(get_nodes, *root));
   });
   return suspects.get();
 }
 
 void Monitor::stop_membership() {
-  post_task([this] { membership_->stop(); });
+  post_task([this] { membership_.reset(); });
 }
 
 }  // namespace banyan

@@ -7,8 +7,8 @@
 #include <optional>
 #include <thread>
 
-#include "core/membership/membership.hpp"
-#include "core/mesh/mesh.hpp"
+#include "core/membership/root_membership.hpp"
+#include "core/mesh/reliable_mesh.hpp"
 #include "net/asio_scheduler.hpp"
 
 namespace banyan {
@@ -27,16 +27,17 @@ class Monitor {
   void start_thread();
   void stop_thread();
   // From now on views pass between the membership protocol and `mesh`, in both directions.
-  // `callbacks` run on the monitor thread; their on_view is replaced.
-  void start_membership(asio::io_context& main_context, Mesh& mesh, Transport& transport,
+  // `callbacks` run on the monitor thread; on_view, on_outage_ended and on_round are replaced.
+  void start_membership(asio::io_context& main_context, ReliableMesh& mesh, Transport& transport,
                         std::shared_ptr<const NodeTable> table, MembershipCallbacks callbacks,
                         std::optional<wire::CandidacyT> candidacy);
   // The calls that follow take effect after `delay`, or at the first query.
   void defer_calls(Scheduler& main_scheduler, Duration delay);
   void end_startup();
-  void set_takeover_policy(TakeoverPolicy policy);
-  IndexSet get_suspects() { return query_nodes(&Membership::get_suspects); }
-  IndexSet get_silent_nodes() { return query_nodes(&Membership::get_silent_nodes); }
+  // These three are for the root.
+  void record_confirmation(const IndexSet& nodes, TimePoint request_time);
+  IndexSet get_suspects() { return query_nodes(&RootMembership::get_suspects); }
+  IndexSet get_silent_nodes() { return query_nodes(&RootMembership::get_silent_nodes); }
   void stop_membership();
   // Also stops accepting connections, but leaves the links open, so that no peer reconnects.
   void stop_event_loop() { context_.stop(); }
@@ -50,16 +51,17 @@ class Monitor {
   void post_task(std::function<void()> task);
   void post_deferred_tasks();
   void run_event_batch();
-  IndexSet query_nodes(IndexSet (Membership::*get_nodes)() const);
+  IndexSet query_nodes(IndexSet (RootMembership::*get_nodes)() const);
+  RootMembership* find_root_membership() {
+    return dynamic_cast<RootMembership*>(membership_.get());
+  }
 
   asio::io_context context_{1};
   net::AsioScheduler scheduler_{context_};
-  std::optional<Membership> membership_;
+  std::unique_ptr<Membership> membership_;  // on the monitor thread, until stop_membership
+  std::atomic<bool> has_suspects_ = false;
   std::optional<std::vector<std::function<void()>>> deferred_tasks_;
   std::jthread thread_;
 };
-
-// The timeout for a node's first contact with the root after the commit.
-inline constexpr std::chrono::seconds kFirstLease{20};
 
 }  // namespace banyan

@@ -125,7 +125,8 @@ void JobContext::handle_outcome(Status status, const IndexSet& lost_ranks,
   const bool may_have_fenced = has_completed_fence_ || job_.map.get_all_nodes().size() == 1;
   if (status == Status::kOk) {
     has_completed_fence_ = true;
-    if (node_.has_valid_lease()) on_completed(/*has_succeeded=*/true);
+    node_.wait_for_lease();
+    on_completed(/*has_succeeded=*/true);
   } else if (status == Status::kRanksLost && continues_after_deaths() && may_have_fenced) {
     on_completed(/*has_succeeded=*/false);
   } else if (status == Status::kRanksLost) {

@@ -1,7 +1,6 @@
 // The complete input of one simulation.
 #pragma once
 
-#include "core/membership/takeover_guard.hpp"
 #include "support/simulated_spawner.hpp"
 
 namespace banyan::simulation {
@@ -95,9 +94,7 @@ struct Scenario {
   bool is_streamed = false;  // --fence-data stream
   WorkloadOptions workload;
   bool is_resident = false;
-  // The simulated jobs are durable. Another policy stands for volatile jobs on the first root.
-  TakeoverPolicy takeover_policy = TakeoverPolicy::kAnyOutage;
-  bool must_keep_root = false;
+  bool has_root_outage = false;     // which must start few root processes
   bool targets_first_root = false;  // kRootNode in a fault never means a candidate or successor
   IndexSet nodes_failing_root_start;
   JobPlan job;
@@ -105,6 +102,11 @@ struct Scenario {
   std::vector<Fault> faults;
   // From a failure until every survivor knows of it.
   Duration detection_timeout = 10s;
+  // The same, until every fence of the failed ranks has returned.
+  Duration fence_timeout = 10s;
+  // The fault model requires that nodes answer a heartbeat between two outages.
+  Duration min_outage_gap = 2s;
+  bool has_outage_in_election = false;  // an outage does not wait for the end of a root's loss
 };
 
 }  // namespace banyan::simulation

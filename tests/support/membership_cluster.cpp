@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/membership/timing.hpp"
+#include "core/membership/node_membership.hpp"
 
 namespace banyan::test {
 
@@ -20,18 +20,18 @@ void MembershipCluster::start_member(NodeIndex node) {
   SimulatedProcess& process = get_process(node);
   MembershipCallbacks callbacks;
   callbacks.on_view = [this, node](const View& view) { record_view(node, view); };
-  callbacks.on_lease_extended = [this, node](TimePoint deadline) { record_lease(node, deadline); };
-  callbacks.on_verdict_deferred = [this, node, &process](TimePoint local_time) {
-    get_member(node).earliest_verdict_time = get_time() + (local_time - process.get_time());
-    if (get_view().dead_nodes.contains(node)) check_verdict_time(node);
-  };
+  callbacks.on_lease = [this, node](const membership::Lease& lease) { record_lease(node, lease); };
   callbacks.on_fenced_out = [this, node](FencingReason reason) {
     get_member(node).fencing_reason = reason;
     get_process(node).crash();
   };
-  get_member(node).membership = std::make_unique<Membership>(
-      process, process.get_transport(SimulatedService::kMembership), table_, node,
-      network_.draw_integer(UINT64_MAX), kFirstLease, std::move(callbacks));
+  Transport& transport = process.get_transport(SimulatedService::kMembership);
+  auto& membership = get_member(node).membership;
+  if (node == kRootNode) {
+    membership = std::make_unique<RootMembership>(process, transport, table_, callbacks);
+  } else {
+    membership = std::make_unique<NodeMembership>(process, transport, table_, node, callbacks);
+  }
 }
 
 void MembershipCluster::start_all() {
@@ -89,7 +89,7 @@ void MembershipCluster::record_view(NodeIndex node, const View& view) {
     check_invariant(view.dead_nodes.contains(get_view().dead_nodes), node, "dead_nodes shrank");
     check_invariant((view.dead_nodes & view.bypassed_nodes).empty(), node, "bypassed a dead node");
     for (const NodeIndex dead_node : (view.dead_nodes - get_view().dead_nodes).to_vector()) {
-      check_verdict_time(dead_node);
+      check_declaration_time(dead_node);
     }
     views_.push_back(view);
   }
@@ -102,8 +102,11 @@ void MembershipCluster::record_view(NodeIndex node, const View& view) {
   install_times.emplace(view.epoch, get_time());
 }
 
-void MembershipCluster::record_lease(NodeIndex node, TimePoint local_deadline) {
-  const TimePoint deadline = get_time() + (local_deadline - get_process(node).get_time());
+void MembershipCluster::record_lease(NodeIndex node, const membership::Lease& lease) {
+  const Duration clock_offset = get_process(node).get_time() - get_time();
+  get_member(node).lease_valid_until = lease.valid_until - clock_offset;
+  if (get_view().dead_nodes.contains(node)) check_declaration_time(node);
+  const TimePoint deadline = lease.expiry_time - clock_offset;
   check_invariant(deadline <= get_time() + membership::kLeaseDuration, node,
                   "its lease exceeds kLeaseDuration");
   if (const auto previous = std::exchange(get_member(node).lease_deadline, deadline)) {
@@ -112,10 +115,10 @@ void MembershipCluster::record_lease(NodeIndex node, TimePoint local_deadline) {
   }
 }
 
-void MembershipCluster::check_verdict_time(NodeIndex dead_node) {
-  check_invariant(!get_process(dead_node).is_alive() ||
-                      get_member(dead_node).earliest_verdict_time <= get_time(),
-                  dead_node, "it is declared dead before its earliest_verdict_time");
+void MembershipCluster::check_declaration_time(NodeIndex dead_node) {
+  check_invariant(
+      !get_process(dead_node).is_alive() || get_member(dead_node).lease_valid_until <= get_time(),
+      dead_node, "it is declared dead while its lease is valid");
 }
 
 void MembershipCluster::check_invariant(bool condition, NodeIndex node, const char* description) {

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "core/membership/membership.hpp"
+#include "core/membership/root_membership.hpp"
 #include "core/topology/tree.hpp"
 #include "support/simulated_network.hpp"
 
@@ -15,14 +15,12 @@ namespace banyan::test {
 
 class MembershipCluster {
  public:
-  static constexpr Duration kFirstLease = std::chrono::seconds(60);
-
   struct Member {
     std::unique_ptr<Membership> membership;
     // In global time, as are all times of this class.
     std::map<uint64_t, TimePoint> install_times_by_epoch;
     std::optional<TimePoint> lease_deadline;
-    TimePoint earliest_verdict_time;
+    TimePoint lease_valid_until;
     std::optional<FencingReason> fencing_reason;
   };
 
@@ -43,6 +41,9 @@ class MembershipCluster {
   ProcessIndex get_index(NodeIndex node) const { return std::min(node, get_node_count()); }
   SimulatedProcess& get_process(NodeIndex node) { return network_.get_process(get_index(node)); }
   Member& get_member(NodeIndex node) { return members_[get_index(node)]; }
+  RootMembership& get_root() {
+    return dynamic_cast<RootMembership&>(*get_member(kRootNode).membership);
+  }
 
   // The root's newest view, and its control tree.
   const View& get_view() const { return views_.back(); }
@@ -57,8 +58,8 @@ class MembershipCluster {
 
  private:
   void record_view(NodeIndex node, const View& view);
-  void record_lease(NodeIndex node, TimePoint local_deadline);
-  void check_verdict_time(NodeIndex dead_node);
+  void record_lease(NodeIndex node, const membership::Lease& lease);
+  void check_declaration_time(NodeIndex dead_node);
   void check_invariant(bool condition, NodeIndex node, const char* description);
 
   SimulatedNetwork network_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/job/job_protocol.hpp"
+#include "core/membership/timing.hpp"
 #include "core/transfer/fence_stream.hpp"
 
 namespace banyan {
@@ -15,6 +16,7 @@ constexpr Duration kFailureConfirmTimeout = std::chrono::milliseconds(250);
 // A failover can leave almost nothing of the 10 s, so a new root at first waits less.
 constexpr Duration kFailoverConfirmTimeout = std::chrono::milliseconds(50);
 constexpr Duration kFailoverDuration = std::chrono::seconds(1);
+static_assert(membership::meets_deadline(kFailureConfirmTimeout + kFailoverConfirmTimeout));
 // A trim restarts the fences that the root does not know of yet. This minimum interval lets them
 // complete a ballot or send a notice before the next one.
 constexpr Duration kTrimDelay = std::chrono::seconds(1);
@@ -135,6 +137,7 @@ void FenceCoordinator::handle_confirm_vote(const FenceId& id, const wire::FenceC
   OpenFence* fence = find_fence(id);
   if (fence == nullptr || fence->stage != Stage::kConfirming) return;
   fence->stage = Stage::kConfirmed;
+  if (on_confirmed_) on_confirmed_(fence->nodes, fence->confirm_request_time);
   fence->faults |= FenceFaults::from_wire(vote);
   advance_fence(*fence);
 }
@@ -169,6 +172,7 @@ void FenceCoordinator::on_ranks_died(const Job& job, const IndexSet& newly_dead_
 
 void FenceCoordinator::request_confirmation(OpenFence& fence, wire::FenceConfirmRequestT request) {
   fence.stage = Stage::kConfirming;
+  fence.confirm_request_time = tree_.mesh.get_scheduler().get_time();
   request.id = encode_fence_id(fence.id);
   tree_.announcer.announce_frame(fence.nodes, make_frame(request), Durability::kTransient);
 }

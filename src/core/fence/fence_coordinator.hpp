@@ -21,9 +21,12 @@ class FenceCoordinator : private JobObserver {
 
   // Receives "fence_N_entered" and "fence_N_completed" for a job's first 4 fences.
   using PhaseHandler = std::function<void(JobId, std::string phase_name)>;
+  using ConfirmationHandler = std::function<void(const IndexSet& nodes, TimePoint request_time)>;
 
   FenceCoordinator(ControlTree& tree, JobTable& job_table, PhaseHandler report_phase);
 
+  // The handler learns that `nodes` have run since `request_time`, when they were asked to confirm.
+  void set_confirmation_handler(ConfirmationHandler handler) { on_confirmed_ = std::move(handler); }
   // On a new root, after the jobs are restored: a trim restarts every undecided fence.
   void restart_fences();
 
@@ -45,6 +48,7 @@ class FenceCoordinator : private JobObserver {
     uint32_t phase_number = 0;  // 0: its phases are not reported
     FenceFaults faults;
     std::vector<uint8_t> result;  // of the collective
+    TimePoint confirm_request_time;
     Timer failure_timer;
   };
   struct JobState {
@@ -80,6 +84,7 @@ class FenceCoordinator : private JobObserver {
 
   ControlTree& tree_;
   PhaseHandler report_phase_;
+  ConfirmationHandler on_confirmed_;
   std::map<JobId, JobState> jobs_;
   TimePoint failover_end_time_ = TimePoint::min();
 };

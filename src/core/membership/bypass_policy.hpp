@@ -1,29 +1,42 @@
-// Decides View::bypassed_nodes. A silent node is bypassed only if a reached node lies behind it,
-// and is restored later, so that the tree does not flatten over a long job.
+// Keeps silent nodes from delaying the control tree, through which ranks learn of deaths.
+//
+// A silent node with a responsive descendant is bypassed, and is restored later. Its replacement
+// can fail too, any number of times. So while a death is overdue, that is older than the failure
+// timeout and possibly undelivered, a bypass makes every node a child of the root. A large tree
+// first tries ordinary bypasses, until they have cost as much time as that many connections would.
 #pragma once
 
 #include "core/membership/context.hpp"
+#include "core/membership/heartbeat.hpp"
 
 namespace banyan::membership {
 
-// The silent nodes that have a reached node below them.
-IndexSet find_blocking_nodes(const Tree& tree, const IndexSet& silent_nodes,
-                             const IndexSet& reached_nodes);
-
 class BypassPolicy {
  public:
-  explicit BypassPolicy(const Context& context) : context_(context) {}
+  BypassPolicy(const Context& context, Heartbeat& state) : context_(context), state_(state) {}
 
-  // Returns the set for the next view. `silent_nodes` are the unreached nodes whose probes fail.
-  IndexSet choose_bypassed_nodes(const IndexSet& silent_nodes, const IndexSet& reached_nodes);
-  bool is_restore_due() const;
+  bool is_death_overdue() const;
+  // The root proposes these deaths.
+  void record_deaths(const IndexSet& nodes);
+  // A view restarts whatever the control tree carries.
+  void record_view() { disturbance_round_ = get_round(state_.sequence); }
+  // Once per round. Returns the set for the next view. `starting_nodes` are never bypassed.
+  IndexSet choose_bypassed_nodes(const IndexSet& starting_nodes);
+  // Returns the set for a successor's first view.
+  IndexSet inherit_bypassed_nodes();
 
  private:
+  IndexSet find_blocking_nodes(const Tree& tree, const IndexSet& silent_nodes,
+                               const IndexSet& responsive_nodes) const;
+  // Counts one delay of an overdue death.
+  bool should_flatten_tree();
+  void update_delivery(const Tree& tree, const IndexSet& suspects);
+
   const Context& context_;
-  TimePoint next_bypass_time_;
-  TimePoint next_restore_time_;
-  // Bypassed and not silent since the start of the current restore interval.
-  IndexSet restorable_nodes_;
+  Heartbeat& state_;
+  Round disturbance_round_ = 0;
+  uint32_t overdue_bypass_count_ = 0;
+  SequenceTable bypass_sequences_;  // when each bypassed node last needed it
 };
 
 }  // namespace banyan::membership

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/base/scheduler.hpp"
+#include "core/base/event_log.hpp"
 #include "core/base/transport.hpp"
 #include "core/topology/node_table.hpp"
 #include "core/topology/tree.hpp"
@@ -8,27 +8,20 @@
 
 namespace banyan::membership {
 
-// The ports and the current view, shared by the parts of one Membership.
+// The ports and the newest published view, shared by the parts of one Membership.
 struct Context {
   Scheduler& scheduler;
   Transport& transport;
   std::shared_ptr<const NodeTable> table;
   NodeIndex self;
   View view;
-  Tree tree{table->get_node_count(), table->get_radix()};
 
   TimePoint get_time() const { return scheduler.get_time(); }
-  IndexSet get_live_nodes() const {
-    return IndexSet({0, table->get_node_count()}) - view.dead_nodes;
-  }
-  void reject_link(LinkId link, const Frame& reason) const {
-    transport.send_frame(link, reason);
-    transport.close_link(link);
-  }
-  void set_view(const View& new_view) {
-    if (new_view.root) table = table->replace_root(*new_view.root);
-    view = new_view;
-    tree = Tree(table->get_node_count(), table->get_radix(), view.dead_nodes, view.bypassed_nodes);
+  uint32_t get_node_count() const { return table->get_node_count(); }
+  IndexSet get_live_nodes() const { return IndexSet({0, get_node_count()}) - view.dead_nodes; }
+  // Heartbeats ignore bypasses: probes take them past a silent node.
+  Tree get_heartbeat_tree(const IndexSet& dead_nodes) const {
+    return {get_node_count(), table->get_radix(), dead_nodes};
   }
 };
 

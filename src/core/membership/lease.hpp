@@ -1,65 +1,89 @@
+// A node's permission to answer its ranks, and to let them run.
 #pragma once
 
-#include <algorithm>
+#include <atomic>
 #include <functional>
-#include <optional>
 
 #include "core/membership/timing.hpp"
 
 namespace banyan::membership {
 
-// A node's permission to run. Once it has expired, nothing extends it.
-class Lease {
+// On the node's clock.
+struct Lease {
+  // No root declares the node dead for its silence before that time.
+  TimePoint valid_until;
+  // The node must have killed its ranks by then.
+  TimePoint expiry_time;
+};
+
+// A deadline that nothing extends once it has passed.
+class ExpiryTimer {
  public:
-  // `on_expired` may destroy the Lease.
-  Lease(Scheduler& scheduler, Duration first_lease, std::function<void()> on_expired)
+  ExpiryTimer(Scheduler& scheduler, Duration duration, std::function<void()> on_expired)
       : scheduler_(scheduler),
         on_expired_(std::move(on_expired)),
-        deadline_(scheduler.get_time() + first_lease),
+        deadline_(scheduler.get_time() + duration),
         timer_(scheduler) {
     start_timer();
   }
 
   bool has_expired() const { return scheduler_.get_time() >= deadline_; }
-
-  // Empty during the first lease, which does not come from the root and is not passed on.
-  std::optional<TimePoint> get_granted_deadline() const {
-    return is_granted_ ? std::optional(deadline_) : std::nullopt;
-  }
-
-  // Returns whether the deadline has changed. The first grant replaces the first lease.
-  bool accept_grant(TimePoint deadline) {
-    const TimePoint min_deadline =
-        is_granted_ ? deadline_ : std::min(deadline_, scheduler_.get_time() + kMinFirstGrant);
-    if (has_expired() || deadline <= min_deadline) return false;
-    deadline_ = deadline;
-    if (!std::exchange(is_granted_, true)) start_timer();
-    return true;
-  }
-
-  // Limits the first lease to kLeaseDuration from now.
-  void shorten_first_lease() {
-    if (is_granted_ || has_expired()) return;
-    deadline_ = std::min(deadline_, scheduler_.get_time() + kLeaseDuration);
-    start_timer();
+  void set_deadline(TimePoint deadline) {
+    if (!has_expired() && deadline < std::exchange(deadline_, deadline)) start_timer();
   }
 
  private:
-  // A grant that was delayed on its way must not cut the first lease short.
-  static constexpr Duration kMinFirstGrant = kLeaseDuration / 2;
-
   // The timer is not restarted for each extension, which would cost a system call per round.
   void start_timer() {
-    timer_.start(deadline_ - scheduler_.get_time(), [this, on_expired = on_expired_] {
-      has_expired() ? on_expired() : start_timer();
-    });
+    timer_.start(deadline_ - scheduler_.get_time(),
+                 [this] { has_expired() ? on_expired_() : start_timer(); });
   }
 
   Scheduler& scheduler_;
   std::function<void()> on_expired_;
   TimePoint deadline_;
-  bool is_granted_ = false;
   Timer timer_;
+};
+
+// The lease as a daemon's main thread and watchdog obey it. Only renew_lease belongs to the thread
+// of the Membership.
+class LeaseGuard {
+ public:
+  // `set_kill_time` sets the watchdog's deadline, from either thread.
+  explicit LeaseGuard(std::function<void(TimePoint)> set_kill_time)
+      : set_kill_time_(std::move(set_kill_time)) {}
+
+  // Silence counts against a node only from the round of its commit, which is not before `now`.
+  void renew_before_commit(TimePoint now) {
+    set_kill_time_(now + kFirstLeaseDuration);
+    valid_until_ = now + kFailureTimeout - 2 * kHeartbeatInterval;
+  }
+  // Before ranks start. Returns false if the lease of renew_before_commit was already replaced.
+  bool shorten_first_lease(TimePoint now) {
+    if (!is_first_lease_.exchange(false)) return false;
+    set_kill_time_(now + kLeaseDuration);
+    return true;
+  }
+  void renew_lease(const Lease& lease) {
+    is_first_lease_ = false;
+    set_kill_time_(lease.expiry_time);
+    valid_until_ = std::max(valid_until_.load(), lease.valid_until);
+    valid_until_.notify_all();
+  }
+
+  // If not, the root may have declared this node dead, so no rank may be given a success.
+  bool is_valid(TimePoint now) const { return now < valid_until_.load(); }
+  // Blocks until is_valid. If the node is dead, the process ends during the call.
+  void wait_until_valid(const Scheduler& clock) const {
+    for (TimePoint time = valid_until_; !is_valid(clock.get_time()); time = valid_until_) {
+      valid_until_.wait(time);
+    }
+  }
+
+ private:
+  std::function<void(TimePoint)> set_kill_time_;
+  std::atomic<bool> is_first_lease_ = true;
+  std::atomic<TimePoint> valid_until_;
 };
 
 }  // namespace banyan::membership

@@ -1,102 +1,75 @@
-// The timers of failure detection. docs/fault-model.md shows how they add up.
+// All durations of failure detection and failover, and the bound that follows from them.
+// docs/fault-model.md has the derivation.
 #pragma once
+
+#include <algorithm>
 
 #include "core/base/scheduler.hpp"
 
 namespace banyan::membership {
 
-using std::chrono::milliseconds;
+// The length of a round. The idle cost is inversely proportional to it.
+inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(200);
+// How long a node waits for its children before it answers for a part of its subtree.
+inline constexpr Duration kAnswerBatchDelay = std::chrono::milliseconds(10);
+// How long the root collects crashes for one view, and recoveries for one extra heartbeat.
+inline constexpr Duration kUpdateBatchDelay = std::chrono::milliseconds(25);
 
-// Between two rounds of heartbeats. The idle cost is inversely proportional to it.
-inline constexpr Duration kHeartbeatInterval = milliseconds(1000);
-// With TakeoverPolicy::kRepeatedOutage. A detection that starts 0.5 s sooner has room for a second
-// loss of the root after the nodes have waited for the first.
-inline constexpr Duration kShortHeartbeatInterval = milliseconds(600);
-// After a verdict, rounds are faster, so that a further failure delays the news of it less.
-inline constexpr Duration kFastHeartbeatInterval = milliseconds(250);
-inline constexpr Duration kFastRoundsDuration = milliseconds(1000);
-// A node that leaves a heartbeat unanswered for this long is unresponsive.
-inline constexpr Duration kReportTimeout = milliseconds(500);
-// Changes of reachability are batched for this long at each level of the tree.
-inline constexpr Duration kReportBatchDelay = milliseconds(5);
-// A node answers a round before its children do, so each level of the tree makes a report one round
-// older. A report that lags by more rounds than this is repeated once the children have answered.
-inline constexpr uint64_t kMaxRoundLag = 2;
+// The timeouts count from a node's last answered round, or from the last heartbeat.
+// A whole round has been missed: the root probes the node, and a node looks for a successor.
+inline constexpr Duration kSuspicionTimeout = 2 * kHeartbeatInterval;
+// A node of a resident tree starts a candidate.
+inline constexpr Duration kRootTimeout = 4 * kHeartbeatInterval;
+// A node with a responsive descendant becomes a leaf of the control tree.
+inline constexpr Duration kBypassTimeout = 6 * kHeartbeatInterval;
+// A node of a resident tree is declared dead.
+inline constexpr Duration kFailureTimeout = 20 * kHeartbeatInterval;
+// A node kills its ranks, and a root that commits nothing exits.
+inline constexpr Duration kLeaseDuration = std::chrono::seconds(8);
+// Replaces kLeaseDuration from a node's commit until its first lease or rank.
+inline constexpr Duration kFirstLeaseDuration = std::chrono::seconds(20);
+// A bypassed node that has been responsive for this long is restored.
+inline constexpr Duration kRestoreDelay = std::chrono::seconds(15);
 
-inline constexpr Duration kLeaseDuration = milliseconds(8000);
-// Heartbeats grant a node no more than this after its last report.
-inline constexpr Duration kMaxLeaseGrant = kLeaseDuration + kHeartbeatInterval;
-// Replaces kLeaseDuration in a resident tree for the nodes that a lease lists as unreached. Another
-// root may declare them dead at any time after it was issued, without the first one's knowledge. It
-// covers a fast round, an outage of 3 s and a reconnection.
-inline constexpr Duration kUnreachedLeaseDuration = milliseconds(4000);
-// A lease extension of at least this size is forwarded without waiting for the next round.
-inline constexpr Duration kUrgentLeaseExtension = milliseconds(500);
-// If the root has not bypassed a silent child this long after the child's last report, its parent
-// forwards its own lease to the child's children.
-inline constexpr Duration kLeaseRelayDelay = kLeaseDuration / 2;
+// A tree that holds no election spends most of that time on tolerance.
+constexpr Duration get_failure_timeout(bool is_resident) {
+  return kFailureTimeout + (is_resident ? Duration() : kRootTimeout - kHeartbeatInterval);
+}
 
-// The root evaluates reports this long after a change, which batches simultaneous crashes, and
-// then periodically while a node is unreached.
-inline constexpr Duration kFirstEvaluationDelay = milliseconds(40);
-inline constexpr Duration kEvaluationInterval = milliseconds(100);
-// Replaces kEvaluationInterval once after a new refusal, which the probers confirm in that time.
-inline constexpr Duration kRefusalEvaluationDelay = milliseconds(25);
+constexpr int64_t to_rounds(Duration duration) { return duration / kHeartbeatInterval; }
 
-// How long a node is unreached before it is probed: if its parent is reached, if only its
-// grandparent is, and otherwise. A node that answers a probe accounts for its whole subtree.
-inline constexpr Duration kProbeDelay = milliseconds(100);
-inline constexpr Duration kChildProbeDelay = milliseconds(200);
-inline constexpr Duration kDescendantProbeDelay = milliseconds(600);
+// The fault model's assumptions: a pause or loss of all packets, and outside the faults a round
+// trip through the tree, a connect with a round trip, or the start of a process.
+inline constexpr Duration kMaxOutage = std::chrono::seconds(3);
+inline constexpr Duration kMaxExchangeDelay = std::chrono::milliseconds(25);
 
-// A verdict needs kVerdictDelay since the last lease that did not list the node as unreached,
-// failure reports that cover kTotalFailureDuration, and from each of two probers the last
-// kProberFailureDuration.
-inline constexpr Duration kVerdictDelay = milliseconds(4500);
-inline constexpr Duration kTotalFailureDuration = milliseconds(3500);
-inline constexpr Duration kProberFailureDuration = milliseconds(1500);
-// A node that has had no heartbeat since it became unreached has no lease after kOverdueDelay. From
-// then on kOverdueFailureDuration replaces kProberFailureDuration, so that a paused or replaced
-// prober delays the verdict less. It exceeds the Dialer's default interval between attempts.
-// It also applies if evidence was inherited.
-inline constexpr Duration kOverdueDelay = kLeaseDuration - kHeartbeatInterval - kReportTimeout;
-inline constexpr Duration kOverdueFailureDuration = milliseconds(600);
-// Inherited failures of this duration exceed any pause by so much that a new or resumed root needs
-// only two consecutive reports from each prober. So does any root once two probers at a time
-// have failed for kTotalFailureDuration.
-inline constexpr Duration kConclusiveFailureDuration = milliseconds(4500);
-// How long the root looks for a second prober before a refusal of its own connection is a verdict.
-inline constexpr Duration kWitnessSearchTimeout = milliseconds(400);
+// From a node's failure until every survivor's ranks know, with any number of further node
+// failures. `fence_delay` is how long a failed fence waits for confirmations, under all roots.
+constexpr Duration get_detection_bound(bool is_resident, int outage_count, int root_loss_count,
+                                       Duration fence_delay) {
+  return get_failure_timeout(is_resident) + fence_delay +
+         (kSuspicionTimeout + kHeartbeatInterval + 7 * kMaxExchangeDelay) +
+         outage_count * (kMaxOutage + 2 * kHeartbeatInterval + 2 * kMaxExchangeDelay) +
+         root_loss_count * (kRootTimeout + 7 * kMaxExchangeDelay);
+}
 
-// A node that the root reached when it issued a lease is not declared dead within kVerdictDelay,
-// which is while more than this remains of that lease.
-inline constexpr Duration kMinFreshLease = kLeaseDuration - kVerdictDelay;
+// The promise of 10 s, with 0.5 s to spare. fence_coordinator.cpp asserts it for its own delay.
+constexpr bool meets_deadline(Duration fence_delay) {
+  return std::max({get_detection_bound(false, 1, 0, fence_delay),
+                   get_detection_bound(true, 1, 1, fence_delay),
+                   get_detection_bound(true, 0, 2, fence_delay)}) <=
+         std::chrono::milliseconds(9500);
+}
 
-// In a resident tree, the root is overdue this long after a round, or after a fast one.
-inline constexpr Duration kRoundTimeout = kHeartbeatInterval + kReportTimeout;
-inline constexpr Duration kFastRoundTimeout = 2 * kFastHeartbeatInterval;
-// A node then starts a candidate, unless a lower node answers within this time.
-inline constexpr Duration kCandidacyDelay = milliseconds(300);
-// An outage of 3 s delays a round by less than this.
-inline constexpr Duration kToleratedRootSilence = milliseconds(3200);
-// A node has lost the root if the root has issued no lease for kRootTimeout, and has started no
-// round for RoundStatus::takeover_delay. With RoundStatus::is_urgent the latter suffices.
-inline constexpr Duration kRootTimeout = kHeartbeatInterval + kToleratedRootSilence;
-// Silent ancestors hide the rounds from a node until it is probed, and an outage of the root can
-// start just before that. This covers kReportTimeout, kDescendantProbeDelay and a reconnection.
-inline constexpr Duration kIndirectTakeoverDelay = milliseconds(1600);
-// The takeover delay of a root that TakeoverGuard does not protect. It exceeds the time in which
-// probers replace a silent parent during fast rounds.
-inline constexpr Duration kEarlyTakeoverDelay = milliseconds(1200);
-// The same, after an outage or an election, which leaves less of the deadline.
-inline constexpr Duration kRepeatedOutageTakeoverDelay = milliseconds(800);
-// Rounds stay urgent for this many leases after an election or the verdict on a silent node.
-inline constexpr uint32_t kUrgentRoundCount = 8;
-// A candidate that is not elected within this time exits.
-inline constexpr Duration kElectionTimeout = milliseconds(5000);
-
-inline constexpr Duration kMinBypassInterval = milliseconds(500);
-// A node stays bypassed for one to two such intervals.
-inline constexpr Duration kRestoreInterval = milliseconds(15000);
+static_assert(kFailureTimeout >=
+                  (kSuspicionTimeout + kHeartbeatInterval) + kMaxOutage + 2 * kHeartbeatInterval,
+              "a hidden node must be probed, outlast an outage, be redialed and answer");
+static_assert(kRootTimeout >= kSuspicionTimeout + 2 * kHeartbeatInterval,
+              "a hidden node must be probed before it gives up the root");
+static_assert(kLeaseDuration - get_failure_timeout(false) >= kMaxOutage + 2 * kHeartbeatInterval,
+              "a node that may answer its ranks must survive an outage");
+static_assert(kLeaseDuration - kFailureTimeout <= std::chrono::seconds(4),
+              "a dead node's ranks must end within 4 s of the declaration");
+static_assert(kUpdateBatchDelay <= kMaxExchangeDelay && kAnswerBatchDelay <= kMaxExchangeDelay);
 
 }  // namespace banyan::membership

@@ -7,7 +7,6 @@
 #include "core/node.hpp"
 #include "daemon/descriptor_watch.hpp"
 #include "daemon/entry_points.hpp"
-#include "daemon/node/lease.hpp"
 #include "daemon/node/root_host.hpp"
 #include "daemon/ranks/input_front_end.hpp"
 #include "daemon/ranks/mpi_front_end.hpp"
@@ -21,6 +20,7 @@
 #include "os/process/describe_exception.hpp"
 #include "os/process/resources.hpp"
 #include "os/process/scheduler_signals.hpp"
+#include "os/process/watchdog.hpp"
 #include "os/scheduling/scheduling.hpp"
 
 namespace banyan {
@@ -52,7 +52,7 @@ class Daemon {
  public:
   Daemon(os::Watchdog& watchdog, const wire::TreeOptionsT& options)
       : watchdog_(watchdog),
-        lease_(watchdog),
+        lease_([&watchdog](TimePoint kill_time) { watchdog.extend_lease(kill_time); }),
         process_(options, TreeProcess::Role::kDaemon),
         watchdog_death_(process_.context, watchdog.open_death_descriptor().release()) {}
 
@@ -118,7 +118,7 @@ class Daemon {
 
   // Before the commit the lease only shows the watchdog that this process is not frozen.
   void renew_launch_lease() {
-    lease_.renew_before_commit(process_.scheduler.get_time(), kFirstLease);
+    lease_.renew_before_commit(process_.scheduler.get_time());
     launch_lease_timer_.start(std::chrono::seconds(1), [this] { renew_launch_lease(); });
   }
 
@@ -127,10 +127,9 @@ class Daemon {
     launch_lease_timer_.cancel();
     process_.join_tree(
         table, self,
-        {.on_lease_extended = [this](TimePoint deadline) { lease_.extend_until(deadline); },
-         .on_fenced_out =
+        {.on_fenced_out =
              [this](FencingReason) { process_.monitor.run_after_flush(&exit_with_failure); },
-         .on_verdict_deferred = [this](TimePoint time) { lease_.set_earliest_verdict_time(time); },
+         .on_lease = [this](const membership::Lease& lease) { lease_.renew_lease(lease); },
          .start_root =
              [this, table](const wire::CandidacyT& candidacy) {
                root_host_->start_root(*table, candidacy);
@@ -142,11 +141,7 @@ class Daemon {
         Node::Ports{.create_segment = os::make_segment_factory(store_limit_bytes),
                     .store_limit_bytes = store_limit_bytes,
                     .get_statistics = [this] { return process_.get_statistics(node_->messenger); },
-                    .has_valid_lease =
-                        [this] {
-                          lease_.wait_until_fresh();
-                          return true;
-                        },
+                    .wait_for_lease = [this] { lease_.wait_until_valid(process_.scheduler); },
                     .shutdown = {.on_stopping = [this] { process_.stop_failure_detection(); },
                                  .on_stopped = [this] { process_.stop_event_loop(); }}});
     if (table->is_resident()) {
@@ -172,7 +167,7 @@ class Daemon {
   }
 
   os::Watchdog& watchdog_;
-  Lease lease_;
+  membership::LeaseGuard lease_;
   NodeEnvironment node_environment_;  // until rank_host_ takes it
   TreeProcess process_;
   Timer launch_lease_timer_{process_.scheduler};

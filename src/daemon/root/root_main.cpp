@@ -196,11 +196,14 @@ class RootProcess {
                                   if (clients_) clients_->report_tree_stopped();
                                   process_.stop_event_loop();
                                 }});
+    root_->fences.set_confirmation_handler(
+        std::bind_front(&Monitor::record_confirmation, &process_.monitor));
   }
 
   void join_tree(const std::shared_ptr<const NodeTable>& table) {
     create_root(table, std::nullopt);
-    process_.scheduler.schedule_task(kFirstLease / 2, [this] { process_.monitor.end_startup(); });
+    process_.scheduler.schedule_task(membership::kFirstLeaseDuration / 2,
+                                     [this] { process_.monitor.end_startup(); });
     if (is_resident_) {
       start_resident_tree(*table);
       return;

@@ -347,10 +347,11 @@ void RankSession::schedule_flush() {
 // Every result passes through here, so a daemon whose lease has expired reports none.
 void RankSession::flush_outbox() {
   if (!is_open()) return;
-  if (outbox_.get_byte_count() > kMaxOutboxBytes || !context_.node.has_valid_lease()) {
+  if (outbox_.get_byte_count() > kMaxOutboxBytes) {
     close_session();
     return;
   }
+  context_.node.wait_for_lease();
   if (session_stream_->get_queued_bytes() > 0 ||
       (event_stream_ && event_stream_->get_queued_bytes() > 0)) {
     return;

@@ -24,12 +24,12 @@ class Dialer {
   Dialer(ConnectionContext& context, Connection::Observer& observer, AddressCache& address_cache,
          LinkId link, const Endpoint& endpoint, const Preamble& preamble);
 
+  bool has_connected_attempt() const;
   // Destroying the dialer then closes the other attempts.
   void record_success(const Connection& established_attempt);
   // Returns the failure of the whole link, once that is certain.
   std::optional<Failure> handle_failure(Connection& attempt, CloseReason reason,
                                         const std::string& detail);
-  bool has_connected_attempt() const;
 
  private:
   void start_attempt();

@@ -67,6 +67,15 @@ void TcpTransport::close_link(LinkId link) {
   }
 }
 
+bool TcpTransport::is_link_stalled(LinkId link) const {
+  if (const auto entry = established_links_.find(link); entry != established_links_.end()) {
+    return entry->second->is_retransmitting();
+  }
+  const auto entry = dialing_links_.find(link);
+  return entry != dialing_links_.end() && entry->second.dialer &&
+         !entry->second.dialer->has_connected_attempt();
+}
+
 void TcpTransport::offer_link(TcpTransport& source, LinkId source_link, uint64_t incarnation) {
   offered_links_[incarnation] = {&source, source_link};
 }

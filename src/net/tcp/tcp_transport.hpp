@@ -25,6 +25,7 @@ class TcpTransport : public Transport,
   LinkId open_link(const Endpoint& endpoint, uint64_t incarnation) override;
   void send_frame(LinkId link, Frame frame) override;
   void close_link(LinkId link) override;
+  bool is_link_stalled(LinkId link) const override;
 
   // The two ends of a handover (network.hpp). `source` belongs to the same thread and outlives
   // this.

@@ -20,16 +20,17 @@ class FailoverChecker final : public Observer {
       report_violation("P4: the dead nodes {{{}}} of view {:x} are out of order",
                        view.dead_nodes.to_string(), view.epoch);
     }
-    if (view.get_term() != 0 && truth_.has_only_pauses && truth_.must_job_continue()) {
-      report_violation("P5: the root was replaced after pauses only");
-    }
-    if (view.get_term() != 0 && context_.scenario.must_keep_root && !truth_.job_end_time) {
-      report_violation("P5: an outage of 3 s replaced a root with volatile jobs");
+    const auto is_root_pause = [](const Outage& pause) {
+      return pause.nodes.find_next(kMaxNodeCount).has_value();
+    };
+    if (truth_.has_only_pauses && truth_.must_job_continue() &&
+        context_.result.failover_count > std::ranges::count_if(truth_.outages, is_root_pause)) {
+      report_violation("P5: the root was replaced more often than it paused");
     }
   }
 
   void on_process_started(NodeIndex node) override {
-    if (node != kRootNode || !context_.scenario.must_keep_root || truth_.job_end_time) return;
+    if (node != kRootNode || !context_.scenario.has_root_outage || truth_.job_end_time) return;
     if (++root_count_ > kMaxRootCount) {
       report_violation("P5: outages of 3 s started over {} root processes", kMaxRootCount);
     }

@@ -36,14 +36,16 @@ class FenceChecker final : public Observer {
   void on_tick() override {
     for (const auto& [rank, call] : calls_) {
       const NodeIndex node = context_.scenario.get_node(rank);
-      if (!truth_.running_ranks.contains(rank) || !context_.is_overdue(node, call.entry_time)) {
+      const Duration timeout = context_.scenario.fence_timeout;
+      if (!truth_.running_ranks.contains(rank) ||
+          !context_.is_overdue(node, call.entry_time, timeout)) {
         continue;
       }
       const auto& [name, fence] = *call.fence;
-      if (context_.is_overdue(node,
-                              truth_.find_failure_time(name.participants, fence.entered_ranks))) {
-        report_violation("P2: rank {} is still in {} 10 s after a participant failed", rank,
-                         describe_fence(name));
+      if (context_.is_overdue(
+              node, truth_.find_failure_time(name.participants, fence.entered_ranks), timeout)) {
+        report_violation("P2: rank {} is still in {} {:g} s after a participant failed", rank,
+                         describe_fence(name), to_seconds(timeout));
       }
     }
   }

@@ -1,7 +1,6 @@
 #include "simulation/cluster/daemon_process.hpp"
 
 #include "core/launch/daemon_launch.hpp"
-#include "core/membership/timing.hpp"
 #include "simulation/cluster/multi_job_rank_host.hpp"
 #include "support/heap_segment.hpp"
 
@@ -27,35 +26,19 @@ class SimulatedDaemon final : public DaemonProcess {
   }
 
  private:
-  void extend_lease(TimePoint deadline) {
-    watchdog_timer_.start(deadline - process_.get_time(),
-                          [this] { exit_process("its watchdog enforced the lease"); });
-  }
-
-  void defer_verdict(TimePoint time) {
-    earliest_verdict_time_ = time;
-    main_loop_.unblock_thread();
-  }
-
-  void run_with_fresh_lease(const std::function<void()>& task) {
-    if (process_.get_time() < earliest_verdict_time_) {
+  // LeaseGuard::wait_until_valid, for a thread that is an EventLoop.
+  void run_with_valid_lease(const std::function<void()>& task) {
+    if (lease_.is_valid(process_.get_time())) {
       task();
       return;
     }
     context_.trace_event(TraceLevel::kRanks, "node {} blocks on its lease", self_);
-    main_loop_.block_thread([this, task] { run_with_fresh_lease(task); });
+    main_loop_.block_thread([this, task] { run_with_valid_lease(task); });
   }
 
   void renew_launch_lease() {
-    extend_lease(process_.get_time() + kFirstLease);
-    defer_verdict(process_.get_time() + membership::kVerdictDelay);
+    lease_.renew_before_commit(process_.get_time());
     launch_lease_timer_.start(1s, [this] { renew_launch_lease(); });
-  }
-
-  void shorten_first_lease() {
-    if (!std::exchange(is_first_lease_, false)) return;
-    extend_lease(process_.get_time() + membership::kLeaseDuration);
-    monitor_loop_.schedule_task({}, [this] { membership_->end_startup(); });
   }
 
   void start_root(const wire::CandidacyT& candidacy) {
@@ -71,12 +54,11 @@ class SimulatedDaemon final : public DaemonProcess {
     launch_lease_timer_.cancel();
     Mesh& mesh = join_mesh(
         table,
-        {.on_lease_extended =
-             [this](TimePoint deadline) {
-               is_first_lease_ = false;
-               extend_lease(deadline);
+        {.on_lease =
+             [this](const membership::Lease& lease) {
+               lease_.renew_lease(lease);
+               main_loop_.unblock_thread();
              },
-         .on_verdict_deferred = [this](TimePoint time) { defer_verdict(time); },
          .start_root = [this](const wire::CandidacyT& candidacy) { start_root(candidacy); }});
     node_ = std::make_unique<Node>(
         mesh, Node::Ports{.create_segment = &test::create_heap_segment,
@@ -84,17 +66,21 @@ class SimulatedDaemon final : public DaemonProcess {
                           .shutdown = make_shutdown_callbacks()});
     messenger_ = &node_->messenger;
     rank_host_ = std::make_unique<MultiJobRankHost>(
-        context_, *node_, [this](const auto& task) { run_with_fresh_lease(task); });
+        context_, *node_, [this](const auto& task) { run_with_valid_lease(task); });
     node_->job_runner.set_rank_host(*rank_host_);
-    node_->job_runner.set_start_handler([this] { shorten_first_lease(); });
+    node_->job_runner.set_start_handler([this] {
+      if (lease_.shorten_first_lease(process_.get_time())) end_startup();
+    });
   }
 
   RootStarter start_root_;
   DaemonLaunch launch_;
-  TimePoint earliest_verdict_time_;
-  bool is_first_lease_ = true;
   Timer launch_lease_timer_{main_loop_};
   Timer watchdog_timer_{context_.get_scheduler()};
+  membership::LeaseGuard lease_{[this](TimePoint kill_time) {
+    watchdog_timer_.start(kill_time - process_.get_time(),
+                          [this] { exit_process("its watchdog enforced the lease"); });
+  }};
   std::unique_ptr<Node> node_;
   std::unique_ptr<MultiJobRankHost> rank_host_;
 };

@@ -81,10 +81,6 @@ class SimulatedRoot final : public RootProcess {
     return mesh_->get_view().get_term() < context_.truth.newest_view.get_term();
   }
 
-  void end_startup() {
-    monitor_loop_.schedule_task({}, [this] { membership_->end_startup(); });
-  }
-
   void join_tree(const std::shared_ptr<const NodeTable>& table,
                  const std::optional<wire::CandidacyT>& candidacy) {
     root_ = std::make_unique<Root>(
@@ -92,23 +88,30 @@ class SimulatedRoot final : public RootProcess {
         JobCoordinator::Ports{
             .send_to_launcher = [this](JobId, const Frame& frame) { handle_launcher_frame(frame); },
             .get_host_name = &get_host_name,
-            .get_suspects = [this] { return membership_->get_suspects(); },
+            .get_suspects =
+                [this] {
+                  const RootMembership* membership = find_root_membership();
+                  return membership == nullptr ? IndexSet() : membership->get_suspects();
+                },
             .on_job_prepared = [this] { end_startup(); },
             .get_statistics = [this] { return get_statistics(); }},
         make_shutdown_callbacks());
     messenger_ = &root_->messenger;
+    root_->fences.set_confirmation_handler([this](const IndexSet& nodes, TimePoint request_time) {
+      if (auto* membership = find_root_membership()) {
+        membership->record_confirmation(nodes, request_time);
+      }
+    });
   }
 
   void handle_commit(const std::shared_ptr<const NodeTable>& table) {
     join_tree(table, std::nullopt);
     if (context_.scenario.is_resident) {
       end_startup();
-      monitor_loop_.schedule_task(
-          {}, [this] { membership_->set_takeover_policy(context_.scenario.takeover_policy); });
       serve_clients();
       return;
     }
-    main_loop_.schedule_task(kFirstLease / 2, [this] { end_startup(); });
+    main_loop_.schedule_task(membership::kFirstLeaseDuration / 2, [this] { end_startup(); });
     root_->jobs.submit_job(make_job_spec(context_.scenario),
                            kLaunchTimeout - (context_.get_time() - context_.start_time));
   }

@@ -1,5 +1,7 @@
 #include "simulation/cluster/tree_process.hpp"
 
+#include "core/membership/node_membership.hpp"
+
 #include "core/base/event_log.hpp"
 
 namespace banyan::simulation {
@@ -70,20 +72,34 @@ Mesh& TreeProcess::join_mesh(const std::shared_ptr<const NodeTable>& table,
   callbacks.on_view = [this](const View& view) {
     main_loop_.schedule_task({}, [this, view] { mesh_->install_view(view); });
   };
+  callbacks.on_outage_ended = [this] {
+    main_loop_.schedule_task({}, [this] { mesh_->redial_stalled_links(); });
+  };
   monitor_loop_.schedule_task({}, [this, table, candidacy, callbacks = std::move(callbacks)] {
-    membership_ = std::make_unique<Membership>(process_, membership_transport_, table, self_,
-                                               context_.network.draw_integer(UINT64_MAX),
-                                               kFirstLease, callbacks, candidacy);
+    if (self_ == kRootNode) {
+      membership_ = std::make_unique<RootMembership>(process_, membership_transport_, table,
+                                                     callbacks, candidacy);
+    } else {
+      membership_ = std::make_unique<NodeMembership>(process_, membership_transport_, table, self_,
+                                                     callbacks);
+    }
   });
   mesh_->add_view_observer([this](const IndexSet&) {
     record_view(mesh_->get_view());
-    monitor_loop_.schedule_task(
-        {}, [this, view = mesh_->get_view()] { membership_->install_view(view); });
+    monitor_loop_.schedule_task({}, [this, view = mesh_->get_view()] {
+      if (membership_) membership_->install_view(view);
+    });
   });
   mesh_->get_dispatcher().add_handler<Canary>([this](const Sender& sender, const Canary&) {
     context_.notify_all_jobs(&Observer::on_canary_received, sender.node, mesh_->get_view());
   });
   return *mesh_;
+}
+
+void TreeProcess::end_startup() {
+  monitor_loop_.schedule_task({}, [this] {
+    if (membership_) membership_->end_startup();
+  });
 }
 
 void TreeProcess::record_view(const View& view) {
@@ -99,7 +115,7 @@ void TreeProcess::record_view(const View& view) {
 
 Shutdown::Callbacks TreeProcess::make_shutdown_callbacks() {
   return {
-      .on_stopping = [this] { monitor_loop_.schedule_task({}, [this] { membership_->stop(); }); },
+      .on_stopping = [this] { monitor_loop_.schedule_task({}, [this] { membership_.reset(); }); },
       .on_stopped = [this] { main_loop_.schedule_task({}, [this] { exit_process("shutdown"); }); }};
 }
 

@@ -1,14 +1,12 @@
 #pragma once
 
 #include "core/collectives/shutdown.hpp"
-#include "core/membership/membership.hpp"
+#include "core/membership/root_membership.hpp"
 #include "core/mesh/reliable_mesh.hpp"
 #include "core/messaging/messenger.hpp"
 #include "simulation/cluster/event_loop.hpp"
 
 namespace banyan::simulation {
-
-inline constexpr Duration kFirstLease = 20s;
 
 // What the root and a daemon have in common. Mirrors src/daemon/tree_process.cpp and monitor.cpp.
 class TreeProcess {
@@ -29,6 +27,10 @@ class TreeProcess {
   LaunchPorts get_launch_ports() { return {main_loop_, launch_transport_, spawner_}; }
   Mesh& join_mesh(const std::shared_ptr<const NodeTable>& table, MembershipCallbacks callbacks,
                   const std::optional<wire::CandidacyT>& candidacy = std::nullopt);
+  void end_startup();
+  RootMembership* find_root_membership() {
+    return dynamic_cast<RootMembership*>(membership_.get());
+  }
   void record_view(const View& view);
   Shutdown::Callbacks make_shutdown_callbacks();
   wire::Statistics get_statistics() const;
@@ -43,7 +45,7 @@ class TreeProcess {
   ObservedTransport mesh_transport_;
   ObservedTransport membership_transport_;
   std::unique_ptr<ReliableMesh> mesh_;
-  std::unique_ptr<Membership> membership_;
+  std::unique_ptr<Membership> membership_;  // until the shutdown
   const Messenger* messenger_ = nullptr;
   std::vector<TreeProcess*> hosted_roots_;
 };

@@ -234,11 +234,11 @@ void add_two_root_losses(Builder& builder) {
   Trigger trigger = builder.draw_following_trigger(random.draw_boolean(50) ? 150ms : 10'000ms);
   if (random.draw_boolean(50)) {
     trigger = draw_step(builder,
-                        {"MembershipPing", "MembershipSuperseded", "MeshView", "LoggedAnnouncement",
+                        {"MembershipPing", "MembershipRejection", "MeshView", "LoggedAnnouncement",
                          "LogEnd", "RecordRequest", "RecordsEnd", "FenceTrim"});
   }
   // An election starts this long after the first pings.
-  if (trigger.frame_name == "MembershipPing") trigger.delay = 500ms + random.draw_duration(100ms);
+  if (trigger.frame_name == "MembershipPing") trigger.delay = 400ms + random.draw_duration(100ms);
   add_root_loss(builder, trigger, 20);
 }
 
@@ -290,17 +290,16 @@ void add_long_root_outage(Builder& builder) {
 
 // A pause of the root, or a blackout of its machine or of the whole network.
 void add_root_outage(Builder& builder, std::optional<Trigger> trigger) {
-  builder.scenario.must_keep_root = true;
+  builder.scenario.has_root_outage = true;
   builder.scenario.targets_first_root = true;
   const uint32_t variant = builder.random.draw_integer(3);
   builder.add_fault(variant == 0 ? kPause : kBlackout,
                     variant == 2 ? select_all(builder) : select_root(builder), trigger);
 }
 
-// With volatile jobs beside the durable ones. The job runs until well after the verdict.
+// The job runs until well after the verdict.
 void add_silent_node(Builder& builder) {
   Scenario& scenario = builder.scenario;
-  scenario.takeover_policy = TakeoverPolicy::kRepeatedOutage;
   scenario.node_count = std::max(scenario.node_count, 12U);
   scenario.workload = {.max_compute_time = 1s, .late_rank_delay = 12s};
   builder.add_fault(builder.random.draw_boolean(50) ? kLoseMachine : kFreeze, select_node(builder),
@@ -330,7 +329,7 @@ void add_outage_in_hidden_tree(Builder& builder) {
   const IndexSet nodes = select_top_of_tree(builder);
   add_silent_node(builder);
   builder.scenario.faults.back().targets = select_leaf(builder);
-  if (random.draw_boolean(50)) builder.scenario.takeover_policy = TakeoverPolicy::kNoOutage;
+  random.draw_boolean(50);  // keeps the schedules of the regression seeds
   builder.add_fault(random.draw_boolean(50) ? kLoseMachine : kFreeze, nodes,
                     builder.draw_following_trigger(8s));
   add_root_outage(builder, builder.draw_following_trigger(2500ms));
@@ -357,13 +356,72 @@ void add_return_to_replaced_root(Builder& builder) {
   builder.scenario.faults.back().duration = 10s;
 }
 
-// The cases in which the first root has volatile jobs.
+// Each head of a group of the tree fails about when its predecessor is bypassed.
+void add_head_losses(Builder& builder, NodeIndex& next_node, uint32_t count) {
+  for (; count > 0; --count, ++next_node) {
+    IndexSet nodes = IndexSet::from_indexes({next_node});
+    if (builder.random.draw_boolean(50)) nodes.insert(builder.scenario.node_count / 2 + next_node);
+    builder.add_fault(
+        builder.random.draw_boolean(50) ? kLoseMachine : kFreeze, nodes,
+        builder.draw_following_trigger(builder.random.draw_boolean(50) ? 50ms : 650ms));
+  }
+}
+
+// The worst cases of the derived bound, which is their deadline: a node goes silent, and all that
+// the bound allows follows in any order, each fault about when the death would have been known.
+void add_aimed_faults(Builder& builder) {
+  Scenario& scenario = builder.scenario;
+  Random& random = builder.random;
+  scenario.node_count = std::max(scenario.node_count, 32U);
+  scenario.radix = std::min(scenario.radix, 3U);
+  scenario.ranks_per_node = 1;
+  scenario.workload = {.round_count = 2, .max_compute_time = 3ms, .late_rank_delay = 3s};
+  scenario.detection_timeout = scenario.fence_timeout = 9500ms;
+  scenario.has_outage_in_election = true;
+  builder.add_fault(kLoseMachine, IndexSet::from_indexes({scenario.node_count - 1}),
+                    Trigger{.delay = 1s + random.draw_duration(1s)});
+  const Duration declaration_delay = scenario.is_resident ? 4s : 4600ms;
+  Duration delay =
+      random.draw_boolean(80) ? declaration_delay - 500ms : random.draw_duration(declaration_delay);
+  const uint32_t step_count = scenario.is_resident ? 2 : 1;
+  const uint32_t outage_index = random.draw_integer(2 * step_count - 1);
+  NodeIndex next_node = random.draw_integer(2) * 3;
+  for (uint32_t index = 0; index <= step_count; ++index) {
+    const size_t first_index = scenario.faults.size();
+    add_head_losses(builder, next_node, random.draw_integer(index == step_count ? 3 : 2));
+    const Trigger trigger = builder.draw_following_trigger(600ms);
+    const bool is_outage = index == outage_index;
+    if (is_outage) {
+      const uint32_t variant = random.draw_integer(3);
+      builder.add_fault(variant == 0 ? kPause : kBlackout,
+                        variant == 2 ? select_all(builder) : select_root(builder), trigger);
+    } else if (index < step_count) {
+      add_root_loss(builder, trigger, 10);
+    }
+    if (first_index < scenario.faults.size()) scenario.faults[first_index].trigger.delay += delay;
+    delay = is_outage && random.draw_boolean(70) ? 2900ms : 500ms;
+  }
+}
+
+// Outages of 3 s, so close together that each node just answers in between.
+void add_repeated_outages(Builder& builder) {
+  builder.scenario.min_outage_gap = 500ms;
+  builder.scenario.workload.late_rank_delay = 12s;
+  const std::array selectors{select_root, select_all, select_interior, select_tenth};
+  const IndexSet targets = selectors.at(builder.random.draw_integer(selectors.size()))(builder);
+  const FaultKind kind = builder.random.draw_boolean(50) ? kPause : kBlackout;
+  builder.add_fault(kind, targets, Trigger{.delay = builder.random.draw_duration(1s)});
+  for (int count = 0; count < 3; ++count) {
+    builder.add_fault(kind, targets, draw_delay(builder, 3500ms, 3700ms));
+  }
+}
+
+// Outages and losses of the root around a detection.
 std::map<std::string, Case> make_attached_cases() {
   std::map<std::string, Case> cases;
   cases["attached-outage-in-round"] = [](Builder& builder) {
-    builder.scenario.takeover_policy = TakeoverPolicy::kNoOutage;
     // A heartbeat in flight when the outage starts gives the longest silence.
-    add_root_outage(builder, draw_step(builder, {"MembershipHeartbeat", "MembershipReport"}));
+    add_root_outage(builder, draw_step(builder, {"MembershipHeartbeat", "MembershipAnswer"}));
     Fault& outage = builder.scenario.faults.back();
     outage.trigger.frame_index += 2 * builder.scenario.node_count;
     // TCP retransmits exactly 3 s after a send only in the simulator.
@@ -372,7 +430,6 @@ std::map<std::string, Case> make_attached_cases() {
   };
   cases["attached-outages"] = [](Builder& builder) {
     add_silent_node(builder);
-    builder.scenario.takeover_policy = TakeoverPolicy::kNoOutage;
     for (int count = 0; count < 3; ++count) {
       add_root_outage(builder, builder.draw_following_trigger(7s));
     }
@@ -383,7 +440,6 @@ std::map<std::string, Case> make_attached_cases() {
   };
   cases["attached-outage-in-two-detections"] = [](Builder& builder) {
     add_silent_node(builder);
-    builder.scenario.takeover_policy = TakeoverPolicy::kNoOutage;
     builder.add_fault(kFreeze, select_interior(builder), builder.draw_following_trigger(6s));
     add_root_outage(builder, builder.draw_following_trigger(3s));
   };
@@ -417,6 +473,8 @@ std::map<std::string, Case> make_resident_cases() {
                                     {"failover-and-pause", add_root_loss_and_pause},
                                     {"failover-long-outage", add_long_root_outage}};
   cases.merge(make_attached_cases());
+  cases["resident-bound"] = add_aimed_faults;
+  cases["resident-repeated-outages"] = add_repeated_outages;
   cases["failover-dead-node-returns"] = add_return_to_replaced_root;
   cases["failover"] = [](Builder& builder) { add_root_loss(builder); };
   cases["failover-in-launch"] = [](Builder& builder) {
@@ -481,6 +539,8 @@ std::map<std::string, Case> make_cases() {
                                     {"death-after-entry", add_death_after_entry},
                                     {"long-outage", add_long_outage}};
   cases["stream"] = add_stream_faults;
+  cases["bound"] = add_aimed_faults;
+  cases["repeated-outages"] = add_repeated_outages;
   cases["outage-in-hidden-tree"] = add_outage_in_hidden_tree;
   cases["collectives"] = [](Builder& builder) {
     builder.scenario.workload.has_collectives = true;

@@ -7,8 +7,6 @@ namespace {
 
 using enum FaultKind;
 
-// The fault model requires that nodes answer a heartbeat between two outages.
-constexpr Duration kMinOutageGap = 2s;
 // The outage that the loss of a resident tree's root counts as.
 constexpr Duration kRootLossDuration = 5s;
 const IndexSet kAllNodes({0, kMaxNodeCount});
@@ -41,8 +39,11 @@ std::string describe_fault(const Fault& fault) {
 
 void FaultInjector::inject_fault(const Fault& fault) {
   GroundTruth& truth = context_.truth;
-  if ((fault.kind == kPause || fault.kind == kBlackout) && !truth.outages.empty()) {
-    const Duration delay = truth.outages.back().end_time + kMinOutageGap - context_.get_time();
+  const bool needs_gap = !truth.outages.empty() && !(truth.outages.back().is_root_loss &&
+                                                     context_.scenario.has_outage_in_election);
+  if ((fault.kind == kPause || fault.kind == kBlackout) && needs_gap) {
+    const Duration delay =
+        truth.outages.back().end_time + context_.scenario.min_outage_gap - context_.get_time();
     if (delay > 0s) {
       context_.get_scheduler().schedule_task(delay, [this, &fault] { inject_fault(fault); });
       return;

@@ -28,7 +28,7 @@ class MembershipTest : public testing::TestWithParam<std::tuple<Shape, int>>,
   IndexSet get_other_processes(const IndexSet& nodes) const {
     return IndexSet({0, get_node_count() + 1}) - nodes;
   }
-  IndexSet get_suspects() { return get_member(kRootNode).membership->get_suspects(); }
+  IndexSet get_suspects() { return get_root().get_suspects(); }
   uint64_t count_opened_links() { return sum_counter(&ProcessCounters::links_opened); }
 
   void crash_nodes(const IndexSet& nodes) {
@@ -49,7 +49,7 @@ class MembershipTest : public testing::TestWithParam<std::tuple<Shape, int>>,
     RecordProperty("view_count", static_cast<int>(get_view().epoch));
     expect_final_dead_nodes(expected);
     for (const NodeIndex node : (get_all_nodes() - expected).to_vector()) {
-      ASSERT_GT(get_member(node).earliest_verdict_time, get_time()) << "node " << node;
+      ASSERT_GT(get_member(node).lease_valid_until, get_time()) << "node " << node;
     }
   }
 
@@ -57,7 +57,7 @@ class MembershipTest : public testing::TestWithParam<std::tuple<Shape, int>>,
     run_for(9s);
     EXPECT_EQ(get_view().dead_nodes.to_string(), expected.to_string());
     EXPECT_EQ((get_fenced_nodes() - expected).to_string(), "");
-    EXPECT_EQ(get_suspects().to_string(), "");
+    EXPECT_EQ(get_member(kRootNode).membership ? get_suspects().to_string() : "", "");
   }
 
   void expect_crashes_detected(const IndexSet& nodes, Duration timeout) {
@@ -91,20 +91,11 @@ class MembershipStartupTest : public MembershipTest {
   void SetUp() override {}
 };
 
-TEST_P(MembershipTest, IdleTreeSendsOneHeartbeatAndOneOrTwoReportsPerLinkAndSecond) {
-  // Nodes with three generations of descendants repeat their report.
-  const Tree tree = get_tree();
-  IndexSet repeating_nodes = get_all_nodes();
-  for (int generation = 0; generation < 3; ++generation) {
-    for (const NodeIndex node : std::exchange(repeating_nodes, {}).to_vector()) {
-      if (tree.get_parent(node) != kRootNode) repeating_nodes.insert(tree.get_parent(node));
-    }
-  }
+TEST_P(MembershipTest, IdleTreeSendsOneHeartbeatAndOneAnswerPerLinkAndRound) {
   run_for(3s);
   const uint64_t frame_count = sum_counter(&ProcessCounters::frames_sent);
   run_for(20s);
-  EXPECT_EQ(sum_counter(&ProcessCounters::frames_sent) - frame_count,
-            20 * (2 * get_node_count() + repeating_nodes.size()));
+  EXPECT_EQ(sum_counter(&ProcessCounters::frames_sent) - frame_count, 100 * 2 * get_node_count());
   EXPECT_EQ(count_opened_links(), get_node_count());
   EXPECT_EQ(get_process(kRootNode).get_open_link_count(), get_shape().radix);
   EXPECT_EQ(get_view().epoch, 0);
@@ -282,6 +273,24 @@ TEST_P(MembershipScaleTest, BlackoutCausesNoDeath) {
   EXPECT_EQ(get_process(kRootNode).get_open_link_count(), get_shape().radix);
 }
 
+TEST_P(MembershipTest, ConfirmationBetweenTwoOutagesPreventsADeath) {
+  get_network().isolate_process(get_leaf());
+  run_for(3s);
+  get_root().record_confirmation(get_all_nodes(), get_process(kRootNode).get_time() - 10ms);
+  run_for(3s);
+  get_network().heal_partitions();
+  expect_final_dead_nodes({});
+}
+
+TEST_P(MembershipTest, DelayedConfirmationDefersNoDeath) {
+  const TimePoint request_time = get_process(kRootNode).get_time();
+  const auto nodes = IndexSet::from_indexes({get_leaf()});
+  get_network().get_scheduler().schedule_task(
+      3s, [&] { get_root().record_confirmation(nodes, request_time); });
+  lose_machines(nodes);
+  expect_deaths(nodes, 4700ms);
+}
+
 TEST_P(MembershipTest, PacketLossCausesNoDeath) {
   get_network().get_conditions().loss_probability = 0.01;
   run_for(60s);
@@ -362,13 +371,13 @@ TEST_P(MembershipTest, BufferedHeartbeatsDoNotRenewTheLease) {
 TEST_P(MembershipTest, RootCrashEndsAllNodes) {
   get_process(kRootNode).crash();
   run_for(50ms);
-  expect_fenced_out(get_all_nodes(), FencingReason::kRootGone);
+  expect_fenced_out(get_all_nodes(), FencingReason::kRootCrashed);
 }
 
 TEST_P(MembershipTest, RootCrashEndsTheSubtreeOfACrashedNode) {
   crash_nodes(IndexSet::from_indexes({0, kRootNode}));
   run_for(600ms);
-  expect_fenced_out(IndexSet({1, get_node_count()}), FencingReason::kRootGone);
+  expect_fenced_out(IndexSet({1, get_node_count()}), FencingReason::kRootCrashed);
 }
 
 TEST_P(MembershipTest, FrozenRootEndsAllNodesWithoutAConnectionStorm) {
@@ -379,10 +388,10 @@ TEST_P(MembershipTest, FrozenRootEndsAllNodesWithoutAConnectionStorm) {
 }
 
 TEST_P(MembershipTest, ShutdownInAnyOrderCausesNoViewAndFewConnections) {
-  get_member(kRootNode).membership->stop();
+  get_member(kRootNode).membership.reset();
   for (NodeIndex node = 0; node < get_node_count(); ++node) {
     get_process(node).schedule_task(get_network().draw_duration(200ms), [this, node] {
-      get_member(node).membership->stop();
+      get_member(node).membership.reset();
       get_process(node).crash();
     });
   }
@@ -390,15 +399,9 @@ TEST_P(MembershipTest, ShutdownInAnyOrderCausesNoViewAndFewConnections) {
   EXPECT_LE(count_opened_links(), 2 * get_node_count());
 }
 
-TEST_P(MembershipTest, ViewFromTheMeshIsForwarded) {
+TEST_P(MembershipTest, ViewPassesABlackholedLink) {
   get_network().block_pair(get_index(kRootNode), 0);
-  const auto nodes = IndexSet::from_indexes({get_leaf()});
-  crash_nodes(nodes);
-  run_for(150ms);
-  ASSERT_EQ(get_detection_time(1, nodes), TimePoint::max());
-  get_member(0).membership->install_view(get_view());
-  run_for(5ms);
-  EXPECT_LE(get_detection_time(1, nodes), get_time());
+  expect_crashes_detected(IndexSet::from_indexes({get_leaf()}), 700ms);
 }
 
 TEST_P(MembershipTest, ViewFromTheMeshFencesOutADeadNode) {
@@ -447,7 +450,7 @@ TEST_P(MembershipStartupTest, NodeThatNeverAnswersIsTheOnlySuspect) {
 
 TEST_P(MembershipStartupTest, FirstLeaseExpiresWithoutARoot) {
   for (NodeIndex node = 0; node < get_node_count(); ++node) start_member(node);
-  run_for(kFirstLease - 1ms);
+  run_for(membership::kFirstLeaseDuration - 1ms);
   EXPECT_TRUE(get_fenced_nodes().empty());
   run_for(1ms);
   expect_fenced_out(get_all_nodes(), FencingReason::kLeaseExpired);

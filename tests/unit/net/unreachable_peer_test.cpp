@@ -52,6 +52,28 @@ TEST_F(UnreachablePeerTest, SilenceClosesActiveLinksButNotIdleOrLaunchLinks) {
   EXPECT_TRUE(launcher.close_reasons.empty());
 }
 
+TEST_F(UnreachablePeerTest, OnlyLinksThatTheKernelLeavesUnansweredAreStalled) {
+  Peer client(context_, make_options(1), net::Service::kMembership);
+  Peer server(context_, make_options(2), net::Service::kMembership);
+  const LinkId active_link = client.open_link(server);
+  const LinkId idle_link = client.open_link(server);
+  ASSERT_TRUE(transfer_frame(client, active_link, server));
+  ASSERT_TRUE(transfer_frame(client, idle_link, server));
+  EXPECT_FALSE(client.transport.is_link_stalled(active_link));
+  tcp::acceptor paused_acceptor(context_, {make_address("127.0.0.1"), 0});
+  const LinkId paused_link = client.transport.open_link(
+      net::make_endpoint({make_address("127.0.0.1")}, paused_acceptor.local_endpoint().port()), 2);
+
+  drop_incoming_packets(server);
+  client.transport.send_frame(active_link, make_test_frame(1, 1));
+  const LinkId new_link = client.open_link(server);
+  context_.run_for(800ms);
+  EXPECT_TRUE(client.transport.is_link_stalled(active_link));
+  EXPECT_TRUE(client.transport.is_link_stalled(new_link));
+  EXPECT_FALSE(client.transport.is_link_stalled(idle_link));
+  EXPECT_FALSE(client.transport.is_link_stalled(paused_link));
+}
+
 TEST_F(UnreachablePeerTest, SilenceAfterTheClientHelloIsDetected) {
   Peer client(context_, make_options(1));
   tcp::acceptor acceptor(context_, {make_address("127.0.0.1"), 0});

@@ -1,0 +1,116 @@
+#include "core/failover/successor_search.hpp"
+
+namespace banyan::failover {
+
+using namespace membership;
+
+bool SuccessorSearch::can_host_root() const {
+  const TimePoint now = context_.get_time();
+  const bool has_failed_start = is_candidate_starting_ && own_term_time_ <= now - kRootTimeout &&
+                                own_term_time_ > now - kLeaseDuration;
+  return voter_.has_accepted() && !has_failed_start &&
+         voter_.get_eligible_hosts().contains(context_.self);
+}
+
+void SuccessorSearch::record_term(Term term) {
+  highest_term_ = std::max(highest_term_, term);
+  if (term == 0 || term != own_term_) return;
+  own_term_time_ = context_.get_time();
+  is_candidate_starting_ = false;
+}
+
+void SuccessorSearch::run_round(Duration root_silence, bool has_root_crashed) {
+  if (!can_host_root()) return;
+  const NodeIndex self = context_.self;
+  const IndexSet hosts = voter_.get_eligible_hosts();
+  const int64_t previous_round = search_.round++;
+  if (previous_round == 0) {
+    const NodeIndex parent = context_.get_heartbeat_tree(context_.view.dead_nodes).get_parent(self);
+    const IndexSet lower_hosts = hosts & IndexSet({0, parent == kRootNode ? self : parent + 1});
+    if (!lower_hosts.empty()) search_.lower_node = lower_hosts.get_ranges().back().end - 1;
+  }
+  const Frame ping = make_frame(wire::MembershipPingT{.node = self});
+  if (search_.lower_node && search_.lower_round == previous_round) {
+    links_.send_frame(*search_.lower_node, ping);
+    return;
+  }
+  const auto lower_nodes = (hosts & IndexSet({0, self})).to_vector();
+  const auto higher_nodes = (hosts - IndexSet({0, self + 1})).to_vector();
+  const bool is_lowest = lower_nodes.empty() || search_.lower_round < previous_round - 1;
+  const bool is_connected = search_.higher_round == previous_round ||
+                            (lower_nodes.empty() && (has_root_crashed || higher_nodes.empty()));
+  const bool has_candidate = own_term_time_ > context_.get_time() - kRootTimeout &&
+                             !(has_root_crashed && own_term_ == context_.view.get_term());
+  if (root_silence >= kRootTimeout && is_lowest && is_connected && !has_candidate) {
+    start_candidate(root_silence, has_root_crashed);
+  }
+  send_pings(lower_nodes, higher_nodes);
+}
+
+void SuccessorSearch::send_pings(const std::vector<NodeIndex>& lower_nodes,
+                                 const std::vector<NodeIndex>& higher_nodes) {
+  const Frame ping = make_frame(wire::MembershipPingT{.node = context_.self});
+  for (size_t distance = 1; distance <= lower_nodes.size(); distance *= 2) {
+    links_.send_frame(lower_nodes[lower_nodes.size() - distance], ping);
+  }
+  if (!lower_nodes.empty()) links_.send_frame(lower_nodes.front(), ping);
+  if (higher_nodes.empty()) return;
+  // If the fixed choices are all lost, each round tries another node.
+  constexpr size_t kPrimeStride = 16411;
+  static_assert(kPrimeStride > kMaxNodeCount);
+  const size_t count = higher_nodes.size();
+  for (const size_t index : {size_t{0}, count / 2, count - 1}) {
+    links_.send_frame(higher_nodes[index], ping);
+  }
+  if (search_.higher_round < search_.round - 1) {
+    links_.send_frame(higher_nodes[static_cast<size_t>(search_.round) * kPrimeStride % count],
+                      ping);
+  }
+}
+
+// An outage of the network spares the nodes of one machine, which count only if they are a
+// majority.
+bool SuccessorSearch::is_remote_higher_node(NodeIndex node) const {
+  const NodeTable& table = *context_.table;
+  return node > context_.self && node < table.get_node_count() &&
+         (table.get_machine_index(node) != table.get_machine_index(context_.self) ||
+          2 * table.count_machine_nodes(context_.self) > context_.get_live_nodes().size());
+}
+
+void SuccessorSearch::handle_frame(LinkId link, std::optional<NodeIndex> peer, const Frame& frame) {
+  if (const auto* ping = get_header<wire::MembershipPing>(frame)) {
+    if (links_.reject_dead_sender(link, ping->node())) return;
+    if (is_remote_higher_node(ping->node())) search_.higher_round = search_.round;
+    context_.transport.send_frame(
+        link, make_frame(wire::MembershipPongT{.can_host_root = can_host_root(),
+                                               .promised_term = voter_.get_promised_term()}));
+  } else if (const auto* pong = get_header<wire::MembershipPong>(frame); pong != nullptr && peer) {
+    highest_term_ = std::max(highest_term_, pong->promised_term());
+    if (is_remote_higher_node(*peer)) {
+      search_.higher_round = search_.round;
+    } else if (*peer < context_.self && pong->can_host_root()) {
+      search_.lower_round = search_.round;
+      search_.lower_node = peer;
+    }
+  }
+}
+
+void SuccessorSearch::start_candidate(Duration root_silence, bool has_root_crashed) {
+  own_term_ = get_next_term(std::max(highest_term_, voter_.get_promised_term()), context_.self);
+  highest_term_ = own_term_;
+  own_term_time_ = context_.get_time();
+  is_candidate_starting_ = true;
+  log_event(context_.scheduler, "election_started", IndexSet::from_indexes({context_.self}),
+            "starts a candidate for term {:x}: {}", own_term_,
+            has_root_crashed ? "the root has crashed"
+                             : fmt::format("no heartbeat for {} ms",
+                                           root_silence / std::chrono::milliseconds(1)));
+  View view = context_.view;
+  view.epoch = get_first_epoch(own_term_);
+  wire::CandidacyT candidacy;
+  candidacy.view =
+      std::make_unique<wire::MembershipViewT>(encode_view<wire::MembershipViewT>(view));
+  start_root_(candidacy);
+}
+
+}  // namespace banyan::failover

@@ -1,0 +1,59 @@
+// Decides whether this node starts a candidate, while it misses the root.
+//
+// It pings one lower node each round and, if that is silent, the nodes at distances of 2^k, so a
+// lost run of low nodes of any length costs no more time than one. It starts a candidate if no
+// lower node answers and a higher one does: in an outage of the network no node does. Two
+// candidates at once are harmless.
+#pragma once
+
+#include "core/failover/voter.hpp"
+#include "core/membership/peer_links.hpp"
+
+namespace banyan::failover {
+
+class SuccessorSearch {
+ public:
+  using RootStarter = std::function<void(const wire::CandidacyT&)>;
+
+  SuccessorSearch(const membership::Context& context, membership::PeerLinks& links,
+                  const Voter& voter, RootStarter start_root)
+      : context_(context), links_(links), voter_(voter), start_root_(std::move(start_root)) {}
+
+  // Once per round, from kSuspicionTimeout after the last heartbeat.
+  void run_round(Duration root_silence, bool has_root_crashed);
+  // A heartbeat has arrived.
+  void end_search() { search_ = {}; }
+  // Of any heartbeat.
+  void record_term(Term term);
+  // Accepts any frame.
+  void handle_frame(LinkId link, std::optional<NodeIndex> peer, const Frame& frame);
+
+ private:
+  struct Search {
+    int64_t round = 0;
+    // The last rounds in which a lower and a higher node were heard.
+    int64_t lower_round = 0;
+    int64_t higher_round = -1;
+    std::optional<NodeIndex> lower_node;
+  };
+
+  // False also while this node's candidate has failed to start, so that the next node tries.
+  bool can_host_root() const;
+  bool is_remote_higher_node(NodeIndex node) const;
+  void send_pings(const std::vector<NodeIndex>& lower_nodes,
+                  const std::vector<NodeIndex>& higher_nodes);
+  void start_candidate(Duration root_silence, bool has_root_crashed);
+
+  const membership::Context& context_;
+  membership::PeerLinks& links_;
+  const Voter& voter_;
+  RootStarter start_root_;
+  Search search_;
+  Term highest_term_ = 0;
+  // This node's newest candidate, and when it was started or last heard.
+  Term own_term_ = 0;
+  TimePoint own_term_time_ = TimePoint::min();
+  bool is_candidate_starting_ = false;
+};
+
+}  // namespace banyan::failover

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "core/membership/sequence_table.hpp"
+#include "core/membership/timing.hpp"
+#include "core/topology/view.hpp"
+
+namespace banyan::membership {
+
+// A candidate passes through all three (failover/election.hpp). The first root starts in the last.
+enum class Phase : uint8_t { kPreVote, kVote, kElected };
+
+// A term and a phase. Sequences are comparable only within one ballot.
+using Ballot = uint64_t;
+constexpr Ballot make_ballot(Term term, Phase phase) {
+  return get_first_epoch(term) + static_cast<Ballot>(phase);
+}
+
+// The root's whole state of failure detection, which is also the content of each heartbeat. A
+// successor continues from the newest one that a majority has.
+struct Heartbeat {
+  // Returns nullopt if `frame` is not a well-formed heartbeat.
+  static std::optional<Heartbeat> from_frame(const Frame& frame, uint32_t node_count);
+  Frame to_frame() const;
+
+  Ballot get_ballot() const { return make_ballot(view.get_term(), phase); }
+  std::pair<Ballot, Sequence> get_position() const { return {get_ballot(), sequence}; }
+  // A successor's view keeps the first epoch of its term until its first commit.
+  bool is_view_published() const {
+    return view.get_term() == 0 || view.epoch != get_first_epoch(view.get_term());
+  }
+  // The lowest sequence of the rounds that began less than `timeout` before the current one.
+  Sequence get_cutoff(Duration timeout) const {
+    return get_first_sequence(get_round(sequence) - to_rounds(timeout) + 1);
+  }
+
+  Phase phase = Phase::kElected;
+  Sequence sequence = 0;
+  // A quorum has accepted this heartbeat or a later one of the same ballot. 0: none.
+  Sequence committed_sequence = 0;
+  View view;
+  // Dead in the next view, once this is committed. It does not change until then.
+  IndexSet proposed_dead_nodes;
+  // The newest heartbeat that each node has answered. 0 until its first answer.
+  SequenceTable answers;
+  // When nodes are otherwise known to have run. It defers a declaration, but grants no lease.
+  SequenceTable deferrals;
+  // The oldest last round of the dead nodes whose deaths some ranks may not have learned yet.
+  std::optional<Round> undelivered_round;
+};
+
+}  // namespace banyan::membership

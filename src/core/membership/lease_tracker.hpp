@@ -1,0 +1,63 @@
+// Derives a node's leases from the heartbeats that it receives, without a common clock.
+//
+// If a heartbeat of round r shows the node's answer to one of round j, the root sent the first
+// after the node received the second. No root declares the node dead before round j + T / H, and n
+// rounds take at least (n - 1.5) H from any moment. A successor knows of that answer only if the
+// heartbeat is committed, so the lease waits for that.
+#pragma once
+
+#include "core/membership/heartbeat.hpp"
+#include "core/membership/lease.hpp"
+
+namespace banyan::membership {
+
+class LeaseTracker {
+ public:
+  LeaseTracker(NodeIndex self, Duration failure_timeout)
+      : self_(self), failure_timeout_(failure_timeout) {}
+
+  bool has_lease() const { return start_time_.has_value(); }
+
+  // For each new heartbeat of an elected root. Returns a lease if it is longer than the last one.
+  std::optional<Lease> add_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
+    if (std::exchange(ballot_, heartbeat.get_ballot()) != heartbeat.get_ballot()) {
+      receive_times_.clear();
+      uncommitted_start_times_.clear();
+    }
+    for (auto* times : {&receive_times_, &uncommitted_start_times_}) {
+      times->erase(times->begin(), times->lower_bound(heartbeat.get_cutoff(kLeaseDuration)));
+    }
+    const auto answered = receive_times_.find(heartbeat.answers.find_sequence(self_).value_or(0));
+    if (answered != receive_times_.end() && !heartbeat.proposed_dead_nodes.contains(self_)) {
+      const Round round_count = get_round(heartbeat.sequence) - get_round(answered->first);
+      uncommitted_start_times_[heartbeat.sequence] =
+          answered->second - (2 * round_count + 3) * kHeartbeatInterval / 2;
+    }
+    receive_times_[heartbeat.sequence] = now;
+    return commit_leases(heartbeat.committed_sequence, now);
+  }
+
+ private:
+  std::optional<Lease> commit_leases(Sequence committed_sequence, TimePoint now) {
+    std::optional<Lease> lease;
+    while (!uncommitted_start_times_.empty() &&
+           uncommitted_start_times_.begin()->first <= committed_sequence) {
+      const TimePoint time =
+          uncommitted_start_times_.extract(uncommitted_start_times_.begin()).mapped();
+      // A lease that was delayed on its way must not cut the first one short.
+      if (time <= start_time_.value_or(now - failure_timeout_)) continue;
+      start_time_ = time;
+      lease = {.valid_until = time + failure_timeout_, .expiry_time = time + kLeaseDuration};
+    }
+    return lease;
+  }
+
+  NodeIndex self_;
+  Duration failure_timeout_;
+  Ballot ballot_ = 0;
+  std::map<Sequence, TimePoint> receive_times_;
+  std::map<Sequence, TimePoint> uncommitted_start_times_;
+  std::optional<TimePoint> start_time_;  // of the longest lease
+};
+
+}  // namespace banyan::membership

@@ -1,0 +1,222 @@
+#include "core/membership/node_membership.hpp"
+
+#include "core/base/invariant.hpp"
+
+namespace banyan {
+
+using namespace membership;
+
+NodeMembership::NodeMembership(Scheduler& scheduler, Transport& transport,
+                               std::shared_ptr<const NodeTable> table, NodeIndex self,
+                               MembershipCallbacks callbacks)
+    : context_{scheduler, transport, std::move(table), self},
+      callbacks_(std::move(callbacks)),
+      links_(context_, {.on_frame = std::bind_front(&NodeMembership::handle_frame, this),
+                        .on_refused = std::bind_front(&NodeMembership::handle_refusal, this),
+                        .on_incoming_link_closed =
+                            std::bind_front(&NodeMembership::handle_closed_link, this)}),
+      lease_tracker_(self, get_failure_timeout(context_.table->is_resident())),
+      lease_(scheduler, kFirstLeaseDuration, [this] { fence_out(FencingReason::kLeaseExpired); }),
+      crash_check_(context_, links_, [this] { handle_root_crash(); }),
+      search_(context_, links_, voter_, callbacks_.start_root),
+      root_time_(scheduler.get_time()) {
+  // It has no link yet whose closure would reveal the root's crash.
+  if (context_.get_heartbeat_tree({}).get_parent(self) == kRootNode) watch_root();
+}
+
+void NodeMembership::end_startup() {
+  if (!lease_tracker_.has_lease()) lease_.set_deadline(context_.get_time() + kLeaseDuration);
+}
+
+Relay* NodeMembership::find_relay(Ballot ballot) {
+  const auto entry = relays_.find(ballot);
+  return entry == relays_.end() ? nullptr : &entry->second;
+}
+
+Relay* NodeMembership::find_root_relay() {
+  return find_relay(make_ballot(voter_.get_promised_term(), Phase::kElected));
+}
+
+void NodeMembership::handle_frame(LinkId link, std::optional<NodeIndex> peer, const Frame& frame) {
+  if (is_fenced_out_ || lease_.has_expired()) return;
+  if (const auto heartbeat = Heartbeat::from_frame(frame, context_.get_node_count())) {
+    handle_heartbeat(link, *heartbeat, frame);
+  } else if (const auto answer = unpack_header<wire::MembershipAnswerT>(frame)) {
+    if (peer == answer->node) handle_answer(*answer, frame);
+  } else if (const auto probe = unpack_header<wire::MembershipIndirectProbeT>(frame)) {
+    handle_indirect_probe(link, *probe, frame);
+  } else if (const auto view = unpack_header<wire::MembershipViewT>(frame)) {
+    if (decode_view(*view).dead_nodes.contains(context_.self)) {
+      fence_out(FencingReason::kDeclaredDead);
+    }
+  } else if (frame.type == kFrameType<wire::MembershipRefusal>) {
+    if (const Relay* relay = find_root_relay()) relay->send_upstream(frame);
+  } else if (const auto* rejection = get_header<wire::MembershipRejection>(frame)) {
+    if (const Relay* relay = find_relay(rejection->ballot())) relay->send_upstream(frame);
+  } else {
+    search_.handle_frame(link, peer, frame);
+    crash_check_.handle_frame(link, frame);
+  }
+}
+
+void NodeMembership::handle_heartbeat(LinkId link, const Heartbeat& heartbeat, const Frame& frame) {
+  const Ballot ballot = heartbeat.get_ballot();
+  const Term term = heartbeat.view.get_term();
+  if (heartbeat.view.dead_nodes.contains(context_.self)) {
+    fence_out(FencingReason::kDeclaredDead);
+    return;
+  }
+  if (term != 0 && !context_.table->is_resident()) return;
+  search_.record_term(term);
+  const bool is_granted = voter_.grants_ballot(heartbeat, get_root_silence());
+  // A node withdraws its own candidate once it hears the root again.
+  if (term < voter_.get_promised_term() || (!is_granted && get_host_node(term) == context_.self)) {
+    context_.transport.send_frame(link, make_frame(wire::MembershipRejectionT{.ballot = ballot}));
+    return;
+  }
+  if (heartbeat.phase != Phase::kPreVote) promise_term(term);
+  Relay& relay = relays_.try_emplace(ballot, context_, links_, ballot).first->second;
+  if (heartbeat.phase == Phase::kVote) relay.add_accepted_heartbeat(voter_.encode_accepted());
+  const bool is_new = heartbeat.sequence > relay.get_sequence();
+  relay.handle_heartbeat(link, heartbeat, frame, is_granted);
+  if (!is_new || heartbeat.phase == Phase::kPreVote) return;
+
+  const TimePoint now = context_.get_time();
+  if (now - std::exchange(root_time_, now) >= kBypassTimeout) callbacks_.on_outage_ended();
+  if (!crash_check_.has_crashed(term)) {
+    crash_check_.cancel_check();
+    search_.end_search();
+  }
+  if (!root_timer_.is_pending()) watch_root();
+  if (heartbeat.phase != Phase::kElected) return;
+  follow_root(heartbeat, frame);
+  links_.close_idle_links(relay.get_children());
+}
+
+void NodeMembership::follow_root(const Heartbeat& heartbeat, const Frame& frame) {
+  const TimePoint now = context_.get_time();
+  voter_.accept_heartbeat(heartbeat, frame);
+  if (heartbeat.is_view_published() && adopt_view(heartbeat.view))
+    callbacks_.on_view(context_.view);
+  if (const auto lease = lease_tracker_.add_heartbeat(heartbeat, now)) {
+    check_invariant(lease->expiry_time <= now + kLeaseDuration, "a lease starts in the past");
+    lease_.set_deadline(lease->expiry_time);
+    callbacks_.on_lease(*lease);
+  }
+  std::erase_if(relays_, [&](const auto& entry) {
+    return entry.second.get_heartbeat_time() < now - kFailureTimeout;
+  });
+  std::erase_if(indirect_probes_,
+                [&](const auto& entry) { return entry.second.time < now - kRootTimeout; });
+}
+
+bool NodeMembership::adopt_view(const View& view) {
+  if (is_fenced_out_ || view.epoch <= context_.view.epoch) return false;
+  if (view.dead_nodes.contains(context_.self)) {
+    fence_out(FencingReason::kDeclaredDead);
+    return false;
+  }
+  if (view.root && view.get_term() != context_.view.get_term()) {
+    context_.table = context_.table->replace_root(*view.root);
+    links_.close_peer(kRootNode);
+  }
+  context_.view = view;
+  promise_term(view.get_term());
+  links_.dismiss_dead_peers();
+  return true;
+}
+
+void NodeMembership::promise_term(Term term) {
+  if (!voter_.promise_term(term)) return;
+  root_time_ = context_.get_time();
+  while (!relays_.empty() && relays_.begin()->first < make_ballot(term, Phase::kPreVote)) {
+    const auto& [ballot, relay] = *relays_.begin();
+    relay.send_upstream(make_frame(wire::MembershipRejectionT{.ballot = ballot}));
+    relays_.erase(relays_.begin());
+  }
+}
+
+void NodeMembership::handle_answer(const wire::MembershipAnswerT& answer, const Frame& frame) {
+  if (const auto probe = indirect_probes_.find(answer.node); probe != indirect_probes_.end()) {
+    context_.transport.send_frame(probe->second.link, frame);
+  }
+  Relay* relay = find_relay(answer.ballot);
+  if (relay == nullptr) return;
+  relay->add_accepted_heartbeat(frame.payload);
+  relay->handle_answer(answer);
+}
+
+void NodeMembership::handle_indirect_probe(LinkId link, const wire::MembershipIndirectProbeT& probe,
+                                           const Frame& frame) {
+  const auto heartbeat = decode_frame(frame.payload);
+  if (!heartbeat || heartbeat->type != kFrameType<wire::MembershipHeartbeat>) return;
+  for (const NodeIndex node :
+       (IndexSet::from_wire(probe.targets) & context_.get_live_nodes()).to_vector()) {
+    if (node == context_.self) continue;
+    indirect_probes_[node] = {link, context_.get_time()};
+    links_.send_frame(node, *heartbeat);
+  }
+}
+
+void NodeMembership::handle_refusal(NodeIndex peer) {
+  if (is_fenced_out_) return;
+  crash_check_.handle_refusal(peer);
+  if (peer == kRootNode) return;
+  const Frame frame = make_frame(wire::MembershipRefusalT{.node = peer, .reporter = context_.self});
+  if (const auto probe = indirect_probes_.find(peer); probe != indirect_probes_.end()) {
+    context_.transport.send_frame(probe->second.link, frame);
+  }
+  if (const Relay* relay = find_root_relay()) relay->send_upstream(frame);
+}
+
+void NodeMembership::handle_closed_link(LinkId link) {
+  if (is_fenced_out_) return;
+  for (auto& [ballot, relay] : relays_) relay.remove_link(link);
+  // Other nodes wait for watch_root: their parent may have crashed or be shutting down.
+  if (context_.get_heartbeat_tree(context_.view.dead_nodes).get_parent(context_.self) ==
+      kRootNode) {
+    check_for_root_crash();
+  }
+}
+
+void NodeMembership::check_for_root_crash() {
+  const Relay* relay = find_root_relay();
+  if (voter_.get_promised_term() == context_.view.get_term() &&
+      (relay == nullptr || !relay->has_upstream_link())) {
+    crash_check_.probe_root();
+  }
+}
+
+Duration NodeMembership::get_root_silence() const {
+  const Duration silence = context_.get_time() - root_time_;
+  return crash_check_.has_crashed(voter_.get_promised_term()) ? silence + kRootTimeout : silence;
+}
+
+// The timer is not restarted for each heartbeat, which would cost a system call per round.
+void NodeMembership::watch_root() {
+  const Duration silence = get_root_silence();
+  if (silence >= kSuspicionTimeout) {
+    check_for_root_crash();
+    search_.run_round(silence, crash_check_.has_crashed(voter_.get_promised_term()));
+  }
+  root_timer_.start(silence >= kSuspicionTimeout ? kHeartbeatInterval : kSuspicionTimeout - silence,
+                    [this] { watch_root(); });
+}
+
+void NodeMembership::handle_root_crash() {
+  if (voter_.has_accepted()) {
+    watch_root();
+  } else {
+    fence_out(FencingReason::kRootCrashed);
+  }
+}
+
+void NodeMembership::fence_out(FencingReason reason) {
+  if (std::exchange(is_fenced_out_, true)) return;
+  root_timer_.cancel();
+  log_event(context_.scheduler, "fenced_out", IndexSet::from_indexes({context_.self}),
+            "the daemon kills its ranks and exits: {}", describe_fencing_reason(reason));
+  callbacks_.on_fenced_out(reason);
+}
+
+}  // namespace banyan

@@ -1,0 +1,63 @@
+// A node's part of the protocol (membership.hpp): follows the root's heartbeats, holds the lease,
+// and notices when they stop.
+#pragma once
+
+#include "core/failover/root_crash_check.hpp"
+#include "core/failover/successor_search.hpp"
+#include "core/failover/voter.hpp"
+#include "core/membership/lease_tracker.hpp"
+#include "core/membership/membership.hpp"
+#include "core/membership/relay.hpp"
+
+namespace banyan {
+
+class NodeMembership final : public Membership {
+ public:
+  NodeMembership(Scheduler& scheduler, Transport& transport, std::shared_ptr<const NodeTable> table,
+                 NodeIndex self, MembershipCallbacks callbacks);
+
+  void install_view(const View& view) override { adopt_view(view); }
+  void end_startup() override;
+
+ private:
+  struct IndirectProbe {
+    LinkId link = 0;
+    TimePoint time;
+  };
+
+  void handle_frame(LinkId link, std::optional<NodeIndex> peer, const Frame& frame);
+  void handle_heartbeat(LinkId link, const membership::Heartbeat& heartbeat, const Frame& frame);
+  void follow_root(const membership::Heartbeat& heartbeat, const Frame& frame);
+  void handle_answer(const wire::MembershipAnswerT& answer, const Frame& frame);
+  void handle_indirect_probe(LinkId link, const wire::MembershipIndirectProbeT& probe,
+                             const Frame& frame);
+  void handle_refusal(NodeIndex peer);
+  void handle_closed_link(LinkId link);
+  void handle_root_crash();
+  // Returns false if `view` is not newer, or fences this node out.
+  bool adopt_view(const View& view);
+  void promise_term(Term term);
+  void watch_root();
+  void check_for_root_crash();
+  Duration get_root_silence() const;
+  membership::Relay* find_relay(membership::Ballot ballot);
+  membership::Relay* find_root_relay();
+  void fence_out(FencingReason reason);
+
+  membership::Context context_;
+  MembershipCallbacks callbacks_;
+  membership::PeerLinks links_;
+  // One for the root and, during an election, for each phase of each candidate.
+  std::map<membership::Ballot, membership::Relay> relays_;
+  std::map<NodeIndex, IndirectProbe> indirect_probes_;  // by target
+  membership::LeaseTracker lease_tracker_;
+  membership::ExpiryTimer lease_;
+  failover::Voter voter_{context_};
+  failover::RootCrashCheck crash_check_;
+  failover::SuccessorSearch search_;
+  bool is_fenced_out_ = false;
+  TimePoint root_time_;  // of the last heartbeat from the promised term
+  Timer root_timer_{context_.scheduler};
+};
+
+}  // namespace banyan

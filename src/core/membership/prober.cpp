@@ -1,0 +1,190 @@
+#include "core/membership/prober.hpp"
+
+#include <algorithm>
+#include <set>
+
+namespace banyan::membership {
+namespace {
+
+// Limits the silent nodes that one round dials, among the topmost ones and among the deep ones.
+constexpr uint32_t kMinProbeBudget = 64;
+constexpr uint32_t kMaxRoundsPerTurn = 16;
+static_assert(kMaxRoundsPerTurn + to_rounds(kSuspicionTimeout) + 1 < to_rounds(kFailureTimeout));
+
+}  // namespace
+
+Prober::Prober(const Context& context, PeerLinks& links)
+    : context_(context),
+      links_(links),
+      tree_(context.get_heartbeat_tree(context.view.dead_nodes)),
+      children_(tree_.get_children(kRootNode)),
+      refusal_timer_(context.scheduler) {
+  // A candidate has no time to wait for the tree.
+  if (context.view.get_term() != 0) return;
+  covered_rounds_.raise_nodes(context.get_live_nodes(), round_);
+}
+
+void Prober::update_tree() {
+  const IndexSet& dead_nodes = context_.view.dead_nodes;
+  tree_ = context_.get_heartbeat_tree(dead_nodes);
+  children_ = tree_.get_children(kRootNode);
+  targets_ = targets_ - dead_nodes;
+  for (const NodeIndex child : children_) targets_.insert(child);
+  indirect_targets_ = indirect_targets_ - dead_nodes;
+  std::erase_if(refusals_, [&](const auto& entry) { return dead_nodes.contains(entry.first); });
+}
+
+IndexSet Prober::find_recent_nodes(const SequenceTable& rounds, Round round_count) const {
+  return rounds.find_nodes_since(round_ - round_count) - context_.view.dead_nodes;
+}
+
+IndexSet Prober::find_reached_nodes(Round round_count) const {
+  return find_recent_nodes(covered_rounds_, round_count) |
+         find_recent_nodes(own_rounds_, round_count);
+}
+
+IndexSet Prober::get_refusing_nodes() const {
+  IndexSet nodes;
+  for (const auto& [node, reporters] : refusals_) nodes.insert(node);
+  return nodes;
+}
+
+void Prober::start_round(const Frame& heartbeat, const RoundOptions& options) {
+  ++round_;
+  for (auto& [node, reporters] : refusals_) {
+    std::erase_if(reporters, [&](const auto& entry) { return entry.second < round_ - 2; });
+  }
+  std::erase_if(refusals_, [](const auto& entry) { return entry.second.empty(); });
+
+  const IndexSet covered_nodes = find_recent_nodes(covered_rounds_) - options.stale_nodes;
+  const IndexSet reached_nodes = find_reached_nodes();
+  const IndexSet refusing_nodes = get_refusing_nodes();
+  const auto is_top = [&](NodeIndex node) {
+    const NodeIndex parent = tree_.get_parent(node);
+    return parent == kRootNode || reached_nodes.contains(parent) || refusing_nodes.contains(parent);
+  };
+  IndexSet top_nodes;
+  IndexSet deep_nodes;
+  for (const NodeIndex node : (context_.get_live_nodes() - reached_nodes).to_vector()) {
+    (is_top(node) || is_top(tree_.get_parent(node)) ? top_nodes : deep_nodes).insert(node);
+  }
+  deep_nodes = deep_nodes - options.starting_nodes;
+  if (!options.is_urgent) deep_nodes = deep_nodes - find_reached_nodes(2);
+  deep_nodes |= options.stale_nodes - top_nodes;
+
+  IndexSet targets = (find_recent_nodes(own_rounds_) - covered_nodes) | refusing_nodes |
+                     take_turn(top_nodes, top_cursor_) | take_turn(deep_nodes, deep_cursor_);
+  for (const NodeIndex child : children_) targets.insert(child);
+  if (options.keeps_targets) targets |= find_recent_nodes(direct_rounds_);
+  if (const Term term = context_.view.get_term(); term != 0) {
+    targets |= IndexSet::from_indexes({get_host_node(term)}) - covered_nodes;
+  }
+  indirect_targets_ = (targets & targets_) - find_recent_nodes(direct_rounds_) - covered_nodes;
+  indirect_targets_ |= refusing_nodes;
+  targets_ = targets - context_.view.dead_nodes;
+  send_heartbeat(heartbeat);
+  links_.close_idle_links(children_);
+}
+
+IndexSet Prober::take_turn(const IndexSet& nodes, NodeIndex& cursor) const {
+  const uint32_t budget = std::max(kMinProbeBudget, context_.get_node_count() / kMaxRoundsPerTurn);
+  if (nodes.size() <= budget) return nodes;
+  IndexSet chosen_nodes;
+  for (uint32_t count = 0; count < budget; ++count) {
+    cursor = nodes.find_next(cursor).value_or(nodes.get_ranges().front().first);
+    chosen_nodes.insert(cursor++);
+  }
+  return chosen_nodes;
+}
+
+void Prober::send_heartbeat(const Frame& heartbeat) {
+  heartbeat_ = heartbeat;
+  for (const NodeIndex node : targets_.to_vector()) links_.send_frame(node, heartbeat);
+  probe_indirectly(indirect_targets_);
+}
+
+// Prefers a node on another machine, and among those one that has a link. A helper keeps its turn
+// for a few rounds, so that a slow handshake can complete.
+std::optional<NodeIndex> Prober::choose_helper() const {
+  const NodeTable& table = *context_.table;
+  const IndexSet unusable_nodes = indirect_targets_ | get_refusing_nodes();
+  const IndexSet linked_nodes = find_recent_nodes(direct_rounds_) - unusable_nodes;
+  const IndexSet reached_nodes = find_reached_nodes() - unusable_nodes;
+  const auto is_on_root_machine = [&](NodeIndex node) {
+    return table.get_machine_index(node) == table.get_machine_index(kRootNode);
+  };
+  std::vector<NodeIndex> nodes;
+  for (const IndexSet* choices : {&linked_nodes, &reached_nodes}) {
+    if (nodes.empty()) std::erase_if(nodes = choices->to_vector(), is_on_root_machine);
+  }
+  if (nodes.empty()) nodes = reached_nodes.to_vector();
+  if (nodes.empty()) return std::nullopt;
+  return nodes[static_cast<size_t>(round_ / to_rounds(kRootTimeout)) % nodes.size()];
+}
+
+void Prober::probe_indirectly(const IndexSet& nodes) {
+  const auto helper = nodes.empty() ? std::nullopt : choose_helper();
+  if (!helper) return;
+  links_.send_frame(*helper, make_frame(wire::MembershipIndirectProbeT{.targets = nodes.to_wire()},
+                                        encode_frame(heartbeat_)));
+}
+
+void Prober::record_answer(NodeIndex peer, NodeIndex node, const SequenceTable& answers) {
+  const auto sender = IndexSet::from_indexes({node});
+  const IndexSet covered_nodes = covering_answers_.merge_table(answers, sender);
+  covered_rounds_.raise_nodes(covered_nodes, round_);
+  own_rounds_.raise_nodes(sender, round_);
+  if (peer != node) return;
+  direct_rounds_.raise_nodes(sender, round_);
+  if (const auto entry = refusals_.find(node); entry != refusals_.end()) {
+    entry->second.erase(kRootNode);
+  }
+}
+
+void Prober::record_refusal(NodeIndex node, NodeIndex reporter) {
+  const auto [entry, is_new] = refusals_.try_emplace(node);
+  entry->second[reporter] = round_;
+  if (!is_new) return;
+  log_event(context_.scheduler, "node_suspected", IndexSet::from_indexes({node}),
+            "its port has refused a connection");
+  newly_refusing_nodes_.insert(node);
+  refusal_timer_.start_unless_pending({}, [this] { probe_refusing_nodes(); });
+}
+
+// Their children too, so that a crash of many generations does not take a round for each.
+void Prober::probe_refusing_nodes() {
+  const IndexSet nodes = std::exchange(newly_refusing_nodes_, {}) - context_.view.dead_nodes;
+  IndexSet targets = nodes;
+  for (const NodeIndex node : nodes.to_vector()) {
+    for (const NodeIndex child : tree_.get_children(node)) targets.insert(child);
+  }
+  for (const NodeIndex node : (targets - targets_).to_vector()) links_.send_frame(node, heartbeat_);
+  targets_ |= targets;
+  indirect_targets_ |= nodes;
+  probe_indirectly(nodes);
+}
+
+IndexSet Prober::find_crashed_nodes() const {
+  if (refusals_.empty()) return {};
+  const NodeTable& table = *context_.table;
+  const uint32_t root_machine = table.get_machine_index(kRootNode);
+  const auto is_on_other_machine = [&](NodeIndex node) {
+    return table.get_machine_index(node) != root_machine;
+  };
+  const auto other_nodes = (context_.get_live_nodes() - get_refusing_nodes()).to_vector();
+  const size_t min_reporter_count = other_nodes.empty() ? 1 : 2;
+  const size_t min_machine_count = std::ranges::any_of(other_nodes, is_on_other_machine) ? 2 : 1;
+  IndexSet crashed_nodes;
+  for (const auto& [node, reporters] : refusals_) {
+    std::set<uint32_t> machines;
+    for (const auto& [reporter, round] : reporters) {
+      machines.insert(table.get_machine_index(reporter));
+    }
+    if (reporters.size() >= min_reporter_count && machines.size() >= min_machine_count) {
+      crashed_nodes.insert(node);
+    }
+  }
+  return crashed_nodes;
+}
+
+}  // namespace banyan::membership

@@ -1,0 +1,74 @@
+// Chooses the nodes to which the root sends each heartbeat, so that it reaches every live node.
+//
+// A node is covered while the answers of an ancestor speak for it. The root sends to its children
+// and to the uncovered nodes: first to the topmost ones and their children, whose answers usually
+// cover the rest, and one round later to all. What does not answer the root itself also gets an
+// indirect probe, in case only that path is bad.
+#pragma once
+
+#include "core/membership/heartbeat.hpp"
+#include "core/membership/peer_links.hpp"
+
+namespace banyan::membership {
+
+class Prober {
+ public:
+  struct RoundOptions {
+    // Their answers are so old that they count as uncovered.
+    IndexSet stale_nodes;
+    // They may not have joined yet, and are probed only from the top.
+    IndexSet starting_nodes;
+    // Probes all uncovered nodes at once.
+    bool is_urgent = false;
+    // For an election, whose steps must not each wait for the probes of a further failure.
+    bool keeps_targets = false;
+  };
+
+  Prober(const Context& context, PeerLinks& links);
+
+  void start_round(const Frame& heartbeat, const RoundOptions& options);
+  // To the targets of the current round.
+  void send_heartbeat(const Frame& heartbeat);
+  // The context's view has new deaths.
+  void update_tree();
+  // The following answers have sequences of another ballot.
+  void reset_answers() { covering_answers_ = {}; }
+
+  // `peer` has delivered the answer of `node`.
+  void record_answer(NodeIndex peer, NodeIndex node, const SequenceTable& answers);
+  void record_refusal(NodeIndex node, NodeIndex reporter);
+  // A packet filter can refuse connections too, so a crash takes refusals on two network paths.
+  IndexSet find_crashed_nodes() const;
+
+ private:
+  // The live nodes that `rounds` has for this round or the `round_count` before it.
+  IndexSet find_recent_nodes(const SequenceTable& rounds, Round round_count = 1) const;
+  IndexSet find_reached_nodes(Round round_count = 1) const;
+  IndexSet get_refusing_nodes() const;
+  IndexSet take_turn(const IndexSet& nodes, NodeIndex& cursor) const;
+  std::optional<NodeIndex> choose_helper() const;
+  void probe_indirectly(const IndexSet& nodes);
+  void probe_refusing_nodes();
+
+  const Context& context_;
+  PeerLinks& links_;
+  Tree tree_;
+  std::vector<NodeIndex> children_;
+  Frame heartbeat_;
+  IndexSet targets_;
+  IndexSet indirect_targets_;
+  NodeIndex top_cursor_ = 0;
+  NodeIndex deep_cursor_ = 0;
+  SequenceTable covering_answers_;
+  // The last value of round_ at which each node was covered, answered by itself, and did so
+  // on the root's own link. They record arrivals, so that a long path that keeps up needs no probe.
+  Round round_ = 0;
+  SequenceTable covered_rounds_;
+  SequenceTable own_rounds_;
+  SequenceTable direct_rounds_;
+  std::map<NodeIndex, std::map<NodeIndex, Round>> refusals_;  // by node and reporter
+  IndexSet newly_refusing_nodes_;
+  Timer refusal_timer_;
+};
+
+}  // namespace banyan::membership

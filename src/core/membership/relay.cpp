@@ -1,0 +1,73 @@
+#include "core/membership/relay.hpp"
+
+#include <algorithm>
+
+namespace banyan::membership {
+
+void Relay::handle_heartbeat(LinkId link, const Heartbeat& heartbeat, const Frame& frame,
+                             bool is_granted) {
+  upstream_links_[link] = {.sequence = heartbeat.sequence};
+  if (is_granted) answers_.raise_nodes(IndexSet::from_indexes({context_.self}), heartbeat.sequence);
+  if (heartbeat.sequence > sequence_) {
+    first_link_ = link;
+    forward_heartbeat(heartbeat, frame);
+  }
+  if (pending_children_.empty()) {
+    send_answer();
+  } else {
+    answer_timer_.start_unless_pending(kAnswerBatchDelay, [this] { send_answer(); });
+  }
+}
+
+void Relay::forward_heartbeat(const Heartbeat& heartbeat, const Frame& frame) {
+  sequence_ = heartbeat.sequence;
+  heartbeat_time_ = context_.get_time();
+  answers_.erase_before(heartbeat.get_cutoff(kLeaseDuration));
+  if (std::exchange(children_epoch_, heartbeat.view.epoch) != heartbeat.view.epoch) {
+    children_ = context_.get_heartbeat_tree(heartbeat.view.dead_nodes).get_children(context_.self);
+  }
+  pending_children_ = children_;
+  for (const NodeIndex child : children_) links_.send_frame(child, frame);
+}
+
+void Relay::handle_answer(const wire::MembershipAnswerT& answer) {
+  if (!std::ranges::binary_search(children_, answer.node)) return;
+  const IndexSet raised_nodes = answers_.merge_table(
+      SequenceTable::from_wire(answer.answers, IndexSet({0, context_.get_node_count()})));
+  if (answer.sequence >= sequence_ && std::erase(pending_children_, answer.node) != 0 &&
+      pending_children_.empty()) {
+    send_answer();
+  } else if (!raised_nodes.empty()) {
+    answer_timer_.start_unless_pending(kAnswerBatchDelay, [this] { send_answer(); });
+  }
+}
+
+void Relay::add_accepted_heartbeat(const Bytes& encoded_heartbeat) {
+  const auto frame = decode_frame(encoded_heartbeat);
+  const auto heartbeat =
+      frame ? Heartbeat::from_frame(*frame, context_.get_node_count()) : std::nullopt;
+  if (!heartbeat || heartbeat->get_position() <= accepted_position_) return;
+  accepted_position_ = heartbeat->get_position();
+  accepted_heartbeat_ = encoded_heartbeat;
+}
+
+void Relay::send_answer() {
+  answer_timer_.cancel();
+  wire::MembershipAnswerT answer;
+  answer.node = context_.self;
+  answer.ballot = ballot_;
+  answer.sequence = sequence_;
+  answer.answers = answers_.to_wire();
+  const Frame frame = make_frame(answer, accepted_heartbeat_);
+  for (auto& [link, upstream] : upstream_links_) {
+    if (!std::exchange(upstream.is_answered, true) || upstream.sequence == sequence_) {
+      context_.transport.send_frame(link, frame);
+    }
+  }
+}
+
+void Relay::send_upstream(const Frame& frame) const {
+  context_.transport.send_frame(first_link_, frame);
+}
+
+}  // namespace banyan::membership

@@ -1,0 +1,304 @@
+#include "core/membership/root_membership.hpp"
+
+#include "core/base/invariant.hpp"
+
+namespace banyan {
+
+using namespace membership;
+
+namespace {
+
+// A lease takes one heartbeat that shows the node's answer, and one that shows its commit.
+constexpr uint32_t kHeartbeatsPerLease = 2;
+
+View make_first_view(const NodeTable& table, const std::optional<wire::CandidacyT>& candidacy) {
+  if (!candidacy) return {};
+  View view = decode_view(*candidacy->view);
+  view.root = std::make_shared<NodeEntry>(table.get_entry(kRootNode));
+  return view;
+}
+
+}  // namespace
+
+RootMembership::RootMembership(Scheduler& scheduler, Transport& transport,
+                               std::shared_ptr<const NodeTable> table,
+                               MembershipCallbacks callbacks,
+                               const std::optional<wire::CandidacyT>& candidacy)
+    : context_{scheduler, transport, table, kRootNode, make_first_view(*table, candidacy)},
+      callbacks_(std::move(callbacks)),
+      links_(context_, {.on_frame = std::bind_front(&RootMembership::handle_frame, this),
+                        .on_refused = [this](NodeIndex node) { handle_refusal(node, kRootNode); },
+                        .on_incoming_link_closed = [](LinkId) {}}),
+      state_{.view = context_.view},
+      is_starting_(!candidacy),
+      round_time_(scheduler.get_time()) {
+  if (candidacy) {
+    election_.emplace(context_, state_);
+  } else {
+    state_.answers.raise_nodes(context_.get_live_nodes(), 0);
+  }
+  if (table->is_resident()) {
+    lease_.emplace(scheduler, candidacy ? kLeaseDuration : kFirstLeaseDuration,
+                   [this] { fence_out(FencingReason::kLeaseExpired); });
+  }
+  state_.sequence = first_sequence_;
+  start_round();
+}
+
+IndexSet RootMembership::find_silent_nodes(Duration timeout) const {
+  if (election_) return {};
+  return context_.get_live_nodes() - state_.answers.find_nodes_since(state_.get_cutoff(timeout));
+}
+
+IndexSet RootMembership::get_starting_nodes() const {
+  if (!is_starting_) return {};
+  return context_.get_live_nodes() - state_.answers.find_nodes_since(1);
+}
+
+IndexSet RootMembership::get_suspects() const {
+  const Tree tree = context_.get_heartbeat_tree(context_.view.dead_nodes);
+  const IndexSet nodes = find_silent_nodes(kSuspicionTimeout);
+  IndexSet suspects = get_silent_nodes() - get_starting_nodes();
+  for (const NodeIndex node : nodes.to_vector()) {
+    if (!nodes.contains(tree.get_parent(node))) suspects.insert(node);
+  }
+  return suspects;
+}
+
+void RootMembership::record_confirmation(const IndexSet& nodes, TimePoint request_time) {
+  if (election_) return;
+  const Round round =
+      get_round(state_.sequence) - to_rounds(context_.get_time() - request_time) - 1;
+  const Sequence sequence = get_first_sequence(std::max<Round>(round, 0));
+  if (!state_.deferrals.raise_nodes(nodes & suspects_, sequence).empty()) end_outage();
+}
+
+void RootMembership::start_round() {
+  prober_.start_round(make_heartbeat(), {.stale_nodes = stale_nodes_,
+                                         .starting_nodes = get_starting_nodes(),
+                                         .is_urgent = bypass_policy_.is_death_overdue(),
+                                         .keeps_targets = !state_.is_view_published()});
+  round_time_ += kHeartbeatInterval;
+  round_timer_.start(round_time_ - context_.get_time(), [this] { advance_round(); });
+}
+
+void RootMembership::advance_round() {
+  if (lease_ && lease_->has_expired()) return;
+  // Rounds never catch up: the time for which the root did not run counts against no node.
+  const Duration delay = context_.get_time() - round_time_;
+  if (delay > kHeartbeatInterval / 2) round_time_ += delay;
+  if (delay >= kRootTimeout) {
+    log_event(context_.scheduler, "root_stalled", {}, "the root did not run for {} ms",
+              delay / std::chrono::milliseconds(1));
+    urgent_heartbeat_count_ = kHeartbeatsPerLease + 1;
+    send_extra_heartbeat();
+  }
+  // Unread answers must not look missing.
+  has_deferred_round_ = delay > kHeartbeatInterval / 2 && !has_deferred_round_;
+  if (has_deferred_round_) {
+    round_timer_.start(kAnswerBatchDelay, [this] { advance_round(); });
+    return;
+  }
+  state_.sequence = get_first_sequence(get_round(state_.sequence) + 1);
+  if (!election_) {
+    state_.deferrals.raise_nodes(get_starting_nodes(), state_.sequence);
+    state_.deferrals.erase_before(state_.get_cutoff(kLeaseDuration));
+    log_suspects();
+    stale_nodes_ = find_silent_nodes(kBypassTimeout) - get_starting_nodes();
+    propose_deaths();
+    if (state_.is_view_published()) {
+      publish_view(bypass_policy_.choose_bypassed_nodes(get_starting_nodes()));
+    }
+  }
+  start_round();
+}
+
+void RootMembership::log_suspects() {
+  const IndexSet old_suspects =
+      std::exchange(suspects_, get_silent_nodes() - get_starting_nodes()) -
+      context_.view.dead_nodes;
+  if (const IndexSet nodes = suspects_ - old_suspects; !nodes.empty()) {
+    log_event(context_.scheduler, "node_suspected", nodes, "no answer for {} rounds",
+              to_rounds(kRootTimeout));
+  }
+  if (const IndexSet nodes = old_suspects - suspects_; !nodes.empty()) {
+    log_event(context_.scheduler, "node_recovered", nodes, "answers again");
+  }
+  callbacks_.on_round(!suspects_.empty());
+}
+
+Frame RootMembership::make_heartbeat() {
+  check_invariant(election_ || state_.sequence >= first_sequence_, "sequences grow across terms");
+  sent_sequence_ = state_.sequence;
+  if (!context_.table->is_resident()) state_.committed_sequence = state_.sequence;
+  if (urgent_heartbeat_count_ > 0 && --urgent_heartbeat_count_ > 0) schedule_update();
+  return state_.to_frame();
+}
+
+void RootMembership::send_extra_heartbeat() {
+  const Round round = get_round(state_.sequence++);
+  check_invariant(get_round(state_.sequence) == round, "an extra heartbeat stays in its round");
+  prober_.send_heartbeat(make_heartbeat());
+}
+
+void RootMembership::schedule_update() {
+  update_timer_.start_unless_pending(kUpdateBatchDelay, [this] { run_update(); });
+}
+
+void RootMembership::end_outage() {
+  has_outage_ended_ = true;
+  urgent_heartbeat_count_ = kHeartbeatsPerLease;
+  schedule_update();
+}
+
+void RootMembership::run_update() {
+  if (election_) return;
+  if (std::exchange(has_outage_ended_, false)) callbacks_.on_outage_ended();
+  if (propose_deaths() ||
+      (urgent_heartbeat_count_ > 0 && state_.committed_sequence == state_.sequence)) {
+    send_extra_heartbeat();
+  }
+}
+
+bool RootMembership::propose_deaths() {
+  // A root that has lost its quorum misses nodes that the others may well reach.
+  if (!state_.proposed_dead_nodes.empty() || !state_.is_view_published() ||
+      state_.committed_sequence < state_.get_cutoff(kBypassTimeout)) {
+    return false;
+  }
+  const Duration timeout = get_failure_timeout(context_.table->is_resident());
+  const IndexSet silent_nodes =
+      find_silent_nodes(timeout) - state_.deferrals.find_nodes_since(state_.get_cutoff(timeout));
+  const IndexSet crashed_nodes = prober_.find_crashed_nodes() - silent_nodes;
+  const IndexSet nodes = silent_nodes | crashed_nodes;
+  if (nodes.empty()) return false;
+  if (!silent_nodes.empty()) {
+    log_event(context_.scheduler, "node_failed", silent_nodes, "no answer for {} ms",
+              timeout / std::chrono::milliseconds(1));
+  }
+  if (!crashed_nodes.empty()) {
+    log_event(context_.scheduler, "node_failed", crashed_nodes, "its port refuses connections");
+  }
+  bypass_policy_.record_deaths(nodes);
+  if (!context_.table->is_resident()) return publish_view(context_.view.bypassed_nodes, nodes);
+  state_.proposed_dead_nodes = nodes;
+  proposal_sequence_ = sent_sequence_ + 1;
+  return true;
+}
+
+bool RootMembership::publish_view(const IndexSet& bypassed_nodes,
+                                  const IndexSet& newly_dead_nodes) {
+  View& view = context_.view;
+  if (state_.is_view_published() && newly_dead_nodes.empty() &&
+      bypassed_nodes == view.bypassed_nodes) {
+    return false;
+  }
+  check_invariant(!election_, "only an elected root publishes a view");
+  check_invariant(context_.get_live_nodes().contains(newly_dead_nodes), "only live nodes die");
+  ++view.epoch;
+  const auto log_change = [&](const char* type, const IndexSet& nodes) {
+    if (!nodes.empty()) log_event(context_.scheduler, type, nodes, "in view {:x}", view.epoch);
+  };
+  log_change("node_dead", newly_dead_nodes);
+  log_change("node_bypassed", bypassed_nodes - view.bypassed_nodes);
+  log_change("node_restored", view.bypassed_nodes - bypassed_nodes);
+  view.dead_nodes |= newly_dead_nodes;
+  view.bypassed_nodes = bypassed_nodes - view.dead_nodes;
+  state_.view = view;
+  bypass_policy_.record_view();
+  prober_.update_tree();
+  links_.dismiss_dead_peers();
+  callbacks_.on_view(view);
+  return true;
+}
+
+void RootMembership::handle_frame(LinkId link, std::optional<NodeIndex> peer, const Frame& frame) {
+  if (is_fenced_out_ || (lease_ && lease_->has_expired())) return;
+  if (const auto answer = unpack_header<wire::MembershipAnswerT>(frame)) {
+    if (peer) handle_answer(*peer, *answer, frame.payload);
+  } else if (const auto* refusal = get_header<wire::MembershipRefusal>(frame)) {
+    if (refusal->reporter() < context_.get_node_count()) {
+      handle_refusal(refusal->node(), refusal->reporter());
+    }
+  } else if (const auto* rejection = get_header<wire::MembershipRejection>(frame)) {
+    if (lease_ && rejection->ballot() == state_.get_ballot()) fence_out(FencingReason::kSuperseded);
+  } else if (const auto* ping = get_header<wire::MembershipPing>(frame)) {
+    if (state_.is_view_published()) links_.reject_dead_sender(link, ping->node());
+  }
+}
+
+void RootMembership::handle_refusal(NodeIndex node, NodeIndex reporter) {
+  if (is_fenced_out_ || !context_.get_live_nodes().contains(node)) return;
+  prober_.record_refusal(node, reporter);
+  schedule_update();
+}
+
+void RootMembership::handle_answer(NodeIndex peer, const wire::MembershipAnswerT& answer,
+                                   const Bytes& payload) {
+  const IndexSet live_nodes = context_.get_live_nodes();
+  const auto answers = SequenceTable::from_wire(answer.answers, live_nodes);
+  if (answer.ballot != state_.get_ballot() || !live_nodes.contains(answer.node) ||
+      !answers.find_nodes_since(state_.sequence + 1).empty()) {
+    return;
+  }
+  prober_.record_answer(peer, answer.node, answers);
+  const IndexSet raised_nodes = state_.answers.merge_table(answers);
+  if (election_) {
+    count_votes(payload);
+    return;
+  }
+  if (!(raised_nodes & stale_nodes_).empty()) {
+    stale_nodes_ = stale_nodes_ - raised_nodes;
+    end_outage();
+  }
+  if (lease_) commit_heartbeats();
+}
+
+void RootMembership::count_votes(const Bytes& accepted_heartbeat) {
+  if (!election_->count_votes(accepted_heartbeat)) return;
+  prober_.reset_answers();
+  if (state_.phase == Phase::kElected) {
+    election_.reset();
+    context_.view = state_.view;
+    prober_.update_tree();
+    first_sequence_ = proposal_sequence_ = state_.sequence + 1;
+    urgent_heartbeat_count_ = kHeartbeatsPerLease + 1;
+    // A whole round passes before this root's first own declaration.
+    round_time_ = context_.get_time() + kHeartbeatInterval;
+    round_timer_.start(kHeartbeatInterval, [this] { advance_round(); });
+  }
+  send_extra_heartbeat();
+}
+
+// At least half of the live nodes meet every majority, and a tie goes to the side of the root.
+void RootMembership::commit_heartbeats() {
+  const IndexSet live_nodes = context_.get_live_nodes();
+  const Sequence sequence =
+      state_.answers.find_common_sequence(live_nodes, (live_nodes.size() + 1) / 2).value_or(0);
+  if (sequence < first_sequence_ || sequence <= state_.committed_sequence) return;
+  state_.committed_sequence = sequence;
+  lease_->set_deadline(context_.get_time() + kLeaseDuration);
+  if (urgent_heartbeat_count_ > 0) schedule_update();
+  const bool is_first_view = !state_.is_view_published();
+  if (!is_first_view && (state_.proposed_dead_nodes.empty() || sequence < proposal_sequence_)) {
+    return;
+  }
+  publish_view(
+      is_first_view ? bypass_policy_.inherit_bypassed_nodes() : context_.view.bypassed_nodes,
+      std::exchange(state_.proposed_dead_nodes, {}));
+  send_extra_heartbeat();
+  schedule_update();
+}
+
+void RootMembership::fence_out(FencingReason reason) {
+  if (std::exchange(is_fenced_out_, true)) return;
+  round_timer_.cancel();
+  update_timer_.cancel();
+  log_event(context_.scheduler, "fenced_out", {}, "the {} of term {:x} exits: {}",
+            election_ ? "candidate" : "root", context_.view.get_term(),
+            reason == FencingReason::kLeaseExpired ? "it has reached no quorum"
+                                                   : describe_fencing_reason(reason));
+  callbacks_.on_fenced_out(reason);
+}
+
+}  // namespace banyan

@@ -1,0 +1,74 @@
+// The root's part of the protocol (membership.hpp): rounds, declarations, commits and views.
+#pragma once
+
+#include "core/failover/election.hpp"
+#include "core/membership/bypass_policy.hpp"
+#include "core/membership/membership.hpp"
+#include "core/membership/prober.hpp"
+
+namespace banyan {
+
+class RootMembership final : public Membership {
+ public:
+  // With a `candidacy`, the root of `table` is this process (NodeTable::replace_root).
+  RootMembership(Scheduler& scheduler, Transport& transport, std::shared_ptr<const NodeTable> table,
+                 MembershipCallbacks callbacks,
+                 const std::optional<wire::CandidacyT>& candidacy = std::nullopt);
+
+  // The root has created every view of its mesh.
+  void install_view(const View& /*view*/) override {}
+  void end_startup() override { is_starting_ = false; }
+  // The main threads of `nodes` have answered a request that the root made at `request_time`.
+  void record_confirmation(const IndexSet& nodes, TimePoint request_time);
+  // The live nodes that have left several rounds unanswered.
+  IndexSet get_silent_nodes() const { return find_silent_nodes(membership::kRootTimeout); }
+  // Those that have missed a round, except the ones that may only be hidden by such a parent.
+  IndexSet get_suspects() const;
+
+ private:
+  void handle_frame(LinkId link, std::optional<NodeIndex> peer, const Frame& frame);
+  void handle_answer(NodeIndex peer, const wire::MembershipAnswerT& answer, const Bytes& payload);
+  void handle_refusal(NodeIndex node, NodeIndex reporter);
+  void count_votes(const Bytes& accepted_heartbeat);
+  void commit_heartbeats();
+
+  void start_round();
+  void advance_round();
+  void log_suspects();
+  void send_extra_heartbeat();
+  Frame make_heartbeat();
+  void schedule_update();
+  void end_outage();
+  void run_update();
+  // Both return whether the state has changed, so that the nodes need a heartbeat.
+  bool propose_deaths();
+  bool publish_view(const IndexSet& bypassed_nodes, const IndexSet& newly_dead_nodes = {});
+  IndexSet find_silent_nodes(Duration timeout) const;
+  IndexSet get_starting_nodes() const;
+  void fence_out(FencingReason reason);
+
+  membership::Context context_;
+  MembershipCallbacks callbacks_;
+  membership::PeerLinks links_;
+  membership::Heartbeat state_;
+  membership::Prober prober_{context_, links_};
+  membership::BypassPolicy bypass_policy_{context_, state_};
+  std::optional<failover::Election> election_;
+  std::optional<membership::ExpiryTimer> lease_;  // in a resident tree
+  bool is_starting_;
+  bool is_fenced_out_ = false;
+  membership::Sequence first_sequence_ = 1;     // of the elected phase
+  membership::Sequence proposal_sequence_ = 0;  // the first that carries the open proposal
+  membership::Sequence sent_sequence_ = 0;
+  IndexSet suspects_;
+  IndexSet stale_nodes_;  // silent for kBypassTimeout
+  bool has_outage_ended_ = false;
+  // Heartbeats that do not wait for the next round, so that overdue leases are renewed at once.
+  uint32_t urgent_heartbeat_count_ = 0;
+  TimePoint round_time_;  // when the next round is due
+  bool has_deferred_round_ = false;
+  Timer round_timer_{context_.scheduler};
+  Timer update_timer_{context_.scheduler};
+};
+
+}  // namespace banyan

@@ -253,6 +253,9 @@ void Launcher::disconnect_root() {
     if (result_.outcome.exit_status == 0 && abort_cause_) result_.outcome = *abort_cause_;
     const std::string& reason = result_.outcome.reason;
     if (!reason.empty() && !reported_reasons_.contains(reason)) console_.write_message(reason);
+    if (const std::string states = format_rank_states(plan_, result_); !states.empty()) {
+      console_.write_table(states);
+    }
     if (plan_.is_ensemble) console_.write_table(format_member_outcomes(plan_, result_));
     console_.flush_output(callbacks_.on_finished);
   });

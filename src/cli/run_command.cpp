@@ -99,7 +99,7 @@ int run_on_resident_tree(const RunRequest& request) {
   return execute_plan(request, placement, plan, [&] { return run_warm_launch(plan, tree); });
 }
 
-// Every member has a rank 0, which truncates its files when it starts.
+// Every member truncates its files when it starts.
 void check_separate_output_files(const wire::JobSpecT& first, const wire::JobSpecT& second) {
   for (const auto path : {&wire::JobSpecT::stdout_path, &wire::JobSpecT::stderr_path}) {
     if ((first.*path).empty() || first.*path == _PATH_DEVNULL || first.*path != second.*path) {
@@ -119,6 +119,7 @@ LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
     plan.jobs.push_back(
         make_job_plan(request.job, map, placement.member_indexes[plan.jobs.size()]));
     plan.jobs.back().spec.is_traced = request.trace_path.has_value();
+    plan.jobs.back().spec.has_labels = request.has_labels;
     if (request.is_detached) detach_standard_streams(plan.jobs.back());
   }
   if (plan.jobs.size() > 1) check_separate_output_files(plan.jobs[0].spec, plan.jobs[1].spec);

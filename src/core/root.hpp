@@ -4,6 +4,7 @@
 #include "core/fence/fence_coordinator.hpp"
 #include "core/job/job_coordinator.hpp"
 #include "core/messaging/messenger.hpp"
+#include "core/status/rank_collector.hpp"
 #include "core/status/status_collector.hpp"
 
 namespace banyan {
@@ -19,7 +20,10 @@ struct Root {
             [this](JobId job_id, std::string name) { jobs.report_phase(job_id, std::move(name)); }),
         messenger(mesh, job_table),
         status(control_tree, job_table, jobs),
-        shutdown(mesh, std::move(shutdown_callbacks)) {}
+        ranks(control_tree, job_table, jobs),
+        shutdown(mesh, std::move(shutdown_callbacks)) {
+    jobs.set_rank_describer(std::bind_front(&RankCollector::describe_job, &ranks));
+  }
 
   // On a root that succeeds another, before the first frame is delivered. `on_recovered` runs once
   // this root is elected and has the records and jobs of its predecessors. A job may finish just
@@ -32,6 +36,7 @@ struct Root {
   FenceCoordinator fences;
   Messenger messenger;
   StatusCollector status;
+  RankCollector ranks;
   Shutdown shutdown;
 };
 

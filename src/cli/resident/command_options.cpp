@@ -29,7 +29,7 @@ void add_warm_launch_options(CLI::App& command, RunRequest& request) {
                                         "Run on the tree that banyan start has started");
   command.add_flag("--detach", request.is_detached, "Print the job id, and return once it runs")
       ->needs(tree)
-      ->excludes("--report", "--trace", "--label")
+      ->excludes("--report", "--trace")
       ->option_text(" ");
 }
 
@@ -45,6 +45,11 @@ TreeSubcommands::TreeSubcommands(CLI::App& application) : application_(applicati
   add_command("status", "Show nodes, jobs and open fences (default: all of yours on this machine)",
               /*requires_tree=*/false)
       .add_flag("--json", is_json_, "Print JSON");
+  CLI::App& status_command = *application_.get_subcommand("status");
+  status_command.add_flag("--ranks", status_detail_.has_ranks,
+                          "Show each rank's host, process id and state");
+  status_command.add_flag("--stacks", status_detail_.has_stacks,
+                          "Group the ranks by their stack traces");
 }
 
 CLI::App& TreeSubcommands::add_command(const std::string& name, const std::string& description,
@@ -76,7 +81,8 @@ void TreeSubcommands::add_job_ids(CLI::App& command) {
 }
 
 std::optional<int> TreeSubcommands::execute_parsed_command(const EntryPoints& entry_points) {
-  if (application_.got_subcommand("status")) return execute_status_command(tree_path_, is_json_);
+  if (application_.got_subcommand("status"))
+    return execute_status_command(tree_path_, status_detail_, is_json_);
   if (!tree_path_) return std::nullopt;
   if (application_.got_subcommand("stop")) return execute_stop_command(*tree_path_);
   if (application_.got_subcommand("wait")) {

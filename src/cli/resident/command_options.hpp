@@ -25,6 +25,7 @@ class TreeSubcommands {
   std::optional<std::string> report_path_;
   StartRequest start_;
   std::vector<JobId> job_ids_;
+  StatusDetail status_detail_;
   bool is_json_ = false;
 };
 

@@ -12,6 +12,11 @@ struct StartRequest {
   uint32_t spare_node_count = 0;
 };
 
+struct StatusDetail {
+  bool has_ranks = false;
+  bool has_stacks = false;  // implies has_ranks
+};
+
 int execute_start_command(const std::string& tree_path, const StartRequest& request,
                           const EntryPoints& entry_points);
 int execute_stop_command(const std::string& tree_path);
@@ -20,6 +25,7 @@ int execute_wait_command(const std::string& tree_path, const std::vector<JobId>&
                          const std::optional<std::string>& report_path);
 int execute_kill_command(const std::string& tree_path, const std::vector<JobId>& job_ids);
 // Without tree_path: every tree of this user whose root is on this machine.
-int execute_status_command(const std::optional<std::string>& tree_path, bool is_json);
+int execute_status_command(const std::optional<std::string>& tree_path, StatusDetail detail,
+                           bool is_json);
 
 }  // namespace banyan::cli

@@ -5,6 +5,7 @@
 #include "cli/resident/commands.hpp"
 #include "cli/resident/tree_client.hpp"
 #include "cli/results/report.hpp"
+#include "cli/results/summary.hpp"
 #include "cli/usage_error.hpp"
 #include "wire/launcher_generated.h"
 
@@ -72,6 +73,7 @@ int execute_wait_command(const std::string& tree_path, const std::vector<JobId>&
     const int exit_status = result ? result->exit_status : report_unknown_job(job_id);
     if (result && exit_status != 0) {
       fmt::print(stderr, "banyan: job {}: {}\n", job_id, result->reason);
+      fmt::print(stderr, "{}", format_rank_states(*result));
     }
     if (report && result) report->write_content(format_report(*result));
     if (first_status == 0) first_status = exit_status;

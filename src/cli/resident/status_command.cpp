@@ -5,6 +5,7 @@
 #include "cli/resident/commands.hpp"
 #include "cli/resident/status_output.hpp"
 #include "cli/resident/tree_client.hpp"
+#include "core/job/rank_host.hpp"
 #include "net/local/frame_stream.hpp"
 #include "net/local/status_socket.hpp"
 
@@ -13,52 +14,79 @@ namespace {
 
 constexpr std::chrono::seconds kLocalRootTimeout{6};
 
-struct Answers {
-  std::vector<wire::TreeStatusT> trees;
-  size_t silent_root_count = 0;
+using RankRequest = std::optional<wire::RankStatusRequestT>;
 
+// One root's answers, which arrive in either order.
+struct PendingSnapshot {
+  // Returns whether the snapshot is complete.
   bool add_frame(const Frame& frame) {
-    auto status = unpack_header<wire::TreeStatusT>(frame);
-    if (!status) return false;
-    trees.push_back(std::move(*status));
-    return true;
+    if (auto status = unpack_header<wire::TreeStatusT>(frame)) {
+      snapshot.status = std::move(*status);
+      needs_status = false;
+    } else if (auto ranks = unpack_header<wire::RankStatusT>(frame)) {
+      snapshot.ranks = std::move(*ranks);
+      needs_ranks = false;
+    }
+    return !needs_status && !needs_ranks;
   }
+
+  TreeSnapshot snapshot;
+  bool needs_status = true;
+  bool needs_ranks = false;
 };
 
-Answers query_local_roots() {
+struct Answers {
+  std::vector<TreeSnapshot> trees;
+  size_t silent_root_count = 0;
+};
+
+Answers query_local_roots(const RankRequest& rank_request, std::chrono::seconds timeout) {
   asio::io_context context;
   Answers answers;
   std::list<std::optional<net::FrameStream>> streams;
   for (os::FileDescriptor& socket : net::connect_status_sockets()) {
     const auto stream = streams.emplace(streams.end());
     const auto close_stream = [&streams, stream] { streams.erase(stream); };
-    const auto on_frame = [&answers, close_stream](const Frame& frame) {
-      if (answers.add_frame(frame)) close_stream();
+    const auto on_frame = [&answers, close_stream,
+                           pending = PendingSnapshot{.needs_ranks = rank_request.has_value()}](
+                              const Frame& frame) mutable {
+      if (!pending.add_frame(frame)) return;
+      answers.trees.push_back(std::move(pending.snapshot));
+      close_stream();
     };
     stream->emplace(context, std::move(socket),
                     net::FrameStream::Callbacks{.on_frame = on_frame, .on_closed = close_stream});
+    if (rank_request) (*stream)->send_frame(make_frame(*rank_request));
   }
-  context.run_for(kLocalRootTimeout);
+  context.run_for(timeout);
   answers.silent_root_count = streams.size();
-  std::ranges::sort(answers.trees, {}, &wire::TreeStatusT::root_pid);
+  std::ranges::sort(answers.trees, {}, [](const auto& tree) { return tree.status.root_pid; });
   return answers;
 }
 
-Answers query_tree(const std::string& tree_path) {
-  Answers answers;
-  TreeClient(tree_path).exchange_frames({make_frame(wire::StatusRequestT{})},
-                                        std::bind_front(&Answers::add_frame, &answers));
-  return answers;
+Answers query_tree(const std::string& tree_path, const RankRequest& rank_request) {
+  std::vector<Frame> requests{make_frame(wire::StatusRequestT{})};
+  if (rank_request) requests.push_back(make_frame(*rank_request));
+  PendingSnapshot pending{.needs_ranks = rank_request.has_value()};
+  TreeClient(tree_path).exchange_frames([&] { return requests; },
+                                        std::bind_front(&PendingSnapshot::add_frame, &pending));
+  return {{std::move(pending.snapshot)}};
 }
 
 }  // namespace
 
-int execute_status_command(const std::optional<std::string>& tree_path, bool is_json) {
-  const auto [trees, silent_root_count] = tree_path ? query_tree(*tree_path) : query_local_roots();
+int execute_status_command(const std::optional<std::string>& tree_path, StatusDetail detail,
+                           bool is_json) {
+  RankRequest rank_request;
+  if (detail.has_ranks || detail.has_stacks) rank_request = {.has_stacks = detail.has_stacks};
+  const auto timeout =
+      detail.has_stacks ? kLocalRootTimeout + kStackTraceTimeout : kLocalRootTimeout;
+  const auto [trees, silent_root_count] =
+      tree_path ? query_tree(*tree_path, rank_request) : query_local_roots(rank_request, timeout);
   fmt::print("{}", is_json ? format_status_json(trees) : format_status_table(trees));
   if (silent_root_count != 0) {
     throw std::runtime_error(fmt::format("{} root daemon(s) did not answer within {} s",
-                                         silent_root_count, kLocalRootTimeout.count()));
+                                         silent_root_count, timeout.count()));
   }
   if (trees.empty() && !is_json) fmt::print("no job of this user has its root on this machine\n");
   return 0;

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cli/resident/rank_status_output.hpp"
 #include "core/base/host_ranges.hpp"
 #include "core/base/index_set.hpp"
 
@@ -47,7 +48,14 @@ std::string format_nodes(const wire::TreeStatusT& tree) {
   return text;
 }
 
-std::string format_jobs(const wire::TreeStatusT& tree) {
+const wire::JobRanksT* find_ranks(const TreeSnapshot& snapshot, const wire::JobStatusT& job) {
+  const auto& jobs = snapshot.ranks.jobs;
+  const auto entry = std::ranges::find(jobs, job.run_id, &wire::JobRanksT::job_id);
+  return entry == jobs.end() ? nullptr : entry->get();
+}
+
+std::string format_jobs(const TreeSnapshot& snapshot) {
+  const wire::TreeStatusT& tree = snapshot.status;
   if (tree.jobs.empty()) return "  no jobs\n";
   constexpr std::string_view kRow = "  {:<20}  {:<9}  {:>6}  {:>7}  {:<11}  {}\n";
   std::string text = fmt::format(kRow, "JOB", "PHASE", "MEMBER", "RANKS", "NODES", "PROGRAM");
@@ -64,6 +72,8 @@ std::string format_jobs(const wire::TreeStatusT& tree) {
                               ? "is exchanging data"
                               : "waits for ranks " + format_set(fence->missing_ranks));
     }
+    if (const auto* ranks = find_ranks(snapshot, *job))
+      text += format_job_ranks(*ranks, tree.hosts);
   }
   return text;
 }
@@ -86,7 +96,8 @@ Json convert_job(const wire::JobStatusT& job) {
           {"open_fences", fences}};
 }
 
-Json convert_tree(const wire::TreeStatusT& tree) {
+Json convert_tree(const TreeSnapshot& snapshot) {
+  const wire::TreeStatusT& tree = snapshot.status;
   Json result{{"is_resident", tree.is_resident},
               {"root_host", tree.root_host},
               {"root_pid", tree.root_pid},
@@ -95,26 +106,30 @@ Json convert_tree(const wire::TreeStatusT& tree) {
               {"hosts", tree.hosts}};
   for (const auto& [state, nodes] : group_nodes(tree)) result[state + "_nodes"] = nodes.to_vector();
   result["jobs"] = Json::array();
-  for (const auto& job : tree.jobs) result["jobs"].push_back(convert_job(*job));
+  for (const auto& job : tree.jobs) {
+    Json& entry = result["jobs"].emplace_back(convert_job(*job));
+    if (const auto* ranks = find_ranks(snapshot, *job)) add_job_ranks(*ranks, tree.hosts, entry);
+  }
   return result;
 }
 
 }  // namespace
 
-std::string format_status_table(std::span<const wire::TreeStatusT> trees) {
+std::string format_status_table(std::span<const TreeSnapshot> trees) {
   std::vector<std::string> sections;
-  for (const wire::TreeStatusT& tree : trees) {
+  for (const TreeSnapshot& snapshot : trees) {
+    const wire::TreeStatusT& tree = snapshot.status;
     const std::string owner =
         tree.is_resident ? "resident tree" : fmt::format("banyan run (pid {})", tree.launcher_pid);
     sections.push_back(fmt::format("{}, root on {} (pid {})\n{}{}", owner, tree.root_host,
-                                   tree.root_pid, format_nodes(tree), format_jobs(tree)));
+                                   tree.root_pid, format_nodes(tree), format_jobs(snapshot)));
   }
   return fmt::to_string(fmt::join(sections, "\n"));
 }
 
-std::string format_status_json(std::span<const wire::TreeStatusT> trees) {
+std::string format_status_json(std::span<const TreeSnapshot> trees) {
   Json result{{"trees", Json::array()}};
-  for (const wire::TreeStatusT& tree : trees) result["trees"].push_back(convert_tree(tree));
+  for (const TreeSnapshot& tree : trees) result["trees"].push_back(convert_tree(tree));
   // A program's name need not be UTF-8.
   return result.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
 }

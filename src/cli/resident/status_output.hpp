@@ -4,11 +4,17 @@
 #include <span>
 #include <string>
 
+#include "wire/rank_status_generated.h"
 #include "wire/status_generated.h"
 
 namespace banyan::cli {
 
-std::string format_status_table(std::span<const wire::TreeStatusT> trees);
-std::string format_status_json(std::span<const wire::TreeStatusT> trees);
+struct TreeSnapshot {
+  wire::TreeStatusT status;
+  wire::RankStatusT ranks;  // empty without --ranks
+};
+
+std::string format_status_table(std::span<const TreeSnapshot> trees);
+std::string format_status_json(std::span<const TreeSnapshot> trees);
 
 }  // namespace banyan::cli

@@ -24,6 +24,20 @@ Json convert_statistics(const wire::Statistics& statistics) {
           {"peak_memory_bytes", statistics.peak_memory_bytes()}};
 }
 
+void add_usage(const wire::JobFinishedT& job, Json& result) {
+  constexpr double kMicrosecondsPerSecond = 1e6;
+  result["cpu_time_s"] = static_cast<double>(job.cpu_time_us) / kMicrosecondsPerSecond;
+  result["peak_memory_bytes"] = job.peak_memory_bytes;
+  result["largest_ranks"] = Json::array();
+  for (size_t index = 0; index < job.largest_ranks.size(); ++index) {
+    result["largest_ranks"].push_back(
+        {{"rank", job.largest_ranks[index].rank()},
+         {"host", job.largest_rank_hosts.at(index)},
+         {"peak_memory_bytes", job.largest_ranks[index].peak_bytes()}});
+  }
+  result["rank_states"] = job.rank_states;
+}
+
 // A daemon's counters cover all of its jobs, so members that share a node with an earlier one are
 // left out of the totals, and the root is counted once.
 wire::JobFinishedT combine_members(const LaunchPlan& plan, const RunResult& result) {
@@ -31,6 +45,7 @@ wire::JobFinishedT combine_members(const LaunchPlan& plan, const RunResult& resu
   wire::JobDrainedT root;
   IndexSet counted_nodes;
   wire::JobFinishedT combined;
+  std::map<Rank, std::string> rank_hosts;
   Rank first_rank = 0;
   for (const JobPlan& member : plan.jobs) {
     const wire::JobFinishedT job = result.get_job_result(member.spec.job_id);
@@ -45,7 +60,22 @@ wire::JobFinishedT combine_members(const LaunchPlan& plan, const RunResult& resu
     for (const wire::IndexRange& range : job.dead_ranks) {
       combined.dead_ranks.emplace_back(first_rank + range.first(), range.count());
     }
+    wire::JobDrainedT usage{.cpu_time_us = job.cpu_time_us,
+                            .peak_memory_bytes = job.peak_memory_bytes};
+    for (size_t index = 0; index < job.largest_ranks.size(); ++index) {
+      const wire::RankMemory& entry = job.largest_ranks[index];
+      usage.largest_ranks.emplace_back(entry.peak_bytes(), first_rank + entry.rank(), entry.node());
+      rank_hosts[first_rank + entry.rank()] = job.largest_rank_hosts.at(index);
+    }
+    merge_drained_votes(daemons, usage);
+    if (!plan.is_ensemble) combined.rank_states = job.rank_states;
     first_rank += map.get_rank_count();
+  }
+  combined.cpu_time_us = daemons.cpu_time_us;
+  combined.peak_memory_bytes = daemons.peak_memory_bytes;
+  combined.largest_ranks = daemons.largest_ranks;
+  for (const wire::RankMemory& entry : daemons.largest_ranks) {
+    combined.largest_rank_hosts.push_back(rank_hosts.at(entry.rank()));
   }
   combined.root = root.maximum;
   combined.daemon_maximum = daemons.maximum;
@@ -54,14 +84,16 @@ wire::JobFinishedT combine_members(const LaunchPlan& plan, const RunResult& resu
 }
 
 Json convert_result(const wire::JobFinishedT& job) {
-  return {{"exit_status", job.exit_status},
-          {"reason", job.reason},
-          {"node_count", job.node_count},
-          {"rank_count", job.rank_count},
-          {"dead_ranks", IndexSet::from_wire(job.dead_ranks).to_vector()},
-          {"totals", convert_statistics(job.totals)},
-          {"root", convert_statistics(job.root)},
-          {"daemon_maximum", convert_statistics(job.daemon_maximum)}};
+  Json result{{"exit_status", job.exit_status},
+              {"reason", job.reason},
+              {"node_count", job.node_count},
+              {"rank_count", job.rank_count},
+              {"dead_ranks", IndexSet::from_wire(job.dead_ranks).to_vector()},
+              {"totals", convert_statistics(job.totals)},
+              {"root", convert_statistics(job.root)},
+              {"daemon_maximum", convert_statistics(job.daemon_maximum)}};
+  add_usage(job, result);
+  return result;
 }
 
 // A reason may quote a path that is not UTF-8.
@@ -80,6 +112,7 @@ Json convert_members(const LaunchPlan& plan, const RunResult& result) {
                        {"rank_count", map.get_rank_count()},
                        {"node_count", map.get_all_nodes().size()},
                        {"dead_ranks", IndexSet::from_wire(job.dead_ranks).to_vector()}});
+    add_usage(job, members.back());
   }
   return members;
 }

@@ -63,4 +63,19 @@ std::string format_member_outcomes(const LaunchPlan& plan, const RunResult& resu
   return format_table(rows);
 }
 
+std::string format_rank_states(const wire::JobFinishedT& job, std::string_view prefix) {
+  if (job.rank_states.empty()) return "";
+  return fmt::format("  {}state at the time limit: {}\n", prefix, job.rank_states);
+}
+
+std::string format_rank_states(const LaunchPlan& plan, const RunResult& result) {
+  std::string text;
+  for (const JobPlan& job : plan.jobs) {
+    text += format_rank_states(
+        result.get_job_result(job.spec.job_id),
+        plan.is_ensemble ? fmt::format("member {}'s ", job.spec.member_index) : "");
+  }
+  return text;
+}
+
 }  // namespace banyan::cli

@@ -101,6 +101,12 @@ void ClientService::add_tree_handlers() {
     ports_.collect_status(
         [this, link](const wire::TreeStatusT& status) { send_frame(link, make_frame(status)); });
   });
+  requests_.add_handler<wire::RankStatusRequestT>(
+      [this](LinkId link, const wire::RankStatusRequestT& request) {
+        root_.ranks.collect_ranks(request, [this, link](const wire::RankStatusT& status) {
+          send_frame(link, make_frame(status));
+        });
+      });
   requests_.add_handler<wire::ListJobs>(
       [this](LinkId link, const wire::ListJobs&) { send_job_list(link); });
   requests_.add_handler<wire::LogRequest>([this](LinkId link, const wire::LogRequest&) {

@@ -54,6 +54,8 @@ class FenceParticipant : private JobObserver {
   // Only for `banyan status`: these local ranks count as having entered the next fence of all
   // ranks, because they wait for the other local ranks before they enter it.
   void set_waiting_ranks(JobId job_id, const IndexSet& ranks);
+  // The local ranks that wait in a fence.
+  IndexSet get_entered_ranks(JobId job_id) const override;
 
   // The number of participant sets and transfers for which this node holds state.
   size_t get_record_count() const;

@@ -59,8 +59,7 @@ void JobCoordinator::add_vote_handlers() {
   votes.add_handler<wire::JobDrainedT>([this](const VoteKey& key, const wire::JobDrainedT& total) {
     Run* run = find_run(key.job_id);
     if (run == nullptr) return;
-    run->result.totals = total.totals;
-    run->result.daemon_maximum = total.maximum;
+    record_usage(*run, total);
     finish_job(*run);
   });
 }
@@ -148,10 +147,8 @@ JobCoordinator::Run& JobCoordinator::add_run(const Job& job, Duration launch_tim
   run.deadline_timer.start(launch_timeout, [this, &run] { handle_launch_timeout(run); });
   if (job.spec.time_limit_ms != 0) {
     const Duration time_limit = std::chrono::milliseconds(job.spec.time_limit_ms);
-    run.time_limit_timer.start(time_limit - std::min(age, time_limit), [this, &run] {
-      abort_job(
-          {.job_id = run.job.id, .exit_status = kTimeLimitStatus, .reason = kTimeLimitReason});
-    });
+    run.time_limit_timer.start(time_limit - std::min(age, time_limit),
+                               [this, &run] { handle_time_limit(run); });
   }
   return run;
 }

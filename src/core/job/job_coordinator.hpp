@@ -46,8 +46,13 @@ class JobCoordinator {
     Duration age;
   };
 
+  // Passes one line about a job's ranks to its second argument, soon.
+  using RankDescriber = std::function<void(JobId, std::function<void(std::string)>)>;
+
   JobCoordinator(ControlTree& tree, JobTable& job_table, Ports ports);
 
+  // It runs at a job's time limit, before the ranks are signalled.
+  void set_rank_describer(RankDescriber describer) { describe_ranks_ = std::move(describer); }
   void submit_job(wire::JobSpecT spec, Duration launch_timeout);
   void signal_job(const wire::SignalJobT& request);
   // `frame` is a RankInput.
@@ -111,6 +116,8 @@ class JobCoordinator {
   void handle_failures(NodeIndex origin, const wire::RanksFailedT& report);
   void handle_lost_nodes(Run& run, const IndexSet& newly_dead_nodes);
   void handle_launch_timeout(Run& run);
+  void handle_time_limit(Run& run);
+  void record_usage(Run& run, const wire::JobDrainedT& total) const;
   void announce_spec(const Run& run, const wire::JobSpecT& spec);
   void handle_refusal(NodeIndex origin, const wire::JobRefusedT& refusal);
   void announce_deaths(Run& run);
@@ -130,6 +137,7 @@ class JobCoordinator {
   ControlTree& tree_;
   JobTable& job_table_;
   Ports ports_;
+  RankDescriber describe_ranks_;
   std::map<JobId, Run> runs_;
   bool is_output_paused_ = false;
 };

@@ -1,5 +1,8 @@
-// The part of JobCoordinator that turns equal messages of many nodes into one with a host range.
+// The part of JobCoordinator that explains a job's end. Equal messages of many nodes become one
+// with a host range.
 #include <fmt/format.h>
+
+#include <csignal>
 
 #include "core/base/host_ranges.hpp"
 #include "core/job/job_coordinator.hpp"
@@ -49,6 +52,33 @@ void JobCoordinator::send_warnings(Run& run) {
     run.sent_warnings.insert(text);
     const wire::WarningT warning{.job_id = run.job.id, .text = format_node_message(nodes, text)};
     ports_.send_to_launcher(run.job.id, make_frame(warning));
+  }
+}
+
+void JobCoordinator::handle_time_limit(Run& run) {
+  record_cause(run, kTimeLimitStatus, kTimeLimitReason);
+  if (!describe_ranks_ || (run.phase != Phase::kStarting && run.phase != Phase::kRunning)) {
+    end_job(run, SIGTERM);
+    return;
+  }
+  describe_ranks_(run.job.id, [this, job_id = run.job.id](std::string text) {
+    Run* described_run = find_run(job_id);
+    if (described_run == nullptr) return;
+    described_run->result.rank_states = std::move(text);
+    end_job(*described_run, SIGTERM);
+  });
+}
+
+void JobCoordinator::record_usage(Run& run, const wire::JobDrainedT& total) const {
+  wire::JobFinishedT& result = run.result;
+  result.totals = total.totals;
+  result.daemon_maximum = total.maximum;
+  result.cpu_time_us = total.cpu_time_us;
+  result.peak_memory_bytes = total.peak_memory_bytes;
+  for (const wire::RankMemory& entry : total.largest_ranks) {
+    if (!run.job.map.get_all_nodes().contains(entry.node())) continue;
+    result.largest_ranks.push_back(entry);
+    result.largest_rank_hosts.push_back(ports_.get_host_name(entry.node()));
   }
 }
 

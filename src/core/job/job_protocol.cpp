@@ -1,6 +1,13 @@
 #include "core/job/job_protocol.hpp"
 
+#include <algorithm>
+
 namespace banyan {
+namespace {
+
+constexpr size_t kLargestRankCount = 3;
+
+}  // namespace
 
 wire::Statistics subtract_baseline(const wire::Statistics& current,
                                    const wire::Statistics& baseline) {
@@ -14,6 +21,14 @@ void merge_drained_votes(wire::JobDrainedT& total, const wire::JobDrainedT& vote
   total.maximum =
       combine_statistics(total.maximum, vote.maximum,
                          [](uint64_t left, uint64_t right) { return std::max(left, right); });
+  total.cpu_time_us += vote.cpu_time_us;
+  total.peak_memory_bytes += vote.peak_memory_bytes;
+  auto& ranks = total.largest_ranks;
+  ranks.insert(ranks.end(), vote.largest_ranks.begin(), vote.largest_ranks.end());
+  std::ranges::sort(ranks, std::greater<>(), [](const wire::RankMemory& entry) {
+    return std::pair(entry.peak_bytes(), entry.rank());
+  });
+  ranks.resize(std::min(ranks.size(), kLargestRankCount));
 }
 
 }  // namespace banyan

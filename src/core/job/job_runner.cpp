@@ -29,6 +29,11 @@ std::string describe_exit(RankExit exit, bool is_unfinalized) {
                      name == nullptr ? "" : fmt::format(" (SIG{})", name));
 }
 
+std::string describe_memory_shortage(RankExit exit) {
+  if (!exit.is_out_of_memory) return "";
+  return fmt::format(": out of memory, at a peak of {} MiB", exit.peak_memory_bytes >> 20);
+}
+
 // A failure never yields the exit status 0.
 int get_failure_status(int exit_code) { return std::max(exit_code & 0xff, 1); }
 
@@ -53,6 +58,8 @@ JobRunner::JobRunner(ControlTree& tree, JobTable& job_table, StatisticsSource ge
                    kMaxOutputWindowBytes)) {
   tree.announcer.get_dispatcher().add_handler<wire::JobSpecT>(
       [this](const wire::JobSpecT& spec) { prepare_job(spec); });
+  tree.announcer.get_dispatcher().add_handler<wire::RankQueryT>(
+      [this](const wire::RankQueryT& query) { answer_rank_query(query); });
   add_announcement_handler(&JobRunner::start_job);
   add_announcement_handler(&JobRunner::signal_job);
   add_announcement_handler(&JobRunner::report_slow_launch);
@@ -239,6 +246,10 @@ void JobRunner::on_rank_exited(JobId job_id, Rank rank, RankExit exit) {
   Run* run = find_run(job_id);
   if (run == nullptr) return;
   run->exited_ranks.insert(rank);
+  merge_drained_votes(run->usage,
+                      {.cpu_time_us = static_cast<uint64_t>(exit.cpu_time.count()),
+                       .peak_memory_bytes = exit.peak_memory_bytes,
+                       .largest_ranks = {{exit.peak_memory_bytes, rank, tree_.mesh.get_self()}}});
   const bool is_finalized = run->job.ended_local_ranks.contains(rank);
   const bool is_unfinalized = !is_finalized && run->initialized_ranks.contains(rank);
   const int status =
@@ -249,11 +260,12 @@ void JobRunner::on_rank_exited(JobId job_id, Rank rank, RankExit exit) {
     const bool is_fatal =
         policy == wire::FailurePolicy::Abort ||
         (policy == wire::FailurePolicy::Auto && !run->ranks_receiving_deaths.contains(rank));
-    wire::RanksFailedT failure{.job_id = job_id,
-                               .rank = rank,
-                               .exit_status = get_failure_status(status),
-                               .cause = describe_exit(exit, is_unfinalized),
-                               .ends_job = is_dead && is_fatal};
+    wire::RanksFailedT failure{
+        .job_id = job_id,
+        .rank = rank,
+        .exit_status = get_failure_status(status),
+        .cause = describe_exit(exit, is_unfinalized) + describe_memory_shortage(exit),
+        .ends_job = is_dead && is_fatal};
     if (is_dead) failure.dead_ranks.emplace_back(rank, 1);
     add_failure(*run, std::move(failure));
   }
@@ -351,10 +363,9 @@ void JobRunner::vote_if_drained(Run& run) {
       tree_.reporter.get_acknowledged_sequence(Lane::kOutput) < run.last_output_sequence) {
     return;
   }
-  const wire::Statistics statistics = subtract_baseline(get_statistics_(), run.baseline);
-  tree_.reducer.cast_vote(
-      get_job_vote_key(run.job.id), run.job.map.get_all_nodes(),
-      make_frame(wire::JobDrainedT{.totals = statistics, .maximum = statistics}));
+  run.usage.totals = run.usage.maximum = subtract_baseline(get_statistics_(), run.baseline);
+  tree_.reducer.cast_vote(get_job_vote_key(run.job.id), run.job.map.get_all_nodes(),
+                          make_frame(run.usage));
 }
 
 }  // namespace banyan

@@ -53,6 +53,7 @@ class JobRunner : public RankEvents {
     std::multiset<Rank> extra_sessions;
     IndexSet ranks_receiving_deaths;
     IndexSet exited_ranks;
+    wire::JobDrainedT usage;  // of those
     std::optional<wire::RanksFailedT> unreported_failures;
     std::vector<Frame> reported_events;  // for a new root
     uint64_t last_event_sequence = 0;
@@ -79,6 +80,7 @@ class JobRunner : public RankEvents {
   void abort_unaware_ranks(Run& run);
   void end_job(Run& run, const wire::EndJobT& announcement);
   void remove_job(Run& run, const wire::RemoveJobT& announcement);
+  void answer_rank_query(const wire::RankQueryT& query);
   void start_span(Run& run) const;
   // Reports the span if the job is traced, and starts the next.
   void end_span(Run& run, const char* name);

@@ -9,6 +9,12 @@ const Job* JobTable::find_job(JobId job_id) const {
   return entry == jobs_.end() ? nullptr : &entry->second;
 }
 
+IndexSet JobTable::get_entered_ranks(JobId job_id) const {
+  IndexSet ranks;
+  for (const JobObserver* observer : observers_) ranks |= observer->get_entered_ranks(job_id);
+  return ranks;
+}
+
 const Job* JobTable::add_job(const wire::JobSpecT& spec) {
   auto map = JobMap::from_blocks(spec.map);
   if (!map || jobs_.contains(spec.job_id)) return nullptr;

@@ -36,6 +36,8 @@ class JobObserver {
   // change: before any ballot can complete without that node.
   virtual void on_ranks_died(const Job& /*job*/, const IndexSet& /*newly_dead_ranks*/) {}
   virtual void on_job_removed(const Job& /*job*/) {}
+  // The local ranks that wait in a fence of this observer.
+  virtual IndexSet get_entered_ranks(JobId /*job_id*/) const { return {}; }
 };
 
 class JobTable {
@@ -46,6 +48,8 @@ class JobTable {
   void add_observer(JobObserver& observer) { observers_.push_back(&observer); }
   const Job* find_job(JobId job_id) const;
   const std::map<JobId, Job>& get_jobs() const { return jobs_; }
+  // Of all observers.
+  IndexSet get_entered_ranks(JobId job_id) const;
 
   // Returns nullptr if spec.map is invalid or spec.job_id is in use. On the root, it sets
   // shared_rank_count in the job's copy of `spec`.

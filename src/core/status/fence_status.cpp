@@ -1,4 +1,4 @@
-// The part of FenceParticipant that answers the StatusCollector.
+// The part of FenceParticipant that answers the StatusCollector and the RankCollector.
 #include "core/fence/fence_participant.hpp"
 #include "wire/status_generated.h"
 
@@ -11,6 +11,19 @@ void FenceParticipant::add_status_handler() {
 
 void FenceParticipant::set_waiting_ranks(JobId job_id, const IndexSet& ranks) {
   if (JobState* state = find_job_state(job_id)) state->waiting_ranks = ranks;
+}
+
+IndexSet FenceParticipant::get_entered_ranks(JobId job_id) const {
+  const auto entry = jobs_.find(job_id);
+  if (entry == jobs_.end()) return {};
+  const JobState& state = entry->second;
+  IndexSet ranks = state.waiting_ranks;
+  for (const auto& [subject, set] : state.sets) {
+    if (!set.round) continue;
+    const IndexSet local_ranks = state.job.local_ranks & set.participants;
+    ranks |= local_ranks - set.queue.select_absent_ranks(local_ranks);
+  }
+  return ranks;
 }
 
 void FenceParticipant::report_status(uint64_t query_id) {

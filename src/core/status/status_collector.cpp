@@ -86,6 +86,7 @@ wire::TreeStatusT StatusCollector::make_status() const {
   status.suspect_nodes = ((pending_nodes_ | jobs_.get_silent_nodes()) - dead_nodes).to_wire();
   for (const auto& [job_id, job] : job_table_.get_jobs()) {
     auto& entry = status.jobs.emplace_back(make_job_status(job.spec, jobs_.get_phase_name(job_id)));
+    entry->run_id = job_id;
     entry->nodes = job.map.get_all_nodes().to_wire();
     entry->dead_ranks = job.dead_ranks.to_wire();
     for (const auto& [fence_id, fence] : fences_) {

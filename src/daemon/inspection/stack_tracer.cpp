@@ -30,7 +30,7 @@ os::ProcessOptions make_tracer_options(pid_t pid) {
   const std::string pid_text = std::to_string(pid);
   const std::array<std::vector<std::string>, 2> commands{
       {{"eu-stack", "-1", "-p", pid_text},
-       {"gdb", "-nx", "-batch", "-readnever", "-iex", "set auto-load off", "-p", pid_text, "-ex",
+       {"gdb", "-nx", "-batch", "-iex", "set auto-load off", "-p", pid_text, "-ex",
         "backtrace 256"}}};
   for (const std::vector<std::string>& command : commands) {
     try {
@@ -76,7 +76,8 @@ std::string get_function_name(const std::string& line) {
   std::string name;
   std::getline(stream, name);
   if (name.starts_with("in ")) name.erase(0, 3);
-  name.resize(std::min({name.find(" ("), name.find('@'), name.size(), kMaxNameSize}));
+  name.resize(
+      std::min({name.find(" ("), name.find(" [clone"), name.find('@'), name.size(), kMaxNameSize}));
   return name.empty() ? "??" : name;
 }
 

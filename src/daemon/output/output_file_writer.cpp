@@ -30,7 +30,7 @@ OutputFileWriter::OutputFileWriter(SpawnPool& spawn_pool, const wire::JobSpecT& 
                                    Callbacks callbacks)
     : spawn_pool_(spawn_pool),
       job_id_(spec.job_id),
-      shared_options_{},
+      shared_options_{.has_labels = spec.has_labels},
       callbacks_(std::move(callbacks)) {
   if (spec.is_unbuffered) shared_options_.max_line_bytes = 0;
 }

@@ -9,9 +9,11 @@ constexpr size_t kMaxClientCount = 256;
 
 }  // namespace
 
-StatusServer::StatusServer(asio::io_context& context, StatusSource collect_status)
+StatusServer::StatusServer(asio::io_context& context, StatusSource collect_status,
+                           std::function<RankCollector*()> get_collector)
     : context_(context),
       collect_status_(std::move(collect_status)),
+      get_collector_(std::move(get_collector)),
       listener_(context, net::generate_status_socket_name(),
                 std::bind_front(&StatusServer::serve_client, this)) {}
 
@@ -20,12 +22,30 @@ void StatusServer::serve_client(os::FileDescriptor socket) {
   const uint64_t client_id = ++last_client_id_;
   clients_.try_emplace(
       client_id, context_, std::move(socket),
-      net::FrameStream::Callbacks{.on_frame = [](const Frame&) {},
-                                  .on_closed = [this, client_id] { clients_.erase(client_id); }});
+      net::FrameStream::Callbacks{
+          .on_frame = std::bind_front(&StatusServer::handle_request, this, client_id),
+          .on_closed = [this, client_id] { clients_.erase(client_id); }});
   collect_status_([this, client_id](const wire::TreeStatusT& status) {
-    const auto client = clients_.find(client_id);
-    if (client != clients_.end()) client->second.send_frame(make_frame(status));
+    send_frame(client_id, make_frame(status));
   });
+}
+
+void StatusServer::handle_request(uint64_t client_id, const Frame& frame) {
+  const auto request = unpack_header<wire::RankStatusRequestT>(frame);
+  if (!request) return;
+  const auto send_answer = [this, client_id](const wire::RankStatusT& status) {
+    send_frame(client_id, make_frame(status));
+  };
+  if (RankCollector* collector = get_collector_()) {
+    collector->collect_ranks(*request, send_answer);
+  } else {
+    send_answer({});
+  }
+}
+
+void StatusServer::send_frame(uint64_t client_id, Frame frame) {
+  const auto client = clients_.find(client_id);
+  if (client != clients_.end()) client->second.send_frame(std::move(frame));
 }
 
 }  // namespace banyan

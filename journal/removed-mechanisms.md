@@ -26,7 +26,7 @@ Hydra 4 (101 alternating runs, on the machine described below).
 
 ## Measured and kept
 
-Each was switched off alone at run time, in a build of 4acab3a with an environment variable at the place where the
+Each was switched off alone at run time, in a build of 990f1e1 with an environment variable at the place where the
 mechanism is created. The 32-core VM was shared with compilers at idle priority and with tests, at a load average of 100 to 240,
 so the variants alternated and CPU time is given too. Medians, with ranges.
 
@@ -63,3 +63,10 @@ multi-hop routings have different constraints (`core/messaging/routes.hpp`). No 
 The `sed` patch of flatc's output is gone. FlatBuffers does not check that a vector's 8-byte elements are aligned;
 `has_aligned_vectors` now does, from the generated type tables. Specializing the verifier's member template was rejected,
 because it needs a list of types and depends on the library's release.
+
+## A cost that the earlier entries had not shown
+
+ipsec-mb did not matter to the main job, but it does to one bulk stream on a CPU with AVX-512. Between two local nodes the stream
+fell from 675 to 529 MB/s, beside TCP's 946 and 903 (medians of 13 alternating runs at a load average near 50). In profiles
+AES-GCM went from about a tenth of the daemons' time to 23%. CPUs without AVX-512 never used the library. OpenSSL has had its
+own VAES code since 3.1; that was not measured here.

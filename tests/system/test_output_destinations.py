@@ -88,3 +88,42 @@ def test_rank_files_get_the_default_acl_or_the_launchers_umask(banyan, tmp_path)
         tree.run_command("run", *options, "true", prefix=make_prefix("022")).assert_success()
     assert (tmp_path / "project/out0").stat().st_mode & 0o777 == 0o660
     assert (tmp_path / "error0").stat().st_mode & 0o777 == 0o644
+
+
+def test_detached_members_write_one_log_each(banyan, tmp_path):
+    (tmp_path / "log0").write_text("of an earlier job\n")
+    script = "printf {member}; sleep 0.1; echo; seq 100000; printf end >&2"
+    options = ["--members", 2, "-n", 8, "--label", "--output", "log{member}"]
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 4, "--ppn", 2) as tree:
+        job_ids = tree.start_detached_job(*options, "sh", "-c", script).split()
+        tree.run_command("wait", *job_ids).assert_success()
+    for member in range(2):
+        texts_by_rank = {}
+        for line in (tmp_path / f"log{member}").read_text().splitlines():
+            rank, text = line.split(": ")
+            texts_by_rank.setdefault(rank, []).append(text)
+        assert sorted(texts_by_rank) == list("0123")
+        for texts in texts_by_rank.values():
+            texts.remove("end")
+            assert texts == [str(member), *map(str, range(1, 100001))]
+
+
+def test_blocked_log_of_a_detached_job_pauses_only_its_ranks(banyan, tmp_path):
+    os.mkfifo(tmp_path / "log")
+    reader = os.open(tmp_path / "log", os.O_RDONLY | os.O_NONBLOCK)
+    os.set_blocking(reader, True)
+    script = "seq 3000000; touch finished"
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 1) as tree, open(reader, "rb") as log:
+        job_id = tree.start_detached_job("-n", 1, "--output", "log", "sh", "-c", script)
+        assert tree.run_command("run", "sh", "-c", "sleep 1; echo other").stdout == "other\n"
+        assert not (tmp_path / "finished").exists()
+        assert log.read().count(b"\n") == 3000000
+        tree.run_command("wait", job_id).assert_success()
+
+
+def test_detached_job_fails_if_its_log_cannot_be_written(banyan, tmp_path):
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 1) as tree:
+        job_id = tree.start_detached_job("--output", "/dev/full", "echo")
+        tree.run_command("wait", job_id).assert_failure(125, "No space left")
+        result = tree.run_command("run", "--detach", "--output", "/dev/stdout", "echo")
+        result.assert_failure(2, "/dev/stdout")

@@ -73,6 +73,17 @@ def test_frozen_node_hides_only_its_own_ranks(tree):
     assert (ranks[2]["host"], ranks[2]["state"]) == ("c", "unknown")
 
 
+def test_cold_job_shows_its_ranks(banyan, network):
+    options = {"prefix": network.launch_host.prefix}
+    job = banyan.start_job("--local-nodes", 2, "sh", "-c", "echo $$; exec sleep 600", **options)
+    job.wait_for_output("\n", 2)
+    status = banyan.start_command(BANYAN, "status", "--ranks", "--json", **options).wait_for_exit()
+    ranks = json.loads(status.assert_success().stdout)["trees"][0]["jobs"][0]["ranks"]
+    assert {rank["pid"] for rank in ranks} == set(map(int, job.read_stdout().split()))
+    job.process.terminate()
+    job.wait_for_exit()
+
+
 def start_tree_with_tracers(banyan, directory, *names):
     (directory / "bin").mkdir()
     for name in names:

@@ -186,7 +186,7 @@ def test_report_omits_the_traffic_of_earlier_jobs(tree):
 def test_options_that_do_not_apply_are_refused(banyan, tree):
     for options in (["--hosts", "localhost"], ["--radix", 4], ["--spare-nodes", 1]):
         tree.run_command("run", *options, "true").assert_failure(2, options[0], "banyan start")
-    tree.run_command("run", "--detach", "--output", "out", "true").assert_failure(2, "%t")
+    tree.run_command("run", "--detach", "--label", "true").assert_failure(2, "--output")
     tree.run_command("run", "--detach", "--trace", "out", "true").assert_failure(2, "--trace")
     banyan.run_job("--detach", "true").assert_failure(2, "--tree")
     assert list(tree.directory.iterdir()) == [tree.path]

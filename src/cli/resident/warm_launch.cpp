@@ -35,6 +35,17 @@ std::optional<wire::JobFinishedT> find_launch_outcome(const Frame& frame) {
   return result;
 }
 
+// Lets the nodes append to a file that the launcher would otherwise write.
+void move_to_nodes(std::string& launcher_path, std::string& node_path) {
+  if (launcher_path.empty()) return;
+  for (const char* prefix : {"/dev/std", "/dev/tty", "/dev/fd/", "/proc/"}) {
+    if (!launcher_path.starts_with(prefix)) continue;
+    throw UsageError("with --detach the nodes open the output file, so it cannot be {}",
+                     launcher_path);
+  }
+  node_path = escape_placeholders(std::exchange(launcher_path, {}));
+}
+
 }  // namespace
 
 Placement place_on_live_nodes(const wire::TreeDescriptionT& tree, const PlacementRequest& request) {
@@ -74,11 +85,13 @@ RunResult run_warm_launch(const LaunchPlan& plan, TreeClient& tree) {
 }
 
 void detach_standard_streams(JobPlan& job) {
-  if (!job.stdout_path.empty() || !job.stderr_path.empty()) {
-    throw UsageError("with --detach each rank writes its own file: --output and --error need %t");
-  }
   wire::JobSpecT& spec = job.spec;
   spec.has_input = false;
+  move_to_nodes(job.stdout_path, spec.stdout_path);
+  move_to_nodes(job.stderr_path, spec.stderr_path);
+  if (spec.stdout_path.empty() && spec.has_labels) {
+    throw UsageError("with --detach, --label needs an --output file without %t");
+  }
   if (spec.stdout_path.empty()) {
     spec.stdout_path = fmt::format("{}/banyan-{}.%t.out",
                                    escape_placeholders(spec.working_directory), spec.job_id);

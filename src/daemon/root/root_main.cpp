@@ -112,7 +112,8 @@ class RootProcess {
   }
 
   void start_status_server() {
-    status_server_.emplace(process_.context, std::bind_front(&RootProcess::collect_status, this));
+    status_server_.emplace(process_.context, std::bind_front(&RootProcess::collect_status, this),
+                           [this] { return root_ ? &root_->ranks : nullptr; });
   }
 
   void schedule_heartbeat() {

@@ -14,9 +14,8 @@ namespace banyan {
 class StatusServer {
  public:
   // get_collector returns nullptr until the tree is committed.
-  StatusServer(
-      asio::io_context& context, StatusSource collect_status,
-      std::function<RankCollector*()> get_collector = [] { return nullptr; });
+  StatusServer(asio::io_context& context, StatusSource collect_status,
+               std::function<RankCollector*()> get_collector);
 
  private:
   void serve_client(os::FileDescriptor socket);

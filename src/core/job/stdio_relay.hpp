@@ -7,6 +7,11 @@
 //   down  RankInput       numbered; the launcher repeats what has no InputConsumed
 //
 // A job without JobSpec.output_window_bytes cannot outlive its launcher's link, and keeps nothing.
+//
+// Such a job, which is that of a cold launch, is paused in another way: its root withholds the
+// acknowledgements of the output lane. That stops every job of the tree, so it cannot serve several
+// launchers. The window cannot replace it either without a cost to each cold launch: a receipt from
+// the launcher for all output, and one more round trip before the job ends.
 #pragma once
 
 #include <deque>

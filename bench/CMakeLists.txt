@@ -13,7 +13,7 @@ set_target_properties(banyan-bench PROPERTIES INSTALL_RPATH "$ORIGIN/../lib"
 install(TARGETS banyan-bench RUNTIME DESTINATION bin)
 
 add_executable(store-reads store_reads.cpp ${PROJECT_SOURCE_DIR}/src/client/scan_prefetcher.cpp)
-target_link_libraries(store-reads PRIVATE banyan_bench banyan_os)
+target_link_libraries(store-reads PRIVATE banyan_bench banyan_daemon)
 target_link_options(store-reads PRIVATE -static-libstdc++ -static-libgcc)
 
 add_subdirectory(floor)

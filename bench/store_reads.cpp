@@ -7,9 +7,9 @@
 
 #include "client/scan_prefetcher.hpp"
 #include "core/store/job_store.hpp"
+#include "daemon/node/shared_segment.hpp"
 #include "os/io/system_error.hpp"
 #include "os/memory/aligned_mapping.hpp"
-#include "os/memory/shared_segment.hpp"
 #include "read_pattern.hpp"
 #include "value_generator.hpp"
 
@@ -34,7 +34,7 @@ struct Options {
 std::shared_ptr<Segment> build_store(const Options& options) {
   const uint32_t rank_count = options.get_rank_count();
   auto segment =
-      os::make_segment_factory(SIZE_MAX)(JobStore::get_fixed_bytes(rank_count), 0, rank_count);
+      make_segment_factory(SIZE_MAX)(JobStore::get_fixed_bytes(rank_count), 0, rank_count);
   if (!segment) throw std::runtime_error("cannot create a segment");
   JobStore store(segment, rank_count, 0);
   store.expect_bytes(rank_count * JobStore::get_charged_bytes(options.value_size, 1));

@@ -40,7 +40,7 @@ function(add_schemas)
   # Otherwise the type of flatbuffers::span depends on the include order.
   target_compile_definitions(banyan_schemas INTERFACE FLATBUFFERS_USE_STD_SPAN)
   find_package(fmt REQUIRED)
-  if(NOT fmt_VERSION_MAJOR EQUAL 9) # see core/base/fmt_library.cpp
+  if(NOT fmt_VERSION_MAJOR EQUAL 9) # see wire/fmt_library.cpp
     target_compile_definitions(banyan_schemas INTERFACE FMT_HEADER_ONLY)
   endif()
 endfunction()

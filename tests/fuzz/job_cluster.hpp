@@ -6,8 +6,8 @@
 #include "core/mesh/reliable_mesh.hpp"
 #include "core/node.hpp"
 #include "core/root.hpp"
+#include "daemon/node/shared_segment.hpp"
 #include "fuzz/corrupting_transport.hpp"
-#include "os/memory/shared_segment.hpp"
 #include "support/simulated_network.hpp"
 
 namespace banyan::test {
@@ -25,7 +25,7 @@ class JobCluster : private RankHost {
     table_ = std::make_shared<NodeTable>(2, network_.add_process().get_node_entry(), entries);
     const auto get_statistics = [] { return wire::Statistics(); };
     const auto create_segment = [](size_t fixed_bytes, size_t, uint32_t) {
-      return std::make_shared<os::SharedSegment>(fixed_bytes + (size_t{1} << 20));
+      return std::make_shared<SharedSegment>(fixed_bytes + (size_t{1} << 20));
     };
     const Shutdown::Callbacks shutdown{[] {}, [] {}};
     for (NodeIndex node = 0; node < kNodeCount; ++node) {

@@ -8,6 +8,7 @@
 #include "daemon/descriptor_watch.hpp"
 #include "daemon/entry_points.hpp"
 #include "daemon/node/root_host.hpp"
+#include "daemon/node/shared_segment.hpp"
 #include "daemon/ranks/input_front_end.hpp"
 #include "daemon/ranks/mpi_front_end.hpp"
 #include "daemon/ranks/process_rank_host.hpp"
@@ -16,7 +17,6 @@
 #include "net/network.hpp"
 #include "os/io/system_error.hpp"
 #include "os/memory/memory_limit.hpp"
-#include "os/memory/shared_segment.hpp"
 #include "os/process/describe_exception.hpp"
 #include "os/process/resources.hpp"
 #include "os/process/scheduler_signals.hpp"
@@ -135,10 +135,10 @@ class Daemon {
                root_host_->start_root(*table, candidacy);
              }});
     process_.mesh->set_fenced_out_handler(&exit_with_failure);
-    const size_t store_limit_bytes = os::get_node_store_limit_bytes(*table, self);
+    const size_t store_limit_bytes = get_node_store_limit_bytes(*table, self);
     node_.emplace(
         *process_.mesh,
-        Node::Ports{.create_segment = os::make_segment_factory(store_limit_bytes),
+        Node::Ports{.create_segment = make_segment_factory(store_limit_bytes),
                     .store_limit_bytes = store_limit_bytes,
                     .get_statistics = [this] { return process_.get_statistics(node_->messenger); },
                     .wait_for_lease = [this] { lease_.wait_until_valid(process_.scheduler); },

@@ -1,4 +1,4 @@
-#include "os/memory/shared_segment.hpp"
+#include "daemon/node/shared_segment.hpp"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "os/memory/shared_segment.hpp"
+#include "daemon/node/shared_segment.hpp"
 
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -12,10 +12,10 @@
 #include "os/memory/memory_limit.hpp"
 #include "os/scheduling/scheduling.hpp"
 
-namespace banyan::os {
+namespace banyan {
 namespace {
 
-static_assert(kSegmentExtentSize == kHugePageSize);
+static_assert(kSegmentExtentSize == os::kHugePageSize);
 
 constexpr size_t kMaxDefaultLimitBytes = size_t{16} << 30;
 constexpr size_t kMaxLimitBytes = size_t{1} << 40;
@@ -44,23 +44,23 @@ size_t get_resource_limit(int resource) {
 
 }  // namespace
 
-SharedSegment::SharedSegment(size_t size, std::optional<HugePageMount::File> file,
+SharedSegment::SharedSegment(size_t size, std::optional<os::HugePageMount::File> file,
                              size_t mapped_size)
     : size_(size) {
   if (file) {
     descriptor_ = std::move(file->writable);
     read_only_descriptor_ = std::move(file->read_only);
   } else {
-    descriptor_.reset(check_result(::memfd_create("banyan-store", MFD_CLOEXEC | MFD_ALLOW_SEALING),
-                                   "memfd_create"));
+    descriptor_.reset(os::check_result(
+        ::memfd_create("banyan-store", MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd_create"));
   }
-  check_result(::ftruncate(descriptor_.get(), static_cast<off_t>(size)), "ftruncate");
-  const AlignedMapping mapping =
-      map_file_aligned(descriptor_.get(), std::min(mapped_size, size), PROT_READ | PROT_WRITE);
+  os::check_result(::ftruncate(descriptor_.get(), static_cast<off_t>(size)), "ftruncate");
+  const os::AlignedMapping mapping =
+      os::map_file_aligned(descriptor_.get(), std::min(mapped_size, size), PROT_READ | PROT_WRITE);
   if (mapping.data == nullptr) throw std::system_error(errno, std::generic_category(), "mmap");
   add_mapping(mapping, std::min(mapped_size, size));
   // A core dump would allocate every page of the sparse file.
-  check_result(::madvise(memory_.data(), memory_.size(), MADV_DONTDUMP), "madvise");
+  os::check_result(::madvise(memory_.data(), memory_.size(), MADV_DONTDUMP), "madvise");
   // Spares munmap an update of the LRU lists for each page.
   ::madvise(memory_.data(), memory_.size(), MADV_RANDOM);
   if (read_only_descriptor_) {
@@ -69,13 +69,13 @@ SharedSegment::SharedSegment(size_t size, std::optional<HugePageMount::File> fil
     return;
   }
   // F_SEAL_FUTURE_WRITE exempts the mappings that already exist.
-  check_result(::fcntl(descriptor_.get(), F_ADD_SEALS,
-                       F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_FUTURE_WRITE | F_SEAL_SEAL),
-               "F_ADD_SEALS");
+  os::check_result(::fcntl(descriptor_.get(), F_ADD_SEALS,
+                           F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_FUTURE_WRITE | F_SEAL_SEAL),
+                   "F_ADD_SEALS");
 }
 
-void SharedSegment::add_mapping(const AlignedMapping& mapping, size_t size) {
-  mappings_.emplace_back(mapping.reservation, UnmapMemory{mapping.reservation_size});
+void SharedSegment::add_mapping(const os::AlignedMapping& mapping, size_t size) {
+  mappings_.emplace_back(mapping.reservation, os::UnmapMemory{mapping.reservation_size});
   memory_ = {mapping.data, size};
 }
 
@@ -84,7 +84,7 @@ void SharedSegment::add_mapping(const AlignedMapping& mapping, size_t size) {
 bool SharedSegment::map_prefix(size_t size) {
   if (size <= memory_.size() || size > size_) return size <= size_;
   size = std::min(std::bit_ceil(size), size_);
-  const AlignedMapping mapping = map_aligned(size, [&](void* address) {
+  const os::AlignedMapping mapping = os::map_aligned(size, [&](void* address) {
     return ::mremap(memory_.data(), 0, size, MREMAP_MAYMOVE | MREMAP_FIXED, address);
   });
   if (mapping.data != nullptr) add_mapping(mapping, size);
@@ -99,12 +99,12 @@ void SharedSegment::expect_readers(uint32_t reader_count) {
 
 // A huge page that is half used still costs less than the small pages.
 void SharedSegment::expect_writes(size_t begin_offset, size_t end_offset) {
-  if (end_offset - begin_offset < kHugePageSize / 2) return;
-  map_prefix(std::min(end_offset + kHugePageSize / 2, size_));
+  if (end_offset - begin_offset < os::kHugePageSize / 2) return;
+  map_prefix(std::min(end_offset + os::kHugePageSize / 2, size_));
   const size_t extent_count =
-      std::min(end_offset + kHugePageSize / 2, memory_.size()) / kHugePageSize;
-  if (begin_offset > is_extent_allocated_.size() * kHugePageSize) {
-    first_extent_index_ = (begin_offset + kHugePageSize - 1) / kHugePageSize;
+      std::min(end_offset + os::kHugePageSize / 2, memory_.size()) / os::kHugePageSize;
+  if (begin_offset > is_extent_allocated_.size() * os::kHugePageSize) {
+    first_extent_index_ = (begin_offset + os::kHugePageSize - 1) / os::kHugePageSize;
   }
   if (extent_count > is_extent_allocated_.size()) is_extent_allocated_.resize(extent_count);
 }
@@ -112,13 +112,13 @@ void SharedSegment::expect_writes(size_t begin_offset, size_t end_offset) {
 void SharedSegment::write_bytes(size_t offset, ByteSpan bytes) {
   if (bytes.empty()) return;
   const size_t end_offset = offset + bytes.size();
-  const size_t extents_end_offset = is_extent_allocated_.size() * kHugePageSize;
-  for (size_t index = std::max(offset / kHugePageSize, first_extent_index_);
-       index * kHugePageSize < std::min(end_offset, extents_end_offset); ++index) {
+  const size_t extents_end_offset = is_extent_allocated_.size() * os::kHugePageSize;
+  for (size_t index = std::max(offset / os::kHugePageSize, first_extent_index_);
+       index * os::kHugePageSize < std::min(end_offset, extents_end_offset); ++index) {
     if (!is_extent_allocated_[index]) allocate_extent(index);
   }
   const bool is_allocated =
-      offset >= first_extent_index_ * kHugePageSize && end_offset <= extents_end_offset;
+      offset >= first_extent_index_ * os::kHugePageSize && end_offset <= extents_end_offset;
   if (!is_allocated && bytes.size() >= kMinPopulatedBytes) {
     allocate_pages(offset, bytes.size());
   }
@@ -134,7 +134,7 @@ void SharedSegment::write_bytes(size_t offset, ByteSpan bytes) {
 // still fit the fragments of free memory but need far less bookkeeping than single pages.
 void SharedSegment::allocate_pages(size_t offset, size_t size) {
   for (size_t position = offset; read_only_descriptor_ && position < offset + size;
-       position += kHugePageSize - position % kHugePageSize) {
+       position += os::kHugePageSize - position % os::kHugePageSize) {
     ::madvise(memory_.data() + position - position % get_page_size(), 1, MADV_POPULATE_WRITE);
   }
   const size_t page_offset = offset % get_page_size();
@@ -143,7 +143,7 @@ void SharedSegment::allocate_pages(size_t offset, size_t size) {
 }
 
 bool SharedSegment::preallocate_extent(size_t end_offset) {
-  const size_t end_index = std::min(end_offset / kHugePageSize, is_extent_allocated_.size());
+  const size_t end_index = std::min(end_offset / os::kHugePageSize, is_extent_allocated_.size());
   for (size_t index = first_extent_index_; index < end_index; ++index) {
     if (is_extent_allocated_[index]) continue;
     allocate_extent(index);
@@ -157,7 +157,7 @@ void SharedSegment::allocate_extent(size_t index) {
       page_size_policy_.prefers_huge_pages() && allocate_huge_pages(index);
   if (is_extent_allocated_[index]) return;
   const auto start_time = get_thread_cpu_time();
-  allocate_pages(index * kHugePageSize, kHugePageSize);
+  allocate_pages(index * os::kHugePageSize, os::kHugePageSize);
   page_size_policy_.record_small_pages(get_thread_cpu_time() - start_time);
   is_extent_allocated_[index] = true;
 }
@@ -175,35 +175,35 @@ bool SharedSegment::allocate_huge_pages(size_t first_index) {
 
 // Returns false for a memfd.
 bool SharedSegment::populate_huge_page(size_t index) {
-  uint8_t* address = memory_.data() + index * kHugePageSize;
-  return read_only_descriptor_ && ::madvise(address, kHugePageSize, MADV_HUGEPAGE) == 0 &&
-         ::madvise(address, kHugePageSize, MADV_POPULATE_WRITE) == 0;
+  uint8_t* address = memory_.data() + index * os::kHugePageSize;
+  return read_only_descriptor_ && ::madvise(address, os::kHugePageSize, MADV_HUGEPAGE) == 0 &&
+         ::madvise(address, os::kHugePageSize, MADV_POPULATE_WRITE) == 0;
 }
 
 // MADV_COLLAPSE needs one existing page per extent. Each call waits for all CPUs under a
 // system-wide lock, so with many CPUs it covers several extents, once the first has proved cheap.
 size_t SharedSegment::collapse_extents(size_t first_index) {
   if (is_extent_allocated_.size() < kMinCollapsedExtentCount) return 0;
-  uint8_t* address = memory_.data() + first_index * kHugePageSize;
+  uint8_t* address = memory_.data() + first_index * os::kHugePageSize;
   // The range of expect_writes is an estimate, so a call adds at most half of the filled size.
   const size_t max_count = std::min({max_collapse_count_, is_extent_allocated_.size() - first_index,
                                      std::max<size_t>(first_index / 2, 1)});
   size_t count = 0;
   for (; count < max_count && !is_extent_allocated_[first_index + count]; ++count) {
-    ::madvise(address + count * kHugePageSize, 1, MADV_POPULATE_WRITE);
+    ::madvise(address + count * os::kHugePageSize, 1, MADV_POPULATE_WRITE);
   }
-  if (::madvise(address, count * kHugePageSize, kCollapseAdvice) != 0) return 0;
-  max_collapse_count_ = std::clamp<size_t>(get_allowed_cpu_count() / 2, 1, kMaxCollapseCount);
+  if (::madvise(address, count * os::kHugePageSize, os::kCollapseAdvice) != 0) return 0;
+  max_collapse_count_ = std::clamp<size_t>(os::get_allowed_cpu_count() / 2, 1, kMaxCollapseCount);
   return count;
 }
 
 size_t get_node_store_limit_bytes(const NodeTable& table, NodeIndex self) {
-  return get_memory_limit_bytes() / 3 * 2 / table.count_machine_nodes(self);
+  return os::get_memory_limit_bytes() / 3 * 2 / table.count_machine_nodes(self);
 }
 
 SegmentFactory make_segment_factory(size_t node_limit_bytes) {
   const size_t default_limit_bytes = std::min(kMaxDefaultLimitBytes, node_limit_bytes);
-  const auto mount = std::make_shared<HugePageMount>();
+  const auto mount = std::make_shared<os::HugePageMount>();
   return [=](size_t fixed_bytes, size_t limit_bytes,
              uint32_t rank_count) -> std::shared_ptr<Segment> {
     limit_bytes = limit_bytes == 0 ? default_limit_bytes : std::min(limit_bytes, kMaxLimitBytes);
@@ -220,4 +220,4 @@ SegmentFactory make_segment_factory(size_t node_limit_bytes) {
   };
 }
 
-}  // namespace banyan::os
+}  // namespace banyan

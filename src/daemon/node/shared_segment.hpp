@@ -10,14 +10,14 @@
 #include "os/memory/page_size_policy.hpp"
 #include "os/memory/shared_memory.hpp"
 
-namespace banyan::os {
+namespace banyan {
 
 // A sparse file that cannot be modified through get_descriptor(): a file of a HugePageMount, or
 // else a sealed memfd.
 class SharedSegment final : public Segment {
  public:
   // Maps at most mapped_size bytes. Throws std::system_error.
-  explicit SharedSegment(size_t size, std::optional<HugePageMount::File> file = std::nullopt,
+  explicit SharedSegment(size_t size, std::optional<os::HugePageMount::File> file = std::nullopt,
                          size_t mapped_size = SIZE_MAX);
 
   size_t get_capacity() const override { return size_; }
@@ -32,7 +32,7 @@ class SharedSegment final : public Segment {
   }
 
  private:
-  void add_mapping(const AlignedMapping& mapping, size_t size);
+  void add_mapping(const os::AlignedMapping& mapping, size_t size);
   void allocate_pages(size_t offset, size_t size);
   void allocate_extent(size_t index);
   bool allocate_huge_pages(size_t first_index);
@@ -40,16 +40,16 @@ class SharedSegment final : public Segment {
   // Returns the number of extents that it has allocated.
   size_t collapse_extents(size_t first_index);
 
-  FileDescriptor descriptor_;
-  FileDescriptor read_only_descriptor_;  // none for a memfd
+  os::FileDescriptor descriptor_;
+  os::FileDescriptor read_only_descriptor_;  // none for a memfd
   size_t size_;
-  std::vector<SharedMapping> mappings_;
+  std::vector<os::SharedMapping> mappings_;
   std::span<uint8_t> memory_;  // in the last of mappings_
   // The range of expect_writes is allocated in extents of kHugePageSize, each at its first write.
   size_t first_extent_index_ = 0;
   std::vector<bool> is_extent_allocated_;
   size_t max_collapse_count_ = 1;  // extents per call of allocate_huge_pages
-  PageSizePolicy page_size_policy_;
+  os::PageSizePolicy page_size_policy_;
 };
 
 // The limit on the sum of the stores of node `self`: an equal part, among the nodes on its machine,
@@ -61,4 +61,4 @@ size_t get_node_store_limit_bytes(const NodeTable& table, NodeIndex self);
 // only as it fills.
 SegmentFactory make_segment_factory(size_t node_limit_bytes);
 
-}  // namespace banyan::os
+}  // namespace banyan

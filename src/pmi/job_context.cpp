@@ -37,10 +37,19 @@ void JobContext::add_default_variable(std::string_view name, std::string_view va
 }
 
 void JobContext::initialize_rank(Rank rank) {
+  node_.fence.disable_streaming(job_.id);  // gets read only the local segment
+  add_active_rank(rank);
+}
+
+void JobContext::initialize_fetching_rank(Rank rank) {
+  if (!continues_after_deaths()) node_.fence.skip_background(job_.id);
+  add_active_rank(rank);
+}
+
+void JobContext::add_active_rank(Rank rank) {
   active_ranks_.insert(rank);
   if (initialized_ranks_.contains(rank)) return;
   initialized_ranks_.insert(rank);
-  node_.fence.disable_streaming(job_.id);  // gets read only the local segment
   node_.job_runner.on_rank_initialized(job_.id, rank, /*receives_deaths=*/false);
   update_waiting_ranks();
   check_ended_ranks();
@@ -132,10 +141,31 @@ void JobContext::handle_outcome(Status status, const IndexSet& lost_ranks,
   } else if (status == Status::kRanksLost) {
     report_lost_ranks(lost_ranks);
   } else if (status == Status::kLimitExceeded) {
-    abort_job(EXIT_FAILURE, "the MPI library's key-value data exceeds --store-limit");
+    report_full_store();
   } else {
     abort_job(EXIT_FAILURE, "an MPI barrier has a participant outside the job");
   }
+}
+
+void JobContext::fetch_ranks(Rank reader, const IndexSet& owners,
+                             std::function<void()> on_fetched) {
+  const std::vector<Rank> ranks = owners.to_vector();
+  const auto complete_fetch = [handle = std::weak_ptr(handle_), on_fetched = std::move(on_fetched),
+                               pending_count =
+                                   std::make_shared<size_t>(ranks.size())](Status status) {
+    const auto self = handle.lock();
+    if (!self) return;
+    if (status != Status::kOk) {
+      (*self)->report_full_store();
+    } else if (--*pending_count == 0) {
+      on_fetched();
+    }
+  };
+  for (const Rank owner : ranks) node_.fence.fetch_rank(job_.id, reader, owner, complete_fetch);
+}
+
+void JobContext::report_full_store() {
+  abort_job(EXIT_FAILURE, "the MPI library's key-value data exceeds --store-limit");
 }
 
 void JobContext::send_to_node(NodeIndex node, Frame frame) {

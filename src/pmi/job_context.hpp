@@ -38,6 +38,8 @@ class JobContext {
 
   // A rank may run several MPI programs in turn, so its finalization is reported in detach_rank.
   void initialize_rank(Rank rank);
+  // For a rank that calls fetch_ranks, so that fences need not bring every value.
+  void initialize_fetching_rank(Rank rank);
   void finalize_rank(Rank rank);
   void abort_rank(Rank rank, int exit_code, std::string_view message);
   void detach_rank(Rank rank);
@@ -57,6 +59,9 @@ class JobContext {
   // MPI libraries ignore the status of their first barrier, so a failure ends the job instead. Only
   // with FailurePolicy::Continue does a later fence complete with a failure.
   void enter_fence(Rank rank, const IndexSet& participants, Continuation on_completed);
+  // Brings the records of stale ranks (StoreReader::is_stale) up to date. A full store ends the
+  // job. `on_fetched` runs like a Continuation.
+  void fetch_ranks(Rank reader, const IndexSet& owners, std::function<void()> on_fetched);
   bool continues_after_deaths() const {
     return job_.spec.failure_policy == wire::FailurePolicy::Continue;
   }
@@ -77,7 +82,9 @@ class JobContext {
     std::string message;
   };
 
+  void add_active_rank(Rank rank);
   void update_waiting_ranks();
+  void report_full_store();
   void report_abort();
   void report_lost_ranks(const IndexSet& lost_ranks);
   void handle_outcome(Status status, const IndexSet& lost_ranks, const Continuation& on_completed);

@@ -12,10 +12,6 @@ namespace banyan::pmi {
 // MPICH 4.0 overruns a buffer on a longer PMI_process_mapping.
 inline constexpr size_t kMaxProcessMappingSize = 673;
 
-// Only the PMIx clients of a small job get every rank's description and collected data, because
-// the library does work per rank of the job for both.
-inline bool is_small_job(const JobMap& map) { return map.get_rank_count() <= 256; }
-
 // MPI libraries number a job's nodes from 0 without gaps, whichever nodes of the tree it uses.
 uint32_t get_node_id(const JobMap& map, NodeIndex node);
 

@@ -163,7 +163,7 @@ def test_libraries_yield_only_if_ranks_share_a_cpu(banyan, rank_count, expected_
 # The last job is too large for the server to describe its remote ranks.
 @pytest.mark.parametrize(
     ("node_count", "node_size", "fence_data"),
-    [(2, 2, "collect"), (20, 2, "stream"), (4, 65, "collect")],
+    [(2, 2, "collect"), (40, 2, "stream"), (4, 65, "collect")],
 )
 def test_pmix_fences_and_gets(mpi, node_count, node_size, fence_data):
     options = (f"--local-nodes={node_count}", f"--ppn={node_size}", f"--fence-data={fence_data}")

@@ -5,12 +5,22 @@ import re
 
 import pytest
 from harness import BUILD_DIRECTORY
-from harness.mpi import find_helpers, make_topology_variables
+from harness.mpi import CONDA_DIRECTORY, find_helpers, make_topology_variables
 
 # libpmix leaks memory.
 CLIENT = ("env", "ASAN_OPTIONS=detect_leaks=0", BUILD_DIRECTORY / "tests/programs/pmix_services")
 TWO_BY_TWO = ("--local-nodes=2", "--ppn=2")
 MEBIBYTE = 1 << 20
+# With more than 16 nodes, a stream leaves values on their owners.
+STREAMED_JOB = ("--local-nodes=40", "--ppn=1", "--fence-data=stream")
+
+
+@pytest.fixture(params=["system", "openmpi5"])
+def client(request):
+    """CLIENT with the system's OpenPMIx or with release 5."""
+    if request.param == "system":
+        return CLIENT
+    return ("env", f"LD_LIBRARY_PATH={CONDA_DIRECTORY / request.param}/lib", *CLIENT)
 
 
 def test_get_without_a_fence_waits_for_the_key(mpi):
@@ -32,13 +42,15 @@ def test_fenced_data_is_readable_after_all_other_ranks_exit(mpi):
     assert mpi.run_job(*TWO_BY_TWO, *CLIENT, "last-client").assert_success().stdout == "number=1\n"
 
 
-def test_get_honours_its_directives(mpi):
-    result = mpi.run_job(*TWO_BY_TWO, *CLIENT, "directives").assert_success()
-    assert result.stdout == "number=1\nabsent=TIMEOUT\nnumber=2\nlate=3\n"
+@pytest.mark.parametrize("placement", [TWO_BY_TWO, ("--local-nodes=3", "--ppn=86"), STREAMED_JOB])
+def test_get_honours_its_directives(mpi, client, placement):
+    result = mpi.run_job(*placement, *client, "directives").assert_success()
+    lines = result.stdout.replace("PMIX_ERR_", "").splitlines()
+    assert lines == ["number=1", "absent=TIMEOUT", "number=2", "late=3"]
 
 
-def test_replaced_values_of_a_node_may_exceed_the_value_limit(mpi):
-    result = mpi.run_job(*TWO_BY_TWO, *CLIENT, "large", 9 * MEBIBYTE).assert_success()
+def test_replaced_values_of_a_node_may_exceed_the_value_limit(mpi, client):
+    result = mpi.run_job(*TWO_BY_TWO, *client, "large", 9 * MEBIBYTE).assert_success()
     assert result.get_sorted_lines() == [f"large={9 * MEBIBYTE} times {letter}" for letter in "ab"]
 
 
@@ -48,15 +60,15 @@ def test_data_of_a_rank_past_the_value_limit_ends_the_job(mpi):
     assert result.stdout == ""
 
 
-def test_event_reaches_nodes_whose_clients_start_later(mpi):
+def test_event_reaches_nodes_whose_clients_start_later(mpi, client):
     script = '[ $BANYAN_RANK -lt 4 ] || sleep 0.5; exec "$@" event'
-    result = mpi.run_job("--local-nodes=3", "--ppn=2", "sh", "-c", script, "sh", *CLIENT)
+    result = mpi.run_job("--local-nodes=3", "--ppn=2", "sh", "-c", script, "sh", *client)
     expected_lines = [f"{rank} from 0: hello" for rank in range(1, 6)]
     assert result.assert_success().get_sorted_lines() == expected_lines
 
 
-def test_log_entries_become_the_output_of_the_rank(mpi):
-    result = mpi.run_job(*TWO_BY_TWO, "--label", *CLIENT, "log").assert_success()
+def test_log_entries_become_the_output_of_the_rank(mpi, client):
+    result = mpi.run_job(*TWO_BY_TWO, "--label", *client, "log").assert_success()
     assert (result.stdout, result.stderr) == ("3: to stdout\n", "3: to stderr\n")
 
 

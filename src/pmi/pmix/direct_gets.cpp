@@ -13,20 +13,32 @@ constexpr std::chrono::milliseconds kRetryInterval{50};
 }  // namespace
 
 void DirectGets::start_get(const wire::pmi::GetRankDataT& request, Completion completion) {
-  const Job& job = context_.get_job();
-  const Rank owner = request.owner;
-  // The library passes on a get of a local rank only after that rank's death.
-  if (job.local_ranks.contains(owner) ||
-      (context_.continues_after_deaths() && job.dead_ranks.contains(owner))) {
+  if (context_.continues_after_deaths() && context_.get_job().dead_ranks.contains(request.owner)) {
     completion(Bytes());
     return;
   }
-  Get& get = gets_.try_emplace(owner, context_.get_scheduler()).first->second;
+  if (!request.needs_latest_data) {
+    const auto cached = cached_data_.find(request.owner);
+    if (cached != cached_data_.end() &&
+        has_packed_key(cached->second.get_span(), request.packed_key)) {
+      completion(cached->second);
+      return;
+    }
+    for (auto& [id, get] : gets_) {
+      if (get.request.owner != request.owner || get.request.packed_key != request.packed_key ||
+          get.request.timeout_s != 0 || request.timeout_s != 0) {
+        continue;
+      }
+      get.completions.push_back(std::move(completion));
+      return;
+    }
+  }
+  Get& get = gets_.try_emplace(request.request_id, context_.get_scheduler()).first->second;
   get.request = request;
-  get.completion = std::move(completion);
+  get.completions.push_back(std::move(completion));
   if (request.timeout_s != 0) {
     get.timeout_timer.start(std::chrono::seconds(request.timeout_s),
-                            [this, owner] { complete_get(owner, std::nullopt); });
+                            [this, &get] { complete_get(get, std::nullopt); });
   }
   send_request(get);
 }
@@ -36,19 +48,20 @@ void DirectGets::send_request(const Get& get) {
   context_.send_to_node(
       job.map.get_node(get.request.owner),
       make_frame(wire::pmi::RankDataRequestT{.job_id = job.id,
+                                             .request_id = get.request.request_id,
                                              .owner = get.request.owner,
                                              .waits_for_commit = get.request.waits_for_commit}));
 }
 
 void DirectGets::handle_response(const wire::pmi::RankDataResponseT& response, const Bytes& data) {
-  const auto entry = gets_.find(response.owner);
+  const auto entry = gets_.find(response.request_id);
   if (entry == gets_.end()) return;
   Get& get = entry->second;
   const TimePoint now = context_.get_scheduler().get_time();
   if (!get.first_response_time) get.first_response_time = now;
   if (response.is_final || has_packed_key(data.get_span(), get.request.packed_key) ||
       (get.request.timeout_s == 0 && now - *get.first_response_time >= kDefaultKeyTimeout)) {
-    complete_get(response.owner, data);
+    complete_get(get, cached_data_[get.request.owner] = Bytes::copy_from(data.get_span()));
   } else {
     get.retry_timer.start(kRetryInterval, [this, &get] { send_request(get); });
   }
@@ -56,19 +69,20 @@ void DirectGets::handle_response(const wire::pmi::RankDataResponseT& response, c
 
 void DirectGets::fail_gets(const IndexSet& dead_owners) {
   for (auto entry = gets_.begin(); entry != gets_.end();) {
-    const Rank owner = (entry++)->first;
-    if (dead_owners.contains(owner)) complete_get(owner, Bytes());
+    const Get& get = (entry++)->second;
+    if (dead_owners.contains(get.request.owner)) complete_get(get, Bytes());
   }
 }
 
-void DirectGets::complete_get(Rank owner, std::optional<Bytes> data) {
-  gets_.extract(owner).mapped().completion(std::move(data));
+void DirectGets::complete_get(const Get& get, const std::optional<Bytes>& data) {
+  const auto entry = gets_.extract(get.request.request_id);
+  for (const Completion& completion : entry.mapped().completions) completion(data);
 }
 
 void DirectGets::handle_request(NodeIndex reader, const wire::pmi::RankDataRequestT& request) {
   const Rank owner = request.owner;
   if (!context_.get_job().local_ranks.contains(owner)) return;
-  requests_[owner][reader] = request.waits_for_commit;
+  requests_[owner].emplace_back(reader, request);
   if (exited_ranks_.contains(owner) || !request_storage_(owner)) answer_requests(owner);
 }
 
@@ -78,14 +92,15 @@ void DirectGets::answer_requests(Rank owner) {
   const StoredValue value = StoreReader(context_.get_segment().get_memory().data(), owner)
                                 .find_value(owner, kRankDataKey);
   const bool is_final = exited_ranks_.contains(owner);
-  const Frame response = make_frame(
-      wire::pmi::RankDataResponseT{
-          .job_id = context_.get_job().id, .owner = owner, .is_final = is_final},
-      Bytes::copy_from({value.data, value.size}));
-  std::erase_if(entry->second, [&](const auto& request) {
-    const auto& [reader, waits_for_commit] = request;
-    if (waits_for_commit && value.data == nullptr && !is_final) return false;
-    context_.send_to_node(reader, response);
+  const Bytes data = Bytes::copy_from({value.data, value.size});
+  std::erase_if(entry->second, [&](const auto& item) {
+    const auto& [reader, request] = item;
+    if (request.waits_for_commit && value.data == nullptr && !is_final) return false;
+    context_.send_to_node(reader,
+                          make_frame(wire::pmi::RankDataResponseT{.job_id = request.job_id,
+                                                                  .request_id = request.request_id,
+                                                                  .is_final = is_final},
+                                     data));
     return true;
   });
   if (entry->second.empty()) requests_.erase(entry);

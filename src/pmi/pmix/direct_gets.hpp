@@ -1,6 +1,6 @@
 // Gets of PMIx data that no fence has brought, as in Open MPI's asynchronous start-up.
 //
-//   reader's daemon to owner's   RankDataRequest    at most one per owner at a time
+//   reader's daemon to owner's   RankDataRequest    shared by equal gets, and cached
 //   owner's daemon to helper     StoreRankData      the helper puts what the owner has committed
 //   owner's daemon to reader's   RankDataResponse   from the store, so also after the helper's end
 //
@@ -18,13 +18,13 @@ namespace banyan::pmi {
 class DirectGets {
  public:
   // Gets the owner's data, which may lack the key or be empty, or nullopt after the timeout.
-  using Completion = std::function<void(std::optional<Bytes>)>;
+  using Completion = std::function<void(const std::optional<Bytes>&)>;
 
   // `request_storage` sends StoreRankData, and returns false if the helper is not running.
   DirectGets(JobContext& context, std::function<bool(Rank)> request_storage)
       : context_(context), request_storage_(std::move(request_storage)) {}
 
-  // The reader's side. The library has at most one get per owner.
+  // The reader's side.
   void start_get(const wire::pmi::GetRankDataT& request, Completion completion);
   void handle_response(const wire::pmi::RankDataResponseT& response, const Bytes& data);
   void fail_gets(const IndexSet& dead_owners);
@@ -42,20 +42,23 @@ class DirectGets {
     explicit Get(Scheduler& scheduler) : timeout_timer(scheduler), retry_timer(scheduler) {}
 
     wire::pmi::GetRankDataT request;
-    Completion completion;
+    std::vector<Completion> completions;
     std::optional<TimePoint> first_response_time;
     Timer timeout_timer;
     Timer retry_timer;
   };
 
   void send_request(const Get& get);
-  void complete_get(Rank owner, std::optional<Bytes> data);
+  void complete_get(const Get& get, const std::optional<Bytes>& data);
 
   JobContext& context_;
   std::function<bool(Rank)> request_storage_;
-  std::map<Rank, Get> gets_;
-  std::map<Rank, std::map<NodeIndex, bool>> requests_;  // by owner and reader: waits_for_commit
+  std::map<uint64_t, Get> gets_;  // by request id
+  std::map<Rank, std::vector<std::pair<NodeIndex, wire::pmi::RankDataRequestT>>>
+      requests_;  // by owner
   IndexSet exited_ranks_;
+  // By owner. Keys are never removed, so data with a key that the fenced data lacks is newer.
+  std::map<Rank, Bytes> cached_data_;
 };
 
 }  // namespace banyan::pmi

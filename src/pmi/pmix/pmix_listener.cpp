@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 
 #include <array>
+#include <cstring>
 
 #include "os/io/system_error.hpp"
 
@@ -50,14 +51,17 @@ os::FileDescriptor accept_pmix_client(int listener, std::string_view job_name) {
 
 // The namespace is followed by a 4-byte rank, the library's version and the encoding. Strings end
 // with a NUL.
-std::string peek_client_encoding(int socket, std::string_view job_name) {
-  const std::string handshake = peek_handshake(socket);
-  const size_t name_offset = handshake.find(job_name);
+ClientHandshake peek_client_handshake(int socket, std::string_view job_name) {
+  const std::string text = peek_handshake(socket);
+  const size_t name_offset = text.find(job_name);
   if (name_offset == std::string::npos) return {};
-  const size_t version_end =
-      handshake.find('\0', name_offset + job_name.size() + 1 + sizeof(uint32_t));
+  uint32_t rank = 0;
+  const size_t rank_offset = name_offset + job_name.size() + 1;
+  const size_t version_end = text.find('\0', rank_offset + sizeof(rank));
   if (version_end == std::string::npos) return {};
-  return handshake.substr(version_end + 1, handshake.find('\0', version_end + 1) - version_end - 1);
+  std::memcpy(&rank, &text[rank_offset], sizeof(rank));
+  return {ntohl(rank),
+          text.substr(version_end + 1, text.find('\0', version_end + 1) - version_end - 1)};
 }
 
 }  // namespace banyan::pmi

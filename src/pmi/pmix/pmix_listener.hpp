@@ -31,7 +31,12 @@ PmixListener open_pmix_listener();
 // pending, or it was not from a client of the job. Throws std::system_error.
 os::FileDescriptor accept_pmix_client(int listener, std::string_view job_name);
 
-// The name of the buffer encoding, such as "v3", in the unread handshake of an accepted client.
-std::string peek_client_encoding(int socket, std::string_view job_name);
+struct ClientHandshake {
+  uint32_t rank = 0;
+  std::string encoding;  // of its buffers, such as "v3"; empty if the handshake is malformed
+};
+
+// `socket` is an accepted client whose handshake is unread.
+ClientHandshake peek_client_handshake(int socket, std::string_view job_name);
 
 }  // namespace banyan::pmi

@@ -210,7 +210,7 @@ void PmixServer::add_message_handlers() {
   dispatcher_.add_handler<ServerStartedT>([this](const auto&) { handle_helper_start(); });
   dispatcher_.add_handler<RankInitializedT>([this](const auto& message) {
     connected_ranks_.insert(message.rank);
-    context_.initialize_rank(message.rank);
+    context_.initialize_fetching_rank(message.rank);
   });
   dispatcher_.add_handler<RankFinalizedT>([this](const auto& message) {
     context_.finalize_rank(message.rank);
@@ -227,6 +227,10 @@ void PmixServer::add_message_handlers() {
   });
   dispatcher_.add_handler<EnterFenceT>([this](const auto& message) {
     enter_fence(message.request_id, IndexSet::from_wire(message.participants));
+  });
+  dispatcher_.add_handler<FetchRanksT>([this](const auto& message) {
+    context_.fetch_ranks(message.reader, IndexSet::from_wire(message.owners),
+                         [this, id = message.request_id] { complete_request(id, true); });
   });
   dispatcher_.add_handler<GetRankDataT>([this](const auto& message) {
     direct_gets_.start_get(message, [this, id = message.request_id](const auto& data) {

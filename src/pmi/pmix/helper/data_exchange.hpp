@@ -1,17 +1,12 @@
 // PMIx fences and gets on top of the store.
 //
-// At a fence, each local participant's committed data becomes one value in the store. In a large
-// job the fence returns no data to the library, which would unpack all of it on every node. The
-// library then asks for each remote rank that a client reads, and gets that value from the mapped
-// segment. If it lacks the client's key, the daemon asks the owner's node (DirectGets).
-//
-// The library caches what it gets. So a node on which a rank's data has changed since it was first
-// stored also stores the library's own collection, and the fence returns it on the nodes that have
-// read from there. In a small job every collecting fence does both on all nodes.
+// At a fence, each local participant's committed data becomes one value in the store. The fence
+// returns no data to the library, which would unpack all of it on every node. A get reads that
+// value from the mapped segment, after a fetch if the fence has left it on its owner. If it lacks
+// the client's key, the daemon asks the owner's node (DirectGets).
 #pragma once
 
 #include <atomic>
-#include <set>
 
 #include "core/topology/job_map.hpp"
 #include "pmi/pmix/helper/daemon_channel.hpp"
@@ -20,37 +15,33 @@
 
 namespace banyan::pmi {
 
-// Called on the library's thread.
+// Called on the library's thread. Completions may run there or on the channel's thread.
 class DataExchange {
  public:
-  // The library's continuation of a fence or get.
-  struct Callback {
-    pmix_modex_cbfunc_t function;
-    void* argument;
-  };
+  using FenceCompletion = std::function<void(pmix_status_t)>;
   struct Gathered {
-    bool has_succeeded = false;
+    pmix_status_t status = PMIX_SUCCESS;
     uint64_t fence_hash = 0;                 // equal on all nodes
     std::vector<std::string> contributions;  // by node; empty if it entered a plain fence
   };
   struct Get {
-    Rank owner = 0;
-    std::string packed_key;  // empty: any data will do
-    uint32_t timeout_s = 0;  // 0: none was given
+    Rank reader = 0;
+    Rank owner = 0;             // a rank of another node
+    std::string packed_key;     // empty: any data will do
+    uint32_t timeout_s = 0;     // 0: none was given
+    bool is_immediate = false;  // only what fences have brought
     bool needs_latest_data = false;
-    Callback callback;
+    std::function<void(pmix_status_t, ByteSpan data)> completion;
   };
 
   DataExchange(DaemonChannel& channel, int store_descriptor, std::string job_name, JobMap map,
                NodeIndex node);
 
-  // `collected_data` is empty unless the clients asked for PMIX_COLLECT_DATA.
-  void start_fence(const IndexSet& participants, Bytes collected_data, Callback callback);
-  // A fence that also gathers one contribution per node. `on_gathered` runs on the channel's
-  // thread.
+  void start_fence(const IndexSet& participants, FenceCompletion completion);
+  // A fence that also gathers one contribution per node.
   void start_allgather(const IndexSet& participants, std::string_view contribution,
                        std::function<void(const Gathered&)> on_gathered);
-  // These two may also be called on the channel's thread.
+  // Any thread may call these two.
   void start_get(Get get);
   // Puts what `rank` has committed, once it has committed anything.
   void store_rank_data(Rank rank);
@@ -61,27 +52,15 @@ class DataExchange {
     Rank rank = 0;
     std::atomic<bool> is_requested = false;  // the library answers only after the first commit
     std::optional<std::string> stored_data;
-    bool has_changed = false;  // after it was first stored
-  };
-  struct Fence {
-    IndexSet participants;
-    Bytes collected_data;
-    std::string key;  // equal on all nodes, and unique to this fence
-    std::function<void(const Fence&, bool has_succeeded)> on_completed;
   };
 
-  std::string allocate_fence_key(const IndexSet& participants);
-  // Enters the fence once the local participants' committed data is stored.
-  void prepare_fence(Fence fence);
   void put_rank_data(LocalRank& local, std::string_view data);
-  // Splits `value`, which may exceed kMaxValueSize.
-  void put_node_value(const IndexSet& participants, const std::string& key, std::string_view value);
-  void enter_fence(const std::shared_ptr<const Fence>& fence);
-  // These run on the channel's thread.
-  void finish_direct_get(const Get& get, const uint8_t* fenced_data, bool has_succeeded,
-                         const Bytes& data);
-  std::string collect_updates(const Fence& fence);
-  std::string find_node_value(const Fence& fence, NodeIndex node, std::string_view key);
+  void enter_fence(const IndexSet& participants, FenceCompletion completion);
+  void start_direct_get(Get get, const uint8_t* fenced_data);
+  void fetch_ranks(Rank reader, const IndexSet& owners, std::function<void()> on_fetched);
+  // A node's contribution to an allgather is stored under this rank.
+  Rank find_leader(const IndexSet& participants, NodeIndex node) const;
+  std::string read_contribution(Rank leader, std::string_view key);
   ByteSpan find_value(Rank owner, std::string_view key);
 
   DaemonChannel& channel_;
@@ -92,12 +71,7 @@ class DataExchange {
   IndexSet local_rank_set_;
   std::map<Rank, LocalRank> local_ranks_;
   std::map<IndexSet, uint64_t> fence_counts_;
-
-  // Guards the rest. It is held while data is passed to the library, so that no get stores an
-  // older value there than a fence has returned.
-  std::mutex mutex_;
-  std::set<NodeIndex> cached_nodes_;
-  bool has_completed_fence_ = false;
+  std::atomic<bool> has_completed_fence_ = false;
 };
 
 }  // namespace banyan::pmi

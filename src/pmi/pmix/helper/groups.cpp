@@ -4,9 +4,8 @@ namespace banyan::pmi {
 namespace {
 
 void finish_operation(GroupOperation& operation, const DataExchange::Gathered& gathered) {
-  if (!gathered.has_succeeded) {
-    operation.callback(PMIX_ERR_PROC_TERM_WO_SYNC, nullptr, 0, operation.argument, nullptr,
-                       nullptr);
+  if (gathered.status != PMIX_SUCCESS) {
+    operation.callback(gathered.status, nullptr, 0, operation.argument, nullptr, nullptr);
     return;
   }
   const std::string prefix = operation.group_name + '\0';

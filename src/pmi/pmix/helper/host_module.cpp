@@ -55,17 +55,25 @@ bool has_lost_participant(std::span<const pmix_info_t> directives) {
   return status != nullptr && status->data.status != PMIX_SUCCESS;
 }
 
-pmix_status_t handle_fence(const pmix_proc_t* processes, size_t process_count,
-                           const pmix_info_t* info, size_t info_count, char* data, size_t data_size,
-                           pmix_modex_cbfunc_t callback, void* argument) {
-  Bytes collected_data(std::shared_ptr<char>(data, &std::free), as_byte_span({data, data_size}));
-  if (has_lost_participant({info, info_count})) {
-    callback(PMIX_ERR_PROC_TERM_WO_SYNC, nullptr, 0, argument, nullptr, nullptr);
-    return PMIX_SUCCESS;
+void start_fence(std::span<const pmix_proc_t> processes, std::span<const pmix_info_t> directives,
+                 DataExchange::FenceCompletion completion) {
+  const auto participants = convert_to_ranks(processes);
+  if (!participants || has_lost_participant(directives)) {
+    completion(participants ? PMIX_ERR_PROC_TERM_WO_SYNC : PMIX_ERR_BAD_PARAM);
+  } else {
+    get_server().exchange.start_fence(*participants, std::move(completion));
   }
-  const auto participants = convert_to_ranks({processes, process_count});
-  if (!participants) return PMIX_ERR_BAD_PARAM;
-  get_server().exchange.start_fence(*participants, std::move(collected_data), {callback, argument});
+}
+
+pmix_status_t handle_fence(const pmix_proc_t* processes, size_t process_count,
+                           const pmix_info_t* info, size_t info_count, char* collected_data,
+                           size_t /*collected_size*/, pmix_modex_cbfunc_t callback,
+                           void* argument) {
+  std::free(collected_data);
+  start_fence({processes, process_count}, {info, info_count},
+              [callback, argument](pmix_status_t status) {
+                callback(status, nullptr, 0, argument, nullptr, nullptr);
+              });
   return PMIX_SUCCESS;
 }
 
@@ -73,15 +81,8 @@ pmix_status_t handle_fence(const pmix_proc_t* processes, size_t process_count,
 pmix_status_t handle_connect(const pmix_proc_t* processes, size_t process_count,
                              const pmix_info_t* info, size_t info_count, pmix_op_cbfunc_t callback,
                              void* argument) {
-  const auto participants = convert_to_ranks({processes, process_count});
-  if (!participants || has_lost_participant({info, info_count})) {
-    callback(participants ? PMIX_ERR_PROC_TERM_WO_SYNC : PMIX_ERR_BAD_PARAM, argument);
-    return PMIX_SUCCESS;
-  }
-  get_server().exchange.start_allgather(
-      *participants, {}, [callback, argument](const auto& gathered) {
-        callback(gathered.has_succeeded ? PMIX_SUCCESS : PMIX_ERR_PROC_TERM_WO_SYNC, argument);
-      });
+  start_fence({processes, process_count}, {info, info_count},
+              [callback, argument](pmix_status_t status) { callback(status, argument); });
   return PMIX_SUCCESS;
 }
 
@@ -102,25 +103,6 @@ pmix_status_t handle_group(pmix_group_operation_t operation, char* group_name,
     start_group_operation(get_server().exchange, *participants, {info, info_count},
                           {group_name, {members, members + member_count}, callback, argument});
   }
-  return PMIX_SUCCESS;
-}
-
-pmix_status_t handle_get(const pmix_proc_t* owner, const pmix_info_t* info, size_t info_count,
-                         pmix_modex_cbfunc_t callback, void* argument) {
-  if (owner->rank == PMIX_RANK_WILDCARD || !convert_to_ranks({owner, 1})) return PMIX_ERR_NOT_FOUND;
-  DataExchange::Get get{.owner = owner->rank, .callback = {callback, argument}};
-  for (const pmix_info_t& directive : std::span(info, info_count)) {
-    const std::string_view name = directive.key;
-    if (name == PMIX_REQUIRED_KEY) {
-      get.packed_key =
-          pack_values(static_cast<const void*>(&directive.value.data.string), 1, PMIX_STRING);
-    } else if (name == PMIX_TIMEOUT) {
-      get.timeout_s = directive.value.data.uint32;
-    } else if (name == PMIX_GET_REFRESH_CACHE) {
-      get.needs_latest_data = directive.value.type != PMIX_BOOL || directive.value.data.flag;
-    }
-  }
-  get_server().exchange.start_get(std::move(get));
   return PMIX_SUCCESS;
 }
 
@@ -168,7 +150,6 @@ pmix_server_module_t make_host_module(bool supports_groups) {
           .client_finalized = &handle_finalization,
           .abort = &handle_abort,
           .fence_nb = &handle_fence,
-          .direct_modex = &handle_get,
           .publish = &reject_publication,
           .spawn = &reject_spawn,
           .connect = &handle_connect,

@@ -19,6 +19,8 @@ namespace {
 
 using wire::pmi::StartServerT;
 
+constexpr uint32_t kMaxFullyDescribedRankCount = 256;
+
 // PMIx identifies a node by its name, so further nodes on one host get their id as a suffix.
 std::vector<std::string> list_node_names(const StartServerT& job, const JobMap& map) {
   std::vector<std::string> names(map.get_all_nodes().size());
@@ -57,7 +59,7 @@ class JobDescription {
     }
     describe_job();
     describe_node(job.node, host_name);
-    if (is_small_job(map)) {
+    if (map.get_rank_count() <= kMaxFullyDescribedRankCount) {
       describe_other_nodes(host_name);
     } else {
       describe_last_rank();

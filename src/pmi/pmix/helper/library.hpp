@@ -6,6 +6,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <stdexcept>
 #include <string>
@@ -57,6 +58,50 @@ inline std::string pack_values(const void* values, size_t count, pmix_data_type_
   check_status(status, "PMIx_Data_pack");
   return {buffer.base_ptr, buffer.bytes_used};
 }
+
+// Decodes what pack_values encodes.
+class Unpacker {
+ public:
+  // `bytes` must outlive the unpacker.
+  explicit Unpacker(std::string_view bytes) {
+    buffer_.base_ptr = buffer_.unpack_ptr = const_cast<char*>(bytes.data());
+    buffer_.pack_ptr = buffer_.base_ptr + bytes.size();
+    buffer_.bytes_allocated = buffer_.bytes_used = bytes.size();
+  }
+  Unpacker(const Unpacker&) = delete;
+  Unpacker& operator=(const Unpacker&) = delete;
+  ~Unpacker() { PMIx_Data_array_destruct(&info_); }
+
+  template <typename Value>
+  bool unpack_value(Value& value, pmix_data_type_t type) {
+    return unpack_values(static_cast<void*>(&value), 1, type);
+  }
+
+  std::optional<std::string> unpack_string() {
+    char* text = nullptr;
+    if (!unpack_value(text, PMIX_STRING) || text == nullptr) return std::nullopt;
+    const std::unique_ptr<char, void (*)(void*)> owner(text, &std::free);
+    return text;
+  }
+
+  // Call it once. The unpacker owns the result.
+  std::optional<std::span<const pmix_info_t>> unpack_info(size_t count) {
+    if (count == 0) return std::span<const pmix_info_t>();
+    if (count > buffer_.bytes_used) return std::nullopt;
+    info_ = {PMIX_INFO, count, std::calloc(count, sizeof(pmix_info_t))};
+    if (!unpack_values(info_.array, count, PMIX_INFO)) return std::nullopt;
+    return std::span(static_cast<const pmix_info_t*>(info_.array), count);
+  }
+
+ private:
+  bool unpack_values(void* values, size_t count, pmix_data_type_t type) {
+    auto capacity = static_cast<int32_t>(count);
+    return PMIx_Data_unpack(nullptr, &buffer_, values, &capacity, type) == PMIX_SUCCESS;
+  }
+
+  pmix_data_buffer_t buffer_{};
+  pmix_data_array_t info_{};
+};
 
 // Builds an array of pmix_info_t. Values are copied.
 class InfoList {

@@ -3,15 +3,14 @@
 #include <fcntl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
-#include <algorithm>
 #include <atomic>
 #include <condition_variable>
-#include <set>
-#include <thread>
 
 #include "os/io/io.hpp"
 #include "os/io/system_error.hpp"
+#include "pmi/pmix/helper/remote_gets.hpp"
 #include "pmi/pmix/pmix_listener.hpp"
 
 namespace banyan::pmi {
@@ -25,23 +24,6 @@ std::mutex mutex;
 std::condition_variable job_registered;
 std::string registered_job_name;
 bool is_first_client_accepted = false;
-std::mutex client_mutex;
-std::set<int> client_descriptors;
-
-bool has_unread_client_data() {
-  const std::lock_guard lock(client_mutex);
-  return std::ranges::any_of(client_descriptors, [](int descriptor) {
-    char byte = 0;
-    return ::recv(descriptor, &byte, 1, MSG_PEEK | MSG_DONTWAIT) > 0;
-  });
-}
-
-// The library shuts down a client's socket before it closes the descriptor.
-int shut_down_socket(int socket, int direction) {
-  const std::lock_guard lock(client_mutex);
-  client_descriptors.erase(socket);
-  return static_cast<int>(::syscall(SYS_shutdown, socket, direction));
-}
 
 int bind_socket(int socket, const sockaddr* address, socklen_t address_size) {
   if (address->sa_family != AF_INET || library_listener >= 0) {
@@ -70,8 +52,8 @@ int accept_connection(int listener, sockaddr* address, socklen_t* address_size) 
     os::FileDescriptor client = accept_client();
     if (!client) return os::create_socket_pair().first.release();
     if (address != nullptr) ::getpeername(client.get(), address, address_size);
-    const std::lock_guard lock(client_mutex);
-    client_descriptors.insert(client.get());
+    add_client_connection(client.get(), peek_client_handshake(client.get(), registered_job_name),
+                          &handle_remote_get);
     return client.release();
   } catch (const std::system_error& error) {
     std::fprintf(stderr, "%s\n", error.what());
@@ -99,10 +81,6 @@ void start_accepting_clients(const std::string& job_name) {
   job_registered.notify_all();
 }
 
-void wait_until_clients_are_read() {
-  while (has_unread_client_data()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
-}
-
 }  // namespace banyan::pmi
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): libc's names are reserved
@@ -112,9 +90,5 @@ extern "C" int bind(int socket, const sockaddr* address, socklen_t address_size)
 
 extern "C" int accept(int listener, sockaddr* address, socklen_t* address_size) {
   return banyan::pmi::accept_connection(listener, address, address_size);
-}
-
-extern "C" int shutdown(int socket, int direction) noexcept {
-  return banyan::pmi::shut_down_socket(socket, direction);
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -6,6 +6,7 @@
 #include "os/io/io.hpp"
 #include "os/io/system_error.hpp"
 #include "os/process/resources.hpp"
+#include "pmi/pmix/helper/client_connection.hpp"
 #include "pmi/pmix/helper/host_module.hpp"
 #include "pmi/pmix/helper/job_registration.hpp"
 #include "pmi/pmix/helper/listener_adoption.hpp"
@@ -27,10 +28,11 @@ void set_library_parameters(const Server& server) {
   set_parameter("PMIX_MCA_gds", "hash");
   set_parameter("PMIX_MCA_psec", "native");
   set_parameter("PMIX_MCA_plog", "^stdfd");  // it would write to this process's stdout and stderr
-  // The library packs the response to a get of a remote rank in its own preferred encoding,
-  // whatever the client's is. So that must be the same, as for the PMIx 3.2 in Open MPI 4.1.
-  const std::string encoding =
-      peek_client_encoding(kHelperFirstClientDescriptor, server.job.job_name);
+  // These plugins load ICU and X11, and add nothing to the topology that a rank uses.
+  set_parameter("HWLOC_PLUGINS_BLACKLIST", "hwloc_xml_libxml,hwloc_gl");
+  // Data and responses are packed in the library's preferred encoding. That must be the clients',
+  // which is older for the PMIx 3.2 in Open MPI 4.1.
+  const std::string& encoding = server.encoding;
   if (server.map.get_all_nodes().size() > 1 &&
       (encoding == "v21" || encoding == "v3" || encoding == "v4")) {
     set_parameter("PMIX_MCA_bfrops", encoding);

@@ -10,12 +10,12 @@ namespace {
 constexpr size_t kMaxLogSize = size_t{1} << 20;
 
 void notify_clients(pmix_status_t code, Rank source, pmix_data_range_t range,
-                    const pmix_data_array_t& info) {
+                    std::span<const pmix_info_t> info) {
   const pmix_proc_t process = make_process_name(get_server().job.job_name, source);
-  check_status(PMIx_Notify_event(
-                   code, &process, range, static_cast<pmix_info_t*>(info.array), info.size,
-                   [](pmix_status_t, void*) {}, nullptr),
-               "PMIx_Notify_event");
+  check_status(
+      PMIx_Notify_event(
+          code, &process, range, info.data(), info.size(), [](pmix_status_t, void*) {}, nullptr),
+      "PMIx_Notify_event");
 }
 
 }  // namespace
@@ -45,19 +45,9 @@ pmix_status_t forward_event(pmix_status_t code, const pmix_proc_t* source, pmix_
 }
 
 void deliver_event(const wire::pmi::RankEventT& event, const Bytes& packed_info) {
-  std::string bytes(as_string_view(packed_info.get_span()));
-  pmix_data_buffer_t buffer{.base_ptr = bytes.data(),
-                            .pack_ptr = bytes.data() + bytes.size(),
-                            .unpack_ptr = bytes.data(),
-                            .bytes_allocated = bytes.size(),
-                            .bytes_used = bytes.size()};
-  pmix_data_array_t info{PMIX_INFO, event.info_count,
-                         std::calloc(event.info_count, sizeof(pmix_info_t))};
-  auto count = static_cast<int32_t>(event.info_count);
-  check_status(PMIx_Data_unpack(nullptr, &buffer, info.array, &count, PMIX_INFO),
-               "PMIx_Data_unpack");
-  notify_clients(event.code, event.source, event.range, info);
-  PMIx_Data_array_destruct(&info);
+  Unpacker unpacker(as_string_view(packed_info.get_span()));
+  notify_clients(event.code, event.source, event.range,
+                 unpacker.unpack_info(event.info_count).value());
 }
 
 void report_lost_ranks(const IndexSet& ranks) {
@@ -71,7 +61,9 @@ void report_lost_ranks(const IndexSet& ranks) {
     InfoList info;
     info.add_process(PMIX_EVENT_AFFECTED_PROC, process);
     info.add_flag(PMIX_EVENT_NON_DEFAULT, true);
-    notify_clients(PMIX_ERR_PROC_TERM_WO_SYNC, rank, PMIX_RANGE_LOCAL, info.build_array());
+    const pmix_data_array_t& array = info.build_array();
+    notify_clients(PMIX_ERR_PROC_TERM_WO_SYNC, rank, PMIX_RANGE_LOCAL,
+                   {static_cast<const pmix_info_t*>(array.array), array.size});
   }
 }
 

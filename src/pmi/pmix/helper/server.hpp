@@ -13,6 +13,7 @@ struct Server {
   wire::pmi::StartServerT job;
   JobMap map;
   DataExchange exchange;
+  std::string encoding;  // of the first client, and so of the data that this node stores
 };
 
 // The library's module functions have no context parameter. The first call reads StartServer.

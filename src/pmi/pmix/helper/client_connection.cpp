@@ -1,0 +1,179 @@
+#include "pmi/pmix/helper/client_connection.hpp"
+
+#include <dlfcn.h>
+#include <netinet/in.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+#include <map>
+#include <mutex>
+#include <thread>
+
+namespace banyan::pmi {
+namespace {
+
+// In network byte order.
+struct MessageHeader {
+  uint32_t peer_index = 0;
+  uint32_t tag = 0;
+  uint32_t payload_size = 0;
+  uint32_t padding = 0;
+};
+
+// The library reads a larger request, such as a commit, without a copy.
+constexpr size_t kMaxInspectedPayloadSize = 4096;
+
+struct ConnectionTable {
+  std::mutex mutex;
+  std::map<int, std::shared_ptr<ClientConnection>> connections;  // by descriptor
+};
+
+// Other libraries may call read before this executable's initializers run.
+ConnectionTable& get_table() {
+  static ConnectionTable table;
+  return table;
+}
+
+std::shared_ptr<ClientConnection> find_connection(int descriptor) {
+  ConnectionTable& table = get_table();
+  const std::lock_guard lock(table.mutex);
+  const auto entry = table.connections.find(descriptor);
+  return entry == table.connections.end() ? nullptr : entry->second;
+}
+
+// The library shuts down a client's socket before it closes the descriptor.
+int shut_down_socket(int socket, int direction) {
+  ConnectionTable& table = get_table();
+  const std::lock_guard lock(table.mutex);
+  if (const auto entry = table.connections.extract(socket)) entry.mapped()->handle_shutdown();
+  return static_cast<int>(::syscall(SYS_shutdown, socket, direction));
+}
+
+bool has_unread_client_data() {
+  ConnectionTable& table = get_table();
+  const std::lock_guard lock(table.mutex);
+  return std::ranges::any_of(table.connections, [](const auto& entry) {
+    char byte = 0;
+    return ::recv(entry.first, &byte, 1, MSG_PEEK | MSG_DONTWAIT) > 0;
+  });
+}
+
+template <typename Function>
+Function* find_next_definition(const char* name) {
+  return reinterpret_cast<Function*>(::dlsym(RTLD_NEXT, name));
+}
+
+}  // namespace
+
+ssize_t ClientConnection::fill_request(size_t size) {
+  while (request_.size() < size) {
+    const size_t old_size = request_.size();
+    request_.resize(size);
+    const ssize_t result = ::recv(socket_, &request_[old_size], size - old_size, 0);
+    request_.resize(old_size + std::max<ssize_t>(result, 0));
+    if (result <= 0) return result;
+  }
+  return 1;
+}
+
+// The library reads a request's header and payload without waiting in between, so no byte stays
+// behind in request_.
+ssize_t ClientConnection::read_bytes(std::span<char> buffer) {
+  if (library_bytes_ == 0) {
+    MessageHeader header;
+    if (const ssize_t result = fill_request(sizeof(header)); result <= 0) return result;
+    std::memcpy(&header, request_.data(), sizeof(header));
+    const size_t payload_size = ntohl(header.payload_size);
+    if (payload_size <= kMaxInspectedPayloadSize) {
+      if (const ssize_t result = fill_request(sizeof(header) + payload_size); result <= 0)
+        return result;
+      if (handler_(*this, ntohl(header.tag), std::string_view(request_).substr(sizeof(header)))) {
+        request_.clear();
+        errno = EAGAIN;
+        return -1;
+      }
+    }
+    library_bytes_ = sizeof(header) + payload_size;
+  }
+  const size_t size = std::min(buffer.size(), library_bytes_);
+  const ssize_t result = request_.empty()
+                             ? ::recv(socket_, buffer.data(), size, 0)
+                             : static_cast<ssize_t>(request_.copy(buffer.data(), size));
+  if (result <= 0) return result;
+  request_.erase(0, result);
+  library_bytes_ -= result;
+  return result;
+}
+
+// The library passes the whole rest of one message.
+ssize_t ClientConnection::write_bytes(std::span<const iovec> parts) {
+  const msghdr message{.msg_iov = const_cast<iovec*>(parts.data()), .msg_iovlen = parts.size()};
+  const ssize_t result = ::sendmsg(socket_, &message, MSG_NOSIGNAL);
+  if (result <= 0) return result;
+  size_t size = 0;
+  for (const iovec& part : parts) size += part.iov_len;
+  is_library_writing_ = std::cmp_less(result, size);
+  flush_responses();
+  return result;
+}
+
+void ClientConnection::send_response(uint32_t tag, std::string_view payload) {
+  const MessageHeader header{.tag = htonl(tag), .payload_size = htonl(payload.size())};
+  responses_.append(reinterpret_cast<const char*>(&header), sizeof(header)).append(payload);
+  flush_responses();
+}
+
+// A client's own thread always reads. The library notices an error at its next read.
+void ClientConnection::flush_responses() {
+  if (is_library_writing_) return;
+  const std::string responses = std::exchange(responses_, {});
+  for (std::string_view rest = responses; !rest.empty() && socket_ >= 0;) {
+    const ssize_t result = ::send(socket_, rest.data(), rest.size(), MSG_NOSIGNAL);
+    if (result >= 0) {
+      rest.remove_prefix(result);
+    } else if (errno == EAGAIN || errno == EINTR) {
+      pollfd descriptor{.fd = socket_, .events = POLLOUT};
+      ::poll(&descriptor, 1, -1);
+    } else {
+      return;
+    }
+  }
+}
+
+void add_client_connection(int socket, ClientHandshake handshake,
+                           ClientConnection::RequestHandler handler) {
+  ConnectionTable& table = get_table();
+  const std::lock_guard lock(table.mutex);
+  table.connections[socket] =
+      std::make_shared<ClientConnection>(socket, std::move(handshake), handler);
+}
+
+void wait_until_clients_are_read() {
+  while (has_unread_client_data()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+}
+
+}  // namespace banyan::pmi
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): libc's names are reserved
+extern "C" ssize_t read(int descriptor, void* buffer, size_t size) {
+  static auto* const next_read = banyan::pmi::find_next_definition<decltype(read)>("read");
+  const auto connection = banyan::pmi::find_connection(descriptor);
+  return connection ? connection->read_bytes({static_cast<char*>(buffer), size})
+                    : next_read(descriptor, buffer, size);
+}
+
+extern "C" ssize_t writev(int descriptor, const iovec* parts, int part_count) {
+  static auto* const next_writev = banyan::pmi::find_next_definition<decltype(writev)>("writev");
+  const auto connection = banyan::pmi::find_connection(descriptor);
+  return connection ? connection->write_bytes({parts, static_cast<size_t>(part_count)})
+                    : next_writev(descriptor, parts, part_count);
+}
+
+extern "C" int shutdown(int socket, int direction) noexcept {
+  return banyan::pmi::shut_down_socket(socket, direction);
+}
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -1,0 +1,58 @@
+// Lets us answer some requests of a client in place of the OpenPMIx library. It has no hook for
+// that, so this executable defines read, writev and shutdown, and the dynamic loader resolves the
+// library's calls to them.
+//
+// After the handshake, a message is a 16-byte header, with a tag and the payload's size, and a
+// payload. A response repeats the tag. Releases since 2.1 interoperate, so this cannot change.
+#pragma once
+
+#include <sys/uio.h>
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "pmi/pmix/pmix_listener.hpp"
+
+namespace banyan::pmi {
+
+// Used only on the library's thread.
+class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
+ public:
+  // Returns false to leave the request to the library.
+  using RequestHandler = bool (*)(ClientConnection&, uint32_t tag, std::string_view payload);
+
+  ClientConnection(int socket, ClientHandshake handshake, RequestHandler handler)
+      : socket_(socket), handshake_(std::move(handshake)), handler_(handler) {}
+
+  const ClientHandshake& get_handshake() const { return handshake_; }
+  // Blocks while the socket is full. Does nothing once the connection is closed.
+  void send_response(uint32_t tag, std::string_view payload);
+
+  // The library's calls.
+  ssize_t read_bytes(std::span<char> buffer);
+  ssize_t write_bytes(std::span<const iovec> parts);
+  void handle_shutdown() { socket_ = -1; }
+
+ private:
+  // Returns 1 if request_ has `size` bytes, and otherwise the result of recv.
+  ssize_t fill_request(size_t size);
+  void flush_responses();
+
+  int socket_;
+  ClientHandshake handshake_;
+  RequestHandler handler_;
+  std::string request_;              // the received start of the current request
+  size_t library_bytes_ = 0;         // the unread rest of a request that the library handles
+  bool is_library_writing_ = false;  // it has written a part of a message
+  std::string responses_;            // they wait for the rest of that message
+};
+
+// Any thread may call these two. `socket` belongs to the library, and its handshake is unread.
+void add_client_connection(int socket, ClientHandshake handshake,
+                           ClientConnection::RequestHandler handler);
+// Blocks until the library has read what its clients have written so far.
+void wait_until_clients_are_read();
+
+}  // namespace banyan::pmi

@@ -83,8 +83,9 @@ void HugePageMount::open_directories(bool has_own_namespace) {
   FileDescriptor mount = mount_tmpfs();
   if (!mount) return;
   // Before Linux 6.15 only an attached mount can be cloned.
-  if (has_own_namespace)
+  if (has_own_namespace) {
     call_mount_api(SYS_move_mount, mount.get(), "", AT_FDCWD, "/proc", MOVE_MOUNT_F_EMPTY_PATH);
+  }
   read_only_directory_ = clone_read_only(mount.get());
   if (read_only_directory_) writable_directory_ = std::move(mount);
 }

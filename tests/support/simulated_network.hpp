@@ -7,9 +7,11 @@
 
 #include <array>
 #include <deque>
+#include <map>
 #include <memory>
 #include <random>
 #include <set>
+#include <unordered_map>
 #include <vector>
 
 #include "core/base/index_set.hpp"

@@ -11,9 +11,19 @@ IndexSet IndexSet::from_indexes(std::initializer_list<uint32_t> indexes) {
 }
 
 IndexSet IndexSet::from_ranges(std::vector<IndexRange> ranges) {
-  std::ranges::sort(ranges);
+  if (!std::ranges::is_sorted(ranges)) std::ranges::sort(ranges);
+  size_t count = 0;
+  for (const IndexRange range : ranges) {
+    if (range.first >= range.end) continue;
+    if (count > 0 && range.first <= ranges[count - 1].end) {
+      ranges[count - 1].end = std::max(ranges[count - 1].end, range.end);
+    } else {
+      ranges[count++] = range;
+    }
+  }
+  ranges.resize(count);
   IndexSet set;
-  for (const IndexRange range : ranges) set.insert(range);
+  set.ranges_ = std::move(ranges);
   return set;
 }
 
@@ -87,19 +97,24 @@ void IndexSet::insert(IndexRange range) {
 }
 
 IndexSet IndexSet::operator|(const IndexSet& other) const {
-  std::vector<IndexRange> ranges = ranges_;
-  ranges.insert(ranges.end(), other.ranges_.begin(), other.ranges_.end());
+  std::vector<IndexRange> ranges(ranges_.size() + other.ranges_.size());
+  std::ranges::merge(ranges_, other.ranges_, ranges.begin());
   return from_ranges(std::move(ranges));
 }
 
 IndexSet IndexSet::operator-(const IndexSet& other) const {
   IndexSet difference;
-  for (const IndexRange range : ranges_) {
-    for (uint32_t first = other.find_next_absent(range.first); first < range.end;) {
-      const uint32_t end = std::min(range.end, other.find_next(first).value_or(range.end));
-      difference.ranges_.push_back({first, end});
-      first = other.find_next_absent(end);
+  auto hole = other.ranges_.begin();
+  for (IndexRange range : ranges_) {
+    if (hole != other.ranges_.end() && hole->end <= range.first) {
+      hole = other.find_range(range.first);
     }
+    for (; hole != other.ranges_.end() && hole->first < range.end; ++hole) {
+      if (range.first < hole->first) difference.ranges_.push_back({range.first, hole->first});
+      range.first = hole->end;
+      if (hole->end >= range.end) break;
+    }
+    if (range.first < range.end) difference.ranges_.push_back(range);
   }
   return difference;
 }

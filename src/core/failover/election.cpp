@@ -26,7 +26,8 @@ bool Election::count_votes(const Bytes& accepted_heartbeat) {
     return true;
   }
   const auto frame = decode_frame(accepted_heartbeat);
-  auto heartbeat = frame ? Heartbeat::from_frame(*frame, context_.get_node_count()) : std::nullopt;
+  auto heartbeat =
+      frame ? Heartbeat::from_frame(*frame, {0, context_.get_node_count()}) : std::nullopt;
   if (heartbeat && heartbeat->get_position() > newest_heartbeat_.get_position()) {
     newest_heartbeat_ = std::move(*heartbeat);
   }
@@ -46,7 +47,8 @@ bool Election::adopt_state(const IndexSet& voters) {
   state_ = std::move(newest_heartbeat_);
   state_.phase = Phase::kElected;
   state_.committed_sequence = 0;
-  state_.proposed_dead_nodes = state_.proposed_dead_nodes - view.dead_nodes;
+  state_.proposed_dead_nodes =
+      (state_.proposed_dead_nodes & context_.get_live_nodes()) - view.dead_nodes;
   state_.view = view;
   state_.deferrals.raise_nodes(voters, state_.sequence);
   const Term term = view.get_term();

@@ -19,6 +19,9 @@ struct Context {
   TimePoint get_time() const { return scheduler.get_time(); }
   uint32_t get_node_count() const { return table->get_node_count(); }
   IndexSet get_live_nodes() const { return IndexSet({0, get_node_count()}) - view.dead_nodes; }
+  bool is_live(NodeIndex node) const {
+    return node < get_node_count() && !view.dead_nodes.contains(node);
+  }
   // Heartbeats ignore bypasses: probes take them past a silent node.
   Tree get_heartbeat_tree(const IndexSet& dead_nodes) const {
     return {get_node_count(), table->get_radix(), dead_nodes};

@@ -1,23 +1,28 @@
 #include "core/membership/heartbeat.hpp"
 
+#include "wire/struct_span.hpp"
+
 namespace banyan::membership {
 
-std::optional<Heartbeat> Heartbeat::from_frame(const Frame& frame, uint32_t node_count) {
-  const auto message = unpack_header<wire::MembershipHeartbeatT>(frame);
-  if (!message || message->phase > static_cast<uint8_t>(Phase::kElected) ||
-      !is_valid_sequence(message->sequence) ||
-      !is_valid_sequence(message->undelivered_round.value_or(0))) {
+std::optional<Heartbeat> Heartbeat::from_frame(const Frame& frame, IndexRange nodes) {
+  const auto* message = get_header<wire::MembershipHeartbeat>(frame);
+  if (message == nullptr || message->phase() > static_cast<uint8_t>(Phase::kElected) ||
+      !is_valid_sequence(message->sequence()) ||
+      !is_valid_sequence(message->undelivered_round().value_or(0))) {
     return std::nullopt;
   }
-  const IndexSet nodes({0, node_count});
-  return Heartbeat{.phase = static_cast<Phase>(message->phase),
-                   .sequence = message->sequence,
-                   .committed_sequence = message->committed_sequence,
-                   .view = decode_view(*message->view),
-                   .proposed_dead_nodes = IndexSet::from_wire(message->proposed_dead_nodes) & nodes,
-                   .answers = SequenceTable::from_wire(message->answers, nodes),
-                   .deferrals = SequenceTable::from_wire(message->deferrals, nodes),
-                   .undelivered_round = message->undelivered_round};
+  const auto* proposal = message->proposed_dead_nodes();
+  wire::MembershipViewT view;
+  message->view()->UnPackTo(&view);
+  return Heartbeat{.phase = static_cast<Phase>(message->phase()),
+                   .sequence = message->sequence(),
+                   .committed_sequence = message->committed_sequence(),
+                   .view = decode_view(view),
+                   .proposed_dead_nodes =
+                       proposal == nullptr ? IndexSet() : IndexSet::from_wire(as_span(*proposal)),
+                   .answers = SequenceTable::from_wire(message->answers(), nodes),
+                   .deferrals = SequenceTable::from_wire(message->deferrals(), nodes),
+                   .undelivered_round = message->undelivered_round()};
 }
 
 Frame Heartbeat::to_frame() const {

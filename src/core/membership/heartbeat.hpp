@@ -18,8 +18,9 @@ constexpr Ballot make_ballot(Term term, Phase phase) {
 // The root's whole state of failure detection, which is also the content of each heartbeat. A
 // successor continues from the newest one that a majority has.
 struct Heartbeat {
-  // Returns nullopt if `frame` is not a well-formed heartbeat.
-  static std::optional<Heartbeat> from_frame(const Frame& frame, uint32_t node_count);
+  // Returns nullopt if `frame` is not a well-formed heartbeat. Its tables get only `nodes`, so
+  // that a node does not pay for the size of the tree.
+  static std::optional<Heartbeat> from_frame(const Frame& frame, IndexRange nodes);
   Frame to_frame() const;
 
   Ballot get_ballot() const { return make_ballot(view.get_term(), phase); }

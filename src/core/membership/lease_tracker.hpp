@@ -24,10 +24,12 @@ class LeaseTracker {
       receive_times_.clear();
       uncommitted_start_times_.clear();
     }
+    const Sequence answered_sequence = heartbeat.answers.find_sequence(self_).value_or(0);
     for (auto* times : {&receive_times_, &uncommitted_start_times_}) {
       times->erase(times->begin(), times->lower_bound(heartbeat.get_cutoff(kLeaseDuration)));
     }
-    const auto answered = receive_times_.find(heartbeat.answers.find_sequence(self_).value_or(0));
+    receive_times_.erase(receive_times_.begin(), receive_times_.lower_bound(answered_sequence));
+    const auto answered = receive_times_.find(answered_sequence);
     if (answered != receive_times_.end() && !heartbeat.proposed_dead_nodes.contains(self_)) {
       const Round round_count = get_round(heartbeat.sequence) - get_round(answered->first);
       uncommitted_start_times_[heartbeat.sequence] =

@@ -39,10 +39,10 @@ Relay* NodeMembership::find_root_relay() {
 
 void NodeMembership::handle_frame(LinkId link, std::optional<NodeIndex> peer, const Frame& frame) {
   if (is_fenced_out_ || lease_.has_expired()) return;
-  if (const auto heartbeat = Heartbeat::from_frame(frame, context_.get_node_count())) {
+  if (const auto heartbeat = Heartbeat::from_frame(frame, {context_.self, context_.self + 1})) {
     handle_heartbeat(link, *heartbeat, frame);
-  } else if (const auto answer = unpack_header<wire::MembershipAnswerT>(frame)) {
-    if (peer == answer->node) handle_answer(*answer, frame);
+  } else if (const auto* answer = get_header<wire::MembershipAnswer>(frame)) {
+    if (peer == answer->node()) handle_answer(*answer, frame);
   } else if (const auto probe = unpack_header<wire::MembershipIndirectProbeT>(frame)) {
     handle_indirect_probe(link, *probe, frame);
   } else if (const auto view = unpack_header<wire::MembershipViewT>(frame)) {
@@ -136,11 +136,11 @@ void NodeMembership::promise_term(Term term) {
   }
 }
 
-void NodeMembership::handle_answer(const wire::MembershipAnswerT& answer, const Frame& frame) {
-  if (const auto probe = indirect_probes_.find(answer.node); probe != indirect_probes_.end()) {
+void NodeMembership::handle_answer(const wire::MembershipAnswer& answer, const Frame& frame) {
+  if (const auto probe = indirect_probes_.find(answer.node()); probe != indirect_probes_.end()) {
     context_.transport.send_frame(probe->second.link, frame);
   }
-  Relay* relay = find_relay(answer.ballot);
+  Relay* relay = find_relay(answer.ballot());
   if (relay == nullptr) return;
   relay->add_accepted_heartbeat(frame.payload);
   relay->handle_answer(answer);

@@ -28,7 +28,7 @@ class NodeMembership final : public Membership {
   void handle_frame(LinkId link, std::optional<NodeIndex> peer, const Frame& frame);
   void handle_heartbeat(LinkId link, const membership::Heartbeat& heartbeat, const Frame& frame);
   void follow_root(const membership::Heartbeat& heartbeat, const Frame& frame);
-  void handle_answer(const wire::MembershipAnswerT& answer, const Frame& frame);
+  void handle_answer(const wire::MembershipAnswer& answer, const Frame& frame);
   void handle_indirect_probe(LinkId link, const wire::MembershipIndirectProbeT& probe,
                              const Frame& frame);
   void handle_refusal(NodeIndex peer);

@@ -30,11 +30,11 @@ void Relay::forward_heartbeat(const Heartbeat& heartbeat, const Frame& frame) {
   for (const NodeIndex child : children_) links_.send_frame(child, frame);
 }
 
-void Relay::handle_answer(const wire::MembershipAnswerT& answer) {
-  if (!std::ranges::binary_search(children_, answer.node)) return;
+void Relay::handle_answer(const wire::MembershipAnswer& answer) {
+  if (!std::ranges::binary_search(children_, answer.node())) return;
   const IndexSet raised_nodes = answers_.merge_table(
-      SequenceTable::from_wire(answer.answers, IndexSet({0, context_.get_node_count()})));
-  if (answer.sequence >= sequence_ && std::erase(pending_children_, answer.node) != 0 &&
+      SequenceTable::from_wire(answer.answers(), {0, context_.get_node_count()}));
+  if (answer.sequence() >= sequence_ && std::erase(pending_children_, answer.node()) != 0 &&
       pending_children_.empty()) {
     send_answer();
   } else if (!raised_nodes.empty()) {
@@ -44,8 +44,7 @@ void Relay::handle_answer(const wire::MembershipAnswerT& answer) {
 
 void Relay::add_accepted_heartbeat(const Bytes& encoded_heartbeat) {
   const auto frame = decode_frame(encoded_heartbeat);
-  const auto heartbeat =
-      frame ? Heartbeat::from_frame(*frame, context_.get_node_count()) : std::nullopt;
+  const auto heartbeat = frame ? Heartbeat::from_frame(*frame, {}) : std::nullopt;
   if (!heartbeat || heartbeat->get_position() <= accepted_position_) return;
   accepted_position_ = heartbeat->get_position();
   accepted_heartbeat_ = encoded_heartbeat;

@@ -21,7 +21,7 @@ class Relay {
   // A node that withholds its vote still answers for its descendants.
   void handle_heartbeat(LinkId link, const Heartbeat& heartbeat, const Frame& frame,
                         bool is_granted);
-  void handle_answer(const wire::MembershipAnswerT& answer);
+  void handle_answer(const wire::MembershipAnswer& answer);
   // In the vote phase: answers carry the newest of the encoded heartbeats that this call gets.
   void add_accepted_heartbeat(const Bytes& encoded_heartbeat);
   // On the link that was first with the newest heartbeat.

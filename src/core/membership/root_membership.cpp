@@ -214,7 +214,7 @@ bool RootMembership::publish_view(const IndexSet& bypassed_nodes,
 
 void RootMembership::handle_frame(LinkId link, std::optional<NodeIndex> peer, const Frame& frame) {
   if (is_fenced_out_ || (lease_ && lease_->has_expired())) return;
-  if (const auto answer = unpack_header<wire::MembershipAnswerT>(frame)) {
+  if (const auto* answer = get_header<wire::MembershipAnswer>(frame)) {
     if (peer) handle_answer(*peer, *answer, frame.payload);
   } else if (const auto* refusal = get_header<wire::MembershipRefusal>(frame)) {
     if (refusal->reporter() < context_.get_node_count()) {
@@ -228,20 +228,19 @@ void RootMembership::handle_frame(LinkId link, std::optional<NodeIndex> peer, co
 }
 
 void RootMembership::handle_refusal(NodeIndex node, NodeIndex reporter) {
-  if (is_fenced_out_ || !context_.get_live_nodes().contains(node)) return;
+  if (is_fenced_out_ || !context_.is_live(node)) return;
   prober_.record_refusal(node, reporter);
   schedule_update();
 }
 
-void RootMembership::handle_answer(NodeIndex peer, const wire::MembershipAnswerT& answer,
+void RootMembership::handle_answer(NodeIndex peer, const wire::MembershipAnswer& answer,
                                    const Bytes& payload) {
-  const IndexSet live_nodes = context_.get_live_nodes();
-  const auto answers = SequenceTable::from_wire(answer.answers, live_nodes);
-  if (answer.ballot != state_.get_ballot() || !live_nodes.contains(answer.node) ||
+  const auto answers = SequenceTable::from_wire(answer.answers(), {0, context_.get_node_count()});
+  if (answer.ballot() != state_.get_ballot() || !context_.is_live(answer.node()) ||
       !answers.find_nodes_since(state_.sequence + 1).empty()) {
     return;
   }
-  prober_.record_answer(peer, answer.node, answers);
+  prober_.record_answer(peer, answer.node(), answers);
   const IndexSet raised_nodes = state_.answers.merge_table(answers);
   if (election_) {
     count_votes(payload);

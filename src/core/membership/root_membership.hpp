@@ -27,7 +27,7 @@ class RootMembership final : public Membership {
 
  private:
   void handle_frame(LinkId link, std::optional<NodeIndex> peer, const Frame& frame);
-  void handle_answer(NodeIndex peer, const wire::MembershipAnswerT& answer, const Bytes& payload);
+  void handle_answer(NodeIndex peer, const wire::MembershipAnswer& answer, const Bytes& payload);
   void handle_refusal(NodeIndex node, NodeIndex reporter);
   void count_votes(const Bytes& accepted_heartbeat);
   void commit_heartbeats();

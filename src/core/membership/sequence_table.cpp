@@ -1,18 +1,32 @@
 #include "core/membership/sequence_table.hpp"
 
+#include "wire/struct_span.hpp"
+
 namespace banyan::membership {
 
-SequenceTable SequenceTable::from_wire(const WireGroups& groups, const IndexSet& nodes) {
+SequenceTable SequenceTable::from_wire(
+    const flatbuffers::Vector<flatbuffers::Offset<wire::SequenceGroup>>* groups, IndexRange nodes) {
   SequenceTable table;
-  for (const auto& group : groups) {
-    if (!is_valid_sequence(group->sequence)) continue;
-    table.raise_nodes(IndexSet::from_wire(group->nodes) & nodes, group->sequence);
+  if (groups == nullptr) return table;
+  for (const wire::SequenceGroup* group : *groups) {
+    if (!is_valid_sequence(group->sequence()) || group->nodes() == nullptr) continue;
+    const auto ranges = as_span(*group->nodes());
+    const auto get_end = [](const wire::IndexRange& range) {
+      return range.first() + range.count();
+    };
+    IndexSet group_nodes;
+    for (auto range = std::ranges::upper_bound(ranges, nodes.first, {}, get_end);
+         range != ranges.end() && range->first() < nodes.end; ++range) {
+      group_nodes.insert(
+          {std::max(range->first(), nodes.first), std::min(get_end(*range), nodes.end)});
+    }
+    table.raise_nodes(group_nodes, group->sequence());
   }
   return table;
 }
 
-SequenceTable::WireGroups SequenceTable::to_wire() const {
-  WireGroups groups;
+std::vector<std::unique_ptr<wire::SequenceGroupT>> SequenceTable::to_wire() const {
+  std::vector<std::unique_ptr<wire::SequenceGroupT>> groups;
   for (const auto& [sequence, nodes] : groups_) {
     groups.push_back(std::make_unique<wire::SequenceGroupT>(
         wire::SequenceGroupT{.sequence = sequence, .nodes = nodes.to_wire()}));
@@ -21,8 +35,14 @@ SequenceTable::WireGroups SequenceTable::to_wire() const {
 }
 
 IndexSet SequenceTable::raise_nodes(const IndexSet& nodes, Sequence sequence) {
+  if (nodes.empty()) return {};
+  const IndexRange bounds{nodes.get_ranges().front().first, nodes.get_ranges().back().end};
   IndexSet raised_nodes = nodes;
   for (auto group = groups_.begin(); group != groups_.end() && !raised_nodes.empty();) {
+    if (!group->second.intersects(bounds)) {
+      ++group;
+      continue;
+    }
     if (group->first >= sequence) {
       raised_nodes = raised_nodes - group->second;
     } else {

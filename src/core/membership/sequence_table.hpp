@@ -24,11 +24,11 @@ constexpr bool is_valid_sequence(Sequence sequence) {
 // a healthy tree's table does not depend on the node count.
 class SequenceTable {
  public:
-  using WireGroups = std::vector<std::unique_ptr<wire::SequenceGroupT>>;
-
-  // Omits invalid sequences, and nodes that are not in `nodes`.
-  static SequenceTable from_wire(const WireGroups& groups, const IndexSet& nodes);
-  WireGroups to_wire() const;
+  // Omits invalid sequences, and nodes that are not in `nodes`. `groups` may be null.
+  static SequenceTable from_wire(
+      const flatbuffers::Vector<flatbuffers::Offset<wire::SequenceGroup>>* groups,
+      IndexRange nodes);
+  std::vector<std::unique_ptr<wire::SequenceGroupT>> to_wire() const;
 
   // Both return the nodes whose number has grown.
   IndexSet raise_nodes(const IndexSet& nodes, Sequence sequence);

@@ -158,6 +158,10 @@ void ReliableMesh::on_frame(LinkId link, const Frame& frame) {
 }
 
 void ReliableMesh::handle_hello(LinkId link, const Frame& frame) {
+  const auto view_frame = decode_frame(frame.payload);
+  if (const auto view = view_frame ? unpack_header<wire::MeshViewT>(*view_frame) : std::nullopt) {
+    install_view(decode_view(*view));
+  }
   const auto* hello = get_header<wire::MeshHello>(frame);
   if (hello == nullptr || !is_peer(hello->node()) ||
       hello->channel() > static_cast<uint8_t>(Channel::kBulk) ||
@@ -249,7 +253,10 @@ LinkId ReliableMesh::open_link(MeshSession& session) {
   const wire::MeshHelloT hello{.node = get_self(),
                                .incarnation = get_entry(get_self()).incarnation,
                                .channel = static_cast<uint8_t>(session.get_channel())};
-  transport_.send_frame(link, make_frame(hello));
+  // A successor's link can arrive before the heartbeat that names it.
+  const bool is_successor = is_root() && get_view().get_term() != 0;
+  transport_.send_frame(link,
+                        make_frame(hello, is_successor ? encode_frame(view_frame_) : Bytes()));
   return link;
 }
 

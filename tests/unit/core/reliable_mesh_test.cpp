@@ -128,6 +128,20 @@ TEST(ReliableMeshTest, RedialEndsTheBackoffAfterAnOutage) {
   }
 }
 
+TEST(ReliableMeshTest, SuccessorThatIsAheadOfItsViewResendsNothing) {
+  Cluster cluster(2);
+  SimulatedProcess& process = cluster.network.add_process();
+  const auto entry = std::make_shared<NodeEntry>(process.get_node_entry());
+  ReliableMesh successor(process, process.get_transport(SimulatedService::kMesh),
+                         cluster.meshes[0].get_node_table().replace_root(*entry), kRootNode);
+  successor.install_view({.epoch = get_first_epoch(get_next_term(0, 0)) + 1, .root = entry});
+  successor.send_frame(1, Channel::kControl, make_frame(wire::LinkHandoverT{}));
+  cluster.network.run_for(2s);
+  EXPECT_EQ(cluster.meshes[1].get_view(), successor.get_view());
+  EXPECT_EQ(successor.get_resent_frame_count(), 0);
+  EXPECT_EQ(process.get_counters().links_opened, 1);
+}
+
 TEST(ReliableMeshTest, RepliesShareTheLinkAndAcknowledgementsAreRare) {
   Cluster cluster(2);
   for (uint32_t index = 0; index < 1000; ++index) {

@@ -27,10 +27,11 @@ size_t JobMap::find_block_index(Rank rank) const {
   return std::ranges::upper_bound(first_ranks_, rank) - first_ranks_.begin() - 1;
 }
 
-Rank JobMap::find_run_end(Rank rank) const {
+IndexRange JobMap::find_run(Rank rank) const {
   const size_t index = find_block_index(rank);
   const uint32_t run_size = blocks_[index].ranks_per_node();
-  return rank - (rank - first_ranks_[index]) % run_size + run_size;
+  const Rank first = rank - (rank - first_ranks_[index]) % run_size;
+  return {first, first + run_size};
 }
 
 NodeIndex JobMap::get_node(Rank rank) const {

@@ -26,8 +26,8 @@ class JobMap {
   const IndexSet& get_all_nodes() const { return nodes_; }
   // `rank` must be less than get_rank_count().
   NodeIndex get_node(Rank rank) const;
-  // The end of the consecutive ranks from `rank` on that its block puts on the same node.
-  Rank find_run_end(Rank rank) const;
+  // The consecutive ranks around `rank` that its block puts on the same node.
+  IndexRange find_run(Rank rank) const;
   // The node index that ranks see: the index of `node` in get_all_nodes().
   uint32_t get_job_node_index(NodeIndex node) const {
     return (nodes_ & IndexSet({0, node})).size();

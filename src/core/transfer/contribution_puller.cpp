@@ -6,11 +6,13 @@
 namespace banyan {
 namespace {
 
-// A window costs about one round trip, so measuring the rate slows readers by this fraction.
-constexpr uint32_t kRoundsPerProbe = 32;
-// The table is bought when the rent reaches this fraction of its price. Readers that stop soon
-// afterwards have then waited at most 1 + 1 / kPricePerRent times as long as for the table alone.
-constexpr int kPricePerRent = 2;
+// The table is bought when the rent reaches this share of its price. Readers that stop soon
+// afterwards have then waited that much longer than for the table alone.
+constexpr size_t kMaxRentPercent = 50;
+// The routes are about half as fast as the transfer graph, so using them for this fraction of the
+// table costs a scan of all of it a few percent.
+constexpr size_t kTablesPerRoutedShare = 16;
+constexpr size_t kWindowsPerReducedWindow = 4;
 
 }  // namespace
 
@@ -38,6 +40,7 @@ ContributionPuller::State ContributionPuller::get_state(NodeIndex owner) const {
 
 void ContributionPuller::queue_contribution(NodeIndex owner) {
   if (!is_missing(owner) || std::exchange(is_queued_[owner], true)) return;
+  ++queued_count_;
   queue_.push_back(owner);
   pull_queued_contributions();
 }
@@ -51,6 +54,15 @@ void ContributionPuller::prioritize_contribution(NodeIndex owner) {
 
 void ContributionPuller::pull_contribution(NodeIndex owner) {
   if (is_missing(owner)) start_pull(owner, /*is_in_window=*/false);
+}
+
+bool ContributionPuller::needs_table() const {
+  return plan_.can_store_table &&
+         (is_table_bought_ || queued_count_ * kTablesPerRoutedShare >= plan_.owners.size());
+}
+
+bool ContributionPuller::has_window_space() const {
+  return window_count_ * (is_graph_faster_ ? kWindowsPerReducedWindow : 1) < max_window_count_;
 }
 
 void ContributionPuller::pull_queued_contributions() {
@@ -70,20 +82,18 @@ void ContributionPuller::pull_other_contributions() {
   }
 }
 
-void ContributionPuller::handle_waiting_readers(Duration wait_time, uint32_t round_count) {
-  if (!is_table_bought_ && pulled_count_ >= max_window_count_) {
-    const size_t missing_count = exchange_.get_missing_count(plan_.id);
-    is_table_bought_ = wait_time * kPricePerRent * pulled_count_ >= busy_time_ * missing_count;
-  }
-  const uint32_t probe_count = round_count / kRoundsPerProbe;
-  if (std::exchange(probe_count_, probe_count) < probe_count || is_table_bought_) {
-    pull_other_contributions();
-  }
+void ContributionPuller::handle_waiting_readers(size_t rent_bytes) {
+  is_table_bought_ |= rent_bytes >= count_missing_bytes() / 100 * kMaxRentPercent;
+  if (is_table_bought_) pull_other_contributions();
+}
+
+size_t ContributionPuller::count_missing_bytes() const {
+  return exchange_.get_missing_count(plan_.id) * plan_.table_bytes / plan_.nodes.size();
 }
 
 void ContributionPuller::start_pull(NodeIndex owner, bool is_in_window) {
-  store_.expect_bytes(exchange_.get_missing_count(plan_.id) * plan_.get_mean_contribution_bytes());
-  if (is_in_window && window_count_++ == 0) busy_start_time_ = mesh_.get_scheduler().get_time();
+  store_.expect_bytes(count_missing_bytes());
+  if (is_in_window) ++window_count_;
   send_request(owner, pulls_[owner] = {.is_in_window = is_in_window});
 }
 
@@ -101,14 +111,17 @@ void ContributionPuller::reroute_pulls() {
 
 void ContributionPuller::handle_contribution(NodeIndex owner) {
   const auto entry = pulls_.extract(owner);
-  if (!entry) return;
+  if (!entry) {
+    if (needs_table()) ++unrequested_count_;
+    return;
+  }
   const auto& [request, is_in_window] = entry.mapped();
   if (request) monitor_.complete_request(*request);
   if (!is_in_window) return;
-  const TimePoint time = mesh_.get_scheduler().get_time();
-  busy_time_ += time - std::exchange(busy_start_time_, time);
-  ++pulled_count_;
   --window_count_;
+  if (++pulled_count_ % max_window_count_ == 0) {
+    is_graph_faster_ = std::exchange(unrequested_count_, 0) >= max_window_count_ / 2;
+  }
   pull_queued_contributions();
 }
 

@@ -1,9 +1,11 @@
 // Pulls whole contributions of a stream along the fetch routes, for this node alone.
 //
-// It pulls what readers will need, and measures the rate at which that arrives. Single fetches are
-// rent, and the rest of the table is the purchase: once readers have waited for a fixed share of
-// the time that the rest would take, it is pulled whenever they wait. Readers that never scan get
-// an occasional window of other contributions, which measures the rate under the present load.
+// It pulls what readers will need. Single fetches are rent, and the rest of the table is the
+// purchase: once the rent reaches a fixed share of its price, the rest is pulled whenever readers
+// wait.
+//
+// When many nodes need the table, the transfer graph is faster than the routes, because it spares
+// slow machines. While contributions arrive from it, the puller uses only part of its window.
 #pragma once
 
 #include <deque>
@@ -33,8 +35,10 @@ class ContributionPuller {
   void prioritize_contribution(NodeIndex owner);
   // At once, outside the window.
   void pull_contribution(NodeIndex owner);
-  // Readers wait, and have waited for wait_time in round_count dependent round trips.
-  void handle_waiting_readers(Duration wait_time, uint32_t round_count);
+  // Readers wait, and their misses so far have cost as much as rent_bytes in bulk.
+  void handle_waiting_readers(size_t rent_bytes);
+  // Whether readers have bought the table, or asked for so much of it that they probably need all.
+  bool needs_table() const;
   void handle_contribution(NodeIndex owner);
   void record_answer(NodeIndex peer) { monitor_.record_answer(peer); }
   // Repeats the pulls whose source has changed.
@@ -47,7 +51,8 @@ class ContributionPuller {
   };
 
   bool is_missing(NodeIndex owner) const;
-  bool has_window_space() const { return window_count_ < max_window_count_; }
+  size_t count_missing_bytes() const;
+  bool has_window_space() const;
   void start_pull(NodeIndex owner, bool is_in_window);
   void send_request(NodeIndex owner, Pull& pull);
   void pull_queued_contributions();
@@ -64,14 +69,14 @@ class ContributionPuller {
   NodeMap<bool> is_queued_;
   size_t max_window_count_;
   size_t window_count_ = 0;
+  size_t queued_count_ = 0;  // ever
+  // Of the transfer graph, during the current window of pulls.
+  size_t unrequested_count_ = 0;
+  bool is_graph_faster_ = false;
   std::vector<NodeIndex> other_owners_;  // shuffled on first use, and taken from the back
   bool has_shuffled_owners_ = false;
   bool is_table_bought_ = false;
-  uint32_t probe_count_ = 0;
-  // The rate: pulled_count_ contributions arrived while the window was in use for busy_time_.
   size_t pulled_count_ = 0;
-  Duration busy_time_{};
-  TimePoint busy_start_time_;
 };
 
 }  // namespace banyan

@@ -101,13 +101,15 @@ void FenceStream::fetch_rank(Rank reader, Rank rank, FetchCompletion completion)
   using State = ContributionPuller::State;
   using Priority = RecordFetcher::Priority;
   const NodeIndex owner = services_.job.map.get_node(rank);
-  ++demand_counts_[owner];
-  prefetch_ranks(scan_detector_.record_miss(reader, rank));
+  const ScanDetector::ReadAhead read_ahead = scan_detector_.record_miss(reader, rank);
+  const bool is_scanning = read_ahead.stride != 0;
+  if (is_scanning) load_scan(rank, read_ahead);
+  ++miss_count_;
   puller_.prioritize_contribution(owner);
   Priority priority = Priority::kImmediate;
   if (puller_.get_state(owner) == State::kQueued) {
     // A scan would miss again at once.
-    priority = scan_detector_.is_scanning(reader) ? Priority::kNone : Priority::kLimited;
+    priority = is_scanning ? Priority::kNone : Priority::kLimited;
   }
   if (puller_.get_state(owner) == State::kRequested) priority = Priority::kNone;
   fetcher_.fetch_records(rank, std::move(completion), priority);
@@ -117,24 +119,34 @@ void FenceStream::fetch_rank(Rank reader, Rank rank, FetchCompletion completion)
 
 void FenceStream::update_puller() {
   if (!fetcher_.has_waiting_readers()) return;
-  puller_.handle_waiting_readers(fetcher_.get_wait_time(), scan_detector_.get_round_count());
+  puller_.handle_waiting_readers(miss_count_ * (get_mean_rank_bytes() + kFetchOverheadBytes) +
+                                 scan_detector_.get_round_count() * kRoundTripBytes);
+}
+
+// A scan is assumed to continue for twice its length.
+void FenceStream::load_scan(Rank rank, const ScanDetector::ReadAhead& read_ahead) {
+  const size_t gets_per_contribution = std::min<size_t>(
+      2 * read_ahead.scan_length, services_.job.map.find_run(rank).size() / read_ahead.stride);
+  const bool is_dense = gets_per_contribution * (get_mean_rank_bytes() + kFetchOverheadBytes) >=
+                        plan_.get_mean_contribution_bytes();
+  load_ranks(read_ahead.ranks | IndexSet({rank, rank + 1}), is_dense);
 }
 
 // A contribution is pulled whole once the fetches of its ranks would cost as much. Unlike single
 // records, it does not arrive again with the background transfer.
-void FenceStream::prefetch_ranks(const IndexSet& ranks) {
+void FenceStream::load_ranks(const IndexSet& ranks, bool is_dense) {
   if (!has_succeeded() || ranks.empty()) return;
   const JobMap& map = services_.job.map;
-  const size_t fetch_bytes = get_mean_rank_bytes() + kFetchOverheadBytes;
+  const size_t fetch_bytes = get_mean_rank_bytes() + kPrefetchOverheadBytes;
   std::vector<IndexRange> record_runs;
   for (const IndexRange range : ranks.get_ranges()) {
     for (Rank first = range.first; first < std::min(range.end, map.get_rank_count());) {
-      const IndexRange run{first, std::min(range.end, map.find_run_end(first))};
+      const IndexRange run{first, std::min(range.end, map.find_run(first).end)};
       first = run.end;
       if (!is_streamed_rank(run.first) || find_rank_contribution(run.first) != nullptr) continue;
       const NodeIndex owner = map.get_node(run.first);
       demand_counts_[owner] += run.size();
-      if (demand_counts_[owner] * fetch_bytes >= plan_.get_mean_contribution_bytes()) {
+      if (is_dense || demand_counts_[owner] * fetch_bytes >= plan_.get_mean_contribution_bytes()) {
         puller_.queue_contribution(owner);
       }
       record_runs.push_back(run);
@@ -201,7 +213,9 @@ void FenceStream::handle_rank_end() {
 
 void FenceStream::yield_to_miss() {
   if (!success_time_) return;
-  if (mesh_.get_scheduler().get_time() <= *success_time_ + kMaxYieldTime) pause_background();
+  const TimePoint time = mesh_.get_scheduler().get_time();
+  if (time <= *success_time_ + kMaxYieldTime) pause_end_time_ = time + kPause;
+  update_background();
 }
 
 void FenceStream::pause_background() {
@@ -210,21 +224,22 @@ void FenceStream::pause_background() {
 }
 
 void FenceStream::update_background() {
-  if (services_.are_deaths_fatal()) return;
   const Duration remaining_pause = pause_end_time_ - mesh_.get_scheduler().get_time();
   const bool is_yielding = remaining_pause > Duration::zero();
   if (is_yielding) {
     background_timer_.start_unless_pending(remaining_pause, [this] { update_background(); });
-  } else {
+  } else if (!services_.are_deaths_fatal()) {
     cast_resume_vote();
   }
-  if (!is_resumed_) return;
+  const bool is_needed = puller_.needs_table() && fetcher_.has_waiting_readers();
+  if (!is_needed && !is_resumed_ && background_state_ == BackgroundState::kStopped) return;
   // A pause does not stop what has been requested, and a block is allocated with its first slice.
   const size_t in_flight_bytes =
       2 * BlockExchange::kWindowBytes + kHolderCount * plan_.get_mean_contribution_bytes();
   const bool has_space = plan_.can_store_table || can_cache_bytes(in_flight_bytes);
-  const BackgroundState state =
-      has_space && !is_yielding ? BackgroundState::kRunning : BackgroundState::kPaused;
+  const BackgroundState state = is_needed || (is_resumed_ && has_space && !is_yielding)
+                                    ? BackgroundState::kRunning
+                                    : BackgroundState::kPaused;
   if (std::exchange(background_state_, state) != state) {
     services_.exchange.set_background_state(plan_.id, plan_.nodes, state);
   }

@@ -5,7 +5,8 @@
 //   afterwards          a miss fetches one rank's records (RecordFetcher). Scans and prefetches
 //   load
 //                       records or whole contributions ahead of need, and a node whose readers wait
-//                       too long pulls the table (ContributionPuller), all along the same routes
+//                       too long pulls the table (ContributionPuller), all along the same routes.
+//                       Nodes that need the table also exchange it over the transfer graph
 //   once reads end      from a StreamResumeVote on, the transfer runs in the background
 //   after a death       substitutes pull new copies. If a contribution has lost all its original
 //                       holders, a StreamVote finds a restored copy, or the job is ended
@@ -46,7 +47,7 @@ class FenceStream : private RecordFetcher::Stream {
   // `rank` must be missing.
   void fetch_rank(Rank reader, Rank rank, FetchCompletion completion);
   // Ignores the ranks that are not missing.
-  void prefetch_ranks(const IndexSet& ranks);
+  void prefetch_ranks(const IndexSet& ranks) { load_ranks(ranks, /*is_dense=*/false); }
 
   void handle_success();
   void handle_contribution(NodeIndex owner);
@@ -78,6 +79,9 @@ class FenceStream : private RecordFetcher::Stream {
                                                const IndexSet& suspects) const;
   bool is_streamed_rank(Rank rank) const;
   size_t get_mean_rank_bytes() const;
+  void load_scan(Rank rank, const ScanDetector::ReadAhead& read_ahead);
+  // is_dense: the readers need so many ranks of each contribution that it is pulled whole.
+  void load_ranks(const IndexSet& ranks, bool is_dense);
   void reroute_requests();
   void update_puller();
   void yield_to_miss();
@@ -95,10 +99,11 @@ class FenceStream : private RecordFetcher::Stream {
   RecordFetcher fetcher_;
   ContributionPuller puller_;
   ScanDetector scan_detector_;
-  NodeMap<uint32_t> demand_counts_;                  // of missed and prefetched ranks, by owner
+  NodeMap<uint32_t> demand_counts_;                  // of loaded ranks, by owner
   IndexSet pending_copies_;                          // by owner
   std::map<NodeIndex, NodeIndex> restored_holders_;  // by owner, from the current StreamVote
   mutable NodeMap<std::optional<NodeIndex>> nearest_holders_;  // a cache, by owner
+  size_t miss_count_ = 0;
   uint32_t dead_node_count_ = 0;
   bool has_voted_to_resume_ = false;
   bool is_resumed_ = false;  // every node has voted to resume

@@ -16,14 +16,13 @@ constexpr size_t kWindowsPerLimitedWindow = 8;
 
 RecordFetcher::RecordFetcher(Mesh& mesh, JobStore& store, const FenceId& id, Channel channel,
                              size_t mean_rank_bytes, Stream& stream)
-    : scheduler_(mesh.get_scheduler()),
-      store_(store),
+    : store_(store),
       stream_(stream),
       limited_window_{kStreamWindowBytes / kWindowsPerLimitedWindow /
                       (mean_rank_bytes + kFetchOverheadBytes)},
       prefetch_window_{1 + kStreamWindowBytes / (mean_rank_bytes + sizeof(Fetch))},
       batcher_(mesh, store, id, channel, [this] { return fetches_.size(); }),
-      monitor_(scheduler_, [this] { reroute_fetches(); }) {}
+      monitor_(mesh.get_scheduler(), [this] { reroute_fetches(); }) {}
 
 IndexSet RecordFetcher::get_cached_ranks() const {
   IndexSet ranks;
@@ -31,13 +30,8 @@ IndexSet RecordFetcher::get_cached_ranks() const {
   return ranks;
 }
 
-Duration RecordFetcher::get_wait_time() const {
-  return earlier_wait_time_ +
-         (has_waiting_readers() ? scheduler_.get_time() - wait_start_time_ : Duration::zero());
-}
-
 void RecordFetcher::fetch_records(Rank rank, FetchCompletion completion, Priority priority) {
-  if (reader_count_++ == 0) wait_start_time_ = scheduler_.get_time();
+  ++reader_count_;
   Fetch& fetch = fetches_[rank];
   fetch.completions.push_back(std::move(completion));
   if (fetch.request || priority == Priority::kNone) return;
@@ -86,7 +80,6 @@ void RecordFetcher::complete_fetch(Rank rank, Status status) {
     }
   }
   if (fetch.request) monitor_.complete_request(*fetch.request);
-  if (reader_count_ == fetch.completions.size()) earlier_wait_time_ = get_wait_time();
   reader_count_ -= fetch.completions.size();
   if (fetch.window != nullptr) {
     ++fetch.window->free_count;

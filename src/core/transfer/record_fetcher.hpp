@@ -51,8 +51,6 @@ class RecordFetcher {
   IndexSet get_cached_ranks() const;
   size_t get_cached_bytes() const { return cached_bytes_; }
   bool has_waiting_readers() const { return reader_count_ > 0; }
-  // The time during which any completion was pending.
-  Duration get_wait_time() const;
   // This node must lack the records. `completion` never runs inline.
   void fetch_records(Rank rank, FetchCompletion completion, Priority priority);
   // Fetches the records within a window, unless they have arrived by then or the store is too full.
@@ -89,7 +87,6 @@ class RecordFetcher {
   void fill_window(Window& window);
   void queue_request(Rank rank);
 
-  Scheduler& scheduler_;
   JobStore& store_;
   Stream& stream_;
   std::map<Rank, Fetch> fetches_;
@@ -98,8 +95,6 @@ class RecordFetcher {
   Window limited_window_;
   Window prefetch_window_;
   size_t reader_count_ = 0;  // pending completions
-  TimePoint wait_start_time_;
-  Duration earlier_wait_time_{};
   RecordBatcher batcher_;
   RequestMonitor monitor_;
 };

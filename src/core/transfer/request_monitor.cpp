@@ -8,7 +8,7 @@ namespace {
 // Above the scheduling delays of a busy machine, because a hedge may open further links.
 constexpr Duration kMinTimeout = std::chrono::milliseconds(100);
 constexpr int kLatenciesPerTimeout = 4;
-constexpr int kLatencySampleCount = 64;
+constexpr int kLatencySampleCount = 32;
 constexpr uint32_t kChecksPerTimeout = 4;
 
 }  // namespace
@@ -31,7 +31,10 @@ void RequestMonitor::complete_request(const Request& request) {
 
 void RequestMonitor::record_answer(NodeIndex peer) {
   peers_[peer].silent_check_count = 0;
-  if (suspects_.contains(peer)) suspects_.erase(peer);
+  if (!suspects_.contains(peer)) return;
+  suspects_.erase(peer);
+  // The peer was only slow, and the requests that would have shown that were cancelled.
+  mean_latency_ = 2 * std::max(mean_latency_, kMinTimeout / kLatenciesPerTimeout);
 }
 
 void RequestMonitor::schedule_check() {

@@ -21,11 +21,7 @@ int64_t ScanDetector::count_strides(const Reader& reader, int64_t rank) const {
   return is_plausible && !is_missing_(static_cast<Rank>(rank - reader.stride)) ? stride_count : 0;
 }
 
-bool ScanDetector::is_scanning(Rank reader) const {
-  return readers_.at(reader).scan_length > kMaxIgnoredScanLength;
-}
-
-IndexSet ScanDetector::record_miss(Rank reader_rank, Rank rank) {
+ScanDetector::ReadAhead ScanDetector::record_miss(Rank reader_rank, Rank rank) {
   Reader& reader = readers_[reader_rank];
   round_count_ = std::max(round_count_, ++reader.miss_count);
   if (const int64_t stride_count = count_strides(reader, rank); stride_count > 0) {
@@ -46,7 +42,8 @@ IndexSet ScanDetector::record_miss(Rank reader_rank, Rank rank) {
     if (next_rank < 0 || next_rank >= rank_count_) break;
     ranges.push_back({static_cast<Rank>(next_rank), static_cast<Rank>(next_rank + 1)});
   }
-  return IndexSet::from_ranges(std::move(ranges));
+  return {IndexSet::from_ranges(std::move(ranges)), static_cast<uint32_t>(std::abs(reader.stride)),
+          static_cast<uint32_t>(reader.scan_length + reader.read_ahead_count)};
 }
 
 }  // namespace banyan

@@ -11,6 +11,12 @@ namespace banyan {
 
 class ScanDetector {
  public:
+  struct ReadAhead {
+    IndexSet ranks;
+    uint32_t stride = 0;       // absolute; 0 if the miss continues no scan
+    uint32_t scan_length = 0;  // in gets, including `ranks`
+  };
+
   // is_missing tells whether a get of a rank would miss.
   ScanDetector(uint32_t rank_count, uint32_t max_read_ahead_count,
                std::function<bool(Rank)> is_missing)
@@ -20,9 +26,7 @@ class ScanDetector {
 
   // Returns the ranks that `reader` will probably get next, and that no earlier call has returned.
   // A scan is read ahead by its length so far, so at most half of what it loads is wasted.
-  IndexSet record_miss(Rank reader, Rank rank);
-  // Whether the last miss of `reader` continued a scan.
-  bool is_scanning(Rank reader) const;
+  ReadAhead record_miss(Rank reader, Rank rank);
   // The most misses of one reader: the number of dependent round trips so far.
   uint32_t get_round_count() const { return round_count_; }
 

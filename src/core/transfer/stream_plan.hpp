@@ -10,8 +10,13 @@ namespace banyan {
 // What a node requests ahead of need in one round trip. It is near the bandwidth-delay product of a
 // route, on slow and on fast networks. A get can wait behind this much in the network's queues.
 inline constexpr size_t kStreamWindowBytes = size_t{1} << 20;
-// A fetch takes the CPU time of about this many bytes in bulk, beside its own bytes.
-inline constexpr size_t kFetchOverheadBytes = size_t{16} << 10;
+// Costs as the bytes that could move in bulk in the same time (journal/auto-fence.md). A miss,
+// beside its own bytes:
+inline constexpr size_t kFetchOverheadBytes = size_t{12} << 10;
+// A fetch that shares its frames with many others, and for which no rank waits:
+inline constexpr size_t kPrefetchOverheadBytes = kFetchOverheadBytes / 3;
+// The round trip of any number of concurrent misses:
+inline constexpr size_t kRoundTripBytes = kStreamWindowBytes / 4;
 
 struct StreamPlan {
   FenceId id;

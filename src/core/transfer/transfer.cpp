@@ -46,7 +46,7 @@ void Transfer::contribute_slices(std::span<const StoredSlice> slices) {
     extend_contribution({self, index + 1, count, static_cast<uint32_t>(byte_count / count)},
                         &slices[index], events);
   }
-  if (is_pushed_contribution(byte_count, nodes_.size())) {
+  if (!is_background_stopped_ && is_pushed_contribution(byte_count, nodes_.size())) {
     push_slices(contributions_[self].get_prefix(self, count), 0, self);
   } else {
     offer_to_receivers(self);

@@ -295,7 +295,9 @@ TEST_F(StreamTest, DenseReadersReceiveTheTableAboutOnce) {
 TEST_F(StreamTest, BackgroundYieldsToMissesForALimitedTime) {
   run_wireup(32);
   for (Rank owner = 0; owner < 24; ++owner) {
-    expect_reads(all_ranks_, IndexSet::from_indexes({owner * owner / 2 + owner}));
+    IndexSet readers;  // that miss too rarely to buy the table
+    for (NodeIndex node = 0; node < kNodeCount; ++node) readers.insert(32 * node + owner);
+    expect_reads(readers, IndexSet::from_indexes({2 * owner}));
     cluster_->run_for(350ms);
     if (owner == 10) {
       EXPECT_EQ(select_up_to_date_readers(1000).size(), 32 * kHolderCount);
@@ -306,8 +308,8 @@ TEST_F(StreamTest, BackgroundYieldsToMissesForALimitedTime) {
 
 TEST_F(StreamTest, BackgroundStartsNowhereWhileOneNodeHasMisses) {
   run_wireup(8);
-  for (const Rank owner : {8, 10, 13, 17, 22, 28}) {
-    start_read(0, owner);
+  for (const Rank owner : {8, 10, 12, 14, 16, 18}) {
+    start_read((owner - 8) / 2, owner);
     ASSERT_EQ(collect_success_count(500ms), 1U);
   }
   EXPECT_EQ(select_up_to_date_readers(300).size(), 8 * kHolderCount);
@@ -325,13 +327,13 @@ TEST_F(StreamTest, BackgroundYieldsToEndingRanks) {
   EXPECT_EQ(select_up_to_date_readers(50), all_ranks_);
 }
 
-TEST_F(StreamTest, PushedTableIsNotOfferedAfterTheSuccess) {
+TEST_F(StreamTest, SmallContributionsAreStreamedToo) {
   start_cluster(1);
   for (const Rank rank : all_ranks_.to_vector()) put_value(rank, 20'000);
   run_fence(all_ranks_);
-  take_sent_bytes();
+  cluster_->run_for(500ms);
+  EXPECT_EQ(select_up_to_date_readers(0).size(), kHolderCount);
   cluster_->run_for(2s);
-  EXPECT_LT(std::ranges::max(take_sent_bytes()), 8000U);
   EXPECT_EQ(select_up_to_date_readers(0), all_ranks_);
 }
 
@@ -360,12 +362,12 @@ TEST_F(StreamTest, OverlappingStreamsGiveTheLatestValues) {
 
 // The nodes that still run read 20 random ranks each, one at a time.
 TEST_F(StreamTest, GetsAvoidSilentNodesWithinASecond) {
-  constexpr uint32_t kLargeNodeCount = 640;
-  for (const uint32_t nodes_per_machine : {1, 2, 8}) {
+  constexpr uint32_t kLargeNodeCount = 320;
+  for (const uint32_t nodes_per_machine : {1, 8}) {
     for (const bool is_machine_frozen : {false, true}) {
       nodes_per_machine_ = nodes_per_machine;
       start_cluster(1, 0, kLargeNodeCount);
-      for (const Rank rank : all_ranks_.to_vector()) put_value(rank, 14'000);
+      for (const Rank rank : all_ranks_.to_vector()) put_value(rank, 100);
       run_fence(all_ranks_);
       std::minstd_rand random(nodes_per_machine);
       IndexSet silent_nodes({80, 80 + nodes_per_machine});

@@ -8,7 +8,7 @@ namespace banyan {
 namespace {
 
 constexpr std::chrono::milliseconds kMaxContinuationDelay{50};
-constexpr size_t kTypicalDescriptorCount = 6;
+constexpr size_t kTypicalDescriptorCount = 8;
 
 }  // namespace
 

@@ -3,17 +3,43 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <mutex>
 
 #include "os/io/system_error.hpp"
 
 namespace banyan::os {
 namespace {
 
+// The kernel copies a descriptor table in units of this many entries.
+constexpr int kLowDescriptorCount = 64;
+// Below this limit, the ranks may need every descriptor.
+constexpr rlim_t kMinDescriptorLimit = 4096;
+
+std::mutex low_descriptors_mutex;
+std::vector<int> low_descriptors;
+
 FileDescriptor open_null_device() {
-  return FileDescriptor(check_result(::open("/dev/null", O_RDWR | O_CLOEXEC), "open /dev/null"));
+  const std::lock_guard lock(low_descriptors_mutex);
+  if (low_descriptors.empty()) {
+    return FileDescriptor(check_result(::open("/dev/null", O_RDWR | O_CLOEXEC), "open /dev/null"));
+  }
+  FileDescriptor descriptor(low_descriptors.back());
+  low_descriptors.pop_back();
+  return descriptor;
 }
 
 }  // namespace
+
+void reserve_low_descriptors() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0 || limit.rlim_cur < kMinDescriptorLimit) return;
+  FileDescriptor descriptor = open_null_device();
+  const std::lock_guard lock(low_descriptors_mutex);
+  while (descriptor && descriptor.get() < kLowDescriptorCount) {
+    low_descriptors.push_back(descriptor.release());
+    descriptor = FileDescriptor(::fcntl(low_descriptors.back(), F_DUPFD_CLOEXEC, 0));
+  }
+}
 
 void DescriptorSlots::reserve_slots(size_t slot_count) {
   if (!null_device_) null_device_ = open_null_device();

@@ -6,6 +6,11 @@
 
 namespace banyan::os {
 
+// Sets the free numbers below 64 aside for DescriptorSlots, as duplicates of /dev/null. Every child
+// copies and closes that part of the table, which is cheap only if it refers to few distinct files.
+// Call it before the process opens other descriptors. Throws std::system_error.
+void reserve_low_descriptors();
+
 // Reserves low descriptor numbers for a series of spawns. spawn_process copies the descriptor table
 // up to the highest descriptor that the child inherits, so without them a caller that keeps a few
 // descriptors per child takes quadratic time.

@@ -18,6 +18,7 @@
 #include "os/io/system_error.hpp"
 #include "os/io/temporary_path.hpp"
 #include "os/process/descendants.hpp"
+#include "os/process/descriptor_slots.hpp"
 #include "os/process/process.hpp"
 #include "os/process/resources.hpp"
 #include "os/process/scheduler_signals.hpp"
@@ -206,6 +207,7 @@ Watchdog Watchdog::fork_daemon(FileDescriptor& starter_socket, bool is_armed) {
   }
   continue_on_activity(daemon_end.get());
   raise_descriptor_limit();
+  reserve_low_descriptors();
   return {std::move(starter_socket), std::move(daemon_end), std::move(watchdog_pidfd), deadline,
           is_armed};
 }

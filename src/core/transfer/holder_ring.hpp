@@ -23,6 +23,8 @@ class HolderRing {
 
   // The first is `owner`. Holder i receives its copy from holder i & (i - 1).
   std::vector<NodeIndex> select_holders(NodeIndex owner) const;
+  // A superset of the owners whose holders include `node`.
+  std::vector<NodeIndex> list_possible_owners(NodeIndex node) const;
   // The live ones of `holders`, and a substitute for each dead one while live nodes remain.
   std::vector<NodeIndex> replace_dead_holders(std::span<const NodeIndex> holders,
                                               const IndexSet& dead_nodes) const;
@@ -37,6 +39,8 @@ class HolderRing {
   uint32_t get_step(uint32_t index) const {
     return (get_node_count() * index + kHolderCount / 2) / kHolderCount;
   }
+  // From an owner to its holder `index`, unless that has moved.
+  uint32_t get_holder_distance(uint32_t index) const;
   NodeIndex get_successor(NodeIndex node, uint64_t distance) const {
     return nodes_[(positions_[node] + distance) % nodes_.size()];
   }
@@ -48,6 +52,8 @@ class HolderRing {
   std::vector<uint32_t> positions_;
   std::vector<uint32_t> machine_indexes_;
   uint32_t max_copies_per_machine_ = 0;
+  // The largest difference between the positions of two nodes of one machine.
+  uint32_t max_machine_span_ = 0;
 };
 
 }  // namespace banyan

@@ -81,7 +81,7 @@ std::unique_ptr<Spawner> create_spawner(asio::io_context& context, Scheduler& sc
     case wire::SpawnMethod::Slurm:
       return std::make_unique<spawn::SlurmSpawner>(context, scheduler);
     case wire::SpawnMethod::Agent:
-      return std::make_unique<spawn::AgentSpawner>(context);
+      return std::make_unique<spawn::AgentSpawner>(context, std::move(own_host));
     case wire::SpawnMethod::Fork:
       return std::make_unique<spawn::ForkSpawner>(context, std::move(starter_socket));
   }

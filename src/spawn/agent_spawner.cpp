@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <filesystem>
+
 #include "core/launch/host_name.hpp"
 #include "spawn/agent.hpp"
 #include "wire/agent_generated.h"
@@ -9,6 +11,13 @@
 namespace banyan::spawn {
 
 void AgentSpawner::start_spawn(const wire::TicketT& ticket, FailureHandler on_failure) {
+  if (ticket.options->nodes_per_host > 1 && ticket.host == own_host_) {
+    // The launcher's path need not exist on this host.
+    wire::TicketT local_ticket = ticket;
+    local_ticket.options->daemon_path = std::filesystem::read_symlink("/proc/self/exe");
+    local_spawner_.start_spawn(local_ticket, std::move(on_failure));
+    return;
+  }
   if (!network_) create_network(*ticket.options);
   if (!resolver_) resolver_.emplace(context_);
   wire::AgentRequestT request;
@@ -30,6 +39,7 @@ void AgentSpawner::start_spawn(const wire::TicketT& ticket, FailureHandler on_fa
 
 void AgentSpawner::cancel_spawns() {
   resolver_.reset();
+  local_spawner_.cancel_spawns();
   while (!requests_.empty()) finish_request(requests_.begin()->first, {});
 }
 

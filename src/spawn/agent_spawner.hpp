@@ -6,13 +6,17 @@
 #include "core/launch/launch_ports.hpp"
 #include "net/host_resolver.hpp"
 #include "net/network.hpp"
+#include "spawn/local_spawner.hpp"
 
 namespace banyan::spawn {
 
-// Starts daemons through the agent of each host (agent.hpp).
+// Starts daemons through the agent of each host (agent.hpp). With --nodes-per-host, a daemon starts
+// those of its own host itself.
 class AgentSpawner final : public Spawner, private LinkHandler {
  public:
-  explicit AgentSpawner(asio::io_context& context) : context_(context) {}
+  // own_host is the host of the caller's ticket, or nullopt on the root.
+  AgentSpawner(asio::io_context& context, std::optional<std::string> own_host)
+      : context_(context), own_host_(std::move(own_host)), local_spawner_(context) {}
 
   void start_spawn(const wire::TicketT& ticket, FailureHandler on_failure) override;
   void cancel_spawns() override;
@@ -26,6 +30,8 @@ class AgentSpawner final : public Spawner, private LinkHandler {
   void on_link_closed(LinkId link, CloseReason reason, const std::string& detail) override;
 
   asio::io_context& context_;
+  std::optional<std::string> own_host_;
+  LocalSpawner local_spawner_;
   uint16_t port_ = 0;
   // Both are created by the first spawn, which most daemons never make.
   std::optional<net::Network> network_;

@@ -32,11 +32,12 @@ constexpr Duration kAbortDeliveryTimeout = std::chrono::milliseconds(500);
 [[noreturn]] void exit_with_failure() { os::Watchdog::exit_daemon(kLaunchFailureStatus); }
 
 os::Watchdog::Options make_watchdog_options(const wire::TicketT& ticket) {
-  // With the other methods, starters are children of an agent or of slurmstepd. An ssh command may
-  // be a wrapper that runs the starter on the same machine.
+  // In the other cases, starters are children of an agent or of slurmstepd. An ssh command may be a
+  // wrapper that runs the starter on the same machine.
+  const wire::SpawnMethod method = ticket.options->spawn_method;
   const bool do_parents_execute_starters =
-      ticket.options->spawn_method == wire::SpawnMethod::Local ||
-      ticket.options->spawn_method == wire::SpawnMethod::Ssh;
+      method == wire::SpawnMethod::Local || method == wire::SpawnMethod::Ssh ||
+      (method == wire::SpawnMethod::Agent && ticket.options->nodes_per_host > 1);
   return {.may_descend_from_daemon = do_parents_execute_starters && !ticket.is_parent_root,
           .may_execute_starters = do_parents_execute_starters && !ticket.is_leaf};
 }

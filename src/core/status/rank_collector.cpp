@@ -153,6 +153,7 @@ std::string RankCollector::describe_states(const wire::JobRanksT& job) const {
     }
   }
   std::vector<std::string> parts;
+  parts.reserve(ranks_and_nodes.size());
   for (const auto& [state, entry] : ranks_and_nodes) {
     parts.push_back(fmt::format("{}: {} on {}", get_rank_state_name(state),
                                 format_ranks(IndexSet::from_ranges(entry.first)),

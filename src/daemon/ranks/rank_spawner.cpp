@@ -42,8 +42,9 @@ void append_missing_variables(std::vector<std::string>& environment,
   std::ranges::transform(environment, names.begin(), os::get_variable_name);
   std::ranges::sort(names);
   for (const std::string& entry : defaults) {
-    if (!std::ranges::binary_search(names, os::get_variable_name(entry)))
+    if (!std::ranges::binary_search(names, os::get_variable_name(entry))) {
       environment.push_back(entry);
+    }
   }
 }
 

@@ -1,13 +1,15 @@
 """Detection deadlines and tolerated outages with real processes and real TCP."""
 
 import contextlib
+import itertools
 import os
 import signal
 import time
+from pathlib import Path
 
 import psutil
 import pytest
-from harness import BUILD_DIRECTORY, wait_until
+from harness import BUILD_DIRECTORY, ResidentTree, wait_until
 
 OBSERVER = BUILD_DIRECTORY / "tests/programs/failure_observer"
 SPINNING_RANK = BUILD_DIRECTORY / "tests/programs/spinning_rank"
@@ -15,6 +17,7 @@ SURVIVORS = BUILD_DIRECTORY / "examples/survivors"
 DAEMON_COUNT = 8
 # Longer than a lease, so that any verdict or expiry has happened.
 SETTLE_TIME_S = 9
+MAX_PACKET_RATE_PER_NODE = 100
 
 
 class ObservedJob:
@@ -100,6 +103,47 @@ def test_pauses_of_3_s_cause_no_death(local_job):
         process.resume()
         time.sleep(0.3)
     local_job.assert_no_death()
+
+
+def count_loopback_packets(namespace):
+    lines = Path(f"/proc/{namespace.pid}/net/dev").read_text().splitlines()
+    return next(int(line.split()[2]) for line in lines if line.split()[0] == "lo:")
+
+
+def measure_pause_traffic(banyan, namespace, directory, node_count, is_resident):
+    """Returns the packets per node in each second of a pause of the root, and in the next one."""
+    options = ["--local-nodes", node_count, "--ppn=1"]
+    with contextlib.ExitStack() as stack:
+        if is_resident:
+            tree = ResidentTree(banyan, directory, *options, prefix=namespace.prefix)
+            job = stack.enter_context(tree).start_command("run", OBSERVER)
+        else:
+            job = banyan.start_job(*options, OBSERVER, prefix=namespace.prefix)
+        job.wait_for_output("ready", node_count)
+        root = (tree if is_resident else job).find_root()
+        time.sleep(1)
+        root.suspend()
+        counts = [count_loopback_packets(namespace)]
+        for second in range(4):
+            if second == 3:
+                root.resume()
+            time.sleep(1)
+            counts.append(count_loopback_packets(namespace))
+        job.process.terminate()
+        assert "dead" not in job.wait_for_exit().assert_failure(143).stdout
+    return [(end - start) / node_count for start, end in itertools.pairwise(counts)]
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("is_resident", [False, True], ids=["cold", "resident"])
+def test_traffic_per_node_is_fixed_while_the_root_pauses(banyan, network, tmp_path, is_resident):
+    small_rates, large_rates = (
+        measure_pause_traffic(banyan, network.launch_host, tmp_path, node_count, is_resident)
+        for node_count in (16, 128)
+    )
+    print(f"packets per node and second: {small_rates} on 16 nodes, {large_rates} on 128")
+    assert max(*small_rates, *large_rates) < MAX_PACKET_RATE_PER_NODE
+    assert sum(large_rates) < 1.5 * sum(small_rates)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])

@@ -1,4 +1,5 @@
-// PMI-1 carries short text values, so a value is stored as unpadded base64 under several keys.
+// PMI-1 carries short text values, so a value is stored as unpadded base64. As in MPICH, it is
+// split into segments that fit vallen_max, whose keys have the rank among other numbers.
 #include <err.h>
 #include <unistd.h>
 
@@ -26,10 +27,11 @@ constexpr auto kDigitValues = [] {
 using PaddedValue = std::array<uint8_t, kGroupCount * 3>;
 using EncodedValue = std::array<char, kGroupCount * 4>;
 
-// The fewest parts with which a request fits Hydra's line limit of 1,024 bytes.
-constexpr int kPartCount = 3;
-constexpr size_t kPartSize = (sizeof(EncodedValue) + kPartCount - 1) / kPartCount;
+// Hydra limits a whole request to vallen_max.
+constexpr size_t kRequestOverhead = 100;
 
+size_t part_size = 0;
+int part_count = 0;
 int server_fd = -1;
 uint32_t own_rank = 0;
 const char* store_name = nullptr;
@@ -72,8 +74,8 @@ std::string_view find_field(const char* prefix) {
 }
 
 std::span<char> get_part(EncodedValue& text, int part_index) {
-  const size_t offset = part_index * kPartSize;
-  return {&text[offset], std::min(kPartSize, text.size() - offset)};
+  const size_t offset = part_index * part_size;
+  return {&text[offset], std::min(part_size, text.size() - offset)};
 }
 
 }  // namespace
@@ -82,6 +84,9 @@ JobPosition initialize_client() {
   server_fd = read_integer_variable("PMI_FD");
   own_rank = read_integer_variable("PMI_RANK");
   call_server("response_to_init", "cmd=init pmi_version=1 pmi_subversion=1\n");
+  call_server("maxes", "cmd=get_maxes\n");
+  part_size = std::strtoul(find_field(" vallen_max=").data(), nullptr, 10) - kRequestOverhead;
+  part_count = static_cast<int>((sizeof(EncodedValue) + part_size - 1) / part_size);
   call_server("my_kvsname", "cmd=get_my_kvsname\n");
   const std::string_view name = find_field(" kvsname=");
   store_name = strndup(name.data(), name.size());
@@ -98,10 +103,10 @@ void put_value(const Value& value) {
       text[group * 4 + index] = kAlphabet[bits >> (18 - 6 * index) & 63];
     }
   }
-  for (int index = 0; index < kPartCount; ++index) {
+  for (int index = 0; index < part_count; ++index) {
     const auto part = get_part(text, index);
-    call_server("put_result", "cmd=put kvsname=%s key=%u.%d value=%.*s\n", store_name, own_rank,
-                index, static_cast<int>(part.size()), part.data());
+    call_server("put_result", "cmd=put kvsname=%s key=-bc-1-%u-seg-%d value=%.*s\n", store_name,
+                own_rank, index, static_cast<int>(part.size()), part.data());
   }
 }
 
@@ -109,8 +114,8 @@ void run_fence(bool) { call_server("barrier_out", "cmd=barrier_in\n"); }
 
 std::span<const uint8_t> get_value(uint32_t rank) {
   EncodedValue text;
-  for (int index = 0; index < kPartCount; ++index) {
-    call_server("get_result", "cmd=get kvsname=%s key=%u.%d\n", store_name, rank, index);
+  for (int index = 0; index < part_count; ++index) {
+    call_server("get_result", "cmd=get kvsname=%s key=-bc-1-%u-seg-%d\n", store_name, rank, index);
     const std::string_view received = find_field(" value=");
     const auto part = get_part(text, index);
     if (received.size() != part.size()) return {};

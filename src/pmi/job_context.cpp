@@ -37,16 +37,7 @@ void JobContext::add_default_variable(std::string_view name, std::string_view va
 }
 
 void JobContext::initialize_rank(Rank rank) {
-  node_.fence.disable_streaming(job_.id);  // gets read only the local segment
-  add_active_rank(rank);
-}
-
-void JobContext::initialize_fetching_rank(Rank rank) {
   if (!continues_after_deaths()) node_.fence.skip_background(job_.id);
-  add_active_rank(rank);
-}
-
-void JobContext::add_active_rank(Rank rank) {
   active_ranks_.insert(rank);
   if (initialized_ranks_.contains(rank)) return;
   initialized_ranks_.insert(rank);
@@ -117,6 +108,8 @@ void JobContext::report_lost_ranks(const IndexSet& lost_ranks) {
 void JobContext::put_value(Rank rank, std::string_view key, ByteSpan value) {
   node_.store.put_value(job_.id, rank, key, value);
 }
+
+void JobContext::disable_streaming() { node_.fence.disable_streaming(job_.id); }
 
 void JobContext::enter_fence(Rank rank, const IndexSet& participants, Continuation on_completed) {
   node_.fence.enter_fence(job_.id, rank, participants,

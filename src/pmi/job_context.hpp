@@ -38,8 +38,6 @@ class JobContext {
 
   // A rank may run several MPI programs in turn, so its finalization is reported in detach_rank.
   void initialize_rank(Rank rank);
-  // For a rank that calls fetch_ranks, so that fences need not bring every value.
-  void initialize_fetching_rank(Rank rank);
   void finalize_rank(Rank rank);
   void abort_rank(Rank rank, int exit_code, std::string_view message);
   void detach_rank(Rank rank);
@@ -56,6 +54,8 @@ class JobContext {
 
   // If the store is full, the next fence of `rank` fails.
   void put_value(Rank rank, std::string_view key, ByteSpan value);
+  // Every fence that this node enters from now on brings all its values to every node.
+  void disable_streaming();
   // MPI libraries ignore the status of their first barrier, so a failure ends the job instead. Only
   // with FailurePolicy::Continue does a later fence complete with a failure.
   void enter_fence(Rank rank, const IndexSet& participants, Continuation on_completed);
@@ -82,7 +82,6 @@ class JobContext {
     std::string message;
   };
 
-  void add_active_rank(Rank rank);
   void update_waiting_ranks();
   void report_full_store();
   void report_abort();

@@ -55,7 +55,7 @@ void run_fuzz_case(FuzzInput& input) {
                     "a response is not one line");
   }
   for (const auto& [key, value] : host.values) {
-    check_invariant(key.size() < pmi::kPmi1KeyCapacity && value.size() < pmi::kPmi1ValueCapacity,
+    check_invariant(key.size() < pmi1::kKeyCapacity && value.size() < pmi1::kValueCapacity,
                     "a put exceeds the limits");
     const std::string path = pmi::find_published_file(value).value_or("/dev/shm/");
     check_invariant(path.substr(0, path.rfind('/')) == "/dev/shm", "a file is outside /dev/shm");

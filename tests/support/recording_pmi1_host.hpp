@@ -17,6 +17,7 @@ struct RecordingPmi1Host final : pmi::Pmi1Session::Host {
   void put_value(std::string_view key, std::string_view value) override {
     values[std::string(key)] = value;
   }
+  bool defer_get(std::string_view /*key*/) override { return defers_gets; }
   std::optional<std::string_view> find_value(std::string_view key) override {
     const auto entry = values.find(std::string(key));
     if (entry == values.end()) return std::nullopt;
@@ -35,6 +36,7 @@ struct RecordingPmi1Host final : pmi::Pmi1Session::Host {
   std::vector<std::string> failures;
   std::map<std::string, std::string> values;
   bool is_initialized = false;
+  bool defers_gets = false;
   size_t barrier_count = 0;
 };
 

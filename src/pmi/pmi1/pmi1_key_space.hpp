@@ -1,54 +1,56 @@
-// PMI-1's key space, whose keys have no owner, on top of the store, whose keys have one.
+// PMI-1's key space on one node. rank_abi/pmi1_records.hpp has the format of its values.
 //
-// A node packs its ranks' puts into batches, numbered from 0 and stored under its lowest rank. The
-// first get after a barrier adds every node's new batches to a hash table, so a node does constant
-// work per key and per node, and none at all if its ranks read nothing.
+// A key that names its owner needs no index, and its value moves only to the nodes that read it.
+// A node lists its ranks' other keys in batches, numbered from 0 and stored under its lowest rank,
+// and makes the job's fences collect them. The first get after a barrier adds every node's new
+// batches to a hash table.
 #pragma once
 
+#include <unordered_map>
+
 #include "pmi/job_context.hpp"
-#include "rank_abi/store_reader.hpp"
-#include "wire/pmi_generated.h"
+#include "rank_abi/pmi1_records.hpp"
+#include "wire/pmi1_generated.h"
 
 namespace banyan::pmi {
 
+// Every key is shorter than pmi1::kKeyCapacity, and every value than pmi1::kValueCapacity.
 class Pmi1KeySpace {
  public:
   explicit Pmi1KeySpace(JobContext& context);
 
-  void put_value(std::string_view key, std::string_view value);
+  void put_value(Rank rank, std::string_view key, std::string_view value);
   void enter_barrier(Rank rank, JobContext::Continuation on_completed);
+  // The ranks that must be fetched before find_value(key).
+  IndexSet find_stale_owners(std::string_view key);
   // Sees the puts before the last barrier. The result is valid until the next call.
   std::optional<std::string_view> find_value(std::string_view key);
+  // Whether a key of a batch names a rank, which may hold an outdated value of it.
+  bool has_misleading_keys();
 
  private:
   struct Source {
     Rank leader = 0;
     uint64_t indexed_batch_count = 0;
   };
-  struct Slot {
-    uint32_t batch_index = 0;
-    uint16_t key_index = 0;
-    uint16_t tag = 0;  // part of the key's hash; 0 if the slot is empty
-  };
 
   void store_open_batch();
   void index_new_batches();
-  void index_batch(uint32_t batch_index);
-  // Returns the slot of `key`, or the empty slot for it.
-  Slot& find_slot(std::string_view key, uint64_t hash);
+  void index_batch(const wire::pmi::KeyBatch& batch);
+  pmi1::OwnerCandidates find_owner_candidates(std::string_view key);
 
   JobContext& context_;
-  wire::pmi::KeyValueBatchT open_batch_;
-  std::vector<std::string> open_values_;
-  std::string found_value_;
+  uint32_t rank_count_;
+  StoreReader store_;
+  wire::pmi::KeyBatchT open_batch_;
+  std::array<char, pmi1::kValueCapacity> found_value_;
   uint64_t stored_batch_count_ = 0;
   uint64_t barrier_entry_count_ = 0;  // over all local ranks and barriers
-  uint64_t completed_barrier_count_ = 0;
-  uint64_t indexed_barrier_count_ = 0;
+  uint32_t completed_barrier_count_ = 0;
+  uint32_t indexed_barrier_count_ = 0;
   std::vector<Source> sources_;
-  std::vector<const wire::pmi::KeyValueBatch*> batches_;  // in the segment
-  size_t put_count_ = 0;                                  // of batches_
-  std::vector<Slot> slots_{Slot{}};  // linear probing; the size is a power of two
+  std::unordered_map<std::string_view, pmi1::PutOrder> listed_keys_;  // the keys are in the segment
+  bool has_misleading_keys_ = false;
 };
 
 }  // namespace banyan::pmi

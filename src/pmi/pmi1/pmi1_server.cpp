@@ -4,6 +4,7 @@
 
 #include <asio/posix/stream_descriptor.hpp>
 
+#include "os/io/io.hpp"
 #include "pmi/job_layout.hpp"
 #include "pmi/pmi1/mpich_files.hpp"
 #include "pmi/pmi1/pmi1_key_space.hpp"
@@ -65,11 +66,25 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
 
   void put_value(std::string_view key, std::string_view value) override {
     if (const auto path = find_published_file(value)) context_.add_temporary_path(*path);
-    server_.key_space_->put_value(key, value);
+    server_.key_space_->put_value(rank_, key, value);
+  }
+
+  bool defer_get(std::string_view key) override {
+    if (key == pmi1::kStoreAccessKey) return false;
+    const IndexSet stale_owners = server_.key_space_->find_stale_owners(key);
+    if (stale_owners.empty()) return false;
+    context_.fetch_ranks(rank_, stale_owners,
+                         [weak_self = weak_from_this(), key = std::string(key)] {
+                           if (const auto self = weak_self.lock()) self->session_.complete_get(key);
+                         });
+    return true;
   }
 
   std::optional<std::string_view> find_value(std::string_view key) override {
     if (key == "PMI_process_mapping") return server_.process_mapping_;
+    if (key == pmi1::kStoreAccessKey && !server_.key_space_->has_misleading_keys()) {
+      return server_.store_inode_;
+    }
     return server_.key_space_->find_value(key);
   }
 
@@ -134,6 +149,7 @@ void Pmi1Server::start_service() {
   if (key_space_) return;
   const JobMap& map = context_.get_job().map;
   key_space_ = std::make_unique<Pmi1KeySpace>(context_);
+  store_inode_ = std::to_string(os::get_inode_number(context_.get_segment().get_descriptor()));
   const uint32_t node_id = get_node_id(map, context_.get_node_index());
   for (const auto& path : get_named_files(context_.get_job_name(), node_id)) {
     context_.add_temporary_path(path);

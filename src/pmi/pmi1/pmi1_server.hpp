@@ -31,6 +31,7 @@ class Pmi1Server {
   JobContext& context_;
   std::vector<std::string> job_variables_;
   std::optional<std::string> process_mapping_;
+  std::string store_inode_;
   std::unique_ptr<Pmi1KeySpace> key_space_;
   std::map<Rank, std::shared_ptr<Connection>> connections_;
 };

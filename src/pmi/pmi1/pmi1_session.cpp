@@ -69,7 +69,7 @@ void Pmi1Session::handle_command(std::string_view command, const Pmi1Request& re
     host_.start_barrier();
   } else if (command == "get_maxes") {
     host_.send_response(fmt::format("cmd=maxes rc=0 kvsname_max=256 keylen_max={} vallen_max={}\n",
-                                    kPmi1KeyCapacity, kPmi1ValueCapacity));
+                                    pmi1::kKeyCapacity, pmi1::kValueCapacity));
   } else if (command == "get_appnum") {
     host_.send_response(fmt::format("cmd=appnum rc=0 appnum={}\n", host_.get_application_number()));
   } else if (command == "get_universe_size") {
@@ -103,9 +103,9 @@ void Pmi1Session::handle_put(const Pmi1Request& request) {
   const auto value = request.find_field("value");
   if (request.find_field("kvsname") != kvs_name_) {
     send_error("put_result", "unknown_kvsname");
-  } else if (!key || key->size() >= kPmi1KeyCapacity) {
+  } else if (!key || key->size() >= pmi1::kKeyCapacity) {
     send_error("put_result", "key_is_missing_or_exceeds_keylen_max");
-  } else if (!value || value->size() >= kPmi1ValueCapacity) {
+  } else if (!value || value->size() >= pmi1::kValueCapacity) {
     send_error("put_result", "value_is_missing_or_exceeds_vallen_max");
   } else {
     host_.put_value(*key, *value);
@@ -114,10 +114,22 @@ void Pmi1Session::handle_put(const Pmi1Request& request) {
 }
 
 void Pmi1Session::handle_get(const Pmi1Request& request) {
+  const std::string_view key = request.find_field("key").value_or("");
   if (request.find_field("kvsname") != kvs_name_) {
     send_error("get_result", "unknown_kvsname");
-  } else if (const auto value = host_.find_value(request.find_field("key").value_or(""))) {
-    fmt::basic_memory_buffer<char, 2 * kPmi1ValueCapacity> line;
+  } else if (key.size() >= pmi1::kKeyCapacity) {
+    send_error("get_result", "key_not_found");
+  } else {
+    state_ = State::kWaiting;
+    if (!host_.defer_get(key)) complete_get(key);
+  }
+}
+
+void Pmi1Session::complete_get(std::string_view key) {
+  if (state_ != State::kWaiting) return;
+  state_ = State::kIdle;
+  if (const auto value = host_.find_value(key)) {
+    fmt::basic_memory_buffer<char, 2 * pmi1::kValueCapacity> line;
     fmt::format_to(std::back_inserter(line), "cmd=get_result rc=0 value={}\n", *value);
     host_.send_response({line.data(), line.size()});
   } else {

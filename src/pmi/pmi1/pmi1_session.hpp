@@ -10,12 +10,10 @@
 #include <string>
 
 #include "pmi/pmi1/pmi1_request.hpp"
+#include "rank_abi/pmi1_records.hpp"
 
 namespace banyan::pmi {
 
-// The first two count a terminating NUL, and are Hydra's.
-inline constexpr size_t kPmi1KeyCapacity = 64;
-inline constexpr size_t kPmi1ValueCapacity = 1024;
 inline constexpr size_t kMaxPmi1LineSize = 8192;
 
 class Pmi1Session {
@@ -29,6 +27,8 @@ class Pmi1Session {
     virtual void finalize_rank() = 0;
     virtual uint32_t get_application_number() const = 0;
     virtual void put_value(std::string_view key, std::string_view value) = 0;
+    // Returns true if find_value(key) must wait. complete_get then follows, possibly inline.
+    virtual bool defer_get(std::string_view key) = 0;
     virtual std::optional<std::string_view> find_value(std::string_view key) = 0;
     // Answered, possibly inline, by complete_barrier.
     virtual void start_barrier() = 0;
@@ -43,6 +43,7 @@ class Pmi1Session {
       : host_(host), kvs_name_(kvs_name), rank_count_(rank_count) {}
 
   void handle_input(std::string_view input);
+  void complete_get(std::string_view key);
   void complete_barrier(bool has_succeeded);
 
  private:

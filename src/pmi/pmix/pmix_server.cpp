@@ -210,7 +210,7 @@ void PmixServer::add_message_handlers() {
   dispatcher_.add_handler<ServerStartedT>([this](const auto&) { handle_helper_start(); });
   dispatcher_.add_handler<RankInitializedT>([this](const auto& message) {
     connected_ranks_.insert(message.rank);
-    context_.initialize_fetching_rank(message.rank);
+    context_.initialize_rank(message.rank);
   });
   dispatcher_.add_handler<RankFinalizedT>([this](const auto& message) {
     context_.finalize_rank(message.rank);

@@ -50,9 +50,9 @@ TEST_F(Pmi1SessionTest, RefusesPutsPastTheLimits) {
     return send_request("cmd=put kvsname=kvs key=" + std::string(key_size, 'k') +
                         " value=" + std::string(value_size, 'v'));
   };
-  EXPECT_EQ(put_value(63, 1023), "cmd=put_result rc=0\n");
+  EXPECT_EQ(put_value(63, 4095), "cmd=put_result rc=0\n");
   EXPECT_THAT(put_value(64, 1), HasSubstr("keylen_max"));
-  EXPECT_THAT(put_value(1, 1024), HasSubstr("vallen_max"));
+  EXPECT_THAT(put_value(1, 4096), HasSubstr("vallen_max"));
   EXPECT_THAT(send_request("cmd=put kvsname=other key=k value=v"), HasSubstr("unknown_kvsname"));
   EXPECT_EQ(host.values.size(), 1);
 }
@@ -62,6 +62,14 @@ TEST_F(Pmi1SessionTest, AnswersUnsupportedCommandsWithAnError) {
   EXPECT_THAT(send_request("cmd=lookup_name service=s"), StartsWith("cmd=lookup_result rc=-1"));
   EXPECT_THAT(send_request("cmd=getbyidx"), HasSubstr("rc=-1"));
   EXPECT_THAT(host.failures, ElementsAre());
+}
+
+TEST_F(Pmi1SessionTest, AnswersADeferredGetWhenItCompletes) {
+  host.defers_gets = true;
+  EXPECT_EQ(send_request("cmd=get kvsname=kvs key=k"), "");
+  host.values["k"] = "fetched";
+  session.complete_get("k");
+  EXPECT_THAT(host.responses, ElementsAre("cmd=get_result rc=0 value=fetched\n"));
 }
 
 TEST_F(Pmi1SessionTest, RejectsASpawnOnce) {

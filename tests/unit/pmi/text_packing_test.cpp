@@ -1,8 +1,11 @@
-#include "pmi/pmi1/text_packing.hpp"
+#include "rank_abi/text_packing.hpp"
 
 #include <gtest/gtest.h>
 
-namespace banyan::pmi {
+#include <string>
+#include <vector>
+
+namespace banyan::text_packing {
 namespace {
 
 std::string make_text(size_t alphabet_size, size_t length) {
@@ -13,43 +16,36 @@ std::string make_text(size_t alphabet_size, size_t length) {
   return text;
 }
 
+std::vector<uint8_t> make_packed_text(std::string_view text) {
+  std::vector<uint8_t> bytes(get_packed_size(text.size()));
+  bytes.resize(pack_text(text, bytes.data()));
+  bytes.shrink_to_fit();
+  return bytes;
+}
+
 TEST(TextPackingTest, RestoresTextsOfEveryAlphabetSize) {
   for (size_t alphabet_size = 1; alphabet_size <= 256; ++alphabet_size) {
-    std::vector<std::string> texts;
-    for (const size_t length : {0, 1, 7, 8, 9, 1023, 0}) {
-      texts.push_back(make_text(alphabet_size, length));
-    }
-    TextPacker packer(texts);
-    ASSERT_EQ(packer.get_alphabet().size(), alphabet_size);
-    std::vector<size_t> offsets(texts.size());
-    for (size_t index = 0; index < texts.size(); ++index) {
-      offsets[index] = packer.append_text(texts[index]);
-    }
-    const auto bytes = packer.take_bytes();
-    std::string text;
-    for (size_t index = 0; index < texts.size(); ++index) {
-      ASSERT_TRUE(
-          unpack_text(packer.get_alphabet(), bytes, offsets[index], texts[index].size(), text));
-      ASSERT_EQ(text, texts[index]);
+    for (const size_t length : {0, 1, 7, 8, 9, 4095}) {
+      const std::string expected_text = make_text(alphabet_size, length);
+      std::vector<char> text(length);
+      ASSERT_EQ(unpack_text(make_packed_text(expected_text), text), length);
+      ASSERT_EQ(std::string(text.begin(), text.end()), expected_text);
     }
   }
 }
 
 TEST(TextPackingTest, HalvesHexadecimalText) {
-  const std::vector<std::string> texts = {make_text(16, 1000)};
-  TextPacker packer(texts);
-  packer.append_text(texts[0]);
-  EXPECT_EQ(packer.append_text(texts[0]), 500);
+  EXPECT_EQ(make_packed_text(make_text(16, 1000)).size(), make_packed_text("").size() + 500);
 }
 
-TEST(TextPackingTest, RejectsARangeOutsideTheBytes) {
-  const std::vector<uint8_t> bytes(10);
-  std::string text;
-  EXPECT_TRUE(unpack_text("01", bytes, 1, 8, text));
-  EXPECT_FALSE(unpack_text("01", bytes, 1, 9, text));
-  EXPECT_FALSE(unpack_text("01", bytes, UINT32_MAX, 1, text));
-  EXPECT_FALSE(unpack_text("", bytes, 0, UINT32_MAX, text));
+TEST(TextPackingTest, RejectsTruncatedInputAndShortOutput) {
+  const std::vector<uint8_t> bytes = make_packed_text("010101010");
+  std::vector<char> text(9);
+  for (size_t size = 0; size < bytes.size(); ++size) {
+    EXPECT_FALSE(unpack_text(std::span(bytes).first(size), text));
+  }
+  EXPECT_FALSE(unpack_text(bytes, std::span(text).first(8)));
 }
 
 }  // namespace
-}  // namespace banyan::pmi
+}  // namespace banyan::text_packing

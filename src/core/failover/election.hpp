@@ -12,8 +12,8 @@
 // it the root of the mesh, where it collects the log and resumes the jobs (Root::recover_state).
 #pragma once
 
-#include "core/membership/context.hpp"
-#include "core/membership/heartbeat.hpp"
+#include "core/heartbeat/context.hpp"
+#include "core/heartbeat/heartbeat.hpp"
 
 namespace banyan::failover {
 

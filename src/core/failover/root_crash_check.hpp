@@ -5,7 +5,7 @@
 // has exited as well. That news spreads over all links.
 #pragma once
 
-#include "core/membership/peer_links.hpp"
+#include "core/heartbeat/peer_links.hpp"
 
 namespace banyan::failover {
 

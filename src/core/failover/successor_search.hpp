@@ -7,7 +7,7 @@
 #pragma once
 
 #include "core/failover/voter.hpp"
-#include "core/membership/peer_links.hpp"
+#include "core/heartbeat/peer_links.hpp"
 
 namespace banyan::failover {
 

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "core/base/invariant.hpp"
-#include "core/membership/context.hpp"
-#include "core/membership/heartbeat.hpp"
+#include "core/heartbeat/context.hpp"
+#include "core/heartbeat/heartbeat.hpp"
 
 namespace banyan::failover {
 

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "core/heartbeat/timing.hpp"
 #include "core/job/job_protocol.hpp"
-#include "core/membership/timing.hpp"
 #include "core/transfer/fence_stream.hpp"
 
 namespace banyan {

@@ -6,8 +6,8 @@
 // first tries ordinary bypasses, until they have cost as much time as that many connections would.
 #pragma once
 
-#include "core/membership/context.hpp"
-#include "core/membership/heartbeat.hpp"
+#include "core/heartbeat/context.hpp"
+#include "core/heartbeat/heartbeat.hpp"
 
 namespace banyan::membership {
 

@@ -4,7 +4,7 @@
 #include <atomic>
 #include <functional>
 
-#include "core/membership/timing.hpp"
+#include "core/heartbeat/timing.hpp"
 
 namespace banyan::membership {
 

@@ -6,7 +6,7 @@
 // heartbeat is committed, so the lease waits for that.
 #pragma once
 
-#include "core/membership/heartbeat.hpp"
+#include "core/heartbeat/heartbeat.hpp"
 #include "core/membership/lease.hpp"
 
 namespace banyan::membership {

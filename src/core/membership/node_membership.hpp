@@ -5,9 +5,9 @@
 #include "core/failover/root_crash_check.hpp"
 #include "core/failover/successor_search.hpp"
 #include "core/failover/voter.hpp"
+#include "core/heartbeat/relay.hpp"
 #include "core/membership/lease_tracker.hpp"
 #include "core/membership/membership.hpp"
-#include "core/membership/relay.hpp"
 
 namespace banyan {
 

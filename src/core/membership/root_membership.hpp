@@ -2,9 +2,9 @@
 #pragma once
 
 #include "core/failover/election.hpp"
+#include "core/heartbeat/prober.hpp"
 #include "core/membership/bypass_policy.hpp"
 #include "core/membership/membership.hpp"
-#include "core/membership/prober.hpp"
 
 namespace banyan {
 

@@ -4,7 +4,7 @@
 // ahead of the first frame sent under it. Any node relays frames for two others, over direct links
 // only. A dead node's sessions are dropped, and it is sent the view whenever it makes contact.
 //
-// A verdict can use most of the 10 s in which ranks must learn of a death. For 5 s after one,
+// A declaration can use most of the 10 s in which ranks must learn of a death. For 5 s after one,
 // control sessions therefore look for a relay after 0.5 s without an acknowledgement.
 #pragma once
 

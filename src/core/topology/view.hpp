@@ -27,7 +27,7 @@ struct View {
   // Only grows.
   IndexSet dead_nodes;
   // Live nodes that are or were unresponsive. They are leaves of the control tree, so that control
-  // traffic does not wait for their verdict. Routes of data ignore this set.
+  // traffic does not wait for their declaration. Routes of data ignore this set.
   IndexSet bypassed_nodes;
   // Null in term 0, whose root is in the node table.
   std::shared_ptr<const NodeEntry> root;

@@ -136,11 +136,11 @@ TEST_P(MembershipScaleTest, AllNodesButOneAreLost) {
   expect_losses_detected(get_all_nodes() - draw_nodes(1));
 }
 
-TEST_P(MembershipTest, AllProbersAreLostJustBeforeTheVerdict) {
+TEST_P(MembershipTest, ChildrenOfTheRootAreLostJustBeforeADeclaration) {
   const auto first_nodes = IndexSet::from_indexes({get_leaf()});
   const TimePoint failure_time = get_time();
   lose_machines(first_nodes);
-  run_for(4600ms);
+  run_for(4350ms);
   IndexSet second_nodes;
   for (const NodeIndex node : get_tree().get_children(kRootNode)) second_nodes.insert(node);
   lose_machines(second_nodes);
@@ -213,6 +213,24 @@ TEST_P(MembershipScaleTest, BlackoutOpensABoundedNumberOfLinksAtTheRoot) {
   }
   RecordProperty("max_link_count", static_cast<int>(max_link_count));
   EXPECT_LE(max_link_count, 4096 + 4 * get_shape().radix);
+}
+
+// The few survivors are hidden among more silent nodes than the root probes in one round.
+TEST(MembershipMassFailureTest, SurvivorsOutlastABlackoutAtAnyMoment) {
+  for (const Duration delay : {0ms, 500ms, 900ms, 1100ms, 1500ms, 3000ms}) {
+    MembershipCluster cluster(/*node_count=*/1000, /*radix=*/8, /*seed=*/1);
+    cluster.start_all();
+    const IndexSet nodes = IndexSet({0, 750}) - cluster.draw_nodes(50);
+    for (const NodeIndex node : nodes.to_vector()) cluster.get_process(node).lose_machine();
+    cluster.run_for(delay);
+    cluster.get_network().block_all();
+    cluster.run_for(3s);
+    cluster.get_network().heal_partitions();
+    cluster.run_for(3s);
+    EXPECT_EQ((cluster.get_view().dead_nodes - nodes).to_string(), "") << delay / 1ms << " ms";
+    EXPECT_TRUE(cluster.get_view().dead_nodes.contains(nodes));
+    EXPECT_THAT(cluster.get_violations(), testing::IsEmpty());
+  }
 }
 
 TEST_P(MembershipTest, RootPausesDuringDetection) {
@@ -351,7 +369,7 @@ TEST_P(MembershipTest, PartitionedSideEndsWhenItsLeaseExpires) {
   expect_deaths(get_rack(), 7s);
 }
 
-TEST_P(MembershipTest, NodeThatResumesAfterItsVerdictIsTold) {
+TEST_P(MembershipTest, NodeThatResumesAfterItsDeclarationIsTold) {
   const auto nodes = IndexSet::from_indexes({0, get_leaf()});
   for (const NodeIndex node : nodes.to_vector()) get_process(node).pause_for(6s);
   expect_deaths(nodes, 6s);

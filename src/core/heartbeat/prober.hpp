@@ -4,10 +4,13 @@
 // and to the uncovered nodes: first to the topmost ones and their children, whose answers usually
 // cover the rest, and one round later to all. What does not answer the root itself also gets an
 // indirect probe, in case only that path is bad.
+//
+// On an overloaded machine most nodes are briefly uncovered, so the root's own probes have a
+// budget. Once the nodes beyond it are stale, other nodes probe them all.
 #pragma once
 
-#include "core/membership/heartbeat.hpp"
-#include "core/membership/peer_links.hpp"
+#include "core/heartbeat/heartbeat.hpp"
+#include "core/heartbeat/peer_links.hpp"
 
 namespace banyan::membership {
 
@@ -46,8 +49,10 @@ class Prober {
   IndexSet find_reached_nodes(Round round_count = 1) const;
   IndexSet get_refusing_nodes() const;
   IndexSet take_turn(const IndexSet& nodes, NodeIndex& cursor) const;
-  std::optional<NodeIndex> choose_helper() const;
+  std::vector<NodeIndex> find_helpers() const;
+  void send_indirect_probe(NodeIndex helper, const IndexSet& nodes);
   void probe_indirectly(const IndexSet& nodes);
+  void delegate_probes(const IndexSet& nodes);
   void probe_refusing_nodes();
 
   const Context& context_;
@@ -56,6 +61,7 @@ class Prober {
   std::vector<NodeIndex> children_;
   Frame heartbeat_;
   IndexSet targets_;
+  IndexSet answering_targets_;
   IndexSet indirect_targets_;
   NodeIndex top_cursor_ = 0;
   NodeIndex deep_cursor_ = 0;

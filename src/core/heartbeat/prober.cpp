@@ -1,4 +1,4 @@
-#include "core/membership/prober.hpp"
+#include "core/heartbeat/prober.hpp"
 
 #include <algorithm>
 #include <set>
@@ -6,10 +6,12 @@
 namespace banyan::membership {
 namespace {
 
-// Limits the silent nodes that one round dials, among the topmost ones and among the deep ones.
-constexpr uint32_t kMinProbeBudget = 64;
-constexpr uint32_t kMaxRoundsPerTurn = 16;
-static_assert(kMaxRoundsPerTurn + to_rounds(kSuspicionTimeout) + 1 < to_rounds(kFailureTimeout));
+// Limits the silent nodes that the root dials in one round, among the topmost and the deep ones.
+uint32_t get_probe_budget(uint32_t node_count) { return std::max(64U, node_count / 16); }
+// Limit the probes that the root delegates in one round.
+constexpr size_t kMaxHelperCount = 16;
+constexpr size_t kMaxProbesPerHelper = 1024;
+static_assert(kMaxHelperCount * kMaxProbesPerHelper >= kMaxNodeCount);
 
 }  // namespace
 
@@ -72,8 +74,11 @@ void Prober::start_round(const Frame& heartbeat, const RoundOptions& options) {
   if (!options.is_urgent) deep_nodes = deep_nodes - find_reached_nodes(2);
   deep_nodes |= options.stale_nodes - top_nodes;
 
-  IndexSet targets = (find_recent_nodes(own_rounds_) - covered_nodes) | refusing_nodes |
-                     take_turn(top_nodes, top_cursor_) | take_turn(deep_nodes, deep_cursor_);
+  // A node that has answered a probe remains a target through an outage, without taking turns.
+  answering_targets_ = (answering_targets_ | find_recent_nodes(own_rounds_)) - covered_nodes -
+                       context_.view.dead_nodes;
+  IndexSet targets = answering_targets_ | refusing_nodes | take_turn(top_nodes, top_cursor_) |
+                     take_turn(deep_nodes, deep_cursor_);
   for (const NodeIndex child : children_) targets.insert(child);
   if (options.keeps_targets) targets |= find_recent_nodes(direct_rounds_);
   if (const Term term = context_.view.get_term(); term != 0) {
@@ -83,11 +88,13 @@ void Prober::start_round(const Frame& heartbeat, const RoundOptions& options) {
   indirect_targets_ |= refusing_nodes;
   targets_ = targets - context_.view.dead_nodes;
   send_heartbeat(heartbeat);
+  const IndexSet urgent_nodes = options.stale_nodes - reached_nodes;
+  if (!targets_.contains(urgent_nodes - context_.view.dead_nodes)) delegate_probes(urgent_nodes);
   links_.close_idle_links(children_);
 }
 
 IndexSet Prober::take_turn(const IndexSet& nodes, NodeIndex& cursor) const {
-  const uint32_t budget = std::max(kMinProbeBudget, context_.get_node_count() / kMaxRoundsPerTurn);
+  const uint32_t budget = get_probe_budget(context_.get_node_count());
   if (nodes.size() <= budget) return nodes;
   IndexSet chosen_nodes;
   for (uint32_t count = 0; count < budget; ++count) {
@@ -103,9 +110,8 @@ void Prober::send_heartbeat(const Frame& heartbeat) {
   probe_indirectly(indirect_targets_);
 }
 
-// Prefers a node on another machine, and among those one that has a link. A helper keeps its turn
-// for a few rounds, so that a slow handshake can complete.
-std::optional<NodeIndex> Prober::choose_helper() const {
+// Prefers nodes on another machine, and among those the ones that have a link.
+std::vector<NodeIndex> Prober::find_helpers() const {
   const NodeTable& table = *context_.table;
   const IndexSet unusable_nodes = indirect_targets_ | get_refusing_nodes();
   const IndexSet linked_nodes = find_recent_nodes(direct_rounds_) - unusable_nodes;
@@ -118,15 +124,36 @@ std::optional<NodeIndex> Prober::choose_helper() const {
     if (nodes.empty()) std::erase_if(nodes = choices->to_vector(), is_on_root_machine);
   }
   if (nodes.empty()) nodes = reached_nodes.to_vector();
-  if (nodes.empty()) return std::nullopt;
-  return nodes[static_cast<size_t>(round_ / to_rounds(kRootTimeout)) % nodes.size()];
+  nodes.resize(std::min(nodes.size(), kMaxHelperCount));
+  return nodes;
 }
 
+void Prober::send_indirect_probe(NodeIndex helper, const IndexSet& nodes) {
+  links_.send_frame(helper, make_frame(wire::MembershipIndirectProbeT{.targets = nodes.to_wire()},
+                                       encode_frame(heartbeat_)));
+}
+
+// A helper keeps its turn for a few rounds, so that a slow handshake can complete.
 void Prober::probe_indirectly(const IndexSet& nodes) {
-  const auto helper = nodes.empty() ? std::nullopt : choose_helper();
-  if (!helper) return;
-  links_.send_frame(*helper, make_frame(wire::MembershipIndirectProbeT{.targets = nodes.to_wire()},
-                                        encode_frame(heartbeat_)));
+  const auto helpers = nodes.empty() ? std::vector<NodeIndex>() : find_helpers();
+  if (helpers.empty()) return;
+  const auto turn = static_cast<size_t>(round_ / to_rounds(kRootTimeout));
+  send_indirect_probe(helpers[turn % helpers.size()], nodes);
+}
+
+// Each helper gets a fixed range of the tree, or several in turn if there are too few helpers.
+void Prober::delegate_probes(const IndexSet& nodes) {
+  const auto helpers = find_helpers();
+  const size_t node_count = context_.get_node_count();
+  const size_t range_count = std::max(helpers.size(), (node_count - 1) / kMaxProbesPerHelper + 1);
+  size_t range_index = static_cast<size_t>(round_) * helpers.size();
+  for (const NodeIndex helper : helpers) {
+    const size_t index = range_index++ % range_count;
+    const IndexSet targets =
+        nodes & IndexSet({static_cast<NodeIndex>(index * node_count / range_count),
+                          static_cast<NodeIndex>((index + 1) * node_count / range_count)});
+    if (!targets.empty()) send_indirect_probe(helper, targets);
+  }
 }
 
 void Prober::record_answer(NodeIndex peer, NodeIndex node, const SequenceTable& answers) {

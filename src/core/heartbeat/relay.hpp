@@ -2,8 +2,8 @@
 // returns the merged answers of its subtree on every link that has delivered it.
 #pragma once
 
-#include "core/membership/heartbeat.hpp"
-#include "core/membership/peer_links.hpp"
+#include "core/heartbeat/heartbeat.hpp"
+#include "core/heartbeat/peer_links.hpp"
 
 namespace banyan::membership {
 

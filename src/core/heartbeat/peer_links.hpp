@@ -9,7 +9,7 @@
 #include <functional>
 #include <map>
 
-#include "core/membership/context.hpp"
+#include "core/heartbeat/context.hpp"
 
 namespace banyan::membership {
 

@@ -1,4 +1,4 @@
-#include "core/membership/sequence_table.hpp"
+#include "core/heartbeat/sequence_table.hpp"
 
 #include "wire/struct_span.hpp"
 

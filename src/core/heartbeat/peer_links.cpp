@@ -1,8 +1,8 @@
-#include "core/membership/peer_links.hpp"
+#include "core/heartbeat/peer_links.hpp"
 
 #include <algorithm>
 
-#include "core/membership/timing.hpp"
+#include "core/heartbeat/timing.hpp"
 #include "wire/membership_generated.h"
 
 namespace banyan::membership {

@@ -1,4 +1,4 @@
-#include "core/membership/heartbeat.hpp"
+#include "core/heartbeat/heartbeat.hpp"
 
 #include "wire/struct_span.hpp"
 

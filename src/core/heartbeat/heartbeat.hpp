@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/membership/sequence_table.hpp"
-#include "core/membership/timing.hpp"
+#include "core/heartbeat/sequence_table.hpp"
+#include "core/heartbeat/timing.hpp"
 #include "core/topology/view.hpp"
 
 namespace banyan::membership {

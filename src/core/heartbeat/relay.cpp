@@ -1,4 +1,4 @@
-#include "core/membership/relay.hpp"
+#include "core/heartbeat/relay.hpp"
 
 #include <algorithm>
 

@@ -156,6 +156,7 @@ def test_outages_fail_no_attached_or_detached_job(start_scenario):
     for inject_outage in scenario.random.sample(outages, len(outages)):
         inject_outage()
         wait_for_new_fence(scenario)
+        scenario.daemons[ROOT] = scenario.find_root()
         sleep_randomly(scenario, 1)
     scenario.finish_attached_job(attached_job)
     scenario.finish_job()

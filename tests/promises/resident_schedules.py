@@ -92,6 +92,7 @@ def test_outages_fail_no_launch(scenario):
             time.sleep(scenario.random.uniform(1, 3))
             inject_outage()
             wait_for_new_fence(scenario)
+            scenario.daemons[ROOT] = scenario.find_root()
     assert set(statuses) == {0}
     scenario.finish_job()
 

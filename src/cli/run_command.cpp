@@ -9,6 +9,7 @@
 
 #include "cli/cold_launch.hpp"
 #include "cli/hosts/allocation.hpp"
+#include "cli/resident/event_log.hpp"
 #include "cli/resident/warm_launch.hpp"
 #include "cli/results/report.hpp"
 #include "cli/results/summary.hpp"
@@ -60,6 +61,13 @@ uint32_t get_min_cpus_per_rank(const JobRequest& job) {
   return count;
 }
 
+// The root of a cold launch opens the file by itself.
+std::string resolve_log_path(const std::string& path) {
+  if (!std::filesystem::is_regular_file(path))
+    throw UsageError("--log: {} is not a regular file", path);
+  return std::filesystem::canonical(path);
+}
+
 int execute_plan(const RunRequest& request, const Placement& placement, const LaunchPlan& plan,
                  const std::function<RunResult()>& run_launch) {
   if (request.is_dry_run) {
@@ -72,6 +80,13 @@ int execute_plan(const RunRequest& request, const Placement& placement, const La
   if (request.trace_path) trace_file.emplace("--trace", *request.trace_path);
   if (report_file) report_file->check_separate(plan.output_files, trace_file);
   if (trace_file) trace_file->check_separate(plan.output_files, report_file);
+  std::optional<ReportFile> log_file;
+  if (request.log_path) {
+    log_file.emplace("--log", *request.log_path);
+    log_file->check_separate(plan.output_files, report_file);
+    log_file->check_separate(plan.output_files, trace_file);
+    if (!request.tree_path) plan.tree.options->event_log_path = resolve_log_path(*request.log_path);
+  }
 
   const RunResult result = run_launch();
 
@@ -80,7 +95,9 @@ int execute_plan(const RunRequest& request, const Placement& placement, const La
       report_file->write_content(format_report(placement, plan, result, request.start_time));
     }
     if (trace_file) trace_file->write_content(format_trace(plan, result, request.start_time));
-  } catch (const std::system_error& error) {
+    if (log_file && request.tree_path)
+      log_file->write_content(read_job_events(*request.tree_path, plan));
+  } catch (const std::runtime_error& error) {
     fmt::print(stderr, "banyan: {}\n", error.what());
     if (result.outcome.exit_status == 0) return kLaunchFailureStatus;
   }
@@ -95,8 +112,12 @@ int run_on_resident_tree(const RunRequest& request) {
   plan.tree.hosts = tree.get_description().hosts;
   plan.tree.launch_timeout_ms =
       std::chrono::ceil<std::chrono::milliseconds>(request.tree.launch_timeout).count();
-  if (request.is_detached && !request.is_dry_run) return start_detached_jobs(plan, tree);
-  return execute_plan(request, placement, plan, [&] { return run_warm_launch(plan, tree); });
+  const wire::SubmitOptionsT options = make_submit_options(request, plan, tree.get_description());
+  if (request.is_detached && !request.is_dry_run) {
+    return start_detached_jobs(plan, tree, options, request.returns_once_queued);
+  }
+  return execute_plan(request, placement, plan,
+                      [&] { return run_warm_launch(plan, tree, options); });
 }
 
 // Every member truncates its files when it starts.
@@ -118,6 +139,7 @@ LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
   for (const RankMap& map : placement.member_maps) {
     plan.jobs.push_back(
         make_job_plan(request.job, map, placement.member_indexes[plan.jobs.size()]));
+    plan.jobs.back().spec.max_retry_count = request.max_retry_count;
     plan.jobs.back().spec.is_traced = request.trace_path.has_value();
     plan.jobs.back().spec.has_labels = request.has_labels;
     if (request.is_detached) detach_standard_streams(plan.jobs.back());

@@ -19,7 +19,11 @@ struct RunRequest {
   std::optional<std::string> report_path;
   std::optional<std::string> trace_path;
   std::optional<std::string> tree_path;
+  std::optional<std::string> log_path;
+  std::string job_name;
+  uint32_t max_retry_count = 0;
   bool is_detached = false;
+  bool returns_once_queued = false;
   bool has_labels = false;
   bool is_dry_run = false;
 };

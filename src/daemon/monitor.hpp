@@ -24,6 +24,10 @@ class Monitor {
 
   asio::io_context& get_context() { return context_; }
   // Does nothing if the thread is running.
+  // Before start_membership. `handler` runs on the monitor thread.
+  void set_event_handler(std::function<void(const Event&)> handler) {
+    scheduler_.set_event_handler(std::move(handler));
+  }
   void start_thread();
   void stop_thread();
   // From now on views pass between the membership protocol and `mesh`, in both directions.

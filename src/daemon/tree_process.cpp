@@ -14,7 +14,11 @@ constexpr std::chrono::milliseconds kFailureDetectionDelay{20};
 
 }  // namespace
 
-TreeProcess::TreeProcess(const wire::TreeOptionsT& options, Role role) {
+TreeProcess::TreeProcess(const wire::TreeOptionsT& options, Role role)
+    : event_log(options.event_log_path, /*is_root=*/role == Role::kRoot) {
+  const auto write_event = std::bind_front(&EventLogWriter::write_event, &event_log);
+  scheduler.set_event_handler(write_event);
+  monitor.set_event_handler(write_event);
   os::configure_heap();
   const auto start_monitor = [this] { monitor.start_thread(); };
   if (options.spawn_method == wire::SpawnMethod::Fork) {

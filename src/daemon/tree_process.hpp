@@ -6,6 +6,7 @@
 #include "core/mesh/reliable_mesh.hpp"
 #include "core/messaging/messenger.hpp"
 #include "daemon/bootstrap.hpp"
+#include "daemon/event_log_writer.hpp"
 #include "daemon/monitor.hpp"
 #include "os/scheduling/busy_poller.hpp"
 
@@ -30,6 +31,7 @@ struct TreeProcess {
   void stop_event_loop();
   wire::Statistics get_statistics(const Messenger& messenger);
 
+  EventLogWriter event_log;
   asio::io_context context{1};
   net::AsioScheduler scheduler{context};
   os::BusyPoller<> poller;

@@ -163,7 +163,7 @@ def test_members_that_do_not_fit_after_a_death_wait_for_slots(tree):
     ).split()
     assert len(job_ids) == 5
     tree.run_command("wait", *job_ids).assert_success()
-    tree.run_command("run", "--members", 2, "-n", 14, "true").assert_failure(2, "one member")
+    tree.run_command("run", "--members", 2, "-n", 14, "true").assert_failure(125, "one member")
 
 
 def test_report_has_the_outcome_of_each_member(tree):
@@ -189,7 +189,7 @@ def test_options_that_do_not_apply_are_refused(banyan, tree):
     tree.run_command("run", "--detach", "--label", "true").assert_failure(2, "--output")
     tree.run_command("run", "--detach", "--trace", "out", "true").assert_failure(2, "--trace")
     banyan.run_job("--detach", "true").assert_failure(2, "--tree")
-    assert list(tree.directory.iterdir()) == [tree.path]
+    assert sorted(path.name for path in tree.directory.iterdir()) == ["tree", "tree.log"]
 
 
 def test_killed_launcher_ends_only_its_own_job(tree):
@@ -275,7 +275,7 @@ def test_stop_ends_jobs_and_removes_the_tree_file(banyan, tree):
     tree.run_command("stop").assert_success()
     running.wait_for_exit().assert_failure(143, "the tree was stopped")
     assert queued.wait_for_exit().exit_status == 143
-    assert not list(tree.directory.iterdir())
+    assert [path.name for path in tree.directory.iterdir()] == ["tree.log"]
     banyan.assert_no_strays(5)
 
 
@@ -336,7 +336,7 @@ def test_1000_jobs_leak_nothing(banyan, tmp_path):
                 assert new_value <= old_value + tolerance
         children = [child for process in processes for child in process.children()]
         assert all(child.status() != psutil.STATUS_ZOMBIE for child in children)
-        assert list(tmp_path.iterdir()) == [tree.path]
+        assert sorted(path.name for path in tmp_path.iterdir()) == ["tree", "tree.log"]
 
 
 def test_each_launch_checks_its_program_again(banyan, tmp_path):

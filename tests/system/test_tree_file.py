@@ -46,7 +46,9 @@ def test_start_creates_a_private_file_and_releases_its_streams(banyan, tmp_path)
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
     starter = banyan.start_command(BANYAN, "start", "--tree", path, umask=0, **pipes)
     assert starter.process.communicate(timeout=30) == (b"", b"")
-    assert (path.stat().st_mode & 0o777, list(tmp_path.iterdir())) == (0o600, [path])
+    run_command(banyan, "log", "--tree", path).assert_success()
+    modes = {file.name: file.stat().st_mode & 0o777 for file in tmp_path.iterdir()}
+    assert modes == {"tree": 0o600, "tree.log": 0o600}
     run_command(banyan, "start", "--tree", path).assert_failure(2, "exists", "banyan stop")
     path.chmod(0o640)
     banyan.run_job("--tree", path, "true").assert_failure(2, "0640", "chmod 600")

@@ -1,6 +1,12 @@
 #include "cli/resident/command_options.hpp"
 
+#include <csignal>
+#include <cstring>
+
 #include "cli/parsing/options.hpp"
+#include "cli/resident/event_log.hpp"
+#include "cli/resident/job_list.hpp"
+#include "cli/resident/node_commands.hpp"
 
 namespace banyan::cli {
 namespace {
@@ -17,9 +23,31 @@ void refuse_start_options(const CLI::App& run_command) {
   }
 }
 
+// A number, or a name with or without SIG.
+int parse_signal(const std::string& text) {
+  std::string name = CLI::detail::to_lower(text);
+  if (name.starts_with("sig")) name.erase(0, std::strlen("sig"));
+  for (int number = 1; number <= SIGRTMAX; ++number) {
+    const char* abbreviation = ::sigabbrev_np(number);
+    if (text == std::to_string(number) ||
+        (abbreviation != nullptr && name == CLI::detail::to_lower(abbreviation))) {
+      return number;
+    }
+  }
+  throw UsageError("{:?} is not a signal, such as USR1 or 10", text);
+}
+
 }  // namespace
 
 void add_warm_launch_options(CLI::App& command, RunRequest& request) {
+  constexpr uint32_t kMaxRetryCount = 100;
+  command.option_defaults()->group("Job queue");
+  add_option(command, "--retries", "N", request.max_retry_count,
+             make_count_parser(0, kMaxRetryCount),
+             "Rerun a failed member up to N times, on other nodes if there are any");
+  command
+      .add_option("--log", request.log_path, "Write the events of the jobs and nodes as JSON lines")
+      ->type_name("FILE");
   command.option_defaults()->group("Resident tree");
   const auto set_tree_path = [&](const std::string& path) {
     refuse_start_options(command);
@@ -29,8 +57,15 @@ void add_warm_launch_options(CLI::App& command, RunRequest& request) {
                                         "Run on the tree that banyan start has started");
   command.add_flag("--detach", request.is_detached, "Print the job id, and return once it runs")
       ->needs(tree)
-      ->excludes("--report", "--trace")
+      ->excludes("--report", "--trace", "--log")
       ->option_text(" ");
+  command
+      .add_flag("--no-wait", request.returns_once_queued, "With --detach: return once it is queued")
+      ->needs("--detach")
+      ->option_text(" ");
+  command.add_option("--job-name", request.job_name, "The name in banyan jobs and banyan log")
+      ->type_name("NAME")
+      ->needs(tree);
 }
 
 TreeSubcommands::TreeSubcommands(CLI::App& application) : application_(application) {
@@ -41,7 +76,17 @@ TreeSubcommands::TreeSubcommands(CLI::App& application) : application_(applicati
   wait_command.add_option("--report", report_path_, "Write the job's result as JSON")
       ->type_name("FILE");
   add_job_ids(wait_command);
-  add_job_ids(add_command("kill", "End jobs of a resident tree"));
+  CLI::App& kill_command = add_command("kill", "End or signal jobs of a resident tree");
+  add_option(kill_command, "-s,--signal", "SIGNAL", signal_number_, parse_signal,
+             "TERM (default), INT, QUIT and KILL end the job; any other is only sent");
+  add_job_ids(kill_command);
+  add_command("jobs", "List the queued, running and finished jobs")
+      .add_flag("--json", is_json_, "Print JSON");
+  CLI::App& log_command = add_command(
+      "log", "Print the events of a resident tree, also after its end", /*requires_tree=*/false);
+  log_command.add_flag("--json", is_json_, "Print JSON lines");
+  log_command.add_option("FILE", log_path_, "The file of run --log")->excludes("--tree");
+  add_node_commands();
   add_command("status", "Show nodes, jobs and open fences (default: all of yours on this machine)",
               /*requires_tree=*/false)
       .add_flag("--json", is_json_, "Print JSON");
@@ -70,6 +115,22 @@ void TreeSubcommands::add_start_options(CLI::App& command) {
   add_tree_options(command, start_.tree);
 }
 
+void TreeSubcommands::add_node_commands() {
+  CLI::App& nodes = *application_.add_subcommand("nodes", "Manage the nodes of a resident tree");
+  nodes.require_subcommand(1);
+  const auto parse_nodes = [](const std::string& text) {
+    return IndexSet::from_ranges(parse_index_ranges(text, kMaxNodeCount - 1));
+  };
+  for (CLI::App* command : {nodes.add_subcommand("drain", "Place no further job on these hosts"),
+                            nodes.add_subcommand("resume", "Place jobs on these hosts again")}) {
+    command->add_option("--tree", tree_path_, "The tree file")->type_name("FILE")->required();
+    add_option(*command, "HOSTS", "LIST", hosts_, read_excluded_hosts,
+               "A host list, or a host file's path");
+    add_option(*command, "--node-indexes", "LIST", node_indexes_, parse_nodes,
+               "Nodes as status numbers them, such as 3,7-9");
+  }
+}
+
 void TreeSubcommands::add_job_ids(CLI::App& command) {
   const auto add_job_id = [this](const std::string& text) {
     job_ids_.push_back(parse_integer(text, 1, UINT64_MAX));
@@ -83,12 +144,19 @@ void TreeSubcommands::add_job_ids(CLI::App& command) {
 std::optional<int> TreeSubcommands::execute_parsed_command(const EntryPoints& entry_points) {
   if (application_.got_subcommand("status"))
     return execute_status_command(tree_path_, status_detail_, is_json_);
+  if (application_.got_subcommand("log"))
+    return execute_log_command(tree_path_, log_path_, is_json_);
   if (!tree_path_) return std::nullopt;
+  if (application_.got_subcommand("jobs")) return execute_jobs_command(*tree_path_, is_json_);
+  if (const CLI::App& nodes = *application_.get_subcommand("nodes"); nodes.parsed()) {
+    return execute_drain_command(*tree_path_, hosts_, node_indexes_, nodes.got_subcommand("drain"));
+  }
   if (application_.got_subcommand("stop")) return execute_stop_command(*tree_path_);
   if (application_.got_subcommand("wait")) {
     return execute_wait_command(*tree_path_, job_ids_, report_path_);
   }
-  if (application_.got_subcommand("kill")) return execute_kill_command(*tree_path_, job_ids_);
+  if (application_.got_subcommand("kill"))
+    return execute_kill_command(*tree_path_, job_ids_, signal_number_);
   return execute_start_command(*tree_path_, start_, entry_points);
 }
 

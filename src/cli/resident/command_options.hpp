@@ -1,12 +1,13 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <csignal>
 
 #include "cli/resident/commands.hpp"
 
 namespace banyan::cli {
 
-// Declares start, stop, wait, kill and status.
+// Declares the subcommands that use a resident tree.
 class TreeSubcommands {
  public:
   explicit TreeSubcommands(CLI::App& application);
@@ -18,6 +19,7 @@ class TreeSubcommands {
   CLI::App& add_command(const std::string& name, const std::string& description,
                         bool requires_tree = true);
   void add_start_options(CLI::App& command);
+  void add_node_commands();
   void add_job_ids(CLI::App& command);
 
   CLI::App& application_;
@@ -26,10 +28,15 @@ class TreeSubcommands {
   StartRequest start_;
   std::vector<JobId> job_ids_;
   StatusDetail status_detail_;
+  int signal_number_ = SIGTERM;
+  std::string log_path_;
+  HostList hosts_;
+  IndexSet node_indexes_;
   bool is_json_ = false;
 };
 
-// Adds --tree and --detach to `run`, which must have all its other options.
+// Adds the options for the job queue and for --tree to `run`, which must have all its other
+// options.
 void add_warm_launch_options(CLI::App& command, RunRequest& request);
 
 }  // namespace banyan::cli

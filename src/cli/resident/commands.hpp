@@ -23,7 +23,8 @@ int execute_stop_command(const std::string& tree_path);
 // The exit status is that of the first job that failed.
 int execute_wait_command(const std::string& tree_path, const std::vector<JobId>& job_ids,
                          const std::optional<std::string>& report_path);
-int execute_kill_command(const std::string& tree_path, const std::vector<JobId>& job_ids);
+int execute_kill_command(const std::string& tree_path, const std::vector<JobId>& job_ids,
+                         int signal_number);
 // Without tree_path: every tree of this user whose root is on this machine.
 int execute_status_command(const std::optional<std::string>& tree_path, StatusDetail detail,
                            bool is_json);

@@ -7,6 +7,7 @@
 #include "cli/results/report.hpp"
 #include "cli/results/summary.hpp"
 #include "cli/usage_error.hpp"
+#include "os/io/random.hpp"
 #include "wire/launcher_generated.h"
 
 namespace banyan::cli {
@@ -50,6 +51,27 @@ void release_results(TreeClient& tree, const std::vector<JobId>& job_ids) {
   tree.get_context().poll();
 }
 
+int signal_jobs(TreeClient& tree, const std::vector<JobId>& job_ids, int signal_number) {
+  std::vector<Frame> requests;
+  requests.reserve(job_ids.size() + 1);
+  const uint64_t request_id = os::generate_random_id();
+  for (const JobId job_id : job_ids) {
+    requests.push_back(make_frame(wire::SignalJobT{
+        .job_id = job_id, .signal_number = signal_number, .request_id = request_id}));
+  }
+  requests.push_back(make_frame(wire::CommitRequestT{}));
+  std::set<JobId> idle_jobs;
+  tree.exchange_frames([&] { return requests; },
+                       [&](const Frame& frame) {
+                         if (const auto* unknown = get_header<wire::UnknownJob>(frame))
+                           idle_jobs.insert(unknown->job_id());
+                         return frame.type == kFrameType<wire::RequestsCommitted>;
+                       });
+  for (const JobId job_id : idle_jobs)
+    fmt::print(stderr, "banyan: job {} is not running\n", job_id);
+  return idle_jobs.empty() ? 0 : kLaunchFailureStatus;
+}
+
 int report_unknown_job(JobId job_id) {
   fmt::print(stderr, "banyan: job {} is not running, and the tree has no result of it\n", job_id);
   return kLaunchFailureStatus;
@@ -81,11 +103,16 @@ int execute_wait_command(const std::string& tree_path, const std::vector<JobId>&
   return first_status;
 }
 
-int execute_kill_command(const std::string& tree_path, const std::vector<JobId>& job_ids) {
-  const wire::AbortJobT request{.exit_status = kSignalStatusBase + SIGTERM,
-                                .reason = "the job was ended by banyan kill"};
-  int exit_status = 0;
+int execute_kill_command(const std::string& tree_path, const std::vector<JobId>& job_ids,
+                         int signal_number) {
   TreeClient tree(tree_path);
+  if (!std::set{SIGTERM, SIGINT, SIGQUIT, SIGKILL}.contains(signal_number)) {
+    return signal_jobs(tree, job_ids, signal_number);
+  }
+  const wire::AbortJobT request{.exit_status = kSignalStatusBase + signal_number,
+                                .reason = "the job was ended by banyan kill",
+                                .signal_number = signal_number};
+  int exit_status = 0;
   for (const auto& [job_id, result] : wait_for_jobs(tree, job_ids, request)) {
     if (!result) exit_status = report_unknown_job(job_id);
   }

@@ -29,13 +29,15 @@ std::vector<std::pair<std::string, IndexSet>> group_nodes(const wire::TreeStatus
   const IndexSet dead_nodes = IndexSet::from_wire(tree.dead_nodes) & all_nodes;
   return {{"live", all_nodes - suspect_nodes - dead_nodes},
           {"suspect", suspect_nodes},
-          {"dead", dead_nodes}};
+          {"dead", dead_nodes},
+          {"drained", IndexSet::from_wire(tree.drained_nodes) & all_nodes}};
 }
 
 std::string format_nodes(const wire::TreeStatusT& tree) {
   if (tree.hosts.empty()) return fmt::format("  launching: {}\n", tree.launch_progress);
   std::string text;
   for (const auto& [state, nodes] : group_nodes(tree)) {
+    if (state == "drained" && nodes.empty()) continue;
     std::vector<std::string> hosts;
     for (const uint32_t node : nodes.to_vector()) hosts.push_back(tree.hosts[node]);
     text += fmt::format("  {:<15}{}", state + " nodes:", nodes.size());

@@ -2,12 +2,11 @@
 
 #include <fmt/format.h>
 
-#include "core/admission/client_timing.hpp"
-
 namespace banyan::cli {
 
-TreeClient::TreeClient(const std::string& tree_path)
+TreeClient::TreeClient(const std::string& tree_path, std::chrono::seconds search_timeout)
     : tree_path_(tree_path),
+      search_timeout_(search_timeout),
       tree_(read_tree_file(tree_path)),
       transport_(context_, tree_.key,
                  [this]() -> Transport& {
@@ -16,6 +15,7 @@ TreeClient::TreeClient(const std::string& tree_path)
                    return network_->get_transport(net::Service::kClient);
                  }),
       connection_(scheduler_, transport_, tree_.root, tree_.nodes) {
+  connection_.set_search_timeout(search_timeout);
   bool is_connected = false;
   run_until(is_connected, {.on_connected = [&] { is_connected = true; }});
 }
@@ -33,7 +33,7 @@ void TreeClient::run_until(const bool& is_done, RootConnection::Callbacks callba
         fmt::format("the tree of {} is not running: {}", tree_path_, failure->detail));
   }
   throw std::runtime_error(fmt::format("cannot reach the tree of {} within {} s: {}", tree_path_,
-                                       client_timing::kClientTimeout.count(), failure->detail));
+                                       search_timeout_.count(), failure->detail));
 }
 
 void TreeClient::exchange_frames(const std::function<std::vector<Frame>()>& make_requests,

@@ -24,7 +24,8 @@ class TreeClient {
   using AnswerHandler = std::function<bool(const Frame&)>;
 
   // Connects. Throws UsageError if the tree file is unusable.
-  explicit TreeClient(const std::string& tree_path);
+  explicit TreeClient(const std::string& tree_path,
+                      std::chrono::seconds search_timeout = client_timing::kClientTimeout);
 
   // Sends the requests, and again on each new link, until they are answered. They must be
   // idempotent.
@@ -44,6 +45,7 @@ class TreeClient {
 
   asio::io_context context_;
   std::string tree_path_;
+  std::chrono::seconds search_timeout_;
   TreeFile tree_;
   net::AsioScheduler scheduler_{context_};
   std::optional<net::Network> network_;  // not needed for a root on this machine

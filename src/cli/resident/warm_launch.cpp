@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "cli/launcher.hpp"
+#include "cli/resident/node_commands.hpp"
 #include "cli/resident/root_relay.hpp"
 #include "cli/usage_error.hpp"
 #include "core/admission/submitter.hpp"
@@ -18,11 +19,19 @@
 namespace banyan::cli {
 namespace {
 
-wire::SubmitOptionsT make_submit_options(const LaunchPlan& plan, bool is_detached) {
-  return {.submission_id = os::generate_random_id(),
-          .job_count = static_cast<uint32_t>(plan.jobs.size()),
-          .is_detached = is_detached,
-          .launch_timeout_ms = plan.tree.launch_timeout_ms};
+Placement place_on_nodes(const wire::TreeDescriptionT& tree, const IndexSet& node_set,
+                         const PlacementRequest& request) {
+  const std::vector<NodeIndex> nodes = node_set.to_vector();
+  HostList hosts;
+  for (const NodeIndex node : nodes) {
+    hosts.push_back({.name = tree.hosts[node]});
+    if (tree.slot_counts.at(node) != 0) hosts.back().slot_count = tree.slot_counts[node];
+  }
+  Placement placement = place_ranks(hosts, request);
+  for (RankMap& map : placement.member_maps) {
+    map = move_nodes(map, [&](NodeIndex node) { return nodes[placement.node_indexes[node]]; });
+  }
+  return placement;
 }
 
 // The outcome of a job's launch, if `frame` gives one.
@@ -54,22 +63,35 @@ Placement place_on_live_nodes(const wire::TreeDescriptionT& tree, const Placemen
                                          tree.version, BANYAN_VERSION));
   }
   const IndexSet all_nodes({0, static_cast<uint32_t>(tree.hosts.size())});
-  const auto live_nodes = (all_nodes - IndexSet::from_wire(tree.dead_nodes)).to_vector();
-  HostList hosts;
-  for (const NodeIndex node : live_nodes) {
-    hosts.push_back({.name = tree.hosts[node]});
-    if (tree.slot_counts.at(node) != 0) hosts.back().slot_count = tree.slot_counts[node];
+  const IndexSet live_nodes = all_nodes - IndexSet::from_wire(tree.dead_nodes);
+  std::string shortage;
+  // A job that needs drained nodes waits for them.
+  for (const IndexSet& nodes : {live_nodes - IndexSet::from_wire(tree.drained_nodes), live_nodes}) {
+    try {
+      return place_on_nodes(tree, nodes, request);
+    } catch (const UsageError& error) {
+      shortage = error.what();
+    }
   }
-  Placement placement = place_ranks(hosts, request);
-  for (RankMap& map : placement.member_maps) {
-    map = move_nodes(map, [&](NodeIndex node) { return live_nodes[placement.node_indexes[node]]; });
-  }
-  return placement;
+  place_on_nodes(tree, all_nodes, request);  // throws if the request is at fault
+  throw std::runtime_error(fmt::format("only {} of the tree's {} nodes are live: {}",
+                                       live_nodes.size(), all_nodes.size(), shortage));
 }
 
-RunResult run_warm_launch(const LaunchPlan& plan, TreeClient& tree) {
+wire::SubmitOptionsT make_submit_options(const RunRequest& request, const LaunchPlan& plan,
+                                         const wire::TreeDescriptionT& tree) {
+  return {.submission_id = os::generate_random_id(),
+          .job_count = static_cast<uint32_t>(plan.jobs.size()),
+          .is_detached = request.is_detached,
+          .launch_timeout_ms = plan.tree.launch_timeout_ms,
+          .excluded_nodes = find_host_nodes(tree, request.placement.excluded_hosts).to_wire(),
+          .name = request.job_name};
+}
+
+RunResult run_warm_launch(const LaunchPlan& plan, TreeClient& tree,
+                          const wire::SubmitOptionsT& options) {
   set_signals_blocked(true);
-  RootProcess relay = fork_root_relay(tree, make_submit_options(plan, /*is_detached=*/false));
+  RootProcess relay = fork_root_relay(tree, options);
   asio::io_context context;
   net::AsioScheduler scheduler(context);
   Launcher launcher(context, scheduler, std::move(relay.socket), plan,
@@ -99,8 +121,8 @@ void detach_standard_streams(JobPlan& job) {
   if (spec.stderr_path.empty()) spec.stderr_path = spec.stdout_path;
 }
 
-int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree) {
-  const wire::SubmitOptionsT options = make_submit_options(plan, /*is_detached=*/true);
+int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree,
+                        const wire::SubmitOptionsT& options, bool returns_once_queued) {
   std::set<JobId> pending_jobs;
   for (const JobPlan& member : plan.jobs) {
     pending_jobs.insert(member.spec.job_id);
@@ -121,7 +143,11 @@ int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree) {
     }
     if (exit_status == 0) exit_status = outcome->exit_status;
   };
-  Submitter submitter(tree.get_scheduler(), tree.get_connection(), options, {.on_frame = on_frame});
+  const auto on_committed = [&] {
+    if (returns_once_queued) pending_jobs.clear();
+  };
+  Submitter submitter(tree.get_scheduler(), tree.get_connection(), options,
+                      {.on_frame = on_frame, .on_committed = on_committed});
   for (const JobPlan& member : plan.jobs) submitter.send_request(make_frame(member.spec));
   while (!pending_jobs.empty()) tree.get_context().run_one();
   return exit_status;

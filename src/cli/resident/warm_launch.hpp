@@ -5,18 +5,24 @@
 #include "cli/cold_launch.hpp"
 #include "cli/hosts/host_list.hpp"
 #include "cli/resident/tree_client.hpp"
+#include "cli/run_command.hpp"
 
 namespace banyan::cli {
 
 // The maps have the tree's node indexes. Throws std::runtime_error if the tree runs another
-// release.
+// release, or if only its dead nodes keep the ranks from fitting.
 Placement place_on_live_nodes(const wire::TreeDescriptionT& tree, const PlacementRequest& request);
 
-RunResult run_warm_launch(const LaunchPlan& plan, TreeClient& tree);
+wire::SubmitOptionsT make_submit_options(const RunRequest& request, const LaunchPlan& plan,
+                                         const wire::TreeDescriptionT& tree);
+
+RunResult run_warm_launch(const LaunchPlan& plan, TreeClient& tree,
+                          const wire::SubmitOptionsT& options);
 
 // Makes the job's input and output independent of the launcher. Throws UsageError.
 void detach_standard_streams(JobPlan& job);
-// Prints the id of each job, and returns once all have started or failed to.
-int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree);
+// Prints the id of each job, and returns once all have started or failed to, or are queued.
+int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree,
+                        const wire::SubmitOptionsT& options, bool returns_once_queued);
 
 }  // namespace banyan::cli

@@ -71,8 +71,12 @@ void ClientService::add_job_handlers() {
   requests_.add_handler<wire::AbortJobT>([this](LinkId link, const wire::AbortJobT& request) {
     abort_job(clients_.at(link).submission_id, request);
   });
-  requests_.add_handler<wire::SignalJobT>(
-      [this](LinkId, const wire::SignalJobT& request) { queue_.signal_job(request); });
+  requests_.add_handler<wire::SignalJobT>([this](LinkId link, const wire::SignalJobT& request) {
+    if (clients_.at(link).submission_id == 0 && !queue_.find_run_id(request.job_id)) {
+      send_frame(link, make_frame(wire::UnknownJobT{.job_id = request.job_id}));
+    }
+    queue_.signal_job(request);
+  });
   requests_.add_handler<wire::RankInput>(
       [this](LinkId, const wire::RankInput& input, const Frame& frame) {
         queue_.send_input(input.job_id(), frame);
@@ -160,8 +164,9 @@ void ClientService::on_link_closed(LinkId link, CloseReason reason, const std::s
     if (watchers->second.empty()) watchers_.erase(watchers);
   }
   const SubmissionId submission_id = client.submission_id;
-  unlink_session(client, client_timing::kReconnectTimeout / client_timing::kHeartbeatInterval,
-                 detail);
+  const auto timeout = reason == CloseReason::kUnreachable ? client_timing::kSearchTimeout
+                                                           : client_timing::kReconnectTimeout;
+  unlink_session(client, timeout / client_timing::kHeartbeatInterval, detail);
   if (reason == CloseReason::kRefused && sessions_.contains(submission_id)) {
     end_session(submission_id);
   }

@@ -13,9 +13,10 @@ inline constexpr seconds kHeartbeatInterval{1};
 inline constexpr milliseconds kSilenceTimeout{1500};
 // A client that was told to poll reconnects after this long.
 inline constexpr seconds kPollInterval{1};
-// How long attached jobs outlive a launcher's broken link. It covers an outage of 3 s.
+// How long attached jobs outlive the reset of a launcher's link. It covers an outage of 3 s.
 inline constexpr seconds kReconnectTimeout{5};
-// The same for a launcher that polls, or has to find a new root.
+// The same for a launcher that polls, has to find a new root, or is unreachable. A host that has
+// to repeat ARP can miss the gaps between several outages.
 inline constexpr seconds kSearchTimeout{15};
 // A client gives up after searching for this long. It covers two failovers in a row.
 inline constexpr seconds kClientTimeout{30};

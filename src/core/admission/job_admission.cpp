@@ -9,7 +9,7 @@ namespace {
 // Output that a launcher has not consumed, over all nodes of its jobs and on one of them.
 constexpr size_t kSubmissionOutputWindowBytes = size_t{16} << 20;
 constexpr size_t kMinOutputWindowBytes = size_t{4} << 10;
-constexpr size_t kMaxOutputWindowBytes = size_t{1} << 20;
+constexpr size_t kMaxOutputWindowBytes = size_t{4} << 20;
 
 // Keeps the files that the ranks of earlier attempts have written.
 void add_retry_suffix(std::string& path, uint32_t retry_count) {

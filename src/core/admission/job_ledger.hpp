@@ -58,8 +58,8 @@ class JobLedger {
     size_t min_result_count;
     uint64_t last_result_index = 0;
     size_t result_count = 0;
-    std::map<uint64_t, SubmissionId> submissions = {};
-    std::set<uint64_t> released_indexes = {};
+    std::map<uint64_t, SubmissionId> submissions;
+    std::set<uint64_t> released_indexes;
   };
 
   History& get_history(const Submission& submission);

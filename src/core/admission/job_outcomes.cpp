@@ -34,10 +34,36 @@ void JobQueue::route_frame(JobId run_id, const Frame& frame) {
     end_run(*job, std::move(*result));
     return;
   }
+  if (const auto consumed = unpack_header<wire::InputConsumedT>(frame)) {
+    handle_input_consumed(*job, *consumed);
+    return;
+  }
+  if (const auto phase = unpack_header<wire::PhaseEndedT>(frame);
+      phase && phase->name == "started") {
+    replay_input(*job);
+  }
   ports_.send_to_submitter(
       job->entry.submission_id, job->entry.job_id,
-      translate_frame<wire::RankOutputT, wire::PhaseEndedT, wire::WarningT, wire::InputConsumedT,
-                      wire::NodeSpanT>(frame, job->entry));
+      translate_frame<wire::RankOutputT, wire::PhaseEndedT, wire::WarningT, wire::NodeSpanT>(
+          frame, job->entry));
+}
+
+void JobQueue::replay_input(const Job& job) {
+  wire::RankInputT input{.job_id = job.get_run_id()};
+  for (const Bytes& data : job.input.get_chunks()) {
+    ++input.sequence;
+    root_->jobs.send_input(input.job_id, make_frame(input, data));
+  }
+}
+
+void JobQueue::handle_input_consumed(Job& job, wire::InputConsumedT message) {
+  message.job_id = job.entry.job_id;
+  message.size_bytes = job.input.record_consumption(message.total_bytes);
+  if (job.entry.spec->max_retry_count != 0 && !job.input.is_complete() &&
+      !std::exchange(job.entry.has_long_input, true)) {
+    ledger_.save_job(job.entry);
+  }
+  ports_.send_to_submitter(job.entry.submission_id, job.entry.job_id, make_frame(message));
 }
 
 void JobQueue::end_run(Job& job, wire::JobFinishedT result) {
@@ -84,6 +110,12 @@ void JobQueue::end_attempt(Job& job, const wire::JobFinishedT& result) {
   numbered_result.attempt_count = entry.retry_count + 1;
   if (result.exit_status == 0 || result.reason == kTimeLimitReason || entry.is_cancelled ||
       entry.retry_count >= entry.spec->max_retry_count) {
+    finish_job(job, std::move(numbered_result));
+    return;
+  }
+  if (entry.has_long_input) {
+    numbered_result.reason += fmt::format(
+        "; no retry, because it has read more than {} MiB of stdin", kMaxReplayedInputBytes >> 20);
     finish_job(job, std::move(numbered_result));
     return;
   }

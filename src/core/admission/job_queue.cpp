@@ -200,7 +200,7 @@ void JobQueue::log_job_event(const wire::JobEntryT& entry, std::string type, Ind
                              const std::string& text) const {
   scheduler_.log_event(
       {.type = std::move(type),
-       .message = fmt::format("{} (member {}): {}", entry.program, entry.member_index, text),
+       .message = fmt::format("{} (member {}): {}", get_name(entry), entry.member_index, text),
        .nodes = std::move(nodes),
        .job_id = entry.job_id});
 }
@@ -225,11 +225,16 @@ void JobQueue::signal_job(wire::SignalJobT request) {
 }
 
 void JobQueue::send_input(JobId job_id, const Frame& frame) {
-  const auto run_id = find_run_id(job_id);
+  Job* job = find_job(job_id);
   auto input = unpack_header<wire::RankInputT>(frame);
-  if (!run_id || !input) return;
-  input->job_id = *run_id;
-  root_->jobs.send_input(*run_id, make_frame(*input, frame.payload));
+  if (job == nullptr || !input) return;
+  const bool has_retries = job->entry.spec->max_retry_count != 0;
+  if (has_retries) input->sequence = job->input.add_chunk(input->sequence, frame.payload);
+  input->job_id = job->get_run_id();
+  // Before an attempt has started, its rank 0 has no pipe.
+  if (!job->run_map || (has_retries && root_->jobs.get_phase_name(input->job_id) != "running"))
+    return;
+  root_->jobs.send_input(input->job_id, make_frame(*input, frame.payload));
 }
 
 void JobQueue::discard_output(JobId job_id) {
@@ -244,6 +249,11 @@ void JobQueue::set_nodes_drained(const IndexSet& nodes, bool is_drained) {
 
 const wire::SubmitOptionsT& JobQueue::get_options(const Job& job) const {
   return ledger_.get_submissions().at(job.entry.submission_id).get_options();
+}
+
+const std::string& JobQueue::get_name(const wire::JobEntryT& entry) const {
+  const std::string& name = ledger_.get_submissions().at(entry.submission_id).get_options().name;
+  return name.empty() ? entry.program : name;
 }
 
 JobQueue::Job* JobQueue::find_job(JobId job_id) {
@@ -271,6 +281,8 @@ std::vector<JobId> JobQueue::get_unfinished_jobs() const {
 }
 
 void JobQueue::complete_status(wire::TreeStatusT& status) const {
+  if (pool_)
+    status.drained_nodes = (pool_->get_drained_nodes() & pool_->get_live_nodes()).to_wire();
   for (const auto& job : status.jobs) {
     const auto entry = running_jobs_.find(job->job_id);
     if (entry == running_jobs_.end()) continue;
@@ -288,6 +300,7 @@ std::unique_ptr<wire::JobSummaryT> JobQueue::summarize_job(const wire::JobEntryT
   auto summary = std::make_unique<wire::JobSummaryT>(wire::JobSummaryT{
       .job_id = entry.job_id,
       .member_index = entry.member_index,
+      .name = get_name(entry),
       .program = entry.program,
       .is_detached = ledger_.get_submissions().at(entry.submission_id).get_options().is_detached,
       .rank_count = entry.rank_count,

@@ -9,6 +9,7 @@
 // attempt has its own nodes, and the slots are those of all first attempts.
 #pragma once
 
+#include "core/admission/input_history.hpp"
 #include "core/admission/job_ledger.hpp"
 #include "core/admission/node_pool.hpp"
 #include "core/root.hpp"
@@ -50,7 +51,7 @@ class JobQueue {
   void close_submission(SubmissionId submission_id);
   // spec.map gives the job's shape. Ignores a known job.
   void add_job(SubmissionId submission_id, wire::JobSpecT spec);
-  // These four ignore a finished job. The last three also ignore a waiting one.
+  // These four ignore a finished job. A waiting one gets no signal.
   void abort_job(wire::AbortJobT request);
   void signal_job(wire::SignalJobT request);
   void send_input(JobId job_id, const Frame& frame);
@@ -63,7 +64,7 @@ class JobQueue {
   std::vector<JobId> get_unfinished_jobs() const;
   bool is_idle() const { return jobs_.empty(); }
   bool has_running_job(SubmissionId id) const { return run_counts_.contains(id); }
-  // Adds the waiting jobs, and gives the running ones their own ids.
+  // Adds the drained nodes and the waiting jobs, and gives the running ones their own ids.
   void complete_status(wire::TreeStatusT& status) const;
   std::unique_ptr<wire::JobSummaryT> summarize_job(const wire::JobEntryT& entry) const;
 
@@ -80,6 +81,7 @@ class JobQueue {
     bool is_pinned = false;  // to the nodes of `shape`
     bool needs_drained_node = false;
     TimePoint submission_time;
+    InputHistory input;
     Timer time_limit_timer;
     Timer lease_timer;
   };
@@ -95,6 +97,7 @@ class JobQueue {
 
   static QueueKey get_queue_key(const Job& job) { return {!job.is_pinned, job.entry.order}; }
   const wire::SubmitOptionsT& get_options(const Job& job) const;
+  const std::string& get_name(const wire::JobEntryT& entry) const;
   Job* find_job(JobId job_id);
   Job* find_running_job(JobId run_id);
   void attach_root(Root& root, std::vector<uint32_t> slot_counts);
@@ -113,6 +116,8 @@ class JobQueue {
   void free_slots(Job& job);
 
   void route_frame(JobId run_id, const Frame& frame);
+  void replay_input(const Job& job);
+  void handle_input_consumed(Job& job, wire::InputConsumedT message);
   void end_run(Job& job, wire::JobFinishedT result);
   void handle_refusal(Job& job, const wire::JobFinishedT& result);
   void end_attempt(Job& job, const wire::JobFinishedT& result);

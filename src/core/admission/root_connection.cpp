@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "core/admission/client_timing.hpp"
 #include "wire/launcher_generated.h"
 
 namespace banyan {
@@ -130,7 +129,7 @@ void RootConnection::start_search() {
 }
 
 void RootConnection::continue_search() {
-  if (++step_count_ * kSearchInterval > client_timing::kClientTimeout) {
+  if (++step_count_ * kSearchInterval > search_timeout_) {
     fail_search(/*is_tree_gone=*/false);
     return;
   }

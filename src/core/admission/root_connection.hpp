@@ -9,6 +9,7 @@
 #include <map>
 #include <optional>
 
+#include "core/admission/client_timing.hpp"
 #include "core/base/index_set.hpp"
 #include "core/base/scheduler.hpp"
 #include "core/base/transport.hpp"
@@ -35,6 +36,7 @@ class RootConnection : private LinkHandler {
                  std::vector<NodeEntry> nodes);
 
   void set_callbacks(Callbacks callbacks) { callbacks_ = std::move(callbacks); }
+  void set_search_timeout(Duration timeout) { search_timeout_ = timeout; }
   // Starts a search, unless there is a link or one is in progress.
   void connect_to_root();
   bool is_connected() const { return root_link_ != 0; }
@@ -66,6 +68,7 @@ class RootConnection : private LinkHandler {
   NodeEntry last_root_;
   std::vector<NodeEntry> nodes_;
   Callbacks callbacks_;
+  Duration search_timeout_ = client_timing::kClientTimeout;
   wire::TreeDescriptionT description_;
   LinkId root_link_ = 0;
   std::vector<LinkId> previous_links_;

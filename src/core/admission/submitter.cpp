@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/admission/client_timing.hpp"
+#include "core/admission/input_history.hpp"
 #include "wire/job_spec_generated.h"
 
 namespace banyan {
@@ -49,7 +50,7 @@ void Submitter::send_request(const Frame& frame) {
   auto& [request, new_job_id] = uncommitted_requests_.emplace_back(copy_frame(frame), 0);
   if (const auto* spec = get_header<wire::JobSpec>(frame)) {
     new_job_id = spec->job_id();
-    jobs_.try_emplace(new_job_id);
+    jobs_[new_job_id].has_retries = spec->max_retry_count() != 0;
   } else if (auto signal = unpack_header<wire::SignalJobT>(frame)) {
     signal->request_id = options_.submission_id + request_index;
     request = make_frame(*signal);
@@ -150,7 +151,8 @@ void Submitter::handle_input_consumed(wire::InputConsumedT message) {
   JobState& job = entry->second;
   message.size_bytes =
       message.total_bytes - std::exchange(job.consumed_input_bytes, message.total_bytes);
-  while (!job.unconsumed_input.empty() &&
+  const bool may_be_replayed = job.has_retries && message.total_bytes <= kMaxReplayedInputBytes;
+  while (!may_be_replayed && !job.unconsumed_input.empty() &&
          job.unconsumed_input.front().end_offset <= message.total_bytes) {
     job.unconsumed_input.pop_front();
   }

@@ -42,6 +42,7 @@ class Submitter {
     uint64_t end_offset;
   };
   struct JobState {
+    bool has_retries = false;
     bool has_started = false;
     std::map<std::pair<JobId, NodeIndex>, uint64_t> output_sequences;  // by run id and node
     std::deque<InputChunk> unconsumed_input;

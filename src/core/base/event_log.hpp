@@ -15,7 +15,7 @@ namespace banyan {
 struct Event {
   std::string type;     // a stable name in snake_case, such as "node_dead"
   std::string message;  // what changed and why, in one line
-  IndexSet nodes = {};  // the nodes that it concerns; the log prints their hosts
+  IndexSet nodes;       // the nodes that it concerns; the log prints their hosts
   JobId job_id = 0;     // the job that it concerns, if any
 };
 

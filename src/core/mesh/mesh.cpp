@@ -1,5 +1,7 @@
 #include "core/mesh/mesh.hpp"
 
+#include "core/base/event_log.hpp"
+
 namespace banyan {
 
 Mesh::Mesh(Scheduler& scheduler, std::shared_ptr<const NodeTable> table, NodeIndex self)
@@ -39,6 +41,14 @@ NodeEntry Mesh::get_entry(NodeIndex node) const {
 bool Mesh::is_excluded_from(const View& view) const {
   if (!is_root()) return view.dead_nodes.contains(self_);
   return view.root && view.root->incarnation != table_->get_entry(kRootNode).incarnation;
+}
+
+void Mesh::report_fenced_out() const {
+  log_event(scheduler_, "fenced_out", is_root() ? IndexSet() : IndexSet::from_indexes({self_}),
+            "{}",
+            is_root() ? "the root exits: it has been replaced"
+                      : "the daemon kills its ranks and exits: it was declared dead");
+  if (fenced_out_handler_) fenced_out_handler_();
 }
 
 void Mesh::install_view(const View& view) {

@@ -87,9 +87,7 @@ class Mesh {
   bool may_reconnect(NodeIndex peer) const {
     return !reconnected_peers_ || reconnected_peers_->contains(peer);
   }
-  void report_fenced_out() const {
-    if (fenced_out_handler_) fenced_out_handler_();
-  }
+  void report_fenced_out() const;
 
  private:
   void update_control_children();

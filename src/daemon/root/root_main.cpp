@@ -3,9 +3,11 @@
 #include <sys/resource.h>
 
 #include <asio/ip/host_name.hpp>
+#include <asio/post.hpp>
 #include <csignal>
 
 #include "core/admission/client_service.hpp"
+#include "core/base/event_log.hpp"
 #include "daemon/descriptor_watch.hpp"
 #include "daemon/entry_points.hpp"
 #include "daemon/root/status_server.hpp"
@@ -84,12 +86,20 @@ class RootProcess {
                          [this] {
                            clients_->accept_clients();
                            start_status_server();
+                           log_event(process_.scheduler, "root_recovered", {},
+                                     "the root on {} continues {} job(s)", asio::ip::host_name(),
+                                     queue_.get_unfinished_jobs().size());
                          });
   }
 
   [[noreturn]] void run_until_exit() {
     schedule_heartbeat();
-    process_.run_event_loop();
+    try {
+      process_.run_event_loop();
+    } catch (const std::exception& error) {
+      log_event(process_.scheduler, "fenced_out", {}, "the root exits: {}", error.what());
+      throw;
+    }
     if (!root_) {
       // Ends the spawns that are in flight.
       process_.monitor.stop_thread();
@@ -194,6 +204,9 @@ class RootProcess {
         Shutdown::Callbacks{.on_stopping = [this] { process_.stop_failure_detection(); },
                             .on_stopped =
                                 [this] {
+                                  log_event(process_.scheduler, "tree_stopped", {},
+                                            "the daemons have stopped");
+                                  process_.event_log.flush_events();
                                   if (clients_) clients_->report_tree_stopped();
                                   process_.stop_event_loop();
                                 }});
@@ -205,6 +218,9 @@ class RootProcess {
     create_root(table, std::nullopt);
     process_.scheduler.schedule_task(membership::kFirstLeaseDuration / 2,
                                      [this] { process_.monitor.end_startup(); });
+    process_.event_log.set_hosts(get_host_names());
+    log_event(process_.scheduler, "tree_started", process_.mesh->get_all_nodes(),
+              "banyan {} has its root on {}", BANYAN_VERSION, asio::ip::host_name());
     if (is_resident_) {
       start_resident_tree(*table);
       return;
@@ -240,8 +256,16 @@ class RootProcess {
     clients_.emplace(
         *client_transport_, *root_, queue_,
         ClientService::Ports{.collect_status = std::bind_front(&RootProcess::collect_status, this),
+                             .read_event_log = std::bind_front(&RootProcess::read_event_log, this),
                              .root_host = asio::ip::host_name(),
                              .max_link_count = get_max_client_count()});
+    process_.event_log.set_hosts(get_host_names());
+  }
+
+  void read_event_log(const EventLogWriter::Reader& reader) {
+    process_.event_log.read_events([this, reader](const std::string& content) {
+      asio::post(process_.context, [reader, content] { reader(content); });
+    });
   }
 
   void detach_launcher() {
@@ -290,9 +314,12 @@ class RootProcess {
       clients_->route_job_frame(submission_id, job_id, frame);
       return;
     }
+    const bool is_result = frame.type == kFrameType<wire::JobFinished>;
+    // The launcher may exit as soon as it has the last result.
+    if (is_result && queue_.is_idle()) process_.event_log.flush_events();
     launcher_->send_frame(frame);
     if (!root_) return;
-    if (frame.type == kFrameType<wire::JobFinished>) ++finished_job_count_;
+    if (is_result) ++finished_job_count_;
     renew_kill_timeout();
     if (launcher_->get_queued_bytes() > kMaxQueuedOutputBytes) root_->jobs.set_output_paused(true);
   }

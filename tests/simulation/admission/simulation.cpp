@@ -91,7 +91,8 @@ class Simulation final : public Observer {
     const bool is_detached = random_.draw_boolean(30);
     const bool is_killed = !is_detached && random_.draw_boolean(15);
     const uint32_t max_retry_count = random_.draw_boolean(40) ? draw_integer(1, 2) : 0;
-    const bool is_fed = !is_detached && max_retry_count == 0;
+    // A signal reaches only the attempt that is running.
+    const bool has_signals = !is_detached && max_retry_count == 0;
     Client::Plan plan{.shape = {0, draw_integer(1, 2), draw_integer(1, checker_.slot_count)},
                       .exits_after_commit = is_detached && random_.draw_boolean(50)};
     for (uint32_t count = draw_integer(1, 6); count > 0; --count) {
@@ -99,8 +100,8 @@ class Simulation final : public Observer {
                            .output_count = draw_integer(0, 60),
                            .output_size = random_.draw_boolean(20) ? 60'000U : 10U,
                            .output_interval = 1ms + draw_duration(150ms),
-                           .input_count = is_fed ? draw_integer(0, 20) : 0,
-                           .signal_count = is_fed ? draw_integer(0, 4) : 0,
+                           .input_count = is_detached ? 0 : draw_integer(0, 20),
+                           .signal_count = has_signals ? draw_integer(0, 4) : 0,
                            .max_retry_count = max_retry_count,
                            .is_detached = is_detached,
                            .is_endless = is_killed});

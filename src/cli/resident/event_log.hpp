@@ -1,0 +1,22 @@
+// Reads the event log that a tree's processes write (daemon/event_log_writer.hpp).
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cli/launch_plan.hpp"
+
+namespace banyan::cli {
+
+// Absolute, and beside the tree file.
+std::string get_event_log_path(const std::string& tree_path);
+
+// Prints the log of a tree, running or not, or without tree_path the file of `run --log`.
+int execute_log_command(const std::optional<std::string>& tree_path, const std::string& log_path,
+                        bool is_json);
+
+// JSON lines without the last newline: the events of the plan's jobs, and those of the tree since
+// the first of them.
+std::string read_job_events(const std::string& tree_path, const LaunchPlan& plan);
+
+}  // namespace banyan::cli

@@ -44,7 +44,7 @@ MPI_PACKAGE_intel = impi_rt=2021.17
 MPI_DIRECTORIES = $(addprefix build-mpi/,openmpi4 openmpi5 mpich5 $(if $(filter linux-64,$(CONDA_PLATFORM)),intel))
 
 .NOTPARALLEL:
-.PHONY: all install deb demo test test-rhel9 fuzz lint format clean configure-lint configure-tests build-tests \
+.PHONY: all install deb demo compare test test-rhel9 fuzz lint format clean configure-lint configure-tests build-tests \
   dependencies test-dependencies lint-dependencies
 
 all: $(BUILD_DIRECTORY)/build.ninja
@@ -58,8 +58,14 @@ deb: dependencies all
 	cpack --config build/CPackConfig.cmake -B build
 
 demo: dependencies all
-	/usr/bin/python3 bench/wireup.py --launches 3 -- --local-nodes 32 --ppn 16 \
+	/usr/bin/python3 bench/wireup.py --launches 3 --pause 0 -- --local-nodes 32 --ppn 16 \
 	  --spawn-delay 50ms --spawn-concurrency 1
+
+compare: dependencies all build-mpi/mpich5
+	@tools/install-packages iproute2
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --target peer-comparison
+	/usr/bin/python3 bench/compare_peers.py --build $(BUILD_DIRECTORY) --mpich5 build-mpi/mpich5 \
+	  --launchers banyan,hydra5 64x64 256x64
 
 test: build-tests $(MPI_DIRECTORIES)
 	tools/run_tests.py --job-count $(JOB_COUNT) $(BUILD_DIRECTORY)

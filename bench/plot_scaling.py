@@ -18,8 +18,8 @@ import matplotlib  # type: ignore[import]
 from matplotlib.figure import Figure  # type: ignore[import]
 from wireup import RESULT_PHASE
 
-FLOOR_KEYS = {"floor": "floor_s", "launch floor": "launch_floor_s"}
-FLOOR_LINE_FORMATS = {"floor": "k.--", "launch floor": "k.:"}
+LAUNCH_FLOOR_LABEL = "launch floor"
+FLOOR_PREFIX = "floor, "
 
 # Seconds by node count. None stands for a failed launch.
 Series = dict[int, list[float | None]]
@@ -28,10 +28,10 @@ Series = dict[int, list[float | None]]
 def read_samples(path: Path) -> Iterator[tuple[str, int, float | None]]:
     """Yields the label, the node count and the time of each run."""
     results = json.loads(path.read_text())
-    if "floor_s" in results:
-        for label, key in FLOOR_KEYS.items():
-            for repeat in results["repeats"]:
-                yield label, results["node_count"], repeat[key]
+    if "floors_s" in results:
+        yield LAUNCH_FLOOR_LABEL, results["node_count"], results["launch_floor_s"]
+        for pattern, floor_s in results["floors_s"].items():
+            yield FLOOR_PREFIX + pattern, results["node_count"], floor_s
         return
     reports = [launch["report"] for launch in results["launches"] if launch["report"]]
     if not reports:
@@ -53,11 +53,12 @@ def write_plot(series_by_label: dict[str, Series], title: str, output_path: Path
                 medians_s.append(statistics.median(times_s))
                 excesses_s.append(max(times_s) - medians_s[-1])
         failed_count = sum(samples.count(None) for samples in series.values())
+        line_format = ".--" if label.startswith(FLOOR_PREFIX) else "o-"
         axes.errorbar(
             node_counts,
             medians_s,
             yerr=([0] * len(excesses_s), excesses_s),
-            fmt=FLOOR_LINE_FORMATS.get(label, "o-"),
+            fmt="k.:" if label == LAUNCH_FLOOR_LABEL else line_format,
             capsize=3,
             label=f"{label} ({failed_count} failed)" if failed_count else label,
         )

@@ -3,6 +3,7 @@
 
 #include <banyan.h>
 
+#include <array>
 #include <cstdint>
 
 #include "random.hpp"
@@ -10,6 +11,8 @@
 namespace banyan::bench {
 
 enum class ReadPattern : uint8_t { kSparse, kTable, kAll, kScattered, kZipf, kRun, kStride };
+inline constexpr std::array kPatternNames{"sparse", "table", "all",   "scattered",
+                                          "zipf",   "run",   "stride"};
 
 inline constexpr uint32_t kZipfPeerCount = 24;
 

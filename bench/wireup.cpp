@@ -30,9 +30,8 @@ struct WireupOptions {
 };
 
 ReadPattern parse_pattern(std::string_view name) {
-  constexpr std::array kNames{"sparse", "table", "all", "scattered", "zipf", "run", "stride"};
-  for (size_t index = 0; index < kNames.size(); ++index) {
-    if (name == kNames[index]) return static_cast<ReadPattern>(index);
+  for (size_t index = 0; index < kPatternNames.size(); ++index) {
+    if (name == kPatternNames[index]) return static_cast<ReadPattern>(index);
   }
   std::fputs("banyan-bench: --pattern must be sparse, table, all, scattered, zipf, run or stride\n",
              stderr);

@@ -98,9 +98,9 @@ def parse_arguments() -> tuple[argparse.Namespace, list[Build]]:
     parser.add_argument(
         "--pause",
         type=float,
-        default=0.0,
-        help="seconds before each launch, in which a hypervisor may reclaim the memory of the "
-        "previous one; default: 0",
+        default=5.0,
+        help="idle seconds before each launch, so that none finds the caches, network paths and "
+        "memory of the previous one warm; default: 5",
     )
     parser.add_argument(
         "--build",

@@ -20,7 +20,7 @@ constexpr size_t kControlFanOut = 16;
 constexpr size_t kMinStreamsPerHost = 4;
 constexpr uint64_t kMagic = 0x31'72'6f'6f'6c'66;
 
-using Parameters = std::array<uint64_t, 5>;
+using Parameters = std::array<uint64_t, 8>;
 
 // The first bytes on a connection. Slots number the acceptor's streams and then its children.
 struct Hello {
@@ -35,25 +35,26 @@ struct Destination {
 };
 
 Parameters get_parameters(const Options& options) {
-  return {options.hosts.size(), options.nodes_per_host, options.ranks_per_node, options.value_size,
-          options.repeat_count};
+  std::string patterns;
+  for (const std::string& pattern : options.patterns) patterns += pattern + ',';
+  return {options.hosts.size(),    options.nodes_per_host,
+          options.ranks_per_node,  options.value_size,
+          options.repeat_count,    options.read_count,
+          options.reader_interval, std::hash<std::string>()(patterns)};
 }
 
 std::vector<StreamPair> plan_streams(const Options& options) {
   const size_t other_host_count = options.hosts.size() - 1;
-  const size_t remote_bytes = other_host_count * options.get_bytes_per_node();
-  const size_t local_bytes =
-      options.get_table_bytes() - remote_bytes - options.get_bytes_per_node();
   const size_t remote_stream_count =
       other_host_count == 0 ? 0 : (kMinStreamsPerHost - 1) / options.nodes_per_host + 1;
   std::vector<StreamPair> streams;
   for (size_t node_index = 0; node_index < options.nodes_per_host; ++node_index) {
     for (size_t index = 0; index < remote_stream_count; ++index) {
       const size_t distance = 1 + (node_index * remote_stream_count + index) % other_host_count;
-      streams.push_back({node_index, (options.index + distance) % options.hosts.size(),
-                         (remote_bytes + index) / remote_stream_count});
+      streams.push_back({node_index, (options.index + distance) % options.hosts.size(), index,
+                         remote_stream_count});
     }
-    if (local_bytes > 0) streams.push_back({node_index, options.index, local_bytes});
+    if (options.nodes_per_host > 1) streams.push_back({node_index, options.index});
   }
   return streams;
 }

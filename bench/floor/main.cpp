@@ -36,7 +36,7 @@ void define_options(CLI::App& app, Options& options, std::string& hosts_path) {
       ->check(CLI::Range(1, 65535));
   app.add_option("--json", options.json_path, "A file to which index 0 writes the JSON report");
   app.add_option("--program", options.program,
-                 "Replaces the empty process. The process start then lasts until all have exited")
+                 "Replaces the empty process, and is timed until its exit, with no transfer")
       ->check(CLI::ExistingFile);
   app.add_flag(
          "--interactive", options.is_interactive,
@@ -51,9 +51,11 @@ void define_options(CLI::App& app, Options& options, std::string& hosts_path) {
   app.add_option("--repeats", options.repeat_count)->check(CLI::Range(1, 1000));
   app.add_option("--timeout", options.timeout_s, "Seconds for the whole run")
       ->check(CLI::Range(1, 86400));
-  app.add_option("--send-method", options.send_method)->check(CLI::IsMember({"sendfile", "write"}));
-  app.add_option("--receive-method", options.receive_method)
-      ->check(CLI::IsMember({"splice", "write"}));
+  app.add_option("--patterns", options.patterns, "Those of banyan-bench; each gets a floor")
+      ->delimiter(',')
+      ->check(CLI::IsMember(list_pattern_names()));
+  app.add_option("--read-count", options.read_count)->check(CLI::Range(0, 1 << 20));
+  app.add_option("--reader-interval", options.reader_interval)->check(CLI::PositiveNumber);
 }
 
 Options parse_options(int argc, char** argv) {
@@ -73,12 +75,29 @@ Options parse_options(int argc, char** argv) {
     errx(kUsageExitStatus, "--index is %zu, but --hosts has %zu hosts", options.index,
          options.hosts.size());
   }
-  const size_t memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  if (options.get_table_bytes() > memory_bytes / 10 * 9 / options.nodes_per_host) {
-    errx(kUsageExitStatus, "%zu tables of %zu bytes exceed 90%% of this machine's memory",
-         options.nodes_per_host, options.get_table_bytes());
-  }
+  if (!options.program.empty()) options.patterns.clear();
   return options;
+}
+
+void check_memory(const Options& options, size_t bytes_per_node) {
+  const size_t memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  if (bytes_per_node <= memory_bytes / 10 * 9 / options.nodes_per_host) return;
+  errx(kUsageExitStatus, "%zu nodes with %zu bytes each exceed 90%% of this machine's memory",
+       options.nodes_per_host, bytes_per_node);
+}
+
+// By index in options.patterns.
+std::vector<Traffic> plan_traffic(const Options& options) {
+  // Counting the reads of a table that cannot fit may take minutes.
+  if (std::ranges::count(options.patterns, "table") > 0) {
+    check_memory(options, options.get_table_bytes());
+  }
+  std::vector<Traffic> traffic;
+  for (const std::string& pattern : options.patterns) {
+    traffic.push_back(compute_traffic(options, pattern));
+    check_memory(options, traffic.back().remote_bytes + traffic.back().local_bytes);
+  }
+  return traffic;
 }
 
 void exit_on_timeout(int) {
@@ -147,35 +166,45 @@ char broadcast_start_byte(const Options& options, const Connections& connections
 
 // Returns the results of this machine's subtree.
 std::vector<MachineResult> time_phase(const Options& options, const Connections& connections,
-                                      const std::vector<int>& node_fds, Phase phase) {
+                                      const std::vector<int>& node_fds, const Command& command) {
   const double start_time_s = get_time_s();
-  for (const int fd : node_fds) write_exactly(fd, &phase, sizeof phase);
+  for (const int fd : node_fds) write_exactly(fd, &command, sizeof command);
   MachineResult machine{.host_index = options.index};
   for (const int fd : node_fds) {
     NodeResult node;
     read_exactly(fd, &node, sizeof node);
     machine.duration_s = std::max(machine.duration_s, node.end_time_s - start_time_s);
-    machine.count += node.count;
+    machine.process_count += node.process_count;
+    machine.byte_count += node.byte_count;
   }
   std::vector results{machine};
   gather_results(options, connections, results);
   return results;
 }
 
-std::vector<Repeat> run_repeats(const Options& options, const Connections& connections,
-                                const std::vector<int>& node_fds) {
-  const auto run_phase = [&](Phase phase) {
+std::vector<Sample> collect_samples(const Options& options, const Connections& connections,
+                                    const std::vector<int>& node_fds,
+                                    const std::vector<Traffic>& traffic) {
+  const auto time_launch = [&](const Command& command) {
     broadcast_start_byte(options, connections, kStartAfterPause);
-    return time_phase(options, connections, node_fds, phase);
+    auto results = time_phase(options, connections, node_fds, command);
+    // Processes exit only when every machine has finished.
+    broadcast_start_byte(options, connections, kStartWithoutPause);
+    time_phase(options, connections, node_fds, {.is_reset = true});
+    return results;
   };
-  std::vector<Repeat> repeats(options.repeat_count);
-  for (Repeat& repeat : repeats) {
-    run_phase(Phase::kReset);
-    repeat.process_start = run_phase(Phase::kStartProcesses);
-    repeat.process_exit = run_phase(Phase::kEndProcesses);
-    repeat.transfer = run_phase(Phase::kTransferTable);
+  std::vector<Sample> samples;
+  for (size_t repeat = 0; repeat < options.repeat_count; ++repeat) {
+    samples.push_back({.machines = time_launch({})});
+    for (size_t pattern = 0; pattern < traffic.size(); ++pattern) {
+      for (size_t method = 0; method < kMethodNames.size(); ++method) {
+        samples.push_back(
+            {options.patterns[pattern], kMethodNames[method],
+             time_launch({.method = static_cast<Method>(method), .traffic = traffic[pattern]})});
+      }
+    }
   }
-  return repeats;
+  return samples;
 }
 
 void run_interactively(const Options& options, const Connections& connections,
@@ -185,7 +214,7 @@ void run_interactively(const Options& options, const Connections& connections,
     if (options.index == 0) check_call(read(STDIN_FILENO, &start_byte, 1), "read");
     const double start_time_s = get_time_s();
     if (broadcast_start_byte(options, connections, start_byte) == kEndOfInput) return;
-    const auto results = time_phase(options, connections, node_fds, Phase::kStartProcesses);
+    const auto results = time_phase(options, connections, node_fds, {});
     if (options.index > 0) continue;
     dprintf(STDOUT_FILENO, "%.6f %.6f\n",
             std::ranges::max(results, {}, &MachineResult::duration_s).duration_s,
@@ -198,20 +227,21 @@ void run_probe(const Options& options) {
   std::signal(SIGALRM, exit_on_timeout);
   alarm(options.timeout_s);
   raise_descriptor_limit();
+  const std::vector<Traffic> traffic = plan_traffic(options);
   const Connections connections = open_connections(options);
   std::vector<int> node_fds(options.nodes_per_host);
   for (size_t index = 0; index < node_fds.size(); ++index) {
     node_fds[index] = fork_node(options, index, connections.streams);
   }
-  std::vector<Repeat> repeats;
+  std::vector<Sample> samples;
   if (options.is_interactive) {
     run_interactively(options, connections, node_fds);
   } else {
-    repeats = run_repeats(options, connections, node_fds);
+    samples = collect_samples(options, connections, node_fds, traffic);
   }
   for (const int fd : node_fds) close(fd);
   for (size_t index = 0; index < node_fds.size(); ++index) check_call(wait(nullptr), "wait");
-  if (options.index == 0 && !repeats.empty()) print_report(options, repeats);
+  if (options.index == 0 && !samples.empty()) print_report(options, samples);
 }
 
 }  // namespace

@@ -4,13 +4,18 @@
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <array>
 #include <filesystem>
+#include <future>
+#include <list>
+#include <memory>
 #include <random>
 #include <thread>
+#include <utility>
 
 #include "posix.hpp"
 
@@ -18,6 +23,7 @@ namespace floor_probe {
 namespace {
 
 constexpr size_t kChunkBytes = 256 << 10;
+constexpr size_t kHugePageBytes = 2 << 20;
 
 int create_memory_file() { return check_call(memfd_create("floor", MFD_CLOEXEC), "memfd_create"); }
 
@@ -90,12 +96,12 @@ class Source {
     write_exactly(fd_, words_.data(), kChunkBytes);
   }
 
-  void send_stream(const StreamPair& stream, bool uses_sendfile) const {
-    for (size_t remaining = stream.byte_count; remaining > 0;) {
+  void send_stream(int socket_fd, size_t byte_count, bool uses_sendfile) const {
+    for (size_t remaining = byte_count; remaining > 0;) {
       const size_t size = std::min(remaining, kChunkBytes);
       off_t offset = 0;
-      remaining -= check_transfer(uses_sendfile ? sendfile(stream.send_fd, fd_, &offset, size)
-                                                : write(stream.send_fd, words_.data(), size),
+      remaining -= check_transfer(uses_sendfile ? sendfile(socket_fd, fd_, &offset, size)
+                                                : write(socket_fd, words_.data(), size),
                                   "send");
     }
   }
@@ -105,86 +111,135 @@ class Source {
   int fd_;
 };
 
-// One copy, and no page faults.
-void receive_with_splice(const StreamPair& stream, int memory_fd) {
-  const auto [read_fd, write_fd] = create_pipe();
-  fcntl(write_fd, F_SETPIPE_SZ, kChunkBytes);  // may exceed the user's quota; any size works
-  for (size_t remaining = stream.byte_count; remaining > 0;) {
-    size_t size = check_transfer(
-        splice(stream.receive_fd, nullptr, write_fd, nullptr, remaining, 0), "receive");
-    remaining -= size;
-    while (size > 0) {
-      size -= check_transfer(splice(read_fd, nullptr, memory_fd, nullptr, size, 0), "splice");
+// The memory that holds one stream. Writers of a single file would contend for its lock.
+class Destination {
+ public:
+  Destination() = default;
+  Destination(const Destination&) = delete;
+  Destination& operator=(const Destination&) = delete;
+  ~Destination() {
+    close(memory_fd_);
+    if (mapping_size_ > 0) munmap(mapping_, mapping_size_);
+  }
+
+  // Returns the number of stored bytes.
+  size_t receive_stream(int socket_fd, size_t byte_count, Method method) {
+    if (method == Method::kHugePages) return receive_into_huge_pages(socket_fd, byte_count);
+    if (method == Method::kSplice) {
+      receive_with_splice(socket_fd, byte_count);
+    } else {
+      receive_with_write(socket_fd, byte_count);
+    }
+    return check_call(lseek(memory_fd_, 0, SEEK_END), "lseek");
+  }
+
+ private:
+  // One copy, and no page faults.
+  void receive_with_splice(int socket_fd, size_t byte_count) const {
+    const auto [read_fd, write_fd] = create_pipe();
+    fcntl(write_fd, F_SETPIPE_SZ, kChunkBytes);  // may exceed the user's quota; any size works
+    for (size_t remaining = byte_count; remaining > 0;) {
+      size_t size =
+          check_transfer(splice(socket_fd, nullptr, write_fd, nullptr, remaining, 0), "receive");
+      remaining -= size;
+      while (size > 0) {
+        size -= check_transfer(splice(read_fd, nullptr, memory_fd_, nullptr, size, 0), "splice");
+      }
+    }
+    close(read_fd);
+    close(write_fd);
+  }
+
+  // Two copies, and no page faults.
+  void receive_with_write(int socket_fd, size_t byte_count) const {
+    std::vector<char> buffer(kChunkBytes);
+    for (size_t offset = 0; offset < byte_count; offset += kChunkBytes) {
+      const size_t size = std::min(kChunkBytes, byte_count - offset);
+      read_exactly(socket_fd, buffer.data(), size);
+      write_exactly(memory_fd_, buffer.data(), size);
     }
   }
-  close(read_fd);
-  close(write_fd);
-}
 
-// Two copies, and no page faults.
-void receive_with_write(const StreamPair& stream, int memory_fd) {
-  std::vector<char> buffer(kChunkBytes);
-  for (size_t offset = 0; offset < stream.byte_count; offset += kChunkBytes) {
-    const size_t size = std::min(kChunkBytes, stream.byte_count - offset);
-    read_exactly(stream.receive_fd, buffer.data(), size);
-    write_exactly(memory_fd, buffer.data(), size);
+  // One copy, and one page fault per 2 MiB. Anonymous memory needs no setting for shared huge
+  // pages.
+  size_t receive_into_huge_pages(int socket_fd, size_t byte_count) {
+    mapping_size_ = byte_count + kHugePageBytes;
+    mapping_ =
+        mmap(nullptr, mapping_size_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (mapping_ == MAP_FAILED) err(EXIT_FAILURE, "mmap");
+    void* data = mapping_;
+    size_t free_size = mapping_size_;
+    std::align(kHugePageBytes, byte_count, data, free_size);
+    madvise(data, byte_count, MADV_HUGEPAGE);
+    read_exactly(socket_fd, data, byte_count);
+    return byte_count;
   }
-}
 
-// Returns one memory file per stream, because writers of a single file contend for its lock.
-std::vector<int> transfer_table(const Options& options, const Source& source,
-                                const std::vector<StreamPair>& streams) {
-  const auto receive_stream =
-      options.receive_method == "splice" ? receive_with_splice : receive_with_write;
-  std::vector<int> memory_fds;
-  std::vector<std::jthread> threads;
-  for (const StreamPair& stream : streams) {
-    memory_fds.push_back(create_memory_file());
-    threads.emplace_back(&Source::send_stream, &source, stream, options.send_method == "sendfile");
-    threads.emplace_back(receive_stream, stream, memory_fds.back());
+  int memory_fd_ = create_memory_file();
+  void* mapping_ = nullptr;
+  size_t mapping_size_ = 0;
+};
+
+class Node {
+ public:
+  Node(const Options& options, const std::vector<StreamPair>& streams)
+      : options_(options), streams_(streams) {
+    check_call(access(empty_program_.c_str(), X_OK), empty_program_.c_str());
   }
-  return memory_fds;
-}
+
+  NodeResult run_launch(const Command& command) {
+    std::vector<std::jthread> senders;
+    std::vector<std::future<size_t>> receivers;
+    for (const StreamPair& stream : streams_) {
+      const size_t byte_count = stream.get_byte_count(command.traffic);
+      if (byte_count == 0) continue;
+      senders.emplace_back(&Source::send_stream, &source_, stream.send_fd, byte_count,
+                           command.method != Method::kWrite);
+      receivers.push_back(std::async(std::launch::async, &Destination::receive_stream,
+                                     &destinations_.emplace_back(), stream.receive_fd, byte_count,
+                                     command.method));
+    }
+    NodeResult result{.process_count = options_.ranks_per_node};
+    if (options_.program.empty()) {
+      process_input_fd_ = start_processes(empty_program_, result.process_count, thread_count_);
+    } else {
+      execute_processes(options_.program, environ, result.process_count, thread_count_,
+                        STDIN_FILENO, STDERR_FILENO);
+      reap_processes(result.process_count);
+    }
+    for (auto& receiver : receivers) result.byte_count += receiver.get();
+    result.end_time_s = get_time_s();
+    return result;
+  }
+
+  NodeResult reset_state() {
+    destinations_.clear();
+    if (process_input_fd_ >= 0) {
+      close(std::exchange(process_input_fd_, -1));
+      reap_processes(options_.ranks_per_node);
+    }
+    return {};
+  }
+
+ private:
+  const Options& options_;
+  const std::vector<StreamPair>& streams_;
+  const std::string empty_program_ =
+      std::filesystem::read_symlink("/proc/self/exe").replace_filename("floor-empty-rank");
+  const size_t thread_count_ =
+      std::clamp<size_t>(get_core_count() / options_.nodes_per_host, 1, options_.ranks_per_node);
+  const Source source_;
+  std::list<Destination> destinations_;
+  int process_input_fd_ = -1;
+};
 
 }  // namespace
 
 void run_node(const Options& options, int control_fd, const std::vector<StreamPair>& streams) {
-  const std::string program =
-      std::filesystem::read_symlink("/proc/self/exe").replace_filename("floor-empty-rank");
-  const size_t spawn_thread_count =
-      std::clamp<size_t>(get_core_count() / options.nodes_per_host, 1, options.ranks_per_node);
-  check_call(access(program.c_str(), X_OK), program.c_str());
-  const Source source;
-  std::vector<int> memory_fds;
-  int process_input_fd = -1;
-  for (Phase phase{}; read(control_fd, &phase, sizeof phase) == sizeof phase;) {
-    NodeResult result;
-    switch (phase) {
-      case Phase::kReset:
-        std::ranges::for_each(memory_fds, close);
-        memory_fds.clear();
-        break;
-      case Phase::kStartProcesses:
-        if (options.program.empty()) {
-          process_input_fd = start_processes(program, options.ranks_per_node, spawn_thread_count);
-        } else {
-          execute_processes(options.program, environ, options.ranks_per_node, spawn_thread_count,
-                            STDIN_FILENO, STDERR_FILENO);
-          reap_processes(options.ranks_per_node);
-        }
-        result.count = options.ranks_per_node;
-        break;
-      case Phase::kEndProcesses:
-        if (!options.program.empty()) break;
-        close(process_input_fd);
-        reap_processes(options.ranks_per_node);
-        break;
-      case Phase::kTransferTable:
-        memory_fds = transfer_table(options, source, streams);
-        for (const int fd : memory_fds) result.count += check_call(lseek(fd, 0, SEEK_END), "lseek");
-        break;
-    }
-    result.end_time_s = get_time_s();
+  Node node(options, streams);
+  for (Command command;
+       recv(control_fd, &command, sizeof command, MSG_WAITALL) == sizeof command;) {
+    const NodeResult result = command.is_reset ? node.reset_state() : node.run_launch(command);
     write_exactly(control_fd, &result, sizeof result);
   }
 }

@@ -15,11 +15,11 @@ struct Options {
   size_t ranks_per_node = 64;
   size_t value_size = 2048;
   size_t repeat_count = 3;
-  unsigned timeout_s = 120;
-  // "write" adds a copy on either side, yet measured about equal (journal/floor-probe.md). Try it
-  // on other hardware: the lowest result is the floor.
-  std::string send_method = "sendfile";
-  std::string receive_method = "splice";
+  unsigned timeout_s = 600;
+  // These three are as in banyan-bench.
+  std::vector<std::string> patterns{"sparse", "table"};
+  uint32_t read_count = 150;
+  uint32_t reader_interval = 1;
   std::string json_path;
   std::string program;  // empty: floor-empty-rank
   bool is_interactive = false;

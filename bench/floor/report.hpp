@@ -9,16 +9,18 @@ namespace floor_probe {
 struct MachineResult {
   uint64_t host_index = 0;
   double duration_s = 0;
-  uint64_t count = 0;  // the sum of NodeResult::count
+  uint64_t process_count = 0;
+  uint64_t byte_count = 0;
 };
 
-struct Repeat {
-  std::vector<MachineResult> process_start;
-  std::vector<MachineResult> process_exit;  // not part of the floor
-  std::vector<MachineResult> transfer;
+// One timed start of the processes, with the transfer that overlapped it.
+struct Sample {
+  std::string pattern;  // empty: no transfer
+  std::string method;   // likewise
+  std::vector<MachineResult> machines;
 };
 
 // Prints text and then one line of JSON, which is also written to options.json_path if that is set.
-void print_report(const Options& options, const std::vector<Repeat>& repeats);
+void print_report(const Options& options, const std::vector<Sample>& samples);
 
 }  // namespace floor_probe

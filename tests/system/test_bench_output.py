@@ -20,7 +20,9 @@ def test_similar_error_lines_are_printed_once(banyan, tmp_path):
     )
     launcher.chmod(0o755)
     result = run_script(
-        banyan, "wireup.py", "--build", f"mock={tmp_path}", "--pattern", "all", "--launches", 1
+        banyan,
+        *("wireup.py", "--build", f"mock={tmp_path}", "--pattern", "all"),
+        *("--launches", 1, "--pause", 0),
     )
     assert result.stderr.splitlines()[:-1] == [
         "banyan: cause",
@@ -33,7 +35,19 @@ def test_plot_shows_launches_and_floors(banyan, network, tmp_path):
     run_script(
         banyan,
         *("wireup.py", "--build", f"new={BUILD_DIRECTORY}", "--pattern", "table"),
-        *("--launches", 2, "--json", wireup_path, "--", "--local-nodes", 3, "--ppn", 1),
+        *(
+            "--launches",
+            2,
+            "--pause",
+            0,
+            "--json",
+            wireup_path,
+            "--",
+            "--local-nodes",
+            3,
+            "--ppn",
+            1,
+        ),
     )
     (tmp_path / "hosts").write_text("127.0.0.1")
     banyan.start_command(
@@ -44,5 +58,5 @@ def test_plot_shows_launches_and_floors(banyan, network, tmp_path):
     plot_path = tmp_path / "plot.svg"
     result = run_script(banyan, "plot_scaling.py", "--output", plot_path, wireup_path, floor_path)
     assert result.exit_status == 0, result.stderr
-    for label in ("new, table", "floor", "launch floor", "3", "7"):
+    for label in ("new, table", "floor, sparse", "floor, table", "launch floor", "3", "7"):
         assert f">{label}</text>" in plot_path.read_text()

@@ -1,7 +1,6 @@
 """floor-probe, with each machine emulated by a loopback address."""
 
 import json
-import statistics
 
 import pytest
 from harness import BUILD_DIRECTORY
@@ -21,41 +20,43 @@ def start_probe(banyan, network, tmp_path):
     return start_instance
 
 
-@pytest.mark.parametrize(
-    ("host_count", "nodes_per_host", "spawn_round_count", "method_options"),
-    [
-        (1, 1, 1, ()),
-        (1, 4, 3, ()),
-        (3, 1, 2, ("--receive-method", "write", "--send-method", "write")),
-        (19, 2, 6, ()),
-    ],
-)
-def test_every_node_starts_its_ranks_and_receives_the_table(
-    start_probe, host_count, nodes_per_host, spawn_round_count, method_options
-):
-    options = (
-        "--nodes-per-host",
-        nodes_per_host,
-        "--ppn",
-        3,
-        "--value-size",
-        30_001,
-        *method_options,
-    )
+def run_instances(start_probe, host_count, *options):
     instances = [start_probe(index, host_count, *options) for index in reversed(range(host_count))]
     results = [instance.wait_for_exit() for instance in instances]
     assert [result.exit_status for result in results] == [0] * host_count
-    report = json.loads(results[-1].stdout.splitlines()[-1])
+    return json.loads(results[-1].stdout.splitlines()[-1])
+
+
+@pytest.mark.parametrize(
+    ("host_count", "nodes_per_host", "spawn_round_count"),
+    [(1, 1, 1), (1, 4, 3), (3, 1, 2), (19, 2, 6)],
+)
+def test_floor_is_the_best_sample_in_which_every_node_starts_and_receives_the_table(
+    start_probe, host_count, nodes_per_host, spawn_round_count
+):
+    options = ("--nodes-per-host", nodes_per_host, "--ppn", 3, "--value-size", 30_001)
+    report = run_instances(start_probe, host_count, *options, "--patterns", "table", "--repeats", 2)
     node_count = host_count * nodes_per_host
-    assert len(report["repeats"]) == 3
-    for repeat in report["repeats"]:
-        start, transfer = repeat["process_start"], repeat["transfer"]
-        assert start["total_count"] == node_count * 3
-        assert transfer["total_count"] == node_count * (node_count - 1) * 3 * 30_001
-        assert 0 < transfer["min_s"] <= transfer["median_s"] <= transfer["max_s"]
-        assert repeat["launch_floor_s"] == pytest.approx(spawn_round_count * 0.05 + start["max_s"])
-        assert repeat["floor_s"] == pytest.approx(repeat["launch_floor_s"] + transfer["max_s"])
-    assert report["floor_s"] == statistics.median(repeat["floor_s"] for repeat in report["repeats"])
+    samples = report["samples"]
+    assert [sample["method"] for sample in samples] == ["", "splice", "write", "huge-pages"] * 2
+    for sample in samples:
+        expected_bytes = node_count * (node_count - 1) * 3 * 30_001 if sample["pattern"] else 0
+        assert (sample["process_count"], sample["byte_count"]) == (node_count * 3, expected_bytes)
+        assert 0 < sample["min_s"] <= sample["median_s"] <= sample["max_s"]
+    schedule_s = spawn_round_count * 0.05
+    start_s = min(sample["max_s"] for sample in samples)
+    table_s = min(sample["max_s"] for sample in samples if sample["pattern"] == "table")
+    assert report["launch_floor_s"] == pytest.approx(schedule_s + start_s)
+    assert report["floors_s"] == {"table": pytest.approx(schedule_s + table_s)}
+
+
+def test_pattern_moves_only_the_values_that_it_reads(start_probe):
+    options = ("--nodes-per-host", 2, "--ppn", 1, "--value-size", 1000, "--repeats", 1)
+    report = run_instances(start_probe, 8, *options, "--patterns", "run,table", "--read-count", 3)
+    byte_counts = {sample["pattern"]: sample["byte_count"] for sample in report["samples"]}
+    assert byte_counts["table"] == 16 * 15 * 1000
+    assert 16 * 2 * 1000 <= byte_counts["run"] <= 16 * 3 * 1000  # a run may include its reader
+    assert list(report["floors_s"]) == ["run", "table"]
 
 
 def test_missing_instance_causes_a_timeout(start_probe):
@@ -84,5 +85,5 @@ def test_program_runs_once_per_rank_and_is_timed_until_its_exit(start_probe, tmp
     options = ("--nodes-per-host", 2, "--ppn", 3, "--repeats", 1, "--program")
     result = start_probe(0, 1, *options, program).wait_for_exit()
     assert result.stderr == "executed\n" * 6
-    assert json.loads(result.stdout.splitlines()[-1])["repeats"][0]["process_start"]["max_s"] >= 0.2
+    assert json.loads(result.stdout.splitlines()[-1])["samples"][0]["max_s"] >= 0.2
     assert start_probe(0, 1, *options, "/bin/false").wait_for_exit().exit_status != 0

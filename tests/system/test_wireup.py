@@ -57,7 +57,7 @@ def test_invalid_options_are_usage_errors(banyan, options):
 def test_driver_times_the_mpi_interfaces(banyan, client):
     result = banyan.start_command(
         *(sys.executable, PROJECT_DIRECTORY / "bench" / "wireup.py", "--client", client),
-        *("--launches", 1, "--", "--local-nodes", 3, "--ppn", 2),
+        *("--launches", 1, "--pause", 0, "--", "--local-nodes", 3, "--ppn", 2),
     ).wait_for_exit()
     assert result.assert_success().stdout.count("verified 6 ranks") == len(PATTERNS)
     assert result.stdout.count("0 of 1 failed") == len(PATTERNS)
@@ -66,7 +66,7 @@ def test_driver_times_the_mpi_interfaces(banyan, client):
 def test_driver_alternates_builds_and_counts_failures(banyan, tmp_path):
     result = banyan.start_command(
         *(sys.executable, PROJECT_DIRECTORY / "bench" / "wireup.py"),
-        *("--pattern", "table", "--launches", 3, "--json", tmp_path / "results.json"),
+        *("--pattern", "table", "--launches", 3, "--pause", 0, "--json", tmp_path / "results.json"),
         *("--build", f"valid={BUILD_DIRECTORY}", "--build", f"invalid={BUILD_DIRECTORY}"),
         *("--build-options", "invalid=--radix 0", "--", "--local-nodes", 2, "--ppn", 2),
     ).wait_for_exit()

@@ -4,7 +4,7 @@
 
 #include "core/heartbeat/timing.hpp"
 #include "core/job/job_protocol.hpp"
-#include "core/transfer/fence_stream.hpp"
+#include "core/stream/fence_stream.hpp"
 
 namespace banyan {
 namespace {

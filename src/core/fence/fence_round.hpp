@@ -3,7 +3,7 @@
 #include "core/collectives/control_tree.hpp"
 #include "core/fence/notice_relay.hpp"
 #include "core/store/preallocator.hpp"
-#include "core/transfer/stream_table.hpp"
+#include "core/stream/stream_table.hpp"
 
 namespace banyan {
 

@@ -2,7 +2,7 @@
 
 #include <xxhash.h>
 
-#include "core/transfer/stream_plan.hpp"
+#include "core/stream/stream_plan.hpp"
 
 namespace banyan {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "core/transfer/compression.hpp"
+#include "core/store/compression.hpp"
 
 namespace banyan {
 namespace {

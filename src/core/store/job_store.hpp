@@ -11,11 +11,11 @@
 
 #include "core/base/index_set.hpp"
 #include "core/base/types.hpp"
+#include "core/store/channel_selector.hpp"
+#include "core/store/node_map.hpp"
 #include "core/store/record_index.hpp"
 #include "core/store/segment.hpp"
 #include "core/store/store_budget.hpp"
-#include "core/transfer/channel_selector.hpp"
-#include "core/transfer/node_map.hpp"
 #include "wire/store_generated.h"
 
 namespace banyan {

@@ -14,8 +14,8 @@
 #include <vector>
 
 #include "core/base/scheduler.hpp"
+#include "core/store/node_map.hpp"
 #include "core/topology/node_table.hpp"
-#include "core/transfer/node_map.hpp"
 #include "wire/store_generated.h"
 
 namespace banyan {

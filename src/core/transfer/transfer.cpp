@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/transfer/compression.hpp"
+#include "core/store/compression.hpp"
 
 namespace banyan {
 namespace {

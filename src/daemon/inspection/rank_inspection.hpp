@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/job/rank_host.hpp"
-#include "daemon/ranks/spawn_pool.hpp"
+#include "daemon/spawn_pool.hpp"
 
 namespace banyan {
 

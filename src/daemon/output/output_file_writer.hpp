@@ -5,7 +5,7 @@
 
 #include "core/job/line_assembler.hpp"
 #include "daemon/output/output_settings.hpp"
-#include "daemon/ranks/spawn_pool.hpp"
+#include "daemon/spawn_pool.hpp"
 
 namespace banyan {
 

@@ -19,7 +19,7 @@
 #include "daemon/output/output_pipe.hpp"
 #include "daemon/ranks/job_descendants.hpp"
 #include "daemon/ranks/rank_spawner.hpp"
-#include "daemon/ranks/spawn_pool.hpp"
+#include "daemon/spawn_pool.hpp"
 
 namespace banyan {
 

@@ -7,9 +7,9 @@
 
 #include "core/base/transport.hpp"
 #include "net/tcp/connection_context.hpp"
+#include "net/tcp/encrypted_writer.hpp"
 #include "net/tcp/preamble.hpp"
 #include "net/tcp/stall_detector.hpp"
-#include "net/tls/encrypted_writer.hpp"
 #include "net/tls/tls.hpp"
 #include "os/io/file_descriptor.hpp"
 #include "wire/frame_reader.hpp"

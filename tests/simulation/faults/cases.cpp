@@ -1,6 +1,6 @@
 #include "simulation/faults/cases.hpp"
 
-#include "core/transfer/holder_ring.hpp"
+#include "core/stream/holder_ring.hpp"
 #include "simulation/faults/scenario_builder.hpp"
 
 namespace banyan::simulation {

@@ -1,4 +1,4 @@
-#include "core/transfer/channel_selector.hpp"
+#include "core/store/channel_selector.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "core/transfer/stream_layout.hpp"
+#include "core/stream/stream_layout.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "core/transfer/record_batcher.hpp"
+#include "core/stream/record_batcher.hpp"
 
 namespace banyan {
 namespace {

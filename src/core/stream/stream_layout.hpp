@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/transfer/fetch_routes.hpp"
-#include "core/transfer/holder_ring.hpp"
+#include "core/stream/fetch_routes.hpp"
+#include "core/stream/holder_ring.hpp"
 
 namespace banyan {
 

@@ -1,4 +1,4 @@
-#include "core/transfer/stream_table.hpp"
+#include "core/stream/stream_table.hpp"
 
 namespace banyan {
 

@@ -1,6 +1,6 @@
-#include "core/transfer/record_fetcher.hpp"
+#include "core/stream/record_fetcher.hpp"
 
-#include "core/transfer/stream_plan.hpp"
+#include "core/stream/stream_plan.hpp"
 
 namespace banyan {
 namespace {

@@ -1,4 +1,4 @@
-#include "core/transfer/compression.hpp"
+#include "core/store/compression.hpp"
 
 #include <lz4.h>
 

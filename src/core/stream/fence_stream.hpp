@@ -14,11 +14,11 @@
 #pragma once
 
 #include "core/collectives/control_tree.hpp"
+#include "core/stream/contribution_puller.hpp"
+#include "core/stream/record_fetcher.hpp"
+#include "core/stream/scan_detector.hpp"
+#include "core/stream/stream_layout.hpp"
 #include "core/transfer/block_exchange.hpp"
-#include "core/transfer/contribution_puller.hpp"
-#include "core/transfer/record_fetcher.hpp"
-#include "core/transfer/scan_detector.hpp"
-#include "core/transfer/stream_layout.hpp"
 
 namespace banyan {
 

@@ -10,9 +10,9 @@
 
 #include <deque>
 
+#include "core/stream/request_monitor.hpp"
+#include "core/stream/stream_plan.hpp"
 #include "core/transfer/block_exchange.hpp"
-#include "core/transfer/request_monitor.hpp"
-#include "core/transfer/stream_plan.hpp"
 
 namespace banyan {
 

@@ -1,4 +1,4 @@
-#include "daemon/ranks/spawn_pool.hpp"
+#include "daemon/spawn_pool.hpp"
 
 #include <algorithm>
 #include <asio/post.hpp>

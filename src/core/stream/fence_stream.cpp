@@ -1,4 +1,4 @@
-#include "core/transfer/fence_stream.hpp"
+#include "core/stream/fence_stream.hpp"
 
 #include <fmt/format.h>
 

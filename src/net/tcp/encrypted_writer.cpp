@@ -1,4 +1,4 @@
-#include "net/tls/encrypted_writer.hpp"
+#include "net/tcp/encrypted_writer.hpp"
 
 #include <netinet/tcp.h>
 

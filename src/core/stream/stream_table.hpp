@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/transfer/fence_stream.hpp"
+#include "core/stream/fence_stream.hpp"
 
 namespace banyan {
 

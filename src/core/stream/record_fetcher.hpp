@@ -11,8 +11,8 @@
 #include <map>
 #include <unordered_map>
 
-#include "core/transfer/record_batcher.hpp"
-#include "core/transfer/request_monitor.hpp"
+#include "core/stream/record_batcher.hpp"
+#include "core/stream/request_monitor.hpp"
 
 namespace banyan {
 

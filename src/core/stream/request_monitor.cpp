@@ -1,4 +1,4 @@
-#include "core/transfer/request_monitor.hpp"
+#include "core/stream/request_monitor.hpp"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "core/transfer/scan_detector.hpp"
+#include "core/stream/scan_detector.hpp"
 
 #include <algorithm>
 

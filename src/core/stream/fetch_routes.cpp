@@ -1,4 +1,4 @@
-#include "core/transfer/fetch_routes.hpp"
+#include "core/stream/fetch_routes.hpp"
 
 #include <algorithm>
 

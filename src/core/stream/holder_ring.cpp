@@ -1,4 +1,4 @@
-#include "core/transfer/holder_ring.hpp"
+#include "core/stream/holder_ring.hpp"
 
 #include <algorithm>
 #include <unordered_map>

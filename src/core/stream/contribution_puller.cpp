@@ -1,4 +1,4 @@
-#include "core/transfer/contribution_puller.hpp"
+#include "core/stream/contribution_puller.hpp"
 
 #include <algorithm>
 #include <random>

@@ -1,6 +1,6 @@
-#include "core/transfer/stream_plan.hpp"
+#include "core/stream/stream_plan.hpp"
 
-#include "core/transfer/holder_ring.hpp"
+#include "core/stream/holder_ring.hpp"
 
 namespace banyan {
 namespace {

@@ -52,7 +52,7 @@ std::string EventLogWriter::format_event(const Event& event) const {
 
 void EventLogWriter::write_event(const Event& event) {
   const bool is_last = event.type == "fenced_out";
-  if (path_.empty() || (!is_root_ && !is_last)) return;
+  if (path_.empty() || (!is_root_ && !is_last && event.type != "lease_expiring")) return;
   {
     const std::lock_guard lock(mutex_);
     unwritten_lines_ += format_event(event);

@@ -188,7 +188,7 @@ def test_log_has_the_causes_of_a_dead_tree(tree):
     wait_until(lambda: not root.is_running(), "the root has no quorum")
     assert read_events(tree, "node_failed")[0]["hosts"] == "n3"
     assert len(read_events(tree, "root_elected")) == 1
-    assert any("quorum" in event["message"] for event in read_events(tree, "fenced_out"))
+    assert any("quorum" in event["message"] for event in read_events(tree, "lease_expiring"))
     tree.run_command("stop").assert_success()
     assert "node_failed" in tree.run_command("log").assert_success().stdout
 

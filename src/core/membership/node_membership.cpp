@@ -16,7 +16,14 @@ NodeMembership::NodeMembership(Scheduler& scheduler, Transport& transport,
                         .on_incoming_link_closed =
                             std::bind_front(&NodeMembership::handle_closed_link, this)}),
       lease_tracker_(self, get_failure_timeout(context_.table->is_resident())),
-      lease_(scheduler, kFirstLeaseDuration, [this] { fence_out(FencingReason::kLeaseExpired); }),
+      lease_(
+          scheduler, kFirstLeaseDuration,
+          [&scheduler, self] {
+            log_event(
+                scheduler, "lease_expiring", IndexSet::from_indexes({self}),
+                "no root has renewed its lease, so the daemon is about to kill its ranks and exit");
+          },
+          [this] { fence_out(FencingReason::kLeaseExpired); }),
       crash_check_(context_, links_, [this] { handle_root_crash(); }),
       search_(context_, links_, voter_, callbacks_.start_root),
       root_time_(scheduler.get_time()) {

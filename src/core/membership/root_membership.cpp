@@ -38,8 +38,13 @@ RootMembership::RootMembership(Scheduler& scheduler, Transport& transport,
     state_.answers.raise_nodes(context_.get_live_nodes(), 0);
   }
   if (table->is_resident()) {
-    lease_.emplace(scheduler, candidacy ? kLeaseDuration : kFirstLeaseDuration,
-                   [this] { fence_out(FencingReason::kLeaseExpired); });
+    lease_.emplace(
+        scheduler, candidacy ? kLeaseDuration : kFirstLeaseDuration,
+        [&scheduler] {
+          log_event(scheduler, "lease_expiring", {},
+                    "the root reaches no quorum of the nodes, and is about to exit");
+        },
+        [this] { fence_out(FencingReason::kLeaseExpired); });
   }
   state_.sequence = first_sequence_;
   start_round();

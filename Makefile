@@ -5,13 +5,14 @@
 #   make install [PREFIX=/usr/local]
 #   make deb                          build a Debian package in build/
 #   make demo                         launch and wire up a job on this machine
+#   make compare                      time 64 x 64 and 256 x 64 under banyan and Hydra 5
 #   make test [PRESET='asan tsan']    run the tests of one or more presets
 #   make test-rhel9                   build with the compiler and glibc of RHEL 9, and run a job
 #   make fuzz [FUZZ_SECONDS=60]       run each fuzzer for that long
 #   make lint [FILES='PATH...']       run clang-format, clang-tidy, ruff and mypy
 #   make format [FILES='PATH...']
 #
-# demo, test, fuzz, lint and format first install the packages that they lack.
+# demo, compare, test, fuzz, lint and format first install the packages that they lack.
 
 PREFIX ?= /usr/local
 PRESET = release

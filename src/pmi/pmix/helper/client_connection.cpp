@@ -24,8 +24,8 @@ struct MessageHeader {
   uint32_t padding = 0;
 };
 
-// The library reads a larger request, such as a commit, without a copy.
-constexpr size_t kMaxInspectedPayloadSize = 4096;
+// The library reads a larger request without a copy.
+constexpr size_t kMaxInspectedPayloadSize = size_t{64} << 10;
 
 struct ConnectionTable {
   std::mutex mutex;
@@ -88,14 +88,13 @@ ssize_t ClientConnection::read_bytes(std::span<char> buffer) {
     if (const ssize_t result = fill_request(sizeof(header)); result <= 0) return result;
     std::memcpy(&header, request_.data(), sizeof(header));
     const size_t payload_size = ntohl(header.payload_size);
-    if (payload_size <= kMaxInspectedPayloadSize) {
-      if (const ssize_t result = fill_request(sizeof(header) + payload_size); result <= 0)
-        return result;
-      if (handler_(*this, ntohl(header.tag), std::string_view(request_).substr(sizeof(header)))) {
-        request_.clear();
-        errno = EAGAIN;
-        return -1;
-      }
+    const size_t inspected_size = payload_size <= kMaxInspectedPayloadSize ? payload_size : 0;
+    if (const ssize_t result = fill_request(sizeof(header) + inspected_size); result <= 0)
+      return result;
+    if (handler_(*this, ntohl(header.tag), std::string_view(request_).substr(sizeof(header)))) {
+      request_.clear();
+      errno = EAGAIN;
+      return -1;
     }
     library_bytes_ = sizeof(header) + payload_size;
   }

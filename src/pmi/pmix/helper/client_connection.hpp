@@ -20,7 +20,8 @@ namespace banyan::pmi {
 // Used only on the library's thread.
 class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
  public:
-  // Returns false to leave the request to the library.
+  // Returns false to leave the request to the library. It must if `payload` is empty, which stands
+  // for one that is too large to inspect.
   using RequestHandler = bool (*)(ClientConnection&, uint32_t tag, std::string_view payload);
 
   ClientConnection(int socket, ClientHandshake handshake, RequestHandler handler)
@@ -34,6 +35,8 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   ssize_t read_bytes(std::span<char> buffer);
   ssize_t write_bytes(std::span<const iovec> parts);
   void handle_shutdown() { socket_ = -1; }
+
+  bool has_local_entries = false;  // for the handler
 
  private:
   // Returns 1 if request_ has `size` bytes, and otherwise the result of recv.

@@ -84,6 +84,20 @@ class Unpacker {
     return text;
   }
 
+  // A nested buffer is a type byte and a byte object under one count. The library has no public
+  // type for it, so the count is moved over that byte. Nothing can be unpacked after it.
+  std::optional<std::string> unpack_buffer() {
+    const char* start = buffer_.unpack_ptr;
+    uint8_t type = 0;
+    if (!unpack_value(type, PMIX_BYTE)) return std::nullopt;
+    const std::string bytes = std::string(start, buffer_.unpack_ptr - 1 - start)
+                                  .append(buffer_.unpack_ptr, buffer_.pack_ptr);
+    pmix_byte_object_t object{};
+    if (!Unpacker(bytes).unpack_value(object, PMIX_BYTE_OBJECT)) return std::nullopt;
+    const std::unique_ptr<char, void (*)(void*)> owner(object.bytes, &std::free);
+    return std::string(object.bytes, object.size);
+  }
+
   // Call it once. The unpacker owns the result.
   std::optional<std::span<const pmix_info_t>> unpack_info(size_t count) {
     if (count == 0) return std::span<const pmix_info_t>();

@@ -10,7 +10,7 @@
 
 #include "os/io/io.hpp"
 #include "os/io/system_error.hpp"
-#include "pmi/pmix/helper/remote_gets.hpp"
+#include "pmi/pmix/helper/get_requests.hpp"
 #include "pmi/pmix/pmix_listener.hpp"
 
 namespace banyan::pmi {
@@ -53,7 +53,7 @@ int accept_connection(int listener, sockaddr* address, socklen_t* address_size) 
     if (!client) return os::create_socket_pair().first.release();
     if (address != nullptr) ::getpeername(client.get(), address, address_size);
     add_client_connection(client.get(), peek_client_handshake(client.get(), registered_job_name),
-                          &handle_remote_get);
+                          &intercept_request);
     return client.release();
   } catch (const std::system_error& error) {
     std::fprintf(stderr, "%s\n", error.what());

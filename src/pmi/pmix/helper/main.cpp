@@ -30,12 +30,11 @@ void set_library_parameters(const Server& server) {
   set_parameter("PMIX_MCA_plog", "^stdfd");  // it would write to this process's stdout and stderr
   // These plugins load ICU and X11, and add nothing to the topology that a rank uses.
   set_parameter("HWLOC_PLUGINS_BLACKLIST", "hwloc_xml_libxml,hwloc_gl");
-  // Data and responses are packed in the library's preferred encoding. That must be the clients',
-  // which is older for the PMIx 3.2 in Open MPI 4.1.
-  const std::string& encoding = server.encoding;
-  if (server.map.get_all_nodes().size() > 1 &&
-      (encoding == "v21" || encoding == "v3" || encoding == "v4")) {
-    set_parameter("PMIX_MCA_bfrops", encoding);
+  // The library packs data in the newest encoding that it has loaded.
+  const std::string encodings = "v21,v3,v4,v41,";
+  if (const size_t offset = encodings.find(server.encoding + ',');
+      offset != std::string::npos && !server.encoding.empty()) {
+    set_parameter("PMIX_MCA_bfrops", encodings.substr(0, offset) + server.encoding);
   }
 }
 

@@ -13,7 +13,10 @@ struct Server {
   wire::pmi::StartServerT job;
   JobMap map;
   DataExchange exchange;
-  std::string encoding;  // of the first client, and so of the data that this node stores
+  std::string encoding;  // in which the library packs data
+  // On the library's thread: what each local rank has committed for the others, as a get's
+  // response.
+  std::map<Rank, std::string> local_entries;
 };
 
 // The library's module functions have no context parameter. The first call reads StartServer.

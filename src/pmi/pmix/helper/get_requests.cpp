@@ -1,0 +1,127 @@
+#include "pmi/pmix/helper/get_requests.hpp"
+
+#include <thread>
+
+#include "pmi/pmix/helper/server.hpp"
+#include "pmi/pmix/rank_data.hpp"
+
+namespace banyan::pmi {
+namespace {
+
+constexpr uint8_t kCommitCommand = 2;
+constexpr uint8_t kGetCommand = 4;
+constexpr uint8_t kRefreshCommand = 33;  // OpenPMIx 5 sends it before a get with that directive
+
+bool is_flag_set(const pmix_value_t* value) {
+  return value != nullptr && (value->type != PMIX_BOOL || value->data.flag);
+}
+
+// Returns false if the request is malformed or only the library has its key.
+bool unpack_get(Unpacker& unpacker, DataExchange::Get& get, std::string& key) {
+  size_t directive_count = 0;
+  if (!unpacker.unpack_value(directive_count, PMIX_SIZE)) return false;
+  const auto directives = unpacker.unpack_info(directive_count);
+  if (!directives) return false;
+  get.is_immediate = is_flag_set(find_directive(*directives, PMIX_IMMEDIATE));
+  get.needs_latest_data = is_flag_set(find_directive(*directives, PMIX_GET_REFRESH_CACHE));
+  if (const pmix_value_t* timeout = find_directive(*directives, PMIX_TIMEOUT)) {
+    get.timeout_s = timeout->data.uint32;
+  }
+  key = unpacker.unpack_string().value_or("");
+  if (key.empty()) return true;
+  if (key.starts_with("pmix.grp.")) return false;
+  if (key.starts_with("pmix")) get.is_immediate = true;  // a reserved key never comes later
+  const char* text = key.c_str();
+  get.packed_key = pack_values(static_cast<const void*>(&text), 1, PMIX_STRING);
+  return true;
+}
+
+std::string pack_rank_entries(Rank owner, std::string_view entries) {
+  const pmix_proc_t process = make_process_name(get_server().job.job_name, owner);
+  std::string bytes = pack_values(&process, 1, PMIX_PROC).append(entries);
+  const pmix_byte_object_t object{bytes.data(), bytes.size()};
+  return pack_values(&object, 1, PMIX_BYTE_OBJECT);
+}
+
+// Each commit has all entries of its scopes. The local scope includes the global keys.
+void record_commit(Rank rank, Unpacker& unpacker) {
+  pmix_scope_t scope = PMIX_SCOPE_UNDEF;
+  if (!unpacker.unpack_value(scope, PMIX_SCOPE) || scope != PMIX_LOCAL) return;
+  if (const auto entries = unpacker.unpack_buffer()) {
+    get_server().local_entries[rank] = pack_rank_entries(rank, *entries);
+  }
+}
+
+// Open MPI's transports put each of their keys once.
+bool is_open_mpi_key(std::string_view key) {
+  return key.starts_with("btl.") || key.starts_with("mtl.") || key.starts_with("pml.");
+}
+
+bool send_local_entries(ClientConnection& connection, uint32_t tag, const DataExchange::Get& get) {
+  const auto& local_entries = get_server().local_entries;
+  const auto owner_entries = local_entries.find(get.owner);
+  if (get.needs_latest_data || get.owner == get.reader || owner_entries == local_entries.end() ||
+      !has_packed_key(as_byte_span(owner_entries->second), get.packed_key) ||
+      std::exchange(connection.has_local_entries, true)) {
+    return false;
+  }
+  const pmix_status_t status = PMIX_SUCCESS;
+  std::string response = pack_values(&status, 1, PMIX_STATUS);
+  for (const auto& [rank, entries] : local_entries) {
+    if (rank != get.reader) response += entries;
+  }
+  connection.send_response(tag, response);
+  return true;
+}
+
+void start_remote_get(ClientConnection& connection, uint32_t tag, uint8_t command,
+                      DataExchange::Get get) {
+  get.completion = [connection = connection.shared_from_this(), tag, command, owner = get.owner,
+                    library_thread = std::this_thread::get_id()](pmix_status_t status,
+                                                                 ByteSpan data) {
+    std::string response = pack_values(&status, 1, PMIX_STATUS);
+    if (status == PMIX_SUCCESS) {
+      const std::string_view entries = as_string_view(data);
+      response +=
+          command == kRefreshCommand ? std::string(entries) : pack_rank_entries(owner, entries);
+    }
+    if (std::this_thread::get_id() == library_thread) {
+      connection->send_response(tag, response);
+    } else {
+      run_after_pending_calls([connection, tag, response = std::move(response)] {
+        connection->send_response(tag, response);
+      });
+    }
+  };
+  get_server().exchange.start_get(std::move(get));
+}
+
+}  // namespace
+
+bool intercept_request(ClientConnection& connection, uint32_t tag, std::string_view request) {
+  Server& server = get_server();
+  const ClientHandshake& client = connection.get_handshake();
+  Unpacker unpacker(request);
+  uint8_t command = 0;
+  if (client.encoding != server.encoding || !unpacker.unpack_value(command, PMIX_COMMAND)) {
+    server.local_entries.erase(client.rank);  // it may be a commit
+    return false;
+  }
+  if (command == kCommitCommand) record_commit(client.rank, unpacker);
+  DataExchange::Get get{.reader = client.rank, .needs_latest_data = command == kRefreshCommand};
+  std::string key;
+  if ((command != kGetCommand && command != kRefreshCommand) ||
+      unpacker.unpack_string() != server.job.job_name ||
+      !unpacker.unpack_value(get.owner, PMIX_PROC_RANK) ||
+      get.owner >= server.map.get_rank_count() ||
+      (command == kGetCommand && !unpack_get(unpacker, get, key))) {
+    return false;
+  }
+  if (server.map.get_node(get.owner) == server.job.node) {
+    return is_open_mpi_key(key) && send_local_entries(connection, tag, get);
+  }
+  start_remote_get(connection, tag, command, std::move(get));
+  return true;
+}
+
+}  // namespace banyan::pmi

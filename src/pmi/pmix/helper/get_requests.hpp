@@ -1,0 +1,23 @@
+// The gets that we answer in place of the library.
+//
+// A get of another node's rank is answered from the store. The library would keep a copy of every
+// value, return that copy after the owner has replaced it, and answer PMIX_IMMEDIATE without asking
+// us.
+//
+// In MPI_Init, each Open MPI rank gets every local rank's data, which would be a quadratic number
+// of round trips to one thread. So its first such get is answered with all of it. Other clients get
+// only what they ask for: they cache it, and would miss a later replacement.
+//
+//   commit   2, (scope, buffer(entries))...          inspected, and left to the library
+//   get      4, namespace, rank, directives, key     status, bytes(process, entries)...
+//   refresh  33, namespace, rank                     status, entries
+#pragma once
+
+#include "pmi/pmix/helper/client_connection.hpp"
+
+namespace banyan::pmi {
+
+// A ClientConnection::RequestHandler.
+bool intercept_request(ClientConnection& connection, uint32_t tag, std::string_view request);
+
+}  // namespace banyan::pmi

@@ -17,7 +17,7 @@ The other ways to a NOT-FOUND that the sources show:
 | Cause | On a healthy node | Now |
 |---|---|---|
 | A rank's data exceeds 16 MiB, and the store's status was ignored | yes | ends the job with the limit |
-| A node's collection of replaced values exceeds 16 MiB: stale values | yes | split into parts |
+| A node's collection of replaced values exceeds 16 MiB: stale values | yes | no longer needed: the server keeps no copies |
 | The library stores a response through its first client, which has exited | no: it keeps the peer | tested |
 | Two readers share one request for an owner, and the response predates the second one's fence | only with gets before a fence, which are new | the get is repeated if the store has changed |
 | The server dies | no | status 125, and the server is named |
@@ -43,7 +43,8 @@ search for the key's packed form: `pmix_kval_t` is private, and its layout diffe
 
 ## PMIX_IMMEDIATE
 
-The library answers such a get without calling its host, so it needs the data from the fence. Small jobs return it. Open MPI
+The library answers such a get without calling its host. The first fix returned the fence's data in jobs of up to 256 ranks.
+Now `banyan-pmix` answers remote gets itself at every size (pmix-speed.md). Open MPI
 4.1.6 and 5.0.11 use `PMIX_IMMEDIATE` only for the topology (`hwloc_base_util.c`) and for ranks of the same node (`btl_sm_module.c`,
 `smsc_cma_module.c`, `smsc_xpmem_module.c`, `dpm.c`). MPICH and Intel MPI use PMI-1.
 

@@ -1,5 +1,6 @@
 """What differs between MPI libraries, with Debian's and conda-forge's."""
 
+import re
 import sys
 
 import pytest
@@ -52,6 +53,15 @@ def test_open_mpi_starts_asynchronously(mpi, program, collects_data):
     result = mpi.run_job("--local-nodes=3", "--ppn=1", program, "describe", **variables)
     assert result.assert_success().get_sorted_lines() == describe_ranks([[0], [1], [2]])
     assert result.stderr == ""
+
+
+@with_libraries(OPEN_MPI_LIBRARIES)
+def test_open_mpi_gets_all_local_ranks_in_one_request(mpi, program):
+    script = '[ $BANYAN_RANK = 5 ] && export PMIX_MCA_pmix_client_get_verbose=2; exec "$0" describe'
+    result = mpi.run_job("--local-nodes=2", "--ppn=4", "sh", "-c", script, program)
+    assert result.assert_success().get_sorted_lines() == describe_ranks([range(4), range(4, 8)])
+    owners = re.findall(r"REQUESTING DATA FROM SERVER FOR \S+:(\d+) ", result.stderr)
+    assert len([owner for owner in owners if int(owner) >= 4]) == 1
 
 
 @with_libraries(OPEN_MPI_LIBRARIES)

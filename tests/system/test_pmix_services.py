@@ -49,6 +49,11 @@ def test_get_honours_its_directives(mpi, client, placement):
     assert lines == ["number=1", "absent=TIMEOUT", "number=2", "late=3"]
 
 
+def test_concurrent_large_responses_stay_intact(mpi, client):
+    result = mpi.run_job(*TWO_BY_TWO, *client, "concurrent").assert_success()
+    assert result.stdout == 4 * "verified\n"
+
+
 def test_replaced_values_of_a_node_may_exceed_the_value_limit(mpi, client):
     result = mpi.run_job(*TWO_BY_TWO, *client, "large", 9 * MEBIBYTE).assert_success()
     assert result.get_sorted_lines() == [f"large={9 * MEBIBYTE} times {letter}" for letter in "ab"]

@@ -109,6 +109,35 @@ static void replace_large_value(size_t value_size) {
   free(bytes);
 }
 
+static atomic_uint verified_count;
+
+static void verify_bytes(pmix_status_t status, pmix_value_t* value, void* argument) {
+  CHECK(status == PMIX_SUCCESS && value->data.bo.size == 8 << 20);
+  for (size_t index = 0; index < value->data.bo.size; ++index) {
+    CHECK(value->data.bo.bytes[index] == *(char*)argument);
+  }
+  ++verified_count;
+}
+
+// The responses for a local and for remote ranks have different writers, and each fills the socket.
+static void read_concurrently(void) {
+  static char letters[] = "abcd";
+  const size_t value_size = 8 << 20;
+  char* bytes = memset(malloc(value_size), letters[self.rank], value_size);
+  put_value("large", (pmix_value_t){PMIX_BYTE_OBJECT, {.bo = {bytes, value_size}}});
+  free(bytes);
+  run_fence();
+  for (uint32_t step = 1; step < size; ++step) {
+    const pmix_proc_t owner = name_process(self.rank ^ step);
+    CHECK(PMIx_Get_nb(&owner, "large", NULL, 0, verify_bytes, &letters[owner.rank]) ==
+          PMIX_SUCCESS);
+    usleep(step == 1 ? 2000 * self.rank : 0);
+  }
+  while (verified_count < size - 1) usleep(1000);
+  puts("verified");
+  run_fence();
+}
+
 static atomic_bool has_event;
 
 static void print_event(size_t handler_id, pmix_status_t code, const pmix_proc_t* source,
@@ -206,6 +235,7 @@ int main(int argc, char** argv) {
                   {"after-exit", read_after_exit},
                   {"last-client", read_as_last_client},
                   {"directives", read_with_directives},
+                  {"concurrent", read_concurrently},
                   {"event", send_event},
                   {"log", write_log},
                   {"death", survive_death},

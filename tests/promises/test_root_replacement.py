@@ -11,7 +11,7 @@ from collections import defaultdict
 
 import psutil
 import pytest
-from harness import ResidentTree, wait_until
+from harness import BANYAN, ResidentTree, wait_until
 
 DAEMON_COUNT = 6
 # Each rank numbers its lines on both streams, and stores their count in a file.
@@ -172,3 +172,33 @@ def test_queued_jobs_stay_queued_and_run_once_in_order(tree):
     starts = [tuple(map(int, line.split())) for line in (tree.directory / "order").open()]
     assert sorted(starts) == [(index, rank) for index in range(4) for rank in range(DAEMON_COUNT)]
     assert starts == sorted(starts, key=lambda start: start[0])
+
+
+@pytest.mark.parametrize(
+    "submission",
+    [
+        pytest.param('"$0" run --tree tree -n 2 "$@" >>output.$$', id="attached"),
+        pytest.param(
+            'id=$("$0" run --tree tree --detach --output output.%j.%t -n 2 "$@");'
+            '"$0" wait --tree tree $id',
+            id="detached",
+        ),
+    ],
+)
+def test_jobs_submitted_during_replacements_run_exactly_once(banyan, tree, submission):
+    """Four clients submit continuously, so that roots are lost in every phase of a job."""
+    loop = (
+        f"until [ -e release ]; do export NAME=$$.$((index += 1)); echo $NAME; {submission}; done"
+    )
+    program = ["sh", "-c", "echo $NAME $BANYAN_RANK | tee -a starts"]
+    command = ["sh", "-ec", loop, BANYAN, *program]
+    clients = [banyan.start_command(*command, cwd=tree.directory) for _ in range(4)]
+    for _ in range(2):
+        replace_root_three_times(tree)
+    (tree.directory / "release").touch()
+    names = "".join(client.wait_for_exit().assert_success().stdout for client in clients).split()
+    expected_lines = sorted(f"{name} {rank}" for name in names for rank in range(2))
+    assert sorted((tree.directory / "starts").read_text().splitlines()) == expected_lines
+    output = "".join(path.read_text() for path in tree.directory.glob("output.*"))
+    assert sorted(output.splitlines()) == expected_lines
+    print(f"{len(names)} jobs")

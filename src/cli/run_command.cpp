@@ -7,8 +7,8 @@
 #include <set>
 #include <system_error>
 
-#include "cli/cold_launch.hpp"
 #include "cli/hosts/allocation.hpp"
+#include "cli/launch/cold_launch.hpp"
 #include "cli/resident/event_log.hpp"
 #include "cli/resident/warm_launch.hpp"
 #include "cli/results/report.hpp"

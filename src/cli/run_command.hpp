@@ -5,8 +5,8 @@
 #include <string>
 
 #include "cli/command_line.hpp"
-#include "cli/launch_plan.hpp"
-#include "cli/tree_request.hpp"
+#include "cli/plan/launch_plan.hpp"
+#include "cli/request/tree_request.hpp"
 
 namespace banyan::cli {
 

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "core/launch/launch_ports.hpp"
-#include "net/network.hpp"
+#include "net/tcp/network.hpp"
 #include "spawn/fork_spawner.hpp"
 #include "wire/job_spec_generated.h"
 #include "wire/launch_generated.h"

@@ -2,7 +2,7 @@
 
 #include <asio/executor_work_guard.hpp>
 
-#include "net/network.hpp"
+#include "net/tcp/network.hpp"
 #include "os/process/resources.hpp"
 
 namespace banyan {

@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <map>
 
-#include "net/network.hpp"
+#include "net/tcp/network.hpp"
 #include "os/process/descendants.hpp"
 #include "os/process/kernel_features.hpp"
 #include "os/process/resources.hpp"

@@ -5,7 +5,7 @@
 
 #include "core/launch/launch_ports.hpp"
 #include "net/host_resolver.hpp"
-#include "net/network.hpp"
+#include "net/tcp/network.hpp"
 #include "spawn/local_spawner.hpp"
 
 namespace banyan::spawn {

@@ -7,7 +7,7 @@
 #include <asio/posix/stream_descriptor.hpp>
 
 #include "core/launch/launch_ports.hpp"
-#include "net/network.hpp"
+#include "net/tcp/network.hpp"
 
 namespace banyan::spawn {
 

@@ -2,7 +2,7 @@
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include "fuzz/fuzz_input.hpp"
-#include "net/network.hpp"
+#include "net/tcp/network.hpp"
 #include "net/tcp/preamble.hpp"
 
 namespace banyan::test {

@@ -1,6 +1,6 @@
 // Host lists and host files.
 #include "cli/hosts/host_list.hpp"
-#include "cli/usage_error.hpp"
+#include "cli/text/usage_error.hpp"
 #include "fuzz/fuzz_input.hpp"
 
 namespace banyan::test {

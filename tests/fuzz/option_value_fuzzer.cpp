@@ -1,7 +1,7 @@
 // Durations, sizes, bindings and port ranges.
-#include "cli/parsing/binding_values.hpp"
-#include "cli/parsing/value_parsers.hpp"
-#include "cli/usage_error.hpp"
+#include "cli/request/binding_values.hpp"
+#include "cli/text/usage_error.hpp"
+#include "cli/text/value_parsers.hpp"
 #include "fuzz/fuzz_input.hpp"
 
 namespace banyan::test {

@@ -1,6 +1,6 @@
 // A tree file is refused, or survives a round trip. The input edits a valid file.
 #include "cli/resident/tree_file.hpp"
-#include "cli/usage_error.hpp"
+#include "cli/text/usage_error.hpp"
 #include "fuzz/fuzz_input.hpp"
 
 namespace banyan::test {

@@ -4,10 +4,10 @@
 #include <array>
 #include <map>
 
-#include "cli/hosts/host_pattern.hpp"
-#include "cli/parsing/text_file.hpp"
-#include "cli/parsing/value_parsers.hpp"
-#include "cli/usage_error.hpp"
+#include "cli/text/host_pattern.hpp"
+#include "cli/text/text_file.hpp"
+#include "cli/text/usage_error.hpp"
+#include "cli/text/value_parsers.hpp"
 #include "core/base/types.hpp"
 #include "os/process/environment.hpp"
 

@@ -5,9 +5,9 @@
 #include <span>
 #include <unordered_map>
 
-#include "cli/hosts/host_pattern.hpp"
-#include "cli/parsing/text_file.hpp"
-#include "cli/usage_error.hpp"
+#include "cli/text/host_pattern.hpp"
+#include "cli/text/text_file.hpp"
+#include "cli/text/usage_error.hpp"
 
 namespace banyan::cli {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "cli/hosts/program_placement.hpp"
-#include "cli/usage_error.hpp"
+#include "cli/text/usage_error.hpp"
 #include "core/job/slot_allocation.hpp"
 #include "core/topology/job_map.hpp"
 

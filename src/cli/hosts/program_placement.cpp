@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "cli/usage_error.hpp"
+#include "cli/text/usage_error.hpp"
 #include "core/topology/job_map.hpp"
 
 namespace banyan::cli {

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "cli/hosts/placement.hpp"
-#include "cli/usage_error.hpp"
+#include "cli/text/usage_error.hpp"
 #include "core/topology/job_map.hpp"
 
 namespace banyan::cli {

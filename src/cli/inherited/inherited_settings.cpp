@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "cli/hosts/host_pattern.hpp"
 #include "cli/inherited/setting_values.hpp"
 #include "cli/inherited/slurm_counts.hpp"
-#include "cli/parsing/binding_values.hpp"
-#include "cli/parsing/value_parsers.hpp"
-#include "cli/usage_error.hpp"
+#include "cli/request/binding_values.hpp"
+#include "cli/text/host_pattern.hpp"
+#include "cli/text/usage_error.hpp"
+#include "cli/text/value_parsers.hpp"
 #include "os/process/environment.hpp"
 
 namespace banyan::cli {

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "cli/hosts/allocation.hpp"
-#include "cli/parsing/binding_values.hpp"
-#include "cli/parsing/value_parsers.hpp"
-#include "cli/usage_error.hpp"
+#include "cli/request/binding_values.hpp"
+#include "cli/text/usage_error.hpp"
+#include "cli/text/value_parsers.hpp"
 #include "os/process/environment.hpp"
 
 namespace banyan::cli {

@@ -4,7 +4,7 @@
 #include <CLI/App.hpp>
 #include <span>
 
-#include "cli/program_request.hpp"
+#include "cli/request/program_request.hpp"
 
 namespace banyan::cli {
 

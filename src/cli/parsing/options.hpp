@@ -3,9 +3,9 @@
 
 #include <CLI/CLI.hpp>
 
-#include "cli/parsing/value_parsers.hpp"
-#include "cli/tree_request.hpp"
-#include "cli/usage_error.hpp"
+#include "cli/request/tree_request.hpp"
+#include "cli/text/usage_error.hpp"
+#include "cli/text/value_parsers.hpp"
 
 namespace banyan::cli {
 

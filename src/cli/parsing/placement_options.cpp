@@ -1,6 +1,6 @@
 #include "cli/parsing/placement_options.hpp"
 
-#include "cli/hosts/host_pattern.hpp"
+#include "cli/text/host_pattern.hpp"
 #include "core/base/types.hpp"
 
 namespace banyan::cli {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cli/parsing/binding_values.hpp"
 #include "cli/parsing/options.hpp"
+#include "cli/request/binding_values.hpp"
 #include "cli/run_command.hpp"
 
 namespace banyan::cli {

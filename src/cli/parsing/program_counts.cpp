@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "cli/parsing/program_options.hpp"
-#include "cli/usage_error.hpp"
+#include "cli/text/usage_error.hpp"
 
 namespace banyan::cli {
 namespace {

@@ -1,13 +1,13 @@
 #include "cli/parsing/run_options.hpp"
 #include "cli/inherited/inherited_settings.hpp"
 
-#include "cli/member_placeholder.hpp"
+#include "cli/parsing/command_options.hpp"
 #include "cli/parsing/placement_options.hpp"
 #include "cli/parsing/program_counts.hpp"
 #include "cli/parsing/program_options.hpp"
-#include "cli/parsing/text_file.hpp"
-#include "cli/resident/command_options.hpp"
-#include "cli/stdio/output_keywords.hpp"
+#include "cli/text/member_placeholder.hpp"
+#include "cli/text/output_keywords.hpp"
+#include "cli/text/text_file.hpp"
 
 namespace banyan::cli {
 namespace {
@@ -38,8 +38,9 @@ void add_job_options(CLI::App& command, RunRequest& request) {
   add_option(command, "--time-limit", "TIME", job.time_limit, parse_positive_duration,
              "Limit on the whole job, such as 90s or 01:30:00");
   add_option(command, "--fence-data", "MODE", job.fence_data,
-             make_choice_parser<wire::FenceData>(
-                 {{"auto", wire::FenceData::Auto}, {"collect", wire::FenceData::Collect}, {"stream", wire::FenceData::Stream}}),
+             make_choice_parser<wire::FenceData>({{"auto", wire::FenceData::Auto},
+                                                  {"collect", wire::FenceData::Collect},
+                                                  {"stream", wire::FenceData::Stream}}),
              "auto (default), collect every value on every node, or stream a table of any size");
   add_option(command, "--store-limit", "SIZE", job.store_limit_bytes, parse_size,
              "Limit on each node's key-value store, such as 4G");

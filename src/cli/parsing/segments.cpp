@@ -1,6 +1,6 @@
 #include "cli/parsing/segments.hpp"
 
-#include "cli/usage_error.hpp"
+#include "cli/text/usage_error.hpp"
 
 namespace banyan::cli {
 

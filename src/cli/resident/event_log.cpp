@@ -8,7 +8,7 @@
 #include <sstream>
 
 #include "cli/resident/tree_client.hpp"
-#include "cli/usage_error.hpp"
+#include "cli/text/usage_error.hpp"
 #include "os/io/log_file.hpp"
 #include "os/io/system_error.hpp"
 

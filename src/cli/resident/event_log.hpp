@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "cli/launch_plan.hpp"
+#include "cli/plan/launch_plan.hpp"
 
 namespace banyan::cli {
 

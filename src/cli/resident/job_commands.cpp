@@ -6,7 +6,7 @@
 #include "cli/resident/tree_client.hpp"
 #include "cli/results/report.hpp"
 #include "cli/results/summary.hpp"
-#include "cli/usage_error.hpp"
+#include "cli/text/usage_error.hpp"
 #include "os/io/random.hpp"
 #include "wire/launcher_generated.h"
 

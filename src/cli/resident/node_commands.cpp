@@ -1,7 +1,7 @@
 #include "cli/resident/node_commands.hpp"
 
 #include "cli/resident/tree_client.hpp"
-#include "cli/usage_error.hpp"
+#include "cli/text/usage_error.hpp"
 
 namespace banyan::cli {
 

@@ -4,8 +4,8 @@
 // stopped. It exits when the launcher closes the socket or is killed.
 #pragma once
 
+#include "cli/launch/root_process.hpp"
 #include "cli/resident/tree_client.hpp"
-#include "cli/root_process.hpp"
 
 namespace banyan::cli {
 

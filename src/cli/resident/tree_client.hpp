@@ -6,7 +6,7 @@
 #include "core/admission/root_connection.hpp"
 #include "net/asio_scheduler.hpp"
 #include "net/local/local_link_transport.hpp"
-#include "net/network.hpp"
+#include "net/tcp/network.hpp"
 
 namespace banyan::cli {
 

@@ -1,10 +1,10 @@
 #include <filesystem>
 
+#include "cli/launch/root_process.hpp"
 #include "cli/resident/commands.hpp"
 #include "cli/resident/event_log.hpp"
 #include "cli/resident/tree_client.hpp"
-#include "cli/root_process.hpp"
-#include "cli/usage_error.hpp"
+#include "cli/text/usage_error.hpp"
 #include "net/local/frame_stream.hpp"
 #include "wire/dispatcher.hpp"
 #include "wire/launcher_generated.h"

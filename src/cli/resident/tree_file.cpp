@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
-#include "cli/usage_error.hpp"
+#include "cli/text/usage_error.hpp"
 #include "net/address.hpp"
 #include "os/io/io.hpp"
 #include "spawn/key_file.hpp"

@@ -5,10 +5,10 @@
 
 #include <csignal>
 
-#include "cli/launcher.hpp"
+#include "cli/launch/launcher.hpp"
 #include "cli/resident/node_commands.hpp"
 #include "cli/resident/root_relay.hpp"
-#include "cli/usage_error.hpp"
+#include "cli/text/usage_error.hpp"
 #include "core/admission/submitter.hpp"
 #include "core/base/placeholders.hpp"
 #include "core/job/slot_allocation.hpp"

@@ -2,8 +2,8 @@
 // moves each job to nodes that have free slots.
 #pragma once
 
-#include "cli/cold_launch.hpp"
 #include "cli/hosts/host_list.hpp"
+#include "cli/launch/cold_launch.hpp"
 #include "cli/resident/tree_client.hpp"
 #include "cli/run_command.hpp"
 

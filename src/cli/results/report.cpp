@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <system_error>
 
-#include "cli/usage_error.hpp"
+#include "cli/text/usage_error.hpp"
 #include "core/job/job_protocol.hpp"
 #include "core/topology/job_map.hpp"
 #include "os/io/io.hpp"

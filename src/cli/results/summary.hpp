@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "cli/launch_plan.hpp"
+#include "cli/plan/launch_plan.hpp"
 #include "cli/results/run_result.hpp"
 
 namespace banyan::cli {

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "cli/launch_plan.hpp"
+#include "cli/plan/launch_plan.hpp"
 #include "cli/results/run_result.hpp"
 
 namespace banyan::cli {

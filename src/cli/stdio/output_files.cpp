@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <system_error>
 
-#include "cli/usage_error.hpp"
+#include "cli/text/usage_error.hpp"
 #include "os/io/io.hpp"
 
 namespace banyan::cli {

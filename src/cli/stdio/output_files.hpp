@@ -3,7 +3,7 @@
 #include <map>
 #include <memory>
 
-#include "cli/job_request.hpp"
+#include "cli/request/job_request.hpp"
 #include "core/job/line_assembler.hpp"
 #include "os/io/file_descriptor.hpp"
 

@@ -14,7 +14,7 @@
 #include "daemon/ranks/process_rank_host.hpp"
 #include "daemon/session/rank_session_server.hpp"
 #include "daemon/tree_process.hpp"
-#include "net/network.hpp"
+#include "net/tcp/network.hpp"
 #include "os/io/system_error.hpp"
 #include "os/memory/memory_limit.hpp"
 #include "os/process/describe_exception.hpp"

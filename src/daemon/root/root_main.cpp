@@ -14,7 +14,7 @@
 #include "daemon/tree_process.hpp"
 #include "net/local/frame_stream.hpp"
 #include "net/local/local_link_transport.hpp"
-#include "net/network.hpp"
+#include "net/tcp/network.hpp"
 #include "os/io/io.hpp"
 #include "os/process/process.hpp"
 #include "os/process/resources.hpp"

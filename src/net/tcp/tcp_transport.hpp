@@ -6,9 +6,9 @@
 #include <mutex>
 #include <unordered_map>
 
-#include "net/network.hpp"
 #include "net/tcp/connection.hpp"
 #include "net/tcp/dialer.hpp"
+#include "net/tcp/network.hpp"
 
 namespace banyan::net {
 

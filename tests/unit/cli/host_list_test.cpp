@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "cli/usage_error.hpp"
+#include "cli/text/usage_error.hpp"
 #include "core/base/types.hpp"
 
 namespace banyan::cli {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "cli/parsing/run_options.hpp"
-#include "cli/usage_error.hpp"
+#include "cli/text/usage_error.hpp"
 #include "core/topology/job_map.hpp"
 
 namespace banyan::cli {

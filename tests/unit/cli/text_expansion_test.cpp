@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "cli/member_placeholder.hpp"
-#include "cli/program_request.hpp"
-#include "cli/usage_error.hpp"
+#include "cli/request/program_request.hpp"
+#include "cli/text/member_placeholder.hpp"
+#include "cli/text/usage_error.hpp"
 #include "core/base/host_ranges.hpp"
 #include "core/base/placeholders.hpp"
 

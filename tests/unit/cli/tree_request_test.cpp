@@ -1,9 +1,9 @@
-#include "cli/tree_request.hpp"
+#include "cli/request/tree_request.hpp"
 
 #include <gmock/gmock.h>
 
 #include "cli/hosts/placement.hpp"
-#include "cli/usage_error.hpp"
+#include "cli/text/usage_error.hpp"
 
 namespace banyan::cli {
 namespace {

@@ -1,8 +1,8 @@
-#include "cli/parsing/value_parsers.hpp"
+#include "cli/text/value_parsers.hpp"
 
 #include <gmock/gmock.h>
 
-#include "cli/usage_error.hpp"
+#include "cli/text/usage_error.hpp"
 
 namespace banyan::cli {
 namespace {

@@ -7,7 +7,7 @@
 #include <set>
 
 #include "net/address.hpp"
-#include "net/network.hpp"
+#include "net/tcp/network.hpp"
 
 namespace banyan::test {
 

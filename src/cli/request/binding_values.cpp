@@ -1,9 +1,9 @@
-#include "cli/parsing/binding_values.hpp"
+#include "cli/request/binding_values.hpp"
 
 #include <charconv>
 
-#include "cli/hosts/host_pattern.hpp"
 #include "cli/parsing/options.hpp"
+#include "cli/text/host_pattern.hpp"
 #include "core/base/index_set.hpp"
 #include "core/base/types.hpp"
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cli/hosts/placement.hpp"
-#include "cli/parsing/value_parsers.hpp"
+#include "cli/text/value_parsers.hpp"
 #include "core/base/scheduler.hpp"
 #include "wire/tree_spec_generated.h"
 

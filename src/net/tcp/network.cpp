@@ -1,4 +1,4 @@
-#include "net/network.hpp"
+#include "net/tcp/network.hpp"
 
 #include <asio/post.hpp>
 

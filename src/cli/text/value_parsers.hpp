@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-#include "cli/usage_error.hpp"
+#include "cli/text/usage_error.hpp"
 #include "core/base/index_set.hpp"
 #include "core/base/scheduler.hpp"
 

@@ -8,7 +8,7 @@
 #include <optional>
 #include <set>
 
-#include "cli/launch_plan.hpp"
+#include "cli/plan/launch_plan.hpp"
 #include "cli/results/run_result.hpp"
 #include "cli/stdio/console.hpp"
 #include "cli/stdio/input_forwarder.hpp"

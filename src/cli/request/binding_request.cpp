@@ -1,4 +1,4 @@
-#include "cli/binding_request.hpp"
+#include "cli/request/binding_request.hpp"
 
 namespace banyan::cli {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/command_line.hpp"
-#include "cli/launch_plan.hpp"
+#include "cli/plan/launch_plan.hpp"
 #include "cli/results/run_result.hpp"
 
 namespace banyan::cli {

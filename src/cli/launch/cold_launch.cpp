@@ -1,10 +1,10 @@
-#include "cli/cold_launch.hpp"
+#include "cli/launch/cold_launch.hpp"
 
 #include <csignal>
 
-#include "cli/child_reaper.hpp"
-#include "cli/launcher.hpp"
-#include "cli/root_process.hpp"
+#include "cli/launch/child_reaper.hpp"
+#include "cli/launch/launcher.hpp"
+#include "cli/launch/root_process.hpp"
 #include "net/asio_scheduler.hpp"
 #include "os/process/descendants.hpp"
 

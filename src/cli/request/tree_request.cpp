@@ -1,4 +1,4 @@
-#include "cli/tree_request.hpp"
+#include "cli/request/tree_request.hpp"
 
 #include <algorithm>
 #include <asio/ip/host_name.hpp>
@@ -6,7 +6,7 @@
 #include <set>
 
 #include "cli/hosts/allocation.hpp"
-#include "cli/usage_error.hpp"
+#include "cli/text/usage_error.hpp"
 #include "os/process/environment.hpp"
 
 namespace banyan::cli {

@@ -1,11 +1,11 @@
-#include "cli/parsing/text_file.hpp"
+#include "cli/text/text_file.hpp"
 
 #include <array>
 #include <cerrno>
 #include <fstream>
 #include <system_error>
 
-#include "cli/usage_error.hpp"
+#include "cli/text/usage_error.hpp"
 
 namespace banyan::cli {
 namespace {

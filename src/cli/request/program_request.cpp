@@ -1,10 +1,10 @@
-#include "cli/program_request.hpp"
+#include "cli/request/program_request.hpp"
 
 #include <algorithm>
 
-#include "cli/parsing/text_file.hpp"
-#include "cli/parsing/value_parsers.hpp"
-#include "cli/usage_error.hpp"
+#include "cli/text/text_file.hpp"
+#include "cli/text/usage_error.hpp"
+#include "cli/text/value_parsers.hpp"
 #include "core/base/placeholders.hpp"
 #include "core/base/types.hpp"
 

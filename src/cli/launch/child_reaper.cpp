@@ -1,4 +1,4 @@
-#include "cli/child_reaper.hpp"
+#include "cli/launch/child_reaper.hpp"
 
 #include <fmt/format.h>
 #include <sys/wait.h>

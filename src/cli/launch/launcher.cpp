@@ -1,4 +1,4 @@
-#include "cli/launcher.hpp"
+#include "cli/launch/launcher.hpp"
 
 #include <fmt/format.h>
 

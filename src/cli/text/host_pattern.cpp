@@ -1,12 +1,12 @@
-#include "cli/hosts/host_pattern.hpp"
+#include "cli/text/host_pattern.hpp"
 
 #include <arpa/inet.h>
 
 #include <algorithm>
 #include <cctype>
 
-#include "cli/parsing/value_parsers.hpp"
-#include "cli/usage_error.hpp"
+#include "cli/text/usage_error.hpp"
+#include "cli/text/value_parsers.hpp"
 #include "core/base/types.hpp"
 
 namespace banyan::cli {

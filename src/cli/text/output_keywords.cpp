@@ -1,11 +1,11 @@
-#include "cli/stdio/output_keywords.hpp"
+#include "cli/text/output_keywords.hpp"
 
 #include <algorithm>
 #include <array>
 #include <cctype>
 #include <vector>
 
-#include "cli/usage_error.hpp"
+#include "cli/text/usage_error.hpp"
 
 namespace banyan::cli {
 namespace {

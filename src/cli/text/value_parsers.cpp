@@ -1,4 +1,4 @@
-#include "cli/parsing/value_parsers.hpp"
+#include "cli/text/value_parsers.hpp"
 
 #include <wordexp.h>
 
@@ -10,8 +10,8 @@
 #include <optional>
 #include <string>
 
-#include "cli/hosts/host_pattern.hpp"
-#include "cli/usage_error.hpp"
+#include "cli/text/host_pattern.hpp"
+#include "cli/text/usage_error.hpp"
 
 namespace banyan::cli {
 namespace {

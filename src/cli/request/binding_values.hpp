@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "cli/binding_request.hpp"
+#include "cli/request/binding_request.hpp"
 
 namespace banyan::cli {
 

@@ -1,4 +1,4 @@
-#include "cli/job_request.hpp"
+#include "cli/request/job_request.hpp"
 
 #include <paths.h>
 #include <sys/stat.h>
@@ -13,9 +13,9 @@
 #include <memory>
 #include <system_error>
 
-#include "cli/member_placeholder.hpp"
-#include "cli/stdio/output_keywords.hpp"
-#include "cli/usage_error.hpp"
+#include "cli/text/member_placeholder.hpp"
+#include "cli/text/output_keywords.hpp"
+#include "cli/text/usage_error.hpp"
 #include "core/base/placeholders.hpp"
 #include "core/topology/job_map.hpp"
 #include "os/io/random.hpp"

@@ -4,9 +4,9 @@
 #include <string_view>
 #include <vector>
 
-#include "cli/binding_request.hpp"
 #include "cli/hosts/placement.hpp"
-#include "cli/program_request.hpp"
+#include "cli/request/binding_request.hpp"
+#include "cli/request/program_request.hpp"
 #include "core/base/scheduler.hpp"
 #include "wire/job_spec_generated.h"
 

@@ -1,4 +1,4 @@
-#include "cli/resident/command_options.hpp"
+#include "cli/parsing/command_options.hpp"
 
 #include <csignal>
 #include <cstring>

@@ -1,4 +1,4 @@
-#include "cli/root_process.hpp"
+#include "cli/launch/root_process.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>

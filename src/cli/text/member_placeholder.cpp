@@ -1,8 +1,8 @@
-#include "cli/member_placeholder.hpp"
+#include "cli/text/member_placeholder.hpp"
 
 #include <charconv>
 
-#include "cli/usage_error.hpp"
+#include "cli/text/usage_error.hpp"
 
 namespace banyan::cli {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "cli/job_request.hpp"
+#include "cli/request/job_request.hpp"
 #include "cli/stdio/output_files.hpp"
 #include "wire/tree_spec_generated.h"
 

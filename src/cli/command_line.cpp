@@ -9,6 +9,7 @@
 #include "cli/parsing/command_options.hpp"
 #include "cli/parsing/options.hpp"
 #include "cli/parsing/run_options.hpp"
+#include "cli/run_command.hpp"
 #include "core/base/types.hpp"
 #include "os/process/describe_exception.hpp"
 #include "spawn/agent.hpp"

@@ -1,32 +1,10 @@
 #pragma once
 
-#include <chrono>
-#include <optional>
-#include <string>
-
-#include "cli/command_line.hpp"
+#include "cli/launch/entry_points.hpp"
 #include "cli/plan/launch_plan.hpp"
-#include "cli/request/tree_request.hpp"
+#include "cli/request/run_request.hpp"
 
 namespace banyan::cli {
-
-// The parsed command line of `banyan run`.
-struct RunRequest {
-  std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now();
-  TreeRequest tree;
-  JobRequest job;
-  PlacementRequest placement;
-  std::optional<std::string> report_path;
-  std::optional<std::string> trace_path;
-  std::optional<std::string> tree_path;
-  std::optional<std::string> log_path;
-  std::string job_name;
-  uint32_t max_retry_count = 0;
-  bool is_detached = false;
-  bool returns_once_queued = false;
-  bool has_labels = false;
-  bool is_dry_run = false;
-};
 
 // Everything but the tree. Creates the launcher's output files. Throws UsageError.
 LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement);

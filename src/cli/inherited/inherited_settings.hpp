@@ -3,7 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "cli/run_command.hpp"
+#include "cli/request/run_request.hpp"
 
 namespace banyan::cli {
 

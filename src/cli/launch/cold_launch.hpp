@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/command_line.hpp"
+#include "cli/launch/entry_points.hpp"
 #include "cli/plan/launch_plan.hpp"
 #include "cli/results/run_result.hpp"
 

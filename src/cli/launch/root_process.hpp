@@ -2,7 +2,7 @@
 
 #include <sys/types.h>
 
-#include "cli/command_line.hpp"
+#include "cli/launch/entry_points.hpp"
 #include "os/io/file_descriptor.hpp"
 
 namespace banyan::cli {

@@ -24,18 +24,6 @@ CLI::Option* add_option(CLI::App& command, const std::string& name, const std::s
       [&target, parser = parse](const std::string& text) { target = parser(text); }, description);
 }
 
-inline auto make_count_parser(uint32_t minimum, uint32_t maximum) {
-  return [=](std::string_view text) {
-    return static_cast<uint32_t>(parse_integer(text, minimum, maximum));
-  };
-}
-
-template <typename Value>
-auto make_choice_parser(std::map<std::string_view, Value> choices) {
-  return
-      [choices = std::move(choices)](std::string_view text) { return parse_choice(text, choices); };
-}
-
 // The options for hosts, the start of daemons and the network.
 void add_tree_options(CLI::App& command, TreeRequest& tree);
 

@@ -2,7 +2,7 @@
 
 #include "cli/parsing/options.hpp"
 #include "cli/request/binding_values.hpp"
-#include "cli/run_command.hpp"
+#include "cli/request/run_request.hpp"
 
 namespace banyan::cli {
 

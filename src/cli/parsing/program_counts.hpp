@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/run_command.hpp"
+#include "cli/request/run_request.hpp"
 
 namespace banyan::cli {
 

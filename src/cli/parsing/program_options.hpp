@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/parsing/segments.hpp"
-#include "cli/run_command.hpp"
+#include "cli/request/run_request.hpp"
 
 namespace banyan::cli {
 

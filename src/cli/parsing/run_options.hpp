@@ -1,7 +1,7 @@
 // The command line of `banyan run`: segments of "[OPTIONS] PROGRAM [ARGUMENT...]" between colons.
 #pragma once
 
-#include "cli/run_command.hpp"
+#include "cli/request/run_request.hpp"
 
 namespace banyan::cli {
 

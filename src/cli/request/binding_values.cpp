@@ -2,8 +2,8 @@
 
 #include <charconv>
 
-#include "cli/parsing/options.hpp"
 #include "cli/text/host_pattern.hpp"
+#include "cli/text/value_parsers.hpp"
 #include "core/base/index_set.hpp"
 #include "core/base/types.hpp"
 

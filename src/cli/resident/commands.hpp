@@ -1,7 +1,8 @@
 // The subcommands that use a resident tree. Each returns the exit status.
 #pragma once
 
-#include "cli/run_command.hpp"
+#include "cli/launch/entry_points.hpp"
+#include "cli/request/run_request.hpp"
 #include "core/base/types.hpp"
 
 namespace banyan::cli {

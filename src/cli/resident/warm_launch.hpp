@@ -4,8 +4,8 @@
 
 #include "cli/hosts/host_list.hpp"
 #include "cli/launch/cold_launch.hpp"
+#include "cli/request/run_request.hpp"
 #include "cli/resident/tree_client.hpp"
-#include "cli/run_command.hpp"
 
 namespace banyan::cli {
 

@@ -49,4 +49,16 @@ PortRange parse_port_range(std::string_view text);
 // Splits a command into words by the shell's rules, without running a shell or a substitution.
 std::vector<std::string> parse_command(const std::string& text);
 
+inline auto make_count_parser(uint32_t minimum, uint32_t maximum) {
+  return [=](std::string_view text) {
+    return static_cast<uint32_t>(parse_integer(text, minimum, maximum));
+  };
+}
+
+template <typename Value>
+auto make_choice_parser(std::map<std::string_view, Value> choices) {
+  return
+      [choices = std::move(choices)](std::string_view text) { return parse_choice(text, choices); };
+}
+
 }  // namespace banyan::cli

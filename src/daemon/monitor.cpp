@@ -47,6 +47,7 @@ void Monitor::start_membership(asio::io_context& main_context, ReliableMesh& mes
                                Transport& transport, std::shared_ptr<const NodeTable> table,
                                MembershipCallbacks callbacks,
                                std::optional<wire::CandidacyT> candidacy) {
+  main_context_ = &main_context;
   callbacks.on_view = [&](const View& view) {
     asio::post(main_context, [&mesh, view] { mesh.install_view(view); });
   };
@@ -95,11 +96,18 @@ void Monitor::end_startup() {
   });
 }
 
-void Monitor::record_confirmation(const IndexSet& nodes, TimePoint request_time) {
+void Monitor::record_confirmation(const IndexSet& nodes, TimePoint request_time,
+                                  std::function<void()> on_recorded) {
   // A fence in a healthy tree does not pay for waking the thread.
-  if (!has_suspects_) return;
-  post_task([this, nodes, request_time] {
-    if (auto* root = find_root_membership()) root->record_confirmation(nodes, request_time);
+  if (!has_suspects_) {
+    on_recorded();
+    return;
+  }
+  post_task([this, nodes, request_time, on_recorded = std::move(on_recorded)] {
+    if (auto* root = find_root_membership()) {
+      root->record_confirmation(nodes, request_time,
+                                [this, on_recorded] { asio::post(*main_context_, on_recorded); });
+    }
   });
 }
 

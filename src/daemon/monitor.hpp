@@ -39,7 +39,8 @@ class Monitor {
   void defer_calls(Scheduler& main_scheduler, Duration delay);
   void end_startup();
   // These three are for the root.
-  void record_confirmation(const IndexSet& nodes, TimePoint request_time);
+  void record_confirmation(const IndexSet& nodes, TimePoint request_time,
+                           std::function<void()> on_recorded);
   IndexSet get_suspects() { return query_nodes(&RootMembership::get_suspects); }
   IndexSet get_silent_nodes() { return query_nodes(&RootMembership::get_silent_nodes); }
   void stop_membership();
@@ -63,6 +64,7 @@ class Monitor {
   asio::io_context context_{1};
   net::AsioScheduler scheduler_{context_};
   std::unique_ptr<Membership> membership_;  // on the monitor thread, until stop_membership
+  asio::io_context* main_context_ = nullptr;
   std::atomic<bool> has_suspects_ = false;
   std::optional<std::vector<std::function<void()>>> deferred_tasks_;
   std::jthread thread_;

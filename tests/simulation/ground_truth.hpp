@@ -16,6 +16,8 @@ struct Failure {
 };
 
 struct Outage {
+  bool includes_root() const { return nodes.find_next(kMaxNodeCount).has_value(); }
+
   TimePoint start_time;
   TimePoint end_time;
   IndexSet nodes;
@@ -32,8 +34,8 @@ struct GroundTruth {
     return TimePoint::max();
   }
 
-  // `timeout` includes one outage. Each further one extends it, as does one of `node` at its end.
-  // The loss of a root never does.
+  // `timeout` includes one outage. Each further one extends it, as does one of `node` alone at its
+  // end. The loss of a root never does.
   TimePoint get_deadline(NodeIndex node, TimePoint start_time, Duration timeout = 10s) const {
     TimePoint deadline = start_time + timeout;
     uint32_t outage_count = 0;
@@ -42,7 +44,9 @@ struct GroundTruth {
       if (outage.end_time < start_time || outage.start_time > deadline) continue;
       const Duration length = outage.end_time - outage.start_time;
       deadline += ++outage_count > 1 ? length : std::max(length - kToleratedOutage, Duration{});
-      if (outage.nodes.contains(node)) deadline = std::max(deadline, outage.end_time + 1s);
+      if (outage.nodes.contains(node) && !outage.includes_root()) {
+        deadline = std::max(deadline, outage.end_time + 1s);
+      }
     }
     return deadline;
   }

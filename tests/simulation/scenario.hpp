@@ -41,7 +41,14 @@ constexpr bool is_machine_fault(FaultKind kind) {
 }
 
 struct Trigger {
-  enum class Event : uint8_t { kFirstSpawn, kJobStarted, kPreviousFault, kFrameSent };
+  // kFenceAfterOutage: a rank on a target of the last outage passes a fence after its end.
+  enum class Event : uint8_t {
+    kFirstSpawn,
+    kJobStarted,
+    kPreviousFault,
+    kFrameSent,
+    kFenceAfterOutage
+  };
   Event event = Event::kJobStarted;
   // The frame type is `frame_name`, or if that is empty the type_index-th distinct type of the run.
   std::string_view frame_name;

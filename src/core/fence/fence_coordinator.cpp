@@ -136,10 +136,18 @@ void FenceCoordinator::handle_transfer_vote(const FenceId& id) {
 void FenceCoordinator::handle_confirm_vote(const FenceId& id, const wire::FenceConfirmVoteT& vote) {
   OpenFence* fence = find_fence(id);
   if (fence == nullptr || fence->stage != Stage::kConfirming) return;
-  fence->stage = Stage::kConfirmed;
-  if (on_confirmed_) on_confirmed_(fence->nodes, fence->confirm_request_time);
   fence->faults |= FenceFaults::from_wire(vote);
-  advance_fence(*fence);
+  const auto proceed = [this, id] {
+    OpenFence* open_fence = find_fence(id);
+    if (open_fence == nullptr || open_fence->stage != Stage::kConfirming) return;
+    open_fence->stage = Stage::kConfirmed;
+    advance_fence(*open_fence);
+  };
+  if (on_confirmed_ && fence->faults.empty()) {
+    on_confirmed_(fence->nodes, fence->confirm_request_time, proceed);
+  } else {
+    proceed();
+  }
 }
 
 void FenceCoordinator::on_job_added(const Job& job) {

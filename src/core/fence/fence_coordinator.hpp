@@ -21,11 +21,13 @@ class FenceCoordinator : private JobObserver {
 
   // Receives "fence_N_entered" and "fence_N_completed" for a job's first 4 fences.
   using PhaseHandler = std::function<void(JobId, std::string phase_name)>;
-  using ConfirmationHandler = std::function<void(const IndexSet& nodes, TimePoint request_time)>;
+  // Learns that `nodes` have run since `request_time`, when they were asked to confirm. The fence
+  // succeeds when it calls `proceed`.
+  using ConfirmationHandler = std::function<void(const IndexSet& nodes, TimePoint request_time,
+                                                 std::function<void()> proceed)>;
 
   FenceCoordinator(ControlTree& tree, JobTable& job_table, PhaseHandler report_phase);
 
-  // The handler learns that `nodes` have run since `request_time`, when they were asked to confirm.
   void set_confirmation_handler(ConfirmationHandler handler) { on_confirmed_ = std::move(handler); }
   // On a new root, after the jobs are restored: a trim restarts every undecided fence.
   void restart_fences();

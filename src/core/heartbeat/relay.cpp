@@ -15,7 +15,7 @@ void Relay::handle_heartbeat(LinkId link, const Heartbeat& heartbeat, const Fram
   if (pending_children_.empty()) {
     send_answer();
   } else {
-    answer_timer_.start_unless_pending(kAnswerBatchDelay, [this] { send_answer(); });
+    answer_timer_.start_unless_pending(kBatchDelay, [this] { send_answer(); });
   }
 }
 
@@ -38,7 +38,7 @@ void Relay::handle_answer(const wire::MembershipAnswer& answer) {
       pending_children_.empty()) {
     send_answer();
   } else if (!raised_nodes.empty()) {
-    answer_timer_.start_unless_pending(kAnswerBatchDelay, [this] { send_answer(); });
+    answer_timer_.start_unless_pending(kBatchDelay, [this] { send_answer(); });
   }
 }
 

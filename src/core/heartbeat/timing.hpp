@@ -10,10 +10,9 @@ namespace banyan::membership {
 
 // The length of a round. The idle cost is inversely proportional to it.
 inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(200);
-// How long a node waits for its children before it answers for a part of its subtree.
-inline constexpr Duration kAnswerBatchDelay = std::chrono::milliseconds(10);
-// How long the root collects crashes for one view, and recoveries for one extra heartbeat.
-inline constexpr Duration kUpdateBatchDelay = std::chrono::milliseconds(25);
+// How long a node waits for its children before it answers for a part of its subtree, and how long
+// the root collects crashes for one view and recoveries for one extra heartbeat.
+inline constexpr Duration kBatchDelay = std::chrono::milliseconds(25);
 
 // The timeouts count from a node's last answered round, or from the last heartbeat.
 // A whole round has been missed: the root probes the node, and a node looks for a successor.
@@ -70,6 +69,6 @@ static_assert(kLeaseDuration - get_failure_timeout(false) >= kMaxOutage + 2 * kH
               "a node that may answer its ranks must survive an outage");
 static_assert(kLeaseDuration - kFailureTimeout <= std::chrono::seconds(4),
               "a dead node's ranks must end within 4 s of the declaration");
-static_assert(kUpdateBatchDelay <= kMaxExchangeDelay && kAnswerBatchDelay <= kMaxExchangeDelay);
+static_assert(kBatchDelay <= kMaxExchangeDelay);
 
 }  // namespace banyan::membership

@@ -93,8 +93,8 @@ void NodeMembership::handle_heartbeat(LinkId link, const Heartbeat& heartbeat, c
   if (!crash_check_.has_crashed(term)) {
     crash_check_.cancel_check();
     search_.end_search();
+    watch_root();
   }
-  if (!root_timer_.is_pending()) watch_root();
   if (heartbeat.phase != Phase::kElected) return;
   follow_root(heartbeat, frame);
   links_.close_idle_links(relay.get_children());
@@ -199,7 +199,6 @@ Duration NodeMembership::get_root_silence() const {
   return crash_check_.has_crashed(voter_.get_promised_term()) ? silence + kRootTimeout : silence;
 }
 
-// The timer is not restarted for each heartbeat, which would cost a system call per round.
 void NodeMembership::watch_root() {
   const Duration silence = get_root_silence();
   if (silence >= kSuspicionTimeout) {

@@ -70,12 +70,27 @@ IndexSet RootMembership::get_suspects() const {
   return suspects;
 }
 
-void RootMembership::record_confirmation(const IndexSet& nodes, TimePoint request_time) {
-  if (election_) return;
+IndexSet RootMembership::get_recent_suspects() const {
+  const Round committed_round = get_round(state_.committed_sequence);
+  return suspect_sequences_.find_nodes_since(get_first_sequence(committed_round)) -
+         context_.view.dead_nodes;
+}
+
+void RootMembership::record_confirmation(const IndexSet& nodes, TimePoint request_time,
+                                         std::function<void()> on_recorded) {
+  const IndexSet suspects = nodes & get_recent_suspects();
   const Round round =
       get_round(state_.sequence) - to_rounds(context_.get_time() - request_time) - 1;
   const Sequence sequence = get_first_sequence(std::max<Round>(round, 0));
-  if (!state_.deferrals.raise_nodes(nodes & suspects_, sequence).empty()) end_outage();
+  if (!state_.deferrals.raise_nodes(suspects, sequence).empty()) {
+    end_outage();
+    deferral_sequence_ = sent_sequence_ + 1;
+  }
+  if (lease_ && !suspects.empty() && state_.committed_sequence < deferral_sequence_) {
+    commit_callbacks_.emplace(deferral_sequence_, std::move(on_recorded));
+  } else {
+    on_recorded();
+  }
 }
 
 void RootMembership::start_round() {
@@ -101,14 +116,14 @@ void RootMembership::advance_round() {
   // Unread answers must not look missing.
   has_deferred_round_ = delay > kHeartbeatInterval / 2 && !has_deferred_round_;
   if (has_deferred_round_) {
-    round_timer_.start(kAnswerBatchDelay, [this] { advance_round(); });
+    round_timer_.start(kBatchDelay, [this] { advance_round(); });
     return;
   }
   state_.sequence = get_first_sequence(get_round(state_.sequence) + 1);
   if (!election_) {
     state_.deferrals.raise_nodes(get_starting_nodes(), state_.sequence);
     state_.deferrals.erase_before(state_.get_cutoff(kLeaseDuration));
-    log_suspects();
+    update_suspects();
     stale_nodes_ = find_silent_nodes(kBypassTimeout) - get_starting_nodes();
     propose_deaths();
     if (state_.is_view_published()) {
@@ -118,7 +133,7 @@ void RootMembership::advance_round() {
   start_round();
 }
 
-void RootMembership::log_suspects() {
+void RootMembership::update_suspects() {
   const IndexSet old_suspects =
       std::exchange(suspects_, get_silent_nodes() - get_starting_nodes()) -
       context_.view.dead_nodes;
@@ -129,7 +144,9 @@ void RootMembership::log_suspects() {
   if (const IndexSet nodes = old_suspects - suspects_; !nodes.empty()) {
     log_event(context_.scheduler, "node_recovered", nodes, "answers again");
   }
-  callbacks_.on_round(!suspects_.empty());
+  suspect_sequences_.raise_nodes(suspects_, state_.sequence);
+  suspect_sequences_.erase_before(get_first_sequence(get_round(state_.committed_sequence)));
+  callbacks_.on_round(!get_recent_suspects().empty());
 }
 
 Frame RootMembership::make_heartbeat() {
@@ -147,7 +164,7 @@ void RootMembership::send_extra_heartbeat() {
 }
 
 void RootMembership::schedule_update() {
-  update_timer_.start_unless_pending(kUpdateBatchDelay, [this] { run_update(); });
+  update_timer_.start_unless_pending(kBatchDelay, [this] { run_update(); });
 }
 
 void RootMembership::end_outage() {
@@ -265,6 +282,7 @@ void RootMembership::count_votes(const Bytes& accepted_heartbeat) {
     election_.reset();
     context_.view = state_.view;
     prober_.update_tree();
+    update_suspects();
     first_sequence_ = proposal_sequence_ = state_.sequence + 1;
     urgent_heartbeat_count_ = kHeartbeatsPerLease + 1;
     // A whole round passes before this root's first own declaration.
@@ -283,6 +301,9 @@ void RootMembership::commit_heartbeats() {
   state_.committed_sequence = sequence;
   lease_->set_deadline(context_.get_time() + kLeaseDuration);
   if (urgent_heartbeat_count_ > 0) schedule_update();
+  while (!commit_callbacks_.empty() && commit_callbacks_.begin()->first <= sequence) {
+    commit_callbacks_.extract(commit_callbacks_.begin()).mapped()();
+  }
   const bool is_first_view = !state_.is_view_published();
   if (!is_first_view && (state_.proposed_dead_nodes.empty() || sequence < proposal_sequence_)) {
     return;

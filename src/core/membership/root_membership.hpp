@@ -19,7 +19,9 @@ class RootMembership final : public Membership {
   void install_view(const View& /*view*/) override {}
   void end_startup() override { is_starting_ = false; }
   // The main threads of `nodes` have answered a request that the root made at `request_time`.
-  void record_confirmation(const IndexSet& nodes, TimePoint request_time);
+  // `on_recorded` runs, possibly inline, once a successor too would know that they have run.
+  void record_confirmation(const IndexSet& nodes, TimePoint request_time,
+                           std::function<void()> on_recorded);
   // The live nodes that have left several rounds unanswered.
   IndexSet get_silent_nodes() const { return find_silent_nodes(membership::kRootTimeout); }
   // Those that have missed a round, except the ones that may only be hidden by such a parent.
@@ -34,7 +36,9 @@ class RootMembership final : public Membership {
 
   void start_round();
   void advance_round();
-  void log_suspects();
+  void update_suspects();
+  // The nodes that are suspects in the committed heartbeat or a later one.
+  IndexSet get_recent_suspects() const;
   void send_extra_heartbeat();
   Frame make_heartbeat();
   void schedule_update();
@@ -59,8 +63,11 @@ class RootMembership final : public Membership {
   bool is_fenced_out_ = false;
   membership::Sequence first_sequence_ = 1;     // of the elected phase
   membership::Sequence proposal_sequence_ = 0;  // the first that carries the open proposal
+  membership::Sequence deferral_sequence_ = 0;  // and the newest confirmation
   membership::Sequence sent_sequence_ = 0;
   IndexSet suspects_;
+  membership::SequenceTable suspect_sequences_;  // the last round in which each was one
+  std::multimap<membership::Sequence, std::function<void()>> commit_callbacks_;
   IndexSet stale_nodes_;  // silent for kBypassTimeout
   bool has_outage_ended_ = false;
   // Heartbeats that do not wait for the next round, so that overdue leases are renewed at once.

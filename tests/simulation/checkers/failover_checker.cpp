@@ -20,11 +20,9 @@ class FailoverChecker final : public Observer {
       report_violation("P4: the dead nodes {{{}}} of view {:x} are out of order",
                        view.dead_nodes.to_string(), view.epoch);
     }
-    const auto is_root_pause = [](const Outage& pause) {
-      return pause.nodes.find_next(kMaxNodeCount).has_value();
-    };
     if (truth_.has_only_pauses && truth_.must_job_continue() &&
-        context_.result.failover_count > std::ranges::count_if(truth_.outages, is_root_pause)) {
+        context_.result.failover_count >
+            std::ranges::count_if(truth_.outages, &Outage::includes_root)) {
       report_violation("P5: the root was replaced more often than it paused");
     }
   }

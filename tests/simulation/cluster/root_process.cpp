@@ -97,9 +97,11 @@ class SimulatedRoot final : public RootProcess {
             .get_statistics = [this] { return get_statistics(); }},
         make_shutdown_callbacks());
     messenger_ = &root_->messenger;
-    root_->fences.set_confirmation_handler([this](const IndexSet& nodes, TimePoint request_time) {
+    root_->fences.set_confirmation_handler([this](const IndexSet& nodes, TimePoint request_time,
+                                                  const std::function<void()>& proceed) {
       if (auto* membership = find_root_membership()) {
-        membership->record_confirmation(nodes, request_time);
+        membership->record_confirmation(nodes, request_time,
+                                        [this, proceed] { main_loop_.schedule_task({}, proceed); });
       }
     });
   }
@@ -145,6 +147,10 @@ class SimulatedRoot final : public RootProcess {
     }
     if (!mesh_->get_view().dead_nodes.contains(job.truth.prepared_nodes)) {
       report_violation("P1: the new root has neither job {} nor its result", job_id);
+    }
+    if (job.truth.prepared_nodes.empty()) {
+      job.truth.is_job_submitted = false;  // the client submits it again
+      return;
     }
     finish_job({.job_id = job_id,
                 .exit_status = kLaunchFailureStatus,

@@ -416,6 +416,35 @@ void add_repeated_outages(Builder& builder) {
   }
 }
 
+// Only a fence separates two pauses of a node, and the root pauses with the second.
+void add_pauses_around_fence(Builder& builder) {
+  builder.scenario.min_outage_gap = {};
+  builder.scenario.node_count = std::max(builder.scenario.node_count, 4U);
+  builder.scenario.workload = {.round_count = 40, .max_subset_count = 1, .max_compute_time = 3ms};
+  const IndexSet node = select_leaf(builder);
+  builder.add_fault(kPause, node, Trigger{.delay = builder.random.draw_duration(100ms)});
+  builder.add_fault(kPause, node | select_root(builder),
+                    Trigger{.event = Trigger::Event::kFenceAfterOutage});
+}
+
+// Nodes pause while the root does, so that together they are silent for up to 6 s.
+void add_overlapping_pauses(Builder& builder) {
+  builder.scenario.min_outage_gap = -kToleratedOutage;
+  builder.scenario.workload.late_rank_delay = 12s;
+  builder.add_fault(kPause, select_root(builder),
+                    Trigger{.delay = builder.random.draw_duration(1s)});
+  builder.add_fault(kPause, select_twentieth(builder), builder.draw_following_trigger(3s));
+}
+
+// A node freezes with a fence's outcome unread, and resumes after a declaration that it cannot get.
+void add_unread_decision(Builder& builder) {
+  builder.scenario.node_count = std::max(builder.scenario.node_count, 4U);
+  const IndexSet node = select_leaf(builder);
+  builder.add_fault(kFreeze, node, draw_step(builder, {"FenceDecision"}));
+  builder.add_fault(kPartition, node, draw_delay(builder, 100ms, 3s));
+  builder.scenario.faults.back().duration = 10s;
+}
+
 // Outages and losses of the root around a detection.
 std::map<std::string, Case> make_attached_cases() {
   std::map<std::string, Case> cases;
@@ -473,6 +502,8 @@ std::map<std::string, Case> make_resident_cases() {
                                     {"failover-and-pause", add_root_loss_and_pause},
                                     {"failover-long-outage", add_long_root_outage}};
   cases.merge(make_attached_cases());
+  cases["resident-pauses-around-fence"] = add_pauses_around_fence;
+  cases["resident-overlapping-pauses"] = add_overlapping_pauses;
   cases["resident-bound"] = add_aimed_faults;
   cases["resident-repeated-outages"] = add_repeated_outages;
   cases["failover-dead-node-returns"] = add_return_to_replaced_root;
@@ -539,6 +570,9 @@ std::map<std::string, Case> make_cases() {
                                     {"death-after-entry", add_death_after_entry},
                                     {"long-outage", add_long_outage}};
   cases["stream"] = add_stream_faults;
+  cases["pauses-around-fence"] = add_pauses_around_fence;
+  cases["overlapping-pauses"] = add_overlapping_pauses;
+  cases["unread-decision"] = add_unread_decision;
   cases["bound"] = add_aimed_faults;
   cases["repeated-outages"] = add_repeated_outages;
   cases["outage-in-hidden-tree"] = add_outage_in_hidden_tree;

@@ -36,6 +36,23 @@ class FaultScheduler final : public Observer {
     }
   }
 
+  void on_fence_returned(Rank rank, Status status, const IndexSet& /*lost_ranks*/) override {
+    const auto& outages = context_.truth.outages;
+    if (status != Status::kOk || outages.empty() || context_.get_time() < outages.back().end_time ||
+        !outages.back().nodes.contains(context_.scenario.get_node(rank))) {
+      return;
+    }
+    // An earlier entry may belong to a fence that the root decided before the outage.
+    if (entry_times_[rank] >= outages.back().end_time &&
+        !std::exchange(has_fence_after_outage_, true)) {
+      fire_triggers(Event::kFenceAfterOutage);
+    }
+  }
+
+  void on_fence_entered(Rank rank, const FenceName& /*name*/) override {
+    entry_times_[rank] = context_.get_time();
+  }
+
   void on_view_installed(NodeIndex node, const View& view) override {
     if (node == kRootNode) injector_.handle_verdict(view);
   }
@@ -67,6 +84,8 @@ class FaultScheduler final : public Observer {
   Context& context_;
   const std::vector<Fault>& faults_;
   FaultInjector injector_;
+  std::map<Rank, TimePoint> entry_times_;
+  bool has_fence_after_outage_ = false;
   bool is_active_ = !context_.scenario.is_resident;
   std::unordered_map<std::string_view, FrameType> frame_types_;
 };

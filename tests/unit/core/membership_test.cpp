@@ -294,7 +294,7 @@ TEST_P(MembershipScaleTest, BlackoutCausesNoDeath) {
 TEST_P(MembershipTest, ConfirmationBetweenTwoOutagesPreventsADeath) {
   get_network().isolate_process(get_leaf());
   run_for(3s);
-  get_root().record_confirmation(get_all_nodes(), get_process(kRootNode).get_time() - 10ms);
+  get_root().record_confirmation(get_all_nodes(), get_process(kRootNode).get_time() - 10ms, [] {});
   run_for(3s);
   get_network().heal_partitions();
   expect_final_dead_nodes({});
@@ -304,7 +304,7 @@ TEST_P(MembershipTest, DelayedConfirmationDefersNoDeath) {
   const TimePoint request_time = get_process(kRootNode).get_time();
   const auto nodes = IndexSet::from_indexes({get_leaf()});
   get_network().get_scheduler().schedule_task(
-      3s, [&] { get_root().record_confirmation(nodes, request_time); });
+      3s, [&] { get_root().record_confirmation(nodes, request_time, [] {}); });
   lose_machines(nodes);
   expect_deaths(nodes, 4700ms);
 }

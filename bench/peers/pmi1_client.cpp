@@ -1,14 +1,15 @@
 // PMI-1 carries short text values, so a value is stored as unpadded base64. As in MPICH, it is
-// split into segments that fit vallen_max, whose keys have the rank among other numbers.
+// split into segments that fit vallen_max, whose keys have the rank among other numbers. The PMI
+// functions are those of pmi1_socket.cpp or of libpmi.
+#include <banyan/pmi.h>
 #include <err.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <cstdarg>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
 #include <string_view>
+#include <utility>
 
 #include "client.hpp"
 
@@ -25,101 +26,71 @@ constexpr auto kDigitValues = [] {
 }();
 
 using PaddedValue = std::array<uint8_t, kGroupCount * 3>;
-using EncodedValue = std::array<char, kGroupCount * 4>;
+constexpr size_t kTextLength = kGroupCount * 4;
+using EncodedValue = std::array<char, kTextLength + 1>;  // with a NUL
+using Key = std::array<char, 64>;
 
 // Hydra limits a whole request to vallen_max.
-constexpr size_t kRequestOverhead = 100;
+constexpr int kRequestOverhead = 100;
 
-size_t part_size = 0;
-int part_count = 0;
-int server_fd = -1;
-uint32_t own_rank = 0;
-const char* store_name = nullptr;
-std::array<char, 4096> line;  // the last request, and then its response
+size_t segment_length = 0;
+int own_rank = 0;
+std::array<char, 256> store_name;
 
-uint32_t read_integer_variable(const char* name) {
-  const char* text = std::getenv(name);
-  if (text == nullptr) errx(EXIT_FAILURE, "%s is not set", name);
-  return std::strtoul(text, nullptr, 10);
+void check_status(int status, const char* function_name) {
+  if (status != PMI_SUCCESS) errx(EXIT_FAILURE, "%s returned %d", function_name, status);
 }
 
-// Returns the text that follows prefix in the last response, or an empty string.
-std::string_view find_field(const char* prefix) {
-  const char* start = std::strstr(line.data(), prefix);
-  if (start == nullptr) return "";
-  start += std::strlen(prefix);
-  return {start, std::strcspn(start, " \n")};
-}
-
-[[gnu::format(printf, 2, 3)]] void call_server(std::string_view expected_response,
-                                               const char* format, ...) {
-  va_list arguments;
-  va_start(arguments, format);
-  const int request_size = std::vsnprintf(line.data(), line.size(), format, arguments);
-  va_end(arguments);
-  if (write(server_fd, line.data(), std::strlen(line.data())) != request_size) {
-    err(EXIT_FAILURE, "cannot write to PMI_FD");
-  }
-  size_t size = 0;
-  while (size == 0 || line[size - 1] != '\n') {
-    const ssize_t byte_count = read(server_fd, &line[size], line.size() - size - 1);
-    if (byte_count <= 0) errx(EXIT_FAILURE, "incomplete response on PMI_FD");
-    size += byte_count;
-  }
-  line[size] = '\0';
-  const std::string_view status = find_field(" rc=");
-  if (find_field("cmd=") != expected_response || (!status.empty() && status != "0")) {
-    errx(EXIT_FAILURE, "unexpected PMI-1 response: %s", line.data());
-  }
-}
-
-std::span<char> get_part(EncodedValue& text, int part_index) {
-  const size_t offset = part_index * part_size;
-  return {&text[offset], std::min(part_size, text.size() - offset)};
+Key make_key(uint32_t rank, size_t text_offset) {
+  Key key;
+  std::snprintf(key.data(), key.size(), "-bc-1-%u-seg-%zu", rank, text_offset / segment_length);
+  return key;
 }
 
 }  // namespace
 
 JobPosition initialize_client() {
-  server_fd = read_integer_variable("PMI_FD");
-  own_rank = read_integer_variable("PMI_RANK");
-  call_server("response_to_init", "cmd=init pmi_version=1 pmi_subversion=1\n");
-  call_server("maxes", "cmd=get_maxes\n");
-  part_size = std::strtoul(find_field(" vallen_max=").data(), nullptr, 10) - kRequestOverhead;
-  part_count = static_cast<int>((sizeof(EncodedValue) + part_size - 1) / part_size);
-  call_server("my_kvsname", "cmd=get_my_kvsname\n");
-  const std::string_view name = find_field(" kvsname=");
-  store_name = strndup(name.data(), name.size());
-  return {own_rank, read_integer_variable("PMI_SIZE")};
+  int is_spawned = 0;
+  int rank_count = 0;
+  int value_capacity = 0;
+  check_status(PMI_Init(&is_spawned), "PMI_Init");
+  check_status(PMI_Get_rank(&own_rank), "PMI_Get_rank");
+  check_status(PMI_Get_size(&rank_count), "PMI_Get_size");
+  check_status(PMI_KVS_Get_value_length_max(&value_capacity), "PMI_KVS_Get_value_length_max");
+  check_status(PMI_KVS_Get_my_name(store_name.data(), store_name.size()), "PMI_KVS_Get_my_name");
+  segment_length = value_capacity - kRequestOverhead;
+  return {static_cast<uint32_t>(own_rank), static_cast<uint32_t>(rank_count)};
 }
 
 void put_value(const Value& value) {
   PaddedValue bytes{};
   std::ranges::copy(value, bytes.begin());
-  EncodedValue text;
+  EncodedValue text{};
   for (size_t group = 0; group < kGroupCount; ++group) {
     const uint32_t bits = bytes[group * 3] << 16 | bytes[group * 3 + 1] << 8 | bytes[group * 3 + 2];
     for (size_t index = 0; index < 4; ++index) {
       text[group * 4 + index] = kAlphabet[bits >> (18 - 6 * index) & 63];
     }
   }
-  for (int index = 0; index < part_count; ++index) {
-    const auto part = get_part(text, index);
-    call_server("put_result", "cmd=put kvsname=%s key=-bc-1-%u-seg-%d value=%.*s\n", store_name,
-                own_rank, index, static_cast<int>(part.size()), part.data());
+  for (size_t offset = 0; offset < kTextLength; offset += segment_length) {
+    char& end = text[std::min(offset + segment_length, kTextLength)];
+    const char next_character = std::exchange(end, '\0');
+    check_status(PMI_KVS_Put(store_name.data(), make_key(own_rank, offset).data(), &text[offset]),
+                 "PMI_KVS_Put");
+    end = next_character;
   }
 }
 
-void run_fence(bool) { call_server("barrier_out", "cmd=barrier_in\n"); }
+void run_fence(bool) { check_status(PMI_Barrier(), "PMI_Barrier"); }
 
 std::span<const uint8_t> get_value(uint32_t rank) {
   EncodedValue text;
-  for (int index = 0; index < part_count; ++index) {
-    call_server("get_result", "cmd=get kvsname=%s key=-bc-1-%u-seg-%d\n", store_name, rank, index);
-    const std::string_view received = find_field(" value=");
-    const auto part = get_part(text, index);
-    if (received.size() != part.size()) return {};
-    std::memcpy(part.data(), received.data(), received.size());
+  for (size_t offset = 0; offset < kTextLength; offset += segment_length) {
+    const size_t length = std::min(segment_length, kTextLength - offset);
+    check_status(PMI_KVS_Get(store_name.data(), make_key(rank, offset).data(), &text[offset],
+                             static_cast<int>(length + 1)),
+                 "PMI_KVS_Get");
+    if (std::strlen(&text[offset]) != length) return {};
   }
   static PaddedValue bytes;
   for (size_t group = 0; group < kGroupCount; ++group) {
@@ -135,6 +106,6 @@ std::span<const uint8_t> get_value(uint32_t rank) {
   return {bytes.data(), sizeof(Value)};
 }
 
-void finalize_client() { call_server("finalize_ack", "cmd=finalize\n"); }
+void finalize_client() { check_status(PMI_Finalize(), "PMI_Finalize"); }
 
 }  // namespace banyan::bench

@@ -19,3 +19,21 @@ target_link_options(banyan_client PRIVATE -static-libstdc++ -static-libgcc
 
 install(TARGETS banyan_client EXPORT banyan LIBRARY DESTINATION lib INCLUDES DESTINATION include)
 install(FILES ${PROJECT_SOURCE_DIR}/include/banyan.h DESTINATION include)
+
+# libpmi has its own directory, because Slurm and Flux have libraries of the same name.
+file(GLOB pmi_sources CONFIGURE_DEPENDS pmi/*.[ch]pp)
+add_library(banyan_pmi_client SHARED ${pmi_sources})
+set(version_script ${CMAKE_CURRENT_SOURCE_DIR}/pmi/exports.map)
+set_target_properties(banyan_pmi_client PROPERTIES
+                      OUTPUT_NAME pmi SOVERSION 0 LINK_DEPENDS ${version_script}
+                      LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/banyan)
+target_include_directories(banyan_pmi_client PUBLIC ${PROJECT_SOURCE_DIR}/include)
+target_compile_options(banyan_pmi_client PRIVATE -fno-exceptions -fno-rtti -fvisibility-inlines-hidden
+                                                 -fno-semantic-interposition)
+target_link_libraries(banyan_pmi_client PRIVATE banyan_schemas)
+target_link_options(banyan_pmi_client PRIVATE LINKER:--version-script=${version_script}
+                                              LINKER:-z,noseparate-code)
+add_dependencies(banyan banyan_pmi_client)
+
+install(TARGETS banyan_pmi_client LIBRARY DESTINATION lib/banyan)
+install(FILES ${PROJECT_SOURCE_DIR}/include/banyan/pmi.h DESTINATION include/banyan)

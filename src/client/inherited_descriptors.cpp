@@ -3,24 +3,11 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <charconv>
-#include <cstdlib>
-#include <cstring>
-
+#include "client/parse_integer.hpp"
 #include "rank_abi/rank_protocol.hpp"
 
 namespace banyan::client {
 namespace {
-
-template <typename Integer>
-std::optional<Integer> parse_variable(const char* name) {
-  const char* text = std::getenv(name);
-  Integer value = 0;
-  if (text == nullptr || std::from_chars(text, text + std::strlen(text), value).ec != std::errc{}) {
-    return std::nullopt;
-  }
-  return value;
-}
 
 os::FileDescriptor adopt_descriptor(int descriptor) {
   fcntl(descriptor, F_SETFD, FD_CLOEXEC);

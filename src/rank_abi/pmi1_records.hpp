@@ -14,13 +14,18 @@
 
 namespace banyan::pmi1 {
 
-// Both count a terminating NUL.
+// These count a terminating NUL.
+inline constexpr size_t kKvsNameCapacity = 256;
 inline constexpr size_t kKeyCapacity = 64;
 inline constexpr size_t kValueCapacity = 4096;
 
 // A get of this key succeeds if, until the next barrier, a value found at the ranks that its key
 // names is the latest. Its value is the store's inode number. Change it with the format above.
 inline constexpr std::string_view kStoreAccessKey = "PMI_banyan_store_v1";
+// The value of this key is the ranks of the node, separated by commas.
+inline constexpr std::string_view kLocalRanksKey = "PMI_banyan_local_ranks";
+// With this field in cmd=init, a client accepts a vallen_max above kValueCapacity.
+inline constexpr std::string_view kLongLinesField = "long_lines";
 
 // The key of a value's record.
 class RecordKey {

@@ -14,6 +14,7 @@ struct RecordingPmi1Host final : pmi::Pmi1Session::Host {
   void initialize_rank() override { is_initialized = true; }
   void finalize_rank() override { is_initialized = false; }
   uint32_t get_application_number() const override { return 2; }
+  size_t select_value_capacity(bool /*has_long_lines*/) override { return pmi1::kValueCapacity; }
   void put_value(std::string_view key, std::string_view value) override {
     values[std::string(key)] = value;
   }

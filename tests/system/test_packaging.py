@@ -60,6 +60,12 @@ def test_installation_runs_the_main_job(banyan, prefix):
     run_main_job(banyan, prefix)
 
 
+def test_installed_daemon_selects_its_libpmi(banyan, prefix):
+    result = run_installed(banyan, prefix, "-n", 1, "printenv", "I_MPI_PMI_LIBRARY")
+    assert result.assert_success().stdout == f"{prefix}/lib/banyan/libpmi.so.0\n"
+    assert (prefix / "include/banyan/pmi.h").is_file()
+
+
 def test_debian_package_runs_the_main_job(banyan, package, tmp_path):
     assert "libc6" in run_command("dpkg-deb", "--field", package, "Depends")
     run_command("dpkg-deb", "--extract", package, tmp_path / "root")

@@ -9,6 +9,7 @@ namespace {
 using wire::pmi::KeyBatch;
 
 constexpr size_t kMaxBatchKeyCount = 1024;
+constexpr size_t kTextOffset = sizeof(uint32_t);  // in a value's record
 
 // The NUL keeps it apart from every key of banyan_put.
 std::string get_batch_key(uint64_t batch_index) {
@@ -24,19 +25,19 @@ const KeyBatch* parse_batch(StoredValue record) {
 
 }  // namespace
 
-Pmi1KeySpace::Pmi1KeySpace(JobContext& context)
+Pmi1KeySpace::Pmi1KeySpace(JobContext& context, size_t value_capacity)
     : context_(context),
       rank_count_(context.get_job().map.get_rank_count()),
-      store_(context.get_segment().get_memory().data(), UINT32_MAX) {
+      store_(context.get_segment().get_memory().data(), UINT32_MAX),
+      record_(kTextOffset + text_packing::get_packed_size(value_capacity)),
+      found_value_(value_capacity) {
   for (const Rank leader : get_node_leaders(context.get_job().map)) sources_.push_back({leader});
 }
 
 void Pmi1KeySpace::put_value(Rank rank, std::string_view key, std::string_view value) {
-  constexpr size_t kTextOffset = sizeof(completed_barrier_count_);
-  std::array<uint8_t, kTextOffset + text_packing::get_packed_size(pmi1::kValueCapacity)> record;
-  std::memcpy(record.data(), &completed_barrier_count_, kTextOffset);
-  const size_t size = kTextOffset + text_packing::pack_text(value, &record[kTextOffset]);
-  context_.put_value(rank, pmi1::RecordKey(key).get_text(), {record.data(), size});
+  std::memcpy(record_.data(), &completed_barrier_count_, kTextOffset);
+  const size_t size = kTextOffset + text_packing::pack_text(value, &record_[kTextOffset]);
+  context_.put_value(rank, pmi1::RecordKey(key).get_text(), {record_.data(), size});
 
   if (std::ranges::count(pmi1::OwnerCandidates(key, rank_count_).get_ranks(), rank) > 0) return;
   open_batch_.preceding_barrier_count = completed_barrier_count_;

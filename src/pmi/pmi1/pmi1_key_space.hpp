@@ -14,10 +14,10 @@
 
 namespace banyan::pmi {
 
-// Every key is shorter than pmi1::kKeyCapacity, and every value than pmi1::kValueCapacity.
+// Every key is shorter than pmi1::kKeyCapacity, and every value than value_capacity.
 class Pmi1KeySpace {
  public:
-  explicit Pmi1KeySpace(JobContext& context);
+  Pmi1KeySpace(JobContext& context, size_t value_capacity);
 
   void put_value(Rank rank, std::string_view key, std::string_view value);
   void enter_barrier(Rank rank, JobContext::Continuation on_completed);
@@ -43,7 +43,8 @@ class Pmi1KeySpace {
   uint32_t rank_count_;
   StoreReader store_;
   wire::pmi::KeyBatchT open_batch_;
-  std::array<char, pmi1::kValueCapacity> found_value_;
+  std::vector<uint8_t> record_;
+  std::vector<char> found_value_;
   uint64_t stored_batch_count_ = 0;
   uint64_t barrier_entry_count_ = 0;  // over all local ranks and barriers
   uint32_t completed_barrier_count_ = 0;

@@ -1,17 +1,26 @@
 #include "pmi/pmi1/pmi1_server.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <asio/posix/stream_descriptor.hpp>
 
 #include "os/io/io.hpp"
+#include "os/process/environment.hpp"
 #include "pmi/job_layout.hpp"
+#include "pmi/pmi1/client_libraries.hpp"
 #include "pmi/pmi1/mpich_files.hpp"
 #include "pmi/pmi1/pmi1_key_space.hpp"
 #include "pmi/pmi1/pmi1_session.hpp"
 #include "pmi/pmi1/rank_socket.hpp"
 
 namespace banyan::pmi {
+namespace {
+
+// A response must fit the socket's buffer, whose default size is 208 KiB.
+constexpr size_t kMaxLongMappingSize = size_t{128} << 10;
+
+}  // namespace
 
 class Pmi1Server::Connection final : public std::enable_shared_from_this<Connection>,
                                      private Pmi1Session::Host {
@@ -64,6 +73,12 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
     return get_program_index(context_.get_job().spec.programs, rank_);
   }
 
+  size_t select_value_capacity(bool has_long_lines) override {
+    reads_long_mapping_ = server_.long_process_mapping_ &&
+                          (has_long_lines || has_mpich_with_long_lines(sender_pid_.value_or(0)));
+    return reads_long_mapping_ ? server_.long_value_capacity_ : pmi1::kValueCapacity;
+  }
+
   void put_value(std::string_view key, std::string_view value) override {
     if (const auto path = find_published_file(value)) context_.add_temporary_path(*path);
     server_.key_space_->put_value(rank_, key, value);
@@ -81,7 +96,10 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
   }
 
   std::optional<std::string_view> find_value(std::string_view key) override {
-    if (key == "PMI_process_mapping") return server_.process_mapping_;
+    if (key == "PMI_process_mapping") {
+      return reads_long_mapping_ ? server_.long_process_mapping_ : server_.process_mapping_;
+    }
+    if (key == pmi1::kLocalRanksKey) return server_.local_rank_list_;
     if (key == pmi1::kStoreAccessKey && !server_.key_space_->has_misleading_keys()) {
       return server_.store_inode_;
     }
@@ -112,6 +130,7 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
   Rank rank_;
   asio::posix::stream_descriptor socket_;
   Pmi1Session session_;
+  bool reads_long_mapping_ = false;
   std::optional<pid_t> sender_pid_;  // of the last request; empty before cmd=init
 };
 
@@ -121,6 +140,11 @@ Pmi1Server::Pmi1Server(JobContext& context, bool is_oversubscribed)
       process_mapping_(format_process_mapping(context.get_job().map)) {
   // MPICH 5 aborts if it finds the variables of both protocols and is not told which to use.
   context.add_default_variable("MPIR_CVAR_PMI_VERSION", "1");
+  // Intel MPI uses PMI_FD if it cannot open the library. I_MPI_PMI selects another interface.
+  const auto library = find_pmi_library();
+  if (library && !os::find_variable(context.get_job().spec.environment, "I_MPI_PMI")) {
+    context.add_default_variable("I_MPI_PMI_LIBRARY", *library);
+  }
   if (is_oversubscribed) {
     // A waiting rank of MPICH 5 then sleeps after 64 polls, instead of spinning for its time slice.
     context.add_default_variable("MPIR_CVAR_CH4_PROGRESS_THROTTLE", "1");
@@ -148,7 +172,11 @@ void Pmi1Server::detach_rank(Rank rank) {
 void Pmi1Server::start_service() {
   if (key_space_) return;
   const JobMap& map = context_.get_job().map;
-  key_space_ = std::make_unique<Pmi1KeySpace>(context_);
+  if (!process_mapping_) long_process_mapping_ = format_process_mapping(map, kMaxLongMappingSize);
+  long_value_capacity_ =
+      std::max(pmi1::kValueCapacity, long_process_mapping_.value_or("").size() + 1);
+  key_space_ = std::make_unique<Pmi1KeySpace>(context_, long_value_capacity_);
+  local_rank_list_ = fmt::to_string(fmt::join(context_.get_job().local_ranks.to_vector(), ","));
   store_inode_ = std::to_string(os::get_inode_number(context_.get_segment().get_descriptor()));
   const uint32_t node_id = get_node_id(map, context_.get_node_index());
   for (const auto& path : get_named_files(context_.get_job_name(), node_id)) {

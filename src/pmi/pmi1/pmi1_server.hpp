@@ -31,6 +31,10 @@ class Pmi1Server {
   JobContext& context_;
   std::vector<std::string> job_variables_;
   std::optional<std::string> process_mapping_;
+  // In place of process_mapping_, for clients that read long lines.
+  std::optional<std::string> long_process_mapping_;
+  size_t long_value_capacity_ = 0;
+  std::string local_rank_list_;
   std::string store_inode_;
   std::unique_ptr<Pmi1KeySpace> key_space_;
   std::map<Rank, std::shared_ptr<Connection>> connections_;

@@ -20,8 +20,8 @@ int parse_integer_field(const Pmi1Request& request, std::string_view name, int d
 void Pmi1Session::handle_input(std::string_view input) {
   while (!input.empty() && state_ != State::kEnded) {
     const std::string_view part = input.substr(0, input.find('\n'));
-    if (partial_line_.size() + part.size() > kMaxPmi1LineSize) {
-      fail_session(fmt::format("a request is longer than {} bytes", kMaxPmi1LineSize));
+    if (partial_line_.size() + part.size() > 2 * value_capacity_) {
+      fail_session(fmt::format("a request is longer than {} bytes", 2 * value_capacity_));
       return;
     }
     if (part.size() == input.size()) {
@@ -68,8 +68,9 @@ void Pmi1Session::handle_command(std::string_view command, const Pmi1Request& re
     state_ = State::kWaiting;
     host_.start_barrier();
   } else if (command == "get_maxes") {
-    host_.send_response(fmt::format("cmd=maxes rc=0 kvsname_max=256 keylen_max={} vallen_max={}\n",
-                                    pmi1::kKeyCapacity, pmi1::kValueCapacity));
+    value_capacity_ = host_.select_value_capacity(has_long_lines_);
+    host_.send_response(fmt::format("cmd=maxes rc=0 kvsname_max={} keylen_max={} vallen_max={}\n",
+                                    pmi1::kKvsNameCapacity, pmi1::kKeyCapacity, value_capacity_));
   } else if (command == "get_appnum") {
     host_.send_response(fmt::format("cmd=appnum rc=0 appnum={}\n", host_.get_application_number()));
   } else if (command == "get_universe_size") {
@@ -91,6 +92,8 @@ void Pmi1Session::handle_init(const Pmi1Request& request) {
   const bool is_supported = request.find_field("pmi_version") == "1";
   if (is_supported) {
     state_ = State::kIdle;
+    has_long_lines_ = request.find_field(pmi1::kLongLinesField).has_value();
+    value_capacity_ = pmi1::kValueCapacity;
     host_.initialize_rank();
   }
   host_.send_response(fmt::format("cmd=response_to_init pmi_version=1 pmi_subversion=1 rc={}\n",
@@ -105,7 +108,7 @@ void Pmi1Session::handle_put(const Pmi1Request& request) {
     send_error("put_result", "unknown_kvsname");
   } else if (!key || key->size() >= pmi1::kKeyCapacity) {
     send_error("put_result", "key_is_missing_or_exceeds_keylen_max");
-  } else if (!value || value->size() >= pmi1::kValueCapacity) {
+  } else if (!value || value->size() >= value_capacity_) {
     send_error("put_result", "value_is_missing_or_exceeds_vallen_max");
   } else {
     host_.put_value(*key, *value);

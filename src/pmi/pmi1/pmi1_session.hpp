@@ -14,7 +14,8 @@
 
 namespace banyan::pmi {
 
-inline constexpr size_t kMaxPmi1LineSize = 8192;
+// It grows with vallen_max.
+inline constexpr size_t kMaxPmi1LineSize = 2 * pmi1::kValueCapacity;
 
 class Pmi1Session {
  public:
@@ -26,6 +27,8 @@ class Pmi1Session {
     virtual void initialize_rank() = 0;
     virtual void finalize_rank() = 0;
     virtual uint32_t get_application_number() const = 0;
+    // Returns vallen_max. has_long_lines: the client has sent pmi1::kLongLinesField.
+    virtual size_t select_value_capacity(bool has_long_lines) = 0;
     virtual void put_value(std::string_view key, std::string_view value) = 0;
     // Returns true if find_value(key) must wait. complete_get then follows, possibly inline.
     virtual bool defer_get(std::string_view key) = 0;
@@ -62,6 +65,8 @@ class Pmi1Session {
   std::string_view kvs_name_;
   uint32_t rank_count_;
   State state_ = State::kUninitialized;
+  bool has_long_lines_ = false;
+  size_t value_capacity_ = pmi1::kValueCapacity;
   std::string partial_line_;
 };
 

@@ -1,5 +1,6 @@
 #include "cli/request/binding_values.hpp"
 
+#include <CLI/CLI.hpp>
 #include <charconv>
 
 #include "cli/text/host_pattern.hpp"

@@ -1,4 +1,4 @@
-// The daemon's side of wire/rank.fbs for one rank.
+// The daemon's side of rank_abi/rank.fbs for one rank.
 //
 // The rank is not trusted. The session is closed, which fails the rank's calls and affects no other
 // rank, if it sends a malformed or misplaced request, exceeds its send window, or lets more output

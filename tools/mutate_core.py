@@ -2,6 +2,7 @@
 """Plants bugs in a scratch copy of src/core, and checks that the simulator catches each one."""
 
 import argparse
+import re
 import shutil
 import subprocess
 import sys
@@ -59,9 +60,11 @@ def check_mutation(directory: Path, mutation: dict[str, str], job_count: int) ->
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--jobs", type=int, default=4, help="parallel compiler processes")
-    job_count = parser.parse_args().jobs
+    parser.add_argument("--name", default="", help="a regular expression that selects mutations")
+    arguments = parser.parse_args()
+    job_count = arguments.jobs
     table = tomllib.loads((REPOSITORY / "tests/simulation/mutations.toml").read_text())
-    mutations = table["mutation"]
+    mutations = [entry for entry in table["mutation"] if re.search(arguments.name, entry["name"])]
     with tempfile.TemporaryDirectory(prefix="banyan-mutants-") as directory_name:
         directory = Path(directory_name)
         copy_sources(directory)

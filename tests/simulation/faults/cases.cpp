@@ -403,6 +403,26 @@ void add_aimed_faults(Builder& builder) {
   }
 }
 
+// From the declaration of a death on, one group's nodes fail in the order in which they would
+// become its head. An outage follows.
+void add_failing_heads(Builder& builder) {
+  Scenario& scenario = builder.scenario;
+  scenario.node_count = std::max(scenario.node_count, 48U);
+  scenario.radix = 2;
+  scenario.ranks_per_node = 1;
+  scenario.workload = {.round_count = 2, .max_compute_time = 3ms, .late_rank_delay = 3s};
+  scenario.detection_timeout = scenario.fence_timeout = 9500ms;
+  builder.add_fault(kLoseMachine, IndexSet::from_indexes({scenario.node_count - 1}),
+                    Trigger{.delay = 1s + builder.random.draw_duration(1s)});
+  const size_t first_index = scenario.faults.size();
+  for (NodeIndex node = 0; node < 20; ++node) {
+    builder.add_fault(kLoseMachine, IndexSet::from_indexes({node}),
+                      draw_delay(builder, 120ms, 200ms));
+  }
+  scenario.faults[first_index].trigger.delay += scenario.is_resident ? 3300ms : 3900ms;
+  builder.add_fault(kBlackout, select_all(builder), builder.draw_following_trigger(100ms));
+}
+
 // Outages of 3 s, so close together that each node just answers in between.
 void add_repeated_outages(Builder& builder) {
   builder.scenario.min_outage_gap = 500ms;
@@ -504,6 +524,7 @@ std::map<std::string, Case> make_resident_cases() {
   cases.merge(make_attached_cases());
   cases["resident-pauses-around-fence"] = add_pauses_around_fence;
   cases["resident-overlapping-pauses"] = add_overlapping_pauses;
+  cases["resident-failing-heads"] = add_failing_heads;
   cases["resident-bound"] = add_aimed_faults;
   cases["resident-repeated-outages"] = add_repeated_outages;
   cases["failover-dead-node-returns"] = add_return_to_replaced_root;
@@ -573,6 +594,7 @@ std::map<std::string, Case> make_cases() {
   cases["pauses-around-fence"] = add_pauses_around_fence;
   cases["overlapping-pauses"] = add_overlapping_pauses;
   cases["unread-decision"] = add_unread_decision;
+  cases["failing-heads"] = add_failing_heads;
   cases["bound"] = add_aimed_faults;
   cases["repeated-outages"] = add_repeated_outages;
   cases["outage-in-hidden-tree"] = add_outage_in_hidden_tree;

@@ -1,6 +1,8 @@
 """The include rules of docs/architecture.md."""
 
+import graphlib
 import re
+from pathlib import Path
 
 import pytest
 from harness.paths import PROJECT_DIRECTORY
@@ -9,9 +11,9 @@ SOURCE_DIRECTORY = PROJECT_DIRECTORY / "src"
 # Only main.cpp includes cli and daemon.
 ALLOWED_LAYERS = {
     "wire": set(),
-    "rank_abi": {"wire", "core", "os"},
+    "os": {"wire"},
+    "rank_abi": {"wire", "os"},
     "core": {"wire", "rank_abi"},
-    "os": {"wire", "rank_abi", "core"},
     "net": {"wire", "rank_abi", "core", "os"},
     "spawn": {"wire", "rank_abi", "core", "os", "net"},
     "pmi": {"wire", "rank_abi", "core", "os", "net"},
@@ -21,6 +23,7 @@ ALLOWED_LAYERS = {
     "hwloc_helper": set(),
 }
 LAYER_INCLUDE = r'^#include "([^/"]+)/'
+DIRECTORY_INCLUDE = r'^#include "([^"]+)/'
 SYSTEM_DEPENDENCY = (
     r"^#include <(?:asio|openssl|sys/|unistd|pthread|thread|mutex|filesystem|fstream|iostream).*"
     r"|_clock::now|random_device|thread_local"
@@ -46,6 +49,16 @@ def test_layer_includes_only_lower_layers(layer):
     allowed_layers = ALLOWED_LAYERS[layer] | {layer}
     includes = find_matches(layer, LAYER_INCLUDE)
     assert [(path, name) for path, name in includes if name not in allowed_layers] == []
+
+
+def test_directories_form_no_include_cycle():
+    sorter = graphlib.TopologicalSorter()
+    for layer in ALLOWED_LAYERS:
+        for path, included_directory in find_matches(layer, DIRECTORY_INCLUDE):
+            directory = str(Path(path).parent.relative_to(SOURCE_DIRECTORY))
+            if included_directory != directory:
+                sorter.add(directory, included_directory)
+    assert "core/base" in list(sorter.static_order())  # raises CycleError with the directories
 
 
 @pytest.mark.parametrize("layer", ["wire", "core"])

@@ -198,11 +198,11 @@ class Simulation final : public Observer {
     return delay;
   }
 
-  // A node that is cut off keeps its ranks until its lease expires.
+  // A node that is cut off keeps its ranks until its lease expires. The lowest two may host roots.
   void fail_node() {
     if (++failed_node_count_ > 2) return;
-    const NodeIndex node =
-        daemons_.size() - failed_node_count_ - (random_.draw_boolean(50) ? 0 : 2);
+    NodeIndex node = draw_integer(2, daemons_.size() - 1);
+    while (node > 2 && !daemons_[node].has_jobs()) --node;
     Daemon& daemon = daemons_[node];
     const bool is_cut_off = random_.draw_boolean(50);
     context_.trace_event(TraceLevel::kCluster, "FAULT {} of node {}",

@@ -35,7 +35,6 @@ class GatedJob:
         start_size = self._count_received_bytes()
         self.job = banyan.start_job(
             *("--ssh-command", mock_ssh.path, "--on-failure", "continue", "--ppn", 1),
-            *("--fence-data", "stream"),
             *("--hosts", ",".join(host.address for host in network.hosts)),
             *("--nodes-per-host", NODES_PER_HOST, GATED_READER, VALUE_SIZE, read_count, gate_path),
             prefix=network.launch_host.prefix,

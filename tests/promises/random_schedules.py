@@ -21,9 +21,9 @@ from test_failover_scenarios import wait_for_new_fence
 CLIENT_NODE = ResidentScenario.CLIENT_NODE
 
 
-@pytest.fixture(params=["collect", "stream"])
+@pytest.fixture(params=["collect", "stream", "auto"])
 def start_scenario(request, make_scenario):
-    """Starts 40 nodes of one rank each, so that ranks and nodes have the same indexes."""
+    """Starts nodes of one rank each, so that ranks and nodes have the same indexes."""
 
     def start_job(scenario_class):
         scenario = make_scenario(scenario_class, None, False)
@@ -31,6 +31,9 @@ def start_scenario(request, make_scenario):
         scenario.launcher_options = ["--fence-data", request.param]
         scenario.load_options = ["--collectives", "--large-period", 4, "--busy-reader-period", 7]
         scenario.large_size = 4 << 20
+        if request.param == "auto":  # It streams only a larger table on more nodes.
+            scenario.host_count = 33
+            scenario.large_size = 10 << 20
         scenario.start_job(nodes_per_host=2)
         return scenario
 

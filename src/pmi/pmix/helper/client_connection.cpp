@@ -89,8 +89,9 @@ ssize_t ClientConnection::read_bytes(std::span<char> buffer) {
     std::memcpy(&header, request_.data(), sizeof(header));
     const size_t payload_size = ntohl(header.payload_size);
     const size_t inspected_size = payload_size <= kMaxInspectedPayloadSize ? payload_size : 0;
-    if (const ssize_t result = fill_request(sizeof(header) + inspected_size); result <= 0)
+    if (const ssize_t result = fill_request(sizeof(header) + inspected_size); result <= 0) {
       return result;
+    }
     if (handler_(*this, ntohl(header.tag), std::string_view(request_).substr(sizeof(header)))) {
       request_.clear();
       errno = EAGAIN;

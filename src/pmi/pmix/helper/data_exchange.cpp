@@ -67,8 +67,9 @@ void DataExchange::start_allgather(const IndexSet& participants, std::string_vie
   }
   const auto read_contributions = [this, key, leaders, on_gathered] {
     Gathered gathered{.fence_hash = store_layout::hash_key(key)};
-    for (const Rank leader : leaders)
+    for (const Rank leader : leaders) {
       gathered.contributions.push_back(read_contribution(leader, key));
+    }
     on_gathered(gathered);
   };
   start_fence(participants, [=, this, on_gathered = std::move(on_gathered)](pmix_status_t status) {

@@ -32,7 +32,9 @@ void RootCrashCheck::handle_frame(LinkId link, const Frame& frame) {
 
 void RootCrashCheck::handle_refusal(NodeIndex peer) {
   const Term term = context_.view.get_term();
-  if (peer == kRootNode && refused_term_ != term && (second_node_ = choose_second_node())) {
+  const bool needs_second_node = peer == kRootNode && refused_term_ != term;
+  if (needs_second_node) second_node_ = choose_second_node();
+  if (needs_second_node && second_node_) {
     links_.send_frame(*second_node_, make_frame(wire::MembershipRootRefusalT{.term = term}));
   } else if (peer == kRootNode || peer == second_node_) {
     declare_crash();

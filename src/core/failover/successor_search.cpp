@@ -40,7 +40,7 @@ void SuccessorSearch::run_round(Duration root_silence, bool has_root_crashed) {
   const bool is_connected = search_.higher_round == previous_round ||
                             (lower_nodes.empty() && (has_root_crashed || higher_nodes.empty()));
   const bool has_candidate = own_term_time_ > context_.get_time() - kRootTimeout &&
-                             !(has_root_crashed && own_term_ == context_.view.get_term());
+                             (!has_root_crashed || own_term_ != context_.view.get_term());
   if (root_silence >= kRootTimeout && is_lowest && is_connected && !has_candidate) {
     start_candidate(root_silence, has_root_crashed);
   }

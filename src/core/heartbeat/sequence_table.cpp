@@ -27,6 +27,7 @@ SequenceTable SequenceTable::from_wire(
 
 std::vector<std::unique_ptr<wire::SequenceGroupT>> SequenceTable::to_wire() const {
   std::vector<std::unique_ptr<wire::SequenceGroupT>> groups;
+  groups.reserve(groups_.size());
   for (const auto& [sequence, nodes] : groups_) {
     groups.push_back(std::make_unique<wire::SequenceGroupT>(
         wire::SequenceGroupT{.sequence = sequence, .nodes = nodes.to_wire()}));

@@ -103,8 +103,9 @@ void NodeMembership::handle_heartbeat(LinkId link, const Heartbeat& heartbeat, c
 void NodeMembership::follow_root(const Heartbeat& heartbeat, const Frame& frame) {
   const TimePoint now = context_.get_time();
   voter_.accept_heartbeat(heartbeat, frame);
-  if (heartbeat.is_view_published() && adopt_view(heartbeat.view))
+  if (heartbeat.is_view_published() && adopt_view(heartbeat.view)) {
     callbacks_.on_view(context_.view);
+  }
   if (const auto lease = lease_tracker_.add_heartbeat(heartbeat, now)) {
     check_invariant(lease->expiry_time <= now + kLeaseDuration, "a lease starts in the past");
     lease_.set_deadline(lease->expiry_time);

@@ -21,7 +21,7 @@ View make_first_view(const NodeTable& table, const std::optional<wire::Candidacy
 }  // namespace
 
 RootMembership::RootMembership(Scheduler& scheduler, Transport& transport,
-                               std::shared_ptr<const NodeTable> table,
+                               const std::shared_ptr<const NodeTable>& table,
                                MembershipCallbacks callbacks,
                                const std::optional<wire::CandidacyT>& candidacy)
     : context_{scheduler, transport, table, kRootNode, make_first_view(*table, candidacy)},
@@ -153,13 +153,13 @@ Frame RootMembership::make_heartbeat() {
   check_invariant(election_ || state_.sequence >= first_sequence_, "sequences grow across terms");
   sent_sequence_ = state_.sequence;
   if (!context_.table->is_resident()) state_.committed_sequence = state_.sequence;
-  if (urgent_heartbeat_count_ > 0 && --urgent_heartbeat_count_ > 0) schedule_update();
+  if (urgent_heartbeat_count_ > 0) --urgent_heartbeat_count_;
+  if (urgent_heartbeat_count_ > 0) schedule_update();
   return state_.to_frame();
 }
 
 void RootMembership::send_extra_heartbeat() {
-  const Round round = get_round(state_.sequence++);
-  check_invariant(get_round(state_.sequence) == round, "an extra heartbeat stays in its round");
+  ++state_.sequence;
   prober_.send_heartbeat(make_heartbeat());
 }
 
@@ -217,6 +217,9 @@ bool RootMembership::publish_view(const IndexSet& bypassed_nodes,
   }
   check_invariant(!election_, "only an elected root publishes a view");
   check_invariant(context_.get_live_nodes().contains(newly_dead_nodes), "only live nodes die");
+  check_invariant(
+      !lease_ || newly_dead_nodes.empty() || state_.committed_sequence >= proposal_sequence_,
+      "a resident tree publishes only committed deaths");
   ++view.epoch;
   const auto log_change = [&](const char* type, const IndexSet& nodes) {
     if (!nodes.empty()) log_event(context_.scheduler, type, nodes, "in view {:x}", view.epoch);

@@ -11,8 +11,8 @@ namespace banyan {
 class RootMembership final : public Membership {
  public:
   // With a `candidacy`, the root of `table` is this process (NodeTable::replace_root).
-  RootMembership(Scheduler& scheduler, Transport& transport, std::shared_ptr<const NodeTable> table,
-                 MembershipCallbacks callbacks,
+  RootMembership(Scheduler& scheduler, Transport& transport,
+                 const std::shared_ptr<const NodeTable>& table, MembershipCallbacks callbacks,
                  const std::optional<wire::CandidacyT>& candidacy = std::nullopt);
 
   // The root has created every view of its mesh.

@@ -85,6 +85,9 @@ int run_command_line(int argument_count, char** arguments, const EntryPoints& en
   } catch (const UsageError& error) {
     fmt::print(stderr, "banyan: {}\n", error.what());
     return kUsageErrorStatus;
+  } catch (const ProgramError& error) {
+    fmt::print(stderr, "banyan: {}\n", error.what());
+    return error.exit_status;
   } catch (const std::exception& error) {
     fmt::print(stderr, "banyan: {}\n", os::describe_exception(error));
     return kLaunchFailureStatus;

@@ -9,6 +9,7 @@
 
 #include "cli/hosts/allocation.hpp"
 #include "cli/launch/cold_launch.hpp"
+#include "cli/request/broadcast_files.hpp"
 #include "cli/resident/event_log.hpp"
 #include "cli/resident/warm_launch.hpp"
 #include "cli/results/report.hpp"
@@ -136,12 +137,14 @@ void check_separate_output_files(const wire::JobSpecT& first, const wire::JobSpe
 
 LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
   LaunchPlan plan{.is_ensemble = request.job.is_ensemble};
+  BroadcastPlanner broadcast_planner;
   for (const RankMap& map : placement.member_maps) {
     plan.jobs.push_back(
         make_job_plan(request.job, map, placement.member_indexes[plan.jobs.size()]));
     plan.jobs.back().spec.max_retry_count = request.max_retry_count;
     plan.jobs.back().spec.is_traced = request.trace_path.has_value();
     plan.jobs.back().spec.has_labels = request.has_labels;
+    if (request.job.broadcasts_programs) broadcast_planner.add_files(plan.jobs.back().spec);
     if (request.is_detached) detach_standard_streams(plan.jobs.back());
   }
   if (plan.jobs.size() > 1) check_separate_output_files(plan.jobs[0].spec, plan.jobs[1].spec);

@@ -96,7 +96,7 @@ constexpr auto kRefusedSettings = std::to_array<RefusedSetting>({
     {"I_MPI_JOB_TIMEOUT_SIGNAL MPIEXEC_TIMEOUT_SIGNAL I_MPI_JOB_ABORT_SIGNAL",
      "ranks get SIGTERM, then SIGKILL", "15 9"},
     {"orte_max_restarts", "a rank is not restarted"},
-    {"SLURM_BCAST", "copy the program with sbcast"},
+    {"SLURM_BCAST", "use --broadcast", "", "--broadcast"},
     {"SLURM_SRUN_MULTI", "use --multi-prog", "", "--multi-prog"},
     {"HYDRA_CONFIG_FILE", "use --configfile", "", "--configfile"},
     {"orte_fork_agent odls_base_exec_agent orte_xterm I_MPI_GTOOL HYDRA_USE_VALGRIND HYDRA_USE_STRACE",

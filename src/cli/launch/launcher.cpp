@@ -6,6 +6,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "cli/request/broadcast_files.hpp"
 #include "cli/results/summary.hpp"
 #include "core/job/job_coordinator.hpp"
 
@@ -78,6 +79,10 @@ void Launcher::add_frame_handlers() {
       [this](const wire::LaunchStatusT& status) { console_.show_progress(status.text); });
   dispatcher_.add_handler<wire::InputConsumedT>([this](const wire::InputConsumedT& message) {
     if (input_) input_->acknowledge_bytes(message.size_bytes);
+  });
+  dispatcher_.add_handler<wire::FilePartRequestT>([this](const wire::FilePartRequestT& request) {
+    send_frame(make_frame(wire::FilePartT{.job_id = request.job_id},
+                          read_requested_part(plan_.jobs, request)));
   });
   dispatcher_.add_handler<wire::WarningT>(
       [this](const wire::WarningT& warning) { console_.write_message(warning.text); });

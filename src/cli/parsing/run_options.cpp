@@ -44,6 +44,8 @@ void add_job_options(CLI::App& command, RunRequest& request) {
              "auto (default), collect every value on every node, or stream a table of any size");
   add_option(command, "--store-limit", "SIZE", job.store_limit_bytes, parse_size,
              "Limit on each node's key-value store, such as 4G");
+  command.add_flag("--broadcast", job.broadcasts_programs,
+                   "Send the program and its non-system shared libraries to every node");
   add_option(command, "--on-failure", "POLICY", job.failure_policy,
              make_choice_parser<wire::FailurePolicy>(
                  {{"auto", Auto}, {"continue", Continue}, {"abort", Abort}}),

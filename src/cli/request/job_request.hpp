@@ -27,6 +27,7 @@ struct JobRequest {
   bool inherits_environment = true;
   std::vector<std::string> environment;  // NAME=VALUE; a later entry overrides an earlier one
   std::string working_directory;         // empty: the launcher's
+  bool broadcasts_programs = false;
   bool forwards_input = true;
   std::string stdout_pattern;
   std::string stderr_pattern;  // empty: stdout_pattern

@@ -15,4 +15,12 @@ class UsageError : public std::runtime_error {
       : std::runtime_error(fmt::format(format, std::forward<Arguments>(arguments)...)) {}
 };
 
+// The launcher cannot use the job's program. The command prints the message.
+struct ProgramError : std::runtime_error {
+  ProgramError(int exit_status, const std::string& message)
+      : std::runtime_error(message), exit_status(exit_status) {}
+
+  int exit_status;
+};
+
 }  // namespace banyan::cli

@@ -51,6 +51,12 @@ class FenceParticipant : private JobObserver {
   void skip_background(JobId job_id) { streams_.skip_background(job_id); }
   // Every fence that this node enters from now on collects its data, whatever --fence-data says.
   void disable_streaming(JobId job_id);
+  // Undoes disable_streaming.
+  void restore_streaming(JobId job_id) {
+    if (JobState* state = find_job_state(job_id)) {
+      state->allows_streaming = state->job.spec.fence_data != wire::FenceData::Collect;
+    }
+  }
   // Only for `banyan status`: these local ranks count as having entered the next fence of all
   // ranks, because they wait for the other local ranks before they enter it.
   void set_waiting_ranks(JobId job_id, const IndexSet& ranks);

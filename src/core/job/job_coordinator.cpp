@@ -5,6 +5,8 @@
 #include <array>
 #include <csignal>
 
+#include "wire/broadcast_generated.h"
+
 namespace banyan {
 namespace {
 
@@ -76,12 +78,15 @@ void JobCoordinator::add_report_handlers() {
   reports.add_handler<wire::JobRefusedT>(std::bind_front(&JobCoordinator::handle_refusal, this));
   reports.add_handler<wire::WarningT>(
       [this](NodeIndex origin, const wire::WarningT& warning) { handle_warning(origin, warning); });
+  const auto forward_to_launcher = [this](const auto& message) {
+    if (runs_.contains(message.job_id)) {
+      ports_.send_to_launcher(message.job_id, make_frame(message));
+    }
+  };
   tree_.mesh.get_dispatcher().add_handler<wire::InputConsumedT>(
-      [this](const Sender&, const wire::InputConsumedT& message) {
-        if (runs_.contains(message.job_id)) {
-          ports_.send_to_launcher(message.job_id, make_frame(message));
-        }
-      });
+      [=](const Sender&, const wire::InputConsumedT& message) { forward_to_launcher(message); });
+  tree_.mesh.get_dispatcher().add_handler<wire::FilePartRequestT>(
+      [=](const Sender&, const wire::FilePartRequestT& request) { forward_to_launcher(request); });
   reports.add_handler<wire::NodeSpan>(
       [this](NodeIndex, const wire::NodeSpan& span, const Frame& frame) {
         ports_.send_to_launcher(span.job_id(), frame);

@@ -153,6 +153,7 @@ class Daemon {
     rank_host_.emplace(process_.context, node_->job_runner, self);
     rank_host_->set_machine_node_count(table->count_machine_nodes(self));
     rank_host_->set_node_environment(std::move(node_environment_));
+    rank_host_->set_file_broadcaster(file_broadcaster_.emplace(*node_));
     rank_host_->add_front_end(*sessions_);
     rank_host_->add_front_end(
         mpi_front_end_.emplace(process_.context, *node_, table->count_machine_nodes(self),
@@ -180,6 +181,7 @@ class Daemon {
   std::optional<RankSessionServer> sessions_;
   std::optional<MpiFrontEnd> mpi_front_end_;
   std::optional<InputFrontEnd> input_front_end_;
+  std::optional<FileBroadcaster> file_broadcaster_;
   std::optional<ProcessRankHost> rank_host_;
   std::optional<RootHost> root_host_;
 };

@@ -40,6 +40,8 @@ void JobProcesses::advance_state() {
   if (state_ == State::kFlushingOutput && open_pipe_count_ == 0 &&
       (!file_writer_ || file_writer_->is_idle())) {
     state_ = State::kDrained;
+    // The launcher may return before the job is removed.
+    if (broadcast_directory_) broadcast_directory_->owner.remove_files();
     std::erase(context_.removed_jobs, shared_from_this());
     if (job_ != nullptr) context_.events.on_job_drained(job_id_);
   }

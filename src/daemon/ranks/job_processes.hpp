@@ -14,6 +14,7 @@
 #include <memory>
 #include <vector>
 
+#include "daemon/broadcast/file_broadcaster.hpp"
 #include "daemon/inspection/out_of_memory_watch.hpp"
 #include "daemon/output/output_file_writer.hpp"
 #include "daemon/output/output_pipe.hpp"
@@ -49,6 +50,8 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
  public:
   JobProcesses(RankHostContext& context, const Job& job);
 
+  // Before prepare_job. The directory is removed when the job is drained.
+  void use_broadcast_files(std::shared_ptr<FileBroadcaster::Directory> directory);
   void prepare_job(RankHost::Completion completion);
   void start_ranks(RankHost::Completion completion);
   void signal_ranks(int signal_number);
@@ -131,6 +134,7 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   const Job* job_;  // nullptr once removed, after which nothing is reported
   JobId job_id_;
   std::shared_ptr<RankSpawner> spawner_;
+  std::shared_ptr<FileBroadcaster::Directory> broadcast_directory_;
   std::vector<LocalRank> ranks_;  // indexed by local rank; never resized
   State state_ = State::kPreparing;
   RankHost::Completion completion_;  // of prepare_job or start_ranks, while that is in progress

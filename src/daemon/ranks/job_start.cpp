@@ -18,6 +18,11 @@ constexpr uint32_t kMinRanksPerSpawnThread = 2;
 
 }  // namespace
 
+void JobProcesses::use_broadcast_files(std::shared_ptr<FileBroadcaster::Directory> directory) {
+  spawner_->use_broadcast_files(directory->path);
+  broadcast_directory_ = std::move(directory);
+}
+
 void JobProcesses::prepare_job(RankHost::Completion completion) {
   completion_ = std::move(completion);
   if (const auto reason = os::check_descriptor_limit(ranks_.size())) {

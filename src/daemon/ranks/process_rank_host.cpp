@@ -30,7 +30,20 @@ void ProcessRankHost::set_node_environment(NodeEnvironment environment) {
 void ProcessRankHost::prepare_job(const Job& job, Completion completion) {
   const auto processes = std::make_shared<JobProcesses>(*context_, job);
   jobs_[job.id] = processes;
-  processes->prepare_job(std::move(completion));
+  if (job.spec.broadcast_files.empty()) {
+    processes->prepare_job(std::move(completion));
+    return;
+  }
+  file_broadcaster_->copy_files(
+      job, context_->spawn_pool,
+      [processes, completion](auto directory, const std::optional<LaunchError>& error) {
+        if (error) {
+          completion(error);
+        } else {
+          processes->use_broadcast_files(std::move(directory));
+          processes->prepare_job(completion);
+        }
+      });
 }
 
 void ProcessRankHost::start_ranks(const Job& job, Completion completion) {

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "core/job/rank_host.hpp"
+#include "daemon/broadcast/file_broadcaster.hpp"
 #include "daemon/ranks/node_environment.hpp"
 #include "daemon/ranks/rank_front_end.hpp"
 
@@ -32,6 +33,8 @@ class ProcessRankHost : public RankHost {
   // The number of nodes on this machine, this one included.
   void set_machine_node_count(uint32_t node_count);
   void set_node_environment(NodeEnvironment environment);
+  // Required for a job with broadcast_files.
+  void set_file_broadcaster(FileBroadcaster& broadcaster) { file_broadcaster_ = &broadcaster; }
 
   // `job` must stay valid until remove_job is called.
   void prepare_job(const Job& job, Completion completion) override;
@@ -53,6 +56,7 @@ class ProcessRankHost : public RankHost {
 
   std::unique_ptr<RankHostContext> context_;
   std::map<JobId, std::shared_ptr<JobProcesses>> jobs_;
+  FileBroadcaster* file_broadcaster_ = nullptr;
   std::optional<asio::signal_set> child_signal_;
   struct sigaction child_signal_action_ {};
   asio::steady_timer reap_timer_;

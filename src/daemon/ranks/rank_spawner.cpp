@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <filesystem>
 #include <system_error>
 
 #include "core/base/placeholders.hpp"
@@ -88,6 +89,21 @@ RankSpawner::RankSpawner(const Job& job, NodeIndex node, uint32_t machine_node_c
   }
 }
 
+void RankSpawner::use_broadcast_files(const std::string& directory) {
+  for (Program& program : programs_) {
+    const auto executable = std::filesystem::path(directory) / program.spec.broadcast_path;
+    program.executable = executable;
+    const std::string_view library_path =
+        os::find_variable(program.spec.environment, "LD_LIBRARY_PATH")
+            .value_or(os::find_variable(job_environment_, "LD_LIBRARY_PATH").value_or(""));
+    std::string entry = "LD_LIBRARY_PATH=";
+    entry += executable.parent_path().replace_filename("lib");
+    // An empty element would mean the working directory.
+    if (!library_path.empty()) entry.append(":").append(library_path);
+    os::set_variable(program.spec.environment, std::move(entry));
+  }
+}
+
 std::optional<LaunchError> RankSpawner::prepare_ranks() {
   if (!ranks_without_program_.empty()) {
     return LaunchError{kLaunchFailureStatus,
@@ -120,6 +136,7 @@ std::optional<LaunchError> RankSpawner::resolve_program(Program& program) const 
     return LaunchError{kLaunchFailureStatus,
                        "cannot enter the working directory '" + directory + "': " + cause};
   }
+  if (!program.executable.empty()) return std::nullopt;  // a copy of --broadcast
   try {
     program.executable =
         os::select_executable(program.spec.arguments.front(), list_executable_paths(program));

@@ -38,6 +38,8 @@ class RankSpawner {
   RankSpawner(const Job& job, NodeIndex node, uint32_t machine_node_count,
               const NodeEnvironment& node_environment);
 
+  // Makes the programs run their copies in `directory`.
+  void use_broadcast_files(const std::string& directory);
   // Checks the working directory and finds the executable of every program with a local rank, then
   // acquires the resources of RankSettings and OutputSettings.
   std::optional<LaunchError> prepare_ranks();

@@ -19,6 +19,7 @@
 #include "os/process/process.hpp"
 #include "os/process/resources.hpp"
 #include "os/process/scheduler_signals.hpp"
+#include "wire/broadcast_generated.h"
 #include "wire/successor_generated.h"
 
 namespace banyan {
@@ -67,6 +68,9 @@ class RootProcess {
         [this](const wire::RankInput& input, const Frame& frame) {
           queue_.send_input(input.job_id(), frame);
         });
+    requests_.add_handler<wire::FilePart>([this](const wire::FilePart& part, const Frame& frame) {
+      if (root_) root_->jobs.send_input(part.job_id(), frame);
+    });
     requests_.add_handler<wire::SignalJobT>(
         [this](const wire::SignalJobT& request) { queue_.signal_job(request); });
     start_tree(tree, std::move(node_sockets));

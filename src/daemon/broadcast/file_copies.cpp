@@ -1,0 +1,81 @@
+#include "daemon/broadcast/file_copies.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "os/io/io.hpp"
+#include "os/io/random.hpp"
+
+namespace banyan {
+namespace {
+
+[[noreturn]] void throw_write_error(int error_number, const std::string& path) {
+  throw std::system_error(error_number, std::generic_category(), "cannot write to " + path);
+}
+
+void write_file(const std::string& path, const FileContent& content) {
+  const os::FileDescriptor file(
+      ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRWXU));
+  if (!file) throw_write_error(errno, path);
+  os::FileDigest digest;
+  for (const Bytes& part : content.parts) {
+    digest.add_part(part.get_span());
+    const int error_number = os::write_fully(file.get(), as_string_view(part.get_span()));
+    if (error_number != 0) throw_write_error(error_number, path);
+  }
+  if (digest != os::FileDigest{content.file.size, content.file.checksum}) {
+    throw std::runtime_error(
+        fmt::format("the copy of '{}' has a wrong checksum", content.file.source_path));
+  }
+}
+
+}  // namespace
+
+std::string select_copy_directory(uint64_t byte_count) {
+  // Not TMPDIR, which is often on the shared file system.
+  for (const char* parent : {"/dev/shm", "/tmp", "/var/tmp"}) {
+    struct statvfs status {};
+    if (::statvfs(parent, &status) == 0 && (status.f_flag & ST_NOEXEC) == 0 &&
+        status.f_bavail * status.f_frsize > byte_count && ::access(parent, W_OK) == 0) {
+      return fmt::format("{}/banyan-broadcast-{:016x}", parent, os::generate_random_id());
+    }
+  }
+  throw std::runtime_error(fmt::format(
+      "none of /dev/shm, /tmp and /var/tmp has {} free bytes and allows execution", byte_count));
+}
+
+std::vector<Bytes> read_identical_file(const wire::BroadcastFileT& file) {
+  try {
+    std::vector<Bytes> parts;
+    const bool is_identical =
+        std::filesystem::file_size(file.source_path) == file.size &&
+        os::read_file_digest(file.source_path, &parts) == os::FileDigest{file.size, file.checksum};
+    return is_identical ? parts : std::vector<Bytes>();
+  } catch (const std::system_error&) {
+    return {};
+  }
+}
+
+void write_file_copies(const std::string& directory, const std::vector<FileContent>& contents) {
+  if (::mkdir(directory.c_str(), S_IRWXU) != 0) throw_write_error(errno, directory);
+  for (const FileContent& content : contents) {
+    std::filesystem::path first_path;
+    for (const std::string& copy_path : content.file.copy_paths) {
+      const auto path = std::filesystem::path(directory) / copy_path;
+      std::filesystem::create_directories(path.parent_path());
+      if (first_path.empty()) {
+        write_file(path, content);
+        first_path = path;
+      } else {
+        std::filesystem::create_hard_link(first_path, path);
+      }
+    }
+  }
+}
+
+}  // namespace banyan

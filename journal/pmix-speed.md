@@ -77,3 +77,20 @@ Open MPI 4.1.4 at 32 x 8 with an allreduce took 1.30, 1.34 and 1.61 s, and with 
 
 At 256 x 16 `sparse`, banyan took 4.1, 5.3 and 3.7 s (68, 78 and 69 s of CPU time), and ORTE 26.0, 26.0 and 22.4 s (195, 167 and 184 s),
 alternating on the loaded machine. The ranks alone have about two thirds of banyan's CPU time.
+
+A daemon that was killed, frozen or paused for 3 s during `MPI_Init` at 40 x 2, with a streamed fence, ended the job after 0.4 s, ended it
+after 7.9 s, and ended nothing. The first two named the node. One run each.
+
+## On 250 VMs
+
+One launch each at b4e19c2, with 8 nodes per VM, in seconds:
+
+| Job | Ranks started | Last entry | Fence | Afterwards |
+|---|---|---|---|---|
+| 2,000 x 64, PMIx `sparse` | 5.6 | 7.0 | 0.1 | gets: 5.8 |
+| 2,000 x 32, Open MPI 4.1.4 | 5.3 | 15.3 | 0.15 | second fence at 28.7 |
+
+The fence is gone from the profile, and the goals of 8 and 10 s are still missed. One VM's share, 8 x 32 on two cores with a
+faked job size of 64,000, took 45 ms per rank locally: 92.6% in the ranks, 4.0% in `banyan-pmix` and 3.2% in the daemons. In the ranks, the
+dynamic loader had 10% of all samples, page faults 10%, `libpmix` 8%, and sleeping 1%. The VMs took about 4 times as long per rank.
+They were not profiled, so polling may cost more there.

@@ -110,8 +110,9 @@ void Prober::send_heartbeat(const Frame& heartbeat) {
   probe_indirectly(indirect_targets_);
 }
 
-// Prefers nodes on another machine, and among those the ones that have a link.
-std::vector<NodeIndex> Prober::find_helpers() const {
+// Those on another machine, preferably with a link. With `includes_local_nodes` also the nodes
+// on the root's machine that have one.
+std::vector<NodeIndex> Prober::find_helpers(bool includes_local_nodes) const {
   const NodeTable& table = *context_.table;
   const IndexSet unusable_nodes = indirect_targets_ | get_refusing_nodes();
   const IndexSet linked_nodes = find_recent_nodes(direct_rounds_) - unusable_nodes;
@@ -123,7 +124,11 @@ std::vector<NodeIndex> Prober::find_helpers() const {
   for (const IndexSet* choices : {&linked_nodes, &reached_nodes}) {
     if (nodes.empty()) std::erase_if(nodes = choices->to_vector(), is_on_root_machine);
   }
-  if (nodes.empty()) nodes = reached_nodes.to_vector();
+  if (nodes.empty()) {
+    nodes = reached_nodes.to_vector();
+  } else if (includes_local_nodes) {
+    std::ranges::copy_if(linked_nodes.to_vector(), std::back_inserter(nodes), is_on_root_machine);
+  }
   nodes.resize(std::min(nodes.size(), kMaxHelperCount));
   return nodes;
 }
@@ -135,15 +140,20 @@ void Prober::send_indirect_probe(NodeIndex helper, const IndexSet& nodes) {
 
 // A helper keeps its turn for a few rounds, so that a slow handshake can complete.
 void Prober::probe_indirectly(const IndexSet& nodes) {
-  const auto helpers = nodes.empty() ? std::vector<NodeIndex>() : find_helpers();
-  if (helpers.empty()) return;
   const auto turn = static_cast<size_t>(round_ / to_rounds(kRootTimeout));
-  send_indirect_probe(helpers[turn % helpers.size()], nodes);
+  const auto send_probe = [&](const IndexSet& targets, bool includes_local_nodes) {
+    if (targets.empty()) return;
+    const auto helpers = find_helpers(includes_local_nodes);
+    if (!helpers.empty()) send_indirect_probe(helpers[turn % helpers.size()], targets);
+  };
+  // Only another machine can confirm a refusal, but any node may have the one working path.
+  send_probe(nodes & get_refusing_nodes(), /*includes_local_nodes=*/false);
+  send_probe(nodes, /*includes_local_nodes=*/true);
 }
 
 // Each helper gets a fixed range of the tree, or several in turn if there are too few helpers.
 void Prober::delegate_probes(const IndexSet& nodes) {
-  const auto helpers = find_helpers();
+  const auto helpers = find_helpers(/*includes_local_nodes=*/true);
   const size_t node_count = context_.get_node_count();
   const size_t range_count = std::max(helpers.size(), (node_count - 1) / kMaxProbesPerHelper + 1);
   size_t range_index = static_cast<size_t>(round_) * helpers.size();

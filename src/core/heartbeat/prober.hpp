@@ -49,7 +49,7 @@ class Prober {
   IndexSet find_reached_nodes(Round round_count = 1) const;
   IndexSet get_refusing_nodes() const;
   IndexSet take_turn(const IndexSet& nodes, NodeIndex& cursor) const;
-  std::vector<NodeIndex> find_helpers() const;
+  std::vector<NodeIndex> find_helpers(bool includes_local_nodes) const;
   void send_indirect_probe(NodeIndex helper, const IndexSet& nodes);
   void probe_indirectly(const IndexSet& nodes);
   void delegate_probes(const IndexSet& nodes);

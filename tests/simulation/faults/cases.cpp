@@ -357,10 +357,15 @@ void add_return_to_replaced_root(Builder& builder) {
 }
 
 // Each head of a group of the tree fails about when its predecessor is bypassed.
-void add_head_losses(Builder& builder, NodeIndex& next_node, uint32_t count) {
-  for (; count > 0; --count, ++next_node) {
-    IndexSet nodes = IndexSet::from_indexes({next_node});
-    if (builder.random.draw_boolean(50)) nodes.insert(builder.scenario.node_count / 2 + next_node);
+void add_head_losses(Builder& builder, uint32_t& offset, uint32_t count) {
+  auto heads = Tree(builder.scenario.node_count, builder.scenario.radix).get_children(kRootNode);
+  // The first group hosts the successors, so its losses would be further losses of the root.
+  if (builder.scenario.is_resident) heads.erase(heads.begin());
+  for (; count > 0; --count, ++offset) {
+    IndexSet nodes;
+    for (const NodeIndex head : heads) {
+      if (head == heads.back() || builder.random.draw_boolean(50)) nodes.insert(head + offset);
+    }
     builder.add_fault(
         builder.random.draw_boolean(50) ? kLoseMachine : kFreeze, nodes,
         builder.draw_following_trigger(builder.random.draw_boolean(50) ? 50ms : 650ms));
@@ -385,10 +390,10 @@ void add_aimed_faults(Builder& builder) {
       random.draw_boolean(80) ? declaration_delay - 500ms : random.draw_duration(declaration_delay);
   const uint32_t step_count = scenario.is_resident ? 2 : 1;
   const uint32_t outage_index = random.draw_integer(2 * step_count - 1);
-  NodeIndex next_node = random.draw_integer(2) * 3;
+  uint32_t head_offset = 0;
   for (uint32_t index = 0; index <= step_count; ++index) {
     const size_t first_index = scenario.faults.size();
-    add_head_losses(builder, next_node, random.draw_integer(index == step_count ? 3 : 2));
+    add_head_losses(builder, head_offset, random.draw_integer(index == step_count ? 3 : 2));
     const Trigger trigger = builder.draw_following_trigger(600ms);
     const bool is_outage = index == outage_index;
     if (is_outage) {

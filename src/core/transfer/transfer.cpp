@@ -246,6 +246,9 @@ void Transfer::publish_contributions() {
 // cost far more frames. So pulls wait until all nodes have entered, or for a timeout.
 void Transfer::start_deferral_timer() {
   if (!is_deferred_ || !estimated_table_bytes_) return;
+  // Inside one machine a transfer waits only for CPUs, so an early start overlaps nothing.
+  const NodeTable& table = mesh_.get_node_table();
+  if (table.count_machine_nodes(mesh_.get_self()) == table.get_node_count()) return;
   // Blocks are never freed, so a fence that is likely to fail must not fill the store.
   if (*estimated_table_bytes_ > store_.get_limit_bytes() - store_.get_reserved_bytes()) return;
   Duration timeout =

@@ -95,6 +95,7 @@ TEST_F(TransferTest, DeliversEachPulledContributionOnce) {
   for (const uint32_t nodes_per_machine : {1, 2, 8, 21}) {
     start_cluster({.node_count = 21, .nodes_per_machine = nodes_per_machine});
     contribute_values(all_nodes_, kPulledValueSize);
+    if (nodes_per_machine == 21) start_pulls();  // one machine has no timeout
     run_for(150ms);
     expect_values(all_nodes_, all_nodes_, kPulledValueSize);
     EXPECT_LT(get_traffic_ratio(), 1.02);
@@ -124,6 +125,17 @@ TEST_F(TransferTest, PullsWaitOnlyBrieflyForANodeThatHasNotEntered) {
   for (NodeIndex owner = 1; owner < 32; ++owner) {
     EXPECT_TRUE(nodes_[0].exchange.holds_contribution(kId, owner));
   }
+}
+
+TEST_F(TransferTest, PullsOnOneMachineWaitUntilAllNodesHaveEntered) {
+  start_cluster({.node_count = 8, .nodes_per_machine = 8});
+  contribute_values(IndexSet({1, 8}), kPulledValueSize);
+  run_for(5s);
+  EXPECT_EQ(nodes_[1].exchange.get_missing_count(kId), 7);
+  contribute_values(IndexSet({0, 1}), kPulledValueSize);
+  start_pulls();
+  run_for(150ms);
+  expect_values(all_nodes_, all_nodes_, kPulledValueSize);
 }
 
 TEST_F(TransferTest, CombinesEmptyPushedAndPulledContributions) {

@@ -13,9 +13,8 @@ namespace banyan::spawn {
 void AgentSpawner::start_spawn(const wire::TicketT& ticket, FailureHandler on_failure) {
   if (ticket.options->nodes_per_host > 1 && ticket.host == own_host_) {
     // The launcher's path need not exist on this host.
-    wire::TicketT local_ticket = ticket;
-    local_ticket.options->daemon_path = std::filesystem::read_symlink("/proc/self/exe");
-    local_spawner_.start_spawn(local_ticket, std::move(on_failure));
+    local_spawner_.start_daemon(std::filesystem::read_symlink("/proc/self/exe"), ticket,
+                                std::move(on_failure));
     return;
   }
   if (!network_) create_network(*ticket.options);

@@ -13,6 +13,8 @@ class LocalSpawner final : public Spawner {
   explicit LocalSpawner(asio::io_context& context) : context_(context) {}
 
   void start_spawn(const wire::TicketT& ticket, FailureHandler on_failure) override;
+  void start_daemon(const std::string& executable, const wire::TicketT& ticket,
+                    FailureHandler on_failure);
   void cancel_spawns() override { starters_.clear(); }
 
  private:

@@ -77,8 +77,9 @@ std::vector<NodeIndex> HolderRing::replace_dead_holders(std::span<const NodeInde
     if (!dead_nodes.contains(holder)) live_holders.push_back(holder);
   }
   for (const NodeIndex holder : holders) {
-    if (dead_nodes.contains(holder))
+    if (dead_nodes.contains(holder)) {
       add_holder(live_holders, holder, kSubstituteStride, dead_nodes);
+    }
   }
   return live_holders;
 }

@@ -58,6 +58,7 @@ LinkId MeshSession::ensure_link() {
     return link_;
   }
   link_ = carrier_.open_link(*this);
+  dial_time_ = scheduler_.get_time();
   connect_timer_.start(kConnectTimeout, [this] { abandon_link(); });
   return link_;
 }
@@ -86,7 +87,10 @@ void MeshSession::abandon_link() {
 }
 
 void MeshSession::redial_if_stalled() {
-  if (link_ != 0 && carrier_.is_link_stalled(link_)) abandon_link();
+  // If the reply to a handshake is lost, the backoff is the peer's, and this side cannot see it.
+  const bool is_handshake_overdue =
+      !is_link_connected_ && scheduler_.get_time() - dial_time_ >= kProbeInterval;
+  if (link_ != 0 && (is_handshake_overdue || carrier_.is_link_stalled(link_))) abandon_link();
   backoff_timer_.cancel();
   if (!retained_frames_.empty()) ensure_link();
 }

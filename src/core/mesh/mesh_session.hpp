@@ -105,6 +105,7 @@ class MeshSession {
   bool is_stopped_ = false;
   bool needs_relay_ = false;
   uint32_t link_failure_count_ = 0;
+  TimePoint dial_time_;
   Timer connect_timer_;
   Timer backoff_timer_;
 

@@ -128,6 +128,19 @@ TEST(ReliableMeshTest, RedialEndsTheBackoffAfterAnOutage) {
   }
 }
 
+TEST(ReliableMeshTest, RedialReplacesAHandshakeThatAnOutageInterruptedAtAnyStep) {
+  for (Duration delay{}; delay < 3ms; delay += 100us) {
+    Cluster cluster(2);
+    cluster.send_frames(0, 1);
+    cluster.network.run_for(delay);
+    cluster.network.block_all();
+    cluster.network.run_for(3100ms);
+    cluster.network.heal_partitions();
+    cluster.meshes[0].redial_stalled_links();
+    EXPECT_TRUE(cluster.deliver_within(10ms)) << delay.count() << " us";
+  }
+}
+
 TEST(ReliableMeshTest, SuccessorThatIsAheadOfItsViewResendsNothing) {
   Cluster cluster(2);
   SimulatedProcess& process = cluster.network.add_process();

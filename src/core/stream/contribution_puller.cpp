@@ -11,8 +11,8 @@ namespace {
 constexpr size_t kMaxRentPercent = 50;
 // The routes are about half as fast as the transfer graph, so using them for this fraction of the
 // table costs a scan of all of it a few percent.
-constexpr size_t kTablesPerRoutedShare = 16;
-constexpr size_t kWindowsPerReducedWindow = 4;
+constexpr size_t kTablesPerRoutedShare = 32;
+constexpr size_t kWindowsPerReducedWindow = 8;
 
 }  // namespace
 

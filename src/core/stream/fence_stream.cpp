@@ -16,6 +16,9 @@ constexpr Duration kMaxYieldTime = 10s;
 // A scan is read ahead by at most this, which keeps the puller's window full.
 constexpr size_t kMaxReadAheadBytes = 4 * kStreamWindowBytes;
 
+// So many misses take about half the time that a launch spends on each rank anyway.
+constexpr size_t kFreeMissesPerRank = 32;
+
 Channel select_fetch_channel(BlockExchange& exchange, const StreamPlan& plan) {
   const Channel channel = exchange.select_channel(plan.id.job_id, plan.nodes);
   return channel == Channel::kBulk ? Channel::kFetch : channel;
@@ -45,6 +48,7 @@ FenceStream::FenceStream(Services services, StreamPlan plan,
       scan_detector_(services_.job.map.get_rank_count(),
                      1 + kMaxReadAheadBytes / (get_mean_rank_bytes() + sizeof(IndexRange)),
                      [this](Rank rank) { return is_missing(rank); }),
+      local_rank_count_(services_.job.local_ranks.size()),
       start_time_(mesh_.get_scheduler().get_time()),
       background_timer_(mesh_.get_scheduler()) {
   for (const auto& [owner, source] : layout_->copies) {
@@ -119,8 +123,11 @@ void FenceStream::fetch_rank(Rank reader, Rank rank, FetchCompletion completion)
 
 void FenceStream::update_puller() {
   if (!fetcher_.has_waiting_readers()) return;
-  puller_.handle_waiting_readers(miss_count_ * (get_mean_rank_bytes() + kFetchOverheadBytes) +
-                                 scan_detector_.get_round_count() * kRoundTripBytes);
+  const auto subtract = [](size_t left, size_t right) { return left - std::min(left, right); };
+  const size_t miss_count = subtract(miss_count_, kFreeMissesPerRank * local_rank_count_);
+  const size_t round_count = subtract(scan_detector_.get_round_count(), kFreeMissesPerRank);
+  puller_.handle_waiting_readers(std::max(
+      miss_count * (get_mean_rank_bytes() + kFetchOverheadBytes), round_count * kRoundTripBytes));
 }
 
 // A scan is assumed to continue for twice its length.

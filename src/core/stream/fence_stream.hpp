@@ -103,6 +103,7 @@ class FenceStream : private RecordFetcher::Stream {
   IndexSet pending_copies_;                          // by owner
   std::map<NodeIndex, NodeIndex> restored_holders_;  // by owner, from the current StreamVote
   mutable NodeMap<std::optional<NodeIndex>> nearest_holders_;  // a cache, by owner
+  size_t local_rank_count_;
   size_t miss_count_ = 0;
   uint32_t dead_node_count_ = 0;
   bool has_voted_to_resume_ = false;

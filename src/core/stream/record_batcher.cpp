@@ -79,7 +79,7 @@ void RecordBatcher::record_received_batch(NodeIndex sender, const wire::RecordBa
 RecordBatcher::Batch& RecordBatcher::get_batch(NodeIndex peer) {
   Queue& queue = is_local(peer) ? local_queue_ : remote_queue_;
   if (!queue.timer.is_pending()) {
-    queue.timer.start(is_local(peer) ? Duration::zero() : compute_delay(),
+    queue.timer.start(compute_delay() / (is_local(peer) ? 2 : 1),
                       [this, &queue] { flush_queue(queue); });
   }
   return queue.batches[peer];

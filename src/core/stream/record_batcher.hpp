@@ -1,7 +1,7 @@
 // Collects the requests and replies of one stream into a RecordBatch per peer.
 //
-// Batches for this machine leave after the events that are ready. The others wait for a time that
-// grows with the network's round trip and the number of pending fetches: many readers then share
+// A batch waits for a time that grows with the network's round trip and the number of pending
+// fetches, and half as long if it stays on this machine: many readers then share
 // each packet, and a single reader or a fast network loses almost nothing. A batch waits longer
 // while its peer has not answered the previous one, so a slow machine receives fewer packets.
 #pragma once

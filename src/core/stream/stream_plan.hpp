@@ -12,9 +12,9 @@ namespace banyan {
 inline constexpr size_t kStreamWindowBytes = size_t{1} << 20;
 // Costs as the bytes that could move in bulk in the same time (journal/auto-fence.md). A miss,
 // beside its own bytes:
-inline constexpr size_t kFetchOverheadBytes = size_t{12} << 10;
+inline constexpr size_t kFetchOverheadBytes = size_t{16} << 10;
 // A fetch that shares its frames with many others, and for which no rank waits:
-inline constexpr size_t kPrefetchOverheadBytes = kFetchOverheadBytes / 3;
+inline constexpr size_t kPrefetchOverheadBytes = kFetchOverheadBytes / 4;
 // The round trip of any number of concurrent misses:
 inline constexpr size_t kRoundTripBytes = kStreamWindowBytes / 4;
 

@@ -9,9 +9,9 @@ using namespace std::chrono_literals;
 
 static_assert(FetchMailbox::kSlotCount >= kMaxRanksPerNode);
 
-// Polling continues for kPollDuration after a fetch that makes kMinPendingCount pending ones.
+// A fetch that makes kMinPendingCount pending ones pays for one more poll, up to kMaxPollDuration.
 constexpr size_t kMinPendingCount = 4;
-constexpr Duration kPollDuration = 25ms;
+constexpr Duration kMaxPollDuration = 25ms;
 constexpr Duration kPollInterval = 1ms;
 
 }  // namespace
@@ -34,7 +34,9 @@ FetchServer::FetchServer(Scheduler& scheduler, FenceParticipant& fence, const Jo
 
 void FetchServer::fetch_rank(Rank reader, Rank owner, FetchCompletion completion) {
   if (++pending_count_ >= kMinPendingCount) {
-    poll_end_time_ = scheduler_.get_time() + kPollDuration;
+    const TimePoint time = scheduler_.get_time();
+    poll_end_time_ =
+        std::min(std::max(poll_end_time_, time) + kPollInterval, time + kMaxPollDuration);
     schedule_poll();
   }
   fence_.fetch_rank(

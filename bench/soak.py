@@ -2,9 +2,9 @@
 """Submits ensembles to a resident tree without a break, while nodes and roots fail.
 
 `run` checks that every member ends with one successful outcome, and that the memory and descriptors
-of the tree's processes on this machine stay flat. `check` reads what the ranks wrote, and checks that
-no member ran twice at once; with --local-nodes, `run` does that too. Both print one JSON object, and exit with
-status 1 after a violation.
+of the tree's processes on this machine stay flat. `check` reads what the ranks wrote, and checks
+that no member ran twice at once; with --local-nodes, `run` does that too. Both print one JSON
+object, and exit with status 1 after a violation.
 
 The faults are signals to processes on this machine. For other machines, inject faults from outside
 with --fault-interval 0. If they share no file system, give `check` a copy of each one's directory.
@@ -26,7 +26,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-import psutil
+import psutil  # type: ignore[import]
 
 RANKS_PER_MEMBER = 2
 RETRY_COUNT = 5

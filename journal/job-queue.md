@@ -31,6 +31,8 @@ The alternatives were considered, not built, unless numbers are given.
 - **A retry is a new job to the nodes**, with the next id. Reusing the id would let a late vote of the old run count for the new one.
 - **Draining needs a first attempt that succeeded elsewhere.** Without that, a program that always fails once, for example until a
   restart file exists, looks like a series of bad nodes.
+- **Without retries one failure suffices to avoid a node**, for the rest of that ensemble. A wrong guess idles at most a quarter of the nodes.
+  With retries a failure costs no member, and avoiding the node would withhold the evidence for draining it.
 - **The event log is a file, not records.** Records die with the tree, which is when the log matters.
 
 ## Cost

@@ -16,6 +16,7 @@
 #include "cli/results/summary.hpp"
 #include "cli/results/trace.hpp"
 #include "os/process/environment.hpp"
+#include "os/process/resources.hpp"
 
 namespace banyan::cli {
 namespace {
@@ -154,6 +155,8 @@ LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
     plan.line_options.max_line_bytes = 0;
   }
   if (request.is_dry_run) return plan;
+  // Each member may have files of its own. The jobs already have the limits for their ranks.
+  if (plan.jobs.size() > 1) os::raise_descriptor_limit();
   for (const JobPlan& job : plan.jobs) plan.output_files.add_job(job, plan.line_options);
   return plan;
 }

@@ -65,6 +65,13 @@ def test_members_wait_for_the_descriptors_of_their_node(banyan, tmp_path, is_res
     assert result.stderr.count("ulimit -Hn") == 1
 
 
+def test_members_may_have_more_files_than_the_soft_limit_of_the_launcher(tree):
+    options = ["--members", 100, "-n", 100, "--output", "out.{member}"]
+    prefix = limit_descriptors("64:")
+    tree.run_command("run", *options, "sh", "-c", "ulimit -n", prefix=prefix).assert_success()
+    assert [path.read_text() for path in tree.directory.glob("out.*")] == ["64\n"] * 100
+
+
 def test_job_whose_output_is_unread_holds_no_slot(tree):
     script = f"echo >started.$BANYAN_RANK; {WAIT_FOR_GATE}; echo done"
     job = tree.start_command("run", "sh", "-c", script)

@@ -49,6 +49,13 @@ def test_bad_node_is_drained_and_costs_no_member(tree):
     assert result.get_sorted_lines() == sorted(expected)
 
 
+def test_bad_node_costs_one_member_without_retries(tree):
+    script = f"[ $BANYAN_DAEMON_PID != {tree.find_daemons()[1].pid} ] && sleep 0.3"
+    assert tree.run_command("run", "--members", 12, "-n", 12, "sh", "-c", script).exit_status == 1
+    assert sorted(job["exit_status"] for job in list_jobs(tree)[1:]) == [0] * 11 + [1]
+    assert list_used_nodes(tree) == [0, 1, 2, 3]
+
+
 @pytest.mark.parametrize(("script", "exit_status"), [("exit 3", 3), (FAIL_ONCE, 0)])
 def test_broken_program_drains_no_node(tree, script, exit_status):
     options = ["--members", 24, "-n", 24, "--retries", 2]
@@ -188,7 +195,7 @@ def test_log_has_the_causes_of_a_dead_tree(tree):
     wait_until(lambda: not root.is_running(), "the root has no quorum")
     assert read_events(tree, "node_failed")[0]["hosts"] == "n3"
     assert len(read_events(tree, "root_elected")) == 1
-    assert any("quorum" in event["message"] for event in read_events(tree, "lease_expiring"))
+    assert "0" in [event["nodes"] for event in read_events(tree, "lease_expiring")]
     tree.run_command("stop").assert_success()
     assert "node_failed" in tree.run_command("log").assert_success().stdout
 

@@ -49,8 +49,9 @@ std::set<std::string> read_tree_events(const std::string& tree_path) {
   const std::string path = get_event_log_path(tree_path);
   std::set<std::string> lines = split_lines(os::read_log_file(path) + content);
   if (failure.empty()) return lines;
-  if (lines.empty())
+  if (lines.empty()) {
     throw std::runtime_error(fmt::format("{} has no events, and {}", path, failure));
+  }
   if (std::filesystem::exists(tree_path)) fmt::print(stderr, "banyan: {}\n", failure);
   return lines;
 }

@@ -37,8 +37,9 @@ JobResults wait_for_jobs(TreeClient& tree, const std::vector<JobId>& job_ids,
     if (const auto result = unpack_header<wire::JobFinishedT>(frame)) {
       if (pending_jobs.erase(result->job_id) != 0) results.emplace(result->job_id, result);
     } else if (const auto* unknown = get_header<wire::UnknownJob>(frame)) {
-      if (pending_jobs.erase(unknown->job_id()) != 0)
+      if (pending_jobs.erase(unknown->job_id()) != 0) {
         results.emplace(unknown->job_id(), std::nullopt);
+      }
     }
     return pending_jobs.empty();
   });
@@ -63,12 +64,14 @@ int signal_jobs(TreeClient& tree, const std::vector<JobId>& job_ids, int signal_
   std::set<JobId> idle_jobs;
   tree.exchange_frames([&] { return requests; },
                        [&](const Frame& frame) {
-                         if (const auto* unknown = get_header<wire::UnknownJob>(frame))
+                         if (const auto* unknown = get_header<wire::UnknownJob>(frame)) {
                            idle_jobs.insert(unknown->job_id());
+                         }
                          return frame.type == kFrameType<wire::RequestsCommitted>;
                        });
-  for (const JobId job_id : idle_jobs)
+  for (const JobId job_id : idle_jobs) {
     fmt::print(stderr, "banyan: job {} is not running\n", job_id);
+  }
   return idle_jobs.empty() ? 0 : kLaunchFailureStatus;
 }
 

@@ -19,7 +19,7 @@ void ClientService::open_session(LinkId link, const wire::SubmitOptionsT& option
   if (submission_id == 0 || clients_.at(link).submission_id != 0) return;
   if (const auto entry = sessions_.find(submission_id);
       entry != sessions_.end() && entry->second.link != 0) {
-    close_link(LinkId{entry->second.link}, "it has reconnected");
+    close_link(entry->second.link, "it has reconnected");
   }
   if (auto refusal = queue_.open_submission(options)) {
     send_frame(link, make_frame(wire::SubmissionRefusedT{.reason = std::move(*refusal)}));
@@ -41,8 +41,9 @@ void ClientService::resume_jobs(LinkId link, SubmissionId submission_id) {
     const auto run_id = queue_.find_run_id(job_id);
     if (!run_id) continue;
     root_.jobs.resend_output(*run_id);
-    if (root_.jobs.get_phase_name(*run_id) == "running")
+    if (root_.jobs.get_phase_name(*run_id) == "running") {
       root_.jobs.report_phase(*run_id, "started");
+    }
   }
 }
 

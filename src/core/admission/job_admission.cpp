@@ -71,13 +71,29 @@ bool JobQueue::refuse_if_oversized(Job& job) {
   return true;
 }
 
+void JobQueue::avoid_nodes(const Job& job, const IndexSet& cause_nodes) {
+  if (job.entry.spec->max_retry_count != 0 || cause_nodes.empty()) return;
+  node_outcomes_[job.entry.submission_id].cause_nodes |= cause_nodes;
+}
+
+// A node on which every member fails at once is always free, and would take most of them. Failures
+// on many nodes are the program's.
+IndexSet JobQueue::get_avoided_nodes(SubmissionId submission_id) const {
+  const auto entry = node_outcomes_.find(submission_id);
+  if (entry == node_outcomes_.end()) return {};
+  const IndexSet live_nodes = pool_->get_live_nodes();
+  IndexSet nodes = (entry->second.cause_nodes - entry->second.successful_nodes) & live_nodes;
+  return nodes.size() <= live_nodes.size() / kNodesPerBadNode ? nodes : IndexSet();
+}
+
 // A retry avoids the nodes of earlier attempts, or at least those that made them fail.
 std::optional<IndexSet> JobQueue::select_usable_nodes(const Job& job) const {
   if (job.shape.get_rank_count() == 0) return std::nullopt;
   const IndexSet live_nodes =
       pool_->get_live_nodes() - IndexSet::from_wire(get_options(job).excluded_nodes);
   const IndexSet open_nodes = live_nodes - pool_->get_drained_nodes();
-  std::vector<IndexSet> choices{open_nodes - IndexSet::from_wire(job.entry.attempted_nodes),
+  std::vector<IndexSet> choices{open_nodes - IndexSet::from_wire(job.entry.attempted_nodes) -
+                                    get_avoided_nodes(job.entry.submission_id),
                                 open_nodes - IndexSet::from_wire(job.entry.cause_nodes),
                                 open_nodes};
   // Nobody could resume a node of a cold launch.

@@ -38,8 +38,9 @@ void JobLedger::attach_records(RecordStore& records) {
   }
   std::multimap<int64_t, Submission*> finished_submissions;
   for (auto& [id, submission] : submissions_) {
-    if (submission.unfinished_count == 0)
+    if (submission.unfinished_count == 0) {
       finished_submissions.emplace(end_times_ms[id], &submission);
+    }
   }
   for (const auto& [end_time_ms, submission] : finished_submissions) add_to_history(*submission);
 }

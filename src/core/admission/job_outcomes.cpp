@@ -79,18 +79,24 @@ void JobQueue::end_run(Job& job, wire::JobFinishedT result) {
     return;
   }
   result.nodes = map.get_all_nodes().to_wire();
-  const IndexSet cause_nodes = IndexSet::from_wire(result.cause_nodes);
-  if (result.exit_status == 0) {
-    const IndexSet drained_nodes =
-        pool_->record_success(map.get_all_nodes(), IndexSet::from_wire(job.entry.cause_nodes));
-    if (!drained_nodes.empty()) {
-      send_warning(job, fmt::format("drained {}: jobs keep failing there that succeed elsewhere",
-                                    root_->jobs.describe_nodes(drained_nodes)));
-    }
-  } else if (!job.entry.is_cancelled) {
-    pool_->record_failure(cause_nodes);
-  }
+  if (!job.entry.is_cancelled) record_node_outcome(job, result);
   end_attempt(job, result);
+}
+
+void JobQueue::record_node_outcome(const Job& job, const wire::JobFinishedT& result) {
+  const IndexSet nodes = IndexSet::from_wire(result.nodes);
+  const IndexSet cause_nodes = IndexSet::from_wire(result.cause_nodes);
+  if (result.exit_status != 0) {
+    avoid_nodes(job, cause_nodes);
+    pool_->record_failure(cause_nodes);
+    return;
+  }
+  node_outcomes_[job.entry.submission_id].successful_nodes |= nodes;
+  const IndexSet drained_nodes =
+      pool_->record_success(nodes, IndexSet::from_wire(job.entry.cause_nodes));
+  if (drained_nodes.empty()) return;
+  send_warning(job, fmt::format("drained {}: jobs keep failing there that succeed elsewhere",
+                                root_->jobs.describe_nodes(drained_nodes)));
 }
 
 void JobQueue::handle_refusal(Job& job, const wire::JobFinishedT& result) {
@@ -158,6 +164,9 @@ void JobQueue::finish_job(Job& job, wire::JobFinishedT result) {
   jobs_.erase(entry.job_id);
   schedule_admission();
   ledger_.finish_job(entry, result, ports_.get_wall_time_ms());
+  if (ledger_.find_submission(entry.submission_id)->unfinished_count == 0) {
+    node_outcomes_.erase(entry.submission_id);
+  }
   log_job_event(entry, "job_finished", IndexSet::from_wire(result.nodes),
                 fmt::format("status {}{}{}", result.exit_status, result.reason.empty() ? "" : ": ",
                             result.reason));

@@ -21,8 +21,11 @@ JobQueue::JobQueue(Scheduler& scheduler, Ports ports)
 
 JobCoordinator::Ports JobQueue::add_coordinator_ports(JobCoordinator::Ports ports) {
   ports.send_to_launcher = std::bind_front(&JobQueue::route_frame, this);
-  ports.on_ranks_exited = [this](JobId run_id) {
-    if (Job* job = find_running_job(run_id)) free_slots(*job);
+  ports.on_ranks_exited = [this](JobId run_id, const IndexSet& cause_nodes) {
+    Job* job = find_running_job(run_id);
+    if (job == nullptr) return;
+    avoid_nodes(*job, cause_nodes);
+    free_slots(*job);
   };
   ports.is_output_pending = [this](JobId run_id) {
     const Job* job = find_running_job(run_id);
@@ -232,8 +235,9 @@ void JobQueue::send_input(JobId job_id, const Frame& frame) {
   if (has_retries) input->sequence = job->input.add_chunk(input->sequence, frame.payload);
   input->job_id = job->get_run_id();
   // Before an attempt has started, its rank 0 has no pipe.
-  if (!job->run_map || (has_retries && root_->jobs.get_phase_name(input->job_id) != "running"))
+  if (!job->run_map || (has_retries && root_->jobs.get_phase_name(input->job_id) != "running")) {
     return;
+  }
   root_->jobs.send_input(input->job_id, make_frame(*input, frame.payload));
 }
 
@@ -281,8 +285,9 @@ std::vector<JobId> JobQueue::get_unfinished_jobs() const {
 }
 
 void JobQueue::complete_status(wire::TreeStatusT& status) const {
-  if (pool_)
+  if (pool_) {
     status.drained_nodes = (pool_->get_drained_nodes() & pool_->get_live_nodes()).to_wire();
+  }
   for (const auto& job : status.jobs) {
     const auto entry = running_jobs_.find(job->job_id);
     if (entry == running_jobs_.end()) continue;

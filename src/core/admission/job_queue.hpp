@@ -92,6 +92,11 @@ class JobQueue {
     bool has_found_tree_idle = false;
     bool has_reported_refusal = false;
   };
+  // Of a submission that has unfinished jobs. Only those without retries add cause_nodes.
+  struct NodeOutcomes {
+    IndexSet cause_nodes;
+    IndexSet successful_nodes;
+  };
   // Pinned jobs come first.
   using QueueKey = std::pair<bool, uint64_t>;
 
@@ -111,6 +116,8 @@ class JobQueue {
   void admit_jobs(const Job* preferred_job = nullptr);
   bool refuse_if_oversized(Job& job);
   std::optional<IndexSet> select_usable_nodes(const Job& job) const;
+  void avoid_nodes(const Job& job, const IndexSet& cause_nodes);
+  IndexSet get_avoided_nodes(SubmissionId submission_id) const;
   void start_run(Job& job, std::vector<wire::MapBlock> blocks);
   void add_run(Job& job, JobMap map);
   void free_slots(Job& job);
@@ -119,6 +126,7 @@ class JobQueue {
   void replay_input(const Job& job);
   void handle_input_consumed(Job& job, wire::InputConsumedT message);
   void end_run(Job& job, wire::JobFinishedT result);
+  void record_node_outcome(const Job& job, const wire::JobFinishedT& result);
   void handle_refusal(Job& job, const wire::JobFinishedT& result);
   void end_attempt(Job& job, const wire::JobFinishedT& result);
   void requeue_job(Job& job);
@@ -135,6 +143,7 @@ class JobQueue {
   TimePoint creation_time_;
   JobLedger ledger_;
   std::map<SubmissionId, OpenSubmission> open_submissions_;
+  std::map<SubmissionId, NodeOutcomes> node_outcomes_;
   size_t reserved_job_count_ = 0;
   std::map<JobId, Job> jobs_;
   std::map<QueueKey, Job*> waiting_jobs_;

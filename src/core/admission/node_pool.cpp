@@ -10,8 +10,6 @@ namespace {
 constexpr const char* kDrainedNodesKey = "drained";
 // A node is drained when this many jobs in a row have failed on it and then succeeded elsewhere.
 constexpr uint32_t kDrainFailureCount = 3;
-// That never drains more than one in this many live nodes, or one node of a smaller tree.
-constexpr uint32_t kNodesPerDrainedNode = 4;
 
 }  // namespace
 
@@ -126,7 +124,7 @@ IndexSet NodePool::record_success(const IndexSet& nodes, const IndexSet& earlier
   std::erase_if(failures_, [&](const auto& entry) { return nodes.contains(entry.first); });
   if (earlier_cause_nodes.empty()) ++first_attempt_success_count_;
   const IndexSet live_nodes = get_live_nodes();
-  const uint32_t max_drained_count = std::max(live_nodes.size() / kNodesPerDrainedNode, 1U);
+  const uint32_t max_drained_count = std::max(live_nodes.size() / kNodesPerBadNode, 1U);
   IndexSet newly_drained_nodes;
   for (const NodeIndex node : ((earlier_cause_nodes & live_nodes) - drained_nodes_).to_vector()) {
     const auto series = failures_.find(node);

@@ -6,6 +6,10 @@
 
 namespace banyan {
 
+// Failures of jobs never take more than one in this many live nodes out of use. A smaller tree may
+// have one drained.
+inline constexpr uint32_t kNodesPerBadNode = 4;
+
 class NodePool {
  public:
   // slot_counts is indexed by node. Loads the drained nodes from the records of `tree`.

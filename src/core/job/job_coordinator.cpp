@@ -56,8 +56,11 @@ void JobCoordinator::add_vote_handlers() {
     run->deadline_timer.cancel();
     report_phase(key.job_id, "started");
   });
-  votes.add_handler<wire::RanksExited>(
-      [this](const VoteKey& key, const wire::RanksExited&) { ports_.on_ranks_exited(key.job_id); });
+  votes.add_handler<wire::RanksExited>([this](const VoteKey& key, const wire::RanksExited&) {
+    if (const Run* run = find_run(key.job_id)) {
+      ports_.on_ranks_exited(key.job_id, IndexSet::from_wire(run->result.cause_nodes));
+    }
+  });
   votes.add_handler<wire::JobDrainedT>([this](const VoteKey& key, const wire::JobDrainedT& total) {
     Run* run = find_run(key.job_id);
     if (run == nullptr) return;

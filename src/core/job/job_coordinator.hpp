@@ -31,8 +31,10 @@ class JobCoordinator {
     StatisticsSource get_statistics;
     // The suspects, without nodes whose first answer is not yet due.
     std::function<IndexSet()> get_silent_nodes = get_suspects;
-    // The job's slots are free, but its output may not be consumed yet.
-    std::function<void(JobId)> on_ranks_exited = [](JobId) {};
+    // The job's slots are free, but its output may not be consumed yet. cause_nodes is as in its
+    // result.
+    std::function<void(JobId, const IndexSet& cause_nodes)> on_ranks_exited =
+        [](JobId, const IndexSet&) {};
     // The job's launcher has not consumed all output, which its nodes therefore wait for.
     std::function<bool(JobId)> is_output_pending = [](JobId) { return false; };
     // For a restored job, whose record does not have it.

@@ -8,8 +8,9 @@ StdioRelay::StdioRelay(ControlTree& tree, JobTable& job_table, Callbacks callbac
   auto& announcements = tree.announcer.get_dispatcher();
   announcements.add_handler<wire::OutputConsumedT>([this](const wire::OutputConsumedT& consumed) {
     for (const wire::OutputPosition& position : consumed.positions) {
-      if (position.node() == mesh_.get_self())
+      if (position.node() == mesh_.get_self()) {
         release_output(position.job_id(), position.sequence());
+      }
     }
   });
   announcements.add_handler<wire::ResendOutput>(
@@ -46,8 +47,9 @@ void StdioRelay::send_output(JobId job_id, Rank rank, bool is_stderr, Bytes data
   const Frame& frame = streams->unconsumed_output.emplace_back(make_frame(header, std::move(data)));
   streams->unconsumed_bytes += get_encoded_size(frame);
   callbacks_.report_output(job_id, frame);
-  if (streams->unconsumed_bytes >= streams->window_bytes)
+  if (streams->unconsumed_bytes >= streams->window_bytes) {
     callbacks_.on_window_changed(job_id, true);
+  }
 }
 
 bool StdioRelay::has_unconsumed_output(JobId job_id) const {

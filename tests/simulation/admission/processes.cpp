@@ -14,8 +14,9 @@ using enum test::SimulatedService;
 std::vector<NodeEntry> list_nodes(const NodeTable& table) {
   std::vector<NodeEntry> nodes;
   nodes.reserve(table.get_node_count());
-  for (NodeIndex node = 0; node < table.get_node_count(); ++node)
+  for (NodeIndex node = 0; node < table.get_node_count(); ++node) {
     nodes.push_back(table.get_entry(node));
+  }
   return nodes;
 }
 
@@ -132,8 +133,9 @@ void Client::handle_frame(const Frame& frame) {
   } else if (const auto* consumed = get_header<wire::InputConsumed>(frame)) {
     unfinished_jobs_.at(consumed->job_id()).unconsumed_bytes -= consumed->size_bytes();
   } else if (const auto phase = unpack_header<wire::PhaseEndedT>(frame)) {
-    if (phase->name == "started")
+    if (phase->name == "started") {
       process_.schedule_task({}, [this, id = phase->job_id] { feed_job(id); });
+    }
   } else if (const auto result = unpack_header<wire::JobFinishedT>(frame)) {
     checker_.on_result_received(*result);
     unfinished_jobs_.erase(result->job_id);

@@ -178,8 +178,9 @@ class Simulation final : public Observer {
                          process.get_index());
     if (kind <= 2) root.exit_process("a fault", /*is_silent=*/kind == 2);
     if (kind == 5) context_.network.reset_links(process.get_index());
-    const Duration duration = kind == 3 ? 3s : kind == 4 ? 5s + draw_duration(5s) : 0s;
-    if (duration != 0s) process.pause_for(duration);
+    if (kind != 3 && kind != 4) return {};
+    const Duration duration = kind == 3 ? kToleratedOutage : 5s + draw_duration(5s);
+    process.pause_for(duration);
     return duration;
   }
 

@@ -38,3 +38,27 @@ Seconds to move 403 MB over loopback into fresh memory files, on one core:
 Wrong guess: that the number of copies decides. One copy (`sendfile` and `splice`) and three (`write`
 on both sides) are equal within the noise, so both remain as options. Mapping the pages costs about
 half as much again, and was removed.
+
+## A floor that launches cannot beat
+
+banyan measured 0.98x the floor. The probe added the start of the processes to the transfer, took the median of the sums,
+received only into small pages, and moved the whole table whatever the ranks read. Launches also ran back to back.
+
+- Each sample now starts the processes during the transfer. The larger of two separate times would be a bound too, but
+  too low where both need the same core.
+- Every repeat tries `sendfile` with `splice`, `write` on both sides, and `read` into anonymous huge pages. The floor is the
+  slowest machine of the best sample, so the two options for the methods are gone.
+- A pattern's bytes are the distinct values that the first machine's ranks read, from the benchmark's own generator.
+  Dependent round trips are left out, because a prefetch avoids them.
+- The probe does not pause before a sample, since that could only raise the floor. `bench/wireup.py` pauses for 5 s.
+
+Seconds for 48 x 8 with 16 KiB values on two cores of a loaded machine, two repeats. The processes alone took 0.180 and 0.167.
+
+| Method | `sparse` | `table` |
+|---|---|---|
+| `splice` | 0.211, 0.222 | 0.489, 0.332 |
+| `write` | 0.230, 0.230 | 0.657, 0.335 |
+| Huge pages | 0.201, 0.230 | 0.740, 0.666 |
+
+Wrong guess: that huge pages always win. Here they cost twice as much for the table, probably because the hypervisor
+reclaims large free blocks. The exit of the processes is no longer timed.

@@ -78,3 +78,75 @@ The likely cause, not profiled: a cold tree opens its links in that interval, so
   advance whether a program uses PMI-1 or `libbanyan`.
 
 standby-ranks.md continues this for resident trees, with a profile that accounts for the whole difference.
+
+## Descriptors that every child copies
+
+On a two-core VM with 8 x 64 ranks, `close_range` took 28 to 67 ms of about 950, in `dnotify_flush` and `filp_flush`. It had two causes.
+The fetch mailbox made seven inherited descriptors for six reserved slots, so the seventh slot lay above the staged ranks. And the
+kernel copies a table in units of 64 entries, so even low slots made each child take and drop a reference to some 50 cold sockets.
+
+The daemon now fills the numbers below 64 with duplicates of `/dev/null`, and takes its slots from them. At 20 x 32 on two cores,
+`close_range` fell from 284 of 8,959 samples to 40 of 9,340 (one profile each). That is 2.7% of the launch's CPU time, and less
+than the noise of its wall time on the loaded machine.
+
+What is left was counted and not changed:
+
+| Cost per rank | Share of a VM's start | Why it stays |
+|---|---|---|
+| 53 of a rank's 67 page faults, and the loader's `CPUID` | over half | They precede `main` |
+| Mapping the store and the mailbox in `banyan_init` | about 2% | The first get needs both, on the same busy cores |
+| Three socket pairs, three pipes, their `epoll_ctl` and `fcntl` | about 4% | Each serves a protocol or a guarantee |
+| The `Initialize` request's own wake-up of the daemon | an estimated 2% | The daemon must know of a rank that exits after `banyan_init` |
+
+## The commit with agents
+
+A daemon asked its own host's agent for the host's further nodes, which cost each a TLS context, a resolver thread and a key
+exchange. It now executes them, as it does with ssh. 15 nodes on two cores with serial spawns of 50 ms (floor 200 ms), 21
+alternating runs: 256 ms (246 to 266) through the agent, 243 ms (234 to 260) without.
+
+At 2,000 nodes the commit takes 0.80 s against 0.55. The likely rest, not traced, is the first contact with a new machine at each
+of eight levels. Connecting to the agent during `--spawn-delay` would hide it, and was rejected: it changes only the emulation.
+
+## Ranks that start late on one machine
+
+At 2,000 x 4 the ranks had started after 11.7 s with `collect` and 3.0 s with `stream`. A node pulled the table 0.25 to 1 s after
+it had seen the first offer, so the early nodes' transfer shared the CPUs with the late nodes' ranks, and counted against
+`--launch-timeout`. Contributions that arrive one by one also cost more frames. `collect` on 12 cores of a loaded machine, seconds:
+
+| Attempt | Job | Started | Verified | CPU |
+|---|---|---|---|---|
+| None | 500 x 10 | 4.56, 4.44, 4.58 | 4.91, 5.06, 5.19 | 61, 64, 66 |
+| No early pulls if all nodes share one machine (chosen; alternating with the above) | 500 x 10 | 1.88, 1.27, 1.30 | 3.57, 3.47, 3.05 | 46, 38, 39 |
+| No nice increment and no `SCHED_BATCH` (the base then: 1.60, 4.16 and 3.83, 4.60) | 500 x 10 | 3.51, 3.31 | 3.70, 4.24 | 46, 54 |
+| None | 600 x 10 | 7.43, 5.15 | 11.1, 8.2 | 123, 101 |
+| Only a node that is still starting its ranks defers its pulls | 600 x 10 | 7.08, 4.91 | 22.9, 11.1 | 170, 137 |
+
+The wrong guess was that a daemon starves its own ranks, which run at nice +15. The other nodes' daemons do, at any priority.
+
+An overloaded host has a second cause, which remains. Stack samples of 256 x 64 showed most ranks in `unlink_file_vma_batch_process`
+during their exit, waiting for the lock on a mapped file, while CPUs were idle. The loader takes the same locks. A rank of low
+priority that is preempted while it holds one, or is slow to wake for it, stalls all others. 128 x 64, five alternating runs, whole command:
+
+| Ranks | Nearly idle host | Host with 45 to 145 runnable threads |
+|---|---|---|
+| Nice +15 and `SCHED_BATCH` (kept) | 1.71, 1.53 | 3.24, 10.7, 11.0 |
+| Nice +15 | 1.87, 2.32 | 4.60, 4.69, 2.45 |
+| Normal priority | 1.72, 1.80 | 2.32, 5.21, 2.50 |
+
+The priorities stay. They prevent false deaths under spinning ranks (baseline.md) and speed up gets (stream.md), and the stall needs
+thousands of ranks beside other users' load.
+
+## Work per daemon that grows with the tree
+
+CPU time per daemon in a stand-alone program, best of five, with 8 and 16 nodes per machine:
+
+| Step | 2,000 nodes | 16,000 nodes |
+|---|---|---|
+| The holders of every owner, which `StreamLayout` computed | 0.86 ms | 7.63 ms |
+| All of `StreamLayout`, from the 16 owners that can name the node | 0.08 ms | 0.54 ms |
+| `TransferGraph` | 0.08 ms | 0.50 ms |
+| The node table | 23 KB | 172 KB |
+
+The loop remains where machines' nodes interleave, since holders then move, and in the repair after a death. The store's
+directories reserve 16 bytes per rank, but are sparse: a fetched rank touches at most one page. Only the stale bits are written
+for every rank, 125 KiB at 16,000 x 64. Both figures are computed; that job was not run.

@@ -10,8 +10,8 @@
 //
 // Offers accompany other frames, and otherwise wait for a batch or a short timeout, because each
 // frame costs its receiver a wakeup. Pulls start with BackgroundState::kRunning, which the fence
-// sets when all nodes have entered, or after a timeout. When a participant dies, the graph is
-// rebuilt without it and everything is offered again.
+// sets when all nodes have entered, or in a tree of several machines after a timeout. When a
+// participant dies, the graph is rebuilt without it and everything is offered again.
 #pragma once
 
 #include <functional>

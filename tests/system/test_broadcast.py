@@ -1,5 +1,6 @@
 """--broadcast: ranks run private copies of the program and its libraries."""
 
+import json
 import os
 import random
 import shlex
@@ -8,7 +9,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import BANYAN_BENCH, wait_until
+from harness import BANYAN_BENCH, IS_SANITIZER_BUILD, wait_until
 from harness.resident_tree import ResidentTree
 
 LIBRARY_SOURCE = "int get_answer(void) { return 42; }"
@@ -121,6 +122,17 @@ def test_each_program_of_a_job_gets_its_files(banyan, program):
 def test_later_fences_exchange_the_values_of_ranks(banyan):
     options = ("--local-nodes=20", "--ppn=2", "--fence-data=stream", "--broadcast")
     banyan.run_job(*options, BANYAN_BENCH, "wireup", "--pattern=all").assert_success()
+
+
+@pytest.mark.skipif(IS_SANITIZER_BUILD, reason="a sanitizer adds to the daemon's memory")
+def test_peak_memory_of_a_rank_excludes_the_files(banyan, tmp_path):
+    program, report_path = tmp_path / "true", tmp_path / "report.json"
+    program.write_bytes(Path("/bin/true").read_bytes() + bytes(128 << 20))
+    program.chmod(0o755)
+    options = ("--local-nodes=4", "--ppn=1", "--report", report_path, "--broadcast")
+    banyan.run_job(*options, program).assert_success()
+    largest_rank = json.loads(report_path.read_text())["largest_ranks"][0]
+    assert largest_rank["peak_memory_bytes"] < 100 << 20
 
 
 def test_files_past_the_store_limit_fail_the_launch(banyan, program):

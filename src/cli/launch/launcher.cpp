@@ -81,7 +81,7 @@ void Launcher::add_frame_handlers() {
     if (input_) input_->acknowledge_bytes(message.size_bytes);
   });
   dispatcher_.add_handler<wire::FilePartRequestT>([this](const wire::FilePartRequestT& request) {
-    send_frame(make_frame(wire::FilePartT{.job_id = request.job_id},
+    send_frame(make_frame(wire::FilePartT{.job_id = request.job_id, .node = request.node},
                           read_requested_part(plan_.jobs, request)));
   });
   dispatcher_.add_handler<wire::WarningT>(

@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "cli/text/usage_error.hpp"
+#include "os/io/file_content.hpp"
 #include "os/io/io.hpp"
 #include "os/process/environment.hpp"
 #include "os/process/process.hpp"
@@ -30,6 +31,16 @@ std::string find_program(const std::string& name, std::span<const std::string> e
   } catch (const std::system_error& error) {
     throw ProgramError(error.code().value() == EACCES ? kNotExecutableStatus : kNotFoundStatus,
                        fmt::format("--broadcast: on the launch host: {}", error.what()));
+  }
+}
+
+wire::BroadcastFileT describe_file(const std::string& path) {
+  const os::FilePartReader reader(path);
+  wire::BroadcastFileT file{.source_path = path, .owner_id = reader.get_owner_id()};
+  while (true) {
+    const Bytes part = reader.read_part(file.part_checksums.size());
+    file.part_checksums.push_back(os::compute_checksum(part.get_span()));
+    if (part.size() < os::kFilePartSize) return file;
   }
 }
 
@@ -77,11 +88,8 @@ void BroadcastPlanner::add_file(wire::JobSpecT& job, const std::string& source_p
   auto& files = job.broadcast_files;
   auto file = std::ranges::find(files, source_path, &wire::BroadcastFileT::source_path);
   if (file == files.end()) {
-    if (!digests_.contains(source_path)) digests_[source_path] = os::read_file_digest(source_path);
-    const os::FileDigest& digest = digests_.at(source_path);
-    file = files.insert(
-        file, std::make_unique<wire::BroadcastFileT>(wire::BroadcastFileT{
-                  .source_path = source_path, .size = digest.size, .checksum = digest.checksum}));
+    if (!files_.contains(source_path)) files_[source_path] = describe_file(source_path);
+    file = files.insert(file, std::make_unique<wire::BroadcastFileT>(files_.at(source_path)));
   }
   (*file)->copy_paths.push_back(std::move(copy_path));
 }
@@ -116,9 +124,9 @@ Bytes read_requested_part(std::span<const JobPlan> jobs, const wire::FilePartReq
     return std::ranges::count(job.spec.broadcast_files, request.source_path,
                               &wire::BroadcastFileT::source_path) > 0;
   };
-  if (request.size > os::kFilePartSize || std::ranges::none_of(jobs, has_file)) return {};
+  if (std::ranges::none_of(jobs, has_file)) return {};
   try {
-    return os::read_file_part(request.source_path, request.offset, request.size);
+    return os::FilePartReader(request.source_path).read_part(request.part_index);
   } catch (const std::system_error&) {
     return {};
   }

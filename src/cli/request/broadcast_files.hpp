@@ -4,8 +4,8 @@
 #include <map>
 
 #include "cli/request/job_request.hpp"
-#include "os/io/file_content.hpp"
 #include "wire/broadcast_generated.h"
+#include "wire/bytes.hpp"
 
 namespace banyan::cli {
 
@@ -26,7 +26,7 @@ class BroadcastPlanner {
   void add_file(wire::JobSpecT& job, const std::string& source_path, std::string copy_path);
 
   std::map<ProgramKey, Libraries> libraries_;
-  std::map<std::string, os::FileDigest> digests_;
+  std::map<std::string, wire::BroadcastFileT> files_;  // by source_path, without copy_paths
 };
 
 // Returns no bytes if the file is unreadable, or is not among the broadcast_files of `jobs`.

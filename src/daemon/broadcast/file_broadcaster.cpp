@@ -12,12 +12,39 @@
 namespace banyan {
 namespace {
 
-constexpr Rank kSourceRank = 0;
-constexpr size_t kMaxPendingRequestCount = 8;
+constexpr size_t kMaxPendingRequestCount = 16;
 
 // The NUL keeps it apart from every key of banyan_put.
-std::string get_part_key(size_t file_index, uint64_t offset) {
-  return fmt::format("file{}{}+{}", '\0', file_index, offset);
+std::string get_part_key(uint32_t file_index, uint32_t part_index) {
+  return fmt::format("file{}{}.{}", '\0', file_index, part_index);
+}
+
+// Consecutive parts of one file, which one node contributes as values of its lowest rank.
+struct Share {
+  uint32_t file_index = 0;
+  IndexRange parts;
+  Rank owner = 0;
+};
+
+// The transfer is fastest if all nodes contribute equally. The result is in the order of the parts.
+std::vector<Share> assign_shares(const Job& job) {
+  const auto& files = job.spec.broadcast_files;
+  const std::vector<NodeIndex> nodes = job.map.get_all_nodes().to_vector();
+  uint64_t total_part_count = 0;
+  for (const auto& file : files) total_part_count += file->part_checksums.size();
+  std::vector<Share> shares;
+  uint64_t assigned_part_count = 0;
+  NodeIndex last_node = 0;
+  for (uint32_t file_index = 0; file_index < files.size(); ++file_index) {
+    for (uint32_t index = 0; index < files[file_index]->part_checksums.size(); ++index) {
+      const NodeIndex node = nodes[assigned_part_count++ * nodes.size() / total_part_count];
+      if (std::exchange(last_node, node) != node || index == 0) {
+        shares.push_back({file_index, {index, index}, *job.map.get_ranks(node).find_next(0)});
+      }
+      ++shares.back().parts.end;
+    }
+  }
+  return shares;
 }
 
 }  // namespace
@@ -25,35 +52,33 @@ std::string get_part_key(size_t file_index, uint64_t offset) {
 class FileBroadcaster::Broadcast : public std::enable_shared_from_this<Broadcast> {
  public:
   Broadcast(Node& node, const Job& job, SpawnPool& pool, Completion completion)
-      : node_(node), job_(job), pool_(pool), completion_(std::move(completion)) {}
+      : node_(node),
+        job_(job),
+        pool_(pool),
+        completion_(std::move(completion)),
+        first_rank_(*job.local_ranks.find_next(0)),
+        shares_(assign_shares(job)) {}
 
   void start_transfer() {
     if (node_.store.find_job_store(job_.id) == nullptr) {
       report_error("cannot create the key-value store (check ulimit -f and ulimit -v)");
-    } else if (job_.local_ranks.contains(kSourceRank)) {
-      read_file(0);
     } else {
-      enter_fence();
+      read_next_share();
     }
   }
 
   void handle_part(const Bytes& part) {
-    if (missing_parts_.empty() || !completion_) return;
-    const auto [file_index, request] = missing_parts_.front();
-    if (part.size() != request.size) {
-      report_error(fmt::format("the launcher can no longer read '{}'", request.source_path));
-      return;
-    }
+    if (pending_request_count_ == 0) return;
+    put_part(missing_parts_.front(), part);
     missing_parts_.pop_front();
     --pending_request_count_;
-    put_part(file_index, request.offset, part);
     request_parts();
   }
 
  private:
-  struct MissingPart {
+  struct PartId {
     uint32_t file_index = 0;
-    wire::FilePartRequestT request;
+    uint32_t part_index = 0;
   };
 
   // Returns a function that calls handler(Broadcast&, ...) unless the job has been removed.
@@ -70,61 +95,65 @@ class FileBroadcaster::Broadcast : public std::enable_shared_from_this<Broadcast
         nullptr, LaunchError{kLaunchFailureStatus, fmt::format("--broadcast: {}", reason)});
   }
 
-  void read_file(uint32_t file_index) {
-    if (file_index == job_.spec.broadcast_files.size()) {
+  const wire::BroadcastFileT& get_file(uint32_t file_index) const {
+    return *job_.spec.broadcast_files[file_index];
+  }
+
+  void read_next_share() {
+    next_share_ = std::ranges::find(next_share_, shares_.cend(), first_rank_, &Share::owner);
+    if (next_share_ == shares_.cend()) {
       request_parts();
       return;
     }
+    const Share share = *next_share_++;
     pool_.submit_tasks(
-        job_.id, {[file = *job_.spec.broadcast_files[file_index], file_index,
-                   on_read = bind_weakly(&Broadcast::handle_file)](os::DescriptorSlots&) {
-          return [=, parts = read_identical_file(file)] { on_read(file_index, parts); };
+        job_.id, {[file = get_file(share.file_index), share,
+                   on_read = bind_weakly(&Broadcast::handle_share)](os::DescriptorSlots&) {
+          return [=, parts = read_identical_parts(file, share.parts)] { on_read(share, parts); };
         }});
   }
 
-  void handle_file(uint32_t file_index, const std::vector<Bytes>& parts) {
-    const wire::BroadcastFileT& file = *job_.spec.broadcast_files[file_index];
+  void handle_share(const Share& share, const std::vector<Bytes>& parts) {
     // The launcher of such a job may have exited.
-    if (parts.empty() && file.size > 0 && node_.mesh.get_node_table().is_resident()) {
-      report_error(
-          fmt::format("on a resident tree, the node of rank 0 must have the launcher's '{}'",
-                      file.source_path));
+    if (parts.empty() && node_.mesh.get_node_table().is_resident()) {
+      report_error(fmt::format("the nodes of a resident tree must have the launcher's '{}'",
+                               get_file(share.file_index).source_path));
       return;
     }
-    for (uint64_t offset = 0; offset < file.size; offset += os::kFilePartSize) {
+    for (uint32_t index = share.parts.first; index < share.parts.end; ++index) {
       if (parts.empty()) {
-        missing_parts_.push_back(
-            {file_index,
-             {.job_id = job_.id,
-              .source_path = file.source_path,
-              .offset = offset,
-              .size = static_cast<uint32_t>(std::min(os::kFilePartSize, file.size - offset))}});
+        missing_parts_.push_back({share.file_index, index});
       } else {
-        put_part(file_index, offset, parts[offset / os::kFilePartSize]);
+        put_part({share.file_index, index}, parts[index - share.parts.first]);
       }
     }
-    read_file(file_index + 1);
+    read_next_share();
   }
 
   // If the store is full, the fence fails.
-  void put_part(uint32_t file_index, uint64_t offset, const Bytes& part) {
-    node_.store.put_value(job_.id, kSourceRank, get_part_key(file_index, offset), part.get_span());
+  void put_part(PartId id, const Bytes& part) {
+    node_.store.put_value(job_.id, first_rank_, get_part_key(id.file_index, id.part_index),
+                          part.get_span());
   }
 
   void request_parts() {
     while (pending_request_count_ < std::min(missing_parts_.size(), kMaxPendingRequestCount)) {
-      node_.mesh.send_frame(kRootNode, Channel::kMessage,
-                            make_frame(missing_parts_[pending_request_count_++].request));
+      const PartId id = missing_parts_[pending_request_count_++];
+      node_.mesh.send_frame(
+          kRootNode, Channel::kMessage,
+          make_frame(wire::FilePartRequestT{.job_id = job_.id,
+                                            .node = node_.mesh.get_self(),
+                                            .source_path = get_file(id.file_index).source_path,
+                                            .part_index = id.part_index}));
     }
     if (missing_parts_.empty()) enter_fence();
   }
 
   void enter_fence() {
     node_.fence.disable_streaming(job_.id);
-    const Rank first_rank = *job_.local_ranks.find_next(0);
     for (const Rank rank : job_.local_ranks.to_vector()) {
       FenceCompletion completion = [](Status, const IndexSet&) {};
-      if (rank == first_rank) completion = bind_weakly(&Broadcast::handle_outcome);
+      if (rank == first_rank_) completion = bind_weakly(&Broadcast::handle_outcome);
       node_.fence.enter_fence(job_.id, rank, job_.map.get_all_ranks(), std::move(completion));
     }
   }
@@ -148,20 +177,22 @@ class FileBroadcaster::Broadcast : public std::enable_shared_from_this<Broadcast
     const uint8_t* segment = store.get_segment().get_memory().data();
     const StoreReader reader(segment, UINT32_MAX);
     std::vector<FileContent> contents;
-    for (const auto& file : job_.spec.broadcast_files) {
-      std::vector<Bytes> parts;
-      for (uint64_t offset = 0; offset < file->size; offset += os::kFilePartSize) {
-        const auto part = reader.find_value(kSourceRank, get_part_key(contents.size(), offset));
-        if (part.data != nullptr) parts.push_back(store.get_bytes(part.data - segment, part.size));
+    for (const Share& share : shares_) {
+      if (share.parts.first == 0) contents.push_back({get_file(share.file_index)});
+      for (uint32_t index = share.parts.first; index < share.parts.end; ++index) {
+        const auto part = reader.find_value(share.owner, get_part_key(share.file_index, index));
+        contents.back().parts.push_back(
+            part.data == nullptr ? Bytes() : store.get_bytes(part.data - segment, part.size));
       }
-      contents.push_back({*file, std::move(parts)});
     }
     return contents;
   }
 
   void write_files() {
     uint64_t byte_count = 0;
-    for (const auto& file : job_.spec.broadcast_files) byte_count += file->size;
+    for (const auto& file : job_.spec.broadcast_files) {
+      byte_count += file->part_checksums.size() * os::kFilePartSize;
+    }
     auto task = [directory = std::make_shared<Directory>(select_copy_directory(byte_count)),
                  contents = find_contents(),
                  on_written =
@@ -195,7 +226,10 @@ class FileBroadcaster::Broadcast : public std::enable_shared_from_this<Broadcast
   const Job& job_;
   SpawnPool& pool_;
   Completion completion_;
-  std::deque<MissingPart> missing_parts_;
+  Rank first_rank_;
+  std::vector<Share> shares_;
+  std::vector<Share>::const_iterator next_share_ = shares_.cbegin();
+  std::deque<PartId> missing_parts_;
   size_t pending_request_count_ = 0;  // at the front of missing_parts_
 };
 

@@ -1,9 +1,9 @@
 // Brings the files of --broadcast to a job's nodes, while they prepare the job:
 //
-//   1. The node of rank 0 reads each file. If it has none with the launcher's checksum, it gets the
-//      launcher's with FilePartRequests.
-//   2. It puts the parts as values of rank 0, and every node enters a fence for its ranks.
-//   3. Every node writes the files from its store to a private directory, and checks them.
+//   1. Each node reads an equal share of the files' parts. If it has no file with the launcher's
+//      checksums, it gets that share from the launcher with FilePartRequests.
+//   2. It puts the parts as values, and enters a fence for its ranks.
+//   3. It writes the files from its store to a private directory, and checks them.
 #pragma once
 
 #include <map>

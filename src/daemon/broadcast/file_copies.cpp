@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -18,19 +19,27 @@ namespace {
   throw std::system_error(error_number, std::generic_category(), "cannot write to " + path);
 }
 
+// They would count towards the peak memory of every rank that the daemon starts.
+void drop_resident_pages(ByteSpan shared_bytes) {
+  const size_t offset = reinterpret_cast<uintptr_t>(shared_bytes.data()) % ::getpagesize();
+  ::madvise(const_cast<uint8_t*>(shared_bytes.data()) - offset, offset + shared_bytes.size(),
+            MADV_DONTNEED);
+}
+
 void write_file(const std::string& path, const FileContent& content) {
   const os::FileDescriptor file(
       ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRWXU));
   if (!file) throw_write_error(errno, path);
-  os::FileDigest digest;
-  for (const Bytes& part : content.parts) {
-    digest.add_part(part.get_span());
-    const int error_number = os::write_fully(file.get(), as_string_view(part.get_span()));
+  const std::vector<uint64_t>& checksums = content.file.part_checksums;
+  for (size_t index = 0; index < checksums.size(); ++index) {
+    const ByteSpan part = content.parts.at(index).get_span();
+    if (os::compute_checksum(part) != checksums[index]) {
+      throw std::runtime_error(
+          fmt::format("the copy of '{}' has a wrong checksum", content.file.source_path));
+    }
+    const int error_number = os::write_fully(file.get(), as_string_view(part));
     if (error_number != 0) throw_write_error(error_number, path);
-  }
-  if (digest != os::FileDigest{content.file.size, content.file.checksum}) {
-    throw std::runtime_error(
-        fmt::format("the copy of '{}' has a wrong checksum", content.file.source_path));
+    drop_resident_pages(part);
   }
 }
 
@@ -49,13 +58,17 @@ std::string select_copy_directory(uint64_t byte_count) {
       "none of /dev/shm, /tmp and /var/tmp has {} free bytes and allows execution", byte_count));
 }
 
-std::vector<Bytes> read_identical_file(const wire::BroadcastFileT& file) {
+std::vector<Bytes> read_identical_parts(const wire::BroadcastFileT& file, IndexRange parts) {
   try {
-    std::vector<Bytes> parts;
-    const bool is_identical =
-        std::filesystem::file_size(file.source_path) == file.size &&
-        os::read_file_digest(file.source_path, &parts) == os::FileDigest{file.size, file.checksum};
-    return is_identical ? parts : std::vector<Bytes>();
+    const os::FilePartReader reader(file.source_path);
+    // Another user could forge the checksums of a file in a directory such as /tmp.
+    if (reader.get_owner_id() != file.owner_id) return {};
+    std::vector<Bytes> contents;
+    for (uint32_t index = parts.first; index < parts.end; ++index) {
+      const Bytes& part = contents.emplace_back(reader.read_part(index));
+      if (os::compute_checksum(part.get_span()) != file.part_checksums[index]) return {};
+    }
+    return contents;
   } catch (const std::system_error&) {
     return {};
   }

@@ -49,8 +49,11 @@ void ProcessRankHost::prepare_job(const Job& job, Completion completion) {
 void ProcessRankHost::start_ranks(const Job& job, Completion completion) {
   become_reaper();
   if (context_->active_tags->empty()) context_->out_of_memory_watch.start_sampling();
-  // A rank's peak starts at that of its parent, which includes the stores of earlier jobs.
-  if (std::exchange(has_started_job_, true)) os::restart_peak_memory();
+  // A rank's peak starts at that of its parent, which includes the stores of earlier jobs and the
+  // files of --broadcast.
+  if (std::exchange(has_started_job_, true) || !job.spec.broadcast_files.empty()) {
+    os::restart_peak_memory();
+  }
   if (!std::exchange(is_reaping_, true)) schedule_reaping();
   if (const auto processes = find_job(job.id)) processes->start_ranks(std::move(completion));
 }

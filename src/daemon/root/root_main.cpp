@@ -69,7 +69,7 @@ class RootProcess {
           queue_.send_input(input.job_id(), frame);
         });
     requests_.add_handler<wire::FilePart>([this](const wire::FilePart& part, const Frame& frame) {
-      if (root_) root_->jobs.send_input(part.job_id(), frame);
+      if (root_) process_.mesh->send_frame(part.node(), Channel::kMessage, frame);
     });
     requests_.add_handler<wire::SignalJobT>(
         [this](const wire::SignalJobT& request) { queue_.signal_job(request); });

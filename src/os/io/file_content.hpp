@@ -1,29 +1,31 @@
 // Reading and checking files in parts. These calls can block on a file system.
 #pragma once
 
-#include <cstdint>
-#include <string>
-#include <vector>
+#include <sys/types.h>
 
+#include <string>
+
+#include "os/io/file_descriptor.hpp"
 #include "wire/bytes.hpp"
 
 namespace banyan::os {
 
-inline constexpr size_t kFilePartSize = size_t{1} << 20;
+inline constexpr size_t kFilePartSize = size_t{256} << 10;
 
-// Returns at most `size` bytes from `offset` on. Throws std::system_error.
-Bytes read_file_part(const std::string& path, uint64_t offset, size_t size);
+// Every function throws std::system_error.
+class FilePartReader {
+ public:
+  explicit FilePartReader(const std::string& path);
 
-struct FileDigest {
-  uint64_t size = 0;
-  uint64_t checksum = 0;  // XXH3 of the last part, seeded with the checksum of the others
+  uid_t get_owner_id() const;
+  // Only the last part of the file has fewer than kFilePartSize bytes, and later ones are empty.
+  Bytes read_part(uint32_t part_index) const;
 
-  // Every part but the last has kFilePartSize bytes.
-  void add_part(ByteSpan part);
-  bool operator==(const FileDigest&) const = default;
+ private:
+  std::string error_text_;
+  FileDescriptor file_;
 };
 
-// Appends the file's content to `parts` unless that is null. Throws std::system_error.
-FileDigest read_file_digest(const std::string& path, std::vector<Bytes>* parts = nullptr);
+uint64_t compute_checksum(ByteSpan part);
 
 }  // namespace banyan::os

@@ -158,13 +158,15 @@ int run_wireup(int argc, char** argv) {
   banyan_job_info_t job{};
   check_status(banyan_init(), "banyan_init");
   check_status(banyan_get_job_info(&job), "banyan_get_job_info");
-  for (uint32_t index = 0; index < options.key_count; ++index)
+  for (uint32_t index = 0; index < options.key_count; ++index) {
     put_own_value(options, job.rank, index);
+  }
   check_status(banyan_fence(nullptr, nullptr), "banyan_fence");
   if (options.is_prefetched) prefetch_peers(options, job);
   visit_own_peers(options, job, [&](banyan_rank_t peer) {
-    for (uint32_t index = 0; index < options.key_count; ++index)
+    for (uint32_t index = 0; index < options.key_count; ++index) {
       verify_peer_value(options, peer, index);
+    }
   });
   check_status(banyan_fence(nullptr, nullptr), "banyan_fence");
   check_status(banyan_finalize(), "banyan_finalize");

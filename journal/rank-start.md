@@ -121,6 +121,7 @@ it had seen the first offer, so the early nodes' transfer shared the CPUs with t
 | None | 600 x 10 | 7.43, 5.15 | 11.1, 8.2 | 123, 101 |
 | Only a node that is still starting its ranks defers its pulls | 600 x 10 | 7.08, 4.91 | 22.9, 11.1 | 170, 137 |
 
+Other large launches overlapped the runs of 600 x 10.
 The wrong guess was that a daemon starves its own ranks, which run at nice +15. The other nodes' daemons do, at any priority.
 
 An overloaded host has a second cause, which remains. Stack samples of 256 x 64 showed most ranks in `unlink_file_vma_batch_process`

@@ -20,6 +20,25 @@ def test_pattern_is_verified(banyan, pattern, value_size):
     assert (result.exit_status, result.stderr) == (0, "")
 
 
+@pytest.mark.parametrize(
+    "workload",
+    [
+        "scattered --read-count 300",
+        "zipf --prefetch --key-count 3 --uneven-sizes",
+        "run --read-count 200 --reader-interval 7",
+        "stride --read-count 40 --uneven-sizes",
+        "all --prefetch",
+    ],
+)
+@pytest.mark.parametrize("distribution", ["block", "cyclic"])
+def test_workload_is_verified(banyan, workload, distribution):
+    result = banyan.run_job(
+        *("--local-nodes", 24, "--ppn", 8, "--fence-data", "stream", "-m", distribution),
+        *(BANYAN_BENCH, "wireup", "--pattern", *workload.split()),
+    )
+    assert (result.exit_status, result.stderr) == (0, "")
+
+
 def test_values_of_one_mebibyte_are_fetched(banyan):
     result = run_wireup(banyan, "sparse", 1 << 20, node_count=20)
     assert (result.exit_status, result.stderr) == (0, "")

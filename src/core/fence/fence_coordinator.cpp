@@ -33,7 +33,7 @@ FenceCoordinator::FenceCoordinator(ControlTree& tree, JobTable& job_table,
     : tree_(tree), report_phase_(std::move(report_phase)) {
   job_table.add_observer(*this);
   register_fence_votes(tree.reducer);
-  register_stream_votes(tree);
+  register_stream_votes(tree, [this](const FenceId& id) { report_table_completion(id); });
   tree.mesh.get_dispatcher().add_handler<wire::FenceNoticeT>(
       [this](const Sender&, const wire::FenceNoticeT& notice) { handle_notice(notice); });
   auto& ballots = tree.reducer.get_dispatcher();
@@ -103,6 +103,7 @@ void FenceCoordinator::handle_enter_vote(const FenceId& id, const wire::FenceEnt
   fence->is_known_to_nodes = true;
   if (JobState& state = jobs_.at(id.job_id); state.reported_fence_count < kReportedFenceCount) {
     fence->phase_number = ++state.reported_fence_count;
+    state.phase_numbers.emplace(id, fence->phase_number);
     report_phase_(id.job_id, fmt::format("fence_{}_entered", fence->phase_number));
   }
   if (vote.has_lost_puts) fence->faults.is_limit_exceeded = true;
@@ -125,6 +126,14 @@ void FenceCoordinator::handle_enter_vote(const FenceId& id, const wire::FenceEnt
     request.slices = vote.slices;
     request.data = vote.data;
     request_confirmation(*fence, std::move(request));
+  }
+}
+
+void FenceCoordinator::report_table_completion(const FenceId& id) {
+  const auto state = jobs_.find(id.job_id);
+  if (state == jobs_.end()) return;
+  if (const auto entry = state->second.phase_numbers.extract(id)) {
+    report_phase_(id.job_id, fmt::format("fence_{}_replicated", entry.mapped()));
   }
 }
 

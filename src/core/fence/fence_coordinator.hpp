@@ -19,7 +19,8 @@ class FenceCoordinator : private JobObserver {
  public:
   static constexpr uint32_t kTrimThreshold = 256;
 
-  // Receives "fence_N_entered" and "fence_N_completed" for a job's first 4 fences.
+  // Receives "fence_N_entered" and "fence_N_completed" for a job's first 4 fences, and
+  // "fence_N_replicated" when every node holds the table of a streamed one.
   using PhaseHandler = std::function<void(JobId, std::string phase_name)>;
   // Learns that `nodes` have run since `request_time`, when they were asked to confirm. The fence
   // succeeds when it calls `proceed`.
@@ -62,6 +63,7 @@ class FenceCoordinator : private JobObserver {
     std::map<uint64_t, OpenFence> open_fences;    // by subject
     uint32_t untrimmed_count = 0;
     uint32_t reported_fence_count = 0;
+    std::map<FenceId, uint32_t> phase_numbers;  // of the reported fences
     Timer trim_timer;
   };
 
@@ -71,6 +73,7 @@ class FenceCoordinator : private JobObserver {
 
   void handle_notice(const wire::FenceNoticeT& notice);
   void handle_enter_vote(const FenceId& id, const wire::FenceEnterVoteT& vote);
+  void report_table_completion(const FenceId& id);
   void handle_transfer_vote(const FenceId& id);
   void handle_confirm_vote(const FenceId& id, const wire::FenceConfirmVoteT& vote);
 

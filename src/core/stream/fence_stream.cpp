@@ -25,10 +25,8 @@ Channel select_fetch_channel(BlockExchange& exchange, const StreamPlan& plan) {
 }
 
 template <typename Vote>
-void announce_merged_votes(ControlTree& tree) {
-  tree.reducer.get_dispatcher().add_handler<Vote>([&tree](const VoteKey&, const Vote& vote) {
-    tree.announcer.announce_frame(IndexSet::from_wire(vote.nodes), make_frame(vote));
-  });
+void announce_merged_vote(ControlTree& tree, const Vote& vote) {
+  tree.announcer.announce_frame(IndexSet::from_wire(vote.nodes), make_frame(vote));
 }
 
 }  // namespace
@@ -391,7 +389,8 @@ void FenceStream::retire_votes() {
   services_.tree.reducer.retire_votes(get_vote_key(dead_node_count_));
 }
 
-void register_stream_votes(ControlTree& tree) {
+void register_stream_votes(ControlTree& tree,
+                           std::function<void(const FenceId&)> on_table_completed) {
   tree.reducer.set_merge_function<wire::StreamVoteT>(
       [](wire::StreamVoteT& total, const wire::StreamVoteT& vote) {
         const auto copies = std::exchange(total.copies, {});
@@ -399,8 +398,17 @@ void register_stream_votes(ControlTree& tree) {
                                &wire::RestoredCopy::owner, &wire::RestoredCopy::owner);
       });
   if (!tree.mesh.is_root()) return;
-  announce_merged_votes<wire::StreamVoteT>(tree);
-  announce_merged_votes<wire::StreamResumeVoteT>(tree);
+  auto& ballots = tree.reducer.get_dispatcher();
+  ballots.add_handler<wire::StreamVoteT>(
+      [&tree, on_table_completed = std::move(on_table_completed)](const VoteKey&,
+                                                                  const wire::StreamVoteT& vote) {
+        announce_merged_vote(tree, vote);
+        if (vote.dead_node_count == 0) on_table_completed(decode_fence_id(vote.id));
+      });
+  ballots.add_handler<wire::StreamResumeVoteT>(
+      [&tree](const VoteKey&, const wire::StreamResumeVoteT& vote) {
+        announce_merged_vote(tree, vote);
+      });
 }
 
 }  // namespace banyan

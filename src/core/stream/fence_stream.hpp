@@ -31,6 +31,8 @@ class FenceStream : private RecordFetcher::Stream {
     const Job& job;
     // is_missing has become false for the ranks, which belong to one node.
     std::function<void(IndexSet)> on_ranks_published;
+    // The same for one rank.
+    std::function<void(Rank)> on_rank_published;
     // Whether any death ends the job, so that nobody needs further copies.
     std::function<bool()> are_deaths_fatal;
   };
@@ -68,9 +70,7 @@ class FenceStream : private RecordFetcher::Stream {
                                          const IndexSet& suspects) const override;
   bool can_cache_bytes(size_t byte_count) const override;
   bool pull_rank_contribution(Rank rank) override;
-  void on_rank_published(Rank rank) override {
-    services_.on_ranks_published(IndexSet({rank, rank + 1}));
-  }
+  void on_rank_published(Rank rank) override { services_.on_rank_published(rank); }
 
   // Prefers a holder for which is_avoided is false.
   std::optional<NodeIndex> find_nearest_holder(
@@ -115,7 +115,9 @@ class FenceStream : private RecordFetcher::Stream {
   Timer background_timer_;
 };
 
-// Registers the merge of StreamVotes and, on the root, their announcement.
-void register_stream_votes(ControlTree& tree);
+// Registers the merge of StreamVotes and, on the root, their announcement. There,
+// on_table_completed runs at least once when every live node holds all of a stream.
+void register_stream_votes(ControlTree& tree,
+                           std::function<void(const FenceId&)> on_table_completed = {});
 
 }  // namespace banyan

@@ -68,14 +68,17 @@ void StreamTable::add_stream(const Job& job, JobStore& store, const StreamPlan& 
     }
     for (const IndexRange range : ranks.get_ranges()) store.set_stale(range, false);
   };
+  const auto clear_stale_bit = [this, &store, job_id = job.id](Rank rank) {
+    if (count_lacking_streams(job_id, rank) == 0) store.set_stale({rank, rank + 1}, false);
+  };
   const auto are_deaths_fatal = [this, &job] {
     return job.spec.failure_policy == wire::FailurePolicy::Abort ||
            jobs_with_fatal_deaths_.contains(job.id);
   };
-  streams_.try_emplace(
-      plan.id,
-      FenceStream::Services{tree_, exchange_, store, job, clear_stale_bits, are_deaths_fatal}, plan,
-      find_or_create_layout(plan.nodes));
+  streams_.try_emplace(plan.id,
+                       FenceStream::Services{tree_, exchange_, store, job, clear_stale_bits,
+                                             clear_stale_bit, are_deaths_fatal},
+                       plan, find_or_create_layout(plan.nodes));
 }
 
 FenceStream* StreamTable::find_stream(const FenceId& id) {
@@ -102,23 +105,30 @@ void StreamTable::prefetch_ranks(JobId job_id, const IndexSet& ranks) {
   for (auto& [id, stream] : get_job_streams(job_id)) stream.prefetch_ranks(ranks);
 }
 
+size_t StreamTable::count_lacking_streams(JobId job_id, Rank rank) {
+  return std::ranges::count_if(get_job_streams(job_id),
+                               [&](const auto& entry) { return entry.second.is_missing(rank); });
+}
+
 void StreamTable::fetch_rank(JobId job_id, Rank reader, Rank rank, FetchCompletion completion) {
   struct Join {
     FetchCompletion completion;
-    size_t pending_count = 1;
+    size_t pending_count;
     Status status = Status::kOk;
   };
-  const auto join = std::make_shared<Join>(Join{std::move(completion)});
+  const size_t stream_count = count_lacking_streams(job_id, rank);
+  if (stream_count == 0) {
+    completion(Status::kOk);
+    return;
+  }
+  const auto join = std::make_shared<Join>(Join{std::move(completion), stream_count});
   const auto complete_part = [join](Status status) {
     if (status != Status::kOk) join->status = status;
     if (--join->pending_count == 0) join->completion(join->status);
   };
   for (auto& [id, stream] : get_job_streams(job_id)) {
-    if (!stream.is_missing(rank)) continue;
-    ++join->pending_count;
-    stream.fetch_rank(reader, rank, complete_part);
+    if (stream.is_missing(rank)) stream.fetch_rank(reader, rank, complete_part);
   }
-  complete_part(Status::kOk);
 }
 
 std::ranges::subrange<StreamTable::StreamMap::iterator> StreamTable::get_job_streams(JobId job_id) {

@@ -33,6 +33,7 @@ class StreamTable {
   using StreamMap = std::map<FenceId, FenceStream>;
 
   std::ranges::subrange<StreamMap::iterator> get_job_streams(JobId job_id);
+  size_t count_lacking_streams(JobId job_id, Rank rank);
   const std::shared_ptr<const StreamLayout>& find_or_create_layout(const IndexSet& nodes);
 
   ControlTree& tree_;

@@ -108,7 +108,7 @@ class StreamTest : public testing::Test {
     cluster_ = std::make_unique<FenceCluster>(
         FenceCluster::Options{
             .node_count = node_count, .radix = 8, .nodes_per_machine = nodes_per_machine_},
-        ranks_per_node, store_limit_bytes, wire::FenceData::Stream);
+        ranks_per_node, store_limit_bytes, fence_data_);
     all_ranks_ = cluster_->get_all_ranks();
   }
 
@@ -216,6 +216,7 @@ class StreamTest : public testing::Test {
 
   std::unique_ptr<FenceCluster> cluster_;
   uint32_t nodes_per_machine_ = 1;
+  wire::FenceData fence_data_ = wire::FenceData::Stream;
   IndexSet all_ranks_;
   uint32_t put_count_ = 0;
   uint32_t miss_count_ = 0;
@@ -235,6 +236,49 @@ TEST_F(StreamTest, SucceedsWithSixteenCopiesAndCompletesInTheBackground) {
   }
   expect_reads(all_ranks_, all_ranks_);
   EXPECT_EQ(cluster_->get_max_record_count(), 1U);
+  EXPECT_THAT(cluster_->get_phases(),
+              testing::ElementsAre("fence_1_entered", "fence_1_completed", "fence_1_replicated"));
+}
+
+TEST_F(StreamTest, AutoStreamsOnlyWhereThatIsCheaper) {
+  fence_data_ = wire::FenceData::Auto;
+  const auto count_holders = [&](uint32_t node_count, uint32_t ranks_per_node) {
+    run_wireup(ranks_per_node, 0, node_count);
+    return select_up_to_date_readers(0).size() / ranks_per_node;
+  };
+  EXPECT_EQ(count_holders(63, 1), 63U);
+  EXPECT_EQ(count_holders(64, 1), kHolderCount);
+  EXPECT_EQ(count_holders(64, 32), 64U);
+}
+
+TEST_F(StreamTest, AutoStreamsATableThatMostNodesUnderestimate) {
+  fence_data_ = wire::FenceData::Auto;
+  start_cluster(1);
+  for (const Rank rank : all_ranks_.to_vector()) put_value(rank, rank % 16 == 0 ? 500'000 : 600);
+  run_fence(all_ranks_);
+  EXPECT_EQ(select_up_to_date_readers(0).size(), kHolderCount);
+  expect_reads(all_ranks_, IndexSet({0, 20}));
+}
+
+TEST_F(StreamTest, AutoFailsATablePastTheLimit) {
+  fence_data_ = wire::FenceData::Auto;
+  start_cluster(1, 63 * kNodeBytes);
+  std::map<Status, uint32_t> outcome_counts;
+  for (const Rank rank : all_ranks_.to_vector()) {
+    put_value(rank, kNodeBytes);
+    cluster_->enter_fence(rank, all_ranks_,
+                          [&](Status status, const IndexSet&) { ++outcome_counts[status]; });
+  }
+  cluster_->run_for(1s);
+  EXPECT_THAT(outcome_counts, testing::ElementsAre(std::pair(Status::kLimitExceeded, kNodeCount)));
+  run_fence(all_ranks_);
+}
+
+TEST_F(StreamTest, LaterPutsCannotTakeTheSpaceOfAStreamedTable) {
+  fence_data_ = wire::FenceData::Auto;
+  run_wireup(1, kNodeCount * (kNodeBytes + 200));
+  EXPECT_EQ(cluster_->put_value(0, "large", make_value(0, kNodeBytes)), Status::kLimitExceeded);
+  expect_reads(all_ranks_, all_ranks_);
 }
 
 TEST_F(StreamTest, FetchesValuesOfEverySizeAndAbsentKeys) {
@@ -288,8 +332,8 @@ TEST_F(StreamTest, DenseReadersReceiveTheTableAboutOnce) {
   uint64_t total_bytes = 0;
   for (const uint64_t byte_count : take_sent_bytes()) total_bytes += byte_count;
   const size_t missing_bytes = (kNodeCount - kHolderCount) * kNodeBytes;
-  // The first three values of each scan arrive twice, and headers add 3%.
-  EXPECT_LT(total_bytes / kNodeCount, missing_bytes * (103 + 3 * 100 / 64.0) / 100 + 4096);
+  // The first three of a scan's 64 values arrive twice. The rest is headers and offers.
+  EXPECT_LT(total_bytes / kNodeCount, missing_bytes * 109 / 100);
 }
 
 TEST_F(StreamTest, BackgroundYieldsToMissesForALimitedTime) {

@@ -16,6 +16,7 @@ program mean
   temperature = 280 + job%rank
   call check_status(banyan_put("temperature", temperature, c_sizeof(temperature)))
   call check_status(banyan_fence())
+  call check_status(banyan_prefetch())
 
   call check_status(banyan_get(mod(job%rank + 1, job%rank_count), "temperature", address, byte_count))
   call c_f_pointer(address, next_temperature, [1])

@@ -12,6 +12,9 @@ assert banyan.get_node_index(2) == 2
 banyan.put("key", bytes([job.rank, 0]))
 banyan.put("empty", b"")
 banyan.wait_fence(banyan.ifence([2, 0, 1, 1]))
+banyan.prefetch([0, 2])
+with pytest.raises(banyan.BanyanError):
+    banyan.prefetch([3])
 assert (banyan.get(1, "key"), banyan.get(1, "empty")) == (b"\1\0", b"")
 with pytest.raises(LookupError):
     banyan.get(0, "absent")

@@ -33,8 +33,14 @@ def make_irregular_placement(directory, rank_count):
 @pytest.mark.parametrize("fence_data", ["stream", "collect"])
 def test_gets_find_the_latest_put_of_every_kind_of_key(mpi, fence_data):
     options = ("--local-nodes=24", "--ppn=2", f"--fence-data={fence_data}")
-    result = mpi.run_job(*options, sys.executable, SOURCE_DIRECTORY / "pmi1_keys.py")
+    result = mpi.run_job(*options, sys.executable, SOURCE_DIRECTORY / "pmi1_keys.py", 1)
     assert result.assert_success().stdout.splitlines() == 48 * ["verified"]
+
+
+def test_gets_read_a_table_that_outgrows_the_first_mapping_of_the_store(mpi):
+    options = ("--local-nodes=2", "--ppn=1")
+    result = mpi.run_job(*options, sys.executable, SOURCE_DIRECTORY / "pmi1_keys.py", 8000)
+    assert result.assert_success().stdout.splitlines() == 2 * ["verified"]
 
 
 @pytest.mark.parametrize("library", sorted(CONDA_LIBRARIES.keys() & {"mpich5", "intel"}))

@@ -28,10 +28,13 @@ const KeyBatch* parse_batch(StoredValue record) {
 Pmi1KeySpace::Pmi1KeySpace(JobContext& context, size_t value_capacity)
     : context_(context),
       rank_count_(context.get_job().map.get_rank_count()),
-      store_(context.get_segment().get_memory().data(), UINT32_MAX),
       record_(kTextOffset + text_packing::get_packed_size(value_capacity)),
       found_value_(value_capacity) {
   for (const Rank leader : get_node_leaders(context.get_job().map)) sources_.push_back({leader});
+}
+
+StoreReader Pmi1KeySpace::get_store() const {
+  return {context_.get_segment().get_memory().data(), /*own_rank=*/UINT32_MAX};
 }
 
 void Pmi1KeySpace::put_value(Rank rank, std::string_view key, std::string_view value) {
@@ -76,7 +79,7 @@ void Pmi1KeySpace::index_new_batches() {
   for (Source& source : sources_) {
     for (;; ++source.indexed_batch_count) {
       const auto record =
-          store_.find_value(source.leader, get_batch_key(source.indexed_batch_count));
+          get_store().find_value(source.leader, get_batch_key(source.indexed_batch_count));
       if (record.data == nullptr) break;
       if (const auto* batch = parse_batch(record)) index_batch(*batch);
     }
@@ -108,17 +111,18 @@ pmi1::OwnerCandidates Pmi1KeySpace::find_owner_candidates(std::string_view key) 
 
 IndexSet Pmi1KeySpace::find_stale_owners(std::string_view key) {
   IndexSet stale_owners;
-  if (!store_.may_have_stale_ranks()) return stale_owners;
+  if (!get_store().may_have_stale_ranks()) return stale_owners;
   const pmi1::OwnerCandidates owners = find_owner_candidates(key);
   for (const Rank owner : owners.get_ranks()) {
-    if (store_.is_stale(owner)) stale_owners.insert(owner);
+    if (get_store().is_stale(owner)) stale_owners.insert(owner);
   }
   return stale_owners;
 }
 
 std::optional<std::string_view> Pmi1KeySpace::find_value(std::string_view key) {
+  const StoreReader store = get_store();
   const auto length = text_packing::unpack_text(
-      pmi1::find_packed_text(store_, find_owner_candidates(key), pmi1::RecordKey(key)),
+      pmi1::find_packed_text(store, find_owner_candidates(key), pmi1::RecordKey(key)),
       found_value_);
   if (!length) return std::nullopt;
   return std::string_view(found_value_.data(), *length);

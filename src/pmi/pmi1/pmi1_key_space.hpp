@@ -34,6 +34,8 @@ class Pmi1KeySpace {
     uint64_t indexed_batch_count = 0;
   };
 
+  // The result covers only the present records, because the segment's mapping moves as it grows.
+  StoreReader get_store() const;
   void store_open_batch();
   void index_new_batches();
   void index_batch(const wire::pmi::KeyBatch& batch);
@@ -41,7 +43,6 @@ class Pmi1KeySpace {
 
   JobContext& context_;
   uint32_t rank_count_;
-  StoreReader store_;
   wire::pmi::KeyBatchT open_batch_;
   std::vector<uint8_t> record_;
   std::vector<char> found_value_;

@@ -2,6 +2,7 @@
 
 import os
 import socket
+import sys
 
 RANK = int(os.environ["PMI_RANK"])
 SIZE = int(os.environ["PMI_SIZE"])
@@ -37,6 +38,13 @@ def spell_rank(rank: int) -> str:
 
 call_server("cmd=init pmi_version=1 pmi_subversion=1")
 kvs_name = call_server("cmd=get_my_kvsname").partition(" kvsname=")[2]
+
+segment_keys = [f"{{}}-segment-{index}" for index in range(int(sys.argv[1]))]
+for key in segment_keys:
+    put_value(key.format(RANK), make_value(key, RANK))
+run_barrier()
+for key in segment_keys[::100]:
+    assert get_value(key.format(SIZE - 1 - RANK)) == make_value(key, SIZE - 1 - RANK)
 
 # Keys that name their owners.
 for label in ("first", "second"):

@@ -27,6 +27,7 @@ void exit_with_usage(int exit_status) {
       "  --value-size BYTES    default: 2048\n"
       "  --uneven-sizes        sizes vary from 1/32 to 32 times that, with about the same mean\n"
       "  --prefetch            name the peers with banyan_prefetch first\n"
+      "  --hold-s SECONDS      sleep at the end, while the table is completed\n"
       "  --seed N              default: 0\n",
       exit_status == 0 ? stdout : stderr);
   std::exit(exit_status);

@@ -1,6 +1,7 @@
 // The wireup benchmark: put values, fence, read and verify peers' values, fence again. The time
 // at which the last rank enters the second fence is the result.
 #include <getopt.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -26,6 +27,7 @@ struct WireupOptions {
   size_t value_size = 2048;
   bool has_uneven_sizes = false;
   bool is_prefetched = false;
+  unsigned hold_time_s = 0;
   uint64_t seed = 0;
 };
 
@@ -39,13 +41,14 @@ ReadPattern parse_pattern(std::string_view name) {
 }
 
 WireupOptions parse_options(int argc, char** argv) {
-  const std::array<option, 10> definitions{{{"pattern", required_argument, nullptr, 'p'},
+  const std::array<option, 11> definitions{{{"pattern", required_argument, nullptr, 'p'},
                                             {"read-count", required_argument, nullptr, 'r'},
                                             {"reader-interval", required_argument, nullptr, 'i'},
                                             {"key-count", required_argument, nullptr, 'k'},
                                             {"value-size", required_argument, nullptr, 'v'},
                                             {"uneven-sizes", no_argument, nullptr, 'u'},
                                             {"prefetch", no_argument, nullptr, 'f'},
+                                            {"hold-s", required_argument, nullptr, 'o'},
                                             {"seed", required_argument, nullptr, 's'},
                                             {"help", no_argument, nullptr, 'h'},
                                             {}}};
@@ -73,6 +76,9 @@ WireupOptions parse_options(int argc, char** argv) {
         break;
       case 'f':
         options.is_prefetched = true;
+        break;
+      case 'o':
+        options.hold_time_s = parse_integer("--hold-s", optarg, INT32_MAX);
         break;
       case 's':
         options.seed = parse_integer("--seed", optarg, UINT64_MAX);
@@ -169,6 +175,7 @@ int run_wireup(int argc, char** argv) {
     }
   });
   check_status(banyan_fence(nullptr, nullptr), "banyan_fence");
+  if (options.hold_time_s > 0) sleep(options.hold_time_s);
   check_status(banyan_finalize(), "banyan_finalize");
   return EXIT_SUCCESS;
 }

@@ -149,8 +149,10 @@ std::optional<uint64_t> ClientService::find_waiting_order(const Client& client) 
     return UINT64_MAX;
   }
   if (queue_.has_running_job(client.submission_id)) return std::nullopt;
-  const auto& job_ids = queue_.get_ledger().find_submission(client.submission_id)->job_ids;
-  return job_ids.empty() ? UINT64_MAX : queue_.get_ledger().find_job(job_ids.front())->order;
+  const JobLedger::Submission* submission =
+      queue_.get_ledger().find_submission(client.submission_id);
+  if (submission == nullptr || submission->job_ids.empty()) return UINT64_MAX;
+  return queue_.get_ledger().find_job(submission->job_ids.front())->order;
 }
 
 void ClientService::dismiss_surplus_clients() {

@@ -1,0 +1,82 @@
+# PMI-1 at full scale
+
+At 2,000 x 64 the `table` pattern did not finish in 120 s and `sparse` took 12.4 s. A value of 2 KiB took three
+round trips on a core that 256 ranks share, and every node collected and indexed all keys, whatever it read.
+
+The local figures below are from a machine with a load average of 150 to 700, so they are CPU times.
+
+## What the libraries request
+
+From `strace` at 3 x 2, and MPICH's source for how it grows. All begin with `init`, `get_maxes`, `get_appnum`,
+`get_my_kvsname` and `PMI_process_mapping`.
+
+| Library | Keys | Who reads | `vallen_max` |
+|---|---|---|---|
+| MPICH 4.0.2 (UCX) | `-allgather-shm-1-RANK`, 430 characters | each rank its share of all ranks: `table` | lowered to 1,024 - `kvsname_max` - `keylen_max` - 30 = 674 |
+| MPICH 5.0.2 | `-allgather-1-RANK`, and 9 segments `...-seg-K/9` for 4 KiB | a node's lowest rank reads those of all nodes | honoured |
+| Intel MPI 2021.17 | `bc-RANK`, 37 characters over TCP; `-bcast-1-RANK` | remote ranks, after the second barrier | not examined; its values are short |
+
+That limit explains MPICH 4.0's crash on a mapping of 674 characters: the value is truncated,
+and the parser's error path frees twice. The benchmark client now takes its segment size from `vallen_max`, and has the
+rank among other numbers in its keys.
+
+## Fewer round trips
+
+`vallen_max` is 4,096. 4 x 64 `all` (65,280 values) on one core, three alternating runs; seconds of CPU time:
+
+| Variant | Runs | Per value, less 0.42 s without gets |
+|---|---|---|
+| `vallen_max` 1,024, keys in an index | 8.16, 6.78, 7.66 | 111 us |
+| 4,096 (f2aa670) | 3.65, 2.29, 2.91 | 38 us |
+| `libpmi` | 0.88, 0.58, 0.77 | 5 us |
+| `libbanyan` | 0.42, 0.37, 0.45 | not measurable |
+| A bare `epoll` server with the same sizes and no work at either end | 2.08, 1.33, 1.75 | 27 us |
+
+The client's base64 and verification are in all but the last row. Without them (the `libpmi` row) a get costs 1.2 times
+a bare socket's. No fence streams at 4 nodes, so the gain is that of `vallen_max` and of the missing index.
+
+Wrong guess: the server loop had much to give. A get already takes 1.08 context switches, because ranks have `SCHED_BATCH`.
+In a profile the daemon has 40% of the samples: `recvmsg` 14%, half of it the wake-up of the rank, `send` 8%, unpacking 4%,
+`epoll_wait` 4% and Asio's `epoll_ctl` 2%. A second `epoll` set would save only the last, and was not built.
+
+## Keys without an owner
+
+A streamed fence leaves values with their owners, but a PMI-1 get names none.
+
+| Design | Result |
+|---|---|
+| Collect a directory of all keys, and stream the values | Not built. At 8 bytes per key each node receives and indexes 1 to 10 MB, and a fence cannot collect only a part |
+| Hash each key to a home node | Not built. It adds a round trip to each first read, and a step to the fence |
+| Look at the ranks whose numbers are in the key | Chosen. Every key above has its rank |
+
+The hint is checked at the put: a key that does not name its owner is listed, and the job's fences then collect, as before.
+So "not found" is exact, and other keys work. The other numbers in a key are small, and cost one fetch per node. Values are
+packed one by one, with 48 bytes of overhead instead of 8.
+
+256 x 16 `sparse`, two alternations: 42.8 and 37.8 s of CPU time before, 29.0 and 27.0 s after. That is with `vallen_max`,
+whose share, from 262,144 round trips at 36 us, is about 9 s. The table has only 8 MB at this size.
+
+The first version kept the address of the store's mapping, which moves under `ulimit -v`.
+
+## libpmi
+
+It is a client of the same socket, whose gets first try the mapped store. A miss, a stale owner and a listed key go to the daemon,
+so the library has no index and no fetch logic. One get per barrier asks whether a listed key could hide a newer value.
+
+Intel MPI prints an error and uses `PMI_FD` if it cannot open `I_MPI_PMI_LIBRARY`, so a default is safe in containers.
+Debian's MPICH 4.0.2 and conda-forge's 5.0.2 have their PMI client built in, so no MPICH was tested with it. Prepending to every rank's
+`LD_LIBRARY_PATH` would replace Slurm's and Flux's library in nested launches, and was not done.
+
+## Long mappings
+
+Node numbers are explicit, so alternating slot counts need a block per node, in any syntax that MPICH parses.
+
+| Option | Result |
+|---|---|
+| Describe smaller nodes, of the greatest common slot count | Not built: it silently splits shared-memory communicators |
+| Tell MPICH 5 from 4.0 by its requests | They are equal up to that get |
+| A smaller `kvsname_max` | Not built: MPICH 4.0 would take about 100 nodes instead of 76 |
+| Raise `vallen_max` to the mapping's length for `libpmi` and for MPICH 4.2 or later, found in `/proc/PID/maps` | Chosen. Ranks decide differently only if they have different releases. The release is from the source; 5.0.2 was run |
+
+A long cyclic placement keeps its one round and `I_MPI_NODEMAP_ALGORITHM`, because an Intel MPI that cannot open `libpmi` would
+misread that round.

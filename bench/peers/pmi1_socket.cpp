@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <charconv>
 #include <cstdarg>
 #include <cstdio>
 #include <cstdlib>
@@ -80,8 +81,9 @@ int PMI_Get_size(int* size) {
 
 int PMI_KVS_Get_value_length_max(int* length) {
   call_server("maxes", "cmd=get_maxes\n");
-  *length = static_cast<int>(std::strtol(find_field(" vallen_max=").data(), nullptr, 10));
-  return PMI_SUCCESS;
+  const std::string_view text = find_field(" vallen_max=");
+  return std::from_chars(text.begin(), text.end(), *length).ec == std::errc{} ? PMI_SUCCESS
+                                                                              : PMI_FAIL;
 }
 
 int PMI_KVS_Get_my_name(char* kvsname, int length) {

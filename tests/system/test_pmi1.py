@@ -37,9 +37,12 @@ def test_gets_find_the_latest_put_of_every_kind_of_key(mpi, fence_data):
     assert result.assert_success().stdout.splitlines() == 48 * ["verified"]
 
 
-def test_gets_read_a_table_that_outgrows_the_first_mapping_of_the_store(mpi):
-    options = ("--local-nodes=2", "--ppn=1")
-    result = mpi.run_job(*options, sys.executable, SOURCE_DIRECTORY / "pmi1_keys.py", 8000)
+@pytest.mark.skipif(IS_SANITIZER_BUILD, reason="a sanitizer needs an unlimited address space")
+def test_gets_follow_a_store_whose_mapping_moves(banyan):
+    """With a limited address space, a daemon maps only the used part of the store."""
+    command = (sys.executable, SOURCE_DIRECTORY / "pmi1_keys.py", 1000)
+    prefix = ["prlimit", f"--as={8 << 30}"]
+    result = banyan.run_job("--local-nodes=2", "--ppn=1", *command, prefix=prefix)
     assert result.assert_success().stdout.splitlines() == 2 * ["verified"]
 
 

@@ -56,10 +56,9 @@ int copy_text(std::string_view text, char* output, int length) {
 }
 
 int request_integer(std::string_view request, std::string_view field_prefix, int& output) {
-  const int status = send_request({request});
-  if (status == PMI_SUCCESS)
-    output = parse_integer<int>(state.wire.find_field(field_prefix)).value_or(0);
-  return status;
+  if (send_request({request}) != PMI_SUCCESS) return PMI_FAIL;
+  output = parse_integer<int>(state.wire.find_field(field_prefix)).value_or(0);
+  return PMI_SUCCESS;
 }
 
 int request_value(std::string_view key) {

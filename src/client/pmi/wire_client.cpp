@@ -67,7 +67,7 @@ std::string_view WireClient::find_suffix(std::string_view prefix) const {
 
 std::string_view WireClient::find_field(std::string_view prefix) const {
   const std::string_view text = find_suffix(prefix);
-  return {text.data(), std::min(text.find(' '), text.size())};
+  return {text.begin(), std::ranges::find(text, ' ')};
 }
 
 }  // namespace banyan::client

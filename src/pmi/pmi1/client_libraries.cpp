@@ -26,7 +26,7 @@ std::optional<std::string> find_pmi_library() {
   std::error_code error;
   const auto prefix =
       std::filesystem::read_symlink("/proc/self/exe", error).parent_path().parent_path();
-  const auto path = prefix / "lib/banyan/libpmi.so.0";
+  std::string path = prefix / "lib/banyan/libpmi.so.0";
   if (error || !std::filesystem::exists(path, error)) return std::nullopt;
   return path;
 }

@@ -123,6 +123,7 @@ void JobRunner::prepare_job(const wire::JobSpecT& spec) {
 void JobRunner::start_job(Run& run, const wire::StartJobT& /*announcement*/) {
   if (run.phase >= Phase::kStarting) return;
   run.phase = Phase::kStarting;
+  run.has_started_ranks = true;
   tree_.reducer.retire_votes(get_job_vote_key(run.job.id));
   start_span(run);
   if (start_handler_) start_handler_();
@@ -158,6 +159,9 @@ void JobRunner::report_slow_launch(Run& run, const wire::LaunchTimedOutT& /*anno
 }
 
 void JobRunner::add_dead_ranks(Run& run, const wire::RanksDiedT& announcement) {
+  // A death before the start ends the job, so no rank needs it. This node's epochs would be wrong:
+  // it may have missed earlier deaths along with the spec, which a new root has repeated.
+  if (!run.has_started_ranks) return;
   // A new root announces all deaths again.
   const IndexSet newly_dead_ranks = IndexSet::from_wire(announcement.ranks) - run.job.dead_ranks;
   if (newly_dead_ranks.empty()) return;

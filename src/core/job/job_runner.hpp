@@ -48,6 +48,7 @@ class JobRunner : public RankEvents {
 
     const Job& job;
     Phase phase = Phase::kPreparing;
+    bool has_started_ranks = false;
     IndexSet initialized_ranks;
     // A rank that uses several libraries, such as MPI and libbanyan, ends when the last finalizes.
     std::multiset<Rank> extra_sessions;

@@ -53,6 +53,12 @@ The derivation was checked before the code was run, and the code again with real
 | `HealthySubtreeSurvivesWhenConnectingTakesSeconds` | At 600 ms per round trip all answers looked old, and the hidden nodes lost their turns. | The topmost probes go by arrivals, not by age. |
 | A profile | Every node parsed all nodes' numbers in every heartbeat. | It looks up its own. |
 | Reading, after real runs counted two resent frames | A successor's mesh link can arrive before the heartbeat that names it. | The link's first frame carries the view. |
+| `resident-random` 40000238 | Indirect probes skipped the nodes on the root's machine, and one of those had the only working path. | They take turns too. |
+| `resident-bound` 102589, 105169 | A blackout dropped the replies to a new root's mesh handshakes. The backoff was the peer's, so the links did not look stalled. | After an outage, a handshake that is 1 s old is redialed. |
+| `failover-in-view-change` 50000024, 50011158 | A node that got a job's spec only from the new root had missed a death, and numbered the next one differently. The job never started. | A node keeps no dead set before it starts ranks. |
+
+Two other failures were errors of `resident-bound`, which drew more faults than its 9.5 s allow. In 40000735 a lost head hosted a root, which made three losses
+of the root; resident heads are now drawn from the other groups. 50002276 has two losses and an outage; such schedules now have the formula's 10.475 s.
 
 ## Measurements
 
@@ -62,7 +68,7 @@ The derivation was checked before the code was run, and the code again with real
 | The same, the root and 100 daemons paused for 3 s | no death |
 | 19 further launches of 128,000 ranks, with up to 35 s of CPU saturation | no false death |
 | Real processes, the audit's aimed schedules | worst 8.15 s |
-| `resident-bound`, 3,000 schedules, before the last two changes above | worst 9.48 s |
+| 1,088,000 fresh schedules of all cases at 854792c, about 17 ms each | 3 failures: 50000024, 50011158 and 50002276, above |
 
 Idle cost in percent of a core: 2,000 local nodes at radix 8 on one 32-core VM, at a load average of 125 to 165 from other work, in samples of 6 s.
 

@@ -1,5 +1,6 @@
 #include "simulation/faults/cases.hpp"
 
+#include "core/heartbeat/timing.hpp"
 #include "core/stream/holder_ring.hpp"
 #include "simulation/faults/scenario_builder.hpp"
 
@@ -390,6 +391,11 @@ void add_aimed_faults(Builder& builder) {
       random.draw_boolean(80) ? declaration_delay - 500ms : random.draw_duration(declaration_delay);
   const uint32_t step_count = scenario.is_resident ? 2 : 1;
   const uint32_t outage_index = random.draw_integer(2 * step_count - 1);
+  // Two losses and then an outage are more than the promise allows, so the formula applies.
+  if (outage_index == 2) {
+    scenario.detection_timeout = scenario.fence_timeout = membership::get_detection_bound(
+        /*is_resident=*/true, /*outage_count=*/1, /*root_loss_count=*/2, /*fence_delay=*/300ms);
+  }
   uint32_t head_offset = 0;
   for (uint32_t index = 0; index <= step_count; ++index) {
     const size_t first_index = scenario.faults.size();

@@ -42,3 +42,15 @@ def test_pauses_of_daemons_end_no_job(scenario):
         pause_daemons(scenario, [scenario.interior, scenario.leaf])
         scenario.wait_for_full_fence(0, time.time())
     scenario.finish_job()
+
+
+@pytest.mark.parametrize("new_scenario", [AttachedScenario], ids=["attached"], indirect=True)
+def test_root_pauses_with_the_second_pause_of_a_daemon(scenario):
+    """A successor must know that the daemon has run in between."""
+    for _ in range(2):
+        pause_daemons(scenario, [scenario.leaf])
+        scenario.wait_for_full_fence(0, time.time())
+        pause_daemons(scenario, [ROOT, scenario.leaf])
+        scenario.wait_for_full_fence(0, time.time())
+        scenario.daemons[ROOT] = scenario.find_root()
+    scenario.finish_job()

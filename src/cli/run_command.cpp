@@ -1,7 +1,6 @@
 #include "cli/run_command.hpp"
 
 #include <fmt/format.h>
-#include <paths.h>
 
 #include <filesystem>
 #include <set>
@@ -122,18 +121,6 @@ int run_on_resident_tree(const RunRequest& request) {
                       [&] { return run_warm_launch(plan, tree, options); });
 }
 
-// Every member truncates its files when it starts.
-void check_separate_output_files(const wire::JobSpecT& first, const wire::JobSpecT& second) {
-  for (const auto path : {&wire::JobSpecT::stdout_path, &wire::JobSpecT::stderr_path}) {
-    if ((first.*path).empty() || first.*path == _PATH_DEVNULL || first.*path != second.*path) {
-      continue;
-    }
-    throw UsageError(
-        "members would overwrite each other's output files {:?}; add {{member}} to the pattern",
-        first.*path);
-  }
-}
-
 }  // namespace
 
 LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
@@ -148,7 +135,7 @@ LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
     if (request.job.broadcasts_programs) broadcast_planner.add_files(plan.jobs.back().spec);
     if (request.is_detached) detach_standard_streams(plan.jobs.back());
   }
-  if (plan.jobs.size() > 1) check_separate_output_files(plan.jobs[0].spec, plan.jobs[1].spec);
+  check_separate_output_files(plan.jobs);
   plan.line_options.has_labels = request.has_labels;
   // No other rank can split a single rank's lines, so its progress output need not be held back.
   if (request.job.is_unbuffered || (placement.rank_count == 1 && !request.has_labels)) {

@@ -15,9 +15,10 @@ struct Root {
       : job_table(kRootNode),
         control_tree(mesh),
         jobs(control_tree, job_table, std::move(job_ports)),
-        fences(
-            control_tree, job_table,
-            [this](JobId job_id, std::string name) { jobs.report_phase(job_id, std::move(name)); }),
+        fences(control_tree, job_table,
+               [this](JobId job_id, std::string name) {
+                 jobs.report_phase(job_id, wire::Phase::Fence, std::move(name));
+               }),
         messenger(mesh, job_table),
         status(control_tree, job_table, jobs),
         ranks(control_tree, job_table, jobs),

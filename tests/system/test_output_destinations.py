@@ -127,3 +127,8 @@ def test_detached_job_fails_if_its_log_cannot_be_written(banyan, tmp_path):
         tree.run_command("wait", job_id).assert_failure(125, "No space left")
         result = tree.run_command("run", "--detach", "--output", "/dev/stdout", "echo")
         result.assert_failure(2, "/dev/stdout")
+
+
+def test_members_whose_file_names_collide_are_refused(banyan, tmp_path):
+    options = ["--members", 12, "-n", 144, "--output", "log{member}%t"]
+    banyan.run_job(*options, "true", cwd=tmp_path).assert_failure(2, "log110")

@@ -120,13 +120,13 @@ void Launcher::handle_output(const wire::RankOutput& output, std::string_view da
 }
 
 void Launcher::handle_phase_ended(const wire::PhaseEndedT& phase) {
-  result_.phases.push_back({phase.job_id, phase.name});
-  if (phase.name == "tree_committed") {
+  result_.phases.push_back({phase.job_id, phase.phase, phase.fence_label});
+  if (phase.phase == wire::Phase::TreeCommitted) {
     progress_timer_.start(kProgressDelay, [this] {
       console_.show_progress("all daemons started; starting the ranks");
     });
   }
-  if (phase.name != "started" || starting_jobs_.erase(phase.job_id) == 0) return;
+  if (phase.phase != wire::Phase::Started || starting_jobs_.erase(phase.job_id) == 0) return;
   progress_timer_.cancel();
   console_.show_progress({});
   if (!running_jobs_.at(phase.job_id)->has_input) return;
@@ -150,7 +150,7 @@ void Launcher::handle_job_finished(wire::JobFinishedT message) {
       message.reason = error.what();
     }
   }
-  result_.phases.push_back({message.job_id, "finished"});
+  result_.phases.push_back({message.job_id, wire::Phase::Finished});
   if (result_.outcome.exit_status == 0) result_.outcome = {message.exit_status, message.reason};
   if (plan_.is_ensemble && message.exit_status != 0) {
     report_member_failure(job.mapped()->member_index, message.reason);
@@ -162,7 +162,7 @@ void Launcher::handle_job_finished(wire::JobFinishedT message) {
 // A cause that all members share is reported once, at the end.
 void Launcher::report_member_failure(uint32_t member_index, const std::string& reason) {
   const bool is_tree_failure =
-      plan_.tree.options && result_.phases.front().name != "tree_committed";
+      plan_.tree.options && result_.phases.front().phase != wire::Phase::TreeCommitted;
   if (abort_cause_ || is_tree_failure || reason == kTimeLimitReason) return;
   if (!reported_reasons_.insert(reason).second) return;
   console_.write_message(fmt::format("member {}: {}", member_index, reason));

@@ -37,7 +37,7 @@ Placement place_on_nodes(const wire::TreeDescriptionT& tree, const IndexSet& nod
 // The outcome of a job's launch, if `frame` gives one.
 std::optional<wire::JobFinishedT> find_launch_outcome(const Frame& frame) {
   if (const auto phase = unpack_header<wire::PhaseEndedT>(frame)) {
-    if (phase->name == "started") return wire::JobFinishedT{.job_id = phase->job_id};
+    if (phase->phase == wire::Phase::Started) return wire::JobFinishedT{.job_id = phase->job_id};
   }
   auto result = unpack_header<wire::JobFinishedT>(frame);
   if (result && result->has_started) result->exit_status = 0;

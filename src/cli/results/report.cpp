@@ -24,7 +24,7 @@ Json convert_statistics(const wire::Statistics& statistics) {
           {"peak_memory_bytes", statistics.peak_memory_bytes()}};
 }
 
-void add_usage(const wire::JobFinishedT& job, Json& result) {
+void add_run_details(const wire::JobFinishedT& job, Json& result) {
   constexpr double kMicrosecondsPerSecond = 1e6;
   result["cpu_time_s"] = static_cast<double>(job.cpu_time_us) / kMicrosecondsPerSecond;
   result["peak_memory_bytes"] = job.peak_memory_bytes;
@@ -36,6 +36,7 @@ void add_usage(const wire::JobFinishedT& job, Json& result) {
          {"peak_memory_bytes", job.largest_ranks[index].peak_bytes()}});
   }
   result["rank_states"] = job.rank_states;
+  result["attempt_count"] = job.attempt_count;
 }
 
 // A daemon's counters cover all of its jobs, so members that share a node with an earlier one are
@@ -68,6 +69,7 @@ wire::JobFinishedT combine_members(const LaunchPlan& plan, const RunResult& resu
       rank_hosts[first_rank + entry.rank()] = job.largest_rank_hosts.at(index);
     }
     merge_drained_votes(daemons, usage);
+    combined.attempt_count = std::max(combined.attempt_count, job.attempt_count);
     if (!plan.is_ensemble) combined.rank_states = job.rank_states;
     first_rank += map.get_rank_count();
   }
@@ -92,7 +94,7 @@ Json convert_result(const wire::JobFinishedT& job) {
               {"totals", convert_statistics(job.totals)},
               {"root", convert_statistics(job.root)},
               {"daemon_maximum", convert_statistics(job.daemon_maximum)}};
-  add_usage(job, result);
+  add_run_details(job, result);
   return result;
 }
 
@@ -112,7 +114,7 @@ Json convert_members(const LaunchPlan& plan, const RunResult& result) {
                        {"rank_count", map.get_rank_count()},
                        {"node_count", map.get_all_nodes().size()},
                        {"dead_ranks", IndexSet::from_wire(job.dead_ranks).to_vector()}});
-    add_usage(job, members.back());
+    add_run_details(job, members.back());
   }
   return members;
 }
@@ -160,7 +162,7 @@ std::string format_report(const Placement& placement, const LaunchPlan& plan,
                           std::chrono::steady_clock::time_point start_time) {
   Json phases = Json::object();
   for (const PhaseEnd& phase : result.phases) {
-    phases[phase.name] = std::chrono::duration<double>(phase.time - start_time).count();
+    phases[phase.get_name()] = std::chrono::duration<double>(phase.time - start_time).count();
   }
   wire::JobFinishedT job = combine_members(plan, result);
   job.exit_status = result.outcome.exit_status;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <map>
 #include <string>
@@ -16,8 +17,16 @@ struct Outcome {
 };
 
 struct PhaseEnd {
+  // In the report and the trace.
+  std::string get_name() const {
+    constexpr std::array kNames{"tree_committed", "admitted", "prepared",
+                                "started",        "",         "finished"};
+    return phase == wire::Phase::Fence ? fence_label : kNames.at(static_cast<size_t>(phase));
+  }
+
   JobId job_id = 0;  // 0 for a phase of the tree
-  std::string name;
+  wire::Phase phase{};
+  std::string fence_label;
   std::chrono::steady_clock::time_point time = std::chrono::steady_clock::now();
 };
 

@@ -25,7 +25,7 @@ class TraceBuilder {
     for (const PhaseEnd& phase : phases) {
       if (phase.job_id != 0 && phase.job_id != job.job_id) continue;
       const int64_t end_us = get_elapsed_us(phase.time);
-      add_span(track, phase.name, std::exchange(start_us, end_us), end_us);
+      add_span(track, phase.get_name(), std::exchange(start_us, end_us), end_us);
     }
   }
 

@@ -1,12 +1,16 @@
 #include "cli/stdio/output_files.hpp"
 
 #include <fcntl.h>
+#include <paths.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <system_error>
+#include <unordered_map>
 
 #include "cli/text/usage_error.hpp"
+#include "core/base/placeholders.hpp"
+#include "core/topology/job_map.hpp"
 #include "os/io/io.hpp"
 
 namespace banyan::cli {
@@ -23,6 +27,29 @@ os::FileDescriptor open_result_file(const std::string& path) {
   // EINVAL: it is no regular file.
   if (::ftruncate(file.get(), 0) != 0 && errno != EINVAL) return {};
   return file;
+}
+
+// Different patterns can collide too: `log{member}%t` is log111 in members 1 and 11.
+void check_separate_output_files(std::span<const JobPlan> members) {
+  if (members.size() < 2) return;
+  std::unordered_map<std::string, JobId> owners;
+  for (const JobPlan& member : members) {
+    const wire::JobSpecT& job = member.spec;
+    const Rank rank_count = JobMap::from_blocks(job.map).value().get_rank_count();
+    for (const std::string& pattern : {job.stdout_path, job.stderr_path}) {
+      if (pattern.empty() || pattern == _PATH_DEVNULL) continue;
+      for (Rank rank = 0; rank < rank_count; ++rank) {
+        const std::string path = expand_placeholders(pattern, [rank](char letter) {
+          return letter == 't' ? std::optional(std::to_string(rank)) : std::nullopt;
+        });
+        if (owners.try_emplace(path, job.job_id).first->second == job.job_id) continue;
+        throw UsageError(
+            "members would overwrite each other's output file {:?}; add {{member}} to the pattern, "
+            "apart from %t",
+            path);
+      }
+    }
+  }
 }
 
 struct OutputFiles::File {

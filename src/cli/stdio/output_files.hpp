@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <span>
 
 #include "cli/request/job_request.hpp"
 #include "core/job/line_assembler.hpp"
@@ -12,6 +13,9 @@ namespace banyan::cli {
 // Creates or truncates a file. If the launcher's stdout or stderr already is that file, it returns
 // a duplicate instead, so that neither overwrites the other. Sets errno on failure.
 os::FileDescriptor open_result_file(const std::string& path);
+
+// Throws UsageError if two members name the same file on their nodes, which each would truncate.
+void check_separate_output_files(std::span<const JobPlan> members);
 
 // The output files that the launcher writes. Jobs and streams with the same path share a file.
 // Writes block, which stops the launcher from reading further output.

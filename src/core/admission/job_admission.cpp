@@ -133,7 +133,7 @@ void JobQueue::start_run(Job& job, std::vector<wire::MapBlock> blocks) {
   log_job_event(
       job.entry, "job_started", map.get_all_nodes(),
       fmt::format("attempt {} with {} rank(s)", job.entry.retry_count + 1, map.get_rank_count()));
-  if (is_resident) root_->jobs.report_phase(spec.job_id, "admitted");
+  if (is_resident) root_->jobs.report_phase(spec.job_id, wire::Phase::Admitted);
   root_->jobs.submit_job(std::move(spec), std::chrono::milliseconds(options.launch_timeout_ms) -
                                               (is_first_cold_run ? launch_delay : Duration()));
 }

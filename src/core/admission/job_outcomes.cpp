@@ -39,7 +39,7 @@ void JobQueue::route_frame(JobId run_id, const Frame& frame) {
     return;
   }
   if (const auto phase = unpack_header<wire::PhaseEndedT>(frame);
-      phase && phase->name == "started") {
+      phase && phase->phase == wire::Phase::Started) {
     replay_input(*job);
   }
   ports_.send_to_submitter(

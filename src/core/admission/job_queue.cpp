@@ -235,7 +235,7 @@ void JobQueue::send_input(JobId job_id, const Frame& frame) {
   if (has_retries) input->sequence = job->input.add_chunk(input->sequence, frame.payload);
   input->job_id = job->get_run_id();
   // Before an attempt has started, its rank 0 has no pipe.
-  if (!job->run_map || (has_retries && root_->jobs.get_phase_name(input->job_id) != "running")) {
+  if (!job->run_map || (has_retries && !root_->jobs.is_running(input->job_id))) {
     return;
   }
   root_->jobs.send_input(input->job_id, make_frame(*input, frame.payload));

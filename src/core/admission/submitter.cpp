@@ -103,7 +103,7 @@ void Submitter::handle_frame(const Frame& frame) {
   } else if (const auto phase = unpack_header<wire::PhaseEndedT>(frame)) {
     const auto job = jobs_.find(phase->job_id);
     if (job == jobs_.end() || job->second.has_started) return;
-    job->second.has_started = phase->name == "started";
+    job->second.has_started = phase->phase == wire::Phase::Started;
     callbacks_.on_frame(frame);
   } else if (const auto refusal = unpack_header<wire::SubmissionRefusedT>(frame)) {
     connection_.close_links();

@@ -45,7 +45,7 @@ void JobCoordinator::add_vote_handlers() {
     save_record(*run);
     announce_frame(*run, make_frame(wire::StartJobT{.job_id = key.job_id}));
     ports_.on_job_prepared();
-    report_phase(key.job_id, "prepared");
+    report_phase(key.job_id, wire::Phase::Prepared);
   });
   votes.add_handler<wire::JobStarted>([this](const VoteKey& key, const wire::JobStarted&) {
     Run* run = find_run(key.job_id);
@@ -54,7 +54,7 @@ void JobCoordinator::add_vote_handlers() {
     run->result.has_started = true;
     save_record(*run);
     run->deadline_timer.cancel();
-    report_phase(key.job_id, "started");
+    report_phase(key.job_id, wire::Phase::Started);
   });
   votes.add_handler<wire::RanksExited>([this](const VoteKey& key, const wire::RanksExited&) {
     if (const Run* run = find_run(key.job_id)) {
@@ -108,6 +108,11 @@ JobCoordinator::Run* JobCoordinator::find_run(JobId job_id) {
   return entry == runs_.end() ? nullptr : &entry->second;
 }
 
+bool JobCoordinator::is_running(JobId job_id) const {
+  const auto entry = runs_.find(job_id);
+  return entry != runs_.end() && entry->second.phase == Phase::kRunning;
+}
+
 std::string_view JobCoordinator::get_phase_name(JobId job_id) const {
   constexpr std::array kNames{"preparing", "starting", "running", "ending", "finished"};
   const auto entry = runs_.find(job_id);
@@ -124,9 +129,10 @@ void JobCoordinator::announce_spec(const Run& run, const wire::JobSpecT& spec) {
                                  Durability::kTransient);
 }
 
-void JobCoordinator::report_phase(JobId job_id, std::string name) const {
-  ports_.send_to_launcher(job_id,
-                          make_frame(wire::PhaseEndedT{.job_id = job_id, .name = std::move(name)}));
+void JobCoordinator::report_phase(JobId job_id, wire::Phase phase, std::string fence_label) const {
+  ports_.send_to_launcher(
+      job_id, make_frame(wire::PhaseEndedT{
+                  .job_id = job_id, .phase = phase, .fence_label = std::move(fence_label)}));
 }
 
 void JobCoordinator::submit_job(wire::JobSpecT spec, Duration launch_timeout) {

@@ -60,14 +60,16 @@ class JobCoordinator {
   // `frame` is a RankInput or a FilePart.
   void send_input(JobId job_id, const Frame& frame);
   void abort_job(const wire::AbortJobT& request);
-  void report_phase(JobId job_id, std::string name) const;
+  void report_phase(JobId job_id, wire::Phase phase, std::string fence_label = {}) const;
   // Stops and resumes the ranks' output, for a launcher that does not keep up.
   void set_output_paused(bool is_paused);
   // These three are for jobs with an output window.
   void acknowledge_output(std::span<const wire::OutputPosition> positions);
   void resend_output(JobId job_id);
   void discard_output(JobId job_id);
-  // Empty for an unknown job.
+  // Whether all ranks have started, and the job is not being ended.
+  bool is_running(JobId job_id) const;
+  // For display. Empty for an unknown job.
   std::string_view get_phase_name(JobId job_id) const;
   IndexSet get_silent_nodes() const { return ports_.get_silent_nodes(); }
   // On a new root: continues the jobs in the tree's records. The previous root may already have

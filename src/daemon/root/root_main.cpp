@@ -229,7 +229,7 @@ class RootProcess {
       start_resident_tree(*table);
       return;
     }
-    launcher_->send_frame(make_frame(wire::PhaseEndedT{.name = "tree_committed"}));
+    launcher_->send_frame(make_frame(wire::PhaseEndedT{.phase = wire::Phase::TreeCommitted}));
     queue_.start_cold_tree(*root_,
                            std::bind_front(&Bootstrap::translate_map, &*process_.bootstrap));
   }

@@ -133,7 +133,7 @@ void Client::handle_frame(const Frame& frame) {
   } else if (const auto* consumed = get_header<wire::InputConsumed>(frame)) {
     unfinished_jobs_.at(consumed->job_id()).unconsumed_bytes -= consumed->size_bytes();
   } else if (const auto phase = unpack_header<wire::PhaseEndedT>(frame)) {
-    if (phase->name == "started") {
+    if (phase->phase == wire::Phase::Started) {
       process_.schedule_task({}, [this, id = phase->job_id] { feed_job(id); });
     }
   } else if (const auto result = unpack_header<wire::JobFinishedT>(frame)) {

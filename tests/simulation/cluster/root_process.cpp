@@ -139,7 +139,7 @@ class SimulatedRoot final : public RootProcess {
   void report_missed_result(Context& job) {
     if (is_superseded()) return;
     const JobId job_id = job.scenario.job.id;
-    if (root_->jobs.get_phase_name(job_id) == "running") report_start(job);
+    if (root_->jobs.is_running(job_id)) report_start(job);
     if (!job.truth.is_job_submitted || root_->job_table.find_job(job_id) != nullptr) return;
     if (const Frame* result = root_->control_tree.records.find_record(get_result_key(job_id))) {
       handle_launcher_frame(Frame(*result));
@@ -162,8 +162,9 @@ class SimulatedRoot final : public RootProcess {
     const auto phase = unpack_header<wire::PhaseEndedT>(frame);
     if (!phase || is_superseded()) return;
     Context& job = context_.get_job(phase->job_id);
-    job.trace_event(TraceLevel::kCluster, "phase {}", phase->name);
-    if (phase->name == "started") report_start(job);
+    job.trace_event(TraceLevel::kCluster, "phase {} {}", wire::EnumNamePhase(phase->phase),
+                    phase->fence_label);
+    if (phase->phase == wire::Phase::Started) report_start(job);
   }
 
   void report_start(Context& job) {

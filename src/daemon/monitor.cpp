@@ -14,12 +14,12 @@ void schedule_after_flush(Scheduler& scheduler, std::function<void()> task) {
       {}, [&scheduler, task = std::move(task)] { scheduler.schedule_task({}, task); });
 }
 
-void Monitor::stop_thread() {
+void MonitorThread::stop_thread() {
   context_.stop();
   thread_ = {};
 }
 
-void Monitor::start_thread() {
+void MonitorThread::start_thread() {
   if (thread_.joinable()) return;
   thread_ = std::jthread([this] {
     os::raise_thread_priority();
@@ -31,7 +31,7 @@ void Monitor::start_thread() {
 
 // A burst of events after an idle period is a round of heartbeats. Sleeping after it lets the
 // answers accumulate, so that one wake-up reads them all.
-void Monitor::run_event_batch() {
+void MonitorThread::run_event_batch() {
   constexpr std::chrono::milliseconds kMinIdleDuration{100};
   constexpr std::chrono::milliseconds kAnswerBatchDelay{3};
   constexpr size_t kMinBurstEventCount = 6;
@@ -43,10 +43,10 @@ void Monitor::run_event_batch() {
   }
 }
 
-void Monitor::start_membership(asio::io_context& main_context, ReliableMesh& mesh,
-                               Transport& transport, std::shared_ptr<const NodeTable> table,
-                               MembershipCallbacks callbacks,
-                               std::optional<wire::CandidacyT> candidacy) {
+void MonitorThread::start_membership(asio::io_context& main_context, ReliableMesh& mesh,
+                                     Transport& transport, std::shared_ptr<const NodeTable> table,
+                                     MembershipCallbacks callbacks,
+                                     std::optional<wire::CandidacyT> candidacy) {
   main_context_ = &main_context;
   callbacks.on_view = [&](const View& view) {
     asio::post(main_context, [&mesh, view] { mesh.install_view(view); });
@@ -71,12 +71,12 @@ void Monitor::start_membership(asio::io_context& main_context, ReliableMesh& mes
   });
 }
 
-void Monitor::defer_calls(Scheduler& main_scheduler, Duration delay) {
+void MonitorThread::defer_calls(Scheduler& main_scheduler, Duration delay) {
   deferred_tasks_.emplace();
   main_scheduler.schedule_task(delay, [this] { post_deferred_tasks(); });
 }
 
-void Monitor::post_task(std::function<void()> task) {
+void MonitorThread::post_task(std::function<void()> task) {
   if (deferred_tasks_) {
     deferred_tasks_->push_back(std::move(task));
   } else {
@@ -84,20 +84,20 @@ void Monitor::post_task(std::function<void()> task) {
   }
 }
 
-void Monitor::post_deferred_tasks() {
+void MonitorThread::post_deferred_tasks() {
   auto tasks = std::exchange(deferred_tasks_, std::nullopt);
   if (!tasks) return;
   for (auto& task : *tasks) post_task(std::move(task));
 }
 
-void Monitor::end_startup() {
+void MonitorThread::end_startup() {
   post_task([this] {
     if (membership_) membership_->end_startup();
   });
 }
 
-void Monitor::record_confirmation(const IndexSet& nodes, TimePoint request_time,
-                                  std::function<void()> on_recorded) {
+void MonitorThread::record_confirmation(const IndexSet& nodes, TimePoint request_time,
+                                        std::function<void()> on_recorded) {
   // A fence in a healthy tree does not pay for waking the thread.
   if (!has_suspects_) {
     on_recorded();
@@ -111,7 +111,7 @@ void Monitor::record_confirmation(const IndexSet& nodes, TimePoint request_time,
   });
 }
 
-IndexSet Monitor::query_nodes(IndexSet (RootMembership::*get_nodes)() const) {
+IndexSet MonitorThread::query_nodes(IndexSet (RootMembership::*get_nodes)() const) {
   if (context_.stopped()) return {};
   start_thread();
   post_deferred_tasks();
@@ -124,7 +124,7 @@ IndexSet Monitor::query_nodes(IndexSet (RootMembership::*get_nodes)() const) {
   return suspects.get();
 }
 
-void Monitor::stop_membership() {
+void MonitorThread::stop_membership() {
   post_task([this] { membership_.reset(); });
 }
 

@@ -17,10 +17,10 @@ namespace banyan {
 void schedule_after_flush(Scheduler& scheduler, std::function<void()> task);
 
 // Unless noted, member functions belong to the main thread.
-class Monitor {
+class MonitorThread {
  public:
-  Monitor() = default;
-  ~Monitor() { stop_thread(); }
+  MonitorThread() = default;
+  ~MonitorThread() { stop_thread(); }
 
   asio::io_context& get_context() { return context_; }
   // Does nothing if the thread is running.

@@ -35,7 +35,7 @@ struct TreeProcess {
   asio::io_context context{1};
   net::AsioScheduler scheduler{context};
   os::BusyPoller<> poller;
-  Monitor monitor;
+  MonitorThread monitor;
   std::optional<Bootstrap> bootstrap;
   std::optional<ReliableMesh> mesh;
 };

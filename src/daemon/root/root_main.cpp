@@ -215,7 +215,7 @@ class RootProcess {
                                   process_.stop_event_loop();
                                 }});
     root_->fences.set_confirmation_handler(
-        std::bind_front(&Monitor::record_confirmation, &process_.monitor));
+        std::bind_front(&MonitorThread::record_confirmation, &process_.monitor));
   }
 
   void join_tree(const std::shared_ptr<const NodeTable>& table) {

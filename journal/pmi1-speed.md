@@ -56,12 +56,17 @@ packed one by one, with 48 bytes of overhead instead of 8.
 256 x 16 `sparse`, two alternations: 42.8 and 37.8 s of CPU time before, 29.0 and 27.0 s after. That is with `vallen_max`,
 whose share, from 262,144 round trips at 36 us, is about 9 s. The table has only 8 MB at this size.
 
+At 256 x 16 and a load average of up to 800, the medians of three runs were 3.17 s and Hydra 5's 8.48 s: 2.7 times, not
+the goal of 4. libbanyan took 6.17 s in the same rounds, with an equal wireup time, so this needs an idle machine.
+
 The first version kept the address of the store's mapping, which moves under `ulimit -v`.
 
 ## libpmi
 
 It is a client of the same socket, whose gets first try the mapped store. A miss, a stale owner and a listed key go to the daemon,
 so the library has no index and no fetch logic. One get per barrier asks whether a listed key could hide a newer value.
+
+At 128 x 32 it took 1.03 and 1.08 times libbanyan's CPU time for `sparse`, and 1.07 and 1.13 times for `table`.
 
 Intel MPI prints an error and uses `PMI_FD` if it cannot open `I_MPI_PMI_LIBRARY`, so a default is safe in containers.
 Debian's MPICH 4.0.2 and conda-forge's 5.0.2 have their PMI client built in, so no MPICH was tested with it. Prepending to every rank's
@@ -77,6 +82,9 @@ Node numbers are explicit, so alternating slot counts need a block per node, in 
 | Tell MPICH 5 from 4.0 by its requests | They are equal up to that get |
 | A smaller `kvsname_max` | Not built: MPICH 4.0 would take about 100 nodes instead of 76 |
 | Raise `vallen_max` to the mapping's length for `libpmi` and for MPICH 4.2 or later, found in `/proc/PID/maps` | Chosen. Ranks decide differently only if they have different releases. The release is from the source; 5.0.2 was run |
+
+Against a mock server, MPICH 5.0.2 and Intel MPI with `libpmi` accepted the mappings of 2,000 and 10,000 alternating nodes (21 and
+109 KB). MPICH then puts its 4 KiB unsegmented, so the daemon's limits on values and lines grow too.
 
 A long cyclic placement keeps its one round and `I_MPI_NODEMAP_ALGORITHM`, because an Intel MPI that cannot open `libpmi` would
 misread that round.

@@ -33,6 +33,9 @@ target_compile_options(banyan_pmi_client PRIVATE -fno-exceptions -fno-rtti -fvis
 target_link_libraries(banyan_pmi_client PRIVATE banyan_schemas)
 target_link_options(banyan_pmi_client PRIVATE LINKER:--version-script=${version_script}
                                               LINKER:-z,noseparate-code)
+# MPI libraries load it with dlopen, which a sanitizer's runtime does not allow.
+target_compile_options(banyan_pmi_client PRIVATE -fno-sanitize=all)
+target_link_options(banyan_pmi_client PRIVATE -fno-sanitize=all)
 add_dependencies(banyan banyan_pmi_client)
 
 install(TARGETS banyan_pmi_client LIBRARY DESTINATION lib/banyan)

@@ -14,10 +14,6 @@ from harness.mpi import (
 )
 
 LIBPMI = BUILD_DIRECTORY / "lib/banyan/libpmi.so.0"
-# Python cannot load a library that has a sanitizer.
-needs_plain_libpmi = pytest.mark.skipif(
-    IS_SANITIZER_BUILD, reason="libpmi needs a sanitizer's runtime"
-)
 LIBPMI_CLIENT = (sys.executable, SOURCE_DIRECTORY / "libpmi_client.py")
 
 
@@ -79,7 +75,6 @@ def test_value_capacity_grows_with_the_mapping(mpi, tmp_path):
     assert int(capacity) == len(mapping) + 1 > 4096
 
 
-@needs_plain_libpmi
 @pytest.mark.parametrize("fence_data", ["stream", "collect"])
 def test_libpmi_implements_the_interface(mpi, fence_data):
     options = ("--local-nodes=20", "--ppn=2", f"--fence-data={fence_data}")
@@ -89,12 +84,10 @@ def test_libpmi_implements_the_interface(mpi, fence_data):
     )
 
 
-@needs_plain_libpmi
 def test_libpmi_aborts_the_job(mpi):
     mpi.run_job("-n", 2, *LIBPMI_CLIENT, "abort").assert_failure(42, "first line")
 
 
-@needs_plain_libpmi
 def test_libpmi_needs_only_libc():
     output = subprocess.check_output(["readelf", "--dynamic", LIBPMI], text=True)
     assert [line.split()[-1] for line in output.splitlines() if "(NEEDED)" in line] == [

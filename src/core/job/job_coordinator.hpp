@@ -57,7 +57,7 @@ class JobCoordinator {
   void set_rank_describer(RankDescriber describer) { describe_ranks_ = std::move(describer); }
   void submit_job(wire::JobSpecT spec, Duration launch_timeout);
   void signal_job(const wire::SignalJobT& request);
-  // `frame` is a RankInput or a FilePart.
+  // `frame` is a RankInput.
   void send_input(JobId job_id, const Frame& frame);
   void abort_job(const wire::AbortJobT& request);
   void report_phase(JobId job_id, wire::Phase phase, std::string fence_label = {}) const;

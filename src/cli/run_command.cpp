@@ -64,8 +64,9 @@ uint32_t get_min_cpus_per_rank(const JobRequest& job) {
 
 // The root of a cold launch opens the file by itself.
 std::string resolve_log_path(const std::string& path) {
-  if (!std::filesystem::is_regular_file(path))
+  if (!std::filesystem::is_regular_file(path)) {
     throw UsageError("--log: {} is not a regular file", path);
+  }
   return std::filesystem::canonical(path);
 }
 
@@ -96,8 +97,9 @@ int execute_plan(const RunRequest& request, const Placement& placement, const La
       report_file->write_content(format_report(placement, plan, result, request.start_time));
     }
     if (trace_file) trace_file->write_content(format_trace(plan, result, request.start_time));
-    if (log_file && request.tree_path)
+    if (log_file && request.tree_path) {
       log_file->write_content(read_job_events(*request.tree_path, plan));
+    }
   } catch (const std::runtime_error& error) {
     fmt::print(stderr, "banyan: {}\n", error.what());
     if (result.outcome.exit_status == 0) return kLaunchFailureStatus;

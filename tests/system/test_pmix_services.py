@@ -57,6 +57,11 @@ def test_get_honours_its_directives(mpi, client, placement):
     assert lines == ["number=1", "absent=TIMEOUT", "number=2", "late=3"]
 
 
+def test_refresh_returns_replaced_values_of_local_and_remote_ranks(mpi, client):
+    result = mpi.run_job(*TWO_BY_TWO, *client, "refresh").assert_success()
+    assert result.stdout.split() == [f"number={number}" for number in (11, 12, 13, 21, 22, 23)]
+
+
 def test_concurrent_large_responses_stay_intact(mpi):
     """With several pending gets, a client of OpenPMIx 5.0.8 reads memory that it has freed."""
     result = mpi.run_job(*TWO_BY_TWO, *CLIENT, "concurrent").assert_success()

@@ -92,7 +92,7 @@ ssize_t ClientConnection::read_bytes(std::span<char> buffer) {
     if (const ssize_t result = fill_request(sizeof(header) + inspected_size); result <= 0) {
       return result;
     }
-    if (handler_(*this, ntohl(header.tag), std::string_view(request_).substr(sizeof(header)))) {
+    if (handler_(*this, ntohl(header.tag), std::span(request_).subspan(sizeof(header)))) {
       request_.clear();
       errno = EAGAIN;
       return -1;

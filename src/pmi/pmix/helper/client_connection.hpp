@@ -20,9 +20,9 @@ namespace banyan::pmi {
 // Used only on the library's thread.
 class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
  public:
-  // Returns false to leave the request to the library. It must if `payload` is empty, which stands
-  // for one that is too large to inspect.
-  using RequestHandler = bool (*)(ClientConnection&, uint32_t tag, std::string_view payload);
+  // Returns false to leave the request, which it may have edited, to the library. It must if
+  // `payload` is empty, which stands for one that is too large to inspect.
+  using RequestHandler = bool (*)(ClientConnection&, uint32_t tag, std::span<char> payload);
 
   ClientConnection(int socket, ClientHandshake handshake, RequestHandler handler)
       : socket_(socket), handshake_(std::move(handshake)), handler_(handler) {}

@@ -1,5 +1,6 @@
 #include "pmi/pmix/helper/get_requests.hpp"
 
+#include <algorithm>
 #include <thread>
 
 #include "pmi/pmix/helper/server.hpp"
@@ -74,6 +75,13 @@ bool send_local_entries(ClientConnection& connection, uint32_t tag, const DataEx
   return true;
 }
 
+// OpenPMIx 4.2 sends no data for a local rank if the get has PMIX_GET_REFRESH_CACHE, because it
+// assumes a shared store. It sends the latest data if that directive has an unknown name.
+void rename_refresh_directive(std::span<char> request) {
+  const auto name = std::ranges::search(request, std::string_view(PMIX_GET_REFRESH_CACHE));
+  if (!name.empty()) name.front() = '_';
+}
+
 void start_remote_get(ClientConnection& connection, uint32_t tag, uint8_t command,
                       DataExchange::Get get) {
   get.completion = [connection = connection.shared_from_this(), tag, command, owner = get.owner,
@@ -98,10 +106,10 @@ void start_remote_get(ClientConnection& connection, uint32_t tag, uint8_t comman
 
 }  // namespace
 
-bool intercept_request(ClientConnection& connection, uint32_t tag, std::string_view request) {
+bool intercept_request(ClientConnection& connection, uint32_t tag, std::span<char> request) {
   Server& server = get_server();
   const ClientHandshake& client = connection.get_handshake();
-  Unpacker unpacker(request);
+  Unpacker unpacker(std::string_view(request.data(), request.size()));
   uint8_t command = 0;
   if (client.encoding != server.encoding || !unpacker.unpack_value(command, PMIX_COMMAND)) {
     server.local_entries.erase(client.rank);  // it may be a commit
@@ -118,6 +126,7 @@ bool intercept_request(ClientConnection& connection, uint32_t tag, std::string_v
     return false;
   }
   if (server.map.get_node(get.owner) == server.job.node) {
+    if (get.needs_latest_data) rename_refresh_directive(request);
     return is_open_mpi_key(key) && send_local_entries(connection, tag, get);
   }
   start_remote_get(connection, tag, command, std::move(get));

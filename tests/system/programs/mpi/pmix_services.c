@@ -96,6 +96,19 @@ static void read_with_directives(void) {
   run_fence();
 }
 
+// Rank 0 reads a value of each other rank before and after its replacement.
+static void refresh_replaced_values(void) {
+  const pmix_info_t refresh = {.key = PMIX_GET_REFRESH_CACHE, .value = {PMIX_BOOL, {.flag = true}}};
+  for (uint32_t round = 1; round <= 2; ++round) {
+    put_number("number", (10 * round) + self.rank);
+    run_fence();
+    for (pmix_rank_t owner = 1; self.rank == 0 && owner < size; ++owner) {
+      print_value(owner, "number", &refresh);
+    }
+    run_fence();
+  }
+}
+
 // Replaces a value of `value_size` bytes, which rank 0 reads each time.
 static void replace_large_value(size_t value_size) {
   char* bytes = malloc(value_size);
@@ -235,6 +248,7 @@ int main(int argc, char** argv) {
                   {"after-exit", read_after_exit},
                   {"last-client", read_as_last_client},
                   {"directives", read_with_directives},
+                  {"refresh", refresh_replaced_values},
                   {"concurrent", read_concurrently},
                   {"event", send_event},
                   {"log", write_log},

@@ -11,7 +11,7 @@ import pytest
 from harness import BANYAN, ResidentTree, wait_until
 
 # Never edit these files: every release must open them. A new format version adds a file.
-STORED_TREE_FILES = sorted((Path(__file__).parent / "fixtures").glob("tree-format-*.json"))
+STORED_TREE_FILES = sorted((Path(__file__).parents[1] / "fixtures").glob("tree-format-*.json"))
 # Prints the incarnation that a client asks for at each endpoint of the stored files.
 MOCK_TREE = """
 import socket

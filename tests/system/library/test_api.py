@@ -160,7 +160,7 @@ def test_init_requires_a_daemon_that_supports_the_library(min_version, max_versi
 def test_library_keeps_the_name_and_the_functions_of_the_first_release():
     assert "[libbanyan.so.0]" in subprocess.check_output(["readelf", "-d", LIBRARY], text=True)
     symbols = subprocess.check_output(["nm", "-Dj", "--defined-only", LIBRARY], text=True).split()
-    released_symbols = (Path(__file__).parent / "fixtures/symbols-0.1.txt").read_text().split()
+    released_symbols = (Path(__file__).parents[1] / "fixtures/symbols-0.1.txt").read_text().split()
     assert set(released_symbols) <= set(symbols)
 
 

@@ -2,6 +2,7 @@
 
 import graphlib
 import re
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -59,6 +60,13 @@ def test_directories_form_no_include_cycle():
             if included_directory != directory:
                 sorter.add(directory, included_directory)
     assert "core/base" in list(sorter.static_order())  # raises CycleError with the directories
+
+
+@pytest.mark.parametrize("top_directory", ["src", "tests", "bench"])
+def test_no_directory_has_far_more_than_30_files(top_directory):
+    paths = (PROJECT_DIRECTORY / top_directory).rglob("*")
+    counts = Counter(path.parent for path in paths if path.is_file() and path.suffix != ".pyc")
+    assert {directory: count for directory, count in counts.items() if count > 35} == {}
 
 
 @pytest.mark.parametrize("layer", ["wire", "core"])

@@ -232,3 +232,62 @@ too; with 10 ms, in one of two runs. Whether those nodes had answered in between
 | The message without a spare node is matched as a substring | **Accepted.** It now also requires both hosts. |
 | The traffic benchmark has 33 cases instead of 31 | **As strict.** |
 | The simulator's checkers and cases | **Stricter.** Only additions: the 4 s after a verdict, a bound on root processes, four cases. |
+
+## Fifth audit
+
+After the new failure detector, jobs that survive a root's replacement, and the default fence `auto`. The machine's load
+average was 100 to 1,000 on 32 cores, mostly at idle priority. [failure-bound-review.md](failure-bound-review.md) checks the derivation.
+
+Five schedules had broken the previous detector. They are now tests, which name no internals: the "probers" are the nodes that
+send connection attempts to the lost one.
+
+| Schedule | At 0ba720e | New detector |
+|---|---|---|
+| Probers stop in waves; an outage at 7 s | 10.5 to 10.9 s in 4 of 6 runs | 4.8 s |
+| A daemon stops, then the root; a blackout at 7.3 s | 10.7 and 11.0 s in 2 of 2 | 4.8 s |
+| Ancestors stop before they forward the death; an outage at 7 s | 10.2 to 10.6 s in 3 of 6 | 4.8 s |
+| Repeated pauses of a resident root, one fence apart | the attached job ended | no job ends |
+| Repeated blackouts, one fence apart | the attached job ended in 1 of 2 | no job ends |
+
+The first three now end before their outage begins, so a further test aims every fault at the new declaration time. It takes up to 8.0 s.
+
+| Promise | Check | Result |
+|---|---|---|
+| All history checks and deadlines | every scenario and seeded schedule at e1003cd, seed 7039175 | 435 of 436; see below. Slowest: 7.7 s |
+| The same on 640 nodes: aimed faults, pauses and blackouts, cold and resident | 4 runs | once; 7.9 s |
+| The simulator's checks | 4,800 fresh schedules of all cases | pass; slowest 8.9 s |
+| Repeated pauses kill no node | `test_repeated_outages` | **finding 13** |
+| Survivors of a mass failure outlast a pause | 600 nodes | **finding 14** |
+| Output and input arrive once across three replacements, also with full buffers; statuses, signals and time limits hold | `test_root_replacement` | pass |
+| Queued jobs keep their order; jobs submitted during replacements run once | the same; 2,334 jobs across 72 replacements | pass |
+| Traffic per node is fixed while the root pauses | 16 and 128 nodes | pass: none when cold, at most 69 packets/s when resident. At 0ba720e it grew from 68 to 237. |
+| A crash in 1 s and a silent death in 7 s, also if only TCP passes | `test_failover_scenarios`; the benchmark on 272 nodes | pass; 0.09 and 4.5 s |
+| Idle cost at 2,000 nodes, cold | one sample | 0.06% median and 0.45% at most per daemon; root 0.5% |
+| After a default fence, survivors of 15 holders, 25% or a contiguous 90% read every value; losing all holders fails no get | `test_default_fence` | pass; **finding 15** |
+| A frozen machine or 5% paused delay other gets by at most 1 s | the same, on 128 nodes | pass; at most 0.34 s |
+
+13. **A node that paused twice, with a fence in between, died if the root paused too. Fixed** (counterexample 2).
+14. **With 70% of the nodes silent, paused survivors died. Fixed** (counterexample 1).
+15. **A streamed table of up to 8 MiB was also pushed to every node. Fixed.** It moved 187 MiB between hosts, against 128 MiB for `collect`.
+
+The one failure was the schedule's own: it stopped node 0's candidate, which had lost to node 2's and exited. It now asks the tree for its root.
+
+At 2,000 x 64 on 250 two-core VMs the checker passed on 127,488 ranks, 12.1 million gets and 2.4 million delivered messages, with a measured
+clock skew of 68 ms. Every process of one machine was stopped for good 0.28 s into the wireup fence; its kernel kept running. All survivors knew after
+5.08 s, the fence failed after 5.14 s, and their next one took 0.58 s. Pauses of the root and of 100 daemons lasted 3.00 s and killed nobody.
+The launcher's message named only the five nodes of the first declaration, not all eight.
+
+| Changed test | Verdict |
+|---|---|
+| A pause no longer has to keep a resident root | **Follows the design.** Real processes must end with exactly one root and no ended job; the simulator allows one election per pause. |
+| Attached and queued jobs must survive the root instead of ending with 125 | **Stricter.** |
+| An outage of the whole network extends no deadline, in both checkers | **Stricter.** |
+| The simulator's aimed case gives two losses and an outage the formula's 10.475 s, and spares the successors' group | **Accepted.** Both are beyond the promise as the fault model states it, which counts a lost successor as a loss of the root. |
+| `membership_test`: the idle frame count, the view across a blackholed link, the time of a second loss | **As strict.** They follow the protocol, and keep the 7 and 10 s. |
+| The tests of standby ranks, the takeover policy and verdict deferrals are removed | **Accepted.** So is their code. |
+| A refused put fails one fence instead of all | **Follows the documented change**, with two more tests. |
+| Dense readers may receive 107.7% of the table plus 4 KiB, instead of 107% | **Slightly looser.** It is no fault test. |
+| Two tests of the background transfer spread their misses over readers; small tables are streamed | **As strict.** The same assertions, on loads that stay below the new rule for pulling the table. |
+| Bound ranks wait for each other before they print their CPUs | **As strict.** |
+| Usage and compatibility cases that are now supported are replaced by unsupported ones | **As strict.** |
+| The resident Slurm test checks a prolog variable only for a job submitted inside the allocation | **New, and narrower** than the changelog's line. |

@@ -89,7 +89,7 @@ def test_root_is_lost_during_a_detection_and_an_outage_follows(make_scenario, ou
     freeze_daemons(scenario, [ROOT])
     sleep_until(start_time + 7.3)
     if outage == "pause":
-        scenario.wait_for_successor(0)
+        scenario.daemons[ROOT] = scenario.find_root()
     run_outage(scenario, outage)
     scenario.wait_for_full_fence(0, time.time())
     kill_process(first_root)

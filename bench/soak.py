@@ -1,37 +1,35 @@
 #!/usr/bin/python3
 """Submits ensembles to a resident tree without a break, while nodes and roots fail.
 
-`run` checks that every member ends with one successful outcome, and that the memory and descriptors
-of the tree's processes on this machine stay flat. `check` reads what the ranks wrote, and checks
-that no member ran twice at once; with --local-nodes, `run` does that too. Both print one JSON
-object, and exit with status 1 after a violation.
+It checks that every member ends with one successful outcome, that none runs twice at once, and that
+the memory and descriptors of the tree's processes stay flat. It prints one JSON object, and exits
+with status 1 after a violation.
 
-The faults are signals to processes on this machine. For other machines, inject faults from outside
-with --fault-interval 0. If they share no file system, give `check` a copy of each one's directory.
-Their clocks must agree within a second.
+For several machines, start a tree and give it to `run`. On each machine of a node, start `host` at
+the same time, with the same directory and common options. It injects that machine's faults, and at
+the end sends its records to `run`, without authentication. Clocks must agree within a second.
 """
 
 import argparse
 import contextlib
 import json
-import random
-import signal
+import shlex
+import socket
 import statistics
 import subprocess
 import sys
-import threading
 import time
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-import psutil  # type: ignore[import]
+from soak_host import LocalHost, Process
 
 RANKS_PER_MEMBER = 2
 RETRY_COUNT = 5
-# Longer than a lease, so that a frozen daemon is dead when it resumes.
-FREEZE_S = 12
+COLLECTION_TIMEOUT_S = 60
+COMMAND_TIMEOUT_S = 900
 # $1 is the directory, and $2 the member's key. It appends a line for each 0.2 s of its life.
 RANK_SCRIPT = r"""
 mkdir -p "$1"; exec 3>>"$1/ranks.$BANYAN_DAEMON_PID.$HOSTNAME"
@@ -45,32 +43,46 @@ echo "$2 $BANYAN_RETRY_COUNT $BANYAN_RANK"
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
+    common = argparse.ArgumentParser(add_help=False)
+    common.add_argument("directory", type=lambda text: Path(text).resolve(), help="a new one")
+    common.add_argument("--duration", type=float, default=1800, help="seconds")
+    common.add_argument("--fault-delay", type=float, default=300, help="seconds without faults")
+    common.add_argument(
+        "--fault-interval", type=float, default=20, help="of the root; 0: no faults"
+    )
+    common.add_argument("--node-failure-share", type=float, default=0.35, help="they stay dead")
+    common.add_argument("--collector", help="the address of `run`, for `host`")
+    common.add_argument("--port", type=int, default=7101, help="of the collector")
+    common.add_argument("--seed", type=int, default=1)
     commands = parser.add_subparsers(dest="command", required=True)
-    run = commands.add_parser("run")
-    run.add_argument("directory", type=Path, help="a new directory for the results")
+    run = commands.add_parser("run", parents=[common])
+    run.set_defaults(cut_command=None)
     run.add_argument("--banyan", type=Path, default=Path("build/bin/banyan"))
     run.add_argument("--tree", type=Path, help="a running tree, in place of --local-nodes")
+    run.add_argument("--host-count", type=int, default=0, help="how many run `host`")
     run.add_argument("--local-nodes", type=int, default=16)
     run.add_argument("--members", type=int, default=24, help="per ensemble")
     run.add_argument("--submitters", type=int, default=4, help="half of them detach")
-    run.add_argument("--duration", type=float, default=1800, help="seconds")
-    run.add_argument("--fault-interval", type=float, default=20, help="seconds; 0: no faults")
-    run.add_argument("--seed", type=int, default=1)
-    commands.add_parser("check").add_argument("directories", type=Path, nargs="+")
-    return parser.parse_args()
+    host = commands.add_parser("host", parents=[common])
+    host.add_argument("--cut-command", type=shlex.split, help="disconnects this machine")
+    host.add_argument("--reconnect-command", type=shlex.split)
+    options = parser.parse_args()
+    if options.cut_command and not options.reconnect_command:
+        parser.error("--cut-command needs --reconnect-command")
+    if (options.command == "host" or options.host_count) and not options.collector:
+        parser.error("several machines need --collector")
+    return options
 
 
 class Soak:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
-        self.directory: Path = options.directory.resolve()
+        self.directory: Path = options.directory
         self.tree_path: Path = options.tree or self.directory / "tree"
-        self.is_ending = threading.Event()
+        self.host = LocalHost(options)
+        self.start_time = time.monotonic()
         self.violations: list[str] = []
-        self.member_keys: list[str] = []
-        self.fault_counts: Counter[str] = Counter()
-        self.samples: dict[str, list[float]] = defaultdict(list)
-        self.daemons: list[psutil.Process] = []
+        self.end_times: dict[str, float] = {}  # by member
 
     def run_command(self, command: str, *arguments: object) -> str:
         """Returns stdout. Any status but 0 is a violation."""
@@ -80,7 +92,7 @@ class Soak:
             stdin=subprocess.DEVNULL,
             capture_output=True,
             text=True,
-            timeout=900,
+            timeout=COMMAND_TIMEOUT_S,
             check=False,
             env={"PATH": "/usr/bin:/bin", "LC_ALL": "C"} if command == "run" else None,
         )
@@ -89,23 +101,8 @@ class Soak:
             raise RuntimeError(message)
         return result.stdout
 
-    def find_local_process(self, host: str, pid: int) -> psutil.Process | None:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            if host == Path("/proc/sys/kernel/hostname").read_text().strip():
-                return psutil.Process(pid)
-        return None
-
-    def find_root(self) -> psutil.Process | None:
-        status = json.loads(self.run_command("status", "--json"))["trees"][0]
-        return self.find_local_process(status["root_host"], status["root_pid"])
-
-    def find_daemons(self) -> list[psutil.Process]:
-        output = self.run_command(
-            "run", "--ppn", 1, "bash", "-c", "echo $HOSTNAME $BANYAN_DAEMON_PID"
-        )
-        rows = sorted(line.split() for line in output.splitlines())
-        daemons = (self.find_local_process(host, int(pid)) for host, pid in rows)
-        return [daemon for daemon in daemons if daemon is not None]
+    def get_status(self) -> Any:
+        return json.loads(self.run_command("status", "--json"))["trees"][0]
 
     def run_ensemble(self, name: str, *, is_detached: bool) -> None:
         count = self.options.members
@@ -125,126 +122,132 @@ class Soak:
             reported_ranks = {(line.split()[0], line.split()[2]) for line in lines}
             if len(set(lines)) != len(lines) or len(reported_ranks) != count * RANKS_PER_MEMBER:
                 self.violations.append(f"output of {name} is repeated or missing")
-        self.member_keys += keys
+        self.end_times |= dict.fromkeys(keys, time.monotonic() - self.start_time)
 
     def submit_ensembles(self, submitter_index: int) -> None:
         index = 0
-        while not self.is_ending.is_set():
+        while not self.host.is_ending.is_set():
             self.run_ensemble(f"e{submitter_index}-{index}", is_detached=submitter_index % 2 == 1)
             index += 1
 
-    def inject_faults(self) -> None:
-        """Lost nodes do not return, so at most half of them fail."""
-        generator = random.Random(self.options.seed)
-        victims = generator.sample(self.daemons, len(self.daemons) // 2)
-        while self.options.fault_interval and not self.is_ending.wait(self.options.fault_interval):
-            role = generator.choice(["root", "node"]) if victims else "root"
-            process = self.find_root() if role == "root" else victims.pop()
-            fault = generator.choice([signal.SIGKILL, signal.SIGSTOP])
-            if process is None:
-                continue
-            with contextlib.suppress(psutil.NoSuchProcess):
-                process.send_signal(fault)
-                self.fault_counts[f"{role} {fault.name}"] += 1
-                if fault == signal.SIGSTOP:
-                    self.is_ending.wait(FREEZE_S)
-                    process.resume()
-
-    def sample_resources(self) -> None:
-        while not self.is_ending.wait(self.options.duration / 60):
-            root = self.find_root()
-            for role, processes in (("daemon", self.daemons), ("root", [root] if root else [])):
-                sizes, counts = [], []
-                for process in processes:
-                    with contextlib.suppress(psutil.NoSuchProcess):
-                        memory = process.memory_info()
-                        counts.append(process.num_fds())
-                        sizes.append((memory.rss - memory.shared) / 2**20)
-                if sizes:
-                    self.samples[f"{role}_private_mib"].append(statistics.median(sizes))
-                    self.samples[f"{role}_descriptors"].append(statistics.median(counts))
-
-    def check_resources(self) -> dict[str, list[float]]:
-        """Returns the median of each third. The first fills the tree's history of results."""
-        medians = {}
-        for name, values in self.samples.items():
-            size = max(len(values) // 3, 1)
-            parts = (values[:size], values[-2 * size :][:size], values[-size:])
-            medians[name] = [round(statistics.median(part), 1) for part in parts]
-            if medians[name][2] > 1.25 * medians[name][1] + 2:
-                self.violations.append(f"{name} grows: {medians[name]}")
-        return medians
-
     def run_tasks(self) -> None:
-        self.daemons = self.find_daemons()
-        with ThreadPoolExecutor(self.options.submitters + 2) as pool:
-            tasks = [pool.submit(self.inject_faults), pool.submit(self.sample_resources)]
-            tasks += [pool.submit(self.submit_ensembles, i) for i in range(self.options.submitters)]
+        status = self.get_status()
+        if status["root_host"] == socket.gethostname():
+            self.host.first_root = Process(status["root_pid"])
+        with ThreadPoolExecutor(self.options.submitters) as pool:
+            tasks = [pool.submit(self.submit_ensembles, i) for i in range(self.options.submitters)]
             try:
-                time.sleep(self.options.duration)
+                self.host.run_until_end()
             finally:
-                self.is_ending.set()
+                self.host.is_ending.set()
         self.violations += [str(task.exception()) for task in tasks if task.exception()]
 
+    def collect_results(self) -> list[dict[str, Any]]:
+        results = [self.host.get_results()]
+        if not self.options.host_count:
+            return results
+        with socket.create_server(
+            (self.options.collector, self.options.port), backlog=4096
+        ) as server:
+            server.settimeout(COLLECTION_TIMEOUT_S)
+            with contextlib.suppress(TimeoutError):
+                while len(results) <= self.options.host_count:
+                    with server.accept()[0] as connection, connection.makefile("rb") as stream:
+                        connection.settimeout(COLLECTION_TIMEOUT_S)
+                        results.append(json.load(stream))
+        if missing_count := self.options.host_count + 1 - len(results):
+            self.violations.append(f"{missing_count} machines have sent no records")
+        return results
+
+    def check_resources(self, results: list[dict[str, Any]]) -> dict[str, list[float]]:
+        """Returns the median of each third. The first fills the tree's history of results."""
+        samples: dict[str, list[list[float]]] = defaultdict(lambda: [[], [], []])
+        for result in results:
+            for name, thirds in result["samples"].items():
+                for all_values, values in zip(samples[name], thirds, strict=True):
+                    all_values.extend(values)
+        medians = {
+            name: [round(statistics.median(values or [0]), 1) for values in thirds]
+            for name, thirds in samples.items()
+        }
+        for name, values in medians.items():
+            if values[2] > 1.25 * values[1] + 2:
+                self.violations.append(f"{name} grows: {values}")
+        return medians
+
+    def check_ranks(self, results: list[dict[str, Any]]) -> int:
+        """Compares the members with what their ranks wrote. Returns how many were retried."""
+        times: dict[str, dict[int, list[float]]] = defaultdict(lambda: defaultdict(list))
+        end_counts: Counter[tuple[str, int, int]] = Counter()
+        for line in (line for result in results for line in result["rank_lines"]):
+            key, retry_count, rank, timestamp, state = line.split()
+            times[key][int(retry_count)].append(float(timestamp))
+            end_counts[key, int(retry_count), int(rank)] += state == "done"
+        for key in self.end_times:
+            attempts = times[key]
+            last_attempt = max(attempts, default=0)
+            if any(end_counts[key, last_attempt, rank] != 1 for rank in range(RANKS_PER_MEMBER)):
+                self.violations.append(f"the last attempt of {key} did not end once on each rank")
+            for attempt in set(attempts) - {last_attempt}:
+                next_start = min(min(attempts[later]) for later in attempts if later > attempt)
+                if max(attempts[attempt]) > next_start:
+                    self.violations.append(f"attempt {attempt} of {key} overlaps a later one")
+        return sum(max(times[key], default=0) > 0 for key in self.end_times)
+
+    def get_hourly_rate(self, start_s: float, end_s: float) -> int | None:
+        count = sum(start_s <= end_time < end_s for end_time in self.end_times.values())
+        return round(count * 3600 / (end_s - start_s)) if end_s > start_s else None
+
     def run_soak(self) -> dict[str, Any]:
+        options = self.options
         self.directory.mkdir(parents=True)
-        if not self.options.tree:
-            self.run_command("start", "--local-nodes", self.options.local_nodes, "--ppn", 2)
-        start_time = time.monotonic()
+        if not options.tree:
+            self.run_command("start", "--local-nodes", options.local_nodes, "--ppn", 2)
+        dead_node_count = None
         try:
             self.run_tasks()
-            duration_s = time.monotonic() - start_time
+            dead_node_count = len(self.get_status()["dead_nodes"])
+        except RuntimeError as error:
+            self.violations.append(str(error))
         finally:
-            if not self.options.tree:
+            if not options.tree:
                 self.run_command("stop")
-        (self.directory / "members").write_text("\n".join(self.member_keys))
+        results = self.collect_results()
+        delay_s = min(options.fault_delay, options.duration)
         return {
-            "duration_s": round(duration_s),
-            "members_per_hour": round(len(self.member_keys) * 3600 / duration_s),
-            "faults": self.fault_counts,
-            "resources": self.check_resources(),
+            "member_count": len(self.end_times),
+            "retried_member_count": self.check_ranks(results),
+            "members_per_hour_before_faults": self.get_hourly_rate(0, delay_s),
+            "members_per_hour_with_faults": self.get_hourly_rate(delay_s, options.duration),
+            "faults": sum((Counter(result["faults"]) for result in results), Counter()),
+            "dead_node_count": dead_node_count,
+            "resources": self.check_resources(results),
+            "violation_count": len(self.violations),
+            "violations": self.violations[:20],
         }
 
 
-def check_ranks(directories: list[Path], violations: list[str]) -> dict[str, Any]:
-    """Compares the members that succeeded with what their ranks wrote."""
-    times: dict[str, dict[int, list[float]]] = defaultdict(lambda: defaultdict(list))
-    end_counts: Counter[tuple[str, int, int]] = Counter()
-    member_keys = []
-    for directory in directories:
-        for path in directory.glob("members"):
-            member_keys += path.read_text().split()
-        for path in directory.glob("ranks.*"):
-            for line in path.read_text().splitlines():
-                key, retry_count, rank, timestamp, state = line.split()
-                times[key][int(retry_count)].append(float(timestamp))
-                end_counts[key, int(retry_count), int(rank)] += state == "done"
-    for key in member_keys:
-        attempts = times[key]
-        last_attempt = max(attempts, default=0)
-        if any(end_counts[key, last_attempt, rank] != 1 for rank in range(RANKS_PER_MEMBER)):
-            violations.append(f"the last attempt of {key} did not end once on each rank")
-        for attempt in set(attempts) - {last_attempt}:
-            next_start = min(min(attempts[later]) for later in attempts if later > attempt)
-            if max(attempts[attempt]) > next_start:
-                violations.append(f"attempt {attempt} of {key} overlaps a later one")
-    retried_count = sum(max(times[key], default=0) > 0 for key in member_keys)
-    return {"member_count": len(member_keys), "retried_member_count": retried_count}
+def run_host(options: argparse.Namespace) -> int:
+    host = LocalHost(options)
+    host.run_until_end()
+    # The collector listens once every rank has ended.
+    deadline = time.monotonic() + 2 * COMMAND_TIMEOUT_S
+    while time.monotonic() < deadline:
+        address = (options.collector, options.port)
+        with contextlib.suppress(OSError), socket.create_connection(address, 30) as connection:
+            connection.sendall(json.dumps(host.get_results()).encode())
+            return 0
+        time.sleep(2)
+    return 1
 
 
 def main() -> int:
     options = parse_arguments()
-    violations: list[str] = []
-    if options.command == "check":
-        result = check_ranks(options.directories, violations)
-    else:
-        soak = Soak(options)
-        result = soak.run_soak()
-        violations = soak.violations
-        if not options.tree:
-            result |= check_ranks([soak.directory], violations)
-    print(json.dumps(result | {"violation_count": len(violations), "violations": violations[:20]}))
-    return 1 if violations else 0
+    if options.command == "host":
+        return run_host(options)
+    result = Soak(options).run_soak()
+    print(json.dumps(result))
+    return 1 if result["violation_count"] else 0
 
 
 if __name__ == "__main__":

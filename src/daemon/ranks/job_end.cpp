@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <functional>
 
 #include "daemon/ranks/job_processes.hpp"
 #include "os/process/process_info.hpp"
@@ -70,7 +71,7 @@ bool JobProcesses::await_descendants() {
       return open_pipe_count_ > 0 || !descendants_->list_orphans().empty();
     }
     state_ = State::kAwaitingFilters;
-    if (open_pipe_count_ > 0 && std::ranges::none_of(sent_signals_, is_termination_signal)) {
+    if (std::ranges::none_of(sent_signals_, is_termination_signal)) {
       leftover_name_ = get_leftover_name();
     }
   }
@@ -78,7 +79,7 @@ bool JobProcesses::await_descendants() {
   if (!filter) {
     if (job_ != nullptr && !leftover_name_.empty()) {
       context_.events.on_job_warning(
-          job_id_, fmt::format("killed '{}', which the ranks left running with their output open",
+          job_id_, fmt::format("killed '{}', which the ranks left running with its output open",
                                leftover_name_));
     }
     return false;
@@ -89,8 +90,10 @@ bool JobProcesses::await_descendants() {
   return false;
 }
 
+// Names an orphan that may yet write output, such as a filter that has closed its input.
 std::string JobProcesses::get_leftover_name() const {
-  const std::vector<pid_t> orphans = descendants_->list_orphans();
+  std::vector<pid_t> orphans = descendants_->list_orphans();
+  if (open_pipe_count_ == 0) std::erase_if(orphans, std::not_fn(os::is_stdout_regular_file));
   return orphans.empty() ? "" : os::read_process_name(orphans.front());
 }
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <filesystem>
 #include <sstream>
@@ -67,6 +68,13 @@ OpenPipes list_open_pipes(std::span<const pid_t> pids) {
     }
   }
   return pipes;
+}
+
+bool is_stdout_regular_file(pid_t pid) {
+  const std::string link = fmt::format("/proc/{}/fd/{}", pid, STDOUT_FILENO);
+  struct statx file {};
+  return ::statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE, &file) == 0 &&
+         S_ISREG(file.stx_mode);
 }
 
 }  // namespace banyan::os

@@ -34,5 +34,7 @@ struct OpenPipes {
 
 // Includes FIFOs. Does not wait for a file server.
 OpenPipes list_open_pipes(std::span<const pid_t> pids);
+// Does not wait for a file server.
+bool is_stdout_regular_file(pid_t pid);
 
 }  // namespace banyan::os

@@ -71,9 +71,22 @@ def test_other_descendants_do_not_get_the_filter_timeout(banyan):
     job.wait_for_exit(20).assert_success()
 
 
-def test_killed_descendant_that_could_still_write_is_named(banyan):
-    result = banyan.run_job("sh", "-c", "sleep 600 &", timeout_s=20).assert_success()
-    assert "killed 'sleep'" in result.stderr
+@pytest.mark.parametrize(
+    ("options", "script"),
+    [
+        ([], "sleep 600 &"),
+        (["--output", "log.%t"], "echo > >(read; exec sleep 600 <&-)"),
+        ([], "echo > >(read; exec sleep 600 <&- &>result)"),
+    ],
+)
+def test_killed_descendant_that_could_still_write_is_named(banyan, tmp_path, options, script):
+    result = banyan.run_job(*options, "bash", "-c", script, cwd=tmp_path, timeout_s=20)
+    assert "killed 'sleep'" in result.assert_success().stderr
+
+
+def test_killed_descendant_without_output_is_not_named(banyan):
+    result = banyan.run_job("bash", "-c", "sleep 600 &>/dev/null &", timeout_s=20)
+    assert result.assert_success().stderr == ""
 
 
 @pytest.fixture(

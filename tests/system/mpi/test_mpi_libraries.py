@@ -83,9 +83,15 @@ def test_ranks_outlive_a_death_if_told_to_continue(mpi, program):
     assert result.assert_failure(3, "rank 1").stdout == 3 * "survived\n"
 
 
-@with_libraries(ALL_COMPILERS.keys() - {"mpich"})  # Debian's returns an error on all ranks itself
+@with_libraries(ALL_COMPILERS.keys() - {"mpich"})
 def test_spawn_ends_the_job(mpi, program):
     mpi.run_job(*TWO_BY_TWO, program, "spawn").assert_failure(1, "rank 0 called MPI_Comm_spawn")
+
+
+@with_libraries(["mpich"])
+def test_spawn_that_the_library_refuses_returns_an_error_on_all_ranks(mpi, program):
+    result = mpi.run_job(*TWO_BY_TWO, program, "spawn").assert_success()
+    assert result.stdout == 4 * "spawn failed\n"
 
 
 @with_libraries(OPEN_MPI_LIBRARIES)

@@ -85,8 +85,9 @@ static void reorder_ring(void) {
 static void spawn_child(char* program) {
   MPI_Comm children;
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
-  MPI_Comm_spawn(program, MPI_ARGV_NULL, 1, MPI_INFO_NULL, 0, MPI_COMM_WORLD, &children,
-                 MPI_ERRCODES_IGNORE);
+  const int status = MPI_Comm_spawn(program, MPI_ARGV_NULL, 1, MPI_INFO_NULL, 0, MPI_COMM_WORLD,
+                                    &children, MPI_ERRCODES_IGNORE);
+  printf("spawn %s\n", status == MPI_SUCCESS ? "succeeded" : "failed");
 }
 
 // Rank 0 accepts a connection of all other ranks.

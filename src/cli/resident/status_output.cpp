@@ -74,8 +74,9 @@ std::string format_jobs(const TreeSnapshot& snapshot) {
                               ? "is exchanging data"
                               : "waits for ranks " + format_set(fence->missing_ranks));
     }
-    if (const auto* ranks = find_ranks(snapshot, *job))
+    if (const auto* ranks = find_ranks(snapshot, *job)) {
       text += format_job_ranks(*ranks, tree.hosts);
+    }
   }
   return text;
 }

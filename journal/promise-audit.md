@@ -254,6 +254,7 @@ The first three now end before their outage begins, so a further test aims every
 | Promise | Check | Result |
 |---|---|---|
 | All history checks and deadlines | every scenario and seeded schedule at e1003cd, seed 7039175 | 435 of 436; see below. Slowest: 7.7 s |
+| The same at dc107fc, seed 188550346 | 436 tests | pass; slowest 8.0 s |
 | The same on 640 nodes: aimed faults, pauses and blackouts, cold and resident | 4 runs | once; 7.9 s |
 | The simulator's checks | 4,800 fresh schedules of all cases | pass; slowest 8.9 s |
 | Repeated pauses kill no node | `test_repeated_outages` | **finding 13** |

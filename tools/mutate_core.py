@@ -11,7 +11,7 @@ import tomllib
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-SEED_COUNT = 200
+SEED_COUNT = "200"
 
 
 def copy_sources(directory: Path) -> None:
@@ -21,7 +21,9 @@ def copy_sources(directory: Path) -> None:
         shutil.copy(REPOSITORY / name, directory / name)
 
 
-def find_violation(directory: Path, cases: list[str], job_count: int) -> str:
+def find_violation(
+    directory: Path, cases: list[str], job_count: int, seed_count: str = SEED_COUNT
+) -> str:
     """Builds and runs the simulator. Returns its first violation, or an empty string."""
     subprocess.run(
         ["ninja", "--quiet", f"-j{job_count}", "banyan-simulate"],
@@ -30,7 +32,7 @@ def find_violation(directory: Path, cases: list[str], job_count: int) -> str:
     )
     command = [
         f"{directory}/build/tests/banyan-simulate",
-        f"--count={SEED_COUNT}",
+        f"--count={seed_count}",
         "--case",
         *cases,
     ]
@@ -50,7 +52,9 @@ def check_mutation(directory: Path, mutation: dict[str, str], job_count: int) ->
         print(f"STALE {mutation['name']}: {mutation['file']} must contain {mutation['old']!r} once")
         return False
     path.write_text(original_text.replace(mutation["old"], mutation["new"]))
-    violation = find_violation(directory, [mutation["case"]], job_count)
+    violation = find_violation(
+        directory, [mutation["case"]], job_count, mutation.get("seed_count", SEED_COUNT)
+    )
     path.write_text(original_text)
     is_caught = violation.startswith(mutation["expected"])
     print(f"{'caught' if is_caught else 'MISSED'} {mutation['name']}: {violation}", flush=True)

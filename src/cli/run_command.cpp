@@ -10,10 +10,12 @@
 #include "cli/launch/cold_launch.hpp"
 #include "cli/request/broadcast_files.hpp"
 #include "cli/resident/event_log.hpp"
+#include "cli/resident/tree_file.hpp"
 #include "cli/resident/warm_launch.hpp"
 #include "cli/results/report.hpp"
 #include "cli/results/summary.hpp"
 #include "cli/results/trace.hpp"
+#include "core/base/placeholders.hpp"
 #include "os/process/environment.hpp"
 #include "os/process/resources.hpp"
 
@@ -70,6 +72,20 @@ std::string resolve_log_path(const std::string& path) {
   return std::filesystem::canonical(path);
 }
 
+// Throws UsageError.
+void check_tree_files(const RunRequest& request, const JobPlan& job) {
+  const auto check_pattern = [&](std::string_view option_name, const std::string& pattern) {
+    check_separate_from_tree(option_name, pattern, *request.tree_path);
+  };
+  check_pattern("--output", job.spec.stdout_path);
+  check_pattern("--output", escape_placeholders(job.stdout_path));
+  check_pattern("--error", job.spec.stderr_path);
+  check_pattern("--error", escape_placeholders(job.stderr_path));
+  check_pattern("--report", escape_placeholders(request.report_path.value_or("")));
+  check_pattern("--trace", escape_placeholders(request.trace_path.value_or("")));
+  check_pattern("--log", escape_placeholders(request.log_path.value_or("")));
+}
+
 int execute_plan(const RunRequest& request, const Placement& placement, const LaunchPlan& plan,
                  const std::function<RunResult()>& run_launch) {
   if (request.is_dry_run) {
@@ -88,6 +104,9 @@ int execute_plan(const RunRequest& request, const Placement& placement, const La
     log_file->check_separate(plan.output_files, report_file);
     log_file->check_separate(plan.output_files, trace_file);
     if (!request.tree_path) plan.tree.options->event_log_path = resolve_log_path(*request.log_path);
+  }
+  for (auto* file : {&report_file, &trace_file, &log_file}) {
+    if (*file) (*file)->truncate_file();
   }
 
   const RunResult result = run_launch();
@@ -138,6 +157,7 @@ LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
     if (request.is_detached) detach_standard_streams(plan.jobs.back());
   }
   check_separate_output_files(plan.jobs);
+  if (request.tree_path) check_tree_files(request, plan.jobs.front());
   plan.line_options.has_labels = request.has_labels;
   // No other rank can split a single rank's lines, so its progress output need not be held back.
   if (request.job.is_unbuffered || (placement.rank_count == 1 && !request.has_labels)) {

@@ -4,9 +4,11 @@
 
 #include "cli/resident/commands.hpp"
 #include "cli/resident/tree_client.hpp"
+#include "cli/resident/tree_file.hpp"
 #include "cli/results/report.hpp"
 #include "cli/results/summary.hpp"
 #include "cli/text/usage_error.hpp"
+#include "core/base/placeholders.hpp"
 #include "os/io/random.hpp"
 #include "wire/launcher_generated.h"
 
@@ -88,9 +90,17 @@ int execute_wait_command(const std::string& tree_path, const std::vector<JobId>&
     throw UsageError("--report takes one job, not {}", job_ids.size());
   }
   std::optional<ReportFile> report;
-  if (report_path) report.emplace("--report", *report_path);
+  if (report_path) {
+    check_separate_from_tree("--report", escape_placeholders(*report_path), tree_path);
+    report.emplace("--report", *report_path);
+  }
   TreeClient tree(tree_path);
   const JobResults results = wait_for_jobs(tree, job_ids, std::nullopt);
+  // Only the result names the job's output files.
+  if (const auto& result = results.at(job_ids.front()); report && result) {
+    report->check_separate(*result);
+    report->truncate_file();
+  }
   release_results(tree, job_ids);
   int first_status = 0;
   for (const JobId job_id : job_ids) {

@@ -6,6 +6,8 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
+#include "cli/resident/event_log.hpp"
+#include "cli/stdio/output_files.hpp"
 #include "cli/text/usage_error.hpp"
 #include "net/address.hpp"
 #include "os/io/io.hpp"
@@ -137,6 +139,18 @@ void check_tree_file_path(const std::string& path) {
     throw UsageError("{0} exists; `banyan stop --tree {0}` ends its tree and removes it", path);
   }
   const TemporaryFile probe(path);
+}
+
+void check_separate_from_tree(std::string_view option_name, const std::string& pattern,
+                              const std::string& tree_path) {
+  if (pattern.empty()) return;
+  if (matches_output_pattern(pattern, tree_path)) {
+    throw UsageError("{} would overwrite the tree file {}", option_name, tree_path);
+  }
+  if (const std::string path = get_event_log_path(tree_path);
+      matches_output_pattern(pattern, path)) {
+    throw UsageError("{} would overwrite the tree's event log {}", option_name, path);
+  }
 }
 
 void create_tree_file(const std::string& path, const TreeFile& tree) {

@@ -22,6 +22,9 @@ TreeFile parse_tree_file(std::string_view content);
 TreeFile read_tree_file(const std::string& path);
 // Checks that create_tree_file can succeed.
 void check_tree_file_path(const std::string& path);
+// Checks that `pattern`, as in JobSpec.stdout_path, names neither the tree file nor its event log.
+void check_separate_from_tree(std::string_view option_name, const std::string& pattern,
+                              const std::string& tree_path);
 // The file appears complete, with mode 0600. It replaces nothing but an empty file.
 void create_tree_file(const std::string& path, const TreeFile& tree);
 

@@ -129,11 +129,6 @@ ReportFile::ReportFile(std::string_view option_name, std::string path)
   }
 }
 
-bool ReportFile::is_standard_stream() const {
-  return os::is_same_regular_file(file_.get(), STDOUT_FILENO) ||
-         os::is_same_regular_file(file_.get(), STDERR_FILENO);
-}
-
 void ReportFile::check_separate(const OutputFiles& output_files,
                                 const std::optional<ReportFile>& other) const {
   if (output_files.contains_file(file_.get())) {
@@ -144,10 +139,24 @@ void ReportFile::check_separate(const OutputFiles& output_files,
   }
 }
 
+void ReportFile::check_separate(const wire::JobFinishedT& result) const {
+  if (is_standard_stream(file_.get())) return;
+  for (const std::string& pattern : result.output_patterns) {
+    if (!matches_output_pattern(pattern, path_)) continue;
+    throw UsageError("{}: {} is also the file of --output or --error of job {}", option_name_,
+                     path_, result.job_id);
+  }
+}
+
+void ReportFile::truncate_file() {
+  if (truncate_result_file(file_.get())) return;
+  throw std::system_error(errno, std::generic_category(), "cannot truncate " + path_);
+}
+
 void ReportFile::write_content(const std::string& content) {
   struct stat status {};
   if (::fstat(file_.get(), &status) == 0 && S_ISREG(status.st_mode) && status.st_size > 0 &&
-      !is_standard_stream()) {
+      !is_standard_stream(file_.get())) {
     throw std::system_error(EEXIST, std::generic_category(),
                             fmt::format("{}: another process has written {}", option_name_, path_));
   }

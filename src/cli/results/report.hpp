@@ -18,18 +18,21 @@ std::string format_report(const wire::JobFinishedT& result);
 // The file of --report or --trace.
 class ReportFile {
  public:
-  // Creates the file. Throws UsageError, so that a wrong path is refused before the launch.
+  // Opens or creates the file. Throws UsageError, so that a wrong path is refused before the
+  // launch.
   ReportFile(std::string_view option_name, std::string path);
 
   // Throws UsageError if this is also one of the other files.
   void check_separate(const OutputFiles& output_files,
                       const std::optional<ReportFile>& other) const;
+  // Throws UsageError if the job's nodes have written this file.
+  void check_separate(const wire::JobFinishedT& result) const;
+  // Call it after the checks. Throws std::system_error.
+  void truncate_file();
   // Closes the file. Throws std::system_error, also if it holds what another process has written.
   void write_content(const std::string& content);
 
  private:
-  bool is_standard_stream() const;
-
   std::string option_name_;
   std::string path_;
   os::FileDescriptor file_;

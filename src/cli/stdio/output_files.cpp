@@ -1,10 +1,12 @@
 #include "cli/stdio/output_files.hpp"
 
 #include <fcntl.h>
+#include <fnmatch.h>
 #include <paths.h>
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <system_error>
 #include <unordered_map>
 
@@ -24,9 +26,37 @@ os::FileDescriptor open_result_file(const std::string& path) {
       return os::FileDescriptor(::fcntl(stream, F_DUPFD_CLOEXEC, 0));
     }
   }
-  // EINVAL: it is no regular file.
-  if (::ftruncate(file.get(), 0) != 0 && errno != EINVAL) return {};
   return file;
+}
+
+bool is_standard_stream(int descriptor) {
+  return os::is_same_regular_file(descriptor, STDOUT_FILENO) ||
+         os::is_same_regular_file(descriptor, STDERR_FILENO);
+}
+
+bool truncate_result_file(int descriptor) {
+  // EINVAL: it is no regular file.
+  return is_standard_stream(descriptor) || ::ftruncate(descriptor, 0) == 0 || errno == EINVAL;
+}
+
+bool matches_output_pattern(const std::string& pattern, const std::string& path) {
+  std::error_code error;
+  if (pattern.empty() || !std::filesystem::is_regular_file(path, error)) return false;
+  const std::string literal_path = expand_placeholders(pattern, [](char letter) {
+    return letter == '%' ? std::optional<std::string>("%") : std::nullopt;
+  });
+  if (std::filesystem::equivalent(literal_path, path, error)) return true;
+  std::string glob;
+  for (const char character : std::filesystem::weakly_canonical(pattern, error).string()) {
+    if (std::string_view(R"(\*?[()").find(character) != std::string_view::npos) glob += '\\';
+    glob += character;
+  }
+  glob = expand_placeholders(glob, [](char letter) -> std::optional<std::string> {
+    if (letter == '%') return "%";
+    return letter == 'N' ? "*" : "+([0-9])";
+  });
+  return ::fnmatch(glob.c_str(), std::filesystem::canonical(path, error).c_str(),
+                   FNM_EXTMATCH | FNM_PATHNAME) == 0;
 }
 
 // Different patterns can collide too: `log{member}%t` is log111 in members 1 and 11.
@@ -60,7 +90,7 @@ struct OutputFiles::File {
                     if (error_number == 0) error_number = os::write_fully(descriptor.get(), text);
                   }),
         descriptor(open_result_file(path)) {
-    if (!descriptor) {
+    if (!descriptor || !truncate_result_file(descriptor.get())) {
       throw UsageError("cannot create the output file {}: {}", path,
                        std::generic_category().message(errno));
     }

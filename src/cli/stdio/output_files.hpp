@@ -10,9 +10,16 @@
 
 namespace banyan::cli {
 
-// Creates or truncates a file. If the launcher's stdout or stderr already is that file, it returns
+// Opens or creates a file. If the launcher's stdout or stderr already is that file, it returns
 // a duplicate instead, so that neither overwrites the other. Sets errno on failure.
 os::FileDescriptor open_result_file(const std::string& path);
+// Whether `descriptor` is the regular file of the launcher's stdout or stderr.
+bool is_standard_stream(int descriptor);
+// Truncates a regular file, unless is_standard_stream. Sets errno on failure.
+bool truncate_result_file(int descriptor);
+
+// Whether `path` is a regular file that `pattern`, as in JobSpec.stdout_path, can name.
+bool matches_output_pattern(const std::string& pattern, const std::string& path);
 
 // Throws UsageError if two members name the same file on their nodes, which each would truncate.
 void check_separate_output_files(std::span<const JobPlan> members);

@@ -160,6 +160,11 @@ void JobQueue::finish_job(Job& job, wire::JobFinishedT result) {
   wire::JobEntryT& entry = job.entry;
   result.job_id = entry.job_id;
   result.attempt_count = std::max(result.attempt_count, entry.retry_count);
+  result.output_patterns.clear();
+  for (const std::string& pattern : {entry.spec->stdout_path, entry.spec->stderr_path}) {
+    if (pattern.empty() || std::ranges::count(result.output_patterns, pattern) > 0) continue;
+    result.output_patterns.push_back(pattern);
+  }
   waiting_jobs_.erase(get_queue_key(job));
   jobs_.erase(entry.job_id);
   schedule_admission();

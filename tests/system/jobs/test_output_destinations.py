@@ -5,7 +5,7 @@ import os
 import struct
 
 import pytest
-from harness import ResidentTree
+from harness import ResidentTree, wait_until
 
 PRINT_BOTH = ("sh", "-c", "echo out; echo error >&2")
 
@@ -54,6 +54,51 @@ def test_report_does_not_overwrite_a_ranks_file(banyan, tmp_path):
     result = banyan.run_job("--output", "f%t", "--report", "f0", "echo", "out", cwd=tmp_path)
     result.assert_failure(125, "--report")
     assert (tmp_path / "f0").read_text() == "out\n"
+
+
+def test_report_of_wait_does_not_overwrite_the_jobs_output(banyan, tmp_path):
+    (tmp_path / "link").symlink_to("log")
+    cases = [
+        ("--output log", "log", "out\nerror\n"),
+        ("--output log", "link", "out\nerror\n"),
+        ("--error error[%%]", "./error[%]", "error\n"),
+        ("--output rank(%n).%3t", "rank(0).000", "out\nerror\n"),
+        ("", "banyan-{job_id}.0.out", "out\nerror\n"),
+    ]
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 1) as tree:
+        for options, name, expected_text in cases:
+            job_id = tree.start_detached_job("-n", 1, *options.split(), *PRINT_BOTH)
+            path = name.format(job_id=job_id)
+            # The job may still run during the first wait, and has finished before the second.
+            for _ in range(2):
+                result = tree.run_command("wait", "--report", path, job_id)
+                result.assert_failure(2, "is also the file of")
+                assert sorted((tmp_path / path).read_text().split()) == sorted(
+                    expected_text.split()
+                )
+
+
+def test_report_of_wait_replaces_another_file(banyan, tmp_path):
+    (tmp_path / "log.json").write_text("x" * 100000)
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 1) as tree:
+        job_id = tree.start_detached_job("--output", "log.%t", "true")
+        tree.run_command("wait", "--report", "log.json", job_id).assert_success()
+    assert json.loads((tmp_path / "log.json").read_text())["exit_status"] == 0
+
+
+def test_no_option_overwrites_the_tree_file_or_its_event_log(banyan, tmp_path):
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 1) as tree:
+        job_id = tree.start_detached_job("true")
+        for path in (tree.path, tmp_path / "tree.log"):
+            wait_until(path.read_bytes, f"{path} has content")
+            content = path.read_bytes()
+            commands = [["wait", "--report", path.name, job_id]]
+            for option in ("--output", "--error", "--report", "--trace", "--log"):
+                commands.append(["run", option, path.name, "true"])
+            commands.append(["run", "--detach", "--output", path.name, "true"])
+            for command in commands:
+                tree.run_command(*command).assert_failure(2, "would overwrite the tree")
+            assert path.read_bytes().startswith(content)
 
 
 @pytest.mark.parametrize("mode", ["w", "a"])

@@ -53,6 +53,10 @@ for every descendant would delay each job that leaves a monitor in the backgroun
 descriptors of each orphan's process tree. One that reads a pipe which it does not write itself is a filter. The others are
 killed first, because an idle `sleep` that has inherited the write end would keep the filter from seeing the end of its input.
 
+That missed a filter that closes stdin before it writes. It may do so before the rank's exit is reported, so an earlier scan is no remedy.
+A closed stdin beside an open output now counts too. A monitor that was started with `<&-` looks the same; it delays and fails its job,
+which is better than lost output. A filter that replaces stdin by `/dev/null` looks like any background process, and gets 1 s and the warning.
+
 ## An orphan's job
 
 On a node with several jobs, an orphan was attributed by `BANYAN_JOB_ID` in `/proc/PID/environ`, which `env -i` and a change of

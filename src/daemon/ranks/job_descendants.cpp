@@ -42,11 +42,17 @@ bool JobDescendants::is_own_orphan(pid_t pid) const {
          limit.rlim_cur == tagged_limit_.rlim_cur;
 }
 
-// A pipe that the orphan's own processes write does not carry a rank's output.
+// A pipe that the orphan's own processes write does not carry a rank's output. A filter may close
+// stdin before it writes, whereas a background process keeps the rank's stdin or /dev/null.
 bool JobDescendants::is_filter(pid_t pid) const {
-  os::OpenPipes pipes = os::list_open_pipes(os::list_process_tree(pid));
+  const std::vector<pid_t> members = os::list_process_tree(pid);
+  os::OpenPipes pipes = os::list_open_pipes(members);
   pipes.write_ends.insert(input_pipe_);
-  return !std::ranges::includes(pipes.write_ends, pipes.read_ends);
+  return !std::ranges::includes(pipes.write_ends, pipes.read_ends) ||
+         std::ranges::any_of(members, [](pid_t member) {
+           return os::is_stdin_closed(member) &&
+                  (os::has_output_stream(member) || os::has_output_file(member));
+         });
 }
 
 std::vector<pid_t> JobDescendants::list_orphans() const {

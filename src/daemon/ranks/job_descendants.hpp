@@ -21,7 +21,7 @@ class JobDescendants {
  public:
   using ActiveTags = std::set<rlim_t>;
 
-  // An orphan that consumes what a rank wrote to a pipe, such as `tee` or a compressor.
+  // An orphan that consumes what a rank wrote to a pipe or terminal, such as `tee` or a compressor.
   struct Filter {
     std::string name;
     std::optional<Rank> rank;

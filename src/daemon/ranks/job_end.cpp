@@ -90,10 +90,10 @@ bool JobProcesses::await_descendants() {
   return false;
 }
 
-// Names an orphan that may yet write output, such as a filter that has closed its input.
+// Names an orphan that may yet write output, such as a filter that has replaced its stdin.
 std::string JobProcesses::get_leftover_name() const {
   std::vector<pid_t> orphans = descendants_->list_orphans();
-  if (open_pipe_count_ == 0) std::erase_if(orphans, std::not_fn(os::is_stdout_regular_file));
+  if (open_pipe_count_ == 0) std::erase_if(orphans, std::not_fn(os::has_output_file));
   return orphans.empty() ? "" : os::read_process_name(orphans.front());
 }
 

@@ -2,27 +2,88 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/major.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <sstream>
+#include <vector>
 
 #include "os/io/io.hpp"
 
 namespace banyan::os {
 namespace {
 
-void add_descriptor(const std::filesystem::path& link, OpenPipes& pipes) {
-  struct statx file {};
-  struct stat access {};  // the link's permissions are the descriptor's access mode
-  if (::statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &file) != 0 ||
-      ::lstat(link.c_str(), &access) != 0) {
-    return;
+struct OpenFile {
+  bool is_terminal_master() const {
+    constexpr uint32_t kMultiplexerMinor = 2;
+    return S_ISCHR(status.stx_mode) && status.stx_rdev_major == TTYAUX_MAJOR &&
+           status.stx_rdev_minor == kMultiplexerMinor;
   }
-  if (S_ISSOCK(file.stx_mode) && link.filename() == "0") pipes.read_ends.insert(file.stx_ino);
-  if (!S_ISFIFO(file.stx_mode)) return;
-  ((access.st_mode & S_IWUSR) != 0 ? pipes.write_ends : pipes.read_ends).insert(file.stx_ino);
+  bool is_terminal_slave() const {
+    return S_ISCHR(status.stx_mode) && status.stx_rdev_major == UNIX98_PTY_SLAVE_MAJOR;
+  }
+
+  int descriptor = -1;
+  bool is_readable = false;
+  bool is_writable = false;
+  struct statx status {};
+};
+
+std::optional<OpenFile> find_open_file(pid_t pid, int descriptor) {
+  const std::string link = fmt::format("/proc/{}/fd/{}", pid, descriptor);
+  struct statx status {};
+  struct stat access {};  // the link's permissions are the descriptor's access mode
+  if (::statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &status) != 0 ||
+      ::lstat(link.c_str(), &access) != 0) {
+    return std::nullopt;
+  }
+  return OpenFile{descriptor, (access.st_mode & S_IRUSR) != 0, (access.st_mode & S_IWUSR) != 0,
+                  status};
+}
+
+std::vector<OpenFile> list_open_files(pid_t pid) {
+  std::vector<OpenFile> files;
+  std::error_code error;
+  for (std::filesystem::directory_iterator link(fmt::format("/proc/{}/fd", pid), error), end;
+       !error && link != end; link.increment(error)) {
+    if (const auto file = find_open_file(pid, std::stoi(link->path().filename()))) {
+      files.push_back(*file);
+    }
+  }
+  return files;
+}
+
+// Pipes have inode numbers from 1 upwards, so terminals are numbered from the maximum downwards.
+ino_t get_terminal_pipe(ino_t terminal_index, bool is_read_by_master) {
+  return ~((2 * terminal_index) + (is_read_by_master ? 1 : 0));
+}
+
+void add_terminal_master(pid_t pid, int descriptor, OpenPipes& pipes) {
+  constexpr std::string_view kLabel = "tty-index:";
+  const std::string info = read_proc_file(fmt::format("/proc/{}/fdinfo/{}", pid, descriptor));
+  const size_t offset = info.find(kLabel);
+  if (offset == std::string::npos) return;
+  const ino_t index = std::stoul(info.substr(offset + kLabel.size()));
+  pipes.read_ends.insert(get_terminal_pipe(index, /*is_read_by_master=*/true));
+  pipes.write_ends.insert(get_terminal_pipe(index, /*is_read_by_master=*/false));
+}
+
+void add_open_file(pid_t pid, const OpenFile& file, OpenPipes& pipes) {
+  const bool is_stdin = file.descriptor == STDIN_FILENO;
+  if (S_ISFIFO(file.status.stx_mode)) {
+    (file.is_writable ? pipes.write_ends : pipes.read_ends).insert(file.status.stx_ino);
+  } else if (S_ISSOCK(file.status.stx_mode) && is_stdin) {
+    pipes.read_ends.insert(file.status.stx_ino);
+  } else if (file.is_terminal_master()) {
+    add_terminal_master(pid, file.descriptor, pipes);
+  } else if (file.is_terminal_slave()) {
+    const ino_t index = file.status.stx_rdev_minor;
+    pipes.write_ends.insert(get_terminal_pipe(index, /*is_read_by_master=*/true));
+    if (is_stdin) pipes.read_ends.insert(get_terminal_pipe(index, /*is_read_by_master=*/false));
+  }
 }
 
 }  // namespace
@@ -61,20 +122,27 @@ std::optional<std::string> read_process_variable(pid_t pid, std::string_view nam
 OpenPipes list_open_pipes(std::span<const pid_t> pids) {
   OpenPipes pipes;
   for (const pid_t pid : pids) {
-    std::error_code error;
-    for (std::filesystem::directory_iterator link(fmt::format("/proc/{}/fd", pid), error), end;
-         !error && link != end; link.increment(error)) {
-      add_descriptor(link->path(), pipes);
-    }
+    for (const OpenFile& file : list_open_files(pid)) add_open_file(pid, file, pipes);
   }
   return pipes;
 }
 
-bool is_stdout_regular_file(pid_t pid) {
-  const std::string link = fmt::format("/proc/{}/fd/{}", pid, STDOUT_FILENO);
-  struct statx file {};
-  return ::statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE, &file) == 0 &&
-         S_ISREG(file.stx_mode);
+bool is_stdin_closed(pid_t pid) {
+  const auto file = find_open_file(pid, STDIN_FILENO);
+  return !file || (S_ISREG(file->status.stx_mode) && file->is_writable);
+}
+
+bool has_output_file(pid_t pid) {
+  return std::ranges::any_of(list_open_files(pid), [](const OpenFile& file) {
+    return S_ISREG(file.status.stx_mode) && file.descriptor != STDERR_FILENO &&
+           (file.descriptor == STDOUT_FILENO || (file.is_writable && !file.is_readable));
+  });
+}
+
+bool has_output_stream(pid_t pid) {
+  const auto file = find_open_file(pid, STDOUT_FILENO);
+  return file && (S_ISFIFO(file->status.stx_mode) || S_ISSOCK(file->status.stx_mode) ||
+                  file->is_terminal_slave());
 }
 
 }  // namespace banyan::os

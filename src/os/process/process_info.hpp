@@ -27,14 +27,19 @@ bool is_waiting_for_child(pid_t pid);
 std::optional<std::string> read_process_variable(pid_t pid, std::string_view name);
 
 // By inode number. A socket counts as a read end if it is stdin, as in the pipelines of ksh.
+// A pseudo-terminal is two pipes, one for each direction; its slave reads only as stdin.
 struct OpenPipes {
   std::set<ino_t> read_ends;
   std::set<ino_t> write_ends;
 };
 
-// Includes FIFOs. Does not wait for a file server.
+// None of these waits for a file server. FIFOs count as pipes.
 OpenPipes list_open_pipes(std::span<const pid_t> pids);
-// Does not wait for a file server.
-bool is_stdout_regular_file(pid_t pid);
+// Whether stdin is closed, or its number is reused for a file that the process writes.
+bool is_stdin_closed(pid_t pid);
+// Whether stdout is a regular file, or a descriptor other than stderr is one that is write-only.
+bool has_output_file(pid_t pid);
+// Whether stdout is a pipe, a socket or a pseudo-terminal.
+bool has_output_stream(pid_t pid);
 
 }  // namespace banyan::os

@@ -20,6 +20,9 @@ FILTER_SCRIPTS = {
     "seq 1000 >$$",
     "idle_writer": "exec > >(gzip >$RESULT); sleep 600 & seq 1000",
     "renamed": "seq 1000 > >(exec env -i setsid sh -c 'sleep 1.5; gzip' >$RESULT)",
+    "closed_stdin": "seq 1000 > >(text=$(cat); exec <&- >$RESULT; sleep 1.5; gzip <<<$text)",
+    "reused_stdin": "seq 1000 > >(text=$(cat); exec 0>$$.gz &>/dev/null; sleep 1.5;"
+    "gzip <<<$text >$RESULT)",
 }
 # perl buffers its stdout unless that is a terminal.
 PRINT_AND_DIE = ("perl", "-e", r'print "line\n"; kill 9, $$')
@@ -39,6 +42,45 @@ def test_filters_finish_after_their_ranks(banyan, tmp_path):
             assert (
                 gzip.decompress((directory / f"result.{rank}.gz").read_bytes()).decode() == NUMBERS
             )
+
+
+@pytest.mark.parametrize("options", [[], ["--unbuffered"]])
+def test_filter_that_has_closed_stdin_still_writes_stdout(banyan, options):
+    script = 'exec > >(text=$(tac); exec <&-; sleep 1.5; echo "$text"); seq 1000 -1 1'
+    result = banyan.run_job(*options, "bash", "-c", script).assert_success()
+    assert (result.stdout, result.stderr) == (NUMBERS, "")
+
+
+# The child reads the rank's line from the master, and prints it after the grace period.
+TERMINAL_FILTER = """
+import os, time
+master, slave = os.openpty()
+if os.fork() == 0:
+    os.close(slave)
+    line = os.read(master, 100)
+    time.sleep(1.5)
+    print(line.decode().strip())
+else:
+    os.write(slave, b"line")
+"""
+
+
+@pytest.mark.parametrize("options", [[], ["--unbuffered"]])
+def test_filter_that_reads_a_terminal_finishes(banyan, options):
+    result = banyan.run_job(*options, sys.executable, "-c", TERMINAL_FILTER).assert_success()
+    assert (result.stdout, result.stderr) == ("line\n", "")
+
+
+@pytest.mark.parametrize(
+    ("options", "script"),
+    [
+        (["--output", "log.%t"], "echo > >(read; exec sleep 600 <&-)"),
+        ([], "echo > >(read; exec sleep 600 <&- &>result)"),
+    ],
+)
+def test_filter_with_closed_stdin_fails_the_job_at_the_timeout(banyan, tmp_path, options, script):
+    result = banyan.run_job(*options, "--filter-timeout", 1.2, "bash", "-c", script, cwd=tmp_path)
+    result.assert_failure(125, "'sleep'", "--filter-timeout")
 
 
 def test_filter_of_a_detached_job_finishes_beside_another_job(banyan, tmp_path):
@@ -65,9 +107,11 @@ def test_slow_reader_does_not_count_against_the_filter_timeout(banyan):
     job.wait_for_exit().assert_success()
 
 
-def test_other_descendants_do_not_get_the_filter_timeout(banyan):
-    script = "sleep 600 | cat & (sleep 600 | cat) & setsid --fork sleep 600"
-    job = banyan.start_job("bash", "-c", script, stdin=subprocess.PIPE)
+@pytest.mark.parametrize("options", [[], ["--unbuffered"]])
+def test_other_descendants_do_not_get_the_filter_timeout(banyan, options):
+    script = "sleep 600 | cat & (sleep 600 | cat) & setsid --fork sleep 600;"
+    script += "sleep 600 <&- >/dev/null & script -qc 'sleep 600' /dev/null &"
+    job = banyan.start_job(*options, "bash", "-c", script, stdin=subprocess.PIPE)
     job.wait_for_exit(20).assert_success()
 
 
@@ -75,8 +119,9 @@ def test_other_descendants_do_not_get_the_filter_timeout(banyan):
     ("options", "script"),
     [
         ([], "sleep 600 &"),
-        (["--output", "log.%t"], "echo > >(read; exec sleep 600 <&-)"),
-        ([], "echo > >(read; exec sleep 600 <&- &>result)"),
+        (["--output", "log.%t"], "echo > >(read; exec sleep 600 </dev/null)"),
+        ([], "echo > >(read; exec sleep 600 </dev/null &>result)"),
+        ([], "echo > >(read; exec sleep 600 </dev/null &>/dev/null 3>result)"),
     ],
 )
 def test_killed_descendant_that_could_still_write_is_named(banyan, tmp_path, options, script):

@@ -219,11 +219,17 @@ void JobCoordinator::handle_lost_nodes(Run& run, const IndexSet& newly_dead_node
   const IndexSet lost_ranks = run.job.map.get_ranks(lost_nodes);
   run.result.may_have_live_ranks |= run.phase != Phase::kPreparing;
   const bool is_launching = run.phase < Phase::kRunning;
-  record_cause(run, kLaunchFailureStatus,
-               fmt::format("lost {} with rank{} {}{}", describe_nodes(lost_nodes),
-                           lost_ranks.size() == 1 ? "" : "s", lost_ranks.to_string(),
-                           is_launching ? " during the launch" : ""),
-               lost_nodes, lost_ranks);
+  if (run.result.exit_status == 0) {
+    run.first_loss = fmt::format("lost {}{}", describe_loss(run, lost_nodes),
+                                 is_launching ? " during the launch" : "");
+  } else if (run.first_loss) {
+    // Nodes that fail together can be declared dead in different views.
+    run.later_lost_nodes |= lost_nodes;
+    run.result.reason =
+        fmt::format("{}, then {}", *run.first_loss, describe_loss(run, run.later_lost_nodes));
+    save_record(run);
+  }
+  record_cause(run, kLaunchFailureStatus, run.first_loss.value_or(""), lost_nodes, lost_ranks);
   if (is_launching || run.job.spec.failure_policy == wire::FailurePolicy::Abort) {
     end_job(run, SIGTERM);
   }

@@ -99,6 +99,8 @@ class JobCoordinator {
     bool has_recent_output = false;
     std::optional<std::string> node_error;  // the first cause, if a node's AbortJob gave it
     IndexSet nodes_with_error;
+    std::optional<std::string> first_loss;  // the first cause, if it is a loss of nodes
+    IndexSet later_lost_nodes;
     std::map<std::string, IndexSet> pending_warnings;  // with the nodes that sent each
     std::set<std::string> sent_warnings;
     bool is_output_discarded = false;
@@ -133,6 +135,7 @@ class JobCoordinator {
   void send_warnings(Run& run);
   void finish_diagnostics(Run& run);
   std::vector<std::string> get_host_names(const IndexSet& nodes) const;
+  std::string describe_loss(const Run& run, const IndexSet& nodes) const;
   std::string format_node_message(const IndexSet& nodes, std::string_view text) const;
 
   void record_cause(Run& run, int exit_status, std::string reason, const IndexSet& nodes = {},

@@ -90,6 +90,12 @@ void JobCoordinator::finish_diagnostics(Run& run) {
   }
 }
 
+std::string JobCoordinator::describe_loss(const Run& run, const IndexSet& nodes) const {
+  const IndexSet ranks = run.job.map.get_ranks(nodes);
+  return fmt::format("{} with rank{} {}", describe_nodes(nodes), ranks.size() == 1 ? "" : "s",
+                     ranks.to_string());
+}
+
 std::string JobCoordinator::format_node_message(const IndexSet& nodes,
                                                 std::string_view text) const {
   return fmt::format("{}: {}", describe_nodes(nodes), text);

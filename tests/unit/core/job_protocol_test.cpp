@@ -155,6 +155,18 @@ TEST_P(JobProtocolTest, EndsAJobWhoseSurvivorsCannotReceiveDeaths) {
   EXPECT_THAT(wait_for_result(2s).reason, HasSubstr("lost host4"));
 }
 
+TEST_P(JobProtocolTest, NamesNodesThatAreDeclaredDeadInLaterViews) {
+  launch_job();
+  initialize_ranks(/*receives_deaths=*/true);
+  for (const NodeIndex node : {5U, 3U, 4U}) {
+    cluster.declare_dead(IndexSet::from_indexes({node}));
+    cluster.get_scheduler().run_for(1s);
+  }
+  finish_ranks();
+  EXPECT_EQ(wait_for_result().reason,
+            "lost host5 (node 5) with rank 5, then host3, host4 (nodes 3-4) with ranks 3-4");
+}
+
 TEST_P(JobProtocolTest, LaunchTimeoutNamesTheSlowHostAndStartsNoRank) {
   nodes[6].step_delay = 1h;
   launch_job();

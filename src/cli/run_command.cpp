@@ -15,7 +15,9 @@
 #include "cli/results/report.hpp"
 #include "cli/results/summary.hpp"
 #include "cli/results/trace.hpp"
+#include "cli/stdio/termination_signals.hpp"
 #include "core/base/placeholders.hpp"
+#include "core/job/job_coordinator.hpp"
 #include "os/process/environment.hpp"
 #include "os/process/resources.hpp"
 
@@ -86,7 +88,7 @@ void check_tree_files(const RunRequest& request, const JobPlan& job) {
   check_pattern("--log", escape_placeholders(request.log_path.value_or("")));
 }
 
-int execute_plan(const RunRequest& request, const Placement& placement, const LaunchPlan& plan,
+int execute_plan(const RunRequest& request, const Placement& placement, LaunchPlan& plan,
                  const std::function<RunResult()>& run_launch) {
   if (request.is_dry_run) {
     fmt::print("{}", format_placement(plan));
@@ -94,13 +96,13 @@ int execute_plan(const RunRequest& request, const Placement& placement, const La
   }
   std::optional<ReportFile> report_file;
   std::optional<ReportFile> trace_file;
-  if (request.report_path) report_file.emplace("--report", *request.report_path);
-  if (request.trace_path) trace_file.emplace("--trace", *request.trace_path);
+  if (request.report_path) report_file.emplace("--report", *request.report_path, plan.time_limit);
+  if (request.trace_path) trace_file.emplace("--trace", *request.trace_path, plan.time_limit);
   if (report_file) report_file->check_separate(plan.output_files, trace_file);
   if (trace_file) trace_file->check_separate(plan.output_files, report_file);
   std::optional<ReportFile> log_file;
   if (request.log_path) {
-    log_file.emplace("--log", *request.log_path);
+    log_file.emplace("--log", *request.log_path, plan.time_limit);
     log_file->check_separate(plan.output_files, report_file);
     log_file->check_separate(plan.output_files, trace_file);
     if (!request.tree_path) plan.tree.options->event_log_path = resolve_log_path(*request.log_path);
@@ -108,16 +110,26 @@ int execute_plan(const RunRequest& request, const Placement& placement, const La
   for (auto* file : {&report_file, &trace_file, &log_file}) {
     if (*file) (*file)->truncate_file();
   }
+  const Duration elapsed_time = plan.time_limit.get_elapsed_time();
+  for (JobPlan& job : plan.jobs) reduce_time_limit(job.spec, elapsed_time);
 
   const RunResult result = run_launch();
 
+  // Signals are blocked from here on.
+  const StallHandler on_stall = [&] {
+    return result.is_interrupted || plan.time_limit.has_expired() ||
+           wait_for_termination_signal({}) != 0;
+  };
   try {
     if (report_file) {
-      report_file->write_content(format_report(placement, plan, result, request.start_time));
+      report_file->write_content(format_report(placement, plan, result, request.start_time),
+                                 on_stall);
     }
-    if (trace_file) trace_file->write_content(format_trace(plan, result, request.start_time));
+    if (trace_file) {
+      trace_file->write_content(format_trace(plan, result, request.start_time), on_stall);
+    }
     if (log_file && request.tree_path) {
-      log_file->write_content(read_job_events(*request.tree_path, plan));
+      log_file->write_content(read_job_events(*request.tree_path, plan), on_stall);
     }
   } catch (const std::runtime_error& error) {
     fmt::print(stderr, "banyan: {}\n", error.what());
@@ -166,7 +178,10 @@ LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
   if (request.is_dry_run) return plan;
   // Each member may have files of its own. The jobs already have the limits for their ranks.
   if (plan.jobs.size() > 1) os::raise_descriptor_limit();
-  for (const JobPlan& job : plan.jobs) plan.output_files.add_job(job, plan.line_options);
+  plan.time_limit = {.duration = request.job.time_limit};
+  for (const JobPlan& job : plan.jobs) {
+    plan.output_files.add_job(job, plan.line_options, plan.time_limit);
+  }
   return plan;
 }
 

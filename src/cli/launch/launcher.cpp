@@ -4,7 +4,6 @@
 
 #include <asio/ip/host_name.hpp>
 #include <csignal>
-#include <cstring>
 
 #include "cli/request/broadcast_files.hpp"
 #include "cli/results/summary.hpp"
@@ -45,10 +44,12 @@ Launcher::Launcher(asio::io_context& context, Scheduler& scheduler, os::FileDesc
                   net::FrameStream::Callbacks{
                       .on_frame = std::bind_front(&Launcher::handle_frame, this),
                       .on_closed = [this] { handle_root_lost("terminated unexpectedly"); }});
-  for (const int signal_number : {SIGINT, SIGTERM, SIGQUIT, SIGUSR1, SIGUSR2}) {
-    signals_.add(signal_number);
+  for (const int signal_number : list_termination_signals()) signals_.add(signal_number);
+  for (const int signal_number : {SIGUSR1, SIGUSR2}) signals_.add(signal_number);
+  if (output_files_.has_fifo()) {
+    termination_watch_.emplace();
+    output_files_.set_stall_handler(std::bind_front(&Launcher::handle_file_stall, this));
   }
-  if (!is_signal_ignored(SIGHUP)) signals_.add(SIGHUP);  // nohup ignores it
   std::signal(SIGPIPE, SIG_IGN);
   watch_signals();
   watch_root();
@@ -175,6 +176,21 @@ void Launcher::handle_write_error(OutputStream stream, int error_number) {
              SIGTERM);
 }
 
+// The write blocks the event loop, so neither handle_signal nor time_limit_timer_ may have run.
+bool Launcher::handle_file_stall(const std::string& path) {
+  if (const int signal_number = termination_watch_ ? termination_watch_->poll_signal() : 0) {
+    result_.is_interrupted = true;
+    record_cause({kSignalStatusBase + signal_number, describe_termination(signal_number)});
+  } else if (plan_.time_limit.has_expired()) {
+    record_cause({kTimeLimitStatus, kTimeLimitReason});
+  } else {
+    return false;
+  }
+  console_.enable_stall_timeout();
+  console_.write_message(fmt::format("{} is blocked; discarding its output", path));
+  return true;
+}
+
 // The job continues, because rank 0 may not read its input at all.
 void Launcher::handle_read_error(int error_number) {
   const std::string reason = "cannot read stdin: " + std::generic_category().message(error_number);
@@ -209,8 +225,8 @@ void Launcher::handle_signal(int signal_number) {
   }
   console_.enable_stall_timeout();
   ++termination_signal_count_;
-  abort_jobs({kSignalStatusBase + signal_number,
-              fmt::format("the launcher received SIG{}", ::sigabbrev_np(signal_number))},
+  result_.is_interrupted = true;
+  abort_jobs({kSignalStatusBase + signal_number, describe_termination(signal_number)},
              termination_signal_count_ == 1 ? signal_number : SIGKILL);
 }
 

@@ -13,6 +13,7 @@
 #include "cli/stdio/console.hpp"
 #include "cli/stdio/input_forwarder.hpp"
 #include "cli/stdio/suspension.hpp"
+#include "cli/stdio/termination_signals.hpp"
 #include "net/local/frame_stream.hpp"
 #include "wire/dispatcher.hpp"
 #include "wire/job_spec_generated.h"
@@ -47,6 +48,7 @@ class Launcher {
   void signal_jobs(int signal_number);
   void handle_job_finished(wire::JobFinishedT message);
   void handle_write_error(OutputStream stream, int error_number);
+  bool handle_file_stall(const std::string& path);
   void handle_read_error(int error_number);
   void set_reading_paused(bool is_paused);
   void watch_signals();
@@ -66,6 +68,7 @@ class Launcher {
   Dispatcher<> dispatcher_;
   std::optional<net::FrameStream> stream_;
   asio::signal_set signals_;
+  std::optional<TerminationWatch> termination_watch_;  // if an output file is a FIFO
   Timer root_timer_;
   Timer time_limit_timer_;
   Timer progress_timer_;

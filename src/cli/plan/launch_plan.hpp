@@ -13,6 +13,7 @@ struct LaunchPlan {
   std::optional<std::string> root_host;  // of a resident tree
   std::vector<JobPlan> jobs;             // indexed by member; all have the same time limit
   bool is_ensemble = false;
+  TimeLimit time_limit;  // includes the wait for the readers of FIFOs
   LineOptions line_options;
   OutputFiles output_files;
 };

@@ -121,8 +121,10 @@ Json convert_members(const LaunchPlan& plan, const RunResult& result) {
 
 }  // namespace
 
-ReportFile::ReportFile(std::string_view option_name, std::string path)
-    : option_name_(option_name), path_(std::move(path)), file_(open_result_file(path_)) {
+ReportFile::ReportFile(std::string_view option_name, std::string path, const TimeLimit& time_limit)
+    : option_name_(option_name),
+      path_(std::move(path)),
+      file_(open_result_file(path_, time_limit)) {
   if (!file_) {
     throw UsageError("{}: cannot write {}: {}", option_name, path_,
                      std::generic_category().message(errno));
@@ -153,14 +155,18 @@ void ReportFile::truncate_file() {
   throw std::system_error(errno, std::generic_category(), "cannot truncate " + path_);
 }
 
-void ReportFile::write_content(const std::string& content) {
+void ReportFile::write_content(const std::string& content, const StallHandler& on_stall) {
   struct stat status {};
   if (::fstat(file_.get(), &status) == 0 && S_ISREG(status.st_mode) && status.st_size > 0 &&
       !is_standard_stream(file_.get())) {
     throw std::system_error(EEXIST, std::generic_category(),
                             fmt::format("{}: another process has written {}", option_name_, path_));
   }
-  int error_number = os::write_fully(file_.get(), content + '\n');
+  int error_number = write_result_file(file_.get(), content + '\n', on_stall);
+  if (error_number == EAGAIN) {
+    throw std::runtime_error(
+        fmt::format("{}: {} is blocked; discarding the rest", option_name_, path_));
+  }
   if (::close(file_.release()) != 0 && error_number == 0) error_number = errno;
   if (error_number == 0) return;
   throw std::system_error(error_number, std::generic_category(), "cannot write " + path_);

@@ -20,7 +20,7 @@ class ReportFile {
  public:
   // Opens or creates the file. Throws UsageError, so that a wrong path is refused before the
   // launch.
-  ReportFile(std::string_view option_name, std::string path);
+  ReportFile(std::string_view option_name, std::string path, const TimeLimit& time_limit = {});
 
   // Throws UsageError if this is also one of the other files.
   void check_separate(const OutputFiles& output_files,
@@ -29,8 +29,8 @@ class ReportFile {
   void check_separate(const wire::JobFinishedT& result) const;
   // Call it after the checks. Throws std::system_error.
   void truncate_file();
-  // Closes the file. Throws std::system_error, also if it holds what another process has written.
-  void write_content(const std::string& content);
+  // Closes the file. Throws std::runtime_error, also if it holds what another process has written.
+  void write_content(const std::string& content, const StallHandler& on_stall = {});
 
  private:
   std::string option_name_;

@@ -44,7 +44,8 @@ struct RunResult {
             .reason = "the root daemon was lost"};
   }
 
-  Outcome outcome;  // of the first failure
+  Outcome outcome;              // of the first failure
+  bool is_interrupted = false;  // by a termination signal
   std::vector<PhaseEnd> phases;
   std::vector<ReceivedSpan> node_spans;
   std::map<JobId, wire::JobFinishedT> finished_jobs;  // incomplete if the root was lost

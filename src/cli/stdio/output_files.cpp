@@ -1,6 +1,5 @@
 #include "cli/stdio/output_files.hpp"
 
-#include <fcntl.h>
 #include <fnmatch.h>
 #include <paths.h>
 #include <sys/stat.h>
@@ -16,28 +15,6 @@
 #include "os/io/io.hpp"
 
 namespace banyan::cli {
-
-os::FileDescriptor open_result_file(const std::string& path) {
-  os::FileDescriptor file(
-      ::open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, DEFFILEMODE));
-  if (!file) return file;
-  for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
-    if (os::is_same_regular_file(file.get(), stream)) {
-      return os::FileDescriptor(::fcntl(stream, F_DUPFD_CLOEXEC, 0));
-    }
-  }
-  return file;
-}
-
-bool is_standard_stream(int descriptor) {
-  return os::is_same_regular_file(descriptor, STDOUT_FILENO) ||
-         os::is_same_regular_file(descriptor, STDERR_FILENO);
-}
-
-bool truncate_result_file(int descriptor) {
-  // EINVAL: it is no regular file.
-  return is_standard_stream(descriptor) || ::ftruncate(descriptor, 0) == 0 || errno == EINVAL;
-}
 
 bool matches_output_pattern(const std::string& pattern, const std::string& path) {
   std::error_code error;
@@ -83,13 +60,15 @@ void check_separate_output_files(std::span<const JobPlan> members) {
 }
 
 struct OutputFiles::File {
-  File(std::string file_path, const LineOptions& options)
+  File(std::string file_path, const LineOptions& options, const TimeLimit& time_limit)
       : path(std::move(file_path)),
         assembler(options,
                   [this](OutputStream, std::string_view text) {
-                    if (error_number == 0) error_number = os::write_fully(descriptor.get(), text);
+                    if (error_number == 0) {
+                      error_number = write_result_file(descriptor.get(), text, on_stall);
+                    }
                   }),
-        descriptor(open_result_file(path)) {
+        descriptor(open_result_file(path, time_limit)) {
     if (!descriptor || !truncate_result_file(descriptor.get())) {
       throw UsageError("cannot create the output file {}: {}", path,
                        std::generic_category().message(errno));
@@ -97,24 +76,37 @@ struct OutputFiles::File {
   }
 
   void check_writes() const {
-    if (error_number == 0) return;
+    if (error_number == 0 || error_number == EAGAIN) return;  // on_stall reports the latter
     throw std::system_error(error_number, std::generic_category(), "cannot write to " + path);
   }
 
   std::string path;
   LineAssembler assembler;
   os::FileDescriptor descriptor;
+  StallHandler on_stall;
   int error_number = 0;
 };
 
-void OutputFiles::add_job(const JobPlan& job, const LineOptions& options) {
+void OutputFiles::add_job(const JobPlan& job, const LineOptions& options,
+                          const TimeLimit& time_limit) {
   for (const OutputStream stream : {kStdout, kStderr}) {
     const std::string& path = stream == kStdout ? job.stdout_path : job.stderr_path;
     if (path.empty()) continue;
     std::shared_ptr<File>& file = files_by_path_[path];
-    if (!file) file = std::make_shared<File>(path, options);
+    if (!file) file = std::make_shared<File>(path, options, time_limit);
     files_[{job.spec.job_id, stream}] = file;
   }
+}
+
+void OutputFiles::set_stall_handler(const std::function<bool(const std::string& path)>& on_stall) {
+  for (const auto& [path, file] : files_by_path_) file->on_stall = std::bind_front(on_stall, path);
+}
+
+bool OutputFiles::has_fifo() const {
+  return std::ranges::any_of(files_by_path_, [](const auto& entry) {
+    struct stat status {};
+    return ::fstat(entry.second->descriptor.get(), &status) == 0 && S_ISFIFO(status.st_mode);
+  });
 }
 
 bool OutputFiles::contains_file(int descriptor) const {

@@ -5,18 +5,10 @@
 #include <span>
 
 #include "cli/request/job_request.hpp"
+#include "cli/stdio/result_file.hpp"
 #include "core/job/line_assembler.hpp"
-#include "os/io/file_descriptor.hpp"
 
 namespace banyan::cli {
-
-// Opens or creates a file. If the launcher's stdout or stderr already is that file, it returns
-// a duplicate instead, so that neither overwrites the other. Sets errno on failure.
-os::FileDescriptor open_result_file(const std::string& path);
-// Whether `descriptor` is the regular file of the launcher's stdout or stderr.
-bool is_standard_stream(int descriptor);
-// Truncates a regular file, unless is_standard_stream. Sets errno on failure.
-bool truncate_result_file(int descriptor);
 
 // Whether `path` is a regular file that `pattern`, as in JobSpec.stdout_path, can name.
 bool matches_output_pattern(const std::string& pattern, const std::string& path);
@@ -28,8 +20,11 @@ void check_separate_output_files(std::span<const JobPlan> members);
 // Writes block, which stops the launcher from reading further output.
 class OutputFiles {
  public:
-  // Creates the job's files. Throws UsageError.
-  void add_job(const JobPlan& job, const LineOptions& options);
+  // Creates the job's files. Throws UsageError or ProgramError.
+  void add_job(const JobPlan& job, const LineOptions& options, const TimeLimit& time_limit);
+  // As a StallHandler. If it returns true, that file's further output is discarded.
+  void set_stall_handler(const std::function<bool(const std::string& path)>& on_stall);
+  bool has_fifo() const;
 
   // Whether one of the files is the regular file that `descriptor` refers to.
   bool contains_file(int descriptor) const;

@@ -15,7 +15,7 @@ class UsageError : public std::runtime_error {
       : std::runtime_error(fmt::format(format, std::forward<Arguments>(arguments)...)) {}
 };
 
-// The launcher cannot use the job's program. The command prints the message.
+// The launcher cannot use the job's program or one of its files. The command prints the message.
 struct ProgramError : std::runtime_error {
   ProgramError(int exit_status, const std::string& message)
       : std::runtime_error(message), exit_status(exit_status) {}

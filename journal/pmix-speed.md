@@ -70,6 +70,23 @@ Open MPI puts its transports' keys once, and reads all local peers in one loop, 
 all local ranks. At 1 x 128 the server took 0.31, 0.30 and 0.38 s instead of 0.67, 0.65 and 0.74 s, alternating; the rest is
 mostly page faults for 530 KB per response. The ranks' 10 to 15 s hid any change. With a core per rank, that one thread is on the critical path.
 
+## Replaced values stay in a rank's cache
+
+A rank that has read an owner's key gets the old value after that key is replaced and fenced, unless it asks for a refresh. The server
+cannot correct this with private copies. A client answers a cached key without a request, and stores another rank's data only from the
+response to its own get or refresh. From a fence's response, OpenPMIx 3.2.3 and 4.2.2 read only the status, and the `hash` store of 5.0.8 ignores the rest.
+
+Two ranks on one node, with a collecting fence after each put and a plain get:
+
+| Launcher | Second get |
+|---|---|
+| Open MPI 4.1.4's mpirun, with its shared store | new value |
+| The same with `PMIX_MCA_gds=hash` | old value |
+| Open MPI 5's mpirun, by default and with `hash` | old value |
+| banyan, also at 0ba720e | old value |
+
+So a fix needs `ds21`, with the costs above, and would not help with OpenPMIx 5.
+
 ## Other runs
 
 Open MPI 4.1.4 at 32 x 8 with an allreduce took 1.30, 1.34 and 1.61 s, and with the asynchronous start-up and no collection 1.26,

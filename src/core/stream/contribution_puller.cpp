@@ -12,7 +12,8 @@ constexpr size_t kMaxRentPercent = 50;
 // The routes are about half as fast as the transfer graph, so using them for this fraction of the
 // table costs a scan of all of it a few percent.
 constexpr size_t kTablesPerRoutedShare = 32;
-constexpr size_t kWindowsPerReducedWindow = 8;
+// The graph counts as faster while it delivers a window in this time.
+constexpr Duration kGraphCheckInterval = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -25,7 +26,8 @@ ContributionPuller::ContributionPuller(Mesh& mesh, BlockExchange& exchange, JobS
       select_source_(std::move(select_source)),
       monitor_(mesh.get_scheduler(), [this] { reroute_pulls(); }),
       max_window_count_(
-          std::max<size_t>(2, kStreamWindowBytes / plan.get_mean_contribution_bytes())) {}
+          std::max<size_t>(2, kStreamWindowBytes / plan.get_mean_contribution_bytes())),
+      graph_timer_(mesh.get_scheduler()) {}
 
 bool ContributionPuller::is_missing(NodeIndex owner) const {
   return plan_.can_store_table && plan_.owners.contains(owner) && !pulls_.contains(owner) &&
@@ -62,7 +64,7 @@ bool ContributionPuller::needs_table() const {
 }
 
 bool ContributionPuller::has_window_space() const {
-  return window_count_ * (is_graph_faster_ ? kWindowsPerReducedWindow : 1) < max_window_count_;
+  return !is_graph_faster_ && window_count_ < max_window_count_;
 }
 
 void ContributionPuller::pull_queued_contributions() {
@@ -109,19 +111,24 @@ void ContributionPuller::reroute_pulls() {
   for (auto& [owner, pull] : pulls_) send_request(owner, pull);
 }
 
+void ContributionPuller::check_graph() {
+  is_graph_faster_ = std::exchange(unrequested_count_, 0) >= max_window_count_;
+  if (is_graph_faster_) graph_timer_.start(kGraphCheckInterval, [this] { check_graph(); });
+  pull_queued_contributions();
+}
+
 void ContributionPuller::handle_contribution(NodeIndex owner) {
   const auto entry = pulls_.extract(owner);
   if (!entry) {
-    if (needs_table()) ++unrequested_count_;
+    if (!needs_table()) return;
+    is_graph_faster_ |= ++unrequested_count_ >= max_window_count_;
+    graph_timer_.start_unless_pending(kGraphCheckInterval, [this] { check_graph(); });
     return;
   }
   const auto& [request, is_in_window] = entry.mapped();
   if (request) monitor_.complete_request(*request);
   if (!is_in_window) return;
   --window_count_;
-  if (++pulled_count_ % max_window_count_ == 0) {
-    is_graph_faster_ = std::exchange(unrequested_count_, 0) >= max_window_count_ / 2;
-  }
   pull_queued_contributions();
 }
 

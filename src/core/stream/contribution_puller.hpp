@@ -5,7 +5,7 @@
 // wait.
 //
 // When many nodes need the table, the transfer graph is faster than the routes, because it spares
-// slow machines. While contributions arrive from it, the puller uses only part of its window.
+// slow machines. While contributions arrive from it, the puller leaves its window empty.
 #pragma once
 
 #include <deque>
@@ -39,6 +39,7 @@ class ContributionPuller {
   void handle_waiting_readers(size_t rent_bytes);
   // Whether readers have bought the table, or asked for so much of it that they probably need all.
   bool needs_table() const;
+  bool is_graph_faster() const { return is_graph_faster_; }
   void handle_contribution(NodeIndex owner);
   void record_answer(NodeIndex peer) { monitor_.record_answer(peer); }
   // Repeats the pulls whose source has changed.
@@ -53,6 +54,7 @@ class ContributionPuller {
   bool is_missing(NodeIndex owner) const;
   size_t count_missing_bytes() const;
   bool has_window_space() const;
+  void check_graph();
   void start_pull(NodeIndex owner, bool is_in_window);
   void send_request(NodeIndex owner, Pull& pull);
   void pull_queued_contributions();
@@ -69,14 +71,13 @@ class ContributionPuller {
   NodeMap<bool> is_queued_;
   size_t max_window_count_;
   size_t window_count_ = 0;
-  size_t queued_count_ = 0;  // ever
-  // Of the transfer graph, during the current window of pulls.
-  size_t unrequested_count_ = 0;
+  size_t queued_count_ = 0;       // ever
+  size_t unrequested_count_ = 0;  // from the transfer graph, since the last check_graph
   bool is_graph_faster_ = false;
   std::vector<NodeIndex> other_owners_;  // shuffled on first use, and taken from the back
   bool has_shuffled_owners_ = false;
   bool is_table_bought_ = false;
-  size_t pulled_count_ = 0;
+  Timer graph_timer_;
 };
 
 }  // namespace banyan

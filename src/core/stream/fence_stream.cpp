@@ -110,8 +110,8 @@ void FenceStream::fetch_rank(Rank reader, Rank rank, FetchCompletion completion)
   puller_.prioritize_contribution(owner);
   Priority priority = Priority::kImmediate;
   if (puller_.get_state(owner) == State::kQueued) {
-    // A scan would miss again at once.
-    priority = is_scanning ? Priority::kNone : Priority::kLimited;
+    // A scan would miss again at once, and the graph already takes all of the node's capacity.
+    priority = is_scanning || puller_.is_graph_faster() ? Priority::kNone : Priority::kLimited;
   }
   if (puller_.get_state(owner) == State::kRequested) priority = Priority::kNone;
   fetcher_.fetch_records(rank, std::move(completion), priority);

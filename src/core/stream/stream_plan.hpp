@@ -18,6 +18,9 @@ inline constexpr size_t kPrefetchOverheadBytes = kFetchOverheadBytes / 4;
 // The round trip of any number of concurrent misses:
 inline constexpr size_t kRoundTripBytes = kStreamWindowBytes / 4;
 
+// What a rank is assumed to put, until it has.
+inline constexpr size_t kTypicalRankBytes = size_t{2} << 10;
+
 struct StreamPlan {
   FenceId id;
   IndexSet nodes;

@@ -142,10 +142,12 @@ void TreeSubcommands::add_job_ids(CLI::App& command) {
 }
 
 std::optional<int> TreeSubcommands::execute_parsed_command(const EntryPoints& entry_points) {
-  if (application_.got_subcommand("status"))
+  if (application_.got_subcommand("status")) {
     return execute_status_command(tree_path_, status_detail_, is_json_);
-  if (application_.got_subcommand("log"))
+  }
+  if (application_.got_subcommand("log")) {
     return execute_log_command(tree_path_, log_path_, is_json_);
+  }
   if (!tree_path_) return std::nullopt;
   if (application_.got_subcommand("jobs")) return execute_jobs_command(*tree_path_, is_json_);
   if (const CLI::App& nodes = *application_.get_subcommand("nodes"); nodes.parsed()) {
@@ -155,8 +157,9 @@ std::optional<int> TreeSubcommands::execute_parsed_command(const EntryPoints& en
   if (application_.got_subcommand("wait")) {
     return execute_wait_command(*tree_path_, job_ids_, report_path_);
   }
-  if (application_.got_subcommand("kill"))
+  if (application_.got_subcommand("kill")) {
     return execute_kill_command(*tree_path_, job_ids_, signal_number_);
+  }
   return execute_start_command(*tree_path_, start_, entry_points);
 }
 

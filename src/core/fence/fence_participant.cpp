@@ -27,8 +27,8 @@ FenceParticipant::FenceParticipant(ControlTree& tree, JobTable& job_table, Store
                      },
                  .on_chunk =
                      [this](const FenceId& id, NodeIndex sender) {
-                       if (FenceStream* stream = streams_.find_stream(id))
-                         stream->handle_chunk(sender);
+                       FenceStream* stream = streams_.find_stream(id);
+                       if (stream != nullptr) stream->handle_chunk(sender);
                      }}),
       streams_(tree, exchange_) {
   job_table.add_observer(*this);

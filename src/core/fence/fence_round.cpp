@@ -132,8 +132,9 @@ void FenceRound::handle_transfer_request(const wire::FenceTransferRequestT& requ
   const size_t missing_bytes = count_missing_bytes(request.table_size);
   const size_t estimated_bytes = estimate_unallocated_bytes();
   const bool can_store_table = services_.exchange.reserve_bytes(id_, nodes_, missing_bytes);
-  if (!can_store_table &&
-      !(is_streamed && services_.job.spec.fence_data == wire::FenceData::Stream)) {
+  const bool must_store_table =
+      !is_streamed || services_.job.spec.fence_data != wire::FenceData::Stream;
+  if (must_store_table && !can_store_table) {
     report_faults({.is_limit_exceeded = true});
     return;
   }

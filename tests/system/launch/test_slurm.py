@@ -1,5 +1,6 @@
 """Launches inside allocations of a private Slurm cluster of three nodes."""
 
+import os
 import subprocess
 
 import pytest
@@ -227,7 +228,8 @@ def test_ranks_get_the_variables_of_their_node(banyan, slurm, tmp_path):
     options = "-Jmodel --nodelist=nid[01-02] --ntasks-per-node=2 -c1 --gres=gpu:1 --output=log"
     script = 'sbatch "$@" script && until [ -e finished ]; do sleep 0.1; done'
     # sbatch would inherit the other job's variables.
-    command = ["env", "-i", "PATH=/usr/bin", slurm.prefix[-1], "sh", "-c", script, "sh"]
+    kept = [f"{name}={value}" for name, value in os.environ.items() if name.endswith("SAN_OPTIONS")]
+    command = ["env", "-i", "PATH=/usr/bin", *kept, slurm.prefix[-1], "sh", "-c", script, "sh"]
     job = banyan.start_command(
         *other_job, *command, *options.split(), prefix=slurm.prefix, cwd=tmp_path
     )

@@ -3,6 +3,7 @@
 import signal
 import time
 
+import psutil
 import pytest
 from harness import BANYAN, ResidentTree, wait_until
 
@@ -76,7 +77,7 @@ def test_job_whose_output_is_unread_holds_no_slot(tree):
     script = f"echo >started.$BANYAN_RANK; {WAIT_FOR_GATE}; echo done"
     job = tree.start_command("run", "sh", "-c", script)
     wait_until(lambda: len(list(tree.directory.glob("started.*"))) == 4, "the ranks start")
-    (relay,) = (child for child in job.find_processes() if child.ppid() == job.process.pid)
+    (relay,) = psutil.Process(job.process.pid).children()
     relay.suspend()
     (tree.directory / "gate").touch()
     tree.run_command("run", "true").assert_success()

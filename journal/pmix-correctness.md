@@ -41,6 +41,20 @@ The encodings have no priority parameter, so the server loads only the one in it
 The library reports only a rank's first commit, so a reader polls for a later key. To know whether data has a key, we
 search for the key's packed form: `pmix_kval_t` is private, and its layout differs between releases.
 
+### A late rank of the same node
+
+Open MPI 4.1.4's asynchronous start-up failed twice out of two at 2,000 x 32 with "PML add procs failed: Not found". Without
+collection, each rank gets every local peer's `pml.base` key with no fence. `pmix_server_get` gives a local owner 2 s if it has
+connected, or if the job has one node. A delay of 4 s before one rank's `PMIx_Commit` gave that message at 2 x 3, and `mpirun`
+gave it with a rank that started 5 s late. Wrong guess: an owner that has not started; on several nodes, the library waits for that one.
+
+| Option | Outcome |
+|---|---|
+| Add a long `PMIX_TIMEOUT` to the request | Not built: the get must also end when the owner exits |
+| Wait in the daemon, like a remote get, and answer from the inspected commit | Chosen, for Open MPI's keys: a commit above 64 KiB is not inspected, so another client could miss its local keys |
+
+On one node the server's encoding is `v41`, so a PMIx 3.2 client's requests are not inspected and keep the 2 s. The large job was not repeated.
+
 ## PMIX_IMMEDIATE
 
 The library answers such a get without calling its host. The first fix returned the fence's data in jobs of up to 256 ranks.

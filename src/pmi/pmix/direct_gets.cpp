@@ -45,12 +45,16 @@ void DirectGets::start_get(const wire::pmi::GetRankDataT& request, Completion co
 
 void DirectGets::send_request(const Get& get) {
   const Job& job = context_.get_job();
-  context_.send_to_node(
-      job.map.get_node(get.request.owner),
-      make_frame(wire::pmi::RankDataRequestT{.job_id = job.id,
-                                             .request_id = get.request.request_id,
-                                             .owner = get.request.owner,
-                                             .waits_for_commit = get.request.waits_for_commit}));
+  const NodeIndex owner_node = job.map.get_node(get.request.owner);
+  const wire::pmi::RankDataRequestT request{.job_id = job.id,
+                                            .request_id = get.request.request_id,
+                                            .owner = get.request.owner,
+                                            .waits_for_commit = get.request.waits_for_commit};
+  if (owner_node == context_.get_node_index()) {
+    handle_request(owner_node, request);
+  } else {
+    context_.send_to_node(owner_node, make_frame(request));
+  }
 }
 
 void DirectGets::handle_response(const wire::pmi::RankDataResponseT& response, const Bytes& data) {
@@ -96,11 +100,13 @@ void DirectGets::answer_requests(Rank owner) {
   std::erase_if(entry->second, [&](const auto& item) {
     const auto& [reader, request] = item;
     if (request.waits_for_commit && value.data == nullptr && !is_final) return false;
-    context_.send_to_node(reader,
-                          make_frame(wire::pmi::RankDataResponseT{.job_id = request.job_id,
-                                                                  .request_id = request.request_id,
-                                                                  .is_final = is_final},
-                                     data));
+    const wire::pmi::RankDataResponseT response{
+        .job_id = request.job_id, .request_id = request.request_id, .is_final = is_final};
+    if (reader == context_.get_node_index()) {
+      handle_response(response, data);
+    } else {
+      context_.send_to_node(reader, make_frame(response, data));
+    }
     return true;
   });
   if (entry->second.empty()) requests_.erase(entry);

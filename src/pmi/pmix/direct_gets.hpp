@@ -5,7 +5,7 @@
 //   owner's daemon to reader's   RankDataResponse   from the store, so also after the helper's end
 //
 // OpenPMIx reports only a rank's first commit. So a request can wait for that at the owner, but the
-// reader repeats it while the data lacks its key.
+// reader repeats it while the data lacks its key. Reader and owner may share a daemon.
 #pragma once
 
 #include <map>

@@ -55,6 +55,20 @@ def test_open_mpi_starts_asynchronously(mpi, program, collects_data):
     assert result.stderr == ""
 
 
+@with_libraries(set(OPEN_MPI_LIBRARIES) - {"openmpi4"})  # see docs/mpi.md for PMIx 3.2 on one node
+@pytest.mark.parametrize(("collects_data", "late_rank"), [(0, 1), (1, 0)])
+def test_asynchronous_start_waits_for_a_late_local_rank(mpi, program, collects_data, late_rank):
+    """OpenPMIx's own timeout is 2 s. On one node, it also applies before the owner connects."""
+    variables = {
+        "OMPI_MCA_pmix_base_async_modex": "1",
+        "OMPI_MCA_pmix_base_collect_data": str(collects_data),
+    }
+    script = f'[ $BANYAN_RANK = {late_rank} ] && sleep 3; exec "$0" describe'
+    result = mpi.run_job("-n", 3, "sh", "-c", script, program, **variables)
+    assert result.assert_success().get_sorted_lines() == describe_ranks([range(3)])
+    assert result.stderr == ""
+
+
 @with_libraries(OPEN_MPI_LIBRARIES)
 def test_open_mpi_gets_all_local_ranks_in_one_request(mpi, program):
     script = '[ $BANYAN_RANK = 5 ] && export PMIX_MCA_pmix_client_get_verbose=2; exec "$0" describe'

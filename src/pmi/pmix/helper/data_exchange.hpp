@@ -26,7 +26,7 @@ class DataExchange {
   };
   struct Get {
     Rank reader = 0;
-    Rank owner = 0;             // a rank of another node
+    Rank owner = 0;             // a rank of another node, or a local one that has not committed
     std::string packed_key;     // empty: any data will do
     uint32_t timeout_s = 0;     // 0: none was given
     bool is_immediate = false;  // only what fences have brought
@@ -41,7 +41,8 @@ class DataExchange {
   // A fence that also gathers one contribution per node.
   void start_allgather(const IndexSet& participants, std::string_view contribution,
                        std::function<void(const Gathered&)> on_gathered);
-  // Any thread may call these two.
+  // Any thread may call these three.
+  bool has_completed_fence() const { return has_completed_fence_; }
   void start_get(Get get);
   // Puts what `rank` has committed, once it has committed anything.
   void store_rank_data(Rank rank);

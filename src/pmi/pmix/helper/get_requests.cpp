@@ -37,6 +37,8 @@ bool unpack_get(Unpacker& unpacker, DataExchange::Get& get, std::string& key) {
   return true;
 }
 
+std::string pack_status(pmix_status_t status) { return pack_values(&status, 1, PMIX_STATUS); }
+
 std::string pack_rank_entries(Rank owner, std::string_view entries) {
   const pmix_proc_t process = make_process_name(get_server().job.job_name, owner);
   std::string bytes = pack_values(&process, 1, PMIX_PROC).append(entries);
@@ -46,6 +48,7 @@ std::string pack_rank_entries(Rank owner, std::string_view entries) {
 
 // Each commit has all entries of its scopes. The local scope includes the global keys.
 void record_commit(Rank rank, Unpacker& unpacker) {
+  get_server().committed_ranks.insert(rank);
   pmix_scope_t scope = PMIX_SCOPE_UNDEF;
   if (!unpacker.unpack_value(scope, PMIX_SCOPE) || scope != PMIX_LOCAL) return;
   if (const auto entries = unpacker.unpack_buffer()) {
@@ -66,8 +69,7 @@ bool send_local_entries(ClientConnection& connection, uint32_t tag, const DataEx
       std::exchange(connection.has_local_entries, true)) {
     return false;
   }
-  const pmix_status_t status = PMIX_SUCCESS;
-  std::string response = pack_values(&status, 1, PMIX_STATUS);
+  std::string response = pack_status(PMIX_SUCCESS);
   for (const auto& [rank, entries] : local_entries) {
     if (rank != get.reader) response += entries;
   }
@@ -87,7 +89,7 @@ void start_remote_get(ClientConnection& connection, uint32_t tag, uint8_t comman
   get.completion = [connection = connection.shared_from_this(), tag, command, owner = get.owner,
                     library_thread = std::this_thread::get_id()](pmix_status_t status,
                                                                  ByteSpan data) {
-    std::string response = pack_values(&status, 1, PMIX_STATUS);
+    std::string response = pack_status(status);
     if (status == PMIX_SUCCESS) {
       const std::string_view entries = as_string_view(data);
       response +=
@@ -104,6 +106,33 @@ void start_remote_get(ClientConnection& connection, uint32_t tag, uint8_t comman
   get_server().exchange.start_get(std::move(get));
 }
 
+bool needs_first_commit(const DataExchange::Get& get) {
+  const Server& server = get_server();
+  return !get.is_immediate && !get.needs_latest_data && get.owner != get.reader &&
+         !server.committed_ranks.contains(get.owner) && !server.exchange.has_completed_fence();
+}
+
+// The daemon responds at the owner's first commit or exit. Its data lacks the local scope, so it is
+// used only if the commit was not inspected.
+void wait_for_local_commit(ClientConnection& connection, uint32_t tag, DataExchange::Get get) {
+  get.packed_key.clear();
+  get.completion = [connection = connection.shared_from_this(), tag, owner = get.owner](
+                       pmix_status_t status, ByteSpan data) {
+    run_after_pending_calls(
+        [connection, tag, owner, status, data = std::string(as_string_view(data))] {
+          const auto& local_entries = get_server().local_entries;
+          if (const auto entries = local_entries.find(owner); entries != local_entries.end()) {
+            connection->send_response(tag, pack_status(PMIX_SUCCESS) + entries->second);
+          } else if (status == PMIX_SUCCESS) {
+            connection->send_response(tag, pack_status(status) + pack_rank_entries(owner, data));
+          } else {
+            connection->send_response(tag, pack_status(status));
+          }
+        });
+  };
+  get_server().exchange.start_get(std::move(get));
+}
+
 }  // namespace
 
 bool intercept_request(ClientConnection& connection, uint32_t tag, std::span<char> request) {
@@ -113,6 +142,7 @@ bool intercept_request(ClientConnection& connection, uint32_t tag, std::span<cha
   uint8_t command = 0;
   if (client.encoding != server.encoding || !unpacker.unpack_value(command, PMIX_COMMAND)) {
     server.local_entries.erase(client.rank);  // it may be a commit
+    server.committed_ranks.insert(client.rank);
     return false;
   }
   if (command == kCommitCommand) record_commit(client.rank, unpacker);
@@ -127,7 +157,10 @@ bool intercept_request(ClientConnection& connection, uint32_t tag, std::span<cha
   }
   if (server.map.get_node(get.owner) == server.job.node) {
     if (get.needs_latest_data) rename_refresh_directive(request);
-    return is_open_mpi_key(key) && send_local_entries(connection, tag, get);
+    if (!is_open_mpi_key(key)) return false;
+    if (!needs_first_commit(get)) return send_local_entries(connection, tag, get);
+    wait_for_local_commit(connection, tag, std::move(get));
+    return true;
   }
   start_remote_get(connection, tag, command, std::move(get));
   return true;

@@ -8,6 +8,9 @@
 // of round trips to one thread. So its first such get is answered with all of it. Other clients get
 // only what they ask for: they cache it, and would miss a later replacement.
 //
+// In Open MPI's asynchronous start-up, no fence precedes those gets. The library would wait only 2
+// s for a local rank's commit, so such a get waits in the daemon, like one of another node's rank.
+//
 //   commit   2, (scope, buffer(entries))...          inspected, and left to the library
 //   get      4, namespace, rank, directives, key     status, bytes(process, entries)...
 //   refresh  33, namespace, rank                     status, entries

@@ -17,6 +17,7 @@ struct Server {
   // On the library's thread: what each local rank has committed for the others, as a get's
   // response.
   std::map<Rank, std::string> local_entries;
+  IndexSet committed_ranks;  // on that thread too; includes ranks with an uninspected request
 };
 
 // The library's module functions have no context parameter. The first call reads StartServer.

@@ -162,7 +162,7 @@ void ReportFile::write_content(const std::string& content, const StallHandler& o
     throw std::system_error(EEXIST, std::generic_category(),
                             fmt::format("{}: another process has written {}", option_name_, path_));
   }
-  int error_number = write_result_file(file_.get(), content + '\n', on_stall);
+  int error_number = os::write_fully(file_.get(), content + '\n', on_stall);
   if (error_number == EAGAIN) {
     throw std::runtime_error(
         fmt::format("{}: {} is blocked; discarding the rest", option_name_, path_));

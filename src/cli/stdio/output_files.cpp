@@ -65,7 +65,7 @@ struct OutputFiles::File {
         assembler(options,
                   [this](OutputStream, std::string_view text) {
                     if (error_number == 0) {
-                      error_number = write_result_file(descriptor.get(), text, on_stall);
+                      error_number = os::write_fully(descriptor.get(), text, on_stall);
                     }
                   }),
         descriptor(open_result_file(path, time_limit)) {

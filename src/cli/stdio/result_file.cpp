@@ -17,7 +17,6 @@ namespace banyan::cli {
 namespace {
 
 constexpr std::chrono::milliseconds kReaderPollInterval{10};
-constexpr int kStallTimeoutMs = 1000;
 
 os::FileDescriptor open_fifo(const std::string& path, const TimeLimit& time_limit) {
   const auto make_error = [&](int exit_status, std::string_view cause) {
@@ -58,21 +57,6 @@ bool is_standard_stream(int descriptor) {
 bool truncate_result_file(int descriptor) {
   // EINVAL: it is no regular file.
   return is_standard_stream(descriptor) || ::ftruncate(descriptor, 0) == 0 || errno == EINVAL;
-}
-
-int write_result_file(int descriptor, std::string_view text, const StallHandler& on_stall) {
-  while (!text.empty()) {
-    const ssize_t written_size = ::write(descriptor, text.data(), text.size());
-    if (written_size >= 0) {
-      text.remove_prefix(static_cast<size_t>(written_size));
-    } else if (errno == EAGAIN) {
-      pollfd request{descriptor, POLLOUT, 0};
-      if (::poll(&request, 1, kStallTimeoutMs) == 0 && on_stall && on_stall()) return EAGAIN;
-    } else if (errno != EINTR) {
-      return errno;
-    }
-  }
-  return 0;
 }
 
 }  // namespace banyan::cli

@@ -9,7 +9,7 @@
 #include <string_view>
 
 #include "core/base/scheduler.hpp"
-#include "os/io/file_descriptor.hpp"
+#include "os/io/io.hpp"
 
 namespace banyan::cli {
 
@@ -33,10 +33,6 @@ bool is_standard_stream(int descriptor);
 // Truncates a regular file, unless is_standard_stream. Sets errno on failure.
 bool truncate_result_file(int descriptor);
 
-// Called for each second in which a FIFO accepts no data. Returns whether to abandon the write.
-using StallHandler = std::function<bool()>;
-
-// Returns 0, EAGAIN if on_stall has abandoned the write, or another errno value.
-int write_result_file(int descriptor, std::string_view text, const StallHandler& on_stall);
+using os::StallHandler;
 
 }  // namespace banyan::cli

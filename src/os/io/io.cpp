@@ -46,14 +46,15 @@ bool wait_until_readable(int descriptor, std::chrono::milliseconds timeout) {
   return TEMP_FAILURE_RETRY(::poll(&request, 1, static_cast<int>(timeout.count()))) > 0;
 }
 
-int write_fully(int descriptor, std::string_view text) {
+int write_fully(int descriptor, std::string_view text, const StallHandler& on_stall) {
+  constexpr int kStallTimeoutMs = 1000;
   while (!text.empty()) {
     const ssize_t written_size = ::write(descriptor, text.data(), text.size());
     if (written_size >= 0) {
       text.remove_prefix(static_cast<size_t>(written_size));
     } else if (errno == EAGAIN) {
       pollfd request{descriptor, POLLOUT, 0};
-      ::poll(&request, 1, -1);
+      if (::poll(&request, 1, on_stall ? kStallTimeoutMs : -1) == 0 && on_stall()) return EAGAIN;
     } else if (errno != EINTR) {
       return errno;
     }

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <chrono>
+#include <functional>
 #include <string>
 #include <utility>
 
@@ -32,8 +33,13 @@ void set_activity_signal(int descriptor, int signal_number);
 // Returns whether `descriptor` became readable, or reached end of file, within `timeout`.
 bool wait_until_readable(int descriptor, std::chrono::milliseconds timeout);
 
-// Blocks, also if the descriptor is non-blocking. Returns 0 or an errno value.
-int write_fully(int descriptor, std::string_view text);
+// Called for each second in which a non-blocking descriptor accepts no data. Returns whether to
+// abandon the write.
+using StallHandler = std::function<bool()>;
+
+// Blocks, also if the descriptor is non-blocking. Returns 0, EAGAIN if on_stall has abandoned the
+// write, or another errno value.
+int write_fully(int descriptor, std::string_view text, const StallHandler& on_stall = {});
 
 // Reads until end of file or an error.
 std::string read_to_end(int descriptor);

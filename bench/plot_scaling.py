@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Plot launch and wireup time against node count. Needs python3-matplotlib.
+"""Plot launch and wireup time against node count or read count. Needs python3-matplotlib.
 
     bench/plot_scaling.py --output scaling.svg wireup-*.json floor-*.json
+    bench/plot_scaling.py --output reads.svg --against reads wireup-*.json
 
 Each input is the JSON of bench/wireup.py or floor-probe at one node count. A line shows the median
 of all runs, and its error bars reach the worst run.
@@ -10,6 +11,7 @@ of all runs, and its error bars reach the worst run.
 import argparse
 import collections
 import json
+import re
 import statistics
 from collections.abc import Iterator
 from pathlib import Path
@@ -21,14 +23,16 @@ from wireup import RESULT_PHASE
 LAUNCH_FLOOR_LABEL = "launch floor"
 FLOOR_PREFIX = "floor, "
 
-# Seconds by node count. None stands for a failed launch.
+# Seconds by node count or read count. None stands for a failed launch.
 Series = dict[int, list[float | None]]
 
 
-def read_samples(path: Path) -> Iterator[tuple[str, int, float | None]]:
-    """Yields the label, the node count and the time of each run."""
+def read_samples(path: Path, axis_name: str) -> Iterator[tuple[str, int, float | None]]:
+    """Yields the label, the count of `axis_name` and the time of each run."""
     results = json.loads(path.read_text())
     if "floors_s" in results:
+        if axis_name != "nodes":
+            raise ValueError("a floor can be plotted only against nodes")
         yield LAUNCH_FLOOR_LABEL, results["node_count"], results["launch_floor_s"]
         for pattern, floor_s in results["floors_s"].items():
             yield FLOOR_PREFIX + pattern, results["node_count"], floor_s
@@ -38,10 +42,16 @@ def read_samples(path: Path) -> Iterator[tuple[str, int, float | None]]:
         raise ValueError("every launch failed, so the node count is unknown")
     for launch in results["launches"]:
         time_s = None if launch["error"] else launch["phases_s"][RESULT_PHASE]
-        yield f"{launch['build']}, {launch['pattern']}", reports[0]["node_count"], time_s
+        label = f"{launch['build']}, {launch['pattern']}"
+        if axis_name == "nodes":
+            yield label, reports[0]["node_count"], time_s
+        elif option := re.search(r" --read-count[ =](\d+)", label):
+            yield label.replace(option[0], ""), int(option[1]), time_s
 
 
-def write_plot(series_by_label: dict[str, Series], title: str, output_path: Path) -> None:
+def write_plot(
+    series_by_label: dict[str, Series], axis_name: str, title: str, output_path: Path
+) -> None:
     matplotlib.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "deterministic"})
     figure = Figure(figsize=(8, 4.5), layout="constrained")
     axes = figure.subplots()
@@ -63,7 +73,7 @@ def write_plot(series_by_label: dict[str, Series], title: str, output_path: Path
             label=f"{label} ({failed_count} failed)" if failed_count else label,
         )
     ticks = sorted({node_count for series in series_by_label.values() for node_count in series})
-    axes.set(xscale="log", xlabel="nodes", ylabel="seconds", ylim=(0, None), title=title)
+    axes.set(xscale="log", xlabel=axis_name, ylabel="seconds", ylim=(0, None), title=title)
     axes.set_xticks(ticks, [f"{tick:,}" for tick in ticks])
     axes.minorticks_off()
     axes.grid(alpha=0.3)
@@ -77,18 +87,19 @@ def main() -> None:
     )
     parser.add_argument("inputs", type=Path, nargs="+", metavar="JSON_FILE")
     parser.add_argument("--output", type=Path, required=True, metavar="SVG_FILE")
+    parser.add_argument("--against", choices=("nodes", "reads"), default="nodes")
     parser.add_argument("--title", default="Cold launch and wireup")
     arguments = parser.parse_args()
     series_by_label: dict[str, Series] = collections.defaultdict(dict)
     for path in arguments.inputs:
         try:
-            for label, node_count, time_s in read_samples(path):
+            for label, node_count, time_s in read_samples(path, arguments.against):
                 series_by_label[label].setdefault(node_count, []).append(time_s)
         except (OSError, ValueError) as error:
             parser.error(f"{path}: {error}")
         except (KeyError, TypeError):
             parser.error(f"{path} is not the JSON of bench/wireup.py or floor-probe")
-    write_plot(series_by_label, arguments.title, arguments.output)
+    write_plot(series_by_label, arguments.against, arguments.title, arguments.output)
 
 
 if __name__ == "__main__":

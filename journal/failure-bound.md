@@ -69,6 +69,7 @@ of the root; resident heads are now drawn from the other groups. 50002276 has tw
 | 19 further launches of 128,000 ranks, with up to 35 s of CPU saturation | no false death |
 | Real processes, the audit's aimed schedules | worst 8.15 s |
 | 1,088,000 fresh schedules of all cases at 854792c, about 17 ms each | 3 failures: 50000024, 50011158 and 50002276, above |
+| 1,088,000 fresh schedules at 06a2249, seeds from 60,000,000 | no violation |
 
 Idle cost in percent of a core: 2,000 local nodes at radix 8 on one 32-core VM, at a load average of 125 to 165 from other work, in samples of 6 s.
 

@@ -154,3 +154,18 @@ two nodes on one core went from 279, 284 and 279 us to 279, 270 and 270, togethe
 Polling uses idle CPUs' time, so a relay's messages per CPU second fell from 2.8 to 1.6 million on the 32-core VM. `libbanyan`
 grew by 9 KB of text. With all windows full a daemon grows by 37 MB, also when large messages
 have touched every payload slot before small ones fill the heap.
+
+## Absolute figures of release 0.1.0
+
+64 x 3, on 64 one-core VMs and on one 32-core VM.
+
+| Case | Cluster: p50 / p99 (ms) | Rate | Local: p50 / p99 (ms) | Rate |
+|---|---|---|---|---|
+| Ping-pong, neighbour | 2.1 / 5.2 | | 0.066 / 0.17 | |
+| Sends of 1 MiB, neighbour | 9.7 / 43 | 80 MB/s |  |  |
+| Barrier | 18 / 32 | | 2.4 / 6.2 | |
+| Halo exchange | 6.8 / 29 | | 4.1 / 14 | |
+| Incast flood, 64 B | 390 / 582 | 0.48 million/s | 79 / 122 | 2.6 million/s |
+| Random flood, 64 B | 32 / 91 | 5.2 million/s | 33 / 70 | 5.5 million/s |
+
+A flood's latency is mostly queueing, because each rank keeps `--window` batches unanswered.

@@ -49,3 +49,11 @@ it the worst case at the target is 128,000 blocks, about 9 MB of heap per daemon
 
 In all four runs the busiest daemon received the 34 MB table once and sent it twice, and peak memory
 was 43 MB. Sending it twice is the cost of one binary tree.
+
+## Mapping and a full store
+
+Ranks and daemons mapped the whole limit. `mlockall` then allocated 16 GiB, and each job took a quarter of `ulimit -v`. A file that grows would have
+fixed only the first. Readers now map a prefix and double it, so hash tables moved from the segment's end to among the records.
+
+A table that did not fit was offered again by every later fence. Failing only the fences with new puts was not enough, since a success promises all
+earlier puts. The failing fence now gives its puts up, and a rank that shared their block but not the fence fails once too.

@@ -292,3 +292,15 @@ The launcher's message named only the five nodes of the first declaration, not a
 | Bound ranks wait for each other before they print their CPUs | **As strict.** |
 | Usage and compatibility cases that are now supported are replaced by unsupported ones | **As strict.** |
 | The resident Slurm test checks a prolog variable only for a job submitted inside the allocation | **New, and narrower** than the changelog's line. |
+
+## Final check at d99df98
+
+With `PROMISE_SEED=577799508`, 305 of 305 real-process tests passed on the first run; the worst detection took 7.8 s. 3,200 fresh
+seeds of `resident-bound` passed, the slowest in 9.23 s. The review of changed tests found four that are weaker:
+
+| Test | Change |
+|---|---|
+| `resident-bound` | Two root losses and an outage, which the fault model excludes from the 10 s, have 10.475 s instead of 9.5 s. |
+| `test_log_has_the_causes_of_a_dead_tree` | It asserts a node's `lease_expiring`, and no longer that the root logs the loss of its quorum. |
+| `ViewPassesABlackholedLink` | It allows 700 ms. The test of the old detector that it replaces allowed 5 ms. |
+| `test_shortages.py` | It runs without sanitizers, although only UBSan fails without a free descriptor. |

@@ -36,7 +36,9 @@ and 4.78 s without both. They were kept, and not measured apart.
    the model, against 3.2 s with `collect`. Removed in b4e19c2.
 2. **A price in bytes.** 6.1 s in the same case. But `sparse` then bought a table of 16 to 34 MB just before it finished, and 2,000 x 4 on
    12 cores failed from the overload.
-3. **The first 32 misses of a rank are free** (kept). They cost less than its start.
+3. **The first 32 misses of a rank are free** (kept). They cost less than its start. I chose 32 knowing that `sparse` reads 33 values, and that
+   it moves the purchase to just above 150 reads on the rig, so this constant is shaped by those two workloads. The 1/32 at which a node joins the transfer graph
+   is likewise just below what the first read-ahead of `table` requests.
 
 The share at which to buy is a real trade-off, and neither end meets both goals. On the rig 150 reads take 9.6 s as fetches, and
 the table then takes 13.5 s. Buying after about 160 reads gives 11.9 s at 150 reads, but 25.4 s at 256, which is 1.9 times `collect`. Staying

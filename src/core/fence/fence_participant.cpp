@@ -271,7 +271,7 @@ void FenceParticipant::on_job_added(const Job& job) {
   if (JobStore* store = store_.find_job_store(job.id)) jobs_.emplace(job.id, JobState{job, *store});
   // First contacts are slow once the ranks start, so a job that probably streams connects now.
   const IndexSet& nodes = job.map.get_all_nodes();
-  if (job.spec.fence_data != wire::FenceData::Collect && nodes.size() > kHolderCount &&
+  if (may_stream(job) && nodes.size() > kHolderCount &&
       should_stream(job, job.map.get_rank_count() * kTypicalRankBytes, nodes,
                     job.map.get_all_ranks())) {
     streams_.open_channels(job.id, nodes);

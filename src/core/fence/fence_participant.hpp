@@ -54,7 +54,7 @@ class FenceParticipant : private JobObserver {
   // Undoes disable_streaming.
   void restore_streaming(JobId job_id) {
     if (JobState* state = find_job_state(job_id)) {
-      state->allows_streaming = state->job.spec.fence_data != wire::FenceData::Collect;
+      state->allows_streaming = may_stream(state->job);
     }
   }
   // Only for `banyan status`: these local ranks count as having entered the next fence of all
@@ -81,7 +81,7 @@ class FenceParticipant : private JobObserver {
     const Job& job;
     JobStore& store;
     uint64_t first_sequence = 0;  // of a set that has no state
-    bool allows_streaming = job.spec.fence_data != wire::FenceData::Collect;
+    bool allows_streaming = may_stream(job);
     bool has_opened_channels = false;
     std::map<uint64_t, SetState> sets;  // by subject
     std::unordered_map<Rank, uint32_t> pending_counts;

@@ -26,6 +26,7 @@ struct FenceFaults {
   FenceFaults& operator|=(const FenceFaults& other);
 };
 
+inline bool may_stream(const Job& job) { return job.spec.fence_data != wire::FenceData::Collect; }
 // Whether a fence that can stream its table of table_bytes does so, or else collects it. With
 // --fence-data stream it always does, because a later table may need the store's space.
 bool should_stream(const Job& job, uint64_t table_bytes, const IndexSet& nodes,

@@ -41,7 +41,6 @@ class ContributionPuller {
   bool needs_table() const;
   bool is_graph_faster() const { return is_graph_faster_; }
   void handle_contribution(NodeIndex owner);
-  void record_answer(NodeIndex peer) { monitor_.record_answer(peer); }
   // Repeats the pulls whose source has changed.
   void reroute_pulls();
 

@@ -55,7 +55,7 @@ class FenceStream : private RecordFetcher::Stream {
   void handle_contribution(NodeIndex owner);
   // A peer pulls the contribution of `owner` through this node.
   void handle_missing_contribution(NodeIndex owner);
-  void handle_chunk(NodeIndex sender) { puller_.record_answer(sender); }
+  void handle_chunk(NodeIndex sender) { puller_.get_monitor().record_answer(sender); }
   void handle_transfer_state();
   void handle_resume();
   void handle_rank_end();

@@ -24,8 +24,7 @@ class RankSessionServer::Sessions final : private JobObserver {
     if (!job_sessions.barriers) {
       job_sessions.barriers.emplace(context_.node.mesh.get_scheduler(), job.local_ranks.size());
     }
-    if (job.spec.fence_data != wire::FenceData::Collect &&
-        job.map.get_all_nodes().size() > kHolderCount) {
+    if (may_stream(job) && job.map.get_all_nodes().size() > kHolderCount) {
       auto& server = job_sessions.fetch_server;
       Node& node = context_.node;
       if (!server) {

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <csignal>
+
 #include "cli/command_line.hpp"
 #include "core/base/types.hpp"
 #include "daemon/entry_points.hpp"
@@ -23,6 +25,9 @@ int run_on_node(int (*run_subcommand)()) {
 }  // namespace
 
 int main(int argument_count, char** arguments) {
+  // A write beyond RLIMIT_FSIZE then fails with EFBIG. spawn_process restores the default for
+  // ranks.
+  std::signal(SIGXFSZ, SIG_IGN);
   if (argument_count == 2 && arguments[1] == banyan::spawn::kDaemonSubcommand) {
     return run_on_node(&banyan::run_daemon);
   }

@@ -11,6 +11,7 @@
 #include "cli/parsing/run_options.hpp"
 #include "cli/run_command.hpp"
 #include "core/base/types.hpp"
+#include "os/io/system_error.hpp"
 #include "os/process/describe_exception.hpp"
 #include "spawn/agent.hpp"
 
@@ -78,10 +79,13 @@ int run_command_line(int argument_count, char** arguments, const EntryPoints& en
   try {
     const std::string name = std::filesystem::path(arguments[0]).filename();
     const Arguments words(arguments + 1, arguments + argument_count);
-    if (name.starts_with("mpiexec") || name.starts_with("mpirun") || name == "srun.banyan") {
-      return run_program(name, words, entry_points);
-    }
-    return run_subcommand(words, entry_points);
+    const bool is_alias =
+        name.starts_with("mpiexec") || name.starts_with("mpirun") || name == "srun.banyan";
+    const int exit_status =
+        is_alias ? run_program(name, words, entry_points) : run_subcommand(words, entry_points);
+    // exit() would ignore the error.
+    if (exit_status == 0) os::check_result(std::fflush(stdout), "cannot write to stdout");
+    return exit_status;
   } catch (const UsageError& error) {
     fmt::print(stderr, "banyan: {}\n", error.what());
     return kUsageErrorStatus;

@@ -105,3 +105,9 @@ def test_version(banyan):
 
 def test_help(banyan):
     assert "PROGRAM [ARGUMENT...]" in banyan.run_job("--help").assert_success().stdout
+
+
+def test_write_error_on_buffered_stdout_fails_the_command(banyan):
+    prefix = ["sh", "-c", 'exec "$@" >/dev/full', "sh"]
+    result = banyan.run_job("--dry-run", "-n", 1, "true", prefix=prefix)
+    result.assert_failure(125, "cannot write to stdout")

@@ -93,6 +93,12 @@ void SlurmSpawner::cancel_spawns() {
   for (Step& step : steps_) step.is_replaced = true;
 }
 
+void SlurmSpawner::commit_spawns() {
+  for (Step& step : steps_) {
+    if (step.spec.ticket->options->is_resident) step.srun->detach_process();
+  }
+}
+
 SlurmSpawner::Step::Step(wire::SlurmStepT step_spec, Scheduler& scheduler)
     : spec(std::move(step_spec)),
       silent_hosts(spec.hosts.begin(), spec.hosts.end()),
@@ -107,7 +113,8 @@ void SlurmSpawner::start_step(wire::SlurmStepT spec) {
   step.srun.emplace(
       context_, make_srun_command(step.spec), step.spec.srun_environment, make_frame(step.spec),
       [this, &step](const std::string& failure) { handle_exit(step, failure); },
-      [this, &step](std::string_view line) { handle_stderr_line(step, line); });
+      [this, &step](std::string_view line) { handle_stderr_line(step, line); },
+      /*is_detachable=*/step.spec.ticket->options->is_resident);
 }
 
 wire::SlurmStepT SlurmSpawner::select_hosts(const Step& step, bool is_silent) {

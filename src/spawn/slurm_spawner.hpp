@@ -30,6 +30,8 @@ class SlurmSpawner final : public Spawner {
   void start_spawn(const wire::TicketT& ticket, FailureHandler on_failure) override;
   // srun keeps running, because Slurm kills the processes of a step that ends.
   void cancel_spawns() override;
+  // A killed srun cancels its step, so a resident tree's srun is detached. It exits with its tasks.
+  void commit_spawns() override;
 
  private:
   struct Step {

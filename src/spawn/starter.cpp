@@ -64,12 +64,14 @@ class GroupDeathSignal {
 // Outlives its Starter until the process is reaped.
 class Starter::State : public std::enable_shared_from_this<State> {
  public:
-  State(asio::io_context& context, Completion on_exit, LineHandler on_stderr_line)
+  State(asio::io_context& context, Completion on_exit, LineHandler on_stderr_line,
+        bool is_detachable)
       : exit_descriptor_(context),
         ticket_pipe_(context),
         stderr_pipe_(context),
         on_exit_(std::move(on_exit)),
-        on_stderr_line_(std::move(on_stderr_line)) {}
+        on_stderr_line_(std::move(on_stderr_line)),
+        is_detachable_(is_detachable) {}
 
   void start_process(std::vector<std::string> command, std::vector<std::string> environment,
                      const Frame& ticket) {
@@ -91,7 +93,12 @@ class Starter::State : public std::enable_shared_from_this<State> {
   void kill_process() {
     on_exit_ = nullptr;
     on_stderr_line_ = nullptr;
-    if (process_) process_->signal_group(SIGKILL);
+    if (process_ && !is_detached_) process_->signal_group(SIGKILL);
+  }
+
+  void detach_process() {
+    is_detached_ = true;
+    death_signal_.reset();
   }
 
  private:
@@ -117,9 +124,10 @@ class Starter::State : public std::enable_shared_from_this<State> {
     os::ProcessOptions options{.arguments = std::move(command),
                                .environment = std::move(environment),
                                .descriptors = {{ticket_read_end_.get(), STDIN_FILENO},
-                                               {stderr_pipe.write_end.get(), STDERR_FILENO}},
-                               .parent_death_signal = SIGKILL};
+                                               {stderr_pipe.write_end.get(), STDERR_FILENO}}};
     options.executable = os::find_executable(program_, options.environment);
+    // No other process can clear a parent-death signal.
+    if (!is_detachable_) options.parent_death_signal = SIGKILL;
     if (options.arguments != make_daemon_command(program_)) {
       options.descriptors.push_back(
           {death_signal_.emplace().get_read_end(), os::kFirstFreeDescriptor});
@@ -206,6 +214,8 @@ class Starter::State : public std::enable_shared_from_this<State> {
   std::string stderr_text_;
   Completion on_exit_;
   LineHandler on_stderr_line_;
+  bool is_detachable_;
+  bool is_detached_ = false;
 };
 
 Starter::Starter(asio::io_context& context, std::vector<std::string> command,
@@ -215,11 +225,14 @@ Starter::Starter(asio::io_context& context, std::vector<std::string> command,
 
 Starter::Starter(asio::io_context& context, std::vector<std::string> command,
                  std::vector<std::string> environment, const Frame& input, Completion on_exit,
-                 LineHandler on_stderr_line)
-    : state_(std::make_shared<State>(context, std::move(on_exit), std::move(on_stderr_line))) {
+                 LineHandler on_stderr_line, bool is_detachable)
+    : state_(std::make_shared<State>(context, std::move(on_exit), std::move(on_stderr_line),
+                                     is_detachable)) {
   state_->start_process(std::move(command), std::move(environment), input);
 }
 
 Starter::~Starter() { state_->kill_process(); }
+
+void Starter::detach_process() { state_->detach_process(); }
 
 }  // namespace banyan::spawn

@@ -26,11 +26,15 @@ class Starter {
   // may be empty, and must not destroy the Starter.
   Starter(asio::io_context& context, std::vector<std::string> command,
           std::vector<std::string> environment, const Frame& input, Completion on_exit,
-          LineHandler on_stderr_line);
+          LineHandler on_stderr_line, bool is_detachable = false);
   Starter(const Starter&) = delete;
   Starter& operator=(const Starter&) = delete;
-  // Kills the process group, unless the process has exited.
+  // Kills the process group, unless the process has exited or is detached.
   ~Starter();
+
+  // Needs `is_detachable`. From now on neither the destructor nor the caller's death kills the
+  // process.
+  void detach_process();
 
  private:
   class State;

@@ -27,6 +27,8 @@ class Spawner {
   virtual void start_spawn(const wire::TicketT& ticket, FailureHandler on_failure) = 0;
   // Ends every spawn in flight. No FailureHandler runs afterwards. May be called from one.
   virtual void cancel_spawns() = 0;
+  // The launch is committed: the daemons of a resident tree must now outlive this process.
+  virtual void commit_spawns() {}
 };
 
 struct LaunchPorts {

@@ -74,6 +74,7 @@ void SpawnTree::queue_hosts(SlotIndex first_slot, std::vector<std::string> hosts
 
 void SpawnTree::commit_subtree(const Frame& commit) {
   spawn_queue_.reset();
+  ports_.spawner.commit_spawns();
   send_to_children(commit);
   for (const auto& [link, child] : children_) {
     if (ports_.release_child_link) ports_.release_child_link(link, child.incarnation);

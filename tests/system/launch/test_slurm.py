@@ -1,8 +1,10 @@
 """Launches inside allocations of a private Slurm cluster of three nodes."""
 
+import json
 import os
 import subprocess
 
+import psutil
 import pytest
 from harness import BANYAN, BANYAN_BENCH, wait_until
 
@@ -120,6 +122,38 @@ def test_one_step_lasts_for_the_job_and_survives_a_lost_node(banyan, slurm, tmp_
     assert slurm.list_steps() == ["banyan"]
     (tmp_path / "go").touch()
     assert job.wait_for_exit().assert_failure(125, "lost nid0").stderr.count("succeeded") == 2
+
+
+def test_step_of_a_resident_tree_outlives_its_first_root(banyan, slurm, tmp_path):
+    """A killed srun may cancel its step. This one also reports a lost task to a closed stderr."""
+
+    def run_tree_command(subcommand, *arguments):
+        command = [BANYAN, subcommand, "--tree", tmp_path / "tree", *arguments]
+        job = banyan.start_command(*command, prefix=slurm.prefix, cwd=tmp_path)
+        return job.wait_for_exit().assert_success().stdout
+
+    script = f"{BANYAN} start --tree tree && echo ready && read line <release"
+    os.mkfifo(tmp_path / "release")
+    allocation = banyan.start_command(
+        *SALLOC, "sh", "-c", script, prefix=slurm.prefix, cwd=tmp_path
+    )
+    allocation.wait_for_output("ready", 1)
+    root = psutil.Process(json.loads(run_tree_command("status", "--json"))["trees"][0]["root_pid"])
+    (srun,) = root.children()
+    daemon = psutil.Process(int(run_tree_command("run", "-n", 1, "printenv", "BANYAN_DAEMON_PID")))
+    task = daemon.parent().parent()
+    root.kill()
+    run_tree_command("run", "-n", 6, "true")
+    for process in (task, daemon):
+        process.kill()
+    wait_until(lambda: "node_dead" in (tmp_path / "tree.log").read_text(), "the node is dead")
+    run_tree_command("run", "-n", 4, "sleep", 1)
+    is_srun_running = srun in allocation.find_processes()
+    run_tree_command("stop")
+    wait_until(lambda: not slurm.list_steps(), "the step ends")
+    (tmp_path / "release").write_text("\n")
+    allocation.wait_for_exit().assert_success()
+    assert is_srun_running
 
 
 def test_ranks_handle_the_signals_of_scancel(banyan, slurm, tmp_path):

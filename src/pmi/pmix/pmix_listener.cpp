@@ -2,11 +2,13 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <unistd.h>
 
 #include <array>
 #include <cstring>
 
 #include "os/io/system_error.hpp"
+#include "os/io/tcp_peer.hpp"
 
 namespace banyan::pmi {
 namespace {
@@ -46,6 +48,7 @@ os::FileDescriptor accept_pmix_client(int listener, std::string_view job_name) {
   if (!socket && (errno == EAGAIN || errno == ECONNABORTED)) return {};
   os::check_result(socket.get(), "cannot accept a PMIx client");
   if (peek_handshake(socket.get()).find(job_name) == std::string::npos) return {};
+  if (os::find_tcp_peer_user(socket.get()) != ::geteuid()) return {};
   return socket;
 }
 

@@ -1,6 +1,6 @@
 // The loopback port to which a job's PMIx clients connect. Any local user can reach it, and the
-// OpenPMIx library trusts the user id that a client states. So a connection is accepted only if its
-// handshake contains the job's name, which only the ranks know.
+// OpenPMIx library trusts the user id that a client states. So a connection is accepted only if the
+// kernel attributes it to our user, and its handshake contains the job's name.
 #pragma once
 
 #include <cstdint>

@@ -23,6 +23,8 @@ MIN_JOBS_FOR_CONCURRENT_FLOODS = 24
 REPORT_LINE_COUNT = 60
 # These check deadlines as short as 1 s, so they do not overlap with tests that saturate the CPU.
 FAULT_TEST_PATHS = ["tests/promises", "tests/system/test_failure_detection.py"]
+REPRODUCER_PATH = "tests/reproducers"
+CPUS_PER_REPRODUCER = 4
 
 Command = Sequence[object]
 
@@ -35,7 +37,7 @@ class Build:
         is_small = job_count < MIN_JOBS_FOR_CONCURRENT_FLOODS
         self.exclusive_filter = "(exclusive or flood)" if is_small else "exclusive"
         cache = (self.directory / "CMakeCache.txt").read_text()
-        self._has_sanitizers = bool(re.search(r"^BANYAN_SANITIZERS:STRING=.", cache, re.MULTILINE))
+        self.has_sanitizers = bool(re.search(r"^BANYAN_SANITIZERS:STRING=.", cache, re.MULTILINE))
 
     def make_environment(self) -> dict[str, str]:
         # Daemons have no stderr, so reports go to files.
@@ -57,13 +59,13 @@ class Build:
         ]
 
     def make_pytest_command(self, marker_filter: str, *options: object) -> Command:
-        if self._has_sanitizers:
+        if self.has_sanitizers:
             marker_filter += " and not release_only"
         return [sys.executable, "-m", "pytest", "--durations=5", "-m", marker_filter, *options]
 
     def make_suite_command(self, selection: Sequence[str]) -> Command:
         # One test runs tens of processes, which mostly wait.
-        worker_count = max(2, self._job_count // (5 if self._has_sanitizers else 3))
+        worker_count = max(2, self._job_count // (5 if self.has_sanitizers else 3))
         return self.make_pytest_command(
             f"not {self.exclusive_filter}", "--numprocesses", worker_count, *selection
         )
@@ -79,9 +81,11 @@ class Runner:
     def run_stage(
         self, name: str, commands: Sequence[Command], is_background: bool = False
     ) -> None:
-        """`commands` has one entry per build."""
+        """`commands` has one entry per build. An empty entry omits its build."""
 
         def run_command(build: Build, command: Command) -> None:
+            if not command:
+                return
             start_time = time.monotonic()
             # A pipe would stay open in any process that a failed test leaves.
             with tempfile.TemporaryFile("w+", errors="replace") as log_file:
@@ -130,6 +134,15 @@ class Runner:
             commands.append([*prefix, *build.make_pytest_command(build.exclusive_filter)])
         self.run_stage("exclusive tests", commands)
 
+    def run_reproducers(self, name: str, marker_filter: str, scripts_per_cpu_group: int) -> None:
+        group_count = max(1, len(os.sched_getaffinity(0)) // CPUS_PER_REPRODUCER)
+        options = ("--numprocesses", group_count * scripts_per_cpu_group, "-rfEX", REPRODUCER_PATH)
+        commands = [
+            [] if build.has_sanitizers else build.make_pytest_command(marker_filter, *options)
+            for build in self.builds
+        ]
+        self.run_stage(name, commands)
+
     def run_all_tests(self) -> None:
         for build in self.builds:
             shutil.rmtree(build.report_directory, ignore_errors=True)
@@ -137,12 +150,13 @@ class Runner:
         with ThreadPoolExecutor() as executor:
             background_stage = executor.submit(self.run_virtual_time_tests)
             self.run_unit_tests()
-            self.run_suite(
-                "system tests", [f"--ignore={path}" for path in FAULT_TEST_PATHS] + ["tests"]
-            )
+            later_paths = [*FAULT_TEST_PATHS, REPRODUCER_PATH]
+            self.run_suite("system tests", [f"--ignore={path}" for path in later_paths] + ["tests"])
             self.run_suite("fault tests", FAULT_TEST_PATHS)
             background_stage.result()
         self.run_exclusive_tests()
+        self.run_reproducers("reproducers of fixed bugs", "not xfail", scripts_per_cpu_group=1)
+        self.run_reproducers("reproducers of open bugs", "xfail", scripts_per_cpu_group=4)
         for build in self.builds:
             for path in sorted(build.report_directory.iterdir()):
                 lines = path.read_text(errors="replace").splitlines()[:REPORT_LINE_COUNT]

@@ -1,0 +1,67 @@
+# Sourced first by the reproducers that need several hosts. Requires root.
+# Re-executes the script in private namespaces, then sources common.sh. The launch host is "login";
+# host N is "nN" (10.9.0.N), with network, UTS and mount namespaces of its own.
+if [ -z "$IN_PRIVATE_CLUSTER" ]; then
+  unshare --net --pid --mount --uts --fork --mount-proc true || exit 2
+  IN_PRIVATE_CLUSTER=1 exec unshare --net --pid --mount --uts --fork --mount-proc --kill-child bash "$0" "$@"
+fi
+. "$(dirname "${BASH_SOURCE[0]}")/../common.sh"
+PATH=$PATH:/usr/sbin:/sbin
+declare -A HOST_PIDS
+
+wait_until() { for _ in $(seq 300); do "$@" && return; sleep 0.1; done; echo "setup timed out: $*"; exit 2; }
+run_on_host() { local host=$1; shift; nsenter -t "${HOST_PIDS[$host]}" -n -u -m "$@"; }
+has_host_name() { [ "$(nsenter -t "${HOST_PIDS[$1]}" -u hostname)" = "$1" ]; }
+is_listening() { run_on_host "$1" ss -Hltn "sport = :$2" | grep -q .; }
+
+create_hosts() {  # HOST_COUNT
+  local index
+  HOST_COUNT=$1; HOST_PIDS[login]=$$; hostname login
+  { echo "127.0.0.1 localhost"; echo "10.9.0.254 login"; seq "$1" | sed 's/.*/10.9.0.& n&/'; } > etc_hosts
+  mount --bind etc_hosts /etc/hosts && mount -t tmpfs tmpfs /dev/shm && mount -t tmpfs tmpfs /run || exit 2
+  ip link set lo up && ip link add br0 up type bridge && ip address add 10.9.0.254/24 dev br0 || exit 2
+  for index in $(seq "$1"); do
+    unshare --net --uts --mount sh -c "hostname n$index; exec sleep infinity" & HOST_PIDS[n$index]=$!; disown
+  done
+  for index in $(seq "$1"); do
+    wait_until has_host_name "n$index"
+    ip link add "v$index" up master br0 type veth peer name eth0 netns "${HOST_PIDS[n$index]}" &&
+      run_on_host "n$index" sh -c "ip link set lo up; ip link set eth0 up; ip address add 10.9.0.$index/24 dev eth0" || exit 2
+  done
+}
+
+start_sshd() {  # [SSHD_OPTION...]; sets SSH to the client command
+  local host
+  mkdir -p /run/sshd; ssh-keygen -q -N '' -t ed25519 -f ssh_key || exit 2
+  printf '%s\n' "IdentityFile $WORK/ssh_key" "StrictHostKeyChecking no" "UserKnownHostsFile /dev/null" \
+    "LogLevel ERROR" "KexAlgorithms curve25519-sha256" > ssh_config
+  SSH="ssh -F $WORK/ssh_config"
+  for host in "${!HOST_PIDS[@]}"; do
+    run_on_host "$host" /usr/sbin/sshd -f /dev/null -h "$WORK/ssh_key" -o "AuthorizedKeysFile $WORK/ssh_key.pub" \
+      -o StrictModes=no -o "PidFile $WORK/sshd.$host.pid" -o "SetEnv HOME=$WORK" "$@" || exit 2
+  done
+  for host in "${!HOST_PIDS[@]}"; do wait_until is_listening "$host" 22; done
+}
+
+start_agents() {  # sets AGENT to the launcher's options
+  local host
+  (umask 077; head -c 32 /dev/urandom > agent_key)
+  AGENT="--agent-port 7100 --key-file $WORK/agent_key"
+  for host in "${!HOST_PIDS[@]}"; do run_on_host "$host" "$B" agent --port 7100 --key-file "$WORK/agent_key" & disown; done
+  for host in "${!HOST_PIDS[@]}"; do wait_until is_listening "$host" 7100; done
+}
+
+are_nodes_idle() { [ "$(sinfo -hN -o %T 2>/dev/null | grep -cx idle)" = "$HOST_COUNT" ]; }
+start_slurm() {  # [CONFIGURATION_LINE...]; every node has 4 CPUs, and its name ends with $NODE_SUFFIX
+  local index
+  export SLURM_CONF=$WORK/slurm.conf; mkdir slurm_state
+  printf '%s\n' ClusterName=test "SlurmctldHost=login" SlurmUser=root AuthType=auth/none CredType=cred/none \
+    ProctrackType=proctrack/linuxproc SelectType=select/cons_tres SelectTypeParameters=CR_CPU MailProg=/bin/true \
+    SlurmdParameters=config_overrides SchedulerParameters=bf_interval=1 ReturnToService=2 \
+    "StateSaveLocation=$WORK/slurm_state" "SlurmctldPidFile=$WORK/slurmctld.pid" "SlurmdPidFile=$WORK/slurmd.%n.pid" \
+    "SlurmdSpoolDir=$WORK/slurm_state/%n" "PartitionName=all Nodes=ALL Default=YES" \
+    "NodeName=$(seq -s, -f "n%g$NODE_SUFFIX" "$HOST_COUNT") NodeHostname=n[1-$HOST_COUNT] CPUs=4" "$@" > slurm.conf
+  slurmctld -Di > slurmctld.log 2>&1 & disown
+  for index in $(seq "$HOST_COUNT"); do run_on_host "n$index" slurmd -D -N "n$index$NODE_SUFFIX" > "slurmd.n$index.log" 2>&1 & disown; done
+  wait_until are_nodes_idle
+}

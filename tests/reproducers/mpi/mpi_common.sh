@@ -1,0 +1,27 @@
+# Sourced after BANYAN_MPI_DIRECTORY is set. Builds the step programs, and keeps MPI traffic on loopback.
+MPI_DIRECTORY=${BANYAN_MPI_DIRECTORY:-$PWD/build-mpi}
+. "$(dirname "${BASH_SOURCE[0]}")/../common.sh"
+export OMPI_MCA_pml=ob1 OMPI_MCA_btl=^uct,ofi,openib OMPI_MCA_osc=^ucx OMPI_MCA_coll=^ucc OMPI_MCA_btl_tcp_if_include=lo
+export UCX_NET_DEVICES=lo FI_TCP_IFACE=lo
+
+# build_pmix_steps system|openmpi5: links ./pmix_steps with the system's libpmix, or that of Open MPI 5.
+build_pmix_steps() {
+  local link_options=$(pkg-config --libs pmix)
+  [ "$1" = system ] || link_options="$MPI_DIRECTORY/$1/lib/libpmix.so -Wl,-rpath,$MPI_DIRECTORY/$1/lib"
+  cc -w "$HERE/mpi_pmix_steps.c" $(pkg-config --cflags pmix) $link_options -o pmix_steps || exit 2
+}
+
+# build_mpi_steps openmpi|mpich|openmpi4|openmpi5|mpich5|intel: links ./mpi_steps with that library.
+build_mpi_steps() {
+  case $1 in
+    openmpi | mpich) "mpicc.$1" -w "$HERE/mpi_steps.c" -o mpi_steps ;;
+    *) cc -w "$HERE/mpi_steps.c" -I"$MPI_DIRECTORY/${1/intel/mpich5}/include" "$MPI_DIRECTORY/$1/lib/libmpi.so" \
+         -Wl,-rpath,"$MPI_DIRECTORY/$1/lib" -o mpi_steps ;;
+  esac || exit 2
+}
+
+# build_mixed_steps openmpi|mpich: the same, with libbanyan.
+build_mixed_steps() {
+  "mpicc.$1" -w -DUSE_LIBBANYAN "$HERE/mpi_steps.c" -I"$PREFIX/include" -I"$PREFIX/../include" -L"$PREFIX/lib" \
+    -Wl,-rpath,"$PREFIX/lib" -lbanyan -o mpi_steps || exit 2
+}

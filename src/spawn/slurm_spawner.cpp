@@ -50,7 +50,7 @@ uint32_t find_component(const wire::TicketT& ticket) {
 std::vector<std::string> make_srun_command(const wire::SlurmStepT& step) {
   size_t host_count = 0;
   std::vector<std::string> patterns;
-  for (HostRange& range : fold_host_names(step.hosts)) {
+  for (HostRange& range : fold_host_names(step.hosts, /*allows_suffix=*/false)) {
     host_count += range.host_count;
     patterns.push_back(std::move(range.pattern));
   }

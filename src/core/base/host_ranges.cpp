@@ -13,7 +13,7 @@ constexpr size_t kMinFoldedHostCount = 3;
 constexpr std::string_view kDigits = "0123456789";
 
 // The range that starts with the first of `hosts`.
-HostRange fold_first_range(std::span<const std::string_view> hosts) {
+HostRange fold_first_range(std::span<const std::string_view> hosts, bool allows_suffix) {
   const std::string_view name = hosts.front();
   const size_t number_end = name.find_last_of(kDigits) + 1;
   const size_t number_begin = name.substr(0, number_end).find_last_not_of(kDigits) + 1;
@@ -22,7 +22,8 @@ HostRange fold_first_range(std::span<const std::string_view> hosts) {
   const std::string_view suffix = name.substr(number_end);
   uint32_t first = 0;
   size_t count = 1;
-  if (std::from_chars(digits.begin(), digits.end(), first).ec == std::errc{}) {
+  if ((allows_suffix || suffix.empty()) &&
+      std::from_chars(digits.begin(), digits.end(), first).ec == std::errc{}) {
     while (count < hosts.size() && hosts[count] == fmt::format("{}{:0{}}{}", prefix, first + count,
                                                                digits.size(), suffix)) {
       ++count;
@@ -35,7 +36,7 @@ HostRange fold_first_range(std::span<const std::string_view> hosts) {
 
 }  // namespace
 
-std::vector<HostRange> fold_host_names(const std::vector<std::string>& hosts) {
+std::vector<HostRange> fold_host_names(const std::vector<std::string>& hosts, bool allows_suffix) {
   std::unordered_set<std::string_view> seen_hosts;
   std::vector<std::string_view> distinct_hosts;
   for (const std::string& host : hosts) {
@@ -43,7 +44,7 @@ std::vector<HostRange> fold_host_names(const std::vector<std::string>& hosts) {
   }
   std::vector<HostRange> ranges;
   for (size_t index = 0; index < distinct_hosts.size(); index += ranges.back().host_count) {
-    ranges.push_back(fold_first_range(std::span(distinct_hosts).subspan(index)));
+    ranges.push_back(fold_first_range(std::span(distinct_hosts).subspan(index), allows_suffix));
   }
   return ranges;
 }
@@ -51,7 +52,7 @@ std::vector<HostRange> fold_host_names(const std::vector<std::string>& hosts) {
 std::string format_host_ranges(const std::vector<std::string>& hosts, size_t max_range_count) {
   std::vector<std::string> patterns;
   size_t omitted_host_count = 0;
-  for (HostRange& range : fold_host_names(hosts)) {
+  for (HostRange& range : fold_host_names(hosts, /*allows_suffix=*/true)) {
     if (patterns.size() < max_range_count) {
       patterns.push_back(std::move(range.pattern));
     } else {

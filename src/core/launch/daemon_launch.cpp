@@ -7,6 +7,8 @@
 namespace banyan {
 namespace {
 
+constexpr Duration kMaxCallbackBackoff = std::chrono::milliseconds(800);
+
 Duration get_callback_latency(const wire::AssignmentT& assignment) {
   return Duration(std::min<uint64_t>(assignment.callback_latency_us, UINT32_MAX));
 }
@@ -20,20 +22,28 @@ DaemonLaunch::DaemonLaunch(const LaunchPorts& ports, const NodeEntry& self,
       callbacks_(std::move(callbacks)),
       slot_(ticket.slot),
       incarnation_(self.incarnation),
-      parent_link_(transport_.open_link(*ticket.parent_endpoint, ticket.parent_incarnation)),
+      parent_endpoint_(*ticket.parent_endpoint),
+      parent_incarnation_(ticket.parent_incarnation),
+      callback_timer_(ports.scheduler),
       failure_timer_(ports.scheduler),
       progress_timer_(ports.scheduler) {
   wire::CallbackT callback;
   callback.slot = slot_;
   callback.incarnation = incarnation_;
   callback.endpoint = std::make_unique<Endpoint>(self.endpoint);
-  transport_.send_frame(parent_link_, make_frame(callback));
+  callback_frame_ = make_frame(callback);
+  send_callback();
   if (const auto& assignment = ticket.expected_assignment) {
     start_expected_subtree(slot_ + 1, assignment->hosts, get_callback_latency(*assignment));
   }
 }
 
 DaemonLaunch::~DaemonLaunch() { close_parent_link(); }
+
+void DaemonLaunch::send_callback() {
+  parent_link_ = transport_.open_link(parent_endpoint_, parent_incarnation_);
+  transport_.send_frame(parent_link_, callback_frame_);
+}
 
 void DaemonLaunch::on_frame(LinkId link, const Frame& frame) {
   if (link != parent_link_) {
@@ -64,6 +74,15 @@ void DaemonLaunch::on_frame(LinkId link, const Frame& frame) {
 void DaemonLaunch::on_link_closed(LinkId link, CloseReason reason, const std::string& detail) {
   if (link != parent_link_) {
     SpawnTree::on_link_closed(link, reason, detail);
+    return;
+  }
+  // A parent with too many unauthenticated connections resets the oldest. One that has exited
+  // refuses the next attempt, and on_tick limits the total duration.
+  if (state_ == State::kCallingBack && reason == CloseReason::kReset) {
+    // Incarnations are random, so siblings retry at different times.
+    callback_timer_.start(Duration(incarnation_ % callback_backoff_.count()),
+                          [this] { send_callback(); });
+    callback_backoff_ = std::min(2 * callback_backoff_, kMaxCallbackBackoff);
     return;
   }
   fail_launch(fmt::format("{} to the parent daemon: {}",
@@ -159,6 +178,7 @@ void DaemonLaunch::send_progress() {
 }
 
 void DaemonLaunch::close_parent_link() {
+  callback_timer_.cancel();
   progress_timer_.cancel();
   if (std::exchange(state_, State::kFinished) != State::kFinished) {
     transport_.close_link(parent_link_);

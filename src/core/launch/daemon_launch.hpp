@@ -22,6 +22,7 @@ class DaemonLaunch final : public SpawnTree {
   void on_spawn_failed(SlotIndex slot, const std::string& cause) override;
   void on_subtree_failed(SlotIndex slot, const std::string& cause) override;
 
+  void send_callback();
   void handle_callback_reply(const Frame& frame);
   void handle_commit(const Frame& frame);
   void send_progress();
@@ -32,11 +33,16 @@ class DaemonLaunch final : public SpawnTree {
   LaunchCallbacks callbacks_;
   SlotIndex slot_;
   uint64_t incarnation_;
-  LinkId parent_link_;
+  Endpoint parent_endpoint_;
+  uint64_t parent_incarnation_;
+  Frame callback_frame_;
+  Duration callback_backoff_ = std::chrono::milliseconds(100);
+  LinkId parent_link_ = 0;
   State state_ = State::kCallingBack;
   uint32_t parent_silent_tick_count_ = 0;
   uint32_t reported_round_ = 0;
   wire::LaunchProgressT unreported_;
+  Timer callback_timer_;
   Timer failure_timer_;
   Timer progress_timer_;
 };

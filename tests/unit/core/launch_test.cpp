@@ -159,6 +159,22 @@ TEST(LaunchSchedule, PauseBeforeTheFirstAssignmentRepeatsNoSpawnMeanwhile) {
   cluster.expect_committed();
 }
 
+TEST(LaunchSchedule, CallbacksThatAPausedParentResetsAreRepeated) {
+  Cluster cluster(2000);
+  cluster.set_spawn_model(0ms, 0);
+  cluster.spec.options->spawn_method = wire::SpawnMethod::Slurm;
+  cluster.default_behavior.latency = 50ms;
+  cluster.launch_and_run_for(10ms);
+  cluster.get_root().process.pause_for(3s);
+  for (int reset_index = 0; reset_index < 5; ++reset_index) {
+    cluster.network.run_for(500ms);
+    cluster.network.reset_links(kRootProcess);
+  }
+  cluster.network.run_for(30s);
+  cluster.expect_committed();
+  EXPECT_GT(cluster.get_root().process.get_counters().links_accepted, 2 * 2000U);
+}
+
 TEST(LaunchSchedule, LaunchesTheMaximumNodeCount) {
   Cluster cluster(kMaxNodeCount, 1, kZeroLatency);
   cluster.launch_and_run_for(1s);

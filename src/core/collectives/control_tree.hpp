@@ -14,7 +14,7 @@ struct ControlTree {
       : mesh(mesh),
         reducer(mesh),
         announcer(mesh, reducer),
-        reporter(mesh, announcer),
+        reporter(mesh),
         log_collector(mesh, announcer),
         records(mesh, announcer) {}
 

@@ -10,7 +10,7 @@
 
 #include "os/io/io.hpp"
 #include "os/io/system_error.hpp"
-#include "pmi/pmix/helper/request_interception.hpp"
+#include "pmi/pmix/helper/get_requests.hpp"
 #include "pmi/pmix/pmix_listener.hpp"
 
 namespace banyan::pmi {

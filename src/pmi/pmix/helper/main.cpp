@@ -67,17 +67,16 @@ void flush_requests() {
 void add_message_handlers(Dispatcher<>& dispatcher, Server& server) {
   using namespace wire::pmi;
   dispatcher.add_handler<RequestCompletedT>([&server](const auto& message, const Frame& frame) {
-    server.channel.complete_request(message, frame.payload);
+    server.channel.complete_request(message.request_id, message.has_succeeded, frame.payload);
   });
   dispatcher.add_handler<FlushRequestsT>([&server](const auto& message) {
     flush_requests();
     server.channel.send_frame(make_frame(RequestsFlushedT{.rank = message.rank}));
   });
   dispatcher.add_handler<StoreRankDataT>([&server](const auto& message) {
+    server.exchange.store_rank_data(message.rank);
     run_after_pending_calls([&server, rank = message.rank] {
-      server.exchange.store_rank_data(rank, [&server, rank] {
-        server.channel.send_frame(make_frame(RankDataStoredT{.rank = rank}));
-      });
+      server.channel.send_frame(make_frame(RankDataStoredT{.rank = rank}));
     });
   });
   dispatcher.add_handler<RankEventT>(

@@ -7,7 +7,10 @@
 namespace banyan {
 namespace {
 
-constexpr Duration kMaxCallbackBackoff = std::chrono::milliseconds(800);
+constexpr Duration kMinCallbackBackoff = std::chrono::milliseconds(100);
+constexpr Duration kMaxCallbackBackoff = std::chrono::milliseconds(1600);
+// With their jitter, the delays add up to less than the 30 s in which a failed launch must be gone.
+constexpr uint32_t kMaxCallbackRetryCount = 12;
 
 Duration get_callback_latency(const wire::AssignmentT& assignment) {
   return Duration(std::min<uint64_t>(assignment.callback_latency_us, UINT32_MAX));
@@ -77,12 +80,15 @@ void DaemonLaunch::on_link_closed(LinkId link, CloseReason reason, const std::st
     return;
   }
   // A parent with too many unauthenticated connections resets the oldest. One that has exited
-  // refuses the next attempt, and on_tick limits the total duration.
-  if (state_ == State::kCallingBack && reason == CloseReason::kReset) {
+  // refuses the next attempt.
+  if (state_ == State::kCallingBack && reason == CloseReason::kReset &&
+      callback_retry_count_ < kMaxCallbackRetryCount) {
+    parent_silent_tick_count_ = 0;
+    const Duration backoff =
+        std::min(kMinCallbackBackoff * (1 << callback_retry_count_++), kMaxCallbackBackoff);
     // Incarnations are random, so siblings retry at different times.
-    callback_timer_.start(Duration(incarnation_ % callback_backoff_.count()),
+    callback_timer_.start(backoff + Duration(incarnation_ % backoff.count()),
                           [this] { send_callback(); });
-    callback_backoff_ = std::min(2 * callback_backoff_, kMaxCallbackBackoff);
     return;
   }
   fail_launch(fmt::format("{} to the parent daemon: {}",

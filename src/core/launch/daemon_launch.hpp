@@ -36,7 +36,7 @@ class DaemonLaunch final : public SpawnTree {
   Endpoint parent_endpoint_;
   uint64_t parent_incarnation_;
   Frame callback_frame_;
-  Duration callback_backoff_ = std::chrono::milliseconds(100);
+  uint32_t callback_retry_count_ = 0;
   LinkId parent_link_ = 0;
   State state_ = State::kCallingBack;
   uint32_t parent_silent_tick_count_ = 0;

@@ -1,4 +1,4 @@
-#include "client_common.h"
+#include "../client_common.h"
 
 /* A watchdog thread of rank 0 aborts at 2 s, while its banyan_finalize waits for a send to the
  * stuck rank 1. */

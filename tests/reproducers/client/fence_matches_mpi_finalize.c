@@ -1,4 +1,4 @@
-#include "client_common.h"
+#include "../client_common.h"
 
 #include <mpi.h>
 

@@ -1,4 +1,4 @@
-#include "client_common.h"
+#include "../client_common.h"
 
 /* Ranks 2 and 3 are on node 1. Rank 2 finalizes and exits with 0. After 2 s, rank 3 kills its
  * daemon. */

@@ -1,4 +1,4 @@
-#include "client_common.h"
+#include "../client_common.h"
 
 /* The ranks use libbanyan for the wireup only. Afterwards node 1 is lost, and rank 0 waits for its
  * peer. */

@@ -159,15 +159,16 @@ TEST(LaunchSchedule, PauseBeforeTheFirstAssignmentRepeatsNoSpawnMeanwhile) {
   cluster.expect_committed();
 }
 
-TEST(LaunchSchedule, CallbacksThatAPausedParentResetsAreRepeated) {
+TEST(LaunchSchedule, CallbacksThatABusyParentResetsAreRepeated) {
   Cluster cluster(2000);
   cluster.set_spawn_model(0ms, 0);
   cluster.spec.options->spawn_method = wire::SpawnMethod::Slurm;
   cluster.default_behavior.latency = 50ms;
   cluster.launch_and_run_for(10ms);
-  cluster.get_root().process.pause_for(3s);
-  for (int reset_index = 0; reset_index < 5; ++reset_index) {
-    cluster.network.run_for(500ms);
+  cluster.get_root().process.pause_for(12s);
+  // Resets show that the parent is alive, so they may outlast kLaunchSilenceTimeout.
+  for (int reset_index = 0; reset_index < 7; ++reset_index) {
+    cluster.network.run_for(1600ms);
     cluster.network.reset_links(kRootProcess);
   }
   cluster.network.run_for(30s);

@@ -1,4 +1,4 @@
-#include "client_common.h"
+#include "../client_common.h"
 
 /* Ranks 2 and above die within a 1 MiB send to rank 0 and one to rank 1. Ranks 0 and 1 then hold no
    receivable message, and send each other 14 MiB before they receive. */

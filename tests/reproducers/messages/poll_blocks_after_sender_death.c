@@ -1,4 +1,4 @@
-#include "client_common.h"
+#include "../client_common.h"
 
 /* Rank 1 dies in the middle of a 16 MiB send. Rank 0 then polls with timeout_ms = 0. */
 int main(void) {

@@ -1,4 +1,4 @@
-#include "client_common.h"
+#include "../client_common.h"
 
 /* Rank 1 sends MESSAGE_COUNT messages of MESSAGE_SIZE bytes to rank 0, rank 2 dies at 1 s, and
    ranks 0 and 1 read the dead set at 13 s. */

@@ -1,4 +1,4 @@
-#include "client_common.h"
+#include "../client_common.h"
 
 /* Rank 0 starts one 50 KB banyan_isend per 0.1 s step, and waits for all at the end. Rank 1 only
  * receives. */

@@ -1,4 +1,4 @@
-#include "client_common.h"
+#include "../client_common.h"
 
 static long count_wakeups(pid_t process_id) {
   char line[256];

@@ -1,4 +1,4 @@
-#include "client_common.h"
+#include "../client_common.h"
 
 /* A sparse exchange: send, flush, fence, then receive with timeout_ms = 0 until BANYAN_ERR_TIMEOUT.
  */

@@ -1,4 +1,4 @@
-#include "client_common.h"
+#include "../client_common.h"
 
 /* Rank 0 starts a 1 MiB banyan_isend to each of ranks 1 and 2, which compute for 15 s, and then
    sends 1 byte to rank 3, which is blocked in a receive from rank 0. */

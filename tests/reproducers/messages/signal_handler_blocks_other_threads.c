@@ -1,4 +1,4 @@
-#include "client_common.h"
+#include "../client_common.h"
 
 /* A thread of rank 0 is blocked in banyan_wait_for_failure when a signal handler runs on it for 6
    s. The main thread polls for a message of rank 1 meanwhile. */

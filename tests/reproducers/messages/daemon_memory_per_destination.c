@@ -1,4 +1,4 @@
-#include "client_common.h"
+#include "../client_common.h"
 
 static long read_daemon_memory_kib(void) {
   char line[256];

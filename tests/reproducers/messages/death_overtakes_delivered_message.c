@@ -1,4 +1,4 @@
-#include "client_common.h"
+#include "../client_common.h"
 
 /* Rank 1 sees its 200 KB result delivered to rank 0, and dies 1 s later. Rank 0 then receives from
  * any rank. */

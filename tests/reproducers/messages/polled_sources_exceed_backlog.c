@@ -1,4 +1,4 @@
-#include "client_common.h"
+#include "../client_common.h"
 
 /* Every other rank sends 16 MiB to rank 0. That waits, polls each source once, and waits again. */
 int main(void) {

@@ -1,4 +1,4 @@
-#include "client_common.h"
+#include "../client_common.h"
 
 /* Rank 1 starts a 16 MiB banyan_isend and computes for 20 s. The last rank sends 1 byte at 3 s and
    sees it delivered. The others block in a 16 MiB banyan_send. Rank 0 receives from any rank. */

@@ -1,4 +1,4 @@
-#include "client_common.h"
+#include "../client_common.h"
 
 /* A thread of rank 0 is blocked in a 16 MiB banyan_send to rank 1, which computes for 12 s. The
    main thread calls banyan_finalize at 1 s. */

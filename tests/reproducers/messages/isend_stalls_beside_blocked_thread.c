@@ -1,4 +1,4 @@
-#include "client_common.h"
+#include "../client_common.h"
 
 /* Rank 0 has a thread that blocks in banyan_wait_for_failure. Its main thread calls banyan_isend
    and waits for the outcomes on the event descriptor. Its daemon pauses for 50 ms. Rank 1 does not

@@ -1,4 +1,4 @@
-#include "client_common.h"
+#include "../client_common.h"
 
 /* Every other rank sends one message to rank 0, which frees each message at once. */
 int main(int argc, char** argv) {

@@ -1,4 +1,4 @@
-#include "client_common.h"
+#include "../client_common.h"
 
 /* Rank 0 sends 500 messages of 8 bytes, one per 5 ms, and then waits on the event descriptor. Rank
    1 receives them, sends an answer and sees it delivered. Rank 2 then dies. */

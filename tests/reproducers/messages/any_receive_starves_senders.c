@@ -1,4 +1,4 @@
-#include "client_common.h"
+#include "../client_common.h"
 
 /* All other ranks send to rank 0 until it finalizes. It receives 400 messages from any rank. */
 int main(int argc, char** argv) {

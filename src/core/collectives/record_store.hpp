@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "core/collectives/announcer.hpp"
@@ -32,19 +33,30 @@ class RecordStore {
   }
   const std::map<std::string, Record>& get_records() const { return records_; }
 
-  // On a new root, once the Announcer has adopted the log. Asks more of `nodes` until one answers.
+  // On a new root, once the Announcer has adopted the log. Reads one page at a time from one of
+  // `nodes`, and changes to the first other one that answers if no record arrives.
   void fetch_records(const IndexSet& nodes, std::function<void()> on_fetched);
 
  private:
+  struct Fetch {
+    IndexSet nodes;
+    std::function<void()> on_fetched;
+    // Both of the current page.
+    std::string first_key;
+    IndexSet requested_nodes;
+  };
+
   void announce_update(const std::string& key, const Bytes& payload);
   void apply_update(const wire::RecordUpdateT& update, const Bytes& payload);
-  void request_records(const IndexSet& nodes, uint32_t request_count);
-  void send_records();
+  void request_page(const IndexSet& recipients, uint32_t page_bytes);
+  void start_request_timer();
+  void end_page(NodeIndex sender, const std::string& next_key);
+  void send_page(const wire::RecordRequestT& request);
 
   Mesh& mesh_;
   Announcer& announcer_;
   std::map<std::string, Record> records_;
-  std::function<void()> on_fetched_;
+  std::optional<Fetch> fetch_;
   Timer request_timer_{mesh_.get_scheduler()};
 };
 

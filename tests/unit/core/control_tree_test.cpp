@@ -126,5 +126,52 @@ TEST_P(ControlTreeTest, BallotsCountEachLiveVoterOnce) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ControlTreeTest, testing::Range(0U, 2 * kSeedCount));
 
+// The nodes hold 16 MiB of records and the root none, as after a failover.
+class RecordFetchTest : public testing::Test {
+ public:
+  static constexpr size_t kRecordCount = 256;
+  static constexpr size_t kRecordBytes = size_t{64} << 10;
+
+  RecordFetchTest() {
+    for (NodeIndex node = 0; node < kNodeCount; ++node) nodes.emplace_back(cluster.get_mesh(node));
+    for (uint32_t index = 0; index < kRecordCount; ++index) {
+      const Frame record =
+          make_frame(Value{.rank = index}, Bytes::move_from(std::string(kRecordBytes, 'x')));
+      root.announcer.announce_frame(
+          holders,
+          make_frame(wire::RecordUpdateT{.key = std::to_string(index)}, encode_frame(record)));
+    }
+    cluster.get_scheduler().run_for(1s);
+    root.records.fetch_records(holders,
+                               [this] { fetched_count = root.records.get_records().size(); });
+  }
+
+  IndexSet holders{{0, 8}};
+  test::SimulatedMeshCluster cluster{
+      {.node_count = kNodeCount, .radix = kNodeCount, .is_resident = true}};
+  ControlTree root{cluster.get_mesh(kRootNode)};
+  std::deque<ControlTree> nodes;
+  std::optional<size_t> fetched_count;
+};
+
+TEST_F(RecordFetchTest, SlowNodesTogetherSendLessThanTwoCopies) {
+  for (const NodeIndex node : holders.to_vector()) cluster.pause_node(node, 1s);
+  cluster.get_scheduler().run_for(2s);
+  EXPECT_EQ(fetched_count, kRecordCount);
+  uint64_t byte_count = 0;
+  for (const NodeIndex node : holders.to_vector()) {
+    byte_count += cluster.get_sent_traffic(node).byte_count;
+  }
+  EXPECT_LT(byte_count, 2 * kRecordCount * kRecordBytes);
+}
+
+TEST_F(RecordFetchTest, AnotherNodeContinuesForASilentOne) {
+  while (root.records.get_records().size() < kRecordCount / 2) cluster.get_scheduler().run_for(1ms);
+  cluster.silence_node(0);
+  ASSERT_FALSE(fetched_count);
+  cluster.get_scheduler().run_for(200ms);
+  EXPECT_EQ(fetched_count, kRecordCount);
+}
+
 }  // namespace
 }  // namespace banyan

@@ -208,7 +208,11 @@ IndexSet Prober::find_crashed_nodes() const {
   const auto is_on_other_machine = [&](NodeIndex node) {
     return table.get_machine_index(node) != root_machine;
   };
-  const auto other_nodes = (context_.get_live_nodes() - get_refusing_nodes()).to_vector();
+  // These could confirm a refusal. A node that refuses only another node may well be running.
+  auto other_nodes = context_.get_live_nodes().to_vector();
+  std::erase_if(other_nodes, [&](NodeIndex node) {
+    return refusals_.contains(node) && refusals_.at(node).contains(kRootNode);
+  });
   const size_t min_reporter_count = other_nodes.empty() ? 1 : 2;
   const size_t min_machine_count = std::ranges::any_of(other_nodes, is_on_other_machine) ? 2 : 1;
   IndexSet crashed_nodes;

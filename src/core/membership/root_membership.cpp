@@ -176,10 +176,11 @@ void RootMembership::end_outage() {
 void RootMembership::run_update() {
   if (election_) return;
   if (std::exchange(has_outage_ended_, false)) callbacks_.on_outage_ended();
-  if (propose_deaths() ||
-      (urgent_heartbeat_count_ > 0 && state_.committed_sequence == state_.sequence)) {
-    send_extra_heartbeat();
-  }
+  if (propose_deaths() || is_urgent_heartbeat_due()) send_extra_heartbeat();
+}
+
+bool RootMembership::is_urgent_heartbeat_due() const {
+  return urgent_heartbeat_count_ > 0 && state_.committed_sequence == state_.sequence;
 }
 
 bool RootMembership::propose_deaths() {
@@ -276,6 +277,11 @@ void RootMembership::handle_answer(NodeIndex peer, const wire::MembershipAnswer&
     end_outage();
   }
   if (lease_) commit_heartbeats();
+  // kBatchDelay only waits for further answers, and the next outage may begin before it ends.
+  if (is_urgent_heartbeat_due() && state_.answers.find_nodes_since(state_.sequence)
+                                       .contains(context_.get_live_nodes() - stale_nodes_)) {
+    send_extra_heartbeat();
+  }
 }
 
 void RootMembership::count_votes(const Bytes& accepted_heartbeat) {
@@ -287,7 +293,8 @@ void RootMembership::count_votes(const Bytes& accepted_heartbeat) {
     prober_.update_tree();
     update_suspects();
     first_sequence_ = proposal_sequence_ = state_.sequence + 1;
-    urgent_heartbeat_count_ = kHeartbeatsPerLease + 1;
+    // The second heartbeat follows the first commit, so it shows only a quorum's answers.
+    urgent_heartbeat_count_ = kHeartbeatsPerLease + 2;
     // A whole round passes before this root's first own declaration.
     round_time_ = context_.get_time() + kHeartbeatInterval;
     round_timer_.start(kHeartbeatInterval, [this] { advance_round(); });

@@ -44,6 +44,7 @@ class RootMembership final : public Membership {
   void schedule_update();
   void end_outage();
   void run_update();
+  bool is_urgent_heartbeat_due() const;
   // Both return whether the state has changed, so that the nodes need a heartbeat.
   bool propose_deaths();
   bool publish_view(const IndexSet& bypassed_nodes, const IndexSet& newly_dead_nodes = {});

@@ -6,14 +6,16 @@
 
 namespace banyan::test {
 
-MembershipCluster::MembershipCluster(uint32_t node_count, uint32_t radix, uint64_t seed)
+MembershipCluster::MembershipCluster(uint32_t node_count, uint32_t radix, uint64_t seed,
+                                     bool is_resident)
     : network_(seed), members_(node_count + 1) {
   std::vector<NodeEntry> entries;
   entries.reserve(node_count);
   for (NodeIndex node = 0; node < node_count; ++node) {
     entries.push_back(network_.add_process().get_node_entry());
   }
-  table_ = std::make_shared<NodeTable>(radix, network_.add_process().get_node_entry(), entries);
+  table_ = std::make_shared<NodeTable>(radix, network_.add_process().get_node_entry(), entries,
+                                       is_resident);
 }
 
 void MembershipCluster::start_member(NodeIndex node) {
@@ -21,6 +23,9 @@ void MembershipCluster::start_member(NodeIndex node) {
   MembershipCallbacks callbacks;
   callbacks.on_view = [this, node](const View& view) { record_view(node, view); };
   callbacks.on_lease = [this, node](const membership::Lease& lease) { record_lease(node, lease); };
+  callbacks.start_root = [this, node](const wire::CandidacyT&) {
+    ++get_member(node).candidate_count;
+  };
   callbacks.on_fenced_out = [this, node](FencingReason reason) {
     get_member(node).fencing_reason = reason;
     get_process(node).crash();

@@ -22,10 +22,11 @@ class MembershipCluster {
     std::optional<TimePoint> lease_deadline;
     TimePoint lease_valid_until;
     std::optional<FencingReason> fencing_reason;
+    uint32_t candidate_count = 0;  // requested; none starts
   };
 
   // A node's ProcessIndex is its NodeIndex; the root's is `node_count`.
-  MembershipCluster(uint32_t node_count, uint32_t radix, uint64_t seed);
+  MembershipCluster(uint32_t node_count, uint32_t radix, uint64_t seed, bool is_resident = false);
 
   void start_member(NodeIndex node);
   // Starts every member, ends the startup and runs to a random phase of the heartbeat round.

@@ -1,5 +1,7 @@
 #include "core/failover/successor_search.hpp"
 
+#include <bit>
+
 namespace banyan::failover {
 
 using namespace membership;
@@ -19,11 +21,13 @@ void SuccessorSearch::record_term(Term term) {
   is_candidate_starting_ = false;
 }
 
-void SuccessorSearch::run_round(Duration root_silence, bool has_root_crashed) {
+void SuccessorSearch::run_round(Duration root_silence, bool has_root_crashed,
+                                Duration timer_delay) {
   if (!can_host_root()) return;
   const NodeIndex self = context_.self;
   const IndexSet hosts = voter_.get_eligible_hosts();
   const int64_t previous_round = search_.round++;
+  if (timer_delay > kMaxExchangeDelay) search_.overloaded_round = search_.round;
   if (previous_round == 0) {
     const NodeIndex parent = context_.get_heartbeat_tree(context_.view.dead_nodes).get_parent(self);
     const IndexSet lower_hosts = hosts & IndexSet({0, parent == kRootNode ? self : parent + 1});
@@ -36,7 +40,15 @@ void SuccessorSearch::run_round(Duration root_silence, bool has_root_crashed) {
   }
   const auto lower_nodes = (hosts & IndexSet({0, self})).to_vector();
   const auto higher_nodes = (hosts - IndexSet({0, self + 1})).to_vector();
-  const bool is_lowest = lower_nodes.empty() || search_.lower_round < previous_round - 1;
+  const int64_t silent_round_count = previous_round - search_.lower_round;
+  if (search_.overloaded_round >= previous_round &&
+      silent_round_count < 2 * static_cast<int64_t>(std::bit_width(lower_nodes.size()))) {
+    const size_t distance = size_t{1} << (silent_round_count / 2);
+    links_.send_frame(lower_nodes[lower_nodes.size() - distance], ping);
+    search_.has_pinged_all = false;
+    return;
+  }
+  const bool is_lowest = lower_nodes.empty() || (search_.has_pinged_all && silent_round_count > 1);
   const bool is_connected = search_.higher_round == previous_round ||
                             (lower_nodes.empty() && (has_root_crashed || higher_nodes.empty()));
   const bool has_candidate = own_term_time_ > context_.get_time() - kRootTimeout &&
@@ -45,6 +57,7 @@ void SuccessorSearch::run_round(Duration root_silence, bool has_root_crashed) {
     start_candidate(root_silence, has_root_crashed);
   }
   send_pings(lower_nodes, higher_nodes);
+  search_.has_pinged_all = true;
 }
 
 void SuccessorSearch::send_pings(const std::vector<NodeIndex>& lower_nodes,

@@ -4,6 +4,10 @@
 // lost run of low nodes of any length costs no more time than one. It starts a candidate if no
 // lower node answers and a higher one does: in an outage of the network no node does. Two
 // candidates at once are harmless.
+//
+// On an overloaded machine silence proves little, and the pings' handshakes and the candidates add
+// to the load. So while its own timer is late, a node pings only one lower node per round, for two
+// rounds per distance. The lowest nodes thus go first, and node 0 does not wait at all.
 #pragma once
 
 #include "core/failover/voter.hpp"
@@ -19,8 +23,9 @@ class SuccessorSearch {
                   const Voter& voter, RootStarter start_root)
       : context_(context), links_(links), voter_(voter), start_root_(std::move(start_root)) {}
 
-  // Once per round, from kSuspicionTimeout after the last heartbeat.
-  void run_round(Duration root_silence, bool has_root_crashed);
+  // Once per round, from kSuspicionTimeout after the last heartbeat. `timer_delay` is how late this
+  // call is.
+  void run_round(Duration root_silence, bool has_root_crashed, Duration timer_delay);
   // A heartbeat has arrived.
   void end_search() { search_ = {}; }
   // Of any heartbeat.
@@ -34,6 +39,8 @@ class SuccessorSearch {
     // The last rounds in which a lower and a higher node were heard.
     int64_t lower_round = 0;
     int64_t higher_round = -1;
+    int64_t overloaded_round = -1;  // the last one that began late
+    bool has_pinged_all = false;
     std::optional<NodeIndex> lower_node;
   };
 

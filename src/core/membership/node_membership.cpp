@@ -200,14 +200,17 @@ Duration NodeMembership::get_root_silence() const {
   return crash_check_.has_crashed(voter_.get_promised_term()) ? silence + kRootTimeout : silence;
 }
 
-void NodeMembership::watch_root() {
+void NodeMembership::watch_root(Duration timer_delay) {
   const Duration silence = get_root_silence();
   if (silence >= kSuspicionTimeout) {
     check_for_root_crash();
-    search_.run_round(silence, crash_check_.has_crashed(voter_.get_promised_term()));
+    search_.run_round(silence, crash_check_.has_crashed(voter_.get_promised_term()), timer_delay);
   }
-  root_timer_.start(silence >= kSuspicionTimeout ? kHeartbeatInterval : kSuspicionTimeout - silence,
-                    [this] { watch_root(); });
+  const Duration delay =
+      silence >= kSuspicionTimeout ? kHeartbeatInterval : kSuspicionTimeout - silence;
+  root_timer_.start(delay, [this, due_time = context_.get_time() + delay] {
+    watch_root(context_.get_time() - due_time);
+  });
 }
 
 void NodeMembership::handle_root_crash() {

@@ -37,7 +37,7 @@ class NodeMembership final : public Membership {
   // Returns false if `view` is not newer, or fences this node out.
   bool adopt_view(const View& view);
   void promise_term(Term term);
-  void watch_root();
+  void watch_root(Duration timer_delay = {});
   void check_for_root_crash();
   Duration get_root_silence() const;
   membership::Relay* find_relay(membership::Ballot ballot);

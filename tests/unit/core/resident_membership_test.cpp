@@ -1,0 +1,73 @@
+#include <gtest/gtest.h>
+
+#include "support/membership_cluster.hpp"
+
+namespace banyan::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+void expect_no_death(MembershipCluster& cluster) {
+  EXPECT_EQ(cluster.get_view().dead_nodes.size(), 0);
+  EXPECT_EQ(cluster.get_fenced_nodes().size(), 0);
+  EXPECT_TRUE(cluster.get_process(kRootNode).is_alive());
+  EXPECT_EQ(cluster.get_violations(), std::vector<std::string>());
+}
+
+// Each node waits up to 0.5 s for a CPU, and then runs for 1 ms.
+void run_with_overload(MembershipCluster& cluster, Duration duration) {
+  for (const TimePoint end_time = cluster.get_time() + duration; cluster.get_time() < end_time;) {
+    std::vector<NodeIndex> running_nodes = cluster.get_all_nodes().to_vector();
+    std::erase_if(running_nodes,
+                  [&](NodeIndex node) { return cluster.get_process(node).is_paused(); });
+    cluster.run_for(1ms);
+    for (const NodeIndex node : running_nodes) {
+      cluster.get_process(node).pause_for(cluster.get_network().draw_duration(500ms));
+    }
+  }
+}
+
+class ResidentMembershipTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(ResidentMembershipTest, OverloadStartsFewCandidates) {
+  constexpr uint32_t kNodeCount = 200;
+  MembershipCluster cluster(kNodeCount, 8, GetParam(), /*is_resident=*/true);
+  cluster.start_all();
+  cluster.get_process(kRootNode).pause_for(2s);
+  run_with_overload(cluster, 2s);
+  cluster.run_for(2s);
+  uint32_t candidate_count = 0;
+  for (NodeIndex node = 0; node < kNodeCount; ++node) {
+    candidate_count += cluster.get_member(node).candidate_count;
+  }
+  EXPECT_LE(candidate_count, 8);
+  EXPECT_LE(cluster.sum_counter(&ProcessCounters::links_opened), 8 * kNodeCount);
+  expect_no_death(cluster);
+}
+
+TEST_P(ResidentMembershipTest, TwoNodesThatRejectEachOtherOutlastAPauseOfTheRoot) {
+  MembershipCluster cluster(2, 8, GetParam(), /*is_resident=*/true);
+  cluster.get_network().reject_pair(0, 1);
+  cluster.start_all();
+  cluster.get_process(kRootNode).pause_for(600ms);
+  cluster.run_for(10s);
+  expect_no_death(cluster);
+}
+
+TEST_P(ResidentMembershipTest, FewRoundTripsBetweenPausesRenewTheLeases) {
+  for (const bool is_resident : {false, true}) {
+    MembershipCluster cluster(4, 8, GetParam(), is_resident);
+    cluster.start_all();
+    for (int pause_index = 0; pause_index < 6; ++pause_index) {
+      for (const NodeIndex node : {1, 2, 3}) cluster.get_process(node).pause_for(2800ms);
+      cluster.run_for(2806ms);
+    }
+    cluster.run_for(10s);
+    expect_no_death(cluster);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ResidentMembershipTest, testing::Range<uint64_t>(0, 4));
+
+}  // namespace
+}  // namespace banyan::test

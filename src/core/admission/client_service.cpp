@@ -10,10 +10,13 @@ namespace banyan {
 namespace {
 
 constexpr const char* kDescriptionKey = "description";
+constexpr const char* kStopKey = "stop";
 constexpr const char* kStopReason = "the tree was stopped";
 // Bounds what is queued for a stopped client.
 constexpr uint32_t kMaxUnansweredHeartbeatCount = 4096;
 constexpr size_t kMaxJobsPerList = 256;
+// Each ended job is an update to every node, and StopTree must not queue behind thousands of them.
+constexpr size_t kMaxStoppedJobsPerCommit = 128;
 
 wire::TreeDescriptionT load_description(const RecordStore& records) {
   const Frame* frame = records.find_record(kDescriptionKey);
@@ -73,7 +76,7 @@ void ClientService::add_job_handlers() {
   });
   requests_.add_handler<wire::SignalJobT>([this](LinkId link, const wire::SignalJobT& request) {
     if (clients_.at(link).submission_id == 0 && !queue_.find_run_id(request.job_id)) {
-      send_frame(link, make_frame(wire::UnknownJobT{.job_id = request.job_id}));
+      send_after_quorum(link, make_frame(wire::UnknownJobT{.job_id = request.job_id}));
     }
     queue_.signal_job(request);
   });
@@ -94,7 +97,7 @@ void ClientService::add_tree_handlers() {
   requests_.add_handler<wire::ClientHeartbeat>([](LinkId, const wire::ClientHeartbeat&) {});
   requests_.add_handler<wire::CommitRequest>([this](LinkId link,
                                                     const wire::CommitRequest& request) {
-    root_.control_tree.announcer.run_after_commit([this, link, count = request.request_count()] {
+    root_.control_tree.announcer.run_after_quorum([this, link, count = request.request_count()] {
       if (!clients_.contains(link)) return;
       send_frame(link, make_frame(wire::RequestsCommittedT{.request_count = count}));
       clients_.at(link).is_waiting = true;
@@ -121,23 +124,17 @@ void ClientService::add_tree_handlers() {
   requests_.add_handler<wire::DrainNodesT>([this](LinkId, const wire::DrainNodesT& request) {
     queue_.set_nodes_drained(IndexSet::from_wire(request.nodes), request.is_drained);
   });
-  requests_.add_handler<wire::StopRequest>([this](LinkId, const wire::StopRequest&) {
-    if (!std::exchange(is_stopping_, true)) {
-      log_event(root_.control_tree.mesh.get_scheduler(), "tree_stopping", {}, "banyan stop");
-      queue_.stop_admission();
-    }
-    for (const JobId job_id : queue_.get_unfinished_jobs()) {
-      abort_job(
-          /*requester=*/0,
-          {.job_id = job_id, .exit_status = kSignalStatusBase + SIGTERM, .reason = kStopReason});
-    }
-    stop_tree_if_idle();
-  });
+  requests_.add_handler<wire::StopRequest>(
+      [this](LinkId, const wire::StopRequest&) { stop_tree("banyan stop"); });
 }
 
 void ClientService::accept_clients() {
   transport_.set_handler(this);
-  queue_.start_admission();
+  if (root_.control_tree.records.find_record(kStopKey) == nullptr) {
+    queue_.start_admission();
+  } else {
+    start_stopping();
+  }
   send_heartbeats();
 }
 
@@ -181,6 +178,11 @@ void ClientService::send_after_commit(LinkId link, const Frame& frame) {
   root_.control_tree.announcer.run_after_commit([this, link, frame] { send_frame(link, frame); });
 }
 
+// For an answer that would be wrong if another root had replaced this one.
+void ClientService::send_after_quorum(LinkId link, const Frame& frame) {
+  root_.control_tree.announcer.run_after_quorum([this, link, frame] { send_frame(link, frame); });
+}
+
 void ClientService::send_heartbeats() {
   const Frame heartbeat = make_frame(wire::RootHeartbeatT{});
   for (auto entry = clients_.begin(); entry != clients_.end();) {
@@ -219,7 +221,7 @@ void ClientService::route_job_frame(SubmissionId submission_id, JobId job_id, co
 void ClientService::watch_job(LinkId link, JobId job_id) {
   const wire::JobEntryT* job = queue_.get_ledger().find_job(job_id);
   if (job == nullptr) {
-    send_frame(link, make_frame(wire::UnknownJobT{.job_id = job_id}));
+    send_after_quorum(link, make_frame(wire::UnknownJobT{.job_id = job_id}));
   } else if (job->spec) {
     watchers_[job_id].insert(link);
     clients_.at(link).watched_jobs.insert(job_id);
@@ -235,11 +237,11 @@ void ClientService::send_job_list(LinkId link) {
   for (const auto& [order, job] : jobs_by_order) {
     list.jobs.push_back(queue_.summarize_job(*job));
     if (list.jobs.size() == kMaxJobsPerList) {
-      send_after_commit(link, make_frame(std::exchange(list, {})));
+      send_after_quorum(link, make_frame(std::exchange(list, {})));
     }
   }
   list.is_last = true;
-  send_after_commit(link, make_frame(list));
+  send_after_quorum(link, make_frame(list));
 }
 
 void ClientService::abort_job(SubmissionId requester, wire::AbortJobT request) {
@@ -250,6 +252,37 @@ void ClientService::abort_job(SubmissionId requester, wire::AbortJobT request) {
     session->second.killed_jobs.insert(request.job_id);
   }
   queue_.abort_job(std::move(request));
+}
+
+void ClientService::stop_tree(std::string_view cause) {
+  if (is_stopping_) return;
+  ControlTree& tree = root_.control_tree;
+  tree.records.set_record(kStopKey, make_frame(wire::StopRequestT{}));
+  tree.announcer.run_after_commit([&tree, text = std::string(cause)] {
+    log_event(tree.mesh.get_scheduler(), "tree_stopping", {}, "{}", text);
+  });
+  start_stopping();
+}
+
+void ClientService::start_stopping() {
+  is_stopping_ = true;
+  queue_.stop_admission();
+  jobs_to_stop_ = queue_.get_unfinished_jobs();
+  stop_next_jobs();
+  stop_tree_if_idle();
+}
+
+// The running jobs are last in jobs_to_stop_, and so are signalled first.
+void ClientService::stop_next_jobs() {
+  for (size_t count = 0; count < kMaxStoppedJobsPerCommit && !jobs_to_stop_.empty(); ++count) {
+    abort_job(/*requester=*/0, {.job_id = jobs_to_stop_.back(),
+                                .exit_status = kSignalStatusBase + SIGTERM,
+                                .reason = kStopReason});
+    jobs_to_stop_.pop_back();
+  }
+  if (jobs_to_stop_.empty()) return;
+  root_.control_tree.announcer.run_after_commit(
+      [this] { stop_batch_timer_.start({}, [this] { stop_next_jobs(); }); });
 }
 
 void ClientService::stop_tree_if_idle() {

@@ -37,6 +37,8 @@ class ClientService : private LinkHandler {
   // On a new root, call this once the runs are restored.
   void accept_clients();
   const std::string& get_host_name(NodeIndex node) const { return description_.hosts.at(node); }
+  // Ends all jobs and then the tree. Once the stop is committed, any later root completes it.
+  void stop_tree(std::string_view cause);
   // Call when the daemons have stopped.
   void report_tree_stopped();
 
@@ -77,11 +79,14 @@ class ClientService : private LinkHandler {
   void add_tree_handlers();
   void send_frame(LinkId link, const Frame& frame);
   void send_after_commit(LinkId link, const Frame& frame);
+  void send_after_quorum(LinkId link, const Frame& frame);
   void send_heartbeats();
   void close_link(LinkId link, const std::string& detail);
   void send_job_list(LinkId link);
   void watch_job(LinkId link, JobId job_id);
   void abort_job(SubmissionId requester, wire::AbortJobT request);
+  void start_stopping();
+  void stop_next_jobs();
   void stop_tree_if_idle();
 
   void open_session(LinkId link, const wire::SubmitOptionsT& options);
@@ -105,9 +110,11 @@ class ClientService : private LinkHandler {
   std::map<SubmissionId, Session> sessions_;
   std::map<JobId, std::set<LinkId>> watchers_;
   bool is_stopping_ = false;
+  std::vector<JobId> jobs_to_stop_;
   Timer heartbeat_timer_;
   Timer dismissal_timer_;
   Timer stop_timer_;
+  Timer stop_batch_timer_{root_.control_tree.mesh.get_scheduler()};
 };
 
 }  // namespace banyan

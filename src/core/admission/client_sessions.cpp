@@ -22,7 +22,7 @@ void ClientService::open_session(LinkId link, const wire::SubmitOptionsT& option
     close_link(entry->second.link, "it has reconnected");
   }
   if (auto refusal = queue_.open_submission(options)) {
-    send_frame(link, make_frame(wire::SubmissionRefusedT{.reason = std::move(*refusal)}));
+    send_after_quorum(link, make_frame(wire::SubmissionRefusedT{.reason = std::move(*refusal)}));
     return;
   }
   clients_.at(link).submission_id = submission_id;

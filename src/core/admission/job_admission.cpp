@@ -104,6 +104,19 @@ std::optional<IndexSet> JobQueue::select_usable_nodes(const Job& job) const {
   return std::nullopt;
 }
 
+std::vector<std::string> JobQueue::make_run_environment(const Job& job) const {
+  static constexpr std::string_view kRetryCountPrefix = "BANYAN_RETRY_COUNT=";
+  std::vector<std::string> variables = ledger_.get_environment(job.entry);
+  // The submitter may be a rank of another job.
+  std::erase_if(variables, [](const std::string& variable) {
+    return variable.starts_with(kRetryCountPrefix);
+  });
+  if (job.entry.spec->max_retry_count != 0) {
+    variables.push_back(fmt::format("{}{}", kRetryCountPrefix, job.entry.retry_count));
+  }
+  return variables;
+}
+
 void JobQueue::start_run(Job& job, std::vector<wire::MapBlock> blocks) {
   const wire::SubmitOptionsT& options = get_options(job);
   const bool is_resident = !translate_map_;
@@ -112,16 +125,13 @@ void JobQueue::start_run(Job& job, std::vector<wire::MapBlock> blocks) {
   wire::JobSpecT spec = *job.entry.spec;
   spec.job_id = job.get_run_id();
   spec.map = std::move(blocks);
-  spec.environment = ledger_.get_environment(job.entry);
+  spec.environment = make_run_environment(job);
   spec.is_detached = options.is_detached;
   if (is_resident && !options.is_detached) {
     const size_t stream_count =
         size_t{job.shape.get_all_nodes().size()} * std::max(options.job_count, 1U);
     spec.output_window_bytes = std::clamp(kSubmissionOutputWindowBytes / stream_count,
                                           kMinOutputWindowBytes, kMaxOutputWindowBytes);
-  }
-  if (spec.max_retry_count != 0) {
-    spec.environment.push_back(fmt::format("BANYAN_RETRY_COUNT={}", job.entry.retry_count));
   }
   add_retry_suffix(spec.stdout_path, job.entry.retry_count);
   add_retry_suffix(spec.stderr_path, job.entry.retry_count);

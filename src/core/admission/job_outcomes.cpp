@@ -63,7 +63,12 @@ void JobQueue::handle_input_consumed(Job& job, wire::InputConsumedT message) {
       !std::exchange(job.entry.has_long_input, true)) {
     ledger_.save_job(job.entry);
   }
-  ports_.send_to_submitter(job.entry.submission_id, job.entry.job_id, make_frame(message));
+  if (job.entry.has_long_input) {
+    // The submitter then discards the input that a retry would need.
+    send_after_commit(job, make_frame(message));
+  } else {
+    ports_.send_to_submitter(job.entry.submission_id, job.entry.job_id, make_frame(message));
+  }
 }
 
 void JobQueue::end_run(Job& job, wire::JobFinishedT result) {

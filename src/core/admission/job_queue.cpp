@@ -33,7 +33,7 @@ JobCoordinator::Ports JobQueue::add_coordinator_ports(JobCoordinator::Ports port
   };
   ports.get_environment = [this](JobId run_id) {
     const Job* job = find_running_job(run_id);
-    return job == nullptr ? std::vector<std::string>() : ledger_.get_environment(job->entry);
+    return job == nullptr ? std::vector<std::string>() : make_run_environment(*job);
   };
   return ports;
 }
@@ -193,10 +193,18 @@ void JobQueue::report_waiting_jobs(SubmissionId submission_id) {
   send_warning(first, text);
 }
 
+void JobQueue::run_after_commit(std::function<void()> task) const {
+  root_ == nullptr ? task() : root_->control_tree.announcer.run_after_commit(std::move(task));
+}
+
+void JobQueue::send_after_commit(const Job& job, const Frame& frame) const {
+  run_after_commit([this, submission_id = job.entry.submission_id, job_id = job.entry.job_id,
+                    frame] { ports_.send_to_submitter(submission_id, job_id, frame); });
+}
+
 void JobQueue::send_warning(const Job& job, std::string text) const {
-  ports_.send_to_submitter(
-      job.entry.submission_id, job.entry.job_id,
-      make_frame(wire::WarningT{.job_id = job.entry.job_id, .text = std::move(text)}));
+  send_after_commit(
+      job, make_frame(wire::WarningT{.job_id = job.entry.job_id, .text = std::move(text)}));
 }
 
 void JobQueue::log_job_event(const wire::JobEntryT& entry, std::string type, IndexSet nodes,

@@ -109,6 +109,9 @@ class JobQueue {
   Job& track_job(wire::JobEntryT& entry, Duration age);
   bool pin_job(Job& job);
   void report_waiting_jobs(SubmissionId submission_id);
+  // Runs `task` at once if the tree has not formed.
+  void run_after_commit(std::function<void()> task) const;
+  void send_after_commit(const Job& job, const Frame& frame) const;
   void send_warning(const Job& job, std::string text) const;
   void log_job_event(const wire::JobEntryT& entry, std::string type, IndexSet nodes,
                      const std::string& text) const;
@@ -118,6 +121,7 @@ class JobQueue {
   std::optional<IndexSet> select_usable_nodes(const Job& job) const;
   void avoid_nodes(const Job& job, const IndexSet& cause_nodes);
   IndexSet get_avoided_nodes(SubmissionId submission_id) const;
+  std::vector<std::string> make_run_environment(const Job& job) const;
   void start_run(Job& job, std::vector<wire::MapBlock> blocks);
   void add_run(Job& job, JobMap map);
   void free_slots(Job& job);

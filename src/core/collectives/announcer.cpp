@@ -118,6 +118,12 @@ void Announcer::run_after_commit(std::function<void()> task) {
   run_held_tasks();
 }
 
+void Announcer::run_after_quorum(std::function<void()> task) {
+  // An entry without recipients is replicated, but no node handles it.
+  if (!replicator_.has_unsent_entries()) announce_frame({}, make_frame(wire::CheckpointT{}));
+  run_after_commit(std::move(task));
+}
+
 void Announcer::run_held_tasks() {
   while (!held_tasks_.empty() &&
          held_tasks_.front().first <= replicator_.get_committed_position()) {

@@ -26,6 +26,9 @@ class Announcer {
   // Root only: runs `task`, possibly inline, once the durable announcements so far are committed.
   // Tasks run in order.
   void run_after_commit(std::function<void()> task);
+  // Root only: the same, but a quorum must also have followed this root after the call. No other
+  // root had then decided anything, so `task` may report what this root's state lacks.
+  void run_after_quorum(std::function<void()> task);
   // On a new root, before any announcement: commits and sends the log of the previous roots.
   void adopt_log(Log log);
 

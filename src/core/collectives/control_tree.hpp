@@ -14,7 +14,7 @@ struct ControlTree {
       : mesh(mesh),
         reducer(mesh),
         announcer(mesh, reducer),
-        reporter(mesh),
+        reporter(mesh, announcer),
         log_collector(mesh, announcer),
         records(mesh, announcer) {}
 

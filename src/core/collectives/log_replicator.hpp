@@ -17,13 +17,14 @@ class LogReplicator {
   // `on_committed` runs on the root when get_committed_position may have advanced.
   LogReplicator(Mesh& mesh, std::function<void()> on_committed);
 
-  // These four are root only.
+  // These five are root only.
   void append_entry(LogEntry entry);
   // On a new root, before append_entry: continues the log of the previous roots.
   void adopt_log(Log log);
   // Every live recipient has handled the entries up to `position`.
   void set_stable_position(LogPosition position);
   LogPosition get_committed_position() const { return committed_position_; }
+  bool has_unsent_entries() const { return !staged_entries_.empty(); }
 
   const Log& get_log() const { return log_; }
   // Both describe the view in which this process last wrote its log.

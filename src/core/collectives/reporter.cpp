@@ -2,7 +2,8 @@
 
 namespace banyan {
 
-Reporter::Reporter(Mesh& mesh) : mesh_(mesh), acknowledgement_timer_(mesh.get_scheduler()) {
+Reporter::Reporter(Mesh& mesh, Announcer& announcer)
+    : mesh_(mesh), announcer_(announcer), acknowledgement_timer_(mesh.get_scheduler()) {
   mesh.get_dispatcher().add_handler<wire::Report>(
       [this](const Sender& sender, const wire::Report& report, const Frame& frame) {
         if (is_routable(sender, report.lane(), report.origin())) handle_report(report, frame);
@@ -86,17 +87,35 @@ void Reporter::release_reports() {
 }
 
 void Reporter::send_acknowledgements() {
-  for (const Lane lane : {Lane::kEvents, Lane::kOutput}) {
-    LaneState& state = get_state(lane);
-    if (state.is_paused || is_holding_) continue;
-    for (const NodeIndex origin : std::exchange(state.origins_to_acknowledge, {})) {
-      if (mesh_.get_view().dead_nodes.contains(origin)) continue;
-      route_frame(
-          lane, origin,
-          make_frame(wire::ReportAcknowledgementT{.lane = static_cast<uint8_t>(lane),
-                                                  .origin = origin,
-                                                  .sequence = state.handled_sequences[origin]}));
-    }
+  route_acknowledgements(take_acknowledgements(Lane::kOutput));
+  // The sequences are read now, because the commit does not cover reports that arrive later.
+  Acknowledgements acknowledgements = take_acknowledgements(Lane::kEvents);
+  if (acknowledgements.empty()) return;
+  if (save_handler_) save_handler_();
+  get_state(Lane::kEvents).is_paused = true;
+  announcer_.run_after_commit([this, acknowledgements = std::move(acknowledgements)] {
+    route_acknowledgements(acknowledgements);
+    get_state(Lane::kEvents).is_paused = false;
+    send_acknowledgements();
+  });
+}
+
+Reporter::Acknowledgements Reporter::take_acknowledgements(Lane lane) {
+  LaneState& state = get_state(lane);
+  if (state.is_paused || is_holding_) return {};
+  Acknowledgements acknowledgements;
+  for (const NodeIndex origin : std::exchange(state.origins_to_acknowledge, {})) {
+    acknowledgements.push_back({.lane = static_cast<uint8_t>(lane),
+                                .origin = origin,
+                                .sequence = state.handled_sequences[origin]});
+  }
+  return acknowledgements;
+}
+
+void Reporter::route_acknowledgements(const Acknowledgements& acknowledgements) {
+  for (const wire::ReportAcknowledgementT& acknowledgement : acknowledgements) {
+    if (mesh_.get_view().dead_nodes.contains(acknowledgement.origin)) continue;
+    route_frame(Lane{acknowledgement.lane}, acknowledgement.origin, make_frame(acknowledgement));
   }
 }
 

@@ -3,6 +3,8 @@
 // The root handles a live node's reports exactly once, in order within a lane. The origin keeps a
 // report until the root acknowledges it, and sends it again when its route changes. A new root
 // starts with the first unacknowledged report, which its predecessor may have handled too.
+//
+// In a resident tree an event is acknowledged only once its effects on the records are committed.
 #pragma once
 
 #include <array>
@@ -11,8 +13,7 @@
 #include <set>
 #include <unordered_map>
 
-#include "core/mesh/mesh.hpp"
-#include "wire/control_tree_generated.h"
+#include "core/collectives/announcer.hpp"
 
 namespace banyan {
 
@@ -23,7 +24,7 @@ enum class Lane : uint8_t {
 
 class Reporter {
  public:
-  explicit Reporter(Mesh& mesh);
+  Reporter(Mesh& mesh, Announcer& announcer);
 
   // On nodes. Returns the report's sequence number.
   uint64_t send_report(const Frame& frame, Lane lane = Lane::kEvents);
@@ -35,6 +36,8 @@ class Reporter {
 
   // On the root: handlers of reports. The context is the origin.
   Dispatcher<NodeIndex>& get_dispatcher() { return dispatcher_; }
+  // On the root: `handler` runs before events are acknowledged, and saves their deferred effects.
+  void set_save_handler(std::function<void()> handler) { save_handler_ = std::move(handler); }
   // On the root: withholds the output lane's acknowledgements, which stops its senders.
   void set_output_paused(bool is_paused);
   // On a new root: reports wait, unacknowledged, from the first call until the second.
@@ -48,8 +51,9 @@ class Reporter {
     size_t unacknowledged_bytes = 0;
     std::unordered_map<NodeIndex, uint64_t> handled_sequences;
     std::set<NodeIndex> origins_to_acknowledge;
-    bool is_paused = false;
+    bool is_paused = false;  // for kEvents: earlier acknowledgements wait for a commit
   };
+  using Acknowledgements = std::vector<wire::ReportAcknowledgementT>;
 
   LaneState& get_state(Lane lane) { return lanes_.at(static_cast<size_t>(lane)); }
   bool is_routable(const Sender& sender, uint8_t lane, NodeIndex origin) const;
@@ -58,12 +62,16 @@ class Reporter {
   void handle_acknowledgement(const wire::ReportAcknowledgement& acknowledgement,
                               const Frame& frame);
   void send_acknowledgements();
+  Acknowledgements take_acknowledgements(Lane lane);
+  void route_acknowledgements(const Acknowledgements& acknowledgements);
   void resend_reports(Lane lane);
 
   Mesh& mesh_;
+  Announcer& announcer_;
   std::array<LaneState, 2> lanes_;
   Dispatcher<NodeIndex> dispatcher_;
   std::function<void()> acknowledgement_handler_;
+  std::function<void()> save_handler_;
   Timer acknowledgement_timer_;
   bool is_holding_ = false;
   std::vector<std::pair<NodeIndex, Frame>> held_reports_;

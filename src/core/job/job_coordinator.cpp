@@ -70,6 +70,7 @@ void JobCoordinator::add_vote_handlers() {
 }
 
 void JobCoordinator::add_report_handlers() {
+  tree_.reporter.set_save_handler([this] { save_failures(); });
   auto& reports = tree_.reporter.get_dispatcher();
   reports.add_handler<wire::RanksFailedT>(
       [this](NodeIndex origin, const wire::RanksFailedT& report) {
@@ -192,13 +193,16 @@ void JobCoordinator::set_output_paused(bool is_paused) {
 
 void JobCoordinator::record_cause(Run& run, int exit_status, std::string reason,
                                   const IndexSet& nodes, const IndexSet& dead_ranks) {
+  if (run.phase != Phase::kEnding && !run.failed_ranks.contains(dead_ranks)) {
+    run.failed_ranks |= dead_ranks;
+    run.has_unsaved_failures = true;
+  }
   if (run.result.exit_status == 0) {
     run.result.exit_status = exit_status;
     run.result.reason = std::move(reason);
     run.result.cause_nodes = nodes.to_wire();
     save_record(run);
   }
-  if (run.phase != Phase::kEnding) run.failed_ranks |= dead_ranks;
   run.unannounced_dead_ranks |= dead_ranks - run.job.dead_ranks;
 }
 

@@ -93,6 +93,7 @@ class JobCoordinator {
     Phase phase = Phase::kPreparing;
     wire::JobFinishedT result;
     IndexSet failed_ranks;  // dead ranks, without those that EndJob killed
+    bool has_unsaved_failures = false;
     IndexSet unannounced_dead_ranks;
     Duration launch_timeout{};
     int end_signal_number = 0;
@@ -113,7 +114,8 @@ class JobCoordinator {
 
   Run* find_run(JobId job_id);
   Run& add_run(const Job& job, Duration launch_timeout, Duration age);
-  void save_record(const Run& run);
+  void save_record(Run& run);
+  void save_failures();
   void erase_record(JobId job_id);
   void restore_job(const wire::JobRecordT& record, Duration age);
   void add_vote_handlers();

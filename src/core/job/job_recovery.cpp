@@ -16,7 +16,8 @@ std::string get_record_key(JobId job_id) { return fmt::format("job/{}", job_id);
 
 }  // namespace
 
-void JobCoordinator::save_record(const Run& run) {
+void JobCoordinator::save_record(Run& run) {
+  run.has_unsaved_failures = false;
   if (!tree_.mesh.get_node_table().is_resident()) return;
   wire::JobRecordT record;
   record.spec = std::make_unique<wire::JobSpecT>(run.job.spec);
@@ -27,6 +28,13 @@ void JobCoordinator::save_record(const Run& run) {
   record.end_signal_number = run.end_signal_number;
   record.launch_timeout_us = run.launch_timeout.count();
   tree_.records.set_record(get_record_key(run.job.id), make_frame(record));
+}
+
+// Runs once per commit, so failures on many nodes share one update of the record.
+void JobCoordinator::save_failures() {
+  for (auto& [job_id, run] : runs_) {
+    if (run.has_unsaved_failures) save_record(run);
+  }
 }
 
 void JobCoordinator::erase_record(JobId job_id) {

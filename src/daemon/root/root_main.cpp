@@ -344,6 +344,10 @@ class RootProcess {
   }
 
   void stop_tree() {
+    if (clients_) {
+      clients_->stop_tree("banyan start has exited without a tree file");
+      return;
+    }
     if (root_) {
       root_->shutdown.stop_subtree();
       return;

@@ -39,23 +39,41 @@ void JobContext::add_default_variable(std::string_view name, std::string_view va
 void JobContext::initialize_rank(Rank rank) {
   if (!continues_after_deaths()) node_.fence.skip_background(job_.id);
   active_ranks_.insert(rank);
-  if (initialized_ranks_.contains(rank)) return;
-  initialized_ranks_.insert(rank);
-  node_.job_runner.on_rank_initialized(job_.id, rank, /*receives_deaths=*/false);
+  ++initialization_counts_[rank];
+  node_.job_runner.on_rank_initialized(job_.id, rank, RankInterface::kPmi);
   update_waiting_ranks();
+  check_ended_ranks();
+}
+
+void JobContext::require_local_ranks(Rank rank) {
+  required_initialization_count_ =
+      std::max(required_initialization_count_, get_initialization_count(rank));
   check_ended_ranks();
 }
 
 void JobContext::finalize_rank(Rank rank) {
   active_ranks_.erase(rank);
+  node_.job_runner.on_rank_finalized(job_.id, rank, RankInterface::kPmi);
   update_waiting_ranks();
 }
 
 // In MPI_Init a node's ranks wait for each other before any of them enters a fence: MPICH 5 in
 // shared memory, and PMIx clients in the OpenPMIx library.
 void JobContext::update_waiting_ranks() {
-  const bool is_node_initialized = initialized_ranks_ == job_.local_ranks;
-  node_.fence.set_waiting_ranks(job_.id, is_node_initialized ? IndexSet() : active_ranks_);
+  uint32_t min_count = UINT32_MAX;
+  for (const Rank rank : job_.local_ranks.to_vector()) {
+    min_count = std::min(min_count, get_initialization_count(rank));
+  }
+  IndexSet waiting_ranks;
+  for (const Rank rank : active_ranks_.to_vector()) {
+    if (get_initialization_count(rank) > min_count) waiting_ranks.insert(rank);
+  }
+  node_.fence.set_waiting_ranks(job_.id, waiting_ranks);
+}
+
+uint32_t JobContext::get_initialization_count(Rank rank) const {
+  const auto entry = initialization_counts_.find(rank);
+  return entry == initialization_counts_.end() ? 0 : entry->second;
 }
 
 void JobContext::abort_rank(Rank rank, int exit_code, std::string_view message) {
@@ -76,9 +94,6 @@ void JobContext::report_abort() {
 
 void JobContext::detach_rank(Rank rank) {
   if (aborted_ranks_.contains(rank)) report_abort();
-  if (initialized_ranks_.contains(rank) && !active_ranks_.contains(rank)) {
-    node_.job_runner.on_rank_finalized(job_.id, rank);
-  }
 }
 
 void JobContext::abort_job(int exit_status, std::string reason) {
@@ -94,9 +109,11 @@ void JobContext::reject_call(Rank rank, std::string_view call_name) {
 // A fence would find these ranks too, but a node's ranks also wait for each other without one:
 // MPICH 5 in shared memory, and PMIx clients in the OpenPMIx library.
 void JobContext::check_ended_ranks() {
-  if (initialized_ranks_.empty()) return;
-  IndexSet lost_ranks = job_.ended_local_ranks - initialized_ranks_;
-  if (!continues_after_deaths()) lost_ranks |= job_.dead_local_ranks;
+  if ((active_ranks_ - job_.exited_local_ranks).empty()) return;
+  IndexSet lost_ranks;
+  for (const Rank rank : job_.exited_local_ranks.to_vector()) {
+    if (get_initialization_count(rank) < required_initialization_count_) lost_ranks.insert(rank);
+  }
   if (!lost_ranks.empty()) report_lost_ranks(lost_ranks);
 }
 
@@ -112,13 +129,15 @@ void JobContext::put_value(Rank rank, std::string_view key, ByteSpan value) {
 void JobContext::disable_streaming() { node_.fence.disable_streaming(job_.id); }
 
 void JobContext::enter_fence(Rank rank, const IndexSet& participants, Continuation on_completed) {
-  node_.fence.enter_fence(job_.id, rank, participants,
-                          [handle = std::weak_ptr(handle_), on_completed = std::move(on_completed)](
-                              Status status, const IndexSet& lost_ranks) {
-                            if (const auto self = handle.lock()) {
-                              (*self)->handle_outcome(status, lost_ranks, on_completed);
-                            }
-                          });
+  node_.fence.enter_fence(
+      job_.id, rank, participants,
+      [handle = std::weak_ptr(handle_), on_completed = std::move(on_completed)](
+          Status status, const IndexSet& lost_ranks) {
+        if (const auto self = handle.lock()) {
+          (*self)->handle_outcome(status, lost_ranks, on_completed);
+        }
+      },
+      RankInterface::kPmi);
 }
 
 void JobContext::handle_outcome(Status status, const IndexSet& lost_ranks,

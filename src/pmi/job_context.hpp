@@ -36,20 +36,23 @@ class JobContext {
   void add_default_variable(std::string_view name, std::string_view value);
   std::span<const std::string> get_default_variables() const { return default_variables_; }
 
-  // A rank may run several MPI programs in turn, so its finalization is reported in detach_rank.
+  // A rank may run several MPI programs in turn.
   void initialize_rank(Rank rank);
+  // The current program of `rank` may wait, outside any fence, until every local rank has
+  // initialized as often. This is always assumed of a rank's first program.
+  void require_local_ranks(Rank rank);
   void finalize_rank(Rank rank);
   void abort_rank(Rank rank, int exit_code, std::string_view message);
   void detach_rank(Rank rank);
   // Whether `rank` has yet to initialize or to finalize.
   bool is_unfinished(Rank rank) const {
-    return active_ranks_.contains(rank) || !initialized_ranks_.contains(rank);
+    return active_ranks_.contains(rank) || get_initialization_count(rank) == 0;
   }
   // Only the first call has an effect.
   void abort_job(int exit_status, std::string reason);
   // The other ranks of a collective call would wait forever for one that gets an error.
   void reject_call(Rank rank, std::string_view call_name);
-  // Call it after a change of Job::ended_local_ranks.
+  // Call it after a change of Job::exited_local_ranks.
   void check_ended_ranks();
 
   // If the store is full, the next fence of `rank` fails.
@@ -82,6 +85,7 @@ class JobContext {
     std::string message;
   };
 
+  uint32_t get_initialization_count(Rank rank) const;
   void update_waiting_ranks();
   void report_full_store();
   void report_abort();
@@ -93,7 +97,8 @@ class JobContext {
   const Job& job_;
   std::string job_name_;
   std::vector<std::string> default_variables_;
-  IndexSet initialized_ranks_;
+  std::map<Rank, uint32_t> initialization_counts_;
+  uint32_t required_initialization_count_ = 1;
   IndexSet active_ranks_;  // initialized, and not finalized since
   IndexSet aborted_ranks_;
   std::optional<Abort> unreported_abort_;

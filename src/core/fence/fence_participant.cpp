@@ -3,8 +3,9 @@
 namespace banyan {
 
 FenceParticipant::SetState::SetState(const Job& job, const IndexSet& participants,
-                                     const FenceId& id)
+                                     RankInterface interface, const FenceId& id)
     : participants(participants),
+      interface(interface),
       nodes(job.map.get_nodes(participants)),
       id(id),
       queue(job.local_ranks & participants) {}
@@ -63,19 +64,19 @@ void FenceParticipant::add_announcement_handlers() {
 }
 
 void FenceParticipant::enter_fence(JobId job_id, Rank rank, const IndexSet& participants,
-                                   FenceCompletion completion) {
-  enter_collective(job_id, rank, participants, {}, {},
-                   [completion = std::move(completion)](Status status, const IndexSet& lost_ranks,
-                                                        ByteSpan /*result*/) {
-                     completion(status, lost_ranks);
-                   });
+                                   FenceCompletion completion, RankInterface interface) {
+  enter_collective(
+      job_id, rank, participants, {}, {},
+      [completion = std::move(completion)](Status status, const IndexSet& lost_ranks,
+                                           ByteSpan /*result*/) { completion(status, lost_ranks); },
+      interface);
 }
 
 void FenceParticipant::enter_collective(JobId job_id, Rank rank, const IndexSet& participants,
                                         const wire::CollectiveCall& call, ByteSpan input,
-                                        CollectiveCompletion completion) {
+                                        CollectiveCompletion completion, RankInterface interface) {
   JobState* state = find_job_state(job_id);
-  if (state == nullptr || state->job.ended_local_ranks.contains(rank)) {
+  if (state == nullptr || state->job.get_ended_ranks(interface).contains(rank)) {
     completion(Status::kDisconnected, {}, {});
     return;
   }
@@ -92,7 +93,7 @@ void FenceParticipant::enter_collective(JobId job_id, Rank rank, const IndexSet&
     return;
   }
 
-  SetState& set = find_or_create_set(*state, participants);
+  SetState& set = find_or_create_set(*state, participants, interface);
   if (const auto outcome = set.queue.enter_failed_fence(rank)) {
     completion(outcome->status, outcome->lost_ranks, {});
     return;
@@ -135,13 +136,15 @@ bool FenceParticipant::is_retired(const FenceId& id) {
 }
 
 FenceParticipant::SetState& FenceParticipant::find_or_create_set(JobState& state,
-                                                                 const IndexSet& participants) {
-  const FenceId id{state.job.id, get_fence_subject(participants), state.first_sequence};
-  return state.sets.try_emplace(id.subject, state.job, participants, id).first->second;
+                                                                 const IndexSet& participants,
+                                                                 RankInterface interface) {
+  const FenceId id{state.job.id, get_fence_subject(participants, interface), state.first_sequence};
+  return state.sets.try_emplace(id.subject, state.job, participants, interface, id).first->second;
 }
 
 FenceFaults FenceParticipant::find_faults(const Job& job, const SetState& set) {
-  const IndexSet exited_ranks = (job.ended_local_ranks - job.dead_local_ranks) & set.participants;
+  const IndexSet exited_ranks =
+      (job.get_ended_ranks(set.interface) - job.dead_local_ranks) & set.participants;
   return {.exited_ranks = set.queue.select_absent_ranks(exited_ranks),
           .dead_ranks = (job.dead_local_ranks | job.dead_ranks) & set.participants};
 }
@@ -179,7 +182,9 @@ void FenceParticipant::advance_set(JobState& state, SetState& set) {
 void FenceParticipant::handle_opened(const wire::FenceOpenedT& opened) {
   JobState* state = find_job_state(opened.id.job_id());
   if (state == nullptr) return;
-  SetState& set = find_or_create_set(*state, IndexSet::from_wire(opened.participants));
+  const IndexSet participants = IndexSet::from_wire(opened.participants);
+  SetState& set = find_or_create_set(*state, participants,
+                                     get_fence_interface(participants, opened.id.subject()));
   open_round(*state, set);
   set.round->mark_known_to_root();
 }
@@ -209,7 +214,7 @@ void FenceParticipant::handle_decision(const wire::FenceDecisionT& decision) {
   set->has_lost_ranks = outcome.status == Status::kRanksLost;
 
   const std::vector<EntryQueue::Entry> entries = set->queue.apply_outcome(outcome);
-  set->queue.trim_failures(state.job.ended_local_ranks);
+  set->queue.trim_failures(state.job.get_ended_ranks(set->interface));
   for (const auto& entry : entries) --state.pending_counts[entry.rank];
   advance_set(state, *set);
   // Completions run last, because they may call enter_fence.
@@ -230,7 +235,7 @@ void FenceParticipant::handle_trim(const wire::FenceTrimT& trim) {
     streams_.erase_stream(set.id);
     set.round.reset();
     set.id.sequence = sequence;
-    set.queue.trim_failures(state->job.ended_local_ranks);
+    set.queue.trim_failures(state->job.get_ended_ranks(set.interface));
     advance_set(*state, set);
   }
   std::erase_if(state->sets, [](const auto& entry) {

@@ -1,5 +1,5 @@
-// A node's side of the fence protocol. A fence is named by job, participant set and sequence
-// number. Fences over different sets run concurrently, and those over one set in order.
+// A node's side of the fence protocol. A fence is named by job, participant set, RankInterface and
+// sequence number. Fences of one set and interface run in order, and all others concurrently.
 //
 //   up    FenceEnterVote        the local participants have entered; carries small blocks
 //   down  FenceTransferRequest  only if the blocks do not fit in the votes (BlockExchange)
@@ -33,11 +33,12 @@ class FenceParticipant : private JobObserver {
   // is removed first. Its status is kInvalidArgument if `participants` lacks `rank` or has a rank
   // outside the job.
   void enter_fence(JobId job_id, Rank rank, const IndexSet& participants,
-                   FenceCompletion completion);
+                   FenceCompletion completion, RankInterface interface = RankInterface::kLibbanyan);
   // Like enter_fence. If the participants' `call` differs, all complete with kInvalidArgument.
   void enter_collective(JobId job_id, Rank rank, const IndexSet& participants,
                         const wire::CollectiveCall& call, ByteSpan input,
-                        CollectiveCompletion completion);
+                        CollectiveCompletion completion,
+                        RankInterface interface = RankInterface::kLibbanyan);
   // Brings the records of a stale rank (StoreReader::is_stale) up to date. `completion` runs once,
   // possibly inline, unless the job is removed first. It gets kLimitExceeded if the store is full.
   void fetch_rank(JobId job_id, Rank reader, Rank owner, FetchCompletion completion) {
@@ -68,9 +69,11 @@ class FenceParticipant : private JobObserver {
 
  private:
   struct SetState {
-    SetState(const Job& job, const IndexSet& participants, const FenceId& id);
+    SetState(const Job& job, const IndexSet& participants, RankInterface interface,
+             const FenceId& id);
 
     IndexSet participants;
+    RankInterface interface;
     IndexSet nodes;
     FenceId id;  // of the current fence
     EntryQueue queue;
@@ -108,7 +111,8 @@ class FenceParticipant : private JobObserver {
   // Returns nullptr unless `id` is the current fence of its set and has a round.
   SetState* find_open_set(const FenceId& id);
   bool is_retired(const FenceId& id);
-  static SetState& find_or_create_set(JobState& state, const IndexSet& participants);
+  static SetState& find_or_create_set(JobState& state, const IndexSet& participants,
+                                      RankInterface interface);
   static FenceFaults find_faults(const Job& job, const SetState& set);
   void open_round(JobState& state, SetState& set);
   void advance_set(JobState& state, SetState& set);

@@ -69,9 +69,16 @@ bool should_stream(const Job& job, uint64_t table_bytes, const IndexSet& nodes,
          is_streaming_cheaper(table_bytes, nodes.size(), participants.size());
 }
 
-uint64_t get_fence_subject(const IndexSet& participants) {
+uint64_t get_fence_subject(const IndexSet& participants, RankInterface interface) {
   const std::span ranges(participants.get_ranges());
-  return XXH3_64bits(ranges.data(), ranges.size_bytes()) | kFenceSubjectBit;
+  return XXH3_64bits_withSeed(ranges.data(), ranges.size_bytes(),
+                              static_cast<uint64_t>(interface)) |
+         kFenceSubjectBit;
+}
+
+RankInterface get_fence_interface(const IndexSet& participants, uint64_t subject) {
+  const bool is_pmi = subject == get_fence_subject(participants, RankInterface::kPmi);
+  return is_pmi ? RankInterface::kPmi : RankInterface::kLibbanyan;
 }
 
 bool is_fence_subject(uint64_t subject) { return (subject & kFenceSubjectBit) != 0; }

@@ -166,17 +166,28 @@ void JobRunner::add_dead_ranks(Run& run, const wire::RanksDiedT& announcement) {
   const IndexSet newly_dead_ranks = IndexSet::from_wire(announcement.ranks) - run.job.dead_ranks;
   if (newly_dead_ranks.empty()) return;
   job_table_.add_dead_ranks(run.job.id, newly_dead_ranks);
-  if (run.job.spec.failure_policy != wire::FailurePolicy::Auto) return;
-  run.unaware_rank_timer.start_unless_pending(kUnawareRankTimeout,
-                                              [this, &run] { abort_unaware_ranks(run); });
+  schedule_unaware_rank_check(run);
 }
 
-void JobRunner::abort_unaware_ranks(Run& run) {
-  const IndexSet ranks = run.job.local_ranks - run.exited_ranks - run.ranks_receiving_deaths;
-  if (ranks.empty()) return;
+void JobRunner::schedule_unaware_rank_check(Run& run) {
+  if (run.job.spec.failure_policy != wire::FailurePolicy::Auto || run.job.dead_ranks.empty()) {
+    return;
+  }
+  run.unaware_rank_timer.start_unless_pending(
+      kUnawareRankTimeout,
+      [this, &run, epoch = run.job.dead_ranks_epoch] { abort_unaware_ranks(run, epoch); });
+}
+
+void JobRunner::abort_unaware_ranks(Run& run, uint64_t dead_ranks_epoch) {
+  const IndexSet ranks = run.job.local_ranks - run.job.exited_local_ranks -
+                         run.sessions.get_notified_ranks(dead_ranks_epoch);
+  if (ranks.empty()) {
+    if (run.job.dead_ranks_epoch > dead_ranks_epoch) schedule_unaware_rank_check(run);
+    return;
+  }
   request_abort(run, kLaunchFailureStatus,
                 fmt::format("ranks {} cannot be told of a death", ranks.to_string()));
-  if ((ranks & run.initialized_ranks).empty()) return;
+  if ((ranks & run.sessions.get_pmi_ranks()).empty()) return;
   run.unaware_rank_timer.start(kMpiGracePeriod,
                                [this, &run] { host_->signal_ranks(run.job.id, SIGKILL); });
 }
@@ -220,18 +231,18 @@ void JobRunner::end_span(Run& run, const char* name) {
                                  .end_time_us = run.span_start_time.time_since_epoch().count()}));
 }
 
-void JobRunner::on_rank_initialized(JobId job_id, Rank rank, bool receives_deaths) {
+void JobRunner::on_rank_initialized(JobId job_id, Rank rank, RankInterface interface) {
   Run* run = find_run(job_id);
   if (run == nullptr) return;
-  if (run->initialized_ranks.contains(rank)) run->extra_sessions.insert(rank);
-  run->initialized_ranks.insert(rank);
-  if (receives_deaths) run->ranks_receiving_deaths.insert(rank);
+  run->sessions.open_session(rank, interface);
+  if (interface == RankInterface::kPmi) schedule_unaware_rank_check(*run);
 }
 
-void JobRunner::on_rank_finalized(JobId job_id, Rank rank) {
+void JobRunner::on_rank_finalized(JobId job_id, Rank rank, RankInterface interface) {
   Run* run = find_run(job_id);
-  if (run == nullptr || run->extra_sessions.extract(rank)) return;
-  job_table_.end_local_rank(job_id, rank, /*is_dead=*/false);
+  if (run == nullptr) return;
+  run->sessions.close_session(rank, interface, run->job.dead_ranks_epoch);
+  if (interface == RankInterface::kLibbanyan) job_table_.finalize_local_rank(job_id, rank);
 }
 
 void JobRunner::on_rank_aborted(JobId job_id, Rank rank, int exit_code,
@@ -249,13 +260,12 @@ void JobRunner::on_rank_aborted(JobId job_id, Rank rank, int exit_code,
 void JobRunner::on_rank_exited(JobId job_id, Rank rank, RankExit exit) {
   Run* run = find_run(job_id);
   if (run == nullptr) return;
-  run->exited_ranks.insert(rank);
   merge_drained_votes(run->usage,
                       {.cpu_time_us = static_cast<uint64_t>(exit.cpu_time.count()),
                        .peak_memory_bytes = exit.peak_memory_bytes,
                        .largest_ranks = {{exit.peak_memory_bytes, rank, tree_.mesh.get_self()}}});
-  const bool is_finalized = run->job.ended_local_ranks.contains(rank);
-  const bool is_unfinalized = !is_finalized && run->initialized_ranks.contains(rank);
+  const bool is_unfinalized = run->sessions.has_open_session(rank);
+  const bool is_finalized = !is_unfinalized && run->sessions.has_initialized(rank);
   const int status =
       exit.signal_number == 0 ? exit.exit_code : kSignalStatusBase + exit.signal_number;
   const bool is_dead = exit.signal_number != 0 || is_unfinalized || (status != 0 && !is_finalized);
@@ -263,7 +273,7 @@ void JobRunner::on_rank_exited(JobId job_id, Rank rank, RankExit exit) {
     const wire::FailurePolicy policy = run->job.spec.failure_policy;
     const bool is_fatal =
         policy == wire::FailurePolicy::Abort ||
-        (policy == wire::FailurePolicy::Auto && !run->ranks_receiving_deaths.contains(rank));
+        (policy == wire::FailurePolicy::Auto && !run->sessions.is_death_survivable(rank));
     wire::RanksFailedT failure{
         .job_id = job_id,
         .rank = rank,

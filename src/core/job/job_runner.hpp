@@ -7,6 +7,7 @@
 #include "core/collectives/control_tree.hpp"
 #include "core/job/job_protocol.hpp"
 #include "core/job/rank_host.hpp"
+#include "core/job/rank_sessions.hpp"
 #include "core/job/stdio_relay.hpp"
 
 namespace banyan {
@@ -30,8 +31,8 @@ class JobRunner : public RankEvents {
   // Ends the job whatever its failure policy. The root adds the host to `reason`.
   void abort_job(JobId job_id, int exit_status, std::string reason);
 
-  void on_rank_initialized(JobId job_id, Rank rank, bool receives_deaths) override;
-  void on_rank_finalized(JobId job_id, Rank rank) override;
+  void on_rank_initialized(JobId job_id, Rank rank, RankInterface interface) override;
+  void on_rank_finalized(JobId job_id, Rank rank, RankInterface interface) override;
   void on_rank_aborted(JobId job_id, Rank rank, int exit_code, const std::string& message) override;
   void on_rank_exited(JobId job_id, Rank rank, RankExit exit) override;
   void on_rank_output(JobId job_id, Rank rank, bool is_stderr, Bytes data) override;
@@ -49,12 +50,8 @@ class JobRunner : public RankEvents {
     const Job& job;
     Phase phase = Phase::kPreparing;
     bool has_started_ranks = false;
-    IndexSet initialized_ranks;
-    // A rank that uses several libraries, such as MPI and libbanyan, ends when the last finalizes.
-    std::multiset<Rank> extra_sessions;
-    IndexSet ranks_receiving_deaths;
-    IndexSet exited_ranks;
-    wire::JobDrainedT usage;  // of those
+    RankSessions sessions;
+    wire::JobDrainedT usage;  // of the ranks that have exited
     std::optional<wire::RanksFailedT> unreported_failures;
     std::vector<Frame> reported_events;  // for a new root
     uint64_t last_event_sequence = 0;
@@ -78,7 +75,8 @@ class JobRunner : public RankEvents {
   void signal_job(Run& run, const wire::SignalJobT& announcement);
   void report_slow_launch(Run& run, const wire::LaunchTimedOutT& announcement);
   void add_dead_ranks(Run& run, const wire::RanksDiedT& announcement);
-  void abort_unaware_ranks(Run& run);
+  void schedule_unaware_rank_check(Run& run);
+  void abort_unaware_ranks(Run& run, uint64_t dead_ranks_epoch);
   void end_job(Run& run, const wire::EndJobT& announcement);
   void remove_job(Run& run, const wire::RemoveJobT& announcement);
   void answer_rank_query(const wire::RankQueryT& query);

@@ -28,9 +28,17 @@ const Job* JobTable::add_job(const wire::JobSpecT& spec) {
   return &job;
 }
 
-void JobTable::end_local_rank(JobId job_id, Rank rank, bool is_dead) {
+void JobTable::finalize_local_rank(JobId job_id, Rank rank) {
   Job& job = jobs_.at(job_id);
   if (job.ended_local_ranks.contains(rank)) return;
+  job.ended_local_ranks.insert(rank);
+  for (JobObserver* observer : observers_) observer->on_local_rank_ended(job, rank);
+}
+
+void JobTable::end_local_rank(JobId job_id, Rank rank, bool is_dead) {
+  Job& job = jobs_.at(job_id);
+  if (job.exited_local_ranks.contains(rank)) return;
+  job.exited_local_ranks.insert(rank);
   job.ended_local_ranks.insert(rank);
   if (is_dead) job.dead_local_ranks.insert(rank);
   for (JobObserver* observer : observers_) observer->on_local_rank_ended(job, rank);

@@ -11,14 +11,25 @@
 
 namespace banyan {
 
+// The APIs through which a rank calls its daemon. One rank may use both, and initializes and
+// finalizes each on its own. kPmi is PMI-1 or PMIx; unlike libbanyan it can be initialized again.
+enum class RankInterface : uint8_t { kLibbanyan, kPmi };
+
 struct Job {
+  // The local ranks that make no further call through `interface`.
+  const IndexSet& get_ended_ranks(RankInterface interface) const {
+    return interface == RankInterface::kPmi ? exited_local_ranks : ended_local_ranks;
+  }
+
   JobId id = 0;
   wire::JobSpecT spec;
   JobMap map;
   IndexSet local_ranks;  // empty on the root
-  // Local ranks that make no further call: they have finalized, exited or died.
+  // Local ranks that make no further libbanyan call: they have finalized it, exited or died.
   IndexSet ended_local_ranks;
-  // The subset of ended_local_ranks that died. The root adds them to dead_ranks a round trip later.
+  // The subset of ended_local_ranks whose process has terminated.
+  IndexSet exited_local_ranks;
+  // The subset of those that died. The root adds them to dead_ranks a round trip later.
   IndexSet dead_local_ranks;
   // Decided by the root, and announced in order with fence outcomes. It includes the ranks of dead
   // nodes. Equal epochs mean equal sets.
@@ -31,6 +42,7 @@ class JobObserver {
  public:
   virtual ~JobObserver() = default;
   virtual void on_job_added(const Job& /*job*/) {}
+  // Runs when `rank` finalizes libbanyan, and when its process terminates.
   virtual void on_local_rank_ended(const Job& /*job*/, Rank /*rank*/) {}
   // On the root this runs after the deaths were announced and, for a dead node, inside the view
   // change: before any ballot can complete without that node.
@@ -54,7 +66,9 @@ class JobTable {
   // Returns nullptr if spec.map is invalid or spec.job_id is in use. On the root, it sets
   // shared_rank_count in the job's copy of `spec`.
   const Job* add_job(const wire::JobSpecT& spec);
-  // Ignores a rank that has already ended.
+  // `rank` has finalized libbanyan. Ignores a rank that has already ended.
+  void finalize_local_rank(JobId job_id, Rank rank);
+  // The process of `rank` has terminated. Ignores a repeated call.
   void end_local_rank(JobId job_id, Rank rank, bool is_dead);
   // Increments the job's epoch.
   void add_dead_ranks(JobId job_id, const IndexSet& newly_dead_ranks);

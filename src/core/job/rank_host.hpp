@@ -51,9 +51,8 @@ inline constexpr std::chrono::seconds kStackTraceTimeout{25};
 class RankEvents {
  public:
   virtual ~RankEvents() = default;
-  // receives_deaths: the rank's library can tell it of a death (libbanyan can, MPI cannot).
-  virtual void on_rank_initialized(JobId job_id, Rank rank, bool receives_deaths) = 0;
-  virtual void on_rank_finalized(JobId job_id, Rank rank) = 0;
+  virtual void on_rank_initialized(JobId job_id, Rank rank, RankInterface interface) = 0;
+  virtual void on_rank_finalized(JobId job_id, Rank rank, RankInterface interface) = 0;
   virtual void on_rank_aborted(JobId job_id, Rank rank, int exit_code,
                                const std::string& message) = 0;
   // Reported after the requests that the rank wrote before its exit have been handled.

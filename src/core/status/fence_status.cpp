@@ -44,7 +44,7 @@ void FenceParticipant::report_status(uint64_t query_id) {
     }
     if (state.waiting_ranks.empty()) continue;
     const IndexSet all_ranks = state.job.map.get_all_ranks();
-    FenceId id{job_id, get_fence_subject(all_ranks), state.first_sequence};
+    FenceId id{job_id, get_fence_subject(all_ranks, RankInterface::kPmi), state.first_sequence};
     if (const auto set = state.sets.find(id.subject); set != state.sets.end()) id = set->second.id;
     add_fence(id, all_ranks, state.waiting_ranks);
   }

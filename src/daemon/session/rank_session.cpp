@@ -118,12 +118,12 @@ void RankSession::handle_request(const wire::rank::Initialize& request, ByteSpan
     return;
   }
   is_initialized_ = true;
-  context_.node.job_runner.on_rank_initialized(job_.id, rank_, /*receives_deaths=*/true);
+  context_.node.job_runner.on_rank_initialized(job_.id, rank_, RankInterface::kLibbanyan);
 }
 
 void RankSession::handle_request(const wire::rank::Finalize& /*request*/, ByteSpan /*payload*/) {
   close_session();
-  context_.node.job_runner.on_rank_finalized(job_.id, rank_);
+  context_.node.job_runner.on_rank_finalized(job_.id, rank_, RankInterface::kLibbanyan);
 }
 
 void RankSession::handle_request(const wire::rank::Abort& request, ByteSpan /*payload*/) {

@@ -64,6 +64,7 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
     enable_sender_ids(socket_.native_handle());
     sender_pid_ = 0;
     context_.initialize_rank(rank_);
+    context_.require_local_ranks(rank_);
     server_.start_service();
   }
 

@@ -286,7 +286,7 @@ void PmixServer::handle_deaths(const IndexSet& ranks) {
 // The library asks once for all local participants, and they all get the same outcome.
 void PmixServer::enter_fence(uint64_t request_id, const IndexSet& participants) {
   const Job& job = context_.get_job();
-  const auto ranks = ((job.local_ranks - job.ended_local_ranks) & participants).to_vector();
+  const auto ranks = ((job.local_ranks - job.exited_local_ranks) & participants).to_vector();
   for (const Rank rank : ranks) {
     const bool is_last = rank == ranks.back();
     context_.enter_fence(rank, participants, [this, request_id, is_last](bool has_succeeded) {

@@ -43,7 +43,7 @@ void SimulatedRankHost::end_rank(Rank rank, RankExit exit) {
   if (exit.signal_number == 0 && exit.exit_code == 0) {
     send_request(rank, [=, this] {
       node_.messenger.detach_rank(job_id, rank);
-      node_.job_runner.on_rank_finalized(job_id, rank);
+      node_.job_runner.on_rank_finalized(job_id, rank, RankInterface::kLibbanyan);
     });
   }
   ranks_.at(rank).set_sleeping(true);

@@ -53,7 +53,7 @@ SimulatedRank::SimulatedRank(Context& context, const Workload& workload, Node& n
       rank_(rank),
       members_(IndexRange{0, context.scenario.get_rank_count()}) {
   session.send_request(rank, [this] {
-    node_.job_runner.on_rank_initialized(job_id_, rank_, /*receives_deaths=*/true);
+    node_.job_runner.on_rank_initialized(job_id_, rank_, RankInterface::kLibbanyan);
   });
   start_round();
 }

@@ -81,6 +81,17 @@ TEST_F(FenceTest, DeliversValuesOfEverySizeAndKeepsLargeOnesFromTheRoot) {
   }
 }
 
+TEST_F(FenceTest, EntriesThroughDifferentInterfacesDoNotMatch) {
+  enter_ranks(exclude_ranks({5}), all_ranks_);
+  cluster_->get_participant(5).enter_fence(
+      FenceCluster::kJobId, 5, all_ranks_,
+      [](Status, const IndexSet&) { ADD_FAILURE() << "the PMI fence has completed"; },
+      RankInterface::kPmi);
+  EXPECT_TRUE(collect_outcomes(10s).empty());
+  enter_ranks(IndexSet::from_indexes({5}), all_ranks_);
+  EXPECT_EQ(collect_outcomes(), make_counts(all_ranks_.size(), Status::kOk));
+}
+
 TEST_F(FenceTest, CompressesValuesOnlyBetweenMachines) {
   std::string value;
   for (int index = 0; value.size() < 300'000; ++index) {

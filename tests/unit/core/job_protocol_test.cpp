@@ -80,15 +80,15 @@ class JobProtocolTest : public testing::TestWithParam<uint32_t> {
     return result;
   }
 
-  void initialize_ranks(bool receives_deaths) {
+  void initialize_ranks(RankInterface interface) {
     for (Rank rank = 0; rank < kNodeCount; ++rank) {
-      nodes[rank].runner.on_rank_initialized(kJobId, rank, receives_deaths);
+      nodes[rank].runner.on_rank_initialized(kJobId, rank, interface);
     }
   }
 
   void finish_ranks() {
     for (Rank rank = 0; rank < kNodeCount; ++rank) {
-      nodes[rank].runner.on_rank_finalized(kJobId, rank);
+      nodes[rank].runner.on_rank_finalized(kJobId, rank, RankInterface::kLibbanyan);
       nodes[rank].exit_rank({});
     }
   }
@@ -139,7 +139,7 @@ TEST_P(JobProtocolTest, ReportsTheFirstCause) {
 
 TEST_P(JobProtocolTest, SurvivorsThatReceiveDeathsCarryOn) {
   launch_job();
-  initialize_ranks(/*receives_deaths=*/true);
+  initialize_ranks(RankInterface::kLibbanyan);
   cluster.declare_dead(IndexSet::from_indexes({0}));
   EXPECT_EQ(wait_for_result(60s).exit_status, kUnfinished);
   EXPECT_EQ(nodes[3].job_table.find_job(kJobId)->dead_ranks.to_string(), "0");
@@ -149,15 +149,44 @@ TEST_P(JobProtocolTest, SurvivorsThatReceiveDeathsCarryOn) {
 
 TEST_P(JobProtocolTest, EndsAJobWhoseSurvivorsCannotReceiveDeaths) {
   launch_job();
-  initialize_ranks(/*receives_deaths=*/false);
+  initialize_ranks(RankInterface::kPmi);
   cluster.declare_dead(IndexSet::from_indexes({4}));
   EXPECT_EQ(wait_for_result(4s).exit_status, kUnfinished);
   EXPECT_THAT(wait_for_result(2s).reason, HasSubstr("lost host4"));
 }
 
+TEST_P(JobProtocolTest, EndsAJobWhoseSurvivorHasBothInterfacesOpen) {
+  launch_job();
+  initialize_ranks(RankInterface::kLibbanyan);
+  nodes[2].runner.on_rank_initialized(kJobId, 2, RankInterface::kPmi);
+  cluster.declare_dead(IndexSet::from_indexes({4}));
+  EXPECT_EQ(wait_for_result(6s).exit_status, kLaunchFailureStatus);
+}
+
+TEST_P(JobProtocolTest, EndsAJobWhoseSurvivorInitializesPmiAfterADeath) {
+  launch_job();
+  initialize_ranks(RankInterface::kLibbanyan);
+  cluster.declare_dead(IndexSet::from_indexes({4}));
+  EXPECT_EQ(wait_for_result(60s).exit_status, kUnfinished);
+  nodes[2].runner.on_rank_initialized(kJobId, 2, RankInterface::kPmi);
+  EXPECT_EQ(wait_for_result(6s).exit_status, kLaunchFailureStatus);
+}
+
+TEST_P(JobProtocolTest, FinalizedRankOutlivesOnlyTheDeathsBeforeItsFinalization) {
+  launch_job();
+  initialize_ranks(RankInterface::kLibbanyan);
+  cluster.declare_dead(IndexSet::from_indexes({4}));
+  cluster.get_scheduler().run_for(1s);
+  nodes[2].runner.on_rank_finalized(kJobId, 2, RankInterface::kLibbanyan);
+  cluster.get_scheduler().run_for(3s);
+  cluster.declare_dead(IndexSet::from_indexes({5}));
+  EXPECT_EQ(wait_for_result(4s).exit_status, kUnfinished);
+  EXPECT_EQ(wait_for_result(3s).exit_status, kLaunchFailureStatus);
+}
+
 TEST_P(JobProtocolTest, NamesNodesThatAreDeclaredDeadInLaterViews) {
   launch_job();
-  initialize_ranks(/*receives_deaths=*/true);
+  initialize_ranks(RankInterface::kLibbanyan);
   for (const NodeIndex node : {5U, 3U, 4U}) {
     cluster.declare_dead(IndexSet::from_indexes({node}));
     cluster.get_scheduler().run_for(1s);

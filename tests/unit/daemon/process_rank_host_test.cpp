@@ -48,8 +48,8 @@ class ProcessRankHostTest : public testing::Test, public RankEvents, public Rank
   ProcessRankHostTest() { host_.add_front_end(*this); }
   ~ProcessRankHostTest() override { os::kill_descendants(); }
 
-  void on_rank_initialized(JobId, Rank, bool) override {}
-  void on_rank_finalized(JobId, Rank) override {}
+  void on_rank_initialized(JobId, Rank, RankInterface) override {}
+  void on_rank_finalized(JobId, Rank, RankInterface) override {}
   void on_rank_aborted(JobId, Rank, int, const std::string&) override {}
   void on_rank_exited(JobId job_id, Rank rank, RankExit exit) override {
     EXPECT_TRUE(records_[job_id].exits.emplace(rank, exit).second);

@@ -1,4 +1,4 @@
-"""Faults just after the default fence has succeeded, while most of its table is still remote."""
+"""Faults just after a large fence has succeeded. Most of a streamed table is then still remote."""
 
 import contextlib
 import fcntl
@@ -19,8 +19,17 @@ NODES_PER_HOST = 4
 RANK_COUNT = HOST_COUNT * NODES_PER_HOST  # one per node
 VALUE_SIZE = 66 << 10  # A table of up to 8 MiB would be pushed to every node.
 HOLDER_STRIDE = RANK_COUNT // 16
+HOLDERS_OF_HALF_THE_VALUES = [
+    node for node in range(RANK_COUNT) if node % HOLDER_STRIDE < HOLDER_STRIDE // 2
+]
 RATE_LIMIT = "tbf rate 200mbit burst 64k limit 8m"
 MAX_GET_DELAY_S = 1
+# The default fence streams only in a job that any death ends.
+OPTIONS_BY_MODE = {
+    "auto_continue": ("--on-failure", "continue"),
+    "auto_abort": ("--on-failure", "abort"),
+    "stream": ("--on-failure", "continue", "--fence-data", "stream"),
+}
 
 pytestmark = pytest.mark.release_only
 
@@ -28,13 +37,14 @@ pytestmark = pytest.mark.release_only
 class GatedJob:
     """A context manager. The ranks have passed the fence, and read once start_reads is called."""
 
-    def __init__(self, banyan, network, mock_ssh, gate_path, read_count):
+    def __init__(self, banyan, network, mock_ssh, gate_path, read_count, mode):
+        self._is_streamed = mode != "auto_continue"
         self._network = network
         self._gate = gate_path.open("w")
         fcntl.flock(self._gate, fcntl.LOCK_EX)
         start_size = self._count_received_bytes()
         self.job = banyan.start_job(
-            *("--ssh-command", mock_ssh.path, "--on-failure", "continue", "--ppn", 1),
+            *("--ssh-command", mock_ssh.path, *OPTIONS_BY_MODE[mode], "--ppn", 1),
             *("--hosts", ",".join(host.address for host in network.hosts)),
             *("--nodes-per-host", NODES_PER_HOST, GATED_READER, VALUE_SIZE, read_count, gate_path),
             prefix=network.launch_host.prefix,
@@ -65,7 +75,9 @@ class GatedJob:
     def start_reads(self, failed_nodes=(), signal_number=signal.SIGSTOP):
         # All stop first; otherwise the last ones would supply new copies after the first deaths.
         self.signal_daemons(failed_nodes, signal.SIGSTOP)
-        assert self._count_received_bytes() < self._max_received_size, "the table may be complete"
+        if self._is_streamed:
+            received_size = self._count_received_bytes()
+            assert received_size < self._max_received_size, "the table may be complete"
         self.signal_daemons(failed_nodes, signal_number)
         self._open_time = time.monotonic()
         self._gate.close()
@@ -95,7 +107,9 @@ def start_job(banyan, network, mock_ssh, tmp_path):
         host = network.add_host()
         mock_ssh.set_namespace(host.address, host)
         host.run_script(f"tc qdisc add dev eth0 root {RATE_LIMIT}")
-    return lambda read_count: GatedJob(banyan, network, mock_ssh, tmp_path / "gate", read_count)
+    return lambda read_count, mode="stream": GatedJob(
+        banyan, network, mock_ssh, tmp_path / "gate", read_count, mode
+    )
 
 
 @pytest.fixture
@@ -116,17 +130,36 @@ def test_survivors_read_every_value(start_job, generator, loss, signal_number):
         "random_25_percent": generator.sample(range(RANK_COUNT), RANK_COUNT // 4),
         "contiguous_90_percent": range(first_node, first_node + RANK_COUNT * 9 // 10),
     }[loss]
-    with start_job(read_count=RANK_COUNT) as job:
-        job.start_reads(nodes, signal_number)
-        print(f"the reads took {job.wait_for_reads(nodes):.2f} s")
+    for mode in ("stream", "auto_continue"):
+        with start_job(RANK_COUNT, mode) as job:
+            job.start_reads(nodes, signal_number)
+            print(f"{mode}: the reads took {job.wait_for_reads(nodes):.2f} s")
 
 
-def test_loss_of_every_holder_ends_the_job_before_a_get_fails(start_job):
-    nodes = [node for node in range(RANK_COUNT) if node % HOLDER_STRIDE < HOLDER_STRIDE // 2]
-    with start_job(read_count=RANK_COUNT) as job:
+@pytest.mark.parametrize(
+    "mode",
+    [
+        "auto_continue",
+        pytest.param(
+            "stream",
+            marks=pytest.mark.xfail(strict=True, reason="a streamed value has only 16 copies"),
+        ),
+    ],
+)
+def test_survivors_read_every_value_after_the_loss_of_every_holder(start_job, mode):
+    with start_job(RANK_COUNT, mode) as job:
+        job.start_reads(HOLDERS_OF_HALF_THE_VALUES, signal.SIGKILL)
+        job.wait_for_reads(HOLDERS_OF_HALF_THE_VALUES)
+
+
+@pytest.mark.parametrize("mode", ["stream", "auto_abort"])
+def test_loss_of_every_holder_ends_the_job_before_a_get_fails(start_job, mode):
+    nodes = HOLDERS_OF_HALF_THE_VALUES
+    with start_job(RANK_COUNT, mode) as job:
         job.start_reads(nodes, signal.SIGKILL)
         job.job.wait_for_exit(30).assert_failure(125)
         assert job.read_lines("error").keys() <= set(nodes), job.read_lines("error")
+        assert mode != "stream" or "every copy of the values of node" in job.job.read_stderr()
 
 
 @pytest.mark.parametrize("fault", ["frozen_machine", "paused_5_percent"])
@@ -136,10 +169,16 @@ def test_silent_nodes_delay_no_other_get_by_over_1_s(start_job, generator, fault
         "frozen_machine": range(first_node, first_node + NODES_PER_HOST),
         "paused_5_percent": generator.sample(range(RANK_COUNT), RANK_COUNT // 20 + 1),
     }[fault]
-    with start_job(read_count=16) as job:
+    check_get_delay(start_job, "stream", nodes, fault)
+    if fault == "paused_5_percent":  # A frozen machine would end this job.
+        check_get_delay(start_job, "auto_abort", nodes, fault)
+
+
+def check_get_delay(start_job, mode, nodes, fault):
+    with start_job(read_count=16, mode=mode) as job:
         job.start_reads()
         baseline_s = job.wait_for_reads()
-    with start_job(read_count=16) as job:
+    with start_job(read_count=16, mode=mode) as job:
         job.start_reads(nodes, signal.SIGSTOP)
         if fault == "paused_5_percent":
             time.sleep(PAUSE_S)

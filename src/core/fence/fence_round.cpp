@@ -8,6 +8,7 @@ constexpr Duration kNoticeDelay = std::chrono::milliseconds(100);
 // Up to this size a node's blocks go into its vote however many nodes there are, so that a fence
 // in which few nodes have put needs no transfer.
 constexpr size_t kAlwaysInlineBytes = size_t{4} << 10;
+constexpr Duration kTablePollInterval = std::chrono::milliseconds(10);
 
 size_t count_bytes(std::span<const StoredSlice> slices) {
   size_t byte_count = 0;
@@ -33,6 +34,7 @@ FenceRound::FenceRound(Services services, const FenceId& id, const IndexSet& par
       participants_(participants),
       nodes_(nodes),
       notice_timer_(services.tree.mesh.get_scheduler()),
+      table_timer_(services.tree.mesh.get_scheduler()),
       preallocator_(services.tree.mesh.get_scheduler(), services.store) {
   notice_timer_.start(kNoticeDelay, [this] { send_notice(); });
 }
@@ -51,7 +53,8 @@ void FenceRound::cast_enter_vote(const CollectiveState& contribution, bool allow
   vote.table_size = {store.get_own_bytes(), count_charged_bytes(own_slices_)};
   vote.has_lost_puts = store.has_lost_puts(participants_, nodes_);
   vote.needs_transfer = byte_count > std::max(kAlwaysInlineBytes, kMaxInlineBytes / nodes_.size());
-  vote.can_stream = allows_streaming && services_.streams.can_add_stream(id_.job_id, nodes_);
+  vote.can_stream = allows_streaming && !must_survive_deaths() &&
+                    services_.streams.can_add_stream(id_.job_id, nodes_);
   const bool is_stream_likely =
       vote.can_stream && should_stream(services_.job, vote.table_size.new_bytes() * nodes_.size(),
                                        nodes_, participants_);
@@ -63,7 +66,9 @@ void FenceRound::cast_enter_vote(const CollectiveState& contribution, bool allow
     vote.owners = IndexSet::from_indexes({services_.tree.mesh.get_self()}).to_wire();
   }
   if (vote.needs_transfer) {
-    start_transfer(is_stream_likely ? nodes_ : IndexSet());
+    // Blocks are never freed, so a fence that is likely to fail must not fill the store.
+    const bool is_space_likely = estimate_unallocated_bytes() < store.get_free_bytes();
+    start_transfer(is_stream_likely && is_space_likely ? nodes_ : IndexSet());
     if (!is_stream_likely) {
       preallocator_.start_allocation(store.reserve_speculative_bytes(estimate_unallocated_bytes()));
     }
@@ -75,6 +80,11 @@ void FenceRound::cast_enter_vote(const CollectiveState& contribution, bool allow
     }
   }
   services_.tree.reducer.cast_vote(id_, nodes_, make_frame(vote));
+}
+
+bool FenceRound::must_survive_deaths() const {
+  const Job& job = services_.job;
+  return job.spec.fence_data == wire::FenceData::Auto && !services_.streams.are_deaths_fatal(job);
 }
 
 void FenceRound::report_faults(const FenceFaults& faults) {
@@ -108,42 +118,64 @@ size_t FenceRound::estimate_unallocated_bytes() const {
   const JobStore& store = services_.store;
   const size_t remote_bytes = count_bytes(own_slices_) * (nodes_.size() - 1);
   const size_t started_bytes = services_.exchange.get_started_block_bytes(id_);
-  return std::min(remote_bytes - std::min(remote_bytes, started_bytes),
-                  store.get_limit_bytes() - store.get_reserved_bytes());
+  return std::min(remote_bytes - std::min(remote_bytes, started_bytes), store.get_free_bytes());
 }
 
-// Both terms are upper bounds: this node may hold new blocks from an earlier fence, and may lack
-// old ones that were abandoned.
-size_t FenceRound::count_missing_bytes(const wire::TableSize& table_size) const {
-  const auto subtract = [](size_t left, size_t right) { return left - std::min(left, right); };
-  return std::min(
-      subtract(table_size.total_bytes(), services_.store.count_stored_bytes(nodes_)),
-      subtract(table_size.new_bytes(),
-               count_charged_bytes(own_slices_) + services_.exchange.get_started_block_bytes(id_)));
+// This node may hold some of the new blocks from another fence.
+size_t FenceRound::count_max_missing_bytes(const wire::TableSize& table_size) const {
+  const size_t held_bytes =
+      count_charged_bytes(own_slices_) + services_.exchange.get_started_block_bytes(id_);
+  return table_size.new_bytes() - std::min(table_size.new_bytes(), held_bytes);
+}
+
+// Blocks that were stored after their owner's vote make the result too low.
+size_t FenceRound::estimate_missing_bytes(const wire::TableSize& table_size) const {
+  const size_t stored_bytes = services_.store.count_stored_bytes(nodes_);
+  return std::min(table_size.total_bytes() - std::min(table_size.total_bytes(), stored_bytes),
+                  count_max_missing_bytes(table_size));
 }
 
 void FenceRound::handle_transfer_request(const wire::FenceTransferRequestT& request) {
   mark_known_to_root();
+  const bool has_space =
+      count_max_missing_bytes(request.table_size) <= services_.store.get_free_bytes();
+  if (has_space) {
+    begin_requested_transfer(request);
+  } else if (services_.job.spec.fence_data == wire::FenceData::Stream) {
+    // This fence's copies take precedence over the rest of earlier tables.
+    services_.streams.release_tables(id_.job_id);
+    begin_requested_transfer(request);
+  } else {
+    // Unfinished streams may have reserved space for the same blocks.
+    wait_for_tables([this, request] { begin_requested_transfer(request); });
+  }
+}
+
+void FenceRound::begin_requested_transfer(const wire::FenceTransferRequestT& request) {
   is_transfer_requested_ = true;
   const IndexSet owners = IndexSet::from_wire(request.streamed_owners) & nodes_;
   const bool is_streamed =
       !owners.empty() && nodes_.size() > kHolderCount &&
       should_stream(services_.job, request.table_size.new_bytes(), nodes_, participants_);
-  const size_t missing_bytes = count_missing_bytes(request.table_size);
+  const size_t missing_bytes = estimate_missing_bytes(request.table_size);
   const size_t estimated_bytes = estimate_unallocated_bytes();
-  const bool can_store_table = services_.exchange.reserve_bytes(id_, nodes_, missing_bytes);
-  const bool must_store_table =
-      !is_streamed || services_.job.spec.fence_data != wire::FenceData::Stream;
-  if (must_store_table && !can_store_table) {
+  // Only the upper bound proves that blocks which arrive after the success will fit.
+  const bool is_table_reserved =
+      is_streamed &&
+      services_.exchange.reserve_bytes(id_, nodes_, count_max_missing_bytes(request.table_size));
+  needs_whole_table_ = !is_table_reserved &&
+                       (!is_streamed || services_.job.spec.fence_data != wire::FenceData::Stream);
+  if (needs_whole_table_ && !services_.exchange.reserve_bytes(id_, nodes_, missing_bytes)) {
     report_faults({.is_limit_exceeded = true});
     return;
   }
   services_.exchange.set_background_state(
       id_, nodes_, is_streamed ? BackgroundState::kStopped : BackgroundState::kRunning);
   if (is_streamed) {
-    services_.streams.add_stream(
-        services_.job, services_.store,
-        {id_, nodes_, owners, request.table_size.new_bytes(), can_store_table});
+    services_.streams.add_stream(services_.job, services_.store,
+                                 {id_, nodes_, owners, request.table_size.new_bytes(),
+                                  is_table_reserved || needs_whole_table_});
+    if (needs_whole_table_) services_.streams.find_stream(id_)->pull_table();
   } else {
     preallocator_.start_allocation(std::min(estimated_bytes, missing_bytes));
   }
@@ -155,6 +187,9 @@ void FenceRound::check_transfer() {
   if (!is_transfer_requested_) return;
   const TransferState state = services_.exchange.get_state(id_);
   const FenceStream* stream = services_.streams.find_stream(id_);
+  if (stream != nullptr && needs_whole_table_ && !stream->holds_table() &&
+      state != TransferState::kLimitExceeded)
+    return;
   const bool is_complete =
       stream != nullptr ? stream->holds_copies() : state == TransferState::kComplete;
   if (state == TransferState::kLimitExceeded) {
@@ -164,8 +199,19 @@ void FenceRound::check_transfer() {
   }
 }
 
+void FenceRound::wait_for_tables(std::function<void()> on_complete) {
+  if (services_.streams.pull_tables(id_.job_id)) {
+    on_complete();
+    return;
+  }
+  table_timer_.start(kTablePollInterval, [this, on_complete = std::move(on_complete)] {
+    wait_for_tables(on_complete);
+  });
+}
+
 void FenceRound::cast_confirm_vote(const wire::FenceConfirmRequestT& request) {
   mark_known_to_root();
+  table_timer_.cancel();
   has_confirmed_ = true;
   inline_slices_ = request.slices;
   if (!services_.store.store_slices(request.slices, request.data)) faults_.is_limit_exceeded = true;

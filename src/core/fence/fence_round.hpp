@@ -39,12 +39,19 @@ class FenceRound {
   void abandon_puts();
 
  private:
+  // Whether the values must stay readable after the loss of any other nodes, and so are not
+  // streamed.
+  bool must_survive_deaths() const;
+  // Pulls the tables of the job's unfinished streams, and then runs on_complete, possibly inline.
+  void wait_for_tables(std::function<void()> on_complete);
+  void begin_requested_transfer(const wire::FenceTransferRequestT& request);
   // streamed_owners includes every owner of a stream, and is empty if the fence cannot stream.
   void start_transfer(const IndexSet& streamed_owners);
   // The blocks that have not begun to arrive, up to the store's limit. Assumes that every node
   // contributes as much as this one.
   size_t estimate_unallocated_bytes() const;
-  size_t count_missing_bytes(const wire::TableSize& table_size) const;
+  size_t count_max_missing_bytes(const wire::TableSize& table_size) const;
+  size_t estimate_missing_bytes(const wire::TableSize& table_size) const;
 
   Services services_;
   FenceId id_;
@@ -57,9 +64,11 @@ class FenceRound {
   bool has_contributed_ = false;
   bool has_pulled_copies_ = false;
   bool is_transfer_requested_ = false;
+  bool needs_whole_table_ = false;  // before the transfer vote
   bool has_confirmed_ = false;
   bool is_known_to_root_ = false;
   Timer notice_timer_;
+  Timer table_timer_;
   Preallocator preallocator_;
 };
 

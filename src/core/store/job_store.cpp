@@ -90,10 +90,10 @@ bool JobStore::extend_reservation(Reservation& reservation, size_t byte_count) {
   return true;
 }
 
-JobStore::Reservation::~Reservation() {
+void JobStore::Reservation::release_bytes() {
   if (store_ == nullptr) return;
   store_->budget_->reserved_bytes -= byte_count_;
-  store_->reserved_bytes_ -= byte_count_;
+  store_->reserved_bytes_ -= std::exchange(byte_count_, 0);
 }
 
 size_t JobStore::count_stored_bytes(const IndexSet& nodes) const {

@@ -43,8 +43,9 @@ class JobStore {
     Reservation() = default;
     Reservation(const Reservation&) = delete;
     Reservation& operator=(const Reservation&) = delete;
-    ~Reservation();
+    ~Reservation() { release_bytes(); }
 
+    void release_bytes();
     size_t get_byte_count() const { return byte_count_; }
 
    private:
@@ -73,6 +74,7 @@ class JobStore {
   // below get_reserved_bytes().
   size_t get_limit_bytes() const;
   size_t get_reserved_bytes() const { return reserved_bytes_; }
+  size_t get_free_bytes() const { return get_limit_bytes() - reserved_bytes_; }
   // What all local puts count against another node's limit.
   size_t get_own_bytes() const { return count_stored_bytes(IndexSet({self_, self_ + 1})); }
   // What this node's copies of the blocks of `nodes` count against any node's limit.

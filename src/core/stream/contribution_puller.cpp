@@ -35,6 +35,7 @@ bool ContributionPuller::is_missing(NodeIndex owner) const {
 }
 
 ContributionPuller::State ContributionPuller::get_state(NodeIndex owner) const {
+  if (!plan_.can_store_table) return State::kIdle;
   if (pulls_.contains(owner)) return State::kRequested;
   const bool* is_queued = is_queued_.find_value(owner);
   return is_queued != nullptr && *is_queued ? State::kQueued : State::kIdle;

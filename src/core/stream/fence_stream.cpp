@@ -10,7 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // The background transfer pauses after the success, each miss and the end of each local rank, but
-// no miss later than kMaxYieldTime after the success pauses it.
+// nothing later than kMaxYieldTime after the success pauses it.
 constexpr Duration kPause = 1s;
 constexpr Duration kMaxYieldTime = 10s;
 // A scan is read ahead by at most this, which keeps the puller's window full.
@@ -54,6 +54,11 @@ FenceStream::FenceStream(Services services, StreamPlan plan,
       pending_copies_.insert(owner);
     }
   }
+  for (const NodeIndex owner : plan_.owners.to_vector()) {
+    if (owner != mesh_.get_self() && !services_.exchange.holds_contribution(plan_.id, owner)) {
+      missing_owners_.insert(owner);
+    }
+  }
 }
 
 size_t FenceStream::get_mean_rank_bytes() const {
@@ -87,12 +92,8 @@ void FenceStream::handle_success() {
   // The copies and two ballots are the only measure of the load so far.
   fetcher_.get_monitor().set_initial_timeout(*success_time_ - start_time_);
   puller_.get_monitor().set_initial_timeout(2 * (*success_time_ - start_time_));
-  IndexSet missing_owners;
-  for (const NodeIndex owner : plan_.owners.to_vector()) {
-    if (!services_.exchange.holds_contribution(plan_.id, owner)) missing_owners.insert(owner);
-  }
   const IndexSet missing_ranks =
-      services_.job.map.get_ranks(missing_owners) - fetcher_.get_cached_ranks();
+      services_.job.map.get_ranks(missing_owners_) - fetcher_.get_cached_ranks();
   for (const IndexRange ranks : missing_ranks.get_ranges()) services_.store.set_stale(ranks, true);
   pause_background();
   handle_transfer_state();
@@ -116,7 +117,24 @@ void FenceStream::fetch_rank(Rank reader, Rank rank, FetchCompletion completion)
   if (puller_.get_state(owner) == State::kRequested) priority = Priority::kNone;
   fetcher_.fetch_records(rank, std::move(completion), priority);
   update_puller();
-  yield_to_miss();
+  pause_background();
+}
+
+bool FenceStream::pull_table() {
+  if (!plan_.can_store_table) return true;
+  if (!std::exchange(is_table_required_, true)) {
+    for (const NodeIndex owner : missing_owners_.to_vector()) puller_.queue_contribution(owner);
+  }
+  // Blocks that another fence has delivered leave a part of the reservation unused.
+  if (holds_table()) services_.exchange.release_reservation(plan_.id);
+  return holds_table();
+}
+
+void FenceStream::release_table() {
+  if (!std::exchange(plan_.can_store_table, false)) return;
+  services_.exchange.release_reservation(plan_.id);
+  fetcher_.request_awaited_records();
+  if (has_succeeded()) update_background();
 }
 
 void FenceStream::update_puller() {
@@ -161,7 +179,7 @@ void FenceStream::load_ranks(const IndexSet& ranks, bool is_dense) {
     if (puller_.get_state(map.get_node(run.first)) != ContributionPuller::State::kIdle) continue;
     for (Rank rank = run.first; rank < run.end; ++rank) fetcher_.prefetch_records(rank);
   }
-  yield_to_miss();
+  pause_background();
 }
 
 void FenceStream::handle_missing_contribution(NodeIndex owner) {
@@ -180,13 +198,14 @@ void FenceStream::handle_batch(NodeIndex sender, const wire::RecordBatchT& batch
                            [&](Rank rank) { return is_streamed_rank(rank); })) {
     return;
   }
-  if (!batch.requested_ranks.empty()) yield_to_miss();
+  if (!batch.requested_ranks.empty()) pause_background();
   fetcher_.handle_batch(sender, batch, payload);
 }
 
 void FenceStream::handle_contribution(NodeIndex owner) {
   if (!holds_copies()) pending_copies_.erase(owner);
   if (!plan_.owners.contains(owner)) return;
+  missing_owners_.erase(owner);
   const IndexSet ranks = services_.job.map.get_ranks(owner);
   if (has_succeeded()) {
     services_.exchange.publish_contribution(plan_.id, owner);
@@ -200,7 +219,9 @@ void FenceStream::handle_contribution(NodeIndex owner) {
 
 void FenceStream::handle_transfer_state() {
   if (!has_succeeded()) return;
-  if (services_.exchange.get_state(plan_.id) == TransferState::kComplete) {
+  const TransferState state = services_.exchange.get_state(plan_.id);
+  if (state == TransferState::kLimitExceeded) release_table();
+  if (state == TransferState::kComplete) {
     cast_resume_vote();  // later it could arrive after the stream's ballots have been retired
     cast_vote({});
   }
@@ -212,19 +233,12 @@ void FenceStream::handle_resume() {
 }
 
 // The job is probably ending, which the transfer would only delay.
-void FenceStream::handle_rank_end() {
-  if (has_succeeded()) pause_background();
-}
+void FenceStream::handle_rank_end() { pause_background(); }
 
-void FenceStream::yield_to_miss() {
+void FenceStream::pause_background() {
   if (!success_time_) return;
   const TimePoint time = mesh_.get_scheduler().get_time();
   if (time <= *success_time_ + kMaxYieldTime) pause_end_time_ = time + kPause;
-  update_background();
-}
-
-void FenceStream::pause_background() {
-  pause_end_time_ = mesh_.get_scheduler().get_time() + kPause;
   update_background();
 }
 
@@ -253,10 +267,9 @@ void FenceStream::update_background() {
 // Half of the space is kept: for later puts if the table is reserved, and otherwise for local gets.
 bool FenceStream::can_cache_bytes(size_t byte_count) const {
   const JobStore& store = services_.store;
-  const size_t free_bytes = store.get_limit_bytes() - store.get_reserved_bytes();
   const size_t used_bytes =
       plan_.can_store_table ? fetcher_.get_cached_bytes() : store.get_reserved_bytes();
-  return used_bytes + 2 * byte_count <= free_bytes;
+  return used_bytes + 2 * byte_count <= store.get_free_bytes();
 }
 
 const std::vector<StoredSlice>* FenceStream::find_rank_contribution(Rank rank) const {
@@ -339,12 +352,15 @@ void FenceStream::handle_restored_copies(const wire::StreamVoteT& vote) {
   if ((plan_.nodes - dead_nodes).find_next(0) != mesh_.get_self()) return;
   for (const NodeIndex owner : (plan_.owners & dead_nodes).to_vector()) {
     if (find_nearest_holder(owner)) continue;
+    const std::string reason = fmt::format(
+        "the job cannot continue: every copy of the values of node {} was lost before the "
+        "streamed table was complete; --fence-data collect avoids that",
+        owner);
+    // The job's result has only its first cause, which is the loss of the nodes.
+    services_.tree.reporter.send_report(
+        make_frame(wire::WarningT{.job_id = plan_.id.job_id, .text = reason}));
     services_.tree.reporter.send_report(make_frame(wire::AbortJobT{
-        .job_id = plan_.id.job_id,
-        .exit_status = kLaunchFailureStatus,
-        .reason = fmt::format("every copy of the values of node {} was lost before the table was "
-                              "complete; --fence-data collect avoids that",
-                              owner)}));
+        .job_id = plan_.id.job_id, .exit_status = kLaunchFailureStatus, .reason = reason}));
     return;
   }
 }

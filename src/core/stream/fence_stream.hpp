@@ -41,6 +41,7 @@ class FenceStream : private RecordFetcher::Stream {
   FenceStream(Services services, StreamPlan plan, std::shared_ptr<const StreamLayout> layout);
 
   bool holds_copies() const { return pending_copies_.empty(); }
+  bool holds_table() const { return missing_owners_.empty(); }
   bool has_succeeded() const { return success_time_.has_value(); }
   // Whether readers must see records of `rank` that this node has not published.
   bool is_missing(Rank rank) const;
@@ -50,6 +51,10 @@ class FenceStream : private RecordFetcher::Stream {
   void fetch_rank(Rank reader, Rank rank, FetchCompletion completion);
   // Ignores the ranks that are not missing.
   void prefetch_ranks(const IndexSet& ranks) { load_ranks(ranks, /*is_dense=*/false); }
+  // Pulls every missing contribution, if StreamPlan::can_store_table. Returns whether that is done.
+  bool pull_table();
+  // Releases the space of the missing contributions. Gets then fetch only single ranks' records.
+  void release_table();
 
   void handle_success();
   void handle_contribution(NodeIndex owner);
@@ -84,7 +89,6 @@ class FenceStream : private RecordFetcher::Stream {
   void load_ranks(const IndexSet& ranks, bool is_dense);
   void reroute_requests();
   void update_puller();
-  void yield_to_miss();
   void pause_background();
   void update_background();
   void restore_copies();
@@ -99,13 +103,15 @@ class FenceStream : private RecordFetcher::Stream {
   RecordFetcher fetcher_;
   ContributionPuller puller_;
   ScanDetector scan_detector_;
-  NodeMap<uint32_t> demand_counts_;                  // of loaded ranks, by owner
+  NodeMap<uint32_t> demand_counts_;  // of loaded ranks, by owner
+  IndexSet missing_owners_;
   IndexSet pending_copies_;                          // by owner
   std::map<NodeIndex, NodeIndex> restored_holders_;  // by owner, from the current StreamVote
   mutable NodeMap<std::optional<NodeIndex>> nearest_holders_;  // a cache, by owner
   size_t local_rank_count_;
   size_t miss_count_ = 0;
   uint32_t dead_node_count_ = 0;
+  bool is_table_required_ = false;
   bool has_voted_to_resume_ = false;
   bool is_resumed_ = false;  // every node has voted to resume
   BackgroundState background_state_ = BackgroundState::kStopped;

@@ -90,6 +90,12 @@ void RecordFetcher::complete_fetch(Rank rank, Status status) {
   for (const FetchCompletion& completion : fetch.completions) completion(status);
 }
 
+void RecordFetcher::request_awaited_records() {
+  for (const auto& [rank, fetch] : fetches_) {
+    if (!fetch.request) queue_request(rank);
+  }
+}
+
 void RecordFetcher::reroute_fetches() {
   for (const auto& [rank, fetch] : fetches_) {
     if (fetch.request || fetch.lacks_source) queue_request(rank);

@@ -57,6 +57,8 @@ class RecordFetcher {
   void prefetch_records(Rank rank);
   // The contribution with the records of `ranks` has arrived.
   void complete_fetches(IndexRange ranks);
+  // Requests the records for which readers or peers wait, because they will not arrive in bulk.
+  void request_awaited_records();
   // Repeats the requests whose source has changed.
   void reroute_fetches();
   void handle_batch(NodeIndex sender, const wire::RecordBatchT& batch, ByteSpan payload);

@@ -7,6 +7,8 @@ namespace {
 
 // Above the scheduling delays of a busy machine, because a hedge may open further links.
 constexpr Duration kMinTimeout = std::chrono::milliseconds(100);
+// Only measured latencies raise the timeout above this.
+constexpr Duration kMaxEstimatedTimeout = 2 * kMinTimeout;
 constexpr int kLatenciesPerTimeout = 4;
 constexpr int kLatencySampleCount = 32;
 constexpr uint32_t kChecksPerTimeout = 4;
@@ -14,7 +16,8 @@ constexpr uint32_t kChecksPerTimeout = 4;
 }  // namespace
 
 void RequestMonitor::set_initial_timeout(Duration timeout) {
-  mean_latency_ = timeout / kLatenciesPerTimeout;
+  mean_latency_ =
+      std::max(mean_latency_, std::min(timeout, kMaxEstimatedTimeout) / kLatenciesPerTimeout);
 }
 
 RequestMonitor::Request RequestMonitor::start_request(NodeIndex peer) {
@@ -33,8 +36,8 @@ void RequestMonitor::record_answer(NodeIndex peer) {
   peers_[peer].silent_check_count = 0;
   if (!suspects_.contains(peer)) return;
   suspects_.erase(peer);
-  // The peer was only slow, and the requests that would have shown that were cancelled.
-  mean_latency_ = 2 * std::max(mean_latency_, kMinTimeout / kLatenciesPerTimeout);
+  // The peer may only be slow, and the requests that would have shown that were cancelled.
+  set_initial_timeout(kMaxEstimatedTimeout);
 }
 
 void RequestMonitor::schedule_check() {

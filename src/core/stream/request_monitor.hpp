@@ -25,7 +25,7 @@ class RequestMonitor {
   RequestMonitor(Scheduler& scheduler, std::function<void()> on_suspicion)
       : scheduler_(scheduler), on_suspicion_(std::move(on_suspicion)), timer_(scheduler) {}
 
-  // The timeout until requests have been answered.
+  // Raises the timeout to an estimate, up to a fixed limit, until further requests are answered.
   void set_initial_timeout(Duration timeout);
   Request start_request(NodeIndex peer);
   // Each request is either completed or cancelled.

@@ -71,14 +71,16 @@ void StreamTable::add_stream(const Job& job, JobStore& store, const StreamPlan& 
   const auto clear_stale_bit = [this, &store, job_id = job.id](Rank rank) {
     if (count_lacking_streams(job_id, rank) == 0) store.set_stale({rank, rank + 1}, false);
   };
-  const auto are_deaths_fatal = [this, &job] {
-    return job.spec.failure_policy == wire::FailurePolicy::Abort ||
-           jobs_with_fatal_deaths_.contains(job.id);
-  };
-  streams_.try_emplace(plan.id,
-                       FenceStream::Services{tree_, exchange_, store, job, clear_stale_bits,
-                                             clear_stale_bit, are_deaths_fatal},
-                       plan, find_or_create_layout(plan.nodes));
+  streams_.try_emplace(
+      plan.id,
+      FenceStream::Services{tree_, exchange_, store, job, clear_stale_bits, clear_stale_bit,
+                            [this, &job] { return are_deaths_fatal(job); }},
+      plan, find_or_create_layout(plan.nodes));
+}
+
+bool StreamTable::are_deaths_fatal(const Job& job) const {
+  return job.spec.failure_policy == wire::FailurePolicy::Abort ||
+         jobs_with_fatal_deaths_.contains(job.id);
 }
 
 FenceStream* StreamTable::find_stream(const FenceId& id) {
@@ -99,6 +101,16 @@ void StreamTable::erase_job_streams(JobId job_id) {
 
 void StreamTable::handle_rank_end(JobId job_id) {
   for (auto& [id, stream] : get_job_streams(job_id)) stream.handle_rank_end();
+}
+
+bool StreamTable::pull_tables(JobId job_id) {
+  bool is_done = true;
+  for (auto& [id, stream] : get_job_streams(job_id)) is_done = stream.pull_table() && is_done;
+  return is_done;
+}
+
+void StreamTable::release_tables(JobId job_id) {
+  for (auto& [id, stream] : get_job_streams(job_id)) stream.release_table();
 }
 
 void StreamTable::prefetch_ranks(JobId job_id, const IndexSet& ranks) {

@@ -23,10 +23,15 @@ class StreamTable {
   void erase_stream(const FenceId& id);
   void erase_job_streams(JobId job_id);
   void handle_rank_end(JobId job_id);
+  // FenceStream::pull_table and release_table, for all streams of the job.
+  bool pull_tables(JobId job_id);
+  void release_tables(JobId job_id);
 
   // Completes once no stream lacks records of `rank` that it lacks now; inline if there is none.
   void fetch_rank(JobId job_id, Rank reader, Rank rank, FetchCompletion completion);
   void prefetch_ranks(JobId job_id, const IndexSet& ranks);
+  // Whether any death ends the job.
+  bool are_deaths_fatal(const Job& job) const;
   void skip_background(JobId job_id) { jobs_with_fatal_deaths_.insert(job_id); }
 
  private:

@@ -84,6 +84,11 @@ bool BlockExchange::reserve_bytes(const FenceId& id, const IndexSet& nodes, size
   return transfer != nullptr && transfer->reserve_bytes(byte_count);
 }
 
+void BlockExchange::release_reservation(const FenceId& id) {
+  const auto entry = transfers_.find(id);
+  if (entry != transfers_.end()) entry->second.release_reservation();
+}
+
 void BlockExchange::set_background_state(const FenceId& id, const IndexSet& nodes,
                                          BackgroundState state) {
   if (Transfer* transfer = find_or_create_transfer(id, nodes)) {

@@ -44,6 +44,7 @@ class BlockExchange {
                          NodeIndex holder);
   // As Transfer::reserve_bytes.
   bool reserve_bytes(const FenceId& id, const IndexSet& nodes, size_t byte_count);
+  void release_reservation(const FenceId& id);
   void set_background_state(const FenceId& id, const IndexSet& nodes, BackgroundState state);
 
   TransferState get_state(const FenceId& id) const;

@@ -46,7 +46,10 @@ void Transfer::contribute_slices(std::span<const StoredSlice> slices) {
     extend_contribution({self, index + 1, count, static_cast<uint32_t>(byte_count / count)},
                         &slices[index], events);
   }
-  if (!is_background_stopped_ && is_pushed_contribution(byte_count, nodes_.size())) {
+  // Pushes precede the check of the limit, and blocks are never freed.
+  if (!is_background_stopped_ && is_pushed_contribution(byte_count, nodes_.size()) &&
+      byte_count * (nodes_.size() - 1) <=
+          store_.get_free_bytes() + started_block_bytes_ + reservation_.get_byte_count()) {
     push_slices(contributions_[self].get_prefix(self, count), 0, self);
   } else {
     offer_to_receivers(self);
@@ -250,7 +253,7 @@ void Transfer::start_deferral_timer() {
   const NodeTable& table = mesh_.get_node_table();
   if (table.count_machine_nodes(mesh_.get_self()) == table.get_node_count()) return;
   // Blocks are never freed, so a fence that is likely to fail must not fill the store.
-  if (*estimated_table_bytes_ > store_.get_limit_bytes() - store_.get_reserved_bytes()) return;
+  if (*estimated_table_bytes_ > store_.get_free_bytes()) return;
   Duration timeout =
       std::min(kMaxDeferral, Duration(*estimated_table_bytes_ / kTableBytesPerDeferralUs));
   if (!holds_contribution(mesh_.get_self())) timeout *= kDeferralFactorBeforeEntry;

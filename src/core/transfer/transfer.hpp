@@ -51,6 +51,7 @@ class Transfer {
   bool reserve_bytes(size_t byte_count) {
     return store_.extend_reservation(reservation_, byte_count);
   }
+  void release_reservation() { reservation_.release_bytes(); }
   void set_background_state(BackgroundState state);
   void handle_deaths(const IndexSet& newly_dead_nodes);
   Events handle_chunk(NodeIndex sender, const wire::TransferChunkT& chunk, ByteSpan data);

@@ -15,7 +15,8 @@ class FenceCluster : public SimulatedMeshCluster {
   static constexpr JobId kJobId = 7;
 
   FenceCluster(const Options& options, uint32_t ranks_per_node, uint64_t store_limit_bytes = 0,
-               wire::FenceData fence_data = wire::FenceData::Collect)
+               wire::FenceData fence_data = wire::FenceData::Collect,
+               wire::FailurePolicy failure_policy = wire::FailurePolicy::Auto)
       : SimulatedMeshCluster(options),
         ranks_per_node_(ranks_per_node),
         root_tree_(get_mesh(kRootNode)),
@@ -26,6 +27,7 @@ class FenceCluster : public SimulatedMeshCluster {
     spec.map = {{0, options.node_count, ranks_per_node}};
     spec.store_limit_bytes = store_limit_bytes;
     spec.fence_data = fence_data;
+    spec.failure_policy = failure_policy;
     root_job_ = root_jobs_.add_job(spec);
     for (NodeIndex node = 0; node < options.node_count; ++node) {
       nodes_.emplace_back(get_mesh(node)).jobs.add_job(spec);

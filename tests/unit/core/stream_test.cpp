@@ -108,8 +108,13 @@ class StreamTest : public testing::Test {
     cluster_ = std::make_unique<FenceCluster>(
         FenceCluster::Options{
             .node_count = node_count, .radix = 8, .nodes_per_machine = nodes_per_machine_},
-        ranks_per_node, store_limit_bytes, fence_data_);
+        ranks_per_node, store_limit_bytes, fence_data_, failure_policy_);
     all_ranks_ = cluster_->get_all_ranks();
+  }
+
+  void select_auto_mode(wire::FailurePolicy failure_policy) {
+    fence_data_ = wire::FenceData::Auto;
+    failure_policy_ = failure_policy;
   }
 
   void put_value(Rank rank, size_t size, const std::string& key = "key") {
@@ -217,6 +222,7 @@ class StreamTest : public testing::Test {
   std::unique_ptr<FenceCluster> cluster_;
   uint32_t nodes_per_machine_ = 1;
   wire::FenceData fence_data_ = wire::FenceData::Stream;
+  wire::FailurePolicy failure_policy_ = wire::FailurePolicy::Auto;
   IndexSet all_ranks_;
   uint32_t put_count_ = 0;
   uint32_t miss_count_ = 0;
@@ -241,7 +247,7 @@ TEST_F(StreamTest, SucceedsWithSixteenCopiesAndCompletesInTheBackground) {
 }
 
 TEST_F(StreamTest, AutoStreamsOnlyWhereThatIsCheaper) {
-  fence_data_ = wire::FenceData::Auto;
+  select_auto_mode(wire::FailurePolicy::Abort);
   const auto count_holders = [&](uint32_t node_count, uint32_t ranks_per_node) {
     run_wireup(ranks_per_node, 0, node_count);
     return select_up_to_date_readers(0).size() / ranks_per_node;
@@ -251,8 +257,34 @@ TEST_F(StreamTest, AutoStreamsOnlyWhereThatIsCheaper) {
   EXPECT_EQ(count_holders(64, 32), 64U);
 }
 
+TEST_F(StreamTest, AutoCollectsInAJobThatCanOutliveADeath) {
+  for (const auto policy : {wire::FailurePolicy::Auto, wire::FailurePolicy::Continue}) {
+    select_auto_mode(policy);
+    run_wireup(1);
+    EXPECT_EQ(select_up_to_date_readers(0), all_ranks_);
+  }
+}
+
+TEST_F(StreamTest, EndingRanksPauseTheBackgroundForALimitedTime) {
+  run_wireup(32);
+  for (Rank rank = 0; rank < 26; ++rank) {
+    cluster_->exit_rank(rank);
+    cluster_->run_for(500ms);
+  }
+  EXPECT_EQ(select_up_to_date_readers(1000), all_ranks_);
+}
+
+TEST_F(StreamTest, SlowFenceDoesNotDelayTheSuspicionOfASilentPeer) {
+  start_cluster(1, 0, 2);
+  RequestMonitor monitor(cluster_->get_mesh(0).get_scheduler(), [] {});
+  monitor.set_initial_timeout(3s);
+  monitor.start_request(1);
+  cluster_->run_for(300ms);
+  EXPECT_TRUE(monitor.get_suspects().contains(1));
+}
+
 TEST_F(StreamTest, AutoStreamsATableThatMostNodesUnderestimate) {
-  fence_data_ = wire::FenceData::Auto;
+  select_auto_mode(wire::FailurePolicy::Abort);
   start_cluster(1);
   for (const Rank rank : all_ranks_.to_vector()) put_value(rank, rank % 16 == 0 ? 500'000 : 600);
   run_fence(all_ranks_);
@@ -261,7 +293,7 @@ TEST_F(StreamTest, AutoStreamsATableThatMostNodesUnderestimate) {
 }
 
 TEST_F(StreamTest, AutoFailsATablePastTheLimit) {
-  fence_data_ = wire::FenceData::Auto;
+  select_auto_mode(wire::FailurePolicy::Abort);
   start_cluster(1, 63 * kNodeBytes);
   std::map<Status, uint32_t> outcome_counts;
   for (const Rank rank : all_ranks_.to_vector()) {
@@ -275,7 +307,7 @@ TEST_F(StreamTest, AutoFailsATablePastTheLimit) {
 }
 
 TEST_F(StreamTest, LaterPutsCannotTakeTheSpaceOfAStreamedTable) {
-  fence_data_ = wire::FenceData::Auto;
+  select_auto_mode(wire::FailurePolicy::Abort);
   run_wireup(1, kNodeCount * (kNodeBytes + 200));
   EXPECT_EQ(cluster_->put_value(0, "large", make_value(0, kNodeBytes)), Status::kLimitExceeded);
   expect_reads(all_ranks_, all_ranks_);

@@ -128,27 +128,29 @@ void JobContext::put_value(Rank rank, std::string_view key, ByteSpan value) {
 
 void JobContext::disable_streaming() { node_.fence.disable_streaming(job_.id); }
 
-void JobContext::enter_fence(Rank rank, const IndexSet& participants, Continuation on_completed) {
+void JobContext::enter_fence(Rank rank, const IndexSet& participants, Continuation on_completed,
+                             bool is_mpi_library) {
   node_.fence.enter_fence(
       job_.id, rank, participants,
-      [handle = std::weak_ptr(handle_), on_completed = std::move(on_completed)](
+      [handle = std::weak_ptr(handle_), is_mpi_library, on_completed = std::move(on_completed)](
           Status status, const IndexSet& lost_ranks) {
         if (const auto self = handle.lock()) {
-          (*self)->handle_outcome(status, lost_ranks, on_completed);
+          (*self)->handle_outcome(status, lost_ranks, is_mpi_library, on_completed);
         }
       },
       RankInterface::kPmi);
 }
 
-void JobContext::handle_outcome(Status status, const IndexSet& lost_ranks,
+void JobContext::handle_outcome(Status status, const IndexSet& lost_ranks, bool is_mpi_library,
                                 const Continuation& on_completed) {
-  // OpenPMIx completes a fence of local ranks itself.
-  const bool may_have_fenced = has_completed_fence_ || job_.map.get_all_nodes().size() == 1;
+  // On one node, MPI_Init may need no barrier.
+  const bool is_initialized =
+      !is_mpi_library || has_completed_fence_ || job_.map.get_all_nodes().size() == 1;
   if (status == Status::kOk) {
     has_completed_fence_ = true;
     node_.wait_for_lease();
     on_completed(/*has_succeeded=*/true);
-  } else if (status == Status::kRanksLost && continues_after_deaths() && may_have_fenced) {
+  } else if (status == Status::kRanksLost && continues_after_deaths() && is_initialized) {
     on_completed(/*has_succeeded=*/false);
   } else if (status == Status::kRanksLost) {
     report_lost_ranks(lost_ranks);

@@ -60,8 +60,10 @@ class JobContext {
   // Every fence that this node enters from now on brings all its values to every node.
   void disable_streaming();
   // MPI libraries ignore the status of their first barrier, so a failure ends the job instead. Only
-  // with FailurePolicy::Continue does a later fence complete with a failure.
-  void enter_fence(Rank rank, const IndexSet& participants, Continuation on_completed);
+  // with FailurePolicy::Continue does a later fence, or any of another client, complete with a
+  // failure.
+  void enter_fence(Rank rank, const IndexSet& participants, Continuation on_completed,
+                   bool is_mpi_library = true);
   // Brings the records of stale ranks (StoreReader::is_stale) up to date. A full store ends the
   // job. `on_fetched` runs like a Continuation.
   void fetch_ranks(Rank reader, const IndexSet& owners, std::function<void()> on_fetched);
@@ -90,7 +92,8 @@ class JobContext {
   void report_full_store();
   void report_abort();
   void report_lost_ranks(const IndexSet& lost_ranks);
-  void handle_outcome(Status status, const IndexSet& lost_ranks, const Continuation& on_completed);
+  void handle_outcome(Status status, const IndexSet& lost_ranks, bool is_mpi_library,
+                      const Continuation& on_completed);
 
   asio::io_context& io_context_;
   Node& node_;

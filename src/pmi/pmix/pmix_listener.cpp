@@ -13,9 +13,6 @@
 namespace banyan::pmi {
 namespace {
 
-// The kernel holds back a silent connection for this long. A client writes its handshake at once.
-constexpr int kHandshakeTimeoutS = 600;
-
 void set_tcp_option(int socket, int option, int value) {
   os::check_result(::setsockopt(socket, IPPROTO_TCP, option, &value, sizeof(value)), "setsockopt");
 }
@@ -32,7 +29,7 @@ PmixListener open_pmix_listener() {
   constexpr const char* kOperation = "cannot open a loopback port for PMIx";
   os::FileDescriptor socket(os::check_result(
       ::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), kOperation));
-  set_tcp_option(socket.get(), TCP_DEFER_ACCEPT, kHandshakeTimeoutS);
+  set_tcp_option(socket.get(), TCP_DEFER_ACCEPT, kHandshakeTimeout.count());
   set_tcp_option(socket.get(), TCP_NODELAY, 1);
   sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   auto* generic_address = reinterpret_cast<sockaddr*>(&address);
@@ -43,13 +40,16 @@ PmixListener open_pmix_listener() {
   return {std::move(socket), ntohs(address.sin_port)};
 }
 
-os::FileDescriptor accept_pmix_client(int listener, std::string_view job_name) {
+os::FileDescriptor accept_own_connection(int listener) {
   os::FileDescriptor socket(::accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
   if (!socket && (errno == EAGAIN || errno == ECONNABORTED)) return {};
   os::check_result(socket.get(), "cannot accept a PMIx client");
-  if (peek_handshake(socket.get()).find(job_name) == std::string::npos) return {};
   if (os::find_tcp_peer_user(socket.get()) != ::geteuid()) return {};
   return socket;
+}
+
+bool has_job_handshake(int socket, std::string_view job_name) {
+  return peek_handshake(socket).find(job_name) != std::string::npos;
 }
 
 // The namespace is followed by a 4-byte rank, the library's version and the encoding. Strings end

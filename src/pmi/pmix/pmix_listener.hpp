@@ -3,6 +3,7 @@
 // kernel attributes it to our user, and its handshake contains the job's name.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -16,20 +17,28 @@ inline constexpr int kHelperSocketDescriptor = 3;
 inline constexpr int kHelperListenerDescriptor = 4;
 inline constexpr int kHelperStoreDescriptor = 5;
 inline constexpr int kHelperFirstClientDescriptor = 6;
+inline constexpr int kHelperFirstPendingDescriptor = 7;  // of StartServer.pending_connection_count
 
 inline constexpr const char* kServerNamespace = "banyan-server";
 
+// A client writes its handshake at once.
+inline constexpr std::chrono::seconds kHandshakeTimeout{600};
+
 struct PmixListener {
-  os::FileDescriptor socket;  // non-blocking; readable once a connection has sent data
+  os::FileDescriptor socket;  // non-blocking
   uint16_t port = 0;
 };
 
 // Throws std::system_error.
 PmixListener open_pmix_listener();
 
-// Accepts one connection and leaves its handshake unread. Returns an empty descriptor if none was
-// pending, or it was not from a client of the job. Throws std::system_error.
-os::FileDescriptor accept_pmix_client(int listener, std::string_view job_name);
+// Returns an empty descriptor if no connection was pending, or it was not from our user. The kernel
+// holds a connection back until it has sent data, unless the listener's queue has overflowed.
+// Throws std::system_error.
+os::FileDescriptor accept_own_connection(int listener);
+
+// Whether `socket` has received a handshake that names the job. It stays unread.
+bool has_job_handshake(int socket, std::string_view job_name);
 
 struct ClientHandshake {
   uint32_t rank = 0;

@@ -121,17 +121,45 @@ void PmixServer::set_cpu_masks(std::span<const std::vector<uint32_t>> masks) {
 void PmixServer::wait_for_connection() {
   listener_->async_wait(asio::posix::descriptor_base::wait_read,
                         [this, listener = std::weak_ptr(listener_)](std::error_code) {
-                          if (!listener.expired()) accept_first_client();
+                          if (!listener.expired()) accept_connection();
                         });
 }
 
-void PmixServer::accept_first_client() {
+void PmixServer::accept_connection() {
+  if (first_client_) return;
   try {
-    first_client_ = accept_pmix_client(listener_->native_handle(), context_.get_job_name());
-    if (!first_client_) {
-      wait_for_connection();
-      return;
+    if (os::FileDescriptor socket = accept_own_connection(listener_->native_handle())) {
+      if (has_job_handshake(socket.get(), context_.get_job_name())) {
+        serve_first_client(std::move(socket));
+        return;
+      }
+      wait_for_handshake(std::move(socket));
     }
+    wait_for_connection();
+  } catch (const std::system_error& error) {
+    report_start_failure(error.what());
+  }
+}
+
+void PmixServer::wait_for_handshake(os::FileDescriptor socket) {
+  const auto connection =
+      std::make_shared<asio::posix::stream_descriptor>(context_.get_io_context(), socket.release());
+  pending_connections_.push_back(connection);
+  connection->async_wait(asio::posix::descriptor_base::wait_read,
+                         [this, handle = std::weak_ptr(connection)](std::error_code) {
+                           const auto connection = handle.lock();
+                           if (!connection || first_client_) return;
+                           std::erase(pending_connections_, connection);
+                           os::FileDescriptor socket(connection->release());
+                           if (has_job_handshake(socket.get(), context_.get_job_name())) {
+                             serve_first_client(std::move(socket));
+                           }
+                         });
+}
+
+void PmixServer::serve_first_client(os::FileDescriptor socket) {
+  first_client_ = std::move(socket);
+  try {
     create_session_directory();
   } catch (const std::system_error& error) {
     report_start_failure(error.what());
@@ -163,15 +191,21 @@ void PmixServer::spawn_helper() {
   auto [daemon_socket, helper_socket] = os::create_socket_pair();
   // Read only after the helper has exited. What does not fit is dropped.
   auto [stderr_reader, stderr_writer] = os::create_socket_pair(SOCK_STREAM | SOCK_NONBLOCK);
+  std::vector<os::DescriptorMapping> descriptors = {
+      {stderr_writer.get(), STDERR_FILENO},
+      {helper_socket.get(), kHelperSocketDescriptor},
+      {listener_->native_handle(), kHelperListenerDescriptor},
+      {context_.get_segment().get_descriptor(), kHelperStoreDescriptor},
+      {first_client_.get(), kHelperFirstClientDescriptor}};
+  int next_descriptor = kHelperFirstPendingDescriptor;
+  for (const auto& connection : pending_connections_) {
+    descriptors.push_back({connection->native_handle(), next_descriptor++});
+  }
   helper_ = os::spawn_process(
       {.executable = executable,
        .arguments = {executable},
        .environment = make_helper_environment(context_.get_job().spec.environment, client_library_),
-       .descriptors = {{stderr_writer.get(), STDERR_FILENO},
-                       {helper_socket.get(), kHelperSocketDescriptor},
-                       {listener_->native_handle(), kHelperListenerDescriptor},
-                       {context_.get_segment().get_descriptor(), kHelperStoreDescriptor},
-                       {first_client_.get(), kHelperFirstClientDescriptor}},
+       .descriptors = descriptors,
        .parent_death_signal = SIGKILL});
   helper_stderr_ = std::move(stderr_reader);
   helper_stream_.emplace(
@@ -192,6 +226,7 @@ void PmixServer::send_job_description() {
   message.map = job.map.get_blocks();
   message.session_directory = session_directory_;
   message.client_library = client_library_;
+  message.pending_connection_count = pending_connections_.size();
   for (const auto& program : job.spec.programs) {
     auto& copy = *message.programs.emplace_back(std::make_unique<wire::ProgramT>());
     copy.ranks = program->ranks;
@@ -225,9 +260,7 @@ void PmixServer::add_message_handlers() {
     context_.put_value(message.rank, message.key, frame.payload.get_span());
     if (message.key == kRankDataKey) direct_gets_.answer_requests(message.rank);
   });
-  dispatcher_.add_handler<EnterFenceT>([this](const auto& message) {
-    enter_fence(message.request_id, IndexSet::from_wire(message.participants));
-  });
+  dispatcher_.add_handler<EnterFenceT>([this](const auto& message) { enter_fence(message); });
   dispatcher_.add_handler<FetchRanksT>([this](const auto& message) {
     context_.fetch_ranks(message.reader, IndexSet::from_wire(message.owners),
                          [this, id = message.request_id] { complete_request(id, true); });
@@ -255,6 +288,7 @@ void PmixServer::add_message_handlers() {
 
 void PmixServer::handle_helper_start() {
   has_helper_started_ = true;
+  pending_connections_.clear();
   direct_gets_.repeat_store_requests();
   for (const Frame& event : std::exchange(early_events_, {})) deliver_event(event);
   handle_deaths(context_.get_job().dead_ranks);
@@ -283,16 +317,24 @@ void PmixServer::handle_deaths(const IndexSet& ranks) {
   send_to_helper(make_frame(wire::pmi::RanksLostT{.ranks = ranks.to_wire()}));
 }
 
-// The library asks once for all local participants, and they all get the same outcome.
-void PmixServer::enter_fence(uint64_t request_id, const IndexSet& participants) {
-  const Job& job = context_.get_job();
-  const auto ranks = ((job.local_ranks - job.exited_local_ranks) & participants).to_vector();
-  for (const Rank rank : ranks) {
-    const bool is_last = rank == ranks.back();
-    context_.enter_fence(rank, participants, [this, request_id, is_last](bool has_succeeded) {
-      if (is_last) complete_request(request_id, has_succeeded);
+// A call that times out keeps its entry, so that the rank's next call is that of the next fence.
+void PmixServer::enter_fence(const wire::pmi::EnterFenceT& request) {
+  if (context_.get_job().exited_local_ranks.contains(request.rank)) return;
+  const uint64_t id = request.request_id;
+  if (request.timeout_s != 0) {
+    Timer& timer = fence_timers_.try_emplace(id, context_.get_scheduler()).first->second;
+    timer.start(std::chrono::seconds(request.timeout_s), [this, id] {
+      send_to_helper(
+          make_frame(wire::pmi::RequestCompletedT{.request_id = id, .has_timed_out = true}));
     });
   }
+  context_.enter_fence(
+      request.rank, IndexSet::from_wire(request.participants),
+      [this, id](bool has_succeeded) {
+        fence_timers_.erase(id);
+        complete_request(id, has_succeeded);
+      },
+      /*is_mpi_library=*/request.is_open_mpi);
 }
 
 void PmixServer::complete_request(uint64_t request_id, bool has_succeeded, Bytes payload) {

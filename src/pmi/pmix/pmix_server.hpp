@@ -50,13 +50,15 @@ class PmixServer {
  private:
   void build_job_variables(uint16_t port, MachineProperties machine);
   void wait_for_connection();
-  void accept_first_client();
+  void accept_connection();
+  void wait_for_handshake(os::FileDescriptor socket);
+  void serve_first_client(os::FileDescriptor socket);
   void start_helper();
   void create_session_directory();
   void spawn_helper();
   void send_job_description();
   void add_message_handlers();
-  void enter_fence(uint64_t request_id, const IndexSet& participants);
+  void enter_fence(const wire::pmi::EnterFenceT& request);
   void complete_request(uint64_t request_id, bool has_succeeded, Bytes payload = {});
   void broadcast_event(const Frame& frame);
   void handle_helper_start();
@@ -82,9 +84,12 @@ class PmixServer {
   Dispatcher<> dispatcher_;
   IndexSet connected_ranks_;
   std::map<Rank, std::function<void()>> flush_callbacks_;
+  std::map<uint64_t, Timer> fence_timers_;  // by request id
   Timer resume_timer_;
   bool has_helper_started_ = false;
   os::FileDescriptor first_client_;  // its handshake is left to the helper
+  // Accepted before their handshakes. Handlers hold them weakly, and the helper inherits them.
+  std::vector<std::shared_ptr<asio::posix::stream_descriptor>> pending_connections_;
 };
 
 }  // namespace banyan::pmi

@@ -13,6 +13,8 @@
 #include <mutex>
 #include <thread>
 
+#include "pmi/pmix/helper/library.hpp"
+
 namespace banyan::pmi {
 namespace {
 
@@ -24,8 +26,8 @@ struct MessageHeader {
   uint32_t padding = 0;
 };
 
-// The library reads a larger request without a copy.
-constexpr size_t kMaxInspectedPayloadSize = size_t{64} << 10;
+// Limits the bytes that are zeroed for one recv.
+constexpr size_t kMaxReceiveSize = size_t{256} << 10;
 
 struct ConnectionTable {
   std::mutex mutex;
@@ -72,8 +74,8 @@ Function* find_next_definition(const char* name) {
 ssize_t ClientConnection::fill_request(size_t size) {
   while (request_.size() < size) {
     const size_t old_size = request_.size();
-    request_.resize(size);
-    const ssize_t result = ::recv(socket_, &request_[old_size], size - old_size, 0);
+    request_.resize(std::min(size, old_size + kMaxReceiveSize));
+    const ssize_t result = ::recv(socket_, &request_[old_size], request_.size() - old_size, 0);
     request_.resize(old_size + std::max<ssize_t>(result, 0));
     if (result <= 0) return result;
   }
@@ -88,8 +90,7 @@ ssize_t ClientConnection::read_bytes(std::span<char> buffer) {
     if (const ssize_t result = fill_request(sizeof(header)); result <= 0) return result;
     std::memcpy(&header, request_.data(), sizeof(header));
     const size_t payload_size = ntohl(header.payload_size);
-    const size_t inspected_size = payload_size <= kMaxInspectedPayloadSize ? payload_size : 0;
-    if (const ssize_t result = fill_request(sizeof(header) + inspected_size); result <= 0) {
+    if (const ssize_t result = fill_request(sizeof(header) + payload_size); result <= 0) {
       return result;
     }
     if (handler_(*this, ntohl(header.tag), std::span(request_).subspan(sizeof(header)))) {
@@ -125,6 +126,12 @@ void ClientConnection::send_response(uint32_t tag, std::string_view payload) {
   const MessageHeader header{.tag = htonl(tag), .payload_size = htonl(payload.size())};
   responses_.append(reinterpret_cast<const char*>(&header), sizeof(header)).append(payload);
   flush_responses();
+}
+
+void ClientConnection::post_response(uint32_t tag, std::string payload) {
+  run_after_pending_calls([self = shared_from_this(), tag, payload = std::move(payload)] {
+    self->send_response(tag, payload);
+  });
 }
 
 // A client's own thread always reads. The library notices an error at its next read.

@@ -20,8 +20,7 @@ namespace banyan::pmi {
 // Used only on the library's thread.
 class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
  public:
-  // Returns false to leave the request, which it may have edited, to the library. It must if
-  // `payload` is empty, which stands for one that is too large to inspect.
+  // Returns false to leave the request, which it may have edited, to the library.
   using RequestHandler = bool (*)(ClientConnection&, uint32_t tag, std::span<char> payload);
 
   ClientConnection(int socket, ClientHandshake handshake, RequestHandler handler)
@@ -30,13 +29,17 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   const ClientHandshake& get_handshake() const { return handshake_; }
   // Blocks while the socket is full. Does nothing once the connection is closed.
   void send_response(uint32_t tag, std::string_view payload);
+  // Any thread may call this. It runs send_response on the library's thread.
+  void post_response(uint32_t tag, std::string payload);
 
   // The library's calls.
   ssize_t read_bytes(std::span<char> buffer);
   ssize_t write_bytes(std::span<const iovec> parts);
   void handle_shutdown() { socket_ = -1; }
 
-  bool has_local_entries = false;  // for the handler
+  // For the handler.
+  bool has_local_entries = false;
+  bool is_open_mpi = false;  // it has committed a key of Open MPI
 
  private:
   // Returns 1 if request_ has `size` bytes, and otherwise the result of recv.

@@ -22,12 +22,12 @@ uint64_t DaemonChannel::add_request(Completion on_completed) {
   return next_request_id_++;
 }
 
-void DaemonChannel::complete_request(uint64_t request_id, bool has_succeeded,
+void DaemonChannel::complete_request(const wire::pmi::RequestCompletedT& response,
                                      const Bytes& payload) {
   std::unique_lock lock(mutex_);
-  const auto request = requests_.extract(request_id);
+  const auto request = requests_.extract(response.request_id);
   lock.unlock();
-  if (request) request.mapped()(has_succeeded, payload);
+  if (request) request.mapped()(response, payload);
 }
 
 Frame DaemonChannel::receive_frame() {

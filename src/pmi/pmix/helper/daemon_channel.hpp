@@ -5,13 +5,15 @@
 #include <mutex>
 
 #include "wire/frame_reader.hpp"
+#include "wire/pmi_generated.h"
 
 namespace banyan::pmi {
 
 // The helper's blocking connection to its daemon. Any thread may send; one thread receives.
 class DaemonChannel {
  public:
-  using Completion = std::function<void(bool has_succeeded, const Bytes& payload)>;
+  using Completion =
+      std::function<void(const wire::pmi::RequestCompletedT& response, const Bytes& payload)>;
 
   explicit DaemonChannel(int socket) : socket_(socket) {}
 
@@ -20,7 +22,7 @@ class DaemonChannel {
   void send_frame(const Frame& frame);
   // Returns the id for a request. `on_completed` runs inside complete_request.
   uint64_t add_request(Completion on_completed);
-  void complete_request(uint64_t request_id, bool has_succeeded, const Bytes& payload);
+  void complete_request(const wire::pmi::RequestCompletedT& response, const Bytes& payload);
   // Throws std::runtime_error if the connection is closed.
   Frame receive_frame();
 

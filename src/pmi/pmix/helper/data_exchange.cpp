@@ -29,30 +29,35 @@ DataExchange::DataExchange(DaemonChannel& channel, int store_descriptor, std::st
   }
 }
 
-void DataExchange::start_fence(const IndexSet& participants, FenceCompletion completion) {
-  ++fence_counts_[participants];
-  for (const Rank rank : (local_rank_set_ & participants).to_vector()) store_rank_data(rank);
-  run_after_pending_calls([this, participants, completion = std::move(completion)] {
-    enter_fence(participants, completion);
-  });
+void DataExchange::start_fence(Fence fence) {
+  const Rank rank = fence.rank;
+  store_rank_data(rank, [this, fence = std::move(fence)] { enter_fence(fence); });
 }
 
-void DataExchange::enter_fence(const IndexSet& participants, FenceCompletion completion) {
-  const uint64_t request_id = channel_.add_request(
-      [this, completion = std::move(completion)](bool has_succeeded, const Bytes&) {
+void DataExchange::enter_fence(const Fence& fence) {
+  wire::pmi::EnterFenceT request{.participants = fence.participants.to_wire(),
+                                 .rank = fence.rank,
+                                 .timeout_s = fence.timeout_s,
+                                 .is_open_mpi = fence.is_open_mpi};
+  request.request_id = channel_.add_request(
+      [this, completion = fence.completion](const auto& response, const Bytes&) {
+        if (response.has_timed_out) {
+          completion(PMIX_ERR_TIMEOUT);
+          return;
+        }
         has_completed_fence_ = true;
-        completion(has_succeeded ? PMIX_SUCCESS : PMIX_ERR_PROC_TERM_WO_SYNC);
+        completion(response.has_succeeded ? PMIX_SUCCESS : PMIX_ERR_PROC_TERM_WO_SYNC);
       });
-  channel_.send_frame(make_frame(
-      wire::pmi::EnterFenceT{.request_id = request_id, .participants = participants.to_wire()}));
+  channel_.send_frame(make_frame(request));
 }
 
-void DataExchange::start_allgather(const IndexSet& participants, std::string_view contribution,
-                                   std::function<void(const Gathered&)> on_gathered) {
+void DataExchange::start_allgather(const IndexSet& callers, const IndexSet& participants,
+                                   std::string_view contribution,
+                                   const std::function<void(const Gathered&)>& on_gathered) {
   // Equal on all nodes, and unique to this fence.
   const std::string key =
       fmt::format("{}{}.{}", kRankDataKey, store_layout::hash_key(participants.to_string()),
-                  fence_counts_[participants]);
+                  allgather_counts_[participants]++);
   const Rank own_leader = find_leader(participants, node_);
   for (size_t index = 0; index * kMaxValueSize < contribution.size(); ++index) {
     const std::string_view part = contribution.substr(index * kMaxValueSize, kMaxValueSize);
@@ -72,25 +77,34 @@ void DataExchange::start_allgather(const IndexSet& participants, std::string_vie
     }
     on_gathered(gathered);
   };
-  start_fence(participants, [=, this, on_gathered = std::move(on_gathered)](pmix_status_t status) {
+  // All callers get the same outcome, on the channel's thread.
+  const auto complete_once = [=, this,
+                              is_complete = std::make_shared<bool>(false)](pmix_status_t status) {
+    if (std::exchange(*is_complete, true)) return;
     if (status == PMIX_SUCCESS) {
       fetch_ranks(own_leader, leader_set, read_contributions);
     } else {
       on_gathered({.status = status});
     }
-  });
+  };
+  for (const Rank rank : callers.to_vector()) {
+    start_fence({.rank = rank, .participants = participants, .completion = complete_once});
+  }
 }
 
-void DataExchange::store_rank_data(Rank rank) {
+void DataExchange::store_rank_data(Rank rank, std::function<void()> on_stored) {
   LocalRank& local = local_ranks_.at(rank);
-  if (local.is_requested.exchange(true)) return;
   const auto on_data = [](pmix_status_t /*status*/, char* data, size_t size, void* argument) {
     LocalRank& local = *static_cast<LocalRank*>(argument);
     local.is_requested = false;
     local.exchange->put_rank_data(local, {data, size});  // empty if all its keys are local
   };
-  const pmix_proc_t process = make_process_name(job_name_, rank);
-  check_status(PMIx_server_dmodex_request(&process, on_data, &local), "PMIx_server_dmodex_request");
+  if (!std::exchange(local.is_requested, true)) {
+    const pmix_proc_t process = make_process_name(job_name_, rank);
+    check_status(PMIx_server_dmodex_request(&process, on_data, &local),
+                 "PMIx_server_dmodex_request");
+  }
+  run_after_pending_calls(std::move(on_stored));
 }
 
 void DataExchange::put_rank_data(LocalRank& local, std::string_view data) {
@@ -109,8 +123,9 @@ void DataExchange::put_rank_data(LocalRank& local, std::string_view data) {
 
 void DataExchange::fetch_ranks(Rank reader, const IndexSet& owners,
                                std::function<void()> on_fetched) {
-  const uint64_t request_id = channel_.add_request(
-      [on_fetched = std::move(on_fetched)](bool, const Bytes&) { on_fetched(); });
+  const uint64_t request_id =
+      channel_.add_request([on_fetched = std::move(on_fetched)](const auto& /*response*/,
+                                                                const Bytes&) { on_fetched(); });
   channel_.send_frame(make_frame(wire::pmi::FetchRanksT{
       .request_id = request_id, .reader = reader, .owners = owners.to_wire()}));
 }
@@ -156,19 +171,57 @@ void DataExchange::start_direct_get(Get get, const uint8_t* fenced_data) {
                                   .waits_for_commit = !has_completed_fence_,
                                   .needs_latest_data = get.needs_latest_data};
   request.request_id = channel_.add_request(
-      [this, get = std::move(get), fenced_data](bool has_succeeded, const Bytes& data) {
+      [this, get = std::move(get), fenced_data](const auto& response, const Bytes& data) {
         if (store_.get_reader().is_stale(get.owner) ||
             find_value(get.owner, kRankDataKey).data() != fenced_data) {
           // `data` may be older than what a fence has brought meanwhile, and the client also uses
           // it for the gets that it has started since.
           start_get(get);
-        } else if (!has_succeeded) {
+          return;
+        }
+        const ByteSpan latest_data =
+            select_latest_data(get.owner, find_value(get.owner, kRankDataKey), data.get_span());
+        if (!response.has_succeeded) {
           get.completion(PMIX_ERR_TIMEOUT, {});
         } else {
-          get.completion(data.empty() ? PMIX_ERR_NOT_FOUND : PMIX_SUCCESS, data.get_span());
+          get.completion(latest_data.empty() ? PMIX_ERR_NOT_FOUND : PMIX_SUCCESS, latest_data);
         }
       });
   channel_.send_frame(make_frame(request));
+}
+
+// `direct_data` is empty if the owner is dead.
+ByteSpan DataExchange::select_latest_data(Rank owner, ByteSpan fenced_data, ByteSpan direct_data) {
+  if (direct_data.empty()) {
+    const auto entry = direct_data_.find(owner);
+    const bool is_newer =
+        entry != direct_data_.end() && entry->second.fenced_data == fenced_data.data();
+    return is_newer ? as_byte_span(entry->second.data) : fenced_data;
+  }
+  if (fenced_data.empty() || as_string_view(direct_data) == as_string_view(fenced_data)) {
+    direct_data_.erase(owner);
+  } else {
+    direct_data_[owner] = {fenced_data.data(), std::string(as_string_view(direct_data))};
+  }
+  return direct_data;
+}
+
+void DataExchange::find_owner(Rank reader, const std::string& packed_key, Rank first_rank,
+                              const std::function<void(Rank owner, ByteSpan data)>& on_found) {
+  constexpr Rank kFetchRankCount = 256;
+  for (Rank owner = first_rank; owner < map_.get_rank_count(); ++owner) {
+    if (store_.get_reader().is_stale(owner)) {
+      const IndexRange owners{owner, std::min(owner + kFetchRankCount, map_.get_rank_count())};
+      fetch_ranks(reader, IndexSet(owners),
+                  [=, this] { find_owner(reader, packed_key, owner, on_found); });
+      return;
+    }
+    if (const ByteSpan data = find_value(owner, kRankDataKey); has_packed_key(data, packed_key)) {
+      on_found(owner, data);
+      return;
+    }
+  }
+  on_found(0, {});
 }
 
 }  // namespace banyan::pmi

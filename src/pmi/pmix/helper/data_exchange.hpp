@@ -18,7 +18,14 @@ namespace banyan::pmi {
 // Called on the library's thread. Completions may run there or on the channel's thread.
 class DataExchange {
  public:
-  using FenceCompletion = std::function<void(pmix_status_t)>;
+  // One call of one local rank.
+  struct Fence {
+    Rank rank = 0;
+    IndexSet participants;
+    uint32_t timeout_s = 0;  // 0: none was given
+    bool is_open_mpi = false;
+    std::function<void(pmix_status_t)> completion;
+  };
   struct Gathered {
     pmix_status_t status = PMIX_SUCCESS;
     uint64_t fence_hash = 0;                 // equal on all nodes
@@ -37,26 +44,38 @@ class DataExchange {
   DataExchange(DaemonChannel& channel, int store_descriptor, std::string job_name, JobMap map,
                NodeIndex node);
 
-  void start_fence(const IndexSet& participants, FenceCompletion completion);
-  // A fence that also gathers one contribution per node.
-  void start_allgather(const IndexSet& participants, std::string_view contribution,
-                       std::function<void(const Gathered&)> on_gathered);
-  // Any thread may call these three.
+  void start_fence(Fence fence);
+  // A fence that the local ranks `callers` enter, and that gathers one contribution per node.
+  void start_allgather(const IndexSet& callers, const IndexSet& participants,
+                       std::string_view contribution,
+                       const std::function<void(const Gathered&)>& on_gathered);
+  // Puts what `rank` has committed, and then calls `on_stored`. If it has committed nothing, the
+  // put follows at its first commit.
+  void store_rank_data(Rank rank, std::function<void()> on_stored);
+  // Any thread may call these.
   bool has_completed_fence() const { return has_completed_fence_; }
   void start_get(Get get);
-  // Puts what `rank` has committed, once it has committed anything.
-  void store_rank_data(Rank rank);
+  // Finds the lowest rank from `first_rank` on whose fenced data has the key. `data` is empty if
+  // there is none.
+  void find_owner(Rank reader, const std::string& packed_key, Rank first_rank,
+                  const std::function<void(Rank owner, ByteSpan data)>& on_found);
 
  private:
   struct LocalRank {
     DataExchange* exchange = nullptr;
     Rank rank = 0;
-    std::atomic<bool> is_requested = false;  // the library answers only after the first commit
+    bool is_requested = false;  // the library answers only after the first commit
     std::optional<std::string> stored_data;
   };
 
+  struct DirectData {
+    const uint8_t* fenced_data = nullptr;  // that `data` is newer than
+    std::string data;
+  };
+
+  ByteSpan select_latest_data(Rank owner, ByteSpan fenced_data, ByteSpan direct_data);
   void put_rank_data(LocalRank& local, std::string_view data);
-  void enter_fence(const IndexSet& participants, FenceCompletion completion);
+  void enter_fence(const Fence& fence);
   void start_direct_get(Get get, const uint8_t* fenced_data);
   void fetch_ranks(Rank reader, const IndexSet& owners, std::function<void()> on_fetched);
   // A node's contribution to an allgather is stored under this rank.
@@ -71,7 +90,8 @@ class DataExchange {
   NodeIndex node_;
   IndexSet local_rank_set_;
   std::map<Rank, LocalRank> local_ranks_;
-  std::map<IndexSet, uint64_t> fence_counts_;
+  std::map<IndexSet, uint64_t> allgather_counts_;
+  std::map<Rank, DirectData> direct_data_;  // by owner; on the channel's thread
   std::atomic<bool> has_completed_fence_ = false;
 };
 

@@ -1,6 +1,7 @@
 #include "pmi/pmix/helper/get_requests.hpp"
 
 #include <algorithm>
+#include <array>
 #include <thread>
 
 #include "pmi/pmix/helper/server.hpp"
@@ -9,9 +10,8 @@
 namespace banyan::pmi {
 namespace {
 
-constexpr uint8_t kCommitCommand = 2;
-constexpr uint8_t kGetCommand = 4;
-constexpr uint8_t kRefreshCommand = 33;  // OpenPMIx 5 sends it before a get with that directive
+// Open MPI's transports put each of their keys once.
+constexpr std::array kOpenMpiKeyPrefixes = {"btl.", "mtl.", "pml."};
 
 bool is_flag_set(const pmix_value_t* value) {
   return value != nullptr && (value->type != PMIX_BOOL || value->data.flag);
@@ -46,19 +46,9 @@ std::string pack_rank_entries(Rank owner, std::string_view entries) {
   return pack_values(&object, 1, PMIX_BYTE_OBJECT);
 }
 
-// Each commit has all entries of its scopes. The local scope includes the global keys.
-void record_commit(Rank rank, Unpacker& unpacker) {
-  get_server().committed_ranks.insert(rank);
-  pmix_scope_t scope = PMIX_SCOPE_UNDEF;
-  if (!unpacker.unpack_value(scope, PMIX_SCOPE) || scope != PMIX_LOCAL) return;
-  if (const auto entries = unpacker.unpack_buffer()) {
-    get_server().local_entries[rank] = pack_rank_entries(rank, *entries);
-  }
-}
-
-// Open MPI's transports put each of their keys once.
 bool is_open_mpi_key(std::string_view key) {
-  return key.starts_with("btl.") || key.starts_with("mtl.") || key.starts_with("pml.");
+  return std::ranges::any_of(kOpenMpiKeyPrefixes,
+                             [&](const char* prefix) { return key.starts_with(prefix); });
 }
 
 bool send_local_entries(ClientConnection& connection, uint32_t tag, const DataExchange::Get& get) {
@@ -84,26 +74,43 @@ void rename_refresh_directive(std::span<char> request) {
   if (!name.empty()) name.front() = '_';
 }
 
-void start_remote_get(ClientConnection& connection, uint32_t tag, uint8_t command,
+void start_remote_get(ClientConnection& connection, uint32_t tag, bool is_refresh,
                       DataExchange::Get get) {
-  get.completion = [connection = connection.shared_from_this(), tag, command, owner = get.owner,
+  get.completion = [connection = connection.shared_from_this(), tag, is_refresh, owner = get.owner,
                     library_thread = std::this_thread::get_id()](pmix_status_t status,
                                                                  ByteSpan data) {
     std::string response = pack_status(status);
     if (status == PMIX_SUCCESS) {
       const std::string_view entries = as_string_view(data);
-      response +=
-          command == kRefreshCommand ? std::string(entries) : pack_rank_entries(owner, entries);
+      response += is_refresh ? std::string(entries) : pack_rank_entries(owner, entries);
     }
     if (std::this_thread::get_id() == library_thread) {
       connection->send_response(tag, response);
     } else {
-      run_after_pending_calls([connection, tag, response = std::move(response)] {
-        connection->send_response(tag, response);
-      });
+      connection->post_response(tag, std::move(response));
     }
   };
   get_server().exchange.start_get(std::move(get));
+}
+
+// Returns false if the library has the data of all ranks.
+bool start_get_of_any_owner(ClientConnection& connection, uint32_t tag,
+                            const DataExchange::Get& get) {
+  Server& server = get_server();
+  if (server.map.get_all_nodes().size() == 1) return false;
+  for (const auto& [owner, entries] : server.local_entries) {
+    if (!has_packed_key(as_byte_span(entries), get.packed_key)) continue;
+    connection.send_response(tag, pack_status(PMIX_SUCCESS) + entries);
+    return true;
+  }
+  server.exchange.find_owner(
+      get.reader, get.packed_key, 0,
+      [connection = connection.shared_from_this(), tag](Rank owner, ByteSpan data) {
+        std::string response = pack_status(data.empty() ? PMIX_ERR_NOT_FOUND : PMIX_SUCCESS);
+        if (!data.empty()) response += pack_rank_entries(owner, as_string_view(data));
+        connection->post_response(tag, std::move(response));
+      });
+  return true;
 }
 
 bool needs_first_commit(const DataExchange::Get& get) {
@@ -135,34 +142,53 @@ void wait_for_local_commit(ClientConnection& connection, uint32_t tag, DataExcha
 
 }  // namespace
 
-bool intercept_request(ClientConnection& connection, uint32_t tag, std::span<char> request) {
+// Each commit has all entries of its scopes. The local scope includes the global keys.
+void record_commit(ClientConnection& connection, std::string_view request, Unpacker& unpacker) {
   Server& server = get_server();
   const ClientHandshake& client = connection.get_handshake();
-  Unpacker unpacker(std::string_view(request.data(), request.size()));
-  uint8_t command = 0;
-  if (client.encoding != server.encoding || !unpacker.unpack_value(command, PMIX_COMMAND)) {
-    server.local_entries.erase(client.rank);  // it may be a commit
-    server.committed_ranks.insert(client.rank);
-    return false;
+  server.committed_ranks.insert(client.rank);
+  for (const char* prefix : kOpenMpiKeyPrefixes) {
+    if (request.find(prefix) != std::string_view::npos) connection.is_open_mpi = true;
   }
-  if (command == kCommitCommand) record_commit(client.rank, unpacker);
-  DataExchange::Get get{.reader = client.rank, .needs_latest_data = command == kRefreshCommand};
+  if (client.encoding != server.encoding) {
+    server.local_entries.erase(client.rank);
+    return;
+  }
+  pmix_scope_t scope = PMIX_SCOPE_UNDEF;
+  if (!unpacker.unpack_value(scope, PMIX_SCOPE) || scope != PMIX_LOCAL) return;
+  if (const auto entries = unpacker.unpack_buffer()) {
+    server.local_entries[client.rank] = pack_rank_entries(client.rank, *entries);
+  }
+}
+
+bool intercept_get(ClientConnection& connection, uint32_t tag, bool is_refresh,
+                   std::span<char> request, Unpacker& unpacker) {
+  const Server& server = get_server();
+  DataExchange::Get get{.reader = connection.get_handshake().rank, .needs_latest_data = is_refresh};
   std::string key;
-  if ((command != kGetCommand && command != kRefreshCommand) ||
-      unpacker.unpack_string() != server.job.job_name ||
+  if (unpacker.unpack_string() != server.job.job_name ||
       !unpacker.unpack_value(get.owner, PMIX_PROC_RANK) ||
-      get.owner >= server.map.get_rank_count() ||
-      (command == kGetCommand && !unpack_get(unpacker, get, key))) {
+      (!is_refresh && !unpack_get(unpacker, get, key))) {
     return false;
   }
+  if (get.owner == PMIX_RANK_UNDEF && !key.empty() && !key.starts_with("pmix")) {
+    return start_get_of_any_owner(connection, tag, get);
+  }
+  if (get.owner >= server.map.get_rank_count()) return false;
   if (server.map.get_node(get.owner) == server.job.node) {
+    // The library takes a deregistered rank for one of another node.
+    if (!is_refresh && server.dead_ranks.contains(get.owner) &&
+        server.local_entries.contains(get.owner)) {
+      connection.send_response(tag, pack_status(PMIX_SUCCESS) + server.local_entries.at(get.owner));
+      return true;
+    }
     if (get.needs_latest_data) rename_refresh_directive(request);
     if (!is_open_mpi_key(key)) return false;
     if (!needs_first_commit(get)) return send_local_entries(connection, tag, get);
     wait_for_local_commit(connection, tag, std::move(get));
     return true;
   }
-  start_remote_get(connection, tag, command, std::move(get));
+  start_remote_get(connection, tag, is_refresh, std::move(get));
   return true;
 }
 

@@ -17,10 +17,14 @@
 #pragma once
 
 #include "pmi/pmix/helper/client_connection.hpp"
+#include "pmi/pmix/helper/library.hpp"
 
 namespace banyan::pmi {
 
-// A ClientConnection::RequestHandler.
-bool intercept_request(ClientConnection& connection, uint32_t tag, std::span<char> request);
+// In both, `unpacker` has read the command of `request`.
+void record_commit(ClientConnection& connection, std::string_view request, Unpacker& unpacker);
+// Returns false to leave `request`, which it may have edited, to the library.
+bool intercept_get(ClientConnection& connection, uint32_t tag, bool is_refresh,
+                   std::span<char> request, Unpacker& unpacker);
 
 }  // namespace banyan::pmi

@@ -31,13 +31,14 @@ void finish_operation(GroupOperation& operation, const DataExchange::Gathered& g
 
 }  // namespace
 
-void start_group_operation(DataExchange& exchange, const IndexSet& participants,
-                           std::span<const pmix_info_t> directives, GroupOperation operation) {
+void start_group_operation(DataExchange& exchange, const IndexSet& callers,
+                           const IndexSet& participants, std::span<const pmix_info_t> directives,
+                           GroupOperation operation) {
   std::string contribution = operation.group_name + '\0';
   if (const pmix_value_t* value = find_directive(directives, PMIX_GROUP_ENDPT_DATA)) {
     contribution.append(value->data.bo.bytes, value->data.bo.size);
   }
-  exchange.start_allgather(participants, contribution,
+  exchange.start_allgather(callers, participants, contribution,
                            [operation = std::move(operation)](const auto& gathered) mutable {
                              finish_operation(operation, gathered);
                            });

@@ -15,8 +15,10 @@ struct GroupOperation {
   void* argument = nullptr;
 };
 
-// `participants` are the members' ranks. Called on the library's thread.
-void start_group_operation(DataExchange& exchange, const IndexSet& participants,
-                           std::span<const pmix_info_t> directives, GroupOperation operation);
+// `participants` are the members' ranks, and `callers` the local ones that have made the call: the
+// library does not wait for a member whose connection has closed. Called on the library's thread.
+void start_group_operation(DataExchange& exchange, const IndexSet& callers,
+                           const IndexSet& participants, std::span<const pmix_info_t> directives,
+                           GroupOperation operation);
 
 }  // namespace banyan::pmi

@@ -10,6 +10,7 @@
 #include <span>
 #include <stdexcept>
 #include <string>
+#include <vector>
 
 namespace banyan::pmi {
 
@@ -49,11 +50,13 @@ inline void run_after_pending_calls(std::function<void()> task) {
                "PMIx_server_deregister_resources");
 }
 
-// The library's encoding of `count` values. Throws std::runtime_error.
-inline std::string pack_values(const void* values, size_t count, pmix_data_type_t type) {
+// Encodes `count` values for `client`, which must be connected, or else in the library's own
+// encoding. Throws std::runtime_error.
+inline std::string pack_values(const void* values, size_t count, pmix_data_type_t type,
+                               const pmix_proc_t* client = nullptr) {
   pmix_data_buffer_t buffer{};
-  const pmix_status_t status = PMIx_Data_pack(nullptr, &buffer, const_cast<void*>(values),
-                                              static_cast<int32_t>(count), type);
+  const pmix_status_t status =
+      PMIx_Data_pack(client, &buffer, const_cast<void*>(values), static_cast<int32_t>(count), type);
   const std::unique_ptr<char, void (*)(void*)> owner(buffer.base_ptr, &std::free);
   check_status(status, "PMIx_Data_pack");
   return {buffer.base_ptr, buffer.bytes_used};
@@ -62,8 +65,8 @@ inline std::string pack_values(const void* values, size_t count, pmix_data_type_
 // Decodes what pack_values encodes.
 class Unpacker {
  public:
-  // `bytes` must outlive the unpacker.
-  explicit Unpacker(std::string_view bytes) {
+  // `bytes` and `client` must outlive the unpacker.
+  explicit Unpacker(std::string_view bytes, const pmix_proc_t* client = nullptr) : client_(client) {
     buffer_.base_ptr = buffer_.unpack_ptr = const_cast<char*>(bytes.data());
     buffer_.pack_ptr = buffer_.base_ptr + bytes.size();
     buffer_.bytes_allocated = buffer_.bytes_used = bytes.size();
@@ -82,6 +85,17 @@ class Unpacker {
     if (!unpack_value(text, PMIX_STRING) || text == nullptr) return std::nullopt;
     const std::unique_ptr<char, void (*)(void*)> owner(text, &std::free);
     return text;
+  }
+
+  // Unpacks a count and that many processes.
+  std::optional<std::vector<pmix_proc_t>> unpack_processes() {
+    size_t count = 0;
+    if (!unpack_value(count, PMIX_SIZE) || count == 0 || count > buffer_.bytes_used) {
+      return std::nullopt;
+    }
+    std::vector<pmix_proc_t> processes(count);
+    if (!unpack_values(processes.data(), count, PMIX_PROC)) return std::nullopt;
+    return processes;
   }
 
   // A nested buffer is a type byte and a byte object under one count. The library has no public
@@ -110,9 +124,10 @@ class Unpacker {
  private:
   bool unpack_values(void* values, size_t count, pmix_data_type_t type) {
     auto capacity = static_cast<int32_t>(count);
-    return PMIx_Data_unpack(nullptr, &buffer_, values, &capacity, type) == PMIX_SUCCESS;
+    return PMIx_Data_unpack(client_, &buffer_, values, &capacity, type) == PMIX_SUCCESS;
   }
 
+  const pmix_proc_t* client_;
   pmix_data_buffer_t buffer_{};
   pmix_data_array_t info_{};
 };

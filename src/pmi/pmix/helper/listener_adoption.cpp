@@ -7,10 +7,12 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <deque>
+#include <thread>
 
 #include "os/io/io.hpp"
 #include "os/io/system_error.hpp"
-#include "pmi/pmix/helper/get_requests.hpp"
+#include "pmi/pmix/helper/request_interception.hpp"
 #include "pmi/pmix/pmix_listener.hpp"
 
 namespace banyan::pmi {
@@ -23,7 +25,7 @@ std::atomic<int> library_listener = -1;
 std::mutex mutex;
 std::condition_variable job_registered;
 std::string registered_job_name;
-bool is_first_client_accepted = false;
+std::deque<os::FileDescriptor> accepted_clients;  // that the library has yet to take
 
 int bind_socket(int socket, const sockaddr* address, socklen_t address_size) {
   if (address->sa_family != AF_INET || library_listener >= 0) {
@@ -33,15 +35,42 @@ int bind_socket(int socket, const sockaddr* address, socklen_t address_size) {
   return library_listener < 0 ? -1 : 0;
 }
 
+// Makes the library call accept for accepted_clients.
+void make_listener_readable() {
+  sockaddr address{};
+  socklen_t address_size = sizeof(address);
+  os::check_result(::getsockname(library_listener, &address, &address_size), "getsockname");
+  const os::FileDescriptor socket(os::check_result(::socket(AF_INET, SOCK_STREAM, 0), "socket"));
+  os::check_result(::connect(socket.get(), &address, address_size), "connect");
+  os::check_result(::send(socket.get(), "", 1, MSG_NOSIGNAL), "send");
+}
+
+void wait_for_handshake_in_background(os::FileDescriptor socket) {
+  std::thread([socket = std::move(socket)]() mutable {
+    if (!os::wait_until_readable(socket.get(), kHandshakeTimeout)) return;
+    {
+      const std::lock_guard lock(mutex);
+      if (!has_job_handshake(socket.get(), registered_job_name)) return;
+      accepted_clients.push_back(std::move(socket));
+    }
+    make_listener_readable();
+  }).detach();
+}
+
 // Returns an empty descriptor if no client can be served now.
 os::FileDescriptor accept_client() {
   std::unique_lock lock(mutex);
   const auto is_registered = [] { return !registered_job_name.empty(); };
   if (!job_registered.wait_for(lock, kRegistrationTimeout, is_registered)) return {};
-  if (!std::exchange(is_first_client_accepted, true)) {
-    return os::FileDescriptor(kHelperFirstClientDescriptor);
+  if (!accepted_clients.empty()) {
+    os::FileDescriptor client = std::move(accepted_clients.front());
+    accepted_clients.pop_front();
+    return client;
   }
-  return accept_pmix_client(library_listener, registered_job_name);
+  os::FileDescriptor socket = accept_own_connection(library_listener);
+  if (!socket || has_job_handshake(socket.get(), registered_job_name)) return socket;
+  wait_for_handshake_in_background(std::move(socket));
+  return {};
 }
 
 // Every errno makes either OpenPMIx 4 or 5 stop listening, so this never fails. In place of a
@@ -61,23 +90,17 @@ int accept_connection(int listener, sockaddr* address, socklen_t* address_size) 
   }
 }
 
-// Makes the library call accept for the client that the daemon has taken from the queue.
-void make_listener_readable() {
-  sockaddr address{};
-  socklen_t address_size = sizeof(address);
-  os::check_result(::getsockname(library_listener, &address, &address_size), "getsockname");
-  const os::FileDescriptor socket(os::check_result(::socket(AF_INET, SOCK_STREAM, 0), "socket"));
-  os::check_result(::connect(socket.get(), &address, address_size), "connect");
-  os::check_result(::send(socket.get(), "", 1, MSG_NOSIGNAL), "send");
-}
-
 }  // namespace
 
-void start_accepting_clients(const std::string& job_name) {
+void start_accepting_clients(const std::string& job_name, int pending_connection_count) {
   if (library_listener < 0) throw std::runtime_error("libpmix does not listen on an IPv4 socket");
   if (!os::wait_until_readable(library_listener, {})) make_listener_readable();
   const std::lock_guard lock(mutex);
   registered_job_name = job_name;
+  accepted_clients.emplace_back(kHelperFirstClientDescriptor);
+  for (int index = 0; index < pending_connection_count; ++index) {
+    wait_for_handshake_in_background(os::FileDescriptor(kHelperFirstPendingDescriptor + index));
+  }
   job_registered.notify_all();
 }
 

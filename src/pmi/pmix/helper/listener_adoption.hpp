@@ -9,6 +9,6 @@ namespace banyan::pmi {
 
 // Until this call, connections stay in the socket's queue. Throws std::runtime_error if
 // PMIx_server_init has not adopted the socket.
-void start_accepting_clients(const std::string& job_name);
+void start_accepting_clients(const std::string& job_name, int pending_connection_count);
 
 }  // namespace banyan::pmi

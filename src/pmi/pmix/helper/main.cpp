@@ -67,16 +67,17 @@ void flush_requests() {
 void add_message_handlers(Dispatcher<>& dispatcher, Server& server) {
   using namespace wire::pmi;
   dispatcher.add_handler<RequestCompletedT>([&server](const auto& message, const Frame& frame) {
-    server.channel.complete_request(message.request_id, message.has_succeeded, frame.payload);
+    server.channel.complete_request(message, frame.payload);
   });
   dispatcher.add_handler<FlushRequestsT>([&server](const auto& message) {
     flush_requests();
     server.channel.send_frame(make_frame(RequestsFlushedT{.rank = message.rank}));
   });
   dispatcher.add_handler<StoreRankDataT>([&server](const auto& message) {
-    server.exchange.store_rank_data(message.rank);
     run_after_pending_calls([&server, rank = message.rank] {
-      server.channel.send_frame(make_frame(RankDataStoredT{.rank = rank}));
+      server.exchange.store_rank_data(rank, [&server, rank] {
+        server.channel.send_frame(make_frame(RankDataStoredT{.rank = rank}));
+      });
     });
   });
   dispatcher.add_handler<RankEventT>(
@@ -97,7 +98,8 @@ void add_message_handlers(Dispatcher<>& dispatcher, Server& server) {
   start_library(server, system.nodename);
   register_job(server.job, server.map, system.nodename);
   server.channel.send_frame(make_frame(wire::pmi::ServerStartedT{}));
-  start_accepting_clients(server.job.job_name);
+  start_accepting_clients(server.job.job_name,
+                          static_cast<int>(server.job.pending_connection_count));
   Dispatcher<> dispatcher;
   add_message_handlers(dispatcher, server);
   while (true) dispatcher.dispatch_frame(server.channel.receive_frame());

@@ -51,10 +51,11 @@ void deliver_event(const wire::pmi::RankEventT& event, const Bytes& packed_info)
 }
 
 void report_lost_ranks(const IndexSet& ranks) {
-  const Server& server = get_server();
+  Server& server = get_server();
+  run_after_pending_calls([&server, ranks] { server.dead_ranks |= ranks; });
   for (const Rank rank : ranks.to_vector()) {
     const pmix_proc_t process = make_process_name(server.job.job_name, rank);
-    // Otherwise the library would wait for it in a fence that names it.
+    // Otherwise the library would wait for it in a group that names it.
     if (server.map.get_node(rank) == server.job.node) {
       PMIx_server_deregister_client(&process, nullptr, nullptr);
     }
@@ -92,8 +93,9 @@ void forward_log(const pmix_proc_t* source, const pmix_info_t* entries, size_t e
   }
   DaemonChannel& channel = get_server().channel;
   request.request_id =
-      channel.add_request([callback, argument, is_supported](bool has_succeeded, const Bytes&) {
-        callback(is_supported && has_succeeded ? PMIX_SUCCESS : PMIX_ERR_NOT_SUPPORTED, argument);
+      channel.add_request([callback, argument, is_supported](const auto& response, const Bytes&) {
+        callback(is_supported && response.has_succeeded ? PMIX_SUCCESS : PMIX_ERR_NOT_SUPPORTED,
+                 argument);
       });
   channel.send_frame(make_frame(request));
 }

@@ -17,7 +17,11 @@ struct Server {
   // On the library's thread: what each local rank has committed for the others, as a get's
   // response.
   std::map<Rank, std::string> local_entries;
-  IndexSet committed_ranks;  // on that thread too; includes ranks with an uninspected request
+  // On that thread too.
+  IndexSet committed_ranks;
+  IndexSet dead_ranks;
+  std::map<std::string, IndexSet> group_members;  // by group name
+  std::map<std::string, IndexSet> group_callers;  // of the operation that the library is collecting
 };
 
 // The library's module functions have no context parameter. The first call reads StartServer.

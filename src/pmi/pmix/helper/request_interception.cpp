@@ -1,0 +1,53 @@
+#include "pmi/pmix/helper/request_interception.hpp"
+
+#include "pmi/pmix/helper/fence_requests.hpp"
+#include "pmi/pmix/helper/get_requests.hpp"
+#include "pmi/pmix/helper/server.hpp"
+
+namespace banyan::pmi {
+namespace {
+
+constexpr uint8_t kCommitCommand = 2;
+constexpr uint8_t kFenceCommand = 3;
+constexpr uint8_t kGetCommand = 4;
+constexpr uint8_t kConnectCommand = 10;
+constexpr uint8_t kDisconnectCommand = 11;
+constexpr uint8_t kGroupConstructCommand = 24;
+constexpr uint8_t kGroupDestructCommand = 28;
+constexpr uint8_t kRefreshCommand = 33;  // OpenPMIx 5 sends it before a get with that directive
+
+}  // namespace
+
+bool intercept_request(ClientConnection& connection, uint32_t tag, std::span<char> request) {
+  Server& server = get_server();
+  const ClientHandshake& client = connection.get_handshake();
+  const pmix_proc_t process = make_process_name(server.job.job_name, client.rank);
+  const std::string_view bytes(request.data(), request.size());
+  Unpacker unpacker(bytes, &process);
+  uint8_t command = 0;
+  if (!unpacker.unpack_value(command, PMIX_COMMAND)) return false;
+  switch (command) {
+    case kCommitCommand:
+      record_commit(connection, bytes, unpacker);
+      return false;
+    case kFenceCommand:
+    case kConnectCommand:
+    case kDisconnectCommand:
+      handle_fence_request(connection, tag, unpacker);
+      return true;
+    case kGroupConstructCommand:
+    case kGroupDestructCommand:
+      if (const auto name = unpacker.unpack_string()) {
+        server.group_callers[*name].insert(client.rank);
+      }
+      return false;
+    case kGetCommand:
+    case kRefreshCommand:
+      return client.encoding == server.encoding &&
+             intercept_get(connection, tag, command == kRefreshCommand, request, unpacker);
+    default:
+      return false;
+  }
+}
+
+}  // namespace banyan::pmi

@@ -1,0 +1,11 @@
+// Selects the requests of a client that we answer or inspect before the library.
+#pragma once
+
+#include "pmi/pmix/helper/client_connection.hpp"
+
+namespace banyan::pmi {
+
+// A ClientConnection::RequestHandler.
+bool intercept_request(ClientConnection& connection, uint32_t tag, std::span<char> request);
+
+}  // namespace banyan::pmi

@@ -1,0 +1,202 @@
+// A PMIx client of 4 ranks whose argument selects a scenario with fences. A rank that has passed
+// all checks prints "passed". The ranks order their steps with files in the working directory.
+#include <err.h>
+#include <fcntl.h>
+#include <pmix.h>
+#include <stdatomic.h>
+#include <unistd.h>
+
+#define EXPECT(status, call) expect_status(status, call, __LINE__)
+
+#pragma weak PMIx_Group_construct  // release 3.2 lacks it
+
+static pmix_proc_t self;
+static pmix_proc_t all_ranks;
+static pmix_proc_t ranks[4];
+
+static void expect_status(pmix_status_t expected, pmix_status_t status, int line) {
+  if (status == expected) return;
+  errx(99, "rank %u, line %d: status %d instead of %d", self.rank, line, status, expected);
+}
+
+static void create_file(const char* path) { close(creat(path, 0600)); }
+
+static void wait_for_file(const char* path) {
+  while (access(path, F_OK) != 0) usleep(1000);
+}
+
+static pmix_status_t run_fence(void) { return PMIx_Fence(NULL, 0, NULL, 0); }
+
+static void put_number(pmix_scope_t scope, const char* key, int number) {
+  pmix_value_t value = {PMIX_INT, {.integer = number}};
+  EXPECT(PMIX_SUCCESS, PMIx_Put(scope, key, &value));
+  EXPECT(PMIX_SUCCESS, PMIx_Commit());
+}
+
+// Returns the value, or a negative status. `directive` may be NULL.
+static int get_number(pmix_rank_t rank, const char* key, const pmix_info_t* directive) {
+  pmix_proc_t owner = self;
+  owner.rank = rank;
+  pmix_value_t* value = NULL;
+  const pmix_status_t status = PMIx_Get(&owner, key, directive, directive != NULL, &value);
+  return status == PMIX_SUCCESS ? value->data.integer : status;
+}
+
+// Rank 1 exits once all ranks are here.
+static void lose_rank(void) {
+  const char* paths[] = {"0", "1", "2", "3"};
+  create_file(paths[self.rank]);
+  if (self.rank != 1) return;
+  for (int rank = 0; rank < 4; ++rank) wait_for_file(paths[rank]);
+  _exit(3);
+}
+
+static void survive_death(void) {
+  lose_rank();
+  for (int round = 0; round < 2; ++round) {
+    EXPECT(PMIX_ERR_PROC_TERM_WO_SYNC, PMIx_Fence(ranks, 4, NULL, 0));
+    EXPECT(PMIX_ERR_PROC_TERM_WO_SYNC, run_fence());
+  }
+  EXPECT(PMIX_ERR_PROC_TERM_WO_SYNC, PMIx_Connect(&all_ranks, 1, NULL, 0));
+  const pmix_proc_t survivors[] = {ranks[0], ranks[2], ranks[3]};
+  EXPECT(PMIX_SUCCESS, PMIx_Fence(survivors, 3, NULL, 0));
+}
+
+static void survive_death_after_fence(void) {
+  EXPECT(PMIX_SUCCESS, run_fence());
+  survive_death();
+}
+
+static pmix_status_t construct_group(void) {
+  pmix_info_t* results = NULL;
+  size_t result_count = 0;
+  const pmix_info_t context = {.key = PMIX_GROUP_ASSIGN_CONTEXT_ID,
+                               .value = {PMIX_BOOL, {.flag = true}}};
+  return PMIx_Group_construct("group", &all_ranks, 1, &context, 1, &results, &result_count);
+}
+
+// The wrapper of rank 1 creates the file.
+static void call_after_crash(const char* call_name) {
+  EXPECT(PMIX_SUCCESS, run_fence());
+  lose_rank();
+  wait_for_file("crashed");
+  usleep(200000);
+  if (strcmp(call_name, "fence") == 0) EXPECT(PMIX_SUCCESS, run_fence());
+  if (strcmp(call_name, "connect") == 0) EXPECT(PMIX_SUCCESS, PMIx_Connect(&all_ranks, 1, NULL, 0));
+  if (strcmp(call_name, "group") == 0) EXPECT(PMIX_SUCCESS, construct_group());
+}
+
+static void fence_after_exit(void) {
+  EXPECT(PMIX_SUCCESS, run_fence());
+  if (self.rank % 2 == 0) EXPECT(PMIX_SUCCESS, run_fence());
+}
+
+static atomic_int completed_count;
+
+static void count_completion(pmix_status_t status, void* argument) {
+  (void)argument;
+  EXPECT(PMIX_SUCCESS, status);
+  EXPECT(0, access("entering", F_OK));
+  ++completed_count;
+}
+
+static void start_two_fences(void) {
+  if (self.rank % 2 == 1) {
+    wait_for_file("started");
+    usleep(300000);
+    create_file("entering");
+  }
+  for (int index = 0; index < 2; ++index) {
+    EXPECT(PMIX_SUCCESS, PMIx_Fence_nb(NULL, 0, NULL, 0, count_completion, NULL));
+  }
+  create_file("started");
+  while (completed_count < 2) usleep(1000);
+}
+
+static void fence_after_timeout(void) {
+  const pmix_info_t timeout = {.key = PMIX_TIMEOUT, .value = {PMIX_INT, {.integer = 1}}};
+  if (self.rank == 0) {
+    EXPECT(PMIX_ERR_TIMEOUT, PMIx_Fence(NULL, 0, &timeout, 1));
+    create_file("timed-out");
+  } else {
+    wait_for_file("timed-out");
+    EXPECT(PMIX_SUCCESS, run_fence());
+    usleep(300000);
+    create_file("entering");
+  }
+  count_completion(run_fence(), NULL);
+}
+
+// The request of rank 0 has over 64 KiB.
+static void fence_with_long_list(void) {
+  static pmix_proc_t processes[4000];
+  for (size_t index = 0; index < 4000; ++index) processes[index] = ranks[index % 4];
+  EXPECT(PMIX_SUCCESS, PMIx_Fence(processes, self.rank == 0 ? 4000 : 4, NULL, 0));
+  EXPECT(PMIX_ERR_BAD_PARAM, PMIx_Fence(&ranks[self.rank ^ 1], 1, NULL, 0));
+}
+
+static void fence_by_group_name(void) {
+  EXPECT(PMIX_SUCCESS, construct_group());
+  const pmix_proc_t group = {"group", PMIX_RANK_WILDCARD};
+  EXPECT(PMIX_SUCCESS, PMIx_Fence(&group, 1, NULL, 0));
+}
+
+static void read_dead_owner(void) {
+  const pmix_info_t refresh = {.key = PMIX_GET_REFRESH_CACHE, .value = {PMIX_BOOL, {.flag = true}}};
+  put_number(PMIX_GLOBAL, "number", 1);
+  EXPECT(PMIX_SUCCESS, run_fence());
+  EXPECT(1, get_number(1, "number", NULL));
+  EXPECT(PMIX_SUCCESS, run_fence());
+  put_number(PMIX_GLOBAL, "number", 2);
+  put_number(PMIX_LOCAL, "local", 3);
+  survive_death_after_fence();
+  if (self.rank == 0) EXPECT(3, get_number(1, "local", NULL));
+  EXPECT(2, get_number(1, "number", &refresh));
+}
+
+// A refresh must not replace a value with the older one of the last fence.
+static void read_last_commit_of_dead_owner(void) {
+  const pmix_info_t refresh = {.key = PMIX_GET_REFRESH_CACHE, .value = {PMIX_BOOL, {.flag = true}}};
+  put_number(PMIX_GLOBAL, "number", 1);
+  EXPECT(PMIX_SUCCESS, run_fence());
+  put_number(PMIX_GLOBAL, "number", 2);
+  while (self.rank != 1 && get_number(1, "number", &refresh) != 2) usleep(1000);
+  survive_death();
+  EXPECT(2, get_number(1, "number", &refresh));
+}
+
+static void read_without_owner(void) {
+  const char* keys[] = {"key0", "key1", "key2", "key3"};
+  put_number(PMIX_GLOBAL, keys[self.rank], (int)self.rank);
+  EXPECT(PMIX_SUCCESS, run_fence());
+  for (int rank = 0; rank < 4; ++rank) EXPECT(rank, get_number(PMIX_RANK_UNDEF, keys[rank], NULL));
+  EXPECT(PMIX_ERR_NOT_FOUND, get_number(PMIX_RANK_UNDEF, "absent", NULL));
+  EXPECT(PMIX_SUCCESS, run_fence());
+}
+
+int main(int argc, char** argv) {
+  if (argc < 2) errx(2, "usage: pmix_fences SCENARIO [CALL]");
+  EXPECT(PMIX_SUCCESS, PMIx_Init(&self, NULL, 0));
+  all_ranks = self;
+  all_ranks.rank = PMIX_RANK_WILDCARD;
+  for (pmix_rank_t rank = 0; rank < 4; ++rank) {
+    ranks[rank] = self;
+    ranks[rank].rank = rank;
+  }
+  const char* scenario = argv[1];
+  if (strcmp(scenario, "death") == 0) survive_death();
+  if (strcmp(scenario, "death-after-fence") == 0) survive_death_after_fence();
+  if (strcmp(scenario, "crash") == 0) call_after_crash(argv[2]);
+  if (strcmp(scenario, "exit") == 0) fence_after_exit();
+  if (strcmp(scenario, "nonblocking") == 0) start_two_fences();
+  if (strcmp(scenario, "timeout") == 0) fence_after_timeout();
+  if (strcmp(scenario, "long-list") == 0) fence_with_long_list();
+  if (strcmp(scenario, "group-name") == 0) fence_by_group_name();
+  if (strcmp(scenario, "dead-owner") == 0) read_dead_owner();
+  if (strcmp(scenario, "last-commit") == 0) read_last_commit_of_dead_owner();
+  if (strcmp(scenario, "no-owner") == 0) read_without_owner();
+  puts("passed");
+  fflush(stdout);
+  EXPECT(PMIX_SUCCESS, PMIx_Finalize(NULL, 0));
+  return 0;
+}

@@ -3,12 +3,12 @@
 #include <fmt/format.h>
 
 #include <filesystem>
-#include <set>
 #include <system_error>
 
 #include "cli/hosts/allocation.hpp"
 #include "cli/launch/cold_launch.hpp"
 #include "cli/request/broadcast_files.hpp"
+#include "cli/request/required_paths.hpp"
 #include "cli/resident/event_log.hpp"
 #include "cli/resident/tree_file.hpp"
 #include "cli/resident/warm_launch.hpp"
@@ -24,28 +24,6 @@
 namespace banyan::cli {
 namespace {
 
-// The working directories, and the programs that are not looked up in PATH.
-std::set<std::string> list_required_paths(const wire::JobSpecT& job,
-                                          const wire::ProgramT& program) {
-  const std::filesystem::path directory =
-      program.working_directory.empty() ? job.working_directory : program.working_directory;
-  const std::string& name = program.arguments.front();
-  if (name.find('/') == std::string::npos) return {directory};
-  return {directory, directory / name};
-}
-
-// The paths that every rank needs, so that a node without one of them is unusable.
-std::vector<std::string> find_common_paths(const std::vector<JobPlan>& jobs) {
-  auto paths = list_required_paths(jobs.front().spec, *jobs.front().spec.programs.front());
-  for (const JobPlan& job : jobs) {
-    for (const auto& program : job.spec.programs) {
-      const auto program_paths = list_required_paths(job.spec, *program);
-      std::erase_if(paths, [&](const std::string& path) { return !program_paths.contains(path); });
-    }
-  }
-  return {paths.begin(), paths.end()};
-}
-
 void add_tree(const TreeRequest& request, const Placement& placement, LaunchPlan& plan) {
   std::vector<std::string> hosts = placement.node_hosts;
   hosts.insert(hosts.end(), placement.spare_hosts.begin(), placement.spare_hosts.end());
@@ -55,7 +33,7 @@ void add_tree(const TreeRequest& request, const Placement& placement, LaunchPlan
   plan.tree.options->allows_missing_nodes = plan.jobs.size() > 1;
   if (placement.spare_hosts.empty()) return;
   plan.tree.options->spare_node_count = placement.spare_hosts.size();
-  plan.tree.options->required_paths = find_common_paths(plan.jobs);
+  plan.tree.options->required_paths = list_required_paths(plan.jobs, plan.tree);
 }
 
 uint32_t get_min_cpus_per_rank(const JobRequest& job) {
@@ -165,7 +143,9 @@ LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
     plan.jobs.back().spec.max_retry_count = request.max_retry_count;
     plan.jobs.back().spec.is_traced = request.trace_path.has_value();
     plan.jobs.back().spec.has_labels = request.has_labels;
-    if (request.job.broadcasts_programs) broadcast_planner.add_files(plan.jobs.back().spec);
+    if (request.job.broadcasts_programs) {
+      broadcast_planner.add_files(plan.jobs.back().spec, placement.member_maps.size() > 1);
+    }
     if (request.is_detached) detach_standard_streams(plan.jobs.back());
   }
   check_separate_output_files(plan.jobs);

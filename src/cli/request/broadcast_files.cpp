@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <set>
 #include <sstream>
 
 #include "cli/text/usage_error.hpp"
@@ -29,6 +30,12 @@ std::string find_program(const std::string& name, std::span<const std::string> e
                                  os::list_executable_paths(name, environment, working_directory,
                                                            /*searches_working_directory=*/true));
   } catch (const std::system_error& error) {
+    if (!name.starts_with('/') && !std::filesystem::is_directory(working_directory)) {
+      throw ProgramError(kLaunchFailureStatus,
+                         fmt::format("--broadcast: the launch host lacks the working directory "
+                                     "'{}', in which to find '{}'",
+                                     working_directory, name));
+    }
     throw ProgramError(error.code().value() == EACCES ? kNotExecutableStatus : kNotFoundStatus,
                        fmt::format("--broadcast: on the launch host: {}", error.what()));
   }
@@ -36,12 +43,10 @@ std::string find_program(const std::string& name, std::span<const std::string> e
 
 wire::BroadcastFileT describe_file(const std::string& path) {
   const os::FilePartReader reader(path);
-  wire::BroadcastFileT file{.source_path = path, .owner_id = reader.get_owner_id()};
-  while (true) {
-    const Bytes part = reader.read_part(file.part_checksums.size());
-    file.part_checksums.push_back(os::compute_checksum(part.get_span()));
-    if (part.size() < os::kFilePartSize) return file;
-  }
+  return {.source_path = path,
+          .owner_id = reader.get_owner_id(),
+          .part_checksums = reader.compute_part_checksums(),
+          .file_name = std::filesystem::canonical(path).filename()};
 }
 
 // It is empty for a script or a static executable.
@@ -68,33 +73,59 @@ const BroadcastPlanner::Libraries& BroadcastPlanner::find_libraries(const Progra
   // ldd takes $ORIGIN from its argument, and the kernel from the target of a link.
   std::istringstream lines(
       read_ldd_output(std::filesystem::canonical(executable), working_directory, library_path));
-  // A line is "\tNAME => PATH (0xADDRESS)". A library that is not found may exist on the nodes.
+  // A line is "\tNAME => PATH (0xADDRESS)", without " => PATH" if PATH is NAME. A library that is
+  // not found may exist on the nodes, and the vDSO has no file.
   constexpr std::string_view kSeparator = " => ";
   for (std::string line; std::getline(lines, line);) {
-    const size_t name_end = line.find(kSeparator);
     const size_t path_end = line.rfind(" (0x");
-    if (name_end == std::string::npos || path_end == std::string::npos) continue;
-    const size_t path_offset = name_end + kSeparator.size();
-    const std::string name = line.substr(1, name_end - 1);
+    if (!line.starts_with('\t') || path_end == std::string::npos) continue;
+    const size_t name_end = std::min(line.find(kSeparator), path_end);
+    const size_t path_offset = name_end < path_end ? name_end + kSeparator.size() : 1;
     const auto path =
         std::filesystem::path(working_directory) / line.substr(path_offset, path_end - path_offset);
-    if (name.find('/') == std::string::npos && !is_system_library(path)) entry->second[name] = path;
+    if (std::filesystem::exists(path) && !is_system_library(path)) {
+      entry->second[line.substr(1, name_end - 1)] = path;
+    }
   }
   return entry->second;
 }
 
-void BroadcastPlanner::add_file(wire::JobSpecT& job, const std::string& source_path,
-                                std::string copy_path) {
-  auto& files = job.broadcast_files;
-  auto file = std::ranges::find(files, source_path, &wire::BroadcastFileT::source_path);
-  if (file == files.end()) {
-    if (!files_.contains(source_path)) files_[source_path] = describe_file(source_path);
-    file = files.insert(file, std::make_unique<wire::BroadcastFileT>(files_.at(source_path)));
-  }
-  (*file)->copy_paths.push_back(std::move(copy_path));
+wire::BroadcastFileT& BroadcastPlanner::add_file(Files& files, const std::string& source_path) {
+  const auto file = std::ranges::find(files, source_path, &wire::BroadcastFileT::source_path);
+  if (file != files.end()) return **file;
+  if (!files_.contains(source_path)) files_[source_path] = describe_file(source_path);
+  return *files.emplace_back(std::make_unique<wire::BroadcastFileT>(files_.at(source_path)));
 }
 
-void BroadcastPlanner::add_files(wire::JobSpecT& job) {
+// A copy keeps its file name, from which daemons read the version of an MPI or PMIx library.
+void BroadcastPlanner::add_libraries(wire::JobSpecT& job, const Libraries& libraries,
+                                     const std::string& directory) {
+  std::set<std::string> file_names;
+  for (const auto& [name, path] : libraries) {
+    if (name.find('/') != std::string::npos) {
+      add_file(job.path_linked_files, path);
+      continue;
+    }
+    wire::BroadcastFileT& file = add_file(job.broadcast_files, path);
+    const bool is_link =
+        !libraries.contains(file.file_name) && file_names.insert(file.file_name).second;
+    file.copy_paths.push_back(directory + (is_link ? file.file_name : name));
+    if (is_link) file.link_paths.push_back(directory + name);
+  }
+}
+
+void BroadcastPlanner::add_files(wire::JobSpecT& job, bool is_member) {
+  try {
+    add_programs(job);
+  } catch (const ProgramError& error) {
+    if (!is_member) throw;
+    job.broadcast_files.clear();
+    job.broadcast_error = std::make_unique<wire::BroadcastErrorT>(
+        wire::BroadcastErrorT{.exit_status = error.exit_status, .reason = error.what()});
+  }
+}
+
+void BroadcastPlanner::add_programs(wire::JobSpecT& job) {
   std::map<ProgramKey, std::string> broadcast_paths;
   for (const auto& program : job.programs) {
     std::vector<std::string> environment = job.environment;
@@ -112,10 +143,8 @@ void BroadcastPlanner::add_files(wire::JobSpecT& job) {
         key, fmt::format("{}/bin/{}", index, executable.filename().string()));
     program->broadcast_path = entry->second;
     if (!is_new) continue;
-    add_file(job, executable, entry->second);
-    for (const auto& [library_name, path] : find_libraries(key)) {
-      add_file(job, path, fmt::format("{}/lib/{}", index, library_name));
-    }
+    add_file(job.broadcast_files, executable).copy_paths.push_back(entry->second);
+    add_libraries(job, find_libraries(key), fmt::format("{}/lib/", index));
   }
 }
 

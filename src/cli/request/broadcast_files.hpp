@@ -12,18 +12,22 @@ namespace banyan::cli {
 // Finds and reads each file once, however many programs and members use it.
 class BroadcastPlanner {
  public:
-  // Sets job.broadcast_files and each program's broadcast_path. Throws ProgramError or
-  // std::system_error.
-  void add_files(wire::JobSpecT& job);
+  // Sets job.broadcast_files, job.path_linked_files and each program's broadcast_path. Throws
+  // std::system_error or ProgramError, which for an ensemble's member becomes job.broadcast_error.
+  void add_files(wire::JobSpecT& job, bool is_member);
 
  private:
   // The paths of shared libraries, by the names under which the loader searches for them.
   using Libraries = std::map<std::string, std::string>;
   // An executable, its working directory and its LD_LIBRARY_PATH.
   using ProgramKey = std::array<std::string, 3>;
+  using Files = std::vector<std::unique_ptr<wire::BroadcastFileT>>;
 
   const Libraries& find_libraries(const ProgramKey& key);
-  void add_file(wire::JobSpecT& job, const std::string& source_path, std::string copy_path);
+  // Returns the entry of `files` for source_path.
+  wire::BroadcastFileT& add_file(Files& files, const std::string& source_path);
+  void add_libraries(wire::JobSpecT& job, const Libraries& libraries, const std::string& directory);
+  void add_programs(wire::JobSpecT& job);
 
   std::map<ProgramKey, Libraries> libraries_;
   std::map<std::string, wire::BroadcastFileT> files_;  // by source_path, without copy_paths

@@ -164,7 +164,8 @@ void FenceParticipant::open_round(JobState& state, SetState& set) {
   state.has_opened_channels = true;
   const size_t expected_bytes =
       state.store.get_mean_rank_bytes() * (state.job.local_ranks & set.participants).size();
-  if (state.allows_streaming && streams_.can_add_stream(state.job.id, set.nodes) &&
+  if (state.allows_streaming && !state.is_preparing &&
+      streams_.can_add_stream(state.job.id, set.nodes) &&
       should_stream(state.job, expected_bytes * set.nodes.size(), set.nodes, set.participants)) {
     streams_.open_channels(state.job.id, set.nodes);
   } else {
@@ -175,7 +176,8 @@ void FenceParticipant::open_round(JobState& state, SetState& set) {
 void FenceParticipant::advance_set(JobState& state, SetState& set) {
   if (set.queue.has_any_entered()) open_round(state, set);
   if (set.queue.have_all_entered()) {
-    set.round->cast_enter_vote(set.queue.get_contribution(), state.allows_streaming);
+    set.round->cast_enter_vote(set.queue.get_contribution(), state.allows_streaming,
+                               state.is_preparing);
   }
 }
 

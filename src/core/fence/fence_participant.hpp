@@ -52,11 +52,10 @@ class FenceParticipant : private JobObserver {
   void skip_background(JobId job_id) { streams_.skip_background(job_id); }
   // Every fence that this node enters from now on collects its data, whatever --fence-data says.
   void disable_streaming(JobId job_id);
-  // Undoes disable_streaming.
-  void restore_streaming(JobId job_id) {
-    if (JobState* state = find_job_state(job_id)) {
-      state->allows_streaming = may_stream(state->job);
-    }
+  // While a job is being prepared, some of its nodes may not have added it, and drop its frames. So
+  // its fences collect, and send blocks only once the root requests them.
+  void set_preparing(JobId job_id, bool is_preparing) {
+    if (JobState* state = find_job_state(job_id)) state->is_preparing = is_preparing;
   }
   // Only for `banyan status`: these local ranks count as having entered the next fence of all
   // ranks, because they wait for the other local ranks before they enter it.
@@ -85,6 +84,7 @@ class FenceParticipant : private JobObserver {
     JobStore& store;
     uint64_t first_sequence = 0;  // of a set that has no state
     bool allows_streaming = may_stream(job);
+    bool is_preparing = false;
     bool has_opened_channels = false;
     std::map<uint64_t, SetState> sets;  // by subject
     std::unordered_map<Rank, uint32_t> pending_counts;

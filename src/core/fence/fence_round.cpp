@@ -39,7 +39,8 @@ FenceRound::FenceRound(Services services, const FenceId& id, const IndexSet& par
   notice_timer_.start(kNoticeDelay, [this] { send_notice(); });
 }
 
-void FenceRound::cast_enter_vote(const CollectiveState& contribution, bool allows_streaming) {
+void FenceRound::cast_enter_vote(const CollectiveState& contribution, bool allows_streaming,
+                                 bool is_job_preparing) {
   JobStore& store = services_.store;
   if (has_confirmed_ || !faults_.empty() || std::exchange(has_entered_, true)) return;
   own_slices_ = store.collect_own_slices(nodes_);
@@ -53,7 +54,7 @@ void FenceRound::cast_enter_vote(const CollectiveState& contribution, bool allow
   vote.table_size = {store.get_own_bytes(), count_charged_bytes(own_slices_)};
   vote.has_lost_puts = store.has_lost_puts(participants_, nodes_);
   vote.needs_transfer = byte_count > std::max(kAlwaysInlineBytes, kMaxInlineBytes / nodes_.size());
-  vote.can_stream = allows_streaming && !must_survive_deaths() &&
+  vote.can_stream = allows_streaming && !is_job_preparing && !must_survive_deaths() &&
                     services_.streams.can_add_stream(id_.job_id, nodes_);
   const bool is_stream_likely =
       vote.can_stream && should_stream(services_.job, vote.table_size.new_bytes() * nodes_.size(),
@@ -68,7 +69,8 @@ void FenceRound::cast_enter_vote(const CollectiveState& contribution, bool allow
   if (vote.needs_transfer) {
     // Blocks are never freed, so a fence that is likely to fail must not fill the store.
     const bool is_space_likely = estimate_unallocated_bytes() < store.get_free_bytes();
-    start_transfer(is_stream_likely && is_space_likely ? nodes_ : IndexSet());
+    if (!is_job_preparing)
+      start_transfer(is_stream_likely && is_space_likely ? nodes_ : IndexSet());
     if (!is_stream_likely) {
       preallocator_.start_allocation(store.reserve_speculative_bytes(estimate_unallocated_bytes()));
     }

@@ -24,7 +24,8 @@ class FenceRound {
              const IndexSet& nodes);
 
   // Every local participant has entered. Repeated calls are ignored.
-  void cast_enter_vote(const CollectiveState& contribution, bool allows_streaming);
+  void cast_enter_vote(const CollectiveState& contribution, bool allows_streaming,
+                       bool is_job_preparing);
   // Tells the root, unless `faults` is empty or the root needs no further notice.
   void report_faults(const FenceFaults& faults);
   // Does nothing if the root needs no notice.

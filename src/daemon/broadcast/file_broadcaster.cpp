@@ -150,7 +150,7 @@ class FileBroadcaster::Broadcast : public std::enable_shared_from_this<Broadcast
   }
 
   void enter_fence() {
-    node_.fence.disable_streaming(job_.id);
+    node_.fence.set_preparing(job_.id, true);
     for (const Rank rank : job_.local_ranks.to_vector()) {
       FenceCompletion completion = [](Status, const IndexSet&) {};
       if (rank == first_rank_) completion = bind_weakly(&Broadcast::handle_outcome);
@@ -159,17 +159,19 @@ class FileBroadcaster::Broadcast : public std::enable_shared_from_this<Broadcast
   }
 
   void handle_outcome(Status status, const IndexSet& /*lost_ranks*/) {
-    node_.fence.restore_streaming(job_.id);
+    node_.fence.set_preparing(job_.id, false);
     if (status != Status::kOk) {
       report_error(status == Status::kLimitExceeded ? "the files exceed --store-limit"
                                                     : "a node was lost");
       return;
     }
-    try {
-      write_files();
-    } catch (const std::runtime_error& error) {
-      report_error(error.what());
+    uint64_t byte_count = 0;
+    for (const auto& file : job_.spec.broadcast_files) {
+      byte_count += file->part_checksums.size() * os::kFilePartSize;
     }
+    directory_paths_ = list_copy_directories(byte_count);
+    write_files(fmt::format(
+        "none of /dev/shm, /tmp and /var/tmp has {} free bytes and allows execution", byte_count));
   }
 
   std::vector<FileContent> find_contents() const {
@@ -188,24 +190,40 @@ class FileBroadcaster::Broadcast : public std::enable_shared_from_this<Broadcast
     return contents;
   }
 
-  void write_files() {
-    uint64_t byte_count = 0;
-    for (const auto& file : job_.spec.broadcast_files) {
-      byte_count += file->part_checksums.size() * os::kFilePartSize;
+  // Uses the next of directory_paths_, or reports last_reason if none is left. Another job or
+  // process may take a directory's free space first.
+  void write_files(const std::string& last_reason) {
+    if (directory_paths_.empty()) {
+      report_error(last_reason);
+      return;
     }
-    auto task = [directory = std::make_shared<Directory>(select_copy_directory(byte_count)),
-                 contents = find_contents(),
+    const std::string path = directory_paths_.front();
+    directory_paths_.pop_front();
+    try {
+      submit_write_task(std::make_shared<Directory>(path));
+    } catch (const std::system_error& error) {
+      write_files(error.what());
+    }
+  }
+
+  void submit_write_task(std::shared_ptr<Directory> directory) {
+    create_copy_directory(directory->path);
+    std::vector<wire::BroadcastFileT> path_linked_files;
+    for (const auto& file : job_.spec.path_linked_files) path_linked_files.push_back(*file);
+    auto task = [directory = std::move(directory), contents = find_contents(), path_linked_files,
                  on_written =
                      bind_weakly(&Broadcast::handle_files_written)](os::DescriptorSlots&) mutable {
-      std::optional<std::string> reason;
+      std::exception_ptr error;
       try {
+        std::ranges::for_each(path_linked_files, check_path_linked_file);
         write_file_copies(directory->path, contents);
-      } catch (const std::runtime_error& error) {
-        reason = error.what();
+      } catch (const std::runtime_error&) {
+        error = std::current_exception();
       }
       // The directory and the segment must be released on the event loop's thread.
-      return [on_written, reason, directory = std::move(directory),
-              contents = std::move(contents)] { on_written(directory, reason); };
+      return [on_written, error, directory = std::move(directory), contents = std::move(contents)] {
+        on_written(directory, error);
+      };
     };
     std::vector<SpawnPool::Task> tasks;
     tasks.emplace_back(std::move(task));
@@ -213,12 +231,18 @@ class FileBroadcaster::Broadcast : public std::enable_shared_from_this<Broadcast
   }
 
   void handle_files_written(const std::shared_ptr<Directory>& directory,
-                            const std::optional<std::string>& reason) {
-    if (reason) {
-      directory->owner.remove_files();
-      report_error(*reason);
-    } else {
+                            const std::exception_ptr& write_error) {
+    if (!write_error) {
       std::exchange(completion_, nullptr)(directory, std::nullopt);
+      return;
+    }
+    directory->owner.remove_files();
+    try {
+      std::rethrow_exception(write_error);
+    } catch (const std::system_error& error) {
+      write_files(error.what());
+    } catch (const std::runtime_error& error) {
+      report_error(error.what());
     }
   }
 
@@ -230,7 +254,8 @@ class FileBroadcaster::Broadcast : public std::enable_shared_from_this<Broadcast
   std::vector<Share> shares_;
   std::vector<Share>::const_iterator next_share_ = shares_.cbegin();
   std::deque<PartId> missing_parts_;
-  size_t pending_request_count_ = 0;  // at the front of missing_parts_
+  std::deque<std::string> directory_paths_;  // not yet tried
+  size_t pending_request_count_ = 0;         // at the front of missing_parts_
 };
 
 FileBroadcaster::FileBroadcaster(Node& node) : node_(node) {
@@ -243,6 +268,10 @@ FileBroadcaster::FileBroadcaster(Node& node) : node_(node) {
 }
 
 void FileBroadcaster::copy_files(const Job& job, SpawnPool& pool, Completion completion) {
+  if (const auto& error = job.spec.broadcast_error) {
+    completion(nullptr, LaunchError{error->exit_status, error->reason});
+    return;
+  }
   const auto broadcast = std::make_shared<Broadcast>(node_, job, pool, std::move(completion));
   broadcasts_[job.id] = broadcast;
   broadcast->start_transfer();

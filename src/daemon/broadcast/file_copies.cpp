@@ -45,17 +45,35 @@ void write_file(const std::string& path, const FileContent& content) {
 
 }  // namespace
 
-std::string select_copy_directory(uint64_t byte_count) {
+std::deque<std::string> list_copy_directories(uint64_t byte_count) {
+  std::deque<std::string> paths;
   // Not TMPDIR, which is often on the shared file system.
   for (const char* parent : {"/dev/shm", "/tmp", "/var/tmp"}) {
     struct statvfs status {};
     if (::statvfs(parent, &status) == 0 && (status.f_flag & ST_NOEXEC) == 0 &&
         status.f_bavail * status.f_frsize > byte_count && ::access(parent, W_OK) == 0) {
-      return fmt::format("{}/banyan-broadcast-{:016x}", parent, os::generate_random_id());
+      paths.push_back(fmt::format("{}/banyan-broadcast-{:016x}", parent, os::generate_random_id()));
     }
   }
-  throw std::runtime_error(fmt::format(
-      "none of /dev/shm, /tmp and /var/tmp has {} free bytes and allows execution", byte_count));
+  return paths;
+}
+
+void create_copy_directory(const std::string& path) {
+  if (::mkdir(path.c_str(), S_IRWXU) != 0) throw_write_error(errno, path);
+}
+
+void check_path_linked_file(const wire::BroadcastFileT& file) {
+  std::string problem = "differs from the launcher's";
+  try {
+    if (os::FilePartReader(file.source_path).compute_part_checksums() == file.part_checksums)
+      return;
+  } catch (const std::system_error& error) {
+    problem = fmt::format("is unreadable ({})", error.code().message());
+  }
+  throw std::runtime_error(
+      fmt::format("the node's '{}' {}, and no copy can replace a library that is linked by its "
+                  "path; link it with -l, or give it a soname",
+                  file.source_path, problem));
 }
 
 std::vector<Bytes> read_identical_parts(const wire::BroadcastFileT& file, IndexRange parts) {
@@ -75,18 +93,24 @@ std::vector<Bytes> read_identical_parts(const wire::BroadcastFileT& file, IndexR
 }
 
 void write_file_copies(const std::string& directory, const std::vector<FileContent>& contents) {
-  if (::mkdir(directory.c_str(), S_IRWXU) != 0) throw_write_error(errno, directory);
   for (const FileContent& content : contents) {
     std::filesystem::path first_path;
     for (const std::string& copy_path : content.file.copy_paths) {
-      const auto path = std::filesystem::path(directory) / copy_path;
-      std::filesystem::create_directories(path.parent_path());
+      std::filesystem::path path = directory;
+      for (const auto& name : std::filesystem::path(copy_path)) {
+        if (path != directory) std::filesystem::create_directory(path);
+        path /= name;
+      }
       if (first_path.empty()) {
         write_file(path, content);
         first_path = path;
       } else {
         std::filesystem::create_hard_link(first_path, path);
       }
+    }
+    for (const std::string& link_path : content.file.link_paths) {
+      std::filesystem::create_symlink(content.file.file_name,
+                                      std::filesystem::path(directory) / link_path);
     }
   }
 }

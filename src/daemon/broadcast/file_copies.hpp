@@ -1,6 +1,7 @@
 // A node's copies of the files of --broadcast.
 #pragma once
 
+#include <deque>
 #include <string>
 #include <vector>
 
@@ -15,14 +16,20 @@ struct FileContent {
   std::vector<Bytes> parts;
 };
 
-// Returns a new path in the first local directory that has byte_count free bytes and allows
-// execution. Throws std::runtime_error.
-std::string select_copy_directory(uint64_t byte_count);
+// Returns a new path in each local directory that has byte_count free bytes and allows execution.
+std::deque<std::string> list_copy_directories(uint64_t byte_count);
+
+// Throws std::system_error.
+void create_copy_directory(const std::string& path);
+
+// Throws std::runtime_error unless the file at file.source_path has file.part_checksums.
+void check_path_linked_file(const wire::BroadcastFileT& file);
 
 // Returns the `parts` of the file at file.source_path, or none unless they have its checksums.
 std::vector<Bytes> read_identical_parts(const wire::BroadcastFileT& file, IndexRange parts);
 
-// Creates `directory` and the files' copy_paths in it. Throws std::runtime_error, also for a wrong
+// Creates the files' copy_paths and link_paths in `directory`, but never `directory` itself, so
+// that its removal ends the writes. Throws std::system_error, or std::runtime_error for a wrong
 // checksum. The parts are in a shared mapping, whose pages it drops from the resident set.
 void write_file_copies(const std::string& directory, const std::vector<FileContent>& contents);
 

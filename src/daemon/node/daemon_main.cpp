@@ -15,6 +15,7 @@
 #include "daemon/session/rank_session_server.hpp"
 #include "daemon/tree_process.hpp"
 #include "net/tcp/network.hpp"
+#include "os/io/file_content.hpp"
 #include "os/io/system_error.hpp"
 #include "os/memory/memory_limit.hpp"
 #include "os/process/describe_exception.hpp"
@@ -196,6 +197,19 @@ class Daemon {
   }
 }
 
+// Throws std::system_error.
+void check_required_paths(const wire::TicketT& ticket) {
+  const uint64_t checksum = os::compute_checksum(as_byte_span(ticket.host));
+  for (const auto& entry : ticket.options->required_paths) {
+    const auto& checksums = entry->host_checksums;
+    if (!checksums.empty() && std::ranges::count(checksums, checksum) == 0) continue;
+    for (const std::string& path : entry->paths) {
+      os::check_result(::access(path.c_str(), X_OK),
+                       fmt::format("cannot access '{}'", path).c_str());
+    }
+  }
+}
+
 }  // namespace
 
 int run_forked_node(const wire::TreeSpecT& tree, spawn::ForkSockets& root_sockets) {
@@ -214,10 +228,7 @@ int run_daemon() {
     std::signal(SIGPIPE, SIG_IGN);
     os::tolerate_scheduler_signals();
     const wire::TicketT ticket = read_ticket(STDIN_FILENO);
-    for (const std::string& path : ticket.options->required_paths) {
-      os::check_result(::access(path.c_str(), X_OK),
-                       fmt::format("cannot access '{}'", path).c_str());
-    }
+    check_required_paths(ticket);
     os::Watchdog watchdog = os::Watchdog::start(make_watchdog_options(ticket));
     run_supervised_daemon(watchdog, ticket, {});
   } catch (const std::exception& error) {

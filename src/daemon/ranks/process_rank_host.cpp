@@ -30,7 +30,7 @@ void ProcessRankHost::set_node_environment(NodeEnvironment environment) {
 void ProcessRankHost::prepare_job(const Job& job, Completion completion) {
   const auto processes = std::make_shared<JobProcesses>(*context_, job);
   jobs_[job.id] = processes;
-  if (job.spec.broadcast_files.empty()) {
+  if (job.spec.broadcast_files.empty() && !job.spec.broadcast_error) {
     processes->prepare_job(std::move(completion));
     return;
   }

@@ -34,6 +34,15 @@ Bytes FilePartReader::read_part(uint32_t part_index) const {
   return buffer.get_slice(0, size);
 }
 
+std::vector<uint64_t> FilePartReader::compute_part_checksums() const {
+  std::vector<uint64_t> checksums;
+  while (true) {
+    const Bytes part = read_part(checksums.size());
+    checksums.push_back(compute_checksum(part.get_span()));
+    if (part.size() < kFilePartSize) return checksums;
+  }
+}
+
 uint64_t compute_checksum(ByteSpan part) { return XXH3_64bits(part.data(), part.size()); }
 
 }  // namespace banyan::os

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <string>
+#include <vector>
 
 #include "os/io/file_descriptor.hpp"
 #include "wire/bytes.hpp"
@@ -20,6 +21,7 @@ class FilePartReader {
   uid_t get_owner_id() const;
   // Only the last part of the file has fewer than kFilePartSize bytes, and later ones are empty.
   Bytes read_part(uint32_t part_index) const;
+  std::vector<uint64_t> compute_part_checksums() const;
 
  private:
   std::string error_text_;

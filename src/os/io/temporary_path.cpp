@@ -2,6 +2,7 @@
 
 #include <ftw.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <array>
 #include <atomic>
@@ -15,6 +16,7 @@ namespace {
 
 constexpr size_t kMaxPathCount = 4096;
 constexpr int kMaxOpenDirectoryCount = 16;
+constexpr int kMaxRemovalPassCount = 100;  // some files may be impossible to remove
 
 // The owner may be killed at any instruction, so is_used is set only while `path` is complete.
 struct Slot {
@@ -42,7 +44,11 @@ void remove_tree(const Slot& slot) {
     std::remove(path);
     return 0;
   };
-  ::nftw(slot.path.data(), remove_entry, kMaxOpenDirectoryCount, FTW_DEPTH | FTW_PHYS);
+  // Another thread may add files until the directory itself is gone.
+  for (int index = 0; index < kMaxRemovalPassCount; ++index) {
+    ::nftw(slot.path.data(), remove_entry, kMaxOpenDirectoryCount, FTW_DEPTH | FTW_PHYS);
+    if (::rmdir(slot.path.data()) == 0 || errno != ENOTEMPTY) return;
+  }
 }
 
 }  // namespace

@@ -87,6 +87,10 @@ class FenceCluster : public SimulatedMeshCluster {
     get_node(rank).poll_ranks = [this, rank] { kill_rank(rank); };
   }
 
+  // These make the job's announcement reach the node of `rank` late.
+  void remove_job_from_node(Rank rank) { get_node(rank).jobs.remove_job(kJobId); }
+  void add_job_to_node(Rank rank) { get_node(rank).jobs.add_job(root_job_->spec); }
+
   void remove_job() {
     root_jobs_.remove_job(kJobId);
     root_tree_.reducer.retire_job(kJobId);

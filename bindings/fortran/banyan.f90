@@ -7,6 +7,11 @@ module banyan
 
   integer(c_int32_t), parameter :: BANYAN_ANY_RANK = -1
   integer(c_int), parameter :: BANYAN_NO_TIMEOUT = -1
+  integer(c_size_t), parameter :: BANYAN_MAX_KEY_SIZE = 255
+  integer(c_size_t), parameter :: BANYAN_MAX_VALUE_SIZE = 16777216
+  integer(c_size_t), parameter :: BANYAN_MAX_MESSAGE_SIZE = 16777216
+  integer(c_size_t), parameter :: BANYAN_MAX_BROADCAST_SIZE = 16384
+  integer(c_size_t), parameter :: BANYAN_MAX_ALLREDUCE_COUNT = 256
 
   enum, bind(c)
     enumerator :: BANYAN_OK = 0, BANYAN_ERR_RANKS_LOST, BANYAN_ERR_NOT_FOUND, BANYAN_ERR_TIMEOUT
@@ -110,7 +115,7 @@ module banyan
     integer(c_int) function banyan_shrink(participants, survivors) bind(c)
       import
       type(banyan_rank_set_t), intent(in), optional :: participants
-      type(banyan_rank_set_t), intent(out) :: survivors
+      type(banyan_rank_set_t), intent(out), optional :: survivors
     end function
 
     integer(c_int) function banyan_send(destination, tag, data, size, request) bind(c)
@@ -159,8 +164,8 @@ module banyan
 
     integer(c_int) function banyan_get_dead_ranks(dead_ranks, epoch) bind(c)
       import
-      type(banyan_rank_set_t), intent(out) :: dead_ranks
-      integer(c_int64_t), intent(out) :: epoch
+      type(banyan_rank_set_t), intent(out), optional :: dead_ranks
+      integer(c_int64_t), intent(out), optional :: epoch
     end function
 
     integer(c_int) function banyan_wait_for_failure(known_epoch, timeout_ms) bind(c)
@@ -209,8 +214,10 @@ contains
   end function
 
   subroutine banyan_abort(exit_code, message)
+    use, intrinsic :: iso_fortran_env, only: output_unit
     integer(c_int), intent(in) :: exit_code
-    character(len=*), intent(in) :: message
+    character(len=*), intent(in), optional :: message
+    integer :: ignored_status
     interface
       subroutine c_abort(exit_code, message) bind(c, name="banyan_abort")
         import
@@ -218,7 +225,9 @@ contains
         character(kind=c_char), intent(in), dimension(*) :: message
       end subroutine
     end interface
-    call c_abort(exit_code, trim(message)//c_null_char)
+    flush (output_unit, iostat=ignored_status)
+    if (present(message)) call c_abort(exit_code, trim(message)//c_null_char)
+    call c_abort(exit_code, c_null_char)
   end subroutine
 
   function banyan_strerror(status) result(text)

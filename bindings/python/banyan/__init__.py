@@ -1,10 +1,15 @@
 """The API of libbanyan. Each function has the semantics of its C namesake in banyan.h.
 
-A failure raises a BanyanError. `participants=None` means all ranks; `timeout_s=None`, no timeout.
-A blocked call releases the GIL.
+A failure raises a BanyanError. `participants=None` means all ranks; `timeout_s=None`, or a negative
+value, no timeout. A blocked call releases the GIL.
+
+A signal handler runs when the blocked call has ended. If it raises, the call has still taken
+effect: a repeated recv, wait, wait_fence, flush or finalize reports its result. Do not repeat a
+send or a collective.
 """
 
 import ctypes
+import sys
 from array import array
 from collections.abc import Iterable
 from ctypes import byref
@@ -20,6 +25,7 @@ from banyan._arguments import (
     encode_timeout,
     take_ranks,
 )
+from banyan._calls import Call, resume_call, take_interrupted_call
 from banyan._errors import BanyanError as BanyanError
 from banyan._errors import DisconnectedError as DisconnectedError
 from banyan._errors import InvalidArgumentError as InvalidArgumentError
@@ -34,6 +40,7 @@ Request = NewType("Request", int)
 _Number = TypeVar("_Number", int, float)
 # From array type codes to banyan_datatype_t.
 _DATATYPES = {"i": 0, "I": 1, "l": 2, "q": 2, "L": 3, "Q": 3, "f": 4, "d": 5}
+_ANY_RANK = 2**32 - 1
 # By request: the data that libbanyan may still read.
 _send_buffers: dict[object, bytes] = {}
 
@@ -72,7 +79,12 @@ def init() -> JobInfo:
 
 
 def finalize() -> None:
-    check_status(library.banyan_finalize())
+    resume_call("finalize").report_result(library.banyan_finalize, (), lambda: None)
+    failed_send = take_interrupted_call(
+        lambda call: call.key[0] in ("flush", "wait") and call.get_status() != _native.OK_STATUS
+    )
+    if failed_send is not None:
+        check_status(failed_send.get_status())
 
 
 def get_job_info() -> JobInfo:
@@ -88,8 +100,11 @@ def get_node_index(rank: int) -> int:
 
 
 def abort(exit_code: int, message: str = "") -> None:
-    """Ends the job and does not return."""
-    library.banyan_abort(exit_code, message.encode())
+    """Flushes sys.stdout, ends the job and does not return."""
+    try:
+        sys.stdout.flush()
+    finally:
+        library.banyan_abort(exit_code, message.encode(errors="backslashreplace"))
 
 
 def put(key: str, value: bytes) -> None:
@@ -120,11 +135,15 @@ def ifence(participants: Iterable[int] | None = None) -> Request:
 
 
 def wait_fence(request: Request, timeout_s: float | None = None) -> None:
-    call_with_rank_set(library.banyan_wait_fence, request, encode_timeout(timeout_s))
+    timeout_ms = encode_timeout(timeout_s)
+    call = resume_call("wait", request)
+    arguments = (request, timeout_ms, byref(call.rank_set))
+    call.report_result(library.banyan_wait_fence, arguments, lambda: None)
 
 
 def broadcast(data: bytes, root: int, participants: Iterable[int] | None = None) -> bytes:
-    """Returns the data of `root`. All participants pass data of the same length."""
+    """Returns the data of `root`. All participants pass data of the same size in bytes."""
+    data = memoryview(data).tobytes()
     buffer = (ctypes.c_char * len(data)).from_buffer_copy(data)
     call_with_rank_set(
         library.banyan_broadcast,
@@ -167,7 +186,10 @@ def _check_message(destination: int, data: bytes, tag: int) -> tuple[int, int, b
 
 def send(destination: int, data: bytes, tag: int = 0) -> None:
     """Queues a message. flush and finalize report a failed delivery."""
-    check_status(library.banyan_send(*_check_message(destination, data, tag), None))
+    call = Call("flush", keeps_success=False)  # flush reports the error of an interrupted call
+    call.lost_ranks = frozenset([destination])
+    arguments = (*_check_message(destination, data, tag), None)
+    call.report_result(library.banyan_send, arguments, lambda: None)
 
 
 def isend(destination: int, data: bytes, tag: int = 0) -> Request:
@@ -186,24 +208,39 @@ def isend(destination: int, data: bytes, tag: int = 0) -> Request:
 
 
 def wait(request: Request, timeout_s: float | None = None) -> None:
-    status = library.banyan_wait(request, encode_timeout(timeout_s))
-    if status != _native.TIMEOUT_STATUS:
-        _send_buffers.pop(request, None)
-    check_status(status)
+    arguments = (request, encode_timeout(timeout_s))
+    call = resume_call("wait", request)
+
+    def release_buffer() -> None:
+        # Any other status is no outcome: another thread's finalize may still send the data.
+        if call.get_status() in (_native.OK_STATUS, _native.RANKS_LOST_STATUS):
+            _send_buffers.pop(request, None)
+
+    call.report_result(library.banyan_wait, arguments, release_buffer)
 
 
 def flush(timeout_s: float | None = None) -> None:
-    call_with_rank_set(library.banyan_flush, encode_timeout(timeout_s))
+    timeout_ms = encode_timeout(timeout_s)
+    call = resume_call("flush", keeps_success=False)
+    call.report_result(library.banyan_flush, (timeout_ms, byref(call.rank_set)), lambda: None)
 
 
 def recv(source: int | None = None, timeout_s: float | None = None) -> Message:
     """Receives from `source`, or from any rank if it is None."""
-    message = _native.Message()
-    source = 2**32 - 1 if source is None else check_uint32("source", source)
-    check_status(library.banyan_recv(source, encode_timeout(timeout_s), byref(message)))
-    result = Message(message.source, message.tag, ctypes.string_at(message.data, message.size))
-    library.banyan_free_message(byref(message))
-    return result
+    rank = _ANY_RANK if source is None else check_uint32("source", source)
+    timeout_ms = encode_timeout(timeout_s)
+
+    def is_match(call: Call) -> bool:
+        if call.key[0] == "recv" and call.get_status() == _native.OK_STATUS:
+            return rank in (_ANY_RANK, call.message.source)
+        return call.key == ("recv", rank)
+
+    call = take_interrupted_call(is_match) or Call("recv", rank)
+    return call.report_result(
+        library.banyan_recv,
+        (rank, timeout_ms, byref(call.message)),
+        lambda: Message(call.message.source, call.message.tag, call.data),
+    )
 
 
 def get_dead_ranks() -> DeadRanks:

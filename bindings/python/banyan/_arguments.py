@@ -21,7 +21,9 @@ def encode_key(key: str) -> bytes:
 
 
 def encode_timeout(timeout_s: float | None) -> int:
-    return -1 if timeout_s is None else math.ceil(min(max(timeout_s * 1000, 0), 2**31 - 1))
+    if timeout_s is None or timeout_s < 0:
+        return -1
+    return math.ceil(min(timeout_s * 1000, 2**31 - 1))
 
 
 def encode_ranks(ranks: Iterable[int] | None) -> RankSet | None:
@@ -36,13 +38,17 @@ def encode_ranks(ranks: Iterable[int] | None) -> RankSet | None:
     return RankSet((RankRange * len(ranges))(*ranges), len(ranges))
 
 
-def take_ranks(rank_set: RankSet) -> frozenset[int]:
-    """Converts and frees a set that the library allocated."""
-    ranks = frozenset(
+def read_ranks(rank_set: RankSet) -> frozenset[int]:
+    return frozenset(
         rank
         for entry in rank_set.ranges[: rank_set.range_count]
         for rank in range(entry.first, entry.first + entry.count)
     )
+
+
+def take_ranks(rank_set: RankSet) -> frozenset[int]:
+    """Converts and frees a set that the library allocated."""
+    ranks = read_ranks(rank_set)
     library.banyan_free_rank_set(byref(rank_set))
     return ranks
 

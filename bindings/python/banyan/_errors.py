@@ -1,6 +1,6 @@
 """The exceptions that stand for the values of banyan_status_t."""
 
-from banyan._native import library
+from banyan._native import OK_STATUS, library
 
 
 class BanyanError(Exception):
@@ -45,10 +45,15 @@ _ERROR_TYPES = (
 )
 
 
-def check_status(status: int, lost_ranks: frozenset[int] = frozenset()) -> None:
-    if status == 0:
-        return
+def create_error(status: int, lost_ranks: frozenset[int]) -> BanyanError | None:
+    if status == OK_STATUS:
+        return None
     error = _ERROR_TYPES[status - 1](library.banyan_strerror(status).decode())
     if isinstance(error, RanksLostError):
         error.ranks = lost_ranks
-    raise error
+    return error
+
+
+def check_status(status: int, lost_ranks: frozenset[int] = frozenset()) -> None:
+    if error := create_error(status, lost_ranks):
+        raise error

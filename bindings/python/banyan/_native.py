@@ -3,7 +3,8 @@
 from ctypes import CDLL, POINTER, Structure, c_char_p, c_int, c_size_t, c_uint32, c_uint64, c_void_p
 from pathlib import Path
 
-TIMEOUT_STATUS = 3
+OK_STATUS = 0
+RANKS_LOST_STATUS = 1
 
 
 class RankRange(Structure):

@@ -1,0 +1,83 @@
+"""Calls of the C functions that report a message or an outcome only once.
+
+Signals do not interrupt libbanyan, so Python runs a pending handler right after the C function has
+consumed its result. If the handler raises, the call is kept, and a later one reports its result.
+"""
+
+from collections.abc import Callable
+from contextlib import suppress
+from ctypes import byref, string_at
+from itertools import starmap
+from typing import TypeVar
+
+from banyan import _native
+from banyan._arguments import read_ranks
+from banyan._errors import create_error
+from banyan._native import OK_STATUS, RANKS_LOST_STATUS, library
+
+_Result = TypeVar("_Result")
+_interrupted_calls: list["Call"] = []  # oldest first
+
+
+class Call:
+    """The outputs of one call. `key` identifies the calls that may report its result."""
+
+    def __init__(self, *key: object, keeps_success: bool = True) -> None:
+        self.key = key
+        self.message = _native.Message()
+        self.rank_set = _native.RankSet()
+        self.data = b""
+        self.lost_ranks: frozenset[int] = frozenset()
+        self._statuses: list[int] = []  # empty until the C function has returned
+        self._keeps_success = keeps_success
+
+    def get_status(self) -> int:
+        return self._statuses[0]
+
+    def report_result(
+        self,
+        function: Callable[..., int],
+        arguments: tuple[object, ...],
+        get_result: Callable[[], _Result],
+    ) -> _Result:
+        """Calls `function`, unless the call was interrupted. get_result runs after any status."""
+        try:
+            if not self._statuses:
+                # A handler could run before an assignment, but not inside extend.
+                self._statuses.extend(starmap(function, [arguments]))
+            self._copy_outputs()
+            result = get_result()
+            error = create_error(self.get_status(), self.lost_ranks)
+        except BaseException:
+            if self._statuses == [RANKS_LOST_STATUS] or (
+                self._statuses == [OK_STATUS] and self._keeps_success
+            ):
+                _interrupted_calls.append(self)
+            raise
+        if error is not None:
+            raise error
+        return result
+
+    def _copy_outputs(self) -> None:
+        if self.message.data:
+            self.data = string_at(self.message.data, self.message.size)
+            library.banyan_free_message(byref(self.message))
+        if self.rank_set.range_count > 0:
+            self.lost_ranks = read_ranks(self.rank_set)
+            library.banyan_free_rank_set(byref(self.rank_set))
+
+
+def take_interrupted_call(is_match: Callable[[Call], bool]) -> Call | None:
+    for call in _interrupted_calls[:]:
+        if is_match(call):
+            with suppress(ValueError):  # another thread has taken it
+                _interrupted_calls.remove(call)
+                return call
+    return None
+
+
+def resume_call(*key: object, keeps_success: bool = True) -> Call:
+    """Returns the oldest interrupted call with this key, or else a new call."""
+    return take_interrupted_call(lambda call: call.key == key) or Call(
+        *key, keeps_success=keeps_success
+    )

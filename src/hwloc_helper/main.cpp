@@ -5,6 +5,7 @@
 //
 // It is a separate executable because hwloc loads plugins, which the static `banyan` cannot.
 #include <hwloc.h>
+#include <hwloc/linux.h>
 
 #include <cstdio>
 #include <cstdlib>
@@ -24,8 +25,9 @@ unsigned find_index(hwloc_topology_t topology, hwloc_obj_t thread, hwloc_obj_typ
 int main() {
   hwloc_topology_t topology = nullptr;
   hwloc_bitmap_t affinity = hwloc_bitmap_alloc();
+  // hwloc_get_cpubind would return all CPUs of a topology from HWLOC_XMLFILE or HWLOC_SYNTHETIC.
   if (hwloc_topology_init(&topology) != 0 || hwloc_topology_load(topology) != 0 ||
-      hwloc_get_cpubind(topology, affinity, HWLOC_CPUBIND_THREAD) != 0) {
+      hwloc_linux_get_tid_cpubind(topology, 0, affinity) != 0) {
     std::perror("cannot read the CPU topology");
     return EXIT_FAILURE;
   }

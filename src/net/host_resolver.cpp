@@ -1,8 +1,11 @@
 #include "net/host_resolver.hpp"
 
 #include <fmt/format.h>
+#include <netdb.h>
 #include <nss.h>
+#include <strings.h>
 
+#include <cstring>
 #include <future>
 #include <mutex>
 #include <thread>
@@ -24,6 +27,25 @@ std::vector<Address> list_addresses(const Resolver::results_type& results) {
   return addresses;
 }
 
+// Only /etc/hosts can be enumerated, and only its IPv4 entries.
+std::vector<Address> search_hosts_file(const std::string& host_name) {
+  static std::mutex mutex;
+  const std::scoped_lock lock(mutex);
+  std::vector<Address> addresses;
+  while (const hostent* entry = ::gethostent()) {
+    bool has_name = ::strcasecmp(entry->h_name, host_name.c_str()) == 0;
+    for (char** alias = entry->h_aliases; *alias != nullptr; ++alias) {
+      has_name |= ::strcasecmp(*alias, host_name.c_str()) == 0;
+    }
+    if (!has_name || entry->h_addrtype != AF_INET) continue;
+    asio::ip::address_v4::bytes_type bytes;
+    std::memcpy(bytes.data(), entry->h_addr_list[0], bytes.size());
+    addresses.emplace_back(asio::ip::address_v4(bytes));
+  }
+  ::endhostent();
+  return addresses;
+}
+
 }  // namespace
 
 std::vector<Address> resolve_host_within(const std::string& host_name,
@@ -36,7 +58,10 @@ std::vector<Address> resolve_host_within(const std::string& host_name,
   auto addresses = lookup.get_future();
   try {
     std::thread(std::move(lookup)).detach();  // getaddrinfo cannot be cancelled
-    if (addresses.wait_for(timeout) != std::future_status::ready) return {};
+    // On a busy host the thread may not even have read /etc/hosts.
+    if (addresses.wait_for(timeout) != std::future_status::ready) {
+      return search_hosts_file(host_name);
+    }
     return addresses.get();
   } catch (const std::system_error&) {
     return {};

@@ -8,6 +8,7 @@
 #include "cli/text/host_pattern.hpp"
 #include "cli/text/text_file.hpp"
 #include "cli/text/usage_error.hpp"
+#include "core/launch/host_name.hpp"
 
 namespace banyan::cli {
 namespace {
@@ -24,7 +25,8 @@ class HostListBuilder {
 
  private:
   void add_host(const Host& added) {
-    const auto [entry, is_new] = indexes_.try_emplace(added.name, hosts_.size());
+    const auto [entry, is_new] =
+        indexes_.try_emplace(normalize_host_entry(added.name), hosts_.size());
     if (is_new && hosts_.size() == kMaxNodeCount) {
       throw UsageError("there are more than the limit of {} hosts", kMaxNodeCount);
     }
@@ -83,8 +85,6 @@ void parse_line(std::string_view line, HostListBuilder& builder) {
   }
 }
 
-std::string_view remove_user_name(std::string_view name) { return name.substr(name.find('@') + 1); }
-
 HostList parse_list_entries(std::string_view text) {
   HostListBuilder builder;
   for (const std::string_view entry : split_fields(text, ", \t\r\n")) {
@@ -128,17 +128,17 @@ HostList read_excluded_hosts(const std::string& text) {
   HostList hosts =
       is_path(text) ? parse_file_entries(read_text_file(text), text) : parse_list_entries(text);
   const std::string own_name = asio::ip::host_name();
-  if (contains_host(hosts, own_name) || contains_host(hosts, "localhost")) {
-    hosts.insert(hosts.end(), {{own_name}, {"localhost"}});
+  if (contains_host(hosts, own_name) || std::ranges::any_of(hosts, is_loopback_host, &Host::name)) {
+    hosts.insert(hosts.end(), {{own_name}, {"localhost"}, {"127.0.0.1"}, {"::1"}});
   }
   return hosts;
 }
 
-bool contains_host(const HostList& hosts, std::string_view name) {
+bool contains_host(const HostList& hosts, std::string_view entry) {
   const auto get_short_name = [](std::string_view text) { return text.substr(0, text.find('.')); };
-  name = remove_user_name(name);
+  const std::string name = get_host_name(entry);
   return std::ranges::any_of(hosts, [&](const Host& host) {
-    const std::string_view other = remove_user_name(host.name);
+    const std::string other = get_host_name(host.name);
     return other == name || other == get_short_name(name) || get_short_name(other) == name;
   });
 }

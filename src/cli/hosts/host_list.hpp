@@ -48,6 +48,6 @@ HostList read_host_list_or_file(const std::string& text);
 HostList read_excluded_hosts(const std::string& text);
 
 // Compares without user names. A name without a domain matches that name in any domain.
-bool contains_host(const HostList& hosts, std::string_view name);
+bool contains_host(const HostList& hosts, std::string_view entry);
 
 }  // namespace banyan::cli

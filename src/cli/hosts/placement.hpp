@@ -38,6 +38,7 @@ struct PlacementRequest {
   uint32_t member_count = 1;
   Distribution distribution = Distribution::kBlock;
   uint32_t plane_size = 1;
+  bool has_distribution = false;  // an option or variable has selected it
   bool allows_oversubscription = false;
   bool can_queue_members = false;  // they need not all fit at once
   std::vector<CpuDemand>

@@ -50,6 +50,7 @@ class SettingApplier {
     }
     for (const RefusedSetting& row : get_refused_settings()) check_refusal(row);
     for (const InheritedSetting& row : get_inherited_settings()) apply_row(row);
+    apply_program_defaults();
     apply_ssh_command();
     check_open_mode();
     apply_variable_list();
@@ -81,10 +82,14 @@ class SettingApplier {
     }
   }
 
-  // An option that an earlier setting has given counts too.
+  // An option that an earlier setting has given counts too, and so does the part of --map-by or
+  // --bind-to that has the same meaning.
   bool has_option(std::string_view options) const {
     return std::ranges::any_of(split_fields(options, " "), [this](std::string_view option) {
-      return command_.count(std::string(option)) != 0;
+      return command_.count(std::string(option)) != 0 ||
+             (option == "--ppn" && request_.placement.ranks_per_node) ||
+             (option == "--distribution" && request_.placement.has_distribution) ||
+             (option == "--cpus-per-rank" && request_.job.binding.cpus_per_rank);
     });
   }
 
@@ -107,14 +112,38 @@ class SettingApplier {
       const OptionValue value = row.translate != nullptr ? row.translate(text, environment_) : text;
       if (!value) return;
       // The option's own callback describes only the first program.
-      if (auto& count = request_.job.binding.cpus_per_rank; row.option == "--cpus-per-rank") {
-        if (!count) count = parse_integer(*value, 1, kMaxCpusPerRank);
+      if (row.option == "--cpus-per-rank") {
+        request_.job.binding.cpus_per_rank = parse_integer(*value, 1, kMaxCpusPerRank);
         return;
       }
-      CLI::Option* option = command_.get_option(std::string(row.option));
-      option->add_result(*value);
-      option->run_callback();
+      apply_option(row.option, *value);
     });
+  }
+
+  // Several options set these fields. The command line or an earlier setting keeps them.
+  void apply_option(std::string_view name, const std::string& value) {
+    BindingRequest& binding = request_.job.binding;
+    const BindingRequest earlier = binding;
+    const auto ranks_per_node = std::exchange(request_.placement.ranks_per_node, std::nullopt);
+    CLI::Option* option = command_.get_option(std::string(name));
+    option->add_result(value);
+    option->run_callback();
+    if (ranks_per_node) request_.placement.ranks_per_node = ranks_per_node;
+    if (earlier.cpus_per_rank) binding.cpus_per_rank = earlier.cpus_per_rank;
+    if (earlier.spread_level) binding.spread_level = earlier.spread_level;
+    if (earlier.unit) binding.unit = earlier.unit;
+  }
+
+  // The programs' own placements were parsed before the job got these defaults.
+  void apply_program_defaults() {
+    const PlacementRequest& defaults = request_.placement;
+    // Such an order is that of the job's hosts.
+    if (defaults.distribution == Distribution::kArbitrary) return;
+    for (ProgramRequest& program : request_.job.programs) {
+      if (!program.placement || program.placement->has_distribution) continue;
+      program.placement->distribution = defaults.distribution;
+      program.placement->plane_size = defaults.plane_size;
+    }
   }
 
   // sbatch --open-mode sets the variable too, so it matters only with an output file.

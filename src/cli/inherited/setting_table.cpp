@@ -9,8 +9,6 @@ namespace {
 
 constexpr std::string_view kHostOptions = "--hosts --hostfile --local-nodes --tree";
 constexpr std::string_view kNetworkOptions = "--local-nodes --tree";
-constexpr std::string_view kCountOptions = "--ppn --map-by";
-constexpr std::string_view kOrderOptions = "--distribution --map-by";
 constexpr std::string_view kBindingOptions = "--bind-to --map-by --cpus-per-rank --hint";
 
 // clang-format off
@@ -20,9 +18,9 @@ constexpr auto kInheritedSettings = std::to_array<InheritedSetting>({
      "--hosts --hostfile --local-nodes --tree --ppn --nodes"},
     {"SLURM_HOSTFILE", "--hostfile", nullptr, kHostOptions},
     {"SLURM_ARBITRARY_NODELIST", "--distribution", translate_slurm_task_hosts,
-     "--hosts --hostfile --local-nodes --tree --ppn --nodes --map-by --members --spare-nodes"},
+     "--hosts --hostfile --local-nodes --tree --ppn --nodes --members --spare-nodes"},
     {"SLURM_ARBITRARY_NODELIST", "--hosts", nullptr, kHostOptions},
-    {"SLURM_DISTRIBUTION", "--distribution", translate_slurm_distribution, kOrderOptions},
+    {"SLURM_DISTRIBUTION", "--distribution", translate_slurm_distribution},
     {"SLURM_OVERCOMMIT", "--oversubscribe", translate_flag},
     {"SLURM_HINT", "--hint", translate_slurm_hint, "--bind-to"},
     {"SLURM_CPU_BIND", "--bind-to", translate_slurm_binding},
@@ -39,11 +37,12 @@ constexpr auto kInheritedSettings = std::to_array<InheritedSetting>({
     // mpirun
     {"orte_default_hostfile prte_default_hostfile", "--hostfile", translate_default_hosts, kHostOptions},
     {"orte_default_dash_host prte_default_dash_host", "--hosts", translate_default_hosts, kHostOptions},
-    {"rmaps_base_n_pernode rmaps_ppr_n_pernode", "--ppn", translate_count, kCountOptions},
-    {"rmaps_base_pernode rmaps_ppr_pernode", "--ppn", translate_flag_to_one, kCountOptions},
-    {"rmaps_base_pattern rmaps_ppr_pattern", "--map-by", translate_pattern, kCountOptions},
-    {"rmaps_base_bynode", "--distribution", translate_cyclic_flag, kOrderOptions},
-    {"rmaps_base_cpus_per_proc rmaps_base_cpus_per_rank", "--cpus-per-rank", translate_count, "--map-by"},
+    {"rmaps_base_n_pernode rmaps_ppr_n_pernode", "--ppn", translate_count},
+    {"rmaps_base_pernode rmaps_ppr_pernode", "--ppn", translate_flag_to_one},
+    {"rmaps_base_pattern rmaps_ppr_pattern", "--map-by", translate_pattern, "--ppn"},
+    {"rmaps_base_bynode", "--distribution", translate_cyclic_flag},
+    {"rmaps", "--map-by", translate_mapper, "--distribution"},
+    {"rmaps_base_cpus_per_proc rmaps_base_cpus_per_rank", "--cpus-per-rank", translate_count},
     {"rmaps_default_mapping_policy rmaps_base_mapping_policy rmaps_base_schedule_policy", "--map-by",
      nullptr, "--distribution"},
     {"rmaps_base_oversubscribe", "--oversubscribe", translate_flag},
@@ -59,7 +58,7 @@ constexpr auto kInheritedSettings = std::to_array<InheritedSetting>({
     {"plm", "--spawn", translate_launcher, "--local-nodes --tree --agent-port --key-file"},
     // Hydra
     {"HYDRA_HOST_FILE I_MPI_HYDRA_HOST_FILE", "--hostfile", nullptr, kHostOptions},
-    {"I_MPI_PERHOST", "--ppn", translate_intel_ranks_per_node, kCountOptions},
+    {"I_MPI_PERHOST", "--ppn", translate_intel_ranks_per_node},
     {"HYDRA_MAPPING", "--map-by", nullptr, "--distribution"},
     {"HYDRA_BINDING", "--bind-to"},
     {"I_MPI_PIN_DOMAIN", "--bind-to", translate_intel_domain_object, kBindingOptions},
@@ -84,8 +83,9 @@ constexpr auto kRefusedSettings = std::to_array<RefusedSetting>({
      "memory is allocated on the NUMA node that first uses it; start the program with numactl",
      "no local quiet, verbose,no verbose,local firsttouch"},
     {"rmaps_rank_file_path orte_rankfile", "use --hostfile with --map-by seq", "", "--map-by"},
-    {"rmaps_base_n_persocket rmaps_ppr_n_persocket", "use --ppn with --map-by socket", "", kCountOptions},
-    {"rmaps_base_ranking_policy rmaps_default_ranking_policy", "use --distribution", "slot core", kOrderOptions},
+    {"rmaps_base_n_persocket rmaps_ppr_n_persocket", "use --ppn with --map-by socket", "", "--ppn --map-by"},
+    {"rmaps_base_ranking_policy rmaps_default_ranking_policy", "use --distribution", "slot core", "--distribution --map-by"},
+    {"rmaps", "use --map-by or --distribution", "seq round_robin ppr ^", "--distribution --map-by"},
     {"rmaps_base_no_schedule_local", "use --exclude", "", "--exclude"},
     {"orte_max_vm_size prte_max_vm_size", "use --nodes", "-", "--nodes"},
     {"hwloc_base_cpu_list hwloc_base_cpu_set hwloc_base_slot_list hwloc_default_cpu_list",

@@ -148,6 +148,11 @@ OptionValue translate_default_hosts(const std::string& value, Environment enviro
   return select_if(value != "none" && find_allocation(environment).hosts.empty(), value);
 }
 
+// Open MPI's other accepted mappers act only as its other parameters say.
+OptionValue translate_mapper(const std::string& value, Environment /*environment*/) {
+  return select_if(value == "seq", value);
+}
+
 OptionValue translate_pattern(const std::string& value, Environment /*environment*/) {
   return "ppr:" + value;
 }

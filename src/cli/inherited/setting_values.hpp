@@ -33,6 +33,7 @@ OptionValue translate_slurm_binding(const std::string& value, Environment enviro
 OptionValue translate_slurm_time(const std::string& value, Environment environment);
 
 OptionValue translate_default_hosts(const std::string& value, Environment environment);
+OptionValue translate_mapper(const std::string& value, Environment environment);
 OptionValue translate_pattern(const std::string& value, Environment environment);
 OptionValue translate_interfaces(const std::string& value, Environment environment);
 

@@ -4,6 +4,7 @@
 
 #include "cli/hosts/allocation.hpp"
 #include "cli/request/binding_values.hpp"
+#include "cli/request/distribution_value.hpp"
 #include "cli/text/usage_error.hpp"
 #include "cli/text/value_parsers.hpp"
 #include "os/process/environment.hpp"
@@ -40,32 +41,82 @@ std::optional<uint32_t>* find_job_rank_count(RunRequest& request) {
   return programs.size() == 1 ? &programs.front().rank_count : nullptr;
 }
 
-// srun reads these variables. They differ from the slots if a script has changed them, or if the
-// job's --ntasks is below its --ntasks-per-node on all nodes.
-void apply_changed_counts(Environment environment, const HostList& hosts, RunRequest& request) {
-  PlacementRequest& placement = request.placement;
-  if (placement.ranks_per_node || placement.node_count || placement.spare_node_count != 0) return;
-  const uint32_t slot_count = count_slots(hosts, placement);
+std::optional<uint32_t> find_task_count(Environment environment, const std::string& suffix = "") {
+  return find_count(environment, "SLURM_NTASKS" + suffix, kMaxNodeCount * kMaxRanksPerNode);
+}
+
+// task_count is that of the job that will run. If it does not fit SLURM_NTASKS_PER_NODE, srun
+// ignores that variable, which sbatch passes on from the job that calls it.
+void apply_changed_shape(Environment environment, const HostList& hosts,
+                         std::optional<uint32_t> task_count, PlacementRequest& placement) {
+  const uint32_t slot_count = count_slots(hosts, {});
   const uint32_t max_slot_count = get_slot_count(std::ranges::max(hosts, {}, get_slot_count));
-  const auto task_count = find_count(environment, "SLURM_NTASKS", kMaxNodeCount * kMaxRanksPerNode);
-  // With --ntasks, sbatch's --ntasks-per-node is only an upper bound.
-  if (const auto count = find_count(environment, "SLURM_NTASKS_PER_NODE", kMaxRanksPerNode);
-      count && (count < max_slot_count || (count > max_slot_count && task_count != slot_count))) {
-    placement.ranks_per_node = count;
-  }
   if (const auto count = find_count(environment, "SLURM_JOB_NUM_NODES", kMaxNodeCount);
       count && count < hosts.size()) {
     placement.node_count = count;
   }
+  // With --ntasks, sbatch's --ntasks-per-node is only an upper bound.
+  const auto count = find_count(environment, "SLURM_NTASKS_PER_NODE", kMaxRanksPerNode);
+  if (!count || count == max_slot_count ||
+      (count > max_slot_count && find_task_count(environment) == slot_count)) {
+    return;
+  }
+  if (task_count <= *count * placement.node_count.value_or(hosts.size())) {
+    placement.ranks_per_node = count;
+  } else {
+    fmt::print(stderr,
+               "banyan: SLURM_NTASKS_PER_NODE={} is ignored, as in srun, because the job's {} "
+               "ranks do not fit it\n",
+               *count, task_count.value_or(0));
+  }
+}
+
+// srun reads these variables. They differ from the slots if a script has changed them, or if the
+// job's --ntasks is below its --ntasks-per-node on all nodes.
+void apply_changed_counts(Environment environment, const HostList& hosts, RunRequest& request) {
+  PlacementRequest& placement = request.placement;
+  const auto task_count = find_task_count(environment);
   std::optional<uint32_t>* rank_count = find_job_rank_count(request);
-  if (!task_count || task_count == slot_count || rank_count == nullptr || *rank_count) return;
-  *rank_count = task_count;
+  const bool has_shape =
+      placement.ranks_per_node || placement.node_count || placement.spare_node_count != 0;
+  if (!has_shape) {
+    apply_changed_shape(environment, hosts,
+                        rank_count != nullptr && *rank_count ? *rank_count : task_count, placement);
+  }
+  if (!task_count || task_count == count_slots(hosts, {}) || rank_count == nullptr || *rank_count) {
+    return;
+  }
+  // Options that select fewer slots than the job has tasks, or more nodes, take precedence.
+  const auto used_hosts = std::span(hosts).first(
+      hosts.size() - std::min<size_t>(hosts.size(), placement.spare_node_count));
+  const bool selects_all_slots =
+      !placement.ranks_per_node && count_slots(used_hosts, placement) == count_slots(hosts, {});
+  if (has_shape && !selects_all_slots && task_count > count_slots(used_hosts, placement)) return;
+  *rank_count = has_shape ? std::max(task_count, placement.node_count) : task_count;
   if (task_count <= count_slots(hosts, placement) || placement.allows_oversubscription) return;
   if (const uint32_t cpu_count = count_slurm_cpus(environment); task_count > cpu_count) {
     throw UsageError("SLURM_NTASKS={} exceeds the job's {} CPU(s); give -n or --oversubscribe",
                      *task_count, cpu_count);
   }
   placement.allows_oversubscription = true;
+}
+
+// Applies the --distribution of a component, and returns its rank count on `hosts`.
+uint32_t apply_component_settings(Environment environment, size_t index, const HostList& hosts,
+                                  PlacementRequest& placement, BindingRequest& binding) {
+  const std::string suffix = fmt::format("_HET_GROUP_{}", index);
+  parse_variable(environment, "SLURM_DISTRIBUTION" + suffix, [&](const std::string& value) {
+    const auto plane_size = os::find_variable(environment, "SLURM_DIST_PLANESIZE" + suffix);
+    if (placement.has_distribution || value.starts_with("arbitrary") || value == "unknown") return;
+    const auto spread_level = binding.spread_level;
+    apply_distribution(value == "plane" ? fmt::format("plane={}", plane_size.value_or("")) : value,
+                       placement, binding);
+    if (spread_level) binding.spread_level = spread_level;
+  });
+  const uint32_t slot_count = count_slots(hosts, placement);
+  const auto task_count = find_task_count(environment, suffix);
+  if (!task_count || task_count >= count_slots(hosts, {})) return slot_count;
+  return std::min(slot_count, std::max(*task_count, placement.node_count.value_or(1)));
 }
 
 // As in srun, each program has its component, and a single program the first. A job that does not
@@ -77,11 +128,14 @@ void assign_components(Environment environment, size_t component_count, RunReque
     return find_allocation(environment, request.job.get_cpus_per_rank(programs[index]))
         .components[index];
   };
-  if (const std::optional<uint32_t>* rank_count = find_job_rank_count(request)) {
+  if (std::optional<uint32_t>* rank_count = find_job_rank_count(request)) {
     const HostList hosts = get_hosts(0);
     if (job_placement.spare_node_count == 0 && job_placement.node_count <= hosts.size() &&
         *rank_count <= count_slots(hosts, job_placement)) {
       request.tree.hosts = hosts;
+      const uint32_t count =
+          apply_component_settings(environment, 0, hosts, request.placement, request.job.binding);
+      if (!*rank_count && count < count_slots(hosts, job_placement)) *rank_count = count;
     }
     return;
   }
@@ -89,6 +143,7 @@ void assign_components(Environment environment, size_t component_count, RunReque
       job_placement.member_count > 1 || job_placement.spare_node_count != 0) {
     return;
   }
+  BindingRequest binding = request.job.binding;
   for (size_t index = 0; index < programs.size(); ++index) {
     ProgramRequest& program = programs[index];
     PlacementRequest placement = program.placement.value_or(job_placement);
@@ -96,11 +151,14 @@ void assign_components(Environment environment, size_t component_count, RunReque
       placement.hosts = get_hosts(index);
       const uint32_t slot_count = count_slots(placement.hosts, placement);
       if (program.rank_count > slot_count && !job_placement.allows_oversubscription) return;
-      program.rank_count = program.rank_count.value_or(slot_count);
+      placement.has_distribution |= job_placement.has_distribution;
+      program.rank_count = program.rank_count.value_or(
+          apply_component_settings(environment, index, placement.hosts, placement, binding));
     }
     program.placement = std::move(placement);
   }
   request.job.programs = std::move(programs);
+  request.job.binding = std::move(binding);
 }
 
 // A bound rank gets the CPUs that the job has for a task, unless its node has more ranks than

@@ -1,5 +1,6 @@
 #include "cli/parsing/placement_options.hpp"
 
+#include "cli/request/distribution_value.hpp"
 #include "cli/text/host_pattern.hpp"
 #include "core/base/types.hpp"
 
@@ -61,6 +62,7 @@ void apply_map_by(const std::string& text, RunRequest& request) {
       request.placement.plane_size = 1;
     }
     if (fields[0].starts_with("seq")) request.placement.distribution = Distribution::kSequential;
+    request.placement.has_distribution |= !binding.spread_level && !text.starts_with(':');
     if (fields[0] == "hwthread") binding.unit = wire::CpuUnit::HardwareThread;
   }
   for (const std::string_view modifier : std::span(fields).subspan(first_modifier)) {
@@ -71,40 +73,6 @@ void apply_map_by(const std::string& text, RunRequest& request) {
     } else {
       throw UsageError("{:?} is not PE=N or OVERSUBSCRIBE", modifier);
     }
-  }
-}
-
-// srun's plane=N, or NODES[:SOCKETS[:CORES]][,Pack|,NoPack]. An asterisk selects the default.
-void apply_distribution(const std::string& value, RunRequest& request) {
-  using enum Distribution;
-  PlacementRequest& placement = request.placement;
-  const std::string text = CLI::detail::to_lower(value);
-  placement.plane_size = 1;
-  if (constexpr std::string_view kPrefix = "plane="; text.starts_with(kPrefix)) {
-    placement.distribution = kCyclic;
-    placement.plane_size = make_count_parser(1, kMaxRanksPerNode)(text.substr(kPrefix.size()));
-    return;
-  }
-  auto fields = split_fields(text, ",");
-  Distribution block = kBlock;
-  if (!fields.empty() && (fields.back() == "pack" || fields.back() == "nopack")) {
-    block = fields.back() == "pack" ? kPackedBlock : kSpreadBlock;
-    fields.pop_back();
-    if (fields.empty()) fields.emplace_back("*");
-  }
-  const auto levels = split_fields(fields.size() == 1 ? fields.front() : text, ":");
-  if (levels.empty() || levels.size() > 3 || text.starts_with(':')) {
-    throw UsageError("expected NODES[:SOCKETS[:CORES]] or plane=N, found {:?}", value);
-  }
-  placement.distribution = parse_choice<Distribution>(
-      levels[0], {{"*", block}, {"block", block}, {"cyclic", kCyclic}, {"arbitrary", kArbitrary}});
-  if (levels.size() > 1 &&
-      parse_choice<bool>(levels[1], {{"*", false}, {"block", false}, {"cyclic", true}})) {
-    request.job.binding.spread_level = Socket;
-  }
-  request.job.binding.fills_sockets = levels.size() > 1 && levels[1] == "block";
-  if (levels.size() > 2 && levels[2] != "*" && levels[2] != "block") {
-    throw UsageError("the distribution over cores must be block or *, found {:?}", levels[2]);
   }
 }
 
@@ -143,7 +111,7 @@ void add_placement_options(CLI::App& command, RunRequest& request) {
       "Allow more ranks than slots");
   add_action_option(
       command, "--distribution", "ORDER",
-      [&](const std::string& text) { apply_distribution(text, request); },
+      [&](const std::string& text) { apply_distribution(text, placement, request.job.binding); },
       "block (default), cyclic, plane=N, or arbitrary: in the order of the host entries");
   add_action_option(
       command, "--map-by", "OBJECT[:PE=N]",

@@ -49,7 +49,8 @@ void add_variable(std::string_view text, std::vector<std::string>& environment) 
     environment.emplace_back(text);
   } else if (text.ends_with('*')) {
     std::ranges::copy_if(own_environment, std::back_inserter(environment), [&](const auto& entry) {
-      return os::match_variable_name(os::get_variable_name(entry), {&text, 1});
+      const std::string_view name = os::get_variable_name(entry);
+      return os::match_variable_name(name, {&text, 1}) && !is_rank_variable(name);
     });
   } else if (const auto value = os::find_variable(own_environment, text)) {
     environment.push_back(fmt::format("{}={}", text, *value));

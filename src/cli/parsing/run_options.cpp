@@ -153,6 +153,7 @@ class RunParser {
                        command_.get_name());
     }
     apply_inherited_settings(command_, request_);
+    if (config_path_) apply_default_ranks_per_node();
     apply_exported_variables();
     check_member_placeholders(request_, has_verbatim_arguments_);
     resolve_program_counts(request_, config_path_ || is_multi_program_);
@@ -279,6 +280,14 @@ class RunParser {
     program.arguments = segment.arguments;
     has_verbatim_arguments_ |= segment.is_verbatim;
     request_.job.programs.push_back(std::move(program));
+  }
+
+  void apply_default_ranks_per_node() {
+    for (ProgramRequest& program : request_.job.programs) {
+      if (program.placement && !program.placement->ranks_per_node) {
+        program.placement->ranks_per_node = request_.placement.ranks_per_node;
+      }
+    }
   }
 
   // As in srun, the first --export also applies to the later programs that have none.

@@ -46,9 +46,16 @@ constexpr auto kIdentityVariables = std::to_array<std::string_view>({"BANYAN_RAN
                                                                      "PMI_KVSNAME",
                                                                      "PMI_SPAWNED",
                                                                      "SLURM_TASK_PID",
+                                                                     "OMPI_MCA_ess",
                                                                      "OMPI_MCA_pmix"});
-constexpr auto kIdentityPrefixes =
-    std::to_array<std::string_view>({"OMPI_COMM_WORLD_", "OMPI_MCA_ess", "OMPI_MCA_orte_"});
+// mpirun sets these in its ranks. Elsewhere they are the user's settings.
+constexpr auto kOpenMpiRankPatterns =
+    std::to_array<std::string_view>({"OMPI_MCA_ess_*", "OMPI_MCA_orte_*"});
+// Slurm sets these in a batch script too. Daemons replace them unless an option has set them.
+constexpr auto kPlacementVariables = std::to_array<std::string_view>(
+    {"SLURM_PROCID", "SLURM_LOCALID", "SLURM_NODEID", "SLURM_GTIDS", "SLURM_NTASKS", "SLURM_NPROCS",
+     "SLURM_NNODES", "SLURM_TASKS_PER_NODE", "SLURM_STEP_NUM_TASKS", "SLURM_STEP_NUM_NODES",
+     "SLURM_STEP_TASKS_PER_NODE", "MPI_LOCALNRANKS", "MPI_LOCALRANKID"});
 
 // Prefers $PWD to the physical path, because a mount point may differ between nodes.
 std::string get_working_directory() {
@@ -215,9 +222,14 @@ bool is_identity_variable(std::string_view name) {
     return !name.starts_with("PMIX_MCA_") && name != "PMIX_INSTALL_PREFIX";
   }
   if (name.starts_with("BANYAN_") && name.ends_with("_FD")) return true;
-  return std::ranges::count(kIdentityVariables, name) != 0 ||
-         std::ranges::any_of(kIdentityPrefixes,
-                             [&](auto prefix) { return name.starts_with(prefix); });
+  if (os::match_variable_name(name, kOpenMpiRankPatterns)) {
+    return os::find_variable(os::get_environment(), "OMPI_COMM_WORLD_RANK").has_value();
+  }
+  return std::ranges::count(kIdentityVariables, name) != 0 || name.starts_with("OMPI_COMM_WORLD_");
+}
+
+bool is_rank_variable(std::string_view name) {
+  return is_identity_variable(name) || std::ranges::count(kPlacementVariables, name) != 0;
 }
 
 JobPlan make_job_plan(const JobRequest& request, const RankMap& map, uint32_t member_index) {

@@ -45,6 +45,8 @@ struct JobPlan {
 
 // Whether a variable identifies a rank of an enclosing job, so that ranks must not inherit it.
 bool is_identity_variable(std::string_view name);
+// Likewise, or describes the placement of the caller's task or rank.
+bool is_rank_variable(std::string_view name);
 
 // Adds a random job id and the launcher's environment, working directory, limits and umask.
 // Throws UsageError.

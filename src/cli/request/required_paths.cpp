@@ -62,8 +62,9 @@ std::vector<std::unique_ptr<wire::RequiredPathsT>> list_required_paths(
   std::map<std::string, IndexSet> path_nodes;
   for (const ProgramPaths& program : programs) {
     for (const auto* paths : {&program.directories, &program.executables}) {
-      if (const auto path = find_shared_path(*paths))
+      if (const auto path = find_shared_path(*paths)) {
         path_nodes[*path] |= program.nodes | spare_nodes;
+      }
     }
   }
   std::map<std::vector<NodeIndex>, std::vector<std::string>> node_paths;

@@ -7,14 +7,15 @@
 
 #include "cli/hosts/allocation.hpp"
 #include "cli/text/usage_error.hpp"
+#include "core/launch/host_name.hpp"
 #include "os/process/environment.hpp"
 
 namespace banyan::cli {
 namespace {
 
 bool is_local_host(const std::string& name) {
-  return name == "localhost" || name == "127.0.0.1" || name == "::1" ||
-         name == asio::ip::host_name();
+  return name.find('@') == std::string::npos &&
+         (is_loopback_host(name) || get_host_name(name) == get_host_name(asio::ip::host_name()));
 }
 
 wire::SpawnMethod select_spawn_method(const TreeRequest& request,

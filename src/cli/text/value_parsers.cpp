@@ -1,5 +1,6 @@
 #include "cli/text/value_parsers.hpp"
 
+#include <nss.h>
 #include <wordexp.h>
 
 #include <algorithm>
@@ -113,6 +114,8 @@ PortRange parse_port_range(std::string_view text) {
 
 std::vector<std::string> parse_command(const std::string& text) {
   std::vector<std::string> words;
+  // For ~USER. A static executable cannot safely load the host's NSS modules.
+  ::__nss_configure_lookup("passwd", "files");
   wordexp_t expansion{};
   if (::wordexp(text.c_str(), &expansion, WRDE_NOCMD | WRDE_UNDEF) == 0) {
     words.assign(expansion.we_wordv, expansion.we_wordv + expansion.we_wordc);

@@ -69,8 +69,9 @@ void FenceRound::cast_enter_vote(const CollectiveState& contribution, bool allow
   if (vote.needs_transfer) {
     // Blocks are never freed, so a fence that is likely to fail must not fill the store.
     const bool is_space_likely = estimate_unallocated_bytes() < store.get_free_bytes();
-    if (!is_job_preparing)
+    if (!is_job_preparing) {
       start_transfer(is_stream_likely && is_space_likely ? nodes_ : IndexSet());
+    }
     if (!is_stream_likely) {
       preallocator_.start_allocation(store.reserve_speculative_bytes(estimate_unallocated_bytes()));
     }
@@ -190,8 +191,9 @@ void FenceRound::check_transfer() {
   const TransferState state = services_.exchange.get_state(id_);
   const FenceStream* stream = services_.streams.find_stream(id_);
   if (stream != nullptr && needs_whole_table_ && !stream->holds_table() &&
-      state != TransferState::kLimitExceeded)
+      state != TransferState::kLimitExceeded) {
     return;
+  }
   const bool is_complete =
       stream != nullptr ? stream->holds_copies() : state == TransferState::kComplete;
   if (state == TransferState::kLimitExceeded) {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+#include <cctype>
+#include <string>
 #include <string_view>
 
 namespace banyan {
@@ -8,6 +11,25 @@ namespace banyan {
 inline std::string_view strip_user_name(std::string_view destination) {
   const size_t separator = destination.rfind('@');
   return separator == std::string_view::npos ? destination : destination.substr(separator + 1);
+}
+
+// Host names are not case-sensitive, unlike user names.
+inline std::string normalize_host_entry(std::string_view entry) {
+  std::string text(entry);
+  const auto host = text.begin() + static_cast<ptrdiff_t>(text.find('@') + 1);
+  std::transform(host, text.end(), host, [](unsigned char letter) { return std::tolower(letter); });
+  return text;
+}
+
+inline std::string get_host_name(std::string_view entry) {
+  return normalize_host_entry(strip_user_name(entry));
+}
+
+// Whether `entry` means the host on which it is resolved.
+inline bool is_loopback_host(std::string_view entry) {
+  const std::string name = get_host_name(entry);
+  return name == "localhost" || name.starts_with("localhost.") || name == "127.0.0.1" ||
+         name == "::1";
 }
 
 }  // namespace banyan

@@ -36,12 +36,15 @@ SpawnQueue::SpawnQueue(Scheduler& scheduler, const wire::TreeOptionsT& options,
       planner_(concurrency_),
       timer_(scheduler) {}
 
-void SpawnQueue::add_slots(IndexRange slots, Duration callback_latency) {
+void SpawnQueue::add_slots(IndexRange slots, const IndexSet& direct_slots,
+                           Duration callback_latency) {
   if (callback_latency > Duration::zero()) record_callback_latency(callback_latency);
   if (is_flat_) {
     planner_.add_direct_slots(IndexSet(slots));
   } else {
-    planner_.add_slots(slots);
+    planner_.add_direct_slots(direct_slots);
+    const IndexSet other_slots = IndexSet(slots) - direct_slots;
+    for (const IndexRange range : other_slots.get_ranges()) planner_.add_slots(range);
   }
   update_spawns();
 }

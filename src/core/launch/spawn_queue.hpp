@@ -19,8 +19,9 @@ class SpawnQueue {
   SpawnQueue(Scheduler& scheduler, const wire::TreeOptionsT& options,
              std::function<void(IndexRange)> start_child);
 
-  // callback_latency is a first estimate, or zero if there is none.
-  void add_slots(IndexRange slots, Duration callback_latency);
+  // No child gets the subset direct_slots. callback_latency is a first estimate, or zero if there
+  // is none.
+  void add_slots(IndexRange slots, const IndexSet& direct_slots, Duration callback_latency);
   // As add_slots, but starts no child before it returns.
   void add_orphaned_slots(IndexRange slots);
   void add_direct_slots(const IndexSet& slots);

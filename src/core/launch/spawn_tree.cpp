@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/launch/failure_message.hpp"
+#include "core/launch/host_name.hpp"
 
 namespace banyan {
 namespace {
@@ -68,8 +69,17 @@ void SpawnTree::queue_hosts(SlotIndex first_slot, std::vector<std::string> hosts
                             Duration callback_latency) {
   first_slot_ = first_slot;
   hosts_ = std::move(hosts);
-  spawn_queue_->add_slots({first_slot, first_slot + static_cast<uint32_t>(hosts_.size())},
-                          callback_latency);
+  const IndexRange slots{first_slot, first_slot + static_cast<uint32_t>(hosts_.size())};
+  // Any other parent would take a name such as localhost for its own host.
+  IndexSet launch_host_slots;
+  for (SlotIndex slot = slots.first; slot < slots.end; ++slot) {
+    if (is_loopback_host(get_host(slot))) launch_host_slots.insert(slot);
+  }
+  if (launch_host_slots.size() == slots.size() ||
+      get_options().spawn_method == wire::SpawnMethod::Local) {
+    launch_host_slots = {};
+  }
+  spawn_queue_->add_slots(slots, launch_host_slots, callback_latency);
 }
 
 void SpawnTree::commit_subtree(const Frame& commit) {

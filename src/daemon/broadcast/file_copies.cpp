@@ -65,8 +65,9 @@ void create_copy_directory(const std::string& path) {
 void check_path_linked_file(const wire::BroadcastFileT& file) {
   std::string problem = "differs from the launcher's";
   try {
-    if (os::FilePartReader(file.source_path).compute_part_checksums() == file.part_checksums)
+    if (os::FilePartReader(file.source_path).compute_part_checksums() == file.part_checksums) {
       return;
+    }
   } catch (const std::system_error& error) {
     problem = fmt::format("is unreadable ({})", error.code().message());
   }

@@ -1,0 +1,11 @@
+# Ranks ran on an excluded host
+
+The independent tester of launches found it: `--exclude n2` did not exclude `N2`.
+
+**Cause.** Host names were compared as bytes, also when a list's entries were merged.
+
+**Fix.** Both compare without letter case. Excluding one name of the launch host excludes its loopback addresses too.
+
+**Test.** The reproducer.
+
+**Cost.** None.

@@ -4,7 +4,10 @@
 
 #include <asio/ip/host_name.hpp>
 #include <csignal>
+#include <filesystem>
 #include <nlohmann/json.hpp>
+#include <set>
+#include <sstream>
 
 #include "core/base/host_ranges.hpp"
 #include "core/base/utc_time.hpp"
@@ -15,8 +18,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kMaxUnwrittenBytes = size_t{1} << 20;
-constexpr size_t kMaxEventMessageSize = 2048;
+constexpr size_t kMaxUnwrittenBytes = size_t{8} << 20;
+constexpr size_t kMaxWriteBytes = size_t{1} << 20;
+constexpr size_t kRotationSizeBytes = size_t{4} << 20;
+// Holds the submissions of a full queue.
+constexpr size_t kMaxRetainedBytes = size_t{8} << 20;
 constexpr size_t kMaxHostRangeCount = 16;
 constexpr Duration kFlushTimeout = 200ms;
 // Collects the events of a burst into one write.
@@ -25,6 +31,45 @@ constexpr Duration kWriteInterval = 5ms;
 std::string format_current_time() {
   return format_utc_time(
       std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch()));
+}
+
+// Empty if the event has none. Inside a JSON string the quotes would be escaped.
+std::string find_job_id(const std::string& line) {
+  constexpr std::string_view kPrefix = R"("job_id":")";
+  const size_t offset = line.find(kPrefix);
+  if (offset == std::string::npos) return {};
+  const size_t start = offset + kPrefix.size();
+  return line.substr(start, line.find('"', start) - start);
+}
+
+// The lines of the jobs that have no "job_finished" in `content`.
+std::string select_unfinished_job_events(const std::string& content) {
+  std::vector<std::string> lines;
+  std::set<std::string> omitted_ids{""};
+  std::istringstream stream(content);
+  for (std::string line; std::getline(stream, line);) {
+    if (line.find(R"("type":"job_finished")") != std::string::npos) {
+      omitted_ids.insert(find_job_id(line));
+    }
+    lines.push_back(std::move(line));
+  }
+  std::string selection;
+  for (const std::string& line : lines) {
+    if (omitted_ids.contains(find_job_id(line))) continue;
+    if (selection.size() < kMaxRetainedBytes) selection.append(line).push_back('\n');
+  }
+  return selection;
+}
+
+// A job's events remain for at least one rotation after its end.
+void rotate_if_full(const std::string& path) {
+  std::error_code error;
+  if (std::filesystem::file_size(path, error) <= kRotationSizeBytes || error) return;
+  const std::string lines =
+      select_unfinished_job_events(os::read_single_log_file(os::get_previous_log_path(path)));
+  if (os::append_to_log_file(path, lines, /*may_create=*/false) == lines.size()) {
+    os::rotate_log_file(path);
+  }
 }
 
 }  // namespace
@@ -45,6 +90,7 @@ std::string EventLogWriter::format_event(const Event& event) const {
                   {"job_id", event.job_id == 0 ? Json() : Json(std::to_string(event.job_id))},
                   {"nodes", event.nodes.to_string()},
                   {"hosts", format_host_ranges(hosts, kMaxHostRangeCount)},
+                  {"exit_status", event.exit_status ? Json(*event.exit_status) : Json()},
                   {"message", event.message.substr(0, kMaxEventMessageSize)},
                   {"source", fmt::format("{}:{}", asio::ip::host_name(), ::getpid())}};
   return line.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
@@ -70,6 +116,12 @@ void EventLogWriter::flush_events() {
                       [this, count = request_count_] { return handled_count_ >= count; });
 }
 
+void EventLogWriter::start_flush(FlushHandler on_flushed) {
+  const std::lock_guard lock(mutex_);
+  flush_handlers_.push_back(std::move(on_flushed));
+  wake_thread();
+}
+
 void EventLogWriter::read_events(Reader reader) {
   const std::lock_guard lock(mutex_);
   readers_.push_back(std::move(reader));
@@ -92,21 +144,35 @@ void EventLogWriter::access_file() {
   sigset_t all_signals;
   sigfillset(&all_signals);
   ::pthread_sigmask(SIG_BLOCK, &all_signals, nullptr);
+  if (is_root_) os::end_partial_log_line(path_);
   while (true) {
     std::unique_lock lock(mutex_);
     condition_.wait(lock, [this] { return handled_count_ < request_count_; });
     const uint64_t request_count = request_count_;
     std::string lines = std::exchange(unwritten_lines_, {});
     const std::vector<Reader> readers = std::exchange(readers_, {});
+    const std::vector<FlushHandler> flush_handlers = std::exchange(flush_handlers_, {});
     lock.unlock();
-    if (lines.empty() || os::append_to_log_file(path_, lines, is_root_)) lines.clear();
+    append_lines(lines);
+    for (const FlushHandler& on_flushed : flush_handlers) on_flushed(lines.empty());
     for (const Reader& reader : readers) reader(os::read_log_file(path_) + lines);
     lock.lock();
     unwritten_lines_.insert(0, lines);
     handled_count_ = request_count;
-    lock.unlock();
     condition_.notify_all();
-    std::this_thread::sleep_for(kWriteInterval);
+    condition_.wait_for(lock, kWriteInterval, [this] { return !flush_handlers_.empty(); });
+  }
+}
+
+// Leaves in `lines` what could not be written.
+void EventLogWriter::append_lines(std::string& lines) const {
+  while (!lines.empty()) {
+    const size_t size = std::min(lines.find('\n', kMaxWriteBytes), lines.size() - 1) + 1;
+    const size_t written_size =
+        os::append_to_log_file(path_, std::string_view(lines).substr(0, size), is_root_);
+    lines.erase(0, written_size);
+    if (written_size < size) return;
+    if (is_root_ && is_resident_) rotate_if_full(path_);
   }
 }
 

@@ -18,9 +18,11 @@ namespace banyan {
 class EventLogWriter {
  public:
   using Reader = std::function<void(const std::string& content)>;
+  using FlushHandler = std::function<void(bool is_written)>;
 
-  // Without a path it does nothing.
-  EventLogWriter(std::string path, bool is_root) : path_(std::move(path)), is_root_(is_root) {}
+  // Without a path it does nothing. Only a resident tree's root rotates the file.
+  EventLogWriter(std::string path, bool is_root, bool is_resident)
+      : path_(std::move(path)), is_root_(is_root), is_resident_(is_resident) {}
 
   // Indexed by node.
   void set_hosts(std::vector<std::string> hosts);
@@ -28,6 +30,8 @@ class EventLogWriter {
   void write_event(const Event& event);
   // Waits for the events so far to be written, for a short time at most.
   void flush_events();
+  // Writes the events so far without delay. on_flushed runs on the file's thread.
+  void start_flush(FlushHandler on_flushed);
   // `reader` runs on the file's thread.
   void read_events(Reader reader);
 
@@ -35,14 +39,17 @@ class EventLogWriter {
   std::string format_event(const Event& event) const;
   void wake_thread();
   void access_file();
+  void append_lines(std::string& lines) const;
 
   const std::string path_;
   const bool is_root_;
+  const bool is_resident_;
   std::mutex mutex_;
   std::condition_variable condition_;
   std::vector<std::string> hosts_;
   std::string unwritten_lines_;
   std::vector<Reader> readers_;
+  std::vector<FlushHandler> flush_handlers_;
   uint64_t request_count_ = 0;
   uint64_t handled_count_ = 0;
 };

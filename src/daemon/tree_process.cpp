@@ -15,7 +15,7 @@ constexpr std::chrono::milliseconds kFailureDetectionDelay{20};
 }  // namespace
 
 TreeProcess::TreeProcess(const wire::TreeOptionsT& options, Role role)
-    : event_log(options.event_log_path, /*is_root=*/role == Role::kRoot) {
+    : event_log(options.event_log_path, /*is_root=*/role == Role::kRoot, options.is_resident) {
   const auto write_event = std::bind_front(&EventLogWriter::write_event, &event_log);
   scheduler.set_event_handler(write_event);
   monitor.set_event_handler(write_event);

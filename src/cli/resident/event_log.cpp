@@ -9,6 +9,7 @@
 
 #include "cli/resident/tree_client.hpp"
 #include "cli/text/usage_error.hpp"
+#include "os/io/io.hpp"
 #include "os/io/log_file.hpp"
 #include "os/io/system_error.hpp"
 
@@ -38,11 +39,17 @@ std::set<std::string> read_tree_events(const std::string& tree_path) {
   std::string failure;
   try {
     TreeClient tree(tree_path, kRootTimeout);
-    tree.exchange_frames(make_frame(wire::LogRequestT{}), [&](const Frame& frame) {
-      if (frame.type != kFrameType<wire::LogContent>) return false;
-      content = as_string_view(frame.payload.get_span());
-      return true;
+    const auto make_requests = [&] {
+      content.clear();
+      return std::vector{make_frame(wire::LogRequestT{})};
+    };
+    tree.exchange_frames(make_requests, [&](const Frame& frame) {
+      const auto* part = get_header<wire::LogContent>(frame);
+      if (part != nullptr) content += as_string_view(frame.payload.get_span());
+      return part != nullptr && part->is_last();
     });
+  } catch (const VersionMismatchError&) {
+    throw;
   } catch (const std::runtime_error& error) {
     failure = error.what();
   }
@@ -94,6 +101,30 @@ int execute_log_command(const std::optional<std::string>& tree_path, const std::
   }
   os::check_result(std::fflush(stdout), "cannot write to stdout");
   return 0;
+}
+
+std::map<JobId, LoggedResult> find_logged_results(const std::string& tree_path) {
+  constexpr size_t kMaxFileSizeBytes = size_t{64} << 20;
+  const std::string log_path = get_event_log_path(tree_path);
+  std::string content;
+  // In this order, a rotation between the reads omits no line.
+  for (const std::string& path : {log_path, os::get_previous_log_path(log_path)}) {
+    try {
+      content += os::read_private_file(path, kMaxFileSizeBytes) + '\n';
+    } catch (const std::runtime_error&) {
+      continue;  // the file is missing, or others could have written it
+    }
+  }
+  std::map<JobId, LoggedResult> results;
+  for (const std::string& line : split_lines(content)) {
+    const Json event = Json::parse(line);
+    const auto exit_status = event.find("exit_status");
+    if (exit_status == event.end() || !exit_status->is_number_integer()) continue;
+    constexpr int kBase = 10;
+    results[std::strtoull(get_text(event, "job_id").c_str(), nullptr, kBase)] = {
+        exit_status->get<int>(), get_text(event, "message")};
+  }
+  return results;
 }
 
 std::string read_job_events(const std::string& tree_path, const LaunchPlan& plan) {

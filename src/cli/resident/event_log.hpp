@@ -1,6 +1,7 @@
 // Reads the event log that a tree's processes write (daemon/event_log_writer.hpp).
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -14,6 +15,14 @@ std::string get_event_log_path(const std::string& tree_path);
 // Prints the log of a tree, running or not, or without tree_path the file of `run --log`.
 int execute_log_command(const std::optional<std::string>& tree_path, const std::string& log_path,
                         bool is_json);
+
+struct LoggedResult {
+  int exit_status = 0;
+  std::string message;
+};
+
+// The results in the tree's log files. Does not contact the tree.
+std::map<JobId, LoggedResult> find_logged_results(const std::string& tree_path);
 
 // JSON lines without the last newline: the events of the plan's jobs, and those of the tree since
 // the first of them.

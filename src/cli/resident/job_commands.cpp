@@ -1,8 +1,12 @@
 #include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <nlohmann/json.hpp>
 #include <ranges>
 #include <set>
 
 #include "cli/resident/commands.hpp"
+#include "cli/resident/event_log.hpp"
 #include "cli/resident/tree_client.hpp"
 #include "cli/resident/tree_file.hpp"
 #include "cli/results/report.hpp"
@@ -18,8 +22,9 @@ namespace {
 // nullopt: the tree does not know the job.
 using JobResults = std::map<JobId, std::optional<wire::JobFinishedT>>;
 
-JobResults wait_for_jobs(TreeClient& tree, const std::vector<JobId>& job_ids,
-                         std::optional<wire::AbortJobT> abort_request) {
+// If it throws, `results` has those that have arrived.
+void wait_for_jobs(TreeClient& tree, const std::vector<JobId>& job_ids,
+                   std::optional<wire::AbortJobT> abort_request, JobResults& results) {
   std::set<JobId> pending_jobs(job_ids.begin(), job_ids.end());
   const auto make_requests = [&] {
     std::vector<Frame> requests;
@@ -34,7 +39,6 @@ JobResults wait_for_jobs(TreeClient& tree, const std::vector<JobId>& job_ids,
     requests.push_back(make_frame(wire::CommitRequestT{}));
     return requests;
   };
-  JobResults results;
   tree.exchange_frames(make_requests, [&](const Frame& frame) {
     if (const auto result = unpack_header<wire::JobFinishedT>(frame)) {
       if (pending_jobs.erase(result->job_id) != 0) results.emplace(result->job_id, result);
@@ -45,7 +49,6 @@ JobResults wait_for_jobs(TreeClient& tree, const std::vector<JobId>& job_ids,
     }
     return pending_jobs.empty();
   });
-  return results;
 }
 
 // Best effort: without it the tree only keeps the results longer.
@@ -82,6 +85,23 @@ int report_unknown_job(JobId job_id) {
   return kLaunchFailureStatus;
 }
 
+// Whether the file holds an earlier report, and nothing else.
+bool is_report_file(const std::string& path) {
+  if (!std::filesystem::is_regular_file(path)) return false;
+  const auto content =
+      nlohmann::json::parse(std::ifstream(path), nullptr, /*allow_exceptions=*/false);
+  return content.contains("exit_status") && content.contains("daemon_maximum");
+}
+
+// For a job that the tree has forgotten, or that has finished before the tree was lost.
+int report_logged_result(JobId job_id, const LoggedResult& result, bool needs_report) {
+  if (result.exit_status != 0) fmt::print(stderr, "banyan: job {}: {}\n", job_id, result.message);
+  if (!needs_report) return result.exit_status;
+  fmt::print(stderr, "banyan: --report: the event log has only the status of job {}, which is {}\n",
+             job_id, result.exit_status);
+  return result.exit_status == 0 ? kLaunchFailureStatus : result.exit_status;
+}
+
 }  // namespace
 
 int execute_wait_command(const std::string& tree_path, const std::vector<JobId>& job_ids,
@@ -93,24 +113,43 @@ int execute_wait_command(const std::string& tree_path, const std::vector<JobId>&
   if (report_path) {
     check_separate_from_tree("--report", escape_placeholders(*report_path), tree_path);
     report.emplace("--report", *report_path);
+    // Any other content may be the job's output, which only the result tells.
+    if (is_report_file(*report_path)) report->truncate_file();
   }
-  TreeClient tree(tree_path);
-  const JobResults results = wait_for_jobs(tree, job_ids, std::nullopt);
-  // Only the result names the job's output files.
-  if (const auto& result = results.at(job_ids.front()); report && result) {
-    report->check_separate(*result);
-    report->truncate_file();
+  JobResults results;
+  std::optional<std::string> tree_failure;
+  try {
+    TreeClient tree(tree_path);
+    wait_for_jobs(tree, job_ids, std::nullopt, results);
+    if (const auto& result = results.at(job_ids.front()); report && result) {
+      report->check_separate(*result);
+      report->truncate_file();
+    }
+    release_results(tree, job_ids);
+  } catch (const TreeLostError& error) {
+    tree_failure = error.what();
   }
-  release_results(tree, job_ids);
+  std::map<JobId, LoggedResult> logged_results;
+  if (!std::ranges::all_of(job_ids, [&](JobId job_id) { return results[job_id].has_value(); })) {
+    logged_results = find_logged_results(tree_path);
+  }
   int first_status = 0;
   for (const JobId job_id : job_ids) {
-    const auto& result = results.at(job_id);
-    const int exit_status = result ? result->exit_status : report_unknown_job(job_id);
-    if (result && exit_status != 0) {
-      fmt::print(stderr, "banyan: job {}: {}\n", job_id, result->reason);
-      fmt::print(stderr, "{}", format_rank_states(*result));
+    int exit_status = kLaunchFailureStatus;
+    if (const auto& result = results[job_id]) {
+      exit_status = result->exit_status;
+      if (exit_status != 0) {
+        fmt::print(stderr, "banyan: job {}: {}\n", job_id, result->reason);
+        fmt::print(stderr, "{}", format_rank_states(*result));
+      }
+      if (report) report->write_content(format_report(*result));
+    } else if (const auto logged = logged_results.find(job_id); logged != logged_results.end()) {
+      exit_status = report_logged_result(job_id, logged->second, report.has_value());
+    } else if (tree_failure) {
+      fmt::print(stderr, "banyan: job {} has no result, and {}\n", job_id, *tree_failure);
+    } else {
+      report_unknown_job(job_id);
     }
-    if (report && result) report->write_content(format_report(*result));
     if (first_status == 0) first_status = exit_status;
   }
   return first_status;
@@ -125,8 +164,10 @@ int execute_kill_command(const std::string& tree_path, const std::vector<JobId>&
   const wire::AbortJobT request{.exit_status = kSignalStatusBase + signal_number,
                                 .reason = "the job was ended by banyan kill",
                                 .signal_number = signal_number};
+  JobResults results;
+  wait_for_jobs(tree, job_ids, request, results);
   int exit_status = 0;
-  for (const auto& [job_id, result] : wait_for_jobs(tree, job_ids, request)) {
+  for (const auto& [job_id, result] : results) {
     if (!result) exit_status = report_unknown_job(job_id);
   }
   return exit_status;

@@ -1,10 +1,12 @@
 #include <fmt/format.h>
 
 #include <list>
+#include <set>
 
 #include "cli/resident/commands.hpp"
 #include "cli/resident/status_output.hpp"
 #include "cli/resident/tree_client.hpp"
+#include "core/base/version.hpp"
 #include "core/job/rank_host.hpp"
 #include "net/local/frame_stream.hpp"
 #include "net/local/status_socket.hpp"
@@ -38,6 +40,7 @@ struct PendingSnapshot {
 struct Answers {
   std::vector<TreeSnapshot> trees;
   size_t silent_root_count = 0;
+  std::set<std::string> other_versions;
 };
 
 Answers query_local_roots(const RankRequest& rank_request, std::chrono::seconds timeout) {
@@ -47,15 +50,22 @@ Answers query_local_roots(const RankRequest& rank_request, std::chrono::seconds 
   for (os::FileDescriptor& socket : net::connect_status_sockets()) {
     const auto stream = streams.emplace(streams.end());
     const auto close_stream = [&streams, stream] { streams.erase(stream); };
-    const auto on_frame = [&answers, close_stream,
+    const auto on_frame = [&answers, close_stream, version = std::string(),
                            pending = PendingSnapshot{.needs_ranks = rank_request.has_value()}](
                               const Frame& frame) mutable {
-      if (!pending.add_frame(frame)) return;
-      answers.trees.push_back(std::move(pending.snapshot));
+      if (const auto tree = unpack_header<wire::TreeDescriptionT>(frame)) version = tree->version;
+      if (version != get_version()) {
+        answers.other_versions.insert(version.empty() ? "0.2.0 or earlier" : version);
+      } else if (pending.add_frame(frame)) {
+        answers.trees.push_back(std::move(pending.snapshot));
+      } else {
+        return;
+      }
       close_stream();
     };
     stream->emplace(context, std::move(socket),
                     net::FrameStream::Callbacks{.on_frame = on_frame, .on_closed = close_stream});
+    (*stream)->send_frame(make_frame(wire::ClientHelloT{.version = std::string(get_version())}));
     if (rank_request) (*stream)->send_frame(make_frame(*rank_request));
   }
   context.run_for(timeout);
@@ -81,9 +91,15 @@ int execute_status_command(const std::optional<std::string>& tree_path, StatusDe
   if (detail.has_ranks || detail.has_stacks) rank_request = {.has_stacks = detail.has_stacks};
   const auto timeout =
       detail.has_stacks ? kLocalRootTimeout + kStackTraceTimeout : kLocalRootTimeout;
-  const auto [trees, silent_root_count] =
+  const auto [trees, silent_root_count, other_versions] =
       tree_path ? query_tree(*tree_path, rank_request) : query_local_roots(rank_request, timeout);
   fmt::print("{}", is_json ? format_status_json(trees) : format_status_table(trees));
+  if (!other_versions.empty()) {
+    throw std::runtime_error(
+        fmt::format("a root on this machine runs banyan {}, but this is version {}; use the "
+                    "command of that release to see its jobs",
+                    fmt::join(other_versions, " and "), get_version()));
+  }
   if (silent_root_count != 0) {
     throw std::runtime_error(fmt::format("{} root daemon(s) did not answer within {} s",
                                          silent_root_count, timeout.count()));

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "core/base/version.hpp"
+
 namespace banyan::cli {
 
 TreeClient::TreeClient(const std::string& tree_path, std::chrono::seconds search_timeout)
@@ -18,6 +20,11 @@ TreeClient::TreeClient(const std::string& tree_path, std::chrono::seconds search
   connection_.set_search_timeout(search_timeout);
   bool is_connected = false;
   run_until(is_connected, {.on_connected = [&] { is_connected = true; }});
+  if (get_description().version != get_version()) {
+    throw VersionMismatchError(
+        fmt::format("the tree runs banyan {0}, but this is version {1}; use the command of {0}",
+                    get_description().version, get_version()));
+  }
 }
 
 void TreeClient::run_until(const bool& is_done, RootConnection::Callbacks callbacks) {
@@ -28,12 +35,22 @@ void TreeClient::run_until(const bool& is_done, RootConnection::Callbacks callba
   while (!is_done && !failure) context_.run_one();
   connection_.set_callbacks({});
   if (is_done || !failure) return;
+  if (tree_.loopback_scope && !is_current_loopback_scope(*tree_.loopback_scope)) {
+    throw TreeLostError(
+        TreeLostError::State::kUnknown,
+        fmt::format("the tree of {} listens on the loopback interface of {}, in another host or "
+                    "network namespace; run the command there, or remove the file if that is gone",
+                    tree_path_, tree_.loopback_scope->host));
+  }
   if (failure->is_tree_gone) {
-    throw TreeNotRunningError(
+    throw TreeLostError(
+        TreeLostError::State::kGone,
         fmt::format("the tree of {} is not running: {}", tree_path_, failure->detail));
   }
-  throw std::runtime_error(fmt::format("cannot reach the tree of {} within {} s: {}", tree_path_,
-                                       search_timeout_.count(), failure->detail));
+  throw TreeLostError(
+      failure->is_partly_gone ? TreeLostError::State::kPartlyGone : TreeLostError::State::kUnknown,
+      fmt::format("cannot reach the tree of {} within {} s: {}", tree_path_,
+                  search_timeout_.count(), failure->detail));
 }
 
 void TreeClient::exchange_frames(const std::function<std::vector<Frame>()>& make_requests,

@@ -10,20 +10,32 @@
 
 namespace banyan::cli {
 
-// Every node has refused the connection.
-class TreeNotRunningError : public std::runtime_error {
+class TreeLostError : public std::runtime_error {
+ public:
+  enum class State : uint8_t {
+    kGone,        // every node has refused the connection
+    kPartlyGone,  // some processes have refused it, and the others are silent
+    kUnknown,
+  };
+
+  TreeLostError(State state, const std::string& message) : runtime_error(message), state(state) {}
+
+  State state;
+};
+
+class VersionMismatchError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
 };
 
 // Blocking requests to a resident tree, which outlast the loss of its root. They throw
-// std::runtime_error if no root answers.
+// TreeLostError if no root answers.
 class TreeClient {
  public:
   // Returns true once the request is answered.
   using AnswerHandler = std::function<bool(const Frame&)>;
 
-  // Connects. Throws UsageError if the tree file is unusable.
+  // Connects. Throws UsageError if the tree file is unusable, or VersionMismatchError.
   explicit TreeClient(const std::string& tree_path,
                       std::chrono::seconds search_timeout = client_timing::kClientTimeout);
 

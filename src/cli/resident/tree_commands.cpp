@@ -5,6 +5,7 @@
 #include "cli/resident/event_log.hpp"
 #include "cli/resident/tree_client.hpp"
 #include "cli/text/usage_error.hpp"
+#include "net/address.hpp"
 #include "net/local/frame_stream.hpp"
 #include "wire/dispatcher.hpp"
 #include "wire/launcher_generated.h"
@@ -37,6 +38,9 @@ TreeFile make_tree_file(const wire::TreeStartedT& message, const Bytes& payload)
   TreeFile tree{.key = message.key, .root = table->get_entry(kRootNode)};
   for (NodeIndex node = 0; node < table->get_node_count(); ++node) {
     tree.nodes.push_back(table->get_entry(node));
+  }
+  if (std::ranges::all_of(net::get_addresses(tree.root.endpoint), &net::Address::is_loopback)) {
+    tree.loopback_scope = get_loopback_scope();
   }
   return tree;
 }
@@ -79,7 +83,18 @@ int execute_stop_command(const std::string& tree_path) {
     TreeClient(tree_path).exchange_frames(make_frame(wire::StopRequestT{}), [](const Frame& frame) {
       return frame.type == kFrameType<wire::TreeStopped>;
     });
-  } catch (const TreeNotRunningError& error) {
+  } catch (const TreeLostError& error) {
+    if (error.state == TreeLostError::State::kUnknown) throw;
+    if (error.state == TreeLostError::State::kPartlyGone) {
+      // The silent nodes may be running behind a partition, so their key must not be lost.
+      const std::string new_path =
+          fmt::format("{}.{:016x}", tree_path, read_tree_file(tree_path).root.incarnation);
+      std::filesystem::rename(tree_path, new_path);
+      throw std::runtime_error(
+          fmt::format("{}; some of its processes have ended, and no node answers. The tree file "
+                      "is now {}; stop that one if the silent hosts are still running",
+                      error.what(), new_path));
+    }
     fmt::print(stderr, "banyan: {}\n", error.what());
   }
   std::filesystem::remove(tree_path);

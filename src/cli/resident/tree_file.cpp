@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <asio/ip/host_name.hpp>
 #include <charconv>
 #include <filesystem>
 #include <nlohmann/json.hpp>
@@ -97,13 +98,31 @@ bool is_empty_file(const std::string& path) {
 
 }  // namespace
 
+LoopbackScope get_loopback_scope() {
+  const std::string boot_id = os::read_proc_file("/proc/sys/kernel/random/boot_id");
+  return {.host = asio::ip::host_name(),
+          .boot_id = boot_id.substr(0, boot_id.find('\n')),
+          .network_namespace = std::filesystem::read_symlink("/proc/self/ns/net")};
+}
+
+bool is_current_loopback_scope(const LoopbackScope& scope) {
+  const LoopbackScope current = get_loopback_scope();
+  return scope.boot_id == current.boot_id ? scope.network_namespace == current.network_namespace
+                                          : scope.host == current.host;
+}
+
 std::string format_tree_file(const TreeFile& tree) {
   Json nodes = Json::array();
   for (const NodeEntry& node : tree.nodes) nodes.push_back(format_entry(node));
-  const Json file{{"format_version", kFormatVersion},
-                  {"key", fmt::format("{:02x}", fmt::join(tree.key, ""))},
-                  {"root", format_entry(tree.root)},
-                  {"nodes", std::move(nodes)}};
+  Json file{{"format_version", kFormatVersion},
+            {"key", fmt::format("{:02x}", fmt::join(tree.key, ""))},
+            {"root", format_entry(tree.root)},
+            {"nodes", std::move(nodes)}};
+  if (const auto& scope = tree.loopback_scope) {
+    file["loopback_scope"] = {{"host", scope->host},
+                              {"boot_id", scope->boot_id},
+                              {"network_namespace", scope->network_namespace}};
+  }
   return file.dump() + '\n';
 }
 
@@ -117,6 +136,10 @@ TreeFile parse_tree_file(std::string_view content) {
     TreeFile tree{.key = parse_key(file.at("key").get<std::string>()),
                   .root = parse_entry(file.at("root"))};
     for (const Json& node : file.at("nodes")) tree.nodes.push_back(parse_entry(node));
+    if (const auto scope = file.find("loopback_scope"); scope != file.end()) {
+      tree.loopback_scope = {scope->at("host"), scope->at("boot_id"),
+                             scope->at("network_namespace")};
+    }
     return tree;
   } catch (const Json::parse_error& error) {
     // error.what() may quote the key.

@@ -2,6 +2,7 @@
 // Every release must read every earlier format version.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -9,10 +10,22 @@
 
 namespace banyan::cli {
 
+// Identifies a loopback interface.
+struct LoopbackScope {
+  std::string host;
+  std::string boot_id;
+  std::string network_namespace;
+};
+
+LoopbackScope get_loopback_scope();
+// Also true after a reboot of its host, which has ended all of its listeners.
+bool is_current_loopback_scope(const LoopbackScope& scope);
+
 struct TreeFile {
   std::vector<uint8_t> key;
   NodeEntry root;  // the first root; any node knows the current one
   std::vector<NodeEntry> nodes;
+  std::optional<LoopbackScope> loopback_scope;  // if the tree has only loopback addresses
 };
 
 std::string format_tree_file(const TreeFile& tree);

@@ -58,10 +58,6 @@ void move_to_nodes(std::string& launcher_path, std::string& node_path) {
 }  // namespace
 
 Placement place_on_live_nodes(const wire::TreeDescriptionT& tree, const PlacementRequest& request) {
-  if (tree.version != BANYAN_VERSION) {
-    throw std::runtime_error(fmt::format("the tree runs banyan {}, but this is version {}",
-                                         tree.version, BANYAN_VERSION));
-  }
   const IndexSet all_nodes({0, static_cast<uint32_t>(tree.hosts.size())});
   const IndexSet live_nodes = all_nodes - IndexSet::from_wire(tree.dead_nodes);
   std::string shortage;

@@ -4,7 +4,7 @@
 #include <csignal>
 
 #include "core/admission/client_timing.hpp"
-#include "core/base/event_log.hpp"
+#include "core/base/version.hpp"
 
 namespace banyan {
 namespace {
@@ -14,7 +14,8 @@ constexpr const char* kStopKey = "stop";
 constexpr const char* kStopReason = "the tree was stopped";
 // Bounds what is queued for a stopped client.
 constexpr uint32_t kMaxUnansweredHeartbeatCount = 4096;
-constexpr size_t kMaxJobsPerList = 256;
+// A job list or event log is sent in parts of about this size.
+constexpr size_t kAnswerPartBytes = size_t{1} << 20;
 // Each ended job is an update to every node, and StopTree must not queue behind thousands of them.
 constexpr size_t kMaxStoppedJobsPerCommit = 128;
 
@@ -41,6 +42,7 @@ ClientService::ClientService(Transport& transport, Root& root, JobQueue& queue, 
       dismissal_timer_(root.control_tree.mesh.get_scheduler()),
       stop_timer_(root.control_tree.mesh.get_scheduler()) {
   description_.root_host = ports_.root_host;
+  ports_.set_event_hosts(description_.hosts);
   queue.attach_resident_tree(root, description_.slot_counts);
   for (const auto& [submission_id, submission] : queue.get_ledger().get_submissions()) {
     if (submission.get_options().is_detached ||
@@ -75,10 +77,9 @@ void ClientService::add_job_handlers() {
     abort_job(clients_.at(link).submission_id, request);
   });
   requests_.add_handler<wire::SignalJobT>([this](LinkId link, const wire::SignalJobT& request) {
-    if (clients_.at(link).submission_id == 0 && !queue_.find_run_id(request.job_id)) {
+    if (!queue_.signal_job(request) && clients_.at(link).submission_id == 0) {
       send_after_quorum(link, make_frame(wire::UnknownJobT{.job_id = request.job_id}));
     }
-    queue_.signal_job(request);
   });
   requests_.add_handler<wire::RankInput>(
       [this](LinkId, const wire::RankInput& input, const Frame& frame) {
@@ -87,23 +88,17 @@ void ClientService::add_job_handlers() {
 }
 
 void ClientService::add_tree_handlers() {
-  requests_.add_handler<wire::ClientHello>([this](LinkId link, const wire::ClientHello&) {
-    const View& view = root_.control_tree.mesh.get_view();
-    description_.term = view.get_term();
-    description_.dead_nodes = view.dead_nodes.to_wire();
-    description_.drained_nodes = queue_.get_drained_nodes().to_wire();
-    send_frame(link, make_frame(description_));
-  });
+  requests_.add_handler<wire::ClientHelloT>(std::bind_front(&ClientService::greet_client, this));
   requests_.add_handler<wire::ClientHeartbeat>([](LinkId, const wire::ClientHeartbeat&) {});
-  requests_.add_handler<wire::CommitRequest>([this](LinkId link,
-                                                    const wire::CommitRequest& request) {
-    root_.control_tree.announcer.run_after_quorum([this, link, count = request.request_count()] {
-      if (!clients_.contains(link)) return;
-      send_frame(link, make_frame(wire::RequestsCommittedT{.request_count = count}));
-      clients_.at(link).is_waiting = true;
-      dismissal_timer_.start_unless_pending({}, [this] { dismiss_surplus_clients(); });
-    });
-  });
+  requests_.add_handler<wire::CommitRequest>(
+      [this](LinkId link, const wire::CommitRequest& request) {
+        run_after_quorum([this, link, count = request.request_count()] {
+          if (!clients_.contains(link)) return;
+          send_frame(link, make_frame(wire::RequestsCommittedT{.request_count = count}));
+          clients_.at(link).is_waiting = true;
+          dismissal_timer_.start_unless_pending({}, [this] { dismiss_surplus_clients(); });
+        });
+      });
   requests_.add_handler<wire::StatusRequest>([this](LinkId link, const wire::StatusRequest&) {
     ports_.collect_status(
         [this, link](const wire::TreeStatusT& status) { send_frame(link, make_frame(status)); });
@@ -117,15 +112,28 @@ void ClientService::add_tree_handlers() {
   requests_.add_handler<wire::ListJobs>(
       [this](LinkId link, const wire::ListJobs&) { send_job_list(link); });
   requests_.add_handler<wire::LogRequest>([this](LinkId link, const wire::LogRequest&) {
-    ports_.read_event_log([this, link](const std::string& content) {
-      send_frame(link, make_frame(wire::LogContentT{}, Bytes::copy_from(as_byte_span(content))));
-    });
+    ports_.read_event_log(
+        [this, link](const std::string& content) { send_event_log(link, content); });
   });
   requests_.add_handler<wire::DrainNodesT>([this](LinkId, const wire::DrainNodesT& request) {
     queue_.set_nodes_drained(IndexSet::from_wire(request.nodes), request.is_drained);
   });
   requests_.add_handler<wire::StopRequest>(
       [this](LinkId, const wire::StopRequest&) { stop_tree("banyan stop"); });
+}
+
+void ClientService::greet_client(LinkId link, const wire::ClientHelloT& hello) {
+  const bool has_other_version = hello.version != get_version();
+  if (hello.version.empty() && refusal_timer_.is_pending()) {
+    close_link(link, "it has another version");
+    return;
+  }
+  clients_.at(link).has_other_version = has_other_version;
+  const View& view = root_.control_tree.mesh.get_view();
+  description_.term = view.get_term();
+  description_.dead_nodes = view.dead_nodes.to_wire();
+  description_.drained_nodes = queue_.get_drained_nodes().to_wire();
+  send_frame(link, make_frame(description_));
 }
 
 void ClientService::accept_clients() {
@@ -142,7 +150,14 @@ void ClientService::on_frame(LinkId link, const Frame& frame) {
   Client& client = clients_[link];
   if (client.is_dismissed) return;
   client.unanswered_heartbeat_count = 0;
-  if (!requests_.dispatch_frame(link, frame)) close_link(link, "malformed request");
+  if (client.has_other_version) {
+    // Before 0.3.0 only `run` compared versions. The other commands reconnect as long as their
+    // ClientHello is answered.
+    refusal_timer_.start(client_timing::kSessionTimeout, [] {});
+    close_link(link, "it has another version");
+  } else if (!requests_.dispatch_frame(link, frame)) {
+    close_link(link, "malformed request");
+  }
 }
 
 void ClientService::close_link(LinkId link, const std::string& detail) {
@@ -173,14 +188,25 @@ void ClientService::send_frame(LinkId link, const Frame& frame) {
   if (clients_.contains(link)) transport_.send_frame(link, frame);
 }
 
-// A client must not learn of a start or a result that the next root would not know of.
-void ClientService::send_after_commit(LinkId link, const Frame& frame) {
-  root_.control_tree.announcer.run_after_commit([this, link, frame] { send_frame(link, frame); });
+// A client must not learn of a submission, start or result that the next root would not know of,
+// or that the event log would lack after the tree's death.
+void ClientService::run_after_commit(std::function<void()> task) {
+  root_.control_tree.announcer.run_after_commit(
+      [this, task = std::move(task)] { queue_.get_decision_log().run_after_write(task); });
 }
 
 // For an answer that would be wrong if another root had replaced this one.
+void ClientService::run_after_quorum(std::function<void()> task) {
+  root_.control_tree.announcer.run_after_quorum(
+      [this, task = std::move(task)] { queue_.get_decision_log().run_after_write(task); });
+}
+
+void ClientService::send_after_commit(LinkId link, const Frame& frame) {
+  run_after_commit([this, link, frame] { send_frame(link, frame); });
+}
+
 void ClientService::send_after_quorum(LinkId link, const Frame& frame) {
-  root_.control_tree.announcer.run_after_quorum([this, link, frame] { send_frame(link, frame); });
+  run_after_quorum([this, link, frame] { send_frame(link, frame); });
 }
 
 void ClientService::send_heartbeats() {
@@ -234,14 +260,25 @@ void ClientService::send_job_list(LinkId link) {
   std::map<uint64_t, const wire::JobEntryT*> jobs_by_order;
   for (const auto& [job_id, job] : queue_.get_ledger().get_jobs()) jobs_by_order[job.order] = &job;
   wire::JobListT list;
+  size_t size_bytes = 0;
   for (const auto& [order, job] : jobs_by_order) {
     list.jobs.push_back(queue_.summarize_job(*job));
-    if (list.jobs.size() == kMaxJobsPerList) {
+    size_bytes += get_encoded_size(make_frame(*list.jobs.back()));
+    if (size_bytes >= kAnswerPartBytes) {
+      size_bytes = 0;
       send_after_quorum(link, make_frame(std::exchange(list, {})));
     }
   }
   list.is_last = true;
   send_after_quorum(link, make_frame(list));
+}
+
+void ClientService::send_event_log(LinkId link, std::string_view content) {
+  for (size_t offset = 0; offset <= content.size(); offset += kAnswerPartBytes) {
+    const std::string_view part = content.substr(offset, kAnswerPartBytes);
+    send_frame(link, make_frame(wire::LogContentT{.is_last = part.size() < kAnswerPartBytes},
+                                Bytes::copy_from(as_byte_span(part))));
+  }
 }
 
 void ClientService::abort_job(SubmissionId requester, wire::AbortJobT request) {
@@ -256,11 +293,8 @@ void ClientService::abort_job(SubmissionId requester, wire::AbortJobT request) {
 
 void ClientService::stop_tree(std::string_view cause) {
   if (is_stopping_) return;
-  ControlTree& tree = root_.control_tree;
-  tree.records.set_record(kStopKey, make_frame(wire::StopRequestT{}));
-  tree.announcer.run_after_commit([&tree, text = std::string(cause)] {
-    log_event(tree.mesh.get_scheduler(), "tree_stopping", {}, "{}", text);
-  });
+  root_.control_tree.records.set_record(kStopKey, make_frame(wire::StopRequestT{}));
+  queue_.get_decision_log().log_event({.type = "tree_stopping", .message = std::string(cause)});
   start_stopping();
 }
 
@@ -287,8 +321,7 @@ void ClientService::stop_next_jobs() {
 
 void ClientService::stop_tree_if_idle() {
   if (is_stopping_ && queue_.is_idle()) {
-    root_.control_tree.announcer.run_after_commit(
-        [this] { stop_timer_.start({}, [this] { root_.shutdown.stop_subtree(); }); });
+    run_after_commit([this] { stop_timer_.start({}, [this] { root_.shutdown.stop_subtree(); }); });
   }
 }
 

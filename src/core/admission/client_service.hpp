@@ -24,6 +24,7 @@ class ClientService : private LinkHandler {
   struct Ports {
     StatusSource collect_status;
     std::function<void(std::function<void(const std::string&)>)> read_event_log;
+    std::function<void(const std::vector<std::string>& hosts)> set_event_hosts;
     std::string root_host;
     size_t max_link_count = SIZE_MAX;
   };
@@ -51,6 +52,7 @@ class ClientService : private LinkHandler {
   struct Client {
     SubmissionId submission_id = 0;
     std::set<JobId> watched_jobs;
+    bool has_other_version = false;
     bool is_waiting = false;    // its requests are committed
     bool is_dismissed = false;  // it has been told to poll
     uint32_t unanswered_heartbeat_count = 0;
@@ -77,12 +79,16 @@ class ClientService : private LinkHandler {
 
   void add_job_handlers();
   void add_tree_handlers();
+  void greet_client(LinkId link, const wire::ClientHelloT& hello);
   void send_frame(LinkId link, const Frame& frame);
+  void run_after_commit(std::function<void()> task);
+  void run_after_quorum(std::function<void()> task);
   void send_after_commit(LinkId link, const Frame& frame);
   void send_after_quorum(LinkId link, const Frame& frame);
   void send_heartbeats();
   void close_link(LinkId link, const std::string& detail);
   void send_job_list(LinkId link);
+  void send_event_log(LinkId link, std::string_view content);
   void watch_job(LinkId link, JobId job_id);
   void abort_job(SubmissionId requester, wire::AbortJobT request);
   void start_stopping();
@@ -114,6 +120,8 @@ class ClientService : private LinkHandler {
   Timer heartbeat_timer_;
   Timer dismissal_timer_;
   Timer stop_timer_;
+  // While it is pending, a ClientHello without a version gets no answer.
+  Timer refusal_timer_{root_.control_tree.mesh.get_scheduler()};
   Timer stop_batch_timer_{root_.control_tree.mesh.get_scheduler()};
 };
 

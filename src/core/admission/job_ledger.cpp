@@ -163,7 +163,11 @@ JobLedger::History& JobLedger::get_history(const Submission& submission) {
 void JobLedger::add_to_history(Submission& submission) {
   History& history = get_history(submission);
   history.result_count += submission.job_ids.size();
-  history.last_result_index += std::max<size_t>(submission.job_ids.size(), 1);
+  // It re-enters the history with each member that finishes before the next one has arrived.
+  history.last_result_index +=
+      std::max<size_t>(submission.job_ids.size() -
+                           std::exchange(submission.counted_job_count, submission.job_ids.size()),
+                       1);
   submission.result_index = history.last_result_index;
   history.submissions.emplace(submission.result_index, submission.get_options().submission_id);
   if (submission.entry.is_released) history.released_indexes.insert(submission.result_index);

@@ -28,7 +28,8 @@ class JobLedger {
     std::vector<JobId> job_ids;
     uint32_t unfinished_count = 0;
     uint32_t delivered_count = 0;
-    uint64_t result_index = 0;  // of its last result, among those of its kind; 0 until then
+    size_t counted_job_count = 0;  // in History::last_result_index
+    uint64_t result_index = 0;     // of its last result, among those of its kind; 0 until then
   };
 
   // Loads the entries in `records`, and saves all changes there.

@@ -93,12 +93,12 @@ void JobQueue::record_node_outcome(const Job& job, const wire::JobFinishedT& res
   const IndexSet cause_nodes = IndexSet::from_wire(result.cause_nodes);
   if (result.exit_status != 0) {
     avoid_nodes(job, cause_nodes);
-    pool_->record_failure(cause_nodes);
+    pool_->record_failure(job.entry.job_id, cause_nodes);
     return;
   }
   node_outcomes_[job.entry.submission_id].successful_nodes |= nodes;
   const IndexSet drained_nodes =
-      pool_->record_success(nodes, IndexSet::from_wire(job.entry.cause_nodes));
+      pool_->record_success(job.entry.job_id, nodes, IndexSet::from_wire(job.entry.cause_nodes));
   if (drained_nodes.empty()) return;
   send_warning(job, fmt::format("drained {}: jobs keep failing there that succeed elsewhere",
                                 root_->jobs.describe_nodes(drained_nodes)));
@@ -179,7 +179,8 @@ void JobQueue::finish_job(Job& job, wire::JobFinishedT result) {
   }
   log_job_event(entry, "job_finished", IndexSet::from_wire(result.nodes),
                 fmt::format("status {}{}{}", result.exit_status, result.reason.empty() ? "" : ": ",
-                            result.reason));
+                            result.reason),
+                result.exit_status);
   ports_.send_to_submitter(entry.submission_id, entry.job_id, make_frame(result));
 }
 

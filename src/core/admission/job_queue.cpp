@@ -40,7 +40,7 @@ JobCoordinator::Ports JobQueue::add_coordinator_ports(JobCoordinator::Ports port
 
 void JobQueue::attach_root(Root& root, std::vector<uint32_t> slot_counts) {
   root_ = &root;
-  pool_.emplace(root.control_tree, std::move(slot_counts));
+  pool_.emplace(root.control_tree, decision_log_, std::move(slot_counts));
   root.control_tree.mesh.add_view_observer([this](const IndexSet& newly_dead_nodes) {
     if (newly_dead_nodes.empty() || !is_admitting_) return;
     for (auto entry = waiting_jobs_.begin(); entry != waiting_jobs_.end();) {
@@ -67,6 +67,7 @@ void JobQueue::fail_cold_tree(const std::string& reason) {
 void JobQueue::attach_resident_tree(Root& root, std::vector<uint32_t> slot_counts) {
   std::ranges::replace(slot_counts, 0U, kMaxRanksPerNode);
   attach_root(root, std::move(slot_counts));
+  decision_log_.attach_resident_tree(root.control_tree);
   ledger_.attach_records(root.control_tree.records);
   for (auto& [job_id, entry] : ledger_.get_jobs()) {
     if (!entry.spec) continue;
@@ -126,6 +127,9 @@ void JobQueue::add_job(SubmissionId submission_id, wire::JobSpecT spec) {
   const bool is_last = is_announced && --open->second.missing_job_count == 0;
   Job& job = track_job(ledger_.add_job(submission_id, std::move(spec), ports_.get_wall_time_ms()),
                        /*age=*/{});
+  if (get_options(job).is_detached) {
+    log_job_event(job.entry, "job_submitted", {}, fmt::format("{} rank(s)", job.entry.rank_count));
+  }
   if (tree_failure_) {
     abort_job({.job_id = job_id, .exit_status = kLaunchFailureStatus, .reason = *tree_failure_});
   } else if (root_ != nullptr && (translate_map_ ? pin_job(job) : !refuse_if_oversized(job))) {
@@ -208,19 +212,24 @@ void JobQueue::send_warning(const Job& job, std::string text) const {
 }
 
 void JobQueue::log_job_event(const wire::JobEntryT& entry, std::string type, IndexSet nodes,
-                             const std::string& text) const {
-  scheduler_.log_event(
+                             const std::string& text, std::optional<int> exit_status) {
+  decision_log_.log_event(
       {.type = std::move(type),
        .message = fmt::format("{} (member {}): {}", get_name(entry), entry.member_index, text),
        .nodes = std::move(nodes),
-       .job_id = entry.job_id});
+       .job_id = entry.job_id,
+       .exit_status = exit_status});
 }
 
 void JobQueue::abort_job(wire::AbortJobT request) {
   Job* job = find_job(request.job_id);
   if (job == nullptr) return;
   if (!job->run_map) {
-    finish_job(*job, {.exit_status = request.exit_status, .reason = std::move(request.reason)});
+    // A job that waits for a retry keeps the details of its last attempt.
+    wire::JobFinishedT result = job->entry.result ? *job->entry.result : wire::JobFinishedT{};
+    result.exit_status = request.exit_status;
+    result.reason = std::move(request.reason);
+    finish_job(*job, std::move(result));
     return;
   }
   if (!std::exchange(job->entry.is_cancelled, true)) ledger_.save_job(job->entry);
@@ -228,11 +237,12 @@ void JobQueue::abort_job(wire::AbortJobT request) {
   root_->jobs.abort_job(request);
 }
 
-void JobQueue::signal_job(wire::SignalJobT request) {
+bool JobQueue::signal_job(wire::SignalJobT request) {
   const auto run_id = find_run_id(request.job_id);
-  if (!run_id) return;
+  if (!run_id || root_->jobs.get_phase_name(*run_id) == "preparing") return false;
   request.job_id = *run_id;
   root_->jobs.signal_job(request);
+  return true;
 }
 
 void JobQueue::send_input(JobId job_id, const Frame& frame) {

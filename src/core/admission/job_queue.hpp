@@ -9,6 +9,7 @@
 // attempt has its own nodes, and the slots are those of all first attempts.
 #pragma once
 
+#include "core/admission/decision_log.hpp"
 #include "core/admission/input_history.hpp"
 #include "core/admission/job_ledger.hpp"
 #include "core/admission/node_pool.hpp"
@@ -22,6 +23,7 @@ class JobQueue {
     // Frames of wire/launcher.fbs, with the job's id and not the run's.
     std::function<void(SubmissionId, JobId, const Frame&)> send_to_submitter;
     std::function<int64_t()> get_wall_time_ms;
+    DecisionLog::FlushFunction flush_events;  // only in a resident tree
     // While this is false, the submission's next job holds its place and does not start.
     std::function<bool(SubmissionId)> can_start_job = [](SubmissionId) { return true; };
     // The submitter has not yet consumed all output that it was sent.
@@ -51,14 +53,16 @@ class JobQueue {
   void close_submission(SubmissionId submission_id);
   // spec.map gives the job's shape. Ignores a known job.
   void add_job(SubmissionId submission_id, wire::JobSpecT spec);
-  // These four ignore a finished job. A waiting one gets no signal.
+  // These four ignore a finished job.
   void abort_job(wire::AbortJobT request);
-  void signal_job(wire::SignalJobT request);
+  // Returns false if the job has no ranks to receive the signal.
+  bool signal_job(wire::SignalJobT request);
   void send_input(JobId job_id, const Frame& frame);
   void discard_output(JobId job_id);
   void set_nodes_drained(const IndexSet& nodes, bool is_drained);
 
   JobLedger& get_ledger() { return ledger_; }
+  DecisionLog& get_decision_log() { return decision_log_; }
   const IndexSet& get_drained_nodes() const { return pool_->get_drained_nodes(); }
   std::optional<JobId> find_run_id(JobId job_id) const;
   std::vector<JobId> get_unfinished_jobs() const;
@@ -114,7 +118,7 @@ class JobQueue {
   void send_after_commit(const Job& job, const Frame& frame) const;
   void send_warning(const Job& job, std::string text) const;
   void log_job_event(const wire::JobEntryT& entry, std::string type, IndexSet nodes,
-                     const std::string& text) const;
+                     const std::string& text, std::optional<int> exit_status = {});
 
   void admit_jobs(const Job* preferred_job = nullptr);
   bool refuse_if_oversized(Job& job);
@@ -139,6 +143,7 @@ class JobQueue {
 
   Scheduler& scheduler_;
   Ports ports_;
+  DecisionLog decision_log_{scheduler_, ports_.flush_events};
   Root* root_ = nullptr;
   std::optional<NodePool> pool_;
   MapTranslator translate_map_;  // only in a cold launch

@@ -1,6 +1,5 @@
 #include "core/admission/node_pool.hpp"
 
-#include "core/base/event_log.hpp"
 #include "core/job/slot_allocation.hpp"
 #include "wire/resident_generated.h"
 
@@ -13,8 +12,9 @@ constexpr uint32_t kDrainFailureCount = 3;
 
 }  // namespace
 
-NodePool::NodePool(ControlTree& tree, std::vector<uint32_t> slot_counts)
+NodePool::NodePool(ControlTree& tree, DecisionLog& decision_log, std::vector<uint32_t> slot_counts)
     : tree_(tree),
+      decision_log_(decision_log),
       slot_counts_(std::move(slot_counts)),
       rank_counts_(slot_counts_.size()),
       job_counts_(slot_counts_.size()) {
@@ -110,17 +110,20 @@ void NodePool::set_drained(const IndexSet& nodes, bool is_drained, std::string_v
   for (const NodeIndex node : changed_nodes.to_vector()) failures_.erase(node);
   tree_.records.set_record(kDrainedNodesKey,
                            make_frame(wire::DrainNodesT{.nodes = drained_nodes_.to_wire()}));
-  log_event(tree_.mesh.get_scheduler(), is_drained ? "node_drained" : "node_resumed", changed_nodes,
-            "{}", cause);
+  decision_log_.log_event({.type = is_drained ? "node_drained" : "node_resumed",
+                           .message = std::string(cause),
+                           .nodes = changed_nodes});
 }
 
-void NodePool::record_failure(const IndexSet& cause_nodes) {
+void NodePool::record_failure(JobId job_id, const IndexSet& cause_nodes) {
   for (const NodeIndex node : cause_nodes.to_vector()) {
-    failures_.try_emplace(node, FailureSeries{first_attempt_success_count_});
+    failures_.try_emplace(node, FailureSeries{first_attempt_success_count_})
+        .first->second.failed_jobs.insert(job_id);
   }
 }
 
-IndexSet NodePool::record_success(const IndexSet& nodes, const IndexSet& earlier_cause_nodes) {
+IndexSet NodePool::record_success(JobId job_id, const IndexSet& nodes,
+                                  const IndexSet& earlier_cause_nodes) {
   std::erase_if(failures_, [&](const auto& entry) { return nodes.contains(entry.first); });
   if (earlier_cause_nodes.empty()) ++first_attempt_success_count_;
   const IndexSet live_nodes = get_live_nodes();
@@ -129,7 +132,8 @@ IndexSet NodePool::record_success(const IndexSet& nodes, const IndexSet& earlier
   for (const NodeIndex node : ((earlier_cause_nodes & live_nodes) - drained_nodes_).to_vector()) {
     const auto series = failures_.find(node);
     // If no job succeeds at its first attempt, the fault is the program's.
-    if (series == failures_.end() || ++series->second.recovered_job_count < kDrainFailureCount ||
+    if (series == failures_.end() || !series->second.failed_jobs.contains(job_id) ||
+        ++series->second.recovered_job_count < kDrainFailureCount ||
         series->second.first_attempt_success_count == first_attempt_success_count_ ||
         (drained_nodes_ & live_nodes).size() >= max_drained_count) {
       continue;

@@ -1,6 +1,9 @@
 // The nodes as the job queue sees them: their slots, their load, and which ones take no jobs.
 #pragma once
 
+#include <set>
+
+#include "core/admission/decision_log.hpp"
 #include "core/collectives/control_tree.hpp"
 #include "core/topology/job_map.hpp"
 
@@ -13,7 +16,7 @@ inline constexpr uint32_t kNodesPerBadNode = 4;
 class NodePool {
  public:
   // slot_counts is indexed by node. Loads the drained nodes from the records of `tree`.
-  NodePool(ControlTree& tree, std::vector<uint32_t> slot_counts);
+  NodePool(ControlTree& tree, DecisionLog& decision_log, std::vector<uint32_t> slot_counts);
 
   // Adds a slot for each rank of `map`.
   void add_slots(const JobMap& map);
@@ -39,17 +42,19 @@ class NodePool {
   void set_drained(const IndexSet& nodes, bool is_drained, std::string_view cause);
 
   // The evidence for draining a node. record_success returns the nodes that it has drained.
-  void record_failure(const IndexSet& cause_nodes);
-  IndexSet record_success(const IndexSet& nodes, const IndexSet& earlier_cause_nodes);
+  void record_failure(JobId job_id, const IndexSet& cause_nodes);
+  IndexSet record_success(JobId job_id, const IndexSet& nodes, const IndexSet& earlier_cause_nodes);
 
  private:
   // A node's failures since its last success.
   struct FailureSeries {
     uint64_t first_attempt_success_count;  // of the whole tree, at the first failure
-    uint32_t recovered_job_count = 0;      // that then succeeded elsewhere
+    std::set<JobId> failed_jobs;
+    uint32_t recovered_job_count = 0;  // that then succeeded elsewhere
   };
 
   ControlTree& tree_;
+  DecisionLog& decision_log_;
   std::vector<uint32_t> slot_counts_;
   std::vector<uint32_t> rank_counts_;
   std::vector<uint32_t> job_counts_;

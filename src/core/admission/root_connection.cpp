@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "core/base/version.hpp"
 #include "wire/launcher_generated.h"
 
 namespace banyan {
@@ -54,6 +55,7 @@ void RootConnection::on_frame(LinkId link, const Frame& frame) {
   } else if (const auto location = unpack_header<wire::RootLocationT>(frame)) {
     if (!queried_nodes_.contains(link)) return;
     query_count_ = 1;
+    has_node_answered_ = true;
     dial_root({*location->root->endpoint, location->root->incarnation}, /*is_repeated=*/false);
   } else if (auto description = unpack_header<wire::TreeDescriptionT>(frame)) {
     if (candidate_roots_.contains(link) && description->term >= description_.term) {
@@ -123,6 +125,7 @@ void RootConnection::start_search() {
   if (search_timer_.is_pending()) return;
   poll_timer_.cancel();
   step_count_ = 0;
+  has_node_answered_ = false;
   query_count_ = 1;
   dial_root(last_root_, /*is_repeated=*/false);
   search_timer_.start(kSearchInterval, [this] { continue_search(); });
@@ -148,12 +151,15 @@ void RootConnection::end_search() {
 
 void RootConnection::fail_search(bool is_tree_gone) {
   close_links();
-  callbacks_.on_failed({is_tree_gone, last_failure_});
+  const bool is_partly_gone =
+      !has_node_answered_ && (is_last_root_gone_ || !refusing_nodes_.empty());
+  callbacks_.on_failed({is_tree_gone, is_partly_gone, last_failure_});
 }
 
 LinkId RootConnection::send_hello(const NodeEntry& process) {
   const LinkId link = transport_.open_link(process.endpoint, process.incarnation);
-  transport_.send_frame(link, make_frame(wire::ClientHelloT{}));
+  transport_.send_frame(link,
+                        make_frame(wire::ClientHelloT{.version = std::string(get_version())}));
   return link;
 }
 

@@ -21,7 +21,8 @@ namespace banyan {
 class RootConnection : private LinkHandler {
  public:
   struct Failure {
-    bool is_tree_gone;  // every node has refused the connection; otherwise the search timed out
+    bool is_tree_gone;    // every node has refused the connection; otherwise the search timed out
+    bool is_partly_gone;  // a node or the last root has refused it, and no node has answered
     std::string detail;
   };
   struct Callbacks {
@@ -84,6 +85,7 @@ class RootConnection : private LinkHandler {
   size_t query_count_ = 1;  // of the next step
   uint32_t step_count_ = 0;
   bool is_last_root_gone_ = false;
+  bool has_node_answered_ = false;
   std::string last_failure_ = "no answer";
   Timer search_timer_;
 };

@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <optional>
 #include <string>
 
 #include "core/base/index_set.hpp"
@@ -11,12 +12,16 @@
 
 namespace banyan {
 
+// The log has only this many bytes of an event's message.
+inline constexpr size_t kMaxEventMessageSize = 2048;
+
 // The handler adds the time and the process.
 struct Event {
-  std::string type;     // a stable name in snake_case, such as "node_dead"
-  std::string message;  // what changed and why, in one line
-  IndexSet nodes;       // the nodes that it concerns; the log prints their hosts
-  JobId job_id = 0;     // the job that it concerns, if any
+  std::string type;                // a stable name in snake_case, such as "node_dead"
+  std::string message;             // what changed and why, in one line
+  IndexSet nodes;                  // the nodes that it concerns; the log prints their hosts
+  JobId job_id = 0;                // the job that it concerns, if any
+  std::optional<int> exit_status;  // of "job_finished"
 };
 
 // For state changes, not for periodic work: a process retains a limited number of events.

@@ -8,6 +8,7 @@
 
 #include "core/admission/client_service.hpp"
 #include "core/base/event_log.hpp"
+#include "core/base/version.hpp"
 #include "daemon/descriptor_watch.hpp"
 #include "daemon/entry_points.hpp"
 #include "daemon/root/status_server.hpp"
@@ -119,6 +120,7 @@ class RootProcess {
   JobQueue::Ports make_queue_ports() {
     return {.send_to_submitter = std::bind_front(&RootProcess::send_to_submitter, this),
             .get_wall_time_ms = &get_wall_time_ms,
+            .flush_events = std::bind_front(&RootProcess::flush_event_log, this),
             .can_start_job =
                 [this](SubmissionId id) { return !clients_ || clients_->can_start_job(id); },
             .is_output_pending =
@@ -224,7 +226,7 @@ class RootProcess {
                                      [this] { process_.monitor.end_startup(); });
     process_.event_log.set_hosts(get_host_names());
     log_event(process_.scheduler, "tree_started", process_.mesh->get_all_nodes(),
-              "banyan {} has its root on {}", BANYAN_VERSION, asio::ip::host_name());
+              "banyan {} has its root on {}", get_version(), asio::ip::host_name());
     if (is_resident_) {
       start_resident_tree(*table);
       return;
@@ -235,7 +237,8 @@ class RootProcess {
   }
 
   void start_resident_tree(const NodeTable& table) {
-    wire::TreeDescriptionT description{.version = BANYAN_VERSION, .hosts = get_host_names()};
+    wire::TreeDescriptionT description{.version = std::string(get_version()),
+                                       .hosts = get_host_names()};
     for (const std::string& host : description.hosts) {
       description.slot_counts.push_back(host_slot_counts_[host]);
     }
@@ -259,11 +262,18 @@ class RootProcess {
     client_transport_->enable_incoming_links(incarnation);
     clients_.emplace(
         *client_transport_, *root_, queue_,
-        ClientService::Ports{.collect_status = std::bind_front(&RootProcess::collect_status, this),
-                             .read_event_log = std::bind_front(&RootProcess::read_event_log, this),
-                             .root_host = asio::ip::host_name(),
-                             .max_link_count = get_max_client_count()});
-    process_.event_log.set_hosts(get_host_names());
+        ClientService::Ports{
+            .collect_status = std::bind_front(&RootProcess::collect_status, this),
+            .read_event_log = std::bind_front(&RootProcess::read_event_log, this),
+            .set_event_hosts = std::bind_front(&EventLogWriter::set_hosts, &process_.event_log),
+            .root_host = asio::ip::host_name(),
+            .max_link_count = get_max_client_count()});
+  }
+
+  void flush_event_log(const EventLogWriter::FlushHandler& on_flushed) {
+    process_.event_log.start_flush([this, on_flushed](bool is_written) {
+      asio::post(process_.context, [on_flushed, is_written] { on_flushed(is_written); });
+    });
   }
 
   void read_event_log(const EventLogWriter::Reader& reader) {

@@ -1,6 +1,8 @@
 #include "daemon/root/status_server.hpp"
 
+#include "core/base/version.hpp"
 #include "net/local/status_socket.hpp"
+#include "wire/resident_generated.h"
 
 namespace banyan {
 namespace {
@@ -25,12 +27,17 @@ void StatusServer::serve_client(os::FileDescriptor socket) {
       net::FrameStream::Callbacks{
           .on_frame = std::bind_front(&StatusServer::handle_request, this, client_id),
           .on_closed = [this, client_id] { clients_.erase(client_id); }});
-  collect_status_([this, client_id](const wire::TreeStatusT& status) {
-    send_frame(client_id, make_frame(status));
-  });
+  send_frame(client_id, make_frame(wire::TreeDescriptionT{.version = std::string(get_version())}));
 }
 
 void StatusServer::handle_request(uint64_t client_id, const Frame& frame) {
+  // A client of another version would misread the status.
+  if (const auto hello = unpack_header<wire::ClientHelloT>(frame);
+      hello && hello->version == get_version()) {
+    collect_status_([this, client_id](const wire::TreeStatusT& status) {
+      send_frame(client_id, make_frame(status));
+    });
+  }
   const auto request = unpack_header<wire::RankStatusRequestT>(frame);
   if (!request) return;
   const auto send_answer = [this, client_id](const wire::RankStatusT& status) {

@@ -10,8 +10,8 @@ namespace banyan::os {
 namespace {
 
 constexpr int kOpenFlags = O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK;
-
-std::string get_previous_path(const std::string& path) { return path + ".1"; }
+// Only the end of a larger file is read.
+constexpr off_t kMaxReadBytes = off_t{64} << 20;
 
 // -1 unless the descriptor is a regular file's.
 off_t get_regular_file_size(const FileDescriptor& file) {
@@ -19,35 +19,54 @@ off_t get_regular_file_size(const FileDescriptor& file) {
   return file && ::fstat(file.get(), &status) == 0 && S_ISREG(status.st_mode) ? status.st_size : -1;
 }
 
-// The last 1.5 times kMaxLogFileBytes, which a file only exceeds if something else wrote it.
-std::string read_tail(const std::string& path) {
-  constexpr off_t kMaxSizeBytes = kMaxLogFileBytes + kMaxLogFileBytes / 2;
+}  // namespace
+
+std::string get_previous_log_path(const std::string& path) { return path + ".1"; }
+
+size_t append_to_log_file(const std::string& path, std::string_view lines, bool may_create) {
+  const int flags = O_WRONLY | O_APPEND | kOpenFlags | (may_create ? O_CREAT : 0);
+  FileDescriptor file(::open(path.c_str(), flags, S_IRUSR | S_IWUSR));
+  if (get_regular_file_size(file) < 0) return 0;
+  const ssize_t written_size = ::write(file.get(), lines.data(), lines.size());
+  if (written_size <= 0) return 0;
+  const size_t complete_size = lines.substr(0, written_size).rfind('\n') + 1;
+  if (const off_t excess_size = written_size - static_cast<off_t>(complete_size); excess_size > 0) {
+    std::ignore = ::ftruncate(file.get(), ::lseek(file.get(), 0, SEEK_CUR) - excess_size);
+  }
+  // NFS reports a full disk at close.
+  return ::close(file.release()) == 0 ? complete_size : 0;
+}
+
+void end_partial_log_line(const std::string& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDWR | O_APPEND | kOpenFlags));
+  const off_t size = get_regular_file_size(file);
+  char last_character = '\n';
+  if (size > 0 && ::pread(file.get(), &last_character, 1, size - 1) == 1 &&
+      last_character != '\n') {
+    write_fully(file.get(), "\n");
+  }
+}
+
+void rotate_log_file(const std::string& path) {
+  if (::rename(path.c_str(), get_previous_log_path(path).c_str()) != 0) return;
+  append_to_log_file(path, {}, /*may_create=*/true);
+}
+
+std::string read_single_log_file(const std::string& path) {
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | kOpenFlags));
   const off_t size = get_regular_file_size(file);
   if (size <= 0) return {};
-  std::string content(std::min(size, kMaxSizeBytes), '\0');
+  std::string content(std::min(size, kMaxReadBytes), '\0');
   const ssize_t read_size = ::pread(file.get(), content.data(), content.size(),
                                     size - static_cast<off_t>(content.size()));
   content.resize(std::max<ssize_t>(read_size, 0));
   return content + '\n';
 }
 
-}  // namespace
-
-bool append_to_log_file(const std::string& path, std::string_view lines, bool may_create) {
-  const int flags = O_WRONLY | O_APPEND | kOpenFlags | (may_create ? O_CREAT : 0);
-  const FileDescriptor file(::open(path.c_str(), flags, S_IRUSR | S_IWUSR));
-  const off_t size = get_regular_file_size(file);
-  if (size < 0 || write_fully(file.get(), lines) != 0) return false;
-  if (may_create && size + lines.size() > kMaxLogFileBytes &&
-      ::rename(path.c_str(), get_previous_path(path).c_str()) == 0) {
-    const FileDescriptor next_file(::open(path.c_str(), flags, S_IRUSR | S_IWUSR));
-  }
-  return true;
-}
-
 std::string read_log_file(const std::string& path) {
-  return read_tail(get_previous_path(path)) + read_tail(path);
+  // In this order, a rotation between the reads repeats lines instead of omitting them.
+  const std::string content = read_single_log_file(path);
+  return read_single_log_file(get_previous_log_path(path)) + content;
 }
 
 }  // namespace banyan::os

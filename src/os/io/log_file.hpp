@@ -1,5 +1,4 @@
-// A bounded file of lines that several processes append to. When it exceeds its limit it is renamed
-// to PATH.1, in place of the previous such file.
+// A file of lines that several processes append to, and its predecessor PATH.1.
 #pragma once
 
 #include <string>
@@ -7,11 +6,18 @@
 
 namespace banyan::os {
 
-inline constexpr size_t kMaxLogFileBytes = size_t{4} << 20;
+std::string get_previous_log_path(const std::string& path);
 
-// Returns false if nothing could be written. Follows no symbolic link. A new file has mode 0600.
-bool append_to_log_file(const std::string& path, std::string_view lines, bool may_create);
-// Both files, the older first. A file that cannot be read counts as empty.
+// Returns the size of the lines that were written; a full disk leaves no part of the next one.
+// Follows no symbolic link. A new file has mode 0600.
+size_t append_to_log_file(const std::string& path, std::string_view lines, bool may_create);
+// Appends a newline if a process was killed within its write of the last line.
+void end_partial_log_line(const std::string& path);
+// Renames the file to PATH.1, in place of the previous such file, and creates an empty one.
+void rotate_log_file(const std::string& path);
+// One file. If it cannot be read, it counts as empty.
+std::string read_single_log_file(const std::string& path);
+// Both files, the older first.
 std::string read_log_file(const std::string& path);
 
 }  // namespace banyan::os

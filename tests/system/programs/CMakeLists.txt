@@ -14,4 +14,7 @@ foreach(source ${program_sources})
 endforeach()
 target_link_libraries(other_release PRIVATE banyan_wire)
 
+add_executable(banyan_other_version ${PROJECT_SOURCE_DIR}/src/main.cpp other_version/version.cpp)
+target_link_libraries(banyan_other_version PRIVATE banyan_cli banyan_daemon)
+
 add_subdirectory(mpi)

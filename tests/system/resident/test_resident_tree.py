@@ -255,6 +255,9 @@ def test_tree_remembers_the_last_1024_detached_jobs(banyan, tmp_path):
         for _ in range(16):
             job_ids += tree.start_detached_job(*options, "true").split()
         tree.run_command("wait", *job_ids).assert_success()
+        assert oldest_job_id not in tree.run_command("jobs").assert_success().stdout
+        tree.run_command("wait", oldest_job_id).assert_success()  # from the event log
+        (tmp_path / "tree.log").unlink()
         tree.run_command("wait", oldest_job_id).assert_failure(125, "no result")
 
 

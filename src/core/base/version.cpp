@@ -1,0 +1,7 @@
+#include "core/base/version.hpp"
+
+namespace banyan {
+
+std::string_view get_version() { return BANYAN_VERSION; }
+
+}  // namespace banyan

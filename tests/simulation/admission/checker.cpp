@@ -8,7 +8,22 @@ void Checker::on_job_submitted(JobId job_id) {
   }
 }
 
-void Checker::on_job_committed(JobId job_id) { get_job(job_id).is_committed = true; }
+void Checker::on_job_committed(JobId job_id) {
+  JobState& job = get_job(job_id);
+  job.is_committed = true;
+  if (job.script.is_detached && !job.is_submission_logged && !is_log_blocked) {
+    report_violation("log: job {:x} is confirmed without job_submitted", job_id);
+  }
+}
+
+void Checker::on_event_written(const Event& event) {
+  if (event.type == "job_submitted") get_job(event.job_id).is_submission_logged = true;
+  if (event.type != "job_finished") return;
+  const auto previous = std::exchange(get_job(event.job_id).logged_status, event.exit_status);
+  if (previous && previous != event.exit_status) {
+    report_violation("log: job {:x} has status {}, and then another", event.job_id, *previous);
+  }
+}
 
 void Checker::on_job_admitted(JobId job_id) {
   JobState& job = get_job(job_id);
@@ -88,9 +103,16 @@ void Checker::check_recorded_result(JobId job_id, const wire::JobFinishedT* resu
 
 void Checker::check_result(JobState& job, const wire::JobFinishedT& result) {
   job.exit_status = result.exit_status;
+  if (job.logged_status != result.exit_status && !is_log_blocked) {
+    report_violation("log: job {:x} has no job_finished with status {}", result.job_id,
+                     result.exit_status);
+  }
   if (result.exit_status == 0) {
     if (job.runs.empty() || job.runs.rbegin()->second.size() != result.rank_count) {
       report_violation("queue: job {:x} succeeds without all of its ranks", result.job_id);
+    }
+    if (job.failed_runs.contains(job.runs.rbegin()->first)) {
+      report_violation("status: job {:x} succeeds although a rank has failed", result.job_id);
     }
     return;
   }
@@ -98,8 +120,10 @@ void Checker::check_result(JobState& job, const wire::JobFinishedT& result) {
   IndexSet faulty_nodes = failed_nodes_;
   if (bad_node) faulty_nodes.insert(*bad_node);
   const IndexSet cause_nodes = IndexSet::from_wire(result.cause_nodes);
-  const bool has_used_retries = result.attempt_count == job.script.max_retry_count + 1 &&
-                                result.attempt_count <= faulty_nodes.size();
+  const bool has_used_retries =
+      result.attempt_count == job.script.max_retry_count + 1 &&
+      (job.script.is_failing || result.attempt_count <= faulty_nodes.size());
+  if (job.script.is_failing && result.exit_status == kScriptedExitCode && has_used_retries) return;
   if (cause_nodes.empty() || !faulty_nodes.contains(cause_nodes) ||
       (!has_used_retries && !job.script.is_endless)) {
     report_violation("queue: job {:x} fails after {} attempt(s) with status {}: {}", result.job_id,

@@ -4,11 +4,14 @@
 #include <map>
 #include <set>
 
+#include "core/base/event_log.hpp"
 #include "core/job/job_table.hpp"
 #include "simulation/context.hpp"
 #include "wire/launcher_generated.h"
 
 namespace banyan::simulation::admission {
+
+inline constexpr int kScriptedExitCode = 3;
 
 // What a job's ranks do. A rank exits once it has written, read and received all of it.
 struct JobScript {
@@ -21,6 +24,7 @@ struct JobScript {
   uint32_t max_retry_count = 0;
   bool is_detached = false;
   bool is_endless = false;  // its launcher will be killed
+  bool is_failing = false;  // rank 0 exits with kScriptedExitCode
 };
 
 class Checker {
@@ -37,9 +41,11 @@ class Checker {
   // From the root.
   void on_job_admitted(JobId job_id);
   void on_job_finished(JobId job_id) { get_job(job_id).is_admitted = true; }
+  void on_event_written(const Event& event);
   // From the nodes. `is_running` tells whether the rank and its node are still alive.
   void on_rank_started(JobId run_id, Rank rank, NodeIndex node, std::function<bool()> is_running);
   void on_output_written(JobId run_id, Rank rank) { ++get_rank(run_id, rank).written_count; }
+  void on_rank_failed(JobId run_id) { get_job(run_id).failed_runs.insert(run_id); }
   // From the clients.
   void on_job_submitted(JobId job_id);
   void on_job_committed(JobId job_id);
@@ -51,6 +57,7 @@ class Checker {
   uint32_t slot_count = 0;
   std::optional<NodeIndex> bad_node;  // every rank fails there
   bool is_order_strict = true;
+  bool is_log_blocked = false;  // no write of the event log returns
 
  private:
   struct RankState {
@@ -66,6 +73,9 @@ class Checker {
     bool is_committed = false;
     bool is_admitted = false;
     std::optional<int> exit_status;
+    std::set<JobId> failed_runs;
+    bool is_submission_logged = false;
+    std::optional<int> logged_status;
   };
 
   JobState& get_job(JobId run_id) { return jobs_.at(run_id - run_id % kJobIdStep); }

@@ -42,6 +42,7 @@ void ResidentRoot::join_tree(Checker& checker, const std::shared_ptr<const NodeT
   main_loop_.set_event_handler([this, &checker](const Event& event) {
     context_.trace_event(TraceLevel::kCluster, "root logs {} {:x} {{{}}}: {}", event.type,
                          event.job_id, event.nodes.to_string(), event.message);
+    unwritten_events_.push_back(event);
     if (event.type == "job_started") checker.on_job_admitted(event.job_id);
     if (event.type == "job_finished") checker.on_job_finished(event.job_id);
   });
@@ -53,6 +54,7 @@ void ResidentRoot::join_tree(Checker& checker, const std::shared_ptr<const NodeT
                 clients_->route_job_frame(id, job_id, frame);
               },
           .get_wall_time_ms = [this] { return context_.get_time().time_since_epoch() / 1ms; },
+          .flush_events = std::bind_front(&ResidentRoot::flush_events, this, std::ref(checker)),
           .can_start_job = [this](SubmissionId id) { return clients_->can_start_job(id); },
           .is_output_pending =
               [this](SubmissionId id) { return clients_->is_output_pending(id); }});
@@ -65,7 +67,8 @@ void ResidentRoot::join_tree(Checker& checker, const std::shared_ptr<const NodeT
                 make_shutdown_callbacks());
   const auto create_service = [this, max_link_count] {
     clients_.emplace(client_transport_, *root_, *queue_,
-                     ClientService::Ports{.max_link_count = max_link_count});
+                     ClientService::Ports{.set_event_hosts = [](const auto&) {},
+                                          .max_link_count = max_link_count});
   };
   const auto accept_clients = [this] {
     clients_->accept_clients();
@@ -82,6 +85,16 @@ void ResidentRoot::join_tree(Checker& checker, const std::shared_ptr<const NodeT
   create_service();
   accept_clients();
   monitor_loop_.schedule_task({}, [this] { membership_->end_startup(); });
+}
+
+// Events that are not flushed end with the process.
+void ResidentRoot::flush_events(Checker& checker, const std::function<void(bool)>& on_flushed) {
+  if (checker.is_log_blocked) return;
+  context_.get_scheduler().schedule_task(2ms, [this, &checker, on_flushed] {
+    if (!process_.is_alive()) return;
+    for (const Event& event : std::exchange(unwritten_events_, {})) checker.on_event_written(event);
+    main_loop_.schedule_task({}, [on_flushed] { on_flushed(true); });
+  });
 }
 
 Client::Client(Context& context, Checker& checker, const NodeTable& table, Plan plan)

@@ -37,6 +37,9 @@ class ResidentRoot final : public TreeProcess {
   JobQueue& get_queue() { return *queue_; }
 
  private:
+  void flush_events(Checker& checker, const std::function<void(bool)>& on_flushed);
+
+  std::vector<Event> unwritten_events_;
   ObservedTransport client_transport_{context_, kRootNode, main_loop_,
                                       process_.get_transport(test::SimulatedService::kClient)};
   std::optional<JobQueue> queue_;

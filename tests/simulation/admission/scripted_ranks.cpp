@@ -86,6 +86,7 @@ void ScriptedRanks::step_ranks(JobId run_id) {
     const auto exit = step_rank(run_id, run, rank);
     if (!exit) continue;
     run.output_counts.erase(rank);
+    if (exit->exit_code != 0) checker_.on_rank_failed(run_id);
     node_.job_runner.on_rank_exited(run_id, rank, *exit);
   }
   if (run.output_counts.empty()) {
@@ -113,7 +114,7 @@ std::optional<RankExit> ScriptedRanks::step_rank(JobId run_id, Run& run, Rank ra
       run.signal_count < script.signal_count) {
     return std::nullopt;
   }
-  return RankExit{};
+  return RankExit{.exit_code = script.is_failing && rank == 0 ? kScriptedExitCode : 0};
 }
 
 }  // namespace banyan::simulation::admission

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kTimeout = 400s;
 // Between two faults, so that each is within the fault model by itself.
 constexpr Duration kFaultInterval = 7s;
+constexpr uint32_t kMaxFailedNodeCount = 2;
 // A client redials and completes a handshake within it.
 constexpr Duration kMinOutageGap = 300ms;
 // A fault comes at one of these frames, where the protocols change state.
@@ -27,6 +28,7 @@ class Simulation final : public Observer {
     if (random_.draw_boolean(25)) checker_.bad_node = random_.draw_integer(node_count);
     if (random_.draw_boolean(25)) max_link_count_ = draw_integer(1, 2);
     checker_.is_order_strict = random_.draw_boolean(75);
+    checker_.is_log_blocked = random_.draw_boolean(10);
     start_tree(checker_.is_order_strict ? SIZE_MAX : 1);
     for (uint32_t count = draw_integer(1, 6); count > 0; --count) add_client();
     remaining_fault_count_ = draw_integer(1, 5);
@@ -34,8 +36,10 @@ class Simulation final : public Observer {
   }
 
   void run_to_end() {
-    while (!is_complete()) {
+    // The second interval lets the root log the results that no client waits for.
+    for (uint32_t complete_count = 0; complete_count < 2;) {
       context_.network.run_for(100ms);
+      complete_count = is_complete() ? complete_count + 1 : 0;
       if (context_.get_time() > context_.start_time + kTimeout) {
         report_violation("queue: jobs or clients remain after {} s", to_seconds(kTimeout));
       }
@@ -74,6 +78,8 @@ class Simulation final : public Observer {
                       [this, &daemon, candidacy] { start_successor(daemon, candidacy); });
       });
     }
+    host_nodes_[&root] = 0;
+    daemons_.front().add_hosted_root(root);
     root.join_tree(checker_, table_, max_link_count_, std::nullopt);
   }
 
@@ -82,6 +88,8 @@ class Simulation final : public Observer {
     ResidentRoot& root =
         roots_.emplace_back(context_, hosts_, context_.network.add_process(), kRootNode);
     host.add_hosted_root(root);
+    host_nodes_[&root] = get_host_node(get_epoch_term(candidacy.view->epoch));
+    apply_partitions();
     root.join_tree(checker_,
                    host.get_node_table().replace_root(root.get_process().get_node_entry()),
                    max_link_count_, candidacy);
@@ -104,7 +112,8 @@ class Simulation final : public Observer {
                            .signal_count = has_signals ? draw_integer(0, 4) : 0,
                            .max_retry_count = max_retry_count,
                            .is_detached = is_detached,
-                           .is_endless = is_killed});
+                           .is_endless = is_killed,
+                           .is_failing = random_.draw_boolean(20)});
     }
     Client& client = clients_.emplace_back(context_, checker_, *table_, std::move(plan));
     const Duration start_delay = kResidentStartDelay + draw_duration(15s);
@@ -160,15 +169,58 @@ class Simulation final : public Observer {
     context_.result.fault_triggers.push_back(trigger_name);
     Duration duration{};
     ResidentRoot* root = find_root();
-    const uint32_t kind = random_.draw_integer(8);
+    const uint32_t kind = random_.draw_integer(12);
     if (kind == 0) {
       duration = cut_off_client();
     } else if (kind == 1) {
       fail_node();
-    } else if (root != nullptr) {
+    } else if (root != nullptr && kind < 8) {
       duration = disturb_root(*root, kind - 2);
+    } else if (root != nullptr && kind == 8) {
+      fail_host(host_nodes_.at(root));
+    } else if (root != nullptr) {
+      duration = cut_off_host(host_nodes_.at(root));
     }
-    schedule_task(duration + kFaultInterval, [this] { arm_fault(); });
+    // A crashed root is replaced at once, so the next fault may hit its successor's recovery.
+    const bool is_crash = kind == 2 || kind == 3;
+    schedule_task(is_crash ? Duration() : duration + kFaultInterval, [this] { arm_fault(); });
+  }
+
+  void fail_host(NodeIndex node) {
+    if (++failed_node_count_ > kMaxFailedNodeCount) return;
+    const bool is_silent = random_.draw_boolean(50);
+    context_.trace_event(TraceLevel::kCluster, "FAULT {} of node {}, which hosts the root",
+                         is_silent ? "loss" : "crash", node);
+    checker_.set_node_failed(node);
+    daemons_[node].exit_process("a fault", is_silent);
+  }
+
+  // The node still reaches its root, which the others replace.
+  Duration cut_off_host(NodeIndex node) {
+    const Duration duration = kToleratedOutage - draw_duration(1s);
+    context_.trace_event(TraceLevel::kCluster, "FAULT outage of node {} and its root", node);
+    cut_off_nodes_.insert(node);
+    apply_partitions();
+    schedule_task(duration, [this] { heal_partitions(); });
+    return duration;
+  }
+
+  // A node's side has the roots that it hosts.
+  void apply_partitions() {
+    if (cut_off_nodes_.empty()) return;
+    context_.network.heal_partitions();
+    for (const NodeIndex node : cut_off_nodes_.to_vector()) {
+      IndexSet processes = IndexSet::from_indexes({daemons_[node].get_process().get_index()});
+      for (ResidentRoot& root : roots_) {
+        if (host_nodes_.at(&root) == node) processes.insert(root.get_process().get_index());
+      }
+      context_.network.partition(processes, IndexSet({0, kMaxNodeCount}) - processes);
+    }
+  }
+
+  void heal_partitions() {
+    cut_off_nodes_ = {};
+    context_.network.heal_partitions();
   }
 
   Duration disturb_root(ResidentRoot& root, uint32_t kind) {
@@ -193,24 +245,25 @@ class Simulation final : public Observer {
         context_.trace_event(TraceLevel::kCluster, "FAULT outage of client process {}", index);
         context_.network.isolate_process(index);
       });
-      schedule_task(delay + kToleratedOutage, [this] { context_.network.heal_partitions(); });
+      schedule_task(delay + kToleratedOutage, [this] { heal_partitions(); });
       delay += kToleratedOutage + kMinOutageGap + draw_duration(700ms);
     }
     return delay;
   }
 
-  // A node that is cut off keeps its ranks until its lease expires. The lowest two may host roots.
+  // A node that is cut off keeps its ranks until its lease expires.
   void fail_node() {
-    if (++failed_node_count_ > 2) return;
-    NodeIndex node = draw_integer(2, daemons_.size() - 1);
-    while (node > 2 && !daemons_[node].has_jobs()) --node;
+    if (++failed_node_count_ > kMaxFailedNodeCount) return;
+    NodeIndex node = draw_integer(0, daemons_.size() - 1);
+    while (node > 0 && !daemons_[node].has_jobs()) --node;
     Daemon& daemon = daemons_[node];
     const bool is_cut_off = random_.draw_boolean(50);
     context_.trace_event(TraceLevel::kCluster, "FAULT {} of node {}",
                          is_cut_off ? "partition" : "crash", node);
     checker_.set_node_failed(node);
     if (is_cut_off) {
-      context_.network.isolate_process(daemon.get_process().get_index());
+      cut_off_nodes_.insert(node);
+      apply_partitions();
     } else {
       daemon.exit_process("a fault");
     }
@@ -223,6 +276,8 @@ class Simulation final : public Observer {
   std::shared_ptr<const NodeTable> table_;
   std::deque<Daemon> daemons_;
   std::deque<ResidentRoot> roots_;
+  std::map<const ResidentRoot*, NodeIndex> host_nodes_;
+  IndexSet cut_off_nodes_;
   std::deque<Client> clients_;
   size_t max_link_count_ = SIZE_MAX;
   uint32_t job_count_ = 0;

@@ -17,20 +17,26 @@ namespace banyan::net {
 std::vector<Address> resolve_host_within(const std::string& host_name,
                                          std::chrono::milliseconds timeout);
 
-// Resolves host names and address literals without blocking the context's thread.
+// Resolves host names and address literals without blocking the context's thread. Each lookup has a
+// thread, so that a slow one delays no other.
 class HostResolver {
  public:
   // On failure `error` is not empty and `endpoint` has no address.
   using Callback = std::function<void(const Endpoint& endpoint, const std::string& error)>;
 
-  explicit HostResolver(asio::io_context& context)
-      : resolver_(std::make_shared<asio::ip::tcp::resolver>(context)) {}
+  explicit HostResolver(asio::io_context& context);
+  HostResolver(const HostResolver&) = delete;
+  HostResolver& operator=(const HostResolver&) = delete;
+  // Does not wait for the threads, because getaddrinfo cannot be cancelled.
+  ~HostResolver();
 
   // `callback` runs neither inline nor after the resolver's destruction.
   void resolve_host(const std::string& host_name, uint16_t port, Callback callback);
 
  private:
-  std::shared_ptr<asio::ip::tcp::resolver> resolver_;
+  struct State;
+
+  std::shared_ptr<State> state_;
 };
 
 }  // namespace banyan::net

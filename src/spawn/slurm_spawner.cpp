@@ -25,6 +25,12 @@ constexpr std::string_view kAnnouncementVariable = "BANYAN_ANNOUNCE_TASK";
 constexpr std::string_view kAnnouncementPrefix = "banyan: task started on ";
 // A step is split this long after its last announcement. A needless split costs two more steps.
 constexpr std::chrono::milliseconds kStallTimeout{400};
+// Replaces kStallTimeout if a split serves only to name the host that fails the launch.
+constexpr std::chrono::milliseconds kDiagnosisStallTimeout{5000};
+// A step without any announcement is halved after this time.
+constexpr std::chrono::milliseconds kSilenceTimeout{3000};
+// An unresponsive slurmctld makes all steps silent.
+constexpr size_t kMaxStepCountForHalving = 32;
 // Ends the tasks of a replaced step, whose stdin stays open after its srun is killed.
 constexpr std::chrono::seconds kTicketTimeout{60};
 constexpr std::chrono::seconds kNodeQueryTimeout{5};
@@ -55,7 +61,6 @@ std::vector<std::string> make_srun_command(const wire::SlurmStepT& step) {
     patterns.push_back(std::move(range.pattern));
   }
   const wire::TreeOptionsT& options = *step.ticket->options;
-  const bool may_split = host_count > 1 && tolerates_failures(step);
   std::vector<std::string> command = {
       "srun", "--job-name=banyan", fmt::format("--nodelist={}", fmt::join(patterns, ",")),
       fmt::format("--nodes={}", host_count), fmt::format("--ntasks={}", host_count),
@@ -64,7 +69,7 @@ std::vector<std::string> make_srun_command(const wire::SlurmStepT& step) {
       "--whole", "--overlap", "--cpu-bind=none",
       // The loss of one node must not end the step.
       "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--mpi=none",
-      may_split ? fmt::format("--export=ALL,{}=1", kAnnouncementVariable) : "--export=ALL",
+      host_count > 1 ? fmt::format("--export=ALL,{}=1", kAnnouncementVariable) : "--export=ALL",
       "--input=all", "--chdir=/", "--quiet", options.daemon_path,
       std::string(kSlurmTaskSubcommand)};
   if (!options.slurm_components.empty()) {
@@ -75,6 +80,16 @@ std::vector<std::string> make_srun_command(const wire::SlurmStepT& step) {
 }
 
 }  // namespace
+
+// The tasks of a stalled step wait for their ticket. srun has a child that cancels the step if srun
+// dies.
+SlurmSpawner::~SlurmSpawner() {
+  for (Step& step : steps_) {
+    if (step.srun && step.host_count > 1 && !step.silent_hosts.empty()) {
+      step.srun->kill_group_leader();
+    }
+  }
+}
 
 void SlurmSpawner::start_spawn(const wire::TicketT& ticket, FailureHandler on_failure) {
   wire::SlurmStepT& step = next_steps_[find_component(ticket)];
@@ -114,14 +129,22 @@ void SlurmSpawner::start_step(wire::SlurmStepT spec) {
       context_, make_srun_command(step.spec), step.spec.srun_environment, make_frame(step.spec),
       [this, &step](const std::string& failure) { handle_exit(step, failure); },
       [this, &step](std::string_view line) { handle_stderr_line(step, line); },
-      /*is_detachable=*/step.spec.ticket->options->is_resident);
+      /*is_detachable=*/true);
+  if (tolerates_failures(step.spec) && step.host_count > 1) {
+    step.stall_timer.start(kSilenceTimeout, [this, &step] { halve_step(step); });
+  }
 }
 
 wire::SlurmStepT SlurmSpawner::select_hosts(const Step& step, bool is_silent) {
+  return select_hosts(step, step.silent_hosts, is_silent);
+}
+
+wire::SlurmStepT SlurmSpawner::select_hosts(const Step& step, const std::set<std::string>& hosts,
+                                            bool is_listed) {
   wire::SlurmStepT part;
   part.ticket = std::make_unique<wire::TicketT>(*step.spec.ticket);
   for (size_t index = 0; index < step.spec.slots.size(); ++index) {
-    if (step.silent_hosts.contains(step.spec.hosts[index]) != is_silent) continue;
+    if (hosts.contains(step.spec.hosts[index]) != is_listed) continue;
     part.slots.push_back(step.spec.slots[index]);
     part.hosts.push_back(step.spec.hosts[index]);
   }
@@ -137,7 +160,19 @@ bool SlurmSpawner::split_step(Step& step) {
   return true;
 }
 
+// Above Slurm's TreeWidth, hosts forward the launch request. A hung one that heads the step keeps
+// all others silent.
+void SlurmSpawner::halve_step(Step& step) {
+  if (step.is_replaced || steps_.size() >= kMaxStepCountForHalving) return;
+  step.is_replaced = true;
+  const auto first = step.silent_hosts.begin();
+  const std::set<std::string> half(first,
+                                   std::next(first, static_cast<ptrdiff_t>(step.host_count / 2)));
+  for (const bool is_listed : {true, false}) start_step(select_hosts(step, half, is_listed));
+}
+
 void SlurmSpawner::handle_exit(Step& step, const std::string& failure) {
+  step.stall_timer.cancel();
   if (step.is_replaced || split_step(step)) return;
   if (!failure.empty() && step.host_count > 1 && !step.silent_hosts.empty()) {
     query_job_nodes(step, failure);
@@ -172,14 +207,14 @@ void SlurmSpawner::handle_node_list(Step& step, const std::string& failure) {
 }
 
 void SlurmSpawner::handle_stderr_line(Step& step, std::string_view line) {
-  if (step.is_replaced) return;
   if (const size_t offset = line.find(kAnnouncementPrefix); offset != std::string_view::npos) {
     step.silent_hosts.erase(std::string(line.substr(offset + kAnnouncementPrefix.size())));
-    step.stall_timer.start(kStallTimeout, [this, &step] { split_step(step); });
+    step.stall_timer.start(tolerates_failures(step.spec) ? kStallTimeout : kDiagnosisStallTimeout,
+                           [this, &step] { split_step(step); });
     return;
   }
   const size_t offset = line.find(kFailurePrefix);
-  if (offset == std::string_view::npos) return;
+  if (step.is_replaced || offset == std::string_view::npos) return;
   line.remove_prefix(offset + kFailurePrefix.size());
   SlotIndex slot = 0;
   const auto [slot_end, error] = std::from_chars(line.begin(), line.end(), slot);

@@ -2,7 +2,7 @@
 // a step per daemon would cost slurmctld a request each. So all daemons call back the root.
 //
 // srun forwards stdin, and so the ticket, only once every host has started its task. One hung host
-// therefore blocks a whole step. In a tree that tolerates failures, tasks first announce themselves
+// therefore blocks a whole step. Tasks first announce themselves
 // on stderr, and a stalled step is replaced by one for those hosts and one for the silent ones.
 //
 // Slurm removes a node that is down from an allocation with --no-kill, and refuses a step that
@@ -24,6 +24,7 @@ class SlurmSpawner final : public Spawner {
  public:
   SlurmSpawner(asio::io_context& context, Scheduler& scheduler)
       : context_(context), scheduler_(scheduler), batch_timer_(scheduler) {}
+  ~SlurmSpawner() override;
 
   // Spawns that follow each other without a pause share a step, one for each component of a
   // heterogeneous job.
@@ -51,9 +52,13 @@ class SlurmSpawner final : public Spawner {
   };
 
   static wire::SlurmStepT select_hosts(const Step& step, bool is_silent);
+  static wire::SlurmStepT select_hosts(const Step& step, const std::set<std::string>& hosts,
+                                       bool is_listed);
   void start_step(wire::SlurmStepT spec);
   // Returns false, and does nothing, unless `step` has both announced and silent hosts.
   bool split_step(Step& step);
+  // Replaces a step whose hosts are all silent.
+  void halve_step(Step& step);
   // Removes the job's current nodes from step.silent_hosts, then calls handle_node_list.
   void query_job_nodes(Step& step, const std::string& failure);
   void handle_node_list(Step& step, const std::string& failure);

@@ -12,6 +12,7 @@ namespace {
 constexpr uint32_t kMaxAttemptCount = 10;
 // The delay before a retry is uniform up to this interval times the number of attempts so far.
 constexpr Duration kRetryInterval = std::chrono::milliseconds(200);
+constexpr Duration kMaxDropDuration = std::chrono::seconds(1);
 
 // ssh joins its arguments and passes them to the remote user's shell.
 std::string quote_for_shell(const std::string& word) {
@@ -32,7 +33,9 @@ std::string quote_for_shell(const std::string& word) {
   return quoted + "'";
 }
 
-bool is_dropped_connection(const std::string& failure) {
+bool is_dropped_connection(const std::string& failure, Duration attempt_duration) {
+  // With -q or LogLevel QUIET, ssh gives no cause. A drop is quick, unlike a connection's timeout.
+  if (failure.ends_with(" exited with status 255")) return attempt_duration < kMaxDropDuration;
   constexpr std::array kMessages = {"_exchange_identification", "Connection closed by",
                                     "Connection reset by"};
   return std::ranges::any_of(
@@ -85,13 +88,15 @@ std::vector<std::string> SshSpawner::make_ssh_command(const wire::TicketT& ticke
 
 void SshSpawner::start_attempt(Spawn& spawn) {
   ++spawn.attempt_count;
+  spawn.attempt_start_time = scheduler_.get_time();
   spawn.starter.emplace(
       context_, make_ssh_command(spawn.ticket), spawn.ticket,
       [this, &spawn](const std::string& failure) { finish_attempt(spawn, failure); });
 }
 
 void SshSpawner::finish_attempt(Spawn& spawn, const std::string& failure) {
-  if (is_dropped_connection(failure) && spawn.attempt_count < kMaxAttemptCount) {
+  if (is_dropped_connection(failure, scheduler_.get_time() - spawn.attempt_start_time) &&
+      spawn.attempt_count < kMaxAttemptCount) {
     const Duration max_delay = kRetryInterval * spawn.attempt_count;
     spawn.timer.start(Duration(os::generate_random_id() % max_delay.count()),
                       [this, &spawn] { start_attempt(spawn); });

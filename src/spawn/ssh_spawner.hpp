@@ -23,6 +23,7 @@ class SshSpawner final : public Spawner {
     wire::TicketT ticket;
     FailureHandler on_failure;
     uint32_t attempt_count = 0;
+    TimePoint attempt_start_time;
     std::optional<Starter> starter;
     Timer timer;
   };

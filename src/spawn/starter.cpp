@@ -101,6 +101,13 @@ class Starter::State : public std::enable_shared_from_this<State> {
     death_signal_.reset();
   }
 
+  // Only a process that is not reaped has its death signal.
+  void kill_group_leader() {
+    const bool is_unreaped = process_ && death_signal_;
+    detach_process();
+    if (is_unreaped) ::kill(process_->get_pid(), SIGKILL);
+  }
+
  private:
   // The read end stays open meanwhile, so that an early exit of the process raises no SIGPIPE.
   void write_ticket(const Frame& ticket) {
@@ -234,5 +241,7 @@ Starter::Starter(asio::io_context& context, std::vector<std::string> command,
 Starter::~Starter() { state_->kill_process(); }
 
 void Starter::detach_process() { state_->detach_process(); }
+
+void Starter::kill_group_leader() { state_->kill_group_leader(); }
 
 }  // namespace banyan::spawn

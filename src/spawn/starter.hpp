@@ -35,6 +35,8 @@ class Starter {
   // Needs `is_detachable`. From now on neither the destructor nor the caller's death kills the
   // process.
   void detach_process();
+  // Needs `is_detachable`. Kills the process at once, and never the rest of its group.
+  void kill_group_leader();
 
  private:
   class State;

@@ -126,11 +126,13 @@ void DaemonLaunch::on_progress(wire::LaunchProgressT progress) {
 }
 
 void DaemonLaunch::on_spawn_failed(SlotIndex slot, const std::string& cause) {
-  if (get_options().spawn_method != wire::SpawnMethod::Ssh) {
+  const wire::SpawnMethod method = get_options().spawn_method;
+  if (method != wire::SpawnMethod::Ssh && method != wire::SpawnMethod::Agent) {
     SpawnTree::on_spawn_failed(slot, cause);
     return;
   }
-  // Many sites allow ssh only from the launch host.
+  // The fault may be this host's, as in its resolver or firewall. And many sites allow ssh only
+  // from the launch host.
   wire::LaunchProgressT progress;
   progress.returned_slots = get_spawn_queue().withdraw_slots(slot).to_wire();
   on_progress(std::move(progress));

@@ -70,7 +70,7 @@ def test_every_one_of_many_refusals_keeps_its_cause(banyan, mock_ssh):
 
 
 def test_refusal_counts_the_hosts_that_were_not_attempted(mock_ssh, start_job):
-    mock_ssh.set_login_script("n3", "exit 255")
+    mock_ssh.set_login_script("n3", "echo refused >&2; exit 255")
     start_job().wait_for_exit(10).assert_failure(125, "host n3", "6 other hosts were not attempted")
     assert len(mock_ssh.get_contacted_hosts()) == 1
 

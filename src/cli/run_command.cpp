@@ -12,12 +12,14 @@
 #include "cli/resident/event_log.hpp"
 #include "cli/resident/tree_file.hpp"
 #include "cli/resident/warm_launch.hpp"
-#include "cli/results/report.hpp"
+#include "cli/results/result_files.hpp"
 #include "cli/results/summary.hpp"
 #include "cli/results/trace.hpp"
 #include "cli/stdio/termination_signals.hpp"
+#include "cli/text/usage_error.hpp"
 #include "core/base/placeholders.hpp"
 #include "core/job/job_coordinator.hpp"
+#include "os/process/describe_exception.hpp"
 #include "os/process/environment.hpp"
 #include "os/process/resources.hpp"
 
@@ -72,22 +74,13 @@ int execute_plan(const RunRequest& request, const Placement& placement, LaunchPl
     fmt::print("{}", format_placement(plan));
     return 0;
   }
-  std::optional<ReportFile> report_file;
-  std::optional<ReportFile> trace_file;
-  if (request.report_path) report_file.emplace("--report", *request.report_path, plan.time_limit);
-  if (request.trace_path) trace_file.emplace("--trace", *request.trace_path, plan.time_limit);
-  if (report_file) report_file->check_separate(plan.output_files, trace_file);
-  if (trace_file) trace_file->check_separate(plan.output_files, report_file);
-  std::optional<ReportFile> log_file;
-  if (request.log_path) {
-    log_file.emplace("--log", *request.log_path, plan.time_limit);
-    log_file->check_separate(plan.output_files, report_file);
-    log_file->check_separate(plan.output_files, trace_file);
-    if (!request.tree_path) plan.tree.options->event_log_path = resolve_log_path(*request.log_path);
+  ResultFiles files(request, plan.output_files, plan.time_limit);
+  if (request.log_path && !request.tree_path) {
+    plan.tree.options->event_log_path = resolve_log_path(*request.log_path);
   }
-  for (auto* file : {&report_file, &trace_file, &log_file}) {
-    if (*file) (*file)->truncate_file();
-  }
+  // No usage error follows.
+  plan.output_files.truncate_files();
+  files.truncate_files();
   const Duration elapsed_time = plan.time_limit.get_elapsed_time();
   for (JobPlan& job : plan.jobs) reduce_time_limit(job.spec, elapsed_time);
 
@@ -99,15 +92,15 @@ int execute_plan(const RunRequest& request, const Placement& placement, LaunchPl
            wait_for_termination_signal({}) != 0;
   };
   try {
-    if (report_file) {
-      report_file->write_content(format_report(placement, plan, result, request.start_time),
-                                 on_stall);
+    if (files.report) {
+      files.report->write_content(format_report(placement, plan, result, request.start_time),
+                                  on_stall);
     }
-    if (trace_file) {
-      trace_file->write_content(format_trace(plan, result, request.start_time), on_stall);
+    if (files.trace) {
+      files.trace->write_content(format_trace(plan, result, request.start_time), on_stall);
     }
-    if (log_file && request.tree_path) {
-      log_file->write_content(read_job_events(*request.tree_path, plan), on_stall);
+    if (files.log && request.tree_path) {
+      files.log->write_content(read_job_events(*request.tree_path, plan), on_stall);
     }
   } catch (const std::runtime_error& error) {
     fmt::print(stderr, "banyan: {}\n", error.what());
@@ -132,6 +125,19 @@ int run_on_resident_tree(const RunRequest& request) {
                       [&] { return run_warm_launch(plan, tree, options); });
 }
 
+int run_on_new_tree(RunRequest& request, const EntryPoints& entry_points) {
+  apply_allocation(request.tree, get_min_cpus_per_rank(request.job));
+  if (!request.placement.cpu_demands.empty()) {
+    add_cpu_counts(os::get_environment(), request.tree.hosts);
+  }
+  const Placement placement =
+      place_ranks(add_program_hosts(request.tree, request.placement), request.placement);
+  LaunchPlan plan = plan_jobs(request, placement);
+  add_tree(request.tree, placement, plan);
+  return execute_plan(request, placement, plan,
+                      [&] { return run_cold_launch(plan, entry_points); });
+}
+
 }  // namespace
 
 LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
@@ -146,15 +152,18 @@ LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
     if (request.job.broadcasts_programs) {
       broadcast_planner.add_files(plan.jobs.back().spec, placement.member_maps.size() > 1);
     }
-    if (request.is_detached) detach_standard_streams(plan.jobs.back());
+    if (request.tree_path) check_tree_files(request, plan.jobs.back());
+    if (!request.is_detached) continue;
+    if (!request.is_dry_run) {
+      prepare_detached_files(plan.jobs.back(), placement.member_maps.size() > 1);
+    }
+    detach_standard_streams(plan.jobs.back());
   }
   check_separate_output_files(plan.jobs);
-  if (request.tree_path) check_tree_files(request, plan.jobs.front());
   plan.line_options.has_labels = request.has_labels;
   // No other rank can split a single rank's lines, so its progress output need not be held back.
-  if (request.job.is_unbuffered || (placement.rank_count == 1 && !request.has_labels)) {
-    plan.line_options.max_line_bytes = 0;
-  }
+  const bool is_single_source = placement.rank_count == 1 && !request.has_labels;
+  if (request.job.is_unbuffered || is_single_source) plan.line_options.max_line_bytes = 0;
   if (request.is_dry_run) return plan;
   // Each member may have files of its own. The jobs already have the limits for their ranks.
   if (plan.jobs.size() > 1) os::raise_descriptor_limit();
@@ -162,21 +171,28 @@ LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
   for (const JobPlan& job : plan.jobs) {
     plan.output_files.add_job(job, plan.line_options, plan.time_limit);
   }
+  // Its two streams would split each other's lines, unless they are one pipe.
+  JobPlan& first_job = plan.jobs.front();
+  first_job.spec.has_merged_streams =
+      is_single_source && !request.job.is_unbuffered && has_common_destination(first_job);
   return plan;
 }
 
 int execute_run_command(RunRequest request, const EntryPoints& entry_points) {
-  if (request.tree_path) return run_on_resident_tree(request);
-  apply_allocation(request.tree, get_min_cpus_per_rank(request.job));
-  if (!request.placement.cpu_demands.empty()) {
-    add_cpu_counts(os::get_environment(), request.tree.hosts);
+  try {
+    return request.tree_path ? run_on_resident_tree(request)
+                             : run_on_new_tree(request, entry_points);
+  } catch (const UsageError&) {
+    throw;
+  } catch (const std::exception& error) {
+    const auto* program_error = dynamic_cast<const ProgramError*>(&error);
+    if (!request.is_dry_run) {
+      record_refused_run(
+          request, {program_error == nullptr ? kLaunchFailureStatus : program_error->exit_status,
+                    os::describe_exception(error)});
+    }
+    throw;
   }
-  const Placement placement =
-      place_ranks(add_program_hosts(request.tree, request.placement), request.placement);
-  LaunchPlan plan = plan_jobs(request, placement);
-  add_tree(request.tree, placement, plan);
-  return execute_plan(request, placement, plan,
-                      [&] { return run_cold_launch(plan, entry_points); });
 }
 
 }  // namespace banyan::cli

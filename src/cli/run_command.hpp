@@ -6,7 +6,8 @@
 
 namespace banyan::cli {
 
-// Everything but the tree. Creates the launcher's output files. Throws UsageError.
+// Everything but the tree. Opens the launcher's output files, without truncating them. Throws
+// UsageError.
 LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement);
 
 // Returns the exit status. Throws UsageError before anything is started.

@@ -29,7 +29,11 @@ Launcher::Launcher(asio::io_context& context, Scheduler& scheduler, os::FileDesc
       callbacks_(std::move(callbacks)),
       console_(context, scheduler, plan.line_options,
                {.on_backpressure = std::bind_front(&Launcher::set_reading_paused, this),
-                .on_error = std::bind_front(&Launcher::handle_write_error, this)}),
+                .on_error = std::bind_front(&Launcher::handle_write_error, this),
+                .on_discarded =
+                    [this] {
+                      record_cause({kTimeLimitStatus, kTimeLimitReason});
+                    }}),
       output_files_(plan.output_files),
       signals_(context),
       root_timer_(scheduler),
@@ -46,10 +50,7 @@ Launcher::Launcher(asio::io_context& context, Scheduler& scheduler, os::FileDesc
                       .on_closed = [this] { handle_root_lost("terminated unexpectedly"); }});
   for (const int signal_number : list_termination_signals()) signals_.add(signal_number);
   for (const int signal_number : {SIGUSR1, SIGUSR2}) signals_.add(signal_number);
-  if (output_files_.has_fifo()) {
-    termination_watch_.emplace();
-    output_files_.set_stall_handler(std::bind_front(&Launcher::handle_file_stall, this));
-  }
+  output_files_.start_writing(console_, std::bind_front(&Launcher::handle_file_error, this));
   std::signal(SIGPIPE, SIG_IGN);
   watch_signals();
   watch_root();
@@ -63,10 +64,11 @@ void Launcher::submit_jobs() {
   }
   const uint64_t time_limit_ms = plan_.jobs.front().spec.time_limit_ms;
   if (time_limit_ms == 0) return;
-  // The root ends the job at the limit, but its result may be queued behind blocked output.
+  // The root ends the job at the limit, but its result may be queued behind blocked output. A job
+  // that has succeeded in time fails only if some of that output is discarded.
   time_limit_timer_.start(std::chrono::milliseconds(time_limit_ms), [this] {
+    has_time_limit_expired_ = true;
     console_.enable_stall_timeout();
-    record_cause({kTimeLimitStatus, kTimeLimitReason});
   });
 }
 
@@ -106,17 +108,19 @@ void Launcher::handle_frame(const Frame& frame) {
 void Launcher::handle_output(const wire::RankOutput& output, std::string_view data) {
   const auto job = running_jobs_.find(output.job_id());
   if (job == running_jobs_.end()) return;
-  OutputSource source{output.job_id(), output.rank(), output.is_stderr() ? kStderr : kStdout};
+  // As stderr, an incomplete line is kept apart from the launcher's messages.
+  const bool is_stderr = output.is_stderr() || job->second->has_merged_streams;
+  OutputSource source{output.job_id(), output.rank(), is_stderr ? kStderr : kStdout};
   if (plan_.is_ensemble) source.member_index = job->second->member_index;
-  if (!output_files_.has_file(source)) {
-    console_.write_output(source, data);
-    return;
+  // A lost node has not ended the incomplete lines of the previous attempt.
+  if (std::exchange(run_indexes_[source.job_id], output.run_index()) != output.run_index()) {
+    console_.end_job_sources(source.job_id);
+    output_files_.end_job_sources(source.job_id);
   }
-  try {
+  if (output_files_.has_file(source)) {
     output_files_.write_output(source, data);
-  } catch (const std::system_error& error) {
-    send_frame(make_frame(wire::AbortJobT{
-        .job_id = source.job_id, .exit_status = kLaunchFailureStatus, .reason = error.what()}));
+  } else {
+    console_.write_output(source, data);
   }
 }
 
@@ -143,16 +147,13 @@ void Launcher::handle_job_finished(wire::JobFinishedT message) {
   const auto job = running_jobs_.extract(message.job_id);
   if (!job) return;
   starting_jobs_.erase(message.job_id);
-  try {
-    output_files_.finish_job(message.job_id);
-  } catch (const std::system_error& error) {
-    if (message.exit_status == 0) {
-      message.exit_status = kLaunchFailureStatus;
-      message.reason = error.what();
-    }
+  if (const auto failure = output_files_.finish_job(message.job_id);
+      failure && message.exit_status == 0) {
+    message.exit_status = kLaunchFailureStatus;
+    message.reason = *failure;
   }
   result_.phases.push_back({message.job_id, wire::Phase::Finished});
-  if (result_.outcome.exit_status == 0) result_.outcome = {message.exit_status, message.reason};
+  if (message.exit_status != 0) failed_jobs_.push_back(message.job_id);
   if (plan_.is_ensemble && message.exit_status != 0) {
     report_member_failure(job.mapped()->member_index, message.reason);
   }
@@ -163,7 +164,8 @@ void Launcher::handle_job_finished(wire::JobFinishedT message) {
 // A cause that all members share is reported once, at the end.
 void Launcher::report_member_failure(uint32_t member_index, const std::string& reason) {
   const bool is_tree_failure =
-      plan_.tree.options && result_.phases.front().phase != wire::Phase::TreeCommitted;
+      plan_.tree.options &&
+      (result_.phases.empty() || result_.phases.front().phase != wire::Phase::TreeCommitted);
   if (abort_cause_ || is_tree_failure || reason == kTimeLimitReason) return;
   if (!reported_reasons_.insert(reason).second) return;
   console_.write_message(fmt::format("member {}: {}", member_index, reason));
@@ -176,19 +178,12 @@ void Launcher::handle_write_error(OutputStream stream, int error_number) {
              SIGTERM);
 }
 
-// The write blocks the event loop, so neither handle_signal nor time_limit_timer_ may have run.
-bool Launcher::handle_file_stall(const std::string& path) {
-  if (const int signal_number = termination_watch_ ? termination_watch_->poll_signal() : 0) {
-    result_.is_interrupted = true;
-    record_cause({kSignalStatusBase + signal_number, describe_termination(signal_number)});
-  } else if (plan_.time_limit.has_expired()) {
-    record_cause({kTimeLimitStatus, kTimeLimitReason});
-  } else {
-    return false;
+void Launcher::handle_file_error(const std::set<JobId>& job_ids, const std::string& reason) {
+  if (!file_failure_) file_failure_ = {kLaunchFailureStatus, reason};
+  for (const JobId job_id : job_ids) {
+    send_frame(make_frame(
+        wire::AbortJobT{.job_id = job_id, .exit_status = kLaunchFailureStatus, .reason = reason}));
   }
-  console_.enable_stall_timeout();
-  console_.write_message(fmt::format("{} is blocked; discarding its output", path));
-  return true;
 }
 
 // The job continues, because rank 0 may not read its input at all.
@@ -196,7 +191,7 @@ void Launcher::handle_read_error(int error_number) {
   const std::string reason = "cannot read stdin: " + std::generic_category().message(error_number);
   console_.write_message(reason);
   reported_reasons_.insert(reason);
-  record_cause({kLaunchFailureStatus, reason});
+  if (failed_jobs_.empty() && !abort_cause_) result_.outcome = {kLaunchFailureStatus, reason};
 }
 
 void Launcher::set_reading_paused(bool is_paused) {
@@ -224,7 +219,7 @@ void Launcher::handle_signal(int signal_number) {
     return;
   }
   console_.enable_stall_timeout();
-  ++termination_signal_count_;
+  if (++termination_signal_count_ > 1) console_.ignore_partial_writes();
   result_.is_interrupted = true;
   abort_jobs({kSignalStatusBase + signal_number, describe_termination(signal_number)},
              termination_signal_count_ == 1 ? signal_number : SIGKILL);
@@ -257,6 +252,8 @@ void Launcher::abort_jobs(Outcome cause, int signal_number) {
 }
 
 void Launcher::handle_root_lost(std::string_view detail) {
+  if (has_time_limit_expired_) record_cause({kTimeLimitStatus, kTimeLimitReason});
+  for (const auto& [job_id, job] : running_jobs_) output_files_.finish_job(job_id);
   record_cause(
       {kLaunchFailureStatus, fmt::format("the root daemon on {} {}",
                                          plan_.root_host.value_or(asio::ip::host_name()), detail)});
@@ -266,12 +263,12 @@ void Launcher::handle_root_lost(std::string_view detail) {
 void Launcher::disconnect_root() {
   stream_.reset();
   root_timer_.cancel();
-  time_limit_timer_.cancel();
   progress_timer_.cancel();
   callbacks_.on_disconnected();
-  // The outcome is final only after the flush, which a write error or a signal can still cut short.
+  // The outcome is final only after the flush, which a write error, a signal or the time limit can
+  // still cut short.
   console_.flush_output([this] {
-    if (result_.outcome.exit_status == 0 && abort_cause_) result_.outcome = *abort_cause_;
+    decide_outcome();
     const std::string& reason = result_.outcome.reason;
     if (!reason.empty() && !reported_reasons_.contains(reason)) console_.write_message(reason);
     if (const std::string states = format_rank_states(plan_, result_); !states.empty()) {
@@ -280,6 +277,20 @@ void Launcher::disconnect_root() {
     if (plan_.is_ensemble) console_.write_table(format_member_outcomes(plan_, result_));
     console_.flush_output(callbacks_.on_finished);
   });
+}
+
+void Launcher::decide_outcome() {
+  for (const OutputStream stream : {kStdout, kStderr}) {
+    const int error_number = os::flush_file(stream == kStdout ? STDOUT_FILENO : STDERR_FILENO);
+    if (error_number != 0) handle_write_error(stream, error_number);
+  }
+  Outcome& outcome = result_.outcome;
+  for (const JobId job_id : failed_jobs_) {
+    const auto job = result_.finished_jobs.find(job_id);
+    if (outcome.exit_status != 0 || job == result_.finished_jobs.end()) continue;
+    outcome = {job->second.exit_status, job->second.reason};
+  }
+  if (outcome.exit_status == 0) outcome = abort_cause_.value_or(file_failure_.value_or(Outcome{}));
 }
 
 }  // namespace banyan::cli

@@ -48,7 +48,7 @@ class Launcher {
   void signal_jobs(int signal_number);
   void handle_job_finished(wire::JobFinishedT message);
   void handle_write_error(OutputStream stream, int error_number);
-  bool handle_file_stall(const std::string& path);
+  void handle_file_error(const std::set<JobId>& job_ids, const std::string& reason);
   void handle_read_error(int error_number);
   void set_reading_paused(bool is_paused);
   void watch_signals();
@@ -58,6 +58,7 @@ class Launcher {
   void abort_jobs(Outcome cause, int signal_number);
   void handle_root_lost(std::string_view detail);
   void disconnect_root();
+  void decide_outcome();
 
   asio::io_context& context_;
   const LaunchPlan& plan_;
@@ -68,19 +69,22 @@ class Launcher {
   Dispatcher<> dispatcher_;
   std::optional<net::FrameStream> stream_;
   asio::signal_set signals_;
-  std::optional<TerminationWatch> termination_watch_;  // if an output file is a FIFO
   Timer root_timer_;
   Timer time_limit_timer_;
   Timer progress_timer_;
   Suspension suspension_;
   std::map<JobId, const wire::JobSpecT*> running_jobs_;
   std::set<JobId> starting_jobs_;
+  std::map<JobId, uint32_t> run_indexes_;  // of each job's latest output
+  std::vector<JobId> failed_jobs_;         // in the order of their failures, with duplicates
   std::set<std::string> reported_reasons_;
   RunResult result_;
   // The launcher's own first cause. A failure that the root reports takes precedence.
   std::optional<Outcome> abort_cause_;
+  std::optional<Outcome> file_failure_;  // the first, which may follow the end of the file's jobs
   Duration root_silence_{};
   bool is_reading_paused_ = false;
+  bool has_time_limit_expired_ = false;
   int termination_signal_count_ = 0;
 };
 

@@ -16,7 +16,10 @@ constexpr Duration kStallTimeout = std::chrono::seconds(1);
 Console::Console(asio::io_context& context, Scheduler& scheduler, LineOptions options,
                  Callbacks callbacks)
     : callbacks_(std::move(callbacks)),
-      writer_(context, {[this] { handle_progress(); }, callbacks_.on_error}),
+      writer_(context, {[this] { handle_progress(); },
+                        [this](size_t index, int error_number) {
+                          destinations_[index].on_error(error_number);
+                        }}),
       assembler_(options,
                  [this](OutputStream stream, std::string_view text) {
                    show_progress({});
@@ -24,7 +27,21 @@ Console::Console(asio::io_context& context, Scheduler& scheduler, LineOptions op
                    writer_.write_text(stream, text);
                    update_backpressure();
                  }),
-      stall_timer_(scheduler) {}
+      stall_timer_(scheduler) {
+  for (const OutputStream stream : {kStdout, kStderr}) {
+    destinations_.push_back(
+        {std::string(get_stream_name(stream)), std::bind_front(callbacks_.on_error, stream)});
+  }
+}
+
+std::function<void(std::string_view)> Console::add_fifo(
+    int descriptor, std::string path, std::function<void(int error_number)> on_error) {
+  destinations_.push_back({std::move(path), std::move(on_error)});
+  return [this, index = writer_.add_destination(descriptor)](std::string_view text) {
+    writer_.write_text(index, text);
+    update_backpressure();
+  };
+}
 
 void Console::write_output(const OutputSource& source, std::string_view data) {
   if (data.empty()) {
@@ -73,9 +90,15 @@ void Console::handle_progress() {
 
 void Console::check_for_stall() {
   if (writer_.get_queued_bytes() == 0) return;
+  const uint64_t written_bytes = writer_.get_written_bytes();
+  if (std::exchange(checked_written_bytes_, written_bytes) != written_bytes &&
+      !ignores_partial_writes_) {
+    stalled_check_count_ = 0;
+  }
   if (++stalled_check_count_ * kStallCheckInterval <= kStallTimeout) return;
-  if (const auto stream = writer_.discard_blocked_stream()) {
-    write_message(fmt::format("{} is blocked; discarding its output", get_stream_name(*stream)));
+  if (const auto index = writer_.discard_blocked_destination()) {
+    write_message(fmt::format("{} is blocked; discarding its output", destinations_[*index].name));
+    callbacks_.on_discarded();
     handle_progress();
   }
 }

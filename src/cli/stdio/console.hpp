@@ -2,7 +2,9 @@
 
 #include <asio/io_context.hpp>
 #include <functional>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "cli/stdio/output_writer.hpp"
 #include "core/base/scheduler.hpp"
@@ -10,21 +12,27 @@
 
 namespace banyan::cli {
 
-// The launcher's stdout and stderr: line assembly, backpressure and the handling of a stalled
-// reader.
+// The launcher's stdout and stderr, and its output files that are FIFOs: line assembly,
+// backpressure and the handling of a stalled reader.
 class Console {
  public:
   struct Callbacks {
     // While the queue is full, the caller must stop adding output.
     std::function<void(bool is_full)> on_backpressure;
     std::function<void(OutputStream, int error_number)> on_error;
+    // The stall timeout has discarded output.
+    std::function<void()> on_discarded;
   };
 
   Console(asio::io_context& context, Scheduler& scheduler, LineOptions options,
           Callbacks callbacks);
 
+  // Returns the function that queues whole lines for the FIFO. `descriptor` must stay open.
+  std::function<void(std::string_view)> add_fifo(int descriptor, std::string path,
+                                                 std::function<void(int error_number)> on_error);
   // Empty `data` ends the source.
   void write_output(const OutputSource& source, std::string_view data);
+  void end_job_sources(JobId job_id) { assembler_.end_job_sources(job_id); }
   void write_message(std::string_view message) { assembler_.add_message(message); }
   void write_table(std::string_view text) { assembler_.add_lines(text); }
   // On a terminal, shows `text` on stderr until the next output. Empty `text` erases it.
@@ -33,13 +41,21 @@ class Console {
   void flush_output(std::function<void()> on_flushed);
   // From now on, a stream whose reader has stalled is discarded, so that the launcher can exit.
   void enable_stall_timeout();
+  // From now on, a slow reader counts as stalled too.
+  void ignore_partial_writes() { ignores_partial_writes_ = true; }
 
  private:
+  struct Destination {
+    std::string name;
+    std::function<void(int error_number)> on_error;
+  };
+
   void update_backpressure();
   void handle_progress();
   void check_for_stall();
 
   Callbacks callbacks_;
+  std::vector<Destination> destinations_;  // by OutputWriter::DestinationIndex
   OutputWriter writer_;
   LineAssembler assembler_;
   Timer stall_timer_;
@@ -47,6 +63,8 @@ class Console {
   bool is_full_ = false;
   bool is_progress_shown_ = false;
   bool is_line_open_ = false;
+  bool ignores_partial_writes_ = false;
+  uint64_t checked_written_bytes_ = 0;
   int stalled_check_count_ = 0;
 };
 

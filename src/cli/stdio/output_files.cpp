@@ -1,8 +1,10 @@
 #include "cli/stdio/output_files.hpp"
 
+#include <fcntl.h>
 #include <fnmatch.h>
 #include <paths.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -15,6 +17,25 @@
 #include "os/io/io.hpp"
 
 namespace banyan::cli {
+namespace {
+
+// An empty `path` is the launcher's own stream.
+std::optional<std::pair<dev_t, ino_t>> find_file_id(const std::string& path, int stream) {
+  struct stat status {};
+  if ((path.empty() ? ::fstat(stream, &status) : ::stat(path.c_str(), &status)) != 0) {
+    return std::nullopt;
+  }
+  return std::pair(status.st_dev, status.st_ino);
+}
+
+os::FileDescriptor open_output_file(const std::string& path, const TimeLimit& time_limit) {
+  os::FileDescriptor file = open_result_file(path, time_limit);
+  if (file) return file;
+  throw UsageError("cannot create the output file {}: {}", path,
+                   std::generic_category().message(errno));
+}
+
+}  // namespace
 
 bool matches_output_pattern(const std::string& pattern, const std::string& path) {
   std::error_code error;
@@ -59,32 +80,54 @@ void check_separate_output_files(std::span<const JobPlan> members) {
   }
 }
 
+bool has_common_destination(const JobPlan& job) {
+  if (!job.spec.stdout_path.empty() || !job.spec.stderr_path.empty()) return false;
+  const auto file_id = find_file_id(job.stdout_path, STDOUT_FILENO);
+  return file_id && file_id == find_file_id(job.stderr_path, STDERR_FILENO);
+}
+
+void prepare_detached_files(JobPlan& job, bool is_member) {
+  for (const std::string& path : {job.stdout_path, job.stderr_path}) {
+    std::error_code error;
+    // The reader of a FIFO would see the launcher's close.
+    if (path.empty() || std::filesystem::is_other(path, error)) continue;
+    if (is_member) open_output_file(path, {});
+    const auto file_id = find_file_id(path, -1);
+    if (file_id && (file_id == find_file_id("", STDOUT_FILENO) ||
+                    file_id == find_file_id("", STDERR_FILENO))) {
+      job.spec.appended_paths.push_back(escape_placeholders(path));
+    }
+  }
+}
+
 struct OutputFiles::File {
   File(std::string file_path, const LineOptions& options, const TimeLimit& time_limit)
       : path(std::move(file_path)),
         assembler(options,
                   [this](OutputStream, std::string_view text) {
-                    if (error_number == 0) {
-                      error_number = os::write_fully(descriptor.get(), text, on_stall);
+                    if (failure) return;
+                    if (write_to_fifo) {
+                      write_to_fifo(text);
+                    } else {
+                      handle_result(os::write_fully(descriptor.get(), text));
                     }
                   }),
-        descriptor(open_result_file(path, time_limit)) {
-    if (!descriptor || !truncate_result_file(descriptor.get())) {
-      throw UsageError("cannot create the output file {}: {}", path,
-                       std::generic_category().message(errno));
-    }
-  }
+        descriptor(open_output_file(path, time_limit)) {}
 
-  void check_writes() const {
-    if (error_number == 0 || error_number == EAGAIN) return;  // on_stall reports the latter
-    throw std::system_error(error_number, std::generic_category(), "cannot write to " + path);
+  void handle_result(int error_number) {
+    if (error_number == 0 || failure) return;
+    failure =
+        fmt::format("cannot write to {}: {}", path, std::generic_category().message(error_number));
+    on_error(job_ids, *failure);
   }
 
   std::string path;
   LineAssembler assembler;
   os::FileDescriptor descriptor;
-  StallHandler on_stall;
-  int error_number = 0;
+  std::set<JobId> job_ids;  // the unfinished ones
+  std::function<void(std::string_view)> write_to_fifo;
+  ErrorHandler on_error;
+  std::optional<std::string> failure;
 };
 
 void OutputFiles::add_job(const JobPlan& job, const LineOptions& options,
@@ -94,19 +137,27 @@ void OutputFiles::add_job(const JobPlan& job, const LineOptions& options,
     if (path.empty()) continue;
     std::shared_ptr<File>& file = files_by_path_[path];
     if (!file) file = std::make_shared<File>(path, options, time_limit);
+    file->job_ids.insert(job.spec.job_id);
     files_[{job.spec.job_id, stream}] = file;
   }
 }
 
-void OutputFiles::set_stall_handler(const std::function<bool(const std::string& path)>& on_stall) {
-  for (const auto& [path, file] : files_by_path_) file->on_stall = std::bind_front(on_stall, path);
+void OutputFiles::truncate_files() const {
+  for (const auto& [path, file] : files_by_path_) {
+    if (truncate_result_file(file->descriptor.get())) continue;
+    throw std::system_error(errno, std::generic_category(), "cannot truncate " + path);
+  }
 }
 
-bool OutputFiles::has_fifo() const {
-  return std::ranges::any_of(files_by_path_, [](const auto& entry) {
-    struct stat status {};
-    return ::fstat(entry.second->descriptor.get(), &status) == 0 && S_ISFIFO(status.st_mode);
-  });
+void OutputFiles::start_writing(Console& console, const ErrorHandler& on_error) {
+  for (const auto& [path, file] : files_by_path_) {
+    file->on_error = on_error;
+    // A terminal can block as a FIFO does.
+    const int descriptor = file->descriptor.get();
+    if (::fcntl(descriptor, F_GETPIPE_SZ) < 0 && ::isatty(descriptor) == 0) continue;
+    file->write_to_fifo =
+        console.add_fifo(descriptor, path, std::bind_front(&File::handle_result, file.get()));
+  }
 }
 
 bool OutputFiles::contains_file(int descriptor) const {
@@ -117,22 +168,31 @@ bool OutputFiles::contains_file(int descriptor) const {
 
 void OutputFiles::write_output(const OutputSource& source, std::string_view data) {
   File& file = *files_.at({source.job_id, source.stream});
-  if (file.error_number != 0) return;
   if (data.empty()) {
     file.assembler.end_source(source);
   } else {
     file.assembler.add_output(source, data);
   }
-  file.check_writes();
 }
 
-void OutputFiles::finish_job(JobId job_id) {
+void OutputFiles::end_job_sources(JobId job_id) {
   for (const OutputStream stream : {kStdout, kStderr}) {
-    if (const auto entry = files_.extract({job_id, stream})) {
-      entry.mapped()->assembler.end_job_sources(job_id);
-      entry.mapped()->check_writes();
-    }
+    const auto entry = files_.find({job_id, stream});
+    if (entry != files_.end()) entry->second->assembler.end_job_sources(job_id);
   }
+}
+
+std::optional<std::string> OutputFiles::finish_job(JobId job_id) {
+  std::optional<std::string> failure;
+  for (const OutputStream stream : {kStdout, kStderr}) {
+    const auto entry = files_.extract({job_id, stream});
+    if (!entry || entry.mapped()->job_ids.erase(job_id) == 0) continue;
+    File& file = *entry.mapped();
+    file.assembler.end_job_sources(job_id);
+    file.handle_result(os::flush_file(file.descriptor.get()));
+    if (!failure) failure = file.failure;
+  }
+  return failure;
 }
 
 }  // namespace banyan::cli

@@ -2,9 +2,11 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
 
 #include "cli/request/job_request.hpp"
+#include "cli/stdio/console.hpp"
 #include "cli/stdio/result_file.hpp"
 #include "core/job/line_assembler.hpp"
 
@@ -16,25 +18,39 @@ bool matches_output_pattern(const std::string& pattern, const std::string& path)
 // Throws UsageError if two members name the same file on their nodes, which each would truncate.
 void check_separate_output_files(std::span<const JobPlan> members);
 
+// Whether the launcher writes the job's stdout and stderr to the same file, pipe or terminal.
+bool has_common_destination(const JobPlan& job);
+
+// Before the paths of a detached job move to its nodes: sets JobSpec.appended_paths. For a member
+// of an ensemble, also creates the files, so that none starts if another's file cannot be created.
+// Throws UsageError.
+void prepare_detached_files(JobPlan& job, bool is_member);
+
 // The output files that the launcher writes. Jobs and streams with the same path share a file.
-// Writes block, which stops the launcher from reading further output.
+// Writes block, which stops the launcher from reading further output. A Console writes the FIFOs.
 class OutputFiles {
  public:
-  // Creates the job's files. Throws UsageError or ProgramError.
+  // Once per file, whose further output is discarded. job_ids are its unfinished jobs.
+  using ErrorHandler =
+      std::function<void(const std::set<JobId>& job_ids, const std::string& reason)>;
+
+  // Opens or creates the job's files, without truncating them. Throws UsageError or ProgramError.
   void add_job(const JobPlan& job, const LineOptions& options, const TimeLimit& time_limit);
-  // As a StallHandler. If it returns true, that file's further output is discarded.
-  void set_stall_handler(const std::function<bool(const std::string& path)>& on_stall);
-  bool has_fifo() const;
+  // Call it after all checks of the command line. Throws std::system_error.
+  void truncate_files() const;
+  // Call it before the first output.
+  void start_writing(Console& console, const ErrorHandler& on_error);
 
   // Whether one of the files is the regular file that `descriptor` refers to.
   bool contains_file(int descriptor) const;
   bool has_file(const OutputSource& source) const {
     return files_.contains({source.job_id, source.stream});
   }
-  // Requires has_file. Empty `data` ends the source. Throws std::system_error.
+  // Requires has_file. Empty `data` ends the source.
   void write_output(const OutputSource& source, std::string_view data);
-  // Ends all sources of the job. Throws std::system_error.
-  void finish_job(JobId job_id);
+  void end_job_sources(JobId job_id);
+  // Ends the job's sources and flushes its files. Returns the reason if one of them has failed.
+  std::optional<std::string> finish_job(JobId job_id);
 
  private:
   struct File;

@@ -1,36 +1,71 @@
 #include "cli/stdio/output_writer.hpp"
 
+#include <fcntl.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
-#include <array>
 #include <asio/post.hpp>
+#include <atomic>
+#include <climits>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "os/io/io.hpp"
 
 namespace banyan::cli {
+namespace {
+
+// A blocking write returns only when it is complete, so a larger one would hide a reader's
+// progress.
+size_t get_max_write_size(int descriptor) {
+  const int capacity = ::fcntl(descriptor, F_GETPIPE_SZ);
+  if (int unread_size = 0; capacity > 0 && ::ioctl(descriptor, FIONREAD, &unread_size) == 0) {
+    return std::max(capacity - unread_size, PIPE_BUF);
+  }
+  return os::is_regular_file(descriptor) ? SIZE_MAX : PIPE_BUF;
+}
+
+}  // namespace
 
 // Shared with the threads, because a blocked one outlives the writer.
 struct OutputWriter::Queue {
+  struct Destination {
+    int descriptor = -1;
+    std::string buffer;
+    bool is_discarded = false;
+  };
+
   // Returns the number of bytes dropped.
-  size_t discard_stream(OutputStream stream) {
-    is_discarded[stream] = true;
-    std::erase(ready_streams, stream);
-    return std::exchange(buffers[stream], {}).size();
+  size_t discard_destination(DestinationIndex index) {
+    destinations[index].is_discarded = true;
+    std::erase(ready_indexes, index);
+    return std::exchange(destinations[index].buffer, {}).size();
   }
 
-  std::mutex mutex;
+  // Returns 0 or an errno value. Call it without the mutex.
+  int write_batch(int descriptor, std::string_view batch, uint64_t thread_generation) {
+    while (!batch.empty() && generation == thread_generation) {
+      const std::string_view part = batch.substr(0, get_max_write_size(descriptor));
+      if (const int error_number = os::write_fully(descriptor, part)) return error_number;
+      written_bytes += part.size();
+      batch.remove_prefix(part.size());
+    }
+    return 0;
+  }
+
+  std::atomic<uint64_t> written_bytes = 0;
+  std::mutex mutex;  // guards the members below
   std::condition_variable changed;
-  std::array<std::string, kOutputStreamCount> buffers;
-  std::array<bool, kOutputStreamCount> is_discarded{};
-  std::deque<OutputStream> ready_streams;     // those with a non-empty buffer, oldest first
-  std::optional<OutputStream> active_stream;  // of the batch that is being written
+  std::vector<Destination> destinations{{STDOUT_FILENO}, {STDERR_FILENO}};
+  std::deque<DestinationIndex> ready_indexes;    // those with a non-empty buffer, oldest first
+  std::optional<DestinationIndex> active_index;  // of the batch that is being written
   size_t active_size = 0;
-  uint64_t generation = 0;  // a thread exits, without touching the writer, when this changes
+  // A thread exits, without touching the writer, when this changes.
+  std::atomic<uint64_t> generation = 0;
 };
 
 OutputWriter::OutputWriter(asio::io_context& context, Callbacks callbacks)
@@ -40,7 +75,7 @@ OutputWriter::~OutputWriter() {
   if (!thread_.joinable()) return;
   std::unique_lock lock(queue_->mutex);
   ++queue_->generation;
-  if (queue_->active_stream) {
+  if (queue_->active_index) {
     thread_.detach();
     return;
   }
@@ -49,31 +84,40 @@ OutputWriter::~OutputWriter() {
   thread_.join();
 }
 
-void OutputWriter::write_text(OutputStream stream, std::string_view text) {
+OutputWriter::DestinationIndex OutputWriter::add_destination(int descriptor) {
+  const std::scoped_lock lock(queue_->mutex);
+  queue_->destinations.push_back({descriptor});
+  return queue_->destinations.size() - 1;
+}
+
+void OutputWriter::write_text(DestinationIndex destination, std::string_view text) {
   {
     const std::scoped_lock lock(queue_->mutex);
-    if (text.empty() || queue_->is_discarded[stream]) return;
-    if (queue_->buffers[stream].empty()) queue_->ready_streams.push_back(stream);
-    queue_->buffers[stream] += text;
+    Queue::Destination& target = queue_->destinations[destination];
+    if (text.empty() || target.is_discarded) return;
+    if (target.buffer.empty()) queue_->ready_indexes.push_back(destination);
+    target.buffer += text;
   }
   queued_bytes_ += text.size();
   if (!thread_.joinable()) start_thread();
   queue_->changed.notify_one();
 }
 
-std::optional<OutputStream> OutputWriter::discard_blocked_stream() {
+uint64_t OutputWriter::get_written_bytes() const { return queue_->written_bytes; }
+
+std::optional<OutputWriter::DestinationIndex> OutputWriter::discard_blocked_destination() {
   const std::scoped_lock lock(queue_->mutex);
-  const auto stream = std::exchange(queue_->active_stream, std::nullopt);
-  if (!stream) return std::nullopt;
-  queued_bytes_ -= queue_->active_size + queue_->discard_stream(*stream);
+  const auto destination = std::exchange(queue_->active_index, std::nullopt);
+  if (!destination) return std::nullopt;
+  queued_bytes_ -= queue_->active_size + queue_->discard_destination(*destination);
   ++queue_->generation;
   thread_.detach();
   start_thread();
-  return stream;
+  return destination;
 }
 
 void OutputWriter::start_thread() {
-  thread_ = std::thread(write_batches, queue_, queue_->generation, this);
+  thread_ = std::thread(write_batches, queue_, queue_->generation.load(), this);
 }
 
 void OutputWriter::write_batches(const std::shared_ptr<Queue>& queue, uint64_t generation,
@@ -82,30 +126,30 @@ void OutputWriter::write_batches(const std::shared_ptr<Queue>& queue, uint64_t g
   std::string batch;
   std::unique_lock lock(queue->mutex);
   while (true) {
-    queue->changed.wait(lock, [&] { return is_abandoned() || !queue->ready_streams.empty(); });
+    queue->changed.wait(lock, [&] { return is_abandoned() || !queue->ready_indexes.empty(); });
     if (is_abandoned()) return;
-    const OutputStream stream = queue->ready_streams.front();
-    queue->ready_streams.pop_front();
+    const DestinationIndex index = queue->ready_indexes.front();
+    queue->ready_indexes.pop_front();
     batch.clear();
-    batch.swap(queue->buffers[stream]);
-    queue->active_stream = stream;
+    batch.swap(queue->destinations[index].buffer);
+    queue->active_index = index;
     queue->active_size = batch.size();
+    const int descriptor = queue->destinations[index].descriptor;
 
     lock.unlock();
-    const int error_number =
-        os::write_fully(stream == kStdout ? STDOUT_FILENO : STDERR_FILENO, batch);
+    const int error_number = queue->write_batch(descriptor, batch, generation);
     lock.lock();
 
     if (is_abandoned()) return;
-    queue->active_stream.reset();
-    const size_t size = batch.size() + (error_number == 0 ? 0 : queue->discard_stream(stream));
-    asio::post(writer->context_, [=] { writer->finish_batch(stream, size, error_number); });
+    queue->active_index.reset();
+    const size_t size = batch.size() + (error_number == 0 ? 0 : queue->discard_destination(index));
+    asio::post(writer->context_, [=] { writer->finish_batch(index, size, error_number); });
   }
 }
 
-void OutputWriter::finish_batch(OutputStream stream, size_t size, int error_number) {
+void OutputWriter::finish_batch(DestinationIndex destination, size_t size, int error_number) {
   queued_bytes_ -= size;
-  if (error_number != 0) callbacks_.on_error(stream, error_number);
+  if (error_number != 0) callbacks_.on_error(destination, error_number);
   callbacks_.on_batch_written();
 }
 

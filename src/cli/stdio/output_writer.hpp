@@ -12,15 +12,19 @@
 
 namespace banyan::cli {
 
-// Writes stdout and stderr on a thread. They are shared with other processes, so they must stay in
-// blocking mode. One thread serves both, which keeps lines whole when both are the same pipe.
+// Writes stdout, stderr and the launcher's FIFOs on a thread. The first two are shared with other
+// processes, so they must stay in blocking mode. One thread serves all, which keeps lines whole
+// when several are the same pipe.
 class OutputWriter {
  public:
+  // An OutputStream, or a result of add_destination.
+  using DestinationIndex = size_t;
+
   // Callbacks run on the io_context, which must not run after the writer's destruction.
   struct Callbacks {
     std::function<void()> on_batch_written;
-    // The stream's further output is discarded.
-    std::function<void(OutputStream, int error_number)> on_error;
+    // The destination's further output is discarded.
+    std::function<void(DestinationIndex, int error_number)> on_error;
   };
 
   OutputWriter(asio::io_context& context, Callbacks callbacks);
@@ -28,11 +32,15 @@ class OutputWriter {
   OutputWriter& operator=(const OutputWriter&) = delete;
   ~OutputWriter();
 
+  // `descriptor` must stay open.
+  DestinationIndex add_destination(int descriptor);
   // Never blocks. The caller bounds the queue.
-  void write_text(OutputStream stream, std::string_view text);
+  void write_text(DestinationIndex destination, std::string_view text);
   size_t get_queued_bytes() const { return queued_bytes_; }
-  // Abandons the write in progress, if any, and discards that stream's further output.
-  std::optional<OutputStream> discard_blocked_stream();
+  // Also grows during a batch, whenever a reader has accepted PIPE_BUF bytes.
+  uint64_t get_written_bytes() const;
+  // Abandons the write in progress, if any, and discards that destination's further output.
+  std::optional<DestinationIndex> discard_blocked_destination();
 
  private:
   struct Queue;
@@ -40,7 +48,7 @@ class OutputWriter {
   void start_thread();
   static void write_batches(const std::shared_ptr<Queue>& queue, uint64_t generation,
                             OutputWriter* writer);
-  void finish_batch(OutputStream stream, size_t size, int error_number);
+  void finish_batch(DestinationIndex destination, size_t size, int error_number);
 
   asio::io_context& context_;
   Callbacks callbacks_;

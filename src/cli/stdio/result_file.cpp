@@ -12,6 +12,7 @@
 #include "cli/text/usage_error.hpp"
 #include "core/job/job_coordinator.hpp"
 #include "os/io/io.hpp"
+#include "os/io/protected_files.hpp"
 
 namespace banyan::cli {
 namespace {
@@ -37,6 +38,9 @@ os::FileDescriptor open_fifo(const std::string& path, const TimeLimit& time_limi
 os::FileDescriptor open_result_file(const std::string& path, const TimeLimit& time_limit) {
   if (std::error_code error; std::filesystem::is_fifo(path, error)) {
     return open_fifo(path, time_limit);
+  }
+  if (const auto description = os::describe_protected_file(path)) {
+    throw UsageError("writing {} would overwrite {}", path, *description);
   }
   os::FileDescriptor file(
       ::open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, DEFFILEMODE));

@@ -26,7 +26,8 @@ struct TimeLimit {
 
 // Opens or creates a file. If the launcher's stdout or stderr already is that file, it returns
 // a duplicate instead, so that neither overwrites the other. Sets errno on failure. Waits for a
-// FIFO's reader, and throws ProgramError at the time limit or a termination signal.
+// FIFO's reader, and throws ProgramError at the time limit or a termination signal. Throws
+// UsageError for a tree's file or event log.
 os::FileDescriptor open_result_file(const std::string& path, const TimeLimit& time_limit);
 // Whether `descriptor` is the regular file of the launcher's stdout or stderr.
 bool is_standard_stream(int descriptor);

@@ -33,16 +33,4 @@ int wait_for_termination_signal(std::chrono::milliseconds timeout) {
   return std::max(signal_number, 0);
 }
 
-TerminationWatch::TerminationWatch() {
-  for (const int signal_number : list_termination_signals()) signals_.add(signal_number);
-  signals_.async_wait([this](const std::error_code& error, int signal_number) {
-    if (!error) signal_number_ = signal_number;
-  });
-}
-
-int TerminationWatch::poll_signal() {
-  context_.poll();
-  return signal_number_;
-}
-
 }  // namespace banyan::cli

@@ -46,6 +46,9 @@ void LineAssembler::end_job_sources(JobId job_id) {
   while (entry != partial_lines_.end() && entry->first.job_id == job_id) {
     end_source(OutputSource((entry++)->first));
   }
+  for (const auto& source : unterminated_sources_) {
+    if (source && source->job_id == job_id) end_source(OutputSource(*source));
+  }
 }
 
 void LineAssembler::end_all_sources() {

@@ -1,6 +1,7 @@
 #include "daemon/output/output_file_writer.hpp"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 
 namespace banyan {
 namespace {
@@ -14,12 +15,13 @@ void change_lock(int descriptor, int16_t type) {
 
 // NFS has no atomic append, but a client refreshes the file's size when it takes a lock, and writes
 // its data back before it releases it. File systems without locks append atomically.
-int append_text(const OutputFile& file, std::string_view text) {
+int append_text(const OutputFile& file, std::string_view text, bool is_last) {
   if (file.is_shared) change_lock(file.descriptor.get(), F_WRLCK);
   int error_number = os::write_fully(file.descriptor.get(), text);
   // Every close writes back, so the last one, on the event loop, has nothing to wait for.
-  const int duplicate = ::fcntl(file.descriptor.get(), F_DUPFD_CLOEXEC, 0);
-  if (duplicate >= 0 && ::close(duplicate) != 0 && error_number == 0) error_number = errno;
+  if (error_number == 0 && (file.is_shared || is_last)) {
+    error_number = os::flush_file(file.descriptor.get());
+  }
   if (file.is_shared) change_lock(file.descriptor.get(), F_UNLCK);
   return error_number;
 }
@@ -33,13 +35,21 @@ OutputFileWriter::OutputFileWriter(SpawnPool& spawn_pool, const wire::JobSpecT& 
       shared_options_{.has_labels = spec.has_labels},
       callbacks_(std::move(callbacks)) {
   if (spec.is_unbuffered) shared_options_.max_line_bytes = 0;
+  for (const wire::ResourceLimit& limit : spec.resource_limits) {
+    if (limit.resource() == RLIMIT_FSIZE) max_rank_file_size_ = limit.value();
+  }
 }
 
-void OutputFileWriter::write_output(const std::shared_ptr<const OutputFile>& file, Rank rank,
+bool OutputFileWriter::write_output(const std::shared_ptr<const OutputFile>& file, Rank rank,
                                     OutputStream stream, std::string_view data) {
   Target& target = targets_[file];
-  if (target.has_failed) return;
+  if (target.has_failed) return false;
   target.rank = rank;
+  if (!file->is_shared && data.size() > max_rank_file_size_ - target.size_bytes) {
+    data = data.substr(0, max_rank_file_size_ - target.size_bytes);
+    fail_target(target, EFBIG);
+  }
+  target.size_bytes += data.size();
   if (!target.assembler) {
     target.assembler.emplace(file->is_shared ? shared_options_ : LineOptions{.max_line_bytes = 0},
                              [this, file](OutputStream, std::string_view text) {
@@ -55,6 +65,15 @@ void OutputFileWriter::write_output(const std::shared_ptr<const OutputFile>& fil
   }
   submit_batch();
   if (is_full()) callbacks_.on_progress();
+  return !target.has_failed;
+}
+
+void OutputFileWriter::flush_files() {
+  if (std::exchange(is_flushing_, true)) return;
+  for (const auto& [file, target] : targets_) {
+    if (!file->is_shared) next_batch_.try_emplace(file);
+  }
+  submit_batch();
 }
 
 bool OutputFileWriter::is_full() const { return next_batch_size_ >= kMaxBatchSize; }
@@ -63,11 +82,14 @@ void OutputFileWriter::submit_batch() {
   if (next_batch_.empty() || std::exchange(is_writing_, true)) return;
   next_batch_size_ = 0;
   spawn_pool_.submit_tasks(
-      job_id_, {[weak_self = weak_from_this(), batch = std::make_shared<Batch>(std::exchange(
-                                                   next_batch_, {}))](os::DescriptorSlots&) {
+      job_id_,
+      {[weak_self = weak_from_this(), is_last = is_flushing_,
+        batch = std::make_shared<Batch>(std::exchange(next_batch_, {}))](os::DescriptorSlots&) {
         Errors errors;
         for (const auto& [file, text] : *batch) {
-          if (const int error_number = append_text(*file, text)) errors[file] = error_number;
+          if (const int error_number = append_text(*file, text, is_last)) {
+            errors[file] = error_number;
+          }
         }
         return [weak_self, errors] {
           if (const auto self = weak_self.lock()) self->finish_batch(errors);
@@ -78,11 +100,12 @@ void OutputFileWriter::submit_batch() {
 void OutputFileWriter::finish_batch(const Errors& errors) {
   is_writing_ = false;
   submit_batch();
-  for (const auto& [file, error_number] : errors) {
-    Target& target = targets_.at(file);
-    if (!std::exchange(target.has_failed, true)) callbacks_.on_error(target.rank, error_number);
-  }
+  for (const auto& [file, error_number] : errors) fail_target(targets_.at(file), error_number);
   callbacks_.on_progress();
+}
+
+void OutputFileWriter::fail_target(Target& target, int error_number) const {
+  if (!std::exchange(target.has_failed, true)) callbacks_.on_error(target.rank, error_number);
 }
 
 }  // namespace banyan

@@ -9,7 +9,7 @@
 
 namespace banyan {
 
-// Writes the output files of one job that its ranks do not write themselves. A write can block, so
+// Writes the output files of one job on this node. A write can block, so
 // it runs in the SpawnPool, one batch at a time. Must be owned by a shared_ptr.
 class OutputFileWriter : public std::enable_shared_from_this<OutputFileWriter> {
  public:
@@ -22,9 +22,11 @@ class OutputFileWriter : public std::enable_shared_from_this<OutputFileWriter> {
 
   OutputFileWriter(SpawnPool& spawn_pool, const wire::JobSpecT& spec, Callbacks callbacks);
 
-  // Empty `data` ends an incomplete line.
-  void write_output(const std::shared_ptr<const OutputFile>& file, Rank rank, OutputStream stream,
+  // Empty `data` ends an incomplete line. Returns false if the file has failed.
+  bool write_output(const std::shared_ptr<const OutputFile>& file, Rank rank, OutputStream stream,
                     std::string_view data);
+  // After the last output: reports the errors that a file system defers until the close.
+  void flush_files();
   // While this holds, the caller must stop adding output.
   bool is_full() const;
   bool is_idle() const { return !is_writing_; }
@@ -33,6 +35,7 @@ class OutputFileWriter : public std::enable_shared_from_this<OutputFileWriter> {
   struct Target {
     std::optional<LineAssembler> assembler;
     Rank rank = 0;
+    uint64_t size_bytes = 0;
     bool has_failed = false;
   };
   using Batch = std::map<std::shared_ptr<const OutputFile>, std::string>;
@@ -40,15 +43,18 @@ class OutputFileWriter : public std::enable_shared_from_this<OutputFileWriter> {
 
   void submit_batch();
   void finish_batch(const Errors& errors);
+  void fail_target(Target& target, int error_number) const;
 
   SpawnPool& spawn_pool_;
   JobId job_id_;
   LineOptions shared_options_;
+  uint64_t max_rank_file_size_ = UINT64_MAX;  // the job's RLIMIT_FSIZE
   Callbacks callbacks_;
   std::map<std::shared_ptr<const OutputFile>, Target> targets_;
   Batch next_batch_;
   size_t next_batch_size_ = 0;
   bool is_writing_ = false;
+  bool is_flushing_ = false;
 };
 
 }  // namespace banyan

@@ -6,9 +6,11 @@
 #include <sched.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <asio/ip/host_name.hpp>
 
 #include "core/base/placeholders.hpp"
+#include "os/io/protected_files.hpp"
 #include "os/io/system_error.hpp"
 #include "os/io/terminal.hpp"
 
@@ -49,7 +51,9 @@ OutputSettings::OutputSettings(const Job& job, NodeIndex node)
       file_mode_mask_(job.spec.file_mode_mask),
       stdout_{job.spec.stdout_path},
       stderr_{job.spec.stderr_path},
-      is_unbuffered_(job.spec.is_unbuffered) {}
+      appended_paths_(job.spec.appended_paths),
+      is_unbuffered_(job.spec.is_unbuffered),
+      has_merged_streams_(job.spec.has_merged_streams) {}
 
 void OutputSettings::create_files() {
   create_files(stdout_);
@@ -69,7 +73,11 @@ void OutputSettings::create_files(Destination& destination) const {
         std::make_shared<OutputFile>(OutputFile{create_file(pattern, 0), /*is_shared=*/true});
     return;
   }
-  for (const Rank rank : ranks_) destination.rank_files.push_back(create_file(pattern, rank));
+  for (const Rank rank : ranks_) {
+    os::FileDescriptor file = create_file(pattern, rank);
+    const bool is_regular = os::is_regular_file(file.get());
+    destination.rank_files.push_back({std::move(file), is_regular});
+  }
 }
 
 os::FileDescriptor OutputSettings::create_file(const std::string& pattern, Rank rank) const {
@@ -82,14 +90,24 @@ os::FileDescriptor OutputSettings::create_file(const std::string& pattern, Rank 
         return std::nullopt;
       });
   const std::string description = fmt::format("cannot create the output file '{}'", pattern);
-  return os::FileDescriptor(os::check_result(
-      open_with_umask(path, O_WRONLY | O_CREAT | O_TRUNC | O_APPEND | O_CLOEXEC, file_mode_mask_),
+  if (const auto protected_file = os::describe_protected_file(path)) {
+    throw std::runtime_error(
+        fmt::format("{}: it would overwrite {}", description, *protected_file));
+  }
+  os::FileDescriptor file(os::check_result(
+      open_with_umask(path, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, file_mode_mask_),
       description.c_str()));
+  // The open may have blocked beyond the end of this run. EINVAL: it is no regular file.
+  if (!is_cancelled_ && std::ranges::count(appended_paths_, pattern) == 0 &&
+      ::ftruncate(file.get(), 0) != 0 && errno != EINVAL) {
+    throw std::system_error(errno, std::generic_category(), description);
+  }
+  return file;
 }
 
 RankStreams OutputSettings::open_streams(uint32_t local_rank) {
   RankStreams streams{open_stream(stdout_, local_rank, is_unbuffered_)};
-  if (stdout_.rank_files.empty() || stderr_.pattern != stdout_.pattern) {
+  if (!has_merged_streams_ && (stdout_.rank_files.empty() || stderr_.pattern != stdout_.pattern)) {
     streams[kStderr] = open_stream(stderr_, local_rank, /*needs_terminal=*/false);
   }
   return streams;
@@ -102,22 +120,20 @@ RankStream OutputSettings::open_stream(Destination& destination, uint32_t local_
   if (destination.rank_files.empty()) {
     return {terminal ? std::move(*terminal) : os::create_pipe(), destination.shared_file};
   }
-  os::FileDescriptor& file = destination.rank_files[local_rank];
-  if (!terminal) return {.pipe = {.write_end = std::move(file)}};
-  return {std::move(*terminal), std::make_shared<OutputFile>(OutputFile{std::move(file)})};
+  // A rank that held a regular file would truncate it with `echo > /dev/stderr`.
+  auto& [file, is_regular] = destination.rank_files[local_rank];
+  if (!terminal && !is_regular) return {.pipe = {.write_end = std::move(file)}};
+  return {terminal ? std::move(*terminal) : os::create_pipe(),
+          std::make_shared<OutputFile>(OutputFile{std::move(file)})};
 }
 
 // MPICH and its derivatives make stdout unbuffered in MPI_Init. Open MPI relies on mpirun's
 // terminal unless it is told to do the same. gfortran buffers only regular files. A terminal as
 // the default would change what other programs print: see journal/output-buffering.md.
-std::vector<std::string> OutputSettings::get_default_variables() const {
-  std::vector<std::string> variables{"OMPI_MCA_ess_base_stream_buffering=0",  // Open MPI 4
-                                     "OMPI_MCA_ompi_stream_buffering=0",      // Open MPI 5
-                                     "PYTHONUNBUFFERED=1"};
-  if (!stdout_.rank_files.empty() || !stderr_.rank_files.empty()) {
-    variables.emplace_back("GFORTRAN_UNBUFFERED_PRECONNECTED=y");
-  }
-  return variables;
+std::vector<std::string> OutputSettings::get_default_variables() {
+  return {"OMPI_MCA_ess_base_stream_buffering=0",  // Open MPI 4
+          "OMPI_MCA_ompi_stream_buffering=0",      // Open MPI 5
+          "PYTHONUNBUFFERED=1"};
 }
 
 }  // namespace banyan

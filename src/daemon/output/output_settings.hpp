@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <memory>
 #include <string>
 #include <vector>
@@ -18,7 +19,7 @@ struct OutputFile {
 };
 
 struct RankStream {
-  os::Pipe pipe;                           // read_end is empty if the rank writes a file itself
+  os::Pipe pipe;  // read_end is empty if the rank writes a device or FIFO itself
   std::shared_ptr<const OutputFile> file;  // for the data of read_end; null: the launcher gets it
 };
 
@@ -30,21 +31,28 @@ class OutputSettings {
  public:
   OutputSettings(const Job& job, NodeIndex node);
 
-  // Blocks. Throws std::system_error.
+  // Blocks. Throws std::runtime_error.
   void create_files();
+  // From any thread: create_files truncates no further file, which a later run may be writing.
+  void cancel_truncation() { is_cancelled_ = true; }
   // Once per rank, after create_files. Throws std::system_error.
   RankStreams open_streams(uint32_t local_rank);
   // Whether a rank of an unbuffered job has had to do without a terminal.
   bool lacks_terminals() const { return lacks_terminals_; }
   // Variables that keep language runtimes from buffering lines, which a kill would lose.
-  std::vector<std::string> get_default_variables() const;
+  static std::vector<std::string> get_default_variables();
 
  private:
+  struct RankFile {
+    os::FileDescriptor descriptor;
+    bool is_regular = false;
+  };
+
   // Of stdout or stderr.
   struct Destination {
     std::string pattern;
     std::shared_ptr<const OutputFile> shared_file;
-    std::vector<os::FileDescriptor> rank_files;  // empty, or indexed by local rank
+    std::vector<RankFile> rank_files;  // empty, or indexed by local rank
   };
 
   void create_files(Destination& destination) const;
@@ -56,7 +64,10 @@ class OutputSettings {
   int file_mode_mask_;
   Destination stdout_;
   Destination stderr_;
+  std::vector<std::string> appended_paths_;
   bool is_unbuffered_;
+  bool has_merged_streams_;
+  std::atomic<bool> is_cancelled_ = false;
   bool lacks_terminals_ = false;
 };
 

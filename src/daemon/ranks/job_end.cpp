@@ -38,8 +38,9 @@ void JobProcesses::advance_state() {
              !await_descendants()) {
     kill_descendants(kFirstPollDelay);
   }
-  if (state_ == State::kFlushingOutput && open_pipe_count_ == 0 &&
-      (!file_writer_ || file_writer_->is_idle())) {
+  if (state_ != State::kFlushingOutput || open_pipe_count_ > 0) return;
+  if (file_writer_) file_writer_->flush_files();
+  if (!file_writer_ || file_writer_->is_idle()) {
     state_ = State::kDrained;
     // The launcher may return before the job is removed.
     if (broadcast_directory_) broadcast_directory_->owner.remove_files();

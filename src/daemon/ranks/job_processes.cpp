@@ -58,6 +58,7 @@ void JobProcesses::poll_ranks(const IndexSet& ranks) {
 void JobProcesses::remove_job() {
   job_ = nullptr;
   completion_ = nullptr;
+  spawner_->cancel_truncation();
   if (state_ == State::kPreparing || state_ == State::kDrained) return;
   context_.removed_jobs.push_back(shared_from_this());
   signal_ranks(SIGKILL);
@@ -107,15 +108,18 @@ void JobProcesses::watch_pipe(LocalRank& local, RankStream source, OutputStream 
   if (job_ == nullptr) return;
   if (source.file && !file_writer_) create_file_writer();
   OutputPipe::Callbacks callbacks;
-  callbacks.on_data =
-      bind_weakly([this, rank = local.rank, stream, file = source.file](Bytes data) {
-        if (state_ == State::kAwaitingOutput) late_output_size_ += data.size();
-        if (file) {
-          file_writer_->write_output(file, rank, stream, as_string_view(data.get_span()));
-        } else if (job_ != nullptr) {
-          context_.events.on_rank_output(job_id_, rank, stream == kStderr, std::move(data));
-        }
-      });
+  callbacks.on_data = bind_weakly([this, &local, rank = local.rank, stream, file = source.file,
+                                   index = local.pipes.size()](Bytes data) {
+    if (state_ == State::kAwaitingOutput) late_output_size_ += data.size();
+    if (file) {
+      // After a write error, the rank's next write fails too.
+      if (!file_writer_->write_output(file, rank, stream, as_string_view(data.get_span()))) {
+        local.pipes[index]->close();
+      }
+    } else if (job_ != nullptr) {
+      context_.events.on_rank_output(job_id_, rank, stream == kStderr, std::move(data));
+    }
+  });
   callbacks.on_closed = bind_weakly([this] {
     --open_pipe_count_;
     advance_state();

@@ -191,7 +191,7 @@ std::vector<std::string> RankSpawner::make_shared_environment(
   append_missing_variables(all, program.spec.environment);
   append_missing_variables(all, job_environment_);
   append_missing_variables(all, inheritance.default_environment);
-  append_missing_variables(all, output_.get_default_variables());
+  append_missing_variables(all, OutputSettings::get_default_variables());
   all.erase(all.begin(), all.begin() + rank_variable_count);
   return all;
 }

@@ -29,6 +29,11 @@ ino_t get_inode_number(int descriptor) {
   return status.st_ino;
 }
 
+bool is_regular_file(int descriptor) {
+  struct stat status {};
+  return ::fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode);
+}
+
 bool is_same_regular_file(int descriptor, int other_descriptor) {
   struct stat file {};
   struct stat other {};
@@ -60,6 +65,13 @@ int write_fully(int descriptor, std::string_view text, const StallHandler& on_st
     }
   }
   return 0;
+}
+
+int flush_file(int descriptor) {
+  const int duplicate = ::fcntl(descriptor, F_DUPFD_CLOEXEC, 0);
+  // Without a free descriptor, the slower fsync reports the same errors.
+  if (duplicate < 0) return ::fsync(descriptor) == 0 || errno == EINVAL ? 0 : errno;
+  return ::close(duplicate) == 0 ? 0 : errno;
 }
 
 std::string read_to_end(int descriptor) {

@@ -24,6 +24,7 @@ std::pair<FileDescriptor, FileDescriptor> create_socket_pair(int type = SOCK_STR
 // Throws std::system_error.
 ino_t get_inode_number(int descriptor);
 
+bool is_regular_file(int descriptor);
 bool is_same_regular_file(int descriptor, int other_descriptor);
 
 // Makes the kernel send signal_number to the descriptor's owner (F_SETOWN) when the peer writes to
@@ -40,6 +41,10 @@ using StallHandler = std::function<bool()>;
 // Blocks, also if the descriptor is non-blocking. Returns 0, EAGAIN if on_stall has abandoned the
 // write, or another errno value.
 int write_fully(int descriptor, std::string_view text, const StallHandler& on_stall = {});
+
+// Returns 0, or the errno value of a failed write that the file system reports only at a close, as
+// NFS does. Blocks while the data is written back. The descriptor stays open.
+int flush_file(int descriptor);
 
 // Reads until end of file or an error.
 std::string read_to_end(int descriptor);

@@ -3,6 +3,7 @@
 import json
 import os
 import struct
+import subprocess
 
 import pytest
 from harness import ResidentTree, wait_until
@@ -177,3 +178,44 @@ def test_detached_job_fails_if_its_log_cannot_be_written(banyan, tmp_path):
 def test_members_whose_file_names_collide_are_refused(banyan, tmp_path):
     options = ["--members", 12, "-n", 144, "--output", "log{member}%t"]
     banyan.run_job(*options, "true", cwd=tmp_path).assert_failure(2, "log110")
+
+
+def test_rank_file_does_not_overwrite_another_trees_files(banyan, tmp_path):
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 1) as tree:
+        tree.run_command("run", "true").assert_success()
+        for path in (tree.path, tmp_path / "tree.log"):
+            wait_until(path.read_bytes, f"{path} has content")
+            content = path.read_bytes()
+            (tmp_path / f"{path.name}-link0").symlink_to(path)
+            result = banyan.run_job("--output", f"{path.name}-link%t", "echo", cwd=tmp_path)
+            result.assert_failure(125, "would overwrite the tree")
+            assert path.read_bytes().startswith(content)
+
+
+def test_rank_file_at_the_jobs_size_limit_ends_the_job(banyan, tmp_path):
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 1) as tree:
+        prefix = ["prlimit", "--fsize=100000:unlimited"]
+        result = tree.run_command("run", "--output", "log.%t", "yes", prefix=prefix)
+    result.assert_failure(125, "rank 0", "File too large")
+    assert (tmp_path / "log.0").read_text() == "y\n" * 50000
+
+
+def test_write_error_ends_a_detached_job(banyan, tmp_path):
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 1) as tree:
+        job_id = tree.start_detached_job("--output", "/dev/full", "yes")
+        tree.run_command("wait", job_id).assert_failure(125, "No space left")
+
+
+def test_read_error_on_stdin_precedes_the_failure_that_it_causes(banyan, tmp_path):
+    directory = os.open(tmp_path, os.O_RDONLY)
+    result = banyan.run_job("sh", "-c", "read line || exit 3", stdin=directory)
+    os.close(directory)
+    result.assert_failure(125, "stdin", "Is a directory")
+
+
+def test_streams_of_a_single_rank_keep_their_order_in_one_pipe(banyan):
+    script = "for i in $(seq 2000); do printf $i; echo; printf e$i >&2; echo >&2; done"
+    job = banyan.start_job("sh", "-c", script, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+    lines = job.process.communicate(timeout=60)[0].decode().splitlines()
+    job.wait_for_exit().assert_success()
+    assert lines == [f"{prefix}{index}" for index in range(1, 2001) for prefix in ("", "e")]

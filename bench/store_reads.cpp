@@ -49,7 +49,9 @@ std::shared_ptr<Segment> build_store(const Options& options) {
       }
     }
   }
-  store.publish_blocks(0, UINT64_MAX);
+  for (const StoredSlice& stored : store.collect_own_slices(IndexSet({0, 1}))) {
+    store.publish_block(stored.slice);
+  }
   return segment;
 }
 

@@ -25,7 +25,7 @@ void run_fuzz_case(FuzzInput& input) {
       const std::span slice_bytes(reinterpret_cast<uint8_t*>(&slice), sizeof slice);
       std::ranges::copy(input.corrupt_bytes(slice_bytes).get_span(), slice_bytes.begin());
       destination.store_slices({&slice, 1}, data.get_span());
-      destination.publish_blocks(slice.node(), slice.version());
+      destination.publish_block(slice);
     }
   }
   const auto memory = destination.get_segment().get_memory();

@@ -157,9 +157,9 @@ def test_loss_of_every_holder_ends_the_job_before_a_get_fails(start_job, mode):
     nodes = HOLDERS_OF_HALF_THE_VALUES
     with start_job(RANK_COUNT, mode) as job:
         job.start_reads(nodes, signal.SIGKILL)
-        job.job.wait_for_exit(30).assert_failure(125)
+        cause = "every copy of the values of node" if mode == "stream" else "lost"
+        job.job.wait_for_exit(30).assert_failure(125, cause)
         assert job.read_lines("error").keys() <= set(nodes), job.read_lines("error")
-        assert mode != "stream" or "every copy of the values of node" in job.job.read_stderr()
 
 
 @pytest.mark.parametrize("fault", ["frozen_machine", "paused_5_percent"])

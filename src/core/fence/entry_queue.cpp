@@ -25,7 +25,16 @@ void EntryQueue::add_entry(Entry entry, const CollectiveState& contribution) {
   fence.entries.push_back(std::move(entry));
 }
 
-std::vector<EntryQueue::Entry> EntryQueue::apply_outcome(const Outcome& outcome) {
+std::vector<EntryQueue::Entry> EntryQueue::apply_outcome(const Outcome& outcome,
+                                                         uint32_t fence_count) {
+  std::vector<Entry> entries = end_current_fence(outcome);
+  for (uint32_t index = 1; index < fence_count; ++index) {
+    std::ranges::move(end_current_fence(outcome), std::back_inserter(entries));
+  }
+  return entries;
+}
+
+std::vector<EntryQueue::Entry> EntryQueue::end_current_fence(const Outcome& outcome) {
   if (have_all_entered()) {
     failures_.clear();
   } else {

@@ -25,6 +25,7 @@ class EntryQueue {
   };
   struct Entry {
     Rank rank = 0;
+    uint32_t put_count = 0;  // JobStore::get_put_count() at the entry
     CollectiveCompletion completion;
   };
 
@@ -34,17 +35,20 @@ class EntryQueue {
   std::optional<Outcome> enter_failed_fence(Rank rank);
   // Enters the next fence of entry.rank, which must be undecided.
   void add_entry(Entry entry, const CollectiveState& contribution);
-  // Ends the current fence and returns the entries that waited for it.
-  std::vector<Entry> apply_outcome(const Outcome& outcome);
+  // Ends fence_count fences, from the current one, and returns the entries that waited for them.
+  std::vector<Entry> apply_outcome(const Outcome& outcome, uint32_t fence_count);
   // Forgets the failures that every rank outside `ended_ranks` has received.
   void trim_failures(const IndexSet& ended_ranks);
 
-  // These four describe the current fence.
+  // These five describe the current fence.
   bool has_any_entered() const { return !fences_.empty(); }
   bool have_all_entered() const;
   const CollectiveState& get_contribution() const { return fences_.begin()->second.contribution; }
+  const std::vector<Entry>& get_entries() const { return fences_.begin()->second.entries; }
   IndexSet select_absent_ranks(const IndexSet& local_participants) const;
 
+  // The undecided fences that some rank has entered.
+  uint32_t get_pending_count() const { return static_cast<uint32_t>(fences_.size()); }
   // Whether a new queue would behave the same.
   bool empty() const { return fences_.empty() && failures_.empty(); }
 
@@ -53,6 +57,8 @@ class EntryQueue {
     std::vector<Entry> entries;
     CollectiveState contribution;  // merged over the entries
   };
+
+  std::vector<Entry> end_current_fence(const Outcome& outcome);
 
   uint64_t current_index_ = 0;
   std::map<Rank, uint64_t> next_indexes_;

@@ -106,7 +106,7 @@ void FenceCoordinator::handle_enter_vote(const FenceId& id, const wire::FenceEnt
     state.phase_numbers.emplace(id, fence->phase_number);
     report_phase_(id.job_id, fmt::format("fence_{}_entered", fence->phase_number));
   }
-  if (vote.has_lost_puts) fence->faults.is_limit_exceeded = true;
+  fence->has_lost_puts = vote.has_lost_puts;
   if (vote.collective) {
     fence->faults.is_mismatched = vote.collective->is_mismatched;
     fence->result = compute_result(*vote.collective);
@@ -220,7 +220,8 @@ void FenceCoordinator::end_confirmation(OpenFence& fence) {
 void FenceCoordinator::decide_fence(OpenFence& fence) {
   const FenceId id = fence.id;
   const IndexSet lost_ranks = fence.faults.dead_ranks | fence.faults.exited_ranks;
-  Status status = fence.faults.is_limit_exceeded ? Status::kLimitExceeded : Status::kOk;
+  Status status = Status::kOk;
+  if (fence.faults.is_limit_exceeded || fence.has_lost_puts) status = Status::kLimitExceeded;
   if (fence.faults.is_mismatched) status = Status::kInvalidArgument;
   if (!lost_ranks.empty()) status = Status::kRanksLost;
 
@@ -228,6 +229,9 @@ void FenceCoordinator::decide_fence(OpenFence& fence) {
   decision.id = encode_fence_id(id);
   decision.status = static_cast<uint8_t>(status);
   decision.lost_ranks = lost_ranks.to_wire();
+  decision.abandons_blocks = status == Status::kLimitExceeded && fence.faults.is_limit_exceeded;
+  // A lost rank is missing from every later fence of the set too.
+  if (!lost_ranks.empty()) decision.fence_count = std::max(1U, fence.faults.pending_fence_count);
   if (status == Status::kOk) decision.result = std::move(fence.result);
   tree_.announcer.announce_frame(fence.nodes, make_frame(decision));
   tree_.reducer.retire_votes(id);

@@ -50,6 +50,8 @@ class FenceCoordinator : private JobObserver {
     bool is_known_to_nodes = false;
     uint32_t phase_number = 0;  // 0: its phases are not reported
     FenceFaults faults;
+    // Fails the fence only at the decision, so that its own blocks are checked against the limit.
+    bool has_lost_puts = false;
     std::vector<uint8_t> result;  // of the collective
     TimePoint confirm_request_time;
     Timer failure_timer;

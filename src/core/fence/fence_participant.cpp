@@ -99,7 +99,8 @@ void FenceParticipant::enter_collective(JobId job_id, Rank rank, const IndexSet&
     return;
   }
   ++pending_count;
-  set.queue.add_entry({rank, std::move(completion)}, make_contribution(call, input));
+  set.queue.add_entry({rank, state->store.get_put_count(), std::move(completion)},
+                      make_contribution(call, input));
   advance_set(*state, set);
 }
 
@@ -146,7 +147,14 @@ FenceFaults FenceParticipant::find_faults(const Job& job, const SetState& set) {
   const IndexSet exited_ranks =
       (job.get_ended_ranks(set.interface) - job.dead_local_ranks) & set.participants;
   return {.exited_ranks = set.queue.select_absent_ranks(exited_ranks),
-          .dead_ranks = (job.dead_local_ranks | job.dead_ranks) & set.participants};
+          .dead_ranks = (job.dead_local_ranks | job.dead_ranks) & set.participants,
+          .pending_fence_count = set.queue.get_pending_count()};
+}
+
+bool FenceParticipant::can_stream(const JobState& state, const SetState& set) {
+  return state.allows_streaming && !state.is_preparing &&
+         !streams_.must_survive_deaths(state.job) &&
+         streams_.can_add_stream(state.job.id, set.nodes);
 }
 
 void FenceParticipant::open_round(JobState& state, SetState& set) {
@@ -164,8 +172,7 @@ void FenceParticipant::open_round(JobState& state, SetState& set) {
   state.has_opened_channels = true;
   const size_t expected_bytes =
       state.store.get_mean_rank_bytes() * (state.job.local_ranks & set.participants).size();
-  if (state.allows_streaming && !state.is_preparing &&
-      streams_.can_add_stream(state.job.id, set.nodes) &&
+  if (can_stream(state, set) &&
       should_stream(state.job, expected_bytes * set.nodes.size(), set.nodes, set.participants)) {
     streams_.open_channels(state.job.id, set.nodes);
   } else {
@@ -176,8 +183,7 @@ void FenceParticipant::open_round(JobState& state, SetState& set) {
 void FenceParticipant::advance_set(JobState& state, SetState& set) {
   if (set.queue.has_any_entered()) open_round(state, set);
   if (set.queue.have_all_entered()) {
-    set.round->cast_enter_vote(set.queue.get_contribution(), state.allows_streaming,
-                               state.is_preparing);
+    set.round->cast_enter_vote(set.queue, can_stream(state, set), state.is_preparing);
   }
 }
 
@@ -193,9 +199,25 @@ void FenceParticipant::handle_opened(const wire::FenceOpenedT& opened) {
 
 void FenceParticipant::handle_confirm_request(const wire::FenceConfirmRequestT& request) {
   const FenceId id = decode_fence_id(request.id);
+  if (SetState* set = find_open_set(id)) set->round->handle_confirm_request(request);
+  confirm_fence(id);
+}
+
+void FenceParticipant::confirm_fence(const FenceId& id) {
+  SetState* set = find_open_set(id);
+  if (set == nullptr) return;
   // The participants are copied, because the report of an exit can erase `set`.
-  if (const SetState* set = find_open_set(id)) poll_ranks_(id.job_id, IndexSet(set->participants));
-  if (SetState* set = find_open_set(id)) set->round->cast_confirm_vote(request);
+  const bool are_exits_reported = poll_ranks_(id.job_id, IndexSet(set->participants));
+  set = find_open_set(id);
+  if (set == nullptr) return;
+  // A fence that streamed while any death ended the job may have carried values of this one.
+  const bool holds_tables =
+      !streams_.must_survive_deaths(jobs_.at(id.job_id).job) || streams_.pull_tables(id.job_id);
+  if (set->round->has_faults() || (are_exits_reported && holds_tables)) {
+    set->round->cast_confirm_vote(set->queue.get_pending_count());
+  } else {
+    set->round->schedule_retry([this, id] { confirm_fence(id); });
+  }
 }
 
 void FenceParticipant::handle_decision(const wire::FenceDecisionT& decision) {
@@ -207,7 +229,7 @@ void FenceParticipant::handle_decision(const wire::FenceDecisionT& decision) {
   const EntryQueue::Outcome outcome{static_cast<Status>(decision.status),
                                     IndexSet::from_wire(decision.lost_ranks)};
   if (outcome.status == Status::kOk) set->round->publish_blocks();
-  if (outcome.status == Status::kLimitExceeded) set->round->abandon_puts();
+  if (decision.abandons_blocks) set->round->abandon_blocks();
   if (outcome.status != Status::kOk || streams_.find_stream(id) == nullptr) {
     streams_.erase_stream(id);
   }
@@ -215,9 +237,15 @@ void FenceParticipant::handle_decision(const wire::FenceDecisionT& decision) {
   ++set->id.sequence;
   set->has_lost_ranks = outcome.status == Status::kRanksLost;
 
-  const std::vector<EntryQueue::Entry> entries = set->queue.apply_outcome(outcome);
+  const std::vector<EntryQueue::Entry> entries =
+      set->queue.apply_outcome(outcome, std::min(decision.fence_count, kMaxPendingFencesPerRank));
   set->queue.trim_failures(state.job.get_ended_ranks(set->interface));
-  for (const auto& entry : entries) --state.pending_counts[entry.rank];
+  for (const auto& entry : entries) {
+    --state.pending_counts[entry.rank];
+    if (outcome.status == Status::kLimitExceeded) {
+      state.store.get_lost_puts().erase_puts(entry.rank, entry.put_count);
+    }
+  }
   advance_set(state, *set);
   // Completions run last, because they may call enter_fence.
   for (const auto& entry : entries) {
@@ -278,7 +306,9 @@ void FenceParticipant::on_job_added(const Job& job) {
   if (JobStore* store = store_.find_job_store(job.id)) jobs_.emplace(job.id, JobState{job, *store});
   // First contacts are slow once the ranks start, so a job that probably streams connects now.
   const IndexSet& nodes = job.map.get_all_nodes();
-  if (may_stream(job) && nodes.size() > kHolderCount &&
+  const bool always_collects = job.spec.fence_data == wire::FenceData::Auto &&
+                               job.spec.failure_policy == wire::FailurePolicy::Continue;
+  if (may_stream(job) && !always_collects && nodes.size() > kHolderCount &&
       should_stream(job, job.map.get_rank_count() * kTypicalRankBytes, nodes,
                     job.map.get_all_ranks())) {
     streams_.open_channels(job.id, nodes);

@@ -10,7 +10,8 @@
 //
 // A fence that is slow or has a fault may never complete a ballot, so a node sends a FenceNotice.
 // The root answers with FenceOpened, from which nodes where no rank has entered learn of the fence.
-// Any fault takes the fence straight to the confirm round.
+// Any fault takes the fence straight to the confirm round. Lost ranks fail all of the set's entered
+// fences with one decision.
 #pragma once
 
 #include <unordered_map>
@@ -24,8 +25,9 @@ inline constexpr uint32_t kMaxPendingFencesPerRank = 1024;
 
 class FenceParticipant : private JobObserver {
  public:
-  // Reports each local rank in `ranks` that has terminated to the JobTable.
-  using RankPoller = std::function<void(JobId job_id, const IndexSet& ranks)>;
+  // Reports each local rank in `ranks` that has terminated to the JobTable. Returns false if
+  // another one is terminating, so that a later call will report it.
+  using RankPoller = std::function<bool(JobId job_id, const IndexSet& ranks)>;
 
   FenceParticipant(ControlTree& tree, JobTable& job_table, Store& store, RankPoller poll_ranks);
 
@@ -48,8 +50,14 @@ class FenceParticipant : private JobObserver {
   void prefetch_ranks(JobId job_id, const IndexSet& ranks) {
     streams_.prefetch_ranks(job_id, ranks);
   }
-  // Any death ends the job, so its streams need not complete the table in the background.
+  // A local rank has initialized MPI, so any death ends the job: `auto` may stream, and streams
+  // need not complete the table in the background. Has no effect after require_tables.
   void skip_background(JobId job_id) { streams_.skip_background(job_id); }
+  // A local rank has initialized libbanyan, and so may outlive a death after MPI_Finalize. Undoes
+  // skip_background, and pulls the tables of the job's streams.
+  void require_tables(JobId job_id) {
+    if (const JobState* state = find_job_state(job_id)) streams_.require_tables(state->job);
+  }
   // Every fence that this node enters from now on collects its data, whatever --fence-data says.
   void disable_streaming(JobId job_id);
   // While a job is being prepared, some of its nodes may not have added it, and drop its frames. So
@@ -101,6 +109,7 @@ class FenceParticipant : private JobObserver {
   void report_status(uint64_t query_id);
   void handle_opened(const wire::FenceOpenedT& opened);
   void handle_confirm_request(const wire::FenceConfirmRequestT& request);
+  void confirm_fence(const FenceId& id);
   void handle_decision(const wire::FenceDecisionT& decision);
   void handle_trim(const wire::FenceTrimT& trim);
   void handle_transfer_state(const FenceId& id);
@@ -113,6 +122,7 @@ class FenceParticipant : private JobObserver {
   bool is_retired(const FenceId& id);
   static SetState& find_or_create_set(JobState& state, const IndexSet& participants,
                                       RankInterface interface);
+  bool can_stream(const JobState& state, const SetState& set);
   static FenceFaults find_faults(const Job& job, const SetState& set);
   void open_round(JobState& state, SetState& set);
   void advance_set(JobState& state, SetState& set);

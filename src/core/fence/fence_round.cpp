@@ -8,7 +8,7 @@ constexpr Duration kNoticeDelay = std::chrono::milliseconds(100);
 // Up to this size a node's blocks go into its vote however many nodes there are, so that a fence
 // in which few nodes have put needs no transfer.
 constexpr size_t kAlwaysInlineBytes = size_t{4} << 10;
-constexpr Duration kTablePollInterval = std::chrono::milliseconds(10);
+constexpr Duration kRetryInterval = std::chrono::milliseconds(10);
 
 size_t count_bytes(std::span<const StoredSlice> slices) {
   size_t byte_count = 0;
@@ -34,28 +34,30 @@ FenceRound::FenceRound(Services services, const FenceId& id, const IndexSet& par
       participants_(participants),
       nodes_(nodes),
       notice_timer_(services.tree.mesh.get_scheduler()),
-      table_timer_(services.tree.mesh.get_scheduler()),
+      retry_timer_(services.tree.mesh.get_scheduler()),
       preallocator_(services.tree.mesh.get_scheduler(), services.store) {
   notice_timer_.start(kNoticeDelay, [this] { send_notice(); });
 }
 
-void FenceRound::cast_enter_vote(const CollectiveState& contribution, bool allows_streaming,
-                                 bool is_job_preparing) {
+void FenceRound::cast_enter_vote(const EntryQueue& queue, bool can_stream, bool is_job_preparing) {
   JobStore& store = services_.store;
-  if (has_confirmed_ || !faults_.empty() || std::exchange(has_entered_, true)) return;
+  if (!faults_.empty() || std::exchange(has_entered_, true)) return;
   own_slices_ = store.collect_own_slices(nodes_);
   const size_t byte_count = count_bytes(own_slices_);
 
   wire::FenceEnterVoteT vote;
   vote.participants = participants_.to_wire();
+  const CollectiveState& contribution = queue.get_contribution();
   if (contribution.is_mismatched || contribution.call.kind() != wire::CollectiveKind::Fence) {
     vote.collective = std::make_unique<CollectiveState>(contribution);
   }
   vote.table_size = {store.get_own_bytes(), count_charged_bytes(own_slices_)};
-  vote.has_lost_puts = store.has_lost_puts(participants_, nodes_);
+  vote.has_lost_puts =
+      std::ranges::any_of(queue.get_entries(), [&](const EntryQueue::Entry& entry) {
+        return store.get_lost_puts().has_put(entry.rank, entry.put_count, nodes_);
+      });
   vote.needs_transfer = byte_count > std::max(kAlwaysInlineBytes, kMaxInlineBytes / nodes_.size());
-  vote.can_stream = allows_streaming && !is_job_preparing && !must_survive_deaths() &&
-                    services_.streams.can_add_stream(id_.job_id, nodes_);
+  vote.can_stream = can_stream;
   const bool is_stream_likely =
       vote.can_stream && should_stream(services_.job, vote.table_size.new_bytes() * nodes_.size(),
                                        nodes_, participants_);
@@ -83,11 +85,6 @@ void FenceRound::cast_enter_vote(const CollectiveState& contribution, bool allow
     }
   }
   services_.tree.reducer.cast_vote(id_, nodes_, make_frame(vote));
-}
-
-bool FenceRound::must_survive_deaths() const {
-  const Job& job = services_.job;
-  return job.spec.fence_data == wire::FenceData::Auto && !services_.streams.are_deaths_fatal(job);
 }
 
 void FenceRound::report_faults(const FenceFaults& faults) {
@@ -208,30 +205,30 @@ void FenceRound::wait_for_tables(std::function<void()> on_complete) {
     on_complete();
     return;
   }
-  table_timer_.start(kTablePollInterval, [this, on_complete = std::move(on_complete)] {
-    wait_for_tables(on_complete);
-  });
+  schedule_retry([this, on_complete = std::move(on_complete)] { wait_for_tables(on_complete); });
 }
 
-void FenceRound::cast_confirm_vote(const wire::FenceConfirmRequestT& request) {
+void FenceRound::schedule_retry(std::function<void()> task) {
+  retry_timer_.start(kRetryInterval, std::move(task));
+}
+
+void FenceRound::handle_confirm_request(const wire::FenceConfirmRequestT& request) {
   mark_known_to_root();
-  table_timer_.cancel();
-  has_confirmed_ = true;
+  retry_timer_.cancel();
+  has_entered_ = true;  // the root takes no further enter vote
   inline_slices_ = request.slices;
   if (!services_.store.store_slices(request.slices, request.data)) faults_.is_limit_exceeded = true;
-  services_.tree.reducer.cast_vote(id_, nodes_, make_frame(faults_.to_wire()));
 }
 
-void FenceRound::abandon_puts() {
-  services_.store.abandon_puts(participants_, nodes_,
-                               own_slices_.empty() ? 0 : own_slices_.back().slice.version());
+void FenceRound::cast_confirm_vote(uint32_t pending_fence_count) {
+  has_confirmed_ = true;
+  faults_.pending_fence_count = pending_fence_count;
+  services_.tree.reducer.cast_vote(id_, nodes_, make_frame(faults_.to_wire()));
 }
 
 void FenceRound::publish_blocks() {
   services_.exchange.publish_blocks(id_);
-  for (const wire::BlockSlice& slice : inline_slices_) {
-    services_.store.publish_blocks(slice.node(), slice.version());
-  }
+  for (const wire::BlockSlice& slice : inline_slices_) services_.store.publish_block(slice);
   if (FenceStream* stream = services_.streams.find_stream(id_)) stream->handle_success();
   if (!own_slices_.empty()) {
     services_.store.mark_replicated(nodes_, own_slices_.back().slice.version());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/collectives/control_tree.hpp"
+#include "core/fence/entry_queue.hpp"
 #include "core/fence/notice_relay.hpp"
 #include "core/store/preallocator.hpp"
 #include "core/stream/stream_table.hpp"
@@ -24,8 +25,7 @@ class FenceRound {
              const IndexSet& nodes);
 
   // Every local participant has entered. Repeated calls are ignored.
-  void cast_enter_vote(const CollectiveState& contribution, bool allows_streaming,
-                       bool is_job_preparing);
+  void cast_enter_vote(const EntryQueue& queue, bool can_stream, bool is_job_preparing);
   // Tells the root, unless `faults` is empty or the root needs no further notice.
   void report_faults(const FenceFaults& faults);
   // Does nothing if the root needs no notice.
@@ -33,16 +33,17 @@ class FenceRound {
   void mark_known_to_root();
   void handle_transfer_request(const wire::FenceTransferRequestT& request);
   void check_transfer();
-  void cast_confirm_vote(const wire::FenceConfirmRequestT& request);
+  void handle_confirm_request(const wire::FenceConfirmRequestT& request);
+  bool has_faults() const { return !faults_.empty(); }
+  // Runs `task` after a short interval, unless the round ends first.
+  void schedule_retry(std::function<void()> task);
+  void cast_confirm_vote(uint32_t pending_fence_count);
   // The fence has succeeded.
   void publish_blocks();
   // The fence has exceeded a store limit. Its blocks would make every later one fail too.
-  void abandon_puts();
+  void abandon_blocks() { services_.store.abandon_blocks(own_slices_); }
 
  private:
-  // Whether the values must stay readable after the loss of any other nodes, and so are not
-  // streamed.
-  bool must_survive_deaths() const;
   // Pulls the tables of the job's unfinished streams, and then runs on_complete, possibly inline.
   void wait_for_tables(std::function<void()> on_complete);
   void begin_requested_transfer(const wire::FenceTransferRequestT& request);
@@ -69,7 +70,7 @@ class FenceRound {
   bool has_confirmed_ = false;
   bool is_known_to_root_ = false;
   Timer notice_timer_;
-  Timer table_timer_;
+  Timer retry_timer_;
   Preallocator preallocator_;
 };
 

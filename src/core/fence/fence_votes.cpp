@@ -43,7 +43,7 @@ void merge_confirm_votes(wire::FenceConfirmVoteT& total, const wire::FenceConfir
 
 FenceFaults FenceFaults::from_wire(const wire::FenceConfirmVoteT& vote) {
   return {IndexSet::from_wire(vote.exited_ranks), IndexSet::from_wire(vote.dead_ranks),
-          vote.is_limit_exceeded, vote.is_mismatched};
+          vote.is_limit_exceeded, vote.is_mismatched, vote.pending_fence_count};
 }
 
 wire::FenceConfirmVoteT FenceFaults::to_wire() const {
@@ -52,6 +52,7 @@ wire::FenceConfirmVoteT FenceFaults::to_wire() const {
   vote.dead_ranks = dead_ranks.to_wire();
   vote.is_limit_exceeded = is_limit_exceeded;
   vote.is_mismatched = is_mismatched;
+  vote.pending_fence_count = pending_fence_count;
   return vote;
 }
 
@@ -60,6 +61,7 @@ FenceFaults& FenceFaults::operator|=(const FenceFaults& other) {
   dead_ranks |= other.dead_ranks;
   is_limit_exceeded = is_limit_exceeded || other.is_limit_exceeded;
   is_mismatched = is_mismatched || other.is_mismatched;
+  pending_fence_count = std::max(pending_fence_count, other.pending_fence_count);
   return *this;
 }
 

@@ -17,6 +17,8 @@ struct FenceFaults {
   IndexSet dead_ranks;
   bool is_limit_exceeded = false;
   bool is_mismatched = false;  // the participants called different collectives
+  // No fault itself. Lost ranks fail so many fences of the set, starting with the current one.
+  uint32_t pending_fence_count = 0;
 
   static FenceFaults from_wire(const wire::FenceConfirmVoteT& vote);
   wire::FenceConfirmVoteT to_wire() const;

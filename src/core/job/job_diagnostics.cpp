@@ -25,6 +25,10 @@ void JobCoordinator::handle_node_error(NodeIndex origin, const wire::AbortJobT& 
     record_cause(*run, request.exit_status,
                  format_node_message(IndexSet::from_indexes({origin}), request.reason),
                  IndexSet::from_indexes({origin}));
+  } else if (request.is_consequence && run->phase != Phase::kEnding) {
+    const std::string prefix = request.reason + ": ";
+    run->result.reason.insert(0, prefix);
+    if (run->first_loss) run->first_loss->insert(0, prefix);
   }
   if (run->node_error == request.reason) run->nodes_with_error.insert(origin);
   if (run->phase != Phase::kPreparing || run->nodes_with_error == run->job.map.get_all_nodes()) {

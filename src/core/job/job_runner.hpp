@@ -27,7 +27,11 @@ class JobRunner : public RankEvents {
   // The root keeps a job that fails the check waiting, unless it would be the node's only one.
   void set_capacity_check(CapacityCheck check) { check_capacity_ = std::move(check); }
   StdioRelay& get_stdio_relay() { return stdio_relay_; }
-  void poll_ranks(JobId job_id, const IndexSet& ranks) { host_->poll_ranks(job_id, ranks); }
+  // See FenceParticipant::RankPoller.
+  bool poll_ranks(JobId job_id, const IndexSet& ranks) {
+    host_->poll_ranks(job_id, ranks);
+    return !host_->has_terminating_rank(job_id, ranks);
+  }
   // Ends the job whatever its failure policy. The root adds the host to `reason`.
   void abort_job(JobId job_id, int exit_status, std::string reason);
 

@@ -83,6 +83,8 @@ class RankHost {
   virtual void signal_ranks(JobId job_id, int signal_number) = 0;
   // Reports, before it returns, the exit of each local rank in `ranks` that has already terminated.
   virtual void poll_ranks(JobId job_id, const IndexSet& ranks) = 0;
+  // Whether a local rank in `ranks` no longer runs, although poll_ranks cannot report its exit yet.
+  virtual bool has_terminating_rank(JobId /*job_id*/, const IndexSet& /*ranks*/) { return false; }
   // One entry per local rank, in order. `completion` may run inline, and after remove_job.
   virtual void inspect_ranks(JobId /*job_id*/, bool /*has_stacks*/,
                              const InspectionCompletion& completion) {

@@ -152,11 +152,11 @@ Status JobStore::put_value(Rank rank, std::string_view key, ByteSpan value) {
                       put_count_};
   const std::optional<size_t> offset =
       put_count_ == UINT32_MAX ? std::nullopt : allocate_own_record(record.get_size());
+  if (put_count_ < UINT32_MAX) ++put_count_;
   if (!offset) {
-    lost_puts_[IndexSet({0, kRootNode})].insert(rank);
+    lost_puts_.add_put(rank, put_count_ - 1, IndexSet({0, kRootNode}));
     return Status::kLimitExceeded;
   }
-  ++put_count_;
   logs_[self_].charged_bytes += get_charged_bytes(record.get_size(), 1);
   writer_ranks_.insert(rank);
   add_to_open_block(*offset, record.get_size());
@@ -187,28 +187,26 @@ void JobStore::mark_replicated(const IndexSet& nodes, uint64_t version) {
   std::erase_if(nodes_by_version_, [](const auto& entry) { return entry.second.empty(); });
 }
 
-bool JobStore::has_lost_puts(const IndexSet& ranks, const IndexSet& nodes) const {
-  return std::ranges::any_of(lost_puts_, [&](const auto& entry) {
-    return !(entry.first & nodes).empty() && !(entry.second & ranks).empty();
-  });
+IndexSet JobStore::select_lacking_nodes(uint64_t version) const {
+  IndexSet nodes;
+  for (const auto& [held_version, holders] : nodes_by_version_) {
+    if (held_version < version) nodes |= holders;
+  }
+  return nodes;
 }
 
-void JobStore::abandon_puts(const IndexSet& informed_ranks, const IndexSet& nodes,
-                            uint64_t version) {
-  const std::vector<Block>& blocks = logs_[self_].blocks;
-  for (const auto& [held_version, holders] : nodes_by_version_) {
-    if ((holders & nodes).empty()) continue;
-    IndexSet& writers = lost_puts_[holders & nodes];
-    for (uint64_t index = held_version; index < version; ++index) {
-      visit_records({blocks[index].segment_offset, blocks[index].size, blocks[index].record_count},
-                    [&](const Record& record, size_t) { writers.insert(record.rank); });
-    }
+void JobStore::abandon_blocks(std::span<const StoredSlice> slices) {
+  BlockLog& log = logs_[self_];
+  for (const StoredSlice& stored : slices) {
+    Block& block = log.blocks[stored.slice.version() - 1];
+    if (std::exchange(block.is_abandoned, true)) continue;
+    log.charged_bytes -= get_charged_bytes(block.size, block.record_count);
+    const IndexSet lacking_nodes = select_lacking_nodes(block.version);
+    visit_records({block.segment_offset, block.size, block.record_count},
+                  [&](const Record& record, size_t) {
+                    lost_puts_.add_put(record.rank, record.put_index, lacking_nodes);
+                  });
   }
-  mark_replicated(nodes, version);
-  for (auto& [lacking_nodes, writers] : lost_puts_) {
-    if (!(lacking_nodes & nodes).empty()) writers = writers - informed_ranks;
-  }
-  std::erase_if(lost_puts_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 std::vector<StoredSlice> JobStore::collect_own_slices(const IndexSet& nodes) {
@@ -217,6 +215,7 @@ std::vector<StoredSlice> JobStore::collect_own_slices(const IndexSet& nodes) {
   std::vector<StoredSlice> slices;
   for (uint64_t version = get_replicated_version(nodes) + 1; version <= blocks.size(); ++version) {
     const Block& block = blocks[version - 1];
+    if (block.is_abandoned) continue;
     for (uint32_t offset = 0; offset < block.size; offset += kMaxSliceSize) {
       const uint32_t size = std::min<uint32_t>(kMaxSliceSize, block.size - offset);
       const bool is_compressible =
@@ -246,7 +245,7 @@ std::optional<RecordRun> JobStore::allocate_records(size_t size, uint32_t record
 JobStore::Block* JobStore::find_or_allocate_block(const wire::BlockSlice& slice,
                                                   Reservation* reservation) {
   if (slice.node() >= kMaxNodeCount) return nullptr;
-  auto& [blocks, first_unpublished_index, charged_bytes] = logs_[slice.node()];
+  auto& [blocks, charged_bytes] = logs_[slice.node()];
   const auto position = std::ranges::lower_bound(blocks, slice.version(), {}, &Block::version);
   if (position != blocks.end() && position->version == slice.version()) return &*position;
   if (slice.node() == self_) return nullptr;
@@ -254,7 +253,6 @@ JobStore::Block* JobStore::find_or_allocate_block(const wire::BlockSlice& slice,
       allocate_records(slice.block_size(), slice.record_count(), reservation);
   if (!run) return nullptr;
   charged_bytes += get_charged_bytes(run->size, run->record_count);
-  first_unpublished_index = std::min<size_t>(first_unpublished_index, position - blocks.begin());
   return &*blocks.insert(position, {slice.version(), run->segment_offset, slice.block_size(), 0,
                                     slice.record_count()});
 }
@@ -296,18 +294,15 @@ void JobStore::visit_records(const RecordRun& run, Visit visit) const {
   }
 }
 
-void JobStore::publish_blocks(NodeIndex node, uint64_t version) {
-  if (node >= kMaxNodeCount) return;
-  auto& [blocks, first_unpublished_index, charged_bytes] = logs_[node];
-  for (size_t index = first_unpublished_index;
-       index < blocks.size() && blocks[index].version <= version; ++index) {
-    Block& block = blocks[index];
-    if (block.stored_size < block.size) continue;
-    if (!std::exchange(block.is_published, true)) {
-      publish_records({block.segment_offset, block.size, block.record_count});
-    }
-    if (index == first_unpublished_index) ++first_unpublished_index;
+void JobStore::publish_block(const wire::BlockSlice& slice) {
+  if (slice.node() >= kMaxNodeCount) return;
+  std::vector<Block>& blocks = logs_[slice.node()].blocks;
+  const auto block = std::ranges::lower_bound(blocks, slice.version(), {}, &Block::version);
+  if (block == blocks.end() || block->version != slice.version() ||
+      block->stored_size < block->size || std::exchange(block->is_published, true)) {
+    return;
   }
+  publish_records({block->segment_offset, block->size, block->record_count});
 }
 
 void JobStore::publish_records(const RecordRun& run) {

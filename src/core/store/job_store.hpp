@@ -12,6 +12,7 @@
 #include "core/base/index_set.hpp"
 #include "core/base/types.hpp"
 #include "core/store/channel_selector.hpp"
+#include "core/store/lost_puts.hpp"
 #include "core/store/node_map.hpp"
 #include "core/store/record_index.hpp"
 #include "core/store/segment.hpp"
@@ -75,7 +76,7 @@ class JobStore {
   size_t get_limit_bytes() const;
   size_t get_reserved_bytes() const { return reserved_bytes_; }
   size_t get_free_bytes() const { return get_limit_bytes() - reserved_bytes_; }
-  // What all local puts count against another node's limit.
+  // What the local blocks that are not abandoned count against another node's limit.
   size_t get_own_bytes() const { return count_stored_bytes(IndexSet({self_, self_ + 1})); }
   // What this node's copies of the blocks of `nodes` count against any node's limit.
   size_t count_stored_bytes(const IndexSet& nodes) const;
@@ -87,11 +88,12 @@ class JobStore {
   }
 
   Status put_value(Rank rank, std::string_view key, ByteSpan value);
-  // Whether one of `ranks` has yet to learn that the limit keeps its put from one of `nodes`.
-  bool has_lost_puts(const IndexSet& ranks, const IndexSet& nodes) const;
-  // A fence has told informed_ranks that the limit is exceeded. The local blocks up to `version`
-  // will not be offered to `nodes` again, and count as lost puts of the other ranks.
-  void abandon_puts(const IndexSet& informed_ranks, const IndexSet& nodes, uint64_t version);
+  // The index of the next local put. Refused puts count too.
+  uint32_t get_put_count() const { return put_count_; }
+  LostPuts& get_lost_puts() { return lost_puts_; }
+  // The local blocks of `slices` have exceeded a store limit. They are not offered to any node
+  // again, and their records become lost puts.
+  void abandon_blocks(std::span<const StoredSlice> slices);
 
   // Closes the block of the latest puts, and returns in order the slices of the local blocks that
   // some node in `nodes` may lack.
@@ -113,8 +115,8 @@ class JobStore {
   std::optional<std::vector<StoredSlice>> store_slices(std::span<const wire::BlockSlice> slices,
                                                        ByteSpan data,
                                                        Reservation* reservation = nullptr);
-  // Makes the complete blocks of `node` up to `version` visible to readers.
-  void publish_blocks(NodeIndex node, uint64_t version);
+  // Makes the block of `slice` visible to readers, if it is complete.
+  void publish_block(const wire::BlockSlice& slice);
 
   // The records of `rank` in the complete blocks that `slices` make up.
   std::vector<RecordRun> find_rank_records(std::span<const StoredSlice> slices, Rank rank) const;
@@ -135,10 +137,10 @@ class JobStore {
     uint32_t stored_size = 0;
     uint32_t record_count = 0;
     bool is_published = false;
+    bool is_abandoned = false;  // only a local block
   };
   struct BlockLog {
     std::vector<Block> blocks;  // sorted by version
-    size_t first_unpublished_index = 0;
     size_t charged_bytes = 0;
   };
 
@@ -147,6 +149,7 @@ class JobStore {
   std::optional<size_t> allocate_own_record(size_t size);
   void add_to_open_block(size_t record_offset, size_t record_size);
   uint64_t get_replicated_version(const IndexSet& nodes) const;
+  IndexSet select_lacking_nodes(uint64_t version) const;
   Block* find_or_allocate_block(const wire::BlockSlice& slice, Reservation* reservation);
   // Calls visit(const Record&, size_t segment_offset) up to the first malformed record.
   template <typename Visit>
@@ -166,8 +169,8 @@ class JobStore {
   size_t speculative_bytes_ = 0;
   uint32_t put_count_ = 0;
   IndexSet writer_ranks_;
-  std::map<IndexSet, IndexSet> lost_puts_;  // the writers, by the nodes that lack their puts
-  bool has_open_block_ = false;             // the last local block may still grow
+  LostPuts lost_puts_;
+  bool has_open_block_ = false;  // the last local block may still grow
   NodeMap<BlockLog> logs_;
   // All nodes, partitioned by the latest local version that they are known to hold.
   std::map<uint64_t, IndexSet> nodes_by_version_;

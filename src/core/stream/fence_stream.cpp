@@ -210,6 +210,7 @@ void FenceStream::handle_contribution(NodeIndex owner) {
   if (has_succeeded()) {
     services_.exchange.publish_contribution(plan_.id, owner);
     services_.on_ranks_published(ranks);
+    vote_if_complete();
     update_background();
   }
   puller_.handle_contribution(owner);
@@ -219,12 +220,20 @@ void FenceStream::handle_contribution(NodeIndex owner) {
 
 void FenceStream::handle_transfer_state() {
   if (!has_succeeded()) return;
-  const TransferState state = services_.exchange.get_state(plan_.id);
-  if (state == TransferState::kLimitExceeded) release_table();
-  if (state == TransferState::kComplete) {
-    cast_resume_vote();  // later it could arrive after the stream's ballots have been retired
-    cast_vote({});
-  }
+  if (services_.exchange.get_state(plan_.id) == TransferState::kLimitExceeded) release_table();
+  vote_if_complete();
+}
+
+// TransferState::kComplete would also need the empty contributions, which a dead node never offers.
+void FenceStream::vote_if_complete() {
+  if (!holds_table() || std::exchange(has_voted_complete_, true)) return;
+  cast_resume_vote();  // later it could arrive after the stream's ballots have been retired
+  cast_vote({});
+}
+
+void FenceStream::require_table() {
+  pull_table();
+  if (has_succeeded()) update_background();
 }
 
 void FenceStream::handle_resume() {
@@ -353,14 +362,14 @@ void FenceStream::handle_restored_copies(const wire::StreamVoteT& vote) {
   for (const NodeIndex owner : (plan_.owners & dead_nodes).to_vector()) {
     if (find_nearest_holder(owner)) continue;
     const std::string reason = fmt::format(
-        "the job cannot continue: every copy of the values of node {} was lost before the "
-        "streamed table was complete; --fence-data collect avoids that",
+        "every copy of the values of node {} was lost before the streamed table was complete, "
+        "which --fence-data collect prevents",
         owner);
-    // The job's result has only its first cause, which is the loss of the nodes.
     services_.tree.reporter.send_report(
-        make_frame(wire::WarningT{.job_id = plan_.id.job_id, .text = reason}));
-    services_.tree.reporter.send_report(make_frame(wire::AbortJobT{
-        .job_id = plan_.id.job_id, .exit_status = kLaunchFailureStatus, .reason = reason}));
+        make_frame(wire::AbortJobT{.job_id = plan_.id.job_id,
+                                   .exit_status = kLaunchFailureStatus,
+                                   .reason = reason,
+                                   .is_consequence = true}));
     return;
   }
 }
@@ -385,7 +394,7 @@ VoteKey FenceStream::get_vote_key(uint32_t dead_node_count) const {
 void FenceStream::cast_resume_vote() {
   if (std::exchange(has_voted_to_resume_, true)) return;
   // Otherwise both ends of each link would connect when the announcement arrives.
-  if (services_.exchange.get_state(plan_.id) == TransferState::kIncomplete) {
+  if (!holds_table()) {
     services_.exchange.open_channels(plan_.id.job_id, plan_.nodes, /*expected_bytes=*/SIZE_MAX);
   }
   const wire::StreamResumeVoteT vote{.id = encode_fence_id(plan_.id),

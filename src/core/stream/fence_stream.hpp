@@ -55,6 +55,8 @@ class FenceStream : private RecordFetcher::Stream {
   bool pull_table();
   // Releases the space of the missing contributions. Gets then fetch only single ranks' records.
   void release_table();
+  // Services::are_deaths_fatal has become false.
+  void require_table();
 
   void handle_success();
   void handle_contribution(NodeIndex owner);
@@ -93,6 +95,7 @@ class FenceStream : private RecordFetcher::Stream {
   void update_background();
   void restore_copies();
   VoteKey get_vote_key(uint32_t dead_node_count) const;
+  void vote_if_complete();
   void cast_resume_vote();
   void cast_vote(wire::StreamVoteT vote);
 
@@ -113,6 +116,7 @@ class FenceStream : private RecordFetcher::Stream {
   uint32_t dead_node_count_ = 0;
   bool is_table_required_ = false;
   bool has_voted_to_resume_ = false;
+  bool has_voted_complete_ = false;
   bool is_resumed_ = false;  // every node has voted to resume
   BackgroundState background_state_ = BackgroundState::kStopped;
   std::optional<TimePoint> success_time_;

@@ -23,13 +23,14 @@ void RequestMonitor::set_initial_timeout(Duration timeout) {
 RequestMonitor::Request RequestMonitor::start_request(NodeIndex peer) {
   if (Peer& state = peers_[peer]; state.request_count++ == 0) state.silent_check_count = 0;
   schedule_check();
-  return {peer, scheduler_.get_time()};
+  return {peer, scheduler_.get_time(), checked_time_};
 }
 
 void RequestMonitor::complete_request(const Request& request) {
   cancel_request(request);
-  mean_latency_ +=
-      (scheduler_.get_time() - request.send_time - mean_latency_) / kLatencySampleCount;
+  const Duration latency = std::min(scheduler_.get_time() - request.send_time,
+                                    checked_time_ - request.checked_time + get_check_interval());
+  mean_latency_ += (latency - mean_latency_) / kLatencySampleCount;
 }
 
 void RequestMonitor::record_answer(NodeIndex peer) {
@@ -40,9 +41,14 @@ void RequestMonitor::record_answer(NodeIndex peer) {
   set_initial_timeout(kMaxEstimatedTimeout);
 }
 
+Duration RequestMonitor::get_check_interval() const {
+  return std::max(kMinTimeout, kLatenciesPerTimeout * mean_latency_) / kChecksPerTimeout;
+}
+
 void RequestMonitor::schedule_check() {
-  const Duration timeout = std::max(kMinTimeout, kLatenciesPerTimeout * mean_latency_);
-  timer_.start_unless_pending(timeout / kChecksPerTimeout, [this] { check_peers(); });
+  if (timer_.is_pending()) return;
+  checked_time_ += get_check_interval();
+  timer_.start(get_check_interval(), [this] { check_peers(); });
 }
 
 void RequestMonitor::check_peers() {

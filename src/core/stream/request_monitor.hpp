@@ -1,8 +1,8 @@
 // Suspects the peers that leave all of this node's requests unanswered for a timeout, so that the
 // requests can be hedged long before such a peer is declared dead or resumes.
 //
-// The timeout follows the requests' latency. It is counted in runs of a timer, so a pause of this
-// node makes no peer a suspect.
+// The timeout follows the requests' latency. Both are counted in runs of a timer, so a pause of
+// this node neither makes a peer a suspect nor raises the timeout.
 #pragma once
 
 #include <functional>
@@ -19,6 +19,7 @@ class RequestMonitor {
   struct Request {
     NodeIndex peer = 0;
     TimePoint send_time;
+    Duration checked_time{};  // checked_time_ at send_time
   };
 
   // on_suspicion runs when get_suspects() has grown.
@@ -41,6 +42,7 @@ class RequestMonitor {
     uint32_t silent_check_count = 0;
   };
 
+  Duration get_check_interval() const;
   void schedule_check();
   void check_peers();
 
@@ -49,6 +51,7 @@ class RequestMonitor {
   std::map<NodeIndex, Peer> peers_;
   IndexSet suspects_;
   Duration mean_latency_{};
+  Duration checked_time_{};  // the sum of the intervals for which the timer was started
   Timer timer_;
 };
 

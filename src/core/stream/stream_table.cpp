@@ -79,8 +79,14 @@ void StreamTable::add_stream(const Job& job, JobStore& store, const StreamPlan& 
 }
 
 bool StreamTable::are_deaths_fatal(const Job& job) const {
+  const auto entry = are_deaths_fatal_.find(job.id);
   return job.spec.failure_policy == wire::FailurePolicy::Abort ||
-         jobs_with_fatal_deaths_.contains(job.id);
+         (entry != are_deaths_fatal_.end() && entry->second);
+}
+
+void StreamTable::require_tables(const Job& job) {
+  if (!std::exchange(are_deaths_fatal_[job.id], false) || are_deaths_fatal(job)) return;
+  for (auto& [id, stream] : get_job_streams(job.id)) stream.require_table();
 }
 
 FenceStream* StreamTable::find_stream(const FenceId& id) {
@@ -96,7 +102,7 @@ void StreamTable::erase_stream(const FenceId& id) {
 void StreamTable::erase_job_streams(JobId job_id) {
   const auto streams = get_job_streams(job_id);
   streams_.erase(streams.begin(), streams.end());
-  jobs_with_fatal_deaths_.erase(job_id);
+  are_deaths_fatal_.erase(job_id);
 }
 
 void StreamTable::handle_rank_end(JobId job_id) {

@@ -30,21 +30,27 @@ class StreamTable {
   // Completes once no stream lacks records of `rank` that it lacks now; inline if there is none.
   void fetch_rank(JobId job_id, Rank reader, Rank rank, FetchCompletion completion);
   void prefetch_ranks(JobId job_id, const IndexSet& ranks);
-  // Whether any death ends the job.
-  bool are_deaths_fatal(const Job& job) const;
-  void skip_background(JobId job_id) { jobs_with_fatal_deaths_.insert(job_id); }
+  // Whether a fence's values must stay readable on this node after the loss of all other nodes.
+  bool must_survive_deaths(const Job& job) const {
+    return job.spec.fence_data == wire::FenceData::Auto && !are_deaths_fatal(job);
+  }
+  // See FenceParticipant.
+  void skip_background(JobId job_id) { are_deaths_fatal_.try_emplace(job_id, true); }
+  void require_tables(const Job& job);
 
  private:
   using StreamMap = std::map<FenceId, FenceStream>;
 
   std::ranges::subrange<StreamMap::iterator> get_job_streams(JobId job_id);
+  // Whether any death ends the job.
+  bool are_deaths_fatal(const Job& job) const;
   size_t count_lacking_streams(JobId job_id, Rank rank);
   const std::shared_ptr<const StreamLayout>& find_or_create_layout(const IndexSet& nodes);
 
   ControlTree& tree_;
   BlockExchange& exchange_;
   StreamMap streams_;
-  std::set<JobId> jobs_with_fatal_deaths_;
+  std::map<JobId, bool> are_deaths_fatal_;  // whatever the failure policy; absent means false
   std::shared_ptr<const StreamLayout> last_layout_;
 };
 

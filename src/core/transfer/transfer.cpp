@@ -236,8 +236,8 @@ const std::vector<StoredSlice>* Transfer::find_contribution(NodeIndex owner) con
 
 void Transfer::publish_contribution(NodeIndex owner) {
   const Contribution* contribution = contributions_.find_value(owner);
-  if (contribution == nullptr || contribution->slices.empty()) return;
-  store_.publish_blocks(owner, contribution->slices.back().slice.version());
+  if (contribution == nullptr) return;
+  for (const StoredSlice& stored : contribution->slices) store_.publish_block(stored.slice);
 }
 
 void Transfer::publish_contributions() {

@@ -118,6 +118,7 @@ void RankSession::handle_request(const wire::rank::Initialize& request, ByteSpan
     return;
   }
   is_initialized_ = true;
+  context_.node.fence.require_tables(job_.id);
   context_.node.job_runner.on_rank_initialized(job_.id, rank_, RankInterface::kLibbanyan);
 }
 

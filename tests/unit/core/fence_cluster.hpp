@@ -91,6 +91,9 @@ class FenceCluster : public SimulatedMeshCluster {
   void remove_job_from_node(Rank rank) { get_node(rank).jobs.remove_job(kJobId); }
   void add_job_to_node(Rank rank) { get_node(rank).jobs.add_job(root_job_->spec); }
 
+  // The rank has been killed, but the kernel has not reported its exit.
+  void set_terminating(Rank rank) { get_node(rank).has_terminating_rank = true; }
+
   void remove_job() {
     root_jobs_.remove_job(kJobId);
     root_tree_.reducer.retire_job(kJobId);
@@ -119,7 +122,10 @@ class FenceCluster : public SimulatedMeshCluster {
         : tree(mesh),
           jobs(mesh.get_self()),
           store(mesh, jobs, create_heap_segment),
-          fence(tree, jobs, store, [this](JobId, const IndexSet&) { poll_ranks(); }) {
+          fence(tree, jobs, store, [this](JobId, const IndexSet&) {
+            poll_ranks();
+            return !has_terminating_rank;
+          }) {
       tree.announcer.get_dispatcher().add_handler<DeathAnnouncement>(
           [this](const DeathAnnouncement& deaths) {
             jobs.add_dead_ranks(kJobId, IndexSet::from_wire(deaths.dead_ranks));
@@ -131,6 +137,7 @@ class FenceCluster : public SimulatedMeshCluster {
     Store store;
     FenceParticipant fence;
     std::function<void()> poll_ranks = [] {};
+    bool has_terminating_rank = false;
   };
 
   Node& get_node(Rank rank) { return nodes_.at(rank / ranks_per_node_); }

@@ -264,6 +264,72 @@ TEST_F(FenceTest, RankThatWasNotInTheFailedFenceLearnsOfItsLostPut) {
   expect_fence_success(all_ranks_);
 }
 
+TEST_F(FenceTest, PutAfterTheEntryIntoAFencePastTheLimitFailsTheNextFence) {
+  start_cluster({.node_count = 4}, 2, 150'000);
+  put_values(all_ranks_, 50'000);
+  enter_ranks(IndexSet({0, 1}), all_ranks_);
+  ASSERT_EQ(cluster_->put_value(0, "late", "value"), Status::kOk);
+  enter_ranks(IndexSet({0, 1}), all_ranks_);
+  for (int index = 0; index < 2; ++index) enter_ranks(exclude_ranks({0}), all_ranks_);
+  EXPECT_EQ(collect_outcomes(), make_counts(16, Status::kLimitExceeded));
+  expect_fence_success(all_ranks_);
+}
+
+TEST_F(FenceTest, ReportOfALostPutDropsNoPutThatFits) {
+  start_cluster({.node_count = 4}, 2, 10'000);
+  put_values(all_ranks_, 100);
+  EXPECT_EQ(cluster_->put_value(3, "large", make_value(3, 20'000)), Status::kLimitExceeded);
+  enter_ranks(exclude_ranks({2}), exclude_ranks({2}));
+  EXPECT_EQ(collect_outcomes(), make_counts(7, Status::kLimitExceeded));
+  expect_fence_success(all_ranks_);
+  expect_values(all_ranks_, all_ranks_, 100);
+}
+
+TEST_F(FenceTest, AbandonedValuesAreVisibleOnNoNode) {
+  for (const size_t size : {3000, 50'000}) {
+    start_cluster({.node_count = 5}, 2, 7 * size);
+    put_values(all_ranks_, 1);
+    expect_fence_success(all_ranks_);
+    put_values(IndexSet({0, 8}), size);
+    enter_ranks(IndexSet({0, 8}), IndexSet({0, 8}));
+    EXPECT_EQ(collect_outcomes(), make_counts(8, Status::kLimitExceeded));
+    ASSERT_EQ(cluster_->put_value(0, "other", "value"), Status::kOk);
+    expect_fence_success(all_ranks_);
+    expect_values(IndexSet({1, 10}), IndexSet({0, 1}), 1);
+  }
+}
+
+TEST_F(FenceTest, AbandonedBlocksDoNotCountAgainstALaterTable) {
+  start_cluster({.node_count = 4}, 1, 4'000'000);
+  put_values(IndexSet({0, 2}), 2'100'000);
+  enter_ranks(IndexSet({0, 2}), IndexSet({0, 2}));
+  EXPECT_EQ(collect_outcomes(), make_counts(2, Status::kLimitExceeded));
+  // The second fence carries the blocks of the first again, which are stored only once.
+  put_values(IndexSet({0, 1}), 1'000'000);
+  expect_fence_success(IndexSet({0, 2}));
+  expect_fence_success(all_ranks_);
+  expect_values(all_ranks_, IndexSet({0, 1}), 1'000'000);
+}
+
+TEST_F(FenceTest, OneDecisionFailsAllPendingFencesOfASetWithALostRank) {
+  for (int index = 0; index < 1000; ++index) enter_ranks(exclude_ranks({0, 31}), all_ranks_);
+  cluster_->kill_rank(31);
+  EXPECT_EQ(collect_outcomes(), make_counts(30'000, Status::kRanksLost, "31"));
+  for (int index = 0; index < 1000; ++index) enter_ranks(IndexSet({0, 1}), all_ranks_);
+  EXPECT_EQ(collect_outcomes(0s), make_counts(1000, Status::kRanksLost, "31"));
+  cluster_->kill_rank(30);
+  enter_ranks(IndexSet({0, 30}), all_ranks_);
+  EXPECT_EQ(collect_outcomes(), make_counts(30, Status::kRanksLost, "30-31"));
+}
+
+TEST_F(FenceTest, TerminatingParticipantDelaysTheDecisionUntilItsExitIsReported) {
+  cluster_->set_terminating(5);
+  enter_ranks(all_ranks_, all_ranks_);
+  EXPECT_THAT(collect_outcomes(5s), testing::IsEmpty());
+  cluster_->kill_rank(5);
+  EXPECT_EQ(collect_outcomes(), make_counts(32, Status::kRanksLost, "5"));
+}
+
 TEST_F(FenceTest, SmallerPutsSucceedAfterATableThatDidNotFit) {
   start_cluster({.node_count = 16}, 2, 1'000'000);
   put_values(all_ranks_, 50'000);

@@ -40,7 +40,7 @@ void replicate_blocks(JobStore& source, JobStore& destination) {
   const IndexSet nodes({0, 2});
   for (const StoredSlice& stored : source.collect_own_slices(nodes)) {
     ASSERT_TRUE(copy_slice(source, stored, destination));
-    destination.publish_blocks(stored.slice.node(), stored.slice.version());
+    destination.publish_block(stored.slice);
     source.mark_replicated(nodes, stored.slice.version());
   }
 }
@@ -137,7 +137,7 @@ TEST_F(StoreTest, IgnoresDuplicateSlicesAndRejectsGaps) {
   for (const size_t index : {0, 1, 0}) {
     EXPECT_TRUE(copy_slice(source_, slices[index], destination_));
   }
-  destination_.publish_blocks(0, 1);
+  destination_.publish_block(slices[0].slice);
   EXPECT_EQ(get_value(destination_, 0, "key"), std::nullopt);
   replicate_blocks(source_, destination_);
   EXPECT_TRUE(get_value(destination_, 0, "key") == value);

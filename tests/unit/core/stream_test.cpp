@@ -265,6 +265,61 @@ TEST_F(StreamTest, AutoCollectsInAJobThatCanOutliveADeath) {
   }
 }
 
+TEST_F(StreamTest, AutoCollectsInAnMpiJobOnceANodeHasUsedLibbanyan) {
+  select_auto_mode(wire::FailurePolicy::Auto);
+  start_cluster(1);
+  cluster_->get_participant(7).require_tables(FenceCluster::kJobId);
+  for (const Rank rank : all_ranks_.to_vector()) {
+    cluster_->get_participant(rank).skip_background(FenceCluster::kJobId);
+    put_value(rank, kNodeBytes);
+  }
+  run_fence(all_ranks_);
+  EXPECT_EQ(select_up_to_date_readers(0), all_ranks_);
+}
+
+TEST_F(StreamTest, FenceOfLibbanyanWaitsForTheTableThatMpiHasStreamed) {
+  select_auto_mode(wire::FailurePolicy::Auto);
+  start_cluster(1);
+  for (const Rank rank : all_ranks_.to_vector()) {
+    cluster_->get_participant(rank).skip_background(FenceCluster::kJobId);
+    put_value(rank, kNodeBytes);
+  }
+  run_fence(all_ranks_);
+  const IndexSet holders = select_up_to_date_readers(0);
+  ASSERT_EQ(holders.size(), kHolderCount);
+  const IndexSet readers({1, 3});
+  for (const Rank rank : readers.to_vector()) {
+    cluster_->get_participant(rank).require_tables(FenceCluster::kJobId);
+  }
+  run_fence(readers);
+  kill_nodes(all_ranks_ - readers);
+  expect_reads(readers, IndexSet({0, kNodeCount}));
+  EXPECT_EQ(miss_count_, 0U);
+  EXPECT_THAT(cluster_->get_abort_reasons(), testing::IsEmpty());
+}
+
+TEST_F(StreamTest, StreamEndsAfterTheDeathOfANodeThatHasPutNothing) {
+  start_cluster(1);
+  for (Rank rank = 0; rank < 40; ++rank) put_value(rank, kNodeBytes);
+  run_fence(all_ranks_);
+  kill_nodes(IndexSet({50, 51}));
+  cluster_->run_for(5s);
+  EXPECT_THAT(cluster_->get_phases(), testing::Contains("fence_1_replicated"));
+}
+
+TEST_F(StreamTest, OwnPauseDoesNotDelayTheSuspicionOfASilentPeer) {
+  start_cluster(1, 0, 2);
+  RequestMonitor monitor(cluster_->get_mesh(0).get_scheduler(), [] {});
+  for (int index = 0; index < 64; ++index) {
+    RequestMonitor::Request request = monitor.start_request(1);
+    request.send_time -= 3s;  // the clock has advanced, but no timer has run
+    monitor.complete_request(request);
+  }
+  monitor.start_request(1);
+  cluster_->run_for(300ms);
+  EXPECT_TRUE(monitor.get_suspects().contains(1));
+}
+
 TEST_F(StreamTest, EndingRanksPauseTheBackgroundForALimitedTime) {
   run_wireup(32);
   for (Rank rank = 0; rank < 26; ++rank) {

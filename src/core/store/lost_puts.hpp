@@ -1,0 +1,39 @@
+// The local puts that a store limit keeps from some nodes, until a fence has told their rank.
+#pragma once
+
+#include <algorithm>
+#include <map>
+
+#include "core/base/index_set.hpp"
+#include "core/base/types.hpp"
+
+namespace banyan {
+
+// put_count is JobStore::get_put_count() at the rank's entry into a fence. That fence concerns only
+// the puts with a lower index.
+class LostPuts {
+ public:
+  void add_put(Rank rank, uint32_t put_index, const IndexSet& lacking_nodes) {
+    put_indexes_[rank][lacking_nodes].insert(put_index);
+  }
+
+  // Whether one of `nodes` lacks a put of `rank` with an index below put_count.
+  bool has_put(Rank rank, uint32_t put_count, const IndexSet& nodes) const {
+    const auto entry = put_indexes_.find(rank);
+    return entry != put_indexes_.end() && std::ranges::any_of(entry->second, [&](const auto& puts) {
+             return puts.second.intersects({0, put_count}) && !(puts.first & nodes).empty();
+           });
+  }
+
+  void erase_puts(Rank rank, uint32_t put_count) {
+    const auto entry = put_indexes_.find(rank);
+    if (entry == put_indexes_.end()) return;
+    for (auto& [nodes, indexes] : entry->second) indexes = indexes - IndexSet({0, put_count});
+    std::erase_if(entry->second, [](const auto& puts) { return puts.second.empty(); });
+  }
+
+ private:
+  std::map<Rank, std::map<IndexSet, IndexSet>> put_indexes_;  // by rank and lacking nodes
+};
+
+}  // namespace banyan

@@ -1,0 +1,11 @@
+#pragma once
+
+#include <sys/types.h>
+
+namespace banyan::os {
+
+// Whether every thread of the process has been killed or is exiting. Its pidfd becomes readable
+// only after the kernel has written a core dump and released the memory, which can take seconds.
+bool is_process_terminating(pid_t pid);
+
+}  // namespace banyan::os

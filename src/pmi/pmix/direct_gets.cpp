@@ -6,9 +6,14 @@
 namespace banyan::pmi {
 namespace {
 
-// How long a get without a timeout waits for a missing key. OpenPMIx has this for local owners.
+// How long a get without a timeout waits for a missing key, as in OpenPMIx.
 constexpr std::chrono::seconds kDefaultKeyTimeout{2};
 constexpr std::chrono::milliseconds kRetryInterval{50};
+
+bool has_requested_key(const wire::pmi::GetRankDataT& request, const Bytes& data) {
+  return RankDataView(data.get_span(), request.min_program_index)
+      .has_packed_key(request.packed_key);
+}
 
 }  // namespace
 
@@ -19,13 +24,13 @@ void DirectGets::start_get(const wire::pmi::GetRankDataT& request, Completion co
   }
   if (!request.needs_latest_data) {
     const auto cached = cached_data_.find(request.owner);
-    if (cached != cached_data_.end() &&
-        has_packed_key(cached->second.get_span(), request.packed_key)) {
+    if (cached != cached_data_.end() && has_requested_key(request, cached->second)) {
       completion(cached->second);
       return;
     }
     for (auto& [id, get] : gets_) {
       if (get.request.owner != request.owner || get.request.packed_key != request.packed_key ||
+          get.request.min_program_index != request.min_program_index ||
           get.request.timeout_s != 0 || request.timeout_s != 0) {
         continue;
       }
@@ -43,13 +48,15 @@ void DirectGets::start_get(const wire::pmi::GetRankDataT& request, Completion co
   send_request(get);
 }
 
-void DirectGets::send_request(const Get& get) {
+void DirectGets::send_request(Get& get) {
+  get.request_time = context_.get_scheduler().get_time();
   const Job& job = context_.get_job();
   const NodeIndex owner_node = job.map.get_node(get.request.owner);
   const wire::pmi::RankDataRequestT request{.job_id = job.id,
                                             .request_id = get.request.request_id,
                                             .owner = get.request.owner,
-                                            .waits_for_commit = get.request.waits_for_commit};
+                                            .waits_for_commit = get.request.waits_for_commit,
+                                            .min_program_index = get.request.min_program_index};
   if (owner_node == context_.get_node_index()) {
     handle_request(owner_node, request);
   } else {
@@ -61,10 +68,11 @@ void DirectGets::handle_response(const wire::pmi::RankDataResponseT& response, c
   const auto entry = gets_.find(response.request_id);
   if (entry == gets_.end()) return;
   Get& get = entry->second;
-  const TimePoint now = context_.get_scheduler().get_time();
-  if (!get.first_response_time) get.first_response_time = now;
-  if (response.is_final || has_packed_key(data.get_span(), get.request.packed_key) ||
-      (get.request.timeout_s == 0 && now - *get.first_response_time >= kDefaultKeyTimeout)) {
+  if (!get.first_response_time) get.first_response_time = context_.get_scheduler().get_time();
+  // A paused banyan-pmix may respond before it reads a commit, so the request's time counts.
+  if (response.is_final || has_requested_key(get.request, data) ||
+      (get.request.timeout_s == 0 &&
+       get.request_time - *get.first_response_time >= kDefaultKeyTimeout)) {
     complete_get(get, cached_data_[get.request.owner] = Bytes::copy_from(data.get_span()));
   } else {
     get.retry_timer.start(kRetryInterval, [this, &get] { send_request(get); });
@@ -99,7 +107,8 @@ void DirectGets::answer_requests(Rank owner) {
   const Bytes data = Bytes::copy_from({value.data, value.size});
   std::erase_if(entry->second, [&](const auto& item) {
     const auto& [reader, request] = item;
-    if (request.waits_for_commit && value.data == nullptr && !is_final) return false;
+    const bool has_commit = RankDataView(data.get_span(), request.min_program_index).has_commit();
+    if (request.waits_for_commit && !has_commit && !is_final) return false;
     const wire::pmi::RankDataResponseT response{
         .job_id = request.job_id, .request_id = request.request_id, .is_final = is_final};
     if (reader == context_.get_node_index()) {

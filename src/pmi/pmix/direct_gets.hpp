@@ -43,12 +43,13 @@ class DirectGets {
 
     wire::pmi::GetRankDataT request;
     std::vector<Completion> completions;
+    TimePoint request_time;  // of the latest
     std::optional<TimePoint> first_response_time;
     Timer timeout_timer;
     Timer retry_timer;
   };
 
-  void send_request(const Get& get);
+  void send_request(Get& get);
   void complete_get(const Get& get, const std::optional<Bytes>& data);
 
   JobContext& context_;

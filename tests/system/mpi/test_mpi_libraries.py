@@ -55,7 +55,7 @@ def test_open_mpi_starts_asynchronously(mpi, program, collects_data):
     assert result.stderr == ""
 
 
-@with_libraries(set(OPEN_MPI_LIBRARIES) - {"openmpi4"})  # see docs/mpi.md for PMIx 3.2 on one node
+@with_libraries(OPEN_MPI_LIBRARIES)
 @pytest.mark.parametrize(("collects_data", "late_rank"), [(0, 1), (1, 0)])
 def test_asynchronous_start_waits_for_a_late_local_rank(mpi, program, collects_data, late_rank):
     """OpenPMIx's own timeout is 2 s. On one node, it also applies before the owner connects."""
@@ -66,6 +66,23 @@ def test_asynchronous_start_waits_for_a_late_local_rank(mpi, program, collects_d
     script = f'[ $BANYAN_RANK = {late_rank} ] && sleep 3; exec "$0" describe'
     result = mpi.run_job("-n", 3, "sh", "-c", script, program, **variables)
     assert result.assert_success().get_sorted_lines() == describe_ranks([range(3)])
+    assert result.stderr == ""
+
+
+@with_libraries(OPEN_MPI_LIBRARIES)
+@pytest.mark.parametrize("collects_data", [0, 1])
+def test_asynchronous_programs_in_turn_wait_for_a_late_rank(mpi, program, collects_data):
+    """The smcuda transport of Open MPI 4.1 can crash if a message arrives during MPI_Init."""
+    variables = {
+        "OMPI_MCA_btl": "^smcuda",
+        "OMPI_MCA_async_mpi_init": "1",
+        "OMPI_MCA_pmix_base_async_modex": "1",
+        "OMPI_MCA_pmix_base_collect_data": str(collects_data),
+    }
+    script = 'for turn in 1 2; do [ $BANYAN_RANK = 2 ] && sleep 1; "$0" describe || exit; done'
+    result = mpi.run_job(*TWO_BY_TWO, "sh", "-c", script, program, **variables)
+    expected_lines = sorted(2 * describe_ranks([[0, 1], [2, 3]]))
+    assert result.assert_success().get_sorted_lines() == expected_lines
     assert result.stderr == ""
 
 

@@ -82,5 +82,12 @@ def test_values_outlive_their_owner(run_job, client, scenario):
     assert result.assert_failure(3, "rank 1").stdout == 3 * "passed\n"
 
 
-def test_get_without_a_rank_finds_the_keys_of_all_nodes(run_job, client):
-    assert run_job(2, client, "no-owner").assert_success().stdout == 4 * "passed\n"
+@pytest.mark.parametrize(("node_count", "scenario"), [(1, "no-owner"), (2, "no-owner-absent")])
+def test_get_without_a_rank_finds_the_keys_of_all_nodes(run_job, client, node_count, scenario):
+    assert run_job(node_count, client, scenario).assert_success().stdout == 4 * "passed\n"
+
+
+@with_any_node_count
+@pytest.mark.parametrize("scenario", ["late-keys", "key-in-value"])
+def test_get_waits_for_its_key(run_job, client, node_count, scenario):
+    assert run_job(node_count, client, scenario).assert_success().stdout == 4 * "passed\n"

@@ -55,10 +55,11 @@ int shut_down_socket(int socket, int direction) {
   return static_cast<int>(::syscall(SYS_shutdown, socket, direction));
 }
 
-bool has_unread_client_data() {
+bool has_unread_client_data(std::optional<uint32_t> rank) {
   ConnectionTable& table = get_table();
   const std::lock_guard lock(table.mutex);
-  return std::ranges::any_of(table.connections, [](const auto& entry) {
+  return std::ranges::any_of(table.connections, [rank](const auto& entry) {
+    if (rank && entry.second->get_handshake().rank != *rank) return false;
     char byte = 0;
     return ::recv(entry.first, &byte, 1, MSG_PEEK | MSG_DONTWAIT) > 0;
   });
@@ -93,7 +94,7 @@ ssize_t ClientConnection::read_bytes(std::span<char> buffer) {
     if (const ssize_t result = fill_request(sizeof(header) + payload_size); result <= 0) {
       return result;
     }
-    if (handler_(*this, ntohl(header.tag), std::span(request_).subspan(sizeof(header)))) {
+    if (handler_(*this, ntohl(header.tag), std::string_view(request_).substr(sizeof(header)))) {
       request_.clear();
       errno = EAGAIN;
       return -1;
@@ -159,8 +160,8 @@ void add_client_connection(int socket, ClientHandshake handshake,
       std::make_shared<ClientConnection>(socket, std::move(handshake), handler);
 }
 
-void wait_until_clients_are_read() {
-  while (has_unread_client_data()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+void wait_until_clients_are_read(std::optional<uint32_t> rank) {
+  while (has_unread_client_data(rank)) std::this_thread::sleep_for(std::chrono::milliseconds(1));
 }
 
 }  // namespace banyan::pmi

@@ -8,8 +8,10 @@
 
 #include <sys/uio.h>
 
+#include <atomic>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -20,8 +22,8 @@ namespace banyan::pmi {
 // Used only on the library's thread.
 class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
  public:
-  // Returns false to leave the request, which it may have edited, to the library.
-  using RequestHandler = bool (*)(ClientConnection&, uint32_t tag, std::span<char> payload);
+  // Returns false to leave the request to the library.
+  using RequestHandler = bool (*)(ClientConnection&, uint32_t tag, std::string_view payload);
 
   ClientConnection(int socket, ClientHandshake handshake, RequestHandler handler)
       : socket_(socket), handshake_(std::move(handshake)), handler_(handler) {}
@@ -40,6 +42,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   // For the handler.
   bool has_local_entries = false;
   bool is_open_mpi = false;  // it has committed a key of Open MPI
+  std::atomic<bool> has_completed_fence = false;
 
  private:
   // Returns 1 if request_ has `size` bytes, and otherwise the result of recv.
@@ -58,7 +61,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
 // Any thread may call these two. `socket` belongs to the library, and its handshake is unread.
 void add_client_connection(int socket, ClientHandshake handshake,
                            ClientConnection::RequestHandler handler);
-// Blocks until the library has read what its clients have written so far.
-void wait_until_clients_are_read();
+// Blocks until the library has read what its clients, or those of `rank`, have written so far.
+void wait_until_clients_are_read(std::optional<uint32_t> rank = {});
 
 }  // namespace banyan::pmi

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "pmi/pmix/helper/packed_entries.hpp"
 #include "pmi/pmix/rank_data.hpp"
 #include "wire/pmi_generated.h"
 
@@ -10,6 +11,11 @@ namespace {
 
 std::string get_part_key(std::string_view key, size_t part_index) {
   return fmt::format("{}/{}", key, part_index);
+}
+
+void complete_get(const DataExchange::Get& get, const RankDataView& data) {
+  get.completion(data.get_entries().empty() ? PMIX_ERR_NOT_FOUND : PMIX_SUCCESS,
+                 data.get_entries());
 }
 
 }  // namespace
@@ -107,7 +113,22 @@ void DataExchange::store_rank_data(Rank rank, std::function<void()> on_stored) {
   run_after_pending_calls(std::move(on_stored));
 }
 
-void DataExchange::put_rank_data(LocalRank& local, std::string_view data) {
+// The library handles the commit directly after this task, so earlier requests for the rank's data
+// keep the old index.
+void DataExchange::set_program_index(Rank rank, uint32_t program_index) {
+  run_after_pending_calls([this, rank, program_index] {
+    local_ranks_.at(rank).program_index = program_index;
+    store_rank_data(rank, [] {});
+  });
+}
+
+void DataExchange::put_rank_data(LocalRank& local, std::string_view entries) {
+  std::vector<uint32_t> offsets;
+  size_t offset = 0;
+  for (const PackedEntry& entry : split_entries(entries)) {
+    offsets.push_back(std::exchange(offset, offset + entry.bytes.size()));
+  }
+  const std::string data = encode_rank_data(entries, std::move(offsets), local.program_index);
   if (local.stored_data == data) return;
   if (data.size() > kMaxValueSize) {
     channel_.send_frame(make_frame(wire::pmi::EndJobT{
@@ -150,44 +171,50 @@ std::string DataExchange::read_contribution(Rank leader, std::string_view key) {
   return value;
 }
 
-void DataExchange::start_get(Get get) {
+void DataExchange::start_get(const Get& get) {
   if (store_.get_reader().is_stale(get.owner)) {
     fetch_ranks(get.reader, IndexSet::from_indexes({get.owner}), [this, get] { start_get(get); });
     return;
   }
   const ByteSpan data = find_value(get.owner, kRankDataKey);
-  if (get.needs_latest_data || (!get.is_immediate && !has_packed_key(data, get.packed_key))) {
-    start_direct_get(std::move(get), data.data());
+  const RankDataView view(data, get.min_program_index);
+  if (get.needs_latest_data || (!get.is_immediate && !view.has_packed_key(get.packed_key))) {
+    start_direct_get(get, data.data());
   } else {
-    get.completion(data.empty() ? PMIX_ERR_NOT_FOUND : PMIX_SUCCESS, data);
+    complete_get(get, view);
   }
 }
 
-void DataExchange::start_direct_get(Get get, const uint8_t* fenced_data) {
+void DataExchange::request_rank_data(const Get& get, DaemonChannel::Completion completion) {
   // After a fence, a rank that never commits must not block its reader until the job ends.
-  wire::pmi::GetRankDataT request{.owner = get.owner,
-                                  .packed_key = get.packed_key,
-                                  .timeout_s = get.timeout_s,
-                                  .waits_for_commit = !has_completed_fence_,
-                                  .needs_latest_data = get.needs_latest_data};
-  request.request_id = channel_.add_request(
-      [this, get = std::move(get), fenced_data](const auto& response, const Bytes& data) {
-        if (store_.get_reader().is_stale(get.owner) ||
-            find_value(get.owner, kRankDataKey).data() != fenced_data) {
-          // `data` may be older than what a fence has brought meanwhile, and the client also uses
-          // it for the gets that it has started since.
-          start_get(get);
-          return;
-        }
-        const ByteSpan latest_data =
-            select_latest_data(get.owner, find_value(get.owner, kRankDataKey), data.get_span());
-        if (!response.has_succeeded) {
-          get.completion(PMIX_ERR_TIMEOUT, {});
-        } else {
-          get.completion(latest_data.empty() ? PMIX_ERR_NOT_FOUND : PMIX_SUCCESS, latest_data);
-        }
-      });
+  wire::pmi::GetRankDataT request{
+      .owner = get.owner,
+      .packed_key = get.packed_key,
+      .timeout_s = get.timeout_s,
+      .waits_for_commit = !has_completed_fence_ || get.min_program_index > 0,
+      .needs_latest_data = get.needs_latest_data,
+      .min_program_index = get.min_program_index};
+  request.request_id = channel_.add_request(std::move(completion));
   channel_.send_frame(make_frame(request));
+}
+
+void DataExchange::start_direct_get(const Get& get, const uint8_t* fenced_data) {
+  request_rank_data(get, [this, get, fenced_data](const auto& response, const Bytes& data) {
+    if (store_.get_reader().is_stale(get.owner) ||
+        find_value(get.owner, kRankDataKey).data() != fenced_data) {
+      // `data` may be older than what a fence has brought meanwhile, and the client also uses
+      // it for the gets that it has started since.
+      start_get(get);
+      return;
+    }
+    const ByteSpan latest_data =
+        select_latest_data(get.owner, find_value(get.owner, kRankDataKey), data.get_span());
+    if (!response.has_succeeded) {
+      get.completion(PMIX_ERR_TIMEOUT, {});
+    } else {
+      complete_get(get, RankDataView(latest_data, get.min_program_index));
+    }
+  });
 }
 
 // `direct_data` is empty if the owner is dead.
@@ -206,8 +233,9 @@ ByteSpan DataExchange::select_latest_data(Rank owner, ByteSpan fenced_data, Byte
   return direct_data;
 }
 
-void DataExchange::find_owner(Rank reader, const std::string& packed_key, Rank first_rank,
-                              const std::function<void(Rank owner, ByteSpan data)>& on_found) {
+void DataExchange::find_owner(
+    Rank reader, const std::string& packed_key, Rank first_rank,
+    const std::function<void(Rank owner, std::string_view entries)>& on_found) {
   constexpr Rank kFetchRankCount = 256;
   for (Rank owner = first_rank; owner < map_.get_rank_count(); ++owner) {
     if (store_.get_reader().is_stale(owner)) {
@@ -216,8 +244,8 @@ void DataExchange::find_owner(Rank reader, const std::string& packed_key, Rank f
                   [=, this] { find_owner(reader, packed_key, owner, on_found); });
       return;
     }
-    if (const ByteSpan data = find_value(owner, kRankDataKey); has_packed_key(data, packed_key)) {
-      on_found(owner, data);
+    if (const RankDataView data(find_value(owner, kRankDataKey)); data.has_packed_key(packed_key)) {
+      on_found(owner, data.get_entries());
       return;
     }
   }

@@ -33,12 +33,14 @@ class DataExchange {
   };
   struct Get {
     Rank reader = 0;
-    Rank owner = 0;             // a rank of another node, or a local one that has not committed
-    std::string packed_key;     // empty: any data will do
-    uint32_t timeout_s = 0;     // 0: none was given
-    bool is_immediate = false;  // only what fences have brought
+    Rank owner = 0;
+    std::string key;                 // empty: any data will do
+    std::string packed_key;          // in the library's encoding
+    uint32_t min_program_index = 0;  // see pmi/pmix/rank_data.hpp
+    uint32_t timeout_s = 0;          // 0: none was given
+    bool is_immediate = false;       // only what fences have brought
     bool needs_latest_data = false;
-    std::function<void(pmix_status_t, ByteSpan data)> completion;
+    std::function<void(pmix_status_t, std::string_view entries)> completion;
   };
 
   DataExchange(DaemonChannel& channel, int store_descriptor, std::string job_name, JobMap map,
@@ -52,20 +54,24 @@ class DataExchange {
   // Puts what `rank` has committed, and then calls `on_stored`. If it has committed nothing, the
   // put follows at its first commit.
   void store_rank_data(Rank rank, std::function<void()> on_stored);
+  // The commit of `rank` that the library is reading is the first of that program.
+  void set_program_index(Rank rank, uint32_t program_index);
   // Any thread may call these.
-  bool has_completed_fence() const { return has_completed_fence_; }
-  void start_get(Get get);
-  // Finds the lowest rank from `first_rank` on whose fenced data has the key. `data` is empty if
+  void start_get(const Get& get);
+  // Asks the owner's node, and completes when that has the key or the wait for it ends.
+  void request_rank_data(const Get& get, DaemonChannel::Completion completion);
+  // Finds the lowest rank from `first_rank` on whose fenced data has the key. `entries` is empty if
   // there is none.
   void find_owner(Rank reader, const std::string& packed_key, Rank first_rank,
-                  const std::function<void(Rank owner, ByteSpan data)>& on_found);
+                  const std::function<void(Rank owner, std::string_view entries)>& on_found);
 
  private:
   struct LocalRank {
     DataExchange* exchange = nullptr;
     Rank rank = 0;
     bool is_requested = false;  // the library answers only after the first commit
-    std::optional<std::string> stored_data;
+    uint32_t program_index = 0;
+    std::string stored_data;
   };
 
   struct DirectData {
@@ -74,9 +80,9 @@ class DataExchange {
   };
 
   ByteSpan select_latest_data(Rank owner, ByteSpan fenced_data, ByteSpan direct_data);
-  void put_rank_data(LocalRank& local, std::string_view data);
+  void put_rank_data(LocalRank& local, std::string_view entries);
   void enter_fence(const Fence& fence);
-  void start_direct_get(Get get, const uint8_t* fenced_data);
+  void start_direct_get(const Get& get, const uint8_t* fenced_data);
   void fetch_ranks(Rank reader, const IndexSet& owners, std::function<void()> on_fetched);
   // A node's contribution to an allgather is stored under this rank.
   Rank find_leader(const IndexSet& participants, NodeIndex node) const;

@@ -48,11 +48,8 @@ void handle_fence_request(ClientConnection& connection, uint32_t tag, Unpacker& 
   const Rank rank = connection.get_handshake().rank;
   // The library knows the client's encoding only while it is connected.
   const pmix_proc_t client = make_process_name(get_server().job.job_name, rank);
-  std::map<pmix_status_t, std::string> responses;
-  for (const pmix_status_t status :
-       {PMIX_SUCCESS, PMIX_ERR_PROC_TERM_WO_SYNC, PMIX_ERR_TIMEOUT, PMIX_ERR_BAD_PARAM}) {
-    responses[status] = pack_values(&status, 1, PMIX_STATUS, &client);
-  }
+  auto responses = pack_statuses(
+      {PMIX_SUCCESS, PMIX_ERR_PROC_TERM_WO_SYNC, PMIX_ERR_TIMEOUT, PMIX_ERR_BAD_PARAM}, &client);
   auto fence = unpack_fence(unpacker, rank);
   if (!fence) {
     connection.send_response(tag, responses.at(PMIX_ERR_BAD_PARAM));
@@ -61,6 +58,7 @@ void handle_fence_request(ClientConnection& connection, uint32_t tag, Unpacker& 
   fence->is_open_mpi = connection.is_open_mpi;
   fence->completion = [connection = connection.shared_from_this(), tag,
                        responses = std::move(responses)](pmix_status_t status) {
+    if (status == PMIX_SUCCESS) connection->has_completed_fence = true;
     connection->post_response(tag, responses.at(status));
   };
   get_server().exchange.start_fence(std::move(*fence));

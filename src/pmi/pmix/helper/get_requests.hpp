@@ -2,14 +2,7 @@
 //
 // A get of another node's rank is answered from the store. The library would keep a copy of every
 // value, return that copy after the owner has replaced it, and answer PMIX_IMMEDIATE without asking
-// us.
-//
-// In MPI_Init, each Open MPI rank gets every local rank's data, which would be a quadratic number
-// of round trips to one thread. So its first such get is answered with all of it. Other clients get
-// only what they ask for: they cache it, and would miss a later replacement.
-//
-// In Open MPI's asynchronous start-up, no fence precedes those gets. The library would wait only 2
-// s for a local rank's commit, so such a get waits in the daemon, like one of another node's rank.
+// us. LocalGets has those of this node's ranks.
 //
 //   commit   2, (scope, buffer(entries))...          inspected, and left to the library
 //   get      4, namespace, rank, directives, key     status, bytes(process, entries)...
@@ -21,10 +14,7 @@
 
 namespace banyan::pmi {
 
-// In both, `unpacker` has read the command of `request`.
-void record_commit(ClientConnection& connection, std::string_view request, Unpacker& unpacker);
-// Returns false to leave `request`, which it may have edited, to the library.
-bool intercept_get(ClientConnection& connection, uint32_t tag, bool is_refresh,
-                   std::span<char> request, Unpacker& unpacker);
+// `unpacker` has read the command. Returns false to leave the request to the library.
+bool intercept_get(ClientConnection& connection, uint32_t tag, bool is_refresh, Unpacker& unpacker);
 
 }  // namespace banyan::pmi

@@ -5,6 +5,7 @@
 #include <pmix_server.h>
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -62,6 +63,15 @@ inline std::string pack_values(const void* values, size_t count, pmix_data_type_
   return {buffer.base_ptr, buffer.bytes_used};
 }
 
+inline std::map<pmix_status_t, std::string> pack_statuses(
+    std::initializer_list<pmix_status_t> statuses, const pmix_proc_t* client) {
+  std::map<pmix_status_t, std::string> packed_statuses;
+  for (const pmix_status_t status : statuses) {
+    packed_statuses[status] = pack_values(&status, 1, PMIX_STATUS, client);
+  }
+  return packed_statuses;
+}
+
 // Decodes what pack_values encodes.
 class Unpacker {
  public:
@@ -78,6 +88,16 @@ class Unpacker {
   template <typename Value>
   bool unpack_value(Value& value, pmix_data_type_t type) {
     return unpack_values(static_cast<void*>(&value), 1, type);
+  }
+
+  size_t get_offset() const { return buffer_.unpack_ptr - buffer_.base_ptr; }
+
+  // Unpacks and discards a pmix_value_t.
+  bool skip_value() {
+    pmix_data_array_t values{PMIX_VALUE, 1, std::calloc(1, sizeof(pmix_value_t))};
+    const bool is_unpacked = unpack_values(values.array, 1, PMIX_VALUE);
+    PMIx_Data_array_destruct(&values);
+    return is_unpacked;
   }
 
   std::optional<std::string> unpack_string() {
@@ -107,7 +127,7 @@ class Unpacker {
     const std::string bytes = std::string(start, buffer_.unpack_ptr - 1 - start)
                                   .append(buffer_.unpack_ptr, buffer_.pack_ptr);
     pmix_byte_object_t object{};
-    if (!Unpacker(bytes).unpack_value(object, PMIX_BYTE_OBJECT)) return std::nullopt;
+    if (!Unpacker(bytes, client_).unpack_value(object, PMIX_BYTE_OBJECT)) return std::nullopt;
     const std::unique_ptr<char, void (*)(void*)> owner(object.bytes, &std::free);
     return std::string(object.bytes, object.size);
   }

@@ -52,7 +52,6 @@ void deliver_event(const wire::pmi::RankEventT& event, const Bytes& packed_info)
 
 void report_lost_ranks(const IndexSet& ranks) {
   Server& server = get_server();
-  run_after_pending_calls([&server, ranks] { server.dead_ranks |= ranks; });
   for (const Rank rank : ranks.to_vector()) {
     const pmix_proc_t process = make_process_name(server.job.job_name, rank);
     // Otherwise the library would wait for it in a group that names it.

@@ -18,17 +18,16 @@ constexpr uint8_t kRefreshCommand = 33;  // OpenPMIx 5 sends it before a get wit
 
 }  // namespace
 
-bool intercept_request(ClientConnection& connection, uint32_t tag, std::span<char> request) {
+bool intercept_request(ClientConnection& connection, uint32_t tag, std::string_view request) {
   Server& server = get_server();
   const ClientHandshake& client = connection.get_handshake();
   const pmix_proc_t process = make_process_name(server.job.job_name, client.rank);
-  const std::string_view bytes(request.data(), request.size());
-  Unpacker unpacker(bytes, &process);
+  Unpacker unpacker(request, &process);
   uint8_t command = 0;
   if (!unpacker.unpack_value(command, PMIX_COMMAND)) return false;
   switch (command) {
     case kCommitCommand:
-      record_commit(connection, bytes, unpacker);
+      server.local_gets.record_commit(connection, unpacker);
       return false;
     case kFenceCommand:
     case kConnectCommand:
@@ -43,8 +42,7 @@ bool intercept_request(ClientConnection& connection, uint32_t tag, std::span<cha
       return false;
     case kGetCommand:
     case kRefreshCommand:
-      return client.encoding == server.encoding &&
-             intercept_get(connection, tag, command == kRefreshCommand, request, unpacker);
+      return intercept_get(connection, tag, command == kRefreshCommand, unpacker);
     default:
       return false;
   }

@@ -6,6 +6,6 @@
 namespace banyan::pmi {
 
 // A ClientConnection::RequestHandler.
-bool intercept_request(ClientConnection& connection, uint32_t tag, std::span<char> request);
+bool intercept_request(ClientConnection& connection, uint32_t tag, std::string_view request);
 
 }  // namespace banyan::pmi

@@ -20,7 +20,8 @@ Server::Server()
       job(unpack_header<wire::pmi::StartServerT>(channel.receive_frame()).value()),
       map(JobMap::from_blocks(job.map).value()),
       exchange(channel, kHelperStoreDescriptor, job.job_name, map, job.node),
-      encoding(select_encoding(job.job_name, map)) {}
+      encoding(select_encoding(job.job_name, map)),
+      local_gets(exchange, job.job_name) {}
 
 Server& get_server() {
   static Server server;

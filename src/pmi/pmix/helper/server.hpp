@@ -1,6 +1,7 @@
 #pragma once
 
 #include "pmi/pmix/helper/data_exchange.hpp"
+#include "pmi/pmix/helper/local_gets.hpp"
 #include "wire/pmi_generated.h"
 
 namespace banyan::pmi {
@@ -14,12 +15,8 @@ struct Server {
   JobMap map;
   DataExchange exchange;
   std::string encoding;  // in which the library packs data
-  // On the library's thread: what each local rank has committed for the others, as a get's
-  // response.
-  std::map<Rank, std::string> local_entries;
-  // On that thread too.
-  IndexSet committed_ranks;
-  IndexSet dead_ranks;
+  // On the library's thread.
+  LocalGets local_gets;
   std::map<std::string, IndexSet> group_members;  // by group name
   std::map<std::string, IndexSet> group_callers;  // of the operation that the library is collecting
 };

@@ -170,7 +170,55 @@ static void read_without_owner(void) {
   put_number(PMIX_GLOBAL, keys[self.rank], (int)self.rank);
   EXPECT(PMIX_SUCCESS, run_fence());
   for (int rank = 0; rank < 4; ++rank) EXPECT(rank, get_number(PMIX_RANK_UNDEF, keys[rank], NULL));
+  EXPECT(PMIX_SUCCESS, run_fence());
+}
+
+static void read_absent_key_without_owner(void) {
+  read_without_owner();
   EXPECT(PMIX_ERR_NOT_FOUND, get_number(PMIX_RANK_UNDEF, "absent", NULL));
+  EXPECT(PMIX_SUCCESS, run_fence());
+}
+
+static pmix_info_t make_timeout(int timeout_s) {
+  return (pmix_info_t){.key = PMIX_TIMEOUT, .value = {PMIX_INT, {.integer = timeout_s}}};
+}
+
+// The other ranks wait for keys that rank 1 commits after other keys, or after the default timeout.
+static void read_late_keys(void) {
+  const pmix_info_t long_timeout = make_timeout(60);
+  const pmix_info_t infinite_timeout = make_timeout(0);
+  if (self.rank == 1) {
+    usleep(2500000);
+    put_number(PMIX_GLOBAL, "first", 1);
+    usleep(300000);
+    put_number(PMIX_GLOBAL, "other", 2);
+    usleep(300000);
+    put_number(PMIX_GLOBAL, "second", 3);
+    usleep(2500000);
+    put_number(PMIX_GLOBAL, "third", 4);
+  } else {
+    EXPECT(1, get_number(1, "first", NULL));
+    EXPECT(3, get_number(1, "second", &long_timeout));
+    EXPECT(4, get_number(1, "third", &infinite_timeout));
+  }
+  EXPECT(PMIX_SUCCESS, run_fence());
+}
+
+// A value of rank 2 has the bytes with which an entry of the key begins.
+static void read_key_that_a_value_contains(void) {
+  const pmix_info_t timeout = make_timeout(60);
+  const char* key = "key";
+  pmix_data_buffer_t buffer = {0};
+  EXPECT(PMIX_SUCCESS, PMIx_Data_pack(NULL, &buffer, (void*)&key, 1, PMIX_STRING));
+  pmix_value_t value = {PMIX_BYTE_OBJECT, {.bo = {buffer.base_ptr, buffer.bytes_used}}};
+  if (self.rank == 2) EXPECT(PMIX_SUCCESS, PMIx_Put(PMIX_GLOBAL, "bytes", &value));
+  EXPECT(PMIX_SUCCESS, PMIx_Commit());
+  EXPECT(PMIX_SUCCESS, run_fence());
+  if (self.rank == 2) {
+    usleep(300000);
+    put_number(PMIX_GLOBAL, key, 1);
+  }
+  EXPECT(1, get_number(2, key, &timeout));
   EXPECT(PMIX_SUCCESS, run_fence());
 }
 
@@ -195,6 +243,9 @@ int main(int argc, char** argv) {
   if (strcmp(scenario, "dead-owner") == 0) read_dead_owner();
   if (strcmp(scenario, "last-commit") == 0) read_last_commit_of_dead_owner();
   if (strcmp(scenario, "no-owner") == 0) read_without_owner();
+  if (strcmp(scenario, "no-owner-absent") == 0) read_absent_key_without_owner();
+  if (strcmp(scenario, "late-keys") == 0) read_late_keys();
+  if (strcmp(scenario, "key-in-value") == 0) read_key_that_a_value_contains();
   puts("passed");
   fflush(stdout);
   EXPECT(PMIX_SUCCESS, PMIx_Finalize(NULL, 0));

@@ -192,7 +192,7 @@ void FenceParticipant::handle_opened(const wire::FenceOpenedT& opened) {
   if (state == nullptr) return;
   const IndexSet participants = IndexSet::from_wire(opened.participants);
   SetState& set = find_or_create_set(*state, participants,
-                                     get_fence_interface(participants, opened.id.subject()));
+                                     get_fence_interface(opened.id.subject()));
   open_round(*state, set);
   set.round->mark_known_to_root();
 }

@@ -8,6 +8,8 @@ namespace banyan {
 namespace {
 
 constexpr uint64_t kFenceSubjectBit = uint64_t{1} << 63;
+// Not a seed of the hash: under XXH3, a short input with another seed equals a similar input.
+constexpr uint64_t kPmiSubjectBit = uint64_t{1} << 62;
 
 void merge_enter_votes(wire::FenceEnterVoteT& total, const wire::FenceEnterVoteT& vote) {
   if (total.collective || vote.collective) {
@@ -73,14 +75,12 @@ bool should_stream(const Job& job, uint64_t table_bytes, const IndexSet& nodes,
 
 uint64_t get_fence_subject(const IndexSet& participants, RankInterface interface) {
   const std::span ranges(participants.get_ranges());
-  return XXH3_64bits_withSeed(ranges.data(), ranges.size_bytes(),
-                              static_cast<uint64_t>(interface)) |
-         kFenceSubjectBit;
+  return (XXH3_64bits(ranges.data(), ranges.size_bytes()) & ~kPmiSubjectBit) | kFenceSubjectBit |
+         (interface == RankInterface::kPmi ? kPmiSubjectBit : 0);
 }
 
-RankInterface get_fence_interface(const IndexSet& participants, uint64_t subject) {
-  const bool is_pmi = subject == get_fence_subject(participants, RankInterface::kPmi);
-  return is_pmi ? RankInterface::kPmi : RankInterface::kLibbanyan;
+RankInterface get_fence_interface(uint64_t subject) {
+  return (subject & kPmiSubjectBit) != 0 ? RankInterface::kPmi : RankInterface::kLibbanyan;
 }
 
 bool is_fence_subject(uint64_t subject) { return (subject & kFenceSubjectBit) != 0; }

@@ -36,8 +36,7 @@ bool should_stream(const Job& job, uint64_t table_bytes, const IndexSet& nodes,
 
 // The FenceId::subject of the fences over `participants` that ranks enter through `interface`.
 uint64_t get_fence_subject(const IndexSet& participants, RankInterface interface);
-// The inverse of get_fence_subject.
-RankInterface get_fence_interface(const IndexSet& participants, uint64_t subject);
+RankInterface get_fence_interface(uint64_t subject);
 // Tells fences' ballots from those of other protocols.
 bool is_fence_subject(uint64_t subject);
 

@@ -123,7 +123,10 @@ void FenceStream::fetch_rank(Rank reader, Rank rank, FetchCompletion completion)
 bool FenceStream::pull_table() {
   if (!plan_.can_store_table) return true;
   if (!std::exchange(is_table_required_, true)) {
-    for (const NodeIndex owner : missing_owners_.to_vector()) puller_.queue_contribution(owner);
+    // The pending copies are requested already, and their nearest holder is this node.
+    for (const NodeIndex owner : (missing_owners_ - pending_copies_).to_vector()) {
+      puller_.queue_contribution(owner);
+    }
   }
   // Blocks that another fence has delivered leave a part of the reservation unused.
   if (holds_table()) services_.exchange.release_reservation(plan_.id);

@@ -5,6 +5,7 @@
 #include "daemon/inspection/rank_inspection.hpp"
 #include "daemon/ranks/job_processes.hpp"
 #include "os/process/descendants.hpp"
+#include "os/process/termination.hpp"
 #include "os/process/resources.hpp"
 
 namespace banyan {
@@ -64,6 +65,14 @@ void ProcessRankHost::signal_ranks(JobId job_id, int signal_number) {
 
 void ProcessRankHost::poll_ranks(JobId job_id, const IndexSet& ranks) {
   if (const auto processes = find_job(job_id)) processes->poll_ranks(ranks);
+}
+
+bool ProcessRankHost::has_terminating_rank(JobId job_id, const IndexSet& ranks) {
+  const auto processes = find_job(job_id);
+  return processes && std::ranges::any_of(processes->list_ranks(), [&](const RankProcess& process) {
+           return process.pid != 0 && ranks.contains(process.rank) &&
+                  os::is_process_terminating(process.pid);
+         });
 }
 
 void ProcessRankHost::inspect_ranks(JobId job_id, bool has_stacks,

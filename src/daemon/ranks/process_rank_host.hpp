@@ -42,6 +42,7 @@ class ProcessRankHost : public RankHost {
   void start_ranks(const Job& job, Completion completion) override;
   void signal_ranks(JobId job_id, int signal_number) override;
   void poll_ranks(JobId job_id, const IndexSet& ranks) override;
+  bool has_terminating_rank(JobId job_id, const IndexSet& ranks) override;
   void inspect_ranks(JobId job_id, bool has_stacks,
                      const InspectionCompletion& completion) override;
   void set_output_paused(bool is_paused) override;

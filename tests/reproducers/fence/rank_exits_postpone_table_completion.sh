@@ -3,7 +3,7 @@
 # A loss of 16 nodes 20 s after the fence therefore still loses values and ends the job.
 . "$(dirname "${BASH_SOURCE[0]}")/../common.sh"; build fence_staggered_exits
 interval_ms=500; [ "$CONTROL" = 1 ] && interval_ms=0
-timeout 100 "$B" run --spawn local --hosts 'n0:1,n1:64,n[2-63]:1' --on-failure continue \
+timeout 100 "$B" run --spawn local --hosts 'n0:1,n1:64,n[2-63]:1' --on-failure continue --fence-data stream \
   ./fence_staggered_exits $interval_ms >output 2>&1
 status=$?; cut -c1-300 output; echo "exit status $status"
 grep -q 'all values are readable' output && exit 0

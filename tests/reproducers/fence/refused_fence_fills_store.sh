@@ -3,7 +3,10 @@
 # that are never published or freed. Later fences whose table takes a fifth of the limit fail for ever.
 . "$(dirname "${BASH_SOURCE[0]}")/../common.sh"; build fence_after_limit
 mode=auto; [ "$CONTROL" = 1 ] && mode=collect
-timeout 100 "$B" run --local-nodes 64 --ppn 1 --store-limit 10M --fence-data $mode ./fence_after_limit >output 2>&1
-status=$?; cat output
-grep -q BUG output && exit 1
-[ $status = 0 ] || exit 2
+for policy in auto abort; do  # only the second streams
+  timeout 100 "$B" run --local-nodes 64 --ppn 1 --store-limit 10M --fence-data $mode --on-failure $policy \
+    ./fence_after_limit >output 2>&1
+  status=$?; cat output
+  grep -q BUG output && exit 1
+  [ $status = 0 ] || exit 2
+done

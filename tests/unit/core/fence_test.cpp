@@ -92,6 +92,21 @@ TEST_F(FenceTest, EntriesThroughDifferentInterfacesDoNotMatch) {
   EXPECT_EQ(collect_outcomes(), make_counts(all_ranks_.size(), Status::kOk));
 }
 
+TEST(FenceSubjectTest, DiffersForAllSetsOfTwelveRanksAndBothInterfaces) {
+  std::set<uint64_t> subjects;
+  for (uint32_t mask = 1; mask < 1U << 12; ++mask) {
+    IndexSet ranks;
+    for (Rank rank = 0; rank < 12; ++rank) {
+      if ((mask >> rank & 1) != 0) ranks.insert(rank);
+    }
+    for (const auto interface : {RankInterface::kLibbanyan, RankInterface::kPmi}) {
+      const uint64_t subject = get_fence_subject(ranks, interface);
+      ASSERT_TRUE(subjects.insert(subject).second) << ranks.to_string();
+      ASSERT_EQ(get_fence_interface(subject), interface);
+    }
+  }
+}
+
 TEST_F(FenceTest, CompressesValuesOnlyBetweenMachines) {
   std::string value;
   for (int index = 0; value.size() < 300'000; ++index) {

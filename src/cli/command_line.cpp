@@ -11,6 +11,7 @@
 #include "cli/parsing/run_options.hpp"
 #include "cli/run_command.hpp"
 #include "core/base/types.hpp"
+#include "os/io/io.hpp"
 #include "os/io/system_error.hpp"
 #include "os/process/describe_exception.hpp"
 #include "spawn/agent.hpp"
@@ -72,6 +73,16 @@ void open_standard_streams() {
   }
 }
 
+// exit() would ignore the error. stdio discards its buffer at a failed write, after which only
+// ferror shows the failure.
+void check_stdout() {
+  os::check_result(std::fflush(stdout), "cannot write to stdout");
+  if (std::ferror(stdout) != 0) throw std::runtime_error("cannot write to stdout");
+  if (const int error_number = os::flush_file(STDOUT_FILENO)) {
+    throw std::system_error(error_number, std::generic_category(), "cannot write to stdout");
+  }
+}
+
 }  // namespace
 
 int run_command_line(int argument_count, char** arguments, const EntryPoints& entry_points) {
@@ -83,8 +94,7 @@ int run_command_line(int argument_count, char** arguments, const EntryPoints& en
         name.starts_with("mpiexec") || name.starts_with("mpirun") || name == "srun.banyan";
     const int exit_status =
         is_alias ? run_program(name, words, entry_points) : run_subcommand(words, entry_points);
-    // exit() would ignore the error.
-    if (exit_status == 0) os::check_result(std::fflush(stdout), "cannot write to stdout");
+    if (exit_status == 0) check_stdout();
     return exit_status;
   } catch (const UsageError& error) {
     fmt::print(stderr, "banyan: {}\n", error.what());

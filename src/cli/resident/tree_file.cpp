@@ -170,8 +170,9 @@ void check_separate_from_tree(std::string_view option_name, const std::string& p
   if (matches_output_pattern(pattern, tree_path)) {
     throw UsageError("{} would overwrite the tree file {}", option_name, tree_path);
   }
-  if (const std::string path = get_event_log_path(tree_path);
-      matches_output_pattern(pattern, path)) {
+  const std::string log_path = get_event_log_path(tree_path);
+  for (const std::string& path : {log_path, log_path + ".1"}) {
+    if (!matches_output_pattern(pattern, path)) continue;
     throw UsageError("{} would overwrite the tree's event log {}", option_name, path);
   }
 }

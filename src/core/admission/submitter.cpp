@@ -102,8 +102,10 @@ void Submitter::handle_frame(const Frame& frame) {
     if (jobs_.erase(result->job_id()) != 0) callbacks_.on_frame(frame);
   } else if (const auto phase = unpack_header<wire::PhaseEndedT>(frame)) {
     const auto job = jobs_.find(phase->job_id);
-    if (job == jobs_.end() || job->second.has_started) return;
-    job->second.has_started = phase->phase == wire::Phase::Started;
+    // A new root, or a retry, repeats the phases of the launch.
+    const bool is_launch_phase = phase->phase <= wire::Phase::Started;
+    if (job == jobs_.end() || (is_launch_phase && job->second.has_started)) return;
+    job->second.has_started |= phase->phase == wire::Phase::Started;
     callbacks_.on_frame(frame);
   } else if (const auto refusal = unpack_header<wire::SubmissionRefusedT>(frame)) {
     connection_.close_links();

@@ -81,6 +81,8 @@ class RankHost {
   virtual void start_ranks(const Job& job, Completion completion) = 0;
   // Also applies to ranks that start_ranks has not reached yet.
   virtual void signal_ranks(JobId job_id, int signal_number) = 0;
+  // Likewise, for the signal that ends the job. The caller sends SIGKILL after the grace period.
+  virtual void end_ranks(JobId job_id, int signal_number) { signal_ranks(job_id, signal_number); }
   // Reports, before it returns, the exit of each local rank in `ranks` that has already terminated.
   virtual void poll_ranks(JobId job_id, const IndexSet& ranks) = 0;
   // Whether a local rank in `ranks` no longer runs, although poll_ranks cannot report its exit yet.

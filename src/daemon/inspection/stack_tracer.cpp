@@ -8,6 +8,7 @@
 #include "os/io/io.hpp"
 #include "os/process/environment.hpp"
 #include "os/process/process.hpp"
+#include "os/process/process_info.hpp"
 
 namespace banyan {
 namespace {
@@ -44,7 +45,9 @@ os::ProcessOptions make_tracer_options(pid_t pid) {
   throw std::runtime_error("neither eu-stack (elfutils) nor gdb is in the daemon's PATH");
 }
 
-std::string run_tracer(os::ProcessOptions options, steady_clock::time_point deadline) {
+std::string run_tracer(pid_t pid, steady_clock::time_point deadline) {
+  os::ProcessOptions options = make_tracer_options(pid);
+  const bool was_stopped = os::read_process_state(pid).letter == 'T';
   os::Pipe pipe = os::create_pipe();
   options.descriptors = {{pipe.write_end.get(), STDOUT_FILENO},
                          {pipe.write_end.get(), STDERR_FILENO}};
@@ -52,7 +55,8 @@ std::string run_tracer(os::ProcessOptions options, steady_clock::time_point dead
   pipe.write_end.reset();
   std::string text;
   std::array<char, 4096> buffer;
-  for (ssize_t size = 1; size > 0 && text.size() < kMaxOutputSize;) {
+  ssize_t size = 1;  // 0 once the tracer has exited
+  while (size > 0 && text.size() < kMaxOutputSize) {
     const auto timeout =
         std::chrono::ceil<std::chrono::milliseconds>(deadline - steady_clock::now());
     if (timeout.count() <= 0 || !os::wait_until_readable(pipe.read_end.get(), timeout)) {
@@ -64,6 +68,8 @@ std::string run_tracer(os::ProcessOptions options, steady_clock::time_point dead
   }
   tracer.signal_group(SIGKILL);
   tracer.wait_for_exit();
+  // A killed tracer leaves behind the SIGSTOP with which it has attached, pending or delivered.
+  if (size != 0 && !was_stopped) ::kill(pid, SIGCONT);
   return text;
 }
 
@@ -119,8 +125,7 @@ RankStack trace_stack(pid_t pid, steady_clock::time_point deadline) {
   const auto now = steady_clock::now();
   if (now >= deadline) return {.error = "the node ran out of time"};
   try {
-    return parse_stack(
-        run_tracer(make_tracer_options(pid), std::min(deadline, now + kProcessTimeout)));
+    return parse_stack(run_tracer(pid, std::min(deadline, now + kProcessTimeout)));
   } catch (const std::runtime_error& error) {
     return {.error = error.what()};
   }

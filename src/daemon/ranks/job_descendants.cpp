@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <charconv>
+#include <csignal>
 
+#include "daemon/ranks/output_filters.hpp"
 #include "os/process/descendants.hpp"
 #include "os/process/process_info.hpp"
 
@@ -23,36 +25,82 @@ std::optional<Number> read_number_variable(pid_t pid, std::string_view name) {
 
 JobDescendants::JobDescendants(JobId job_id, std::shared_ptr<ActiveTags> active_tags)
     : job_id_(job_id), active_tags_(std::move(active_tags)) {
-  while (!active_tags_->insert(tag_).second) ++tag_;
-  ::getrlimit(RLIMIT_LOCKS, &tagged_limit_);
-  tagged_limit_.rlim_cur -= std::min(tag_, tagged_limit_.rlim_cur);
+  while (!active_tags_->try_emplace(tag_, job_id).second) ++tag_;
+  ::getrlimit(RLIMIT_LOCKS, &inherited_limit_);
 }
 
 void JobDescendants::add_tag(os::ProcessOptions& options) const {
-  if (tag_ != 0) options.resource_limits.push_back({RLIMIT_LOCKS, tagged_limit_});
+  if (tag_ == 0) return;
+  rlimit limit = inherited_limit_;
+  limit.rlim_cur -= std::min(tag_, limit.rlim_cur);
+  options.resource_limits.push_back({RLIMIT_LOCKS, limit});
 }
 
 bool JobDescendants::is_own_orphan(pid_t pid) const {
   if (active_tags_->size() == 1) return true;
-  if (const auto job_id = read_number_variable<JobId>(pid, "BANYAN_JOB_ID")) {
-    return job_id == job_id_;
+  const auto limit = os::read_lock_limit(pid);
+  if (!limit) return false;
+  const rlim_t tag = inherited_limit_.rlim_cur - *limit;
+  if (tag == 0 || !active_tags_->contains(tag)) {
+    const auto job_id = read_number_variable<JobId>(pid, "BANYAN_JOB_ID");
+    if (std::ranges::any_of(*active_tags_,
+                            [&](const auto& entry) { return entry.second == job_id; })) {
+      return job_id == job_id_;
+    }
   }
-  rlimit limit{};
-  return ::prlimit(pid, RLIMIT_LOCKS, nullptr, &limit) == 0 &&
-         limit.rlim_cur == tagged_limit_.rlim_cur;
+  return tag == tag_;
 }
 
-// A pipe that the orphan's own processes write does not carry a rank's output. A filter may close
-// stdin before it writes, whereas a background process keeps the rank's stdin or /dev/null.
-bool JobDescendants::is_filter(pid_t pid) const {
-  const std::vector<pid_t> members = os::list_process_tree(pid);
-  os::OpenPipes pipes = os::list_open_pipes(members);
-  pipes.write_ends.insert(input_pipe_);
-  return !std::ranges::includes(pipes.write_ends, pipes.read_ends) ||
-         std::ranges::any_of(members, [](pid_t member) {
-           return os::is_stdin_closed(member) &&
-                  (os::has_output_stream(member) || os::has_output_file(member));
+// A process whose files are unreadable may be a filter, unless it has detached, as ssh-agent does.
+bool JobDescendants::is_filter(std::span<const pid_t> members) const {
+  return filters_.contains(members.front()) || is_orphaned_filter(members, input_pipe_) ||
+         std::ranges::any_of(members, [this](pid_t member) {
+           return find_group_state(member) && os::has_unreadable_files(member);
          });
+}
+
+std::optional<JobDescendants::GroupState> JobDescendants::find_group_state(pid_t pid) const {
+  const auto entry = group_states_.find(::getpgid(pid));
+  return entry == group_states_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+// The ranks' trees are listed before the orphans, so a process whose parent exits meanwhile is
+// found.
+void JobDescendants::signal_processes(const std::vector<const os::Process*>& ranks,
+                                      int signal_number) const {
+  const bool spares_filters = signal_number != SIGSTOP && signal_number != SIGCONT;
+  std::set<pid_t> pids;
+  std::set<pid_t> filters;
+  for (const os::Process* rank : ranks) {
+    if (!spares_filters) rank->signal_group(signal_number);
+    const std::vector<pid_t> members = os::list_process_tree(rank->get_pid());
+    pids.insert(members.begin() + 1, members.end());
+    if (spares_filters && members.size() > 1) filters.merge(find_attached_filters(rank->get_pid()));
+  }
+  for (const pid_t orphan : list_orphans()) {
+    const std::vector<pid_t> members = os::list_process_tree(orphan);
+    pids.insert(members.begin(), members.end());
+    if (spares_filters && is_filter(members)) filters.insert(members.begin(), members.end());
+  }
+  if (!spares_filters) {
+    for (const pid_t pid : pids) ::kill(pid, signal_number);
+    return;
+  }
+  // A signal to a whole group also reaches a process that has been forked since.
+  std::set<pid_t> groups_with_filters;
+  for (const pid_t filter : filters) groups_with_filters.insert(::getpgid(filter));
+  std::map<pid_t, std::vector<pid_t>> other_members;  // by group
+  for (const pid_t pid : pids) {
+    if (!filters.contains(pid)) other_members[::getpgid(pid)].push_back(pid);
+  }
+  for (const os::Process* rank : ranks) {
+    if (!groups_with_filters.contains(rank->get_pid())) {
+      rank->signal_group(signal_number);
+      continue;
+    }
+    ::kill(rank->get_pid(), signal_number);
+    for (const pid_t pid : other_members[rank->get_pid()]) ::kill(pid, signal_number);
+  }
 }
 
 std::vector<pid_t> JobDescendants::list_orphans() const {
@@ -61,18 +109,34 @@ std::vector<pid_t> JobDescendants::list_orphans() const {
   return orphans;
 }
 
-std::optional<JobDescendants::Filter> JobDescendants::kill_all_but_filters() {
+JobDescendants::Leftovers JobDescendants::kill_leftovers(bool spares_ending_groups) {
+  Leftovers leftovers;
   std::set<pid_t> filters;
   os::kill_orphans([&](pid_t pid) {
-    if (!is_own_orphan(pid)) return false;
-    if (!filters_.contains(pid) && !filters.contains(pid) && !is_filter(pid)) return true;
-    filters.insert(pid);
-    return false;
+    if (filters.contains(pid) || !is_own_orphan(pid)) return false;
+    const std::vector<pid_t> members = os::list_process_tree(pid);
+    if (is_filter(members)) {
+      filters.insert(pid);
+      return false;
+    }
+    const auto is_ending = [this](pid_t member) {
+      return find_group_state(member) == GroupState::kEnding;
+    };
+    if (spares_ending_groups && std::ranges::any_of(members, is_ending)) {
+      leftovers.has_ending_process = true;
+      return false;
+    }
+    // The members of a killed group die with their rank.
+    if (find_group_state(pid) != GroupState::kKilled && may_write_output(members)) {
+      leftovers.killed_writer_names.insert(os::read_process_name(pid));
+    }
+    return true;
   });
   filters_ = std::move(filters);
-  if (filters_.empty()) return std::nullopt;
+  if (filters_.empty()) return leftovers;
   const pid_t pid = *filters_.begin();
-  return Filter{os::read_process_name(pid), read_number_variable<Rank>(pid, "BANYAN_RANK")};
+  leftovers.filter = {os::read_process_name(pid), read_number_variable<Rank>(pid, "BANYAN_RANK")};
+  return leftovers;
 }
 
 size_t JobDescendants::kill_all() const {

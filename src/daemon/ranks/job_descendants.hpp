@@ -1,8 +1,10 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -11,20 +13,30 @@
 
 namespace banyan {
 
-// The processes that a job's ranks leave behind on this node. With the ranks gone, each is an
-// orphan (see os/process/descendants.hpp) or below one.
+// The descendants of a job's ranks on this node. With the ranks gone, each is an orphan (see
+// os/process/descendants.hpp) or below one.
 //
-// An orphan's job is the one in its environment. A process can overwrite that, so the ranks of jobs
-// that run at once also differ in a tag: the amount by which their soft RLIMIT_LOCKS, which Linux
-// does not enforce, is below the daemon's. An orphan of no job belongs to the last one that ends.
+// The ranks of jobs that run at once differ in a tag: the amount by which their soft RLIMIT_LOCKS,
+// which Linux does not enforce, is below the daemon's. A process can also get the tag 0 by
+// resetting its limits, so for that tag BANYAN_JOB_ID decides, if it names an active job. An orphan
+// of no job belongs to the last one that ends.
 class JobDescendants {
  public:
-  using ActiveTags = std::set<rlim_t>;
+  using ActiveTags = std::map<rlim_t, JobId>;
+
+  // What the process group of a rank has been sent while the rank was running.
+  enum class GroupState : uint8_t { kNotEnded, kEnding, kKilled };
 
   // An orphan that consumes what a rank wrote to a pipe or terminal, such as `tee` or a compressor.
   struct Filter {
     std::string name;
     std::optional<Rank> rank;
+  };
+
+  struct Leftovers {
+    std::optional<Filter> filter;     // one of those that remain
+    bool has_ending_process = false;  // one remains in a group that is GroupState::kEnding
+    std::set<std::string> killed_writer_names;
   };
 
   // Adds the lowest free tag to active_tags, until the destruction.
@@ -37,21 +49,30 @@ class JobDescendants {
   // A process that only inherits this pipe is no filter.
   void set_input_pipe(ino_t inode_number) { input_pipe_ = inode_number; }
 
+  void set_group_state(pid_t rank_pid, GroupState state) { group_states_[rank_pid] = state; }
+
+  // SIGSTOP and SIGCONT reach every descendant. Another signal reaches the process groups of
+  // `ranks` without their filters, which end when their input does.
+  void signal_processes(const std::vector<const os::Process*>& ranks, int signal_number) const;
   std::vector<pid_t> list_orphans() const;
-  // Kills the orphans that are not filters, and returns one of the others.
-  std::optional<Filter> kill_all_but_filters();
+  // Kills the orphans that are neither filters nor, with spares_ending_groups, in such a group.
+  Leftovers kill_leftovers(bool spares_ending_groups);
   // Returns the number of orphans. Repeat until it is 0.
   size_t kill_all() const;
 
  private:
   bool is_own_orphan(pid_t pid) const;
-  bool is_filter(pid_t pid) const;
+  // `members` is an orphan's process tree.
+  bool is_filter(std::span<const pid_t> members) const;
+  // nullopt if the process has left its rank's group.
+  std::optional<GroupState> find_group_state(pid_t pid) const;
 
   JobId job_id_;
   std::shared_ptr<ActiveTags> active_tags_;
   rlim_t tag_ = 0;
-  rlimit tagged_limit_{};
+  rlimit inherited_limit_{};
   ino_t input_pipe_ = 0;
+  std::map<pid_t, GroupState> group_states_;  // by the rank's pid, also after its exit
   std::set<pid_t> filters_;  // one stays a filter while it works on the input that it has read
 };
 

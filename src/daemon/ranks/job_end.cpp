@@ -2,12 +2,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
-#include <csignal>
-#include <functional>
 
 #include "daemon/ranks/job_processes.hpp"
-#include "os/process/process_info.hpp"
 
 namespace banyan {
 namespace {
@@ -22,11 +18,6 @@ constexpr milliseconds kFirstPollDelay{1};
 constexpr milliseconds kMaxPollDelay{64};
 // A descendant that outlasts it does not respond to SIGKILL.
 constexpr milliseconds kMaxKillRetryDelay{2048};
-
-bool is_termination_signal(int signal_number) {
-  return std::ranges::count(std::array{SIGHUP, SIGINT, SIGQUIT, SIGKILL, SIGTERM}, signal_number) >
-         0;
-}
 
 }  // namespace
 
@@ -59,48 +50,40 @@ void JobProcesses::poll_descendants(milliseconds delay) {
     if (error || state_ > State::kAwaitingFilters) return;
     const bool is_extended = state_ == State::kAwaitingFilters ||
                              late_output_size_ < kMaxLateOutputSizePerRank * ranks_.size();
-    if (!is_extended || !context_.flow_control.is_paused(job_id_)) waiting_time_ += delay;
+    const bool is_held = is_suspended_ || (is_extended && context_.flow_control.is_paused(job_id_));
+    if (is_killed() || !is_held) waiting_time_ += delay;
     poll_descendants(std::min(2 * delay, kMaxPollDelay));
     if (state_ == State::kFlushingOutput) advance_state();
   }));
 }
 
 bool JobProcesses::await_descendants() {
-  const bool is_killed = std::ranges::count(sent_signals_, SIGKILL) > 0;
   if (state_ == State::kAwaitingOutput) {
-    if (!is_killed && waiting_time_ < std::min(kOutputGracePeriod, filter_timeout_)) {
+    if (!is_killed() && waiting_time_ < std::min(kOutputGracePeriod, filter_timeout_)) {
       return open_pipe_count_ > 0 || !descendants_->list_orphans().empty();
     }
     state_ = State::kAwaitingFilters;
-    if (std::ranges::none_of(sent_signals_, is_termination_signal)) {
-      leftover_name_ = get_leftover_name();
-    }
   }
-  const auto filter = descendants_->kill_all_but_filters();
-  if (!filter) {
-    if (job_ != nullptr && !leftover_name_.empty()) {
-      context_.events.on_job_warning(
-          job_id_, fmt::format("killed '{}', which the ranks left running with its output open",
-                               leftover_name_));
-    }
-    return false;
+  const JobDescendants::Leftovers leftovers = descendants_->kill_leftovers(!is_killed());
+  for (const std::string& name : leftovers.killed_writer_names) {
+    if (job_ == nullptr) break;
+    context_.events.on_job_warning(
+        job_id_,
+        fmt::format("killed '{}', which the ranks left running with its output open", name));
   }
-  leftover_name_.clear();
-  if (!is_killed && waiting_time_ < filter_timeout_) return true;
-  report_killed_filter(*filter, is_killed);
+  if (leftovers.has_ending_process) {
+    waiting_time_ = {};  // it may still feed a filter
+    return true;
+  }
+  if (!leftovers.filter) return false;
+  if (waiting_time_ < filter_timeout_) return true;
+  report_killed_filter(*leftovers.filter);
   return false;
 }
 
-// Names an orphan that may yet write output, such as a filter that has replaced its stdin.
-std::string JobProcesses::get_leftover_name() const {
-  std::vector<pid_t> orphans = descendants_->list_orphans();
-  if (open_pipe_count_ == 0) std::erase_if(orphans, std::not_fn(os::has_output_file));
-  return orphans.empty() ? "" : os::read_process_name(orphans.front());
-}
-
-void JobProcesses::report_killed_filter(const JobDescendants::Filter& filter, bool is_job_killed) {
+void JobProcesses::report_killed_filter(const JobDescendants::Filter& filter) {
   if (job_ == nullptr) return;
-  if (is_job_killed) {
+  if (is_killed()) {
     context_.events.on_job_warning(
         job_id_, fmt::format("killed the output filter '{}' before it finished", filter.name));
     return;

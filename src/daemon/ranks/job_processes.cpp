@@ -13,6 +13,8 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr milliseconds kSpawnFlushTimeout{100};
+// For filters, whose input may end only with the ranks' SIGKILL.
+constexpr milliseconds kKilledFilterTimeout{1000};
 
 }  // namespace
 
@@ -30,16 +32,37 @@ JobProcesses::JobProcesses(RankHostContext& context, const Job& job)
 void JobProcesses::signal_ranks(int signal_number) {
   std::erase(sent_signals_, signal_number);
   sent_signals_.push_back(signal_number);
-  for (const LocalRank& local : ranks_) {
-    if (local.running) local.running->process.signal_group(signal_number);
+  if (signal_number == SIGSTOP || signal_number == SIGCONT) {
+    is_suspended_ = signal_number == SIGSTOP;
   }
+  std::vector<const os::Process*> processes;
+  for (const LocalRank& local : ranks_) {
+    if (local.running) processes.push_back(&local.running->process);
+  }
+  if (descendants_) descendants_->signal_processes(processes, signal_number);
   if (signal_number == SIGKILL) {
+    if (!is_killed()) waiting_time_ = {};
+    filter_timeout_ =
+        job_ == nullptr ? milliseconds() : std::min(filter_timeout_, kKilledFilterTimeout);
+    set_group_state(JobDescendants::GroupState::kKilled);
     for (LocalRank& local : ranks_) {
       if (!local.is_exit_deferred) continue;
       asio::post(context_.io_context, bind_weakly([this, &local] { report_exit(local); }));
     }
   }
   advance_state();
+}
+
+void JobProcesses::end_ranks(int signal_number) {
+  if (!is_killed()) set_group_state(JobDescendants::GroupState::kEnding);
+  signal_ranks(signal_number);
+}
+
+void JobProcesses::set_group_state(JobDescendants::GroupState state) {
+  group_state_ = state;
+  for (const LocalRank& local : ranks_) {
+    if (local.running) descendants_->set_group_state(local.running->process.get_pid(), state);
+  }
 }
 
 void JobProcesses::poll_ranks(const IndexSet& ranks) {
@@ -75,6 +98,7 @@ void JobProcesses::watch_rank(LocalRank& local, SpawnedRank spawned) {
                                   {spawned.process.get_pidfd(), POLLIN}}};
   ::poll(requests.data(), requests.size(), 0);
   for (const int signal_number : sent_signals_) spawned.process.signal_group(signal_number);
+  descendants_->set_group_state(spawned.process.get_pid(), group_state_);
   local.group_killer = std::move(spawned.group_killer);
   local.running = std::make_unique<RunningProcess>(context_.io_context, std::move(spawned.process));
   ++running_count_;
@@ -165,7 +189,7 @@ void JobProcesses::detach_rank(LocalRank& local) {
 }
 
 bool JobProcesses::defer_exit(LocalRank& local) {
-  if (!local.is_attached || std::ranges::count(sent_signals_, SIGKILL) > 0) return false;
+  if (!local.is_attached || is_killed()) return false;
   const std::function<void()> on_handled = bind_weakly([this, &local] { report_exit(local); });
   local.is_exit_deferred = std::ranges::any_of(context_.front_ends, [&](auto* front_end) {
     return front_end->defer_detachment(job_id_, local.rank, on_handled);
@@ -185,10 +209,10 @@ void JobProcesses::report_exit(LocalRank& local, bool may_defer) {
   detach_rank(local);
   if (job_ != nullptr) {
     // A shell passes on its child's signal as a status.
-    const bool is_killed =
+    const bool has_sigkill =
         exit->signal_number == SIGKILL || exit->exit_code == kSignalStatusBase + SIGKILL;
-    const bool is_out_of_memory = is_killed && std::ranges::count(sent_signals_, SIGKILL) == 0 &&
-                                  context_.out_of_memory_watch.has_recent_kill();
+    const bool is_out_of_memory =
+        has_sigkill && !is_killed() && context_.out_of_memory_watch.has_recent_kill();
     context_.events.on_rank_exited(job_id_, local.rank,
                                    {exit->exit_code, exit->signal_number, is_out_of_memory,
                                     exit->cpu_time, exit->peak_memory_bytes});

@@ -4,7 +4,8 @@
 //   kRunning             until every rank that was executed has exited
 //   kAwaitingOutput      until the pipes close and no descendant is left, or for a grace period
 //   kAwaitingFilters     until the descendants that consume the ranks' output, such as `tee`, have
-//                        finished, or for JobSpec.filter_timeout_ms; the others are killed
+//                        finished, or for JobSpec.filter_timeout_ms. Those that end_ranks has
+//                        signalled have until SIGKILL; the others are killed
 //   kKillingDescendants  until none of the job's orphans is left
 //   kFlushingOutput      until what the pipes hold is reported
 //   kDrained
@@ -55,6 +56,7 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   void prepare_job(RankHost::Completion completion);
   void start_ranks(RankHost::Completion completion);
   void signal_ranks(int signal_number);
+  void end_ranks(int signal_number);
   void poll_ranks(const IndexSet& ranks);
   void remove_job();
   // With only the process ids, and the states of ranks that have no process.
@@ -122,12 +124,13 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   bool defer_exit(LocalRank& local);
   void report_exit(LocalRank& local, bool may_defer = true);
 
+  bool is_killed() const { return group_state_ == JobDescendants::GroupState::kKilled; }
+  void set_group_state(JobDescendants::GroupState state);
   void advance_state();
   void poll_descendants(std::chrono::milliseconds delay);
   // Returns whether to wait further. If not, it has reported what is cut short.
   bool await_descendants();
-  std::string get_leftover_name() const;
-  void report_killed_filter(const JobDescendants::Filter& filter, bool is_job_killed);
+  void report_killed_filter(const JobDescendants::Filter& filter);
   void kill_descendants(std::chrono::milliseconds retry_delay);
 
   RankHostContext& context_;
@@ -150,8 +153,10 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   std::shared_ptr<OutputFileWriter> file_writer_;  // null until a pipe needs it
   std::optional<JobDescendants> descendants_;      // from kRunning to kKillingDescendants
   std::chrono::milliseconds filter_timeout_;
-  std::chrono::milliseconds waiting_time_{};  // since the last exit, without backpressure
-  std::string leftover_name_;                 // of an orphan that outlasted the grace period
+  // Since the last exit, without backpressure and suspension.
+  std::chrono::milliseconds waiting_time_{};
+  JobDescendants::GroupState group_state_{};  // of the running ranks
+  bool is_suspended_ = false;
   asio::steady_timer timer_;
 };
 

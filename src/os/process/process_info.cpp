@@ -119,12 +119,38 @@ std::optional<std::string> read_process_variable(pid_t pid, std::string_view nam
   return environment.c_str() + offset + prefix.size();
 }
 
+std::optional<rlim_t> read_lock_limit(pid_t pid) {
+  constexpr std::string_view kLabel = "Max file locks";
+  const std::string limits = read_proc_file(fmt::format("/proc/{}/limits", pid));
+  const size_t offset = limits.find(kLabel);
+  if (offset == std::string::npos) return std::nullopt;
+  std::istringstream fields(limits.substr(offset + kLabel.size()));
+  rlim_t limit = 0;
+  return fields >> limit ? limit : RLIM_INFINITY;  // "unlimited"
+}
+
 OpenPipes list_open_pipes(std::span<const pid_t> pids) {
   OpenPipes pipes;
   for (const pid_t pid : pids) {
     for (const OpenFile& file : list_open_files(pid)) add_open_file(pid, file, pipes);
   }
   return pipes;
+}
+
+std::set<ino_t> list_output_pipes(pid_t pid) {
+  OpenPipes pipes;
+  for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) {
+    if (const auto file = find_open_file(pid, descriptor)) add_open_file(pid, *file, pipes);
+  }
+  return pipes.write_ends;
+}
+
+// The links of /proc/PID have one access check. An exiting process, which has no memory, fails it
+// too.
+bool has_unreadable_files(pid_t pid) {
+  char character = 0;
+  return ::readlink(fmt::format("/proc/{}/cwd", pid).c_str(), &character, 1) < 0 &&
+         errno == EACCES && read_process_state(pid).resident_page_count > 0;
 }
 
 bool is_stdin_closed(pid_t pid) {

@@ -1,6 +1,7 @@
 // What /proc says about other processes. One that has exited yields an empty result.
 #pragma once
 
+#include <sys/resource.h>
 #include <sys/types.h>
 
 #include <cstdint>
@@ -26,6 +27,9 @@ bool is_waiting_for_child(pid_t pid);
 // From the environment that the process was executed with, unless it has overwritten that.
 std::optional<std::string> read_process_variable(pid_t pid, std::string_view name);
 
+// The soft RLIMIT_LOCKS. Unlike prlimit, this also works for a set-ID process.
+std::optional<rlim_t> read_lock_limit(pid_t pid);
+
 // By inode number. A socket counts as a read end if it is stdin, as in the pipelines of ksh.
 // A pseudo-terminal is two pipes, one for each direction; its slave reads only as stdin.
 struct OpenPipes {
@@ -35,6 +39,11 @@ struct OpenPipes {
 
 // None of these waits for a file server. FIFOs count as pipes.
 OpenPipes list_open_pipes(std::span<const pid_t> pids);
+// The pipes that are the process's stdout or stderr.
+std::set<ino_t> list_output_pipes(pid_t pid);
+// Whether the kernel hides the open files, as for a set-ID or execute-only program. The functions
+// here then find none.
+bool has_unreadable_files(pid_t pid);
 // Whether stdin is closed, or its number is reused for a file that the process writes.
 bool is_stdin_closed(pid_t pid);
 // Whether stdout is a regular file, or a descriptor other than stderr is one that is write-only.

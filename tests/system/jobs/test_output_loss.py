@@ -3,10 +3,12 @@
 import gzip
 import os
 import random
+import signal
 import subprocess
 import sys
 import time
 
+import psutil
 import pytest
 from harness import ResidentTree, wait_until
 from harness.mpi import COMPILERS, compile_program
@@ -28,6 +30,10 @@ FILTER_SCRIPTS = {
 PRINT_AND_DIE = ("perl", "-e", r'print "line\n"; kill 9, $$')
 
 
+def read_compressed_text(path):
+    return gzip.decompress(path.read_bytes()).decode()
+
+
 def test_filters_finish_after_their_ranks(banyan, tmp_path):
     jobs = {}
     for name, script in FILTER_SCRIPTS.items():
@@ -37,7 +43,10 @@ def test_filters_finish_after_their_ranks(banyan, tmp_path):
             command = ["bash", "-c", f"RESULT=result.$BANYAN_RANK.gz; {script}"]
             jobs[directory] = banyan.start_job("-n", 2, *options, *command, cwd=directory)
     for directory, job in jobs.items():
-        assert job.wait_for_exit(20).assert_success().stderr == ""
+        messages = job.wait_for_exit(20).assert_success().stderr.splitlines()
+        # The idle writer is killed while it holds the rank's pipes.
+        expected_count = int(directory.name.startswith("idle_writer"))
+        assert ["killed 'sleep'" in message for message in messages] == [True] * expected_count
         for rank in range(2):
             assert (
                 gzip.decompress((directory / f"result.{rank}.gz").read_bytes()).decode() == NUMBERS
@@ -204,3 +213,64 @@ def test_unbuffered_warns_without_terminals(banyan):
     result = banyan.run_job("-n", 2, "--unbuffered", *command, prefix=prefix).assert_success()
     assert result.stdout == "line\n" * 2
     assert "kernel.pty.max" in result.stderr
+
+
+def test_background_writer_beside_a_filter_is_named(banyan, tmp_path):
+    script = "sleep 600 >checkpoint 2>&1 & seq 1000 > >(sleep 1.5; gzip >result.gz)"
+    result = banyan.run_job("bash", "-c", script, cwd=tmp_path, timeout_s=20)
+    assert "killed 'sleep'" in result.assert_success().stderr
+    assert read_compressed_text(tmp_path / "result.gz") == NUMBERS
+
+
+def test_background_writer_is_named_after_a_forwarded_sighup(banyan, tmp_path):
+    script = "trap 'sleep 600 >checkpoint & exit 0' HUP; touch ready; sleep 600 & wait"
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 1) as tree:
+        job = tree.start_command("run", "-n", 1, "sh", "-c", f"echo $BANYAN_JOB_ID; {script}")
+        wait_until((tmp_path / "ready").exists, "the rank has set its trap")
+        job.wait_for_output("\n")
+        tree.run_command("kill", "--signal", "HUP", job.read_stdout().strip()).assert_success()
+        assert "killed 'sleep'" in job.wait_for_exit(20).assert_success().stderr
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        'exec > >(gzip >result.gz); exec sh -c "$MODEL"',
+        'sh -c "$MODEL" > >(cat > >(gzip >result.gz)); true',
+        "trap '' TERM; exec sh -c \"$MODEL\" > >(trap - TERM; gzip >result.gz)",
+    ],
+    ids=["rank", "wrapper", "ignored_signal"],
+)
+def test_filter_of_an_ended_job_finishes(banyan, tmp_path, script):
+    model = "sleep 0.5; seq 1000; touch ready; exec sleep 600"
+    job = banyan.start_job("bash", "-c", script, cwd=tmp_path, environment={"MODEL": model})
+    wait_until((tmp_path / "ready").exists, "the model has printed")
+    job.process.terminate()
+    job.wait_for_exit(20).assert_failure(143)
+    assert read_compressed_text(tmp_path / "result.gz") == NUMBERS
+
+
+def test_program_that_reads_a_pipeline_gets_signals(banyan):
+    model = "trap 'echo caught; exit 0' USR1; echo ready; while :; do sleep 0.1 & wait; done"
+    job = banyan.start_job("sh", "-c", 'trap : USR1; sleep 600 | sh -c "$0"', model)
+    job.wait_for_output("ready")
+    job.process.send_signal(signal.SIGUSR1)
+    assert job.wait_for_exit(20).assert_success().stdout == "ready\ncaught\n"
+
+
+def test_suspension_stops_an_exited_ranks_filter_and_its_timeout(banyan, tmp_path):
+    script = (
+        "seq 1000 > >(echo $BASHPID; until [ -e resumed ]; do sleep 0.1; done; gzip >result.gz)"
+    )
+    options = {"cwd": tmp_path, "start_new_session": False, "process_group": 0}
+    job = banyan.start_job("--filter-timeout", 4, "bash", "-c", script, **options)
+    job.wait_for_output("\n")
+    filter_process = psutil.Process(int(job.read_stdout()))
+    wait_until(lambda: "banyan" in filter_process.parent().name(), "the rank has exited")
+    job.process.send_signal(signal.SIGTSTP)
+    wait_until(lambda: filter_process.status() == psutil.STATUS_STOPPED, "the filter is stopped")
+    time.sleep(4.5)
+    (tmp_path / "resumed").touch()
+    job.process.send_signal(signal.SIGCONT)
+    job.wait_for_exit(20).assert_success()
+    assert read_compressed_text(tmp_path / "result.gz") == NUMBERS

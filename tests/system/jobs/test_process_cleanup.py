@@ -66,7 +66,13 @@ def test_node_fault_leaves_no_process(banyan, faults):
     for fault in faults.split():
         role, signal_name = fault.split(":")
         processes[role].send_signal(signal.Signals[signal_name])
-    job.wait_for_exit().assert_failure(125)
+    result = job.wait_for_exit()
+    assert result.exit_status == 125, result.stderr
+    # The surviving nodes name the grandchild, which holds stdout.
+    *warnings, cause = result.stderr.splitlines()
+    assert warnings
+    assert all("killed 'sleep'" in warning for warning in warnings), result.stderr
+    assert cause == "banyan: lost localhost (node 1) with ranks 2-3"
     banyan.assert_no_strays()
 
 

@@ -9,11 +9,7 @@ count when a connection closes. The daemon took that one call for an entry of ev
 **Fix.** `banyan-pmix` answers fence, connect and disconnect requests itself (`fence_requests.hpp`). Each call stores
 its rank's data, enters the daemon's fence for that rank alone, and gets that entry's outcome. A node would deadlock
 if the library got some of the calls, so requests of any size are inspected, in the client's own encoding. Group
-operations stay with the library, because their responses differ between releases; only the ranks whose requests were
-seen enter their fence.
-
-Still open, from reading the code: the library never reports a group operation whose last missing local member
-disconnects, and fences, connects and group operations over one set share one sequence.
+operations [followed](bug-pmix-group-hangs-after-death.md).
 
 **Tests.** The reproducer `pmix_fence_skips_crashed_wrapped_rank`, and `test_pmix_fences.py` with clients of PMIx 3.2,
 4.2 and 5.0, on one node and on two.

@@ -1,6 +1,7 @@
 #include "pmi/job_context.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "core/node.hpp"
 #include "rank_abi/rank_protocol.hpp"
@@ -12,9 +13,10 @@ namespace {
 // The delay makes the peer's exit the job's first cause.
 constexpr std::chrono::milliseconds kAbortReportDelay{250};
 
-// A job id alone is no secret: it appears in command lines.
-std::string make_job_name(JobId job_id, const NodeTable& nodes) {
-  return fmt::format("banyan-{:016x}{:016x}", job_id, nodes.get_entry(kRootNode).incarnation);
+// MPICH derives the names of its shared memory files from it, and a job id appears in command
+// lines.
+std::string make_job_name(const Job& job) {
+  return fmt::format("banyan-{:016x}{:02x}", job.id, fmt::join(job.spec.name_secret, ""));
 }
 
 }  // namespace
@@ -23,7 +25,7 @@ JobContext::JobContext(asio::io_context& io_context, Node& node, const Job& job)
     : io_context_(io_context),
       node_(node),
       job_(job),
-      job_name_(make_job_name(job.id, node.mesh.get_node_table())),
+      job_name_(make_job_name(job)),
       abort_timer_(node.mesh.get_scheduler()) {}
 
 Scheduler& JobContext::get_scheduler() const { return node_.mesh.get_scheduler(); }
@@ -129,28 +131,29 @@ void JobContext::put_value(Rank rank, std::string_view key, ByteSpan value) {
 void JobContext::disable_streaming() { node_.fence.disable_streaming(job_.id); }
 
 void JobContext::enter_fence(Rank rank, const IndexSet& participants, Continuation on_completed,
-                             bool is_mpi_library) {
+                             const FenceOptions& options) {
   node_.fence.enter_fence(
       job_.id, rank, participants,
-      [handle = std::weak_ptr(handle_), is_mpi_library, on_completed = std::move(on_completed)](
+      [handle = std::weak_ptr(handle_), options, on_completed = std::move(on_completed)](
           Status status, const IndexSet& lost_ranks) {
         if (const auto self = handle.lock()) {
-          (*self)->handle_outcome(status, lost_ranks, is_mpi_library, on_completed);
+          (*self)->handle_outcome(status, lost_ranks, options, on_completed);
         }
       },
-      RankInterface::kPmi);
+      RankInterface::kPmi, options.tag);
 }
 
-void JobContext::handle_outcome(Status status, const IndexSet& lost_ranks, bool is_mpi_library,
-                                const Continuation& on_completed) {
+void JobContext::handle_outcome(Status status, const IndexSet& lost_ranks,
+                                const FenceOptions& options, const Continuation& on_completed) {
   // On one node, MPI_Init may need no barrier.
   const bool is_initialized =
-      !is_mpi_library || has_completed_fence_ || job_.map.get_all_nodes().size() == 1;
+      !options.is_mpi_library || has_completed_fence_ || job_.map.get_all_nodes().size() == 1;
   if (status == Status::kOk) {
     has_completed_fence_ = true;
     node_.wait_for_lease();
     on_completed(/*has_succeeded=*/true);
-  } else if (status == Status::kRanksLost && continues_after_deaths() && is_initialized) {
+  } else if (status == Status::kRanksLost &&
+             (!options.is_awaited() || (continues_after_deaths() && is_initialized))) {
     on_completed(/*has_succeeded=*/false);
   } else if (status == Status::kRanksLost) {
     report_lost_ranks(lost_ranks);

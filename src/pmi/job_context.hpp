@@ -21,6 +21,12 @@ class JobContext {
  public:
   // May run inline. Never runs after the context is destroyed.
   using Continuation = std::function<void(bool has_succeeded)>;
+  struct FenceOptions {
+    bool is_mpi_library = true;
+    uint64_t tag = 0;  // fences with different tags do not match
+    // False once the caller no longer waits. A lost rank then does not end the job.
+    std::function<bool()> is_awaited = [] { return true; };
+  };
 
   // Throws std::system_error if the job has no store.
   JobContext(asio::io_context& io_context, Node& node, const Job& job);
@@ -63,7 +69,7 @@ class JobContext {
   // with FailurePolicy::Continue does a later fence, or any of another client, complete with a
   // failure.
   void enter_fence(Rank rank, const IndexSet& participants, Continuation on_completed,
-                   bool is_mpi_library = true);
+                   const FenceOptions& options);
   // Brings the records of stale ranks (StoreReader::is_stale) up to date. A full store ends the
   // job. `on_fetched` runs like a Continuation.
   void fetch_ranks(Rank reader, const IndexSet& owners, std::function<void()> on_fetched);
@@ -92,7 +98,7 @@ class JobContext {
   void report_full_store();
   void report_abort();
   void report_lost_ranks(const IndexSet& lost_ranks);
-  void handle_outcome(Status status, const IndexSet& lost_ranks, bool is_mpi_library,
+  void handle_outcome(Status status, const IndexSet& lost_ranks, const FenceOptions& options,
                       const Continuation& on_completed);
 
   asio::io_context& io_context_;

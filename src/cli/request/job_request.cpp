@@ -99,6 +99,8 @@ class JobPlanner {
     JobPlan plan;
     wire::JobSpecT& job = plan.spec;
     job.job_id = job_id_;
+    job.name_secret.resize(16);
+    os::fill_random_bytes(job.name_secret);
     job.map = map;
     job.member_index = member_index_;
     job.environment = get_inherited_environment();

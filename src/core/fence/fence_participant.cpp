@@ -64,17 +64,19 @@ void FenceParticipant::add_announcement_handlers() {
 }
 
 void FenceParticipant::enter_fence(JobId job_id, Rank rank, const IndexSet& participants,
-                                   FenceCompletion completion, RankInterface interface) {
+                                   FenceCompletion completion, RankInterface interface,
+                                   uint64_t tag) {
   enter_collective(
       job_id, rank, participants, {}, {},
       [completion = std::move(completion)](Status status, const IndexSet& lost_ranks,
                                            ByteSpan /*result*/) { completion(status, lost_ranks); },
-      interface);
+      interface, tag);
 }
 
 void FenceParticipant::enter_collective(JobId job_id, Rank rank, const IndexSet& participants,
                                         const wire::CollectiveCall& call, ByteSpan input,
-                                        CollectiveCompletion completion, RankInterface interface) {
+                                        CollectiveCompletion completion, RankInterface interface,
+                                        uint64_t tag) {
   JobState* state = find_job_state(job_id);
   if (state == nullptr || state->job.get_ended_ranks(interface).contains(rank)) {
     completion(Status::kDisconnected, {}, {});
@@ -93,7 +95,8 @@ void FenceParticipant::enter_collective(JobId job_id, Rank rank, const IndexSet&
     return;
   }
 
-  SetState& set = find_or_create_set(*state, participants, interface);
+  SetState& set =
+      find_or_create_set(*state, participants, get_fence_subject(participants, interface, tag));
   if (const auto outcome = set.queue.enter_failed_fence(rank)) {
     completion(outcome->status, outcome->lost_ranks, {});
     return;
@@ -138,9 +141,10 @@ bool FenceParticipant::is_retired(const FenceId& id) {
 
 FenceParticipant::SetState& FenceParticipant::find_or_create_set(JobState& state,
                                                                  const IndexSet& participants,
-                                                                 RankInterface interface) {
-  const FenceId id{state.job.id, get_fence_subject(participants, interface), state.first_sequence};
-  return state.sets.try_emplace(id.subject, state.job, participants, interface, id).first->second;
+                                                                 uint64_t subject) {
+  const FenceId id{state.job.id, subject, state.first_sequence};
+  return state.sets.try_emplace(subject, state.job, participants, get_fence_interface(subject), id)
+      .first->second;
 }
 
 FenceFaults FenceParticipant::find_faults(const Job& job, const SetState& set) {
@@ -191,8 +195,7 @@ void FenceParticipant::handle_opened(const wire::FenceOpenedT& opened) {
   JobState* state = find_job_state(opened.id.job_id());
   if (state == nullptr) return;
   const IndexSet participants = IndexSet::from_wire(opened.participants);
-  SetState& set = find_or_create_set(*state, participants,
-                                     get_fence_interface(opened.id.subject()));
+  SetState& set = find_or_create_set(*state, participants, opened.id.subject());
   open_round(*state, set);
   set.round->mark_known_to_root();
 }

@@ -1,5 +1,5 @@
 // A node's side of the fence protocol. A fence is named by job, participant set, RankInterface and
-// sequence number. Fences of one set and interface run in order, and all others concurrently.
+// sequence number. Fences of one set, interface and tag run in order, and all others concurrently.
 //
 //   up    FenceEnterVote        the local participants have entered; carries small blocks
 //   down  FenceTransferRequest  only if the blocks do not fit in the votes (BlockExchange)
@@ -35,12 +35,13 @@ class FenceParticipant : private JobObserver {
   // is removed first. Its status is kInvalidArgument if `participants` lacks `rank` or has a rank
   // outside the job.
   void enter_fence(JobId job_id, Rank rank, const IndexSet& participants,
-                   FenceCompletion completion, RankInterface interface = RankInterface::kLibbanyan);
+                   FenceCompletion completion, RankInterface interface = RankInterface::kLibbanyan,
+                   uint64_t tag = 0);
   // Like enter_fence. If the participants' `call` differs, all complete with kInvalidArgument.
   void enter_collective(JobId job_id, Rank rank, const IndexSet& participants,
                         const wire::CollectiveCall& call, ByteSpan input,
                         CollectiveCompletion completion,
-                        RankInterface interface = RankInterface::kLibbanyan);
+                        RankInterface interface = RankInterface::kLibbanyan, uint64_t tag = 0);
   // Brings the records of a stale rank (StoreReader::is_stale) up to date. `completion` runs once,
   // possibly inline, unless the job is removed first. It gets kLimitExceeded if the store is full.
   void fetch_rank(JobId job_id, Rank reader, Rank owner, FetchCompletion completion) {
@@ -121,7 +122,7 @@ class FenceParticipant : private JobObserver {
   SetState* find_open_set(const FenceId& id);
   bool is_retired(const FenceId& id);
   static SetState& find_or_create_set(JobState& state, const IndexSet& participants,
-                                      RankInterface interface);
+                                      uint64_t subject);
   bool can_stream(const JobState& state, const SetState& set);
   static FenceFaults find_faults(const Job& job, const SetState& set);
   void open_round(JobState& state, SetState& set);

@@ -73,10 +73,10 @@ bool should_stream(const Job& job, uint64_t table_bytes, const IndexSet& nodes,
          is_streaming_cheaper(table_bytes, nodes.size(), participants.size());
 }
 
-uint64_t get_fence_subject(const IndexSet& participants, RankInterface interface) {
+uint64_t get_fence_subject(const IndexSet& participants, RankInterface interface, uint64_t tag) {
   const std::span ranges(participants.get_ranges());
-  return (XXH3_64bits(ranges.data(), ranges.size_bytes()) & ~kPmiSubjectBit) | kFenceSubjectBit |
-         (interface == RankInterface::kPmi ? kPmiSubjectBit : 0);
+  return ((XXH3_64bits(ranges.data(), ranges.size_bytes()) ^ tag) & ~kPmiSubjectBit) |
+         kFenceSubjectBit | (interface == RankInterface::kPmi ? kPmiSubjectBit : 0);
 }
 
 RankInterface get_fence_interface(uint64_t subject) {

@@ -35,7 +35,8 @@ bool should_stream(const Job& job, uint64_t table_bytes, const IndexSet& nodes,
                    const IndexSet& participants);
 
 // The FenceId::subject of the fences over `participants` that ranks enter through `interface`.
-uint64_t get_fence_subject(const IndexSet& participants, RankInterface interface);
+// `tag` is 0 or a hash.
+uint64_t get_fence_subject(const IndexSet& participants, RankInterface interface, uint64_t tag = 0);
 RankInterface get_fence_interface(uint64_t subject);
 // Tells fences' ballots from those of other protocols.
 bool is_fence_subject(uint64_t subject);

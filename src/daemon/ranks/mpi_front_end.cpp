@@ -74,6 +74,10 @@ void MpiFrontEnd::attach_rank(const Job& job, Rank rank, RankInheritance& inheri
   servers.pmi1.attach_rank(rank, inheritance.add_socket("PMI_FD"));
   inheritance.environment.push_back("PMI_RANK=" + std::to_string(rank));
   inheritance.environment.push_back("PMIX_RANK=" + std::to_string(rank));
+  if (machine_node_count_ > 1 && job.local_ranks.size() < job.map.get_rank_count()) {
+    std::ranges::move(servers.pmix.separate_backing_directories(rank),
+                      std::back_inserter(inheritance.environment));
+  }
   inheritance.shared_environments.insert(
       inheritance.shared_environments.end(),
       {servers.pmi1.get_job_variables(), servers.pmix.get_job_variables()});

@@ -68,7 +68,8 @@ void Pmi1KeySpace::enter_barrier(Rank rank, JobContext::Continuation on_complete
       [this, barrier_number, on_completed = std::move(on_completed)](bool has_succeeded) {
         completed_barrier_count_ = barrier_number;
         on_completed(has_succeeded);
-      });
+      },
+      {});
 }
 
 // A leader may be stale, but only because of fences before its first batch.

@@ -1,11 +1,13 @@
 #include "pmi/pmix/pmix_listener.hpp"
 
+#include <fmt/format.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <unistd.h>
 
 #include <array>
 #include <cstring>
+#include <sstream>
 
 #include "os/io/system_error.hpp"
 #include "os/io/tcp_peer.hpp"
@@ -40,12 +42,17 @@ PmixListener open_pmix_listener() {
   return {std::move(socket), ntohs(address.sin_port)};
 }
 
-os::FileDescriptor accept_own_connection(int listener) {
+os::FileDescriptor accept_own_connection(int listener, std::string_view job_name) {
   os::FileDescriptor socket(::accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
   if (!socket && (errno == EAGAIN || errno == ECONNABORTED)) return {};
   os::check_result(socket.get(), "cannot accept a PMIx client");
-  if (os::find_tcp_peer_user(socket.get()) != ::geteuid()) return {};
-  return socket;
+  const auto user_id = os::find_tcp_peer_user(socket.get());
+  if (user_id == ::geteuid()) return socket;
+  if (!user_id || !has_job_handshake(socket.get(), job_name)) return {};
+  // A refused rank would run as a job of size 1.
+  throw std::system_error(
+      EACCES, std::generic_category(),
+      fmt::format("a rank connected as user {}, but the job's user is {}", *user_id, ::geteuid()));
 }
 
 bool has_job_handshake(int socket, std::string_view job_name) {
@@ -63,7 +70,10 @@ ClientHandshake peek_client_handshake(int socket, std::string_view job_name) {
   const size_t version_end = text.find('\0', rank_offset + sizeof(rank));
   if (version_end == std::string::npos) return {};
   std::memcpy(&rank, &text[rank_offset], sizeof(rank));
-  return {ntohl(rank),
+  std::array<int, 3> release{};
+  std::istringstream version(&text[rank_offset + sizeof(rank)]);
+  for (int& number : release) (version >> number).ignore();
+  return {ntohl(rank), release,
           text.substr(version_end + 1, text.find('\0', version_end + 1) - version_end - 1)};
 }
 

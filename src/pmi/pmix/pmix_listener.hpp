@@ -3,6 +3,7 @@
 // kernel attributes it to our user, and its handshake contains the job's name.
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <cstdint>
 #include <string>
@@ -34,14 +35,15 @@ PmixListener open_pmix_listener();
 
 // Returns an empty descriptor if no connection was pending, or it was not from our user. The kernel
 // holds a connection back until it has sent data, unless the listener's queue has overflowed.
-// Throws std::system_error.
-os::FileDescriptor accept_own_connection(int listener);
+// Throws std::system_error, also if another user's handshake has `job_name`, which only ranks know.
+os::FileDescriptor accept_own_connection(int listener, std::string_view job_name);
 
 // Whether `socket` has received a handshake that names the job. It stays unread.
 bool has_job_handshake(int socket, std::string_view job_name);
 
 struct ClientHandshake {
   uint32_t rank = 0;
+  std::array<int, 3> release{};  // of its library
   std::string encoding;  // of its buffers, such as "v3"; empty if the handshake is malformed
 };
 

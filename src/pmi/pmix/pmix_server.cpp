@@ -13,6 +13,7 @@
 #include "os/io/io.hpp"
 #include "os/io/random.hpp"
 #include "os/process/environment.hpp"
+#include "pmi/job_layout.hpp"
 #include "pmi/pmix/open_mpi_parameters.hpp"
 #include "pmi/pmix/pmix_library.hpp"
 #include "pmi/pmix/rank_data.hpp"
@@ -21,6 +22,9 @@
 namespace banyan::pmi {
 namespace {
 
+constexpr std::array kBackingDirectoryVariables{
+    "OMPI_MCA_btl_vader_backing_directory", "OMPI_MCA_btl_sm_backing_directory",
+    "OMPI_MCA_osc_sm_backing_directory", "OMPI_MCA_osc_rdma_backing_directory"};
 constexpr const char* kHelperName = "banyan-pmix";
 constexpr std::chrono::seconds kResumeInterval{5};
 // As many as OpenPMIx keeps for clients that register a handler late.
@@ -97,9 +101,8 @@ void PmixServer::build_job_variables(uint16_t port, MachineProperties machine) {
     job_variables_.push_back(
         fmt::format("PMIX_SERVER_URI{}={}.0;tcp4://127.0.0.1:{}", version, kServerNamespace, port));
   }
-  for (const char* component : {"btl_vader", "btl_sm", "osc_sm", "osc_rdma"}) {
-    context_.add_default_variable(fmt::format("OMPI_MCA_{}_backing_directory", component),
-                                  session_directory_);
+  for (const char* name : kBackingDirectoryVariables) {
+    context_.add_default_variable(name, session_directory_);
   }
   // The treematch component exits when it cannot get the PMIX_NODEID of a remote rank, which is not
   // registered in a large job and which OpenPMIx 4.2.2 never returns.
@@ -111,6 +114,24 @@ void PmixServer::build_job_variables(uint16_t port, MachineProperties machine) {
       !has_interface_list(context_.get_job().spec)) {
     context_.add_default_variable("OMPI_MCA_btl_tcp_if_include", "lo");
   }
+}
+
+// Open MPI names its files by host, job and local rank, which nodes of one machine have in common.
+std::vector<std::string> PmixServer::separate_backing_directories(Rank rank) {
+  const wire::JobSpecT& spec = context_.get_job().spec;
+  const wire::ProgramT& program = *spec.programs.at(get_program_index(spec.programs, rank));
+  std::vector<std::string> variables;
+  for (const char* name : kBackingDirectoryVariables) {
+    auto parent = os::find_variable(program.environment, name);
+    if (!parent) parent = os::find_variable(spec.environment, name);
+    if (!parent) continue;
+    const auto directory = std::filesystem::path(spec.working_directory) /
+                           program.working_directory / *parent /
+                           std::filesystem::path(session_directory_).filename();
+    backing_directories_.insert(directory);
+    variables.push_back(fmt::format("{}={}", name, directory.string()));
+  }
+  return variables;
 }
 
 void PmixServer::set_cpu_masks(std::span<const std::vector<uint32_t>> masks) {
@@ -128,7 +149,8 @@ void PmixServer::wait_for_connection() {
 void PmixServer::accept_connection() {
   if (first_client_) return;
   try {
-    if (os::FileDescriptor socket = accept_own_connection(listener_->native_handle())) {
+    if (os::FileDescriptor socket =
+            accept_own_connection(listener_->native_handle(), context_.get_job_name())) {
       if (has_job_handshake(socket.get(), context_.get_job_name())) {
         serve_first_client(std::move(socket));
         return;
@@ -183,6 +205,10 @@ void PmixServer::create_session_directory() {
   context_.add_temporary_path(session_directory_);
   const std::string operation = "cannot create the directory " + session_directory_;
   os::check_result(::mkdir(session_directory_.c_str(), S_IRWXU), operation.c_str());
+  for (const std::string& directory : backing_directories_) {
+    // After a failure, Open MPI reports the directory if it needs it.
+    if (::mkdir(directory.c_str(), S_IRWXU) == 0) context_.add_temporary_path(directory);
+  }
 }
 
 void PmixServer::spawn_helper() {
@@ -334,7 +360,10 @@ void PmixServer::enter_fence(const wire::pmi::EnterFenceT& request) {
         fence_timers_.erase(id);
         complete_request(id, has_succeeded);
       },
-      /*is_mpi_library=*/request.is_open_mpi);
+      {.is_mpi_library = request.is_open_mpi, .tag = request.tag, .is_awaited = [this, id] {
+         const auto timer = fence_timers_.find(id);
+         return timer == fence_timers_.end() || timer->second.is_pending();
+       }});
 }
 
 void PmixServer::complete_request(uint64_t request_id, bool has_succeeded, Bytes payload) {

@@ -9,6 +9,7 @@
 #include <asio/posix/stream_descriptor.hpp>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "net/local/frame_stream.hpp"
 #include "os/process/process.hpp"
@@ -32,6 +33,9 @@ class PmixServer {
 
   // A rank also needs PMIX_RANK.
   std::span<const std::string> get_job_variables() const { return job_variables_; }
+  // Returns variables that replace each of the user's Open MPI backing directories with a
+  // subdirectory for this node.
+  std::vector<std::string> separate_backing_directories(Rank rank);
   // Indexed by local rank; empty if the ranks are not bound. Call it before a rank runs.
   void set_cpu_masks(std::span<const std::vector<uint32_t>> masks);
   DirectGets& get_direct_gets() { return direct_gets_; }
@@ -73,6 +77,7 @@ class PmixServer {
   JobContext& context_;
   std::shared_ptr<asio::posix::stream_descriptor> listener_;  // handlers hold it weakly
   std::string session_directory_;  // also for Open MPI's shared memory files
+  std::set<std::string> backing_directories_;
   std::vector<std::string> job_variables_;
   std::string client_library_;  // empty: the helper loads the system's library
   std::vector<std::string> cpu_lists_;

@@ -2,7 +2,7 @@
 // key PREFIX<rank>), fence[:RANK,...[:LABEL]], get:OWNER:KEY (OWNER may be "undefined"), and
 // set|set_local:KEY:VALUE, refresh:OWNER:KEY (with PMIX_GET_REFRESH_CACHE), wait:OWNER:KEY (with a
 // PMIX_TIMEOUT of 10 s), start_fence:LABEL (PMIx_Fence_nb), timed_fence (with a PMIX_TIMEOUT of 1
-// s), print:TEXT.
+// s), print:TEXT, construct_group:NAME:RANK,..., fence_group:NAME.
 #include <pmix.h>
 
 #include "mpi_step_parser.h"
@@ -62,6 +62,23 @@ int main(int argument_count, char** arguments) {
                                .value = {.type = PMIX_BOOL, .data.flag = true}};
       int status = PMIx_Fence(count ? participants : NULL, count, &directive, 1);
       if (step.second) printf("rank %d %s status=%d\n", rank, step.second, status);
+    }
+    if (has_name(step, "construct_group")) {
+      pmix_proc_t members[16];
+      size_t member_count = 0, result_count = 0;
+      for (char* list = step.second; list; ++member_count) {
+        members[member_count] = self;
+        members[member_count].rank = atoi(strsep(&list, ","));
+      }
+      pmix_info_t* results = NULL;
+      print_outcome(
+          PMIx_Group_construct(step.first, members, member_count, NULL, 0, &results, &result_count),
+          step.name);
+    }
+    if (has_name(step, "fence_group")) {
+      pmix_proc_t group = {.rank = PMIX_RANK_WILDCARD};
+      snprintf(group.nspace, sizeof group.nspace, "%s", step.first);
+      print_outcome(PMIx_Fence(&group, 1, NULL, 0), step.name);
     }
     if (has_name(step, "get")) {
       pmix_proc_t owner = self;

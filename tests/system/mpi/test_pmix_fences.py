@@ -65,9 +65,22 @@ def test_fence_with_finalized_and_exited_ranks_ends_the_job(run_job, client, nod
 
 
 @with_any_node_count
-@pytest.mark.parametrize("scenario", ["nonblocking", "timeout", "long-list"])
+@pytest.mark.parametrize("scenario", ["nonblocking", "timeout", "long-list", "beside-connect"])
 def test_each_call_is_one_entry_of_its_rank(run_job, client, node_count, scenario):
     assert run_job(node_count, client, scenario).assert_success().stdout == 4 * "passed\n"
+
+
+@with_release_4_or_later
+@with_any_node_count
+def test_group_operations_match_by_name(run_job, client, node_count):
+    assert run_job(node_count, client, "two-groups").assert_success().stdout == 4 * "passed\n"
+
+
+@with_release_4_or_later
+@with_any_node_count
+def test_death_fails_a_pending_group_operation(run_job, client, node_count):
+    result = run_job(node_count, "--on-failure=continue", client, "group-death")
+    assert result.assert_failure(3, "rank 1").stdout == 3 * "passed\n"
 
 
 @with_release_4_or_later

@@ -10,11 +10,13 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
 #include <string>
 
+#include "core/base/index_set.hpp"
 #include "pmi/pmix/pmix_listener.hpp"
 
 namespace banyan::pmi {
@@ -43,6 +45,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   bool has_local_entries = false;
   bool is_open_mpi = false;  // it has committed a key of Open MPI
   std::atomic<bool> has_completed_fence = false;
+  std::map<std::string, IndexSet> group_members;  // by group name
 
  private:
   // Returns 1 if request_ has `size` bytes, and otherwise the result of recv.

@@ -9,10 +9,6 @@
 namespace banyan::pmi {
 namespace {
 
-std::string get_part_key(std::string_view key, size_t part_index) {
-  return fmt::format("{}/{}", key, part_index);
-}
-
 void complete_get(const DataExchange::Get& get, const RankDataView& data) {
   get.completion(data.get_entries().empty() ? PMIX_ERR_NOT_FOUND : PMIX_SUCCESS,
                  data.get_entries());
@@ -22,15 +18,11 @@ void complete_get(const DataExchange::Get& get, const RankDataView& data) {
 
 DataExchange::DataExchange(DaemonChannel& channel, int store_descriptor, std::string job_name,
                            JobMap map, NodeIndex node)
-    : channel_(channel),
-      job_name_(std::move(job_name)),
-      map_(std::move(map)),
-      node_(node),
-      local_rank_set_(map_.get_ranks(node)) {
+    : channel_(channel), job_name_(std::move(job_name)), map_(std::move(map)) {
   if (!store_.open_file(store_descriptor, UINT32_MAX)) {
     throw std::system_error(errno, std::generic_category(), "cannot map the store");
   }
-  for (const Rank rank : local_rank_set_.to_vector()) {
+  for (const Rank rank : map_.get_ranks(node).to_vector()) {
     local_ranks_.try_emplace(rank, this, rank);
   }
 }
@@ -44,7 +36,8 @@ void DataExchange::enter_fence(const Fence& fence) {
   wire::pmi::EnterFenceT request{.participants = fence.participants.to_wire(),
                                  .rank = fence.rank,
                                  .timeout_s = fence.timeout_s,
-                                 .is_open_mpi = fence.is_open_mpi};
+                                 .is_open_mpi = fence.is_open_mpi,
+                                 .tag = fence.tag};
   request.request_id = channel_.add_request(
       [this, completion = fence.completion](const auto& response, const Bytes&) {
         if (response.has_timed_out) {
@@ -57,45 +50,15 @@ void DataExchange::enter_fence(const Fence& fence) {
   channel_.send_frame(make_frame(request));
 }
 
-void DataExchange::start_allgather(const IndexSet& callers, const IndexSet& participants,
-                                   std::string_view contribution,
-                                   const std::function<void(const Gathered&)>& on_gathered) {
-  // Equal on all nodes, and unique to this fence.
-  const std::string key =
-      fmt::format("{}{}.{}", kRankDataKey, store_layout::hash_key(participants.to_string()),
-                  allgather_counts_[participants]++);
-  const Rank own_leader = find_leader(participants, node_);
-  for (size_t index = 0; index * kMaxValueSize < contribution.size(); ++index) {
-    const std::string_view part = contribution.substr(index * kMaxValueSize, kMaxValueSize);
-    channel_.send_frame(
-        make_frame(wire::pmi::PutValueT{.rank = own_leader, .key = get_part_key(key, index)},
-                   Bytes(nullptr, as_byte_span(part))));
+void DataExchange::put_value(Rank rank, std::string key, std::string_view value) {
+  if (value.size() > kMaxValueSize) {
+    channel_.send_frame(make_frame(wire::pmi::EndJobT{
+        .reason = fmt::format("rank {} committed {} bytes of PMIx data, but the limit is {} MiB",
+                              rank, value.size(), kMaxValueSize >> 20)}));
+    return;
   }
-  std::vector<Rank> leaders;
-  IndexSet leader_set;
-  for (const NodeIndex node : map_.get_nodes(participants).to_vector()) {
-    leader_set.insert(leaders.emplace_back(find_leader(participants, node)));
-  }
-  const auto read_contributions = [this, key, leaders, on_gathered] {
-    Gathered gathered{.fence_hash = store_layout::hash_key(key)};
-    for (const Rank leader : leaders) {
-      gathered.contributions.push_back(read_contribution(leader, key));
-    }
-    on_gathered(gathered);
-  };
-  // All callers get the same outcome, on the channel's thread.
-  const auto complete_once = [=, this,
-                              is_complete = std::make_shared<bool>(false)](pmix_status_t status) {
-    if (std::exchange(*is_complete, true)) return;
-    if (status == PMIX_SUCCESS) {
-      fetch_ranks(own_leader, leader_set, read_contributions);
-    } else {
-      on_gathered({.status = status});
-    }
-  };
-  for (const Rank rank : callers.to_vector()) {
-    start_fence({.rank = rank, .participants = participants, .completion = complete_once});
-  }
+  channel_.send_frame(make_frame(wire::pmi::PutValueT{.rank = rank, .key = std::move(key)},
+                                 Bytes(nullptr, as_byte_span(value))));
 }
 
 void DataExchange::store_rank_data(Rank rank, std::function<void()> on_stored) {
@@ -130,16 +93,8 @@ void DataExchange::put_rank_data(LocalRank& local, std::string_view entries) {
   }
   const std::string data = encode_rank_data(entries, std::move(offsets), local.program_index);
   if (local.stored_data == data) return;
-  if (data.size() > kMaxValueSize) {
-    channel_.send_frame(make_frame(wire::pmi::EndJobT{
-        .reason = fmt::format("rank {} committed {} bytes of PMIx data, but the limit is {} MiB",
-                              local.rank, data.size(), kMaxValueSize >> 20)}));
-    return;
-  }
   local.stored_data = data;
-  channel_.send_frame(
-      make_frame(wire::pmi::PutValueT{.rank = local.rank, .key = std::string(kRankDataKey)},
-                 Bytes(nullptr, as_byte_span(data))));
+  put_value(local.rank, std::string(kRankDataKey), data);
 }
 
 void DataExchange::fetch_ranks(Rank reader, const IndexSet& owners,
@@ -151,10 +106,6 @@ void DataExchange::fetch_ranks(Rank reader, const IndexSet& owners,
       .request_id = request_id, .reader = reader, .owners = owners.to_wire()}));
 }
 
-Rank DataExchange::find_leader(const IndexSet& participants, NodeIndex node) const {
-  return *(map_.get_ranks(node) & participants).find_next(0);
-}
-
 ByteSpan DataExchange::find_value(Rank owner, std::string_view key) {
   const StoredValue value = store_.find_value(owner, key);
   if (value.required_mapping_size != 0) {
@@ -163,12 +114,18 @@ ByteSpan DataExchange::find_value(Rank owner, std::string_view key) {
   return {value.data, value.size};
 }
 
-std::string DataExchange::read_contribution(Rank leader, std::string_view key) {
-  std::string value;
-  for (size_t index = 0; value.size() == index * kMaxValueSize; ++index) {
-    value += as_string_view(find_value(leader, get_part_key(key, index)));
+void DataExchange::read_entries(const Get& get, const std::string& store_key) {
+  if (store_.get_reader().is_stale(get.owner)) {
+    fetch_ranks(get.reader, IndexSet::from_indexes({get.owner}),
+                [this, get, store_key] { read_entries(get, store_key); });
+    return;
   }
-  return value;
+  const ByteSpan entries = find_value(get.owner, store_key);
+  if (entries.empty()) {
+    start_get(get);
+  } else {
+    get.completion(PMIX_SUCCESS, as_string_view(entries));
+  }
 }
 
 void DataExchange::start_get(const Get& get) {

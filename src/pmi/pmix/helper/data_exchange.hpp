@@ -22,23 +22,20 @@ class DataExchange {
   struct Fence {
     Rank rank = 0;
     IndexSet participants;
+    uint64_t tag = 0;        // fences with different tags do not match
     uint32_t timeout_s = 0;  // 0: none was given
     bool is_open_mpi = false;
     std::function<void(pmix_status_t)> completion;
   };
-  struct Gathered {
-    pmix_status_t status = PMIX_SUCCESS;
-    uint64_t fence_hash = 0;                 // equal on all nodes
-    std::vector<std::string> contributions;  // by node; empty if it entered a plain fence
-  };
   struct Get {
     Rank reader = 0;
     Rank owner = 0;
-    std::string key;                 // empty: any data will do
-    std::string packed_key;          // in the library's encoding
-    uint32_t min_program_index = 0;  // see pmi/pmix/rank_data.hpp
-    uint32_t timeout_s = 0;          // 0: none was given
-    bool is_immediate = false;       // only what fences have brought
+    std::string key;                   // empty: any data will do
+    std::string packed_key;            // in the library's encoding
+    std::optional<size_t> context_id;  // of the group whose value it is
+    uint32_t min_program_index = 0;    // see pmi/pmix/rank_data.hpp
+    uint32_t timeout_s = 0;            // 0: none was given
+    bool is_immediate = false;         // only what fences have brought
     bool needs_latest_data = false;
     std::function<void(pmix_status_t, std::string_view entries)> completion;
   };
@@ -47,10 +44,8 @@ class DataExchange {
                NodeIndex node);
 
   void start_fence(Fence fence);
-  // A fence that the local ranks `callers` enter, and that gathers one contribution per node.
-  void start_allgather(const IndexSet& callers, const IndexSet& participants,
-                       std::string_view contribution,
-                       const std::function<void(const Gathered&)>& on_gathered);
+  // The next fence of `rank` publishes it.
+  void put_value(Rank rank, std::string key, std::string_view value);
   // Puts what `rank` has committed, and then calls `on_stored`. If it has committed nothing, the
   // put follows at its first commit.
   void store_rank_data(Rank rank, std::function<void()> on_stored);
@@ -58,6 +53,8 @@ class DataExchange {
   void set_program_index(Rank rank, uint32_t program_index);
   // Any thread may call these.
   void start_get(const Get& get);
+  // Reads entries that put_value has stored under `store_key`, or else the owner's commits.
+  void read_entries(const Get& get, const std::string& store_key);
   // Asks the owner's node, and completes when that has the key or the wait for it ends.
   void request_rank_data(const Get& get, DaemonChannel::Completion completion);
   // Finds the lowest rank from `first_rank` on whose fenced data has the key. `entries` is empty if
@@ -84,19 +81,13 @@ class DataExchange {
   void enter_fence(const Fence& fence);
   void start_direct_get(const Get& get, const uint8_t* fenced_data);
   void fetch_ranks(Rank reader, const IndexSet& owners, std::function<void()> on_fetched);
-  // A node's contribution to an allgather is stored under this rank.
-  Rank find_leader(const IndexSet& participants, NodeIndex node) const;
-  std::string read_contribution(Rank leader, std::string_view key);
   ByteSpan find_value(Rank owner, std::string_view key);
 
   DaemonChannel& channel_;
   MappedStore store_;
   std::string job_name_;
   JobMap map_;
-  NodeIndex node_;
-  IndexSet local_rank_set_;
   std::map<Rank, LocalRank> local_ranks_;
-  std::map<IndexSet, uint64_t> allgather_counts_;
   std::map<Rank, DirectData> direct_data_;  // by owner; on the channel's thread
   std::atomic<bool> has_completed_fence_ = false;
 };

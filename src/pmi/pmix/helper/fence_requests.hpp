@@ -7,16 +7,28 @@
 //   fence, connect, disconnect   command, count, processes, count, directives     status
 #pragma once
 
-#include "core/base/index_set.hpp"
 #include "pmi/pmix/helper/client_connection.hpp"
-#include "pmi/pmix/helper/library.hpp"
+#include "pmi/pmix/helper/data_exchange.hpp"
 
 namespace banyan::pmi {
 
-// A process is named by the job or by a group. Returns nullopt if one is not in the job.
-std::optional<IndexSet> convert_to_ranks(std::span<const pmix_proc_t> processes);
+// A process is named by the job or by a group of `caller`. Returns nullopt if one is not in the
+// job.
+std::optional<IndexSet> convert_to_ranks(const ClientConnection& caller,
+                                         std::span<const pmix_proc_t> processes);
+
+// Returns nullopt if an argument is, or `participants` lack the caller. The fence matches only
+// those with an equal `operation_name`, which is empty for PMIx_Fence.
+std::optional<DataExchange::Fence> make_fence(
+    const ClientConnection& caller, const std::optional<IndexSet>& participants,
+    const std::optional<std::span<const pmix_info_t>>& directives, std::string_view operation_name);
+
+// The response has the status of `fence`, which `result` follows after a success.
+void answer_with_fence(ClientConnection& connection, uint32_t tag,
+                       std::optional<DataExchange::Fence> fence, std::string_view result = {});
 
 // `unpacker` has read the command.
-void handle_fence_request(ClientConnection& connection, uint32_t tag, Unpacker& unpacker);
+void handle_fence_request(ClientConnection& connection, uint32_t tag, Unpacker& unpacker,
+                          std::string_view operation_name);
 
 }  // namespace banyan::pmi

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "pmi/pmix/helper/groups.hpp"
 #include "pmi/pmix/helper/server.hpp"
 
 namespace banyan::pmi {
@@ -11,20 +12,20 @@ bool is_flag_set(const pmix_value_t* value) {
   return value != nullptr && (value->type != PMIX_BOOL || value->data.flag);
 }
 
-// Returns false if the request is malformed or only the library has its key.
+// Returns false if the request is malformed.
 bool unpack_get(Unpacker& unpacker, DataExchange::Get& get) {
-  size_t directive_count = 0;
-  if (!unpacker.unpack_value(directive_count, PMIX_SIZE)) return false;
-  const auto directives = unpacker.unpack_info(directive_count);
+  const auto directives = unpacker.unpack_directives();
   if (!directives) return false;
   get.is_immediate = is_flag_set(find_directive(*directives, PMIX_IMMEDIATE));
   get.needs_latest_data = is_flag_set(find_directive(*directives, PMIX_GET_REFRESH_CACHE));
   if (const pmix_value_t* timeout = find_directive(*directives, PMIX_TIMEOUT)) {
     get.timeout_s = timeout->data.uint32 == 0 ? UINT32_MAX : timeout->data.uint32;  // 0: infinite
   }
+  if (const pmix_value_t* context_id = find_directive(*directives, PMIX_GROUP_CONTEXT_ID)) {
+    get.context_id = context_id->data.size;
+  }
   get.key = unpacker.unpack_string().value_or("");
   if (get.key.empty()) return true;
-  if (get.key.starts_with("pmix.grp.")) return false;
   if (get.key.starts_with("pmix")) get.is_immediate = true;  // a reserved key never comes later
   const char* text = get.key.c_str();
   get.packed_key = pack_values(static_cast<const void*>(&text), 1, PMIX_STRING);
@@ -37,8 +38,8 @@ std::string pack_status(pmix_status_t status, const pmix_proc_t* client = nullpt
 
 pmix_proc_t name_rank(Rank rank) { return make_process_name(get_server().job.job_name, rank); }
 
-void start_remote_get(ClientConnection& connection, uint32_t tag, bool is_refresh,
-                      DataExchange::Get get) {
+void start_store_get(ClientConnection& connection, uint32_t tag, bool is_refresh,
+                     DataExchange::Get get) {
   get.completion = [connection = connection.shared_from_this(), tag, is_refresh, owner = get.owner,
                     library_thread = std::this_thread::get_id()](pmix_status_t status,
                                                                  std::string_view entries) {
@@ -52,7 +53,11 @@ void start_remote_get(ClientConnection& connection, uint32_t tag, bool is_refres
       connection->post_response(tag, std::move(response));
     }
   };
-  get_server().exchange.start_get(get);
+  if (get.context_id) {
+    get_server().exchange.read_entries(get, get_group_data_key(*get.context_id));
+  } else {
+    get_server().exchange.start_get(get);
+  }
 }
 
 // A client of release 3 or older takes us for a server before 3.1.5, and therefore looks for the
@@ -107,12 +112,12 @@ bool intercept_get(ClientConnection& connection, uint32_t tag, bool is_refresh,
   if (get.owner == PMIX_RANK_UNDEF && !get.key.empty() && !get.key.starts_with("pmix")) {
     return start_get_of_any_owner(connection, tag, get);
   }
-  if (get.owner >= server.map.get_rank_count() || get.owner == get.reader) return false;
-  if (server.map.get_node(get.owner) == server.job.node) {
-    return server.local_gets.start_get(connection, tag, get);
+  if (get.owner >= server.map.get_rank_count()) return false;
+  if (server.map.get_node(get.owner) == server.job.node && !get.context_id) {
+    return get.owner != get.reader && server.local_gets.start_get(connection, tag, get);
   }
   if (connection.get_handshake().encoding != server.encoding) return false;
-  start_remote_get(connection, tag, is_refresh, std::move(get));
+  start_store_get(connection, tag, is_refresh, std::move(get));
   return true;
 }
 

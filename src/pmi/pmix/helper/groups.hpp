@@ -1,24 +1,24 @@
-// PMIx group operations, with which Open MPI 5 creates a communicator from a session's group.
+// PMIx group operations, with which Open MPI 5 creates a communicator from a session's group. We
+// answer them in place of the library, as fences (fence_requests.hpp) whose tag is the group's
+// name.
 //
-// Each is one fence of the members. Every node contributes the group's name and the library's data
-// about its members, and derives the context id from the fence's name.
+//   construct   24, name, count, processes, count, directives    status, [count, processes,] id
+//   destruct    28, name, [count, processes,] count, directives   status
+//
+// The parts in brackets exist from release 4.2.4 on. Each member derives the context id itself. Its
+// PMIX_GROUP_INFO becomes a value in the store, for the gets that have that id as a qualifier.
 #pragma once
 
-#include "pmi/pmix/helper/data_exchange.hpp"
+#include "pmi/pmix/helper/client_connection.hpp"
+#include "pmi/pmix/helper/library.hpp"
 
 namespace banyan::pmi {
 
-struct GroupOperation {
-  std::string group_name;
-  std::vector<pmix_proc_t> members;
-  pmix_info_cbfunc_t callback = nullptr;
-  void* argument = nullptr;
-};
+// In both, `unpacker` has read the command.
+void handle_group_construction(ClientConnection& connection, uint32_t tag, Unpacker& unpacker);
+void handle_group_destruction(ClientConnection& connection, uint32_t tag, Unpacker& unpacker);
 
-// `participants` are the members' ranks, and `callers` the local ones that have made the call: the
-// library does not wait for a member whose connection has closed. Called on the library's thread.
-void start_group_operation(DataExchange& exchange, const IndexSet& callers,
-                           const IndexSet& participants, std::span<const pmix_info_t> directives,
-                           GroupOperation operation);
+// The store's key for the entries that a member has contributed to a group.
+std::string get_group_data_key(size_t context_id);
 
 }  // namespace banyan::pmi

@@ -1,7 +1,5 @@
 #include "pmi/pmix/helper/host_module.hpp"
 
-#include "pmi/pmix/helper/fence_requests.hpp"
-#include "pmi/pmix/helper/groups.hpp"
 #include "pmi/pmix/helper/notifications.hpp"
 #include "pmi/pmix/helper/server.hpp"
 
@@ -35,29 +33,6 @@ pmix_status_t handle_abort(const pmix_proc_t* process, void* /*server_object*/, 
   return PMIX_SUCCESS;
 }
 
-// NOLINTNEXTLINE(readability-non-const-parameter): the module's signature
-pmix_status_t handle_group(pmix_group_operation_t operation, char* group_name,
-                           const pmix_proc_t* members, size_t member_count, const pmix_info_t* info,
-                           size_t info_count, pmix_info_cbfunc_t callback, void* argument) {
-  Server& server = get_server();
-  const auto callers = server.group_callers.extract(group_name);
-  const auto participants = convert_to_ranks({members, member_count});
-  server.group_members.erase(group_name);
-  // OpenPMIx 5.0.8 requests this twice, and then uses freed memory, unless it completes at once.
-  if (operation == PMIX_GROUP_DESTRUCT &&
-      find_directive({info, info_count}, PMIX_GROUP_LOCAL_ONLY) != nullptr) {
-    return PMIX_OPERATION_SUCCEEDED;
-  }
-  if (!participants || !callers || !(callers.mapped() - *participants).empty()) {
-    callback(PMIX_ERR_BAD_PARAM, nullptr, 0, argument, nullptr, nullptr);
-    return PMIX_SUCCESS;
-  }
-  if (operation == PMIX_GROUP_CONSTRUCT) server.group_members[group_name] = *participants;
-  start_group_operation(server.exchange, callers.mapped(), *participants, {info, info_count},
-                        {group_name, {members, members + member_count}, callback, argument});
-  return PMIX_SUCCESS;
-}
-
 // Like an abort, the call never completes.
 pmix_status_t reject_call(Rank rank, const char* call_name) {
   get_server().channel.send_frame(
@@ -85,27 +60,16 @@ pmix_status_t reject_publication(const pmix_proc_t* process, const pmix_info_t* 
   return PMIX_ERR_NOT_SUPPORTED;
 }
 
-pmix_status_t reject_group(pmix_group_operation_t /*operation*/, char* /*group_name*/,
-                           const pmix_proc_t* /*members*/, size_t /*member_count*/,
-                           const pmix_info_t* /*info*/, size_t /*info_count*/,
-                           pmix_info_cbfunc_t /*callback*/, void* /*argument*/) {
-  get_server().channel.send_frame(make_frame(wire::pmi::EndJobT{
-      .reason = "PMIx_Group_construct, which MPI sessions use, needs ranks with a libpmix of "
-                "release 4.2 to 5.0 that banyan-pmix can load"}));
-  return PMIX_SUCCESS;
-}
-
 }  // namespace
 
-pmix_server_module_t make_host_module(bool supports_groups) {
+pmix_server_module_t make_host_module() {
   return {.client_connected = &handle_connection,
           .client_finalized = &handle_finalization,
           .abort = &handle_abort,
           .publish = &reject_publication,
           .spawn = &reject_spawn,
           .notify_event = &forward_event,
-          .log = &forward_log,
-          .group = supports_groups ? &handle_group : &reject_group};
+          .log = &forward_log};
 }
 
 }  // namespace banyan::pmi

@@ -6,7 +6,6 @@
 
 namespace banyan::pmi {
 
-// Group operations work only if the clients have loaded the same library.
-pmix_server_module_t make_host_module(bool supports_groups);
+pmix_server_module_t make_host_module();
 
 }  // namespace banyan::pmi

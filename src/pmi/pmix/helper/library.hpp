@@ -141,6 +141,12 @@ class Unpacker {
     return std::span(static_cast<const pmix_info_t*>(info_.array), count);
   }
 
+  // Likewise, with a preceding count.
+  std::optional<std::span<const pmix_info_t>> unpack_directives() {
+    size_t count = 0;
+    return unpack_value(count, PMIX_SIZE) ? unpack_info(count) : std::nullopt;
+  }
+
  private:
   bool unpack_values(void* values, size_t count, pmix_data_type_t type) {
     auto capacity = static_cast<int32_t>(count);
@@ -170,12 +176,7 @@ class InfoList {
   void add_flag(const char* key, bool value) { add_value(key, &value, PMIX_BOOL); }
   void add_uint16(const char* key, uint16_t value) { add_value(key, &value, PMIX_UINT16); }
   void add_uint32(const char* key, uint32_t value) { add_value(key, &value, PMIX_UINT32); }
-  void add_size(const char* key, size_t value) { add_value(key, &value, PMIX_SIZE); }
   void add_rank(const char* key, pmix_rank_t value) { add_value(key, &value, PMIX_PROC_RANK); }
-  void add_bytes(const char* key, std::span<char> bytes) {
-    const pmix_byte_object_t object{bytes.data(), bytes.size()};
-    add_value(key, &object, PMIX_BYTE_OBJECT);
-  }
   void add_process(const char* key, const pmix_proc_t& process) {
     add_value(key, &process, PMIX_PROC);
   }

@@ -67,7 +67,7 @@ os::FileDescriptor accept_client() {
     accepted_clients.pop_front();
     return client;
   }
-  os::FileDescriptor socket = accept_own_connection(library_listener);
+  os::FileDescriptor socket = accept_own_connection(library_listener, registered_job_name);
   if (!socket || has_job_handshake(socket.get(), registered_job_name)) return socket;
   wait_for_handshake_in_background(std::move(socket));
   return {};

@@ -3,7 +3,6 @@
 
 #include <csignal>
 
-#include "os/io/io.hpp"
 #include "os/io/system_error.hpp"
 #include "os/process/resources.hpp"
 #include "pmi/pmix/helper/client_connection.hpp"
@@ -12,7 +11,6 @@
 #include "pmi/pmix/helper/listener_adoption.hpp"
 #include "pmi/pmix/helper/notifications.hpp"
 #include "pmi/pmix/helper/server.hpp"
-#include "pmi/pmix/pmix_library.hpp"
 #include "pmi/pmix/pmix_listener.hpp"
 #include "wire/dispatcher.hpp"
 
@@ -40,9 +38,7 @@ void set_library_parameters(const Server& server) {
 
 void start_library(const Server& server, const std::string& host_name) {
   set_library_parameters(server);
-  const std::string library = find_pmix_library(os::read_proc_file("/proc/self/maps"));
-  static pmix_server_module_t module =
-      make_host_module(!library.empty() && library == server.job.client_library);
+  static pmix_server_module_t module = make_host_module();
   InfoList options;
   options.add_string(PMIX_SERVER_NSPACE, kServerNamespace);
   options.add_rank(PMIX_SERVER_RANK, 0);
@@ -82,10 +78,8 @@ void add_message_handlers(Dispatcher<>& dispatcher, Server& server) {
   });
   dispatcher.add_handler<RankEventT>(
       [](const auto& event, const Frame& frame) { deliver_event(event, frame.payload); });
-  dispatcher.add_handler<RanksLostT>([](const auto& message) {
-    flush_requests();  // the library must see their closed connections first
-    report_lost_ranks(IndexSet::from_wire(message.ranks));
-  });
+  dispatcher.add_handler<RanksLostT>(
+      [](const auto& message) { report_lost_ranks(IndexSet::from_wire(message.ranks)); });
 }
 
 [[noreturn]] void run_server() {

@@ -54,10 +54,6 @@ void report_lost_ranks(const IndexSet& ranks) {
   Server& server = get_server();
   for (const Rank rank : ranks.to_vector()) {
     const pmix_proc_t process = make_process_name(server.job.job_name, rank);
-    // Otherwise the library would wait for it in a group that names it.
-    if (server.map.get_node(rank) == server.job.node) {
-      PMIx_server_deregister_client(&process, nullptr, nullptr);
-    }
     InfoList info;
     info.add_process(PMIX_EVENT_AFFECTED_PROC, process);
     info.add_flag(PMIX_EVENT_NON_DEFAULT, true);

@@ -11,12 +11,22 @@ struct PackedEntry {
   std::string bytes;  // a count of 1, the key and the value
 };
 
-// Stops at an entry that the library cannot unpack.
-inline std::vector<PackedEntry> split_entries(std::string_view bytes,
-                                              const pmix_proc_t* client = nullptr) {
+inline std::string pack_count(const pmix_proc_t* client = nullptr) {
   const uint8_t byte = 0;
   std::string count = pack_values(&byte, 1, PMIX_BYTE, client);
   count.pop_back();
+  return count;
+}
+
+inline std::string pack_entry(const char* key, const pmix_value_t& value) {
+  return pack_values(static_cast<const void*>(&key), 1, PMIX_STRING) +
+         pack_values(&value, 1, PMIX_VALUE).substr(pack_count().size());
+}
+
+// Stops at an entry that the library cannot unpack.
+inline std::vector<PackedEntry> split_entries(std::string_view bytes,
+                                              const pmix_proc_t* client = nullptr) {
+  const std::string count = pack_count(client);
   std::string buffer(bytes);
   std::vector<PackedEntry> entries;
   for (size_t offset = 0; offset < bytes.size();) {

@@ -2,6 +2,7 @@
 
 #include "pmi/pmix/helper/fence_requests.hpp"
 #include "pmi/pmix/helper/get_requests.hpp"
+#include "pmi/pmix/helper/groups.hpp"
 #include "pmi/pmix/helper/server.hpp"
 
 namespace banyan::pmi {
@@ -15,6 +16,13 @@ constexpr uint8_t kDisconnectCommand = 11;
 constexpr uint8_t kGroupConstructCommand = 24;
 constexpr uint8_t kGroupDestructCommand = 28;
 constexpr uint8_t kRefreshCommand = 33;  // OpenPMIx 5 sends it before a get with that directive
+
+// The call never completes.
+void reject_group_operation() {
+  get_server().channel.send_frame(make_frame(wire::pmi::EndJobT{
+      .reason = "PMIx_Group_construct, which MPI sessions use, needs ranks with a libpmix of "
+                "release 4.2 to 5.0 that banyan-pmix can load"}));
+}
 
 }  // namespace
 
@@ -30,16 +38,23 @@ bool intercept_request(ClientConnection& connection, uint32_t tag, std::string_v
       server.local_gets.record_commit(connection, unpacker);
       return false;
     case kFenceCommand:
+      handle_fence_request(connection, tag, unpacker, "");
+      return true;
     case kConnectCommand:
     case kDisconnectCommand:
-      handle_fence_request(connection, tag, unpacker);
+      handle_fence_request(connection, tag, unpacker,
+                           command == kConnectCommand ? "connect" : "disconnect");
       return true;
     case kGroupConstructCommand:
     case kGroupDestructCommand:
-      if (const auto name = unpacker.unpack_string()) {
-        server.group_callers[*name].insert(client.rank);
+      if (!server.supports_groups) {
+        reject_group_operation();
+      } else if (command == kGroupConstructCommand) {
+        handle_group_construction(connection, tag, unpacker);
+      } else {
+        handle_group_destruction(connection, tag, unpacker);
       }
-      return false;
+      return true;
     case kGetCommand:
     case kRefreshCommand:
       return intercept_get(connection, tag, command == kRefreshCommand, unpacker);

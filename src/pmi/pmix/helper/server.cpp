@@ -1,5 +1,7 @@
 #include "pmi/pmix/helper/server.hpp"
 
+#include "os/io/io.hpp"
+#include "pmi/pmix/pmix_library.hpp"
 #include "pmi/pmix/pmix_listener.hpp"
 
 namespace banyan::pmi {
@@ -21,6 +23,9 @@ Server::Server()
       map(JobMap::from_blocks(job.map).value()),
       exchange(channel, kHelperStoreDescriptor, job.job_name, map, job.node),
       encoding(select_encoding(job.job_name, map)),
+      supports_groups(!job.client_library.empty() &&
+                      job.client_library ==
+                          find_pmix_library(os::read_proc_file("/proc/self/maps"))),
       local_gets(exchange, job.job_name) {}
 
 Server& get_server() {

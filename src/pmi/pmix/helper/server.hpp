@@ -15,10 +15,10 @@ struct Server {
   JobMap map;
   DataExchange exchange;
   std::string encoding;  // in which the library packs data
+  bool supports_groups;  // it is the ranks' own library, whose release is known
   // On the library's thread.
   LocalGets local_gets;
-  std::map<std::string, IndexSet> group_members;  // by group name
-  std::map<std::string, IndexSet> group_callers;  // of the operation that the library is collecting
+  std::map<uint64_t, std::map<Rank, uint64_t>> construction_counts;  // by a hash of the group
 };
 
 // The library's module functions have no context parameter. The first call reads StartServer.

@@ -88,7 +88,12 @@ static void check_groups(void) {
   const pmix_proc_t pair[] = {name_process(0), name_process(size - 1)};
   const size_t pair_id = construct_group("pair", pair, 2);
   CHECK(pair_id != 0 && pair_id != first_id && pair_id != second_id);
-  CHECK(construct_group(self.rank == 0 ? "first" : "last", pair, 2) == 0);
+  // These stay entered, which must not fail the job when the other rank exits.
+  const pmix_info_t timeout = {.key = PMIX_TIMEOUT, .value = {PMIX_INT, {.integer = 1}}};
+  pmix_info_t* results = NULL;
+  size_t result_count = 0;
+  CHECK(PMIx_Group_construct(self.rank == 0 ? "first" : "last", pair, 2, &timeout, 1, &results,
+                             &result_count) == PMIX_ERR_TIMEOUT);
 }
 
 static void check_errors(void) {

@@ -8,7 +8,10 @@
 
 #define EXPECT(status, call) expect_status(status, call, __LINE__)
 
-#pragma weak PMIx_Group_construct  // release 3.2 lacks it
+// Release 3.2 lacks these.
+#pragma weak PMIx_Group_construct
+#pragma weak PMIx_Group_construct_nb
+#pragma weak PMIx_Group_destruct
 
 static pmix_proc_t self;
 static pmix_proc_t all_ranks;
@@ -141,6 +144,69 @@ static void fence_by_group_name(void) {
   EXPECT(PMIX_SUCCESS, PMIx_Fence(&group, 1, NULL, 0));
 }
 
+static void store_context_id(pmix_status_t status, pmix_info_t* results, size_t result_count,
+                             void* context_id, pmix_release_cbfunc_t release, void* argument) {
+  EXPECT(PMIX_SUCCESS, status);
+  for (size_t index = 0; index < result_count; ++index) {
+    if (strcmp(results[index].key, PMIX_GROUP_CONTEXT_ID) != 0) continue;
+    *(size_t*)context_id = results[index].value.data.size;
+  }
+  release(argument);
+  ++completed_count;
+}
+
+// Odd and even ranks start two constructions in opposite orders. Each has a value in each group.
+static void construct_groups_concurrently(void) {
+  const char* names[] = {"first", "second"};
+  size_t context_ids[2] = {0};
+  for (int step = 0; step < 2; ++step) {
+    const int group = (step + (int)self.rank) % 2;
+    pmix_info_t value = {.key = "value",
+                         .value = {PMIX_INT, {.integer = (10 * group) + (int)self.rank}}};
+    pmix_data_array_t values = {PMIX_INFO, 1, &value};
+    const pmix_info_t directives[] = {
+        {.key = PMIX_GROUP_ASSIGN_CONTEXT_ID, .value = {PMIX_BOOL, {.flag = true}}},
+        {.key = PMIX_GROUP_INFO, .value = {PMIX_DATA_ARRAY, {.darray = &values}}}};
+    EXPECT(PMIX_SUCCESS, PMIx_Group_construct_nb(names[group], ranks, 4, directives, 2,
+                                                 store_context_id, &context_ids[group]));
+  }
+  while (completed_count < 2) usleep(1000);
+  for (int group = 0; group < 2; ++group) {
+    const pmix_info_t qualifier = {.key = PMIX_GROUP_CONTEXT_ID,
+                                   .flags = PMIX_INFO_QUALIFIER,
+                                   .value = {PMIX_SIZE, {.size = context_ids[group]}}};
+    for (int rank = 0; rank < 4; ++rank) {
+      EXPECT((10 * group) + rank, get_number(rank, "value", &qualifier));
+    }
+    EXPECT(PMIX_SUCCESS, PMIx_Group_destruct(names[group], NULL, 0));
+  }
+}
+
+// Rank 0 starts a connect before a fence, and the others after it.
+static void fence_beside_connect(void) {
+  if (self.rank == 0) {
+    EXPECT(PMIX_SUCCESS, PMIx_Connect_nb(&all_ranks, 1, NULL, 0, count_completion, NULL));
+  }
+  EXPECT(PMIX_SUCCESS, run_fence());
+  if (self.rank == 0) {
+    create_file("entering");
+    while (completed_count == 0) usleep(1000);
+  } else {
+    wait_for_file("entering");
+    EXPECT(PMIX_SUCCESS, PMIx_Connect(&all_ranks, 1, NULL, 0));
+  }
+}
+
+// The others' construction is pending when rank 1 dies.
+static void construct_group_during_death(void) {
+  EXPECT(PMIX_SUCCESS, run_fence());
+  if (self.rank == 1) {
+    usleep(300000);
+    _exit(3);
+  }
+  EXPECT(PMIX_ERR_PROC_TERM_WO_SYNC, construct_group());
+}
+
 static void read_dead_owner(void) {
   const pmix_info_t refresh = {.key = PMIX_GET_REFRESH_CACHE, .value = {PMIX_BOOL, {.flag = true}}};
   put_number(PMIX_GLOBAL, "number", 1);
@@ -240,6 +306,9 @@ int main(int argc, char** argv) {
   if (strcmp(scenario, "timeout") == 0) fence_after_timeout();
   if (strcmp(scenario, "long-list") == 0) fence_with_long_list();
   if (strcmp(scenario, "group-name") == 0) fence_by_group_name();
+  if (strcmp(scenario, "beside-connect") == 0) fence_beside_connect();
+  if (strcmp(scenario, "two-groups") == 0) construct_groups_concurrently();
+  if (strcmp(scenario, "group-death") == 0) construct_group_during_death();
   if (strcmp(scenario, "dead-owner") == 0) read_dead_owner();
   if (strcmp(scenario, "last-commit") == 0) read_last_commit_of_dead_owner();
   if (strcmp(scenario, "no-owner") == 0) read_without_owner();

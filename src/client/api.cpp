@@ -167,12 +167,9 @@ void banyan_abort(int exit_code, const char* message) {
   if (exit_status == 0) exit_status = EXIT_FAILURE;
   if (message == nullptr) message = "";
   std::fflush(stdout);
-  library.initialize();
-  const banyan_status_t status = call_session([&](Session& session) {
-    return session.abort_job(exit_status,
-                             {message, strnlen(message, banyan::kMaxAbortMessageSize)});
-  });
-  if (status != BANYAN_OK) std::fprintf(stderr, "banyan_abort: %s\n", message);
+  const Status status =
+      library.abort_job(exit_status, {message, strnlen(message, banyan::kMaxAbortMessageSize)});
+  if (status != Status::kOk) std::fprintf(stderr, "banyan_abort: %s\n", message);
   _exit(exit_status);
 }
 
@@ -258,7 +255,7 @@ banyan_status_t banyan_shrink(const banyan_rank_set_t* participants, banyan_rank
   std::optional<IndexSet> ranks;
   const banyan_status_t status = call_session([&](Session& session) {
     ranks = import_rank_set(participants);
-    return ranks && survivors != nullptr ? session.shrink_set(*ranks) : Status::kInvalidArgument;
+    return ranks ? session.shrink_set(*ranks) : Status::kInvalidArgument;
   });
   export_rank_set(status == BANYAN_OK && ranks ? *ranks : IndexSet(), survivors);
   return status;

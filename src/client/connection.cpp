@@ -13,11 +13,14 @@
 namespace banyan::client {
 namespace {
 
-constexpr size_t kRetainedOutputCapacityBytes = size_t{1} << 20;
+// More than the prefix and the header of a Put, without its key.
+constexpr size_t kFrameOverheadBytes = 256;
 // Fragments are written in batches that fit the default buffer of a socket.
 constexpr size_t kWriteBatchBytes = size_t{3} * kMaxFragmentSize;
-// A follower cannot wait for the socket and the monitor together, so it alternates.
-constexpr int kFollowerWriteWaitMs = 1;
+// How often a follower checks that the leader reads.
+constexpr int kLeaderTimeoutMs = 500;
+// How often it reads in place of a leader that does not.
+constexpr int kLateLeaderPollIntervalMs = 1;
 
 }  // namespace
 
@@ -26,18 +29,27 @@ Connection::Connection(Monitor& monitor, Session& session, os::FileDescriptor se
     : monitor_(monitor),
       session_(session),
       replies_{std::move(session_socket)},
-      events_{std::move(event_socket)} {}
+      events_{std::move(event_socket)},
+      wake_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {}
+
+bool Connection::reserve_output(size_t size) {
+  return output_.reserve_bytes(size + kFrameOverheadBytes);
+}
 
 void Connection::queue_frame(uint32_t type, ByteSpan payload) {
   const ByteSpan header(builder_.GetBufferPointer(), builder_.GetSize());
   const Frame frame{type, Bytes(nullptr, header), Bytes(nullptr, payload)};
-  const size_t offset = output_.size();
-  output_.resize(offset + get_encoded_size(frame));
-  encode_frame(frame, output_.data() + offset);
+  const size_t size = get_encoded_size(frame);
+  if (output_.reserve_bytes(size)) {
+    encode_frame(frame, output_.append_bytes(size));
+  } else {
+    disconnect();  // a later request must not follow a lost one
+  }
   builder_.Clear();
 }
 
 bool Connection::write_requests() {
+  const bool was_write_blocked = is_write_blocked_;
   bool has_taken_fragment = false;
   while (true) {
     while (is_connected_ && get_queued_bytes() < kWriteBatchBytes &&
@@ -48,8 +60,21 @@ bool Connection::write_requests() {
     write_output();
     if (is_write_blocked_ || !may_have_fragments) break;
   }
-  if (has_taken_fragment) monitor_.notify_all();
+  // The leader chooses whether to wait for POLLOUT before it sleeps.
+  if (has_taken_fragment || is_write_blocked_ != was_write_blocked) wake_threads();
   return has_taken_fragment;
+}
+
+void Connection::wake_threads() {
+  monitor_.notify_all();
+  if (has_leader_ && !std::exchange(is_leader_woken_, true)) eventfd_write(wake_event_.get(), 1);
+}
+
+void Connection::advance_sends() {
+  if (!is_write_blocked_ && !session_.get_sender().has_queued_messages()) return;
+  const ResultCounts counts = get_announced_counts();
+  while (is_connected_ && !has_handled(counts) && poll_sockets()) continue;
+  if (is_write_blocked_) write_requests();
 }
 
 bool Connection::pass_descriptor(int descriptor) const {
@@ -65,24 +90,18 @@ os::SharedMapping Connection::share_memory(const char* name, size_t size) const 
 
 void Connection::write_output() {
   while (is_connected_ && get_queued_bytes() > 0) {
-    const ssize_t size = send(replies_.socket.get(), output_.data() + output_offset_,
-                              get_queued_bytes(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    const ssize_t size = send(replies_.socket.get(), output_.get_bytes().data(), get_queued_bytes(),
+                              MSG_DONTWAIT | MSG_NOSIGNAL);
     if (size < 0) {
       if (errno != EAGAIN) disconnect();
       break;
     }
-    output_offset_ += size;
+    output_.consume_bytes(size);
     written_bytes_ += size;
   }
   is_write_blocked_ = get_queued_bytes() > 0;
   if (is_write_blocked_ && !std::exchange(has_large_buffer_, true)) {
     os::enlarge_send_buffer(replies_.socket.get());
-  }
-  if (output_offset_ < get_queued_bytes()) return;
-  output_.erase(output_.begin(), output_.begin() + static_cast<ptrdiff_t>(output_offset_));
-  output_offset_ = 0;
-  if (output_.empty() && output_.capacity() > kRetainedOutputCapacityBytes) {
-    output_ = std::vector<uint8_t>();
   }
 }
 
@@ -119,7 +138,9 @@ void Connection::exchange_frames(Deadline deadline) {
 }
 
 void Connection::wait_for_sockets(Deadline deadline) {
-  if (has_leader_) {
+  if (deadline.has_passed()) {
+    poll_sockets();
+  } else if (has_leader_) {
     wait_as_follower(deadline);
   } else {
     wait_as_leader(deadline);
@@ -127,54 +148,56 @@ void Connection::wait_for_sockets(Deadline deadline) {
 }
 
 void Connection::wait_as_leader(Deadline deadline) {
-  std::array<pollfd, 2> sockets{{{replies_.socket.get(), POLLIN}, {events_.socket.get(), POLLIN}}};
-  if (is_write_blocked_) sockets[0].events |= POLLOUT;
+  std::array<pollfd, 3> descriptors{{{replies_.socket.get(), POLLIN},
+                                     {events_.socket.get(), POLLIN},
+                                     {wake_event_.get(), POLLIN}}};
+  if (is_write_blocked_) descriptors[0].events |= POLLOUT;
   has_leader_ = true;
   update_event_descriptor();
   monitor_.unlock();
-  poll_sockets(sockets, deadline);
-  monitor_.lock();
-  if (std::exchange(is_poll_requested_, false)) poll(sockets.data(), sockets.size(), 0);
-  if (sockets[1].revents != 0) {
-    event_descriptor_.set_has_events(true);  // stays readable while the events leave the socket
-    read_socket(events_, &Connection::handle_events);
-  }
-  if ((sockets[0].revents & ~POLLOUT) != 0) read_socket(replies_, &Connection::handle_replies);
-  handle_replies();
-  write_requests();
-  update_event_descriptor();
-  has_leader_ = false;
-  monitor_.notify_all();
-}
-
-void Connection::poll_sockets(std::span<pollfd> sockets, Deadline deadline) {
-  const auto poll_once = [&] { return poll(sockets.data(), sockets.size(), 0) != 0; };
-  if (deadline.has_passed()) {
-    poll_once();
-    return;
-  }
+  // The caller repeats the wait after EINTR.
   busy_poller_.wait_for_event(
-      poll_once, [&] { poll(sockets.data(), sockets.size(), deadline.get_remaining_ms()); });
+      [&] { return poll(descriptors.data(), descriptors.size(), 0) != 0; },
+      [&] { poll(descriptors.data(), descriptors.size(), deadline.get_remaining_ms()); });
+  monitor_.lock();
+  has_leader_ = is_leader_late_ = false;
+  if (eventfd_t count = 0; std::exchange(is_leader_woken_, false)) {
+    eventfd_read(wake_event_.get(), &count);
+    poll(descriptors.data(), descriptors.size(), 0);  // another thread may have read the sockets
+  }
+  read_sockets((descriptors[0].revents & ~POLLOUT) != 0, descriptors[1].revents != 0);
 }
 
 void Connection::wait_as_follower(Deadline deadline) {
   update_event_descriptor();
-  if (deadline.has_passed()) {
-    // Only the leader reads, so a readable socket means that it is about to take the lock. Its
-    // own poll may have returned before the latest frames arrived.
-    std::array<pollfd, 2> sockets{
-        {{replies_.socket.get(), POLLIN}, {events_.socket.get(), POLLIN}}};
-    if (poll(sockets.data(), sockets.size(), 0) <= 0) return;
-    is_poll_requested_ = true;
-    while (is_poll_requested_) monitor_.wait_for_notification();
-  } else if (is_write_blocked_) {
-    pollfd socket{replies_.socket.get(), POLLOUT};
-    monitor_.unlock();
-    poll(&socket, 1, kFollowerWriteWaitMs);
-    monitor_.lock();
-  } else {
-    monitor_.wait_for_notification(deadline);
+  const Deadline check_deadline(is_leader_late_ ? kLateLeaderPollIntervalMs : kLeaderTimeoutMs);
+  const bool has_results = !has_handled(get_announced_counts());
+  if (has_results && poll_sockets()) return;
+  monitor_.wait_for_notification(deadline.get_earlier(check_deadline));
+  if (has_leader_ && check_deadline.has_passed() && poll_sockets()) is_leader_late_ = true;
+}
+
+bool Connection::poll_sockets() {
+  std::array<pollfd, 2> sockets{{{replies_.socket.get(), POLLIN}, {events_.socket.get(), POLLIN}}};
+  if (poll(sockets.data(), sockets.size(), 0) <= 0) return false;
+  read_sockets(sockets[0].revents != 0, sockets[1].revents != 0);
+  return true;
+}
+
+void Connection::read_sockets(bool has_replies, bool has_events) {
+  if (has_events) {
+    event_descriptor_.set_has_events(true);  // stays readable while the events leave the socket
+    read_socket(events_, &Connection::handle_events);
   }
+  if (has_replies) read_socket(replies_, &Connection::handle_replies);
+  handle_replies();
+  // Only a Replies frame can hold progress that is older than what was handled.
+  if (reply_frame_count_ >= get_announced_counts().reply_frame_count) {
+    session_.get_sender().reset_idle_destinations();
+  }
+  write_requests();
+  update_event_descriptor();
+  wake_threads();
 }
 
 void Connection::read_socket(Input& input, void (Connection::*handle_frames)()) {
@@ -204,6 +227,7 @@ void Connection::handle_events() {
     }
     session_.handle_events(*events, frame->payload.get_span());
     ++event_frame_count_;
+    event_update_count_ = std::max(event_update_count_, events->update_count());
   }
 }
 

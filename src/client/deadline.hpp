@@ -17,6 +17,8 @@ class Deadline {
 
   bool has_passed() const { return time_ns_ != kNone && get_time_ns() >= time_ns_; }
 
+  Deadline get_earlier(Deadline other) const { return time_ns_ < other.time_ns_ ? *this : other; }
+
   // The timeout argument of poll, rounded up.
   int get_remaining_ms() const {
     if (time_ns_ == kNone) return -1;

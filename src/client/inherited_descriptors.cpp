@@ -14,6 +14,11 @@ os::FileDescriptor adopt_descriptor(int descriptor) {
   return os::FileDescriptor(descriptor);
 }
 
+os::FileDescriptor adopt_optional_descriptor(const char* variable_name) {
+  const auto descriptor = parse_variable<int>(variable_name);
+  return descriptor ? adopt_descriptor(*descriptor) : os::FileDescriptor();
+}
+
 }  // namespace
 
 std::optional<InheritedDescriptors> claim_inherited_descriptors() {
@@ -31,10 +36,10 @@ std::optional<InheritedDescriptors> claim_inherited_descriptors() {
   if ((flags & O_NONBLOCK) != 0 || fcntl(*session_socket, F_SETFL, flags | O_NONBLOCK) != 0) {
     return std::nullopt;
   }
-  const auto mailbox = parse_variable<int>(kMailboxDescriptorVariable);
   return InheritedDescriptors{adopt_descriptor(*session_socket), adopt_descriptor(*event_socket),
                               adopt_descriptor(*store),
-                              mailbox ? adopt_descriptor(*mailbox) : os::FileDescriptor()};
+                              adopt_optional_descriptor(kResultPageVariable),
+                              adopt_optional_descriptor(kMailboxDescriptorVariable)};
 }
 
 }  // namespace banyan::client

@@ -10,6 +10,7 @@ struct InheritedDescriptors {
   os::FileDescriptor session_socket;
   os::FileDescriptor event_socket;
   os::FileDescriptor store;
+  os::FileDescriptor result_page;    // absent under the daemon of an older release
   os::FileDescriptor fetch_mailbox;  // optional
 };
 

@@ -35,8 +35,14 @@ Status Library::open_session() {
                          std::move(descriptors->event_socket));
   if (const Status status = session_->initialize(); status != Status::kOk) return status;
   job_info_ = session_->get_job_info();
+  os::SharedMapping result_page = os::map_shared_file(
+      descriptors->result_page.get(), job_info_.local_rank_count * sizeof(ResultSlot), PROT_READ);
   // Never closed, because a get in another thread may overlap banyan_finalize.
-  if (store_.open_file(descriptors->store.release(), job_info_.rank)) return Status::kOk;
+  if (result_page && store_.open_file(descriptors->store.release(), job_info_.rank)) {
+    session_->get_connection().set_result_slot(
+        static_cast<const ResultSlot*>(result_page.release())[job_info_.local_rank]);
+    return Status::kOk;
+  }
   return errno == ENOMEM || errno == EAGAIN ? Status::kLimitExceeded : Status::kDisconnected;
 }
 
@@ -47,13 +53,26 @@ Status Library::fetch_rank(Rank owner) {
 }
 
 Status Library::finalize() {
-  if (!is_active()) return Status::kDisconnected;
+  if (!has_session()) return Status::kDisconnected;
   const Lock lock(monitor_);
-  if (phase_.exchange(Phase::kClosed) != Phase::kActive) return Status::kDisconnected;
+  // The caller of a concurrent call may exit, so it too waits for the outcomes of the sends.
+  while (phase_ == Phase::kFinalizing) monitor_.wait_for_notification();
+  if (!is_active()) return Status::kDisconnected;
+  phase_ = Phase::kFinalizing;
   const Status status = session_->finalize();
   while (active_call_count_ > 0) monitor_.wait_for_notification();
   destroy_session();
+  phase_ = Phase::kClosed;
+  monitor_.notify_all();
   return status;
+}
+
+Status Library::abort_job(uint8_t exit_code, std::string_view message) {
+  initialize();
+  if (!has_session()) return Status::kDisconnected;
+  const Lock lock(monitor_);
+  if (!has_session()) return Status::kDisconnected;
+  return run_operation([&](Session& session) { return session.abort_job(exit_code, message); });
 }
 
 void Library::destroy_session() { delete std::exchange(session_, nullptr); }

@@ -16,6 +16,8 @@ class Library {
  public:
   Status initialize();
   Status finalize();
+  // Unlike the other calls, it also works while finalize waits for the outcomes of sends.
+  Status abort_job(uint8_t exit_code, std::string_view message);
 
   // While this is true, get_job_info and get_store need no lock.
   bool is_active() const { return phase_.load(std::memory_order_acquire) == Phase::kActive; }
@@ -31,18 +33,14 @@ class Library {
     if (!is_active()) return Status::kDisconnected;
     const Lock lock(monitor_);
     if (!is_active()) return Status::kDisconnected;
-    ++active_call_count_;
-    const Status status = operation(*session_);
-    session_->get_connection().update_event_descriptor();
-    if (--active_call_count_ == 0 && !is_active()) monitor_.notify_all();
-    return status;
+    return run_operation(operation);
   }
 
   // Runs in the child of a fork, where the monitor may be locked and must not be used again.
   void close_in_child() { phase_ = Phase::kClosed; }
 
  private:
-  enum class Phase : uint8_t { kUninitialized, kInitializing, kActive, kClosed };
+  enum class Phase : uint8_t { kUninitialized, kInitializing, kActive, kFinalizing, kClosed };
 
   // Also defers thread cancellation, which would leave the session without its leader.
   class Lock {
@@ -57,6 +55,20 @@ class Library {
     CancellationGuard cancellation_guard_;
   };
 
+  template <typename Operation>
+  Status run_operation(Operation operation) {
+    ++active_call_count_;
+    session_->get_connection().advance_sends();
+    const Status status = operation(*session_);
+    session_->get_connection().update_event_descriptor();
+    if (--active_call_count_ == 0 && !is_active()) monitor_.notify_all();
+    return status;
+  }
+
+  bool has_session() const {
+    const Phase phase = phase_;
+    return phase == Phase::kActive || phase == Phase::kFinalizing;
+  }
   Status open_session();
   void destroy_session();
 

@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kMaxQueuedMessageCount = 65536;
 // A program that has flushed is likely to flush its next sends too.
 constexpr uint32_t kAwaitedSendCountAfterFlush = 64;
+// The daemon keeps the counts of one idle destination for each such part of the send window.
+constexpr size_t kWindowCostPerDestination = 512;
 // A request is a destination and a sequence number.
 constexpr int kSequenceBitCount = 39;
 static_assert(uint64_t{kMaxNodeCount} * kMaxRanksPerNode <= UINT64_MAX >> kSequenceBitCount);
@@ -27,24 +29,50 @@ uint64_t get_sequence(banyan_request_t request) {
 void MessageSender::handle_progress(const wire::rank::SendProgress& progress) {
   const Rank rank = progress.destination();
   Destination& destination = destinations_[rank];
-  if (progress.delivered_count() > destination.get_written_count()) {
+  const uint64_t delivered_count = destination.reset_count + progress.delivered_count();
+  if (delivered_count > destination.get_written_count()) {
     connection_.disconnect();
     return;
   }
+  const uint64_t released_cost = destination.reset_cost + progress.released_cost();
+  // As in fail_unsent_messages, for progress that the dead set has overtaken.
+  const bool is_lost =
+      progress.is_lost() || (dead_ranks_.contains(rank) && released_cost == destination.sent_cost);
+  apply_progress(rank, destination, delivered_count, released_cost, is_lost);
+  check_overdraft(rank, destination);
+}
+
+void MessageSender::handle_await_change(Rank rank, bool is_awaiting) {
+  Destination& destination = destinations_[rank];
+  destination.is_awaiting = is_awaiting;
+  check_overdraft(rank, destination);
+}
+
+void MessageSender::fail_unsent_messages() {
+  for (auto entry = waiting_destinations_.begin(); entry != waiting_destinations_.end();) {
+    Destination& destination = **entry++;
+    const Rank rank = destination.queued_messages.front().header.peer;
+    if (destination.is_starved() && dead_ranks_.contains(rank)) {
+      apply_progress(rank, destination, 0, 0, /*is_lost=*/true);
+    }
+  }
+}
+
+void MessageSender::apply_progress(Rank rank, Destination& destination, uint64_t delivered_count,
+                                   uint64_t released_cost, bool is_lost) {
   if (destination.is_lost) return;
-  destination.is_lost = progress.is_lost();
+  destination.is_lost = is_lost;
   if (destination.is_lost && !destination.queued_messages.empty()) {
     queued_message_count_ -= std::exchange(destination.queued_messages, {}).size();
     waiting_destinations_.remove(&destination);
   }
 
-  const uint64_t released_cost =
-      destination.is_lost ? destination.sent_cost
-                          : std::max(destination.released_cost, progress.released_cost());
+  released_cost =
+      is_lost ? destination.sent_cost : std::max(destination.released_cost, released_cost);
   unreleased_cost_ -= released_cost - std::exchange(destination.released_cost, released_cost);
 
   const auto first_pending = requests_.upper_bound(make_request(rank, destination.delivered_count));
-  destination.delivered_count = std::max(destination.delivered_count, progress.delivered_count());
+  destination.delivered_count = std::max(destination.delivered_count, delivered_count);
   const uint64_t completed_count =
       destination.is_lost ? destination.sent_count : destination.delivered_count;
   completed_request_count_ +=
@@ -59,10 +87,13 @@ Status MessageSender::send_message(Rank rank, uint32_t tag, ByteSpan data,
                                    banyan_request_t* request) {
   Destination& destination = destinations_[rank];
   if (destination.is_lost) return Status::kRanksLost;
-  const uint64_t sequence = add_message(rank, destination, tag, data, request != nullptr);
-  const Status status =
-      connection_.wait_until([&] { return destination.get_written_count() >= sequence; });
+  const uint64_t sequence =
+      add_message(rank, destination, tag, data, request != nullptr, /*is_blocking=*/true);
+  const auto is_cancelled = [&] { return destination.sent_count < sequence; };
+  const Status status = connection_.wait_until(
+      [&] { return destination.get_written_count() >= sequence || is_cancelled(); });
   if (status != Status::kOk) return status;
+  if (is_cancelled()) return Status::kDisconnected;
   if (destination.is_lost && sequence > destination.delivered_count) return Status::kRanksLost;
   if (request == nullptr) {
     destination.last_untracked_sequence = std::max(destination.last_untracked_sequence, sequence);
@@ -77,8 +108,9 @@ Status MessageSender::start_send(Rank rank, uint32_t tag, ByteSpan data,
   Destination& destination = destinations_[rank];
   if (destination.is_lost) return Status::kRanksLost;
   if (queued_message_count_ >= kMaxQueuedMessageCount) return Status::kLimitExceeded;
-  request = add_request(rank, destination,
-                        add_message(rank, destination, tag, data, /*is_tracked=*/true));
+  request = add_request(
+      rank, destination,
+      add_message(rank, destination, tag, data, /*is_tracked=*/true, /*is_blocking=*/false));
   return Status::kOk;
 }
 
@@ -94,41 +126,100 @@ bool MessageSender::is_window_open(const Destination& destination) const {
 }
 
 uint64_t MessageSender::add_message(Rank rank, Destination& destination, uint32_t tag,
-                                    ByteSpan data, bool is_tracked) {
+                                    ByteSpan data, bool is_tracked, bool is_blocking) {
+  if (destination.sent_count == destination.reset_count) counted_destinations_.push_back(rank);
   const bool is_awaited = is_tracked || awaited_send_count_ > 0;
   if (awaited_send_count_ > 0) --awaited_send_count_;
-  Message message{{rank, tag, static_cast<uint32_t>(data.size()), 0, is_awaited}, data, is_tracked};
+  Message message{{rank, tag, static_cast<uint32_t>(data.size()), 0, is_awaited},
+                  data,
+                  is_tracked,
+                  is_blocking};
   const bool can_start = destination.queued_messages.empty() && is_window_open(destination);
-  if (!can_start || !queue_fragment(destination, message)) {
+  if (!can_start || !queue_fragment(destination, message, window_.fragment_size)) {
     if (destination.queued_messages.empty()) waiting_destinations_.push_back(&destination);
     destination.queued_messages.push_back(message);
     ++queued_message_count_;
+    check_overdraft(rank, destination);
   }
   ++destination.sent_count;
   connection_.write_requests();
   return destination.sent_count;
 }
 
-bool MessageSender::queue_next_fragment() {
-  if (unreleased_cost_ >= window_.total_cost) return false;
-  auto& waiting = waiting_destinations_;
-  for (size_t remaining_count = waiting.size(); remaining_count > 0; --remaining_count) {
-    waiting.splice(waiting.end(), waiting, waiting.begin());
-    Destination& destination = *waiting.back();
-    if (!is_window_open(destination)) continue;
-    if (queue_fragment(destination, destination.queued_messages.front())) {
-      destination.queued_messages.pop_front();
+void MessageSender::cancel_blocked_sends() {
+  std::erase_if(waiting_destinations_, [&](Destination* destination) {
+    auto& messages = destination->queued_messages;
+    for (; !messages.empty() && messages.back().is_blocking; messages.pop_back()) {
+      --destination->sent_count;
       --queued_message_count_;
-      if (destination.queued_messages.empty()) waiting.pop_back();
+    }
+    return messages.empty();
+  });
+  has_cancelled_sends_ = true;
+  connection_.wake_threads();
+}
+
+void MessageSender::reset_idle_destinations() {
+  const size_t threshold_count =
+      std::max(window_.total_cost / kWindowCostPerDestination, 2 * busy_destination_count_);
+  // A cancelled message has a cost but no count.
+  if (counted_destinations_.size() <= threshold_count || has_cancelled_sends_) return;
+  std::erase_if(counted_destinations_, [&](Rank rank) {
+    Destination& destination = destinations_[rank];
+    if (destination.is_lost) return true;
+    if (destination.delivered_count != destination.sent_count) return false;
+    destination.reset_count = destination.sent_count;
+    destination.reset_cost = destination.sent_cost;
+    ring_writer_.count_socket_request();
+    connection_.queue_request(wire::rank::CreateResetProgress(connection_.get_builder(), rank));
+    return true;
+  });
+  busy_destination_count_ = counted_destinations_.size();
+}
+
+void MessageSender::check_overdraft(Rank rank, const Destination& destination) {
+  if (destination.is_awaiting && destination.is_starved()) overdraft_destinations_.insert(rank);
+}
+
+bool MessageSender::queue_overdraft() {
+  while (!overdraft_destinations_.empty() && window_.allows_overdraft(unreleased_cost_)) {
+    auto entry = overdraft_destinations_.upper_bound(last_overdraft_rank_);
+    if (entry == overdraft_destinations_.end()) entry = overdraft_destinations_.begin();
+    last_overdraft_rank_ = overdraft_destinations_.extract(entry).value();
+    Destination& destination = destinations_[last_overdraft_rank_];
+    if (!destination.is_awaiting || !destination.is_starved()) continue;
+    if (advance_queue(destination, window_.get_overdraft_size())) {
+      waiting_destinations_.remove(&destination);
     }
     return true;
   }
   return false;
 }
 
-bool MessageSender::queue_fragment(Destination& destination, Message& message) {
+bool MessageSender::queue_next_fragment() {
+  if (unreleased_cost_ >= window_.total_cost) return queue_overdraft();
+  auto& waiting = waiting_destinations_;
+  for (size_t remaining_count = waiting.size(); remaining_count > 0; --remaining_count) {
+    waiting.splice(waiting.end(), waiting, waiting.begin());
+    Destination& destination = *waiting.back();
+    if (!is_window_open(destination)) continue;
+    if (advance_queue(destination, window_.fragment_size)) waiting.pop_back();
+    return true;
+  }
+  return false;
+}
+
+bool MessageSender::advance_queue(Destination& destination, uint32_t max_size) {
+  if (queue_fragment(destination, destination.queued_messages.front(), max_size)) {
+    destination.queued_messages.pop_front();
+    --queued_message_count_;
+  }
+  return destination.queued_messages.empty();
+}
+
+bool MessageSender::queue_fragment(Destination& destination, Message& message, uint32_t max_size) {
   FragmentHeader& header = message.header;
-  const uint32_t size = std::min(header.message_size - header.offset, window_.fragment_size);
+  const uint32_t size = std::min(header.message_size - header.offset, max_size);
   const ByteSpan data = message.data.subspan(header.offset, size);
   if (!ring_writer_.offer_fragment(header, data, message.is_tracked, window_)) {
     const wire::rank::Fragment fragment(header.peer, header.tag, header.message_size, header.offset,

@@ -9,8 +9,8 @@ namespace {
 
 // Puts are written with the next request, or once they reach this size.
 constexpr size_t kPutBatchBytes = size_t{64} << 10;
-// How long a receive may exceed its timeout for a result that is already in transit.
-constexpr int kImminentReceiveTimeoutMs = 1000;
+// A receive that has been blocked for this long tells its source, whose send window may be closed.
+constexpr int kAwaitDelayMs = 100;
 // Set in the requests of non-blocking fences, and in no request of a send.
 constexpr uint64_t kFenceRequestBit = uint64_t{1} << 63;
 
@@ -22,20 +22,23 @@ Session::Session(Monitor& monitor, os::FileDescriptor session_socket,
                  os::FileDescriptor event_socket)
     : connection_(monitor, *this, std::move(session_socket), std::move(event_socket)),
       payload_slots_(connection_),
-      sender_(connection_, payload_slots_),
-      receiver_(connection_),
+      sender_(connection_, payload_slots_, dead_ranks_),
+      receiver_(connection_, dead_ranks_),
       barrier_(monitor, connection_) {}
 
 Status Session::initialize() {
+  if (!connection_.has_wake_event()) return Status::kLimitExceeded;
   connection_.queue_request(
       wire::rank::CreateInitialize(connection_.get_builder(), kRankProtocolVersion));
   return connection_.wait_until([&] { return job_map_.get_rank_count() > 0; });
 }
 
 Status Session::finalize() {
+  sender_.cancel_blocked_sends();
   IndexSet failed_destinations;
   Status status = flush_messages({}, failed_destinations);
   if (status == Status::kOk && sender_.has_failed_request()) status = Status::kRanksLost;
+  is_finalized_ = true;
   connection_.queue_request(wire::rank::CreateFinalize(connection_.get_builder()));
   if (connection_.flush_requests() != Status::kOk) status = Status::kDisconnected;
   connection_.disconnect();
@@ -43,6 +46,7 @@ Status Session::finalize() {
 }
 
 Status Session::abort_job(uint8_t exit_code, std::string_view message) {
+  if (is_finalized_) return Status::kDisconnected;
   auto& builder = connection_.get_builder();
   connection_.queue_request(wire::rank::CreateAbort(
       builder, exit_code, builder.CreateString(message.data(), message.size())));
@@ -63,6 +67,7 @@ banyan_job_info_t Session::get_job_info() const {
 
 Status Session::put_value(std::string_view key, ByteSpan value) {
   if (!connection_.is_connected()) return Status::kDisconnected;
+  if (!connection_.reserve_output(key.size() + value.size())) return Status::kLimitExceeded;
   auto& builder = connection_.get_builder();
   connection_.queue_request(
       wire::rank::CreatePut(builder, builder.CreateString(key.data(), key.size())), value);
@@ -246,18 +251,32 @@ Status Session::flush_messages(Deadline deadline, IndexSet& failed_destinations)
 
 Status Session::receive_message(Rank source, Deadline deadline, banyan_message_t& message) {
   const bool is_any_source = source == BANYAN_ANY_RANK;
+  const ResultCounts initial_counts = connection_.get_announced_counts();
+  // A message that was delivered before the call precedes the report of a death.
+  const auto can_report_death = [&] {
+    return epoch_ > received_epoch_ && connection_.has_handled(initial_counts) &&
+           !receiver_.has_message_in_daemon(source);
+  };
+  // The first fragment of a large message makes the event descriptor readable.
+  const auto is_imminent = [&] {
+    return receiver_.has_message_in_daemon(source) ||
+           (connection_.has_event_descriptor() && receiver_.has_incoming_message(source));
+  };
+  const bool is_poll = deadline.has_passed();
+  bool awaits_source = false;
   const auto is_done = [&] {
     if (receiver_.has_message(source)) return true;
-    if (is_any_source ? epoch_ > received_epoch_ : receiver_.has_ended(source)) return true;
-    receiver_.prepare_receive(source);
+    if (is_any_source ? can_report_death() : receiver_.has_ended(source)) return true;
+    receiver_.prepare_receive(source, is_poll && !is_imminent());
+    if (awaits_source) receiver_.set_source_awaited(source, true);
     return false;
   };
-  Status status = connection_.wait_until(is_done, deadline);
-  if (status == Status::kTimeout && is_receive_imminent(source)) {
-    connection_.wait_until([&] { return is_done() || !is_receive_imminent(source); },
-                           Deadline(kImminentReceiveTimeoutMs));
-    if (is_done()) status = Status::kOk;
+  if (!is_any_source && !is_poll && !receiver_.has_message(source)) {
+    connection_.exchange_until(is_done, deadline.get_earlier(Deadline(kAwaitDelayMs)));
+    awaits_source = !deadline.has_passed();
   }
+  const Status status = connection_.wait_until(is_done, deadline, is_imminent);
+  if (status == Status::kTimeout) receiver_.abandon_receive(source);
   if (status != Status::kOk) return status;
   if (receiver_.has_message(source)) {
     message = receiver_.take_message(source);
@@ -267,16 +286,10 @@ Status Session::receive_message(Rank source, Deadline deadline, banyan_message_t
   return Status::kRanksLost;
 }
 
-// The application may already know that a receive has a result: from the dead set, or from the
-// event descriptor, which a large message makes readable with its first fragment.
-bool Session::is_receive_imminent(Rank source) const {
-  if (source != BANYAN_ANY_RANK && dead_ranks_.contains(source)) return true;
-  return connection_.has_event_descriptor() &&
-         (connection_.has_partial_event_frame() || receiver_.has_partial_message(source));
-}
-
 Status Session::read_dead_ranks(IndexSet& dead_ranks, uint64_t& epoch) {
+  const ResultCounts counts = connection_.get_announced_counts();
   connection_.poll_frames();
+  connection_.wait_until([&] { return connection_.has_handled(counts); });
   if (!connection_.is_connected()) return Status::kDisconnected;
   dead_ranks = dead_ranks_;
   epoch = read_epoch_ = epoch_;
@@ -321,20 +334,33 @@ void Session::handle_completion(const wire::rank::Completion& completion) {
 
 void Session::handle_replies(const wire::rank::Replies& replies) {
   for (const auto* completion : *replies.completions()) handle_completion(*completion);
+  if (replies.await_changes() != nullptr) {
+    for (const auto* change : *replies.await_changes()) {
+      sender_.handle_await_change(change->peer(), change->value());
+    }
+  }
   for (const auto* progress : *replies.send_progress()) sender_.handle_progress(*progress);
   for (const Rank source : *replies.ended_sources()) receiver_.handle_source_end(source);
 }
 
 void Session::handle_events(const wire::rank::Events& events, ByteSpan payload) {
+  handle_fragments(events, payload);
+  if (events.backlog_changes() != nullptr) {
+    for (const auto* change : *events.backlog_changes()) {
+      receiver_.handle_backlog_change(change->peer(), change->value());
+    }
+  }
   if (const auto* dead_set = events.dead_set()) {
     epoch_ = dead_set->epoch();
     dead_ranks_ = IndexSet::from_wire(as_span(*dead_set->ranks()));
+    receiver_.discard_partial_messages();
   }
   for (const auto* progress : *events.send_progress()) sender_.handle_progress(*progress);
+  if (events.dead_set() != nullptr) sender_.fail_unsent_messages();
   if (events.completions() != nullptr) {
     for (const auto* completion : *events.completions()) handle_completion(*completion);
   }
-  handle_fragments(events, payload);
+  receiver_.update_flow_control();
 }
 
 void Session::handle_fragments(const wire::rank::Events& events, ByteSpan payload) {
@@ -350,7 +376,8 @@ void Session::handle_fragments(const wire::rank::Events& events, ByteSpan payloa
 }
 
 bool Session::has_events() const {
-  return receiver_.has_message(BANYAN_ANY_RANK) || sender_.has_unreported_outcome() ||
+  return receiver_.has_message(BANYAN_ANY_RANK) ||
+         receiver_.has_message_in_daemon(BANYAN_ANY_RANK) || sender_.has_unreported_outcome() ||
          unreported_fence_count_ > 0 || epoch_ > read_epoch_;
 }
 

@@ -74,13 +74,14 @@ class Session {
   Completion wait_for_completion(uint64_t request_id);
   void handle_completion(const wire::rank::Completion& completion);
   void handle_fragments(const wire::rank::Events& events, ByteSpan payload);
-  bool is_receive_imminent(Rank source) const;
 
+  IndexSet dead_ranks_;
   Connection connection_;
   PayloadSlotClient payload_slots_;
   MessageSender sender_;
   MessageReceiver receiver_;
   BarrierClient barrier_;
+  bool is_finalized_ = false;  // Finalize was queued
   bool is_in_repeated_barrier_ = false;
   std::optional<Completion> repeated_barrier_failure_;
   IndexSet last_participants_;  // of a Fence request
@@ -92,7 +93,6 @@ class Session {
   uint64_t last_request_id_ = 0;
   std::map<uint64_t, std::optional<Completion>> pending_requests_;
   size_t unreported_fence_count_ = 0;  // completed non-blocking fences in pending_requests_
-  IndexSet dead_ranks_;
   uint64_t epoch_ = 0;
   uint64_t read_epoch_ = 0;      // the last one that the application has been given
   uint64_t received_epoch_ = 0;  // the last one that a receive from any rank has reported

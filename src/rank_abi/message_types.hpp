@@ -44,10 +44,18 @@ struct SendOutcome {
 };
 
 // A rank may send a fragment while its unreleased cost, without that fragment, is below both.
+//
+// Slow receivers can take all of total_cost. A destination that is blocked in a receive from the
+// rank then still gets an overdraft: one small fragment at a time.
 struct SendWindow {
   uint32_t total_cost = 0;
   uint32_t destination_cost = 0;
   uint32_t fragment_size = kMaxFragmentSize;  // the job's maximum
+
+  constexpr uint32_t get_overdraft_size() const { return (fragment_size + 7) / 8; }
+  constexpr bool allows_overdraft(uint64_t unreleased_cost) const {
+    return unreleased_cost < uint64_t{total_cost} + get_fragment_cost(fragment_size);
+  }
 };
 
 }  // namespace banyan

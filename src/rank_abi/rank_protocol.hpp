@@ -10,13 +10,16 @@ namespace banyan {
 // layouts of shared memory. A release that changes any of them increments it. A daemon serves the
 // libraries from kMinRankProtocolVersion on, which increases only if a change would break those.
 // The framing, the session socket, Initialize and Welcome stay compatible in all versions.
-inline constexpr uint32_t kRankProtocolVersion = 3;
+inline constexpr uint32_t kRankProtocolVersion = 4;
 inline constexpr uint32_t kMinRankProtocolVersion = 2;
+// Older libraries do not read a FlagChange.
+inline constexpr uint32_t kFlagChangeProtocolVersion = 4;
 
 // Environment variables with the numbers of a rank's inherited descriptors.
 inline constexpr const char* kSessionSocketVariable = "BANYAN_SESSION_FD";
 inline constexpr const char* kEventSocketVariable = "BANYAN_EVENT_FD";
 inline constexpr const char* kStoreDescriptorVariable = "BANYAN_STORE_FD";
+inline constexpr const char* kResultPageVariable = "BANYAN_RESULT_FD";
 // Only in a job that has a FetchMailbox.
 inline constexpr const char* kMailboxDescriptorVariable = "BANYAN_MAILBOX_FD";
 // The inode number of the session socket. A descendant of a rank may inherit the variables above

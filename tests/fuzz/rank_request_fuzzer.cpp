@@ -11,7 +11,7 @@ namespace {
 
 Frame draw_request(FuzzInput& input) {
   namespace rank = wire::rank;
-  switch (input.ConsumeIntegralInRange(0, 19)) {
+  switch (input.ConsumeIntegralInRange(0, 23)) {
     case 0:
       return make_frame(rank::InitializeT{});
     case 1:
@@ -55,6 +55,15 @@ Frame draw_request(FuzzInput& input) {
       return make_frame(rank::DrainBarrierPageT{});
     case 16:
       return make_frame(rank::AttachPayloadSlotsT{});
+    case 17:
+      return make_frame(rank::RequestAnyMessageT{.allows_read_ahead = input.ConsumeBool()});
+    case 18:
+      return make_frame(rank::WithdrawRequestT{.source = input.draw_number()});
+    case 19:
+      return make_frame(rank::ResetProgressT{.destination = input.draw_number()});
+    case 20:
+      return make_frame(
+          rank::AwaitSourceT{.source = input.draw_number(), .is_awaited = input.ConsumeBool()});
     default:
       rank::SendT request;
       request.fragment = std::make_unique<rank::Fragment>(rank::Fragment{

@@ -74,16 +74,24 @@ void SimulatedMessageRank::on_fragment(const FragmentHeader& header, ByteSpan da
   if (incoming.next_offset == header.message_size) {
     ++incoming.complete_count;
     incoming.next_offset = 0;
-    incoming.is_requested = false;
+    incoming.is_requested = is_any_source_requested_ = false;
     incoming.unread_costs.push_back(std::exchange(incoming.partial_cost, 0));
   }
   schedule_progress();
+}
+
+void SimulatedMessageRank::on_backlog_changed(Rank source, bool has_message) {
+  Incoming& incoming = incoming_[source];
+  require_condition(!incoming.has_ended, "on_backlog_changed follows on_source_ended");
+  require_condition(std::exchange(incoming.has_message_in_daemon, has_message) != has_message,
+                    "the values of on_backlog_changed do not alternate");
 }
 
 void SimulatedMessageRank::on_source_ended(Rank source) {
   Incoming& incoming = incoming_[source];
   require_condition(incoming.is_watched && !incoming.has_ended,
                     "on_source_ended is repeated or its source is not watched");
+  require_condition(!incoming.has_message_in_daemon, "on_source_ended precedes a message");
   incoming.has_ended = true;
   backlog_cost_ -= std::exchange(incoming.partial_cost, 0);
   schedule_progress();
@@ -125,28 +133,42 @@ void SimulatedMessageRank::advance_sends() {
   }
 }
 
-void SimulatedMessageRank::advance_receives() {
-  for (; !has_finished_receives(); ++next_receive_index_) {
-    Incoming& incoming = incoming_[receives_[next_receive_index_]];
-    if (!incoming.unread_costs.empty()) {
-      backlog_cost_ -= incoming.unread_costs.front();
-      incoming.unread_costs.erase(incoming.unread_costs.begin());
-    } else if (!incoming.has_ended) {
-      break;
-    }
+bool SimulatedMessageRank::complete_receive(Rank source) {
+  if (source == kAnySource) {
+    const auto entry = std::ranges::find_if(
+        incoming_, [](const auto& candidate) { return !candidate.second.unread_costs.empty(); });
+    if (entry == incoming_.end()) return false;
+    source = entry->first;
   }
+  Incoming& incoming = incoming_[source];
+  if (incoming.unread_costs.empty()) return incoming.has_ended;
+  backlog_cost_ -= incoming.unread_costs.front();
+  incoming.unread_costs.erase(incoming.unread_costs.begin());
+  return true;
+}
+
+void SimulatedMessageRank::request_message(Rank source) {
+  const bool allows_read_ahead = backlog_cost_ < kRankReadAheadLimit;
+  if (source == kAnySource) {
+    if (is_paused_ && !std::exchange(is_any_source_requested_, true)) {
+      messenger_.request_any_message(job_id_, rank_, allows_read_ahead);
+    }
+    return;
+  }
+  Incoming& incoming = incoming_[source];
+  if (!std::exchange(incoming.is_watched, true)) messenger_.watch_source(job_id_, rank_, source);
+  if (is_paused_ && !std::exchange(incoming.is_requested, true)) {
+    messenger_.request_message(job_id_, rank_, source, allows_read_ahead);
+  }
+}
+
+void SimulatedMessageRank::advance_receives() {
+  while (!has_finished_receives() && complete_receive(get_awaited_source())) ++next_receive_index_;
   if (is_paused_ != (backlog_cost_ >= (is_paused_ ? backlog_limit_ / 2 : backlog_limit_))) {
     is_paused_ = !is_paused_;
     messenger_.set_delivery_paused(job_id_, rank_, is_paused_);
   }
-  if (!has_finished_receives()) {
-    const Rank source = receives_[next_receive_index_];
-    Incoming& incoming = incoming_[source];
-    if (!std::exchange(incoming.is_watched, true)) messenger_.watch_source(job_id_, rank_, source);
-    if (is_paused_ && !std::exchange(incoming.is_requested, true)) {
-      messenger_.request_message(job_id_, rank_, source, backlog_cost_ < kRankReadAheadLimit);
-    }
-  }
+  if (!has_finished_receives()) request_message(get_awaited_source());
   if (unreported_cost_ >= window_.fragment_size) {
     messenger_.report_consumed(job_id_, rank_, std::exchange(unreported_cost_, 0));
   }

@@ -11,6 +11,8 @@ namespace banyan::test {
 
 class SimulatedMessageRank : public MessageListener {
  public:
+  static constexpr Rank kAnySource = UINT32_MAX;
+
   struct Outgoing {
     uint32_t submitted_count = 0;
     uint32_t delivered_count = 0;
@@ -22,6 +24,7 @@ class SimulatedMessageRank : public MessageListener {
     uint32_t next_offset = 0;
     uint32_t partial_cost = 0;
     std::vector<uint32_t> unread_costs;
+    bool has_message_in_daemon = false;
     bool is_watched = false;
     bool is_requested = false;
     bool has_ended = false;
@@ -48,6 +51,7 @@ class SimulatedMessageRank : public MessageListener {
   size_t get_peak_backlog_cost() const { return peak_backlog_cost_; }
 
   void on_fragment(const FragmentHeader& header, ByteSpan data) override;
+  void on_backlog_changed(Rank source, bool has_message) override;
   void on_source_ended(Rank source) override;
   void on_send_outcome(const SendOutcome& outcome) override;
 
@@ -55,6 +59,9 @@ class SimulatedMessageRank : public MessageListener {
   void schedule_progress();
   void advance_sends();
   void advance_receives();
+  // Returns whether the receive has a result.
+  bool complete_receive(Rank source);
+  void request_message(Rank source);
 
   Messenger& messenger_;
   JobId job_id_;
@@ -74,6 +81,7 @@ class SimulatedMessageRank : public MessageListener {
   size_t peak_backlog_cost_ = 0;
   bool is_sleeping_ = false;
   bool is_paused_ = false;
+  bool is_any_source_requested_ = false;
 };
 
 }  // namespace banyan::test

@@ -34,7 +34,12 @@ class FairQueue {
     return queue.later_items.empty() ? &queue.oldest_item : &queue.later_items.back();
   }
 
-  // The queue must not be empty.
+  // In these three the queue must not be empty.
+  // The smallest key that is at least `key`, or else the smallest key.
+  Key find_cyclic_key(Key key) const {
+    const auto entry = queues_.lower_bound(key);
+    return (entry == queues_.end() ? queues_.begin() : entry)->first;
+  }
   const Item& peek_next() { return find_next()->second.oldest_item; }
   Item pop_next() {
     const auto entry = find_next();

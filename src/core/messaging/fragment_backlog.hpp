@@ -24,7 +24,8 @@ class FragmentBacklog {
   bool contains(Rank source) const { return chunks_.contains(source); }
   void push_fragment(const Record& record, ByteSpan data);
 
-  // The backlog must not be empty.
+  // In these two the backlog must not be empty.
+  Rank find_cyclic_source(Rank source) const { return chunks_.find_cyclic_key(source); }
   Chunk pop_next_chunk() { return chunks_.pop_next(); }
   std::optional<Chunk> pop_oldest_chunk(Rank source) { return chunks_.pop_item(source); }
   // Returns a chunk of one fragment.

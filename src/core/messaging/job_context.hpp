@@ -9,6 +9,7 @@ namespace banyan::messaging {
 // What the outbox and the inboxes of one job share on a node.
 struct JobContext {
   const Job& job;
+  Scheduler& scheduler;
   NodeStreams& streams;
   EagerCredit& eager_credit;
   uint32_t fragment_size;

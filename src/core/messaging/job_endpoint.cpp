@@ -50,6 +50,9 @@ void JobEndpoint::handle_record(NodeIndex origin, const Record& record, ByteSpan
     case RecordKind::Pull:
       outbox_.handle_pull(origin, record);
       break;
+    case RecordKind::Await:
+      outbox_.handle_await(record);
+      break;
     case RecordKind::Watch:
       handle_watch(origin, record.source());
       break;

@@ -12,8 +12,12 @@ class MessageListener {
   virtual ~MessageListener() = default;
   // `data` is valid during the call.
   virtual void on_fragment(const FragmentHeader& header, ByteSpan data) = 0;
+  // Whether the last fragment of a message from `source` waits to be pushed. The values alternate.
+  virtual void on_backlog_changed(Rank /*source*/, bool /*has_message*/) {}
   // Follows the last fragment of a watched source that has ended. Its partial message is void.
   virtual void on_source_ended(Rank source) = 0;
+  // Whether `destination` is blocked in a receive from this rank. The values alternate.
+  virtual void on_await_changed(Rank /*destination*/, bool /*is_awaiting*/) {}
   virtual void on_send_outcome(const SendOutcome& outcome) = 0;
 };
 

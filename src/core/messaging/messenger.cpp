@@ -14,6 +14,7 @@ class Messenger::Implementation : public JobObserver {
  public:
   Implementation(Mesh& mesh, JobTable& job_table)
       : job_table_(job_table),
+        scheduler_(mesh.get_scheduler()),
         streams_(mesh, [this](NodeIndex origin, const Record& record,
                               ByteSpan data) { handle_record(origin, record, data); }),
         eager_credit_(mesh, streams_) {
@@ -38,7 +39,7 @@ class Messenger::Implementation : public JobObserver {
       return messaging::get_sizing_rank_count(rank_count, job->spec.shared_rank_count);
     };
     const messaging::JobContext context{
-        *job, streams_, eager_credit_,
+        *job, scheduler_, streams_, eager_credit_,
         messaging::get_fragment_size(get_sizing_count(max_ranks_per_node))};
     return &endpoints_.try_emplace(job_id, context, get_sizing_count(job->local_ranks.size()))
                 .first->second;
@@ -84,6 +85,7 @@ class Messenger::Implementation : public JobObserver {
   }
 
   JobTable& job_table_;
+  Scheduler& scheduler_;
   messaging::NodeStreams streams_;
   messaging::EagerCredit eager_credit_;
   std::map<JobId, JobEndpoint> endpoints_;
@@ -139,6 +141,24 @@ void Messenger::request_message(JobId job_id, Rank rank, Rank source, bool allow
   if (JobEndpoint* endpoint = implementation_->find_endpoint(job_id)) {
     if (Inbox* inbox = endpoint->watch_source(rank, source)) {
       inbox->request_message(source, allows_read_ahead);
+    }
+  }
+}
+
+void Messenger::withdraw_request(JobId job_id, Rank rank, Rank source) {
+  if (Inbox* inbox = implementation_->find_inbox(job_id, rank)) inbox->withdraw_request(source);
+}
+
+void Messenger::request_any_message(JobId job_id, Rank rank, bool allows_read_ahead) {
+  if (Inbox* inbox = implementation_->find_inbox(job_id, rank)) {
+    inbox->request_any_message(allows_read_ahead);
+  }
+}
+
+void Messenger::set_source_awaited(JobId job_id, Rank rank, Rank source, bool is_awaited) {
+  if (JobEndpoint* endpoint = implementation_->find_endpoint(job_id)) {
+    if (Inbox* inbox = endpoint->watch_source(rank, source)) {
+      inbox->set_source_awaited(source, is_awaited);
     }
   }
 }

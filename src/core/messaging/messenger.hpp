@@ -14,8 +14,9 @@
 // At kRankBacklogLimit it pauses delivery; it still reads and reports, but gets only the messages
 // that it requests. A receive that finds no complete message
 //   - watches its source, once per source: only on_source_ended means "gone and drained";
-//   - requests a message, if delivery is or becomes paused. A receive from any rank requests the
-//     source of one partial message.
+//   - requests a message, if delivery is or becomes paused, and withdraws the request at a timeout;
+//   - awaits its source, once it has been blocked for a while.
+// A paused library without any complete message requests one from any source.
 #pragma once
 
 #include <memory>
@@ -56,6 +57,15 @@ class Messenger {
   // has been pushed. Requests do not accumulate. With allows_read_ahead, up to one receive window
   // of later fragments from `source` and the next ranks of its node may follow.
   void request_message(JobId job_id, Rank rank, Rank source, bool allows_read_ahead = false);
+  // Ends request_message, after at most one more Pull.
+  void withdraw_request(JobId job_id, Rank rank, Rank source);
+  // Exempts the sources from the pause in turn, until the last fragment of a message has been
+  // pushed.
+  void request_any_message(JobId job_id, Rank rank, bool allows_read_ahead);
+
+  // Tells `source` by on_await_changed, so that it may use the overdraft of its SendWindow. The
+  // state also ends when the last fragment of a message from `source` arrives.
+  void set_source_awaited(JobId job_id, Rank rank, Rank source, bool is_awaited);
 
   // Messages that were sent again because a node on their route died.
   uint64_t get_resent_message_count() const;

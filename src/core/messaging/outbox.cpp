@@ -9,6 +9,11 @@ constexpr uint32_t kMinFurtherDemandCost = 8 << 10;
 
 void Outbox::add_source(Rank source, MessageListener& listener) {
   sources_[source].listener = &listener;
+  auto entry = early_awaits_.lower_bound({source, 0});
+  for (; entry != early_awaits_.end() && entry->first == source;
+       entry = early_awaits_.erase(entry)) {
+    listener.on_await_changed(entry->second, true);
+  }
 }
 
 void Outbox::remove_source(Rank source) {
@@ -64,8 +69,10 @@ bool Outbox::needs_prompt_release(Source& source, uint32_t size) const {
 
 bool Outbox::charge_window(Source& source, const FragmentHeader& header, uint32_t size) const {
   PendingSends& pending = source.destinations[header.peer];
-  if (source.pending_cost >= window_.total_cost || pending.cost >= window_.destination_cost ||
-      header.offset != pending.next_offset ||
+  const bool is_overdraft = pending.cost == 0 && size <= window_.get_overdraft_size() &&
+                            window_.allows_overdraft(source.pending_cost);
+  if ((source.pending_cost >= window_.total_cost && !is_overdraft) ||
+      pending.cost >= window_.destination_cost || header.offset != pending.next_offset ||
       (header.offset > 0 && header.message_size != pending.message_size)) {
     return false;
   }
@@ -178,6 +185,17 @@ void Outbox::handle_pull(NodeIndex origin, const Record& record) {
     empty_pulls_.emplace(record.source(), record.destination());
   }
   context_.send_control(origin, RecordKind::PullEnd, record.source(), record.destination());
+}
+
+void Outbox::handle_await(const Record& record) {
+  const bool is_awaiting = record.amount() > 0;
+  if (const auto entry = sources_.find(record.source()); entry != sources_.end()) {
+    entry->second.listener->on_await_changed(record.destination(), is_awaiting);
+  } else if (is_awaiting) {
+    early_awaits_.emplace(record.source(), record.destination());
+  } else {
+    early_awaits_.erase({record.source(), record.destination()});
+  }
 }
 
 void Outbox::handle_delivered(const Record& record) {

@@ -32,6 +32,7 @@ class Outbox {
   // Call it when eager credit for `node` was restored.
   void send_eager_fragments(NodeIndex node);
   void handle_pull(NodeIndex origin, const Record& record);
+  void handle_await(const Record& record);
   // Fails the pending sends to these ranks.
   void fail_destinations(IndexRange destinations);
 
@@ -69,7 +70,8 @@ class Outbox {
   SendWindow window_;
   std::map<Rank, Source> sources_;
   std::map<Rank, DestinationQueue> queues_;
-  std::set<std::pair<Rank, Rank>> empty_pulls_;  // (source, destination) that await a PullReady
+  std::set<std::pair<Rank, Rank>> empty_pulls_;   // (source, destination) that await a PullReady
+  std::set<std::pair<Rank, Rank>> early_awaits_;  // likewise, of sources that were not added yet
 };
 
 }  // namespace banyan::messaging

@@ -21,7 +21,8 @@ int BarrierServer::attach_slot(uint32_t index, Participant& participant) {
 
 void BarrierServer::detach_slot(uint32_t index) {
   if (!is_attached(index)) return;
-  publish_results(index, UINT64_MAX);  // the rank reads the end of its socket
+  // The rank reads the end of its socket.
+  publish_results(index, UINT64_MAX, /*includes_outcome=*/true);
   slots_[index].participant = nullptr;
   schedule_drain();
 }
@@ -68,15 +69,18 @@ void BarrierServer::record_outcome(uint32_t index, bool has_succeeded) {
   schedule_drain();
 }
 
-void BarrierServer::publish_results(uint32_t index, uint64_t sent_frame_count) {
+void BarrierServer::publish_results(uint32_t index, uint64_t sent_frame_count,
+                                    bool includes_outcome) {
   if (!is_attached(index)) return;
   SlotState& state = slots_[index];
   BarrierPage::Slot& slot = page_.get_slot(index);
   // Sequentially consistent: either the rank sees this count, or has_new_entry sees its entry.
   slot.sent_frame_count = sent_frame_count;
   if (state.phase == Phase::kIdle && !has_new_entry(index)) return;
-  if (state.phase == Phase::kSucceeded) slot.succeeded_request_id = state.request_id;
-  if (state.phase != Phase::kEntered) state.phase = Phase::kIdle;
+  if (includes_outcome && state.phase != Phase::kEntered) {
+    if (state.phase == Phase::kSucceeded) slot.succeeded_request_id = state.request_id;
+    state.phase = Phase::kIdle;
+  }
   wake_mask_ |= BarrierPage::get_wake_mask(index);
   schedule_update();
 }

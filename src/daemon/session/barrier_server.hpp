@@ -27,9 +27,9 @@ class BarrierServer {
   void drain_slot(uint32_t index);
   // Drains all slots and sets the countdown, after the current event.
   void schedule_drain();
-  // The next publish_results reports it.
+  // The next publish_results with includes_outcome reports it.
   void record_outcome(uint32_t index, bool has_succeeded);
-  void publish_results(uint32_t index, uint64_t sent_frame_count);
+  void publish_results(uint32_t index, uint64_t sent_frame_count, bool includes_outcome);
 
  private:
   enum class Phase : uint8_t { kIdle, kEntered, kSucceeded, kFailed };

@@ -32,11 +32,12 @@ RankSession::Context::Context(asio::io_context& io_context, Node& node)
     (dispatcher.add_handler<Requests>(handler), ...);
   };
   namespace rank = wire::rank;
-  add_handlers.
-  operator()<rank::Initialize, rank::Finalize, rank::Abort, rank::Put, rank::Synchronize,
-             rank::Fence, rank::Fetch, rank::Prefetch, rank::Send, rank::AttachPayloadSlots,
-             rank::AttachRing, rank::DrainRing, rank::AttachBarrierPage, rank::DrainBarrierPage,
-             rank::ReportConsumed, rank::PauseDelivery, rank::WatchSource, rank::RequestMessage>();
+  add_handlers.operator()<
+      rank::Initialize, rank::Finalize, rank::Abort, rank::Put, rank::Synchronize, rank::Fence,
+      rank::Fetch, rank::Prefetch, rank::Send, rank::AttachPayloadSlots, rank::AttachRing,
+      rank::DrainRing, rank::AttachBarrierPage, rank::DrainBarrierPage, rank::ReportConsumed,
+      rank::PauseDelivery, rank::WatchSource, rank::RequestMessage, rank::RequestAnyMessage,
+      rank::WithdrawRequest, rank::AwaitSource, rank::ResetProgress>();
 }
 
 void RankSession::open_sockets(RankInheritance& inheritance) {
@@ -119,6 +120,7 @@ void RankSession::handle_request(const wire::rank::Initialize& request, ByteSpan
   }
   is_initialized_ = true;
   context_.node.fence.require_tables(job_.id);
+  if (version < kFlagChangeProtocolVersion) outbox_.disable_flag_changes();
   context_.node.job_runner.on_rank_initialized(job_.id, rank_, RankInterface::kLibbanyan);
 }
 
@@ -297,6 +299,25 @@ void RankSession::handle_request(const wire::rank::RequestMessage& request, Byte
                                           request.allows_read_ahead());
 }
 
+void RankSession::handle_request(const wire::rank::RequestAnyMessage& request,
+                                 ByteSpan /*payload*/) {
+  context_.node.messenger.request_any_message(job_.id, rank_, request.allows_read_ahead());
+}
+
+void RankSession::handle_request(const wire::rank::WithdrawRequest& request, ByteSpan /*payload*/) {
+  context_.node.messenger.withdraw_request(job_.id, rank_, request.source());
+}
+
+void RankSession::handle_request(const wire::rank::AwaitSource& request, ByteSpan /*payload*/) {
+  context_.node.messenger.set_source_awaited(job_.id, rank_, request.source(),
+                                             request.is_awaited());
+}
+
+void RankSession::handle_request(const wire::rank::ResetProgress& request, ByteSpan /*payload*/) {
+  if (ring_reader_) ring_reader_->count_socket_fragment();
+  if (!outbox_.reset_progress(request.destination())) close_session();
+}
+
 void RankSession::on_fragment(const FragmentHeader& header, ByteSpan data) {
   if (header.offset > 0 && !std::exchange(has_large_buffer_, true)) {
     os::enlarge_send_buffer(event_socket_);
@@ -309,6 +330,16 @@ void RankSession::on_fragment(const FragmentHeader& header, ByteSpan data) {
   } else {
     partial_message_timer_.start_unless_pending(kPartialMessageDelay, [this] { schedule_flush(); });
   }
+}
+
+void RankSession::on_backlog_changed(Rank source, bool has_message) {
+  outbox_.add_backlog_change(source, has_message);
+  schedule_flush();
+}
+
+void RankSession::on_await_changed(Rank destination, bool is_awaiting) {
+  outbox_.add_await_change(destination, is_awaiting);
+  schedule_flush();
 }
 
 void RankSession::on_source_ended(Rank source) {
@@ -353,21 +384,24 @@ void RankSession::flush_outbox() {
     return;
   }
   context_.node.wait_for_lease();
-  if (session_stream_->get_queued_bytes() > 0 ||
-      (event_stream_ && event_stream_->get_queued_bytes() > 0)) {
-    return;
+  // A rank that waits on its event descriptor reads no Replies, so events never wait for them.
+  const bool can_send_events = !event_stream_ || event_stream_->get_queued_bytes() == 0;
+  const bool can_send_replies = can_send_events && session_stream_->get_queued_bytes() == 0;
+  if (can_send_events) {
+    while (auto frame = outbox_.take_events(context_.builder, job_)) {
+      get_event_stream().queue_frame(std::move(*frame));
+      ++sent_frame_count_;
+    }
   }
-  while (auto frame = outbox_.take_events(context_.builder, job_)) {
-    get_event_stream().queue_frame(std::move(*frame));
-    ++sent_frame_count_;
-  }
-  if (auto frame = outbox_.take_replies(context_.builder)) {
+  if (auto frame = can_send_replies ? outbox_.take_replies(context_.builder) : std::nullopt) {
     session_stream_->queue_frame(std::move(*frame));
     ++sent_frame_count_;
   }
+  results_.get_slot(local_rank_).store_counts(outbox_.announce_results(job_));
+  if (!can_send_events) return;
   if (event_stream_) event_stream_->write_frames();
   session_stream_->write_frames();
-  barriers_.publish_results(local_rank_, sent_frame_count_);
+  barriers_.publish_results(local_rank_, sent_frame_count_, /*includes_outcome=*/can_send_replies);
 }
 
 }  // namespace banyan

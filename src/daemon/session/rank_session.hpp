@@ -15,6 +15,7 @@
 #include "daemon/session/fetch_server.hpp"
 #include "daemon/session/payload_slot_server.hpp"
 #include "daemon/session/rank_session_outbox.hpp"
+#include "daemon/session/result_page_server.hpp"
 #include "daemon/session/send_ring_reader.hpp"
 #include "net/local/frame_stream.hpp"
 #include "wire/dispatcher.hpp"
@@ -39,10 +40,11 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   };
 
   // fetch_server is null unless the job can stream.
-  RankSession(Context& context, const Job& job, BarrierServer& barriers, FetchServer* fetch_server,
-              Rank rank)
+  RankSession(Context& context, const Job& job, const ResultPageServer& results,
+              BarrierServer& barriers, FetchServer* fetch_server, Rank rank)
       : context_(context),
         job_(job),
+        results_(results),
         barriers_(barriers),
         rank_(rank),
         fetch_server_(fetch_server),
@@ -76,8 +78,14 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   void handle_request(const wire::rank::PauseDelivery& request, ByteSpan payload);
   void handle_request(const wire::rank::WatchSource& request, ByteSpan payload);
   void handle_request(const wire::rank::RequestMessage& request, ByteSpan payload);
+  void handle_request(const wire::rank::RequestAnyMessage& request, ByteSpan payload);
+  void handle_request(const wire::rank::WithdrawRequest& request, ByteSpan payload);
+  void handle_request(const wire::rank::AwaitSource& request, ByteSpan payload);
+  void handle_request(const wire::rank::ResetProgress& request, ByteSpan payload);
 
   void on_fragment(const FragmentHeader& header, ByteSpan data) override;
+  void on_backlog_changed(Rank source, bool has_message) override;
+  void on_await_changed(Rank destination, bool is_awaiting) override;
   void on_source_ended(Rank source) override;
   void on_send_outcome(const SendOutcome& outcome) override;
   void on_barrier_entered(uint64_t request_id) override;
@@ -97,6 +105,7 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
 
   Context& context_;
   const Job& job_;
+  const ResultPageServer& results_;
   BarrierServer& barriers_;
   Rank rank_;
   FetchServer* fetch_server_;

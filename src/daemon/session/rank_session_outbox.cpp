@@ -14,6 +14,12 @@ std::vector<flatbuffers::Offset<wire::rank::Completion>> take_completions(
   return offsets;
 }
 
+std::vector<wire::rank::FlagChange> take_changes(std::map<Rank, bool>& changes) {
+  std::vector<wire::rank::FlagChange> entries;
+  for (const auto& [peer, value] : std::exchange(changes, {})) entries.emplace_back(peer, value);
+  return entries;
+}
+
 }  // namespace
 
 void RankSessionOutbox::record_send(Rank rank, bool is_tracked) {
@@ -25,6 +31,18 @@ void RankSessionOutbox::record_send(Rank rank, bool is_tracked) {
   } else if (is_tracked) {
     tracked_messages_.emplace(rank, destination.sent_count);
   }
+}
+
+bool RankSessionOutbox::reset_progress(Rank rank) {
+  const auto entry = destinations_.extract(rank);
+  return entry && !entry.mapped().is_changed &&
+         entry.mapped().delivered_count == entry.mapped().sent_count;
+}
+
+void RankSessionOutbox::disable_flag_changes() {
+  sends_flag_changes_ = false;
+  backlog_changes_.clear();
+  await_changes_.clear();
 }
 
 void RankSessionOutbox::add_send_outcome(const SendOutcome& outcome) {
@@ -43,7 +61,7 @@ void RankSessionOutbox::add_send_outcome(const SendOutcome& outcome) {
 }
 
 void RankSessionOutbox::mark_changed(Rank rank, Destination& destination, bool has_outcome) {
-  destination.has_outcome |= has_outcome;
+  has_outcome_ |= has_outcome;
   if (!std::exchange(destination.is_changed, true)) changed_destinations_.push_back(rank);
 }
 
@@ -69,6 +87,19 @@ void RankSessionOutbox::add_fragment(const FragmentHeader& header, ByteSpan data
   event_bytes_ += sizeof(wire::rank::Fragment) + data.size();
 }
 
+void RankSessionOutbox::add_flag_change(FlagChanges& changes, Rank peer, bool value) const {
+  // Two changes cancel each other.
+  if (sends_flag_changes_ && changes.erase(peer) == 0) changes.emplace(peer, value);
+}
+
+void RankSessionOutbox::add_backlog_change(Rank source, bool has_message) {
+  add_flag_change(backlog_changes_, source, has_message);
+}
+
+void RankSessionOutbox::add_await_change(Rank destination, bool is_awaiting) {
+  add_flag_change(await_changes_, destination, is_awaiting);
+}
+
 void RankSessionOutbox::add_ended_source(Rank source) {
   ended_sources_.push_back(source);
   reply_bytes_ += sizeof source;
@@ -80,42 +111,56 @@ void RankSessionOutbox::add_completion(wire::rank::CompletionT completion, bool 
   (is_event ? event_completions_ : reply_completions_).push_back(std::move(completion));
 }
 
-std::vector<wire::rank::SendProgress> RankSessionOutbox::take_progress(bool has_outcome) {
+std::vector<wire::rank::SendProgress> RankSessionOutbox::take_progress() {
   std::vector<wire::rank::SendProgress> progress;
-  std::erase_if(changed_destinations_, [&](Rank rank) {
+  for (const Rank rank : changed_destinations_) {
     Destination& destination = destinations_[rank];
-    if (destination.has_outcome != has_outcome) return false;
     progress.emplace_back(destination.delivered_count, destination.released_cost, rank,
                           destination.has_failed());
-    destination.is_changed = destination.has_outcome = false;
-    return true;
-  });
+    destination.is_changed = false;
+  }
+  changed_destinations_.clear();
+  has_outcome_ = false;
   return progress;
+}
+
+bool RankSessionOutbox::has_events(const Job& job) const {
+  return !fragment_batches_.empty() || has_outcome_ || !event_completions_.empty() ||
+         !backlog_changes_.empty() || sent_epoch_ != job.dead_ranks_epoch ||
+         announced_counts_.event_update_count > taken_counts_.event_update_count;
+}
+
+bool RankSessionOutbox::has_replies() const {
+  return reply_bytes_ > 0 || !await_changes_.empty() || (has_send_progress() && !has_outcome_) ||
+         announced_counts_.reply_frame_count > taken_counts_.reply_frame_count;
+}
+
+ResultCounts RankSessionOutbox::announce_results(const Job& job) {
+  announced_counts_ = {taken_counts_.event_update_count + (has_events(job) ? 1 : 0),
+                       taken_counts_.reply_frame_count + (has_replies() ? 1 : 0)};
+  return announced_counts_;
 }
 
 std::optional<Frame> RankSessionOutbox::take_events(flatbuffers::FlatBufferBuilder& builder,
                                                     const Job& job) {
+  if (!has_events(job)) return std::nullopt;
   // Other events never overtake a fragment.
-  if (fragment_batches_.size() > 1) return take_event_frame(builder, {}, {}, {});
-  auto progress = take_progress(/*has_outcome=*/true);
-  flatbuffers::Offset<wire::rank::DeadSet> dead_set;
+  if (fragment_batches_.size() > 1) return take_event_frame(builder, {});
+  // This frame wakes the rank anyway, so it also carries the progress that is no event.
+  EventState state{.progress = take_progress(),
+                   .completions = take_completions(builder, event_completions_),
+                   .backlog_changes = take_changes(backlog_changes_),
+                   .update_count = ++taken_counts_.event_update_count};
   if (std::exchange(sent_epoch_, job.dead_ranks_epoch) != job.dead_ranks_epoch) {
     const auto ranks = job.dead_ranks.to_wire();
-    dead_set = wire::rank::CreateDeadSetDirect(builder, sent_epoch_, &ranks);
-  } else if (progress.empty() && fragment_batches_.empty() && event_completions_.empty()) {
-    return std::nullopt;
+    state.dead_set = wire::rank::CreateDeadSetDirect(builder, sent_epoch_, &ranks);
   }
-  // This frame wakes the rank anyway, so it also carries what would need a Replies frame.
-  std::ranges::copy(take_progress(/*has_outcome=*/false), std::back_inserter(progress));
   event_bytes_ = 0;
-  return take_event_frame(builder, dead_set, progress,
-                          take_completions(builder, event_completions_));
+  return take_event_frame(builder, state);
 }
 
-Frame RankSessionOutbox::take_event_frame(
-    flatbuffers::FlatBufferBuilder& builder, flatbuffers::Offset<wire::rank::DeadSet> dead_set,
-    const std::vector<wire::rank::SendProgress>& progress,
-    const std::vector<flatbuffers::Offset<wire::rank::Completion>>& completions) {
+Frame RankSessionOutbox::take_event_frame(flatbuffers::FlatBufferBuilder& builder,
+                                          const EventState& state) {
   FragmentBatch batch;
   if (!fragment_batches_.empty()) {
     batch = std::move(fragment_batches_.front());
@@ -123,20 +168,27 @@ Frame RankSessionOutbox::take_event_frame(
   }
   ++event_frame_count_;
   const wire::rank::PayloadSlot slot(batch.slot_index.value_or(0), batch.size);
-  return make_frame(builder,
-                    CreateEventsDirect(builder, dead_set, &progress, &batch.fragments,
-                                       completions.empty() ? nullptr : &completions,
-                                       batch.slot_index ? &slot : nullptr),
-                    Bytes::move_from(std::move(batch.data)));
+  return make_frame(
+      builder,
+      CreateEventsDirect(builder, state.dead_set, &state.progress, &batch.fragments,
+                         state.completions.empty() ? nullptr : &state.completions,
+                         batch.slot_index ? &slot : nullptr,
+                         state.backlog_changes.empty() ? nullptr : &state.backlog_changes,
+                         state.update_count),
+      Bytes::move_from(std::move(batch.data)));
 }
 
 std::optional<Frame> RankSessionOutbox::take_replies(flatbuffers::FlatBufferBuilder& builder) {
-  const auto progress = take_progress(/*has_outcome=*/false);
-  if (std::exchange(reply_bytes_, 0) == 0 && progress.empty()) return std::nullopt;
+  if (!has_replies()) return std::nullopt;
+  reply_bytes_ = 0;
+  ++taken_counts_.reply_frame_count;
+  const auto progress = take_progress();
   const auto completions = take_completions(builder, reply_completions_);
   const auto ended_sources = std::exchange(ended_sources_, {});
+  const auto await_changes = take_changes(await_changes_);
   return make_frame(builder, CreateRepliesDirect(builder, event_frame_count_, &completions,
-                                                 &progress, &ended_sources));
+                                                 &progress, &ended_sources,
+                                                 await_changes.empty() ? nullptr : &await_changes));
 }
 
 }  // namespace banyan

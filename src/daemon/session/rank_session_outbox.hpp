@@ -3,6 +3,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <optional>
 #include <set>
 #include <unordered_map>
@@ -12,6 +13,7 @@
 #include "rank_abi/message_types.hpp"
 #include "rank_abi/payload_slots.hpp"
 #include "rank_abi/rank_generated.h"
+#include "rank_abi/result_page.hpp"
 #include "wire/frame.hpp"
 
 namespace banyan {
@@ -22,9 +24,15 @@ class RankSessionOutbox {
   void set_payload_slots(const PayloadSlots& slots) { payload_slots_ = &slots; }
   // Call for the first fragment of each message, before the messenger sees it.
   void record_send(Rank rank, bool is_tracked);
+  // Frees the counts of `rank`. Returns false if they have a change or a message without an
+  // outcome.
+  [[nodiscard]] bool reset_progress(Rank rank);
+  void disable_flag_changes();
 
   void add_send_outcome(const SendOutcome& outcome);
   void add_fragment(const FragmentHeader& header, ByteSpan data);
+  void add_backlog_change(Rank source, bool has_message);
+  void add_await_change(Rank destination, bool is_awaiting);
   void add_ended_source(Rank source);
   // is_event: the completion makes the event descriptor readable.
   void add_completion(wire::rank::CompletionT completion, bool is_event);
@@ -36,15 +44,18 @@ class RankSessionOutbox {
   // Both return nullopt if there is nothing to send. Take all events first.
   std::optional<Frame> take_events(flatbuffers::FlatBufferBuilder& builder, const Job& job);
   std::optional<Frame> take_replies(flatbuffers::FlatBufferBuilder& builder);
+  // The counts of what was taken, plus what the outbox holds. Later frames will reach them.
+  ResultCounts announce_results(const Job& job);
 
  private:
+  using FlagChanges = std::map<Rank, bool>;
+
   struct Destination {
     uint64_t sent_count = 0;
     uint64_t delivered_count = 0;
     uint64_t released_cost = 0;
     bool is_lost = false;
-    bool is_changed = false;   // listed in changed_destinations_
-    bool has_outcome = false;  // the change is an event for the application
+    bool is_changed = false;  // listed in changed_destinations_
 
     // A loss is reported only once it has failed a message, because only then is it an event.
     bool has_failed() const { return is_lost && sent_count > delivered_count; }
@@ -58,16 +69,29 @@ class RankSessionOutbox {
     std::vector<uint8_t> data;  // unless a slot has it
   };
 
-  Frame take_event_frame(
-      flatbuffers::FlatBufferBuilder& builder, flatbuffers::Offset<wire::rank::DeadSet> dead_set,
-      const std::vector<wire::rank::SendProgress>& progress,
-      const std::vector<flatbuffers::Offset<wire::rank::Completion>>& completions);
+  // The fields of the last frame of an update.
+  struct EventState {
+    flatbuffers::Offset<wire::rank::DeadSet> dead_set;
+    std::vector<wire::rank::SendProgress> progress;
+    std::vector<flatbuffers::Offset<wire::rank::Completion>> completions;
+    std::vector<wire::rank::FlagChange> backlog_changes;
+    uint64_t update_count = 0;
+  };
+
+  void add_flag_change(FlagChanges& changes, Rank peer, bool value) const;
+  bool has_events(const Job& job) const;
+  bool has_replies() const;
+  Frame take_event_frame(flatbuffers::FlatBufferBuilder& builder, const EventState& state);
   void mark_changed(Rank rank, Destination& destination, bool has_outcome);
-  std::vector<wire::rank::SendProgress> take_progress(bool has_outcome);
+  std::vector<wire::rank::SendProgress> take_progress();
 
   const PayloadSlots* payload_slots_ = nullptr;
   std::unordered_map<Rank, Destination> destinations_;
   std::vector<Rank> changed_destinations_;
+  bool has_outcome_ = false;  // one of those changes is an event for the application
+  FlagChanges backlog_changes_;
+  FlagChanges await_changes_;
+  bool sends_flag_changes_ = true;
   std::set<std::pair<Rank, uint64_t>> tracked_messages_;  // destination and sequence number
   std::list<FragmentBatch> fragment_batches_;
   std::vector<Rank> ended_sources_;
@@ -77,6 +101,8 @@ class RankSessionOutbox {
   size_t reply_bytes_ = 0;
   uint64_t sent_epoch_ = 0;
   uint64_t event_frame_count_ = 0;
+  ResultCounts taken_counts_;
+  ResultCounts announced_counts_;
 };
 
 }  // namespace banyan

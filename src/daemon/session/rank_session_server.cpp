@@ -21,6 +21,9 @@ class RankSessionServer::Sessions final : private JobObserver {
     JobSessions& job_sessions = jobs_[job.id];
     if (!job_sessions.store) job_sessions.store = duplicate_store_descriptor(job.id);
     inheritance.descriptors.push_back({kStoreDescriptorVariable, job_sessions.store});
+    if (!job_sessions.results) job_sessions.results.emplace(job.local_ranks.size());
+    inheritance.descriptors.push_back(
+        {kResultPageVariable, job_sessions.results->take_descriptor()});
     if (!job_sessions.barriers) {
       job_sessions.barriers.emplace(context_.node.mesh.get_scheduler(), job.local_ranks.size());
     }
@@ -32,8 +35,9 @@ class RankSessionServer::Sessions final : private JobObserver {
       }
       inheritance.descriptors.push_back({kMailboxDescriptorVariable, server->get_descriptor()});
     }
-    const auto session = std::make_shared<RankSession>(context_, job, *job_sessions.barriers,
-                                                       job_sessions.fetch_server.get(), rank);
+    const auto session =
+        std::make_shared<RankSession>(context_, job, *job_sessions.results, *job_sessions.barriers,
+                                      job_sessions.fetch_server.get(), rank);
     session->open_sockets(inheritance);
     job_sessions.sessions.emplace(rank, session);
   }
@@ -54,6 +58,7 @@ class RankSessionServer::Sessions final : private JobObserver {
     }
 
     std::shared_ptr<const os::FileDescriptor> store;
+    std::optional<ResultPageServer> results;
     std::optional<BarrierServer> barriers;
     std::shared_ptr<FetchServer> fetch_server;
     std::map<Rank, std::shared_ptr<RankSession>> sessions;

@@ -47,6 +47,11 @@ void SendRingReader::drain_ring() {
   ring_.get_header().read_offset.store(read_offset_, std::memory_order_release);
 }
 
+void SendRingReader::count_socket_fragment() {
+  ++socket_fragment_count_;
+  if (std::exchange(is_waiting_for_socket_, false)) start_polling();
+}
+
 void SendRingReader::start_polling() {
   if (ring_.is_mapped()) poll_timer_.start_unless_pending(kPollInterval, [this] { poll_ring(); });
 }
@@ -57,8 +62,10 @@ void SendRingReader::poll_ring() {
     header.state = SendRing::State::kIdle;
     if (header.write_offset == read_offset_) return;
   }
+  const uint64_t initial_offset = read_offset_;
   drain_ring();
-  start_polling();
+  is_waiting_for_socket_ = read_offset_ == initial_offset;
+  if (!is_waiting_for_socket_) start_polling();
 }
 
 }  // namespace banyan

@@ -23,7 +23,7 @@ class SendRingReader {
 
   // Handles the entries that follow no unhandled Send request.
   void drain_ring();
-  void count_socket_fragment() { ++socket_fragment_count_; }
+  void count_socket_fragment();
   void start_polling();
   void close_ring();
 
@@ -35,6 +35,7 @@ class SendRingReader {
   SendRing ring_;
   uint64_t read_offset_ = 0;
   uint32_t socket_fragment_count_ = 0;
+  bool is_waiting_for_socket_ = false;  // polling resumes with the next Send request
   Timer poll_timer_;
 };
 

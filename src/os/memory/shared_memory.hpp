@@ -33,8 +33,9 @@ struct UnmapMemory {
 using SharedMapping = std::unique_ptr<void, UnmapMemory>;
 
 // Empty on failure.
-inline SharedMapping map_shared_file(int descriptor, size_t size) {
-  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+inline SharedMapping map_shared_file(int descriptor, size_t size,
+                                     int protection = PROT_READ | PROT_WRITE) {
+  void* address = mmap(nullptr, size, protection, MAP_SHARED, descriptor, 0);
   return {address == MAP_FAILED ? nullptr : address, {size}};
 }
 

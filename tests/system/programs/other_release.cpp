@@ -51,6 +51,7 @@ void imitate_daemon(uint32_t min_version, uint32_t max_version) {
   set_variable(kSessionInodeVariable, status.st_ino);
   set_variable(kEventSocketVariable, events[1]);
   set_variable(kStoreDescriptorVariable, store);
+  set_variable(kResultPageVariable, dup(store));
   write_frame(session[0], make_frame(wire::rank::WelcomeT{.map = {{0, 1, 1}},
                                                           .min_protocol_version = min_version,
                                                           .max_protocol_version = max_version}));

@@ -22,9 +22,9 @@ size_t get_rank_budget(uint32_t rank_count) {
       allows_payload_slots(window)
           ? PayloadSlots::get_size(window.destination_cost) - PayloadSlots::get_slot_offset(0)
           : 0;
-  return window.total_cost + fragment_size + slot_bytes + SendRing::get_size(window.total_cost) +
-         get_grant_window(rank_count, fragment_size) + pushed_cost -
-         std::min(pushed_cost, kPushedCostInSocket);
+  return window.total_cost + fragment_size + window.get_overdraft_size() + slot_bytes +
+         SendRing::get_size(window.total_cost) + get_grant_window(rank_count, fragment_size) +
+         pushed_cost - std::min(pushed_cost, kPushedCostInSocket);
 }
 
 // All that depends on the other nodes. A relay holds a window for each link in each direction.

@@ -95,7 +95,9 @@ SCENARIO(invalid_collectives_are_refused) {
   CHECK_STATUS(banyan_broadcast(nullptr, 4, data, 4, nullptr), BANYAN_ERR_INVALID_ARGUMENT);
   CHECK_STATUS(banyan_broadcast(nullptr, 0, data, BANYAN_MAX_BROADCAST_SIZE + 1, nullptr),
                BANYAN_ERR_LIMIT_EXCEEDED);
-  CHECK_STATUS(banyan_shrink(nullptr, nullptr), BANYAN_ERR_INVALID_ARGUMENT);
+  const banyan_rank_set_t empty_set{};
+  CHECK_STATUS(banyan_shrink(&empty_set, nullptr), BANYAN_ERR_INVALID_ARGUMENT);
+  CHECK_OK(banyan_shrink(nullptr, nullptr));
   CHECK_STATUS(banyan_ifence(nullptr, nullptr), BANYAN_ERR_INVALID_ARGUMENT);
 
   CHECK_STATUS(sum_integers(nullptr, data, job.rank == 3 ? 2 : 1), BANYAN_ERR_INVALID_ARGUMENT);

@@ -84,6 +84,10 @@ int get_prefix_length(const sockaddr* netmask) {
   return std::popcount(words.high()) + std::popcount(words.low());
 }
 
+bool is_on_subnet(const Address& address, const InterfaceAddress& interface) {
+  return get_common_prefix_length(address, interface.address) >= interface.prefix_length;
+}
+
 }  // namespace
 
 Endpoint make_endpoint(const std::vector<Address>& addresses, uint16_t port) {
@@ -152,17 +156,20 @@ std::optional<InterfaceAddress> find_interface(const std::vector<InterfaceAddres
 
 AddressCache::AddressCache(const std::vector<InterfaceAddress>& local_addresses,
                            std::optional<InterfaceAddress> named_interface)
-    : named_interface_(std::move(named_interface)) {
-  for (const auto& entry : local_addresses) local_addresses_.push_back(entry.address);
-}
+    : local_addresses_(local_addresses), named_interface_(std::move(named_interface)) {}
 
 bool AddressCache::is_local(const Address& address) const {
-  return std::ranges::find(local_addresses_, address) != local_addresses_.end();
+  return std::ranges::count(local_addresses_, address, &InterfaceAddress::address) != 0;
+}
+
+bool AddressCache::is_on_link(const Address& address) const {
+  return !is_local(address) && std::ranges::any_of(local_addresses_, [&](const auto& local) {
+    return is_on_subnet(address, local);
+  });
 }
 
 bool AddressCache::is_on_named_subnet(const Address& address) const {
-  return named_interface_ && get_common_prefix_length(address, named_interface_->address) >=
-                                 named_interface_->prefix_length;
+  return named_interface_ && is_on_subnet(address, *named_interface_);
 }
 
 bool AddressCache::is_local_host(const std::vector<Address>& host_addresses) const {

@@ -57,12 +57,15 @@ class AddressCache {
   Ranking rank_addresses(const std::vector<Address>& host_addresses) const;
   void record_success(const std::vector<Address>& host_addresses, const Address& address);
   bool is_local_host(const std::vector<Address>& host_addresses) const;
+  // Whether `address` is another host's on a subnet of this host, so that no router chooses its
+  // owner.
+  bool is_on_link(const Address& address) const;
 
  private:
   bool is_local(const Address& address) const;
   bool is_on_named_subnet(const Address& address) const;
 
-  std::vector<Address> local_addresses_;
+  std::vector<InterfaceAddress> local_addresses_;
   std::optional<InterfaceAddress> named_interface_;
   mutable std::mutex mutex_;
   std::map<std::vector<Address>, Address> verified_addresses_;

@@ -3,6 +3,12 @@
 #include "wire/membership_generated.h"
 
 namespace banyan::failover {
+namespace {
+
+// After a crash of the root, the other daemons exit too.
+constexpr uint32_t kMaxExitedNodeCount = 8;
+
+}  // namespace
 
 void RootCrashCheck::probe_root() {
   if (has_crashed(context_.view.get_term())) return;
@@ -12,6 +18,7 @@ void RootCrashCheck::probe_root() {
 void RootCrashCheck::cancel_check() {
   refused_term_.reset();
   second_node_.reset();
+  exited_nodes_ = {};
   links_.close_peer(kRootNode);
 }
 
@@ -32,11 +39,14 @@ void RootCrashCheck::handle_frame(LinkId link, const Frame& frame) {
 
 void RootCrashCheck::handle_refusal(NodeIndex peer) {
   const Term term = context_.view.get_term();
-  const bool needs_second_node = peer == kRootNode && refused_term_ != term;
+  if (peer != kRootNode && peer != second_node_) return;
+  if (peer != kRootNode) exited_nodes_.insert(peer);
+  const bool needs_second_node =
+      refused_term_ != term && exited_nodes_.size() < kMaxExitedNodeCount;
   if (needs_second_node) second_node_ = choose_second_node();
   if (needs_second_node && second_node_) {
     links_.send_frame(*second_node_, make_frame(wire::MembershipRootRefusalT{.term = term}));
-  } else if (peer == kRootNode || peer == second_node_) {
+  } else {
     declare_crash();
   }
 }
@@ -50,7 +60,10 @@ std::optional<NodeIndex> RootCrashCheck::choose_second_node() const {
   std::optional<NodeIndex> next_live_node;
   for (uint32_t offset = 1; offset <= table.get_node_count(); ++offset) {
     const NodeIndex node = (second_node_.value_or(context_.self) + offset) % table.get_node_count();
-    if (node == context_.self || context_.view.dead_nodes.contains(node)) continue;
+    if (node == context_.self || context_.view.dead_nodes.contains(node) ||
+        exited_nodes_.contains(node)) {
+      continue;
+    }
     const uint32_t machine = table.get_machine_index(node);
     if (machine != own_machine && machine != root_machine) return node;
     if (!next_live_node) next_live_node = node;

@@ -1,8 +1,8 @@
 // The fast path for a crash of the root, which a node takes when no link supplies its heartbeats.
 //
 // The node connects to the root. A refusal may come from a packet filter on that one path, so it
-// asks a second node to connect too. The root has crashed if it refuses both, or if the second node
-// has exited as well. That news spreads over all links.
+// asks a second node to connect too. The root has crashed if it refuses both, or if several second
+// nodes in a row have exited as well. That news spreads over all links.
 #pragma once
 
 #include "core/heartbeat/peer_links.hpp"
@@ -33,6 +33,7 @@ class RootCrashCheck {
   std::optional<Term> crashed_term_;
   std::optional<Term> refused_term_;  // whose root has refused another node
   std::optional<NodeIndex> second_node_;
+  IndexSet exited_nodes_;  // earlier second nodes
 };
 
 }  // namespace banyan::failover

@@ -83,9 +83,9 @@ void SuccessorSearch::send_pings(const std::vector<NodeIndex>& lower_nodes,
 
 // An outage of the network spares the nodes of one machine, which count only if they are a
 // majority.
-bool SuccessorSearch::is_remote_higher_node(NodeIndex node) const {
+bool SuccessorSearch::is_remote_node(NodeIndex node) const {
   const NodeTable& table = *context_.table;
-  return node > context_.self && node < table.get_node_count() &&
+  return node < table.get_node_count() &&
          (table.get_machine_index(node) != table.get_machine_index(context_.self) ||
           2 * table.count_machine_nodes(context_.self) > context_.get_live_nodes().size());
 }
@@ -93,17 +93,20 @@ bool SuccessorSearch::is_remote_higher_node(NodeIndex node) const {
 void SuccessorSearch::handle_frame(LinkId link, std::optional<NodeIndex> peer, const Frame& frame) {
   if (const auto* ping = get_header<wire::MembershipPing>(frame)) {
     if (links_.reject_dead_sender(link, ping->node())) return;
-    if (is_remote_higher_node(ping->node())) search_.higher_round = search_.round;
+    if (ping->node() > context_.self && is_remote_node(ping->node())) {
+      search_.higher_round = search_.round;
+    }
     context_.transport.send_frame(
         link, make_frame(wire::MembershipPongT{.can_host_root = can_host_root(),
                                                .promised_term = voter_.get_promised_term()}));
   } else if (const auto* pong = get_header<wire::MembershipPong>(frame); pong != nullptr && peer) {
     highest_term_ = std::max(highest_term_, pong->promised_term());
-    if (is_remote_higher_node(*peer)) {
-      search_.higher_round = search_.round;
-    } else if (*peer < context_.self && pong->can_host_root()) {
+    // A lower node that cannot host a root shows, as a higher one does, that the network works.
+    if (*peer < context_.self && pong->can_host_root()) {
       search_.lower_round = search_.round;
       search_.lower_node = peer;
+    } else if (is_remote_node(*peer)) {
+      search_.higher_round = search_.round;
     }
   }
 }

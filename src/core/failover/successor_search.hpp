@@ -46,7 +46,7 @@ class SuccessorSearch {
 
   // False also while this node's candidate has failed to start, so that the next node tries.
   bool can_host_root() const;
-  bool is_remote_higher_node(NodeIndex node) const;
+  bool is_remote_node(NodeIndex node) const;
   void send_pings(const std::vector<NodeIndex>& lower_nodes,
                   const std::vector<NodeIndex>& higher_nodes);
   void start_candidate(Duration root_silence, bool has_root_crashed);

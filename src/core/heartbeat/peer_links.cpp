@@ -50,6 +50,15 @@ void PeerLinks::send_frame(NodeIndex node, const Frame& frame) {
   }
 }
 
+bool PeerLinks::has_path(NodeIndex node) const {
+  const auto entry = peers_.find(node);
+  if (entry == peers_.end()) return false;
+  const Peer& peer = entry->second;
+  return (peer.link != 0 && !peer.has_stalled) ||
+         std::ranges::any_of(
+             peer.attempts, [&](LinkId link) { return !context_.transport.is_link_stalled(link); });
+}
+
 void PeerLinks::open_attempt(NodeIndex node, Peer& peer) {
   if (peer.attempts.size() > 1) {
     close_outgoing_link(peer.attempts.back());

@@ -29,6 +29,8 @@ class PeerLinks final : private LinkHandler {
   ~PeerLinks() override;
 
   void send_frame(NodeIndex node, const Frame& frame);
+  // Whether the kernel of `node` answers, as it does while its daemon is paused.
+  bool has_path(NodeIndex node) const;
   // On every open link, in both directions.
   void broadcast_frame(const Frame& frame);
   // Tells the peers that the context's view declares dead, and closes their links.

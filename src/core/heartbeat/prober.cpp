@@ -1,6 +1,8 @@
 #include "core/heartbeat/prober.hpp"
 
 #include <algorithm>
+#include <cmath>
+#include <numbers>
 #include <set>
 
 namespace banyan::membership {
@@ -11,6 +13,9 @@ uint32_t get_probe_budget(uint32_t node_count) { return std::max(64U, node_count
 // Limit the probes that the root delegates in one round.
 constexpr size_t kMaxHelperCount = 16;
 constexpr size_t kMaxProbesPerHelper = 1024;
+// Limit the search for a path to nodes that the first helper has not reached either.
+constexpr size_t kSearchingHelperCount = 4;
+constexpr size_t kMaxSearchedNodeCount = 16;
 static_assert(kMaxHelperCount * kMaxProbesPerHelper >= kMaxNodeCount);
 
 }  // namespace
@@ -34,6 +39,9 @@ void Prober::update_tree() {
   for (const NodeIndex child : children_) targets_.insert(child);
   indirect_targets_ = indirect_targets_ - dead_nodes;
   std::erase_if(refusals_, [&](const auto& entry) { return dead_nodes.contains(entry.first); });
+  std::erase_if(relaying_helpers_, [&](const auto& entry) {
+    return dead_nodes.contains(entry.first) || dead_nodes.contains(entry.second);
+  });
 }
 
 IndexSet Prober::find_recent_nodes(const SequenceTable& rounds, Round round_count) const {
@@ -87,7 +95,10 @@ void Prober::start_round(const Frame& heartbeat, const RoundOptions& options) {
   indirect_targets_ = (targets & targets_) - find_recent_nodes(direct_rounds_) - covered_nodes;
   indirect_targets_ |= refusing_nodes;
   targets_ = targets - context_.view.dead_nodes;
+  std::erase_if(relaying_helpers_,
+                [&](const auto& entry) { return !indirect_targets_.contains(entry.first); });
   send_heartbeat(heartbeat);
+  search_paths(indirect_targets_ - find_reached_nodes(to_rounds(kRootTimeout)));
   const IndexSet urgent_nodes = options.stale_nodes - reached_nodes;
   if (!targets_.contains(urgent_nodes - context_.view.dead_nodes)) delegate_probes(urgent_nodes);
   links_.close_idle_links(children_);
@@ -138,17 +149,46 @@ void Prober::send_indirect_probe(NodeIndex helper, const IndexSet& nodes) {
                                        encode_frame(heartbeat_)));
 }
 
-// A helper keeps its turn for a few rounds, so that a slow handshake can complete.
+// A helper that has relayed a node's answer remains one for that node. While the node is silent,
+// each other helper keeps its turn for a few rounds, so that a slow handshake can complete.
 void Prober::probe_indirectly(const IndexSet& nodes) {
   const auto turn = static_cast<size_t>(round_ / to_rounds(kRootTimeout));
+  std::map<NodeIndex, IndexSet> helper_targets;
+  IndexSet relayed_nodes;
+  for (const auto& [node, helper] : relaying_helpers_) {
+    if (!nodes.contains(node) || refusals_.contains(helper)) continue;
+    helper_targets[helper].insert(node);
+    relayed_nodes.insert(node);
+  }
   const auto send_probe = [&](const IndexSet& targets, bool includes_local_nodes) {
     if (targets.empty()) return;
     const auto helpers = find_helpers(includes_local_nodes);
-    if (!helpers.empty()) send_indirect_probe(helpers[turn % helpers.size()], targets);
+    if (!helpers.empty()) helper_targets[helpers[turn % helpers.size()]] |= targets;
   };
   // Only another machine can confirm a refusal, but any node may have the one working path.
   send_probe(nodes & get_refusing_nodes(), /*includes_local_nodes=*/false);
-  send_probe(nodes, /*includes_local_nodes=*/true);
+  send_probe(nodes - (relayed_nodes & find_recent_nodes(own_rounds_)),
+             /*includes_local_nodes=*/true);
+  for (const auto& [helper, targets] : helper_targets) send_indirect_probe(helper, targets);
+}
+
+// The root's children are often in one rack, so these helpers are spread over all reached nodes.
+void Prober::search_paths(const IndexSet& nodes) {
+  IndexSet targets;
+  for (const NodeIndex node : nodes.to_vector()) {
+    if (targets.size() < kMaxSearchedNodeCount && !links_.has_path(node)) targets.insert(node);
+  }
+  if (targets.empty()) return;
+  const auto helpers = (find_reached_nodes() - indirect_targets_).to_vector();
+  const size_t count = std::min(helpers.size(), kSearchingHelperCount);
+  // Steps of the golden section cover a range evenly after any number of turns.
+  const auto turn = round_ / to_rounds(kSuspicionTimeout);
+  const double offset = std::fmod(static_cast<double>(turn) * std::numbers::phi, 1.0);
+  for (size_t index = 0; index < count; ++index) {
+    const double position = (static_cast<double>(index) + offset) / static_cast<double>(count);
+    send_indirect_probe(
+        helpers[static_cast<size_t>(position * static_cast<double>(helpers.size()))], targets);
+  }
 }
 
 // Each helper gets a fixed range of the tree, or several in turn if there are too few helpers.
@@ -170,8 +210,12 @@ void Prober::record_answer(NodeIndex peer, NodeIndex node, const SequenceTable& 
   const auto sender = IndexSet::from_indexes({node});
   const IndexSet covered_nodes = covering_answers_.merge_table(answers, sender);
   covered_rounds_.raise_nodes(covered_nodes, round_);
-  own_rounds_.raise_nodes(sender, round_);
-  if (peer != node) return;
+  const bool was_reached = own_rounds_.raise_nodes(sender, round_).empty();
+  if (peer != node) {
+    // The answers of other helpers arrive in the same round.
+    if (!was_reached || !relaying_helpers_.contains(node)) relaying_helpers_[node] = peer;
+    return;
+  }
   direct_rounds_.raise_nodes(sender, round_);
   if (const auto entry = refusals_.find(node); entry != refusals_.end()) {
     entry->second.erase(kRootNode);

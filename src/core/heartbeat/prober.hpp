@@ -52,6 +52,7 @@ class Prober {
   std::vector<NodeIndex> find_helpers(bool includes_local_nodes) const;
   void send_indirect_probe(NodeIndex helper, const IndexSet& nodes);
   void probe_indirectly(const IndexSet& nodes);
+  void search_paths(const IndexSet& nodes);
   void delegate_probes(const IndexSet& nodes);
   void probe_refusing_nodes();
 
@@ -73,6 +74,7 @@ class Prober {
   SequenceTable own_rounds_;
   SequenceTable direct_rounds_;
   std::map<NodeIndex, std::map<NodeIndex, Round>> refusals_;  // by node and reporter
+  std::map<NodeIndex, NodeIndex> relaying_helpers_;           // by indirect target
   IndexSet newly_refusing_nodes_;
   Timer refusal_timer_;
 };

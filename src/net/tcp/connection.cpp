@@ -22,6 +22,11 @@ constexpr int kIterationsBetweenBuffers = 3;
 constexpr size_t kMaxSharedFrameBufferBytes = size_t{512} << 10;
 constexpr Duration kShutdownTimeout = std::chrono::seconds(5);
 constexpr Duration kHandoverTimeout = std::chrono::seconds(10);
+// A port with a wrong MTU passes handshakes and heartbeats, and drops full segments without any
+// ICMP message. So links that are opened within this time after a stall use segments that fit the
+// smallest MTU of IPv6, in both directions.
+constexpr Duration kSmallSegmentPeriod = std::chrono::seconds(60);
+constexpr int kSmallSegmentBytes = 1220;
 constexpr uint8_t kTlsAlertRecord = 21;
 constexpr uint8_t kTlsHandshakeRecord = 22;
 
@@ -93,6 +98,9 @@ void Connection::start_client(const tcp::endpoint& remote_endpoint) {
     return;
   }
   set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
+  if (context_->write_stall_time > context_->scheduler.get_time() - kSmallSegmentPeriod) {
+    set_option(socket_, IPPROTO_TCP, TCP_MAXSEG, kSmallSegmentBytes);
+  }
   if (::connect(socket_.native_handle(), remote_endpoint.data(), remote_endpoint.size()) != 0) {
     const int error = errno;
     if (error != EINPROGRESS) {
@@ -269,7 +277,14 @@ void Connection::send_frame(Frame frame) {
   schedule_write();
 }
 
+void Connection::record_write_stall() {
+  if (state_ == State::kEstablished && context_->detects_write_stalls) {
+    context_->write_stall_time = context_->scheduler.get_time();
+  }
+}
+
 void Connection::shut_down() {
+  if (context_->detects_write_stalls && is_retransmitting()) record_write_stall();
   is_shutting_down_ = true;
   schedule_failure(kShutdownTimeout, CloseReason::kReset, "the shutdown timed out");
   schedule_write();
@@ -315,6 +330,7 @@ void Connection::check_progress() {
   const TcpSample sample = sample_socket(socket_.native_handle());
   if (stall_detector_.add_sample(sample, context_->scheduler.get_time(),
                                  context_->min_write_stall_duration)) {
+    record_write_stall();
     set_option(socket_, SOL_SOCKET, SO_LINGER, linger{1, 0});  // stops the retransmissions
     report_failure(CloseReason::kUnreachable, "the host does not answer");
     return;

@@ -28,6 +28,8 @@ struct ConnectionContext {
   EgressLimiter egress_limiter{scheduler};
   // While false, established connections are not read.
   bool is_reading = false;
+  // When an established link was last given up because its data got no acknowledgement.
+  TimePoint write_stall_time = TimePoint::min();
   std::atomic<uint64_t> sent_bytes = 0;
   std::atomic<uint64_t> received_bytes = 0;
   std::atomic<uint64_t> opened_count = 0;

@@ -340,6 +340,23 @@ TEST_P(MembershipTest, BlackholedLinksChangeNoViewAndHideNoCrash) {
   expect_crashes_detected(IndexSet::from_indexes({2}), 150ms);
 }
 
+TEST_P(MembershipTest, NodeThatOnlyTheLastQuarterReachesSurvives) {
+  const NodeIndex first_helper = get_node_count() * 3 / 4;
+  get_network().block_pair(get_index(kRootNode), 1);
+  for (NodeIndex node = 0; node < first_helper; ++node) {
+    if (node != 1) get_network().block_pair(node, 1);
+  }
+  run_for(20s);
+  expect_final_dead_nodes({});
+}
+
+TEST_P(MembershipTest, CrashOfTheSecondNodeDoesNotConfirmARejectedPathToTheRoot) {
+  const IndexSet crashed_nodes = IndexSet({1, 3});
+  crash_nodes(crashed_nodes);
+  get_network().reject_pair(get_index(kRootNode), 0);
+  expect_final_dead_nodes(crashed_nodes);
+}
+
 TEST_P(MembershipTest, AllLinksOfTheRootAreBlackholed) {
   for (const NodeIndex node : get_tree().get_children(kRootNode)) {
     get_network().block_pair(get_index(kRootNode), node);

@@ -144,9 +144,12 @@ void ReportFile::check_separate(const OutputFiles& output_files,
 void ReportFile::check_separate(const wire::JobFinishedT& result) const {
   if (is_standard_stream(file_.get())) return;
   for (const std::string& pattern : result.output_patterns) {
-    if (!matches_output_pattern(pattern, path_)) continue;
-    throw UsageError("{}: {} is also the file of --output or --error of job {}", option_name_,
-                     path_, result.job_id);
+    for (uint32_t retry_count = 0; retry_count < std::max(result.attempt_count, 1U);
+         ++retry_count) {
+      if (!matches_output_pattern(pattern + get_retry_suffix(retry_count), path_)) continue;
+      throw UsageError("{}: {} is also the file of --output or --error of job {}", option_name_,
+                       path_, result.job_id);
+    }
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 namespace banyan {
@@ -13,6 +14,11 @@ inline constexpr size_t kOutputStreamCount = 2;
 
 constexpr std::string_view get_stream_name(OutputStream stream) {
   return stream == kStdout ? "stdout" : "stderr";
+}
+
+// Follows the names of the files that nodes write, so that earlier attempts keep theirs.
+inline std::string get_retry_suffix(uint32_t retry_count) {
+  return retry_count == 0 ? "" : ".retry" + std::to_string(retry_count);
 }
 
 }  // namespace banyan

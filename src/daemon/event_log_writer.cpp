@@ -1,5 +1,6 @@
 #include "daemon/event_log_writer.hpp"
 
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <asio/ip/host_name.hpp>
@@ -43,7 +44,7 @@ std::string find_job_id(const std::string& line) {
 }
 
 // The lines of the jobs that have no "job_finished" in `content`.
-std::string select_unfinished_job_events(const std::string& content) {
+std::string select_unfinished_job_events(const std::string& content, size_t max_size_bytes) {
   std::vector<std::string> lines;
   std::set<std::string> omitted_ids{""};
   std::istringstream stream(content);
@@ -56,17 +57,21 @@ std::string select_unfinished_job_events(const std::string& content) {
   std::string selection;
   for (const std::string& line : lines) {
     if (omitted_ids.contains(find_job_id(line))) continue;
-    if (selection.size() < kMaxRetainedBytes) selection.append(line).push_back('\n');
+    if (selection.size() + line.size() < max_size_bytes) selection.append(line).push_back('\n');
   }
   return selection;
 }
 
 // A job's events remain for at least one rotation after its end.
 void rotate_if_full(const std::string& path) {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_FSIZE, &limit);
   std::error_code error;
-  if (std::filesystem::file_size(path, error) <= kRotationSizeBytes || error) return;
-  const std::string lines =
-      select_unfinished_job_events(os::read_single_log_file(os::get_previous_log_path(path)));
+  const uint64_t size = std::filesystem::file_size(path, error);
+  if (error || size <= std::min<uint64_t>(kRotationSizeBytes, limit.rlim_cur / 2)) return;
+  const std::string lines = select_unfinished_job_events(
+      os::read_single_log_file(os::get_previous_log_path(path)),
+      std::min<uint64_t>(kMaxRetainedBytes, limit.rlim_cur - std::min(size, limit.rlim_cur)));
   if (os::append_to_log_file(path, lines, /*may_create=*/false) == lines.size()) {
     os::rotate_log_file(path);
   }
@@ -79,11 +84,17 @@ void EventLogWriter::set_hosts(std::vector<std::string> hosts) {
   hosts_ = std::move(hosts);
 }
 
+void EventLogWriter::set_own_host(NodeIndex node, std::string host) {
+  const std::lock_guard lock(mutex_);
+  hosts_.resize(node + 1);
+  hosts_[node] = std::move(host);
+}
+
 std::string EventLogWriter::format_event(const Event& event) const {
   using Json = nlohmann::ordered_json;
   std::vector<std::string> hosts;
   for (const NodeIndex node : event.nodes.to_vector()) {
-    if (node < hosts_.size()) hosts.push_back(hosts_[node]);
+    if (node < hosts_.size() && !hosts_[node].empty()) hosts.push_back(hosts_[node]);
   }
   const Json line{{"time", format_current_time()},
                   {"type", event.type},
@@ -98,7 +109,9 @@ std::string EventLogWriter::format_event(const Event& event) const {
 
 void EventLogWriter::write_event(const Event& event) {
   const bool is_last = event.type == "fenced_out";
-  if (path_.empty() || (!is_root_ && !is_last && event.type != "lease_expiring")) return;
+  const bool is_daemon_event =
+      is_last || event.type == "lease_expiring" || event.type == "election_started";
+  if (path_.empty() || (!is_root_ && !is_daemon_event)) return;
   {
     const std::lock_guard lock(mutex_);
     unwritten_lines_ += format_event(event);
@@ -171,8 +184,8 @@ void EventLogWriter::append_lines(std::string& lines) const {
     const size_t written_size =
         os::append_to_log_file(path_, std::string_view(lines).substr(0, size), is_root_);
     lines.erase(0, written_size);
-    if (written_size < size) return;
     if (is_root_ && is_resident_) rotate_if_full(path_);
+    if (written_size < size) return;
   }
 }
 

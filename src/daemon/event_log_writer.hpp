@@ -1,7 +1,8 @@
 // Writes a process's events to its tree's log, as JSON lines (docs/ensembles.md).
 //
-// A root writes all of its events, and a daemon only why it exits. The file is accessed on a thread
-// of its own, so a hung file system delays no protocol. What cannot be written stays in memory.
+// A root writes all of its events, and a daemon only why it exits or starts an election. The file
+// is accessed on a thread of its own, so a hung file system delays no protocol. What cannot be
+// written stays in memory.
 #pragma once
 
 #include <condition_variable>
@@ -26,6 +27,8 @@ class EventLogWriter {
 
   // Indexed by node.
   void set_hosts(std::vector<std::string> hosts);
+  // For a process that does not know the other hosts.
+  void set_own_host(NodeIndex node, std::string host);
   // The event "fenced_out" precedes the exit, and is therefore flushed.
   void write_event(const Event& event);
   // Waits for the events so far to be written, for a short time at most.

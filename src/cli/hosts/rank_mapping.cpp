@@ -7,6 +7,7 @@
 
 #include "cli/hosts/placement.hpp"
 #include "cli/text/usage_error.hpp"
+#include "core/job/slot_allocation.hpp"
 #include "core/topology/job_map.hpp"
 
 namespace banyan::cli {
@@ -25,22 +26,6 @@ enum class NodeSharing : uint8_t { kNever, kIfMemberFits, kAlways };
 
 uint32_t sum_counts(std::span<const uint32_t> counts) {
   return std::reduce(counts.begin(), counts.end());
-}
-
-// As srun does: one rank to each node, then up to the next multiple of plane_size to each node in
-// turn, as far as slot_counts allow.
-Counts spread_ranks(std::span<const uint32_t> slot_counts, uint32_t rank_count,
-                    uint32_t plane_size) {
-  Counts counts(slot_counts.size());
-  for (uint32_t round = 0; rank_count > 0; ++round) {
-    for (size_t node = 0; node < counts.size(); ++node) {
-      const uint32_t limit = std::min(std::max(round * plane_size, 1U), slot_counts[node]);
-      const uint32_t added_count = std::min(limit - counts[node], rank_count);
-      counts[node] += added_count;
-      rank_count -= added_count;
-    }
-  }
-  return counts;
 }
 
 // Gives each member an equal share of the nodes, or each node an equal share of the members.
@@ -83,20 +68,6 @@ std::vector<MemberNodes> fill_nodes(const Counts& slot_counts, uint32_t member_c
   return members;
 }
 
-// Numbers up to run_size ranks of each node in turn.
-RankMap make_rank_map(const MemberNodes& member, uint32_t run_size) {
-  RankMap map;
-  const uint32_t max_count = std::ranges::max(member.rank_counts);
-  for (uint32_t offset = 0; offset < max_count; offset += run_size) {
-    for (uint32_t index = 0; index < member.rank_counts.size(); ++index) {
-      const uint32_t count = member.rank_counts[index];
-      if (count <= offset) continue;
-      append_node_ranks(map, member.first_node + index, std::min(count - offset, run_size));
-    }
-  }
-  return map;
-}
-
 // Raises `slot_counts` evenly, up to `max_counts`, until they hold rank_count ranks.
 void add_slots(Counts& slot_counts, const Counts& max_counts, uint32_t rank_count) {
   if (rank_count > slot_counts.size() * kMaxRanksPerNode) {
@@ -136,8 +107,9 @@ std::vector<RankMap> map_members(const Counts& slot_counts, uint32_t rank_count,
   std::vector<RankMap> maps;
   maps.reserve(request.member_count);
   for (uint32_t index = 0; index < request.member_count; ++index) {
-    maps.push_back(make_rank_map(members[index % members.size()],
-                                 is_cyclic ? request.plane_size : kMaxRanksPerNode));
+    const MemberNodes& member = members[index % members.size()];
+    maps.push_back(number_ranks(member.first_node, member.rank_counts,
+                                is_cyclic ? request.plane_size : kMaxRanksPerNode));
   }
   return maps;
 }

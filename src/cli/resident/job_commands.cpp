@@ -19,6 +19,8 @@
 namespace banyan::cli {
 namespace {
 
+constexpr std::chrono::milliseconds kUnknownJobRepeatInterval{50};
+
 // nullopt: the tree does not know the job.
 using JobResults = std::map<JobId, std::optional<wire::JobFinishedT>>;
 
@@ -26,11 +28,11 @@ using JobResults = std::map<JobId, std::optional<wire::JobFinishedT>>;
 void wait_for_jobs(TreeClient& tree, const std::vector<JobId>& job_ids,
                    std::optional<wire::AbortJobT> abort_request, JobResults& results) {
   std::set<JobId> pending_jobs(job_ids.begin(), job_ids.end());
-  const auto make_requests = [&] {
+  const auto make_requests_for = [&](const std::set<JobId>& selected_jobs) {
     std::vector<Frame> requests;
     // From the last, so that the end of one job of an ensemble does not start the next.
     for (const JobId job_id : std::views::reverse(job_ids)) {
-      if (!pending_jobs.contains(job_id)) continue;
+      if (!selected_jobs.contains(job_id)) continue;
       requests.push_back(make_frame(wire::WatchJobT{.job_id = job_id}));
       if (!abort_request) continue;
       abort_request->job_id = job_id;
@@ -39,11 +41,23 @@ void wait_for_jobs(TreeClient& tree, const std::vector<JobId>& job_ids,
     requests.push_back(make_frame(wire::CommitRequestT{}));
     return requests;
   };
+  const auto deadline = std::chrono::steady_clock::now() + client_timing::kClientTimeout;
+  std::set<JobId> expected_jobs;
+  Timer repeat_timer(tree.get_scheduler());
+  const auto repeat_requests = [&] {
+    for (Frame& request : make_requests_for(std::exchange(expected_jobs, {}))) {
+      tree.get_connection().send_frame(std::move(request));
+    }
+  };
+  const auto make_requests = [&] { return make_requests_for(pending_jobs); };
   tree.exchange_frames(make_requests, [&](const Frame& frame) {
     if (const auto result = unpack_header<wire::JobFinishedT>(frame)) {
       if (pending_jobs.erase(result->job_id) != 0) results.emplace(result->job_id, result);
     } else if (const auto* unknown = get_header<wire::UnknownJob>(frame)) {
-      if (pending_jobs.erase(unknown->job_id()) != 0) {
+      if (unknown->may_be_submitted() && std::chrono::steady_clock::now() < deadline) {
+        expected_jobs.insert(unknown->job_id());
+        repeat_timer.start_unless_pending(kUnknownJobRepeatInterval, repeat_requests);
+      } else if (pending_jobs.erase(unknown->job_id()) != 0) {
         results.emplace(unknown->job_id(), std::nullopt);
       }
     }

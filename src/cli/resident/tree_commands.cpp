@@ -32,7 +32,7 @@ wire::TreeSpecT make_resident_tree_spec(StartRequest request) {
   return spec;
 }
 
-TreeFile make_tree_file(const wire::TreeStartedT& message, const Bytes& payload) {
+TreeFile make_tree_file(const wire::TreeCommittedT& message, const Bytes& payload) {
   const auto table = NodeTable::from_frame(decode_frame(payload).value_or(Frame{}));
   if (!table) throw std::runtime_error("the root daemon sent a malformed node table");
   TreeFile tree{.key = message.key, .root = table->get_entry(kRootNode)};
@@ -45,6 +45,18 @@ TreeFile make_tree_file(const wire::TreeStartedT& message, const Bytes& payload)
   return tree;
 }
 
+// The first root was lost after the commit. Throws if no other one takes over.
+void wait_for_successor(const TreeFile& tree, const std::string& tree_path) {
+  create_tree_file(tree_path, tree);
+  try {
+    TreeClient(tree_path).commit_requests({});
+  } catch (const TreeLostError& error) {
+    if (error.state == TreeLostError::State::kGone) std::filesystem::remove(tree_path);
+    throw std::runtime_error(
+        fmt::format("the root daemon terminated unexpectedly, and {}", error.what()));
+  }
+}
+
 // Throws if the tree does not start. Closing root_socket then ends it.
 void wait_for_tree(os::FileDescriptor root_socket, const std::string& tree_path) {
   asio::io_context context;
@@ -53,18 +65,24 @@ void wait_for_tree(os::FileDescriptor root_socket, const std::string& tree_path)
                         {.on_frame = [&](const Frame& frame) { answers.dispatch_frame(frame); },
                          .on_closed = [&] { context.stop(); }});
   bool has_started = false;
-  answers.add_handler<wire::TreeStartedT>(
-      [&](const wire::TreeStartedT& message, const Frame& frame) {
-        create_tree_file(tree_path, make_tree_file(message, frame.payload));
-        root.send_frame(make_frame(wire::DetachTreeT{}));
-        has_started = true;
+  std::optional<TreeFile> tree;
+  answers.add_handler<wire::TreeCommittedT>(
+      [&](const wire::TreeCommittedT& message, const Frame& frame) {
+        tree = make_tree_file(message, frame.payload);
       });
+  answers.add_handler<wire::TreeStartedT>([&](const wire::TreeStartedT&) {
+    create_tree_file(tree_path, tree.value());
+    root.send_frame(make_frame(wire::DetachTreeT{}));
+    has_started = true;
+  });
   answers.add_handler<wire::TreeFailedT>(
       [](const wire::TreeFailedT& failure) { throw std::runtime_error(failure.reason); });
   answers.add_handler<wire::WarningT>(
       [](const wire::WarningT& warning) { fmt::print(stderr, "banyan: {}\n", warning.text); });
   context.run();
-  if (!has_started) throw std::runtime_error("the root daemon terminated unexpectedly");
+  if (has_started) return;
+  if (!tree) throw std::runtime_error("the root daemon terminated unexpectedly");
+  wait_for_successor(*tree, tree_path);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <ranges>
 
 #include "cli/launch/launcher.hpp"
 #include "cli/resident/node_commands.hpp"
@@ -19,6 +20,9 @@
 namespace banyan::cli {
 namespace {
 
+// A batch fits in a pipe, so its jobs are submitted although the reader waits for the first.
+constexpr size_t kPrintedIdBatchSize = 2048;
+
 Placement place_on_nodes(const wire::TreeDescriptionT& tree, const IndexSet& node_set,
                          const PlacementRequest& request) {
   const std::vector<NodeIndex> nodes = node_set.to_vector();
@@ -32,6 +36,17 @@ Placement place_on_nodes(const wire::TreeDescriptionT& tree, const IndexSet& nod
     map = move_nodes(map, [&](NodeIndex node) { return nodes[placement.node_indexes[node]]; });
   }
   return placement;
+}
+
+// 0 unless the request leaves the numbers of nodes and of ranks per node to the tree.
+uint32_t get_reshape_run_size(const PlacementRequest& request) {
+  if (!request.rank_count || request.node_count || request.ranks_per_node ||
+      !request.programs.empty() || !request.cpu_demands.empty() ||
+      request.distribution == Distribution::kArbitrary ||
+      request.distribution == Distribution::kSequential) {
+    return 0;
+  }
+  return request.distribution == Distribution::kCyclic ? request.plane_size : kMaxRanksPerNode;
 }
 
 // The outcome of a job's launch, if `frame` gives one.
@@ -69,7 +84,18 @@ Placement place_on_live_nodes(const wire::TreeDescriptionT& tree, const Placemen
       shortage = error.what();
     }
   }
-  place_on_nodes(tree, all_nodes, request);  // throws if the request is at fault
+  Placement placement =
+      place_on_nodes(tree, all_nodes, request);  // throws if the request is at fault
+  // The root moves each member to live nodes, where they need not all fit at once.
+  std::vector<uint32_t> slot_counts(tree.hosts.size());
+  for (const NodeIndex node : live_nodes.to_vector()) {
+    slot_counts[node] = tree.slot_counts.at(node) == 0 ? kMaxRanksPerNode : tree.slot_counts[node];
+  }
+  if (std::ranges::all_of(placement.member_maps, [&](const RankMap& map) {
+        return allocate_slots(JobMap::from_blocks(map).value(), slot_counts).has_value();
+      })) {
+    return placement;
+  }
   throw std::runtime_error(fmt::format("only {} of the tree's {} nodes are live: {}",
                                        live_nodes.size(), all_nodes.size(), shortage));
 }
@@ -81,7 +107,8 @@ wire::SubmitOptionsT make_submit_options(const RunRequest& request, const Launch
           .is_detached = request.is_detached,
           .launch_timeout_ms = plan.tree.launch_timeout_ms,
           .excluded_nodes = find_host_nodes(tree, request.placement.excluded_hosts).to_wire(),
-          .name = request.job_name};
+          .name = request.job_name,
+          .reshape_run_size = get_reshape_run_size(request.placement)};
 }
 
 RunResult run_warm_launch(const LaunchPlan& plan, TreeClient& tree,
@@ -120,12 +147,7 @@ void detach_standard_streams(JobPlan& job) {
 int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree,
                         const wire::SubmitOptionsT& options, bool returns_once_queued) {
   std::set<JobId> pending_jobs;
-  for (const JobPlan& member : plan.jobs) {
-    pending_jobs.insert(member.spec.job_id);
-    fmt::print("{}\n", member.spec.job_id);
-  }
-  // No job runs whose id the caller lacks.
-  os::check_result(std::fflush(stdout), "cannot write to stdout");
+  bool is_committed = false;
   int exit_status = 0;
   std::set<std::string> reported_reasons;
   const auto on_frame = [&](const Frame& frame) {
@@ -139,13 +161,26 @@ int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree,
     }
     if (exit_status == 0) exit_status = outcome->exit_status;
   };
-  const auto on_committed = [&] {
-    if (returns_once_queued) pending_jobs.clear();
-  };
   Submitter submitter(tree.get_scheduler(), tree.get_connection(), options,
-                      {.on_frame = on_frame, .on_committed = on_committed});
-  for (const JobPlan& member : plan.jobs) submitter.send_request(make_frame(member.spec));
-  while (!pending_jobs.empty()) tree.get_context().run_one();
+                      {.on_frame = on_frame, .on_committed = [&] { is_committed = true; }});
+  // The root knows of the submission before a reader of the ids can ask for one.
+  submitter.request_commit();
+  for (size_t offset = 0; offset < plan.jobs.size(); offset += kPrintedIdBatchSize) {
+    while (!is_committed && !submitter.has_failed()) tree.get_context().run_one();
+    is_committed = false;
+    const auto members =
+        std::span(plan.jobs).subspan(offset) | std::views::take(kPrintedIdBatchSize);
+    for (const JobPlan& member : members) fmt::print("{}\n", member.spec.job_id);
+    // No job runs whose id the caller lacks.
+    os::check_result(std::fflush(stdout), "cannot write to stdout");
+    for (const JobPlan& member : members) {
+      pending_jobs.insert(member.spec.job_id);
+      submitter.send_request(make_frame(member.spec));
+    }
+  }
+  while (!pending_jobs.empty() && !(returns_once_queued && is_committed)) {
+    tree.get_context().run_one();
+  }
   return exit_status;
 }
 

@@ -138,6 +138,8 @@ void ClientService::greet_client(LinkId link, const wire::ClientHelloT& hello) {
 
 void ClientService::accept_clients() {
   transport_.set_handler(this);
+  // Only a successor starts with jobs.
+  if (!queue_.get_ledger().get_jobs().empty()) expect_returning_clients();
   if (root_.control_tree.records.find_record(kStopKey) == nullptr) {
     queue_.start_admission();
   } else {
@@ -247,7 +249,9 @@ void ClientService::route_job_frame(SubmissionId submission_id, JobId job_id, co
 void ClientService::watch_job(LinkId link, JobId job_id) {
   const wire::JobEntryT* job = queue_.get_ledger().find_job(job_id);
   if (job == nullptr) {
-    send_after_quorum(link, make_frame(wire::UnknownJobT{.job_id = job_id}));
+    send_after_quorum(
+        link, make_frame(wire::UnknownJobT{.job_id = job_id,
+                                           .may_be_submitted = queue_.expects_detached_jobs()}));
   } else if (job->spec) {
     watchers_[job_id].insert(link);
     clients_.at(link).watched_jobs.insert(job_id);
@@ -319,8 +323,12 @@ void ClientService::stop_next_jobs() {
       [this] { stop_batch_timer_.start({}, [this] { stop_next_jobs(); }); });
 }
 
+void ClientService::expect_returning_clients() {
+  return_timer_.start(client_timing::kReturnTimeout, [this] { stop_tree_if_idle(); });
+}
+
 void ClientService::stop_tree_if_idle() {
-  if (is_stopping_ && queue_.is_idle()) {
+  if (is_stopping_ && queue_.is_idle() && !return_timer_.is_pending()) {
     run_after_commit([this] { stop_timer_.start({}, [this] { root_.shutdown.stop_subtree(); }); });
   }
 }

@@ -94,6 +94,7 @@ class ClientService : private LinkHandler {
   void start_stopping();
   void stop_next_jobs();
   void stop_tree_if_idle();
+  void expect_returning_clients();
 
   void open_session(LinkId link, const wire::SubmitOptionsT& options);
   void resume_jobs(LinkId link, SubmissionId submission_id);
@@ -122,6 +123,7 @@ class ClientService : private LinkHandler {
   Timer stop_timer_;
   // While it is pending, a ClientHello without a version gets no answer.
   Timer refusal_timer_{root_.control_tree.mesh.get_scheduler()};
+  Timer return_timer_{root_.control_tree.mesh.get_scheduler()};
   Timer stop_batch_timer_{root_.control_tree.mesh.get_scheduler()};
 };
 

@@ -156,7 +156,7 @@ std::optional<uint64_t> ClientService::find_waiting_order(const Client& client) 
 }
 
 void ClientService::dismiss_surplus_clients() {
-  if (clients_.size() <= ports_.max_link_count) return;
+  if (clients_.size() <= ports_.max_link_count || (is_stopping_ && queue_.is_idle())) return;
   size_t link_count = 0;
   std::set<std::pair<uint64_t, LinkId>, std::greater<>> candidates;
   for (const auto& [link, client] : clients_) {
@@ -171,6 +171,7 @@ void ClientService::dismiss_surplus_clients() {
     unlink_session(client, client_timing::kSearchTimeout / kHeartbeatInterval,
                    "it stopped polling");
     send_frame(link, make_frame(wire::ReconnectLaterT{}));
+    expect_returning_clients();
   }
 }
 

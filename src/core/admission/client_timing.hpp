@@ -13,6 +13,9 @@ inline constexpr seconds kHeartbeatInterval{1};
 inline constexpr milliseconds kSilenceTimeout{1500};
 // A client that was told to poll reconnects after this long.
 inline constexpr seconds kPollInterval{1};
+// After a failover, or after being told to poll, a client is back within this time. `stop` waits
+// for that, so that the client gets its results.
+inline constexpr seconds kReturnTimeout{3};
 // How long attached jobs outlive the reset of a launcher's link. It covers an outage of 3 s.
 inline constexpr seconds kReconnectTimeout{5};
 // The same for a launcher that polls, has to find a new root, or is unreachable. A host that has

@@ -1,7 +1,10 @@
 // The part of JobQueue that starts runs.
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "core/admission/job_queue.hpp"
+#include "core/job/slot_allocation.hpp"
 
 namespace banyan {
 namespace {
@@ -31,30 +34,52 @@ void JobQueue::admit_jobs(const Job* preferred_job) {
     Job& job = *(entry++)->second;
     if (job.lease_timer.is_pending() || job.needs_drained_node) continue;
     if (job.is_pinned) {
-      if (!(job.shape.get_all_nodes() & pool_->get_full_nodes() & pool_->get_live_nodes())
-               .empty()) {
-        continue;
-      }
+      if (!pool_->is_within_load_limits(job.shape)) continue;
       start_run(job, job.shape.get_blocks());
     } else if (const auto nodes = select_usable_nodes(job)) {
       if (!ports_.can_start_job(job.entry.submission_id)) return;
-      auto blocks = pool_->choose_nodes(job.shape, *nodes, &job == preferred_job,
+      auto blocks = pool_->choose_nodes(job.shape, get_options(job).reshape_run_size, *nodes,
+                                        &job == preferred_job,
                                         [this] { return root_->jobs.get_silent_nodes(); });
       if (!blocks) return;
       start_run(job, std::move(*blocks));
     } else if (!refuse_if_oversized(job)) {
+      // A job that has a new shape may fit now, and keeps its position.
+      if (select_usable_nodes(job)) {
+        entry = waiting_jobs_.find(key);
+        continue;
+      }
       job.needs_drained_node = true;
     }
     entry = waiting_jobs_.upper_bound(key);
   }
 }
 
+// Returns false if the submitter has fixed the job's shape, or `nodes` have too few slots.
+bool JobQueue::reshape_job(Job& job, const IndexSet& nodes) {
+  const uint32_t run_size = get_options(job).reshape_run_size;
+  const uint32_t rank_count = job.shape.get_rank_count();
+  const std::vector<uint32_t> slot_counts = pool_->get_slot_counts(nodes);
+  if (run_size == 0 || rank_count == 0 ||
+      std::reduce(slot_counts.begin(), slot_counts.end()) < rank_count) {
+    return false;
+  }
+  job.entry.spec->map = number_ranks(
+      /*first_node=*/0, spread_ranks(slot_counts, rank_count, /*plane_size=*/1), run_size);
+  job.shape = JobMap::from_blocks(job.entry.spec->map).value_or(JobMap{});
+  ledger_.save_job(job.entry);
+  job.needs_drained_node = false;
+  return true;
+}
+
 bool JobQueue::refuse_if_oversized(Job& job) {
   const IndexSet excluded_nodes = IndexSet::from_wire(get_options(job).excluded_nodes);
   const IndexSet nodes = pool_->get_live_nodes() - excluded_nodes;
-  if (job.is_pinned || (job.shape.get_rank_count() != 0 && pool_->can_hold(job.shape, nodes))) {
+  if (job.is_pinned || (job.shape.get_rank_count() != 0 &&
+                        pool_->can_hold(job.shape, get_options(job).reshape_run_size, nodes))) {
     return false;
   }
+  if (reshape_job(job, nodes)) return false;
   if (job.entry.result) {
     wire::JobFinishedT result = *job.entry.result;
     result.reason += "; too few nodes are left for a retry";
@@ -99,7 +124,9 @@ std::optional<IndexSet> JobQueue::select_usable_nodes(const Job& job) const {
   // Nobody could resume a node of a cold launch.
   if (translate_map_) choices.push_back(live_nodes);
   for (IndexSet& nodes : choices) {
-    if (pool_->can_hold(job.shape, nodes)) return std::move(nodes);
+    if (pool_->can_hold(job.shape, get_options(job).reshape_run_size, nodes)) {
+      return std::move(nodes);
+    }
   }
   return std::nullopt;
 }
@@ -121,7 +148,6 @@ void JobQueue::start_run(Job& job, std::vector<wire::MapBlock> blocks) {
   const wire::SubmitOptionsT& options = get_options(job);
   const bool is_resident = !translate_map_;
   const bool is_first_cold_run = !is_resident && job.entry.run_index == 0;
-  const Duration launch_delay = scheduler_.get_time() - creation_time_;
   wire::JobSpecT spec = *job.entry.spec;
   spec.job_id = job.get_run_id();
   spec.map = std::move(blocks);
@@ -144,8 +170,9 @@ void JobQueue::start_run(Job& job, std::vector<wire::MapBlock> blocks) {
       job.entry, "job_started", map.get_all_nodes(),
       fmt::format("attempt {} with {} rank(s)", job.entry.retry_count + 1, map.get_rank_count()));
   if (is_resident) root_->jobs.report_phase(spec.job_id, wire::Phase::Admitted);
-  root_->jobs.submit_job(std::move(spec), std::chrono::milliseconds(options.launch_timeout_ms) -
-                                              (is_first_cold_run ? launch_delay : Duration()));
+  root_->jobs.submit_job(std::move(spec),
+                         std::chrono::milliseconds(options.launch_timeout_ms) -
+                             (is_first_cold_run ? tree_launch_duration_ : Duration()));
 }
 
 void JobQueue::add_run(Job& job, JobMap map) {

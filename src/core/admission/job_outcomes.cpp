@@ -105,7 +105,7 @@ void JobQueue::record_node_outcome(const Job& job, const wire::JobFinishedT& res
 }
 
 void JobQueue::handle_refusal(Job& job, const wire::JobFinishedT& result) {
-  pool_->limit_job_count(IndexSet::from_wire(result.cause_nodes), result.node_job_capacity);
+  pool_->limit_load(IndexSet::from_wire(result.cause_nodes), result.node_job_capacity);
   job.entry.start_time_ms = 0;
   requeue_job(job);
   log_job_event(job.entry, "job_queued", IndexSet::from_wire(result.cause_nodes), result.reason);

@@ -53,6 +53,7 @@ void JobQueue::attach_root(Root& root, std::vector<uint32_t> slot_counts) {
 void JobQueue::start_cold_tree(Root& root, MapTranslator translate_map) {
   attach_root(root, std::vector<uint32_t>(root.control_tree.mesh.get_all_nodes().size()));
   translate_map_ = std::move(translate_map);
+  tree_launch_duration_ = scheduler_.get_time() - creation_time_;
   for (const JobId job_id : get_unfinished_jobs()) pin_job(jobs_.at(job_id));
   start_admission();
 }
@@ -113,6 +114,14 @@ void JobQueue::close_submission(SubmissionId submission_id) {
   if (submission != nullptr && submission->job_ids.empty()) {
     ledger_.release_submission(submission_id);
   }
+}
+
+bool JobQueue::expects_detached_jobs() const {
+  return std::ranges::any_of(open_submissions_, [this](const auto& entry) {
+    const JobLedger::Submission* submission = ledger_.find_submission(entry.first);
+    return entry.second.missing_job_count != 0 && submission != nullptr &&
+           submission->get_options().is_detached;
+  });
 }
 
 void JobQueue::add_job(SubmissionId submission_id, wire::JobSpecT spec) {

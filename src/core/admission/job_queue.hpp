@@ -66,6 +66,8 @@ class JobQueue {
   const IndexSet& get_drained_nodes() const { return pool_->get_drained_nodes(); }
   std::optional<JobId> find_run_id(JobId job_id) const;
   std::vector<JobId> get_unfinished_jobs() const;
+  // A connected submitter has announced detached jobs that have not arrived.
+  bool expects_detached_jobs() const;
   bool is_idle() const { return jobs_.empty(); }
   bool has_running_job(SubmissionId id) const { return run_counts_.contains(id); }
   // Adds the drained nodes and the waiting jobs, and gives the running ones their own ids.
@@ -121,6 +123,7 @@ class JobQueue {
                      const std::string& text, std::optional<int> exit_status = {});
 
   void admit_jobs(const Job* preferred_job = nullptr);
+  bool reshape_job(Job& job, const IndexSet& nodes);
   bool refuse_if_oversized(Job& job);
   std::optional<IndexSet> select_usable_nodes(const Job& job) const;
   void avoid_nodes(const Job& job, const IndexSet& cause_nodes);
@@ -150,6 +153,7 @@ class JobQueue {
   std::optional<std::string> tree_failure_;
   bool is_admitting_ = false;
   TimePoint creation_time_;
+  Duration tree_launch_duration_{};  // of a cold launch; it counts against the launch timeout
   JobLedger ledger_;
   std::map<SubmissionId, OpenSubmission> open_submissions_;
   std::map<SubmissionId, NodeOutcomes> node_outcomes_;

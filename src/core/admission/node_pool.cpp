@@ -37,21 +37,31 @@ uint32_t NodePool::get_max_slot_count(const IndexSet& nodes) const {
   return count;
 }
 
-bool NodePool::can_hold(const JobMap& shape, const IndexSet& nodes) const {
+std::vector<uint32_t> NodePool::get_slot_counts(const IndexSet& nodes) const {
   std::vector<uint32_t> counts(slot_counts_.size());
   for (const NodeIndex node : nodes.to_vector()) counts[node] = slot_counts_[node];
-  return allocate_slots(shape, counts).has_value();
+  return counts;
+}
+
+bool NodePool::can_hold(const JobMap& shape, uint32_t run_size, const IndexSet& nodes) const {
+  return allocate_slots(shape, get_slot_counts(nodes), run_size).has_value();
 }
 
 std::optional<std::vector<wire::MapBlock>> NodePool::choose_nodes(
-    const JobMap& shape, const IndexSet& nodes, bool prefers_own_nodes,
+    const JobMap& shape, uint32_t run_size, const IndexSet& nodes, bool prefers_own_nodes,
     const std::function<IndexSet()>& get_suspects) const {
-  const std::vector<NodeIndex> candidates = (nodes - get_full_nodes()).to_vector();
+  const std::vector<NodeIndex> candidates = nodes.to_vector();
   std::vector<uint32_t> free_counts(slot_counts_.size());
   for (const NodeIndex node : candidates) {
-    free_counts[node] = slot_counts_[node] - std::min(slot_counts_[node], rank_counts_[node]);
+    free_counts[node] =
+        std::min(slot_counts_[node] - std::min(slot_counts_[node], rank_counts_[node]),
+                 get_acceptable_rank_count(node));
   }
-  if (!allocate_slots(shape, free_counts)) return std::nullopt;
+  if (allocate_slots(shape, free_counts)) {
+    run_size = 0;  // the submitted order is possible
+  } else if (!allocate_slots(shape, free_counts, run_size)) {
+    return std::nullopt;
+  }
 
   const IndexSet suspects = get_suspects();
   std::map<uint32_t, std::vector<NodeIndex>> nodes_by_cost;
@@ -63,7 +73,7 @@ std::optional<std::vector<wire::MapBlock>> NodePool::choose_nodes(
   std::vector<uint32_t> usable_counts(slot_counts_.size());
   for (const auto& [cost, added_nodes] : nodes_by_cost) {
     for (const NodeIndex node : added_nodes) usable_counts[node] = free_counts[node];
-    if (auto blocks = allocate_slots(shape, usable_counts)) return blocks;
+    if (auto blocks = allocate_slots(shape, usable_counts, run_size)) return blocks;
   }
   return std::nullopt;
 }
@@ -82,24 +92,28 @@ void NodePool::free_slots(const JobMap& map) {
 }
 
 void NodePool::remove_job(const JobMap& map) {
-  for (const NodeIndex node : map.get_all_nodes().to_vector()) {
-    --job_counts_[node];
-    const auto limit = job_count_limits_.find(node);
-    if (limit == job_count_limits_.end()) continue;
-    if (++limit->second > kMaxRanksPerNode) job_count_limits_.erase(limit);
+  for (const NodeIndex node : map.get_all_nodes().to_vector()) --job_counts_[node];
+}
+
+void NodePool::limit_load(const IndexSet& nodes, uint32_t max_load) {
+  for (const NodeIndex node : nodes.to_vector()) {
+    uint32_t& limit = load_limits_.try_emplace(node, max_load).first->second;
+    limit = std::min(limit, max_load);
   }
 }
 
-void NodePool::limit_job_count(const IndexSet& nodes, uint32_t job_count) {
-  for (const NodeIndex node : nodes.to_vector()) job_count_limits_[node] = job_count;
+uint32_t NodePool::get_acceptable_rank_count(NodeIndex node) const {
+  const auto limit = load_limits_.find(node);
+  if (limit == load_limits_.end() || job_counts_[node] == 0) return UINT32_MAX;
+  return limit->second - std::min(limit->second, job_counts_[node] + 1 + rank_counts_[node]);
 }
 
-IndexSet NodePool::get_full_nodes() const {
-  IndexSet nodes;
-  for (const auto& [node, limit] : job_count_limits_) {
-    if (job_counts_.at(node) >= limit) nodes.insert(node);
-  }
-  return nodes;
+bool NodePool::is_within_load_limits(const JobMap& map) const {
+  if (load_limits_.empty()) return true;
+  return std::ranges::all_of((map.get_all_nodes() & get_live_nodes()).to_vector(),
+                             [&](NodeIndex node) {
+                               return map.get_ranks(node).size() <= get_acceptable_rank_count(node);
+                             });
 }
 
 void NodePool::set_drained(const IndexSet& nodes, bool is_drained, std::string_view cause) {

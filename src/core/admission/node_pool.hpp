@@ -21,22 +21,26 @@ class NodePool {
   // Adds a slot for each rank of `map`.
   void add_slots(const JobMap& map);
   IndexSet get_live_nodes() const;
+  // Indexed by node; 0 outside of `nodes`.
+  std::vector<uint32_t> get_slot_counts(const IndexSet& nodes) const;
   uint32_t get_max_slot_count(const IndexSet& nodes) const;
-  // Whether the job would fit if `nodes` were idle.
-  bool can_hold(const JobMap& shape, const IndexSet& nodes) const;
+  // Whether the job would fit if `nodes` were idle. run_size is as in allocate_slots.
+  bool can_hold(const JobMap& shape, uint32_t run_size, const IndexSet& nodes) const;
   // Prefers the least loaded of `nodes`, so that the loss of a node costs as few jobs as possible,
   // or with prefers_own_nodes those of `shape`. Suspects come last.
   std::optional<std::vector<wire::MapBlock>> choose_nodes(
-      const JobMap& shape, const IndexSet& nodes, bool prefers_own_nodes,
+      const JobMap& shape, uint32_t run_size, const IndexSet& nodes, bool prefers_own_nodes,
       const std::function<IndexSet()>& get_suspects) const;
 
   void add_job(const JobMap& map);
   // The job's ranks have exited. It holds its nodes' other resources until remove_job.
   void free_slots(const JobMap& map);
   void remove_job(const JobMap& map);
-  // The nodes have refused a job beside job_count others. Each job that ends raises the limit.
-  void limit_job_count(const IndexSet& nodes, uint32_t job_count);
-  IndexSet get_full_nodes() const;
+  // A node's load is the number of its jobs plus that of their ranks. `nodes` have refused a job
+  // that would have raised it above max_load. A node without a job takes any.
+  void limit_load(const IndexSet& nodes, uint32_t max_load);
+  // Whether the live nodes of `map` would not refuse it.
+  bool is_within_load_limits(const JobMap& map) const;
 
   const IndexSet& get_drained_nodes() const { return drained_nodes_; }
   void set_drained(const IndexSet& nodes, bool is_drained, std::string_view cause);
@@ -53,12 +57,15 @@ class NodePool {
     uint32_t recovered_job_count = 0;  // that then succeeded elsewhere
   };
 
+  // The most ranks of one further job that the node is not known to refuse.
+  uint32_t get_acceptable_rank_count(NodeIndex node) const;
+
   ControlTree& tree_;
   DecisionLog& decision_log_;
   std::vector<uint32_t> slot_counts_;
   std::vector<uint32_t> rank_counts_;
   std::vector<uint32_t> job_counts_;
-  std::map<NodeIndex, uint32_t> job_count_limits_;
+  std::map<NodeIndex, uint32_t> load_limits_;
   IndexSet drained_nodes_;
   std::map<NodeIndex, FailureSeries> failures_;
   uint64_t first_attempt_success_count_ = 0;

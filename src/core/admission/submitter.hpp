@@ -33,6 +33,9 @@ class Submitter {
 
   // A JobSpec, SignalJob, AbortJob or RankInput.
   void send_request(const Frame& frame);
+  // on_committed follows, even without a request. send_request implies it.
+  void request_commit();
+  bool has_failed() const { return failure_.has_value(); }
   // While paused, no output is acknowledged, which stops the ranks once their windows are full.
   void set_output_paused(bool is_paused);
 
@@ -53,7 +56,6 @@ class Submitter {
 
   void open_session();
   void send_input(JobId job_id, const Bytes& data);
-  void request_commit();
   void handle_frame(const Frame& frame);
   void handle_commit(uint64_t request_count);
   bool accept_output(const wire::RankOutput& output);

@@ -246,7 +246,7 @@ void JobCoordinator::handle_refusal(NodeIndex origin, const wire::JobRefusedT& r
   Run* run = find_run(refusal.job_id);
   if (run == nullptr || (run->phase != Phase::kPreparing && run->phase != Phase::kEnding)) return;
   const IndexSet nodes = IndexSet::from_indexes({origin});
-  if (run->result.exit_status == 0) run->result.node_job_capacity = refusal.job_count;
+  if (run->result.exit_status == 0) run->result.node_job_capacity = refusal.max_load;
   record_cause(*run, kLaunchFailureStatus, format_node_message(nodes, refusal.reason), nodes);
   finish_job(*run);
 }

@@ -95,12 +95,14 @@ bool JobRunner::refuse_if_full(const wire::JobSpecT& spec) {
   if (!check_capacity_ || runs_.empty()) return false;
   size_t rank_count =
       JobMap::from_blocks(spec.map).value_or(JobMap{}).get_ranks(tree_.mesh.get_self()).size();
-  for (const auto& [job_id, run] : runs_) rank_count += run.job.local_ranks.size();
+  for (const auto& [job_id, run] : runs_) {
+    if (run.phase != Phase::kDrained) rank_count += run.job.local_ranks.size();
+  }
   auto reason = check_capacity_(runs_.size() + 1, rank_count);
   if (!reason) return false;
   tree_.reporter.send_report(
       make_frame(wire::JobRefusedT{.job_id = spec.job_id,
-                                   .job_count = static_cast<uint32_t>(runs_.size()),
+                                   .max_load = static_cast<uint32_t>(runs_.size() + rank_count),
                                    .reason = std::move(*reason)}));
   return true;
 }
@@ -363,8 +365,8 @@ void JobRunner::on_job_drained(JobId job_id) {
   if (run->phase == Phase::kRunning) end_span(*run, "run");
   run->phase = Phase::kDrained;
   report_failures(*run);
-  // A bound job has its CPUs until it is removed.
-  if (run->job.spec.output_window_bytes != 0 && !run->job.spec.binding) {
+  // A job that has not started keeps its CPUs until it is removed.
+  if (run->job.spec.output_window_bytes != 0 && run->has_started_ranks) {
     tree_.reducer.cast_vote(get_job_vote_key(job_id), run->job.map.get_all_nodes(),
                             make_frame(wire::RanksExitedT{}));
   }

@@ -1,6 +1,26 @@
 #include "core/job/slot_allocation.hpp"
 
+#include <algorithm>
+#include <map>
+
 namespace banyan {
+namespace {
+
+// Assigns each of `nodes` to the next node in ascending order that has enough slots, and sets that
+// node's count to 0. rank_counts and targets are indexed by the nodes of `nodes`.
+bool assign_nodes(std::span<const NodeIndex> nodes, std::span<const uint32_t> rank_counts,
+                  std::vector<uint32_t>& free_counts, std::vector<NodeIndex>& targets) {
+  NodeIndex target = 0;
+  for (const NodeIndex node : nodes) {
+    while (target < free_counts.size() && free_counts[target] < rank_counts[node]) ++target;
+    if (target == free_counts.size()) return false;
+    free_counts[target] = 0;
+    targets[node] = target++;
+  }
+  return true;
+}
+
+}  // namespace
 
 std::vector<wire::MapBlock> move_nodes(std::span<const wire::MapBlock> blocks,
                                        const std::function<NodeIndex(NodeIndex)>& get_target) {
@@ -14,6 +34,34 @@ std::vector<wire::MapBlock> move_nodes(std::span<const wire::MapBlock> blocks,
   return moved_blocks;
 }
 
+std::vector<uint32_t> spread_ranks(std::span<const uint32_t> slot_counts, uint32_t rank_count,
+                                   uint32_t plane_size) {
+  std::vector<uint32_t> counts(slot_counts.size());
+  for (uint32_t round = 0; rank_count > 0; ++round) {
+    for (size_t node = 0; node < counts.size(); ++node) {
+      const uint32_t limit = std::min(std::max(round * plane_size, 1U), slot_counts[node]);
+      const uint32_t added_count = std::min(limit - counts[node], rank_count);
+      counts[node] += added_count;
+      rank_count -= added_count;
+    }
+  }
+  return counts;
+}
+
+std::vector<wire::MapBlock> number_ranks(NodeIndex first_node,
+                                         std::span<const uint32_t> rank_counts, uint32_t run_size) {
+  std::vector<wire::MapBlock> blocks;
+  const uint32_t max_count = std::ranges::max(rank_counts);
+  for (uint32_t offset = 0; offset < max_count; offset += run_size) {
+    for (uint32_t index = 0; index < rank_counts.size(); ++index) {
+      const uint32_t count = rank_counts[index];
+      if (count <= offset) continue;
+      append_node_ranks(blocks, first_node + index, std::min(count - offset, run_size));
+    }
+  }
+  return blocks;
+}
+
 void add_rank_counts(const JobMap& map, std::vector<uint32_t>& rank_counts) {
   for (const wire::MapBlock& block : map.get_blocks()) {
     const NodeIndex end = block.first_node() + block.node_count();
@@ -25,19 +73,26 @@ void add_rank_counts(const JobMap& map, std::vector<uint32_t>& rank_counts) {
 }
 
 std::optional<std::vector<wire::MapBlock>> allocate_slots(
-    const JobMap& map, std::span<const uint32_t> free_slot_counts) {
+    const JobMap& map, std::span<const uint32_t> free_slot_counts, uint32_t run_size) {
   std::vector<uint32_t> rank_counts;
   add_rank_counts(map, rank_counts);
   std::vector<NodeIndex> targets(rank_counts.size());
-  NodeIndex target = 0;
-  for (const NodeIndex node : map.get_all_nodes().to_vector()) {
-    while (target < free_slot_counts.size() && free_slot_counts[target] < rank_counts[node]) {
-      ++target;
-    }
-    if (target == free_slot_counts.size()) return std::nullopt;
-    targets[node] = target++;
+  const std::vector<NodeIndex> nodes = map.get_all_nodes().to_vector();
+  std::vector<uint32_t> free_counts(free_slot_counts.begin(), free_slot_counts.end());
+  if (assign_nodes(nodes, rank_counts, free_counts, targets)) {
+    return move_nodes(map.get_blocks(), [&](NodeIndex node) { return targets[node]; });
   }
-  return move_nodes(map.get_blocks(), [&](NodeIndex node) { return targets[node]; });
+  if (run_size == 0) return std::nullopt;
+  // With the largest first, no choice takes a node that a later one needs more.
+  std::map<uint32_t, std::vector<NodeIndex>, std::greater<>> nodes_by_rank_count;
+  for (const NodeIndex node : nodes) nodes_by_rank_count[rank_counts[node]].push_back(node);
+  free_counts.assign(free_slot_counts.begin(), free_slot_counts.end());
+  std::vector<uint32_t> target_counts(free_counts.size());
+  for (const auto& [rank_count, group] : nodes_by_rank_count) {
+    if (!assign_nodes(group, rank_counts, free_counts, targets)) return std::nullopt;
+    for (const NodeIndex node : group) target_counts[targets[node]] = rank_count;
+  }
+  return number_ranks(/*first_node=*/0, target_counts, run_size);
 }
 
 }  // namespace banyan

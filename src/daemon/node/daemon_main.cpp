@@ -43,9 +43,8 @@ os::Watchdog::Options make_watchdog_options(const wire::TicketT& ticket) {
           .may_execute_starters = do_parents_execute_starters && !ticket.is_leaf};
 }
 
-// A job needs as many descriptors of its own as a rank.
 std::optional<std::string> find_descriptor_shortage(size_t job_count, size_t rank_count) {
-  if (!os::check_descriptor_limit(job_count + rank_count)) return std::nullopt;
+  if (os::has_descriptors_for_load(job_count + rank_count)) return std::nullopt;
   return fmt::format("the limit on open files (ulimit -Hn) is too low for {} jobs with {} ranks",
                      job_count, rank_count);
 }
@@ -65,10 +64,13 @@ class Daemon {
     try {
       process_.bootstrap.emplace(
           process_.context, process_.monitor.get_context(), ticket, std::move(root_sockets),
-          LaunchCallbacks{
-              .on_called_back = [this] { watchdog_.release_starter(0); },
-              .on_committed = [this](const auto& table, NodeIndex self) { join_tree(table, self); },
-              .on_failed = [this](const std::string& reason) { fail_launch(reason); }});
+          LaunchCallbacks{.on_called_back = [this] { watchdog_.release_starter(0); },
+                          .on_committed =
+                              [this, host = ticket.host](const auto& table, NodeIndex self) {
+                                process_.event_log.set_own_host(self, host);
+                                join_tree(table, self);
+                              },
+                          .on_failed = [this](const std::string& reason) { fail_launch(reason); }});
       watchdog_death_.async_wait(asio::posix::descriptor_base::wait_read,
                                  [](std::error_code) { exit_with_failure(); });
       renew_launch_lease();

@@ -27,6 +27,7 @@ os::FileDescriptor create_input_file(const Bytes& content) {
 
 RootHost::RootHost(const wire::TicketT& ticket) {
   ticket_.key = ticket.key;
+  ticket_.host = ticket.host;
   ticket_.options = std::make_unique<wire::TreeOptionsT>(*ticket.options);
 }
 

@@ -33,6 +33,10 @@ void JobProcesses::advance_state() {
   if (file_writer_) file_writer_->flush_files();
   if (!file_writer_ || file_writer_->is_idle()) {
     state_ = State::kDrained;
+    // The job stays until its launcher has consumed the output, which must hold up no other job.
+    for (LocalRank& local : ranks_) local.group_killer.reset();
+    spawner_->release_cpus();
+    context_.descriptor_load -= std::exchange(descriptor_load_, 0);
     // The launcher may return before the job is removed.
     if (broadcast_directory_) broadcast_directory_->owner.remove_files();
     std::erase(context_.removed_jobs, shared_from_this());

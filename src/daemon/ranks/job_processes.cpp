@@ -82,6 +82,7 @@ void JobProcesses::remove_job() {
   job_ = nullptr;
   completion_ = nullptr;
   spawner_->cancel_truncation();
+  if (state_ == State::kPreparing) context_.descriptor_load -= std::exchange(descriptor_load_, 0);
   if (state_ == State::kPreparing || state_ == State::kDrained) return;
   context_.removed_jobs.push_back(shared_from_this());
   signal_ranks(SIGKILL);

@@ -34,6 +34,8 @@ struct RankHostContext {
   RankEvents& events;
   NodeIndex node;
   uint32_t machine_node_count = 1;
+  size_t descriptor_load = 0;  // the jobs that are not drained, plus their ranks
+  size_t spawning_count = 0;
   NodeEnvironment node_environment;
   std::vector<RankFrontEnd*> front_ends;
   OutputFlowControl flow_control;
@@ -146,6 +148,7 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   Rank failed_rank_ = 0;          // of start_error_
   uint32_t next_local_rank_ = 0;  // to be staged
   bool is_staging_scheduled_ = false;
+  size_t descriptor_load_ = 0;  // this job's part of that in context_
   uint32_t spawning_count_ = 0;
   uint32_t running_count_ = 0;
   uint32_t open_pipe_count_ = 0;

@@ -30,6 +30,8 @@ void JobProcesses::prepare_job(RankHost::Completion completion) {
     asio::post(context_.io_context, bind_weakly([this, error] { run_completion(error); }));
     return;
   }
+  descriptor_load_ = ranks_.size() + 1;
+  context_.descriptor_load += descriptor_load_;
   const uint32_t cpu_count = os::get_allowed_cpu_count();
   context_.spawn_pool.reserve_threads(
       std::min<size_t>({ranks_.size() / kMinRanksPerSpawnThread, kMaxSpawnThreadCount,
@@ -63,8 +65,11 @@ void JobProcesses::start_ranks(RankHost::Completion completion) {
 }
 
 bool JobProcesses::can_stage_rank() const {
-  return job_ != nullptr && !start_error_ && next_local_rank_ < ranks_.size() &&
-         spawning_count_ < kMaxPendingSpawnCount;
+  if (job_ == nullptr || start_error_ || next_local_rank_ == ranks_.size()) return false;
+  // The job's own share covers one spawn, so it never waits for another job's.
+  return spawning_count_ == 0 ||
+         (spawning_count_ < kMaxPendingSpawnCount &&
+          os::has_descriptors_for_load(context_.descriptor_load + context_.spawning_count));
 }
 
 void JobProcesses::schedule_staging() {
@@ -84,10 +89,11 @@ void JobProcesses::stage_ranks() {
       stage_rank(next_local_rank_, tasks);
       ++next_local_rank_;
       ++spawning_count_;
+      ++context_.spawning_count;
     }
   } catch (const std::system_error& error) {
     fail_start(ranks_[next_local_rank_], {kLaunchFailureStatus, error.what()});
-    for (; !tasks.empty(); tasks.pop_back(), --spawning_count_) {
+    for (; !tasks.empty(); tasks.pop_back(), --spawning_count_, --context_.spawning_count) {
       detach_rank(ranks_[--next_local_rank_]);
     }
   }
@@ -130,6 +136,7 @@ void JobProcesses::continue_start() {
 
 void JobProcesses::handle_spawn_result(LocalRank& local, RankSpawner::Result& result) {
   --spawning_count_;
+  --context_.spawning_count;
   if (auto* spawned = std::get_if<SpawnedRank>(&result)) {
     watch_rank(local, std::move(*spawned));
   } else {

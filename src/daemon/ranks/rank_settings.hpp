@@ -23,6 +23,9 @@ class RankSettings {
   std::span<const CpuList> get_cpu_masks() const {
     return cpu_reservation_ ? cpu_reservation_->rank_masks : std::span<const CpuList>();
   }
+  void release_cpus() {
+    if (cpu_reservation_) cpu_reservation_->sockets.clear();
+  }
 
  private:
   void select_limits(const std::vector<wire::ResourceLimit>& soft_limits);

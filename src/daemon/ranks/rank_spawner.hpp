@@ -46,6 +46,8 @@ class RankSpawner {
   // Those of prepare_ranks.
   const std::vector<std::string>& get_warnings() const { return warnings_; }
   std::span<const CpuList> get_cpu_masks() const { return settings_.get_cpu_masks(); }
+  // Call it once no rank runs.
+  void release_cpus() { settings_.release_cpus(); }
   void cancel_truncation() { output_.cancel_truncation(); }
   bool lacks_terminals() const { return output_.lacks_terminals(); }
   // Requires a successful prepare_ranks. Throws std::system_error.

@@ -83,6 +83,7 @@ class RootProcess {
     Bootstrap& bootstrap = process_.bootstrap.emplace(
         process_.context, process_.monitor.get_context(), *ticket.options, ticket.key);
     const NodeIndex host_node = get_host_node(get_epoch_term(ticket.candidacy->view->epoch));
+    process_.event_log.set_own_host(host_node, ticket.host);
     create_root(
         table.replace_root({bootstrap.get_network().get_endpoint(), bootstrap.get_incarnation(),
                             table.get_machine_index(host_node)}),
@@ -245,12 +246,13 @@ class RootProcess {
     ClientService::save_description(*root_, description);
     create_client_service(table.get_entry(kRootNode).incarnation);
     clients_->accept_clients();
-    const Frame started = make_frame(wire::TreeStartedT{.key = process_.bootstrap->get_key()},
-                                     encode_frame(table.get_frame()));
+    // From here on a successor may take over, and only this frame tells `banyan start` of the tree.
+    launcher_->send_frame(make_frame(wire::TreeCommittedT{.key = process_.bootstrap->get_key()},
+                                     encode_frame(table.get_frame())));
     // A node that answers has joined the tree and holds the description.
-    root_->status.collect_status([this, started](const wire::TreeStatusT& status) {
+    root_->status.collect_status([this](const wire::TreeStatusT& status) {
       if (status.suspect_nodes.empty()) process_.monitor.end_startup();
-      launcher_->send_frame(started);
+      launcher_->send_frame(make_frame(wire::TreeStartedT{}));
     });
   }
 

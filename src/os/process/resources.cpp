@@ -53,6 +53,11 @@ std::optional<std::string> check_descriptor_limit(size_t rank_count) {
                      rank_descriptor_count + kRecommendedExtraDescriptorCount);
 }
 
+bool has_descriptors_for_load(size_t load) {
+  constexpr size_t kReservedDescriptorCount = 128;  // for links and the spawn threads
+  return !check_descriptor_limit(load + kReservedDescriptorCount / kDescriptorsPerRunningRank);
+}
+
 std::optional<rlimit> get_original_descriptor_limit() { return original_descriptor_limit; }
 
 void configure_heap() {

@@ -36,6 +36,9 @@ void raise_descriptor_limit();
 
 // Returns a message for the user if RLIMIT_NOFILE is too low for a daemon with rank_count ranks.
 std::optional<std::string> check_descriptor_limit(size_t rank_count);
+// Whether the limit leaves a reserve beside `load` jobs, ranks and pending spawns, each of which
+// counts as much as a rank.
+bool has_descriptors_for_load(size_t load);
 
 // RLIMIT_NOFILE before the first raise_descriptor_limit, or nullopt if that was never called.
 std::optional<rlimit> get_original_descriptor_limit();

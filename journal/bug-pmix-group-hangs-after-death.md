@@ -18,3 +18,5 @@ timed out ended the job when a missing participant exited; it no longer does.
 
 **Cost.** A group within one node now reaches the daemon. With OpenPMIx 4.2.3 or older, a group that `PMIx_Group_invite` has
 formed cannot be named in a fence or destructed.
+
+The independent tester of the clients also found the pairing with fences; its reproducer is `pmix_fence_overtakes_group`.

@@ -38,7 +38,8 @@ void JobContext::add_default_variable(std::string_view name, std::string_view va
   default_variables_.push_back(fmt::format("{}={}", name, value));
 }
 
-void JobContext::initialize_rank(Rank rank) {
+void JobContext::initialize_rank(Rank rank, Protocol protocol) {
+  sessions_.emplace(rank, protocol);
   if (!continues_after_deaths()) node_.fence.skip_background(job_.id);
   active_ranks_.insert(rank);
   ++initialization_counts_[rank];
@@ -53,7 +54,11 @@ void JobContext::require_local_ranks(Rank rank) {
   check_ended_ranks();
 }
 
-void JobContext::finalize_rank(Rank rank) {
+void JobContext::finalize_rank(Rank rank, Protocol protocol) {
+  sessions_.erase({rank, protocol});
+  if (sessions_.contains({rank, Protocol::kPmi1}) || sessions_.contains({rank, Protocol::kPmix})) {
+    return;
+  }
   active_ranks_.erase(rank);
   node_.job_runner.on_rank_finalized(job_.id, rank, RankInterface::kPmi);
   update_waiting_ranks();

@@ -4,6 +4,7 @@
 #include <asio/io_context.hpp>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "core/base/scheduler.hpp"
 #include "core/job/job_table.hpp"
@@ -16,6 +17,8 @@ struct Node;
 }  // namespace banyan
 
 namespace banyan::pmi {
+
+enum class Protocol : uint8_t { kPmi1, kPmix };
 
 class JobContext {
  public:
@@ -42,12 +45,12 @@ class JobContext {
   void add_default_variable(std::string_view name, std::string_view value);
   std::span<const std::string> get_default_variables() const { return default_variables_; }
 
-  // A rank may run several MPI programs in turn.
-  void initialize_rank(Rank rank);
+  // A rank may run several MPI programs in turn, and use both protocols at once.
+  void initialize_rank(Rank rank, Protocol protocol);
   // The current program of `rank` may wait, outside any fence, until every local rank has
   // initialized as often. This is always assumed of a rank's first program.
   void require_local_ranks(Rank rank);
-  void finalize_rank(Rank rank);
+  void finalize_rank(Rank rank, Protocol protocol);
   void abort_rank(Rank rank, int exit_code, std::string_view message);
   void detach_rank(Rank rank);
   // Whether `rank` has yet to initialize or to finalize.
@@ -108,7 +111,8 @@ class JobContext {
   std::vector<std::string> default_variables_;
   std::map<Rank, uint32_t> initialization_counts_;
   uint32_t required_initialization_count_ = 1;
-  IndexSet active_ranks_;  // initialized, and not finalized since
+  std::set<std::pair<Rank, Protocol>> sessions_;  // initialized, and not finalized since
+  IndexSet active_ranks_;                         // with any session
   IndexSet aborted_ranks_;
   std::optional<Abort> unreported_abort_;
   Timer abort_timer_;

@@ -63,12 +63,12 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
   void initialize_rank() override {
     enable_sender_ids(socket_.native_handle());
     sender_pid_ = 0;
-    context_.initialize_rank(rank_);
+    context_.initialize_rank(rank_, Protocol::kPmi1);
     context_.require_local_ranks(rank_);
     server_.start_service();
   }
 
-  void finalize_rank() override { context_.finalize_rank(rank_); }
+  void finalize_rank() override { context_.finalize_rank(rank_, Protocol::kPmi1); }
 
   uint32_t get_application_number() const override {
     return get_program_index(context_.get_job().spec.programs, rank_);

@@ -244,6 +244,7 @@ void PmixServer::spawn_helper() {
 void PmixServer::send_job_description() {
   const Job& job = context_.get_job();
   wire::pmi::StartServerT message;
+  message.version = BANYAN_VERSION;
   message.job_id = job.id;
   message.host_names = job.spec.host_names;
   message.cpu_lists = cpu_lists_;
@@ -268,13 +269,21 @@ void PmixServer::send_job_description() {
 
 void PmixServer::add_message_handlers() {
   using namespace wire::pmi;
-  dispatcher_.add_handler<ServerStartedT>([this](const auto&) { handle_helper_start(); });
+  dispatcher_.add_handler<ServerStartedT>([this](const auto& message) {
+    if (message.version == BANYAN_VERSION) {
+      handle_helper_start();
+      return;
+    }
+    helper_->signal_group(SIGSTOP);
+    report_start_failure(fmt::format("{} does not have the daemon's version, {}; restart the tree",
+                                     kHelperName, BANYAN_VERSION));
+  });
   dispatcher_.add_handler<RankInitializedT>([this](const auto& message) {
     connected_ranks_.insert(message.rank);
-    context_.initialize_rank(message.rank);
+    context_.initialize_rank(message.rank, Protocol::kPmix);
   });
   dispatcher_.add_handler<RankFinalizedT>([this](const auto& message) {
-    context_.finalize_rank(message.rank);
+    context_.finalize_rank(message.rank, Protocol::kPmix);
     finish_flush(message.rank);
   });
   dispatcher_.add_handler<RequestsFlushedT>(

@@ -8,20 +8,20 @@ export UCX_NET_DEVICES=lo FI_TCP_IFACE=lo
 build_pmix_steps() {
   local link_options=$(pkg-config --libs pmix)
   [ "$1" = system ] || link_options="$MPI_DIRECTORY/$1/lib/libpmix.so -Wl,-rpath,$MPI_DIRECTORY/$1/lib"
-  cc -w "$HERE/mpi_pmix_steps.c" $(pkg-config --cflags pmix) $link_options -o pmix_steps || exit 2
+  cc -w "$HERE/../mpi/mpi_pmix_steps.c" $(pkg-config --cflags pmix) $link_options -o pmix_steps || exit 2
 }
 
 # build_mpi_steps openmpi|mpich|openmpi4|openmpi5|mpich5|intel: links ./mpi_steps with that library.
 build_mpi_steps() {
   case $1 in
-    openmpi | mpich) "mpicc.$1" -w "$HERE/mpi_steps.c" -o mpi_steps ;;
-    *) cc -w "$HERE/mpi_steps.c" -I"$MPI_DIRECTORY/${1/intel/mpich5}/include" "$MPI_DIRECTORY/$1/lib/libmpi.so" \
+    openmpi | mpich) "mpicc.$1" -w "$HERE/../mpi/mpi_steps.c" -o mpi_steps ;;
+    *) cc -w "$HERE/../mpi/mpi_steps.c" -I"$MPI_DIRECTORY/${1/intel/mpich5}/include" "$MPI_DIRECTORY/$1/lib/libmpi.so" \
          -Wl,-rpath,"$MPI_DIRECTORY/$1/lib" -o mpi_steps ;;
   esac || exit 2
 }
 
 # build_mixed_steps openmpi|mpich: the same, with libbanyan.
 build_mixed_steps() {
-  "mpicc.$1" -w -DUSE_LIBBANYAN "$HERE/mpi_steps.c" -I"$PREFIX/include" -I"$PREFIX/../include" -L"$PREFIX/lib" \
+  "mpicc.$1" -w -DUSE_LIBBANYAN "$HERE/../mpi/mpi_steps.c" -I"$PREFIX/include" -I"$PREFIX/../include" -L"$PREFIX/lib" \
     -Wl,-rpath,"$PREFIX/lib" -lbanyan -o mpi_steps || exit 2
 }

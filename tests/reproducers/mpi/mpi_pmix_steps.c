@@ -2,13 +2,20 @@
 // key PREFIX<rank>), fence[:RANK,...[:LABEL]], get:OWNER:KEY (OWNER may be "undefined"), and
 // set|set_local:KEY:VALUE, refresh:OWNER:KEY (with PMIX_GET_REFRESH_CACHE), wait:OWNER:KEY (with a
 // PMIX_TIMEOUT of 10 s), start_fence:LABEL (PMIx_Fence_nb), timed_fence (with a PMIX_TIMEOUT of 1
-// s), print:TEXT, construct_group:NAME:RANK,..., fence_group:NAME.
+// s), print:TEXT, construct_group:NAME:RANK,..., start_group:NAME:RANK,... (the same, nonblocking),
+// fence_group:NAME.
 #include <pmix.h>
 
 #include "mpi_step_parser.h"
 
 static void print_outcome(pmix_status_t status, void* label) {
   printf("rank %s %s status=%d\n", getenv("PMIX_RANK"), (char*)label, status);
+}
+
+static void print_group_outcome(pmix_status_t status, pmix_info_t* results, size_t result_count,
+                                void* label, pmix_release_cbfunc_t release, void* argument) {
+  print_outcome(status, label);
+  if (release) release(argument);
 }
 
 int main(int argument_count, char** arguments) {
@@ -36,7 +43,7 @@ int main(int argument_count, char** arguments) {
                              .value = {.type = PMIX_BOOL, .data.flag = true}};
       pmix_info_t timeout = {.key = PMIX_TIMEOUT, .value = {.type = PMIX_INT, .data.integer = 10}};
       pmix_proc_t owner = self;
-      owner.rank = atoi(step.first);
+      owner.rank = strcmp(step.first, "undefined") == 0 ? PMIX_RANK_UNDEF : atoi(step.first);
       pmix_value_t* value;
       int status =
           PMIx_Get(&owner, step.second, has_name(step, "wait") ? &timeout : &refresh, 1, &value);
@@ -63,17 +70,22 @@ int main(int argument_count, char** arguments) {
       int status = PMIx_Fence(count ? participants : NULL, count, &directive, 1);
       if (step.second) printf("rank %d %s status=%d\n", rank, step.second, status);
     }
-    if (has_name(step, "construct_group")) {
-      pmix_proc_t members[16];
+    if (has_name(step, "construct_group") || has_name(step, "start_group")) {
+      static pmix_proc_t members[16];
       size_t member_count = 0, result_count = 0;
       for (char* list = step.second; list; ++member_count) {
         members[member_count] = self;
         members[member_count].rank = atoi(strsep(&list, ","));
       }
       pmix_info_t* results = NULL;
-      print_outcome(
-          PMIx_Group_construct(step.first, members, member_count, NULL, 0, &results, &result_count),
-          step.name);
+      if (has_name(step, "start_group")) {
+        PMIx_Group_construct_nb(step.first, members, member_count, NULL, 0, print_group_outcome,
+                                step.name);
+      } else {
+        print_outcome(PMIx_Group_construct(step.first, members, member_count, NULL, 0, &results,
+                                           &result_count),
+                      step.name);
+      }
     }
     if (has_name(step, "fence_group")) {
       pmix_proc_t group = {.rank = PMIX_RANK_WILDCARD};

@@ -115,6 +115,12 @@ def test_killed_server_is_the_cause_and_not_its_clients(mpi):
         job.wait_for_exit().assert_failure(125, "banyan-pmix was killed by signal 9")
 
 
+@pytest.mark.parametrize("client", ["openmpi5"], indirect=True)
+def test_peers_of_another_node_are_resolved_in_a_large_job(mpi, client):
+    result = mpi.run_job("--spawn=local", "--hosts=a,b,c", "--ppn=86", *client, "peers")
+    assert result.assert_success().stdout == "86 peers from 86\n"
+
+
 def read_keys(mpi, *options, **variables):
     result = mpi.run_job(*options, *CLIENT, "keys", **variables).assert_success()
     return dict(line.split("=", 1) for line in result.stdout.splitlines())

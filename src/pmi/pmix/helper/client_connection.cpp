@@ -1,6 +1,7 @@
 #include "pmi/pmix/helper/client_connection.hpp"
 
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -13,6 +14,7 @@
 #include <mutex>
 #include <thread>
 
+#include "os/io/system_error.hpp"
 #include "pmi/pmix/helper/library.hpp"
 
 namespace banyan::pmi {
@@ -113,6 +115,11 @@ ssize_t ClientConnection::read_bytes(std::span<char> buffer) {
 
 // The library passes the whole rest of one message.
 ssize_t ClientConnection::write_bytes(std::span<const iovec> parts) {
+  flush_responses();
+  if (!is_library_writing_ && !responses_.empty()) {
+    errno = EAGAIN;
+    return -1;
+  }
   const msghdr message{.msg_iov = const_cast<iovec*>(parts.data()), .msg_iovlen = parts.size()};
   const ssize_t result = ::sendmsg(socket_, &message, MSG_NOSIGNAL);
   if (result <= 0) return result;
@@ -135,21 +142,35 @@ void ClientConnection::post_response(uint32_t tag, std::string payload) {
   });
 }
 
-// A client's own thread always reads. The library notices an error at its next read.
+// The library notices an error at its next read.
 void ClientConnection::flush_responses() {
   if (is_library_writing_) return;
-  const std::string responses = std::exchange(responses_, {});
-  for (std::string_view rest = responses; !rest.empty() && socket_ >= 0;) {
-    const ssize_t result = ::send(socket_, rest.data(), rest.size(), MSG_NOSIGNAL);
-    if (result >= 0) {
-      rest.remove_prefix(result);
-    } else if (errno == EAGAIN || errno == EINTR) {
-      pollfd descriptor{.fd = socket_, .events = POLLOUT};
-      ::poll(&descriptor, 1, -1);
-    } else {
+  while (sent_size_ < responses_.size() && socket_ >= 0) {
+    const ssize_t result = ::send(socket_, &responses_[sent_size_], responses_.size() - sent_size_,
+                                  MSG_NOSIGNAL | MSG_DONTWAIT);
+    if (result < 0 && errno == EAGAIN) {
+      flush_when_writable();
       return;
     }
+    if (result < 0) break;
+    sent_size_ += result;
   }
+  std::string().swap(responses_);
+  sent_size_ = 0;
+}
+
+// A stopped client does not read, and must not block the library's thread.
+void ClientConnection::flush_when_writable() {
+  if (std::exchange(is_waiting_to_write_, true)) return;
+  os::FileDescriptor socket(os::check_result(::fcntl(socket_, F_DUPFD_CLOEXEC, 0), "fcntl"));
+  std::thread([self = shared_from_this(), socket = std::move(socket)] {
+    pollfd descriptor{.fd = socket.get(), .events = POLLOUT};
+    ::poll(&descriptor, 1, -1);
+    run_after_pending_calls([self] {
+      self->is_waiting_to_write_ = false;
+      self->flush_responses();
+    });
+  }).detach();
 }
 
 void add_client_connection(int socket, ClientHandshake handshake,

@@ -31,7 +31,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
       : socket_(socket), handshake_(std::move(handshake)), handler_(handler) {}
 
   const ClientHandshake& get_handshake() const { return handshake_; }
-  // Blocks while the socket is full. Does nothing once the connection is closed.
+  // Never blocks. Does nothing once the connection is closed.
   void send_response(uint32_t tag, std::string_view payload);
   // Any thread may call this. It runs send_response on the library's thread.
   void post_response(uint32_t tag, std::string payload);
@@ -51,6 +51,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   // Returns 1 if request_ has `size` bytes, and otherwise the result of recv.
   ssize_t fill_request(size_t size);
   void flush_responses();
+  void flush_when_writable();
 
   int socket_;
   ClientHandshake handshake_;
@@ -58,7 +59,9 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   std::string request_;              // the received start of the current request
   size_t library_bytes_ = 0;         // the unread rest of a request that the library handles
   bool is_library_writing_ = false;  // it has written a part of a message
-  std::string responses_;            // they wait for the rest of that message
+  std::string responses_;            // they wait for the rest of that message, or for the socket
+  size_t sent_size_ = 0;             // of responses_
+  bool is_waiting_to_write_ = false;
 };
 
 // Any thread may call these two. `socket` belongs to the library, and its handshake is unread.

@@ -61,10 +61,12 @@ void start_store_get(ClientConnection& connection, uint32_t tag, bool is_refresh
 }
 
 // A client of release 3 or older takes us for a server before 3.1.5, and therefore looks for the
-// result among the job's keys.
+// result among the job's keys. From 5.0.5 on, a client looks there only after a response, so it
+// asks each time; its refresh would not replace a value under the owner.
 std::string pack_ownerless_response(const ClientConnection& connection, Rank owner,
                                     const PackedEntry& entry, const pmix_proc_t* client) {
-  const bool is_job_key = !connection.get_handshake().encoding.starts_with("v4");
+  const auto& release = connection.get_handshake().release;
+  const bool is_job_key = release < std::array{4, 0, 0} || release >= std::array{5, 0, 5};
   return pack_status(PMIX_SUCCESS, client) +
          pack_rank_entries(name_rank(is_job_key ? PMIX_RANK_WILDCARD : owner), entry.bytes, client);
 }
@@ -114,6 +116,10 @@ bool intercept_get(ClientConnection& connection, uint32_t tag, bool is_refresh,
   }
   if (get.owner >= server.map.get_rank_count()) return false;
   if (server.map.get_node(get.owner) == server.job.node && !get.context_id) {
+    if (is_refresh && get.owner != get.reader) {
+      server.local_gets.send_refreshed_entries(connection, tag, get.owner);
+      return true;
+    }
     return get.owner != get.reader && server.local_gets.start_get(connection, tag, get);
   }
   if (connection.get_handshake().encoding != server.encoding) return false;

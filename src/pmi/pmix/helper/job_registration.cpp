@@ -21,20 +21,6 @@ using wire::pmi::StartServerT;
 
 constexpr uint32_t kMaxFullyDescribedRankCount = 256;
 
-// PMIx identifies a node by its name, so further nodes on one host get their id as a suffix.
-std::vector<std::string> list_node_names(const StartServerT& job, const JobMap& map) {
-  std::vector<std::string> names(map.get_all_nodes().size());
-  std::set<std::string> hosts;
-  std::istringstream text(job.host_names);
-  for (size_t node_id = 0; node_id < names.size(); ++node_id) {
-    std::string host;
-    std::getline(text, host, ',');
-    host.erase(0, host.find('@') + 1);
-    names[node_id] = hosts.insert(host).second ? host : fmt::format("{}_node{}", host, node_id);
-  }
-  return names;
-}
-
 // The objects that the CPUs belong to, such as "SK0:L30:L21:L11:CR1:HT1:NM0". It may be empty.
 std::string format_locality(const std::string& cpu_list) {
   pmix_cpuset_t cpus{};
@@ -202,6 +188,19 @@ class JobDescription {
 };
 
 }  // namespace
+
+std::vector<std::string> list_node_names(const StartServerT& job, const JobMap& map) {
+  std::vector<std::string> names(map.get_all_nodes().size());
+  std::set<std::string> hosts;
+  std::istringstream text(job.host_names);
+  for (size_t node_id = 0; node_id < names.size(); ++node_id) {
+    std::string host;
+    std::getline(text, host, ',');
+    host.erase(0, host.find('@') + 1);
+    names[node_id] = hosts.insert(host).second ? host : fmt::format("{}_node{}", host, node_id);
+  }
+  return names;
+}
 
 void register_job(const StartServerT& job, const JobMap& map, const std::string& host_name) {
   JobDescription description(job, map, host_name);

@@ -111,6 +111,17 @@ bool LocalGets::start_get(ClientConnection& connection, uint32_t tag,
   return true;
 }
 
+void LocalGets::send_refreshed_entries(ClientConnection& connection, uint32_t tag,
+                                       Rank rank) const {
+  const pmix_proc_t reader = make_process_name(job_name_, connection.get_handshake().rank);
+  const pmix_status_t status = PMIX_SUCCESS;
+  std::string response = pack_values(&status, 1, PMIX_STATUS, &reader);
+  if (const Owner* owner = find_owner(connection, rank)) {
+    for (const PackedEntry& entry : owner->entries) response += entry.bytes;
+  }
+  connection.send_response(tag, response);
+}
+
 // The client's other pending gets of that owner share the response, so it has the owner's entries
 // even if they lack the key.
 void LocalGets::send_response(const PendingGet& get, Rank rank, pmix_status_t status) const {

@@ -25,6 +25,7 @@ class LocalGets {
   void record_commit(ClientConnection& connection, Unpacker& unpacker);
   // Returns false to leave the get to the library.
   bool start_get(ClientConnection& connection, uint32_t tag, const DataExchange::Get& get);
+  void send_refreshed_entries(ClientConnection& connection, uint32_t tag, Rank rank) const;
   // Returns the lowest local rank that has `key`, and its entry, which is nullptr if none has.
   std::pair<Rank, const PackedEntry*> find_entry(const ClientConnection& reader,
                                                  std::string_view key) const;

@@ -1,6 +1,4 @@
 // banyan-pmix: the OpenPMIx server of one job on one node. Its daemon executes and kills it.
-#include <sys/utsname.h>
-
 #include <csignal>
 
 #include "os/io/system_error.hpp"
@@ -36,13 +34,13 @@ void set_library_parameters(const Server& server) {
   }
 }
 
-void start_library(const Server& server, const std::string& host_name) {
+void start_library(const Server& server) {
   set_library_parameters(server);
   static pmix_server_module_t module = make_host_module();
   InfoList options;
   options.add_string(PMIX_SERVER_NSPACE, kServerNamespace);
   options.add_rank(PMIX_SERVER_RANK, 0);
-  options.add_string(PMIX_HOSTNAME, host_name);
+  options.add_string(PMIX_HOSTNAME, server.host_name);
   options.add_string(PMIX_SERVER_TMPDIR, server.job.session_directory);
   options.add_string(PMIX_SYSTEM_TMPDIR, server.job.session_directory);
   options.add_flag(PMIX_TCP_DISABLE_IPV6, true);
@@ -87,11 +85,9 @@ void add_message_handlers(Dispatcher<>& dispatcher, Server& server) {
   for (const int signal_number : {SIGTERM, SIGUSR1, SIGUSR2}) std::signal(signal_number, SIG_IGN);
   Server& server = get_server();
   os::raise_descriptor_limit();
-  utsname system{};
-  os::check_result(::uname(&system), "uname");
-  start_library(server, system.nodename);
-  register_job(server.job, server.map, system.nodename);
-  server.channel.send_frame(make_frame(wire::pmi::ServerStartedT{}));
+  start_library(server);
+  register_job(server.job, server.map, server.host_name);
+  server.channel.send_frame(make_frame(wire::pmi::ServerStartedT{.version = BANYAN_VERSION}));
   start_accepting_clients(server.job.job_name,
                           static_cast<int>(server.job.pending_connection_count));
   Dispatcher<> dispatcher;

@@ -3,6 +3,7 @@
 #include "pmi/pmix/helper/fence_requests.hpp"
 #include "pmi/pmix/helper/get_requests.hpp"
 #include "pmi/pmix/helper/groups.hpp"
+#include "pmi/pmix/helper/peer_requests.hpp"
 #include "pmi/pmix/helper/server.hpp"
 
 namespace banyan::pmi {
@@ -16,6 +17,7 @@ constexpr uint8_t kDisconnectCommand = 11;
 constexpr uint8_t kGroupConstructCommand = 24;
 constexpr uint8_t kGroupDestructCommand = 28;
 constexpr uint8_t kRefreshCommand = 33;  // OpenPMIx 5 sends it before a get with that directive
+constexpr uint8_t kResolvePeersCommand = 37;
 
 // The call never completes.
 void reject_group_operation() {
@@ -58,6 +60,8 @@ bool intercept_request(ClientConnection& connection, uint32_t tag, std::string_v
     case kGetCommand:
     case kRefreshCommand:
       return intercept_get(connection, tag, command == kRefreshCommand, unpacker);
+    case kResolvePeersCommand:
+      return intercept_peer_request(connection, tag, unpacker);
     default:
       return false;
   }

@@ -1,6 +1,9 @@
 #include "pmi/pmix/helper/server.hpp"
 
+#include <sys/utsname.h>
+
 #include "os/io/io.hpp"
+#include "os/io/system_error.hpp"
 #include "pmi/pmix/pmix_library.hpp"
 #include "pmi/pmix/pmix_listener.hpp"
 
@@ -15,12 +18,29 @@ std::string select_encoding(std::string_view job_name, const JobMap& map) {
   return peek_client_handshake(kHelperFirstClientDescriptor, job_name).encoding;
 }
 
+// An installation may have replaced this executable since the daemon started.
+wire::pmi::StartServerT receive_job(DaemonChannel& channel) {
+  auto job = unpack_header<wire::pmi::StartServerT>(channel.receive_frame());
+  if (!job || job->version != BANYAN_VERSION) {
+    throw std::runtime_error("its version is " BANYAN_VERSION
+                             ", but the daemon's is another; restart the tree");
+  }
+  return std::move(*job);
+}
+
+std::string read_host_name() {
+  utsname system{};
+  os::check_result(::uname(&system), "uname");
+  return system.nodename;
+}
+
 }  // namespace
 
 Server::Server()
     : channel(kHelperSocketDescriptor),
-      job(unpack_header<wire::pmi::StartServerT>(channel.receive_frame()).value()),
+      job(receive_job(channel)),
       map(JobMap::from_blocks(job.map).value()),
+      host_name(read_host_name()),
       exchange(channel, kHelperStoreDescriptor, job.job_name, map, job.node),
       encoding(select_encoding(job.job_name, map)),
       supports_groups(!job.client_library.empty() &&

@@ -13,6 +13,7 @@ struct Server {
   DaemonChannel channel;
   wire::pmi::StartServerT job;
   JobMap map;
+  std::string host_name;
   DataExchange exchange;
   std::string encoding;  // in which the library packs data
   bool supports_groups;  // it is the ranks' own library, whose release is known

@@ -236,6 +236,8 @@ static void read_without_owner(void) {
   put_number(PMIX_GLOBAL, keys[self.rank], (int)self.rank);
   EXPECT(PMIX_SUCCESS, run_fence());
   for (int rank = 0; rank < 4; ++rank) EXPECT(rank, get_number(PMIX_RANK_UNDEF, keys[rank], NULL));
+  const pmix_info_t immediate = {.key = PMIX_IMMEDIATE, .value = {PMIX_BOOL, {.flag = true}}};
+  EXPECT(PMIX_ERR_NOT_FOUND, get_number(self.rank ^ 1, keys[self.rank ^ 2], &immediate));
   EXPECT(PMIX_SUCCESS, run_fence());
 }
 

@@ -240,6 +240,14 @@ static void print_keys(void) {
   }
 }
 
+static void print_peers(void) {
+  if (self.rank != 0) return;
+  pmix_proc_t* peers = NULL;
+  size_t count = 0;
+  CHECK(PMIx_Resolve_peers("b", self.nspace, &peers, &count) == PMIX_SUCCESS && count > 0);
+  printf("%zu peers from %u\n", count, peers[0].rank);
+}
+
 int main(int argc, char** argv) {
   static const struct {
     const char* name;
@@ -255,6 +263,7 @@ int main(int argc, char** argv) {
                   {"death", survive_death},
                   {"connect", connect_ranks},
                   {"until-error", read_until_error},
+                  {"peers", print_peers},
                   {"keys", print_keys}};
   CHECK(argc > 1 && PMIx_Init(&self, NULL, 0) == PMIX_SUCCESS);
   const pmix_proc_t all_ranks = name_process(PMIX_RANK_WILDCARD);

@@ -1,7 +1,7 @@
 #!/bin/bash
 # In a job on one node, rank 0 gets a key of rank 2 with PMIX_RANK_UNDEF. Its own key then has rank 2's value.
 # CONTROL=1 names the owner.
-. "$(dirname "$0")/mpi_common.sh"
+. "$(dirname "$0")/../mpi/mpi_common.sh"
 [ "$CONTROL" = 1 ] && owner=2 || owner=undefined
 exit_status=0
 for library in system openmpi5; do

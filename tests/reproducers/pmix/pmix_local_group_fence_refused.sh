@@ -1,7 +1,7 @@
 #!/bin/bash
 # With OpenPMIx 4.2, a fence over a group whose members share a node returns PMIX_ERR_BAD_PARAM.
 # CONTROL=1 places the two members on different nodes.
-. "$(dirname "$0")/mpi_common.sh"
+. "$(dirname "$0")/../mpi/mpi_common.sh"
 build_pmix_steps system
 members=0,1; [ "$CONTROL" = 1 ] && members=0,2
 "$B" run --time-limit 10 --local-nodes 2 --ppn 2 ./pmix_steps init "$members/construct_group:pair:$members" \

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Rank 1's wrapper is killed while its PMIx 5 program is still connected. The node's banyan-pmix then deadlocks or
 # crashes in about half of the jobs, and the survivors' fences never return. CONTROL=1 lets the wrapper exec the program.
-. "$(dirname "$0")/mpi_common.sh"
+. "$(dirname "$0")/../mpi/mpi_common.sh"
 build_pmix_steps openmpi5
 [ "$CONTROL" = 1 ] && command_prefix=exec
 JOB_COUNT=16

@@ -21,17 +21,17 @@ from test_failover_scenarios import wait_for_new_fence
 CLIENT_NODE = ResidentScenario.CLIENT_NODE
 
 
-@pytest.fixture(params=["collect", "stream", "auto"])
+@pytest.fixture(params=["collect", "stream", "auto", "large_stream"])
 def start_scenario(request, make_scenario):
     """Starts nodes of one rank each, so that ranks and nodes have the same indexes."""
 
     def start_job(scenario_class):
         scenario = make_scenario(scenario_class, None, False)
         scenario.radix = scenario.random.choice([2, 3, None])
-        scenario.launcher_options = ["--fence-data", request.param]
+        scenario.launcher_options = ["--fence-data", request.param.removeprefix("large_")]
         scenario.load_options = ["--collectives", "--large-period", 4, "--busy-reader-period", 7]
         scenario.large_size = 4 << 20
-        if request.param == "auto":  # It streams only a larger table on more nodes.
+        if request.param in ("auto", "large_stream"):  # `auto` would stream if deaths were fatal.
             scenario.host_count = 33
             scenario.large_size = 10 << 20
         scenario.start_job(nodes_per_host=2)

@@ -5,8 +5,8 @@
 #include "daemon/inspection/rank_inspection.hpp"
 #include "daemon/ranks/job_processes.hpp"
 #include "os/process/descendants.hpp"
-#include "os/process/termination.hpp"
 #include "os/process/resources.hpp"
+#include "os/process/termination.hpp"
 
 namespace banyan {
 

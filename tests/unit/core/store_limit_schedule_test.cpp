@@ -52,7 +52,8 @@ class StoreLimitSchedule {
   IndexSet draw_participants() {
     const uint32_t rank_count = kNodeCount * kRanksPerNode;
     const uint32_t max_margin = std::array{1U, 5U, rank_count / 2 - 1}[draw_number(3)];
-    return (live_ranks_ & IndexSet({draw_number(max_margin), rank_count - draw_number(max_margin)})) |
+    return (live_ranks_ &
+            IndexSet({draw_number(max_margin), rank_count - draw_number(max_margin)})) |
            IndexSet({0, 1});
   }
 

@@ -38,11 +38,14 @@ class MonitorThread {
   // The calls that follow take effect after `delay`, or at the first query.
   void defer_calls(Scheduler& main_scheduler, Duration delay);
   void end_startup();
-  // These three are for the root.
+  // These four are for the root.
   void record_confirmation(const IndexSet& nodes, TimePoint request_time,
                            std::function<void()> on_recorded);
   IndexSet get_suspects() { return query_nodes(&RootMembership::get_suspects); }
   IndexSet get_silent_nodes() { return query_nodes(&RootMembership::get_silent_nodes); }
+  IndexSet get_unreachable_dead_nodes() {
+    return query_nodes(&RootMembership::get_unreachable_dead_nodes);
+  }
   void stop_membership();
   // Also stops accepting connections, but leaves the links open, so that no peer reconnects.
   void stop_event_loop() { context_.stop(); }

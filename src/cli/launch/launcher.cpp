@@ -8,6 +8,7 @@
 #include "cli/request/broadcast_files.hpp"
 #include "cli/results/summary.hpp"
 #include "core/job/job_coordinator.hpp"
+#include "wire/resident_generated.h"
 
 namespace banyan::cli {
 namespace {
@@ -89,6 +90,7 @@ void Launcher::add_frame_handlers() {
   });
   dispatcher_.add_handler<wire::WarningT>(
       [this](const wire::WarningT& warning) { console_.write_message(warning.text); });
+  dispatcher_.add_handler<wire::JobFailedT>(std::bind_front(&Launcher::handle_job_failed, this));
   dispatcher_.add_handler<wire::JobFinishedT>(
       [this](const wire::JobFinishedT& message) { handle_job_finished(message); });
   dispatcher_.add_handler<wire::NodeSpanT>(
@@ -141,6 +143,15 @@ void Launcher::handle_phase_ended(const wire::PhaseEndedT& phase) {
         send_frame(make_frame(wire::RankInputT{.job_id = job_id}, std::move(data)));
       },
       std::bind_front(&Launcher::handle_read_error, this));
+}
+
+void Launcher::handle_job_failed(const wire::JobFailedT& message) {
+  const auto job = running_jobs_.find(message.job_id);
+  if (job == running_jobs_.end()) return;
+  failed_jobs_.push_back(message.job_id);
+  if (plan_.is_ensemble && !message.reason.empty()) {
+    report_member_failure(job->second->member_index, message.reason);
+  }
 }
 
 void Launcher::handle_job_finished(wire::JobFinishedT message) {
@@ -229,12 +240,21 @@ void Launcher::handle_signal(int signal_number) {
 void Launcher::watch_root() {
   root_timer_.start(kRootCheckInterval, [this] {
     watch_root();
+    report_output_progress();
     if (!is_reading_paused_) root_silence_ += kRootCheckInterval;
     const Duration timeout = termination_signal_count_ > 1 ? kForcedRootTimeout : kRootTimeout;
     if (root_silence_ <= timeout) return;
     callbacks_.on_root_silent();
     handle_root_lost(fmt::format("was silent for {} s", Seconds(timeout).count()));
   });
+}
+
+// After `banyan kill`, a resident root discards the output of a launcher that seems stalled.
+void Launcher::report_output_progress() {
+  const uint64_t written_bytes = console_.get_written_bytes();
+  if (plan_.root_host && std::exchange(reported_written_bytes_, written_bytes) != written_bytes) {
+    send_frame(make_frame(wire::OutputReceiptT{}));
+  }
 }
 
 void Launcher::record_cause(Outcome cause) {

@@ -46,6 +46,7 @@ class Launcher {
   void handle_phase_ended(const wire::PhaseEndedT& phase);
   void report_member_failure(uint32_t member_index, const std::string& reason);
   void signal_jobs(int signal_number);
+  void handle_job_failed(const wire::JobFailedT& message);
   void handle_job_finished(wire::JobFinishedT message);
   void handle_write_error(OutputStream stream, int error_number);
   void handle_file_error(const std::set<JobId>& job_ids, const std::string& reason);
@@ -54,6 +55,7 @@ class Launcher {
   void watch_signals();
   void handle_signal(int signal_number);
   void watch_root();
+  void report_output_progress();
   void record_cause(Outcome cause);
   void abort_jobs(Outcome cause, int signal_number);
   void handle_root_lost(std::string_view detail);
@@ -83,6 +85,7 @@ class Launcher {
   std::optional<Outcome> abort_cause_;
   std::optional<Outcome> file_failure_;  // the first, which may follow the end of the file's jobs
   Duration root_silence_{};
+  uint64_t reported_written_bytes_ = 0;
   bool is_reading_paused_ = false;
   bool has_time_limit_expired_ = false;
   int termination_signal_count_ = 0;

@@ -39,6 +39,7 @@ class Console {
   void show_progress(std::string_view text);
   // Ends all sources, and calls on_flushed once everything is written or discarded.
   void flush_output(std::function<void()> on_flushed);
+  uint64_t get_written_bytes() const { return writer_.get_written_bytes(); }
   // From now on, a stream whose reader has stalled is discarded, so that the launcher can exit.
   void enable_stall_timeout();
   // From now on, a slow reader counts as stalled too.

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "core/admission/job_queue.hpp"
+#include "core/job/output_stream.hpp"
 #include "core/job/slot_allocation.hpp"
 
 namespace banyan {
@@ -13,12 +14,6 @@ namespace {
 constexpr size_t kSubmissionOutputWindowBytes = size_t{16} << 20;
 constexpr size_t kMinOutputWindowBytes = size_t{4} << 10;
 constexpr size_t kMaxOutputWindowBytes = size_t{4} << 20;
-
-// Keeps the files that the ranks of earlier attempts have written.
-void add_retry_suffix(std::string& path, uint32_t retry_count) {
-  if (retry_count == 0 || path.empty() || path.starts_with("/dev/")) return;
-  path += fmt::format(".retry{}", retry_count);
-}
 
 }  // namespace
 
@@ -159,8 +154,7 @@ void JobQueue::start_run(Job& job, std::vector<wire::MapBlock> blocks) {
     spec.output_window_bytes = std::clamp(kSubmissionOutputWindowBytes / stream_count,
                                           kMinOutputWindowBytes, kMaxOutputWindowBytes);
   }
-  add_retry_suffix(spec.stdout_path, job.entry.retry_count);
-  add_retry_suffix(spec.stderr_path, job.entry.retry_count);
+  spec.output_suffix = get_retry_suffix(job.entry.retry_count);
   reduce_time_limit(spec, scheduler_.get_time() - job.submission_time);
 
   const JobMap map = JobMap::from_blocks(spec.map).value_or(JobMap{});

@@ -38,14 +38,17 @@ void JobQueue::route_frame(JobId run_id, const Frame& frame) {
     handle_input_consumed(*job, *consumed);
     return;
   }
+  if (frame.type == kFrameType<wire::JobFailed> &&
+      job->entry.retry_count < job->entry.spec->max_retry_count) {
+    return;
+  }
   if (const auto phase = unpack_header<wire::PhaseEndedT>(frame);
       phase && phase->phase == wire::Phase::Started) {
     replay_input(*job);
   }
-  ports_.send_to_submitter(
-      job->entry.submission_id, job->entry.job_id,
-      translate_frame<wire::RankOutputT, wire::PhaseEndedT, wire::WarningT, wire::NodeSpanT>(
-          frame, job->entry));
+  ports_.send_to_submitter(job->entry.submission_id, job->entry.job_id,
+                           translate_frame<wire::RankOutputT, wire::PhaseEndedT, wire::WarningT,
+                                           wire::NodeSpanT, wire::JobFailedT>(frame, job->entry));
 }
 
 void JobQueue::replay_input(const Job& job) {

@@ -31,6 +31,7 @@ Submitter::Submitter(Scheduler& scheduler, RootConnection& connection, wire::Sub
 
 void Submitter::open_session() {
   output_frame_count_ = 0;
+  acknowledged_frame_count_ = 0;
   connection_.send_frame(make_frame(options_));
   for (const auto& [frame, job_id] : uncommitted_requests_) {
     if (job_id == 0 || jobs_.contains(job_id)) connection_.send_frame(frame);
@@ -44,6 +45,11 @@ void Submitter::open_session() {
 void Submitter::send_request(const Frame& frame) {
   if (const auto* input = get_header<wire::RankInput>(frame)) {
     send_input(input->job_id(), frame.payload);
+    return;
+  }
+  if (frame.type == kFrameType<wire::OutputReceipt>) {
+    connection_.send_frame(
+        make_frame(wire::OutputReceiptT{.frame_count = acknowledged_frame_count_}));
     return;
   }
   const uint64_t request_index = committed_request_count_ + uncommitted_requests_.size();
@@ -139,6 +145,7 @@ void Submitter::set_output_paused(bool is_paused) {
 void Submitter::schedule_receipt() {
   receipt_timer_.start_unless_pending({}, [this] {
     if (is_output_paused_) return;
+    acknowledged_frame_count_ = output_frame_count_;
     wire::OutputReceiptT receipt{.frame_count = output_frame_count_};
     for (const auto& [stream, sequence] : std::exchange(unacknowledged_sequences_, {})) {
       receipt.positions.emplace_back(stream.first, sequence, stream.second);

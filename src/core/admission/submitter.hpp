@@ -31,7 +31,8 @@ class Submitter {
   Submitter& operator=(const Submitter&) = delete;
   ~Submitter() { connection_.set_callbacks({}); }
 
-  // A JobSpec, SignalJob, AbortJob or RankInput.
+  // A JobSpec, SignalJob, AbortJob or RankInput, or an empty OutputReceipt, which tells the root
+  // that a slow reader has not stalled.
   void send_request(const Frame& frame);
   // on_committed follows, even without a request. send_request implies it.
   void request_commit();
@@ -71,7 +72,8 @@ class Submitter {
   // With the job of a JobSpec, and otherwise 0.
   std::deque<std::pair<Frame, JobId>> uncommitted_requests_;
   uint64_t committed_request_count_ = 0;
-  uint64_t output_frame_count_ = 0;  // of this link
+  uint64_t output_frame_count_ = 0;        // of this link
+  uint64_t acknowledged_frame_count_ = 0;  // of those
   std::map<std::pair<JobId, NodeIndex>, uint64_t> unacknowledged_sequences_;
   bool is_output_paused_ = false;
   Timer commit_timer_;

@@ -5,6 +5,7 @@
 #include <array>
 #include <csignal>
 
+#include "core/heartbeat/timing.hpp"
 #include "wire/broadcast_generated.h"
 
 namespace banyan {
@@ -202,6 +203,12 @@ void JobCoordinator::record_cause(Run& run, int exit_status, std::string reason,
     run.result.reason = std::move(reason);
     run.result.cause_nodes = nodes.to_wire();
     save_record(run);
+    // The nodes of a launch failure, and the job's fate after a refusal, are not known yet.
+    if (run.phase == Phase::kRunning) {
+      ports_.send_to_launcher(run.job.id, make_frame(wire::JobFailedT{
+                                              .job_id = run.job.id,
+                                              .reason = run.node_error ? "" : run.result.reason}));
+    }
   }
   run.unannounced_dead_ranks |= dead_ranks - run.job.dead_ranks;
 }
@@ -222,6 +229,10 @@ void JobCoordinator::handle_lost_nodes(Run& run, const IndexSet& newly_dead_node
   if (lost_nodes.empty()) return;
   const IndexSet lost_ranks = run.job.map.get_ranks(lost_nodes);
   run.result.may_have_live_ranks |= run.phase != Phase::kPreparing;
+  if (run.phase != Phase::kPreparing &&
+      !(lost_nodes & ports_.get_unreachable_dead_nodes()).empty()) {
+    wait_for_leases(run);
+  }
   const bool is_launching = run.phase < Phase::kRunning;
   if (run.result.exit_status == 0) {
     run.first_loss = fmt::format("lost {}{}", describe_loss(run, lost_nodes),
@@ -239,6 +250,17 @@ void JobCoordinator::handle_lost_nodes(Run& run, const IndexSet& newly_dead_node
   }
   announce_deaths(run);
   if (tree_.mesh.get_view().dead_nodes.contains(run.job.map.get_all_nodes())) finish_job(run);
+}
+
+// The job's result must not precede the end of its ranks, which could overwrite a rerun's files.
+void JobCoordinator::wait_for_leases(Run& run) {
+  constexpr std::chrono::milliseconds kKillDuration{500};
+  const Duration remaining_lease =
+      membership::kLeaseDuration -
+      membership::get_failure_timeout(tree_.mesh.get_node_table().is_resident());
+  run.lease_timer.start(remaining_lease + kKillDuration, [this, &run] {
+    if (run.is_finish_deferred) finish_job(run);
+  });
 }
 
 // No rank runs, and the node that has refused the job will not vote on its end.
@@ -298,6 +320,8 @@ void JobCoordinator::start_end_timeout(Run& run) {
 }
 
 void JobCoordinator::finish_job(Run& run) {
+  run.is_finish_deferred = run.lease_timer.is_pending();
+  if (run.is_finish_deferred) return;
   finish_diagnostics(run);
   run.phase = Phase::kFinished;
   save_record(run);

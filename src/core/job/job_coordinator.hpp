@@ -37,6 +37,9 @@ class JobCoordinator {
         [](JobId, const IndexSet&) {};
     // The job's launcher has not consumed all output, which its nodes therefore wait for.
     std::function<bool(JobId)> is_output_pending = [](JobId) { return false; };
+    // Dead nodes that have not crashed, as far as this root knows. Their ranks run until their
+    // leases expire.
+    std::function<IndexSet()> get_unreachable_dead_nodes = [] { return IndexSet(); };
     // For a restored job, whose record does not have it.
     std::function<std::vector<std::string>(JobId)> get_environment = [](JobId) {
       return std::vector<std::string>();
@@ -86,6 +89,7 @@ class JobCoordinator {
         : job(job),
           deadline_timer(scheduler),
           death_timer(scheduler),
+          lease_timer(scheduler),
           time_limit_timer(scheduler),
           warning_timer(scheduler) {}
 
@@ -105,9 +109,11 @@ class JobCoordinator {
     std::map<std::string, IndexSet> pending_warnings;  // with the nodes that sent each
     std::set<std::string> sent_warnings;
     bool is_output_discarded = false;
-    wire::Statistics baseline;  // of a resident tree: the root's counters before the job
-    Timer deadline_timer;       // for the launch, then for the end
+    bool is_finish_deferred = false;  // until lease_timer expires
+    wire::Statistics baseline;        // of a resident tree: the root's counters before the job
+    Timer deadline_timer;             // for the launch, then for the end
     Timer death_timer;
+    Timer lease_timer;  // pending while ranks of a lost node may run
     Timer time_limit_timer;
     Timer warning_timer;
   };
@@ -123,6 +129,7 @@ class JobCoordinator {
   void announce_frame(const Run& run, const Frame& frame);
   void handle_failures(NodeIndex origin, const wire::RanksFailedT& report);
   void handle_lost_nodes(Run& run, const IndexSet& newly_dead_nodes);
+  void wait_for_leases(Run& run);
   void handle_launch_timeout(Run& run);
   void handle_time_limit(Run& run);
   void record_usage(Run& run, const wire::JobDrainedT& total) const;

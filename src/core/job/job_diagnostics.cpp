@@ -79,6 +79,8 @@ void JobCoordinator::record_usage(Run& run, const wire::JobDrainedT& total) cons
   result.daemon_maximum = total.maximum;
   result.cpu_time_us = total.cpu_time_us;
   result.peak_memory_bytes = total.peak_memory_bytes;
+  result.largest_ranks.clear();  // a previous root may have recorded them
+  result.largest_rank_hosts.clear();
   for (const wire::RankMemory& entry : total.largest_ranks) {
     if (!run.job.map.get_all_nodes().contains(entry.node())) continue;
     result.largest_ranks.push_back(entry);

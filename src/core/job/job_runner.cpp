@@ -204,7 +204,7 @@ void JobRunner::end_job(Run& run, const wire::EndJobT& announcement) {
     on_job_drained(run.job.id);
     return;
   }
-  host_->signal_ranks(run.job.id, announcement.signal_number);
+  host_->end_ranks(run.job.id, announcement.signal_number);
   host_->signal_ranks(run.job.id, SIGCONT);
   run.kill_timer.start_unless_pending(kTerminationGracePeriod,
                                       [this, &run] { host_->signal_ranks(run.job.id, SIGKILL); });

@@ -202,6 +202,7 @@ bool RootMembership::propose_deaths() {
   if (!crashed_nodes.empty()) {
     log_event(context_.scheduler, "node_failed", crashed_nodes, "its port refuses connections");
   }
+  crashed_nodes_ = (crashed_nodes_ - nodes) | crashed_nodes;
   bypass_policy_.record_deaths(nodes);
   if (!context_.table->is_resident()) return publish_view(context_.view.bypassed_nodes, nodes);
   state_.proposed_dead_nodes = nodes;

@@ -26,6 +26,8 @@ class RootMembership final : public Membership {
   IndexSet get_silent_nodes() const { return find_silent_nodes(membership::kRootTimeout); }
   // Those that have missed a round, except the ones that may only be hidden by such a parent.
   IndexSet get_suspects() const;
+  // The dead nodes, without those whose crash this root has seen.
+  IndexSet get_unreachable_dead_nodes() const { return context_.view.dead_nodes - crashed_nodes_; }
 
  private:
   void handle_frame(LinkId link, std::optional<NodeIndex> peer, const Frame& frame);
@@ -66,6 +68,7 @@ class RootMembership final : public Membership {
   membership::Sequence proposal_sequence_ = 0;  // the first that carries the open proposal
   membership::Sequence deferral_sequence_ = 0;  // and the newest confirmation
   membership::Sequence sent_sequence_ = 0;
+  IndexSet crashed_nodes_;
   IndexSet suspects_;
   membership::SequenceTable suspect_sequences_;  // the last round in which each was one
   std::multimap<membership::Sequence, std::function<void()>> commit_callbacks_;

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <asio/ip/host_name.hpp>
+#include <filesystem>
 
 #include "core/base/placeholders.hpp"
 #include "os/io/protected_files.hpp"
@@ -51,6 +52,7 @@ OutputSettings::OutputSettings(const Job& job, NodeIndex node)
       file_mode_mask_(job.spec.file_mode_mask),
       stdout_{job.spec.stdout_path},
       stderr_{job.spec.stderr_path},
+      suffix_(job.spec.output_suffix),
       appended_paths_(job.spec.appended_paths),
       is_unbuffered_(job.spec.is_unbuffered),
       has_merged_streams_(job.spec.has_merged_streams) {}
@@ -81,14 +83,17 @@ void OutputSettings::create_files(Destination& destination) const {
 }
 
 os::FileDescriptor OutputSettings::create_file(const std::string& pattern, Rank rank) const {
-  const std::string path =
-      expand_placeholders(pattern, [&](char letter) -> std::optional<std::string> {
-        if (letter == 't') return std::to_string(rank);
-        if (letter == 'n') return std::to_string(job_node_index_);
-        if (letter == 'N') return get_short_host_name();
-        if (letter == '%') return "%";
-        return std::nullopt;
-      });
+  std::string path = expand_placeholders(pattern, [&](char letter) -> std::optional<std::string> {
+    if (letter == 't') return std::to_string(rank);
+    if (letter == 'n') return std::to_string(job_node_index_);
+    if (letter == 'N') return get_short_host_name();
+    if (letter == '%') return "%";
+    return std::nullopt;
+  });
+  if (std::error_code error; !suffix_.empty() && !std::filesystem::is_character_file(path, error)) {
+    path += suffix_;
+  }
+  const bool keeps_content = suffix_.empty() && std::ranges::count(appended_paths_, pattern) > 0;
   const std::string description = fmt::format("cannot create the output file '{}'", pattern);
   if (const auto protected_file = os::describe_protected_file(path)) {
     throw std::runtime_error(
@@ -98,8 +103,7 @@ os::FileDescriptor OutputSettings::create_file(const std::string& pattern, Rank 
       open_with_umask(path, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, file_mode_mask_),
       description.c_str()));
   // The open may have blocked beyond the end of this run. EINVAL: it is no regular file.
-  if (!is_cancelled_ && std::ranges::count(appended_paths_, pattern) == 0 &&
-      ::ftruncate(file.get(), 0) != 0 && errno != EINVAL) {
+  if (!is_cancelled_ && !keeps_content && ::ftruncate(file.get(), 0) != 0 && errno != EINVAL) {
     throw std::system_error(errno, std::generic_category(), description);
   }
   return file;

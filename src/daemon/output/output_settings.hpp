@@ -64,6 +64,7 @@ class OutputSettings {
   int file_mode_mask_;
   Destination stdout_;
   Destination stderr_;
+  std::string suffix_;
   std::vector<std::string> appended_paths_;
   bool is_unbuffered_;
   bool has_merged_streams_;

@@ -63,6 +63,10 @@ void ProcessRankHost::signal_ranks(JobId job_id, int signal_number) {
   if (const auto processes = find_job(job_id)) processes->signal_ranks(signal_number);
 }
 
+void ProcessRankHost::end_ranks(JobId job_id, int signal_number) {
+  if (const auto processes = find_job(job_id)) processes->end_ranks(signal_number);
+}
+
 void ProcessRankHost::poll_ranks(JobId job_id, const IndexSet& ranks) {
   if (const auto processes = find_job(job_id)) processes->poll_ranks(ranks);
 }

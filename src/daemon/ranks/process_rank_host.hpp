@@ -41,6 +41,7 @@ class ProcessRankHost : public RankHost {
   // Requires a successful prepare_job.
   void start_ranks(const Job& job, Completion completion) override;
   void signal_ranks(JobId job_id, int signal_number) override;
+  void end_ranks(JobId job_id, int signal_number) override;
   void poll_ranks(JobId job_id, const IndexSet& ranks) override;
   bool has_terminating_rank(JobId job_id, const IndexSet& ranks) override;
   void inspect_ranks(JobId job_id, bool has_stacks,

@@ -207,7 +207,9 @@ class RootProcess {
              .get_suspects = [this] { return process_.monitor.get_suspects(); },
              .on_job_prepared = [this] { process_.monitor.end_startup(); },
              .get_statistics = [this] { return process_.get_statistics(root_->messenger); },
-             .get_silent_nodes = [this] { return process_.monitor.get_silent_nodes(); }}),
+             .get_silent_nodes = [this] { return process_.monitor.get_silent_nodes(); },
+             .get_unreachable_dead_nodes =
+                 [this] { return process_.monitor.get_unreachable_dead_nodes(); }}),
         Shutdown::Callbacks{.on_stopping = [this] { process_.stop_failure_detection(); },
                             .on_stopped =
                                 [this] {

@@ -94,7 +94,13 @@ class SimulatedRoot final : public RootProcess {
                   return membership == nullptr ? IndexSet() : membership->get_suspects();
                 },
             .on_job_prepared = [this] { end_startup(); },
-            .get_statistics = [this] { return get_statistics(); }},
+            .get_statistics = [this] { return get_statistics(); },
+            .get_unreachable_dead_nodes =
+                [this] {
+                  const RootMembership* membership = find_root_membership();
+                  return membership == nullptr ? IndexSet()
+                                               : membership->get_unreachable_dead_nodes();
+                }},
         make_shutdown_callbacks());
     messenger_ = &root_->messenger;
     root_->fences.set_confirmation_handler([this](const IndexSet& nodes, TimePoint request_time,

@@ -274,3 +274,40 @@ def test_suspension_stops_an_exited_ranks_filter_and_its_timeout(banyan, tmp_pat
     job.process.send_signal(signal.SIGCONT)
     job.wait_for_exit(20).assert_success()
     assert read_compressed_text(tmp_path / "result.gz") == NUMBERS
+
+
+@pytest.mark.parametrize("signal_name", ["TERM", "HUP"])
+def test_wrapped_program_of_an_ended_job_has_until_sigkill(banyan, signal_name):
+    model = (
+        f"trap 'sleep 2; echo saved; exec sleep 600' {signal_name}; echo ready; sleep 600 & wait"
+    )
+    prefix = ["env", "--default-signal"]
+    job = banyan.start_job("sh", "-c", 'sh -c "$0"; true', model, prefix=prefix)
+    job.wait_for_output("ready")
+    job.process.send_signal(signal.Signals[f"SIG{signal_name}"])
+    result = job.wait_for_exit(20)
+    assert result.stdout == "ready\nsaved\n"
+    assert "killed 'sleep'" in result.stderr
+
+
+@pytest.mark.parametrize("is_stalled", [False, True], ids=["slow", "stalled"])
+def test_kill_discards_only_the_output_of_a_stalled_reader(banyan, tmp_path, is_stalled):
+    script = "trap 'echo last >&2; exit' TERM; echo $BANYAN_JOB_ID >job_id; yes & wait"
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 1) as tree:
+        job = tree.start_command("run", "-n", 1, "sh", "-c", script, stdout=subprocess.PIPE)
+        path = tmp_path / "job_id"
+        wait_until(lambda: path.exists() and path.read_text(), "the rank has started")
+        time.sleep(1)  # The output window fills.
+        kill = tree.start_command("kill", path.read_text().strip())
+        if is_stalled:
+            kill.wait_for_exit(20)
+        else:
+            for _ in range(100):
+                os.read(job.process.stdout.fileno(), 8192)
+                time.sleep(0.05)
+        job.process.communicate(timeout=60)
+        result = job.wait_for_exit()
+        assert result.exit_status == 143
+        assert ("discarding" in result.stderr) == is_stalled
+        assert is_stalled or "last" in result.stderr
+        kill.wait_for_exit().assert_success()

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from harness import BANYAN, ResidentTree, wait_until
 from harness.mpi import (
+    ALL_COMPILERS,
     COMPILERS,
     DEBIAN_LIBRARIES,
     SOURCE_DIRECTORY,
@@ -19,11 +20,17 @@ from harness.mpi import (
 
 TWO_BY_TWO = ("--local-nodes=2", "--ppn=2")
 EXPECTED_LINES = describe_ranks([[0, 1], [2, 3]])
+# Each Open MPI has another release of libpmix.
+with_every_libpmix = pytest.mark.parametrize(
+    "program", sorted({*COMPILERS, "openmpi4", "openmpi5"}), indirect=True
+)
 
 
 @pytest.fixture(scope="session", params=COMPILERS)
 def program(request, tmp_path_factory):
-    return compile_program(COMPILERS[request.param], "scenarios.c", tmp_path_factory.mktemp("mpi"))
+    return compile_program(
+        ALL_COMPILERS[request.param], "scenarios.c", tmp_path_factory.mktemp("mpi")
+    )
 
 
 @pytest.mark.parametrize(
@@ -112,6 +119,7 @@ def test_hpc_challenge(mpi, tmp_path):
 
 @pytest.mark.parametrize("node_count", [1, 2])
 @pytest.mark.parametrize("delay_s", [0, 1])
+@with_every_libpmix
 def test_exit_0_during_another_ranks_init_fails_the_job(mpi, program, node_count, delay_s):
     script = f'[ $BANYAN_RANK = 0 ] && exec "$0" describe; sleep {delay_s}'
     placement = (f"--local-nodes={node_count}", f"--ppn={2 // node_count}")
@@ -134,6 +142,7 @@ def test_abort_delivers_text_and_status(mpi, program, exit_code, expected_status
     ("scenario", "exit_code", "expected_status"),
     [("exit", 3, 3), ("exit", 0, 1), ("describe", 7, 7)],
 )
+@with_every_libpmix
 def test_exit_status(mpi, program, scenario, exit_code, expected_status):
     result = mpi.run_job(*TWO_BY_TWO, program, scenario, exit_code)
     result.assert_failure(expected_status, f"exited with status {exit_code}")
@@ -167,6 +176,7 @@ def test_status_names_the_rank_that_mpi_init_waits_for(
 
 
 @pytest.mark.parametrize("role", ["rank", "daemon", "watchdog", "launcher"])
+@with_every_libpmix
 def test_killed_job_leaves_no_files(mpi, program, role):
     job = mpi.start_job(*TWO_BY_TWO, program, "wait")
     job.wait_for_output("ready", 4)
@@ -178,6 +188,7 @@ def test_killed_job_leaves_no_files(mpi, program, role):
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+@with_every_libpmix
 def test_lost_node_ends_the_job_within_15_s(mpi, program, signal_number):
     job = mpi.start_job("--local-nodes=3", "--ppn=2", program, "ignore-sigterm")
     job.wait_for_output("ready", 6)

@@ -14,7 +14,14 @@ from pathlib import Path
 import psutil
 import pytest
 from harness import BANYAN, BUILD_DIRECTORY, scale_repeat_count, wait_until
-from harness.mpi import COMPILERS, SOURCE_DIRECTORY, compile_program, describe_ranks, find_helpers
+from harness.mpi import (
+    COMPILERS,
+    CONDA_DIRECTORY,
+    SOURCE_DIRECTORY,
+    compile_program,
+    describe_ranks,
+    find_helpers,
+)
 
 PMI1_CLIENT = (sys.executable, SOURCE_DIRECTORY / "pmi1_client.py")
 PMIX_CLIENT = BUILD_DIRECTORY / "tests/programs/pmix_client"
@@ -241,14 +248,24 @@ def suspend_all_threads(process):
     )
 
 
-def make_waiting_client_command(path, mode):
-    """The client's stdin ends when `path` exists."""
-    script = 'until [ -e "$0" ]; do sleep 0.05; done | ASAN_OPTIONS=detect_leaks=0 "$@"'
-    return ["sh", "-c", script, path, PMIX_CLIENT, mode]
+@pytest.fixture(params=["system", "openmpi5"])
+def make_waiting_client_command(request):
+    """The client, and so the server, has the system's OpenPMIx or release 5."""
+    directory = CONDA_DIRECTORY / request.param / "lib"
+    prefix = [] if request.param == "system" else ["env", f"LD_LIBRARY_PATH={directory}"]
+
+    def make_command(path, mode):
+        """The client's stdin ends when `path` exists."""
+        script = 'until [ -e "$0" ]; do sleep 0.05; done | ASAN_OPTIONS=detect_leaks=0 "$@"'
+        return ["sh", "-c", script, path, *prefix, PMIX_CLIENT, mode]
+
+    return make_command
 
 
 @pytest.mark.parametrize("function", ["PMIx_Fence", "banyan_fence"])
-def test_exit_inside_a_fence_fails_it_while_the_pmix_server_is_paused(mpi, tmp_path, function):
+def test_exit_inside_a_fence_fails_it_while_the_pmix_server_is_paused(
+    mpi, tmp_path, make_waiting_client_command, function
+):
     command = make_waiting_client_command(tmp_path / "paused", function)
     job = mpi.start_job("--local-nodes=2", "--ppn=1", *command)
     job.wait_for_output("ready", 2)
@@ -265,7 +282,9 @@ def test_exit_inside_a_fence_fails_it_while_the_pmix_server_is_paused(mpi, tmp_p
     ("mode", "is_resumed"),
     [("finalize", True), ("finalize", False), ("exit", True), ("exit", False)],
 )
-def test_rank_ends_while_the_pmix_server_is_paused(mpi, tmp_path, mode, is_resumed):
+def test_rank_ends_while_the_pmix_server_is_paused(
+    mpi, tmp_path, make_waiting_client_command, mode, is_resumed
+):
     job = mpi.start_job("-n", 1, *make_waiting_client_command(tmp_path / "paused", mode))
     job.wait_for_output("ready", 1)
     (helper,) = find_helpers(job)
@@ -298,7 +317,9 @@ def stall_threads(process):
                 os.waitpid(thread_id, wait_all_threads)  # it was killed
 
 
-def test_pmix_server_that_stalls_in_finalize_only_delays_the_job(mpi, tmp_path):
+def test_pmix_server_that_stalls_in_finalize_only_delays_the_job(
+    mpi, tmp_path, make_waiting_client_command
+):
     job = mpi.start_job("-n", 1, *make_waiting_client_command(tmp_path / "stalled", "finalize"))
     job.wait_for_output("ready", 1)
     with stall_threads(*find_helpers(job)):
@@ -307,7 +328,9 @@ def test_pmix_server_that_stalls_in_finalize_only_delays_the_job(mpi, tmp_path):
     job.wait_for_exit().assert_success()
 
 
-def test_signal_ends_a_job_that_waits_for_a_stalled_pmix_server(mpi, tmp_path):
+def test_signal_ends_a_job_that_waits_for_a_stalled_pmix_server(
+    mpi, tmp_path, make_waiting_client_command
+):
     job = mpi.start_job("-n", 1, *make_waiting_client_command(tmp_path / "stalled", "finalize"))
     job.wait_for_output("ready", 1)
     (helper,) = find_helpers(job)
@@ -319,7 +342,7 @@ def test_signal_ends_a_job_that_waits_for_a_stalled_pmix_server(mpi, tmp_path):
     assert job.wait_for_exit().exit_status == 128 + signal.SIGTERM
 
 
-def test_pmix_server_ignores_the_signals_of_a_scheduler(mpi, tmp_path):
+def test_pmix_server_ignores_the_signals_of_a_scheduler(mpi, tmp_path, make_waiting_client_command):
     job = mpi.start_job("-n", 1, *make_waiting_client_command(tmp_path / "gate", "finalize"))
     job.wait_for_output("ready", 1)
     (helper,) = find_helpers(job)

@@ -97,9 +97,9 @@ def test_log_is_refused_if_the_rank_writes_its_own_file(mpi, tmp_path):
 
 
 @pytest.mark.parametrize("node_count", [1, 2])
-def test_survivors_get_an_event_and_failed_fences(mpi, node_count):
+def test_survivors_get_an_event_and_failed_fences(mpi, client, node_count):
     options = (f"--local-nodes={node_count}", "-n", 4, "--on-failure=continue")
-    result = mpi.run_job(*options, *CLIENT, "death").assert_failure(3, "rank 1")
+    result = mpi.run_job(*options, *client, "death").assert_failure(3, "rank 1")
     assert result.get_sorted_lines() == ["0 from 1: ", "2 from 1: ", "3 from 1: ", "survivor=3"]
 
 
@@ -107,9 +107,9 @@ def test_ranks_of_one_job_can_connect(mpi):
     assert mpi.run_job(*TWO_BY_TWO, *CLIENT, "connect").assert_success().stdout == 4 * "connected\n"
 
 
-def test_killed_server_is_the_cause_and_not_its_clients(mpi):
+def test_killed_server_is_the_cause_and_not_its_clients(mpi, client):
     for _ in range(5):
-        job = mpi.start_job("--local-nodes=2", "--ppn=8", *CLIENT, "until-error")
+        job = mpi.start_job("--local-nodes=2", "--ppn=8", *client, "until-error")
         job.wait_for_output("ready", 16)
         find_helpers(job)[0].kill()
         job.wait_for_exit().assert_failure(125, "banyan-pmix was killed by signal 9")

@@ -9,3 +9,7 @@ limit, so the delay has none. For lost resident roots a successor's idle first r
 because the lease formula depends on it.
 
 **Test.** The reproducer, as an expected failure.
+
+The two `resident-bound` schedules whose test had been changed are restored with the deadline of 9.5 s. Seed 50002276 (two losses and an
+outage) passes, as did 1,500 other schedules of that kind, although the formula allows 10.475 s. Seed 40000735 (three losses and an outage) is an
+expected failure, and about 1 in 1,000 schedules that can lose a successor fails likewise.

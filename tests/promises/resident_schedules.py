@@ -1,4 +1,4 @@
-"""Takeovers and leases of a resident tree, beside launches and floods. Run by naming this file."""
+"""Takeovers and leases of a resident tree, beside launches and floods."""
 
 import contextlib
 import threading
@@ -23,6 +23,8 @@ from test_flood_scenarios import start_message_flood
 LAUNCH_RANK_COUNT = 12
 LAUNCH_FAILURE_STATUS = 125
 
+pytestmark = pytest.mark.release_only
+
 
 @pytest.fixture
 def new_scenario(make_scenario):
@@ -40,6 +42,8 @@ def launch_job(scenario, index):
     ranks = sorted(map(int, path.read_text().split()))
     assert len(ranks) == len(set(ranks))
     assert result.exit_status in (0, LAUNCH_FAILURE_STATUS), result.stderr
+    # Only the loss of one of its own nodes may fail a job, and never that of the root.
+    assert result.exit_status == 0 or "banyan: lost " in result.stderr, result.stderr
     assert result.exit_status != 0 or ranks == list(range(LAUNCH_RANK_COUNT))
     return result.exit_status
 

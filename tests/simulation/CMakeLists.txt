@@ -69,6 +69,11 @@ endforeach()
 foreach(seed 102589 105169 50002276)
   add_simulation(regression_${seed} --case resident-bound --seed ${seed})
 endforeach()
+add_simulation(original_deadline_50002276 --case resident-bound+deadline --seed 50002276)
+# A known issue: three losses of the root and an outage exceed the deadline.
+add_simulation(expected_failure_40000735 --case resident-bound+successors --seed 40000735)
+set_tests_properties(simulation_expected_failure_40000735 PROPERTIES
+  SKIP_REGULAR_EXPRESSION "FAILED P2: [^\n]* 9.5 s after")
 foreach(seed 11508 21080)
   add_simulation(regression_${seed} --case attached-failover-in-hidden-tree --seed ${seed})
 endforeach()

@@ -108,7 +108,8 @@ std::vector<std::string> get_case_names() {
 }
 
 Scenario make_scenario(const std::string& case_name, uint64_t seed, uint32_t node_count) {
-  Builder builder(seed, node_count, hash_type_name(case_name));
+  // A variant, "CASE+VARIANT", draws the same random numbers as its case.
+  Builder builder(seed, node_count, hash_type_name(case_name.substr(0, case_name.find('+'))));
   make_cases().at(case_name)(builder);
   remove_unsupported_blackholes(builder);
   return builder.scenario;

@@ -197,9 +197,20 @@ void add_head_losses(Builder& builder, uint32_t& offset, uint32_t count) {
   }
 }
 
+// Likewise, but the first group fails too, so that a lost head may host a root.
+void add_successor_losses(Builder& builder, NodeIndex& next_node, uint32_t count) {
+  for (; count > 0; --count, ++next_node) {
+    IndexSet nodes = IndexSet::from_indexes({next_node});
+    if (builder.random.draw_boolean(50)) nodes.insert(builder.scenario.node_count / 2 + next_node);
+    builder.add_fault(
+        builder.random.draw_boolean(50) ? kLoseMachine : kFreeze, nodes,
+        builder.draw_following_trigger(builder.random.draw_boolean(50) ? 50ms : 650ms));
+  }
+}
+
 // The worst cases of the derived bound, which is their deadline: a node goes silent, and all that
 // the bound allows follows in any order, each fault about when the death would have been known.
-void add_aimed_faults(Builder& builder) {
+void add_aimed_faults(Builder& builder, bool fails_successors) {
   Scenario& scenario = builder.scenario;
   Random& random = builder.random;
   scenario.node_count = std::max(scenario.node_count, 32U);
@@ -220,10 +231,11 @@ void add_aimed_faults(Builder& builder) {
     scenario.detection_timeout = scenario.fence_timeout = membership::get_detection_bound(
         /*is_resident=*/true, /*outage_count=*/1, /*root_loss_count=*/2, /*fence_delay=*/300ms);
   }
-  uint32_t head_offset = 0;
+  uint32_t head_offset = fails_successors ? random.draw_integer(2) * 3 : 0;
   for (uint32_t index = 0; index <= step_count; ++index) {
     const size_t first_index = scenario.faults.size();
-    add_head_losses(builder, head_offset, random.draw_integer(index == step_count ? 3 : 2));
+    (fails_successors ? add_successor_losses : add_head_losses)(
+        builder, head_offset, random.draw_integer(index == step_count ? 3 : 2));
     const Trigger trigger = builder.draw_following_trigger(600ms);
     const bool is_outage = index == outage_index;
     if (is_outage) {
@@ -360,7 +372,15 @@ std::map<std::string, Case> make_resident_cases() {
   cases["resident-pauses-around-fence"] = add_pauses_around_fence;
   cases["resident-overlapping-pauses"] = add_overlapping_pauses;
   cases["resident-failing-heads"] = add_failing_heads;
-  cases["resident-bound"] = add_aimed_faults;
+  cases["resident-bound"] = [](Builder& builder) { add_aimed_faults(builder, false); };
+  // These exceed the faults of the derived bound, and keep the deadline of 9.5 s.
+  for (const bool fails_successors : {false, true}) {
+    cases[fails_successors ? "resident-bound+successors" : "resident-bound+deadline"] =
+        [=](Builder& builder) {
+          add_aimed_faults(builder, fails_successors);
+          builder.scenario.detection_timeout = builder.scenario.fence_timeout = 9500ms;
+        };
+  }
   cases["resident-repeated-outages"] = add_repeated_outages;
   cases["failover-dead-node-returns"] = add_return_to_replaced_root;
   cases["failover"] = [](Builder& builder) { add_root_loss(builder); };
@@ -429,7 +449,7 @@ std::map<std::string, Case> make_detection_cases() {
   cases["overlapping-pauses"] = add_overlapping_pauses;
   cases["unread-decision"] = add_unread_decision;
   cases["failing-heads"] = add_failing_heads;
-  cases["bound"] = add_aimed_faults;
+  cases["bound"] = [](Builder& builder) { add_aimed_faults(builder, false); };
   cases["repeated-outages"] = add_repeated_outages;
   cases["outage-in-hidden-tree"] = add_outage_in_hidden_tree;
   for (const auto& [name, add_faults] : make_resident_cases()) {

@@ -1,4 +1,4 @@
-"""Fault schedules whose targets and delays depend on PROMISE_SEED. Run by naming this file."""
+"""Fault schedules whose targets and delays depend on PROMISE_SEED."""
 
 import time
 
@@ -19,6 +19,8 @@ from scenario import ROOT, Scenario, has_exited
 from test_failover_scenarios import wait_for_new_fence
 
 CLIENT_NODE = ResidentScenario.CLIENT_NODE
+
+pytestmark = pytest.mark.release_only
 
 
 @pytest.fixture(params=["collect", "stream", "auto", "large_stream"])

@@ -1,8 +1,9 @@
 #include "../client_common.h"
 
 /* Rank 0 starts a 1 MiB banyan_isend to each of ranks 1 and 2, which compute for 15 s, and then
-   sends 1 byte to rank 3, which is blocked in a receive from rank 0. */
-int main(void) {
+   sends 1 byte to rank 3, which is blocked in a receive from rank 0, or with an argument from any
+   rank. */
+int main(int argc, char** argv) {
   const banyan_job_info_t job = initialize_rank();
   banyan_message_t message;
   CHECK(banyan_fence(NULL, NULL));
@@ -20,7 +21,7 @@ int main(void) {
     if (job.rank == 1 || !is_control()) sleep(15);
     CHECK(banyan_recv(0, -1, &message));
   } else if (job.rank == 3) {
-    CHECK(banyan_recv(0, -1, &message));
+    CHECK(banyan_recv(argc > 1 ? BANYAN_ANY_RANK : 0, -1, &message));
     const double duration_s = get_time_s() - start_s;
     printf("%s rank 3 received the byte that was sent at 0.8 s at %.1f s\n",
            duration_s > 10 ? "FAULT" : "PASS", duration_s);

@@ -96,22 +96,23 @@ SCENARIO(finalize_wakes_blocked_threads) {
   exit_passed();
 }
 
-// The process exits as soon as either call returns.
+// Rank 0 overwrites the data of its send as soon as the second call has returned.
 SCENARIO(concurrent_finalize_waits_for_sends) {
-  const std::vector<char> data(BANYAN_MAX_MESSAGE_SIZE);
+  std::vector<char> data(BANYAN_MAX_MESSAGE_SIZE);
   if (job.rank == 0) {
     banyan_request_t request = 0;
     CHECK_OK(banyan_isend(2, 0, data.data(), data.size(), &request));
-    std::jthread finalizer([] { CHECK_OK(banyan_finalize()); });
+    std::thread finalizer([] { CHECK_OK(banyan_finalize()); });
     for (banyan_job_info_t info{}; banyan_get_job_info(&info) == BANYAN_OK;) usleep(1000);
     CHECK_STATUS(banyan_finalize(), BANYAN_ERR_DISCONNECTED);
-    std::puts("passed 0");
-    std::fflush(stdout);
-    _exit(EXIT_SUCCESS);
+    data.back() = 1;
+    finalizer.join();
+    exit_passed();
   } else if (job.rank == 2) {
     sleep(1);
     banyan_message_t message{};
     CHECK_OK(banyan_recv(0, kTimeoutMs, &message));
+    CHECK(message.size == data.size() && std::memcmp(message.data, data.data(), data.size()) == 0);
     banyan_free_message(&message);
   }
 }

@@ -4,13 +4,16 @@
 #include <fmt/ranges.h>
 
 #include "core/node.hpp"
+#include "os/process/process_info.hpp"
+#include "os/process/termination.hpp"
 #include "rank_abi/rank_protocol.hpp"
 
 namespace banyan::pmi {
 namespace {
 
 // An MPI library aborts when a peer disappears, which it can notice before that peer's daemon does.
-// The delay makes the peer's exit the job's first cause.
+// The delay makes the peer's exit the job's first cause. Meanwhile all nodes learn of the abort,
+// and report it ahead of any exit that had not begun by then.
 constexpr std::chrono::milliseconds kAbortReportDelay{250};
 
 // MPICH derives the names of its shared memory files from it, and a job id appears in command
@@ -40,6 +43,7 @@ void JobContext::add_default_variable(std::string_view name, std::string_view va
 
 void JobContext::initialize_rank(Rank rank, Protocol protocol) {
   sessions_.emplace(rank, protocol);
+  earlier_ranks_.erase(rank);
   if (!continues_after_deaths()) node_.fence.skip_background(job_.id);
   active_ranks_.insert(rank);
   ++initialization_counts_[rank];
@@ -56,6 +60,7 @@ void JobContext::require_local_ranks(Rank rank) {
 
 void JobContext::finalize_rank(Rank rank, Protocol protocol) {
   sessions_.erase({rank, protocol});
+  program_pids_.erase(rank);
   if (sessions_.contains({rank, Protocol::kPmi1}) || sessions_.contains({rank, Protocol::kPmix})) {
     return;
   }
@@ -85,22 +90,44 @@ uint32_t JobContext::get_initialization_count(Rank rank) const {
 
 void JobContext::abort_rank(Rank rank, int exit_code, std::string_view message) {
   is_aborted_ = true;
-  if (aborted_ranks_.empty()) {
+  if (!first_abort_) {
     const size_t size = std::min<size_t>(message.find('\n'), kMaxAbortMessageSize);
-    unreported_abort_ = Abort{rank, exit_code, std::string(message.substr(0, size))};
-    abort_timer_.start(kAbortReportDelay, [this] { report_abort(); });
+    const wire::AbortPendingT abort{.job_id = job_.id,
+                                    .rank = rank,
+                                    .exit_code = exit_code,
+                                    .message = std::string(message.substr(0, size))};
+    handle_abort(abort);
+    node_.control_tree.reporter.send_report(make_frame(abort));
   }
-  aborted_ranks_.insert(rank);
+  earlier_ranks_.erase(rank);
+  abort_timer_.start_unless_pending(kAbortReportDelay, [this] { report_abort(); });
+}
+
+void JobContext::handle_abort(const wire::AbortPendingT& abort) {
+  if (first_abort_) return;
+  first_abort_ = abort;
+  for (const Rank rank : job_.local_ranks.to_vector()) {
+    if (node_.job_runner.is_rank_terminating(job_.id, rank)) earlier_ranks_.insert(rank);
+  }
+  for (const auto& [rank, pid] : program_pids_) {
+    if (os::is_process_terminating(pid) || os::read_process_name(pid).empty()) {
+      earlier_ranks_.insert(rank);
+    }
+  }
+}
+
+void JobContext::disconnect_rank(Rank rank) {
+  if (!first_abort_ && active_ranks_.contains(rank)) earlier_ranks_.insert(rank);
 }
 
 void JobContext::report_abort() {
-  if (const auto abort = std::exchange(unreported_abort_, {})) {
-    node_.job_runner.on_rank_aborted(job_.id, abort->rank, abort->exit_code, abort->message);
-  }
+  if (!first_abort_ || std::exchange(is_abort_reported_, true)) return;
+  node_.job_runner.on_rank_aborted(job_.id, first_abort_->rank, first_abort_->exit_code,
+                                   first_abort_->message);
 }
 
 void JobContext::detach_rank(Rank rank) {
-  if (aborted_ranks_.contains(rank)) report_abort();
+  if (!earlier_ranks_.contains(rank)) report_abort();
 }
 
 void JobContext::abort_job(int exit_status, std::string reason) {

@@ -11,6 +11,7 @@
 #include "core/store/segment.hpp"
 #include "os/io/temporary_path.hpp"
 #include "wire/frame.hpp"
+#include "wire/job_generated.h"
 
 namespace banyan {
 struct Node;
@@ -52,6 +53,11 @@ class JobContext {
   void require_local_ranks(Rank rank);
   void finalize_rank(Rank rank, Protocol protocol);
   void abort_rank(Rank rank, int exit_code, std::string_view message);
+  // A rank of any node has aborted.
+  void handle_abort(const wire::AbortPendingT& abort);
+  // These two tell when the program of `rank` has ended, while its wrapper may still run.
+  void disconnect_rank(Rank rank);
+  void set_program_pid(Rank rank, pid_t pid) { program_pids_[rank] = pid; }
   void detach_rank(Rank rank);
   // Whether `rank` has yet to initialize or to finalize.
   bool is_unfinished(Rank rank) const {
@@ -90,12 +96,6 @@ class JobContext {
   void remove_temporary_files() const;
 
  private:
-  struct Abort {
-    Rank rank = 0;
-    int exit_code = 0;
-    std::string message;
-  };
-
   uint32_t get_initialization_count(Rank rank) const;
   void update_waiting_ranks();
   void report_full_store();
@@ -113,8 +113,10 @@ class JobContext {
   uint32_t required_initialization_count_ = 1;
   std::set<std::pair<Rank, Protocol>> sessions_;  // initialized, and not finalized since
   IndexSet active_ranks_;                         // with any session
-  IndexSet aborted_ranks_;
-  std::optional<Abort> unreported_abort_;
+  std::optional<wire::AbortPendingT> first_abort_;
+  std::map<Rank, pid_t> program_pids_;
+  bool is_abort_reported_ = false;
+  IndexSet earlier_ranks_;  // whose programs were ending before this node knew of first_abort_
   Timer abort_timer_;
   bool is_aborted_ = false;
   bool has_completed_fence_ = false;

@@ -74,9 +74,19 @@ void JobCoordinator::add_report_handlers() {
   tree_.reporter.set_save_handler([this] { save_failures(); });
   auto& reports = tree_.reporter.get_dispatcher();
   reports.add_handler<wire::RanksFailedT>(
-      [this](NodeIndex origin, const wire::RanksFailedT& report) {
-        handle_failures(origin, report);
-      });
+      [this](NodeIndex, const wire::RanksFailedT& report) { handle_failures(report); });
+  reports.add_handler<wire::RanksFinishedT>([this](NodeIndex, const wire::RanksFinishedT& report) {
+    Run* run = find_run(report.job_id);
+    if (run == nullptr) return;
+    run->finished_ranks |= IndexSet::from_wire(report.ranks) - run->job.dead_ranks;
+    run->has_unsaved_failures = true;
+  });
+  reports.add_handler<wire::AbortPendingT>([this](NodeIndex, const wire::AbortPendingT& report) {
+    Run* run = find_run(report.job_id);
+    if (run == nullptr || std::exchange(run->has_pending_abort, true)) return;
+    tree_.announcer.announce_frame(run->job.map.get_all_nodes(), make_frame(report),
+                                   Durability::kTransient);
+  });
   reports.add_handler<wire::AbortJobT>([this](NodeIndex origin, const wire::AbortJobT& request) {
     handle_node_error(origin, request);
   });
@@ -194,8 +204,9 @@ void JobCoordinator::set_output_paused(bool is_paused) {
 
 void JobCoordinator::record_cause(Run& run, int exit_status, std::string reason,
                                   const IndexSet& nodes, const IndexSet& dead_ranks) {
-  if (run.phase != Phase::kEnding && !run.failed_ranks.contains(dead_ranks)) {
-    run.failed_ranks |= dead_ranks;
+  const IndexSet failed_ranks = dead_ranks - run.finished_ranks;
+  if (run.phase != Phase::kEnding && !run.failed_ranks.contains(failed_ranks)) {
+    run.failed_ranks |= failed_ranks;
     run.has_unsaved_failures = true;
   }
   if (run.result.exit_status == 0) {
@@ -213,9 +224,11 @@ void JobCoordinator::record_cause(Run& run, int exit_status, std::string reason,
   run.unannounced_dead_ranks |= dead_ranks - run.job.dead_ranks;
 }
 
-void JobCoordinator::handle_failures(NodeIndex origin, const wire::RanksFailedT& report) {
+void JobCoordinator::handle_failures(const wire::RanksFailedT& report) {
   Run* run = find_run(report.job_id);
   if (run == nullptr) return;
+  // Any node may report a pending abort.
+  const NodeIndex origin = run->job.map.get_node(report.rank);
   record_cause(*run, report.exit_status,
                fmt::format("rank {} on {} {}", report.rank,
                            describe_nodes(IndexSet::from_indexes({origin})), report.cause),
@@ -290,8 +303,11 @@ void JobCoordinator::announce_deaths(Run& run) {
   constexpr std::chrono::milliseconds kDeathBatchInterval{50};
   const IndexSet ranks = std::exchange(run.unannounced_dead_ranks, {});
   if (ranks.empty()) return;
-  announce_frame(run, make_frame(wire::RanksDiedT{.job_id = run.job.id, .ranks = ranks.to_wire()}));
-  job_table_.add_dead_ranks(run.job.id, ranks);
+  const IndexSet finished_ranks = ranks & run.finished_ranks;
+  announce_frame(run, make_frame(wire::RanksDiedT{.job_id = run.job.id,
+                                                  .ranks = ranks.to_wire(),
+                                                  .finished_ranks = finished_ranks.to_wire()}));
+  job_table_.add_dead_ranks(run.job.id, ranks, finished_ranks);
   run.death_timer.start(kDeathBatchInterval, [this, &run] { announce_deaths(run); });
 }
 

@@ -96,8 +96,10 @@ class JobCoordinator {
     const Job& job;
     Phase phase = Phase::kPreparing;
     wire::JobFinishedT result;
-    IndexSet failed_ranks;  // dead ranks, without those that EndJob killed
-    bool has_unsaved_failures = false;
+    IndexSet failed_ranks;              // dead ranks, without those that EndJob killed
+    IndexSet finished_ranks;            // exited without dying
+    bool has_unsaved_failures = false;  // or finished ranks
+    bool has_pending_abort = false;
     IndexSet unannounced_dead_ranks;
     Duration launch_timeout{};
     int end_signal_number = 0;
@@ -127,7 +129,7 @@ class JobCoordinator {
   void add_vote_handlers();
   void add_report_handlers();
   void announce_frame(const Run& run, const Frame& frame);
-  void handle_failures(NodeIndex origin, const wire::RanksFailedT& report);
+  void handle_failures(const wire::RanksFailedT& report);
   void handle_lost_nodes(Run& run, const IndexSet& newly_dead_nodes);
   void wait_for_leases(Run& run);
   void handle_launch_timeout(Run& run);

@@ -25,6 +25,7 @@ void JobCoordinator::save_record(Run& run) {
   record.phase = static_cast<uint8_t>(run.phase);
   record.result = std::make_unique<wire::JobFinishedT>(run.result);
   record.result->dead_ranks = run.failed_ranks.to_wire();
+  record.finished_ranks = run.finished_ranks.to_wire();
   record.end_signal_number = run.end_signal_number;
   record.launch_timeout_us = run.launch_timeout.count();
   tree_.records.set_record(get_record_key(run.job.id), make_frame(record));
@@ -66,6 +67,7 @@ void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
   Run& run = add_run(*job, Duration(record.launch_timeout_us), age);
   run.result = *record.result;
   run.failed_ranks = IndexSet::from_wire(run.result.dead_ranks);
+  run.finished_ranks = IndexSet::from_wire(record.finished_ranks);
   const auto repeat_spec = [&] {
     wire::JobSpecT spec = job->spec;
     spec.environment = ports_.get_environment(job->id);

@@ -167,7 +167,8 @@ void JobRunner::add_dead_ranks(Run& run, const wire::RanksDiedT& announcement) {
   // A new root announces all deaths again.
   const IndexSet newly_dead_ranks = IndexSet::from_wire(announcement.ranks) - run.job.dead_ranks;
   if (newly_dead_ranks.empty()) return;
-  job_table_.add_dead_ranks(run.job.id, newly_dead_ranks);
+  job_table_.add_dead_ranks(run.job.id, newly_dead_ranks,
+                            IndexSet::from_wire(announcement.finished_ranks));
   schedule_unaware_rank_check(run);
 }
 
@@ -285,7 +286,18 @@ void JobRunner::on_rank_exited(JobId job_id, Rank rank, RankExit exit) {
     if (is_dead) failure.dead_ranks.emplace_back(rank, 1);
     add_failure(*run, std::move(failure));
   }
+  if (!is_dead) schedule_finish_report(*run);
   job_table_.end_local_rank(job_id, rank, is_dead);
+}
+
+// The root needs it only if this node is lost before the job ends, so most jobs never send it.
+void JobRunner::schedule_finish_report(Run& run) {
+  constexpr std::chrono::milliseconds kFinishReportDelay{100};
+  run.finish_report_timer.start_unless_pending(kFinishReportDelay, [this, &run] {
+    const IndexSet ranks = run.job.exited_local_ranks - run.job.dead_local_ranks;
+    tree_.reporter.send_report(
+        make_frame(wire::RanksFinishedT{.job_id = run.job.id, .ranks = ranks.to_wire()}));
+  });
 }
 
 void JobRunner::add_failure(Run& run, wire::RanksFailedT failure) {

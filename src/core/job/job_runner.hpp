@@ -32,6 +32,9 @@ class JobRunner : public RankEvents {
     host_->poll_ranks(job_id, ranks);
     return !host_->has_terminating_rank(job_id, ranks);
   }
+  bool is_rank_terminating(JobId job_id, Rank rank) {
+    return host_->has_terminating_rank(job_id, IndexSet::from_indexes({rank}));
+  }
   // Ends the job whatever its failure policy. The root adds the host to `reason`.
   void abort_job(JobId job_id, int exit_status, std::string reason);
 
@@ -49,7 +52,11 @@ class JobRunner : public RankEvents {
 
   struct Run {
     Run(const Job& job, Scheduler& scheduler)
-        : job(job), report_timer(scheduler), unaware_rank_timer(scheduler), kill_timer(scheduler) {}
+        : job(job),
+          report_timer(scheduler),
+          finish_report_timer(scheduler),
+          unaware_rank_timer(scheduler),
+          kill_timer(scheduler) {}
 
     const Job& job;
     Phase phase = Phase::kPreparing;
@@ -65,6 +72,7 @@ class JobRunner : public RankEvents {
     TimePoint span_start_time;
     wire::Statistics baseline;  // of a resident tree: the daemon's counters before the job
     Timer report_timer;
+    Timer finish_report_timer;
     Timer unaware_rank_timer;
     Timer kill_timer;
   };
@@ -91,6 +99,7 @@ class JobRunner : public RankEvents {
   void request_abort(Run& run, int exit_status, std::string reason);
   void add_failure(Run& run, wire::RanksFailedT failure);
   void report_failures(Run& run);
+  void schedule_finish_report(Run& run);
   void report_event(Run& run, const Frame& event);
   void vote_if_drained(Run& run);
   void report_output(JobId job_id, const Frame& frame);

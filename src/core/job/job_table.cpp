@@ -44,10 +44,12 @@ void JobTable::end_local_rank(JobId job_id, Rank rank, bool is_dead) {
   for (JobObserver* observer : observers_) observer->on_local_rank_ended(job, rank);
 }
 
-void JobTable::add_dead_ranks(JobId job_id, const IndexSet& newly_dead_ranks) {
+void JobTable::add_dead_ranks(JobId job_id, const IndexSet& newly_dead_ranks,
+                              const IndexSet& finished_ranks) {
   Job& job = jobs_.at(job_id);
   job.dead_ranks |= newly_dead_ranks;
-  ++job.dead_ranks_epoch;
+  job.finished_lost_ranks |= newly_dead_ranks & finished_ranks;
+  if (!finished_ranks.contains(newly_dead_ranks)) ++job.dead_ranks_epoch;
   for (JobObserver* observer : observers_) observer->on_ranks_died(job, newly_dead_ranks);
 }
 

@@ -21,6 +21,9 @@ struct Job {
     return interface == RankInterface::kPmi ? exited_local_ranks : ended_local_ranks;
   }
 
+  // The dead set that ranks and operators see.
+  IndexSet get_failed_ranks() const { return dead_ranks - finished_lost_ranks; }
+
   JobId id = 0;
   wire::JobSpecT spec;
   JobMap map;
@@ -32,9 +35,12 @@ struct Job {
   // The subset of those that died. The root adds them to dead_ranks a round trip later.
   IndexSet dead_local_ranks;
   // Decided by the root, and announced in order with fence outcomes. It includes the ranks of dead
-  // nodes. Equal epochs mean equal sets.
+  // nodes.
   IndexSet dead_ranks;
-  uint64_t dead_ranks_epoch = 0;
+  // The subset of those that had exited without dying before their node was lost. Fences and
+  // messages treat them as dead, because that node no longer reports their exits.
+  IndexSet finished_lost_ranks;
+  uint64_t dead_ranks_epoch = 0;  // equal epochs mean equal results of get_failed_ranks
 };
 
 // The Job is updated before the call, and keeps its address until on_job_removed returns.
@@ -70,8 +76,9 @@ class JobTable {
   void finalize_local_rank(JobId job_id, Rank rank);
   // The process of `rank` has terminated. Ignores a repeated call.
   void end_local_rank(JobId job_id, Rank rank, bool is_dead);
-  // Increments the job's epoch.
-  void add_dead_ranks(JobId job_id, const IndexSet& newly_dead_ranks);
+  // Increments the job's epoch, unless all of `newly_dead_ranks` are in `finished_ranks`.
+  void add_dead_ranks(JobId job_id, const IndexSet& newly_dead_ranks,
+                      const IndexSet& finished_ranks = {});
   void remove_job(JobId job_id);
 
  private:

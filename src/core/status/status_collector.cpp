@@ -88,7 +88,7 @@ wire::TreeStatusT StatusCollector::make_status() const {
     auto& entry = status.jobs.emplace_back(make_job_status(job.spec, jobs_.get_phase_name(job_id)));
     entry->run_id = job_id;
     entry->nodes = job.map.get_all_nodes().to_wire();
-    entry->dead_ranks = job.dead_ranks.to_wire();
+    entry->dead_ranks = job.get_failed_ranks().to_wire();
     for (const auto& [fence_id, fence] : fences_) {
       if (fence_id.job_id != job_id) continue;
       auto& fence_status = entry->fences.emplace_back(std::make_unique<wire::FenceStatusT>());

@@ -42,6 +42,10 @@ MpiFrontEnd::MpiFrontEnd(asio::io_context& io_context, Node& node, uint32_t mach
       machine_node_count_(machine_node_count),
       is_loopback_only_(is_loopback_only) {
   node.job_table.add_observer(*this);
+  node.control_tree.announcer.get_dispatcher().add_handler<wire::AbortPendingT>(
+      [this](const wire::AbortPendingT& abort) {
+        if (JobServers* servers = find_servers(abort.job_id)) servers->context.handle_abort(abort);
+      });
   add_mesh_handler<wire::pmi::RankDataRequestT>(
       [](pmi::PmixServer& server, NodeIndex sender, const auto& request, const Frame&) {
         server.get_direct_gets().handle_request(sender, request);

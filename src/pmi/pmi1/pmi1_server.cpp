@@ -47,6 +47,7 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
     const ssize_t size =
         receive_from_rank(socket_.native_handle(), buffer, sender_pid_ ? &*sender_pid_ : nullptr);
     if (size <= 0) return size < 0 && errno == EAGAIN;
+    if (sender_pid_ > 0) context_.set_program_pid(rank_, *sender_pid_);
     session_.handle_input(std::string_view(buffer.data(), size));
     return true;
   }

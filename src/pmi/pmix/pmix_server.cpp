@@ -286,6 +286,8 @@ void PmixServer::add_message_handlers() {
     context_.finalize_rank(message.rank, Protocol::kPmix);
     finish_flush(message.rank);
   });
+  dispatcher_.add_handler<RankDisconnectedT>(
+      [this](const auto& message) { context_.disconnect_rank(message.rank); });
   dispatcher_.add_handler<RequestsFlushedT>(
       [this](const auto& message) { finish_flush(message.rank); });
   dispatcher_.add_handler<RankAbortedT>([this](const auto& message) {
@@ -349,7 +351,8 @@ void PmixServer::deliver_event(const Frame& frame) {
 void PmixServer::handle_deaths(const IndexSet& ranks) {
   if (!context_.continues_after_deaths() || ranks.empty()) return;
   direct_gets_.fail_gets(ranks);
-  send_to_helper(make_frame(wire::pmi::RanksLostT{.ranks = ranks.to_wire()}));
+  const IndexSet failed_ranks = ranks - context_.get_job().finished_lost_ranks;
+  send_to_helper(make_frame(wire::pmi::RanksLostT{.ranks = failed_ranks.to_wire()}));
 }
 
 // A call that times out keeps its entry, so that the rank's next call is that of the next fence.

@@ -33,8 +33,8 @@ class DeathChecker final : public Observer {
 
   void on_deaths_reported(NodeIndex node, const Job& job) override {
     const IndexSet previous_ranks = std::exchange(known_dead_ranks_[node], job.dead_ranks);
-    const auto entry = dead_sets_.try_emplace(job.dead_ranks_epoch, job.dead_ranks).first;
-    if (entry->second != job.dead_ranks || !job.dead_ranks.contains(previous_ranks)) {
+    const auto entry = dead_sets_.try_emplace(job.dead_ranks_epoch, job.get_failed_ranks()).first;
+    if (entry->second != job.get_failed_ranks() || !job.dead_ranks.contains(previous_ranks)) {
       report_violation("P4: node {} has the inconsistent dead set {{{}}} in epoch {}", node,
                        job.dead_ranks.to_string(), job.dead_ranks_epoch);
     }

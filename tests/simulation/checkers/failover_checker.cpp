@@ -36,6 +36,7 @@ class FailoverChecker final : public Observer {
 
   void on_deaths_reported(NodeIndex node, const Job& job) override {
     first_dead_ranks_.try_emplace(node, job.dead_ranks);
+    finished_ranks_ |= job.finished_lost_ranks;
   }
 
   void on_job_finished(const wire::JobFinishedT& result) override {
@@ -43,7 +44,7 @@ class FailoverChecker final : public Observer {
     for (const auto& [node, ranks] : first_dead_ranks_) {
       if (!truth_.must_survive(node)) continue;
       if (result.exit_status == 0 || !is_first_cause(parse_first_rank(result.reason), ranks) ||
-          !IndexSet::from_wire(result.dead_ranks).contains(ranks)) {
+          !IndexSet::from_wire(result.dead_ranks).contains(ranks - finished_ranks_)) {
         report_violation("P4: ranks {} died first, but the job's result is {} {}",
                          ranks.to_string(), result.exit_status, result.reason);
       }
@@ -93,6 +94,7 @@ class FailoverChecker final : public Observer {
   std::map<uint64_t, IndexSet> dead_sets_;               // by epoch
   std::deque<std::pair<TimePoint, IndexSet>> verdicts_;  // the dead nodes of unchecked views
   std::map<NodeIndex, IndexSet> first_dead_ranks_;
+  IndexSet finished_ranks_;  // before their node was lost
   uint32_t root_count_ = 0;
   Context& context_;
   const GroundTruth& truth_;

@@ -98,6 +98,40 @@ def test_exit_after_init_always_gives_its_status(mpi):
             job.wait_for_exit().assert_failure(3, "rank 3")
 
 
+ABORT = "echo cmd=abort exitcode=42 >&$PMI_FD; sleep 60"
+
+
+def run_pmi1_pair(mpi, node_count, first_script, second_script, *wrapper):
+    """Both ranks pass a barrier first."""
+    script = f"""
+        {PMI1_INIT}; echo cmd=barrier_in >&$PMI_FD; read -u $PMI_FD
+        if [ $PMI_RANK = 0 ]; then {first_script}; else {second_script}; fi
+    """
+    return mpi.run_job(f"--local-nodes={node_count}", "-n", 2, *wrapper, "bash", "-c", script)
+
+
+@pytest.mark.parametrize("node_count", [1, 2])
+@pytest.mark.release_only
+def test_abort_is_the_cause_and_not_a_later_exit(mpi, tmp_path, node_count):
+    """The daemon stops the aborting process when it has the request."""
+    later_exit = f"""
+        cd {tmp_path}
+        until [ -s pid ] && grep -q 'T (stopped)' /proc/$(<pid)/status; do :; done
+        sleep 0.2; exit 7"""
+    result = run_pmi1_pair(mpi, node_count, f"echo $$ >{tmp_path}/pid; {ABORT}", later_exit)
+    result.assert_failure(42, "rank 0", "(node 0)")
+
+
+@pytest.mark.parametrize("node_count", [1, 2])
+@pytest.mark.release_only
+def test_crash_behind_a_wrapper_is_the_cause_and_not_a_later_abort(mpi, tmp_path, node_count):
+    path = tmp_path / "crashed"
+    os.mkfifo(path)
+    wrapper = ("sh", "-c", f'"$@"; status=$?; echo >{path}; sleep 0.03; exit $status', "sh")
+    result = run_pmi1_pair(mpi, node_count, f"read <{path}; {ABORT}", "exit 7", *wrapper)
+    result.assert_failure(7, "rank 1")
+
+
 def test_users_variables_are_respected(mpi):
     variables = {"MPIR_CVAR_PMI_VERSION": "x", "OMPI_MCA_btl_sm_backing_directory": "/data"}
     result = mpi.run_job("-n", 1, "printenv", *variables, **variables).assert_success()

@@ -184,6 +184,25 @@ TEST_P(JobProtocolTest, FinalizedRankOutlivesOnlyTheDeathsBeforeItsFinalization)
   EXPECT_EQ(wait_for_result(3s).exit_status, kLaunchFailureStatus);
 }
 
+TEST_P(JobProtocolTest, RankThatFinishedIsNotDeadWhenItsNodeIsLost) {
+  launch_job();
+  initialize_ranks(RankInterface::kLibbanyan);
+  nodes[4].runner.on_rank_finalized(kJobId, 4, RankInterface::kLibbanyan);
+  nodes[4].exit_rank({});
+  cluster.get_scheduler().run_for(1s);
+  cluster.declare_dead(IndexSet::from_indexes({4}));
+  cluster.get_scheduler().run_for(1s);
+  const Job& job = *nodes[0].job_table.find_job(kJobId);
+  EXPECT_EQ(job.dead_ranks.to_string(), "4");  // for fences and messages
+  EXPECT_EQ(job.dead_ranks_epoch, 0);
+  cluster.declare_dead(IndexSet::from_indexes({5}));
+  cluster.get_scheduler().run_for(1s);
+  EXPECT_EQ(job.get_failed_ranks().to_string(), "5");
+  EXPECT_EQ(job.dead_ranks_epoch, 1);
+  finish_ranks();
+  EXPECT_EQ(IndexSet::from_wire(wait_for_result().dead_ranks).to_string(), "5");
+}
+
 TEST_P(JobProtocolTest, NamesNodesThatAreDeclaredDeadInLaterViews) {
   launch_job();
   initialize_ranks(RankInterface::kLibbanyan);

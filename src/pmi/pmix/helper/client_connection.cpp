@@ -15,7 +15,7 @@
 #include <thread>
 
 #include "os/io/system_error.hpp"
-#include "pmi/pmix/helper/library.hpp"
+#include "pmi/pmix/helper/server.hpp"
 
 namespace banyan::pmi {
 namespace {
@@ -52,8 +52,10 @@ std::shared_ptr<ClientConnection> find_connection(int descriptor) {
 // The library shuts down a client's socket before it closes the descriptor.
 int shut_down_socket(int socket, int direction) {
   ConnectionTable& table = get_table();
-  const std::lock_guard lock(table.mutex);
-  if (const auto entry = table.connections.extract(socket)) entry.mapped()->handle_shutdown();
+  std::unique_lock lock(table.mutex);
+  const auto entry = table.connections.extract(socket);
+  lock.unlock();
+  if (entry) entry.mapped()->handle_shutdown();
   return static_cast<int>(::syscall(SYS_shutdown, socket, direction));
 }
 
@@ -128,6 +130,12 @@ ssize_t ClientConnection::write_bytes(std::span<const iovec> parts) {
   is_library_writing_ = std::cmp_less(result, size);
   flush_responses();
   return result;
+}
+
+void ClientConnection::handle_shutdown() {
+  socket_ = -1;
+  get_server().channel.send_frame(
+      make_frame(wire::pmi::RankDisconnectedT{.rank = handshake_.rank}));
 }
 
 void ClientConnection::send_response(uint32_t tag, std::string_view payload) {

@@ -39,7 +39,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   // The library's calls.
   ssize_t read_bytes(std::span<char> buffer);
   ssize_t write_bytes(std::span<const iovec> parts);
-  void handle_shutdown() { socket_ = -1; }
+  void handle_shutdown();
 
   // For the handler.
   bool has_local_entries = false;

@@ -285,9 +285,10 @@ TEST_F(StreamTest, FenceOfLibbanyanWaitsForTheTableThatMpiHasStreamed) {
     put_value(rank, kNodeBytes);
   }
   run_fence(all_ranks_);
-  const IndexSet holders = select_up_to_date_readers(0);
+  const IndexSet holders = select_up_to_date_readers(3);
   ASSERT_EQ(holders.size(), kHolderCount);
   const IndexSet readers({1, 3});
+  for (const NodeIndex node : holders.to_vector()) cluster_->pause_node(node, 200ms);
   for (const Rank rank : readers.to_vector()) {
     cluster_->get_participant(rank).require_tables(FenceCluster::kJobId);
   }
@@ -300,7 +301,8 @@ TEST_F(StreamTest, FenceOfLibbanyanWaitsForTheTableThatMpiHasStreamed) {
 
 TEST_F(StreamTest, StreamEndsAfterTheDeathOfANodeThatHasPutNothing) {
   start_cluster(1);
-  for (Rank rank = 0; rank < 40; ++rank) put_value(rank, kNodeBytes);
+  // No holder of node 50 puts, so none requests its empty contribution.
+  for (Rank rank = 0; rank < kNodeCount; rank += 4) put_value(rank, kNodeBytes);
   run_fence(all_ranks_);
   kill_nodes(IndexSet({50, 51}));
   cluster_->run_for(5s);

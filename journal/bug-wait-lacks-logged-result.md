@@ -9,4 +9,4 @@
   result beyond both the ledger's 32,768 and the two log files is still unknown.
 - **Test.** `operator/stop_fails_polling_waits`, `operator/run_log_loses_events` and `test_job_records.py`.
   `test_tree_remembers_the_last_1024_detached_jobs` expected the wrong 125; it now checks the bound with `jobs`, and the 125 after removing the log.
-- **Cost.** `FILE.log.1` can exceed 4 MiB by the retained events, at most 8 MiB.
+- **Cost.** `FILE.log.1` can exceed 4 MiB by the retained events, at most 48 MiB.

@@ -22,8 +22,8 @@ using namespace std::chrono_literals;
 constexpr size_t kMaxUnwrittenBytes = size_t{8} << 20;
 constexpr size_t kMaxWriteBytes = size_t{1} << 20;
 constexpr size_t kRotationSizeBytes = size_t{4} << 20;
-// Holds the submissions of a full queue.
-constexpr size_t kMaxRetainedBytes = size_t{8} << 20;
+// Holds the submissions of a full queue, with messages of kMaxEventMessageSize.
+constexpr size_t kMaxRetainedBytes = size_t{48} << 20;
 constexpr size_t kMaxHostRangeCount = 16;
 constexpr Duration kFlushTimeout = 200ms;
 // Collects the events of a burst into one write.
@@ -54,6 +54,8 @@ std::string select_unfinished_job_events(const std::string& content, size_t max_
     }
     lines.push_back(std::move(line));
   }
+  // The newest first: each line starts with its time, and the jobs of dead trees never finish.
+  std::ranges::sort(lines, std::greater<>());
   std::string selection;
   for (const std::string& line : lines) {
     if (omitted_ids.contains(find_job_id(line))) continue;

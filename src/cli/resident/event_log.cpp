@@ -1,6 +1,8 @@
 #include "cli/resident/event_log.hpp"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <filesystem>
 #include <nlohmann/json.hpp>
@@ -9,7 +11,6 @@
 
 #include "cli/resident/tree_client.hpp"
 #include "cli/text/usage_error.hpp"
-#include "os/io/io.hpp"
 #include "os/io/log_file.hpp"
 #include "os/io/system_error.hpp"
 
@@ -104,15 +105,16 @@ int execute_log_command(const std::optional<std::string>& tree_path, const std::
 }
 
 std::map<JobId, LoggedResult> find_logged_results(const std::string& tree_path) {
-  constexpr size_t kMaxFileSizeBytes = size_t{64} << 20;
   const std::string log_path = get_event_log_path(tree_path);
   std::string content;
   // In this order, a rotation between the reads omits no line.
   for (const std::string& path : {log_path, os::get_previous_log_path(log_path)}) {
-    try {
-      content += os::read_private_file(path, kMaxFileSizeBytes) + '\n';
-    } catch (const std::runtime_error&) {
-      continue;  // the file is missing, or others could have written it
+    struct stat status {};
+    if (::lstat(path.c_str(), &status) != 0) continue;
+    if (status.st_uid == ::geteuid() && (status.st_mode & (S_IWGRP | S_IWOTH)) == 0) {
+      content += os::read_single_log_file(path);
+    } else {
+      fmt::print(stderr, "banyan: ignoring the results in {}, which other users can write\n", path);
     }
   }
   std::map<JobId, LoggedResult> results;

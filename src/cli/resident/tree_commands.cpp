@@ -45,6 +45,15 @@ TreeFile make_tree_file(const wire::TreeCommittedT& message, const Bytes& payloa
   return tree;
 }
 
+// While this command waited, another `stop` and a `start` may have replaced the file.
+bool holds_tree(const std::string& tree_path, uint64_t first_root_incarnation) {
+  try {
+    return read_tree_file(tree_path).root.incarnation == first_root_incarnation;
+  } catch (const UsageError&) {
+    return false;
+  }
+}
+
 // The first root was lost after the commit. Throws if no other one takes over.
 void wait_for_successor(const TreeFile& tree, const std::string& tree_path) {
   create_tree_file(tree_path, tree);
@@ -97,6 +106,7 @@ int execute_start_command(const std::string& tree_path, const StartRequest& requ
 }
 
 int execute_stop_command(const std::string& tree_path) {
+  const uint64_t incarnation = read_tree_file(tree_path).root.incarnation;
   try {
     TreeClient(tree_path).exchange_frames(make_frame(wire::StopRequestT{}), [](const Frame& frame) {
       return frame.type == kFrameType<wire::TreeStopped>;
@@ -104,9 +114,9 @@ int execute_stop_command(const std::string& tree_path) {
   } catch (const TreeLostError& error) {
     if (error.state == TreeLostError::State::kUnknown) throw;
     if (error.state == TreeLostError::State::kPartlyGone) {
+      if (!holds_tree(tree_path, incarnation)) throw;
       // The silent nodes may be running behind a partition, so their key must not be lost.
-      const std::string new_path =
-          fmt::format("{}.{:016x}", tree_path, read_tree_file(tree_path).root.incarnation);
+      const std::string new_path = fmt::format("{}.{:016x}", tree_path, incarnation);
       std::filesystem::rename(tree_path, new_path);
       throw std::runtime_error(
           fmt::format("{}; some of its processes have ended, and no node answers. The tree file "
@@ -115,7 +125,7 @@ int execute_stop_command(const std::string& tree_path) {
     }
     fmt::print(stderr, "banyan: {}\n", error.what());
   }
-  std::filesystem::remove(tree_path);
+  if (holds_tree(tree_path, incarnation)) std::filesystem::remove(tree_path);
   return 0;
 }
 

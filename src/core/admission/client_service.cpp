@@ -16,8 +16,6 @@ constexpr const char* kStopReason = "the tree was stopped";
 constexpr uint32_t kMaxUnansweredHeartbeatCount = 4096;
 // A job list or event log is sent in parts of about this size.
 constexpr size_t kAnswerPartBytes = size_t{1} << 20;
-// Each ended job is an update to every node, and StopTree must not queue behind thousands of them.
-constexpr size_t kMaxStoppedJobsPerCommit = 128;
 
 wire::TreeDescriptionT load_description(const RecordStore& records) {
   const Frame* frame = records.find_record(kDescriptionKey);
@@ -74,7 +72,9 @@ void ClientService::add_job_handlers() {
         for (const JobId job_id : request.job_ids) queue_.get_ledger().release_result(job_id);
       });
   requests_.add_handler<wire::AbortJobT>([this](LinkId link, const wire::AbortJobT& request) {
-    abort_job(clients_.at(link).submission_id, request);
+    clients_.at(link).has_aborted_jobs = true;
+    record_kill(clients_.at(link).submission_id, request.job_id);
+    queue_.abort_job_throttled(request);
   });
   requests_.add_handler<wire::SignalJobT>([this](LinkId link, const wire::SignalJobT& request) {
     if (!queue_.signal_job(request) && clients_.at(link).submission_id == 0) {
@@ -90,15 +90,8 @@ void ClientService::add_job_handlers() {
 void ClientService::add_tree_handlers() {
   requests_.add_handler<wire::ClientHelloT>(std::bind_front(&ClientService::greet_client, this));
   requests_.add_handler<wire::ClientHeartbeat>([](LinkId, const wire::ClientHeartbeat&) {});
-  requests_.add_handler<wire::CommitRequest>(
-      [this](LinkId link, const wire::CommitRequest& request) {
-        run_after_quorum([this, link, count = request.request_count()] {
-          if (!clients_.contains(link)) return;
-          send_frame(link, make_frame(wire::RequestsCommittedT{.request_count = count}));
-          clients_.at(link).is_waiting = true;
-          dismissal_timer_.start_unless_pending({}, [this] { dismiss_surplus_clients(); });
-        });
-      });
+  requests_.add_handler<wire::CommitRequestT>(
+      std::bind_front(&ClientService::confirm_requests, this));
   requests_.add_handler<wire::StatusRequest>([this](LinkId link, const wire::StatusRequest&) {
     ports_.collect_status(
         [this, link](const wire::TreeStatusT& status) { send_frame(link, make_frame(status)); });
@@ -134,6 +127,21 @@ void ClientService::greet_client(LinkId link, const wire::ClientHelloT& hello) {
   description_.dead_nodes = view.dead_nodes.to_wire();
   description_.drained_nodes = queue_.get_drained_nodes().to_wire();
   send_frame(link, make_frame(description_));
+}
+
+void ClientService::confirm_requests(LinkId link, const wire::CommitRequestT& request) {
+  const auto confirm = [this, link, request] {
+    if (!clients_.contains(link)) return;
+    send_frame(link, make_frame(wire::RequestsCommittedT{.request_count = request.request_count}));
+    clients_.at(link).is_waiting = !request.has_more;
+    dismissal_timer_.start_unless_pending({}, [this] { dismiss_surplus_clients(); });
+  };
+  // The commit must cover the throttled aborts.
+  if (request.has_more || clients_.at(link).has_aborted_jobs) {
+    queue_.get_throttle().run_task([this, confirm] { run_after_quorum(confirm); });
+  } else {
+    run_after_quorum(confirm);
+  }
 }
 
 void ClientService::accept_clients() {
@@ -285,14 +293,13 @@ void ClientService::send_event_log(LinkId link, std::string_view content) {
   }
 }
 
-void ClientService::abort_job(SubmissionId requester, wire::AbortJobT request) {
-  const wire::JobEntryT* job = queue_.get_ledger().find_job(request.job_id);
+void ClientService::record_kill(SubmissionId requester, JobId job_id) {
+  const wire::JobEntryT* job = queue_.get_ledger().find_job(job_id);
   if (job == nullptr) return;
   const auto session = sessions_.find(job->submission_id);
   if (session != sessions_.end() && requester != job->submission_id) {
-    session->second.killed_jobs.insert(request.job_id);
+    session->second.killed_jobs.insert(job_id);
   }
-  queue_.abort_job(std::move(request));
 }
 
 void ClientService::stop_tree(std::string_view cause) {
@@ -305,22 +312,12 @@ void ClientService::stop_tree(std::string_view cause) {
 void ClientService::start_stopping() {
   is_stopping_ = true;
   queue_.stop_admission();
-  jobs_to_stop_ = queue_.get_unfinished_jobs();
-  stop_next_jobs();
-  stop_tree_if_idle();
-}
-
-// The running jobs are last in jobs_to_stop_, and so are signalled first.
-void ClientService::stop_next_jobs() {
-  for (size_t count = 0; count < kMaxStoppedJobsPerCommit && !jobs_to_stop_.empty(); ++count) {
-    abort_job(/*requester=*/0, {.job_id = jobs_to_stop_.back(),
-                                .exit_status = kSignalStatusBase + SIGTERM,
-                                .reason = kStopReason});
-    jobs_to_stop_.pop_back();
+  for (const JobId job_id : queue_.get_unfinished_jobs()) {
+    record_kill(/*requester=*/0, job_id);
+    queue_.abort_job_throttled(
+        {.job_id = job_id, .exit_status = kSignalStatusBase + SIGTERM, .reason = kStopReason});
   }
-  if (jobs_to_stop_.empty()) return;
-  root_.control_tree.announcer.run_after_commit(
-      [this] { stop_batch_timer_.start({}, [this] { stop_next_jobs(); }); });
+  stop_tree_if_idle();
 }
 
 void ClientService::expect_returning_clients() {

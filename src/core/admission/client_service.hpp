@@ -53,6 +53,7 @@ class ClientService : private LinkHandler {
     SubmissionId submission_id = 0;
     std::set<JobId> watched_jobs;
     bool has_other_version = false;
+    bool has_aborted_jobs = false;
     bool is_waiting = false;    // its requests are committed
     bool is_dismissed = false;  // it has been told to poll
     uint32_t unanswered_heartbeat_count = 0;
@@ -80,6 +81,7 @@ class ClientService : private LinkHandler {
   void add_job_handlers();
   void add_tree_handlers();
   void greet_client(LinkId link, const wire::ClientHelloT& hello);
+  void confirm_requests(LinkId link, const wire::CommitRequestT& request);
   void send_frame(LinkId link, const Frame& frame);
   void run_after_commit(std::function<void()> task);
   void run_after_quorum(std::function<void()> task);
@@ -90,9 +92,8 @@ class ClientService : private LinkHandler {
   void send_job_list(LinkId link);
   void send_event_log(LinkId link, std::string_view content);
   void watch_job(LinkId link, JobId job_id);
-  void abort_job(SubmissionId requester, wire::AbortJobT request);
+  void record_kill(SubmissionId requester, JobId job_id);
   void start_stopping();
-  void stop_next_jobs();
   void stop_tree_if_idle();
   void expect_returning_clients();
 
@@ -117,14 +118,12 @@ class ClientService : private LinkHandler {
   std::map<SubmissionId, Session> sessions_;
   std::map<JobId, std::set<LinkId>> watchers_;
   bool is_stopping_ = false;
-  std::vector<JobId> jobs_to_stop_;
   Timer heartbeat_timer_;
   Timer dismissal_timer_;
   Timer stop_timer_;
   // While it is pending, a ClientHello without a version gets no answer.
   Timer refusal_timer_{root_.control_tree.mesh.get_scheduler()};
   Timer return_timer_{root_.control_tree.mesh.get_scheduler()};
-  Timer stop_batch_timer_{root_.control_tree.mesh.get_scheduler()};
 };
 
 }  // namespace banyan

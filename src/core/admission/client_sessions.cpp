@@ -110,10 +110,10 @@ void ClientService::abandon_jobs(SubmissionId submission_id) {
   if (std::exchange(session.is_abandoned, true) || submission == nullptr) return;
   for (const JobId job_id : submission->job_ids) {
     queue_.discard_output(job_id);
-    queue_.abort_job({.job_id = job_id,
-                      .exit_status = kLaunchFailureStatus,
-                      .reason = "the launcher was lost: " + session.absence_cause,
-                      .signal_number = SIGKILL});
+    queue_.abort_job_throttled({.job_id = job_id,
+                                .exit_status = kLaunchFailureStatus,
+                                .reason = "the launcher was lost: " + session.absence_cause,
+                                .signal_number = SIGKILL});
   }
 }
 

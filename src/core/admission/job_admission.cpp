@@ -62,12 +62,12 @@ bool JobQueue::reshape_job(Job& job, const IndexSet& nodes) {
   job.entry.spec->map = number_ranks(
       /*first_node=*/0, spread_ranks(slot_counts, rank_count, /*plane_size=*/1), run_size);
   job.shape = JobMap::from_blocks(job.entry.spec->map).value_or(JobMap{});
-  ledger_.save_job(job.entry);
+  // A new root derives the shape again.
   job.needs_drained_node = false;
   return true;
 }
 
-bool JobQueue::refuse_if_oversized(Job& job) {
+bool JobQueue::refuse_if_oversized(Job& job, bool is_throttled) {
   const IndexSet excluded_nodes = IndexSet::from_wire(get_options(job).excluded_nodes);
   const IndexSet nodes = pool_->get_live_nodes() - excluded_nodes;
   if (job.is_pinned || (job.shape.get_rank_count() != 0 &&
@@ -75,19 +75,18 @@ bool JobQueue::refuse_if_oversized(Job& job) {
     return false;
   }
   if (reshape_job(job, nodes)) return false;
+  wire::JobFinishedT result{.exit_status = kLaunchFailureStatus};
   if (job.entry.result) {
-    wire::JobFinishedT result = *job.entry.result;
+    result = *job.entry.result;
     result.reason += "; too few nodes are left for a retry";
-    finish_job(job, std::move(result));
-    return true;
+  } else {
+    result.reason = fmt::format(
+        "{} rank(s) on {} node(s) do not fit in the tree, which has {} live "
+        "node(s){} with at most {} slot(s) each",
+        job.shape.get_rank_count(), job.shape.get_all_nodes().size(), nodes.size(),
+        excluded_nodes.empty() ? "" : " that are not excluded", pool_->get_max_slot_count(nodes));
   }
-  finish_job(job, {.exit_status = kLaunchFailureStatus,
-                   .reason = fmt::format(
-                       "{} rank(s) on {} node(s) do not fit in the tree, which has {} live "
-                       "node(s){} with at most {} slot(s) each",
-                       job.shape.get_rank_count(), job.shape.get_all_nodes().size(), nodes.size(),
-                       excluded_nodes.empty() ? "" : " that are not excluded",
-                       pool_->get_max_slot_count(nodes))});
+  is_throttled ? finish_job_throttled(job, std::move(result)) : finish_job(job, std::move(result));
   return true;
 }
 

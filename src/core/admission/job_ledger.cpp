@@ -14,7 +14,8 @@ std::string get_job_key(JobId job_id) { return fmt::format("entry/{}", job_id); 
 
 }  // namespace
 
-void JobLedger::attach_records(RecordStore& records) {
+void JobLedger::attach_records(RecordStore& records, LogThrottle& throttle) {
+  throttle_ = &throttle;
   records_ = &records;
   std::map<uint64_t, JobId> jobs_by_order;
   for (const auto& [key, record] : records.get_records()) {
@@ -199,9 +200,18 @@ void JobLedger::erase_submission(SubmissionId submission_id) {
   for (const JobId job_id : entry.mapped().job_ids) {
     jobs_.erase(job_id);
     delivered_jobs_.erase(job_id);
-    if (records_ != nullptr) records_->erase_record(get_job_key(job_id));
   }
-  if (records_ != nullptr) records_->erase_record(get_submission_key(submission_id));
+  if (records_ == nullptr) return;
+  // A submitter that reconnects may add the same ids again meanwhile.
+  for (const JobId job_id : entry.mapped().job_ids) {
+    throttle_->run_task([this, job_id] {
+      if (!jobs_.contains(job_id)) records_->erase_record(get_job_key(job_id));
+    });
+  }
+  throttle_->run_task([this, submission_id] {
+    if (submissions_.contains(submission_id)) return;
+    records_->erase_record(get_submission_key(submission_id));
+  });
 }
 
 }  // namespace banyan

@@ -9,6 +9,7 @@
 
 #include <set>
 
+#include "core/admission/log_throttle.hpp"
 #include "core/collectives/record_store.hpp"
 #include "wire/job_ledger_generated.h"
 
@@ -33,7 +34,7 @@ class JobLedger {
   };
 
   // Loads the entries in `records`, and saves all changes there.
-  void attach_records(RecordStore& records);
+  void attach_records(RecordStore& records, LogThrottle& throttle);
 
   // Ignores a known submission. May erase finished ones.
   void add_submission(const wire::SubmitOptionsT& options);
@@ -71,6 +72,7 @@ class JobLedger {
   void erase_submission(SubmissionId submission_id);
 
   RecordStore* records_ = nullptr;
+  LogThrottle* throttle_ = nullptr;
   std::map<SubmissionId, Submission> submissions_;
   std::map<JobId, wire::JobEntryT> jobs_;
   std::set<JobId> delivered_jobs_;  // of submissions that are not yet released

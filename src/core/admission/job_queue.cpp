@@ -7,6 +7,18 @@ namespace banyan {
 
 using std::chrono::milliseconds;
 
+namespace {
+
+// Of a waiting job. If it waits for a retry, it keeps the details of its last attempt.
+wire::JobFinishedT make_abort_result(const wire::JobEntryT& entry, const wire::AbortJobT& request) {
+  wire::JobFinishedT result = entry.result ? *entry.result : wire::JobFinishedT{};
+  result.exit_status = request.exit_status;
+  result.reason = request.reason;
+  return result;
+}
+
+}  // namespace
+
 JobQueue::Job::Job(wire::JobEntryT& entry, Scheduler& scheduler)
     : entry(entry),
       shape(JobMap::from_blocks(entry.spec->map).value_or(JobMap{})),
@@ -43,11 +55,15 @@ void JobQueue::attach_root(Root& root, std::vector<uint32_t> slot_counts) {
   pool_.emplace(root.control_tree, decision_log_, std::move(slot_counts));
   root.control_tree.mesh.add_view_observer([this](const IndexSet& newly_dead_nodes) {
     if (newly_dead_nodes.empty() || !is_admitting_) return;
-    for (auto entry = waiting_jobs_.begin(); entry != waiting_jobs_.end();) {
-      refuse_if_oversized(*(entry++)->second);
-    }
+    refuse_oversized_jobs();
     schedule_admission();
   });
+}
+
+void JobQueue::refuse_oversized_jobs() {
+  for (auto entry = waiting_jobs_.begin(); entry != waiting_jobs_.end();) {
+    refuse_if_oversized(*(entry++)->second);
+  }
 }
 
 void JobQueue::start_cold_tree(Root& root, MapTranslator translate_map) {
@@ -69,7 +85,8 @@ void JobQueue::attach_resident_tree(Root& root, std::vector<uint32_t> slot_count
   std::ranges::replace(slot_counts, 0U, kMaxRanksPerNode);
   attach_root(root, std::move(slot_counts));
   decision_log_.attach_resident_tree(root.control_tree);
-  ledger_.attach_records(root.control_tree.records);
+  throttle_.attach_announcer(root.control_tree.announcer);
+  ledger_.attach_records(root.control_tree.records, throttle_);
   for (auto& [job_id, entry] : ledger_.get_jobs()) {
     if (!entry.spec) continue;
     Job& job = track_job(entry, ledger_.get_age(job_id));
@@ -84,6 +101,8 @@ void JobQueue::attach_resident_tree(Root& root, std::vector<uint32_t> slot_count
 
 void JobQueue::start_admission() {
   is_admitting_ = true;
+  // Nodes may have died during a new root's recovery.
+  if (!root_->control_tree.mesh.get_view().dead_nodes.empty()) refuse_oversized_jobs();
   admit_jobs();
 }
 
@@ -141,7 +160,8 @@ void JobQueue::add_job(SubmissionId submission_id, wire::JobSpecT spec) {
   }
   if (tree_failure_) {
     abort_job({.job_id = job_id, .exit_status = kLaunchFailureStatus, .reason = *tree_failure_});
-  } else if (root_ != nullptr && (translate_map_ ? pin_job(job) : !refuse_if_oversized(job))) {
+  } else if (root_ != nullptr &&
+             (translate_map_ ? pin_job(job) : !refuse_if_oversized(job, /*is_throttled=*/false))) {
     if (waiting_jobs_.size() == 1 || is_last) {
       admit_jobs(open->second.has_found_tree_idle ? &job : nullptr);
     } else {
@@ -159,10 +179,11 @@ JobQueue::Job& JobQueue::track_job(wire::JobEntryT& entry, Duration age) {
   job.time_limit_timer.start(milliseconds(entry.spec->time_limit_ms) - age, [this, &job] {
     job.entry.is_cancelled = true;
     if (job.run_map) return;  // the JobCoordinator ends it
-    abort_job({.job_id = job.entry.job_id,
-               .exit_status = kTimeLimitStatus,
-               .reason = fmt::format("{}{}", kTimeLimitReason,
-                                     root_ == nullptr ? "" : " while the job was queued")});
+    abort_job_throttled(
+        {.job_id = job.entry.job_id,
+         .exit_status = kTimeLimitStatus,
+         .reason = fmt::format("{}{}", kTimeLimitReason,
+                               root_ == nullptr ? "" : " while the job was queued")});
   });
   return job;
 }
@@ -234,16 +255,28 @@ void JobQueue::abort_job(wire::AbortJobT request) {
   Job* job = find_job(request.job_id);
   if (job == nullptr) return;
   if (!job->run_map) {
-    // A job that waits for a retry keeps the details of its last attempt.
-    wire::JobFinishedT result = job->entry.result ? *job->entry.result : wire::JobFinishedT{};
-    result.exit_status = request.exit_status;
-    result.reason = std::move(request.reason);
-    finish_job(*job, std::move(result));
+    finish_job(*job, make_abort_result(job->entry, request));
     return;
   }
   if (!std::exchange(job->entry.is_cancelled, true)) ledger_.save_job(job->entry);
   request.job_id = job->get_run_id();
   root_->jobs.abort_job(request);
+}
+
+void JobQueue::abort_job_throttled(wire::AbortJobT request) {
+  if (Job* job = find_job(request.job_id); job != nullptr && !job->run_map) {
+    finish_job_throttled(*job, make_abort_result(job->entry, request));
+  } else {
+    abort_job(std::move(request));
+  }
+}
+
+void JobQueue::finish_job_throttled(Job& job, wire::JobFinishedT result) {
+  waiting_jobs_.erase(get_queue_key(job));
+  schedule_admission();
+  throttle_.run_task([this, job_id = job.entry.job_id, result = std::move(result)] {
+    if (Job* unfinished_job = find_job(job_id)) finish_job(*unfinished_job, result);
+  });
 }
 
 bool JobQueue::signal_job(wire::SignalJobT request) {

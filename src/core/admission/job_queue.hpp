@@ -53,8 +53,11 @@ class JobQueue {
   void close_submission(SubmissionId submission_id);
   // spec.map gives the job's shape. Ignores a known job.
   void add_job(SubmissionId submission_id, wire::JobSpecT spec);
-  // These four ignore a finished job.
+  // These five ignore a finished job.
   void abort_job(wire::AbortJobT request);
+  // For a cause that may end thousands of jobs. A waiting job leaves the queue at once, but its
+  // result, and with it the update of its record, is a task of get_throttle().
+  void abort_job_throttled(wire::AbortJobT request);
   // Returns false if the job has no ranks to receive the signal.
   bool signal_job(wire::SignalJobT request);
   void send_input(JobId job_id, const Frame& frame);
@@ -62,6 +65,7 @@ class JobQueue {
   void set_nodes_drained(const IndexSet& nodes, bool is_drained);
 
   JobLedger& get_ledger() { return ledger_; }
+  LogThrottle& get_throttle() { return throttle_; }
   DecisionLog& get_decision_log() { return decision_log_; }
   const IndexSet& get_drained_nodes() const { return pool_->get_drained_nodes(); }
   std::optional<JobId> find_run_id(JobId job_id) const;
@@ -123,8 +127,9 @@ class JobQueue {
                      const std::string& text, std::optional<int> exit_status = {});
 
   void admit_jobs(const Job* preferred_job = nullptr);
+  void refuse_oversized_jobs();
   bool reshape_job(Job& job, const IndexSet& nodes);
-  bool refuse_if_oversized(Job& job);
+  bool refuse_if_oversized(Job& job, bool is_throttled = true);
   std::optional<IndexSet> select_usable_nodes(const Job& job) const;
   void avoid_nodes(const Job& job, const IndexSet& cause_nodes);
   IndexSet get_avoided_nodes(SubmissionId submission_id) const;
@@ -142,11 +147,13 @@ class JobQueue {
   void end_attempt(Job& job, const wire::JobFinishedT& result);
   void requeue_job(Job& job);
   void wait_for_lease(Job& job);
+  void finish_job_throttled(Job& job, wire::JobFinishedT result);
   void finish_job(Job& job, wire::JobFinishedT result);
 
   Scheduler& scheduler_;
   Ports ports_;
   DecisionLog decision_log_{scheduler_, ports_.flush_events};
+  LogThrottle throttle_{scheduler_};
   Root* root_ = nullptr;
   std::optional<NodePool> pool_;
   MapTranslator translate_map_;  // only in a cold launch

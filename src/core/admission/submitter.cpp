@@ -7,6 +7,12 @@
 #include "wire/job_spec_generated.h"
 
 namespace banyan {
+namespace {
+
+// Beyond this many unconfirmed requests a JobSpec waits, which lets the root slow a large ensemble.
+constexpr size_t kMaxUnconfirmedRequestCount = 128;
+
+}  // namespace
 
 Submitter::Submitter(Scheduler& scheduler, RootConnection& connection, wire::SubmitOptionsT options,
                      Callbacks callbacks)
@@ -33,9 +39,8 @@ void Submitter::open_session() {
   output_frame_count_ = 0;
   acknowledged_frame_count_ = 0;
   connection_.send_frame(make_frame(options_));
-  for (const auto& [frame, job_id] : uncommitted_requests_) {
-    if (job_id == 0 || jobs_.contains(job_id)) connection_.send_frame(frame);
-  }
+  sent_request_count_ = 0;
+  send_next_requests();
   for (const auto& [job_id, job] : jobs_) {
     for (const InputChunk& chunk : job.unconsumed_input) connection_.send_frame(chunk.frame);
   }
@@ -65,9 +70,17 @@ void Submitter::send_request(const Frame& frame) {
     fail_jobs(std::string(*failure_));
     return;
   }
-  connection_.send_frame(request);
+  send_next_requests();
   connection_.connect_to_root();
   commit_timer_.start_unless_pending({}, [this] { request_commit(); });
+}
+
+void Submitter::send_next_requests() {
+  for (; sent_request_count_ < uncommitted_requests_.size(); ++sent_request_count_) {
+    const auto& [frame, job_id] = uncommitted_requests_[sent_request_count_];
+    if (job_id != 0 && sent_request_count_ >= kMaxUnconfirmedRequestCount) return;
+    if (job_id == 0 || jobs_.contains(job_id)) connection_.send_frame(frame);
+  }
 }
 
 void Submitter::send_input(JobId job_id, const Bytes& data) {
@@ -84,17 +97,24 @@ void Submitter::send_input(JobId job_id, const Bytes& data) {
 }
 
 void Submitter::request_commit() {
-  connection_.send_frame(make_frame(wire::CommitRequestT{
-      .request_count = committed_request_count_ + uncommitted_requests_.size()}));
+  connection_.send_frame(make_frame(
+      wire::CommitRequestT{.request_count = committed_request_count_ + sent_request_count_,
+                           .has_more = sent_request_count_ < uncommitted_requests_.size()}));
 }
 
 void Submitter::handle_commit(uint64_t request_count) {
   for (; committed_request_count_ < request_count && !uncommitted_requests_.empty();
        ++committed_request_count_) {
     uncommitted_requests_.pop_front();
+    sent_request_count_ -= std::min<size_t>(sent_request_count_, 1);
     options_.is_resumed = true;
   }
-  if (uncommitted_requests_.empty()) callbacks_.on_committed();
+  if (uncommitted_requests_.empty()) {
+    callbacks_.on_committed();
+  } else if (sent_request_count_ == 0) {
+    send_next_requests();
+    request_commit();
+  }
 }
 
 void Submitter::handle_frame(const Frame& frame) {
@@ -171,6 +191,7 @@ void Submitter::handle_input_consumed(wire::InputConsumedT message) {
 void Submitter::fail_jobs(const std::string& reason) {
   failure_ = reason;
   uncommitted_requests_.clear();
+  sent_request_count_ = 0;
   for (const auto& [job_id, job] : std::exchange(jobs_, {})) {
     callbacks_.on_frame(make_frame(wire::JobFinishedT{
         .job_id = job_id, .exit_status = kLaunchFailureStatus, .reason = reason}));

@@ -56,6 +56,7 @@ class Submitter {
   };
 
   void open_session();
+  void send_next_requests();
   void send_input(JobId job_id, const Bytes& data);
   void handle_frame(const Frame& frame);
   void handle_commit(uint64_t request_count);
@@ -74,6 +75,7 @@ class Submitter {
   uint64_t committed_request_count_ = 0;
   uint64_t output_frame_count_ = 0;        // of this link
   uint64_t acknowledged_frame_count_ = 0;  // of those
+  size_t sent_request_count_ = 0;          // of uncommitted_requests_, on this link
   std::map<std::pair<JobId, NodeIndex>, uint64_t> unacknowledged_sequences_;
   bool is_output_paused_ = false;
   Timer commit_timer_;

@@ -37,6 +37,8 @@ class Announcer {
   // On nodes: handlers of announcements that this node only relays. They may run repeatedly.
   Dispatcher<>& get_relay_dispatcher() { return relay_dispatcher_; }
   size_t get_log_length() const { return sent_entries_.size(); }
+  // Root only: the announcements that some node may not have handled.
+  size_t get_backlog_length() const { return sent_entries_.size() + held_entries_.size(); }
   const LogReplicator& get_replicator() const { return replicator_; }
 
  private:

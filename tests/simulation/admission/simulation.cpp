@@ -10,6 +10,8 @@ constexpr Duration kTimeout = 400s;
 // Between two faults, so that each is within the fault model by itself.
 constexpr Duration kFaultInterval = 7s;
 constexpr uint32_t kMaxFailedNodeCount = 2;
+// A root that a fault has cut off has a successor within it.
+constexpr Duration kReplacementTimeout = 2s;
 // A client redials and completes a handshake within it.
 constexpr Duration kMinOutageGap = 300ms;
 // A fault comes at one of these frames, where the protocols change state.
@@ -146,7 +148,8 @@ class Simulation final : public Observer {
     };
     const auto is_alive = [](Client& client) { return client.get_process().is_alive(); };
     ResidentRoot* root = find_root();
-    return root != nullptr && root->get_term() == context_.truth.newest_view.get_term() &&
+    return context_.get_time() >= stable_time_ && root != nullptr &&
+           root->get_term() == context_.truth.newest_view.get_term() &&
            root->get_queue().is_idle() && std::ranges::none_of(daemons_, is_busy) &&
            std::ranges::none_of(clients_, is_alive);
   }
@@ -181,6 +184,7 @@ class Simulation final : public Observer {
     } else if (root != nullptr) {
       duration = cut_off_host(host_nodes_.at(root));
     }
+    stable_time_ = context_.get_time() + duration + kReplacementTimeout;
     // A crashed root is replaced at once, so the next fault may hit its successor's recovery.
     const bool is_crash = kind == 2 || kind == 3;
     schedule_task(is_crash ? Duration() : duration + kFaultInterval, [this] { arm_fault(); });
@@ -278,6 +282,7 @@ class Simulation final : public Observer {
   std::deque<ResidentRoot> roots_;
   std::map<const ResidentRoot*, NodeIndex> host_nodes_;
   IndexSet cut_off_nodes_;
+  TimePoint stable_time_;  // until then, the newest root may have state that is never committed
   std::deque<Client> clients_;
   size_t max_link_count_ = SIZE_MAX;
   uint32_t job_count_ = 0;

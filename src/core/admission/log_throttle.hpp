@@ -1,0 +1,55 @@
+// Limits the root's bulk updates of records, such as the end of thousands of queued jobs.
+//
+// Deaths and fence outcomes share the log with them, and a view change sends again whatever some
+// node has not handled. So bulk updates wait while that backlog is long.
+#pragma once
+
+#include <deque>
+
+#include "core/collectives/announcer.hpp"
+
+namespace banyan {
+
+class LogThrottle {
+ public:
+  explicit LogThrottle(Scheduler& scheduler) : timer_(scheduler) {}
+
+  // Before this call, no task waits.
+  void attach_announcer(const Announcer& announcer) { announcer_ = &announcer; }
+
+  // Runs `task` inline if the backlog allows it. Tasks run in order.
+  void run_task(std::function<void()> task) {
+    if (tasks_.empty() && !is_backlog_full()) {
+      task();
+      return;
+    }
+    tasks_.push_back(std::move(task));
+    schedule_poll();
+  }
+
+ private:
+  // Several times what remains between two checkpoints.
+  static constexpr size_t kMaxBacklogLength = 1024;
+  static constexpr std::chrono::milliseconds kPollInterval{2};
+
+  bool is_backlog_full() const {
+    return announcer_ != nullptr && announcer_->get_backlog_length() >= kMaxBacklogLength;
+  }
+
+  void schedule_poll() {
+    timer_.start_unless_pending(kPollInterval, [this] {
+      while (!tasks_.empty() && !is_backlog_full()) {
+        const auto task = std::move(tasks_.front());
+        tasks_.pop_front();
+        task();
+      }
+      if (!tasks_.empty()) schedule_poll();
+    });
+  }
+
+  const Announcer* announcer_ = nullptr;
+  std::deque<std::function<void()>> tasks_;
+  Timer timer_;
+};
+
+}  // namespace banyan

@@ -4,6 +4,7 @@
 module banyan
   use, intrinsic :: iso_c_binding
   implicit none
+  private :: flush_output, flush_output_with_timeout
 
   integer(c_int32_t), parameter :: BANYAN_ANY_RANK = -1
   integer(c_int), parameter :: BANYAN_NO_TIMEOUT = -1
@@ -213,11 +214,47 @@ contains
     banyan_get = c_get(rank, trim(key)//c_null_char, value, size)
   end function
 
-  subroutine banyan_abort(exit_code, message)
+  type(c_ptr) function flush_output(argument) bind(c, name="")
     use, intrinsic :: iso_fortran_env, only: output_unit
+    type(c_ptr), value :: argument
+    integer :: ignored_status
+    flush (output_unit, iostat=ignored_status)
+    flush_output = argument
+  end function
+
+  ! Within the output list of a print statement the caller holds the unit's lock, and a flush never
+  ! returns. It therefore runs on another thread.
+  subroutine flush_output_with_timeout()
+    integer, parameter :: TIMEOUT_MS = 2000
+    integer(c_intptr_t) :: thread
+    integer :: elapsed_ms
+    interface
+      integer(c_int) function pthread_create(thread, attributes, routine, argument) bind(c)
+        import
+        integer(c_intptr_t), intent(out) :: thread
+        type(c_ptr), value :: attributes, argument
+        type(c_funptr), value :: routine
+      end function
+      integer(c_int) function pthread_tryjoin_np(thread, thread_result) bind(c)
+        import
+        integer(c_intptr_t), value :: thread
+        type(c_ptr), value :: thread_result
+      end function
+      integer(c_int) function usleep(duration_us) bind(c)
+        import
+        integer(c_int), value :: duration_us
+      end function
+    end interface
+    if (pthread_create(thread, c_null_ptr, c_funloc(flush_output), c_null_ptr) /= 0) return
+    do elapsed_ms = 1, TIMEOUT_MS
+      if (pthread_tryjoin_np(thread, c_null_ptr) == 0) return
+      if (usleep(1000) /= 0) cycle
+    end do
+  end subroutine
+
+  subroutine banyan_abort(exit_code, message)
     integer(c_int), intent(in) :: exit_code
     character(len=*), intent(in), optional :: message
-    integer :: ignored_status
     interface
       subroutine c_abort(exit_code, message) bind(c, name="banyan_abort")
         import
@@ -225,7 +262,7 @@ contains
         character(kind=c_char), intent(in), dimension(*) :: message
       end subroutine
     end interface
-    flush (output_unit, iostat=ignored_status)
+    call flush_output_with_timeout()
     if (present(message)) call c_abort(exit_code, trim(message)//c_null_char)
     call c_abort(exit_code, c_null_char)
   end subroutine

@@ -16,7 +16,6 @@ operations, connects and fences no longer complete each other. A member's `PMIX_
 now waits for its own group, so the test gives them a timeout and expects that error. This showed that a call that had
 timed out ended the job when a missing participant exited; it no longer does.
 
-**Cost.** A group within one node now reaches the daemon. With OpenPMIx 4.2.3 or older, a group that `PMIx_Group_invite` has
-formed cannot be named in a fence or destructed.
+**Cost.** A group within one node now reaches the daemon.
 
 The independent tester of the clients also found the pairing with fences; its reproducer is `pmix_fence_overtakes_group`.

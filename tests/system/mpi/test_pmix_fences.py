@@ -83,6 +83,11 @@ def test_death_fails_a_pending_group_operation(run_job, client, node_count):
     assert result.assert_failure(3, "rank 1").stdout == 3 * "passed\n"
 
 
+@pytest.mark.parametrize("client", ["system"], indirect=True)  # later clients name the members
+def test_fence_may_name_an_invited_group(run_job, client):
+    assert run_job(2, client, "invited-group").assert_success().stdout == 4 * "passed\n"
+
+
 @with_release_4_or_later
 def test_fence_may_name_a_group(run_job, client):
     assert run_job(2, client, "group-name").assert_success().stdout == 4 * "passed\n"

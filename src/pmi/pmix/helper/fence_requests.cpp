@@ -1,10 +1,11 @@
 #include "pmi/pmix/helper/fence_requests.hpp"
 
+#include "pmi/pmix/helper/groups.hpp"
 #include "pmi/pmix/helper/server.hpp"
 
 namespace banyan::pmi {
 
-std::optional<IndexSet> convert_to_ranks(const ClientConnection& caller,
+std::optional<IndexSet> convert_to_ranks(const ClientConnection* caller,
                                          std::span<const pmix_proc_t> processes) {
   const Server& server = get_server();
   const uint32_t rank_count = server.map.get_rank_count();
@@ -17,9 +18,10 @@ std::optional<IndexSet> convert_to_ranks(const ClientConnection& caller,
                                    : IndexRange{process.rank, process.rank + 1});
       continue;
     }
-    const auto group = caller.group_members.find(process.nspace);
-    if (group == caller.group_members.end()) return std::nullopt;
-    const std::vector<Rank> members = group->second.to_vector();
+    const auto group =
+        caller == nullptr ? std::nullopt : find_group_members(*caller, process.nspace);
+    if (!group) return std::nullopt;
+    const std::vector<Rank> members = group->to_vector();
     if (!is_wildcard && process.rank >= members.size()) return std::nullopt;
     for (const Rank rank : is_wildcard ? members : std::vector{members[process.rank]}) {
       ranges.push_back({rank, rank + 1});
@@ -66,7 +68,7 @@ void answer_with_fence(ClientConnection& connection, uint32_t tag,
 void handle_fence_request(ClientConnection& connection, uint32_t tag, Unpacker& unpacker,
                           std::string_view operation_name) {
   const auto processes = unpacker.unpack_processes();
-  const auto participants = processes ? convert_to_ranks(connection, *processes) : std::nullopt;
+  const auto participants = processes ? convert_to_ranks(&connection, *processes) : std::nullopt;
   answer_with_fence(
       connection, tag,
       make_fence(connection, participants, unpacker.unpack_directives(), operation_name));

@@ -12,9 +12,9 @@
 
 namespace banyan::pmi {
 
-// A process is named by the job or by a group of `caller`. Returns nullopt if one is not in the
-// job.
-std::optional<IndexSet> convert_to_ranks(const ClientConnection& caller,
+// A process is named by the job or by a group of `caller`, if any. Returns nullopt if one is not in
+// the job.
+std::optional<IndexSet> convert_to_ranks(const ClientConnection* caller,
                                          std::span<const pmix_proc_t> processes);
 
 // Returns nullopt if an argument is, or `participants` lack the caller. The fence matches only

@@ -42,13 +42,35 @@ std::string get_group_data_key(size_t context_id) {
   return fmt::format("{}{}", kRankDataKey, context_id);
 }
 
+void record_invited_group(pmix_status_t event_code, std::span<const pmix_info_t> info) {
+  const pmix_value_t* name = find_directive(info, PMIX_GROUP_ID);
+  const pmix_value_t* range = find_directive(info, PMIX_EVENT_CUSTOM_RANGE);
+  if (event_code != PMIX_GROUP_CONSTRUCT_COMPLETE || name == nullptr || name->type != PMIX_STRING ||
+      range == nullptr || range->type != PMIX_DATA_ARRAY) {
+    return;
+  }
+  const auto* members = static_cast<const pmix_proc_t*>(range->data.darray->array);
+  run_after_pending_calls([name = std::string(name->data.string),
+                           members = std::vector(members, members + range->data.darray->size)] {
+    if (auto ranks = convert_to_ranks(nullptr, members)) get_server().invited_groups[name] = *ranks;
+  });
+}
+
+std::optional<IndexSet> find_group_members(const ClientConnection& caller,
+                                           const std::string& name) {
+  for (const auto* groups : {&caller.group_members, &std::as_const(get_server().invited_groups)}) {
+    if (const auto group = groups->find(name); group != groups->end()) return group->second;
+  }
+  return std::nullopt;
+}
+
 void handle_group_construction(ClientConnection& connection, uint32_t tag, Unpacker& unpacker) {
   Server& server = get_server();
   const std::string name = unpacker.unpack_string().value_or("");
   auto members = unpacker.unpack_processes();
   const auto directives = unpacker.unpack_directives();
   auto fence =
-      make_fence(connection, members ? convert_to_ranks(connection, *members) : std::nullopt,
+      make_fence(connection, members ? convert_to_ranks(&connection, *members) : std::nullopt,
                  directives, "construct " + name);
   std::string result;
   if (fence) {
@@ -73,11 +95,11 @@ void handle_group_construction(ClientConnection& connection, uint32_t tag, Unpac
 
 void handle_group_destruction(ClientConnection& connection, uint32_t tag, Unpacker& unpacker) {
   const std::string name = unpacker.unpack_string().value_or("");
-  std::optional<IndexSet> participants;
-  if (auto entry = connection.group_members.extract(name)) participants = std::move(entry.mapped());
+  std::optional<IndexSet> participants = find_group_members(connection, name);
+  connection.group_members.erase(name);
   if (exchanges_members(connection)) {
     const auto members = unpacker.unpack_processes();
-    participants = members ? convert_to_ranks(connection, *members) : std::nullopt;
+    participants = members ? convert_to_ranks(&connection, *members) : std::nullopt;
   }
   answer_with_fence(
       connection, tag,

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "pmi/pmix/helper/groups.hpp"
 #include "pmi/pmix/helper/server.hpp"
 
 namespace banyan::pmi {
@@ -24,6 +25,7 @@ pmix_status_t forward_event(pmix_status_t code, const pmix_proc_t* source, pmix_
                             pmix_info_t* info, size_t info_count, pmix_op_cbfunc_t /*callback*/,
                             void* /*argument*/) {
   Server& server = get_server();
+  record_invited_group(code, {info, info_count});
   const bool is_local =
       range == PMIX_RANGE_RM || range == PMIX_RANGE_LOCAL || range == PMIX_RANGE_PROC_LOCAL;
   if (is_local || source->nspace != server.job.job_name) return PMIX_OPERATION_SUCCEEDED;
@@ -46,8 +48,9 @@ pmix_status_t forward_event(pmix_status_t code, const pmix_proc_t* source, pmix_
 
 void deliver_event(const wire::pmi::RankEventT& event, const Bytes& packed_info) {
   Unpacker unpacker(as_string_view(packed_info.get_span()));
-  notify_clients(event.code, event.source, event.range,
-                 unpacker.unpack_info(event.info_count).value());
+  const auto info = unpacker.unpack_info(event.info_count).value();
+  record_invited_group(event.code, info);
+  notify_clients(event.code, event.source, event.range, info);
 }
 
 void report_lost_ranks(const IndexSet& ranks) {

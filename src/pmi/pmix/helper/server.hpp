@@ -19,6 +19,7 @@ struct Server {
   bool supports_groups;  // it is the ranks' own library, whose release is known
   // On the library's thread.
   LocalGets local_gets;
+  std::map<std::string, IndexSet> invited_groups;                    // members, by group name
   std::map<uint64_t, std::map<Rank, uint64_t>> construction_counts;  // by a hash of the group
 };
 

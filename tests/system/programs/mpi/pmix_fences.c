@@ -144,6 +144,26 @@ static void fence_by_group_name(void) {
   EXPECT(PMIX_SUCCESS, PMIx_Fence(&group, 1, NULL, 0));
 }
 
+// The event is the last step of PMIx_Group_invite. Fences fail until it has reached the node.
+static void fence_by_invited_group_name(void) {
+  pmix_data_array_t members = {PMIX_PROC, 4, ranks};
+  const pmix_info_t info[] = {
+      {.key = PMIX_EVENT_CUSTOM_RANGE, .value = {PMIX_DATA_ARRAY, {.darray = &members}}},
+      {.key = PMIX_GROUP_ID, .value = {PMIX_STRING, {.string = "group"}}}};
+  if (self.rank == 0) {
+    EXPECT(PMIX_SUCCESS, PMIx_Notify_event(PMIX_GROUP_CONSTRUCT_COMPLETE, &self, PMIX_RANGE_CUSTOM,
+                                           info, 2, NULL, NULL));
+  }
+  const pmix_proc_t group = {"group", PMIX_RANK_WILDCARD};
+  pmix_status_t status = PMIX_ERR_BAD_PARAM;
+  for (int attempt = 0; attempt < 1000 && status == PMIX_ERR_BAD_PARAM; ++attempt) {
+    usleep(10000);
+    status = PMIx_Fence(&group, 1, NULL, 0);
+  }
+  EXPECT(PMIX_SUCCESS, status);
+  EXPECT(PMIX_SUCCESS, PMIx_Group_destruct("group", NULL, 0));
+}
+
 static void store_context_id(pmix_status_t status, pmix_info_t* results, size_t result_count,
                              void* context_id, pmix_release_cbfunc_t release, void* argument) {
   EXPECT(PMIX_SUCCESS, status);
@@ -309,6 +329,7 @@ int main(int argc, char** argv) {
   if (strcmp(scenario, "long-list") == 0) fence_with_long_list();
   if (strcmp(scenario, "group-name") == 0) fence_by_group_name();
   if (strcmp(scenario, "beside-connect") == 0) fence_beside_connect();
+  if (strcmp(scenario, "invited-group") == 0) fence_by_invited_group_name();
   if (strcmp(scenario, "two-groups") == 0) construct_groups_concurrently();
   if (strcmp(scenario, "group-death") == 0) construct_group_during_death();
   if (strcmp(scenario, "dead-owner") == 0) read_dead_owner();

@@ -18,6 +18,10 @@ constexpr Duration kProbeInterval = 1s;
 constexpr Duration kSlowProbeInterval = 3s;
 constexpr uint32_t kFastProbeRoundCount = 6;
 constexpr uint32_t kRelaysPerRound = 2;
+// Twice TCP's shortest retransmission timeout.
+constexpr Duration kControlStallTimeout = 400ms;
+// Without an acknowledgement in between. The peer is then probably lost.
+constexpr uint32_t kMaxBypassAttemptCount = 2;
 // A handshake that takes longer than any pause may have lost its reply.
 constexpr uint32_t kSilentRoundCountBeforeRelay = 4;
 
@@ -38,6 +42,7 @@ MeshSession::MeshSession(Scheduler& scheduler, Carrier& carrier, NodeIndex peer,
       connect_timer_(scheduler),
       backoff_timer_(scheduler),
       probe_timer_(scheduler),
+      stall_timer_(scheduler),
       acknowledgement_timer_(scheduler) {
   if (channel == Channel::kForwarded) route_ = {.relay = peer};
 }
@@ -51,6 +56,24 @@ void MeshSession::send_frame(Frame frame) {
     send_acknowledgement();
   }
   if (!probe_timer_.is_pending()) start_probe_timer();
+  if (channel_ == Channel::kControl) {
+    stall_timer_.start_unless_pending(kControlStallTimeout, [this] { bypass_stalled_link(); });
+  }
+}
+
+// Deaths cross several control links in turn, so these cannot wait until the transport fails each.
+void MeshSession::bypass_stalled_link() {
+  if (is_stopped_ || retained_frames_.empty() || link_ == 0 || (route_ && !route_->is_direct()) ||
+      !carrier_.is_link_stalled(link_)) {
+    return;
+  }
+  if (bypass_attempt_count_ == kMaxBypassAttemptCount) return;
+  ++bypass_attempt_count_;
+  overdue_count_ = std::max(overdue_count_, acknowledged_count_ + 1);
+  // The search after the link's failure begins with the same relays, and so opens no further link.
+  const uint32_t cursor = relay_cursor_;
+  probe_relays();
+  relay_cursor_ = cursor;
 }
 
 LinkId MeshSession::ensure_link() {
@@ -170,6 +193,7 @@ void MeshSession::transmit_frames() {
 void MeshSession::release_frames(uint64_t received_count) {
   for (; acknowledged_count_ < std::min(received_count, sent_count_); ++acknowledged_count_) {
     retained_frames_.pop_front();
+    bypass_attempt_count_ = 0;
     has_progress_ = true;
   }
 }
@@ -236,6 +260,7 @@ void MeshSession::handle_probe_timeout() {
       start_probe_timer();
       return;
     }
+    if (channel_ == Channel::kControl) bypass_stalled_link();
   } else if (route_ && !has_progress_) {
     send_probe(*route_);  // a relay that is only slow remains a candidate
     route_.reset();

@@ -87,6 +87,7 @@ class MeshSession {
   void send_probe(MeshRoute route);
   void handle_answer(MeshRoute route, const wire::MeshProbeAnswer& answer);
   void probe_relays();
+  void bypass_stalled_link();
   void start_probe_timer();
   void handle_probe_timeout();
   void send_acknowledgement();
@@ -121,6 +122,8 @@ class MeshSession {
   uint32_t silent_round_count_ = 0;
   bool has_progress_ = false;
   Timer probe_timer_;
+  uint32_t bypass_attempt_count_ = 0;
+  Timer stall_timer_;
 
   uint64_t received_count_ = 0;
   MeshRoute reply_route_;

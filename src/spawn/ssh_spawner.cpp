@@ -33,9 +33,7 @@ std::string quote_for_shell(const std::string& word) {
   return quoted + "'";
 }
 
-bool is_dropped_connection(const std::string& failure, Duration attempt_duration) {
-  // With -q or LogLevel QUIET, ssh gives no cause. A drop is quick, unlike a connection's timeout.
-  if (failure.ends_with(" exited with status 255")) return attempt_duration < kMaxDropDuration;
+bool is_dropped_connection(const std::string& failure) {
   constexpr std::array kMessages = {"_exchange_identification", "Connection closed by",
                                     "Connection reset by"};
   return std::ranges::any_of(
@@ -73,13 +71,15 @@ void SshSpawner::cancel_spawns() {
   local_spawner_.cancel_spawns();
 }
 
-std::vector<std::string> SshSpawner::make_ssh_command(const wire::TicketT& ticket) const {
+std::vector<std::string> SshSpawner::make_ssh_command(const Spawn& spawn) const {
+  const wire::TicketT& ticket = spawn.ticket;
   std::vector<std::string> command = ticket.options->ssh_command;
   if (command.empty()) command = {"ssh"};
   // ssh uses an option's first value, so --ssh-command takes precedence over these.
   command.insert(command.end(), {"-oBatchMode=yes", "-T", "-x"});
   // A firewall that drops ssh between compute nodes must leave time for the fallback to the root.
   if (own_host_) command.emplace_back("-oConnectTimeout=5");
+  if (spawn.is_verbose) command.emplace_back("-v");  // overrides an earlier -q
   command.insert(command.end(), {"--", ticket.host});
   std::ranges::transform(make_daemon_command(ticket.options->daemon_path),
                          std::back_inserter(command), quote_for_shell);
@@ -90,13 +90,19 @@ void SshSpawner::start_attempt(Spawn& spawn) {
   ++spawn.attempt_count;
   spawn.attempt_start_time = scheduler_.get_time();
   spawn.starter.emplace(
-      context_, make_ssh_command(spawn.ticket), spawn.ticket,
+      context_, make_ssh_command(spawn), spawn.ticket,
       [this, &spawn](const std::string& failure) { finish_attempt(spawn, failure); });
 }
 
 void SshSpawner::finish_attempt(Spawn& spawn, const std::string& failure) {
-  if (is_dropped_connection(failure, scheduler_.get_time() - spawn.attempt_start_time) &&
-      spawn.attempt_count < kMaxAttemptCount) {
+  // With -q or LogLevel QUIET, ssh gives no cause. A drop is quick, unlike a connection's timeout.
+  if (failure.ends_with(" exited with status 255") &&
+      scheduler_.get_time() - spawn.attempt_start_time < kMaxDropDuration &&
+      !std::exchange(spawn.is_verbose, true)) {
+    spawn.timer.start(Duration::zero(), [this, &spawn] { start_attempt(spawn); });
+    return;
+  }
+  if (is_dropped_connection(failure) && spawn.attempt_count < kMaxAttemptCount) {
     const Duration max_delay = kRetryInterval * spawn.attempt_count;
     spawn.timer.start(Duration(os::generate_random_id() % max_delay.count()),
                       [this, &spawn] { start_attempt(spawn); });

@@ -24,11 +24,12 @@ class SshSpawner final : public Spawner {
     FailureHandler on_failure;
     uint32_t attempt_count = 0;
     TimePoint attempt_start_time;
+    bool is_verbose = false;
     std::optional<Starter> starter;
     Timer timer;
   };
 
-  std::vector<std::string> make_ssh_command(const wire::TicketT& ticket) const;
+  std::vector<std::string> make_ssh_command(const Spawn& spawn) const;
   void start_attempt(Spawn& spawn);
   void finish_attempt(Spawn& spawn, const std::string& failure);
 

@@ -71,28 +71,55 @@ void apply_changed_shape(Environment environment, const HostList& hosts,
   }
 }
 
+// The ranks that the command line asks for, if it does.
+std::optional<uint32_t> find_requested_rank_count(RunRequest& request) {
+  if (const std::optional<uint32_t>* rank_count = find_job_rank_count(request)) return *rank_count;
+  uint64_t count = 0;
+  for (const ProgramRequest& program : request.job.programs) {
+    count += program.rank_count.value_or(1);
+  }
+  count = count_program_ranks(request.job.programs).value_or(count);
+  return std::min<uint64_t>(count * request.placement.member_count, UINT32_MAX);
+}
+
+// Whether task_count applies beside --ppn, --nodes or --spare-nodes. It must fit what they select.
+// And it may be that of the job that has called sbatch: this job's own count is below its slots
+// only with --ntasks-per-node.
+bool fits_shape_options(Environment environment, uint32_t task_count, const RunRequest& request) {
+  const PlacementRequest& placement = request.placement;
+  const Allocation allocation =
+      find_allocation(environment, request.job.get_cpus_per_rank(request.job.programs.front()));
+  HostList hosts = allocation.step_hosts.empty() ? allocation.hosts : allocation.step_hosts;
+  std::erase_if(
+      hosts, [&](const Host& host) { return contains_host(placement.excluded_hosts, host.name); });
+  hosts.resize(hosts.size() - std::min<size_t>(hosts.size(), placement.spare_node_count));
+  return task_count >= placement.node_count.value_or(hosts.size()) &&
+         task_count <= count_slots(hosts, placement) && task_count % placement.member_count == 0 &&
+         (!placement.ranks_per_node || os::find_variable(environment, "SLURM_NTASKS_PER_NODE"));
+}
+
 // srun reads these variables. They differ from the slots if a script has changed them, or if the
 // job's --ntasks is below its --ntasks-per-node on all nodes.
 void apply_changed_counts(Environment environment, const HostList& hosts, RunRequest& request) {
   PlacementRequest& placement = request.placement;
   const auto task_count = find_task_count(environment);
-  std::optional<uint32_t>* rank_count = find_job_rank_count(request);
+  const auto requested_count = find_requested_rank_count(request);
   const bool has_shape =
       placement.ranks_per_node || placement.node_count || placement.spare_node_count != 0;
   if (!has_shape) {
-    apply_changed_shape(environment, hosts,
-                        rank_count != nullptr && *rank_count ? *rank_count : task_count, placement);
+    apply_changed_shape(environment, hosts, requested_count ? requested_count : task_count,
+                        placement);
   }
-  if (!task_count || task_count == count_slots(hosts, {}) || rank_count == nullptr || *rank_count) {
+  if (!task_count || task_count == count_slots(hosts, {}) || requested_count ||
+      (has_shape && !fits_shape_options(environment, *task_count, request))) {
     return;
   }
-  // Options that select fewer slots than the job has tasks, or more nodes, take precedence.
-  const auto used_hosts = std::span(hosts).first(
-      hosts.size() - std::min<size_t>(hosts.size(), placement.spare_node_count));
-  const bool selects_all_slots =
-      !placement.ranks_per_node && count_slots(used_hosts, placement) == count_slots(hosts, {});
-  if (has_shape && !selects_all_slots && task_count > count_slots(used_hosts, placement)) return;
-  *rank_count = has_shape ? std::max(task_count, placement.node_count) : task_count;
+  *find_job_rank_count(request) = task_count;
+  if (has_shape) {
+    fmt::print(stderr, "banyan: starting {} ranks, as SLURM_NTASKS says; -n overrides it\n",
+               *task_count);
+    return;
+  }
   if (task_count <= count_slots(hosts, placement) || placement.allows_oversubscription) return;
   if (const uint32_t cpu_count = count_slurm_cpus(environment); task_count > cpu_count) {
     throw UsageError("SLURM_NTASKS={} exceeds the job's {} CPU(s); give -n or --oversubscribe",

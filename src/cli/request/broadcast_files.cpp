@@ -23,6 +23,10 @@ bool is_system_library(const std::filesystem::path& path) {
          text.starts_with("/usr/lib/") || text.starts_with("/usr/lib64/");
 }
 
+bool is_path_linked(const std::string& library_name) {
+  return library_name.find('/') != std::string::npos;
+}
+
 std::string find_program(const std::string& name, std::span<const std::string> environment,
                          const std::string& working_directory) {
   try {
@@ -102,10 +106,7 @@ void BroadcastPlanner::add_libraries(wire::JobSpecT& job, const Libraries& libra
                                      const std::string& directory) {
   std::set<std::string> file_names;
   for (const auto& [name, path] : libraries) {
-    if (name.find('/') != std::string::npos) {
-      add_file(job.path_linked_files, path);
-      continue;
-    }
+    if (is_path_linked(name)) continue;
     wire::BroadcastFileT& file = add_file(job.broadcast_files, path);
     const bool is_link =
         !libraries.contains(file.file_name) && file_names.insert(file.file_name).second;
@@ -142,6 +143,9 @@ void BroadcastPlanner::add_programs(wire::JobSpecT& job) {
     const auto [entry, is_new] = broadcast_paths.try_emplace(
         key, fmt::format("{}/bin/{}", index, executable.filename().string()));
     program->broadcast_path = entry->second;
+    for (const auto& [name, path] : find_libraries(key)) {
+      if (is_path_linked(name)) add_file(program->path_linked_files, path);
+    }
     if (!is_new) continue;
     add_file(job.broadcast_files, executable).copy_paths.push_back(entry->second);
     add_libraries(job, find_libraries(key), fmt::format("{}/lib/", index));

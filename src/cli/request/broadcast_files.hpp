@@ -12,7 +12,7 @@ namespace banyan::cli {
 // Finds and reads each file once, however many programs and members use it.
 class BroadcastPlanner {
  public:
-  // Sets job.broadcast_files, job.path_linked_files and each program's broadcast_path. Throws
+  // Sets job.broadcast_files, and each program's broadcast_path and path_linked_files. Throws
   // std::system_error or ProgramError, which for an ensemble's member becomes job.broadcast_error.
   void add_files(wire::JobSpecT& job, bool is_member);
 

@@ -60,11 +60,14 @@ std::vector<std::unique_ptr<wire::RequiredPathsT>> list_required_paths(
   const auto node_count = static_cast<NodeIndex>(tree.hosts.size());
   const IndexSet spare_nodes({node_count - tree.options->spare_node_count, node_count});
   std::map<std::string, IndexSet> path_nodes;
+  std::map<std::string, size_t> program_counts;
   for (const ProgramPaths& program : programs) {
-    for (const auto* paths : {&program.directories, &program.executables}) {
-      if (const auto path = find_shared_path(*paths)) {
-        path_nodes[*path] |= program.nodes | spare_nodes;
-      }
+    for (const auto& path :
+         std::set{find_shared_path(program.directories), find_shared_path(program.executables)}) {
+      if (!path) continue;
+      path_nodes[*path] |= program.nodes;
+      // It is not yet known which program a spare will run.
+      if (++program_counts[*path] == programs.size()) path_nodes[*path] |= spare_nodes;
     }
   }
   std::map<std::vector<NodeIndex>, std::vector<std::string>> node_paths;

@@ -7,7 +7,8 @@
 namespace banyan::cli {
 
 // Each program's working directory, and its executable unless that is looked up in PATH or is
-// broadcast. They are required on the program's hosts and on the spares of `tree`.
+// broadcast. They are required on the program's hosts and, if all programs share them, on the
+// spares of `tree`.
 std::vector<std::unique_ptr<wire::RequiredPathsT>> list_required_paths(
     std::span<const JobPlan> jobs, const wire::TreeSpecT& tree);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <asio/ip/host_name.hpp>
 #include <filesystem>
+#include <map>
 #include <set>
 
 #include "cli/hosts/allocation.hpp"
@@ -16,6 +17,19 @@ namespace {
 bool is_local_host(const std::string& name) {
   return name.find('@') == std::string::npos &&
          (is_loopback_host(name) || get_host_name(name) == get_host_name(asio::ip::host_name()));
+}
+
+// Gives the `hosts` that are among known_hosts the same letter case, so that names compare as
+// bytes.
+void adopt_spelling(const HostList& known_hosts, HostList& hosts) {
+  if (hosts.empty()) return;
+  std::map<std::string, std::string> names;
+  for (const Host& host : known_hosts) names.emplace(normalize_host_entry(host.name), host.name);
+  for (Host& host : hosts) {
+    if (const auto entry = names.find(normalize_host_entry(host.name)); entry != names.end()) {
+      host.name = entry->second;
+    }
+  }
 }
 
 wire::SpawnMethod select_spawn_method(const TreeRequest& request,
@@ -77,6 +91,7 @@ void apply_allocation(TreeRequest& request, uint32_t cpus_per_rank) {
   request.slurm_components = allocation.components;
   std::set<std::string_view> names;
   for (const Host& host : allocation.hosts) names.insert(host.name);
+  adopt_spelling(allocation.hosts, request.hosts);
   request.has_slurm_hosts = is_in_slurm_job && allocation.is_slurm &&
                             std::ranges::all_of(request.hosts, [&](const Host& host) {
                               return names.contains(host.name);
@@ -102,7 +117,8 @@ HostList add_program_hosts(TreeRequest& request, PlacementRequest& placement) {
   std::set<std::string> names;
   for (const Host& host : request.hosts) names.insert(host.name);
   const size_t host_count = names.size();
-  for (const ProgramPlacement& program : placement.programs) {
+  for (ProgramPlacement& program : placement.programs) {
+    adopt_spelling(request.hosts, program.request.hosts);
     if (request.has_local_nodes && !program.request.hosts.empty()) {
       throw UsageError("--local-nodes excludes a program's --hosts");
     }
@@ -111,6 +127,10 @@ HostList add_program_hosts(TreeRequest& request, PlacementRequest& placement) {
     }
   }
   if (names.size() > host_count) apply_allocation(request);  // updates has_slurm_hosts
+  adopt_spelling(request.hosts, job_hosts);
+  for (ProgramPlacement& program : placement.programs) {
+    adopt_spelling(request.hosts, program.request.hosts);
+  }
   return job_hosts;
 }
 

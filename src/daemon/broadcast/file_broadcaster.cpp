@@ -209,8 +209,10 @@ class FileBroadcaster::Broadcast : public std::enable_shared_from_this<Broadcast
   void submit_write_task(std::shared_ptr<Directory> directory) {
     create_copy_directory(directory->path);
     std::vector<wire::BroadcastFileT> path_linked_files;
-    path_linked_files.reserve(job_.spec.path_linked_files.size());
-    for (const auto& file : job_.spec.path_linked_files) path_linked_files.push_back(*file);
+    for (const auto& program : job_.spec.programs) {
+      if ((IndexSet::from_wire(program->ranks) & job_.local_ranks).empty()) continue;
+      for (const auto& file : program->path_linked_files) path_linked_files.push_back(*file);
+    }
     auto task = [directory = std::move(directory), contents = find_contents(), path_linked_files,
                  on_written =
                      bind_weakly(&Broadcast::handle_files_written)](os::DescriptorSlots&) mutable {

@@ -251,8 +251,9 @@ void Launcher::watch_root() {
 
 // After `banyan kill`, a resident root discards the output of a launcher that seems stalled.
 void Launcher::report_output_progress() {
-  const uint64_t written_bytes = console_.get_written_bytes();
-  if (plan_.root_host && std::exchange(reported_written_bytes_, written_bytes) != written_bytes) {
+  const uint64_t progress_marker = console_.get_progress_marker();
+  if (plan_.root_host &&
+      std::exchange(reported_progress_marker_, progress_marker) != progress_marker) {
     send_frame(make_frame(wire::OutputReceiptT{}));
   }
 }

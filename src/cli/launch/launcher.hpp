@@ -85,7 +85,7 @@ class Launcher {
   std::optional<Outcome> abort_cause_;
   std::optional<Outcome> file_failure_;  // the first, which may follow the end of the file's jobs
   Duration root_silence_{};
-  uint64_t reported_written_bytes_ = 0;
+  uint64_t reported_progress_marker_ = 0;
   bool is_reading_paused_ = false;
   bool has_time_limit_expired_ = false;
   int termination_signal_count_ = 0;

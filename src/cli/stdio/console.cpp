@@ -90,8 +90,8 @@ void Console::handle_progress() {
 
 void Console::check_for_stall() {
   if (writer_.get_queued_bytes() == 0) return;
-  const uint64_t written_bytes = writer_.get_written_bytes();
-  if (std::exchange(checked_written_bytes_, written_bytes) != written_bytes &&
+  const uint64_t progress_marker = writer_.get_progress_marker();
+  if (std::exchange(checked_progress_marker_, progress_marker) != progress_marker &&
       !ignores_partial_writes_) {
     stalled_check_count_ = 0;
   }

@@ -39,7 +39,7 @@ class Console {
   void show_progress(std::string_view text);
   // Ends all sources, and calls on_flushed once everything is written or discarded.
   void flush_output(std::function<void()> on_flushed);
-  uint64_t get_written_bytes() const { return writer_.get_written_bytes(); }
+  uint64_t get_progress_marker() const { return writer_.get_progress_marker(); }
   // From now on, a stream whose reader has stalled is discarded, so that the launcher can exit.
   void enable_stall_timeout();
   // From now on, a slow reader counts as stalled too.
@@ -65,7 +65,7 @@ class Console {
   bool is_progress_shown_ = false;
   bool is_line_open_ = false;
   bool ignores_partial_writes_ = false;
-  uint64_t checked_written_bytes_ = 0;
+  uint64_t checked_progress_marker_ = 0;
   int stalled_check_count_ = 0;
 };
 

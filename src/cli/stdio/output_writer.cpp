@@ -103,7 +103,15 @@ void OutputWriter::write_text(DestinationIndex destination, std::string_view tex
   queue_->changed.notify_one();
 }
 
-uint64_t OutputWriter::get_written_bytes() const { return queue_->written_bytes; }
+// A socket or terminal wakes its writer only when most of its buffer is free.
+uint64_t OutputWriter::get_progress_marker() const {
+  const std::scoped_lock lock(queue_->mutex);
+  int unsent_size = 0;
+  if (queue_->active_index) {
+    ::ioctl(queue_->destinations[*queue_->active_index].descriptor, TIOCOUTQ, &unsent_size);
+  }
+  return queue_->written_bytes - unsent_size;
+}
 
 std::optional<OutputWriter::DestinationIndex> OutputWriter::discard_blocked_destination() {
   const std::scoped_lock lock(queue_->mutex);

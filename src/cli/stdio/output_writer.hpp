@@ -37,8 +37,8 @@ class OutputWriter {
   // Never blocks. The caller bounds the queue.
   void write_text(DestinationIndex destination, std::string_view text);
   size_t get_queued_bytes() const { return queued_bytes_; }
-  // Also grows during a batch, whenever a reader has accepted PIPE_BUF bytes.
-  uint64_t get_written_bytes() const;
+  // Changes whenever a reader has taken PIPE_BUF bytes, also during a batch.
+  uint64_t get_progress_marker() const;
   // Abandons the write in progress, if any, and discards that destination's further output.
   std::optional<DestinationIndex> discard_blocked_destination();
 

@@ -109,6 +109,10 @@ class Daemon {
     }
   }
 
+  void stop_after_output() {
+    rank_host_->finish_output_files([this] { process_.stop_event_loop(); });
+  }
+
   void handle_descriptor_shortage(const std::string& message, bool is_final) {
     if (!node_ || is_final) fail_launch(message);
     abort_jobs(message);
@@ -147,7 +151,7 @@ class Daemon {
                     .get_statistics = [this] { return process_.get_statistics(node_->messenger); },
                     .wait_for_lease = [this] { lease_.wait_until_valid(process_.scheduler); },
                     .shutdown = {.on_stopping = [this] { process_.stop_failure_detection(); },
-                                 .on_stopped = [this] { process_.stop_event_loop(); }}});
+                                 .on_stopped = [this] { stop_after_output(); }}});
     if (table->is_resident()) {
       root_directory_.emplace(
           process_.bootstrap->get_network().get_transport(net::Service::kClient), *process_.mesh);

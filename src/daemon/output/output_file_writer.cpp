@@ -16,6 +16,11 @@ void change_lock(int descriptor, int16_t type) {
 // NFS has no atomic append, but a client refreshes the file's size when it takes a lock, and writes
 // its data back before it releases it. File systems without locks append atomically.
 int append_text(const OutputFile& file, std::string_view text, bool is_last) {
+  if (!file.descriptor) {
+    if (text.empty()) return 0;
+    const OutputFile reopened{file.reopen_file()};
+    return reopened.descriptor ? append_text(reopened, text, /*is_last=*/true) : errno;
+  }
   if (file.is_shared) change_lock(file.descriptor.get(), F_WRLCK);
   int error_number = os::write_fully(file.descriptor.get(), text);
   // Every close writes back, so the last one, on the event loop, has nothing to wait for.

@@ -14,9 +14,14 @@
 #include "os/io/protected_files.hpp"
 #include "os/io/system_error.hpp"
 #include "os/io/terminal.hpp"
+#include "os/process/resources.hpp"
 
 namespace banyan {
 namespace {
+
+constexpr int kOpenFlags = O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC;
+// More ranks than all jobs of a node have together.
+constexpr size_t kAmpleDescriptorLoad = 8192;
 
 std::string get_short_host_name() {
   const std::string name = asio::ip::host_name();
@@ -46,6 +51,10 @@ bool has_rank_placeholder(const std::string& pattern) {
 
 }  // namespace
 
+os::FileDescriptor OutputFile::reopen_file() const {
+  return os::FileDescriptor(open_with_umask(path, kOpenFlags, file_mode_mask));
+}
+
 OutputSettings::OutputSettings(const Job& job, NodeIndex node)
     : ranks_(job.local_ranks.to_vector()),
       job_node_index_(job.map.get_job_node_index(node)),
@@ -71,18 +80,23 @@ void OutputSettings::create_files(Destination& destination) const {
   const std::string& pattern = destination.pattern;
   if (pattern.empty()) return;
   if (pattern != _PATH_DEVNULL && !has_rank_placeholder(pattern)) {
-    destination.shared_file =
-        std::make_shared<OutputFile>(OutputFile{create_file(pattern, 0), /*is_shared=*/true});
+    OutputFile file = create_file(pattern, 0);
+    file.is_shared = true;
+    destination.shared_file = std::make_shared<OutputFile>(std::move(file));
     return;
   }
+  // A rank's share of the open files covers two pipes, or one pipe and one file.
+  const bool keeps_files_open =
+      stdout_.pattern == stderr_.pattern || os::has_descriptors_for_load(kAmpleDescriptorLoad);
   for (const Rank rank : ranks_) {
-    os::FileDescriptor file = create_file(pattern, rank);
-    const bool is_regular = os::is_regular_file(file.get());
+    OutputFile file = create_file(pattern, rank);
+    const bool is_regular = os::is_regular_file(file.descriptor.get());
+    if (is_regular && !keeps_files_open) file.descriptor.reset();
     destination.rank_files.push_back({std::move(file), is_regular});
   }
 }
 
-os::FileDescriptor OutputSettings::create_file(const std::string& pattern, Rank rank) const {
+OutputFile OutputSettings::create_file(const std::string& pattern, Rank rank) const {
   std::string path = expand_placeholders(pattern, [&](char letter) -> std::optional<std::string> {
     if (letter == 't') return std::to_string(rank);
     if (letter == 'n') return std::to_string(job_node_index_);
@@ -99,14 +113,13 @@ os::FileDescriptor OutputSettings::create_file(const std::string& pattern, Rank 
     throw std::runtime_error(
         fmt::format("{}: it would overwrite {}", description, *protected_file));
   }
-  os::FileDescriptor file(os::check_result(
-      open_with_umask(path, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, file_mode_mask_),
-      description.c_str()));
+  os::FileDescriptor file(
+      os::check_result(open_with_umask(path, kOpenFlags, file_mode_mask_), description.c_str()));
   // The open may have blocked beyond the end of this run. EINVAL: it is no regular file.
   if (!is_cancelled_ && !keeps_content && ::ftruncate(file.get(), 0) != 0 && errno != EINVAL) {
     throw std::system_error(errno, std::generic_category(), description);
   }
-  return file;
+  return {std::move(file), std::move(path), file_mode_mask_};
 }
 
 RankStreams OutputSettings::open_streams(uint32_t local_rank) {
@@ -126,9 +139,9 @@ RankStream OutputSettings::open_stream(Destination& destination, uint32_t local_
   }
   // A rank that held a regular file would truncate it with `echo > /dev/stderr`.
   auto& [file, is_regular] = destination.rank_files[local_rank];
-  if (!terminal && !is_regular) return {.pipe = {.write_end = std::move(file)}};
+  if (!terminal && !is_regular) return {.pipe = {.write_end = std::move(file.descriptor)}};
   return {terminal ? std::move(*terminal) : os::create_pipe(),
-          std::make_shared<OutputFile>(OutputFile{std::move(file)})};
+          std::make_shared<OutputFile>(std::move(file))};
 }
 
 // MPICH and its derivatives make stdout unbuffered in MPI_Init. Open MPI relies on mpirun's

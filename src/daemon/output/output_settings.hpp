@@ -14,7 +14,12 @@ namespace banyan {
 
 // A file that the daemon writes.
 struct OutputFile {
-  os::FileDescriptor descriptor;
+  // For a file without a descriptor. Blocks. Sets errno on failure.
+  os::FileDescriptor reopen_file() const;
+
+  os::FileDescriptor descriptor;  // empty: the file is opened for each write
+  std::string path;
+  int file_mode_mask = -1;
   bool is_shared = false;  // by all ranks of the job
 };
 
@@ -44,7 +49,7 @@ class OutputSettings {
 
  private:
   struct RankFile {
-    os::FileDescriptor descriptor;
+    OutputFile file;
     bool is_regular = false;
   };
 
@@ -56,7 +61,7 @@ class OutputSettings {
   };
 
   void create_files(Destination& destination) const;
-  os::FileDescriptor create_file(const std::string& pattern, Rank rank) const;
+  OutputFile create_file(const std::string& pattern, Rank rank) const;
   RankStream open_stream(Destination& destination, uint32_t local_rank, bool needs_terminal);
 
   std::vector<Rank> ranks_;

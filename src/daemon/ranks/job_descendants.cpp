@@ -75,7 +75,9 @@ void JobDescendants::signal_processes(const std::vector<const os::Process*>& ran
     if (!spares_filters) rank->signal_group(signal_number);
     const std::vector<pid_t> members = os::list_process_tree(rank->get_pid());
     pids.insert(members.begin() + 1, members.end());
-    if (spares_filters && members.size() > 1) filters.merge(find_attached_filters(rank->get_pid()));
+    if (spares_filters && members.size() > 1) {
+      filters.merge(find_attached_filters(rank->get_pid(), signal_number));
+    }
   }
   for (const pid_t orphan : list_orphans()) {
     const std::vector<pid_t> members = os::list_process_tree(orphan);

@@ -88,6 +88,8 @@ void JobProcesses::remove_job() {
   signal_ranks(SIGKILL);
   for (LocalRank& local : ranks_) {
     detach_rank(local);
+    // Files still get what the ranks have written.
+    if (file_writer_) continue;
     for (const auto& pipe : local.pipes) pipe->close();
   }
 }

@@ -61,6 +61,7 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   void end_ranks(int signal_number);
   void poll_ranks(const IndexSet& ranks);
   void remove_job();
+  bool has_unwritten_files() const { return file_writer_ && state_ != State::kDrained; }
   // With only the process ids, and the states of ranks that have no process.
   std::vector<RankProcess> list_ranks() const;
 

@@ -27,27 +27,40 @@ bool may_write_output(std::span<const pid_t> members) {
          std::ranges::any_of(members, os::has_unreadable_files);
 }
 
-std::set<pid_t> find_attached_filters(pid_t rank_pid) {
+std::set<pid_t> find_attached_filters(pid_t rank_pid, int signal_number) {
+  const auto has_handler = [=](pid_t pid) { return os::has_signal_handler(pid, signal_number); };
+  std::set<ino_t> output_pipes;
+  std::set<ino_t> surviving_pipes;  // those whose writer handles the signal
+  for (const pid_t pid : os::list_process_tree(rank_pid)) {
+    std::set<ino_t> pipes = os::list_output_pipes(pid);
+    if (has_handler(pid)) surviving_pipes.insert(pipes.begin(), pipes.end());
+    output_pipes.merge(pipes);
+  }
   struct Parent {
     pid_t pid;
-    std::set<ino_t> output_pipes;  // of its ancestors
+    std::set<ino_t> write_ends;  // its own and its ancestors'
   };
   std::set<pid_t> filters;
-  for (std::vector<Parent> parents{{rank_pid}}; !parents.empty();) {
-    Parent parent = std::move(parents.back());
+  std::vector<Parent> parents{{rank_pid, os::list_open_pipes({&rank_pid, 1}).write_ends}};
+  while (!parents.empty()) {
+    const Parent parent = std::move(parents.back());
     parents.pop_back();
-    const std::vector<pid_t> children = os::list_children(parent.pid);
-    if (children.empty()) continue;
-    parent.output_pipes.merge(os::list_output_pipes(parent.pid));
-    for (const pid_t child : children) {
-      const os::OpenPipes pipes = os::list_open_pipes({&child, 1});
-      if (std::ranges::any_of(pipes.read_ends, [&](ino_t pipe) {
-            return parent.output_pipes.contains(pipe) && !pipes.write_ends.contains(pipe);
-          })) {
+    for (const pid_t child : os::list_children(parent.pid)) {
+      os::OpenPipes pipes = os::list_open_pipes({&child, 1});
+      const auto is_filtered = [&](ino_t pipe) {
+        if (!output_pipes.contains(pipe) || pipes.write_ends.contains(pipe)) return false;
+        return parent.write_ends.contains(pipe) ||
+               (surviving_pipes.contains(pipe) &&
+                std::ranges::none_of(os::list_process_tree(child), has_handler));
+      };
+      if (std::ranges::any_of(pipes.read_ends, is_filtered)) {
         const std::vector<pid_t> members = os::list_process_tree(child);
         filters.insert(members.begin(), members.end());
+        // The next command of its pipeline is a later child.
+        surviving_pipes.merge(os::list_output_pipes(child));
       } else {
-        parents.push_back({child, parent.output_pipes});
+        pipes.write_ends.insert(parent.write_ends.begin(), parent.write_ends.end());
+        parents.push_back({child, std::move(pipes.write_ends)});
       }
     }
   }

@@ -1,5 +1,6 @@
 #include "daemon/ranks/process_rank_host.hpp"
 
+#include <algorithm>
 #include <csignal>
 
 #include "daemon/inspection/rank_inspection.hpp"
@@ -12,7 +13,8 @@ namespace banyan {
 
 ProcessRankHost::ProcessRankHost(asio::io_context& io_context, RankEvents& events, NodeIndex self)
     : context_(std::make_unique<RankHostContext>(io_context, events, self)),
-      reap_timer_(io_context) {}
+      reap_timer_(io_context),
+      output_timer_(io_context) {}
 
 ProcessRankHost::~ProcessRankHost() = default;
 
@@ -98,6 +100,30 @@ void ProcessRankHost::set_job_output_paused(JobId job_id, bool is_paused) {
 void ProcessRankHost::remove_job(JobId job_id) {
   set_job_output_paused(job_id, false);
   if (const auto entry = jobs_.extract(job_id)) entry.mapped()->remove_job();
+}
+
+void ProcessRankHost::finish_output_files(std::function<void()> on_written) {
+  constexpr std::chrono::seconds kOutputTimeout{2};
+  for (const auto& [job_id, processes] : std::map(jobs_)) {
+    if (processes->has_unwritten_files()) remove_job(job_id);
+  }
+  set_output_paused(false);
+  wait_for_output_files(std::chrono::steady_clock::now() + kOutputTimeout, std::move(on_written));
+}
+
+void ProcessRankHost::wait_for_output_files(std::chrono::steady_clock::time_point deadline,
+                                            std::function<void()> on_written) {
+  constexpr std::chrono::milliseconds kPollInterval{5};
+  if (std::ranges::none_of(context_->removed_jobs, &JobProcesses::has_unwritten_files) ||
+      std::chrono::steady_clock::now() >= deadline) {
+    on_written();
+    return;
+  }
+  output_timer_.expires_after(kPollInterval);
+  output_timer_.async_wait(
+      [this, deadline, on_written = std::move(on_written)](const std::error_code& error) {
+        if (!error) wait_for_output_files(deadline, on_written);
+      });
 }
 
 std::shared_ptr<JobProcesses> ProcessRankHost::find_job(JobId job_id) const {

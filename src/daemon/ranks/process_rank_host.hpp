@@ -37,6 +37,10 @@ class ProcessRankHost : public RankHost {
   void set_file_broadcaster(FileBroadcaster& broadcaster) { file_broadcaster_ = &broadcaster; }
 
   // `job` must stay valid until remove_job is called.
+  // Before the daemon's exit: kills the jobs whose files it writes, and calls on_written once their
+  // output is in those files, or after a timeout. It may run inline.
+  void finish_output_files(std::function<void()> on_written);
+
   void prepare_job(const Job& job, Completion completion) override;
   // Requires a successful prepare_job.
   void start_ranks(const Job& job, Completion completion) override;
@@ -52,6 +56,8 @@ class ProcessRankHost : public RankHost {
 
  private:
   std::shared_ptr<JobProcesses> find_job(JobId job_id) const;
+  void wait_for_output_files(std::chrono::steady_clock::time_point deadline,
+                             std::function<void()> on_written);
   void become_reaper();
   void schedule_reaping();
   void reap_orphans();
@@ -62,6 +68,7 @@ class ProcessRankHost : public RankHost {
   std::optional<asio::signal_set> child_signal_;
   struct sigaction child_signal_action_ {};
   asio::steady_timer reap_timer_;
+  asio::steady_timer output_timer_;
   bool has_started_job_ = false;
   bool is_reaping_ = false;  // reap_timer_ or child_signal_ is awaited
 };

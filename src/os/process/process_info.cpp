@@ -119,6 +119,16 @@ std::optional<std::string> read_process_variable(pid_t pid, std::string_view nam
   return environment.c_str() + offset + prefix.size();
 }
 
+bool has_signal_handler(pid_t pid, int signal_number) {
+  constexpr std::string_view kLabel = "\nSigCgt:";
+  const std::string status = read_proc_file(fmt::format("/proc/{}/status", pid));
+  const size_t offset = status.find(kLabel);
+  if (offset == std::string::npos) return false;
+  uint64_t mask = 0;
+  std::istringstream(status.substr(offset + kLabel.size())) >> std::hex >> mask;
+  return ((mask >> (signal_number - 1)) & 1U) != 0;
+}
+
 std::optional<rlim_t> read_lock_limit(pid_t pid) {
   constexpr std::string_view kLabel = "Max file locks";
   const std::string limits = read_proc_file(fmt::format("/proc/{}/limits", pid));

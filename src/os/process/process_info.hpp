@@ -27,6 +27,8 @@ bool is_waiting_for_child(pid_t pid);
 // From the environment that the process was executed with, unless it has overwritten that.
 std::optional<std::string> read_process_variable(pid_t pid, std::string_view name);
 
+bool has_signal_handler(pid_t pid, int signal_number);
+
 // The soft RLIMIT_LOCKS. Unlike prlimit, this also works for a set-ID process.
 std::optional<rlim_t> read_lock_limit(pid_t pid);
 

@@ -162,10 +162,19 @@ bool AddressCache::is_local(const Address& address) const {
   return std::ranges::count(local_addresses_, address, &InterfaceAddress::address) != 0;
 }
 
-bool AddressCache::is_on_link(const Address& address) const {
-  return !is_local(address) && std::ranges::any_of(local_addresses_, [&](const auto& local) {
-    return is_on_subnet(address, local);
-  });
+bool AddressCache::is_on_tree_network(const std::vector<Address>& host_addresses,
+                                      const Address& address) const {
+  const auto subnet = std::ranges::find_if(
+      local_addresses_, [&](const auto& local) { return is_on_subnet(address, local); });
+  if (subnet == local_addresses_.end() || is_local(address)) return false;
+  const std::scoped_lock lock(mutex_);
+  bool has_reached_host = false;
+  for (const auto& [addresses, verified_address] : verified_addresses_) {
+    if (is_local(verified_address)) continue;
+    if (is_on_subnet(verified_address, *subnet)) return true;
+    has_reached_host = true;
+  }
+  return !has_reached_host && address == host_addresses.front();
 }
 
 bool AddressCache::is_on_named_subnet(const Address& address) const {

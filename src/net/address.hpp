@@ -57,9 +57,9 @@ class AddressCache {
   Ranking rank_addresses(const std::vector<Address>& host_addresses) const;
   void record_success(const std::vector<Address>& host_addresses, const Address& address);
   bool is_local_host(const std::vector<Address>& host_addresses) const;
-  // Whether `address` is another host's on a subnet of this host, so that no router chooses its
-  // owner.
-  bool is_on_link(const Address& address) const;
+  // Whether `address` of a host is on the tree's network: a local subnet on which some host has
+  // been reached. Before any has, only the host's first address can be.
+  bool is_on_tree_network(const std::vector<Address>& host_addresses, const Address& address) const;
 
  private:
   bool is_local(const Address& address) const;

@@ -17,8 +17,8 @@ wire::TreeSpecT make_resident_tree_spec(StartRequest request) {
   apply_allocation(request.tree);
   const HostList hosts = get_available_hosts(request.tree);
   const uint32_t nodes_per_host = request.tree.nodes_per_host;
-  // One rank per node selects every node.
-  Placement nodes = place_ranks(hosts, {.ranks_per_node = 1,
+  // This selects every node, and checks --ppn against the max_slots of the hosts.
+  Placement nodes = place_ranks(hosts, {.ranks_per_node = request.slots_per_node.value_or(1),
                                         .nodes_per_host = nodes_per_host,
                                         .spare_node_count = request.spare_node_count});
   std::ranges::copy(nodes.spare_hosts, std::back_inserter(nodes.node_hosts));

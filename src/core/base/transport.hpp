@@ -15,7 +15,8 @@ using LinkId = uint64_t;  // never 0, never reused
 
 enum class CloseReason : uint8_t {
   // The process is gone: the address that is known to be the peer's, or every address, refused the
-  // connection or answered with another identity. Without a known address, one on a local subnet
+  // connection or answered with another identity. Without a known address, one on the tree's
+  // network
   // suffices if the others are unreachable.
   kRefused,
   // No connection could be made, or the peer's kernel stopped acknowledging data.

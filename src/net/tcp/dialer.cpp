@@ -75,7 +75,8 @@ std::optional<Dialer::Failure> Dialer::handle_failure(Connection& attempt, Close
     failure_.detail += fmt::format("{}{} port {}: {}", failure_.detail.empty() ? "" : "; ",
                                    address.to_string(), port_, detail);
     if (reason != CloseReason::kRefused) failure_.reason = reason;
-    has_on_link_refusal_ |= reason == CloseReason::kRefused && address_cache_.is_on_link(address);
+    has_tree_network_refusal_ |= reason == CloseReason::kRefused &&
+                                 address_cache_.is_on_tree_network(host_addresses_, address);
     if (address == verified_address_ && reason == CloseReason::kRefused) {
       return Failure{reason, failure_.detail};
     }
@@ -83,7 +84,8 @@ std::optional<Dialer::Failure> Dialer::handle_failure(Connection& attempt, Close
   if (!untried_addresses_.empty()) start_attempt();
   if (!attempts_.empty()) return std::nullopt;
   // A host also advertises addresses that no peer can reach, such as that of a container bridge.
-  if (has_on_link_refusal_ && !verified_address_ && failure_.reason == CloseReason::kUnreachable) {
+  if (has_tree_network_refusal_ && !verified_address_ &&
+      failure_.reason == CloseReason::kUnreachable) {
     failure_.reason = CloseReason::kRefused;
   }
   return failure_;

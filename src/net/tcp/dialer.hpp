@@ -48,7 +48,7 @@ class Dialer {
   std::vector<std::shared_ptr<Connection>> attempts_;
   Timer stagger_timer_;
   uint32_t reset_count_ = 0;
-  bool has_on_link_refusal_ = false;
+  bool has_tree_network_refusal_ = false;
   // The reason stays kRefused only while every address has refused.
   Failure failure_{CloseReason::kRefused};
 };

@@ -125,7 +125,7 @@ banyan_status_t banyan_isend(banyan_rank_t destination, uint32_t tag, const void
 banyan_status_t banyan_wait(banyan_request_t request, int timeout_ms);
 banyan_status_t banyan_flush(int timeout_ms, banyan_rank_set_t* failed_destinations);
 /* The next message from source, whatever its tag. BANYAN_ERR_RANKS_LOST once source is gone and
-   drained; with BANYAN_ANY_RANK, once per new view when no message is queued. */
+   drained; with BANYAN_ANY_RANK, once per growth of the dead set when no message is queued. */
 banyan_status_t banyan_recv(banyan_rank_t source, int timeout_ms, banyan_message_t* message);
 void banyan_free_message(banyan_message_t* message);
 

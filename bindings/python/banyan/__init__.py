@@ -84,6 +84,7 @@ def finalize() -> None:
         lambda call: call.key[0] in ("flush", "wait") and call.get_status() != _native.OK_STATUS
     )
     if failed_send is not None:
+        failed_send.discard_call()
         check_status(failed_send.get_status())
 
 

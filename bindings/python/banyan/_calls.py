@@ -5,9 +5,9 @@ consumed its result. If the handler raises, the call is kept, and a later one re
 """
 
 from collections.abc import Callable
-from contextlib import suppress
 from ctypes import byref, string_at
 from itertools import starmap
+from threading import get_ident
 from typing import TypeVar
 
 from banyan import _native
@@ -30,6 +30,15 @@ class Call:
         self.lost_ranks: frozenset[int] = frozenset()
         self._statuses: list[int] = []  # empty until the C function has returned
         self._keeps_success = keeps_success
+        self._claims: dict[None, int] = {}  # the id of the thread that is resuming the call
+
+    def claim_call(self) -> bool:
+        """A thread that a handler has interrupted right after its claim can repeat it."""
+        return self._claims.setdefault(None, get_ident()) == get_ident()
+
+    def discard_call(self) -> None:
+        if self in _interrupted_calls:
+            _interrupted_calls.remove(self)
 
     def get_status(self) -> int:
         return self._statuses[0]
@@ -48,11 +57,15 @@ class Call:
             self._copy_outputs()
             result = get_result()
             error = create_error(self.get_status(), self.lost_ranks)
+            self.discard_call()
         except BaseException:
-            if self._statuses == [RANKS_LOST_STATUS] or (
+            is_kept = self._statuses == [RANKS_LOST_STATUS] or (
                 self._statuses == [OK_STATUS] and self._keeps_success
-            ):
-                _interrupted_calls.append(self)
+            )
+            if is_kept and self not in _interrupted_calls:
+                # A resumed call was the oldest that matched.
+                _interrupted_calls.insert(0 if self._claims else len(_interrupted_calls), self)
+            self._claims.clear()
             raise
         if error is not None:
             raise error
@@ -68,11 +81,10 @@ class Call:
 
 
 def take_interrupted_call(is_match: Callable[[Call], bool]) -> Call | None:
+    """The call stays listed until it has reported its result."""
     for call in _interrupted_calls[:]:
-        if is_match(call):
-            with suppress(ValueError):  # another thread has taken it
-                _interrupted_calls.remove(call)
-                return call
+        if is_match(call) and call.claim_call():
+            return call
     return None
 
 

@@ -82,7 +82,9 @@ void JobDescendants::signal_processes(const std::vector<const os::Process*>& ran
   for (const pid_t orphan : list_orphans()) {
     const std::vector<pid_t> members = os::list_process_tree(orphan);
     pids.insert(members.begin(), members.end());
-    if (spares_filters && is_filter(members)) filters.insert(members.begin(), members.end());
+    if (!spares_filters) continue;
+    if (is_filter(members)) filters.insert(members.begin(), members.end());
+    filters.merge(find_attached_filters(orphan, signal_number));
   }
   if (!spares_filters) {
     for (const pid_t pid : pids) ::kill(pid, signal_number);
@@ -132,7 +134,14 @@ JobDescendants::Leftovers JobDescendants::kill_leftovers(bool spares_ending_grou
     if (find_group_state(pid) != GroupState::kKilled && may_write_output(members)) {
       leftovers.killed_writer_names.insert(os::read_process_name(pid));
     }
-    return true;
+    // These become orphans, and finish once their input ends.
+    const std::set<pid_t> attached_filters = find_attached_filters(pid, SIGKILL);
+    if (attached_filters.empty()) return true;
+    for (const pid_t member : members) {
+      if (!attached_filters.contains(member)) ::kill(member, SIGKILL);
+    }
+    filters.insert(attached_filters.begin(), attached_filters.end());
+    return false;
   });
   filters_ = std::move(filters);
   if (filters_.empty()) return leftovers;

@@ -27,11 +27,11 @@ bool may_write_output(std::span<const pid_t> members) {
          std::ranges::any_of(members, os::has_unreadable_files);
 }
 
-std::set<pid_t> find_attached_filters(pid_t rank_pid, int signal_number) {
+std::set<pid_t> find_attached_filters(pid_t root_pid, int signal_number) {
   const auto has_handler = [=](pid_t pid) { return os::has_signal_handler(pid, signal_number); };
   std::set<ino_t> output_pipes;
   std::set<ino_t> surviving_pipes;  // those whose writer handles the signal
-  for (const pid_t pid : os::list_process_tree(rank_pid)) {
+  for (const pid_t pid : os::list_process_tree(root_pid)) {
     std::set<ino_t> pipes = os::list_output_pipes(pid);
     if (has_handler(pid)) surviving_pipes.insert(pipes.begin(), pipes.end());
     output_pipes.merge(pipes);
@@ -41,7 +41,7 @@ std::set<pid_t> find_attached_filters(pid_t rank_pid, int signal_number) {
     std::set<ino_t> write_ends;  // its own and its ancestors'
   };
   std::set<pid_t> filters;
-  std::vector<Parent> parents{{rank_pid, os::list_open_pipes({&rank_pid, 1}).write_ends}};
+  std::vector<Parent> parents{{root_pid, os::list_open_pipes({&root_pid, 1}).write_ends}};
   while (!parents.empty()) {
     const Parent parent = std::move(parents.back());
     parents.pop_back();

@@ -14,10 +14,10 @@ bool is_orphaned_filter(std::span<const pid_t> members, ino_t input_pipe);
 // Whether killing an orphan's process tree may lose output.
 bool may_write_output(std::span<const pid_t> members);
 
-// The processes below a running rank that must not get signal_number, with their descendants. Each
-// reads another process's stdout or stderr, and either an ancestor holds that pipe open for
+// The processes below a rank or an orphan that must not get signal_number, with their descendants.
+// Each reads another process's stdout or stderr, and either an ancestor holds that pipe open for
 // writing, as after `> >(gzip)`, or only the writer handles the signal. Otherwise `zcat input |
 // model` and `model | gzip` look alike.
-std::set<pid_t> find_attached_filters(pid_t rank_pid, int signal_number);
+std::set<pid_t> find_attached_filters(pid_t root_pid, int signal_number);
 
 }  // namespace banyan

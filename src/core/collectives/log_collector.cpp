@@ -39,7 +39,7 @@ void LogCollector::add_entry(Term log_term, const Frame& frame) {
   if (!mesh_.is_root() && forwarded_entries_.emplace(log_term, entry->position).second) {
     mesh_.send_frame(mesh_.get_control_parent(), Channel::kControl, frame);
   }
-  if (on_adopted_ && select_log_term(log_term)) merged_log_.try_emplace(entry->position, *entry);
+  if (on_adopted_) merged_logs_[log_term].try_emplace(entry->position, *entry);
 }
 
 void LogCollector::end_log(const wire::LogEndT& end) {
@@ -48,27 +48,19 @@ void LogCollector::end_log(const wire::LogEndT& end) {
     return;
   }
   collected_nodes_.insert(end.node);
-  if (select_log_term(end.log_term)) {
-    dead_node_count_ = std::max(dead_node_count_, end.dead_node_count);
-  }
+  newest_log_ = std::max(newest_log_, {end.log_term, end.dead_node_count});
   adopt_log_if_complete();
 }
 
-bool LogCollector::select_log_term(Term log_term) {
-  if (log_term > log_term_) {
-    log_term_ = log_term;
-    merged_log_.clear();
-  }
-  return log_term == log_term_;
-}
-
 void LogCollector::adopt_log_if_complete() {
+  const auto [log_term, dead_node_count] = newest_log_;
   const bool has_majority =
-      2 * collected_nodes_.size() > mesh_.get_node_table().get_node_count() - dead_node_count_;
+      2 * collected_nodes_.size() > mesh_.get_node_table().get_node_count() - dead_node_count;
   const IndexSet live_nodes = mesh_.get_all_nodes() - mesh_.get_view().dead_nodes;
   if (!on_adopted_ || (!has_majority && !collected_nodes_.contains(live_nodes))) return;
   Log log;
-  for (auto& [position, entry] : std::exchange(merged_log_, {})) log.push_back(std::move(entry));
+  for (auto& [position, entry] : merged_logs_[log_term]) log.push_back(std::move(entry));
+  merged_logs_.clear();
   announcer_.adopt_log(std::move(log));
   std::exchange(on_adopted_, {})(collected_nodes_ & live_nodes);
 }

@@ -5,7 +5,8 @@
 //
 // The root adopts the longest log of the highest term. It waits for more than half of the nodes
 // that were live when that log was written. They meet the quorum of every batch that was committed
-// then or later, so the adopted log has every committed entry.
+// then or later, so the adopted log has every committed entry. Only a LogEnd raises that term:
+// the entries that precede it may be a prefix that lacks committed ones.
 #pragma once
 
 #include <map>
@@ -29,8 +30,6 @@ class LogCollector {
   void send_log();
   void add_entry(Term log_term, const Frame& frame);
   void end_log(const wire::LogEndT& end);
-  // Discards what is older than `log_term`. Returns false if a higher term is known.
-  bool select_log_term(Term log_term);
   void adopt_log_if_complete();
 
   Mesh& mesh_;
@@ -40,10 +39,9 @@ class LogCollector {
   std::set<std::pair<Term, LogPosition>> forwarded_entries_;
   Completion on_adopted_;
   IndexSet collected_nodes_;
-  // These describe the logs of the highest term.
-  Term log_term_ = 0;
-  uint32_t dead_node_count_ = 0;
-  std::map<LogPosition, LogEntry> merged_log_;
+  // The greatest log_term and dead_node_count of a LogEnd.
+  std::pair<Term, uint32_t> newest_log_;
+  std::map<Term, std::map<LogPosition, LogEntry>> merged_logs_;
 };
 
 }  // namespace banyan

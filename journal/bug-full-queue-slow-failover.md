@@ -11,6 +11,7 @@ A first version asked them for whole pages: the root still received 116 MB for 9
 
 **Cost.** One round trip per MiB. `RecordRequest` and `RecordsEnd` have new fields.
 
-**Still open.** In one run on a busy machine, 12 s passed between the election and the first request, the root received 570 MB, and the fence failed after 18.3 s.
+**A second cause.** In one run on a busy machine, 12 s passed between the election and the first request, the root received 570 MB, and the fence failed after 18.3 s.
 That time belongs to the collection of the logs. By inference, the node froze before it had voted for the checkpoint after the submission, so every log still held the whole queue.
-Every node sends its whole log to its parent and the root sends it back twice, again at each view change. A fix must exchange log positions and send only what a subtree lacks.
+Every node sends its whole log to its parent and the root sends it back twice, again at each view change. [The throttle](bug-kill-of-full-queue-delays-death.md) now bounds that log.
+In two runs on a busy machine, the new root then received 10 MB, and the fence failed after 4.5 and 4.6 s.

@@ -34,6 +34,7 @@ else()
   add_simulation(400_nodes_blackout --case attached-outage-in-hidden-tree --nodes 400 --seed 56)
   add_simulation(16000_nodes --case lose-chain --nodes 16000)
 endif()
+add_simulation(bulk_requests --case bulk-requests --count 4)
 add_simulation(determinism --case all --count 2 --check-determinism)
 
 # Schedules that have found bugs (journal/simulation.md).

@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 
+#include "simulation/admission/bulk_simulation.hpp"
 #include "simulation/admission/simulation.hpp"
 #include "simulation/faults/cases.hpp"
 #include "simulation/simulation.hpp"
@@ -8,6 +9,7 @@ namespace banyan::simulation {
 namespace {
 
 constexpr const char* kAdmissionCase = "admission";
+constexpr const char* kBulkCase = "bulk-requests";
 
 struct Options {
   std::vector<std::string> case_names{"random"};
@@ -56,6 +58,7 @@ struct Totals {
 void run_schedule(const Options& options, const std::string& case_name, uint64_t seed,
                   Totals& totals) {
   const auto run_once = [&](TraceLevel level) {
+    if (case_name == kBulkCase) return admission::run_bulk_simulation(seed, level);
     return case_name == kAdmissionCase
                ? admission::run_simulation(seed, level)
                : run_simulation(make_scenario(case_name, seed, options.node_count), level);
@@ -79,6 +82,7 @@ int run_command(int argument_count, char** arguments) {
   std::vector<std::string> all_names = get_case_names();
   all_names.emplace_back(kAdmissionCase);
   std::vector<std::string> valid_names = all_names;
+  valid_names.emplace_back(kBulkCase);
   valid_names.emplace_back("all");
   // Some schedules of the variants show known issues.
   std::erase_if(all_names,

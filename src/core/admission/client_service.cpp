@@ -16,6 +16,8 @@ constexpr const char* kStopReason = "the tree was stopped";
 constexpr uint32_t kMaxUnansweredHeartbeatCount = 4096;
 // A job list or event log is sent in parts of about this size.
 constexpr size_t kAnswerPartBytes = size_t{1} << 20;
+// Per link. A kill of this many jobs waits neither for bulk updates nor for a silent node.
+constexpr uint64_t kMaxUnthrottledAbortCount = 16;
 
 wire::TreeDescriptionT load_description(const RecordStore& records) {
   const Frame* frame = records.find_record(kDescriptionKey);
@@ -72,9 +74,12 @@ void ClientService::add_job_handlers() {
         for (const JobId job_id : request.job_ids) queue_.get_ledger().release_result(job_id);
       });
   requests_.add_handler<wire::AbortJobT>([this](LinkId link, const wire::AbortJobT& request) {
-    clients_.at(link).has_aborted_jobs = true;
     record_kill(clients_.at(link).submission_id, request.job_id);
-    queue_.abort_job_throttled(request);
+    if (++clients_.at(link).abort_count > kMaxUnthrottledAbortCount) {
+      queue_.abort_job_throttled(request);
+    } else {
+      queue_.abort_job(request);
+    }
   });
   requests_.add_handler<wire::SignalJobT>([this](LinkId link, const wire::SignalJobT& request) {
     if (!queue_.signal_job(request) && clients_.at(link).submission_id == 0) {
@@ -137,7 +142,7 @@ void ClientService::confirm_requests(LinkId link, const wire::CommitRequestT& re
     dismissal_timer_.start_unless_pending({}, [this] { dismiss_surplus_clients(); });
   };
   // The commit must cover the throttled aborts.
-  if (request.has_more || clients_.at(link).has_aborted_jobs) {
+  if (request.has_more || clients_.at(link).abort_count > kMaxUnthrottledAbortCount) {
     queue_.get_throttle().run_task([this, confirm] { run_after_quorum(confirm); });
   } else {
     run_after_quorum(confirm);

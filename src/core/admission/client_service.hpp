@@ -53,7 +53,7 @@ class ClientService : private LinkHandler {
     SubmissionId submission_id = 0;
     std::set<JobId> watched_jobs;
     bool has_other_version = false;
-    bool has_aborted_jobs = false;
+    uint64_t abort_count = 0;
     bool is_waiting = false;    // its requests are committed
     bool is_dismissed = false;  // it has been told to poll
     uint32_t unanswered_heartbeat_count = 0;

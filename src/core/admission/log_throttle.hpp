@@ -28,12 +28,14 @@ class LogThrottle {
   }
 
  private:
-  // Several times what remains between two checkpoints.
+  // Both are several times what remains between two checkpoints.
   static constexpr size_t kMaxBacklogLength = 1024;
+  static constexpr size_t kMaxBacklogBytes = size_t{512} << 10;
   static constexpr std::chrono::milliseconds kPollInterval{2};
 
   bool is_backlog_full() const {
-    return announcer_ != nullptr && announcer_->get_backlog_length() >= kMaxBacklogLength;
+    return announcer_ != nullptr && (announcer_->get_backlog_length() >= kMaxBacklogLength ||
+                                     announcer_->get_backlog_bytes() >= kMaxBacklogBytes);
   }
 
   void schedule_poll() {

@@ -9,8 +9,9 @@
 namespace banyan {
 namespace {
 
-// Beyond this many unconfirmed requests a JobSpec waits, which lets the root slow a large ensemble.
-constexpr size_t kMaxUnconfirmedRequestCount = 128;
+// A JobSpec waits while the unconfirmed ones reach either limit, so the root can slow an ensemble.
+constexpr size_t kMaxUnconfirmedJobCount = 128;
+constexpr size_t kMaxUnconfirmedSpecBytes = size_t{256} << 10;
 
 }  // namespace
 
@@ -39,8 +40,9 @@ void Submitter::open_session() {
   output_frame_count_ = 0;
   acknowledged_frame_count_ = 0;
   connection_.send_frame(make_frame(options_));
-  sent_request_count_ = 0;
-  send_next_requests();
+  for (const auto& [frame, job_id] : uncommitted_requests_) {
+    if (job_id == 0 || jobs_.contains(job_id)) connection_.send_frame(frame);
+  }
   for (const auto& [job_id, job] : jobs_) {
     for (const InputChunk& chunk : job.unconsumed_input) connection_.send_frame(chunk.frame);
   }
@@ -57,30 +59,54 @@ void Submitter::send_request(const Frame& frame) {
         make_frame(wire::OutputReceiptT{.frame_count = acknowledged_frame_count_}));
     return;
   }
-  const uint64_t request_index = committed_request_count_ + uncommitted_requests_.size();
-  auto& [request, new_job_id] = uncommitted_requests_.emplace_back(copy_frame(frame), 0);
   if (const auto* spec = get_header<wire::JobSpec>(frame)) {
-    new_job_id = spec->job_id();
-    jobs_[new_job_id].has_retries = spec->max_retry_count() != 0;
+    jobs_[spec->job_id()].has_retries = spec->max_retry_count() != 0;
+    unsent_specs_.emplace_back(copy_frame(frame), spec->job_id());
+    submit_next_jobs();
   } else if (auto signal = unpack_header<wire::SignalJobT>(frame)) {
-    signal->request_id = options_.submission_id + request_index;
-    request = make_frame(*signal);
+    signal->request_id =
+        options_.submission_id + committed_request_count_ + uncommitted_requests_.size();
+    submit_request(make_frame(*signal), /*new_job_id=*/0);
+  } else if (const auto abort = unpack_header<wire::AbortJobT>(frame);
+             !abort || !abort_unsent_job(*abort)) {
+    submit_request(copy_frame(frame), /*new_job_id=*/0);
   }
   if (failure_) {
     fail_jobs(std::string(*failure_));
     return;
   }
-  send_next_requests();
   connection_.connect_to_root();
   commit_timer_.start_unless_pending({}, [this] { request_commit(); });
 }
 
-void Submitter::send_next_requests() {
-  for (; sent_request_count_ < uncommitted_requests_.size(); ++sent_request_count_) {
-    const auto& [frame, job_id] = uncommitted_requests_[sent_request_count_];
-    if (job_id != 0 && sent_request_count_ >= kMaxUnconfirmedRequestCount) return;
-    if (job_id == 0 || jobs_.contains(job_id)) connection_.send_frame(frame);
+void Submitter::submit_request(const Frame& frame, JobId new_job_id) {
+  uncommitted_requests_.emplace_back(frame, new_job_id);
+  connection_.send_frame(frame);
+}
+
+bool Submitter::submit_next_jobs() {
+  const size_t previous_count = unconfirmed_job_count_;
+  for (; !unsent_specs_.empty() && unconfirmed_job_count_ < kMaxUnconfirmedJobCount &&
+         unconfirmed_spec_bytes_ < kMaxUnconfirmedSpecBytes;
+       unsent_specs_.pop_front()) {
+    const auto& [frame, job_id] = unsent_specs_.front();
+    const auto job = jobs_.find(job_id);
+    if (job == jobs_.end()) continue;
+    job->second.is_submitted = true;
+    ++unconfirmed_job_count_;
+    unconfirmed_spec_bytes_ += get_encoded_size(frame);
+    submit_request(frame, job_id);
   }
+  return unconfirmed_job_count_ != previous_count;
+}
+
+bool Submitter::abort_unsent_job(const wire::AbortJobT& request) {
+  const auto job = jobs_.find(request.job_id);
+  if (job == jobs_.end() || job->second.is_submitted) return false;
+  jobs_.erase(job);
+  callbacks_.on_frame(make_frame(wire::JobFinishedT{
+      .job_id = request.job_id, .exit_status = request.exit_status, .reason = request.reason}));
+  return true;
 }
 
 void Submitter::send_input(JobId job_id, const Bytes& data) {
@@ -98,23 +124,22 @@ void Submitter::send_input(JobId job_id, const Bytes& data) {
 
 void Submitter::request_commit() {
   connection_.send_frame(make_frame(
-      wire::CommitRequestT{.request_count = committed_request_count_ + sent_request_count_,
-                           .has_more = sent_request_count_ < uncommitted_requests_.size()}));
+      wire::CommitRequestT{.request_count = committed_request_count_ + uncommitted_requests_.size(),
+                           .has_more = !unsent_specs_.empty()}));
 }
 
 void Submitter::handle_commit(uint64_t request_count) {
   for (; committed_request_count_ < request_count && !uncommitted_requests_.empty();
        ++committed_request_count_) {
+    if (const auto& [frame, job_id] = uncommitted_requests_.front(); job_id != 0) {
+      --unconfirmed_job_count_;
+      unconfirmed_spec_bytes_ -= get_encoded_size(frame);
+    }
     uncommitted_requests_.pop_front();
-    sent_request_count_ -= std::min<size_t>(sent_request_count_, 1);
     options_.is_resumed = true;
   }
-  if (uncommitted_requests_.empty()) {
-    callbacks_.on_committed();
-  } else if (sent_request_count_ == 0) {
-    send_next_requests();
-    request_commit();
-  }
+  if (submit_next_jobs()) request_commit();
+  if (uncommitted_requests_.empty()) callbacks_.on_committed();
 }
 
 void Submitter::handle_frame(const Frame& frame) {
@@ -191,7 +216,9 @@ void Submitter::handle_input_consumed(wire::InputConsumedT message) {
 void Submitter::fail_jobs(const std::string& reason) {
   failure_ = reason;
   uncommitted_requests_.clear();
-  sent_request_count_ = 0;
+  unsent_specs_.clear();
+  unconfirmed_job_count_ = 0;
+  unconfirmed_spec_bytes_ = 0;
   for (const auto& [job_id, job] : std::exchange(jobs_, {})) {
     callbacks_.on_frame(make_frame(wire::JobFinishedT{
         .job_id = job_id, .exit_status = kLaunchFailureStatus, .reason = reason}));

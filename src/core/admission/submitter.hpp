@@ -2,8 +2,9 @@
 // caller exchanges the frames of wire/launcher.fbs as if with one root, each exactly once.
 //
 //   requests  are repeated on each link until they are committed; a signal has an id for the nodes
-//   stdin     is repeated until the rank has consumed it; the node drops what it has
-//   output    is numbered per run and node; what is not the next frame is dropped, and the nodes
+//   jobs      are sent in windows; other requests overtake the unsent ones, which an abort ends
+//   here stdin     is repeated until the rank has consumed it; the node drops what it has output is
+//   numbered per run and node; what is not the next frame is dropped, and the nodes
 //             repeat what has no receipt
 #pragma once
 
@@ -46,6 +47,7 @@ class Submitter {
     uint64_t end_offset;
   };
   struct JobState {
+    bool is_submitted = false;  // its JobSpec has left unsent_specs_
     bool has_retries = false;
     bool has_started = false;
     std::map<std::pair<JobId, NodeIndex>, uint64_t> output_sequences;  // by run id and node
@@ -56,7 +58,11 @@ class Submitter {
   };
 
   void open_session();
-  void send_next_requests();
+  void submit_request(const Frame& frame, JobId new_job_id);
+  // Returns true if it has sent a JobSpec.
+  bool submit_next_jobs();
+  // Returns false if the root may know the job.
+  bool abort_unsent_job(const wire::AbortJobT& request);
   void send_input(JobId job_id, const Bytes& data);
   void handle_frame(const Frame& frame);
   void handle_commit(uint64_t request_count);
@@ -72,10 +78,13 @@ class Submitter {
   std::map<JobId, JobState> jobs_;  // unfinished
   // With the job of a JobSpec, and otherwise 0.
   std::deque<std::pair<Frame, JobId>> uncommitted_requests_;
+  std::deque<std::pair<Frame, JobId>> unsent_specs_;
+  // Of the JobSpecs in uncommitted_requests_.
+  size_t unconfirmed_job_count_ = 0;
+  size_t unconfirmed_spec_bytes_ = 0;
   uint64_t committed_request_count_ = 0;
   uint64_t output_frame_count_ = 0;        // of this link
   uint64_t acknowledged_frame_count_ = 0;  // of those
-  size_t sent_request_count_ = 0;          // of uncommitted_requests_, on this link
   std::map<std::pair<JobId, NodeIndex>, uint64_t> unacknowledged_sequences_;
   bool is_output_paused_ = false;
   Timer commit_timer_;

@@ -31,6 +31,7 @@ Announcer::Announcer(Mesh& mesh, Reducer& reducer)
       [this](const VoteKey& key, const wire::Checkpoint&) {
         if (key != get_checkpoint_key(checkpoint_position_)) return;
         is_checkpoint_open_ = false;
+        backlog_bytes_ -= std::exchange(checkpoint_backlog_bytes_, 0);
         trim_log(sent_entries_, checkpoint_position_);
         replicator_.set_stable_position(checkpoint_position_);
         start_checkpoint_if_due();
@@ -54,7 +55,10 @@ void Announcer::handle_announcement(const wire::AnnouncementT& announcement,
 
 void Announcer::adopt_log(Log log) {
   last_position_ = {.term = mesh_.get_view().get_term()};
-  for (const LogEntry& entry : log) send_or_hold_entry(entry, Durability::kDurable);
+  for (const LogEntry& entry : log) {
+    backlog_bytes_ += get_encoded_size(entry.envelope);
+    send_or_hold_entry(entry, Durability::kDurable);
+  }
   replicator_.adopt_log(std::move(log));
   start_checkpoint();
 }
@@ -75,6 +79,7 @@ void Announcer::start_checkpoint() {
   append_entry(mesh_.get_all_nodes(), make_frame(wire::CheckpointT{}), Durability::kDurable);
   checkpoint_position_ = last_position_;
   is_checkpoint_open_ = true;
+  checkpoint_backlog_bytes_ = backlog_bytes_;
   bytes_since_checkpoint_ = 0;
 }
 
@@ -88,6 +93,7 @@ void Announcer::append_entry(const IndexSet& recipients, const Frame& frame,
   if (!mesh_.get_node_table().is_resident()) durability = Durability::kTransient;
   if (durability == Durability::kDurable) {
     last_durable_position_ = entry.position;
+    backlog_bytes_ += get_encoded_size(entry.envelope);
     replicator_.append_entry(entry);
   }
   send_or_hold_entry(std::move(entry), durability);

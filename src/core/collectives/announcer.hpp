@@ -39,6 +39,8 @@ class Announcer {
   size_t get_log_length() const { return sent_entries_.size(); }
   // Root only: the announcements that some node may not have handled.
   size_t get_backlog_length() const { return sent_entries_.size() + held_entries_.size(); }
+  // Root only: the encoded size of the durable ones among them.
+  size_t get_backlog_bytes() const { return backlog_bytes_; }
   const LogReplicator& get_replicator() const { return replicator_; }
 
  private:
@@ -65,6 +67,8 @@ class Announcer {
   LogPosition last_durable_position_;
   std::deque<std::pair<LogPosition, std::function<void()>>> held_tasks_;
   size_t bytes_since_checkpoint_ = 0;
+  size_t backlog_bytes_ = 0;
+  size_t checkpoint_backlog_bytes_ = 0;  // the part that the open checkpoint will trim
 };
 
 }  // namespace banyan

@@ -1,6 +1,7 @@
 #include "simulation/admission/simulation.hpp"
 
 #include "simulation/admission/processes.hpp"
+#include "simulation/admission/resident_simulation.hpp"
 #include "simulation/random.hpp"
 
 namespace banyan::simulation::admission {
@@ -296,25 +297,8 @@ class Simulation final : public Observer {
 }  // namespace
 
 SimulationResult run_simulation(uint64_t seed, TraceLevel trace_level) {
-  test::SimulatedNetwork network(seed);
-  SimulationResult result;
-  std::list<Context> contexts;
-  const Scenario scenario{.seed = seed,
-                          .node_count = static_cast<uint32_t>(7 + seed / 2 % 6),
-                          .radix = seed % 2 == 0 ? 2U : 16U,
-                          .is_resident = true};
-  Context& context = contexts.emplace_back(scenario, trace_level, network, result, contexts);
-  auto simulation = std::make_unique<Simulation>(context);
-  Simulation& observer = *simulation;
-  context.observers.push_back(std::move(simulation));
-  try {
-    observer.run_to_end();
-  } catch (const std::exception& error) {
-    result.violation = error.what();
-    context.trace_event(TraceLevel::kCluster, "VIOLATION {}", error.what());
-  }
-  const auto observers = std::exchange(context.observers, {});
-  return result;
+  return run_resident_simulation<Simulation>(seed, static_cast<uint32_t>(7 + seed / 2 % 6),
+                                             trace_level);
 }
 
 }  // namespace banyan::simulation::admission

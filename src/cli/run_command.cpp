@@ -102,6 +102,9 @@ int execute_plan(const RunRequest& request, const Placement& placement, LaunchPl
     if (files.log && request.tree_path) {
       files.log->write_content(read_job_events(*request.tree_path, plan), on_stall);
     }
+    if (result.has_log_failed) {
+      throw std::runtime_error(fmt::format("--log: cannot write {}", *request.log_path));
+    }
   } catch (const std::runtime_error& error) {
     fmt::print(stderr, "banyan: {}\n", error.what());
     if (result.outcome.exit_status == 0) return kLaunchFailureStatus;

@@ -31,8 +31,9 @@ class EventLogWriter {
   void set_own_host(NodeIndex node, std::string host);
   // The event "fenced_out" precedes the exit, and is therefore flushed.
   void write_event(const Event& event);
-  // Waits for the events so far to be written, for a short time at most.
-  void flush_events();
+  // Waits for the events so far to be written, for a short time at most. Returns false if the
+  // write has failed within that time.
+  bool flush_events();
   // Writes the events so far without delay. on_flushed runs on the file's thread.
   void start_flush(FlushHandler on_flushed);
   // `reader` runs on the file's thread.
@@ -55,6 +56,7 @@ class EventLogWriter {
   std::vector<FlushHandler> flush_handlers_;
   uint64_t request_count_ = 0;
   uint64_t handled_count_ = 0;
+  bool has_write_failed_ = false;  // the last one
 };
 
 }  // namespace banyan

@@ -93,6 +93,8 @@ void Launcher::add_frame_handlers() {
   dispatcher_.add_handler<wire::JobFailedT>(std::bind_front(&Launcher::handle_job_failed, this));
   dispatcher_.add_handler<wire::JobFinishedT>(
       [this](const wire::JobFinishedT& message) { handle_job_finished(message); });
+  dispatcher_.add_handler<wire::EventLogFailedT>(
+      [this](const wire::EventLogFailedT&) { result_.has_log_failed = true; });
   dispatcher_.add_handler<wire::NodeSpanT>(
       [this](const wire::NodeSpanT& span) { result_.node_spans.push_back({span}); });
   dispatcher_.add_handler<wire::RootHeartbeat>([](const wire::RootHeartbeat&) {});

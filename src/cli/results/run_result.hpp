@@ -44,7 +44,8 @@ struct RunResult {
             .reason = "the root daemon was lost"};
   }
 
-  Outcome outcome;              // of the first failure
+  Outcome outcome;  // of the first failure
+  bool has_log_failed = false;
   bool is_interrupted = false;  // by a termination signal
   std::vector<PhaseEnd> phases;
   std::vector<ReceivedSpan> node_spans;

@@ -27,7 +27,7 @@ void DecisionLog::attach_resident_tree(ControlTree& tree) {
     const auto entry = unpack_header<wire::EventEntryT>(record.frame);
     if (!entry) continue;
     events[entry->sequence] = {{entry->type, entry->message, IndexSet::from_wire(entry->nodes),
-                                entry->job_id, entry->exit_status},
+                                entry->job_id, entry->exit_status, entry->submission_id},
                                {key, get_encoded_size(record.frame)}};
   }
   for (auto& [sequence, event] : events) {
@@ -49,7 +49,8 @@ void DecisionLog::log_event(Event event) {
                                      .message = event.message.substr(0, kMaxEventMessageSize),
                                      .nodes = event.nodes.to_wire(),
                                      .job_id = event.job_id,
-                                     .exit_status = event.exit_status});
+                                     .exit_status = event.exit_status,
+                                     .submission_id = event.submission_id});
     entry = {fmt::format("event/{}", last_sequence_), get_encoded_size(frame)};
     if (!reusable_keys_.empty()) {
       entry.key = std::move(reusable_keys_.front());

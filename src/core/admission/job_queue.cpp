@@ -248,7 +248,8 @@ void JobQueue::log_job_event(const wire::JobEntryT& entry, std::string type, Ind
        .message = fmt::format("{} (member {}): {}", get_name(entry), entry.member_index, text),
        .nodes = std::move(nodes),
        .job_id = entry.job_id,
-       .exit_status = exit_status});
+       .exit_status = exit_status,
+       .submission_id = entry.submission_id});
 }
 
 void JobQueue::abort_job(wire::AbortJobT request) {

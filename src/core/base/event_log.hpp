@@ -22,6 +22,7 @@ struct Event {
   IndexSet nodes;                  // the nodes that it concerns; the log prints their hosts
   JobId job_id = 0;                // the job that it concerns, if any
   std::optional<int> exit_status;  // of "job_finished"
+  uint64_t submission_id = 0;      // of the job; the members of an ensemble share it
 };
 
 // For state changes, not for periodic work: a process retains a limited number of events.

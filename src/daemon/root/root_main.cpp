@@ -334,7 +334,9 @@ class RootProcess {
     }
     const bool is_result = frame.type == kFrameType<wire::JobFinished>;
     // The launcher may exit as soon as it has the last result.
-    if (is_result && queue_.is_idle()) process_.event_log.flush_events();
+    if (is_result && queue_.is_idle() && !process_.event_log.flush_events()) {
+      launcher_->send_frame(make_frame(wire::EventLogFailedT{}));
+    }
     launcher_->send_frame(frame);
     if (!root_) return;
     if (is_result) ++finished_job_count_;

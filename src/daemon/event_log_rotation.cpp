@@ -1,0 +1,94 @@
+#include "daemon/event_log_rotation.hpp"
+
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <set>
+#include <sstream>
+#include <vector>
+
+#include "os/io/log_file.hpp"
+
+namespace banyan {
+namespace {
+
+constexpr size_t kRotationSizeBytes = size_t{4} << 20;
+// Holds the submissions of a full queue, with messages of kMaxEventMessageSize.
+constexpr size_t kMaxRetainedBytes = size_t{48} << 20;
+
+struct JobEvent {
+  std::string line;
+  std::string job_id;
+  std::string submission_id;
+  bool is_result = false;
+};
+
+// Empty if the field is not a string. Inside a message the quotes would be escaped.
+std::string find_field(const std::string& line, const std::string& name) {
+  const std::string prefix = '"' + name + "\":\"";
+  const size_t offset = line.find(prefix);
+  if (offset == std::string::npos) return {};
+  const size_t start = offset + prefix.size();
+  return line.substr(start, line.find('"', start) - start);
+}
+
+std::vector<JobEvent> read_job_events(const std::string& path) {
+  std::vector<JobEvent> events;
+  std::istringstream stream(os::read_single_log_file(path));
+  for (std::string line; std::getline(stream, line);) {
+    JobEvent event{line, find_field(line, "job_id"), find_field(line, "submission_id"),
+                   find_field(line, "type") == "job_finished"};
+    if (!event.job_id.empty()) events.push_back(std::move(event));
+  }
+  return events;
+}
+
+// Of the previous file, which the rotation replaces.
+std::string select_retained_lines(const std::string& path, size_t max_size_bytes) {
+  std::vector<JobEvent> events = read_job_events(os::get_previous_log_path(path));
+  std::set<std::string> finished_jobs;
+  for (const JobEvent& event : events) {
+    if (event.is_result) finished_jobs.insert(event.job_id);
+  }
+  std::set<std::string> active_submissions;
+  for (const JobEvent& event : events) {
+    if (!finished_jobs.contains(event.job_id)) active_submissions.insert(event.submission_id);
+  }
+  for (const JobEvent& event : read_job_events(path)) {
+    active_submissions.insert(event.submission_id);
+  }
+  active_submissions.erase("");
+
+  // Unfinished jobs come first, and the newest of them: each line starts with its time, and the
+  // jobs of dead trees never finish.
+  std::ranges::sort(events, std::greater<>(), &JobEvent::line);
+  std::string lines;
+  for (const bool is_finished : {false, true}) {
+    for (const JobEvent& event : events) {
+      if (finished_jobs.contains(event.job_id) == is_finished &&
+          (!is_finished || active_submissions.contains(event.submission_id)) &&
+          lines.size() + event.line.size() < max_size_bytes) {
+        lines.append(event.line).push_back('\n');
+      }
+    }
+  }
+  return lines;
+}
+
+}  // namespace
+
+void rotate_event_log_if_full(const std::string& path) {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_FSIZE, &limit);
+  std::error_code error;
+  const uint64_t size = std::filesystem::file_size(path, error);
+  if (error || size <= std::min<uint64_t>(kRotationSizeBytes, limit.rlim_cur / 2)) return;
+  const uint64_t free_bytes = limit.rlim_cur - std::min(size, limit.rlim_cur);
+  const std::string lines = select_retained_lines(path, std::min(kMaxRetainedBytes, free_bytes));
+  if (os::append_to_log_file(path, lines, /*may_create=*/false) == lines.size()) {
+    os::rotate_log_file(path);
+  }
+}
+
+}  // namespace banyan

@@ -54,6 +54,17 @@ std::string resolve_log_path(const std::string& path) {
   return std::filesystem::canonical(path);
 }
 
+// No other rank can split a single rank's lines, so its progress output need not be held back, but
+// its other stream can. A file then gets whole lines, and the launcher's own streams get the order
+// of the rank's writes.
+void configure_single_rank(LaunchPlan& plan) {
+  JobPlan& job = plan.jobs.front();
+  const bool is_common = has_common_destination(job);
+  if (is_common && !(job.stdout_path.empty() && job.stderr_path.empty())) return;
+  job.spec.has_merged_streams = is_common;
+  plan.line_options.max_line_bytes = 0;
+}
+
 // Throws UsageError.
 void check_tree_files(const RunRequest& request, const JobPlan& job) {
   const auto check_pattern = [&](std::string_view option_name, const std::string& pattern) {
@@ -164,9 +175,11 @@ LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
   }
   check_separate_output_files(plan.jobs);
   plan.line_options.has_labels = request.has_labels;
-  // No other rank can split a single rank's lines, so its progress output need not be held back.
-  const bool is_single_source = placement.rank_count == 1 && !request.has_labels;
-  if (request.job.is_unbuffered || is_single_source) plan.line_options.max_line_bytes = 0;
+  if (request.job.is_unbuffered) {
+    plan.line_options.max_line_bytes = 0;
+  } else if (placement.rank_count == 1 && !request.has_labels) {
+    configure_single_rank(plan);
+  }
   if (request.is_dry_run) return plan;
   // Each member may have files of its own. The jobs already have the limits for their ranks.
   if (plan.jobs.size() > 1) os::raise_descriptor_limit();
@@ -174,10 +187,6 @@ LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
   for (const JobPlan& job : plan.jobs) {
     plan.output_files.add_job(job, plan.line_options, plan.time_limit);
   }
-  // Its two streams would split each other's lines, unless they are one pipe.
-  JobPlan& first_job = plan.jobs.front();
-  first_job.spec.has_merged_streams =
-      is_single_source && !request.job.is_unbuffered && has_common_destination(first_job);
   return plan;
 }
 

@@ -82,6 +82,7 @@ void check_separate_output_files(std::span<const JobPlan> members) {
 
 bool has_common_destination(const JobPlan& job) {
   if (!job.spec.stdout_path.empty() || !job.spec.stderr_path.empty()) return false;
+  if (job.stdout_path == job.stderr_path && !job.stdout_path.empty()) return true;
   const auto file_id = find_file_id(job.stdout_path, STDOUT_FILENO);
   return file_id && file_id == find_file_id(job.stderr_path, STDERR_FILENO);
 }

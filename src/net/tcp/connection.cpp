@@ -284,7 +284,9 @@ void Connection::record_write_stall() {
 }
 
 void Connection::shut_down() {
-  if (context_->detects_write_stalls && is_retransmitting()) record_write_stall();
+  if (context_->treats_close_as_stall || (context_->detects_write_stalls && is_retransmitting())) {
+    record_write_stall();
+  }
   is_shutting_down_ = true;
   schedule_failure(kShutdownTimeout, CloseReason::kReset, "the shutdown timed out");
   schedule_write();
@@ -365,6 +367,7 @@ void Connection::schedule_failure(Duration delay, CloseReason reason, std::strin
 }
 
 void Connection::report_failure(CloseReason reason, const std::string& detail) {
+  if (context_->treats_close_as_stall) record_write_stall();
   close_socket();
   observer_->on_failed(*this, reason, detail);
 }

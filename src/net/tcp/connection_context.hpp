@@ -24,6 +24,8 @@ struct ConnectionContext {
   bool detects_write_stalls;
   Duration min_write_stall_duration{};
   bool limits_egress = false;
+  // Only this side dials, so the end of a link is all that it sees of the peer's stall.
+  bool treats_close_as_stall = false;
   AsioScheduler scheduler{io_context};
   EgressLimiter egress_limiter{scheduler};
   // While false, established connections are not read.

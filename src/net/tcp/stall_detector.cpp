@@ -19,13 +19,18 @@ TcpSample sample_socket(int descriptor) {
   const bool is_window_closed = size > offsetof(tcp_info, tcpi_snd_wnd) && info.tcpi_snd_wnd == 0;
   constexpr uint8_t kSynSentState = 2;  // TCP_SYN_SENT; its header conflicts with linux/tcp.h
   const bool is_connecting = info.tcpi_state == kSynSentState;
-  return {.is_connecting = is_connecting,
-          .has_outstanding_data = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
-          .unanswered_count = is_window_closed && !is_connecting
-                                  ? info.tcpi_probes
-                                  : std::max(info.tcpi_probes, info.tcpi_retransmits),
-          .transferred_bytes = info.tcpi_bytes_acked + info.tcpi_bytes_received,
-          .time_since_acknowledgement = std::chrono::milliseconds(info.tcpi_last_ack_recv)};
+  // After these retransmissions, about 6 s, arriving data only shows that smaller packets pass.
+  constexpr uint8_t kMaxRetransmissionCount = 5;
+  const bool is_segment_lost =
+      !is_window_closed && info.tcpi_retransmits >= kMaxRetransmissionCount;
+  return {
+      .is_connecting = is_connecting,
+      .has_outstanding_data = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
+      .unanswered_count = is_window_closed && !is_connecting
+                              ? info.tcpi_probes
+                              : std::max(info.tcpi_probes, info.tcpi_retransmits),
+      .transferred_bytes = info.tcpi_bytes_acked + (is_segment_lost ? 0 : info.tcpi_bytes_received),
+      .time_since_acknowledgement = std::chrono::milliseconds(info.tcpi_last_ack_recv)};
 }
 
 bool StallDetector::add_sample(const TcpSample& sample, TimePoint time,

@@ -16,7 +16,8 @@ TcpTransport::TcpTransport(asio::io_context& context, TlsContext& tls, AddressCa
                // The loss of a client's link ends its jobs, which a short outage must not do.
                .min_write_stall_duration =
                    std::chrono::seconds(service == Service::kClient ? 7 : 0),
-               .limits_egress = service == Service::kMesh},
+               .limits_egress = service == Service::kMesh,
+               .treats_close_as_stall = service == Service::kClient},
       address_cache_(address_cache),
       own_preamble_{.service = static_cast<uint8_t>(service), .incarnation = incarnation} {}
 

@@ -21,7 +21,8 @@ constexpr uint64_t kTerminationFlags = 0x4 | 0x400;
 // Returns 0 if `line` lacks the field.
 uint64_t parse_field(std::string_view line, int field_number) {
   size_t offset = line.rfind(')');  // the name may contain any character
-  for (int number = kNameField; number < field_number && offset != std::string_view::npos; ++number) {
+  for (int number = kNameField; number < field_number && offset != std::string_view::npos;
+       ++number) {
     offset = line.find(' ', offset + 1);
   }
   if (offset == std::string_view::npos) return 0;

@@ -164,7 +164,8 @@ bool FenceParticipant::can_stream(const JobState& state, const SetState& set) {
 void FenceParticipant::open_round(JobState& state, SetState& set) {
   if (set.round) return;
   set.round = std::make_unique<FenceRound>(
-      FenceRound::Services{tree_, notice_relay_, exchange_, streams_, state.store, state.job},
+      FenceRound::Services{tree_, notice_relay_, exchange_, streams_, state.store, state.job,
+                           state.transfer_queue},
       set.id, set.participants, set.nodes);
   set.round->report_faults(find_faults(state.job, set));
   if (set.has_lost_ranks) set.round->send_notice();

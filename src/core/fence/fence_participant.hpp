@@ -95,7 +95,8 @@ class FenceParticipant : private JobObserver {
     bool allows_streaming = may_stream(job);
     bool is_preparing = false;
     bool has_opened_channels = false;
-    std::map<uint64_t, SetState> sets;  // by subject
+    std::vector<FenceId> transfer_queue;  // see FenceRound::Services; it outlives `sets`
+    std::map<uint64_t, SetState> sets;    // by subject
     std::unordered_map<Rank, uint32_t> pending_counts;
     IndexSet waiting_ranks;
   };

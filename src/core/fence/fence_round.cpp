@@ -137,18 +137,29 @@ size_t FenceRound::estimate_missing_bytes(const wire::TableSize& table_size) con
 
 void FenceRound::handle_transfer_request(const wire::FenceTransferRequestT& request) {
   mark_known_to_root();
-  const bool has_space =
-      count_max_missing_bytes(request.table_size) <= services_.store.get_free_bytes();
-  if (has_space) {
-    begin_requested_transfer(request);
-  } else if (services_.job.spec.fence_data == wire::FenceData::Stream) {
+  services_.transfer_queue.push_back(id_);
+  begin_transfer_when_ready(request);
+}
+
+bool FenceRound::prepare_space(const wire::TableSize& table_size) {
+  if (count_max_missing_bytes(table_size) <= services_.store.get_free_bytes()) return true;
+  if (services_.job.spec.fence_data == wire::FenceData::Stream) {
     // This fence's copies take precedence over the rest of earlier tables.
     services_.streams.release_tables(id_.job_id);
-    begin_requested_transfer(request);
-  } else {
-    // Unfinished streams may have reserved space for the same blocks.
-    wait_for_tables([this, request] { begin_requested_transfer(request); });
+    return true;
   }
+  // Unfinished streams may have reserved space for the same blocks.
+  return services_.streams.pull_tables(id_.job_id);
+}
+
+// Every node begins transfers in the root's order, so no two fences wait for each other's tables.
+void FenceRound::begin_transfer_when_ready(const wire::FenceTransferRequestT& request) {
+  if (services_.transfer_queue.front() != id_ || !prepare_space(request.table_size)) {
+    schedule_retry([this, request] { begin_transfer_when_ready(request); });
+    return;
+  }
+  std::erase(services_.transfer_queue, id_);
+  begin_requested_transfer(request);
 }
 
 void FenceRound::begin_requested_transfer(const wire::FenceTransferRequestT& request) {
@@ -200,14 +211,6 @@ void FenceRound::check_transfer() {
   }
 }
 
-void FenceRound::wait_for_tables(std::function<void()> on_complete) {
-  if (services_.streams.pull_tables(id_.job_id)) {
-    on_complete();
-    return;
-  }
-  schedule_retry([this, on_complete = std::move(on_complete)] { wait_for_tables(on_complete); });
-}
-
 void FenceRound::schedule_retry(std::function<void()> task) {
   retry_timer_.start(kRetryInterval, std::move(task));
 }
@@ -215,6 +218,7 @@ void FenceRound::schedule_retry(std::function<void()> task) {
 void FenceRound::handle_confirm_request(const wire::FenceConfirmRequestT& request) {
   mark_known_to_root();
   retry_timer_.cancel();
+  std::erase(services_.transfer_queue, id_);
   has_entered_ = true;  // the root takes no further enter vote
   inline_slices_ = request.slices;
   if (!services_.store.store_slices(request.slices, request.data)) faults_.is_limit_exceeded = true;

@@ -18,11 +18,14 @@ class FenceRound {
     StreamTable& streams;
     JobStore& store;
     const Job& job;
+    // The job's fences whose requested transfer has not begun, in the order of the requests.
+    std::vector<FenceId>& transfer_queue;
   };
 
   // `participants` and `nodes` must outlive the round.
   FenceRound(Services services, const FenceId& id, const IndexSet& participants,
              const IndexSet& nodes);
+  ~FenceRound() { std::erase(services_.transfer_queue, id_); }
 
   // Every local participant has entered. Repeated calls are ignored.
   void cast_enter_vote(const EntryQueue& queue, bool can_stream, bool is_job_preparing);
@@ -44,8 +47,9 @@ class FenceRound {
   void abandon_blocks() { services_.store.abandon_blocks(own_slices_); }
 
  private:
-  // Pulls the tables of the job's unfinished streams, and then runs on_complete, possibly inline.
-  void wait_for_tables(std::function<void()> on_complete);
+  // Frees what it can of the space that the table needs. Returns false if it must be called again.
+  bool prepare_space(const wire::TableSize& table_size);
+  void begin_transfer_when_ready(const wire::FenceTransferRequestT& request);
   void begin_requested_transfer(const wire::FenceTransferRequestT& request);
   // streamed_owners includes every owner of a stream, and is empty if the fence cannot stream.
   void start_transfer(const IndexSet& streamed_owners);

@@ -363,6 +363,26 @@ TEST_F(StreamTest, AutoFailsATablePastTheLimit) {
   run_fence(all_ranks_);
 }
 
+TEST_F(StreamTest, ConcurrentFencesThatWaitForSpaceDoNotWaitForEachOther) {
+  select_auto_mode(wire::FailurePolicy::Abort);
+  for (int offset_ms = 0; offset_ms < 10; ++offset_ms) {
+    start_cluster(1, 100 * kNodeBytes, 68);
+    for (const Rank rank : all_ranks_.to_vector()) put_value(rank, rank % 8 == 0 ? 1 : kNodeBytes);
+    run_fence(IndexSet({2, 68}));
+    uint32_t success_count = 0;
+    for (const IndexSet& ranks : {IndexSet({0, 67}), IndexSet({1, 68})}) {
+      for (const Rank rank : ranks.to_vector()) {
+        cluster_->enter_fence(rank, ranks, [&](Status status, const IndexSet&) {
+          success_count += status == Status::kOk ? 1 : 0;
+        });
+      }
+      cluster_->run_for(offset_ms * 1ms);
+    }
+    cluster_->run_for(5s);
+    EXPECT_EQ(success_count, 2U * 67) << "offset " << offset_ms << " ms";
+  }
+}
+
 TEST_F(StreamTest, LaterPutsCannotTakeTheSpaceOfAStreamedTable) {
   select_auto_mode(wire::FailurePolicy::Abort);
   run_wireup(1, kNodeCount * (kNodeBytes + 200));

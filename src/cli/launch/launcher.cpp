@@ -266,7 +266,10 @@ void Launcher::record_cause(Outcome cause) {
 
 void Launcher::abort_jobs(Outcome cause, int signal_number) {
   record_cause(std::move(cause));
-  for (const auto& [job_id, job] : running_jobs_) {
+  // The queued members first, so that none takes the slots of an aborted one.
+  for (size_t index = plan_.jobs.size(); index > 0; --index) {
+    const JobId job_id = plan_.jobs[index - 1].spec.job_id;
+    if (!running_jobs_.contains(job_id)) continue;
     send_frame(make_frame(wire::AbortJobT{.job_id = job_id,
                                           .exit_status = abort_cause_->exit_status,
                                           .reason = abort_cause_->reason,

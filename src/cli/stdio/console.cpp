@@ -35,9 +35,9 @@ Console::Console(asio::io_context& context, Scheduler& scheduler, LineOptions op
 }
 
 std::function<void(std::string_view)> Console::add_fifo(
-    int descriptor, std::string path, std::function<void(int error_number)> on_error) {
+    os::FileDescriptor file, std::string path, std::function<void(int error_number)> on_error) {
   destinations_.push_back({std::move(path), std::move(on_error)});
-  return [this, index = writer_.add_destination(descriptor)](std::string_view text) {
+  return [this, index = writer_.add_destination(std::move(file))](std::string_view text) {
     writer_.write_text(index, text);
     update_backpressure();
   };

@@ -27,8 +27,8 @@ class Console {
   Console(asio::io_context& context, Scheduler& scheduler, LineOptions options,
           Callbacks callbacks);
 
-  // Returns the function that queues whole lines for the FIFO. `descriptor` must stay open.
-  std::function<void(std::string_view)> add_fifo(int descriptor, std::string path,
+  // Returns the function that queues whole lines for the FIFO.
+  std::function<void(std::string_view)> add_fifo(os::FileDescriptor file, std::string path,
                                                  std::function<void(int error_number)> on_error);
   // Empty `data` ends the source.
   void write_output(const OutputSource& source, std::string_view data);

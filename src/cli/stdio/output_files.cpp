@@ -124,8 +124,8 @@ struct OutputFiles::File {
 
   std::string path;
   LineAssembler assembler;
-  os::FileDescriptor descriptor;
-  std::set<JobId> job_ids;  // the unfinished ones
+  os::FileDescriptor descriptor;  // empty once there is write_to_fifo
+  std::set<JobId> job_ids;        // the unfinished ones
   std::function<void(std::string_view)> write_to_fifo;
   ErrorHandler on_error;
   std::optional<std::string> failure;
@@ -156,8 +156,8 @@ void OutputFiles::start_writing(Console& console, const ErrorHandler& on_error) 
     // A terminal can block as a FIFO does.
     const int descriptor = file->descriptor.get();
     if (::fcntl(descriptor, F_GETPIPE_SZ) < 0 && ::isatty(descriptor) == 0) continue;
-    file->write_to_fifo =
-        console.add_fifo(descriptor, path, std::bind_front(&File::handle_result, file.get()));
+    file->write_to_fifo = console.add_fifo(std::move(file->descriptor), path,
+                                           std::bind_front(&File::handle_result, file.get()));
   }
 }
 
@@ -190,7 +190,7 @@ std::optional<std::string> OutputFiles::finish_job(JobId job_id) {
     if (!entry || entry.mapped()->job_ids.erase(job_id) == 0) continue;
     File& file = *entry.mapped();
     file.assembler.end_job_sources(job_id);
-    file.handle_result(os::flush_file(file.descriptor.get()));
+    if (file.descriptor) file.handle_result(os::flush_file(file.descriptor.get()));
     if (!failure) failure = file.failure;
   }
   return failure;

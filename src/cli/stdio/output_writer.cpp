@@ -61,6 +61,7 @@ struct OutputWriter::Queue {
   std::mutex mutex;  // guards the members below
   std::condition_variable changed;
   std::vector<Destination> destinations{{STDOUT_FILENO}, {STDERR_FILENO}};
+  std::vector<os::FileDescriptor> files;         // an abandoned thread may still write one
   std::deque<DestinationIndex> ready_indexes;    // those with a non-empty buffer, oldest first
   std::optional<DestinationIndex> active_index;  // of the batch that is being written
   size_t active_size = 0;
@@ -84,9 +85,10 @@ OutputWriter::~OutputWriter() {
   thread_.join();
 }
 
-OutputWriter::DestinationIndex OutputWriter::add_destination(int descriptor) {
+OutputWriter::DestinationIndex OutputWriter::add_destination(os::FileDescriptor file) {
   const std::scoped_lock lock(queue_->mutex);
-  queue_->destinations.push_back({descriptor});
+  queue_->destinations.push_back({file.get()});
+  queue_->files.push_back(std::move(file));
   return queue_->destinations.size() - 1;
 }
 

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "core/job/output_stream.hpp"
+#include "os/io/file_descriptor.hpp"
 
 namespace banyan::cli {
 
@@ -32,8 +33,7 @@ class OutputWriter {
   OutputWriter& operator=(const OutputWriter&) = delete;
   ~OutputWriter();
 
-  // `descriptor` must stay open.
-  DestinationIndex add_destination(int descriptor);
+  DestinationIndex add_destination(os::FileDescriptor file);
   // Never blocks. The caller bounds the queue.
   void write_text(DestinationIndex destination, std::string_view text);
   size_t get_queued_bytes() const { return queued_bytes_; }

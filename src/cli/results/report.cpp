@@ -39,12 +39,18 @@ void add_run_details(const wire::JobFinishedT& job, Json& result) {
   result["attempt_count"] = job.attempt_count;
 }
 
+// The nodes of the last attempt, or the submitted ones if the job never had nodes.
+IndexSet get_job_nodes(const wire::JobFinishedT& job, const JobMap& submitted_map) {
+  return job.nodes.empty() ? submitted_map.get_all_nodes() : IndexSet::from_wire(job.nodes);
+}
+
 // A daemon's counters cover all of its jobs, so members that share a node with an earlier one are
 // left out of the totals, and the root is counted once.
 wire::JobFinishedT combine_members(const LaunchPlan& plan, const RunResult& result) {
   wire::JobDrainedT daemons;
   wire::JobDrainedT root;
   IndexSet counted_nodes;
+  IndexSet all_nodes;
   wire::JobFinishedT combined;
   std::map<Rank, std::string> rank_hosts;
   Rank first_rank = 0;
@@ -53,8 +59,10 @@ wire::JobFinishedT combine_members(const LaunchPlan& plan, const RunResult& resu
     const JobMap map = JobMap::from_blocks(member.spec.map).value();
     merge_drained_votes(root, {.maximum = job.root});
     merge_drained_votes(daemons, {.maximum = job.daemon_maximum});
-    if ((counted_nodes & map.get_all_nodes()).empty()) {
-      counted_nodes |= map.get_all_nodes();
+    const IndexSet nodes = get_job_nodes(job, map);
+    all_nodes |= nodes;
+    if ((counted_nodes & nodes).empty()) {
+      counted_nodes |= nodes;
       merge_drained_votes(daemons,
                           {.totals = combine_statistics(job.totals, job.root, std::minus<>())});
     }
@@ -73,6 +81,7 @@ wire::JobFinishedT combine_members(const LaunchPlan& plan, const RunResult& resu
     if (!plan.is_ensemble) combined.rank_states = job.rank_states;
     first_rank += map.get_rank_count();
   }
+  combined.node_count = all_nodes.size();
   combined.cpu_time_us = daemons.cpu_time_us;
   combined.peak_memory_bytes = daemons.peak_memory_bytes;
   combined.largest_ranks = daemons.largest_ranks;
@@ -112,7 +121,7 @@ Json convert_members(const LaunchPlan& plan, const RunResult& result) {
                        {"exit_status", job.exit_status},
                        {"reason", job.reason},
                        {"rank_count", map.get_rank_count()},
-                       {"node_count", map.get_all_nodes().size()},
+                       {"node_count", get_job_nodes(job, map).size()},
                        {"dead_ranks", IndexSet::from_wire(job.dead_ranks).to_vector()}});
     add_run_details(job, members.back());
   }
@@ -185,7 +194,6 @@ std::string format_report(const Placement& placement, const LaunchPlan& plan,
   wire::JobFinishedT job = combine_members(plan, result);
   job.exit_status = result.outcome.exit_status;
   job.reason = result.outcome.reason;
-  job.node_count = placement.node_hosts.size();
   job.rank_count = placement.rank_count;
   Json report = convert_result(job);
   report["phases"] = phases;

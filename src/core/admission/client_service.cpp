@@ -151,8 +151,8 @@ void ClientService::confirm_requests(LinkId link, const wire::CommitRequestT& re
 
 void ClientService::accept_clients() {
   transport_.set_handler(this);
-  // Only a successor starts with jobs.
-  if (!queue_.get_ledger().get_jobs().empty()) expect_returning_clients();
+  // The first root has term 0. A successor may have clients before it has any job.
+  if (root_.control_tree.mesh.get_view().get_term() != 0) expect_returning_clients();
   if (root_.control_tree.records.find_record(kStopKey) == nullptr) {
     queue_.start_admission();
   } else {
@@ -262,9 +262,10 @@ void ClientService::route_job_frame(SubmissionId submission_id, JobId job_id, co
 void ClientService::watch_job(LinkId link, JobId job_id) {
   const wire::JobEntryT* job = queue_.get_ledger().find_job(job_id);
   if (job == nullptr) {
-    send_after_quorum(
-        link, make_frame(wire::UnknownJobT{.job_id = job_id,
-                                           .may_be_submitted = queue_.expects_detached_jobs()}));
+    // A submitter that has not reconnected yet has no open submission.
+    const bool may_be_submitted = queue_.expects_detached_jobs() || return_timer_.is_pending();
+    send_after_quorum(link, make_frame(wire::UnknownJobT{.job_id = job_id,
+                                                         .may_be_submitted = may_be_submitted}));
   } else if (job->spec) {
     watchers_[job_id].insert(link);
     clients_.at(link).watched_jobs.insert(job_id);

@@ -41,6 +41,7 @@ void ClientService::resume_jobs(LinkId link, SubmissionId submission_id) {
     const auto run_id = queue_.find_run_id(job_id);
     if (!run_id) continue;
     root_.jobs.resend_output(*run_id);
+    root_.jobs.report_failure(*run_id);
     if (root_.jobs.is_running(*run_id)) {
       root_.jobs.report_phase(*run_id, wire::Phase::Started);
     }

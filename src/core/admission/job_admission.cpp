@@ -70,11 +70,18 @@ bool JobQueue::reshape_job(Job& job, const IndexSet& nodes) {
 bool JobQueue::refuse_if_oversized(Job& job, bool is_throttled) {
   const IndexSet excluded_nodes = IndexSet::from_wire(get_options(job).excluded_nodes);
   const IndexSet nodes = pool_->get_live_nodes() - excluded_nodes;
-  if (job.is_pinned || (job.shape.get_rank_count() != 0 &&
-                        pool_->can_hold(job.shape, get_options(job).reshape_run_size, nodes))) {
-    return false;
-  }
-  if (reshape_job(job, nodes)) return false;
+  const IndexSet open_nodes = nodes - pool_->get_drained_nodes();
+  const auto can_hold_job = [&](const IndexSet& candidates) {
+    return job.shape.get_rank_count() != 0 &&
+           pool_->can_hold(job.shape, get_options(job).reshape_run_size, candidates);
+  };
+  if (job.is_pinned || can_hold_job(open_nodes)) return false;
+  // A death changes the job's shape, and a drain alone does not.
+  const IndexSet dead_nodes = root_->control_tree.mesh.get_view().dead_nodes - excluded_nodes;
+  const bool fits_live_nodes = can_hold_job(nodes);
+  const bool needs_dead_nodes = !fits_live_nodes || can_hold_job(open_nodes | dead_nodes);
+  if (needs_dead_nodes && reshape_job(job, open_nodes)) return false;
+  if (fits_live_nodes || reshape_job(job, nodes)) return false;
   wire::JobFinishedT result{.exit_status = kLaunchFailureStatus};
   if (job.entry.result) {
     result = *job.entry.result;

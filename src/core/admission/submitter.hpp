@@ -2,9 +2,9 @@
 // caller exchanges the frames of wire/launcher.fbs as if with one root, each exactly once.
 //
 //   requests  are repeated on each link until they are committed; a signal has an id for the nodes
-//   jobs      are sent in windows; other requests overtake the unsent ones, which an abort ends
-//   here stdin     is repeated until the rank has consumed it; the node drops what it has output is
-//   numbered per run and node; what is not the next frame is dropped, and the nodes
+//   jobs      are sent in windows; other requests overtake the unsent ones, and an abort ends them
+//   stdin     is repeated until the rank has consumed it; the node drops what it has
+//   output    is numbered per run and node; what is not the next frame is dropped, and the nodes
 //             repeat what has no receipt
 #pragma once
 

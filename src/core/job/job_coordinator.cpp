@@ -147,6 +147,19 @@ void JobCoordinator::report_phase(JobId job_id, wire::Phase phase, std::string f
                   .job_id = job_id, .phase = phase, .fence_label = std::move(fence_label)}));
 }
 
+void JobCoordinator::report_failure(JobId job_id) {
+  const Run* run = find_run(job_id);
+  // A job that is preparing or refused may be queued again.
+  if (run == nullptr || run->result.exit_status == 0 || run->phase == Phase::kPreparing ||
+      run->result.node_job_capacity != 0) {
+    return;
+  }
+  // The nodes of a node_error are not all known yet.
+  ports_.send_to_launcher(
+      job_id, make_frame(wire::JobFailedT{.job_id = job_id,
+                                          .reason = run->node_error ? "" : run->result.reason}));
+}
+
 void JobCoordinator::submit_job(wire::JobSpecT spec, Duration launch_timeout) {
   const IndexSet nodes = JobMap::from_blocks(spec.map).value_or(JobMap{}).get_all_nodes();
   spec.host_names =
@@ -214,12 +227,7 @@ void JobCoordinator::record_cause(Run& run, int exit_status, std::string reason,
     run.result.reason = std::move(reason);
     run.result.cause_nodes = nodes.to_wire();
     save_record(run);
-    // The nodes of a launch failure, and the job's fate after a refusal, are not known yet.
-    if (run.phase == Phase::kRunning) {
-      ports_.send_to_launcher(run.job.id, make_frame(wire::JobFailedT{
-                                              .job_id = run.job.id,
-                                              .reason = run.node_error ? "" : run.result.reason}));
-    }
+    report_failure(run.job.id);
   }
   run.unannounced_dead_ranks |= dead_ranks - run.job.dead_ranks;
 }

@@ -64,6 +64,8 @@ class JobCoordinator {
   void send_input(JobId job_id, const Frame& frame);
   void abort_job(const wire::AbortJobT& request);
   void report_phase(JobId job_id, wire::Phase phase, std::string fence_label = {}) const;
+  // Sends JobFailed if the job has a cause of failure.
+  void report_failure(JobId job_id);
   // Stops and resumes the ranks' output, for a launcher that does not keep up.
   void set_output_paused(bool is_paused);
   // These three are for jobs with an output window.

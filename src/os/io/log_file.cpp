@@ -4,8 +4,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "os/io/io.hpp"
-
 namespace banyan::os {
 namespace {
 
@@ -22,6 +20,10 @@ off_t get_regular_file_size(const FileDescriptor& file) {
 }  // namespace
 
 std::string get_previous_log_path(const std::string& path) { return path + ".1"; }
+
+FileDescriptor open_log_file(const std::string& path) {
+  return FileDescriptor(::open(path.c_str(), O_RDONLY | kOpenFlags));
+}
 
 size_t append_to_log_file(const std::string& path, std::string_view lines, bool may_create) {
   const int flags = O_WRONLY | O_APPEND | kOpenFlags | (may_create ? O_CREAT : 0);
@@ -53,7 +55,7 @@ void rotate_log_file(const std::string& path) {
 }
 
 std::string read_single_log_file(const std::string& path) {
-  const FileDescriptor file(::open(path.c_str(), O_RDONLY | kOpenFlags));
+  const FileDescriptor file = open_log_file(path);
   const off_t size = get_regular_file_size(file);
   if (size <= 0) return {};
   std::string content(std::min(size, kMaxReadBytes), '\0');

@@ -4,10 +4,14 @@
 #include <string>
 #include <string_view>
 
+#include "os/io/io.hpp"
+
 namespace banyan::os {
 
 std::string get_previous_log_path(const std::string& path);
 
+// For reading. Follows no symbolic link.
+FileDescriptor open_log_file(const std::string& path);
 // Returns the size of the lines that were written; a full disk leaves no part of the next one.
 // Follows no symbolic link. A new file has mode 0600.
 size_t append_to_log_file(const std::string& path, std::string_view lines, bool may_create);

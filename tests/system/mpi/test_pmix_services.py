@@ -79,9 +79,11 @@ def test_data_of_a_rank_past_the_value_limit_ends_the_job(mpi):
     assert result.stdout == ""
 
 
-def test_event_reaches_nodes_whose_clients_start_later(mpi, client):
-    script = '[ $BANYAN_RANK -lt 4 ] || sleep 0.5; exec "$@" event'
-    result = mpi.run_job("--local-nodes=3", "--ppn=2", "sh", "-c", script, "sh", *client)
+def test_event_reaches_nodes_whose_clients_start_later(mpi, client, tmp_path):
+    wait_script = 'until [ -e "$GATE_PATH" ]; do sleep 0.05; done; sleep 0.5'
+    script = f'[ $BANYAN_RANK -lt 4 ] || {{ {wait_script}; }}; exec "$@" event'
+    options = ("--local-nodes=3", "--ppn=2", f"--env=GATE_PATH={tmp_path}/gate")
+    result = mpi.run_job(*options, "sh", "-c", script, "sh", *client)
     expected_lines = [f"{rank} from 0: hello" for rank in range(1, 6)]
     assert result.assert_success().get_sorted_lines() == expected_lines
 

@@ -167,19 +167,36 @@ static void print_event(size_t handler_id, pmix_status_t code, const pmix_proc_t
   has_event = true;
 }
 
-static void wait_for_event(pmix_status_t code) {
+static void register_handler(pmix_status_t code) {
   CHECK(PMIx_Register_event_handler(&code, 1, NULL, 0, print_event, NULL, NULL) >= 0);
+}
+
+static void wait_for_event(pmix_status_t code) {
+  register_handler(code);
   while (!has_event) usleep(1000);
 }
 
+// OpenPMIx delivers an event twice if it arrives during the handler's registration. So ranks 1 to 3
+// register before it is sent, and ranks 4 and 5, which start once the file GATE_PATH exists, after
+// their server has it.
 static void send_event(void) {
+  const pmix_proc_t early_ranks[] = {name_process(0), name_process(1), name_process(2),
+                                     name_process(3)};
+  const pmix_proc_t late_ranks[] = {name_process(4), name_process(5)};
   const pmix_status_t code = PMIX_EXTERNAL_ERR_BASE - 1;
   const pmix_info_t text = {.key = "text", .value = {PMIX_STRING, {.string = "hello"}}};
+  if (self.rank >= 4) {
+    CHECK(PMIx_Fence(late_ranks, 2, NULL, 0) == PMIX_SUCCESS);
+    wait_for_event(code);
+  } else {
+    if (self.rank != 0) register_handler(code);
+    CHECK(PMIx_Fence(early_ranks, 4, NULL, 0) == PMIX_SUCCESS);
+    while (self.rank != 0 && !has_event) usleep(1000);
+  }
   if (self.rank == 0) {
     CHECK(PMIx_Notify_event(code, &self, PMIX_RANGE_NAMESPACE, &text, 1, NULL, NULL) ==
           PMIX_SUCCESS);
-  } else {
-    wait_for_event(code);
+    CHECK(fclose(fopen(getenv("GATE_PATH"), "w")) == 0);
   }
   run_fence();
 }

@@ -47,14 +47,14 @@ void JobContext::initialize_rank(Rank rank, Protocol protocol) {
   if (!continues_after_deaths()) node_.fence.skip_background(job_.id);
   active_ranks_.insert(rank);
   ++initialization_counts_[rank];
+  if (protocol == Protocol::kPmi1) ++pmi1_session_counts_[rank];
   node_.job_runner.on_rank_initialized(job_.id, rank, RankInterface::kPmi);
   update_waiting_ranks();
   check_ended_ranks();
 }
 
 void JobContext::require_local_ranks(Rank rank) {
-  required_initialization_count_ =
-      std::max(required_initialization_count_, get_initialization_count(rank));
+  required_pmi1_session_count_ = std::max(required_pmi1_session_count_, pmi1_session_counts_[rank]);
   check_ended_ranks();
 }
 
@@ -146,7 +146,10 @@ void JobContext::check_ended_ranks() {
   if ((active_ranks_ - job_.exited_local_ranks).empty()) return;
   IndexSet lost_ranks;
   for (const Rank rank : job_.exited_local_ranks.to_vector()) {
-    if (get_initialization_count(rank) < required_initialization_count_) lost_ranks.insert(rank);
+    if (get_initialization_count(rank) == 0 ||
+        pmi1_session_counts_[rank] < required_pmi1_session_count_) {
+      lost_ranks.insert(rank);
+    }
   }
   if (!lost_ranks.empty()) report_lost_ranks(lost_ranks);
 }

@@ -110,7 +110,8 @@ class JobContext {
   std::string job_name_;
   std::vector<std::string> default_variables_;
   std::map<Rank, uint32_t> initialization_counts_;
-  uint32_t required_initialization_count_ = 1;
+  std::map<Rank, uint32_t> pmi1_session_counts_;
+  uint32_t required_pmi1_session_count_ = 0;
   std::set<std::pair<Rank, Protocol>> sessions_;  // initialized, and not finalized since
   IndexSet active_ranks_;                         // with any session
   std::optional<wire::AbortPendingT> first_abort_;

@@ -88,7 +88,8 @@ void run_any_source_incast() {
 
 void run_exchange() {
   send_messages(get_opposite_rank());
-  receive_messages(get_opposite_rank());
+  // If rank_count is odd, the source differs from the destination.
+  receive_messages((job.rank + job.rank_count - job.rank_count / 2) % job.rank_count);
 }
 
 // Rank 0 sleeps while the other even ranks send to it. Odd ranks exchange messages.

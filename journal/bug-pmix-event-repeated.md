@@ -6,4 +6,4 @@
 `pmix_server_ops.c`). An event in between is sent directly and from the cache. One duplicate was on the sender's own node, where banyan takes no part.
 
 **Open** for programs that register a handler while its event is under way. The test now orders the registrations and the event with fences, and its late
-ranks start 0.5 s after the event instead of 0.5 s after the launch. Its assertion is unchanged.
+ranks start 0.5 s after the event instead of 0.5 s after the launch. Its assertion is unchanged. `test_survivors_get_an_event_and_failed_fences` had the same race, and now registers before the death.

@@ -212,9 +212,10 @@ static void write_log(void) {
 }
 
 static void survive_death(void) {
+  register_handler(PMIX_ERR_PROC_TERM_WO_SYNC);
   run_fence();
   if (self.rank == 1) _exit(3);
-  wait_for_event(PMIX_ERR_PROC_TERM_WO_SYNC);
+  while (!has_event) usleep(1000);
   CHECK(PMIx_Fence(NULL, 0, NULL, 0) != PMIX_SUCCESS);
   if (self.rank == 0) {
     const pmix_proc_t pair[] = {name_process(0), name_process(1)};

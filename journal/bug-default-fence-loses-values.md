@@ -22,7 +22,11 @@ a lost copy; gets there return `BANYAN_ERR_LIMIT_EXCEEDED`, and the loss of the 
 ## Replaced tests
 
 `test_default_fence.py` and `random_schedules.py` needed the default to stream under `continue`. Each case now runs with `stream`, with
-its limits, timing, load and seeds, and also with `auto`: under `continue` where the job must survive, and under `abort` where `auto` streams.
+its limits, timing, load and seeds. The survival cases and the random schedules also run with `auto` under `continue`, which collects. `auto` under
+`abort`, which streams, runs the loss of every holder, both cases of silent nodes, the outages, and the pause of relays and holders. The other
+random schedules need a job that outlives a death.
+An independent check found the first replacement weaker: `large_stream` drew other schedules than `auto` had, because seeds derive from test
+names; no random schedule ran under `abort`; and `frozen_machine` did not run with `auto`. All three are corrected.
 `StreamTest.Auto*` select `abort`. Three reproducers that would have collected now also, or instead, stream.
 
 ## Cost

@@ -9,7 +9,8 @@ Fences and messages still treat them as lost, since their node no longer votes; 
 report omit them. The lost node still gives status 125, because their output may be lost.
 
 **Test.** The reproducer `finalized_rank_in_dead_set` and `JobProtocolTest.RankThatFinishedIsNotDeadWhenItsNodeIsLost`. The
-simulator's checks of epochs and of the result now use the set that ranks see.
+simulator's checks of epochs, growth, deadlines and the result use the set that ranks see. It may omit a lost rank only if the
+simulator itself saw that rank exit with status 0. At first they trusted the product's `finished_lost_ranks`, which an independent check found.
 
 **Cost.** At most one report per node and 100 ms while ranks exit and the job goes on, and in a resident tree an update of the
 job's record. A rank that exits within about 100 ms before its node's failure still counts as dead.

@@ -22,6 +22,15 @@ CLIENT_NODE = ResidentScenario.CLIENT_NODE
 
 pytestmark = pytest.mark.release_only
 
+OPTIONS_BY_MODE = {
+    "collect": ("--fence-data", "collect"),
+    "stream": ("--fence-data", "stream"),
+    "auto": ("--fence-data", "auto"),
+    "large_stream": ("--fence-data", "stream"),
+    # `auto` streams only in a job that any death ends, so this mode's schedules kill no node.
+    "auto_abort": ("--fence-data", "auto", "--on-failure", "abort"),
+}
+
 
 @pytest.fixture(params=["collect", "stream", "auto", "large_stream"])
 def start_scenario(request, make_scenario):
@@ -30,10 +39,10 @@ def start_scenario(request, make_scenario):
     def start_job(scenario_class):
         scenario = make_scenario(scenario_class, None, False)
         scenario.radix = scenario.random.choice([2, 3, None])
-        scenario.launcher_options = ["--fence-data", request.param.removeprefix("large_")]
+        scenario.launcher_options = list(OPTIONS_BY_MODE[request.param])
         scenario.load_options = ["--collectives", "--large-period", 4, "--busy-reader-period", 7]
         scenario.large_size = 4 << 20
-        if request.param in ("auto", "large_stream"):  # `auto` would stream if deaths were fatal.
+        if request.param not in ("collect", "stream"):  # `auto` streams only a table of this size.
             scenario.host_count = 33
             scenario.large_size = 10 << 20
         scenario.start_job(nodes_per_host=2)
@@ -149,6 +158,7 @@ def test_minority_is_cut_off_with_the_root(start_scenario):
     scenario.finish_job(nodes)
 
 
+@pytest.mark.parametrize("start_scenario", OPTIONS_BY_MODE, indirect=True)
 def test_outages_fail_no_attached_or_detached_job(start_scenario):
     scenario = start_scenario(ResidentScenario)
     attached_job = scenario.start_attached_job()
@@ -179,3 +189,14 @@ def test_relays_and_holders_pause_and_fail(start_scenario, scenario_class):
         sleep_randomly(scenario, 1.5)
         crash_daemon(scenario, node)
     scenario.finish_job(frozen_nodes + crashed_nodes)
+
+
+@pytest.mark.parametrize("scenario_class", [Scenario, ResidentScenario])
+@pytest.mark.parametrize("start_scenario", ["auto_abort"], indirect=True)
+def test_relays_and_holders_pause(start_scenario, scenario_class):
+    scenario = start_scenario(scenario_class)
+    nodes = draw_nodes(scenario, 4)
+    sleep_randomly(scenario, 3)
+    pause_daemons(scenario, nodes)
+    wait_for_new_fence(scenario)
+    scenario.finish_job()

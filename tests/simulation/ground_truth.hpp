@@ -64,6 +64,7 @@ struct GroundTruth {
   IndexSet faulty_nodes;          // may be lost
   IndexSet faulty_ranks;          // may be lost
   IndexSet running_ranks;
+  IndexSet finished_ranks;        // exited with status 0
   View newest_view;               // that any process has installed
   IndexSet prepared_nodes;        // they have received the job
   bool is_job_submitted = false;  // to a resident tree

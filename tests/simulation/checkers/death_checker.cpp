@@ -32,11 +32,20 @@ class DeathChecker final : public Observer {
   }
 
   void on_deaths_reported(NodeIndex node, const Job& job) override {
-    const IndexSet previous_ranks = std::exchange(known_dead_ranks_[node], job.dead_ranks);
-    const auto entry = dead_sets_.try_emplace(job.dead_ranks_epoch, job.get_failed_ranks()).first;
-    if (entry->second != job.get_failed_ranks() || !job.dead_ranks.contains(previous_ranks)) {
+    if (!truth_.finished_ranks.contains(job.finished_lost_ranks)) {
+      report_violation("P4: node {} hides the death of ranks {}, which did not finish", node,
+                       (job.finished_lost_ranks - truth_.finished_ranks).to_string());
+    }
+    // Ranks see failed_ranks. It may omit a lost rank only if that rank really finished.
+    const IndexSet failed_ranks = job.get_failed_ranks();
+    const IndexSet known_ranks = failed_ranks | (job.dead_ranks & truth_.finished_ranks);
+    const IndexSet previous_ranks = std::exchange(known_dead_ranks_[node], known_ranks);
+    const IndexSet previous_failed_ranks = std::exchange(failed_ranks_[node], failed_ranks);
+    const auto entry = dead_sets_.try_emplace(job.dead_ranks_epoch, failed_ranks).first;
+    if (entry->second != failed_ranks || !failed_ranks.contains(previous_failed_ranks) ||
+        !known_ranks.contains(previous_ranks)) {
       report_violation("P4: node {} has the inconsistent dead set {{{}}} in epoch {}", node,
-                       job.dead_ranks.to_string(), job.dead_ranks_epoch);
+                       failed_ranks.to_string(), job.dead_ranks_epoch);
     }
     if (!truth_.must_survive(node)) return;
     if (!truth_.faulty_ranks.contains(job.dead_ranks)) {
@@ -75,6 +84,7 @@ class DeathChecker final : public Observer {
   std::map<uint64_t, View> views_;          // by epoch
   std::map<uint64_t, IndexSet> dead_sets_;  // by epoch
   std::unordered_map<NodeIndex, IndexSet> known_dead_ranks_;
+  std::unordered_map<NodeIndex, IndexSet> failed_ranks_;
   IndexSet declared_nodes_;
   Context& context_;
   const GroundTruth& truth_;

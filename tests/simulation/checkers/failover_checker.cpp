@@ -36,7 +36,7 @@ class FailoverChecker final : public Observer {
 
   void on_deaths_reported(NodeIndex node, const Job& job) override {
     first_dead_ranks_.try_emplace(node, job.dead_ranks);
-    finished_ranks_ |= job.finished_lost_ranks;
+    finished_ranks_ |= job.finished_lost_ranks & truth_.finished_ranks;
   }
 
   void on_job_finished(const wire::JobFinishedT& result) override {

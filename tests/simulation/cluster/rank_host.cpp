@@ -41,6 +41,7 @@ void SimulatedRankHost::end_rank(Rank rank, RankExit exit) {
   context_.trace_event(TraceLevel::kRanks, "rank {} ends with signal {}", rank, exit.signal_number);
   const JobId job_id = job_->id;
   if (exit.signal_number == 0 && exit.exit_code == 0) {
+    context_.truth.finished_ranks.insert(rank);
     send_request(rank, [=, this] {
       node_.messenger.detach_rank(job_id, rank);
       node_.job_runner.on_rank_finalized(job_id, rank, RankInterface::kLibbanyan);

@@ -42,15 +42,7 @@ def test_fenced_data_is_readable_after_all_other_ranks_exit(mpi):
     assert mpi.run_job(*TWO_BY_TWO, *CLIENT, "last-client").assert_success().stdout == "number=1\n"
 
 
-@pytest.mark.parametrize(
-    ("client", "placement"),
-    [
-        ("system", ("--local-nodes=3", "--ppn=86")),
-        ("system", STREAMED_JOB),
-        ("openmpi5", TWO_BY_TWO),
-    ],
-    indirect=["client"],
-)
+@pytest.mark.parametrize("placement", [TWO_BY_TWO, ("--local-nodes=3", "--ppn=86"), STREAMED_JOB])
 def test_get_honours_its_directives(mpi, client, placement):
     result = mpi.run_job(*placement, *client, "directives").assert_success()
     lines = result.stdout.replace("PMIX_ERR_", "").splitlines()

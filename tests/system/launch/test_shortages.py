@@ -7,8 +7,10 @@ import signal
 import pytest
 from harness import BUILD_DIRECTORY
 
-# UBSan's check of a virtual call needs a pipe, and shadow memory exceeds the memory limits.
-pytestmark = pytest.mark.release_only
+# The release_only tests set memory limits, which shadow memory exceeds, or need a fast launch.
+pytestmark = pytest.mark.skipif(
+    BUILD_DIRECTORY.name == "build-asan", reason="UBSan's check of a virtual call needs a pipe"
+)
 
 FLOW_CONTROL = BUILD_DIRECTORY / "tests/programs/flow_control"
 MIB = 1 << 20
@@ -46,6 +48,7 @@ def test_root_without_descriptors_ends_the_job(banyan):
     job.wait_for_exit(30).assert_failure(125, "the root", f"limit of {limit} open files")
 
 
+@pytest.mark.release_only
 @pytest.mark.parametrize("limit", [90, 100, 120])
 def test_limit_below_the_links_of_an_all_to_all_is_named(banyan, limit):
     result = banyan.run_job(
@@ -56,6 +59,7 @@ def test_limit_below_the_links_of_an_all_to_all_is_named(banyan, limit):
     result.assert_failure(125, "open files")  # the launch, the ranks' start or a link fails first
 
 
+@pytest.mark.release_only
 def test_daemon_without_memory_ends_the_job(banyan):
     job = banyan.start_job("--local-nodes", 2, "--ppn", 4, FLOW_CONTROL, "saturation", 1, 8 * MIB)
     job.wait_for_output("sleeping", count=8)
@@ -66,6 +70,7 @@ def test_daemon_without_memory_ends_the_job(banyan):
     job.wait_for_exit(30).assert_failure(125, "node 1", "out of memory")
 
 
+@pytest.mark.release_only
 @pytest.mark.parametrize("limit_mib", range(24, 64, 4))
 def test_small_address_space_fails_with_a_message(banyan, limit_mib):
     """Each limit refuses another thread's stack or another allocation."""

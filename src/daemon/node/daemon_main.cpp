@@ -99,7 +99,20 @@ class Daemon {
       if (!node_) throw;
       abort_jobs(os::describe_exception(error));
       process_.scheduler.schedule_task(kAbortDeliveryTimeout, &exit_with_failure);
-      process_.run_event_loop();
+      deliver_aborts();
+    }
+  }
+
+  // Handlers that were queued before the report fail for the same cause, and must not end the loop.
+  void deliver_aborts() {
+    const TimePoint deadline = process_.scheduler.get_time() + kAbortDeliveryTimeout;
+    while (true) {
+      try {
+        process_.run_event_loop();
+        return;
+      } catch (const std::exception&) {
+        if (process_.scheduler.get_time() >= deadline) throw;
+      }
     }
   }
 

@@ -1,9 +1,11 @@
 """A shortage of descriptors, threads or memory ends a job with a message, never with a hang."""
 
+import contextlib
 import os
 import resource
 import signal
 
+import psutil
 import pytest
 from harness import BUILD_DIRECTORY
 
@@ -66,7 +68,8 @@ def test_daemon_without_memory_ends_the_job(banyan):
     ranks = job.find_ranks().values()
     job.find_daemon(1).rlimit(resource.RLIMIT_DATA, (MIB, MIB))
     for rank in ranks:
-        rank.send_signal(signal.SIGUSR1)
+        with contextlib.suppress(psutil.NoSuchProcess):  # the first ranks' messages may suffice
+            rank.send_signal(signal.SIGUSR1)
     job.wait_for_exit(30).assert_failure(125, "node 1", "out of memory")
 
 

@@ -50,9 +50,16 @@ SCENARIO(death_fails_queued_nonblocking_sends) {
   // NOLINTNEXTLINE(bugprone-string-constructor): the size is intended
   const std::string data(BANYAN_MAX_MESSAGE_SIZE, 'x');
   if (job.rank == 0) {
-    const auto requests = start_sends(3, 65536, data);
+    auto requests = start_sends(3, 65536, data);
     banyan_request_t request = 0;
-    CHECK_STATUS(banyan_isend(3, 0, "", 0, &request), BANYAN_ERR_LIMIT_EXCEEDED);
+    // Each call continues the earlier sends, and rank 3 takes in up to 32 MiB during its fence.
+    constexpr size_t kMaxRequestCount = 65536 + 2;
+    banyan_status_t status = BANYAN_OK;
+    while ((status = banyan_isend(3, 0, data.data(), data.size(), &request)) == BANYAN_OK) {
+      requests.push_back(request);
+      CHECK(requests.size() <= kMaxRequestCount);
+    }
+    CHECK_STATUS(status, BANYAN_ERR_LIMIT_EXCEEDED);
     CHECK_OK(send_generated(2, 0, 8, &request));
     CHECK_OK(banyan_wait(request, kTimeoutMs));
     CHECK_OK(fence_ranks({0, 3}));

@@ -8,3 +8,5 @@
 - **Fix:** Every call first reads the announced frames if sends are delayed. An eventfd wakes the leader.
 - **Test:** `tests/reproducers/messages/isend_never_reopens_window.sh`, `isend_stalls_beside_blocked_thread.sh`.
 - **Cost:** One more descriptor in each rank.
+
+`death_fails_queued_nonblocking_sends` then failed once under TSan: it expected the limit after exactly 65,536 calls, but these calls now send the first messages. It allows the two that the receiver may take in.

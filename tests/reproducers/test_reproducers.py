@@ -12,6 +12,12 @@ from harness.paths import BUILD_DIRECTORY, PROJECT_DIRECTORY
 CPUS_PER_SCRIPT = 4
 TIMEOUT_S = 400
 SUPPORT_PROGRAMS = {"mpi_private_shell", "output_quota_file_system"}
+LONGEST_SCRIPTS = {
+    "blackhole_and_outage_kills_node",
+    "pmix_fence_omits_commit",
+    "slurm_root_loss_ends_tree",
+    "stop_with_full_queue_leaves_tree",
+}
 SCRIPTS = sorted(
     str(path.relative_to(PROJECT_DIRECTORY))
     for path in Path(__file__).resolve().parent.glob("*/*.*")
@@ -48,6 +54,8 @@ def get_worker_cpus():
 def make_parameter(script):
     # Not strict, because many of the bugs are races.
     marks = [pytest.mark.xfail(reason="a known issue")] if script in OPEN_BUGS else []
+    if Path(script).stem in LONGEST_SCRIPTS:
+        marks.append(pytest.mark.longest)
     return pytest.param(script, marks=marks, id=Path(script).stem)
 
 

@@ -124,12 +124,17 @@ HostList read_host_list_or_file(const std::string& text) {
   return is_path(text) ? read_host_file(text) : parse_host_list(text);
 }
 
+HostList list_own_host_names() {
+  return {{asio::ip::host_name()}, {"localhost"}, {"127.0.0.1"}, {"::1"}};
+}
+
 HostList read_excluded_hosts(const std::string& text) {
   HostList hosts =
       is_path(text) ? parse_file_entries(read_text_file(text), text) : parse_list_entries(text);
-  const std::string own_name = asio::ip::host_name();
-  if (contains_host(hosts, own_name) || std::ranges::any_of(hosts, is_loopback_host, &Host::name)) {
-    hosts.insert(hosts.end(), {{own_name}, {"localhost"}, {"127.0.0.1"}, {"::1"}});
+  const HostList own_names = list_own_host_names();
+  if (std::ranges::any_of(own_names,
+                          [&](const Host& own) { return contains_host(hosts, own.name); })) {
+    hosts.insert(hosts.end(), own_names.begin(), own_names.end());
   }
   return hosts;
 }

@@ -44,7 +44,11 @@ HostList read_host_file(const std::string& path);
 // As in srun, `text` is the path of a host file if it contains a slash, and otherwise a list.
 HostList read_host_list_or_file(const std::string& text);
 
-// The same for --exclude: the list may be empty, and has both names of this machine if it has one.
+// The names by which this machine can refer to itself.
+HostList list_own_host_names();
+
+// As read_host_list_or_file, for --exclude: the list may be empty, and has all names of this
+// machine if it has one.
 HostList read_excluded_hosts(const std::string& text);
 
 // Compares without user names. A name without a domain matches that name in any domain.

@@ -1,7 +1,5 @@
 #include "cli/resident/node_commands.hpp"
 
-#include <asio/ip/host_name.hpp>
-
 #include "cli/resident/tree_client.hpp"
 #include "cli/text/usage_error.hpp"
 
@@ -26,8 +24,8 @@ int execute_drain_command(const std::string& tree_path, const HostList& hosts, I
   }
   for (const Host& host : hosts) {
     const IndexSet host_nodes = find_host_nodes(description, {host});
-    // `hosts` has both names of this machine, of which the tree may use either.
-    const HostList own_names{{asio::ip::host_name()}, {"localhost"}};
+    // `hosts` has all names of this machine, of which the tree may use any.
+    const HostList own_names = list_own_host_names();
     if (host_nodes.empty() &&
         (!contains_host(own_names, host.name) || find_host_nodes(description, own_names).empty())) {
       throw UsageError("the tree has no node on the host {}", host.name);

@@ -1,5 +1,6 @@
 """Starts the commands of one test and accounts for their processes."""
 
+import itertools
 import os
 import subprocess
 import time
@@ -23,6 +24,7 @@ class Runner:
         self._output_directory = output_directory
         self._marker = uuid.uuid4().hex
         self._jobs: list[Job] = []
+        self._job_indexes = itertools.count()
 
     def start_command(
         self,
@@ -35,8 +37,9 @@ class Runner:
 
         `environment` adds variables. Output goes to files unless `popen_options` redirects it.
         """
-        marker = f"{self._marker}.{len(self._jobs)}."
-        directory = self._output_directory / str(len(self._jobs))
+        index = next(self._job_indexes)  # Some tests start commands from several threads.
+        marker = f"{self._marker}.{index}."
+        directory = self._output_directory / str(index)
         directory.mkdir()
         with (
             (directory / "stdout").open("wb") as stdout,

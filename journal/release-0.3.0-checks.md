@@ -1,0 +1,30 @@
+# Checks of release 0.3.0
+
+All on one 32-core machine.
+
+## 2,000 local nodes
+
+At 9173568, idle, one launch each, with `--spawn-delay 50ms --spawn-concurrency 1` and every value verified. The kernel's 32,768 process ids and one
+store per node keep this machine from 64 ranks per node.
+
+| Ranks per node | Pattern | Fence | Result |
+|---|---|---|---|
+| 2 | `all` | default, collected | 7.1 s |
+| 8 | `sparse` | default, collected | 28.4 s |
+| 12 | `sparse` | `--on-failure abort`, streamed | Refused: the table exceeds a node's default share of the machine's memory |
+| 12 | `sparse` | the same, with `--store-limit 128M` | 16.2 s |
+
+The promise checker's fault runs at 2,000 nodes have not been repeated.
+
+## Simulations
+
+- At 1b5418d, 192,000 fresh schedules of all cases had no violation.
+- At 9173568, `resident-pause` seed 62000034 exceeded its limit of 365 connections. A node pauses while the tree stops, and its subtree looks for a root among
+  nodes that have exited. Release 0.2.0 does that too, but stays within the limit. The likely addition is that a refused node now asks up to eight others. Open.
+- At 1b5418d, `tools/mutate_core.py` caught 35 of 36 planted bugs. "Let a fence succeed before its confirmation is committed" first shows at seed 674, so it now gets 2,000 seeds.
+
+## Not yet done
+
+- The promises that the documents narrow have been corrected where they contradicted each other, but not all have been compared with the brief.
+- `ViewPassesABlackholedLink`, `test_log_has_the_causes_of_a_dead_tree` and the dense readers' byte limit still have their loosened assertions.
+- No independent tester has tried the last fixes of the queue's throttle, the log collector, output filters, stream reservations or the client's link.

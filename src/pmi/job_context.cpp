@@ -167,6 +167,12 @@ void JobContext::disable_streaming() { node_.fence.disable_streaming(job_.id); }
 
 void JobContext::enter_fence(Rank rank, const IndexSet& participants, Continuation on_completed,
                              const FenceOptions& options) {
+  // An error would pair the rank's later calls with the wrong fences.
+  if (node_.fence.has_max_pending_fences(job_.id, rank)) {
+    abort_job(EXIT_FAILURE, fmt::format("rank {} has more than {} pending fences", rank,
+                                        kMaxPendingFencesPerRank));
+    return;
+  }
   node_.fence.enter_fence(
       job_.id, rank, participants,
       [handle = std::weak_ptr(handle_), options, on_completed = std::move(on_completed)](

@@ -42,6 +42,11 @@ class FenceParticipant : private JobObserver {
                         const wire::CollectiveCall& call, ByteSpan input,
                         CollectiveCompletion completion,
                         RankInterface interface = RankInterface::kLibbanyan, uint64_t tag = 0);
+  // Whether `rank` has kMaxPendingFencesPerRank, so that another would get kLimitExceeded.
+  bool has_max_pending_fences(JobId job_id, Rank rank) {
+    JobState* state = find_job_state(job_id);
+    return state != nullptr && state->pending_counts[rank] == kMaxPendingFencesPerRank;
+  }
   // Brings the records of a stale rank (StoreReader::is_stale) up to date. `completion` runs once,
   // possibly inline, unless the job is removed first. It gets kLimitExceeded if the store is full.
   void fetch_rank(JobId job_id, Rank reader, Rank owner, FetchCompletion completion) {

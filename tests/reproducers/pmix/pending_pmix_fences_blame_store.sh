@@ -4,9 +4,11 @@
 . "$(dirname "$0")/../mpi/mpi_common.sh"
 build_pmix_steps system
 fence_count=$([ "$CONTROL" = 1 ] && echo 1000 || echo 1100)
+late_step=1/sleep:$([ "$CONTROL" = 1 ] && echo 3 || echo 20)
 mapfile -t fence_steps < <(yes start_fence:pending | head -n "$fence_count")
-"$B" run --time-limit 25 --local-nodes 2 --ppn 1 ./pmix_steps init fence::first 1/sleep:3 "${fence_steps[@]}" fence finalize \
+"$B" run --time-limit 25 --local-nodes 2 --ppn 1 ./pmix_steps init fence::first $late_step "${fence_steps[@]}" fence finalize \
   >output 2>&1
 echo "exit status $?"
 grep -q 'first status=0' output || exit 2
-! grep '^banyan:.*store-limit' output
+grep '^banyan:.*store-limit' output && exit 1
+[ "$CONTROL" = 1 ] || grep '^banyan:.*rank 0 has more than 1024 pending fences' output

@@ -1,9 +1,18 @@
-# A PMIx event can arrive twice
+# A PMIx event could arrive twice
 
-`test_event_reaches_nodes_whose_clients_start_later` failed in 2 of 96 runs under load, with OpenPMIx 4.2.2 and 5.0.
+A developer found it: `test_event_reaches_nodes_whose_clients_start_later` failed in 2 of 96 runs under load, with OpenPMIx 4.2.2 and 5.0.
 
-**Cause.** It is in OpenPMIx. Its server records a handler's registration, and looks through its cached events in a later task (`_check_cached_events` in
-`pmix_server_ops.c`). An event in between is sent directly and from the cache. One duplicate was on the sender's own node, where banyan takes no part.
+**Cause.** The server of OpenPMIx does not record which client has which event. It sends its cached events when a client connects, and again in a task
+that follows each registration (`_check_cached_events`). An event between the registration and that task is sent directly and from the cache. A second
+handler with one more code repeats all cached events, without any race.
 
-**Open** for programs that register a handler while its event is under way. The test now orders the registrations and the event with fences, and its late
-ranks start 0.5 s after the event instead of 0.5 s after the launch. Its assertion is unchanged. `test_survivors_get_an_event_and_failed_fences` had the same race, and now registers before the death.
+**First attempt.** The tests were changed to order registrations and events, and the bug stayed open.
+
+**Fix.** `banyan-pmix` takes a client's event before the library does, and delivers it itself (`EventDelivery`), with a record of what each client has
+received. It keeps the library's rules for ranges, targets, affected processes and caching. The library sends no later event to a default handler,
+and neither do we: that of Open MPI would abort.
+
+**Tests.** The reproducer `pmix_event_repeated`, which stops the server to force the race. `pmix_events_follow_directives` has the rules, and passes with
+the library's delivery too. Both use clients of releases 3.2, 4.2.2 and 5.0.8.
+
+**Cost.** A client's second handler for a code gets no event that the first has received.

@@ -1,13 +1,12 @@
 #include "pmi/pmix/direct_gets.hpp"
 
+#include "pmi/pmix/pmix_limits.hpp"
 #include "pmi/pmix/rank_data.hpp"
 #include "rank_abi/store_reader.hpp"
 
 namespace banyan::pmi {
 namespace {
 
-// How long a get without a timeout waits for a missing key, as in OpenPMIx.
-constexpr std::chrono::seconds kDefaultKeyTimeout{2};
 constexpr std::chrono::milliseconds kRetryInterval{50};
 
 bool has_requested_key(const wire::pmi::GetRankDataT& request, const Bytes& data) {
@@ -101,10 +100,13 @@ void DirectGets::handle_request(NodeIndex reader, const wire::pmi::RankDataReque
 void DirectGets::answer_requests(Rank owner) {
   const auto entry = requests_.find(owner);
   if (entry == requests_.end()) return;
-  const StoredValue value = StoreReader(context_.get_segment().get_memory().data(), owner)
-                                .find_value(owner, kRankDataKey);
+  const StoreReader store(context_.get_segment().get_memory().data(), owner);
+  const StoredRankData stored = read_rank_data([&](std::string_view key) {
+    const StoredValue value = store.find_value(owner, key);
+    return ByteSpan(value.data, value.size);
+  });
   const bool is_final = exited_ranks_.contains(owner);
-  const Bytes data = Bytes::copy_from({value.data, value.size});
+  const Bytes data = Bytes::copy_from(stored.data.get_span());
   std::erase_if(entry->second, [&](const auto& item) {
     const auto& [reader, request] = item;
     const bool has_commit = RankDataView(data.get_span(), request.min_program_index).has_commit();

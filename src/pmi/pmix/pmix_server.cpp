@@ -16,6 +16,7 @@
 #include "pmi/job_layout.hpp"
 #include "pmi/pmix/open_mpi_parameters.hpp"
 #include "pmi/pmix/pmix_library.hpp"
+#include "pmi/pmix/pmix_limits.hpp"
 #include "pmi/pmix/rank_data.hpp"
 #include "wire/pmi_generated.h"
 
@@ -27,8 +28,6 @@ constexpr std::array kBackingDirectoryVariables{
     "OMPI_MCA_osc_sm_backing_directory", "OMPI_MCA_osc_rdma_backing_directory"};
 constexpr const char* kHelperName = "banyan-pmix";
 constexpr std::chrono::seconds kResumeInterval{5};
-// As many as OpenPMIx keeps for clients that register a handler late.
-constexpr size_t kMaxEarlyEventCount = 512;
 
 // The job's environment tells the dynamic loader and hwloc about the site.
 std::vector<std::string> make_helper_environment(std::vector<std::string> environment,
@@ -340,7 +339,7 @@ void PmixServer::broadcast_event(const Frame& frame) {
 
 void PmixServer::deliver_event(const Frame& frame) {
   if (!has_helper_started_) {
-    if (early_events_.size() == kMaxEarlyEventCount) early_events_.pop_front();
+    if (early_events_.size() == kMaxCachedEventCount) early_events_.pop_front();
     early_events_.push_back(copy_frame(frame));
   } else {
     send_to_helper(frame);

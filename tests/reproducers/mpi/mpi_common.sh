@@ -4,11 +4,14 @@ MPI_DIRECTORY=${BANYAN_MPI_DIRECTORY:-$PWD/build-mpi}
 export OMPI_MCA_pml=ob1 OMPI_MCA_btl=^uct,ofi,openib OMPI_MCA_osc=^ucx OMPI_MCA_coll=^ucc OMPI_MCA_btl_tcp_if_include=lo
 export UCX_NET_DEVICES=lo FI_TCP_IFACE=lo
 
-# build_pmix_steps system|openmpi5: links ./pmix_steps with the system's libpmix, or that of Open MPI 5.
+# build_pmix_steps system|openmpi4|openmpi5 [SOURCE]: links ./pmix_steps with the system's libpmix, or that of an Open MPI.
 build_pmix_steps() {
-  local link_options=$(pkg-config --libs pmix)
-  [ "$1" = system ] || link_options="$MPI_DIRECTORY/$1/lib/libpmix.so -Wl,-rpath,$MPI_DIRECTORY/$1/lib"
-  cc -w "$HERE/../mpi/mpi_pmix_steps.c" $(pkg-config --cflags pmix) $link_options -o pmix_steps || exit 2
+  local link_options=$(pkg-config --libs pmix) directory=$MPI_DIRECTORY/$1/lib
+  case $1 in
+    openmpi4) link_options="$directory/openmpi/mca_pmix_pmix3x.so -Wl,-rpath,$directory/openmpi:$directory,--allow-shlib-undefined" ;;
+    openmpi5) link_options="$directory/libpmix.so -Wl,-rpath,$directory" ;;
+  esac
+  cc -w "$HERE/../${2:-mpi/mpi_pmix_steps.c}" $(pkg-config --cflags pmix) $link_options -o pmix_steps || exit 2
 }
 
 # build_mpi_steps openmpi|mpich|openmpi4|openmpi5|mpich5|intel: links ./mpi_steps with that library.

@@ -8,6 +8,10 @@
 
 #include "mpi_step_parser.h"
 
+// Release 3.2 lacks these.
+#pragma weak PMIx_Group_construct
+#pragma weak PMIx_Group_construct_nb
+
 static void print_outcome(pmix_status_t status, void* label) {
   printf("rank %s %s status=%d\n", getenv("PMIX_RANK"), (char*)label, status);
 }

@@ -109,3 +109,12 @@ def test_get_without_a_rank_finds_the_keys_of_all_nodes(run_job, client, node_co
 @pytest.mark.parametrize("scenario", ["late-keys", "key-in-value"])
 def test_get_waits_for_its_key(run_job, client, node_count, scenario):
     assert run_job(node_count, client, scenario).assert_success().stdout == 4 * "passed\n"
+
+
+@with_any_node_count
+def test_get_without_a_rank_ends_at_its_timeout(run_job, client, node_count):
+    assert run_job(node_count, client, "no-owner-timeout").assert_success().stdout == 4 * "passed\n"
+
+
+def test_get_returns_the_latest_of_many_commits(run_job, client):
+    assert run_job(2, client, "incremental").assert_success().stdout == 4 * "passed\n"

@@ -127,13 +127,19 @@ ssize_t ClientConnection::write_bytes(std::span<const iovec> parts) {
   if (result <= 0) return result;
   size_t size = 0;
   for (const iovec& part : parts) size += part.iov_len;
-  is_library_writing_ = std::cmp_less(result, size);
+  if (!std::exchange(is_library_writing_, std::cmp_less(result, size)) &&
+      parts.front().iov_len >= sizeof(MessageHeader)) {
+    MessageHeader header;
+    std::memcpy(&header, parts.front().iov_base, sizeof(header));
+    if (const auto task = response_tasks_.extract(ntohl(header.tag))) task.mapped()();
+  }
   flush_responses();
   return result;
 }
 
 void ClientConnection::handle_shutdown() {
   socket_ = -1;
+  get_server().remove_client(*this);
   get_server().channel.send_frame(
       make_frame(wire::pmi::RankDisconnectedT{.rank = handshake_.rank}));
 }

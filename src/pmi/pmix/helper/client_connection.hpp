@@ -35,6 +35,10 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   void send_response(uint32_t tag, std::string_view payload);
   // Any thread may call this. It runs send_response on the library's thread.
   void post_response(uint32_t tag, std::string payload);
+  // `task` runs once the library has begun to write its response to the request with `tag`.
+  void run_after_library_response(uint32_t tag, std::function<void()> task) {
+    response_tasks_[tag] = std::move(task);
+  }
 
   // The library's calls.
   ssize_t read_bytes(std::span<char> buffer);
@@ -62,6 +66,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   std::string responses_;            // they wait for the rest of that message, or for the socket
   size_t sent_size_ = 0;             // of responses_
   bool is_waiting_to_write_ = false;
+  std::map<uint32_t, std::function<void()>> response_tasks_;  // by tag
 };
 
 // Any thread may call these two. `socket` belongs to the library, and its handshake is unread.

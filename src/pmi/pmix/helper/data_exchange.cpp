@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "pmi/pmix/helper/packed_entries.hpp"
-#include "pmi/pmix/rank_data.hpp"
 #include "wire/pmi_generated.h"
 
 namespace banyan::pmi {
@@ -12,6 +11,17 @@ namespace {
 void complete_get(const DataExchange::Get& get, const RankDataView& data) {
   get.completion(data.get_entries().empty() ? PMIX_ERR_NOT_FOUND : PMIX_SUCCESS,
                  data.get_entries());
+}
+
+std::string encode_entries(std::span<const PackedEntry> entries, uint32_t program_index,
+                           uint32_t generation) {
+  std::string bytes;
+  std::vector<uint32_t> offsets;
+  for (const PackedEntry& entry : entries) {
+    offsets.push_back(bytes.size());
+    bytes += entry.bytes;
+  }
+  return encode_rank_data(bytes, std::move(offsets), program_index, generation);
 }
 
 }  // namespace
@@ -85,15 +95,31 @@ void DataExchange::set_program_index(Rank rank, uint32_t program_index) {
   });
 }
 
-void DataExchange::put_rank_data(LocalRank& local, std::string_view entries) {
-  std::vector<uint32_t> offsets;
-  size_t offset = 0;
-  for (const PackedEntry& entry : split_entries(entries)) {
-    offsets.push_back(std::exchange(offset, offset + entry.bytes.size()));
+// A get returns a whole generation, so one ends before half of its bytes are obsolete.
+void DataExchange::put_rank_data(LocalRank& local, std::string_view packed_entries) {
+  const std::vector<PackedEntry> entries = split_entries(packed_entries);
+  const std::set<std::string> old_entries = std::exchange(local.stored_entries, {});
+  std::vector<PackedEntry> new_entries;
+  for (const PackedEntry& entry : entries) {
+    local.stored_entries.insert(entry.bytes);
+    if (!old_entries.contains(entry.bytes)) new_entries.push_back(entry);
   }
-  const std::string data = encode_rank_data(entries, std::move(offsets), local.program_index);
-  if (local.stored_data == data) return;
-  local.stored_data = data;
+  const auto old_program_index = std::exchange(local.stored_program_index, local.program_index);
+  const bool is_same_program = old_program_index == local.program_index;
+  if (is_same_program && new_entries.empty()) return;
+
+  const uint32_t next_generation = old_program_index ? local.generation + 1 : 0;
+  const std::string data = encode_entries(entries, local.program_index, next_generation);
+  const std::string delta = encode_entries(new_entries, local.program_index, local.generation);
+  local.generation_size += delta.size();
+  if (is_same_program && delta.size() <= data.size() / 2 &&
+      local.generation_size <= std::min<size_t>(2 * data.size(), kMaxValueSize)) {
+    put_value(local.rank, make_delta_key(local.generation, local.delta_count++), delta);
+    return;
+  }
+  local.generation = next_generation;
+  local.delta_count = 0;
+  local.generation_size = data.size();
   put_value(local.rank, std::string(kRankDataKey), data);
 }
 
@@ -112,6 +138,10 @@ ByteSpan DataExchange::find_value(Rank owner, std::string_view key) {
     throw std::system_error(errno, std::generic_category(), "cannot map the store");
   }
   return {value.data, value.size};
+}
+
+StoredRankData DataExchange::read_fenced_data(Rank owner) {
+  return read_rank_data([&](std::string_view key) { return find_value(owner, key); });
 }
 
 void DataExchange::read_entries(const Get& get, const std::string& store_key) {
@@ -133,10 +163,10 @@ void DataExchange::start_get(const Get& get) {
     fetch_ranks(get.reader, IndexSet::from_indexes({get.owner}), [this, get] { start_get(get); });
     return;
   }
-  const ByteSpan data = find_value(get.owner, kRankDataKey);
-  const RankDataView view(data, get.min_program_index);
+  const StoredRankData fenced = read_fenced_data(get.owner);
+  const RankDataView view(fenced.data.get_span(), get.min_program_index);
   if (get.needs_latest_data || (!get.is_immediate && !view.has_packed_key(get.packed_key))) {
-    start_direct_get(get, data.data());
+    start_direct_get(get, fenced.version);
   } else {
     complete_get(get, view);
   }
@@ -157,15 +187,15 @@ void DataExchange::request_rank_data(const Get& get, DaemonChannel::Completion c
 
 void DataExchange::start_direct_get(const Get& get, const uint8_t* fenced_data) {
   request_rank_data(get, [this, get, fenced_data](const auto& response, const Bytes& data) {
-    if (store_.get_reader().is_stale(get.owner) ||
-        find_value(get.owner, kRankDataKey).data() != fenced_data) {
+    const bool is_stale = store_.get_reader().is_stale(get.owner);
+    const StoredRankData fenced = read_fenced_data(get.owner);
+    if (is_stale || fenced.version != fenced_data) {
       // `data` may be older than what a fence has brought meanwhile, and the client also uses
       // it for the gets that it has started since.
       start_get(get);
       return;
     }
-    const ByteSpan latest_data =
-        select_latest_data(get.owner, find_value(get.owner, kRankDataKey), data.get_span());
+    const ByteSpan latest_data = select_latest_data(get.owner, fenced, data.get_span());
     if (!response.has_succeeded) {
       get.completion(PMIX_ERR_TIMEOUT, {});
     } else {
@@ -175,17 +205,19 @@ void DataExchange::start_direct_get(const Get& get, const uint8_t* fenced_data) 
 }
 
 // `direct_data` is empty if the owner is dead.
-ByteSpan DataExchange::select_latest_data(Rank owner, ByteSpan fenced_data, ByteSpan direct_data) {
+ByteSpan DataExchange::select_latest_data(Rank owner, const StoredRankData& fenced,
+                                          ByteSpan direct_data) {
+  const ByteSpan fenced_data = fenced.data.get_span();
   if (direct_data.empty()) {
     const auto entry = direct_data_.find(owner);
     const bool is_newer =
-        entry != direct_data_.end() && entry->second.fenced_data == fenced_data.data();
+        entry != direct_data_.end() && entry->second.fenced_data == fenced.version;
     return is_newer ? as_byte_span(entry->second.data) : fenced_data;
   }
   if (fenced_data.empty() || as_string_view(direct_data) == as_string_view(fenced_data)) {
     direct_data_.erase(owner);
   } else {
-    direct_data_[owner] = {fenced_data.data(), std::string(as_string_view(direct_data))};
+    direct_data_[owner] = {fenced.version, std::string(as_string_view(direct_data))};
   }
   return direct_data;
 }
@@ -201,7 +233,8 @@ void DataExchange::find_owner(
                   [=, this] { find_owner(reader, packed_key, owner, on_found); });
       return;
     }
-    if (const RankDataView data(find_value(owner, kRankDataKey)); data.has_packed_key(packed_key)) {
+    const StoredRankData fenced = read_fenced_data(owner);
+    if (const RankDataView data(fenced.data.get_span()); data.has_packed_key(packed_key)) {
       on_found(owner, data.get_entries());
       return;
     }

@@ -1,16 +1,18 @@
 // PMIx fences and gets on top of the store.
 //
-// At a fence, each local participant's committed data becomes one value in the store. The fence
-// returns no data to the library, which would unpack all of it on every node. A get reads that
-// value from the mapped segment, after a fetch if the fence has left it on its owner. If it lacks
-// the client's key, the daemon asks the owner's node (DirectGets).
+// At a fence, each local participant's committed data is put into the store (rank_data.hpp). The
+// fence returns no data to the library, which would unpack all of it on every node. A get reads
+// that data from the mapped segment, after a fetch if the fence has left it on its owner. If it
+// lacks the client's key, the daemon asks the owner's node (DirectGets).
 #pragma once
 
 #include <atomic>
+#include <set>
 
 #include "core/topology/job_map.hpp"
 #include "pmi/pmix/helper/daemon_channel.hpp"
 #include "pmi/pmix/helper/library.hpp"
+#include "pmi/pmix/rank_data.hpp"
 #include "rank_abi/mapped_store.hpp"
 
 namespace banyan::pmi {
@@ -68,7 +70,11 @@ class DataExchange {
     Rank rank = 0;
     bool is_requested = false;  // the library answers only after the first commit
     uint32_t program_index = 0;
-    std::string stored_data;
+    std::optional<uint32_t> stored_program_index;
+    std::set<std::string> stored_entries;
+    uint32_t generation = 0;
+    uint32_t delta_count = 0;
+    size_t generation_size = 0;  // with its deltas
   };
 
   struct DirectData {
@@ -76,12 +82,13 @@ class DataExchange {
     std::string data;
   };
 
-  ByteSpan select_latest_data(Rank owner, ByteSpan fenced_data, ByteSpan direct_data);
-  void put_rank_data(LocalRank& local, std::string_view entries);
+  ByteSpan select_latest_data(Rank owner, const StoredRankData& fenced, ByteSpan direct_data);
+  void put_rank_data(LocalRank& local, std::string_view packed_entries);
   void enter_fence(const Fence& fence);
   void start_direct_get(const Get& get, const uint8_t* fenced_data);
   void fetch_ranks(Rank reader, const IndexSet& owners, std::function<void()> on_fetched);
   ByteSpan find_value(Rank owner, std::string_view key);
+  StoredRankData read_fenced_data(Rank owner);
 
   DaemonChannel& channel_;
   MappedStore store_;

@@ -60,7 +60,10 @@ void answer_with_fence(ClientConnection& connection, uint32_t tag,
   fence->completion = [connection = connection.shared_from_this(), tag, is_plain = fence->tag == 0,
                        responses = std::move(responses)](pmix_status_t status) {
     if (status == PMIX_SUCCESS && is_plain) connection->has_completed_fence = true;
-    connection->post_response(tag, responses.at(status));
+    run_after_pending_calls([connection, tag, response = responses.at(status)] {
+      connection->send_response(tag, response);
+      get_server().ownerless_gets.handle_completed_fence();
+    });
   };
   get_server().exchange.start_fence(std::move(*fence));
 }

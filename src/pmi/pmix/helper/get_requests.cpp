@@ -8,10 +8,6 @@
 namespace banyan::pmi {
 namespace {
 
-bool is_flag_set(const pmix_value_t* value) {
-  return value != nullptr && (value->type != PMIX_BOOL || value->data.flag);
-}
-
 // Returns false if the request is malformed.
 bool unpack_get(Unpacker& unpacker, DataExchange::Get& get) {
   const auto directives = unpacker.unpack_directives();
@@ -32,9 +28,7 @@ bool unpack_get(Unpacker& unpacker, DataExchange::Get& get) {
   return true;
 }
 
-std::string pack_status(pmix_status_t status, const pmix_proc_t* client = nullptr) {
-  return pack_values(&status, 1, PMIX_STATUS, client);
-}
+std::string pack_status(pmix_status_t status) { return pack_values(&status, 1, PMIX_STATUS); }
 
 pmix_proc_t name_rank(Rank rank) { return make_process_name(get_server().job.job_name, rank); }
 
@@ -60,44 +54,6 @@ void start_store_get(ClientConnection& connection, uint32_t tag, bool is_refresh
   }
 }
 
-// A client of release 3 or older takes us for a server before 3.1.5, and therefore looks for the
-// result among the job's keys. From 5.0.5 on, a client looks there only after a response, so it
-// asks each time; its refresh would not replace a value under the owner.
-std::string pack_ownerless_response(const ClientConnection& connection, Rank owner,
-                                    const PackedEntry& entry, const pmix_proc_t* client) {
-  const auto& release = connection.get_handshake().release;
-  const bool is_job_key = release < std::array{4, 0, 0} || release >= std::array{5, 0, 5};
-  return pack_status(PMIX_SUCCESS, client) +
-         pack_rank_entries(name_rank(is_job_key ? PMIX_RANK_WILDCARD : owner), entry.bytes, client);
-}
-
-// Returns false if the library has the data of all ranks, which lacks the key so far.
-bool start_get_of_any_owner(ClientConnection& connection, uint32_t tag,
-                            const DataExchange::Get& get) {
-  Server& server = get_server();
-  if (const auto [owner, entry] = server.local_gets.find_entry(connection, get.key); entry) {
-    const pmix_proc_t client = name_rank(get.reader);
-    connection.send_response(tag, pack_ownerless_response(connection, owner, *entry, &client));
-    return true;
-  }
-  if (server.map.get_all_nodes().size() == 1 ||
-      connection.get_handshake().encoding != server.encoding) {
-    return false;
-  }
-  server.exchange.find_owner(
-      get.reader, get.packed_key, 0,
-      [connection = connection.shared_from_this(), tag, key = get.key](Rank owner,
-                                                                       std::string_view bytes) {
-        const std::vector<PackedEntry> entries = split_entries(bytes);
-        const auto entry = std::ranges::find(entries, key, &PackedEntry::key);
-        connection->post_response(
-            tag, entry == entries.end()
-                     ? pack_status(PMIX_ERR_NOT_FOUND)
-                     : pack_ownerless_response(*connection, owner, *entry, nullptr));
-      });
-  return true;
-}
-
 }  // namespace
 
 bool intercept_get(ClientConnection& connection, uint32_t tag, bool is_refresh,
@@ -112,7 +68,8 @@ bool intercept_get(ClientConnection& connection, uint32_t tag, bool is_refresh,
     return false;
   }
   if (get.owner == PMIX_RANK_UNDEF && !get.key.empty() && !get.key.starts_with("pmix")) {
-    return start_get_of_any_owner(connection, tag, get);
+    server.ownerless_gets.start_get(connection, tag, std::move(get));
+    return true;
   }
   if (get.owner >= server.map.get_rank_count()) return false;
   if (server.map.get_node(get.owner) == server.job.node && !get.context_id) {

@@ -50,10 +50,9 @@ void record_invited_group(pmix_status_t event_code, std::span<const pmix_info_t>
     return;
   }
   const auto* members = static_cast<const pmix_proc_t*>(range->data.darray->array);
-  run_after_pending_calls([name = std::string(name->data.string),
-                           members = std::vector(members, members + range->data.darray->size)] {
-    if (auto ranks = convert_to_ranks(nullptr, members)) get_server().invited_groups[name] = *ranks;
-  });
+  if (auto ranks = convert_to_ranks(nullptr, {members, range->data.darray->size})) {
+    get_server().invited_groups[name->data.string] = *ranks;
+  }
 }
 
 std::optional<IndexSet> find_group_members(const ClientConnection& caller,

@@ -18,7 +18,7 @@ namespace banyan::pmi {
 void handle_group_construction(ClientConnection& connection, uint32_t tag, Unpacker& unpacker);
 void handle_group_destruction(ClientConnection& connection, uint32_t tag, Unpacker& unpacker);
 
-// PMIx_Group_invite forms a group with an event. Any thread may call this.
+// PMIx_Group_invite forms a group with an event.
 void record_invited_group(pmix_status_t event_code, std::span<const pmix_info_t> info);
 // Returns nullopt unless `caller` has constructed the group, or an invitation has formed it.
 std::optional<IndexSet> find_group_members(const ClientConnection& caller, const std::string& name);

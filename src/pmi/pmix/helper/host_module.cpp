@@ -68,7 +68,6 @@ pmix_server_module_t make_host_module() {
           .abort = &handle_abort,
           .publish = &reject_publication,
           .spawn = &reject_spawn,
-          .notify_event = &forward_event,
           .log = &forward_log};
 }
 

@@ -35,6 +35,10 @@ inline const pmix_value_t* find_directive(std::span<const pmix_info_t> directive
   return nullptr;
 }
 
+inline bool is_flag_set(const pmix_value_t* value) {
+  return value != nullptr && (value->type != PMIX_BOOL || value->data.flag);
+}
+
 // The library's thread handles calls in order, so an empty one completes after all earlier ones.
 inline void wait_for_pending_calls() {
   check_status(PMIx_server_deregister_resources(nullptr, 0, nullptr, nullptr),
@@ -61,6 +65,11 @@ inline std::string pack_values(const void* values, size_t count, pmix_data_type_
   const std::unique_ptr<char, void (*)(void*)> owner(buffer.base_ptr, &std::free);
   check_status(status, "PMIx_Data_pack");
   return {buffer.base_ptr, buffer.bytes_used};
+}
+
+inline std::string pack_info(std::span<const pmix_info_t> info,
+                             const pmix_proc_t* client = nullptr) {
+  return info.empty() ? "" : pack_values(info.data(), info.size(), PMIX_INFO, client);
 }
 
 inline std::map<pmix_status_t, std::string> pack_statuses(
@@ -107,14 +116,20 @@ class Unpacker {
     return text;
   }
 
-  // Unpacks a count and that many processes.
-  std::optional<std::vector<pmix_proc_t>> unpack_processes() {
+  // Unpacks a count and that many values.
+  template <typename Value>
+  std::optional<std::vector<Value>> unpack_array(pmix_data_type_t type) {
     size_t count = 0;
-    if (!unpack_value(count, PMIX_SIZE) || count == 0 || count > buffer_.bytes_used) {
-      return std::nullopt;
-    }
-    std::vector<pmix_proc_t> processes(count);
-    if (!unpack_values(processes.data(), count, PMIX_PROC)) return std::nullopt;
+    if (!unpack_value(count, PMIX_SIZE) || count > buffer_.bytes_used) return std::nullopt;
+    std::vector<Value> values(count);
+    if (count > 0 && !unpack_values(values.data(), count, type)) return std::nullopt;
+    return values;
+  }
+
+  // An empty list is malformed.
+  std::optional<std::vector<pmix_proc_t>> unpack_processes() {
+    auto processes = unpack_array<pmix_proc_t>(PMIX_PROC);
+    if (processes && processes->empty()) return std::nullopt;
     return processes;
   }
 

@@ -74,10 +74,17 @@ void add_message_handlers(Dispatcher<>& dispatcher, Server& server) {
       });
     });
   });
-  dispatcher.add_handler<RankEventT>(
-      [](const auto& event, const Frame& frame) { deliver_event(event, frame.payload); });
-  dispatcher.add_handler<RanksLostT>(
-      [](const auto& message) { report_lost_ranks(IndexSet::from_wire(message.ranks)); });
+  dispatcher.add_handler<RankEventT>([](const auto& event, const Frame& frame) {
+    run_after_pending_calls(
+        [event, packed_info = std::string(as_string_view(frame.payload.get_span()))] {
+          deliver_event(event, packed_info);
+        });
+  });
+  dispatcher.add_handler<RanksLostT>([&server](const auto& message) {
+    run_after_pending_calls([&server, ranks = IndexSet::from_wire(message.ranks)] {
+      server.events.deliver_deaths(ranks);
+    });
+  });
 }
 
 [[noreturn]] void run_server() {

@@ -10,60 +10,47 @@ namespace {
 
 constexpr size_t kMaxLogSize = size_t{1} << 20;
 
-void notify_clients(pmix_status_t code, Rank source, pmix_data_range_t range,
-                    std::span<const pmix_info_t> info) {
-  const pmix_proc_t process = make_process_name(get_server().job.job_name, source);
-  check_status(
-      PMIx_Notify_event(
-          code, &process, range, info.data(), info.size(), [](pmix_status_t, void*) {}, nullptr),
-      "PMIx_Notify_event");
+pmix_status_t forward_event(Rank source, Unpacker& unpacker) {
+  Server& server = get_server();
+  wire::pmi::RankEventT event{.job_id = server.job.job_id, .source = source};
+  if (!unpacker.unpack_value(event.code, PMIX_STATUS) ||
+      !unpacker.unpack_value(event.range, PMIX_DATA_RANGE)) {
+    return PMIX_ERR_BAD_PARAM;
+  }
+  const auto info = unpacker.unpack_directives();
+  if (!info) return PMIX_ERR_BAD_PARAM;
+  if (event.range == PMIX_RANGE_RM || event.range == PMIX_RANGE_PROC_LOCAL) return PMIX_SUCCESS;
+  if (event.range != PMIX_RANGE_CUSTOM &&
+      find_directive(*info, PMIX_EVENT_CUSTOM_RANGE) != nullptr) {
+    return PMIX_ERR_BAD_PARAM;
+  }
+  event.info_count = info->size();
+  std::string packed_info = pack_info(*info);
+  deliver_event(event, packed_info);
+  if (event.range == PMIX_RANGE_LOCAL) return PMIX_SUCCESS;
+  if (packed_info.size() > kMaxValueSize) {  // a caller without a callback gets no status
+    server.channel.send_frame(make_frame(wire::pmi::EndJobT{
+        .reason = fmt::format("rank {} sent a PMIx event of {} bytes, but the limit is {} MiB",
+                              source, packed_info.size(), kMaxValueSize >> 20)}));
+  } else {
+    server.channel.send_frame(make_frame(event, Bytes::move_from(std::move(packed_info))));
+  }
+  return PMIX_SUCCESS;
 }
 
 }  // namespace
 
-pmix_status_t forward_event(pmix_status_t code, const pmix_proc_t* source, pmix_data_range_t range,
-                            pmix_info_t* info, size_t info_count, pmix_op_cbfunc_t /*callback*/,
-                            void* /*argument*/) {
-  Server& server = get_server();
-  record_invited_group(code, {info, info_count});
-  const bool is_local =
-      range == PMIX_RANGE_RM || range == PMIX_RANGE_LOCAL || range == PMIX_RANGE_PROC_LOCAL;
-  if (is_local || source->nspace != server.job.job_name) return PMIX_OPERATION_SUCCEEDED;
-  std::string packed_info = pack_values(info, info_count, PMIX_INFO);
-  if (packed_info.size() > kMaxValueSize) {  // the library ignores an error status
-    server.channel.send_frame(make_frame(wire::pmi::EndJobT{
-        .reason = fmt::format("rank {} sent a PMIx event of {} bytes, but the limit is {} MiB",
-                              source->rank, packed_info.size(), kMaxValueSize >> 20)}));
-    return PMIX_OPERATION_SUCCEEDED;
-  }
-  server.channel.send_frame(
-      make_frame(wire::pmi::RankEventT{.job_id = server.job.job_id,
-                                       .code = code,
-                                       .source = source->rank,
-                                       .range = range,
-                                       .info_count = static_cast<uint32_t>(info_count)},
-                 Bytes::move_from(std::move(packed_info))));
-  return PMIX_OPERATION_SUCCEEDED;
+void handle_notify_request(ClientConnection& connection, uint32_t tag, Unpacker& unpacker) {
+  const pmix_proc_t client =
+      make_process_name(get_server().job.job_name, connection.get_handshake().rank);
+  const pmix_status_t status = forward_event(client.rank, unpacker);
+  connection.send_response(tag, pack_values(&status, 1, PMIX_STATUS, &client));
 }
 
-void deliver_event(const wire::pmi::RankEventT& event, const Bytes& packed_info) {
-  Unpacker unpacker(as_string_view(packed_info.get_span()));
-  const auto info = unpacker.unpack_info(event.info_count).value();
-  record_invited_group(event.code, info);
-  notify_clients(event.code, event.source, event.range, info);
-}
-
-void report_lost_ranks(const IndexSet& ranks) {
-  Server& server = get_server();
-  for (const Rank rank : ranks.to_vector()) {
-    const pmix_proc_t process = make_process_name(server.job.job_name, rank);
-    InfoList info;
-    info.add_process(PMIX_EVENT_AFFECTED_PROC, process);
-    info.add_flag(PMIX_EVENT_NON_DEFAULT, true);
-    const pmix_data_array_t& array = info.build_array();
-    notify_clients(PMIX_ERR_PROC_TERM_WO_SYNC, rank, PMIX_RANGE_LOCAL,
-                   {static_cast<const pmix_info_t*>(array.array), array.size});
-  }
+void deliver_event(const wire::pmi::RankEventT& event, std::string_view packed_info) {
+  Unpacker unpacker(packed_info);
+  record_invited_group(event.code, unpacker.unpack_info(event.info_count).value());
+  get_server().events.deliver_event(event, std::string(packed_info));
 }
 
 // The library holds a lock that `callback` takes, so even an error is returned through the daemon.

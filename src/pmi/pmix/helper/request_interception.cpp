@@ -3,6 +3,7 @@
 #include "pmi/pmix/helper/fence_requests.hpp"
 #include "pmi/pmix/helper/get_requests.hpp"
 #include "pmi/pmix/helper/groups.hpp"
+#include "pmi/pmix/helper/notifications.hpp"
 #include "pmi/pmix/helper/peer_requests.hpp"
 #include "pmi/pmix/helper/server.hpp"
 
@@ -12,8 +13,11 @@ namespace {
 constexpr uint8_t kCommitCommand = 2;
 constexpr uint8_t kFenceCommand = 3;
 constexpr uint8_t kGetCommand = 4;
+constexpr uint8_t kFinalizeCommand = 5;
 constexpr uint8_t kConnectCommand = 10;
 constexpr uint8_t kDisconnectCommand = 11;
+constexpr uint8_t kRegisterEventsCommand = 13;
+constexpr uint8_t kDeregisterEventsCommand = 14;
 constexpr uint8_t kGroupConstructCommand = 24;
 constexpr uint8_t kGroupDestructCommand = 28;
 constexpr uint8_t kRefreshCommand = 33;  // OpenPMIx 5 sends it before a get with that directive
@@ -38,6 +42,19 @@ bool intercept_request(ClientConnection& connection, uint32_t tag, std::string_v
   switch (command) {
     case kCommitCommand:
       server.local_gets.record_commit(connection, unpacker);
+      server.ownerless_gets.handle_commit();
+      return false;
+    case kFinalizeCommand:
+      server.remove_client(connection);
+      return false;
+    case kNotifyCommand:
+      handle_notify_request(connection, tag, unpacker);
+      return true;
+    case kRegisterEventsCommand:
+      server.events.record_registration(connection, tag, unpacker);
+      return false;
+    case kDeregisterEventsCommand:
+      server.events.record_deregistration(connection, unpacker);
       return false;
     case kFenceCommand:
       handle_fence_request(connection, tag, unpacker, "");

@@ -46,7 +46,13 @@ Server::Server()
       supports_groups(!job.client_library.empty() &&
                       job.client_library ==
                           find_pmix_library(os::read_proc_file("/proc/self/maps"))),
-      local_gets(exchange, job.job_name) {}
+      local_gets(exchange, job.job_name),
+      events(job.job_name) {}
+
+void Server::remove_client(ClientConnection& connection) {
+  ownerless_gets.remove_client(connection);
+  events.remove_client(connection);
+}
 
 Server& get_server() {
   static Server server;

@@ -1,7 +1,9 @@
 #pragma once
 
 #include "pmi/pmix/helper/data_exchange.hpp"
+#include "pmi/pmix/helper/event_delivery.hpp"
 #include "pmi/pmix/helper/local_gets.hpp"
+#include "pmi/pmix/helper/ownerless_gets.hpp"
 #include "wire/pmi_generated.h"
 
 namespace banyan::pmi {
@@ -9,6 +11,8 @@ namespace banyan::pmi {
 // The state of banyan-pmix.
 struct Server {
   Server();
+  // The client has finalized or disconnected, so the library can no longer pack data for it.
+  void remove_client(ClientConnection& connection);
 
   DaemonChannel channel;
   wire::pmi::StartServerT job;
@@ -19,6 +23,8 @@ struct Server {
   bool supports_groups;  // it is the ranks' own library, whose release is known
   // On the library's thread.
   LocalGets local_gets;
+  OwnerlessGets ownerless_gets;
+  EventDelivery events;
   std::map<std::string, IndexSet> invited_groups;                    // members, by group name
   std::map<uint64_t, std::map<Rank, uint64_t>> construction_counts;  // by a hash of the group
 };

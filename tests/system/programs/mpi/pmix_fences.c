@@ -292,6 +292,39 @@ static void read_late_keys(void) {
   EXPECT(PMIX_SUCCESS, run_fence());
 }
 
+// Release 3.2, which has no groups, reports any failure of a get as PMIX_ERR_NOT_FOUND.
+static void exceed_timeout_without_owner(void) {
+  const pmix_status_t status = PMIx_Group_construct ? PMIX_ERR_TIMEOUT : PMIX_ERR_NOT_FOUND;
+  const pmix_info_t timeout = make_timeout(1);
+  EXPECT(PMIX_SUCCESS, run_fence());
+  EXPECT(status, get_number(PMIX_RANK_UNDEF, "absent", &timeout));
+}
+
+// Each round puts one of 20 keys, and a counter that alternates between 0 and 1. A client caches
+// what it has read, so each rank reads in a round of its own.
+static void read_incremental_commits(void) {
+  char key[32];
+  char counter_key[32];
+  snprintf(counter_key, sizeof counter_key, "counter%u", self.rank);
+  for (int round = 0; round < 100; ++round) {
+    snprintf(key, sizeof key, "key%d", round % 20);
+    put_number(PMIX_GLOBAL, key, round);
+    put_number(PMIX_GLOBAL, counter_key, round % 2);
+    EXPECT(PMIX_SUCCESS, run_fence());
+    if (round == 20 + 25 * (int)self.rank) {
+      snprintf(key, sizeof key, "counter%u", self.rank ^ 3);
+      EXPECT(round % 2, get_number(PMIX_RANK_UNDEF, key, NULL));
+      for (int put_round = round - 19; put_round <= round; ++put_round) {
+        snprintf(key, sizeof key, "key%d", put_round % 20);
+        EXPECT(put_round, get_number(self.rank ^ 2, key, NULL));
+      }
+      snprintf(key, sizeof key, "counter%u", self.rank ^ 2);
+      EXPECT(round % 2, get_number(self.rank ^ 2, key, NULL));
+    }
+    EXPECT(PMIX_SUCCESS, run_fence());
+  }
+}
+
 // A value of rank 2 has the bytes with which an entry of the key begins.
 static void read_key_that_a_value_contains(void) {
   const pmix_info_t timeout = make_timeout(60);
@@ -336,6 +369,8 @@ int main(int argc, char** argv) {
   if (strcmp(scenario, "last-commit") == 0) read_last_commit_of_dead_owner();
   if (strcmp(scenario, "no-owner") == 0) read_without_owner();
   if (strcmp(scenario, "no-owner-absent") == 0) read_absent_key_without_owner();
+  if (strcmp(scenario, "no-owner-timeout") == 0) exceed_timeout_without_owner();
+  if (strcmp(scenario, "incremental") == 0) read_incremental_commits();
   if (strcmp(scenario, "late-keys") == 0) read_late_keys();
   if (strcmp(scenario, "key-in-value") == 0) read_key_that_a_value_contains();
   puts("passed");

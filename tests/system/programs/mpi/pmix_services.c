@@ -176,9 +176,8 @@ static void wait_for_event(pmix_status_t code) {
   while (!has_event) usleep(1000);
 }
 
-// OpenPMIx delivers an event twice if it arrives during the handler's registration. So ranks 1 to 3
-// register before it is sent, and ranks 4 and 5, which start once the file GATE_PATH exists, after
-// their server has it.
+// Ranks 1 to 3 register before the event is sent, and ranks 4 and 5, which start once the file
+// GATE_PATH exists, after their server has it.
 static void send_event(void) {
   const pmix_proc_t early_ranks[] = {name_process(0), name_process(1), name_process(2),
                                      name_process(3)};

@@ -24,6 +24,12 @@ constexpr Duration kControlStallTimeout = 400ms;
 constexpr uint32_t kMaxBypassAttemptCount = 2;
 // A handshake that takes longer than any pause may have lost its reply.
 constexpr uint32_t kSilentRoundCountBeforeRelay = 4;
+// The root probably reaches a peer that it has not declared dead by then. Any earlier, an outage
+// would make every node dial the root. Bulk data waits longer, because the root should not carry
+// it.
+constexpr uint32_t get_silent_round_count_before_root(Channel channel) {
+  return channel == Channel::kControl ? 5 : 7;
+}
 
 // For a handshake that the transport neither completes nor fails. Longer than any pause.
 constexpr Duration kConnectTimeout = 10s;
@@ -236,6 +242,9 @@ void MeshSession::probe_relays() {
       send_probe({.relay = *relay});
     }
   }
+  const bool needs_root = carrier_.has_root_relayed() ||
+                          silent_round_count_ >= get_silent_round_count_before_root(channel_);
+  if (needs_root && peer_ != kRootNode) send_probe({.relay = kRootNode});
 }
 
 void MeshSession::check_for_stall(std::optional<NodeIndex> known_relay) {

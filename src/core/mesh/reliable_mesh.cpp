@@ -6,6 +6,7 @@
 namespace banyan {
 namespace {
 
+constexpr std::chrono::seconds kRootRelayLifetime{30};
 // Longer than a session's acknowledgement delay.
 constexpr Duration kStallCheckInterval = std::chrono::milliseconds(500);
 constexpr uint32_t kStallCheckCount = 11;
@@ -184,7 +185,7 @@ void ReliableMesh::handle_relay(const Session& carrying_session, const wire::Mes
   if (involves_root && relay.term() != get_view().get_term()) return;
   const Channel channel = carrying_session.get_channel();
   if (relay.destination() != get_self()) {
-    if (is_peer(relay.destination())) send_direct(relay.destination(), channel, frame);
+    send_direct(relay.destination(), channel, frame);
     return;
   }
   const auto inner_frame = decode_frame(frame.payload);
@@ -198,6 +199,7 @@ void ReliableMesh::handle_relay(const Session& carrying_session, const wire::Mes
   }
   Session& session = get_session(relay.source(), channel);
   if (!session.handle_unnumbered_frame(route, *inner_frame)) {
+    if (route.relay == kRootNode) root_relay_time_ = get_scheduler().get_time();
     deliver_frame(session, route, *inner_frame, relay.sequence());
   }
 }
@@ -281,7 +283,7 @@ void ReliableMesh::send_on_route(const MeshSession& session, MeshRoute route, Fr
 }
 
 void ReliableMesh::send_direct(NodeIndex peer, Channel channel, Frame frame) {
-  if (is_dead(peer)) return;
+  if (!is_peer(peer) || is_dead(peer)) return;
   if (const LinkId link = get_session(peer, channel).ensure_link()) {
     transport_.send_frame(link, std::move(frame));
   }
@@ -293,6 +295,10 @@ Frame ReliableMesh::wrap_frame(NodeIndex destination, const Frame& frame, uint64
                                      .sequence = sequence,
                                      .term = get_view().get_term()},
                     encode_frame(frame));
+}
+
+bool ReliableMesh::has_root_relayed() const {
+  return root_relay_time_ && get_scheduler().get_time() - *root_relay_time_ < kRootRelayLifetime;
 }
 
 // Steps around the ring of all nodes and the root. The stride is coprime to the ring's size, so

@@ -72,6 +72,7 @@ class ReliableMesh : public Mesh, private LinkHandler, private MeshSession::Carr
   void send_on_route(const MeshSession& session, MeshRoute route, Frame frame,
                      uint64_t sequence) override;
   std::optional<NodeIndex> select_relay(NodeIndex peer, uint32_t& cursor) const override;
+  bool has_root_relayed() const override;
   void count_resent_frames(uint64_t frame_count) override { resent_frame_count_ += frame_count; }
 
   Transport& transport_;
@@ -80,6 +81,7 @@ class ReliableMesh : public Mesh, private LinkHandler, private MeshSession::Carr
   Frame view_frame_;
   Timer stall_check_timer_{get_scheduler()};
   uint64_t resent_frame_count_ = 0;
+  std::optional<TimePoint> root_relay_time_;
   bool is_fenced_out_ = false;
 };
 

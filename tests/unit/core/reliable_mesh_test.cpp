@@ -268,6 +268,20 @@ TEST(ReliableMeshTest, FindsTheOnlyUsableRelay) {
   }
 }
 
+TEST(ReliableMeshTest, FindsTheRootAsTheOnlyRelayOfALargeTree) {
+  for (const auto& [channel, timeout] :
+       {std::pair(Channel::kControl, 6100ms), std::pair(Channel::kBulk, 10100ms)}) {
+    Cluster cluster(2000);
+    cluster.network.partition(IndexSet::from_indexes({1}), IndexSet({0, 2000}));
+    cluster.send_frames(0, 1, 10, channel);
+    cluster.network.run_for(4600ms);
+    EXPECT_EQ(cluster.network.get_process(cluster.root).get_counters().links_accepted, 0U);
+    ASSERT_TRUE(cluster.deliver_within(timeout - 4600ms));
+    cluster.send_frames(1, 2, 10);
+    EXPECT_TRUE(cluster.deliver_within(500ms));
+  }
+}
+
 TEST(ReliableMeshTest, LostMachineCausesFewConnectionsAndNoneAfterItsVerdict) {
   Cluster cluster(200);
   cluster.network.get_process(1).lose_machine();

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "core/base/version.hpp"
+#include "wire/client_relay_generated.h"
 #include "wire/launcher_generated.h"
 
 namespace banyan {
@@ -15,6 +16,8 @@ constexpr size_t kMaxQueriesPerStep = 32;
 constexpr size_t kMaxPendingQueryCount = 128;
 // A root is dialed afresh this often, because TCP's backoff can miss the gap between two outages.
 constexpr uint32_t kStepsPerRedial = 2;
+// The time for a direct connect until relays are tried, and the time for each relay.
+constexpr uint32_t kStepsPerPath = 8;
 
 }  // namespace
 
@@ -55,11 +58,17 @@ void RootConnection::on_frame(LinkId link, const Frame& frame) {
   } else if (const auto location = unpack_header<wire::RootLocationT>(frame)) {
     if (!queried_nodes_.contains(link)) return;
     query_count_ = 1;
-    has_node_answered_ = true;
-    dial_root({*location->root->endpoint, location->root->incarnation}, /*is_repeated=*/false);
+    const NodeEntry root{*location->root->endpoint, location->root->incarnation};
+    if (!named_root_ || named_root_->incarnation != root.incarnation) unreachable_step_count_ = 0;
+    named_root_ = root;
+    dial_root(root, /*is_repeated=*/false);
   } else if (auto description = unpack_header<wire::TreeDescriptionT>(frame)) {
-    if (candidate_roots_.contains(link) && description->term >= description_.term) {
-      adopt_link(link, std::move(*description));
+    if (description->term < description_.term) return;
+    if (candidate_roots_.contains(link)) {
+      adopt_link(link, candidate_roots_.at(link), std::move(*description));
+    } else if (queried_nodes_.contains(link)) {
+      const auto& root = queried_nodes_.at(link).relayed_root;
+      if (root) adopt_link(link, *root, std::move(*description));
     }
   }
 }
@@ -78,8 +87,10 @@ void RootConnection::handle_root_frame(const Frame& frame) {
   }
 }
 
-void RootConnection::adopt_link(LinkId link, wire::TreeDescriptionT description) {
-  last_root_ = std::move(candidate_roots_.extract(link).mapped());
+void RootConnection::adopt_link(LinkId link, NodeEntry root, wire::TreeDescriptionT description) {
+  candidate_roots_.erase(link);
+  is_last_root_relayed_ = queried_nodes_.erase(link) != 0;
+  last_root_ = std::move(root);
   is_last_root_gone_ = false;
   description_ = std::move(description);
   end_search();
@@ -101,12 +112,14 @@ void RootConnection::on_link_closed(LinkId link, CloseReason reason, const std::
   const auto node = queried_nodes_.extract(link);
   const auto root = candidate_roots_.extract(link);
   if (!node && !root) return;
+  if (root && reason == CloseReason::kReset) unreachable_step_count_ = 0;
   if (reason != CloseReason::kReset) last_failure_ = detail;
   if (reason != CloseReason::kRefused) return;
-  if (node) refusing_nodes_.insert(node.mapped());
+  if (node) refusing_nodes_.insert(node.mapped().node);
   const bool is_last_root = root && root.mapped().incarnation == last_root_.incarnation;
   if (node || (is_last_root && !std::exchange(is_last_root_gone_, true))) query_nodes(1);
-  if (candidate_roots_.empty() && refusing_nodes_.size() == nodes_.size()) {
+  const bool may_root_answer = !candidate_roots_.empty() && !is_last_root_relayed_;
+  if (!may_root_answer && refusing_nodes_.size() == nodes_.size()) {
     fail_search(/*is_tree_gone=*/true);
   }
 }
@@ -125,7 +138,7 @@ void RootConnection::start_search() {
   if (search_timer_.is_pending()) return;
   poll_timer_.cancel();
   step_count_ = 0;
-  has_node_answered_ = false;
+  named_root_.reset();
   query_count_ = 1;
   dial_root(last_root_, /*is_repeated=*/false);
   search_timer_.start(kSearchInterval, [this] { continue_search(); });
@@ -137,10 +150,27 @@ void RootConnection::continue_search() {
     return;
   }
   search_timer_.start(kSearchInterval, [this] { continue_search(); });
+  check_direct_path();
   if (step_count_ % kStepsPerRedial == 0 && !is_last_root_gone_) {
     dial_root(last_root_, /*is_repeated=*/true);
   }
   query_nodes(std::exchange(query_count_, std::min(2 * query_count_, kMaxQueriesPerStep)));
+}
+
+// A root that is only busy answers connects, and so gets no further ones through relays.
+void RootConnection::check_direct_path() {
+  const bool has_path = std::ranges::any_of(candidate_roots_, [this](const auto& entry) {
+    return named_root_ && entry.second.incarnation == named_root_->incarnation &&
+           !transport_.is_link_stalled(entry.first);
+  });
+  unreachable_step_count_ = has_path ? 0 : unreachable_step_count_ + 1;
+  // A node that has no path either must be asked again, because it may know a newer root.
+  std::erase_if(queried_nodes_, [this](const auto& entry) {
+    const auto& [link, query] = entry;
+    const bool is_expired = query.relayed_root && step_count_ >= query.start_step + kStepsPerPath;
+    if (is_expired) transport_.close_link(link);
+    return is_expired;
+  });
 }
 
 void RootConnection::end_search() {
@@ -151,16 +181,13 @@ void RootConnection::end_search() {
 
 void RootConnection::fail_search(bool is_tree_gone) {
   close_links();
-  const bool is_partly_gone =
-      !has_node_answered_ && (is_last_root_gone_ || !refusing_nodes_.empty());
+  const bool is_partly_gone = !named_root_ && (is_last_root_gone_ || !refusing_nodes_.empty());
   callbacks_.on_failed({is_tree_gone, is_partly_gone, last_failure_});
 }
 
-LinkId RootConnection::send_hello(const NodeEntry& process) {
-  const LinkId link = transport_.open_link(process.endpoint, process.incarnation);
+void RootConnection::send_hello(LinkId link) {
   transport_.send_frame(link,
                         make_frame(wire::ClientHelloT{.version = std::string(get_version())}));
-  return link;
 }
 
 // The oldest attempt stays, so that a slow handshake can complete. A repeated one replaces others.
@@ -171,20 +198,29 @@ void RootConnection::dial_root(const NodeEntry& root, bool is_repeated) {
   }
   if (!links.empty() && !is_repeated) return;
   if (links.size() > 1) transport_.close_link(candidate_roots_.extract(links.back()).key());
-  candidate_roots_.emplace(send_hello(root), root);
+  const LinkId link = transport_.open_link(root.endpoint, root.incarnation);
+  send_hello(link);
+  candidate_roots_.emplace(link, root);
 }
 
 void RootConnection::query_nodes(size_t node_count) {
   for (size_t step = 0; step < nodes_.size() && node_count > 0; ++step) {
     const NodeIndex node = std::exchange(next_node_, (next_node_ + 1) % nodes_.size());
     if (refusing_nodes_.contains(node) ||
-        std::ranges::count(std::views::values(queried_nodes_), node) != 0) {
+        std::ranges::count(std::views::values(queried_nodes_), node, &Query::node) != 0) {
       continue;
     }
     if (queried_nodes_.size() == kMaxPendingQueryCount) {
       transport_.close_link(queried_nodes_.extract(queried_nodes_.begin()).key());
     }
-    queried_nodes_.emplace(send_hello(nodes_[node]), node);
+    const LinkId link = transport_.open_link(nodes_[node].endpoint, nodes_[node].incarnation);
+    const auto root = unreachable_step_count_ >= kStepsPerPath ? named_root_ : std::nullopt;
+    if (root) {
+      transport_.send_frame(link,
+                            make_frame(wire::RelayRequestT{.root_incarnation = root->incarnation}));
+    }
+    send_hello(link);
+    queried_nodes_.emplace(link, Query{node, step_count_, root});
     --node_count;
   }
 }

@@ -3,7 +3,8 @@
 // It dials the last root that it knows. If that one does not answer at once, it asks the nodes in
 // turn where the root is, and dials every root that they name. The first to answer wins. It
 // searches again when the link closes or goes silent. A silent link stays open until the next one
-// has taken over, because the root would take its end for the client's.
+// has taken over, because the root would take its end for the client's. If the root that the nodes
+// name answers no connect, the queries also ask each node to relay the link.
 #pragma once
 
 #include <map>
@@ -49,19 +50,26 @@ class RootConnection : private LinkHandler {
   void close_links();
 
  private:
+  struct Query {
+    NodeIndex node;
+    uint32_t start_step;
+    std::optional<NodeEntry> relayed_root;
+  };
+
   void on_link_connected(LinkId /*link*/) override {}
   void on_frame(LinkId link, const Frame& frame) override;
   void on_link_closed(LinkId link, CloseReason reason, const std::string& detail) override;
 
   void handle_root_frame(const Frame& frame);
-  void adopt_link(LinkId link, wire::TreeDescriptionT description);
+  void adopt_link(LinkId link, NodeEntry root, wire::TreeDescriptionT description);
   void close_previous_links();
   void watch_root();
   void start_search();
   void continue_search();
   void end_search();
   void fail_search(bool is_tree_gone);
-  LinkId send_hello(const NodeEntry& process);
+  void send_hello(LinkId link);
+  void check_direct_path();
   void dial_root(const NodeEntry& root, bool is_repeated);
   void query_nodes(size_t node_count);
 
@@ -72,6 +80,7 @@ class RootConnection : private LinkHandler {
   Duration search_timeout_ = client_timing::kClientTimeout;
   wire::TreeDescriptionT description_;
   LinkId root_link_ = 0;
+  bool is_last_root_relayed_ = false;
   std::vector<LinkId> previous_links_;
   Duration silence_{};
   Timer watch_timer_;
@@ -79,13 +88,14 @@ class RootConnection : private LinkHandler {
 
   // The state of the search. Its time is counted in steps, so a pause of the client adds one.
   std::map<LinkId, NodeEntry> candidate_roots_;
-  std::map<LinkId, NodeIndex> queried_nodes_;
+  std::map<LinkId, Query> queried_nodes_;
   IndexSet refusing_nodes_;
   NodeIndex next_node_ = 0;
   size_t query_count_ = 1;  // of the next step
   uint32_t step_count_ = 0;
   bool is_last_root_gone_ = false;
-  bool has_node_answered_ = false;
+  std::optional<NodeEntry> named_root_;  // by the last node that has answered
+  uint32_t unreachable_step_count_ = 0;  // of named_root_
   std::string last_failure_ = "no answer";
   Timer search_timer_;
 };

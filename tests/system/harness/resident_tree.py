@@ -50,11 +50,12 @@ class ResidentTree:
     def get_status(self) -> Any:
         return json.loads(self.run_command("status", "--json").assert_success().stdout)["trees"][0]
 
-    def wait_for_phases(self, *phases: str) -> None:
+    def wait_for_phases(self, *phases: str, timeout_s: float = 30) -> None:
         """Waits until the tree's jobs have exactly these phases."""
         wait_until(
             lambda: sorted(job["phase"] for job in self.get_status()["jobs"]) == sorted(phases),
             f"the jobs have the phases {phases}",
+            timeout_s,
         )
 
     def find_root(self) -> psutil.Process:

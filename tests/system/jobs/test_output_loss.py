@@ -252,7 +252,9 @@ def test_filter_of_an_ended_job_finishes(banyan, tmp_path, script):
 
 def test_program_that_reads_a_pipeline_gets_signals(banyan):
     model = "trap 'echo caught; exit 0' USR1; echo ready; while :; do sleep 0.1 & wait; done"
-    job = banyan.start_job("sh", "-c", 'trap : USR1; sleep 600 | sh -c "$0"', model)
+    # The model waits for the writer, which inherits the wrapper's handler until it first runs.
+    wrapper = 'trap : USR1; (echo; exec sleep 600) | sh -c "read line; $0"'
+    job = banyan.start_job("sh", "-c", wrapper, model)
     job.wait_for_output("ready")
     job.process.send_signal(signal.SIGUSR1)
     assert job.wait_for_exit(20).assert_success().stdout == "ready\ncaught\n"

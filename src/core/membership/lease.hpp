@@ -16,13 +16,14 @@ struct Lease {
   TimePoint expiry_time;
 };
 
-// A deadline that nothing extends once it has passed. on_expiring runs a few rounds before it,
-// since at the deadline a watchdog may kill the process before it has logged why.
+// A deadline that nothing extends once it has passed. on_expiring runs `warning_lead_time` before
+// it, since at the deadline a watchdog may kill the process before it has logged why.
 class ExpiryTimer {
  public:
-  ExpiryTimer(Scheduler& scheduler, Duration duration, std::function<void()> on_expiring,
-              std::function<void()> on_expired)
+  ExpiryTimer(Scheduler& scheduler, Duration duration, Duration warning_lead_time,
+              std::function<void()> on_expiring, std::function<void()> on_expired)
       : scheduler_(scheduler),
+        warning_lead_time_(warning_lead_time),
         on_expiring_(std::move(on_expiring)),
         on_expired_(std::move(on_expired)),
         deadline_(scheduler.get_time() + duration),
@@ -39,13 +40,14 @@ class ExpiryTimer {
   // The timer is not restarted for each extension, which would cost a system call per round.
   void start_timer() {
     const Duration remaining = deadline_ - scheduler_.get_time();
-    const bool is_expiring = remaining <= kRootTimeout;
+    const bool is_expiring = remaining <= warning_lead_time_;
     if (is_expiring) on_expiring_();
-    timer_.start(is_expiring ? remaining : remaining - kRootTimeout,
+    timer_.start(is_expiring ? remaining : remaining - warning_lead_time_,
                  [this] { has_expired() ? on_expired_() : start_timer(); });
   }
 
   Scheduler& scheduler_;
+  Duration warning_lead_time_;
   std::function<void()> on_expiring_;
   std::function<void()> on_expired_;
   TimePoint deadline_;

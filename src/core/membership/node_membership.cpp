@@ -17,7 +17,7 @@ NodeMembership::NodeMembership(Scheduler& scheduler, Transport& transport,
                             std::bind_front(&NodeMembership::handle_closed_link, this)}),
       lease_tracker_(self, get_failure_timeout(context_.table->is_resident())),
       lease_(
-          scheduler, kFirstLeaseDuration,
+          scheduler, kFirstLeaseDuration, /*warning_lead_time=*/kRootTimeout,
           [&scheduler, self] {
             log_event(
                 scheduler, "lease_expiring", IndexSet::from_indexes({self}),

@@ -10,6 +10,9 @@ namespace {
 
 // A lease takes one heartbeat that shows the node's answer, and one that shows its commit.
 constexpr uint32_t kHeartbeatsPerLease = 2;
+// The lease of the root's host ends at least 0.7 s before the root's own, and its watchdog then
+// kills both processes.
+constexpr Duration kWarningLeadTime = 3 * kRootTimeout;
 
 View make_first_view(const NodeTable& table, const std::optional<wire::CandidacyT>& candidacy) {
   if (!candidacy) return {};
@@ -39,7 +42,7 @@ RootMembership::RootMembership(Scheduler& scheduler, Transport& transport,
   }
   if (table->is_resident()) {
     lease_.emplace(
-        scheduler, candidacy ? kLeaseDuration : kFirstLeaseDuration,
+        scheduler, candidacy ? kLeaseDuration : kFirstLeaseDuration, kWarningLeadTime,
         [&scheduler] {
           log_event(scheduler, "lease_expiring", {},
                     "the root reaches no quorum of the nodes, and is about to exit");

@@ -195,7 +195,10 @@ def test_log_has_the_causes_of_a_dead_tree(tree):
     wait_until(lambda: not root.is_running(), "the root has no quorum")
     assert read_events(tree, "node_failed")[0]["hosts"] == "n3"
     assert len(read_events(tree, "root_elected")) == 1
-    assert "0" in [event["nodes"] for event in read_events(tree, "lease_expiring")]
+    # The root's event comes first, because the end of its host's lease kills it.
+    root_event, node_event = read_events(tree, "lease_expiring")
+    assert "quorum" in root_event["message"]
+    assert node_event["nodes"] == "0"
     tree.run_command("stop").assert_success()
     assert "node_failed" in tree.run_command("log").assert_success().stdout
 

@@ -1,6 +1,6 @@
 #!/bin/bash
 # O4, O8: a program behind a shell wrapper needs 3 s after SIGTERM to write its checkpoint.
-# Expected: it finishes within the 5 s before SIGKILL, or a warning says that it was killed.
+# Expected: it finishes within the 5 s before SIGKILL.
 . "$(dirname "$0")/../common.sh"
 exec </dev/null
 cat > model <<'EOF'
@@ -10,7 +10,7 @@ sleep 60 & wait
 EOF
 chmod +x model
 [ "${CONTROL:-0}" = 1 ] && wrapper='exec ./model' || wrapper='./model; echo finished'
-"$B" run -n 1 --time-limit 1 bash -c "$wrapper" 2>stderr.txt
+"$B" run -n 1 --time-limit 1 bash -c "$wrapper" 2>stderr.txt; exit_status=$?
 cat stderr.txt; echo "checkpoint:" $(cat checkpoint)
 grep -q begin checkpoint || exit 2
-grep -q end checkpoint || grep -q killed stderr.txt || exit 1
+[ $exit_status = 124 ] && grep -q end checkpoint && ! grep -q killed stderr.txt || exit 1

@@ -83,6 +83,7 @@ def test_scenario_without_death(banyan, scenario):
         "shrink_excludes_ranks_lost_during_the_call",
         "death_fails_send",
         "death_fails_queued_nonblocking_sends",
+        "nonblocking_send_limit_is_exact",
         "death_wakes_blocked_send",
         "delivered_messages_survive_their_source",
         "poll_finds_death_behind_messages",

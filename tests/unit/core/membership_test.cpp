@@ -436,7 +436,9 @@ TEST_P(MembershipTest, ShutdownInAnyOrderCausesNoViewAndFewConnections) {
 
 TEST_P(MembershipTest, ViewPassesABlackholedLink) {
   get_network().block_pair(get_index(kRootNode), 0);
-  expect_crashes_detected(IndexSet::from_indexes({get_leaf()}), 700ms);
+  const auto nodes = IndexSet::from_indexes({get_leaf()});
+  expect_crashes_detected(nodes, 700ms);
+  EXPECT_LE(get_detection_time(1, nodes), get_detection_time(0, nodes) + 5ms);
 }
 
 TEST_P(MembershipTest, ViewFromTheMeshFencesOutADeadNode) {

@@ -113,4 +113,21 @@ SCENARIO(death_fails_send_behind_slow_receivers) {
   for (const banyan_rank_t rank : {1, 2}) signal_rank(rank);
 }
 
+// Rank 3 makes no call, so not even the first message leaves the queue.
+SCENARIO(nonblocking_send_limit_is_exact) {
+  exchange_process_ids();
+  if (job.rank == 3) {
+    signal_rank(0);
+    wait_for_signal();
+  }
+  if (job.rank != 0) return;
+  wait_for_signal();
+  for (int count = 0; count < 65536; ++count) start_largest_send(3);
+  banyan_request_t refused_request = 0;
+  CHECK_STATUS(banyan_isend(3, 0, "", 0, &refused_request), BANYAN_ERR_LIMIT_EXCEEDED);
+  signal_rank(3, SIGKILL);
+  CHECK_STATUS(banyan_finalize(), BANYAN_ERR_RANKS_LOST);
+  exit_passed();
+}
+
 }  // namespace

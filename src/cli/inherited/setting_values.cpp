@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "cli/hosts/allocation.hpp"
+#include "cli/inherited/slurm_counts.hpp"
 #include "cli/request/binding_values.hpp"
 #include "cli/text/host_pattern.hpp"
 #include "cli/text/usage_error.hpp"
@@ -108,7 +109,7 @@ OptionValue translate_slurm_task_hosts(const std::string& value, Environment env
 OptionValue translate_slurm_distribution(const std::string& value, Environment environment) {
   // srun sets cyclic by itself in a step with one task per node.
   const std::string task_count = get_variable(environment, "SLURM_STEP_NUM_TASKS");
-  if (value == "cyclic" && !task_count.empty() &&
+  if (value == "cyclic" && !task_count.empty() && !is_submitted_by_rank(environment) &&
       task_count == get_variable(environment, "SLURM_STEP_NUM_NODES")) {
     return std::nullopt;
   }

@@ -216,22 +216,47 @@ void apply_cpus_per_task(Environment environment, const Allocation& allocation,
   }
 }
 
+// Whether SLURM_NTASKS is the size of an enclosing banyan job. A Slurm job that a rank has
+// submitted inherits that value unless it has its own, which differs from its slots only with
+// --ntasks-per-node.
+bool has_enclosing_job_counts(Environment environment, const Allocation& allocation) {
+  if (!os::find_variable(environment, "BANYAN_SLURM_JOB_ID") || !allocation.components.empty() ||
+      os::find_variable(environment, "SLURM_NTASKS") !=
+          os::find_variable(environment, "BANYAN_SIZE")) {
+    return false;
+  }
+  const HostList& hosts = allocation.hosts;
+  const auto task_count = find_task_count(environment);
+  return task_count < hosts.size() || task_count > count_slots(hosts, {}) ||
+         find_count(environment, "SLURM_NTASKS_PER_NODE", kMaxRanksPerNode) !=
+             get_slot_count(hosts.front());
+}
+
 }  // namespace
+
+bool is_submitted_by_rank(Environment environment) {
+  return os::find_variable(environment, "BANYAN_RANK") &&
+         os::find_variable(environment, "SLURM_JOB_ID") &&
+         os::find_variable(environment, "SLURM_JOB_ID") !=
+             os::find_variable(environment, "BANYAN_SLURM_JOB_ID");
+}
 
 void apply_slurm_counts(Environment environment, RunRequest& request) {
   // In a rank of an enclosing job, the counts are that job's.
   if (request.tree_path || request.tree.has_local_nodes || request.tree.nodes_per_host > 1 ||
-      os::find_variable(environment, "BANYAN_RANK") ||
+      (os::find_variable(environment, "BANYAN_RANK") && !is_submitted_by_rank(environment)) ||
       (!request.tree.hosts.empty() && !os::find_variable(environment, "SLURM_JOB_ID"))) {
     return;
   }
   const Allocation allocation = find_allocation(environment);
   if (!allocation.is_slurm) return;
-  if (request.tree.hosts.empty() && allocation.components.empty()) {
+  const bool uses_counts =
+      request.tree.hosts.empty() && !has_enclosing_job_counts(environment, allocation);
+  if (uses_counts && allocation.components.empty()) {
     apply_changed_counts(environment,
                          allocation.step_hosts.empty() ? allocation.hosts : allocation.step_hosts,
                          request);
-  } else if (request.tree.hosts.empty()) {
+  } else if (uses_counts) {
     assign_components(environment, allocation.components.size(), request);
   }
   apply_cpus_per_task(environment, allocation, request);

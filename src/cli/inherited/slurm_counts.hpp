@@ -11,4 +11,8 @@ namespace banyan::cli {
 // UsageError, which names the variable.
 void apply_slurm_counts(Environment environment, RunRequest& request);
 
+// Whether the caller is in a Slurm job that a banyan rank has submitted. sbatch passes on the
+// rank's variables, also those that describe its job as a Slurm step.
+bool is_submitted_by_rank(Environment environment);
+
 }  // namespace banyan::cli

@@ -35,6 +35,7 @@ constexpr auto kIdentityVariables = std::to_array<std::string_view>({"BANYAN_RAN
                                                                      "BANYAN_JOB_ID",
                                                                      "BANYAN_DAEMON_PID",
                                                                      "BANYAN_SESSION_INODE",
+                                                                     "BANYAN_SLURM_JOB_ID",
                                                                      "PMI_FD",
                                                                      "PMI_PORT",
                                                                      "PMI_ID",

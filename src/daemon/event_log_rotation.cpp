@@ -82,20 +82,20 @@ void rotate_event_log_if_full(const std::string& path) {
   // This process may pause, and its successor rotate the log. The descriptor keeps the inode's
   // number from being reused meanwhile.
   const os::FileDescriptor measured_file = os::open_log_file(path);
-  const auto is_file_current = [&] {
-    return os::is_same_regular_file(measured_file.get(), os::open_log_file(path).get());
-  };
   rlimit limit{};
   ::getrlimit(RLIMIT_FSIZE, &limit);
   std::error_code error;
   const uint64_t size = std::filesystem::file_size(path, error);
   if (error || size <= std::min<uint64_t>(kRotationSizeBytes, limit.rlim_cur / 2)) return;
   const uint64_t free_bytes = limit.rlim_cur - std::min(size, limit.rlim_cur);
-  const std::string lines = select_retained_lines(path, std::min(kMaxRetainedBytes, free_bytes));
-  if (is_file_current() &&
-      os::append_to_log_file(path, lines, /*may_create=*/false) == lines.size() &&
-      is_file_current()) {
-    os::rotate_log_file(path);
+  // A root that was lost between the renames of a rotation has already appended the lines.
+  const std::string lines =
+      os::is_log_file(os::get_previous_log_path(path), measured_file.get())
+          ? ""
+          : select_retained_lines(path, std::min(kMaxRetainedBytes, free_bytes));
+  if (os::is_log_file(path, measured_file.get()) &&
+      os::append_to_log_file(path, lines, /*may_create=*/false) == lines.size()) {
+    os::rotate_log_file(path, measured_file.get());
   }
 }
 

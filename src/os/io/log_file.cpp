@@ -49,9 +49,36 @@ void end_partial_log_line(const std::string& path) {
   }
 }
 
-void rotate_log_file(const std::string& path) {
-  if (::rename(path.c_str(), get_previous_log_path(path).c_str()) != 0) return;
-  append_to_log_file(path, {}, /*may_create=*/true);
+bool is_log_file(const std::string& path, int descriptor) {
+  return is_same_regular_file(descriptor, open_log_file(path).get());
+}
+
+// rename takes no condition, but fails without its source. So both sources have names that every
+// rotation of this inode removes, and exist before the check that the inode is still the log.
+void rotate_log_file(const std::string& path, int descriptor) {
+  struct stat status {};
+  if (::fstat(descriptor, &status) != 0) return;
+  const std::string previous_path = get_previous_log_path(path);
+  const std::string link_path = path + ".old-" + std::to_string(status.st_ino);
+  const std::string empty_path = path + ".new-" + std::to_string(status.st_ino);
+  const auto remove_sources = [&] {
+    ::unlink(link_path.c_str());
+    ::unlink(empty_path.c_str());
+  };
+  remove_sources();
+  const bool has_sources =
+      ::link(path.c_str(), link_path.c_str()) == 0 &&
+      FileDescriptor(
+          ::open(empty_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | kOpenFlags, S_IRUSR | S_IWUSR));
+  if (is_log_file(path, descriptor) &&
+      ::rename((has_sources ? link_path : path).c_str(), previous_path.c_str()) == 0) {
+    if (has_sources) {
+      ::rename(empty_path.c_str(), path.c_str());
+    } else {
+      append_to_log_file(path, {}, /*may_create=*/true);
+    }
+  }
+  remove_sources();
 }
 
 std::string read_single_log_file(const std::string& path) {

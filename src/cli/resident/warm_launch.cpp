@@ -38,9 +38,10 @@ Placement place_on_nodes(const wire::TreeDescriptionT& tree, const IndexSet& nod
   return placement;
 }
 
-// 0 unless the request leaves the numbers of nodes and of ranks per node to the tree.
+// 0 unless the request leaves the numbers of ranks per node to the tree.
 uint32_t get_reshape_run_size(const PlacementRequest& request) {
-  if (!request.rank_count || request.node_count || request.ranks_per_node ||
+  const bool fills_nodes = request.node_count && request.distribution == Distribution::kPackedBlock;
+  if ((!request.rank_count && !request.node_count) || request.ranks_per_node || fills_nodes ||
       !request.programs.empty() || !request.cpu_demands.empty() ||
       request.distribution == Distribution::kArbitrary ||
       request.distribution == Distribution::kSequential) {
@@ -108,7 +109,8 @@ wire::SubmitOptionsT make_submit_options(const RunRequest& request, const Launch
           .launch_timeout_ms = plan.tree.launch_timeout_ms,
           .excluded_nodes = find_host_nodes(tree, request.placement.excluded_hosts).to_wire(),
           .name = request.job_name,
-          .reshape_run_size = get_reshape_run_size(request.placement)};
+          .reshape_run_size = get_reshape_run_size(request.placement),
+          .keeps_node_count = request.placement.node_count.has_value()};
 }
 
 RunResult run_warm_launch(const LaunchPlan& plan, TreeClient& tree,

@@ -15,6 +15,18 @@ constexpr size_t kSubmissionOutputWindowBytes = size_t{16} << 20;
 constexpr size_t kMinOutputWindowBytes = size_t{4} << 10;
 constexpr size_t kMaxOutputWindowBytes = size_t{4} << 20;
 
+// Sets all but the node_count largest of slot_counts to 0. Returns false if fewer are positive.
+bool keep_largest_nodes(std::vector<uint32_t>& slot_counts, size_t node_count) {
+  std::vector<NodeIndex> nodes(slot_counts.size());
+  std::iota(nodes.begin(), nodes.end(), 0);
+  std::erase_if(nodes, [&](NodeIndex node) { return slot_counts[node] == 0; });
+  if (nodes.size() < node_count) return false;
+  std::ranges::stable_sort(nodes, std::greater<>(),
+                           [&](NodeIndex node) { return slot_counts[node]; });
+  for (const NodeIndex node : std::span(nodes).subspan(node_count)) slot_counts[node] = 0;
+  return true;
+}
+
 }  // namespace
 
 void JobQueue::schedule_admission() {
@@ -54,8 +66,10 @@ void JobQueue::admit_jobs(const Job* preferred_job) {
 bool JobQueue::reshape_job(Job& job, const IndexSet& nodes) {
   const uint32_t run_size = get_options(job).reshape_run_size;
   const uint32_t rank_count = job.shape.get_rank_count();
-  const std::vector<uint32_t> slot_counts = pool_->get_slot_counts(nodes);
+  std::vector<uint32_t> slot_counts = pool_->get_slot_counts(nodes);
   if (run_size == 0 || rank_count == 0 ||
+      (get_options(job).keeps_node_count &&
+       !keep_largest_nodes(slot_counts, job.shape.get_all_nodes().size())) ||
       std::reduce(slot_counts.begin(), slot_counts.end()) < rank_count) {
     return false;
   }

@@ -147,10 +147,17 @@ void Launcher::handle_phase_ended(const wire::PhaseEndedT& phase) {
       std::bind_front(&Launcher::handle_read_error, this));
 }
 
+// A failure without a time follows those that are known.
+void Launcher::record_failure(JobId job_id, const wire::FailureTime& time) {
+  std::pair key(time.term(), time.time_us());
+  if (time.time_us() == 0 && !failed_jobs_.empty()) key = failed_jobs_.rbegin()->first;
+  failed_jobs_.emplace(key, job_id);
+}
+
 void Launcher::handle_job_failed(const wire::JobFailedT& message) {
   const auto job = running_jobs_.find(message.job_id);
   if (job == running_jobs_.end()) return;
-  failed_jobs_.push_back(message.job_id);
+  record_failure(message.job_id, message.failure_time);
   if (plan_.is_ensemble && !message.reason.empty()) {
     report_member_failure(job->second->member_index, message.reason);
   }
@@ -166,7 +173,7 @@ void Launcher::handle_job_finished(wire::JobFinishedT message) {
     message.reason = *failure;
   }
   result_.phases.push_back({message.job_id, wire::Phase::Finished});
-  if (message.exit_status != 0) failed_jobs_.push_back(message.job_id);
+  if (message.exit_status != 0) record_failure(message.job_id, message.failure_time);
   if (plan_.is_ensemble && message.exit_status != 0) {
     report_member_failure(job.mapped()->member_index, message.reason);
   }
@@ -311,7 +318,7 @@ void Launcher::decide_outcome() {
     if (error_number != 0) handle_write_error(stream, error_number);
   }
   Outcome& outcome = result_.outcome;
-  for (const JobId job_id : failed_jobs_) {
+  for (const auto& [time, job_id] : failed_jobs_) {
     const auto job = result_.finished_jobs.find(job_id);
     if (outcome.exit_status != 0 || job == result_.finished_jobs.end()) continue;
     outcome = {job->second.exit_status, job->second.reason};

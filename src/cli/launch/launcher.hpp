@@ -5,6 +5,7 @@
 #include <asio/io_context.hpp>
 #include <asio/signal_set.hpp>
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 
@@ -46,6 +47,7 @@ class Launcher {
   void handle_phase_ended(const wire::PhaseEndedT& phase);
   void report_member_failure(uint32_t member_index, const std::string& reason);
   void signal_jobs(int signal_number);
+  void record_failure(JobId job_id, const wire::FailureTime& time);
   void handle_job_failed(const wire::JobFailedT& message);
   void handle_job_finished(wire::JobFinishedT message);
   void handle_write_error(OutputStream stream, int error_number);
@@ -78,7 +80,8 @@ class Launcher {
   std::map<JobId, const wire::JobSpecT*> running_jobs_;
   std::set<JobId> starting_jobs_;
   std::map<JobId, uint32_t> run_indexes_;  // of each job's latest output
-  std::vector<JobId> failed_jobs_;         // in the order of their failures, with duplicates
+  // By the fields of FailureTime, with duplicates.
+  std::multimap<std::pair<uint64_t, int64_t>, JobId> failed_jobs_;
   std::set<std::string> reported_reasons_;
   RunResult result_;
   // The launcher's own first cause. A failure that the root reports takes precedence.

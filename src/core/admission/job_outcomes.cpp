@@ -168,6 +168,9 @@ void JobQueue::finish_job(Job& job, wire::JobFinishedT result) {
   wire::JobEntryT& entry = job.entry;
   result.job_id = entry.job_id;
   result.attempt_count = std::max(result.attempt_count, entry.retry_count);
+  if (result.exit_status != 0 && result.failure_time.time_us() == 0 && root_ != nullptr) {
+    result.failure_time = root_->jobs.make_failure_time(scheduler_.get_time());
+  }
   result.output_patterns.clear();
   for (const std::string& pattern : {entry.spec->stdout_path, entry.spec->stderr_path}) {
     if (pattern.empty() || std::ranges::count(result.output_patterns, pattern) > 0) continue;

@@ -14,6 +14,7 @@ wire::JobFinishedT make_abort_result(const wire::JobEntryT& entry, const wire::A
   wire::JobFinishedT result = entry.result ? *entry.result : wire::JobFinishedT{};
   result.exit_status = request.exit_status;
   result.reason = request.reason;
+  result.failure_time = {};
   return result;
 }
 

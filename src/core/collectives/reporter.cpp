@@ -27,8 +27,9 @@ uint64_t Reporter::send_report(const Frame& frame, Lane lane) {
       .lane = static_cast<uint8_t>(lane),
       .origin = mesh_.get_self(),
       .sequence = state.acknowledged_sequence + state.unacknowledged.size() + 1};
-  const Frame& envelope =
-      state.unacknowledged.emplace_back(make_frame(report, encode_frame(frame)));
+  state.unacknowledged.push_back(
+      {make_frame(report, encode_frame(frame)), mesh_.get_scheduler().get_time()});
+  const Frame& envelope = state.unacknowledged.back().frame;
   state.unacknowledged_bytes += get_encoded_size(envelope);
   route_frame(lane, kRootNode, envelope);
   return report.sequence;
@@ -69,19 +70,26 @@ void Reporter::handle_report(const wire::Report& report, const Frame& envelope) 
       state.handled_sequences.try_emplace(report.origin(), report.sequence() - 1).first->second;
   if (report.sequence() != handled_sequence + 1) return;
   ++handled_sequence;
-  const auto frame = decode_frame(envelope.payload);
+  auto frame = decode_frame(envelope.payload);
   if (!frame) return;
+  const TimedFrame content{std::move(*frame),
+                           mesh_.get_scheduler().get_time() - Duration(report.age_us())};
   if (is_holding_) {
-    held_reports_.emplace_back(report.origin(), *frame);
+    held_reports_.emplace_back(report.origin(), content);
   } else {
-    dispatcher_.dispatch_frame(report.origin(), *frame);
+    dispatch_report(report.origin(), content);
   }
+}
+
+void Reporter::dispatch_report(NodeIndex origin, const TimedFrame& report) {
+  report_time_ = report.send_time;
+  dispatcher_.dispatch_frame(origin, report.frame);
 }
 
 void Reporter::release_reports() {
   is_holding_ = false;
-  for (const auto& [origin, frame] : std::exchange(held_reports_, {})) {
-    dispatcher_.dispatch_frame(origin, frame);
+  for (const auto& [origin, report] : std::exchange(held_reports_, {})) {
+    dispatch_report(origin, report);
   }
   send_acknowledgements();
 }
@@ -129,7 +137,7 @@ void Reporter::handle_acknowledgement(const wire::ReportAcknowledgement& acknowl
   LaneState& state = get_state(lane);
   while (state.acknowledged_sequence < acknowledgement.sequence() &&
          !state.unacknowledged.empty()) {
-    state.unacknowledged_bytes -= get_encoded_size(state.unacknowledged.front());
+    state.unacknowledged_bytes -= get_encoded_size(state.unacknowledged.front().frame);
     state.unacknowledged.pop_front();
     ++state.acknowledged_sequence;
   }
@@ -137,8 +145,11 @@ void Reporter::handle_acknowledgement(const wire::ReportAcknowledgement& acknowl
 }
 
 void Reporter::resend_reports(Lane lane) {
-  for (const Frame& envelope : get_state(lane).unacknowledged) {
-    route_frame(lane, kRootNode, envelope);
+  const TimePoint now = mesh_.get_scheduler().get_time();
+  for (const auto& [envelope, send_time] : get_state(lane).unacknowledged) {
+    wire::ReportT report = unpack_header<wire::ReportT>(envelope).value();
+    report.age_us = std::min<int64_t>((now - send_time).count(), UINT32_MAX);
+    route_frame(lane, kRootNode, make_frame(report, envelope.payload));
   }
 }
 

@@ -36,6 +36,8 @@ class Reporter {
 
   // On the root: handlers of reports. The context is the origin.
   Dispatcher<NodeIndex>& get_dispatcher() { return dispatcher_; }
+  // In such a handler: when the report was first sent, on the root's clock, plus its last transit.
+  TimePoint get_report_time() const { return report_time_; }
   // On the root: `handler` runs before events are acknowledged, and saves their deferred effects.
   void set_save_handler(std::function<void()> handler) { save_handler_ = std::move(handler); }
   // On the root: withholds the output lane's acknowledgements, which stops its senders.
@@ -45,9 +47,13 @@ class Reporter {
   void release_reports();
 
  private:
+  struct TimedFrame {
+    Frame frame;
+    TimePoint send_time;
+  };
   struct LaneState {
     uint64_t acknowledged_sequence = 0;
-    std::deque<Frame> unacknowledged;
+    std::deque<TimedFrame> unacknowledged;
     size_t unacknowledged_bytes = 0;
     std::unordered_map<NodeIndex, uint64_t> handled_sequences;
     std::set<NodeIndex> origins_to_acknowledge;
@@ -59,6 +65,7 @@ class Reporter {
   bool is_routable(const Sender& sender, uint8_t lane, NodeIndex origin) const;
   void route_frame(Lane lane, NodeIndex destination, const Frame& frame);
   void handle_report(const wire::Report& report, const Frame& envelope);
+  void dispatch_report(NodeIndex origin, const TimedFrame& report);
   void handle_acknowledgement(const wire::ReportAcknowledgement& acknowledgement,
                               const Frame& frame);
   void send_acknowledgements();
@@ -74,7 +81,8 @@ class Reporter {
   std::function<void()> save_handler_;
   Timer acknowledgement_timer_;
   bool is_holding_ = false;
-  std::vector<std::pair<NodeIndex, Frame>> held_reports_;
+  std::vector<std::pair<NodeIndex, TimedFrame>> held_reports_;
+  TimePoint report_time_;
 };
 
 }  // namespace banyan

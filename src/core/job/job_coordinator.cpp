@@ -157,7 +157,12 @@ void JobCoordinator::report_failure(JobId job_id) {
   // The nodes of a node_error are not all known yet.
   ports_.send_to_launcher(
       job_id, make_frame(wire::JobFailedT{.job_id = job_id,
-                                          .reason = run->node_error ? "" : run->result.reason}));
+                                          .reason = run->node_error ? "" : run->result.reason,
+                                          .failure_time = run->result.failure_time}));
+}
+
+wire::FailureTime JobCoordinator::make_failure_time(TimePoint time) const {
+  return {tree_.mesh.get_view().get_term(), time.time_since_epoch().count()};
 }
 
 void JobCoordinator::submit_job(wire::JobSpecT spec, Duration launch_timeout) {
@@ -216,7 +221,8 @@ void JobCoordinator::set_output_paused(bool is_paused) {
 }
 
 void JobCoordinator::record_cause(Run& run, int exit_status, std::string reason,
-                                  const IndexSet& nodes, const IndexSet& dead_ranks) {
+                                  const IndexSet& nodes, const IndexSet& dead_ranks,
+                                  std::optional<TimePoint> time) {
   const IndexSet failed_ranks = dead_ranks - run.finished_ranks;
   if (run.phase != Phase::kEnding && !run.failed_ranks.contains(failed_ranks)) {
     run.failed_ranks |= failed_ranks;
@@ -226,6 +232,8 @@ void JobCoordinator::record_cause(Run& run, int exit_status, std::string reason,
     run.result.exit_status = exit_status;
     run.result.reason = std::move(reason);
     run.result.cause_nodes = nodes.to_wire();
+    run.result.failure_time =
+        make_failure_time(time.value_or(tree_.mesh.get_scheduler().get_time()));
     save_record(run);
     report_failure(run.job.id);
   }
@@ -235,12 +243,15 @@ void JobCoordinator::record_cause(Run& run, int exit_status, std::string reason,
 void JobCoordinator::handle_failures(const wire::RanksFailedT& report) {
   Run* run = find_run(report.job_id);
   if (run == nullptr) return;
+  // A rank's own failure is no failure of the launch, although it can precede the JobStarted vote.
+  run->result.has_started |= run->result.exit_status == 0;
   // Any node may report a pending abort.
   const NodeIndex origin = run->job.map.get_node(report.rank);
   record_cause(*run, report.exit_status,
                fmt::format("rank {} on {} {}", report.rank,
                            describe_nodes(IndexSet::from_indexes({origin})), report.cause),
-               IndexSet::from_indexes({origin}), IndexSet::from_wire(report.dead_ranks));
+               IndexSet::from_indexes({origin}), IndexSet::from_wire(report.dead_ranks),
+               tree_.reporter.get_report_time());
   if (report.ends_job) end_job(*run, SIGTERM);
   if (!run->death_timer.is_pending()) announce_deaths(*run);
 }

@@ -66,6 +66,8 @@ class JobCoordinator {
   void report_phase(JobId job_id, wire::Phase phase, std::string fence_label = {}) const;
   // Sends JobFailed if the job has a cause of failure.
   void report_failure(JobId job_id);
+  // `time` is on this root's clock.
+  wire::FailureTime make_failure_time(TimePoint time) const;
   // Stops and resumes the ranks' output, for a launcher that does not keep up.
   void set_output_paused(bool is_paused);
   // These three are for jobs with an output window.
@@ -151,8 +153,9 @@ class JobCoordinator {
   std::string describe_loss(const Run& run, const IndexSet& nodes) const;
   std::string format_node_message(const IndexSet& nodes, std::string_view text) const;
 
+  // `time` is that of the cause, if it is in the past.
   void record_cause(Run& run, int exit_status, std::string reason, const IndexSet& nodes = {},
-                    const IndexSet& dead_ranks = {});
+                    const IndexSet& dead_ranks = {}, std::optional<TimePoint> time = std::nullopt);
 
   ControlTree& tree_;
   JobTable& job_table_;

@@ -24,7 +24,8 @@ void JobCoordinator::handle_node_error(NodeIndex origin, const wire::AbortJobT& 
     run->node_error = request.reason;
     record_cause(*run, request.exit_status,
                  format_node_message(IndexSet::from_indexes({origin}), request.reason),
-                 IndexSet::from_indexes({origin}));
+                 IndexSet::from_indexes({origin}), /*dead_ranks=*/{},
+                 tree_.reporter.get_report_time());
   } else if (request.is_consequence && run->phase != Phase::kEnding) {
     const std::string prefix = request.reason + ": ";
     run->result.reason.insert(0, prefix);

@@ -164,7 +164,9 @@ LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
     plan.jobs.back().spec.is_traced = request.trace_path.has_value();
     plan.jobs.back().spec.has_labels = request.has_labels;
     if (request.job.broadcasts_programs) {
-      broadcast_planner.add_files(plan.jobs.back().spec, placement.member_maps.size() > 1);
+      // A dry run has no member's result that could report an error.
+      broadcast_planner.add_files(plan.jobs.back().spec,
+                                  placement.member_maps.size() > 1 && !request.is_dry_run);
     }
     if (request.tree_path) check_tree_files(request, plan.jobs.back());
     if (!request.is_detached) continue;

@@ -110,6 +110,8 @@ void SlurmSpawner::cancel_spawns() {
 
 void SlurmSpawner::commit_spawns() {
   for (Step& step : steps_) {
+    // A cancelled step would kill the watchdogs before they remove the ranks' files.
+    step.srun->set_group_killed_at_death(true);
     if (step.spec.ticket->options->is_resident) step.srun->detach_process();
   }
 }
@@ -130,6 +132,8 @@ void SlurmSpawner::start_step(wire::SlurmStepT spec) {
       [this, &step](const std::string& failure) { handle_exit(step, failure); },
       [this, &step](std::string_view line) { handle_stderr_line(step, line); },
       /*is_detachable=*/true);
+  // As in the destructor, srun's child must cancel a step that may be stalled.
+  step.srun->set_group_killed_at_death(step.host_count == 1);
   if (tolerates_failures(step.spec) && step.host_count > 1) {
     step.stall_timer.start(kSilenceTimeout, [this, &step] { halve_step(step); });
   }

@@ -50,8 +50,9 @@ class GroupDeathSignal {
 
   int get_read_end() const { return pipe_.read_end.get(); }
 
-  void set_group(pid_t group_id) const {
-    os::check_result(::fcntl(get_read_end(), F_SETOWN, -group_id), "F_SETOWN");
+  void set_group(pid_t group_id, bool is_leader_only = false) const {
+    os::check_result(::fcntl(get_read_end(), F_SETOWN, is_leader_only ? group_id : -group_id),
+                     "F_SETOWN");
     os::set_activity_signal(get_read_end(), SIGKILL);
   }
 
@@ -99,6 +100,10 @@ class Starter::State : public std::enable_shared_from_this<State> {
   void detach_process() {
     is_detached_ = true;
     death_signal_.reset();
+  }
+
+  void set_group_killed_at_death(bool is_group_killed) const {
+    if (process_ && death_signal_) death_signal_->set_group(process_->get_pid(), !is_group_killed);
   }
 
   // Only a process that is not reaped has its death signal.
@@ -241,6 +246,10 @@ Starter::Starter(asio::io_context& context, std::vector<std::string> command,
 Starter::~Starter() { state_->kill_process(); }
 
 void Starter::detach_process() { state_->detach_process(); }
+
+void Starter::set_group_killed_at_death(bool is_group_killed) {
+  state_->set_group_killed_at_death(is_group_killed);
+}
 
 void Starter::kill_group_leader() { state_->kill_group_leader(); }
 

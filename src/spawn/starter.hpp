@@ -37,6 +37,8 @@ class Starter {
   void detach_process();
   // Needs `is_detachable`. Kills the process at once, and never the rest of its group.
   void kill_group_leader();
+  // Whether the caller's death kills the whole group, as by default, or only the process.
+  void set_group_killed_at_death(bool is_group_killed);
 
  private:
   class State;

@@ -73,7 +73,7 @@ void ChildReaper::poll_children(Duration idle_time) {
   bool has_owned_child = false;
   os::kill_orphans([&](pid_t pid) {
     if (std::ranges::count(options_.inherited_pids, pid) != 0) return false;
-    const bool exits_by_itself = is_banyan_process(pid);
+    const bool exits_by_itself = options_.waits_for_all_orphans || is_banyan_process(pid);
     if (!exits_by_itself && !options_.owns_all_orphans) return false;
     has_owned_child = true;
     return !exits_by_itself || idle_time >= kKillTimeout;

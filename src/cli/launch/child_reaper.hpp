@@ -24,6 +24,8 @@ class ChildReaper {
     // Whether orphans that run another program are the job's. With ssh they may be connection
     // masters, which are meant to persist.
     bool owns_all_orphans = false;
+    // Whether they get time to exit. A killed srun has a child that cancels its step.
+    bool waits_for_all_orphans = false;
   };
 
   ChildReaper(asio::io_context& context, Scheduler& scheduler, Options options);

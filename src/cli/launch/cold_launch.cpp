@@ -42,7 +42,8 @@ RunResult run_cold_launch(const LaunchPlan& plan, const EntryPoints& entry_point
       context, scheduler,
       {.root_pid = root.pid,
        .inherited_pids = std::move(inherited_pids),
-       .owns_all_orphans = plan.tree.options->spawn_method != wire::SpawnMethod::Ssh});
+       .owns_all_orphans = plan.tree.options->spawn_method != wire::SpawnMethod::Ssh,
+       .waits_for_all_orphans = plan.tree.options->spawn_method == wire::SpawnMethod::Slurm});
   int pending_count = 2;  // the reaper and the launcher
   const auto finish_one = [&] {
     if (--pending_count == 0) context.stop();

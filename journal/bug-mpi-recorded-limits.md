@@ -12,5 +12,5 @@ The independent review of the project's own records listed these, and the tester
 | A reader of all values keeps 3.5 KiB for each | Open. The client [stores every response](bug-pmix-replaced-value-is-stale.md), and no server can prevent it |
 | Only the last 512 events reach a late client | OpenPMIx keeps no more either. The manual now says so. [Fixed](bug-late-pmix-handler-misses-deaths.md) for deaths |
 | Other nodes' `PMIX_HOSTNAME` is absent above 256 ranks; old MPICH cannot read a long placement | Documented. The first is an error, and the second a buffer in MPICH |
-| MPI calls with a dead rank may wait forever under `--on-failure continue` | Open. They wait inside the MPI library, and that option asks us not to end the survivors |
+| MPI calls with a dead rank may wait forever under `--on-failure continue` | [Open](bug-mpi-call-waits-for-dead-rank.md). They wait inside the MPI library, and that option asks us not to end the survivors |
 | A stalled `banyan-pmix` blocks its ranks | Kept: a timeout would make a pause fatal. A signal or the time limit ends the job |

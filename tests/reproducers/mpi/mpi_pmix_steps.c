@@ -3,7 +3,7 @@
 // set|set_local:KEY:VALUE, refresh:OWNER:KEY (with PMIX_GET_REFRESH_CACHE), wait:OWNER:KEY (with a
 // PMIX_TIMEOUT of 10 s), start_fence:LABEL (PMIx_Fence_nb), timed_fence (with a PMIX_TIMEOUT of 1
 // s), print:TEXT, construct_group:NAME:RANK,..., start_group:NAME:RANK,... (the same, nonblocking),
-// fence_group:NAME.
+// fence_group:NAME, start_get:OWNER:KEY (PMIx_Get_nb).
 #include <pmix.h>
 
 #include "mpi_step_parser.h"
@@ -20,6 +20,10 @@ static void print_group_outcome(pmix_status_t status, pmix_info_t* results, size
                                 void* label, pmix_release_cbfunc_t release, void* argument) {
   print_outcome(status, label);
   if (release) release(argument);
+}
+
+static void print_get_outcome(pmix_status_t status, pmix_value_t* value, void* key) {
+  print_outcome(status, key);
 }
 
 int main(int argument_count, char** arguments) {
@@ -95,6 +99,11 @@ int main(int argument_count, char** arguments) {
       pmix_proc_t group = {.rank = PMIX_RANK_WILDCARD};
       snprintf(group.nspace, sizeof group.nspace, "%s", step.first);
       print_outcome(PMIx_Fence(&group, 1, NULL, 0), step.name);
+    }
+    if (has_name(step, "start_get")) {
+      pmix_proc_t owner = self;
+      owner.rank = strcmp(step.first, "undefined") == 0 ? PMIX_RANK_UNDEF : atoi(step.first);
+      PMIx_Get_nb(&owner, step.second, NULL, 0, print_get_outcome, step.second);
     }
     if (has_name(step, "get")) {
       pmix_proc_t owner = self;

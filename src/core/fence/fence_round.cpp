@@ -25,6 +25,15 @@ size_t count_charged_bytes(std::span<const StoredSlice> slices) {
   return byte_count;
 }
 
+IndexSet collect_owners(std::span<const wire::BlockRange> block_ranges) {
+  std::vector<IndexRange> owners;
+  owners.reserve(block_ranges.size());
+  for (const wire::BlockRange& range : block_ranges) {
+    owners.push_back({range.node(), range.node() + 1});
+  }
+  return IndexSet::from_ranges(std::move(owners));
+}
+
 }  // namespace
 
 FenceRound::FenceRound(Services services, const FenceId& id, const IndexSet& participants,
@@ -65,9 +74,7 @@ void FenceRound::cast_enter_vote(const EntryQueue& queue, bool can_stream, bool 
   if (is_stream_likely) {
     services_.exchange.set_background_state(id_, nodes_, BackgroundState::kStopped);
   }
-  if (vote.can_stream && byte_count > 0) {
-    vote.owners = IndexSet::from_indexes({services_.tree.mesh.get_self()}).to_wire();
-  }
+  if (vote.can_stream) vote.block_ranges = store.get_block_ranges(own_slices_);
   if (vote.needs_transfer) {
     // Blocks are never freed, so a fence that is likely to fail must not fill the store.
     const bool is_space_likely = estimate_unallocated_bytes() < store.get_free_bytes();
@@ -148,7 +155,7 @@ bool FenceRound::prepare_space(const wire::TableSize& table_size) {
     services_.streams.release_tables(id_.job_id);
     return true;
   }
-  // Unfinished streams may have reserved space for the same blocks.
+  // Unfinished streams may have reserved the same blocks, and a collected fence cannot share that.
   return services_.streams.pull_tables(id_.job_id);
 }
 
@@ -164,29 +171,27 @@ void FenceRound::begin_transfer_when_ready(const wire::FenceTransferRequestT& re
 
 void FenceRound::begin_requested_transfer(const wire::FenceTransferRequestT& request) {
   is_transfer_requested_ = true;
-  const IndexSet owners = IndexSet::from_wire(request.streamed_owners) & nodes_;
+  const IndexSet owners = collect_owners(request.block_ranges) & nodes_;
   const bool is_streamed =
       !owners.empty() && nodes_.size() > kHolderCount &&
       should_stream(services_.job, request.table_size.new_bytes(), nodes_, participants_);
   const size_t missing_bytes = estimate_missing_bytes(request.table_size);
   const size_t estimated_bytes = estimate_unallocated_bytes();
-  // Only the upper bound proves that blocks which arrive after the success will fit.
   const bool is_table_reserved =
-      is_streamed &&
-      services_.exchange.reserve_bytes(id_, nodes_, count_max_missing_bytes(request.table_size));
-  needs_whole_table_ = !is_table_reserved &&
-                       (!is_streamed || services_.job.spec.fence_data != wire::FenceData::Stream);
-  if (needs_whole_table_ && !services_.exchange.reserve_bytes(id_, nodes_, missing_bytes)) {
+      is_streamed ? services_.exchange.reserve_blocks(id_, nodes_, request.block_ranges)
+                  : services_.exchange.reserve_bytes(id_, nodes_, missing_bytes);
+  const bool needs_whole_table =
+      !is_streamed || services_.job.spec.fence_data != wire::FenceData::Stream;
+  if (needs_whole_table && !is_table_reserved) {
     report_faults({.is_limit_exceeded = true});
     return;
   }
   services_.exchange.set_background_state(
       id_, nodes_, is_streamed ? BackgroundState::kStopped : BackgroundState::kRunning);
   if (is_streamed) {
-    services_.streams.add_stream(services_.job, services_.store,
-                                 {id_, nodes_, owners, request.table_size.new_bytes(),
-                                  is_table_reserved || needs_whole_table_});
-    if (needs_whole_table_) services_.streams.find_stream(id_)->pull_table();
+    services_.streams.add_stream(
+        services_.job, services_.store,
+        {id_, nodes_, owners, request.table_size.new_bytes(), is_table_reserved});
   } else {
     preallocator_.start_allocation(std::min(estimated_bytes, missing_bytes));
   }
@@ -198,10 +203,6 @@ void FenceRound::check_transfer() {
   if (!is_transfer_requested_) return;
   const TransferState state = services_.exchange.get_state(id_);
   const FenceStream* stream = services_.streams.find_stream(id_);
-  if (stream != nullptr && needs_whole_table_ && !stream->holds_table() &&
-      state != TransferState::kLimitExceeded) {
-    return;
-  }
   const bool is_complete =
       stream != nullptr ? stream->holds_copies() : state == TransferState::kComplete;
   if (state == TransferState::kLimitExceeded) {

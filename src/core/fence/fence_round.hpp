@@ -70,7 +70,6 @@ class FenceRound {
   bool has_contributed_ = false;
   bool has_pulled_copies_ = false;
   bool is_transfer_requested_ = false;
-  bool needs_whole_table_ = false;  // before the transfer vote
   bool has_confirmed_ = false;
   bool is_known_to_root_ = false;
   Timer notice_timer_;

@@ -25,6 +25,27 @@ size_t get_first_arena_end(uint32_t rank_count) {
   return (min_end + kSegmentExtentSize - 1) / kSegmentExtentSize * kSegmentExtentSize;
 }
 
+std::pair<NodeIndex, uint64_t> get_first_block(const wire::BlockRange& range) {
+  return {range.node(), range.first_version()};
+}
+
+// The result is sorted and has no overlap.
+std::vector<wire::BlockRange> merge_ranges(std::vector<wire::BlockRange> ranges) {
+  std::ranges::sort(ranges, {}, get_first_block);
+  std::vector<wire::BlockRange> merged_ranges;
+  for (const wire::BlockRange& range : ranges) {
+    if (merged_ranges.empty() || merged_ranges.back().node() != range.node() ||
+        merged_ranges.back().last_version() < range.first_version()) {
+      merged_ranges.push_back(range);
+    } else if (wire::BlockRange& last = merged_ranges.back();
+               last.last_version() < range.last_version()) {
+      last = {last.begin_bytes(), range.end_bytes(), range.node(), last.first_version(),
+              range.last_version()};
+    }
+  }
+  return merged_ranges;
+}
+
 }  // namespace
 
 JobStore::JobStore(std::shared_ptr<Segment> segment, uint32_t rank_count, NodeIndex self,
@@ -92,8 +113,61 @@ bool JobStore::extend_reservation(Reservation& reservation, size_t byte_count) {
 
 void JobStore::Reservation::release_bytes() {
   if (store_ == nullptr) return;
-  store_->budget_->reserved_bytes -= byte_count_;
-  store_->reserved_bytes_ -= std::exchange(byte_count_, 0);
+  store_->release_bytes(std::exchange(byte_count_, 0));
+  if (store_->reserved_ranges_.erase(this) > 0) store_->update_reserved_blocks();
+}
+
+void JobStore::release_bytes(size_t byte_count) {
+  budget_->reserved_bytes -= byte_count;
+  reserved_bytes_ -= byte_count;
+}
+
+bool JobStore::reserve_blocks(Reservation& reservation, std::vector<wire::BlockRange> ranges) {
+  reservation.store_ = this;
+  reserved_ranges_[&reservation] = merge_ranges(std::move(ranges));
+  if (update_reserved_blocks()) return true;
+  reserved_ranges_.erase(&reservation);
+  return false;
+}
+
+bool JobStore::update_reserved_blocks() {
+  std::vector<wire::BlockRange> all_ranges;
+  for (const auto& [reservation, ranges] : reserved_ranges_) {
+    all_ranges.insert(all_ranges.end(), ranges.begin(), ranges.end());
+  }
+  size_t missing_bytes = 0;
+  for (const wire::BlockRange& range : merge_ranges(std::move(all_ranges))) {
+    missing_bytes += count_missing_bytes(range);
+  }
+  if (missing_bytes <= reserved_block_bytes_) {
+    release_bytes(reserved_block_bytes_ - missing_bytes);
+  } else if (!reserve_bytes(missing_bytes - reserved_block_bytes_)) {
+    return false;
+  }
+  reserved_block_bytes_ = missing_bytes;
+  return true;
+}
+
+size_t JobStore::count_missing_bytes(const wire::BlockRange& range) const {
+  size_t byte_count = range.end_bytes() - range.begin_bytes();
+  const BlockLog* log = logs_.find_value(range.node());
+  if (log == nullptr) return byte_count;
+  for (auto block =
+           std::ranges::lower_bound(log->blocks, range.first_version(), {}, &Block::version);
+       block != log->blocks.end() && block->version <= range.last_version(); ++block) {
+    byte_count -= std::min(byte_count, get_charged_bytes(block->size, block->record_count));
+  }
+  return byte_count;
+}
+
+bool JobStore::is_reserved_block(const wire::BlockSlice& slice) const {
+  return std::ranges::any_of(reserved_ranges_, [&](const auto& entry) {
+    const std::vector<wire::BlockRange>& ranges = entry.second;
+    const auto next = std::ranges::upper_bound(ranges, std::pair(slice.node(), slice.version()), {},
+                                               get_first_block);
+    return next != ranges.begin() && std::prev(next)->node() == slice.node() &&
+           slice.version() <= std::prev(next)->last_version();
+  });
 }
 
 size_t JobStore::count_stored_bytes(const IndexSet& nodes) const {
@@ -136,7 +210,9 @@ void JobStore::add_to_open_block(size_t record_offset, size_t record_size) {
     return block.size < kFullBlockSize && block.segment_offset + block.size == record_offset;
   };
   if (!has_open_block_ || !can_append(blocks.back())) {
-    blocks.push_back({.version = blocks.size() + 1, .segment_offset = record_offset});
+    blocks.push_back({.version = blocks.size() + 1,
+                      .segment_offset = record_offset,
+                      .begin_bytes = blocks.empty() ? 0 : blocks.back().get_end_bytes()});
     has_open_block_ = true;
   }
   Block& block = blocks.back();
@@ -229,14 +305,34 @@ std::vector<StoredSlice> JobStore::collect_own_slices(const IndexSet& nodes) {
   return slices;
 }
 
+std::vector<wire::BlockRange> JobStore::get_block_ranges(
+    std::span<const StoredSlice> own_slices) const {
+  std::vector<wire::BlockRange> ranges;
+  for (const auto& [slice, segment_offset] : own_slices) {
+    if (slice.offset() != 0) continue;
+    const auto version = static_cast<uint32_t>(slice.version());  // at most put_count_
+    const Block& block = logs_.find_value(self_)->blocks[version - 1];
+    if (ranges.empty() || ranges.back().last_version() + 1 != version) {
+      ranges.emplace_back(block.begin_bytes, block.get_end_bytes(), self_, version, version);
+    } else {
+      wire::BlockRange& last = ranges.back();
+      last = {last.begin_bytes(), block.get_end_bytes(), self_, last.first_version(), version};
+    }
+  }
+  return ranges;
+}
+
+std::optional<RecordRun> JobStore::allocate_records(size_t size, uint32_t record_count) {
+  size_t prepaid_bytes = 0;
+  return allocate_records(size, record_count, prepaid_bytes);
+}
+
 std::optional<RecordRun> JobStore::allocate_records(size_t size, uint32_t record_count,
-                                                    Reservation* reservation) {
+                                                    size_t& prepaid_bytes) {
   if (size > limit_bytes_) return std::nullopt;
   const size_t byte_count = get_charged_bytes(size, record_count);
-  const size_t prepaid_bytes =
-      reservation == nullptr ? 0 : std::min(byte_count, reservation->byte_count_);
   if (byte_count > prepaid_bytes && !reserve_bytes(byte_count - prepaid_bytes)) return std::nullopt;
-  if (prepaid_bytes > 0) reservation->byte_count_ -= prepaid_bytes;
+  prepaid_bytes -= std::min(prepaid_bytes, byte_count);
   const RecordRun run{append_offset_, size, record_count};
   append_offset_ += store_layout::align_to_word(size);
   return run;
@@ -249,8 +345,14 @@ JobStore::Block* JobStore::find_or_allocate_block(const wire::BlockSlice& slice,
   const auto position = std::ranges::lower_bound(blocks, slice.version(), {}, &Block::version);
   if (position != blocks.end() && position->version == slice.version()) return &*position;
   if (slice.node() == self_) return nullptr;
-  const std::optional<RecordRun> run =
-      allocate_records(slice.block_size(), slice.record_count(), reservation);
+  std::optional<RecordRun> run;
+  if (is_reserved_block(slice)) {
+    run = allocate_records(slice.block_size(), slice.record_count(), reserved_block_bytes_);
+  } else if (reservation != nullptr) {
+    run = allocate_records(slice.block_size(), slice.record_count(), reservation->byte_count_);
+  } else {
+    run = allocate_records(slice.block_size(), slice.record_count());
+  }
   if (!run) return nullptr;
   charged_bytes += get_charged_bytes(run->size, run->record_count);
   return &*blocks.insert(position, {slice.version(), run->segment_offset, slice.block_size(), 0,

@@ -47,6 +47,7 @@ class JobStore {
     ~Reservation() { release_bytes(); }
 
     void release_bytes();
+    // Without the blocks of reserve_blocks.
     size_t get_byte_count() const { return byte_count_; }
 
    private:
@@ -82,6 +83,10 @@ class JobStore {
   size_t count_stored_bytes(const IndexSet& nodes) const;
   // Makes `reservation` hold at least byte_count bytes. Returns false at the limit.
   bool extend_reservation(Reservation& reservation, size_t byte_count);
+  // Makes `reservation` hold the blocks of `ranges` until they arrive, by any transfer. A block
+  // counts once, however many reservations hold it. At most one call per reservation. Returns false
+  // at the limit.
+  bool reserve_blocks(Reservation& reservation, std::vector<wire::BlockRange> ranges);
   // get_own_bytes() per local rank that has put.
   size_t get_mean_rank_bytes() const {
     return get_own_bytes() / std::max(1U, writer_ranks_.size());
@@ -98,6 +103,8 @@ class JobStore {
   // Closes the block of the latest puts, and returns in order the slices of the local blocks that
   // some node in `nodes` may lack.
   std::vector<StoredSlice> collect_own_slices(const IndexSet& nodes);
+  // The blocks of a result of collect_own_slices.
+  std::vector<wire::BlockRange> get_block_ranges(std::span<const StoredSlice> own_slices) const;
   // Records that `nodes` hold the local blocks up to `version`.
   void mark_replicated(const IndexSet& nodes, uint64_t version);
 
@@ -121,8 +128,7 @@ class JobStore {
   // The records of `rank` in the complete blocks that `slices` make up.
   std::vector<RecordRun> find_rank_records(std::span<const StoredSlice> slices, Rank rank) const;
   // Space for records that arrive ahead of their block. Returns nullopt at the limit.
-  std::optional<RecordRun> allocate_records(size_t size, uint32_t record_count,
-                                            Reservation* reservation = nullptr);
+  std::optional<RecordRun> allocate_records(size_t size, uint32_t record_count);
   void write_bytes(size_t segment_offset, ByteSpan bytes) {
     segment_->write_bytes(segment_offset, bytes);
   }
@@ -137,7 +143,11 @@ class JobStore {
     uint32_t stored_size = 0;
     uint32_t record_count = 0;
     bool is_published = false;
-    bool is_abandoned = false;  // only a local block
+    // Only of a local block.
+    bool is_abandoned = false;
+    uint64_t begin_bytes = 0;  // as in wire::BlockRange
+
+    uint64_t get_end_bytes() const { return begin_bytes + get_charged_bytes(size, record_count); }
   };
   struct BlockLog {
     std::vector<Block> blocks;  // sorted by version
@@ -145,11 +155,19 @@ class JobStore {
   };
 
   bool reserve_bytes(size_t byte_count);
+  void release_bytes(size_t byte_count);
+  // Makes reserved_block_bytes_ match reserved_ranges_. Returns false at the limit.
+  bool update_reserved_blocks();
+  size_t count_missing_bytes(const wire::BlockRange& range) const;
+  bool is_reserved_block(const wire::BlockSlice& slice) const;
   // Returns the segment offset, or nullopt at the limit.
   std::optional<size_t> allocate_own_record(size_t size);
   void add_to_open_block(size_t record_offset, size_t record_size);
   uint64_t get_replicated_version(const IndexSet& nodes) const;
   IndexSet select_lacking_nodes(uint64_t version) const;
+  // Takes the space from prepaid_bytes, as far as that suffices.
+  std::optional<RecordRun> allocate_records(size_t size, uint32_t record_count,
+                                            size_t& prepaid_bytes);
   Block* find_or_allocate_block(const wire::BlockSlice& slice, Reservation* reservation);
   // Calls visit(const Record&, size_t segment_offset) up to the first malformed record.
   template <typename Visit>
@@ -166,6 +184,8 @@ class JobStore {
   size_t arena_end_;
   size_t limit_bytes_;
   size_t reserved_bytes_ = 0;
+  std::map<const Reservation*, std::vector<wire::BlockRange>> reserved_ranges_;  // each is sorted
+  size_t reserved_block_bytes_ = 0;  // the part of reserved_bytes_ for their missing blocks
   size_t speculative_bytes_ = 0;
   uint32_t put_count_ = 0;
   IndexSet writer_ranks_;

@@ -128,8 +128,6 @@ bool FenceStream::pull_table() {
       puller_.queue_contribution(owner);
     }
   }
-  // Blocks that another fence has delivered leave a part of the reservation unused.
-  if (holds_table()) services_.exchange.release_reservation(plan_.id);
   return holds_table();
 }
 

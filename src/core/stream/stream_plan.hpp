@@ -26,8 +26,7 @@ struct StreamPlan {
   IndexSet nodes;
   IndexSet owners;  // the nodes whose contribution is not empty
   uint64_t table_bytes = 0;
-  // Whether the store has reserved space for every contribution, or receives them all before the
-  // fence succeeds.
+  // Whether the store has reserved space for every contribution.
   bool can_store_table = false;
 
   size_t get_mean_contribution_bytes() const { return 1 + table_bytes / owners.size(); }

@@ -84,6 +84,12 @@ bool BlockExchange::reserve_bytes(const FenceId& id, const IndexSet& nodes, size
   return transfer != nullptr && transfer->reserve_bytes(byte_count);
 }
 
+bool BlockExchange::reserve_blocks(const FenceId& id, const IndexSet& nodes,
+                                   std::vector<wire::BlockRange> ranges) {
+  Transfer* transfer = find_or_create_transfer(id, nodes);
+  return transfer != nullptr && transfer->reserve_blocks(std::move(ranges));
+}
+
 void BlockExchange::release_reservation(const FenceId& id) {
   const auto entry = transfers_.find(id);
   if (entry != transfers_.end()) entry->second.release_reservation();

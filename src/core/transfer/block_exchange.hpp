@@ -44,6 +44,9 @@ class BlockExchange {
                          NodeIndex holder);
   // As Transfer::reserve_bytes.
   bool reserve_bytes(const FenceId& id, const IndexSet& nodes, size_t byte_count);
+  // As Transfer::reserve_blocks.
+  bool reserve_blocks(const FenceId& id, const IndexSet& nodes,
+                      std::vector<wire::BlockRange> ranges);
   void release_reservation(const FenceId& id);
   void set_background_state(const FenceId& id, const IndexSet& nodes, BackgroundState state);
 

@@ -51,6 +51,10 @@ class Transfer {
   bool reserve_bytes(size_t byte_count) {
     return store_.extend_reservation(reservation_, byte_count);
   }
+  // Reserves store space for the missing blocks of `ranges`. Returns false at the limit.
+  bool reserve_blocks(std::vector<wire::BlockRange> ranges) {
+    return store_.reserve_blocks(reservation_, std::move(ranges));
+  }
   void release_reservation() { reservation_.release_bytes(); }
   void set_background_state(BackgroundState state);
   void handle_deaths(const IndexSet& newly_dead_nodes);

@@ -51,6 +51,33 @@ class StoreTest : public testing::Test {
   JobStore destination_ = make_store(1);
 };
 
+TEST_F(StoreTest, BlockIsReservedOnceUntilItArrivesOrItsLastReservationEnds) {
+  std::vector<StoredSlice> slices;
+  for (int index = 0; index < 4; ++index) {
+    put_text(source_, 0, "key", "value");
+    slices = source_.collect_own_slices(IndexSet({0, 2}));
+  }
+  ASSERT_EQ(slices.size(), 4U);
+  const size_t block_bytes = JobStore::get_charged_bytes(slices[0].slice.block_size(), 1);
+  JobStore store = make_store(1, 3 * block_bytes);
+  const auto reserve_blocks = [&](JobStore::Reservation& reservation,
+                                  const std::vector<StoredSlice>& blocks) {
+    return store.reserve_blocks(reservation, source_.get_block_ranges(blocks));
+  };
+  std::array<JobStore::Reservation, 3> reservations;
+  ASSERT_TRUE(reserve_blocks(reservations[0], {slices[0], slices[1]}));
+  ASSERT_TRUE(reserve_blocks(reservations[1], {slices[1], slices[3]}));
+  EXPECT_FALSE(reserve_blocks(reservations[2], slices));
+  EXPECT_EQ(store.get_reserved_bytes(), 3 * block_bytes);
+
+  EXPECT_FALSE(copy_slice(source_, slices[2], store));
+  EXPECT_TRUE(copy_slice(source_, slices[3], store));
+  reservations[0].release_bytes();
+  EXPECT_EQ(store.get_reserved_bytes(), 2 * block_bytes);
+  reservations[1].release_bytes();
+  EXPECT_EQ(store.get_reserved_bytes(), block_bytes);
+}
+
 TEST_F(StoreTest, OnlyTheOwnerSeesAnUnfencedPut) {
   put_text(source_, 0, "key", "fenced");
   replicate_blocks(source_, source_);

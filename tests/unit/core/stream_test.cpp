@@ -390,6 +390,27 @@ TEST_F(StreamTest, LaterPutsCannotTakeTheSpaceOfAStreamedTable) {
   expect_reads(all_ranks_, all_ranks_);
 }
 
+TEST_F(StreamTest, StreamsOverSeveralSetsReserveEachBlockOnce) {
+  select_auto_mode(wire::FailurePolicy::Abort);
+  constexpr size_t kTableBytes = 66 * (kNodeBytes + 200);
+  start_cluster(1, 5 * kTableBytes, 66);
+  for (const Rank rank : all_ranks_.to_vector()) put_value(rank, kNodeBytes);
+  run_fence(IndexSet({0, 65}));
+  for (const Rank rank : all_ranks_.to_vector()) put_value(rank, kNodeBytes, "second");
+  run_fence(IndexSet({1, 66}));
+  run_fence(all_ranks_);
+  EXPECT_NE(select_up_to_date_readers(1), all_ranks_);
+
+  put_value(1, 3 * kTableBytes, "large");
+  EXPECT_EQ(cluster_->put_value(1, "excess", make_value(0, kNodeBytes)), Status::kLimitExceeded);
+  for (const char* key : {"key", "second"}) {
+    for (const Rank reader : {0, 1, 2}) {
+      for (const Rank owner : all_ranks_.to_vector()) start_read(reader, owner, key);
+    }
+    EXPECT_EQ(collect_success_count(1s), 3 * all_ranks_.size());
+  }
+}
+
 TEST_F(StreamTest, FetchesValuesOfEverySizeAndAbsentKeys) {
   start_cluster(8);
   for (Rank rank = 0; const size_t size : {0, 1, 2048, 20'000, 65'536, 1 << 20}) {
@@ -634,6 +655,22 @@ TEST_F(StreamTest, RestoredCopiesOutliveAllOriginalHolders) {
 TEST_F(StreamTest, LossOfTheLastHolderEndsTheJob) {
   run_wireup(1);
   kill_nodes(select_up_to_date_readers(0));
+  cluster_->run_for(200ms);
+  EXPECT_THAT(cluster_->get_abort_reasons(),
+              testing::ElementsAre(testing::HasSubstr("values of node 0")));
+}
+
+TEST_F(StreamTest, LossOfTheLastHolderEndsTheJobIfTheSubstitutesAreFull) {
+  run_wireup(1, kHolderCount * (kNodeBytes + 200));
+  const IndexSet holders = select_up_to_date_readers(0);
+  kill_nodes(holders & IndexSet({0, 32}));
+  cluster_->run_for(200ms);
+  EXPECT_THAT(cluster_->get_abort_reasons(), testing::IsEmpty());
+  for (const Rank reader : all_ranks_.to_vector()) start_read(reader, 0);
+  EXPECT_EQ(collect_success_count(), (all_ranks_ & holders).size());
+  EXPECT_EQ(read_counts_[Status::kLimitExceeded], (all_ranks_ - holders).size());
+
+  kill_nodes(holders & all_ranks_);
   cluster_->run_for(200ms);
   EXPECT_THAT(cluster_->get_abort_reasons(),
               testing::ElementsAre(testing::HasSubstr("values of node 0")));

@@ -93,6 +93,7 @@ void MessageReceiver::enqueue_message(Message message) {
   source.newest_message = position;
   source.is_requested = is_any_source_requested_ = false;
   if (source.is_awaited) set_source_awaited(position->source, false);
+  set_source_awaited(BANYAN_ANY_RANK, false);
 }
 
 void MessageReceiver::handle_backlog_change(Rank rank, bool has_message) {
@@ -187,14 +188,19 @@ void MessageReceiver::prepare_receive(Rank rank, bool is_poll) {
 }
 
 void MessageReceiver::set_source_awaited(Rank rank, bool is_awaited) {
-  if (std::exchange(sources_[rank].is_awaited, is_awaited) == is_awaited) return;
+  static_assert(BANYAN_ANY_RANK == kAnySource);
+  bool& was_awaited = rank == BANYAN_ANY_RANK ? is_any_source_awaited_ : sources_[rank].is_awaited;
+  if (std::exchange(was_awaited, is_awaited) == is_awaited) return;
   connection_.queue_request(
       wire::rank::CreateAwaitSource(connection_.get_builder(), rank, is_awaited));
 }
 
 void MessageReceiver::abandon_receive(Rank rank) {
   for (auto& entry : find_partial_messages(partial_messages_, rank)) entry.second.is_stalled = true;
-  if (rank == BANYAN_ANY_RANK) return;
+  if (rank == BANYAN_ANY_RANK) {
+    end_any_source_wait();
+    return;
+  }
   Source& source = sources_[rank];
   if (!messages_.empty()) source.skipped_sequence = messages_.front().sequence;
   if (!source.is_requested && !source.is_awaited) return;
@@ -204,6 +210,13 @@ void MessageReceiver::abandon_receive(Rank rank) {
   }
   connection_.write_requests();
   connection_.wake_threads();  // another receive from `rank` repeats the requests
+}
+
+void MessageReceiver::end_any_source_wait() {
+  if (!is_any_source_awaited_) return;
+  set_source_awaited(BANYAN_ANY_RANK, false);
+  connection_.write_requests();
+  connection_.wake_threads();  // another receive from any rank repeats the request
 }
 
 void MessageReceiver::watch_source(Rank rank) {

@@ -44,10 +44,13 @@ class MessageReceiver {
   // Queues the requests that a receive from `rank` needs before it blocks. Idempotent.
   // is_poll: the receive will not wait for the message.
   void prepare_receive(Rank rank, bool is_poll);
-  // Lets `rank` exceed its send window for the next message. Idempotent.
+  // Lets `rank`, which may be BANYAN_ANY_RANK, exceed its send window for the next message.
+  // Idempotent.
   void set_source_awaited(Rank rank, bool is_awaited);
   // The receive has timed out.
   void abandon_receive(Rank rank);
+  // A receive from any rank returns without a message.
+  void end_any_source_wait();
 
  private:
   struct Message {
@@ -96,6 +99,7 @@ class MessageReceiver {
   uint32_t unreported_cost_ = 0;
   bool is_paused_ = false;
   bool is_any_source_requested_ = false;
+  bool is_any_source_awaited_ = false;
   bool has_dropped_fragment_ = false;
 };
 

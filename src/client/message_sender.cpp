@@ -24,6 +24,12 @@ uint64_t get_sequence(banyan_request_t request) {
   return request & ((uint64_t{1} << kSequenceBitCount) - 1);
 }
 
+// Removes the first rank after previous_rank, in cyclic order. `ranks` must not be empty.
+Rank take_next_rank(std::set<Rank>& ranks, Rank previous_rank) {
+  const auto entry = ranks.upper_bound(previous_rank);
+  return ranks.extract(entry == ranks.end() ? ranks.begin() : entry).value();
+}
+
 }  // namespace
 
 void MessageSender::handle_progress(const wire::rank::SendProgress& progress) {
@@ -179,13 +185,24 @@ void MessageSender::reset_idle_destinations() {
 
 void MessageSender::check_overdraft(Rank rank, const Destination& destination) {
   if (destination.is_awaiting && destination.is_starved()) overdraft_destinations_.insert(rank);
+  if (destination.needs_offer()) offer_destinations_.insert(rank);
+}
+
+void MessageSender::queue_offer() {
+  while (!offer_destinations_.empty() && !has_pending_offer_) {
+    last_offer_rank_ = take_next_rank(offer_destinations_, last_offer_rank_);
+    Destination& destination = destinations_[last_offer_rank_];
+    if (!destination.needs_offer()) continue;
+    destination.has_offer = has_pending_offer_ = true;
+    ring_writer_.count_socket_request();
+    connection_.queue_request(
+        wire::rank::CreateOfferMessage(connection_.get_builder(), last_offer_rank_));
+  }
 }
 
 bool MessageSender::queue_overdraft() {
   while (!overdraft_destinations_.empty() && window_.allows_overdraft(unreleased_cost_)) {
-    auto entry = overdraft_destinations_.upper_bound(last_overdraft_rank_);
-    if (entry == overdraft_destinations_.end()) entry = overdraft_destinations_.begin();
-    last_overdraft_rank_ = overdraft_destinations_.extract(entry).value();
+    last_overdraft_rank_ = take_next_rank(overdraft_destinations_, last_overdraft_rank_);
     Destination& destination = destinations_[last_overdraft_rank_];
     if (!destination.is_awaiting || !destination.is_starved()) continue;
     if (advance_queue(destination, window_.get_overdraft_size())) {
@@ -197,7 +214,10 @@ bool MessageSender::queue_overdraft() {
 }
 
 bool MessageSender::queue_next_fragment() {
-  if (unreleased_cost_ >= window_.total_cost) return queue_overdraft();
+  if (unreleased_cost_ >= window_.total_cost) {
+    queue_offer();
+    return queue_overdraft();
+  }
   auto& waiting = waiting_destinations_;
   for (size_t remaining_count = waiting.size(); remaining_count > 0; --remaining_count) {
     waiting.splice(waiting.end(), waiting, waiting.begin());
@@ -229,6 +249,7 @@ bool MessageSender::queue_fragment(Destination& destination, Message& message, u
                                          header.is_awaited, slot ? &*slot : nullptr),
                               slot ? ByteSpan() : data);
   }
+  destination.has_offer = false;
   destination.sent_cost += get_fragment_cost(size);
   unreleased_cost_ += get_fragment_cost(size);
   header.offset += size;

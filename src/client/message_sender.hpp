@@ -30,6 +30,7 @@ class MessageSender {
   void set_window(SendWindow window) { window_ = window; }
   void handle_progress(const wire::rank::SendProgress& progress);
   void handle_await_change(Rank rank, bool is_awaiting);
+  void handle_offer_completion() { has_pending_offer_ = false; }
   // Fails the queued messages to dead ranks for which the daemon has no fragment to fail.
   void fail_unsent_messages();
   bool has_unreported_outcome() const {
@@ -76,18 +77,21 @@ class MessageSender {
     uint64_t reset_cost = 0;
     bool is_lost = false;
     bool is_awaiting = false;            // blocked in a receive from this rank
+    bool has_offer = false;              // since the last fragment
     std::list<Message> queued_messages;  // the last of the sent_count messages
 
     uint64_t get_written_count() const { return sent_count - queued_messages.size(); }
     bool is_starved() const { return !queued_messages.empty() && sent_cost == released_cost; }
+    bool needs_offer() const { return is_starved() && !is_awaiting && !has_offer; }
     bool has_outcome(uint64_t sequence) const { return is_lost || sequence <= delivered_count; }
   };
 
   void apply_progress(Rank rank, Destination& destination, uint64_t delivered_count,
                       uint64_t released_cost, bool is_lost);
-  // Call it when `destination` may have come to need an overdraft.
+  // Call it when `destination` may have come to need an overdraft or an offer.
   void check_overdraft(Rank rank, const Destination& destination);
   bool queue_overdraft();
+  void queue_offer();
   // Queues a fragment of the first queued message. Returns whether no message remains.
   bool advance_queue(Destination& destination, uint32_t max_size);
   bool is_window_open(const Destination& destination) const;
@@ -108,6 +112,9 @@ class MessageSender {
   std::list<Destination*> waiting_destinations_;  // those with queued messages, served round-robin
   std::set<Rank> overdraft_destinations_;         // includes all that need one
   Rank last_overdraft_rank_ = 0;
+  std::set<Rank> offer_destinations_;  // includes all that need one
+  Rank last_offer_rank_ = 0;
+  bool has_pending_offer_ = false;
   size_t queued_message_count_ = 0;
   std::vector<Rank> counted_destinations_;  // those with a message since their last reset
   size_t busy_destination_count_ = 0;       // those of them that the last reset left

@@ -16,7 +16,7 @@ class SendRingWriter {
   // Call it for every fragment. Returns false if the caller must queue a Send request instead.
   bool offer_fragment(const FragmentHeader& header, ByteSpan data, bool is_tracked,
                       SendWindow window);
-  // Later entries follow the ResetProgress request that the caller queues.
+  // Later entries follow the ResetProgress or OfferMessage request that the caller queues.
   void count_socket_request() { ++socket_fragment_count_; }
   // Queues a DrainRing if needed, so that no wait of this rank includes the daemon's poll interval.
   void end_burst();

@@ -271,7 +271,7 @@ Status Session::receive_message(Rank source, Deadline deadline, banyan_message_t
     if (awaits_source) receiver_.set_source_awaited(source, true);
     return false;
   };
-  if (!is_any_source && !is_poll && !receiver_.has_message(source)) {
+  if (!is_poll && !receiver_.has_message(source)) {
     connection_.exchange_until(is_done, deadline.get_earlier(Deadline(kAwaitDelayMs)));
     awaits_source = !deadline.has_passed();
   }
@@ -282,7 +282,10 @@ Status Session::receive_message(Rank source, Deadline deadline, banyan_message_t
     message = receiver_.take_message(source);
     return Status::kOk;
   }
-  if (is_any_source) received_epoch_ = read_epoch_ = epoch_;
+  if (is_any_source) {
+    received_epoch_ = read_epoch_ = epoch_;
+    receiver_.end_any_source_wait();
+  }
   return Status::kRanksLost;
 }
 
@@ -334,6 +337,7 @@ void Session::handle_completion(const wire::rank::Completion& completion) {
 
 void Session::handle_replies(const wire::rank::Replies& replies) {
   for (const auto* completion : *replies.completions()) handle_completion(*completion);
+  if (replies.is_offer_complete()) sender_.handle_offer_completion();
   if (replies.await_changes() != nullptr) {
     for (const auto* change : *replies.await_changes()) {
       sender_.handle_await_change(change->peer(), change->value());

@@ -35,6 +35,8 @@ inline constexpr size_t kFragmentHeadroomSize = 64;
 // From this SendWindow::destination_cost on, a FragmentBuffer may stay in use after its delivery.
 inline constexpr uint32_t kMinZeroCopyWindowCost = 1 << 20;
 
+inline constexpr Rank kAnySource = UINT32_MAX;
+
 // The progress of one rank's sends to `destination` since the previous SendOutcome.
 struct SendOutcome {
   Rank destination = 0;
@@ -46,7 +48,8 @@ struct SendOutcome {
 // A rank may send a fragment while its unreleased cost, without that fragment, is below both.
 //
 // Slow receivers can take all of total_cost. A destination that is blocked in a receive from the
-// rank then still gets an overdraft: one small fragment at a time.
+// rank then still gets an overdraft: one small fragment at a time. A receive from any rank chooses
+// among the sources that have offered a message.
 struct SendWindow {
   uint32_t total_cost = 0;
   uint32_t destination_cost = 0;

@@ -11,7 +11,7 @@ namespace {
 
 Frame draw_request(FuzzInput& input) {
   namespace rank = wire::rank;
-  switch (input.ConsumeIntegralInRange(0, 23)) {
+  switch (input.ConsumeIntegralInRange(0, 24)) {
     case 0:
       return make_frame(rank::InitializeT{});
     case 1:
@@ -64,6 +64,8 @@ Frame draw_request(FuzzInput& input) {
     case 20:
       return make_frame(
           rank::AwaitSourceT{.source = input.draw_number(), .is_awaited = input.ConsumeBool()});
+    case 21:
+      return make_frame(rank::OfferMessageT{.destination = input.draw_number()});
     default:
       rank::SendT request;
       request.fragment = std::make_unique<rank::Fragment>(rank::Fragment{

@@ -63,12 +63,17 @@ void Inbox::request_any_message(bool allows_read_ahead) {
 }
 
 void Inbox::set_source_awaited(Rank source, bool is_awaited) {
-  const bool has_changed =
-      is_awaited ? !message_counts_.contains(source) && awaited_sources_.insert(source).second
-                 : awaited_sources_.erase(source) > 0;
-  if (!has_changed) return;
-  context_.send_control(context_.job.map.get_node(source), RecordKind::Await, source, rank_,
-                        is_awaited ? 1 : 0);
+  awaited_sources_.set_source_awaited(source, is_awaited && !message_counts_.contains(source));
+}
+
+void Inbox::set_any_source_awaited(bool is_awaited) {
+  awaited_sources_.set_any_source_awaited(is_awaited && message_counts_.empty());
+}
+
+void Inbox::handle_offer(NodeIndex origin, Rank source) {
+  if (context_.has_ended(source)) return;
+  awaited_sources_.add_offer(source);
+  context_.send_control(origin, RecordKind::OfferReceived, source, rank_);
 }
 
 void Inbox::handle_fragment(NodeIndex origin, const Record& record, ByteSpan data) {
@@ -89,7 +94,7 @@ void Inbox::handle_fragment(NodeIndex origin, const Record& record, ByteSpan dat
     queue_fragment(record, data);
   }
   // Before the Delivered record, so that the next message stays within the send window.
-  if (is_last_fragment(record)) set_source_awaited(source, false);
+  awaited_sources_.handle_fragment(record);
   const Record delivered = make_record(RecordKind::Delivered, record.job_id(), source, rank_, cost,
                                        is_last_fragment(record) ? 1 : 0);
   if (record.is_awaited()) {
@@ -113,6 +118,7 @@ void Inbox::handle_pull_ready(Rank source) {
 }
 
 void Inbox::end_sources(IndexRange sources) {
+  awaited_sources_.end_sources(sources);
   if (pulled_source_ && sources.contains(*pulled_source_)) pulled_source_.reset();
   sources_to_pull_.erase(sources_to_pull_.lower_bound(sources.first),
                          sources_to_pull_.lower_bound(sources.end));

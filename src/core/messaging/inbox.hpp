@@ -14,6 +14,7 @@
 #include <optional>
 #include <set>
 
+#include "core/messaging/awaited_sources.hpp"
 #include "core/messaging/budgets.hpp"
 #include "core/messaging/fragment_backlog.hpp"
 #include "core/messaging/grant_pool.hpp"
@@ -28,6 +29,7 @@ class Inbox {
         rank_(rank),
         window_(get_push_window(node_rank_count, context.fragment_size)),
         grant_pool_(context, rank, get_grant_window(node_rank_count, context.fragment_size)),
+        awaited_sources_(context, rank),
         stall_timer_(context.scheduler) {}
 
   GrantPool& get_grant_pool() { return grant_pool_; }
@@ -41,10 +43,12 @@ class Inbox {
   void withdraw_request(Rank source);
   void request_any_message(bool allows_read_ahead);
   void set_source_awaited(Rank source, bool is_awaited);
+  void set_any_source_awaited(bool is_awaited);
 
   void handle_fragment(NodeIndex origin, const Record& record, ByteSpan data);
   void handle_pull_end(Rank source);
   void handle_pull_ready(Rank source);
+  void handle_offer(NodeIndex origin, Rank source);
   // These ranks have exited or died.
   void end_sources(IndexRange sources);
   // Returns the eager credit of the queued fragments. Call it before destruction.
@@ -76,7 +80,7 @@ class Inbox {
   bool is_paused_ = false;
   FragmentBacklog fragments_;
   std::map<Rank, uint32_t> message_counts_;  // last fragments in fragments_, by source; never 0
-  std::set<Rank> awaited_sources_;
+  AwaitedSources awaited_sources_;
   IndexSet watched_sources_;
   IndexSet reported_sources_;  // on_source_ended has run
 

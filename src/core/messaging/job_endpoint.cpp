@@ -53,6 +53,9 @@ void JobEndpoint::handle_record(NodeIndex origin, const Record& record, ByteSpan
     case RecordKind::Await:
       outbox_.handle_await(record);
       break;
+    case RecordKind::OfferReceived:
+      outbox_.handle_offer_received(record);
+      break;
     case RecordKind::Watch:
       handle_watch(origin, record.source());
       break;
@@ -86,6 +89,9 @@ void JobEndpoint::handle_inbox_record(NodeIndex origin, const Record& record, By
       break;
     case RecordKind::PullEnd:
       inbox->handle_pull_end(record.source());
+      break;
+    case RecordKind::Offer:
+      inbox->handle_offer(origin, record.source());
       break;
     case RecordKind::PullReady:
       inbox->handle_pull_ready(record.source());

@@ -18,6 +18,8 @@ class MessageListener {
   virtual void on_source_ended(Rank source) = 0;
   // Whether `destination` is blocked in a receive from this rank. The values alternate.
   virtual void on_await_changed(Rank /*destination*/, bool /*is_awaiting*/) {}
+  // The offer has reached the node of its destination, or that rank has ended.
+  virtual void on_offer_completed() {}
   virtual void on_send_outcome(const SendOutcome& outcome) = 0;
 };
 

@@ -157,10 +157,17 @@ void Messenger::request_any_message(JobId job_id, Rank rank, bool allows_read_ah
 
 void Messenger::set_source_awaited(JobId job_id, Rank rank, Rank source, bool is_awaited) {
   if (JobEndpoint* endpoint = implementation_->find_endpoint(job_id)) {
-    if (Inbox* inbox = endpoint->watch_source(rank, source)) {
+    if (source == kAnySource) {
+      if (Inbox* inbox = endpoint->find_inbox(rank)) inbox->set_any_source_awaited(is_awaited);
+    } else if (Inbox* inbox = endpoint->watch_source(rank, source)) {
       inbox->set_source_awaited(source, is_awaited);
     }
   }
+}
+
+bool Messenger::offer_message(JobId job_id, Rank rank, Rank destination) {
+  JobEndpoint* endpoint = implementation_->find_endpoint(job_id);
+  return endpoint == nullptr || endpoint->get_outbox().offer_message(rank, destination);
 }
 
 uint64_t Messenger::get_resent_message_count() const {

@@ -64,8 +64,12 @@ class Messenger {
   void request_any_message(JobId job_id, Rank rank, bool allows_read_ahead);
 
   // Tells `source` by on_await_changed, so that it may use the overdraft of its SendWindow. The
-  // state also ends when the last fragment of a message from `source` arrives.
+  // state also ends when the last fragment of a message from `source` arrives. kAnySource
+  // stands for the sources that have called offer_message, in turn.
   void set_source_awaited(JobId job_id, Rank rank, Rank source, bool is_awaited);
+  // The window of `rank` has no space for its next fragment to `destination`. Returns false if that
+  // is no rank, or if on_offer_completed has not followed the previous offer.
+  [[nodiscard]] bool offer_message(JobId job_id, Rank rank, Rank destination);
 
   // Messages that were sent again because a node on their route died.
   uint64_t get_resent_message_count() const;

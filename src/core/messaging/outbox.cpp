@@ -198,6 +198,34 @@ void Outbox::handle_await(const Record& record) {
   }
 }
 
+bool Outbox::offer_message(Rank source, Rank destination) {
+  const auto entry = sources_.find(source);
+  if (entry == sources_.end()) return true;
+  if (destination >= context_.job.map.get_rank_count() || entry->second.offer_destination) {
+    return false;
+  }
+  if (context_.has_ended(destination)) {
+    entry->second.listener->on_offer_completed();
+  } else {
+    entry->second.offer_destination = destination;
+    context_.send_control(context_.job.map.get_node(destination), RecordKind::Offer, source,
+                          destination);
+  }
+  return true;
+}
+
+void Outbox::handle_offer_received(const Record& record) {
+  if (const auto entry = sources_.find(record.source()); entry != sources_.end()) {
+    entry->second.complete_offer({record.destination(), record.destination() + 1});
+  }
+}
+
+void Outbox::Source::complete_offer(IndexRange ranks) {
+  if (!offer_destination || !ranks.contains(*offer_destination)) return;
+  offer_destination.reset();
+  listener->on_offer_completed();
+}
+
 void Outbox::handle_delivered(const Record& record) {
   const auto entry = sources_.find(record.source());
   if (entry == sources_.end()) return;
@@ -216,6 +244,7 @@ void Outbox::handle_delivered(const Record& record) {
 void Outbox::fail_destinations(IndexRange destinations) {
   queues_.erase(queues_.lower_bound(destinations.first), queues_.lower_bound(destinations.end));
   for (auto& [rank, source] : sources_) {
+    source.complete_offer(destinations);
     auto pending = source.destinations.lower_bound(destinations.first);
     while (pending != source.destinations.end() && pending->first < destinations.end) {
       source.pending_cost -= pending->second.cost;

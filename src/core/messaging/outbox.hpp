@@ -7,6 +7,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "core/messaging/fair_queue.hpp"
@@ -26,6 +27,8 @@ class Outbox {
   // As Messenger::send_fragment.
   bool send_fragment(Rank source, const FragmentHeader& header, ByteSpan data,
                      FragmentBuffer buffer);
+  // As Messenger::offer_message.
+  bool offer_message(Rank source, Rank destination);
 
   void handle_delivered(const Record& record);
   void handle_grant(NodeIndex origin, const Record& record);
@@ -33,6 +36,7 @@ class Outbox {
   void send_eager_fragments(NodeIndex node);
   void handle_pull(NodeIndex origin, const Record& record);
   void handle_await(const Record& record);
+  void handle_offer_received(const Record& record);
   // Fails the pending sends to these ranks.
   void fail_destinations(IndexRange destinations);
 
@@ -48,6 +52,10 @@ class Outbox {
     uint32_t pending_cost = 0;
     uint32_t deferred_cost = 0;  // since needs_prompt_release last returned true
     std::map<Rank, PendingSends> destinations;
+    std::optional<Rank> offer_destination;  // of the unanswered Offer
+
+    // Does nothing unless `ranks` contains offer_destination.
+    void complete_offer(IndexRange ranks);
   };
   struct DestinationQueue {
     FairQueue<Rank, Fragment> fragments;  // by source; never empty

@@ -37,7 +37,7 @@ RankSession::Context::Context(asio::io_context& io_context, Node& node)
       rank::Fetch, rank::Prefetch, rank::Send, rank::AttachPayloadSlots, rank::AttachRing,
       rank::DrainRing, rank::AttachBarrierPage, rank::DrainBarrierPage, rank::ReportConsumed,
       rank::PauseDelivery, rank::WatchSource, rank::RequestMessage, rank::RequestAnyMessage,
-      rank::WithdrawRequest, rank::AwaitSource, rank::ResetProgress>();
+      rank::WithdrawRequest, rank::AwaitSource, rank::OfferMessage, rank::ResetProgress>();
 }
 
 void RankSession::open_sockets(RankInheritance& inheritance) {
@@ -313,6 +313,13 @@ void RankSession::handle_request(const wire::rank::AwaitSource& request, ByteSpa
                                              request.is_awaited());
 }
 
+void RankSession::handle_request(const wire::rank::OfferMessage& request, ByteSpan /*payload*/) {
+  if (ring_reader_) ring_reader_->count_socket_fragment();
+  if (!context_.node.messenger.offer_message(job_.id, rank_, request.destination())) {
+    close_session();
+  }
+}
+
 void RankSession::handle_request(const wire::rank::ResetProgress& request, ByteSpan /*payload*/) {
   if (ring_reader_) ring_reader_->count_socket_fragment();
   if (!outbox_.reset_progress(request.destination())) close_session();
@@ -339,6 +346,11 @@ void RankSession::on_backlog_changed(Rank source, bool has_message) {
 
 void RankSession::on_await_changed(Rank destination, bool is_awaiting) {
   outbox_.add_await_change(destination, is_awaiting);
+  schedule_flush();
+}
+
+void RankSession::on_offer_completed() {
+  outbox_.complete_offer();
   schedule_flush();
 }
 

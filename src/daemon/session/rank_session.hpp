@@ -81,10 +81,12 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   void handle_request(const wire::rank::RequestAnyMessage& request, ByteSpan payload);
   void handle_request(const wire::rank::WithdrawRequest& request, ByteSpan payload);
   void handle_request(const wire::rank::AwaitSource& request, ByteSpan payload);
+  void handle_request(const wire::rank::OfferMessage& request, ByteSpan payload);
   void handle_request(const wire::rank::ResetProgress& request, ByteSpan payload);
 
   void on_fragment(const FragmentHeader& header, ByteSpan data) override;
   void on_backlog_changed(Rank source, bool has_message) override;
+  void on_offer_completed() override;
   void on_await_changed(Rank destination, bool is_awaiting) override;
   void on_source_ended(Rank source) override;
   void on_send_outcome(const SendOutcome& outcome) override;

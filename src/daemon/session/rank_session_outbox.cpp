@@ -131,7 +131,8 @@ bool RankSessionOutbox::has_events(const Job& job) const {
 }
 
 bool RankSessionOutbox::has_replies() const {
-  return reply_bytes_ > 0 || !await_changes_.empty() || (has_send_progress() && !has_outcome_) ||
+  return reply_bytes_ > 0 || is_offer_complete_ || !await_changes_.empty() ||
+         (has_send_progress() && !has_outcome_) ||
          announced_counts_.reply_frame_count > taken_counts_.reply_frame_count;
 }
 
@@ -186,9 +187,10 @@ std::optional<Frame> RankSessionOutbox::take_replies(flatbuffers::FlatBufferBuil
   const auto completions = take_completions(builder, reply_completions_);
   const auto ended_sources = std::exchange(ended_sources_, {});
   const auto await_changes = take_changes(await_changes_);
-  return make_frame(builder, CreateRepliesDirect(builder, event_frame_count_, &completions,
-                                                 &progress, &ended_sources,
-                                                 await_changes.empty() ? nullptr : &await_changes));
+  return make_frame(
+      builder, CreateRepliesDirect(builder, event_frame_count_, &completions, &progress,
+                                   &ended_sources, await_changes.empty() ? nullptr : &await_changes,
+                                   std::exchange(is_offer_complete_, false)));
 }
 
 }  // namespace banyan

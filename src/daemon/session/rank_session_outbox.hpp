@@ -33,6 +33,7 @@ class RankSessionOutbox {
   void add_fragment(const FragmentHeader& header, ByteSpan data);
   void add_backlog_change(Rank source, bool has_message);
   void add_await_change(Rank destination, bool is_awaiting);
+  void complete_offer() { is_offer_complete_ = true; }
   void add_ended_source(Rank source);
   // is_event: the completion makes the event descriptor readable.
   void add_completion(wire::rank::CompletionT completion, bool is_event);
@@ -91,6 +92,7 @@ class RankSessionOutbox {
   bool has_outcome_ = false;  // one of those changes is an event for the application
   FlagChanges backlog_changes_;
   FlagChanges await_changes_;
+  bool is_offer_complete_ = false;
   bool sends_flag_changes_ = true;
   std::set<std::pair<Rank, uint64_t>> tracked_messages_;  // destination and sequence number
   std::list<FragmentBatch> fragment_batches_;

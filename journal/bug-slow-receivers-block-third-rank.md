@@ -7,9 +7,7 @@
   not seen the message.
 - **Fix:** A receive from a named rank that has been blocked for 0.1 s tells the source, which may then exceed its
   window by one eighth of a fragment at a time; the daemon's 56 MiB still hold. The library fails queued messages to a
-  dead rank itself. A receive from any rank has no source to tell, so a sender past its amounts still waits for its slow
-  receivers there.
-- **Open:** That remainder is `slow_receivers_block_any_receive.sh`. The sender would have to offer each delayed message
-  to its destination, which is state per pair of ranks in the daemons. Designed only, not tried.
+  dead rank itself. A receive from any rank has no source to tell, and needed
+  [its own fix](bug-slow-receivers-block-any-receive.md).
 - **Test:** `tests/reproducers/messages/slow_receivers_block_third_rank.sh`; `death_fails_send_behind_slow_receivers`.
 - **Cost:** Two small records for each receive that blocks for over 0.1 s.

@@ -1,8 +1,10 @@
 #include "core/admission/root_connection.hpp"
 
+#include <bit>
 #include <ranges>
 
 #include "core/base/version.hpp"
+#include "core/topology/ring_stride.hpp"
 #include "wire/client_relay_generated.h"
 #include "wire/launcher_generated.h"
 
@@ -18,6 +20,8 @@ constexpr size_t kMaxPendingQueryCount = 128;
 constexpr uint32_t kStepsPerRedial = 2;
 // The time for a direct connect until relays are tried, and the time for each relay.
 constexpr uint32_t kStepsPerPath = 8;
+// While a peer is busy, the steps between further connections double up to this.
+constexpr uint32_t kMaxBackoffStepCount = 16;
 
 }  // namespace
 
@@ -138,6 +142,8 @@ void RootConnection::start_search() {
   if (search_timer_.is_pending()) return;
   poll_timer_.cancel();
   step_count_ = 0;
+  dial_step_ = 0;
+  busy_step_count_ = 0;
   named_root_.reset();
   query_count_ = 1;
   dial_root(last_root_, /*is_repeated=*/false);
@@ -151,10 +157,24 @@ void RootConnection::continue_search() {
   }
   search_timer_.start(kSearchInterval, [this] { continue_search(); });
   check_direct_path();
-  if (step_count_ % kStepsPerRedial == 0 && !is_last_root_gone_) {
+  busy_step_count_ = has_busy_peer() ? busy_step_count_ + 1 : 0;
+  if (!std::has_single_bit(busy_step_count_) && busy_step_count_ % kMaxBackoffStepCount != 0) {
+    return;
+  }
+  if (step_count_ >= dial_step_ + kStepsPerRedial && !is_last_root_gone_) {
+    dial_step_ = step_count_;
     dial_root(last_root_, /*is_repeated=*/true);
   }
   query_nodes(std::exchange(query_count_, std::min(2 * query_count_, kMaxQueriesPerStep)));
+}
+
+// Its kernel has answered the newest connect to a node or a root. Hundreds of clients that went on
+// connecting would leave it no time to answer.
+bool RootConnection::has_busy_peer() const {
+  const auto is_newest_connected = [this](const auto& links) {
+    return !links.empty() && !transport_.is_link_stalled(links.rbegin()->first);
+  };
+  return is_newest_connected(queried_nodes_) || is_newest_connected(candidate_roots_);
 }
 
 // A root that is only busy answers connects, and so gets no further ones through relays.
@@ -204,8 +224,9 @@ void RootConnection::dial_root(const NodeEntry& root, bool is_repeated) {
 }
 
 void RootConnection::query_nodes(size_t node_count) {
+  const uint32_t stride = get_ring_stride(static_cast<uint32_t>(nodes_.size()));
   for (size_t step = 0; step < nodes_.size() && node_count > 0; ++step) {
-    const NodeIndex node = std::exchange(next_node_, (next_node_ + 1) % nodes_.size());
+    const NodeIndex node = std::exchange(next_node_, (next_node_ + stride) % nodes_.size());
     if (refusing_nodes_.contains(node) ||
         std::ranges::count(std::views::values(queried_nodes_), node, &Query::node) != 0) {
       continue;

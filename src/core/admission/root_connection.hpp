@@ -69,6 +69,7 @@ class RootConnection : private LinkHandler {
   void end_search();
   void fail_search(bool is_tree_gone);
   void send_hello(LinkId link);
+  bool has_busy_peer() const;
   void check_direct_path();
   void dial_root(const NodeEntry& root, bool is_repeated);
   void query_nodes(size_t node_count);
@@ -93,6 +94,8 @@ class RootConnection : private LinkHandler {
   NodeIndex next_node_ = 0;
   size_t query_count_ = 1;  // of the next step
   uint32_t step_count_ = 0;
+  uint32_t dial_step_ = 0;
+  uint32_t busy_step_count_ = 0;
   bool is_last_root_gone_ = false;
   std::optional<NodeEntry> named_root_;  // by the last node that has answered
   uint32_t unreachable_step_count_ = 0;  // of named_root_

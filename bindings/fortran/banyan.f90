@@ -248,7 +248,7 @@ contains
     if (pthread_create(thread, c_null_ptr, c_funloc(flush_output), c_null_ptr) /= 0) return
     do elapsed_ms = 1, TIMEOUT_MS
       if (pthread_tryjoin_np(thread, c_null_ptr) == 0) return
-      if (usleep(1000) /= 0) cycle
+      if (usleep(1000_c_int) /= 0) cycle
     end do
   end subroutine
 

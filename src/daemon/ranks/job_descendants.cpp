@@ -76,7 +76,7 @@ void JobDescendants::signal_processes(const std::vector<const os::Process*>& ran
     const std::vector<pid_t> members = os::list_process_tree(rank->get_pid());
     pids.insert(members.begin() + 1, members.end());
     if (spares_filters && members.size() > 1) {
-      filters.merge(find_attached_filters(rank->get_pid(), signal_number));
+      filters.merge(find_attached_filters(rank->get_pid(), signal_number, daemon_pipes_));
     }
   }
   for (const pid_t orphan : list_orphans()) {
@@ -84,7 +84,7 @@ void JobDescendants::signal_processes(const std::vector<const os::Process*>& ran
     pids.insert(members.begin(), members.end());
     if (!spares_filters) continue;
     if (is_filter(members)) filters.insert(members.begin(), members.end());
-    filters.merge(find_attached_filters(orphan, signal_number));
+    filters.merge(find_attached_filters(orphan, signal_number, daemon_pipes_));
   }
   if (!spares_filters) {
     for (const pid_t pid : pids) ::kill(pid, signal_number);
@@ -135,7 +135,7 @@ JobDescendants::Leftovers JobDescendants::kill_leftovers(bool spares_ending_grou
       leftovers.killed_writer_names.insert(os::read_process_name(pid));
     }
     // These become orphans, and finish once their input ends.
-    const std::set<pid_t> attached_filters = find_attached_filters(pid, SIGKILL);
+    const std::set<pid_t> attached_filters = find_attached_filters(pid, SIGKILL, daemon_pipes_);
     if (attached_filters.empty()) return true;
     for (const pid_t member : members) {
       if (!attached_filters.contains(member)) ::kill(member, SIGKILL);

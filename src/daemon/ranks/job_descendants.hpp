@@ -47,7 +47,11 @@ class JobDescendants {
 
   void add_tag(os::ProcessOptions& options) const;
   // A process that only inherits this pipe is no filter.
-  void set_input_pipe(ino_t inode_number) { input_pipe_ = inode_number; }
+  void set_input_pipe(ino_t inode_number) {
+    input_pipe_ = inode_number;
+    add_daemon_pipe(inode_number);
+  }
+  void add_daemon_pipe(ino_t inode_number) { daemon_pipes_.insert(inode_number); }
 
   void set_group_state(pid_t rank_pid, GroupState state) { group_states_[rank_pid] = state; }
 
@@ -72,6 +76,7 @@ class JobDescendants {
   rlim_t tag_ = 0;
   rlimit inherited_limit_{};
   ino_t input_pipe_ = 0;
+  std::set<ino_t> daemon_pipes_;              // between the daemon and the ranks
   std::map<pid_t, GroupState> group_states_;  // by the rank's pid, also after its exit
   std::set<pid_t> filters_;  // one stays a filter while it works on the input that it has read
 };

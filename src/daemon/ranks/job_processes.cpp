@@ -133,6 +133,7 @@ void JobProcesses::handle_exit(LocalRank& local) {
 
 void JobProcesses::watch_pipe(LocalRank& local, RankStream source, OutputStream stream) {
   if (job_ == nullptr) return;
+  descendants_->add_daemon_pipe(os::get_inode_number(source.pipe.read_end.get()));
   if (source.file && !file_writer_) create_file_writer();
   OutputPipe::Callbacks callbacks;
   callbacks.on_data = bind_weakly([this, &local, rank = local.rank, stream, file = source.file,

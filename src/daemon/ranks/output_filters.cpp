@@ -1,5 +1,7 @@
 #include "daemon/ranks/output_filters.hpp"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <vector>
 
@@ -7,6 +9,41 @@
 #include "os/process/process_info.hpp"
 
 namespace banyan {
+namespace {
+
+// A process whose files are unreadable is taken for the reader of its parent's output pipe if no
+// other process reads that. A filter starts before the programs that write to it, so only as many
+// processes as there are such pipes are considered, in the order of `members`.
+std::set<pid_t> find_unreadable_filters(std::span<const pid_t> members,
+                                        const std::set<ino_t>& daemon_pipes) {
+  std::vector<pid_t> candidates;
+  std::ranges::copy_if(members.subspan(1), std::back_inserter(candidates),
+                       os::has_unreadable_files);
+  if (candidates.empty()) return {};
+  const std::set<ino_t> read_ends = os::list_open_pipes(members).read_ends;
+  std::set<ino_t> unread_pipes;
+  std::set<pid_t> filters;
+  for (const pid_t member : members) {
+    for (const int descriptor : os::list_output_descriptors(member)) {
+      const auto pipe = os::find_anonymous_pipe(member, descriptor);
+      if (!pipe || read_ends.contains(*pipe) || daemon_pipes.contains(*pipe)) continue;
+      unread_pipes.insert(*pipe);
+      for (const pid_t child : os::list_children(member)) filters.insert(child);
+    }
+  }
+  candidates.resize(std::min(candidates.size(), unread_pipes.size()));
+  std::erase_if(filters, [&](pid_t pid) { return std::ranges::count(candidates, pid) == 0; });
+  return filters;
+}
+
+// Whether a command outside the pipeline of siblings.front() has started after it.
+bool has_later_command(std::span<const pid_t> siblings) {
+  if (siblings.size() < 2) return false;
+  const auto pipe = os::find_anonymous_pipe(siblings[0], STDOUT_FILENO);
+  return !pipe || pipe != os::find_anonymous_pipe(siblings[1], STDIN_FILENO);
+}
+
+}  // namespace
 
 // A pipe that the orphan's own processes write does not carry a rank's output. A filter may close
 // stdin before it writes, whereas a background process keeps the rank's stdin or /dev/null.
@@ -27,11 +64,15 @@ bool may_write_output(std::span<const pid_t> members) {
          std::ranges::any_of(members, os::has_unreadable_files);
 }
 
-std::set<pid_t> find_attached_filters(pid_t root_pid, int signal_number) {
+std::set<pid_t> find_attached_filters(pid_t root_pid, int signal_number,
+                                      const std::set<ino_t>& daemon_pipes) {
   const auto has_handler = [=](pid_t pid) { return os::has_signal_handler(pid, signal_number); };
+  const std::vector<pid_t> pids = os::list_process_tree(root_pid);
+  const std::set<pid_t> unreadable_filters = find_unreadable_filters(pids, daemon_pipes);
+  const std::set<ino_t> write_ends = os::list_open_pipes(pids).write_ends;
   std::set<ino_t> output_pipes;
   std::set<ino_t> surviving_pipes;  // those whose writer handles the signal
-  for (const pid_t pid : os::list_process_tree(root_pid)) {
+  for (const pid_t pid : pids) {
     std::set<ino_t> pipes = os::list_output_pipes(pid);
     if (has_handler(pid)) surviving_pipes.insert(pipes.begin(), pipes.end());
     output_pipes.merge(pipes);
@@ -45,15 +86,30 @@ std::set<pid_t> find_attached_filters(pid_t root_pid, int signal_number) {
   while (!parents.empty()) {
     const Parent parent = std::move(parents.back());
     parents.pop_back();
-    for (const pid_t child : os::list_children(parent.pid)) {
+    const std::vector<pid_t> children = os::list_children(parent.pid);
+    for (std::span siblings(children); !siblings.empty(); siblings = siblings.subspan(1)) {
+      const pid_t child = siblings.front();
       os::OpenPipes pipes = os::list_open_pipes({&child, 1});
+      const auto lacks_handler = [&] {
+        return std::ranges::none_of(os::list_process_tree(child), has_handler);
+      };
       const auto is_filtered = [&](ino_t pipe) {
         if (!output_pipes.contains(pipe) || pipes.write_ends.contains(pipe)) return false;
         return parent.write_ends.contains(pipe) ||
-               (surviving_pipes.contains(pipe) &&
-                std::ranges::none_of(os::list_process_tree(child), has_handler));
+               (surviving_pipes.contains(pipe) && lacks_handler());
       };
-      if (std::ranges::any_of(pipes.read_ends, is_filtered)) {
+      // The writer is unreadable, or has finished. The latter also holds in `model <<EOF`.
+      const auto is_filter_without_writer = [&] {
+        const auto pipe = os::find_anonymous_pipe(child, STDIN_FILENO);
+        if (!pipe || write_ends.contains(*pipe) || daemon_pipes.contains(*pipe) ||
+            pipe == os::find_anonymous_pipe(parent.pid, STDIN_FILENO)) {
+          return false;
+        }
+        return os::has_unreadable_files(parent.pid) ||
+               (has_later_command(siblings) && lacks_handler());
+      };
+      if (std::ranges::any_of(pipes.read_ends, is_filtered) || is_filter_without_writer() ||
+          unreadable_filters.contains(child)) {
         const std::vector<pid_t> members = os::list_process_tree(child);
         filters.insert(members.begin(), members.end());
         // The next command of its pipeline is a later child.

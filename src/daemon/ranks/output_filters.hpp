@@ -17,7 +17,9 @@ bool may_write_output(std::span<const pid_t> members);
 // The processes below a rank or an orphan that must not get signal_number, with their descendants.
 // Each reads another process's stdout or stderr, and either an ancestor holds that pipe open for
 // writing, as after `> >(gzip)`, or only the writer handles the signal. Otherwise `zcat input |
-// model` and `model | gzip` look alike.
-std::set<pid_t> find_attached_filters(pid_t root_pid, int signal_number);
+// model` and `model | gzip` look alike. If /proc shows only one end of a pipe that is not among
+// daemon_pipes, the other end is inferred.
+std::set<pid_t> find_attached_filters(pid_t root_pid, int signal_number,
+                                      const std::set<ino_t>& daemon_pipes);
 
 }  // namespace banyan

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <filesystem>
 #include <sstream>
 #include <vector>
@@ -147,12 +148,40 @@ OpenPipes list_open_pipes(std::span<const pid_t> pids) {
   return pipes;
 }
 
+// During `function > file`, a shell saves its streams in the lowest free descriptors from 10.
+// Higher descriptors, and those of other programs, are often the input of a coprocess or worker.
+std::vector<int> list_output_descriptors(pid_t pid) {
+  constexpr int kFirstSavedDescriptor = 10;
+  constexpr int kLastSavedDescriptor = 31;
+  constexpr auto kShellNames = std::to_array<std::string_view>(
+      {"bash", "busybox", "dash", "ksh", "ksh93", "mksh", "sh", "zsh"});
+  std::vector<int> descriptors{STDOUT_FILENO, STDERR_FILENO};
+  std::error_code error;
+  const std::string name =
+      std::filesystem::read_symlink(fmt::format("/proc/{}/exe", pid), error).filename();
+  // The name of a replaced executable ends with " (deleted)".
+  if (std::ranges::count(kShellNames, name.substr(0, name.find(' '))) == 0) return descriptors;
+  for (int descriptor = kFirstSavedDescriptor; descriptor <= kLastSavedDescriptor; ++descriptor) {
+    descriptors.push_back(descriptor);
+  }
+  return descriptors;
+}
+
 std::set<ino_t> list_output_pipes(pid_t pid) {
   OpenPipes pipes;
-  for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) {
+  for (const int descriptor : list_output_descriptors(pid)) {
     if (const auto file = find_open_file(pid, descriptor)) add_open_file(pid, *file, pipes);
   }
   return pipes.write_ends;
+}
+
+std::optional<ino_t> find_anonymous_pipe(pid_t pid, int descriptor) {
+  constexpr std::string_view kPrefix = "pipe:[";
+  std::error_code error;
+  const std::string target =
+      std::filesystem::read_symlink(fmt::format("/proc/{}/fd/{}", pid, descriptor), error);
+  if (!target.starts_with(kPrefix)) return std::nullopt;
+  return std::stoul(target.substr(kPrefix.size()));
 }
 
 // The links of /proc/PID have one access check. An exiting process, which has no memory, fails it

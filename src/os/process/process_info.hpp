@@ -10,6 +10,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace banyan::os {
 
@@ -41,8 +42,12 @@ struct OpenPipes {
 
 // None of these waits for a file server. FIFOs count as pipes.
 OpenPipes list_open_pipes(std::span<const pid_t> pids);
-// The pipes that are the process's stdout or stderr.
+// The descriptors that may be the process's stdout or stderr, including a shell's saved copies.
+std::vector<int> list_output_descriptors(pid_t pid);
+// The pipes that those descriptors write.
 std::set<ino_t> list_output_pipes(pid_t pid);
+// nullopt unless `descriptor` is an end of a pipe without a name.
+std::optional<ino_t> find_anonymous_pipe(pid_t pid, int descriptor);
 // Whether the kernel hides the open files, as for a set-ID or execute-only program. The functions
 // here then find none.
 bool has_unreadable_files(pid_t pid);

@@ -1,34 +1,32 @@
 #include "daemon/output/output_file_writer.hpp"
 
-#include <fcntl.h>
 #include <sys/resource.h>
+
+#include "daemon/output/append_lock.hpp"
 
 namespace banyan {
 namespace {
 
 constexpr size_t kMaxBatchSize = size_t{1} << 20;
 
-void change_lock(int descriptor, int16_t type) {
-  const flock request{.l_type = type, .l_whence = SEEK_SET};
-  TEMP_FAILURE_RETRY(::fcntl(descriptor, F_OFD_SETLKW, &request));
+int write_text(const os::FileDescriptor& descriptor, std::string_view text, bool needs_flush) {
+  const int error_number = os::write_fully(descriptor.get(), text);
+  return error_number == 0 && needs_flush ? os::flush_file(descriptor.get()) : error_number;
 }
 
-// NFS has no atomic append, but a client refreshes the file's size when it takes a lock, and writes
-// its data back before it releases it. File systems without locks append atomically.
+// Every close writes back, so after is_last the final one, on the event loop, does not wait.
 int append_text(const OutputFile& file, std::string_view text, bool is_last) {
-  if (!file.descriptor) {
-    if (text.empty()) return 0;
-    const OutputFile reopened{file.reopen_file()};
-    return reopened.descriptor ? append_text(reopened, text, /*is_last=*/true) : errno;
+  if (file.is_shared) {
+    if (!acquire_append_lock(file.descriptor.get(), file.has_stale_lock)) return ENOLCK;
+    const int error_number = write_text(file.descriptor, text, /*needs_flush=*/true);
+    release_append_lock(file.descriptor.get());
+    return error_number;
   }
-  if (file.is_shared) change_lock(file.descriptor.get(), F_WRLCK);
-  int error_number = os::write_fully(file.descriptor.get(), text);
-  // Every close writes back, so the last one, on the event loop, has nothing to wait for.
-  if (error_number == 0 && (file.is_shared || is_last)) {
-    error_number = os::flush_file(file.descriptor.get());
-  }
-  if (file.is_shared) change_lock(file.descriptor.get(), F_UNLCK);
-  return error_number;
+  if (file.descriptor) return write_text(file.descriptor, text, is_last);
+  if (const auto cached = file.cached_descriptor.lock()) return write_text(*cached, text, is_last);
+  if (text.empty()) return 0;
+  const os::FileDescriptor reopened = file.reopen_file();
+  return reopened ? write_text(reopened, text, /*needs_flush=*/true) : errno;
 }
 
 }  // namespace

@@ -14,14 +14,11 @@
 #include "os/io/protected_files.hpp"
 #include "os/io/system_error.hpp"
 #include "os/io/terminal.hpp"
-#include "os/process/resources.hpp"
 
 namespace banyan {
 namespace {
 
 constexpr int kOpenFlags = O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC;
-// More ranks than all jobs of a node have together.
-constexpr size_t kAmpleDescriptorLoad = 8192;
 
 std::string get_short_host_name() {
   const std::string name = asio::ip::host_name();
@@ -66,6 +63,11 @@ OutputSettings::OutputSettings(const Job& job, NodeIndex node)
       is_unbuffered_(job.spec.is_unbuffered),
       has_merged_streams_(job.spec.has_merged_streams) {}
 
+bool OutputSettings::uses_descriptor_cache() const {
+  return stdout_.pattern != stderr_.pattern &&
+         (has_rank_placeholder(stdout_.pattern) || has_rank_placeholder(stderr_.pattern));
+}
+
 void OutputSettings::create_files() {
   create_files(stdout_);
   if (stderr_.pattern == stdout_.pattern) {
@@ -76,7 +78,7 @@ void OutputSettings::create_files() {
 }
 
 // Every node truncates a shared file, which is safe because no rank has started yet.
-void OutputSettings::create_files(Destination& destination) const {
+void OutputSettings::create_files(Destination& destination) {
   const std::string& pattern = destination.pattern;
   if (pattern.empty()) return;
   if (pattern != _PATH_DEVNULL && !has_rank_placeholder(pattern)) {
@@ -85,13 +87,12 @@ void OutputSettings::create_files(Destination& destination) const {
     destination.shared_file = std::make_shared<OutputFile>(std::move(file));
     return;
   }
-  // A rank's share of the open files covers two pipes, or one pipe and one file.
-  const bool keeps_files_open =
-      stdout_.pattern == stderr_.pattern || os::has_descriptors_for_load(kAmpleDescriptorLoad);
   for (const Rank rank : ranks_) {
     OutputFile file = create_file(pattern, rank);
     const bool is_regular = os::is_regular_file(file.descriptor.get());
-    if (is_regular && !keeps_files_open) file.descriptor.reset();
+    if (is_regular && uses_descriptor_cache()) {
+      file.cached_descriptor = cache_.add_descriptor(std::move(file.descriptor));
+    }
     destination.rank_files.push_back({std::move(file), is_regular});
   }
 }

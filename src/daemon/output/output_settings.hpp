@@ -8,19 +8,23 @@
 
 #include "core/job/job_table.hpp"
 #include "core/job/output_stream.hpp"
+#include "daemon/output/descriptor_cache.hpp"
 #include "os/io/io.hpp"
 
 namespace banyan {
 
 // A file that the daemon writes.
 struct OutputFile {
-  // For a file without a descriptor. Blocks. Sets errno on failure.
+  // For a file without either descriptor. Blocks. Sets errno on failure.
   os::FileDescriptor reopen_file() const;
 
-  os::FileDescriptor descriptor;  // empty: the file is opened for each write
+  os::FileDescriptor descriptor;  // empty: see cached_descriptor
   std::string path;
   int file_mode_mask = -1;
-  bool is_shared = false;  // by all ranks of the job
+  bool is_shared = false;               // by all ranks of the job
+  mutable bool has_stale_lock = false;  // only for the task that writes the file
+  // Once this has expired, the file is opened for each write.
+  std::weak_ptr<const os::FileDescriptor> cached_descriptor;
 };
 
 struct RankStream {
@@ -38,6 +42,10 @@ class OutputSettings {
 
   // Blocks. Throws std::runtime_error.
   void create_files();
+  // Whether the rank files exceed a rank's share of the open files, which covers two pipes, or one
+  // pipe and one file. They then stay open only until release_cached_files.
+  bool uses_descriptor_cache() const;
+  DescriptorCache::Descriptors release_cached_files() { return cache_.release_descriptors(); }
   // From any thread: create_files truncates no further file, which a later run may be writing.
   void cancel_truncation() { is_cancelled_ = true; }
   // Once per rank, after create_files. Throws std::system_error.
@@ -60,7 +68,7 @@ class OutputSettings {
     std::vector<RankFile> rank_files;  // empty, or indexed by local rank
   };
 
-  void create_files(Destination& destination) const;
+  void create_files(Destination& destination);
   OutputFile create_file(const std::string& pattern, Rank rank) const;
   RankStream open_stream(Destination& destination, uint32_t local_rank, bool needs_terminal);
 
@@ -75,6 +83,7 @@ class OutputSettings {
   bool has_merged_streams_;
   std::atomic<bool> is_cancelled_ = false;
   bool lacks_terminals_ = false;
+  DescriptorCache cache_;
 };
 
 }  // namespace banyan

@@ -36,7 +36,7 @@ void JobProcesses::advance_state() {
     // The job stays until its launcher has consumed the output, which must hold up no other job.
     for (LocalRank& local : ranks_) local.group_killer.reset();
     spawner_->release_cpus();
-    context_.descriptor_load -= std::exchange(descriptor_load_, 0);
+    remove_descriptor_load();
     // The launcher may return before the job is removed.
     if (broadcast_directory_) broadcast_directory_->owner.remove_files();
     std::erase(context_.removed_jobs, shared_from_this());

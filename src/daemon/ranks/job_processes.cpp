@@ -82,7 +82,7 @@ void JobProcesses::remove_job() {
   job_ = nullptr;
   completion_ = nullptr;
   spawner_->cancel_truncation();
-  if (state_ == State::kPreparing) context_.descriptor_load -= std::exchange(descriptor_load_, 0);
+  if (state_ == State::kPreparing) remove_descriptor_load();
   if (state_ == State::kPreparing || state_ == State::kDrained) return;
   context_.removed_jobs.push_back(shared_from_this());
   signal_ranks(SIGKILL);
@@ -166,13 +166,16 @@ void JobProcesses::create_file_writer() {
                                          file_writer_->is_full());
     if (state_ == State::kFlushingOutput && file_writer_->is_idle()) advance_state();
   });
-  callbacks.on_error = bind_weakly([this](Rank rank, int error_number) {
-    if (job_ == nullptr) return;
-    context_.events.on_output_lost(
-        job_id_, rank, "cannot write its file: " + std::generic_category().message(error_number));
-  });
+  callbacks.on_error =
+      bind_weakly([this](Rank rank, int error_number) { report_file_error(rank, error_number); });
   file_writer_ =
       std::make_shared<OutputFileWriter>(context_.spawn_pool, job_->spec, std::move(callbacks));
+}
+
+void JobProcesses::report_file_error(Rank rank, int error_number) {
+  if (job_ == nullptr) return;
+  context_.events.on_output_lost(
+      job_id_, rank, "cannot write its file: " + std::generic_category().message(error_number));
 }
 
 std::vector<RankProcess> JobProcesses::list_ranks() const {

@@ -34,7 +34,8 @@ struct RankHostContext {
   RankEvents& events;
   NodeIndex node;
   uint32_t machine_node_count = 1;
-  size_t descriptor_load = 0;  // the jobs that are not drained, plus their ranks
+  size_t descriptor_load = 0;  // the jobs that are not drained, plus their ranks and cached files
+  std::vector<std::weak_ptr<class JobProcesses>> jobs_with_cached_files;
   size_t spawning_count = 0;
   NodeEnvironment node_environment;
   std::vector<RankFrontEnd*> front_ends;
@@ -107,6 +108,9 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
     };
   }
 
+  void add_descriptor_load();
+  void remove_descriptor_load();
+  void evict_cached_files();
   void prepare_ranks();
   void handle_prepare_result(const std::optional<LaunchError>& error);
   bool can_stage_rank() const;
@@ -121,6 +125,7 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   void handle_exit(LocalRank& local);
   void watch_pipe(LocalRank& local, RankStream source, OutputStream stream);
   void create_file_writer();
+  void report_file_error(Rank rank, int error_number);
   void fail_start(LocalRank& local, const LaunchError& error);
   void run_completion(const std::optional<LaunchError>& error);
   void detach_rank(LocalRank& local);
@@ -149,7 +154,8 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   Rank failed_rank_ = 0;          // of start_error_
   uint32_t next_local_rank_ = 0;  // to be staged
   bool is_staging_scheduled_ = false;
-  size_t descriptor_load_ = 0;  // this job's part of that in context_
+  size_t descriptor_load_ = 0;   // this job's part of that in context_
+  size_t cached_file_load_ = 0;  // included in descriptor_load_
   uint32_t spawning_count_ = 0;
   uint32_t running_count_ = 0;
   uint32_t open_pipe_count_ = 0;

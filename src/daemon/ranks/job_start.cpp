@@ -15,6 +15,8 @@ constexpr uint32_t kStagingBatchSize = 8;
 constexpr size_t kMaxPendingSpawnCount = 64;
 constexpr uint32_t kMaxSpawnThreadCount = 8;
 constexpr uint32_t kMinRanksPerSpawnThread = 2;
+// The two files of that many ranks take as many descriptors as one rank.
+constexpr size_t kRanksPerCachedFileLoad = 4;
 
 }  // namespace
 
@@ -30,14 +32,54 @@ void JobProcesses::prepare_job(RankHost::Completion completion) {
     asio::post(context_.io_context, bind_weakly([this, error] { run_completion(error); }));
     return;
   }
-  descriptor_load_ = ranks_.size() + 1;
-  context_.descriptor_load += descriptor_load_;
+  add_descriptor_load();
   const uint32_t cpu_count = os::get_allowed_cpu_count();
   context_.spawn_pool.reserve_threads(
       std::min<size_t>({ranks_.size() / kMinRanksPerSpawnThread, kMaxSpawnThreadCount,
                         cpu_count / context_.machine_node_count}));
   // The job's announcement is forwarded first.
   asio::post(context_.io_context, bind_weakly([this] { prepare_ranks(); }));
+}
+
+// Admission does not count cached files, so they yield to ranks, the newest job's first.
+void JobProcesses::add_descriptor_load() {
+  auto& jobs = context_.jobs_with_cached_files;
+  std::erase_if(jobs, [](const auto& job) { return job.expired(); });
+  if (spawner_->uses_descriptor_cache()) {
+    cached_file_load_ = (ranks_.size() + kRanksPerCachedFileLoad - 1) / kRanksPerCachedFileLoad;
+    jobs.push_back(weak_from_this());
+  }
+  descriptor_load_ = ranks_.size() + 1 + cached_file_load_;
+  context_.descriptor_load += descriptor_load_;
+  for (; !jobs.empty() && !os::has_descriptors_for_load(context_.descriptor_load);
+       jobs.pop_back()) {
+    if (const auto job = jobs.back().lock()) job->evict_cached_files();
+  }
+}
+
+// The files have no unflushed data.
+void JobProcesses::remove_descriptor_load() {
+  spawner_->release_cached_files();
+  cached_file_load_ = 0;
+  context_.descriptor_load -= std::exchange(descriptor_load_, 0);
+}
+
+void JobProcesses::evict_cached_files() {
+  descriptor_load_ -= cached_file_load_;
+  context_.descriptor_load -= std::exchange(cached_file_load_, 0);
+  auto files = std::make_shared<DescriptorCache::Descriptors>(spawner_->release_cached_files());
+  if (files->empty()) return;
+  const auto on_closed = bind_weakly([this](int error_number) {
+    if (error_number != 0) report_file_error(ranks_.front().rank, error_number);
+  });
+  const auto close_files = [files, on_closed](os::DescriptorSlots&) {
+    int error_number = 0;
+    for (; !files->empty(); files->pop_back()) {
+      if (error_number == 0) error_number = os::flush_file(files->back()->get());
+    }
+    return [on_closed, error_number] { on_closed(error_number); };
+  };
+  context_.spawn_pool.submit_tasks(job_id_, {close_files});
 }
 
 void JobProcesses::prepare_ranks() {

@@ -49,6 +49,8 @@ class RankSpawner {
   // Call it once no rank runs.
   void release_cpus() { settings_.release_cpus(); }
   void cancel_truncation() { output_.cancel_truncation(); }
+  bool uses_descriptor_cache() const { return output_.uses_descriptor_cache(); }
+  DescriptorCache::Descriptors release_cached_files() { return output_.release_cached_files(); }
   bool lacks_terminals() const { return output_.lacks_terminals(); }
   // Requires a successful prepare_ranks. Throws std::system_error.
   StagedRank stage_rank(Rank rank, uint32_t local_rank, RankInheritance inheritance);

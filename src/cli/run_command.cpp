@@ -62,6 +62,7 @@ void configure_single_rank(LaunchPlan& plan) {
   const bool is_common = has_common_destination(job);
   if (is_common && !(job.stdout_path.empty() && job.stderr_path.empty())) return;
   job.spec.has_merged_streams = is_common;
+  plan.line_options.has_merged_streams = is_common;
   plan.line_options.max_line_bytes = 0;
 }
 

@@ -112,9 +112,7 @@ void Launcher::handle_frame(const Frame& frame) {
 void Launcher::handle_output(const wire::RankOutput& output, std::string_view data) {
   const auto job = running_jobs_.find(output.job_id());
   if (job == running_jobs_.end()) return;
-  // As stderr, an incomplete line is kept apart from the launcher's messages.
-  const bool is_stderr = output.is_stderr() || job->second->has_merged_streams;
-  OutputSource source{output.job_id(), output.rank(), is_stderr ? kStderr : kStdout};
+  OutputSource source{output.job_id(), output.rank(), output.is_stderr() ? kStderr : kStdout};
   if (plan_.is_ensemble) source.member_index = job->second->member_index;
   // A lost node has not ended the incomplete lines of the previous attempt.
   if (std::exchange(run_indexes_[source.job_id], output.run_index()) != output.run_index()) {

@@ -65,7 +65,7 @@ void LineAssembler::add_message(std::string_view message) {
 }
 
 void LineAssembler::add_lines(std::string_view text) {
-  terminate_line(kStderr);
+  terminate_line(options_.has_merged_streams ? kStdout : kStderr);
   sink_(kStderr, text);
 }
 

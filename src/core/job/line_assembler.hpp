@@ -28,6 +28,8 @@ struct LineOptions {
   // end, so other ranks' lines may split it.
   size_t max_line_bytes = size_t{16} << 20;
   size_t max_total_bytes = size_t{256} << 20;
+  // Stdout also carries stderr and shares its destination, so a message ends its incomplete line.
+  bool has_merged_streams = false;
 };
 
 // Merges the ranks' output, which arrives split at any byte, into whole lines. Without labels it

@@ -91,7 +91,9 @@ std::set<pid_t> find_attached_filters(pid_t root_pid, int signal_number,
       const pid_t child = siblings.front();
       os::OpenPipes pipes = os::list_open_pipes({&child, 1});
       const auto lacks_handler = [&] {
-        return std::ranges::none_of(os::list_process_tree(child), has_handler);
+        return std::ranges::none_of(os::list_process_tree(child), [&](pid_t pid) {
+          return has_handler(pid) || os::may_await_signal(pid, signal_number);
+        });
       };
       const auto is_filtered = [&](ino_t pipe) {
         if (!output_pipes.contains(pipe) || pipes.write_ends.contains(pipe)) return false;

@@ -87,6 +87,15 @@ void add_open_file(pid_t pid, const OpenFile& file, OpenPipes& pipes) {
   }
 }
 
+bool is_in_signal_mask(pid_t pid, std::string_view label, int signal_number) {
+  const std::string status = read_proc_file(fmt::format("/proc/{}/status", pid));
+  const size_t offset = status.find(label);
+  if (offset == std::string::npos) return false;
+  uint64_t mask = 0;
+  std::istringstream(status.substr(offset + label.size())) >> std::hex >> mask;
+  return ((mask >> (signal_number - 1)) & 1U) != 0;
+}
+
 }  // namespace
 
 std::string read_process_name(pid_t pid) {
@@ -121,13 +130,14 @@ std::optional<std::string> read_process_variable(pid_t pid, std::string_view nam
 }
 
 bool has_signal_handler(pid_t pid, int signal_number) {
-  constexpr std::string_view kLabel = "\nSigCgt:";
-  const std::string status = read_proc_file(fmt::format("/proc/{}/status", pid));
-  const size_t offset = status.find(kLabel);
-  if (offset == std::string::npos) return false;
-  uint64_t mask = 0;
-  std::istringstream(status.substr(offset + kLabel.size())) >> std::hex >> mask;
-  return ((mask >> (signal_number - 1)) & 1U) != 0;
+  return is_in_signal_mask(pid, "\nSigCgt:", signal_number);
+}
+
+// The kernel unblocks a thread's signals while it waits for them.
+bool may_await_signal(pid_t pid, int signal_number) {
+  return is_in_signal_mask(pid, "\nSigBlk:", signal_number) ||
+         read_proc_file(fmt::format("/proc/{}/wchan", pid)).find("sigtimedwait") !=
+             std::string::npos;
 }
 
 std::optional<rlim_t> read_lock_limit(pid_t pid) {

@@ -29,6 +29,8 @@ bool is_waiting_for_child(pid_t pid);
 std::optional<std::string> read_process_variable(pid_t pid, std::string_view name);
 
 bool has_signal_handler(pid_t pid, int signal_number);
+// Whether the main thread blocks the signal, as for signalfd or sigwait, or is in sigwait.
+bool may_await_signal(pid_t pid, int signal_number);
 
 // The soft RLIMIT_LOCKS. Unlike prlimit, this also works for a set-ID process.
 std::optional<rlim_t> read_lock_limit(pid_t pid);

@@ -2,10 +2,17 @@
 
 `test_daemon_without_memory_ends_the_job` timed out in CI, and in about one of seven runs on two CPUs.
 
-**Cause.** After the first `std::bad_alloc` the event loop runs on to send the cause to the root. A second one, from a handler that was already queued, ended the daemon first. The node was then an ordinary loss, which the job's survivors outlive.
+**Cause.** After the first `std::bad_alloc` the event loop runs on to send the cause to the root. Handlers that were already queued used up the heap's
+reserve before the report was written. The node was then an ordinary loss, which the job's survivors outlive.
 
-**Fix.** For the 0.5 s of that delivery, further exceptions do not end the loop. The cause was still lost in 1 of 261 runs, probably because the report's own handler failed.
+**First attempt.** For the 0.5 s of that delivery, further exceptions do not end the loop. The cause was still lost in 1 of 261 runs. An instrumented
+build lost it in 2 of 600 under load: each time the report was queued, and then two TLS reads failed, which closes their links.
 
-**Test.** That test. The race has no deterministic test.
+**Fix.** The daemon writes the report to its parent's link before it runs another handler.
+
+**Test.** That test passed 600 of 600 runs, three at a time on two CPUs, which at the earlier rate is weak evidence. `FlushNeedsNoEventLoop` covers the
+write. The race has no deterministic test.
+
+**Open,** from reading the code: the first failure can be in that link itself or on the monitor thread, or the parent may be reached only through a relay.
 
 **Cost.** None.

@@ -49,6 +49,8 @@ class Transport {
   // Queues a frame, also on a link that is still connecting. Ignores closed links. Frames queued in
   // one event are written together. The callers' flow control bounds the queue.
   virtual void send_frame(LinkId link, Frame frame) = 0;
+  // Writes the queued frames that the link accepts without blocking, and runs no other handler.
+  virtual void flush_link(LinkId /*link*/) {}
   // Ends the link without a further event. If it is connected, queued frames are still sent, on a
   // best-effort basis.
   virtual void close_link(LinkId link) = 0;

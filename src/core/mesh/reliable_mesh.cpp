@@ -66,6 +66,10 @@ void ReliableMesh::flush_acknowledgements() {
   for (const auto& [link, entry] : links_) entry.session->flush_acknowledgement(link);
 }
 
+void ReliableMesh::flush_parent_link() {
+  transport_.flush_link(get_session(get_control_parent(), Channel::kControl).ensure_link());
+}
+
 void ReliableMesh::redial_stalled_links() {
   for (auto& [key, session] : sessions_) {
     if (session.get_channel() == Channel::kControl) session.redial_if_stalled();

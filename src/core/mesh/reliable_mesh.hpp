@@ -30,6 +30,8 @@ class ReliableMesh : public Mesh, private LinkHandler, private MeshSession::Carr
   void open_channel(NodeIndex peer, Channel channel) override;
   void share_link(NodeIndex peer, Channel channel) override;
   void flush_acknowledgements() override;
+  // Writes the reports that are queued on the direct link to the control parent.
+  void flush_parent_link();
   // An outage has ended: replaces the control links that it has left in a backoff.
   void redial_stalled_links();
   uint64_t get_resent_frame_count() const { return resent_frame_count_; }

@@ -99,6 +99,8 @@ class Daemon {
       if (!node_) throw;
       abort_jobs(os::describe_exception(error));
       process_.scheduler.schedule_task(kAbortDeliveryTimeout, &exit_with_failure);
+      // The handlers that are already queued would use up the heap's reserve before the write.
+      process_.mesh->flush_parent_link();
       deliver_aborts();
     }
   }

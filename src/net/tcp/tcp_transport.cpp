@@ -60,6 +60,11 @@ void TcpTransport::send_frame(LinkId link, Frame frame) {
   }
 }
 
+void TcpTransport::flush_link(LinkId link) {
+  const auto entry = established_links_.find(link);
+  if (entry != established_links_.end()) entry->second->write_available();
+}
+
 void TcpTransport::close_link(LinkId link) {
   dialing_links_.erase(link);
   if (auto entry = established_links_.extract(link)) {

@@ -24,6 +24,7 @@ class TcpTransport : public Transport,
   void set_handler(LinkHandler* handler) override;
   LinkId open_link(const Endpoint& endpoint, uint64_t incarnation) override;
   void send_frame(LinkId link, Frame frame) override;
+  void flush_link(LinkId link) override;
   void close_link(LinkId link) override;
   bool is_link_stalled(LinkId link) const override;
 

@@ -80,6 +80,19 @@ TEST_F(NetworkTest, OnlyFullMessageFragmentsEnlargeReads) {
               testing::AllOf(testing::Gt(64 << 10), testing::Le(256 << 10)));
 }
 
+TEST_F(NetworkTest, FlushNeedsNoEventLoop) {
+  asio::io_context receiver_context;
+  Peer receiver(receiver_context, make_options(3));
+  const LinkId link = client_.open_link(receiver);
+  ASSERT_TRUE(run_until(context_, [&] {
+    receiver_context.poll();
+    return client_.connected_links.contains(link);
+  }));
+  client_.transport.send_frame(link, make_test_frame(1, 10));
+  client_.transport.flush_link(link);
+  EXPECT_TRUE(run_until(receiver_context, [&] { return receiver.frames.size() == 1; }));
+}
+
 TEST_F(NetworkTest, CloseSendsQueuedFramesAndRaisesNoEvent) {
   const LinkId link = client_.open_link(server_);
   ASSERT_TRUE(transfer_frame(client_, link, server_));

@@ -63,11 +63,11 @@ void EventDelivery::record_registration(ClientConnection& connection, uint32_t t
   for (const pmix_status_t code : *codes) {
     client.handlers.emplace(code, find_affected_processes(*directives));
   }
-  // As in the library, a default handler gets no later events. That of Open MPI would abort.
+  // A default handler has no codes, so it gets no event. That of Open MPI would abort.
   for (Event& event : cached_events_) {
-    if (codes->empty() ? event.is_for_default_handlers
-                       : client.has_handler(event.header.code, event.affected_processes)) {
-      if (mark_received(client, event)) send_event(client, event);
+    if (client.has_handler(event.header.code, event.affected_processes) &&
+        mark_received(client, event)) {
+      send_event(client, event);
     }
   }
   send_deaths(client, dead_ranks_);
@@ -91,7 +91,6 @@ void EventDelivery::deliver_event(const wire::pmi::RankEventT& header, std::stri
   const auto info = unpacker.unpack_info(header.info_count).value();
   event.affected_processes = find_affected_processes(info);
   event.targets = find_processes(info, PMIX_EVENT_CUSTOM_RANGE);
-  event.is_for_default_handlers = !is_flag_set(find_directive(info, PMIX_EVENT_NON_DEFAULT));
   event.notified_targets.insert(header.source);
   for (auto& [connection, client] : clients_) {
     // The source has run its own handlers.

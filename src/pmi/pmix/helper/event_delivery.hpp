@@ -38,7 +38,6 @@ class EventDelivery {
     uint64_t id = 0;
     Processes affected_processes;
     Processes targets;
-    bool is_for_default_handlers = true;
     IndexSet notified_targets;  // not even their later programs get the event again
   };
   struct Client {

@@ -2,10 +2,12 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <cstring>
 
+#include "os/process/descendants.hpp"
 #include "pmi/pmix/pmix_library.hpp"
 
 namespace banyan::pmi {
@@ -35,7 +37,10 @@ ssize_t receive_from_rank(int socket, std::span<char> buffer, pid_t* sender_pid)
 }
 
 void stop_job_process(pid_t pid, std::string_view job_name) {
-  if (pid > 0 && is_job_process(pid, job_name)) ::kill(pid, SIGSTOP);
+  if (pid > 0 &&
+      (is_job_process(pid, job_name) || std::ranges::count(os::list_descendants(), pid) > 0)) {
+    ::kill(pid, SIGSTOP);
+  }
 }
 
 }  // namespace banyan::pmi

@@ -16,7 +16,8 @@ void enable_sender_ids(int socket);
 // sender is unknown.
 ssize_t receive_from_rank(int socket, std::span<char> buffer, pid_t* sender_pid);
 
-// Sends SIGSTOP to `pid`, if it is a process of the job.
+// Sends SIGSTOP to `pid`, a sender on a rank's socket, if its environment names the job or it is a
+// descendant of the daemon. The environment of an execute-only or set-ID program is unreadable.
 void stop_job_process(pid_t pid, std::string_view job_name);
 
 }  // namespace banyan::pmi

@@ -1,0 +1,10 @@
+# An execute-only MPICH 5 program ran on after MPI_Abort
+
+**Found by** the independent tester of the clients, as a user other than root.
+
+**Cause.** The daemon stopped the sender of the abort only if `/proc/PID/environ` named the job, and the kernel hides that file for such a program.
+
+**Fix.** It also stops a sender that is its own descendant.
+
+**Test.** The reproducer `unreadable_program_outlives_abort`. **Cost:** none. The stop is still asynchronous, so any MPICH 5 program can run the
+statements that directly follow `MPI_Abort`.

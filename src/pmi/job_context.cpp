@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "core/node.hpp"
+#include "os/process/descendants.hpp"
 #include "os/process/process_info.hpp"
 #include "os/process/termination.hpp"
 #include "rank_abi/rank_protocol.hpp"
@@ -118,6 +119,11 @@ void JobContext::handle_abort(const wire::AbortPendingT& abort) {
 
 void JobContext::disconnect_rank(Rank rank) {
   if (!first_abort_ && active_ranks_.contains(rank)) earlier_ranks_.insert(rank);
+}
+
+std::vector<pid_t> JobContext::list_rank_processes(Rank rank) const {
+  const pid_t pid = node_.job_runner.find_rank_pid(job_.id, rank);
+  return pid == 0 ? os::list_descendants() : os::list_process_tree(pid);
 }
 
 void JobContext::report_abort() {

@@ -58,6 +58,9 @@ class JobContext {
   // These two tell when the program of `rank` has ended, while its wrapper may still run.
   void disconnect_rank(Rank rank);
   void set_program_pid(Rank rank, pid_t pid) { program_pids_[rank] = pid; }
+  // The process of `rank` and its descendants, parents first. All descendants of the daemon while
+  // the rank's pid is unknown: a rank can connect before its spawn is reported.
+  std::vector<pid_t> list_rank_processes(Rank rank) const;
   void detach_rank(Rank rank);
   // Whether `rank` has yet to initialize or to finalize.
   bool is_unfinished(Rank rank) const {

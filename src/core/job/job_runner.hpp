@@ -35,6 +35,7 @@ class JobRunner : public RankEvents {
   bool is_rank_terminating(JobId job_id, Rank rank) {
     return host_->has_terminating_rank(job_id, IndexSet::from_indexes({rank}));
   }
+  int find_rank_pid(JobId job_id, Rank rank) { return host_->find_rank_pid(job_id, rank); }
   // Ends the job whatever its failure policy. The root adds the host to `reason`.
   void abort_job(JobId job_id, int exit_status, std::string reason);
 

@@ -87,6 +87,8 @@ class RankHost {
   virtual void poll_ranks(JobId job_id, const IndexSet& ranks) = 0;
   // Whether a local rank in `ranks` no longer runs, although poll_ranks cannot report its exit yet.
   virtual bool has_terminating_rank(JobId /*job_id*/, const IndexSet& /*ranks*/) { return false; }
+  // Returns 0 unless `rank` has a process.
+  virtual int find_rank_pid(JobId /*job_id*/, Rank /*rank*/) { return 0; }
   // One entry per local rank, in order. `completion` may run inline, and after remove_job.
   virtual void inspect_ranks(JobId /*job_id*/, bool /*has_stacks*/,
                              const InspectionCompletion& completion) {

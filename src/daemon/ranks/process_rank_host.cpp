@@ -81,6 +81,14 @@ bool ProcessRankHost::has_terminating_rank(JobId job_id, const IndexSet& ranks) 
          });
 }
 
+int ProcessRankHost::find_rank_pid(JobId job_id, Rank rank) {
+  const auto processes = find_job(job_id);
+  if (!processes) return 0;
+  const std::vector<RankProcess> ranks = processes->list_ranks();
+  const auto entry = std::ranges::find(ranks, rank, &RankProcess::rank);
+  return entry == ranks.end() ? 0 : entry->pid;
+}
+
 void ProcessRankHost::inspect_ranks(JobId job_id, bool has_stacks,
                                     const InspectionCompletion& completion) {
   const auto processes = find_job(job_id);

@@ -48,6 +48,7 @@ class ProcessRankHost : public RankHost {
   void end_ranks(JobId job_id, int signal_number) override;
   void poll_ranks(JobId job_id, const IndexSet& ranks) override;
   bool has_terminating_rank(JobId job_id, const IndexSet& ranks) override;
+  int find_rank_pid(JobId job_id, Rank rank) override;
   void inspect_ranks(JobId job_id, bool has_stacks,
                      const InspectionCompletion& completion) override;
   void set_output_paused(bool is_paused) override;

@@ -49,7 +49,7 @@ std::optional<inet_diag_msg> find_tcp_socket(const sockaddr_in& source,
 
 }  // namespace
 
-std::optional<uid_t> find_tcp_peer_user(int socket) {
+std::optional<TcpPeer> find_tcp_peer(int socket) {
   sockaddr_in local{};
   sockaddr_in peer{};
   socklen_t size = sizeof(local);
@@ -70,7 +70,7 @@ std::optional<uid_t> find_tcp_peer_user(int socket) {
       peer_socket->id.idiag_dport != local.sin_port) {
     return std::nullopt;
   }
-  return peer_socket->idiag_uid;
+  return TcpPeer{peer_socket->idiag_uid, peer_socket->idiag_inode};
 }
 
 }  // namespace banyan::os

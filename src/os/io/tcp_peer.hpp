@@ -6,8 +6,13 @@
 
 namespace banyan::os {
 
-// Returns the user who created the other end of `socket`, an IPv4 TCP connection within this
+struct TcpPeer {
+  uid_t user_id = 0;  // of its creator
+  ino_t inode_number = 0;
+};
+
+// Returns the other end of `socket`, an IPv4 TCP connection within this
 // network namespace, or nullopt if that end is closed. Throws std::system_error.
-std::optional<uid_t> find_tcp_peer_user(int socket);
+std::optional<TcpPeer> find_tcp_peer(int socket);
 
 }  // namespace banyan::os

@@ -46,13 +46,13 @@ os::FileDescriptor accept_own_connection(int listener, std::string_view job_name
   os::FileDescriptor socket(::accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
   if (!socket && (errno == EAGAIN || errno == ECONNABORTED)) return {};
   os::check_result(socket.get(), "cannot accept a PMIx client");
-  const auto user_id = os::find_tcp_peer_user(socket.get());
-  if (user_id == ::geteuid()) return socket;
-  if (!user_id || !has_job_handshake(socket.get(), job_name)) return {};
+  const auto peer = os::find_tcp_peer(socket.get());
+  if (peer && peer->user_id == ::geteuid()) return socket;
+  if (!peer || !has_job_handshake(socket.get(), job_name)) return {};
   // A refused rank would run as a job of size 1.
-  throw std::system_error(
-      EACCES, std::generic_category(),
-      fmt::format("a rank connected as user {}, but the job's user is {}", *user_id, ::geteuid()));
+  throw std::system_error(EACCES, std::generic_category(),
+                          fmt::format("a rank connected as user {}, but the job's user is {}",
+                                      peer->user_id, ::geteuid()));
 }
 
 bool has_job_handshake(int socket, std::string_view job_name) {

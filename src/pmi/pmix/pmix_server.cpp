@@ -13,6 +13,7 @@
 #include "os/io/io.hpp"
 #include "os/io/random.hpp"
 #include "os/process/environment.hpp"
+#include "os/process/socket_owner.hpp"
 #include "pmi/job_layout.hpp"
 #include "pmi/pmix/open_mpi_parameters.hpp"
 #include "pmi/pmix/pmix_library.hpp"
@@ -279,6 +280,10 @@ void PmixServer::add_message_handlers() {
   });
   dispatcher_.add_handler<RankInitializedT>([this](const auto& message) {
     connected_ranks_.insert(message.rank);
+    if (const auto pid = os::find_socket_owner(context_.list_rank_processes(message.rank),
+                                               message.socket_inode)) {
+      context_.set_program_pid(message.rank, *pid);
+    }
     context_.initialize_rank(message.rank, Protocol::kPmix);
   });
   dispatcher_.add_handler<RankFinalizedT>([this](const auto& message) {

@@ -15,6 +15,7 @@
 #include <thread>
 
 #include "os/io/system_error.hpp"
+#include "os/io/tcp_peer.hpp"
 #include "pmi/pmix/helper/server.hpp"
 
 namespace banyan::pmi {
@@ -34,6 +35,7 @@ constexpr size_t kMaxReceiveSize = size_t{256} << 10;
 struct ConnectionTable {
   std::mutex mutex;
   std::map<int, std::shared_ptr<ClientConnection>> connections;  // by descriptor
+  std::map<uint32_t, ino_t> client_socket_inodes;                // by rank
 };
 
 // Other libraries may call read before this executable's initializers run.
@@ -189,10 +191,18 @@ void ClientConnection::flush_when_writable() {
 
 void add_client_connection(int socket, ClientHandshake handshake,
                            ClientConnection::RequestHandler handler) {
+  const auto peer = os::find_tcp_peer(socket);
   ConnectionTable& table = get_table();
   const std::lock_guard lock(table.mutex);
+  table.client_socket_inodes[handshake.rank] = peer ? peer->inode_number : 0;
   table.connections[socket] =
       std::make_shared<ClientConnection>(socket, std::move(handshake), handler);
+}
+
+ino_t find_client_socket_inode(uint32_t rank) {
+  ConnectionTable& table = get_table();
+  const std::lock_guard lock(table.mutex);
+  return table.client_socket_inodes[rank];
 }
 
 void wait_until_clients_are_read(std::optional<uint32_t> rank) {

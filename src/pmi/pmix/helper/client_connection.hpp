@@ -69,9 +69,11 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   std::map<uint32_t, std::function<void()>> response_tasks_;  // by tag
 };
 
-// Any thread may call these two. `socket` belongs to the library, and its handshake is unread.
+// Any thread may call these three. `socket` belongs to the library, and its handshake is unread.
 void add_client_connection(int socket, ClientHandshake handshake,
                            ClientConnection::RequestHandler handler);
+// The inode number of the client's end of the latest connection of `rank`, or 0.
+ino_t find_client_socket_inode(uint32_t rank);
 // Blocks until the library has read what its clients, or those of `rank`, have written so far.
 void wait_until_clients_are_read(std::optional<uint32_t> rank = {});
 

@@ -1,5 +1,6 @@
 #include "pmi/pmix/helper/host_module.hpp"
 
+#include "pmi/pmix/helper/client_connection.hpp"
 #include "pmi/pmix/helper/notifications.hpp"
 #include "pmi/pmix/helper/server.hpp"
 
@@ -8,7 +9,8 @@ namespace {
 
 pmix_status_t handle_connection(const pmix_proc_t* process, void* /*server_object*/,
                                 pmix_op_cbfunc_t /*callback*/, void* /*argument*/) {
-  get_server().channel.send_frame(make_frame(wire::pmi::RankInitializedT{.rank = process->rank}));
+  get_server().channel.send_frame(make_frame(wire::pmi::RankInitializedT{
+      .rank = process->rank, .socket_inode = find_client_socket_inode(process->rank)}));
   return PMIX_OPERATION_SUCCEEDED;
 }
 

@@ -26,5 +26,5 @@ The promise checker's fault runs at 2,000 nodes have not been repeated.
 ## Not yet done
 
 - The promises that the documents narrow have been corrected where they contradicted each other, but not all have been compared with the brief.
-- `ViewPassesABlackholedLink`, `test_log_has_the_causes_of_a_dead_tree` and the dense readers' byte limit still have their loosened assertions.
+- The dense readers' byte limit is [still loosened](review-of-changed-tests.md).
 - No independent tester has tried the last fixes of the queue's throttle, the log collector, output filters, stream reservations or the client's link.

@@ -1,0 +1,24 @@
+# Review of the tests that changed for 0.3.0
+
+By a developer who had not written the changes.
+
+| Test | Verdict |
+|---|---|
+| `test_event_reaches_nodes_whose_clients_start_later`, both clients | As strict: the assertion is the same, and the late ranks now always start after the event. It no longer covers a registration that races with its event. |
+| `test_hung_spawn` | As strict. It runs alone, in every build, with the same limits. |
+| `death_fails_queued_nonblocking_sends` | Weaker: a limit that is too high by 2 passed. `nonblocking_send_limit_is_exact` now requires 65,536, with a receiver that makes no call. |
+| `late_stop_removes_new_tree_file` | As strict. It shows the bug at 0ba720e. |
+| `log_ends_at_file_size_limit` | Stricter: 4 events instead of 2, at the same limit. Judged by reading, since its setup fails at 0ba720e. |
+| `test_small_address_space_fails_with_a_message[60]` | Correct. The job can fit, and a success needs all 9 ranks to finalize. The other limits still require the failure. |
+| `wrapped_program_killed_silently` | Too weak: it accepted a kill after 1 s with a warning. It now requires the whole checkpoint, status 124 and no kill, and shows the bug at 0ba720e. |
+
+## Earlier changes
+
+| Test | State |
+|---|---|
+| `test_log_has_the_causes_of_a_dead_tree` | Restored, with [a fix](bug-root-killed-before-logging-quorum-loss.md). |
+| `ViewPassesABlackholedLink` | The old 5 ms covered only the hop from the cut-off node to its child. The test asserts that again, beside 700 ms for the whole detection. |
+| `DenseReadersReceiveTheTableAboutOnce` | Still 109% instead of 107%. The first 3 of a scan's 64 values arrive twice, because three gets may be a row of a grid. No fix was tried. |
+
+The `admission` simulation crashes, loses and cuts off the node that hosts the root. With the planted bug "acknowledge a rank's failure before its
+commit", seed 93 reports a job that succeeds although a rank has failed. Faults are still 7 s apart, except after a root's crash.

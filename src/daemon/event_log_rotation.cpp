@@ -44,8 +44,9 @@ std::vector<JobEvent> read_job_events(const std::string& path) {
   return events;
 }
 
-// Of the previous file, which the rotation replaces.
-std::string select_retained_lines(const std::string& path, size_t max_size_bytes) {
+// Of the previous file, which the rotation replaces. Omits the lines that a failed rotation has
+// already appended to `path`.
+std::string select_retained_lines(const std::string& path, size_t free_bytes) {
   std::vector<JobEvent> events = read_job_events(os::get_previous_log_path(path));
   std::set<std::string> finished_jobs;
   for (const JobEvent& event : events) {
@@ -55,8 +56,10 @@ std::string select_retained_lines(const std::string& path, size_t max_size_bytes
   for (const JobEvent& event : events) {
     if (!finished_jobs.contains(event.job_id)) active_submissions.insert(event.submission_id);
   }
-  for (const JobEvent& event : read_job_events(path)) {
+  std::set<std::string> current_lines;
+  for (JobEvent& event : read_job_events(path)) {
     active_submissions.insert(event.submission_id);
+    current_lines.insert(std::move(event.line));
   }
   active_submissions.erase("");
 
@@ -64,12 +67,16 @@ std::string select_retained_lines(const std::string& path, size_t max_size_bytes
   // jobs of dead trees never finish.
   std::ranges::sort(events, std::greater<>(), &JobEvent::line);
   std::string lines;
+  size_t retained_bytes = 0;
   for (const bool is_finished : {false, true}) {
     for (const JobEvent& event : events) {
       if (finished_jobs.contains(event.job_id) == is_finished &&
           (!is_finished || active_submissions.contains(event.submission_id)) &&
-          lines.size() + event.line.size() < max_size_bytes) {
-        lines.append(event.line).push_back('\n');
+          retained_bytes + event.line.size() < kMaxRetainedBytes) {
+        retained_bytes += event.line.size() + 1;
+        if (!current_lines.contains(event.line) && lines.size() + event.line.size() < free_bytes) {
+          lines.append(event.line).push_back('\n');
+        }
       }
     }
   }
@@ -89,10 +96,9 @@ void rotate_event_log_if_full(const std::string& path) {
   if (error || size <= std::min<uint64_t>(kRotationSizeBytes, limit.rlim_cur / 2)) return;
   const uint64_t free_bytes = limit.rlim_cur - std::min(size, limit.rlim_cur);
   // A root that was lost between the renames of a rotation has already appended the lines.
-  const std::string lines =
-      os::is_log_file(os::get_previous_log_path(path), measured_file.get())
-          ? ""
-          : select_retained_lines(path, std::min(kMaxRetainedBytes, free_bytes));
+  const std::string lines = os::is_log_file(os::get_previous_log_path(path), measured_file.get())
+                                ? ""
+                                : select_retained_lines(path, free_bytes);
   if (os::is_log_file(path, measured_file.get()) &&
       os::append_to_log_file(path, lines, /*may_create=*/false) == lines.size()) {
     os::rotate_log_file(path, measured_file.get());

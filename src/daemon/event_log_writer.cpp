@@ -76,11 +76,10 @@ void EventLogWriter::write_event(const Event& event) {
   if (is_last) flush_events();
 }
 
-bool EventLogWriter::flush_events() {
+void EventLogWriter::flush_events() {
   std::unique_lock lock(mutex_);
   condition_.wait_for(lock, kFlushTimeout,
                       [this, count = request_count_] { return handled_count_ >= count; });
-  return !has_write_failed_;
 }
 
 void EventLogWriter::start_flush(FlushHandler on_flushed) {
@@ -89,9 +88,9 @@ void EventLogWriter::start_flush(FlushHandler on_flushed) {
   wake_thread();
 }
 
-void EventLogWriter::read_events(Reader reader) {
+void EventLogWriter::read_events(bool omits_untrusted_files, Reader reader) {
   const std::lock_guard lock(mutex_);
-  readers_.push_back(std::move(reader));
+  readers_.emplace_back(omits_untrusted_files, std::move(reader));
   wake_thread();
 }
 
@@ -117,16 +116,17 @@ void EventLogWriter::access_file() {
     condition_.wait(lock, [this] { return handled_count_ < request_count_; });
     const uint64_t request_count = request_count_;
     std::string lines = std::exchange(unwritten_lines_, {});
-    const std::vector<Reader> readers = std::exchange(readers_, {});
+    const auto readers = std::exchange(readers_, {});
     const std::vector<FlushHandler> flush_handlers = std::exchange(flush_handlers_, {});
     lock.unlock();
     append_lines(lines);
     for (const FlushHandler& on_flushed : flush_handlers) on_flushed(lines.empty());
-    for (const Reader& reader : readers) reader(os::read_log_file(path_) + lines);
+    for (const auto& [omits_untrusted_files, reader] : readers) {
+      reader(os::read_log_file(path_, omits_untrusted_files) + lines);
+    }
     lock.lock();
     unwritten_lines_.insert(0, lines);
     handled_count_ = request_count;
-    has_write_failed_ = !lines.empty();
     condition_.notify_all();
     condition_.wait_for(lock, kWriteInterval, [this] { return !flush_handlers_.empty(); });
   }

@@ -31,13 +31,12 @@ class EventLogWriter {
   void set_own_host(NodeIndex node, std::string host);
   // The event "fenced_out" precedes the exit, and is therefore flushed.
   void write_event(const Event& event);
-  // Waits for the events so far to be written, for a short time at most. Returns false if the
-  // write has failed within that time.
-  bool flush_events();
+  // Waits for the events so far to be written, for a short time at most.
+  void flush_events();
   // Writes the events so far without delay. on_flushed runs on the file's thread.
   void start_flush(FlushHandler on_flushed);
   // `reader` runs on the file's thread.
-  void read_events(Reader reader);
+  void read_events(bool omits_untrusted_files, Reader reader);
 
  private:
   std::string format_event(const Event& event) const;
@@ -52,11 +51,10 @@ class EventLogWriter {
   std::condition_variable condition_;
   std::vector<std::string> hosts_;
   std::string unwritten_lines_;
-  std::vector<Reader> readers_;
+  std::vector<std::pair<bool, Reader>> readers_;  // the arguments of read_events
   std::vector<FlushHandler> flush_handlers_;
   uint64_t request_count_ = 0;
   uint64_t handled_count_ = 0;
-  bool has_write_failed_ = false;  // the last one
 };
 
 }  // namespace banyan

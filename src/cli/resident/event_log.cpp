@@ -1,8 +1,6 @@
 #include "cli/resident/event_log.hpp"
 
 #include <fmt/format.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <filesystem>
 #include <nlohmann/json.hpp>
@@ -35,20 +33,27 @@ std::set<std::string> split_lines(const std::string& content) {
 }
 
 // Without a shared file system, a root on another machine has a copy of its own.
+std::string fetch_root_log(const std::string& tree_path, bool omits_untrusted_files) {
+  std::string content;
+  TreeClient tree(tree_path, kRootTimeout);
+  const auto make_requests = [&] {
+    content.clear();
+    return std::vector{
+        make_frame(wire::LogRequestT{.omits_untrusted_files = omits_untrusted_files})};
+  };
+  tree.exchange_frames(make_requests, [&](const Frame& frame) {
+    const auto* part = get_header<wire::LogContent>(frame);
+    if (part != nullptr) content += as_string_view(frame.payload.get_span());
+    return part != nullptr && part->is_last();
+  });
+  return content;
+}
+
 std::set<std::string> read_tree_events(const std::string& tree_path) {
   std::string content;
   std::string failure;
   try {
-    TreeClient tree(tree_path, kRootTimeout);
-    const auto make_requests = [&] {
-      content.clear();
-      return std::vector{make_frame(wire::LogRequestT{})};
-    };
-    tree.exchange_frames(make_requests, [&](const Frame& frame) {
-      const auto* part = get_header<wire::LogContent>(frame);
-      if (part != nullptr) content += as_string_view(frame.payload.get_span());
-      return part != nullptr && part->is_last();
-    });
+    content = fetch_root_log(tree_path, /*omits_untrusted_files=*/false);
   } catch (const VersionMismatchError&) {
     throw;
   } catch (const std::runtime_error& error) {
@@ -104,18 +109,18 @@ int execute_log_command(const std::optional<std::string>& tree_path, const std::
   return 0;
 }
 
-std::map<JobId, LoggedResult> find_logged_results(const std::string& tree_path) {
+std::map<JobId, LoggedResult> find_logged_results(const std::string& tree_path,
+                                                  bool is_tree_running) {
   const std::string log_path = get_event_log_path(tree_path);
-  std::string content;
-  // In this order, a rotation between the reads omits no line.
   for (const std::string& path : {log_path, os::get_previous_log_path(log_path)}) {
-    struct stat status {};
-    if (::lstat(path.c_str(), &status) != 0) continue;
-    if (status.st_uid == ::geteuid() && (status.st_mode & (S_IWGRP | S_IWOTH)) == 0) {
-      content += os::read_single_log_file(path);
-    } else {
-      fmt::print(stderr, "banyan: ignoring the results in {}, which other users can write\n", path);
-    }
+    if (!os::is_untrusted_log_file(path)) continue;
+    fmt::print(stderr, "banyan: ignoring the results in {}, which other users can write\n", path);
+  }
+  std::string content = os::read_log_file(log_path, /*omits_untrusted_files=*/true);
+  try {
+    if (is_tree_running) content += fetch_root_log(tree_path, /*omits_untrusted_files=*/true);
+  } catch (const std::runtime_error& error) {
+    fmt::print(stderr, "banyan: cannot read the root's event log: {}\n", error.what());
   }
   std::map<JobId, LoggedResult> results;
   for (const std::string& line : split_lines(content)) {

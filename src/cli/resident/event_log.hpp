@@ -21,8 +21,10 @@ struct LoggedResult {
   std::string message;
 };
 
-// The results in the tree's log files. Does not contact the tree.
-std::map<JobId, LoggedResult> find_logged_results(const std::string& tree_path);
+// The results in the tree's log files, and in its root's if is_tree_running. Omits the files that
+// other users can write.
+std::map<JobId, LoggedResult> find_logged_results(const std::string& tree_path,
+                                                  bool is_tree_running);
 
 // JSON lines without the last newline: the events of the plan's jobs, and those of the tree since
 // the first of them.

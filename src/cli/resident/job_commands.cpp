@@ -142,10 +142,18 @@ int execute_wait_command(const std::string& tree_path, const std::vector<JobId>&
     release_results(tree, job_ids);
   } catch (const TreeLostError& error) {
     tree_failure = error.what();
+  } catch (const UsageError&) {
+    // `banyan stop` removes the tree file and keeps the event log.
+    std::error_code error;
+    if (!results.empty() || std::filesystem::exists(tree_path, error) || error ||
+        tree_path.empty() || !std::filesystem::exists(get_event_log_path(tree_path), error)) {
+      throw;
+    }
+    tree_failure = fmt::format("the tree file {} does not exist", tree_path);
   }
   std::map<JobId, LoggedResult> logged_results;
   if (!std::ranges::all_of(job_ids, [&](JobId job_id) { return results[job_id].has_value(); })) {
-    logged_results = find_logged_results(tree_path);
+    logged_results = find_logged_results(tree_path, /*is_tree_running=*/!tree_failure);
   }
   int first_status = 0;
   for (const JobId job_id : job_ids) {

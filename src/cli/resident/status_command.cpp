@@ -24,7 +24,12 @@ struct PendingSnapshot {
   bool add_frame(const Frame& frame) {
     if (auto status = unpack_header<wire::TreeStatusT>(frame)) {
       snapshot.status = std::move(*status);
+      for (wire::JobStatusT& job : excess_jobs) {
+        snapshot.status.jobs.push_back(std::make_unique<wire::JobStatusT>(std::move(job)));
+      }
       needs_status = false;
+    } else if (auto job = unpack_header<wire::JobStatusT>(frame)) {
+      excess_jobs.push_back(std::move(*job));
     } else if (auto ranks = unpack_header<wire::RankStatusT>(frame)) {
       snapshot.ranks = std::move(*ranks);
       needs_ranks = false;
@@ -33,6 +38,7 @@ struct PendingSnapshot {
   }
 
   TreeSnapshot snapshot;
+  std::vector<wire::JobStatusT> excess_jobs;  // see make_status_frames
   bool needs_status = true;
   bool needs_ranks = false;
 };
@@ -77,8 +83,13 @@ Answers query_local_roots(const RankRequest& rank_request, std::chrono::seconds 
 Answers query_tree(const std::string& tree_path, const RankRequest& rank_request) {
   std::vector<Frame> requests{make_frame(wire::StatusRequestT{})};
   if (rank_request) requests.push_back(make_frame(*rank_request));
-  PendingSnapshot pending{.needs_ranks = rank_request.has_value()};
-  TreeClient(tree_path).exchange_frames([&] { return requests; },
+  PendingSnapshot pending;
+  const auto make_requests = [&] {
+    // A new link repeats the whole answer.
+    pending = {.needs_ranks = rank_request.has_value()};
+    return requests;
+  };
+  TreeClient(tree_path).exchange_frames(make_requests,
                                         std::bind_front(&PendingSnapshot::add_frame, &pending));
   return {{std::move(pending.snapshot)}};
 }

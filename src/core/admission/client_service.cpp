@@ -5,6 +5,7 @@
 
 #include "core/admission/client_timing.hpp"
 #include "core/base/version.hpp"
+#include "core/status/status_frames.hpp"
 
 namespace banyan {
 namespace {
@@ -98,8 +99,9 @@ void ClientService::add_tree_handlers() {
   requests_.add_handler<wire::CommitRequestT>(
       std::bind_front(&ClientService::confirm_requests, this));
   requests_.add_handler<wire::StatusRequest>([this](LinkId link, const wire::StatusRequest&) {
-    ports_.collect_status(
-        [this, link](const wire::TreeStatusT& status) { send_frame(link, make_frame(status)); });
+    ports_.collect_status([this, link](const wire::TreeStatusT& status) {
+      for (const Frame& part : make_status_frames(status)) send_frame(link, part);
+    });
   });
   requests_.add_handler<wire::RankStatusRequestT>(
       [this](LinkId link, const wire::RankStatusRequestT& request) {
@@ -109,8 +111,9 @@ void ClientService::add_tree_handlers() {
       });
   requests_.add_handler<wire::ListJobs>(
       [this](LinkId link, const wire::ListJobs&) { send_job_list(link); });
-  requests_.add_handler<wire::LogRequest>([this](LinkId link, const wire::LogRequest&) {
+  requests_.add_handler<wire::LogRequest>([this](LinkId link, const wire::LogRequest& request) {
     ports_.read_event_log(
+        request.omits_untrusted_files(),
         [this, link](const std::string& content) { send_event_log(link, content); });
   });
   requests_.add_handler<wire::DrainNodesT>([this](LinkId, const wire::DrainNodesT& request) {

@@ -23,7 +23,8 @@ class ClientService : private LinkHandler {
  public:
   struct Ports {
     StatusSource collect_status;
-    std::function<void(std::function<void(const std::string&)>)> read_event_log;
+    std::function<void(bool omits_untrusted_files, std::function<void(const std::string&)>)>
+        read_event_log;
     std::function<void(const std::vector<std::string>& hosts)> set_event_hosts;
     std::string root_host;
     size_t max_link_count = SIZE_MAX;

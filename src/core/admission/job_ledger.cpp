@@ -53,6 +53,11 @@ void JobLedger::add_submission(const wire::SubmitOptionsT& options) {
   trim_history(get_history(entry->second));
 }
 
+void JobLedger::set_expects_jobs(SubmissionId submission_id, bool expects_jobs) {
+  const auto entry = submissions_.find(submission_id);
+  if (entry != submissions_.end()) entry->second.expects_jobs = expects_jobs;
+}
+
 wire::JobEntryT& JobLedger::add_job(SubmissionId submission_id, wire::JobSpecT spec,
                                     int64_t time_ms) {
   Submission& submission = submissions_.at(submission_id);
@@ -183,14 +188,19 @@ void JobLedger::remove_from_history(Submission& submission) {
 }
 
 void JobLedger::trim_history(History& history) {
-  while (!history.released_indexes.empty() &&
-         history.last_result_index - *history.released_indexes.begin() >=
-             history.min_result_count) {
-    erase_submission(history.submissions.at(*history.released_indexes.begin()));
+  const auto erase_if_complete = [this](SubmissionId submission_id) {
+    if (!submissions_.at(submission_id).expects_jobs) erase_submission(submission_id);
+  };
+  for (auto index = history.released_indexes.begin();
+       index != history.released_indexes.end() &&
+       history.last_result_index - *index >= history.min_result_count;) {
+    erase_if_complete(history.submissions.at(*index++));
   }
   // An attached submission is released soon after its launcher has left.
-  while (&history == &detached_history_ && history.result_count > kMaxResultCount) {
-    erase_submission(history.submissions.begin()->second);
+  if (&history != &detached_history_) return;
+  for (auto entry = history.submissions.begin();
+       entry != history.submissions.end() && history.result_count > kMaxResultCount;) {
+    erase_if_complete((entry++)->second);
   }
 }
 

@@ -31,6 +31,7 @@ class JobLedger {
     uint32_t delivered_count = 0;
     size_t counted_job_count = 0;  // in History::last_result_index
     uint64_t result_index = 0;     // of its last result, among those of its kind; 0 until then
+    bool expects_jobs = false;     // its submitter is connected and has more to add
   };
 
   // Loads the entries in `records`, and saves all changes there.
@@ -38,6 +39,8 @@ class JobLedger {
 
   // Ignores a known submission. May erase finished ones.
   void add_submission(const wire::SubmitOptionsT& options);
+  // A submission is not forgotten while it expects jobs. Ignores an unknown submission_id.
+  void set_expects_jobs(SubmissionId submission_id, bool expects_jobs);
   wire::JobEntryT& add_job(SubmissionId submission_id, wire::JobSpecT spec, int64_t time_ms);
   void save_job(const wire::JobEntryT& job);
   void finish_job(wire::JobEntryT& job, const wire::JobFinishedT& result, int64_t time_ms);

@@ -168,6 +168,10 @@ void JobQueue::finish_job(Job& job, wire::JobFinishedT result) {
   wire::JobEntryT& entry = job.entry;
   result.job_id = entry.job_id;
   result.attempt_count = std::max(result.attempt_count, entry.retry_count);
+  if (result.rank_count == 0) {
+    result.node_count = job.shape.get_all_nodes().size();
+    result.rank_count = job.shape.get_rank_count();
+  }
   if (result.exit_status != 0 && result.failure_time.time_us() == 0 && root_ != nullptr) {
     result.failure_time = root_->jobs.make_failure_time(scheduler_.get_time());
   }

@@ -123,6 +123,7 @@ std::optional<std::string> JobQueue::open_submission(const wire::SubmitOptionsT&
   open_submissions_[options.submission_id] = {.missing_job_count = missing_count,
                                               .has_found_tree_idle = jobs_.empty()};
   ledger_.add_submission(options);
+  ledger_.set_expects_jobs(options.submission_id, missing_count != 0);
   return std::nullopt;
 }
 
@@ -130,6 +131,7 @@ void JobQueue::close_submission(SubmissionId submission_id) {
   const auto entry = open_submissions_.extract(submission_id);
   if (!entry) return;
   reserved_job_count_ -= entry.mapped().missing_job_count;
+  ledger_.set_expects_jobs(submission_id, false);
   const JobLedger::Submission* submission = ledger_.find_submission(submission_id);
   if (submission != nullptr && submission->job_ids.empty()) {
     ledger_.release_submission(submission_id);
@@ -156,6 +158,7 @@ void JobQueue::add_job(SubmissionId submission_id, wire::JobSpecT spec) {
   const bool is_last = is_announced && --open->second.missing_job_count == 0;
   Job& job = track_job(ledger_.add_job(submission_id, std::move(spec), ports_.get_wall_time_ms()),
                        /*age=*/{});
+  if (is_last) ledger_.set_expects_jobs(submission_id, false);
   if (get_options(job).is_detached) {
     log_job_event(job.entry, "job_submitted", {}, fmt::format("{} rank(s)", job.entry.rank_count));
   }

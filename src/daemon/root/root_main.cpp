@@ -32,6 +32,8 @@ using namespace std::chrono_literals;
 constexpr size_t kMaxQueuedOutputBytes = size_t{1} << 20;
 constexpr Duration kStatusServerDelay = 10ms;
 constexpr std::chrono::seconds kFinishedRootTimeout{8};
+// A cold launch whose events are unwritten for this long after its last result reports a failure.
+constexpr Duration kColdLogTimeout = 5s;
 
 // Callable from any thread. A root that has lost its quorum or been replaced has nothing to add.
 [[noreturn]] void exit_as_deposed() { ::_exit(kLaunchFailureStatus); }
@@ -150,6 +152,7 @@ class RootProcess {
 
   void start_tree(const wire::TreeSpecT& spec, spawn::ForkSockets node_sockets) {
     is_resident_ = spec.options->is_resident;
+    has_event_log_ = !spec.options->event_log_path.empty();
     job_count_ = spec.job_count;
     for (size_t index = 0; index < spec.slot_counts.size(); ++index) {
       host_slot_counts_[spec.hosts.at(index)] = spec.slot_counts[index];
@@ -280,10 +283,11 @@ class RootProcess {
     });
   }
 
-  void read_event_log(const EventLogWriter::Reader& reader) {
-    process_.event_log.read_events([this, reader](const std::string& content) {
-      asio::post(process_.context, [reader, content] { reader(content); });
-    });
+  void read_event_log(bool omits_untrusted_files, const EventLogWriter::Reader& reader) {
+    process_.event_log.read_events(
+        omits_untrusted_files, [this, reader](const std::string& content) {
+          asio::post(process_.context, [reader, content] { reader(content); });
+        });
   }
 
   void detach_launcher() {
@@ -332,14 +336,29 @@ class RootProcess {
       clients_->route_job_frame(submission_id, job_id, frame);
       return;
     }
-    const bool is_result = frame.type == kFrameType<wire::JobFinished>;
     // The launcher may exit as soon as it has the last result.
-    if (is_result && queue_.is_idle() && !process_.event_log.flush_events()) {
-      launcher_->send_frame(make_frame(wire::EventLogFailedT{}));
+    if (has_event_log_ && frame.type == kFrameType<wire::JobFinished> && queue_.is_idle()) {
+      send_after_log_flush(frame);
+    } else {
+      send_to_launcher(frame);
     }
+  }
+
+  void send_after_log_flush(const Frame& frame) {
+    const auto send_result = [this, frame, is_sent = std::make_shared<bool>()](bool is_written) {
+      if (std::exchange(*is_sent, true)) return;
+      if (!is_written) launcher_->send_frame(make_frame(wire::EventLogFailedT{}));
+      send_to_launcher(frame);
+    };
+    flush_event_log(send_result);
+    process_.scheduler.schedule_task(kColdLogTimeout,
+                                     [send_result] { send_result(/*is_written=*/false); });
+  }
+
+  void send_to_launcher(const Frame& frame) {
     launcher_->send_frame(frame);
     if (!root_) return;
-    if (is_result) ++finished_job_count_;
+    if (frame.type == kFrameType<wire::JobFinished>) ++finished_job_count_;
     renew_kill_timeout();
     if (launcher_->get_queued_bytes() > kMaxQueuedOutputBytes) root_->jobs.set_output_paused(true);
   }
@@ -382,6 +401,7 @@ class RootProcess {
   uint32_t job_count_ = 0;
   uint32_t finished_job_count_ = 0;  // after the commit
   bool is_resident_ = false;
+  bool has_event_log_ = false;
   std::map<std::string, uint32_t> host_slot_counts_;
   std::optional<Root> root_;
   std::optional<net::LocalLinkTransport> client_transport_;

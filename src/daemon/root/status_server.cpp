@@ -1,6 +1,7 @@
 #include "daemon/root/status_server.hpp"
 
 #include "core/base/version.hpp"
+#include "core/status/status_frames.hpp"
 #include "net/local/status_socket.hpp"
 #include "wire/resident_generated.h"
 
@@ -35,7 +36,7 @@ void StatusServer::handle_request(uint64_t client_id, const Frame& frame) {
   if (const auto hello = unpack_header<wire::ClientHelloT>(frame);
       hello && hello->version == get_version()) {
     collect_status_([this, client_id](const wire::TreeStatusT& status) {
-      send_frame(client_id, make_frame(status));
+      for (Frame& part : make_status_frames(status)) send_frame(client_id, std::move(part));
     });
   }
   const auto request = unpack_header<wire::RankStatusRequestT>(frame);

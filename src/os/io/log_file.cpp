@@ -92,10 +92,21 @@ std::string read_single_log_file(const std::string& path) {
   return content + '\n';
 }
 
-std::string read_log_file(const std::string& path) {
+bool is_untrusted_log_file(const std::string& path) {
+  struct stat status {};
+  return ::lstat(path.c_str(), &status) == 0 &&
+         (status.st_uid != ::geteuid() || (status.st_mode & (S_IWGRP | S_IWOTH)) != 0);
+}
+
+std::string read_log_file(const std::string& path, bool omits_untrusted_files) {
+  const auto read_content = [&](const std::string& file_path) {
+    return omits_untrusted_files && is_untrusted_log_file(file_path)
+               ? std::string()
+               : read_single_log_file(file_path);
+  };
   // In this order, a rotation between the reads repeats lines instead of omitting them.
-  const std::string content = read_single_log_file(path);
-  return read_single_log_file(get_previous_log_path(path)) + content;
+  const std::string content = read_content(path);
+  return read_content(get_previous_log_path(path)) + content;
 }
 
 }  // namespace banyan::os

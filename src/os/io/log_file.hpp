@@ -25,7 +25,9 @@ bool is_log_file(const std::string& path, int descriptor);
 void rotate_log_file(const std::string& path, int descriptor);
 // One file. If it cannot be read, it counts as empty.
 std::string read_single_log_file(const std::string& path);
+// Whether `path` exists and other users can write it.
+bool is_untrusted_log_file(const std::string& path);
 // Both files, the older first.
-std::string read_log_file(const std::string& path);
+std::string read_log_file(const std::string& path, bool omits_untrusted_files = false);
 
 }  // namespace banyan::os

@@ -98,7 +98,10 @@ void Connection::start_client(const tcp::endpoint& remote_endpoint) {
     return;
   }
   set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
-  if (context_->write_stall_time > context_->scheduler.get_time() - kSmallSegmentPeriod) {
+  const bool must_not_stall =
+      !context_->can_replace_links && !remote_endpoint.address().is_loopback();
+  if (must_not_stall ||
+      context_->write_stall_time > context_->scheduler.get_time() - kSmallSegmentPeriod) {
     set_option(socket_, IPPROTO_TCP, TCP_MAXSEG, kSmallSegmentBytes);
   }
   if (::connect(socket_.native_handle(), remote_endpoint.data(), remote_endpoint.size()) != 0) {

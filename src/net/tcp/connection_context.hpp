@@ -26,6 +26,8 @@ struct ConnectionContext {
   bool limits_egress = false;
   // Only this side dials, so the end of a link is all that it sees of the peer's stall.
   bool treats_close_as_stall = false;
+  // Whether the protocol can continue on a new link after a stall.
+  bool can_replace_links = true;
   AsioScheduler scheduler{io_context};
   EgressLimiter egress_limiter{scheduler};
   // While false, established connections are not read.

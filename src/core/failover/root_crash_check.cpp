@@ -1,5 +1,6 @@
 #include "core/failover/root_crash_check.hpp"
 
+#include "core/heartbeat/timing.hpp"
 #include "wire/membership_generated.h"
 
 namespace banyan::failover {
@@ -19,6 +20,7 @@ void RootCrashCheck::cancel_check() {
   refused_term_.reset();
   second_node_.reset();
   exited_nodes_ = {};
+  heartbeat_timeout_.cancel();
   links_.close_peer(kRootNode);
 }
 
@@ -46,6 +48,11 @@ void RootCrashCheck::handle_refusal(NodeIndex peer) {
   if (needs_second_node) second_node_ = choose_second_node();
   if (needs_second_node && second_node_) {
     links_.send_frame(*second_node_, make_frame(wire::MembershipRootRefusalT{.term = term}));
+  } else if (refused_term_ != term && !exited_nodes_.empty()) {
+    // No other node has confirmed it, and this node's own firewall may be rejecting every connect.
+    heartbeat_timeout_.start_unless_pending(membership::kSuspicionTimeout, [this, term] {
+      if (term == context_.view.get_term()) declare_crash();
+    });
   } else {
     declare_crash();
   }

@@ -2,7 +2,7 @@
 //
 // The node connects to the root. A refusal may come from a packet filter on that one path, so it
 // asks a second node to connect too. The root has crashed if it refuses both, or if several second
-// nodes in a row have exited as well. That news spreads over all links.
+// nodes in a row have exited as well and no heartbeat follows. That news spreads over all links.
 #pragma once
 
 #include "core/heartbeat/peer_links.hpp"
@@ -34,6 +34,7 @@ class RootCrashCheck {
   std::optional<Term> refused_term_;  // whose root has refused another node
   std::optional<NodeIndex> second_node_;
   IndexSet exited_nodes_;  // earlier second nodes
+  Timer heartbeat_timeout_{context_.scheduler};
 };
 
 }  // namespace banyan::failover

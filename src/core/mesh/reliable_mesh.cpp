@@ -1,7 +1,6 @@
 #include "core/mesh/reliable_mesh.hpp"
 
-#include <numbers>
-#include <numeric>
+#include "core/topology/ring_stride.hpp"
 
 namespace banyan {
 namespace {
@@ -305,13 +304,11 @@ bool ReliableMesh::has_root_relayed() const {
   return root_relay_time_ && get_scheduler().get_time() - *root_relay_time_ < kRootRelayLifetime;
 }
 
-// Steps around the ring of all nodes and the root. The stride is coprime to the ring's size, so
-// every node gets a turn, and near its golden section, so consecutive candidates are far apart.
+// Steps around the ring of all nodes and the root.
 std::optional<NodeIndex> ReliableMesh::select_relay(NodeIndex peer, uint32_t& cursor) const {
   const uint32_t root_position = get_node_table().get_node_count();
   const uint32_t ring_size = root_position + 1;
-  auto stride = static_cast<uint32_t>(ring_size / std::numbers::phi);
-  while (std::gcd(stride, ring_size) != 1) ++stride;
+  const uint32_t stride = get_ring_stride(ring_size);
   for (uint32_t count = 0; count < ring_size; ++count) {
     cursor = (cursor + stride) % ring_size;
     const uint32_t position = (std::min(get_self(), root_position) + cursor) % ring_size;

@@ -65,7 +65,10 @@ class Build:
 
     def make_suite_command(self, selection: Sequence[str]) -> Command:
         # One test runs tens of processes, which mostly wait.
-        worker_count = max(2, self._job_count // (5 if self.has_sanitizers else 3))
+        # Sanitizer builds have under half of the fault tests, so fewer workers end as early.
+        sanitizer_jobs_per_test = 8 if selection == FAULT_TEST_PATHS else 5
+        jobs_per_test = sanitizer_jobs_per_test if self.has_sanitizers else 3
+        worker_count = max(2, self._job_count // jobs_per_test)
         return self.make_pytest_command(
             f"not {self.exclusive_filter}", "--numprocesses", worker_count, *selection
         )

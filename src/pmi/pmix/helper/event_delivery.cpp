@@ -9,6 +9,8 @@ namespace banyan::pmi {
 namespace {
 
 constexpr uint32_t kNotificationTag = 0;
+// The default of the MCA parameter pmix_event_eviction_time.
+constexpr std::chrono::seconds kClientCacheTimeout{120};
 
 std::vector<pmix_proc_t> find_processes(std::span<const pmix_info_t> info, std::string_view key) {
   const pmix_value_t* value = find_directive(info, key);
@@ -65,8 +67,14 @@ void EventDelivery::record_registration(ClientConnection& connection, uint32_t t
   }
   // A default handler has no codes, so it gets no event. That of Open MPI would abort.
   for (Event& event : cached_events_) {
-    if (client.has_handler(event.header.code, event.affected_processes) &&
-        mark_received(client, event)) {
+    const bool has_handler = client.has_handler(event.header.code, event.affected_processes);
+    bool is_replayed_by_client = false;
+    if (event.caching_sender.lock().get() == &connection &&
+        (codes->empty() ? event.is_for_default_handlers : has_handler)) {
+      event.caching_sender.reset();
+      is_replayed_by_client = std::chrono::steady_clock::now() < event.sender_eviction_time;
+    }
+    if (has_handler && mark_received(client, event) && !is_replayed_by_client) {
       send_event(client, event);
     }
   }
@@ -85,13 +93,21 @@ void EventDelivery::record_deregistration(ClientConnection& connection, Unpacker
   }
 }
 
-void EventDelivery::deliver_event(const wire::pmi::RankEventT& header, std::string packed_info) {
+void EventDelivery::deliver_event(const wire::pmi::RankEventT& header, std::string packed_info,
+                                  ClientConnection* sender) {
   Event event{.header = header, .packed_info = std::move(packed_info), .id = event_count_++};
   Unpacker unpacker(event.packed_info);
   const auto info = unpacker.unpack_info(header.info_count).value();
   event.affected_processes = find_affected_processes(info);
   event.targets = find_processes(info, PMIX_EVENT_CUSTOM_RANGE);
-  event.notified_targets.insert(header.source);
+  // The library's own events, such as a group's invitation, list their sender among the targets.
+  const bool is_library_event = header.code <= 0 && header.code > PMIX_EXTERNAL_ERR_BASE;
+  if (is_library_event) event.notified_targets.insert(header.source);
+  event.is_for_default_handlers = !is_flag_set(find_directive(info, PMIX_EVENT_NON_DEFAULT));
+  if (sender != nullptr && sender->get_handshake().release < std::array{4, 2, 3}) {
+    event.caching_sender = sender->weak_from_this();
+    event.sender_eviction_time = std::chrono::steady_clock::now() + kClientCacheTimeout;
+  }
   for (auto& [connection, client] : clients_) {
     // The source has run its own handlers.
     if (client.has_handler(header.code, event.affected_processes) && mark_received(client, event) &&

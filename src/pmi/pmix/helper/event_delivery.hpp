@@ -4,6 +4,7 @@
 // like any other event. It still answers registrations, for the alerts of PMIx_Process_monitor.
 #pragma once
 
+#include <chrono>
 #include <deque>
 #include <set>
 
@@ -25,8 +26,9 @@ class EventDelivery {
     clients_.erase(connection.shared_from_this());
   }
 
-  // `packed_info` is in the library's encoding.
-  void deliver_event(const wire::pmi::RankEventT& header, std::string packed_info);
+  // `packed_info` is in the library's encoding. `sender` is null for an event of another node.
+  void deliver_event(const wire::pmi::RankEventT& header, std::string packed_info,
+                     ClientConnection* sender);
   // Each is an event with the code PMIX_ERR_PROC_TERM_WO_SYNC.
   void deliver_deaths(const IndexSet& ranks);
 
@@ -39,6 +41,10 @@ class EventDelivery {
     Processes affected_processes;
     Processes targets;
     IndexSet notified_targets;  // not even their later programs get the event again
+    bool is_for_default_handlers = true;
+    // Before release 4.2.3 a sender's library caches the event for its next matching handler.
+    std::weak_ptr<ClientConnection> caching_sender;
+    std::chrono::steady_clock::time_point sender_eviction_time;
   };
   struct Client {
     bool has_handler(pmix_status_t code, const Processes& affected_processes) const;

@@ -10,7 +10,8 @@ namespace {
 
 constexpr size_t kMaxLogSize = size_t{1} << 20;
 
-pmix_status_t forward_event(Rank source, Unpacker& unpacker) {
+pmix_status_t forward_event(ClientConnection& sender, Unpacker& unpacker) {
+  const Rank source = sender.get_handshake().rank;
   Server& server = get_server();
   wire::pmi::RankEventT event{.job_id = server.job.job_id, .source = source};
   if (!unpacker.unpack_value(event.code, PMIX_STATUS) ||
@@ -26,7 +27,7 @@ pmix_status_t forward_event(Rank source, Unpacker& unpacker) {
   }
   event.info_count = info->size();
   std::string packed_info = pack_info(*info);
-  deliver_event(event, packed_info);
+  deliver_event(event, packed_info, &sender);
   if (event.range == PMIX_RANGE_LOCAL) return PMIX_SUCCESS;
   if (packed_info.size() > kMaxValueSize) {  // a caller without a callback gets no status
     server.channel.send_frame(make_frame(wire::pmi::EndJobT{
@@ -43,14 +44,15 @@ pmix_status_t forward_event(Rank source, Unpacker& unpacker) {
 void handle_notify_request(ClientConnection& connection, uint32_t tag, Unpacker& unpacker) {
   const pmix_proc_t client =
       make_process_name(get_server().job.job_name, connection.get_handshake().rank);
-  const pmix_status_t status = forward_event(client.rank, unpacker);
+  const pmix_status_t status = forward_event(connection, unpacker);
   connection.send_response(tag, pack_values(&status, 1, PMIX_STATUS, &client));
 }
 
-void deliver_event(const wire::pmi::RankEventT& event, std::string_view packed_info) {
+void deliver_event(const wire::pmi::RankEventT& event, std::string_view packed_info,
+                   ClientConnection* sender) {
   Unpacker unpacker(packed_info);
   record_invited_group(event.code, unpacker.unpack_info(event.info_count).value());
-  get_server().events.deliver_event(event, std::string(packed_info));
+  get_server().events.deliver_event(event, std::string(packed_info), sender);
 }
 
 // The library holds a lock that `callback` takes, so even an error is returned through the daemon.

@@ -13,7 +13,8 @@ inline constexpr uint8_t kNotifyCommand = 12;
 // `unpacker` has read the command.
 void handle_notify_request(ClientConnection& connection, uint32_t tag, Unpacker& unpacker);
 // Runs on the library's thread. `packed_info` is in the library's encoding.
-void deliver_event(const wire::pmi::RankEventT& event, std::string_view packed_info);
+void deliver_event(const wire::pmi::RankEventT& event, std::string_view packed_info,
+                   ClientConnection* sender = nullptr);
 
 // The host module's `log`.
 void forward_log(const pmix_proc_t* source, const pmix_info_t* entries, size_t entry_count,

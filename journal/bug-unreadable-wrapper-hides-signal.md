@@ -4,6 +4,8 @@ The independent tester of the output fixes found this regression: in `echo input
 
 **Cause.** Below an unreadable parent, every reader of a pipe without a visible writer counted as a filter.
 
-**Fix.** As elsewhere, such a guess spares only a process that does not handle the signal. **Test.** `unreadable_wrapper_hides_signal`.
+**Failed attempt.** Sparing only a reader without a handler killed `gzip`, which handles SIGTERM.
 
-**Cost.** The filter of an execute-only model gets a signal that it handles.
+**Fix.** The daemon opens the pipe and asks the kernel whether it has a writer. **Test.** `unreadable_wrapper_hides_signal`.
+
+**Cost.** One `open` and `poll` per such reader and signal.

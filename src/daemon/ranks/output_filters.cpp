@@ -107,8 +107,8 @@ std::set<pid_t> find_attached_filters(pid_t root_pid, int signal_number,
             pipe == os::find_anonymous_pipe(parent.pid, STDIN_FILENO)) {
           return false;
         }
-        return (os::has_unreadable_files(parent.pid) || has_later_command(siblings)) &&
-               lacks_handler();
+        return (os::has_unreadable_files(parent.pid) && !os::has_input_ended(child)) ||
+               (has_later_command(siblings) && lacks_handler());
       };
       if (std::ranges::any_of(pipes.read_ends, is_filtered) || is_filter_without_writer() ||
           unreadable_filters.contains(child)) {

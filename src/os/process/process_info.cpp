@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/major.h>
+#include <poll.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -127,6 +128,13 @@ std::optional<std::string> read_process_variable(pid_t pid, std::string_view nam
   const size_t offset = environment.find(prefix);
   if (offset == std::string::npos) return std::nullopt;
   return environment.c_str() + offset + prefix.size();
+}
+
+bool has_input_ended(pid_t pid) {
+  const FileDescriptor pipe(::open(fmt::format("/proc/{}/fd/0", pid).c_str(),
+                                   O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
+  pollfd request{pipe.get(), POLLIN, 0};
+  return ::poll(&request, 1, 0) > 0 && (request.revents & POLLHUP) != 0;
 }
 
 bool has_signal_handler(pid_t pid, int signal_number) {

@@ -55,6 +55,8 @@ std::optional<ino_t> find_anonymous_pipe(pid_t pid, int descriptor);
 bool has_unreadable_files(pid_t pid);
 // Whether stdin is closed, or its number is reused for a file that the process writes.
 bool is_stdin_closed(pid_t pid);
+// Whether the anonymous pipe that is its stdin has no writer left.
+bool has_input_ended(pid_t pid);
 // Whether stdout is a regular file, or a descriptor other than stderr is one that is write-only.
 bool has_output_file(pid_t pid);
 // Whether stdout is a pipe, a socket or a pseudo-terminal.

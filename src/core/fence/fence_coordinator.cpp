@@ -118,6 +118,7 @@ void FenceCoordinator::handle_enter_vote(const FenceId& id, const wire::FenceEnt
     fence->stage = Stage::kTransferring;
     wire::FenceTransferRequestT request;
     request.id = encode_fence_id(id);
+    request.can_stream = vote.can_stream;
     request.block_ranges = vote.block_ranges;
     request.table_size = vote.table_size;
     tree_.announcer.announce_frame(fence->nodes, make_frame(request), Durability::kTransient);

@@ -74,7 +74,7 @@ void FenceRound::cast_enter_vote(const EntryQueue& queue, bool can_stream, bool 
   if (is_stream_likely) {
     services_.exchange.set_background_state(id_, nodes_, BackgroundState::kStopped);
   }
-  if (vote.can_stream) vote.block_ranges = store.get_block_ranges(own_slices_);
+  vote.block_ranges = store.get_block_ranges(own_slices_);
   if (vote.needs_transfer) {
     // Blocks are never freed, so a fence that is likely to fail must not fill the store.
     const bool is_space_likely = estimate_unallocated_bytes() < store.get_free_bytes();
@@ -155,7 +155,7 @@ bool FenceRound::prepare_space(const wire::TableSize& table_size) {
     services_.streams.release_tables(id_.job_id);
     return true;
   }
-  // Unfinished streams may have reserved the same blocks, and a collected fence cannot share that.
+  // Near the limit, unfinished streams complete before another table is reserved.
   return services_.streams.pull_tables(id_.job_id);
 }
 
@@ -173,13 +173,12 @@ void FenceRound::begin_requested_transfer(const wire::FenceTransferRequestT& req
   is_transfer_requested_ = true;
   const IndexSet owners = collect_owners(request.block_ranges) & nodes_;
   const bool is_streamed =
-      !owners.empty() && nodes_.size() > kHolderCount &&
+      request.can_stream && !owners.empty() && nodes_.size() > kHolderCount &&
       should_stream(services_.job, request.table_size.new_bytes(), nodes_, participants_);
   const size_t missing_bytes = estimate_missing_bytes(request.table_size);
   const size_t estimated_bytes = estimate_unallocated_bytes();
   const bool is_table_reserved =
-      is_streamed ? services_.exchange.reserve_blocks(id_, nodes_, request.block_ranges)
-                  : services_.exchange.reserve_bytes(id_, nodes_, missing_bytes);
+      services_.exchange.reserve_blocks(id_, nodes_, request.block_ranges);
   const bool needs_whole_table =
       !is_streamed || services_.job.spec.fence_data != wire::FenceData::Stream;
   if (needs_whole_table && !is_table_reserved) {

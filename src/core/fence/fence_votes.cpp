@@ -17,12 +17,8 @@ void merge_enter_votes(wire::FenceEnterVoteT& total, const wire::FenceEnterVoteT
     merge_contributions(*total.collective, vote.collective ? *vote.collective : CollectiveState{});
   }
   total.can_stream = total.can_stream && vote.can_stream;
-  if (total.can_stream) {
-    total.block_ranges.insert(total.block_ranges.end(), vote.block_ranges.begin(),
-                              vote.block_ranges.end());
-  } else {
-    total.block_ranges.clear();
-  }
+  total.block_ranges.insert(total.block_ranges.end(), vote.block_ranges.begin(),
+                            vote.block_ranges.end());
   total.table_size = {total.table_size.total_bytes() + vote.table_size.total_bytes(),
                       total.table_size.new_bytes() + vote.table_size.new_bytes()};
   total.has_lost_puts = total.has_lost_puts || vote.has_lost_puts;

@@ -103,18 +103,10 @@ bool JobStore::reserve_bytes(size_t byte_count) {
   return true;
 }
 
-bool JobStore::extend_reservation(Reservation& reservation, size_t byte_count) {
-  if (byte_count <= reservation.byte_count_) return true;
-  if (!reserve_bytes(byte_count - reservation.byte_count_)) return false;
-  reservation.store_ = this;
-  reservation.byte_count_ = byte_count;
-  return true;
-}
-
 void JobStore::Reservation::release_bytes() {
   if (store_ == nullptr) return;
-  store_->release_bytes(std::exchange(byte_count_, 0));
-  if (store_->reserved_ranges_.erase(this) > 0) store_->update_reserved_blocks();
+  store_->reserved_ranges_.erase(this);
+  std::exchange(store_, nullptr)->update_reserved_blocks();
 }
 
 void JobStore::release_bytes(size_t byte_count) {
@@ -123,11 +115,13 @@ void JobStore::release_bytes(size_t byte_count) {
 }
 
 bool JobStore::reserve_blocks(Reservation& reservation, std::vector<wire::BlockRange> ranges) {
-  reservation.store_ = this;
   reserved_ranges_[&reservation] = merge_ranges(std::move(ranges));
-  if (update_reserved_blocks()) return true;
-  reserved_ranges_.erase(&reservation);
-  return false;
+  if (!update_reserved_blocks()) {
+    reserved_ranges_.erase(&reservation);
+    return false;
+  }
+  reservation.store_ = this;
+  return true;
 }
 
 bool JobStore::update_reserved_blocks() {
@@ -338,8 +332,7 @@ std::optional<RecordRun> JobStore::allocate_records(size_t size, uint32_t record
   return run;
 }
 
-JobStore::Block* JobStore::find_or_allocate_block(const wire::BlockSlice& slice,
-                                                  Reservation* reservation) {
+JobStore::Block* JobStore::find_or_allocate_block(const wire::BlockSlice& slice) {
   if (slice.node() >= kMaxNodeCount) return nullptr;
   auto& [blocks, charged_bytes] = logs_[slice.node()];
   const auto position = std::ranges::lower_bound(blocks, slice.version(), {}, &Block::version);
@@ -348,8 +341,6 @@ JobStore::Block* JobStore::find_or_allocate_block(const wire::BlockSlice& slice,
   std::optional<RecordRun> run;
   if (is_reserved_block(slice)) {
     run = allocate_records(slice.block_size(), slice.record_count(), reserved_block_bytes_);
-  } else if (reservation != nullptr) {
-    run = allocate_records(slice.block_size(), slice.record_count(), reservation->byte_count_);
   } else {
     run = allocate_records(slice.block_size(), slice.record_count());
   }
@@ -360,11 +351,11 @@ JobStore::Block* JobStore::find_or_allocate_block(const wire::BlockSlice& slice,
 }
 
 std::optional<std::vector<StoredSlice>> JobStore::store_slices(
-    std::span<const wire::BlockSlice> slices, ByteSpan data, Reservation* reservation) {
+    std::span<const wire::BlockSlice> slices, ByteSpan data) {
   std::vector<StoredSlice> stored_slices;
   stored_slices.reserve(slices.size());
   for (const wire::BlockSlice& slice : slices) {
-    Block* block = find_or_allocate_block(slice, reservation);
+    Block* block = find_or_allocate_block(slice);
     if (block == nullptr || slice.block_size() != block->size || slice.size() > data.size() ||
         slice.offset() > block->stored_size || slice.size() > block->size - slice.offset()) {
       return std::nullopt;

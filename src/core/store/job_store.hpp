@@ -47,13 +47,11 @@ class JobStore {
     ~Reservation() { release_bytes(); }
 
     void release_bytes();
-    // Without the blocks of reserve_blocks.
-    size_t get_byte_count() const { return byte_count_; }
+    bool is_held() const { return store_ != nullptr; }
 
    private:
     friend JobStore;
     JobStore* store_ = nullptr;
-    size_t byte_count_ = 0;
   };
 
   JobStore(std::shared_ptr<Segment> segment, uint32_t rank_count, NodeIndex self,
@@ -81,8 +79,6 @@ class JobStore {
   size_t get_own_bytes() const { return count_stored_bytes(IndexSet({self_, self_ + 1})); }
   // What this node's copies of the blocks of `nodes` count against any node's limit.
   size_t count_stored_bytes(const IndexSet& nodes) const;
-  // Makes `reservation` hold at least byte_count bytes. Returns false at the limit.
-  bool extend_reservation(Reservation& reservation, size_t byte_count);
   // Makes `reservation` hold the blocks of `ranges` until they arrive, by any transfer. A block
   // counts once, however many reservations hold it. At most one call per reservation. Returns false
   // at the limit.
@@ -120,8 +116,7 @@ class JobStore {
   // Stores slices whose bytes are concatenated in `data`, except the parts that it already holds.
   // Returns nullopt if they would pass the limit, leave a gap or are malformed.
   std::optional<std::vector<StoredSlice>> store_slices(std::span<const wire::BlockSlice> slices,
-                                                       ByteSpan data,
-                                                       Reservation* reservation = nullptr);
+                                                       ByteSpan data);
   // Makes the block of `slice` visible to readers, if it is complete.
   void publish_block(const wire::BlockSlice& slice);
 
@@ -168,7 +163,7 @@ class JobStore {
   // Takes the space from prepaid_bytes, as far as that suffices.
   std::optional<RecordRun> allocate_records(size_t size, uint32_t record_count,
                                             size_t& prepaid_bytes);
-  Block* find_or_allocate_block(const wire::BlockSlice& slice, Reservation* reservation);
+  Block* find_or_allocate_block(const wire::BlockSlice& slice);
   // Calls visit(const Record&, size_t segment_offset) up to the first malformed record.
   template <typename Visit>
   void visit_records(const RecordRun& run, Visit visit) const;

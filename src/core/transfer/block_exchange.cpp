@@ -79,11 +79,6 @@ void BlockExchange::pull_contribution(const FenceId& id, const IndexSet& nodes, 
   }
 }
 
-bool BlockExchange::reserve_bytes(const FenceId& id, const IndexSet& nodes, size_t byte_count) {
-  Transfer* transfer = find_or_create_transfer(id, nodes);
-  return transfer != nullptr && transfer->reserve_bytes(byte_count);
-}
-
 bool BlockExchange::reserve_blocks(const FenceId& id, const IndexSet& nodes,
                                    std::vector<wire::BlockRange> ranges) {
   Transfer* transfer = find_or_create_transfer(id, nodes);

@@ -42,8 +42,6 @@ class BlockExchange {
   // and offers it as soon as it has it. A further call adds a holder.
   void pull_contribution(const FenceId& id, const IndexSet& nodes, NodeIndex owner,
                          NodeIndex holder);
-  // As Transfer::reserve_bytes.
-  bool reserve_bytes(const FenceId& id, const IndexSet& nodes, size_t byte_count);
   // As Transfer::reserve_blocks.
   bool reserve_blocks(const FenceId& id, const IndexSet& nodes,
                       std::vector<wire::BlockRange> ranges);

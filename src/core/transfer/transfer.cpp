@@ -48,8 +48,8 @@ void Transfer::contribute_slices(std::span<const StoredSlice> slices) {
   }
   // Pushes precede the check of the limit, and blocks are never freed.
   if (!is_background_stopped_ && is_pushed_contribution(byte_count, nodes_.size()) &&
-      byte_count * (nodes_.size() - 1) <=
-          store_.get_free_bytes() + started_block_bytes_ + reservation_.get_byte_count()) {
+      (reservation_.is_held() ||
+       byte_count * (nodes_.size() - 1) <= store_.get_free_bytes() + started_block_bytes_)) {
     push_slices(contributions_[self].get_prefix(self, count), 0, self);
   } else {
     offer_to_receivers(self);
@@ -99,7 +99,7 @@ Transfer::Events Transfer::handle_chunk(NodeIndex sender, const wire::TransferCh
     store_.expect_bytes(size_t{incomplete_count_} * sample.slice_count() *
                         sample.mean_slice_size());
   }
-  const auto slices = store_.store_slices(chunk.slices, data, &reservation_);
+  const auto slices = store_.store_slices(chunk.slices, data);
   if (!slices) {
     is_limit_exceeded_ = true;
     return events;

@@ -47,10 +47,6 @@ class Transfer {
 
   void contribute_slices(std::span<const StoredSlice> slices);
   void pull_contribution(NodeIndex owner, NodeIndex holder);
-  // Reserves store space for byte_count more bytes of blocks. Returns false at the limit.
-  bool reserve_bytes(size_t byte_count) {
-    return store_.extend_reservation(reservation_, byte_count);
-  }
   // Reserves store space for the missing blocks of `ranges`. Returns false at the limit.
   bool reserve_blocks(std::vector<wire::BlockRange> ranges) {
     return store_.reserve_blocks(reservation_, std::move(ranges));

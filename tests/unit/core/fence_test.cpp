@@ -247,6 +247,18 @@ TEST_F(FenceTest, FencePastTheStoreLimitFailsEverywhere) {
   }
 }
 
+TEST_F(FenceTest, ConcurrentGroupsReserveEachBlockOnce) {
+  constexpr size_t kValueBytes = 500'000;
+  start_cluster({.node_count = 4}, 4, 17 * kValueBytes);
+  put_values(all_ranks_, kValueBytes);
+  for (Rank rank = 0; rank < 4; ++rank) {
+    const IndexSet group = IndexSet::from_indexes({rank, rank + 4, rank + 8, rank + 12});
+    enter_ranks(group, group);
+  }
+  EXPECT_EQ(collect_outcomes(), make_counts(16, Status::kOk));
+  expect_values(all_ranks_, all_ranks_, kValueBytes);
+}
+
 TEST_F(FenceTest, OneFullNodeFailsTheFenceEverywhere) {
   for (const size_t size : {3000, 50'000}) {
     start_cluster({.node_count = 5}, 1, 4 * size);

@@ -10,3 +10,5 @@ CI found each once. A developer repeated them on four CPUs beside busy loops. Al
 
 **Cost.** With longer timeouts the last test passed under TSan, but in 100 to 140 s, so that build now skips it. Under ASan it takes 40 to 55 s with
 load, and its two bulk steps get 120 s. The release build keeps 30 s. No assertion has changed.
+
+An independent tester found the first two as strict as before, and the third looser under the sanitizers. Its two waits for the submission now share one deadline.

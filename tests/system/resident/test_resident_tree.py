@@ -118,9 +118,10 @@ def test_full_queue_refuses_a_job_until_it_has_room(banyan, tmp_path):
         blocking_job = tree.start_command("run", "no-such-program")
         tree.wait_for_phases("running", "queued")
         members = tree.start_command("run", "-n", 16382, "--members", 16382, "touch", "ran")
+        deadline = time.monotonic() + bulk_timeout_s
         # Polling the status of thousands of jobs would take CPU time from the submission.
         wait_until(lambda: "are waiting" in members.read_stderr(), "all are queued", bulk_timeout_s)
-        tree.wait_for_phases("running", *["queued"] * 16383)
+        tree.wait_for_phases("running", *["queued"] * 16383, timeout_s=deadline - time.monotonic())
         result = tree.run_command("run", "-n", 2, "--members", 2, "touch", "ran")
         result.assert_failure(125, "queue is full", "16383 of 16384")
         tree.wait_for_phases("running", *["queued"] * 16383)

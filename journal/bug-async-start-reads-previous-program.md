@@ -20,3 +20,4 @@ start-up, a fence, always required that.
 conda-forge's Open MPI 4.1.6 crashed in 4 of 60 asynchronous starts with a late rank. The stack shows its own fault:
 `mca_btl_smcuda_add_procs` runs the progress loop, and a TCP message calls a handler that is still null. The test excludes
 that transport.
+`test_asynchronous_start_waits_for_a_late_local_rank` jumped to address 0 in that library once in CI, and now excludes it too; that crash left no stack.

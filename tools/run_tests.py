@@ -34,10 +34,14 @@ class Build:
         self.directory = directory.resolve()
         self.report_directory = self.directory / "sanitizer-reports"
         self._job_count = job_count
-        is_small = job_count < MIN_JOBS_FOR_CONCURRENT_FLOODS
-        self.exclusive_filter = "(exclusive or flood)" if is_small else "exclusive"
         cache = (self.directory / "CMakeCache.txt").read_text()
         self.has_sanitizers = bool(re.search(r"^BANYAN_SANITIZERS:STRING=.", cache, re.MULTILINE))
+        exclusive_markers = ["exclusive"]
+        if job_count < MIN_JOBS_FOR_CONCURRENT_FLOODS:
+            exclusive_markers.append("flood")
+        if self.has_sanitizers:
+            exclusive_markers.append("tight_deadline")
+        self.exclusive_filter = f"({' or '.join(exclusive_markers)})"
 
     def make_environment(self) -> dict[str, str]:
         # Daemons have no stderr, so reports go to files.

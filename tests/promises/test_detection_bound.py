@@ -21,6 +21,8 @@ WAVE_SIZE = 2
 # A survivor that does not know of a death when this outage begins misses the deadline.
 LAST_OUTAGE_OFFSET_S = 7.05
 
+pytestmark = pytest.mark.tight_deadline
+
 
 @pytest.fixture
 def new_scenario(make_scenario):

@@ -10,6 +10,8 @@ from scenario import ROOT, Scenario
 OUTAGE_COUNT = 4
 RELEASE_ONLY = pytest.mark.release_only
 
+pytestmark = pytest.mark.tight_deadline
+
 
 @pytest.fixture(
     params=[

@@ -60,6 +60,7 @@ def test_open_mpi_starts_asynchronously(mpi, program, collects_data):
 def test_asynchronous_start_waits_for_a_late_local_rank(mpi, program, collects_data, late_rank):
     """OpenPMIx's own timeout is 2 s. On one node, it also applies before the owner connects."""
     variables = {
+        "OMPI_MCA_btl": "^smcuda",  # as in the next test
         "OMPI_MCA_pmix_base_async_modex": "1",
         "OMPI_MCA_pmix_base_collect_data": str(collects_data),
     }

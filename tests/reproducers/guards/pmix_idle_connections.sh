@@ -16,10 +16,11 @@ int main(void) {
 END
 connection_count=$(($(cat /proc/sys/net/core/somaxconn) + 100)); [ -n "$CONTROL" ] && connection_count=0
 ulimit -Sn $((connection_count + 1024)) || exit 2
+find_port() { port=$(ss -Hltn | awk '{ sub(/.*:/, "", $4); print $4 }'); [ -n "$port" ]; }
 for index in $(seq 40); do
   rm -f ready
   $AS_OWNER "$B" run -n 64 --time-limit 20 ./client & launcher_pid=$!
-  sleep 0.3; port=$(ss -Hltn | awk '{ sub(/.*:/, "", $4); print $4 }')
+  sleep 0.3; wait_until find_port
   coproc $AS_OTHER env PATH="$(getconf PATH)" python3 -c "
 import socket, time
 sockets = [socket.create_connection(('127.0.0.1', $port), 5) for _ in range($connection_count)]

@@ -4,7 +4,7 @@ of another node is killed."""
 
 import time
 
-from history_cluster import IS_CONTROL, Cluster, get_time, run_case, send_signal, wait_until
+from history_cluster import IS_CONTROL, Cluster, get_time, run_case, send_signal
 
 NODE_COUNT = 32
 LOSS_PERCENT = 55
@@ -20,7 +20,7 @@ def find_bug():
     time.sleep(2)
     send_signal(cluster.find_processes("rank", [NODE_COUNT - 1]))
     kill_time = get_time()
-    wait_until(lambda: len(cluster.read_events("fence_error")) >= NODE_COUNT - 1, 20)
+    cluster.wait_for_death_events(NODE_COUNT - 1, 20)
     has_late_rank = False
     for kind in ("dead", "fence_error"):
         delays = {

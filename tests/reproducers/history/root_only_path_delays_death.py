@@ -4,7 +4,7 @@ node's rank is killed. The search for a relay tries the root only once in NODE_C
 
 import time
 
-from history_cluster import IS_CONTROL, Cluster, get_time, run_case, send_signal, wait_until
+from history_cluster import IS_CONTROL, Cluster, get_time, run_case, send_signal
 
 NODE_COUNT = 40
 PARTITIONED_NODE = 34
@@ -20,7 +20,7 @@ def find_bug():
     time.sleep(1)
     send_signal(cluster.find_processes("rank", [KILLED_RANK]))
     kill_time = get_time()
-    wait_until(lambda: len(cluster.read_events("fence_error")) >= NODE_COUNT - 1, TIMEOUT_S)
+    cluster.wait_for_death_events(NODE_COUNT - 1, TIMEOUT_S)
     survivors = set(cluster.nodes) - {KILLED_RANK, *cluster.get_dead_ranks()}
     has_late_rank = False
     for kind in ("dead", "fence_error"):

@@ -9,7 +9,6 @@ fi
 PATH=$PATH:/usr/sbin:/sbin
 declare -A HOST_PIDS
 
-wait_until() { for _ in $(seq 300); do "$@" && return; sleep 0.1; done; echo "setup timed out: $*"; exit 2; }
 run_on_host() { local host=$1; shift; nsenter -t "${HOST_PIDS[$host]}" -n -u -m "$@"; }
 has_host_name() { [ "$(nsenter -t "${HOST_PIDS[$1]}" -u hostname)" = "$1" ]; }
 is_listening() { run_on_host "$1" ss -Hltn "sport = :$2" | grep -q .; }

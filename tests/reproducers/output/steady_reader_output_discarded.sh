@@ -4,8 +4,12 @@
 . "$(dirname "$0")/../common.sh"
 exec </dev/null
 [ "${CONTROL:-0}" = 1 ] && time_limit=60 || time_limit=2
-line_count=$("$B" run -n 1 --time-limit $time_limit sh -c 'seq 100000; exec sleep 4' | python3 -c '
+line_count=$({
+  wait_until test -e reader_started
+  "$B" run -n 1 --time-limit $time_limit sh -c 'seq 100000; exec sleep 4'
+} | python3 -c '
 import os, time
+open("reader_started", "w").close()
 line_count = 0
 while data := os.read(0, 8192):
     line_count += data.count(b"\n")

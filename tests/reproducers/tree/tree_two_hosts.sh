@@ -2,7 +2,8 @@
 # A host named n0 shares the root's namespace.
 [ -n "$IN_NAMESPACE" ] || { unshare --map-root-user --net true || exit 2; IN_NAMESPACE=1 exec unshare --map-root-user --net "$0"; }
 source "$(dirname "$0")/../common.sh"
-unshare --net tail --pid=$$ -f /dev/null & holder_pid=$!; sleep 0.3
+unshare --net tail --pid=$$ -f /dev/null & holder_pid=$!
+wait_until test ! /proc/$holder_pid/ns/net -ef /proc/$$/ns/net
 on_nodes="nsenter --net=/proc/$holder_pid/ns/net"
 ip link set lo up && ip link add login type veth peer name compute netns $holder_pid &&
   ip address add 10.9.0.1/24 dev login && ip link set login up &&

@@ -5,5 +5,6 @@
 - **Fix.** The rotation first creates a hard link of the log and an empty file, whose names have the log's inode number. It then compares, and renames those two.
   A successor's rotation removes both names, so a late rename fails. No process holds a lock, and a successor completes a rotation that stopped between the renames.
 - **Test.** The reproducer `operator/paused_rename_overwrites_log` holds the root at each rename with gdb. NFS was not tested.
-- **Remains.** If the link or the file cannot be created, the rotation renames the log itself, as before.
+- **Second fix.** Without hard links the rotation still renamed the log itself; the reproducer's third variant lost 186 of 301 submissions. It now names the log
+  through a temporary directory, `FILE.log.guard-N/../FILE.log`, which a successor removes. If that cannot be created either, as on a full disk, it renames the log unguarded.
 - **Cost.** Two temporary names beside the log. They remain if the whole tree dies within a rotation.

@@ -17,6 +17,13 @@ off_t get_regular_file_size(const FileDescriptor& file) {
   return file && ::fstat(file.get(), &status) == 0 && S_ISREG(status.st_mode) ? status.st_size : -1;
 }
 
+// Returns a name of `path` that is valid only while guard_path, a new directory beside it, exists.
+// On a full disk, where the rotation must still free the previous file, it returns `path`.
+std::string create_guarded_path(const std::string& path, const std::string& guard_path) {
+  if (::mkdir(guard_path.c_str(), S_IRWXU) != 0) return path;
+  return guard_path + "/../" + path.substr(path.rfind('/') + 1);
+}
+
 }  // namespace
 
 std::string get_previous_log_path(const std::string& path) { return path + ".1"; }
@@ -61,24 +68,23 @@ void rotate_log_file(const std::string& path, int descriptor) {
   const std::string previous_path = get_previous_log_path(path);
   const std::string link_path = path + ".old-" + std::to_string(status.st_ino);
   const std::string empty_path = path + ".new-" + std::to_string(status.st_ino);
+  const std::string guard_path = path + ".guard-" + std::to_string(status.st_ino);
   const auto remove_sources = [&] {
     ::unlink(link_path.c_str());
     ::unlink(empty_path.c_str());
+    ::rmdir(guard_path.c_str());
   };
   remove_sources();
   const bool has_sources =
       ::link(path.c_str(), link_path.c_str()) == 0 &&
       FileDescriptor(
           ::open(empty_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | kOpenFlags, S_IRUSR | S_IWUSR));
-  if (is_log_file(path, descriptor) &&
-      ::rename((has_sources ? link_path : path).c_str(), previous_path.c_str()) == 0) {
-    if (has_sources) {
-      ::rename(empty_path.c_str(), path.c_str());
-    } else {
-      append_to_log_file(path, {}, /*may_create=*/true);
-    }
-  }
+  const std::string source_path = has_sources ? link_path : create_guarded_path(path, guard_path);
+  const bool is_renamed =
+      is_log_file(path, descriptor) && ::rename(source_path.c_str(), previous_path.c_str()) == 0;
+  if (is_renamed && has_sources) ::rename(empty_path.c_str(), path.c_str());
   remove_sources();
+  if (is_renamed && !has_sources) append_to_log_file(path, {}, /*may_create=*/true);
 }
 
 std::string read_single_log_file(const std::string& path) {

@@ -20,8 +20,8 @@ void end_partial_log_line(const std::string& path);
 // Whether `path` names the file of `descriptor`.
 bool is_log_file(const std::string& path, int descriptor);
 // Renames the file of `descriptor` from PATH to PATH.1, in place of the previous such file, and
-// creates an empty one. If the file system has hard links, a caller that is paused at any point
-// changes neither file once another process has done that.
+// creates an empty one. If it can create a hard link or a directory, a caller that is paused at any
+// point changes neither file once another process has done that.
 void rotate_log_file(const std::string& path, int descriptor);
 // One file. If it cannot be read, it counts as empty.
 std::string read_single_log_file(const std::string& path);

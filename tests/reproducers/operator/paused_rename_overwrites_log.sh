@@ -9,11 +9,13 @@ submit_jobs() {
   "$B" run --tree $tree --detach --no-wait --job-name "$(printf '%0900d' 0)" --output /dev/null --members "$1" -n "$1" true >>job_ids || exit 2
 }
 failure_count=0
-for rename_index in 0 1; do
-  tree=$rename_index.tree; rm -f attached rotated job_ids
+for variant in 0 1 0-without-link; do
+  rename_index=${variant%%-*}; tree=$variant.tree; rm -f attached rotated job_ids
   # The log is rotated at 256 KiB.
   (ulimit -f 512; "$B" start --tree $tree --local-nodes 3 --ppn 1) && "$B" nodes drain --tree $tree --node-indexes 0-2 || exit 2
   root_pid=$("$B" status --tree $tree | sed -n '1s/.*(pid \([0-9]*\))/\1/p'); [ -n "$root_pid" ] || exit 2
+  # A directory in place of a temporary file selects the rotation of a file system without hard links.
+  [ $variant = "$rename_index" ] || { wait_until test -e $tree.log; mkdir "$tree.log.new-$(stat -c %i $tree.log)"; } || exit 2
   # Only the log's thread resumes, because another one would notice the replacement and exit.
   resume_command=continue; [ -n "$CONTROL" ] && resume_command=echo
   timeout 60 gdb -nx -batch --readnever -iex 'set debuginfod enabled off' "$B" -ex 'handle all nostop noprint pass' \
@@ -27,7 +29,7 @@ for rename_index in 0 1; do
   grep -q 'call to syscall rename' gdb_output || { cat gdb_output; kill $gdb_pid; exit $((failure_count ? 1 : 2)); }
   touch rotated; wait $gdb_pid
   missing_count=$("$B" log --tree $tree | awk '$2 == "job_submitted" { print $4 }' | sort -u | comm -13 - <(sort job_ids) | wc -l)
-  echo "rename $rename_index: $missing_count of 301 queued jobs have no job_submitted in the log"
+  echo "rename $variant: $missing_count of 301 queued jobs have no job_submitted in the log"
   [ "$missing_count" = 0 ] || failure_count=$((failure_count + 1))
 done
 [ $failure_count = 0 ] || exit 1

@@ -6,5 +6,5 @@
 - **Fix.** A repeated report has its age. The root records its term and the time of each job's first cause in the result, and the launcher takes the earliest.
   No two hosts' clocks are compared.
 - **Test.** The reproducer `operator/failures_while_disconnected_are_unordered`.
-- **Remains.** Reports that wait in the sockets of a paused root, which is not replaced, count from when it reads them. The messages on stderr are in the order of arrival.
+- **Remains.** A paused root that is not replaced was [fixed later](bug-failures-during-root-pause-are-unordered.md). The messages on stderr are in the order of arrival.
 - **Cost.** 16 bytes per result, and 4 per repeated report.

@@ -75,6 +75,15 @@ void JobCoordinator::add_report_handlers() {
   auto& reports = tree_.reporter.get_dispatcher();
   reports.add_handler<wire::RanksFailedT>(
       [this](NodeIndex, const wire::RanksFailedT& report) { handle_failures(report); });
+  reports.add_handler<wire::FailureAgeT>([this](NodeIndex, const wire::FailureAgeT& report) {
+    Run* run = find_run(report.job_id);
+    if (run == nullptr || run->result.exit_status == 0) return;
+    wire::FailureTime& recorded_time = run->result.failure_time;
+    const auto time = make_failure_time(tree_.reporter.get_report_time() - Duration(report.age_us));
+    if (time.term() != recorded_time.term() || time.time_us() >= recorded_time.time_us()) return;
+    recorded_time = time;
+    run->has_unsaved_failures = true;
+  });
   reports.add_handler<wire::RanksFinishedT>([this](NodeIndex, const wire::RanksFinishedT& report) {
     Run* run = find_run(report.job_id);
     if (run == nullptr) return;

@@ -76,7 +76,10 @@ JobRunner::JobRunner(ControlTree& tree, JobTable& job_table, StatisticsSource ge
   });
   tree.reporter.set_acknowledgement_handler([this] {
     update_output_pause();
-    for (auto& [job_id, run] : runs_) vote_if_drained(run);
+    for (auto& [job_id, run] : runs_) {
+      report_failure_age(run);
+      vote_if_drained(run);
+    }
   });
 }
 
@@ -314,6 +317,24 @@ void JobRunner::add_failure(Run& run, wire::RanksFailedT failure) {
 void JobRunner::report_event(Run& run, const Frame& event) {
   run.reported_events.push_back(event);
   run.last_event_sequence = tree_.reporter.send_report(event);
+  if (run.first_failure_time) return;
+  run.first_failure_time = tree_.mesh.get_scheduler().get_time();
+  run.first_failure_sequence = run.last_event_sequence;
+}
+
+void JobRunner::report_failure_age(Run& run) {
+  // The error of the root's time for a failure is less than the delay of its acknowledgement.
+  constexpr std::chrono::milliseconds kFailureTimeTolerance{25};
+  if (!run.first_failure_time || run.first_failure_sequence == 0 ||
+      tree_.reporter.get_acknowledged_sequence(Lane::kEvents) < run.first_failure_sequence) {
+    return;
+  }
+  run.first_failure_sequence = 0;
+  const Duration age = tree_.mesh.get_scheduler().get_time() - *run.first_failure_time;
+  if (age <= kFailureTimeTolerance) return;
+  run.last_event_sequence = tree_.reporter.send_report(make_frame(wire::FailureAgeT{
+      .job_id = run.job.id,
+      .age_us = static_cast<uint32_t>(std::min<int64_t>(age.count(), UINT32_MAX))}));
 }
 
 void JobRunner::report_failures(Run& run) {

@@ -66,6 +66,9 @@ class JobRunner : public RankEvents {
     wire::JobDrainedT usage;  // of the ranks that have exited
     std::optional<wire::RanksFailedT> unreported_failures;
     std::vector<Frame> reported_events;  // for a new root
+    // Of the first of reported_events. The sequence is 0 once it is acknowledged.
+    std::optional<TimePoint> first_failure_time;
+    uint64_t first_failure_sequence = 0;
     uint64_t last_event_sequence = 0;
     uint64_t last_output_sequence = 0;
     std::set<uint64_t> signal_request_ids;
@@ -102,6 +105,7 @@ class JobRunner : public RankEvents {
   void report_failures(Run& run);
   void schedule_finish_report(Run& run);
   void report_event(Run& run, const Frame& event);
+  void report_failure_age(Run& run);
   void vote_if_drained(Run& run);
   void report_output(JobId job_id, const Frame& frame);
   void handle_window_change(JobId job_id, bool is_full);

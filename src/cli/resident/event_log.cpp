@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
 #include <filesystem>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -9,6 +10,7 @@
 
 #include "cli/resident/tree_client.hpp"
 #include "cli/text/usage_error.hpp"
+#include "core/base/event_log.hpp"
 #include "os/io/log_file.hpp"
 #include "os/io/system_error.hpp"
 
@@ -17,6 +19,7 @@ namespace {
 
 using Json = nlohmann::json;
 
+constexpr const char* kLogSuffix = ".log";
 // The log matters most when the tree does not answer.
 constexpr std::chrono::seconds kRootTimeout{5};
 
@@ -74,6 +77,28 @@ std::string get_text(const Json& event, const char* key) {
   return field != event.end() && field->is_string() ? field->get<std::string>() : "";
 }
 
+// Release 0.2.0 has the status only in the message: "NAME (member 4): status 1: REASON". Returns
+// nullopt if the name or the reason makes that ambiguous, or if the status may be truncated.
+std::optional<int> parse_exit_status(std::string_view message) {
+  constexpr std::string_view kPrefix = "): status ";
+  const size_t offset = message.find(kPrefix);
+  if (offset == std::string_view::npos || offset != message.rfind(kPrefix)) return std::nullopt;
+  const std::string_view text = message.substr(offset + kPrefix.size());
+  int exit_status = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), exit_status);
+  if (error != std::errc{} || (end == text.end() && message.size() >= kMaxEventMessageSize)) {
+    return std::nullopt;
+  }
+  return exit_status;
+}
+
+std::optional<int> find_exit_status(const Json& event) {
+  if (get_text(event, "type") != "job_finished") return std::nullopt;
+  const auto field = event.find("exit_status");
+  if (field == event.end()) return parse_exit_status(get_text(event, "message"));
+  return field->is_number_integer() ? std::optional(field->get<int>()) : std::nullopt;
+}
+
 std::string format_event(const Json& event) {
   std::string subject;
   if (const std::string id = get_text(event, "job_id"); !id.empty()) subject = "job " + id + " ";
@@ -91,7 +116,14 @@ std::string format_event(const Json& event) {
 }  // namespace
 
 std::string get_event_log_path(const std::string& tree_path) {
-  return std::filesystem::weakly_canonical(std::filesystem::absolute(tree_path)).string() + ".log";
+  return std::filesystem::weakly_canonical(std::filesystem::absolute(tree_path)).string() +
+         kLogSuffix;
+}
+
+std::string get_new_event_log_path(const std::string& tree_path) {
+  const std::filesystem::path path = std::filesystem::absolute(tree_path);
+  return (std::filesystem::weakly_canonical(path.parent_path()) / path.filename()).string() +
+         kLogSuffix;
 }
 
 int execute_log_command(const std::optional<std::string>& tree_path, const std::string& log_path,
@@ -123,14 +155,21 @@ std::map<JobId, LoggedResult> find_logged_results(const std::string& tree_path,
     fmt::print(stderr, "banyan: cannot read the root's event log: {}\n", error.what());
   }
   std::map<JobId, LoggedResult> results;
+  // A root of release 0.2.0 that was cut off may have logged a result that was never committed.
+  std::set<JobId> ambiguous_jobs;
   for (const std::string& line : split_lines(content)) {
     const Json event = Json::parse(line);
-    const auto exit_status = event.find("exit_status");
-    if (exit_status == event.end() || !exit_status->is_number_integer()) continue;
+    const std::optional<int> exit_status = find_exit_status(event);
+    if (!exit_status) continue;
     constexpr int kBase = 10;
-    results[std::strtoull(get_text(event, "job_id").c_str(), nullptr, kBase)] = {
-        exit_status->get<int>(), get_text(event, "message")};
+    const JobId job_id = std::strtoull(get_text(event, "job_id").c_str(), nullptr, kBase);
+    if (!event.contains("exit_status") && results.contains(job_id) &&
+        results[job_id].exit_status != *exit_status) {
+      ambiguous_jobs.insert(job_id);
+    }
+    results[job_id] = {*exit_status, get_text(event, "message")};
   }
+  for (const JobId job_id : ambiguous_jobs) results.erase(job_id);
   return results;
 }
 

@@ -100,7 +100,7 @@ int execute_start_command(const std::string& tree_path, const StartRequest& requ
                           const EntryPoints& entry_points) {
   const wire::TreeSpecT spec = make_resident_tree_spec(request);
   check_tree_file_path(tree_path);
-  spec.options->event_log_path = get_event_log_path(tree_path);
+  spec.options->event_log_path = get_new_event_log_path(tree_path);
   wait_for_tree(fork_root(entry_points, spec).socket, tree_path);
   return 0;
 }

@@ -10,6 +10,7 @@
 #include "cli/request/broadcast_files.hpp"
 #include "cli/request/required_paths.hpp"
 #include "cli/resident/event_log.hpp"
+#include "cli/resident/member_rerun.hpp"
 #include "cli/resident/tree_file.hpp"
 #include "cli/resident/warm_launch.hpp"
 #include "cli/results/result_files.hpp"
@@ -90,8 +91,8 @@ int execute_plan(const RunRequest& request, const Placement& placement, LaunchPl
   if (request.log_path && !request.tree_path) {
     plan.tree.options->event_log_path = resolve_log_path(*request.log_path);
   }
-  // No usage error follows.
-  plan.output_files.truncate_files();
+  // No usage error follows, but a resident tree may refuse the run.
+  if (!request.tree_path) plan.output_files.truncate_files();
   files.truncate_files();
   const Duration elapsed_time = plan.time_limit.get_elapsed_time();
   for (JobPlan& job : plan.jobs) reduce_time_limit(job.spec, elapsed_time);
@@ -124,15 +125,23 @@ int execute_plan(const RunRequest& request, const Placement& placement, LaunchPl
   return result.outcome.exit_status;
 }
 
-int run_on_resident_tree(const RunRequest& request) {
-  TreeClient tree(*request.tree_path);
+int run_on_resident_tree(RunRequest& request) {
+  TreeClient tree(*request.tree_path, client_timing::kClientTimeout, /*is_long_lived=*/true);
+  const std::optional<uint64_t> command_hash = hash_ensemble_command(request);
+  if (command_hash && !request.placement.member_indexes.empty()) {
+    request.placement.rank_count = fetch_ensemble_rank_count(tree, *command_hash);
+  }
   const Placement placement = place_on_live_nodes(tree.get_description(), request.placement);
   LaunchPlan plan = plan_jobs(request, placement);
   plan.root_host = tree.get_description().root_host;
   plan.tree.hosts = tree.get_description().hosts;
   plan.tree.launch_timeout_ms =
       std::chrono::ceil<std::chrono::milliseconds>(request.tree.launch_timeout).count();
-  const wire::SubmitOptionsT options = make_submit_options(request, plan, tree.get_description());
+  wire::SubmitOptionsT options = make_submit_options(request, plan, tree.get_description());
+  if (command_hash) {
+    const uint32_t member_size = placement.rank_count / placement.member_maps.size();
+    options.ensemble_size = {*command_hash, member_size * request.placement.member_count};
+  }
   if (request.is_detached && !request.is_dry_run) {
     return start_detached_jobs(plan, tree, options, request.returns_once_queued);
   }

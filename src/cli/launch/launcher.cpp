@@ -98,6 +98,18 @@ void Launcher::add_frame_handlers() {
   dispatcher_.add_handler<wire::NodeSpanT>(
       [this](const wire::NodeSpanT& span) { result_.node_spans.push_back({span}); });
   dispatcher_.add_handler<wire::RootHeartbeat>([](const wire::RootHeartbeat&) {});
+  dispatcher_.add_handler<wire::SubmissionAccepted>(
+      [this](const wire::SubmissionAccepted&) { release_jobs(); });
+}
+
+void Launcher::release_jobs() {
+  if (abort_cause_) return;
+  try {
+    output_files_.truncate_files();
+    send_frame(make_frame(wire::ReleaseJobsT{}));
+  } catch (const std::system_error& error) {
+    abort_jobs({kLaunchFailureStatus, error.what()}, SIGTERM);
+  }
 }
 
 void Launcher::send_frame(Frame frame) {

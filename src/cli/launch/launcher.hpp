@@ -41,6 +41,7 @@ class Launcher {
 
  private:
   void add_frame_handlers();
+  void release_jobs();
   void send_frame(Frame frame);
   void handle_frame(const Frame& frame);
   void handle_output(const wire::RankOutput& output, std::string_view data);

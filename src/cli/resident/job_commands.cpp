@@ -133,7 +133,7 @@ int execute_wait_command(const std::string& tree_path, const std::vector<JobId>&
   JobResults results;
   std::optional<std::string> tree_failure;
   try {
-    TreeClient tree(tree_path);
+    TreeClient tree(tree_path, client_timing::kClientTimeout, /*is_long_lived=*/true);
     wait_for_jobs(tree, job_ids, std::nullopt, results);
     if (const auto& result = results.at(job_ids.front()); report && result) {
       report->check_separate(*result);

@@ -20,31 +20,47 @@ constexpr size_t kMaxQueuedBytes = size_t{1} << 20;
 
 class RootRelay {
  public:
-  RootRelay(TreeClient& tree, const wire::SubmitOptionsT& options, os::FileDescriptor socket);
+  RootRelay(TreeClient& tree, const wire::SubmitOptionsT& options, bool holds_jobs,
+            os::FileDescriptor socket);
 
  private:
   void forward_to_root(const Frame& frame);
   void forward_to_launcher(const Frame& frame);
+  void handle_commit();
   void send_heartbeat();
 
+  bool is_acceptance_pending_;
   Submitter submitter_;
   net::FrameStream launcher_;
   Timer heartbeat_timer_;
 };
 
-RootRelay::RootRelay(TreeClient& tree, const wire::SubmitOptionsT& options,
+RootRelay::RootRelay(TreeClient& tree, const wire::SubmitOptionsT& options, bool holds_jobs,
                      os::FileDescriptor socket)
-    : submitter_(tree.get_scheduler(), tree.get_connection(), options,
-                 {.on_frame = std::bind_front(&RootRelay::forward_to_launcher, this)}),
+    : is_acceptance_pending_(holds_jobs),
+      submitter_(tree.get_scheduler(), tree.get_connection(), options,
+                 {.on_frame = std::bind_front(&RootRelay::forward_to_launcher, this),
+                  .on_committed = [this] { handle_commit(); }}),
       launcher_(tree.get_context(), std::move(socket),
                 {.on_frame = std::bind_front(&RootRelay::forward_to_root, this),
                  .on_closed = [] { ::_exit(0); },
                  .on_drained = [this] { submitter_.set_output_paused(false); }}),
       heartbeat_timer_(tree.get_scheduler()) {
+  submitter_.set_jobs_held(holds_jobs);
   send_heartbeat();
 }
 
+void RootRelay::handle_commit() {
+  if (std::exchange(is_acceptance_pending_, false)) {
+    launcher_.send_frame(make_frame(wire::SubmissionAcceptedT{}));
+  }
+}
+
 void RootRelay::forward_to_root(const Frame& frame) {
+  if (frame.type == kFrameType<wire::ReleaseJobs>) {
+    submitter_.set_jobs_held(false);
+    return;
+  }
   submitter_.send_request(frame);
   // After a second termination signal the launcher does not wait for a search.
   const auto* abort = get_header<wire::AbortJob>(frame);
@@ -66,7 +82,8 @@ void RootRelay::send_heartbeat() {
 
 }  // namespace
 
-RootProcess fork_root_relay(TreeClient& tree, const wire::SubmitOptionsT& options) {
+RootProcess fork_root_relay(TreeClient& tree, const wire::SubmitOptionsT& options,
+                            bool holds_jobs) {
   auto [launcher_socket, relay_socket] = os::create_socket_pair();
   const pid_t pid = os::check_result(::fork(), "cannot fork the relay to the root");
   if (pid != 0) return {pid, std::move(launcher_socket)};
@@ -77,7 +94,7 @@ RootProcess fork_root_relay(TreeClient& tree, const wire::SubmitOptionsT& option
     ::dup2(null_device.get(), STDIN_FILENO);
     ::dup2(null_device.get(), STDOUT_FILENO);
     tree.get_context().notify_fork(asio::execution_context::fork_child);
-    const RootRelay relay(tree, options, std::move(relay_socket));
+    const RootRelay relay(tree, options, holds_jobs, std::move(relay_socket));
     tree.get_context().run();
   } catch (const std::exception& error) {
     fmt::print(stderr, "banyan: the relay to the root: {}\n", os::describe_exception(error));

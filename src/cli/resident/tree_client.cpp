@@ -6,7 +6,8 @@
 
 namespace banyan::cli {
 
-TreeClient::TreeClient(const std::string& tree_path, std::chrono::seconds search_timeout)
+TreeClient::TreeClient(const std::string& tree_path, std::chrono::seconds search_timeout,
+                       bool is_long_lived)
     : tree_path_(tree_path),
       search_timeout_(search_timeout),
       tree_(read_tree_file(tree_path)),
@@ -18,6 +19,7 @@ TreeClient::TreeClient(const std::string& tree_path, std::chrono::seconds search
                  }),
       connection_(scheduler_, transport_, tree_.root, tree_.nodes) {
   connection_.set_search_timeout(search_timeout);
+  connection_.set_long_lived(is_long_lived);
   bool is_connected = false;
   run_until(is_connected, {.on_connected = [&] { is_connected = true; }});
   if (get_description().version != get_version()) {

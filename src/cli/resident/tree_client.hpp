@@ -37,7 +37,8 @@ class TreeClient {
 
   // Connects. Throws UsageError if the tree file is unusable, or VersionMismatchError.
   explicit TreeClient(const std::string& tree_path,
-                      std::chrono::seconds search_timeout = client_timing::kClientTimeout);
+                      std::chrono::seconds search_timeout = client_timing::kClientTimeout,
+                      bool is_long_lived = false);
 
   // Sends the requests, and again on each new link, until they are answered. They must be
   // idempotent.

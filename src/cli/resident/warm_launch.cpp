@@ -1,6 +1,7 @@
 #include "cli/resident/warm_launch.hpp"
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -36,6 +37,46 @@ Placement place_on_nodes(const wire::TreeDescriptionT& tree, const IndexSet& nod
     map = move_nodes(map, [&](NodeIndex node) { return nodes[placement.node_indexes[node]]; });
   }
   return placement;
+}
+
+// Indexed by node.
+std::vector<uint32_t> get_live_slot_counts(const wire::TreeDescriptionT& tree,
+                                           const IndexSet& excluded_nodes) {
+  std::vector<uint32_t> slot_counts = tree.slot_counts;
+  std::ranges::replace(slot_counts, 0U, kMaxRanksPerNode);
+  for (const NodeIndex node : (IndexSet::from_wire(tree.dead_nodes) | excluded_nodes).to_vector()) {
+    slot_counts.at(node) = 0;
+  }
+  return slot_counts;
+}
+
+// If not, the root refuses every job for its size, because no dead node returns.
+bool can_hold_any_job(const wire::TreeDescriptionT& tree, const LaunchPlan& plan,
+                      const wire::SubmitOptionsT& options) {
+  const auto slot_counts = get_live_slot_counts(tree, IndexSet::from_wire(options.excluded_nodes));
+  return std::ranges::any_of(plan.jobs, [&](const JobPlan& job) {
+    const JobMap shape = JobMap::from_blocks(job.spec.map).value();
+    return allocate_slots(shape, slot_counts, options.reshape_run_size) ||
+           reshape_map(shape, slot_counts, options.reshape_run_size, options.keeps_node_count);
+  });
+}
+
+// Returns the number of printed ids, which is less than that of `jobs` only after a signal.
+size_t print_job_ids(std::span<const JobPlan> jobs) {
+  // A writable pipe takes this many lines at once, without blocking.
+  constexpr size_t kIdsPerWrite = 128;
+  constexpr int kPollTimeoutMs = 100;
+  size_t printed_count = 0;
+  while (printed_count < jobs.size() && !TerminationDeferral::has_signal()) {
+    pollfd output{.fd = STDOUT_FILENO, .events = POLLOUT};
+    if (::poll(&output, 1, kPollTimeoutMs) <= 0) continue;
+    for (const JobPlan& job : jobs.subspan(printed_count) | std::views::take(kIdsPerWrite)) {
+      fmt::print("{}\n", job.spec.job_id);
+      ++printed_count;
+    }
+    os::check_result(std::fflush(stdout), "cannot write to stdout");
+  }
+  return printed_count;
 }
 
 // 0 unless the request leaves the numbers of ranks per node to the tree.
@@ -88,10 +129,7 @@ Placement place_on_live_nodes(const wire::TreeDescriptionT& tree, const Placemen
   Placement placement =
       place_on_nodes(tree, all_nodes, request);  // throws if the request is at fault
   // The root moves each member to live nodes, where they need not all fit at once.
-  std::vector<uint32_t> slot_counts(tree.hosts.size());
-  for (const NodeIndex node : live_nodes.to_vector()) {
-    slot_counts[node] = tree.slot_counts.at(node) == 0 ? kMaxRanksPerNode : tree.slot_counts[node];
-  }
+  const std::vector<uint32_t> slot_counts = get_live_slot_counts(tree, /*excluded_nodes=*/{});
   if (std::ranges::all_of(placement.member_maps, [&](const RankMap& map) {
         return allocate_slots(JobMap::from_blocks(map).value(), slot_counts).has_value();
       })) {
@@ -116,7 +154,9 @@ wire::SubmitOptionsT make_submit_options(const RunRequest& request, const Launch
 RunResult run_warm_launch(const LaunchPlan& plan, TreeClient& tree,
                           const wire::SubmitOptionsT& options) {
   set_signals_blocked(true);
-  RootProcess relay = fork_root_relay(tree, options);
+  const bool truncates_files =
+      !plan.output_files.empty() && can_hold_any_job(tree.get_description(), plan, options);
+  RootProcess relay = fork_root_relay(tree, options, /*holds_jobs=*/truncates_files);
   asio::io_context context;
   net::AsioScheduler scheduler(context);
   Launcher launcher(context, scheduler, std::move(relay.socket), plan,
@@ -169,16 +209,20 @@ int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree,
   submitter.request_commit();
   for (size_t offset = 0; offset < plan.jobs.size(); offset += kPrintedIdBatchSize) {
     while (!is_committed && !submitter.has_failed()) tree.get_context().run_one();
+    if (const auto& failure = submitter.get_failure()) {
+      if (!reported_reasons.contains(*failure)) fmt::print(stderr, "banyan: {}\n", *failure);
+      return exit_status == 0 ? kLaunchFailureStatus : exit_status;
+    }
     is_committed = false;
-    const auto members =
-        std::span(plan.jobs).subspan(offset) | std::views::take(kPrintedIdBatchSize);
-    for (const JobPlan& member : members) fmt::print("{}\n", member.spec.job_id);
-    // No job runs whose id the caller lacks.
-    os::check_result(std::fflush(stdout), "cannot write to stdout");
-    for (const JobPlan& member : members) {
+    // No job runs whose id the caller lacks, and each printed id is queued.
+    const TerminationDeferral deferral;
+    const auto members = std::span(plan.jobs).subspan(
+        offset, std::min(kPrintedIdBatchSize, plan.jobs.size() - offset));
+    for (const JobPlan& member : members.first(print_job_ids(members))) {
       pending_jobs.insert(member.spec.job_id);
       submitter.send_request(make_frame(member.spec));
     }
+    while (!is_committed && !pending_jobs.empty()) tree.get_context().run_one();
   }
   while (!pending_jobs.empty() && !(returns_once_queued && is_committed)) {
     tree.get_context().run_one();

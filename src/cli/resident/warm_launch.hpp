@@ -16,6 +16,7 @@ Placement place_on_live_nodes(const wire::TreeDescriptionT& tree, const Placemen
 wire::SubmitOptionsT make_submit_options(const RunRequest& request, const LaunchPlan& plan,
                                          const wire::TreeDescriptionT& tree);
 
+// Truncates the output files, unless the tree refuses the run.
 RunResult run_warm_launch(const LaunchPlan& plan, TreeClient& tree,
                           const wire::SubmitOptionsT& options);
 

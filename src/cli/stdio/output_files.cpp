@@ -145,7 +145,7 @@ void OutputFiles::add_job(const JobPlan& job, const LineOptions& options,
 
 void OutputFiles::truncate_files() const {
   for (const auto& [path, file] : files_by_path_) {
-    if (truncate_result_file(file->descriptor.get())) continue;
+    if (!file->descriptor || truncate_result_file(file->descriptor.get())) continue;
     throw std::system_error(errno, std::generic_category(), "cannot truncate " + path);
   }
 }

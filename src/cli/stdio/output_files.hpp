@@ -36,7 +36,8 @@ class OutputFiles {
 
   // Opens or creates the job's files, without truncating them. Throws UsageError or ProgramError.
   void add_job(const JobPlan& job, const LineOptions& options, const TimeLimit& time_limit);
-  // Call it after all checks of the command line. Throws std::system_error.
+  bool empty() const { return files_by_path_.empty(); }
+  // Call it once the run can no longer be refused. Throws std::system_error.
   void truncate_files() const;
   // Call it before the first output.
   void start_writing(Console& console, const ErrorHandler& on_error);

@@ -3,12 +3,49 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <cstring>
 
 #include "cli/stdio/suspension.hpp"
+#include "wire/job_end.hpp"
 
 namespace banyan::cli {
+namespace {
+
+// `timeout` sends one signal twice: to its child and to its process group.
+constexpr std::chrono::milliseconds kDuplicateSignalInterval{100};
+
+std::atomic<int> deferred_signal_number;
+std::atomic<std::chrono::steady_clock::time_point> deferred_signal_time;
+
+void defer_signal(int signal_number) {
+  const auto now = std::chrono::steady_clock::now();
+  if (deferred_signal_number == 0) {
+    deferred_signal_time = now;
+    deferred_signal_number = signal_number;
+  } else if (now - deferred_signal_time.load() > kDuplicateSignalInterval) {
+    std::signal(signal_number, SIG_DFL);
+    std::raise(signal_number);
+  }
+}
+
+}  // namespace
+
+TerminationDeferral::TerminationDeferral() : signal_numbers_(list_termination_signals()) {
+  std::erase_if(signal_numbers_, is_signal_ignored);
+  for (const int signal_number : signal_numbers_) std::signal(signal_number, defer_signal);
+}
+
+TerminationDeferral::~TerminationDeferral() {
+  for (const int signal_number : signal_numbers_) std::signal(signal_number, SIG_DFL);
+  if (!has_signal()) return;
+  std::raise(deferred_signal_number);
+  // Process 1 of a container ignores a signal that has no handler.
+  std::_Exit(kSignalStatusBase + deferred_signal_number);
+}
+
+bool TerminationDeferral::has_signal() { return deferred_signal_number != 0; }
 
 std::vector<int> list_termination_signals() {
   std::vector<int> signal_numbers{SIGINT, SIGTERM, SIGQUIT};

@@ -15,4 +15,19 @@ std::string describe_termination(int signal_number);
 // Requires that no other thread accepts it.
 int wait_for_termination_signal(std::chrono::milliseconds timeout);
 
+// Defers a termination signal until its destruction. A second one ends the process at once, and an
+// ignored one stays ignored. Requires that these signals have no handler.
+class TerminationDeferral {
+ public:
+  TerminationDeferral();
+  TerminationDeferral(const TerminationDeferral&) = delete;
+  TerminationDeferral& operator=(const TerminationDeferral&) = delete;
+  ~TerminationDeferral();
+
+  static bool has_signal();
+
+ private:
+  std::vector<int> signal_numbers_;
+};
+
 }  // namespace banyan::cli

@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "core/admission/client_timing.hpp"
+#include "core/admission/ensemble_sizes.hpp"
 #include "core/base/version.hpp"
 #include "core/status/status_frames.hpp"
 
@@ -59,7 +60,14 @@ ClientService::ClientService(Transport& transport, Root& root, JobQueue& queue, 
 }
 
 void ClientService::add_job_handlers() {
-  requests_.add_handler<wire::SubmitOptionsT>(std::bind_front(&ClientService::open_session, this));
+  requests_.add_handler<wire::SubmitOptionsT>(
+      [this](LinkId link, const wire::SubmitOptionsT& options) {
+        if (is_stopping_ && queue_.get_ledger().find_submission(options.submission_id) == nullptr) {
+          send_after_commit(link, make_frame(wire::SubmissionRefusedT{.reason = kStopReason}));
+        } else {
+          open_session(link, options);
+        }
+      });
   requests_.add_handler<wire::JobSpecT>([this](LinkId link, const wire::JobSpecT& spec) {
     submit_job(link, spec);
     if (!is_stopping_) return;
@@ -111,6 +119,10 @@ void ClientService::add_tree_handlers() {
       });
   requests_.add_handler<wire::ListJobs>(
       [this](LinkId link, const wire::ListJobs&) { send_job_list(link); });
+  requests_.add_handler<wire::EnsembleSizesRequest>(
+      [this](LinkId link, const wire::EnsembleSizesRequest&) {
+        send_after_quorum(link, make_frame(load_ensemble_sizes(root_.control_tree.records)));
+      });
   requests_.add_handler<wire::LogRequest>([this](LinkId link, const wire::LogRequest& request) {
     ports_.read_event_log(
         request.omits_untrusted_files(),
@@ -141,7 +153,11 @@ void ClientService::confirm_requests(LinkId link, const wire::CommitRequestT& re
   const auto confirm = [this, link, request] {
     if (!clients_.contains(link)) return;
     send_frame(link, make_frame(wire::RequestsCommittedT{.request_count = request.request_count}));
-    clients_.at(link).is_waiting = !request.has_more;
+    Client& client = clients_.at(link);
+    // A dismissal before its first job would cancel the submission's reservation.
+    const auto* submission = queue_.get_ledger().find_submission(client.submission_id);
+    client.is_waiting =
+        !request.has_more && (submission == nullptr || !submission->job_ids.empty());
     dismissal_timer_.start_unless_pending({}, [this] { dismiss_surplus_clients(); });
   };
   // The commit must cover the throttled aborts.

@@ -3,6 +3,7 @@
 
 #include "core/admission/client_service.hpp"
 #include "core/admission/client_timing.hpp"
+#include "core/admission/ensemble_sizes.hpp"
 
 namespace banyan {
 namespace {
@@ -21,9 +22,13 @@ void ClientService::open_session(LinkId link, const wire::SubmitOptionsT& option
       entry != sessions_.end() && entry->second.link != 0) {
     close_link(entry->second.link, "it has reconnected");
   }
+  const bool is_new = queue_.get_ledger().find_submission(submission_id) == nullptr;
   if (auto refusal = queue_.open_submission(options)) {
     send_after_quorum(link, make_frame(wire::SubmissionRefusedT{.reason = std::move(*refusal)}));
     return;
+  }
+  if (is_new && options.ensemble_size.rank_count() != 0) {
+    save_ensemble_size(root_.control_tree.records, options.ensemble_size);
   }
   clients_.at(link).submission_id = submission_id;
   Session& session = sessions_[submission_id];

@@ -1,8 +1,6 @@
 // The part of JobQueue that starts runs.
 #include <fmt/format.h>
 
-#include <numeric>
-
 #include "core/admission/job_queue.hpp"
 #include "core/job/output_stream.hpp"
 #include "core/job/slot_allocation.hpp"
@@ -14,18 +12,6 @@ namespace {
 constexpr size_t kSubmissionOutputWindowBytes = size_t{16} << 20;
 constexpr size_t kMinOutputWindowBytes = size_t{4} << 10;
 constexpr size_t kMaxOutputWindowBytes = size_t{4} << 20;
-
-// Sets all but the node_count largest of slot_counts to 0. Returns false if fewer are positive.
-bool keep_largest_nodes(std::vector<uint32_t>& slot_counts, size_t node_count) {
-  std::vector<NodeIndex> nodes(slot_counts.size());
-  std::iota(nodes.begin(), nodes.end(), 0);
-  std::erase_if(nodes, [&](NodeIndex node) { return slot_counts[node] == 0; });
-  if (nodes.size() < node_count) return false;
-  std::ranges::stable_sort(nodes, std::greater<>(),
-                           [&](NodeIndex node) { return slot_counts[node]; });
-  for (const NodeIndex node : std::span(nodes).subspan(node_count)) slot_counts[node] = 0;
-  return true;
-}
 
 }  // namespace
 
@@ -64,17 +50,11 @@ void JobQueue::admit_jobs(const Job* preferred_job) {
 
 // Returns false if the submitter has fixed the job's shape, or `nodes` have too few slots.
 bool JobQueue::reshape_job(Job& job, const IndexSet& nodes) {
-  const uint32_t run_size = get_options(job).reshape_run_size;
-  const uint32_t rank_count = job.shape.get_rank_count();
-  std::vector<uint32_t> slot_counts = pool_->get_slot_counts(nodes);
-  if (run_size == 0 || rank_count == 0 ||
-      (get_options(job).keeps_node_count &&
-       !keep_largest_nodes(slot_counts, job.shape.get_all_nodes().size())) ||
-      std::reduce(slot_counts.begin(), slot_counts.end()) < rank_count) {
-    return false;
-  }
-  job.entry.spec->map = number_ranks(
-      /*first_node=*/0, spread_ranks(slot_counts, rank_count, /*plane_size=*/1), run_size);
+  const wire::SubmitOptionsT& options = get_options(job);
+  auto blocks = reshape_map(job.shape, pool_->get_slot_counts(nodes), options.reshape_run_size,
+                            options.keeps_node_count);
+  if (!blocks) return false;
+  job.entry.spec->map = std::move(*blocks);
   job.shape = JobMap::from_blocks(job.entry.spec->map).value_or(JobMap{});
   // A new root derives the shape again.
   job.needs_drained_node = false;

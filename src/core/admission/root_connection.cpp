@@ -238,7 +238,8 @@ void RootConnection::query_nodes(size_t node_count) {
     const auto root = unreachable_step_count_ >= kStepsPerPath ? named_root_ : std::nullopt;
     if (root) {
       transport_.send_frame(link,
-                            make_frame(wire::RelayRequestT{.root_incarnation = root->incarnation}));
+                            make_frame(wire::RelayRequestT{.root_incarnation = root->incarnation,
+                                                           .is_long_lived = is_long_lived_}));
     }
     send_hello(link);
     queried_nodes_.emplace(link, Query{node, step_count_, root});

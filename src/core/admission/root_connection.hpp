@@ -39,6 +39,8 @@ class RootConnection : private LinkHandler {
 
   void set_callbacks(Callbacks callbacks) { callbacks_ = std::move(callbacks); }
   void set_search_timeout(Duration timeout) { search_timeout_ = timeout; }
+  // As in wire::RelayRequest.
+  void set_long_lived(bool is_long_lived) { is_long_lived_ = is_long_lived; }
   // Starts a search, unless there is a link or one is in progress.
   void connect_to_root();
   bool is_connected() const { return root_link_ != 0; }
@@ -79,6 +81,7 @@ class RootConnection : private LinkHandler {
   std::vector<NodeEntry> nodes_;
   Callbacks callbacks_;
   Duration search_timeout_ = client_timing::kClientTimeout;
+  bool is_long_lived_ = false;
   wire::TreeDescriptionT description_;
   LinkId root_link_ = 0;
   bool is_last_root_relayed_ = false;

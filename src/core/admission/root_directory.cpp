@@ -7,7 +7,9 @@ namespace banyan {
 namespace {
 
 // Each takes two descriptors. Further clients ask the next node.
-constexpr size_t kMaxRelayedClientCount = 16;
+constexpr size_t kMaxRelayedClientCount = 20;
+// Long-lived clients leave this many to the others, such as `kill` and `stop`, which end them.
+constexpr size_t kReservedClientCount = 4;
 
 }  // namespace
 
@@ -25,7 +27,8 @@ void RootDirectory::on_frame(LinkId link, const Frame& frame) {
 
   const auto* request = get_header<wire::RelayRequest>(frame);
   if (request == nullptr || request->root_incarnation() != root.incarnation ||
-      relayed_links_.size() >= 2 * kMaxRelayedClientCount) {
+      relayed_links_.size() / 2 + (request->is_long_lived() ? kReservedClientCount : 0) >=
+          kMaxRelayedClientCount) {
     transport_.close_link(link);
     return;
   }

@@ -84,7 +84,13 @@ void Submitter::submit_request(const Frame& frame, JobId new_job_id) {
   connection_.send_frame(frame);
 }
 
+void Submitter::set_jobs_held(bool is_held) {
+  are_jobs_held_ = is_held;
+  if (submit_next_jobs()) request_commit();
+}
+
 bool Submitter::submit_next_jobs() {
+  if (are_jobs_held_) return false;
   const size_t previous_count = unconfirmed_job_count_;
   for (; !unsent_specs_.empty() && unconfirmed_job_count_ < kMaxUnconfirmedJobCount &&
          unconfirmed_spec_bytes_ < kMaxUnconfirmedSpecBytes;
@@ -125,7 +131,7 @@ void Submitter::send_input(JobId job_id, const Bytes& data) {
 void Submitter::request_commit() {
   connection_.send_frame(make_frame(
       wire::CommitRequestT{.request_count = committed_request_count_ + uncommitted_requests_.size(),
-                           .has_more = !unsent_specs_.empty()}));
+                           .has_more = !unsent_specs_.empty() && !are_jobs_held_}));
 }
 
 void Submitter::handle_commit(uint64_t request_count) {

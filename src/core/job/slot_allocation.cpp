@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 
 namespace banyan {
 namespace {
@@ -17,6 +18,18 @@ bool assign_nodes(std::span<const NodeIndex> nodes, std::span<const uint32_t> ra
     free_counts[target] = 0;
     targets[node] = target++;
   }
+  return true;
+}
+
+// Sets all but the node_count largest of slot_counts to 0. Returns false if fewer are positive.
+bool keep_largest_nodes(std::vector<uint32_t>& slot_counts, size_t node_count) {
+  std::vector<NodeIndex> nodes(slot_counts.size());
+  std::iota(nodes.begin(), nodes.end(), 0);
+  std::erase_if(nodes, [&](NodeIndex node) { return slot_counts[node] == 0; });
+  if (nodes.size() < node_count) return false;
+  std::ranges::stable_sort(nodes, std::greater<>(),
+                           [&](NodeIndex node) { return slot_counts[node]; });
+  for (const NodeIndex node : std::span(nodes).subspan(node_count)) slot_counts[node] = 0;
   return true;
 }
 
@@ -93,6 +106,19 @@ std::optional<std::vector<wire::MapBlock>> allocate_slots(
     for (const NodeIndex node : group) target_counts[targets[node]] = rank_count;
   }
   return number_ranks(/*first_node=*/0, target_counts, run_size);
+}
+
+std::optional<std::vector<wire::MapBlock>> reshape_map(const JobMap& map,
+                                                       std::vector<uint32_t> slot_counts,
+                                                       uint32_t run_size, bool keeps_node_count) {
+  const uint32_t rank_count = map.get_rank_count();
+  if (run_size == 0 || rank_count == 0 ||
+      (keeps_node_count && !keep_largest_nodes(slot_counts, map.get_all_nodes().size())) ||
+      std::reduce(slot_counts.begin(), slot_counts.end()) < rank_count) {
+    return std::nullopt;
+  }
+  return number_ranks(/*first_node=*/0, spread_ranks(slot_counts, rank_count, /*plane_size=*/1),
+                      run_size);
 }
 
 }  // namespace banyan

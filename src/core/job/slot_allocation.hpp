@@ -15,6 +15,12 @@ std::vector<wire::MapBlock> move_nodes(std::span<const wire::MapBlock> blocks,
 std::optional<std::vector<wire::MapBlock>> allocate_slots(
     const JobMap& map, std::span<const uint32_t> free_slot_counts, uint32_t run_size = 0);
 
+// Spreads the ranks of `map` over slot_counts, which is indexed by node. Returns nullopt if they do
+// not fit, or run_size is 0.
+std::optional<std::vector<wire::MapBlock>> reshape_map(const JobMap& map,
+                                                       std::vector<uint32_t> slot_counts,
+                                                       uint32_t run_size, bool keeps_node_count);
+
 // As srun does: one rank to each node, then up to the next multiple of plane_size to each node in
 // turn, as far as slot_counts allow. They must hold rank_count.
 std::vector<uint32_t> spread_ranks(std::span<const uint32_t> slot_counts, uint32_t rank_count,

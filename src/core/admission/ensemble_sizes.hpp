@@ -1,0 +1,14 @@
+// The sizes that recent ensembles took from the tree's slots. A rerun of some members needs them,
+// because deaths and drains change the slots.
+#pragma once
+
+#include "core/collectives/record_store.hpp"
+#include "wire/resident_generated.h"
+
+namespace banyan {
+
+wire::EnsembleSizesT load_ensemble_sizes(const RecordStore& records);
+// Replaces the entry with the same command_hash, or else the oldest if the record is full.
+void save_ensemble_size(RecordStore& records, const wire::EnsembleSize& size);
+
+}  // namespace banyan

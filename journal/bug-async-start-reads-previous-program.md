@@ -20,4 +20,7 @@ start-up, a fence, always required that.
 conda-forge's Open MPI 4.1.6 crashed in 4 of 60 asynchronous starts with a late rank. The stack shows its own fault:
 `mca_btl_smcuda_add_procs` runs the progress loop, and a TCP message calls a handler that is still null. The test excludes
 that transport.
-`test_asynchronous_start_waits_for_a_late_local_rank` jumped to address 0 in that library once in CI, and now excludes it too; that crash left no stack.
+`test_asynchronous_start_waits_for_a_late_local_rank` jumped to address 0 in that library once in CI, and now excludes it too.
+A preloaded delay of 0.3 s in one rank's progress loop confirmed the cause: 4 of 4 runs called address 0 from `mca_btl_vader_poll_handle_frag` below
+`mca_btl_smcuda_add_procs`. With the same delay, 10 jobs each passed without smcuda, with Debian's Open MPI, which lacks it, and with Open MPI 5.
+Both tests exclude it only for that library.

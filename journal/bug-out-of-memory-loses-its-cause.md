@@ -14,5 +14,7 @@ build lost it in 2 of 600 under load: each time the report was queued, and then 
 write. The race has no deterministic test.
 
 **Open,** from reading the code: the first failure can be in that link itself or on the monitor thread, or the parent may be reached only through a relay.
+The reproducer `guards/out_of_memory_loses_its_cause` shows a further case deterministically: the network is down for the 0.5 s of the delivery.
+Waiting longer would run a daemon with half-updated state, and was not tried.
 
 **Cost.** None.

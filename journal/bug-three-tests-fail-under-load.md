@@ -12,3 +12,14 @@ CI found each once. A developer repeated them on four CPUs beside busy loops. Al
 load, and its two bulk steps get 120 s. The release build keeps 30 s. No assertion has changed.
 
 An independent tester found the first two as strict as before, and the third looser under the sanitizers. Its two waits for the submission now share one deadline.
+
+**Restored.** The second and third tests have their first text again. One run of the third's steps on four CPUs:
+
+| Step | 0.2.0 | 0.3.0 | 0.2.0, TSan | 0.3.0, TSan and `perf` |
+|---|---|---|---|---|
+| Submit 16,382 members | 1.5 s | 1.8 s | 11.2 s | 15.3 s |
+| `status` | 0.2 s | 0.1 s | 2.6 s | 1.7 s |
+| Remove them | 0.6 s | 0.2 s | 6.0 s | 1.7 s |
+
+The sum has not grown, but its largest step has. A submission now logs an event per member and commits once per 128 members, both for
+correctness. With sanitizers the test therefore runs on its build's own cores.

@@ -21,4 +21,17 @@ By a developer who had not written the changes.
 | `DenseReadersReceiveTheTableAboutOnce` | Still 109% instead of 107%. The first 3 of a scan's 64 values arrive twice, because three gets may be a row of a grid. No fix was tried. |
 
 The `admission` simulation crashes, loses and cuts off the node that hosts the root. With the planted bug "acknowledge a rank's failure before its
-commit", seed 93 reports a job that succeeds although a rank has failed. Faults are still 7 s apart, except after a root's crash.
+commit", seed 93 reports a job that succeeds although a rank has failed.
+
+## Restored after a second review
+
+| Test | State |
+|---|---|
+| `test_full_queue_refuses_a_job_until_it_has_room` | Has its [old text and limits](bug-three-tests-fail-under-load.md) in every build. |
+| PMIx event and death | Run in the old, racing order and in the ordered one. |
+| `test_hung_spawn` | Runs alone only with sanitizers. |
+| `death_fails_queued_nonblocking_sends` | Requires exactly 65,536 again. The old test was wrong once `banyan_isend` continued earlier sends: a receiver in a fence takes two messages off the queue. It now enters the fence after the refusal. |
+| The simulator's dead sets | Equal epochs cannot mean equal `dead_ranks`, which a finished rank enters without an epoch. They mean equal `failed_ranks`, and all nodes' `dead_ranks` must form one growing sequence. Comparing the Nth reports was wrong: the simulator defers and merges them. |
+| The 1 s bound on gets | Also measured for the default fence with `--on-failure continue`. |
+| `admission` | Unchanged, so that its seeds keep their meaning. `admission-overlap` has faults from 0.5 s apart. |
+| `test_rotation_keeps_the_events_of_unfinished_jobs` | Fails on a missing log again, since a rotation now replaces the file atomically. |

@@ -170,6 +170,7 @@ def test_silent_nodes_delay_no_other_get_by_over_1_s(start_job, generator, fault
         "paused_5_percent": generator.sample(range(RANK_COUNT), RANK_COUNT // 20 + 1),
     }[fault]
     check_get_delay(start_job, "stream", nodes, fault)
+    check_get_delay(start_job, "auto_continue", nodes, fault)
     # A frozen machine ends this job, but the reads must finish before its death is declared.
     check_get_delay(start_job, "auto_abort", nodes, fault)
 

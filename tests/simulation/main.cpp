@@ -9,6 +9,7 @@ namespace banyan::simulation {
 namespace {
 
 constexpr const char* kAdmissionCase = "admission";
+constexpr const char* kAdmissionOverlapCase = "admission-overlap";
 constexpr const char* kBulkCase = "bulk-requests";
 
 struct Options {
@@ -59,8 +60,11 @@ void run_schedule(const Options& options, const std::string& case_name, uint64_t
                   Totals& totals) {
   const auto run_once = [&](TraceLevel level) {
     if (case_name == kBulkCase) return admission::run_bulk_simulation(seed, level);
+    if (case_name == kAdmissionOverlapCase) {
+      return admission::run_simulation(seed, level, admission::FaultSpacing::kDuringRecovery);
+    }
     return case_name == kAdmissionCase
-               ? admission::run_simulation(seed, level)
+               ? admission::run_simulation(seed, level, admission::FaultSpacing::kAfterRecovery)
                : run_simulation(make_scenario(case_name, seed, options.node_count), level);
   };
   SimulationResult result = run_once(static_cast<TraceLevel>(options.trace_level));
@@ -82,6 +86,7 @@ int run_command(int argument_count, char** arguments) {
   std::vector<std::string> all_names = get_case_names();
   all_names.emplace_back(kAdmissionCase);
   std::vector<std::string> valid_names = all_names;
+  valid_names.emplace_back(kAdmissionOverlapCase);
   valid_names.emplace_back(kBulkCase);
   valid_names.emplace_back("all");
   // Some schedules of the variants show known issues.

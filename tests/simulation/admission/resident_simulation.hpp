@@ -4,10 +4,11 @@
 
 namespace banyan::simulation::admission {
 
-// Simulation is an Observer that is constructed from the Context and has run_to_end.
+// Simulation is an Observer that is constructed from the Context and `arguments`, and has
+// run_to_end.
 template <typename Simulation>
-SimulationResult run_resident_simulation(uint64_t seed, uint32_t node_count,
-                                         TraceLevel trace_level) {
+SimulationResult run_resident_simulation(uint64_t seed, uint32_t node_count, TraceLevel trace_level,
+                                         auto... arguments) {
   test::SimulatedNetwork network(seed);
   SimulationResult result;
   std::list<Context> contexts;
@@ -16,7 +17,7 @@ SimulationResult run_resident_simulation(uint64_t seed, uint32_t node_count,
                           .radix = seed % 2 == 0 ? 2U : 16U,
                           .is_resident = true};
   Context& context = contexts.emplace_back(scenario, trace_level, network, result, contexts);
-  auto simulation = std::make_unique<Simulation>(context);
+  auto simulation = std::make_unique<Simulation>(context, arguments...);
   Simulation& observer = *simulation;
   context.observers.push_back(std::move(simulation));
   try {

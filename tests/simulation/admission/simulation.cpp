@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kTimeout = 400s;
 // Between two faults, so that each is within the fault model by itself.
 constexpr Duration kFaultInterval = 7s;
+// Outages may repeat only if every node answers a heartbeat in between.
+constexpr Duration kMinFaultInterval = 500ms;
 constexpr uint32_t kMaxFailedNodeCount = 2;
 // A root that a fault has cut off has a successor within it.
 constexpr Duration kReplacementTimeout = 2s;
@@ -25,7 +27,8 @@ constexpr std::array kTriggerNames{
 
 class Simulation final : public Observer {
  public:
-  explicit Simulation(Context& context) : context_(context), random_(context.scenario.seed) {
+  Simulation(Context& context, FaultSpacing spacing)
+      : context_(context), spacing_(spacing), random_(context.scenario.seed) {
     checker_.slot_count = draw_integer(1, 3);
     const uint32_t node_count = context.scenario.node_count;
     if (random_.draw_boolean(25)) checker_.bad_node = random_.draw_integer(node_count);
@@ -188,7 +191,13 @@ class Simulation final : public Observer {
     stable_time_ = context_.get_time() + duration + kReplacementTimeout;
     // A crashed root is replaced at once, so the next fault may hit its successor's recovery.
     const bool is_crash = kind == 2 || kind == 3;
-    schedule_task(is_crash ? Duration() : duration + kFaultInterval, [this] { arm_fault(); });
+    schedule_task(is_crash ? Duration() : duration + draw_fault_interval(),
+                  [this] { arm_fault(); });
+  }
+
+  Duration draw_fault_interval() {
+    return spacing_ == FaultSpacing::kAfterRecovery ? kFaultInterval
+                                                    : kMinFaultInterval + draw_duration(2s);
   }
 
   void fail_host(NodeIndex node) {
@@ -275,6 +284,7 @@ class Simulation final : public Observer {
   }
 
   Context& context_;
+  FaultSpacing spacing_;
   Random random_;
   Checker checker_{context_};
   test::SimulatedHosts hosts_{context_.network};
@@ -296,9 +306,9 @@ class Simulation final : public Observer {
 
 }  // namespace
 
-SimulationResult run_simulation(uint64_t seed, TraceLevel trace_level) {
+SimulationResult run_simulation(uint64_t seed, TraceLevel trace_level, FaultSpacing spacing) {
   return run_resident_simulation<Simulation>(seed, static_cast<uint32_t>(7 + seed / 2 % 6),
-                                             trace_level);
+                                             trace_level, spacing);
 }
 
 }  // namespace banyan::simulation::admission

@@ -6,6 +6,9 @@
 
 namespace banyan::simulation::admission {
 
-SimulationResult run_simulation(uint64_t seed, TraceLevel trace_level);
+// When a fault follows the previous one.
+enum class FaultSpacing : uint8_t { kAfterRecovery, kDuringRecovery };
+
+SimulationResult run_simulation(uint64_t seed, TraceLevel trace_level, FaultSpacing spacing);
 
 }  // namespace banyan::simulation::admission

@@ -36,6 +36,7 @@ class DeathChecker final : public Observer {
       report_violation("P4: node {} hides the death of ranks {}, which did not finish", node,
                        (job.finished_lost_ranks - truth_.finished_ranks).to_string());
     }
+    check_dead_ranks_order(node, job.dead_ranks);
     // Ranks see failed_ranks. It may omit a lost rank only if that rank really finished.
     const IndexSet failed_ranks = job.get_failed_ranks();
     const IndexSet known_ranks = failed_ranks | (job.dead_ranks & truth_.finished_ranks);
@@ -73,6 +74,20 @@ class DeathChecker final : public Observer {
   }
 
  private:
+  // Fences and messages use dead_ranks, which a finished rank enters without a new epoch. All nodes
+  // must pass through the same growing sequence of sets.
+  void check_dead_ranks_order(NodeIndex node, const IndexSet& dead_ranks) {
+    const auto is_ordered = [&](const auto& entry) {
+      return entry.second.contains(dead_ranks) || dead_ranks.contains(entry.second);
+    };
+    if (std::exchange(dead_rank_counts_[node], dead_ranks.size()) > dead_ranks.size() ||
+        !std::ranges::all_of(dead_ranks_by_size_, is_ordered)) {
+      report_violation("P4: node {} has the inconsistent dead_ranks {{{}}}", node,
+                       dead_ranks.to_string());
+    }
+    dead_ranks_by_size_.try_emplace(dead_ranks.size(), dead_ranks);
+  }
+
   void check_deadline(NodeIndex node, const Failure& failure) const {
     if (truth_.running_ranks.intersects(context_.scenario.get_ranks(node)) &&
         context_.is_overdue(node, failure.time, context_.scenario.detection_timeout)) {
@@ -85,6 +100,8 @@ class DeathChecker final : public Observer {
   std::map<uint64_t, IndexSet> dead_sets_;  // by epoch
   std::unordered_map<NodeIndex, IndexSet> known_dead_ranks_;
   std::unordered_map<NodeIndex, IndexSet> failed_ranks_;
+  std::map<size_t, IndexSet> dead_ranks_by_size_;
+  std::unordered_map<NodeIndex, size_t> dead_rank_counts_;
   IndexSet declared_nodes_;
   Context& context_;
   const GroundTruth& truth_;

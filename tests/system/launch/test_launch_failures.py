@@ -82,7 +82,7 @@ def test_refusal_counts_the_hosts_that_were_not_attempted(mock_ssh, start_job):
 
 
 # The other hosts must start within the timeout, which sanitizers on a saturated machine can miss.
-@pytest.mark.exclusive
+@pytest.mark.tight_deadline
 @pytest.mark.parametrize("host", HOSTS_AT_EACH_DEPTH)
 def test_hung_spawn(mock_ssh, start_job, host):
     mock_ssh.set_login_script(host, "sleep 600")

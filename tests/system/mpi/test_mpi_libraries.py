@@ -26,6 +26,13 @@ def program(request, tmp_path_factory):
     return compile_program(ALL_COMPILERS[request.param], "scenarios.c", directory)
 
 
+@pytest.fixture
+def transport_variables(request):
+    """smcuda in conda-forge's Open MPI 4.1 crashes if a message arrives during MPI_Init."""
+    is_affected = request.node.callspec.params["program"] == "openmpi4"
+    return {"OMPI_MCA_btl": "^smcuda"} if is_affected else {}
+
+
 def test_communicators_follow_a_cyclic_placement(mpi, program):
     result = mpi.run_job("--local-nodes=2", "-n", 5, "--map-by=node", program, "describe")
     assert result.assert_success().get_sorted_lines() == describe_ranks([[0, 2, 4], [1, 3]])
@@ -57,10 +64,12 @@ def test_open_mpi_starts_asynchronously(mpi, program, collects_data):
 
 @with_libraries(OPEN_MPI_LIBRARIES)
 @pytest.mark.parametrize(("collects_data", "late_rank"), [(0, 1), (1, 0)])
-def test_asynchronous_start_waits_for_a_late_local_rank(mpi, program, collects_data, late_rank):
+def test_asynchronous_start_waits_for_a_late_local_rank(
+    mpi, program, transport_variables, collects_data, late_rank
+):
     """OpenPMIx's own timeout is 2 s. On one node, it also applies before the owner connects."""
     variables = {
-        "OMPI_MCA_btl": "^smcuda",  # as in the next test
+        **transport_variables,
         "OMPI_MCA_pmix_base_async_modex": "1",
         "OMPI_MCA_pmix_base_collect_data": str(collects_data),
     }
@@ -72,10 +81,11 @@ def test_asynchronous_start_waits_for_a_late_local_rank(mpi, program, collects_d
 
 @with_libraries(OPEN_MPI_LIBRARIES)
 @pytest.mark.parametrize("collects_data", [0, 1])
-def test_asynchronous_programs_in_turn_wait_for_a_late_rank(mpi, program, collects_data):
-    """The smcuda transport of Open MPI 4.1 can crash if a message arrives during MPI_Init."""
+def test_asynchronous_programs_in_turn_wait_for_a_late_rank(
+    mpi, program, transport_variables, collects_data
+):
     variables = {
-        "OMPI_MCA_btl": "^smcuda",
+        **transport_variables,
         "OMPI_MCA_async_mpi_init": "1",
         "OMPI_MCA_pmix_base_async_modex": "1",
         "OMPI_MCA_pmix_base_collect_data": str(collects_data),

@@ -80,6 +80,13 @@ def test_event_reaches_nodes_whose_clients_start_later(mpi, client, tmp_path):
     assert result.assert_success().get_sorted_lines() == expected_lines
 
 
+def test_event_that_races_with_registrations_arrives_once(mpi, client):
+    script = '[ $BANYAN_RANK -lt 4 ] || sleep 0.5; exec "$@" unordered-event'
+    result = mpi.run_job("--local-nodes=3", "--ppn=2", "sh", "-c", script, "sh", *client)
+    expected_lines = [f"{rank} from 0: hello" for rank in range(1, 6)]
+    assert result.assert_success().get_sorted_lines() == expected_lines
+
+
 def test_log_entries_become_the_output_of_the_rank(mpi, client):
     result = mpi.run_job(*TWO_BY_TWO, "--label", *client, "log").assert_success()
     assert (result.stdout, result.stderr) == ("3: to stdout\n", "3: to stderr\n")
@@ -91,9 +98,10 @@ def test_log_is_refused_if_the_rank_writes_its_own_file(mpi, tmp_path):
 
 
 @pytest.mark.parametrize("node_count", [1, 2])
-def test_survivors_get_an_event_and_failed_fences(mpi, client, node_count):
+@pytest.mark.parametrize("service", ["death", "unordered-death"])
+def test_survivors_get_an_event_and_failed_fences(mpi, client, node_count, service):
     options = (f"--local-nodes={node_count}", "-n", 4, "--on-failure=continue")
-    result = mpi.run_job(*options, *client, "death").assert_failure(3, "rank 1")
+    result = mpi.run_job(*options, *client, service).assert_failure(3, "rank 1")
     assert result.get_sorted_lines() == ["0 from 1: ", "2 from 1: ", "3 from 1: ", "survivor=3"]
 
 

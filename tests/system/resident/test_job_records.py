@@ -39,16 +39,9 @@ def test_dead_tree_leaves_submissions_and_results(tree):
 def test_rotation_keeps_the_events_of_unfinished_jobs(tree):
     job_id = tree.start_detached_job("sleep", 600)
     path = tree.directory / "tree.log"
-
-    def is_log_rotated():
-        try:
-            return path.stat().st_size < 1 << 20
-        except FileNotFoundError:  # between the rename and the creation of the next file
-            return False
-
     for _ in range(3):
         with path.open("a") as log:
             log.write(("x" * 1023 + "\n") * 4096)
         tree.run_command("kill", tree.start_detached_job("--no-wait", "true")).assert_success()
-        wait_until(is_log_rotated, "the log is rotated")
+        wait_until(lambda: path.stat().st_size < 1 << 20, "the log is rotated")
     assert job_id in read_job_ids(tree, "job_submitted") & read_job_ids(tree, "job_started")

@@ -105,28 +105,20 @@ def test_queued_job_ends_on_a_signal_or_its_time_limit(tree):
     assert not (tree.directory / "ran").exists()
 
 
-@pytest.mark.skipif(
-    BUILD_DIRECTORY.name == "build-tsan",
-    reason="the queue is single-threaded, and 16,384 jobs take minutes on loaded CPUs",
-)
-@pytest.mark.timeout(300)
+@pytest.mark.tight_deadline  # the submission takes half of its timeout under TSan on idle cores
 def test_full_queue_refuses_a_job_until_it_has_room(banyan, tmp_path):
-    bulk_timeout_s = 120 if IS_SANITIZER_BUILD else 30
     with ResidentTree(banyan, tmp_path, "--local-nodes", 4, "--ppn", 1024) as tree:
         tree.start_detached_job("-n", 1, *WAIT_FOR_GATE)
         # It needs every slot, and so blocks the jobs behind it.
         blocking_job = tree.start_command("run", "no-such-program")
         tree.wait_for_phases("running", "queued")
         members = tree.start_command("run", "-n", 16382, "--members", 16382, "touch", "ran")
-        deadline = time.monotonic() + bulk_timeout_s
-        # Polling the status of thousands of jobs would take CPU time from the submission.
-        wait_until(lambda: "are waiting" in members.read_stderr(), "all are queued", bulk_timeout_s)
-        tree.wait_for_phases("running", *["queued"] * 16383, timeout_s=deadline - time.monotonic())
+        tree.wait_for_phases("running", *["queued"] * 16383)
         result = tree.run_command("run", "-n", 2, "--members", 2, "touch", "ran")
         result.assert_failure(125, "queue is full", "16383 of 16384")
         tree.wait_for_phases("running", *["queued"] * 16383)
         members.process.kill()
-        tree.wait_for_phases("running", "queued", timeout_s=bulk_timeout_s)
+        tree.wait_for_phases("running", "queued")
         blocking_job.process.kill()
         tree.run_command("run", "-n", 1, "true").assert_success()
     assert not (tmp_path / "ran").exists()

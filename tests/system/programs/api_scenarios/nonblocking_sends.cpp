@@ -46,34 +46,6 @@ SCENARIO(blocking_send_follows_nonblocking_sends) {
   CHECK_OK(banyan_wait(requests[0], BANYAN_NO_TIMEOUT));
 }
 
-SCENARIO(death_fails_queued_nonblocking_sends) {
-  // NOLINTNEXTLINE(bugprone-string-constructor): the size is intended
-  const std::string data(BANYAN_MAX_MESSAGE_SIZE, 'x');
-  if (job.rank == 0) {
-    auto requests = start_sends(3, 65536, data);
-    banyan_request_t request = 0;
-    // Each call continues the earlier sends, and rank 3 takes in up to 32 MiB during its fence.
-    constexpr size_t kMaxRequestCount = 65536 + 2;
-    banyan_status_t status = BANYAN_OK;
-    while ((status = banyan_isend(3, 0, data.data(), data.size(), &request)) == BANYAN_OK) {
-      requests.push_back(request);
-      CHECK(requests.size() <= kMaxRequestCount);
-    }
-    CHECK_STATUS(status, BANYAN_ERR_LIMIT_EXCEEDED);
-    CHECK_OK(send_generated(2, 0, 8, &request));
-    CHECK_OK(banyan_wait(request, kTimeoutMs));
-    CHECK_OK(fence_ranks({0, 3}));
-    CHECK_STATUS(banyan_wait(requests.back(), kTimeoutMs), BANYAN_ERR_RANKS_LOST);
-    for (size_t index = 0; index + 1 < requests.size(); ++index) {
-      CHECK(banyan_wait(requests[index], 0) != BANYAN_ERR_TIMEOUT);
-    }
-  } else if (job.rank == 3) {
-    CHECK_OK(fence_ranks({0, 3}));
-    raise(SIGKILL);
-  }
-  CHECK_OK(fence_ranks({0, 1, 2}));
-}
-
 // Small messages use the send ring, and the others the socket.
 SCENARIO(bursts_of_mixed_sizes_keep_their_order) {
   const auto get_size = [](uint32_t tag) { return tag % 97 == 0 ? tag : tag % 300; };

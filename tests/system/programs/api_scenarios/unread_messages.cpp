@@ -113,18 +113,45 @@ SCENARIO(death_fails_send_behind_slow_receivers) {
   for (const banyan_rank_t rank : {1, 2}) signal_rank(rank);
 }
 
-// Rank 3 makes no call, so not even the first message leaves the queue.
-SCENARIO(nonblocking_send_limit_is_exact) {
+// Rank 3 makes no call until its next signal, so not even the first message leaves rank 0's queue.
+std::vector<banyan_request_t> fill_send_queue() {
   exchange_process_ids();
   if (job.rank == 3) {
     signal_rank(0);
     wait_for_signal();
   }
-  if (job.rank != 0) return;
+  if (job.rank != 0) return {};
   wait_for_signal();
-  for (int count = 0; count < 65536; ++count) start_largest_send(3);
-  banyan_request_t refused_request = 0;
-  CHECK_STATUS(banyan_isend(3, 0, "", 0, &refused_request), BANYAN_ERR_LIMIT_EXCEEDED);
+  std::vector<banyan_request_t> requests;
+  for (int count = 0; count < 65536; ++count) {
+    start_largest_send(3);
+    requests.push_back(request);
+  }
+  CHECK_STATUS(banyan_isend(3, 0, "", 0, &request), BANYAN_ERR_LIMIT_EXCEEDED);
+  return requests;
+}
+
+SCENARIO(death_fails_queued_nonblocking_sends) {
+  const auto requests = fill_send_queue();
+  if (job.rank == 0) {
+    signal_rank(3);
+    CHECK_OK(send_generated(2, 0, 8, &request));
+    CHECK_OK(banyan_wait(request, kTimeoutMs));
+    CHECK_OK(fence_ranks({0, 3}));
+    CHECK_STATUS(banyan_wait(requests.back(), kTimeoutMs), BANYAN_ERR_RANKS_LOST);
+    for (size_t index = 0; index + 1 < requests.size(); ++index) {
+      CHECK(banyan_wait(requests[index], 0) != BANYAN_ERR_TIMEOUT);
+    }
+  } else if (job.rank == 3) {
+    CHECK_OK(fence_ranks({0, 3}));
+    raise(SIGKILL);
+  }
+  CHECK_OK(fence_ranks({0, 1, 2}));
+}
+
+SCENARIO(nonblocking_send_limit_is_exact) {
+  fill_send_queue();
+  if (job.rank != 0) return;
   signal_rank(3, SIGKILL);
   CHECK_STATUS(banyan_finalize(), BANYAN_ERR_RANKS_LOST);
   exit_passed();

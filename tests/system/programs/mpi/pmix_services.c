@@ -176,25 +176,39 @@ static void wait_for_event(pmix_status_t code) {
   while (!has_event) usleep(1000);
 }
 
+enum { kEventCode = PMIX_EXTERNAL_ERR_BASE - 1 };
+
+static void notify_all_ranks(void) {
+  const pmix_info_t text = {.key = "text", .value = {PMIX_STRING, {.string = "hello"}}};
+  CHECK(PMIx_Notify_event(kEventCode, &self, PMIX_RANGE_NAMESPACE, &text, 1, NULL, NULL) ==
+        PMIX_SUCCESS);
+}
+
+static void send_event_during_registrations(void) {
+  if (self.rank == 0) {
+    notify_all_ranks();
+  } else {
+    wait_for_event(kEventCode);
+  }
+  run_fence();
+}
+
 // Ranks 1 to 3 register before the event is sent, and ranks 4 and 5, which start once the file
 // GATE_PATH exists, after their server has it.
 static void send_event(void) {
   const pmix_proc_t early_ranks[] = {name_process(0), name_process(1), name_process(2),
                                      name_process(3)};
   const pmix_proc_t late_ranks[] = {name_process(4), name_process(5)};
-  const pmix_status_t code = PMIX_EXTERNAL_ERR_BASE - 1;
-  const pmix_info_t text = {.key = "text", .value = {PMIX_STRING, {.string = "hello"}}};
   if (self.rank >= 4) {
     CHECK(PMIx_Fence(late_ranks, 2, NULL, 0) == PMIX_SUCCESS);
-    wait_for_event(code);
+    wait_for_event(kEventCode);
   } else {
-    if (self.rank != 0) register_handler(code);
+    if (self.rank != 0) register_handler(kEventCode);
     CHECK(PMIx_Fence(early_ranks, 4, NULL, 0) == PMIX_SUCCESS);
     while (self.rank != 0 && !has_event) usleep(1000);
   }
   if (self.rank == 0) {
-    CHECK(PMIx_Notify_event(code, &self, PMIX_RANGE_NAMESPACE, &text, 1, NULL, NULL) ==
-          PMIX_SUCCESS);
+    notify_all_ranks();
     CHECK(fclose(fopen(getenv("GATE_PATH"), "w")) == 0);
   }
   run_fence();
@@ -210,10 +224,11 @@ static void write_log(void) {
   CHECK(PMIx_Log(&entries[2], 1, NULL, 0) != PMIX_SUCCESS);
 }
 
-static void survive_death(void) {
-  register_handler(PMIX_ERR_PROC_TERM_WO_SYNC);
+static void survive_death(bool registers_first) {
+  if (registers_first) register_handler(PMIX_ERR_PROC_TERM_WO_SYNC);
   run_fence();
   if (self.rank == 1) _exit(3);
+  if (!registers_first) register_handler(PMIX_ERR_PROC_TERM_WO_SYNC);
   while (!has_event) usleep(1000);
   CHECK(PMIx_Fence(NULL, 0, NULL, 0) != PMIX_SUCCESS);
   if (self.rank == 0) {
@@ -225,6 +240,9 @@ static void survive_death(void) {
   CHECK(PMIx_Fence(survivors, 3, &collect, 1) == PMIX_SUCCESS);
   if (self.rank == 0) print_value(3, "survivor", NULL);
 }
+
+static void survive_death_after_registrations(void) { survive_death(true); }
+static void survive_death_during_registrations(void) { survive_death(false); }
 
 static void connect_ranks(void) {
   const pmix_proc_t all_ranks = name_process(PMIX_RANK_WILDCARD);
@@ -276,8 +294,10 @@ int main(int argc, char** argv) {
                   {"refresh", refresh_replaced_values},
                   {"concurrent", read_concurrently},
                   {"event", send_event},
+                  {"unordered-event", send_event_during_registrations},
                   {"log", write_log},
-                  {"death", survive_death},
+                  {"death", survive_death_after_registrations},
+                  {"unordered-death", survive_death_during_registrations},
                   {"connect", connect_ranks},
                   {"until-error", read_until_error},
                   {"peers", print_peers},

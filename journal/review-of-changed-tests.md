@@ -29,7 +29,7 @@ commit", seed 93 reports a job that succeeds although a rank has failed.
 |---|---|
 | `test_full_queue_refuses_a_job_until_it_has_room` | Has its [old text and limits](bug-three-tests-fail-under-load.md) in every build. |
 | PMIx event and death | Run in the old, racing order and in the ordered one. |
-| `test_hung_spawn` | Runs alone only with sanitizers. |
+| `test_hung_spawn` | The old test was wrong under load, where it failed in 1 of 30 release runs. A parent waits four mean latencies for a hung child, so with one callback of 0.7 s, 0.2.0 also starts too few hosts in 3 s. That case still runs alone in every build. The release build also runs its assertions under load, with 9 s. |
 | `death_fails_queued_nonblocking_sends` | Requires exactly 65,536 again. The old test was wrong once `banyan_isend` continued earlier sends: a receiver in a fence takes two messages off the queue. It now enters the fence after the refusal. |
 | The simulator's dead sets | Equal epochs cannot mean equal `dead_ranks`, which a finished rank enters without an epoch. They mean equal `failed_ranks`, and all nodes' `dead_ranks` must form one growing sequence. Comparing the Nth reports was wrong: the simulator defers and merges them. |
 | The 1 s bound on gets | Also measured for the default fence with `--on-failure continue`. |

@@ -163,6 +163,7 @@ def test_loss_of_every_holder_ends_the_job_before_a_get_fails(start_job, mode):
 
 
 @pytest.mark.parametrize("fault", ["frozen_machine", "paused_5_percent"])
+@pytest.mark.longest
 def test_silent_nodes_delay_no_other_get_by_over_1_s(start_job, generator, fault):
     first_node = generator.randrange(HOST_COUNT) * NODES_PER_HOST
     nodes = {

@@ -81,12 +81,15 @@ def test_refusal_counts_the_hosts_that_were_not_attempted(mock_ssh, start_job):
     assert len(mock_ssh.get_contacted_hosts()) == 1
 
 
-# The other hosts must start within the timeout, which sanitizers on a saturated machine can miss.
-@pytest.mark.tight_deadline
+# The hosts behind the hung one start after five callback latencies, so 3 s need idle cores.
+@pytest.mark.parametrize(
+    "timeout_s",
+    [pytest.param(3, marks=pytest.mark.exclusive), pytest.param(9, marks=pytest.mark.release_only)],
+)
 @pytest.mark.parametrize("host", HOSTS_AT_EACH_DEPTH)
-def test_hung_spawn(mock_ssh, start_job, host):
+def test_hung_spawn(mock_ssh, start_job, host, timeout_s):
     mock_ssh.set_login_script(host, "sleep 600")
-    result = start_job("--launch-timeout", "3s").wait_for_exit(10)
+    result = start_job("--launch-timeout", f"{timeout_s}s").wait_for_exit(timeout_s + 7)
     assert result.assert_failure(125, "6 of 7", f"no response from host {host}").stdout == ""
 
 

@@ -9,6 +9,8 @@ namespace banyan::client {
 // A point on CLOCK_MONOTONIC, or none.
 class Deadline {
  public:
+  static constexpr int64_t kNanosecondsPerMillisecond = 1'000'000;
+
   Deadline() = default;
   // A negative timeout_ms means no deadline.
   explicit Deadline(int timeout_ms) {
@@ -31,16 +33,15 @@ class Deadline {
     return {time_ns_ / kNanosecondsPerSecond, time_ns_ % kNanosecondsPerSecond};
   }
 
- private:
-  static constexpr int64_t kNone = INT64_MAX;
-  static constexpr int64_t kNanosecondsPerMillisecond = 1'000'000;
-  static constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
-
   static int64_t get_time_ns() {
     timespec time{};
     clock_gettime(CLOCK_MONOTONIC, &time);
     return time.tv_sec * kNanosecondsPerSecond + time.tv_nsec;
   }
+
+ private:
+  static constexpr int64_t kNone = INT64_MAX;
+  static constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
 
   int64_t time_ns_ = kNone;
 };

@@ -91,6 +91,7 @@ void MessageReceiver::enqueue_message(Message message) {
     source.newest_message->next_from_source = position;
   }
   source.newest_message = position;
+  source.await_delay = {};
   source.is_requested = is_any_source_requested_ = false;
   if (source.is_awaited) set_source_awaited(position->source, false);
   set_source_awaited(BANYAN_ANY_RANK, false);

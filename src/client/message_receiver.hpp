@@ -11,6 +11,7 @@
 #include <set>
 #include <unordered_map>
 
+#include "client/await_delay.hpp"
 #include "client/connection.hpp"
 #include "core/base/index_set.hpp"
 #include "rank_abi/message_types.hpp"
@@ -47,6 +48,10 @@ class MessageReceiver {
   // Lets `rank`, which may be BANYAN_ANY_RANK, exceed its send window for the next message.
   // Idempotent.
   void set_source_awaited(Rank rank, bool is_awaited);
+  // The reference stays valid.
+  AwaitDelay& get_await_delay(Rank rank) {
+    return rank == BANYAN_ANY_RANK ? any_source_await_delay_ : sources_[rank].await_delay;
+  }
   // The receive has timed out.
   void abandon_receive(Rank rank);
   // A receive from any rank returns without a message.
@@ -71,6 +76,7 @@ class MessageReceiver {
     std::list<Message>::iterator oldest_message;
     std::list<Message>::iterator newest_message;
     uint64_t skipped_sequence = 0;  // of the oldest message, at the last timeout of a receive
+    AwaitDelay await_delay;         // since its last message
     bool is_watched = false;
     bool is_requested = false;
     bool is_awaited = false;
@@ -97,6 +103,7 @@ class MessageReceiver {
   size_t partial_capacity_bytes_ = 0;  // of partial_messages_
   uint32_t fragment_size_ = kMaxFragmentSize;
   uint32_t unreported_cost_ = 0;
+  AwaitDelay any_source_await_delay_;
   bool is_paused_ = false;
   bool is_any_source_requested_ = false;
   bool is_any_source_awaited_ = false;

@@ -9,8 +9,6 @@ namespace {
 
 // Puts are written with the next request, or once they reach this size.
 constexpr size_t kPutBatchBytes = size_t{64} << 10;
-// A receive that has been blocked for this long tells its source, whose send window may be closed.
-constexpr int kAwaitDelayMs = 100;
 // Set in the requests of non-blocking fences, and in no request of a send.
 constexpr uint64_t kFenceRequestBit = uint64_t{1} << 63;
 
@@ -272,8 +270,14 @@ Status Session::receive_message(Rank source, Deadline deadline, banyan_message_t
     return false;
   };
   if (!is_poll && !receiver_.has_message(source)) {
-    connection_.exchange_until(is_done, deadline.get_earlier(Deadline(kAwaitDelayMs)));
-    awaits_source = !deadline.has_passed();
+    AwaitDelay& delay = receiver_.get_await_delay(source);
+    const Deadline await_time = delay.get_deadline();
+    const int64_t start_ns = Deadline::get_time_ns();
+    connection_.exchange_until(is_done, deadline.get_earlier(await_time));
+    delay.add_blocked_time(Deadline::get_time_ns() - start_ns);
+    awaits_source =
+        !receiver_.has_message(source) && await_time.has_passed() && !deadline.has_passed();
+    if (awaits_source) delay = {};
   }
   const Status status = connection_.wait_until(is_done, deadline, is_imminent);
   if (status == Status::kTimeout) receiver_.abandon_receive(source);

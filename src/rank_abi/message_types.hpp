@@ -40,9 +40,10 @@ inline constexpr Rank kAnySource = UINT32_MAX;
 // The progress of one rank's sends to `destination` since the previous SendOutcome.
 struct SendOutcome {
   Rank destination = 0;
-  uint32_t delivered_count = 0;  // this many of the oldest pending messages were delivered
-  uint32_t released_cost = 0;    // returns to the send window
-  bool is_lost = false;          // every other pending message, and every later one, has failed
+  uint32_t delivered_count = 0;   // this many of the oldest pending messages were delivered
+  uint32_t released_cost = 0;     // returns to the send window
+  bool is_lost = false;           // every other pending message, and every later one, has failed
+  bool has_failed_offer = false;  // with is_lost: one of them has been offered but not sent
 };
 
 // A rank may send a fragment while its unreleased cost, without that fragment, is below both.

@@ -91,6 +91,7 @@ void JobEndpoint::handle_inbox_record(NodeIndex origin, const Record& record, By
       inbox->handle_pull_end(record.source());
       break;
     case RecordKind::Offer:
+      handle_watch(origin, record.destination());  // its end fails the offered message
       inbox->handle_offer(origin, record.source());
       break;
     case RecordKind::PullReady:

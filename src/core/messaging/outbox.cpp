@@ -5,6 +5,10 @@ namespace {
 
 constexpr uint32_t kMinFurtherDemandCost = 8 << 10;
 
+SendOutcome make_offer_failure(Rank destination) {
+  return {.destination = destination, .is_lost = true, .has_failed_offer = true};
+}
+
 }  // namespace
 
 void Outbox::add_source(Rank source, MessageListener& listener) {
@@ -76,6 +80,7 @@ bool Outbox::charge_window(Source& source, const FragmentHeader& header, uint32_
       (header.offset > 0 && header.message_size != pending.message_size)) {
     return false;
   }
+  if (source.offered_ranks.contains(header.peer)) source.offered_ranks.erase(header.peer);
   pending.message_size = header.message_size;
   pending.next_offset = header.offset + size == header.message_size ? 0 : header.offset + size;
   pending.cost += get_fragment_cost(size);
@@ -206,7 +211,9 @@ bool Outbox::offer_message(Rank source, Rank destination) {
   }
   if (context_.has_ended(destination)) {
     entry->second.listener->on_offer_completed();
+    entry->second.listener->on_send_outcome(make_offer_failure(destination));
   } else {
+    entry->second.offered_ranks.insert(destination);
     entry->second.offer_destination = destination;
     context_.send_control(context_.job.map.get_node(destination), RecordKind::Offer, source,
                           destination);
@@ -224,6 +231,15 @@ void Outbox::Source::complete_offer(IndexRange ranks) {
   if (!offer_destination || !ranks.contains(*offer_destination)) return;
   offer_destination.reset();
   listener->on_offer_completed();
+}
+
+void Outbox::Source::fail_offered_messages(IndexRange ranks) {
+  if (!offered_ranks.intersects(ranks)) return;
+  const IndexSet lost_ranks = offered_ranks & IndexSet(ranks);
+  offered_ranks = offered_ranks - lost_ranks;
+  for (const Rank rank : lost_ranks.to_vector()) {
+    listener->on_send_outcome(make_offer_failure(rank));
+  }
 }
 
 void Outbox::handle_delivered(const Record& record) {
@@ -251,6 +267,7 @@ void Outbox::fail_destinations(IndexRange destinations) {
       source.listener->on_send_outcome({pending->first, 0, pending->second.cost, true});
       pending = source.destinations.erase(pending);
     }
+    source.fail_offered_messages(destinations);
   }
 }
 

@@ -53,9 +53,11 @@ class Outbox {
     uint32_t deferred_cost = 0;  // since needs_prompt_release last returned true
     std::map<Rank, PendingSends> destinations;
     std::optional<Rank> offer_destination;  // of the unanswered Offer
+    IndexSet offered_ranks;                 // destinations with an Offer, and no fragment since
 
     // Does nothing unless `ranks` contains offer_destination.
     void complete_offer(IndexRange ranks);
+    void fail_offered_messages(IndexRange ranks);
   };
   struct DestinationQueue {
     FairQueue<Rank, Fragment> fragments;  // by source; never empty

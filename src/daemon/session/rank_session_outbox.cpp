@@ -52,6 +52,7 @@ void RankSessionOutbox::add_send_outcome(const SendOutcome& outcome) {
   destination.delivered_count += outcome.delivered_count;
   destination.released_cost += outcome.released_cost;
   destination.is_lost = outcome.is_lost;
+  destination.has_failed_offer = outcome.has_failed_offer;
 
   const auto first = tracked_messages_.lower_bound({rank, 0});
   const auto end = tracked_messages_.upper_bound(

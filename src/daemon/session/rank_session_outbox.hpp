@@ -56,10 +56,13 @@ class RankSessionOutbox {
     uint64_t delivered_count = 0;
     uint64_t released_cost = 0;
     bool is_lost = false;
+    bool has_failed_offer = false;
     bool is_changed = false;  // listed in changed_destinations_
 
     // A loss is reported only once it has failed a message, because only then is it an event.
-    bool has_failed() const { return is_lost && sent_count > delivered_count; }
+    bool has_failed() const {
+      return is_lost && (has_failed_offer || sent_count > delivered_count);
+    }
   };
 
   // The fragments of one frame. Small frames let both sides reuse their buffers.

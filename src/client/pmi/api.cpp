@@ -1,8 +1,10 @@
 // libpmi: gets read the mapped store if they can, and everything else is a request on PMI_FD.
 #include <banyan/pmi.h>
+#include <pthread.h>
 #include <unistd.h>
 
 #include <cstdio>
+#include <ctime>
 #include <mutex>
 
 #include "client/monitor.hpp"
@@ -94,6 +96,26 @@ int visit_local_ranks(Visit visit) {
   return count;
 }
 
+// A thread that is blocked in a read holds its stream's lock. fflush(nullptr) waits for every lock.
+// fcloseall flushes as exit does, which waits for them only in later releases of glibc.
+void flush_streams() {
+  constexpr int kTimeoutS = 2;
+  std::fflush(stdout);
+  const auto close_streams = [](void* /*argument*/) -> void* {
+    ::fcloseall();  // NOLINT(concurrency-mt-unsafe): the process is about to exit
+    return nullptr;
+  };
+  pthread_t thread{};
+  if (::pthread_create(&thread, nullptr, close_streams, nullptr) != 0) {
+    close_streams(nullptr);
+    return;
+  }
+  timespec deadline{};
+  ::clock_gettime(CLOCK_REALTIME, &deadline);
+  deadline.tv_sec += kTimeoutS;
+  ::pthread_timedjoin_np(thread, nullptr, &deadline);
+}
+
 }  // namespace
 
 int PMI_Init(int* spawned) {
@@ -138,7 +160,7 @@ int PMI_Abort(int exit_code, const char* message) {
   std::snprintf(code.data(), code.size(), "%d", exit_code);
   if (message == nullptr) message = "";
   const std::string_view line(message, std::min(std::strcspn(message, "\n"), kMaxAbortMessageSize));
-  std::fflush(nullptr);
+  flush_streams();
   state.wire.send_request({"cmd=abort exitcode=", code.data(), " message=", line});
   _exit(exit_code % 256 == 0 ? EXIT_FAILURE : exit_code);
 }

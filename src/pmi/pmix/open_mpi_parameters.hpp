@@ -2,15 +2,19 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 
 namespace banyan::pmi {
 
-// Whether `environment`, or a parameter file that Open MPI may read with it, sets the parameter
-// `name`. The ranks' installation is unknown, so the files of all that it refers to are searched.
-bool has_open_mpi_parameter(std::span<const std::string> environment, std::string_view name,
-                            const std::filesystem::path& working_directory);
+// The value of the parameter `name` in `environment`, or in a parameter file that Open MPI may read
+// with it. The ranks' installation is unknown, so the files of all that it refers to are searched.
+std::optional<std::string> find_open_mpi_parameter(std::span<const std::string> environment,
+                                                   std::string_view name,
+                                                   const std::filesystem::path& working_directory);
+
+bool parse_open_mpi_flag(std::string_view value);
 
 }  // namespace banyan::pmi

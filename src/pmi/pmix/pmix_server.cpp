@@ -47,16 +47,28 @@ std::vector<std::string> make_helper_environment(std::vector<std::string> enviro
   return environment;
 }
 
-bool has_interface_list(const wire::JobSpecT& spec) {
-  return std::ranges::any_of(spec.programs, [&](const auto& program) {
+std::optional<std::string> find_job_parameter(const wire::JobSpecT& spec, std::string_view name) {
+  for (const auto& program : spec.programs) {
     std::vector<std::string> environment = program->environment;
     environment.insert(environment.end(), spec.environment.begin(), spec.environment.end());
     const auto directory =
         std::filesystem::path(spec.working_directory) / program->working_directory;
-    return std::ranges::any_of(
-        std::array{"btl_tcp_if_include", "btl_tcp_if_exclude"},
-        [&](const char* name) { return has_open_mpi_parameter(environment, name, directory); });
-  });
+    if (auto value = find_open_mpi_parameter(environment, name, directory)) return value;
+  }
+  return std::nullopt;
+}
+
+bool has_interface_list(const wire::JobSpecT& spec) {
+  return find_job_parameter(spec, "btl_tcp_if_include") ||
+         find_job_parameter(spec, "btl_tcp_if_exclude");
+}
+
+bool has_fence_in_mpi_init(const wire::JobSpecT& spec) {
+  const auto get_flag = [&](const char* name, const char* default_value) {
+    return parse_open_mpi_flag(find_job_parameter(spec, name).value_or(default_value));
+  };
+  return !get_flag("async_mpi_init", "0") || !get_flag("pmix_base_async_modex", "0") ||
+         get_flag("pmix_base_collect_data", "1");
 }
 
 std::string_view get_last_line(std::string_view text) {
@@ -188,6 +200,9 @@ void PmixServer::serve_first_client(os::FileDescriptor socket) {
     return;
   }
   client_library_ = find_client_library(context_.get_job_name());
+  if (context_.continues_after_deaths() && !has_fence_in_mpi_init(context_.get_job().spec)) {
+    may_first_fence_fail_ = true;
+  }
   add_message_handlers();
   start_helper();
 }
@@ -252,7 +267,6 @@ void PmixServer::send_job_description() {
   message.node = context_.get_node_index();
   message.map = job.map.get_blocks();
   message.session_directory = session_directory_;
-  message.client_library = client_library_;
   message.pending_connection_count = pending_connections_.size();
   for (const auto& program : job.spec.programs) {
     auto& copy = *message.programs.emplace_back(std::make_unique<wire::ProgramT>());
@@ -290,8 +304,10 @@ void PmixServer::add_message_handlers() {
     context_.finalize_rank(message.rank, Protocol::kPmix);
     finish_flush(message.rank);
   });
-  dispatcher_.add_handler<RankDisconnectedT>(
-      [this](const auto& message) { context_.disconnect_rank(message.rank); });
+  dispatcher_.add_handler<RankDisconnectedT>([this](const auto& message) {
+    context_.disconnect_rank(message.rank);
+    if (message.is_unfinalized_mpi) context_.record_early_exit(message.rank);
+  });
   dispatcher_.add_handler<RequestsFlushedT>(
       [this](const auto& message) { finish_flush(message.rank); });
   dispatcher_.add_handler<RankAbortedT>([this](const auto& message) {
@@ -370,16 +386,17 @@ void PmixServer::enter_fence(const wire::pmi::EnterFenceT& request) {
           make_frame(wire::pmi::RequestCompletedT{.request_id = id, .has_timed_out = true}));
     });
   }
-  context_.enter_fence(
-      request.rank, IndexSet::from_wire(request.participants),
-      [this, id](bool has_succeeded) {
-        fence_timers_.erase(id);
-        complete_request(id, has_succeeded);
-      },
-      {.is_mpi_library = request.is_open_mpi, .tag = request.tag, .is_awaited = [this, id] {
-         const auto timer = fence_timers_.find(id);
-         return timer == fence_timers_.end() || timer->second.is_pending();
-       }});
+  context_.enter_fence(request.rank, IndexSet::from_wire(request.participants),
+                       [this, id](bool has_succeeded) {
+                         fence_timers_.erase(id);
+                         complete_request(id, has_succeeded);
+                       },
+                       {.is_mpi_library = request.is_open_mpi && !may_first_fence_fail_,
+                        .tag = request.tag,
+                        .is_awaited = [this, id] {
+                          const auto timer = fence_timers_.find(id);
+                          return timer == fence_timers_.end() || timer->second.is_pending();
+                        }});
 }
 
 void PmixServer::complete_request(uint64_t request_id, bool has_succeeded, Bytes payload) {

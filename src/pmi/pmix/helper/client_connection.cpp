@@ -89,6 +89,29 @@ ssize_t ClientConnection::fill_request(size_t size) {
   return 1;
 }
 
+// The payload of a handshake begins with the name of a security module, and the size of a
+// credential that has the client's user and group id. The library refuses ids other than the
+// server's, but a user namespace or sg changes them, and accept_own_connection has asked the kernel
+// for the user.
+void ClientConnection::replace_credential(std::span<char> bytes) {
+  const std::array<uint32_t, 3> credential{htonl(2 * sizeof(uint32_t)), ::geteuid(), ::getegid()};
+  const std::string_view replacement(reinterpret_cast<const char*>(credential.data()),
+                                     sizeof(credential));
+  const std::string prefix =
+      std::string("native") + '\0' + std::string(replacement.substr(0, sizeof(uint32_t)));
+  const std::string_view ids = replacement.substr(sizeof(uint32_t));
+  const size_t ids_offset = sizeof(MessageHeader) + prefix.size();
+  for (char& byte : bytes) {
+    const size_t offset = handshake_start_.size();
+    if (offset == ids_offset + ids.size()) return;
+    handshake_start_ += byte;
+    if (offset >= ids_offset &&
+        std::string_view(handshake_start_).substr(sizeof(MessageHeader)).starts_with(prefix)) {
+      byte = ids[offset - ids_offset];
+    }
+  }
+}
+
 // The library reads a request's header and payload without waiting in between, so no byte stays
 // behind in request_.
 ssize_t ClientConnection::read_bytes(std::span<char> buffer) {
@@ -142,8 +165,8 @@ ssize_t ClientConnection::write_bytes(std::span<const iovec> parts) {
 void ClientConnection::handle_shutdown() {
   socket_ = -1;
   get_server().remove_client(*this);
-  get_server().channel.send_frame(
-      make_frame(wire::pmi::RankDisconnectedT{.rank = handshake_.rank}));
+  get_server().channel.send_frame(make_frame(wire::pmi::RankDisconnectedT{
+      .rank = handshake_.rank, .is_unfinalized_mpi = is_open_mpi && !has_requested_finalize}));
 }
 
 void ClientConnection::send_response(uint32_t tag, std::string_view payload) {
@@ -217,6 +240,16 @@ extern "C" ssize_t read(int descriptor, void* buffer, size_t size) {
   const auto connection = banyan::pmi::find_connection(descriptor);
   return connection ? connection->read_bytes({static_cast<char*>(buffer), size})
                     : next_read(descriptor, buffer, size);
+}
+
+// Only the library's reads of a handshake have MSG_WAITALL.
+extern "C" ssize_t recv(int socket, void* buffer, size_t size, int flags) {
+  const ssize_t result = ::recvfrom(socket, buffer, size, flags, nullptr, nullptr);
+  if (result <= 0 || flags != MSG_WAITALL) return result;
+  if (const auto connection = banyan::pmi::find_connection(socket)) {
+    connection->replace_credential({static_cast<char*>(buffer), static_cast<size_t>(result)});
+  }
+  return result;
 }
 
 extern "C" ssize_t writev(int descriptor, const iovec* parts, int part_count) {

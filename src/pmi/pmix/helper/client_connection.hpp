@@ -1,6 +1,6 @@
 // Lets us answer some requests of a client in place of the OpenPMIx library. It has no hook for
-// that, so this executable defines read, writev and shutdown, and the dynamic loader resolves the
-// library's calls to them.
+// that, so this executable defines read, recv, writev and shutdown, and the dynamic loader resolves
+// the library's calls to them.
 //
 // After the handshake, a message is a 16-byte header, with a tag and the payload's size, and a
 // payload. A response repeats the tag. Releases since 2.1 interoperate, so this cannot change.
@@ -44,9 +44,12 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   ssize_t read_bytes(std::span<char> buffer);
   ssize_t write_bytes(std::span<const iovec> parts);
   void handle_shutdown();
+  // `bytes` is the next part of the handshake.
+  void replace_credential(std::span<char> bytes);
 
   // For the handler.
   bool has_local_entries = false;
+  bool has_requested_finalize = false;
   bool is_open_mpi = false;  // it has committed a key of Open MPI
   std::atomic<bool> has_completed_fence = false;
   std::map<std::string, IndexSet> group_members;  // by group name
@@ -60,6 +63,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   int socket_;
   ClientHandshake handshake_;
   RequestHandler handler_;
+  std::string handshake_start_;      // what the library has read, up to the credential's end
   std::string request_;              // the received start of the current request
   size_t library_bytes_ = 0;         // the unread rest of a request that the library handles
   bool is_library_writing_ = false;  // it has written a part of a message

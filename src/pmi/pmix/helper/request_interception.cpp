@@ -23,11 +23,16 @@ constexpr uint8_t kGroupDestructCommand = 28;
 constexpr uint8_t kRefreshCommand = 33;  // OpenPMIx 5 sends it before a get with that directive
 constexpr uint8_t kResolvePeersCommand = 37;
 
+// Other releases have other requests and responses.
+bool supports_groups(const ClientHandshake& client) {
+  return client.release >= std::array{4, 2, 0} && client.release < std::array{5, 1, 0};
+}
+
 // The call never completes.
 void reject_group_operation() {
   get_server().channel.send_frame(make_frame(wire::pmi::EndJobT{
       .reason = "PMIx_Group_construct, which MPI sessions use, needs ranks with a libpmix of "
-                "release 4.2 to 5.0 that banyan-pmix can load"}));
+                "release 4.2 to 5.0"}));
 }
 
 }  // namespace
@@ -45,6 +50,7 @@ bool intercept_request(ClientConnection& connection, uint32_t tag, std::string_v
       server.ownerless_gets.handle_commit();
       return false;
     case kFinalizeCommand:
+      connection.has_requested_finalize = true;
       server.remove_client(connection);
       return false;
     case kNotifyCommand:
@@ -66,7 +72,7 @@ bool intercept_request(ClientConnection& connection, uint32_t tag, std::string_v
       return true;
     case kGroupConstructCommand:
     case kGroupDestructCommand:
-      if (!server.supports_groups) {
+      if (!supports_groups(client)) {
         reject_group_operation();
       } else if (command == kGroupConstructCommand) {
         handle_group_construction(connection, tag, unpacker);

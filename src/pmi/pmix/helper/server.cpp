@@ -2,9 +2,7 @@
 
 #include <sys/utsname.h>
 
-#include "os/io/io.hpp"
 #include "os/io/system_error.hpp"
-#include "pmi/pmix/pmix_library.hpp"
 #include "pmi/pmix/pmix_listener.hpp"
 
 namespace banyan::pmi {
@@ -43,9 +41,6 @@ Server::Server()
       host_name(read_host_name()),
       exchange(channel, kHelperStoreDescriptor, job.job_name, map, job.node),
       encoding(select_encoding(job.job_name, map)),
-      supports_groups(!job.client_library.empty() &&
-                      job.client_library ==
-                          find_pmix_library(os::read_proc_file("/proc/self/maps"))),
       local_gets(exchange, job.job_name),
       events(job.job_name) {}
 

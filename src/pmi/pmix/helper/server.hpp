@@ -20,7 +20,6 @@ struct Server {
   std::string host_name;
   DataExchange exchange;
   std::string encoding;  // in which the library packs data
-  bool supports_groups;  // it is the ranks' own library, whose release is known
   // On the library's thread.
   LocalGets local_gets;
   OwnerlessGets ownerless_gets;

@@ -1,0 +1,12 @@
+# A death ended a job with --on-failure continue after a fully asynchronous MPI_Init
+
+**Found by** the independent tester of the clients. The survivors were terminated when one of them called `MPI_Finalize`.
+
+**Cause.** The failure of [Open MPI's first fence ends the job](bug-continue-ends-job-before-first-fence.md), because `MPI_Init` ignores it. With
+`pmix_base_async_modex=1`, `pmix_base_collect_data=0` and `async_mpi_init=1`, that call has no fence.
+
+**Fix.** The daemon reads those parameters from the job's environment and the parameter files. The request does not tell: those of both calls can be equal.
+
+**Test.** The reproducer `continue_ends_async_mpi_job`.
+
+**Cost.** A PMIx job with `continue` reads those files on each node. Parameters that only a wrapper script sets are not seen.

@@ -12,3 +12,4 @@ itself at an abort, as for PMI-1. A check of the connection would not suffice: a
 
 **Cost.** One socket lookup and one listing of the rank's descriptors per `PMIx_Init`. The race remains for a client that does not descend from
 its rank's process, or that is one of several unreadable processes of its rank.
+`peer_abort_replaces_orphan_exit` shows the first case, as an expected failure. A search of all processes' descriptors at each such `PMIx_Init` was not built.

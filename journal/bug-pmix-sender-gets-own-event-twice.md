@@ -12,3 +12,6 @@ evicts it after 120 s; the server's copy is sent in both cases.
 **Cost.** The server assumes the defaults of the client's cache. With a lower `pmix_event_eviction_time` or `pmix_max_events`, such a sender can
 miss its own event.
 With release 3.2, a sender that registers a default handler and then one for the code still sees three calls in all, as before.
+That release also runs the default handler after one that has returned `PMIX_EVENT_ACTION_COMPLETE`: two calls per event were measured for
+the sender's own delivery, which involves no server, also under `mpirun`. Omitting the server's copy would leave the second handler without the
+event. `pmix3_default_handler_repeats_event` is the expected failure.

@@ -8,3 +8,5 @@
 
 **Test.** The reproducer `unreadable_program_outlives_abort`. **Cost:** none. The stop is still asynchronous, so any MPICH 5 program can run the
 statements that directly follow `MPI_Abort`.
+
+That remainder is `mpich5_continues_after_abort`, an expected failure. MPICH 5 writes the request and reads no response, so the daemon has nothing to withhold.

@@ -3,7 +3,7 @@
 // set|set_local:KEY:VALUE, refresh:OWNER:KEY (with PMIX_GET_REFRESH_CACHE), wait:OWNER:KEY (with a
 // PMIX_TIMEOUT of 10 s), start_fence:LABEL (PMIx_Fence_nb), timed_fence (with a PMIX_TIMEOUT of 1
 // s), print:TEXT, construct_group:NAME:RANK,..., start_group:NAME:RANK,... (the same, nonblocking),
-// fence_group:NAME, start_get:OWNER:KEY (PMIx_Get_nb).
+// fence_group:NAME, start_get:OWNER:KEY (PMIx_Get_nb), get_optional:OWNER:KEY (with PMIX_OPTIONAL).
 #include <pmix.h>
 
 #include "mpi_step_parser.h"
@@ -105,12 +105,15 @@ int main(int argument_count, char** arguments) {
       owner.rank = strcmp(step.first, "undefined") == 0 ? PMIX_RANK_UNDEF : atoi(step.first);
       PMIx_Get_nb(&owner, step.second, NULL, 0, print_get_outcome, step.second);
     }
-    if (has_name(step, "get")) {
+    if (has_name(step, "get") || has_name(step, "get_optional")) {
+      pmix_info_t optional = {.key = PMIX_OPTIONAL,
+                              .value = {.type = PMIX_BOOL, .data.flag = true}};
+      const int is_optional = has_name(step, "get_optional");
       pmix_proc_t owner = self;
       owner.rank = strcmp(step.first, "undefined") == 0 ? PMIX_RANK_UNDEF : atoi(step.first);
       pmix_value_t* value;
       printf("rank %d get %s status=%d\n", rank, step.second,
-             PMIx_Get(&owner, step.second, NULL, 0, &value));
+             PMIx_Get(&owner, step.second, is_optional ? &optional : NULL, is_optional, &value));
     }
   }
   return 0;

@@ -78,7 +78,7 @@ Status Session::synchronize_puts() {
   if (stored_put_count_ == put_count_) return Status::kOk;
   const uint64_t request_id = ++last_request_id_;
   connection_.queue_request(wire::rank::CreateSynchronize(connection_.get_builder(), request_id));
-  return wait_for_completion(request_id).status;
+  return wait_for_stored_puts(request_id).status;
 }
 
 Status Session::fetch_rank(Rank owner) {
@@ -126,7 +126,7 @@ Status Session::run_collective(const IndexSet& participants, const wire::Collect
   const uint64_t request_id = ++last_request_id_;
   const Status status = queue_fence(request_id, participants, call, input);
   if (status != Status::kOk) return status;
-  Completion completion = wait_for_completion(request_id);
+  Completion completion = wait_for_stored_puts(request_id);
   lost_ranks = std::move(completion.lost_ranks);
   if (completion.status != Status::kOk) return completion.status;
   if (completion.result.size() != get_result_size(call)) {
@@ -215,14 +215,19 @@ Status Session::shrink_set(IndexSet& ranks) {
 }
 
 Session::Completion Session::wait_for_completion(uint64_t request_id) {
-  const uint64_t preceding_put_count = put_count_;
   const auto request = pending_requests_.try_emplace(request_id).first;
   Completion completion{connection_.wait_until([&] { return request->second.has_value(); })};
-  if (request->second) {
-    completion = std::move(*request->second);
+  if (request->second) completion = std::move(*request->second);
+  pending_requests_.erase(request);
+  return completion;
+}
+
+Session::Completion Session::wait_for_stored_puts(uint64_t request_id) {
+  const uint64_t preceding_put_count = put_count_;
+  Completion completion = wait_for_completion(request_id);
+  if (completion.status == Status::kOk) {
     stored_put_count_ = std::max(stored_put_count_, preceding_put_count);
   }
-  pending_requests_.erase(request);
   return completion;
 }
 

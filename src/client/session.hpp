@@ -72,6 +72,8 @@ class Session {
   bool prepare_repeated_barrier(const IndexSet& participants);
   Completion run_repeated_barrier();
   Completion wait_for_completion(uint64_t request_id);
+  // For a request that succeeds only if the preceding puts are stored.
+  Completion wait_for_stored_puts(uint64_t request_id);
   void handle_completion(const wire::rank::Completion& completion);
   void handle_fragments(const wire::rank::Events& events, ByteSpan payload);
 

@@ -141,12 +141,15 @@ void RankSession::handle_request(const wire::rank::Put& request, ByteSpan payloa
     close_session();
     return;
   }
-  // If the store is full, the rank's next fence fails.
+  // If the store is full, the rank's next fence fails, and until then its gets of its own keys.
   context_.node.store.put_value(job_.id, rank_, request.key()->string_view(), payload);
 }
 
 void RankSession::handle_request(const wire::rank::Synchronize& request, ByteSpan /*payload*/) {
-  make_completion(request.request_id())(Status::kOk, {}, {});
+  JobStore* store = context_.node.store.find_job_store(job_.id);
+  const bool has_refused_put = store != nullptr && store->get_lost_puts().has_refused_put(rank_);
+  make_completion(request.request_id())(has_refused_put ? Status::kLimitExceeded : Status::kOk, {},
+                                        {});
 }
 
 void RankSession::handle_request(const wire::rank::Fence& request, ByteSpan payload) {

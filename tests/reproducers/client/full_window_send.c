@@ -11,10 +11,12 @@ static void wait_for_file(const char* path) {
      finalize_before   finalizes before that send
      finalize_known    the same, and a receive has told rank 0
      finalize_after    finalizes while the send is pending
-     short_timeouts    receives from rank 0, with timeouts of 20 ms */
+     short_timeouts    receives from rank 0, with timeouts of 20 ms
+     polls             the same, with timeouts of 0 */
 int main(int argument_count, char** arguments) {
   const char* mode = arguments[argument_count - 1];
-  const int is_received = strcmp(mode, "short_timeouts") == 0;
+  const int is_polled = strcmp(mode, "polls") == 0;
+  const int is_received = is_polled || strcmp(mode, "short_timeouts") == 0;
   const banyan_job_info_t job = initialize_rank();
   banyan_message_t message;
   CHECK(banyan_fence(NULL, NULL));
@@ -41,7 +43,9 @@ int main(int argument_count, char** arguments) {
     CHECK(banyan_recv(0, -1, &message));
   } else if (job.rank == 3) {
     if (strcmp(mode, "finalize_after") == 0) wait_for_file("sent");
-    while (is_received && banyan_recv(0, 20, &message) == BANYAN_ERR_TIMEOUT) continue;
+    while (is_received && banyan_recv(0, is_polled ? 0 : 20, &message) == BANYAN_ERR_TIMEOUT) {
+      usleep(1000);
+    }
   }
   banyan_finalize();
   if (job.rank == 3) create_file("finalized");

@@ -35,3 +35,4 @@ commit", seed 93 reports a job that succeeds although a rank has failed.
 | The 1 s bound on gets | Also measured for the default fence with `--on-failure continue`. |
 | `admission` | Unchanged, so that its seeds keep their meaning. `admission-overlap` has faults from 0.5 s apart. |
 | `test_rotation_keeps_the_events_of_unfinished_jobs` | Fails on a missing log again, since a rotation now replaces the file atomically. |
+| Flow control with 1,024 local ranks, and the exchange of 2 x 32 | Under TSan they took 106 and 88 s in one full run, with a timeout of 120 s, and 35 and 27 s alone on four CPUs. TSan's range checks lead the profile. With sanitizers they run alone, with the same load and limits. |

@@ -61,7 +61,10 @@ def test_incast_beyond_the_backlog_limit(
     assert_bounded_success(job, report_path)
 
 
-@pytest.mark.parametrize(("node_count", "ranks_per_node"), [(1, 1), (1, 64), (2, 32)])
+@pytest.mark.parametrize(
+    ("node_count", "ranks_per_node"),
+    [(1, 1), (1, 64), pytest.param(2, 32, marks=pytest.mark.tight_deadline)],
+)
 @pytest.mark.longest
 def test_all_ranks_send_16_mib_before_receiving(
     start_scenario, report_path, node_count, ranks_per_node
@@ -116,7 +119,7 @@ def test_documented_amount_never_blocks(start_scenario, report_path, message_cou
         ("saturation", 8, 4, 8 * MIB),
         ("saturation", 8, 64, 512 * KIB),
         ("mixed_saturation", 8, 4, 8 * MIB),
-        ("local_saturation", 1, 1024, 256 * KIB),
+        pytest.param("local_saturation", 1, 1024, 256 * KIB, marks=pytest.mark.tight_deadline),
     ],
 )
 @pytest.mark.longest

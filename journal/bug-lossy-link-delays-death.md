@@ -1,11 +1,19 @@
 # Lossy paths delayed a death beyond 10 s
 
-The independent tester of request histories found it: with 55% loss between pairs of nodes.
+The independent tester of request histories found it: with 55% loss between pairs of nodes. After the first fix, CI saw a fence's error take 10 s.
 
-**Cause.** A link that makes some progress never failed, so no relay replaced it.
+**Cause.** A link that makes some progress never fails, so no relay replaced it.
 
-**Fix.** That of [bug-idle-blackholes-delay-rank-death](bug-idle-blackholes-delay-rank-death.md). The direct link is used again once it reconnects, so each loss can still cost 0.4 s.
+**First fix.** That of [bug-idle-blackholes-delay-rank-death](bug-idle-blackholes-delay-rank-death.md). It left a tail of up to 8.8 s in 60 runs. Reading the code and tracing a simulated pair showed these gaps; which of them CI met is unknown.
 
-**Test.** The reproducer. It depends on timing.
+- Only control sessions looked for a stall, at one instant, and not again while any frame was acknowledged.
+- Only the oldest unacknowledged frame counted as overdue. If that had arrived, the others were resent on the stalled link.
+- A session that waited for a new link's handshake or probe looked for no relay.
+- An abandoned link was closed gracefully. For up to 5 s its kernel acknowledged the peer's frames, which were dropped.
+- A link counted as stalled only after a retransmission, which an inflated round-trip estimate postpones.
 
-**Cost.** None.
+**Fix.** Sessions of every channel poll for a stall until all frames are acknowledged, and abandon the link if a relayed answer shows that any frame is missing. A lost route, an unanswered handshake and an overdue retransmission count as stalls. An abandoned link is reset.
+
+**Test.** The reproducer, `BypassesAStalledLinkThatTheTransportDoesNotFail`, `LossBetweenAPairDelaysNoFrameForLong`, `MeshLinkIsStalledIfItsClientHelloIsUnacknowledged` and `AbortResetsALinkAheadOfItsQueuedFrames`. The overdue retransmission has no test of its own.
+
+**Cost.** One `getsockopt` per 0.2 s and session with unacknowledged frames. Data sessions dial two relays after 0.4 s of an outage, instead of about 2 s.

@@ -32,6 +32,7 @@ class FrameCorrupter {
       transport_.send_frame(link, corrupter_.filter_frame(frame));
     }
     void close_link(LinkId link) override { transport_.close_link(link); }
+    void abort_link(LinkId link) override { transport_.abort_link(link); }
     bool is_link_stalled(LinkId link) const override { return transport_.is_link_stalled(link); }
 
    private:

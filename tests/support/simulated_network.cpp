@@ -174,10 +174,14 @@ bool SimulatedNetwork::is_reachable(const SimulatedProcess& source,
          });
 }
 
-bool SimulatedNetwork::draw_loss() {
+bool SimulatedNetwork::draw_loss(const SimulatedProcess& source,
+                                 const SimulatedProcess& destination) {
   constexpr uint64_t kResolution = 1'000'000;
-  return conditions_.loss_probability > 0 && static_cast<double>(draw_integer(kResolution)) <
-                                                 conditions_.loss_probability * kResolution;
+  const auto entry = loss_by_pair_.find(std::minmax(source.index_, destination.index_));
+  const double probability =
+      entry == loss_by_pair_.end() ? conditions_.loss_probability : entry->second;
+  return probability > 0 &&
+         static_cast<double>(draw_integer(kResolution)) < probability * kResolution;
 }
 
 }  // namespace banyan::test

@@ -123,6 +123,10 @@ class SimulatedNetwork {
   // Drops every packet between any two processes.
   void block_all();
   void heal_partitions() { blocked_paths_.clear(); }
+  // Replaces NetworkConditions::loss_probability between two processes, in both directions.
+  void set_pair_loss(ProcessIndex first, ProcessIndex second, double probability) {
+    loss_by_pair_[std::minmax(first, second)] = probability;
+  }
   // A permanent packet filter that resets the links between two processes and refuses new ones.
   void reject_pair(ProcessIndex first, ProcessIndex second);
 
@@ -139,7 +143,7 @@ class SimulatedNetwork {
   friend class SimulatedSocket;
 
   bool is_reachable(const SimulatedProcess& source, const SimulatedProcess& destination) const;
-  bool draw_loss();
+  bool draw_loss(const SimulatedProcess& source, const SimulatedProcess& destination);
   void reset_links_to(ProcessIndex index, const IndexSet& peers);
 
   SimulatedScheduler scheduler_;
@@ -148,6 +152,7 @@ class SimulatedNetwork {
   std::vector<std::pair<IndexSet, IndexSet>> blocked_paths_;
   std::set<std::pair<ProcessIndex, ProcessIndex>> rejected_paths_;
   std::vector<std::unique_ptr<SimulatedProcess>> processes_;
+  std::map<std::pair<ProcessIndex, ProcessIndex>, double> loss_by_pair_;
   LinkId last_link_id_ = 0;
 };
 

@@ -56,6 +56,16 @@ void SimulatedSocket::close() {
   transport_.sockets_.erase(link_);
 }
 
+void SimulatedSocket::abort() {
+  if (is_established_ && process_.is_machine_up_ &&
+      network_.is_reachable(process_, remote_process_) &&
+      !network_.draw_loss(process_, remote_process_)) {
+    transmit_segment({Kind::kReset});
+  }
+  has_failed_ = true;
+  close();
+}
+
 void SimulatedSocket::inject_reset() {
   const Duration max_delay = 2 * (network_.conditions_.delay + network_.conditions_.jitter);
   for (const auto& socket : {shared_from_this(), peer_.lock()}) {
@@ -74,7 +84,8 @@ void SimulatedSocket::send_segment(Segment segment) {
   const bool is_syn = segment.kind == Kind::kSyn;
   const bool is_acknowledged = network_.is_reachable(remote_process_, process_);
   const bool is_delivered = network_.is_reachable(process_, remote_process_) &&
-                            !network_.draw_loss() && (is_acknowledged || !is_syn);
+                            !network_.draw_loss(process_, remote_process_) &&
+                            (is_acknowledged || !is_syn);
   if (is_delivered) {
     transmit_segment(std::move(segment));
   } else {
@@ -107,7 +118,8 @@ void SimulatedSocket::schedule_retransmission(Duration timeout) {
   network_.scheduler_.schedule_task(timeout, [this, self = shared_from_this(), timeout] {
     if (has_failed_ || !process_.is_machine_up_) return;
     if (!network_.is_reachable(process_, remote_process_) ||
-        !network_.is_reachable(remote_process_, process_) || network_.draw_loss()) {
+        !network_.is_reachable(remote_process_, process_) ||
+        network_.draw_loss(process_, remote_process_)) {
       schedule_retransmission(std::min(2 * timeout, kMaxRetransmitTimeout));
       return;
     }
@@ -259,6 +271,11 @@ void SimulatedTransport::send_frame(LinkId link, Frame frame) {
 void SimulatedTransport::close_link(LinkId link) {
   const auto entry = sockets_.find(link);
   if (entry != sockets_.end()) entry->second->close();
+}
+
+void SimulatedTransport::abort_link(LinkId link) {
+  const auto entry = sockets_.find(link);
+  if (entry != sockets_.end()) entry->second->abort();
 }
 
 bool SimulatedTransport::is_link_stalled(LinkId link) const {

@@ -21,6 +21,8 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   void connect(uint64_t incarnation);
   void send_frame(Frame frame);
   void close();
+  // Discards the stalled segments, and sends one reset that may be lost.
+  void abort();
   // Fails this end and its peer, each after a random delay.
   void inject_reset();
 
@@ -69,6 +71,7 @@ class SimulatedTransport : public Transport {
   LinkId open_link(const Endpoint& endpoint, uint64_t incarnation) override;
   void send_frame(LinkId link, Frame frame) override;
   void close_link(LinkId link) override;
+  void abort_link(LinkId link) override;
   bool is_link_stalled(LinkId link) const override;
 
   void close_all_links();

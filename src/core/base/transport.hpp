@@ -54,8 +54,14 @@ class Transport {
   // Ends the link without a further event. If it is connected, queued frames are still sent, on a
   // best-effort basis.
   virtual void close_link(LinkId link) = 0;
+  // Like close_link, but may discard the queued frames. The peer then finds the link reset or
+  // stalled. After close_link on a lossy path, its frames can be acknowledged and dropped for
+  // seconds.
+  virtual void abort_link(LinkId link) { close_link(link); }
   // Whether the peer's kernel has yet to answer the connect, or a retransmission. The link may then
   // stay silent long after the network has recovered. A slow or paused peer stalls no link.
+  // A mesh link also stalls while its newest segment, of data or handshake, is unanswered for 0.4
+  // s.
   virtual bool is_link_stalled(LinkId /*link*/) const { return false; }
 };
 

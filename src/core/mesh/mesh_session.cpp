@@ -19,8 +19,9 @@ constexpr Duration kSlowProbeInterval = 3s;
 constexpr uint32_t kFastProbeRoundCount = 6;
 constexpr uint32_t kRelaysPerRound = 2;
 // Twice TCP's shortest retransmission timeout.
-constexpr Duration kControlStallTimeout = 400ms;
-// Without an acknowledgement in between. The peer is then probably lost.
+constexpr Duration kStallTimeout = 400ms;
+constexpr Duration kStallPollInterval = 200ms;
+// Without an acknowledgement or answer in between. The peer is then probably lost.
 constexpr uint32_t kMaxBypassAttemptCount = 2;
 // A handshake that takes longer than any pause may have lost its reply.
 constexpr uint32_t kSilentRoundCountBeforeRelay = 4;
@@ -62,20 +63,33 @@ void MeshSession::send_frame(Frame frame) {
     send_acknowledgement();
   }
   if (!probe_timer_.is_pending()) start_probe_timer();
-  if (channel_ == Channel::kControl) {
-    stall_timer_.start_unless_pending(kControlStallTimeout, [this] { bypass_stalled_link(); });
+  if (channel_ != Channel::kForwarded && !stall_timer_.is_pending()) {
+    start_stall_timer(kStallTimeout);
   }
 }
 
-// Deaths cross several control links in turn, so these cannot wait until the transport fails each.
+void MeshSession::start_stall_timer(Duration delay) {
+  stall_timer_.start(delay, [this] { bypass_stalled_link(); });
+}
+
+bool MeshSession::is_blocked_by_link() const {
+  if (link_ == 0 || (route_ && !route_->is_direct())) return false;
+  if (draining_link_ != 0) return carrier_.is_link_stalled(draining_link_);
+  // If the reply to a new link's handshake or probe is lost, only the peer's kernel sees the stall.
+  const bool has_lost_route = !route_ && route_generation_ > 0;
+  return has_lost_route || carrier_.is_link_stalled(link_);
+}
+
+// The transport never fails a lossy link that makes some progress, and such a link can stall at any
+// time. So this repeats until all frames are acknowledged.
 void MeshSession::bypass_stalled_link() {
-  if (is_stopped_ || retained_frames_.empty() || link_ == 0 || (route_ && !route_->is_direct()) ||
-      !carrier_.is_link_stalled(link_)) {
+  if (is_stopped_ || retained_frames_.empty()) return;
+  if (bypass_attempt_count_ == kMaxBypassAttemptCount || !is_blocked_by_link()) {
+    start_stall_timer(kStallPollInterval);
     return;
   }
-  if (bypass_attempt_count_ == kMaxBypassAttemptCount) return;
+  start_stall_timer(kStallTimeout);
   ++bypass_attempt_count_;
-  overdue_count_ = std::max(overdue_count_, acknowledged_count_ + 1);
   // The search after the link's failure begins with the same relays, and so opens no further link.
   const uint32_t cursor = relay_cursor_;
   probe_relays();
@@ -111,7 +125,7 @@ void MeshSession::stop() {
 }
 
 void MeshSession::abandon_link() {
-  carrier_.close_link(link_);
+  carrier_.abort_link(link_);
   handle_link_closed(link_, CloseReason::kUnreachable);
 }
 
@@ -211,12 +225,13 @@ void MeshSession::send_probe(MeshRoute route) {
 
 void MeshSession::handle_answer(MeshRoute route, const wire::MeshProbeAnswer& answer) {
   release_frames(answer.received_count());
+  bypass_attempt_count_ = 0;
   if (answer.route_generation() != route_generation_) return;
   has_progress_ = true;
   const bool has_loss = acknowledged_count_ < answer.sent_count();
-  // The peer is running, and the overdue frames have still not arrived over the direct link.
-  if (has_loss && acknowledged_count_ < overdue_count_ && !route.is_direct() && route_ &&
-      route_->is_direct()) {
+  if (has_loss && !route.is_direct() && route_ && route_->is_direct()) {
+    // The peer is running. On a working link the probe has only overtaken the frames.
+    if (acknowledged_count_ >= overdue_count_ && !is_blocked_by_link()) return;
     abandon_link();
   }
   // The answer to an earlier probe says nothing about the frames that followed that probe.
@@ -269,7 +284,6 @@ void MeshSession::handle_probe_timeout() {
       start_probe_timer();
       return;
     }
-    if (channel_ == Channel::kControl) bypass_stalled_link();
   } else if (route_ && !has_progress_) {
     send_probe(*route_);  // a relay that is only slow remains a candidate
     route_.reset();

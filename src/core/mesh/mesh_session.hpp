@@ -6,7 +6,8 @@
 //
 // No timer resends anything. A sender that has lost its route, or sees no acknowledgement, sends a
 // small probe, and the answer's count shows which frames were lost. While direct connections fail,
-// each round also probes through a few more relays, and the first to answer becomes the route.
+// each round also probes through a few more relays, and the first to answer becomes the route. A
+// link that stalls is bypassed in the same way, without waiting for the transport to fail it.
 //
 // If both sides connect at once, each sends on its own link until move_to_accepted_link.
 //
@@ -38,6 +39,7 @@ class MeshSession {
     virtual ~Carrier() = default;
     virtual LinkId open_link(MeshSession& session) = 0;
     virtual void close_link(LinkId link) = 0;
+    virtual void abort_link(LinkId link) = 0;
     virtual bool is_link_stalled(LinkId link) const = 0;
     virtual void send_on_route(const MeshSession& session, MeshRoute route, Frame frame,
                                uint64_t sequence) = 0;
@@ -89,6 +91,9 @@ class MeshSession {
   void send_probe(MeshRoute route);
   void handle_answer(MeshRoute route, const wire::MeshProbeAnswer& answer);
   void probe_relays();
+  void start_stall_timer(Duration delay);
+  // Whether the retained frames wait for a direct link that may be losing packets.
+  bool is_blocked_by_link() const;
   void bypass_stalled_link();
   void start_probe_timer();
   void handle_probe_timeout();

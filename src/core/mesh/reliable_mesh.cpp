@@ -270,6 +270,11 @@ void ReliableMesh::close_link(LinkId link) {
   transport_.close_link(link);
 }
 
+void ReliableMesh::abort_link(LinkId link) {
+  links_.erase(link);
+  transport_.abort_link(link);
+}
+
 void ReliableMesh::send_on_route(const MeshSession& session, MeshRoute route, Frame frame,
                                  uint64_t sequence) {
   if (route.is_direct()) {

@@ -70,6 +70,7 @@ class ReliableMesh : public Mesh, private LinkHandler, private MeshSession::Carr
 
   LinkId open_link(MeshSession& session) override;
   void close_link(LinkId link) override;
+  void abort_link(LinkId link) override;
   bool is_link_stalled(LinkId link) const override { return transport_.is_link_stalled(link); }
   void send_on_route(const MeshSession& session, MeshRoute route, Frame frame,
                      uint64_t sequence) override;

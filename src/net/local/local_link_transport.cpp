@@ -69,6 +69,10 @@ void LocalLinkTransport::close_link(LinkId link) {
   if (links_.erase(link) == 0 && remote_transport_ != nullptr) remote_transport_->close_link(link);
 }
 
+void LocalLinkTransport::abort_link(LinkId link) {
+  if (links_.erase(link) == 0 && remote_transport_ != nullptr) remote_transport_->abort_link(link);
+}
+
 bool LocalLinkTransport::is_link_stalled(LinkId link) const {
   return remote_transport_ != nullptr && remote_transport_->is_link_stalled(link);
 }

@@ -30,6 +30,7 @@ class LocalLinkTransport final : public Transport {
   LinkId open_link(const Endpoint& endpoint, uint64_t incarnation) override;
   void send_frame(LinkId link, Frame frame) override;
   void close_link(LinkId link) override;
+  void abort_link(LinkId link) override;
   bool is_link_stalled(LinkId link) const override;
 
  private:

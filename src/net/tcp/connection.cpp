@@ -280,6 +280,15 @@ void Connection::send_frame(Frame frame) {
   schedule_write();
 }
 
+bool Connection::is_stalled() {
+  if (!is_tcp_connected()) return true;
+  const TcpSample sample = sample_socket(socket_.native_handle());
+  if (context_->reports_early_stalls) {
+    return sample.unanswered_count > 0 || sample.is_retransmission_overdue;
+  }
+  return state_ == State::kEstablished && sample.unanswered_count > 0;
+}
+
 void Connection::record_write_stall() {
   if (state_ == State::kEstablished && context_->detects_write_stalls) {
     context_->write_stall_time = context_->scheduler.get_time();
@@ -287,12 +296,20 @@ void Connection::record_write_stall() {
 }
 
 void Connection::shut_down() {
-  if (context_->treats_close_as_stall || (context_->detects_write_stalls && is_retransmitting())) {
+  if (context_->treats_close_as_stall || (context_->detects_write_stalls && is_stalled())) {
     record_write_stall();
   }
   is_shutting_down_ = true;
   schedule_failure(kShutdownTimeout, CloseReason::kReset, "the shutdown timed out");
   schedule_write();
+}
+
+bool Connection::try_abort() {
+  if (awaits_handover_) return false;
+  if (is_stalled()) record_write_stall();
+  set_option(socket_, SOL_SOCKET, SO_LINGER, linger{1, 0});
+  close_socket();
+  return true;
 }
 
 void Connection::schedule_write() {

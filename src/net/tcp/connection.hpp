@@ -40,6 +40,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void send_frame(Frame frame);
   // Sends the queued frames and the end of the stream. Fails when the peer closes, or on a timeout.
   void shut_down();
+  // Resets the connection without an event. Returns false and does nothing before the handover,
+  // because the previous service cannot resend its frames.
+  bool try_abort();
 
   // Moves an established connection to another service of the same thread. One end sends a
   // LinkHandover. The other, with `awaits_handover`, discards the frames that precede it; without
@@ -56,7 +59,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Of a client.
   const asio::ip::tcp::endpoint& get_remote_endpoint() const { return remote_endpoint_; }
   bool is_tcp_connected() const { return state_ != State::kConnecting; }
-  bool is_retransmitting() { return sample_socket(socket_.native_handle()).unanswered_count > 0; }
+  // See Transport::is_link_stalled.
+  bool is_stalled();
 
  private:
   enum class State : uint8_t { kConnecting, kHandshaking, kEstablished, kClosed };

@@ -28,6 +28,8 @@ struct ConnectionContext {
   bool treats_close_as_stall = false;
   // Whether the protocol can continue on a new link after a stall.
   bool can_replace_links = true;
+  // Connection::is_stalled also covers the TLS handshake and overdue retransmissions.
+  bool reports_early_stalls = false;
   AsioScheduler scheduler{io_context};
   EgressLimiter egress_limiter{scheduler};
   // While false, established connections are not read.

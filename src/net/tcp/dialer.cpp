@@ -50,6 +50,8 @@ bool Dialer::has_connected_attempt() const {
   return std::ranges::any_of(attempts_, &Connection::is_tcp_connected);
 }
 
+bool Dialer::is_stalled() const { return std::ranges::all_of(attempts_, &Connection::is_stalled); }
+
 void Dialer::handle_stagger_timeout() {
   if (!has_connected_attempt()) {
     start_attempt();

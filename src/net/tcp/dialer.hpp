@@ -25,6 +25,7 @@ class Dialer {
          LinkId link, const Endpoint& endpoint, const Preamble& preamble);
 
   bool has_connected_attempt() const;
+  bool is_stalled() const;
   // Destroying the dialer then closes the other attempts.
   void record_success(const Connection& established_attempt);
   // Returns the failure of the whole link, once that is certain.

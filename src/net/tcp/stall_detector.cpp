@@ -23,6 +23,7 @@ TcpSample sample_socket(int descriptor) {
   constexpr uint8_t kMaxRetransmissionCount = 5;
   const bool is_segment_lost =
       !is_window_closed && info.tcpi_retransmits >= kMaxRetransmissionCount;
+  constexpr uint32_t kRetransmissionDeadlineMs = 400;
   return {
       .is_connecting = is_connecting,
       .has_outstanding_data = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
@@ -30,7 +31,9 @@ TcpSample sample_socket(int descriptor) {
                               ? info.tcpi_probes
                               : std::max(info.tcpi_probes, info.tcpi_retransmits),
       .transferred_bytes = info.tcpi_bytes_acked + (is_segment_lost ? 0 : info.tcpi_bytes_received),
-      .time_since_acknowledgement = std::chrono::milliseconds(info.tcpi_last_ack_recv)};
+      .time_since_acknowledgement = std::chrono::milliseconds(info.tcpi_last_ack_recv),
+      .is_retransmission_overdue = !is_window_closed && info.tcpi_unacked > 0 &&
+                                   info.tcpi_last_data_sent >= kRetransmissionDeadlineMs};
 }
 
 bool StallDetector::add_sample(const TcpSample& sample, TimePoint time,

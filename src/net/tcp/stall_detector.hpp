@@ -18,6 +18,10 @@ struct TcpSample {
   // Acknowledged by the peer or received from it.
   uint64_t transferred_bytes = 0;
   Duration time_since_acknowledgement{};
+  // A segment is unacknowledged, and the kernel has sent nothing for twice its shortest
+  // retransmission timeout. Lost acknowledgements inflate its round-trip estimate, and the first
+  // retransmission can then take many seconds.
+  bool is_retransmission_overdue = false;
 };
 
 TcpSample sample_socket(int descriptor);

@@ -18,7 +18,8 @@ TcpTransport::TcpTransport(asio::io_context& context, TlsContext& tls, AddressCa
                    std::chrono::seconds(service == Service::kClient ? 7 : 0),
                .limits_egress = service == Service::kMesh,
                .treats_close_as_stall = service == Service::kClient,
-               .can_replace_links = service != Service::kLaunch},
+               .can_replace_links = service != Service::kLaunch,
+               .reports_early_stalls = service == Service::kMesh},
       address_cache_(address_cache),
       own_preamble_{.service = static_cast<uint8_t>(service), .incarnation = incarnation} {}
 
@@ -74,13 +75,22 @@ void TcpTransport::close_link(LinkId link) {
   }
 }
 
+void TcpTransport::abort_link(LinkId link) {
+  const auto entry = established_links_.find(link);
+  if (entry != established_links_.end() && entry->second->try_abort()) {
+    established_links_.erase(entry);
+  } else {
+    close_link(link);
+  }
+}
+
 bool TcpTransport::is_link_stalled(LinkId link) const {
   if (const auto entry = established_links_.find(link); entry != established_links_.end()) {
-    return entry->second->is_retransmitting();
+    return entry->second->is_stalled();
   }
   const auto entry = dialing_links_.find(link);
   return entry != dialing_links_.end() && entry->second.dialer &&
-         !entry->second.dialer->has_connected_attempt();
+         entry->second.dialer->is_stalled();
 }
 
 void TcpTransport::offer_link(TcpTransport& source, LinkId source_link, uint64_t incarnation) {

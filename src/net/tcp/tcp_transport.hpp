@@ -26,6 +26,7 @@ class TcpTransport : public Transport,
   void send_frame(LinkId link, Frame frame) override;
   void flush_link(LinkId link) override;
   void close_link(LinkId link) override;
+  void abort_link(LinkId link) override;
   bool is_link_stalled(LinkId link) const override;
 
   // The two ends of a handover (network.hpp). `source` belongs to the same thread and outlives

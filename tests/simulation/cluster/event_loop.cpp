@@ -112,6 +112,11 @@ void ObservedTransport::close_link(LinkId link) {
   transport_.close_link(link);
 }
 
+void ObservedTransport::abort_link(LinkId link) {
+  if (loop_.has_held_events()) closed_links_.insert(link);
+  transport_.abort_link(link);
+}
+
 template <typename Event>
 void ObservedTransport::run_event(LinkId link, const Event& event) {
   if (!loop_.is_blocked()) return event();

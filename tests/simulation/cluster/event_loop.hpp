@@ -40,6 +40,7 @@ class ObservedTransport final : public Transport, private LinkHandler {
   LinkId open_link(const Endpoint& endpoint, uint64_t incarnation) override;
   void send_frame(LinkId link, Frame frame) override;
   void close_link(LinkId link) override;
+  void abort_link(LinkId link) override;
   bool is_link_stalled(LinkId link) const override { return transport_.is_link_stalled(link); }
 
  private:

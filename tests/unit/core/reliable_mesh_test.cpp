@@ -258,6 +258,42 @@ TEST(ReliableMeshTest, DetoursAroundABlockedPathAndReturns) {
   }
 }
 
+constexpr std::array kDirectChannels{Channel::kControl, Channel::kMessage, Channel::kFetch,
+                                     Channel::kBulk};
+
+// Below 400 ms of `delay`, a frame that has arrived is still unacknowledged when the link stalls.
+TEST(ReliableMeshTest, BypassesAStalledLinkThatTheTransportDoesNotFail) {
+  for (const Channel channel : kDirectChannels) {
+    for (Duration delay = 50ms; delay < 700ms; delay += 100ms) {
+      Cluster cluster(8);
+      cluster.network.get_conditions().unacknowledged_timeout = 60s;
+      cluster.send_frames(0, 1, 1, channel);
+      ASSERT_TRUE(cluster.deliver_within(delay));
+      cluster.network.block_pair(0, 1);
+      cluster.send_frames(0, 1, 1, channel);
+      EXPECT_TRUE(cluster.deliver_within(650ms))
+          << "channel " << static_cast<int>(channel) << ", delay " << delay / 1ms << " ms";
+    }
+  }
+}
+
+TEST(ReliableMeshTest, LossBetweenAPairDelaysNoFrameForLong) {
+  for (uint64_t seed = 0; seed < 120; ++seed) {
+    const Channel channel = kDirectChannels[seed % kDirectChannels.size()];
+    Cluster cluster(8, seed);
+    cluster.send_frames(0, 1, 1, channel);
+    ASSERT_TRUE(cluster.deliver_within(10ms));
+    cluster.network.set_pair_loss(0, 1, std::array{0.3, 0.55, 0.8}[seed % 3]);
+    for (uint32_t index = 0; index < 100; ++index) {
+      const auto source = static_cast<ProcessIndex>(cluster.network.draw_integer(2));
+      cluster.send_frames(source, 1 - source, 1, channel);
+      for (Duration delay = 100ms; !cluster.deliver_within(100ms); delay += 100ms) {
+        ASSERT_LT(delay, 1500ms) << "seed " << seed << ", frame " << index;
+      }
+    }
+  }
+}
+
 TEST(ReliableMeshTest, FindsTheOnlyUsableRelay) {
   for (ProcessIndex relay = 2; relay <= 8; ++relay) {
     Cluster cluster(8);

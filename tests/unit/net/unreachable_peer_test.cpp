@@ -12,10 +12,14 @@ using asio::ip::make_address;
 using asio::ip::tcp;
 using UnreachablePeerTest = NetworkFixture;
 
+void attach_filter(int descriptor, std::span<sock_filter> instructions) {
+  const sock_fprog program{static_cast<uint16_t>(instructions.size()), instructions.data()};
+  ASSERT_EQ(setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
+}
+
 void drop_incoming_packets(int descriptor) {
   sock_filter instruction = BPF_STMT(BPF_RET | BPF_K, 0);
-  const sock_fprog program{1, &instruction};
-  ASSERT_EQ(setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
+  attach_filter(descriptor, {&instruction, 1});
 }
 
 void drop_incoming_packets(const Peer& peer) {
@@ -72,6 +76,37 @@ TEST_F(UnreachablePeerTest, OnlyLinksThatTheKernelLeavesUnansweredAreStalled) {
   EXPECT_TRUE(client.transport.is_link_stalled(new_link));
   EXPECT_FALSE(client.transport.is_link_stalled(idle_link));
   EXPECT_FALSE(client.transport.is_link_stalled(paused_link));
+}
+
+TEST_F(UnreachablePeerTest, MeshLinkIsStalledIfItsClientHelloIsUnacknowledged) {
+  Peer client(context_, make_options(1));
+  tcp::acceptor paused_acceptor(context_, {make_address("127.0.0.1"), 0});
+  tcp::acceptor lossy_acceptor(context_, {make_address("127.0.0.1"), 0});
+  constexpr uint32_t kMaxTcpHeaderBytes = 60;
+  std::array<sock_filter, 4> instructions{
+      {BPF_STMT(BPF_LD | BPF_LEN, 0), BPF_JUMP(BPF_JMP | BPF_JGT, kMaxTcpHeaderBytes, 0, 1),
+       BPF_STMT(BPF_RET, 0), BPF_STMT(BPF_RET, kMaxTcpHeaderBytes)}};
+  attach_filter(lossy_acceptor.native_handle(), instructions);
+  const auto open_link = [&](const tcp::acceptor& acceptor) {
+    return client.transport.open_link(
+        net::make_endpoint({make_address("127.0.0.1")}, acceptor.local_endpoint().port()), 2);
+  };
+  const LinkId lossy_link = open_link(lossy_acceptor);
+  const LinkId paused_link = open_link(paused_acceptor);
+  EXPECT_TRUE(run_until(context_, [&] { return !client.transport.is_link_stalled(paused_link); }));
+  EXPECT_TRUE(run_until(context_, [&] { return client.transport.is_link_stalled(lossy_link); }));
+}
+
+TEST_F(UnreachablePeerTest, AbortResetsALinkAheadOfItsQueuedFrames) {
+  Peer client(context_, make_options(1));
+  Peer server(context_, make_options(2));
+  const LinkId link = client.open_link(server);
+  ASSERT_TRUE(transfer_frame(client, link, server));
+  client.transport.send_frame(link, make_test_frame(1, 1));
+  client.transport.abort_link(link);
+  EXPECT_EQ(wait_until_closed(server, server.last_link), CloseReason::kReset);
+  EXPECT_EQ(server.frames.size(), 1);
+  EXPECT_TRUE(client.close_reasons.empty());
 }
 
 TEST_F(UnreachablePeerTest, SilenceAfterTheClientHelloIsDetected) {

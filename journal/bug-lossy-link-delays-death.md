@@ -14,6 +14,15 @@ The independent tester of request histories found it: with 55% loss between pair
 
 **Fix.** Sessions of every channel poll for a stall until all frames are acknowledged, and abandon the link if a relayed answer shows that any frame is missing. A lost route, an unanswered handshake and an overdue retransmission count as stalls. An abandoned link is reset.
 
+| Longest delay | Before | After |
+|---|---|---|
+| The reproducer (60 and 160 runs) | 8.8 s | 1.8 s |
+| 70% loss between one pair, 3 runs: a message | 12.2 s | 0.5 s |
+| The same: a streamed fence | 12.2 s | 2.9 s |
+| The same: output | 14.0 s | 1.3 s |
+
+**Not fixed.** The launch's links have no relays: with 55% loss between the root and one host, 4 of 6 launches failed with 125 and named that host. A command relays only if it cannot connect: with 55% loss to the root, 12 of 12 succeeded, the slowest after 18.5 s.
+
 **Test.** The reproducer, `BypassesAStalledLinkThatTheTransportDoesNotFail`, `LossBetweenAPairDelaysNoFrameForLong`, `MeshLinkIsStalledIfItsClientHelloIsUnacknowledged` and `AbortResetsALinkAheadOfItsQueuedFrames`. The overdue retransmission has no test of its own.
 
 **Cost.** One `getsockopt` per 0.2 s and session with unacknowledged frames. Data sessions dial two relays after 0.4 s of an outage, instead of about 2 s.

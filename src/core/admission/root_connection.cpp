@@ -123,7 +123,9 @@ void RootConnection::on_link_closed(LinkId link, CloseReason reason, const std::
   const bool is_last_root = root && root.mapped().incarnation == last_root_.incarnation;
   if (node || (is_last_root && !std::exchange(is_last_root_gone_, true))) query_nodes(1);
   const bool may_root_answer = !candidate_roots_.empty() && !is_last_root_relayed_;
-  if (!may_root_answer && refusing_nodes_.size() == nodes_.size()) {
+  // A dead node may stay silent, and can no longer be elected.
+  const IndexSet ended_nodes = refusing_nodes_ | IndexSet::from_wire(description_.dead_nodes);
+  if (!may_root_answer && ended_nodes.size() == nodes_.size()) {
     fail_search(/*is_tree_gone=*/true);
   }
 }

@@ -22,7 +22,8 @@ namespace banyan {
 class RootConnection : private LinkHandler {
  public:
   struct Failure {
-    bool is_tree_gone;    // every node has refused the connection; otherwise the search timed out
+    bool
+        is_tree_gone;  // every live node has refused the connection; otherwise the search timed out
     bool is_partly_gone;  // a node or the last root has refused it, and no node has answered
     std::string detail;
   };

@@ -8,7 +8,7 @@ A developer reproduced a tester's lead with Open MPI 4 and 5 and MPICH 4 and 5. 
 **Fix.** A rank that initializes after such an exit enters a fence with a tag of its own. The job ends unless all ranks enter it within 10 s.
 Ending it at once would break scripts whose program fails on all ranks and is started again, which worked before.
 
-**Test.** The reproducer `next_program_hangs_after_early_exit`.
+**Tests.** The reproducers `next_program_hangs_after_early_exit` and, from the independent tester of the clients, `next_program_hides_crash`.
 
 **Cost.** The job also ends if the ranks' early exits are more than 10 s apart, or if the other ranks did finalize. MPICH 5 reports
 `MPI_Finalize` only in its exit handler, so its `_exit` or crash after that call counts as an early exit.

@@ -30,7 +30,8 @@ void DirectGets::start_get(const wire::pmi::GetRankDataT& request, Completion co
     for (auto& [id, get] : gets_) {
       if (get.request.owner != request.owner || get.request.packed_key != request.packed_key ||
           get.request.min_program_index != request.min_program_index ||
-          get.request.timeout_s != 0 || request.timeout_s != 0) {
+          get.request.waits_for_commit != request.waits_for_commit || get.request.timeout_s != 0 ||
+          request.timeout_s != 0 || get.first_response_time) {  // its kDefaultKeyTimeout has begun
         continue;
       }
       get.completions.push_back(std::move(completion));

@@ -47,6 +47,9 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   // `bytes` is the next part of the handshake.
   void replace_credential(std::span<char> bytes);
 
+  // Whether the client is Open MPI before its first fence, so that peers may not have committed.
+  bool is_in_mpi_start() const { return is_open_mpi && !has_completed_fence; }
+
   // For the handler.
   bool has_local_entries = false;
   bool has_requested_finalize = false;

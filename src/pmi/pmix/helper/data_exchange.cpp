@@ -174,13 +174,12 @@ void DataExchange::start_get(const Get& get) {
 
 void DataExchange::request_rank_data(const Get& get, DaemonChannel::Completion completion) {
   // After a fence, a rank that never commits must not block its reader until the job ends.
-  wire::pmi::GetRankDataT request{
-      .owner = get.owner,
-      .packed_key = get.packed_key,
-      .timeout_s = get.timeout_s,
-      .waits_for_commit = !has_completed_fence_ || get.min_program_index > 0,
-      .needs_latest_data = get.needs_latest_data,
-      .min_program_index = get.min_program_index};
+  wire::pmi::GetRankDataT request{.owner = get.owner,
+                                  .packed_key = get.packed_key,
+                                  .timeout_s = get.timeout_s,
+                                  .waits_for_commit = !has_completed_fence_ || get.is_in_mpi_start,
+                                  .needs_latest_data = get.needs_latest_data,
+                                  .min_program_index = get.min_program_index};
   request.request_id = channel_.add_request(std::move(completion));
   channel_.send_frame(make_frame(request));
 }

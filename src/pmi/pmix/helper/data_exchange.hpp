@@ -36,6 +36,7 @@ class DataExchange {
     std::string packed_key;            // in the library's encoding
     std::optional<size_t> context_id;  // of the group whose value it is
     uint32_t min_program_index = 0;    // see pmi/pmix/rank_data.hpp
+    bool is_in_mpi_start = false;      // see ClientConnection::is_in_mpi_start
     uint32_t timeout_s = 0;            // 0: none was given
     bool is_immediate = false;         // only what fences have brought
     bool needs_latest_data = false;

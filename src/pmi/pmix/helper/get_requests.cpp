@@ -61,6 +61,7 @@ bool intercept_get(ClientConnection& connection, uint32_t tag, bool is_refresh,
   Server& server = get_server();
   DataExchange::Get get{.reader = connection.get_handshake().rank,
                         .min_program_index = server.local_gets.get_min_program_index(connection),
+                        .is_in_mpi_start = connection.is_in_mpi_start(),
                         .needs_latest_data = is_refresh};
   if (unpacker.unpack_string() != server.job.job_name ||
       !unpacker.unpack_value(get.owner, PMIX_PROC_RANK) ||

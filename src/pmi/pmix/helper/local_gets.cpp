@@ -57,7 +57,7 @@ void LocalGets::count_open_mpi_program(Rank rank) {
 }
 
 uint32_t LocalGets::get_min_program_index(const ClientConnection& reader) const {
-  if (!reader.is_open_mpi || reader.has_completed_fence) return 0;
+  if (!reader.is_in_mpi_start()) return 0;
   return owners_.at(reader.get_handshake().rank).program_index;
 }
 
@@ -100,9 +100,10 @@ bool LocalGets::start_get(ClientConnection& connection, uint32_t tag,
              !connection.has_completed_fence) {
     // Open MPI's shared memory transport asks so. If only one of two ranks finds it, they hang.
     pending_get.key.clear();
-    wait_for_key(
-        std::move(pending_get),
-        {.reader = get.reader, .owner = get.owner, .min_program_index = get.min_program_index});
+    wait_for_key(std::move(pending_get), {.reader = get.reader,
+                                          .owner = get.owner,
+                                          .min_program_index = get.min_program_index,
+                                          .is_in_mpi_start = get.is_in_mpi_start});
   } else if (has_key || get.is_immediate) {
     send_response(pending_get, get.owner, PMIX_SUCCESS);
   } else {

@@ -66,6 +66,7 @@ void JobCoordinator::add_vote_handlers() {
     Run* run = find_run(key.job_id);
     if (run == nullptr) return;
     record_usage(*run, total);
+    if (!total.has_unsuccessful_node) withdraw_time_limit(*run);
     finish_job(*run);
   });
 }
@@ -75,15 +76,8 @@ void JobCoordinator::add_report_handlers() {
   auto& reports = tree_.reporter.get_dispatcher();
   reports.add_handler<wire::RanksFailedT>(
       [this](NodeIndex, const wire::RanksFailedT& report) { handle_failures(report); });
-  reports.add_handler<wire::FailureAgeT>([this](NodeIndex, const wire::FailureAgeT& report) {
-    Run* run = find_run(report.job_id);
-    if (run == nullptr || run->result.exit_status == 0) return;
-    wire::FailureTime& recorded_time = run->result.failure_time;
-    const auto time = make_failure_time(tree_.reporter.get_report_time() - Duration(report.age_us));
-    if (time.term() != recorded_time.term() || time.time_us() >= recorded_time.time_us()) return;
-    recorded_time = time;
-    run->has_unsaved_failures = true;
-  });
+  reports.add_handler<wire::FailureAgeT>(
+      [this](NodeIndex, const wire::FailureAgeT& report) { handle_failure_age(report); });
   reports.add_handler<wire::RanksFinishedT>([this](NodeIndex, const wire::RanksFinishedT& report) {
     Run* run = find_run(report.job_id);
     if (run == nullptr) return;
@@ -256,11 +250,10 @@ void JobCoordinator::handle_failures(const wire::RanksFailedT& report) {
   run->result.has_started |= run->result.exit_status == 0;
   // Any node may report a pending abort.
   const NodeIndex origin = run->job.map.get_node(report.rank);
-  record_cause(*run, report.exit_status,
-               fmt::format("rank {} on {} {}", report.rank,
-                           describe_nodes(IndexSet::from_indexes({origin})), report.cause),
-               IndexSet::from_indexes({origin}), IndexSet::from_wire(report.dead_ranks),
-               tree_.reporter.get_report_time());
+  const std::string cause = describe_failure(*run, report);
+  if (run->result.exit_status == 0) run->replaceable_cause = cause;
+  record_cause(*run, report.exit_status, cause, IndexSet::from_indexes({origin}),
+               IndexSet::from_wire(report.dead_ranks), tree_.reporter.get_report_time());
   if (report.ends_job) end_job(*run, SIGTERM);
   if (!run->death_timer.is_pending()) announce_deaths(*run);
 }
@@ -278,9 +271,10 @@ void JobCoordinator::handle_lost_nodes(Run& run, const IndexSet& newly_dead_node
   if (run.result.exit_status == 0) {
     run.first_loss = fmt::format("lost {}{}", describe_loss(run, lost_nodes),
                                  is_launching ? " during the launch" : "");
-  } else if (run.first_loss) {
+  } else if (const IndexSet later_nodes = lost_nodes - IndexSet::from_wire(run.result.cause_nodes);
+             run.first_loss && !later_nodes.empty()) {
     // Nodes that fail together can be declared dead in different views.
-    run.later_lost_nodes |= lost_nodes;
+    run.later_lost_nodes |= later_nodes;
     run.result.reason =
         fmt::format("{}, then {}", *run.first_loss, describe_loss(run, run.later_lost_nodes));
     save_record(run);

@@ -112,6 +112,9 @@ class JobCoordinator {
     IndexSet nodes_with_error;
     std::optional<std::string> first_loss;  // the first cause, if it is a loss of nodes
     IndexSet later_lost_nodes;
+    // The end of result.reason, if the first cause is a rank's failure or the time limit. An
+    // earlier failure, whose report was delayed, replaces it.
+    std::optional<std::string> replaceable_cause;
     std::map<std::string, IndexSet> pending_warnings;  // with the nodes that sent each
     std::set<std::string> sent_warnings;
     bool is_output_discarded = false;
@@ -134,6 +137,9 @@ class JobCoordinator {
   void add_report_handlers();
   void announce_frame(const Run& run, const Frame& frame);
   void handle_failures(const wire::RanksFailedT& report);
+  void handle_failure_age(const wire::FailureAgeT& report);
+  std::string describe_failure(const Run& run, const wire::RanksFailedT& report) const;
+  void withdraw_time_limit(Run& run) const;
   void handle_lost_nodes(Run& run, const IndexSet& newly_dead_nodes);
   void wait_for_leases(Run& run);
   void handle_launch_timeout(Run& run);

@@ -60,7 +60,50 @@ void JobCoordinator::send_warnings(Run& run) {
   }
 }
 
+std::string JobCoordinator::describe_failure(const Run& run,
+                                             const wire::RanksFailedT& report) const {
+  return fmt::format("rank {} on {} {}", report.rank,
+                     describe_nodes(IndexSet::from_indexes({run.job.map.get_node(report.rank)})),
+                     report.cause);
+}
+
+void JobCoordinator::handle_failure_age(const wire::FailureAgeT& report) {
+  Run* run = find_run(report.job_id);
+  if (run == nullptr || run->result.exit_status == 0) return;
+  wire::JobFinishedT& result = run->result;
+  const auto time = make_failure_time(tree_.reporter.get_report_time() - Duration(report.age_us));
+  const Duration lead(result.failure_time.time_us() - time.time_us());
+  if (time.term() != result.failure_time.term() || lead <= Duration()) return;
+  result.failure_time = time;
+  run->has_unsaved_failures = true;
+  // Below this lead, the order of arrival is the better evidence.
+  constexpr std::chrono::milliseconds kMinReplacementLead{25};
+  if (!report.failure || !run->replaceable_cause || lead < kMinReplacementLead) return;
+  result.reason.resize(result.reason.size() - run->replaceable_cause->size());
+  result.reason += run->replaceable_cause.emplace(describe_failure(*run, *report.failure));
+  result.exit_status = report.failure->exit_status;
+  result.cause_nodes =
+      IndexSet::from_indexes({run->job.map.get_node(report.failure->rank)}).to_wire();
+  result.rank_states.clear();
+}
+
+// Every live node's ranks have succeeded in time, and only their votes were late.
+void JobCoordinator::withdraw_time_limit(Run& run) const {
+  wire::JobFinishedT& result = run.result;
+  if (result.reason != kTimeLimitReason || run.is_output_discarded ||
+      !(tree_.mesh.get_view().dead_nodes & run.job.map.get_all_nodes()).empty()) {
+    return;
+  }
+  run.replaceable_cause.reset();
+  result.exit_status = 0;
+  result.reason.clear();
+  result.rank_states.clear();
+  result.failure_time = {};
+  result.has_started = true;
+}
+
 void JobCoordinator::handle_time_limit(Run& run) {
+  if (run.result.exit_status == 0) run.replaceable_cause = kTimeLimitReason;
   record_cause(run, kTimeLimitStatus, kTimeLimitReason);
   if (!describe_ranks_ || (run.phase != Phase::kStarting && run.phase != Phase::kRunning)) {
     end_job(run, SIGTERM);

@@ -23,6 +23,7 @@ void merge_drained_votes(wire::JobDrainedT& total, const wire::JobDrainedT& vote
                          [](uint64_t left, uint64_t right) { return std::max(left, right); });
   total.cpu_time_us += vote.cpu_time_us;
   total.peak_memory_bytes += vote.peak_memory_bytes;
+  total.has_unsuccessful_node |= vote.has_unsuccessful_node;
   auto& ranks = total.largest_ranks;
   ranks.insert(ranks.end(), vote.largest_ranks.begin(), vote.largest_ranks.end());
   std::ranges::sort(ranks, std::greater<>(), [](const wire::RankMemory& entry) {

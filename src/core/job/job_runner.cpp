@@ -116,6 +116,7 @@ void JobRunner::prepare_job(const wire::JobSpecT& spec) {
   if (job == nullptr) return;
   Run& run = runs_.try_emplace(job->id, *job, tree_.mesh.get_scheduler()).first->second;
   if (tree_.mesh.get_node_table().is_resident()) run.baseline = get_statistics_();
+  run.arrival_time = tree_.mesh.get_scheduler().get_time();
   start_span(run);
   host_->prepare_job(*job, [this, &run](const std::optional<LaunchError>& error) {
     if (run.phase != Phase::kPreparing) return;
@@ -332,9 +333,13 @@ void JobRunner::report_failure_age(Run& run) {
   run.first_failure_sequence = 0;
   const Duration age = tree_.mesh.get_scheduler().get_time() - *run.first_failure_time;
   if (age <= kFailureTimeTolerance) return;
-  run.last_event_sequence = tree_.reporter.send_report(make_frame(wire::FailureAgeT{
-      .job_id = run.job.id,
-      .age_us = static_cast<uint32_t>(std::min<int64_t>(age.count(), UINT32_MAX))}));
+  wire::FailureAgeT report;
+  report.job_id = run.job.id;
+  report.age_us = std::min<int64_t>(age.count(), UINT32_MAX);
+  if (auto failure = unpack_header<wire::RanksFailedT>(run.reported_events.front())) {
+    report.failure = std::make_unique<wire::RanksFailedT>(std::move(*failure));
+  }
+  run.last_event_sequence = tree_.reporter.send_report(make_frame(report));
 }
 
 void JobRunner::report_failures(Run& run) {
@@ -396,7 +401,13 @@ void JobRunner::on_job_drained(JobId job_id) {
   Run* run = find_run(job_id);
   if (run == nullptr) return;
   if (run->phase == Phase::kRunning) end_span(*run, "run");
-  run->phase = Phase::kDrained;
+  if (std::exchange(run->phase, Phase::kDrained) != Phase::kDrained) {
+    const std::chrono::milliseconds time_limit(run->job.spec.time_limit_ms);
+    run->usage.has_unsuccessful_node =
+        run->end_signal_number ||
+        (time_limit.count() != 0 &&
+         tree_.mesh.get_scheduler().get_time() - run->arrival_time >= time_limit);
+  }
   report_failures(*run);
   // A job that has not started keeps its CPUs until it is removed.
   if (run->job.spec.output_window_bytes != 0 && run->has_started_ranks) {
@@ -412,6 +423,7 @@ void JobRunner::vote_if_drained(Run& run) {
       tree_.reporter.get_acknowledged_sequence(Lane::kOutput) < run.last_output_sequence) {
     return;
   }
+  run.usage.has_unsuccessful_node |= !run.reported_events.empty();
   run.usage.totals = run.usage.maximum = subtract_baseline(get_statistics_(), run.baseline);
   tree_.reducer.cast_vote(get_job_vote_key(run.job.id), run.job.map.get_all_nodes(),
                           make_frame(run.usage));

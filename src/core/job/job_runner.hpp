@@ -73,6 +73,7 @@ class JobRunner : public RankEvents {
     uint64_t last_output_sequence = 0;
     std::set<uint64_t> signal_request_ids;
     std::optional<int> end_signal_number;
+    TimePoint arrival_time;  // of the JobSpec
     TimePoint span_start_time;
     wire::Statistics baseline;  // of a resident tree: the daemon's counters before the job
     Timer report_timer;

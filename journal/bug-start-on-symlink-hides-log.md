@@ -1,7 +1,8 @@
-# `start` on a symbolic link put the log where no command looked
+# Commands disagreed about a symbolic link to the tree file
 
-- **Found** from a tester's lead. After `stop`, `wait` and `log` found no log.
-- **Cause.** `start` derived the log's path from the link's target, and then replaced the link with the tree file.
-- **Fix.** It resolves only the directory. Writing through the link would let the link's owner choose where the key goes.
-- **Test.** The reproducer `queue/start_on_symlink_hides_log`.
+- **Found** by the independent tester of the operator's tools. `start` replaced the link, `stop` removed it in place of the file, and `wait` and `log` then found no log.
+- **Cause.** Only the log's path followed the link, and only to an existing file.
+- **Fix.** All of them follow it, also to a missing file. `start` refuses another user's link, which could choose where the key goes.
+  A first fix only moved the log beside the replaced link.
+- **Test.** `queue/start_on_symlink_hides_log`, `tree_file/stop_removes_symbolic_link`, `tree_file/dangling_link_hides_event_log`, `tree_file/start_ignores_symbolic_link` in the reproducers.
 - **Cost.** None.

@@ -81,7 +81,13 @@ void check_tree_files(const RunRequest& request, const JobPlan& job) {
   check_pattern("--log", escape_placeholders(request.log_path.value_or("")));
 }
 
+TimeLimit get_time_limit(const RunRequest& request) {
+  return {.duration = request.job.time_limit, .start_time = request.start_time};
+}
+
+// Ends `deferral` once the result files have no earlier run's content.
 int execute_plan(const RunRequest& request, const Placement& placement, LaunchPlan& plan,
+                 std::optional<TerminationDeferral>& deferral,
                  const std::function<RunResult()>& run_launch) {
   if (request.is_dry_run) {
     fmt::print("{}", format_placement(plan));
@@ -91,9 +97,11 @@ int execute_plan(const RunRequest& request, const Placement& placement, LaunchPl
   if (request.log_path && !request.tree_path) {
     plan.tree.options->event_log_path = resolve_log_path(*request.log_path);
   }
+  TerminationDeferral::throw_if_signalled();
   // No usage error follows, but a resident tree may refuse the run.
   if (!request.tree_path) plan.output_files.truncate_files();
   files.truncate_files();
+  deferral.reset();
   const Duration elapsed_time = plan.time_limit.get_elapsed_time();
   for (JobPlan& job : plan.jobs) reduce_time_limit(job.spec, elapsed_time);
 
@@ -125,8 +133,19 @@ int execute_plan(const RunRequest& request, const Placement& placement, LaunchPl
   return result.outcome.exit_status;
 }
 
-int run_on_resident_tree(RunRequest& request) {
-  TreeClient tree(*request.tree_path, client_timing::kClientTimeout, /*is_long_lived=*/true);
+int run_on_resident_tree(RunRequest& request, std::optional<TerminationDeferral>& deferral) {
+  const auto check_interruption = [&] {
+    TerminationDeferral::throw_if_signalled();
+    // A detached job's limit counts from its submission.
+    if (!request.is_detached && !request.is_dry_run && get_time_limit(request).has_expired()) {
+      throw ProgramError(kTimeLimitStatus,
+                         fmt::format("{} before the tree answered", kTimeLimitReason));
+    }
+  };
+  TreeClient tree(*request.tree_path, client_timing::kClientTimeout, /*is_long_lived=*/true,
+                  check_interruption);
+  request.placement.excluded_hosts =
+      set_host_aliases(request.placement.excluded_hosts, tree.get_description().launch_host);
   const std::optional<uint64_t> command_hash = hash_ensemble_command(request);
   if (command_hash && !request.placement.member_indexes.empty()) {
     request.placement.rank_count = fetch_ensemble_rank_count(tree, *command_hash);
@@ -145,11 +164,12 @@ int run_on_resident_tree(RunRequest& request) {
   if (request.is_detached && !request.is_dry_run) {
     return start_detached_jobs(plan, tree, options, request.returns_once_queued);
   }
-  return execute_plan(request, placement, plan,
+  return execute_plan(request, placement, plan, deferral,
                       [&] { return run_warm_launch(plan, tree, options); });
 }
 
-int run_on_new_tree(RunRequest& request, const EntryPoints& entry_points) {
+int run_on_new_tree(RunRequest& request, std::optional<TerminationDeferral>& deferral,
+                    const EntryPoints& entry_points) {
   apply_allocation(request.tree, get_min_cpus_per_rank(request.job));
   if (!request.placement.cpu_demands.empty()) {
     add_cpu_counts(os::get_environment(), request.tree.hosts);
@@ -158,7 +178,7 @@ int run_on_new_tree(RunRequest& request, const EntryPoints& entry_points) {
       place_ranks(add_program_hosts(request.tree, request.placement), request.placement);
   LaunchPlan plan = plan_jobs(request, placement);
   add_tree(request.tree, placement, plan);
-  return execute_plan(request, placement, plan,
+  return execute_plan(request, placement, plan, deferral,
                       [&] { return run_cold_launch(plan, entry_points); });
 }
 
@@ -195,7 +215,7 @@ LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
   if (request.is_dry_run) return plan;
   // Each member may have files of its own. The jobs already have the limits for their ranks.
   if (plan.jobs.size() > 1) os::raise_descriptor_limit();
-  plan.time_limit = {.duration = request.job.time_limit};
+  plan.time_limit = get_time_limit(request);
   for (const JobPlan& job : plan.jobs) {
     plan.output_files.add_job(job, plan.line_options, plan.time_limit);
   }
@@ -203,9 +223,14 @@ LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
 }
 
 int execute_run_command(RunRequest request, const EntryPoints& entry_points) {
+  // A signal before the launch must not leave an earlier run's results.
+  std::optional<TerminationDeferral> deferral;
+  if (!request.is_detached && (request.report_path || request.trace_path || request.log_path)) {
+    deferral.emplace();
+  }
   try {
-    return request.tree_path ? run_on_resident_tree(request)
-                             : run_on_new_tree(request, entry_points);
+    return request.tree_path ? run_on_resident_tree(request, deferral)
+                             : run_on_new_tree(request, deferral, entry_points);
   } catch (const UsageError&) {
     throw;
   } catch (const std::exception& error) {

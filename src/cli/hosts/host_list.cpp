@@ -124,19 +124,20 @@ HostList read_host_list_or_file(const std::string& text) {
   return is_path(text) ? read_host_file(text) : parse_host_list(text);
 }
 
-HostList list_own_host_names() {
-  return {{asio::ip::host_name()}, {"localhost"}, {"127.0.0.1"}, {"::1"}};
+HostList set_host_aliases(HostList hosts, const std::string& launch_host) {
+  std::erase_if(hosts, [](const Host& host) { return host.is_alias; });
+  const std::vector<std::string> aliases{launch_host, "localhost", "127.0.0.1", "::1"};
+  if (std::ranges::any_of(aliases,
+                          [&](const std::string& name) { return contains_host(hosts, name); })) {
+    for (const std::string& name : aliases) hosts.push_back({.name = name, .is_alias = true});
+  }
+  return hosts;
 }
 
 HostList read_excluded_hosts(const std::string& text) {
-  HostList hosts =
-      is_path(text) ? parse_file_entries(read_text_file(text), text) : parse_list_entries(text);
-  const HostList own_names = list_own_host_names();
-  if (std::ranges::any_of(own_names,
-                          [&](const Host& own) { return contains_host(hosts, own.name); })) {
-    hosts.insert(hosts.end(), own_names.begin(), own_names.end());
-  }
-  return hosts;
+  return set_host_aliases(
+      is_path(text) ? parse_file_entries(read_text_file(text), text) : parse_list_entries(text),
+      asio::ip::host_name());
 }
 
 bool contains_host(const HostList& hosts, std::string_view entry) {

@@ -23,8 +23,9 @@ struct Host {
   uint32_t max_slot_count = kMaxRanksPerNode;  // limits --ppn and --oversubscribe
   std::vector<HostEntry> entries;
   std::optional<uint32_t> cpu_count;  // see add_cpu_counts
+  bool is_alias = false;              // set_host_aliases has added it
 
-  // Ignores `entries` and cpu_count.
+  // Ignores `entries`, cpu_count and is_alias.
   bool operator==(const Host& other) const {
     return name == other.name && slot_count == other.slot_count &&
            max_slot_count == other.max_slot_count;
@@ -44,8 +45,8 @@ HostList read_host_file(const std::string& path);
 // As in srun, `text` is the path of a host file if it contains a slash, and otherwise a list.
 HostList read_host_list_or_file(const std::string& text);
 
-// The names by which this machine can refer to itself.
-HostList list_own_host_names();
+// Adds all names of launch_host, such as localhost, if `hosts` has one. Removes earlier aliases.
+HostList set_host_aliases(HostList hosts, const std::string& launch_host);
 
 // As read_host_list_or_file, for --exclude: the list may be empty, and has all names of this
 // machine if it has one.

@@ -157,11 +157,12 @@ std::vector<RankMap> map_slots(std::span<const Host> nodes, const PlacementReque
     }
   }
   const uint32_t rank_count = request.rank_count.value_or(sum_counts(slot_counts));
+  const uint32_t concurrent_rank_count =
+      rank_count / (request.can_queue_members ? request.member_count : 1);
   if (is_unlimited || request.allows_oversubscription) {
-    add_slots(slot_counts, max_counts, rank_count);
+    add_slots(slot_counts, max_counts, is_unlimited ? concurrent_rank_count : rank_count);
   }
-  if (rank_count / (request.can_queue_members ? request.member_count : 1) >
-      sum_counts(slot_counts)) {
+  if (concurrent_rank_count > sum_counts(slot_counts)) {
     throw UsageError(
         "-n {} exceeds the {} slot(s) of {} node(s){}; add nodes or raise --ppn", rank_count,
         sum_counts(slot_counts), slot_counts.size(),

@@ -44,7 +44,7 @@ void add_warm_launch_options(CLI::App& command, RunRequest& request) {
   command.option_defaults()->group("Job queue");
   add_option(command, "--retries", "N", request.max_retry_count,
              make_count_parser(0, kMaxRetryCount),
-             "Rerun a failed member up to N times, on other nodes if there are any");
+             "Rerun a failed member up to N times, on other nodes if the tree has enough");
   command
       .add_option("--log", request.log_path, "Write the events of the jobs and nodes as JSON lines")
       ->type_name("FILE");

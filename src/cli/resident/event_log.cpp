@@ -19,7 +19,6 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr const char* kLogSuffix = ".log";
 // The log matters most when the tree does not answer.
 constexpr std::chrono::seconds kRootTimeout{5};
 
@@ -116,14 +115,8 @@ std::string format_event(const Json& event) {
 }  // namespace
 
 std::string get_event_log_path(const std::string& tree_path) {
-  return std::filesystem::weakly_canonical(std::filesystem::absolute(tree_path)).string() +
-         kLogSuffix;
-}
-
-std::string get_new_event_log_path(const std::string& tree_path) {
-  const std::filesystem::path path = std::filesystem::absolute(tree_path);
-  return (std::filesystem::weakly_canonical(path.parent_path()) / path.filename()).string() +
-         kLogSuffix;
+  const std::filesystem::path path = std::filesystem::absolute(resolve_tree_path(tree_path));
+  return std::filesystem::weakly_canonical(path).string() + ".log";
 }
 
 int execute_log_command(const std::optional<std::string>& tree_path, const std::string& log_path,
@@ -134,7 +127,7 @@ int execute_log_command(const std::optional<std::string>& tree_path, const std::
   }
   for (const std::string& line :
        tree_path ? read_tree_events(*tree_path)
-                 : split_lines(os::read_log_file(std::filesystem::canonical(log_path)))) {
+                 : split_lines(os::read_single_log_file(std::filesystem::canonical(log_path)))) {
     fmt::print("{}\n", is_json ? line : format_event(Json::parse(line)));
   }
   os::check_result(std::fflush(stdout), "cannot write to stdout");

@@ -11,8 +11,6 @@ namespace banyan::cli {
 
 // Absolute, and beside the tree file.
 std::string get_event_log_path(const std::string& tree_path);
-// What get_event_log_path returns after create_tree_file, which replaces a symbolic link.
-std::string get_new_event_log_path(const std::string& tree_path);
 
 // Prints the log of a tree, running or not, or without tree_path the file of `run --log`.
 int execute_log_command(const std::optional<std::string>& tree_path, const std::string& log_path,

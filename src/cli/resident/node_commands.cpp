@@ -23,11 +23,10 @@ int execute_drain_command(const std::string& tree_path, const HostList& hosts, I
                      description.hosts.size() - 1);
   }
   for (const Host& host : hosts) {
-    const IndexSet host_nodes = find_host_nodes(description, {host});
-    // `hosts` has all names of this machine, of which the tree may use any.
-    const HostList own_names = list_own_host_names();
-    if (host_nodes.empty() &&
-        (!contains_host(own_names, host.name) || find_host_nodes(description, own_names).empty())) {
+    if (host.is_alias) continue;
+    const IndexSet host_nodes =
+        find_host_nodes(description, set_host_aliases({host}, description.launch_host));
+    if (host_nodes.empty()) {
       throw UsageError("the tree has no node on the host {}", host.name);
     }
     nodes |= host_nodes;

@@ -7,9 +7,10 @@
 namespace banyan::cli {
 
 TreeClient::TreeClient(const std::string& tree_path, std::chrono::seconds search_timeout,
-                       bool is_long_lived)
+                       bool is_long_lived, std::function<void()> check_interruption)
     : tree_path_(tree_path),
       search_timeout_(search_timeout),
+      check_interruption_(std::move(check_interruption)),
       tree_(read_tree_file(tree_path)),
       transport_(context_, tree_.key,
                  [this]() -> Transport& {
@@ -34,7 +35,10 @@ void TreeClient::run_until(const bool& is_done, RootConnection::Callbacks callba
   callbacks.on_failed = [&](const RootConnection::Failure& cause) { failure = cause; };
   connection_.set_callbacks(std::move(callbacks));
   connection_.connect_to_root();
-  while (!is_done && !failure) context_.run_one();
+  while (!is_done && !failure) {
+    context_.run_one();
+    if (check_interruption_) check_interruption_();
+  }
   connection_.set_callbacks({});
   if (is_done || !failure) return;
   if (tree_.loopback_scope && !is_current_loopback_scope(*tree_.loopback_scope)) {

@@ -36,9 +36,10 @@ class TreeClient {
   using AnswerHandler = std::function<bool(const Frame&)>;
 
   // Connects. Throws UsageError if the tree file is unusable, or VersionMismatchError.
+  // check_interruption runs after each event of a blocking call, and may throw.
   explicit TreeClient(const std::string& tree_path,
                       std::chrono::seconds search_timeout = client_timing::kClientTimeout,
-                      bool is_long_lived = false);
+                      bool is_long_lived = false, std::function<void()> check_interruption = {});
 
   // Sends the requests, and again on each new link, until they are answered. They must be
   // idempotent.
@@ -59,6 +60,7 @@ class TreeClient {
   asio::io_context context_;
   std::string tree_path_;
   std::chrono::seconds search_timeout_;
+  std::function<void()> check_interruption_;
   TreeFile tree_;
   net::AsioScheduler scheduler_{context_};
   std::optional<net::Network> network_;  // not needed for a root on this machine

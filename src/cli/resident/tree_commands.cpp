@@ -25,9 +25,12 @@ wire::TreeSpecT make_resident_tree_spec(StartRequest request) {
   wire::TreeSpecT spec = make_tree_spec(request.tree, std::move(nodes.node_hosts));
   spec.options->is_resident = true;
   spec.options->spare_node_count = request.spare_node_count;
+  const bool has_slot_counts =
+      std::ranges::any_of(hosts, [](const Host& host) { return host.slot_count.has_value(); });
   for (const Host& host : hosts) {
-    spec.slot_counts.insert(spec.slot_counts.end(), nodes_per_host,
-                            request.slots_per_node.value_or(host.slot_count.value_or(0)));
+    spec.slot_counts.insert(
+        spec.slot_counts.end(), nodes_per_host,
+        request.slots_per_node.value_or(host.slot_count.value_or(has_slot_counts ? 1 : 0)));
   }
   return spec;
 }
@@ -99,25 +102,35 @@ void wait_for_tree(os::FileDescriptor root_socket, const std::string& tree_path)
 int execute_start_command(const std::string& tree_path, const StartRequest& request,
                           const EntryPoints& entry_points) {
   const wire::TreeSpecT spec = make_resident_tree_spec(request);
-  check_tree_file_path(tree_path);
-  spec.options->event_log_path = get_new_event_log_path(tree_path);
-  wait_for_tree(fork_root(entry_points, spec).socket, tree_path);
+  const std::string file_path = resolve_tree_path(tree_path);
+  check_tree_file_path(file_path);
+  const std::string log_path = get_event_log_path(file_path);
+  std::error_code error;
+  if (const auto status = std::filesystem::symlink_status(log_path, error);
+      std::filesystem::exists(status) && !std::filesystem::is_regular_file(status)) {
+    fmt::print(stderr,
+               "banyan: {} is not a regular file, so only the root's memory will have the events\n",
+               log_path);
+  }
+  spec.options->event_log_path = log_path;
+  wait_for_tree(fork_root(entry_points, spec).socket, file_path);
   return 0;
 }
 
 int execute_stop_command(const std::string& tree_path) {
-  const uint64_t incarnation = read_tree_file(tree_path).root.incarnation;
+  const std::string file_path = resolve_tree_path(tree_path);
+  const uint64_t incarnation = read_tree_file(file_path).root.incarnation;
   try {
-    TreeClient(tree_path).exchange_frames(make_frame(wire::StopRequestT{}), [](const Frame& frame) {
+    TreeClient(file_path).exchange_frames(make_frame(wire::StopRequestT{}), [](const Frame& frame) {
       return frame.type == kFrameType<wire::TreeStopped>;
     });
   } catch (const TreeLostError& error) {
     if (error.state == TreeLostError::State::kUnknown) throw;
     if (error.state == TreeLostError::State::kPartlyGone) {
-      if (!holds_tree(tree_path, incarnation)) throw;
+      if (!holds_tree(file_path, incarnation)) throw;
       // The silent nodes may be running behind a partition, so their key must not be lost.
-      const std::string new_path = fmt::format("{}.{:016x}", tree_path, incarnation);
-      std::filesystem::rename(tree_path, new_path);
+      const std::string new_path = fmt::format("{}.{:016x}", file_path, incarnation);
+      std::filesystem::rename(file_path, new_path);
       throw std::runtime_error(
           fmt::format("{}; some of its processes have ended, and no node answers. The tree file "
                       "is now {}; stop that one if the silent hosts are still running",
@@ -125,7 +138,7 @@ int execute_stop_command(const std::string& tree_path) {
     }
     fmt::print(stderr, "banyan: {}\n", error.what());
   }
-  if (holds_tree(tree_path, incarnation)) std::filesystem::remove(tree_path);
+  if (holds_tree(file_path, incarnation)) std::filesystem::remove(file_path);
   return 0;
 }
 

@@ -1,6 +1,7 @@
 #include "cli/resident/tree_file.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <asio/ip/host_name.hpp>
 #include <charconv>
@@ -157,7 +158,24 @@ TreeFile read_tree_file(const std::string& path) {
   }
 }
 
+std::string resolve_tree_path(const std::string& path) {
+  constexpr int kMaxLinkCount = 40;
+  std::filesystem::path target = path;
+  for (int link_count = 0; link_count < kMaxLinkCount; ++link_count) {
+    struct stat status {};
+    if (::lstat(target.c_str(), &status) != 0 || !S_ISLNK(status.st_mode) ||
+        (status.st_uid != ::geteuid() && status.st_uid != 0)) {
+      break;
+    }
+    target = target.parent_path() / std::filesystem::read_symlink(target);
+  }
+  return target;
+}
+
 void check_tree_file_path(const std::string& path) {
+  if (std::error_code error; std::filesystem::is_symlink(path, error)) {
+    throw UsageError("{} is another user's symbolic link, or part of a loop", path);
+  }
   if (::access(path.c_str(), F_OK) == 0 && !is_empty_file(path)) {
     throw UsageError("{0} exists; `banyan stop --tree {0}` ends its tree and removes it", path);
   }

@@ -30,6 +30,10 @@ struct TreeFile {
 
 std::string format_tree_file(const TreeFile& tree);
 
+// Follows the symbolic links of this user or root, also to a missing file. Another user's link must
+// not choose where a file is created or removed.
+std::string resolve_tree_path(const std::string& path);
+
 // All of these throw UsageError.
 TreeFile parse_tree_file(std::string_view content);
 TreeFile read_tree_file(const std::string& path);

@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "cli/stdio/suspension.hpp"
+#include "cli/text/usage_error.hpp"
 #include "wire/job_end.hpp"
 
 namespace banyan::cli {
@@ -47,6 +48,12 @@ TerminationDeferral::~TerminationDeferral() {
 
 bool TerminationDeferral::has_signal() { return deferred_signal_number != 0; }
 
+void TerminationDeferral::throw_if_signalled() {
+  if (const int signal_number = deferred_signal_number.exchange(0)) {
+    throw ProgramError(kSignalStatusBase + signal_number, describe_termination(signal_number));
+  }
+}
+
 std::vector<int> list_termination_signals() {
   std::vector<int> signal_numbers{SIGINT, SIGTERM, SIGQUIT};
   if (!is_signal_ignored(SIGHUP)) signal_numbers.push_back(SIGHUP);
@@ -58,6 +65,7 @@ std::string describe_termination(int signal_number) {
 }
 
 int wait_for_termination_signal(std::chrono::milliseconds timeout) {
+  if (const int signal_number = deferred_signal_number.exchange(0)) return signal_number;
   sigset_t signals;
   sigset_t previous_mask;
   sigemptyset(&signals);

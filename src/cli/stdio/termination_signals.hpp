@@ -25,6 +25,8 @@ class TerminationDeferral {
   ~TerminationDeferral();
 
   static bool has_signal();
+  // Throws ProgramError in place of a deferred signal.
+  static void throw_if_signalled();
 
  private:
   std::vector<int> signal_numbers_;

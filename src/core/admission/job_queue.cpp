@@ -192,6 +192,16 @@ JobQueue::Job& JobQueue::track_job(wire::JobEntryT& entry, Duration age) {
   return job;
 }
 
+// Retries may use the slots that a member without some of its nodes has on the others.
+void JobQueue::add_remaining_slots(const JobMap& submitted_map) {
+  for (const NodeIndex node : submitted_map.get_all_nodes().to_vector()) {
+    std::vector<wire::MapBlock> blocks{{node, 1, submitted_map.get_ranks(node).size()}};
+    if (translate_map_(blocks)) continue;
+    const auto map = JobMap::from_blocks(blocks);
+    if (map && pool_->get_live_nodes().contains(map->get_all_nodes())) pool_->add_slots(*map);
+  }
+}
+
 // Returns false if the job's first attempt has failed instead.
 bool JobQueue::pin_job(Job& job) {
   std::vector<wire::MapBlock> blocks = job.entry.spec->map;
@@ -203,6 +213,7 @@ bool JobQueue::pin_job(Job& job) {
   }
   waiting_jobs_.erase(get_queue_key(job));
   if (failure || !map) {
+    add_remaining_slots(job.shape);
     end_attempt(job, {.exit_status = kLaunchFailureStatus, .reason = failure.value_or("")});
     return false;
   }

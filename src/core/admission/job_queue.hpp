@@ -117,6 +117,7 @@ class JobQueue {
   Job* find_running_job(JobId run_id);
   void attach_root(Root& root, std::vector<uint32_t> slot_counts);
   Job& track_job(wire::JobEntryT& entry, Duration age);
+  void add_remaining_slots(const JobMap& submitted_map);
   bool pin_job(Job& job);
   void report_waiting_jobs(SubmissionId submission_id);
   // Runs `task` at once if the tree has not formed.

@@ -244,7 +244,8 @@ class RootProcess {
 
   void start_resident_tree(const NodeTable& table) {
     wire::TreeDescriptionT description{.version = std::string(get_version()),
-                                       .hosts = get_host_names()};
+                                       .hosts = get_host_names(),
+                                       .launch_host = asio::ip::host_name()};
     for (const std::string& host : description.hosts) {
       description.slot_counts.push_back(host_slot_counts_[host]);
     }

@@ -3,7 +3,6 @@
 # Its report must describe the refusal. CONTROL=1 only has the launcher refuse a run.
 source "$(dirname "$0")/../common.sh"
 exec </dev/null
-wait_until() { for _ in $(seq 600); do "$@" && return; sleep 0.05; done; echo "setup timed out: $*"; exit 2; }
 failure_count=0
 check_refused_run() {
   echo previous | tee output.txt error.txt >report.json

@@ -11,6 +11,7 @@ from harness.paths import BUILD_DIRECTORY, PROJECT_DIRECTORY
 
 CPUS_PER_SCRIPT = 4
 TIMEOUT_S = 400
+SKIP_STATUS = 77
 SUPPORT_PROGRAMS = {"mpi_private_shell", "output_quota_file_system"}
 LONGEST_SCRIPTS = {
     "blackhole_and_outage_kills_node",
@@ -75,4 +76,6 @@ def test_reproducer(script, prefix):
         stdin=subprocess.DEVNULL,
         timeout=TIMEOUT_S,
     )
+    if exit_status == SKIP_STATUS:
+        pytest.skip("the script needs another setting of the kernel")
     assert exit_status == 0, f"exit status {exit_status}; 1 shows the bug, and 2 a failed setup"

@@ -271,27 +271,40 @@ void JobRunner::on_rank_exited(JobId job_id, Rank rank, RankExit exit) {
                       {.cpu_time_us = static_cast<uint64_t>(exit.cpu_time.count()),
                        .peak_memory_bytes = exit.peak_memory_bytes,
                        .largest_ranks = {{exit.peak_memory_bytes, rank, tree_.mesh.get_self()}}});
-  const bool is_unfinalized = run->sessions.has_open_session(rank);
-  const bool is_finalized = !is_unfinalized && run->sessions.has_initialized(rank);
+  end_rank(*run, rank, exit);
+}
+
+void JobRunner::on_rank_crashed(JobId job_id, Rank rank, int signal_number) {
+  if (Run* run = find_run(job_id)) end_rank(*run, rank, {.signal_number = signal_number});
+}
+
+bool JobRunner::is_death_survivable(JobId job_id, Rank rank) {
+  const Run* run = find_run(job_id);
+  if (run == nullptr) return false;
+  const wire::FailurePolicy policy = run->job.spec.failure_policy;
+  return policy == wire::FailurePolicy::Auto ? run->sessions.is_death_survivable(rank)
+                                             : policy != wire::FailurePolicy::Abort;
+}
+
+void JobRunner::end_rank(Run& run, Rank rank, RankExit exit) {
+  if (run.job.exited_local_ranks.contains(rank)) return;
+  const bool is_unfinalized = run.sessions.has_open_session(rank);
+  const bool is_finalized = !is_unfinalized && run.sessions.has_initialized(rank);
   const int status =
       exit.signal_number == 0 ? exit.exit_code : kSignalStatusBase + exit.signal_number;
   const bool is_dead = exit.signal_number != 0 || is_unfinalized || (status != 0 && !is_finalized);
   if (is_dead || status != 0) {
-    const wire::FailurePolicy policy = run->job.spec.failure_policy;
-    const bool is_fatal =
-        policy == wire::FailurePolicy::Abort ||
-        (policy == wire::FailurePolicy::Auto && !run->sessions.is_death_survivable(rank));
     wire::RanksFailedT failure{
-        .job_id = job_id,
+        .job_id = run.job.id,
         .rank = rank,
         .exit_status = get_failure_status(status),
         .cause = describe_exit(exit, is_unfinalized) + describe_memory_shortage(exit),
-        .ends_job = is_dead && is_fatal};
+        .ends_job = is_dead && !is_death_survivable(run.job.id, rank)};
     if (is_dead) failure.dead_ranks.emplace_back(rank, 1);
-    add_failure(*run, std::move(failure));
+    add_failure(run, std::move(failure));
   }
-  if (!is_dead) schedule_finish_report(*run);
-  job_table_.end_local_rank(job_id, rank, is_dead);
+  if (!is_dead) schedule_finish_report(run);
+  job_table_.end_local_rank(run.job.id, rank, is_dead);
 }
 
 // The root needs it only if this node is lost before the job ends, so most jobs never send it.

@@ -43,6 +43,8 @@ class JobRunner : public RankEvents {
   void on_rank_finalized(JobId job_id, Rank rank, RankInterface interface) override;
   void on_rank_aborted(JobId job_id, Rank rank, int exit_code, const std::string& message) override;
   void on_rank_exited(JobId job_id, Rank rank, RankExit exit) override;
+  bool is_death_survivable(JobId job_id, Rank rank) override;
+  void on_rank_crashed(JobId job_id, Rank rank, int signal_number) override;
   void on_rank_output(JobId job_id, Rank rank, bool is_stderr, Bytes data) override;
   void on_output_lost(JobId job_id, Rank rank, const std::string& cause) override;
   void on_job_warning(JobId job_id, const std::string& text) override;
@@ -102,6 +104,7 @@ class JobRunner : public RankEvents {
   void end_span(Run& run, const char* name);
   void finish_launch_step(Run& run, const std::optional<LaunchError>& error, Frame vote);
   void request_abort(Run& run, int exit_status, std::string reason);
+  void end_rank(Run& run, Rank rank, RankExit exit);
   void add_failure(Run& run, wire::RanksFailedT failure);
   void report_failures(Run& run);
   void schedule_finish_report(Run& run);

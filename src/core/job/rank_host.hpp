@@ -57,6 +57,10 @@ class RankEvents {
                                const std::string& message) = 0;
   // Reported after the requests that the rank wrote before its exit have been handled.
   virtual void on_rank_exited(JobId job_id, Rank rank, RankExit exit) = 0;
+  // Whether the job continues if `rank` dies now.
+  virtual bool is_death_survivable(JobId /*job_id*/, Rank /*rank*/) { return false; }
+  // A survivable death whose core dump delays on_rank_exited. The rank's requests are handled.
+  virtual void on_rank_crashed(JobId /*job_id*/, Rank /*rank*/, int /*signal_number*/) {}
   // `data` is as in wire::RankOutput.
   virtual void on_rank_output(JobId job_id, Rank rank, bool is_stderr, Bytes data) = 0;
   // Fails the job without ending it.

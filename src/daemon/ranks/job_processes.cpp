@@ -7,6 +7,8 @@
 #include <asio/post.hpp>
 #include <csignal>
 
+#include "os/process/termination.hpp"
+
 namespace banyan {
 namespace {
 
@@ -15,6 +17,8 @@ using std::chrono::milliseconds;
 constexpr milliseconds kSpawnFlushTimeout{100};
 // For filters, whose input may end only with the ranks' SIGKILL.
 constexpr milliseconds kKilledFilterTimeout{1000};
+// The second poll that finds a core dump reports it, so a short one precedes the death.
+constexpr milliseconds kCoreDumpPollInterval{2000};
 
 }  // namespace
 
@@ -184,7 +188,7 @@ std::vector<RankProcess> JobProcesses::list_ranks() const {
   for (const LocalRank& local : ranks_) {
     processes.push_back(
         {.rank = local.rank,
-         .pid = local.running ? local.running->process.get_pid() : 0,
+         .pid = local.running && !local.has_exited ? local.running->process.get_pid() : 0,
          .state = local.has_exited ? wire::RankState::Exited : wire::RankState::Starting});
   }
   return processes;
@@ -204,6 +208,34 @@ bool JobProcesses::defer_exit(LocalRank& local) {
   return local.is_exit_deferred;
 }
 
+void JobProcesses::mark_exited(LocalRank& local) {
+  local.has_exited = true;
+  for (const auto& pipe : local.pipes) pipe->read_buffered_data();
+  detach_rank(local);
+}
+
+// The kernel has no event for the start of a core dump.
+void JobProcesses::schedule_core_dump_poll() {
+  if (state_ != State::kRunning) return;
+  core_dump_timer_.expires_after(kCoreDumpPollInterval);
+  core_dump_timer_.async_wait(bind_weakly([this](const std::error_code& /*error*/) {
+    for (LocalRank& local : ranks_) poll_core_dump(local);
+    schedule_core_dump_poll();
+  }));
+}
+
+// A death that ends the job waits for the dump, which the job's SIGKILL would truncate.
+void JobProcesses::poll_core_dump(LocalRank& local) {
+  if (job_ == nullptr || !local.running || local.has_exited ||
+      !context_.events.is_death_survivable(job_id_, local.rank)) {
+    return;
+  }
+  const int signal_number = os::find_core_dump_signal(local.running->process.get_pid());
+  if (signal_number == 0 || !std::exchange(local.is_dumping_core, true)) return;
+  mark_exited(local);
+  context_.events.on_rank_crashed(job_id_, local.rank, signal_number);
+}
+
 // Does nothing unless the rank has terminated and is not yet reported.
 void JobProcesses::report_exit(LocalRank& local, bool may_defer) {
   if (!local.running) return;
@@ -211,9 +243,7 @@ void JobProcesses::report_exit(LocalRank& local, bool may_defer) {
   if (!exit) return;
   if (may_defer && exit->exit_code == 0 && exit->signal_number == 0 && defer_exit(local)) return;
   local.running.reset();
-  local.has_exited = true;
-  for (const auto& pipe : local.pipes) pipe->read_buffered_data();
-  detach_rank(local);
+  mark_exited(local);
   if (job_ != nullptr) {
     // A shell passes on its child's signal as a status.
     const bool has_sigkill =

@@ -89,7 +89,8 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   struct LocalRank {
     Rank rank = 0;
     bool is_attached = false;
-    bool has_exited = false;
+    bool has_exited = false;  // or has been reported by on_rank_crashed
+    bool is_dumping_core = false;
     bool is_exit_deferred = false;  // by a front end
     std::unique_ptr<RunningProcess> running;
     std::vector<std::shared_ptr<OutputPipe>> pipes;
@@ -131,6 +132,9 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   void detach_rank(LocalRank& local);
   bool defer_exit(LocalRank& local);
   void report_exit(LocalRank& local, bool may_defer = true);
+  void mark_exited(LocalRank& local);
+  void schedule_core_dump_poll();
+  void poll_core_dump(LocalRank& local);
 
   bool is_killed() const { return group_state_ == JobDescendants::GroupState::kKilled; }
   void set_group_state(JobDescendants::GroupState state);
@@ -168,6 +172,7 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   JobDescendants::GroupState group_state_{};  // of the running ranks
   bool is_suspended_ = false;
   asio::steady_timer timer_;
+  asio::steady_timer core_dump_timer_{context_.io_context};
 };
 
 }  // namespace banyan

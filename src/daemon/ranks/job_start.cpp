@@ -102,6 +102,7 @@ void JobProcesses::start_ranks(RankHost::Completion completion) {
   completion_ = std::move(completion);
   state_ = State::kRunning;
   descendants_.emplace(job_id_, context_.active_tags);
+  schedule_core_dump_poll();
   continue_start();
   advance_state();
 }

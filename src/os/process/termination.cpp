@@ -1,6 +1,7 @@
 #include "os/process/termination.hpp"
 
 #include <fmt/format.h>
+#include <sys/wait.h>
 
 #include <charconv>
 #include <csignal>
@@ -15,6 +16,7 @@ namespace {
 constexpr int kNameField = 2;
 constexpr int kFlagsField = 9;
 constexpr int kPendingSignalsField = 31;
+constexpr int kWaitStatusField = 52;
 // The kernel's PF_EXITING and PF_SIGNALED. It sets the latter before a core dump.
 constexpr uint64_t kTerminationFlags = 0x4 | 0x400;
 
@@ -51,6 +53,14 @@ bool is_process_terminating(pid_t pid) {
     if (!line.empty() && !is_thread_terminating(line)) return false;
   }
   return true;
+}
+
+// Unlike `stat`, `status` does not wait for an execve of the process.
+int find_core_dump_signal(pid_t pid) {
+  const std::string status = read_proc_file(fmt::format("/proc/{}/status", pid));
+  if (status.find("\nCoreDumping:\t1") == std::string::npos) return 0;
+  const std::string line = read_proc_file(fmt::format("/proc/{}/stat", pid));
+  return WTERMSIG(static_cast<int>(parse_field(line, kWaitStatusField)));
 }
 
 }  // namespace banyan::os

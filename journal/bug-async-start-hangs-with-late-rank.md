@@ -8,3 +8,5 @@ A developer had recorded it without a test. With 3 ranks on one node, of which r
 placements and delays all passed.
 
 **Test.** The reproducer `async_start_hangs_with_late_rank`.
+
+**Cost.** None: no code changed for it.

@@ -10,3 +10,5 @@ That rule was applied to every PMIx client.
 
 **Tests.** The reproducer `continue_ends_job_before_first_fence` and
 `test_fences_with_a_dead_rank_fail_on_all_survivors`.
+
+**Cost.** None expected.

@@ -12,3 +12,5 @@ the ranks have initialized.
 
 **Tests.** The reproducer `exit_after_finalize_hangs_peers` and
 `test_fence_with_finalized_and_exited_ranks_ends_the_job`.
+
+**Cost.** That of the main entry.

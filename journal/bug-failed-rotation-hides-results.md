@@ -5,3 +5,5 @@
 - **Fix.** An attempt omits the lines that the file already has. Truncating the partial append could have removed the lines of other writers.
 - **Remains.** By the code, the file still passes 64 MiB if over 16 MiB of new events fit while the retained ones never do.
 - **Test.** The reproducer `queue/failed_rotation_hides_results`.
+
+**Cost.** A repeated attempt compares lines. Not measured.

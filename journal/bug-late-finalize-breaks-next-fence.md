@@ -10,3 +10,5 @@ failed on that node alone, so its later fences were off by one.
 entry](bug-pmix-fence-skips-crashed-wrapped-rank.md). A closed connection affects no fence.
 
 **Tests.** The reproducer `late_finalize_breaks_next_fence`.
+
+**Cost.** That of the main entry.

@@ -12,3 +12,5 @@ Blocks cannot be freed, because a get's pointer stays valid, so a table that doe
 later fences succeed without those puts; release 0.2.0 promises the second. What holds now is that no put is dropped silently: before
 any fence succeeds without it, its rank gets `BANYAN_ERR_LIMIT_EXCEEDED` from a fence that it entered after the put.
 Moving other ranks' records out of an abandoned block is no fix: if they were the excess, every fence of the node would fail.
+
+**Cost.** A set of indexes per rank with lost puts. Not measured.

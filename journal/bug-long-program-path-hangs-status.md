@@ -5,3 +5,5 @@
 - **Fix.** The jobs beyond half of that limit have their own frames.
 - **Remains.** `status` without `--tree` treats a root that closes its socket as one that has exited.
 - **Test.** The reproducer `queue/long_program_path_hangs_status`.
+
+**Cost.** A large answer has several frames.

@@ -4,3 +4,5 @@
 - **Cause.** A submission whose members so far had finished could be erased from the history. The root ignored its other members, and confirmed them.
 - **Fix.** Neither limit of the history erases a submission whose connected submitter has more jobs. One that reconnects too late is refused, as before.
 - **Test.** The reproducer `queue/paused_submitter_loses_members`.
+
+**Cost.** The history can exceed its limits by those submissions.

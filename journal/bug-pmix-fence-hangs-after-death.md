@@ -10,3 +10,5 @@ host.
 entry](bug-pmix-fence-skips-crashed-wrapped-rank.md).
 
 **Tests.** The reproducer `pmix_fence_hangs_after_death` and `test_fences_with_a_dead_rank_fail_on_all_survivors`.
+
+**Cost.** That of the main entry.

@@ -11,3 +11,5 @@ entry.
 
 **Tests.** The reproducer `pmix_fence_omits_commit`, which is statistical. There is no deterministic test. The flag is
 no longer atomic, so a call on another thread is a data race.
+
+**Cost.** Not measured.

@@ -9,3 +9,5 @@ then accepted before its handshake, and closed for the lack of one.
 connections are closed at once.
 
 **Tests.** The reproducer `pmix_idle_connections`.
+
+**Cost.** A silent connection of the same user holds a descriptor for 600 s.

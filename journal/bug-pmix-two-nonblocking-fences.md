@@ -8,3 +8,5 @@ The independent tester of the MPI connectors found it. Both fences succeeded 3 s
 entry](bug-pmix-fence-skips-crashed-wrapped-rank.md).
 
 **Tests.** The reproducer `pmix_two_nonblocking_fences` and `test_each_call_is_one_entry_of_its_rank`.
+
+**Cost.** That of the main entry.

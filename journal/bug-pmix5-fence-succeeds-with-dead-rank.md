@@ -11,3 +11,5 @@ entry](bug-pmix-fence-skips-crashed-wrapped-rank.md). `banyan-pmix` writes each 
 
 **Tests.** The reproducer `pmix5_fence_succeeds_with_dead_rank` and
 `test_fences_with_a_dead_rank_fail_on_all_survivors`, with each supported release.
+
+**Cost.** That of the main entry.

@@ -8,3 +8,5 @@
 
 **Test.** The reproducers `renamed_rank_file_loses_output` and `open_rank_files_yield_to_later_job`. **Limit:** a rename still needs 10 open files per
 rank on the node and 8 per job, beyond the first 192.
+
+**Cost.** Up to two more open files per rank.

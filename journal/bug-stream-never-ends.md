@@ -6,3 +6,5 @@ Completion waited for the dead node's empty contribution, so the stream kept one
 It now waits only for the owners of blocks.
 
 Another lead was no bug: a relay without room ignores a pull, but the requester bypasses it after the timeout of a silent node.
+
+**Cost.** None expected.

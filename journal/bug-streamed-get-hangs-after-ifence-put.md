@@ -4,3 +4,5 @@ Found by an independent tester. Test: `tests/reproducers/fence/streamed_get_hang
 
 A get hung: later puts were subtracted from the table's reservation. A node now reserves an upper bound, or else receives
 the whole table before it votes. A full store after the success makes waiting gets fetch single records.
+
+**Cost.** A fence without room for the upper bound takes as long as a collected one. Not measured.

@@ -6,3 +6,5 @@ A table that fits was refused, because two streams reserved the same blocks. A f
 the tables of unfinished streams, and takes that much longer.
 
 The first version made a node pull its own pending copies from itself, which would have crashed the daemon. `store_limit_schedule_test` found that.
+
+**Cost.** That wait. Not measured.

@@ -4,3 +4,5 @@
 - **Cause.** Only a run set the size.
 - **Fix.** `JobQueue::finish_job` takes it from the job's shape if the result has none.
 - **Test.** The reproducer `queue/unstarted_job_report_has_no_size`.
+
+**Cost.** None expected.

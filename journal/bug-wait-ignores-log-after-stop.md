@@ -4,3 +4,5 @@
 - **Cause.** A missing tree file was a usage error.
 - **Fix.** A missing tree file with an event log counts as a lost tree.
 - **Test.** The reproducer `queue/wait_ignores_log_after_stop`.
+
+**Cost.** None expected.

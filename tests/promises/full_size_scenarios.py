@@ -4,7 +4,7 @@ import os
 import time
 
 import pytest
-from harness import wait_until
+from harness import BANYAN, wait_until
 from injection import freeze_daemons, partition_nodes, pause_daemons, restore_network
 from records import Event
 from resident_scenario import ResidentScenario
@@ -90,7 +90,7 @@ def test_launch_with_a_dead_host(banyan, network, mock_ssh, tmp_path, command):
         "start": ("--tree", tmp_path / "tree"),
     }[command]
     banyan.start_command(
-        *(command, "--ssh-command", mock_ssh.path, "--launch-timeout", 20, "--ppn", 1),
+        *(BANYAN, command, "--ssh-command", mock_ssh.path, "--launch-timeout", 20, "--ppn", 1),
         *("--hosts", ",".join(host.address for host in hosts)),
         *("--nodes-per-host", NODES_PER_HOST, *arguments),
         prefix=network.launch_host.prefix,

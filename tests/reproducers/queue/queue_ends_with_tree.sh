@@ -4,7 +4,7 @@
 source "$(dirname "$0")/../common.sh"
 "$B" start --tree a.tree --local-nodes 1 --ppn 1 || exit 2
 "$B" run --tree a.tree --detach -n 1 sh -c 'echo $BANYAN_DAEMON_PID >daemon.pid; until [ -e release ]; do sleep 0.05; done' || exit 2
-job_id=$("$B" run --tree a.tree --detach -n 1 touch result) || exit 2
+job_id=$("$B" run --tree a.tree --detach --no-wait -n 1 touch result) || exit 2
 timeout 10 sh -c 'until [ -s daemon.pid ]; do sleep 0.02; done' || exit 2
 if [ -z "$CONTROL" ]; then
   root_pid=$("$B" status --tree a.tree --json | grep -oP '"root_pid": *\K[0-9]+') || exit 2

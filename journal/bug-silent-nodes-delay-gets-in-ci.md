@@ -16,3 +16,6 @@ Today's code, with today's smaller values, took 1.2-2.7 and 1.3-1.9 s on 2 CPUs;
 
 The unbounded bypass timeouts of 15abd60 ([fixed](bug-get-not-rerouted-after-earlier-pause.md)) were the first suspect. They reached several
 seconds during those transfers, but limiting the estimates in the refused work left both its timeouts and its read times as they were.
+
+**Unexplained.** With two of these tests and three other workers on 4 CPUs, `frozen_machine` failed in 1 of 8 runs of both faults, with `--on-failure abort`:
+3.05 s against 0.83 s. One at a time on those CPUs, 10 of 10 passed.

@@ -6,3 +6,5 @@
   is lost, the job has succeeded. A daemon that pauses across both its own ranks' exit and the limit cannot tell, so that still gives 124.
 - **Test.** `queue/pause_turns_success_into_time_limit` in the reproducers.
 - **Cost.** None.
+
+The remainder is `paused_daemon_hides_timely_exit`, expected to fail.

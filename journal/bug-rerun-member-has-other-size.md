@@ -9,3 +9,5 @@
 - **Not covered.** A changed command, another tree, a cold launch and programs with their own placement options take the current slots.
 - **Tests.** The reproducers `queue/rerun_member_has_other_size` and `queue/rerun_member_grows_after_resume`.
 - **Cost.** A record of up to 16 KiB is replicated for each such submission, and a rerun takes one more round trip.
+
+The remainder is `changed_rerun_has_other_size`, expected to fail.

@@ -21,7 +21,7 @@ The independent tester of request histories found it: with 55% loss between pair
 | The same: a streamed fence | 12.2 s | 2.9 s |
 | The same: output | 14.0 s | 1.3 s |
 
-**Not fixed.** The launch's links have no relays: with 55% loss between the root and one host, 4 of 6 launches failed with 125 and named that host. A command relays only if it cannot connect: with 55% loss to the root, 12 of 12 succeeded, the slowest after 18.5 s.
+**Not fixed.** The launch's links have no relays: with 55% loss between the root and one host, 4 of 6 launches failed with 125 and named that host (`lossy_path_fails_launch`, expected to fail). A command relays only if it cannot connect: with 55% loss to the root, 12 of 12 succeeded, the slowest after 18.5 s.
 
 **Test.** The reproducer, `BypassesAStalledLinkThatTheTransportDoesNotFail`, `LossBetweenAPairDelaysNoFrameForLong`, `MeshLinkIsStalledIfItsClientHelloIsUnacknowledged` and `AbortResetsALinkAheadOfItsQueuedFrames`. The overdue retransmission has no test of its own.
 

@@ -4,9 +4,11 @@
 
 **Cause.** `PMI_Abort` called `fflush(NULL)`, which locks input streams too.
 
-**Fix.** It flushes stdout, and the other streams with `fcloseall`. That call may also wait for locks in later releases of glibc, so it runs
-on another thread, for at most 2 s.
+**Failed attempt.** `fcloseall` on another thread, for at most 2 s, [corrupted and lost output](bug-libpmi-abort-corrupts-files.md).
+
+**Fix.** It walks glibc's list of streams and calls `fflush` only on those with buffered output.
 
 **Test.** The reproducer `libpmi_abort_waits_for_reader`, which also checks a buffered file.
 
-**Cost.** A stream other than stdout loses its buffer if the flush takes more than 2 s.
+**Cost.** libpmi uses glibc's `_IO_iter_*` functions, which are in its ABI but in no header. The call can still wait if a thread
+switches a stream from writing to a blocking read between the check and the flush.

@@ -30,7 +30,7 @@ set_target_properties(banyan_pmi_client PROPERTIES
 target_include_directories(banyan_pmi_client PUBLIC ${PROJECT_SOURCE_DIR}/include)
 target_compile_options(banyan_pmi_client PRIVATE -fno-exceptions -fno-rtti -fvisibility-inlines-hidden
                                                  -fno-semantic-interposition)
-target_link_libraries(banyan_pmi_client PRIVATE banyan_schemas Threads::Threads)
+target_link_libraries(banyan_pmi_client PRIVATE banyan_schemas)
 target_link_options(banyan_pmi_client PRIVATE LINKER:--version-script=${version_script}
                                               LINKER:-z,noseparate-code)
 # MPI libraries load it with dlopen, which a sanitizer's runtime does not allow.

@@ -1,10 +1,9 @@
 // libpmi: gets read the mapped store if they can, and everything else is a request on PMI_FD.
 #include <banyan/pmi.h>
-#include <pthread.h>
+#include <stdio_ext.h>
 #include <unistd.h>
 
 #include <cstdio>
-#include <ctime>
 #include <mutex>
 
 #include "client/monitor.hpp"
@@ -12,6 +11,17 @@
 #include "client/pmi/direct_reader.hpp"
 #include "client/pmi/wire_client.hpp"
 #include "rank_abi/rank_protocol.hpp"
+
+// NOLINTBEGIN: the list of open streams is in glibc's ABI, but in no header.
+extern "C" {
+void _IO_list_lock();
+void* _IO_iter_begin();
+void* _IO_iter_end();
+void* _IO_iter_next(void* iterator);
+FILE* _IO_iter_file(void* iterator);
+void _IO_list_unlock();
+}
+// NOLINTEND
 
 namespace {
 
@@ -96,24 +106,15 @@ int visit_local_ranks(Visit visit) {
   return count;
 }
 
-// A thread that is blocked in a read holds its stream's lock. fflush(nullptr) waits for every lock.
-// fcloseall flushes as exit does, which waits for them only in later releases of glibc.
+// fflush(nullptr) waits for every stream's lock, which a thread holds while it is blocked in a
+// read. Such a stream has no buffered output.
 void flush_streams() {
-  constexpr int kTimeoutS = 2;
-  std::fflush(stdout);
-  const auto close_streams = [](void* /*argument*/) -> void* {
-    ::fcloseall();  // NOLINT(concurrency-mt-unsafe): the process is about to exit
-    return nullptr;
-  };
-  pthread_t thread{};
-  if (::pthread_create(&thread, nullptr, close_streams, nullptr) != 0) {
-    close_streams(nullptr);
-    return;
+  _IO_list_lock();
+  for (void* entry = _IO_iter_begin(); entry != _IO_iter_end(); entry = _IO_iter_next(entry)) {
+    FILE* stream = _IO_iter_file(entry);
+    if (::__fpending(stream) > 0) std::fflush(stream);
   }
-  timespec deadline{};
-  ::clock_gettime(CLOCK_REALTIME, &deadline);
-  deadline.tv_sec += kTimeoutS;
-  ::pthread_timedjoin_np(thread, nullptr, &deadline);
+  _IO_list_unlock();
 }
 
 }  // namespace

@@ -111,11 +111,11 @@ banyan_status_t send_message(banyan_rank_t destination, uint32_t tag, const void
 }
 
 // Out of line, to keep banyan_get small.
-[[gnu::noinline]] banyan_status_t update_store(banyan_rank_t owner) {
+[[gnu::noinline]] banyan_status_t update_store(banyan_rank_t owner, std::string_view key) {
   if (owner != library.get_job_info().rank) {
     return static_cast<banyan_status_t>(library.fetch_rank(owner));
   }
-  return call_session([](Session& session) { return session.synchronize_puts(); });
+  return call_session([&](Session& session) { return session.synchronize_puts(key); });
 }
 
 }  // namespace
@@ -193,7 +193,8 @@ banyan_status_t banyan_get(banyan_rank_t rank, const char* key, const void** val
   if (key_text.size() > BANYAN_MAX_KEY_SIZE) return BANYAN_ERR_LIMIT_EXCEEDED;
   if (rank == library.get_job_info().rank || library.get_store().get_reader().is_stale(rank))
       [[unlikely]] {
-    if (const banyan_status_t status = update_store(rank); status != BANYAN_OK) return status;
+    const banyan_status_t status = update_store(rank, key_text);
+    if (status != BANYAN_OK) return status;
   }
   const banyan::StoredValue stored = library.get_store().find_value(rank, key_text);
   *value = stored.data;

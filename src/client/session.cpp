@@ -74,11 +74,21 @@ Status Session::put_value(std::string_view key, ByteSpan value) {
                                                          : connection_.flush_requests();
 }
 
-Status Session::synchronize_puts() {
+Status Session::synchronize_puts(std::string_view key) {
   if (stored_put_count_ == put_count_) return Status::kOk;
+  const uint64_t preceding_put_count = put_count_;
+  const Status status = check_refused_puts(std::nullopt);
+  if (status == Status::kOk) stored_put_count_ = std::max(stored_put_count_, preceding_put_count);
+  return status == Status::kLimitExceeded ? check_refused_puts(key) : status;
+}
+
+Status Session::check_refused_puts(std::optional<std::string_view> key) {
   const uint64_t request_id = ++last_request_id_;
-  connection_.queue_request(wire::rank::CreateSynchronize(connection_.get_builder(), request_id));
-  return wait_for_stored_puts(request_id).status;
+  auto& builder = connection_.get_builder();
+  connection_.queue_request(
+      wire::rank::CreateSynchronize(builder, request_id, reported_put_count_ + 1,
+                                    key ? builder.CreateString(key->data(), key->size()) : 0));
+  return wait_for_completion(request_id).status;
 }
 
 Status Session::fetch_rank(Rank owner) {
@@ -126,7 +136,13 @@ Status Session::run_collective(const IndexSet& participants, const wire::Collect
   const uint64_t request_id = ++last_request_id_;
   const Status status = queue_fence(request_id, participants, call, input);
   if (status != Status::kOk) return status;
-  Completion completion = wait_for_stored_puts(request_id);
+  const uint64_t preceding_put_count = put_count_;
+  Completion completion = wait_for_completion(request_id);
+  record_fence_report(completion.status, preceding_put_count);
+  // A non-blocking fence may have yet to report a refused put.
+  if (completion.status == Status::kOk && fence_put_counts_.empty()) {
+    stored_put_count_ = std::max(stored_put_count_, preceding_put_count);
+  }
   lost_ranks = std::move(completion.lost_ranks);
   if (completion.status != Status::kOk) return completion.status;
   if (completion.result.size() != get_result_size(call)) {
@@ -179,6 +195,7 @@ Status Session::start_fence(const IndexSet& participants, banyan_request_t& requ
   Status status = queue_fence(request_id, participants, {}, nullptr);
   if (status != Status::kOk) return status;
   pending_requests_.try_emplace(request_id);
+  fence_put_counts_[request_id] = put_count_;
   status = connection_.flush_requests();
   if (status == Status::kOk) request = request_id;
   return status;
@@ -196,6 +213,7 @@ Status Session::wait_for_fence(banyan_request_t request, Deadline deadline, Inde
   const auto entry = pending_requests_.extract(request);
   if (!entry) return Status::kInvalidArgument;
   --unreported_fence_count_;
+  record_fence_report(entry.mapped()->status, fence_put_counts_.extract(request).mapped());
   lost_ranks = std::move(entry.mapped()->lost_ranks);
   return entry.mapped()->status;
 }
@@ -222,13 +240,9 @@ Session::Completion Session::wait_for_completion(uint64_t request_id) {
   return completion;
 }
 
-Session::Completion Session::wait_for_stored_puts(uint64_t request_id) {
-  const uint64_t preceding_put_count = put_count_;
-  Completion completion = wait_for_completion(request_id);
-  if (completion.status == Status::kOk) {
-    stored_put_count_ = std::max(stored_put_count_, preceding_put_count);
-  }
-  return completion;
+void Session::record_fence_report(Status status, uint64_t preceding_put_count) {
+  if (status != Status::kLimitExceeded) return;
+  reported_put_count_ = std::max(reported_put_count_, preceding_put_count);
 }
 
 Status Session::send_message(Rank destination, uint32_t tag, ByteSpan data,

@@ -30,8 +30,9 @@ class Session {
   banyan_job_info_t get_job_info() const;
 
   Status put_value(std::string_view key, ByteSpan value);
-  // Waits until the daemon has stored every earlier put.
-  Status synchronize_puts();
+  // Waits until the daemon has stored every earlier put. Fails if it has refused the latest put of
+  // `key`, and no fence has reported that.
+  Status synchronize_puts(std::string_view key);
   // Waits until the store has the fenced records of `owner`.
   Status fetch_rank(Rank owner);
   Status prefetch_ranks(const IndexSet& owners);
@@ -72,8 +73,9 @@ class Session {
   bool prepare_repeated_barrier(const IndexSet& participants);
   Completion run_repeated_barrier();
   Completion wait_for_completion(uint64_t request_id);
-  // For a request that succeeds only if the preceding puts are stored.
-  Completion wait_for_stored_puts(uint64_t request_id);
+  // Without `key`, it checks all keys.
+  Status check_refused_puts(std::optional<std::string_view> key);
+  void record_fence_report(Status status, uint64_t preceding_put_count);
   void handle_completion(const wire::rank::Completion& completion);
   void handle_fragments(const wire::rank::Events& events, ByteSpan payload);
 
@@ -92,6 +94,8 @@ class Session {
   JobMap job_map_;
   uint64_t put_count_ = 0;
   uint64_t stored_put_count_ = 0;
+  uint64_t reported_put_count_ = 0;  // puts before the last fence that returned kLimitExceeded
+  std::map<uint64_t, uint64_t> fence_put_counts_;  // put_count_ at each pending start_fence
   uint64_t last_request_id_ = 0;
   std::map<uint64_t, std::optional<Completion>> pending_requests_;
   size_t unreported_fence_count_ = 0;  // completed non-blocking fences in pending_requests_

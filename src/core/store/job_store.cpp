@@ -224,7 +224,7 @@ Status JobStore::put_value(Rank rank, std::string_view key, ByteSpan value) {
       put_count_ == UINT32_MAX ? std::nullopt : allocate_own_record(record.get_size());
   if (put_count_ < UINT32_MAX) ++put_count_;
   if (!offset) {
-    lost_puts_.add_refused_put(rank, put_count_ - 1);
+    lost_puts_.add_put(rank, put_count_ - 1, IndexSet({0, kRootNode}));
     return Status::kLimitExceeded;
   }
   logs_[self_].charged_bytes += get_charged_bytes(record.get_size(), 1);

@@ -17,14 +17,6 @@ class LostPuts {
     put_indexes_[rank][lacking_nodes].insert(put_index);
   }
 
-  // Not even the rank's own node has a refused put.
-  void add_refused_put(Rank rank, uint32_t put_index) {
-    add_put(rank, put_index, IndexSet({0, kRootNode}));
-    last_refused_indexes_[rank] = put_index;
-  }
-
-  bool has_refused_put(Rank rank) const { return last_refused_indexes_.contains(rank); }
-
   // Whether one of `nodes` lacks a put of `rank` with an index below put_count.
   bool has_put(Rank rank, uint32_t put_count, const IndexSet& nodes) const {
     const auto entry = put_indexes_.find(rank);
@@ -36,16 +28,12 @@ class LostPuts {
   void erase_puts(Rank rank, uint32_t put_count) {
     const auto entry = put_indexes_.find(rank);
     if (entry == put_indexes_.end()) return;
-    if (has_refused_put(rank) && last_refused_indexes_[rank] < put_count) {
-      last_refused_indexes_.erase(rank);
-    }
     for (auto& [nodes, indexes] : entry->second) indexes = indexes - IndexSet({0, put_count});
     std::erase_if(entry->second, [](const auto& puts) { return puts.second.empty(); });
   }
 
  private:
   std::map<Rank, std::map<IndexSet, IndexSet>> put_indexes_;  // by rank and lacking nodes
-  std::map<Rank, uint32_t> last_refused_indexes_;
 };
 
 }  // namespace banyan

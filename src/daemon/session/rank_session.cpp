@@ -141,13 +141,19 @@ void RankSession::handle_request(const wire::rank::Put& request, ByteSpan payloa
     close_session();
     return;
   }
-  // If the store is full, the rank's next fence fails, and until then its gets of its own keys.
-  context_.node.store.put_value(job_.id, rank_, request.key()->string_view(), payload);
+  // If the store is full, the rank's next fence fails, and until then its gets of this key.
+  const std::string_view key = request.key()->string_view();
+  const Status status = context_.node.store.put_value(job_.id, rank_, key, payload);
+  refused_puts_.record_put(key, status != Status::kOk);
 }
 
 void RankSession::handle_request(const wire::rank::Synchronize& request, ByteSpan /*payload*/) {
-  JobStore* store = context_.node.store.find_job_store(job_.id);
-  const bool has_refused_put = store != nullptr && store->get_lost_puts().has_refused_put(rank_);
+  const uint64_t first_number = request.first_put_number();
+  const bool has_refused_put =
+      first_number > 0 &&
+      (request.key() == nullptr
+           ? refused_puts_.has_put(first_number)
+           : refused_puts_.may_have_key(request.key()->string_view(), first_number));
   make_completion(request.request_id())(has_refused_put ? Status::kLimitExceeded : Status::kOk, {},
                                         {});
 }

@@ -15,6 +15,7 @@
 #include "daemon/session/fetch_server.hpp"
 #include "daemon/session/payload_slot_server.hpp"
 #include "daemon/session/rank_session_outbox.hpp"
+#include "daemon/session/refused_puts.hpp"
 #include "daemon/session/result_page_server.hpp"
 #include "daemon/session/send_ring_reader.hpp"
 #include "net/local/frame_stream.hpp"
@@ -118,6 +119,7 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   std::optional<net::FrameStream> event_stream_;
   os::FileDescriptor unused_event_socket_;  // until event_stream_ exists
   int event_socket_ = -1;                   // owned by one of the two
+  RefusedPuts refused_puts_;
   SendWindow window_;
   std::shared_ptr<PayloadSlotServer> payload_slots_;  // shared with the queued fragments
   std::unique_ptr<SendRingReader> ring_reader_;

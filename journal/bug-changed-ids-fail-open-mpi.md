@@ -6,5 +6,6 @@ A developer reproduced a tester's lead. Behind `sg`, Open MPI 4 failed in `MPI_I
 
 **Fix.** `banyan-pmix` replaces the stated ids with its own as the library reads the handshake. They were no credential:
 [the kernel names the connection's user](bug-pmix-other-user.md) before that, and another user is still refused.
+The ids stay if [that answer is ambiguous](bug-sockets-admit-unmapped-user.md).
 
 **Test.** The reproducer `changed_ids_fail_open_mpi`. **Cost:** none.

@@ -21,6 +21,7 @@ StatusServer::StatusServer(asio::io_context& context, StatusSource collect_statu
                 std::bind_front(&StatusServer::serve_client, this)) {}
 
 void StatusServer::serve_client(os::FileDescriptor socket) {
+  if (net::may_peer_be_unmapped_user(socket.get())) return;
   if (clients_.size() == kMaxClientCount) clients_.erase(clients_.begin());
   const uint64_t client_id = ++last_client_id_;
   clients_.try_emplace(

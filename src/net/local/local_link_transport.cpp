@@ -3,17 +3,13 @@
 #include <fmt/format.h>
 #include <openssl/crypto.h>
 
+#include "os/process/user_id.hpp"
+
 namespace banyan::net {
 namespace {
 
 std::string get_socket_name(uint64_t incarnation) {
   return fmt::format("banyan-root/{:016x}", incarnation);
-}
-
-// In a user namespace, every unmapped user appears with this id.
-bool has_ambiguous_user_id() {
-  constexpr uid_t kOverflowUserId = 65534;
-  return ::geteuid() == kOverflowUserId;
 }
 
 }  // namespace
@@ -49,7 +45,7 @@ Transport& LocalLinkTransport::get_remote_transport() {
 
 LinkId LocalLinkTransport::open_link(const Endpoint& endpoint, uint64_t incarnation) {
   os::FileDescriptor socket = connect_user_socket(get_socket_name(incarnation));
-  if (!socket || has_ambiguous_user_id()) {
+  if (!socket || os::has_ambiguous_user_id()) {
     return get_remote_transport().open_link(endpoint, incarnation);
   }
   const LinkId link = add_link(std::move(socket), /*is_authenticated=*/true);

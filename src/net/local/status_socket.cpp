@@ -36,7 +36,8 @@ std::vector<std::string> find_status_socket_names(std::string_view socket_table)
 std::vector<os::FileDescriptor> connect_status_sockets() {
   std::vector<os::FileDescriptor> sockets;
   for (const std::string& name : find_status_socket_names(os::read_proc_file("/proc/net/unix"))) {
-    if (auto socket = connect_user_socket(name)) sockets.push_back(std::move(socket));
+    auto socket = connect_user_socket(name);
+    if (socket && !may_peer_be_unmapped_user(socket.get())) sockets.push_back(std::move(socket));
   }
   return sockets;
 }

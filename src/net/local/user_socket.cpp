@@ -1,8 +1,10 @@
 #include "net/local/user_socket.hpp"
 
 #include <asio/local/stream_protocol.hpp>
+#include <csignal>
 
 #include "os/io/system_error.hpp"
+#include "os/process/user_id.hpp"
 
 namespace banyan::net {
 namespace {
@@ -15,14 +17,23 @@ asio::local::stream_protocol::endpoint make_abstract_endpoint(const std::string&
 
 int create_socket() { return ::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0); }
 
-bool is_peer_same_user(int socket) {
-  ucred credentials{};
+ucred get_peer_credentials(int socket) {
+  ucred credentials{.uid = static_cast<uid_t>(-1)};  // no user, if the call fails
   socklen_t size = sizeof credentials;
-  return ::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size) == 0 &&
-         credentials.uid == ::geteuid();
+  ::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size);
+  return credentials;
 }
 
+bool is_peer_same_user(int socket) { return get_peer_credentials(socket).uid == ::geteuid(); }
+
 }  // namespace
+
+// The permission check of kill compares the ids outside all namespaces. Signal 0 is not sent.
+bool may_peer_be_unmapped_user(int socket) {
+  if (!os::has_ambiguous_user_id()) return false;
+  const pid_t pid = get_peer_credentials(socket).pid;
+  return pid <= 0 || ::kill(pid, 0) != 0;
+}
 
 UserSocketListener::UserSocketListener(asio::io_context& context, const std::string& name,
                                        std::function<void(os::FileDescriptor)> on_accepted)

@@ -31,4 +31,7 @@ class UserSocketListener {
 // `name`.
 os::FileDescriptor connect_user_socket(const std::string& name);
 
+// Whether the check of the user id may have admitted another user of a user namespace's host.
+bool may_peer_be_unmapped_user(int socket);
+
 }  // namespace banyan::net

@@ -16,6 +16,7 @@
 
 #include "os/io/system_error.hpp"
 #include "os/io/tcp_peer.hpp"
+#include "os/process/user_id.hpp"
 #include "pmi/pmix/helper/server.hpp"
 
 namespace banyan::pmi {
@@ -92,8 +93,9 @@ ssize_t ClientConnection::fill_request(size_t size) {
 // The payload of a handshake begins with the name of a security module, and the size of a
 // credential that has the client's user and group id. The library refuses ids other than the
 // server's, but a user namespace or sg changes them, and accept_own_connection has asked the kernel
-// for the user.
+// for the user. If that answer is ambiguous, the library's check remains.
 void ClientConnection::replace_credential(std::span<char> bytes) {
+  if (os::has_ambiguous_user_id()) return;
   const std::array<uint32_t, 3> credential{htonl(2 * sizeof(uint32_t)), ::geteuid(), ::getegid()};
   const std::string_view replacement(reinterpret_cast<const char*>(credential.data()),
                                      sizeof(credential));

@@ -7,6 +7,12 @@
 
 **Fix.** The daemon reads those parameters from the job's environment and the parameter files. The request does not tell: those of both calls can be equal.
 
-**Test.** The reproducer `continue_ends_async_mpi_job`.
+A second tester found two faults in that fix:
+
+- Ranks that exited with 0 without `MPI_Init` went unreported, because `MPI_Finalize` ignores the fence's error too. The first fence now
+  returns the error only if one of its lost ranks has failed.
+- Open MPI also accepts a name with its project, such as `ompi_async_mpi_init`, and prefers it. All lookups now try both names.
+
+**Tests.** The reproducers `continue_ends_async_mpi_job`, `async_start_hides_missing_mpi_init` and `async_start_full_name_is_ignored`.
 
 **Cost.** A PMIx job with `continue` reads those files on each node. Parameters that only a wrapper script sets are not seen.

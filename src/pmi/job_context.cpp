@@ -218,9 +218,12 @@ void JobContext::enter_fence(Rank rank, const IndexSet& participants, Continuati
 
 void JobContext::handle_outcome(Status status, const IndexSet& lost_ranks,
                                 const FenceOptions& options, const Continuation& on_completed) {
+  // A rank that misses the first fence without having failed has not called MPI_Init.
+  const bool is_death_after_mpi_init =
+      options.follows_mpi_init && !(lost_ranks & job_.get_failed_ranks()).empty();
   // On one node, MPI_Init may need no barrier.
-  const bool is_initialized =
-      !options.is_mpi_library || has_completed_fence_ || job_.map.get_all_nodes().size() == 1;
+  const bool is_initialized = is_death_after_mpi_init || !options.is_mpi_library ||
+                              has_completed_fence_ || job_.map.get_all_nodes().size() == 1;
   if (status == Status::kOk) {
     has_completed_fence_ = true;
     node_.wait_for_lease();

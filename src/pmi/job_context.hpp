@@ -30,7 +30,8 @@ class JobContext {
   using Continuation = std::function<void(bool has_succeeded)>;
   struct FenceOptions {
     bool is_mpi_library = true;
-    uint64_t tag = 0;  // fences with different tags do not match
+    bool follows_mpi_init = false;  // even if it is the first fence
+    uint64_t tag = 0;               // fences with different tags do not match
     // False once the caller no longer waits. A lost rank then does not end the job.
     std::function<bool()> is_awaited = [] { return true; };
   };

@@ -23,6 +23,7 @@ std::vector<std::string> list_parameter_files(std::span<const std::string> envir
   };
   for (const char* name :
        {"param_files", "base_param_files", "base_param_file_prefix", "base_envar_file_prefix"}) {
+    add_paths(fmt::format("OMPI_MCA_opal_mca_{}", name), ',', "");
     add_paths(fmt::format("OMPI_MCA_mca_{}", name), ',', "");
   }
   add_paths("HOME", '\0', "/.openmpi/mca-params.conf");
@@ -57,11 +58,14 @@ std::optional<std::string> find_file_parameter(const std::filesystem::path& path
 std::optional<std::string> find_open_mpi_parameter(std::span<const std::string> environment,
                                                    std::string_view name,
                                                    const std::filesystem::path& working_directory) {
-  if (const auto value = os::find_variable(environment, fmt::format("OMPI_MCA_{}", name))) {
-    return std::string(*value);
+  const std::string_view short_name = name.substr(name.find('_') + 1);
+  for (const std::string_view suffix : {name, short_name}) {
+    if (const auto value = os::find_variable(environment, fmt::format("OMPI_MCA_{}", suffix))) {
+      return std::string(*value);
+    }
   }
   for (const std::string& path : list_parameter_files(environment)) {
-    if (auto value = find_file_parameter(working_directory / path, name)) return value;
+    if (auto value = find_file_parameter(working_directory / path, short_name)) return value;
   }
   return std::nullopt;
 }

@@ -59,16 +59,16 @@ std::optional<std::string> find_job_parameter(const wire::JobSpecT& spec, std::s
 }
 
 bool has_interface_list(const wire::JobSpecT& spec) {
-  return find_job_parameter(spec, "btl_tcp_if_include") ||
-         find_job_parameter(spec, "btl_tcp_if_exclude");
+  return find_job_parameter(spec, "opal_btl_tcp_if_include") ||
+         find_job_parameter(spec, "opal_btl_tcp_if_exclude");
 }
 
 bool has_fence_in_mpi_init(const wire::JobSpecT& spec) {
   const auto get_flag = [&](const char* name, const char* default_value) {
     return parse_open_mpi_flag(find_job_parameter(spec, name).value_or(default_value));
   };
-  return !get_flag("async_mpi_init", "0") || !get_flag("pmix_base_async_modex", "0") ||
-         get_flag("pmix_base_collect_data", "1");
+  return !get_flag("ompi_async_mpi_init", "0") || !get_flag("opal_pmix_base_async_modex", "0") ||
+         get_flag("opal_pmix_base_collect_data", "1");
 }
 
 std::string_view get_last_line(std::string_view text) {
@@ -391,7 +391,8 @@ void PmixServer::enter_fence(const wire::pmi::EnterFenceT& request) {
                          fence_timers_.erase(id);
                          complete_request(id, has_succeeded);
                        },
-                       {.is_mpi_library = request.is_open_mpi && !may_first_fence_fail_,
+                       {.is_mpi_library = request.is_open_mpi,
+                        .follows_mpi_init = may_first_fence_fail_,
                         .tag = request.tag,
                         .is_awaited = [this, id] {
                           const auto timer = fence_timers_.find(id);

@@ -2,16 +2,25 @@
 
 #include <bit>
 
+#include "core/failover/inbound_check.hpp"
+
 namespace banyan::failover {
 
 using namespace membership;
+
+namespace {
+
+// Only rounds with a pong count, so no pause or outage does.
+constexpr uint32_t kMaxCandidateRoundCount = 10;
+
+}  // namespace
 
 bool SuccessorSearch::can_host_root() const {
   const TimePoint now = context_.get_time();
   const bool has_failed_start = is_candidate_starting_ && own_term_time_ <= now - kRootTimeout &&
                                 own_term_time_ > now - kLeaseDuration;
   return voter_.has_accepted() && !has_failed_start &&
-         voter_.get_eligible_hosts().contains(context_.self);
+         get_hosts().contains(context_.self);
 }
 
 void SuccessorSearch::record_term(Term term) {
@@ -21,11 +30,24 @@ void SuccessorSearch::record_term(Term term) {
   is_candidate_starting_ = false;
 }
 
+void SuccessorSearch::record_root(const Heartbeat& heartbeat) {
+  const Term term = heartbeat.view.get_term();
+  if (heartbeat.unreached_round_count == 0) {
+    if (term == checked_term_) unreachable_hosts_ = {};
+    return;
+  }
+  checked_term_ = term;
+  // Before the root exits, because this node may miss its last heartbeats.
+  if (heartbeat.unreached_round_count > kMaxUnreachedRoundCount / 2) {
+    unreachable_hosts_ |= context_.get_machine_nodes(get_host_node(term));
+  }
+}
+
 void SuccessorSearch::run_round(Duration root_silence, bool has_root_crashed,
                                 Duration timer_delay) {
   if (!can_host_root()) return;
   const NodeIndex self = context_.self;
-  const IndexSet hosts = voter_.get_eligible_hosts();
+  const IndexSet hosts = get_hosts();
   const int64_t previous_round = search_.round++;
   if (timer_delay > kMaxExchangeDelay) search_.overloaded_round = search_.round;
   if (previous_round == 0) {
@@ -49,6 +71,7 @@ void SuccessorSearch::run_round(Duration root_silence, bool has_root_crashed,
     return;
   }
   const bool is_lowest = lower_nodes.empty() || (search_.has_pinged_all && silent_round_count > 1);
+  if (is_lowest) search_.is_candidate_machine = true;
   const bool is_connected = search_.higher_round == previous_round ||
                             (lower_nodes.empty() && (has_root_crashed || higher_nodes.empty()));
   const bool has_candidate = own_term_time_ > context_.get_time() - kRootTimeout &&
@@ -98,17 +121,33 @@ void SuccessorSearch::handle_frame(LinkId link, std::optional<NodeIndex> peer, c
     }
     context_.transport.send_frame(
         link, make_frame(wire::MembershipPongT{.can_host_root = can_host_root(),
-                                               .promised_term = voter_.get_promised_term()}));
+                                               .promised_term = voter_.get_promised_term(),
+.is_candidate_machine = search_.is_candidate_machine}));
   } else if (const auto* pong = get_header<wire::MembershipPong>(frame); pong != nullptr && peer) {
     highest_term_ = std::max(highest_term_, pong->promised_term());
     // A lower node that cannot host a root shows, as a higher one does, that the network works.
-    if (*peer < context_.self && pong->can_host_root()) {
-      search_.lower_round = search_.round;
-      search_.lower_node = peer;
+    if (*peer < context_.self && pong->can_host_root() && !get_skipped_hosts().contains(*peer)) {
+      defer_to_node(*peer, pong->is_candidate_machine());
     } else if (is_remote_node(*peer)) {
       search_.higher_round = search_.round;
     }
   }
+}
+
+void SuccessorSearch::defer_to_node(NodeIndex lower_node, bool is_candidate_machine) {
+  const bool is_first_pong = std::exchange(search_.lower_round, search_.round) != search_.round;
+  const bool is_local = context_.table->get_machine_index(lower_node) ==
+                        context_.table->get_machine_index(context_.self);
+  search_.lower_node = lower_node;
+  search_.is_candidate_machine = is_candidate_machine && is_local;
+  if (!is_candidate_machine || is_local || !is_first_pong ||
+      ++search_.candidate_round_counts[lower_node] < kMaxCandidateRoundCount) {
+    return;
+  }
+  // That machine has already found the nodes below lower_node silent or failed.
+  search_.failed_hosts |= IndexSet({0, lower_node}) | context_.get_machine_nodes(lower_node);
+  search_.lower_node.reset();
+  search_.has_pinged_all = false;
 }
 
 void SuccessorSearch::start_candidate(Duration root_silence, bool has_root_crashed) {

@@ -22,6 +22,15 @@ struct Context {
   bool is_live(NodeIndex node) const {
     return node < get_node_count() && !view.dead_nodes.contains(node);
   }
+  // The nodes on the machine of `node`, itself included.
+  IndexSet get_machine_nodes(NodeIndex node) const {
+    const uint32_t machine_index = table->get_machine_index(node);
+    IndexSet nodes;
+    for (NodeIndex other_node = 0; other_node < get_node_count(); ++other_node) {
+      if (table->get_machine_index(other_node) == machine_index) nodes.insert(other_node);
+    }
+    return nodes;
+  }
   // Heartbeats ignore bypasses: probes take them past a silent node.
   Tree get_heartbeat_tree(const IndexSet& dead_nodes) const {
     return {get_node_count(), table->get_radix(), dead_nodes};

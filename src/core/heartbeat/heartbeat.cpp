@@ -11,7 +11,9 @@ std::optional<Heartbeat> Heartbeat::from_frame(const Frame& frame, IndexRange no
       !is_valid_sequence(message->undelivered_round().value_or(0))) {
     return std::nullopt;
   }
-  const auto* proposal = message->proposed_dead_nodes();
+  const auto decode_nodes = [](const auto* ranges) {
+    return ranges == nullptr ? IndexSet() : IndexSet::from_wire(as_span(*ranges));
+  };
   wire::MembershipViewT view;
   message->view()->UnPackTo(&view);
   return Heartbeat{.phase = static_cast<Phase>(message->phase()),
@@ -19,10 +21,12 @@ std::optional<Heartbeat> Heartbeat::from_frame(const Frame& frame, IndexRange no
                    .committed_sequence = message->committed_sequence(),
                    .view = decode_view(view),
                    .proposed_dead_nodes =
-                       proposal == nullptr ? IndexSet() : IndexSet::from_wire(as_span(*proposal)),
+                       decode_nodes(message->proposed_dead_nodes()),
                    .answers = SequenceTable::from_wire(message->answers(), nodes),
                    .deferrals = SequenceTable::from_wire(message->deferrals(), nodes),
-                   .undelivered_round = message->undelivered_round()};
+                   .undelivered_round = message->undelivered_round(),
+.ping_requests = decode_nodes(message->ping_requests()),
+.unreached_round_count = message->unreached_round_count()};
 }
 
 Frame Heartbeat::to_frame() const {
@@ -35,6 +39,8 @@ Frame Heartbeat::to_frame() const {
   message.answers = answers.to_wire();
   message.deferrals = deferrals.to_wire();
   message.undelivered_round = undelivered_round;
+  message.ping_requests = ping_requests.to_wire();
+  message.unreached_round_count = unreached_round_count;
   return make_frame(message);
 }
 

@@ -24,11 +24,11 @@
 
 namespace banyan {
 
-enum class FencingReason : uint8_t { kDeclaredDead, kLeaseExpired, kRootCrashed, kSuperseded };
+enum class FencingReason : uint8_t { kDeclaredDead, kLeaseExpired, kRootCrashed, kSuperseded, kUnreachable };
 
 constexpr const char* describe_fencing_reason(FencingReason reason) {
   constexpr std::array kDescriptions{"it was declared dead", "its lease expired",
-                                     "the root has crashed", "the nodes follow another root"};
+                                     "the root has crashed", "the nodes follow another root", "no other machine can connect to it"};
   return kDescriptions.at(static_cast<size_t>(reason));
 }
 

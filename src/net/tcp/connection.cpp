@@ -99,7 +99,7 @@ void Connection::start_client(const tcp::endpoint& remote_endpoint) {
   }
   set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
   const bool must_not_stall =
-      !context_->can_replace_links && !remote_endpoint.address().is_loopback();
+      !context_->detects_write_stalls && !remote_endpoint.address().is_loopback();
   if (must_not_stall ||
       context_->write_stall_time > context_->scheduler.get_time() - kSmallSegmentPeriod) {
     set_option(socket_, IPPROTO_TCP, TCP_MAXSEG, kSmallSegmentBytes);

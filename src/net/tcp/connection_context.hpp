@@ -19,15 +19,14 @@ inline constexpr size_t kSocketBufferBytes = size_t{64} << 10;
 struct ConnectionContext {
   asio::io_context& io_context;
   TlsContext& tls;
-  // Whether a stall closes a link while it connects, and once it is established.
+  // Whether a stall closes a link while it connects, and once it is established. Without the
+  // latter nothing reveals a wrong MTU, so links always use small segments.
   bool detects_connect_stalls;
   bool detects_write_stalls;
   Duration min_write_stall_duration{};
   bool limits_egress = false;
   // Only this side dials, so the end of a link is all that it sees of the peer's stall.
   bool treats_close_as_stall = false;
-  // Whether the protocol can continue on a new link after a stall.
-  bool can_replace_links = true;
   // Connection::is_stalled also covers the TLS handshake and overdue retransmissions.
   bool reports_early_stalls = false;
   AsioScheduler scheduler{io_context};

@@ -54,6 +54,9 @@ void MonitorThread::start_membership(asio::io_context& main_context, ReliableMes
   callbacks.on_outage_ended = [&] {
     asio::post(main_context, [&mesh] { mesh.redial_stalled_links(); });
   };
+  callbacks.on_dial_request = [&](const wire::MeshDialRequestT& request) {
+    asio::post(main_context, [&mesh, request] { mesh.handle_dial_request(request); });
+  };
   callbacks.on_round = [this](bool has_suspects) { has_suspects_ = has_suspects; };
   post_task([this, &transport, table = std::move(table), self = mesh.get_self(),
              callbacks = std::move(callbacks), candidacy = std::move(candidacy)] {
@@ -63,6 +66,11 @@ void MonitorThread::start_membership(asio::io_context& main_context, ReliableMes
     } else {
       membership_ = std::make_unique<NodeMembership>(scheduler_, transport, table, self, callbacks);
     }
+  });
+  mesh.set_dial_request_sender([this](const wire::MeshDialRequestT& request) {
+    post_task([this, request] {
+      if (membership_) membership_->send_dial_request(request);
+    });
   });
   mesh.add_view_observer([this, &mesh](const IndexSet&) {
     post_task([this, view = mesh.get_view()] {

@@ -19,8 +19,7 @@ bool SuccessorSearch::can_host_root() const {
   const TimePoint now = context_.get_time();
   const bool has_failed_start = is_candidate_starting_ && own_term_time_ <= now - kRootTimeout &&
                                 own_term_time_ > now - kLeaseDuration;
-  return voter_.has_accepted() && !has_failed_start &&
-         get_hosts().contains(context_.self);
+  return voter_.has_accepted() && !has_failed_start && get_hosts().contains(context_.self);
 }
 
 void SuccessorSearch::record_term(Term term) {
@@ -119,10 +118,10 @@ void SuccessorSearch::handle_frame(LinkId link, std::optional<NodeIndex> peer, c
     if (ping->node() > context_.self && is_remote_node(ping->node())) {
       search_.higher_round = search_.round;
     }
-    context_.transport.send_frame(
-        link, make_frame(wire::MembershipPongT{.can_host_root = can_host_root(),
-                                               .promised_term = voter_.get_promised_term(),
-.is_candidate_machine = search_.is_candidate_machine}));
+    context_.transport.send_frame(link, make_frame(wire::MembershipPongT{
+                                            .can_host_root = can_host_root(),
+                                            .promised_term = voter_.get_promised_term(),
+                                            .is_candidate_machine = search_.is_candidate_machine}));
   } else if (const auto* pong = get_header<wire::MembershipPong>(frame); pong != nullptr && peer) {
     highest_term_ = std::max(highest_term_, pong->promised_term());
     // A lower node that cannot host a root shows, as a higher one does, that the network works.

@@ -20,13 +20,12 @@ std::optional<Heartbeat> Heartbeat::from_frame(const Frame& frame, IndexRange no
                    .sequence = message->sequence(),
                    .committed_sequence = message->committed_sequence(),
                    .view = decode_view(view),
-                   .proposed_dead_nodes =
-                       decode_nodes(message->proposed_dead_nodes()),
+                   .proposed_dead_nodes = decode_nodes(message->proposed_dead_nodes()),
                    .answers = SequenceTable::from_wire(message->answers(), nodes),
                    .deferrals = SequenceTable::from_wire(message->deferrals(), nodes),
                    .undelivered_round = message->undelivered_round(),
-.ping_requests = decode_nodes(message->ping_requests()),
-.unreached_round_count = message->unreached_round_count()};
+                   .ping_requests = decode_nodes(message->ping_requests()),
+                   .unreached_round_count = message->unreached_round_count()};
 }
 
 Frame Heartbeat::to_frame() const {

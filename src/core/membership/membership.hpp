@@ -21,14 +21,22 @@
 #include "core/membership/lease.hpp"
 #include "core/topology/view.hpp"
 #include "wire/membership_generated.h"
+#include "wire/mesh_generated.h"
 
 namespace banyan {
 
-enum class FencingReason : uint8_t { kDeclaredDead, kLeaseExpired, kRootCrashed, kSuperseded, kUnreachable };
+enum class FencingReason : uint8_t {
+  kDeclaredDead,
+  kLeaseExpired,
+  kRootCrashed,
+  kSuperseded,
+  kUnreachable
+};
 
 constexpr const char* describe_fencing_reason(FencingReason reason) {
   constexpr std::array kDescriptions{"it was declared dead", "its lease expired",
-                                     "the root has crashed", "the nodes follow another root", "no other machine can connect to it"};
+                                     "the root has crashed", "the nodes follow another root",
+                                     "no other machine can connect to it"};
   return kDescriptions.at(static_cast<size_t>(reason));
 }
 
@@ -46,6 +54,9 @@ struct MembershipCallbacks {
   std::function<void(const wire::CandidacyT&)> start_root = [](const wire::CandidacyT&) {};
   // On the root, each round: whether RootMembership::record_confirmation could have an effect.
   std::function<void(bool has_suspects)> on_round = [](bool) {};
+  // On the root: a node has called send_dial_request.
+  std::function<void(const wire::MeshDialRequestT&)> on_dial_request =
+      [](const wire::MeshDialRequestT&) {};
 };
 
 // What the two roles have in common. Destruction is the orderly shutdown: it closes all links. Stop
@@ -60,6 +71,9 @@ class Membership {
   // that has never answered.
   // On a node: ranks are about to start, so the first lease is cut to the length of a normal one.
   virtual void end_startup() = 0;
+  // On a node. Drops `request` unless the next heartbeat shows both of its ends responsive, so that
+  // failures and outages cause no requests.
+  virtual void send_dial_request(const wire::MeshDialRequestT& /*request*/) {}
 };
 
 }  // namespace banyan

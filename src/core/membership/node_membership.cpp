@@ -35,6 +35,28 @@ void NodeMembership::end_startup() {
   if (!lease_tracker_.has_lease()) lease_.set_deadline(context_.get_time() + kLeaseDuration);
 }
 
+void NodeMembership::send_dial_request(const wire::MeshDialRequestT& request) {
+  // After an outage, TCP takes up to 1 s to repeat a connect.
+  if (get_root_silence() < kSuspicionTimeout &&
+      outage_end_time_ < context_.get_time() - kBypassTimeout) {
+    dial_requests_.push_back(request);
+  }
+}
+
+void NodeMembership::flush_dial_requests(const Frame& heartbeat_frame, const Relay& relay) {
+  if (dial_requests_.empty()) return;
+  const auto heartbeat = Heartbeat::from_frame(heartbeat_frame, {0, context_.get_node_count()});
+  if (!heartbeat) return;
+  const IndexSet nodes =
+      heartbeat->answers.find_nodes_since(heartbeat->get_cutoff(kSuspicionTimeout));
+  for (const auto& request : std::exchange(dial_requests_, {})) {
+    if (nodes.contains(request.node) &&
+        (request.peer == kRootNode || nodes.contains(request.peer))) {
+      relay.send_upstream(make_frame(request));
+    }
+  }
+}
+
 Relay* NodeMembership::find_relay(Ballot ballot) {
   const auto entry = relays_.find(ballot);
   return entry == relays_.end() ? nullptr : &entry->second;
@@ -56,7 +78,8 @@ void NodeMembership::handle_frame(LinkId link, std::optional<NodeIndex> peer, co
     if (decode_view(*view).dead_nodes.contains(context_.self)) {
       fence_out(FencingReason::kDeclaredDead);
     }
-  } else if (frame.type == kFrameType<wire::MembershipRefusal>) {
+  } else if (frame.type == kFrameType<wire::MembershipRefusal> ||
+             frame.type == kFrameType<wire::MeshDialRequest>) {
     if (const Relay* relay = find_root_relay()) relay->send_upstream(frame);
   } else if (const auto* rejection = get_header<wire::MembershipRejection>(frame)) {
     if (const Relay* relay = find_relay(rejection->ballot())) relay->send_upstream(frame);
@@ -89,7 +112,10 @@ void NodeMembership::handle_heartbeat(LinkId link, const Heartbeat& heartbeat, c
   if (!is_new || heartbeat.phase == Phase::kPreVote) return;
 
   const TimePoint now = context_.get_time();
-  if (now - std::exchange(root_time_, now) >= kBypassTimeout) callbacks_.on_outage_ended();
+  if (now - std::exchange(root_time_, now) >= kBypassTimeout) {
+    outage_end_time_ = now;
+    callbacks_.on_outage_ended();
+  }
   if (!crash_check_.has_crashed(term)) {
     crash_check_.cancel_check();
     search_.end_search();
@@ -97,6 +123,7 @@ void NodeMembership::handle_heartbeat(LinkId link, const Heartbeat& heartbeat, c
   }
   if (heartbeat.phase != Phase::kElected) return;
   follow_root(heartbeat, frame);
+  flush_dial_requests(frame, relay);
   links_.close_idle_links(relay.get_children());
 }
 

@@ -18,6 +18,7 @@ class NodeMembership final : public Membership {
 
   void install_view(const View& view) override { adopt_view(view); }
   void end_startup() override;
+  void send_dial_request(const wire::MeshDialRequestT& request) override;
 
  private:
   struct IndirectProbe {
@@ -28,6 +29,7 @@ class NodeMembership final : public Membership {
   void handle_frame(LinkId link, std::optional<NodeIndex> peer, const Frame& frame);
   void handle_heartbeat(LinkId link, const membership::Heartbeat& heartbeat, const Frame& frame);
   void follow_root(const membership::Heartbeat& heartbeat, const Frame& frame);
+  void flush_dial_requests(const Frame& heartbeat_frame, const membership::Relay& relay);
   void handle_answer(const wire::MembershipAnswer& answer, const Frame& frame);
   void handle_indirect_probe(LinkId link, const wire::MembershipIndirectProbeT& probe,
                              const Frame& frame);
@@ -57,6 +59,8 @@ class NodeMembership final : public Membership {
   failover::SuccessorSearch search_;
   bool is_fenced_out_ = false;
   TimePoint root_time_;  // of the last heartbeat from the promised term
+  TimePoint outage_end_time_ = TimePoint::min();
+  std::vector<wire::MeshDialRequestT> dial_requests_;  // until the next heartbeat
   Timer root_timer_{context_.scheduler};
 };
 

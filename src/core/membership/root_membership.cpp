@@ -260,6 +260,8 @@ void RootMembership::handle_frame(LinkId link, std::optional<NodeIndex> peer, co
   } else if (const auto* ping = get_header<wire::MembershipPing>(frame)) {
     inbound_check_.record_ping(ping->node());
     if (state_.is_view_published()) links_.reject_dead_sender(link, ping->node());
+  } else if (const auto request = unpack_header<wire::MeshDialRequestT>(frame)) {
+    if (state_.is_view_published()) callbacks_.on_dial_request(*request);
   }
 }
 

@@ -262,6 +262,17 @@ void MeshSession::probe_relays() {
   if (needs_root && peer_ != kRootNode) send_probe({.relay = kRootNode});
 }
 
+void MeshSession::request_dials() {
+  if (route_ || is_link_connected_ || is_stopped_) return;
+  if (link_ != 0 && !carrier_.is_link_stalled(link_)) return;
+  carrier_.request_dial(peer_, channel_);
+  // If the peer cannot dial either, the root relays.
+  if (peer_ != kRootNode &&
+      silent_round_count_ + 1 >= get_silent_round_count_before_root(channel_)) {
+    carrier_.request_dial(kRootNode, channel_);
+  }
+}
+
 void MeshSession::check_for_stall(std::optional<NodeIndex> known_relay) {
   overdue_count_ = std::exchange(checked_count_, acknowledged_count_ + retained_frames_.size());
   if (is_stopped_ || acknowledged_count_ >= overdue_count_) return;
@@ -279,6 +290,7 @@ void MeshSession::start_probe_timer() {
 void MeshSession::handle_probe_timeout() {
   silent_round_count_ = has_progress_ ? 0 : silent_round_count_ + 1;
   if (retained_frames_.empty()) return;
+  request_dials();
   if ((route_ && route_->is_direct()) || channel_ == Channel::kForwarded) {
     if (has_progress_) {
       start_probe_timer();

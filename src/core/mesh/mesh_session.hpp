@@ -9,6 +9,9 @@
 // each round also probes through a few more relays, and the first to answer becomes the route. A
 // link that stalls is bypassed in the same way, without waiting for the transport to fail it.
 //
+// A firewall may block all of this side's connects, those to relays too. So a round without a route
+// or a TCP connection also asks the peer to dial.
+//
 // If both sides connect at once, each sends on its own link until move_to_accepted_link.
 //
 // A session of Channel::kForwarded has no link and one permanent route, whose `relay` is the peer.
@@ -47,6 +50,7 @@ class MeshSession {
     virtual std::optional<NodeIndex> select_relay(NodeIndex peer, uint32_t& cursor) const = 0;
     // Whether a peer's route to this node has recently led through the root.
     virtual bool has_root_relayed() const = 0;
+    virtual void request_dial(NodeIndex peer, Channel channel) = 0;
     virtual void count_resent_frames(uint64_t frame_count) = 0;
   };
 
@@ -91,6 +95,7 @@ class MeshSession {
   void send_probe(MeshRoute route);
   void handle_answer(MeshRoute route, const wire::MeshProbeAnswer& answer);
   void probe_relays();
+  void request_dials();
   void start_stall_timer(Duration delay);
   // Whether the retained frames wait for a direct link that may be losing packets.
   bool is_blocked_by_link() const;

@@ -36,6 +36,10 @@ ReliableMesh::ReliableMesh(Scheduler& scheduler, Transport& transport,
       [this](const Sender&, const wire::MeshForward& header, const Frame& frame) {
         handle_forward(header, frame);
       });
+  get_dispatcher().add_handler<wire::MeshDialRequestT>(
+      [this](const Sender&, const wire::MeshDialRequestT& request) {
+        handle_dial_request(request);
+      });
   transport_.set_handler(this);
 }
 
@@ -72,6 +76,23 @@ void ReliableMesh::flush_parent_link() {
 void ReliableMesh::redial_stalled_links() {
   for (auto& [key, session] : sessions_) {
     if (session.get_channel() == Channel::kControl) session.redial_if_stalled();
+  }
+}
+
+void ReliableMesh::request_dial(NodeIndex peer, Channel channel) {
+  if (!dial_request_sender_) return;
+  dial_request_sender_(
+      {.node = get_self(), .peer = peer, .channel = static_cast<uint8_t>(channel)});
+}
+
+void ReliableMesh::handle_dial_request(const wire::MeshDialRequestT& request) {
+  if (is_fenced_out_ || request.channel > static_cast<uint8_t>(Channel::kBulk)) return;
+  if (request.peer == get_self() && may_reconnect(request.node)) {
+    // An empty acknowledgement opens the link, or reveals that the other end has abandoned it.
+    send_direct(request.node, static_cast<Channel>(request.channel),
+                make_frame(wire::MeshAcknowledgementT{}));
+  } else if (is_root() && is_peer(request.peer) && may_reconnect(request.peer)) {
+    send_frame(request.peer, Channel::kControl, make_frame(request));
   }
 }
 

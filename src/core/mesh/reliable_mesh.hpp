@@ -34,6 +34,11 @@ class ReliableMesh : public Mesh, private LinkHandler, private MeshSession::Carr
   void flush_parent_link();
   // An outage has ended: replaces the control links that it has left in a backoff.
   void redial_stalled_links();
+  // `sender` takes this node's requests to the root's handle_dial_request, outside the mesh.
+  void set_dial_request_sender(std::function<void(const wire::MeshDialRequestT&)> sender) {
+    dial_request_sender_ = std::move(sender);
+  }
+  void handle_dial_request(const wire::MeshDialRequestT& request);
   uint64_t get_resent_frame_count() const { return resent_frame_count_; }
 
  private:
@@ -76,12 +81,14 @@ class ReliableMesh : public Mesh, private LinkHandler, private MeshSession::Carr
                      uint64_t sequence) override;
   std::optional<NodeIndex> select_relay(NodeIndex peer, uint32_t& cursor) const override;
   bool has_root_relayed() const override;
+  void request_dial(NodeIndex peer, Channel channel) override;
   void count_resent_frames(uint64_t frame_count) override { resent_frame_count_ += frame_count; }
 
   Transport& transport_;
   std::map<std::pair<NodeIndex, Channel>, Session> sessions_;
   std::map<LinkId, Link> links_;
   Frame view_frame_;
+  std::function<void(const wire::MeshDialRequestT&)> dial_request_sender_;
   Timer stall_check_timer_{get_scheduler()};
   uint64_t resent_frame_count_ = 0;
   std::optional<TimePoint> root_relay_time_;

@@ -30,7 +30,7 @@ def find_bug():
         f"{len(cluster.find_processes('rank'))} ranks remain",
         read_file("job.err"),
     )
-    return finished_count < NODE_COUNT - 1  # A fix may declare node 0 dead.
+    return finished_count < NODE_COUNT or status != 0
 
 
 run_case(find_bug)

@@ -72,6 +72,9 @@ Mesh& TreeProcess::join_mesh(const std::shared_ptr<const NodeTable>& table,
   callbacks.on_view = [this](const View& view) {
     main_loop_.schedule_task({}, [this, view] { mesh_->install_view(view); });
   };
+  callbacks.on_dial_request = [this](const wire::MeshDialRequestT& request) {
+    main_loop_.schedule_task({}, [this, request] { mesh_->handle_dial_request(request); });
+  };
   callbacks.on_outage_ended = [this] {
     main_loop_.schedule_task({}, [this] { mesh_->redial_stalled_links(); });
   };
@@ -83,6 +86,11 @@ Mesh& TreeProcess::join_mesh(const std::shared_ptr<const NodeTable>& table,
       membership_ = std::make_unique<NodeMembership>(process_, membership_transport_, table, self_,
                                                      callbacks);
     }
+  });
+  mesh_->set_dial_request_sender([this](const wire::MeshDialRequestT& request) {
+    monitor_loop_.schedule_task({}, [this, request] {
+      if (membership_) membership_->send_dial_request(request);
+    });
   });
   mesh_->add_view_observer([this](const IndexSet&) {
     record_view(mesh_->get_view());

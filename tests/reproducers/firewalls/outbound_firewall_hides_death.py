@@ -2,7 +2,11 @@
 """B19: a stateful firewall drops the new outgoing connections of one node, and its links to the
 root are reset while the ranks compute. Its rank is killed, and no survivor ever learns of that."""
 
+import sys
 import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "history"))
 
 from history_cluster import (
     IS_CONTROL,

@@ -2,7 +2,11 @@
 """D6: a stateful firewall drops the new outgoing connections of one node of a resident tree. A job
 that only prints one line per rank never ends."""
 
+import sys
 import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "history"))
 
 from history_cluster import IS_CONTROL, LOGIN, Cluster, read_file, run_case, wait_until
 

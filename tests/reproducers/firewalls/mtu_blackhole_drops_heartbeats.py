@@ -4,7 +4,11 @@
 no heartbeat arrives any more, and the job ends. CONTROL=1 omits the filter."""
 
 import signal
+import sys
 import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "history"))
 
 from history_cluster import (
     IS_CONTROL,

@@ -1,8 +1,12 @@
 #!/usr/bin/env python3
-"""R5, R7: a stateful firewall drops the new incoming connections of node 0. The root crashes.
-The successor on node 0 renews all leases but never recovers, so the tree hangs."""
+"""R5, R7: a stateful firewall drops the new outgoing connections of node 0. The root crashes.
+Node 0 answers pings, so no other node starts a candidate, and the tree ends."""
 
+import sys
 import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "history"))
 
 from history_cluster import IS_CONTROL, Cluster, read_file, run_case, send_signal
 
@@ -16,7 +20,7 @@ def find_bug():
     time.sleep(1)
     if not IS_CONTROL:
         cluster.drop_packets(
-            cluster.hosts, [0], is_symmetric=False, condition="tcp flags & (syn | ack) == syn"
+            [0], cluster.hosts, is_symmetric=False, condition="tcp flags & (syn | ack) == syn"
         )
     time.sleep(1)
     send_signal(cluster.find_processes("root"))
@@ -30,7 +34,7 @@ def find_bug():
         f"{len(cluster.find_processes('rank'))} ranks remain",
         read_file("job.err"),
     )
-    return finished_count < NODE_COUNT - 1  # A fix may declare node 0 dead.
+    return finished_count < NODE_COUNT or status != 0
 
 
 run_case(find_bug)

@@ -1,5 +1,6 @@
 #include "daemon/event_log_writer.hpp"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <asio/ip/host_name.hpp>
@@ -26,6 +27,19 @@ constexpr Duration kWriteInterval = 5ms;
 std::string format_current_time() {
   return format_utc_time(
       std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch()));
+}
+
+// Returns `path` and opens its parent as `directory`. If the parent has been renamed since an
+// earlier call, returns the file's path through that descriptor.
+std::string resolve_current_path(const std::string& path, os::FileDescriptor& directory) {
+  const size_t name_offset = path.rfind('/') + 1;
+  os::FileDescriptor parent(::open(path.substr(0, name_offset).c_str(), O_PATH | O_CLOEXEC));
+  if (parent) {
+    directory = std::move(parent);
+  } else if (errno == ENOENT && directory) {
+    return fmt::format("/proc/self/fd/{}/{}", directory.get(), path.substr(name_offset));
+  }
+  return path;
 }
 
 }  // namespace
@@ -111,6 +125,7 @@ void EventLogWriter::access_file() {
   sigfillset(&all_signals);
   ::pthread_sigmask(SIG_BLOCK, &all_signals, nullptr);
   if (is_root_) os::end_partial_log_line(path_);
+  os::FileDescriptor directory;
   while (true) {
     std::unique_lock lock(mutex_);
     condition_.wait(lock, [this] { return handled_count_ < request_count_; });
@@ -119,10 +134,11 @@ void EventLogWriter::access_file() {
     const auto readers = std::exchange(readers_, {});
     const std::vector<FlushHandler> flush_handlers = std::exchange(flush_handlers_, {});
     lock.unlock();
-    append_lines(lines);
+    const std::string path = resolve_current_path(path_, directory);
+    append_lines(path, lines);
     for (const FlushHandler& on_flushed : flush_handlers) on_flushed(lines.empty());
     for (const auto& [omits_untrusted_files, reader] : readers) {
-      reader(os::read_log_file(path_, omits_untrusted_files) + lines);
+      reader(os::read_log_file(path, omits_untrusted_files) + lines);
     }
     lock.lock();
     unwritten_lines_.insert(0, lines);
@@ -133,13 +149,13 @@ void EventLogWriter::access_file() {
 }
 
 // Leaves in `lines` what could not be written.
-void EventLogWriter::append_lines(std::string& lines) const {
+void EventLogWriter::append_lines(const std::string& path, std::string& lines) const {
   while (!lines.empty()) {
     const size_t size = std::min(lines.find('\n', kMaxWriteBytes), lines.size() - 1) + 1;
     const size_t written_size =
-        os::append_to_log_file(path_, std::string_view(lines).substr(0, size), is_root_);
+        os::append_to_log_file(path, std::string_view(lines).substr(0, size), is_root_);
     lines.erase(0, written_size);
-    if (is_root_ && is_resident_) rotate_event_log_if_full(path_);
+    if (is_root_ && is_resident_) rotate_event_log_if_full(path);
     if (written_size < size) return;
   }
 }

@@ -42,7 +42,7 @@ class EventLogWriter {
   std::string format_event(const Event& event) const;
   void wake_thread();
   void access_file();
-  void append_lines(std::string& lines) const;
+  void append_lines(const std::string& path, std::string& lines) const;
 
   const std::string path_;
   const bool is_root_;

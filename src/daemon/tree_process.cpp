@@ -1,5 +1,7 @@
 #include "daemon/tree_process.hpp"
 
+#include <sys/stat.h>
+
 #include <asio/executor_work_guard.hpp>
 
 #include "net/tcp/network.hpp"
@@ -16,6 +18,8 @@ constexpr std::chrono::milliseconds kFailureDetectionDelay{20};
 
 TreeProcess::TreeProcess(const wire::TreeOptionsT& options, Role role)
     : event_log(options.event_log_path, /*is_root=*/role == Role::kRoot, options.is_resident) {
+  // This process reopens the files and directories that it creates. Ranks get their job's umask.
+  ::umask(::umask(S_IRWXG | S_IRWXO) & ~S_IRWXU);
   const auto write_event = std::bind_front(&EventLogWriter::write_event, &event_log);
   scheduler.set_event_handler(write_event);
   monitor.set_event_handler(write_event);

@@ -28,8 +28,9 @@ inline std::string get_host_name(std::string_view entry) {
 // Whether `entry` means the host on which it is resolved.
 inline bool is_loopback_host(std::string_view entry) {
   const std::string name = get_host_name(entry);
-  return name == "localhost" || name.starts_with("localhost.") || name == "127.0.0.1" ||
-         name == "::1";
+  const bool is_ipv4_address = name.find_first_not_of("0123456789.") == std::string::npos;
+  return name == "localhost" || name.starts_with("localhost.") || name == "::1" ||
+         (is_ipv4_address && name.starts_with("127."));
 }
 
 }  // namespace banyan

@@ -20,6 +20,13 @@ namespace {
 // A response must fit the socket's buffer, whose default size is 208 KiB.
 constexpr size_t kMaxLongMappingSize = size_t{128} << 10;
 
+bool has_variable(const wire::JobSpecT& spec, std::string_view name) {
+  return os::find_variable(spec.environment, name) ||
+         std::ranges::any_of(spec.programs, [&](const auto& program) {
+           return os::find_variable(program->environment, name).has_value();
+         });
+}
+
 }  // namespace
 
 class Pmi1Server::Connection final : public std::enable_shared_from_this<Connection>,
@@ -152,7 +159,7 @@ Pmi1Server::Pmi1Server(JobContext& context, bool is_oversubscribed)
   context.add_default_variable("MPIR_CVAR_PMI_VERSION", "1");
   // Intel MPI uses PMI_FD if it cannot open the library. I_MPI_PMI selects another interface.
   const auto library = find_pmi_library();
-  if (library && !os::find_variable(context.get_job().spec.environment, "I_MPI_PMI")) {
+  if (library && !has_variable(context.get_job().spec, "I_MPI_PMI")) {
     context.add_default_variable("I_MPI_PMI_LIBRARY", *library);
   }
   if (is_oversubscribed) {

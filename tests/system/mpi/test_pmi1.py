@@ -104,6 +104,11 @@ def test_own_choice_of_intel_mpi_interface_is_kept(mpi, variables, expected_outp
     assert result.assert_success().stdout == expected_output
 
 
+def test_intel_mpi_interface_from_an_option_is_kept(mpi):
+    result = mpi.run_job("-x", "I_MPI_PMI=pmix", "-n", 1, "sh", "-c", "echo $I_MPI_PMI_LIBRARY")
+    assert result.assert_success().stdout == "\n"
+
+
 @pytest.mark.parametrize("library", sorted(CONDA_LIBRARIES.keys() & {"intel"}))
 def test_intel_mpi_uses_the_socket_if_it_cannot_open_libpmi(mpi, tmp_path, library):
     """As in a container that lacks the library."""

@@ -22,6 +22,7 @@
 #include "os/io/temporary_path.hpp"
 #include "os/process/environment.hpp"
 #include "os/process/resources.hpp"
+#include "wire/frame.hpp"
 
 namespace banyan::cli {
 namespace {
@@ -153,6 +154,14 @@ class JobPlanner {
              (name.starts_with("OMPI_MCA_") &&
               variable.substr(name.size()).find(os::kMpiDirectoryPrefix) == 1);
     });
+    // Daemons replace the variable only for counts above 1, because 1 is also the default.
+    const auto requests_one_cpu = [this](const ProgramRequest& program) {
+      return program.cpus_per_rank.value_or(request_.binding.cpus_per_rank.value_or(0)) == 1;
+    };
+    if (os::find_variable(environment, "SLURM_CPUS_PER_TASK") &&
+        std::ranges::any_of(request_.programs, requests_one_cpu)) {
+      os::set_variable(environment, "SLURM_CPUS_PER_TASK=1");
+    }
     return environment;
   }
 
@@ -236,7 +245,14 @@ bool is_rank_variable(std::string_view name) {
 }
 
 JobPlan make_job_plan(const JobRequest& request, const RankMap& map, uint32_t member_index) {
-  return JobPlanner(request, member_index).make_plan(map);
+  // The margin is for the headers of the announcements and records that contain a spec.
+  constexpr size_t kMaxSpecSize = kMaxFrameSize - (size_t{64} << 10);
+  JobPlan plan = JobPlanner(request, member_index).make_plan(map);
+  if (const size_t size = get_encoded_size(make_frame(plan.spec)); size > kMaxSpecSize) {
+    throw UsageError("the job's programs, arguments and variables take {} bytes; the limit is {}",
+                     size, kMaxSpecSize);
+  }
+  return plan;
 }
 
 }  // namespace banyan::cli

@@ -22,7 +22,7 @@ class LineContinuation : public UsageError {
 std::string take_word(std::string_view& line, bool has_placeholders) {
   std::string word;
   char quote = 0;
-  while (!line.empty() && (quote != 0 || line.find_first_of(kBlanks) != 0)) {
+  while (!line.empty() && (quote != 0 || kBlanks.find(line.front()) == std::string_view::npos)) {
     char character = line.front();
     const bool is_placeholder = quote != '\'' && (line.starts_with("%t") || line.starts_with("%o"));
     line.remove_prefix(1);
@@ -30,7 +30,8 @@ std::string take_word(std::string_view& line, bool has_placeholders) {
       quote = quote == 0 ? character : '\0';
       continue;
     }
-    const bool is_escapable = quote == 0 || (quote == '"' && line.find_first_of("\"\\") == 0);
+    const bool is_escapable =
+        quote == 0 || (quote == '"' && (line.starts_with('"') || line.starts_with('\\')));
     if (character == '\\' && line.empty()) throw LineContinuation();
     if (character == '\\' && is_escapable) {
       if (line.find_first_not_of(kBlanks) == std::string_view::npos) {

@@ -11,6 +11,7 @@ The independent testers read or saw these once. An empty second column means tha
 | `-x I_MPI_PMI` keeps `I_MPI_PMI_LIBRARY` | Printed a rank's variables | [Fixed](bug-option-keeps-pmi-library.md) |
 | `--configfile` parsing is quadratic | Long words | [Fixed](bug-configfile-parsing-is-quadratic.md) |
 | A job description near 17 MiB | Both sides of the limit | [Fixed](bug-oversized-job-kills-root.md) |
+| A cyclic placement with gaps is not recognized | `--exclude` of a middle node | [Fixed](bug-cyclic-placement-with-gap.md) |
 | `--broadcast` with `DT_RPATH` | A node with an outdated library | [Open](bug-broadcast-ignores-rpath.md) |
 | A finished rank is listed as dead | Paused the parent for 2.5 s, killed the node | [Open](bug-paused-relay-loses-finished-rank.md) |
 | `--export NONE` gives no `SLURM_PROCID` | Slurm's variables, local nodes | [Open](bug-export-none-omits-slurm-rank.md) |

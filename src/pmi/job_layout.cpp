@@ -8,12 +8,28 @@
 namespace banyan::pmi {
 namespace {
 
-std::optional<std::string> format_blocks(const JobMap& map, std::span<const wire::MapBlock> blocks,
-                                         size_t max_size) {
+// The blocks with node ids for first_node. Joins those that only a gap in the job's nodes
+// separates.
+std::vector<wire::MapBlock> renumber_blocks(const JobMap& map) {
+  std::vector<wire::MapBlock> blocks;
+  for (const wire::MapBlock& block : map.get_blocks()) {
+    const uint32_t node_id = get_node_id(map, block.first_node());
+    if (!blocks.empty() && blocks.back().first_node() + blocks.back().node_count() == node_id &&
+        blocks.back().ranks_per_node() == block.ranks_per_node()) {
+      blocks.back() = {blocks.back().first_node(), blocks.back().node_count() + block.node_count(),
+                       block.ranks_per_node()};
+    } else {
+      blocks.emplace_back(node_id, block.node_count(), block.ranks_per_node());
+    }
+  }
+  return blocks;
+}
+
+std::optional<std::string> format_blocks(std::span<const wire::MapBlock> blocks, size_t max_size) {
   std::string text = "(vector";
   for (const wire::MapBlock& block : blocks) {
-    text += fmt::format(",({},{},{})", get_node_id(map, block.first_node()), block.node_count(),
-                        block.ranks_per_node());
+    text +=
+        fmt::format(",({},{},{})", block.first_node(), block.node_count(), block.ranks_per_node());
     if (text.size() >= max_size) return std::nullopt;
   }
   return text + ')';
@@ -24,14 +40,12 @@ std::optional<std::string> format_blocks(const JobMap& map, std::span<const wire
 uint32_t get_node_id(const JobMap& map, NodeIndex node) { return map.get_job_node_index(node); }
 
 std::optional<std::string> format_process_mapping(const JobMap& map, size_t max_size) {
-  return format_blocks(map, map.get_blocks(), max_size);
+  return format_blocks(renumber_blocks(map), max_size);
 }
 
 std::optional<std::string> format_periodic_process_mapping(const JobMap& map) {
-  const std::span<const wire::MapBlock> blocks = map.get_blocks();
-  const auto round = std::ranges::find_if(blocks, [&map](const wire::MapBlock& block) {
-    return get_node_id(map, block.first_node()) == 0;
-  });
+  const std::vector<wire::MapBlock> blocks = renumber_blocks(map);
+  const auto round = std::ranges::find(blocks, 0U, &wire::MapBlock::first_node);
   const auto repeats_round = [&](const wire::MapBlock& block) {
     const bool is_truncated = &block == &blocks.back() && block.node_count() < round->node_count();
     return block.first_node() == round->first_node() &&
@@ -39,7 +53,7 @@ std::optional<std::string> format_periodic_process_mapping(const JobMap& map) {
            (block.node_count() == round->node_count() || is_truncated);
   };
   if (!std::all_of(round, blocks.end(), repeats_round)) return std::nullopt;
-  return format_blocks(map, {blocks.begin(), round + 1}, kMaxProcessMappingSize);
+  return format_blocks({blocks.begin(), round + 1}, kMaxProcessMappingSize);
 }
 
 std::vector<Rank> get_node_leaders(const JobMap& map) {

@@ -35,6 +35,12 @@ TEST(JobLayoutTest, WritesOneRoundOfAPeriodicMap) {
   EXPECT_EQ(format_periodic_process_mapping(make_map(blocks)), "(vector,(3,1997,1),(0,2000,1))");
 }
 
+TEST(JobLayoutTest, GapInTheNodesDoesNotSplitARound) {
+  const JobMap map = make_map({{0, 2, 1}, {3, 1, 1}, {0, 2, 1}, {3, 1, 1}, {0, 1, 1}});
+  EXPECT_EQ(format_process_mapping(map), "(vector,(0,3,1),(0,3,1),(0,1,1))");
+  EXPECT_EQ(format_periodic_process_mapping(map), "(vector,(0,3,1))");
+}
+
 TEST(JobLayoutTest, MapWithUnequalRoundsIsNotPeriodic) {
   EXPECT_FALSE(format_periodic_process_mapping(make_map({{0, 3, 1}, {0, 2, 1}, {0, 2, 1}})));
   EXPECT_FALSE(format_periodic_process_mapping(make_map({{0, 3, 1}, {1, 2, 1}})));

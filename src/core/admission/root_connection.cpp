@@ -135,6 +135,7 @@ void RootConnection::watch_root() {
     watch_root();
     // The first interval may have begun before the last frame.
     if (std::exchange(silence_, silence_ + kWatchInterval) >= client_timing::kSilenceTimeout) {
+      transport_.report_silence();
       start_search();
     }
   });

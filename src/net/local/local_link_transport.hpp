@@ -32,6 +32,9 @@ class LocalLinkTransport final : public Transport {
   void close_link(LinkId link) override;
   void abort_link(LinkId link) override;
   bool is_link_stalled(LinkId link) const override;
+  void report_silence() override {
+    if (remote_transport_ != nullptr) remote_transport_->report_silence();
+  }
 
  private:
   // The remote transport's ids stay below this.

@@ -17,17 +17,16 @@ for variant in 0 1 0-without-link; do
   # A directory in place of a temporary file selects the rotation of a file system without hard links.
   [ $variant = "$rename_index" ] || { wait_until test -e $tree.log; mkdir "$tree.log.new-$(stat -c %i $tree.log)"; } || exit 2
   # Only the log's thread resumes, because another one would notice the replacement and exit.
-  resume_command=finish; [ -n "$CONTROL" ] && resume_command=echo
-  # A catchpoint would stop the root at every system call, and under load get it replaced before the rotation.
+  resume_command=continue; [ -n "$CONTROL" ] && resume_command=echo
   timeout 60 gdb -nx -batch --readnever -iex 'set debuginfod enabled off' "$B" -ex 'handle all nostop noprint pass' \
-    -ex 'break -qualified rename' -ex "ignore 1 $rename_index" -ex "attach $root_pid" \
+    -ex 'catch syscall rename renameat renameat2' -ex "ignore 1 $((2 * rename_index))" -ex "attach $root_pid" \
     -ex 'shell touch attached' -ex continue -ex 'shell timeout 40 sh -c "until [ -e rotated ]; do sleep 0.05; done"' \
     -ex 'set scheduler-locking on' -ex $resume_command -ex kill >gdb_output 2>&1 & gdb_pid=$!
   wait_until test -e attached
   submit_jobs 300
   wait_until is_log_rotated
   submit_jobs 1
-  grep -q 'hit Breakpoint 1' gdb_output || { cat gdb_output; kill $gdb_pid; exit $((failure_count ? 1 : 2)); }
+  grep -q 'call to syscall rename' gdb_output || { cat gdb_output; kill $gdb_pid; exit $((failure_count ? 1 : 2)); }
   touch rotated; wait $gdb_pid
   missing_count=$("$B" log --tree $tree | awk '$2 == "job_submitted" { print $4 }' | sort -u | comm -13 - <(sort job_ids) | wc -l)
   echo "rename $variant: $missing_count of 301 queued jobs have no job_submitted in the log"

@@ -31,6 +31,8 @@ class PeerLinks final : private LinkHandler {
   void send_frame(NodeIndex node, const Frame& frame);
   // Whether the kernel of `node` answers, as it does while its daemon is paused.
   bool has_path(NodeIndex node) const;
+  // Whether a link to `node` is established, even if it has stalled.
+  bool has_link(NodeIndex node) const { return peers_.contains(node) && peers_.at(node).link != 0; }
   // On every open link, in both directions.
   void broadcast_frame(const Frame& frame);
   // Tells the peers that the context's view declares dead, and closes their links.

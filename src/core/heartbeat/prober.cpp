@@ -253,9 +253,11 @@ IndexSet Prober::find_crashed_nodes() const {
     return table.get_machine_index(node) != root_machine;
   };
   // These could confirm a refusal. A node that refuses only another node may well be running.
+  // So may one whose link is open: a crash resets it, but the root's own firewall does not.
   auto other_nodes = context_.get_live_nodes().to_vector();
   std::erase_if(other_nodes, [&](NodeIndex node) {
-    return refusals_.contains(node) && refusals_.at(node).contains(kRootNode);
+    return refusals_.contains(node) && refusals_.at(node).contains(kRootNode) &&
+           !links_.has_link(node);
   });
   const size_t min_reporter_count = other_nodes.empty() ? 1 : 2;
   const size_t min_machine_count = std::ranges::any_of(other_nodes, is_on_other_machine) ? 2 : 1;

@@ -7,3 +7,5 @@ The independent tester of the core found it. A stateful firewall rejected the ro
 **Fix.** A crash resets a node's links. While the root has an established link to a node, that node counts as a possible second reporter.
 
 **Test.** `root_firewall_makes_outage_fatal`. **Cost.** None measured. Such a root cannot redial, so an outage lasts until TCP's next retransmission, and one of about 3 s may still exceed the failure timeout.
+
+A resident tree replaces that root and its jobs carry on. A launcher behind the same firewall can connect to no process, so it returns 125 and wrongly reports that the tree has terminated.

@@ -18,7 +18,8 @@ for variant in 0 1 0-without-link; do
   [ $variant = "$rename_index" ] || { wait_until test -e $tree.log; mkdir "$tree.log.new-$(stat -c %i $tree.log)"; } || exit 2
   # Only the log's thread resumes, because another one would notice the replacement and exit.
   resume_command=continue; [ -n "$CONTROL" ] && resume_command=echo
-  timeout 60 gdb -nx -batch --readnever -iex 'set debuginfod enabled off' "$B" -ex 'handle all nostop noprint pass' \
+  # The attach must pause the root for under 0.8 s. setsid gives gdb its own scheduler autogroup.
+  timeout 60 setsid gdb -nx -batch --readnever -iex 'set debuginfod enabled off' "$B" -ex 'handle all nostop noprint pass' \
     -ex 'catch syscall rename renameat renameat2' -ex "ignore 1 $((2 * rename_index))" -ex "attach $root_pid" \
     -ex 'shell touch attached' -ex continue -ex 'shell timeout 40 sh -c "until [ -e rotated ]; do sleep 0.05; done"' \
     -ex 'set scheduler-locking on' -ex $resume_command -ex kill >gdb_output 2>&1 & gdb_pid=$!

@@ -6,7 +6,9 @@
 prepare_work_directory
 build_mpi_steps openmpi5
 [ "${CONTROL:-0}" = 1 ] || chmod 711 mpi_steps
-$AS_OWNER "$B" run --local-nodes 2 --ppn 2 --time-limit 60 ./mpi_steps session_open session_close </dev/null
-status=$?
-echo "exit status $status, expected 0"
-case $status in 0 | 1) exit "$status" ;; *) exit 2 ;; esac
+for placement in '-n 2' '--local-nodes 2 --ppn 2'; do
+  $AS_OWNER "$B" run $placement --time-limit 60 ./mpi_steps session_open session_close </dev/null
+  status=$?
+  echo "$placement: exit status $status, expected 0"
+  case $status in 0) ;; 1) exit 1 ;; *) exit 2 ;; esac
+done

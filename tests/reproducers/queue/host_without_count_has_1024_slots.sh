@@ -4,7 +4,9 @@ source "$(dirname "$0")/../common.sh"
 exec </dev/null
 printf '%s\n' a a "b${CONTROL:+:1}" >hosts
 "$B" start --tree a.tree --spawn local --hostfile hosts || exit 2
-"$B" run --tree a.tree --detach --no-wait --output none --members 20 -n 20 sleep 30 >/dev/null || exit 2
+"$B" run --tree a.tree --detach --no-wait --output none --members 20 -n 20 \
+  sh -c 'touch started.$BANYAN_MEMBER_INDEX; exec sleep 30' >/dev/null || exit 2
+for member_index in 0 1 2; do wait_until test -e started.$member_index; done
 queued_count=$("$B" jobs --tree a.tree | grep -c queued)
 echo "$((20 - queued_count)) members run on 3 slots"
 [ "$queued_count" -eq 17 ] || exit 1

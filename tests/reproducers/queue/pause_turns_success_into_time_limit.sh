@@ -5,7 +5,7 @@ source "$(dirname "$0")/../common.sh"
 "$B" run --local-nodes 4 --ppn 1 --radix 2 --time-limit 3s sh -c '
   echo $BANYAN_DAEMON_PID >daemon.$BANYAN_RANK; [ $BANYAN_RANK = 0 ] || sleep 1' &
 launcher_pid=$!
-for _ in {1..200}; do [ -s daemon.0 ] && break; sleep 0.01; done
+for _ in {1..3000}; do [ -s daemon.0 ] && break; sleep 0.01; done
 [ -s daemon.0 ] || exit 2
 sleep 0.6
 if [ "$CONTROL" != 1 ]; then kill -STOP "$(cat daemon.0)"; sleep 2.7; kill -CONT "$(cat daemon.0)"; fi

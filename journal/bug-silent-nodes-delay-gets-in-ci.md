@@ -17,5 +17,19 @@ Today's code, with today's smaller values, took 1.2-2.7 and 1.3-1.9 s on 2 CPUs;
 The unbounded bypass timeouts of 15abd60 ([fixed](bug-get-not-rerouted-after-earlier-pause.md)) were the first suspect. They reached several
 seconds during those transfers, but limiting the estimates in the refused work left both its timeouts and its read times as they were.
 
-**Unexplained.** With two of these tests and three other workers on 4 CPUs, `frozen_machine` failed in 1 of 8 runs of both faults, with `--on-failure abort`:
+## A later failure was CPU contention
+
+With two of these tests and three other workers on 4 CPUs, `frozen_machine` failed in 1 of 8 runs of both faults, with `--on-failure abort`:
 3.05 s against 0.83 s. One at a time on those CPUs, 10 of 10 passed.
+
+The reads take at least 2 s of CPU time, so their duration follows the job's share of the CPUs, and the test compares two jobs that run at different times.
+Measured on 4 CPUs; the last two rows repeat only that case, with a temporary log of suspicions:
+
+| Concurrent jobs | Pairs | Without the fault | With it | Difference |
+|---|---|---|---|---|
+| 1 (both faults, all modes) | 18 | 0.19-0.82 s | 0.18-0.88 s | -0.14 to 0.09 s |
+| 2 | 8 | 1.19-2.04 s | 1.29-2.54 s | -0.19 to 0.55 s |
+| 5 | 15 | 0.86-5.51 s | 0.80-5.19 s | -1.90 to 3.86 s |
+
+The timeout with which a frozen node was suspected never exceeded 0.42 s, and with five jobs the CPUs were never idle. Contention amplifies itself: healthy peers
+become suspects, and the daemons' CPU time rises from 2 s to as much as 6 s, also without a fault. The test is unchanged.

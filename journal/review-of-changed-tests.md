@@ -36,3 +36,17 @@ commit", seed 93 reports a job that succeeds although a rank has failed.
 | `admission` | Unchanged, so that its seeds keep their meaning. `admission-overlap` has faults from 0.5 s apart. |
 | `test_rotation_keeps_the_events_of_unfinished_jobs` | Fails on a missing log again, since a rotation now replaces the file atomically. |
 | Flow control with 1,024 local ranks, and the exchange of 2 x 32 | Under TSan they took 106 and 88 s in one full run, with a timeout of 120 s, and 35 and 27 s alone on four CPUs. TSan's range checks lead the profile. With sanitizers they run alone, with the same load and limits. |
+
+## Third review: 39ced86e to 499f4981
+
+By a developer who had not written the changes.
+
+| Test | Verdict |
+|---|---|
+| The full queue, the log's rotation, `death_fails_queued_nonblocking_sends`, `DeathChecker`, the exclusion of `smcuda` | Stricter. |
+| The 1 s bound on gets, `test_hung_spawn`, PMIx event and death, `admission`, `paused_rename_overwrites_log` | Stricter: further cases, and the old ones remain. |
+| `core_dump_delays_death` | Stricter: it must pass now. It is skipped if `core_pattern` sends the dump elsewhere. |
+| `lossy_link_delays_death`, `root_only_path_delays_death`, `steady_reader_output_discarded`, `pmix_idle_connections`, `pmix_server_pause_fails_get`, `tree_two_hosts` | As strict: they wait for a condition, with the same limits. |
+| The simulated network and transports | As strict: new operations only. |
+| Flow control with 1,024 local ranks, and the exchange of 2 x 32 | Looser with sanitizers, where they run alone, for the cause above. The release build is as strict. |
+| `unreadable_program_lacks_sessions` | Two nodes had replaced the one node that showed the bug. It now runs both. |

@@ -1,17 +1,20 @@
-# A rank's next MPI program hung the job after an early exit
+# A rank's next MPI program hangs the job after an early exit (open)
 
 A developer reproduced a tester's lead with Open MPI 4 and 5 and MPICH 4 and 5. In `model; postprocess`, one rank's model exited without
 `MPI_Finalize`, and the job ran until its time limit.
 
 **Cause.** Only the exit of a rank's own process ended the job. The peers waited for that rank in the model, and its next program waited for them in `MPI_Init`.
 
-**Fix.** A rank that initializes after such an exit enters a fence with a tag of its own. The job ends unless all ranks enter it within 10 s.
-Ending it at once would break scripts whose program fails on all ranks and is started again, which worked before.
+**Failed attempt.** A rank that initialized after such an exit entered a fence with a tag of its own, and the job ended unless all ranks entered it
+within 10 s. An independent tester showed that this killed healthy jobs, which is worse than the hang, so it was undone:
 
-**Tests.** The reproducers `next_program_hangs_after_early_exit` and, from the independent tester of the clients, `next_program_hides_crash`.
+- One rank runs a serial step between the two programs: `serial_step_exceeds_restart_timeout`.
+- MPICH 5 reports `MPI_Finalize` only in its exit handler, which `exec` and `_exit` skip: `finalized_mpich5_counts_as_early_exit`.
 
-**Cost.** The job also ends if the ranks' early exits are more than 10 s apart, or if the other ranks did finalize. MPICH 5 reports
-`MPI_Finalize` only in its exit handler, so its `_exit` or crash after that call counts as an early exit.
+**No fix.** Ending the job only while a peer is still in the earlier program would pass those two tests. But that peer may be writing its results, and
+need no other rank: `slow_peer_exceeds_restart_timeout`. The daemon sees the same events in that job and in the one that hangs, because MPI's messages bypass it.
 
-**Open.** If the script continues without MPI, the peers wait until it exits: `wrapper_delays_early_exit`, an expected failure. Ending the job
+**Test.** The reproducer `next_program_hangs_after_early_exit`, an expected failure. The three above must pass.
+
+**Related.** If the script continues without MPI, the peers wait until it exits: `wrapper_delays_early_exit`, an expected failure. Ending the job
 at the program's exit was not built: it would kill scripts that save their logs, and [lose their status](bug-peer-abort-replaces-wrapped-exit.md).

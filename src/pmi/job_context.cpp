@@ -17,9 +17,6 @@ namespace {
 // and report it ahead of any exit that had not begun by then.
 constexpr std::chrono::milliseconds kAbortReportDelay{250};
 
-constexpr std::chrono::seconds kRestartTimeout{10};
-constexpr uint64_t kRestartFenceTag = 1;  // those of clients are 0 or hashes
-
 // MPICH derives the names of its shared memory files from it, and a job id appears in command
 // lines.
 std::string make_job_name(const Job& job) {
@@ -27,10 +24,6 @@ std::string make_job_name(const Job& job) {
 }
 
 }  // namespace
-
-bool has_program_ended(pid_t pid) {
-  return os::is_process_terminating(pid) || os::read_process_name(pid).empty();
-}
 
 JobContext::JobContext(asio::io_context& io_context, Node& node, const Job& job)
     : io_context_(io_context),
@@ -59,25 +52,6 @@ void JobContext::initialize_rank(Rank rank, Protocol protocol) {
   node_.job_runner.on_rank_initialized(job_.id, rank, RankInterface::kPmi);
   update_waiting_ranks();
   check_ended_ranks();
-  if (early_exit_ranks_.erase(rank) > 0 && !continues_after_deaths()) {
-    require_restart_of_all_ranks(rank);
-  }
-}
-
-// Peers that are still in the previous program wait for `rank`, and its next program for them.
-void JobContext::require_restart_of_all_ranks(Rank rank) {
-  const auto timer = restart_timers_.emplace(restart_timers_.end(), get_scheduler());
-  timer->start(kRestartTimeout, [this, rank] {
-    abort_job(EXIT_FAILURE,
-              fmt::format("an MPI program of rank {} exited without MPI_Finalize, and the rank's "
-                          "next program has waited {} s for the other ranks",
-                          rank, kRestartTimeout.count()));
-  });
-  enter_fence(rank, IndexSet({0, job_.map.get_rank_count()}),
-              [this, timer](bool has_succeeded) {
-                if (has_succeeded) restart_timers_.erase(timer);
-              },
-              {.tag = kRestartFenceTag, .is_awaited = [] { return false; }});
 }
 
 void JobContext::require_local_ranks(Rank rank) {
@@ -137,7 +111,7 @@ void JobContext::handle_abort(const wire::AbortPendingT& abort) {
     if (node_.job_runner.is_rank_terminating(job_.id, rank)) earlier_ranks_.insert(rank);
   }
   for (const auto& [rank, pid] : program_pids_) {
-    if (has_program_ended(pid)) {
+    if (os::is_process_terminating(pid) || os::read_process_name(pid).empty()) {
       earlier_ranks_.insert(rank);
     }
   }

@@ -3,7 +3,6 @@
 
 #include <asio/io_context.hpp>
 #include <functional>
-#include <list>
 #include <map>
 #include <set>
 
@@ -21,8 +20,6 @@ struct Node;
 namespace banyan::pmi {
 
 enum class Protocol : uint8_t { kPmi1, kPmix };
-
-bool has_program_ended(pid_t pid);
 
 class JobContext {
  public:
@@ -56,9 +53,6 @@ class JobContext {
   // initialized as often. This is always assumed of a rank's first program.
   void require_local_ranks(Rank rank);
   void finalize_rank(Rank rank, Protocol protocol);
-  // An MPI program of `rank` has exited without MPI_Finalize. If the rank initializes again, the
-  // job ends unless all ranks do both.
-  void record_early_exit(Rank rank) { early_exit_ranks_.insert(rank); }
   void abort_rank(Rank rank, int exit_code, std::string_view message);
   // A rank of any node has aborted.
   void handle_abort(const wire::AbortPendingT& abort);
@@ -108,7 +102,6 @@ class JobContext {
  private:
   uint32_t get_initialization_count(Rank rank) const;
   void update_waiting_ranks();
-  void require_restart_of_all_ranks(Rank rank);
   void report_full_store();
   void report_abort();
   void report_lost_ranks(const IndexSet& lost_ranks);
@@ -130,8 +123,6 @@ class JobContext {
   bool is_abort_reported_ = false;
   IndexSet earlier_ranks_;  // whose programs were ending before this node knew of first_abort_
   Timer abort_timer_;
-  std::set<Rank> early_exit_ranks_;  // that have not initialized since
-  std::list<Timer> restart_timers_;
   bool is_aborted_ = false;
   bool has_completed_fence_ = false;
   std::map<std::string, os::TemporaryPath> paths_;

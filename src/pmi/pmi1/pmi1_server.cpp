@@ -71,25 +71,18 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
   void initialize_rank() override {
     enable_sender_ids(socket_.native_handle());
     sender_pid_ = 0;
-    if (const pid_t pid = std::exchange(initialized_pid_, 0); pid > 0 && has_program_ended(pid)) {
-      context_.record_early_exit(rank_);
-    }
     context_.initialize_rank(rank_, Protocol::kPmi1);
     context_.require_local_ranks(rank_);
     server_.start_service();
   }
 
-  void finalize_rank() override {
-    initialized_pid_ = 0;
-    context_.finalize_rank(rank_, Protocol::kPmi1);
-  }
+  void finalize_rank() override { context_.finalize_rank(rank_, Protocol::kPmi1); }
 
   uint32_t get_application_number() const override {
     return get_program_index(context_.get_job().spec.programs, rank_);
   }
 
   size_t select_value_capacity(bool has_long_lines) override {
-    initialized_pid_ = sender_pid_.value_or(0);
     reads_long_mapping_ = server_.long_process_mapping_ &&
                           (has_long_lines || has_mpich_with_long_lines(sender_pid_.value_or(0)));
     return reads_long_mapping_ ? server_.long_value_capacity_ : pmi1::kValueCapacity;
@@ -148,7 +141,6 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
   Pmi1Session session_;
   bool reads_long_mapping_ = false;
   std::optional<pid_t> sender_pid_;  // of the last request; empty before cmd=init
-  pid_t initialized_pid_ = 0;  // of cmd=get_maxes, which follows cmd=init; 0 after cmd=finalize
 };
 
 Pmi1Server::Pmi1Server(JobContext& context, bool is_oversubscribed)

@@ -304,10 +304,8 @@ void PmixServer::add_message_handlers() {
     context_.finalize_rank(message.rank, Protocol::kPmix);
     finish_flush(message.rank);
   });
-  dispatcher_.add_handler<RankDisconnectedT>([this](const auto& message) {
-    context_.disconnect_rank(message.rank);
-    if (message.is_unfinalized_mpi) context_.record_early_exit(message.rank);
-  });
+  dispatcher_.add_handler<RankDisconnectedT>(
+      [this](const auto& message) { context_.disconnect_rank(message.rank); });
   dispatcher_.add_handler<RequestsFlushedT>(
       [this](const auto& message) { finish_flush(message.rank); });
   dispatcher_.add_handler<RankAbortedT>([this](const auto& message) {

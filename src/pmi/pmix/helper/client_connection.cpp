@@ -167,8 +167,8 @@ ssize_t ClientConnection::write_bytes(std::span<const iovec> parts) {
 void ClientConnection::handle_shutdown() {
   socket_ = -1;
   get_server().remove_client(*this);
-  get_server().channel.send_frame(make_frame(wire::pmi::RankDisconnectedT{
-      .rank = handshake_.rank, .is_unfinalized_mpi = is_open_mpi && !has_requested_finalize}));
+  get_server().channel.send_frame(
+      make_frame(wire::pmi::RankDisconnectedT{.rank = handshake_.rank}));
 }
 
 void ClientConnection::send_response(uint32_t tag, std::string_view payload) {

@@ -52,7 +52,6 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
 
   // For the handler.
   bool has_local_entries = false;
-  bool has_requested_finalize = false;
   bool is_open_mpi = false;  // it has committed a key of Open MPI
   std::atomic<bool> has_completed_fence = false;
   std::map<std::string, IndexSet> group_members;  // by group name

@@ -50,7 +50,6 @@ bool intercept_request(ClientConnection& connection, uint32_t tag, std::string_v
       server.ownerless_gets.handle_commit();
       return false;
     case kFinalizeCommand:
-      connection.has_requested_finalize = true;
       server.remove_client(connection);
       return false;
     case kNotifyCommand:

@@ -4,12 +4,16 @@ The independent tester of the core found it with a large sparse mapping: no fenc
 
 **Cause.** The process's pidfd becomes readable, and its socket closes, only after the dump. No fence succeeds meanwhile.
 
-**Fix.** Every 2 s the daemon reads `CoreDumping` in `/proc/PID/status` of each rank whose death the job would survive. The second poll that finds a
-dump reports the death, with the signal from `/proc/PID/stat`. The job's result still waits for the dump. The fence failed after 4.0 s.
+**Fix.** Every 2 s the daemon reads `CoreDumping` in each rank's `/proc/PID/status`. The second poll that finds a dump reports the death, with the
+signal from `/proc/PID/stat`. The fence failed after 4.0 s. The job's signals spare that process, and the root waits while nodes report dumps, unless
+the user or the time limit has ended the job.
 
-**Open.** A death that ends the job still waits. Reporting it early would let the job's SIGKILL truncate the dump 5 s later, and sparing the dump would
-let a hung file system defeat `kill` and the time limit. Neither was built. Older kernels do not show the signal during a dump; only a current one was tested.
+**Failed attempt.** The first version reported only deaths that the job survives, and spared nothing. The independent tester of that fix showed that a
+survivor's `banyan_abort` then truncated the dump.
 
-**Test.** `core_dump_delays_death`, which failed before. `core_dump_delays_job_end` is expected to fail.
+**Remains.** A program [below a wrapper](bug-wrapper-delays-crash.md) is not polled. Kernels before 5.17 should hide the signal during a dump; only a current one was tested.
 
-**Cost.** One read of `/proc` per such rank every 2 s. A survivor that aborts the job can now truncate a dump that takes over 7 s.
+**Tests.** `core_dump_delays_death`, `core_dump_delays_job_end` and `survivor_abort_truncates_core`, which each failed before their fix. The first now
+ends the dump itself after any outcome. `core_dump_outlasts_time_limit` guards the wait.
+
+**Cost.** One read of `/proc` per rank every 2 s. A failed job waits for all dumps, and a requested end for up to 15 s instead of 5.

@@ -23,6 +23,9 @@ namespace {
 
 // A batch fits in a pipe, so its jobs are submitted although the reader waits for the first.
 constexpr size_t kPrintedIdBatchSize = 2048;
+// A pipe that is writable but not empty takes this many lines without blocking.
+constexpr size_t kIdsPerLaterWrite = 128;
+constexpr std::chrono::milliseconds kStdoutPollInterval{10};
 
 Placement place_on_nodes(const wire::TreeDescriptionT& tree, const IndexSet& node_set,
                          const PlacementRequest& request) {
@@ -61,22 +64,16 @@ bool can_hold_any_job(const wire::TreeDescriptionT& tree, const LaunchPlan& plan
   });
 }
 
-// Returns the number of printed ids, which is less than that of `jobs` only after a signal.
-size_t print_job_ids(std::span<const JobPlan> jobs) {
-  // A writable pipe takes this many lines at once, without blocking.
-  constexpr size_t kIdsPerWrite = 128;
-  constexpr int kPollTimeoutMs = 100;
-  size_t printed_count = 0;
-  while (printed_count < jobs.size() && !TerminationDeferral::has_signal()) {
-    pollfd output{.fd = STDOUT_FILENO, .events = POLLOUT};
-    if (::poll(&output, 1, kPollTimeoutMs) <= 0) continue;
-    for (const JobPlan& job : jobs.subspan(printed_count) | std::views::take(kIdsPerWrite)) {
-      fmt::print("{}\n", job.spec.job_id);
-      ++printed_count;
-    }
-    os::check_result(std::fflush(stdout), "cannot write to stdout");
-  }
-  return printed_count;
+bool is_stdout_writable() {
+  pollfd output{.fd = STDOUT_FILENO, .events = POLLOUT};
+  return ::poll(&output, 1, 0) > 0;
+}
+
+// With one write. Returns 0 or an errno value.
+int print_job_ids(std::span<const JobPlan> jobs) {
+  std::string text;
+  for (const JobPlan& job : jobs) text += fmt::format("{}\n", job.spec.job_id);
+  return os::write_fully(STDOUT_FILENO, text);
 }
 
 // 0 unless the request leaves the numbers of ranks per node to the tree.
@@ -213,16 +210,33 @@ int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree,
       if (!reported_reasons.contains(*failure)) fmt::print(stderr, "banyan: {}\n", *failure);
       return exit_status == 0 ? kLaunchFailureStatus : exit_status;
     }
-    is_committed = false;
     // No job runs whose id the caller lacks, and each printed id is queued.
     const TerminationDeferral deferral;
-    const auto members = std::span(plan.jobs).subspan(
-        offset, std::min(kPrintedIdBatchSize, plan.jobs.size() - offset));
-    for (const JobPlan& member : members.first(print_job_ids(members))) {
-      pending_jobs.insert(member.spec.job_id);
-      submitter.send_request(make_frame(member.spec));
+    const auto pipe_handler = std::signal(SIGPIPE, SIG_IGN);
+    const size_t end_index = std::min(offset + kPrintedIdBatchSize, plan.jobs.size());
+    int error_number = 0;
+    for (size_t index = offset; index < end_index && !TerminationDeferral::has_signal();) {
+      if (index > 0 && !is_stdout_writable()) {
+        tree.get_context().run_for(kStdoutPollInterval);
+        continue;
+      }
+      const auto members = std::span(plan.jobs).subspan(
+          index, std::min(index == 0 ? kPrintedIdBatchSize : kIdsPerLaterWrite, end_index - index));
+      error_number = print_job_ids(members);
+      if (error_number != 0) break;
+      is_committed = false;
+      for (const JobPlan& member : members) {
+        pending_jobs.insert(member.spec.job_id);
+        submitter.send_request(make_frame(member.spec));
+      }
+      index += members.size();
     }
     while (!is_committed && !pending_jobs.empty()) tree.get_context().run_one();
+    std::signal(SIGPIPE, pipe_handler);
+    if (error_number == EPIPE) std::raise(SIGPIPE);
+    if (error_number != 0) {
+      throw std::system_error(error_number, std::generic_category(), "cannot write to stdout");
+    }
   }
   while (!pending_jobs.empty() && !(returns_once_queued && is_committed)) {
     tree.get_context().run_one();

@@ -78,6 +78,10 @@ void JobCoordinator::add_report_handlers() {
       [this](NodeIndex, const wire::RanksFailedT& report) { handle_failures(report); });
   reports.add_handler<wire::FailureAgeT>(
       [this](NodeIndex, const wire::FailureAgeT& report) { handle_failure_age(report); });
+  reports.add_handler<wire::CoreDumpPendingT>(
+      [this](NodeIndex, const wire::CoreDumpPendingT& report) {
+        if (Run* run = find_run(report.job_id)) run->has_recent_core_dump = true;
+      });
   reports.add_handler<wire::RanksFinishedT>([this](NodeIndex, const wire::RanksFinishedT& report) {
     Run* run = find_run(report.job_id);
     if (run == nullptr) return;
@@ -213,6 +217,7 @@ void JobCoordinator::send_input(JobId job_id, const Frame& frame) {
 void JobCoordinator::abort_job(const wire::AbortJobT& request) {
   Run* run = find_run(request.job_id);
   if (run == nullptr) return;
+  run->is_end_requested = true;
   record_cause(*run, request.exit_status, request.reason);
   end_job(*run, request.signal_number);
 }
@@ -346,8 +351,10 @@ void JobCoordinator::end_job(Run& run, int signal_number) {
 
 void JobCoordinator::start_end_timeout(Run& run) {
   run.has_recent_output = false;
+  run.has_recent_core_dump = false;
   run.deadline_timer.start(kEndTimeout, [this, &run] {
     if (is_output_paused_ || run.has_recent_output ||
+        (run.has_recent_core_dump && !run.is_end_requested) ||
         (!run.is_output_discarded && ports_.is_output_pending(run.job.id))) {
       start_end_timeout(run);
       return;

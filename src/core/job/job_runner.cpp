@@ -275,15 +275,10 @@ void JobRunner::on_rank_exited(JobId job_id, Rank rank, RankExit exit) {
 }
 
 void JobRunner::on_rank_crashed(JobId job_id, Rank rank, int signal_number) {
-  if (Run* run = find_run(job_id)) end_rank(*run, rank, {.signal_number = signal_number});
-}
-
-bool JobRunner::is_death_survivable(JobId job_id, Rank rank) {
-  const Run* run = find_run(job_id);
-  if (run == nullptr) return false;
-  const wire::FailurePolicy policy = run->job.spec.failure_policy;
-  return policy == wire::FailurePolicy::Auto ? run->sessions.is_death_survivable(rank)
-                                             : policy != wire::FailurePolicy::Abort;
+  Run* run = find_run(job_id);
+  if (run == nullptr) return;
+  tree_.reporter.send_report(make_frame(wire::CoreDumpPendingT{.job_id = job_id}));
+  end_rank(*run, rank, {.signal_number = signal_number});
 }
 
 void JobRunner::end_rank(Run& run, Rank rank, RankExit exit) {
@@ -294,12 +289,16 @@ void JobRunner::end_rank(Run& run, Rank rank, RankExit exit) {
       exit.signal_number == 0 ? exit.exit_code : kSignalStatusBase + exit.signal_number;
   const bool is_dead = exit.signal_number != 0 || is_unfinalized || (status != 0 && !is_finalized);
   if (is_dead || status != 0) {
+    const wire::FailurePolicy policy = run.job.spec.failure_policy;
+    const bool is_fatal =
+        policy == wire::FailurePolicy::Abort ||
+        (policy == wire::FailurePolicy::Auto && !run.sessions.is_death_survivable(rank));
     wire::RanksFailedT failure{
         .job_id = run.job.id,
         .rank = rank,
         .exit_status = get_failure_status(status),
         .cause = describe_exit(exit, is_unfinalized) + describe_memory_shortage(exit),
-        .ends_job = is_dead && !is_death_survivable(run.job.id, rank)};
+        .ends_job = is_dead && is_fatal};
     if (is_dead) failure.dead_ranks.emplace_back(rank, 1);
     add_failure(run, std::move(failure));
   }

@@ -43,7 +43,6 @@ class JobRunner : public RankEvents {
   void on_rank_finalized(JobId job_id, Rank rank, RankInterface interface) override;
   void on_rank_aborted(JobId job_id, Rank rank, int exit_code, const std::string& message) override;
   void on_rank_exited(JobId job_id, Rank rank, RankExit exit) override;
-  bool is_death_survivable(JobId job_id, Rank rank) override;
   void on_rank_crashed(JobId job_id, Rank rank, int signal_number) override;
   void on_rank_output(JobId job_id, Rank rank, bool is_stderr, Bytes data) override;
   void on_output_lost(JobId job_id, Rank rank, const std::string& cause) override;

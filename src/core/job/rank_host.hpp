@@ -57,9 +57,7 @@ class RankEvents {
                                const std::string& message) = 0;
   // Reported after the requests that the rank wrote before its exit have been handled.
   virtual void on_rank_exited(JobId job_id, Rank rank, RankExit exit) = 0;
-  // Whether the job continues if `rank` dies now.
-  virtual bool is_death_survivable(JobId /*job_id*/, Rank /*rank*/) { return false; }
-  // A survivable death whose core dump delays on_rank_exited. The rank's requests are handled.
+  // Repeats while a core dump delays on_rank_exited. The rank's requests have been handled.
   virtual void on_rank_crashed(JobId /*job_id*/, Rank /*rank*/, int /*signal_number*/) {}
   // `data` is as in wire::RankOutput.
   virtual void on_rank_output(JobId job_id, Rank rank, bool is_stderr, Bytes data) = 0;
@@ -83,9 +81,10 @@ class RankHost {
   virtual void prepare_job(const Job& job, Completion completion) = 0;
   // Completes when every local rank has been executed, or at the first failure.
   virtual void start_ranks(const Job& job, Completion completion) = 0;
-  // Also applies to ranks that start_ranks has not reached yet.
+  // Also applies to ranks that start_ranks has not reached yet. Spares a reported core dump.
   virtual void signal_ranks(JobId job_id, int signal_number) = 0;
   // Likewise, for the signal that ends the job. The caller sends SIGKILL after the grace period.
+  // SIGKILL as `signal_number` also ends core dumps.
   virtual void end_ranks(JobId job_id, int signal_number) { signal_ranks(job_id, signal_number); }
   // Reports, before it returns, the exit of each local rank in `ranks` that has already terminated.
   virtual void poll_ranks(JobId job_id, const IndexSet& ranks) = 0;

@@ -41,7 +41,7 @@ void JobProcesses::signal_ranks(int signal_number) {
   }
   std::vector<const os::Process*> processes;
   for (const LocalRank& local : ranks_) {
-    if (local.running) processes.push_back(&local.running->process);
+    if (local.running && !local.has_exited) processes.push_back(&local.running->process);
   }
   if (descendants_) descendants_->signal_processes(processes, signal_number);
   if (signal_number == SIGKILL) {
@@ -59,7 +59,14 @@ void JobProcesses::signal_ranks(int signal_number) {
 
 void JobProcesses::end_ranks(int signal_number) {
   if (!is_killed()) set_group_state(JobDescendants::GroupState::kEnding);
+  if (signal_number == SIGKILL) end_core_dumps();
   signal_ranks(signal_number);
+}
+
+void JobProcesses::end_core_dumps() {
+  for (const LocalRank& local : ranks_) {
+    if (local.running && local.has_exited) ::kill(local.running->process.get_pid(), SIGKILL);
+  }
 }
 
 void JobProcesses::set_group_state(JobDescendants::GroupState state) {
@@ -89,6 +96,7 @@ void JobProcesses::remove_job() {
   if (state_ == State::kPreparing) remove_descriptor_load();
   if (state_ == State::kPreparing || state_ == State::kDrained) return;
   context_.removed_jobs.push_back(shared_from_this());
+  end_core_dumps();
   signal_ranks(SIGKILL);
   for (LocalRank& local : ranks_) {
     detach_rank(local);
@@ -224,12 +232,8 @@ void JobProcesses::schedule_core_dump_poll() {
   }));
 }
 
-// A death that ends the job waits for the dump, which the job's SIGKILL would truncate.
 void JobProcesses::poll_core_dump(LocalRank& local) {
-  if (job_ == nullptr || !local.running || local.has_exited ||
-      !context_.events.is_death_survivable(job_id_, local.rank)) {
-    return;
-  }
+  if (job_ == nullptr || !local.running) return;
   const int signal_number = os::find_core_dump_signal(local.running->process.get_pid());
   if (signal_number == 0 || !std::exchange(local.is_dumping_core, true)) return;
   mark_exited(local);

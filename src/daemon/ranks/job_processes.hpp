@@ -133,6 +133,7 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   bool defer_exit(LocalRank& local);
   void report_exit(LocalRank& local, bool may_defer = true);
   void mark_exited(LocalRank& local);
+  void end_core_dumps();
   void schedule_core_dump_poll();
   void poll_core_dump(LocalRank& local);
 

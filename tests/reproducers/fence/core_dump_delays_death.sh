@@ -4,7 +4,7 @@
 . "$(dirname "${BASH_SOURCE[0]}")/../common.sh"; build fence_core_dump
 grep -q '^[|@/]' /proc/sys/kernel/core_pattern && exit 77
 core_limit_kib=65536; [ "$CONTROL" = 1 ] && core_limit_kib=0
-ulimit -c $core_limit_kib || exit 2
+ulimit -c $core_limit_kib || exit 77
 timeout 100 "$B" run --local-nodes 2 --ppn 1 "$@" ./fence_core_dump 8192 >output 2>&1
 cat output
 grep -q BUG output && exit 1

@@ -15,6 +15,7 @@ int main(int argc, char** argv) {
     if (memory == MAP_FAILED) banyan_abort(2, "mmap failed");
     memory[0] = 1;
   }
+  signal(SIGTERM, SIG_IGN);
   pid_t pid = getpid();
   CHECK(banyan_broadcast(NULL, 1, &pid, sizeof pid, NULL));
   if (job.rank == 1) raise(SIGSEGV);
@@ -26,6 +27,7 @@ int main(int argc, char** argv) {
   printf("%safter %.1f s: fence status %d, death reported: %s\n",
          status == BANYAN_ERR_TIMEOUT ? "BUG: " : "", get_time_s() - crash_time_s, status,
          banyan_wait_for_failure(0, 0) == BANYAN_OK ? "yes" : "no");
-  if (status == BANYAN_ERR_TIMEOUT) kill(pid, SIGKILL); /* ends the dump */
+  fflush(stdout);
+  kill(pid, SIGKILL); /* ends the dump */
   banyan_abort(3, "the measurement is complete");
 }

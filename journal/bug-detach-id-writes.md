@@ -1,0 +1,10 @@
+# `run --detach` lost printed ids, or hung on a socket
+
+The independent tester of the queue's fixes found both regressions, before any release.
+
+**Cause.** The ids were printed 128 at a time after a `poll`, but submitted only after 2,048. `head -1` could close the pipe in between, and a socket
+stops reporting `POLLOUT` long before it is full.
+
+**Fix.** The first 2,048 ids take one write without `poll`. Each write's jobs are submitted at once, and SIGPIPE waits for their commit.
+
+**Tests.** `closed_pipe_leaves_printed_id_unknown` and `detach_hangs_on_socket`. **Cost:** a full stdout is polled every 10 ms.

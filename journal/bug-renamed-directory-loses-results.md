@@ -6,3 +6,5 @@
 - **Remaining,** by reading: a root that is elected after the rename has no such descriptor, and a new directory with the old name gets the events.
 - **Test.** `queue/renamed_directory_loses_results.sh`.
 - **Cost.** One more `open` per batch of events. The descriptor keeps the log's file system busy while the root runs.
+
+The remainder is `failover_after_rename_loses_results`, expected to fail.

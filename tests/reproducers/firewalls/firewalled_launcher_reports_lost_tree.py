@@ -1,0 +1,32 @@
+#!/usr/bin/env python3
+"""A firewall rejects the new connections of a command's host. `stop` must not take that for the end
+of the tree, which keeps running."""
+
+import os
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "history"))
+
+from history_cluster import IS_CONTROL, SECOND_LOGIN, Cluster, read_file, run_case, run_command
+
+
+def find_bug():
+    cluster = Cluster(3)
+    cluster.start_tree()
+    Path("copy").touch(0o600)
+    Path("copy").write_text(read_file("tree"))
+    if not IS_CONTROL:
+        run_command(
+            *("nsenter", f"--net=/run/netns/h{SECOND_LOGIN}", "nft", "-f", "-"),
+            text="add table ip faults\n"
+            "add chain ip faults output { type filter hook output priority 0; }\n"
+            "add rule ip faults output tcp flags & (syn | ack) == syn reject with tcp reset\n",
+        )
+    status = cluster.start_banyan(SECOND_LOGIN, "stop", "stop", "--tree", "tree").wait(60)
+    is_running = cluster.start_banyan(0, "status", "status", "--tree", "copy").wait(60) == 0
+    print(f"stop returned {status}; the tree is running: {is_running}", read_file("stop.err"))
+    return is_running and (status == 0 or not os.path.exists("tree"))
+
+
+run_case(find_bug)

@@ -1,0 +1,34 @@
+#!/usr/bin/env python3
+"""R2, D6: after a failover to node 0, a `stop` without a path to that node ends the tree through a
+relay, then waits 30 s and exits with 125. CONTROL=1 keeps the direct path to the root."""
+
+import glob
+import time
+
+from history_cluster import (
+    IS_CONTROL,
+    SECOND_LOGIN,
+    Cluster,
+    read_file,
+    run_case,
+    send_signal,
+    wait_until,
+)
+
+
+def find_bug():
+    cluster = Cluster(5)
+    cluster.start_tree()
+    time.sleep(1)
+    send_signal(cluster.find_processes("root"))
+    assert wait_until(lambda: cluster.find_processes("root", [0]), 10), "node 0 has no root"
+    time.sleep(1)
+    if not IS_CONTROL:
+        cluster.drop_packets([SECOND_LOGIN], [0])
+    status = cluster.start_banyan(SECOND_LOGIN, "stop", "stop", "--tree", "tree").wait(60)
+    print(f"stop: status {status} {read_file('stop.err')!r}; files: {glob.glob('tree*')}")
+    print("remaining daemons:", len(cluster.find_processes("daemon")))
+    return status != 0
+
+
+run_case(find_bug)

@@ -12,7 +12,9 @@ The independent tester of request histories found it: with 55% loss between pair
 - An abandoned link was closed gracefully. For up to 5 s its kernel acknowledged the peer's frames, which were dropped.
 - A link counted as stalled only after a retransmission, which an inflated round-trip estimate postpones.
 
-**Fix.** Sessions of every channel poll for a stall until all frames are acknowledged, and abandon the link if a relayed answer shows that any frame is missing. A lost route, an unanswered handshake and an overdue retransmission count as stalls. An abandoned link is reset.
+**Failed attempt.** The same bypass on every channel: see [bug-bypass-resends-data](bug-bypass-resends-data.md).
+
+**Fix.** Control sessions, and bulk sessions with a small backlog, poll for a stall until all frames are acknowledged, and abandon the link if a relayed answer shows that any frame is missing. A lost route, an unanswered handshake and an overdue retransmission count as stalls. An abandoned link is reset.
 
 | Longest delay | Before | After |
 |---|---|---|
@@ -25,4 +27,4 @@ The independent tester of request histories found it: with 55% loss between pair
 
 **Test.** The reproducer, `BypassesAStalledLinkThatTheTransportDoesNotFail`, `LossBetweenAPairDelaysNoFrameForLong`, `MeshLinkIsStalledIfItsClientHelloIsUnacknowledged` and `AbortResetsALinkAheadOfItsQueuedFrames`. The overdue retransmission has no test of its own.
 
-**Cost.** One `getsockopt` per 0.2 s and session with unacknowledged frames. Data sessions dial two relays after 0.4 s of an outage, instead of about 2 s.
+**Cost.** One `getsockopt` per 0.2 s and session with unacknowledged frames. Those bulk sessions dial two relays after 0.4 s of an outage, instead of about 2 s.

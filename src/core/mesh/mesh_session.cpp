@@ -23,6 +23,12 @@ constexpr Duration kStallTimeout = 400ms;
 constexpr Duration kStallPollInterval = 200ms;
 // Without an acknowledgement or answer in between. The peer is then probably lost.
 constexpr uint32_t kMaxBypassAttemptCount = 2;
+// A bypass resends all retained frames through a relay, which copies them and may share the link's
+// bottleneck. So it serves deaths and small fences, but not output, messages or a large backlog.
+constexpr size_t kMaxBypassBytes = size_t{256} << 10;
+constexpr bool can_bypass_stalls(Channel channel) {
+  return channel == Channel::kControl || channel == Channel::kBulk;
+}
 // A handshake that takes longer than any pause may have lost its reply.
 constexpr uint32_t kSilentRoundCountBeforeRelay = 4;
 // The root probably reaches a peer that it has not declared dead by then. Any earlier, an outage
@@ -63,7 +69,7 @@ void MeshSession::send_frame(Frame frame) {
     send_acknowledgement();
   }
   if (!probe_timer_.is_pending()) start_probe_timer();
-  if (channel_ != Channel::kForwarded && !stall_timer_.is_pending()) {
+  if (can_bypass_stalls(channel_) && !stall_timer_.is_pending()) {
     start_stall_timer(kStallTimeout);
   }
 }
@@ -72,12 +78,25 @@ void MeshSession::start_stall_timer(Duration delay) {
   stall_timer_.start(delay, [this] { bypass_stalled_link(); });
 }
 
+bool MeshSession::has_large_backlog() const {
+  size_t retained_bytes = 0;
+  for (const Frame& frame : retained_frames_) {
+    retained_bytes += get_encoded_size(frame);
+    if (retained_bytes > kMaxBypassBytes) return true;
+  }
+  return false;
+}
+
 bool MeshSession::is_blocked_by_link() const {
-  if (link_ == 0 || (route_ && !route_->is_direct())) return false;
-  if (draining_link_ != 0) return carrier_.is_link_stalled(draining_link_);
+  if (!can_bypass_stalls(channel_) || link_ == 0 || (route_ && !route_->is_direct())) return false;
+  if (carrier_.is_link_stalled(draining_link_ != 0 ? draining_link_ : link_)) {
+    // A death may be queued behind any control backlog.
+    return channel_ == Channel::kControl || !has_large_backlog();
+  }
   // If the reply to a new link's handshake or probe is lost, only the peer's kernel sees the stall.
-  const bool has_lost_route = !route_ && route_generation_ > 0;
-  return has_lost_route || carrier_.is_link_stalled(link_);
+  const bool has_lost_route = !route_ && route_generation_ > 0 && draining_link_ == 0;
+  // The previous relay may still be delivering a large backlog.
+  return has_lost_route && !has_large_backlog();
 }
 
 // The transport never fails a lossy link that makes some progress, and such a link can stall at any
@@ -92,7 +111,7 @@ void MeshSession::bypass_stalled_link() {
   ++bypass_attempt_count_;
   // The search after the link's failure begins with the same relays, and so opens no further link.
   const uint32_t cursor = relay_cursor_;
-  probe_relays();
+  probe_relays(/*includes_root=*/channel_ == Channel::kControl);
   relay_cursor_ = cursor;
 }
 
@@ -232,6 +251,8 @@ void MeshSession::handle_answer(MeshRoute route, const wire::MeshProbeAnswer& an
   if (has_loss && !route.is_direct() && route_ && route_->is_direct()) {
     // The peer is running. On a working link the probe has only overtaken the frames.
     if (acknowledged_count_ >= overdue_count_ && !is_blocked_by_link()) return;
+    // Suppresses another search, whose probe could make the peer send its data through the root.
+    if (channel_ != Channel::kControl) needs_relay_ = true;
     abandon_link();
   }
   // The answer to an earlier probe says nothing about the frames that followed that probe.
@@ -251,15 +272,14 @@ void MeshSession::probe_routes() {
   start_probe_timer();
 }
 
-void MeshSession::probe_relays() {
+void MeshSession::probe_relays(bool includes_root) {
   for (uint32_t count = 0; count < kRelaysPerRound; ++count) {
-    if (const auto relay = carrier_.select_relay(peer_, relay_cursor_)) {
-      send_probe({.relay = *relay});
-    }
+    const auto relay = carrier_.select_relay(peer_, relay_cursor_);
+    if (relay && (includes_root || *relay != kRootNode)) send_probe({.relay = *relay});
   }
   const bool needs_root = carrier_.has_root_relayed() ||
                           silent_round_count_ >= get_silent_round_count_before_root(channel_);
-  if (needs_root && peer_ != kRootNode) send_probe({.relay = kRootNode});
+  if (includes_root && needs_root && peer_ != kRootNode) send_probe({.relay = kRootNode});
 }
 
 void MeshSession::request_dials() {

@@ -7,7 +7,7 @@
 // No timer resends anything. A sender that has lost its route, or sees no acknowledgement, sends a
 // small probe, and the answer's count shows which frames were lost. While direct connections fail,
 // each round also probes through a few more relays, and the first to answer becomes the route. A
-// link that stalls is bypassed in the same way, without waiting for the transport to fail it.
+// link that stalls may be bypassed in the same way, before the transport fails it.
 //
 // A firewall may block all of this side's connects, those to relays too. So a round without a route
 // or a TCP connection also asks the peer to dial.
@@ -94,10 +94,12 @@ class MeshSession {
   void release_frames(uint64_t received_count);
   void send_probe(MeshRoute route);
   void handle_answer(MeshRoute route, const wire::MeshProbeAnswer& answer);
-  void probe_relays();
+  void probe_relays(bool includes_root = true);
   void request_dials();
   void start_stall_timer(Duration delay);
-  // Whether the retained frames wait for a direct link that may be losing packets.
+  bool has_large_backlog() const;
+  // Whether the retained frames wait for a direct link that may be losing packets, and are worth
+  // resending through a relay.
   bool is_blocked_by_link() const;
   void bypass_stalled_link();
   void start_probe_timer();

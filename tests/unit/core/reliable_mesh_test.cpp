@@ -258,12 +258,11 @@ TEST(ReliableMeshTest, DetoursAroundABlockedPathAndReturns) {
   }
 }
 
-constexpr std::array kDirectChannels{Channel::kControl, Channel::kMessage, Channel::kFetch,
-                                     Channel::kBulk};
+constexpr std::array kBypassingChannels{Channel::kControl, Channel::kBulk};
 
 // Below 400 ms of `delay`, a frame that has arrived is still unacknowledged when the link stalls.
 TEST(ReliableMeshTest, BypassesAStalledLinkThatTheTransportDoesNotFail) {
-  for (const Channel channel : kDirectChannels) {
+  for (const Channel channel : kBypassingChannels) {
     for (Duration delay = 50ms; delay < 700ms; delay += 100ms) {
       Cluster cluster(8);
       cluster.network.get_conditions().unacknowledged_timeout = 60s;
@@ -279,7 +278,7 @@ TEST(ReliableMeshTest, BypassesAStalledLinkThatTheTransportDoesNotFail) {
 
 TEST(ReliableMeshTest, LossBetweenAPairDelaysNoFrameForLong) {
   for (uint64_t seed = 0; seed < 120; ++seed) {
-    const Channel channel = kDirectChannels[seed % kDirectChannels.size()];
+    const Channel channel = kBypassingChannels[seed % kBypassingChannels.size()];
     Cluster cluster(8, seed);
     cluster.send_frames(0, 1, 1, channel);
     ASSERT_TRUE(cluster.deliver_within(10ms));
@@ -292,6 +291,32 @@ TEST(ReliableMeshTest, LossBetweenAPairDelaysNoFrameForLong) {
       }
     }
   }
+}
+
+// Stalls the link from node 0 to node 1 for 3 s, with frame_count frames queued on it.
+uint64_t count_frames_resent_in_stall(uint32_t node_count, Channel channel, uint64_t frame_count) {
+  Cluster cluster(node_count);
+  cluster.network.get_conditions().unacknowledged_timeout = 60s;
+  cluster.send_frames(0, 1, 1, channel);
+  EXPECT_TRUE(cluster.deliver_within(1s));
+  cluster.network.block_pair(0, 1);
+  cluster.send_frames(0, 1, frame_count, channel);
+  cluster.network.run_for(3s);
+  cluster.network.heal_partitions();
+  EXPECT_TRUE(cluster.deliver_within(10s));
+  return cluster.meshes[0].get_resent_frame_count();
+}
+
+TEST(ReliableMeshTest, StallResendsNoOutputOrLargeBacklog) {
+  EXPECT_EQ(count_frames_resent_in_stall(8, Channel::kMessage, 1), 0);
+  EXPECT_EQ(count_frames_resent_in_stall(8, Channel::kFetch, 1), 0);
+  EXPECT_EQ(count_frames_resent_in_stall(8, Channel::kBulk, 10'000), 0);
+  EXPECT_EQ(count_frames_resent_in_stall(8, Channel::kBulk, 1), 1);
+}
+
+TEST(ReliableMeshTest, StallSendsOnlyControlFramesThroughTheRoot) {
+  EXPECT_EQ(count_frames_resent_in_stall(2, Channel::kBulk, 1), 0);
+  EXPECT_EQ(count_frames_resent_in_stall(2, Channel::kControl, 1), 1);
 }
 
 TEST(ReliableMeshTest, FindsTheOnlyUsableRelay) {

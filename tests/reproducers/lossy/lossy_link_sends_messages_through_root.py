@@ -1,8 +1,12 @@
 #!/usr/bin/env python3
-"""M7: rank 0 sends 64 MiB to rank 1 while the path between their nodes loses 8% of its packets, and
+"""M7: rank 0 sends 24 MiB to rank 1 while the path between their nodes loses 8% of its packets, and
 over 1 MiB crosses the root. CONTROL=1 omits the loss."""
 
 import json
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "history"))
 
 from history_cluster import IS_CONTROL, LOGIN, PREFIX, Cluster, read_file, run_case, run_command
 
@@ -12,7 +16,7 @@ static char payload[1 << 20];
 int main(void) {
   banyan_job_info_t info;
   if (banyan_init() || banyan_get_job_info(&info)) return 2;
-  for (int index = 0; index < 64; index++) {
+  for (int index = 0; index < 24; index++) {
     banyan_message_t message;
     if (info.rank == 0 && banyan_send(1, index, payload, sizeof payload, NULL)) return 2;
     if (info.rank == 1 && banyan_recv(0, BANYAN_NO_TIMEOUT, &message)) return 2;

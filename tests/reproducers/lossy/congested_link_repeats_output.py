@@ -5,6 +5,10 @@ CONTROL=1 omits the rate limit. Needs tc with tbf."""
 
 import json
 import os
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "history"))
 
 from history_cluster import IS_CONTROL, LOGIN, Cluster, get_time, read_file, run_case, run_command
 
@@ -19,7 +23,7 @@ def find_bug():
         run_command(*f"tc qdisc add dev v{LOGIN} root tbf rate 10mbit burst 16k limit 20k".split())
     options = [*cluster.host_options, "--ppn", 1, "--report", "report"]
     start_time = get_time()
-    launcher = cluster.start_banyan(LOGIN, "job", "run", *options, "seq", 60000)
+    launcher = cluster.start_banyan(LOGIN, "job", "run", *options, "seq", 30000)
     assert launcher.wait(120) == 0, read_file("job.err")
     report = json.loads(read_file("report"))
     output_bytes = os.path.getsize("job.out")

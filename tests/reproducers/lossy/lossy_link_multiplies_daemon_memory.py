@@ -4,7 +4,11 @@ memory exceeds 55 MiB, against 43 MiB without the loss. CONTROL=1 omits the loss
 
 import os
 import re
+import sys
 import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "history"))
 
 from history_cluster import (
     IS_CONTROL,

@@ -3,7 +3,11 @@
 relay, then waits 30 s and exits with 125. CONTROL=1 keeps the direct path to the root."""
 
 import glob
+import sys
 import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "history"))
 
 from history_cluster import (
     IS_CONTROL,

@@ -1,0 +1,15 @@
+# The bypass of stalled links multiplied traffic and memory
+
+The independent tester of links found three regressions of [bug-lossy-link-delays-death](bug-lossy-link-delays-death.md):
+
+- Through a congested port, 22 MB of output took 35 s instead of 21 s, and the root received 38 MB.
+- With 8% loss at one node, a 16 MB value took healthy daemons to 237 MiB instead of 43 MiB.
+- With 8% loss between two nodes, up to 37 MB of their messages crossed the root.
+
+**Cause.** One retransmission timeout made a session of any channel resend its whole backlog through a relay, which might be the root. When the direct link reconnected, the lost route counted as a stall, and a second relay got another copy.
+
+**Fix.** Only the control channel and the bulk channel, which carries fences, bypass a stall. The bulk channel does so with at most 256 KiB retained, and does not probe the root for it. A lost route counts as a stall only within that size, on the control channel too.
+
+**Test.** `StallResendsNoOutputOrLargeBacklog`, `StallSendsOnlyControlFramesThroughTheRoot`, `congested_link_repeats_output.py` and `lossy_link_sends_messages_through_root.py`. The script for memory took up to 70 s and had a narrow margin, so the first unit test replaces it.
+
+**Cost.** As before the bypass, heavy loss between a pair can delay messages and output by over 10 s. That is open: `lossy_link_delays_messages.py`.

@@ -8,7 +8,9 @@ The independent tester of links found three regressions of [bug-lossy-link-delay
 
 **Cause.** One retransmission timeout made a session of any channel resend its whole backlog through a relay, which might be the root. When the direct link reconnected, the lost route counted as a stall, and a second relay got another copy.
 
-**Fix.** Only the control channel and the bulk channel, which carries fences, bypass a stall. The bulk channel does so with at most 256 KiB retained, and does not probe the root for it. A lost route counts as a stall only within that size, on the control channel too.
+**Failed attempt.** A size limit alone. Flow control keeps messages below it, so 63 senders to one congested node still sent 64 MB instead of 38 MB.
+
+**Fix.** Only the control channel and the bulk channel, which carries fences, bypass a stall. The bulk channel does so with at most 256 KiB and no messages retained, and does not probe the root for it. A lost route counts as a stall only within that size, on the control channel too.
 
 **Test.** `StallResendsNoOutputOrLargeBacklog`, `StallSendsOnlyControlFramesThroughTheRoot`, `congested_link_repeats_output.py` and `lossy_link_sends_messages_through_root.py`. The script for memory took up to 70 s and had a narrow margin, so the first unit test replaces it.
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/messaging_generated.h"
+
 namespace banyan {
 namespace {
 
@@ -78,11 +80,14 @@ void MeshSession::start_stall_timer(Duration delay) {
   stall_timer_.start(delay, [this] { bypass_stalled_link(); });
 }
 
-bool MeshSession::has_large_backlog() const {
+bool MeshSession::has_costly_backlog() const {
   size_t retained_bytes = 0;
   for (const Frame& frame : retained_frames_) {
     retained_bytes += get_encoded_size(frame);
-    if (retained_bytes > kMaxBypassBytes) return true;
+    // Flow control keeps the backlog of messages small, however many follow.
+    if (retained_bytes > kMaxBypassBytes || get_header<wire::PacketBatch>(frame) != nullptr) {
+      return true;
+    }
   }
   return false;
 }
@@ -91,12 +96,12 @@ bool MeshSession::is_blocked_by_link() const {
   if (!can_bypass_stalls(channel_) || link_ == 0 || (route_ && !route_->is_direct())) return false;
   if (carrier_.is_link_stalled(draining_link_ != 0 ? draining_link_ : link_)) {
     // A death may be queued behind any control backlog.
-    return channel_ == Channel::kControl || !has_large_backlog();
+    return channel_ == Channel::kControl || !has_costly_backlog();
   }
   // If the reply to a new link's handshake or probe is lost, only the peer's kernel sees the stall.
   const bool has_lost_route = !route_ && route_generation_ > 0 && draining_link_ == 0;
   // The previous relay may still be delivering a large backlog.
-  return has_lost_route && !has_large_backlog();
+  return has_lost_route && !has_costly_backlog();
 }
 
 // The transport never fails a lossy link that makes some progress, and such a link can stall at any

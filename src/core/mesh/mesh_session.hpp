@@ -97,7 +97,7 @@ class MeshSession {
   void probe_relays(bool includes_root = true);
   void request_dials();
   void start_stall_timer(Duration delay);
-  bool has_large_backlog() const;
+  bool has_costly_backlog() const;
   // Whether the retained frames wait for a direct link that may be losing packets, and are worth
   // resending through a relay.
   bool is_blocked_by_link() const;

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """64 nodes write output through a 10 Mbit/s switch port with a 20 KB queue, and no node fails. The
-daemons resend it through relays over the same port, so the root receives over 1.3 times its size.
+daemons resend it through relays over the same port, so the root receives over 1.5 times its size.
 CONTROL=1 omits the rate limit. Needs tc with tbf."""
 
 import json
@@ -32,7 +32,7 @@ def find_bug():
         f"{output_bytes} bytes of output took {get_time() - start_time:.1f} s; the root received "
         f"{received_bytes} bytes; totals: {report['totals']}"
     )
-    return received_bytes > 1.3 * output_bytes
+    return received_bytes > 1.5 * output_bytes
 
 
 run_case(find_bug)

@@ -5,3 +5,5 @@
 - **Fix.** For an explicit 1, the launcher replaces the inherited value. `-x` still overrides it.
 - **Test.** `options/one_cpu_keeps_slurm_count.sh`.
 - **Cost.** None.
+
+The first fix changed the variable for every program of the job; its tester found that (`one_cpu_changes_other_program`).

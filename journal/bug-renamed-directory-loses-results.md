@@ -8,3 +8,4 @@
 - **Cost.** One more `open` per batch of events. The descriptor keeps the log's file system busy while the root runs.
 
 The remainder is `failover_after_rename_loses_results`, expected to fail.
+So is `recreated_directory_splits_event_log`, which the tester of this fix found; no attempt yet.

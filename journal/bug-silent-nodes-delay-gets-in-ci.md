@@ -33,3 +33,5 @@ Measured on 4 CPUs; the last two rows repeat only that case, with a temporary lo
 
 The timeout with which a frozen node was suspected never exceeded 0.42 s, and with five jobs the CPUs were never idle. Contention amplifies itself: healthy peers
 become suspects, and the daemons' CPU time rises from 2 s to as much as 6 s, also without a fault. The test is unchanged.
+
+On the independent checker's advice the test now runs alone, with its limits, load and seeds unchanged. **Cost:** up to 40 s of CI.

@@ -154,14 +154,6 @@ class JobPlanner {
              (name.starts_with("OMPI_MCA_") &&
               variable.substr(name.size()).find(os::kMpiDirectoryPrefix) == 1);
     });
-    // Daemons replace the variable only for counts above 1, because 1 is also the default.
-    const auto requests_one_cpu = [this](const ProgramRequest& program) {
-      return program.cpus_per_rank.value_or(request_.binding.cpus_per_rank.value_or(0)) == 1;
-    };
-    if (os::find_variable(environment, "SLURM_CPUS_PER_TASK") &&
-        std::ranges::any_of(request_.programs, requests_one_cpu)) {
-      os::set_variable(environment, "SLURM_CPUS_PER_TASK=1");
-    }
     return environment;
   }
 
@@ -186,6 +178,13 @@ class JobPlanner {
     }
     program->has_placeholders = request.has_placeholders;
     program->cpus_per_rank = request_.get_cpus_per_rank(request);
+    // Daemons replace the variable only for counts above 1, because 1 is also the default.
+    constexpr std::string_view kCpuCountVariable = "SLURM_CPUS_PER_TASK";
+    if (request.cpus_per_rank.value_or(request_.binding.cpus_per_rank.value_or(0)) == 1 &&
+        os::find_variable(get_inherited_environment(), kCpuCountVariable) &&
+        !os::find_variable(request_.environment, kCpuCountVariable)) {
+      program->environment.push_back(fmt::format("{}=1", kCpuCountVariable));
+    }
     apply_overrides(request, *program);
     return program;
   }

@@ -1,5 +1,6 @@
 #include "cli/resident/warm_launch.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/wait.h>
@@ -64,9 +65,9 @@ bool can_hold_any_job(const wire::TreeDescriptionT& tree, const LaunchPlan& plan
   });
 }
 
-bool is_stdout_writable() {
+bool is_stdout_full() {
   pollfd output{.fd = STDOUT_FILENO, .events = POLLOUT};
-  return ::poll(&output, 1, 0) > 0;
+  return ::poll(&output, 1, 0) <= 0 && (::fcntl(STDOUT_FILENO, F_GETFL) & O_ACCMODE) != O_RDONLY;
 }
 
 // With one write. Returns 0 or an errno value.
@@ -216,7 +217,7 @@ int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree,
     const size_t end_index = std::min(offset + kPrintedIdBatchSize, plan.jobs.size());
     int error_number = 0;
     for (size_t index = offset; index < end_index && !TerminationDeferral::has_signal();) {
-      if (index > 0 && !is_stdout_writable()) {
+      if (is_stdout_full()) {
         tree.get_context().run_for(kStdoutPollInterval);
         continue;
       }

@@ -217,9 +217,17 @@ void JobCoordinator::send_input(JobId job_id, const Frame& frame) {
 void JobCoordinator::abort_job(const wire::AbortJobT& request) {
   Run* run = find_run(request.job_id);
   if (run == nullptr) return;
-  run->is_end_requested = true;
+  limit_core_dumps(*run);
   record_cause(*run, request.exit_status, request.reason);
   end_job(*run, request.signal_number);
+}
+
+// The nodes' own SIGKILL after the grace period spares core dumps.
+void JobCoordinator::limit_core_dumps(Run& run) {
+  if (std::exchange(run.is_end_requested, true)) return;
+  run.core_dump_timer.start(kTerminationGracePeriod, [this, &run] {
+    if (run.has_recent_core_dump) end_job(run, SIGKILL);
+  });
 }
 
 void JobCoordinator::set_output_paused(bool is_paused) {

@@ -93,6 +93,7 @@ class JobCoordinator {
         : job(job),
           deadline_timer(scheduler),
           death_timer(scheduler),
+          core_dump_timer(scheduler),
           lease_timer(scheduler),
           time_limit_timer(scheduler),
           warning_timer(scheduler) {}
@@ -124,6 +125,7 @@ class JobCoordinator {
     wire::Statistics baseline;        // of a resident tree: the root's counters before the job
     Timer deadline_timer;             // for the launch, then for the end
     Timer death_timer;
+    Timer core_dump_timer;
     Timer lease_timer;  // pending while ranks of a lost node may run
     Timer time_limit_timer;
     Timer warning_timer;
@@ -144,6 +146,7 @@ class JobCoordinator {
   void withdraw_time_limit(Run& run) const;
   void handle_lost_nodes(Run& run, const IndexSet& newly_dead_nodes);
   void wait_for_leases(Run& run);
+  void limit_core_dumps(Run& run);
   void handle_launch_timeout(Run& run);
   void handle_time_limit(Run& run);
   void record_usage(Run& run, const wire::JobDrainedT& total) const;

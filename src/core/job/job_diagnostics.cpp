@@ -103,7 +103,7 @@ void JobCoordinator::withdraw_time_limit(Run& run) const {
 }
 
 void JobCoordinator::handle_time_limit(Run& run) {
-  run.is_end_requested = true;
+  limit_core_dumps(run);
   if (run.result.exit_status == 0) run.replaceable_cause = kTimeLimitReason;
   record_cause(run, kTimeLimitStatus, kTimeLimitReason);
   if (!describe_ranks_ || (run.phase != Phase::kStarting && run.phase != Phase::kRunning)) {

@@ -67,10 +67,10 @@ std::optional<JobDescendants::GroupState> JobDescendants::find_group_state(pid_t
 // The ranks' trees are listed before the orphans, so a process whose parent exits meanwhile is
 // found.
 void JobDescendants::signal_processes(const std::vector<const os::Process*>& ranks,
-                                      int signal_number) const {
+                                      int signal_number, const std::set<pid_t>& spared_pids) const {
   const bool spares_filters = signal_number != SIGSTOP && signal_number != SIGCONT;
   std::set<pid_t> pids;
-  std::set<pid_t> filters;
+  std::set<pid_t> filters = spared_pids;
   for (const os::Process* rank : ranks) {
     if (!spares_filters) rank->signal_group(signal_number);
     const std::vector<pid_t> members = os::list_process_tree(rank->get_pid());
@@ -102,7 +102,7 @@ void JobDescendants::signal_processes(const std::vector<const os::Process*>& ran
       rank->signal_group(signal_number);
       continue;
     }
-    ::kill(rank->get_pid(), signal_number);
+    if (!spared_pids.contains(rank->get_pid())) ::kill(rank->get_pid(), signal_number);
     for (const pid_t pid : other_members[rank->get_pid()]) ::kill(pid, signal_number);
   }
 }

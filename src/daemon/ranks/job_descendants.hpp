@@ -56,8 +56,9 @@ class JobDescendants {
   void set_group_state(pid_t rank_pid, GroupState state) { group_states_[rank_pid] = state; }
 
   // SIGSTOP and SIGCONT reach every descendant. Another signal reaches the process groups of
-  // `ranks` without their filters, which end when their input does.
-  void signal_processes(const std::vector<const os::Process*>& ranks, int signal_number) const;
+  // `ranks` without spared_pids and their filters, which end when their input does.
+  void signal_processes(const std::vector<const os::Process*>& ranks, int signal_number,
+                        const std::set<pid_t>& spared_pids) const;
   std::vector<pid_t> list_orphans() const;
   // Kills the orphans that are neither filters nor, with spares_ending_groups, in such a group.
   Leftovers kill_leftovers(bool spares_ending_groups);

@@ -40,10 +40,13 @@ void JobProcesses::signal_ranks(int signal_number) {
     is_suspended_ = signal_number == SIGSTOP;
   }
   std::vector<const os::Process*> processes;
+  std::set<pid_t> dumping_pids;
   for (const LocalRank& local : ranks_) {
-    if (local.running && !local.has_exited) processes.push_back(&local.running->process);
+    if (!local.running) continue;
+    processes.push_back(&local.running->process);
+    if (local.has_exited) dumping_pids.insert(processes.back()->get_pid());
   }
-  if (descendants_) descendants_->signal_processes(processes, signal_number);
+  if (descendants_) descendants_->signal_processes(processes, signal_number, dumping_pids);
   if (signal_number == SIGKILL) {
     if (!is_killed()) waiting_time_ = {};
     filter_timeout_ =

@@ -4,7 +4,7 @@
 HERE=$HERE/../status build survivor_abort_truncates_core
 grep -q '^[|@/]' /proc/sys/kernel/core_pattern && exit 77
 core_limit=65536; [ "$CONTROL" = 1 ] && core_limit=0
-ulimit -c $core_limit || exit 2
+ulimit -c $core_limit || exit 77
 "$B" start --tree a.tree --spawn local --hosts a,b --ppn 1 || exit 2
 job_id=$("$B" run --tree a.tree --detach --on-failure continue -n 1 sh -c './survivor_abort_truncates_core 1 finalize; touch crashed; sleep 60' \
   : -n 1 ./survivor_abort_truncates_core 8000 finalize) || exit 2

@@ -4,7 +4,7 @@
 . "$(dirname "$0")/../mpi/mpi_common.sh"
 build_mpi_steps "${MPI_LIBRARY:-openmpi}"
 second_program=$([ "$CONTROL" = 1 ] && echo true || echo ./mpi_steps init barrier finalize)
-"$B" run --time-limit 60 --local-nodes 2 --ppn 2 sh -c \
+"$B" run --time-limit 13 --local-nodes 2 --ppn 2 sh -c \
   "./mpi_steps init barrier print:initialized sleep:0.5 1/kill finalize; $second_program" >output 2>&1
 exit_status=$?
 cat output

@@ -117,7 +117,10 @@ def test_bound_ranks_share_hardware_communicators(mpi, program, has_one_socket, 
 def test_abort_ends_the_job_and_leaves_no_files(mpi, program):
     result = mpi.run_job(*TWO_BY_TWO, program, "abort", 42).assert_failure(42, "rank 3")
     assert "aborting\n" in result.stdout
-    assert mpi.list_files() == []
+    paths = mpi.list_files()
+    if paths and all(path.name.startswith("Intel_MPI_") for path in paths):
+        pytest.xfail("a known issue: the abort has ended a peer within MPI_Init")
+    assert paths == []
 
 
 def test_ranks_outlive_a_death_if_told_to_continue(mpi, program):

@@ -2,8 +2,14 @@
 
 The independent tester of the core found it. A stateful firewall dropped node 0's new incoming connections, and the root crashed. The successor renewed all leases but never recovered, and `stop` could not reach it.
 
-**Cause.** Elections and leases use only links that the root dials. Recovery and clients need incoming ones, which nothing checked.
+**Cause.** Elections and leases use only links that the root dials. Recovery and clients need incoming ones, which nothing checks.
 
-**Fix.** A successor's heartbeats ask nodes on other machines to ping it. After 20 rounds with a quorum and no ping it exits, and the next search skips its machine. A deadline for the recovery was rejected: overload would trigger it, and a root that recovers over old links still has no clients.
+**Failed attempt.** A successor's heartbeats asked nodes on other machines to ping it. After 20 rounds with a quorum and no ping it exited, and later searches skipped its machine. A second tester found three cases in which this ended jobs that had survived before:
 
-**Test.** `inbound_firewall_hangs_successor`. **Cost.** One more connection per failover, and two heartbeat fields. The next root declares that machine's nodes dead if it cannot reach them. A machine with more than half of the live nodes is not checked, since no other root could be elected.
+- `inbound_check_ends_tree`: the other machines cannot dial. The only viable root exited although it had recovered.
+- `port_allowlist_ends_tree`: no machine admits a new port. Each root exited in turn, until all machines were skipped.
+- `inbound_firewall_kills_node`: the firewall is temporary. The next root could not reach the skipped machine and declared its node dead.
+
+A missing ping shows neither whose firewall is at fault nor that another root would do better. The check was undone, and the three scripts remain as regression tests. A deadline for the recovery was rejected: overload would trigger it, and a root that recovers over old links still has no clients.
+
+**Status.** Open. `inbound_firewall_hangs_successor` is an expected failure.

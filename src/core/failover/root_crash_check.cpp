@@ -13,7 +13,6 @@ constexpr uint32_t kMaxExitedNodeCount = 8;
 
 void RootCrashCheck::probe_root() {
   if (has_crashed(context_.view.get_term())) return;
-  is_probing_ = true;
   links_.send_frame(kRootNode, make_frame(wire::MembershipPingT{.node = context_.self}));
 }
 
@@ -22,7 +21,7 @@ void RootCrashCheck::cancel_check() {
   second_node_.reset();
   exited_nodes_ = {};
   heartbeat_timeout_.cancel();
-  if (std::exchange(is_probing_, false)) links_.close_peer(kRootNode);
+  links_.close_peer(kRootNode);
 }
 
 void RootCrashCheck::handle_frame(LinkId link, const Frame& frame) {
@@ -42,7 +41,7 @@ void RootCrashCheck::handle_frame(LinkId link, const Frame& frame) {
 
 void RootCrashCheck::handle_refusal(NodeIndex peer) {
   const Term term = context_.view.get_term();
-  if (peer == kRootNode ? !is_probing_ : peer != second_node_) return;
+  if (peer != kRootNode && peer != second_node_) return;
   if (peer != kRootNode) exited_nodes_.insert(peer);
   const bool needs_second_node =
       refused_term_ != term && exited_nodes_.size() < kMaxExitedNodeCount;

@@ -30,7 +30,6 @@ class RootCrashCheck {
   const membership::Context& context_;
   membership::PeerLinks& links_;
   std::function<void()> on_crash_;
-  bool is_probing_ = false;  // the refusal of a ping that the root has requested is no crash
   std::optional<Term> crashed_term_;
   std::optional<Term> refused_term_;  // whose root has refused another node
   std::optional<NodeIndex> second_node_;

@@ -2,8 +2,6 @@
 
 #include <bit>
 
-#include "core/failover/inbound_check.hpp"
-
 namespace banyan::failover {
 
 using namespace membership;
@@ -27,19 +25,6 @@ void SuccessorSearch::record_term(Term term) {
   if (term == 0 || term != own_term_) return;
   own_term_time_ = context_.get_time();
   is_candidate_starting_ = false;
-}
-
-void SuccessorSearch::record_root(const Heartbeat& heartbeat) {
-  const Term term = heartbeat.view.get_term();
-  if (heartbeat.unreached_round_count == 0) {
-    if (term == checked_term_) unreachable_hosts_ = {};
-    return;
-  }
-  checked_term_ = term;
-  // Before the root exits, because this node may miss its last heartbeats.
-  if (heartbeat.unreached_round_count > kMaxUnreachedRoundCount / 2) {
-    unreachable_hosts_ |= context_.get_machine_nodes(get_host_node(term));
-  }
 }
 
 void SuccessorSearch::run_round(Duration root_silence, bool has_root_crashed,
@@ -125,7 +110,7 @@ void SuccessorSearch::handle_frame(LinkId link, std::optional<NodeIndex> peer, c
   } else if (const auto* pong = get_header<wire::MembershipPong>(frame); pong != nullptr && peer) {
     highest_term_ = std::max(highest_term_, pong->promised_term());
     // A lower node that cannot host a root shows, as a higher one does, that the network works.
-    if (*peer < context_.self && pong->can_host_root() && !get_skipped_hosts().contains(*peer)) {
+    if (*peer < context_.self && pong->can_host_root() && !search_.failed_hosts.contains(*peer)) {
       defer_to_node(*peer, pong->is_candidate_machine());
     } else if (is_remote_node(*peer)) {
       search_.higher_round = search_.round;

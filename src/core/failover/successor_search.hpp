@@ -5,8 +5,8 @@
 // lower node answers and a higher one does: in an outage of the network no node does. Two
 // candidates at once are harmless.
 //
-// A firewall can let a machine answer pings, but keep its candidate from winning or its root from
-// being reached (InboundCheck). The search then skips the nodes of that machine.
+// A firewall can let a machine answer pings, but keep its candidate from winning. The search then
+// skips the nodes of that machine.
 //
 // On an overloaded machine silence proves little, and the pings' handshakes and the candidates add
 // to the load. So while its own timer is late, a node pings only one lower node per round, for two
@@ -33,8 +33,6 @@ class SuccessorSearch {
   void end_search() { search_ = {}; }
   // Of any heartbeat.
   void record_term(Term term);
-  // Of an accepted heartbeat.
-  void record_root(const membership::Heartbeat& heartbeat);
   // Accepts any frame.
   void handle_frame(LinkId link, std::optional<NodeIndex> peer, const Frame& frame);
 
@@ -50,13 +48,12 @@ class SuccessorSearch {
     bool is_candidate_machine = false;  // see MembershipPong
     // By lower node: the rounds in which it has answered for another machine's candidate.
     std::map<NodeIndex, uint32_t> candidate_round_counts;
-    IndexSet failed_hosts;
+    IndexSet failed_hosts;  // never contains this node, so a candidate remains
   };
 
   // False also while this node's candidate has failed to start, so that the next node tries.
   bool can_host_root() const;
-  IndexSet get_hosts() const { return voter_.get_eligible_hosts() - get_skipped_hosts(); }
-  IndexSet get_skipped_hosts() const { return unreachable_hosts_ | search_.failed_hosts; }
+  IndexSet get_hosts() const { return voter_.get_eligible_hosts() - search_.failed_hosts; }
   void defer_to_node(NodeIndex lower_node, bool is_candidate_machine);
   bool is_remote_node(NodeIndex node) const;
   void send_pings(const std::vector<NodeIndex>& lower_nodes,
@@ -68,9 +65,6 @@ class SuccessorSearch {
   const Voter& voter_;
   RootStarter start_root_;
   Search search_;
-  // The machines whose roots have failed their InboundCheck, since the last root that passed it.
-  IndexSet unreachable_hosts_;
-  Term checked_term_ = 0;  // of the last heartbeat with ping_requests
   Term highest_term_ = 0;
   // This node's newest candidate, and when it was started or last heard.
   Term own_term_ = 0;

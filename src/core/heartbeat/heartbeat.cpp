@@ -11,21 +11,18 @@ std::optional<Heartbeat> Heartbeat::from_frame(const Frame& frame, IndexRange no
       !is_valid_sequence(message->undelivered_round().value_or(0))) {
     return std::nullopt;
   }
-  const auto decode_nodes = [](const auto* ranges) {
-    return ranges == nullptr ? IndexSet() : IndexSet::from_wire(as_span(*ranges));
-  };
+  const auto* proposal = message->proposed_dead_nodes();
   wire::MembershipViewT view;
   message->view()->UnPackTo(&view);
   return Heartbeat{.phase = static_cast<Phase>(message->phase()),
                    .sequence = message->sequence(),
                    .committed_sequence = message->committed_sequence(),
                    .view = decode_view(view),
-                   .proposed_dead_nodes = decode_nodes(message->proposed_dead_nodes()),
+                   .proposed_dead_nodes =
+                       proposal == nullptr ? IndexSet() : IndexSet::from_wire(as_span(*proposal)),
                    .answers = SequenceTable::from_wire(message->answers(), nodes),
                    .deferrals = SequenceTable::from_wire(message->deferrals(), nodes),
-                   .undelivered_round = message->undelivered_round(),
-                   .ping_requests = decode_nodes(message->ping_requests()),
-                   .unreached_round_count = message->unreached_round_count()};
+                   .undelivered_round = message->undelivered_round()};
 }
 
 Frame Heartbeat::to_frame() const {
@@ -38,8 +35,6 @@ Frame Heartbeat::to_frame() const {
   message.answers = answers.to_wire();
   message.deferrals = deferrals.to_wire();
   message.undelivered_round = undelivered_round;
-  message.ping_requests = ping_requests.to_wire();
-  message.unreached_round_count = unreached_round_count;
   return make_frame(message);
 }
 

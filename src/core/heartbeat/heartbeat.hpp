@@ -47,10 +47,6 @@ struct Heartbeat {
   SequenceTable deferrals;
   // The oldest last round of the dead nodes whose deaths some ranks may not have learned yet.
   std::optional<Round> undelivered_round;
-  // While no other machine has connected to a successor (failover/inbound_check.hpp): the nodes
-  // that must try, and for how many rounds it has asked.
-  IndexSet ping_requests;
-  uint32_t unreached_round_count = 0;
 };
 
 }  // namespace banyan::membership

@@ -25,18 +25,11 @@
 
 namespace banyan {
 
-enum class FencingReason : uint8_t {
-  kDeclaredDead,
-  kLeaseExpired,
-  kRootCrashed,
-  kSuperseded,
-  kUnreachable
-};
+enum class FencingReason : uint8_t { kDeclaredDead, kLeaseExpired, kRootCrashed, kSuperseded };
 
 constexpr const char* describe_fencing_reason(FencingReason reason) {
   constexpr std::array kDescriptions{"it was declared dead", "its lease expired",
-                                     "the root has crashed", "the nodes follow another root",
-                                     "no other machine can connect to it"};
+                                     "the root has crashed", "the nodes follow another root"};
   return kDescriptions.at(static_cast<size_t>(reason));
 }
 

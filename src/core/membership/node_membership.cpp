@@ -133,10 +133,6 @@ void NodeMembership::follow_root(const Heartbeat& heartbeat, const Frame& frame)
   if (heartbeat.is_view_published() && adopt_view(heartbeat.view)) {
     callbacks_.on_view(context_.view);
   }
-  search_.record_root(heartbeat);
-  if (heartbeat.is_view_published() && heartbeat.ping_requests.contains(context_.self)) {
-    links_.send_frame(kRootNode, make_frame(wire::MembershipPingT{.node = context_.self}));
-  }
   if (const auto lease = lease_tracker_.add_heartbeat(heartbeat, now)) {
     check_invariant(lease->expiry_time <= now + kLeaseDuration, "a lease starts in the past");
     lease_.set_deadline(lease->expiry_time);

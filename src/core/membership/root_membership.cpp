@@ -123,11 +123,6 @@ void RootMembership::advance_round() {
     return;
   }
   state_.sequence = get_first_sequence(get_round(state_.sequence) + 1);
-  inbound_check_.run_round();
-  if (inbound_check_.has_failed()) {
-    fence_out(FencingReason::kUnreachable);
-    return;
-  }
   if (!election_) {
     state_.deferrals.raise_nodes(get_starting_nodes(), state_.sequence);
     state_.deferrals.erase_before(state_.get_cutoff(kLeaseDuration));
@@ -258,7 +253,6 @@ void RootMembership::handle_frame(LinkId link, std::optional<NodeIndex> peer, co
   } else if (const auto* rejection = get_header<wire::MembershipRejection>(frame)) {
     if (lease_ && rejection->ballot() == state_.get_ballot()) fence_out(FencingReason::kSuperseded);
   } else if (const auto* ping = get_header<wire::MembershipPing>(frame)) {
-    inbound_check_.record_ping(ping->node());
     if (state_.is_view_published()) links_.reject_dead_sender(link, ping->node());
   } else if (const auto request = unpack_header<wire::MeshDialRequestT>(frame)) {
     if (state_.is_view_published()) callbacks_.on_dial_request(*request);
@@ -302,7 +296,6 @@ void RootMembership::count_votes(const Bytes& accepted_heartbeat) {
   if (state_.phase == Phase::kElected) {
     election_.reset();
     context_.view = state_.view;
-    inbound_check_.start_check();
     prober_.update_tree();
     update_suspects();
     first_sequence_ = proposal_sequence_ = state_.sequence + 1;

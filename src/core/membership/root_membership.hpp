@@ -2,7 +2,6 @@
 #pragma once
 
 #include "core/failover/election.hpp"
-#include "core/failover/inbound_check.hpp"
 #include "core/heartbeat/prober.hpp"
 #include "core/membership/bypass_policy.hpp"
 #include "core/membership/membership.hpp"
@@ -62,7 +61,6 @@ class RootMembership final : public Membership {
   membership::Prober prober_{context_, links_};
   membership::BypassPolicy bypass_policy_{context_, state_};
   std::optional<failover::Election> election_;
-  failover::InboundCheck inbound_check_{context_, state_};
   std::optional<membership::ExpiryTimer> lease_;  // in a resident tree
   bool is_starting_;
   bool is_fenced_out_ = false;

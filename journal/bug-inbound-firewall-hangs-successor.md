@@ -12,4 +12,4 @@ The independent tester of the core found it. A stateful firewall dropped node 0'
 
 A missing ping shows neither whose firewall is at fault nor that another root would do better. The check was undone, and the three scripts remain as regression tests. A deadline for the recovery was rejected: overload would trigger it, and a root that recovers over old links still has no clients.
 
-**Status.** Open. `inbound_firewall_hangs_successor` is an expected failure.
+**Status.** Open. Since nodes can ask the root to dial their mesh links, the successor recovers and the ranks finish. But the launcher cannot reach it and exits with status 125 after 30 s. `inbound_firewall_hangs_successor` now checks that too, and is an expected failure.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """R5, R7: a stateful firewall drops the new incoming connections of node 0. The root crashes.
-The successor on node 0 renews all leases but never recovers, so the tree hangs."""
+The successor on node 0 renews all leases, but no launcher can reach it."""
 
 import sys
 import time
@@ -34,7 +34,8 @@ def find_bug():
         f"{len(cluster.find_processes('rank'))} ranks remain",
         read_file("job.err"),
     )
-    return finished_count < NODE_COUNT - 1  # A fix may declare node 0 dead.
+    is_root_unreachable = status is None or "no other answered" in read_file("job.err")
+    return is_root_unreachable or finished_count < NODE_COUNT - 1  # A fix may declare node 0 dead.
 
 
 run_case(find_bug)

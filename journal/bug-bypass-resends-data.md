@@ -15,3 +15,5 @@ The independent tester of links found three regressions of [bug-lossy-link-delay
 **Test.** `StallResendsNoOutputOrLargeBacklog`, `StallSendsOnlyControlFramesThroughTheRoot`, `congested_link_repeats_output.py` and `lossy_link_sends_messages_through_root.py`. The script for memory took up to 70 s and had a narrow margin, so the first unit test replaces it.
 
 **Cost.** As before the bypass, heavy loss between a pair can delay messages and output by over 10 s. That is open: `lossy_link_delays_messages.py`.
+
+`lossy_link_sends_messages_through_root` was removed before its first CI run: on the fixed code 1 of 15 runs came within 15% of its limit. A link that fails under its random loss may rightly use the root, so the script could not tell that from the bug.

@@ -12,7 +12,7 @@ The independent tester of links found three regressions of [bug-lossy-link-delay
 
 **Fix.** Only the control channel and the bulk channel, which carries fences, bypass a stall. The bulk channel does so with at most 256 KiB and no messages retained, and does not probe the root for it. A lost route counts as a stall only within that size, on the control channel too.
 
-**Test.** `StallResendsNoOutputOrLargeBacklog`, `StallSendsOnlyControlFramesThroughTheRoot`, `congested_link_repeats_output.py` and `lossy_link_sends_messages_through_root.py`. The script for memory took up to 70 s and had a narrow margin, so the first unit test replaces it.
+**Test.** `StallResendsNoOutputOrLargeBacklog`, `StallSendsOnlyControlFramesThroughTheRoot` and `congested_link_repeats_output.py`. The script for memory took up to 70 s and had a narrow margin, so the first unit test replaces it.
 
 **Cost.** As before the bypass, heavy loss between a pair can delay messages and output by over 10 s. That is open: `lossy_link_delays_messages.py`.
 

@@ -16,3 +16,5 @@ A second tester found two faults in that fix:
 **Tests.** The reproducers `continue_ends_async_mpi_job`, `async_start_hides_missing_mpi_init` and `async_start_full_name_is_ignored`.
 
 **Cost.** A PMIx job with `continue` reads those files on each node. Parameters that only a wrapper script sets are not seen.
+
+The remainder is `wrapper_async_start_is_ignored`, expected to fail.

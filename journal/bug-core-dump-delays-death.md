@@ -13,6 +13,7 @@ survivor's `banyan_abort` then truncated the dump. The next tester found that th
 (`dumping_rank_child_misses_signal`, `core_dump_delays_kill`). The root now sends SIGKILL 5 s after a request.
 
 **Remains.** A program [below a wrapper](bug-wrapper-delays-crash.md) is not polled. Kernels before 5.17 should hide the signal during a dump; only a current one was tested.
+The request to end a job is not replicated. In one run with a root crash 1 s after `kill`, the dump still ended in time, presumably because `kill` repeats its request.
 
 **Tests.** `core_dump_delays_death`, `core_dump_delays_job_end` and `survivor_abort_truncates_core`, which each failed before their fix. The first now
 ends the dump itself after any outcome. `core_dump_outlasts_time_limit` guards the wait.

@@ -16,18 +16,30 @@ store per node keep this machine from 64 ranks per node.
 
 At b30ba04 the first two rows took 6.5 s and 17.4 s.
 
-The promise checker's fault runs at 2,000 nodes have not been repeated.
+## The promise checker at 2,000 nodes
+
+`full_size_scenarios.py` at a4e42999, idle, with 100 network namespaces and one rank per node, one run each. The figures are the slowest death or fence error.
+
+| Fault | Cold | Resident |
+|---|---|---|
+| 100 nodes cut off; this missed the wireup fence, so the test now asserts that it hits | 4.5 s | 4.1 s |
+| The same with 24 Mbit/s per host and for the root, to lengthen that fence | **Failed:** "the root daemon was silent for 8 s" | **Failed:** no successful fence within 30 s |
+| 20 daemons frozen just after a fence | 4.6 s | 4.4 s |
+| 3 s pauses of the root and of 100 daemons, then 100 nodes cut off and reconnected | 4.8 s | 4.1 s |
+| A launch with a dead host | 125, named, no strays | The same |
+
+The two failures have not been investigated, nor repeated without the fault. At 200 nodes that scenario passed.
 
 ## Simulations
 
 - At 1b5418d, 192,000 fresh schedules of all cases had no violation, nor had 202,560 at b30ba04.
 - At 9173568, `resident-pause` seed 62000034 exceeded its limit of 365 connections. A node pauses while the tree stops, and its subtree looks for a root among
   nodes that have exited. Release 0.2.0 does that too, but stays within the limit. The likely addition is that a refused node now asks up to eight others. Open.
+- At a4e42999, 1 of 200,714 fresh schedules failed: `resident-pause` seed 93500028, another pause during `stop`.
 - At 1b5418d, `tools/mutate_core.py` caught 35 of 36 planted bugs. "Let a fence succeed before its confirmation is committed" first shows at seed 674, so it now gets 2,000 seeds.
 
 ## Not yet done
 
-- The promises that the documents narrow have been corrected where they contradicted each other, but not all have been compared with the brief.
 - The dense readers' byte limit is [still loosened](review-of-changed-tests.md).
-- No independent tester has tried the fixes of concurrent groups' reservations, launch links' segments, the outbound firewall, the root as a relay, the unreadable wrapper,
-  the seven in `tests/reproducers/queue` of `wait`, `status`, submissions and the log, or the last six of PMIx events and aborts. Those of log rotation, the order of failures and Slurm were only read.
+- No independent tester was given these fixes to break: the unreadable wrapper, the last six of PMIx events and aborts, small segments after the root's silence,
+  and the second versions of the lossy bypass, `PMI_Abort`, refused puts and user 65534. Nor the last changes to core dumps, `--detach` and `SLURM_CPUS_PER_TASK`.

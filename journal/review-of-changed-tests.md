@@ -50,3 +50,14 @@ By a developer who had not written the changes.
 | The simulated network and transports | As strict: new operations only. |
 | Flow control with 1,024 local ranks, and the exchange of 2 x 32 | Looser with sanitizers, where they run alone, for the cause above. The release build is as strict. |
 | `unreadable_program_lacks_sessions` | Two nodes had replaced the one node that showed the bug. It now runs both. |
+
+## From a691f42e to 789ade03
+
+Another independent checker read these. The other changes are stricter or as strict. Only the last row's test was in a release.
+
+| Looser | Reason |
+|---|---|
+| Two mesh tests omit the message and fetch channels; `next_program_hangs_after_early_exit` has one case | Their fixes were undone, and the bugs are known issues |
+| `congested_link_repeats_output` has half the output and a ratio of 1.5 instead of 1.3 | Its developer set both before it first ran in CI. The fixed code reached 1.30 in 30 runs, and the bug 1.75 |
+| Two scripts with random loss are removed | [Unit tests](bug-bypass-resends-data.md) cover their cause, but not real processes |
+| `test_abort_ends_the_job_and_leaves_no_files` may leave `Intel_MPI_*` | [A known issue](bug-intel-mpi-leaves-shared-memory-file.md). It could hide a regression of that cleanup |

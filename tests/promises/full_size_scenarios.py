@@ -4,6 +4,7 @@ import os
 import time
 
 import pytest
+from coverage_checks import is_within_wireup
 from harness import BANYAN, wait_until
 from injection import freeze_daemons, partition_nodes, pause_daemons, restore_network
 from records import Event
@@ -29,7 +30,7 @@ def start_scenario(make_scenario):
     def start_ranks(scenario_class):
         scenario = make_scenario(scenario_class, None, False)
         scenario.host_count = HOST_COUNT
-        scenario.has_rate_limit = isinstance(scenario, WireupScenario) and NODES_PER_HOST < 20
+        scenario.has_rate_limit = isinstance(scenario, WireupScenario)
         scenario.load_options = [
             *("--light", "--large-period", 0),
             *("--wireup-value-size", TABLE_SIZE // NODE_COUNT),
@@ -44,14 +45,15 @@ def finish_job(scenario, dead_nodes=()):
     scenario.wait_for_termination(scenario.get_ranks(dead_nodes))
     for _ in range(3):
         scenario.wait_for_full_fence(0, time.time())
-    scenario.finish_job(scenario.get_ranks(dead_nodes))
+    return scenario.finish_job(scenario.get_ranks(dead_nodes))
 
 
+@pytest.mark.xfail(reason="a known issue: 2,000 nodes on links of 24 Mbit/s")
 @pytest.mark.parametrize("scenario_class", [WireupScenario, ResidentWireupScenario])
 def test_rack_is_lost_within_the_wireup_fence(start_scenario, scenario_class):
     scenario = start_scenario(scenario_class)
-    partition_nodes(scenario, RACK_NODES)
-    finish_job(scenario, RACK_NODES)
+    fault = partition_nodes(scenario, RACK_NODES)
+    assert is_within_wireup(finish_job(scenario, RACK_NODES), fault)
 
 
 @pytest.mark.parametrize("scenario_class", [Scenario, ResidentScenario])

@@ -21,6 +21,10 @@ std::optional<Number> read_number_variable(pid_t pid, std::string_view name) {
   return number;
 }
 
+bool is_job_control_signal(int signal_number) {
+  return signal_number == SIGSTOP || signal_number == SIGCONT;
+}
+
 }  // namespace
 
 JobDescendants::JobDescendants(JobId job_id, std::shared_ptr<ActiveTags> active_tags)
@@ -67,8 +71,8 @@ std::optional<JobDescendants::GroupState> JobDescendants::find_group_state(pid_t
 // The ranks' trees are listed before the orphans, so a process whose parent exits meanwhile is
 // found.
 void JobDescendants::signal_processes(const std::vector<const os::Process*>& ranks,
-                                      int signal_number, const std::set<pid_t>& spared_pids) const {
-  const bool spares_filters = signal_number != SIGSTOP && signal_number != SIGCONT;
+                                      int signal_number, const std::set<pid_t>& spared_pids) {
+  const bool spares_filters = !is_job_control_signal(signal_number);
   std::set<pid_t> pids;
   std::set<pid_t> filters = spared_pids;
   for (const os::Process* rank : ranks) {
@@ -99,12 +103,23 @@ void JobDescendants::signal_processes(const std::vector<const os::Process*>& ran
   }
   for (const os::Process* rank : ranks) {
     if (!groups_with_filters.contains(rank->get_pid())) {
-      rank->signal_group(signal_number);
+      std::vector<pid_t>& members = other_members[rank->get_pid()];
+      members.push_back(rank->get_pid());
+      signal_group(*rank, signal_number, members);
       continue;
     }
     if (!spared_pids.contains(rank->get_pid())) ::kill(rank->get_pid(), signal_number);
     for (const pid_t pid : other_members[rank->get_pid()]) ::kill(pid, signal_number);
   }
+}
+
+void JobDescendants::signal_group(const os::Process& rank, int signal_number,
+                                  std::span<const pid_t> members) {
+  if (!is_job_control_signal(signal_number) &&
+      find_group_state(rank.get_pid()) == GroupState::kEnding) {
+    fatal_signals_.add_signal(rank.get_pid(), signal_number, members);
+  }
+  rank.signal_group(signal_number);
 }
 
 std::vector<pid_t> JobDescendants::list_orphans() const {

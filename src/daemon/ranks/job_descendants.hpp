@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/base/types.hpp"
+#include "daemon/ranks/fatal_signals.hpp"
 #include "os/process/process.hpp"
 
 namespace banyan {
@@ -58,7 +59,10 @@ class JobDescendants {
   // SIGSTOP and SIGCONT reach every descendant. Another signal reaches the process groups of
   // `ranks` without spared_pids and their filters, which end when their input does.
   void signal_processes(const std::vector<const os::Process*>& ranks, int signal_number,
-                        const std::set<pid_t>& spared_pids) const;
+                        const std::set<pid_t>& spared_pids);
+  // Spares no filter. `members` are those of the group that exist before the signal.
+  void signal_group(const os::Process& rank, int signal_number, std::span<const pid_t> members);
+  void repeat_missed_signals() { fatal_signals_.repeat_signals(list_orphans()); }
   std::vector<pid_t> list_orphans() const;
   // Kills the orphans that are neither filters nor, with spares_ending_groups, in such a group.
   Leftovers kill_leftovers(bool spares_ending_groups);
@@ -80,6 +84,7 @@ class JobDescendants {
   std::set<ino_t> daemon_pipes_;              // between the daemon and the ranks
   std::map<pid_t, GroupState> group_states_;  // by the rank's pid, also after its exit
   std::set<pid_t> filters_;  // one stays a filter while it works on the input that it has read
+  FatalSignals fatal_signals_;
 };
 
 }  // namespace banyan

@@ -62,6 +62,7 @@ void JobProcesses::poll_descendants(milliseconds delay) {
 }
 
 bool JobProcesses::await_descendants() {
+  if (group_state_ == JobDescendants::GroupState::kEnding) descendants_->repeat_missed_signals();
   if (state_ == State::kAwaitingOutput) {
     if (!is_killed() && waiting_time_ < std::min(kOutputGracePeriod, filter_timeout_)) {
       return open_pipe_count_ > 0 || !descendants_->list_orphans().empty();

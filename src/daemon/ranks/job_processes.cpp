@@ -7,6 +7,7 @@
 #include <asio/post.hpp>
 #include <csignal>
 
+#include "os/process/descendants.hpp"
 #include "os/process/termination.hpp"
 
 namespace banyan {
@@ -115,8 +116,11 @@ void JobProcesses::watch_rank(LocalRank& local, SpawnedRank spawned) {
                                   {spawned.streams[kStderr].pipe.read_end.get(), POLLIN},
                                   {spawned.process.get_pidfd(), POLLIN}}};
   ::poll(requests.data(), requests.size(), 0);
-  for (const int signal_number : sent_signals_) spawned.process.signal_group(signal_number);
-  descendants_->set_group_state(spawned.process.get_pid(), group_state_);
+  const pid_t pid = spawned.process.get_pid();
+  descendants_->set_group_state(pid, group_state_);
+  for (const int signal_number : sent_signals_) {
+    descendants_->signal_group(spawned.process, signal_number, os::list_process_tree(pid));
+  }
   local.group_killer = std::move(spawned.group_killer);
   local.running = std::make_unique<RunningProcess>(context_.io_context, std::move(spawned.process));
   ++running_count_;

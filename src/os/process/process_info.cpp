@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <csignal>
 #include <filesystem>
 #include <sstream>
 #include <vector>
@@ -146,6 +147,12 @@ bool may_await_signal(pid_t pid, int signal_number) {
   return is_in_signal_mask(pid, "\nSigBlk:", signal_number) ||
          read_proc_file(fmt::format("/proc/{}/wchan", pid)).find("sigtimedwait") !=
              std::string::npos;
+}
+
+bool may_survive_signal(pid_t pid, int signal_number) {
+  return has_signal_handler(pid, signal_number) ||
+         is_in_signal_mask(pid, "\nSigIgn:", signal_number) ||
+         (may_await_signal(pid, signal_number) && !is_in_signal_mask(pid, "\nSigBlk:", SIGCHLD));
 }
 
 std::optional<rlim_t> read_lock_limit(pid_t pid) {

@@ -31,6 +31,9 @@ std::optional<std::string> read_process_variable(pid_t pid, std::string_view nam
 bool has_signal_handler(pid_t pid, int signal_number);
 // Whether the main thread blocks the signal, as for signalfd or sigwait, or is in sigwait.
 bool may_await_signal(pid_t pid, int signal_number);
+// Whether the process handles, ignores or awaits the signal. One that also blocks SIGCHLD, as a
+// shell does around fork, only defers it.
+bool may_survive_signal(pid_t pid, int signal_number);
 
 // The soft RLIMIT_LOCKS. Unlike prlimit, this also works for a set-ID process.
 std::optional<rlim_t> read_lock_limit(pid_t pid);

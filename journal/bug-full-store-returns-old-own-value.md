@@ -16,4 +16,4 @@ reported to the application, which only the library knows.
 **Cost.** Until that report, a get of an own key takes two requests. The record is memory beyond the store's limit, so it has 4,096 keys per rank;
 with more unreported ones, the gets of all the rank's own keys fail. Programs with an older libbanyan keep the bug.
 
-The remainder past 4,096 keys is `many_refused_puts_hide_own_keys`, expected to fail.
+The remainder past 4,096 keys was [fixed later](bug-many-refused-puts-hide-own-keys.md).

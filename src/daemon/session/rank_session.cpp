@@ -10,6 +10,7 @@
 #include "os/io/socket_buffer.hpp"
 #include "os/io/system_error.hpp"
 #include "rank_abi/rank_protocol.hpp"
+#include "rank_abi/store_reader.hpp"
 #include "wire/struct_span.hpp"
 
 namespace banyan {
@@ -143,17 +144,26 @@ void RankSession::handle_request(const wire::rank::Put& request, ByteSpan payloa
   }
   // If the store is full, the rank's next fence fails, and until then its gets of this key.
   const std::string_view key = request.key()->string_view();
-  const Status status = context_.node.store.put_value(job_.id, rank_, key, payload);
-  refused_puts_.record_put(key, status != Status::kOk);
+  if (context_.node.store.put_value(job_.id, rank_, key, payload) == Status::kOk) {
+    refused_puts_.record_accepted_put(key);
+  } else {
+    refused_puts_.record_refused_put(key, has_stored_value(key));
+  }
+}
+
+bool RankSession::has_stored_value(std::string_view key) const {
+  const StoreReader reader(context_.node.store.get_segment(job_.id)->get_memory().data(), rank_);
+  return reader.find_value(rank_, key).data != nullptr;
 }
 
 void RankSession::handle_request(const wire::rank::Synchronize& request, ByteSpan /*payload*/) {
   const uint64_t first_number = request.first_put_number();
+  const std::string_view key = flatbuffers::GetStringView(request.key());
   const bool has_refused_put =
       first_number > 0 &&
       (request.key() == nullptr
            ? refused_puts_.has_put(first_number)
-           : refused_puts_.may_have_key(request.key()->string_view(), first_number));
+           : refused_puts_.may_have_key(key, has_stored_value(key), first_number));
   make_completion(request.request_id())(has_refused_put ? Status::kLimitExceeded : Status::kOk, {},
                                         {});
 }

@@ -96,6 +96,7 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
 
   bool is_open() const { return session_stream_.has_value(); }
   bool is_valid_rank(Rank rank) const { return rank < job_.map.get_rank_count(); }
+  bool has_stored_value(std::string_view key) const;
   // The result may be called after the session has been destroyed.
   CollectiveCompletion make_completion(uint64_t request_id, bool is_event = false);
   // `buffer` is as in Messenger::send_fragment.

@@ -19,7 +19,8 @@ int main(int argc, char** argv) {
   }
   const void* stored_value;
   size_t size;
-  const int is_correct = banyan_get(job.rank, "fenced", &stored_value, &size) == BANYAN_OK &&
+  const int is_correct =
+      banyan_get(job.rank, "fenced", &stored_value, &size) == BANYAN_OK &&
       banyan_get(job.rank, "replaced", &stored_value, &size) == BANYAN_ERR_LIMIT_EXCEEDED &&
       banyan_get(job.rank, "absent", &stored_value, &size) == BANYAN_ERR_LIMIT_EXCEEDED;
   CHECK(banyan_finalize());

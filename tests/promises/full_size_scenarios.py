@@ -48,7 +48,6 @@ def finish_job(scenario, dead_nodes=()):
     return scenario.finish_job(scenario.get_ranks(dead_nodes))
 
 
-@pytest.mark.xfail(reason="a known issue: 2,000 nodes on links of 24 Mbit/s")
 @pytest.mark.parametrize("scenario_class", [WireupScenario, ResidentWireupScenario])
 def test_rack_is_lost_within_the_wireup_fence(start_scenario, scenario_class):
     scenario = start_scenario(scenario_class)

@@ -336,6 +336,7 @@ void FenceStream::handle_deaths() {
   if (dead_node_count_ > 0) services_.tree.reducer.retire_votes(get_vote_key(dead_node_count_));
   dead_node_count_ = dead_node_count;
   restored_holders_.clear();
+  services_.exchange.exclude_dead_nodes(plan_.id);
 
   wire::StreamVoteT vote;
   for (const NodeIndex owner : (plan_.owners & mesh_.get_view().dead_nodes).to_vector()) {

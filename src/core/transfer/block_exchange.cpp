@@ -40,9 +40,6 @@ BlockExchange::BlockExchange(Mesh& mesh, Store& store, Callbacks callbacks)
           return transfer.handle_update(sender.node, update);
         });
       });
-  mesh.add_view_observer([this](const IndexSet& newly_dead_nodes) {
-    for (auto& [id, transfer] : transfers_) transfer.handle_deaths(newly_dead_nodes);
-  });
 }
 
 Channel BlockExchange::select_channel(JobId job_id, const IndexSet& nodes) {
@@ -95,6 +92,11 @@ void BlockExchange::set_background_state(const FenceId& id, const IndexSet& node
   if (Transfer* transfer = find_or_create_transfer(id, nodes)) {
     transfer->set_background_state(state);
   }
+}
+
+void BlockExchange::exclude_dead_nodes(const FenceId& id) {
+  const auto entry = transfers_.find(id);
+  if (entry != transfers_.end()) entry->second.exclude_dead_nodes();
 }
 
 TransferState BlockExchange::get_state(const FenceId& id) const {

@@ -47,6 +47,8 @@ class BlockExchange {
                       std::vector<wire::BlockRange> ranges);
   void release_reservation(const FenceId& id);
   void set_background_state(const FenceId& id, const IndexSet& nodes, BackgroundState state);
+  // As Transfer::exclude_dead_nodes.
+  void exclude_dead_nodes(const FenceId& id);
 
   TransferState get_state(const FenceId& id) const;
   // The number of contributions that this node lacks.

@@ -25,7 +25,6 @@ Transfer::Transfer(Mesh& mesh, JobStore& store, const FenceId& id, IndexSet node
       store_(store),
       nodes_(std::move(nodes)),
       incomplete_count_(nodes_.size()),
-      has_lost_nodes_(!(nodes_ & mesh.get_view().dead_nodes).empty()),
       sender_(mesh, store, id, nodes_, contributions_),
       push_queue_(mesh, nodes_, sender_),
       planner_(mesh.get_node_table(), mesh.get_self()),
@@ -75,11 +74,12 @@ void Transfer::set_background_state(BackgroundState state) {
   schedule_sending();
 }
 
-void Transfer::handle_deaths(const IndexSet& newly_dead_nodes) {
-  if ((newly_dead_nodes & nodes_).empty()) return;
+void Transfer::exclude_dead_nodes() {
   has_lost_nodes_ = true;
   graph_.reset();
-  for (const NodeIndex node : newly_dead_nodes.to_vector()) planner_.mark_stalled(node);
+  for (const NodeIndex node : (nodes_ & mesh_.get_view().dead_nodes).to_vector()) {
+    planner_.mark_stalled(node);
+  }
   contributions_.visit_entries([this](NodeIndex owner, const Contribution& contribution) {
     if (contribution.can_be_offered()) offer_to_receivers(owner);
   });

@@ -10,8 +10,10 @@
 //
 // Offers accompany other frames, and otherwise wait for a batch or a short timeout, because each
 // frame costs its receiver a wakeup. Pulls start with BackgroundState::kRunning, which the fence
-// sets when all nodes have entered, or in a tree of several machines after a timeout. When a
-// participant dies, the graph is rebuilt without it and everything is offered again.
+// sets when all nodes have entered, or in a tree of several machines after a timeout.
+//
+// A participant's death fails an undecided fence, so the transfer does not react to it by itself.
+// A stream that outlives its fence calls exclude_dead_nodes.
 #pragma once
 
 #include <functional>
@@ -53,7 +55,9 @@ class Transfer {
   }
   void release_reservation() { reservation_.release_bytes(); }
   void set_background_state(BackgroundState state);
-  void handle_deaths(const IndexSet& newly_dead_nodes);
+  // Rebuilds the graph without the view's dead nodes, and offers everything again on all its links.
+  // That can cost several times the transfer itself, so it is for fences that have succeeded.
+  void exclude_dead_nodes();
   Events handle_chunk(NodeIndex sender, const wire::TransferChunkT& chunk, ByteSpan data);
   Events handle_update(NodeIndex sender, const wire::TransferUpdateT& update);
 
@@ -109,7 +113,7 @@ class Transfer {
   bool is_limit_exceeded_ = false;
   bool is_background_stopped_ = false;
   IndexSet unoffered_owners_;  // because of is_background_stopped_
-  bool has_lost_nodes_;
+  bool has_lost_nodes_ = false;
   std::optional<TransferGraph> graph_;  // computed on first use
   NodeMap<Contribution> contributions_;
   TransferSender sender_;

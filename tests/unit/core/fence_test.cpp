@@ -218,6 +218,37 @@ TEST_F(FenceTest, NodeThatEntersAndGoesSilentFailsTheFenceAndPutsGoWithTheNext) 
   expect_values(survivors, survivors, 20'000);
 }
 
+TEST_F(FenceTest, DeathThatFailsAFenceDoesNotRestartItsTransfer) {
+  // The announcements and votes of the failure take 7 KB per node.
+  constexpr uint64_t kMaxSentBytes = 10 << 10;
+  const IndexSet dead_nodes({8, 16});
+  // The smaller values are pushed, and the larger ones pulled.
+  for (const size_t size : {5000, 70'000}) {
+    start_cluster({.node_count = 64, .nodes_per_machine = 4}, 1);
+    put_values(all_ranks_, size);
+    const IndexSet survivors = all_ranks_ - dead_nodes;
+    enter_ranks(dead_nodes, all_ranks_);
+    cluster_->run_for(1s);
+    for (const NodeIndex node : dead_nodes.to_vector()) cluster_->silence_node(node);
+    enter_ranks(survivors, all_ranks_);
+    ASSERT_THAT(collect_outcomes(5s), testing::IsEmpty());
+    std::map<NodeIndex, uint64_t> earlier_bytes;
+    for (const NodeIndex node : survivors.to_vector()) {
+      earlier_bytes[node] = cluster_->get_sent_traffic(node).byte_count;
+    }
+    cluster_->declare_dead(dead_nodes);
+    EXPECT_EQ(collect_outcomes(), make_counts(survivors.size(), Status::kRanksLost, "8-15"));
+    uint64_t max_sent_bytes = 0;
+    for (const auto& [node, byte_count] : earlier_bytes) {
+      max_sent_bytes =
+          std::max(max_sent_bytes, cluster_->get_sent_traffic(node).byte_count - byte_count);
+    }
+    EXPECT_LT(max_sent_bytes, kMaxSentBytes) << "value size " << size;
+    expect_fence_success(survivors);
+    expect_values(survivors, survivors, size);
+  }
+}
+
 TEST_F(FenceTest, FailureDoesNotWaitForAnUnresponsiveLeaf) {
   cluster_->silence_node(15);
   cluster_->kill_rank(9);

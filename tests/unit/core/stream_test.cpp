@@ -639,6 +639,30 @@ TEST_F(StreamTest, FetchIsReroutedWhenGatewaysDie) {
   EXPECT_EQ(collect_success_count(), 3 * all_ranks_.size());
 }
 
+TEST_F(StreamTest, TableCompletesOnANodeWhoseGraphNeighboursHaveAllDied) {
+  // With no delay, the deaths race with the fence's decision.
+  for (const Duration delay : {0ms, 500ms}) {
+    start_cluster(1);
+    for (const Rank rank : all_ranks_.to_vector()) {
+      put_value(rank, kNodeBytes);
+      cluster_->enter_fence(rank, all_ranks_,
+                            [](Status status, const IndexSet&) { EXPECT_EQ(status, Status::kOk); });
+    }
+    for (int step = 0; step < 10'000 && cluster_->get_phases().size() < 2; ++step) {
+      cluster_->run_for(50us);
+    }
+    cluster_->run_for(delay);
+    const TransferGraph graph(cluster_->get_mesh(kRootNode).get_node_table(), all_ranks_, 1);
+    IndexSet neighbours;
+    for (const NodeIndex node : graph.get_neighbours()) neighbours.insert(node);
+    // Node 0 would have relayed the decision to node 1, which now gets the view first.
+    ASSERT_TRUE(neighbours.contains(cluster_->get_mesh(1).get_control_parent()));
+    kill_nodes(neighbours);
+    cluster_->run_for(5s);
+    EXPECT_THAT(cluster_->get_phases(), testing::Contains("fence_1_replicated"));
+  }
+}
+
 TEST_F(StreamTest, RestoredCopiesOutliveAllOriginalHolders) {
   run_wireup(1);
   const IndexSet holders = select_up_to_date_readers(0);

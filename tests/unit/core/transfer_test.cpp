@@ -175,6 +175,10 @@ TEST_F(TransferTest, CompletesAfterTheDeathOfAGatewayAndTreeRoot) {
     contribute_values(all_nodes_ - dead_nodes, size);
     run_for(1s);
     ASSERT_EQ(nodes_[1].exchange.get_state(kId), TransferState::kIncomplete);
+    for (const NodeIndex node : (all_nodes_ - dead_nodes).to_vector()) {
+      cluster_->get_mesh(node).add_view_observer(
+          [this, node](const IndexSet&) { nodes_[node].exchange.exclude_dead_nodes(kId); });
+    }
     cluster_->declare_dead(dead_nodes);
     run_for(1s);
     expect_values(all_nodes_ - dead_nodes, all_nodes_, size);

@@ -1,11 +1,13 @@
-# Open: Intel MPI can leave a shared memory file
+# Intel MPI left a shared memory file
 
 A developer found it when `test_abort_ends_the_job_and_leaves_no_files[intel]` failed once on four loaded CPUs.
 
 **Cause.** `strace` shows three files per node in `MPI_Init`. Only the first one's name is put; the others follow the last PMI barrier, so another node's
 abort can end the rank between their creation and removal. Release 0.2.0 documents this exception.
 
-**Tried by hand.** `I_MPI_SHM_FILE_PREFIX_4K` moves all three into a directory. It is not built in yet: the directory must then exist for every
-Intel MPI program that inherits the variable, also one that never contacts the daemon.
+**Fix.** `I_MPI_SHM_FILE_PREFIX_4K` moves them into the job's session directory, which the first PMI-1 client now creates too. `strace` shows that Intel MPI
+uses `/dev/shm` if that directory is missing, so a program that inherits the variable and never contacts the daemon still runs.
 
-**Test.** That test is an expected failure in a run that leaves only such files. Its other assertions stay strict.
+**Tests.** `test_rank_that_is_killed_in_mpi_init_leaves_no_files` kills a rank at the second `unlink`. The first test is strict again.
+
+**Cost.** A PMI-1 job creates one directory per node.

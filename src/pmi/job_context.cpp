@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <sys/stat.h>
 
 #include "core/node.hpp"
+#include "os/io/system_error.hpp"
 #include "os/process/descendants.hpp"
 #include "os/process/process_info.hpp"
 #include "os/process/termination.hpp"
@@ -244,6 +246,14 @@ bool JobContext::write_output(Rank rank, bool is_stderr, std::string text) {
   if (!(is_stderr ? job_.spec.stderr_path : job_.spec.stdout_path).empty()) return false;
   node_.job_runner.on_rank_output(job_.id, rank, is_stderr, Bytes::move_from(std::move(text)));
   return true;
+}
+
+void JobContext::create_session_directory() {
+  if (has_created_session_directory_) return;
+  add_temporary_path(session_directory_);
+  const std::string operation = "cannot create the directory " + session_directory_;
+  os::check_result(::mkdir(session_directory_.c_str(), S_IRWXU), operation.c_str());
+  has_created_session_directory_ = true;
 }
 
 void JobContext::add_temporary_path(const std::string& path) {

@@ -95,6 +95,10 @@ class JobContext {
   // Adds `text` to the output of `rank`. Returns false if that goes to a file.
   bool write_output(Rank rank, bool is_stderr, std::string text);
 
+  // Holds the MPI library's session and shared memory files.
+  const std::string& get_session_directory() const { return session_directory_; }
+  // May be repeated. Throws std::system_error.
+  void create_session_directory();
   // `path` is removed when the job's last local rank ends. A failure ends the job.
   void add_temporary_path(const std::string& path);
   void remove_temporary_files() const;
@@ -112,6 +116,8 @@ class JobContext {
   Node& node_;
   const Job& job_;
   std::string job_name_;
+  std::string session_directory_ = os::make_mpi_directory_path();
+  bool has_created_session_directory_ = false;
   std::vector<std::string> default_variables_;
   std::map<Rank, uint32_t> initialization_counts_;
   std::map<Rank, uint32_t> pmi1_session_counts_;

@@ -151,8 +151,8 @@ class JobPlanner {
       if (!request_.inherits_environment) return name != "PATH";
       // An enclosing job's directory need not exist, and is absent on other nodes.
       return is_identity_variable(name) ||
-             (name.starts_with("OMPI_MCA_") &&
-              variable.substr(name.size()).find(os::kMpiDirectoryPrefix) == 1);
+             ((name.starts_with("OMPI_MCA_") || name.starts_with("I_MPI_")) &&
+              os::is_mpi_directory_path(variable.substr(variable.find('=') + 1)));
     });
     return environment;
   }

@@ -1,9 +1,11 @@
 #include "os/io/temporary_path.hpp"
 
+#include <fmt/format.h>
 #include <ftw.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <climits>
@@ -11,9 +13,12 @@
 #include <span>
 #include <system_error>
 
+#include "os/io/random.hpp"
+
 namespace banyan::os {
 namespace {
 
+constexpr const char* kMpiDirectoryPrefix = "/banyan-mpi-";
 constexpr size_t kMaxPathCount = 4096;
 constexpr int kMaxOpenDirectoryCount = 16;
 constexpr int kMaxRemovalPassCount = 100;  // some files may be impossible to remove
@@ -52,6 +57,21 @@ void remove_tree(const Slot& slot) {
 }
 
 }  // namespace
+
+std::string make_mpi_directory_path() {
+  const auto* parent = std::ranges::find_if(kLocalTemporaryDirectories, [](const char* path) {
+    return ::access(path, W_OK | X_OK) == 0;
+  });
+  // The directory's creation reports the error, if a rank needs it.
+  if (parent == kLocalTemporaryDirectories.end()) parent = kLocalTemporaryDirectories.begin();
+  return fmt::format("{}{}{:016x}", *parent, kMpiDirectoryPrefix, generate_random_id());
+}
+
+bool is_mpi_directory_path(std::string_view path) {
+  return std::ranges::any_of(kLocalTemporaryDirectories, [&](std::string_view parent) {
+    return path.starts_with(parent) && path.substr(parent.size()).starts_with(kMpiDirectoryPrefix);
+  });
+}
 
 TemporaryPath::TemporaryPath(const std::string& path) {
   PathList& list = get_path_list();

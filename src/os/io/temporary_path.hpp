@@ -2,14 +2,21 @@
 // that the daemon shares with its watchdog.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <string>
 #include <string_view>
 
 namespace banyan::os {
 
-// Of the directory that holds one job's MPI files on a node.
-inline constexpr std::string_view kMpiDirectoryPrefix = "/dev/shm/banyan-mpi-";
+// In order of preference. Not TMPDIR, which is often on the shared file system.
+inline constexpr std::array kLocalTemporaryDirectories{"/dev/shm", "/tmp", "/var/tmp"};
+
+// A new path for the directory of one job's MPI files on this node, in the first writable one of
+// kLocalTemporaryDirectories.
+std::string make_mpi_directory_path();
+// Whether `path` is, or is below, a result of make_mpi_directory_path on any node.
+bool is_mpi_directory_path(std::string_view path);
 
 // Owns the file or directory tree at a path, whether or not it exists yet. For one thread only.
 class TemporaryPath {

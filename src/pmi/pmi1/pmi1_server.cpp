@@ -154,6 +154,8 @@ Pmi1Server::Pmi1Server(JobContext& context, bool is_oversubscribed)
   if (library && !has_variable(context.get_job().spec, "I_MPI_PMI")) {
     context.add_default_variable("I_MPI_PMI_LIBRARY", *library);
   }
+  // Intel MPI publishes only the first of its files' random names.
+  context.add_default_variable("I_MPI_SHM_FILE_PREFIX_4K", context.get_session_directory());
   if (is_oversubscribed) {
     // A waiting rank of MPICH 5 then sleeps after 64 polls, instead of spinning for its time slice.
     context.add_default_variable("MPIR_CVAR_CH4_PROGRESS_THROTTLE", "1");
@@ -194,6 +196,11 @@ void Pmi1Server::start_service() {
       leaders.begin();
   for (const auto& path : get_named_files(context_.get_job_name(), node_id)) {
     context_.add_temporary_path(path);
+  }
+  try {
+    context_.create_session_directory();
+  } catch (const std::system_error&) {
+    return;  // Intel MPI then uses /dev/shm, and MPICH does not need the directory
   }
 }
 

@@ -11,7 +11,6 @@
 #include <sstream>
 
 #include "os/io/io.hpp"
-#include "os/io/random.hpp"
 #include "os/process/environment.hpp"
 #include "os/process/socket_owner.hpp"
 #include "pmi/job_layout.hpp"
@@ -92,8 +91,6 @@ bool is_process_exiting(pid_t pid) {
 
 PmixServer::PmixServer(JobContext& context, MachineProperties machine, PmixListener listener)
     : context_(context),
-      session_directory_(
-          fmt::format("{}{:016x}", os::kMpiDirectoryPrefix, os::generate_random_id())),
       direct_gets_(context,
                    [this](Rank rank) {
                      return send_to_helper(make_frame(wire::pmi::StoreRankDataT{.rank = rank}));
@@ -114,7 +111,7 @@ void PmixServer::build_job_variables(uint16_t port, MachineProperties machine) {
         fmt::format("PMIX_SERVER_URI{}={}.0;tcp4://127.0.0.1:{}", version, kServerNamespace, port));
   }
   for (const char* name : kBackingDirectoryVariables) {
-    context_.add_default_variable(name, session_directory_);
+    context_.add_default_variable(name, context_.get_session_directory());
   }
   // The treematch component exits when it cannot get the PMIX_NODEID of a remote rank, which is not
   // registered in a large job and which OpenPMIx 4.2.2 never returns.
@@ -139,7 +136,7 @@ std::vector<std::string> PmixServer::separate_backing_directories(Rank rank) {
     if (!parent) continue;
     const auto directory = std::filesystem::path(spec.working_directory) /
                            program.working_directory / *parent /
-                           std::filesystem::path(session_directory_).filename();
+                           std::filesystem::path(context_.get_session_directory()).filename();
     backing_directories_.insert(directory);
     variables.push_back(fmt::format("{}={}", name, directory.string()));
   }
@@ -217,9 +214,7 @@ void PmixServer::start_helper() {
 }
 
 void PmixServer::create_session_directory() {
-  context_.add_temporary_path(session_directory_);
-  const std::string operation = "cannot create the directory " + session_directory_;
-  os::check_result(::mkdir(session_directory_.c_str(), S_IRWXU), operation.c_str());
+  context_.create_session_directory();
   for (const std::string& directory : backing_directories_) {
     // After a failure, Open MPI reports the directory if it needs it.
     if (::mkdir(directory.c_str(), S_IRWXU) == 0) context_.add_temporary_path(directory);
@@ -266,7 +261,7 @@ void PmixServer::send_job_description() {
   message.job_name = context_.get_job_name();
   message.node = context_.get_node_index();
   message.map = job.map.get_blocks();
-  message.session_directory = session_directory_;
+  message.session_directory = context_.get_session_directory();
   message.pending_connection_count = pending_connections_.size();
   for (const auto& program : job.spec.programs) {
     auto& copy = *message.programs.emplace_back(std::make_unique<wire::ProgramT>());

@@ -76,7 +76,6 @@ class PmixServer {
 
   JobContext& context_;
   std::shared_ptr<asio::posix::stream_descriptor> listener_;  // handlers hold it weakly
-  std::string session_directory_;  // also for Open MPI's shared memory files
   std::set<std::string> backing_directories_;
   std::vector<std::string> job_variables_;
   std::string client_library_;  // empty: the helper loads the system's library

@@ -117,10 +117,15 @@ def test_bound_ranks_share_hardware_communicators(mpi, program, has_one_socket, 
 def test_abort_ends_the_job_and_leaves_no_files(mpi, program):
     result = mpi.run_job(*TWO_BY_TWO, program, "abort", 42).assert_failure(42, "rank 3")
     assert "aborting\n" in result.stdout
-    paths = mpi.list_files()
-    if paths and all(path.name.startswith("Intel_MPI_") for path in paths):
-        pytest.xfail("a known issue: the abort has ended a peer within MPI_Init")
-    assert paths == []
+    assert mpi.list_files() == []
+
+
+@with_libraries(ALL_COMPILERS.keys() & {"intel"})
+def test_rank_that_is_killed_in_mpi_init_leaves_no_files(mpi, program, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("preload")
+    library = compile_program("cc", "kill_before_unlink.c", directory, "-shared", "-fPIC")
+    mpi.run_job("-n", 2, "--env", f"LD_PRELOAD={library}", program, "describe").assert_failure(137)
+    assert mpi.list_files() == []
 
 
 def test_ranks_outlive_a_death_if_told_to_continue(mpi, program):

@@ -111,6 +111,7 @@ class JobPlanner {
     for (const std::string& variable : request_.environment) {
       job.explicit_variable_names.emplace_back(os::get_variable_name(variable));
     }
+    job.slurm_job_id = os::find_variable(os::get_environment(), "SLURM_JOB_ID").value_or("");
     job.launch_host = asio::ip::host_name();
     for (const ProgramRequest& program : assign_program_ranks(
              request_.programs, JobMap::from_blocks(map).value().get_rank_count())) {

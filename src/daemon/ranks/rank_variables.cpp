@@ -33,10 +33,13 @@ RankVariables::RankVariables(const Job& job, NodeIndex node,
                              std::vector<std::string>& job_environment)
     : job_(job),
       job_node_index_(job.map.get_job_node_index(node)),
-      is_in_slurm_job_(os::find_variable(job_environment, "SLURM_JOB_ID").has_value()) {
+      is_in_slurm_job_(os::find_variable(job_environment, "SLURM_JOB_ID") ||
+                       !job.spec.slurm_job_id.empty()) {
   // Tells a launcher in a rank whether Slurm's counts are still those that this class sets.
-  if (const auto slurm_job_id = os::find_variable(job_environment, "SLURM_JOB_ID")) {
-    os::set_variable(job_environment, fmt::format("BANYAN_SLURM_JOB_ID={}", *slurm_job_id));
+  if (is_in_slurm_job_) {
+    const std::string_view slurm_job_id =
+        os::find_variable(job_environment, "SLURM_JOB_ID").value_or(job.spec.slurm_job_id);
+    os::set_variable(job_environment, fmt::format("BANYAN_SLURM_JOB_ID={}", slurm_job_id));
   }
   // Intel MPI prefers SLURM_TASKS_PER_NODE to PMI_process_mapping.
   if (!os::find_variable(job_environment, "SLURM_TASKS_PER_NODE") ||

@@ -88,6 +88,37 @@ def test_nodes_get_the_file_of_the_launch_host(banyan, program, tmp_path, node_f
     assert len(get_private_directories(result.assert_success().stdout)) == 2
 
 
+@pytest.mark.parametrize("node_file", ["missing", "identical", "different", "earlier", "invalid"])
+@pytest.mark.parametrize("is_relative", [False, True])
+def test_rpath_loads_only_the_library_of_the_launch_host(
+    banyan, program, tmp_path, node_file, is_relative
+):
+    first, second = tmp_path / "first", tmp_path / "second"
+    first.mkdir()
+    second.mkdir()
+    library = program.parent / "libanswer.so"
+    (second / library.name).write_bytes(library.read_bytes())
+    rpath = "first:second" if is_relative else f"{first}:{second}"
+    command = ["cc", "-xc", "-", "-Lsecond", "-lanswer", f"-Wl,--disable-new-dtags,-rpath,{rpath}"]
+    subprocess.run(command, input=PROGRAM_SOURCE, text=True, cwd=tmp_path, check=True)
+    path = (first if node_file == "earlier" else second) / library.name
+    setup_script = f"mount -t tmpfs tmpfs {path.parent}"
+    if node_file not in ("missing", "invalid"):
+        setup_script += f"; cp '{library}' {path}"
+    is_usable = node_file in ("missing", "identical")
+    if not is_usable:
+        setup_script += f"; echo >>{path}"
+    options = make_daemon_options(tmp_path, setup_script)
+    result = banyan.run_job(*options, "--broadcast", "--wdir", tmp_path, "./a.out")
+    if is_usable:
+        assert [line[:3] for line in result.assert_success().get_sorted_lines()] == 2 * ["42|"]
+    else:
+        result.assert_failure(
+            125, "ldd cannot load" if node_file == "invalid" else f"'{path}' differs"
+        )
+        assert result.stdout == ""
+
+
 def test_file_that_changes_during_the_launch_starts_no_rank(banyan, tmp_path):
     script = tmp_path / "script"
     script.write_text("#!/bin/sh\necho first\n")

@@ -1,15 +1,12 @@
 #include "cli/request/broadcast_files.hpp"
 
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <filesystem>
 #include <set>
-#include <sstream>
 
 #include "cli/text/usage_error.hpp"
 #include "os/io/file_content.hpp"
-#include "os/io/io.hpp"
 #include "os/process/environment.hpp"
 #include "os/process/process.hpp"
 #include "wire/job_end.hpp"
@@ -21,10 +18,6 @@ bool is_system_library(const std::filesystem::path& path) {
   const std::string text = path.lexically_normal();
   return text.starts_with("/lib/") || text.starts_with("/lib64/") ||
          text.starts_with("/usr/lib/") || text.starts_with("/usr/lib64/");
-}
-
-bool is_path_linked(const std::string& library_name) {
-  return library_name.find('/') != std::string::npos;
 }
 
 std::string find_program(const std::string& name, std::span<const std::string> environment,
@@ -53,44 +46,16 @@ wire::BroadcastFileT describe_file(const std::string& path) {
           .file_name = std::filesystem::canonical(path).filename()};
 }
 
-// It is empty for a script or a static executable.
-std::string read_ldd_output(const std::string& executable, const std::string& working_directory,
-                            const std::string& library_path) {
-  os::Pipe pipe = os::create_pipe();
-  os::Process process = os::spawn_process({.executable = "/usr/bin/ldd",
-                                           .arguments = {"ldd", "--", executable},
-                                           .environment = {"LD_LIBRARY_PATH=" + library_path},
-                                           .descriptors = {{pipe.write_end.get(), STDOUT_FILENO}},
-                                           .working_directory = working_directory});
-  pipe.write_end.reset();
-  std::string output = os::read_to_end(pipe.read_end.get());
-  process.wait_for_exit();
-  return output;
-}
-
 }  // namespace
 
-const BroadcastPlanner::Libraries& BroadcastPlanner::find_libraries(const ProgramKey& key) {
+// A library that is not found may exist on the nodes.
+const os::SharedLibraries& BroadcastPlanner::find_libraries(const ProgramKey& key) {
   const auto [entry, is_new] = libraries_.try_emplace(key);
   if (!is_new) return entry->second;
   const auto& [executable, working_directory, library_path] = key;
-  // ldd takes $ORIGIN from its argument, and the kernel from the target of a link.
-  std::istringstream lines(
-      read_ldd_output(std::filesystem::canonical(executable), working_directory, library_path));
-  // A line is "\tNAME => PATH (0xADDRESS)", without " => PATH" if PATH is NAME. A library that is
-  // not found may exist on the nodes, and the vDSO has no file.
-  constexpr std::string_view kSeparator = " => ";
-  for (std::string line; std::getline(lines, line);) {
-    const size_t path_end = line.rfind(" (0x");
-    if (!line.starts_with('\t') || path_end == std::string::npos) continue;
-    const size_t name_end = std::min(line.find(kSeparator), path_end);
-    const size_t path_offset = name_end < path_end ? name_end + kSeparator.size() : 1;
-    const auto path =
-        std::filesystem::path(working_directory) / line.substr(path_offset, path_end - path_offset);
-    if (std::filesystem::exists(path) && !is_system_library(path)) {
-      entry->second[line.substr(1, name_end - 1)] = path;
-    }
-  }
+  entry->second = os::find_shared_libraries(executable, working_directory, library_path);
+  std::erase_if(entry->second.paths,
+                [](const auto& library) { return is_system_library(library.second); });
   return entry->second;
 }
 
@@ -106,7 +71,7 @@ void BroadcastPlanner::add_libraries(wire::JobSpecT& job, const Libraries& libra
                                      const std::string& directory) {
   std::set<std::string> file_names;
   for (const auto& [name, path] : libraries) {
-    if (is_path_linked(name)) continue;
+    if (os::is_path_linked(name)) continue;
     wire::BroadcastFileT& file = add_file(job.broadcast_files, path);
     const bool is_link =
         !libraries.contains(file.file_name) && file_names.insert(file.file_name).second;
@@ -143,12 +108,14 @@ void BroadcastPlanner::add_programs(wire::JobSpecT& job) {
     const auto [entry, is_new] = broadcast_paths.try_emplace(
         key, fmt::format("{}/bin/{}", index, executable.filename().string()));
     program->broadcast_path = entry->second;
-    for (const auto& [name, path] : find_libraries(key)) {
-      if (is_path_linked(name)) add_file(program->path_linked_files, path);
+    const os::SharedLibraries& libraries = find_libraries(key);
+    program->has_rpath_libraries = libraries.uses_rpath && !libraries.paths.empty();
+    for (const auto& [name, path] : libraries.paths) {
+      if (os::is_path_linked(name)) add_file(program->path_linked_files, path);
     }
     if (!is_new) continue;
     add_file(job.broadcast_files, executable).copy_paths.push_back(entry->second);
-    add_libraries(job, find_libraries(key), fmt::format("{}/lib/", index));
+    add_libraries(job, libraries.paths, fmt::format("{}/lib/", index));
   }
 }
 

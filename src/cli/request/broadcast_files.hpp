@@ -4,6 +4,7 @@
 #include <map>
 
 #include "cli/request/job_request.hpp"
+#include "os/process/shared_libraries.hpp"
 #include "wire/broadcast_generated.h"
 #include "wire/bytes.hpp"
 
@@ -12,7 +13,7 @@ namespace banyan::cli {
 // Finds and reads each file once, however many programs and members use it.
 class BroadcastPlanner {
  public:
-  // Sets job.broadcast_files, and each program's broadcast_path and path_linked_files. Throws
+  // Sets job.broadcast_files, and the fields of each program that refer to its files. Throws
   // std::system_error or ProgramError, which for an ensemble's member becomes job.broadcast_error.
   void add_files(wire::JobSpecT& job, bool is_member);
 
@@ -23,13 +24,13 @@ class BroadcastPlanner {
   using ProgramKey = std::array<std::string, 3>;
   using Files = std::vector<std::unique_ptr<wire::BroadcastFileT>>;
 
-  const Libraries& find_libraries(const ProgramKey& key);
+  const os::SharedLibraries& find_libraries(const ProgramKey& key);
   // Returns the entry of `files` for source_path.
   wire::BroadcastFileT& add_file(Files& files, const std::string& source_path);
   void add_libraries(wire::JobSpecT& job, const Libraries& libraries, const std::string& directory);
   void add_programs(wire::JobSpecT& job);
 
-  std::map<ProgramKey, Libraries> libraries_;
+  std::map<ProgramKey, os::SharedLibraries> libraries_;
   std::map<std::string, wire::BroadcastFileT> files_;  // by source_path, without copy_paths
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <deque>
+#include <map>
 
 #include "core/node.hpp"
 #include "daemon/broadcast/file_copies.hpp"
@@ -209,17 +210,25 @@ class FileBroadcaster::Broadcast : public std::enable_shared_from_this<Broadcast
   void submit_write_task(std::shared_ptr<Directory> directory) {
     create_copy_directory(directory->path);
     std::vector<wire::BroadcastFileT> path_linked_files;
+    std::map<std::string, std::string> rpath_programs;  // working directories, by executable
     for (const auto& program : job_.spec.programs) {
       if ((IndexSet::from_wire(program->ranks) & job_.local_ranks).empty()) continue;
       for (const auto& file : program->path_linked_files) path_linked_files.push_back(*file);
+      if (!program->has_rpath_libraries) continue;
+      rpath_programs[fmt::format("{}/{}", directory->path, program->broadcast_path)] =
+          program->working_directory.empty() ? job_.spec.working_directory
+                                             : program->working_directory;
     }
     auto task = [directory = std::move(directory), contents = find_contents(), path_linked_files,
-                 on_written =
-                     bind_weakly(&Broadcast::handle_files_written)](os::DescriptorSlots&) mutable {
+                 rpath_programs, on_written = bind_weakly(&Broadcast::handle_files_written)](
+                    os::DescriptorSlots&) mutable {
       std::exception_ptr error;
       try {
         std::ranges::for_each(path_linked_files, check_path_linked_file);
         write_file_copies(directory->path, contents);
+        for (const auto& [executable, working_directory] : rpath_programs) {
+          check_loaded_libraries(executable, working_directory);
+        }
       } catch (const std::runtime_error&) {
         error = std::current_exception();
       }

@@ -11,6 +11,8 @@
 
 #include "os/io/io.hpp"
 #include "os/io/random.hpp"
+#include "os/io/temporary_path.hpp"
+#include "os/process/shared_libraries.hpp"
 
 namespace banyan {
 namespace {
@@ -47,8 +49,7 @@ void write_file(const std::string& path, const FileContent& content) {
 
 std::deque<std::string> list_copy_directories(uint64_t byte_count) {
   std::deque<std::string> paths;
-  // Not TMPDIR, which is often on the shared file system.
-  for (const char* parent : {"/dev/shm", "/tmp", "/var/tmp"}) {
+  for (const char* parent : os::kLocalTemporaryDirectories) {
     struct statvfs status {};
     if (::statvfs(parent, &status) == 0 && (status.f_flag & ST_NOEXEC) == 0 &&
         status.f_bavail * status.f_frsize > byte_count && ::access(parent, W_OK) == 0) {
@@ -75,6 +76,27 @@ void check_path_linked_file(const wire::BroadcastFileT& file) {
       fmt::format("the node's '{}' {}, and no copy can replace a library that is linked by its "
                   "path; link it with -l, or give it a soname",
                   file.source_path, problem));
+}
+
+void check_loaded_libraries(const std::string& executable, const std::string& working_directory) {
+  const auto directory = std::filesystem::path(executable).parent_path().replace_filename("lib");
+  const auto libraries = os::find_shared_libraries(executable, working_directory, directory);
+  if (libraries.has_ldd_failed) {
+    throw std::runtime_error(fmt::format("ldd cannot load the libraries of '{}' on the node",
+                                         std::filesystem::path(executable).filename().string()));
+  }
+  for (const auto& [name, path] : libraries.paths) {
+    const auto copy_path = directory / name;
+    if (os::is_path_linked(name) || path == copy_path || !std::filesystem::exists(copy_path))
+      continue;
+    if (os::FilePartReader(path).compute_part_checksums() !=
+        os::FilePartReader(copy_path).compute_part_checksums()) {
+      throw std::runtime_error(fmt::format(
+          "the node's '{}' differs from the launcher's library, and no copy can replace "
+          "one in a DT_RPATH; link with -Wl,--enable-new-dtags",
+          path));
+    }
+  }
 }
 
 std::vector<Bytes> read_identical_parts(const wire::BroadcastFileT& file, IndexRange parts) {

@@ -25,6 +25,10 @@ void create_copy_directory(const std::string& path);
 // Throws std::runtime_error unless the file at file.source_path has file.part_checksums.
 void check_path_linked_file(const wire::BroadcastFileT& file);
 
+// Throws std::runtime_error if, for the copied `executable`, the loader prefers a different file to
+// the copy of one of its libraries.
+void check_loaded_libraries(const std::string& executable, const std::string& working_directory);
+
 // Returns the `parts` of the file at file.source_path, or none unless they have its checksums.
 std::vector<Bytes> read_identical_parts(const wire::BroadcastFileT& file, IndexRange parts);
 

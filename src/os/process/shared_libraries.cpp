@@ -1,0 +1,47 @@
+#include "os/process/shared_libraries.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <sstream>
+
+#include "os/io/io.hpp"
+#include "os/process/process.hpp"
+
+namespace banyan::os {
+
+SharedLibraries find_shared_libraries(const std::string& executable,
+                                      const std::string& working_directory,
+                                      const std::string& library_path) {
+  const std::filesystem::path directory =
+      std::filesystem::is_directory(working_directory) ? working_directory : "/";
+  Pipe pipe = create_pipe();
+  // ldd takes $ORIGIN from its argument, and the kernel from the target of a link.
+  Process process =
+      spawn_process({.executable = "/usr/bin/ldd",
+                     .arguments = {"ldd", "--", std::filesystem::canonical(executable)},
+                     .environment = {"LD_LIBRARY_PATH=" + library_path, "LD_DEBUG=libs"},
+                     .descriptors = {{pipe.write_end.get(), STDOUT_FILENO},
+                                     {pipe.write_end.get(), STDERR_FILENO}},
+                     .working_directory = directory});
+  pipe.write_end.reset();
+  std::istringstream lines(read_to_end(pipe.read_end.get()));
+  const ProcessExit exit = process.wait_for_exit();
+  SharedLibraries libraries{.has_ldd_failed = exit.exit_code != 0 || exit.signal_number != 0};
+  // A library's line is "\tNAME => PATH (0xADDRESS)", without " => PATH" if PATH is NAME. The vDSO
+  // has no file. The lines of LD_DEBUG begin with a process id.
+  constexpr std::string_view kSeparator = " => ";
+  for (std::string line; std::getline(lines, line);) {
+    if (line.find("(RPATH from file ") != std::string::npos) libraries.uses_rpath = true;
+    const size_t path_end = line.rfind(" (0x");
+    if (!line.starts_with('\t') || path_end == std::string::npos) continue;
+    const size_t name_end = std::min(line.find(kSeparator), path_end);
+    const size_t path_offset = name_end < path_end ? name_end + kSeparator.size() : 1;
+    const auto path = directory / line.substr(path_offset, path_end - path_offset);
+    if (std::filesystem::exists(path)) libraries.paths[line.substr(1, name_end - 1)] = path;
+  }
+  return libraries;
+}
+
+}  // namespace banyan::os

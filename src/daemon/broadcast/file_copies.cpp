@@ -87,8 +87,9 @@ void check_loaded_libraries(const std::string& executable, const std::string& wo
   }
   for (const auto& [name, path] : libraries.paths) {
     const auto copy_path = directory / name;
-    if (os::is_path_linked(name) || path == copy_path || !std::filesystem::exists(copy_path))
+    if (os::is_path_linked(name) || path == copy_path || !std::filesystem::exists(copy_path)) {
       continue;
+    }
     if (os::FilePartReader(path).compute_part_checksums() !=
         os::FilePartReader(copy_path).compute_part_checksums()) {
       throw std::runtime_error(fmt::format(

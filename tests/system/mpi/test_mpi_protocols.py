@@ -237,7 +237,8 @@ def test_job_without_pmix_starts_no_server(mpi):
     job = mpi.start_job("-n", 2, "bash", "-c", script)
     job.wait_for_output("ready", 2)
     assert find_helpers(job) == []
-    assert mpi.list_files() == []
+    # The PMI-1 client has a session directory, which is empty.
+    assert [list(path.iterdir()) for path in mpi.list_files()] == [[]]
     job.process.terminate()
     job.wait_for_exit()
 

@@ -3,8 +3,10 @@
 // set|set_local:KEY:VALUE, refresh:OWNER:KEY (with PMIX_GET_REFRESH_CACHE), wait:OWNER:KEY (with a
 // PMIX_TIMEOUT of 10 s), start_fence:LABEL (PMIx_Fence_nb), timed_fence (with a PMIX_TIMEOUT of 1
 // s), print:TEXT, construct_group:NAME:RANK,..., start_group:NAME:RANK,... (the same, nonblocking),
-// fence_group:NAME, start_get:OWNER:KEY (PMIx_Get_nb), get_optional:OWNER:KEY (with PMIX_OPTIONAL).
+// fence_group:NAME, start_get:OWNER:KEY (PMIx_Get_nb), get_optional:OWNER:KEY (with PMIX_OPTIONAL),
+// print_time:LABEL.
 #include <pmix.h>
+#include <time.h>
 
 #include "mpi_step_parser.h"
 
@@ -59,6 +61,11 @@ int main(int argument_count, char** arguments) {
              status == PMIX_SUCCESS ? value->data.string : "");
     }
     if (has_name(step, "print")) printf("rank %d %s\n", rank, step.first);
+    if (has_name(step, "print_time")) {
+      struct timespec now;
+      clock_gettime(CLOCK_MONOTONIC, &now);
+      printf("%s time_ms=%lld\n", step.first, now.tv_sec * 1000LL + now.tv_nsec / 1000000);
+    }
     if (has_name(step, "start_fence")) PMIx_Fence_nb(NULL, 0, NULL, 0, print_outcome, step.first);
     if (has_name(step, "timed_fence")) {
       pmix_info_t directives[] = {

@@ -116,7 +116,10 @@ void JobRunner::prepare_job(const wire::JobSpecT& spec) {
   if (job == nullptr) return;
   Run& run = runs_.try_emplace(job->id, *job, tree_.mesh.get_scheduler()).first->second;
   if (tree_.mesh.get_node_table().is_resident()) run.baseline = get_statistics_();
-  run.arrival_time = tree_.mesh.get_scheduler().get_time();
+  if (spec.time_limit_ms != 0) {
+    run.time_limit_timer.start(std::chrono::milliseconds(spec.time_limit_ms),
+                               [this, &run] { record_running_ranks(run); });
+  }
   start_span(run);
   host_->prepare_job(*job, [this, &run](const std::optional<LaunchError>& error) {
     if (run.phase != Phase::kPreparing) return;
@@ -199,20 +202,36 @@ void JobRunner::abort_unaware_ranks(Run& run, uint64_t dead_ranks_epoch) {
                                [this, &run] { host_->signal_ranks(run.job.id, SIGKILL); });
 }
 
+// Runs at the time limit or at EndJob, whichever is first. After a pause of this process, exits may
+// not have been handled yet.
+void JobRunner::record_running_ranks(Run& run) {
+  run.time_limit_timer.cancel();
+  if (run.has_started_ranks) host_->poll_ranks(run.job.id, {});
+  run.usage.has_unsuccessful_node |=
+      !std::ranges::all_of((run.job.local_ranks - run.job.exited_local_ranks).to_vector(),
+                           [&](Rank rank) { return is_rank_terminating(run.job.id, rank); });
+}
+
 void JobRunner::end_job(Run& run, const wire::EndJobT& announcement) {
   // A new root announces the end again.
   if (std::exchange(run.end_signal_number, announcement.signal_number) ==
       announcement.signal_number) {
     return;
   }
+  if (run.time_limit_timer.is_pending()) record_running_ranks(run);
   if (run.phase < Phase::kStarting) {
     on_job_drained(run.job.id);
     return;
   }
+  // Only SIGKILL affects the filters of ranks that have exited.
+  const auto record_kill = [&run] { run.usage.has_unsuccessful_node |= run.phase != Phase::kDrained; };
+  if (announcement.signal_number == SIGKILL) record_kill();
   host_->end_ranks(run.job.id, announcement.signal_number);
   host_->signal_ranks(run.job.id, SIGCONT);
-  run.kill_timer.start_unless_pending(kTerminationGracePeriod,
-                                      [this, &run] { host_->signal_ranks(run.job.id, SIGKILL); });
+  run.kill_timer.start_unless_pending(kTerminationGracePeriod, [this, &run, record_kill] {
+    record_kill();
+    host_->signal_ranks(run.job.id, SIGKILL);
+  });
 }
 
 void JobRunner::remove_job(Run& /*run*/, const wire::RemoveJobT& announcement) {
@@ -413,13 +432,7 @@ void JobRunner::on_job_drained(JobId job_id) {
   Run* run = find_run(job_id);
   if (run == nullptr) return;
   if (run->phase == Phase::kRunning) end_span(*run, "run");
-  if (std::exchange(run->phase, Phase::kDrained) != Phase::kDrained) {
-    const std::chrono::milliseconds time_limit(run->job.spec.time_limit_ms);
-    run->usage.has_unsuccessful_node =
-        run->end_signal_number ||
-        (time_limit.count() != 0 &&
-         tree_.mesh.get_scheduler().get_time() - run->arrival_time >= time_limit);
-  }
+  run->phase = Phase::kDrained;
   report_failures(*run);
   // A job that has not started keeps its CPUs until it is removed.
   if (run->job.spec.output_window_bytes != 0 && run->has_started_ranks) {

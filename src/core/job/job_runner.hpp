@@ -58,6 +58,7 @@ class JobRunner : public RankEvents {
           report_timer(scheduler),
           finish_report_timer(scheduler),
           unaware_rank_timer(scheduler),
+          time_limit_timer(scheduler),
           kill_timer(scheduler) {}
 
     const Job& job;
@@ -74,12 +75,12 @@ class JobRunner : public RankEvents {
     uint64_t last_output_sequence = 0;
     std::set<uint64_t> signal_request_ids;
     std::optional<int> end_signal_number;
-    TimePoint arrival_time;  // of the JobSpec
     TimePoint span_start_time;
     wire::Statistics baseline;  // of a resident tree: the daemon's counters before the job
     Timer report_timer;
     Timer finish_report_timer;
     Timer unaware_rank_timer;
+    Timer time_limit_timer;  // counts from the arrival of the JobSpec
     Timer kill_timer;
   };
 
@@ -95,6 +96,7 @@ class JobRunner : public RankEvents {
   void add_dead_ranks(Run& run, const wire::RanksDiedT& announcement);
   void schedule_unaware_rank_check(Run& run);
   void abort_unaware_ranks(Run& run, uint64_t dead_ranks_epoch);
+  void record_running_ranks(Run& run);
   void end_job(Run& run, const wire::EndJobT& announcement);
   void remove_job(Run& run, const wire::RemoveJobT& announcement);
   void answer_rank_query(const wire::RankQueryT& query);

@@ -40,7 +40,9 @@ class TestNode : public RankHost {
   void signal_ranks(JobId /*job_id*/, int signal_number) override {
     if (signal_number == SIGTERM) exit_rank({.signal_number = SIGTERM});
   }
-  void poll_ranks(JobId /*job_id*/, const IndexSet& /*ranks*/) override {}
+  void poll_ranks(JobId /*job_id*/, const IndexSet& /*ranks*/) override {
+    if (has_unhandled_exit) exit_rank({});
+  }
   void set_output_paused(bool /*is_paused*/) override {}
   void remove_job(JobId /*job_id*/) override { is_running = false; }
 
@@ -56,6 +58,7 @@ class TestNode : public RankHost {
   JobRunner runner;
   int start_count = 0;
   bool is_running = false;
+  bool has_unhandled_exit = false;
 };
 
 class JobProtocolTest : public testing::TestWithParam<uint32_t> {
@@ -67,9 +70,10 @@ class JobProtocolTest : public testing::TestWithParam<uint32_t> {
     }
   }
 
-  void launch_job() {
+  void launch_job(std::chrono::milliseconds time_limit = {}) {
     wire::JobSpecT spec;
     spec.job_id = kJobId;
+    spec.time_limit_ms = time_limit.count();
     spec.map.emplace_back(0, kNodeCount, 1);
     coordinator.submit_job(spec, 5s);
     cluster.get_scheduler().run_for(1s);
@@ -213,6 +217,44 @@ TEST_P(JobProtocolTest, NamesNodesThatAreDeclaredDeadInLaterViews) {
   finish_ranks();
   EXPECT_EQ(wait_for_result().reason,
             "lost host5 (node 5) with rank 5, then host3, host4 (nodes 3-4) with ranks 3-4");
+}
+
+TEST_P(JobProtocolTest, TimeLimitDuringTheWaitForDescendantsIsNoFailure) {
+  launch_job(1500ms);
+  nodes[5].is_running = false;
+  nodes[5].runner.on_rank_exited(kJobId, 5, {});
+  finish_ranks();
+  EXPECT_EQ(wait_for_result().exit_status, kUnfinished);
+  nodes[5].runner.on_job_drained(kJobId);
+  EXPECT_EQ(wait_for_result().exit_status, 0);
+}
+
+TEST_P(JobProtocolTest, TimeLimitThatKillsAFilterIsAFailure) {
+  launch_job(1500ms);
+  nodes[5].is_running = false;
+  nodes[5].runner.on_rank_exited(kJobId, 5, {});
+  finish_ranks();
+  EXPECT_EQ(wait_for_result(kTerminationGracePeriod + 1s).exit_status, kUnfinished);
+  nodes[5].runner.on_job_drained(kJobId);
+  EXPECT_EQ(wait_for_result().exit_status, kTimeLimitStatus);
+}
+
+TEST_P(JobProtocolTest, TimeLimitAfterAnUnhandledExitIsNoFailure) {
+  launch_job(1500ms);
+  cluster.pause_node(5, 2s);
+  nodes[5].has_unhandled_exit = true;
+  for (TestNode& node : nodes) {
+    if (!node.has_unhandled_exit) node.exit_rank({});
+  }
+  EXPECT_EQ(wait_for_result(3s).exit_status, 0);
+}
+
+TEST_P(JobProtocolTest, ExitAfterTheTimeLimitIsAFailureAlthoughTheRootIsPaused) {
+  launch_job(1500ms);
+  cluster.pause_node(kRootNode, 2s);
+  cluster.get_scheduler().run_for(1s);
+  finish_ranks();
+  EXPECT_EQ(wait_for_result(2s).exit_status, kTimeLimitStatus);
 }
 
 TEST_P(JobProtocolTest, LaunchTimeoutNamesTheSlowHostAndStartsNoRank) {

@@ -119,17 +119,29 @@ void MonitorThread::record_confirmation(const IndexSet& nodes, TimePoint request
   });
 }
 
-IndexSet MonitorThread::query_nodes(IndexSet (RootMembership::*get_nodes)() const) {
-  if (context_.stopped()) return {};
+void MonitorThread::run_query(const std::function<void(const RootMembership&)>& query) {
+  if (context_.stopped()) return;
   start_thread();
   post_deferred_tasks();
-  std::promise<IndexSet> promise;
-  std::future<IndexSet> suspects = promise.get_future();
-  asio::post(context_, [this, get_nodes, promise = std::move(promise)]() mutable {
-    const RootMembership* root = find_root_membership();
-    promise.set_value(root == nullptr ? IndexSet() : std::invoke(get_nodes, *root));
+  std::promise<void> promise;
+  std::future<void> completion = promise.get_future();
+  asio::post(context_, [this, &query, promise = std::move(promise)]() mutable {
+    if (const RootMembership* root = find_root_membership()) query(*root);
+    promise.set_value();
   });
-  return suspects.get();
+  completion.get();
+}
+
+IndexSet MonitorThread::query_nodes(IndexSet (RootMembership::*get_nodes)() const) {
+  IndexSet nodes;
+  run_query([&](const RootMembership& root) { nodes = std::invoke(get_nodes, root); });
+  return nodes;
+}
+
+std::optional<TimePoint> MonitorThread::find_last_answer_time(const IndexSet& nodes) {
+  std::optional<TimePoint> time;
+  run_query([&](const RootMembership& root) { time = root.find_last_answer_time(nodes); });
+  return time;
 }
 
 void MonitorThread::stop_membership() {

@@ -46,6 +46,7 @@ class MonitorThread {
   IndexSet get_unreachable_dead_nodes() {
     return query_nodes(&RootMembership::get_unreachable_dead_nodes);
   }
+  std::optional<TimePoint> find_last_answer_time(const IndexSet& nodes);
   void stop_membership();
   // Also stops accepting connections, but leaves the links open, so that no peer reconnects.
   void stop_event_loop() { context_.stop(); }
@@ -59,6 +60,8 @@ class MonitorThread {
   void post_task(std::function<void()> task);
   void post_deferred_tasks();
   void run_event_batch();
+  // Blocks until `query` has run on the monitor thread. It does not run without a RootMembership.
+  void run_query(const std::function<void(const RootMembership&)>& query);
   IndexSet query_nodes(IndexSet (RootMembership::*get_nodes)() const);
   RootMembership* find_root_membership() {
     return dynamic_cast<RootMembership*>(membership_.get());

@@ -22,11 +22,19 @@ Reducer::Reducer(Mesh& mesh) : mesh_(mesh) {
                    IndexSet::from_wire(envelope.voters), std::move(*vote));
         }
       });
-  mesh.add_view_observer([this](const IndexSet&) { resend_votes(); });
+  mesh.add_view_observer([this](const IndexSet& newly_dead_nodes) {
+    if (newly_dead_nodes.contains(kRootNode)) {
+      std::erase_if(own_votes_, [](const auto& entry) {
+        return entry.second.lifetime == VoteLifetime::kCurrentTerm;
+      });
+    }
+    resend_votes();
+  });
 }
 
-void Reducer::cast_vote(const VoteKey& key, const IndexSet& voters, Frame vote) {
-  if (own_votes_.try_emplace({key, vote.type}, OwnVote{voters, vote}).second) {
+void Reducer::cast_vote(const VoteKey& key, const IndexSet& voters, Frame vote,
+                        VoteLifetime lifetime) {
+  if (own_votes_.try_emplace({key, vote.type}, OwnVote{voters, vote, lifetime}).second) {
     add_vote(mesh_.get_self(), key, voters, std::move(vote));
   }
 }

@@ -24,6 +24,11 @@ struct VoteKey {
   auto operator<=>(const VoteKey&) const = default;
 };
 
+enum class VoteLifetime : uint8_t {
+  kUntilRetired,
+  kCurrentTerm,  // the voter must cast it again for a new root
+};
+
 class Reducer {
  public:
   explicit Reducer(Mesh& mesh);
@@ -43,7 +48,8 @@ class Reducer {
   }
 
   // `voters` contains this node and is the same on every voter. A repeated vote is ignored.
-  void cast_vote(const VoteKey& key, const IndexSet& voters, Frame vote);
+  void cast_vote(const VoteKey& key, const IndexSet& voters, Frame vote,
+                 VoteLifetime lifetime = VoteLifetime::kUntilRetired);
   // Forgets the ballots of every type under `key`. Call it once the root's decision has arrived.
   void retire_votes(const VoteKey& key);
   void retire_votes_if(const std::function<bool(const VoteKey&)>& is_retired);
@@ -61,6 +67,7 @@ class Reducer {
   struct OwnVote {
     IndexSet voters;
     Frame frame;
+    VoteLifetime lifetime;
   };
   struct Ballot {
     std::set<NodeIndex> pending_senders;

@@ -264,7 +264,11 @@ void JobCoordinator::handle_failures(const wire::RanksFailedT& report) {
   // Any node may report a pending abort.
   const NodeIndex origin = run->job.map.get_node(report.rank);
   const std::string cause = describe_failure(*run, report);
-  if (run->result.exit_status == 0) run->replaceable_cause = cause;
+  if (run->result.exit_status == 0) {
+    set_replaceable_cause(*run, cause, tree_.reporter.get_report_time());
+  } else if (run->replaceable_cause == cause && !run->cause_repeat_time) {
+    run->cause_repeat_time = tree_.mesh.get_scheduler().get_time();
+  }
   record_cause(*run, report.exit_status, cause, IndexSet::from_indexes({origin}),
                IndexSet::from_wire(report.dead_ranks), tree_.reporter.get_report_time());
   if (report.ends_job) end_job(*run, SIGTERM);
@@ -284,12 +288,18 @@ void JobCoordinator::handle_lost_nodes(Run& run, const IndexSet& newly_dead_node
   if (run.result.exit_status == 0) {
     run.first_loss = fmt::format("lost {}{}", describe_loss(run, lost_nodes),
                                  is_launching ? " during the launch" : "");
+    run.replaceable_cause = run.first_loss;
+    // A failure between that time and the declaration may be a consequence of the loss.
+    run.replacement_cutoff = ports_.find_last_answer_time(lost_nodes);
   } else if (const IndexSet later_nodes = lost_nodes - IndexSet::from_wire(run.result.cause_nodes);
              run.first_loss && !later_nodes.empty()) {
     // Nodes that fail together can be declared dead in different views.
     run.later_lost_nodes |= later_nodes;
+    const size_t cause_offset =
+        run.result.reason.size() - run.replaceable_cause.value_or("").size();
     run.result.reason =
         fmt::format("{}, then {}", *run.first_loss, describe_loss(run, run.later_lost_nodes));
+    if (run.replaceable_cause) run.replaceable_cause = run.result.reason.substr(cause_offset);
     save_record(run);
   }
   record_cause(run, kLaunchFailureStatus, run.first_loss.value_or(""), lost_nodes, lost_ranks);

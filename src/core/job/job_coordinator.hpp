@@ -40,6 +40,9 @@ class JobCoordinator {
     // Dead nodes that have not crashed, as far as this root knows. Their ranks run until their
     // leases expire.
     std::function<IndexSet()> get_unreachable_dead_nodes = [] { return IndexSet(); };
+    // A time at which all of these nodes were still alive, if this root knows one.
+    std::function<std::optional<TimePoint>(const IndexSet&)> find_last_answer_time =
+        [](const IndexSet&) { return std::nullopt; };
     // For a restored job, whose record does not have it.
     std::function<std::vector<std::string>(JobId)> get_environment = [](JobId) {
       return std::vector<std::string>();
@@ -88,6 +91,11 @@ class JobCoordinator {
  private:
   enum class Phase : uint8_t { kPreparing, kStarting, kRunning, kEnding, kFinished };
 
+  struct TimedFailure {
+    wire::RanksFailedT report;
+    TimePoint time;
+  };
+
   struct Run {
     Run(const Job& job, Scheduler& scheduler)
         : job(job),
@@ -113,9 +121,13 @@ class JobCoordinator {
     IndexSet nodes_with_error;
     std::optional<std::string> first_loss;  // the first cause, if it is a loss of nodes
     IndexSet later_lost_nodes;
-    // The end of result.reason, if the first cause is a rank's failure or the time limit. An
-    // earlier failure, whose report was delayed, replaces it.
+    // The end of result.reason, if the first cause is a rank's failure, a loss of nodes or the time
+    // limit. A failure that occurred by replacement_cutoff, and was reported late, replaces it.
     std::optional<std::string> replaceable_cause;
+    std::optional<TimePoint> replacement_cutoff;
+    // When this root handled the repeated report of a cause that an earlier root has recorded.
+    std::optional<TimePoint> cause_repeat_time;
+    std::optional<TimedFailure> earliest_failure;      // of the FailureAge reports
     std::map<std::string, IndexSet> pending_warnings;  // with the nodes that sent each
     std::set<std::string> sent_warnings;
     bool is_output_discarded = false;
@@ -142,6 +154,8 @@ class JobCoordinator {
   void announce_frame(const Run& run, const Frame& frame);
   void handle_failures(const wire::RanksFailedT& report);
   void handle_failure_age(const wire::FailureAgeT& report);
+  static void set_replaceable_cause(Run& run, std::string cause, TimePoint time);
+  void replace_cause(Run& run, const TimedFailure& failure) const;
   std::string describe_failure(const Run& run, const wire::RanksFailedT& report) const;
   void withdraw_time_limit(Run& run) const;
   void handle_lost_nodes(Run& run, const IndexSet& newly_dead_nodes);

@@ -14,6 +14,12 @@ constexpr size_t kMaxHostRangeCount = 4;
 // Equal messages are collected until none has arrived for this long.
 constexpr std::chrono::milliseconds kCollectionInterval{200};
 constexpr size_t kMaxWarningCount = 32;
+// Below this lead of a failure over the cause, the order of arrival is the better evidence.
+constexpr std::chrono::milliseconds kMinReplacementLead{25};
+// Allows for two hosts' clock rates that differ by 1,000 ppm.
+constexpr int kClockDriftDivisor = 1000;
+// Arithmetic on an age up to this cannot overflow.
+constexpr Duration kMaxFailureAge = Duration::max() / 4;
 
 }  // namespace
 
@@ -67,24 +73,58 @@ std::string JobCoordinator::describe_failure(const Run& run,
                      report.cause);
 }
 
+void JobCoordinator::set_replaceable_cause(Run& run, std::string cause, TimePoint time) {
+  run.replaceable_cause = std::move(cause);
+  run.replacement_cutoff = time - kMinReplacementLead;
+}
+
 void JobCoordinator::handle_failure_age(const wire::FailureAgeT& report) {
   Run* run = find_run(report.job_id);
   if (run == nullptr || run->result.exit_status == 0) return;
-  wire::JobFinishedT& result = run->result;
-  const auto time = make_failure_time(tree_.reporter.get_report_time() - Duration(report.age_us));
-  const Duration lead(result.failure_time.time_us() - time.time_us());
-  if (time.term() != result.failure_time.term() || lead <= Duration()) return;
-  result.failure_time = time;
-  run->has_unsaved_failures = true;
-  // Below this lead, the order of arrival is the better evidence.
-  constexpr std::chrono::milliseconds kMinReplacementLead{25};
-  if (!report.failure || !run->replaceable_cause || lead < kMinReplacementLead) return;
-  result.reason.resize(result.reason.size() - run->replaceable_cause->size());
-  result.reason += run->replaceable_cause.emplace(describe_failure(*run, *report.failure));
-  result.exit_status = report.failure->exit_status;
+  const Duration age(std::min<uint64_t>(report.age_us, kMaxFailureAge.count()));
+  const TimePoint time = tree_.reporter.get_report_time() - age;  // an upper bound
+  const wire::FailureTime failure_time = make_failure_time(time);
+  wire::FailureTime& cause_time = run->result.failure_time;
+  const bool is_current_term = cause_time.term() == failure_time.term();
+  if (is_current_term && failure_time.time_us() < cause_time.time_us()) {
+    cause_time = failure_time;
+    run->has_unsaved_failures = true;
+  }
+  auto& cutoff = run->replacement_cutoff;
+  auto& earliest = run->earliest_failure;
+  if (report.failure) {
+    if (!earliest || time < earliest->time) earliest = TimedFailure{*report.failure, time};
+    // The node has measured `age` after cause_repeat_time, so this is a lower bound.
+    if (!cutoff && run->cause_repeat_time && report.term == failure_time.term() &&
+        run->replaceable_cause == describe_failure(*run, *report.failure)) {
+      cutoff = *run->cause_repeat_time - age - age / kClockDriftDivisor - kMinReplacementLead;
+    }
+  }
+  if (!cutoff) return;
+  if (!earliest || earliest->time > *cutoff) {
+    cutoff = std::min(*cutoff, time - kMinReplacementLead);
+    return;
+  }
+  if (!is_current_term) {
+    cause_time = {cause_time.term(), cause_time.time_us() - (*cutoff - earliest->time).count()};
+  }
+  replace_cause(*run, *earliest);
+}
+
+void JobCoordinator::replace_cause(Run& run, const TimedFailure& failure) const {
+  wire::JobFinishedT& result = run.result;
+  const std::string cause = describe_failure(run, failure.report);
+  result.reason.resize(result.reason.size() - run.replaceable_cause.value_or("").size());
+  result.reason += cause;
+  result.exit_status = failure.report.exit_status;
   result.cause_nodes =
-      IndexSet::from_indexes({run->job.map.get_node(report.failure->rank)}).to_wire();
+      IndexSet::from_indexes({run.job.map.get_node(failure.report.rank)}).to_wire();
   result.rank_states.clear();
+  result.has_started = true;
+  run.failed_ranks |= IndexSet::from_wire(failure.report.dead_ranks);
+  run.first_loss.reset();
+  run.has_unsaved_failures = true;
+  set_replaceable_cause(run, cause, failure.time);
 }
 
 // Every live node's ranks have succeeded in time, and only their votes were late.
@@ -95,6 +135,7 @@ void JobCoordinator::withdraw_time_limit(Run& run) const {
     return;
   }
   run.replaceable_cause.reset();
+  run.replacement_cutoff.reset();
   result.exit_status = 0;
   result.reason.clear();
   result.rank_states.clear();
@@ -104,7 +145,9 @@ void JobCoordinator::withdraw_time_limit(Run& run) const {
 
 void JobCoordinator::handle_time_limit(Run& run) {
   limit_core_dumps(run);
-  if (run.result.exit_status == 0) run.replaceable_cause = kTimeLimitReason;
+  if (run.result.exit_status == 0) {
+    set_replaceable_cause(run, kTimeLimitReason, tree_.mesh.get_scheduler().get_time());
+  }
   record_cause(run, kTimeLimitStatus, kTimeLimitReason);
   if (!describe_ranks_ || (run.phase != Phase::kStarting && run.phase != Phase::kRunning)) {
     end_job(run, SIGTERM);

@@ -27,6 +27,7 @@ void JobCoordinator::save_record(Run& run) {
   record.result->dead_ranks = run.failed_ranks.to_wire();
   record.finished_ranks = run.finished_ranks.to_wire();
   record.first_loss = run.first_loss.value_or("");
+  record.replaceable_cause = run.replaceable_cause.value_or("");
   record.end_signal_number = run.end_signal_number;
   record.launch_timeout_us = run.launch_timeout.count();
   tree_.records.set_record(get_record_key(run.job.id), make_frame(record));
@@ -70,6 +71,9 @@ void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
   run.failed_ranks = IndexSet::from_wire(run.result.dead_ranks);
   run.finished_ranks = IndexSet::from_wire(record.finished_ranks);
   if (!record.first_loss.empty()) run.first_loss = record.first_loss;
+  if (!record.replaceable_cause.empty() && run.result.reason.ends_with(record.replaceable_cause)) {
+    run.replaceable_cause = record.replaceable_cause;
+  }
   const auto repeat_spec = [&] {
     wire::JobSpecT spec = job->spec;
     spec.environment = ports_.get_environment(job->id);

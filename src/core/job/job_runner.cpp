@@ -37,6 +37,27 @@ std::string describe_memory_shortage(RankExit exit) {
 // A failure never yields the exit status 0.
 int get_failure_status(int exit_code) { return std::max(exit_code & 0xff, 1); }
 
+Frame make_finish_report(const Job& job) {
+  const IndexSet ranks = job.exited_local_ranks - job.dead_local_ranks;
+  return make_frame(wire::RanksFinishedT{.job_id = job.id, .ranks = ranks.to_wire()});
+}
+
+// A live node whose path to the root shares no node with this node's. The search starts at a
+// different index on each node, which spreads the connections.
+std::optional<NodeIndex> find_relay_node(const Mesh& mesh) {
+  const Tree& tree = mesh.get_control_tree();
+  const IndexSet excluded_nodes = mesh.get_view().dead_nodes | mesh.get_view().bypassed_nodes;
+  const uint32_t node_count = mesh.get_node_table().get_node_count();
+  for (uint32_t offset = 0; offset < node_count; ++offset) {
+    const NodeIndex node = (mesh.get_self() + node_count / 2 + offset) % node_count;
+    if (!excluded_nodes.contains(node) &&
+        tree.get_next_hop(kRootNode, node) != tree.get_next_hop(kRootNode, mesh.get_self())) {
+      return node;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 template <typename Message>
@@ -60,6 +81,10 @@ JobRunner::JobRunner(ControlTree& tree, JobTable& job_table, StatisticsSource ge
       [this](const wire::JobSpecT& spec) { prepare_job(spec); });
   tree.announcer.get_dispatcher().add_handler<wire::RankQueryT>(
       [this](const wire::RankQueryT& query) { answer_rank_query(query); });
+  tree.mesh.get_dispatcher().add_handler<wire::RanksFinishedT>(
+      [this](const Sender&, const wire::RanksFinishedT& report) {
+        tree_.reporter.send_report(make_frame(report));
+      });
   add_announcement_handler(&JobRunner::start_job);
   add_announcement_handler(&JobRunner::signal_job);
   add_announcement_handler(&JobRunner::report_slow_launch);
@@ -224,7 +249,9 @@ void JobRunner::end_job(Run& run, const wire::EndJobT& announcement) {
     return;
   }
   // Only SIGKILL affects the filters of ranks that have exited.
-  const auto record_kill = [&run] { run.usage.has_unsuccessful_node |= run.phase != Phase::kDrained; };
+  const auto record_kill = [&run] {
+    run.usage.has_unsuccessful_node |= run.phase != Phase::kDrained;
+  };
   if (announcement.signal_number == SIGKILL) record_kill();
   host_->end_ranks(run.job.id, announcement.signal_number);
   host_->signal_ranks(run.job.id, SIGCONT);
@@ -329,10 +356,27 @@ void JobRunner::end_rank(Run& run, Rank rank, RankExit exit) {
 void JobRunner::schedule_finish_report(Run& run) {
   constexpr std::chrono::milliseconds kFinishReportDelay{100};
   run.finish_report_timer.start_unless_pending(kFinishReportDelay, [this, &run] {
-    const IndexSet ranks = run.job.exited_local_ranks - run.job.dead_local_ranks;
-    tree_.reporter.send_report(
-        make_frame(wire::RanksFinishedT{.job_id = run.job.id, .ranks = ranks.to_wire()}));
+    run.last_finish_sequence = tree_.reporter.send_report(make_finish_report(run.job));
+    if (!run.finish_relay_timer.is_pending()) schedule_finish_relay(run);
   });
+}
+
+// A report that waits at a paused ancestor is rejected once this node is dead. A node in another
+// subtree of the root therefore repeats an unacknowledged one as its own.
+void JobRunner::schedule_finish_relay(Run& run) {
+  constexpr std::chrono::milliseconds kAcknowledgementTimeout{200};
+  run.finish_relay_timer.start(
+      kAcknowledgementTimeout, [this, &run, sequence = run.last_finish_sequence] {
+        Mesh& mesh = tree_.mesh;
+        if (run.last_finish_sequence > sequence) schedule_finish_relay(run);
+        if (tree_.reporter.get_acknowledged_sequence(Lane::kEvents) >= sequence ||
+            mesh.get_control_parent() == kRootNode) {
+          return;
+        }
+        if (const auto relay = find_relay_node(mesh)) {
+          mesh.send_frame(*relay, Channel::kControl, make_finish_report(run.job));
+        }
+      });
 }
 
 void JobRunner::add_failure(Run& run, wire::RanksFailedT failure) {
@@ -349,8 +393,8 @@ void JobRunner::add_failure(Run& run, wire::RanksFailedT failure) {
 void JobRunner::report_event(Run& run, const Frame& event) {
   run.reported_events.push_back(event);
   run.last_event_sequence = tree_.reporter.send_report(event);
-  if (run.first_failure_time) return;
-  run.first_failure_time = tree_.mesh.get_scheduler().get_time();
+  if (run.reported_events.size() > 1) return;
+  if (!run.first_failure_time) run.first_failure_time = tree_.mesh.get_scheduler().get_time();
   run.first_failure_sequence = run.last_event_sequence;
 }
 
@@ -366,7 +410,8 @@ void JobRunner::report_failure_age(Run& run) {
   if (age <= kFailureTimeTolerance) return;
   wire::FailureAgeT report;
   report.job_id = run.job.id;
-  report.age_us = std::min<int64_t>(age.count(), UINT32_MAX);
+  report.age_us = age.count();
+  report.term = tree_.mesh.get_view().get_term();
   if (auto failure = unpack_header<wire::RanksFailedT>(run.reported_events.front())) {
     report.failure = std::make_unique<wire::RanksFailedT>(std::move(*failure));
   }
@@ -450,8 +495,10 @@ void JobRunner::vote_if_drained(Run& run) {
   }
   run.usage.has_unsuccessful_node |= !run.reported_events.empty();
   run.usage.totals = run.usage.maximum = subtract_baseline(get_statistics_(), run.baseline);
-  tree_.reducer.cast_vote(get_job_vote_key(run.job.id), run.job.map.get_all_nodes(),
-                          make_frame(run.usage));
+  // A new root too needs the FailureAge before the vote.
+  tree_.reducer.cast_vote(
+      get_job_vote_key(run.job.id), run.job.map.get_all_nodes(), make_frame(run.usage),
+      run.reported_events.empty() ? VoteLifetime::kUntilRetired : VoteLifetime::kCurrentTerm);
 }
 
 }  // namespace banyan

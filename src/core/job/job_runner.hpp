@@ -57,6 +57,7 @@ class JobRunner : public RankEvents {
         : job(job),
           report_timer(scheduler),
           finish_report_timer(scheduler),
+          finish_relay_timer(scheduler),
           unaware_rank_timer(scheduler),
           time_limit_timer(scheduler),
           kill_timer(scheduler) {}
@@ -73,12 +74,14 @@ class JobRunner : public RankEvents {
     uint64_t first_failure_sequence = 0;
     uint64_t last_event_sequence = 0;
     uint64_t last_output_sequence = 0;
+    uint64_t last_finish_sequence = 0;
     std::set<uint64_t> signal_request_ids;
     std::optional<int> end_signal_number;
     TimePoint span_start_time;
     wire::Statistics baseline;  // of a resident tree: the daemon's counters before the job
     Timer report_timer;
     Timer finish_report_timer;
+    Timer finish_relay_timer;
     Timer unaware_rank_timer;
     Timer time_limit_timer;  // counts from the arrival of the JobSpec
     Timer kill_timer;
@@ -109,6 +112,7 @@ class JobRunner : public RankEvents {
   void add_failure(Run& run, wire::RanksFailedT failure);
   void report_failures(Run& run);
   void schedule_finish_report(Run& run);
+  void schedule_finish_relay(Run& run);
   void report_event(Run& run, const Frame& event);
   void report_failure_age(Run& run);
   void vote_if_drained(Run& run);

@@ -73,6 +73,13 @@ IndexSet RootMembership::get_suspects() const {
   return suspects;
 }
 
+std::optional<TimePoint> RootMembership::find_last_answer_time(const IndexSet& nodes) const {
+  const auto sequence = state_.answers.find_common_sequence(nodes, nodes.size());
+  if (!sequence) return std::nullopt;
+  const auto entry = round_start_times_.find(get_round(*sequence));
+  return entry == round_start_times_.end() ? std::nullopt : std::optional(entry->second);
+}
+
 IndexSet RootMembership::get_recent_suspects() const {
   const Round committed_round = get_round(state_.committed_sequence);
   return suspect_sequences_.find_nodes_since(get_first_sequence(committed_round)) -
@@ -124,6 +131,10 @@ void RootMembership::advance_round() {
   }
   state_.sequence = get_first_sequence(get_round(state_.sequence) + 1);
   if (!election_) {
+    round_start_times_.emplace(get_round(state_.sequence), context_.get_time());
+    if (std::ssize(round_start_times_) > to_rounds(kLeaseDuration)) {
+      round_start_times_.erase(round_start_times_.begin());
+    }
     state_.deferrals.raise_nodes(get_starting_nodes(), state_.sequence);
     state_.deferrals.erase_before(state_.get_cutoff(kLeaseDuration));
     update_suspects();

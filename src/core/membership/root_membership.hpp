@@ -28,6 +28,9 @@ class RootMembership final : public Membership {
   IndexSet get_suspects() const;
   // The dead nodes, without those whose crash this root has seen.
   IndexSet get_unreachable_dead_nodes() const { return context_.view.dead_nodes - crashed_nodes_; }
+  // The start of the last round that all of `nodes` have answered, if it is a recent one of this
+  // root.
+  std::optional<TimePoint> find_last_answer_time(const IndexSet& nodes) const;
 
  private:
   void handle_frame(LinkId link, std::optional<NodeIndex> peer, const Frame& frame);
@@ -76,7 +79,8 @@ class RootMembership final : public Membership {
   bool has_outage_ended_ = false;
   // Heartbeats that do not wait for the next round, so that overdue leases are renewed at once.
   uint32_t urgent_heartbeat_count_ = 0;
-  TimePoint round_time_;  // when the next round is due
+  TimePoint round_time_;                                      // when the next round is due
+  std::map<membership::Round, TimePoint> round_start_times_;  // for kLeaseDuration
   bool has_deferred_round_ = false;
   Timer round_timer_{context_.scheduler};
   Timer update_timer_{context_.scheduler};

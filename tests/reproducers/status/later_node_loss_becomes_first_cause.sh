@@ -1,17 +1,13 @@
 #!/bin/bash
-# Rank 2 exits with 3 while its daemon's parent pauses for 1.5 s. Half a second later node 7's daemon crashes. The job's status must
-# be that of the first cause. CONTROL=1 omits the pause.
-source "$(dirname "$0")/../common.sh"
-"$B" run --local-nodes 8 --ppn 1 --radix 2 --on-failure continue --time-limit 30s sh -c '
-  echo $$ >pid.$BANYAN_RANK; echo $BANYAN_DAEMON_PID >daemon.$BANYAN_RANK
-  until [ -e stop ]; do [ -e fail.$BANYAN_RANK ] && exit 3; sleep 0.02; done' </dev/null &
+# Rank 2 exits with 3 while an ancestor of its daemon pauses. Node 7's daemon crashes later, and the pause lasts until it is
+# declared dead. The job's status must be that of the first cause. CONTROL=1 omits the pause.
+source "$(dirname "$0")/first_cause_common.sh"
+"$B" run --local-nodes 8 --ppn 1 --radix 2 --on-failure continue --time-limit 30s --log events sh -c "$RANK_SCRIPT" </dev/null &
 launcher_pid=$!
-for rank in {0..7}; do wait_until test -s daemon.$rank; done
-[ "$CONTROL" = 1 ] || kill -STOP "$(cat daemon.0)"
-touch fail.2; wait_until test ! -e "/proc/$(cat pid.2)"; sleep 0.5
-kill -KILL "$(cat daemon.7)"; sleep 0.9
-[ "$CONTROL" = 1 ] || kill -CONT "$(cat daemon.0)"
-touch stop
+fail_first_rank $([ "$CONTROL" = 1 ] && echo unpaused)
+kill -KILL "$(cat daemon.7)"; wait_until grep -q node_dead events
+resume_daemons
+for rank in {0..6}; do echo 0 >status.$rank; done
 wait $launcher_pid; status=$?
 echo "status $status; expected 3"
 case $status in 3) exit 0 ;; 125) exit 1 ;; *) exit 2 ;; esac

@@ -100,6 +100,12 @@ class SimulatedRoot final : public RootProcess {
                   const RootMembership* membership = find_root_membership();
                   return membership == nullptr ? IndexSet()
                                                : membership->get_unreachable_dead_nodes();
+                },
+            .find_last_answer_time =
+                [this](const IndexSet& nodes) {
+                  const RootMembership* membership = find_root_membership();
+                  return membership == nullptr ? std::nullopt
+                                               : membership->find_last_answer_time(nodes);
                 }},
         make_shutdown_callbacks());
     messenger_ = &root_->messenger;

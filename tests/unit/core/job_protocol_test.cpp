@@ -97,6 +97,12 @@ class JobProtocolTest : public testing::TestWithParam<uint32_t> {
     }
   }
 
+  void pause_parent(NodeIndex node, Duration duration) {
+    const NodeIndex parent = cluster.get_mesh(node).get_control_parent();
+    ASSERT_NE(parent, kRootNode);
+    cluster.pause_node(parent, duration);
+  }
+
   static constexpr int kUnfinished = -1;
 
   test::SimulatedMeshCluster cluster{{.node_count = kNodeCount, .seed = GetParam()}};
@@ -104,6 +110,7 @@ class JobProtocolTest : public testing::TestWithParam<uint32_t> {
   JobTable job_table{kRootNode};
   ControlTree tree{cluster.get_mesh(kRootNode)};
   wire::JobFinishedT result{.exit_status = kUnfinished};
+  std::optional<TimePoint> last_answer_time;
   JobCoordinator coordinator{
       tree,
       job_table,
@@ -114,7 +121,8 @@ class JobProtocolTest : public testing::TestWithParam<uint32_t> {
        .get_host_name = [](NodeIndex node) { return "host" + std::to_string(node); },
        .get_suspects = [] { return IndexSet(); },
        .on_job_prepared = [] {},
-       .get_statistics = [] { return wire::Statistics(); }}};
+       .get_statistics = [] { return wire::Statistics(); },
+       .find_last_answer_time = [this](const IndexSet&) { return last_answer_time; }}};
 };
 
 TEST_P(JobProtocolTest, StartsEachRankOnceWhateverTheOrderOfVotes) {
@@ -205,6 +213,40 @@ TEST_P(JobProtocolTest, RankThatFinishedIsNotDeadWhenItsNodeIsLost) {
   EXPECT_EQ(job.dead_ranks_epoch, 1);
   finish_ranks();
   EXPECT_EQ(IndexSet::from_wire(wait_for_result().dead_ranks).to_string(), "5");
+}
+
+TEST_P(JobProtocolTest, RankThatFinishedDuringItsParentsPauseIsNotDead) {
+  launch_job();
+  pause_parent(8, 1s);
+  nodes[8].exit_rank({});
+  cluster.get_scheduler().run_for(400ms);
+  cluster.declare_dead(IndexSet::from_indexes({8}));
+  finish_ranks();
+  EXPECT_EQ(wait_for_result(2s).exit_status, kLaunchFailureStatus);
+  EXPECT_EQ(IndexSet::from_wire(result.dead_ranks).to_string(), "");
+}
+
+TEST_P(JobProtocolTest, DelayedFailureReplacesLaterLosses) {
+  launch_job();
+  pause_parent(2, 1s);
+  nodes[2].exit_rank({.exit_code = 3});
+  last_answer_time = cluster.get_scheduler().get_time() + 100ms;
+  for (const NodeIndex node : {8U, 7U}) {
+    cluster.get_scheduler().run_for(300ms);
+    cluster.declare_dead(IndexSet::from_indexes({node}));
+  }
+  EXPECT_EQ(wait_for_result().exit_status, 3);
+  EXPECT_EQ(result.reason, "rank 2 on host2 (node 2) exited with status 3");
+}
+
+TEST_P(JobProtocolTest, DelayedFailureAfterANodesLastAnswerDoesNotReplaceItsLoss) {
+  launch_job();
+  pause_parent(2, 1s);
+  last_answer_time = cluster.get_scheduler().get_time() - 1ms;
+  nodes[2].exit_rank({.exit_code = 3});
+  cluster.get_scheduler().run_for(500ms);
+  cluster.declare_dead(IndexSet::from_indexes({8}));
+  EXPECT_EQ(wait_for_result().reason, "lost host8 (node 8) with rank 8");
 }
 
 TEST_P(JobProtocolTest, NamesNodesThatAreDeclaredDeadInLaterViews) {

@@ -91,6 +91,18 @@ class MembershipStartupTest : public MembershipTest {
   void SetUp() override {}
 };
 
+TEST_P(MembershipTest, LastAnswerTimeShortlyPrecedesALoss) {
+  const IndexSet nodes = IndexSet::from_indexes({get_leaf()});
+  run_for(1s);
+  const TimePoint failure_time = get_process(kRootNode).get_time();
+  lose_machines(nodes);
+  run_for(6s);
+  ASSERT_TRUE(get_view().dead_nodes.contains(nodes));
+  const TimePoint time = get_root().find_last_answer_time(nodes).value_or(TimePoint::max());
+  EXPECT_LE(time, failure_time);
+  EXPECT_GT(time, failure_time - 400ms);
+}
+
 TEST_P(MembershipTest, IdleTreeSendsOneHeartbeatAndOneAnswerPerLinkAndRound) {
   run_for(3s);
   const uint64_t frame_count = sum_counter(&ProcessCounters::frames_sent);

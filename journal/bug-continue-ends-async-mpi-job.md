@@ -15,6 +15,4 @@ A second tester found two faults in that fix:
 
 **Tests.** The reproducers `continue_ends_async_mpi_job`, `async_start_hides_missing_mpi_init` and `async_start_full_name_is_ignored`.
 
-**Cost.** A PMIx job with `continue` reads those files on each node. Parameters that only a wrapper script sets are not seen.
-
-The remainder is `wrapper_async_start_is_ignored`, expected to fail.
+**Cost.** A PMIx job with `continue` reads those files. Parameters that only a wrapper sets were [added later](bug-wrapper-async-start-is-ignored.md).

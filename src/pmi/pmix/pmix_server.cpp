@@ -62,9 +62,17 @@ bool has_interface_list(const wire::JobSpecT& spec) {
          find_job_parameter(spec, "opal_btl_tcp_if_exclude");
 }
 
-bool has_fence_in_mpi_init(const wire::JobSpecT& spec) {
+// A wrapper may have changed the parameters, so `spec` applies only if the program is unreadable.
+bool has_fence_in_mpi_init(const wire::JobSpecT& spec, std::optional<pid_t> program_pid) {
+  const std::string directory = fmt::format("/proc/{}/", program_pid.value_or(0));
+  std::istringstream entries(os::read_proc_file(directory + "environ"));
+  std::vector<std::string> environment;
+  for (std::string entry; std::getline(entries, entry, '\0');) environment.push_back(entry);
+  const bool is_readable = os::find_variable(environment, "PMIX_NAMESPACE").has_value();
   const auto get_flag = [&](const char* name, const char* default_value) {
-    return parse_open_mpi_flag(find_job_parameter(spec, name).value_or(default_value));
+    const auto value = is_readable ? find_open_mpi_parameter(environment, name, directory + "cwd")
+                                   : find_job_parameter(spec, name);
+    return parse_open_mpi_flag(value.value_or(default_value));
   };
   return !get_flag("ompi_async_mpi_init", "0") || !get_flag("opal_pmix_base_async_modex", "0") ||
          get_flag("opal_pmix_base_collect_data", "1");
@@ -197,9 +205,6 @@ void PmixServer::serve_first_client(os::FileDescriptor socket) {
     return;
   }
   client_library_ = find_client_library(context_.get_job_name());
-  if (context_.continues_after_deaths() && !has_fence_in_mpi_init(context_.get_job().spec)) {
-    may_first_fence_fail_ = true;
-  }
   add_message_handlers();
   start_helper();
 }
@@ -289,10 +294,11 @@ void PmixServer::add_message_handlers() {
   });
   dispatcher_.add_handler<RankInitializedT>([this](const auto& message) {
     connected_ranks_.insert(message.rank);
-    if (const auto pid = os::find_socket_owner(context_.list_rank_processes(message.rank),
-                                               message.socket_inode)) {
-      context_.set_program_pid(message.rank, *pid);
-    }
+    const auto pid =
+        os::find_socket_owner(context_.list_rank_processes(message.rank), message.socket_inode);
+    if (pid) context_.set_program_pid(message.rank, *pid);
+    may_first_fence_fail_[message.rank] =
+        context_.continues_after_deaths() && !has_fence_in_mpi_init(context_.get_job().spec, pid);
     context_.initialize_rank(message.rank, Protocol::kPmix);
   });
   dispatcher_.add_handler<RankFinalizedT>([this](const auto& message) {
@@ -385,7 +391,7 @@ void PmixServer::enter_fence(const wire::pmi::EnterFenceT& request) {
                          complete_request(id, has_succeeded);
                        },
                        {.is_mpi_library = request.is_open_mpi,
-                        .follows_mpi_init = may_first_fence_fail_,
+                        .follows_mpi_init = may_first_fence_fail_[request.rank],
                         .tag = request.tag,
                         .is_awaited = [this, id] {
                           const auto timer = fence_timers_.find(id);

@@ -91,8 +91,8 @@ class PmixServer {
   std::map<uint64_t, Timer> fence_timers_;  // by request id
   Timer resume_timer_;
   bool has_helper_started_ = false;
-  bool may_first_fence_fail_ = false;  // Open MPI's first fence follows MPI_Init
-  os::FileDescriptor first_client_;    // its handshake is left to the helper
+  std::map<Rank, bool> may_first_fence_fail_;  // Open MPI's first fence follows MPI_Init
+  os::FileDescriptor first_client_;            // its handshake is left to the helper
   // Accepted before their handshakes. Handlers hold them weakly, and the helper inherits them.
   std::vector<std::shared_ptr<asio::posix::stream_descriptor>> pending_connections_;
 };

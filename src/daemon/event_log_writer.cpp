@@ -1,6 +1,5 @@
 #include "daemon/event_log_writer.hpp"
 
-#include <fcntl.h>
 #include <unistd.h>
 
 #include <asio/ip/host_name.hpp>
@@ -27,19 +26,6 @@ constexpr Duration kWriteInterval = 5ms;
 std::string format_current_time() {
   return format_utc_time(
       std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch()));
-}
-
-// Returns `path` and opens its parent as `directory`. If the parent has been renamed since an
-// earlier call, returns the file's path through that descriptor.
-std::string resolve_current_path(const std::string& path, os::FileDescriptor& directory) {
-  const size_t name_offset = path.rfind('/') + 1;
-  os::FileDescriptor parent(::open(path.substr(0, name_offset).c_str(), O_PATH | O_CLOEXEC));
-  if (parent) {
-    directory = std::move(parent);
-  } else if (errno == ENOENT && directory) {
-    return fmt::format("/proc/self/fd/{}/{}", directory.get(), path.substr(name_offset));
-  }
-  return path;
 }
 
 }  // namespace
@@ -108,6 +94,11 @@ void EventLogWriter::read_events(bool omits_untrusted_files, Reader reader) {
   wake_thread();
 }
 
+void EventLogWriter::open_directory() {
+  const std::lock_guard lock(mutex_);
+  wake_thread();
+}
+
 void EventLogWriter::wake_thread() {
   if (request_count_++ != 0) {
     condition_.notify_all();
@@ -124,8 +115,7 @@ void EventLogWriter::access_file() {
   sigset_t all_signals;
   sigfillset(&all_signals);
   ::pthread_sigmask(SIG_BLOCK, &all_signals, nullptr);
-  if (is_root_) os::end_partial_log_line(path_);
-  os::FileDescriptor directory;
+  if (is_root_) os::end_partial_log_line(directory_.resolve_log_path());
   while (true) {
     std::unique_lock lock(mutex_);
     condition_.wait(lock, [this] { return handled_count_ < request_count_; });
@@ -134,7 +124,7 @@ void EventLogWriter::access_file() {
     const auto readers = std::exchange(readers_, {});
     const std::vector<FlushHandler> flush_handlers = std::exchange(flush_handlers_, {});
     lock.unlock();
-    const std::string path = resolve_current_path(path_, directory);
+    const std::string path = directory_.resolve_log_path();
     append_lines(path, lines);
     for (const FlushHandler& on_flushed : flush_handlers) on_flushed(lines.empty());
     for (const auto& [omits_untrusted_files, reader] : readers) {

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "core/base/event_log.hpp"
+#include "daemon/event_log_directory.hpp"
 
 namespace banyan {
 
@@ -37,6 +38,9 @@ class EventLogWriter {
   void start_flush(FlushHandler on_flushed);
   // `reader` runs on the file's thread.
   void read_events(bool omits_untrusted_files, Reader reader);
+  // Opens it on the file's thread without an event, so that a later rename does not hide it.
+  void open_directory();
+  EventLogDirectory& get_directory() { return directory_; }
 
  private:
   std::string format_event(const Event& event) const;
@@ -47,6 +51,7 @@ class EventLogWriter {
   const std::string path_;
   const bool is_root_;
   const bool is_resident_;
+  EventLogDirectory directory_{path_, is_resident_};
   std::mutex mutex_;
   std::condition_variable condition_;
   std::vector<std::string> hosts_;

@@ -1,3 +1,6 @@
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <filesystem>
 
 #include "cli/launch/root_process.hpp"
@@ -33,6 +36,20 @@ wire::TreeSpecT make_resident_tree_spec(StartRequest request) {
         request.slots_per_node.value_or(host.slot_count.value_or(has_slot_counts ? 1 : 0)));
   }
   return spec;
+}
+
+// A tree that cannot write its log would lose every result at `stop`.
+void check_event_log_path(const std::string& path) {
+  struct stat status {};
+  if (::lstat(path.c_str(), &status) != 0) return;
+  if (!S_ISREG(status.st_mode)) {
+    throw UsageError("the event log {} is {}; remove it, or choose another --tree path", path,
+                     S_ISLNK(status.st_mode) ? "a symbolic link" : "not a regular file");
+  }
+  if (::access(path.c_str(), R_OK | W_OK) != 0) {
+    throw UsageError("cannot read and write the event log {}: {}", path,
+                     std::generic_category().message(errno));
+  }
 }
 
 TreeFile make_tree_file(const wire::TreeCommittedT& message, const Bytes& payload) {
@@ -105,13 +122,7 @@ int execute_start_command(const std::string& tree_path, const StartRequest& requ
   const std::string file_path = resolve_tree_path(tree_path);
   check_tree_file_path(file_path);
   const std::string log_path = get_event_log_path(file_path);
-  std::error_code error;
-  if (const auto status = std::filesystem::symlink_status(log_path, error);
-      std::filesystem::exists(status) && !std::filesystem::is_regular_file(status)) {
-    fmt::print(stderr,
-               "banyan: {} is not a regular file, so only the root's memory will have the events\n",
-               log_path);
-  }
+  check_event_log_path(log_path);
   spec.options->event_log_path = log_path;
   wait_for_tree(fork_root(entry_points, spec).socket, file_path);
   return 0;

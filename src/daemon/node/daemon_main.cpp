@@ -60,7 +60,10 @@ class Daemon {
   [[noreturn]] void run_until_exit(const wire::TicketT& ticket, spawn::ForkSockets root_sockets) {
     if (const auto reason = os::check_descriptor_limit(/*rank_count=*/0)) fail_launch(*reason);
     node_environment_ = get_node_environment(ticket);
-    if (ticket.options->is_resident) root_host_.emplace(ticket);
+    if (ticket.options->is_resident) {
+      root_host_.emplace(ticket, process_.event_log.get_directory());
+      process_.event_log.open_directory();
+    }
     try {
       process_.bootstrap.emplace(
           process_.context, process_.monitor.get_context(), ticket, std::move(root_sockets),
@@ -168,6 +171,7 @@ class Daemon {
                     .shutdown = {.on_stopping = [this] { process_.stop_failure_detection(); },
                                  .on_stopped = [this] { stop_after_output(); }}});
     if (table->is_resident()) {
+      process_.event_log.flush_events();  // the directory is open before `banyan start` returns
       root_directory_.emplace(
           process_.bootstrap->get_network().get_transport(net::Service::kClient), *process_.mesh);
     }

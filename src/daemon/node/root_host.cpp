@@ -25,7 +25,7 @@ os::FileDescriptor create_input_file(const Bytes& content) {
 
 }  // namespace
 
-RootHost::RootHost(const wire::TicketT& ticket) {
+RootHost::RootHost(const wire::TicketT& ticket, const EventLogDirectory& log_directory) : log_directory_(log_directory) {
   ticket_.key = ticket.key;
   ticket_.host = ticket.host;
   ticket_.options = std::make_unique<wire::TreeOptionsT>(*ticket.options);
@@ -35,15 +35,19 @@ void RootHost::start_root(const NodeTable& table, const wire::CandidacyT& candid
   const std::scoped_lock lock(mutex_);
   roots_.remove_if([](os::Process& root) { return root.poll_exit().has_value(); });
   ticket_.candidacy = std::make_unique<wire::CandidacyT>(candidacy);
+  const EventLogDirectory::SharedDescriptor directory = log_directory_.get_descriptor();
+  if (directory) ticket_.log_directory_descriptor = STDERR_FILENO + 1;
   try {
     const os::FileDescriptor input =
         create_input_file(encode_frame(make_frame(ticket_, encode_frame(table.get_frame()))));
+    std::vector<os::DescriptorMapping> descriptors{{input.get(), STDIN_FILENO}};
+    if (directory) descriptors.push_back({directory->get(), ticket_.log_directory_descriptor});
     // The file at daemon_path may have been replaced since the tree started.
     roots_.push_back(os::spawn_process(
         {.executable = "/proc/self/exe",
          .arguments = {ticket_.options->daemon_path, std::string(kSuccessorSubcommand)},
          .environment = os::get_environment(),
-         .descriptors = {{input.get(), STDIN_FILENO}},
+         .descriptors = std::move(descriptors),
          .parent_death_signal = SIGKILL}));
   } catch (const std::system_error&) {
     return;

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "core/topology/node_table.hpp"
+#include "daemon/event_log_directory.hpp"
 #include "os/process/process.hpp"
 #include "wire/launch_generated.h"
 #include "wire/successor_generated.h"
@@ -13,7 +14,7 @@ namespace banyan {
 // Starts `banyan root` as a child of this daemon, which it does not outlive. Thread-safe.
 class RootHost {
  public:
-  explicit RootHost(const wire::TicketT& ticket);
+  RootHost(const wire::TicketT& ticket, const EventLogDirectory& log_directory);
 
   // The calling thread must run until the daemon exits. If the process cannot be started, the
   // election passes to the next node.
@@ -22,6 +23,7 @@ class RootHost {
   void wait_for_roots();
 
  private:
+  const EventLogDirectory& log_directory_;
   std::mutex mutex_;
   wire::SuccessorTicketT ticket_;
   std::list<os::Process> roots_;

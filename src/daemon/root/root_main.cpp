@@ -82,6 +82,9 @@ class RootProcess {
   // A candidate for the root of a resident tree. It has no launcher.
   RootProcess(const wire::SuccessorTicketT& ticket, const NodeTable& table)
       : process_(*ticket.options, TreeProcess::Role::kRoot), is_resident_(true) {
+    if (os::FileDescriptor directory(ticket.log_directory_descriptor); directory) {
+      process_.event_log.get_directory().set_descriptor(std::move(directory));
+    }
     Bootstrap& bootstrap = process_.bootstrap.emplace(
         process_.context, process_.monitor.get_context(), *ticket.options, ticket.key);
     const NodeIndex host_node = get_host_node(get_epoch_term(ticket.candidacy->view->epoch));

@@ -217,8 +217,9 @@ def test_log_is_bounded(tree):
 
 
 def test_root_keeps_the_events_that_it_cannot_write(banyan, tmp_path):
-    (tmp_path / "tree.log").symlink_to("target")
+    (tmp_path / "link").symlink_to("target")
     with ResidentTree(banyan, tmp_path) as tree:
+        (tmp_path / "link").replace(tmp_path / "tree.log")
         tree.run_command("run", "true").assert_success()
         assert len(read_events(tree, "job_finished")) == 1
     assert not (tmp_path / "target").exists()

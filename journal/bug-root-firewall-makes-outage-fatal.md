@@ -9,4 +9,4 @@ The independent tester of the core found it. A stateful firewall rejected the ro
 **Test.** `root_firewall_makes_outage_fatal`. **Cost.** None measured. Such a root cannot redial, so an outage lasts until TCP's next retransmission, and one of about 3 s may still exceed the failure timeout.
 
 A resident tree replaces that root and its jobs carry on. A launcher behind the same firewall can connect to no process, so it returns 125 and wrongly reports that the tree has terminated.
-So does any command there: `stop` returns 0 while the tree runs (`firewalled_launcher_reports_lost_tree`, expected to fail). No attempt: the resets look like those of a dead tree.
+For new commands there, see [its own entry](bug-firewalled-command-reports-lost-tree.md).

@@ -9,6 +9,7 @@
 #include "core/base/host_ranges.hpp"
 #include "core/base/utc_time.hpp"
 #include "daemon/event_log_rotation.hpp"
+#include "os/io/liveness_lock.hpp"
 #include "os/io/log_file.hpp"
 
 namespace banyan {
@@ -99,6 +100,12 @@ void EventLogWriter::open_directory() {
   wake_thread();
 }
 
+void EventLogWriter::lock_tree_file(uint64_t lock_id) {
+  const std::lock_guard lock(mutex_);
+  lock_id_ = lock_id;
+  wake_thread();
+}
+
 void EventLogWriter::wake_thread() {
   if (request_count_++ != 0) {
     condition_.notify_all();
@@ -116,6 +123,7 @@ void EventLogWriter::access_file() {
   sigfillset(&all_signals);
   ::pthread_sigmask(SIG_BLOCK, &all_signals, nullptr);
   if (is_root_) os::end_partial_log_line(directory_.resolve_log_path());
+  os::FileDescriptor tree_file;
   while (true) {
     std::unique_lock lock(mutex_);
     condition_.wait(lock, [this] { return handled_count_ < request_count_; });
@@ -123,12 +131,16 @@ void EventLogWriter::access_file() {
     std::string lines = std::exchange(unwritten_lines_, {});
     const auto readers = std::exchange(readers_, {});
     const std::vector<FlushHandler> flush_handlers = std::exchange(flush_handlers_, {});
+    const std::optional<uint64_t> lock_id = lock_id_;
     lock.unlock();
     const std::string path = directory_.resolve_log_path();
     append_lines(path, lines);
     for (const FlushHandler& on_flushed : flush_handlers) on_flushed(lines.empty());
     for (const auto& [omits_untrusted_files, reader] : readers) {
       reader(os::read_log_file(path, omits_untrusted_files) + lines);
+    }
+    if (lock_id && !tree_file) {
+      tree_file = os::acquire_liveness_lock(get_tree_file_path(path), *lock_id);
     }
     lock.lock();
     unwritten_lines_.insert(0, lines);

@@ -8,6 +8,7 @@
 #include <condition_variable>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -40,6 +41,8 @@ class EventLogWriter {
   void read_events(bool omits_untrusted_files, Reader reader);
   // Opens it on the file's thread without an event, so that a later rename does not hide it.
   void open_directory();
+  // Acquires a liveness lock on the tree file, on the file's thread, and keeps it until the exit.
+  void lock_tree_file(uint64_t lock_id);
   EventLogDirectory& get_directory() { return directory_; }
 
  private:
@@ -58,6 +61,7 @@ class EventLogWriter {
   std::string unwritten_lines_;
   std::vector<std::pair<bool, Reader>> readers_;  // the arguments of read_events
   std::vector<FlushHandler> flush_handlers_;
+  std::optional<uint64_t> lock_id_;
   uint64_t request_count_ = 0;
   uint64_t handled_count_ = 0;
 };

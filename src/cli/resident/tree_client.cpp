@@ -3,8 +3,15 @@
 #include <fmt/format.h>
 
 #include "core/base/version.hpp"
+#include "os/io/liveness_lock.hpp"
 
 namespace banyan::cli {
+namespace {
+
+// At a stop, the root exits after the nodes.
+constexpr std::chrono::seconds kRootExitTimeout{3};
+
+}  // namespace
 
 TreeClient::TreeClient(const std::string& tree_path, std::chrono::seconds search_timeout,
                        bool is_long_lived, std::function<void()> check_interruption)
@@ -49,6 +56,14 @@ void TreeClient::run_until(const bool& is_done, RootConnection::Callbacks callba
                     tree_path_, tree_.loopback_scope->host));
   }
   if (failure->is_tree_gone) {
+    if (!tree_.nodes.empty() && !os::wait_for_liveness_lock_release(
+                                    tree_path_, tree_.nodes.front().incarnation, kRootExitTimeout)) {
+      throw TreeLostError(
+          TreeLostError::State::kUnknown,
+          fmt::format("cannot reach the tree of {}, but its root still holds a lock on that file; "
+                      "a firewall may reject this host's connections: {}",
+                      tree_path_, failure->detail));
+    }
     throw TreeLostError(
         TreeLostError::State::kGone,
         fmt::format("the tree of {} is not running: {}", tree_path_, failure->detail));

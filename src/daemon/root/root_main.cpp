@@ -93,6 +93,7 @@ class RootProcess {
         table.replace_root({bootstrap.get_network().get_endpoint(), bootstrap.get_incarnation(),
                             table.get_machine_index(host_node)}),
         *ticket.candidacy);
+    lock_tree_file();
     root_->recover_state([this] { create_client_service(process_.bootstrap->get_incarnation()); },
                          [this] {
                            clients_->accept_clients();
@@ -294,7 +295,14 @@ class RootProcess {
         });
   }
 
+  // Lets a command distinguish a firewall's refusals from those of a tree that has ended.
+  void lock_tree_file() {
+    process_.event_log.lock_tree_file(process_.mesh->get_node_table().get_entry(0).incarnation);
+  }
+
   void detach_launcher() {
+    lock_tree_file();
+    process_.event_log.flush_events();
     // A caller that reads the stderr of `banyan start` waits until every copy is closed.
     ::dup2(STDOUT_FILENO, STDERR_FILENO);
     launcher_.reset();

@@ -10,6 +10,7 @@
 
 #include "cli/resident/event_log.hpp"
 #include "cli/stdio/output_files.hpp"
+#include "cli/stdio/termination_signals.hpp"
 #include "cli/text/usage_error.hpp"
 #include "net/address.hpp"
 #include "os/io/io.hpp"
@@ -87,6 +88,7 @@ struct TemporaryFile {
   }
   ~TemporaryFile() { ::unlink(path.c_str()); }
 
+  TerminationDeferral deferral;  // a signal ends the process only after the removal
   std::string path;
   os::FileDescriptor descriptor;
 };
@@ -197,12 +199,14 @@ void check_separate_from_tree(std::string_view option_name, const std::string& p
 
 void create_tree_file(const std::string& path, const TreeFile& tree) {
   const TemporaryFile file(path);
-  if (is_empty_file(path)) ::unlink(path.c_str());
-  // Unlike rename, link fails if another `banyan start` has created the file meanwhile.
   if (::dprintf(file.descriptor.get(), "%s", format_tree_file(tree).c_str()) < 0 ||
-      ::fsync(file.descriptor.get()) != 0 || ::link(file.path.c_str(), path.c_str()) != 0) {
+      ::fsync(file.descriptor.get()) != 0) {
     throw_write_error(path);
   }
+  if (TerminationDeferral::has_signal()) return;  // the destruction of `file` raises it
+  if (is_empty_file(path)) ::unlink(path.c_str());
+  // Unlike rename, link fails if another `banyan start` has created the file meanwhile.
+  if (::link(file.path.c_str(), path.c_str()) != 0) throw_write_error(path);
 }
 
 }  // namespace banyan::cli

@@ -1,9 +1,9 @@
-# A relayed stop fails after a root failover (open)
+# A relayed stop failed after a root failover
 
-The independent tester of links found it. The root has failed over to a node that the command's host cannot reach. `stop` ends every daemon through a relay, then waits 30 s, exits with 125 and leaves a renamed tree file.
+The independent tester of links found it. The root had failed over to a node that the command's host could not reach. `stop` ended every daemon through a relay, then waited 30 s, exited with 125 and left a renamed tree file.
 
-**Cause.** A relayed stop learns of the tree's end only from refused connections, and exempts only the nodes that were dead when it connected. The successor's host is alive and unreachable, so it never refuses.
+**Cause.** The relay exits before the root's confirmation, so the command learned of the tree's end only from refused connections. The successor's host is unreachable, so it never refuses.
 
-**Fix.** None was attempted. The relay could tell the client that the tree is stopping before it exits.
+**Fix.** A relay that receives the order to stop tells its clients. Such a client waits until every node refuses it, or for 10 s, by when the leases of the others have expired.
 
-**Test.** `relayed_stop_fails_after_failover.py`, an expected failure.
+**Test.** `relayed_stop_fails_after_failover`. **Cost.** That `stop` takes 10 s more than a direct one.

@@ -7,6 +7,7 @@
 #include "core/admission/ensemble_sizes.hpp"
 #include "core/base/version.hpp"
 #include "core/status/status_frames.hpp"
+#include "wire/client_relay_generated.h"
 
 namespace banyan {
 namespace {
@@ -356,7 +357,9 @@ void ClientService::stop_tree_if_idle() {
 }
 
 void ClientService::report_tree_stopped() {
-  for (const auto& [link, client] : clients_) send_frame(link, make_frame(wire::TreeStoppedT{}));
+  const Frame frame = root_.shutdown.has_timed_out() ? make_frame(wire::TreeStoppingT{})
+                                                     : make_frame(wire::TreeStoppedT{});
+  for (const auto& [link, client] : clients_) send_frame(link, frame);
 }
 
 }  // namespace banyan

@@ -22,6 +22,8 @@ constexpr uint32_t kStepsPerRedial = 2;
 constexpr uint32_t kStepsPerPath = 8;
 // While a peer is busy, the steps between further connections double up to this.
 constexpr uint32_t kMaxBackoffStepCount = 16;
+// A daemon that misses a stop exits within this time, at the end of its lease.
+constexpr std::chrono::seconds kDaemonExitTimeout{10};
 
 }  // namespace
 
@@ -85,6 +87,8 @@ void RootConnection::handle_root_frame(const Frame& frame) {
   } else if (frame.type == kFrameType<wire::ReconnectLater>) {
     close_links();
     poll_timer_.start(client_timing::kPollInterval, [this] { start_search(); });
+  } else if (frame.type == kFrameType<wire::TreeStopping>) {
+    is_tree_stopping_ = true;
   } else {
     if (frame.type == kFrameType<wire::RequestsCommitted>) close_previous_links();
     callbacks_.on_frame(frame);
@@ -156,6 +160,11 @@ void RootConnection::start_search() {
 void RootConnection::continue_search() {
   if (++step_count_ * kSearchInterval > search_timeout_) {
     fail_search(/*is_tree_gone=*/false);
+    return;
+  }
+  if (is_tree_stopping_ && step_count_ * kSearchInterval > kDaemonExitTimeout) {
+    last_failure_ = "it was stopped, and the leases of its unreachable nodes have expired";
+    fail_search(/*is_tree_gone=*/true);
     return;
   }
   search_timer_.start(kSearchInterval, [this] { continue_search(); });

@@ -22,8 +22,8 @@ namespace banyan {
 class RootConnection : private LinkHandler {
  public:
   struct Failure {
-    bool
-        is_tree_gone;  // every live node has refused the connection; otherwise the search timed out
+    // Every live node has refused the connection, or all leases have expired after a stop.
+    bool is_tree_gone;
     bool is_partly_gone;  // a node or the last root has refused it, and no node has answered
     std::string detail;
   };
@@ -86,6 +86,7 @@ class RootConnection : private LinkHandler {
   wire::TreeDescriptionT description_;
   LinkId root_link_ = 0;
   bool is_last_root_relayed_ = false;
+  bool is_tree_stopping_ = false;
   std::vector<LinkId> previous_links_;
   Duration silence_{};
   Timer watch_timer_;

@@ -34,12 +34,21 @@ void RootDirectory::on_frame(LinkId link, const Frame& frame) {
   }
   const LinkId root_link = transport_.open_link(root.endpoint, root.incarnation);
   relayed_links_.insert({{link, root_link}, {root_link, link}});
+  client_links_.insert(link);
+}
+
+void RootDirectory::report_tree_stopping() {
+  for (const LinkId link : client_links_) {
+    transport_.send_frame(link, make_frame(wire::TreeStoppingT{}));
+  }
 }
 
 void RootDirectory::on_link_closed(LinkId link, CloseReason /*reason*/,
                                    const std::string& /*detail*/) {
   if (const auto entry = relayed_links_.extract(link)) {
     relayed_links_.erase(entry.mapped());
+    client_links_.erase(link);
+    client_links_.erase(entry.mapped());
     transport_.close_link(entry.mapped());
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "core/mesh/mesh.hpp"
 
@@ -14,6 +15,9 @@ class RootDirectory : private LinkHandler {
     transport.set_handler(this);
   }
 
+  // This daemon exits before the root, so it cannot relay the confirmation of a stop.
+  void report_tree_stopping();
+
  private:
   void on_link_connected(LinkId /*link*/) override {}
   void on_link_closed(LinkId link, CloseReason reason, const std::string& detail) override;
@@ -22,6 +26,7 @@ class RootDirectory : private LinkHandler {
   Transport& transport_;
   const Mesh& mesh_;
   std::map<LinkId, LinkId> relayed_links_;  // has both directions
+  std::set<LinkId> client_links_;  // of those
 };
 
 }  // namespace banyan

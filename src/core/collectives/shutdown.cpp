@@ -14,8 +14,9 @@ Shutdown::Shutdown(Mesh& mesh, Callbacks callbacks)
   mesh.get_dispatcher().add_handler<wire::StopTree>(
       [this](const Sender&, const wire::StopTree&) { stop_subtree(); });
   mesh.get_dispatcher().add_handler<wire::SubtreeStopped>(
-      [this](const Sender& sender, const wire::SubtreeStopped&) {
+      [this](const Sender& sender, const wire::SubtreeStopped& report) {
         if (std::erase(running_children_, sender.node) == 0) return;
+        has_timed_out_ |= report.has_timed_out();
         restrict_reconnects();
         if (running_children_.empty()) finish_shutdown();
       });
@@ -44,11 +45,12 @@ void Shutdown::restrict_reconnects() {
 
 void Shutdown::finish_shutdown() {
   timeout_.cancel();
+  has_timed_out_ |= !running_children_.empty();
   running_children_.clear();
   mesh_.flush_acknowledgements();
   if (!mesh_.is_root()) {
     mesh_.send_frame(mesh_.get_control_parent(), Channel::kControl,
-                     make_frame(wire::SubtreeStoppedT{}));
+                     make_frame(wire::SubtreeStoppedT{.has_timed_out = has_timed_out_}));
   }
   callbacks_.on_stopped();
 }

@@ -21,6 +21,8 @@ class Shutdown {
   Shutdown(Mesh& mesh, Callbacks callbacks);
 
   void stop_subtree();
+  // Whether a daemon of the subtree has not answered, and may still be running.
+  bool has_timed_out() const { return has_timed_out_; }
 
  private:
   void restrict_reconnects();
@@ -29,6 +31,7 @@ class Shutdown {
   Mesh& mesh_;
   Callbacks callbacks_;
   bool is_stopping_ = false;
+  bool has_timed_out_ = false;
   std::vector<NodeIndex> running_children_;
   Timer timeout_;
 };

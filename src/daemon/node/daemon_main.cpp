@@ -127,6 +127,11 @@ class Daemon {
     }
   }
 
+  void start_stopping() {
+    process_.stop_failure_detection();
+    if (root_directory_) root_directory_->report_tree_stopping();
+  }
+
   void stop_after_output() {
     rank_host_->finish_output_files([this] { process_.stop_event_loop(); });
   }
@@ -168,7 +173,7 @@ class Daemon {
                     .store_limit_bytes = store_limit_bytes,
                     .get_statistics = [this] { return process_.get_statistics(node_->messenger); },
                     .wait_for_lease = [this] { lease_.wait_until_valid(process_.scheduler); },
-                    .shutdown = {.on_stopping = [this] { process_.stop_failure_detection(); },
+                    .shutdown = {.on_stopping = [this] { start_stopping(); },
                                  .on_stopped = [this] { stop_after_output(); }}});
     if (table->is_resident()) {
       process_.event_log.flush_events();  // the directory is open before `banyan start` returns

@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-"""R2, D6: after a failover to node 0, a `stop` without a path to that node ends the tree through a
+"""R2, D6: after a failover, a `stop` without a path to the new root ends the tree through a
 relay, then waits 30 s and exits with 125. CONTROL=1 keeps the direct path to the root."""
 
 import glob
 import sys
-import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "history"))
@@ -23,12 +22,10 @@ from history_cluster import (
 def find_bug():
     cluster = Cluster(5)
     cluster.start_tree()
-    time.sleep(1)
     send_signal(cluster.find_processes("root"))
-    assert wait_until(lambda: cluster.find_processes("root", [0]), 10), "node 0 has no root"
-    time.sleep(1)
+    assert wait_until(lambda: "root_recovered" in read_file("tree.log"), 30), "no new root"
     if not IS_CONTROL:
-        cluster.drop_packets([SECOND_LOGIN], [0])
+        cluster.drop_packets([SECOND_LOGIN], set(cluster.find_processes("root").values()))
     status = cluster.start_banyan(SECOND_LOGIN, "stop", "stop", "--tree", "tree").wait(60)
     print(f"stop: status {status} {read_file('stop.err')!r}; files: {glob.glob('tree*')}")
     print("remaining daemons:", len(cluster.find_processes("daemon")))

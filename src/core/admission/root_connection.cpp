@@ -22,7 +22,7 @@ constexpr uint32_t kStepsPerRedial = 2;
 constexpr uint32_t kStepsPerPath = 8;
 // While a peer is busy, the steps between further connections double up to this.
 constexpr uint32_t kMaxBackoffStepCount = 16;
-// A daemon that misses a stop exits within this time, at the end of its lease.
+// A daemon that misses a stop exits within this time, unless it still has its first lease.
 constexpr std::chrono::seconds kDaemonExitTimeout{10};
 
 }  // namespace
@@ -163,7 +163,7 @@ void RootConnection::continue_search() {
     return;
   }
   if (is_tree_stopping_ && step_count_ * kSearchInterval > kDaemonExitTimeout) {
-    last_failure_ = "it was stopped, and the leases of its unreachable nodes have expired";
+    last_failure_ = "it was stopped; its unreachable nodes end with their leases";
     fail_search(/*is_tree_gone=*/true);
     return;
   }

@@ -22,7 +22,7 @@ namespace banyan {
 class RootConnection : private LinkHandler {
  public:
   struct Failure {
-    // Every live node has refused the connection, or all leases have expired after a stop.
+    // Every live node has refused the connection, or a lease has elapsed since a stop.
     bool is_tree_gone;
     bool is_partly_gone;  // a node or the last root has refused it, and no node has answered
     std::string detail;

@@ -14,8 +14,9 @@ from history_cluster import IS_CONTROL, SECOND_LOGIN, Cluster, read_file, run_ca
 def find_bug():
     cluster = Cluster(3)
     cluster.start_tree()
-    Path("copy").touch(0o600)
-    Path("copy").write_text(read_file("tree"))
+    for path in (Path("copy"), Path("backup")):
+        path.touch(0o600)
+        path.write_text(read_file("tree"))
     if not IS_CONTROL:
         run_command(
             *("nsenter", f"--net=/run/netns/h{SECOND_LOGIN}", "nft", "-f", "-"),
@@ -35,7 +36,7 @@ def find_bug():
 def is_stop_wrong(cluster):
     path = os.environ.get("TREE_FILE", "tree")
     status = cluster.start_banyan(SECOND_LOGIN, "stop", "stop", "--tree", path).wait(60)
-    is_running = cluster.start_banyan(0, "status", "status", "--tree", "copy").wait(60) == 0
+    is_running = cluster.start_banyan(0, "status", "status", "--tree", "backup").wait(60) == 0
     print(f"stop returned {status}; the tree is running: {is_running}", read_file("stop.err"))
     return is_running and (status == 0 or not os.path.exists(path))
 

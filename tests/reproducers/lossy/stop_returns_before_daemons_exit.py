@@ -2,6 +2,7 @@
 """R2: a node loses its packets during `stop`, which must not return while that node's daemon runs.
 CONTROL=1 drops no packets."""
 
+import os
 import sys
 from pathlib import Path
 
@@ -16,6 +17,9 @@ EXIT_TIMEOUT_S = 3
 def find_bug():
     cluster = Cluster(5)
     cluster.start_tree()
+    if "KEEPS_FIRST_LEASE" not in os.environ:
+        job = cluster.start_banyan(LOGIN, "job", "run", "--tree", "tree", "-n", 5, "--ppn", 1, "true")
+        assert job.wait(60) == 0, read_file("job.err")
     if not IS_CONTROL:
         cluster.isolate_hosts([4])
     status = cluster.start_banyan(LOGIN, "stop", "stop", "--tree", "tree").wait(60)

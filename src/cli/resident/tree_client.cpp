@@ -56,8 +56,9 @@ void TreeClient::run_until(const bool& is_done, RootConnection::Callbacks callba
                     tree_path_, tree_.loopback_scope->host));
   }
   if (failure->is_tree_gone) {
-    if (!tree_.nodes.empty() && !os::wait_for_liveness_lock_release(
-                                    tree_path_, tree_.nodes.front().incarnation, kRootExitTimeout)) {
+    if (!tree_.nodes.empty() &&
+        !os::wait_for_liveness_lock_release(tree_path_, tree_.nodes.front().incarnation,
+                                            kRootExitTimeout)) {
       throw TreeLostError(
           TreeLostError::State::kUnknown,
           fmt::format("cannot reach the tree of {}, but its root still holds a lock on that file; "

@@ -26,7 +26,7 @@ class RootDirectory : private LinkHandler {
   Transport& transport_;
   const Mesh& mesh_;
   std::map<LinkId, LinkId> relayed_links_;  // has both directions
-  std::set<LinkId> client_links_;  // of those
+  std::set<LinkId> client_links_;           // of those
 };
 
 }  // namespace banyan

@@ -25,7 +25,8 @@ os::FileDescriptor create_input_file(const Bytes& content) {
 
 }  // namespace
 
-RootHost::RootHost(const wire::TicketT& ticket, const EventLogDirectory& log_directory) : log_directory_(log_directory) {
+RootHost::RootHost(const wire::TicketT& ticket, const EventLogDirectory& log_directory)
+    : log_directory_(log_directory) {
   ticket_.key = ticket.key;
   ticket_.host = ticket.host;
   ticket_.options = std::make_unique<wire::TreeOptionsT>(*ticket.options);

@@ -8,7 +8,16 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "history"))
 
-from history_cluster import IS_CONTROL, SECOND_LOGIN, Cluster, read_file, run_case, run_command, send_signal, wait_until
+from history_cluster import (
+    IS_CONTROL,
+    SECOND_LOGIN,
+    Cluster,
+    read_file,
+    run_case,
+    run_command,
+    send_signal,
+    wait_until,
+)
 
 
 def find_bug():

@@ -18,7 +18,9 @@ def find_bug():
     cluster = Cluster(5)
     cluster.start_tree()
     if "KEEPS_FIRST_LEASE" not in os.environ:
-        job = cluster.start_banyan(LOGIN, "job", "run", "--tree", "tree", "-n", 5, "--ppn", 1, "true")
+        job = cluster.start_banyan(
+            LOGIN, "job", "run", "--tree", "tree", "-n", 5, "--ppn", 1, "true"
+        )
         assert job.wait(60) == 0, read_file("job.err")
     if not IS_CONTROL:
         cluster.isolate_hosts([4])

@@ -1,6 +1,7 @@
 #include "os/process/termination.hpp"
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/wait.h>
 
 #include <charconv>
@@ -8,6 +9,7 @@
 #include <filesystem>
 
 #include "os/io/io.hpp"
+#include "os/process/process.hpp"
 
 namespace banyan::os {
 namespace {
@@ -39,6 +41,12 @@ bool is_thread_terminating(std::string_view stat_line) {
          (parse_field(stat_line, kPendingSignalsField) & (uint64_t{1} << (SIGKILL - 1))) != 0;
 }
 
+// Unlike `stat`, `status` does not wait for an execve of the process.
+bool is_dumping_core(pid_t pid) {
+  const std::string status = read_proc_file(fmt::format("/proc/{}/status", pid));
+  return status.find("\nCoreDumping:\t1") != std::string::npos;
+}
+
 }  // namespace
 
 bool is_process_terminating(pid_t pid) {
@@ -55,10 +63,15 @@ bool is_process_terminating(pid_t pid) {
   return true;
 }
 
-// Unlike `stat`, `status` does not wait for an execve of the process.
+bool has_process_ended(pid_t pid) {
+  const FileDescriptor pidfd = open_pidfd(pid);
+  if (!pidfd) return ::kill(pid, 0) != 0 && errno == ESRCH;
+  pollfd request{pidfd.get(), POLLIN, 0};
+  return ::poll(&request, 1, 0) > 0 || is_dumping_core(pid);
+}
+
 int find_core_dump_signal(pid_t pid) {
-  const std::string status = read_proc_file(fmt::format("/proc/{}/status", pid));
-  if (status.find("\nCoreDumping:\t1") == std::string::npos) return 0;
+  if (!is_dumping_core(pid)) return 0;
   const std::string line = read_proc_file(fmt::format("/proc/{}/stat", pid));
   return WTERMSIG(static_cast<int>(parse_field(line, kWaitStatusField)));
 }

@@ -216,7 +216,11 @@ class RootProcess {
              .get_statistics = [this] { return process_.get_statistics(root_->messenger); },
              .get_silent_nodes = [this] { return process_.monitor.get_silent_nodes(); },
              .get_unreachable_dead_nodes =
-                 [this] { return process_.monitor.get_unreachable_dead_nodes(); }}),
+                 [this] { return process_.monitor.get_unreachable_dead_nodes(); },
+             .find_last_answer_time =
+                 [this](const IndexSet& nodes) {
+                   return process_.monitor.find_last_answer_time(nodes);
+                 }}),
         Shutdown::Callbacks{.on_stopping = [this] { process_.stop_failure_detection(); },
                             .on_stopped =
                                 [this] {

@@ -64,6 +64,10 @@ class SimulatedMeshCluster::Member : public PausableScheduler, public Mesh {
     if (is_stopped() || get_view().dead_nodes.contains(peer)) return;
     ++traffic_.frame_count;
     traffic_.byte_count += get_encoded_size(frame);
+    const NodeTable& table = get_node_table();
+    if (table.get_machine_index(peer) != table.get_machine_index(get_self())) {
+      traffic_.remote_byte_count += get_encoded_size(frame);
+    }
     Link& link = links_[{peer, channel}];
     link.arrival_time = std::max(link.arrival_time, get_time() + cluster_.draw_delay());
     Member& receiver = cluster_.get_member(peer);

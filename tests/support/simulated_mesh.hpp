@@ -28,6 +28,7 @@ class SimulatedMeshCluster {
   struct Traffic {
     uint64_t frame_count = 0;
     uint64_t byte_count = 0;
+    uint64_t remote_byte_count = 0;  // to other machines
   };
 
   explicit SimulatedMeshCluster(const Options& options);

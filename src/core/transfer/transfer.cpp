@@ -201,7 +201,6 @@ void Transfer::serve_urgent_receiver(const UrgentReceiver& receiver, NodeIndex o
   }
 }
 
-// After a death any node may be the only holder, so the gateways no longer restrict the offers.
 void Transfer::offer_to_receivers(NodeIndex owner) {
   if (is_background_stopped_) {
     unoffered_owners_.insert(owner);
@@ -210,8 +209,7 @@ void Transfer::offer_to_receivers(NodeIndex owner) {
   if (!graph_) {
     graph_.emplace(mesh_.get_node_table(), nodes_ - mesh_.get_view().dead_nodes, mesh_.get_self());
   }
-  for (const NodeIndex node :
-       has_lost_nodes_ ? graph_->get_neighbours() : graph_->get_receivers(owner)) {
+  for (const NodeIndex node : graph_->get_receivers(owner, /*starts_at_owner=*/!has_lost_nodes_)) {
     queue_offer(node, owner, /*is_urgent=*/false);
   }
 }

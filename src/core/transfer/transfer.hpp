@@ -55,8 +55,8 @@ class Transfer {
   }
   void release_reservation() { reservation_.release_bytes(); }
   void set_background_state(BackgroundState state);
-  // Rebuilds the graph without the view's dead nodes, and offers everything again on all its links.
-  // That can cost several times the transfer itself, so it is for fences that have succeeded.
+  // Rebuilds the graph without the view's dead nodes, and offers everything again. That opens new
+  // links and cannot be cancelled, so it is only for fences that have succeeded.
   void exclude_dead_nodes();
   Events handle_chunk(NodeIndex sender, const wire::TransferChunkT& chunk, ByteSpan data);
   Events handle_update(NodeIndex sender, const wire::TransferUpdateT& update);

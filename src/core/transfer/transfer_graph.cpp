@@ -52,14 +52,16 @@ TransferGraph::TransferGraph(const NodeTable& table, const IndexSet& nodes, Node
   neighbours_ = neighbours.to_vector();
 }
 
-std::vector<NodeIndex> TransferGraph::get_receivers(NodeIndex owner) const {
-  const auto [owner_machine, lane] = positions_[owner];
+std::vector<NodeIndex> TransferGraph::get_receivers(NodeIndex owner, bool starts_at_owner) const {
+  const auto [owner_machine, lane] = positions_[owner];  // lane 0 if the owner is dead
   const NodeIndex gateway = own_machine_.get_gateway(lane);
   std::vector<NodeIndex> receivers = local_neighbours_;
-  std::erase(receivers, gateway);
+  if (starts_at_owner) std::erase(receivers, gateway);
   if (gateway != self_) return receivers;
   for (const Machine& machine : adjacent_machines_) {
-    if (machine.index != owner_machine) receivers.push_back(machine.get_gateway(lane));
+    if (!starts_at_owner || machine.index != owner_machine) {
+      receivers.push_back(machine.get_gateway(lane));
+    }
   }
   return receivers;
 }

@@ -20,8 +20,9 @@ class TransferGraph {
 
   // The relation is symmetric.
   const std::vector<NodeIndex>& get_neighbours() const { return neighbours_; }
-  // The neighbours to which this node offers the contribution of `owner`.
-  std::vector<NodeIndex> get_receivers(NodeIndex owner) const;
+  // The neighbours to which this node offers the contribution of `owner`. Unless
+  // starts_at_owner, the offers lead from any holder to every node, also to the owner's machine.
+  std::vector<NodeIndex> get_receivers(NodeIndex owner, bool starts_at_owner) const;
 
  private:
   struct Position {

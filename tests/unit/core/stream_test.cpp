@@ -663,6 +663,29 @@ TEST_F(StreamTest, TableCompletesOnANodeWhoseGraphNeighboursHaveAllDied) {
   }
 }
 
+TEST_F(StreamTest, TableEntersEachMachineAboutOnceAfterADeath) {
+  nodes_per_machine_ = 8;
+  run_wireup(1);
+  const auto count_remote_bytes = [this] {
+    uint64_t byte_count = 0;
+    for (NodeIndex node = 0; node < kNodeCount; ++node) {
+      byte_count += cluster_->get_sent_traffic(node).remote_byte_count;
+    }
+    return byte_count;
+  };
+  // A whole machine, and a node of another, which renumbers that machine's gateways.
+  kill_nodes(IndexSet({8, 17}));
+  cluster_->run_for(500ms);  // restores the lost copies
+  ASSERT_THAT(cluster_->get_phases(), testing::Not(testing::Contains("fence_1_replicated")));
+  const uint64_t earlier_bytes = count_remote_bytes();
+  cluster_->run_for(5s);
+  EXPECT_THAT(cluster_->get_phases(), testing::Contains("fence_1_replicated"));
+  constexpr uint64_t kLiveMachineCount = 7;
+  EXPECT_LT(count_remote_bytes() - earlier_bytes, kLiveMachineCount * kNodeCount * kNodeBytes);
+  expect_reads(all_ranks_, IndexSet({0, kNodeCount}));
+  EXPECT_EQ(miss_count_, 0U);
+}
+
 TEST_F(StreamTest, RestoredCopiesOutliveAllOriginalHolders) {
   run_wireup(1);
   const IndexSet holders = select_up_to_date_readers(0);

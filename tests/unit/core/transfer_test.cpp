@@ -218,7 +218,7 @@ TEST(TransferGraphTest, ReachesEveryNodeAndEntersEachMachineAtOneNode) {
       std::map<uint32_t, NodeIndex> gateways{{entries[owner].machine_index, owner}};
       for (std::deque<NodeIndex> holders{owner}; !holders.empty(); holders.pop_front()) {
         const TransferGraph graph(table, nodes, holders.front());
-        for (const NodeIndex node : graph.get_receivers(owner)) {
+        for (const NodeIndex node : graph.get_receivers(owner, /*starts_at_owner=*/true)) {
           ASSERT_THAT(graph.get_neighbours(), testing::Contains(node));
           const uint32_t machine = entries[node].machine_index;
           if (machine != entries[holders.front()].machine_index) {
@@ -229,6 +229,30 @@ TEST(TransferGraphTest, ReachesEveryNodeAndEntersEachMachineAtOneNode) {
         }
       }
       ASSERT_EQ(reached_nodes, nodes);
+    }
+  }
+}
+
+TEST(TransferGraphTest, ReachesEveryNodeFromAnyHolderAlsoIfTheOwnerIsDead) {
+  std::mt19937 random(1);
+  for (const uint32_t machine_count : {1, 2, 7, 30, 1000}) {
+    std::vector<NodeEntry> entries(40);
+    for (NodeEntry& entry : entries) entry.machine_index = random() % machine_count;
+    const NodeTable table(2, NodeEntry{}, entries);
+    const IndexSet nodes({3, 40});
+    std::map<NodeIndex, TransferGraph> graphs;
+    for (const NodeIndex node : nodes.to_vector()) graphs.try_emplace(node, table, nodes, node);
+    for (NodeIndex owner = 0; owner < entries.size(); ++owner) {
+      for (const NodeIndex holder : nodes.to_vector()) {
+        std::set<NodeIndex> reached_nodes{holder};
+        for (std::deque<NodeIndex> holders{holder}; !holders.empty(); holders.pop_front()) {
+          for (const NodeIndex node :
+               graphs.at(holders.front()).get_receivers(owner, /*starts_at_owner=*/false)) {
+            if (reached_nodes.insert(node).second) holders.push_back(node);
+          }
+        }
+        ASSERT_EQ(reached_nodes.size(), nodes.size()) << "owner " << owner << ", holder " << holder;
+      }
     }
   }
 }

@@ -16,6 +16,9 @@ store per node keep this machine from 64 ranks per node.
 
 At b30ba04 the first two rows took 6.5 s and 17.4 s.
 
+After the [fixes of the transfer](bug-death-restarts-fence-transfer.md), one launch with 4 ranks per node, the pattern `all` and the default fence verified every value
+and finished in 14.6 s, with no resent message. Other work ran beside it, at a load average of 114.
+
 ## The promise checker at 2,000 nodes
 
 `full_size_scenarios.py` at a4e42999, idle, with 100 network namespaces and one rank per node, one run each. The figures are the slowest death or fence error.
@@ -28,7 +31,7 @@ At b30ba04 the first two rows took 6.5 s and 17.4 s.
 | 3 s pauses of the root and of 100 daemons, then 100 nodes cut off and reconnected | 4.8 s | 4.1 s |
 | A launch with a dead host | 125, named, no strays | The same |
 
-The two failures have not been investigated, nor repeated without the fault. At 200 nodes that scenario passed.
+That scenario passed at 200 nodes, and in one cold run without the fault. The two failures were [a bug that is now fixed](bug-death-restarts-fence-transfer.md).
 
 ## Simulations
 

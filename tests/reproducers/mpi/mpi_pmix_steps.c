@@ -4,7 +4,7 @@
 // PMIX_TIMEOUT of 10 s), start_fence:LABEL (PMIx_Fence_nb), timed_fence (with a PMIX_TIMEOUT of 1
 // s), print:TEXT, construct_group:NAME:RANK,..., start_group:NAME:RANK,... (the same, nonblocking),
 // fence_group:NAME, start_get:OWNER:KEY (PMIx_Get_nb), get_optional:OWNER:KEY (with PMIX_OPTIONAL),
-// print_time:LABEL.
+// print_time:LABEL, set_uncommitted:KEY:VALUE.
 #include <pmix.h>
 #include <time.h>
 
@@ -47,6 +47,10 @@ int main(int argument_count, char** arguments) {
       pmix_value_t value = {.type = PMIX_STRING, .data.string = step.second};
       PMIx_Put(has_name(step, "set") ? PMIX_GLOBAL : PMIX_LOCAL, step.first, &value);
       if (PMIx_Commit() != PMIX_SUCCESS) return 99;
+    }
+    if (has_name(step, "set_uncommitted")) {
+      pmix_value_t value = {.type = PMIX_STRING, .data.string = step.second};
+      if (PMIx_Put(PMIX_GLOBAL, step.first, &value) != PMIX_SUCCESS) return 99;
     }
     if (has_name(step, "refresh") || has_name(step, "wait")) {
       pmix_info_t refresh = {.key = PMIX_GET_REFRESH_CACHE,

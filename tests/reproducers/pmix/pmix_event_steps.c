@@ -1,19 +1,25 @@
 // A PMIx client that runs its arguments as steps, between PMIx_Init and PMIx_Finalize:
 //   register:CODE,...[:RANK]  a handler; without codes a default one; RANK is the affected process
+//   try_register:CODE,...     the same, but an error is ignored
 //   deregister                the latest handler
-//   notify:CODE[:DIRECTIVE]   DIRECTIVE is "local", "uncached" or the only target rank
+//   notify:CODE[:DIRECTIVE]   DIRECTIVE is "local", "uncached", "group" or the only target rank
 //   await:COUNT               waits up to 20 s until the handlers have run that often
+//   await_code:CODE           waits until the latest event has that code
+//   construct_group           of all ranks, with the name "group"
 //   count                     prints how often they have run, and for how many sources
 //   create_file:PATH, await_file:PATH, fence
-// A CODE is a small number, or "death".
+// A CODE is a small number, "death" or "node_down".
 #include <fcntl.h>
 #include <pmix.h>
 #include <stdatomic.h>
 
 #include "../mpi/mpi_step_parser.h"
 
+// Release 3.2 lacks it.
+#pragma weak PMIx_Group_construct
+
 static pmix_proc_t self;
-static atomic_int event_count, source_count;
+static atomic_int event_count, source_count, latest_code;
 
 static void count_event(size_t handler_id, pmix_status_t code, const pmix_proc_t* source,
                         pmix_info_t* info, size_t info_count, pmix_info_t* results,
@@ -22,10 +28,12 @@ static void count_event(size_t handler_id, pmix_status_t code, const pmix_proc_t
   static int counts_by_source[1024];
   if (counts_by_source[source->rank % 1024]++ == 0) ++source_count;
   ++event_count;
+  latest_code = code;
   callback(PMIX_EVENT_ACTION_COMPLETE, NULL, 0, NULL, NULL, argument);
 }
 
 static pmix_status_t parse_code(const char* text) {
+  if (strcmp(text, "node_down") == 0) return PMIX_EVENT_NODE_DOWN;
   return strcmp(text, "death") == 0 ? PMIX_ERR_PROC_TERM_WO_SYNC
                                     : PMIX_EXTERNAL_ERR_BASE - atoi(text);
 }
@@ -34,6 +42,7 @@ static pmix_value_t parse_process(const char* text) {
   pmix_proc_t* process = malloc(sizeof self);
   *process = self;
   process->rank = atoi(text);
+  if (strcmp(text, "group") == 0) *process = (pmix_proc_t){"group", PMIX_RANK_WILDCARD};
   return (pmix_value_t){PMIX_PROC, {.proc = process}};
 }
 
@@ -62,6 +71,16 @@ static void notify_event(const char* code, const char* directive) {
   if (PMIx_Notify_event(parse_code(code), &self, range, info, info != NULL, NULL, NULL)) exit(99);
 }
 
+static void construct_group(void) {
+  pmix_proc_t members = self;
+  members.rank = PMIX_RANK_WILDCARD;
+  pmix_info_t directive = {.key = PMIX_GROUP_ASSIGN_CONTEXT_ID,
+                           .value = {PMIX_BOOL, {.flag = true}}};
+  pmix_info_t* results = NULL;
+  size_t result_count = 0;
+  if (PMIx_Group_construct("group", &members, 1, &directive, 1, &results, &result_count)) exit(99);
+}
+
 int main(int argument_count, char** arguments) {
   setvbuf(stdout, NULL, _IOLBF, 0);
   if (PMIx_Init(&self, NULL, 0) != PMIX_SUCCESS) return 99;
@@ -69,6 +88,9 @@ int main(int argument_count, char** arguments) {
   for (int index = 1; index < argument_count && handler_id >= 0; ++index) {
     struct step step = parse_step(arguments[index], self.rank);
     if (has_name(step, "register")) handler_id = register_handler(step.first, step.second);
+    if (has_name(step, "try_register")) register_handler(step.first, NULL);
+    if (has_name(step, "construct_group")) construct_group();
+    while (has_name(step, "await_code") && latest_code != parse_code(step.first)) usleep(1000);
     if (has_name(step, "deregister")) PMIx_Deregister_event_handler(handler_id, NULL, NULL);
     if (has_name(step, "notify")) notify_event(step.first, step.second ?: "");
     if (has_name(step, "fence")) PMIx_Fence(NULL, 0, NULL, 0);

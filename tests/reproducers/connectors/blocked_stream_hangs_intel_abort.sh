@@ -1,0 +1,28 @@
+#!/bin/bash
+# X2: MPI_Abort ends the job with its code. With Intel MPI, libpmi first flushes every stream without a timeout, so a full pipe
+# whose reader has stalled hangs the job. With READER=exit the reader has exited, and SIGPIPE replaces the code.
+# CONTROL=1 lets the reader read.
+. "$(dirname "$0")/../mpi/mpi_common.sh"
+cat >model.c <<'END'
+#include <mpi.h>
+#include <poll.h>
+#include <stdio.h>
+#include <string.h>
+int main(int argument_count, char** arguments) {
+  MPI_Init(NULL, NULL);
+  const char* reader = arguments[argument_count - 1];
+  const int is_exiting = strcmp(reader, "exit") == 0;
+  FILE* filter = popen(reader, "w");
+  for (int index = 0; index < (is_exiting ? 10 : 66000); ++index) fputc('x', filter);
+  if (is_exiting) poll(&(struct pollfd){.fd = fileno(filter)}, 1, -1);
+  return MPI_Abort(MPI_COMM_WORLD, 7);
+}
+END
+cc model.c -I"$MPI_DIRECTORY/mpich5/include" "$MPI_DIRECTORY/intel/lib/libmpi.so" \
+  -Wl,-rpath,"$MPI_DIRECTORY/intel/lib" -o model || exit 2
+build_mpi_steps intel
+reader=${READER:-sleep infinity}; [ "$CONTROL" = 1 ] && reader='cat >/dev/null'
+timeout 60 "$B" run --time-limit 12 --filter-timeout 1 -n 1 ./model "$reader" : -n 1 ./mpi_steps init sleep:60
+status=$?
+echo "exit status $status, expected 7"
+case $status in 7) exit 0 ;; 124 | 141) exit 1 ;; *) exit 2 ;; esac

@@ -1,0 +1,14 @@
+#!/bin/bash
+# The tree file, and every confirmed submission and result in the event log, must outlive a power loss of the root's host.
+# A copy of the block device's content stands for the disk after the power loss. CONTROL=1 syncs the file system before the copy.
+source "$(dirname "$0")/commands_disk.sh"
+"$B" start --tree disk/a.tree --local-nodes 3 --ppn 2 || exit 2
+job_ids=$("$B" run --tree disk/a.tree --detach --output none --members 6 -n 6 true) || exit 2
+xargs "$B" wait --tree disk/a.tree <<<"$job_ids" || exit 2
+[ -z "$CONTROL" ] || sync --file-system disk
+mkdir recovered && cp disk.img recovered.img && mount -o loop recovered.img recovered || exit 2
+result_count=$(cat recovered/a.tree.log | grep -c job_finished)
+tree_file_count=$(find recovered -name a.tree | wc -l)
+echo "the recovered log has $result_count of 6 confirmed results; files:" recovered/a.*
+umount recovered
+[ "$result_count" = 6 ] && [ "$tree_file_count" = 1 ] || exit 1

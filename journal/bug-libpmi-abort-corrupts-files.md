@@ -9,4 +9,4 @@ records out of sequence in 17 of 20 runs. A log stayed empty if a pipe's reader 
 
 **Tests.** The reproducers `abort_corrupts_written_file` and `abort_drops_slow_stream`.
 
-**Cost.** Like `exit`, `PMI_Abort` waits for the reader of a full pipe.
+**Cost.** Like `exit`, `PMI_Abort` waited for the reader of a full pipe, [until a later fix](bug-blocked-stream-hangs-intel-abort.md).

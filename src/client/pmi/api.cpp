@@ -1,8 +1,12 @@
 // libpmi: gets read the mapped store if they can, and everything else is a request on PMI_FD.
 #include <banyan/pmi.h>
+#include <pthread.h>
 #include <stdio_ext.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <atomic>
+#include <csignal>
 #include <cstdio>
 #include <mutex>
 
@@ -19,7 +23,6 @@ void* _IO_iter_begin();
 void* _IO_iter_end();
 void* _IO_iter_next(void* iterator);
 FILE* _IO_iter_file(void* iterator);
-void _IO_list_unlock();
 }
 // NOLINTEND
 
@@ -106,15 +109,47 @@ int visit_local_ranks(Visit visit) {
   return count;
 }
 
+constexpr int kPipeFlushTimeoutMs = 8000;
+constexpr int kFlushPollIntervalMs = 10;
+constinit std::atomic<int> pending_flush_count = 0;
+
+// Whether `stream` is a pipe or socket other than the rank's output.
+bool is_private_pipe(FILE* stream) {
+  const int descriptor = ::fileno_unlocked(stream);
+  struct stat status {};
+  return descriptor > STDERR_FILENO && ::fstat(descriptor, &status) == 0 &&
+         (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode));
+}
+
+bool start_flush_thread(FILE* stream) {
+  const auto flush_stream = [](void* argument) -> void* {
+    std::fflush(static_cast<FILE*>(argument));
+    --pending_flush_count;
+    return nullptr;
+  };
+  pthread_t thread{};
+  if (::pthread_create(&thread, nullptr, flush_stream, stream) != 0) return false;
+  ::pthread_detach(thread);
+  ++pending_flush_count;
+  return true;
+}
+
 // fflush(nullptr) waits for every stream's lock, which a thread holds while it is blocked in a
-// read. Such a stream has no buffered output.
+// read. Such a stream has no buffered output. The list stays locked, so that no fclose frees the
+// stream of a flush thread.
 void flush_streams() {
+  std::signal(SIGPIPE, SIG_IGN);
   _IO_list_lock();
   for (void* entry = _IO_iter_begin(); entry != _IO_iter_end(); entry = _IO_iter_next(entry)) {
     FILE* stream = _IO_iter_file(entry);
-    if (::__fpending(stream) > 0) std::fflush(stream);
+    if (::__fpending(stream) == 0) continue;
+    if (!is_private_pipe(stream) || !start_flush_thread(stream)) std::fflush(stream);
   }
-  _IO_list_unlock();
+  for (int elapsed_ms = 0; pending_flush_count > 0 && elapsed_ms < kPipeFlushTimeoutMs;
+       elapsed_ms += kFlushPollIntervalMs) {
+    timespec interval{.tv_nsec = kFlushPollIntervalMs * 1'000'000L};
+    TEMP_FAILURE_RETRY(::nanosleep(&interval, &interval));
+  }
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 #!/bin/bash
-# X2: MPI_Abort ends the job with its code. With Intel MPI, libpmi first flushes every stream without a timeout, so a full pipe
-# whose reader has stalled hangs the job. With READER=exit the reader has exited, and SIGPIPE replaces the code.
-# CONTROL=1 lets the reader read.
+# X2: Intel MPI's MPI_Abort ends the job with its code and flushes a file, also if a stream has buffered bytes for a pipe whose
+# reader has exited or stalled. CONTROL=1 lets the reader read.
 . "$(dirname "$0")/../mpi/mpi_common.sh"
 cat >model.c <<'END'
 #include <mpi.h>
@@ -12,6 +11,7 @@ int main(int argument_count, char** arguments) {
   MPI_Init(NULL, NULL);
   const char* reader = arguments[argument_count - 1];
   const int is_exiting = strcmp(reader, "exit") == 0;
+  fputs("the reason for the abort\n", fopen("log", "w"));
   FILE* filter = popen(reader, "w");
   for (int index = 0; index < (is_exiting ? 10 : 66000); ++index) fputc('x', filter);
   if (is_exiting) poll(&(struct pollfd){.fd = fileno(filter)}, 1, -1);
@@ -21,8 +21,10 @@ END
 cc model.c -I"$MPI_DIRECTORY/mpich5/include" "$MPI_DIRECTORY/intel/lib/libmpi.so" \
   -Wl,-rpath,"$MPI_DIRECTORY/intel/lib" -o model || exit 2
 build_mpi_steps intel
-reader=${READER:-sleep infinity}; [ "$CONTROL" = 1 ] && reader='cat >/dev/null'
-timeout 60 "$B" run --time-limit 12 --filter-timeout 1 -n 1 ./model "$reader" : -n 1 ./mpi_steps init sleep:60
-status=$?
-echo "exit status $status, expected 7"
-case $status in 7) exit 0 ;; 124 | 141) exit 1 ;; *) exit 2 ;; esac
+readers=(exit 'sleep infinity'); [ "$CONTROL" = 1 ] && readers=('cat >/dev/null')
+for reader in "${readers[@]}"; do
+  timeout 60 "$B" run --time-limit 40 -n 1 ./model "$reader" : -n 1 ./mpi_steps init sleep:60
+  status=$?
+  echo "$reader: exit status $status, expected 7"
+  case $status in 7) [ -s log ] || exit 1 ;; 124 | 141) exit 1 ;; *) exit 2 ;; esac
+done

@@ -119,7 +119,12 @@ FileDescriptor open_termination_signals() {
     ::sigaddset(&signals, signal_number);
   }
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  return FileDescriptor(::signalfd(-1, &signals, SFD_CLOEXEC));
+  return FileDescriptor(::signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+}
+
+bool receive_termination_signal(int descriptor) {
+  signalfd_siginfo info{};
+  return ::read(descriptor, &info, sizeof(info)) > 0 && !is_tolerated_signal(info.ssi_code);
 }
 
 // Returns when the daemon has exited, `deadline` has passed or a termination signal has arrived.
@@ -139,7 +144,8 @@ void supervise_daemon(pid_t daemon_pid, int socket, const SharedDeadline& deadli
     if (timeout_ms <= 0) return;
     const int poll_timeout_ms = static_cast<int>(std::min<int64_t>(timeout_ms, INT_MAX));
     if (::poll(events.data(), events.size(), poll_timeout_ms) <= 0) continue;
-    if (daemon_event.revents != 0 || signal_event.revents != 0) return;
+    if (daemon_event.revents != 0) return;
+    if (signal_event.revents != 0 && receive_termination_signal(signals.get())) return;
     const auto request = receive_request(socket);
     if (!request) socket_event.fd = -1;
     if (request == Request::kDismiss) ::_exit(EXIT_SUCCESS);

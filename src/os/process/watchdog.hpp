@@ -3,6 +3,7 @@
 //   starter     what the spawner executed. Waits for release_starter, then exits, which ends ssh.
 //   watchdog    leads a new session and outlives the starter. When the daemon exits, the
 //    |          lease expires, or on SIGTERM, SIGINT or SIGHUP, it kills all descendants and exits.
+//    |          Inside a Slurm job, scheduler_signals.hpp applies to these signals.
 //    `- daemon  kills its descendants on its own way out too, in case the watchdog is dead.
 //
 // The watchdog's and the daemon's stdin, stdout and stderr are /dev/null. If one of the two is

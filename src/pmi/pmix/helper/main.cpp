@@ -3,6 +3,7 @@
 
 #include "os/io/system_error.hpp"
 #include "os/process/resources.hpp"
+#include "os/process/scheduler_signals.hpp"
 #include "pmi/pmix/helper/client_connection.hpp"
 #include "pmi/pmix/helper/host_module.hpp"
 #include "pmi/pmix/helper/job_registration.hpp"
@@ -88,8 +89,8 @@ void add_message_handlers(Dispatcher<>& dispatcher, Server& server) {
 }
 
 [[noreturn]] void run_server() {
-  // See os/process/scheduler_signals.hpp. The daemon ends this process with SIGKILL.
-  for (const int signal_number : {SIGTERM, SIGUSR1, SIGUSR2}) std::signal(signal_number, SIG_IGN);
+  // The daemon ends this process with SIGKILL.
+  os::ignore_scheduler_signals();
   Server& server = get_server();
   os::raise_descriptor_limit();
   start_library(server);

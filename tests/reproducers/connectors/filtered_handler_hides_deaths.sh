@@ -1,11 +1,15 @@
 #!/bin/bash
-# B19, X3: a PMIx client with a handler for PMIX_ERR_PROC_TERM_WO_SYNC gets every death. Rank 0 first registers a handler with
-# PMIX_EVENT_AFFECTED_PROC = rank 2, then one without a filter, and never gets rank 3's death. CONTROL=1 omits the first handler.
-# Rank 1, on the same node, sends event 1 once it has the death, so that event follows any notification of the death.
-. "$(dirname "$0")/../mpi/mpi_common.sh"
-build_pmix_steps "${PMIX_LIBRARY:-system}" pmix/pmix_event_steps.c
-timeout 60 "$B" run --on-failure continue --local-nodes 2 --ppn 2 ./pmix_steps $([ "$CONTROL" = 1 ] || echo 0/register:death:2) \
-  register:death 0/register:1 fence 3/kill 1/await:1 1/notify:1 0/await_code:1 0/count 0/create_file:done await_file:done >output
-[ $? = 137 ] || exit 2
-cat output
-case $(cat output) in *events=2*) exit 0 ;; *events=1*) exit 1 ;; *) exit 2 ;; esac
+# B19, X3: a handler without a filter gets every death, also if one with PMIX_EVENT_AFFECTED_PROC was registered first.
+# A death that no handler matched reaches a later handler once, and no default handler. CONTROL=1 omits the first handler.
+. "$(dirname "$0")/pmix_event_cases.sh"
+first_step=0/register:death:2; [ "$CONTROL" = 1 ] && first_step=
+for library in system openmpi4 openmpi5; do
+  build_pmix_steps $library pmix/pmix_event_steps.c
+  expect_event_count 1 $first_step register:death fence 3/kill 1/await_code:death
+  # Rank 0 has processed the death when it gets event 1.
+  steps="$first_step 0/register:1 1/register:death fence 3/kill 1/await_code:death 1/notify:1 0/await_code:1"
+  expect_event_count 2 $steps 0/register:death:3 0/await_code:death 0/create_file:registered 1/await_file:registered
+  rm registered
+  # Release 3.2 also runs the default handler for the events that another handler has completed.
+  [ $library = openmpi4 ] || expect_event_count 1 0/register $steps
+done

@@ -1,11 +1,9 @@
 #!/bin/bash
-# B19, X3: a PMIx client with a handler for PMIX_ERR_PROC_TERM_WO_SYNC gets every death. Rank 0's registration for that code and
-# PMIX_EVENT_NODE_DOWN is refused. Its registration for that code alone then succeeds, but the handler never runs.
-# CONTROL=1 omits the first registration. Rank 1, on the same node, sends event 1 once it has the death.
-. "$(dirname "$0")/../mpi/mpi_common.sh"
-build_pmix_steps "${PMIX_LIBRARY:-system}" pmix/pmix_event_steps.c
-timeout 60 "$B" run --on-failure continue --local-nodes 2 --ppn 2 ./pmix_steps $([ "$CONTROL" = 1 ] || echo 0/try_register:death,node_down) \
-  register:death 0/register:1 fence 3/kill 1/await:1 1/notify:1 0/await_code:1 0/count 0/create_file:done await_file:done >output
-[ $? = 137 ] || exit 2
-cat output
-case $(cat output) in *events=2*) exit 0 ;; *events=1*) exit 1 ;; *) exit 2 ;; esac
+# B19, X3: a PMIx client with a handler for PMIX_ERR_PROC_TERM_WO_SYNC gets every death, also after a registration for that code
+# and PMIX_EVENT_NODE_DOWN. CONTROL=1 omits that registration.
+. "$(dirname "$0")/pmix_event_cases.sh"
+for library in system openmpi4 openmpi5; do
+  build_pmix_steps $library pmix/pmix_event_steps.c
+  expect_event_count 2 $([ "$CONTROL" = 1 ] || echo 0/try_register:death,1,node_down) register:death 0/register:1 fence \
+    3/kill 1/await_code:death 1/notify:1
+done

@@ -1,10 +1,10 @@
 // A PMIx client that runs its arguments as steps, between PMIx_Init and PMIx_Finalize:
 //   register:CODE,...[:RANK]  a handler; without codes a default one; RANK is the affected process
-//   try_register:CODE,...     the same, but an error is ignored
+//   try_register:CODE,...     a handler that counts nothing; an error is ignored
 //   deregister                the latest handler
 //   notify:CODE[:DIRECTIVE]   DIRECTIVE is "local", "uncached", "group" or the only target rank
 //   await:COUNT               waits up to 20 s until the handlers have run that often
-//   await_code:CODE           waits until the latest event has that code
+//   await_code:CODE           waits until a handler has counted an event with that code
 //   construct_group           of all ranks, with the name "group"
 //   count                     prints how often they have run, and for how many sources
 //   create_file:PATH, await_file:PATH, fence
@@ -19,7 +19,7 @@
 #pragma weak PMIx_Group_construct
 
 static pmix_proc_t self;
-static atomic_int event_count, source_count, latest_code;
+static atomic_int event_count, source_count, received_codes[1024];
 
 static void count_event(size_t handler_id, pmix_status_t code, const pmix_proc_t* source,
                         pmix_info_t* info, size_t info_count, pmix_info_t* results,
@@ -27,9 +27,22 @@ static void count_event(size_t handler_id, pmix_status_t code, const pmix_proc_t
                         void* argument) {
   static int counts_by_source[1024];
   if (counts_by_source[source->rank % 1024]++ == 0) ++source_count;
-  ++event_count;
-  latest_code = code;
+  received_codes[event_count++ % 1024] = code;
   callback(PMIX_EVENT_ACTION_COMPLETE, NULL, 0, NULL, NULL, argument);
+}
+
+static void ignore_event(size_t handler_id, pmix_status_t code, const pmix_proc_t* source,
+                         pmix_info_t* info, size_t info_count, pmix_info_t* results,
+                         size_t result_count, pmix_event_notification_cbfunc_fn_t callback,
+                         void* argument) {
+  callback(PMIX_SUCCESS, NULL, 0, NULL, NULL, argument);
+}
+
+static bool has_received(pmix_status_t code) {
+  for (int index = 0; index < 1024; ++index) {
+    if (received_codes[index] == code) return true;
+  }
+  return false;
 }
 
 static pmix_status_t parse_code(const char* text) {
@@ -46,13 +59,13 @@ static pmix_value_t parse_process(const char* text) {
   return (pmix_value_t){PMIX_PROC, {.proc = process}};
 }
 
-static int register_handler(char* code_list, const char* rank) {
+static int register_handler(char* code_list, const char* rank, pmix_notification_fn_t handler) {
   static pmix_status_t codes[16];
   size_t code_count = 0;
   while (code_list) codes[code_count++] = parse_code(strsep(&code_list, ","));
   pmix_info_t affected = {.key = PMIX_EVENT_AFFECTED_PROC, .value = parse_process(rank ?: "0")};
   return PMIx_Register_event_handler(code_count ? codes : NULL, code_count, rank ? &affected : NULL,
-                                     rank != NULL, count_event, NULL, NULL);
+                                     rank != NULL, handler, NULL, NULL);
 }
 
 static void notify_event(const char* code, const char* directive) {
@@ -87,10 +100,11 @@ int main(int argument_count, char** arguments) {
   int handler_id = 0;
   for (int index = 1; index < argument_count && handler_id >= 0; ++index) {
     struct step step = parse_step(arguments[index], self.rank);
-    if (has_name(step, "register")) handler_id = register_handler(step.first, step.second);
-    if (has_name(step, "try_register")) register_handler(step.first, NULL);
+    if (has_name(step, "register"))
+      handler_id = register_handler(step.first, step.second, count_event);
+    if (has_name(step, "try_register")) register_handler(step.first, NULL, ignore_event);
     if (has_name(step, "construct_group")) construct_group();
-    while (has_name(step, "await_code") && latest_code != parse_code(step.first)) usleep(1000);
+    while (has_name(step, "await_code") && !has_received(parse_code(step.first))) usleep(1000);
     if (has_name(step, "deregister")) PMIx_Deregister_event_handler(handler_id, NULL, NULL);
     if (has_name(step, "notify")) notify_event(step.first, step.second ?: "");
     if (has_name(step, "fence")) PMIx_Fence(NULL, 0, NULL, 0);

@@ -74,7 +74,7 @@ bool intercept_get(ClientConnection& connection, uint32_t tag, bool is_refresh,
   }
   if (get.owner >= server.map.get_rank_count()) return false;
   if (server.map.get_node(get.owner) == server.job.node && !get.context_id) {
-    if (is_refresh && get.owner != get.reader) {
+    if (is_refresh) {
       server.local_gets.send_refreshed_entries(connection, tag, get.owner);
       return true;
     }

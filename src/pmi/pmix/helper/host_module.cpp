@@ -62,6 +62,15 @@ pmix_status_t reject_publication(const pmix_proc_t* process, const pmix_info_t* 
   return PMIX_ERR_NOT_SUPPORTED;
 }
 
+// The library calls it for system events. A client does not report a refused registration's codes
+// again, so a refusal would hide their later handlers.
+pmix_status_t accept_event_registration(pmix_status_t* /*codes*/, size_t /*code_count*/,
+                                        const pmix_info_t* /*directives*/,
+                                        size_t /*directive_count*/, pmix_op_cbfunc_t /*callback*/,
+                                        void* /*argument*/) {
+  return PMIX_OPERATION_SUCCEEDED;
+}
+
 }  // namespace
 
 pmix_server_module_t make_host_module() {
@@ -70,6 +79,7 @@ pmix_server_module_t make_host_module() {
           .abort = &handle_abort,
           .publish = &reject_publication,
           .spawn = &reject_spawn,
+          .register_events = &accept_event_registration,
           .log = &forward_log};
 }
 

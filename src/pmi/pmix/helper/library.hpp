@@ -35,6 +35,16 @@ inline const pmix_value_t* find_directive(std::span<const pmix_info_t> directive
   return nullptr;
 }
 
+inline std::vector<pmix_proc_t> find_processes(std::span<const pmix_info_t> info,
+                                               std::string_view key) {
+  const pmix_value_t* value = find_directive(info, key);
+  if (value == nullptr) return {};
+  if (value->type == PMIX_PROC) return {*value->data.proc};
+  if (value->type != PMIX_DATA_ARRAY || value->data.darray->type != PMIX_PROC) return {};
+  const auto* processes = static_cast<const pmix_proc_t*>(value->data.darray->array);
+  return {processes, processes + value->data.darray->size};
+}
+
 inline bool is_flag_set(const pmix_value_t* value) {
   return value != nullptr && (value->type != PMIX_BOOL || value->data.flag);
 }

@@ -117,7 +117,8 @@ void LocalGets::send_refreshed_entries(ClientConnection& connection, uint32_t ta
   const pmix_proc_t reader = make_process_name(job_name_, connection.get_handshake().rank);
   const pmix_status_t status = PMIX_SUCCESS;
   std::string response = pack_values(&status, 1, PMIX_STATUS, &reader);
-  if (const Owner* owner = find_owner(connection, rank)) {
+  // Committed entries of the reader itself would replace its later puts.
+  if (const Owner* owner = rank == reader.rank ? nullptr : find_owner(connection, rank)) {
     for (const PackedEntry& entry : owner->entries) response += entry.bytes;
   }
   connection.send_response(tag, response);

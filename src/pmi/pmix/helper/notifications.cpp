@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "pmi/pmix/helper/fence_requests.hpp"
 #include "pmi/pmix/helper/groups.hpp"
 #include "pmi/pmix/helper/server.hpp"
 
@@ -9,6 +10,34 @@ namespace banyan::pmi {
 namespace {
 
 constexpr size_t kMaxLogSize = size_t{1} << 20;
+
+// Replaces each group in the custom range by its members, because receivers compare the targets
+// with their names in the job.
+std::string pack_event_info(const ClientConnection& sender, std::span<const pmix_info_t> info) {
+  const std::string& job_name = get_server().job.job_name;
+  std::vector<pmix_proc_t> targets;
+  bool has_group = false;
+  for (const pmix_proc_t& target : find_processes(info, PMIX_EVENT_CUSTOM_RANGE)) {
+    const auto members =
+        target.nspace == job_name ? std::nullopt : convert_to_ranks(&sender, {&target, 1});
+    if (!members) {
+      targets.push_back(target);
+      continue;
+    }
+    has_group = true;
+    for (const Rank rank : members->to_vector()) {
+      targets.push_back(make_process_name(job_name, rank));
+    }
+  }
+  if (!has_group) return pack_info(info);
+  pmix_data_array_t array{PMIX_PROC, targets.size(), targets.data()};
+  std::vector<pmix_info_t> expanded_info(info.begin(), info.end());
+  for (pmix_info_t& entry : expanded_info) {
+    if (std::string_view(entry.key) != PMIX_EVENT_CUSTOM_RANGE) continue;
+    entry.value = {PMIX_DATA_ARRAY, {.darray = &array}};
+  }
+  return pack_info(expanded_info);
+}
 
 pmix_status_t forward_event(ClientConnection& sender, Unpacker& unpacker) {
   const Rank source = sender.get_handshake().rank;
@@ -26,7 +55,7 @@ pmix_status_t forward_event(ClientConnection& sender, Unpacker& unpacker) {
     return PMIX_ERR_BAD_PARAM;
   }
   event.info_count = info->size();
-  std::string packed_info = pack_info(*info);
+  std::string packed_info = pack_event_info(sender, *info);
   deliver_event(event, packed_info, &sender);
   if (event.range == PMIX_RANGE_LOCAL) return PMIX_SUCCESS;
   if (packed_info.size() > kMaxValueSize) {  // a caller without a callback gets no status

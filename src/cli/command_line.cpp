@@ -10,6 +10,7 @@
 #include "cli/parsing/options.hpp"
 #include "cli/parsing/run_options.hpp"
 #include "cli/run_command.hpp"
+#include "cli/stdio/termination_signals.hpp"
 #include "core/base/types.hpp"
 #include "os/io/io.hpp"
 #include "os/io/system_error.hpp"
@@ -33,6 +34,8 @@ CLI::App* add_agent_command(CLI::App& application, spawn::AgentOptions& options)
 
 int run_program(const std::string& command_name, std::span<const std::string> arguments,
                 const EntryPoints& entry_points) {
+  // Until a Launcher handles them, there is no rank to forward them to.
+  for (const int signal_number : kForwardedSignals) std::signal(signal_number, SIG_IGN);
   auto request = parse_run_arguments(command_name, arguments);
   return request ? execute_run_command(std::move(*request), entry_points) : 0;
 }

@@ -32,6 +32,8 @@ RunResult run_cold_launch(const LaunchPlan& plan, const EntryPoints& entry_point
   // Signals stay pending while no handler is installed, before and after the event loop.
   set_signals_blocked(true);
   std::signal(SIGCHLD, SIG_DFL);
+  // The root must not inherit SIG_IGN.
+  for (const int signal_number : kForwardedSignals) std::signal(signal_number, SIG_DFL);
   os::become_subreaper();
   std::vector<pid_t> inherited_pids = list_child_processes();
   RootProcess root = fork_root(entry_points, plan.tree);

@@ -50,7 +50,7 @@ Launcher::Launcher(asio::io_context& context, Scheduler& scheduler, os::FileDesc
                       .on_frame = std::bind_front(&Launcher::handle_frame, this),
                       .on_closed = [this] { handle_root_lost("terminated unexpectedly"); }});
   for (const int signal_number : list_termination_signals()) signals_.add(signal_number);
-  for (const int signal_number : {SIGUSR1, SIGUSR2}) signals_.add(signal_number);
+  for (const int signal_number : kForwardedSignals) signals_.add(signal_number);
   output_files_.start_writing(console_, std::bind_front(&Launcher::handle_file_error, this));
   std::signal(SIGPIPE, SIG_IGN);
   watch_signals();
@@ -244,7 +244,7 @@ void Launcher::signal_jobs(int signal_number) {
 }
 
 void Launcher::handle_signal(int signal_number) {
-  if (signal_number == SIGUSR1 || signal_number == SIGUSR2) {
+  if (std::ranges::count(kForwardedSignals, signal_number) != 0) {
     signal_jobs(signal_number);
     return;
   }

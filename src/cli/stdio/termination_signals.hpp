@@ -1,11 +1,16 @@
 // The signals that end a launcher's jobs, and a way to notice them outside its event loop.
 #pragma once
 
+#include <array>
 #include <chrono>
+#include <csignal>
 #include <string>
 #include <vector>
 
 namespace banyan::cli {
+
+// These only go to the running ranks, and never end a launcher.
+inline constexpr std::array kForwardedSignals{SIGUSR1, SIGUSR2};
 
 // Without SIGHUP if it is ignored, as under nohup.
 std::vector<int> list_termination_signals();

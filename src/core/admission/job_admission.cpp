@@ -92,14 +92,16 @@ bool JobQueue::refuse_if_oversized(Job& job, bool is_throttled) {
 }
 
 void JobQueue::avoid_nodes(const Job& job, const IndexSet& cause_nodes) {
-  if (job.entry.spec->max_retry_count != 0 || cause_nodes.empty()) return;
+  if (cause_nodes.empty()) return;
   node_outcomes_[job.entry.submission_id].cause_nodes |= cause_nodes;
 }
 
 // A node on which every member fails at once is always free, and would take most of them. Failures
-// on many nodes are the program's.
-IndexSet JobQueue::get_avoided_nodes(SubmissionId submission_id) const {
-  const auto entry = node_outcomes_.find(submission_id);
+// on many nodes are the program's. An attempt that can be retried avoids none, because its failure
+// is the evidence for a drain.
+IndexSet JobQueue::get_avoided_nodes(const Job& job) const {
+  if (job.entry.retry_count < job.entry.spec->max_retry_count) return {};
+  const auto entry = node_outcomes_.find(job.entry.submission_id);
   if (entry == node_outcomes_.end()) return {};
   const IndexSet live_nodes = pool_->get_live_nodes();
   IndexSet nodes = (entry->second.cause_nodes - entry->second.successful_nodes) & live_nodes;
@@ -112,10 +114,14 @@ std::optional<IndexSet> JobQueue::select_usable_nodes(const Job& job) const {
   const IndexSet live_nodes =
       pool_->get_live_nodes() - IndexSet::from_wire(get_options(job).excluded_nodes);
   const IndexSet open_nodes = live_nodes - pool_->get_drained_nodes();
-  std::vector<IndexSet> choices{open_nodes - IndexSet::from_wire(job.entry.attempted_nodes) -
-                                    get_avoided_nodes(job.entry.submission_id),
-                                open_nodes - IndexSet::from_wire(job.entry.cause_nodes),
-                                open_nodes};
+  const IndexSet avoided_nodes = get_avoided_nodes(job);
+  std::vector<IndexSet> choices;
+  for (const auto* earlier_nodes : {&job.entry.attempted_nodes, &job.entry.cause_nodes}) {
+    const IndexSet nodes = open_nodes - IndexSet::from_wire(*earlier_nodes);
+    if (!avoided_nodes.empty()) choices.push_back(nodes - avoided_nodes);
+    choices.push_back(nodes);
+  }
+  choices.push_back(open_nodes);
   // Nobody could resume a node of a cold launch.
   if (translate_map_) choices.push_back(live_nodes);
   for (IndexSet& nodes : choices) {

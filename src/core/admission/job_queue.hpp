@@ -102,7 +102,7 @@ class JobQueue {
     bool has_found_tree_idle = false;
     bool has_reported_refusal = false;
   };
-  // Of a submission that has unfinished jobs. Only those without retries add cause_nodes.
+  // Of a submission that has unfinished jobs.
   struct NodeOutcomes {
     IndexSet cause_nodes;
     IndexSet successful_nodes;
@@ -133,7 +133,7 @@ class JobQueue {
   bool refuse_if_oversized(Job& job, bool is_throttled = true);
   std::optional<IndexSet> select_usable_nodes(const Job& job) const;
   void avoid_nodes(const Job& job, const IndexSet& cause_nodes);
-  IndexSet get_avoided_nodes(SubmissionId submission_id) const;
+  IndexSet get_avoided_nodes(const Job& job) const;
   std::vector<std::string> make_run_environment(const Job& job) const;
   void start_run(Job& job, std::vector<wire::MapBlock> blocks);
   void add_run(Job& job, JobMap map);

@@ -52,9 +52,7 @@ ClientService::ClientService(Transport& transport, Root& root, JobQueue& queue, 
         (submission.entry.is_released && submission.unfinished_count == 0)) {
       continue;
     }
-    sessions_[submission_id] = {
-        .max_absence_count = client_timing::kSearchTimeout / client_timing::kHeartbeatInterval,
-        .absence_cause = "it did not connect to the new root"};
+    restore_session(submission_id);
   }
   add_job_handlers();
   add_tree_handlers();
@@ -184,7 +182,7 @@ void ClientService::accept_clients() {
 void ClientService::on_frame(LinkId link, const Frame& frame) {
   Client& client = clients_[link];
   if (client.is_dismissed) return;
-  client.unanswered_heartbeat_count = 0;
+  if (std::exchange(client.unanswered_heartbeat_count, 0) > 1) erase_absence(client.submission_id);
   if (client.has_other_version) {
     // Before 0.3.0 only `run` compared versions. The other commands reconnect as long as their
     // ClientHello is answered.

@@ -98,6 +98,10 @@ class ClientService : private LinkHandler {
   void stop_tree_if_idle();
   void expect_returning_clients();
 
+  void restore_session(SubmissionId submission_id);
+  uint32_t get_silence_count(const Session& session) const;
+  void save_absence(SubmissionId submission_id);
+  void erase_absence(SubmissionId submission_id);
   void open_session(LinkId link, const wire::SubmitOptionsT& options);
   void resume_jobs(LinkId link, SubmissionId submission_id);
   void submit_job(LinkId link, const wire::JobSpecT& spec);

@@ -1,4 +1,6 @@
 // The part of ClientService that follows each submitter across links and roots.
+#include <fmt/format.h>
+
 #include <csignal>
 
 #include "core/admission/client_service.hpp"
@@ -12,8 +14,55 @@ using client_timing::kHeartbeatInterval;
 
 // A killed job's output is discarded once its launcher has consumed none for this many heartbeats.
 constexpr uint32_t kMaxStallCount = 2;
+// An absence of this many heartbeats gets a record, whose age tells a new root how long it has
+// lasted. Launchers that only poll or follow a failover are back sooner.
+constexpr uint32_t kRecordedAbsenceCount = client_timing::kReturnTimeout / kHeartbeatInterval + 1;
+
+std::string get_absence_key(SubmissionId id) { return fmt::format("absence/{}", id); }
 
 }  // namespace
+
+// An absent launcher may have become reachable while there was no root, so it gets
+// kReconnectTimeout beyond its remaining time.
+void ClientService::restore_session(SubmissionId submission_id) {
+  const RecordStore& records = root_.control_tree.records;
+  const std::string key = get_absence_key(submission_id);
+  Duration timeout = client_timing::kSearchTimeout;
+  if (records.find_record(key) != nullptr) {
+    const Duration absence = client_timing::kReturnTimeout + records.get_age(key);
+    const Duration remaining_time =
+        std::max<Duration>(client_timing::kUnreachableTimeout - absence, Duration());
+    timeout = std::min<Duration>(timeout, remaining_time + client_timing::kReconnectTimeout);
+  }
+  sessions_[submission_id] = {
+      .max_absence_count = static_cast<uint32_t>(timeout / kHeartbeatInterval),
+      .absence_cause = "it did not connect to the new root"};
+}
+
+// In heartbeats. A link to an unreachable host stays open for 8 s or more.
+uint32_t ClientService::get_silence_count(const Session& session) const {
+  return session.link == 0 ? session.absence_count
+                           : clients_.at(session.link).unanswered_heartbeat_count;
+}
+
+void ClientService::save_absence(SubmissionId submission_id) {
+  queue_.get_throttle().run_task([this, submission_id] {
+    const auto session = sessions_.find(submission_id);
+    const auto* submission = queue_.get_ledger().find_submission(submission_id);
+    RecordStore& records = root_.control_tree.records;
+    const std::string key = get_absence_key(submission_id);
+    if (session == sessions_.end() || session->second.is_detached ||
+        get_silence_count(session->second) < kRecordedAbsenceCount || submission == nullptr ||
+        submission->unfinished_count == 0 || records.find_record(key) != nullptr) {
+      return;
+    }
+    records.set_record(key, make_frame(wire::ClientHeartbeatT{}));  // only its age is read
+  });
+}
+
+void ClientService::erase_absence(SubmissionId submission_id) {
+  root_.control_tree.records.erase_record(get_absence_key(submission_id));
+}
 
 void ClientService::open_session(LinkId link, const wire::SubmitOptionsT& options) {
   const SubmissionId submission_id = options.submission_id;
@@ -34,6 +83,7 @@ void ClientService::open_session(LinkId link, const wire::SubmitOptionsT& option
   Session& session = sessions_[submission_id];
   session.is_detached = options.is_detached;
   session.link = link;
+  erase_absence(submission_id);
   resume_jobs(link, submission_id);
   queue_.schedule_admission();
 }
@@ -126,6 +176,7 @@ void ClientService::abandon_jobs(SubmissionId submission_id) {
 void ClientService::end_session(SubmissionId submission_id) {
   abandon_jobs(submission_id);
   sessions_.erase(submission_id);
+  erase_absence(submission_id);
   queue_.get_ledger().release_submission(submission_id);
 }
 
@@ -139,6 +190,7 @@ void ClientService::check_sessions() {
         queue_.discard_output(job_id);
       }
     }
+    if (get_silence_count(session) == kRecordedAbsenceCount) save_absence(submission_id);
     if (session.link != 0) continue;
     if (++session.absence_count > client_timing::kSessionTimeout / kHeartbeatInterval) {
       end_session(submission_id);

@@ -21,11 +21,14 @@ inline constexpr seconds kReconnectTimeout{5};
 // The same for a launcher that polls, has to find a new root, or is unreachable. A host that has
 // to repeat ARP can miss the gaps between several outages.
 inline constexpr seconds kSearchTimeout{15};
+// The timeout that a new root continues, counted from a launcher's last frame.
+inline constexpr seconds kUnreachableTimeout{23};
 // A client gives up after searching for this long. It covers two failovers in a row.
 inline constexpr seconds kClientTimeout{30};
 // Until then a late launcher learns its results, and its repeated requests start no job again.
 inline constexpr seconds kSessionTimeout = 2 * kClientTimeout;
 
 static_assert(kSilenceTimeout > kHeartbeatInterval && kSearchTimeout < kClientTimeout);
+static_assert(kUnreachableTimeout + kReconnectTimeout < kClientTimeout);
 
 }  // namespace banyan::client_timing

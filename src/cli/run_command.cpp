@@ -182,6 +182,13 @@ int run_on_new_tree(RunRequest& request, std::optional<TerminationDeferral>& def
       place_ranks(add_program_hosts(request.tree, request.placement), request.placement);
   LaunchPlan plan = plan_jobs(request, placement);
   add_tree(request.tree, placement, plan);
+  if (!request.job.inherits_environment) {
+    auto& names = plan.tree.options->slurm_exported_names;
+    names = {"PATH"};
+    for (const std::string& variable : request.job.environment) {
+      names.emplace_back(os::get_variable_name(variable));
+    }
+  }
   return execute_plan(request, placement, plan, deferral,
                       [&] { return run_cold_launch(plan, entry_points); });
 }

@@ -53,6 +53,33 @@ uint32_t find_component(const wire::TicketT& ticket) {
   return 0;
 }
 
+// A variable that the task prolog sets to its inherited value is undetectable, so the step inherits
+// only what the ranks inherit. srun always exports SLURM_*, and parses commas and quotes in names.
+bool is_exported(const wire::SlurmStepT& step, std::string_view name) {
+  const auto& names = step.ticket->options->slurm_exported_names;
+  return names.empty() || name.starts_with("SLURM_") ||
+         (std::ranges::count(names, name) != 0 && name.find_first_of(",'\"") == std::string::npos);
+}
+
+std::string make_export_option(const wire::SlurmStepT& step, size_t host_count) {
+  std::vector<std::string> fields = step.ticket->options->slurm_exported_names;
+  std::erase_if(fields, [&](const std::string& name) { return !is_exported(step, name); });
+  if (fields.empty()) fields.emplace_back("ALL");
+  if (host_count > 1) fields.push_back(fmt::format("{}=1", kAnnouncementVariable));
+  return fmt::format("--export={}", fmt::join(fields, ","));
+}
+
+// Moves the variables that srun has not exported from `step` to this process, for the daemons.
+void restore_unexported_variables(wire::SlurmStepT& step) {
+  std::erase_if(step.srun_environment, [&](const std::string& entry) {
+    const std::string name(os::get_variable_name(entry));
+    if (is_exported(step, name) || name == entry) return false;
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): the process has one thread
+    ::setenv(name.c_str(), entry.c_str() + name.size() + 1, 0);
+    return true;
+  });
+}
+
 std::vector<std::string> make_srun_command(const wire::SlurmStepT& step) {
   size_t host_count = 0;
   std::vector<std::string> patterns;
@@ -69,9 +96,8 @@ std::vector<std::string> make_srun_command(const wire::SlurmStepT& step) {
       "--whole", "--overlap", "--cpu-bind=none",
       // The loss of one node must not end the step.
       "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--mpi=none",
-      host_count > 1 ? fmt::format("--export=ALL,{}=1", kAnnouncementVariable) : "--export=ALL",
-      "--input=all", "--chdir=/", "--quiet", options.daemon_path,
-      std::string(kSlurmTaskSubcommand)};
+      make_export_option(step, host_count), "--input=all", "--chdir=/", "--quiet",
+      options.daemon_path, std::string(kSlurmTaskSubcommand)};
   if (!options.slurm_components.empty()) {
     command.insert(command.begin() + 1,
                    fmt::format("--het-group={}", find_component(*step.ticket)));
@@ -243,12 +269,13 @@ int run_slurm_task() {
     if (!os::wait_until_readable(STDIN_FILENO, kTicketTimeout)) return kLaunchFailureStatus;
   }
   const auto frame = decode_frame(Bytes::copy_from(as_byte_span(os::read_to_end(STDIN_FILENO))));
-  const auto step = frame ? unpack_header<wire::SlurmStepT>(*frame) : std::nullopt;
+  auto step = frame ? unpack_header<wire::SlurmStepT>(*frame) : std::nullopt;
   if (!step || !step->ticket->options || step->slots.size() != step->hosts.size() || !host) {
     fmt::print(stderr, "banyan: {} is started only by `banyan run --spawn slurm`\n",
                kSlurmTaskSubcommand);
     return kLaunchFailureStatus;
   }
+  restore_unexported_variables(*step);
   step->ticket->step_variables = find_step_variables(step->srun_environment, environment);
   os::tolerate_scheduler_signals();
   os::become_subreaper();

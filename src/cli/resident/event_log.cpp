@@ -22,6 +22,11 @@ using Json = nlohmann::json;
 // The log matters most when the tree does not answer.
 constexpr std::chrono::seconds kRootTimeout{5};
 
+class LogTimeoutError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 // Each line starts with its time, so this sorts them. It also drops the second of two copies.
 std::set<std::string> split_lines(const std::string& content) {
   std::set<std::string> lines;
@@ -37,27 +42,46 @@ std::set<std::string> split_lines(const std::string& content) {
 // Without a shared file system, a root on another machine has a copy of its own.
 std::string fetch_root_log(const std::string& tree_path, bool omits_untrusted_files) {
   std::string content;
-  TreeClient tree(tree_path, kRootTimeout);
+  bool has_timed_out = false;
+  TreeClient tree(tree_path, kRootTimeout, /*is_long_lived=*/false, [&] {
+    if (!has_timed_out) return;
+    throw LogTimeoutError(fmt::format(
+        "the root of {} has not sent its event log within {} s; its file system may be blocked",
+        tree_path, kRootTimeout.count()));
+  });
+  // A root whose file system is blocked still sends heartbeats.
+  Timer answer_timer(tree.get_scheduler());
+  const auto restart_timer = [&] {
+    answer_timer.start(kRootTimeout, [&] { has_timed_out = true; });
+  };
   const auto make_requests = [&] {
+    restart_timer();
     content.clear();
     return std::vector{
         make_frame(wire::LogRequestT{.omits_untrusted_files = omits_untrusted_files})};
   };
   tree.exchange_frames(make_requests, [&](const Frame& frame) {
     const auto* part = get_header<wire::LogContent>(frame);
-    if (part != nullptr) content += as_string_view(frame.payload.get_span());
-    return part != nullptr && part->is_last();
+    if (part == nullptr) return false;
+    restart_timer();
+    content += as_string_view(frame.payload.get_span());
+    return part->is_last();
   });
   return content;
 }
 
-std::set<std::string> read_tree_events(const std::string& tree_path) {
+// With needs_latest_events, throws if a running root does not send its unwritten events.
+std::set<std::string> read_tree_events(const std::string& tree_path,
+                                       bool needs_latest_events = false) {
   std::string content;
   std::string failure;
   try {
     content = fetch_root_log(tree_path, /*omits_untrusted_files=*/false);
   } catch (const VersionMismatchError&) {
     throw;
+  } catch (const LogTimeoutError& error) {
+    if (needs_latest_events) throw std::runtime_error(fmt::format("--log: {}", error.what()));
+    failure = error.what();
   } catch (const std::runtime_error& error) {
     failure = error.what();
   }
@@ -170,7 +194,7 @@ std::string read_job_events(const std::string& tree_path, const LaunchPlan& plan
   std::set<std::string> id_texts;
   for (const JobPlan& job : plan.jobs) id_texts.insert(std::to_string(job.spec.job_id));
   std::vector<std::string> lines;
-  for (const std::string& line : read_tree_events(tree_path)) {
+  for (const std::string& line : read_tree_events(tree_path, /*needs_latest_events=*/true)) {
     const std::string job_id = get_text(Json::parse(line), "job_id");
     if (job_id.empty() ? !lines.empty() : id_texts.contains(job_id)) lines.push_back(line);
   }

@@ -34,6 +34,8 @@ constexpr Duration kStatusServerDelay = 10ms;
 constexpr std::chrono::seconds kFinishedRootTimeout{8};
 // A cold launch whose events are unwritten for this long after its last result reports a failure.
 constexpr Duration kColdLogTimeout = 5s;
+// A blocked write of the event log delays the answer to `banyan stop` for at most this long.
+constexpr Duration kStopLogTimeout = 5s;
 
 // Callable from any thread. A root that has lost its quorum or been replaced has nothing to add.
 [[noreturn]] void exit_as_deposed() { ::_exit(kLaunchFailureStatus); }
@@ -222,16 +224,25 @@ class RootProcess {
                    return process_.monitor.find_last_answer_time(nodes);
                  }}),
         Shutdown::Callbacks{.on_stopping = [this] { process_.stop_failure_detection(); },
-                            .on_stopped =
-                                [this] {
-                                  log_event(process_.scheduler, "tree_stopped", {},
-                                            "the daemons have stopped");
-                                  process_.event_log.flush_events();
-                                  if (clients_) clients_->report_tree_stopped();
-                                  process_.stop_event_loop();
-                                }});
+                            .on_stopped = [this] { handle_tree_stopped(); }});
     root_->fences.set_confirmation_handler(
         std::bind_front(&MonitorThread::record_confirmation, &process_.monitor));
+  }
+
+  void handle_tree_stopped() {
+    log_event(process_.scheduler, "tree_stopped", {}, "the daemons have stopped");
+    if (!clients_) {
+      process_.event_log.flush_events();
+      process_.stop_event_loop();
+      return;
+    }
+    // This process has the last copy of the unwritten results, so it outlasts a blocked write.
+    stop_report_timer_.start(kStopLogTimeout, [this] { clients_->report_tree_stopped(); });
+    flush_event_log([this](bool /*is_written*/) {
+      stop_report_timer_.cancel();
+      clients_->report_tree_stopped();
+      process_.stop_event_loop();
+    });
   }
 
   void join_tree(const std::shared_ptr<const NodeTable>& table) {
@@ -423,6 +434,7 @@ class RootProcess {
   std::optional<net::LocalLinkTransport> client_transport_;
   std::optional<ClientService> clients_;
   std::optional<StatusServer> status_server_;
+  Timer stop_report_timer_{process_.scheduler};
 };
 
 }  // namespace

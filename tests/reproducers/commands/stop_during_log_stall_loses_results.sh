@@ -1,6 +1,7 @@
 #!/bin/bash
-# After a `stop` that returns 0 without a message, `wait` must find every confirmed result in the event log. The log's file system
-# stalls while the last members end, and resumes at most 2 s after `stop` has begun. CONTROL=1 resumes it just before `stop`.
+# After `stop`, `wait` must find every confirmed result in the event log. The log's file system
+# stalls while the last members end, and resumes once `stop` has exited or blocks in its removal of the tree file.
+# CONTROL=1 resumes it just before `stop`.
 source "$(dirname "$0")/commands_disk.sh"
 "$B" start --tree disk/a.tree --local-nodes 3 --ppn 4 || exit 2
 root_pid=$("$B" status --tree disk/a.tree --json | grep -oP '"root_pid":\K\d+') || exit 2
@@ -10,7 +11,8 @@ fsfreeze --freeze disk && touch released || exit 2
 xargs timeout 10 "$B" wait --tree disk/a.tree <<<"$job_ids" || exit 2
 [ -z "$CONTROL" ] || fsfreeze --unfreeze disk
 "$B" stop --tree disk/a.tree 2>stop.err & stop_pid=$!
-wait_for_exit 2 "$root_pid"
+has_stop_answer() { has_exited $stop_pid || grep -qs '^State:.D' /proc/$stop_pid/status; }
+wait_until has_stop_answer
 [ -n "$CONTROL" ] || fsfreeze --unfreeze disk
 wait $stop_pid; stop_status=$?
 wait_until has_exited "$root_pid"

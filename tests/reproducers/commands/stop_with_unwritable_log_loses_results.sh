@@ -1,0 +1,9 @@
+#!/bin/bash
+# If the event log cannot be written, `stop` must not discard confirmed results without a message. CONTROL=1 leaves the log writable.
+source "$(dirname "$0")/commands_disk.sh"
+"$B" start --tree disk/a.tree --local-nodes 3 --ppn 1 || exit 2
+wait_until grep -qs tree_started disk/a.tree.log
+[ -n "$CONTROL" ] || chattr +i disk/a.tree.log || exit 2
+job_id=$("$B" run --tree disk/a.tree --detach --output none true) && "$B" wait --tree disk/a.tree "$job_id" || exit 2
+"$B" stop --tree disk/a.tree 2>stop.err
+grep -q job_finished disk/a.tree.log || grep -q 'event log' stop.err || exit 1

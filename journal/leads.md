@@ -38,11 +38,17 @@ The independent testers read or saw these once. An empty second column means tha
 | Idle links close without `on_incoming_link_closed` | Read the code: still so | No time |
 | Each failover restarts a retry's wait | Read the code: still so; it only lengthens the wait | No time |
 | Later jobs pass one that was refused for open files |  | No time |
-| `-N2 -n3 --gpus-per-task=1` puts two ranks on one GPU |  | No time |
+| `-N2 -n3 --gpus-per-task=1` puts two ranks on one GPU | Slurm with `CR_Core` and two threads per core | [Open](bug-slurm-ranks-share-gpu.md) |
 | `getifaddrs` blocks a candidate |  | No time |
 | Probes exhaust 1,024 descriptors at 2,000 nodes |  | No time |
 | An outage at 80 nodes replaces the root; one-way blackholes and a failover kill a node |  | No time |
 | A relay without room ignores pulls |  | No time |
 | Receive buffers are outside the store's budget |  | No time |
 | An unread ensemble exhausts 4,096 temporary paths |  | No time |
-| A second MPI session crashes |  | No time |
+| A second MPI session crashes | Four libraries; compared with Hydra | [Open](bug-second-mpi-session-crashes.md) |
+| A path drops packets below 1,260 bytes | A limit of 1,100 bytes, at the launch and later | [Open](bug-small-mtu-blackhole.md) |
+| 1 MB of arguments times out with packet loss | 10% and 20% on all paths | [Open](bug-lossy-network-times-out-large-launch.md) at 20% |
+| No message during a long core dump | A sparse mapping of 8 TiB | [Open](bug-core-dump-delays-crash-message.md) |
+| A remote rank's `PMIX_LOCAL_PEERS` is the caller's | libpmix 3.2, 4.2 and 5.0 | [Open](bug-pmix3-returns-own-local-peers.md) with 3.2 |
+| `PMIx_Group_leave` crashes | Compared with `mpirun` | [Open](bug-pmix-group-leave-crashes-client.md) |
+| A rerun leaves a `.retry1` file | Two cold runs | [Open](bug-rerun-keeps-old-retry-file.md) |

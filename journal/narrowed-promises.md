@@ -1,6 +1,6 @@
 # Where the documents narrow the brief
 
-The review of release 0.2.0 listed 25 such places. A developer compared each with the brief and with release 0.3.0, by reading; nobody has checked these verdicts.
+The review of release 0.2.0 listed 25 such places. A developer compared each with the brief and with release 0.3.0, by reading. Another has [checked the verdicts](#the-check).
 
 | Item | Verdict |
 |---|---|
@@ -29,3 +29,24 @@ The review of release 0.2.0 listed 25 such places. A developer compared each wit
 | W23, routes beside the tree | A departure from the brief's design, not from a promise |
 | W24, discarded output | Known issues for buffers and descendants. The rest are bounds on memory and on the time to end a job |
 | W25, forgotten results | Known issue `wait_forgets_old_result` |
+
+## The check
+
+A developer who did not write the table compared each verdict with the brief, the documents and the known issues. The code was read for
+W3 (`StreamTable::are_deaths_fatal`), W9 (`end_startup`), W16 (`wait_for_leases`) and W22. Only W8 and W14 were run.
+
+| Item | Rejected because |
+|---|---|
+| W5 | The verdict did not hold for a fence that is already pending: `earlier_fence_omits_dropped_put`. Even with the report, a later fence succeeds without a key that was put before it, which is less than the brief's words |
+| W13 | The shorter tolerance is below the brief's 3 s, so it is a known issue, and the README lacked it. It needs over 64 silent nodes and an outage within 0.6 s, and still has no test |
+| W14 | Such a port is distinguishable from a crash, because other peers reach it. It is [an open bug](bug-rejecting-firewall-kills-reachable-node.md) |
+
+| Item | Incomplete because |
+|---|---|
+| W8 | It omits [lossy paths and firewalls](bug-path-faults-delay-death.md), [small MTUs](bug-small-mtu-blackhole.md), [set-ID core dumps](bug-setgid-core-dump-delays-death.md) and `large_rank_death_is_late` |
+| W16 | It holds for ranks. A daemon's own late writes could still reach a rerun's files: `late_output_corrupts_rerun_file` |
+| W18 | A late rank still fails after another client's commit: `earlier_commit_breaks_async_start` |
+| W24 | The bound on the time to end a job also dropped output without a signal or a message: `stall_drops_failed_job_output` |
+| W25 | It answers only the forgotten results. Lost warnings, repeated events, the log's size and a disconnected launcher's hold on the queue are documented, and break no promise of the brief |
+
+The other 17 verdicts are accepted.

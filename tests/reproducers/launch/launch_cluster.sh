@@ -51,7 +51,7 @@ start_agents() {  # sets AGENT to the launcher's options
 }
 
 are_nodes_idle() { [ "$(sinfo -hN -o %T 2>/dev/null | grep -cx idle)" = "$HOST_COUNT" ]; }
-start_slurm() {  # [CONFIGURATION_LINE...]; every node has 4 CPUs, and its name ends with $NODE_SUFFIX
+start_slurm() {  # [CONFIGURATION_LINE...]; every node has 4 CPUs and $NODE_RESOURCES, and its name ends with $NODE_SUFFIX
   local index
   export SLURM_CONF=$WORK/slurm.conf; mkdir slurm_state
   printf '%s\n' ClusterName=test "SlurmctldHost=login" SlurmUser=root AuthType=auth/none CredType=cred/none \
@@ -59,7 +59,7 @@ start_slurm() {  # [CONFIGURATION_LINE...]; every node has 4 CPUs, and its name 
     SlurmdParameters=config_overrides SchedulerParameters=bf_interval=1 ReturnToService=2 \
     "StateSaveLocation=$WORK/slurm_state" "SlurmctldPidFile=$WORK/slurmctld.pid" "SlurmdPidFile=$WORK/slurmd.%n.pid" \
     "SlurmdSpoolDir=$WORK/slurm_state/%n" "PartitionName=all Nodes=ALL Default=YES" \
-    "NodeName=$(seq -s, -f "n%g$NODE_SUFFIX" "$HOST_COUNT") NodeHostname=n[1-$HOST_COUNT] CPUs=4" "$@" > slurm.conf
+    "NodeName=$(seq -s, -f "n%g$NODE_SUFFIX" "$HOST_COUNT") NodeHostname=n[1-$HOST_COUNT] CPUs=4 $NODE_RESOURCES" "$@" > slurm.conf
   slurmctld -Di > slurmctld.log 2>&1 & disown
   for index in $(seq "$HOST_COUNT"); do run_on_host "n$index" slurmd -D -N "n$index$NODE_SUFFIX" > "slurmd.n$index.log" 2>&1 & disown; done
   wait_until are_nodes_idle

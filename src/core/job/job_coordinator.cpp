@@ -80,7 +80,15 @@ void JobCoordinator::add_report_handlers() {
       [this](NodeIndex, const wire::FailureAgeT& report) { handle_failure_age(report); });
   reports.add_handler<wire::CoreDumpPendingT>(
       [this](NodeIndex, const wire::CoreDumpPendingT& report) {
-        if (Run* run = find_run(report.job_id)) run->has_recent_core_dump = true;
+        Run* run = find_run(report.job_id);
+        if (run == nullptr) return;
+        run->has_recent_core_dump = true;
+        const bool is_overdue = run->is_end_requested && !run->core_dump_timer.is_pending();
+        if (is_overdue && run->end_signal_number != SIGKILL) end_job(*run, SIGKILL);
+      });
+  reports.add_handler<wire::FileOutputPendingT>(
+      [this](NodeIndex origin, const wire::FileOutputPendingT& report) {
+        if (Run* run = find_run(report.job_id)) run->nodes_with_file_output.insert(origin);
       });
   reports.add_handler<wire::RanksFinishedT>([this](NodeIndex, const wire::RanksFinishedT& report) {
     Run* run = find_run(report.job_id);
@@ -371,12 +379,19 @@ void JobCoordinator::end_job(Run& run, int signal_number) {
 void JobCoordinator::start_end_timeout(Run& run) {
   run.has_recent_output = false;
   run.has_recent_core_dump = false;
+  run.nodes_with_file_output = {};
   run.deadline_timer.start(kEndTimeout, [this, &run] {
+    const bool has_file_output = !run.nodes_with_file_output.empty();
     if (is_output_paused_ || run.has_recent_output ||
-        (run.has_recent_core_dump && !run.is_end_requested) ||
+        ((run.has_recent_core_dump || has_file_output) && !run.is_end_requested) ||
         (!run.is_output_discarded && ports_.is_output_pending(run.job.id))) {
       start_end_timeout(run);
       return;
+    }
+    if (has_file_output) {
+      run.pending_warnings.emplace(
+          "the job was ended while a write to an output file was blocked; discarding the rest",
+          run.nodes_with_file_output);
     }
     run.result.may_have_live_ranks = true;
     finish_job(run);

@@ -132,6 +132,7 @@ class JobCoordinator {
     std::set<std::string> sent_warnings;
     bool is_output_discarded = false;
     bool has_recent_core_dump = false;
+    IndexSet nodes_with_file_output;  // have sent FileOutputPending during this end timeout
     bool is_end_requested = false;    // by the user or the time limit; no core dump is then awaited
     bool is_finish_deferred = false;  // until lease_timer expires
     wire::Statistics baseline;        // of a resident tree: the root's counters before the job

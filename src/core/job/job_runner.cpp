@@ -31,6 +31,7 @@ std::string describe_exit(RankExit exit, bool is_unfinalized) {
 
 std::string describe_memory_shortage(RankExit exit) {
   if (!exit.is_out_of_memory) return "";
+  if (exit.peak_memory_bytes == 0) return ": out of memory";
   return fmt::format(": out of memory, at a peak of {} MiB", exit.peak_memory_bytes >> 20);
 }
 
@@ -322,11 +323,21 @@ void JobRunner::on_rank_exited(JobId job_id, Rank rank, RankExit exit) {
   end_rank(*run, rank, exit);
 }
 
-void JobRunner::on_rank_crashed(JobId job_id, Rank rank, int signal_number) {
+void JobRunner::on_rank_crashed(JobId job_id, Rank rank, RankExit exit) {
   Run* run = find_run(job_id);
   if (run == nullptr) return;
+  on_core_dump_pending(job_id);
+  end_rank(*run, rank, exit);
+}
+
+void JobRunner::on_core_dump_pending(JobId job_id) {
   tree_.reporter.send_report(make_frame(wire::CoreDumpPendingT{.job_id = job_id}));
-  end_rank(*run, rank, {.signal_number = signal_number});
+}
+
+void JobRunner::on_file_output_pending(JobId job_id) {
+  const Run* run = find_run(job_id);
+  if (run == nullptr || !run->end_signal_number) return;
+  tree_.reporter.send_report(make_frame(wire::FileOutputPendingT{.job_id = job_id}));
 }
 
 void JobRunner::end_rank(Run& run, Rank rank, RankExit exit) {

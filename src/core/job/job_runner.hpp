@@ -42,7 +42,9 @@ class JobRunner : public RankEvents {
   void on_rank_finalized(JobId job_id, Rank rank, RankInterface interface) override;
   void on_rank_aborted(JobId job_id, Rank rank, int exit_code, const std::string& message) override;
   void on_rank_exited(JobId job_id, Rank rank, RankExit exit) override;
-  void on_rank_crashed(JobId job_id, Rank rank, int signal_number) override;
+  void on_rank_crashed(JobId job_id, Rank rank, RankExit exit) override;
+  void on_core_dump_pending(JobId job_id) override;
+  void on_file_output_pending(JobId job_id) override;
   void on_rank_output(JobId job_id, Rank rank, bool is_stderr, Bytes data) override;
   void on_output_lost(JobId job_id, Rank rank, const std::string& cause) override;
   void on_job_warning(JobId job_id, const std::string& text) override;

@@ -57,8 +57,13 @@ class RankEvents {
                                const std::string& message) = 0;
   // Reported after the requests that the rank wrote before its exit have been handled.
   virtual void on_rank_exited(JobId job_id, Rank rank, RankExit exit) = 0;
-  // Repeats while a core dump delays on_rank_exited. The rank's requests have been handled.
-  virtual void on_rank_crashed(JobId /*job_id*/, Rank /*rank*/, int /*signal_number*/) {}
+  // Repeats while a core dump or the release of memory delays on_rank_exited of a failed rank. The
+  // rank's requests have been handled. `exit` has no resource usage.
+  virtual void on_rank_crashed(JobId /*job_id*/, Rank /*rank*/, RankExit /*exit*/) {}
+  // Repeats while any process of a job that is being ended dumps core.
+  virtual void on_core_dump_pending(JobId /*job_id*/) {}
+  // Repeats while a write to an output file is in progress.
+  virtual void on_file_output_pending(JobId /*job_id*/) {}
   // `data` is as in wire::RankOutput.
   virtual void on_rank_output(JobId job_id, Rank rank, bool is_stderr, Bytes data) = 0;
   // Fails the job without ending it.
@@ -81,7 +86,7 @@ class RankHost {
   virtual void prepare_job(const Job& job, Completion completion) = 0;
   // Completes when every local rank has been executed, or at the first failure.
   virtual void start_ranks(const Job& job, Completion completion) = 0;
-  // Also applies to ranks that start_ranks has not reached yet. Spares a reported core dump.
+  // Also applies to ranks that start_ranks has not reached yet. Spares core dumps.
   virtual void signal_ranks(JobId job_id, int signal_number) = 0;
   // Likewise, for the signal that ends the job. The caller sends SIGKILL after the grace period.
   // SIGKILL as `signal_number` also ends core dumps.

@@ -86,10 +86,12 @@ void OutputFileWriter::submit_batch() {
   next_batch_size_ = 0;
   spawn_pool_.submit_tasks(
       job_id_,
-      {[weak_self = weak_from_this(), is_last = is_flushing_,
+      {[weak_self = weak_from_this(), is_last = is_flushing_, is_discarded = is_discarded_,
         batch = std::make_shared<Batch>(std::exchange(next_batch_, {}))](os::DescriptorSlots&) {
         Errors errors;
         for (const auto& [file, text] : *batch) {
+          const InodeLock lock(file->inode_id);
+          if (*is_discarded) break;
           if (const int error_number = append_text(*file, text, is_last)) {
             errors[file] = error_number;
           }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 
@@ -27,6 +28,8 @@ class OutputFileWriter : public std::enable_shared_from_this<OutputFileWriter> {
                     std::string_view data);
   // After the last output: reports the errors that a file system defers until the close.
   void flush_files();
+  // Drops all output, also later one, except for a write that has begun.
+  void discard_output() { *is_discarded_ = true; }
   // While this holds, the caller must stop adding output.
   bool is_full() const;
   bool is_idle() const { return !is_writing_; }
@@ -55,6 +58,7 @@ class OutputFileWriter : public std::enable_shared_from_this<OutputFileWriter> {
   size_t next_batch_size_ = 0;
   bool is_writing_ = false;
   bool is_flushing_ = false;
+  std::shared_ptr<std::atomic<bool>> is_discarded_ = std::make_shared<std::atomic<bool>>();
 };
 
 }  // namespace banyan

@@ -116,11 +116,13 @@ OutputFile OutputSettings::create_file(const std::string& pattern, Rank rank) co
   }
   os::FileDescriptor file(
       os::check_result(open_with_umask(path, kOpenFlags, file_mode_mask_), description.c_str()));
-  // The open may have blocked beyond the end of this run. EINVAL: it is no regular file.
+  const auto inode_id = find_inode_id(file.get());
+  const InodeLock lock(inode_id);
+  // These calls may have blocked beyond the end of this run. EINVAL: it is no regular file.
   if (!is_cancelled_ && !keeps_content && ::ftruncate(file.get(), 0) != 0 && errno != EINVAL) {
     throw std::system_error(errno, std::generic_category(), description);
   }
-  return {std::move(file), std::move(path), file_mode_mask_};
+  return {std::move(file), std::move(path), file_mode_mask_, inode_id};
 }
 
 RankStreams OutputSettings::open_streams(uint32_t local_rank) {

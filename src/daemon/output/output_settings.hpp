@@ -9,6 +9,7 @@
 #include "core/job/job_table.hpp"
 #include "core/job/output_stream.hpp"
 #include "daemon/output/descriptor_cache.hpp"
+#include "daemon/output/inode_lock.hpp"
 #include "os/io/io.hpp"
 
 namespace banyan {
@@ -21,6 +22,7 @@ struct OutputFile {
   os::FileDescriptor descriptor;  // empty: see cached_descriptor
   std::string path;
   int file_mode_mask = -1;
+  std::optional<InodeId> inode_id;
   bool is_shared = false;               // by all ranks of the job
   mutable bool has_stale_lock = false;  // only for the task that writes the file
   // Once this has expired, the file is opened for each write.

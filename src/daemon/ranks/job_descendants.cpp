@@ -7,6 +7,7 @@
 #include "daemon/ranks/output_filters.hpp"
 #include "os/process/descendants.hpp"
 #include "os/process/process_info.hpp"
+#include "os/process/termination.hpp"
 
 namespace banyan {
 namespace {
@@ -94,6 +95,10 @@ void JobDescendants::signal_processes(const std::vector<const os::Process*>& ran
     for (const pid_t pid : pids) ::kill(pid, signal_number);
     return;
   }
+  // The kernel discards other signals during a core dump.
+  if (signal_number == SIGKILL) {
+    filters.merge(find_spared_core_dumps(std::vector(pids.begin(), pids.end())));
+  }
   // A signal to a whole group also reaches a process that has been forked since.
   std::set<pid_t> groups_with_filters;
   for (const pid_t filter : filters) groups_with_filters.insert(::getpgid(filter));
@@ -128,6 +133,14 @@ std::vector<pid_t> JobDescendants::list_orphans() const {
   return orphans;
 }
 
+std::set<pid_t> JobDescendants::find_spared_core_dumps(std::span<const pid_t> pids) const {
+  std::set<pid_t> dumping_pids;
+  for (const pid_t pid : pids) {
+    if (spares_core_dumps_ && os::is_dumping_core(pid)) dumping_pids.insert(pid);
+  }
+  return dumping_pids;
+}
+
 JobDescendants::Leftovers JobDescendants::kill_leftovers(bool spares_ending_groups) {
   Leftovers leftovers;
   std::set<pid_t> filters;
@@ -143,6 +156,13 @@ JobDescendants::Leftovers JobDescendants::kill_leftovers(bool spares_ending_grou
     };
     if (spares_ending_groups && std::ranges::any_of(members, is_ending)) {
       leftovers.has_ending_process = true;
+      return false;
+    }
+    if (const std::set<pid_t> dumping_pids = find_spared_core_dumps(members);
+        !dumping_pids.empty()) {
+      leftovers.has_ending_process = true;
+      // Its children become orphans, which the next call handles.
+      if (!dumping_pids.contains(pid)) ::kill(pid, SIGKILL);
       return false;
     }
     // The members of a killed group die with their rank.

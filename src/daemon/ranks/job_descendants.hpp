@@ -36,7 +36,7 @@ class JobDescendants {
 
   struct Leftovers {
     std::optional<Filter> filter;     // one of those that remain
-    bool has_ending_process = false;  // one remains in a group that is GroupState::kEnding
+    bool has_ending_process = false;  // one dumps core, or is in a GroupState::kEnding group
     std::set<std::string> killed_writer_names;
   };
 
@@ -57,14 +57,18 @@ class JobDescendants {
   void set_group_state(pid_t rank_pid, GroupState state) { group_states_[rank_pid] = state; }
 
   // SIGSTOP and SIGCONT reach every descendant. Another signal reaches the process groups of
-  // `ranks` without spared_pids and their filters, which end when their input does.
+  // `ranks` without spared_pids, core dumps and the filters, which end when their input does.
   void signal_processes(const std::vector<const os::Process*>& ranks, int signal_number,
                         const std::set<pid_t>& spared_pids);
   // Spares no filter. `members` are those of the group that exist before the signal.
   void signal_group(const os::Process& rank, int signal_number, std::span<const pid_t> members);
   void repeat_missed_signals() { fatal_signals_.repeat_signals(list_orphans()); }
   std::vector<pid_t> list_orphans() const;
-  // Kills the orphans that are neither filters nor, with spares_ending_groups, in such a group.
+  // Those of `pids` that dump core, which SIGKILL would truncate; none after
+  // stop_sparing_core_dumps.
+  std::set<pid_t> find_spared_core_dumps(std::span<const pid_t> pids) const;
+  void stop_sparing_core_dumps() { spares_core_dumps_ = false; }
+  // Kills the orphans, except filters, core dumps and, with spares_ending_groups, such groups.
   Leftovers kill_leftovers(bool spares_ending_groups);
   // Returns the number of orphans. Repeat until it is 0.
   size_t kill_all() const;
@@ -85,6 +89,7 @@ class JobDescendants {
   std::map<pid_t, GroupState> group_states_;  // by the rank's pid, also after its exit
   std::set<pid_t> filters_;  // one stays a filter while it works on the input that it has read
   FatalSignals fatal_signals_;
+  bool spares_core_dumps_ = true;
 };
 
 }  // namespace banyan

@@ -1,6 +1,7 @@
 #include "daemon/ranks/job_processes.hpp"
 
 #include <poll.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <array>
@@ -68,6 +69,7 @@ void JobProcesses::end_ranks(int signal_number) {
 }
 
 void JobProcesses::end_core_dumps() {
+  if (descendants_) descendants_->stop_sparing_core_dumps();
   for (const LocalRank& local : ranks_) {
     if (local.running && local.has_exited) ::kill(local.running->process.get_pid(), SIGKILL);
   }
@@ -108,6 +110,10 @@ void JobProcesses::remove_job() {
     if (file_writer_) continue;
     for (const auto& pipe : local.pipes) pipe->close();
   }
+}
+
+void JobProcesses::discard_file_output() {
+  if (file_writer_) file_writer_->discard_output();
 }
 
 // The event loop is spared a process that has already exited, and a pipe that has already ended.
@@ -231,20 +237,43 @@ void JobProcesses::mark_exited(LocalRank& local) {
 
 // The kernel has no event for the start of a core dump.
 void JobProcesses::schedule_core_dump_poll() {
-  if (state_ != State::kRunning) return;
+  if (state_ == State::kDrained || job_ == nullptr) return;
   core_dump_timer_.expires_after(kCoreDumpPollInterval);
   core_dump_timer_.async_wait(bind_weakly([this](const std::error_code& /*error*/) {
     for (LocalRank& local : ranks_) poll_core_dump(local);
+    report_pending_writes();
     schedule_core_dump_poll();
   }));
 }
 
 void JobProcesses::poll_core_dump(LocalRank& local) {
   if (job_ == nullptr || !local.running) return;
-  const int signal_number = os::find_core_dump_signal(local.running->process.get_pid());
-  if (signal_number == 0 || !std::exchange(local.is_dumping_core, true)) return;
+  const int wait_status = os::find_pending_wait_status(local.running->process.get_pid());
+  if (wait_status == 0 || !std::exchange(local.is_dumping_core, true)) return;
   mark_exited(local);
-  context_.events.on_rank_crashed(job_id_, local.rank, signal_number);
+  RankExit exit{.exit_code = WEXITSTATUS(wait_status), .signal_number = WTERMSIG(wait_status)};
+  exit.is_out_of_memory = is_out_of_memory(exit.exit_code, exit.signal_number);
+  context_.events.on_rank_crashed(job_id_, local.rank, exit);
+}
+
+void JobProcesses::report_pending_writes() {
+  if (job_ == nullptr) return;
+  if (file_writer_ && !file_writer_->is_idle()) context_.events.on_file_output_pending(job_id_);
+  if (!descendants_ || group_state_ == JobDescendants::GroupState::kNotEnded) return;
+  std::vector<pid_t> pids = descendants_->list_orphans();
+  for (const LocalRank& local : ranks_) {
+    if (local.running) pids.push_back(local.running->process.get_pid());
+  }
+  const auto has_core_dump = [this](pid_t pid) {
+    return !descendants_->find_spared_core_dumps(os::list_process_tree(pid)).empty();
+  };
+  if (std::ranges::any_of(pids, has_core_dump)) context_.events.on_core_dump_pending(job_id_);
+}
+
+bool JobProcesses::is_out_of_memory(int exit_code, int signal_number) const {
+  // A shell passes on its child's signal as a status.
+  const bool has_sigkill = signal_number == SIGKILL || exit_code == kSignalStatusBase + SIGKILL;
+  return has_sigkill && !is_killed() && context_.out_of_memory_watch.has_recent_kill();
 }
 
 // Does nothing unless the rank has terminated and is not yet reported.
@@ -256,13 +285,9 @@ void JobProcesses::report_exit(LocalRank& local, bool may_defer) {
   local.running.reset();
   mark_exited(local);
   if (job_ != nullptr) {
-    // A shell passes on its child's signal as a status.
-    const bool has_sigkill =
-        exit->signal_number == SIGKILL || exit->exit_code == kSignalStatusBase + SIGKILL;
-    const bool is_out_of_memory =
-        has_sigkill && !is_killed() && context_.out_of_memory_watch.has_recent_kill();
     context_.events.on_rank_exited(job_id_, local.rank,
-                                   {exit->exit_code, exit->signal_number, is_out_of_memory,
+                                   {exit->exit_code, exit->signal_number,
+                                    is_out_of_memory(exit->exit_code, exit->signal_number),
                                     exit->cpu_time, exit->peak_memory_bytes});
   }
   --running_count_;

@@ -62,6 +62,7 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   void end_ranks(int signal_number);
   void poll_ranks(const IndexSet& ranks);
   void remove_job();
+  void discard_file_output();
   bool has_unwritten_files() const { return file_writer_ && state_ != State::kDrained; }
   // With only the process ids, and the states of ranks that have no process.
   std::vector<RankProcess> list_ranks() const;
@@ -89,8 +90,8 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   struct LocalRank {
     Rank rank = 0;
     bool is_attached = false;
-    bool has_exited = false;  // or has been reported by on_rank_crashed
-    bool is_dumping_core = false;
+    bool has_exited = false;        // or has been reported by on_rank_crashed
+    bool is_dumping_core = false;   // or releasing its memory after a failure
     bool is_exit_deferred = false;  // by a front end
     std::unique_ptr<RunningProcess> running;
     std::vector<std::shared_ptr<OutputPipe>> pipes;
@@ -136,6 +137,8 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   void end_core_dumps();
   void schedule_core_dump_poll();
   void poll_core_dump(LocalRank& local);
+  void report_pending_writes();
+  bool is_out_of_memory(int exit_code, int signal_number) const;
 
   bool is_killed() const { return group_state_ == JobDescendants::GroupState::kKilled; }
   void set_group_state(JobDescendants::GroupState state);

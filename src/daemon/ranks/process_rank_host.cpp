@@ -106,6 +106,12 @@ void ProcessRankHost::set_job_output_paused(JobId job_id, bool is_paused) {
 }
 
 void ProcessRankHost::remove_job(JobId job_id) {
+  // The job has its result, so its files may belong to a rerun.
+  if (const auto processes = find_job(job_id)) processes->discard_file_output();
+  remove_processes(job_id);
+}
+
+void ProcessRankHost::remove_processes(JobId job_id) {
   set_job_output_paused(job_id, false);
   if (const auto entry = jobs_.extract(job_id)) entry.mapped()->remove_job();
 }
@@ -113,7 +119,7 @@ void ProcessRankHost::remove_job(JobId job_id) {
 void ProcessRankHost::finish_output_files(std::function<void()> on_written) {
   constexpr std::chrono::seconds kOutputTimeout{2};
   for (const auto& [job_id, processes] : std::map(jobs_)) {
-    if (processes->has_unwritten_files()) remove_job(job_id);
+    if (processes->has_unwritten_files()) remove_processes(job_id);
   }
   set_output_paused(false);
   wait_for_output_files(std::chrono::steady_clock::now() + kOutputTimeout, std::move(on_written));

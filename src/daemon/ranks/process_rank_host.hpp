@@ -57,6 +57,7 @@ class ProcessRankHost : public RankHost {
 
  private:
   std::shared_ptr<JobProcesses> find_job(JobId job_id) const;
+  void remove_processes(JobId job_id);
   void wait_for_output_files(std::chrono::steady_clock::time_point deadline,
                              std::function<void()> on_written);
   void become_reaper();

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <poll.h>
-#include <sys/wait.h>
 
 #include <charconv>
 #include <csignal>
@@ -42,12 +41,22 @@ bool is_thread_terminating(std::string_view stat_line) {
 }
 
 // Unlike `stat`, `status` does not wait for an execve of the process.
-bool is_dumping_core(pid_t pid) {
-  const std::string status = read_proc_file(fmt::format("/proc/{}/status", pid));
-  return status.find("\nCoreDumping:\t1") != std::string::npos;
+std::string read_status(pid_t pid) { return read_proc_file(fmt::format("/proc/{}/status", pid)); }
+
+bool has_core_dump_flag(std::string_view status) {
+  return status.find("\nCoreDumping:\t1") != std::string_view::npos;
+}
+
+// An exiting thread detaches from its address space before the kernel frees the pages.
+bool is_exit_pending(pid_t pid) {
+  const std::string status = read_status(pid);
+  return has_core_dump_flag(status) ||
+         (status.find("\nVmSize:") == std::string::npos && is_process_terminating(pid));
 }
 
 }  // namespace
+
+bool is_dumping_core(pid_t pid) { return has_core_dump_flag(read_status(pid)); }
 
 bool is_process_terminating(pid_t pid) {
   if (!is_thread_terminating(read_proc_file(fmt::format("/proc/{0}/task/{0}/stat", pid)))) {
@@ -67,13 +76,13 @@ bool has_process_ended(pid_t pid) {
   const FileDescriptor pidfd = open_pidfd(pid);
   if (!pidfd) return ::kill(pid, 0) != 0 && errno == ESRCH;
   pollfd request{pidfd.get(), POLLIN, 0};
-  return ::poll(&request, 1, 0) > 0 || is_dumping_core(pid);
+  return ::poll(&request, 1, 0) > 0 || is_exit_pending(pid);
 }
 
-int find_core_dump_signal(pid_t pid) {
-  if (!is_dumping_core(pid)) return 0;
+int find_pending_wait_status(pid_t pid) {
+  if (!is_exit_pending(pid)) return 0;
   const std::string line = read_proc_file(fmt::format("/proc/{}/stat", pid));
-  return WTERMSIG(static_cast<int>(parse_field(line, kWaitStatusField)));
+  return static_cast<int>(parse_field(line, kWaitStatusField));
 }
 
 }  // namespace banyan::os

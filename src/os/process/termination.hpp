@@ -8,12 +8,14 @@ namespace banyan::os {
 // only after the kernel has written a core dump and released the memory, which can take seconds.
 bool is_process_terminating(pid_t pid);
 
-// Whether the process, which need not be a child, has exited or is dumping core. False in case of
-// doubt.
+// Whether the process, which need not be a child, has exited, is dumping core or is releasing its
+// memory. False in case of doubt.
 bool has_process_ended(pid_t pid);
 
-// The signal for which the process is dumping core, or 0. Linux hides it before 5.17, and for a
-// process that the caller may not trace.
-int find_core_dump_signal(pid_t pid);
+bool is_dumping_core(pid_t pid);
+
+// The wait status of a process that is dumping core or releasing its memory, or 0. Linux hides it
+// during a dump before 5.17, and for a process that the caller may not trace.
+int find_pending_wait_status(pid_t pid);
 
 }  // namespace banyan::os

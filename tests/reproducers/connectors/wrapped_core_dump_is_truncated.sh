@@ -30,7 +30,7 @@ int main(int argument_count, char** arguments) {
 }
 END
 mpicc.openmpi model.c -o model || exit 2
-timeout 200 "$B" run --local-nodes 2 --ppn 1 sh -c "$([ "$CONTROL" = 1 ] && echo exec) ./model ${MAPPING_GIB:-512} || exit" </dev/null 2>errors
+timeout 200 "$B" run --local-nodes 2 --ppn 1 sh -c "$([ "$CONTROL" = 1 ] && echo exec) ./model ${MAPPING_GIB:-256} || exit" </dev/null 2>errors
 status=$?
 grep ^banyan errors
 [ $status = 3 ] || [ $status = 134 ] || exit 2

@@ -17,8 +17,8 @@ struct LockTable {
 
 // Never destroyed, because threads may be blocked on it when the process exits.
 LockTable& get_lock_table() {
-  static auto* const kTable = new LockTable;
-  return *kTable;
+  static auto* const table = new LockTable;
+  return *table;
 }
 
 }  // namespace

@@ -30,7 +30,10 @@ struct Node {
                 return job_runner.poll_ranks(job_id, ranks);
               }),
         messenger(mesh, job_table),
-        shutdown(mesh, std::move(ports.shutdown)) {}
+        shutdown(mesh, std::move(ports.shutdown)) {
+    control_tree.announcer.get_dispatcher().add_handler<wire::ReleaseStoreT>(
+        [this](const wire::ReleaseStoreT& request) { job_table.release_store(request.job_id); });
+  }
 
   Mesh& mesh;
   // Precedes every result for a rank. Blocks while the root may have declared this node dead, and

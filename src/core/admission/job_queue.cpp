@@ -2,6 +2,7 @@
 #include "core/admission/job_queue.hpp"
 
 #include "core/base/event_log.hpp"
+#include "wire/store_generated.h"
 
 namespace banyan {
 
@@ -38,6 +39,12 @@ JobCoordinator::Ports JobQueue::add_coordinator_ports(JobCoordinator::Ports port
     Job* job = find_running_job(run_id);
     if (job == nullptr) return;
     avoid_nodes(*job, cause_nodes);
+    // Precedes the spec of the next job on these slots. A new root gets the vote again.
+    if (job->run_map) {
+      root_->control_tree.announcer.announce_frame(
+          job->run_map->get_all_nodes(), make_frame(wire::ReleaseStoreT{.job_id = run_id}),
+          Durability::kTransient);
+    }
     free_slots(*job);
   };
   ports.is_output_pending = [this](JobId run_id) {

@@ -56,6 +56,10 @@ void EntryQueue::trim_failures(const IndexSet& ended_ranks) {
   failures_.erase(failures_.begin(), failures_.lower_bound(lowest_index));
 }
 
+void EntryQueue::visit_entries(const std::function<void(Entry&)>& visit) {
+  for (auto& [index, fence] : fences_) std::ranges::for_each(fence.entries, visit);
+}
+
 bool EntryQueue::have_all_entered() const {
   return has_any_entered() && fences_.begin()->second.entries.size() == next_indexes_.size();
 }

@@ -27,6 +27,9 @@ class EntryQueue {
     Rank rank = 0;
     uint32_t put_count = 0;  // JobStore::get_put_count() at the entry
     CollectiveCompletion completion;
+    uint64_t sequence = 0;  // orders the entries of all of the job's sets
+    // The fence lacks a put that a later fence of the rank has reported and erased from LostPuts.
+    bool has_lost_puts = false;
   };
 
   explicit EntryQueue(const IndexSet& local_participants);
@@ -39,6 +42,8 @@ class EntryQueue {
   std::vector<Entry> apply_outcome(const Outcome& outcome, uint32_t fence_count);
   // Forgets the failures that every rank outside `ended_ranks` has received.
   void trim_failures(const IndexSet& ended_ranks);
+  // Visits the entries of all undecided fences.
+  void visit_entries(const std::function<void(Entry&)>& visit);
 
   // These five describe the current fence.
   bool has_any_entered() const { return !fences_.empty(); }

@@ -102,8 +102,9 @@ void FenceParticipant::enter_collective(JobId job_id, Rank rank, const IndexSet&
     return;
   }
   ++pending_count;
-  set.queue.add_entry({rank, state->store.get_put_count(), std::move(completion)},
-                      make_contribution(call, input));
+  set.queue.add_entry(
+      {rank, state->store.get_put_count(), std::move(completion), state->entry_count++},
+      make_contribution(call, input));
   advance_set(*state, set);
 }
 
@@ -244,17 +245,27 @@ void FenceParticipant::handle_decision(const wire::FenceDecisionT& decision) {
   const std::vector<EntryQueue::Entry> entries =
       set->queue.apply_outcome(outcome, std::min(decision.fence_count, kMaxPendingFencesPerRank));
   set->queue.trim_failures(state.job.get_ended_ranks(set->interface));
-  for (const auto& entry : entries) {
-    --state.pending_counts[entry.rank];
-    if (outcome.status == Status::kLimitExceeded) {
-      state.store.get_lost_puts().erase_puts(entry.rank, entry.put_count);
-    }
-  }
+  for (const auto& entry : entries) --state.pending_counts[entry.rank];
+  if (outcome.status == Status::kLimitExceeded) erase_reported_puts(state, entries);
   advance_set(state, *set);
   // Completions run last, because they may call enter_fence.
   for (const auto& entry : entries) {
     entry.completion(outcome.status, outcome.lost_ranks, decision.result);
   }
+}
+
+void FenceParticipant::erase_reported_puts(JobState& state,
+                                           const std::vector<EntryQueue::Entry>& reported_entries) {
+  LostPuts& lost_puts = state.store.get_lost_puts();
+  std::unordered_map<Rank, uint64_t> reported_sequences;
+  for (const auto& entry : reported_entries) reported_sequences[entry.rank] = entry.sequence;
+  for (auto& [subject, set] : state.sets) {
+    set.queue.visit_entries([&, &nodes = set.nodes](EntryQueue::Entry& entry) {
+      entry.has_lost_puts |= entry.sequence < reported_sequences[entry.rank] &&
+                             lost_puts.has_put(entry.rank, entry.put_count, nodes);
+    });
+  }
+  for (const auto& entry : reported_entries) lost_puts.erase_puts(entry.rank, entry.put_count);
 }
 
 void FenceParticipant::handle_trim(const wire::FenceTrimT& trim) {

@@ -104,11 +104,13 @@ class FenceParticipant : private JobObserver {
     std::map<uint64_t, SetState> sets;    // by subject
     std::unordered_map<Rank, uint32_t> pending_counts;
     IndexSet waiting_ranks;
+    uint64_t entry_count = 0;
   };
 
   void on_job_added(const Job& job) override;
   void on_local_rank_ended(const Job& job, Rank rank) override;
   void on_ranks_died(const Job& job, const IndexSet& newly_dead_ranks) override;
+  void on_store_released(const Job& job) override { on_job_removed(job); }
   void on_job_removed(const Job& job) override;
 
   void add_announcement_handlers();
@@ -118,6 +120,10 @@ class FenceParticipant : private JobObserver {
   void handle_confirm_request(const wire::FenceConfirmRequestT& request);
   void confirm_fence(const FenceId& id);
   void handle_decision(const wire::FenceDecisionT& decision);
+  // The fence of `reported_entries` has returned kLimitExceeded. That excuses the lost puts only in
+  // the fences that their ranks entered later.
+  static void erase_reported_puts(JobState& state,
+                                  const std::vector<EntryQueue::Entry>& reported_entries);
   void handle_trim(const wire::FenceTrimT& trim);
   void handle_transfer_state(const FenceId& id);
   void handle_contribution(const FenceId& id, NodeIndex owner);

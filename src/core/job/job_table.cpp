@@ -53,6 +53,12 @@ void JobTable::add_dead_ranks(JobId job_id, const IndexSet& newly_dead_ranks,
   for (JobObserver* observer : observers_) observer->on_ranks_died(job, newly_dead_ranks);
 }
 
+void JobTable::release_store(JobId job_id) {
+  const Job* job = find_job(job_id);
+  if (job == nullptr) return;
+  for (size_t index = observers_.size(); index-- > 0;) observers_[index]->on_store_released(*job);
+}
+
 void JobTable::remove_job(JobId job_id) {
   const Job& job = jobs_.at(job_id);
   for (size_t index = observers_.size(); index-- > 0;) observers_[index]->on_job_removed(job);

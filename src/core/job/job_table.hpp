@@ -53,6 +53,9 @@ class JobObserver {
   // On the root this runs after the deaths were announced and, for a dead node, inside the view
   // change: before any ballot can complete without that node.
   virtual void on_ranks_died(const Job& /*job*/, const IndexSet& /*newly_dead_ranks*/) {}
+  // The ranks of all live nodes have exited, and the job's slots are reused. An observer drops its
+  // references to the job's store. on_job_removed may also come without this call.
+  virtual void on_store_released(const Job& /*job*/) {}
   virtual void on_job_removed(const Job& /*job*/) {}
   // The local ranks that wait in a fence of this observer.
   virtual IndexSet get_entered_ranks(JobId /*job_id*/) const { return {}; }
@@ -62,7 +65,8 @@ class JobTable {
  public:
   explicit JobTable(NodeIndex self) : self_(self) {}
 
-  // Observers run in the order in which they were added; on_job_removed in the reverse order.
+  // Observers run in the order in which they were added; on_store_released and on_job_removed in
+  // the reverse order.
   void add_observer(JobObserver& observer) { observers_.push_back(&observer); }
   const Job* find_job(JobId job_id) const;
   const std::map<JobId, Job>& get_jobs() const { return jobs_; }
@@ -79,6 +83,8 @@ class JobTable {
   // Increments the job's epoch, unless all of `newly_dead_ranks` are in `finished_ranks`.
   void add_dead_ranks(JobId job_id, const IndexSet& newly_dead_ranks,
                       const IndexSet& finished_ranks = {});
+  // Ignores an unknown job. A new root may repeat it.
+  void release_store(JobId job_id);
   void remove_job(JobId job_id);
 
  private:

@@ -48,6 +48,8 @@ class Mesh {
   // If both ends connected at once, moves both directions to one connection, so that data carries
   // TCP's acknowledgements. The move delays this node's next frames by one round trip.
   virtual void share_link(NodeIndex /*peer*/, Channel /*channel*/) {}
+  // Replaces the selected payloads of unacknowledged frames by copies, which releases their buffer.
+  virtual void copy_retained_payloads(const std::function<bool(const Bytes&)>& /*is_selected*/) {}
   // For the shutdown: from now on a link that closes is dialed again only if its peer is in
   // `peers`.
   void restrict_reconnects(IndexSet peers) { reconnected_peers_ = std::move(peers); }

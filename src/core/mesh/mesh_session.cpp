@@ -76,6 +76,12 @@ void MeshSession::send_frame(Frame frame) {
   }
 }
 
+void MeshSession::copy_retained_payloads(const std::function<bool(const Bytes&)>& is_selected) {
+  for (Frame& frame : retained_frames_) {
+    if (is_selected(frame.payload)) frame.payload = Bytes::copy_from(frame.payload.get_span());
+  }
+}
+
 void MeshSession::start_stall_timer(Duration delay) {
   stall_timer_.start(delay, [this] { bypass_stalled_link(); });
 }

@@ -60,6 +60,7 @@ class MeshSession {
   Channel get_channel() const { return channel_; }
 
   void send_frame(Frame frame);
+  void copy_retained_payloads(const std::function<bool(const Bytes&)>& is_selected);
   // Returns the direct link, which may still be connecting, or 0 during a backoff.
   LinkId ensure_link();
   // Does nothing unless each direction works on a direct link of its own. Resends no frame.

@@ -65,6 +65,10 @@ void ReliableMesh::share_link(NodeIndex peer, Channel channel) {
   if (peer < get_self() && !is_dead(peer)) get_session(peer, channel).move_to_accepted_link();
 }
 
+void ReliableMesh::copy_retained_payloads(const std::function<bool(const Bytes&)>& is_selected) {
+  for (auto& [key, session] : sessions_) session.copy_retained_payloads(is_selected);
+}
+
 void ReliableMesh::flush_acknowledgements() {
   for (const auto& [link, entry] : links_) entry.session->flush_acknowledgement(link);
 }

@@ -29,6 +29,7 @@ class ReliableMesh : public Mesh, private LinkHandler, private MeshSession::Carr
   void send_frame(NodeIndex peer, Channel channel, Frame frame) override;
   void open_channel(NodeIndex peer, Channel channel) override;
   void share_link(NodeIndex peer, Channel channel) override;
+  void copy_retained_payloads(const std::function<bool(const Bytes&)>& is_selected) override;
   void flush_acknowledgements() override;
   // Writes the reports that are queued on the direct link to the control parent.
   void flush_parent_link();

@@ -12,6 +12,10 @@ namespace banyan {
 // The unit in which a segment allocates the range of expect_writes: one huge page.
 inline constexpr size_t kSegmentExtentSize = size_t{2} << 20;
 
+inline bool is_address_in_range(const void* address, const void* begin, size_t size) {
+  return reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(begin) < size;
+}
+
 // The memory of one job's store on one node. It is zero-filled, and takes physical memory only
 // where it has been written.
 class Segment {
@@ -20,6 +24,10 @@ class Segment {
   virtual size_t get_capacity() const { return get_memory().size(); }
   // The mapped prefix of the segment. Earlier results stay valid, and show the same bytes.
   virtual std::span<uint8_t> get_memory() const = 0;
+  // Whether `address` is in any result of get_memory().
+  virtual bool contains_address(const uint8_t* address) const {
+    return is_address_in_range(address, get_memory().data(), get_memory().size());
+  }
   // Extends get_memory() to at least `size` bytes. Returns false if it cannot.
   virtual bool map_prefix(size_t size) { return size <= get_memory().size(); }
   // Equivalent to a copy into get_memory(), but faster on pages that were never written.

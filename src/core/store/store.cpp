@@ -3,7 +3,7 @@
 namespace banyan {
 
 Store::Store(Mesh& mesh, JobTable& job_table, SegmentFactory create_segment, size_t limit_bytes)
-    : self_(mesh.get_self()),
+    : mesh_(mesh),
       create_segment_(std::move(create_segment)),
       budget_(std::make_shared<StoreBudget>(limit_bytes)) {
   job_table.add_observer(*this);
@@ -30,8 +30,17 @@ void Store::on_job_added(const Job& job) {
                                  rank_count);
   if (!segment) return;
   segment->expect_readers(job.local_ranks.size());
-  job_stores_.try_emplace(job.id, std::move(segment), rank_count, self_, budget_,
+  job_stores_.try_emplace(job.id, std::move(segment), rank_count, mesh_.get_self(), budget_,
                           job.map.get_all_nodes());
+}
+
+// One unacknowledged frame would keep the whole segment allocated, outside the budget.
+void Store::on_job_removed(const Job& job) {
+  if (const auto entry = job_stores_.extract(job.id)) {
+    const Segment& segment = entry.mapped().get_segment();
+    mesh_.copy_retained_payloads(
+        [&](const Bytes& payload) { return segment.contains_address(payload.data()); });
+  }
 }
 
 }  // namespace banyan

@@ -20,15 +20,16 @@ class Store : private JobObserver {
   // case the next fence that includes `rank` fails too, so the caller may ignore the status.
   Status put_value(JobId job_id, Rank rank, std::string_view key, ByteSpan value);
 
-  // Both return nullptr if the job is unknown or its segment could not be created.
+  // Both return nullptr if the job is unknown, or its segment is released or could not be created.
   const Segment* get_segment(JobId job_id) const;
   JobStore* find_job_store(JobId job_id);
 
  private:
   void on_job_added(const Job& job) override;
-  void on_job_removed(const Job& job) override { job_stores_.erase(job.id); }
+  void on_store_released(const Job& job) override { on_job_removed(job); }
+  void on_job_removed(const Job& job) override;
 
-  NodeIndex self_;
+  Mesh& mesh_;
   SegmentFactory create_segment_;
   std::shared_ptr<StoreBudget> budget_;
   std::map<JobId, JobStore> job_stores_;

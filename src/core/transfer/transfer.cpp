@@ -17,6 +17,8 @@ constexpr uint64_t kMaxOfferBatchBytes = size_t{8} << 20;
 constexpr Duration kMaxDeferral = std::chrono::milliseconds(250);
 constexpr uint64_t kTableBytesPerDeferralUs = 128;
 constexpr int kDeferralFactorBeforeEntry = 4;
+// Pulls that precede the check of the limit take at most this fraction of the store's free space.
+constexpr uint64_t kEarlyPullSpaceDivisor = 4;
 
 }  // namespace
 
@@ -128,11 +130,11 @@ Transfer::Events Transfer::handle_update(NodeIndex sender, const wire::TransferU
   planner_.set_holder_progress(sender, update.held_bytes);
   for (const wire::ContributionPrefix& offer : update.offers) {
     if (!nodes_.contains(offer.owner())) continue;
-    if (!estimated_table_bytes_) {
-      estimated_table_bytes_ =
-          uint64_t{nodes_.size()} * offer.slice_count() * offer.mean_slice_size();
-      start_deferral_timer();
-    }
+    const bool is_first_offer = !estimated_table_bytes_;
+    estimated_table_bytes_ =
+        std::max(estimated_table_bytes_.value_or(0),
+                 uint64_t{nodes_.size()} * offer.slice_count() * offer.mean_slice_size());
+    if (is_first_offer) start_deferral_timer();
     planner_.add_offer(sender, offer, contributions_[offer.owner()].slices.size());
     if (offer.slice_count() == 0 && extend_contribution(offer, nullptr, events)) {
       offer_to_receivers(offer.owner());
@@ -250,15 +252,20 @@ void Transfer::start_deferral_timer() {
   // Inside one machine a transfer waits only for CPUs, so an early start overlaps nothing.
   const NodeTable& table = mesh_.get_node_table();
   if (table.count_machine_nodes(mesh_.get_self()) == table.get_node_count()) return;
-  // Blocks are never freed, so a fence that is likely to fail must not fill the store.
-  if (*estimated_table_bytes_ > store_.get_free_bytes()) return;
   Duration timeout =
       std::min(kMaxDeferral, Duration(*estimated_table_bytes_ / kTableBytesPerDeferralUs));
   if (!holds_contribution(mesh_.get_self())) timeout *= kDeferralFactorBeforeEntry;
   deferral_timer_.start(timeout, [this] {
-    is_deferred_ = false;
+    has_deferral_expired_ = true;
     schedule_sending();
   });
+}
+
+// Blocks are never freed, and any node that has yet to enter can make the fence exceed the limit.
+bool Transfer::can_pull_early() const {
+  return has_deferral_expired_ &&
+         estimated_table_bytes_ <=
+             (store_.get_free_bytes() + started_block_bytes_) / kEarlyPullSpaceDivisor;
 }
 
 // The zero delay lets the answers to frames that arrive together leave together.
@@ -296,7 +303,7 @@ void Transfer::send_frames(bool are_offers_due) {
   PullPlanner::Updates updates;
   if (get_state() == TransferState::kIncomplete) {
     planner_.plan_urgent_requests(updates);
-    if (!is_deferred_) planner_.plan_background_requests(updates);
+    if (!is_deferred_ || can_pull_early()) planner_.plan_background_requests(updates);
   }
   bool has_unsent_offers = false;
   for (auto& [node, peer] : peers_) {

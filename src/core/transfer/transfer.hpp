@@ -10,7 +10,8 @@
 //
 // Offers accompany other frames, and otherwise wait for a batch or a short timeout, because each
 // frame costs its receiver a wakeup. Pulls start with BackgroundState::kRunning, which the fence
-// sets when all nodes have entered, or in a tree of several machines after a timeout.
+// sets when all nodes have entered, or in a tree of several machines after a timeout if the
+// estimated table is far below the store limit.
 //
 // A participant's death fails an undecided fence, so the transfer does not react to it by itself.
 // A stream that outlives its fence calls exclude_dead_nodes.
@@ -98,6 +99,7 @@ class Transfer {
   void queue_offer(NodeIndex receiver, NodeIndex owner, bool is_urgent);
 
   void start_deferral_timer();
+  bool can_pull_early() const;
   void schedule_sending();
   bool has_offer_batch(const Peer& peer) const;
   void send_frames(bool are_offers_due);
@@ -122,8 +124,9 @@ class Transfer {
   std::map<NodeIndex, std::set<UrgentReceiver>> urgent_receivers_;
   std::map<NodeIndex, Peer> peers_;
   PullPlanner planner_;
-  bool is_deferred_ = true;                        // background pulls have not started
-  std::optional<uint64_t> estimated_table_bytes_;  // from the first offer
+  bool is_deferred_ = true;  // the state has never been kRunning
+  bool has_deferral_expired_ = false;
+  std::optional<uint64_t> estimated_table_bytes_;  // from the largest offer
   Timer deferral_timer_;
   Timer send_timer_;
   Timer offer_timer_;

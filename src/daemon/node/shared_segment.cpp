@@ -79,6 +79,12 @@ void SharedSegment::add_mapping(const os::AlignedMapping& mapping, size_t size) 
   memory_ = {mapping.data, size};
 }
 
+bool SharedSegment::contains_address(const uint8_t* address) const {
+  return std::ranges::any_of(mappings_, [&](const os::SharedMapping& mapping) {
+    return is_address_in_range(address, mapping.get(), mapping.get_deleter().size);
+  });
+}
+
 // The seals forbid a new writable mmap, but mremap with an old size of 0 duplicates a mapping with
 // its permissions and advice.
 bool SharedSegment::map_prefix(size_t size) {

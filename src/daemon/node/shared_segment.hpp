@@ -22,6 +22,7 @@ class SharedSegment final : public Segment {
 
   size_t get_capacity() const override { return size_; }
   std::span<uint8_t> get_memory() const override { return memory_; }
+  bool contains_address(const uint8_t* address) const override;
   bool map_prefix(size_t size) override;
   void write_bytes(size_t offset, ByteSpan bytes) override;
   void expect_readers(uint32_t reader_count) override;

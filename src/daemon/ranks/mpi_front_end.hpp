@@ -29,6 +29,7 @@ class MpiFrontEnd final : public RankFrontEnd, private JobObserver {
 
   void on_local_rank_ended(const Job& job, Rank rank) override;
   void on_ranks_died(const Job& job, const IndexSet& newly_dead_ranks) override;
+  void on_store_released(const Job& job) override { on_job_removed(job); }
   void on_job_removed(const Job& job) override;
   // Handles a PMIx message of another node, whose ranks may have started before ours.
   template <typename Message, typename Handler>

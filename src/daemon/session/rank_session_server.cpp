@@ -78,6 +78,7 @@ class RankSessionServer::Sessions final : private JobObserver {
     for (const auto& [rank, session] : jobs_[job.id].sessions) session->schedule_flush();
   }
 
+  void on_store_released(const Job& job) override { on_job_removed(job); }
   void on_job_removed(const Job& job) override { jobs_.erase(job.id); }
 
   RankSession::Context context_;

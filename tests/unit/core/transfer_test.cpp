@@ -127,6 +127,19 @@ TEST_F(TransferTest, PullsWaitOnlyBrieflyForANodeThatHasNotEntered) {
   }
 }
 
+TEST_F(TransferTest, LargerOfferStopsPullsThatPrecedeTheLimitCheck) {
+  start_cluster({.node_count = 32});
+  contribute_values(IndexSet({1, 2}), kPulledValueSize);
+  run_for(5s);
+  ASSERT_TRUE(nodes_[0].exchange.holds_contribution(kId, 1));
+  contribute_values(IndexSet({2, 3}), size_t{3} << 20);  // 32 of these exceed the limit of 64 MiB
+  run_for(5s);
+  for (const NodeIndex node : (all_nodes_ - IndexSet({2, 3})).to_vector()) {
+    EXPECT_LT(nodes_[node].store.find_job_store(kId.job_id)->get_reserved_bytes(),
+              2 * kPulledValueSize);
+  }
+}
+
 TEST_F(TransferTest, PullsOnOneMachineWaitUntilAllNodesHaveEntered) {
   start_cluster({.node_count = 8, .nodes_per_machine = 8});
   contribute_values(IndexSet({1, 8}), kPulledValueSize);

@@ -8,4 +8,7 @@ mesh retains the last ones for a lazy acknowledgement. One such frame kept the w
 When a node erases a store, the mesh now copies the retained payloads that refer into it. A frame that the transport has yet to write
 to its socket still keeps the segment, until it is written or the link closes.
 
-**Cost.** One pass over the mesh's sessions per job. Its time was not measured.
+A first version copied for every store. That raised a daemon's heap by about 350 KiB after many small jobs and failed
+`test_1000_jobs_leak_nothing`. So a store with less than 1 MiB of records still stays until the acknowledgement.
+
+**Cost.** One pass over the mesh's sessions per larger store. Its time was not measured.

@@ -36,7 +36,10 @@ void Store::on_job_added(const Job& job) {
 
 // One unacknowledged frame would keep the whole segment allocated, outside the budget.
 void Store::on_job_removed(const Job& job) {
-  if (const auto entry = job_stores_.extract(job.id)) {
+  // Copies take up to 256 KiB of heap per peer, which is no gain for a smaller store.
+  constexpr size_t kMinCopiedStoreBytes = size_t{1} << 20;
+  const auto entry = job_stores_.extract(job.id);
+  if (entry && entry.mapped().get_reserved_bytes() >= kMinCopiedStoreBytes) {
     const Segment& segment = entry.mapped().get_segment();
     mesh_.copy_retained_payloads(
         [&](const Bytes& payload) { return segment.contains_address(payload.data()); });

@@ -4,9 +4,11 @@
 
 #include <charconv>
 #include <filesystem>
+#include <future>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <sstream>
+#include <thread>
 
 #include "cli/resident/tree_client.hpp"
 #include "cli/text/usage_error.hpp"
@@ -21,6 +23,7 @@ using Json = nlohmann::json;
 
 // The log matters most when the tree does not answer.
 constexpr std::chrono::seconds kRootTimeout{5};
+constexpr std::chrono::milliseconds kSyncTimeout{500};
 
 class LogTimeoutError : public std::runtime_error {
  public:
@@ -141,6 +144,21 @@ std::string format_event(const Json& event) {
 std::string get_event_log_path(const std::string& tree_path) {
   const std::filesystem::path path = std::filesystem::absolute(resolve_tree_path(tree_path));
   return std::filesystem::weakly_canonical(path).string() + ".log";
+}
+
+void sync_event_log(const std::string& tree_path) {
+  std::packaged_task task([tree_path] { os::sync_log_file(get_event_log_path(tree_path)); });
+  const std::future<void> completion = task.get_future();
+  try {
+    std::thread thread(std::move(task));
+    if (completion.wait_for(kSyncTimeout) == std::future_status::ready) {
+      thread.join();
+    } else {
+      thread.detach();
+    }
+  } catch (const std::system_error&) {
+    return;  // without a thread, the kernel's writeback syncs the log
+  }
 }
 
 int execute_log_command(const std::optional<std::string>& tree_path, const std::string& log_path,

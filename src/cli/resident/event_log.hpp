@@ -12,6 +12,10 @@ namespace banyan::cli {
 // Absolute, and beside the tree file.
 std::string get_event_log_path(const std::string& tree_path);
 
+// Makes the event log and the names in its directory outlive a power loss of this host. Returns
+// after at most 0.5 s.
+void sync_event_log(const std::string& tree_path);
+
 // Prints the log of a tree, running or not, or without tree_path the file of `run --log`.
 int execute_log_command(const std::optional<std::string>& tree_path, const std::string& log_path,
                         bool is_json);

@@ -125,6 +125,7 @@ int execute_start_command(const std::string& tree_path, const StartRequest& requ
   check_event_log_path(log_path);
   spec.options->event_log_path = log_path;
   wait_for_tree(fork_root(entry_points, spec).socket, file_path);
+  sync_event_log(file_path);
   return 0;
 }
 

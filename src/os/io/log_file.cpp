@@ -46,6 +46,13 @@ size_t append_to_log_file(const std::string& path, std::string_view lines, bool 
   return ::close(file.release()) == 0 ? complete_size : 0;
 }
 
+void sync_log_file(const std::string& path) {
+  for (const std::string& file_path :
+       {path, get_previous_log_path(path), path.substr(0, path.rfind('/') + 1) + '.'}) {
+    if (const FileDescriptor file = open_log_file(file_path)) ::fsync(file.get());
+  }
+}
+
 void end_partial_log_line(const std::string& path) {
   const FileDescriptor file(::open(path.c_str(), O_RDWR | O_APPEND | kOpenFlags));
   const off_t size = get_regular_file_size(file);

@@ -15,6 +15,8 @@ FileDescriptor open_log_file(const std::string& path);
 // Returns the size of the lines that were written; a full disk leaves no part of the next one.
 // Follows no symbolic link. A new file has mode 0600.
 size_t append_to_log_file(const std::string& path, std::string_view lines, bool may_create);
+// Writes both files and their directory to the storage device. Ignores errors.
+void sync_log_file(const std::string& path);
 // Appends a newline if a process was killed within its write of the last line.
 void end_partial_log_line(const std::string& path);
 // Whether `path` names the file of `descriptor`.

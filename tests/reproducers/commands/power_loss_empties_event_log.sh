@@ -1,5 +1,5 @@
 #!/bin/bash
-# The tree file, and every confirmed submission and result in the event log, must outlive a power loss of the root's host.
+# The tree file, and every result in the event log that `wait` has confirmed, must outlive a power loss of the root's host.
 # A copy of the block device's content stands for the disk after the power loss. CONTROL=1 syncs the file system before the copy.
 source "$(dirname "$0")/commands_disk.sh"
 "$B" start --tree disk/a.tree --local-nodes 3 --ppn 2 || exit 2

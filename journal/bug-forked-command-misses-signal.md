@@ -10,10 +10,14 @@ aborting process widens the interval. Four bash ranks that abort and then run `s
 When the node's ranks have exited, any other orphan of that group gets the signal. The same job then showed it in 0 of 3,600 runs.
 The test that found it is unchanged.
 
+**Regression.** The first version took any process that blocks `SIGCHLD` too for a forking shell. The independent tester of the fixes
+showed that it killed the checkpoint writer of a rank with a `sigwait` thread or a signalfd (`repeated_signal_kills_checkpoint_writer`).
+Such a process must now also have one thread and no signalfd. One that only polls `sigpending` still looks like a shell.
+
 **Rejected.** Omitting the message would leave the 5 s. Signalling every new orphan would end a checkpoint writer that a handler has
 started, so a group with a handler or a filter keeps the race: its late command gets only the `SIGKILL`, with the message.
 
 **Test.** `test_child_forked_while_the_signal_is_pending_gets_it` failed without the fix, for a rank and behind a wrapper.
 `test_child_of_a_rank_that_outlives_the_signal_keeps_the_grace_period` guards against the rejected fix, and passes on both.
 
-**Cost.** Up to five reads in `/proc` per process of a job that is ended by a signal. Nothing for other jobs.
+**Cost.** About four reads in `/proc` per process of a job that is ended by a signal. Nothing for other jobs.

@@ -98,6 +98,19 @@ bool is_in_signal_mask(pid_t pid, std::string_view label, int signal_number) {
   return ((mask >> (signal_number - 1)) & 1U) != 0;
 }
 
+// Another thread or a signalfd could consume a blocked signal.
+bool is_signal_deferred(pid_t pid, int signal_number) {
+  const auto is_signalfd = [=](const OpenFile& file) {
+    return read_proc_file(fmt::format("/proc/{}/fdinfo/{}", pid, file.descriptor))
+               .find("\nsigmask:") != std::string::npos;
+  };
+  return is_in_signal_mask(pid, "\nSigBlk:", signal_number) &&
+         is_in_signal_mask(pid, "\nSigBlk:", SIGCHLD) &&
+         read_proc_file(fmt::format("/proc/{}/status", pid)).find("\nThreads:\t1\n") !=
+             std::string::npos &&
+         !has_unreadable_files(pid) && std::ranges::none_of(list_open_files(pid), is_signalfd);
+}
+
 }  // namespace
 
 std::string read_process_name(pid_t pid) {
@@ -152,7 +165,7 @@ bool may_await_signal(pid_t pid, int signal_number) {
 bool may_survive_signal(pid_t pid, int signal_number) {
   return has_signal_handler(pid, signal_number) ||
          is_in_signal_mask(pid, "\nSigIgn:", signal_number) ||
-         (may_await_signal(pid, signal_number) && !is_in_signal_mask(pid, "\nSigBlk:", SIGCHLD));
+         (may_await_signal(pid, signal_number) && !is_signal_deferred(pid, signal_number));
 }
 
 std::optional<rlim_t> read_lock_limit(pid_t pid) {

@@ -32,7 +32,7 @@ bool has_signal_handler(pid_t pid, int signal_number);
 // Whether the main thread blocks the signal, as for signalfd or sigwait, or is in sigwait.
 bool may_await_signal(pid_t pid, int signal_number);
 // Whether the process handles, ignores or awaits the signal. One that also blocks SIGCHLD, as a
-// shell does around fork, only defers it.
+// shell does around fork, only defers it, if it has one thread and no signalfd.
 bool may_survive_signal(pid_t pid, int signal_number);
 
 // The soft RLIMIT_LOCKS. Unlike prlimit, this also works for a set-ID process.

@@ -7,7 +7,7 @@ import pytest
 
 # The child prints "finished" if it gets no SIGTERM within argv[1] seconds.
 PROLOGUE = """
-import os, sys, time
+import ctypes, os, sys, threading, time
 from signal import *
 
 def fork_child(*_):
@@ -51,8 +51,12 @@ pthread_sigmask(SIG_SETMASK, [])"""
         "signal(SIGTERM, lambda *_: None); wait_for_pending_signal(SIGTERM, SIGCHLD)",
         "wait_for_pending_signal(SIGTERM)",
         "signal(SIGTERM, SIG_IGN); wait_for_pending_signal(SIGCONT)",
+        "ctypes.CDLL(None).signalfd(-1, bytes([255]) * 128, 0); "
+        "wait_for_pending_signal(SIGTERM, SIGCHLD)",
+        "pthread_sigmask(SIG_BLOCK, [SIGTERM]); "
+        "threading.Thread(target=pause, daemon=True).start(); wait_for_pending_signal(SIGCHLD)",
     ],
-    ids=["handled", "awaited", "ignored"],
+    ids=["handled", "awaited", "ignored", "signalfd", "thread"],
 )
 def test_child_of_a_rank_that_outlives_the_signal_keeps_the_grace_period(banyan, script):
     assert terminate_job(banyan, f"{script}; fork_child()", 0.3).stdout == "ready\nfinished\n"

@@ -230,15 +230,18 @@ def test_wrapper_script_runs_two_pmix_programs_in_turn(mpi, pmix_program):
     )
 
 
-def test_job_without_pmix_starts_no_server(mpi):
+@pytest.mark.parametrize(
+    ("setup", "directory_count"), [("true", 0), (PMI1_INIT, 1)], ids=["plain", "pmi1"]
+)
+def test_job_without_pmix_starts_no_server(mpi, setup, directory_count):
     # read returns when the daemon closes the connection.
     connection = "exec 3<>/dev/tcp/127.0.0.1/${PMIX_SERVER_URI4##*:}; echo invalid >&3; read -u 3"
-    script = f"{PMI1_INIT}; {connection}; echo ready; exec sleep 60"
+    script = f"{setup}; {connection}; echo ready; exec sleep 60"
     job = mpi.start_job("-n", 2, "bash", "-c", script)
     job.wait_for_output("ready", 2)
     assert find_helpers(job) == []
     # The PMI-1 client has a session directory, which is empty.
-    assert [list(path.iterdir()) for path in mpi.list_files()] == [[]]
+    assert [list(path.iterdir()) for path in mpi.list_files()] == [[]] * directory_count
     job.process.terminate()
     job.wait_for_exit()
 

@@ -1,18 +1,20 @@
-# A filtered PMIx handler hid deaths from an unfiltered one
+# A filtered PMIx handler hides deaths from an unfiltered one
 
 **Found by** the independent tester of the clients and connectors: after a death handler with `PMIX_EVENT_AFFECTED_PROC`,
 one without it got no other rank's death.
 
-**Cause.** `EventDelivery` applied the filters of the handlers that it knew. `_add_hdlr` in OpenPMIx's client reports no further handler of a
+**Cause.** `EventDelivery` applies the filters of the handlers that it knows. `_add_hdlr` in OpenPMIx's client reports no further handler of a
 code unless it has directives.
 
-**Fix.** A client gets every event of a registered code, and applies the filters itself. An event that no known handler matches is marked
-`PMIX_EVENT_NON_DEFAULT`. It is sent again for a later matching handler, unless the client replays it from its cache, as before release 4.2.3.
+**Failed attempt.** Commit 543f32b9 sent a client every event of a registered code, and left the filters to it. An event that no known
+handler matched was sent again for a later matching handler, unless the client would replay it from its cache, as before release 4.2.3.
+An independent tester found three regressions, so that part of the commit was reverted:
 
-**Test.** The reproducer `filtered_handler_hides_deaths`, with OpenPMIx 3.2, 4.2 and 5.0.
+- [A lost death](bug-own-events-evict-death.md) and [a wrong source](bug-replayed-death-has-wrong-source.md) before release 4.2.3.
+- [A repeated death](bug-third-handler-repeats-death.md) with OpenPMIx 5.
 
-**Cost.** Before 4.2.3, a replayed event names the client itself as its source; its affected process is right. From 4.2.3 on, an unfiltered
-handler can get an event again when a third handler's filter matches it.
+With OpenPMIx 5, the unfiltered handler also still missed a death that preceded its registration. The server gets the same registrations with and
+without that handler, so they cannot tell it whether a client has handled or dropped an event.
 
-**Open.** From 4.2.3 on, the unfiltered handler misses a death that precedes its registration: `late_unfiltered_handler_misses_death`. The client
-has dropped the event and sends nothing, so the server cannot tell when to repeat it. Periodic repetition would duplicate events.
+**Open.** `filtered_handler_hides_deaths` and `late_unfiltered_handler_misses_death` are expected failures. The cases of the former
+that hold without the attempt are in `filtered_death_reaches_later_handler`.

@@ -9,12 +9,8 @@ namespace banyan::pmi {
 namespace {
 
 constexpr uint32_t kNotificationTag = 0;
-constexpr pmix_info_t kNonDefaultDirective{.key = PMIX_EVENT_NON_DEFAULT,
-                                           .value = {PMIX_BOOL, {.flag = true}}};
 // The default of the MCA parameter pmix_event_eviction_time.
 constexpr std::chrono::seconds kClientCacheTimeout{120};
-// The default of the MCA parameter pmix_max_events.
-constexpr uint64_t kClientCacheCapacity = 512;
 
 std::vector<pmix_proc_t> find_affected_processes(std::span<const pmix_info_t> info) {
   auto processes = find_processes(info, PMIX_EVENT_AFFECTED_PROCS);
@@ -30,24 +26,7 @@ bool has_common_process(std::span<const pmix_proc_t> left, std::span<const pmix_
          std::ranges::find_first_of(left, right, is_match) != left.end();
 }
 
-bool has_event_cache(const ClientConnection& connection) {
-  return connection.get_handshake().release < std::array{4, 2, 3};
-}
-
 }  // namespace
-
-bool EventDelivery::Client::add_unmatched_event(CacheEntries& entries, uint64_t key) {
-  if (entries.contains(key)) return false;
-  entries[key] = {unmatched_count++, std::chrono::steady_clock::now() + kClientCacheTimeout};
-  return true;
-}
-
-bool EventDelivery::Client::remove_unmatched_event(CacheEntries& entries, uint64_t key) const {
-  const auto entry = entries.extract(key);
-  return entry && has_event_cache(*connection) &&
-         unmatched_count - entry.mapped().index <= kClientCacheCapacity &&
-         std::chrono::steady_clock::now() < entry.mapped().eviction_time;
-}
 
 bool EventDelivery::Client::has_handler(pmix_status_t code,
                                         const Processes& affected_processes) const {
@@ -85,12 +64,9 @@ void EventDelivery::record_registration(ClientConnection& connection, uint32_t t
       event.caching_sender.reset();
       is_replayed_by_client = std::chrono::steady_clock::now() < event.sender_eviction_time;
     }
-    if (!has_handler) {
-      send_unmatched_event(client, event);
-      continue;
+    if (has_handler && mark_received(client, event) && !is_replayed_by_client) {
+      send_event(client, event);
     }
-    is_replayed_by_client |= client.remove_unmatched_event(client.unmatched_events, event.id);
-    if (mark_received(client, event) && !is_replayed_by_client) send_event(client, event);
   }
   send_deaths(client, dead_ranks_);
 }
@@ -118,15 +94,15 @@ void EventDelivery::deliver_event(const wire::pmi::RankEventT& header, std::stri
   const bool is_library_event = header.code <= 0 && header.code > PMIX_EXTERNAL_ERR_BASE;
   if (is_library_event) event.notified_targets.insert(header.source);
   event.is_for_default_handlers = !is_flag_set(find_directive(info, PMIX_EVENT_NON_DEFAULT));
-  if (sender != nullptr && has_event_cache(*sender)) {
+  if (sender != nullptr && sender->get_handshake().release < std::array{4, 2, 3}) {
     event.caching_sender = sender->weak_from_this();
     event.sender_eviction_time = std::chrono::steady_clock::now() + kClientCacheTimeout;
   }
   for (auto& [connection, client] : clients_) {
-    if (!client.has_handler(header.code, event.affected_processes)) {
-      send_unmatched_event(client, event);
-    } else if (mark_received(client, event) && client.process.rank != header.source) {
-      send_event(client, event);  // the source has run its own handlers
+    // The source has run its own handlers.
+    if (client.has_handler(header.code, event.affected_processes) && mark_received(client, event) &&
+        client.process.rank != header.source) {
+      send_event(client, event);
     }
   }
   uint64_t dropped_id = event.id;
@@ -136,10 +112,7 @@ void EventDelivery::deliver_event(const wire::pmi::RankEventT& header, std::stri
     dropped_id = cached_events_.front().id;
     cached_events_.pop_front();
   }
-  for (auto& [connection, client] : clients_) {
-    client.received_codes.erase(dropped_id);
-    client.unmatched_events.erase(dropped_id);
-  }
+  for (auto& [connection, client] : clients_) client.received_codes.erase(dropped_id);
 }
 
 void EventDelivery::deliver_deaths(const IndexSet& ranks) {
@@ -147,14 +120,14 @@ void EventDelivery::deliver_deaths(const IndexSet& ranks) {
   for (auto& [connection, client] : clients_) send_deaths(client, ranks);
 }
 
-bool EventDelivery::is_pending_target(const Client& client, const Event& event) {
-  return event.targets.empty() || (!event.notified_targets.contains(client.process.rank) &&
-                                   has_common_process(event.targets, {&client.process, 1}));
-}
-
 bool EventDelivery::mark_received(Client& client, Event& event) {
-  if (!is_pending_target(client, event)) return false;
-  if (!event.targets.empty()) event.notified_targets.insert(client.process.rank);
+  if (!event.targets.empty()) {
+    if (event.notified_targets.contains(client.process.rank) ||
+        !has_common_process(event.targets, {&client.process, 1})) {
+      return false;
+    }
+    event.notified_targets.insert(client.process.rank);
+  }
   return client.received_codes.emplace(event.id, event.header.code).second;
 }
 
@@ -164,33 +137,17 @@ void EventDelivery::send_event(Client& client, const Event& event) const {
                     unpacker.unpack_info(event.header.info_count).value());
 }
 
-void EventDelivery::send_unmatched_event(Client& client, const Event& event) const {
-  if (!client.handlers.contains(event.header.code) || client.process.rank == event.header.source ||
-      !is_pending_target(client, event) || client.received_codes.contains(event.id) ||
-      !client.add_unmatched_event(client.unmatched_events, event.id)) {
-    return;
-  }
-  Unpacker unpacker(event.packed_info);
-  const auto sender_info = unpacker.unpack_info(event.header.info_count).value();
-  std::vector<pmix_info_t> info(sender_info.begin(), sender_info.end());
-  info.push_back(kNonDefaultDirective);
-  send_notification(client, event.header.code, event.header.source, info);
-}
-
 void EventDelivery::send_deaths(Client& client, const IndexSet& ranks) const {
   if (!client.handlers.contains(PMIX_ERR_PROC_TERM_WO_SYNC)) return;
   for (const uint32_t rank : (ranks - client.received_deaths).to_vector()) {
     pmix_proc_t process = make_process_name(job_name_, rank);
-    if (rank == client.process.rank) continue;
-    if (client.has_handler(PMIX_ERR_PROC_TERM_WO_SYNC, {process})) {
-      client.received_deaths.insert(rank);
-      if (client.remove_unmatched_event(client.unmatched_deaths, rank)) continue;
-    } else if (!client.add_unmatched_event(client.unmatched_deaths, rank)) {
+    if (rank == client.process.rank || !client.has_handler(PMIX_ERR_PROC_TERM_WO_SYNC, {process})) {
       continue;
     }
+    client.received_deaths.insert(rank);
     const std::array info{
         pmix_info_t{.key = PMIX_EVENT_AFFECTED_PROC, .value = {PMIX_PROC, {.proc = &process}}},
-        kNonDefaultDirective};
+        pmix_info_t{.key = PMIX_EVENT_NON_DEFAULT, .value = {PMIX_BOOL, {.flag = true}}}};
     send_notification(client, PMIX_ERR_PROC_TERM_WO_SYNC, rank, info);
   }
 }

@@ -2,9 +2,6 @@
 //
 // The library's own delivery repeats cached events at each registration, and its cache drops deaths
 // like any other event. It still answers registrations, for the alerts of PMIx_Process_monitor.
-//
-// A client reports no further handler of a code unless it has directives. So it also gets the
-// unmatched events: those of a registered code that the filter of every reported handler rejects.
 #pragma once
 
 #include <chrono>
@@ -49,16 +46,7 @@ class EventDelivery {
     std::weak_ptr<ClientConnection> caching_sender;
     std::chrono::steady_clock::time_point sender_eviction_time;
   };
-  struct CacheEntry {
-    uint64_t index = 0;
-    std::chrono::steady_clock::time_point eviction_time;
-  };
-  using CacheEntries = std::map<uint64_t, CacheEntry>;
   struct Client {
-    // Returns false if `entries` has `key`.
-    bool add_unmatched_event(CacheEntries& entries, uint64_t key);
-    // Returns true if the client's library replays the event, as before release 4.2.3.
-    bool remove_unmatched_event(CacheEntries& entries, uint64_t key) const;
     bool has_handler(pmix_status_t code, const Processes& affected_processes) const;
 
     ClientConnection* connection = nullptr;
@@ -66,20 +54,15 @@ class EventDelivery {
     std::multimap<pmix_status_t, Processes> handlers;  // with their affected processes
     std::map<uint64_t, pmix_status_t> received_codes;  // of cached events, by id
     IndexSet received_deaths;
-    CacheEntries unmatched_events;  // by id
-    CacheEntries unmatched_deaths;  // by rank
-    uint64_t unmatched_count = 0;
     // A handler must not run before its registration has completed.
     uint32_t pending_registration_count = 0;
     std::vector<std::string> deferred_messages;
   };
 
   void send_event(Client& client, const Event& event) const;
-  void send_unmatched_event(Client& client, const Event& event) const;
   void send_deaths(Client& client, const IndexSet& ranks) const;
   void send_notification(Client& client, pmix_status_t code, uint32_t source,
                          std::span<const pmix_info_t> info) const;
-  static bool is_pending_target(const Client& client, const Event& event);
   // Returns false if `client` is no target of `event`, or has received it.
   static bool mark_received(Client& client, Event& event);
   static void flush_messages(Client& client);

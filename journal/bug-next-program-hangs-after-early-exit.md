@@ -18,6 +18,6 @@ need no other rank: `slow_peer_exceeds_restart_timeout`. The daemon sees the sam
 
 **Related.** If the script continues without MPI, the peers wait until it exits: `wrapper_delays_early_exit`, an expected failure. Ending the job
 at the program's exit was not built: it would kill scripts that save their logs, and [lose their status](bug-peer-abort-replaces-wrapped-exit.md).
-The [fix for libbanyan](bug-wrapper-delays-crash.md) does not apply, because that exit is no certain death: until its second program starts,
+The [attempt for libbanyan](bug-wrapper-delays-crash.md) does not apply, because that exit is no certain death: until its second program starts,
 the healthy job of `serial_step_exceeds_restart_timeout` also has a script that continues after an unfinalized exit, and that of `slow_peer_exceeds_restart_timeout` a
 peer that stays initialized. Either can last for any time, so a rule that ends the hanging job also ends a healthy one. A crash is no different, since a script may retry.

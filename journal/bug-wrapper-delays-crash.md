@@ -1,15 +1,18 @@
-# A wrapper hid a libbanyan program's crash
+# Open: a wrapper hides a libbanyan program's crash
 
-**Found by** the review of the promises (W10). The peers waited until the script exited, and a fence that the program had entered could succeed.
+**Found by** the review of the promises (W10).
 
-**Cause.** The rank is the wrapper, which also holds the session's socket, so the daemon saw nothing until it exited.
+**Cause.** The rank is the wrapper, which also holds the session's socket, so the daemon sees nothing until it exits.
 
-**Fix.** The kernel names the process that writes `Initialize` (`SO_PASSCRED`), also in another PID namespace or with an older library. No second process of the rank can
-connect, so that process's end without `banyan_finalize` makes the death certain. The daemon polls it every 2 s and reports the death at the second poll, also during a
-core dump; until then it confirms no fence of that rank. The report does not end the job, so the script can save its logs. Its exit replaces the provisional status 1.
+**Failed attempt.** The daemon identified the process that writes `Initialize` (`SO_PASSCRED`), polled it every 2 s, and declared the rank dead 2 to 4 s after
+its end without `banyan_finalize`. The wrapper's exit replaced a provisional status of 1. An independent tester found three regressions:
 
-**Test.** The reproducer `wrapper_delays_crash`, with each failure policy and with a program that finalizes.
+- The death started the 5 s for ranks that cannot be told of it. With default options that killed scripts which were saving their results, also those of
+  healthy ranks: `wrapped_death_kills_finished_survivors`.
+- A peer aborted the job during the program's core dump, which truncated the dump and gave status 1 in place of 134: `early_death_truncates_wrapped_core`.
+- An Open MPI program that the script started next hung in `MPI_Init`, probably because the daemon drops a dead rank's fence: `mpi_program_hangs_after_wrapped_death`.
 
-**Cost.** Three system calls per rank at the start, and a process check per wrapped rank and fence. Survivors that abort, or cannot be told of the death, now end
-the job while the script or the core dump is still in progress. The status is then 1. An MPI program that the script starts after the death fails in `MPI_Init`.
-The core dump has no test.
+Lost results are worse than the delay, so the attempt was undone. Exempting such deaths from the 5 s would not suffice: a peer that is told of the death
+may call `banyan_abort`, which also kills a script that saves its results under release 0.2.0. Another attempt must defer that abort until the wrapper exits.
+
+**Test.** `wrapper_delays_crash`, expected to fail. The three above must pass.

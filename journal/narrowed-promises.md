@@ -13,7 +13,7 @@ The review of release 0.2.0 listed 25 such places. A developer compared each wit
 | W7, a death after the confirmation | No protocol can exclude a death while the success is in transit |
 | W8, the 10 s | Known issues `death_report_late`, `arp_outage_kills_node` and `overload_delays_election` |
 | W9, nodes that never answered; MPI's 15 s | The first precedes the node's ranks. MPI has no call that reports a death, so the job ends instead |
-| W10, wrappers; stopped ranks | [Fixed](bug-wrapper-delays-crash.md) for libbanyan; known issue `wrapper_delays_early_exit`. A stopped rank is not dead |
+| W10, wrappers; stopped ranks | Known issues `wrapper_delays_crash` and `wrapper_delays_early_exit`. A stopped rank is not dead |
 | W11, MPI with `continue` | Known issue. A stopped `banyan-pmix` is [treated as a stopped rank](bug-mpi-recorded-limits.md) |
 | W12, the loss of the launcher or of a majority | The job ends and does not hang. The lost queue is a known issue |
 | W13, pauses over 3 s | The brief names 3 s. ARP is a known issue. The shorter tolerance after a mass failure has no test |

@@ -267,7 +267,6 @@ void JobCoordinator::record_cause(Run& run, int exit_status, std::string reason,
 void JobCoordinator::handle_failures(const wire::RanksFailedT& report) {
   Run* run = find_run(report.job_id);
   if (run == nullptr) return;
-  replace_program_end(*run, report);
   // A rank's own failure is no failure of the launch, although it can precede the JobStarted vote.
   run->result.has_started |= run->result.exit_status == 0;
   // Any node may report a pending abort.

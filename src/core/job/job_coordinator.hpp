@@ -154,7 +154,6 @@ class JobCoordinator {
   void add_report_handlers();
   void announce_frame(const Run& run, const Frame& frame);
   void handle_failures(const wire::RanksFailedT& report);
-  void replace_program_end(Run& run, const wire::RanksFailedT& report);
   void handle_failure_age(const wire::FailureAgeT& report);
   static void set_replaceable_cause(Run& run, std::string cause, TimePoint time);
   void replace_cause(Run& run, const TimedFailure& failure) const;

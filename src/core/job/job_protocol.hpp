@@ -16,10 +16,6 @@
 
 namespace banyan {
 
-// A provisional RanksFailed.cause. The rank's next failure, which is its wrapper's exit, replaces
-// it.
-inline constexpr const char* kProgramEndCause = "lost its program before it finalized";
-
 // The key of all its ballots; they differ in type.
 inline VoteKey get_job_vote_key(JobId job_id) { return {job_id, UINT64_MAX, UINT64_MAX}; }
 

@@ -296,9 +296,7 @@ void JobRunner::on_rank_finalized(JobId job_id, Rank rank, RankInterface interfa
   Run* run = find_run(job_id);
   if (run == nullptr) return;
   run->sessions.close_session(rank, interface, run->job.dead_ranks_epoch);
-  if (interface != RankInterface::kLibbanyan) return;
-  if (run->programs) run->programs->remove_program(rank);
-  job_table_.finalize_local_rank(job_id, rank);
+  if (interface == RankInterface::kLibbanyan) job_table_.finalize_local_rank(job_id, rank);
 }
 
 void JobRunner::on_rank_aborted(JobId job_id, Rank rank, int exit_code,
@@ -341,11 +339,7 @@ void JobRunner::on_file_output_pending(JobId job_id) {
 }
 
 void JobRunner::end_rank(Run& run, Rank rank, RankExit exit) {
-  if (run.programs) run.programs->remove_program(rank);
-  // After EndJob, a wrapper's status is that of the signal.
-  const bool is_replacement = run.ranks_without_program.contains(rank) && !run.end_signal_number;
-  if (is_replacement) run.ranks_without_program.erase(rank);
-  if (!is_replacement && run.job.exited_local_ranks.contains(rank)) return;
+  if (run.job.exited_local_ranks.contains(rank)) return;
   const bool is_unfinalized = run.sessions.has_open_session(rank);
   const bool is_finalized = !is_unfinalized && run.sessions.has_initialized(rank);
   const int status =
@@ -363,11 +357,7 @@ void JobRunner::end_rank(Run& run, Rank rank, RankExit exit) {
         .cause = describe_exit(exit, is_unfinalized) + describe_memory_shortage(exit),
         .ends_job = is_dead && is_fatal};
     if (is_dead) failure.dead_ranks.emplace_back(rank, 1);
-    if (is_replacement) {
-      replace_program_end(run, failure);
-    } else {
-      add_failure(run, std::move(failure));
-    }
+    add_failure(run, std::move(failure));
   }
   if (!is_dead) schedule_finish_report(run);
   job_table_.end_local_rank(run.job.id, rank, is_dead);

@@ -9,7 +9,6 @@
 #include "core/job/rank_host.hpp"
 #include "core/job/rank_sessions.hpp"
 #include "core/job/stdio_relay.hpp"
-#include "core/job/wrapped_programs.hpp"
 
 namespace banyan {
 
@@ -29,8 +28,10 @@ class JobRunner : public RankEvents {
   void set_capacity_check(CapacityCheck check) { check_capacity_ = std::move(check); }
   StdioRelay& get_stdio_relay() { return stdio_relay_; }
   // See FenceParticipant::RankPoller.
-  bool poll_ranks(JobId job_id, const IndexSet& ranks);
-  void watch_program(JobId job_id, Rank rank, WrappedPrograms::Program program);
+  bool poll_ranks(JobId job_id, const IndexSet& ranks) {
+    host_->poll_ranks(job_id, ranks);
+    return !host_->has_terminating_rank(job_id, ranks);
+  }
   bool is_rank_terminating(JobId job_id, Rank rank) {
     return host_->has_terminating_rank(job_id, IndexSet::from_indexes({rank}));
   }
@@ -67,9 +68,7 @@ class JobRunner : public RankEvents {
     Phase phase = Phase::kPreparing;
     bool has_started_ranks = false;
     RankSessions sessions;
-    std::optional<WrappedPrograms> programs;
-    IndexSet ranks_without_program;  // reported as dead while their wrappers run
-    wire::JobDrainedT usage;         // of the ranks that have exited
+    wire::JobDrainedT usage;  // of the ranks that have exited
     std::optional<wire::RanksFailedT> unreported_failures;
     std::vector<Frame> reported_events;  // for a new root
     // Of the first of reported_events. The sequence is 0 once it is acknowledged.
@@ -112,8 +111,6 @@ class JobRunner : public RankEvents {
   void finish_launch_step(Run& run, const std::optional<LaunchError>& error, Frame vote);
   void request_abort(Run& run, int exit_status, std::string reason);
   void end_rank(Run& run, Rank rank, RankExit exit);
-  void report_program_end(Run& run, Rank rank);
-  void replace_program_end(Run& run, const wire::RanksFailedT& failure);
   void add_failure(Run& run, wire::RanksFailedT failure);
   void report_failures(Run& run);
   void schedule_finish_report(Run& run);

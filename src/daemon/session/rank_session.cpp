@@ -9,7 +9,6 @@
 #include "os/io/io.hpp"
 #include "os/io/socket_buffer.hpp"
 #include "os/io/system_error.hpp"
-#include "os/process/termination.hpp"
 #include "rank_abi/rank_protocol.hpp"
 #include "rank_abi/store_reader.hpp"
 #include "wire/struct_span.hpp"
@@ -59,8 +58,7 @@ void RankSession::open_sockets(RankInheritance& inheritance) {
           [this] {
             // The rank may be waiting for an answer. A burst would have used the ring.
             if (std::exchange(has_small_send_, false)) context_.node.messenger.flush_sends();
-          },
-      .on_first_writer = [this](pid_t pid) { program_pid_ = pid; }};
+          }};
   session_stream_.emplace(context_.io_context, std::move(session_socket), std::move(callbacks));
   event_socket_ = event_socket.get();
   unused_event_socket_ = std::move(event_socket);
@@ -126,29 +124,6 @@ void RankSession::handle_request(const wire::rank::Initialize& request, ByteSpan
   context_.node.fence.require_tables(job_.id);
   if (version < kFlagChangeProtocolVersion) outbox_.disable_flag_changes();
   context_.node.job_runner.on_rank_initialized(job_.id, rank_, RankInterface::kLibbanyan);
-  watch_wrapped_program();
-}
-
-// The rank's own pid is unknown until its spawn is reported, so has_ended compares it again.
-void RankSession::watch_wrapped_program() {
-  JobRunner& runner = context_.node.job_runner;
-  const pid_t pid = program_pid_;
-  if (pid == 0 || pid == runner.find_rank_pid(job_.id, rank_)) return;
-  runner.watch_program(
-      job_.id, rank_,
-      {.is_terminating =
-           [pid] { return os::is_process_terminating(pid) || os::has_process_ended(pid); },
-       .has_ended =
-           [&runner, pid, job_id = job_.id, rank = rank_] {
-             return os::has_process_ended(pid) && pid != runner.find_rank_pid(job_id, rank);
-           },
-       .detach_session =
-           [weak_self = weak_from_this()] {
-             const auto self = weak_self.lock();
-             if (!self) return;
-             self->handle_written_requests();
-             self->close_session();
-           }});
 }
 
 void RankSession::handle_request(const wire::rank::Finalize& /*request*/, ByteSpan /*payload*/) {

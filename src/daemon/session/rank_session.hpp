@@ -97,7 +97,6 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
 
   bool is_open() const { return session_stream_.has_value(); }
   bool is_valid_rank(Rank rank) const { return rank < job_.map.get_rank_count(); }
-  void watch_wrapped_program();
   bool has_stored_value(std::string_view key) const;
   // The result may be called after the session has been destroyed.
   CollectiveCompletion make_completion(uint64_t request_id, bool is_event = false);
@@ -122,7 +121,6 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   std::optional<net::FrameStream> event_stream_;
   os::FileDescriptor unused_event_socket_;  // until event_stream_ exists
   int event_socket_ = -1;                   // owned by one of the two
-  pid_t program_pid_ = 0;                   // of the caller of banyan_init; 0 if unknown
   RefusedPuts refused_puts_;
   SendWindow window_;
   std::shared_ptr<PayloadSlotServer> payload_slots_;  // shared with the queued fragments

@@ -5,7 +5,6 @@
 #include <array>
 #include <asio/local/stream_protocol.hpp>
 #include <asio/post.hpp>
-#include <cstring>
 
 #include "net/frame_queue.hpp"
 #include "wire/frame_reader.hpp"
@@ -16,29 +15,6 @@ namespace {
 // Bytes that one event reads before other streams are served.
 constexpr size_t kReadBudgetBytes = size_t{256} << 10;
 
-void set_credential_passing(int socket, bool is_enabled) {
-  const int value = is_enabled ? 1 : 0;
-  setsockopt(socket, SOL_SOCKET, SO_PASSCRED, &value, sizeof value);
-}
-
-// The process that wrote the next unread byte, or 0. Returns nothing if a read would block.
-std::optional<pid_t> peek_writer_pid(int socket) {
-  char byte = 0;
-  iovec vector{&byte, 1};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred))> buffer{};
-  msghdr message{.msg_iov = &vector,
-                 .msg_iovlen = 1,
-                 .msg_control = buffer.data(),
-                 .msg_controllen = buffer.size()};
-  const ssize_t size = recvmsg(socket, &message, MSG_DONTWAIT | MSG_PEEK);
-  if (size < 0 && errno == EAGAIN) return std::nullopt;
-  const cmsghdr* control = CMSG_FIRSTHDR(&message);
-  if (size <= 0 || control == nullptr || control->cmsg_type != SCM_CREDENTIALS) return 0;
-  ucred credentials{};
-  std::memcpy(&credentials, CMSG_DATA(control), sizeof credentials);
-  return credentials.pid;
-}
-
 }  // namespace
 
 // Pending handlers share the state, so it outlives the FrameStream.
@@ -47,9 +23,7 @@ class FrameStream::State : public std::enable_shared_from_this<State> {
   State(asio::io_context& context, os::FileDescriptor socket, Callbacks callbacks)
       : context_(context),
         socket_(context, asio::local::stream_protocol(), socket.release()),
-        callbacks_(std::move(callbacks)) {
-    if (callbacks_.on_first_writer) set_credential_passing(socket_.native_handle(), true);
-  }
+        callbacks_(std::move(callbacks)) {}
 
   void send_frame(Frame frame) {
     if (!socket_.is_open()) return;
@@ -116,13 +90,6 @@ class FrameStream::State : public std::enable_shared_from_this<State> {
         return;
       }
       if (budget_bytes == 0) break;
-      if (callbacks_.on_first_writer) {
-        const auto pid = peek_writer_pid(socket_.native_handle());
-        if (!pid) break;
-        set_credential_passing(socket_.native_handle(), false);
-        std::exchange(callbacks_.on_first_writer, nullptr)(*pid);
-        continue;
-      }
       const auto space = reader_.prepare_space();
       const ssize_t result =
           recv(socket_.native_handle(), space.data(), space.size(), MSG_DONTWAIT);

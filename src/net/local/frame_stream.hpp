@@ -23,9 +23,6 @@ class FrameStream {
     std::function<void()> on_drained;
     // Optional. The frames of one event have been handled.
     std::function<void()> on_frames_handled;
-    // Optional. Precedes the first frame, with the process that wrote it, or with 0 if that is
-    // outside this PID namespace or wrote before the construction.
-    std::function<void(pid_t)> on_first_writer;
   };
 
   FrameStream(asio::io_context& context, os::FileDescriptor socket, Callbacks callbacks);

@@ -1,14 +1,12 @@
 #include "os/process/termination.hpp"
 
 #include <fmt/format.h>
-#include <poll.h>
 
 #include <charconv>
 #include <csignal>
 #include <filesystem>
 
 #include "os/io/io.hpp"
-#include "os/process/process.hpp"
 
 namespace banyan::os {
 namespace {
@@ -70,13 +68,6 @@ bool is_process_terminating(pid_t pid) {
     if (!line.empty() && !is_thread_terminating(line)) return false;
   }
   return true;
-}
-
-bool has_process_ended(pid_t pid) {
-  const FileDescriptor pidfd = open_pidfd(pid);
-  if (!pidfd) return ::kill(pid, 0) != 0 && errno == ESRCH;
-  pollfd request{pidfd.get(), POLLIN, 0};
-  return ::poll(&request, 1, 0) > 0 || is_exit_pending(pid);
 }
 
 int find_pending_wait_status(pid_t pid) {

@@ -8,10 +8,6 @@ namespace banyan::os {
 // only after the kernel has written a core dump and released the memory, which can take seconds.
 bool is_process_terminating(pid_t pid);
 
-// Whether the process, which need not be a child, has exited, is dumping core or is releasing its
-// memory. False in case of doubt.
-bool has_process_ended(pid_t pid);
-
 bool is_dumping_core(pid_t pid);
 
 // The wait status of a process that is dumping core or releasing its memory, or 0. Linux hides it

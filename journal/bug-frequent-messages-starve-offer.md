@@ -7,8 +7,8 @@ The independent tester of the message fixes found it: a held byte arrived after 
 **Fix.** The blocked times of a source's receives add up (`AwaitDelay`). The byte arrives after 0.1 s.
 
 The delay does not count from the offer, and an await still ends with its receive. Otherwise a receiver that goes on to compute could hold the
-sender's only overdraft, and with it a third rank's blocked receive. So a rank that only polled took no offer, which was
-[fixed later](bug-polls-starve-sender.md).
+sender's only overdraft, and with it a third rank's blocked receive. So a rank that only polls, or always finds a message queued, takes no offer:
+`polls_starve_sender`, an expected failure.
 
 **Tests.** The reproducers `frequent_messages_starve_offer` and `short_timeouts_starve_sender`.
 

@@ -324,7 +324,7 @@ banyan_status_t banyan_wait_for_failure(uint64_t known_epoch, int timeout_ms) {
 int banyan_get_event_fd(void) {
   int descriptor = -1;
   call_session([&](Session& session) {
-    descriptor = session.open_event_descriptor();
+    descriptor = session.get_connection().open_event_descriptor();
     return Status::kOk;
   });
   return descriptor;

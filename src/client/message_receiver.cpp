@@ -196,19 +196,6 @@ void MessageReceiver::set_source_awaited(Rank rank, bool is_awaited) {
       wire::rank::CreateAwaitSource(connection_.get_builder(), rank, is_awaited));
 }
 
-void MessageReceiver::accept_offer() {
-  if (!next_acceptance_time_.has_passed()) return;
-  next_acceptance_time_ = Deadline(kOfferIntervalMs);
-  connection_.queue_request(wire::rank::CreateAcceptOffer(connection_.get_builder(), false));
-  connection_.write_requests();
-}
-
-void MessageReceiver::accept_offers_periodically() {
-  if (std::exchange(next_acceptance_time_, {}).get_remaining_ms() < 0) return;
-  connection_.queue_request(wire::rank::CreateAcceptOffer(connection_.get_builder(), true));
-  connection_.write_requests();
-}
-
 void MessageReceiver::abandon_receive(Rank rank) {
   for (auto& entry : find_partial_messages(partial_messages_, rank)) entry.second.is_stalled = true;
   if (rank == BANYAN_ANY_RANK) {

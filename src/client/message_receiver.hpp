@@ -48,10 +48,6 @@ class MessageReceiver {
   // Lets `rank`, which may be BANYAN_ANY_RANK, exceed its send window for the next message.
   // Idempotent.
   void set_source_awaited(Rank rank, bool is_awaited);
-  // For a receive that does not block: accepts one sender's offer per kOfferIntervalMs.
-  void accept_offer();
-  // For a rank that may wait on its event descriptor instead of a receive. Idempotent.
-  void accept_offers_periodically();
   // The reference stays valid.
   AwaitDelay& get_await_delay(Rank rank) {
     return rank == BANYAN_ANY_RANK ? any_source_await_delay_ : sources_[rank].await_delay;
@@ -108,7 +104,6 @@ class MessageReceiver {
   uint32_t fragment_size_ = kMaxFragmentSize;
   uint32_t unreported_cost_ = 0;
   AwaitDelay any_source_await_delay_;
-  Deadline next_acceptance_time_{0};  // none once the acceptance is periodic
   bool is_paused_ = false;
   bool is_any_source_requested_ = false;
   bool is_any_source_awaited_ = false;

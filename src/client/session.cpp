@@ -280,7 +280,6 @@ Status Session::receive_message(Rank source, Deadline deadline, banyan_message_t
            (connection_.has_event_descriptor() && receiver_.has_incoming_message(source));
   };
   const bool is_poll = deadline.has_passed();
-  if (is_poll) receiver_.accept_offer();
   bool awaits_source = false;
   const auto is_done = [&] {
     if (receiver_.has_message(source)) return true;
@@ -311,11 +310,6 @@ Status Session::receive_message(Rank source, Deadline deadline, banyan_message_t
     receiver_.end_any_source_wait();
   }
   return Status::kRanksLost;
-}
-
-int Session::open_event_descriptor() {
-  receiver_.accept_offers_periodically();
-  return connection_.open_event_descriptor();
 }
 
 Status Session::read_dead_ranks(IndexSet& dead_ranks, uint64_t& epoch) {

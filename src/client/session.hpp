@@ -50,7 +50,6 @@ class Session {
   Status flush_messages(Deadline deadline, IndexSet& failed_destinations);
   Status receive_message(Rank source, Deadline deadline, banyan_message_t& message);
 
-  int open_event_descriptor();
   Status read_dead_ranks(IndexSet& dead_ranks, uint64_t& epoch);
   Status wait_for_failure(uint64_t known_epoch, Deadline deadline);
 

@@ -36,8 +36,6 @@ inline constexpr size_t kFragmentHeadroomSize = 64;
 inline constexpr uint32_t kMinZeroCopyWindowCost = 1 << 20;
 
 inline constexpr Rank kAnySource = UINT32_MAX;
-// A rank whose receives do not block accepts one offer per interval.
-inline constexpr int kOfferIntervalMs = 100;
 
 // The progress of one rank's sends to `destination` since the previous SendOutcome.
 struct SendOutcome {

@@ -66,8 +66,6 @@ Frame draw_request(FuzzInput& input) {
           rank::AwaitSourceT{.source = input.draw_number(), .is_awaited = input.ConsumeBool()});
     case 21:
       return make_frame(rank::OfferMessageT{.destination = input.draw_number()});
-    case 22:
-      return make_frame(rank::AcceptOfferT{.is_periodic = input.ConsumeBool()});
     default:
       rank::SendT request;
       request.fragment = std::make_unique<rank::Fragment>(rank::Fragment{

@@ -5,22 +5,12 @@ namespace {
 
 constexpr Duration kOverdraftTimeout = std::chrono::milliseconds(50);
 
-// The first of `candidates` from next_source on, in cyclic order. Moves next_source past it.
-Rank select_source(const IndexSet& candidates, Rank& next_source) {
-  const Rank source =
-      candidates.find_next(next_source).value_or(candidates.get_ranges().front().first);
-  next_source = source + 1;
-  return source;
-}
-
 }  // namespace
 
 void AwaitedSources::set_source_awaited(Rank source, bool is_awaited) {
   const bool has_changed =
       is_awaited ? named_sources_.insert(source).second : named_sources_.erase(source) > 0;
-  if (has_changed && !chosen_sources_.contains(source) && !is_accepted(source)) {
-    send_await(source, is_awaited);
-  }
+  if (has_changed && !chosen_sources_.contains(source)) send_await(source, is_awaited);
 }
 
 void AwaitedSources::set_any_source_awaited(bool is_awaited) {
@@ -37,32 +27,12 @@ void AwaitedSources::add_offer(Rank source) {
   if (is_any_source_awaited_ && !stall_timer_.is_pending()) choose_next_source();
 }
 
-void AwaitedSources::accept_offer(Rank source) {
-  if (!offering_sources_.contains(source) || !accepted_sources_.insert(source).second) return;
-  if (!has_blocked_receive(source)) send_await(source, true);
-}
-
-void AwaitedSources::accept_next_offer() {
-  if (has_offers()) accept_offer(select_source(offering_sources_, next_accepted_source_));
-}
-
-void AwaitedSources::revoke_acceptance(Rank source) {
-  if (accepted_sources_.erase(source) > 0 && !has_blocked_receive(source)) {
-    send_await(source, false);
-  }
-}
-
-void AwaitedSources::revoke_all_acceptances() {
-  while (!accepted_sources_.empty()) revoke_acceptance(*accepted_sources_.begin());
-}
-
 void AwaitedSources::handle_fragment(const Record& record) {
   const Rank source = record.source();
   if (offering_sources_.contains(source)) offering_sources_.erase(source);
   if (is_last_fragment(record)) {
     set_source_awaited(source, false);
     set_any_source_awaited(false);
-    revoke_acceptance(source);
   } else if (chosen_sources_.contains(source)) {
     set_chosen_sources(IndexSet::from_indexes({source}));
   }
@@ -77,15 +47,16 @@ void AwaitedSources::end_sources(IndexRange sources) {
 void AwaitedSources::choose_next_source() {
   const IndexSet candidates = offering_sources_ - chosen_sources_;
   if (candidates.empty()) return;
-  const Rank source = select_source(candidates, next_chosen_source_);
+  const Rank source =
+      candidates.find_next(next_chosen_source_).value_or(candidates.get_ranges().front().first);
+  next_chosen_source_ = source + 1;
   set_chosen_sources(chosen_sources_ | IndexSet::from_indexes({source}));
 }
 
 void AwaitedSources::set_chosen_sources(const IndexSet& sources) {
   for (const Rank source :
        ((sources - chosen_sources_) | (chosen_sources_ - sources)).to_vector()) {
-    if (named_sources_.contains(source) || is_accepted(source)) continue;
-    send_await(source, sources.contains(source));
+    if (!named_sources_.contains(source)) send_await(source, sources.contains(source));
   }
   chosen_sources_ = sources;
   if (sources.empty()) {

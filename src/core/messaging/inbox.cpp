@@ -34,7 +34,6 @@ void Inbox::report_consumed(uint32_t cost) {
 void Inbox::set_paused(bool is_paused) {
   is_paused_ = is_paused;
   if (!is_paused) release_chosen_source();
-  if (is_paused) awaited_sources_.revoke_all_acceptances();
   push_queued_fragments();
 }
 
@@ -54,7 +53,6 @@ void Inbox::request_message(Rank source, bool allows_read_ahead) {
 void Inbox::withdraw_request(Rank source) {
   if (requested_sources_.erase(source) == 0) return;
   allows_read_ahead_ = false;
-  if (can_push()) awaited_sources_.accept_offer(source);
   if (source != chosen_source_ && sources_to_check_.erase(source) > 0) await_fragment(source);
 }
 
@@ -72,22 +70,9 @@ void Inbox::set_any_source_awaited(bool is_awaited) {
   awaited_sources_.set_any_source_awaited(is_awaited && message_counts_.empty());
 }
 
-void Inbox::accept_offer(bool is_periodic) {
-  accepts_periodically_ = accepts_periodically_ || is_periodic;
-  if (can_push() && !is_paused_) awaited_sources_.accept_next_offer();
-  schedule_acceptance();
-}
-
-void Inbox::schedule_acceptance() {
-  if (!accepts_periodically_ || !awaited_sources_.has_offers()) return;
-  offer_timer_.start_unless_pending(std::chrono::milliseconds(kOfferIntervalMs),
-                                    [this] { accept_offer(/*is_periodic=*/true); });
-}
-
 void Inbox::handle_offer(NodeIndex origin, Rank source) {
   if (context_.has_ended(source)) return;
   awaited_sources_.add_offer(source);
-  schedule_acceptance();
   context_.send_control(origin, RecordKind::OfferReceived, source, rank_);
 }
 
@@ -110,7 +95,6 @@ void Inbox::handle_fragment(NodeIndex origin, const Record& record, ByteSpan dat
   }
   // Before the Delivered record, so that the next message stays within the send window.
   awaited_sources_.handle_fragment(record);
-  if (is_paused_) awaited_sources_.revoke_acceptance(source);
   const Record delivered = make_record(RecordKind::Delivered, record.job_id(), source, rank_, cost,
                                        is_last_fragment(record) ? 1 : 0);
   if (record.is_awaited()) {
@@ -127,8 +111,7 @@ void Inbox::handle_pull_end(Rank source) {
 }
 
 void Inbox::handle_pull_ready(Rank source) {
-  if (requested_sources_.contains(source) || source == chosen_source_ ||
-      (is_paused_ && awaited_sources_.is_accepted(source))) {
+  if (requested_sources_.contains(source) || source == chosen_source_) {
     sources_to_check_.insert(source);
   }
   push_queued_fragments();
@@ -166,7 +149,6 @@ void Inbox::queue_fragment(const Record& record, ByteSpan data) {
 
 void Inbox::push_fragment(const Record& record, ByteSpan data) {
   pushed_cost_ += get_fragment_cost(data.size());
-  if (!can_push()) awaited_sources_.revoke_all_acceptances();
   listener_->on_fragment({record.source(), record.tag(), record.message_size(), record.offset()},
                          data);
   release_credit(record);

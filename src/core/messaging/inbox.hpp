@@ -30,7 +30,6 @@ class Inbox {
         window_(get_push_window(node_rank_count, context.fragment_size)),
         grant_pool_(context, rank, get_grant_window(node_rank_count, context.fragment_size)),
         awaited_sources_(context, rank),
-        offer_timer_(context.scheduler),
         stall_timer_(context.scheduler) {}
 
   GrantPool& get_grant_pool() { return grant_pool_; }
@@ -45,7 +44,6 @@ class Inbox {
   void request_any_message(bool allows_read_ahead);
   void set_source_awaited(Rank source, bool is_awaited);
   void set_any_source_awaited(bool is_awaited);
-  void accept_offer(bool is_periodic);
 
   void handle_fragment(NodeIndex origin, const Record& record, ByteSpan data);
   void handle_pull_end(Rank source);
@@ -58,7 +56,6 @@ class Inbox {
 
  private:
   bool can_push() const { return listener_ != nullptr && pushed_cost_ < window_; }
-  void schedule_acceptance();
   void queue_fragment(const Record& record, ByteSpan data);
   void push_fragment(const Record& record, ByteSpan data);
   void push_chunk(const FragmentBacklog::Chunk& chunk);
@@ -84,8 +81,6 @@ class Inbox {
   FragmentBacklog fragments_;
   std::map<Rank, uint32_t> message_counts_;  // last fragments in fragments_, by source; never 0
   AwaitedSources awaited_sources_;
-  bool accepts_periodically_ = false;
-  Timer offer_timer_;
   IndexSet watched_sources_;
   IndexSet reported_sources_;  // on_source_ended has run
 

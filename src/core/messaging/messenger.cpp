@@ -165,10 +165,6 @@ void Messenger::set_source_awaited(JobId job_id, Rank rank, Rank source, bool is
   }
 }
 
-void Messenger::accept_offer(JobId job_id, Rank rank, bool is_periodic) {
-  if (Inbox* inbox = implementation_->find_inbox(job_id, rank)) inbox->accept_offer(is_periodic);
-}
-
 bool Messenger::offer_message(JobId job_id, Rank rank, Rank destination) {
   JobEndpoint* endpoint = implementation_->find_endpoint(job_id);
   return endpoint == nullptr || endpoint->get_outbox().offer_message(rank, destination);

@@ -67,10 +67,6 @@ class Messenger {
   // state also ends when the last fragment of a message from `source` arrives. kAnySource
   // stands for the sources that have called offer_message, in turn.
   void set_source_awaited(JobId job_id, Rank rank, Rank source, bool is_awaited);
-  // For a rank whose receives do not block: awaits the next source that has called offer_message,
-  // for as long as its fragments can be pushed at once. is_periodic repeats that after each
-  // kOfferIntervalMs. While delivery is paused, withdraw_request does so for one fragment.
-  void accept_offer(JobId job_id, Rank rank, bool is_periodic);
   // The window of `rank` has no space for its next fragment to `destination`. Returns false if that
   // is no rank, or if on_offer_completed has not followed the previous offer.
   [[nodiscard]] bool offer_message(JobId job_id, Rank rank, Rank destination);

@@ -33,13 +33,12 @@ RankSession::Context::Context(asio::io_context& io_context, Node& node)
     (dispatcher.add_handler<Requests>(handler), ...);
   };
   namespace rank = wire::rank;
-  add_handlers.
-  operator()<rank::Initialize, rank::Finalize, rank::Abort, rank::Put, rank::Synchronize,
-             rank::Fence, rank::Fetch, rank::Prefetch, rank::Send, rank::AttachPayloadSlots,
-             rank::AttachRing, rank::DrainRing, rank::AttachBarrierPage, rank::DrainBarrierPage,
-             rank::ReportConsumed, rank::PauseDelivery, rank::WatchSource, rank::RequestMessage,
-             rank::RequestAnyMessage, rank::WithdrawRequest, rank::AwaitSource, rank::AcceptOffer,
-             rank::OfferMessage, rank::ResetProgress>();
+  add_handlers.operator()<
+      rank::Initialize, rank::Finalize, rank::Abort, rank::Put, rank::Synchronize, rank::Fence,
+      rank::Fetch, rank::Prefetch, rank::Send, rank::AttachPayloadSlots, rank::AttachRing,
+      rank::DrainRing, rank::AttachBarrierPage, rank::DrainBarrierPage, rank::ReportConsumed,
+      rank::PauseDelivery, rank::WatchSource, rank::RequestMessage, rank::RequestAnyMessage,
+      rank::WithdrawRequest, rank::AwaitSource, rank::OfferMessage, rank::ResetProgress>();
 }
 
 void RankSession::open_sockets(RankInheritance& inheritance) {
@@ -331,10 +330,6 @@ void RankSession::handle_request(const wire::rank::WithdrawRequest& request, Byt
 void RankSession::handle_request(const wire::rank::AwaitSource& request, ByteSpan /*payload*/) {
   context_.node.messenger.set_source_awaited(job_.id, rank_, request.source(),
                                              request.is_awaited());
-}
-
-void RankSession::handle_request(const wire::rank::AcceptOffer& request, ByteSpan /*payload*/) {
-  context_.node.messenger.accept_offer(job_.id, rank_, request.is_periodic());
 }
 
 void RankSession::handle_request(const wire::rank::OfferMessage& request, ByteSpan /*payload*/) {

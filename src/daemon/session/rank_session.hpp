@@ -82,7 +82,6 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   void handle_request(const wire::rank::RequestAnyMessage& request, ByteSpan payload);
   void handle_request(const wire::rank::WithdrawRequest& request, ByteSpan payload);
   void handle_request(const wire::rank::AwaitSource& request, ByteSpan payload);
-  void handle_request(const wire::rank::AcceptOffer& request, ByteSpan payload);
   void handle_request(const wire::rank::OfferMessage& request, ByteSpan payload);
   void handle_request(const wire::rank::ResetProgress& request, ByteSpan payload);
 

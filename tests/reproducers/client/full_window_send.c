@@ -6,28 +6,22 @@ static void wait_for_file(const char* path) {
   while (access(path, F_OK) != 0) usleep(10000);
 }
 
-/* Ranks 1 and 2 compute and hold the send window of rank 0, which then sends to rank 3.
+/* Ranks 1 and 2 compute and hold the send window of rank 0, which then sends 1 byte to rank 3.
    The argument says what rank 3 does:
      finalize_before   finalizes before that send
      finalize_known    the same, and a receive has told rank 0
      finalize_after    finalizes while the send is pending
      short_timeouts    receives from rank 0, with timeouts of 20 ms
-     polls             the same, with timeouts of 0
-     polls_any         polls BANYAN_ANY_RANK
-     polls_descriptor  polls only while its event descriptor is readable
-     polls_paused      polls while it leaves more messages of rank 4 unreceived than it can hold
-     polls_briefly     polls once, then computes while rank 4 is blocked in a receive from rank 0 */
+     polls             the same, with timeouts of 0 */
 int main(int argument_count, char** arguments) {
   const char* mode = arguments[argument_count - 1];
-  const int is_polled = strncmp(mode, "polls", 5) == 0;
-  const int is_paused = strcmp(mode, "polls_paused") == 0;
-  const int is_brief = strcmp(mode, "polls_briefly") == 0;
-  void* data = calloc(4, MIB);
+  const int is_polled = strcmp(mode, "polls") == 0;
   const int is_received = is_polled || strcmp(mode, "short_timeouts") == 0;
   const banyan_job_info_t job = initialize_rank();
   banyan_message_t message;
   CHECK(banyan_fence(NULL, NULL));
   if (job.rank == 0) {
+    void* data = calloc(1, MIB);
     banyan_request_t requests[3];
     wait_for_file("computing1");
     wait_for_file("computing2");
@@ -36,16 +30,9 @@ int main(int argument_count, char** arguments) {
     banyan_flush(500, NULL);
     if (strcmp(mode, "finalize_before") == 0) wait_for_file("finalized");
     if (strcmp(mode, "finalize_known") == 0) banyan_recv(3, -1, &message);
-    if (is_paused) wait_for_file("paused");
-    const size_t polled_size = is_brief ? 4 * MIB : MIB / 4;
-    CHECK(banyan_isend(3, 0, data, is_polled ? polled_size : 1, &requests[2]));
+    CHECK(banyan_isend(3, 0, data, 1, &requests[2]));
     banyan_flush(200, NULL);
     create_file("sent");
-    if (is_brief) {
-      wait_for_file("polled");
-      banyan_flush(500, NULL);
-      CHECK(banyan_isend(4, 0, data, 1, &requests[2]));
-    }
     const banyan_status_t status = banyan_wait(requests[2], 10000);
     const banyan_status_t expected = is_received ? BANYAN_OK : BANYAN_ERR_RANKS_LOST;
     printf("%s %s: %s\n", status == expected ? "PASS" : "FAULT", mode, banyan_strerror(status));
@@ -56,29 +43,9 @@ int main(int argument_count, char** arguments) {
     CHECK(banyan_recv(0, -1, &message));
   } else if (job.rank == 3) {
     if (strcmp(mode, "finalize_after") == 0) wait_for_file("sent");
-    while (is_paused && access("paused", F_OK) != 0) banyan_wait_for_failure(0, 20);
-    if (is_brief) {
-      wait_for_file("sent");
-      banyan_recv(0, 0, &message);
-      create_file("polled");
-      wait_for_file("completed");
-    }
-    const banyan_rank_t source = strcmp(mode, "polls_any") == 0 ? BANYAN_ANY_RANK : 0;
-    do {
+    while (is_received && banyan_recv(0, is_polled ? 0 : 20, &message) == BANYAN_ERR_TIMEOUT) {
       usleep(1000);
-      if (strcmp(mode, "polls_descriptor") == 0) {
-        poll(&(struct pollfd){banyan_get_event_fd(), POLLIN, 0}, 1, -1);
-      }
-    } while (is_received &&
-             banyan_recv(source, is_polled ? 0 : 20, &message) == BANYAN_ERR_TIMEOUT);
-  } else if (job.rank == 4 && is_brief) {
-    CHECK(banyan_recv(0, -1, &message));
-  } else if (job.rank == 4 && is_paused) {
-    banyan_request_t requests[40];
-    for (int index = 0; index < 40; ++index) CHECK(banyan_isend(3, 0, data, MIB, &requests[index]));
-    CHECK(banyan_wait(requests[30], -1));
-    banyan_flush(500, NULL);
-    create_file("paused");
+    }
   }
   banyan_finalize();
   if (job.rank == 3) create_file("finalized");

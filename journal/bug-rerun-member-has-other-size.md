@@ -6,8 +6,8 @@
   the sizes of released commands on a tree with dead or drained nodes.
 - **Fix.** The root keeps a replicated record of the rank counts of the last 1,024 ensemble commands without `-n`, by a hash of the command.
   `--member-indexes` takes its `-n` from there.
-- **Not covered.** A changed command, another tree and a cold launch took the current slots.
+- **Not covered.** A changed command, another tree, a cold launch and programs with their own placement options take the current slots.
 - **Tests.** The reproducers `queue/rerun_member_has_other_size` and `queue/rerun_member_grows_after_resume`.
 - **Cost.** A record of up to 16 KiB is replicated for each such submission, and a rerun takes one more round trip.
 
-Changed commands have [their own fix](bug-changed-rerun-has-other-size.md).
+The remainder is `changed_rerun_has_other_size`, expected to fail.

@@ -146,11 +146,9 @@ int run_on_resident_tree(RunRequest& request, std::optional<TerminationDeferral>
                   check_interruption);
   request.placement.excluded_hosts =
       set_host_aliases(request.placement.excluded_hosts, tree.get_description().launch_host);
-  const std::optional<EnsembleKey> key = hash_ensemble_command(request);
-  const bool has_all_members = request.placement.member_indexes.empty();
-  if (key && !has_all_members) {
-    request.placement.rank_count = fetch_ensemble_rank_count(tree, *key);
-    request.placement.fills_slots = true;
+  const std::optional<uint64_t> command_hash = hash_ensemble_command(request);
+  if (command_hash && !request.placement.member_indexes.empty()) {
+    request.placement.rank_count = fetch_ensemble_rank_count(tree, *command_hash);
   }
   const Placement placement = place_on_live_nodes(tree.get_description(), request.placement);
   LaunchPlan plan = plan_jobs(request, placement);
@@ -159,11 +157,9 @@ int run_on_resident_tree(RunRequest& request, std::optional<TerminationDeferral>
   plan.tree.launch_timeout_ms =
       std::chrono::ceil<std::chrono::milliseconds>(request.tree.launch_timeout).count();
   wire::SubmitOptionsT options = make_submit_options(request, plan, tree.get_description());
-  // A record of a rerun would give its size to the same rerun of a later ensemble.
-  if (key && !request.placement.rank_count) {
+  if (command_hash) {
     const uint32_t member_size = placement.rank_count / placement.member_maps.size();
-    options.ensemble_size = {key->command_hash, has_all_members ? key->counts_hash : 0,
-                             member_size * request.placement.member_count};
+    options.ensemble_size = {*command_hash, member_size * request.placement.member_count};
   }
   if (request.is_detached && !request.is_dry_run) {
     return start_detached_jobs(plan, tree, options, request.returns_once_queued);

@@ -70,7 +70,6 @@ PlacementRequest select_members(std::span<const Host> nodes, PlacementRequest re
                      request.member_count, request.member_count - 1);
   }
   const uint32_t count = request.member_indexes.size();
-  if (!request.rank_count) request.fills_slots = true;
   if (!request.rank_count && request.node_count && request.ranks_per_node) {
     request.rank_count = *request.node_count * *request.ranks_per_node;
   }

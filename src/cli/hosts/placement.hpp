@@ -40,7 +40,6 @@ struct PlacementRequest {
   uint32_t plane_size = 1;
   bool has_distribution = false;  // an option or variable has selected it
   bool allows_oversubscription = false;
-  bool fills_slots = false;  // the members are part of an ensemble that has a rank in every slot
   bool can_queue_members = false;  // they need not all fit at once
   std::vector<CpuDemand>
       cpu_demands;  // of a member's programs; empty if their CPU counts are equal
@@ -77,8 +76,8 @@ uint32_t count_requested_nodes(std::span<const Host> nodes, const PlacementReque
 
 // Returns each member's ranks on `nodes`, which has the host of each node. Members share a node
 // only if there are too few nodes, and those that do not fit beside the others repeat their maps.
-// Spreads the ranks if nothing gives a slot count or, without fills_slots, if the request is cyclic
-// or has a node_count. Throws UsageError if the ranks do not fit or a limit is exceeded.
+// Spreads the ranks if the request is cyclic or has a node_count, or if nothing gives a slot count.
+// Throws UsageError if the ranks do not fit or a limit is exceeded.
 std::vector<RankMap> map_ranks(std::span<const Host> nodes, const PlacementRequest& request);
 
 // Leaves out the excluded hosts and the spares, and calls map_ranks or map_programs.

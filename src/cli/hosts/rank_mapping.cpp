@@ -168,10 +168,9 @@ std::vector<RankMap> map_slots(std::span<const Host> nodes, const PlacementReque
         sum_counts(slot_counts), slot_counts.size(),
         request.can_queue_members && request.member_count > 1 ? ", even for one member" : "");
   }
-  const bool requests_spreading = request.distribution == Distribution::kCyclic ||
-                                  request.distribution == Distribution::kSpreadBlock ||
-                                  (request.node_count && !request.ranks_per_node);
-  const bool is_spread = is_unlimited || (requests_spreading && !request.fills_slots);
+  const bool is_spread = is_unlimited || request.distribution == Distribution::kCyclic ||
+                         request.distribution == Distribution::kSpreadBlock ||
+                         (request.node_count && !request.ranks_per_node);
   if (!is_spread && !request.ranks_per_node && !request.cpu_demands.empty()) {
     fit_slots_to_cpus(nodes, request, slot_counts);
   }

@@ -6,16 +6,11 @@
 
 namespace banyan::cli {
 
-struct EnsembleKey {
-  uint64_t command_hash = 0;  // of the command apart from --member-indexes
-  uint64_t counts_hash = 0;   // of only the options that determine its size on given slots
-};
+// Identifies the command apart from --member-indexes. nullopt unless it is an ensemble that takes
+// its size from the tree's slots.
+std::optional<uint64_t> hash_ensemble_command(const RunRequest& request);
 
-// nullopt unless the command is an ensemble that takes its size from the tree's slots.
-std::optional<EnsembleKey> hash_ensemble_command(const RunRequest& request);
-
-// The ranks of the whole ensemble at the command's last submission. For a command without a record,
-// those of the last whole ensemble with its counts_hash, if there is one.
-std::optional<uint32_t> fetch_ensemble_rank_count(TreeClient& tree, const EnsembleKey& key);
+// The ranks of the whole ensemble at the command's last submission, if the tree has a record of it.
+std::optional<uint32_t> fetch_ensemble_rank_count(TreeClient& tree, uint64_t command_hash);
 
 }  // namespace banyan::cli

@@ -12,12 +12,5 @@ root_pid=$("$B" status --tree a.tree | sed -n '1s/.*(pid \([0-9]*\))/\1/p'); [ -
 rank_count=$(run_ensemble first --member-indexes 3)
 echo "the members had 3 ranks, and the rerun has $rank_count"
 [ "$rank_count" = 3 ] || exit 1
-# A changed command has the size of the last whole ensemble, also if it has rerun an earlier one.
-[ "$(run_ensemble restart --member-indexes 3)" = $current_size ] || exit 1
-if [ -z "$CONTROL" ]; then
-  "$B" nodes drain --tree a.tree --node-indexes 2,3 && [ "$(run_ensemble third)" = 2 ] &&
-    "$B" nodes resume --tree a.tree --node-indexes 2,3 || exit 2
-  [ "$(run_ensemble first --member-indexes 3)" = 3 ] && [ "$(run_ensemble restart --member-indexes 3)" = 2 ] || exit 1
-fi
 # A repetition of the whole ensemble takes the current slots, and so does its rerun.
 [ "$(run_ensemble first)" = $current_size ] && [ "$(run_ensemble first --member-indexes 3)" = $current_size ] || exit 1

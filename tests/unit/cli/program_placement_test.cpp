@@ -90,9 +90,6 @@ TEST(MemberIndexes, KeepTheIndexAndSizeOfEachMember) {
   EXPECT_EQ(list_hosts("a:2,b:2,c:2", "--members 50 -n 150 --member-indexes 23,7 air"),
             "7=aab 23=bcc");
   EXPECT_EQ(list_hosts("a:2,b:2,c:2", "--members 3 --member-indexes 2 air"), "2=aa");
-  EXPECT_EQ(
-      list_hosts("a:2,b:2,c:2,d:2", "--members 2 --distribution cyclic --member-indexes 1 air"),
-      "1=abab");
   EXPECT_EQ(list_hosts("a,b,c", "--members 9 --nodes 18 -n 36 --member-indexes 8 air"), "8=aabb");
   EXPECT_EQ(list_hosts("a,b", "--members 9 --member-indexes 4 -ppn 2 -n 2 air : -ppn 1 io"),
             "4=aab");

@@ -56,9 +56,11 @@ void TreeClient::run_until(const bool& is_done, RootConnection::Callbacks callba
                     tree_path_, tree_.loopback_scope->host));
   }
   if (failure->is_tree_gone) {
+    // After a confirmed stop, a remaining lock is that of a replaced root or of a blocked write.
     if (!tree_.nodes.empty() &&
         !os::wait_for_liveness_lock_release(tree_path_, tree_.nodes.front().incarnation,
-                                            kRootExitTimeout)) {
+                                            kRootExitTimeout) &&
+        !failure->is_stop_confirmed) {
       throw TreeLostError(
           TreeLostError::State::kUnknown,
           fmt::format("cannot reach the tree of {}, but its root still holds a lock on that file; "

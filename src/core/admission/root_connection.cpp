@@ -218,7 +218,7 @@ void RootConnection::end_search() {
 void RootConnection::fail_search(bool is_tree_gone) {
   close_links();
   const bool is_partly_gone = !named_root_ && (is_last_root_gone_ || !refusing_nodes_.empty());
-  callbacks_.on_failed({is_tree_gone, is_partly_gone, last_failure_});
+  callbacks_.on_failed({is_tree_gone, is_partly_gone, last_failure_, is_tree_stopping_});
 }
 
 void RootConnection::send_hello(LinkId link) {

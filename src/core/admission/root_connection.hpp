@@ -26,6 +26,7 @@ class RootConnection : private LinkHandler {
     bool is_tree_gone;
     bool is_partly_gone;  // a node or the last root has refused it, and no node has answered
     std::string detail;
+    bool is_stop_confirmed = false;  // the root or a relay has sent TreeStopping
   };
   struct Callbacks {
     // A new link has replaced any earlier one, whose last frames in both directions may be lost.

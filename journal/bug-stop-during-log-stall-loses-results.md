@@ -12,5 +12,4 @@
 
 **Test.** `tests/reproducers/commands/stop_during_log_stall_loses_results.sh`, whose stall now outlasts the answer to `stop`.
 
-**Open.** If the last write fails, as on a full disk, `stop` still discards the events without a message
-(`stop_with_unwritable_log_loses_results.sh`). No fix was tried. `TreeStopped` could carry the unwritten lines, for `stop` to append or print.
+A last write that fails is [another bug](bug-stop-with-unwritable-log-loses-results.md).

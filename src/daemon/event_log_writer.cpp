@@ -89,6 +89,11 @@ void EventLogWriter::start_flush(FlushHandler on_flushed) {
   wake_thread();
 }
 
+std::string EventLogWriter::get_failed_lines() {
+  const std::lock_guard lock(mutex_);
+  return failed_lines_;
+}
+
 void EventLogWriter::read_events(bool omits_untrusted_files, Reader reader) {
   const std::lock_guard lock(mutex_);
   readers_.emplace_back(omits_untrusted_files, std::move(reader));
@@ -135,6 +140,9 @@ void EventLogWriter::access_file() {
     lock.unlock();
     const std::string path = directory_.resolve_log_path();
     append_lines(path, lines);
+    lock.lock();
+    failed_lines_ = lines;
+    lock.unlock();
     for (const FlushHandler& on_flushed : flush_handlers) on_flushed(lines.empty());
     for (const auto& [omits_untrusted_files, reader] : readers) {
       reader(os::read_log_file(path, omits_untrusted_files) + lines);

@@ -37,6 +37,8 @@ class EventLogWriter {
   void flush_events();
   // Writes the events so far without delay. on_flushed runs on the file's thread.
   void start_flush(FlushHandler on_flushed);
+  // The lines that the last completed write has left unwritten. Does not block.
+  std::string get_failed_lines();
   // `reader` runs on the file's thread.
   void read_events(bool omits_untrusted_files, Reader reader);
   // Opens it on the file's thread without an event, so that a later rename does not hide it.
@@ -59,6 +61,7 @@ class EventLogWriter {
   std::condition_variable condition_;
   std::vector<std::string> hosts_;
   std::string unwritten_lines_;
+  std::string failed_lines_;
   std::vector<std::pair<bool, Reader>> readers_;  // the arguments of read_events
   std::vector<FlushHandler> flush_handlers_;
   std::optional<uint64_t> lock_id_;

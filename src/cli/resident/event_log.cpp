@@ -161,6 +161,23 @@ void sync_event_log(const std::string& tree_path) {
   }
 }
 
+void save_unwritten_events(const std::string& tree_path, const std::string& content) {
+  if (content.empty()) return;
+  const std::string path = get_event_log_path(tree_path);
+  const std::set<std::string> logged_lines = split_lines(os::read_log_file(path));
+  std::string lines;
+  for (const std::string& line : split_lines(content)) {
+    if (!logged_lines.contains(line)) lines += line + '\n';
+  }
+  os::end_partial_log_line(path);
+  lines.erase(0, os::append_to_log_file(path, lines, /*may_create=*/true));
+  if (lines.empty()) return;
+  fmt::print(
+      stderr,
+      "banyan: cannot write the event log {}; append these {} line(s) to keep their results:\n{}",
+      path, std::ranges::count(lines, '\n'), lines);
+}
+
 int execute_log_command(const std::optional<std::string>& tree_path, const std::string& log_path,
                         bool is_json) {
   if (!tree_path && log_path.empty()) throw UsageError("log needs --tree FILE or a log file");

@@ -10,6 +10,7 @@
 #include "cli/text/usage_error.hpp"
 #include "net/address.hpp"
 #include "net/local/frame_stream.hpp"
+#include "wire/client_relay_generated.h"
 #include "wire/dispatcher.hpp"
 #include "wire/launcher_generated.h"
 
@@ -100,8 +101,10 @@ void wait_for_tree(os::FileDescriptor root_socket, const std::string& tree_path)
         tree = make_tree_file(message, frame.payload);
       });
   answers.add_handler<wire::TreeStartedT>([&](const wire::TreeStartedT&) {
-    create_tree_file(tree_path, tree.value());
-    root.send_frame(make_frame(wire::DetachTreeT{}));
+    create_tree_file(tree_path, tree.value(), [&] {
+      root.queue_frame(make_frame(wire::DetachTreeT{}));
+      root.write_frames();
+    });
     has_started = true;
   });
   answers.add_handler<wire::TreeFailedT>(
@@ -112,6 +115,30 @@ void wait_for_tree(os::FileDescriptor root_socket, const std::string& tree_path)
   if (has_started) return;
   if (!tree) throw std::runtime_error("the root daemon terminated unexpectedly");
   wait_for_successor(*tree, tree_path);
+}
+
+// Also saves the events that the root cannot write, whose last copy would end with it.
+void request_stop(const std::string& tree_path) {
+  TreeClient tree(tree_path);
+  std::string unwritten_events;
+  const auto make_requests = [&] {
+    // The previous link may have ended within a line.
+    unwritten_events.resize(unwritten_events.rfind('\n') + 1);
+    return std::vector{make_frame(wire::StopRequestT{})};
+  };
+  try {
+    tree.exchange_frames(make_requests, [&](const Frame& frame) {
+      if (const auto* part = get_header<wire::LogContent>(frame)) {
+        unwritten_events += as_string_view(frame.payload.get_span());
+        if (part->is_last()) tree.get_connection().send_frame(make_frame(wire::LogReceiptT{}));
+      }
+      return frame.type == kFrameType<wire::TreeStopped>;
+    });
+  } catch (const TreeLostError&) {
+    save_unwritten_events(tree_path, unwritten_events);
+    throw;
+  }
+  save_unwritten_events(tree_path, unwritten_events);
 }
 
 }  // namespace
@@ -133,9 +160,7 @@ int execute_stop_command(const std::string& tree_path) {
   const std::string file_path = resolve_tree_path(tree_path);
   const uint64_t incarnation = read_tree_file(file_path).root.incarnation;
   try {
-    TreeClient(file_path).exchange_frames(make_frame(wire::StopRequestT{}), [](const Frame& frame) {
-      return frame.type == kFrameType<wire::TreeStopped>;
-    });
+    request_stop(file_path);
   } catch (const TreeLostError& error) {
     if (error.state == TreeLostError::State::kUnknown) throw;
     if (error.state == TreeLostError::State::kPartlyGone) {

@@ -197,7 +197,8 @@ void check_separate_from_tree(std::string_view option_name, const std::string& p
   }
 }
 
-void create_tree_file(const std::string& path, const TreeFile& tree) {
+void create_tree_file(const std::string& path, const TreeFile& tree,
+                      const std::function<void()>& on_created) {
   const TemporaryFile file(path);
   if (::dprintf(file.descriptor.get(), "%s", format_tree_file(tree).c_str()) < 0 ||
       ::fsync(file.descriptor.get()) != 0) {
@@ -207,6 +208,7 @@ void create_tree_file(const std::string& path, const TreeFile& tree) {
   if (is_empty_file(path)) ::unlink(path.c_str());
   // Unlike rename, link fails if another `banyan start` has created the file meanwhile.
   if (::link(file.path.c_str(), path.c_str()) != 0) throw_write_error(path);
+  if (on_created) on_created();
 }
 
 }  // namespace banyan::cli

@@ -2,6 +2,7 @@
 // Every release must read every earlier format version.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -43,6 +44,8 @@ void check_tree_file_path(const std::string& path);
 void check_separate_from_tree(std::string_view option_name, const std::string& pattern,
                               const std::string& tree_path);
 // The file appears complete, with mode 0600. It replaces nothing but an empty file.
-void create_tree_file(const std::string& path, const TreeFile& tree);
+// A termination signal is deferred from the creation until on_created has returned.
+void create_tree_file(const std::string& path, const TreeFile& tree,
+                      const std::function<void()>& on_created = {});
 
 }  // namespace banyan::cli

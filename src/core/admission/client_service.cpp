@@ -21,6 +21,8 @@ constexpr uint32_t kMaxUnansweredHeartbeatCount = 4096;
 constexpr size_t kAnswerPartBytes = size_t{1} << 20;
 // Per link. A kill of this many jobs waits neither for bulk updates nor for a silent node.
 constexpr uint64_t kMaxUnthrottledAbortCount = 16;
+// Longer than one outage.
+constexpr std::chrono::seconds kLogReceiptTimeout{5};
 
 wire::TreeDescriptionT load_description(const RecordStore& records) {
   const Frame* frame = records.find_record(kDescriptionKey);
@@ -130,8 +132,15 @@ void ClientService::add_tree_handlers() {
   requests_.add_handler<wire::DrainNodesT>([this](LinkId, const wire::DrainNodesT& request) {
     queue_.set_nodes_drained(IndexSet::from_wire(request.nodes), request.is_drained);
   });
-  requests_.add_handler<wire::StopRequest>(
-      [this](LinkId, const wire::StopRequest&) { stop_tree("banyan stop"); });
+  requests_.add_handler<wire::StopRequest>([this](LinkId link, const wire::StopRequest&) {
+    clients_.at(link).has_requested_stop = true;
+    stop_tree("banyan stop");
+  });
+  requests_.add_handler<wire::LogReceipt>([this](LinkId link, const wire::LogReceipt&) {
+    uint32_t& pending_count = clients_.at(link).pending_log_receipt_count;
+    if (pending_count != 0) --pending_count;
+    check_log_receipts();
+  });
 }
 
 void ClientService::greet_client(LinkId link, const wire::ClientHelloT& hello) {
@@ -215,6 +224,7 @@ void ClientService::on_link_closed(LinkId link, CloseReason reason, const std::s
   if (reason == CloseReason::kRefused && sessions_.contains(submission_id)) {
     end_session(submission_id);
   }
+  if (client.pending_log_receipt_count != 0) check_log_receipts();
 }
 
 void ClientService::send_frame(LinkId link, const Frame& frame) {
@@ -350,8 +360,36 @@ void ClientService::expect_returning_clients() {
 
 void ClientService::stop_tree_if_idle() {
   if (is_stopping_ && queue_.is_idle() && !return_timer_.is_pending()) {
-    run_after_commit([this] { stop_timer_.start({}, [this] { root_.shutdown.stop_subtree(); }); });
+    run_after_commit([this] {
+      stop_timer_.start(
+          {}, [this] { send_unwritten_events([this] { root_.shutdown.stop_subtree(); }); });
+    });
   }
+}
+
+void ClientService::send_unwritten_events(std::function<void()> task) {
+  const std::string lines = ports_.get_unwritten_events ? ports_.get_unwritten_events() : "";
+  for (auto& [link, client] : clients_) {
+    if (lines.empty() || !client.has_requested_stop) continue;
+    ++client.pending_log_receipt_count;
+    send_event_log(link, lines);
+  }
+  log_receipt_tasks_.push_back(std::move(task));
+  check_log_receipts();
+}
+
+void ClientService::check_log_receipts() {
+  if (std::ranges::any_of(clients_, [](const auto& entry) {
+        return entry.second.pending_log_receipt_count != 0;
+      })) {
+    log_receipt_timer_.start_unless_pending(kLogReceiptTimeout, [this] {
+      for (auto& [link, client] : clients_) client.pending_log_receipt_count = 0;
+      check_log_receipts();
+    });
+    return;
+  }
+  log_receipt_timer_.cancel();
+  for (const auto& task : std::exchange(log_receipt_tasks_, {})) task();
 }
 
 void ClientService::report_tree_stopped() {

@@ -28,6 +28,8 @@ class ClientService : private LinkHandler {
     std::function<void(const std::vector<std::string>& hosts)> set_event_hosts;
     std::string root_host;
     size_t max_link_count = SIZE_MAX;
+    // The lines of the event log whose write has failed.
+    std::function<std::string()> get_unwritten_events;
   };
 
   // Keeps the tree's description for the ClientService of this root and of later ones.
@@ -41,6 +43,9 @@ class ClientService : private LinkHandler {
   const std::string& get_host_name(NodeIndex node) const { return description_.hosts.at(node); }
   // Ends all jobs and then the tree. Once the stop is committed, any later root completes it.
   void stop_tree(std::string_view cause);
+  // Sends the unwritten events to the clients that have requested the stop. Runs `task` after
+  // their receipts or a timeout, or at once if nothing is sent.
+  void send_unwritten_events(std::function<void()> task);
   // Call when the daemons have stopped.
   void report_tree_stopped();
 
@@ -54,6 +59,8 @@ class ClientService : private LinkHandler {
     SubmissionId submission_id = 0;
     std::set<JobId> watched_jobs;
     bool has_other_version = false;
+    bool has_requested_stop = false;
+    uint32_t pending_log_receipt_count = 0;
     uint64_t abort_count = 0;
     bool is_waiting = false;    // its requests are committed
     bool is_dismissed = false;  // it has been told to poll
@@ -96,6 +103,7 @@ class ClientService : private LinkHandler {
   void record_kill(SubmissionId requester, JobId job_id);
   void start_stopping();
   void stop_tree_if_idle();
+  void check_log_receipts();
   void expect_returning_clients();
 
   void restore_session(SubmissionId submission_id);
@@ -126,6 +134,8 @@ class ClientService : private LinkHandler {
   Timer heartbeat_timer_;
   Timer dismissal_timer_;
   Timer stop_timer_;
+  std::vector<std::function<void()>> log_receipt_tasks_;
+  Timer log_receipt_timer_{root_.control_tree.mesh.get_scheduler()};
   // While it is pending, a ClientHello without a version gets no answer.
   Timer refusal_timer_{root_.control_tree.mesh.get_scheduler()};
   Timer return_timer_{root_.control_tree.mesh.get_scheduler()};

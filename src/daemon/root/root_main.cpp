@@ -240,8 +240,10 @@ class RootProcess {
     stop_report_timer_.start(kStopLogTimeout, [this] { clients_->report_tree_stopped(); });
     flush_event_log([this](bool /*is_written*/) {
       stop_report_timer_.cancel();
-      clients_->report_tree_stopped();
-      process_.stop_event_loop();
+      clients_->send_unwritten_events([this] {
+        clients_->report_tree_stopped();
+        process_.stop_event_loop();
+      });
     });
   }
 
@@ -294,7 +296,9 @@ class RootProcess {
             .read_event_log = std::bind_front(&RootProcess::read_event_log, this),
             .set_event_hosts = std::bind_front(&EventLogWriter::set_hosts, &process_.event_log),
             .root_host = asio::ip::host_name(),
-            .max_link_count = get_max_client_count()});
+            .max_link_count = get_max_client_count(),
+            .get_unwritten_events =
+                std::bind_front(&EventLogWriter::get_failed_lines, &process_.event_log)});
   }
 
   void flush_event_log(const EventLogWriter::FlushHandler& on_flushed) {

@@ -1,5 +1,5 @@
 #!/bin/bash
-# The tree's directory is replaced by its copy, which is later renamed. A successor root must log beside the tree file.
+# The tree's directory is replaced by its copy, which is later renamed. A successor root's results must outlive `stop`.
 # CONTROL=1 omits the replacement.
 source "$(dirname "$0")/../common.sh"
 exec </dev/null

@@ -5,5 +5,9 @@ source "$(dirname "$0")/commands_disk.sh"
 wait_until grep -qs tree_started disk/a.tree.log
 [ -n "$CONTROL" ] || chattr +i disk/a.tree.log || exit 2
 job_id=$("$B" run --tree disk/a.tree --detach --output none true) && "$B" wait --tree disk/a.tree "$job_id" || exit 2
-"$B" stop --tree disk/a.tree 2>stop.err
-grep -q job_finished disk/a.tree.log || grep -q 'event log' stop.err || exit 1
+timeout 30 "$B" stop --tree disk/a.tree 2>stop.err && [ ! -e disk/a.tree ] || exit 1
+if [ -z "$CONTROL" ]; then
+  grep -q 'cannot write the event log' stop.err || exit 1
+  chattr -i disk/a.tree.log && grep '^{' stop.err >>disk/a.tree.log
+fi
+timeout 30 "$B" wait --tree disk/a.tree "$job_id" || exit 1

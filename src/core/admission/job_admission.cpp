@@ -108,20 +108,21 @@ IndexSet JobQueue::get_avoided_nodes(const Job& job) const {
   return nodes.size() <= live_nodes.size() / kNodesPerBadNode ? nodes : IndexSet();
 }
 
-// A retry avoids the nodes of earlier attempts, or at least those that made them fail.
+// A retry avoids the nodes of earlier attempts, or at least those that made them fail. Excluding
+// the nodes of get_avoided_nodes takes precedence over excluding all attempted nodes.
 std::optional<IndexSet> JobQueue::select_usable_nodes(const Job& job) const {
   if (job.shape.get_rank_count() == 0) return std::nullopt;
   const IndexSet live_nodes =
       pool_->get_live_nodes() - IndexSet::from_wire(get_options(job).excluded_nodes);
   const IndexSet open_nodes = live_nodes - pool_->get_drained_nodes();
   const IndexSet avoided_nodes = get_avoided_nodes(job);
+  const IndexSet unattempted_nodes = open_nodes - IndexSet::from_wire(job.entry.attempted_nodes);
+  const IndexSet non_cause_nodes = open_nodes - IndexSet::from_wire(job.entry.cause_nodes);
   std::vector<IndexSet> choices;
-  for (const auto* earlier_nodes : {&job.entry.attempted_nodes, &job.entry.cause_nodes}) {
-    const IndexSet nodes = open_nodes - IndexSet::from_wire(*earlier_nodes);
-    if (!avoided_nodes.empty()) choices.push_back(nodes - avoided_nodes);
-    choices.push_back(nodes);
+  if (!avoided_nodes.empty()) {
+    choices = {unattempted_nodes - avoided_nodes, non_cause_nodes - avoided_nodes};
   }
-  choices.push_back(open_nodes);
+  choices.insert(choices.end(), {unattempted_nodes, non_cause_nodes, open_nodes});
   // Nobody could resume a node of a cold launch.
   if (translate_map_) choices.push_back(live_nodes);
   for (IndexSet& nodes : choices) {

@@ -12,7 +12,6 @@
 #include "os/io/io.hpp"
 #include "os/io/system_error.hpp"
 #include "os/process/describe_exception.hpp"
-#include "wire/job_spec_generated.h"
 
 namespace banyan::cli {
 namespace {
@@ -31,18 +30,14 @@ class RootRelay {
   void send_heartbeat();
 
   bool is_acceptance_pending_;
-  bool has_time_limit_expired_ = false;
-  const RootConnection& connection_;
   Submitter submitter_;
   net::FrameStream launcher_;
   Timer heartbeat_timer_;
-  Timer time_limit_timer_;
 };
 
 RootRelay::RootRelay(TreeClient& tree, const wire::SubmitOptionsT& options, bool holds_jobs,
                      os::FileDescriptor socket)
     : is_acceptance_pending_(holds_jobs),
-      connection_(tree.get_connection()),
       submitter_(tree.get_scheduler(), tree.get_connection(), options,
                  {.on_frame = std::bind_front(&RootRelay::forward_to_launcher, this),
                   .on_committed = [this] { handle_commit(); }}),
@@ -50,8 +45,7 @@ RootRelay::RootRelay(TreeClient& tree, const wire::SubmitOptionsT& options, bool
                 {.on_frame = std::bind_front(&RootRelay::forward_to_root, this),
                  .on_closed = [] { ::_exit(0); },
                  .on_drained = [this] { submitter_.set_output_paused(false); }}),
-      heartbeat_timer_(tree.get_scheduler()),
-      time_limit_timer_(tree.get_scheduler()) {
+      heartbeat_timer_(tree.get_scheduler()) {
   submitter_.set_jobs_held(holds_jobs);
   send_heartbeat();
 }
@@ -68,11 +62,6 @@ void RootRelay::forward_to_root(const Frame& frame) {
     return;
   }
   submitter_.send_request(frame);
-  const auto* spec = get_header<wire::JobSpec>(frame);
-  if (spec != nullptr && spec->time_limit_ms() != 0) {
-    time_limit_timer_.start_unless_pending(std::chrono::milliseconds(spec->time_limit_ms()),
-                                           [this] { has_time_limit_expired_ = true; });
-  }
   // After a second termination signal the launcher does not wait for a search.
   const auto* abort = get_header<wire::AbortJob>(frame);
   if (abort != nullptr && abort->signal_number() == SIGKILL) heartbeat_timer_.cancel();
@@ -83,15 +72,10 @@ void RootRelay::forward_to_launcher(const Frame& frame) {
   if (launcher_.get_queued_bytes() > kMaxQueuedBytes) submitter_.set_output_paused(true);
 }
 
-// The Submitter decides when the tree is lost. After the time limit a search counts as silence, so
-// the launcher's shorter timeout applies, as in a cold launch.
+// The Submitter decides when the tree is lost.
 void RootRelay::send_heartbeat() {
   heartbeat_timer_.start(client_timing::kHeartbeatInterval, [this] {
-    const bool reports_silence = has_time_limit_expired_ &&
-                                 connection_.get_search_duration() >= client_timing::kPollInterval;
-    if (!reports_silence && launcher_.get_queued_bytes() == 0) {
-      launcher_.send_frame(make_frame(wire::RootHeartbeatT{}));
-    }
+    if (launcher_.get_queued_bytes() == 0) launcher_.send_frame(make_frame(wire::RootHeartbeatT{}));
     send_heartbeat();
   });
 }

@@ -2,11 +2,10 @@
 # --time-limit includes the search for the root, so a launcher that is cut off during its job must return 124 soon after the limit.
 # CONTROL=1 omits the partition.
 source "$(dirname "$0")/commands_launcher_host.sh"
-timeout -s KILL "${TIMEOUT_S:-25}" $on_launcher_host "$B" run --tree a.tree -n 1 --time-limit 2s \
+timeout -s KILL "${TIMEOUT_S:-15}" $on_launcher_host "$B" run --tree a.tree -n 1 --time-limit 2s \
   sh -c 'touch started; exec sleep 100' </dev/null &
 launcher_pid=$!
-has_started_or_ended() { [ -e started ] || ! kill -0 $launcher_pid 2>/dev/null; }
-wait_until has_started_or_ended
+wait_until test -e started
 [ -n "$CONTROL" ] || isolate_launcher_host
 wait $launcher_pid 2>/dev/null; exit_status=$?
 echo "with --time-limit 2s: status $exit_status after $SECONDS s; expected 124 (137 is this script's timeout)"

@@ -42,10 +42,6 @@ void RootConnection::connect_to_root() {
   if (root_link_ == 0) start_search();
 }
 
-Duration RootConnection::get_search_duration() const {
-  return search_timer_.is_pending() ? step_count_ * kSearchInterval : Duration();
-}
-
 void RootConnection::send_frame(Frame frame) {
   if (root_link_ != 0) transport_.send_frame(root_link_, std::move(frame));
 }

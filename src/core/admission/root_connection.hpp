@@ -46,8 +46,6 @@ class RootConnection : private LinkHandler {
   // Starts a search, unless there is a link or one is in progress.
   void connect_to_root();
   bool is_connected() const { return root_link_ != 0; }
-  // 0 unless a search is in progress.
-  Duration get_search_duration() const;
   // Of the last root that has answered.
   const wire::TreeDescriptionT& get_description() const { return description_; }
   // Dropped without a link.

@@ -1,0 +1,10 @@
+#!/bin/bash
+# F5: of two pending fences over one set, the first succeeds and delivers the only put. The second lacks nothing, but
+# fails because a later fence over another set has exceeded the store limit. With CONTROL=1 that fence fits.
+. "$(dirname "$0")/../common.sh"
+build delivered_put_fails_pending_fence
+timeout 15 "$B" run --time-limit 10 --local-nodes 3 --ppn 1 --store-limit 4M ./delivered_put_fails_pending_fence >output 2>&1
+exit_status=$?
+cat output
+grep -q BUG output && exit 1
+[ $exit_status = 0 ] || exit 2

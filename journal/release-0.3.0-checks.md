@@ -40,6 +40,16 @@ That scenario passed at 200 nodes, and in one cold run without the fault. The tw
   nodes that have exited. Release 0.2.0 does that too, but stays within the limit. The likely addition is that a refused node now asks up to eight others. Open.
 - At a4e42999, 1 of 200,714 fresh schedules failed: `resident-pause` seed 93500028, another pause during `stop`.
 - At 1b5418d, `tools/mutate_core.py` caught 35 of 36 planted bugs. "Let a fence succeed before its confirmation is committed" first shows at seed 674, so it now gets 2,000 seeds.
+- At c03fb5d7 it caught 36 of 36.
+
+## Repeated system tests
+
+After [CI's failure](bug-forked-command-misses-signal.md), the system tests of a09dfce3 ran six times with the release build and twice with each sanitizer, on a loaded machine.
+None failed. Nor did one run per build at 25d20399 and at ede847d1.
+
+## Soak
+
+The independent tester of the operator's tools ran `bench/soak.py` at a09dfce3 for 150 s: 1,656 members, 13 faults, no violation.
 
 ## Not yet done
 

@@ -61,3 +61,17 @@ Another independent checker read these. The other changes are stricter or as str
 | `congested_link_repeats_output` has half the output and a ratio of 1.5 instead of 1.3 | Its developer set both before it first ran in CI. The fixed code reached 1.30 in 30 runs, and the bug 1.75 |
 | Two scripts with random loss are removed | [Unit tests](bug-bypass-resends-data.md) cover their cause, but not real processes |
 | `test_abort_ends_the_job_and_leaves_no_files` may leave `Intel_MPI_*` | [A known issue](bug-intel-mpi-leaves-shared-memory-file.md). It could hide a regression of that cleanup |
+
+## After a09dfce3
+
+The independent testers of each group of fixes read its changed tests. The others are stricter or as strict.
+
+| Looser | Outcome |
+|---|---|
+| `test_job_without_pmix_starts_no_server` accepted a directory | A case without PMI-1 again accepts none |
+| `blocked_stream_hangs_intel_abort` had 40 s instead of 12 s; two event scripts omitted status 137 | Restored |
+| `partition_outlasts_time_limit`, `polls_starve_sender`, `rerun_member_grows_after_resume` | Restored when their fixes were undone |
+| In the three scripts on first causes, the first failure leads by 1 s instead of 0.5 s | Kept. They now force the order of the reports, and fail without their fixes |
+| `second_reader_gets_short_wait` accepts a failed get that has waited 2 s if the commit came later | Kept: that result is correct |
+| `linked_event_log_is_not_written` accepts a refusal by `start` | Kept: that is the fix |
+| `CompletesAfterTheDeathOfAGatewayAndTreeRoot` starts the repair itself | `TableCompletesOnANodeWhoseGraphNeighboursHaveAllDied` covers the product's call |

@@ -122,8 +122,8 @@ void JobQueue::end_attempt(Job& job, const wire::JobFinishedT& result) {
   wire::JobEntryT& entry = job.entry;
   wire::JobFinishedT numbered_result = result;
   numbered_result.attempt_count = entry.retry_count + 1;
-  if (result.exit_status == 0 || result.reason == kTimeLimitReason || entry.is_cancelled ||
-      entry.retry_count >= entry.spec->max_retry_count) {
+  if (result.exit_status == 0 || result.reason.starts_with(kTimeLimitReason) ||
+      entry.is_cancelled || entry.retry_count >= entry.spec->max_retry_count) {
     finish_job(job, std::move(numbered_result));
     return;
   }

@@ -233,6 +233,7 @@ void JobCoordinator::abort_job(const wire::AbortJobT& request) {
 // The nodes' own SIGKILL after the grace period spares core dumps.
 void JobCoordinator::limit_core_dumps(Run& run) {
   if (std::exchange(run.is_end_requested, true)) return;
+  if (run.phase == Phase::kEnding) save_record(run);  // in earlier phases, end_job saves it
   run.core_dump_timer.start(kTerminationGracePeriod, [this, &run] {
     if (run.has_recent_core_dump) end_job(run, SIGKILL);
   });
@@ -388,9 +389,7 @@ void JobCoordinator::start_end_timeout(Run& run) {
       return;
     }
     if (has_file_output) {
-      run.pending_warnings.emplace(
-          "the job was ended while a write to an output file was blocked; discarding the rest",
-          run.nodes_with_file_output);
+      run.pending_warnings.emplace(kBlockedOutputWarning, run.nodes_with_file_output);
     }
     run.result.may_have_live_ranks = true;
     finish_job(run);

@@ -89,6 +89,9 @@ class JobCoordinator {
   std::string describe_nodes(const IndexSet& nodes) const;
 
  private:
+  static constexpr const char* kBlockedOutputWarning =
+      "the job was ended while a write to an output file was blocked; discarding the rest";
+
   enum class Phase : uint8_t { kPreparing, kStarting, kRunning, kEnding, kFinished };
 
   struct TimedFailure {

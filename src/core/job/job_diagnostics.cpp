@@ -182,6 +182,12 @@ void JobCoordinator::finish_diagnostics(Run& run) {
     run.result.reason = format_node_message(run.nodes_with_error, *run.node_error);
     run.result.cause_nodes = run.nodes_with_error.to_wire();
   }
+  // A detached job has no launcher to print the warning.
+  if (run.job.spec.is_detached && run.result.exit_status != 0 &&
+      run.sent_warnings.contains(kBlockedOutputWarning)) {
+    run.result.reason +=
+        "; " + format_node_message(run.nodes_with_file_output, kBlockedOutputWarning);
+  }
 }
 
 std::string JobCoordinator::describe_loss(const Run& run, const IndexSet& nodes) const {

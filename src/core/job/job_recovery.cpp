@@ -29,6 +29,7 @@ void JobCoordinator::save_record(Run& run) {
   record.first_loss = run.first_loss.value_or("");
   record.replaceable_cause = run.replaceable_cause.value_or("");
   record.end_signal_number = run.end_signal_number;
+  record.is_end_requested = run.is_end_requested;
   record.launch_timeout_us = run.launch_timeout.count();
   tree_.records.set_record(get_record_key(run.job.id), make_frame(record));
 }
@@ -74,6 +75,7 @@ void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
   if (!record.replaceable_cause.empty() && run.result.reason.ends_with(record.replaceable_cause)) {
     run.replaceable_cause = record.replaceable_cause;
   }
+  if (record.is_end_requested) limit_core_dumps(run);
   const auto repeat_spec = [&] {
     wire::JobSpecT spec = job->spec;
     spec.environment = ports_.get_environment(job->id);

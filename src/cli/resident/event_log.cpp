@@ -1,20 +1,21 @@
 #include "cli/resident/event_log.hpp"
 
 #include <fmt/format.h>
+#include <sys/prctl.h>
+#include <unistd.h>
 
 #include <charconv>
 #include <filesystem>
-#include <future>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <sstream>
-#include <thread>
 
 #include "cli/resident/tree_client.hpp"
 #include "cli/text/usage_error.hpp"
 #include "core/base/event_log.hpp"
 #include "os/io/log_file.hpp"
 #include "os/io/system_error.hpp"
+#include "os/process/process.hpp"
 
 namespace banyan::cli {
 namespace {
@@ -146,19 +147,24 @@ std::string get_event_log_path(const std::string& tree_path) {
   return std::filesystem::weakly_canonical(path).string() + ".log";
 }
 
+// In a child process, because a process cannot exit while one of its threads is in fsync.
 void sync_event_log(const std::string& tree_path) {
-  std::packaged_task task([tree_path] { os::sync_log_file(get_event_log_path(tree_path)); });
-  const std::future<void> completion = task.get_future();
-  try {
-    std::thread thread(std::move(task));
-    if (completion.wait_for(kSyncTimeout) == std::future_status::ready) {
-      thread.join();
-    } else {
-      thread.detach();
+  const pid_t pid = ::fork();
+  if (pid < 0) return;  // the kernel's writeback syncs the log
+  if (pid == 0) {
+    ::closefrom(0);  // a reader of the command's output waits until every copy is closed
+    ::prctl(PR_SET_NAME, "banyan-sync");
+    try {
+      os::sync_log_file(get_event_log_path(tree_path));
+    } catch (const std::exception&) {
+      ::_exit(EXIT_FAILURE);
     }
-  } catch (const std::system_error&) {
-    return;  // without a thread, the kernel's writeback syncs the log
+    ::_exit(EXIT_SUCCESS);
   }
+  if (const os::FileDescriptor child = os::open_pidfd(pid)) {
+    os::wait_until_readable(child.get(), kSyncTimeout);
+  }
+  ::waitpid(pid, nullptr, WNOHANG);
 }
 
 void save_unwritten_events(const std::string& tree_path, const std::string& content) {

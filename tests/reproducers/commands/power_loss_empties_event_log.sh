@@ -5,6 +5,9 @@ source "$(dirname "$0")/commands_disk.sh"
 "$B" start --tree disk/a.tree --local-nodes 3 --ppn 2 || exit 2
 job_ids=$("$B" run --tree disk/a.tree --detach --output none --members 6 -n 6 true) || exit 2
 xargs "$B" wait --tree disk/a.tree <<<"$job_ids" || exit 2
+# On a busy disk the sync outlasts the 0.5 s for which the command waits.
+has_sync_ended() { ! grep -qsx banyan-sync /proc/[0-9]*/comm; }
+wait_until has_sync_ended
 [ -z "$CONTROL" ] || sync --file-system disk
 mkdir recovered && cp disk.img recovered.img && mount -o loop recovered.img recovered || exit 2
 result_count=$(cat recovered/a.tree.log | grep -c job_finished)

@@ -79,7 +79,7 @@ class Daemon {
       renew_launch_lease();
       os::get_memory_limit_bytes();  // fills its cache while OpenSSL initializes
       run_event_loop();
-      if (root_host_) root_host_->wait_for_roots();
+      if (root_host_) wait_for_hosted_roots();
     } catch (const std::exception& error) {
       fail_launch(os::describe_exception(error));
     }
@@ -125,6 +125,14 @@ class Daemon {
     for (const auto& [job_id, job] : node_->job_table.get_jobs()) {
       node_->job_runner.abort_job(job_id, kLaunchFailureStatus, reason);
     }
+  }
+
+  // The tree has stopped, so the lease only shows the watchdog that this process is not frozen.
+  void wait_for_hosted_roots() {
+    static constexpr std::chrono::seconds kStoppedLeaseDuration{5};
+    root_host_->wait_for_roots([this] {
+      watchdog_.extend_lease(std::chrono::steady_clock::now() + kStoppedLeaseDuration);
+    });
   }
 
   void start_stopping() {

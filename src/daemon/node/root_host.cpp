@@ -9,11 +9,13 @@
 #include "os/io/io.hpp"
 #include "os/io/system_error.hpp"
 #include "os/process/environment.hpp"
+#include "os/process/process_info.hpp"
 
 namespace banyan {
 namespace {
 
-constexpr std::chrono::seconds kRootExitTimeout{2};
+constexpr std::chrono::seconds kSuspendedRootTimeout{2};
+constexpr std::chrono::milliseconds kPollInterval{100};
 
 // A memfd, because writing a large node table to a pipe would block the monitor thread.
 os::FileDescriptor create_input_file(const Bytes& content) {
@@ -55,10 +57,16 @@ void RootHost::start_root(const NodeTable& table, const wire::CandidacyT& candid
   }
 }
 
-void RootHost::wait_for_roots() {
+void RootHost::wait_for_roots(const std::function<void()>& on_poll) {
   const std::scoped_lock lock(mutex_);
   for (const os::Process& root : roots_) {
-    os::wait_until_readable(root.get_pidfd(), kRootExitTimeout);
+    std::chrono::milliseconds suspended_time{};
+    while (suspended_time < kSuspendedRootTimeout &&
+           !os::wait_until_readable(root.get_pidfd(), kPollInterval)) {
+      on_poll();
+      const char state = os::read_process_state(root.get_pid()).letter;
+      if (state != 'R' && state != 'S' && state != 'D') suspended_time += kPollInterval;
+    }
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <mutex>
 
@@ -19,8 +20,9 @@ class RootHost {
   // The calling thread must run until the daemon exits. If the process cannot be started, the
   // election passes to the next node.
   void start_root(const NodeTable& table, const wire::CandidacyT& candidacy);
-  // Gives a root that is stopping the tree the time to finish.
-  void wait_for_roots();
+  // Waits until each root has exited, which a blocked write of the event log delays, or has been
+  // suspended for 2 s. Calls on_poll every 100 ms.
+  void wait_for_roots(const std::function<void()>& on_poll);
 
  private:
   const EventLogDirectory& log_directory_;

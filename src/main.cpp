@@ -17,7 +17,7 @@ int run_on_node(int (*run_subcommand)()) {
     banyan::os::check_kernel_features();
     return run_subcommand();
   } catch (const std::exception& error) {
-    fmt::print(stderr, "banyan: {}\n", error.what());
+    std::fprintf(stderr, "banyan: %s\n", error.what());  // fmt::print throws after a write error
     return banyan::kLaunchFailureStatus;
   }
 }

@@ -18,7 +18,8 @@ void sync_event_log(const std::string& tree_path);
 
 // Appends the events of `content` that the log lacks. Prints those that it cannot append to stderr,
 // and throws if that fails too.
-void save_unwritten_events(const std::string& tree_path, const std::string& content);
+// Returns false if neither the log nor stderr is writable.
+bool save_unwritten_events(const std::string& tree_path, const std::string& content);
 
 // Prints the log of a tree, running or not, or without tree_path the file of `run --log`.
 int execute_log_command(const std::optional<std::string>& tree_path, const std::string& log_path,

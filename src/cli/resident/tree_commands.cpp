@@ -118,9 +118,12 @@ void wait_for_tree(os::FileDescriptor root_socket, const std::string& tree_path)
 }
 
 // Also saves the events that the root cannot write, whose last copy would end with it.
-void request_stop(const std::string& tree_path) {
+void request_stop(const std::string& tree_path, bool& has_lost_events) {
   TreeClient tree(tree_path);
   std::string unwritten_events;
+  const auto save_events = [&] {
+    has_lost_events |= !save_unwritten_events(tree_path, std::exchange(unwritten_events, {}));
+  };
   const auto make_requests = [&] {
     // The previous link may have ended within a line.
     unwritten_events.resize(unwritten_events.rfind('\n') + 1);
@@ -130,15 +133,18 @@ void request_stop(const std::string& tree_path) {
     tree.exchange_frames(make_requests, [&](const Frame& frame) {
       if (const auto* part = get_header<wire::LogContent>(frame)) {
         unwritten_events += as_string_view(frame.payload.get_span());
-        if (part->is_last()) tree.get_connection().send_frame(make_frame(wire::LogReceiptT{}));
+        if (part->is_last()) {
+          save_events();
+          tree.get_connection().send_frame(make_frame(wire::LogReceiptT{}));
+        }
       }
       return frame.type == kFrameType<wire::TreeStopped>;
     });
   } catch (const TreeLostError&) {
-    save_unwritten_events(tree_path, unwritten_events);
+    save_events();
     throw;
   }
-  save_unwritten_events(tree_path, unwritten_events);
+  save_events();
 }
 
 }  // namespace
@@ -159,8 +165,9 @@ int execute_start_command(const std::string& tree_path, const StartRequest& requ
 int execute_stop_command(const std::string& tree_path) {
   const std::string file_path = resolve_tree_path(tree_path);
   const uint64_t incarnation = read_tree_file(file_path).root.incarnation;
+  bool has_lost_events = false;
   try {
-    request_stop(file_path);
+    request_stop(file_path, has_lost_events);
   } catch (const TreeLostError& error) {
     if (error.state == TreeLostError::State::kUnknown) throw;
     if (error.state == TreeLostError::State::kPartlyGone) {
@@ -176,7 +183,7 @@ int execute_stop_command(const std::string& tree_path) {
     fmt::print(stderr, "banyan: {}\n", error.what());
   }
   if (holds_tree(file_path, incarnation)) std::filesystem::remove(file_path);
-  return 0;
+  return has_lost_events ? kLaunchFailureStatus : 0;
 }
 
 }  // namespace banyan::cli

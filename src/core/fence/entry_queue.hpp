@@ -28,8 +28,8 @@ class EntryQueue {
     uint32_t put_count = 0;  // JobStore::get_put_count() at the entry
     CollectiveCompletion completion;
     uint64_t sequence = 0;  // orders the entries of all of the job's sets
-    // The fence lacks a put that a later fence of the rank has reported and erased from LostPuts.
-    bool has_lost_puts = false;
+    // This fence's puts that a later fence of the rank has reported and erased from LostPuts.
+    IndexSet lost_put_indexes{};
   };
 
   explicit EntryQueue(const IndexSet& local_participants);
@@ -44,6 +44,8 @@ class EntryQueue {
   void trim_failures(const IndexSet& ended_ranks);
   // Visits the entries of all undecided fences.
   void visit_entries(const std::function<void(Entry&)>& visit);
+  // Whether `entry` has a lost put that no earlier fence of this queue has delivered.
+  bool has_lost_puts(const Entry& entry) const;
 
   // These five describe the current fence.
   bool has_any_entered() const { return !fences_.empty(); }
@@ -70,6 +72,7 @@ class EntryQueue {
   std::map<uint64_t, EnteredFence> fences_;  // by fence index
   // Runs of equal outcomes, by the index of their last fence.
   std::map<uint64_t, Outcome> failures_;
+  std::map<Rank, uint32_t> delivered_put_counts_;  // Entry::put_count in the last successful fence
 };
 
 }  // namespace banyan

@@ -261,8 +261,8 @@ void FenceParticipant::erase_reported_puts(JobState& state,
   for (const auto& entry : reported_entries) reported_sequences[entry.rank] = entry.sequence;
   for (auto& [subject, set] : state.sets) {
     set.queue.visit_entries([&, &nodes = set.nodes](EntryQueue::Entry& entry) {
-      entry.has_lost_puts |= entry.sequence < reported_sequences[entry.rank] &&
-                             lost_puts.has_put(entry.rank, entry.put_count, nodes);
+      if (entry.sequence >= reported_sequences[entry.rank]) return;
+      entry.lost_put_indexes |= lost_puts.select_puts(entry.rank, entry.put_count, nodes);
     });
   }
   for (const auto& entry : reported_entries) lost_puts.erase_puts(entry.rank, entry.put_count);

@@ -63,7 +63,7 @@ void FenceRound::cast_enter_vote(const EntryQueue& queue, bool can_stream, bool 
   vote.table_size = {store.get_own_bytes(), count_charged_bytes(own_slices_)};
   vote.has_lost_puts =
       std::ranges::any_of(queue.get_entries(), [&](const EntryQueue::Entry& entry) {
-        return entry.has_lost_puts ||
+        return queue.has_lost_puts(entry) ||
                store.get_lost_puts().has_put(entry.rank, entry.put_count, nodes_);
       });
   vote.needs_transfer = byte_count > std::max(kAlwaysInlineBytes, kMaxInlineBytes / nodes_.size());

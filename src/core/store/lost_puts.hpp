@@ -1,7 +1,6 @@
 // The local puts that a store limit keeps from some nodes, until a fence has told their rank.
 #pragma once
 
-#include <algorithm>
 #include <map>
 
 #include "core/base/index_set.hpp"
@@ -19,10 +18,18 @@ class LostPuts {
 
   // Whether one of `nodes` lacks a put of `rank` with an index below put_count.
   bool has_put(Rank rank, uint32_t put_count, const IndexSet& nodes) const {
+    return !select_puts(rank, put_count, nodes).empty();
+  }
+
+  // The indexes of the puts for which has_put returns true.
+  IndexSet select_puts(Rank rank, uint32_t put_count, const IndexSet& nodes) const {
+    IndexSet selected_indexes;
     const auto entry = put_indexes_.find(rank);
-    return entry != put_indexes_.end() && std::ranges::any_of(entry->second, [&](const auto& puts) {
-             return puts.second.intersects({0, put_count}) && !(puts.first & nodes).empty();
-           });
+    if (entry == put_indexes_.end()) return selected_indexes;
+    for (const auto& [lacking_nodes, indexes] : entry->second) {
+      if (!(lacking_nodes & nodes).empty()) selected_indexes |= indexes & IndexSet({0, put_count});
+    }
+    return selected_indexes;
   }
 
   void erase_puts(Rank rank, uint32_t put_count) {

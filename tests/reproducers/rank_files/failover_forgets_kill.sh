@@ -14,7 +14,7 @@ wait_until has_exited "$(cat rank.pid)"
 kill $kill_pid; wait $kill_pid  # a running command would repeat its request to the new root
 [ -n "$CONTROL" ] || { kill -KILL "$root_pid"; wait_until grep -q root_recovered a.tree.log; }
 # With the bug, the job waits for as long as the stall lasts.
-timeout "${TIMEOUT_S:-60}" "$B" wait --tree a.tree "$job_id"; status=$?
+timeout "${TIMEOUT_S:-22}" "$B" wait --tree a.tree "$job_id"; status=$?
 "$B" jobs --tree a.tree
 echo "wait gave status $status after $SECONDS s; expected 143"
 case $status in 143) exit 0 ;; 124) exit 1 ;; *) exit 2 ;; esac

@@ -1,7 +1,8 @@
 # Uneven refused fence fills store
 
 Found by an independent tester. Tests: `tests/reproducers/records/uneven_refused_fence_fills_store.py` and
-`TransferTest.LargerOfferStopsPullsThatPrecedeTheLimitCheck`.
+`TransferTest.LargerOfferStopsPullsThatPrecedeTheLimitCheck`. With the old estimate and gate, that test fails: nodes reserve
+3,295,920 bytes, against a bound of 300,000.
 
 On several machines, a refused fence filled the stores, and a later fence that fit failed. Nodes estimated the table from the first offer
 only, and pulled before the root had checked the limit. Blocks are never freed.

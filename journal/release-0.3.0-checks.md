@@ -39,7 +39,7 @@ That scenario passed at 200 nodes, and in one cold run without the fault. The tw
 - At 9173568, `resident-pause` seed 62000034 exceeded its limit of 365 connections. A node pauses while the tree stops, and its subtree looks for a root among
   nodes that have exited. Release 0.2.0 does that too, but stays within the limit. The likely addition is that a refused node now asks up to eight others. Open.
 - At a4e42999, 1 of 200,714 fresh schedules failed: `resident-pause` seed 93500028, another pause during `stop`.
-- Near a4507e50, 1 of 199,434 failed: `resident-pause` seed 116100012, on the same limit of connections.
+- Near a4507e50, 1 of 199,434 failed: `resident-pause` seed 116100012, again a pause during `stop`.
 - At 1b5418d, `tools/mutate_core.py` caught 35 of 36 planted bugs. "Let a fence succeed before its confirmation is committed" first shows at seed 674, so it now gets 2,000 seeds.
 - At c03fb5d7 it caught 36 of 36.
 

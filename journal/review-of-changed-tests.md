@@ -75,3 +75,5 @@ The independent testers of each group of fixes read its changed tests. The other
 | `second_reader_gets_short_wait` accepts a failed get that has waited 2 s if the commit came later | Kept: that result is correct |
 | `linked_event_log_is_not_written` accepts a refusal by `start` | Kept: that is the fix |
 | `CompletesAfterTheDeathOfAGatewayAndTreeRoot` starts the repair itself | `TableCompletesOnANodeWhoseGraphNeighboursHaveAllDied` covers the product's call |
+| `power_loss_empties_event_log` waits for the syncing process, so it does not check that `wait` does | Kept: on a busy disk a sync outlasts `wait`'s 0.5 s |
+| `failover_forgets_kill` allows 22 s instead of 17 s for a timeout of 15 s | Kept, before its first run in CI: the bug is an unbounded wait |

@@ -11,6 +11,7 @@
 #include "cli/parsing/run_options.hpp"
 #include "cli/run_command.hpp"
 #include "cli/stdio/termination_signals.hpp"
+#include "cli/text/diagnostic.hpp"
 #include "core/base/types.hpp"
 #include "os/io/io.hpp"
 #include "os/io/system_error.hpp"
@@ -100,13 +101,13 @@ int run_command_line(int argument_count, char** arguments, const EntryPoints& en
     if (exit_status == 0) check_stdout();
     return exit_status;
   } catch (const UsageError& error) {
-    fmt::print(stderr, "banyan: {}\n", error.what());
+    print_diagnostic("banyan: {}\n", error.what());
     return kUsageErrorStatus;
   } catch (const ProgramError& error) {
-    fmt::print(stderr, "banyan: {}\n", error.what());
+    print_diagnostic("banyan: {}\n", error.what());
     return error.exit_status;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "banyan: {}\n", os::describe_exception(error));
+    print_diagnostic("banyan: {}\n", os::describe_exception(error));
     return kLaunchFailureStatus;
   }
 }

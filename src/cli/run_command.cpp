@@ -17,6 +17,7 @@
 #include "cli/results/summary.hpp"
 #include "cli/results/trace.hpp"
 #include "cli/stdio/termination_signals.hpp"
+#include "cli/text/diagnostic.hpp"
 #include "cli/text/usage_error.hpp"
 #include "core/base/placeholders.hpp"
 #include "core/job/job_coordinator.hpp"
@@ -127,7 +128,7 @@ int execute_plan(const RunRequest& request, const Placement& placement, LaunchPl
       throw std::runtime_error(fmt::format("--log: cannot write {}", *request.log_path));
     }
   } catch (const std::runtime_error& error) {
-    fmt::print(stderr, "banyan: {}\n", error.what());
+    print_diagnostic("banyan: {}\n", error.what());
     if (result.outcome.exit_status == 0) return kLaunchFailureStatus;
   }
   return result.outcome.exit_status;

@@ -5,6 +5,7 @@
 #include "cli/hosts/allocation.hpp"
 #include "cli/request/binding_values.hpp"
 #include "cli/request/distribution_value.hpp"
+#include "cli/text/diagnostic.hpp"
 #include "cli/text/usage_error.hpp"
 #include "cli/text/value_parsers.hpp"
 #include "os/process/environment.hpp"
@@ -64,10 +65,10 @@ void apply_changed_shape(Environment environment, const HostList& hosts,
   if (task_count <= *count * placement.node_count.value_or(hosts.size())) {
     placement.ranks_per_node = count;
   } else {
-    fmt::print(stderr,
-               "banyan: SLURM_NTASKS_PER_NODE={} is ignored, as in srun, because the job's {} "
-               "ranks do not fit it\n",
-               *count, task_count.value_or(0));
+    print_diagnostic(
+        "banyan: SLURM_NTASKS_PER_NODE={} is ignored, as in srun, because the job's {} "
+        "ranks do not fit it\n",
+        *count, task_count.value_or(0));
   }
 }
 
@@ -116,8 +117,8 @@ void apply_changed_counts(Environment environment, const HostList& hosts, RunReq
   }
   *find_job_rank_count(request) = task_count;
   if (has_shape) {
-    fmt::print(stderr, "banyan: starting {} ranks, as SLURM_NTASKS says; -n overrides it\n",
-               *task_count);
+    print_diagnostic("banyan: starting {} ranks, as SLURM_NTASKS says; -n overrides it\n",
+                     *task_count);
     return;
   }
   if (task_count <= count_slots(hosts, placement) || placement.allows_oversubscription) return;

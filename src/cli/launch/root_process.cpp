@@ -7,6 +7,7 @@
 #include <csignal>
 #include <set>
 
+#include "cli/text/diagnostic.hpp"
 #include "core/base/types.hpp"
 #include "os/io/io.hpp"
 #include "os/io/system_error.hpp"
@@ -54,7 +55,7 @@ pid_t fork_process(const std::string& name, const std::set<int>& kept_descriptor
     detach_from_launcher(kept_descriptors);
     exit_status = run_process();
   } catch (const std::exception& error) {
-    fmt::print(stderr, "banyan: {}: {}\n", name, os::describe_exception(error));
+    print_diagnostic("banyan: {}: {}\n", name, os::describe_exception(error));
   }
   ::_exit(exit_status);
 }

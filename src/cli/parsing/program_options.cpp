@@ -1,6 +1,7 @@
 #include "cli/parsing/program_options.hpp"
 
 #include "cli/parsing/placement_options.hpp"
+#include "cli/text/diagnostic.hpp"
 #include "os/process/environment.hpp"
 
 namespace banyan::cli {
@@ -57,7 +58,7 @@ void add_variable(std::string_view text, std::vector<std::string>& environment) 
   } else if (text.find_first_of("[,.-") != std::string_view::npos) {
     throw UsageError("{:?} is not a variable name; this option does not exclude hosts", text);
   } else {
-    fmt::print(stderr, "banyan: cannot export the variable {}: it is not set\n", text);
+    print_diagnostic("banyan: cannot export the variable {}: it is not set\n", text);
   }
 }
 

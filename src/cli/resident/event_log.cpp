@@ -11,6 +11,7 @@
 #include <sstream>
 
 #include "cli/resident/tree_client.hpp"
+#include "cli/text/diagnostic.hpp"
 #include "cli/text/usage_error.hpp"
 #include "core/base/event_log.hpp"
 #include "os/io/log_file.hpp"
@@ -95,7 +96,7 @@ std::set<std::string> read_tree_events(const std::string& tree_path,
   if (lines.empty()) {
     throw std::runtime_error(fmt::format("{} has no events, and {}", path, failure));
   }
-  if (std::filesystem::exists(tree_path)) fmt::print(stderr, "banyan: {}\n", failure);
+  if (std::filesystem::exists(tree_path)) print_diagnostic("banyan: {}\n", failure);
   return lines;
 }
 
@@ -179,8 +180,7 @@ bool save_unwritten_events(const std::string& tree_path, const std::string& cont
   os::end_partial_log_line(path);
   lines.erase(0, os::append_to_log_file(path, lines, /*may_create=*/true));
   if (lines.empty()) {
-    std::fprintf(stderr, "banyan: appended the events that the root could not write to %s\n",
-                 path.c_str());
+    print_diagnostic("banyan: appended the events that the root could not write to {}\n", path);
     return true;
   }
   const std::string message = fmt::format(
@@ -209,13 +209,13 @@ std::map<JobId, LoggedResult> find_logged_results(const std::string& tree_path,
   const std::string log_path = get_event_log_path(tree_path);
   for (const std::string& path : {log_path, os::get_previous_log_path(log_path)}) {
     if (!os::is_untrusted_log_file(path)) continue;
-    fmt::print(stderr, "banyan: ignoring the results in {}, which other users can write\n", path);
+    print_diagnostic("banyan: ignoring the results in {}, which other users can write\n", path);
   }
   std::string content = os::read_log_file(log_path, /*omits_untrusted_files=*/true);
   try {
     if (is_tree_running) content += fetch_root_log(tree_path, /*omits_untrusted_files=*/true);
   } catch (const std::runtime_error& error) {
-    fmt::print(stderr, "banyan: cannot read the root's event log: {}\n", error.what());
+    print_diagnostic("banyan: cannot read the root's event log: {}\n", error.what());
   }
   std::map<JobId, LoggedResult> results;
   // A root of release 0.2.0 that was cut off may have logged a result that was never committed.

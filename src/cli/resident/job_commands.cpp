@@ -11,6 +11,7 @@
 #include "cli/resident/tree_file.hpp"
 #include "cli/results/report.hpp"
 #include "cli/results/summary.hpp"
+#include "cli/text/diagnostic.hpp"
 #include "cli/text/usage_error.hpp"
 #include "core/base/placeholders.hpp"
 #include "os/io/random.hpp"
@@ -89,13 +90,13 @@ int signal_jobs(TreeClient& tree, const std::vector<JobId>& job_ids, int signal_
                          return frame.type == kFrameType<wire::RequestsCommitted>;
                        });
   for (const JobId job_id : idle_jobs) {
-    fmt::print(stderr, "banyan: job {} is not running\n", job_id);
+    print_diagnostic("banyan: job {} is not running\n", job_id);
   }
   return idle_jobs.empty() ? 0 : kLaunchFailureStatus;
 }
 
 int report_unknown_job(JobId job_id) {
-  fmt::print(stderr, "banyan: job {} is not running, and the tree has no result of it\n", job_id);
+  print_diagnostic("banyan: job {} is not running, and the tree has no result of it\n", job_id);
   return kLaunchFailureStatus;
 }
 
@@ -109,10 +110,10 @@ bool is_report_file(const std::string& path) {
 
 // For a job that the tree has forgotten, or that has finished before the tree was lost.
 int report_logged_result(JobId job_id, const LoggedResult& result, bool needs_report) {
-  if (result.exit_status != 0) fmt::print(stderr, "banyan: job {}: {}\n", job_id, result.message);
+  if (result.exit_status != 0) print_diagnostic("banyan: job {}: {}\n", job_id, result.message);
   if (!needs_report) return result.exit_status;
-  fmt::print(stderr, "banyan: --report: the event log has only the status of job {}, which is {}\n",
-             job_id, result.exit_status);
+  print_diagnostic("banyan: --report: the event log has only the status of job {}, which is {}\n",
+                   job_id, result.exit_status);
   return result.exit_status == 0 ? kLaunchFailureStatus : result.exit_status;
 }
 
@@ -161,14 +162,14 @@ int execute_wait_command(const std::string& tree_path, const std::vector<JobId>&
     if (const auto& result = results[job_id]) {
       exit_status = result->exit_status;
       if (exit_status != 0) {
-        fmt::print(stderr, "banyan: job {}: {}\n", job_id, result->reason);
-        fmt::print(stderr, "{}", format_rank_states(*result));
+        print_diagnostic("banyan: job {}: {}\n", job_id, result->reason);
+        print_diagnostic("{}", format_rank_states(*result));
       }
       if (report) report->write_content(format_report(*result));
     } else if (const auto logged = logged_results.find(job_id); logged != logged_results.end()) {
       exit_status = report_logged_result(job_id, logged->second, report.has_value());
     } else if (tree_failure) {
-      fmt::print(stderr, "banyan: job {} has no result, and {}\n", job_id, *tree_failure);
+      print_diagnostic("banyan: job {} has no result, and {}\n", job_id, *tree_failure);
     } else {
       report_unknown_job(job_id);
     }

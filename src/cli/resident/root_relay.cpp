@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "cli/text/diagnostic.hpp"
 #include "core/admission/client_timing.hpp"
 #include "core/admission/submitter.hpp"
 #include "net/local/frame_stream.hpp"
@@ -97,7 +98,7 @@ RootProcess fork_root_relay(TreeClient& tree, const wire::SubmitOptionsT& option
     const RootRelay relay(tree, options, holds_jobs, std::move(relay_socket));
     tree.get_context().run();
   } catch (const std::exception& error) {
-    fmt::print(stderr, "banyan: the relay to the root: {}\n", os::describe_exception(error));
+    print_diagnostic("banyan: the relay to the root: {}\n", os::describe_exception(error));
   }
   ::_exit(kLaunchFailureStatus);
 }

@@ -1,12 +1,14 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <filesystem>
 
 #include "cli/launch/root_process.hpp"
 #include "cli/resident/commands.hpp"
 #include "cli/resident/event_log.hpp"
 #include "cli/resident/tree_client.hpp"
+#include "cli/text/diagnostic.hpp"
 #include "cli/text/usage_error.hpp"
 #include "net/address.hpp"
 #include "net/local/frame_stream.hpp"
@@ -110,7 +112,7 @@ void wait_for_tree(os::FileDescriptor root_socket, const std::string& tree_path)
   answers.add_handler<wire::TreeFailedT>(
       [](const wire::TreeFailedT& failure) { throw std::runtime_error(failure.reason); });
   answers.add_handler<wire::WarningT>(
-      [](const wire::WarningT& warning) { fmt::print(stderr, "banyan: {}\n", warning.text); });
+      [](const wire::WarningT& warning) { print_diagnostic("banyan: {}\n", warning.text); });
   context.run();
   if (has_started) return;
   if (!tree) throw std::runtime_error("the root daemon terminated unexpectedly");
@@ -122,7 +124,7 @@ void request_stop(const std::string& tree_path, bool& has_lost_events) {
   TreeClient tree(tree_path);
   std::string unwritten_events;
   const auto save_events = [&] {
-    has_lost_events |= !save_unwritten_events(tree_path, std::exchange(unwritten_events, {}));
+    has_lost_events = !save_unwritten_events(tree_path, unwritten_events);
   };
   const auto make_requests = [&] {
     // The previous link may have ended within a line.
@@ -133,10 +135,7 @@ void request_stop(const std::string& tree_path, bool& has_lost_events) {
     tree.exchange_frames(make_requests, [&](const Frame& frame) {
       if (const auto* part = get_header<wire::LogContent>(frame)) {
         unwritten_events += as_string_view(frame.payload.get_span());
-        if (part->is_last()) {
-          save_events();
-          tree.get_connection().send_frame(make_frame(wire::LogReceiptT{}));
-        }
+        if (part->is_last()) tree.get_connection().send_frame(make_frame(wire::LogReceiptT{}));
       }
       return frame.type == kFrameType<wire::TreeStopped>;
     });
@@ -165,6 +164,7 @@ int execute_start_command(const std::string& tree_path, const StartRequest& requ
 int execute_stop_command(const std::string& tree_path) {
   const std::string file_path = resolve_tree_path(tree_path);
   const uint64_t incarnation = read_tree_file(file_path).root.incarnation;
+  std::signal(SIGPIPE, SIG_IGN);  // stderr may be a pipe without a reader
   bool has_lost_events = false;
   try {
     request_stop(file_path, has_lost_events);
@@ -180,7 +180,7 @@ int execute_stop_command(const std::string& tree_path) {
                       "is now {}; stop that one if the silent hosts are still running",
                       error.what(), new_path));
     }
-    fmt::print(stderr, "banyan: {}\n", error.what());
+    print_diagnostic("banyan: {}\n", error.what());
   }
   if (holds_tree(file_path, incarnation)) std::filesystem::remove(file_path);
   return has_lost_events ? kLaunchFailureStatus : 0;

@@ -11,6 +11,7 @@
 #include "cli/launch/launcher.hpp"
 #include "cli/resident/node_commands.hpp"
 #include "cli/resident/root_relay.hpp"
+#include "cli/text/diagnostic.hpp"
 #include "cli/text/usage_error.hpp"
 #include "core/admission/submitter.hpp"
 #include "core/base/placeholders.hpp"
@@ -192,12 +193,12 @@ int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree,
   std::set<std::string> reported_reasons;
   const auto on_frame = [&](const Frame& frame) {
     if (const auto warning = unpack_header<wire::WarningT>(frame)) {
-      fmt::print(stderr, "banyan: {}\n", warning->text);
+      print_diagnostic("banyan: {}\n", warning->text);
     }
     const auto outcome = find_launch_outcome(frame);
     if (!outcome || pending_jobs.erase(outcome->job_id) == 0 || outcome->exit_status == 0) return;
     if (reported_reasons.insert(outcome->reason).second) {
-      fmt::print(stderr, "banyan: job {}: {}\n", outcome->job_id, outcome->reason);
+      print_diagnostic("banyan: job {}: {}\n", outcome->job_id, outcome->reason);
     }
     if (exit_status == 0) exit_status = outcome->exit_status;
   };
@@ -208,7 +209,7 @@ int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree,
   for (size_t offset = 0; offset < plan.jobs.size(); offset += kPrintedIdBatchSize) {
     while (!is_committed && !submitter.has_failed()) tree.get_context().run_one();
     if (const auto& failure = submitter.get_failure()) {
-      if (!reported_reasons.contains(*failure)) fmt::print(stderr, "banyan: {}\n", *failure);
+      if (!reported_reasons.contains(*failure)) print_diagnostic("banyan: {}\n", *failure);
       return exit_status == 0 ? kLaunchFailureStatus : exit_status;
     }
     // No job runs whose id the caller lacks, and each printed id is queued.

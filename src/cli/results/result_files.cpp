@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/results/trace.hpp"
+#include "cli/text/diagnostic.hpp"
 #include "cli/text/usage_error.hpp"
 
 namespace banyan::cli {
@@ -38,7 +39,7 @@ void record_refused_run(const RunRequest& request, const Outcome& outcome) {
     } catch (const ProgramError&) {
       return;  // a FIFO without a reader holds no earlier result
     } catch (const std::runtime_error& error) {
-      fmt::print(stderr, "banyan: {}\n", error.what());
+      print_diagnostic("banyan: {}\n", error.what());
     }
   };
   replace_file("--log", request.log_path, "");

@@ -29,7 +29,7 @@ class EntryQueue {
     CollectiveCompletion completion;
     uint64_t sequence = 0;  // orders the entries of all of the job's sets
     // This fence's puts that a later fence of the rank has reported and erased from LostPuts.
-    IndexSet lost_put_indexes{};
+    IndexSet lost_put_indexes;
   };
 
   explicit EntryQueue(const IndexSet& local_participants);

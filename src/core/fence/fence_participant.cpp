@@ -103,7 +103,7 @@ void FenceParticipant::enter_collective(JobId job_id, Rank rank, const IndexSet&
   }
   ++pending_count;
   set.queue.add_entry(
-      {rank, state->store.get_put_count(), std::move(completion), state->entry_count++},
+      {rank, state->store.get_put_count(), std::move(completion), state->entry_count++, {}},
       make_contribution(call, input));
   advance_set(*state, set);
 }

@@ -5,6 +5,9 @@ per core, two ranks ran on the node with one GPU and one on the node with two, w
 
 **Cause.** Slurm sets `SLURM_TASKS_PER_NODE` to `2,1` although it has allocated 1 + 2 GPUs, and `limit_slots_to_tasks` follows that variable.
 
-**Open.** No fix was attempted.
+**Fix.** With `SLURM_GPUS_PER_TASK`, the launcher reads each node's GPUs from `scontrol --details show job`, and uses the task counts
+that they imply if the total is unchanged. The variable still applies if the query fails or takes 5 s, and in a heterogeneous job, which was not tried.
+
+**Cost.** One request to `slurmctld` per command in such a job.
 
 **Test.** `slurm_ranks_share_gpu`.

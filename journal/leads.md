@@ -38,7 +38,7 @@ The independent testers read or saw these once. An empty second column means tha
 | Idle links close without `on_incoming_link_closed` | Read the code: still so | No time |
 | Each failover restarts a retry's wait | Read the code: still so; it only lengthens the wait | No time |
 | Later jobs pass one that was refused for open files |  | No time |
-| `-N2 -n3 --gpus-per-task=1` puts two ranks on one GPU | Slurm with `CR_Core` and two threads per core | [Open](bug-slurm-ranks-share-gpu.md) |
+| `-N2 -n3 --gpus-per-task=1` puts two ranks on one GPU | Slurm with `CR_Core` and two threads per core | [Fixed](bug-slurm-ranks-share-gpu.md) |
 | `getifaddrs` blocks a candidate |  | No time |
 | Probes exhaust 1,024 descriptors at 2,000 nodes |  | No time |
 | An outage at 80 nodes replaces the root; one-way blackholes and a failover kill a node |  | No time |

@@ -1,15 +1,22 @@
 #include "cli/hosts/allocation.hpp"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <array>
+#include <chrono>
+#include <csignal>
 #include <map>
+#include <sstream>
 
 #include "cli/text/host_pattern.hpp"
 #include "cli/text/text_file.hpp"
 #include "cli/text/usage_error.hpp"
 #include "cli/text/value_parsers.hpp"
 #include "core/base/types.hpp"
+#include "os/io/io.hpp"
 #include "os/process/environment.hpp"
+#include "os/process/process.hpp"
 
 namespace banyan::cli {
 namespace {
@@ -101,10 +108,87 @@ void limit_slots_to_cpus(std::span<const std::string> environment, const std::st
                  [&](const std::string& value) { limit_slot_counts(value, cpus_per_rank, hosts); });
 }
 
+// The output of scontrol for the enclosing job, or an empty string after a timeout. Throws if
+// scontrol cannot be executed.
+std::string query_job_details(std::span<const std::string> environment) {
+  constexpr std::chrono::seconds kQueryTimeout{5};
+  const auto job_id = os::find_variable(environment, "SLURM_JOB_ID");
+  if (!job_id) return "";
+  os::Pipe pipe = os::create_pipe();
+  os::ProcessOptions options{
+      .arguments = {"scontrol", "--details", "show", "job", std::string(*job_id)},
+      .environment = {environment.begin(), environment.end()},
+      .descriptors = {{pipe.write_end.get(), STDOUT_FILENO}}};
+  options.executable = os::find_executable(options.arguments.front(), options.environment);
+  os::Process process = os::spawn_process(options);
+  pipe.write_end.reset();
+  std::string output;
+  std::array<char, 4096> buffer;
+  ssize_t size = -1;
+  while (os::wait_until_readable(pipe.read_end.get(), kQueryTimeout)) {
+    size = ::read(pipe.read_end.get(), buffer.data(), buffer.size());
+    if (size <= 0) break;
+    output.append(buffer.data(), size);
+  }
+  process.signal_group(SIGKILL);
+  process.wait_for_exit();
+  return size == 0 ? output : "";
+}
+
+// The job's GPUs by host, from lines such as "Nodes=n[1-2] CPU_IDs=0 GRES=gpu:a100:2(IDX:0,2)".
+// Empty if the query fails.
+std::map<std::string, uint32_t> query_gpu_counts(std::span<const std::string> environment) {
+  try {
+    std::map<std::string, uint32_t> gpu_counts;
+    std::istringstream details(query_job_details(environment));
+    HostList hosts;
+    for (std::string field; details >> field;) {
+      const std::string value = field.substr(field.find('=') + 1);
+      if (field.starts_with("Nodes=")) hosts = parse_host_list(value);
+      if (!field.starts_with("GRES=")) continue;
+      for (std::string_view resource : split_fields(value, ",")) {
+        if (!resource.starts_with("gpu:")) continue;
+        resource = resource.substr(0, resource.find('('));
+        const auto count = parse_integer(resource.substr(resource.rfind(':') + 1), 0, UINT16_MAX);
+        for (const Host& host : hosts) gpu_counts[host.name] += count;
+      }
+    }
+    return gpu_counts;
+  } catch (const std::exception&) {
+    return {};
+  }
+}
+
+// Slurm computes `task_counts`, the value of SLURM_TASKS_PER_NODE, without regard to the GPUs.
+// Returns the counts that --gpus-per-task implies if they have the same sum, else `task_counts`.
+std::string match_tasks_to_gpus(std::span<const std::string> environment,
+                                const std::string& task_counts, HostList hosts) {
+  const std::string request(os::find_variable(environment, "SLURM_GPUS_PER_TASK").value_or(""));
+  uint32_t gpus_per_task = 0;
+  std::istringstream(request.substr(request.rfind(':') + 1)) >> gpus_per_task;
+  if (gpus_per_task == 0 || hosts.size() < 2) return task_counts;
+  // A command reads its allocation several times.
+  static const auto gpu_counts = query_gpu_counts(environment);
+  for (Host& host : hosts) host.slot_count.reset();
+  limit_slot_counts(task_counts, 1, hosts);
+  std::string matched_counts;
+  int64_t count_difference = 0;
+  for (const Host& host : hosts) {
+    const auto entry = gpu_counts.find(host.name);
+    if (entry == gpu_counts.end() || entry->second < gpus_per_task) return task_counts;
+    const int64_t count = entry->second / gpus_per_task;
+    count_difference += count - host.slot_count.value_or(0);
+    matched_counts += fmt::format("{}{}", matched_counts.empty() ? "" : ",", count);
+  }
+  return count_difference == 0 ? matched_counts : task_counts;
+}
+
 void limit_slots_to_tasks(std::span<const std::string> environment, const std::string& suffix,
                           HostList& hosts) {
-  parse_variable(environment, "SLURM_TASKS_PER_NODE" + suffix,
-                 [&](const std::string& value) { limit_slot_counts(value, 1, hosts); });
+  parse_variable(environment, "SLURM_TASKS_PER_NODE" + suffix, [&](const std::string& value) {
+    limit_slot_counts(suffix.empty() ? match_tasks_to_gpus(environment, value, hosts) : value, 1,
+                      hosts);
+  });
 }
 
 Allocation find_heterogeneous_allocation(std::span<const std::string> environment,

@@ -5,6 +5,8 @@ Given the job's variables, the second one's `PMIx_Init` succeeded. With the id 1
 
 **Cause.** The kernel reports every unmapped user as 65534, and [TCP names no peer process](bug-sockets-admit-unmapped-user.md).
 
-**Open.** No fix was attempted.
+**Fix.** In such a namespace, the client's socket must appear in a readable `/proc/PID/fd`. The kernel's check of that access compares the real users.
+
+**Cost,** only there. Each connection searches `/proc`, and a client that is not dumpable fails the job with status 125.
 
 **Test.** `pmix_trusts_stated_user`.

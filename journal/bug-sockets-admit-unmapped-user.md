@@ -11,4 +11,4 @@ compares the real users.
 **Tests.** The reproducers `pmix_admits_unmapped_user` and `status_admits_unmapped_user`.
 
 **Cost,** only in such a namespace. Open MPI fails behind `sg`, and `banyan status` must share the job's PID namespace. TCP names no peer process, so
-a PMIx client that knows the job's random namespace and states false ids is still admitted.
+a PMIx client that knows the job's random namespace and states false ids was still admitted, [until a later fix](bug-pmix-trusts-stated-user.md).

@@ -7,10 +7,13 @@
 
 #include <array>
 #include <cstring>
+#include <filesystem>
 #include <sstream>
 
 #include "os/io/system_error.hpp"
 #include "os/io/tcp_peer.hpp"
+#include "os/process/socket_owner.hpp"
+#include "os/process/user_id.hpp"
 
 namespace banyan::pmi {
 namespace {
@@ -23,6 +26,17 @@ std::string peek_handshake(int socket) {
   std::array<char, 1024> buffer;
   const ssize_t size = ::recv(socket, buffer.data(), buffer.size(), MSG_PEEK | MSG_DONTWAIT);
   return {buffer.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))};
+}
+
+// The kernel shows a process's descriptors only to its user, and compares the ids outside all user
+// namespaces.
+bool is_socket_of_own_user(ino_t inode_number) {
+  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+    pid_t pid = 0;
+    std::istringstream(entry.path().filename().string()) >> pid;
+    if (pid > 0 && os::has_open_socket(pid, inode_number)) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -47,7 +61,14 @@ os::FileDescriptor accept_own_connection(int listener, std::string_view job_name
   if (!socket && (errno == EAGAIN || errno == ECONNABORTED)) return {};
   os::check_result(socket.get(), "cannot accept a PMIx client");
   const auto peer = os::find_tcp_peer(socket.get());
-  if (peer && peer->user_id == ::geteuid()) return socket;
+  if (peer && peer->user_id == ::geteuid()) {
+    if (!os::has_ambiguous_user_id() || is_socket_of_own_user(peer->inode_number)) return socket;
+    // The client may have exited during the search.
+    if (!os::find_tcp_peer(socket.get()) || !has_job_handshake(socket.get(), job_name)) return {};
+    throw std::system_error(EACCES, std::generic_category(),
+                            "a PMIx client's descriptors are unreadable, so it cannot be "
+                            "distinguished from a user that this user namespace does not map");
+  }
   if (!peer || !has_job_handshake(socket.get(), job_name)) return {};
   // A refused rank would run as a job of size 1.
   throw std::system_error(EACCES, std::generic_category(),

@@ -1,6 +1,6 @@
 // A PMIx client that runs its arguments as steps over all ranks: init, finalize, fence:LABEL,
 // construct, timed_construct (with a PMIX_TIMEOUT of 1 s), start_construct (nonblocking), put (the
-// key "key"), get:OWNER (with PMIX_IMMEDIATE), print:TEXT.
+// key "key"), get:OWNER (with PMIX_IMMEDIATE), group_get:GROUP_RANK, print:TEXT.
 #include <pmix.h>
 
 #include "../mpi/mpi_step_parser.h"
@@ -50,6 +50,11 @@ int main(int argument_count, char** arguments) {
       pmix_value_t value = {.type = PMIX_STRING, .data.string = "value"};
       if (PMIx_Put(PMIX_GLOBAL, "key", &value) != PMIX_SUCCESS || PMIx_Commit() != PMIX_SUCCESS)
         return 99;
+    }
+    if (has_name(step, "group_get")) {
+      const pmix_proc_t owner = {"group", atoi(step.first)};
+      pmix_value_t* value;
+      print_outcome("group_get", PMIx_Get(&owner, "key", NULL, 0, &value));
     }
     if (has_name(step, "get")) {
       pmix_info_t immediate = {.key = PMIX_IMMEDIATE,

@@ -24,9 +24,9 @@ constexpr Duration kShutdownTimeout = std::chrono::seconds(5);
 constexpr Duration kHandoverTimeout = std::chrono::seconds(10);
 // A port with a wrong MTU passes handshakes and heartbeats, and drops full segments without any
 // ICMP message. So links that are opened within this time after a stall use segments that fit the
-// smallest MTU of IPv6, in both directions.
+// 576 bytes that every IPv4 host must accept, in both directions.
 constexpr Duration kSmallSegmentPeriod = std::chrono::seconds(60);
-constexpr int kSmallSegmentBytes = 1220;
+constexpr int kSmallSegmentBytes = 536;
 constexpr uint8_t kTlsAlertRecord = 21;
 constexpr uint8_t kTlsHandshakeRecord = 22;
 

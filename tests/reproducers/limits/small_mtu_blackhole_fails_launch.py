@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""One host's port silently drops packets of over 1,100 bytes. The fallback segments make packets of
-1,260 bytes, so the launch fails. CONTROL=1 drops only packets of over 1,260 bytes."""
+"""One host's port silently drops packets of over 1,100 bytes. The launch must succeed.
+CONTROL=1 drops only packets of over 1,260 bytes."""
 
 import sys
 from pathlib import Path

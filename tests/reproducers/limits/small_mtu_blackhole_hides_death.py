@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""B4, B19: during a job, node 0's port starts to drop packets of over 1,100 bytes, which includes
-the fallback segments. Node 3 crashes, and a survivor does not learn of that within 10 s.
+"""B4, B19: during a job, node 0's port starts to drop packets of over 1,100 bytes, or of over
+MAX_PACKET_BYTES. Node 3 crashes, and every survivor must learn of that within 10 s.
 CONTROL=1 drops only packets of over 1,260 bytes. An argument sets the observation time in s."""
 
+import os
 import sys
 import time
 from pathlib import Path
@@ -17,7 +18,7 @@ def find_bug():
     for host in cluster.hosts:  # The filter must see single segments.
         run_command("ip", "-n", f"h{host}", "link", "set", "eth0", "gso_max_segs", "1")
     launcher = cluster.start_job("--radix", 2, rank_arguments=[2048, 100])
-    max_packet_size = 1260 if IS_CONTROL else 1100
+    max_packet_size = 1260 if IS_CONTROL else int(os.getenv("MAX_PACKET_BYTES", "1100"))
     cluster.drop_packets(cluster.hosts, [0], condition=f"ip length > {max_packet_size}")
     time.sleep(2)
     crash_time = get_time()

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <ranges>
 #include <set>
 
 namespace banyan::membership {
@@ -42,6 +43,10 @@ void Prober::update_tree() {
   std::erase_if(relaying_helpers_, [&](const auto& entry) {
     return dead_nodes.contains(entry.first) || dead_nodes.contains(entry.second);
   });
+  const auto is_dead = [&](NodeIndex node) { return dead_nodes.contains(node); };
+  std::erase_if(crash_checks_, [&](const auto& entry) {
+    return is_dead(entry.first) || std::ranges::any_of(entry.second.answered_peers, is_dead);
+  });
 }
 
 IndexSet Prober::find_recent_nodes(const SequenceTable& rounds, Round round_count) const {
@@ -65,6 +70,7 @@ void Prober::start_round(const Frame& heartbeat, const RoundOptions& options) {
     std::erase_if(reporters, [&](const auto& entry) { return entry.second < round_ - 2; });
   }
   std::erase_if(refusals_, [](const auto& entry) { return entry.second.empty(); });
+  std::erase_if(crash_checks_, [&](const auto& entry) { return !refusals_.contains(entry.first); });
 
   const IndexSet covered_nodes = find_recent_nodes(covered_rounds_) - options.stale_nodes;
   const IndexSet reached_nodes = find_reached_nodes();
@@ -211,6 +217,9 @@ void Prober::record_answer(NodeIndex peer, NodeIndex node, const SequenceTable& 
   const IndexSet covered_nodes = covering_answers_.merge_table(answers, sender);
   covered_rounds_.raise_nodes(covered_nodes, round_);
   const bool was_reached = own_rounds_.raise_nodes(sender, round_).empty();
+  if (const auto check = crash_checks_.find(node); check != crash_checks_.end()) {
+    check->second.answered_peers.insert(peer == node ? kRootNode : peer);
+  }
   if (peer != node) {
     // The answers of other helpers arrive in the same round.
     if (!was_reached || !relaying_helpers_.contains(node)) relaying_helpers_[node] = peer;
@@ -223,6 +232,13 @@ void Prober::record_answer(NodeIndex peer, NodeIndex node, const SequenceTable& 
 }
 
 void Prober::record_refusal(NodeIndex node, NodeIndex reporter) {
+  if (const auto check = crash_checks_.find(node); check != crash_checks_.end()) {
+    if (check->second.answered_peers.contains(reporter)) {
+      crash_checks_.erase(check);  // The node may have crashed since that answer.
+    } else {
+      check->second.pending_helpers.erase(reporter);
+    }
+  }
   const auto [entry, is_new] = refusals_.try_emplace(node);
   entry->second[reporter] = round_;
   if (!is_new) return;
@@ -245,7 +261,52 @@ void Prober::probe_refusing_nodes() {
   probe_indirectly(nodes);
 }
 
-IndexSet Prober::find_crashed_nodes() const {
+void Prober::start_crash_checks(const IndexSet& nodes) {
+  if (nodes.empty()) return;
+  const auto helpers = (find_reached_nodes(2) - indirect_targets_ - nodes).to_vector();
+  const size_t count = std::min(helpers.size(), kMaxHelperCount);
+  CrashCheck check{.start_round = round_};
+  for (size_t index = 0; index < count; ++index) {
+    const NodeIndex helper = helpers[index * helpers.size() / count];
+    check.pending_helpers.insert(helper);
+    send_indirect_probe(helper, nodes);
+  }
+  for (const NodeIndex node : nodes.to_vector()) {
+    auto& pending_helpers = (crash_checks_[node] = check).pending_helpers;
+    for (const auto& [reporter, round] : refusals_.at(node)) pending_helpers.erase(reporter);
+  }
+}
+
+// A silent helper gets one whole round.
+bool Prober::is_pending(const CrashCheck& check) const {
+  return check.answered_peers.empty() &&
+         round_ < check.start_round + to_rounds(kSuspicionTimeout) &&
+         std::ranges::any_of(check.pending_helpers,
+                             [&](NodeIndex helper) { return !refusals_.contains(helper); });
+}
+
+// Helpers dial in ascending order, so the search starts at the highest node.
+bool Prober::has_pending_crash_check() const {
+  return std::ranges::any_of(std::views::reverse(crash_checks_),
+                             [&](const auto& entry) { return is_pending(entry.second); });
+}
+
+IndexSet Prober::confirm_crashes() {
+  const auto suspects = find_crash_suspects().to_vector();
+  IndexSet unchecked_nodes;
+  for (const NodeIndex node : suspects) {
+    if (!crash_checks_.contains(node)) unchecked_nodes.insert(node);
+  }
+  start_crash_checks(unchecked_nodes);
+  IndexSet crashed_nodes;
+  for (const NodeIndex node : suspects) {
+    const CrashCheck& check = crash_checks_.at(node);
+    if (check.answered_peers.empty() && !is_pending(check)) crashed_nodes.insert(node);
+  }
+  return crashed_nodes;
+}
+
+IndexSet Prober::find_crash_suspects() const {
   if (refusals_.empty()) return {};
   const NodeTable& table = *context_.table;
   const uint32_t root_machine = table.get_machine_index(kRootNode);

@@ -9,6 +9,9 @@
 // budget. Once the nodes beyond it are stale, other nodes probe them all.
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "core/heartbeat/heartbeat.hpp"
 #include "core/heartbeat/peer_links.hpp"
 
@@ -40,10 +43,25 @@ class Prober {
   // `peer` has delivered the answer of `node`.
   void record_answer(NodeIndex peer, NodeIndex node, const SequenceTable& answers);
   void record_refusal(NodeIndex node, NodeIndex reporter);
-  // A packet filter can refuse connections too, so a crash takes refusals on two network paths.
-  IndexSet find_crashed_nodes() const;
+  // Starts a CrashCheck for each node that may have crashed. Returns the nodes whose check has
+  // ended without an answer.
+  IndexSet confirm_crashes();
+  // Whether some CrashCheck still waits for a helper.
+  bool has_pending_crash_check() const;
 
  private:
+  // Further helpers probe a refusing node, in case its packet filter admits one of them.
+  struct CrashCheck {
+    Round start_round = 0;
+    std::set<NodeIndex> pending_helpers;
+    // The helpers, or kRootNode, that the node has answered since start_round.
+    std::set<NodeIndex> answered_peers;
+  };
+
+  // A packet filter can refuse connections too, so a crash takes refusals on two network paths.
+  IndexSet find_crash_suspects() const;
+  bool is_pending(const CrashCheck& check) const;
+  void start_crash_checks(const IndexSet& nodes);
   // The live nodes that `rounds` has for this round or the `round_count` before it.
   IndexSet find_recent_nodes(const SequenceTable& rounds, Round round_count = 1) const;
   IndexSet find_reached_nodes(Round round_count = 1) const;
@@ -75,6 +93,7 @@ class Prober {
   SequenceTable direct_rounds_;
   std::map<NodeIndex, std::map<NodeIndex, Round>> refusals_;  // by node and reporter
   std::map<NodeIndex, NodeIndex> relaying_helpers_;           // by indirect target
+  std::map<NodeIndex, CrashCheck> crash_checks_;              // by node in refusals_
   IndexSet newly_refusing_nodes_;
   Timer refusal_timer_;
 };

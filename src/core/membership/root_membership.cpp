@@ -206,7 +206,7 @@ bool RootMembership::propose_deaths() {
   const Duration timeout = get_failure_timeout(context_.table->is_resident());
   const IndexSet silent_nodes =
       find_silent_nodes(timeout) - state_.deferrals.find_nodes_since(state_.get_cutoff(timeout));
-  const IndexSet crashed_nodes = prober_.find_crashed_nodes() - silent_nodes;
+  const IndexSet crashed_nodes = prober_.confirm_crashes() - silent_nodes;
   const IndexSet nodes = silent_nodes | crashed_nodes;
   if (nodes.empty()) return false;
   if (!silent_nodes.empty()) {
@@ -272,8 +272,13 @@ void RootMembership::handle_frame(LinkId link, std::optional<NodeIndex> peer, co
 
 void RootMembership::handle_refusal(NodeIndex node, NodeIndex reporter) {
   if (is_fenced_out_ || !context_.is_live(node)) return;
+  const bool had_pending_check = prober_.has_pending_crash_check();
   prober_.record_refusal(node, reporter);
-  schedule_update();
+  if (had_pending_check && !prober_.has_pending_crash_check()) {
+    update_timer_.start({}, [this] { run_update(); });  // kBatchDelay preceded the checks.
+  } else {
+    schedule_update();
+  }
 }
 
 void RootMembership::handle_answer(NodeIndex peer, const wire::MembershipAnswer& answer,

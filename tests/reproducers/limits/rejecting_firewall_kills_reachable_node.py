@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A node's firewall starts to reject the root's host and four nodes. Three other nodes reach
-it, but it is declared dead. CONTROL=1 drops the same packets instead."""
+it, so it must survive. CONTROL=1 drops the same packets instead."""
 
 import sys
 import time

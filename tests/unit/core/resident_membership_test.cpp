@@ -54,6 +54,33 @@ TEST_P(ResidentMembershipTest, TwoNodesThatRejectEachOtherOutlastAPauseOfTheRoot
   expect_no_death(cluster);
 }
 
+TEST_P(ResidentMembershipTest, NodeThatAdmitsOnePeerIsDeadOnlyAfterItsCrash) {
+  for (const bool is_resident : {false, true}) {
+    MembershipCluster cluster(8, 2, GetParam(), is_resident);
+    cluster.start_all();
+    for (const NodeIndex peer : {kRootNode, 0U, 2U, 3U, 4U, 5U, 6U}) {
+      cluster.get_network().reject_pair(cluster.get_index(peer), 1);
+    }
+    cluster.run_for(2s);
+    for (const NodeIndex paused_node : {1, 7}) {
+      cluster.get_process(paused_node).pause_for(3s);
+      cluster.run_for(10s);
+      expect_no_death(cluster);
+    }
+    cluster.get_process(1).crash();
+    cluster.run_for(1s);
+    EXPECT_EQ(cluster.get_view().dead_nodes, IndexSet::from_indexes({1}));
+  }
+}
+
+TEST_P(ResidentMembershipTest, CrashCheckEndsWithTheLastRefusal) {
+  MembershipCluster cluster(8, 2, GetParam(), /*is_resident=*/true);
+  cluster.start_all();
+  cluster.get_process(3).crash();
+  cluster.run_for(100ms);
+  EXPECT_EQ(cluster.get_view().dead_nodes, IndexSet::from_indexes({3}));
+}
+
 TEST_P(ResidentMembershipTest, FewRoundTripsBetweenPausesRenewTheLeases) {
   for (const bool is_resident : {false, true}) {
     MembershipCluster cluster(4, 8, GetParam(), is_resident);

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <asio/io_context.hpp>
+#include <map>
 #include <memory>
 
 #include "core/fence/entry_queue.hpp"
@@ -106,6 +107,8 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
                    bool is_tracked);
   net::FrameStream& get_event_stream();
   void flush_outbox();
+  void enter_shrink(const wire::CollectiveCall& call, ByteSpan payload,
+                    CollectiveCompletion completion);
 
   Context& context_;
   const Job& job_;
@@ -115,6 +118,8 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   FetchServer* fetch_server_;
   uint32_t local_rank_;
   IndexSet last_participants_;  // of a Fence request
+  // The tag of each shrink that the rank is about to repeat, by the subject of its smaller set.
+  std::multimap<uint64_t, uint64_t> shrink_tags_;
   uint64_t sent_frame_count_ = 0;
   std::optional<net::FrameStream> session_stream_;
   std::optional<net::FrameStream> event_stream_;

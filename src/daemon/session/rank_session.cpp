@@ -375,6 +375,8 @@ void RankSession::on_fragment(const FragmentHeader& header, ByteSpan data) {
     os::enlarge_send_buffer(event_socket_);
   }
   outbox_.add_fragment(header, data);
+  // The sender can learn of the delivery before the flush.
+  if (header.offset + data.size() == header.message_size) announce_results();
   // A part of a message completes no receive, so several parts share one wake-up of the rank.
   if (header.offset + data.size() == header.message_size ||
       outbox_.get_byte_count() >= window_.destination_cost / 8) {
@@ -425,6 +427,10 @@ CollectiveCompletion RankSession::make_completion(uint64_t request_id, bool is_e
   };
 }
 
+void RankSession::announce_results() {
+  if (is_open()) results_.get_slot(local_rank_).store_counts(outbox_.announce_results(job_));
+}
+
 void RankSession::schedule_flush() {
   if (!is_open() || std::exchange(is_flush_scheduled_, true)) return;
   asio::post(context_.io_context, [self = shared_from_this()] {
@@ -454,7 +460,7 @@ void RankSession::flush_outbox() {
     session_stream_->queue_frame(std::move(*frame));
     ++sent_frame_count_;
   }
-  results_.get_slot(local_rank_).store_counts(outbox_.announce_results(job_));
+  announce_results();
   if (!can_send_events) return;
   if (event_stream_) event_stream_->write_frames();
   session_stream_->write_frames();

@@ -107,6 +107,7 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
                    bool is_tracked);
   net::FrameStream& get_event_stream();
   void flush_outbox();
+  void announce_results();
   void enter_shrink(const wire::CollectiveCall& call, ByteSpan payload,
                     CollectiveCompletion completion);
 

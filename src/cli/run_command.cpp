@@ -163,7 +163,9 @@ int run_on_resident_tree(RunRequest& request, std::optional<TerminationDeferral>
     options.ensemble_size = {*command_hash, member_size * request.placement.member_count};
   }
   if (request.is_detached && !request.is_dry_run) {
-    return start_detached_jobs(plan, tree, options, request.returns_once_queued);
+    const int exit_status = start_detached_jobs(plan, tree, options, request.returns_once_queued);
+    sync_event_log(*request.tree_path);
+    return exit_status;
   }
   return execute_plan(request, placement, plan, deferral,
                       [&] { return run_warm_launch(plan, tree, options); });

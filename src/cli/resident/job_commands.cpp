@@ -175,8 +175,7 @@ int execute_wait_command(const std::string& tree_path, const std::vector<JobId>&
     }
     if (first_status == 0) first_status = exit_status;
   }
-  // The report of a failure has a deadline, and a process cannot exit during a slow sync.
-  if (first_status == 0) sync_event_log(tree_path);
+  sync_event_log(tree_path);
   return first_status;
 }
 

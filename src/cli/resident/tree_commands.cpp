@@ -8,6 +8,7 @@
 #include "cli/resident/commands.hpp"
 #include "cli/resident/event_log.hpp"
 #include "cli/resident/tree_client.hpp"
+#include "cli/stdio/termination_signals.hpp"
 #include "cli/text/diagnostic.hpp"
 #include "cli/text/usage_error.hpp"
 #include "net/address.hpp"
@@ -18,6 +19,9 @@
 
 namespace banyan::cli {
 namespace {
+
+// Longer than the detection of a silent node, which the root's handover of events may wait for.
+constexpr std::chrono::seconds kInterruptedStopTimeout{10};
 
 wire::TreeSpecT make_resident_tree_spec(StartRequest request) {
   apply_allocation(request.tree);
@@ -121,7 +125,16 @@ void wait_for_tree(os::FileDescriptor root_socket, const std::string& tree_path)
 
 // Also saves the events that the root cannot write, whose last copy would end with it.
 void request_stop(const std::string& tree_path, bool& has_lost_events) {
-  TreeClient tree(tree_path);
+  std::optional<std::chrono::steady_clock::time_point> signal_time;
+  TreeClient tree(tree_path, client_timing::kClientTimeout, /*is_long_lived=*/false, [&] {
+    if (!TerminationDeferral::has_signal()) return;
+    const auto now = std::chrono::steady_clock::now();
+    if (!signal_time) signal_time = now;
+    if (now - *signal_time < kInterruptedStopTimeout) return;
+    throw TreeLostError(TreeLostError::State::kUnknown, "the root has not confirmed the stop");
+  });
+  // A signal cannot withdraw the request, and the root needs a recipient for its events.
+  const TerminationDeferral deferral;
   std::string unwritten_events;
   const auto save_events = [&] {
     has_lost_events = !save_unwritten_events(tree_path, unwritten_events);

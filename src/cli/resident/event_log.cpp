@@ -168,21 +168,26 @@ void sync_event_log(const std::string& tree_path) {
   ::waitpid(pid, nullptr, WNOHANG);
 }
 
-bool save_unwritten_events(const std::string& tree_path, const std::string& content) {
-  if (content.empty()) return true;
-  const std::string path = get_event_log_path(tree_path);
+std::string append_missing_events(const std::string& path, const std::string& content) {
   const std::set<std::string> logged_lines = split_lines(os::read_log_file(path));
   std::string lines;
   for (const std::string& line : split_lines(content)) {
     if (!logged_lines.contains(line)) lines += line + '\n';
   }
-  if (lines.empty()) return true;
+  if (lines.empty()) return lines;
   os::end_partial_log_line(path);
   lines.erase(0, os::append_to_log_file(path, lines, /*may_create=*/true));
   if (lines.empty()) {
     print_diagnostic("banyan: appended the events that the root could not write to {}\n", path);
-    return true;
   }
+  return lines;
+}
+
+bool save_unwritten_events(const std::string& tree_path, const std::string& content) {
+  if (content.empty()) return true;
+  const std::string path = get_event_log_path(tree_path);
+  const std::string lines = append_missing_events(path, content);
+  if (lines.empty()) return true;
   const std::string message = fmt::format(
       "banyan: cannot write the event log {}; append these {} line(s) to keep their results:\n{}",
       path, std::ranges::count(lines, '\n'), lines);

@@ -16,8 +16,10 @@ std::string get_event_log_path(const std::string& tree_path);
 // after at most 0.5 s.
 void sync_event_log(const std::string& tree_path);
 
-// Appends the events of `content` that the log lacks. Prints those that it cannot append to stderr,
-// and throws if that fails too.
+// Appends the events of `content` that the log at `path` lacks. Returns those that it cannot write.
+std::string append_missing_events(const std::string& path, const std::string& content);
+
+// As append_missing_events, but prints the remaining events to stderr.
 // Returns false if neither the log nor stderr is writable.
 bool save_unwritten_events(const std::string& tree_path, const std::string& content);
 

@@ -51,6 +51,7 @@ class TreeClient {
 
   asio::io_context& get_context() { return context_; }
   Scheduler& get_scheduler() { return scheduler_; }
+  const TreeFile& get_tree_file() const { return tree_; }
   RootConnection& get_connection() { return connection_; }
   const wire::TreeDescriptionT& get_description() const { return connection_.get_description(); }
 

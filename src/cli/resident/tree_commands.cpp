@@ -105,6 +105,8 @@ void wait_for_tree(os::FileDescriptor root_socket, const std::string& tree_path)
   answers.add_handler<wire::TreeCommittedT>(
       [&](const wire::TreeCommittedT& message, const Frame& frame) {
         tree = make_tree_file(message, frame.payload);
+        tree->original_path =
+            std::filesystem::weakly_canonical(std::filesystem::absolute(tree_path));
       });
   answers.add_handler<wire::TreeStartedT>([&](const wire::TreeStartedT&) {
     create_tree_file(tree_path, tree.value(), [&] {
@@ -138,6 +140,11 @@ void request_stop(const std::string& tree_path, bool& has_lost_events) {
   std::string unwritten_events;
   const auto save_events = [&] {
     has_lost_events = !save_unwritten_events(tree_path, unwritten_events);
+    // tree_path may be a copy of the file.
+    const TreeFile& file = tree.get_tree_file();
+    if (!unwritten_events.empty() && holds_tree(file.original_path, file.root.incarnation)) {
+      append_missing_events(get_event_log_path(file.original_path), unwritten_events);
+    }
   };
   const auto make_requests = [&] {
     // The previous link may have ended within a line.

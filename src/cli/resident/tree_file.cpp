@@ -126,7 +126,8 @@ std::string format_tree_file(const TreeFile& tree) {
                               {"boot_id", scope->boot_id},
                               {"network_namespace", scope->network_namespace}};
   }
-  return file.dump() + '\n';
+  if (!tree.original_path.empty()) file["original_path"] = tree.original_path;
+  return file.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
 }
 
 TreeFile parse_tree_file(std::string_view content) {
@@ -143,6 +144,7 @@ TreeFile parse_tree_file(std::string_view content) {
       tree.loopback_scope = {scope->at("host"), scope->at("boot_id"),
                              scope->at("network_namespace")};
     }
+    tree.original_path = file.value("original_path", "");
     return tree;
   } catch (const Json::parse_error& error) {
     // error.what() may quote the key.

@@ -27,6 +27,7 @@ struct TreeFile {
   NodeEntry root;  // the first root; any node knows the current one
   std::vector<NodeEntry> nodes;
   std::optional<LoopbackScope> loopback_scope;  // if the tree has only loopback addresses
+  std::string original_path;  // absolute, where `banyan start` created the file; may be empty
 };
 
 std::string format_tree_file(const TreeFile& tree);

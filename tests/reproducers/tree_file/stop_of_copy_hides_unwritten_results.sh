@@ -1,6 +1,6 @@
 #!/bin/bash
-# The root cannot write its log, and `stop` gets a copy of the tree file. The results must be in the tree's log, or `stop` must print a
-# message. CONTROL=1 uses the original file.
+# The root cannot write its log, and `stop` gets a copy of the tree file. The results must be in the tree's log.
+# CONTROL=1 uses the original file.
 source "$(dirname "$0")/../common.sh"
 exec </dev/null
 run_banyan() { timeout 10 "$B" "$1" --tree a.tree "${@:2}"; }
@@ -9,4 +9,4 @@ run_banyan start --local-nodes 3 && root_pid=$(run_banyan status --json | grep -
 cp a.tree copy
 tree_path=copy; [ "$CONTROL" = 1 ] && tree_path=a.tree
 timeout 10 "$B" stop --tree $tree_path 2>errors || exit 2
-[ -s errors ] || run_banyan wait "$job_id" || exit 1
+run_banyan wait "$job_id" || exit 1

@@ -57,15 +57,17 @@ void TreeClient::run_until(const bool& is_done, RootConnection::Callbacks callba
   }
   if (failure->is_tree_gone) {
     // After a confirmed stop, a remaining lock is that of a replaced root or of a blocked write.
-    if (!tree_.nodes.empty() &&
-        !os::wait_for_liveness_lock_release(tree_path_, tree_.nodes.front().incarnation,
-                                            kRootExitTimeout) &&
-        !failure->is_stop_confirmed) {
+    for (const std::string& path : {tree_path_, tree_.original_path}) {
+      const bool is_locked =
+          !tree_.nodes.empty() && !os::wait_for_liveness_lock_release(
+                                      path, tree_.nodes.front().incarnation, kRootExitTimeout);
+      if (failure->is_stop_confirmed) break;
+      if (!is_locked) continue;
       throw TreeLostError(
           TreeLostError::State::kUnknown,
           fmt::format("cannot reach the tree of {}, but its root still holds a lock on that file; "
                       "a firewall may reject this host's connections: {}",
-                      tree_path_, failure->detail));
+                      path, failure->detail));
     }
     throw TreeLostError(
         TreeLostError::State::kGone,

@@ -102,12 +102,11 @@ void wait_for_tree(os::FileDescriptor root_socket, const std::string& tree_path)
                          .on_closed = [&] { context.stop(); }});
   bool has_started = false;
   std::optional<TreeFile> tree;
-  answers.add_handler<wire::TreeCommittedT>(
-      [&](const wire::TreeCommittedT& message, const Frame& frame) {
-        tree = make_tree_file(message, frame.payload);
-        tree->original_path =
-            std::filesystem::weakly_canonical(std::filesystem::absolute(tree_path));
-      });
+  answers.add_handler<wire::TreeCommittedT>([&](const wire::TreeCommittedT& message,
+                                                const Frame& frame) {
+    tree = make_tree_file(message, frame.payload);
+    tree->original_path = std::filesystem::weakly_canonical(std::filesystem::absolute(tree_path));
+  });
   answers.add_handler<wire::TreeStartedT>([&](const wire::TreeStartedT&) {
     create_tree_file(tree_path, tree.value(), [&] {
       root.queue_frame(make_frame(wire::DetachTreeT{}));

@@ -1,5 +1,5 @@
-/* One rank per node. A pending fence of ranks 0 and 1 carries a put of rank 0, which a refused fence
-   with rank 2 then drops. The pending fence succeeds before a second one of rank 0 can end.
+/* One rank per node. A pending fence of ranks 0 and 1 carries a put of rank 0, which a refused
+   fence with rank 2 then drops. The pending fence succeeds before a second one of rank 0 can end.
    argv[1] selects the second fence:
      subset     ranks 0 and 1, while the first fence also has rank 3
      same       the first fence's set, and the put is between the two entries

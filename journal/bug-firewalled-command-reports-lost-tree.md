@@ -7,6 +7,7 @@
   cannot vouch for a new file.
 - **Test.** `firewalled_launcher_reports_lost_tree`, with the first root and with a successor. Locks were not tested on NFS.
 - **Cost.** One descriptor and one lock per root.
-- **Remaining.** With a copy of the file, or without locks between hosts, a command observes exactly what it would if the tree were dead, when `stop`
-  must remove the file. No rule satisfies both (`firewalled_stop_removes_copied_file`, expected to fail). By reading, no root holds the lock during
+- **Copies.** The command also tests the lock of the file at `original_path` (`firewalled_stop_removes_copied_file`).
+- **Remaining.** Without access to the original, or without locks between hosts, a command observes exactly what it would if the tree were dead, when `stop`
+  must remove the file. No rule satisfies both. By reading, no root holds the lock during
   an election, and a `run` that was already connected still says that the tree has terminated, with status 125.

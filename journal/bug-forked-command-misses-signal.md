@@ -21,3 +21,5 @@ started, so a group with a handler or a filter keeps the race: its late command 
 `test_child_of_a_rank_that_outlives_the_signal_keeps_the_grace_period` guards against the rejected fix, and passes on both.
 
 **Cost.** About four reads in `/proc` per process of a job that is ended by a signal. Nothing for other jobs.
+
+`forked_command_misses_signal` shows the remaining race deterministically, as an expected failure.

@@ -14,8 +14,10 @@ One `start` beside those loops took 147 ms instead of 30. A slow local disk dela
 
 **Test.** `tests/reproducers/commands/power_loss_empties_event_log.sh`.
 
-**Open.** Events after the last successful `wait` on the root's host, including submissions, failures and attached jobs' results,
-still depend on the kernel's writeback (`power_loss_drops_submission.sh`). So does a rotation.
-The same sync in `run --detach` made that script pass. It raised the median from 9 to 14 ms, and on the busy disk from 12 to 36 ms
-(maximum 201 ms). It was left out because it shifts the timing of many fault tests, which were not rerun with it.
-A failing `wait` does not sync, because the report of a failure has a deadline.
+**Second fix.** `run --detach` and a failing `wait` sync in the same way. `power_loss_drops_submission.sh` covers
+`run --detach`; the failing `wait` has no test. An earlier trial raised the median of `run --detach` from 9 to 14 ms, and on the busy disk
+from 12 to 36 ms (maximum 201 ms). The exit after a failure can be 0.5 s later.
+
+**Open.** A command on another host cannot sync the root's local disk, and a rotation depends on the kernel's writeback.
+
+A sync in attached `run` was written and left out: it had no test, and would slow every warm launch.

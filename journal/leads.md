@@ -52,3 +52,10 @@ The independent testers read or saw these once. An empty second column means tha
 | A remote rank's `PMIX_LOCAL_PEERS` is the caller's | libpmix 3.2, 4.2 and 5.0 | [Open](bug-pmix3-returns-own-local-peers.md) with 3.2 |
 | `PMIx_Group_leave` crashes | Compared with `mpirun` | [Open](bug-pmix-group-leave-crashes-client.md) |
 | A rerun leaves a `.retry1` file | Two cold runs | [Open](bug-rerun-keeps-old-retry-file.md) |
+
+## Leads without a repeated run
+
+- Closing the terminal skipped the grace period; bash and the kernel may each send `SIGHUP`. Ctrl-Z after Ctrl-C lost a checkpoint.
+- Ctrl-Z during a cold launch stopped only the launcher. A bash loop continues after Ctrl-C, because the launcher exits with 130.
+- Under Slurm, `start` on a fixed port after `stop` failed once in 30 cycles.
+- By the code, the loser of two concurrent `start` commands logs `tree_stopped`, and `wait --report` after `stop` erases an earlier report.

@@ -1,0 +1,9 @@
+# Ranks share a GPU in the last task of a Slurm job array
+
+The independent tester of the connectors' fixes found it.
+
+**Probable cause.** That task's job id is the array's, so `scontrol` lists all tasks, and their totals disagree with the allocation.
+
+**Open.** There was no time for an attempt.
+
+**Test.** `slurm_array_ranks_share_gpu`, an expected failure.

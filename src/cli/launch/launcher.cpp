@@ -248,6 +248,8 @@ void Launcher::handle_signal(int signal_number) {
     signal_jobs(signal_number);
     return;
   }
+  // When a terminal closes, both its shell and the kernel send SIGHUP.
+  if (signal_number == SIGHUP && std::exchange(has_hangup_, true)) return;
   console_.enable_stall_timeout();
   if (++termination_signal_count_ > 1) console_.ignore_partial_writes();
   result_.is_interrupted = true;

@@ -43,6 +43,7 @@ void JobCoordinator::add_vote_handlers() {
     Run* run = find_run(key.job_id);
     if (run == nullptr || run->phase != Phase::kPreparing || run->node_error) return;
     run->phase = Phase::kStarting;
+    run->prepared_time = tree_.mesh.get_scheduler().get_time();
     save_record(*run);
     announce_frame(*run, make_frame(wire::StartJobT{.job_id = key.job_id}));
     ports_.on_job_prepared();
@@ -300,6 +301,7 @@ void JobCoordinator::handle_lost_nodes(Run& run, const IndexSet& newly_dead_node
     run.replaceable_cause = run.first_loss;
     // A failure between that time and the declaration may be a consequence of the loss.
     run.replacement_cutoff = ports_.find_last_answer_time(lost_nodes);
+    set_cutoff_offset(run);
   } else if (const IndexSet later_nodes = lost_nodes - IndexSet::from_wire(run.result.cause_nodes);
              run.first_loss && !later_nodes.empty()) {
     // Nodes that fail together can be declared dead in different views.

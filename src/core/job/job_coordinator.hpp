@@ -128,6 +128,10 @@ class JobCoordinator {
     // limit. A failure that occurred by replacement_cutoff, and was reported late, replaces it.
     std::optional<std::string> replaceable_cause;
     std::optional<TimePoint> replacement_cutoff;
+    std::optional<TimePoint> prepared_time;  // when this root completed the JobPrepared vote
+    // For a new root, if the cause is a loss or the time limit: a lower bound, on every node's
+    // clock, of the time from its JobPrepared vote to replacement_cutoff. Otherwise 0.
+    uint64_t cutoff_offset_us = 0;
     // When this root handled the repeated report of a cause that an earlier root has recorded.
     std::optional<TimePoint> cause_repeat_time;
     std::optional<TimedFailure> earliest_failure;      // of the FailureAge reports
@@ -159,6 +163,7 @@ class JobCoordinator {
   void handle_failures(const wire::RanksFailedT& report);
   void handle_failure_age(const wire::FailureAgeT& report);
   static void set_replaceable_cause(Run& run, std::string cause, TimePoint time);
+  static void set_cutoff_offset(Run& run);
   void replace_cause(Run& run, const TimedFailure& failure) const;
   std::string describe_failure(const Run& run, const wire::RanksFailedT& report) const;
   void withdraw_time_limit(Run& run) const;

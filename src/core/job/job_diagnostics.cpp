@@ -76,6 +76,13 @@ std::string JobCoordinator::describe_failure(const Run& run,
 void JobCoordinator::set_replaceable_cause(Run& run, std::string cause, TimePoint time) {
   run.replaceable_cause = std::move(cause);
   run.replacement_cutoff = time - kMinReplacementLead;
+  run.cutoff_offset_us = 0;
+}
+
+void JobCoordinator::set_cutoff_offset(Run& run) {
+  if (!run.prepared_time || !run.replacement_cutoff) return;
+  const Duration offset = std::max(*run.replacement_cutoff - *run.prepared_time, Duration::zero());
+  run.cutoff_offset_us = (offset - offset / kClockDriftDivisor).count();
 }
 
 void JobCoordinator::handle_failure_age(const wire::FailureAgeT& report) {
@@ -98,6 +105,12 @@ void JobCoordinator::handle_failure_age(const wire::FailureAgeT& report) {
     if (!cutoff && run->cause_repeat_time && report.term == failure_time.term() &&
         run->replaceable_cause == describe_failure(*run, *report.failure)) {
       cutoff = *run->cause_repeat_time - age - age / kClockDriftDivisor - kMinReplacementLead;
+    }
+    // This failure precedes the cutoff that an earlier root has recorded.
+    if (!cutoff && report.failure_offset_us && *report.failure_offset_us < run->cutoff_offset_us) {
+      earliest = TimedFailure{*report.failure, time};
+      cutoff = time + Duration(std::min<uint64_t>(run->cutoff_offset_us - *report.failure_offset_us,
+                                                  kMaxFailureAge.count()));
     }
   }
   if (!cutoff) return;
@@ -136,6 +149,7 @@ void JobCoordinator::withdraw_time_limit(Run& run) const {
   }
   run.replaceable_cause.reset();
   run.replacement_cutoff.reset();
+  run.cutoff_offset_us = 0;
   result.exit_status = 0;
   result.reason.clear();
   result.rank_states.clear();
@@ -147,6 +161,7 @@ void JobCoordinator::handle_time_limit(Run& run) {
   limit_core_dumps(run);
   if (run.result.exit_status == 0) {
     set_replaceable_cause(run, kTimeLimitReason, tree_.mesh.get_scheduler().get_time());
+    set_cutoff_offset(run);
   }
   record_cause(run, kTimeLimitStatus, kTimeLimitReason);
   if (!describe_ranks_ || (run.phase != Phase::kStarting && run.phase != Phase::kRunning)) {

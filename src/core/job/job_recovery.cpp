@@ -28,6 +28,7 @@ void JobCoordinator::save_record(Run& run) {
   record.finished_ranks = run.finished_ranks.to_wire();
   record.first_loss = run.first_loss.value_or("");
   record.replaceable_cause = run.replaceable_cause.value_or("");
+  record.cutoff_offset_us = run.cutoff_offset_us;
   record.end_signal_number = run.end_signal_number;
   record.is_end_requested = run.is_end_requested;
   record.launch_timeout_us = run.launch_timeout.count();
@@ -74,6 +75,7 @@ void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
   if (!record.first_loss.empty()) run.first_loss = record.first_loss;
   if (!record.replaceable_cause.empty() && run.result.reason.ends_with(record.replaceable_cause)) {
     run.replaceable_cause = record.replaceable_cause;
+    run.cutoff_offset_us = record.cutoff_offset_us;
   }
   if (record.is_end_requested) limit_core_dumps(run);
   const auto repeat_spec = [&] {

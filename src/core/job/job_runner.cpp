@@ -150,6 +150,7 @@ void JobRunner::prepare_job(const wire::JobSpecT& spec) {
   host_->prepare_job(*job, [this, &run](const std::optional<LaunchError>& error) {
     if (run.phase != Phase::kPreparing) return;
     run.phase = Phase::kPrepared;
+    run.prepared_time = tree_.mesh.get_scheduler().get_time();
     end_span(run, "prepare");
     finish_launch_step(run, error, make_frame(wire::JobPreparedT{}));
   });
@@ -405,8 +406,13 @@ void JobRunner::report_event(Run& run, const Frame& event) {
   run.reported_events.push_back(event);
   run.last_event_sequence = tree_.reporter.send_report(event);
   if (run.reported_events.size() > 1) return;
-  if (!run.first_failure_time) run.first_failure_time = tree_.mesh.get_scheduler().get_time();
   run.first_failure_sequence = run.last_event_sequence;
+  if (run.first_failure_time) return;
+  const TimePoint now = tree_.mesh.get_scheduler().get_time();
+  run.first_failure_time = now;
+  if (run.prepared_time && !run.end_signal_number) {
+    run.failure_offset_us = (now - *run.prepared_time).count();
+  }
 }
 
 void JobRunner::report_failure_age(Run& run) {
@@ -422,6 +428,7 @@ void JobRunner::report_failure_age(Run& run) {
   wire::FailureAgeT report;
   report.job_id = run.job.id;
   report.age_us = age.count();
+  report.failure_offset_us = run.failure_offset_us;
   report.term = tree_.mesh.get_view().get_term();
   if (auto failure = unpack_header<wire::RanksFailedT>(run.reported_events.front())) {
     report.failure = std::make_unique<wire::RanksFailedT>(std::move(*failure));

@@ -70,9 +70,11 @@ class JobRunner : public RankEvents {
     RankSessions sessions;
     wire::JobDrainedT usage;  // of the ranks that have exited
     std::optional<wire::RanksFailedT> unreported_failures;
-    std::vector<Frame> reported_events;  // for a new root
+    std::vector<Frame> reported_events;      // for a new root
+    std::optional<TimePoint> prepared_time;  // not after the JobPrepared vote
     // Of the first of reported_events. The sequence is 0 once it is acknowledged.
     std::optional<TimePoint> first_failure_time;
+    std::optional<uint64_t> failure_offset_us;  // as in FailureAge
     uint64_t first_failure_sequence = 0;
     uint64_t last_event_sequence = 0;
     uint64_t last_output_sequence = 0;

@@ -5,3 +5,5 @@ The independent tester of the network fixes found it. The node survived its fire
 **Probable cause.** `Prober::start_round` erases the crash check with its answering peers, and few nodes count as reached just after the outage.
 
 **Open.** There was no time for an attempt.
+
+**Test.** `outage_kills_firewalled_node`, an expected failure.

@@ -55,7 +55,7 @@ The independent testers read or saw these once. An empty second column means tha
 
 ## Leads without a repeated run
 
-- Closing the terminal skipped the grace period; bash and the kernel may each send `SIGHUP`. Ctrl-Z after Ctrl-C lost a checkpoint.
+- Ctrl-Z after Ctrl-C lost a checkpoint.
 - Ctrl-Z during a cold launch stopped only the launcher. A bash loop continues after Ctrl-C, because the launcher exits with 130.
 - Under Slurm, `start` on a fixed port after `stop` failed once in 30 cycles.
 - By the code, the loser of two concurrent `start` commands logs `tree_stopped`, and `wait --report` after `stop` erases an earlier report.

@@ -4,7 +4,6 @@
 
 #include <asio/post.hpp>
 
-#include "core/fence/fence_votes.hpp"
 #include "core/node.hpp"
 #include "os/io/descriptor_passing.hpp"
 #include "os/io/io.hpp"
@@ -172,35 +171,10 @@ void RankSession::handle_request(const wire::rank::Synchronize& request, ByteSpa
 void RankSession::handle_request(const wire::rank::Fence& request, ByteSpan payload) {
   last_participants_ = IndexSet::from_wire(as_span(*request.participants()));
   barriers_.schedule_drain();  // the countdown may include this rank
-  const wire::CollectiveCall call =
-      request.call() != nullptr ? *request.call() : wire::CollectiveCall{};
-  auto completion = make_completion(request.request_id(), request.is_nonblocking());
-  if (call.kind() == wire::CollectiveKind::Shrink) {
-    enter_shrink(call, payload, std::move(completion));
-  } else {
-    context_.node.fence.enter_collective(job_.id, rank_, last_participants_, call, payload,
-                                         std::move(completion));
-  }
-}
-
-// The library repeats a failed shrink without the lost ranks. The repetition's tag identifies the
-// set that the program passed, so it does not count among the program's calls over the smaller set.
-void RankSession::enter_shrink(const wire::CollectiveCall& call, ByteSpan payload,
-                               CollectiveCompletion completion) {
-  const uint64_t subject = get_fence_subject(last_participants_, RankInterface::kLibbanyan);
-  const auto repetition = shrink_tags_.extract(subject);
   context_.node.fence.enter_collective(
-      job_.id, rank_, last_participants_, call, payload,
-      [weak_self = weak_from_this(), participants = last_participants_,
-       next_tag = repetition ? repetition.mapped() : subject, completion = std::move(completion)](
-          Status status, const IndexSet& lost_ranks, ByteSpan result) {
-        if (const auto self = weak_self.lock(); self && status == Status::kRanksLost) {
-          self->shrink_tags_.emplace(
-              get_fence_subject(participants - lost_ranks, RankInterface::kLibbanyan), next_tag);
-        }
-        completion(status, lost_ranks, result);
-      },
-      RankInterface::kLibbanyan, repetition ? repetition.mapped() : 0);
+      job_.id, rank_, last_participants_,
+      request.call() != nullptr ? *request.call() : wire::CollectiveCall{}, payload,
+      make_completion(request.request_id(), request.is_nonblocking()));
 }
 
 void RankSession::handle_request(const wire::rank::AttachBarrierPage& /*request*/,

@@ -6,7 +6,6 @@
 #pragma once
 
 #include <asio/io_context.hpp>
-#include <map>
 #include <memory>
 
 #include "core/fence/entry_queue.hpp"
@@ -108,8 +107,6 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   net::FrameStream& get_event_stream();
   void flush_outbox();
   void announce_results();
-  void enter_shrink(const wire::CollectiveCall& call, ByteSpan payload,
-                    CollectiveCompletion completion);
 
   Context& context_;
   const Job& job_;
@@ -119,8 +116,6 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   FetchServer* fetch_server_;
   uint32_t local_rank_;
   IndexSet last_participants_;  // of a Fence request
-  // The tag of each shrink that the rank is about to repeat, by the subject of its smaller set.
-  std::multimap<uint64_t, uint64_t> shrink_tags_;
   uint64_t sent_frame_count_ = 0;
   std::optional<net::FrameStream> session_stream_;
   std::optional<net::FrameStream> event_stream_;

@@ -17,3 +17,5 @@
 - **Tests.** The reproducers `later_node_loss_becomes_first_cause`, `failover_keeps_later_first_cause` and `failover_keeps_true_first_cause`, and
   `JobProtocolTest.DelayedFailure*`.
 - **Cost.** After a failover, the result of a failed job takes two more round trips.
+
+A script for the time limit failed 6 of 6 runs without this fix and passed 6 of 6 with it. It is not kept, because its setup raced with its own 1.5 s limit.

@@ -57,3 +57,7 @@ The independent tester of the operator's tools ran `bench/soak.py` at a09dfce3 f
 - The dense readers' byte limit is [still loosened](review-of-changed-tests.md).
 - No independent tester was given these fixes to break: the unreadable wrapper, the last six of PMIx events and aborts, small segments after the root's silence,
   and the second versions of the lossy bypass, `PMI_Abort`, refused puts and user 65534. Nor the last changes to core dumps, `--detach` and `SLURM_CPUS_PER_TASK`.
+
+- No independent tester has completed a run against these fixes: 536-byte segments, the unmapped PMIx user, the repeated `SIGHUP`, and the first cause after a failover.
+- Since the runs above, membership has changed (the probes of a refusing node). It got 9,600 fresh schedules, not 200,000, and no run of `tools/mutate_core.py`.
+- 2,000 Slurm daemons under load or with a pause of the root, and the tests on 2 cores.

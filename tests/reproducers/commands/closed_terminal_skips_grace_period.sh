@@ -7,6 +7,6 @@ env --default-signal=HUP "$B" run -n 1 bash -c 'trap "touch saving; sleep 1; tou
 wait_until test -e ready
 kill -HUP $launcher_pid
 wait_until test -e saving
-[ -n "$CONTROL" ] || kill -HUP $launcher_pid
+[ -n "$CONTROL" ] || kill -"${SECOND_SIGNAL:-HUP}" $launcher_pid
 wait $launcher_pid; [ $? = 129 ] || exit 2
 test -e saved

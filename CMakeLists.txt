@@ -10,6 +10,14 @@ set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffunction-sections -fdata-sections)
 add_link_options(LINKER:--gc-sections LINKER:--as-needed)
 
+# With paths relative to the source directory, checkouts share cache entries.
+find_program(CCACHE ccache)
+if(CCACHE)
+  set(ccache_command env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1 ${CCACHE})
+  set(CMAKE_C_COMPILER_LAUNCHER ${ccache_command})
+  set(CMAKE_CXX_COMPILER_LAUNCHER ${ccache_command})
+endif()
+
 option(BUILD_TESTING "Build the tests" ON)
 set(BANYAN_SANITIZERS "" CACHE STRING "The value of -fsanitize, or empty for none")
 if(BANYAN_SANITIZERS)

@@ -30,7 +30,7 @@ BUILD_PACKAGES = lowdown cmake ninja-build g++ libasio-dev libssl-dev libflatbuf
   pkgconf libpmix-dev libhwloc-dev
 DEB_PACKAGES = dpkg-dev file
 TEST_PACKAGES = $(BUILD_PACKAGES) $(DEB_PACKAGES) \
-  librapidcheck-dev libgtest-dev libgmock-dev libbenchmark-dev \
+  ccache librapidcheck-dev libgtest-dev libgmock-dev libbenchmark-dev \
   python3-pytest python3-pytest-xdist python3-pytest-timeout openssh-server openssh-client \
   python3-matplotlib python3-psutil iproute2 nftables mpich libmpich-dev openmpi-bin libopenmpi-dev \
   gfortran elfutils gdb python3-mpi4py python3-h5py-mpi hpcc slurmctld slurmd slurm-client tcsh

@@ -8,7 +8,7 @@ Ten runs failed. The counts of runs precede each change.
 
 | Script | Failed | Cause | Change |
 |---|---|---|---|
-| `mtu_blackhole_hangs_launcher` | 1 of 72 | [A bug in the launcher](bug-silent-root-redialed-with-large-segments.md) | Fixed; 0 of 80 |
+| `mtu_blackhole_hangs_launcher` | 1 of 72 | [A bug in the launcher](bugs/silent-root-redialed-with-large-segments.md) | Fixed; 0 of 80 |
 | `root_only_path_delays_death` | 1 of about 25 | It read the `dead` events as soon as the ranks' other threads had written `fence_error`. | It waits for both, and so does `lossy_link_delays_death`. |
 | `steady_reader_output_discarded` | 2 of 10 | The reader took nothing for 3 s, presumably because Python had not started. | The launcher starts after the reader. |
 | `pmix_server_pause_fails_get` | 2 of 16 | Polling and `ps` outlasted the job's 1 s. | It finds the server first. Under more load: 21 of 96 before, 0 of 96 after. |

@@ -16,7 +16,7 @@ store per node keep this machine from 64 ranks per node.
 
 At b30ba04 the first two rows took 6.5 s and 17.4 s.
 
-After the [fixes of the transfer](bug-death-restarts-fence-transfer.md), one launch with 4 ranks per node, the pattern `all` and the default fence verified every value
+After the [fixes of the transfer](bugs/death-restarts-fence-transfer.md), one launch with 4 ranks per node, the pattern `all` and the default fence verified every value
 and finished in 14.6 s, with no resent message. Other work ran beside it, at a load average of 114.
 
 ## The promise checker at 2,000 nodes
@@ -31,7 +31,7 @@ and finished in 14.6 s, with no resent message. Other work ran beside it, at a l
 | 3 s pauses of the root and of 100 daemons, then 100 nodes cut off and reconnected | 4.8 s | 4.1 s |
 | A launch with a dead host | 125, named, no strays | The same |
 
-That scenario passed at 200 nodes, and in one cold run without the fault. The two failures were [a bug that is now fixed](bug-death-restarts-fence-transfer.md).
+That scenario passed at 200 nodes, and in one cold run without the fault. The two failures were [a bug that is now fixed](bugs/death-restarts-fence-transfer.md).
 
 ## Simulations
 
@@ -45,7 +45,7 @@ That scenario passed at 200 nodes, and in one cold run without the fault. The tw
 
 ## Repeated system tests
 
-After [CI's failure](bug-forked-command-misses-signal.md), the system tests of a09dfce3 ran six times with the release build and twice with each sanitizer, on a loaded machine.
+After [CI's failure](bugs/forked-command-misses-signal.md), the system tests of a09dfce3 ran six times with the release build and twice with each sanitizer, on a loaded machine.
 None failed. Nor did one run per build at 25d20399 and at ede847d1.
 
 ## Soak

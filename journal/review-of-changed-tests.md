@@ -16,7 +16,7 @@ By a developer who had not written the changes.
 
 | Test | State |
 |---|---|
-| `test_log_has_the_causes_of_a_dead_tree` | Restored, with [a fix](bug-root-killed-before-logging-quorum-loss.md). |
+| `test_log_has_the_causes_of_a_dead_tree` | Restored, with [a fix](bugs/root-killed-before-logging-quorum-loss.md). |
 | `ViewPassesABlackholedLink` | The old 5 ms covered only the hop from the cut-off node to its child. The test asserts that again, beside 700 ms for the whole detection. |
 | `DenseReadersReceiveTheTableAboutOnce` | Still 109% instead of 107%. The first 3 of a scan's 64 values arrive twice, because three gets may be a row of a grid. No fix was tried. |
 
@@ -27,7 +27,7 @@ commit", seed 93 reports a job that succeeds although a rank has failed.
 
 | Test | State |
 |---|---|
-| `test_full_queue_refuses_a_job_until_it_has_room` | Has its [old text and limits](bug-three-tests-fail-under-load.md) in every build. |
+| `test_full_queue_refuses_a_job_until_it_has_room` | Has its [old text and limits](bugs/three-tests-fail-under-load.md) in every build. |
 | PMIx event and death | Run in the old, racing order and in the ordered one. |
 | `test_hung_spawn` | The old test was wrong under load, where it failed in 1 of 30 release runs. A parent waits four mean latencies for a hung child, so with one callback of 0.7 s, 0.2.0 also starts too few hosts in 3 s. That case still runs alone in every build. The release build also runs its assertions under load, with 9 s. |
 | `death_fails_queued_nonblocking_sends` | Requires exactly 65,536 again. The old test was wrong once `banyan_isend` continued earlier sends: a receiver in a fence takes two messages off the queue. It now enters the fence after the refusal. |
@@ -59,8 +59,8 @@ Another independent checker read these. The other changes are stricter or as str
 |---|---|
 | Two mesh tests omit the message and fetch channels; `next_program_hangs_after_early_exit` has one case | Their fixes were undone, and the bugs are known issues |
 | `congested_link_repeats_output` has half the output and a ratio of 1.5 instead of 1.3 | Its developer set both before it first ran in CI. The fixed code reached 1.30 in 30 runs, and the bug 1.75 |
-| Two scripts with random loss are removed | [Unit tests](bug-bypass-resends-data.md) cover their cause, but not real processes |
-| `test_abort_ends_the_job_and_leaves_no_files` may leave `Intel_MPI_*` | [A known issue](bug-intel-mpi-leaves-shared-memory-file.md). It could hide a regression of that cleanup |
+| Two scripts with random loss are removed | [Unit tests](bugs/bypass-resends-data.md) cover their cause, but not real processes |
+| `test_abort_ends_the_job_and_leaves_no_files` may leave `Intel_MPI_*` | [A known issue](bugs/intel-mpi-leaves-shared-memory-file.md). It could hide a regression of that cleanup |
 
 ## After a09dfce3
 

@@ -1,4 +1,4 @@
-"""Runs each bug's reproducer. Those in the README's known issues are expected to fail."""
+"""Runs each bug's reproducer. Those with the line KNOWN_ISSUE_MARKER are expected to fail."""
 
 import os
 import re
@@ -12,7 +12,7 @@ from harness.paths import BUILD_DIRECTORY, PROJECT_DIRECTORY
 CPUS_PER_SCRIPT = 4
 TIMEOUT_S = 400
 SKIP_STATUS = 77
-SUPPORT_PROGRAMS = {"mpi_private_shell", "output_quota_file_system"}
+KNOWN_ISSUE_MARKER = "\n# Known issue:"
 LONGEST_SCRIPTS = {
     "blackhole_and_outage_kills_node",
     "pmix_fence_omits_commit",
@@ -22,11 +22,11 @@ LONGEST_SCRIPTS = {
 SCRIPTS = sorted(
     str(path.relative_to(PROJECT_DIRECTORY))
     for path in Path(__file__).resolve().parent.glob("*/*.*")
-    if os.access(path, os.X_OK) and path.stem not in SUPPORT_PROGRAMS
+    if os.access(path, os.X_OK) and path.parent.name != "support"
 )
-OPEN_BUGS = set(
-    re.findall(r"\((tests/reproducers/\w+/[\w.]+)\)", (PROJECT_DIRECTORY / "README.md").read_text())
-)
+OPEN_BUGS = {
+    script for script in SCRIPTS if KNOWN_ISSUE_MARKER in (PROJECT_DIRECTORY / script).read_text()
+}
 # The kernel removes the processes and shared memory that a bug leaves. Process 1 reaps orphans.
 ISOLATION_PREFIX = (
     *("unshare", "--net", "--pid", "--mount", "--fork", "--mount-proc", "--kill-child"),
@@ -60,8 +60,9 @@ def make_parameter(script):
     return pytest.param(script, marks=marks, id=Path(script).stem)
 
 
-def test_every_known_issue_has_its_reproducer():
-    assert OPEN_BUGS - set(SCRIPTS) == set()
+def test_known_issues_link_to_the_marked_scripts():
+    page = (PROJECT_DIRECTORY / "docs/known-issues.md").read_text()
+    assert set(re.findall(r"\(\.\./(tests/reproducers/\w+/[\w.]+)\)", page)) == OPEN_BUGS
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="the scripts mount file systems and change users")

@@ -1,8 +1,9 @@
 #!/bin/bash
+# Known issue: see docs/known-issues.md.
 # With --fence-data stream a value has 16 copies. Every fourth of 64 daemons crashes just after the fence, which includes
 # all holders of some values, and the job is ended. CONTROL=1 crashes as many daemons, but contiguous ones.
-. "$(dirname "${BASH_SOURCE[0]}")/../common.sh"; HERE=$HERE/../history build history_reader
-timeout 60 "$B" run --local-nodes 64 --ppn 1 --on-failure continue --fence-data stream ./history_reader >output 2>errors &
+. "$(dirname "${BASH_SOURCE[0]}")/../support/common.sh"; compile_program value_reader
+timeout 60 "$BANYAN" run --local-nodes 64 --ppn 1 --on-failure continue --fence-data stream ./value_reader >output 2>errors &
 timeout 30 sh -c 'until [ "$(cat pid.* 2>/dev/null | wc -l)" = 64 ]; do sleep 0.01; done' || { wait; exit 2; }
 ranks=$(seq 1 4 63); [ "$CONTROL" = 1 ] && ranks=$(seq 1 16)
 daemon_pids=$(cat $(printf 'pid.%s ' $ranks))

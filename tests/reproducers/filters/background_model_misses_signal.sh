@@ -1,11 +1,12 @@
 #!/bin/bash
+# Known issue: see docs/known-issues.md.
 # O8: a script runs two models as `cat input | model &`. Expected: SIGTERM ends both at once, and no
 # warning names a filter. CONTROL=1 uses `model <input &`.
-. "$(dirname "$0")/../common.sh"
+. "$(dirname "$0")/../support/common.sh"
 echo parameters >input
 command='cat input | sleep 60'
 [ "${CONTROL:-0}" = 1 ] && command='sleep 60 <input'
-"$B" run -n 1 --time-limit 20 bash -c "$command & $command & sleep 1; : >started; wait" </dev/null 2>log &
+"$BANYAN" run -n 1 --time-limit 20 bash -c "$command & $command & sleep 1; : >started; wait" </dev/null 2>log &
 launcher_pid=$!
 timeout 15 sh -c 'until [ -e started ]; do sleep 0.1; done' || exit 2
 SECONDS=0

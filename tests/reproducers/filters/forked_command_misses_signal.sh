@@ -1,7 +1,8 @@
 #!/bin/bash
+# Known issue: see docs/known-issues.md.
 # A command that a shell forks while SIGTERM is pending must get that signal, also if another process of the group handles it.
 # The Python rank blocks the signals that bash blocks around fork. With CONTROL=1 the other process has no handler.
-. "$(dirname "$0")/../common.sh"
+. "$(dirname "$0")/../support/common.sh"
 cat >rank.py <<'END'
 import os, time
 from signal import *
@@ -19,7 +20,7 @@ os.fork()
 pthread_sigmask(SIG_SETMASK, [])
 time.sleep(60)
 END
-"$B" run -n 1 python3 rank.py </dev/null 2>run.err & launcher_pid=$!
+"$BANYAN" run -n 1 python3 rank.py </dev/null 2>run.err & launcher_pid=$!
 wait_until test -e ready
 kill -TERM $launcher_pid
 wait $launcher_pid; [ $? = 143 ] || exit 2

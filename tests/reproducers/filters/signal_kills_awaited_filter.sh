@@ -1,7 +1,8 @@
 #!/bin/bash
+# Known issue: see docs/known-issues.md.
 # O4, O8: the input of a filter has ended, and the script waits for that filter when SIGUSR1 arrives. It
 # then looks like `model <<EOF`. Expected: log.gz is complete. CONTROL=1 sends no signal.
-. "$(dirname "$0")/../common.sh"
+. "$(dirname "$0")/../support/common.sh"
 cat >job.sh <<'SCRIPT'
 trap 'touch signalled' USR1
 { seq 1000; } > >(until [ -e signalled ]; do sleep 0.1; done; gzip >log.gz)
@@ -9,7 +10,7 @@ trap 'touch signalled' USR1
 wait $!
 true
 SCRIPT
-"$B" run -n 1 --time-limit 20 bash job.sh </dev/null & launcher_pid=$!
+"$BANYAN" run -n 1 --time-limit 20 bash job.sh </dev/null & launcher_pid=$!
 for _ in $(seq 100); do [ -e started ] && break; sleep 0.1; done
 if [ "${CONTROL:-0}" = 1 ]; then touch signalled; else kill -USR1 "$launcher_pid"; fi
 wait "$launcher_pid" || exit 2

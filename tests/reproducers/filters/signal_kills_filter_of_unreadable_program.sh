@@ -1,8 +1,8 @@
 #!/bin/bash
 # O4, O8: a signal spares the filter in `model > >(gzip > log.gz)`. Here the user is not root, and the
 # model or the filter is execute-only. Expected: the model gets SIGTERM, and log.gz is complete.
-. "$(dirname "$0")/../guards/guards_users.sh"
-. "$(dirname "$0")/../common.sh"
+. "$(dirname "$0")/../support/users.sh"
+. "$(dirname "$0")/../support/common.sh"
 prepare_work_directory
 cp "$(command -v perl)" model && cp "$(command -v gzip)" gzip || exit 2
 cat >model.pl <<'SCRIPT'
@@ -14,7 +14,7 @@ SCRIPT
 check_script() {
   chmod 755 model gzip && rm -rf started log.gz || exit 2
   [ "${CONTROL:-0}" = 1 ] || chmod 711 $1
-  $AS_OWNER "$B" run -n 1 --time-limit 30 bash -c "$2" </dev/null >log & launcher_pid=$!
+  $AS_OWNER "$BANYAN" run -n 1 --time-limit 30 bash -c "$2" </dev/null >log & launcher_pid=$!
   timeout 20 sh -c 'until [ -e started ] && pgrep -x gzip; do sleep 0.1; done' >/dev/null || exit 2
   kill -TERM "$launcher_pid"
   wait "$launcher_pid"

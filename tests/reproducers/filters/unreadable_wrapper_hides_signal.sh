@@ -1,8 +1,8 @@
 #!/bin/bash
 # O8: the user is not root, and a model with a signal handler reads a finished pipe below an execute-only
 # wrapper. Expected: the model gets SIGUSR1 and SIGTERM. CONTROL=1 makes the wrapper readable.
-. "$(dirname "$0")/../guards/guards_users.sh"
-. "$(dirname "$0")/../common.sh"
+. "$(dirname "$0")/../support/users.sh"
+. "$(dirname "$0")/../support/common.sh"
 prepare_work_directory
 cp "$(command -v perl)" wrapper || exit 2
 [ "${CONTROL:-0}" = 1 ] || chmod 711 wrapper
@@ -14,7 +14,7 @@ $SIG{TERM} = sub { mkdir "checkpoint.term"; exit };
 mkdir "started";
 sleep 1 while 1;
 SCRIPT
-$AS_OWNER "$B" run -n 1 --time-limit 20 bash -c \
+$AS_OWNER "$BANYAN" run -n 1 --time-limit 20 bash -c \
   'trap : USR1 TERM; echo input | ./wrapper wrapper.pl perl model.pl' </dev/null &
 launcher_pid=$!
 timeout 15 sh -c 'until [ -e started ]; do sleep 0.1; done' || exit 2

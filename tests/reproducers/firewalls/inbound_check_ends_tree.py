@@ -6,9 +6,9 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "history"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "support"))
 
-from history_cluster import IS_CONTROL, Cluster, read_file, run_case, send_signal
+from cluster import IS_CONTROL, Cluster, read_file, run_case, send_signal
 
 NODE_COUNT = 2
 FIREWALL_DURATION_S = 15

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Known issue: see docs/known-issues.md.
 """R5, R7: a stateful firewall drops the new incoming connections of node 0. The root crashes.
 The successor on node 0 renews all leases, but no launcher can reach it."""
 
@@ -6,9 +7,9 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "history"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "support"))
 
-from history_cluster import IS_CONTROL, Cluster, read_file, run_case, send_signal
+from cluster import IS_CONTROL, Cluster, read_file, run_case, send_signal
 
 NODE_COUNT = 8
 

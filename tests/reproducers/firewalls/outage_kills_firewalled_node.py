@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Known issue: see docs/known-issues.md.
 """A node that rejects the root's host and four of seven peers must survive network outages of
 1.5 s. CONTROL=1 omits the outages."""
 
@@ -6,9 +7,9 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "history"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "support"))
 
-from history_cluster import IS_CONTROL, LOGIN, Cluster, run_case, wait_until
+from cluster import IS_CONTROL, LOGIN, Cluster, run_case, wait_until
 
 
 def find_bug():

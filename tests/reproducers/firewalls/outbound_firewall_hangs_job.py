@@ -6,9 +6,9 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "history"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "support"))
 
-from history_cluster import IS_CONTROL, LOGIN, Cluster, read_file, run_case, wait_until
+from cluster import IS_CONTROL, LOGIN, Cluster, read_file, run_case, wait_until
 
 NODE_COUNT = 6
 FILTERED_NODE = 3

@@ -1,8 +1,8 @@
 #!/bin/bash
 # M6: after one poll of each source, a receiver holds one whole message of each.
-. "$(dirname "$0")/../common.sh"
-build polled_sources_exceed_backlog
-timeout 60 "$B" run --local-nodes 2 --ppn 32 ./polled_sources_exceed_backlog >output 2>&1
+. "$(dirname "$0")/../support/common.sh"
+compile_program polled_sources_exceed_backlog
+timeout 60 "$BANYAN" run --local-nodes 2 --ppn 32 ./polled_sources_exceed_backlog >output 2>&1
 cat output
 grep -q FAULT output && exit 1
 grep -q PASS output || exit 2

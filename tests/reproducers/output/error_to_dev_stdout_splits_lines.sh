@@ -1,9 +1,9 @@
 #!/bin/bash
 # O1: `--error /dev/stdout | reader` must give whole lines, as `2>&1 | reader` does.
-. "$(dirname "$0")/../common.sh"
+. "$(dirname "$0")/../support/common.sh"
 exec </dev/null
 [ "${CONTROL:-0}" = 1 ] && options=() || options=(--error /dev/stdout)
-"$B" run -n 4 "${options[@]}" sh -c 'seq -f "stdout line %.0f" 200000 & seq -f "stderr line %.0f" 200000 >&2; wait' 2>&1 |
+"$BANYAN" run -n 4 "${options[@]}" sh -c 'seq -f "stdout line %.0f" 200000 & seq -f "stderr line %.0f" 200000 >&2; wait' 2>&1 |
   { sleep 0.5; cat; } > output.txt
 split_count=$(grep -cvE '^std(out|err) line [0-9]+$' output.txt)
 grep -vE -m 3 '^std(out|err) line [0-9]+$' output.txt

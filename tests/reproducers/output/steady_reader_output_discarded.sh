@@ -1,12 +1,12 @@
 #!/bin/bash
 # O2: stdout's reader takes 8 KiB every 0.1 s, so the pipe is never blocked for 1 s.
 # Expected: after the time limit all 100000 lines, which the rank wrote at its start, arrive.
-. "$(dirname "$0")/../common.sh"
+. "$(dirname "$0")/../support/common.sh"
 exec </dev/null
 [ "${CONTROL:-0}" = 1 ] && time_limit=60 || time_limit=2
 line_count=$({
   wait_until test -e reader_started
-  "$B" run -n 1 --time-limit $time_limit sh -c 'seq 100000; exec sleep 4'
+  "$BANYAN" run -n 1 --time-limit $time_limit sh -c 'seq 100000; exec sleep 4'
 } | python3 -c '
 import os, time
 open("reader_started", "w").close()

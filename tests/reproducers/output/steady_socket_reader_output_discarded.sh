@@ -1,8 +1,8 @@
 #!/bin/bash
 # O2: stdout is a Unix socket (as under Node.js, ksh or systemd) whose reader takes 8 KiB every 0.1 s.
 # Expected: after the time limit all 100000 lines, which the rank wrote at its start, arrive.
-. "$(dirname "$0")/../common.sh"
-line_count=$(python3 - "$B" "${CONTROL:-0}" <<'PYTHON'
+. "$(dirname "$0")/../support/common.sh"
+line_count=$(python3 - "$BANYAN" "${CONTROL:-0}" <<'PYTHON'
 import os, socket, subprocess, sys, time
 is_control = sys.argv[2] == "1"
 read_end, write_end = os.pipe() if is_control else (end.detach() for end in socket.socketpair())

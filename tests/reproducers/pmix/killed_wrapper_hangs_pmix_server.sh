@@ -1,7 +1,7 @@
 #!/bin/bash
 # Rank 1's wrapper is killed while its PMIx 5 program is still connected. The node's banyan-pmix then deadlocks or
 # crashes in about half of the jobs, and the survivors' fences never return. CONTROL=1 lets the wrapper exec the program.
-. "$(dirname "$0")/../mpi/mpi_common.sh"
+. "$(dirname "$0")/../support/mpi.sh"
 build_pmix_steps openmpi5
 [ "$CONTROL" = 1 ] && command_prefix=exec
 JOB_COUNT=16
@@ -13,7 +13,7 @@ true
 END
 chmod +x wrapper
 for job in $(seq $JOB_COUNT); do
-  "$B" run --time-limit 16 --on-failure continue --local-nodes 2 --ppn 2 ./wrapper "trigger$job" >"output$job" 2>&1 &
+  "$BANYAN" run --time-limit 16 --on-failure continue --local-nodes 2 --ppn 2 ./wrapper "trigger$job" >"output$job" 2>&1 &
   for _ in $(seq 200); do [ "$(grep -c 'first status=0' "output$job")" = 4 ] && break; sleep 0.02; done
   touch "trigger$job"
 done

@@ -1,13 +1,14 @@
 #!/bin/bash
+# Known issue: see docs/known-issues.md.
 # On one node, a wrapper runs a program with PMIx 3.2 and then one with PMIx 4.2. The second crashes in MPI_Init.
 # CONTROL=1 runs only the second program.
-. "$(dirname "$0")/../mpi/mpi_common.sh"
+. "$(dirname "$0")/../support/mpi.sh"
 build_mpi_steps openmpi4
 mv mpi_steps pmix3_steps
 build_mpi_steps openmpi
 ulimit -c 0
 first_program=$([ "$CONTROL" = 1 ] && echo true || echo ./pmix3_steps init ring finalize)
-"$B" run --time-limit 20 -n 2 sh -c "$first_program && echo ready && ./mpi_steps init ring finalize" >output 2>&1
+"$BANYAN" run --time-limit 20 -n 2 sh -c "$first_program && echo ready && ./mpi_steps init ring finalize" >output 2>&1
 status=$?
 grep -q '^ready' output || exit 2
 grep '^banyan:' output

@@ -2,10 +2,10 @@
 # Every rank calls PMIx_Group_construct_nb and then PMIx_Fence, and rank 1 is late. Rank 0's fence is paired with the
 # others' group operation: it succeeds before rank 1 has entered, and rank 1's key is missing.
 # CONTROL=1 uses the blocking PMIx_Group_construct.
-. "$(dirname "$0")/../common.sh"
-cc -w "$HERE/pmix_group_steps.c" $(pkg-config --cflags --libs pmix) -o steps || exit 2
+. "$(dirname "$0")/../support/common.sh"
+cc -w "$PROGRAMS/pmix_group_steps.c" $(pkg-config --cflags --libs pmix) -o steps || exit 2
 [ "$CONTROL" = 1 ] && construct_step=construct || construct_step=start_construct
-"$B" run --time-limit 20 --local-nodes 2 --ppn 2 ./steps init fence:first 1/sleep:1 $construct_step 1/sleep:2 1/put \
+"$BANYAN" run --time-limit 20 --local-nodes 2 --ppn 2 ./steps init fence:first 1/sleep:1 $construct_step 1/sleep:2 1/put \
   1/print:enters fence:second 0/get:1 sleep:1 finalize >output 2>&1
 cat output
 grep -q 'rank 0 second status=0' output && grep -q 'rank 1 enters' output || exit 2

@@ -2,7 +2,7 @@
 # O3, W24: a killed rank loses only what its runtime buffers. Each rank records, in a mapped file, the
 # number of its last line whose write has returned. After a SIGKILL of the launcher, which ends the
 # job, its `--output log.%t` file must have that line.
-. "$(dirname "$0")/../common.sh"
+. "$(dirname "$0")/../support/common.sh"
 cat >model.py <<'PYTHON'
 import itertools, mmap, os
 descriptor = os.open("count." + os.environ["BANYAN_RANK"], os.O_RDWR | os.O_CREAT)
@@ -16,7 +16,7 @@ SIGNAL=KILL
 [ "${CONTROL:-0}" = 1 ] && SIGNAL=TERM
 for attempt in 1 2 3; do
   rm -f log.* count.*
-  "$B" run -n 4 --time-limit 30 --output 'log.%t' python3 model.py </dev/null &
+  "$BANYAN" run -n 4 --time-limit 30 --output 'log.%t' python3 model.py </dev/null &
   launcher_pid=$!
   timeout 20 sh -c 'for rank in 0 1 2 3; do until [ -s log.$rank ]; do sleep 0.1; done; done' || exit 2
   sleep 0.5

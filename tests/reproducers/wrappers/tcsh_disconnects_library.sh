@@ -1,9 +1,10 @@
 #!/bin/bash
+# Known issue: see docs/known-issues.md.
 # banyan_init must succeed below a tcsh script. Needs tcsh. CONTROL=1 uses bash.
-. "$(dirname "$0")/../common.sh"
+. "$(dirname "$0")/../support/common.sh"
 shell=tcsh; [ "$CONTROL" = 1 ] && shell=bash
 command -v $shell || exit 2
 printf '%s\n' '#include <banyan.h>' 'int main(void) { return banyan_init() || banyan_finalize(); }' >program.c
-HERE=$WORK build program
+PROGRAMS=$WORK compile_program program
 echo ./program >wrapper
-"$B" run -n 2 $shell -f wrapper || exit 1
+"$BANYAN" run -n 2 $shell -f wrapper || exit 1

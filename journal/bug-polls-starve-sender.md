@@ -1,15 +1,0 @@
-# Open: a rank that only polls gets no message of a sender with a full window
-
-**Found by** the developer of [an earlier fix](bug-frequent-messages-starve-offer.md). Two computing receivers held a sender's window, and its message to a
-third rank waited for them. So it did if that rank waited on its event descriptor.
-
-**Cause.** Only a blocked receive lets a sender use its overdraft. A rank that polls may go on to compute, and an unread fragment would hold that overdraft.
-
-**Failed attempt.** The daemon accepted an offer on the rank's behalf while it could push a fragment at once: after a poll, and periodically for a rank with an event
-descriptor. It revoked the acceptance when the push window filled. An independent tester showed that the revocation can arrive after the sender has written its
-fragments. Computing ranks then held the overdraft, and a third rank's blocked receive did not get its message. The tester also had a lead: with an event descriptor and an idle
-sender whose window was full, a receive from any rank with a timeout of 0 blocked for 1 s repeatedly.
-
-That broke the promise for blocked receives, which are also this bug's workaround, so the attempt was undone. Reserving part of the overdraft for blocked receives has not been tried.
-
-**Test.** `polls_starve_sender`, expected to fail. `event_descriptor_holds_overdraft` must pass.

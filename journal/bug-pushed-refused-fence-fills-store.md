@@ -1,12 +1,0 @@
-# Pushed refused fence fills store
-
-Found by an independent tester. Test, expected to fail: `tests/reproducers/records/pushed_refused_fence_fills_store.sh`.
-
-On 32 nodes with `--store-limit 2M`, 31 ranks put 60 KiB and a late one 400 KiB. That fence was correctly refused, but so was the next,
-of 512 KiB in all. Commit 15abd60 fails too.
-
-From reading the code: `Transfer::contribute_slices` pushes before the root checks the limit if its estimate fits all of the free space,
-and blocks are never freed. `kEarlyPullSpaceDivisor` [limits only pulls](bug-uneven-refused-fence-fills-store.md). A fence pushes at most
-8 MiB, so the bug needs a store with about that little free space.
-
-**Open** for lack of time; no fix was attempted. The tester suggests applying the same divisor to pushes.

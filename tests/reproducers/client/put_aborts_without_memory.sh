@@ -1,8 +1,0 @@
-#!/bin/bash
-# F15: banyan_put aborts the rank if it cannot allocate its copy of the value.
-. "$(dirname "$0")/../common.sh"
-build put_aborts_without_memory
-timeout 60 "$B" run -n 1 ./put_aborts_without_memory >output 2>&1
-cat output
-grep -q 'FAULT\|out of memory' output && exit 1
-grep -q PASS output || exit 2

@@ -1,4 +1,0 @@
-#!/bin/bash
-# B4, B19: as small_mtu_blackhole_hides_death.py, but the port drops packets of over 540 bytes,
-# which includes the fallback segments. CONTROL=1 passes those.
-MAX_PACKET_BYTES=540 exec "$(dirname "$0")/small_mtu_blackhole_hides_death.py"

@@ -1,0 +1,31 @@
+#!/usr/bin/env python3
+"""D6: rack A (the root, nodes 0-11) and rack B (nodes 14-15) cannot reach each other. Rack C (nodes
+12-13) reaches both."""
+
+import sys
+import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "support"))
+
+from cluster import IS_CONTROL, LOGIN, Cluster, read_file, run_case, wait_until
+
+
+def find_bug():
+    cluster = Cluster(16)
+    launcher = cluster.start_job(rank_arguments=[8, 600000])
+    time.sleep(1)
+    # The control blackholes only the root's paths to rack B.
+    cluster.drop_packets([LOGIN] if IS_CONTROL else [LOGIN, *range(12)], [14, 15])
+    wait_until(cluster.get_dead_ranks, 20)
+    open("stop", "w").close()
+    wait_until(lambda: launcher.poll() is not None, 70)
+    cluster.print_log()
+    print(
+        f"status {launcher.poll()}, {read_file('job.err').strip()!r}; dead ranks "
+        f"{cluster.get_dead_ranks()}, expected none"
+    )
+    return launcher.poll() != 0
+
+
+run_case(find_bug)

@@ -1,9 +1,0 @@
-#!/bin/bash
-# O9: the rank succeeds, and leaves an idle process with a closed stdin. Expected: status 0.
-# CONTROL=1: its stdin is /dev/null.
-. "$(dirname "$0")/../common.sh"
-exec </dev/null
-[ "${CONTROL:-0}" = 1 ] && redirection='</dev/null' || redirection='<&-'
-"$B" run -n 1 --filter-timeout 2 sh -c "sleep 30 $redirection &"; exit_status=$?
-echo "status $exit_status"
-[ "$exit_status" = 0 ] || exit 1

@@ -1,9 +1,0 @@
-#!/bin/bash
-# After `stop`, `wait` and `log` must find the event log through a symbolic link to the removed tree file. CONTROL=1 uses the
-# target's path.
-source "$(dirname "$0")/../common.sh"
-exec </dev/null
-"$B" start --tree a.tree --local-nodes 2 && ln -s a.tree current || exit 2
-path=current; [ -n "$CONTROL" ] && path=a.tree
-job_id=$("$B" run --tree $path --detach -n 1 true) && "$B" wait --tree $path "$job_id" && "$B" stop --tree a.tree || exit 2
-"$B" wait --tree $path "$job_id" && "$B" log --tree $path | grep job_finished || exit 1

@@ -7,6 +7,7 @@
 #   make demo                         launch and wire up a job on this machine
 #   make compare                      time 64 x 64 and 256 x 64 under banyan and Hydra 5
 #   make test [PRESET='asan tsan']    run the tests of one or more presets
+#   make test-known-issues            run the scripts of docs/known-issues.md, which may fail
 #   make test-rhel9                   build with the compiler and glibc of RHEL 9, and run a job
 #   make fuzz [FUZZ_SECONDS=60]       run each fuzzer for that long
 #   make lint [FILES='PATH...']       run clang-format, clang-tidy, ruff and mypy
@@ -45,7 +46,7 @@ MPI_PACKAGE_intel = impi_rt=2021.17
 MPI_DIRECTORIES = $(addprefix build-mpi/,openmpi4 openmpi5 mpich5 $(if $(filter linux-64,$(CONDA_PLATFORM)),intel))
 
 .NOTPARALLEL:
-.PHONY: all install deb demo compare test test-rhel9 fuzz lint format clean configure-lint configure-tests build-tests \
+.PHONY: all install deb demo compare test test-known-issues test-rhel9 fuzz lint format clean configure-lint configure-tests build-tests \
   dependencies test-dependencies lint-dependencies
 
 all: $(BUILD_DIRECTORY)/build.ninja
@@ -70,6 +71,9 @@ compare: dependencies all build-mpi/mpich5
 
 test: build-tests $(MPI_DIRECTORIES)
 	tools/run_tests.py --job-count $(JOB_COUNT) $(BUILD_DIRECTORY)
+
+test-known-issues: build-tests $(MPI_DIRECTORIES)
+	tools/run_tests.py --known-issues build
 
 test-rhel9: dependencies build-rhel9/toolchain
 	dpkg --listfiles $(BUILD_PACKAGES) | grep '^/usr/include/.*\.' | \

@@ -1,5 +1,8 @@
 import contextlib
+import json
 import signal
+import time
+from pathlib import Path
 
 import pytest
 
@@ -50,13 +53,24 @@ def pytest_runtest_makereport(item, call):
         item.has_passed = call.excinfo is None
 
 
-@pytest.hookimpl(trylast=True)
-def pytest_collection_modifyitems(items):
-    """Spreads the long tests among the shorter ones: xdist gives a worker consecutive tests."""
-    longest = [item for item in items if item.get_closest_marker("longest")]
-    scenarios = [item for item in items if "new_scenario" in item.fixturenames]
-    others = [item for item in items if item not in scenarios]
-    positions = {}
-    for group, span in ((others, 1), (scenarios, 0.9), (longest, 0.25)):
-        positions |= {item: span * index / len(group) for index, item in enumerate(group)}
-    items.sort(key=positions.get)
+def pytest_addoption(parser):
+    parser.addoption("--list-file", type=Path, help="write each test's id and minimum CPU count")
+    parser.addoption("--duration-file", type=Path, help="write each test's duration")
+
+
+def pytest_collection_finish(session):
+    if path := session.config.getoption("list_file"):
+        cpu_counts = {
+            item.nodeid: max((mark.args[0] for mark in item.iter_markers("cpu_count")), default=1)
+            for item in session.items
+        }
+        path.write_text(json.dumps(cpu_counts))
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_protocol(item):
+    start_time = time.monotonic()
+    yield
+    if path := item.config.getoption("duration_file"):
+        with path.open("a") as duration_file:
+            print(time.monotonic() - start_time, item.nodeid, file=duration_file)

@@ -1,11 +1,9 @@
 #!/usr/bin/python3
-"""Runs the tests of finished builds, and fails on any sanitizer report.
-
-The stages follow one another, because some saturate the CPU and others check real deadlines.
-Within a stage, builds run concurrently if the machine has the cores.
-"""
+"""Runs the tests of finished builds, each on CPUs of its own, and fails on any sanitizer report."""
 
 import argparse
+import itertools
+import json
 import os
 import re
 import shutil
@@ -13,40 +11,39 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-PROJECT_DIRECTORY = Path(__file__).resolve().parents[1]
-MIN_JOBS_PER_CONCURRENT_BUILD = 10
-MIN_JOBS_FOR_CONCURRENT_FLOODS = 24
-REPORT_LINE_COUNT = 60
-# These check deadlines as short as 1 s, so they do not overlap with tests that saturate the CPU.
-FAULT_TEST_PATHS = ["tests/promises", "tests/system/test_failure_detection.py"]
-REPRODUCER_PATH = "tests/reproducers"
-CPUS_PER_REPRODUCER = 4
+from cpu_scheduler import CpuScheduler, Result, Task
+from test_costs import MAX_CPU_COUNT, Cost, CostTable, get_file_name
 
-Command = Sequence[object]
+PROJECT_DIRECTORY = Path(__file__).resolve().parents[1]
+REPORT_LINE_COUNT = 60
+MAX_BATCH_DURATION_S = 20  # Short tests of one file share a pytest process and its fixtures.
+MIN_BATCH_CPU_COUNT = 2
+UNIT_TEST_DURATION_S = 60
+VIRTUAL_TIME_TEST_DURATION_S = 1800
+PYTEST_COMMAND = (sys.executable, "-m", "pytest", "-p", "no:cacheprovider", "-p", "no:xdist")
 
 
 class Build:
-    def __init__(self, directory: Path, job_count: int) -> None:
+    def __init__(self, directory: Path, temporary_directory: Path) -> None:
         self.directory = directory.resolve()
+        self.preset = self.directory.name.removeprefix("build").lstrip("-") or "release"
         self.report_directory = self.directory / "sanitizer-reports"
-        self._job_count = job_count
+        self._log_directory = self.directory / "test-logs"
+        for output_directory in (self.report_directory, self._log_directory):
+            shutil.rmtree(output_directory, ignore_errors=True)
+            output_directory.mkdir()
+        self._temporary_directory = temporary_directory
+        self._costs = CostTable(PROJECT_DIRECTORY / f"tests/costs/{self.preset}.tsv")
+        self._measured_costs: dict[str, Cost] = {}
+        self._task_indexes = itertools.count()
         cache = (self.directory / "CMakeCache.txt").read_text()
-        self.has_sanitizers = bool(re.search(r"^BANYAN_SANITIZERS:STRING=.", cache, re.MULTILINE))
-        exclusive_markers = ["exclusive"]
-        if job_count < MIN_JOBS_FOR_CONCURRENT_FLOODS:
-            exclusive_markers.append("flood")
-        if self.has_sanitizers:
-            exclusive_markers.append("tight_deadline")
-        self.exclusive_filter = f"({' or '.join(exclusive_markers)})"
-
-    def make_environment(self) -> dict[str, str]:
+        self._has_sanitizers = bool(re.search(r"^BANYAN_SANITIZERS:STRING=.", cache, re.MULTILINE))
         # Daemons have no stderr, so reports go to files.
         log_option = f"log_path='{self.report_directory}/report'"
-        return {
+        self._environment = {
             **os.environ,
             "BANYAN_BUILD_DIRECTORY": str(self.directory),
             # UBSan ignores log_path beside ASan; it aborts, which ASan reports with the stack.
@@ -56,133 +53,152 @@ class Build:
             "TSAN_OPTIONS": f"{log_option}:atexit_sleep_ms=0:report_thread_leaks=0",
         }
 
-    def make_ctest_command(self, *options: object) -> Command:
+    def make_ctest_tasks(self, job_count: int) -> list[Task]:
+        command = ["ctest", "--test-dir", self.directory, "--output-on-failure", "--no-tests=error"]
         return [
-            *("ctest", "--test-dir", self.directory, "--parallel", self._job_count),
-            *("--output-on-failure", "--no-tests=error", *options),
+            self._make_task(
+                "unit tests",
+                [*command, "-j", MAX_CPU_COUNT, "-LE", "virtual_time", "--timeout", 600],
+                MAX_CPU_COUNT,
+                UNIT_TEST_DURATION_S,
+            ),
+            self._make_task(  # They have no deadlines, so they need no CPUs of their own.
+                "virtual-time tests",
+                [*command, "-j", job_count, "-L", "virtual_time", "--timeout", 3600],
+                0,
+                VIRTUAL_TIME_TEST_DURATION_S,
+            ),
         ]
 
-    def make_pytest_command(self, marker_filter: str, *options: object) -> Command:
-        if self.has_sanitizers:
+    def make_pytest_tasks(self, selection: Sequence[str], marker_filter: str) -> Iterator[Task]:
+        min_cpu_counts = self._list_tests(selection, marker_filter)
+        batches: list[list[str]] = []
+        short_tests = []
+        for test_id, min_cpu_count in min_cpu_counts.items():
+            if self._costs.is_long(test_id) or min_cpu_count > MIN_BATCH_CPU_COUNT:
+                batches.append([test_id])
+            else:
+                short_tests.append(test_id)
+                min_cpu_counts[test_id] = MIN_BATCH_CPU_COUNT
+        for file_name, group in itertools.groupby(sorted(short_tests), get_file_name):
+            test_ids = list(group)
+            duration_s = len(test_ids) * self._costs.get_cost(file_name).duration_s
+            size = -(-len(test_ids) // (int(duration_s / MAX_BATCH_DURATION_S) + 1))
+            batches += [test_ids[index : index + size] for index in range(0, len(test_ids), size)]
+        for test_ids in batches:
+            cost = self._costs.get_cost(test_ids[0])
+            task = self._make_task(
+                test_ids[0] + (f" and {len(test_ids) - 1} more" if test_ids[1:] else ""),
+                [],
+                max(cost.get_cpu_count(), min_cpu_counts[test_ids[0]]),
+                cost.duration_s * len(test_ids),
+            )
+            task.command = [
+                *(*PYTEST_COMMAND, "--quiet", "-rfEsX", *test_ids),
+                f"--duration-file={task.log_path.with_suffix('.durations')}",
+                f"--basetemp={self._temporary_directory}/{self.preset[0]}{task.log_path.stem}",
+            ]
+            yield task
+
+    def add_measurements(self, result: Result) -> None:
+        path = result.task.log_path.with_suffix(".durations")
+        if path.parent == self._log_directory and path.exists():
+            for line in path.read_text().splitlines():
+                duration_s, test_id = line.split(" ", 1)
+                load = result.cpu_time_s / result.duration_s
+                self._measured_costs[test_id] = Cost(float(duration_s), load)
+
+    def write_costs(self) -> None:
+        self._costs.write_measurements(self._measured_costs)
+
+    def _list_tests(self, selection: Sequence[str], marker_filter: str) -> dict[str, int]:
+        if self._has_sanitizers:
             marker_filter += " and not release_only"
-        return [sys.executable, "-m", "pytest", "--durations=5", "-m", marker_filter, *options]
-
-    def make_suite_command(self, selection: Sequence[str]) -> Command:
-        # One test runs tens of processes, which mostly wait.
-        # Sanitizer builds have under half of the fault tests, so fewer workers end as early.
-        sanitizer_jobs_per_test = 8 if selection == FAULT_TEST_PATHS else 5
-        jobs_per_test = sanitizer_jobs_per_test if self.has_sanitizers else 3
-        worker_count = max(2, self._job_count // jobs_per_test)
-        return self.make_pytest_command(
-            f"not {self.exclusive_filter}", "--numprocesses", worker_count, *selection
+        path = self._log_directory / "tests.json"
+        options = ("--collect-only", "-m", marker_filter, f"--list-file={path}", *selection)
+        collection = subprocess.run(
+            [*PYTEST_COMMAND, *options],
+            env=self._environment,
+            capture_output=True,
+            text=True,
+            check=False,
         )
+        if collection.returncode not in (0, 5):  # 5: no test is selected
+            sys.exit(collection.stdout + collection.stderr)
+        return dict(json.loads(path.read_text()))
+
+    def _make_task(
+        self, name: str, command: Sequence[object], cpu_count: int, duration_s: float
+    ) -> Task:
+        log_path = self._log_directory / f"{next(self._task_indexes)}.log"
+        name = f"{self.preset}: {name}"
+        return Task(name, command, self._environment, log_path, cpu_count, duration_s)
 
 
-class Runner:
-    def __init__(self, builds: Sequence[Build], is_concurrent: bool) -> None:
-        self.builds = builds
-        self.is_concurrent = is_concurrent
-        self.summary_lines: list[str] = []
-        self.has_failed = False
+def report_result(result: Result) -> list[str]:
+    """Prints the result, and returns its lines for the summary."""
+    log = result.task.log_path.read_text(errors="replace")
+    outcome = "passed" if result.exit_status == 0 else "FAILED"
+    usage = f"{result.duration_s:.0f} s, {result.cpu_time_s:.0f} s of CPU time"
+    line = f"{outcome} {result.task.name} ({usage}, {result.task.cpu_count or 'idle'} CPUs)"
+    print(log + line if result.exit_status != 0 else line, flush=True)
+    details = re.findall(r"^(?:FAILED|ERROR|SKIPPED|XPASS) .*|^\t *\d+ - .*", log, re.MULTILINE)
+    return ([line] if result.exit_status != 0 else []) + [f"  {text}" for text in details]
 
-    def run_stage(
-        self, name: str, commands: Sequence[Command], is_background: bool = False
-    ) -> None:
-        """`commands` has one entry per build. An empty entry omits its build."""
 
-        def run_command(build: Build, command: Command) -> None:
-            if not command:
-                return
-            start_time = time.monotonic()
-            # A pipe would stay open in any process that a failed test leaves.
-            with tempfile.TemporaryFile("w+", errors="replace") as log_file:
-                exit_status = subprocess.call(
-                    list(map(str, command)),
-                    cwd=PROJECT_DIRECTORY,
-                    env=build.make_environment(),
-                    stdout=log_file if self.is_concurrent or is_background else None,
-                    stderr=subprocess.STDOUT,
-                )
-                log_file.seek(0)
-                log = log_file.read()
-            if exit_status != 0:
-                self.has_failed = True
-            outcome = "passed" if exit_status == 0 else "FAILED"
-            duration_s = time.monotonic() - start_time
-            line = f"{name} of {build.directory.name}: {outcome} in {duration_s:.0f} s"
-            self.summary_lines.append(line)
-            print(log + line, flush=True)
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--job-count", type=int, default=1, help="see tools/get-job-count")
+    parser.add_argument("--known-issues", action="store_true", help="run the expected failures")
+    parser.add_argument("--record", action="store_true", help="update tests/costs")
+    parser.add_argument(
+        "--select",
+        type=str.split,
+        metavar="'ARGUMENT...'",
+        help="run only the tests that these arguments of pytest select",
+    )
+    parser.add_argument("build_directories", type=Path, nargs="+")
+    return parser.parse_args()
 
-        with ThreadPoolExecutor(len(self.builds) if self.is_concurrent else 1) as executor:
-            list(executor.map(run_command, self.builds, commands))
 
-    def run_virtual_time_tests(self) -> None:
-        """They have no deadlines, so they take only the CPU time that other tests leave."""
-        options = ("--label-regex", "virtual_time", "--timeout", 1800)
-        commands = [
-            ["chrt", "--idle", 0, *build.make_ctest_command(*options)] for build in self.builds
-        ]
-        self.run_stage("virtual-time tests", commands, is_background=True)
-
-    def run_unit_tests(self) -> None:
-        options = ("--label-exclude", "virtual_time", "--timeout", 600)
-        self.run_stage("unit tests", [build.make_ctest_command(*options) for build in self.builds])
-
-    def run_suite(self, name: str, selection: Sequence[str]) -> None:
-        self.run_stage(name, [build.make_suite_command(selection) for build in self.builds])
-
-    def run_exclusive_tests(self) -> None:
-        """Concurrent builds get disjoint CPUs."""
-        all_cpus = sorted(os.sched_getaffinity(0))
-        commands = []
-        for index, build in enumerate(self.builds):
-            cpus = all_cpus[index :: len(self.builds)] if self.is_concurrent else all_cpus
-            prefix = ["taskset", "--cpu-list", ",".join(map(str, cpus))]
-            commands.append([*prefix, *build.make_pytest_command(build.exclusive_filter)])
-        self.run_stage("exclusive tests", commands)
-
-    def run_reproducers(self, name: str, marker_filter: str, scripts_per_cpu_group: int) -> None:
-        group_count = max(1, len(os.sched_getaffinity(0)) // CPUS_PER_REPRODUCER)
-        options = ("--numprocesses", group_count * scripts_per_cpu_group, "-rfEX", REPRODUCER_PATH)
-        commands = [
-            [] if build.has_sanitizers else build.make_pytest_command(marker_filter, *options)
-            for build in self.builds
-        ]
-        self.run_stage(name, commands)
-
-    def run_all_tests(self) -> None:
-        for build in self.builds:
-            shutil.rmtree(build.report_directory, ignore_errors=True)
-            build.report_directory.mkdir()
-        with ThreadPoolExecutor() as executor:
-            background_stage = executor.submit(self.run_virtual_time_tests)
-            self.run_unit_tests()
-            later_paths = [*FAULT_TEST_PATHS, REPRODUCER_PATH]
-            self.run_suite("system tests", [f"--ignore={path}" for path in later_paths] + ["tests"])
-            self.run_suite("fault tests", FAULT_TEST_PATHS)
-            background_stage.result()
-        self.run_exclusive_tests()
-        self.run_reproducers("reproducers of fixed bugs", "not xfail", scripts_per_cpu_group=1)
-        self.run_reproducers("reproducers of open bugs", "xfail", scripts_per_cpu_group=4)
-        for build in self.builds:
-            for path in sorted(build.report_directory.iterdir()):
-                lines = path.read_text(errors="replace").splitlines()[:REPORT_LINE_COUNT]
-                print(f"Sanitizer report {path}:", *lines, sep="\n")
-                self.summary_lines.append(f"FAILED: sanitizer report {path}")
-                self.has_failed = True
+def run_tests(arguments: argparse.Namespace, builds: Sequence[Build]) -> bool:
+    marker_filter = "known_issue" if arguments.known_issues else "not known_issue"
+    tasks: list[Task] = []
+    for build in builds:
+        tasks += build.make_pytest_tasks(arguments.select or ["tests"], marker_filter)
+        if not arguments.known_issues and not arguments.select:
+            tasks += build.make_ctest_tasks(arguments.job_count)
+    start_time = time.monotonic()
+    summary_lines = []
+    failure_count = 0
+    for result in CpuScheduler(list(os.sched_getaffinity(0))).run_tasks(tasks):
+        summary_lines += report_result(result)
+        failure_count += result.exit_status != 0
+        for build in builds:
+            build.add_measurements(result)
+    for build in builds:
+        if arguments.record:
+            build.write_costs()
+        for path in sorted(build.report_directory.iterdir()):
+            lines = path.read_text(errors="replace").splitlines()[:REPORT_LINE_COUNT]
+            print(f"Sanitizer report {path}:", *lines, sep="\n")
+            summary_lines.append(f"FAILED: sanitizer report {path}")
+            failure_count += 1
+    print("\nSummary", *summary_lines, sep="\n")
+    print(f"{len(tasks)} tasks, {failure_count} failures, {time.monotonic() - start_time:.0f} s")
+    return bool(tasks) and failure_count == 0
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--job-count", type=int, required=True, help="see tools/get-job-count")
-    parser.add_argument("build_directories", type=Path, nargs="+")
-    arguments = parser.parse_args()
-    builds = [Build(directory, arguments.job_count) for directory in arguments.build_directories]
-    max_build_count = arguments.job_count // MIN_JOBS_PER_CONCURRENT_BUILD
-    runner = Runner(builds, is_concurrent=1 < len(builds) <= max_build_count)
-    runner.run_all_tests()
-    print(*runner.summary_lines, sep="\n")
-    return int(runner.has_failed)
+    arguments = parse_arguments()
+    temporary_directory = Path(tempfile.mkdtemp(prefix="tests-"))
+    builds = [Build(directory, temporary_directory) for directory in arguments.build_directories]
+    os.chdir(PROJECT_DIRECTORY)
+    if not run_tests(arguments, builds):
+        print(f"The tests' files are in {temporary_directory}")
+        return 1
+    shutil.rmtree(temporary_directory, ignore_errors=True)
+    return 0
 
 
 if __name__ == "__main__":

@@ -162,9 +162,8 @@ def test_loss_of_every_holder_ends_the_job_before_a_get_fails(start_job, mode):
         assert job.read_lines("error").keys() <= set(nodes), job.read_lines("error")
 
 
-@pytest.mark.exclusive  # It compares the durations of two CPU-bound jobs.
+@pytest.mark.cpu_count(4)  # It compares the durations of two CPU-bound jobs.
 @pytest.mark.parametrize("fault", ["frozen_machine", "paused_5_percent"])
-@pytest.mark.longest
 def test_silent_nodes_delay_no_other_get_by_over_1_s(start_job, generator, fault):
     first_node = generator.randrange(HOST_COUNT) * NODES_PER_HOST
     nodes = {

@@ -21,7 +21,7 @@ WAVE_SIZE = 2
 # A survivor that does not know of a death when this outage begins misses the deadline.
 LAST_OUTAGE_OFFSET_S = 7.05
 
-pytestmark = pytest.mark.tight_deadline
+pytestmark = pytest.mark.cpu_count(4)
 
 
 @pytest.fixture

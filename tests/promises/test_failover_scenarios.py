@@ -49,7 +49,7 @@ def wait_for_new_fence(scenario, node=ResidentScenario.CLIENT_NODE):
     wait_until(lambda: count_successes() >= expected_count, "fences succeed again")
 
 
-@pytest.mark.tight_deadline
+@pytest.mark.cpu_count(4)
 def test_root_crashes(scenario):
     crash_daemon(scenario, ROOT)
     wait_for_new_fence(scenario)
@@ -122,7 +122,7 @@ def test_root_is_cut_off_before_the_last_confirmation(make_scenario):
 
 
 @pytest.mark.parametrize("freeze_delay_s", [0.6, pytest.param(1.0, marks=RELEASE_ONLY)])
-@pytest.mark.tight_deadline
+@pytest.mark.cpu_count(4)
 def test_root_and_further_nodes_fail_at_a_verdict(make_scenario, freeze_delay_s):
     scenario = make_scenario(ResidentScenario, 2, False)
     scenario.start_job(nodes_per_host=2)
@@ -138,7 +138,7 @@ def test_root_and_further_nodes_fail_at_a_verdict(make_scenario, freeze_delay_s)
 
 
 @pytest.mark.parametrize("first_loss_delay_s", [0, 4.3], ids=["at_once", "before_verdict"])
-@pytest.mark.tight_deadline
+@pytest.mark.cpu_count(4)
 def test_two_roots_freeze_during_one_detection(scenario, first_loss_delay_s):
     first_root = scenario.daemons[ROOT]
     fault = freeze_daemons(scenario, [scenario.leaf])
@@ -181,7 +181,7 @@ def test_successor_crashes_at_once(scenario):
     scenario.finish_job()
 
 
-@pytest.mark.tight_deadline
+@pytest.mark.cpu_count(4)
 def test_two_machines_with_the_root_are_lost_in_a_row(scenario):
     fault = partition_nodes(scenario, [ROOT, 0])
     wait_for_new_fence(scenario)

@@ -62,8 +62,8 @@ def start_subset_flood(scenario):
 
 @pytest.fixture(
     params=[
-        pytest.param("large_messages", marks=pytest.mark.flood),
-        pytest.param("small_messages", marks=pytest.mark.flood),
+        pytest.param("large_messages", marks=pytest.mark.cpu_count(5)),
+        pytest.param("small_messages", marks=pytest.mark.cpu_count(5)),
         "subset_values",
     ]
 )

@@ -10,7 +10,7 @@ from scenario import ROOT, Scenario
 OUTAGE_COUNT = 4
 RELEASE_ONLY = pytest.mark.release_only
 
-pytestmark = pytest.mark.tight_deadline
+pytestmark = pytest.mark.cpu_count(4)
 
 
 @pytest.fixture(

@@ -45,7 +45,6 @@ def node(request, scenario):
 
 
 @RELEASE_ONLY
-@pytest.mark.longest
 def test_rank_arrives_a_minute_late(scenario):
     with log_fault(scenario, Kind.DELAY, ranks=[LATE_RANK]) as fault:
         (scenario.directory / "hold").touch()
@@ -252,7 +251,7 @@ def test_network_blackout(scenario):
 
 
 @RELEASE_ONLY
-@pytest.mark.exclusive
+@pytest.mark.cpu_count(4)
 def test_ranks_spin_on_every_core(new_scenario):
     new_scenario.start_job(core_count=2)
     with log_fault(new_scenario, Kind.DELAY) as fault:

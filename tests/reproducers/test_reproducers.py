@@ -9,16 +9,10 @@ from pathlib import Path
 import pytest
 from harness.paths import BUILD_DIRECTORY, PROJECT_DIRECTORY
 
-CPUS_PER_SCRIPT = 4
+CPUS_PER_WORKER = 4
 TIMEOUT_S = 400
 SKIP_STATUS = 77
 KNOWN_ISSUE_MARKER = "\n# Known issue:"
-LONGEST_SCRIPTS = {
-    "blackhole_and_outage_kills_node",
-    "pmix_fence_omits_commit",
-    "slurm_root_loss_ends_tree",
-    "stop_with_full_queue_leaves_tree",
-}
 SCRIPTS = sorted(
     str(path.relative_to(PROJECT_DIRECTORY))
     for path in Path(__file__).resolve().parent.glob("*/*.*")
@@ -47,16 +41,22 @@ def prefix():
 
 def get_worker_cpus():
     cpus = sorted(os.sched_getaffinity(0))
-    worker_index = int(os.getenv("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-    first_index = worker_index % (len(cpus) // CPUS_PER_SCRIPT) * CPUS_PER_SCRIPT
-    return ",".join(map(str, cpus[first_index : first_index + CPUS_PER_SCRIPT]))
+    if "PYTEST_XDIST_WORKER" in os.environ:
+        worker_index = int(os.environ["PYTEST_XDIST_WORKER"].removeprefix("gw"))
+        group_index = worker_index % max(1, len(cpus) // CPUS_PER_WORKER)
+        cpus = cpus[group_index * CPUS_PER_WORKER :][:CPUS_PER_WORKER]
+    return ",".join(map(str, cpus))
 
 
 def make_parameter(script):
-    # Not strict, because many of the bugs are races.
-    marks = [pytest.mark.xfail(reason="a known issue")] if script in OPEN_BUGS else []
-    if Path(script).stem in LONGEST_SCRIPTS:
-        marks.append(pytest.mark.longest)
+    marks = []
+    if script in OPEN_BUGS:  # Not strict, because many of the bugs are races.
+        marks += [pytest.mark.known_issue, pytest.mark.xfail(reason="a known issue")]
+    if match := re.search(r"\n# CPUs: (\d+)", (PROJECT_DIRECTORY / script).read_text()):
+        cpu_count = int(match[1])
+        is_short_of_cpus = len(os.sched_getaffinity(0)) < cpu_count
+        marks.append(pytest.mark.cpu_count(cpu_count))
+        marks.append(pytest.mark.skipif(is_short_of_cpus, reason=f"needs {cpu_count} CPUs"))
     return pytest.param(script, marks=marks, id=Path(script).stem)
 
 
@@ -66,7 +66,6 @@ def test_known_issues_link_to_the_marked_scripts():
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="the scripts mount file systems and change users")
-@pytest.mark.skipif(len(os.sched_getaffinity(0)) < CPUS_PER_SCRIPT, reason="needs 4 CPUs")
 @pytest.mark.timeout(TIMEOUT_S + 30)
 @pytest.mark.parametrize("script", map(make_parameter, SCRIPTS))
 def test_reproducer(script, prefix):

@@ -95,7 +95,6 @@ def test_frozen_generations_are_known_within_7_s_and_end_when_they_resume(local_
     local_job.wait_for_ranks_to_end(nodes)
 
 
-@pytest.mark.longest
 def test_pauses_of_3_s_cause_no_death(local_job):
     for process in (local_job.daemons[0], local_job.job.find_root(), local_job.daemons[0]):
         process.suspend()
@@ -201,7 +200,7 @@ def test_rejected_links_cause_no_death(network, networked_job, answer):
     networked_job.assert_deaths([3], failure_time + 10)
 
 
-@pytest.mark.exclusive
+@pytest.mark.cpu_count(4)
 def test_512_ranks_that_spin_on_one_core_during_a_large_fence_cause_no_death(banyan):
     core = max(os.sched_getaffinity(0))
     arguments = ["--local-nodes=8", "--ppn=64", SPINNING_RANK, 15, 2**16]

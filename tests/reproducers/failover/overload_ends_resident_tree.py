@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CPUs: 4
 """R6, B9: without any fault, the first job on a resident tree of 400 local nodes on 2 CPUs starts
 elections, and the tree ends."""
 

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CPUs: 4
 # Pending fences over a set with a dead rank fail one at a time, each after two round trips through the tree,
 # so the last of 1,000 misses the 10 s deadline. The job runs on four CPUs, which sets the round-trip time.
 . "$(dirname "${BASH_SOURCE[0]}")/../support/common.sh"; compile_program fence_pending_requests

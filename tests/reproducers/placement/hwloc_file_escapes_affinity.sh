@@ -1,4 +1,5 @@
 #!/bin/bash
+# CPUs: 2
 # With HWLOC_XMLFILE set to this machine's own topology, a bound rank must stay in the launcher's affinity mask.
 # CONTROL=1 leaves the variable out. Requires 2 cores and lstopo-no-graphics.
 . "$(dirname "$0")/../support/common.sh"

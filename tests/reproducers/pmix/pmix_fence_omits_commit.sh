@@ -1,4 +1,5 @@
 #!/bin/bash
+# CPUs: 2
 # While other ranks read an owner without a fence, a successful PMIx fence can omit that owner's latest commit.
 # CONTROL=1 has no such readers.
 . "$(dirname "$0")/../support/common.sh"

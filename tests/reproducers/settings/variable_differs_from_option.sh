@@ -1,4 +1,5 @@
 #!/bin/bash
+# CPUs: 2
 # Another launcher's variable must act as its option. CONTROL=1 gives the option instead of the variable.
 # Requires 2 cores.
 . "$(dirname "$0")/../support/common.sh"

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CPUs: 2
 # An option on the command line must override another launcher's variable. CONTROL=1 leaves the variables out.
 # Requires 2 cores.
 . "$(dirname "$0")/../support/common.sh"

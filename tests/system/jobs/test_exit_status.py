@@ -49,7 +49,6 @@ def test_continue_policy_lets_other_ranks_finish(banyan):
     assert result.assert_failure(3, "rank 0").stdout == "done\n"
 
 
-@pytest.mark.longest
 def test_text_and_status_of_a_failure_arrive_every_time(banyan):
     script = make_script(7, "echo out; printf error >&2; exit 42")
     for _ in range(scale_repeat_count(100)):
@@ -58,7 +57,6 @@ def test_text_and_status_of_a_failure_arrive_every_time(banyan):
         assert result.stderr.startswith("error\nbanyan: ")
 
 
-@pytest.mark.longest
 def test_exit_after_init_gives_its_status_every_time(banyan):
     arguments = ["--local-nodes", 2, "--ppn", 2, END_AFTER_INIT, "exit", 3]
     batch_size = 5
@@ -75,7 +73,6 @@ def test_text_and_status_of_an_abort_arrive_every_time(banyan, exit_code, exit_s
         assert result.stdout == "before the abort\n"
 
 
-@pytest.mark.longest
 def test_repeated_launches_leak_nothing(banyan, network, tmp_path):
     loop = f'seq {scale_repeat_count(2000)} | xargs --max-args=1 --max-procs=4 "$@"'
     prefix = [*network.launch_host.prefix, "env", f"TMPDIR={tmp_path}", "sh", "-c", loop, "sh"]

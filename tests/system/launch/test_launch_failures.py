@@ -84,7 +84,10 @@ def test_refusal_counts_the_hosts_that_were_not_attempted(mock_ssh, start_job):
 # The hosts behind the hung one start after five callback latencies, so 3 s need idle cores.
 @pytest.mark.parametrize(
     "timeout_s",
-    [pytest.param(3, marks=pytest.mark.exclusive), pytest.param(9, marks=pytest.mark.release_only)],
+    [
+        pytest.param(3, marks=pytest.mark.cpu_count(4)),
+        pytest.param(9, marks=pytest.mark.release_only),
+    ],
 )
 @pytest.mark.parametrize("host", HOSTS_AT_EACH_DEPTH)
 def test_hung_spawn(mock_ssh, start_job, host, timeout_s):

@@ -63,9 +63,8 @@ def test_incast_beyond_the_backlog_limit(
 
 @pytest.mark.parametrize(
     ("node_count", "ranks_per_node"),
-    [(1, 1), (1, 64), pytest.param(2, 32, marks=pytest.mark.tight_deadline)],
+    [(1, 1), (1, 64), pytest.param(2, 32, marks=pytest.mark.cpu_count(4))],
 )
-@pytest.mark.longest
 def test_all_ranks_send_16_mib_before_receiving(
     start_scenario, report_path, node_count, ranks_per_node
 ):
@@ -79,9 +78,7 @@ def test_all_ranks_send_16_mib_before_receiving(
     assert_bounded_success(job, report_path)
 
 
-@pytest.mark.parametrize(
-    "sleep_s", [0, pytest.param(60, marks=[pytest.mark.release_only, pytest.mark.longest])]
-)
+@pytest.mark.parametrize("sleep_s", [0, pytest.param(60, marks=pytest.mark.release_only)])
 def test_sleeping_receiver_blocks_only_its_senders(start_scenario, report_path, sleep_s):
     job = start_scenario(
         "sleeping_receiver",
@@ -119,10 +116,9 @@ def test_documented_amount_never_blocks(start_scenario, report_path, message_cou
         ("saturation", 8, 4, 8 * MIB),
         ("saturation", 8, 64, 512 * KIB),
         ("mixed_saturation", 8, 4, 8 * MIB),
-        pytest.param("local_saturation", 1, 1024, 256 * KIB, marks=pytest.mark.tight_deadline),
+        pytest.param("local_saturation", 1, 1024, 256 * KIB, marks=pytest.mark.cpu_count(4)),
     ],
 )
-@pytest.mark.longest
 def test_daemon_growth_with_all_windows_full(
     start_scenario, report_path, record_property, scenario, node_count, ranks_per_node, message_size
 ):
@@ -148,7 +144,6 @@ def test_daemon_growth_with_all_windows_full(
 
 
 @pytest.mark.release_only
-@pytest.mark.longest
 def test_daemon_growth_with_all_windows_of_many_jobs_full(banyan, report_path, record_property):
     member_count, ranks_per_member = 200, 4
     rank_count = member_count * ranks_per_member
@@ -170,7 +165,6 @@ def test_daemon_growth_with_all_windows_of_many_jobs_full(banyan, report_path, r
 
 
 @pytest.mark.release_only
-@pytest.mark.longest
 def test_daemon_growth_over_phases_of_different_message_sizes(banyan, report_path, record_property):
     node_count, ranks_per_node = 24, 4
     bytes_per_peer = 256 * MIB // (node_count * ranks_per_node)

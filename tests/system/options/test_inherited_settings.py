@@ -155,7 +155,7 @@ def test_output_and_environment(run_with, variables, options, expected_output):
     [
         ("SLURM_CPU_BIND=threads", "", 1),
         ("OMPI_MCA_hwloc_base_binding_policy=hwthread", "", 1),
-        (f"I_MPI_PIN_PROCESSOR_LIST={min(os.sched_getaffinity(0))}", "", 1),
+        pytest.param(f"I_MPI_PIN_PROCESSOR_LIST={min(os.sched_getaffinity(0))}", "", 1, id="list"),
         ("HYDRA_BINDING=hwthread", "", 1),
         (
             "I_MPI_PIN_DOMAIN=omp OMP_NUM_THREADS=2 OMPI_MCA_hwloc_base_use_hwthreads_as_cpus=1",

@@ -86,7 +86,6 @@ def test_job_whose_output_is_unread_holds_no_slot(tree):
 
 
 @pytest.mark.release_only
-@pytest.mark.longest
 def test_stopped_launcher_keeps_its_job_under_a_new_root(tree):
     job = tree.start_command("run", "sh", "-c", f"echo ready; {WAIT_FOR_GATE}; echo done")
     job.wait_for_output("ready", 4)
@@ -98,7 +97,6 @@ def test_stopped_launcher_keeps_its_job_under_a_new_root(tree):
     assert job.wait_for_exit().assert_success().stdout == "ready\n" * 4 + "done\n" * 4
 
 
-@pytest.mark.longest
 def test_job_outlasts_repeated_outages_and_ends_with_its_remote_launcher(banyan, network, tmp_path):
     client_host = network.add_host()
     options = ["--local-nodes", 2, "--interface", "bridge0"]

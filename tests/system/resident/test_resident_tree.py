@@ -105,7 +105,7 @@ def test_queued_job_ends_on_a_signal_or_its_time_limit(tree):
     assert not (tree.directory / "ran").exists()
 
 
-@pytest.mark.tight_deadline  # the submission takes half of its timeout under TSan on idle cores
+@pytest.mark.cpu_count(4)  # the submission takes half of its timeout under TSan on idle cores
 def test_full_queue_refuses_a_job_until_it_has_room(banyan, tmp_path):
     with ResidentTree(banyan, tmp_path, "--local-nodes", 4, "--ppn", 1024) as tree:
         tree.start_detached_job("-n", 1, *WAIT_FOR_GATE)
@@ -302,7 +302,6 @@ def measure_resources(processes):
 
 
 @pytest.mark.release_only  # a sanitizer's allocator adds mappings and resident memory
-@pytest.mark.longest
 def test_1000_jobs_leak_nothing(banyan, tmp_path):
     environment = {"TMPDIR": str(tmp_path)}
     commands = [

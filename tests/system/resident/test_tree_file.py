@@ -156,7 +156,6 @@ def test_commands_follow_the_root_through_two_failovers(banyan, tmp_path):
         tree.run_command("run", "true").assert_success()
 
 
-@pytest.mark.longest
 def test_job_outlasts_a_short_outage_of_its_launcher_but_not_its_loss(banyan, network, tmp_path):
     client_host = network.add_host()
     options = ["--local-nodes", 2, "--interface", "bridge0"]

@@ -107,7 +107,6 @@ def test_job_that_a_user_or_its_time_limit_ends_is_not_retried(tree):
     assert outcomes == [(1, 143), (1, 124)]
 
 
-@pytest.mark.longest
 def test_retry_waits_for_the_ranks_of_a_lost_node(tree):
     script = f"exec 9>lock; flock -n 9 || exit 99; {FAIL_ONCE} || exec sleep 600"
     job = tree.start_command("run", "-n", 1, "--retries", 1, "sh", "-c", script)

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/store/compression.hpp"
+#include "core/base/compression.hpp"
 
 namespace banyan {
 namespace {

@@ -1,4 +1,4 @@
-#include "core/store/compression.hpp"
+#include "core/base/compression.hpp"
 
 #include <lz4.h>
 

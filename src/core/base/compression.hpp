@@ -1,4 +1,4 @@
-// LZ4 for the blocks that travel between machines.
+// LZ4 for the data that travels between machines.
 #pragma once
 
 #include <optional>

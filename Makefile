@@ -47,7 +47,7 @@ MPI_DIRECTORIES = $(addprefix build-mpi/,openmpi4 openmpi5 mpich5 $(if $(filter 
 
 .NOTPARALLEL:
 .PHONY: all install deb demo compare test test-known-issues test-rhel9 fuzz lint format clean configure-lint configure-tests build-tests \
-  dependencies test-dependencies lint-dependencies
+  dependencies test-dependencies lint-dependencies conda-dependencies
 
 all: $(BUILD_DIRECTORY)/build.ninja
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --target product
@@ -117,6 +117,8 @@ test-dependencies:
 
 lint-dependencies: $(filter $(LOCAL_RUFF),$(RUFF))
 	@tools/install-packages $(LINT_PACKAGES)
+
+conda-dependencies: $(MPI_DIRECTORIES) build-rhel9/toolchain
 
 build-rhel9/toolchain:
 	micromamba create --yes --quiet --prefix "$(CURDIR)/$@" --channel conda-forge \

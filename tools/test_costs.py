@@ -45,7 +45,8 @@ class CostTable:
         return test_id in self._costs
 
     def get_cost(self, test_id: str) -> Cost:
-        return self._costs.get(test_id) or self._costs.get(get_file_name(test_id), UNKNOWN_COST)
+        name = test_id if self.is_long(test_id) else get_file_name(test_id)
+        return self._costs.get(name, UNKNOWN_COST)
 
     def write_measurements(self, costs_by_test_id: dict[str, Cost]) -> None:
         """Replaces the rows of the files that have a measured test."""

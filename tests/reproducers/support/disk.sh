@@ -3,7 +3,7 @@ if [ -z "$IN_NAMESPACE" ]; then
   unshare --net --mount --pid --fork true || exit 2
   IN_NAMESPACE=1 exec unshare --net --mount --pid --fork --mount-proc --kill-child "$0"
 fi
-source "$(dirname "$0")/common.sh"
+source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
 ip link set lo up && mkdir disk && truncate -s 16M disk.img && mkfs.ext4 -q disk.img && mount -o loop disk.img disk || exit 2
 
 remove_disk() {

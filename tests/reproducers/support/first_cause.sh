@@ -1,5 +1,5 @@
 # Sourced by the scripts that delay the report of the first failure. With 8 nodes and --radix 2, node 0 is an ancestor of node 2.
-source "$(dirname "$0")/common.sh"
+source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
 RANK_SCRIPT='echo $$ >pid.$BANYAN_RANK; echo $BANYAN_DAEMON_PID >daemon.$BANYAN_RANK
   until [ -s status.$BANYAN_RANK ]; do sleep 0.02; done; exit $(cat status.$BANYAN_RANK)'
 wait_for_rank_exit() { wait_until test ! -e "/proc/$(cat pid.$1)"; }

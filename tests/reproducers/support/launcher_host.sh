@@ -3,7 +3,7 @@ if [ -z "$IN_NAMESPACE" ]; then
   unshare --net --pid --fork true || exit 2
   IN_NAMESPACE=1 exec unshare --net --pid --fork --mount-proc --kill-child "$0"
 fi
-source "$(dirname "$0")/common.sh"
+source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
 unshare --net sleep infinity & holder_pid=$!
 wait_until test ! /proc/$holder_pid/ns/net -ef /proc/$$/ns/net
 on_launcher_host="nsenter --net=/proc/$holder_pid/ns/net"

@@ -1,7 +1,7 @@
 # Sourced in place of common.sh. Starts a.tree with its root in a new network namespace and the nodes $HOSTS in a second one.
 # A host named n0 shares the root's namespace.
 [ -n "$IN_NAMESPACE" ] || { unshare --map-root-user --net true || exit 2; IN_NAMESPACE=1 exec unshare --map-root-user --net "$0"; }
-source "$(dirname "$0")/common.sh"
+source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
 unshare --net tail --pid=$$ -f /dev/null & holder_pid=$!
 wait_until test ! /proc/$holder_pid/ns/net -ef /proc/$$/ns/net
 on_nodes="nsenter --net=/proc/$holder_pid/ns/net"

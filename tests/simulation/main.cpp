@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 
 #include "simulation/admission/bulk_simulation.hpp"
+#include "simulation/admission/busy_simulation.hpp"
 #include "simulation/admission/simulation.hpp"
 #include "simulation/faults/cases.hpp"
 #include "simulation/simulation.hpp"
@@ -11,6 +12,8 @@ namespace {
 constexpr const char* kAdmissionCase = "admission";
 constexpr const char* kAdmissionOverlapCase = "admission-overlap";
 constexpr const char* kBulkCase = "bulk-requests";
+constexpr const char* kBusyPausesCase = "busy-pauses";
+constexpr const char* kBusyFreezesCase = "busy-freezes";
 
 struct Options {
   std::vector<std::string> case_names{"random"};
@@ -20,6 +23,7 @@ struct Options {
   int trace_level = 0;
   uint64_t max_failure_count = 1;
   bool checks_determinism = false;
+  bool has_costs = false;
 };
 
 struct Totals {
@@ -60,12 +64,20 @@ void run_schedule(const Options& options, const std::string& case_name, uint64_t
                   Totals& totals) {
   const auto run_once = [&](TraceLevel level) {
     if (case_name == kBulkCase) return admission::run_bulk_simulation(seed, level);
+    if (case_name == kBusyPausesCase || case_name == kBusyFreezesCase) {
+      using enum admission::BusyFaults;
+      return admission::run_busy_simulation(seed, options.node_count, level,
+                                            case_name == kBusyPausesCase ? kPauses : kFreezes);
+    }
     if (case_name == kAdmissionOverlapCase) {
       return admission::run_simulation(seed, level, admission::FaultSpacing::kDuringRecovery);
     }
-    return case_name == kAdmissionCase
-               ? admission::run_simulation(seed, level, admission::FaultSpacing::kAfterRecovery)
-               : run_simulation(make_scenario(case_name, seed, options.node_count), level);
+    if (case_name == kAdmissionCase) {
+      return admission::run_simulation(seed, level, admission::FaultSpacing::kAfterRecovery);
+    }
+    Scenario scenario = make_scenario(case_name, seed, options.node_count);
+    if (options.has_costs && !scenario.costs) scenario.costs.emplace();
+    return run_simulation(scenario, level);
   };
   SimulationResult result = run_once(static_cast<TraceLevel>(options.trace_level));
   if (options.checks_determinism && result != run_once(TraceLevel::kNone)) {
@@ -76,8 +88,9 @@ void run_schedule(const Options& options, const std::string& case_name, uint64_t
   if (options.trace_level == 0 && totals.failure_count == 1) {
     run_once(TraceLevel::kCluster);
   }
-  fmt::print("FAILED {}; replay: banyan-simulate --case {} --seed {} --nodes {} --trace 2\n",
-             result.violation, case_name, seed, options.node_count);
+  fmt::print("FAILED {}; replay: banyan-simulate --case {} --seed {} --nodes {}{} --trace 2\n",
+             result.violation, case_name, seed, options.node_count,
+             options.has_costs ? " --costs" : "");
   std::fflush(stdout);
 }
 
@@ -88,6 +101,8 @@ int run_command(int argument_count, char** arguments) {
   std::vector<std::string> valid_names = all_names;
   valid_names.emplace_back(kAdmissionOverlapCase);
   valid_names.emplace_back(kBulkCase);
+  valid_names.emplace_back(kBusyPausesCase);
+  valid_names.emplace_back(kBusyFreezesCase);
   valid_names.emplace_back("all");
   // Some schedules of the variants show known issues.
   std::erase_if(all_names,
@@ -104,6 +119,8 @@ int run_command(int argument_count, char** arguments) {
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many failures");
   app.add_flag("--check-determinism", options.checks_determinism,
                "Run each seed twice and compare");
+  app.add_flag("--costs", options.has_costs,
+               "Limit CPU time and bandwidth in every case of one job or a few");
   CLI11_PARSE(app, argument_count, arguments);
   if (std::ranges::count(options.case_names, "all") != 0) options.case_names = all_names;
 

@@ -99,6 +99,7 @@ struct Scenario {
   uint32_t spawn_concurrency = 0;
   std::map<SlotIndex, test::SpawnBehavior> faulty_spawns;
   bool is_streamed = false;  // --fence-data stream
+  std::optional<test::CostModel> costs;
   WorkloadOptions workload;
   bool is_resident = false;
   bool has_root_outage = false;     // which must start few root processes

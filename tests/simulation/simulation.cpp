@@ -16,7 +16,7 @@ bool has_live_process(test::SimulatedNetwork& network) {
 }  // namespace
 
 SimulationResult run_simulation(const Scenario& scenario, TraceLevel trace_level) {
-  test::SimulatedNetwork network(scenario.seed);
+  test::SimulatedNetwork network(scenario.seed, {.costs = scenario.costs});
   SimulationResult result;
   std::list<Context> jobs;
   Context& context = jobs.emplace_back(scenario, trace_level, network, result, jobs);
@@ -41,6 +41,14 @@ SimulationResult run_simulation(const Scenario& scenario, TraceLevel trace_level
   } catch (const std::exception& error) {
     context.result.violation = error.what();
     context.trace_event(TraceLevel::kCluster, "VIOLATION {}", error.what());
+  }
+  if (scenario.costs) {
+    const test::ProcessCounters& counters = network.get_process(0).get_counters();
+    context.trace_event(
+        TraceLevel::kCluster,
+        "the first root used {:.3f} s of CPU time, sent {} bytes, opened {} links and accepted {}",
+        to_seconds(counters.cpu_time), counters.bytes_sent, counters.links_opened,
+        counters.links_accepted);
   }
   context.observers.clear();
   context.result.has_job_started = context.truth.has_job_started;

@@ -18,7 +18,8 @@ SimulatedProcess::SimulatedProcess(SimulatedNetwork& network, ProcessIndex index
     : network_(network),
       index_(index),
       incarnation_(1 + network.draw_integer(UINT64_MAX)),
-      clock_offset_(network.draw_duration(std::chrono::hours(100))) {
+      clock_offset_(network.draw_duration(std::chrono::hours(100))),
+      machine_(network.assign_machine(index)) {
   for (size_t service = 0; service < transports_.size(); ++service) {
     transports_[service] =
         std::make_unique<SimulatedTransport>(*this, static_cast<SimulatedService>(service));
@@ -89,6 +90,34 @@ void SimulatedProcess::cancel_task(TaskId task_id) {
   held_timers_.erase(task_id);
 }
 
+TimePoint SimulatedProcess::add_cpu_time(Thread& thread, Duration cpu_time) {
+  counters_.cpu_time += cpu_time;
+  machine_.cpus.add_work(network_.scheduler_.get_time(), thread.busy_until, cpu_time);
+  return thread.busy_until;
+}
+
+void SimulatedProcess::queue_link_event(Thread& thread, Duration cpu_time,
+                                        std::function<void()> event) {
+  if (!network_.conditions_.costs) {
+    run_link_event(std::move(event));
+    return;
+  }
+  thread.events.emplace_back(cpu_time, std::move(event));
+  if (thread.events.size() == 1) schedule_next_event(thread);
+}
+
+void SimulatedProcess::schedule_next_event(Thread& thread) {
+  SimulatedScheduler& scheduler = network_.scheduler_;
+  scheduler.schedule_task(thread.busy_until - scheduler.get_time(), [this, &thread] {
+    run_link_event([this, &thread] {
+      add_cpu_time(thread, thread.events.front().first);
+      thread.events.front().second();
+      thread.events.pop_front();
+      if (!thread.events.empty()) schedule_next_event(thread);
+    });
+  });
+}
+
 void SimulatedProcess::run_link_event(std::function<void()> event) {
   if (!is_alive_) return;
   if (is_paused_ || !held_link_events_.empty()) {
@@ -115,6 +144,14 @@ SimulatedNetwork::SimulatedNetwork(uint64_t seed, NetworkConditions conditions)
 
 SimulatedProcess& SimulatedNetwork::add_process() {
   return *processes_.emplace_back(std::make_unique<SimulatedProcess>(*this, get_process_count()));
+}
+
+SimulatedMachine& SimulatedNetwork::assign_machine(ProcessIndex index) {
+  const CostModel costs = conditions_.costs.value_or(CostModel{});
+  if (index == 0 || (index - 1) % costs.processes_per_machine == 0) {
+    machines_.push_back({.cpus = SharedResource(costs.cpus_per_machine)});
+  }
+  return machines_.back();
 }
 
 SimulatedProcess* SimulatedNetwork::find_process(const Endpoint& endpoint) {

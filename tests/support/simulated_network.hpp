@@ -9,6 +9,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <random>
 #include <set>
 #include <unordered_map>
@@ -17,6 +18,7 @@
 #include "core/base/index_set.hpp"
 #include "core/base/transport.hpp"
 #include "core/topology/node_table.hpp"
+#include "support/cost_model.hpp"
 #include "support/simulated_scheduler.hpp"
 
 namespace banyan::test {
@@ -32,6 +34,7 @@ struct NetworkConditions {
   double loss_probability = 0;                       // per transmission of a segment
   // Closes mesh links, and membership links that are still connecting, with kUnreachable.
   Duration unacknowledged_timeout = std::chrono::seconds(2);
+  std::optional<CostModel> costs;  // must not change after the first process is added
 };
 
 struct ProcessCounters {
@@ -40,12 +43,14 @@ struct ProcessCounters {
   uint64_t bytes_sent = 0;
   uint64_t links_opened = 0;
   uint64_t links_accepted = 0;  // by the kernel, so also during a pause
+  Duration cpu_time{};          // with a CostModel
 };
 
 class SimulatedNetwork;
 class SimulatedTransport;
 
-// A process on a machine of its own. It is its own Scheduler, with a random clock offset.
+// A process that fails independently of all others. It is its own Scheduler, with a random clock
+// offset. Link events wait for their thread's CPU time; timers do not.
 class SimulatedProcess : public Scheduler {
  public:
   SimulatedProcess(SimulatedNetwork& network, ProcessIndex index);
@@ -82,6 +87,19 @@ class SimulatedProcess : public Scheduler {
   friend class SimulatedTransport;
   friend class SimulatedSocket;
 
+  // As in a daemon, one thread accepts all connections and serves the membership links.
+  struct Thread {
+    TimePoint busy_until;
+    std::deque<std::pair<Duration, std::function<void()>>> events;  // with their CPU times
+  };
+
+  Thread& get_thread(SimulatedService service) {
+    return service == SimulatedService::kMembership ? monitor_thread_ : main_thread_;
+  }
+  // Returns the time at which `thread` has done that work.
+  TimePoint add_cpu_time(Thread& thread, Duration cpu_time);
+  void queue_link_event(Thread& thread, Duration cpu_time, std::function<void()> event);
+  void schedule_next_event(Thread& thread);
   void run_link_event(std::function<void()> event);
   void run_held_tasks();
 
@@ -96,6 +114,9 @@ class SimulatedProcess : public Scheduler {
   std::deque<std::function<void()>> held_link_events_;
   std::array<std::unique_ptr<SimulatedTransport>, 4> transports_;
   ProcessCounters counters_;
+  SimulatedMachine& machine_;
+  Thread main_thread_;
+  Thread monitor_thread_;
 };
 
 // Must outlive the objects that use its processes' schedulers and transports.
@@ -140,8 +161,10 @@ class SimulatedNetwork {
   Duration draw_duration(Duration maximum) { return Duration(draw_integer(maximum.count() + 1)); }
 
  private:
+  friend class SimulatedProcess;
   friend class SimulatedSocket;
 
+  SimulatedMachine& assign_machine(ProcessIndex index);
   bool is_reachable(const SimulatedProcess& source, const SimulatedProcess& destination) const;
   bool draw_loss(const SimulatedProcess& source, const SimulatedProcess& destination);
   void reset_links_to(ProcessIndex index, const IndexSet& peers);
@@ -151,6 +174,7 @@ class SimulatedNetwork {
   NetworkConditions conditions_;
   std::vector<std::pair<IndexSet, IndexSet>> blocked_paths_;
   std::set<std::pair<ProcessIndex, ProcessIndex>> rejected_paths_;
+  std::deque<SimulatedMachine> machines_;
   std::vector<std::unique_ptr<SimulatedProcess>> processes_;
   std::map<std::pair<ProcessIndex, ProcessIndex>, double> loss_by_pair_;
   LinkId last_link_id_ = 0;

@@ -133,13 +133,33 @@ void SimulatedSocket::schedule_retransmission(Duration timeout) {
 void SimulatedSocket::transmit_segment(Segment segment) {
   const TimePoint now = network_.scheduler_.get_time();
   const NetworkConditions& conditions = network_.conditions_;
-  last_arrival_time_ = std::max(last_arrival_time_,
-                                now + conditions.delay + network_.draw_duration(conditions.jitter));
+  const TimePoint departure_time =
+      conditions.costs ? charge_transmission(segment, *conditions.costs) : now;
+  last_arrival_time_ = std::max(last_arrival_time_, departure_time + conditions.delay +
+                                                        network_.draw_duration(conditions.jitter));
   network_.scheduler_.schedule_task(
       last_arrival_time_ - now,
       [self = shared_from_this(), segment = std::move(segment)]() mutable {
         self->deliver_segment(std::move(segment));
       });
+}
+
+TimePoint SimulatedSocket::charge_transmission(Segment& segment, const CostModel& costs) {
+  const TimePoint now = network_.scheduler_.get_time();
+  if (segment.kind == Kind::kSynAck) return now;  // from the kernel
+  const size_t byte_count = segment.kind == Kind::kData ? get_encoded_size(segment.frame) : 0;
+  segment.cpu_time = costs.frame_time + get_transfer_time(byte_count, costs.cpu_bytes_per_second);
+  if (std::exchange(last_packet_time_, now) != now) segment.cpu_time += costs.packet_time;
+  if (segment.kind == Kind::kHello) segment.cpu_time += costs.connection_time;
+  const bool is_accept = segment.kind == Kind::kWelcome || segment.kind == Kind::kRefusal;
+  const TimePoint write_time = process_.add_cpu_time(
+      is_accept ? process_.monitor_thread_ : process_.get_thread(transport_.service_),
+      segment.cpu_time);
+  if (&process_.machine_ == &remote_process_.machine_) return write_time;
+  const Duration transfer_time = get_transfer_time(byte_count, costs.network_bytes_per_second);
+  process_.machine_.uplink.add_work(now, uplink_busy_until_, transfer_time);
+  remote_process_.machine_.downlink.add_work(now, downlink_busy_until_, transfer_time);
+  return std::max({write_time, uplink_busy_until_, downlink_busy_until_});
 }
 
 void SimulatedSocket::deliver_segment(Segment segment) {
@@ -195,9 +215,13 @@ void SimulatedSocket::receive_segment(Segment segment) {
       fail(CloseReason::kRefused);
       break;
     default:
-      transport_.run_event([self = shared_from_this(), segment = std::move(segment)] {
-        if (self->is_open_) self->handle_segment(segment);
-      });
+      const Duration cpu_time = segment.cpu_time;
+      const bool is_accept = segment.kind == Kind::kHello;
+      transport_.run_event(
+          [self = shared_from_this(), segment = std::move(segment)] {
+            if (self->is_open_) self->handle_segment(segment);
+          },
+          cpu_time, is_accept);
   }
 }
 
@@ -236,8 +260,9 @@ void SimulatedTransport::set_handler(LinkHandler* handler) {
   if (!events_without_handler_.empty()) process_.schedule_task({}, [this] { run_event([] {}); });
 }
 
-void SimulatedTransport::run_event(std::function<void()> event) {
-  process_.run_link_event([this, event = std::move(event)]() mutable {
+void SimulatedTransport::run_event(std::function<void()> event, Duration cpu_time, bool is_accept) {
+  auto& thread = is_accept ? process_.monitor_thread_ : process_.get_thread(service_);
+  process_.queue_link_event(thread, cpu_time, [this, event = std::move(event)]() mutable {
     events_without_handler_.push_back(std::move(event));
     while (handler_ != nullptr && process_.is_alive_ && !events_without_handler_.empty()) {
       const auto next_event = std::move(events_without_handler_.front());

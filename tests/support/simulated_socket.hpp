@@ -31,12 +31,15 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   struct Segment {
     Kind kind;
     Frame frame;
+    Duration cpu_time{};  // of each end
   };
 
   void send_segment(Segment segment);
   void start_stall(Duration retransmit_timeout);
   void schedule_retransmission(Duration timeout);
   void transmit_segment(Segment segment);
+  // Charges the sender's CPU and both network interfaces. Returns the last byte's departure time.
+  TimePoint charge_transmission(Segment& segment, const CostModel& costs);
   void deliver_segment(Segment segment);
   void deliver_syn();
   void schedule_kernel_reply(Kind kind);
@@ -60,6 +63,9 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   std::optional<TimePoint> stall_time_;
   std::vector<Segment> stalled_segments_;
   TimePoint last_arrival_time_;
+  TimePoint last_packet_time_;
+  TimePoint uplink_busy_until_;
+  TimePoint downlink_busy_until_;
 };
 
 class SimulatedTransport : public Transport {
@@ -82,7 +88,7 @@ class SimulatedTransport : public Transport {
 
   std::shared_ptr<SimulatedSocket> create_socket(SimulatedProcess& remote_process);
   // Runs `event` once the process is running and has a handler.
-  void run_event(std::function<void()> event);
+  void run_event(std::function<void()> event, Duration cpu_time = {}, bool is_accept = false);
 
   SimulatedProcess& process_;
   SimulatedService service_;

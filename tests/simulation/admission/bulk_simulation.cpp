@@ -169,7 +169,7 @@ class BulkSimulation final : public Observer {
 }  // namespace
 
 SimulationResult run_bulk_simulation(uint64_t seed, TraceLevel trace_level) {
-  return run_resident_simulation<BulkSimulation>(seed, kNodeCount, trace_level);
+  return run_resident_simulation<BulkSimulation>(seed, kNodeCount, trace_level, std::nullopt);
 }
 
 }  // namespace banyan::simulation::admission

@@ -8,8 +8,8 @@ namespace banyan::simulation::admission {
 // run_to_end.
 template <typename Simulation>
 SimulationResult run_resident_simulation(uint64_t seed, uint32_t node_count, TraceLevel trace_level,
-                                         auto... arguments) {
-  test::SimulatedNetwork network(seed);
+                                         std::optional<test::CostModel> costs, auto... arguments) {
+  test::SimulatedNetwork network(seed, {.costs = costs});
   SimulationResult result;
   std::list<Context> contexts;
   const Scenario scenario{.seed = seed,

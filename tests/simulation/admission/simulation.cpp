@@ -308,7 +308,7 @@ class Simulation final : public Observer {
 
 SimulationResult run_simulation(uint64_t seed, TraceLevel trace_level, FaultSpacing spacing) {
   return run_resident_simulation<Simulation>(seed, static_cast<uint32_t>(7 + seed / 2 % 6),
-                                             trace_level, spacing);
+                                             trace_level, std::nullopt, spacing);
 }
 
 }  // namespace banyan::simulation::admission

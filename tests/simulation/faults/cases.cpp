@@ -2,6 +2,7 @@
 
 #include "core/stream/holder_ring.hpp"
 #include "simulation/faults/detection_cases.hpp"
+#include "simulation/faults/mass_failure_cases.hpp"
 
 namespace banyan::simulation {
 namespace {
@@ -96,6 +97,7 @@ std::map<std::string, Case> make_cases() {
     cases[fault.name] = [&fault](Builder& builder) { add_single_fault(builder, fault); };
   }
   cases.merge(make_detection_cases());
+  cases.merge(make_mass_failure_cases());
   return cases;
 }
 

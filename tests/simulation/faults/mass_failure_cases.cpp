@@ -1,0 +1,58 @@
+#include "simulation/faults/mass_failure_cases.hpp"
+
+namespace banyan::simulation {
+namespace {
+
+using enum FaultKind;
+
+// Random nodes, a contiguous range, evenly spaced nodes, or those with the largest subtrees.
+IndexSet select_share(Builder& builder, uint32_t percent) {
+  const uint32_t node_count = builder.scenario.node_count;
+  const uint32_t count = std::max(1U, node_count * percent / 100);
+  std::vector<NodeIndex> nodes = builder.get_all_nodes().to_vector();
+  switch (builder.random.draw_integer(4)) {
+    case 0:
+      return builder.draw_nodes(count);
+    case 1:
+      std::ranges::rotate(nodes, nodes.begin() + builder.random.draw_integer(node_count));
+      break;
+    case 2:
+      for (uint32_t index = 0; index < count; ++index) nodes[index] = index * node_count / count;
+      break;
+    default:
+      const Tree tree(node_count, builder.scenario.radix);
+      std::ranges::stable_sort(nodes, std::greater(),
+                               [&](NodeIndex node) { return tree.get_subtree(node).size(); });
+  }
+  nodes.resize(count);
+  IndexSet targets;
+  for (const NodeIndex node : nodes) targets.insert(node);
+  return targets;
+}
+
+void add_fault_after_fence(Builder& builder, FaultKind kind, IndexSet targets) {
+  builder.scenario.costs.emplace();
+  builder.add_fault(kind, std::move(targets),
+                    Trigger{.event = Trigger::Event::kFrameSent,
+                            .frame_name = "FenceDecision",
+                            .delay = builder.random.draw_duration(100ms)});
+}
+
+}  // namespace
+
+std::map<std::string, Case> make_mass_failure_cases() {
+  std::map<std::string, Case> cases;
+  cases["freeze-three-quarters"] = [](Builder& builder) {
+    add_fault_after_fence(builder, kFreeze,
+                          builder.draw_nodes(builder.scenario.node_count * 3 / 4));
+  };
+  cases["mass-failure"] = [](Builder& builder) {
+    const FaultKind kind =
+        std::array{kFreeze, kCrash, kLoseMachine}.at(builder.random.draw_integer(3));
+    add_fault_after_fence(builder, kind,
+                          select_share(builder, 10 + builder.random.draw_integer(81)));
+  };
+  return cases;
+}
+
+}  // namespace banyan::simulation

@@ -69,7 +69,7 @@ compare: dependencies all build-mpi/mpich5
 	/usr/bin/python3 bench/compare_peers.py --build $(BUILD_DIRECTORY) --mpich5 build-mpi/mpich5 \
 	  --launchers banyan,hydra5 64x64 256x64
 
-test: build-tests $(MPI_DIRECTORIES)
+test: build-tests $(MPI_DIRECTORIES) build-recipes
 	tools/run_tests.py --job-count $(JOB_COUNT) $(BUILD_DIRECTORY)
 
 test-known-issues: build-tests $(MPI_DIRECTORIES)
@@ -95,7 +95,7 @@ format: lint-dependencies
 	tools/lint --format $(FILES)
 
 clean:
-	rm -rf build build-asan build-tsan build-fuzz build-mpi build-rhel9 build-ruff
+	rm -rf build build-asan build-tsan build-fuzz build-mpi build-recipes build-rhel9 build-ruff
 
 $(BUILD_DIRECTORY)/build.ninja:
 	cmake --preset $(PRESET) -DBUILD_TESTING=OFF
@@ -118,7 +118,7 @@ test-dependencies:
 lint-dependencies: $(filter $(LOCAL_RUFF),$(RUFF))
 	@tools/install-packages $(LINT_PACKAGES)
 
-conda-dependencies: $(MPI_DIRECTORIES) build-rhel9/toolchain
+conda-dependencies: $(MPI_DIRECTORIES) build-recipes build-rhel9/toolchain
 
 build-rhel9/toolchain:
 	micromamba create --yes --quiet --prefix "$(CURDIR)/$@" --channel conda-forge \
@@ -126,6 +126,11 @@ build-rhel9/toolchain:
 
 $(MPI_DIRECTORIES): build-mpi/%:
 	micromamba create --yes --quiet --prefix "$(CURDIR)/$@" --channel conda-forge $(MPI_PACKAGE_$*)
+
+# The programs that the scripts of docs/recipes.md call.
+build-recipes:
+	micromamba create --yes --quiet --prefix "$(CURDIR)/$@" --channel conda-forge \
+	  apptainer=1.4 ecflow=5 jax=0.10 'jaxlib=*=cpu*'
 
 $(LOCAL_RUFF):
 	micromamba create --yes --quiet --prefix "$(CURDIR)/build-ruff" --channel conda-forge ruff=0.16

@@ -16,6 +16,9 @@ add_executable(store-reads store_reads.cpp ${PROJECT_SOURCE_DIR}/src/client/scan
 target_link_libraries(store-reads PRIVATE banyan_bench banyan_daemon)
 target_link_options(store-reads PRIVATE -static-libstdc++ -static-libgcc)
 
+add_executable(mass-failure mass_failure.cpp)
+target_link_libraries(mass-failure PRIVATE banyan_bench banyan_client)
+
 add_subdirectory(floor)
 add_subdirectory(peers)
 add_subdirectory(traffic)

@@ -165,6 +165,7 @@ def test_daemon_growth_with_all_windows_of_many_jobs_full(banyan, report_path, r
 
 
 @pytest.mark.release_only
+@pytest.mark.cpu_count(8)
 def test_daemon_growth_over_phases_of_different_message_sizes(banyan, report_path, record_property):
     node_count, ranks_per_node = 24, 4
     bytes_per_peer = 256 * MIB // (node_count * ranks_per_node)

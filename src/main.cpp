@@ -37,6 +37,9 @@ int main(int argument_count, char** arguments) {
   if (argument_count == 2 && arguments[1] == banyan::kSuccessorSubcommand) {
     return banyan::run_successor_root();
   }
+  if (argument_count == 2 && arguments[1] == banyan::spawn::kBackupSubcommand) {
+    return banyan::run_backup();
+  }
   return banyan::cli::run_command_line(
       argument_count, arguments,
       {.run_root = &banyan::run_root, .run_forked_node = &banyan::run_forked_node});

@@ -13,6 +13,7 @@ struct Node {
   struct Ports {
     SegmentFactory create_segment;
     size_t store_limit_bytes = SIZE_MAX;  // for all jobs together
+    Transport* backup_transport = nullptr;
     StatisticsSource get_statistics;
     std::function<void()> wait_for_lease;
     Shutdown::Callbacks shutdown;

@@ -20,7 +20,6 @@
 namespace banyan {
 namespace {
 
-constexpr size_t kTreeKeySize = 32;
 constexpr const char* kNoTicketMessage =
     "stdin does not hold a ticket; `banyan daemon` is started by `banyan run`, and an ssh command "
     "must forward its stdin";
@@ -115,8 +114,8 @@ wire::TicketT read_ticket(int descriptor) {
 Bootstrap::Bootstrap(asio::io_context& main_context, asio::io_context& monitor_context,
                      const wire::TreeSpecT& tree_spec, spawn::ForkSockets sockets,
                      LaunchCallbacks callbacks)
-    : key_(kTreeKeySize), scheduler_(std::make_unique<net::AsioScheduler>(main_context)) {
-  os::fill_random_bytes(key_);
+    : key_(tree_spec.key.empty() ? os::generate_random_key() : tree_spec.key),
+      scheduler_(std::make_unique<net::AsioScheduler>(main_context)) {
   net::NetworkOptions options = make_network_options(*tree_spec.options, key_);
   options.warms_up_tls = true;
   network_ = create_network(main_context, monitor_context, options, std::move(sockets.services));

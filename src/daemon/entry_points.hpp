@@ -25,4 +25,8 @@ inline constexpr std::string_view kSuccessorSubcommand = "root";
 // Returns an exit status only if that fails.
 int run_successor_root();
 
+// `banyan backup`: reads a wire::BackupTicket from stdin, and serves the nodes until it is killed.
+// Returns an exit status only if it cannot.
+int run_backup();
+
 }  // namespace banyan

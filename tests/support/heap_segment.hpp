@@ -41,8 +41,11 @@ class HeapSegment final : public Segment {
 // A SegmentFactory with a default limit of 64 MiB.
 inline std::shared_ptr<Segment> create_heap_segment(size_t fixed_bytes, size_t limit_bytes,
                                                     uint32_t /*rank_count*/ = 0) {
-  return std::make_shared<HeapSegment>(fixed_bytes +
-                                       (limit_bytes == 0 ? size_t{64} << 20 : limit_bytes));
+  if (limit_bytes == 0) limit_bytes = size_t{64} << 20;
+  const size_t headroom_bytes = get_max_headroom_bytes(limit_bytes);
+  const auto segment = std::make_shared<HeapSegment>(fixed_bytes + limit_bytes + headroom_bytes);
+  segment->set_headroom_bytes(headroom_bytes);
+  return segment;
 }
 
 }  // namespace banyan::test

@@ -2,10 +2,12 @@
 
 #include <csignal>
 
+#include "cli/launch/backup_process.hpp"
 #include "cli/launch/child_reaper.hpp"
 #include "cli/launch/launcher.hpp"
 #include "cli/launch/root_process.hpp"
 #include "net/asio_scheduler.hpp"
+#include "os/io/random.hpp"
 #include "os/process/descendants.hpp"
 
 namespace banyan::cli {
@@ -20,6 +22,18 @@ bool can_return_before_shutdown(const wire::TreeOptionsT& options, const RunResu
   return result.outcome.exit_status == 0 && has_remote_daemons && options.first_port == 0;
 }
 
+BackupProcess start_backup(LaunchPlan& plan) {
+  const wire::TreeSpecT& tree = plan.tree;
+  const bool is_local = tree.options->spawn_method == wire::SpawnMethod::Local;
+  return {plan,
+          {.key = tree.key,
+           .interface = tree.options->interface,
+           .first_port = tree.options->first_port,
+           .last_port = tree.options->last_port,
+           .node_count = static_cast<uint32_t>(tree.hosts.size())},
+          is_local ? tree.hosts.size() : count_max_host_nodes(tree.hosts)};
+}
+
 }  // namespace
 
 void set_signals_blocked(bool is_blocked) {
@@ -28,7 +42,7 @@ void set_signals_blocked(bool is_blocked) {
   ::pthread_sigmask(is_blocked ? SIG_BLOCK : SIG_UNBLOCK, &all_signals, nullptr);
 }
 
-RunResult run_cold_launch(const LaunchPlan& plan, const EntryPoints& entry_points) {
+RunResult run_cold_launch(LaunchPlan& plan, const EntryPoints& entry_points) {
   // Signals stay pending while no handler is installed, before and after the event loop.
   set_signals_blocked(true);
   std::signal(SIGCHLD, SIG_DFL);
@@ -36,7 +50,9 @@ RunResult run_cold_launch(const LaunchPlan& plan, const EntryPoints& entry_point
   for (const int signal_number : kForwardedSignals) std::signal(signal_number, SIG_DFL);
   os::become_subreaper();
   std::vector<pid_t> inherited_pids = list_child_processes();
+  plan.tree.key = os::generate_random_key();
   RootProcess root = fork_root(entry_points, plan.tree);
+  BackupProcess backup = start_backup(plan);
 
   asio::io_context context;
   net::AsioScheduler scheduler(context);
@@ -53,7 +69,11 @@ RunResult run_cold_launch(const LaunchPlan& plan, const EntryPoints& entry_point
   Launcher launcher(
       context, scheduler, std::move(root.socket), plan,
       {.on_root_silent = [&] { reaper.kill_root(); },
-       .on_disconnected = [&] { reaper.wait_for_children(finish_one); },
+       .on_disconnected =
+           [&] {
+             backup.kill_process();
+             reaper.wait_for_children(finish_one);
+           },
        .on_finished =
            [&] {
              finish_one();

@@ -10,6 +10,6 @@ void set_signals_blocked(bool is_blocked);
 
 // Forks a root, runs the jobs on a new tree, and returns once the tree's local processes are gone,
 // or at once if jobs on remote hosts have succeeded. The caller must have one thread.
-RunResult run_cold_launch(const LaunchPlan& plan, const EntryPoints& entry_points);
+RunResult run_cold_launch(LaunchPlan& plan, const EntryPoints& entry_points);
 
 }  // namespace banyan::cli

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <ranges>
 
+#include "cli/launch/backup_process.hpp"
 #include "cli/launch/launcher.hpp"
 #include "cli/resident/node_commands.hpp"
 #include "cli/resident/root_relay.hpp"
@@ -150,12 +151,19 @@ wire::SubmitOptionsT make_submit_options(const RunRequest& request, const Launch
           .keeps_node_count = request.placement.node_count.has_value()};
 }
 
-RunResult run_warm_launch(const LaunchPlan& plan, TreeClient& tree,
-                          const wire::SubmitOptionsT& options) {
+RunResult run_warm_launch(LaunchPlan& plan, TreeClient& tree, const wire::SubmitOptionsT& options) {
   set_signals_blocked(true);
   const bool truncates_files =
       !plan.output_files.empty() && can_hold_any_job(tree.get_description(), plan, options);
   RootProcess relay = fork_root_relay(tree, options, /*holds_jobs=*/truncates_files);
+  const wire::TreeDescriptionT& description = tree.get_description();
+  const BackupProcess backup(plan,
+                             {.key = tree.get_tree_file().key,
+                              .interface = description.interface,
+                              .first_port = description.first_port,
+                              .last_port = description.last_port,
+                              .node_count = static_cast<uint32_t>(description.hosts.size())},
+                             count_max_host_nodes(description.hosts));
   asio::io_context context;
   net::AsioScheduler scheduler(context);
   Launcher launcher(context, scheduler, std::move(relay.socket), plan,

@@ -17,8 +17,7 @@ wire::SubmitOptionsT make_submit_options(const RunRequest& request, const Launch
                                          const wire::TreeDescriptionT& tree);
 
 // Truncates the output files, unless the tree refuses the run.
-RunResult run_warm_launch(const LaunchPlan& plan, TreeClient& tree,
-                          const wire::SubmitOptionsT& options);
+RunResult run_warm_launch(LaunchPlan& plan, TreeClient& tree, const wire::SubmitOptionsT& options);
 
 // Makes the job's input and output independent of the launcher. Throws UsageError.
 void detach_standard_streams(JobPlan& job);

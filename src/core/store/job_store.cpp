@@ -59,7 +59,8 @@ JobStore::JobStore(std::shared_ptr<Segment> segment, uint32_t rank_count, NodeIn
       index_(rank_count, append_offset_),
       arena_offset_(store_layout::get_records_offset(rank_count)),
       arena_end_(append_offset_),
-      limit_bytes_(segment_->get_capacity() - get_fixed_bytes(rank_count)),
+      limit_bytes_(segment_->get_capacity() - segment_->get_headroom_bytes() -
+                   get_fixed_bytes(rank_count)),
       nodes_by_version_{{0, IndexSet({0, kRootNode})}} {
   index_.set_mapping(segment_->get_memory().data());
   reinterpret_cast<store_layout::SegmentHeader*>(segment_->get_memory().data())->rank_count =

@@ -12,6 +12,12 @@ namespace banyan {
 // The unit in which a segment allocates the range of expect_writes: one huge page.
 inline constexpr size_t kSegmentExtentSize = size_t{2} << 20;
 
+// What a store may hold beside its limit: data that no fence's verdict depends on (job_store.hpp).
+// The second bound also applies to the sum of a node's stores.
+constexpr size_t get_max_headroom_bytes(size_t limit_bytes, size_t node_limit_bytes = SIZE_MAX) {
+  return std::min(limit_bytes / 4, node_limit_bytes / 10);
+}
+
 inline bool is_address_in_range(const void* address, const void* begin, size_t size) {
   return reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(begin) < size;
 }
@@ -22,6 +28,9 @@ class Segment {
  public:
   virtual ~Segment() = default;
   virtual size_t get_capacity() const { return get_memory().size(); }
+  // The part of the capacity that exceeds the fixed bytes and the limit.
+  size_t get_headroom_bytes() const { return headroom_bytes_; }
+  void set_headroom_bytes(size_t byte_count) { headroom_bytes_ = byte_count; }
   // The mapped prefix of the segment. Earlier results stay valid, and show the same bytes.
   virtual std::span<uint8_t> get_memory() const = 0;
   // Whether `address` is in any result of get_memory().
@@ -41,11 +50,14 @@ class Segment {
   virtual bool preallocate_extent(size_t /*end_offset*/) { return false; }
   // The file descriptor that ranks map with PROT_READ and MAP_SHARED, or -1 in a simulation.
   virtual int get_descriptor() const = 0;
+
+ private:
+  size_t headroom_bytes_ = 0;
 };
 
-// Creates a segment of at most fixed_bytes + limit_bytes, and at least fixed_bytes, which are
-// mapped. A limit_bytes of 0 selects the default limit. rank_count is the job's. Returns nullptr on
-// failure.
+// Creates a segment of at most fixed_bytes + limit_bytes and its headroom, and at least
+// fixed_bytes, which are mapped. A limit_bytes of 0 selects the default limit. rank_count is the
+// job's. Returns nullptr on failure.
 using SegmentFactory = std::function<std::shared_ptr<Segment>(
     size_t fixed_bytes, size_t limit_bytes, uint32_t rank_count)>;
 

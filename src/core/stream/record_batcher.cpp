@@ -5,8 +5,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Larger pieces are sent straight from the segment, in a frame of their own.
-constexpr size_t kMaxCopiedPieceSize = size_t{16} << 10;
 // The delay reaches one round trip at kBurstFetchCount pending fetches, and grows by another one
 // per kFetchesPerRoundTrip.
 constexpr int64_t kBurstFetchCount = 16;
@@ -29,40 +27,16 @@ RecordBatcher::RecordBatcher(Mesh& mesh, const JobStore& store, const FenceId& i
       min_round_trip_(kMaxRoundTrip) {}
 
 void RecordBatcher::queue_request(NodeIndex peer, Rank rank) {
-  get_batch(peer).header.requested_ranks.push_back(rank);
+  get_batch(peer).buffer.get_header().requested_ranks.push_back(rank);
 }
 
 void RecordBatcher::queue_refusal(NodeIndex peer, Rank rank) {
-  get_batch(peer).header.refused_ranks.push_back(rank);
+  get_batch(peer).buffer.get_header().refused_ranks.push_back(rank);
 }
 
 void RecordBatcher::queue_reply(NodeIndex peer, Rank rank, std::span<const RecordRun> runs) {
-  RecordRun total;
-  for (const RecordRun& run : runs) {
-    total.size += run.size;
-    total.record_count += run.record_count;
-  }
-  Batch& batch = get_batch(peer);
-  if (total.size == 0) batch.header.pieces.emplace_back(0, 0, rank, 0, 0);
-  size_t queued_bytes = 0;
-  for (const RecordRun& run : runs) {
-    for (size_t offset = 0; offset < run.size; offset += kMaxSliceSize) {
-      const Bytes bytes =
-          store_.get_bytes(run.segment_offset + offset, std::min(kMaxSliceSize, run.size - offset));
-      const bool is_copied = bytes.size() <= kMaxCopiedPieceSize;
-      if (batch.payload.size() > (is_copied ? kMaxSliceSize : 0)) {
-        send_batch(peer, batch, Bytes::move_from(std::move(batch.payload)));
-      }
-      batch.header.pieces.emplace_back(total.size, queued_bytes, rank, total.record_count,
-                                       bytes.size());
-      queued_bytes += bytes.size();
-      if (is_copied) {
-        batch.payload.insert(batch.payload.end(), bytes.data(), bytes.data() + bytes.size());
-      } else {
-        send_batch(peer, batch, bytes);
-      }
-    }
-  }
+  get_batch(peer).buffer.add_records(store_, rank, runs,
+                                     std::bind_front(&RecordBatcher::send_batch, this, peer));
 }
 
 void RecordBatcher::record_received_batch(NodeIndex sender, const wire::RecordBatchT& batch) {
@@ -100,28 +74,24 @@ Duration RecordBatcher::compute_delay() const {
 
 void RecordBatcher::flush_queue(Queue& queue) {
   for (auto& [peer, batch] : std::exchange(queue.batches, {})) {
-    const wire::RecordBatchT& header = batch.header;
-    if (header.pieces.empty() && header.requested_ranks.empty() && header.refused_ranks.empty()) {
-      continue;
-    }
+    if (batch.buffer.empty()) continue;
     if (has_unanswered_request_[peer] && 2 * get_fetch_count_() > kBurstFetchCount &&
         batch.skipped_flush_count++ < kMaxSkippedFlushCount) {
       get_batch(peer) = std::move(batch);
     } else {
-      send_batch(peer, batch, Bytes::move_from(std::move(batch.payload)));
+      batch.buffer.flush_frame(std::bind_front(&RecordBatcher::send_batch, this, peer));
     }
   }
 }
 
-void RecordBatcher::send_batch(NodeIndex peer, Batch& batch, Bytes payload) {
-  const bool has_remote_request = !batch.header.requested_ranks.empty() && !is_local(peer);
+void RecordBatcher::send_batch(NodeIndex peer, wire::RecordBatchT header, Bytes payload) {
+  const bool has_remote_request = !header.requested_ranks.empty() && !is_local(peer);
   has_unanswered_request_[peer] = has_remote_request;
   if (has_remote_request && !timed_request_) {
-    timed_request_ = {batch.header.requested_ranks.front(), mesh_.get_scheduler().get_time()};
+    timed_request_ = {header.requested_ranks.front(), mesh_.get_scheduler().get_time()};
   }
-  batch.header.id = encode_fence_id(id_);
-  mesh_.send_frame(peer, channel_, make_frame(batch.header, std::move(payload)));
-  batch = {};
+  header.id = encode_fence_id(id_);
+  mesh_.send_frame(peer, channel_, make_frame(header, std::move(payload)));
 }
 
 }  // namespace banyan

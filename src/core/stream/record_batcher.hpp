@@ -11,8 +11,7 @@
 
 #include "core/mesh/mesh.hpp"
 #include "core/store/fence_id.hpp"
-#include "core/store/job_store.hpp"
-#include "wire/stream_generated.h"
+#include "core/store/record_batch_buffer.hpp"
 
 namespace banyan {
 
@@ -28,8 +27,7 @@ class RecordBatcher {
 
  private:
   struct Batch {
-    wire::RecordBatchT header;
-    std::vector<uint8_t> payload;
+    RecordBatchBuffer buffer;
     uint32_t skipped_flush_count = 0;
   };
   struct Queue {
@@ -45,7 +43,7 @@ class RecordBatcher {
   bool is_local(NodeIndex peer) const;
   Duration compute_delay() const;
   void flush_queue(Queue& queue);
-  void send_batch(NodeIndex peer, Batch& batch, Bytes payload);
+  void send_batch(NodeIndex peer, wire::RecordBatchT header, Bytes payload);
 
   Mesh& mesh_;
   const JobStore& store_;

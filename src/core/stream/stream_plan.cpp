@@ -1,6 +1,7 @@
 #include "core/stream/stream_plan.hpp"
 
 #include "core/stream/holder_ring.hpp"
+#include "core/topology/job_map.hpp"
 
 namespace banyan {
 namespace {
@@ -13,6 +14,15 @@ constexpr uint32_t kMinNodeCount = 4 * kHolderCount;
 constexpr uint64_t kAssumedMissCount = 16;
 
 }  // namespace
+
+bool may_need_backup(const wire::JobSpecT& spec) {
+  if (spec.fence_data != wire::FenceData::Stream ||
+      spec.failure_policy == wire::FailurePolicy::Abort) {
+    return false;
+  }
+  const std::optional<JobMap> map = JobMap::from_blocks(spec.map);
+  return map && map->get_all_nodes().size() > kHolderCount;
+}
 
 bool is_streaming_cheaper(uint64_t table_bytes, uint32_t node_count, uint32_t rank_count) {
   const uint64_t copy_bytes = kHolderCount * table_bytes;

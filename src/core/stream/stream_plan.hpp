@@ -4,6 +4,7 @@
 
 #include "core/base/index_set.hpp"
 #include "core/store/fence_id.hpp"
+#include "wire/job_spec_generated.h"
 
 namespace banyan {
 
@@ -31,6 +32,9 @@ struct StreamPlan {
 
   size_t get_mean_contribution_bytes() const { return 1 + table_bytes / owners.size(); }
 };
+
+// Whether a fence of the job may stream although the job can outlive a death.
+bool may_need_backup(const wire::JobSpecT& spec);
 
 // Whether --fence-data auto streams a table of table_bytes, or else collects it.
 bool is_streaming_cheaper(uint64_t table_bytes, uint32_t node_count, uint32_t rank_count);

@@ -179,6 +179,7 @@ class Daemon {
         *process_.mesh,
         Node::Ports{.create_segment = make_segment_factory(store_limit_bytes),
                     .store_limit_bytes = store_limit_bytes,
+                    .backup_transport = process_.bootstrap->get_network().get_backup_transport(),
                     .get_statistics = [this] { return process_.get_statistics(node_->messenger); },
                     .wait_for_lease = [this] { lease_.wait_until_valid(process_.scheduler); },
                     .shutdown = {.on_stopping = [this] { start_stopping(); },

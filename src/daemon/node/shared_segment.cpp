@@ -213,13 +213,17 @@ SegmentFactory make_segment_factory(size_t node_limit_bytes) {
   return [=](size_t fixed_bytes, size_t limit_bytes,
              uint32_t rank_count) -> std::shared_ptr<Segment> {
     limit_bytes = limit_bytes == 0 ? default_limit_bytes : std::min(limit_bytes, kMaxLimitBytes);
-    const size_t size = std::min({fixed_bytes + limit_bytes, get_resource_limit(RLIMIT_AS) / 4,
-                                  get_resource_limit(RLIMIT_FSIZE)});
+    const size_t headroom_bytes = get_max_headroom_bytes(limit_bytes, node_limit_bytes);
+    const size_t size =
+        std::min({fixed_bytes + limit_bytes + headroom_bytes, get_resource_limit(RLIMIT_AS) / 4,
+                  get_resource_limit(RLIMIT_FSIZE)});
     if (size < fixed_bytes) return nullptr;
     try {
-      return std::make_shared<SharedSegment>(
+      auto segment = std::make_shared<SharedSegment>(
           size, rank_count >= kMinMountRankCount ? mount->create_file() : std::nullopt,
           get_resource_limit(RLIMIT_AS) == RLIM_INFINITY ? size : fixed_bytes);
+      segment->set_headroom_bytes(size - std::min(size, fixed_bytes + limit_bytes));
+      return segment;
     } catch (const std::system_error&) {
       return nullptr;
     }

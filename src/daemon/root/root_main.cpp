@@ -158,6 +158,7 @@ class RootProcess {
 
   void start_tree(const wire::TreeSpecT& spec, spawn::ForkSockets node_sockets) {
     is_resident_ = spec.options->is_resident;
+    tree_options_ = *spec.options;
     has_event_log_ = !spec.options->event_log_path.empty();
     job_count_ = spec.job_count;
     for (size_t index = 0; index < spec.slot_counts.size(); ++index) {
@@ -266,7 +267,10 @@ class RootProcess {
   void start_resident_tree(const NodeTable& table) {
     wire::TreeDescriptionT description{.version = std::string(get_version()),
                                        .hosts = get_host_names(),
-                                       .launch_host = asio::ip::host_name()};
+                                       .launch_host = asio::ip::host_name(),
+                                       .interface = tree_options_.interface,
+                                       .first_port = tree_options_.first_port,
+                                       .last_port = tree_options_.last_port};
     for (const std::string& host : description.hosts) {
       description.slot_counts.push_back(host_slot_counts_[host]);
     }
@@ -434,6 +438,7 @@ class RootProcess {
   bool is_resident_ = false;
   bool has_event_log_ = false;
   std::map<std::string, uint32_t> host_slot_counts_;
+  wire::TreeOptionsT tree_options_;  // only on the first root
   std::optional<Root> root_;
   std::optional<net::LocalLinkTransport> client_transport_;
   std::optional<ClientService> clients_;

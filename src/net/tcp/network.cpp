@@ -76,7 +76,8 @@ struct Network::State {
   std::shared_ptr<TlsContext> tls;
   std::optional<AddressCache> address_cache;
   std::vector<std::shared_ptr<Transport>> transports;
-  std::vector<TcpTransport*> tcp_transports;  // the same, or empty with PairSockets
+  std::vector<TcpTransport*> tcp_transports;  // by Service; empty with PairSockets
+  Transport* backup_transport = nullptr;
   std::vector<std::function<wire::Statistics()>> statistics_sources;
   std::shared_ptr<Listener> listener;
   Endpoint endpoint;
@@ -108,6 +109,10 @@ Network::Network(asio::io_context& main_context, asio::io_context& monitor_conte
     state_->add_transport(transport);
     state_->tcp_transports.push_back(transport.get());
   }
+  const auto backup_transport = std::make_shared<TcpTransport>(
+      main_context, *state_->tls, address_cache, Service::kMesh, options.incarnation);
+  state_->add_transport(backup_transport);
+  state_->backup_transport = backup_transport.get();
   if (!options.is_listening) return;
 
   state_->listener = std::make_shared<Listener>(
@@ -140,6 +145,8 @@ bool Network::is_loopback_only() const { return state_->is_loopback_only; }
 Transport& Network::get_transport(Service service) {
   return *state_->transports.at(static_cast<size_t>(service));
 }
+
+Transport* Network::get_backup_transport() { return state_->backup_transport; }
 
 void Network::offer_launch_link(LinkId link, uint64_t child_incarnation) {
   if (state_->tcp_transports.empty()) return;

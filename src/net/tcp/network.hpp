@@ -68,6 +68,8 @@ class Network {
   // the port was opened.
   bool is_loopback_only() const;
   Transport& get_transport(Service service);
+  // Only opens links, which reach the kMesh service of a backup. Returns nullptr with PairSockets.
+  Transport* get_backup_transport();
   void offer_launch_link(LinkId link, uint64_t child_incarnation);
   void hand_over_launch_link(LinkId link);
   // bytes_sent, bytes_received and connections_opened. Callable from any thread.

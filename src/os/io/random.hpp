@@ -1,4 +1,4 @@
-// Cryptographically secure random values from the kernel. Both functions throw std::system_error.
+// Cryptographically secure random values from the kernel. All functions throw std::system_error.
 #pragma once
 
 #include <sys/random.h>
@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "os/io/system_error.hpp"
 
@@ -16,6 +17,13 @@ inline void fill_random_bytes(std::span<uint8_t> bytes) {
     const ssize_t size = TEMP_FAILURE_RETRY(::getrandom(bytes.data(), bytes.size(), 0));
     bytes = bytes.subspan(check_result(size, "getrandom"));
   }
+}
+
+inline std::vector<uint8_t> generate_random_key() {
+  constexpr size_t kKeySize = 32;
+  std::vector<uint8_t> key(kKeySize);
+  fill_random_bytes(key);
+  return key;
 }
 
 // Never returns 0.

@@ -1,0 +1,183 @@
+#include "core/backup/backup_server.hpp"
+
+#include "core/backup/slice_frame.hpp"
+#include "core/store/record_batch_buffer.hpp"
+
+namespace banyan {
+namespace {
+
+constexpr Duration kWindowInterval = std::chrono::milliseconds(50);
+constexpr size_t kMinWindowBytes = size_t{2} << 20;
+// A node that falls silent takes at most this much of the window for each of its uploads.
+constexpr size_t kMaxGrantBytes = size_t{512} << 10;
+// After so many intervals without a slice, the grants no longer count against the window.
+constexpr uint32_t kMaxIdleIntervalCount = 5;
+constexpr uint32_t kIntervalsPerEmptyGrant = 40;
+
+}  // namespace
+
+BackupServer::BackupServer(Scheduler& scheduler, Transport& transport,
+                           SegmentFactory create_segment, size_t limit_bytes)
+    : transport_(transport),
+      create_segment_(std::move(create_segment)),
+      budget_(std::make_shared<StoreBudget>(limit_bytes)),
+      window_bytes_(kMinWindowBytes),
+      window_timer_(scheduler) {
+  dispatcher_.add_handler<wire::BackupOfferT>(std::bind_front(&BackupServer::handle_offer, this));
+  dispatcher_.add_handler<wire::TransferChunkT>(std::bind_front(&BackupServer::handle_chunk, this));
+  dispatcher_.add_handler<wire::BackupRequestT>(
+      std::bind_front(&BackupServer::handle_request, this));
+  dispatcher_.add_handler<wire::BackupRelease>(
+      [this](LinkId, const wire::BackupRelease& release) { handle_release(release.job_id()); });
+  transport.set_handler(this);
+}
+
+void BackupServer::on_frame(LinkId link, const Frame& frame) {
+  dispatcher_.dispatch_frame(link, frame);
+  grant_slices();
+}
+
+void BackupServer::on_link_closed(LinkId link, CloseReason /*reason*/,
+                                  const std::string& /*detail*/) {
+  uploads_.erase(uploads_.lower_bound({link, {}}), uploads_.lower_bound({link + 1, {}}));
+}
+
+void BackupServer::handle_offer(LinkId link, const wire::BackupOfferT& offer) {
+  const UploadKey key{link, decode_fence_id(offer.id)};
+  const FenceId& id = key.second;
+  const NodeIndex owner = offer.contribution.owner();
+  if (released_jobs_.contains(id.job_id) || owner >= kMaxNodeCount) return;
+  JobBackup& job = jobs_[id.job_id];
+  if (!job.store) {
+    auto segment = create_segment_(JobStore::get_fixed_bytes(offer.rank_count),
+                                   budget_->limit_bytes, offer.rank_count);
+    if (!segment) {
+      end_upload(key, /*is_stored=*/false);
+      return;
+    }
+    job.store.emplace(std::move(segment), offer.rank_count, kRootNode, budget_);
+  }
+  Contribution& contribution = job.contributions[id][owner];
+  if (contribution.slice_count == UINT32_MAX) {
+    contribution.slice_count = offer.contribution.slice_count();
+    contribution.mean_slice_size = offer.contribution.mean_slice_size();
+    job.expected_bytes += size_t{contribution.slice_count} * contribution.mean_slice_size;
+    job.store->expect_bytes(std::min(job.expected_bytes, job.store->get_free_bytes()));
+  }
+  if (contribution.is_complete()) {
+    end_upload(key, /*is_stored=*/true);
+    return;
+  }
+  uploads_[key] = {owner, static_cast<uint32_t>(contribution.slices.size())};
+  queued_uploads_.push_back(key);
+  window_timer_.start_unless_pending(kWindowInterval, [this] { update_window(); });
+}
+
+void BackupServer::handle_chunk(LinkId link, const wire::TransferChunkT& chunk,
+                                const Frame& frame) {
+  const UploadKey key{link, decode_fence_id(chunk.id)};
+  const auto upload = uploads_.find(key);
+  if (upload == uploads_.end() || chunk.slices.size() != 1 || chunk.prefixes.size() != 1) return;
+  JobBackup& job = jobs_.at(key.second.job_id);
+  Contribution& contribution = job.contributions[key.second][upload->second.owner];
+  granted_bytes_ -= std::min<size_t>(granted_bytes_, contribution.mean_slice_size);
+  interval_bytes_ += frame.payload.size();
+  const uint32_t held_count = chunk.prefixes.front().held_count();
+  // An earlier link may have delivered the slice meanwhile.
+  if (held_count == contribution.slices.size() + 1) {
+    const auto slices =
+        job.store ? job.store->store_slices(chunk.slices, frame.payload.get_span()) : std::nullopt;
+    if (!slices) {
+      end_upload(key, /*is_stored=*/false);
+      return;
+    }
+    contribution.slices.push_back(slices->front());
+    job.expected_bytes -= std::min<size_t>(job.expected_bytes, contribution.mean_slice_size);
+  }
+  if (contribution.is_complete()) {
+    end_upload(key, /*is_stored=*/true);
+  } else if (held_count == upload->second.granted_count) {
+    queued_uploads_.push_front(key);
+  }
+}
+
+void BackupServer::end_upload(const UploadKey& key, bool is_stored) {
+  uploads_.erase(key);
+  transport_.send_frame(key.first, make_frame(wire::BackupReceiptT{
+                                       .id = encode_fence_id(key.second), .is_stored = is_stored}));
+}
+
+void BackupServer::grant_slices() {
+  for (; !queued_uploads_.empty() && granted_bytes_ < window_bytes_; queued_uploads_.pop_front()) {
+    const auto entry = uploads_.find(queued_uploads_.front());
+    if (entry == uploads_.end()) continue;
+    const auto& [link, id] = entry->first;
+    auto& [owner, granted_count] = entry->second;
+    const Contribution& contribution = jobs_.at(id.job_id).contributions[id][owner];
+    const uint32_t count =
+        std::min<size_t>(contribution.slice_count - granted_count,
+                         1 + kMaxGrantBytes / (size_t{contribution.mean_slice_size} + 1));
+    transport_.send_frame(link, make_frame(wire::BackupGrantT{
+                                    .id = encode_fence_id(id),
+                                    .slices = {owner, granted_count, granted_count + count}}));
+    granted_count += count;
+    granted_bytes_ += size_t{count} * contribution.mean_slice_size;
+  }
+}
+
+void BackupServer::update_window() {
+  window_bytes_ = std::max(kMinWindowBytes, interval_bytes_);
+  idle_interval_count_ = std::exchange(interval_bytes_, 0) == 0 ? idle_interval_count_ + 1 : 0;
+  if (idle_interval_count_ == kMaxIdleIntervalCount || uploads_.empty()) {
+    idle_interval_count_ = 0;
+    granted_bytes_ = 0;
+  }
+  grant_slices();
+  if (++interval_count_ % kIntervalsPerEmptyGrant == 0) {
+    for (const auto& [link, id] : queued_uploads_) {
+      transport_.send_frame(link, make_frame(wire::BackupGrantT{.id = encode_fence_id(id)}));
+    }
+  }
+  if (!uploads_.empty()) window_timer_.start(kWindowInterval, [this] { update_window(); });
+}
+
+void BackupServer::handle_request(LinkId link, const wire::BackupRequestT& request) {
+  const FenceId id = decode_fence_id(request.id);
+  const auto job = jobs_.find(id.job_id);
+  if (job == jobs_.end()) return;
+  const auto& [store, contributions_by_fence, expected_bytes] = job->second;
+  const auto contributions = contributions_by_fence.find(id);
+  if (!store || contributions == contributions_by_fence.end()) return;
+  const auto find_contribution = [&](NodeIndex owner) {
+    const Contribution* contribution = contributions->second.find_value(owner);
+    return contribution != nullptr && contribution->is_complete() ? contribution : nullptr;
+  };
+
+  RecordBatchBuffer batch;
+  const auto send_batch = [&](wire::RecordBatchT header, Bytes payload) {
+    header.id = request.id;
+    transport_.send_frame(link, make_frame(header, std::move(payload)));
+  };
+  for (const wire::OwnedRank& entry : request.ranks) {
+    const Contribution* contribution = find_contribution(entry.owner());
+    if (contribution == nullptr) continue;
+    batch.add_records(*store, entry.rank(),
+                      store->find_rank_records(contribution->slices, entry.rank()), send_batch);
+  }
+  batch.flush_frame(send_batch);
+  for (const NodeIndex owner : request.owners) {
+    const Contribution* contribution = find_contribution(owner);
+    for (uint32_t index = 0; contribution != nullptr && index < contribution->slice_count;
+         ++index) {
+      transport_.send_frame(link, make_slice_frame(*store, id, owner, *contribution, index));
+    }
+  }
+}
+
+void BackupServer::handle_release(JobId job_id) {
+  if (!released_jobs_.insert(job_id).second) return;
+  std::erase_if(uploads_, [&](const auto& entry) { return entry.first.second.job_id == job_id; });
+  jobs_.erase(job_id);
+}
+
+}  // namespace banyan

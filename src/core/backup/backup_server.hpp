@@ -1,0 +1,77 @@
+// The one complete copy of the streamed tables of a launcher's jobs. It runs in a process of its
+// own on the launcher's host, which those jobs cannot outlive, and decides nothing.
+//
+//   node -> backup  BackupOffer    a contribution to a fence
+//   backup -> node  BackupGrant    the slices that fit the window of all uploads
+//   node -> backup  TransferChunk  those slices
+//   backup -> node  BackupReceipt  the contribution is stored, or exceeds the memory limit
+//   node -> backup  BackupRequest  answered by RecordBatch frames for ranks, and by TransferChunk
+//                                  frames for whole contributions
+//
+// The window is what has arrived in the last 50 ms, so uploads add about that much to the queues of
+// this host's link, which the root's heartbeats share. Every request is idempotent.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "core/base/transport.hpp"
+#include "core/store/fence_id.hpp"
+#include "core/transfer/contribution.hpp"
+#include "wire/stream_generated.h"
+
+namespace banyan {
+
+class BackupServer : private LinkHandler {
+ public:
+  // Becomes the handler of `transport`. limit_bytes applies to the sum of the jobs' tables.
+  BackupServer(Scheduler& scheduler, Transport& transport, SegmentFactory create_segment,
+               size_t limit_bytes);
+  BackupServer(const BackupServer&) = delete;
+  BackupServer& operator=(const BackupServer&) = delete;
+  ~BackupServer() override { transport_.set_handler(nullptr); }
+
+  size_t get_stored_bytes() const { return budget_->reserved_bytes; }
+
+ private:
+  struct JobBackup {
+    std::optional<JobStore> store;  // absent if its segment could not be created
+    std::map<FenceId, NodeMap<Contribution>> contributions;
+    size_t expected_bytes = 0;  // offered, and not yet received
+  };
+  using UploadKey = std::pair<LinkId, FenceId>;
+  struct Upload {
+    NodeIndex owner = 0;
+    uint32_t granted_count = 0;  // of slices
+  };
+
+  void on_link_connected(LinkId /*link*/) override {}
+  void on_frame(LinkId link, const Frame& frame) override;
+  void on_link_closed(LinkId link, CloseReason reason, const std::string& detail) override;
+
+  void handle_offer(LinkId link, const wire::BackupOfferT& offer);
+  void handle_chunk(LinkId link, const wire::TransferChunkT& chunk, const Frame& frame);
+  void handle_request(LinkId link, const wire::BackupRequestT& request);
+  void handle_release(JobId job_id);
+  void end_upload(const UploadKey& key, bool is_stored);
+  void grant_slices();
+  void update_window();
+
+  Transport& transport_;
+  SegmentFactory create_segment_;
+  std::shared_ptr<StoreBudget> budget_;
+  Dispatcher<LinkId> dispatcher_;
+  std::map<JobId, JobBackup> jobs_;
+  std::set<JobId> released_jobs_;
+  std::map<UploadKey, Upload> uploads_;
+  std::deque<UploadKey> queued_uploads_;  // may have slices that are not granted
+  size_t window_bytes_;
+  size_t granted_bytes_ = 0;   // that have not arrived, and count against the window
+  size_t interval_bytes_ = 0;  // received since the last update_window
+  uint32_t interval_count_ = 0;
+  uint32_t idle_interval_count_ = 0;
+  Timer window_timer_;
+};
+
+}  // namespace banyan

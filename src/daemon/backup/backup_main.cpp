@@ -1,0 +1,76 @@
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "core/backup/backup_server.hpp"
+#include "daemon/entry_points.hpp"
+#include "daemon/node/shared_segment.hpp"
+#include "net/asio_scheduler.hpp"
+#include "net/tcp/network.hpp"
+#include "os/io/io.hpp"
+#include "os/io/random.hpp"
+#include "os/memory/memory_limit.hpp"
+#include "os/process/describe_exception.hpp"
+#include "os/process/resources.hpp"
+#include "os/process/scheduler_signals.hpp"
+#include "wire/job_spec_generated.h"
+
+namespace banyan {
+namespace {
+
+// The stores of nodes on the same machine may take the other two thirds.
+size_t get_backup_limit_bytes() { return os::get_memory_limit_bytes() / 3; }
+
+// Each node has one link, and handshakes in progress take up to half of the descriptors.
+bool has_descriptors_for_nodes(uint32_t node_count) {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur / 2 >= node_count;
+}
+
+void serve_nodes(const wire::BackupTicketT& ticket) {
+  asio::io_context context{1};
+  net::AsioScheduler scheduler(context);
+  const uint64_t incarnation = os::generate_random_id();
+  net::Network network(context, context,
+                       net::NetworkOptions{.key = ticket.key,
+                                           .incarnation = incarnation,
+                                           .interface = ticket.interface,
+                                           .first_port = ticket.first_port,
+                                           .last_port = ticket.last_port});
+  const size_t limit_bytes = get_backup_limit_bytes();
+  const BackupServer server(scheduler, network.get_transport(net::Service::kMesh),
+                            make_segment_factory(limit_bytes), limit_bytes);
+  wire::BackupLocationT location;
+  location.endpoint = std::make_unique<Endpoint>(network.get_endpoint());
+  location.incarnation = incarnation;
+  os::write_fully(STDOUT_FILENO, as_string_view(encode_frame(make_frame(location)).get_span()));
+  ::dup2(STDIN_FILENO, STDOUT_FILENO);  // the launcher reads until the end of the pipe
+  context.run();
+}
+
+}  // namespace
+
+int run_backup() {
+  std::signal(SIGPIPE, SIG_IGN);
+  os::tolerate_scheduler_signals();
+  os::raise_descriptor_limit();
+  os::configure_heap();
+  // The kernel names the process after /proc/self/exe.
+  ::prctl(PR_SET_NAME, "banyan-backup");
+  try {
+    const auto frame = decode_frame(Bytes::copy_from(as_byte_span(os::read_to_end(STDIN_FILENO))));
+    const auto ticket = frame ? unpack_header<wire::BackupTicketT>(*frame) : std::nullopt;
+    if (!ticket) {
+      throw std::runtime_error("stdin does not hold a ticket; only a launcher starts this command");
+    }
+    if (has_descriptors_for_nodes(ticket->node_count)) serve_nodes(*ticket);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "banyan backup: {}\n", os::describe_exception(error));
+  }
+  return kLaunchFailureStatus;
+}
+
+}  // namespace banyan

@@ -144,6 +144,12 @@ std::optional<TimePoint> MonitorThread::find_last_answer_time(const IndexSet& no
   return time;
 }
 
+void MonitorThread::set_nodes_suspended(bool is_suspended) {
+  post_task([this, is_suspended] {
+    if (auto* root = find_root_membership()) root->set_nodes_suspended(is_suspended);
+  });
+}
+
 void MonitorThread::stop_membership() {
   post_task([this] { membership_.reset(); });
 }

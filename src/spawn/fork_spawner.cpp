@@ -1,7 +1,7 @@
 #include "spawn/fork_spawner.hpp"
 
 #include "os/io/io.hpp"
-#include "os/process/watchdog.hpp"
+#include "os/watchdog/watchdog.hpp"
 
 namespace banyan::spawn {
 

@@ -13,7 +13,7 @@ namespace banyan::spawn {
 
 // One process's ends of the socket pairs between the root and the forked node.
 struct ForkSockets {
-  os::FileDescriptor starter;  // the root has the role of the starter in os/process/watchdog.hpp
+  os::FileDescriptor starter;  // the root has the role of the starter in os/watchdog/watchdog.hpp
   net::PairSockets services;
 };
 

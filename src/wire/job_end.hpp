@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <utility>
 
 namespace banyan {
 
@@ -14,5 +15,30 @@ inline constexpr int kSignalStatusBase = 128;
 
 // From EndJob's signal to SIGKILL.
 inline constexpr std::chrono::seconds kTerminationGracePeriod{5};
+
+// A scheduler suspends all processes of a job at once, so no lease can be renewed meanwhile. Each
+// process that enforces a lease therefore defers the expiry after it has been suspended itself.
+class SuspensionGrace {
+ public:
+  using Time = std::chrono::time_point<std::chrono::steady_clock, std::chrono::microseconds>;
+
+  static constexpr std::chrono::microseconds kUpdateInterval = std::chrono::seconds(1);
+  // A shorter gap between updates is a pause, which the lease itself covers.
+  static constexpr std::chrono::milliseconds kMinGap{4500};
+  static constexpr std::chrono::seconds kDuration{8};
+
+  explicit SuspensionGrace(Time now) : update_time_(now), end_time_(now) {}
+
+  // Returns the time before which no lease may end this process. Call it at least once per
+  // kUpdateInterval.
+  Time update_end_time(Time now) {
+    if (now - std::exchange(update_time_, now) > kMinGap) end_time_ = now + kDuration;
+    return end_time_;
+  }
+
+ private:
+  Time update_time_;
+  Time end_time_;
+};
 
 }  // namespace banyan

@@ -1,16 +1,15 @@
 #include "cli/launch/child_reaper.hpp"
 
-#include <fmt/format.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
-#include <filesystem>
 #include <iterator>
 #include <sstream>
 
 #include "os/io/io.hpp"
 #include "os/process/descendants.hpp"
+#include "os/watchdog/descendant_suspension.hpp"
 
 namespace banyan::cli {
 namespace {
@@ -19,11 +18,6 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(20);
 // Both are measured from the last exit of a child.
 constexpr Duration kKillTimeout = std::chrono::seconds(4);
 constexpr Duration kWaitTimeout = std::chrono::seconds(6);
-
-bool is_banyan_process(pid_t pid) {
-  std::error_code error;
-  return std::filesystem::equivalent("/proc/self/exe", fmt::format("/proc/{}/exe", pid), error);
-}
 
 }  // namespace
 
@@ -73,7 +67,7 @@ void ChildReaper::poll_children(Duration idle_time) {
   bool has_owned_child = false;
   os::kill_orphans([&](pid_t pid) {
     if (std::ranges::count(options_.inherited_pids, pid) != 0) return false;
-    const bool exits_by_itself = options_.waits_for_all_orphans || is_banyan_process(pid);
+    const bool exits_by_itself = options_.waits_for_all_orphans || os::runs_own_executable(pid);
     if (!exits_by_itself && !options_.owns_all_orphans) return false;
     has_owned_child = true;
     return !exits_by_itself || idle_time >= kKillTimeout;

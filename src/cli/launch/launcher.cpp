@@ -42,7 +42,10 @@ Launcher::Launcher(asio::io_context& context, Scheduler& scheduler, os::FileDesc
       progress_timer_(scheduler),
       suspension_(
           context, scheduler,
-          {.signal_ranks = std::bind_front(&Launcher::signal_jobs, this),
+          {.set_jobs_suspended =
+               [this](bool is_suspended) {
+                 send_frame(make_frame(wire::SuspendSubmissionT{.is_suspended = is_suspended}));
+               },
            .has_unsent_requests = [this] { return stream_ && stream_->get_queued_bytes() > 0; }}) {
   add_frame_handlers();
   stream_.emplace(context, std::move(root_socket),
@@ -248,8 +251,7 @@ void Launcher::handle_signal(int signal_number) {
     signal_jobs(signal_number);
     return;
   }
-  // When a terminal closes, both its shell and the kernel send SIGHUP.
-  if (signal_number == SIGHUP && std::exchange(has_hangup_, true)) return;
+  if (!termination_filter_.is_new_request(signal_number)) return;
   console_.enable_stall_timeout();
   if (++termination_signal_count_ > 1) console_.ignore_partial_writes();
   result_.is_interrupted = true;

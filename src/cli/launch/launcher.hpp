@@ -93,7 +93,7 @@ class Launcher {
   bool is_reading_paused_ = false;
   bool has_time_limit_expired_ = false;
   int termination_signal_count_ = 0;
-  bool has_hangup_ = false;
+  TerminationFilter termination_filter_;
 };
 
 }  // namespace banyan::cli

@@ -66,7 +66,7 @@ void Suspension::wait_for_signal() {
                                  wait_for_signal();
                                  return;
                                }
-                               callbacks_.signal_ranks(SIGSTOP);
+                               callbacks_.set_jobs_suspended(true);
                                stop_after_requests();
                              });
 }
@@ -78,7 +78,7 @@ void Suspension::stop_after_requests() {
       return;
     }
     stop_until_continued();
-    callbacks_.signal_ranks(SIGCONT);
+    callbacks_.set_jobs_suspended(false);
     wait_for_signal();
   });
 }

@@ -8,14 +8,14 @@
 
 namespace banyan::cli {
 
-// Ctrl-Z: stops the ranks, then this process. SIGTSTP stays pending in between, so the kernel
+// Ctrl-Z: suspends the jobs, then this process. SIGTSTP stays pending in between, so the kernel
 // itself cancels the stop if SIGCONT overtakes it.
 //
 // Once the event loop runs, SIGTSTP and SIGCONT are blocked in its thread and in later threads.
 class Suspension {
  public:
   struct Callbacks {
-    std::function<void(int signal_number)> signal_ranks;
+    std::function<void(bool is_suspended)> set_jobs_suspended;
     std::function<bool()> has_unsent_requests;
   };
 

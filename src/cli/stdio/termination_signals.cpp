@@ -6,6 +6,7 @@
 #include <atomic>
 #include <csignal>
 #include <cstring>
+#include <utility>
 
 #include "cli/stdio/suspension.hpp"
 #include "cli/text/usage_error.hpp"
@@ -32,6 +33,15 @@ void defer_signal(int signal_number) {
 }
 
 }  // namespace
+
+bool TerminationFilter::is_new_request(int signal_number) {
+  const bool is_first = !std::exchange(has_request_, true);
+  has_hangup_ |= signal_number == SIGHUP;
+  if (signal_number != SIGTERM) return is_first || signal_number != SIGHUP;
+  const auto now = std::chrono::steady_clock::now();
+  const auto previous_time = std::exchange(sigterm_time_, now);
+  return previous_time ? now - *previous_time > kDuplicateSignalInterval : !has_hangup_;
+}
 
 TerminationDeferral::TerminationDeferral() : signal_numbers_(list_termination_signals()) {
   std::erase_if(signal_numbers_, is_signal_ignored);

@@ -4,6 +4,7 @@
 #include <array>
 #include <chrono>
 #include <csignal>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,19 @@ std::string describe_termination(int signal_number);
 // Returns the signal, or 0 after `timeout`. It also receives one that is blocked or ignored.
 // Requires that no other thread accepts it.
 int wait_for_termination_signal(std::chrono::milliseconds timeout);
+
+// One request to terminate can arrive as several signals. A closing terminal sends SIGHUP twice,
+// and SIGTERM too if the job is suspended; systemd sends both; `timeout` sends SIGTERM twice.
+class TerminationFilter {
+ public:
+  // Call it for each termination signal.
+  bool is_new_request(int signal_number);
+
+ private:
+  bool has_request_ = false;
+  bool has_hangup_ = false;
+  std::optional<std::chrono::steady_clock::time_point> sigterm_time_;
+};
 
 // Defers a termination signal until its destruction. A second one ends the process at once, and an
 // ignored one stays ignored. Requires that these signals have no handler.

@@ -96,6 +96,10 @@ void ClientService::add_job_handlers() {
       send_after_quorum(link, make_frame(wire::UnknownJobT{.job_id = request.job_id}));
     }
   });
+  requests_.add_handler<wire::SuspendSubmission>(
+      [this](LinkId link, const wire::SuspendSubmission& request) {
+        queue_.set_submission_suspended(clients_.at(link).submission_id, request.is_suspended());
+      });
   requests_.add_handler<wire::RankInput>(
       [this](LinkId, const wire::RankInput& input, const Frame& frame) {
         queue_.send_input(input.job_id(), frame);

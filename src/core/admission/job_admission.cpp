@@ -25,7 +25,7 @@ void JobQueue::admit_jobs(const Job* preferred_job) {
   for (auto entry = waiting_jobs_.begin(); entry != waiting_jobs_.end();) {
     const QueueKey key = entry->first;
     Job& job = *(entry++)->second;
-    if (job.lease_timer.is_pending() || job.needs_drained_node) continue;
+    if (job.lease_timer.is_pending() || job.needs_drained_node || is_suspended(job)) continue;
     if (job.is_pinned) {
       if (!pool_->is_within_load_limits(job.shape)) continue;
       start_run(job, job.shape.get_blocks());

@@ -34,7 +34,10 @@ JobQueue::JobQueue(Scheduler& scheduler, Ports ports)
       admission_timer_(scheduler) {}
 
 JobCoordinator::Ports JobQueue::add_coordinator_ports(JobCoordinator::Ports ports) {
-  ports.send_to_launcher = std::bind_front(&JobQueue::route_frame, this);
+  ports.send_to_launcher = [this](JobId run_id, const Frame& frame) {
+    observe_run_frame(run_id, frame);
+    route_frame(run_id, frame);
+  };
   ports.on_ranks_exited = [this](JobId run_id, const IndexSet& cause_nodes) {
     Job* job = find_running_job(run_id);
     if (job == nullptr) return;
@@ -82,11 +85,16 @@ void JobQueue::start_cold_tree(Root& root, MapTranslator translate_map) {
   start_admission();
 }
 
-void JobQueue::fail_cold_tree(const std::string& reason) {
-  tree_failure_ = reason;
+void JobQueue::abort_all_jobs(int exit_status, const std::string& reason) {
+  if (tree_failure_) return;
+  tree_failure_ = {.exit_status = exit_status, .reason = reason};
   for (const JobId job_id : get_unfinished_jobs()) {
-    abort_job({.job_id = job_id, .exit_status = kLaunchFailureStatus, .reason = reason});
+    abort_job({.job_id = job_id, .exit_status = exit_status, .reason = reason});
   }
+}
+
+void JobQueue::fail_cold_tree(const std::string& reason) {
+  abort_all_jobs(kLaunchFailureStatus, reason);
 }
 
 void JobQueue::attach_resident_tree(Root& root, std::vector<uint32_t> slot_counts) {
@@ -109,6 +117,7 @@ void JobQueue::attach_resident_tree(Root& root, std::vector<uint32_t> slot_count
 
 void JobQueue::start_admission() {
   is_admitting_ = true;
+  load_suspensions();
   // Nodes may have died during a new root's recovery.
   if (!root_->control_tree.mesh.get_view().dead_nodes.empty()) refuse_oversized_jobs();
   admit_jobs();
@@ -170,7 +179,8 @@ void JobQueue::add_job(SubmissionId submission_id, wire::JobSpecT spec) {
     log_job_event(job.entry, "job_submitted", {}, fmt::format("{} rank(s)", job.entry.rank_count));
   }
   if (tree_failure_) {
-    abort_job({.job_id = job_id, .exit_status = kLaunchFailureStatus, .reason = *tree_failure_});
+    tree_failure_->job_id = job_id;
+    abort_job(*tree_failure_);
   } else if (root_ != nullptr &&
              (translate_map_ ? pin_job(job) : !refuse_if_oversized(job, /*is_throttled=*/false))) {
     if (waiting_jobs_.size() == 1 || is_last) {
@@ -300,14 +310,6 @@ void JobQueue::finish_job_throttled(Job& job, wire::JobFinishedT result) {
   throttle_.run_task([this, job_id = job.entry.job_id, result = std::move(result)] {
     if (Job* unfinished_job = find_job(job_id)) finish_job(*unfinished_job, result);
   });
-}
-
-bool JobQueue::signal_job(wire::SignalJobT request) {
-  const auto run_id = find_run_id(request.job_id);
-  if (!run_id || root_->jobs.get_phase_name(*run_id) == "preparing") return false;
-  request.job_id = *run_id;
-  root_->jobs.signal_job(request);
-  return true;
 }
 
 void JobQueue::send_input(JobId job_id, const Frame& frame) {

@@ -28,6 +28,8 @@ class JobQueue {
     std::function<bool(SubmissionId)> can_start_job = [](SubmissionId) { return true; };
     // The submitter has not yet consumed all output that it was sent.
     std::function<bool(SubmissionId)> is_output_pending = [](SubmissionId) { return false; };
+    // A run has ended with the status of SIGTERM. It precedes the admission of the next one.
+    std::function<void()> on_run_terminated = [] {};
   };
   // Renumbers a submitted map for the tree that has formed, or returns why the job cannot run.
   using MapTranslator = std::function<std::optional<std::string>(std::vector<wire::MapBlock>&)>;
@@ -37,7 +39,8 @@ class JobQueue {
   // Fills in the ports through which the JobCoordinator reports to this queue.
   JobCoordinator::Ports add_coordinator_ports(JobCoordinator::Ports ports);
   void start_cold_tree(Root& root, MapTranslator translate_map);
-  // Fails every job, present and future.
+  // Both end every job of a cold launch, present and future.
+  void abort_all_jobs(int exit_status, const std::string& reason);
   void fail_cold_tree(const std::string& reason);
   // Loads the queue from the records; on a new root, before it restores the runs. slot_counts is as
   // in wire::TreeDescription. Nothing starts before start_admission.
@@ -62,6 +65,9 @@ class JobQueue {
   bool signal_job(wire::SignalJobT request);
   void send_input(JobId job_id, const Frame& frame);
   void discard_output(JobId job_id);
+  // While a submission is suspended, none of its jobs is admitted, and the ranks of those that are
+  // not being ended are stopped.
+  void set_submission_suspended(SubmissionId submission_id, bool is_suspended);
   void set_nodes_drained(const IndexSet& nodes, bool is_drained);
 
   JobLedger& get_ledger() { return ledger_; }
@@ -127,6 +133,12 @@ class JobQueue {
   void log_job_event(const wire::JobEntryT& entry, std::string type, IndexSet nodes,
                      const std::string& text, std::optional<int> exit_status = {});
 
+  void load_suspensions();
+  bool is_suspended(const Job& job) const {
+    return suspended_submissions_.contains(job.entry.submission_id);
+  }
+  void observe_run_frame(JobId run_id, const Frame& frame);
+
   void admit_jobs(const Job* preferred_job = nullptr);
   void refuse_oversized_jobs();
   bool reshape_job(Job& job, const IndexSet& nodes);
@@ -158,7 +170,8 @@ class JobQueue {
   Root* root_ = nullptr;
   std::optional<NodePool> pool_;
   MapTranslator translate_map_;  // only in a cold launch
-  std::optional<std::string> tree_failure_;
+  std::optional<wire::AbortJobT> tree_failure_;
+  std::set<SubmissionId> suspended_submissions_;
   bool is_admitting_ = false;
   TimePoint creation_time_;
   Duration tree_launch_duration_{};  // of a cold launch; it counts against the launch timeout

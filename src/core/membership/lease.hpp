@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "core/heartbeat/timing.hpp"
+#include "wire/job_end.hpp"
 
 namespace banyan::membership {
 
@@ -17,7 +18,8 @@ struct Lease {
 };
 
 // A deadline that nothing extends once it has passed. on_expiring runs `warning_lead_time` before
-// it, since at the deadline a watchdog may kill the process before it has logged why.
+// it, since at the deadline a watchdog may kill the process before it has logged why. A suspension
+// of this process defers the expiry; the watchdog keeps the ranks stopped meanwhile.
 class ExpiryTimer {
  public:
   ExpiryTimer(Scheduler& scheduler, Duration duration, Duration warning_lead_time,
@@ -27,22 +29,33 @@ class ExpiryTimer {
         on_expiring_(std::move(on_expiring)),
         on_expired_(std::move(on_expired)),
         deadline_(scheduler.get_time() + duration),
+        grace_(scheduler.get_time()),
         timer_(scheduler) {
     start_timer();
   }
 
-  bool has_expired() const { return scheduler_.get_time() >= deadline_; }
+  bool has_expired() const { return get_remaining_time() <= Duration(); }
   void set_deadline(TimePoint deadline) {
     if (!has_expired() && deadline < std::exchange(deadline_, deadline)) start_timer();
   }
 
  private:
+  static_assert(SuspensionGrace::kDuration == kLeaseDuration);
+  static_assert(SuspensionGrace::kMinGap > SuspensionGrace::kUpdateInterval + kMaxOutage);
+
+  Duration get_remaining_time() const {
+    const TimePoint now = scheduler_.get_time();
+    return std::max(deadline_, grace_.update_end_time(now)) - now;
+  }
+
   // The timer is not restarted for each extension, which would cost a system call per round.
   void start_timer() {
-    const Duration remaining = deadline_ - scheduler_.get_time();
+    const Duration remaining = get_remaining_time();
     const bool is_expiring = remaining <= warning_lead_time_;
     if (is_expiring) on_expiring_();
-    timer_.start(is_expiring ? remaining : remaining - warning_lead_time_,
+    timer_.start(is_expiring
+                     ? remaining
+                     : std::min(remaining - warning_lead_time_, SuspensionGrace::kUpdateInterval),
                  [this] { has_expired() ? on_expired_() : start_timer(); });
   }
 
@@ -51,6 +64,7 @@ class ExpiryTimer {
   std::function<void()> on_expiring_;
   std::function<void()> on_expired_;
   TimePoint deadline_;
+  mutable SuspensionGrace grace_;
   Timer timer_;
 };
 

@@ -228,6 +228,8 @@ Duration NodeMembership::get_root_silence() const {
 }
 
 void NodeMembership::watch_root(Duration timer_delay) {
+  // The root was probably suspended along with this node.
+  if (timer_delay > SuspensionGrace::kMinGap) root_time_ = context_.get_time();
   const Duration silence = get_root_silence();
   if (silence >= kSuspicionTimeout) {
     check_for_root_crash();

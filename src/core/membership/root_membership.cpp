@@ -114,6 +114,12 @@ void RootMembership::start_round() {
 
 void RootMembership::advance_round() {
   if (lease_ && lease_->has_expired()) return;
+  if (are_nodes_suspended_ && find_silent_nodes(kSuspicionTimeout) == context_.get_live_nodes()) {
+    if (lease_) lease_->set_deadline(context_.get_time() + kLeaseDuration);
+    round_time_ = context_.get_time() + kHeartbeatInterval;
+    round_timer_.start(kHeartbeatInterval, [this] { advance_round(); });
+    return;
+  }
   // Rounds never catch up: the time for which the root did not run counts against no node.
   const Duration delay = context_.get_time() - round_time_;
   if (delay > kHeartbeatInterval / 2) round_time_ += delay;

@@ -18,6 +18,8 @@ class RootMembership final : public Membership {
   // The root has created every view of its mesh.
   void install_view(const View& /*view*/) override {}
   void end_startup() override { is_starting_ = false; }
+  // While the scheduler says that it has suspended the nodes and none answers, no round passes.
+  void set_nodes_suspended(bool is_suspended) { are_nodes_suspended_ = is_suspended; }
   // The main threads of `nodes` have answered a request that the root made at `request_time`.
   // `on_recorded` runs, possibly inline, once a successor too would know that they have run.
   void record_confirmation(const IndexSet& nodes, TimePoint request_time,
@@ -66,6 +68,7 @@ class RootMembership final : public Membership {
   std::optional<failover::Election> election_;
   std::optional<membership::ExpiryTimer> lease_;  // in a resident tree
   bool is_starting_;
+  bool are_nodes_suspended_ = false;
   bool is_fenced_out_ = false;
   membership::Sequence first_sequence_ = 1;     // of the elected phase
   membership::Sequence proposal_sequence_ = 0;  // the first that carries the open proposal

@@ -13,6 +13,7 @@
 #include "daemon/ranks/mpi_front_end.hpp"
 #include "daemon/ranks/process_rank_host.hpp"
 #include "daemon/session/rank_session_server.hpp"
+#include "daemon/sigterm_watch.hpp"
 #include "daemon/tree_process.hpp"
 #include "net/tcp/network.hpp"
 #include "os/io/file_content.hpp"
@@ -21,8 +22,8 @@
 #include "os/process/describe_exception.hpp"
 #include "os/process/resources.hpp"
 #include "os/process/scheduler_signals.hpp"
-#include "os/process/watchdog.hpp"
 #include "os/scheduling/scheduling.hpp"
+#include "os/watchdog/watchdog.hpp"
 
 namespace banyan {
 namespace {
@@ -189,6 +190,9 @@ class Daemon {
       root_directory_.emplace(
           process_.bootstrap->get_network().get_transport(net::Service::kClient), *process_.mesh);
     }
+    sigterm_watch_.emplace(process_.context, [this] {
+      node_->control_tree.reporter.send_report(make_frame(wire::SlurmTerminationT{}));
+    });
     sessions_.emplace(process_.context, *node_);
     rank_host_.emplace(process_.context, node_->job_runner, self);
     rank_host_->set_machine_node_count(table->count_machine_nodes(self));
@@ -218,6 +222,7 @@ class Daemon {
   asio::posix::stream_descriptor watchdog_death_;
   std::optional<Node> node_;
   std::optional<RootDirectory> root_directory_;
+  std::optional<SigtermWatch> sigterm_watch_;
   std::optional<RankSessionServer> sessions_;
   std::optional<MpiFrontEnd> mpi_front_end_;
   std::optional<InputFrontEnd> input_front_end_;

@@ -11,7 +11,9 @@
 #include "core/base/version.hpp"
 #include "daemon/descriptor_watch.hpp"
 #include "daemon/entry_points.hpp"
+#include "daemon/root/slurm_job_monitor.hpp"
 #include "daemon/root/status_server.hpp"
+#include "daemon/sigterm_watch.hpp"
 #include "daemon/tree_process.hpp"
 #include "net/local/frame_stream.hpp"
 #include "net/local/local_link_transport.hpp"
@@ -78,6 +80,11 @@ class RootProcess {
     });
     requests_.add_handler<wire::SignalJobT>(
         [this](const wire::SignalJobT& request) { queue_.signal_job(request); });
+    requests_.add_handler<wire::SuspendSubmission>([this](const wire::SuspendSubmission& request) {
+      queue_.set_submission_suspended(kColdSubmissionId, request.is_suspended());
+    });
+    sigterm_watch_.emplace(process_.context,
+                           [this] { terminate_jobs("the root daemon received SIGTERM"); });
     start_tree(tree, std::move(node_sockets));
   }
 
@@ -95,11 +102,13 @@ class RootProcess {
         table.replace_root({bootstrap.get_network().get_endpoint(), bootstrap.get_incarnation(),
                             table.get_machine_index(host_node)}),
         *ticket.candidacy);
+    watch_slurm_job(ticket.options->spawn_method);
     lock_tree_file();
     root_->recover_state([this] { create_client_service(process_.bootstrap->get_incarnation()); },
                          [this] {
                            clients_->accept_clients();
                            start_status_server();
+                           watch_successor_sigterm();
                            log_event(process_.scheduler, "root_recovered", {},
                                      "the root on {} continues {} job(s)", asio::ip::host_name(),
                                      queue_.get_unfinished_jobs().size());
@@ -131,9 +140,51 @@ class RootProcess {
             .get_wall_time_ms = &get_wall_time_ms,
             .flush_events = std::bind_front(&RootProcess::flush_event_log, this),
             .can_start_job =
-                [this](SubmissionId id) { return !clients_ || clients_->can_start_job(id); },
+                [this](SubmissionId id) {
+                  return !(slurm_job_ && slurm_job_->is_checking_termination()) &&
+                         (!clients_ || clients_->can_start_job(id));
+                },
             .is_output_pending =
-                [this](SubmissionId id) { return clients_ && clients_->is_output_pending(id); }};
+                [this](SubmissionId id) { return clients_ && clients_->is_output_pending(id); },
+            .on_run_terminated = [this] { check_slurm_termination(); }};
+  }
+
+  void watch_slurm_job(wire::SpawnMethod spawn_method) {
+    root_->control_tree.reporter.get_dispatcher().add_handler<wire::SlurmTermination>(
+        [this](NodeIndex, const wire::SlurmTermination&) { check_slurm_termination(); });
+    if (spawn_method != wire::SpawnMethod::Slurm) return;
+    slurm_job_.emplace(
+        process_.context, process_.scheduler,
+        SlurmJobMonitor::Callbacks{
+            .has_silent_nodes = [this] { return !process_.monitor.get_silent_nodes().empty(); },
+            .on_suspension_changed =
+                std::bind_front(&MonitorThread::set_nodes_suspended, &process_.monitor),
+            .on_termination_checked =
+                [this](bool has_ended) {
+                  if (has_ended) terminate_jobs("Slurm has ended the allocation");
+                  queue_.schedule_admission();
+                }});
+  }
+
+  // A successor runs in the daemons' step, which also gets `scancel --signal=TERM`.
+  void watch_successor_sigterm() {
+    sigterm_watch_.emplace(process_.context, [this] {
+      slurm_job_ ? check_slurm_termination() : terminate_jobs("the root daemon received SIGTERM");
+    });
+  }
+
+  void check_slurm_termination() {
+    if (slurm_job_ && (clients_ || !is_resident_)) slurm_job_->check_termination();
+  }
+
+  void terminate_jobs(const std::string& cause) {
+    if (clients_) {
+      clients_->stop_tree(cause);
+    } else if (is_resident_) {
+      fail_launch(cause);
+    } else {
+      queue_.abort_all_jobs(kSignalStatusBase + SIGTERM, cause);
+    }
   }
 
   void start_status_server() {
@@ -161,6 +212,7 @@ class RootProcess {
     tree_options_ = *spec.options;
     has_event_log_ = !spec.options->event_log_path.empty();
     job_count_ = spec.job_count;
+    spawn_method_ = spec.options->spawn_method;
     for (size_t index = 0; index < spec.slot_counts.size(); ++index) {
       host_slot_counts_[spec.hosts.at(index)] = spec.slot_counts[index];
     }
@@ -250,6 +302,7 @@ class RootProcess {
 
   void join_tree(const std::shared_ptr<const NodeTable>& table) {
     create_root(table, std::nullopt);
+    watch_slurm_job(spawn_method_);
     process_.scheduler.schedule_task(membership::kFirstLeaseDuration / 2,
                                      [this] { process_.monitor.end_startup(); });
     process_.event_log.set_hosts(get_host_names());
@@ -435,6 +488,7 @@ class RootProcess {
   JobQueue queue_{process_.scheduler, make_queue_ports()};
   uint32_t job_count_ = 0;
   uint32_t finished_job_count_ = 0;  // after the commit
+  wire::SpawnMethod spawn_method_{};
   bool is_resident_ = false;
   bool has_event_log_ = false;
   std::map<std::string, uint32_t> host_slot_counts_;
@@ -443,6 +497,8 @@ class RootProcess {
   std::optional<net::LocalLinkTransport> client_transport_;
   std::optional<ClientService> clients_;
   std::optional<StatusServer> status_server_;
+  std::optional<SigtermWatch> sigterm_watch_;
+  std::optional<SlurmJobMonitor> slurm_job_;
   Timer stop_report_timer_{process_.scheduler};
 };
 

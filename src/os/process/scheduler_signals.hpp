@@ -2,19 +2,20 @@
 // limit, and any signal for sbatch --signal. These are meant for the ranks, which get them too.
 #pragma once
 
+#include "os/io/file_descriptor.hpp"
+
 namespace banyan::os {
 
 // Ignores every signal that would end the process, except SIGKILL and those of hardware faults.
 void ignore_scheduler_signals();
 
-// Does nothing outside a Slurm job. Otherwise this process and its forks ignore these signals, but
-// SIGTERM ends them with SIGALRM after the ranks' grace period.
+bool is_in_slurm_job();
+
+// Does nothing outside a Slurm job. Otherwise this process and its forks ignore these signals, and
+// SIGTERM stays pending for a signalfd. The caller must have one thread.
 void tolerate_scheduler_signals();
 
-// SIGALRM after tolerate_scheduler_signals in a Slurm job, else SIGTERM.
-int get_termination_signal();
-
-// For the reader of a signalfd, which also gets ignored signals. `signal_code` is si_code.
-bool is_tolerated_signal(int signal_code);
+// A non-blocking signalfd for SIGTERM. Requires tolerate_scheduler_signals in a Slurm job.
+FileDescriptor open_sigterm_descriptor();
 
 }  // namespace banyan::os

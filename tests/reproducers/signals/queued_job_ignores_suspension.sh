@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A job that is queued at Ctrl-Z must not run while its launcher is suspended.
 # CONTROL=1 sends SIGTSTP after the job has started.
 . "$(dirname "$0")/../support/common.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # scancel ends the allocation of a resident tree. Slurm's SIGTERM ends the running job, and in the 7 s until the daemons exit the
 # root starts the next one, which truncates its output file and never gets SIGTERM or a result. RETRY_COUNT=1 shows the same for a
 # retry. CONTROL=1 runs `banyan stop` before scancel.

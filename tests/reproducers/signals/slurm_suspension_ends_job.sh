@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # Slurm suspends every process of a job, for gang scheduling, PreemptMode=SUSPEND or `scontrol suspend`. After `scontrol resume`
 # all nodes are reported as lost. CONTROL=1 omits the suspension. LAUNCHER=srun shows the expected behaviour.
 . "$(dirname "$0")/../support/slurm_user.sh"

@@ -1,5 +1,6 @@
 """Signals to the launcher, and pauses or deaths of the launcher and the root."""
 
+import contextlib
 import os
 import random
 import signal
@@ -7,7 +8,7 @@ import time
 
 import psutil
 import pytest
-from harness import wait_until
+from harness import BANYAN, ResidentTree, wait_until
 
 
 def start_ranks(banyan, setup="true", options=(), **popen_options):
@@ -16,6 +17,12 @@ def start_ranks(banyan, setup="true", options=(), **popen_options):
     job = banyan.start_job("--local-nodes", 2, *options, "sh", "-c", script, **popen_options)
     job.wait_for_output("ready", 2)
     return job
+
+
+def suspend_launcher(job):
+    job.process.send_signal(signal.SIGTSTP)
+    launcher = job.find_launcher()
+    wait_until(lambda: launcher.status() == psutil.STATUS_STOPPED, "the launcher stops")
 
 
 def finish_ranks(job):
@@ -124,13 +131,93 @@ def test_ranks_of_a_slurm_job_ignore_no_signal(banyan, placement):
     assert {int(line.split()[1], 16) for line in result.assert_success().stdout.splitlines()} == {0}
 
 
-@pytest.mark.parametrize("role", ["daemon", "watchdog"])
-def test_sigterm_still_ends_a_node_of_a_slurm_job(banyan, role):
-    command = ["sh", "-c", "echo ready; exec sleep 600"]
-    job = banyan.start_job("--local-nodes", 1, *command, environment={"SLURM_JOB_ID": "7"})
-    job.wait_for_output("ready")
-    getattr(job, f"find_{role}")(0).terminate()
-    job.wait_for_exit().assert_failure(125, "node 0")
+def test_sigterm_inside_a_slurm_job_spares_the_nodes_and_lets_the_root_end_the_job(banyan):
+    setup = "trap 'echo alive' USR1; trap 'echo saved; exit' TERM"
+    job = start_ranks(banyan, setup, environment={"SLURM_JOB_ID": "7"})
+    job.find_daemon(0).terminate()
+    job.find_watchdog(1).terminate()
+    job.process.send_signal(signal.SIGUSR1)
+    job.wait_for_output("alive", 2)
+    job.find_root().terminate()
+    result = job.wait_for_exit().assert_failure(143, "the root daemon received SIGTERM")
+    assert result.stdout.count("saved") == 2
+
+
+@pytest.mark.parametrize(
+    "signal_names", ["SIGHUP SIGTERM", "SIGTERM SIGHUP", "SIGINT SIGHUP SIGTERM", "SIGINT SIGTSTP"]
+)
+def test_hangup_and_suspension_leave_the_grace_period(banyan, tmp_path, signal_names):
+    handler = "echo saving; until [ -e trigger ]; do sleep 0.05; done; touch saved.$BANYAN_RANK"
+    setup = f"trap '{handler}; exit' HUP INT TERM"
+    job = start_ranks(banyan, setup, prefix=["env", "--default-signal"], cwd=tmp_path)
+    signal_numbers = [signal.Signals[name] for name in signal_names.split()]
+    for signal_number in signal_numbers:
+        job.process.send_signal(signal_number)
+        job.wait_for_output("saving", 2)
+        time.sleep(0.2)  # for a wrong signal to reach the ranks
+    (tmp_path / "trigger").touch()
+    wait_until(lambda: len(list(tmp_path.glob("saved.*"))) == 2, "both ranks have saved", 4)
+    job.process.send_signal(signal.SIGCONT)
+    job.wait_for_exit().assert_failure(128 + signal_numbers[0])
+
+
+def test_job_that_is_suspended_during_its_launch_does_not_start(banyan, tmp_path):
+    (tmp_path / "ssh").write_text(
+        "#!/bin/sh\ntouch connecting; until [ -e trigger ]; do sleep 0.05; done\n"
+        f"exec {BANYAN} daemon\n"
+    )
+    (tmp_path / "ssh").chmod(0o755)
+    options = ["--spawn", "ssh", "--ssh-command", tmp_path / "ssh", "--hosts", "127.0.0.1"]
+    job = banyan.start_job(
+        *options,
+        "--log",
+        "log",
+        "touch",
+        "result",
+        prefix=["env", "--default-signal"],
+        cwd=tmp_path,
+    )
+    wait_until((tmp_path / "connecting").exists, "ssh has started")
+    suspend_launcher(job)
+    (tmp_path / "trigger").touch()
+    wait_until(lambda: "tree_started" in (tmp_path / "log").read_text(), "the tree has formed")
+    time.sleep(0.3)  # for a wrong start
+    assert not (tmp_path / "result").exists()
+    job.process.send_signal(signal.SIGCONT)
+    job.wait_for_exit().assert_success()
+    assert (tmp_path / "result").exists()
+
+
+def test_later_jobs_pass_a_suspended_one_also_under_a_new_root(banyan, tmp_path):
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 3, "--ppn", 1) as tree:
+        first_job_id = tree.start_detached_job("-n", 3, "sleep", 600)
+        job = tree.start_command("run", "touch", "result", prefix=["env", "--default-signal"])
+        tree.wait_for_phases("running", "queued")
+        suspend_launcher(job)
+        tree.run_command("kill", first_job_id).assert_success()
+        tree.run_command("run", "true").assert_success()
+        tree.find_root().kill()
+        tree.run_command("run", "true").assert_success()
+        assert not (tmp_path / "result").exists()
+        job.process.send_signal(signal.SIGCONT)
+        job.wait_for_exit().assert_success()
+        assert (tmp_path / "result").exists()
+
+
+def test_ranks_of_a_resumed_node_stay_stopped_without_a_lease(banyan):
+    job = start_ranks(banyan)
+    root, rank = job.find_root(), job.find_rank(0)
+    processes = [process for process in job.find_processes() if process != root]
+    for process in [root, *processes]:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.suspend()
+    time.sleep(8.5)  # longer than a lease
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.resume()
+    wait_until(lambda: rank.status() == psutil.STATUS_STOPPED, "the watchdog stops the rank", 2)
+    root.resume()
+    finish_ranks(job).assert_success()
 
 
 def test_sigcont_right_after_sigtstp_leaves_nothing_stopped(banyan):

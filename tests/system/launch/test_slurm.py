@@ -3,6 +3,7 @@
 import json
 import os
 import subprocess
+import time
 
 import psutil
 import pytest
@@ -154,6 +155,46 @@ def test_step_of_a_resident_tree_outlives_its_first_root(banyan, slurm, tmp_path
     (tmp_path / "release").write_text("\n")
     allocation.wait_for_exit().assert_success()
     assert is_srun_running
+
+
+def start_tree_workflow(banyan, slurm, directory, allocation_command):
+    """Returns once a resident tree runs one job, and has queued another that truncates `output`."""
+    (directory / "output").write_text("previous\n")
+    (directory / "workflow").write_text(
+        f"#!/bin/sh -e\n{BANYAN} start --tree tree\n"
+        f"first=$({BANYAN} run --tree tree --detach sh -c 'until [ -e go ]; do sleep 0.1; done')\n"
+        f"second=$({BANYAN} run --tree tree --detach --no-wait --output output true)\n"
+        f"touch ready; {BANYAN} wait --tree tree $first $second\n"
+        f"{BANYAN} stop --tree tree; touch finished\n"
+    )
+    (directory / "workflow").chmod(0o755)
+    command = [allocation_command, *SALLOC[1:], "./workflow"]
+    job = banyan.start_command(*command, prefix=slurm.prefix, cwd=directory)
+    wait_until((directory / "ready").exists, "both jobs are submitted")
+    return job
+
+
+@pytest.mark.parametrize("allocation_command", ["sbatch", "salloc"])
+def test_resident_tree_outlasts_a_suspension(banyan, slurm, tmp_path, allocation_command):
+    """Slurm stops a job 2 s after its SIGTSTP. Under salloc the root keeps running."""
+    job = start_tree_workflow(banyan, slurm, tmp_path, allocation_command)
+    subprocess.run([*slurm.prefix, "scontrol", "suspend", "1"], check=True)
+    time.sleep(12)
+    subprocess.run([*slurm.prefix, "scontrol", "resume", "1"], check=True)
+    (tmp_path / "go").touch()
+    wait_until(lambda: not slurm.run_query("squeue"), "the allocation ends")
+    job.wait_for_exit()
+    assert (tmp_path / "finished").exists(), (tmp_path / "tree.log").read_text()
+    assert "node_dead" not in (tmp_path / "tree.log").read_text()
+
+
+def test_root_outside_the_allocation_starts_no_job_after_scancel(banyan, slurm, tmp_path):
+    job = start_tree_workflow(banyan, slurm, tmp_path, "salloc")
+    subprocess.run([*slurm.prefix, "scancel", "1"], check=True)
+    job.wait_for_exit()
+    wait_until(lambda: "tree_stopped" in (tmp_path / "tree.log").read_text(), "the tree stops")
+    assert "Slurm has ended the allocation" in (tmp_path / "tree.log").read_text()
+    assert (tmp_path / "output").read_text() == "previous\n"
 
 
 def test_ranks_handle_the_signals_of_scancel(banyan, slurm, tmp_path):

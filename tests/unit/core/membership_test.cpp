@@ -412,6 +412,9 @@ TEST_P(MembershipTest, BufferedHeartbeatsDoNotRenewTheLease) {
   get_network().isolate_process(get_leaf());
   run_for(5s);
   EXPECT_LE(get_member(get_leaf()).lease_deadline, pause_time + 9s);
+  // The watchdog ends or stops the ranks at lease_deadline. The daemon waits for a renewal.
+  run_for(pause_time + 6500ms + SuspensionGrace::kDuration + 10ms - get_time());
+  EXPECT_LE(get_member(get_leaf()).lease_deadline, pause_time + 9s);
   EXPECT_EQ(get_member(get_leaf()).fencing_reason, FencingReason::kLeaseExpired);
 }
 

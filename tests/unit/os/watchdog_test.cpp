@@ -1,4 +1,4 @@
-#include "os/process/watchdog.hpp"
+#include "os/watchdog/watchdog.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

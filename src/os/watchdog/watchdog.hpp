@@ -3,7 +3,8 @@
 //   starter     what the spawner executed. Waits for release_starter, then exits, which ends ssh.
 //   watchdog    leads a new session and outlives the starter. When the daemon exits, the
 //    |          lease expires, or on SIGTERM, SIGINT or SIGHUP, it kills all descendants and exits.
-//    |          Inside a Slurm job, scheduler_signals.hpp applies to these signals.
+//    |          Inside a Slurm job it ignores these signals. If it was suspended itself, it
+//    |          stops the ranks at the expiry, and continues them if the lease is renewed in time.
 //    `- daemon  kills its descendants on its own way out too, in case the watchdog is dead.
 //
 // The watchdog's and the daemon's stdin, stdout and stderr are /dev/null. If one of the two is
@@ -59,7 +60,7 @@ class Watchdog {
   void release_starter(int exit_status, std::string_view message = {});
   // Returns once the daemon and the watchdog (unless it is dead) are both subreapers.
   void arm();
-  // Replaces the deadline, also by an earlier one. There is none before the first call.
+  // Replaces the deadline, also by an earlier one. The first is 20 s after the start.
   // Thread-safe and non-blocking; moving the deadline forward makes no system call.
   void extend_lease(Deadline deadline);
   // A new descriptor that becomes readable when the watchdog has died.

@@ -1,4 +1,4 @@
-#include "os/process/watchdog.hpp"
+#include "os/watchdog/watchdog.hpp"
 
 #include <fcntl.h>
 #include <poll.h>
@@ -22,6 +22,7 @@
 #include "os/process/process.hpp"
 #include "os/process/resources.hpp"
 #include "os/process/scheduler_signals.hpp"
+#include "os/watchdog/descendant_suspension.hpp"
 #include "wire/job_end.hpp"
 
 namespace banyan::os {
@@ -29,6 +30,9 @@ namespace {
 
 using SharedDeadline = std::atomic<Watchdog::Deadline>;
 static_assert(SharedDeadline::is_always_lock_free);
+
+// Ends a daemon that freezes before it has set a deadline.
+constexpr std::chrono::seconds kFirstDeadlineDelay{20};
 
 // From the daemon to the watchdog, which echoes kArm.
 enum class Request : char { kArm, kReloadDeadline, kDismiss };
@@ -103,7 +107,7 @@ SharedDeadline* create_shared_deadline() {
   void* memory = ::mmap(nullptr, sizeof(SharedDeadline), PROT_READ | PROT_WRITE,
                         MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "mmap");
-  return new (memory) SharedDeadline(Watchdog::Deadline::max());
+  return new (memory) SharedDeadline(std::chrono::steady_clock::now() + kFirstDeadlineDelay);
 }
 
 // Makes the kernel send SIGCONT to the caller when the peer writes to `socket` or closes it.
@@ -115,17 +119,45 @@ void continue_on_activity(int socket) {
 FileDescriptor open_termination_signals() {
   sigset_t signals;
   ::sigemptyset(&signals);
-  for (const int signal_number : {get_termination_signal(), SIGINT, SIGHUP}) {
-    ::sigaddset(&signals, signal_number);
+  if (!is_in_slurm_job()) {
+    for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) ::sigaddset(&signals, signal_number);
   }
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return FileDescriptor(::signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
 }
 
-bool receive_termination_signal(int descriptor) {
-  signalfd_siginfo info{};
-  return ::read(descriptor, &info, sizeof(info)) > 0 && !is_tolerated_signal(info.ssi_code);
-}
+// No descendant runs without a lease. After a suspension of this process they are stopped while the
+// daemon gets time to renew it, and otherwise the node ends.
+class LeaseEnforcer {
+ public:
+  explicit LeaseEnforcer(const SharedDeadline& deadline) : deadline_(deadline) {}
+
+  // Returns the time until the next call, or nullopt if the node must end.
+  std::optional<std::chrono::milliseconds> enforce_lease() {
+    constexpr std::chrono::milliseconds kRenewalPollInterval{10};
+    // The clock is read first: a pause between the two reads must not expire an extended lease.
+    const SuspensionGrace::Time now = get_time();
+    const Watchdog::Deadline::duration remaining_time = deadline_.load() - now;
+    const bool has_grace = now < grace_.update_end_time(now);
+    if (remaining_time.count() > 0) {
+      suspension_.continue_descendants();
+      return std::chrono::ceil<std::chrono::milliseconds>(
+          std::min<Watchdog::Deadline::duration>(remaining_time, SuspensionGrace::kUpdateInterval));
+    }
+    if (!has_grace) return std::nullopt;
+    suspension_.stop_descendants();
+    return kRenewalPollInterval;
+  }
+
+ private:
+  static SuspensionGrace::Time get_time() {
+    return std::chrono::floor<std::chrono::microseconds>(std::chrono::steady_clock::now());
+  }
+
+  const SharedDeadline& deadline_;
+  SuspensionGrace grace_{get_time()};
+  DescendantSuspension suspension_;
+};
 
 // Returns when the daemon has exited, `deadline` has passed or a termination signal has arrived.
 // Exits on kDismiss.
@@ -136,16 +168,10 @@ void supervise_daemon(pid_t daemon_pid, int socket, const SharedDeadline& deadli
   std::array<pollfd, 3> events{
       {{daemon.get(), POLLIN, 0}, {signals.get(), POLLIN, 0}, {socket, POLLIN, 0}}};
   auto& [daemon_event, signal_event, socket_event] = events;
-  while (true) {
-    // The clock is read first: a pause between the two reads must not expire an extended lease.
-    const auto now = std::chrono::steady_clock::now();
-    const int64_t timeout_ms =
-        std::chrono::ceil<std::chrono::milliseconds>(deadline.load() - now).count();
-    if (timeout_ms <= 0) return;
-    const int poll_timeout_ms = static_cast<int>(std::min<int64_t>(timeout_ms, INT_MAX));
-    if (::poll(events.data(), events.size(), poll_timeout_ms) <= 0) continue;
-    if (daemon_event.revents != 0) return;
-    if (signal_event.revents != 0 && receive_termination_signal(signals.get())) return;
+  LeaseEnforcer enforcer(deadline);
+  while (const auto timeout = enforcer.enforce_lease()) {
+    if (::poll(events.data(), events.size(), static_cast<int>(timeout->count())) <= 0) continue;
+    if (daemon_event.revents != 0 || signal_event.revents != 0) return;
     const auto request = receive_request(socket);
     if (!request) socket_event.fd = -1;
     if (request == Request::kDismiss) ::_exit(EXIT_SUCCESS);

@@ -1,0 +1,34 @@
+#include "os/watchdog/descendant_suspension.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <filesystem>
+
+#include "os/process/descendants.hpp"
+#include "os/process/process_info.hpp"
+
+namespace banyan::os {
+
+bool runs_own_executable(pid_t pid) {
+  std::error_code error;
+  return std::filesystem::equivalent("/proc/self/exe", fmt::format("/proc/{}/exe", pid), error);
+}
+
+void DescendantSuspension::stop_descendants() {
+  for (const pid_t pid : list_descendants()) {
+    if (read_process_state(pid).letter == 'T' || runs_own_executable(pid)) continue;
+    ::kill(pid, SIGSTOP);
+    stopped_pids_.insert(pid);
+  }
+}
+
+void DescendantSuspension::continue_descendants() {
+  if (stopped_pids_.empty()) return;
+  for (const pid_t pid : list_descendants()) {
+    if (stopped_pids_.contains(pid)) ::kill(pid, SIGCONT);
+  }
+  stopped_pids_.clear();
+}
+
+}  // namespace banyan::os

@@ -68,15 +68,19 @@ class SimulatedMeshCluster::Member : public PausableScheduler, public Mesh {
     if (table.get_machine_index(peer) != table.get_machine_index(get_self())) {
       traffic_.remote_byte_count += get_encoded_size(frame);
     }
-    Link& link = links_[{peer, channel}];
+    Member& receiver = peer == kRootNode
+                           ? *cluster_.members_.at(table.get_node_count() + get_view().get_term())
+                           : cluster_.get_member(peer);
+    Link& link = links_[{&receiver, channel}];
     link.arrival_time = std::max(link.arrival_time, get_time() + cluster_.draw_delay());
-    Member& receiver = cluster_.get_member(peer);
-    receiver.schedule_task(
-        link.arrival_time - get_time(),
-        [this, &link, &receiver, epoch = get_view().epoch, frame = std::move(frame)] {
-          link.is_cut = link.is_cut || (is_stopped() && cluster_.random_() % 4 == 0);
-          if (!link.is_cut) receiver.receive_frame(get_self(), cluster_.views_[epoch], frame);
-        });
+    receiver.schedule_task(link.arrival_time - get_time(), [this, &link, &receiver,
+                                                            epoch = get_view().epoch,
+                                                            frame = std::move(frame)] {
+      link.is_cut = link.is_cut || (is_stopped() && cluster_.random_() % 4 == 0);
+      if (link.is_cut) return;
+      receiver.receive_frame(
+          get_self(), *std::ranges::lower_bound(cluster_.views_, epoch, {}, &View::epoch), frame);
+    });
   }
 
   void open_channel(NodeIndex /*peer*/, Channel /*channel*/) override {}
@@ -91,6 +95,7 @@ class SimulatedMeshCluster::Member : public PausableScheduler, public Mesh {
   void receive_frame(NodeIndex sender, const View& sender_view, const Frame& frame) {
     install_view(sender_view);
     if (get_view().dead_nodes.contains(sender)) return;
+    if (sender == kRootNode && sender_view.get_term() != get_view().get_term()) return;
     if (!get_dispatcher().dispatch_frame({sender, sender_view.epoch, sender_view.dead_nodes.size()},
                                          frame)) {
       throw std::logic_error("receive_frame: frame is malformed or has no handler");
@@ -98,7 +103,7 @@ class SimulatedMeshCluster::Member : public PausableScheduler, public Mesh {
   }
 
   SimulatedMeshCluster& cluster_;
-  std::map<std::pair<NodeIndex, Channel>, Link> links_;
+  std::map<std::pair<const Member*, Channel>, Link> links_;
   Traffic traffic_;
 };
 
@@ -109,12 +114,11 @@ SimulatedMeshCluster::SimulatedMeshCluster(const Options& options)
   for (NodeIndex node = 0; node < options.node_count; ++node) {
     entries.push_back({.incarnation = node + 1, .machine_index = node / options.nodes_per_machine});
   }
-  const auto table =
-      std::make_shared<NodeTable>(options.radix, NodeEntry{}, entries, options.is_resident);
+  table_ = std::make_shared<NodeTable>(options.radix, NodeEntry{}, entries, options.is_resident);
   for (NodeIndex node = 0; node < options.node_count; ++node) {
-    members_.push_back(std::make_unique<Member>(*this, table, node));
+    members_.push_back(std::make_unique<Member>(*this, table_, node));
   }
-  members_.push_back(std::make_unique<Member>(*this, table, kRootNode));
+  members_.push_back(std::make_unique<Member>(*this, table_, kRootNode));
 }
 
 SimulatedMeshCluster::~SimulatedMeshCluster() = default;
@@ -154,11 +158,22 @@ void SimulatedMeshCluster::set_bypassed_nodes(const IndexSet& nodes) {
   publish_view();
 }
 
+Mesh& SimulatedMeshCluster::replace_root() {
+  silence_node(kRootNode);
+  return *members_.emplace_back(std::make_unique<Member>(*this, table_, kRootNode));
+}
+
+void SimulatedMeshCluster::publish_successor() {
+  const View& view = views_.back();
+  views_.push_back({get_first_epoch(view.get_term() + 1), view.dead_nodes, view.bypassed_nodes});
+  publish_view();
+}
+
 void SimulatedMeshCluster::publish_view() {
   const View& view = views_.back();
   members_.back()->install_view(view);
   for (const auto& member : members_) {
-    member->schedule_task(10 * draw_delay(), [&view, &member] { member->install_view(view); });
+    member->schedule_task(10 * draw_delay(), [&view, &mesh = *member] { mesh.install_view(view); });
   }
 }
 

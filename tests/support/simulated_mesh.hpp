@@ -48,6 +48,9 @@ class SimulatedMeshCluster {
   // not silenced keep running with their old view.
   void declare_dead(const IndexSet& nodes);
   void set_bypassed_nodes(const IndexSet& nodes);
+  // Silences the root and creates its successor. publish_successor then gives that its first view.
+  Mesh& replace_root();
+  void publish_successor();
 
  private:
   class Member;
@@ -59,8 +62,9 @@ class SimulatedMeshCluster {
   Options options_;
   SimulatedScheduler scheduler_;
   std::mt19937_64 random_;
-  std::deque<View> views_{View{}};                // by epoch
-  std::vector<std::unique_ptr<Member>> members_;  // the root is last
+  std::shared_ptr<const NodeTable> table_;
+  std::deque<View> views_{View{}};
+  std::vector<std::unique_ptr<Member>> members_;  // the nodes, then the root of each term
 };
 
 }  // namespace banyan::test

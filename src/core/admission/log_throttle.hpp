@@ -1,7 +1,7 @@
 // Limits the root's bulk updates of records, such as the end of thousands of queued jobs.
 //
-// Deaths and fence outcomes share the log with them, and a view change sends again whatever some
-// node has not handled. So bulk updates wait while that backlog is long.
+// Deaths and fence outcomes share the log's batches with them, so bulk updates wait while the next
+// batch is large.
 #pragma once
 
 #include <deque>
@@ -28,15 +28,9 @@ class LogThrottle {
   }
 
  private:
-  // Both are several times what remains between two checkpoints.
-  static constexpr size_t kMaxBacklogLength = 1024;
-  static constexpr size_t kMaxBacklogBytes = size_t{512} << 10;
   static constexpr std::chrono::milliseconds kPollInterval{2};
 
-  bool is_backlog_full() const {
-    return announcer_ != nullptr && (announcer_->get_backlog_length() >= kMaxBacklogLength ||
-                                     announcer_->get_backlog_bytes() >= kMaxBacklogBytes);
-  }
+  bool is_backlog_full() const { return announcer_ != nullptr && announcer_->is_backlog_full(); }
 
   void schedule_poll() {
     timer_.start_unless_pending(kPollInterval, [this] {

@@ -1,41 +1,49 @@
 #include "core/collectives/announcer.hpp"
 
+#include <fmt/format.h>
+
 namespace banyan {
 namespace {
 
-// Bounds the log, and so what a view change sends again, at the cost of one ballot per interval.
-constexpr size_t kCheckpointIntervalBytes = size_t{16} << 10;
+// The root asks for receipts kReceiptDelay after it has sent kReceiptIntervalBytes. The two bound
+// what it keeps, and sends again after a view change, for responsive nodes.
+constexpr size_t kReceiptIntervalBytes = size_t{16} << 10;
+constexpr std::chrono::milliseconds kReceiptDelay{20};
+// Receipts are collected for this long before the root looks for entries to erase.
+constexpr std::chrono::milliseconds kEraseDelay{10};
 
-VoteKey get_checkpoint_key(LogPosition position) {
-  return {.subject = position.term, .sequence = position.sequence};
+// The keys' order is that of the positions.
+std::string get_record_key(LogPosition position) {
+  return fmt::format("announcement/{:08x}{:012x}", position.term, position.sequence);
+}
+
+Frame make_envelope(LogPosition position, const IndexSet& recipients, Bytes payload) {
+  return make_frame(
+      wire::AnnouncementT{
+          .sequence = position.sequence, .recipients = recipients.to_wire(), .term = position.term},
+      std::move(payload));
+}
+
+bool have_common_node(const IndexSet& left, const IndexSet& right) {
+  return std::ranges::any_of(right.get_ranges(),
+                             [&](IndexRange range) { return left.intersects(range); });
 }
 
 }  // namespace
 
-Announcer::Announcer(Mesh& mesh, Reducer& reducer)
-    : mesh_(mesh), replicator_(mesh, [this] { release_held_entries(); }) {
+Announcer::Announcer(Mesh& mesh, RecordStore& records)
+    : mesh_(mesh),
+      records_(records),
+      receipts_(mesh, last_position_, std::bind_front(&Announcer::handle_receipt, this)) {
   mesh.get_dispatcher().add_handler<wire::AnnouncementT>(
       [this](const Sender& sender, const wire::AnnouncementT& announcement, const Frame& envelope) {
         if (mesh_.is_root() || sender.view_epoch != mesh_.get_view().epoch) return;
         handle_announcement(announcement, envelope);
       });
-  mesh.add_view_observer([this](const IndexSet&) {
-    for (const LogEntry& entry : sent_entries_) forward_envelope(entry.recipients, entry.envelope);
-  });
-  dispatcher_.add_handler<wire::CheckpointT>([this, &reducer](const wire::CheckpointT& checkpoint) {
-    reducer.retire_votes(get_checkpoint_key(std::exchange(checkpoint_position_, last_position_)));
-    reducer.cast_vote(get_checkpoint_key(checkpoint_position_), mesh_.get_all_nodes(),
-                      make_frame(checkpoint));
-  });
-  reducer.get_dispatcher().add_handler<wire::Checkpoint>(
-      [this](const VoteKey& key, const wire::Checkpoint&) {
-        if (key != get_checkpoint_key(checkpoint_position_)) return;
-        is_checkpoint_open_ = false;
-        backlog_bytes_ -= std::exchange(checkpoint_backlog_bytes_, 0);
-        trim_log(sent_entries_, checkpoint_position_);
-        replicator_.set_stable_position(checkpoint_position_);
-        start_checkpoint_if_due();
-      });
+  if (!mesh.is_root()) return;
+  handled_positions_.resize(mesh.get_node_table().get_node_count());
+  mesh.add_view_observer([this](const IndexSet&) { resend_entries(); });
+  records.set_commit_handler([this] { release_held_entries(); });
 }
 
 void Announcer::handle_announcement(const wire::AnnouncementT& announcement,
@@ -53,89 +61,131 @@ void Announcer::handle_announcement(const wire::AnnouncementT& announcement,
   }
 }
 
-void Announcer::adopt_log(Log log) {
+void Announcer::restore_announcements() {
   last_position_ = {.term = mesh_.get_view().get_term()};
-  for (const LogEntry& entry : log) {
-    backlog_bytes_ += get_encoded_size(entry.envelope);
-    send_or_hold_entry(entry, Durability::kDurable);
+  first_batch_ = records_.request_commit();
+  for (const auto& [key, record] : records_.get_records()) {
+    const auto announcement = unpack_header<wire::AnnouncementT>(record.frame);
+    if (!announcement) continue;
+    send_or_hold_entry({.position = {announcement->term, announcement->sequence},
+                        .recipients = IndexSet::from_wire(announcement->recipients),
+                        .envelope = record.frame,
+                        .has_record = true,
+                        .required_batch = first_batch_});
   }
-  replicator_.adopt_log(std::move(log));
-  start_checkpoint();
 }
 
 void Announcer::announce_frame(const IndexSet& recipients, const Frame& frame,
                                Durability durability) {
-  append_entry(recipients, frame, durability);
-  start_checkpoint_if_due();
+  ++last_position_.sequence;
+  Entry entry{
+      .position = last_position_,
+      .recipients = recipients,
+      .envelope = make_envelope(last_position_, recipients, encode_frame(frame)),
+      .has_record = durability == Durability::kDurable && mesh_.get_node_table().is_resident()};
+  if (entry.has_record) records_.set_record(get_record_key(entry.position), *entry.envelope);
+  entry.required_batch = entry.has_record ? records_.request_commit() : first_batch_;
+  send_or_hold_entry(std::move(entry));
 }
 
-void Announcer::start_checkpoint_if_due() {
-  if (!is_checkpoint_open_ && bytes_since_checkpoint_ >= kCheckpointIntervalBytes) {
-    start_checkpoint();
-  }
+void Announcer::hold_until_commit(const IndexSet& nodes) {
+  send_or_hold_entry({.recipients = nodes, .required_batch = records_.request_commit()});
 }
 
-void Announcer::start_checkpoint() {
-  append_entry(mesh_.get_all_nodes(), make_frame(wire::CheckpointT{}), Durability::kDurable);
-  checkpoint_position_ = last_position_;
-  is_checkpoint_open_ = true;
-  checkpoint_backlog_bytes_ = backlog_bytes_;
-  bytes_since_checkpoint_ = 0;
-}
-
-void Announcer::append_entry(const IndexSet& recipients, const Frame& frame,
-                             Durability durability) {
-  const wire::AnnouncementT announcement{.sequence = ++last_position_.sequence,
-                                         .recipients = recipients.to_wire(),
-                                         .term = last_position_.term};
-  LogEntry entry{last_position_, recipients, make_frame(announcement, encode_frame(frame))};
-  bytes_since_checkpoint_ += get_encoded_size(entry.envelope);
-  if (!mesh_.get_node_table().is_resident()) durability = Durability::kTransient;
-  if (durability == Durability::kDurable) {
-    last_durable_position_ = entry.position;
-    backlog_bytes_ += get_encoded_size(entry.envelope);
-    replicator_.append_entry(entry);
-  }
-  send_or_hold_entry(std::move(entry), durability);
-}
-
-void Announcer::send_or_hold_entry(LogEntry entry, Durability durability) {
-  const bool needs_commit =
-      durability == Durability::kDurable && entry.position > replicator_.get_committed_position();
-  if (needs_commit || !(held_recipients_ & entry.recipients).empty()) {
-    held_recipients_ |= entry.recipients;
-    held_entries_.emplace_back(std::move(entry), durability);
+void Announcer::send_or_hold_entry(Entry entry) {
+  if (!records_.is_committed(entry.required_batch) ||
+      have_common_node(held_recipients_, entry.recipients)) {
+    for (const IndexRange range : entry.recipients.get_ranges()) held_recipients_.insert(range);
+    held_entries_.push_back(std::move(entry));
     return;
   }
-  forward_envelope(entry.recipients, entry.envelope);
+  if (!entry.envelope) return;
+  forward_envelope(entry.recipients, *entry.envelope);
+  record_transmission(entry.recipients, *entry.envelope);
   sent_entries_.push_back(std::move(entry));
 }
 
 void Announcer::release_held_entries() {
   held_recipients_ = {};
-  for (auto& [entry, durability] : std::exchange(held_entries_, {})) {
-    send_or_hold_entry(std::move(entry), durability);
-  }
+  for (Entry& entry : std::exchange(held_entries_, {})) send_or_hold_entry(std::move(entry));
   run_held_tasks();
 }
 
 void Announcer::run_after_commit(std::function<void()> task) {
-  held_tasks_.emplace_back(last_durable_position_, std::move(task));
+  held_tasks_.emplace_back(records_.request_commit(), std::move(task));
   run_held_tasks();
 }
 
 void Announcer::run_after_quorum(std::function<void()> task) {
-  // An entry without recipients is replicated, but no node handles it.
-  if (!replicator_.has_unsent_entries()) announce_frame({}, make_frame(wire::CheckpointT{}));
-  run_after_commit(std::move(task));
+  held_tasks_.emplace_back(records_.request_batch(), std::move(task));
+  run_held_tasks();
 }
 
 void Announcer::run_held_tasks() {
-  while (!held_tasks_.empty() &&
-         held_tasks_.front().first <= replicator_.get_committed_position()) {
+  while (!held_tasks_.empty() && records_.is_committed(held_tasks_.front().first)) {
     const auto task = std::move(held_tasks_.front().second);
     held_tasks_.pop_front();
     task();
+  }
+}
+
+void Announcer::record_transmission(const IndexSet& recipients, const Frame& envelope) {
+  for (const IndexRange range : recipients.get_ranges()) unrequested_nodes_.insert(range);
+  unrequested_bytes_ += get_encoded_size(envelope);
+  if (unrequested_bytes_ < kReceiptIntervalBytes) return;
+  request_timer_.start_unless_pending(kReceiptDelay, [this] { request_receipts(); });
+}
+
+void Announcer::request_receipts() {
+  unrequested_bytes_ = 0;
+  receipts_.request_receipts(std::exchange(unrequested_nodes_, {}));
+  erase_handled_entries();  // those whose recipients are all dead
+}
+
+void Announcer::handle_receipt(LogPosition position, IndexRange nodes) {
+  for (NodeIndex node = nodes.first; node < nodes.end; ++node) {
+    handled_positions_[node] = std::max(handled_positions_[node], position);
+  }
+  erase_timer_.start_unless_pending(kEraseDelay, [this] { erase_handled_entries(); });
+}
+
+std::optional<NodeIndex> Announcer::find_pending_node(const Entry& entry,
+                                                      NodeIndex first_node) const {
+  for (const IndexRange range : entry.recipients.get_ranges()) {
+    const NodeIndex end_node = std::min<size_t>(range.end, handled_positions_.size());
+    for (NodeIndex node = std::max(range.first, first_node); node < end_node; ++node) {
+      if (handled_positions_[node] < entry.position &&
+          !mesh_.get_view().dead_nodes.contains(node)) {
+        return node;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+void Announcer::erase_handled_entries() {
+  for (Entry& entry : sent_entries_) {
+    entry.first_pending_node =
+        find_pending_node(entry, entry.first_pending_node).value_or(kRootNode);
+    if (entry.first_pending_node == kRootNode && entry.has_record) {
+      records_.discard_record(get_record_key(entry.position));
+    }
+  }
+  std::erase_if(sent_entries_,
+                [](const Entry& entry) { return entry.first_pending_node == kRootNode; });
+}
+
+void Announcer::resend_entries() {
+  erase_handled_entries();
+  unrequested_bytes_ = 0;
+  for (const Entry& entry : sent_entries_) {
+    IndexSet nodes;
+    for (const NodeIndex node : (entry.recipients & mesh_.get_all_nodes()).to_vector()) {
+      if (handled_positions_[node] < entry.position) nodes.insert(node);
+    }
+    const Frame envelope = make_envelope(entry.position, nodes, entry.envelope->payload);
+    forward_envelope(nodes, envelope);
+    record_transmission(nodes, envelope);
   }
 }
 

@@ -1,15 +1,16 @@
-// The root's decisions, sent down the control tree.
+// The root's decisions, sent down the control tree along the paths to their recipients.
 //
 // Every live recipient handles each announcement exactly once, in the root's order. The root keeps
-// what it has sent: it sends that again after a view change, and trims it once a checkpoint vote
-// shows that every node has handled it.
+// an announcement until its recipients have sent receipts (receipt_relay.hpp), and after a view
+// change sends it again to those that have not. A silent node so holds only its own announcements.
 //
-// In a resident tree a durable announcement is sent only once the LogReplicator has committed it.
-// If any node handles it, even one that is then lost with the root, every surviving recipient does.
+// In a resident tree a durable announcement is a record for that long, and is sent once the record
+// is committed. If any node handles it, even one that is then lost with the root, every surviving
+// recipient does.
 #pragma once
 
-#include "core/collectives/log_replicator.hpp"
-#include "core/collectives/reducer.hpp"
+#include "core/collectives/receipt_relay.hpp"
+#include "core/collectives/record_store.hpp"
 
 namespace banyan {
 
@@ -18,57 +19,75 @@ enum class Durability : uint8_t { kDurable, kTransient };
 
 class Announcer {
  public:
-  Announcer(Mesh& mesh, Reducer& reducer);
+  Announcer(Mesh& mesh, RecordStore& records);
 
   // Root only.
   void announce_frame(const IndexSet& recipients, const Frame& frame,
                       Durability durability = Durability::kDurable);
-  // Root only: runs `task`, possibly inline, once the durable announcements so far are committed.
-  // Tasks run in order.
+  // Root only: later announcements to `nodes` wait until the records' updates so far are committed.
+  void hold_until_commit(const IndexSet& nodes);
+  // Root only: runs `task`, possibly inline, once the updates of the records so far are committed
+  // and the durable announcements so far are sent. Tasks run in order.
   void run_after_commit(std::function<void()> task);
   // Root only: the same, but a quorum must also have followed this root after the call. No other
   // root had then decided anything, so `task` may report what this root's state lacks.
   void run_after_quorum(std::function<void()> task);
-  // On a new root, before any announcement: commits and sends the log of the previous roots.
-  void adopt_log(Log log);
+  // On a new root, once it has the records and before any announcement: repeats the durable
+  // announcements of the previous roots.
+  void restore_announcements();
 
   // On nodes: handlers of announcements.
   Dispatcher<>& get_dispatcher() { return dispatcher_; }
   // On nodes: handlers of announcements that this node only relays. They may run repeatedly.
   Dispatcher<>& get_relay_dispatcher() { return relay_dispatcher_; }
-  size_t get_log_length() const { return sent_entries_.size(); }
-  // Root only: the announcements that some node may not have handled.
-  size_t get_backlog_length() const { return sent_entries_.size() + held_entries_.size(); }
-  // Root only: the encoded size of the durable ones among them.
-  size_t get_backlog_bytes() const { return backlog_bytes_; }
-  const LogReplicator& get_replicator() const { return replicator_; }
+  // Root only: the announcements that some recipient may not have handled.
+  size_t get_pending_count() const { return sent_entries_.size() + held_entries_.size(); }
+  bool is_backlog_full() const { return records_.is_backlog_full(); }
 
  private:
+  struct Entry {
+    LogPosition position;
+    IndexSet recipients;
+    std::optional<Frame> envelope;  // none for hold_until_commit
+    bool has_record = false;
+    BatchNumber required_batch = 0;
+    NodeIndex first_pending_node = 0;  // no lower recipient lacks the entry
+  };
+
   void handle_announcement(const wire::AnnouncementT& announcement, const Frame& envelope);
-  void start_checkpoint();
-  void start_checkpoint_if_due();
-  void append_entry(const IndexSet& recipients, const Frame& frame, Durability durability);
   // Holds `entry` while it needs a commit or shares a recipient with a held entry.
-  void send_or_hold_entry(LogEntry entry, Durability durability);
+  void send_or_hold_entry(Entry entry);
   void release_held_entries();
   void run_held_tasks();
+  void record_transmission(const IndexSet& recipients, const Frame& envelope);
+  void request_receipts();
+  void handle_receipt(LogPosition position, IndexRange nodes);
+  std::optional<NodeIndex> find_pending_node(const Entry& entry, NodeIndex first_node) const;
+  void erase_handled_entries();
+  void resend_entries();
   void forward_envelope(const IndexSet& recipients, const Frame& envelope);
 
   Mesh& mesh_;
-  LogReplicator replicator_;
+  RecordStore& records_;
   Dispatcher<> dispatcher_;
   Dispatcher<> relay_dispatcher_;
   LogPosition last_position_;  // the last one announced (root) or handled (node)
-  LogPosition checkpoint_position_;
-  bool is_checkpoint_open_ = false;
-  Log sent_entries_;
-  std::vector<std::pair<LogEntry, Durability>> held_entries_;
+  ReceiptRelay receipts_;
+
+  // The rest is root only.
+  std::vector<Entry> sent_entries_;
+  std::vector<Entry> held_entries_;
   IndexSet held_recipients_;
-  LogPosition last_durable_position_;
-  std::deque<std::pair<LogPosition, std::function<void()>>> held_tasks_;
-  size_t bytes_since_checkpoint_ = 0;
-  size_t backlog_bytes_ = 0;
-  size_t checkpoint_backlog_bytes_ = 0;  // the part that the open checkpoint will trim
+  // A node that has handled an announcement of this term ignores those of earlier terms, so none is
+  // sent before the commit that settles which of those exist.
+  BatchNumber first_batch_ = 0;
+  std::vector<LogPosition> handled_positions_;  // by node
+  std::deque<std::pair<BatchNumber, std::function<void()>>> held_tasks_;
+  // Of the announcements that were sent after the last ReceiptRequest.
+  IndexSet unrequested_nodes_;
+  size_t unrequested_bytes_ = 0;
+  Timer request_timer_{mesh_.get_scheduler()};
+  Timer erase_timer_{mesh_.get_scheduler()};
 };
 
 }  // namespace banyan

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "core/collectives/announcer.hpp"
-#include "core/collectives/log_collector.hpp"
 #include "core/collectives/record_store.hpp"
 #include "core/collectives/reducer.hpp"
 #include "core/collectives/reporter.hpp"
@@ -13,17 +12,31 @@ struct ControlTree {
   explicit ControlTree(Mesh& mesh)
       : mesh(mesh),
         reducer(mesh),
-        announcer(mesh, reducer),
-        reporter(mesh, announcer),
-        log_collector(mesh, announcer),
-        records(mesh, announcer) {}
+        records(mesh),
+        announcer(mesh, records),
+        reporter(mesh, announcer) {}
+
+  // On a new root, before the first frame is delivered. Ballots and reports wait until
+  // `on_restored` has returned, and `on_resumed` follows them.
+  void recover_state(std::function<void()> on_restored, std::function<void()> on_resumed) {
+    reducer.hold_ballots();
+    reporter.hold_reports();
+    records.restore_records(
+        [this, on_restored = std::move(on_restored), on_resumed = std::move(on_resumed)] {
+          announcer.restore_announcements();
+          on_restored();
+          // Reports first: a job's last ballot must find all its failures recorded.
+          reporter.release_reports();
+          reducer.release_ballots();
+          on_resumed();
+        });
+  }
 
   Mesh& mesh;
   Reducer reducer;
+  RecordStore records;
   Announcer announcer;
   Reporter reporter;
-  LogCollector log_collector;
-  RecordStore records;
 };
 
 }  // namespace banyan

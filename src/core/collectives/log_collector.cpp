@@ -1,68 +1,152 @@
 #include "core/collectives/log_collector.hpp"
 
 namespace banyan {
+namespace {
 
-LogCollector::LogCollector(Mesh& mesh, Announcer& announcer)
-    : mesh_(mesh), announcer_(announcer), view_timer_(mesh.get_scheduler()) {
+constexpr uint32_t kPageBytes = 1U << 20;
+// After this long without a segment, up to kMaxRequestCount further nodes are asked for one.
+constexpr std::chrono::milliseconds kRequestTimeout{100};
+constexpr size_t kMaxRequestCount = 8;
+
+}  // namespace
+
+LogCollector::LogCollector(Mesh& mesh, LogReplicator& replicator)
+    : mesh_(mesh), replicator_(replicator) {
   if (!mesh.get_node_table().is_resident()) return;
-  mesh.get_dispatcher().add_handler<wire::LoggedAnnouncement>(
-      [this](const Sender& sender, const wire::LoggedAnnouncement& entry, const Frame& frame) {
-        if (sender.view_epoch == mesh_.get_view().epoch) add_entry(entry.log_term(), frame);
+  auto& dispatcher = mesh.get_dispatcher();
+  if (!mesh.is_root()) {
+    dispatcher.add_handler<wire::LogPageRequest>(
+        [this](const Sender&, const wire::LogPageRequest& request) { send_page(request); });
+    return;
+  }
+  dispatcher.add_handler<wire::LogSegmentT>(
+      [this](const Sender& sender, const wire::LogSegmentT& header, const Frame& frame) {
+        handle_segment(sender.node,
+                       LogSegment::from_wire(header, frame, mesh_.get_scheduler().get_time()));
       });
-  mesh.get_dispatcher().add_handler<wire::LogEndT>(
-      [this](const Sender& sender, const wire::LogEndT& end) {
-        if (sender.view_epoch == mesh_.get_view().epoch) end_log(end);
+  dispatcher.add_handler<wire::LogPageEnd>(
+      [this](const Sender& sender, const wire::LogPageEnd& end) {
+        handle_page_end(sender.node, end.next_index());
       });
-  mesh.add_view_observer([this](const IndexSet&) {
-    forwarded_entries_.clear();
-    // Deferred, so that a LogEnd follows the reports that the other observers send again.
-    view_timer_.start({}, [this] { mesh_.is_root() ? adopt_log_if_complete() : send_log(); });
+}
+
+void LogCollector::collect_log(Completion on_collected) {
+  on_collected_ = std::move(on_collected);
+  replicator_.collect_summaries([this](const LogSummary& summary, const IndexSet& nodes) {
+    if (!on_collected_) return;
+    holders_[summary] |= nodes;
+    if (requested_nodes_.empty()) start_reading();
   });
 }
 
-void LogCollector::send_log() {
-  const LogReplicator& replicator = announcer_.get_replicator();
-  const Term log_term = replicator.get_log_term();
-  if (log_term == mesh_.get_view().get_term()) return;
-  for (const LogEntry& entry : replicator.get_log()) {
-    add_entry(log_term, make_frame(wire::LoggedAnnouncementT{.log_term = log_term},
-                                   encode_frame(entry.envelope)));
+std::map<LogSummary, IndexSet> LogCollector::find_adoptable_logs() const {
+  const IndexSet live_nodes = mesh_.get_all_nodes() - mesh_.get_view().dead_nodes;
+  std::map<LogSummary, IndexSet> logs;
+  IndexSet voters;
+  for (const auto& [summary, nodes] : holders_) {
+    voters |= nodes;
+    const bool is_empty = summary == LogSummary{};
+    const uint32_t node_count = is_empty ? mesh_.get_all_nodes().size() : summary.live_node_count;
+    const bool has_majority = 2 * voters.size() > node_count || voters.contains(live_nodes);
+    if (has_majority && (is_empty || summary.first_index != 0) && !(nodes & live_nodes).empty()) {
+      logs.emplace(summary, nodes & live_nodes);
+    }
   }
-  end_log({.node = mesh_.get_self(),
-           .log_term = log_term,
-           .dead_node_count = replicator.get_log_dead_node_count()});
+  return logs;
 }
 
-void LogCollector::add_entry(Term log_term, const Frame& frame) {
-  const auto entry = LogEntry::from_wire(frame.payload);
-  if (!entry) return;
-  if (!mesh_.is_root() && forwarded_entries_.emplace(log_term, entry->position).second) {
-    mesh_.send_frame(mesh_.get_control_parent(), Channel::kControl, frame);
+// The lowest node probably hosts this root.
+void LogCollector::start_reading() {
+  const auto logs = find_adoptable_logs();
+  if (logs.empty()) return;
+  const auto& [summary, nodes] =
+      *std::ranges::min_element(logs, {}, [](const auto& log) { return log.second.find_next(0); });
+  if (summary.first_index == 0) {
+    finish_collection({});
+  } else {
+    request_page(nodes.get_ranges().front().first, summary, kPageBytes);
   }
-  if (on_adopted_) merged_logs_[log_term].try_emplace(entry->position, *entry);
 }
 
-void LogCollector::end_log(const wire::LogEndT& end) {
-  if (!mesh_.is_root()) {
-    mesh_.send_frame(mesh_.get_control_parent(), Channel::kControl, make_frame(end));
+void LogCollector::request_page(NodeIndex node, const LogSummary& summary, uint32_t page_bytes) {
+  requested_nodes_.emplace(node, summary);
+  const wire::LogPageRequestT request{
+      .first_index = summary.first_index + received_segments_[summary].size(),
+      .page_bytes = page_bytes};
+  mesh_.send_frame(node, Channel::kControl, make_frame(request));
+  start_request_timer();
+}
+
+void LogCollector::start_request_timer() {
+  request_timer_.start(kRequestTimeout, [this] { request_other_nodes(); });
+}
+
+void LogCollector::request_other_nodes() {
+  std::vector<std::pair<NodeIndex, LogSummary>> candidates;
+  for (const auto& [summary, nodes] : find_adoptable_logs()) {
+    if (summary.first_index == 0) {
+      finish_collection({});
+      return;
+    }
+    for (const NodeIndex node : nodes.to_vector()) {
+      if (!requested_nodes_.contains(node)) candidates.emplace_back(node, summary);
+    }
+  }
+  const size_t request_count =
+      std::min({requested_nodes_.size() + 1, kMaxRequestCount, candidates.size()});
+  for (size_t index = 0; index < request_count; ++index) {
+    const auto& [node, summary] = candidates[index * candidates.size() / request_count];
+    request_page(node, summary, /*page_bytes=*/1);
+  }
+  start_request_timer();
+}
+
+// No node's log changes during the collection.
+void LogCollector::handle_segment(NodeIndex sender, LogSegment segment) {
+  const auto request = requested_nodes_.find(sender);
+  if (request == requested_nodes_.end()) return;
+  const LogSummary& summary = request->second;
+  std::vector<LogSegment>& segments = received_segments_.at(summary);
+  if (segment.header.index != summary.first_index + segments.size()) return;
+  segments.push_back(std::move(segment));
+  start_request_timer();
+  if (segments.back().header.index == summary.position.sequence) {
+    finish_collection(std::exchange(segments, {}));
+  }
+}
+
+void LogCollector::handle_page_end(NodeIndex sender, uint64_t next_index) {
+  const auto request = requested_nodes_.find(sender);
+  if (request == requested_nodes_.end()) return;
+  const LogSummary summary = request->second;
+  if (next_index != summary.first_index + received_segments_.at(summary).size()) {
+    requested_nodes_.erase(request);  // another node is ahead, and this one may be asked again
     return;
   }
-  collected_nodes_.insert(end.node);
-  newest_log_ = std::max(newest_log_, {end.log_term, end.dead_node_count});
-  adopt_log_if_complete();
+  requested_nodes_.clear();
+  request_page(sender, summary, kPageBytes);
 }
 
-void LogCollector::adopt_log_if_complete() {
-  const auto [log_term, dead_node_count] = newest_log_;
-  const bool has_majority =
-      2 * collected_nodes_.size() > mesh_.get_node_table().get_node_count() - dead_node_count;
-  const IndexSet live_nodes = mesh_.get_all_nodes() - mesh_.get_view().dead_nodes;
-  if (!on_adopted_ || (!has_majority && !collected_nodes_.contains(live_nodes))) return;
-  Log log;
-  for (auto& [position, entry] : merged_logs_[log_term]) log.push_back(std::move(entry));
-  merged_logs_.clear();
-  announcer_.adopt_log(std::move(log));
-  std::exchange(on_adopted_, {})(collected_nodes_ & live_nodes);
+void LogCollector::finish_collection(const std::vector<LogSegment>& segments) {
+  request_timer_.cancel();
+  holders_.clear();
+  received_segments_.clear();
+  requested_nodes_.clear();
+  replicator_.adopt_log(segments);
+  std::exchange(on_collected_, {})(segments);
+}
+
+void LogCollector::send_page(const wire::LogPageRequest& request) {
+  uint64_t index = request.first_index();
+  for (size_t byte_count = 0; byte_count < request.page_bytes(); ++index) {
+    const LogSegment* segment = replicator_.get_log().find_segment(index);
+    if (segment == nullptr) break;
+    const Frame frame = segment->to_frame(mesh_.get_scheduler().get_time());
+    byte_count += get_encoded_size(frame);
+    mesh_.send_frame(kRootNode, Channel::kControl, frame);
+  }
+  mesh_.send_frame(kRootNode, Channel::kControl,
+                   make_frame(wire::LogPageEndT{.next_index = index}));
 }
 
 }  // namespace banyan

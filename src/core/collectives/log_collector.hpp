@@ -1,47 +1,48 @@
-// Brings the replicated log (log_replicator.hpp) to a new root.
+// Brings the replicated log to a new root.
 //
-// A node sends its log up the control tree, then a LogEnd, and repeats both after a view change
-// until the new root has written its log. A relay forwards each entry once per view.
+// The nodes' summaries arrive merged (log_replicator.hpp). A log may be adopted once it is at least
+// as new as those of more than half of the nodes that were live when it was written. They meet the
+// quorum of every batch that was committed then or later, so it has every committed batch.
 //
-// The root adopts the longest log of the highest term. It waits for more than half of the nodes
-// that were live when that log was written. They meet the quorum of every batch that was committed
-// then or later, so the adopted log has every committed entry. Only a LogEnd raises that term:
-// the entries that precede it may be a prefix that lacks committed ones.
+// The root reads the log one page at a time from one of its holders. If nothing arrives, it changes
+// to the first other holder of such a log that answers.
 #pragma once
 
 #include <map>
-#include <set>
 
-#include "core/collectives/announcer.hpp"
+#include "core/collectives/log_replicator.hpp"
 
 namespace banyan {
 
 class LogCollector {
  public:
-  // `nodes` have sent their logs.
-  using Completion = std::function<void(const IndexSet& nodes)>;
+  // `segments` are the snapshot of the adopted log.
+  using Completion = std::function<void(const std::vector<LogSegment>& segments)>;
 
-  LogCollector(Mesh& mesh, Announcer& announcer);
+  LogCollector(Mesh& mesh, LogReplicator& replicator);
 
-  // On a new root. `on_adopted` runs once the Announcer has adopted the log.
-  void collect_logs(Completion on_adopted) { on_adopted_ = std::move(on_adopted); }
+  // On a new root, before the first frame is delivered.
+  void collect_log(Completion on_collected);
 
  private:
-  void send_log();
-  void add_entry(Term log_term, const Frame& frame);
-  void end_log(const wire::LogEndT& end);
-  void adopt_log_if_complete();
+  // The live holders of each log that may be adopted.
+  std::map<LogSummary, IndexSet> find_adoptable_logs() const;
+  void start_reading();
+  void request_page(NodeIndex node, const LogSummary& summary, uint32_t page_bytes);
+  void start_request_timer();
+  void request_other_nodes();
+  void handle_segment(NodeIndex sender, LogSegment segment);
+  void handle_page_end(NodeIndex sender, uint64_t next_index);
+  void finish_collection(const std::vector<LogSegment>& segments);
+  void send_page(const wire::LogPageRequest& request);
 
   Mesh& mesh_;
-  Announcer& announcer_;
-  Timer view_timer_;
-  // On nodes, in the current view; by log term.
-  std::set<std::pair<Term, LogPosition>> forwarded_entries_;
-  Completion on_adopted_;
-  IndexSet collected_nodes_;
-  // The greatest log_term and dead_node_count of a LogEnd.
-  std::pair<Term, uint32_t> newest_log_;
-  std::map<Term, std::map<LogPosition, LogEntry>> merged_logs_;
+  LogReplicator& replicator_;
+  Completion on_collected_;
+  std::map<LogSummary, IndexSet> holders_;
+  std::map<LogSummary, std::vector<LogSegment>> received_segments_;
+  std::map<NodeIndex, LogSummary> requested_nodes_;  // since the last page, with their logs
+  Timer request_timer_{mesh_.get_scheduler()};
 };
 
 }  // namespace banyan

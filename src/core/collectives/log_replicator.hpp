@@ -1,59 +1,84 @@
-// The write-ahead log of a resident tree: every node stores the root's durable announcements.
+// Copies the root's log (segment_log.hpp) to every node of a resident tree.
 //
-//   down  LogAppend..., LogBatchEnd  to all nodes; a view's first batch replaces the whole log
-//   up    LogAcknowledgement         the nodes of a subtree that hold the batch
+//   down  LogSegment          each process sends each child what that child lacks, within a window
+//   up    LogAcknowledgement  the sender's next index, and the merged summaries of its subtree's
+//   logs
 //
-// A batch is committed once a quorum holds it, so a silent node delays nothing. One batch is open
-// at a time, and the entries that arrive meanwhile share the next one.
+// A batch is committed once a quorum holds it, so a silent node delays nothing and costs its parent
+// one window. A new view resends no segment: it only makes each node acknowledge again. The same
+// summaries tell a new root where the newest log is (log_collector.hpp).
 #pragma once
 
-#include "core/collectives/log_entry.hpp"
+#include <map>
+#include <set>
+
+#include "core/collectives/segment_log.hpp"
 #include "core/mesh/mesh.hpp"
 
 namespace banyan {
 
 class LogReplicator {
  public:
-  // `on_committed` runs on the root when get_committed_position may have advanced.
+  using SummaryHandler = std::function<void(const LogSummary&, const IndexSet& nodes)>;
+
+  // Before compression.
+  static constexpr size_t kSegmentBytes = size_t{64} << 10;
+  // A child is sent no segment while this much is unacknowledged.
+  static constexpr size_t kWindowBytes = size_t{256} << 10;
+
+  // `on_committed` runs on the root when the open batch is committed.
   LogReplicator(Mesh& mesh, std::function<void()> on_committed);
 
-  // These five are root only.
-  void append_entry(LogEntry entry);
-  // On a new root, before append_entry: continues the log of the previous roots.
-  void adopt_log(Log log);
-  // Every live recipient has handled the entries up to `position`.
-  void set_stable_position(LogPosition position);
-  LogPosition get_committed_position() const { return committed_position_; }
-  bool has_unsent_entries() const { return !staged_entries_.empty(); }
+  // Root only, while no batch is open. first_index is as in wire::LogSegment.
+  void append_batch(const Bytes& content, uint64_t first_index);
+  bool has_open_batch() const { return open_position_.has_value(); }
+  // On the root: the index of the next batch's first segment.
+  uint64_t get_next_index() const { return next_index_; }
 
-  const Log& get_log() const { return log_; }
-  // Both describe the view in which this process last wrote its log.
-  Term get_log_term() const { return log_term_; }
-  uint32_t get_log_dead_node_count() const { return log_dead_node_count_; }
+  // On a new root: `handler` gets the nodes' summaries until the first call of append_batch.
+  void collect_summaries(SummaryHandler handler) { summary_handler_ = std::move(handler); }
+  // On a new root: continues the log of the previous roots. `segments` are a snapshot.
+  void adopt_log(const std::vector<LogSegment>& segments);
+  const SegmentLog& get_log() const { return log_; }
 
  private:
-  void handle_view_change();
-  void schedule_batch();
-  void send_batch();
-  void store_batch(const wire::LogBatchEnd& end);
-  void add_holders(const IndexSet& nodes);
+  struct Follower {
+    uint64_t next_index = 1;
+    // The index and size of each unacknowledged segment.
+    std::deque<std::pair<uint64_t, size_t>> window;
+    size_t window_bytes = 0;
+  };
+
+  void handle_view_change(const IndexSet& newly_dead_nodes);
+  void handle_segment(NodeIndex sender, const wire::LogSegmentT& header, const Frame& frame);
+  void handle_acknowledgement(NodeIndex sender, const wire::LogAcknowledgementT& acknowledgement);
+  void send_segments(NodeIndex child, Follower& follower);
+  void report_summary();
+  void add_holders(const LogSummary& summary, const IndexSet& nodes);
+  void schedule_acknowledgement();
   void send_acknowledgement();
-  void send_to_children(const Frame& frame);
+  void report_next_index();
 
   Mesh& mesh_;
   std::function<void()> on_committed_;
-  Log log_;
-  // The next batch: unsent on the root, and awaiting its LogBatchEnd on a node.
-  Log staged_entries_;
-  bool is_first_batch_of_view_ = false;
-  Term log_term_ = 0;
-  uint32_t log_dead_node_count_ = 0;
-  uint64_t batch_number_ = 0;
-  IndexSet holders_;                                // of that batch
-  std::optional<LogPosition> open_batch_position_;  // of its last entry, until the commit
-  LogPosition committed_position_;
-  LogPosition stable_position_;
-  Timer timer_;  // for the root's next batch or a node's next acknowledgement
+  SummaryHandler summary_handler_;
+  SegmentLog log_;
+  // Below next_index_, log_ equals the current root's log.
+  uint64_t next_index_ = 1;
+  // False from a new term until its root's first segment: that root may be reading the logs.
+  bool is_serving_ = true;
+  std::map<NodeIndex, Follower> followers_;  // the children whose next index is known
+
+  // On the root.
+  std::optional<LogPosition> open_position_;
+  IndexSet holders_;
+
+  // On nodes.
+  std::map<LogSummary, IndexSet> unsent_summaries_;
+  std::set<NodeIndex> pending_children_;  // whose subtrees have not reported this node's last batch
+  NodeIndex parent_ = kRootNode;
+  Timer view_timer_{mesh_.get_scheduler()};
+  Timer acknowledgement_timer_{mesh_.get_scheduler()};
 };
 
 }  // namespace banyan

@@ -1,41 +1,69 @@
 #include "core/collectives/record_store.hpp"
 
+#include "core/base/compression.hpp"
+
 namespace banyan {
 namespace {
 
-constexpr uint32_t kPageBytes = 1U << 20;
-// After this long without a record, up to kMaxRequestCount further nodes are asked for one.
-constexpr std::chrono::milliseconds kRequestTimeout{100};
-constexpr size_t kMaxRequestCount = 8;
+// Until a change that nothing waits for is written.
+constexpr std::chrono::milliseconds kWriteDelay{100};
+// Bulk updates of one batch: to each child of the root, and to all of them together.
+constexpr size_t kMaxBacklogBytes = size_t{256} << 10;
+constexpr size_t kMaxTotalBacklogBytes = size_t{8} << 20;
+// About the size of a RecordUpdate without its key and payload.
+constexpr size_t kUpdateOverheadBytes = 64;
+
+size_t get_update_size(const std::string& key, const Frame& frame) {
+  return kUpdateOverheadBytes + key.size() + get_encoded_size(frame);
+}
+
+Bytes get_content(const LogSegment& segment) {
+  if (segment.payload.size() == segment.header.content_size) return segment.payload;
+  return decompress_bytes(segment.payload.get_span(), segment.header.content_size).value();
+}
 
 }  // namespace
 
-RecordStore::RecordStore(Mesh& mesh, Announcer& announcer) : mesh_(mesh), announcer_(announcer) {
-  if (!mesh.get_node_table().is_resident()) return;
-  announcer.get_dispatcher().add_handler<wire::RecordUpdateT>(
-      [this](const wire::RecordUpdateT& update, const Frame& frame) {
-        apply_update(update, frame.payload);
-      });
-  announcer.get_dispatcher().add_handler<wire::RecordRequestT>(
-      [this](const wire::RecordRequestT& request) { send_page(request); });
-  mesh.get_dispatcher().add_handler<wire::RecordUpdateT>(
-      [this](const Sender&, const wire::RecordUpdateT& update, const Frame& frame) {
-        if (!fetch_) return;
-        apply_update(update, frame.payload);
-        start_request_timer();
-      });
-  mesh.get_dispatcher().add_handler<wire::RecordsEndT>(
-      [this](const Sender& sender, const wire::RecordsEndT& end) {
-        if (fetch_) end_page(sender.node, end.next_key);
-      });
+RecordStore::RecordStore(Mesh& mesh)
+    : mesh_(mesh), replicator_(mesh, [this] { handle_commit(); }), collector_(mesh, replicator_) {
+  if (!mesh.is_root()) return;
+  handle_view_change({});
+  mesh.add_view_observer(std::bind_front(&RecordStore::handle_view_change, this));
+}
+
+void RecordStore::handle_view_change(const IndexSet& newly_dead_nodes) {
+  const size_t child_count = mesh_.get_control_children(mesh_.get_all_nodes()).size();
+  max_backlog_bytes_ =
+      std::min(kMaxBacklogBytes, kMaxTotalBacklogBytes / std::max<size_t>(child_count, 1));
+  // The batch lowers the majority that a new root waits for.
+  if (!newly_dead_nodes.empty()) request_batch();
 }
 
 void RecordStore::set_record(const std::string& key, const Frame& frame) {
-  announce_update(key, encode_frame(frame));
+  const auto [entry, is_new] =
+      records_.try_emplace(key, Record{.creation_time = mesh_.get_scheduler().get_time()});
+  if (!is_new) remove_value(key, entry->second);
+  entry->second.frame = copy_frame(frame);
+  record_bytes_ += get_update_size(key, frame);
+  if (!mesh_.get_node_table().is_resident()) return;
+  awaited_batch_ = written_batch_ + 1;
+  mark_changed(key, get_update_size(key, frame));
 }
 
 void RecordStore::erase_record(const std::string& key) {
-  if (records_.contains(key)) announce_update(key, {});
+  if (records_.contains(key) && mesh_.get_node_table().is_resident()) {
+    awaited_batch_ = written_batch_ + 1;
+  }
+  discard_record(key);
+}
+
+void RecordStore::discard_record(const std::string& key) {
+  auto entry = records_.extract(key);
+  if (!entry) return;
+  remove_value(entry.key(), entry.mapped());
+  if (mesh_.get_node_table().is_resident()) {
+    mark_changed(entry.key(), get_update_size(entry.key(), {}));
+  }
 }
 
 const Frame* RecordStore::find_record(const std::string& key) const {
@@ -43,78 +71,127 @@ const Frame* RecordStore::find_record(const std::string& key) const {
   return entry == records_.end() ? nullptr : &entry->second.frame;
 }
 
-void RecordStore::announce_update(const std::string& key, const Bytes& payload) {
-  const wire::RecordUpdateT update{.key = key};
-  apply_update(update, payload);
-  if (!mesh_.get_node_table().is_resident()) return;
-  announcer_.announce_frame(mesh_.get_all_nodes(), make_frame(update, payload));
+void RecordStore::remove_value(const std::string& key, Record& record) {
+  record_bytes_ -= get_update_size(key, record.frame);
+  if (record.log_index != 0) keys_by_log_index_.erase({std::exchange(record.log_index, 0), key});
 }
 
-void RecordStore::apply_update(const wire::RecordUpdateT& update, const Bytes& payload) {
-  const auto frame = decode_frame(payload);
-  if (!frame) {
-    records_.erase(update.key);
-    return;
-  }
-  const TimePoint creation_time = mesh_.get_scheduler().get_time() - Duration(update.age_us);
-  records_.try_emplace(update.key, Record{.creation_time = creation_time}).first->second.frame =
-      copy_frame(*frame);
-}
-
-void RecordStore::fetch_records(const IndexSet& nodes, std::function<void()> on_fetched) {
-  fetch_ = Fetch{.nodes = nodes, .on_fetched = std::move(on_fetched)};
-  if (const auto node = nodes.find_next(0)) {
-    request_page(IndexSet::from_indexes({*node}), kPageBytes);
+void RecordStore::mark_changed(const std::string& key, size_t size_bytes) {
+  changed_keys_.insert(key);
+  changed_bytes_ += size_bytes;
+  if (is_backlog_full()) {
+    request_batch();
+  } else {
+    delay_timer_.start_unless_pending(kWriteDelay, [this] { request_batch(); });
   }
 }
 
-void RecordStore::request_page(const IndexSet& recipients, uint32_t page_bytes) {
-  fetch_->requested_nodes |= recipients;
-  announcer_.announce_frame(
-      recipients,
-      make_frame(wire::RecordRequestT{.first_key = fetch_->first_key, .page_bytes = page_bytes}),
-      Durability::kTransient);
-  start_request_timer();
+BatchNumber RecordStore::request_commit() {
+  if (awaited_batch_ > written_batch_) request_batch();
+  return awaited_batch_;
 }
 
-void RecordStore::start_request_timer() {
-  request_timer_.start(kRequestTimeout, [this] {
-    const auto candidates = (fetch_->nodes - fetch_->requested_nodes).to_vector();
-    if (candidates.empty()) return;
-    const size_t request_count =
-        std::min<size_t>(fetch_->requested_nodes.size() + 1, kMaxRequestCount);
-    IndexSet recipients;
-    for (size_t index = 0; index < request_count; ++index) {
-      recipients.insert(candidates[index * candidates.size() / request_count]);
+BatchNumber RecordStore::request_batch() {
+  if (!mesh_.get_node_table().is_resident()) return 0;
+  is_batch_due_ = true;
+  schedule_batch();
+  return written_batch_ + 1;
+}
+
+void RecordStore::schedule_batch() {
+  if (!is_batch_due_ || is_restoring_ || replicator_.has_open_batch()) return;
+  batch_timer_.start_unless_pending({}, [this] { write_batch(); });
+}
+
+// At most doubles the batch, apart from one record.
+void RecordStore::repeat_oldest_records() {
+  if (log_bytes_ <= 2 * record_bytes_ + kLogSlackBytes) return;
+  for (size_t byte_count = 0; byte_count <= changed_bytes_ && !keys_by_log_index_.empty();) {
+    const std::string key = keys_by_log_index_.extract(keys_by_log_index_.begin()).value().second;
+    byte_count += get_update_size(key, records_.at(key).frame);
+    changed_keys_.insert(key);
+  }
+}
+
+void RecordStore::write_batch() {
+  repeat_oldest_records();
+  const uint64_t log_index = replicator_.get_next_index();
+  const TimePoint now = mesh_.get_scheduler().get_time();
+  std::vector<uint8_t> content;
+  for (const std::string& key : std::exchange(changed_keys_, {})) {
+    wire::RecordUpdateT update{.key = key};
+    Bytes value;
+    if (const auto entry = records_.find(key); entry != records_.end()) {
+      Record& record = entry->second;
+      record.log_index = log_index;
+      keys_by_log_index_.emplace(log_index, key);
+      update.age_us = (now - record.creation_time).count();
+      value = encode_frame(record.frame);
     }
-    request_page(recipients, /*page_bytes=*/1);
-  });
+    const Frame frame = make_frame(update, std::move(value));
+    const size_t offset = content.size();
+    content.resize(offset + get_encoded_size(frame));
+    encode_frame(frame, content.data() + offset);
+  }
+  // An empty batch has a size too, so that a series of them is compacted.
+  batch_sizes_.emplace_back(log_index, kUpdateOverheadBytes + content.size());
+  log_bytes_ += batch_sizes_.back().second;
+  // Only committed segments may precede a snapshot: a node that lacks them discards its log.
+  const uint64_t first_index =
+      std::min(keys_by_log_index_.empty() ? log_index : keys_by_log_index_.begin()->first,
+               get_log().get_committed_index() + 1);
+  for (; batch_sizes_.front().first < first_index; batch_sizes_.pop_front()) {
+    log_bytes_ -= batch_sizes_.front().second;
+  }
+  changed_bytes_ = 0;
+  is_batch_due_ = false;
+  delay_timer_.cancel();
+  ++written_batch_;
+  replicator_.append_batch(Bytes::move_from(std::move(content)), first_index);
 }
 
-// No record changes during the fetch, so the pages of all nodes are equal.
-void RecordStore::end_page(NodeIndex sender, const std::string& next_key) {
-  if (next_key.empty()) {
-    request_timer_.cancel();
-    std::exchange(fetch_, std::nullopt)->on_fetched();
-  } else if (next_key > fetch_->first_key) {
-    fetch_->first_key = next_key;
-    fetch_->requested_nodes = {};
-    request_page(IndexSet::from_indexes({sender}), kPageBytes);
-  }
+void RecordStore::handle_commit() {
+  committed_batch_ = written_batch_;
+  schedule_batch();
+  if (commit_handler_) commit_handler_();
 }
 
-void RecordStore::send_page(const wire::RecordRequestT& request) {
-  auto entry = records_.lower_bound(request.first_key);
-  for (size_t byte_count = 0; entry != records_.end() && byte_count < request.page_bytes; ++entry) {
-    const auto& [key, record] = *entry;
-    const Duration age = mesh_.get_scheduler().get_time() - record.creation_time;
-    const wire::RecordUpdateT update{.key = key, .age_us = static_cast<uint64_t>(age.count())};
-    const Frame frame = make_frame(update, encode_frame(record.frame));
-    byte_count += get_encoded_size(frame);
-    mesh_.send_frame(kRootNode, Channel::kControl, frame);
+void RecordStore::restore_records(std::function<void()> on_restored) {
+  is_restoring_ = true;
+  // The adopted log is committed only with this root's first batch.
+  awaited_batch_ = request_batch();
+  collector_.collect_log(
+      [this, on_restored = std::move(on_restored)](const std::vector<LogSegment>& segments) {
+        std::vector<uint8_t> content;
+        uint64_t log_index = segments.empty() ? 0 : segments.front().header.index;
+        for (const LogSegment& segment : segments) {
+          const Bytes part = get_content(segment);
+          content.insert(content.end(), part.data(), part.data() + part.size());
+          if (!segment.ends_batch()) continue;
+          replay_batch(std::exchange(log_index, segment.header.index + 1),
+                       Bytes::move_from(std::exchange(content, {})), segment.write_time);
+        }
+        is_restoring_ = false;
+        schedule_batch();
+        on_restored();
+      });
+}
+
+void RecordStore::replay_batch(uint64_t log_index, const Bytes& content, TimePoint write_time) {
+  batch_sizes_.emplace_back(log_index, kUpdateOverheadBytes + content.size());
+  log_bytes_ += batch_sizes_.back().second;
+  for (size_t offset = 0; offset < content.size();) {
+    const Frame frame = decode_frame(content.get_slice(offset, content.size() - offset)).value();
+    offset += get_encoded_size(frame);
+    const auto update = unpack_header<wire::RecordUpdateT>(frame).value();
+    if (auto entry = records_.extract(update.key)) remove_value(update.key, entry.mapped());
+    const auto value = decode_frame(frame.payload);
+    if (!value) continue;
+    records_.emplace(update.key,
+                     Record{copy_frame(*value), write_time - Duration(update.age_us), log_index});
+    keys_by_log_index_.emplace(log_index, update.key);
+    record_bytes_ += get_update_size(update.key, *value);
   }
-  const wire::RecordsEndT end{.next_key = entry == records_.end() ? "" : entry->first};
-  mesh_.send_frame(kRootNode, Channel::kControl, make_frame(end));
 }
 
 }  // namespace banyan

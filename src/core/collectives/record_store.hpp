@@ -1,17 +1,23 @@
-// The root's state that outlives it: a small map of which every node of a resident tree has a copy.
+// The root's state that outlives it: a map that a resident tree keeps in its replicated log.
 //
-// An update is a durable announcement to all nodes. If any node has handled a later announcement,
-// the update therefore survives the root. A new root reads any node's copy. In a
-// tree that is not resident, only the root has the records.
+// One batch is open at a time. The next one has the last value of each key that has changed
+// meanwhile, so the updates of one task survive a root together or not at all. It is written at
+// once only if something waits for it. Nodes store batches without reading them.
+//
+// While the log is over twice the size of the records, each batch also repeats the oldest records,
+// which frees the log's start. In a tree that is not resident, only the root has the records.
 #pragma once
 
 #include <map>
-#include <optional>
+#include <set>
 #include <string>
 
-#include "core/collectives/announcer.hpp"
+#include "core/collectives/log_collector.hpp"
 
 namespace banyan {
+
+// Counts one root's batches, from 1.
+using BatchNumber = uint64_t;
 
 class RecordStore {
  public:
@@ -19,45 +25,73 @@ class RecordStore {
     Frame frame;
     // When the key was added, on this process's clock.
     TimePoint creation_time;
+    uint64_t log_index = 0;  // the first segment of the batch that has its value; 0 if none has
   };
 
-  RecordStore(Mesh& mesh, Announcer& announcer);
+  // The log may exceed twice the size of the records by this much.
+  static constexpr size_t kLogSlackBytes = size_t{256} << 10;
 
-  // Both root only.
+  explicit RecordStore(Mesh& mesh);
+
+  // All but get_log are root only.
   void set_record(const std::string& key, const Frame& frame);
   void erase_record(const std::string& key);
+  // An erasure that request_commit does not wait for, because the record is harmless to a new root.
+  void discard_record(const std::string& key);
   const Frame* find_record(const std::string& key) const;
   // The time since `key`, which must exist, was added.
   Duration get_age(const std::string& key) const {
     return mesh_.get_scheduler().get_time() - records_.at(key).creation_time;
   }
   const std::map<std::string, Record>& get_records() const { return records_; }
+  size_t get_record_bytes() const { return record_bytes_; }
 
-  // On a new root, once the Announcer has adopted the log. Reads one page at a time from one of
-  // `nodes`, and changes to the first other one that answers if no record arrives.
-  void fetch_records(const IndexSet& nodes, std::function<void()> on_fetched);
+  // Returns the batch whose commit covers the updates so far.
+  BatchNumber request_commit();
+  // Returns a batch that is written after this call.
+  BatchNumber request_batch();
+  bool is_committed(BatchNumber batch) const { return batch <= committed_batch_; }
+  void set_commit_handler(std::function<void()> handler) { commit_handler_ = std::move(handler); }
+  // Bulk updates must wait, so that the next batch does not delay the deaths in it.
+  bool is_backlog_full() const { return changed_bytes_ >= max_backlog_bytes_; }
+
+  // On a new root, before the first frame is delivered: loads the records of the previous roots.
+  void restore_records(std::function<void()> on_restored);
+  const SegmentLog& get_log() const { return replicator_.get_log(); }
 
  private:
-  struct Fetch {
-    IndexSet nodes;
-    std::function<void()> on_fetched;
-    // Both of the current page.
-    std::string first_key;
-    IndexSet requested_nodes;
-  };
-
-  void announce_update(const std::string& key, const Bytes& payload);
-  void apply_update(const wire::RecordUpdateT& update, const Bytes& payload);
-  void request_page(const IndexSet& recipients, uint32_t page_bytes);
-  void start_request_timer();
-  void end_page(NodeIndex sender, const std::string& next_key);
-  void send_page(const wire::RecordRequestT& request);
+  void handle_view_change(const IndexSet& newly_dead_nodes);
+  void remove_value(const std::string& key, Record& record);
+  void mark_changed(const std::string& key, size_t size_bytes);
+  void schedule_batch();
+  void write_batch();
+  void repeat_oldest_records();
+  void handle_commit();
+  void replay_batch(uint64_t log_index, const Bytes& content, TimePoint write_time);
 
   Mesh& mesh_;
-  Announcer& announcer_;
+  LogReplicator replicator_;
+  LogCollector collector_;
   std::map<std::string, Record> records_;
-  std::optional<Fetch> fetch_;
-  Timer request_timer_{mesh_.get_scheduler()};
+  std::set<std::pair<uint64_t, std::string>> keys_by_log_index_;
+  size_t record_bytes_ = 0;
+  // The first segment and uncompressed size of each batch in the snapshot.
+  std::deque<std::pair<uint64_t, size_t>> batch_sizes_;
+  size_t log_bytes_ = 0;
+
+  // These three describe the next batch.
+  std::set<std::string> changed_keys_;
+  size_t changed_bytes_ = 0;
+  bool is_batch_due_ = false;
+
+  size_t max_backlog_bytes_ = 0;
+  bool is_restoring_ = false;
+  BatchNumber written_batch_ = 0;
+  BatchNumber awaited_batch_ = 0;  // the last one with a change that request_commit waits for
+  BatchNumber committed_batch_ = 0;
+  std::function<void()> commit_handler_;
+  Timer batch_timer_{mesh_.get_scheduler()};
+  Timer delay_timer_{mesh_.get_scheduler()};
 };
 
 }  // namespace banyan

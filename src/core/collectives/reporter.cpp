@@ -26,7 +26,8 @@ uint64_t Reporter::send_report(const Frame& frame, Lane lane) {
   const wire::ReportT report{
       .lane = static_cast<uint8_t>(lane),
       .origin = mesh_.get_self(),
-      .sequence = state.acknowledged_sequence + state.unacknowledged.size() + 1};
+      .sequence = state.acknowledged_sequence + state.unacknowledged.size() + 1,
+      .acknowledged_sequence = state.acknowledged_sequence};
   state.unacknowledged.push_back(
       {make_frame(report, encode_frame(frame)), mesh_.get_scheduler().get_time()});
   const Frame& envelope = state.unacknowledged.back().frame;
@@ -46,8 +47,7 @@ bool Reporter::is_routable(const Sender& sender, uint8_t lane, NodeIndex origin)
     return false;
   }
   if (Lane{lane} == Lane::kEvents) return sender.view_epoch == view.epoch;
-  return Lane{lane} == Lane::kOutput && sender.dead_node_count == view.dead_nodes.size() &&
-         get_epoch_term(sender.view_epoch) == view.get_term();
+  return Lane{lane} == Lane::kOutput && get_epoch_term(sender.view_epoch) == view.get_term();
 }
 
 void Reporter::route_frame(Lane lane, NodeIndex destination, const Frame& frame) {
@@ -67,7 +67,8 @@ void Reporter::handle_report(const wire::Report& report, const Frame& envelope) 
   state.origins_to_acknowledge.insert(report.origin());
   acknowledgement_timer_.start_unless_pending({}, [this] { send_acknowledgements(); });
   uint64_t& handled_sequence =
-      state.handled_sequences.try_emplace(report.origin(), report.sequence() - 1).first->second;
+      state.handled_sequences.try_emplace(report.origin(), report.acknowledged_sequence())
+          .first->second;
   if (report.sequence() != handled_sequence + 1) return;
   ++handled_sequence;
   auto frame = decode_frame(envelope.payload);
@@ -149,6 +150,7 @@ void Reporter::resend_reports(Lane lane) {
   for (const auto& [envelope, send_time] : get_state(lane).unacknowledged) {
     wire::ReportT report = unpack_header<wire::ReportT>(envelope).value();
     report.age_us = std::min<int64_t>((now - send_time).count(), UINT32_MAX);
+    report.acknowledged_sequence = get_state(lane).acknowledged_sequence;
     route_frame(lane, kRootNode, make_frame(report, envelope.payload));
   }
 }

@@ -9,7 +9,7 @@
 // In a resident tree a new root continues every job (job_recovery.cpp, stdio_relay.hpp).
 #pragma once
 
-#include "core/collectives/announcer.hpp"
+#include "core/collectives/reducer.hpp"
 #include "core/job/job_table.hpp"
 #include "wire/job_generated.h"
 #include "wire/launcher_generated.h"

@@ -33,6 +33,10 @@ void JobCoordinator::save_record(Run& run) {
   record.is_end_requested = run.is_end_requested;
   record.launch_timeout_us = run.launch_timeout.count();
   tree_.records.set_record(get_record_key(run.job.id), make_frame(record));
+  // No node may have a job that a new root would not know of.
+  if (run.phase == Phase::kPreparing) {
+    tree_.announcer.hold_until_commit(run.job.map.get_all_nodes());
+  }
 }
 
 // Runs once per commit, so failures on many nodes share one update of the record.

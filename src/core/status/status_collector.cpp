@@ -40,6 +40,8 @@ void StatusCollector::start_query() {
   // An answer to an earlier root must not match.
   query_id_ = std::max(query_id_, get_first_epoch(view.get_term())) + 1;
   pending_nodes_ = tree_.mesh.get_all_nodes() - view.dead_nodes;
+  // `banyan start` takes the answers as proof that the tree's description is committed.
+  tree_.announcer.hold_until_commit(tree_.mesh.get_all_nodes());
   tree_.announcer.announce_frame(tree_.mesh.get_all_nodes(),
                                  make_frame(wire::NodeStatusQueryT{.query_id = query_id_}),
                                  Durability::kTransient);

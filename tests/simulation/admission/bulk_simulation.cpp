@@ -7,8 +7,8 @@ namespace banyan::simulation::admission {
 namespace {
 
 constexpr uint32_t kNodeCount = 8;
-constexpr size_t kMaxLogLength = 2048;
-constexpr size_t kMaxLogBytes = size_t{2} << 20;
+// Of the segments that await a commit, which a death's announcement may have to follow.
+constexpr size_t kMaxUncommittedBytes = size_t{2} << 20;
 // Much shorter than the time until a silent node is declared dead.
 constexpr Duration kSingleJobTimeout = 300ms;
 constexpr Duration kDeathTimeout = 10s;
@@ -142,11 +142,14 @@ class BulkSimulation final : public Observer {
 
   void run_for(Duration duration) {
     context_.network.run_for(duration);
-    const Log& log = root_.get_replicated_log();
-    size_t log_bytes = 0;
-    for (const LogEntry& entry : log) log_bytes += get_encoded_size(entry.envelope);
-    if (log.size() > kMaxLogLength || log_bytes > kMaxLogBytes) {
-      report_violation("bulk: the log has {} entries of {} bytes", log.size(), log_bytes);
+    const SegmentLog& log = root_.get_control_tree().records.get_log();
+    size_t uncommitted_bytes = 0;
+    for (uint64_t index = log.get_committed_index() + 1; log.find_segment(index) != nullptr;
+         ++index) {
+      uncommitted_bytes += log.find_segment(index)->header.content_size;
+    }
+    if (uncommitted_bytes > kMaxUncommittedBytes) {
+      report_violation("bulk: {} bytes of the log await a commit", uncommitted_bytes);
     }
     if (context_.get_time() > death_deadline_ &&
         !context_.truth.newest_view.dead_nodes.contains(silent_nodes_)) {

@@ -16,6 +16,8 @@ constexpr Duration kPauseDuration = 2s;
 constexpr uint32_t kFrozenNodeCount = 6;
 constexpr Duration kDeathTimeout = 10s;
 constexpr Duration kProgressTimeout = 10s;
+// It may not depend on how long a node has been silent.
+constexpr size_t kMaxPendingAnnouncementCount = 4096;
 
 // One `banyan run --tree` with a job of one rank.
 struct SingleJobClient {
@@ -57,8 +59,9 @@ class BusySimulation final : public Observer {
       daemons_.emplace_back(context, hosts_, context.network.add_process(), node);
       entries.push_back(daemons_.back().get_process().get_node_entry());
       // The first nodes run the jobs.
-      if (node >= 2 * kClientCount && tree.get_subtree(node).size() > 1)
+      if (node >= 2 * kClientCount && tree.get_subtree(node).size() > 1) {
         inner_nodes_.push_back(node);
+      }
     }
     if (inner_nodes_.size() < kFrozenNodeCount) throw std::invalid_argument("--nodes is too small");
     table_ =
@@ -75,8 +78,9 @@ class BusySimulation final : public Observer {
   void run_to_end() {
     context_.network.run_for(kResidentStartDelay);
     last_result_time_ = context_.get_time();
-    for (uint32_t index = 0; index < kClientCount; ++index)
+    for (uint32_t index = 0; index < kClientCount; ++index) {
       active_clients_.push_back(&submit_job());
+    }
     run_load(kFaultInterval);
     for (uint32_t index = 0; index < kLoadDuration / kFaultInterval; ++index) {
       inject_fault(index);
@@ -123,6 +127,19 @@ class BusySimulation final : public Observer {
     }
   }
 
+  void check_root_memory() {
+    const ControlTree& tree = root_.get_control_tree();
+    size_t log_bytes = 0;
+    for (const LogSegment& segment : tree.records.get_log().get_segments()) {
+      log_bytes += segment.header.content_size;
+    }
+    if (log_bytes > 4 * tree.records.get_record_bytes() + 2 * RecordStore::kLogSlackBytes ||
+        tree.announcer.get_pending_count() > kMaxPendingAnnouncementCount) {
+      report_violation("busy: the root keeps {} bytes of its log and {} announcements", log_bytes,
+                       tree.announcer.get_pending_count());
+    }
+  }
+
   void run_load(Duration duration) {
     const TimePoint end_time = context_.get_time() + duration;
     while (context_.get_time() < end_time) {
@@ -136,6 +153,7 @@ class BusySimulation final : public Observer {
         client->process.crash();
         client = &submit_job();
       }
+      check_root_memory();
       if (context_.get_time() > last_result_time_ + kProgressTimeout) {
         report_violation("busy: no job ends for {} s", to_seconds(kProgressTimeout));
       }

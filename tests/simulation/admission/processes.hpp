@@ -35,9 +35,7 @@ class ResidentRoot final : public TreeProcess {
   bool is_serving() const { return is_serving_ && process_.is_alive(); }
   Term get_term() const { return mesh_->get_view().get_term(); }
   JobQueue& get_queue() { return *queue_; }
-  const Log& get_replicated_log() const {
-    return root_->control_tree.announcer.get_replicator().get_log();
-  }
+  const ControlTree& get_control_tree() const { return root_->control_tree; }
 
  private:
   void flush_events(Checker& checker, const std::function<void(bool)>& on_flushed);

@@ -19,11 +19,11 @@ constexpr Duration kReplacementTimeout = 2s;
 constexpr Duration kMinOutageGap = 300ms;
 // A fault comes at one of these frames, where the protocols change state.
 constexpr std::array kTriggerNames{
-    "JobSpec",        "JobPrepared",       "StartJob",       "JobStarted", "RankOutput",
-    "OutputConsumed", "RankInput",         "InputConsumed",  "SignalJob",  "RanksFailed",
-    "EndJob",         "RanksExited",       "JobDrained",     "RemoveJob",  "JobFinished",
-    "LogAppend",      "LogBatchEnd",       "RecordUpdate",   "JobRefused", "ResendOutput",
-    "ReconnectLater", "RequestsCommitted", "TreeDescription"};
+    "JobSpec",        "JobPrepared",        "StartJob",       "JobStarted", "RankOutput",
+    "OutputConsumed", "RankInput",          "InputConsumed",  "SignalJob",  "RanksFailed",
+    "EndJob",         "RanksExited",        "JobDrained",     "RemoveJob",  "JobFinished",
+    "LogSegment",     "LogAcknowledgement", "Receipts",       "JobRefused", "ResendOutput",
+    "ReconnectLater", "RequestsCommitted",  "TreeDescription"};
 
 class Simulation final : public Observer {
  public:

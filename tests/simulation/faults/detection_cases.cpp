@@ -58,9 +58,9 @@ void add_two_root_losses(Builder& builder) {
   add_root_loss(builder, std::nullopt, 20);
   Trigger trigger = builder.draw_following_trigger(random.draw_boolean(50) ? 150ms : 10'000ms);
   if (random.draw_boolean(50)) {
-    trigger = draw_step(builder,
-                        {"MembershipPing", "MembershipRejection", "MeshView", "LoggedAnnouncement",
-                         "LogEnd", "RecordRequest", "RecordsEnd", "FenceTrim"});
+    trigger =
+        draw_step(builder, {"MembershipPing", "MembershipRejection", "MeshView", "LogProbe",
+                            "LogAcknowledgement", "LogPageRequest", "LogPageEnd", "FenceTrim"});
   }
   // An election starts this long after the first pings.
   if (trigger.frame_name == "MembershipPing") trigger.delay = 400ms + random.draw_duration(100ms);
@@ -385,7 +385,7 @@ std::map<std::string, Case> make_resident_cases() {
   cases["failover-dead-node-returns"] = add_return_to_replaced_root;
   cases["failover"] = [](Builder& builder) { add_root_loss(builder); };
   cases["failover-in-launch"] = [](Builder& builder) {
-    add_root_loss(builder, draw_step(builder, {"RecordUpdate", "JobSpec", "JobPrepared", "StartJob",
+    add_root_loss(builder, draw_step(builder, {"LogSegment", "JobSpec", "JobPrepared", "StartJob",
                                                "JobStarted", "JobDrained", "RemoveJob"}));
   };
   cases["failover-in-fence"] = [](Builder& builder) {

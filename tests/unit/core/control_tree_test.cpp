@@ -1,5 +1,6 @@
 #include "core/collectives/control_tree.hpp"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "support/simulated_mesh.hpp"
@@ -44,7 +45,7 @@ class ControlTreeTest : public testing::TestWithParam<uint32_t> {
       if (random() % 30 == 0) cluster.pause_node(node, 20ms);
       cluster.get_scheduler().run_for(1ms);
     }
-    cluster.get_scheduler().run_for(1s);
+    cluster.get_scheduler().run_for(2s);
     return root.mesh.get_all_nodes() - root.mesh.get_view().dead_nodes;
   }
 
@@ -71,11 +72,9 @@ TEST_P(ControlTreeTest, AnnouncementsArriveOnceInOrderAndAreTrimmed) {
         recipients, make_frame(Value{.rank = index}, Bytes::move_from(std::string(4096, 'x'))),
         index % 3 == 0 ? Durability::kDurable : Durability::kTransient);
   });
-  for (const NodeIndex node : live_nodes.to_vector()) {
-    EXPECT_EQ(received[node], expected[node]);
-    EXPECT_LE(nodes[node].announcer.get_replicator().get_log().size(), kStepCount / 6);
-  }
-  EXPECT_LE(root.announcer.get_log_length(), 16);
+  for (const NodeIndex node : live_nodes.to_vector()) EXPECT_EQ(received[node], expected[node]);
+  EXPECT_LE(root.announcer.get_pending_count(), 4);
+  EXPECT_LE(root.records.get_records().size(), root.announcer.get_pending_count());
 }
 
 TEST_P(ControlTreeTest, ReportsArriveOnceInOrder) {
@@ -126,52 +125,47 @@ TEST_P(ControlTreeTest, BallotsCountEachLiveVoterOnce) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ControlTreeTest, testing::Range(0U, 2 * kSeedCount));
 
-// The nodes hold 16 MiB of records and the root none, as after a failover.
-class RecordFetchTest : public testing::Test {
+class AnnouncerTest : public testing::TestWithParam<bool> {
  public:
-  static constexpr size_t kRecordCount = 256;
-  static constexpr size_t kRecordBytes = size_t{64} << 10;
-
-  RecordFetchTest() {
-    for (NodeIndex node = 0; node < kNodeCount; ++node) nodes.emplace_back(cluster.get_mesh(node));
-    for (uint32_t index = 0; index < kRecordCount; ++index) {
-      const Frame record =
-          make_frame(Value{.rank = index}, Bytes::move_from(std::string(kRecordBytes, 'x')));
-      root.announcer.announce_frame(
-          holders,
-          make_frame(wire::RecordUpdateT{.key = std::to_string(index)}, encode_frame(record)));
+  AnnouncerTest() {
+    for (NodeIndex node = 0; node < kNodeCount; ++node) {
+      nodes.emplace_back(cluster.get_mesh(node));
+      nodes.back().announcer.get_dispatcher().add_handler<Value>(
+          [this](const Value&) { ++handled_count; });
     }
-    cluster.get_scheduler().run_for(1s);
-    root.records.fetch_records(holders,
-                               [this] { fetched_count = root.records.get_records().size(); });
   }
 
-  IndexSet holders{{0, 8}};
   test::SimulatedMeshCluster cluster{
-      {.node_count = kNodeCount, .radix = kNodeCount, .is_resident = true}};
+      {.node_count = kNodeCount, .radix = 4, .is_resident = GetParam()}};
   ControlTree root{cluster.get_mesh(kRootNode)};
   std::deque<ControlTree> nodes;
-  std::optional<size_t> fetched_count;
+  uint32_t handled_count = 0;
 };
 
-TEST_F(RecordFetchTest, SlowNodesTogetherSendLessThanTwoCopies) {
-  for (const NodeIndex node : holders.to_vector()) cluster.pause_node(node, 1s);
-  cluster.get_scheduler().run_for(2s);
-  EXPECT_EQ(fetched_count, kRecordCount);
-  uint64_t byte_count = 0;
-  for (const NodeIndex node : holders.to_vector()) {
-    byte_count += cluster.get_sent_traffic(node).byte_count;
+TEST_P(AnnouncerTest, ASilentNodeHoldsOnlyItsOwnAnnouncements) {
+  constexpr NodeIndex kSilentNode = kNodeCount - 1;
+  constexpr size_t kPayloadBytes = size_t{64} << 10;
+  const Frame frame = make_frame(Value{}, Bytes::move_from(std::string(kPayloadBytes, 'x')));
+  cluster.silence_node(kSilentNode);
+  root.announcer.announce_frame(root.mesh.get_all_nodes(), frame);
+  for (uint32_t index = 0; index < kStepCount; ++index) {
+    root.announcer.announce_frame(IndexSet::from_indexes({index % kSilentNode}), frame);
   }
-  EXPECT_LT(byte_count, 2 * kRecordCount * kRecordBytes);
+  cluster.get_scheduler().run_for(2s);
+  EXPECT_EQ(handled_count, kStepCount + kNodeCount - 1);
+  EXPECT_EQ(root.announcer.get_pending_count(), 1);
+
+  const uint64_t byte_count = cluster.get_sent_traffic(kRootNode).byte_count;
+  cluster.set_bypassed_nodes(IndexSet({0, 1}));
+  cluster.get_scheduler().run_for(1s);
+  EXPECT_LT(cluster.get_sent_traffic(kRootNode).byte_count - byte_count, 2 * kPayloadBytes);
+
+  cluster.declare_dead(IndexSet::from_indexes({kSilentNode}));
+  EXPECT_EQ(root.announcer.get_pending_count(), 0);
+  EXPECT_THAT(root.records.get_records(), testing::IsEmpty());
 }
 
-TEST_F(RecordFetchTest, AnotherNodeContinuesForASilentOne) {
-  while (root.records.get_records().size() < kRecordCount / 2) cluster.get_scheduler().run_for(1ms);
-  cluster.silence_node(0);
-  ASSERT_FALSE(fetched_count);
-  cluster.get_scheduler().run_for(200ms);
-  EXPECT_EQ(fetched_count, kRecordCount);
-}
+INSTANTIATE_TEST_SUITE_P(ColdAndResident, AnnouncerTest, testing::Bool());
 
 }  // namespace
 }  // namespace banyan

@@ -458,7 +458,7 @@ TEST_F(FenceTest, TrimRemovesBallotsOfVotesThatCameAfterTheDecision) {
   }
   EXPECT_EQ(collect_outcomes(2s),
             make_counts(31 * FenceCoordinator::kTrimThreshold, Status::kRanksLost, "9"));
-  EXPECT_EQ(cluster_->get_max_record_count(), 1U) << "only the announcer's checkpoint vote remains";
+  EXPECT_EQ(cluster_->get_max_record_count(), 0U);
 }
 
 TEST_F(FenceTest, RemovingTheJobDuringATransferDropsItsState) {

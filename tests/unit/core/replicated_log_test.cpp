@@ -1,0 +1,213 @@
+// The records of a resident tree, through its log, across views and roots.
+#include <gtest/gtest.h>
+
+#include "core/collectives/control_tree.hpp"
+#include "support/simulated_mesh.hpp"
+#include "wire/launcher_generated.h"
+
+namespace banyan {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Any table serves as a record; `rank` carries its version.
+using Value = wire::RankOutputT;
+using Versions = std::map<std::string, uint32_t>;
+
+constexpr uint32_t kNodeCount = 15;
+
+class ReplicatedLogTest : public testing::TestWithParam<uint32_t> {
+ public:
+  explicit ReplicatedLogTest(uint32_t radix = 2 + GetParam() % 3, uint32_t seed = GetParam())
+      : random(seed),
+        cluster({.node_count = kNodeCount, .radix = radix, .seed = seed, .is_resident = true}) {
+    roots.emplace_back(cluster.get_mesh(kRootNode));
+    for (NodeIndex node = 0; node < kNodeCount; ++node) nodes.emplace_back(cluster.get_mesh(node));
+  }
+
+  RecordStore& get_records() { return roots.back().records; }
+  void run_for(Duration duration) { cluster.get_scheduler().run_for(duration); }
+
+  // The payload is incompressible.
+  void set_record(const std::string& key, uint32_t version, size_t size_bytes) {
+    std::vector<uint8_t> payload(size_bytes);
+    std::ranges::generate(payload, std::ref(random));
+    get_records().set_record(key, make_frame(Value{.rank = version}, Bytes::move_from(payload)));
+  }
+
+  Versions get_versions() {
+    Versions versions;
+    for (const auto& [key, record] : get_records().get_records()) {
+      versions[key] = unpack_header<Value>(record.frame).value().rank;
+    }
+    return versions;
+  }
+
+  void replace_root(std::function<void()> on_restored = [] {}) {
+    is_serving = false;
+    roots.emplace_back(cluster.replace_root()).recover_state(std::move(on_restored), [this] {
+      is_serving = true;
+    });
+    cluster.publish_successor();
+  }
+
+  static size_t get_log_bytes(const ControlTree& tree) {
+    size_t byte_count = 0;
+    for (const LogSegment& segment : tree.records.get_log().get_segments()) {
+      byte_count += segment.header.content_size;
+    }
+    return byte_count;
+  }
+
+  uint64_t get_total_traffic() {
+    uint64_t byte_count = 0;
+    for (NodeIndex node = 0; node < kNodeCount; ++node) {
+      byte_count += cluster.get_sent_traffic(node).byte_count;
+    }
+    return byte_count;
+  }
+
+  std::minstd_rand random;
+  test::SimulatedMeshCluster cluster;
+  std::deque<ControlTree> roots;
+  std::deque<ControlTree> nodes;
+  bool is_serving = true;
+};
+
+// Roots are lost at any time, also during their recovery, and with up to half of the nodes paused.
+TEST_P(ReplicatedLogTest, EveryRootContinuesFromACommittedOrLaterState) {
+  const std::string version_key = "version";
+  // By version, with the version that each state has continued.
+  std::map<uint32_t, std::pair<Versions, uint32_t>> states{{0, {}}};
+  uint32_t committed_version = 0;
+  uint32_t restored_count = 0;
+  const auto check_state = [&] {
+    ++restored_count;
+    const Versions versions = get_versions();
+    uint32_t version = versions.empty() ? 0 : versions.at(version_key);
+    EXPECT_EQ(versions, states.at(version).first);
+    while (version > committed_version) version = states.at(version).second;
+    EXPECT_EQ(version, committed_version);
+  };
+  uint32_t dead_count = 0;
+  for (uint32_t version = 1; version < 1000; ++version) {
+    if (is_serving) {
+      const uint32_t previous_version = get_versions()[version_key];
+      const std::string key = std::to_string(random() % (1 + GetParam() % 8));
+      const size_t size_bytes = random() % (random() % 20 == 0 ? 400'000 : 20'000);
+      random() % 4 == 0 ? get_records().erase_record(key) : set_record(key, version, size_bytes);
+      set_record(version_key, version, 0);
+      states[version] = {get_versions(), previous_version};
+      roots.back().announcer.run_after_commit([&, version] { committed_version = version; });
+    }
+    const NodeIndex node = random() % kNodeCount;
+    if (random() % 20 == 0) cluster.pause_node(node, 1ms * (random() % 200));
+    if (random() % 30 == 0) cluster.set_bypassed_nodes(IndexSet({node, kNodeCount}));
+    if (random() % 200 == 0 && ++dead_count <= kNodeCount / 4) {
+      cluster.silence_node(node);
+      cluster.get_scheduler().schedule_task(
+          50ms, [this, node] { cluster.declare_dead(IndexSet::from_indexes({node})); });
+    }
+    if (random() % 40 == 0) replace_root(check_state);
+    run_for(2ms);
+  }
+  run_for(2s);
+  replace_root(check_state);
+  run_for(2s);
+  EXPECT_TRUE(is_serving);
+  EXPECT_GT(restored_count, 1);
+  for (NodeIndex node = 0; node < kNodeCount; ++node) {
+    if (cluster.is_silent(node)) continue;
+    EXPECT_EQ(nodes[node].records.get_log().get_summary(), get_records().get_log().get_summary());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ReplicatedLogTest, testing::Range(0U, 40U));
+
+// 16 MiB of records, on a tree in which every node is a child of the root.
+class LargeLogTest : public ReplicatedLogTest {
+ public:
+  static constexpr uint32_t kRecordCount = 256;
+  static constexpr size_t kRecordBytes = size_t{64} << 10;
+  static constexpr size_t kTotalBytes = kRecordCount * kRecordBytes;
+
+  LargeLogTest() : ReplicatedLogTest(/*radix=*/kNodeCount, /*seed=*/1) { write_records(); }
+
+  void write_records() {
+    for (uint32_t index = 0; index < kRecordCount; ++index) {
+      set_record(std::to_string(index), index, kRecordBytes);
+      run_for(2ms);
+    }
+    run_for(1s);
+  }
+
+  // Returns once the new root has received a part of the log.
+  void start_recovery() {
+    const uint64_t byte_count = get_total_traffic();
+    replace_root();
+    while (get_total_traffic() < byte_count + kTotalBytes / 4) run_for(1ms);
+    ASSERT_FALSE(is_serving);
+  }
+};
+
+TEST_F(LargeLogTest, ViewsAndNewRootsResendAtMostOneBatch) {
+  const uint64_t byte_count = cluster.get_sent_traffic(kRootNode).byte_count;
+  cluster.declare_dead(IndexSet({3, 4}));
+  run_for(1s);
+  EXPECT_LT(cluster.get_sent_traffic(kRootNode).byte_count - byte_count, kRecordBytes);
+  replace_root();
+  run_for(1s);
+  EXPECT_EQ(get_records().get_records().size(), kRecordCount);
+  EXPECT_LT(cluster.get_sent_traffic(kRootNode).byte_count, kRecordBytes);
+}
+
+TEST_F(LargeLogTest, APausedNodeCostsOneWindowAndThenReceivesASnapshot) {
+  constexpr NodeIndex kPausedNode = 0;
+  constexpr uint32_t kRewriteCount = 4;
+  cluster.pause_node(kPausedNode, 10s);
+  for (uint32_t count = 0; count < kRewriteCount; ++count) write_records();
+  EXPECT_LT(get_log_bytes(roots.back()), 3 * kTotalBytes);
+  EXPECT_LT(get_log_bytes(nodes.back()), 3 * kTotalBytes);
+  const uint64_t byte_count = cluster.get_sent_traffic(kRootNode).byte_count;
+  run_for(10s);
+  const uint64_t sent_bytes = cluster.get_sent_traffic(kRootNode).byte_count - byte_count;
+  EXPECT_NEAR(sent_bytes, get_log_bytes(roots.back()), 0.02 * kTotalBytes);
+  EXPECT_EQ(nodes[kPausedNode].records.get_log().get_summary(),
+            get_records().get_log().get_summary());
+}
+
+TEST_F(LargeLogTest, UnchangedRecordsDoNotKeepTheLogFromShrinking) {
+  for (uint32_t index = 1; index < kRecordCount; ++index) {
+    get_records().erase_record(std::to_string(index));
+  }
+  for (uint32_t version = 0; version < 100; ++version) {
+    set_record("other", version, kRecordBytes);
+    run_for(200ms);
+  }
+  EXPECT_LT(get_log_bytes(nodes.back()), 2 * RecordStore::kLogSlackBytes + 4 * kRecordBytes);
+  const Duration age = get_records().get_age("0");
+  replace_root();
+  run_for(1s);
+  EXPECT_NEAR(get_records().get_age("0") / 1ms, (age + 1s) / 1ms, 10);
+}
+
+TEST_F(LargeLogTest, SlowNodesTogetherSendLessThanTwoCopies) {
+  const uint64_t byte_count = get_total_traffic();
+  start_recovery();
+  for (NodeIndex node = 0; node < kNodeCount; ++node) cluster.pause_node(node, 1s);
+  run_for(2s);
+  EXPECT_EQ(get_records().get_records().size(), kRecordCount);
+  EXPECT_LT(get_total_traffic() - byte_count, 2 * kTotalBytes);
+}
+
+TEST_F(LargeLogTest, AnotherNodeContinuesForASilentOne) {
+  start_recovery();
+  for (NodeIndex node = 0; node < kNodeCount; ++node) {
+    if (cluster.get_sent_traffic(node).byte_count > kTotalBytes / 8) cluster.silence_node(node);
+  }
+  run_for(200ms);
+  EXPECT_EQ(get_records().get_records().size(), kRecordCount);
+}
+
+}  // namespace
+}  // namespace banyan

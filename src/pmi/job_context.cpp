@@ -163,8 +163,9 @@ void JobContext::check_ended_ranks() {
 }
 
 void JobContext::report_lost_ranks(const IndexSet& lost_ranks) {
-  abort_job(EXIT_FAILURE, fmt::format("MPI ranks wait for rank{} {}, which already ended",
-                                      lost_ranks.size() == 1 ? "" : "s", lost_ranks.to_string()));
+  abort_job(EXIT_FAILURE,
+            fmt::format("MPI ranks wait for rank{} {}, which already ended",
+                        lost_ranks.size() == 1 ? "" : "s", lost_ranks.to_short_string()));
 }
 
 void JobContext::put_value(Rank rank, std::string_view key, ByteSpan value) {

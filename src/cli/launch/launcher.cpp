@@ -33,13 +33,15 @@ Launcher::Launcher(asio::io_context& context, Scheduler& scheduler, os::FileDesc
                 .on_error = std::bind_front(&Launcher::handle_write_error, this),
                 .on_discarded =
                     [this] {
-                      record_cause({kTimeLimitStatus, kTimeLimitReason});
-                    }}),
+                      abort_jobs({kTimeLimitStatus, kTimeLimitReason}, SIGTERM);
+                    },
+                .on_drained = [this] { confirm_written_output(); }}),
       output_files_(plan.output_files),
       signals_(context),
       root_timer_(scheduler),
       time_limit_timer_(scheduler),
       progress_timer_(scheduler),
+      confirmation_timer_(scheduler),
       suspension_(
           context, scheduler,
           {.set_jobs_suspended =
@@ -80,6 +82,8 @@ void Launcher::add_frame_handlers() {
   dispatcher_.add_handler<wire::RankOutput>(
       [this](const wire::RankOutput& output, const Frame& frame) {
         handle_output(output, as_string_view(frame.payload.get_span()));
+        ++output_frame_count_;
+        confirmation_timer_.start_unless_pending({}, [this] { confirm_written_output(); });
       });
   dispatcher_.add_handler<wire::PhaseEndedT>(std::bind_front(&Launcher::handle_phase_ended, this));
   dispatcher_.add_handler<wire::LaunchStatusT>(
@@ -91,8 +95,10 @@ void Launcher::add_frame_handlers() {
     send_frame(make_frame(wire::FilePartT{.job_id = request.job_id, .node = request.node},
                           read_requested_part(plan_.jobs, request)));
   });
-  dispatcher_.add_handler<wire::WarningT>(
-      [this](const wire::WarningT& warning) { console_.write_message(warning.text); });
+  dispatcher_.add_handler<wire::WarningT>([this](const wire::WarningT& warning) {
+    printed_warnings_[warning.job_id].insert(warning.text);
+    console_.write_message(warning.text);
+  });
   dispatcher_.add_handler<wire::JobFailedT>(std::bind_front(&Launcher::handle_job_failed, this));
   dispatcher_.add_handler<wire::JobFinishedT>(
       [this](const wire::JobFinishedT& message) { handle_job_finished(message); });
@@ -141,6 +147,15 @@ void Launcher::handle_output(const wire::RankOutput& output, std::string_view da
   }
 }
 
+// A resident tree decides a job's result only after this, and after the AbortJob of a write error.
+void Launcher::confirm_written_output() {
+  if (!plan_.root_host || !console_.is_drained() ||
+      std::exchange(confirmed_frame_count_, output_frame_count_) == output_frame_count_) {
+    return;
+  }
+  send_frame(make_frame(wire::OutputWrittenT{.frame_count = output_frame_count_}));
+}
+
 void Launcher::handle_phase_ended(const wire::PhaseEndedT& phase) {
   result_.phases.push_back({phase.job_id, phase.phase, phase.fence_label});
   if (phase.phase == wire::Phase::TreeCommitted) {
@@ -180,6 +195,10 @@ void Launcher::handle_job_finished(wire::JobFinishedT message) {
   const auto job = running_jobs_.extract(message.job_id);
   if (!job) return;
   starting_jobs_.erase(message.job_id);
+  for (const std::string& warning : message.warnings) {
+    if (!printed_warnings_[message.job_id].contains(warning)) console_.write_message(warning);
+  }
+  printed_warnings_.erase(message.job_id);
   if (const auto failure = output_files_.finish_job(message.job_id);
       failure && message.exit_status == 0) {
     message.exit_status = kLaunchFailureStatus;

@@ -45,6 +45,7 @@ class Launcher {
   void send_frame(Frame frame);
   void handle_frame(const Frame& frame);
   void handle_output(const wire::RankOutput& output, std::string_view data);
+  void confirm_written_output();
   void handle_phase_ended(const wire::PhaseEndedT& phase);
   void report_member_failure(uint32_t member_index, const std::string& reason);
   void signal_jobs(int signal_number);
@@ -77,6 +78,7 @@ class Launcher {
   Timer root_timer_;
   Timer time_limit_timer_;
   Timer progress_timer_;
+  Timer confirmation_timer_;
   Suspension suspension_;
   std::map<JobId, const wire::JobSpecT*> running_jobs_;
   std::set<JobId> starting_jobs_;
@@ -84,6 +86,9 @@ class Launcher {
   // By the fields of FailureTime, with duplicates.
   std::multimap<std::pair<uint64_t, int64_t>, JobId> failed_jobs_;
   std::set<std::string> reported_reasons_;
+  std::map<JobId, std::set<std::string>> printed_warnings_;
+  uint64_t output_frame_count_ = 0;
+  uint64_t confirmed_frame_count_ = 0;
   RunResult result_;
   // The launcher's own first cause. A failure that the root reports takes precedence.
   std::optional<Outcome> abort_cause_;

@@ -161,6 +161,9 @@ int execute_wait_command(const std::string& tree_path, const std::vector<JobId>&
     int exit_status = kLaunchFailureStatus;
     if (const auto& result = results[job_id]) {
       exit_status = result->exit_status;
+      for (const std::string& warning : result->warnings) {
+        print_diagnostic("banyan: job {}: {}\n", job_id, warning);
+      }
       if (exit_status != 0) {
         print_diagnostic("banyan: job {}: {}\n", job_id, result->reason);
         print_diagnostic("{}", format_rank_states(*result));

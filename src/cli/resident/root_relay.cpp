@@ -17,8 +17,6 @@
 namespace banyan::cli {
 namespace {
 
-constexpr size_t kMaxQueuedBytes = size_t{1} << 20;
-
 class RootRelay {
  public:
   RootRelay(TreeClient& tree, const wire::SubmitOptionsT& options, bool holds_jobs,
@@ -31,6 +29,7 @@ class RootRelay {
   void send_heartbeat();
 
   bool is_acceptance_pending_;
+  uint64_t output_frame_count_ = 0;
   Submitter submitter_;
   net::FrameStream launcher_;
   Timer heartbeat_timer_;
@@ -44,8 +43,7 @@ RootRelay::RootRelay(TreeClient& tree, const wire::SubmitOptionsT& options, bool
                   .on_committed = [this] { handle_commit(); }}),
       launcher_(tree.get_context(), std::move(socket),
                 {.on_frame = std::bind_front(&RootRelay::forward_to_root, this),
-                 .on_closed = [] { ::_exit(0); },
-                 .on_drained = [this] { submitter_.set_output_paused(false); }}),
+                 .on_closed = [] { ::_exit(0); }}),
       heartbeat_timer_(tree.get_scheduler()) {
   submitter_.set_jobs_held(holds_jobs);
   send_heartbeat();
@@ -62,6 +60,10 @@ void RootRelay::forward_to_root(const Frame& frame) {
     submitter_.set_jobs_held(false);
     return;
   }
+  if (const auto* written = get_header<wire::OutputWritten>(frame)) {
+    if (written->frame_count() == output_frame_count_) submitter_.set_output_paused(false);
+    return;
+  }
   submitter_.send_request(frame);
   // After a second termination signal the launcher does not wait for a search.
   const auto* abort = get_header<wire::AbortJob>(frame);
@@ -70,7 +72,10 @@ void RootRelay::forward_to_root(const Frame& frame) {
 
 void RootRelay::forward_to_launcher(const Frame& frame) {
   launcher_.send_frame(frame);
-  if (launcher_.get_queued_bytes() > kMaxQueuedBytes) submitter_.set_output_paused(true);
+  if (frame.type != kFrameType<wire::RankOutput>) return;
+  // A job's result follows its receipts, and so any error of the launcher's writes.
+  ++output_frame_count_;
+  submitter_.set_output_paused(true);
 }
 
 // The Submitter decides when the tree is lost.

@@ -37,6 +37,7 @@ void add_run_details(const wire::JobFinishedT& job, Json& result) {
   }
   result["rank_states"] = job.rank_states;
   result["attempt_count"] = job.attempt_count;
+  result["warnings"] = job.warnings;
 }
 
 // The nodes of the last attempt, or the submitted ones if the job never had nodes.
@@ -78,7 +79,10 @@ wire::JobFinishedT combine_members(const LaunchPlan& plan, const RunResult& resu
     }
     merge_drained_votes(daemons, usage);
     combined.attempt_count = std::max(combined.attempt_count, job.attempt_count);
-    if (!plan.is_ensemble) combined.rank_states = job.rank_states;
+    if (!plan.is_ensemble) {
+      combined.rank_states = job.rank_states;
+      combined.warnings = job.warnings;
+    }
     first_rank += map.get_rank_count();
   }
   combined.node_count = all_nodes.size();

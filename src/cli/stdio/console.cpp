@@ -85,7 +85,9 @@ void Console::update_backpressure() {
 void Console::handle_progress() {
   stalled_check_count_ = 0;
   update_backpressure();
-  if (on_flushed_ && writer_.get_queued_bytes() == 0) std::exchange(on_flushed_, nullptr)();
+  if (!is_drained()) return;
+  callbacks_.on_drained();
+  if (on_flushed_) std::exchange(on_flushed_, nullptr)();
 }
 
 void Console::check_for_stall() {

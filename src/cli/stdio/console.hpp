@@ -22,6 +22,8 @@ class Console {
     std::function<void(OutputStream, int error_number)> on_error;
     // The stall timeout has discarded output.
     std::function<void()> on_discarded;
+    // The queue has become empty. It follows the on_error or on_discarded of its content.
+    std::function<void()> on_drained = [] {};
   };
 
   Console(asio::io_context& context, Scheduler& scheduler, LineOptions options,
@@ -39,6 +41,7 @@ class Console {
   void show_progress(std::string_view text);
   // Ends all sources, and calls on_flushed once everything is written or discarded.
   void flush_output(std::function<void()> on_flushed);
+  bool is_drained() const { return writer_.get_queued_bytes() == 0; }
   uint64_t get_progress_marker() const { return writer_.get_progress_marker(); }
   // From now on, a stream whose reader has stalled is discarded, so that the launcher can exit.
   void enable_stall_timeout();

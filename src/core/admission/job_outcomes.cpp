@@ -120,6 +120,9 @@ void JobQueue::handle_refusal(Job& job, const wire::JobFinishedT& result) {
 
 void JobQueue::end_attempt(Job& job, const wire::JobFinishedT& result) {
   wire::JobEntryT& entry = job.entry;
+  for (const std::string& warning : result.warnings) {
+    log_job_event(entry, "job_warning", {}, warning);
+  }
   wire::JobFinishedT numbered_result = result;
   numbered_result.attempt_count = entry.retry_count + 1;
   if (result.exit_status == 0 || result.reason.starts_with(kTimeLimitReason) ||

@@ -177,7 +177,7 @@ void Submitter::handle_frame(const Frame& frame) {
 
 bool Submitter::accept_output(const wire::RankOutput& output) {
   ++output_frame_count_;
-  schedule_receipt();
+  receipt_timer_.start_unless_pending({}, [this] { send_receipt(); });
   const auto job = jobs_.find(output.job_id());
   if (job == jobs_.end()) return false;
   const std::pair stream(output.job_id() + output.run_index(), output.node());
@@ -190,19 +190,18 @@ bool Submitter::accept_output(const wire::RankOutput& output) {
 }
 
 void Submitter::set_output_paused(bool is_paused) {
-  if (std::exchange(is_output_paused_, is_paused) && !is_paused) schedule_receipt();
+  if (std::exchange(is_output_paused_, is_paused) && !is_paused) send_receipt();
 }
 
-void Submitter::schedule_receipt() {
-  receipt_timer_.start_unless_pending({}, [this] {
-    if (is_output_paused_) return;
-    acknowledged_frame_count_ = output_frame_count_;
-    wire::OutputReceiptT receipt{.frame_count = output_frame_count_};
-    for (const auto& [stream, sequence] : std::exchange(unacknowledged_sequences_, {})) {
-      receipt.positions.emplace_back(stream.first, sequence, stream.second);
-    }
-    connection_.send_frame(make_frame(receipt));
-  });
+void Submitter::send_receipt() {
+  receipt_timer_.cancel();
+  if (is_output_paused_) return;
+  acknowledged_frame_count_ = output_frame_count_;
+  wire::OutputReceiptT receipt{.frame_count = output_frame_count_};
+  for (const auto& [stream, sequence] : std::exchange(unacknowledged_sequences_, {})) {
+    receipt.positions.emplace_back(stream.first, sequence, stream.second);
+  }
+  connection_.send_frame(make_frame(receipt));
 }
 
 void Submitter::handle_input_consumed(wire::InputConsumedT message) {

@@ -41,7 +41,8 @@ class Submitter {
   void set_jobs_held(bool is_held);
   bool has_failed() const { return failure_.has_value(); }
   const std::optional<std::string>& get_failure() const { return failure_; }
-  // While paused, no output is acknowledged, which stops the ranks once their windows are full.
+  // While paused, no output is acknowledged, which delays the results of its jobs, and stops their
+  // ranks once their windows are full.
   void set_output_paused(bool is_paused);
 
  private:
@@ -71,7 +72,7 @@ class Submitter {
   void handle_commit(uint64_t request_count);
   bool accept_output(const wire::RankOutput& output);
   void handle_input_consumed(wire::InputConsumedT message);
-  void schedule_receipt();
+  void send_receipt();
   void fail_jobs(const std::string& reason);
 
   RootConnection& connection_;

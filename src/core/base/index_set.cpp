@@ -54,6 +54,13 @@ std::string IndexSet::to_string() const {
   return text;
 }
 
+std::string IndexSet::to_short_string() const {
+  constexpr ptrdiff_t kMaxRangeCount = 8;
+  if (std::ssize(ranges_) <= kMaxRangeCount) return to_string();
+  const IndexSet head = from_ranges({ranges_.begin(), ranges_.begin() + kMaxRangeCount});
+  return head.to_string() + " and " + std::to_string(size() - head.size()) + " more";
+}
+
 std::vector<uint32_t> IndexSet::to_vector() const {
   std::vector<uint32_t> indexes;
   indexes.reserve(size());

@@ -35,6 +35,8 @@ class IndexSet {
   std::vector<wire::IndexRange> to_wire() const;
   // For example "0-3,7".
   std::string to_string() const;
+  // For a message: at most 8 ranges, as in "0,2,4,6,8,10,12,14 and 92 more".
+  std::string to_short_string() const;
 
   const std::vector<IndexRange>& get_ranges() const { return ranges_; }
   std::vector<uint32_t> to_vector() const;

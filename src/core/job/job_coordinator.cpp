@@ -15,6 +15,11 @@ namespace {
 constexpr std::chrono::seconds kDiagnosisTimeout{1};
 // After EndJob, how long to wait for processes that SIGKILL does not end.
 constexpr auto kEndTimeout = kTerminationGracePeriod + std::chrono::seconds(10);
+// The launcher prints the cause if the result has not followed EndJob after this long, or sooner
+// during a core dump.
+constexpr std::chrono::seconds kSlowEndDelay{7};
+constexpr const char* kBlockedOutputWarning =
+    "the job was ended while a write to an output file was blocked; discarding the rest";
 
 }  // namespace
 
@@ -41,9 +46,11 @@ void JobCoordinator::add_vote_handlers() {
   auto& votes = tree_.reducer.get_dispatcher();
   votes.add_handler<wire::JobPrepared>([this](const VoteKey& key, const wire::JobPrepared&) {
     Run* run = find_run(key.job_id);
-    if (run == nullptr || run->phase != Phase::kPreparing || run->node_error) return;
+    if (run == nullptr || run->phase != Phase::kPreparing || !run->failures.empty()) return;
     run->phase = Phase::kStarting;
-    run->prepared_time = tree_.mesh.get_scheduler().get_time();
+    const TimePoint now = tree_.mesh.get_scheduler().get_time();
+    run->preparation_time = now - run->creation_time;
+    run->failures.set_prepared_time(now);
     save_record(*run);
     announce_frame(*run, make_frame(wire::StartJobT{.job_id = key.job_id}));
     ports_.on_job_prepared();
@@ -60,9 +67,15 @@ void JobCoordinator::add_vote_handlers() {
   });
   votes.add_handler<wire::RanksExited>([this](const VoteKey& key, const wire::RanksExited&) {
     if (const Run* run = find_run(key.job_id)) {
-      ports_.on_ranks_exited(key.job_id, IndexSet::from_wire(run->result.cause_nodes));
+      ports_.on_ranks_exited(
+          key.job_id, run->failures.empty() ? IndexSet()
+                                            : IndexSet::from_wire(run->failures.get_cause().nodes));
     }
   });
+  votes.add_handler<wire::FailureAcknowledged>(
+      [this](const VoteKey& key, const wire::FailureAcknowledged&) {
+        if (Run* run = find_run(key.job_id)) run->failures.acknowledge_failure();
+      });
   votes.add_handler<wire::JobDrainedT>([this](const VoteKey& key, const wire::JobDrainedT& total) {
     Run* run = find_run(key.job_id);
     if (run == nullptr) return;
@@ -75,15 +88,15 @@ void JobCoordinator::add_vote_handlers() {
 void JobCoordinator::add_report_handlers() {
   tree_.reporter.set_save_handler([this] { save_failures(); });
   auto& reports = tree_.reporter.get_dispatcher();
-  reports.add_handler<wire::RanksFailedT>(
-      [this](NodeIndex, const wire::RanksFailedT& report) { handle_failures(report); });
+  reports.add_handler<wire::RanksFailedT>(std::bind_front(&JobCoordinator::handle_failures, this));
   reports.add_handler<wire::FailureAgeT>(
-      [this](NodeIndex, const wire::FailureAgeT& report) { handle_failure_age(report); });
+      std::bind_front(&JobCoordinator::handle_failure_age, this));
   reports.add_handler<wire::CoreDumpPendingT>(
       [this](NodeIndex, const wire::CoreDumpPendingT& report) {
         Run* run = find_run(report.job_id);
         if (run == nullptr) return;
         run->has_recent_core_dump = true;
+        if (run->slow_end_timer.is_pending()) report_slow_end(*run);
         const bool is_overdue = run->is_end_requested && !run->core_dump_timer.is_pending();
         if (is_overdue && run->end_signal_number != SIGKILL) end_job(*run, SIGKILL);
       });
@@ -107,8 +120,11 @@ void JobCoordinator::add_report_handlers() {
     handle_node_error(origin, request);
   });
   reports.add_handler<wire::JobRefusedT>(std::bind_front(&JobCoordinator::handle_refusal, this));
-  reports.add_handler<wire::WarningT>(
-      [this](NodeIndex origin, const wire::WarningT& warning) { handle_warning(origin, warning); });
+  reports.add_handler<wire::WarningT>([this](NodeIndex origin, const wire::WarningT& warning) {
+    if (Run* run = find_run(warning.job_id)) {
+      add_warning(*run, warning.text, IndexSet::from_indexes({origin}));
+    }
+  });
   const auto forward_to_launcher = [this](const auto& message) {
     if (runs_.contains(message.job_id)) {
       ports_.send_to_launcher(message.job_id, make_frame(message));
@@ -163,20 +179,6 @@ void JobCoordinator::report_phase(JobId job_id, wire::Phase phase, std::string f
                   .job_id = job_id, .phase = phase, .fence_label = std::move(fence_label)}));
 }
 
-void JobCoordinator::report_failure(JobId job_id) {
-  const Run* run = find_run(job_id);
-  // A job that is preparing or refused may be queued again.
-  if (run == nullptr || run->result.exit_status == 0 || run->phase == Phase::kPreparing ||
-      run->result.node_job_capacity != 0) {
-    return;
-  }
-  // The nodes of a node_error are not all known yet.
-  ports_.send_to_launcher(
-      job_id, make_frame(wire::JobFailedT{.job_id = job_id,
-                                          .reason = run->node_error ? "" : run->result.reason,
-                                          .failure_time = run->result.failure_time}));
-}
-
 wire::FailureTime JobCoordinator::make_failure_time(TimePoint time) const {
   return {tree_.mesh.get_view().get_term(), time.time_since_epoch().count()};
 }
@@ -201,7 +203,10 @@ void JobCoordinator::submit_job(wire::JobSpecT spec, Duration launch_timeout) {
 
 JobCoordinator::Run& JobCoordinator::add_run(const Job& job, Duration launch_timeout,
                                              Duration age) {
-  Run& run = runs_.try_emplace(job.id, job, tree_.mesh.get_scheduler()).first->second;
+  Run& run =
+      runs_.try_emplace(job.id, job, tree_.mesh.get_scheduler(), tree_.mesh.get_view().get_term())
+          .first->second;
+  run.creation_time = tree_.mesh.get_scheduler().get_time() - age;
   run.launch_timeout = launch_timeout;
   if (tree_.mesh.get_node_table().is_resident()) run.baseline = ports_.get_statistics();
   run.deadline_timer.start(launch_timeout, [this, &run] { handle_launch_timeout(run); });
@@ -227,7 +232,10 @@ void JobCoordinator::abort_job(const wire::AbortJobT& request) {
   Run* run = find_run(request.job_id);
   if (run == nullptr) return;
   limit_core_dumps(*run);
-  record_cause(*run, request.exit_status, request.reason);
+  add_root_failure(*run, {.kind = wire::FailureKind::Request,
+                          .exit_status = request.exit_status,
+                          .text = request.reason,
+                          .ends_job = true});
   end_job(*run, request.signal_number);
 }
 
@@ -246,77 +254,37 @@ void JobCoordinator::set_output_paused(bool is_paused) {
   tree_.reporter.set_output_paused(is_paused);
 }
 
-void JobCoordinator::record_cause(Run& run, int exit_status, std::string reason,
-                                  const IndexSet& nodes, const IndexSet& dead_ranks,
-                                  std::optional<TimePoint> time) {
-  const IndexSet failed_ranks = dead_ranks - run.finished_ranks;
-  if (run.phase != Phase::kEnding && !run.failed_ranks.contains(failed_ranks)) {
-    run.failed_ranks |= failed_ranks;
-    run.has_unsaved_failures = true;
-  }
-  if (run.result.exit_status == 0) {
-    run.result.exit_status = exit_status;
-    run.result.reason = std::move(reason);
-    run.result.cause_nodes = nodes.to_wire();
-    run.result.failure_time =
-        make_failure_time(time.value_or(tree_.mesh.get_scheduler().get_time()));
-    save_record(run);
-    report_failure(run.job.id);
-  }
-  run.unannounced_dead_ranks |= dead_ranks - run.job.dead_ranks;
-}
-
-void JobCoordinator::handle_failures(const wire::RanksFailedT& report) {
-  Run* run = find_run(report.job_id);
-  if (run == nullptr) return;
-  // A rank's own failure is no failure of the launch, although it can precede the JobStarted vote.
-  run->result.has_started |= run->result.exit_status == 0;
-  // Any node may report a pending abort.
-  const NodeIndex origin = run->job.map.get_node(report.rank);
-  const std::string cause = describe_failure(*run, report);
-  if (run->result.exit_status == 0) {
-    set_replaceable_cause(*run, cause, tree_.reporter.get_report_time());
-  } else if (run->replaceable_cause == cause && !run->cause_repeat_time) {
-    run->cause_repeat_time = tree_.mesh.get_scheduler().get_time();
-  }
-  record_cause(*run, report.exit_status, cause, IndexSet::from_indexes({origin}),
-               IndexSet::from_wire(report.dead_ranks), tree_.reporter.get_report_time());
-  if (report.ends_job) end_job(*run, SIGTERM);
-  if (!run->death_timer.is_pending()) announce_deaths(*run);
-}
-
 void JobCoordinator::handle_lost_nodes(Run& run, const IndexSet& newly_dead_nodes) {
   const IndexSet lost_nodes = newly_dead_nodes & run.job.map.get_all_nodes();
   if (lost_nodes.empty()) return;
-  const IndexSet lost_ranks = run.job.map.get_ranks(lost_nodes);
   run.result.may_have_live_ranks |= run.phase != Phase::kPreparing;
   if (run.phase != Phase::kPreparing &&
       !(lost_nodes & ports_.get_unreachable_dead_nodes()).empty()) {
     wait_for_leases(run);
   }
   const bool is_launching = run.phase < Phase::kRunning;
-  if (run.result.exit_status == 0) {
-    run.first_loss = fmt::format("lost {}{}", describe_loss(run, lost_nodes),
-                                 is_launching ? " during the launch" : "");
-    run.replaceable_cause = run.first_loss;
-    // A failure between that time and the declaration may be a consequence of the loss.
-    run.replacement_cutoff = ports_.find_last_answer_time(lost_nodes);
-    set_cutoff_offset(run);
-  } else if (const IndexSet later_nodes = lost_nodes - IndexSet::from_wire(run.result.cause_nodes);
-             run.first_loss && !later_nodes.empty()) {
-    // Nodes that fail together can be declared dead in different views.
-    run.later_lost_nodes |= later_nodes;
-    const size_t cause_offset =
-        run.result.reason.size() - run.replaceable_cause.value_or("").size();
-    run.result.reason =
-        fmt::format("{}, then {}", *run.first_loss, describe_loss(run, run.later_lost_nodes));
-    if (run.replaceable_cause) run.replaceable_cause = run.result.reason.substr(cause_offset);
-    save_record(run);
+  const IndexSet new_nodes = lost_nodes - run.failures.get_lost_nodes();  // for a new root
+  const wire::FailureT loss{
+      .kind = wire::FailureKind::NodeLoss,
+      .exit_status = kLaunchFailureStatus,
+      .text = is_launching ? " during the launch" : "",
+      .nodes = new_nodes.to_wire(),
+      .dead_ranks = run.job.map.get_ranks(lost_nodes).to_wire(),
+      .ends_job = is_launching || run.job.spec.failure_policy == wire::FailurePolicy::Abort};
+  const bool is_first = run.failures.empty();
+  if (!new_nodes.empty()) {
+    const TimePoint now = tree_.mesh.get_scheduler().get_time();
+    // The first round that a silent node has missed may have begun before its failure.
+    const TimePoint silence_time =
+        now - membership::get_failure_timeout(tree_.mesh.get_node_table().is_resident()) +
+        membership::kSuspicionTimeout;
+    const bool is_silent = ports_.get_unreachable_dead_nodes().contains(new_nodes);
+    run.failures.add_loss(loss, now, ports_.find_last_answer_time(new_nodes),
+                          is_silent ? std::optional(silence_time) : std::nullopt);
   }
-  record_cause(run, kLaunchFailureStatus, run.first_loss.value_or(""), lost_nodes, lost_ranks);
-  if (is_launching || run.job.spec.failure_policy == wire::FailurePolicy::Abort) {
-    end_job(run, SIGTERM);
-  }
+  apply_failure(run, loss, is_first);
+  if (!is_first && !new_nodes.empty()) save_record(run);
+  if (loss.ends_job) end_job(run, SIGTERM);
   announce_deaths(run);
   if (tree_.mesh.get_view().dead_nodes.contains(run.job.map.get_all_nodes())) finish_job(run);
 }
@@ -336,9 +304,13 @@ void JobCoordinator::wait_for_leases(Run& run) {
 void JobCoordinator::handle_refusal(NodeIndex origin, const wire::JobRefusedT& refusal) {
   Run* run = find_run(refusal.job_id);
   if (run == nullptr || (run->phase != Phase::kPreparing && run->phase != Phase::kEnding)) return;
-  const IndexSet nodes = IndexSet::from_indexes({origin});
-  if (run->result.exit_status == 0) run->result.node_job_capacity = refusal.max_load;
-  record_cause(*run, kLaunchFailureStatus, format_node_message(nodes, refusal.reason), nodes);
+  if (run->failures.empty()) run->result.node_job_capacity = refusal.max_load;
+  add_node_failure(*run, origin,
+                   {.kind = wire::FailureKind::NodeError,
+                    .exit_status = kLaunchFailureStatus,
+                    .text = refusal.reason,
+                    .nodes = IndexSet::from_indexes({origin}).to_wire(),
+                    .ends_job = true});
   finish_job(*run);
 }
 
@@ -346,10 +318,13 @@ void JobCoordinator::handle_launch_timeout(Run& run) {
   announce_frame(run, make_frame(wire::LaunchTimedOutT{.job_id = run.job.id}));
   run.deadline_timer.start(kDiagnosisTimeout, [this, &run] {
     const IndexSet suspects = ports_.get_suspects();
-    record_cause(run, kLaunchFailureStatus,
-                 "the launch timeout expired" +
-                     (suspects.empty() ? "" : ": no response from " + describe_nodes(suspects)),
-                 suspects);
+    add_root_failure(
+        run, {.kind = wire::FailureKind::LaunchTimeout,
+              .exit_status = kLaunchFailureStatus,
+              .text = "the launch timeout expired" +
+                      (suspects.empty() ? "" : ": no response from " + describe_nodes(suspects)),
+              .nodes = suspects.to_wire(),
+              .ends_job = true});
     end_job(run, SIGTERM);
   });
 }
@@ -376,6 +351,7 @@ void JobCoordinator::end_job(Run& run, int signal_number) {
   announce_frame(run,
                  make_frame(wire::EndJobT{.job_id = run.job.id, .signal_number = signal_number}));
   start_end_timeout(run);
+  run.slow_end_timer.start_unless_pending(kSlowEndDelay, [this, &run] { report_slow_end(run); });
 }
 
 void JobCoordinator::start_end_timeout(Run& run) {
@@ -390,9 +366,7 @@ void JobCoordinator::start_end_timeout(Run& run) {
       start_end_timeout(run);
       return;
     }
-    if (has_file_output) {
-      run.pending_warnings.emplace(kBlockedOutputWarning, run.nodes_with_file_output);
-    }
+    if (has_file_output) add_warning(run, kBlockedOutputWarning, run.nodes_with_file_output);
     run.result.may_have_live_ranks = true;
     finish_job(run);
   });
@@ -401,12 +375,10 @@ void JobCoordinator::start_end_timeout(Run& run) {
 void JobCoordinator::finish_job(Run& run) {
   run.is_finish_deferred = run.lease_timer.is_pending();
   if (run.is_finish_deferred) return;
-  finish_diagnostics(run);
+  send_warnings(run);
   run.phase = Phase::kFinished;
   save_record(run);
-  wire::JobFinishedT result = std::move(run.result);
-  result.job_id = run.job.id;
-  result.dead_ranks = run.failed_ranks.to_wire();
+  wire::JobFinishedT result = make_result(run);
   result.root = subtract_baseline(ports_.get_statistics(), run.baseline);
   result.node_count = run.job.map.get_all_nodes().size();
   result.rank_count = run.job.map.get_rank_count();

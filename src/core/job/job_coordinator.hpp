@@ -3,12 +3,13 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "core/collectives/control_tree.hpp"
+#include "core/job/job_failures.hpp"
 #include "core/job/job_protocol.hpp"
 #include "core/job/job_table.hpp"
+#include "core/job/job_warnings.hpp"
 #include "wire/job_record_generated.h"
 
 namespace banyan {
@@ -89,54 +90,37 @@ class JobCoordinator {
   std::string describe_nodes(const IndexSet& nodes) const;
 
  private:
-  static constexpr const char* kBlockedOutputWarning =
-      "the job was ended while a write to an output file was blocked; discarding the rest";
-
   enum class Phase : uint8_t { kPreparing, kStarting, kRunning, kEnding, kFinished };
 
-  struct TimedFailure {
-    wire::RanksFailedT report;
-    TimePoint time;
-  };
-
   struct Run {
-    Run(const Job& job, Scheduler& scheduler)
+    Run(const Job& job, Scheduler& scheduler, uint64_t term)
         : job(job),
+          failures(term),
+          warnings(JobWarnings::kMaxLineCount +
+                   (job.spec.reports_cpu_masks ? job.map.get_all_nodes().size() : 0)),
           deadline_timer(scheduler),
           death_timer(scheduler),
           core_dump_timer(scheduler),
           lease_timer(scheduler),
           time_limit_timer(scheduler),
-          warning_timer(scheduler) {}
+          warning_timer(scheduler),
+          slow_end_timer(scheduler) {}
 
     const Job& job;
     Phase phase = Phase::kPreparing;
-    wire::JobFinishedT result;
+    wire::JobFinishedT result;  // without what follows from `failures` and `warnings`
+    JobFailures failures;
+    JobWarnings warnings;
     IndexSet failed_ranks;              // dead ranks, without those that EndJob killed
     IndexSet finished_ranks;            // exited without dying
-    bool has_unsaved_failures = false;  // or finished ranks
+    bool has_unsaved_failures = false;  // or finished ranks, or warnings
     bool has_pending_abort = false;
     IndexSet unannounced_dead_ranks;
     Duration launch_timeout{};
     int end_signal_number = 0;
     bool has_recent_output = false;
-    std::optional<std::string> node_error;  // the first cause, if a node's AbortJob gave it
-    IndexSet nodes_with_error;
-    std::optional<std::string> first_loss;  // the first cause, if it is a loss of nodes
-    IndexSet later_lost_nodes;
-    // The end of result.reason, if the first cause is a rank's failure, a loss of nodes or the time
-    // limit. A failure that occurred by replacement_cutoff, and was reported late, replaces it.
-    std::optional<std::string> replaceable_cause;
-    std::optional<TimePoint> replacement_cutoff;
-    std::optional<TimePoint> prepared_time;  // when this root completed the JobPrepared vote
-    // For a new root, if the cause is a loss or the time limit: a lower bound, on every node's
-    // clock, of the time from its JobPrepared vote to replacement_cutoff. Otherwise 0.
-    uint64_t cutoff_offset_us = 0;
-    // When this root handled the repeated report of a cause that an earlier root has recorded.
-    std::optional<TimePoint> cause_repeat_time;
-    std::optional<TimedFailure> earliest_failure;      // of the FailureAge reports
-    std::map<std::string, IndexSet> pending_warnings;  // with the nodes that sent each
-    std::set<std::string> sent_warnings;
+    TimePoint creation_time;                   // of its record
+    std::optional<Duration> preparation_time;  // from then until the JobPrepared vote
     bool is_output_discarded = false;
     bool has_recent_core_dump = false;
     IndexSet nodes_with_file_output;  // have sent FileOutputPending during this end timeout
@@ -149,6 +133,7 @@ class JobCoordinator {
     Timer lease_timer;  // pending while ranks of a lost node may run
     Timer time_limit_timer;
     Timer warning_timer;
+    Timer slow_end_timer;
   };
 
   Run* find_run(JobId job_id);
@@ -160,13 +145,9 @@ class JobCoordinator {
   void add_vote_handlers();
   void add_report_handlers();
   void announce_frame(const Run& run, const Frame& frame);
-  void handle_failures(const wire::RanksFailedT& report);
-  void handle_failure_age(const wire::FailureAgeT& report);
-  static void set_replaceable_cause(Run& run, std::string cause, TimePoint time);
-  static void set_cutoff_offset(Run& run);
-  void replace_cause(Run& run, const TimedFailure& failure) const;
-  std::string describe_failure(const Run& run, const wire::RanksFailedT& report) const;
-  void withdraw_time_limit(Run& run) const;
+  void handle_failures(NodeIndex origin, const wire::RanksFailedT& report);
+  void handle_failure_age(NodeIndex origin, const wire::FailureAgeT& report);
+  static void withdraw_time_limit(Run& run);
   void handle_lost_nodes(Run& run, const IndexSet& newly_dead_nodes);
   void wait_for_leases(Run& run);
   void limit_core_dumps(Run& run);
@@ -180,16 +161,16 @@ class JobCoordinator {
   void start_end_timeout(Run& run);
   void finish_job(Run& run);
   void handle_node_error(NodeIndex origin, const wire::AbortJobT& request);
-  void handle_warning(NodeIndex origin, const wire::WarningT& warning);
+  void add_warning(Run& run, const std::string& text, const IndexSet& nodes);
   void send_warnings(Run& run);
-  void finish_diagnostics(Run& run);
+  void report_slow_end(Run& run) const;
   std::vector<std::string> get_host_names(const IndexSet& nodes) const;
-  std::string describe_loss(const Run& run, const IndexSet& nodes) const;
-  std::string format_node_message(const IndexSet& nodes, std::string_view text) const;
-
-  // `time` is that of the cause, if it is in the past.
-  void record_cause(Run& run, int exit_status, std::string reason, const IndexSet& nodes = {},
-                    const IndexSet& dead_ranks = {}, std::optional<TimePoint> time = std::nullopt);
+  NodeDescriber make_node_describer() const;
+  void add_root_failure(Run& run, const wire::FailureT& failure);
+  void add_node_failure(Run& run, NodeIndex origin, const wire::FailureT& failure);
+  // Follows each addition to run.failures.
+  void apply_failure(Run& run, const wire::FailureT& failure, bool is_first);
+  wire::JobFinishedT make_result(const Run& run) const;
 
   ControlTree& tree_;
   JobTable& job_table_;

@@ -1,5 +1,4 @@
-// The part of JobCoordinator that explains a job's end. Equal messages of many nodes become one
-// with a host range.
+// The part of JobCoordinator that records why a job ends, and explains it.
 #include <fmt/format.h>
 
 #include <csignal>
@@ -13,32 +12,84 @@ namespace {
 constexpr size_t kMaxHostRangeCount = 4;
 // Equal messages are collected until none has arrived for this long.
 constexpr std::chrono::milliseconds kCollectionInterval{200};
-constexpr size_t kMaxWarningCount = 32;
-// Below this lead of a failure over the cause, the order of arrival is the better evidence.
-constexpr std::chrono::milliseconds kMinReplacementLead{25};
-// Allows for two hosts' clock rates that differ by 1,000 ppm.
-constexpr int kClockDriftDivisor = 1000;
-// Arithmetic on an age up to this cannot overflow.
-constexpr Duration kMaxFailureAge = Duration::max() / 4;
+
+wire::FailureT make_failure(const JobMap& map, const wire::RanksFailedT& report) {
+  // Any node may report a pending abort, so the rank's node need not be the origin.
+  return {.kind = wire::FailureKind::Rank,
+          .exit_status = report.exit_status,
+          .text = report.cause,
+          .nodes = IndexSet::from_indexes({map.get_node(report.rank)}).to_wire(),
+          .rank = report.rank,
+          .dead_ranks = report.dead_ranks,
+          .ends_job = report.ends_job};
+}
+
+wire::FailureT make_failure(NodeIndex origin, const wire::AbortJobT& request) {
+  return {.kind = wire::FailureKind::NodeError,
+          .exit_status = request.exit_status,
+          .text = request.reason,
+          .nodes = IndexSet::from_indexes({origin}).to_wire(),
+          .ends_job = true};
+}
 
 }  // namespace
+
+void JobCoordinator::add_root_failure(Run& run, const wire::FailureT& failure) {
+  const bool is_first = run.failures.empty();
+  run.failures.add_root_failure(failure, tree_.mesh.get_scheduler().get_time());
+  if (run.phase != Phase::kEnding) run.failures.set_end_trigger(failure);
+  apply_failure(run, failure, is_first);
+}
+
+void JobCoordinator::add_node_failure(Run& run, NodeIndex origin, const wire::FailureT& failure) {
+  const bool is_first = run.failures.empty();
+  run.has_unsaved_failures |= run.failures.add_node_failure(
+      origin, failure, tree_.reporter.get_report_time(), tree_.mesh.get_scheduler().get_time());
+  apply_failure(run, failure, is_first);
+}
+
+void JobCoordinator::apply_failure(Run& run, const wire::FailureT& failure, bool is_first) {
+  const IndexSet dead_ranks = IndexSet::from_wire(failure.dead_ranks);
+  const IndexSet failed_ranks = dead_ranks - run.finished_ranks;
+  if (run.phase != Phase::kEnding && !run.failed_ranks.contains(failed_ranks)) {
+    run.failed_ranks |= failed_ranks;
+    run.has_unsaved_failures = true;
+  }
+  run.unannounced_dead_ranks |= dead_ranks - run.job.dead_ranks;
+  if (!is_first) return;
+  save_record(run);
+  report_failure(run.job.id);
+}
+
+void JobCoordinator::handle_failures(NodeIndex origin, const wire::RanksFailedT& report) {
+  Run* run = find_run(report.job_id);
+  if (run == nullptr) return;
+  const wire::FailureT failure = make_failure(run->job.map, report);
+  const bool is_first = run->failures.empty();
+  add_node_failure(*run, origin, failure);
+  // On one node, the report is its own acknowledgement.
+  if (is_first && run->job.map.get_all_nodes().size() > 1) {
+    tree_.announcer.announce_frame(run->job.map.get_all_nodes(),
+                                   make_frame(wire::AcknowledgeFailureT{.job_id = report.job_id}),
+                                   Durability::kTransient);
+  }
+  if (report.ends_job) {
+    if (run->phase != Phase::kEnding) run->failures.set_end_trigger(failure);
+    end_job(*run, SIGTERM);
+  }
+  if (!run->death_timer.is_pending()) announce_deaths(*run);
+}
 
 void JobCoordinator::handle_node_error(NodeIndex origin, const wire::AbortJobT& request) {
   Run* run = find_run(request.job_id);
   if (run == nullptr) return;
-  if (run->result.exit_status == 0) {
-    run->node_error = request.reason;
-    record_cause(*run, request.exit_status,
-                 format_node_message(IndexSet::from_indexes({origin}), request.reason),
-                 IndexSet::from_indexes({origin}), /*dead_ranks=*/{},
-                 tree_.reporter.get_report_time());
-  } else if (request.is_consequence && run->phase != Phase::kEnding) {
-    const std::string prefix = request.reason + ": ";
-    run->result.reason.insert(0, prefix);
-    if (run->first_loss) run->first_loss->insert(0, prefix);
+  const wire::FailureT failure = make_failure(origin, request);
+  add_node_failure(*run, origin, failure);
+  if (run->phase != Phase::kEnding && !request.enforces_failure_policy) {
+    run->failures.set_end_trigger(failure);
   }
-  if (run->node_error == request.reason) run->nodes_with_error.insert(origin);
-  if (run->phase != Phase::kPreparing || run->nodes_with_error == run->job.map.get_all_nodes()) {
+  if (run->phase != Phase::kPreparing ||
+      IndexSet::from_wire(run->failures.get_cause().nodes) == run->job.map.get_all_nodes()) {
     end_job(*run, request.signal_number);
     return;
   }
@@ -48,122 +99,92 @@ void JobCoordinator::handle_node_error(NodeIndex origin, const wire::AbortJobT& 
       [this, run, signal_number = request.signal_number] { end_job(*run, signal_number); });
 }
 
-void JobCoordinator::handle_warning(NodeIndex origin, const wire::WarningT& warning) {
-  Run* run = find_run(warning.job_id);
-  if (run == nullptr || run->sent_warnings.contains(warning.text)) return;
-  const size_t mask_count =
-      run->job.spec.reports_cpu_masks ? run->job.map.get_all_nodes().size() : 0;
-  if (run->sent_warnings.size() >= kMaxWarningCount + mask_count) return;
-  run->pending_warnings[warning.text].insert(origin);
-  run->warning_timer.start(kCollectionInterval, [this, run] { send_warnings(*run); });
+void JobCoordinator::handle_failure_age(NodeIndex origin, const wire::FailureAgeT& report) {
+  Run* run = find_run(report.job_id);
+  if (run == nullptr || run->failures.empty() || !(report.failure || report.error)) return;
+  const wire::FailureTime previous_time = run->failures.get_failure_time();
+  run->failures.add_failure_age(origin,
+                                report.failure ? make_failure(run->job.map, *report.failure)
+                                               : make_failure(origin, *report.error),
+                                report, tree_.reporter.get_report_time());
+  run->has_unsaved_failures |=
+      run->failures.get_failure_time().time_us() != previous_time.time_us();
+}
+
+void JobCoordinator::report_failure(JobId job_id) {
+  const Run* run = find_run(job_id);
+  // A job that is preparing or refused may be queued again.
+  if (run == nullptr || run->failures.empty() || run->phase == Phase::kPreparing ||
+      run->result.node_job_capacity != 0) {
+    return;
+  }
+  // The nodes of a NodeError are not all known yet.
+  const bool has_reason = run->failures.get_cause().kind != wire::FailureKind::NodeError;
+  ports_.send_to_launcher(
+      job_id, make_frame(wire::JobFailedT{.job_id = job_id,
+                                          .reason = has_reason ? make_result(*run).reason : "",
+                                          .failure_time = run->failures.get_failure_time()}));
+}
+
+// A core dump, a long kill timeout or blocked output can delay the result by minutes.
+void JobCoordinator::report_slow_end(Run& run) const {
+  run.slow_end_timer.cancel();
+  if (run.is_end_requested || run.is_finish_deferred || run.failures.empty()) return;
+  const std::string text = make_result(run).reason + "; waiting for the job's processes and output";
+  ports_.send_to_launcher(run.job.id,
+                          make_frame(wire::WarningT{.job_id = run.job.id, .text = text}));
+}
+
+void JobCoordinator::add_warning(Run& run, const std::string& text, const IndexSet& nodes) {
+  if (!run.warnings.add_warning(text, nodes)) return;
+  run.has_unsaved_failures = true;
+  run.warning_timer.start(kCollectionInterval, [this, &run] { send_warnings(run); });
 }
 
 void JobCoordinator::send_warnings(Run& run) {
-  for (const auto& [text, nodes] : std::exchange(run.pending_warnings, {})) {
-    run.sent_warnings.insert(text);
-    const wire::WarningT warning{.job_id = run.job.id, .text = format_node_message(nodes, text)};
-    ports_.send_to_launcher(run.job.id, make_frame(warning));
+  for (std::string& line : run.warnings.close_lines(make_node_describer())) {
+    ports_.send_to_launcher(
+        run.job.id, make_frame(wire::WarningT{.job_id = run.job.id, .text = std::move(line)}));
   }
 }
 
-std::string JobCoordinator::describe_failure(const Run& run,
-                                             const wire::RanksFailedT& report) const {
-  return fmt::format("rank {} on {} {}", report.rank,
-                     describe_nodes(IndexSet::from_indexes({run.job.map.get_node(report.rank)})),
-                     report.cause);
-}
-
-void JobCoordinator::set_replaceable_cause(Run& run, std::string cause, TimePoint time) {
-  run.replaceable_cause = std::move(cause);
-  run.replacement_cutoff = time - kMinReplacementLead;
-  run.cutoff_offset_us = 0;
-}
-
-void JobCoordinator::set_cutoff_offset(Run& run) {
-  if (!run.prepared_time || !run.replacement_cutoff) return;
-  const Duration offset = std::max(*run.replacement_cutoff - *run.prepared_time, Duration::zero());
-  run.cutoff_offset_us = (offset - offset / kClockDriftDivisor).count();
-}
-
-void JobCoordinator::handle_failure_age(const wire::FailureAgeT& report) {
-  Run* run = find_run(report.job_id);
-  if (run == nullptr || run->result.exit_status == 0) return;
-  const Duration age(std::min<uint64_t>(report.age_us, kMaxFailureAge.count()));
-  const TimePoint time = tree_.reporter.get_report_time() - age;  // an upper bound
-  const wire::FailureTime failure_time = make_failure_time(time);
-  wire::FailureTime& cause_time = run->result.failure_time;
-  const bool is_current_term = cause_time.term() == failure_time.term();
-  if (is_current_term && failure_time.time_us() < cause_time.time_us()) {
-    cause_time = failure_time;
-    run->has_unsaved_failures = true;
+wire::JobFinishedT JobCoordinator::make_result(const Run& run) const {
+  wire::JobFinishedT result = run.result;
+  result.job_id = run.job.id;
+  result.warnings = run.warnings.get_lines();
+  IndexSet dead_ranks = run.failed_ranks;
+  if (!run.failures.empty()) {
+    const wire::FailureT cause = run.failures.get_cause();
+    result.exit_status = cause.exit_status;
+    result.reason = run.failures.format_reason(run.job.map, make_node_describer());
+    result.cause_nodes = cause.nodes;
+    result.failure_time = run.failures.get_failure_time();
+    // A rank's own failure is no failure of the launch, although it can precede the JobStarted
+    // vote.
+    result.has_started |= cause.kind == wire::FailureKind::Rank;
+    dead_ranks |= IndexSet::from_wire(cause.dead_ranks) - run.finished_ranks;
   }
-  auto& cutoff = run->replacement_cutoff;
-  auto& earliest = run->earliest_failure;
-  if (report.failure) {
-    if (!earliest || time < earliest->time) earliest = TimedFailure{*report.failure, time};
-    // The node has measured `age` after cause_repeat_time, so this is a lower bound.
-    if (!cutoff && run->cause_repeat_time && report.term == failure_time.term() &&
-        run->replaceable_cause == describe_failure(*run, *report.failure)) {
-      cutoff = *run->cause_repeat_time - age - age / kClockDriftDivisor - kMinReplacementLead;
-    }
-    // This failure precedes the cutoff that an earlier root has recorded.
-    if (!cutoff && report.failure_offset_us && *report.failure_offset_us < run->cutoff_offset_us) {
-      earliest = TimedFailure{*report.failure, time};
-      cutoff = time + Duration(std::min<uint64_t>(run->cutoff_offset_us - *report.failure_offset_us,
-                                                  kMaxFailureAge.count()));
-    }
-  }
-  if (!cutoff) return;
-  if (!earliest || earliest->time > *cutoff) {
-    cutoff = std::min(*cutoff, time - kMinReplacementLead);
-    return;
-  }
-  if (!is_current_term) {
-    cause_time = {cause_time.term(), cause_time.time_us() - (*cutoff - earliest->time).count()};
-  }
-  replace_cause(*run, *earliest);
-}
-
-void JobCoordinator::replace_cause(Run& run, const TimedFailure& failure) const {
-  wire::JobFinishedT& result = run.result;
-  const std::string cause = describe_failure(run, failure.report);
-  result.reason.resize(result.reason.size() - run.replaceable_cause.value_or("").size());
-  result.reason += cause;
-  result.exit_status = failure.report.exit_status;
-  result.cause_nodes =
-      IndexSet::from_indexes({run.job.map.get_node(failure.report.rank)}).to_wire();
-  result.rank_states.clear();
-  result.has_started = true;
-  run.failed_ranks |= IndexSet::from_wire(failure.report.dead_ranks);
-  run.first_loss.reset();
-  run.has_unsaved_failures = true;
-  set_replaceable_cause(run, cause, failure.time);
+  result.dead_ranks = dead_ranks.to_wire();
+  return result;
 }
 
 // Every live node's ranks have succeeded in time, and only their votes were late.
-void JobCoordinator::withdraw_time_limit(Run& run) const {
-  wire::JobFinishedT& result = run.result;
-  if (result.reason != kTimeLimitReason || run.is_output_discarded ||
-      !(tree_.mesh.get_view().dead_nodes & run.job.map.get_all_nodes()).empty()) {
+void JobCoordinator::withdraw_time_limit(Run& run) {
+  if (run.failures.empty() || run.failures.get_cause().kind != wire::FailureKind::TimeLimit ||
+      run.is_output_discarded || !run.failures.get_lost_nodes().empty()) {
     return;
   }
-  run.replaceable_cause.reset();
-  run.replacement_cutoff.reset();
-  run.cutoff_offset_us = 0;
-  result.exit_status = 0;
-  result.reason.clear();
-  result.rank_states.clear();
-  result.failure_time = {};
-  result.has_started = true;
+  run.failures.withdraw_time_limit();
+  run.result.rank_states.clear();
+  run.result.has_started = true;
 }
 
 void JobCoordinator::handle_time_limit(Run& run) {
   limit_core_dumps(run);
-  if (run.result.exit_status == 0) {
-    set_replaceable_cause(run, kTimeLimitReason, tree_.mesh.get_scheduler().get_time());
-    set_cutoff_offset(run);
-  }
-  record_cause(run, kTimeLimitStatus, kTimeLimitReason);
+  add_root_failure(run, {.kind = wire::FailureKind::TimeLimit,
+                         .exit_status = kTimeLimitStatus,
+                         .text = kTimeLimitReason,
+                         .ends_job = true});
   if (!describe_ranks_ || (run.phase != Phase::kStarting && run.phase != Phase::kRunning)) {
     end_job(run, SIGTERM);
     return;
@@ -191,29 +212,8 @@ void JobCoordinator::record_usage(Run& run, const wire::JobDrainedT& total) cons
   }
 }
 
-void JobCoordinator::finish_diagnostics(Run& run) {
-  send_warnings(run);
-  if (run.node_error) {
-    run.result.reason = format_node_message(run.nodes_with_error, *run.node_error);
-    run.result.cause_nodes = run.nodes_with_error.to_wire();
-  }
-  // A detached job has no launcher to print the warning.
-  if (run.job.spec.is_detached && run.result.exit_status != 0 &&
-      run.sent_warnings.contains(kBlockedOutputWarning)) {
-    run.result.reason +=
-        "; " + format_node_message(run.nodes_with_file_output, kBlockedOutputWarning);
-  }
-}
-
-std::string JobCoordinator::describe_loss(const Run& run, const IndexSet& nodes) const {
-  const IndexSet ranks = run.job.map.get_ranks(nodes);
-  return fmt::format("{} with rank{} {}", describe_nodes(nodes), ranks.size() == 1 ? "" : "s",
-                     ranks.to_string());
-}
-
-std::string JobCoordinator::format_node_message(const IndexSet& nodes,
-                                                std::string_view text) const {
-  return fmt::format("{}: {}", describe_nodes(nodes), text);
+NodeDescriber JobCoordinator::make_node_describer() const {
+  return std::bind_front(&JobCoordinator::describe_nodes, this);
 }
 
 std::vector<std::string> JobCoordinator::get_host_names(const IndexSet& nodes) const {
@@ -225,7 +225,7 @@ std::vector<std::string> JobCoordinator::get_host_names(const IndexSet& nodes) c
 std::string JobCoordinator::describe_nodes(const IndexSet& nodes) const {
   return fmt::format("{} (node{} {})",
                      format_host_ranges(get_host_names(nodes), kMaxHostRangeCount),
-                     nodes.size() == 1 ? "" : "s", nodes.to_string());
+                     nodes.size() == 1 ? "" : "s", nodes.to_short_string());
 }
 
 }  // namespace banyan

@@ -37,10 +37,8 @@ void JobCoordinator::discard_output(JobId job_id) {
   Run* run = find_run(job_id);
   if (run == nullptr || std::exchange(run->is_output_discarded, true)) return;
   announce_frame(*run, make_frame(wire::DiscardOutputT{.job_id = job_id}));
-  ports_.send_to_launcher(
-      job_id, make_frame(wire::WarningT{
-                  .job_id = job_id,
-                  .text = "the job was ended while its output was blocked; discarding the rest"}));
+  add_warning(*run, "the job was ended while its output was blocked; discarding the rest", {});
+  send_warnings(*run);
 }
 
 }  // namespace banyan

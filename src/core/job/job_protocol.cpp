@@ -16,6 +16,16 @@ wire::Statistics subtract_baseline(const wire::Statistics& current,
   return combine_statistics(current, counters, std::minus<>());
 }
 
+void answer_failure_announcements(ControlTree& tree, JobTable& job_table) {
+  tree.announcer.get_dispatcher().add_handler<wire::AcknowledgeFailureT>(
+      [&tree, &job_table](const wire::AcknowledgeFailureT& announcement) {
+        const Job* job = job_table.find_job(announcement.job_id);
+        if (job == nullptr) return;
+        tree.reducer.cast_vote(get_job_vote_key(job->id), job->map.get_all_nodes(),
+                               make_frame(wire::FailureAcknowledgedT{}));
+      });
+}
+
 void merge_drained_votes(wire::JobDrainedT& total, const wire::JobDrainedT& vote) {
   total.totals = combine_statistics(total.totals, vote.totals, std::plus<>());
   total.maximum =

@@ -3,13 +3,14 @@
 //   JobSpec (down)     JobPrepared (vote)   programs and directories are checked; nothing runs
 //   StartJob (down)    JobStarted (vote)    ranks are executed; the launch has succeeded
 //   RanksFailed (report), RanksDied (down)  any number of times
+//   AcknowledgeFailure (down), its vote     which nodes have outlived a rank's failure
 //   AbortJob (report), EndJob (down)        a signal, a grace period, then SIGKILL
 //   JobDrained (vote)  RemoveJob (down)     all ranks have exited and the root has their output
 //
 // In a resident tree a new root continues every job (job_recovery.cpp, stdio_relay.hpp).
 #pragma once
 
-#include "core/collectives/reducer.hpp"
+#include "core/collectives/control_tree.hpp"
 #include "core/job/job_table.hpp"
 #include "wire/job_generated.h"
 #include "wire/launcher_generated.h"
@@ -18,6 +19,9 @@ namespace banyan {
 
 // The key of all its ballots; they differ in type.
 inline VoteKey get_job_vote_key(JobId job_id) { return {job_id, UINT64_MAX, UINT64_MAX}; }
+
+// On a node: votes FailureAcknowledged for each AcknowledgeFailure.
+void answer_failure_announcements(ControlTree& tree, JobTable& job_table);
 
 template <typename Combine>
 wire::Statistics combine_statistics(const wire::Statistics& left, const wire::Statistics& right,

@@ -26,9 +26,9 @@ void JobCoordinator::save_record(Run& run) {
   record.result = std::make_unique<wire::JobFinishedT>(run.result);
   record.result->dead_ranks = run.failed_ranks.to_wire();
   record.finished_ranks = run.finished_ranks.to_wire();
-  record.first_loss = run.first_loss.value_or("");
-  record.replaceable_cause = run.replaceable_cause.value_or("");
-  record.cutoff_offset_us = run.cutoff_offset_us;
+  record.failures = std::make_unique<wire::FailureRecordT>(run.failures.make_record());
+  record.warnings = std::make_unique<wire::WarningRecordT>(run.warnings.make_record());
+  if (run.preparation_time) record.preparation_time_us = run.preparation_time->count();
   record.end_signal_number = run.end_signal_number;
   record.is_end_requested = run.is_end_requested;
   record.launch_timeout_us = run.launch_timeout.count();
@@ -76,10 +76,11 @@ void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
   run.result = *record.result;
   run.failed_ranks = IndexSet::from_wire(run.result.dead_ranks);
   run.finished_ranks = IndexSet::from_wire(record.finished_ranks);
-  if (!record.first_loss.empty()) run.first_loss = record.first_loss;
-  if (!record.replaceable_cause.empty() && run.result.reason.ends_with(record.replaceable_cause)) {
-    run.replaceable_cause = record.replaceable_cause;
-    run.cutoff_offset_us = record.cutoff_offset_us;
+  run.failures.restore_record(*record.failures);
+  run.warnings.restore_record(*record.warnings);
+  if (record.preparation_time_us) {
+    run.preparation_time = Duration(*record.preparation_time_us);
+    run.failures.set_prepared_time(run.creation_time + *run.preparation_time);
   }
   if (record.is_end_requested) limit_core_dumps(run);
   const auto repeat_spec = [&] {
@@ -90,7 +91,7 @@ void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
   switch (Phase{record.phase}) {
     case Phase::kPreparing:
       repeat_spec();
-      if (run.result.exit_status != 0) end_job(run, SIGTERM);
+      if (!run.failures.empty()) end_job(run, SIGTERM);
       break;
     case Phase::kFinished:
       finish_job(run);

@@ -86,6 +86,7 @@ JobRunner::JobRunner(ControlTree& tree, JobTable& job_table, StatisticsSource ge
       [this](const Sender&, const wire::RanksFinishedT& report) {
         tree_.reporter.send_report(make_frame(report));
       });
+  answer_failure_announcements(tree, job_table);
   add_announcement_handler(&JobRunner::start_job);
   add_announcement_handler(&JobRunner::signal_job);
   add_announcement_handler(&JobRunner::report_slow_launch);
@@ -222,8 +223,12 @@ void JobRunner::abort_unaware_ranks(Run& run, uint64_t dead_ranks_epoch) {
     if (run.job.dead_ranks_epoch > dead_ranks_epoch) schedule_unaware_rank_check(run);
     return;
   }
-  request_abort(run, kLaunchFailureStatus,
-                fmt::format("ranks {} cannot be told of a death", ranks.to_string()));
+  report_event(
+      run, make_frame(wire::AbortJobT{
+               .job_id = run.job.id,
+               .exit_status = kLaunchFailureStatus,
+               .reason = fmt::format("ranks {} cannot be told of a death", ranks.to_short_string()),
+               .enforces_failure_policy = true}));
   if ((ranks & run.sessions.get_pmi_ranks()).empty()) return;
   run.unaware_rank_timer.start(kMpiGracePeriod,
                                [this, &run] { host_->signal_ranks(run.job.id, SIGKILL); });
@@ -432,6 +437,8 @@ void JobRunner::report_failure_age(Run& run) {
   report.term = tree_.mesh.get_view().get_term();
   if (auto failure = unpack_header<wire::RanksFailedT>(run.reported_events.front())) {
     report.failure = std::make_unique<wire::RanksFailedT>(std::move(*failure));
+  } else if (auto error = unpack_header<wire::AbortJobT>(run.reported_events.front())) {
+    report.error = std::make_unique<wire::AbortJobT>(std::move(*error));
   }
   run.last_event_sequence = tree_.reporter.send_report(make_frame(report));
 }

@@ -367,11 +367,8 @@ void FenceStream::handle_restored_copies(const wire::StreamVoteT& vote) {
         "every copy of the values of node {} was lost before the streamed table was complete, "
         "which --fence-data collect prevents",
         owner);
-    services_.tree.reporter.send_report(
-        make_frame(wire::AbortJobT{.job_id = plan_.id.job_id,
-                                   .exit_status = kLaunchFailureStatus,
-                                   .reason = reason,
-                                   .is_consequence = true}));
+    services_.tree.reporter.send_report(make_frame(wire::AbortJobT{
+        .job_id = plan_.id.job_id, .exit_status = kLaunchFailureStatus, .reason = reason}));
     return;
   }
 }

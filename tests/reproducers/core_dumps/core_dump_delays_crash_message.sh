@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A rank's crash ends the job, but the launcher prints no message until the core dump is complete. Expected: the rank and its
 # signal on stderr within 10 s. CONTROL=1 disables core dumps.
 . "$(dirname "$0")/../support/common.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A detached job's background process is killed while it writes a file. The warning that names it must reach the user, but it is in
 # no command's output, report, output file or event log, and the status is 0. CONTROL=1 omits --detach.
 source "$(dirname "$0")/../support/common.sh"

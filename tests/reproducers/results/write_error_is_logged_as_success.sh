@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The --output file of an attached job is on a full disk. `run` and its report give 125, but the tree records a success, so `wait`,
 # `jobs` and the event log give 0 for a job whose whole output is lost. CONTROL=1 does not fill the disk.
 [ -n "$IN_MOUNT_NAMESPACE" ] || IN_MOUNT_NAMESPACE=1 exec unshare --mount bash "$0"

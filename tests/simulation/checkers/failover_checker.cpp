@@ -1,5 +1,6 @@
 #include <deque>
 
+#include "core/heartbeat/timing.hpp"
 #include "simulation/checkers/checkers.hpp"
 
 namespace banyan::simulation {
@@ -43,7 +44,7 @@ class FailoverChecker final : public Observer {
     if (!truth_.has_job_started) return;
     for (const auto& [node, ranks] : first_dead_ranks_) {
       if (!truth_.must_survive(node)) continue;
-      if (result.exit_status == 0 || !is_first_cause(parse_first_rank(result.reason), ranks) ||
+      if (result.exit_status == 0 || !is_first_cause(result.reason, ranks) ||
           !IndexSet::from_wire(result.dead_ranks).contains(ranks - finished_ranks_)) {
         report_violation("P4: ranks {} died first, but the job's result is {} {}",
                          ranks.to_string(), result.exit_status, result.reason);
@@ -80,10 +81,14 @@ class FailoverChecker final : public Observer {
     }
   }
 
-  bool is_first_cause(Rank rank, const IndexSet& first_dead_ranks) const {
-    return first_dead_ranks.contains(rank) ||
-           truth_.find_failure_time(IndexSet::from_indexes({rank})) <=
-               truth_.find_failure_time(first_dead_ranks);
+  // A node that crashes before its next answer cannot be ordered, and may have provoked the deaths.
+  bool is_first_cause(const std::string& reason, const IndexSet& first_dead_ranks) const {
+    const Rank rank = parse_first_rank(reason);
+    if (first_dead_ranks.contains(rank)) return true;
+    const Duration tolerance =
+        reason.starts_with("lost ") ? membership::kHeartbeatInterval : Duration();
+    return truth_.find_failure_time(IndexSet::from_indexes({rank})) - tolerance <=
+           truth_.find_failure_time(first_dead_ranks);
   }
 
   // Both "rank R on ..." and "lost ... with ranks R-..." name it after the word "rank".

@@ -52,5 +52,12 @@ TEST(JobMap, RefusesBlocksPastTheLimits) {
   }
 }
 
+TEST(IndexSet, ShortStringCountsTheIndexesBeyondEightRanges) {
+  IndexSet set;
+  for (uint32_t index = 0; index < 100000; index += 2) set.insert(index);
+  EXPECT_EQ(set.to_short_string(), "0,2,4,6,8,10,12,14 and 49992 more");
+  EXPECT_EQ(IndexSet({0, 100000}).to_short_string(), "0-99999");
+}
+
 }  // namespace
 }  // namespace banyan

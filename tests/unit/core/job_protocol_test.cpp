@@ -236,7 +236,9 @@ TEST_P(JobProtocolTest, DelayedFailureReplacesLaterLosses) {
     cluster.declare_dead(IndexSet::from_indexes({node}));
   }
   EXPECT_EQ(wait_for_result().exit_status, 3);
-  EXPECT_EQ(result.reason, "rank 2 on host2 (node 2) exited with status 3");
+  EXPECT_EQ(result.reason,
+            "rank 2 on host2 (node 2) exited with status 3, then lost host7, host8 (nodes 7-8) "
+            "with ranks 7-8");
 }
 
 TEST_P(JobProtocolTest, DelayedFailureAfterANodesLastAnswerDoesNotReplaceItsLoss) {
@@ -246,7 +248,84 @@ TEST_P(JobProtocolTest, DelayedFailureAfterANodesLastAnswerDoesNotReplaceItsLoss
   nodes[2].exit_rank({.exit_code = 3});
   cluster.get_scheduler().run_for(500ms);
   cluster.declare_dead(IndexSet::from_indexes({8}));
-  EXPECT_EQ(wait_for_result().reason, "lost host8 (node 8) with rank 8");
+  EXPECT_EQ(wait_for_result().reason,
+            "lost host8 (node 8) with rank 8; the job was then ended: rank 2 on host2 (node 2) "
+            "exited with status 3");
+}
+
+TEST_P(JobProtocolTest, LossOfANodeThatHasNotAcknowledgedAFailureIsTheCause) {
+  launch_job();
+  last_answer_time = cluster.get_scheduler().get_time() - 1ms;
+  cluster.pause_node(8, 1h);
+  nodes[2].exit_rank({.exit_code = 3});
+  cluster.get_scheduler().run_for(500ms);
+  cluster.declare_dead(IndexSet::from_indexes({8}));
+  EXPECT_EQ(wait_for_result().exit_status, kLaunchFailureStatus);
+  EXPECT_THAT(result.reason, testing::StartsWith("lost host8 (node 8) with rank 8"));
+  EXPECT_EQ(IndexSet::from_wire(result.dead_ranks).to_string(), "2,8");
+}
+
+TEST_P(JobProtocolTest, LossAfterTheAcknowledgementFollowsTheFailure) {
+  launch_job();
+  initialize_ranks(RankInterface::kLibbanyan);
+  last_answer_time = cluster.get_scheduler().get_time() - 1ms;
+  nodes[2].exit_rank({.exit_code = 3});
+  cluster.get_scheduler().run_for(500ms);
+  cluster.declare_dead(IndexSet::from_indexes({8}));
+  finish_ranks();
+  EXPECT_EQ(wait_for_result().exit_status, 3);
+  EXPECT_THAT(result.reason, testing::EndsWith(", then lost host8 (node 8) with rank 8"));
+}
+
+TEST_P(JobProtocolTest, DelayedFailureReplacesALaterKill) {
+  launch_job();
+  pause_parent(2, 1s);
+  nodes[2].exit_rank({.exit_code = 3});
+  cluster.get_scheduler().run_for(500ms);
+  coordinator.abort_job({.job_id = kJobId, .exit_status = 143, .reason = "killed"});
+  EXPECT_EQ(wait_for_result(2s).exit_status, 3);
+}
+
+TEST_P(JobProtocolTest, DelayedFailureReplacesALaterNodeError) {
+  launch_job();
+  pause_parent(2, 1s);
+  nodes[2].exit_rank({.exit_code = 3});
+  cluster.get_scheduler().run_for(500ms);
+  nodes[8].runner.abort_job(kJobId, kLaunchFailureStatus, "out of descriptors");
+  EXPECT_EQ(wait_for_result(2s).exit_status, 3);
+}
+
+TEST_P(JobProtocolTest, DelayedNodeErrorReplacesALaterFailure) {
+  launch_job();
+  pause_parent(2, 1s);
+  nodes[2].runner.abort_job(kJobId, kLaunchFailureStatus, "out of descriptors");
+  cluster.get_scheduler().run_for(500ms);
+  nodes[8].exit_rank({.exit_code = 3});
+  EXPECT_EQ(wait_for_result(2s).reason, "host2 (node 2): out of descriptors");
+}
+
+TEST_P(JobProtocolTest, SaysWhatEndedAJobThatHadOutlivedADeath) {
+  launch_job();
+  initialize_ranks(RankInterface::kLibbanyan);
+  nodes[1].exit_rank({.signal_number = SIGKILL});
+  cluster.get_scheduler().run_for(1s);
+  nodes[0].runner.abort_job(kJobId, 1, "rank 0 called PMIx_Spawn");
+  EXPECT_EQ(wait_for_result().reason,
+            "rank 1 on host1 (node 1) was killed by signal 9 (SIGKILL); the job was then ended: "
+            "host0 (node 0): rank 0 called PMIx_Spawn");
+}
+
+TEST_P(JobProtocolTest, ResultHoldsTheWarningsAndCountsThoseBeyondTheLimit) {
+  launch_job();
+  for (const NodeIndex node : {3U, 4U}) nodes[node].runner.on_job_warning(kJobId, "shared");
+  cluster.get_scheduler().run_for(1s);
+  for (size_t index = 0; index <= JobWarnings::kMaxLineCount; ++index) {
+    nodes[5].runner.on_job_warning(kJobId, std::to_string(index));
+  }
+  finish_ranks();
+  ASSERT_EQ(wait_for_result().warnings.size(), JobWarnings::kMaxLineCount + 1);
+  EXPECT_EQ(result.warnings.front(), "host3, host4 (nodes 3-4): shared");
+  EXPECT_EQ(result.warnings.back(), "2 further warning(s) omitted");
 }
 
 TEST_P(JobProtocolTest, NamesNodesThatAreDeclaredDeadInLaterViews) {

@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/un.h>
 
 #include "client/parse_integer.hpp"
+#include "os/io/descriptor_passing.hpp"
 #include "rank_abi/rank_protocol.hpp"
 
 namespace banyan::client {
@@ -19,16 +21,60 @@ os::FileDescriptor adopt_optional_descriptor(const char* variable_name) {
   return descriptor ? adopt_descriptor(*descriptor) : os::FileDescriptor();
 }
 
+bool is_memory_file(int descriptor) {
+  struct stat status {};
+  return fcntl(descriptor, F_GET_SEALS) >= 0 && fstat(descriptor, &status) == 0 &&
+         status.st_nlink == 0;
+}
+
+// See kSessionTokenVariable.
+std::optional<InheritedDescriptors> request_descriptors() {
+  char* token = std::getenv(kSessionTokenVariable);
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const size_t name_size = token == nullptr ? 0 : std::strcspn(token, ":");
+  std::array<int, 2> ends{};
+  if (name_size == 0 || name_size >= sizeof(address.sun_path) ||
+      socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
+    return std::nullopt;
+  }
+  const os::FileDescriptor stream(ends[0]);
+  {
+    const os::FileDescriptor daemon_end(ends[1]);
+    const os::FileDescriptor sender(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+    std::memcpy(&address.sun_path[1], token, name_size);
+    if (connect(sender.get(), reinterpret_cast<sockaddr*>(&address),
+                offsetof(sockaddr_un, sun_path) + 1 + name_size) != 0 ||
+        !os::send_descriptor(sender.get(), daemon_end.get(), {token, std::strlen(token)}, 0)) {
+      return std::nullopt;
+    }
+  }
+  const auto receive_next = [&] { return os::receive_descriptor(stream.get(), {}, 0); };
+  InheritedDescriptors descriptors{receive_next(), receive_next(), receive_next(), receive_next(),
+                                   receive_next()};
+  // A saved environment can name an address that another user has taken since.
+  ucred creator{};
+  socklen_t size = sizeof(creator);
+  if (!descriptors.result_page ||
+      getsockopt(descriptors.session_socket.get(), SOL_SOCKET, SO_PEERCRED, &creator, &size) != 0 ||
+      (creator.uid != getuid() && creator.uid != 0)) {
+    return std::nullopt;
+  }
+  return descriptors;
+}
+
 }  // namespace
 
 std::optional<InheritedDescriptors> claim_inherited_descriptors() {
   const auto session_socket = parse_variable<int>(kSessionSocketVariable);
   const auto event_socket = parse_variable<int>(kEventSocketVariable);
   const auto store = parse_variable<int>(kStoreDescriptorVariable);
+  // A wrapper may have closed only some, as tcsh keeps the sockets, and have reused their numbers.
+  const auto result_page = parse_variable<int>(kResultPageVariable);
   struct stat status {};
   if (!session_socket || !event_socket || !store || fstat(*session_socket, &status) != 0 ||
-      !S_ISSOCK(status.st_mode) || status.st_ino != parse_variable<ino_t>(kSessionInodeVariable)) {
-    return std::nullopt;
+      !S_ISSOCK(status.st_mode) || status.st_ino != parse_variable<ino_t>(kSessionInodeVariable) ||
+      (result_page && !is_memory_file(*result_page))) {
+    return request_descriptors();
   }
   // All processes that inherited the socket share its status flags, so O_NONBLOCK records the
   // claim: a second program under one wrapper script cannot disturb the first one's session.

@@ -15,7 +15,8 @@ struct InheritedDescriptors {
 };
 
 // Takes ownership of the descriptors that the environment names and marks them close-on-exec.
-// Returns nullopt, and changes nothing, if they are absent or another process has claimed them.
+// If a wrapper has closed them, it asks the daemon for new ones. Returns nullopt, and changes
+// nothing, if there is no daemon or another process has claimed the session.
 std::optional<InheritedDescriptors> claim_inherited_descriptors();
 
 }  // namespace banyan::client

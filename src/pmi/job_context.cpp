@@ -7,8 +7,6 @@
 #include "core/node.hpp"
 #include "os/io/system_error.hpp"
 #include "os/process/descendants.hpp"
-#include "os/process/process_info.hpp"
-#include "os/process/termination.hpp"
 #include "rank_abi/rank_protocol.hpp"
 
 namespace banyan::pmi {
@@ -63,7 +61,6 @@ void JobContext::require_local_ranks(Rank rank) {
 
 void JobContext::finalize_rank(Rank rank, Protocol protocol) {
   sessions_.erase({rank, protocol});
-  program_pids_.erase(rank);
   if (sessions_.contains({rank, Protocol::kPmi1}) || sessions_.contains({rank, Protocol::kPmix})) {
     return;
   }
@@ -112,11 +109,10 @@ void JobContext::handle_abort(const wire::AbortPendingT& abort) {
   for (const Rank rank : job_.local_ranks.to_vector()) {
     if (node_.job_runner.is_rank_terminating(job_.id, rank)) earlier_ranks_.insert(rank);
   }
-  for (const auto& [rank, pid] : program_pids_) {
-    if (os::is_process_terminating(pid) || os::read_process_name(pid).empty()) {
-      earlier_ranks_.insert(rank);
-    }
-  }
+}
+
+void JobContext::set_program_pid(Rank rank, pid_t pid) {
+  node_.job_runner.set_session_pid(job_.id, rank, RankInterface::kPmi, pid);
 }
 
 void JobContext::disconnect_rank(Rank rank) {
@@ -125,7 +121,12 @@ void JobContext::disconnect_rank(Rank rank) {
 
 std::vector<pid_t> JobContext::list_rank_processes(Rank rank) const {
   const pid_t pid = node_.job_runner.find_rank_pid(job_.id, rank);
-  return pid == 0 ? os::list_descendants() : os::list_process_tree(pid);
+  if (pid == 0) return os::list_descendants();
+  std::vector<pid_t> pids = os::list_process_tree(pid);
+  for (const pid_t orphan : os::list_live_orphans()) {
+    std::ranges::copy(os::list_process_tree(orphan), std::back_inserter(pids));
+  }
+  return pids;
 }
 
 void JobContext::report_abort() {

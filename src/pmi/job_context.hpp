@@ -56,11 +56,13 @@ class JobContext {
   void abort_rank(Rank rank, int exit_code, std::string_view message);
   // A rank of any node has aborted.
   void handle_abort(const wire::AbortPendingT& abort);
-  // These two tell when the program of `rank` has ended, while its wrapper may still run.
+  // The connection of the program of `rank` has closed, while its wrapper may still run.
   void disconnect_rank(Rank rank);
-  void set_program_pid(Rank rank, pid_t pid) { program_pids_[rank] = pid; }
-  // The process of `rank` and its descendants, parents first. All descendants of the daemon while
-  // the rank's pid is unknown: a rank can connect before its spawn is reported.
+  // Call it before initialize_rank. No fence of `rank` is confirmed once `pid` terminates.
+  void set_program_pid(Rank rank, pid_t pid);
+  // The process of `rank` and its descendants, parents first, and then the daemon's orphans. All
+  // descendants of the daemon while the rank's pid is unknown: a rank can connect before its spawn
+  // is reported.
   std::vector<pid_t> list_rank_processes(Rank rank) const;
   void detach_rank(Rank rank);
   // Whether `rank` has yet to initialize or to finalize.
@@ -125,7 +127,6 @@ class JobContext {
   std::set<std::pair<Rank, Protocol>> sessions_;  // initialized, and not finalized since
   IndexSet active_ranks_;                         // with any session
   std::optional<wire::AbortPendingT> first_abort_;
-  std::map<Rank, pid_t> program_pids_;
   bool is_abort_reported_ = false;
   IndexSet earlier_ranks_;  // whose programs were ending before this node knew of first_abort_
   Timer abort_timer_;

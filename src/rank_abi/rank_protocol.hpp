@@ -26,6 +26,11 @@ inline constexpr const char* kMailboxDescriptorVariable = "BANYAN_MAILBOX_FD";
 // while those descriptor numbers refer to unrelated files.
 inline constexpr const char* kSessionInodeVariable = "BANYAN_SESSION_INODE";
 
+// For a process whose wrapper has closed those descriptors: ADDRESS:SECRET. It sends that text,
+// with a stream socket, to the datagram socket with the abstract name ADDRESS. If no process has
+// the session yet, the stream gets the descriptors in the order above. It ends in either case.
+inline constexpr const char* kSessionTokenVariable = "BANYAN_SESSION_TOKEN";
+
 // Requests of one rank that wait for a Completion.
 inline constexpr size_t kMaxPendingRequestCount = 1024;
 inline constexpr size_t kMaxAbortMessageSize = 1024;

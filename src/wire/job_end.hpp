@@ -13,7 +13,7 @@ inline constexpr int kNotExecutableStatus = 126;
 inline constexpr int kNotFoundStatus = 127;
 inline constexpr int kSignalStatusBase = 128;
 
-// From EndJob's signal to SIGKILL.
+// The default of JobSpec.kill_timeout_ms, and its limit for a failed launch.
 inline constexpr std::chrono::seconds kTerminationGracePeriod{5};
 
 // A scheduler suspends all processes of a job at once, so no lease can be renewed meanwhile. Each

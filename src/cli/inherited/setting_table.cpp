@@ -3,6 +3,7 @@
 #include <array>
 
 #include "cli/inherited/setting_values.hpp"
+#include "cli/inherited/slurm_kill_wait.hpp"
 
 namespace banyan::cli {
 namespace {
@@ -51,6 +52,8 @@ constexpr auto kInheritedSettings = std::to_array<InheritedSetting>({
     {"hwloc_base_bind_to_socket", "--bind-to", translate_socket_flag},
     {"orte_tag_output", "--label", translate_flag, "--detach"},
     {"orte_startup_timeout", "--launch-timeout", translate_timeout},
+    {"odls_base_sigkill_timeout", "--kill-timeout"},
+    {"SLURM_JOB_ID", "--kill-timeout", translate_slurm_kill_wait},  // yields to the row above
     {"orte_enable_recovery", "--on-failure", translate_continue_flag},
     {"orte_abort_on_non_zero_status state_base_error_nonzero_exit", "--on-failure", translate_abort_flag},
     {"oob_tcp_if_include oob_tcp_include prte_if_include", "--interface", translate_interfaces, kNetworkOptions},

@@ -37,6 +37,8 @@ void add_job_options(CLI::App& command, RunRequest& request) {
       ->type_name("DIRECTORY");
   add_option(command, "--time-limit", "TIME", job.time_limit, parse_positive_duration,
              "Limit on the whole job, such as 90s or 01:30:00");
+  add_option(command, "--kill-timeout", "TIME", job.kill_timeout, parse_duration,
+             "From the signal that ends a job to SIGKILL (default: 5s, or Slurm's KillWait)");
   add_option(command, "--fence-data", "MODE", job.fence_data,
              make_choice_parser<wire::FenceData>({{"auto", wire::FenceData::Auto},
                                                   {"collect", wire::FenceData::Collect},
@@ -79,7 +81,7 @@ void add_stream_options(CLI::App& command, RunRequest& request) {
                     "The same for stderr (default: --output)");
   add_option(command, "--filter-timeout", "TIME", request.job.filter_timeout,
              parse_positive_duration,
-             "Limit for output filters that outlast their rank (default: 60s)");
+             "Wait for descendants that hold a rank's output (default: 60s)");
   add_option(command, "--stdin", "0|none", request.job.forwards_input,
              make_choice_parser<bool>({{"0", true}, {"none", false}}),
              "The rank that reads stdin (default: 0)");

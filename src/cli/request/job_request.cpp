@@ -36,6 +36,7 @@ constexpr auto kIdentityVariables = std::to_array<std::string_view>({"BANYAN_RAN
                                                                      "BANYAN_JOB_ID",
                                                                      "BANYAN_DAEMON_PID",
                                                                      "BANYAN_SESSION_INODE",
+                                                                     "BANYAN_SESSION_TOKEN",
                                                                      "BANYAN_SLURM_JOB_ID",
                                                                      "PMI_FD",
                                                                      "PMI_PORT",
@@ -133,6 +134,8 @@ class JobPlanner {
     job.is_unbuffered = request_.is_unbuffered;
     job.filter_timeout_ms =
         std::chrono::ceil<std::chrono::milliseconds>(request_.filter_timeout).count();
+    job.kill_timeout_ms =
+        std::chrono::ceil<std::chrono::milliseconds>(request_.kill_timeout).count();
     route_output(request_.stdout_pattern, job.stdout_path, plan.stdout_path);
     route_output(
         request_.stderr_pattern.empty() ? request_.stdout_pattern : request_.stderr_pattern,

@@ -33,6 +33,7 @@ struct JobRequest {
   std::string stderr_pattern;  // empty: stdout_pattern
   bool is_unbuffered = false;
   Duration filter_timeout = std::chrono::milliseconds(wire::JobSpecT().filter_timeout_ms);
+  Duration kill_timeout = std::chrono::milliseconds(wire::JobSpecT().kill_timeout_ms);
   bool is_ensemble = false;
 };
 

@@ -197,7 +197,9 @@ int PMI_Abort(int exit_code, const char* message) {
   if (message == nullptr) message = "";
   const std::string_view line(message, std::min(std::strcspn(message, "\n"), kMaxAbortMessageSize));
   flush_streams();
-  state.wire.send_request({"cmd=abort exitcode=", code.data(), " message=", line});
+  const char* note =
+      pending_flush_count > 0 ? "(dropped the buffered output of a stalled pipe) " : "";
+  state.wire.send_request({"cmd=abort exitcode=", code.data(), " message=", note, line});
   _exit(exit_code % 256 == 0 ? EXIT_FAILURE : exit_code);
 }
 

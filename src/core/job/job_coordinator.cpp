@@ -13,8 +13,8 @@ namespace {
 
 // After LaunchTimedOut, how long the late nodes have to name themselves.
 constexpr std::chrono::seconds kDiagnosisTimeout{1};
-// After EndJob, how long to wait for processes that SIGKILL does not end.
-constexpr auto kEndTimeout = kTerminationGracePeriod + std::chrono::seconds(10);
+// How long to wait for processes that SIGKILL does not end.
+constexpr std::chrono::seconds kEndTimeout{10};
 // The launcher prints the cause if the result has not followed EndJob after this long, or sooner
 // during a core dump.
 constexpr std::chrono::seconds kSlowEndDelay{7};
@@ -239,11 +239,11 @@ void JobCoordinator::abort_job(const wire::AbortJobT& request) {
   end_job(*run, request.signal_number);
 }
 
-// The nodes' own SIGKILL after the grace period spares core dumps.
+// The nodes' own SIGKILL after the kill timeout spares core dumps.
 void JobCoordinator::limit_core_dumps(Run& run) {
   if (std::exchange(run.is_end_requested, true)) return;
   if (run.phase == Phase::kEnding) save_record(run);  // in earlier phases, end_job saves it
-  run.core_dump_timer.start(kTerminationGracePeriod, [this, &run] {
+  run.core_dump_timer.start(get_kill_timeout(run), [this, &run] {
     if (run.has_recent_core_dump) end_job(run, SIGKILL);
   });
 }
@@ -284,7 +284,8 @@ void JobCoordinator::handle_lost_nodes(Run& run, const IndexSet& newly_dead_node
   }
   apply_failure(run, loss, is_first);
   if (!is_first && !new_nodes.empty()) save_record(run);
-  if (loss.ends_job) end_job(run, SIGTERM);
+  if (loss.ends_job) run.due_signal_number = SIGTERM;
+  end_failed_job_if_due(run);
   announce_deaths(run);
   if (tree_.mesh.get_view().dead_nodes.contains(run.job.map.get_all_nodes())) finish_job(run);
 }
@@ -348,22 +349,47 @@ void JobCoordinator::end_job(Run& run, int signal_number) {
   }
   run.end_signal_number = signal_number;
   save_record(run);
-  announce_frame(run,
-                 make_frame(wire::EndJobT{.job_id = run.job.id, .signal_number = signal_number}));
-  start_end_timeout(run);
+  const auto kill_timeout = get_kill_timeout(run);
+  announce_frame(run, make_frame(wire::EndJobT{
+                          .job_id = run.job.id,
+                          .signal_number = signal_number,
+                          .kill_timeout_ms = static_cast<uint64_t>(kill_timeout.count())}));
+  start_end_timeout(run, signal_number == SIGKILL ? kTerminationGracePeriod : kill_timeout);
   run.slow_end_timer.start_unless_pending(kSlowEndDelay, [this, &run] { report_slow_end(run); });
 }
 
-void JobCoordinator::start_end_timeout(Run& run) {
+// No rank may remain 30 s after a failed launch, whatever the job's own timeout is.
+std::chrono::milliseconds JobCoordinator::get_kill_timeout(const Run& run) const {
+  const std::chrono::milliseconds timeout(run.job.spec.kill_timeout_ms);
+  if (run.is_end_requested || make_result(run).has_started) return timeout;
+  return std::min<std::chrono::milliseconds>(timeout, kTerminationGracePeriod);
+}
+
+// The wrapper of a dead program may be saving results, and its exit has the status. So a failure
+// ends the job only once no such exit is pending. A lost node must not hang the job, and ends that.
+void JobCoordinator::end_failed_job_if_due(Run& run) {
+  const bool is_deferred = !run.nodes_with_pending_exit.empty() && run.phase != Phase::kEnding &&
+                           run.failures.get_lost_nodes().empty();
+  if (std::exchange(run.is_end_deferred, is_deferred) != is_deferred) {
+    tree_.announcer.announce_frame(
+        run.job.map.get_all_nodes(),
+        make_frame(wire::DeferEndT{.job_id = run.job.id, .is_deferred = is_deferred}),
+        Durability::kTransient);
+  }
+  if (run.due_signal_number && !is_deferred)
+    end_job(run, *std::exchange(run.due_signal_number, {}));
+}
+
+void JobCoordinator::start_end_timeout(Run& run, Duration kill_timeout) {
   run.has_recent_output = false;
   run.has_recent_core_dump = false;
   run.nodes_with_file_output = {};
-  run.deadline_timer.start(kEndTimeout, [this, &run] {
+  run.deadline_timer.start(kill_timeout + kEndTimeout, [this, &run] {
     const bool has_file_output = !run.nodes_with_file_output.empty();
     if (is_output_paused_ || run.has_recent_output ||
         ((run.has_recent_core_dump || has_file_output) && !run.is_end_requested) ||
         (!run.is_output_discarded && ports_.is_output_pending(run.job.id))) {
-      start_end_timeout(run);
+      start_end_timeout(run, kTerminationGracePeriod);
       return;
     }
     if (has_file_output) add_warning(run, kBlockedOutputWarning, run.nodes_with_file_output);

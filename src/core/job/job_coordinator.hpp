@@ -116,6 +116,10 @@ class JobCoordinator {
     bool has_unsaved_failures = false;  // or finished ranks, or warnings
     bool has_pending_abort = false;
     IndexSet unannounced_dead_ranks;
+    IndexSet nodes_with_pending_exit;      // as in RanksFailed
+    bool is_end_deferred = false;          // as in the last DeferEnd
+    std::optional<int> due_signal_number;  // of a failure that ends the job
+    IndexSet killed_nodes;                 // as in JobDrained
     Duration launch_timeout{};
     int end_signal_number = 0;
     bool has_recent_output = false;
@@ -158,7 +162,9 @@ class JobCoordinator {
   void handle_refusal(NodeIndex origin, const wire::JobRefusedT& refusal);
   void announce_deaths(Run& run);
   void end_job(Run& run, int signal_number);
-  void start_end_timeout(Run& run);
+  std::chrono::milliseconds get_kill_timeout(const Run& run) const;
+  void end_failed_job_if_due(Run& run);
+  void start_end_timeout(Run& run, Duration kill_timeout);
   void finish_job(Run& run);
   void handle_node_error(NodeIndex origin, const wire::AbortJobT& request);
   void add_warning(Run& run, const std::string& text, const IndexSet& nodes);

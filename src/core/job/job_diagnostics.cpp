@@ -75,8 +75,14 @@ void JobCoordinator::handle_failures(NodeIndex origin, const wire::RanksFailedT&
   }
   if (report.ends_job) {
     if (run->phase != Phase::kEnding) run->failures.set_end_trigger(failure);
-    end_job(*run, SIGTERM);
+    run->due_signal_number = SIGTERM;
   }
+  if (report.has_pending_exit) {
+    run->nodes_with_pending_exit.insert(origin);
+  } else {
+    run->nodes_with_pending_exit.erase(origin);
+  }
+  end_failed_job_if_due(*run);
   if (!run->death_timer.is_pending()) announce_deaths(*run);
 }
 
@@ -90,7 +96,8 @@ void JobCoordinator::handle_node_error(NodeIndex origin, const wire::AbortJobT& 
   }
   if (run->phase != Phase::kPreparing ||
       IndexSet::from_wire(run->failures.get_cause().nodes) == run->job.map.get_all_nodes()) {
-    end_job(*run, request.signal_number);
+    run->due_signal_number = request.signal_number;
+    end_failed_job_if_due(*run);
     return;
   }
   // No rank runs yet, and EndJob would cancel the checks that other nodes have in progress.
@@ -157,6 +164,11 @@ wire::JobFinishedT JobCoordinator::make_result(const Run& run) const {
     const wire::FailureT cause = run.failures.get_cause();
     result.exit_status = cause.exit_status;
     result.reason = run.failures.format_reason(run.job.map, make_node_describer());
+    if (!run.killed_nodes.empty()) {
+      result.reason += fmt::format(
+          "; sent SIGKILL to ranks on {}, which had not exited in time (--kill-timeout)",
+          describe_nodes(run.killed_nodes));
+    }
     result.cause_nodes = cause.nodes;
     result.failure_time = run.failures.get_failure_time();
     // A rank's own failure is no failure of the launch, although it can precede the JobStarted
@@ -199,6 +211,7 @@ void JobCoordinator::handle_time_limit(Run& run) {
 
 void JobCoordinator::record_usage(Run& run, const wire::JobDrainedT& total) const {
   wire::JobFinishedT& result = run.result;
+  run.killed_nodes = IndexSet::from_wire(total.killed_nodes);
   result.totals = total.totals;
   result.daemon_maximum = total.maximum;
   result.cpu_time_us = total.cpu_time_us;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/base/invariant.hpp"
+#include "core/job/job_protocol.hpp"
 
 namespace banyan {
 namespace {
@@ -96,6 +97,10 @@ bool JobFailures::add_node_failure(NodeIndex origin, const wire::FailureT& failu
     repeat_times_.try_emplace(origin, now);
   }
   const bool is_earliest = merge_failure(failure, report_time);
+  if (failure.kind == Kind::Rank && failure.text != kUnknownExitCause &&
+      rank_exits_.try_emplace(failure.rank, failure).second) {
+    return is_earliest || failure.rank == select_cause().rank;
+  }
   if (failure.kind != Kind::NodeError) return is_earliest;
   error_nodes_[failure.text].insert(origin);
   return is_earliest || is_same_failure(failure, select_cause());
@@ -175,6 +180,11 @@ wire::FailureT JobFailures::get_cause() const {
   if (const auto entry = error_nodes_.find(cause.text);
       cause.kind == Kind::NodeError && entry != error_nodes_.end()) {
     cause.nodes = entry->second.to_wire();
+  }
+  if (const auto exit = rank_exits_.find(cause.rank);
+      cause.text == kUnknownExitCause && exit != rank_exits_.end()) {
+    cause.exit_status = exit->second.exit_status;
+    cause.text = exit->second.text;
   }
   return cause;
 }

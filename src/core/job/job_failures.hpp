@@ -88,6 +88,8 @@ class JobFailures {
   IndexSet lost_nodes_;
   IndexSet reporting_nodes_;
   std::map<std::string, IndexSet> error_nodes_;  // by the text of a NodeError
+  // Of each rank, the first failure that has a status. It completes one with kUnknownExitCause.
+  std::map<Rank, wire::FailureT> rank_exits_;
   bool is_acknowledged_ = false;
   std::optional<wire::FailureT> end_trigger_;
 

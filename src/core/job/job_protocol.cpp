@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/base/index_set.hpp"
+
 namespace banyan {
 namespace {
 
@@ -34,6 +36,11 @@ void merge_drained_votes(wire::JobDrainedT& total, const wire::JobDrainedT& vote
   total.cpu_time_us += vote.cpu_time_us;
   total.peak_memory_bytes += vote.peak_memory_bytes;
   total.has_unsuccessful_node |= vote.has_unsuccessful_node;
+  if (!vote.killed_nodes.empty()) {
+    total.killed_nodes =
+        (IndexSet::from_wire(total.killed_nodes) | IndexSet::from_wire(vote.killed_nodes))
+            .to_wire();
+  }
   auto& ranks = total.largest_ranks;
   ranks.insert(ranks.end(), vote.largest_ranks.begin(), vote.largest_ranks.end());
   std::ranges::sort(ranks, std::greater<>(), [](const wire::RankMemory& entry) {

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <csignal>
-#include <cstring>
 
 namespace banyan {
 namespace {
@@ -18,25 +17,6 @@ constexpr std::chrono::milliseconds kFailureReportInterval{20};
 // Unacknowledged output is limited per node, so that the root holds about this much at most.
 constexpr size_t kTotalOutputWindowBytes = size_t{16} << 20;
 constexpr size_t kMaxOutputWindowBytes = size_t{1} << 20;
-
-std::string describe_exit(RankExit exit, bool is_unfinalized) {
-  if (exit.signal_number == 0) {
-    return fmt::format("exited with status {}{}", exit.exit_code,
-                       is_unfinalized ? " before it finalized" : "");
-  }
-  const char* name = sigabbrev_np(exit.signal_number);
-  return fmt::format("was killed by signal {}{}", exit.signal_number,
-                     name == nullptr ? "" : fmt::format(" (SIG{})", name));
-}
-
-std::string describe_memory_shortage(RankExit exit) {
-  if (!exit.is_out_of_memory) return "";
-  if (exit.peak_memory_bytes == 0) return ": out of memory";
-  return fmt::format(": out of memory, at a peak of {} MiB", exit.peak_memory_bytes >> 20);
-}
-
-// A failure never yields the exit status 0.
-int get_failure_status(int exit_code) { return std::max(exit_code & 0xff, 1); }
 
 Frame make_finish_report(const Job& job) {
   const IndexSet ranks = job.exited_local_ranks - job.dead_local_ranks;
@@ -91,6 +71,7 @@ JobRunner::JobRunner(ControlTree& tree, JobTable& job_table, StatisticsSource ge
   add_announcement_handler(&JobRunner::signal_job);
   add_announcement_handler(&JobRunner::report_slow_launch);
   add_announcement_handler(&JobRunner::add_dead_ranks);
+  add_announcement_handler(&JobRunner::defer_end);
   add_announcement_handler(&JobRunner::end_job);
   add_announcement_handler(&JobRunner::remove_job);
   tree.reducer.set_merge_function<wire::JobDrainedT>(&merge_drained_votes);
@@ -113,6 +94,7 @@ JobRunner::JobRunner(ControlTree& tree, JobTable& job_table, StatisticsSource ge
 void JobRunner::handle_new_root() {
   for (auto& [job_id, run] : runs_) {
     for (const Frame& event : std::exchange(run.reported_events, {})) report_event(run, event);
+    if (run.is_end_deferred) defer_end(run, {.is_deferred = false});
   }
 }
 
@@ -207,8 +189,15 @@ void JobRunner::add_dead_ranks(Run& run, const wire::RanksDiedT& announcement) {
   schedule_unaware_rank_check(run);
 }
 
+void JobRunner::defer_end(Run& run, const wire::DeferEndT& announcement) {
+  run.is_end_deferred = announcement.is_deferred;
+  if (run.is_end_deferred) run.unaware_rank_timer.cancel();
+  schedule_unaware_rank_check(run);
+}
+
 void JobRunner::schedule_unaware_rank_check(Run& run) {
-  if (run.job.spec.failure_policy != wire::FailurePolicy::Auto || run.job.dead_ranks.empty()) {
+  if (run.job.spec.failure_policy != wire::FailurePolicy::Auto || run.job.dead_ranks.empty() ||
+      run.is_end_deferred) {
     return;
   }
   run.unaware_rank_timer.start_unless_pending(
@@ -230,8 +219,7 @@ void JobRunner::abort_unaware_ranks(Run& run, uint64_t dead_ranks_epoch) {
                .reason = fmt::format("ranks {} cannot be told of a death", ranks.to_short_string()),
                .enforces_failure_policy = true}));
   if ((ranks & run.sessions.get_pmi_ranks()).empty()) return;
-  run.unaware_rank_timer.start(kMpiGracePeriod,
-                               [this, &run] { host_->signal_ranks(run.job.id, SIGKILL); });
+  run.unaware_rank_timer.start(kMpiGracePeriod, [this, &run] { kill_ranks(run); });
 }
 
 // Runs at the time limit or at EndJob, whichever is first. After a pause of this process, exits may
@@ -239,9 +227,10 @@ void JobRunner::abort_unaware_ranks(Run& run, uint64_t dead_ranks_epoch) {
 void JobRunner::record_running_ranks(Run& run) {
   run.time_limit_timer.cancel();
   if (run.has_started_ranks) host_->poll_ranks(run.job.id, {});
-  run.usage.has_unsuccessful_node |=
-      !std::ranges::all_of((run.job.local_ranks - run.job.exited_local_ranks).to_vector(),
-                           [&](Rank rank) { return is_rank_terminating(run.job.id, rank); });
+  run.usage.has_unsuccessful_node |= !std::ranges::all_of(
+      (run.job.local_ranks - run.job.exited_local_ranks).to_vector(), [&](Rank rank) {
+        return host_->has_terminating_rank(run.job.id, IndexSet::from_indexes({rank}));
+      });
 }
 
 void JobRunner::end_job(Run& run, const wire::EndJobT& announcement) {
@@ -262,10 +251,18 @@ void JobRunner::end_job(Run& run, const wire::EndJobT& announcement) {
   if (announcement.signal_number == SIGKILL) record_kill();
   host_->end_ranks(run.job.id, announcement.signal_number);
   host_->signal_ranks(run.job.id, SIGCONT);
-  run.kill_timer.start_unless_pending(kTerminationGracePeriod, [this, &run, record_kill] {
+  const std::chrono::milliseconds kill_timeout(announcement.kill_timeout_ms);
+  run.kill_timer.start_unless_pending(kill_timeout, [this, &run, record_kill] {
     record_kill();
-    host_->signal_ranks(run.job.id, SIGKILL);
+    kill_ranks(run);
   });
+}
+
+void JobRunner::kill_ranks(Run& run) {
+  if (host_->has_unkilled_ranks(run.job.id)) {
+    run.usage.killed_nodes = IndexSet::from_indexes({tree_.mesh.get_self()}).to_wire();
+  }
+  host_->signal_ranks(run.job.id, SIGKILL);
 }
 
 void JobRunner::remove_job(Run& /*run*/, const wire::RemoveJobT& announcement) {
@@ -291,49 +288,6 @@ void JobRunner::end_span(Run& run, const char* name) {
                                  .end_time_us = run.span_start_time.time_since_epoch().count()}));
 }
 
-void JobRunner::on_rank_initialized(JobId job_id, Rank rank, RankInterface interface) {
-  Run* run = find_run(job_id);
-  if (run == nullptr) return;
-  run->sessions.open_session(rank, interface);
-  if (interface == RankInterface::kPmi) schedule_unaware_rank_check(*run);
-}
-
-void JobRunner::on_rank_finalized(JobId job_id, Rank rank, RankInterface interface) {
-  Run* run = find_run(job_id);
-  if (run == nullptr) return;
-  run->sessions.close_session(rank, interface, run->job.dead_ranks_epoch);
-  if (interface == RankInterface::kLibbanyan) job_table_.finalize_local_rank(job_id, rank);
-}
-
-void JobRunner::on_rank_aborted(JobId job_id, Rank rank, int exit_code,
-                                const std::string& message) {
-  Run* run = find_run(job_id);
-  if (run == nullptr) return;
-  add_failure(*run, {.job_id = job_id,
-                     .rank = rank,
-                     .exit_status = get_failure_status(exit_code),
-                     .cause = fmt::format("aborted the job with code {}{}{}", exit_code,
-                                          message.empty() ? "" : ": ", message),
-                     .ends_job = true});
-}
-
-void JobRunner::on_rank_exited(JobId job_id, Rank rank, RankExit exit) {
-  Run* run = find_run(job_id);
-  if (run == nullptr) return;
-  merge_drained_votes(run->usage,
-                      {.cpu_time_us = static_cast<uint64_t>(exit.cpu_time.count()),
-                       .peak_memory_bytes = exit.peak_memory_bytes,
-                       .largest_ranks = {{exit.peak_memory_bytes, rank, tree_.mesh.get_self()}}});
-  end_rank(*run, rank, exit);
-}
-
-void JobRunner::on_rank_crashed(JobId job_id, Rank rank, RankExit exit) {
-  Run* run = find_run(job_id);
-  if (run == nullptr) return;
-  on_core_dump_pending(job_id);
-  end_rank(*run, rank, exit);
-}
-
 void JobRunner::on_core_dump_pending(JobId job_id) {
   tree_.reporter.send_report(make_frame(wire::CoreDumpPendingT{.job_id = job_id}));
 }
@@ -342,31 +296,6 @@ void JobRunner::on_file_output_pending(JobId job_id) {
   const Run* run = find_run(job_id);
   if (run == nullptr || !run->end_signal_number) return;
   tree_.reporter.send_report(make_frame(wire::FileOutputPendingT{.job_id = job_id}));
-}
-
-void JobRunner::end_rank(Run& run, Rank rank, RankExit exit) {
-  if (run.job.exited_local_ranks.contains(rank)) return;
-  const bool is_unfinalized = run.sessions.has_open_session(rank);
-  const bool is_finalized = !is_unfinalized && run.sessions.has_initialized(rank);
-  const int status =
-      exit.signal_number == 0 ? exit.exit_code : kSignalStatusBase + exit.signal_number;
-  const bool is_dead = exit.signal_number != 0 || is_unfinalized || (status != 0 && !is_finalized);
-  if (is_dead || status != 0) {
-    const wire::FailurePolicy policy = run.job.spec.failure_policy;
-    const bool is_fatal =
-        policy == wire::FailurePolicy::Abort ||
-        (policy == wire::FailurePolicy::Auto && !run.sessions.is_death_survivable(rank));
-    wire::RanksFailedT failure{
-        .job_id = run.job.id,
-        .rank = rank,
-        .exit_status = get_failure_status(status),
-        .cause = describe_exit(exit, is_unfinalized) + describe_memory_shortage(exit),
-        .ends_job = is_dead && is_fatal};
-    if (is_dead) failure.dead_ranks.emplace_back(rank, 1);
-    add_failure(run, std::move(failure));
-  }
-  if (!is_dead) schedule_finish_report(run);
-  job_table_.end_local_rank(run.job.id, rank, is_dead);
 }
 
 // The root needs it only if this node is lost before the job ends, so most jobs never send it.
@@ -397,6 +326,7 @@ void JobRunner::schedule_finish_relay(Run& run) {
 }
 
 void JobRunner::add_failure(Run& run, wire::RanksFailedT failure) {
+  if (!run.first_failed_rank) run.first_failed_rank = failure.rank;
   if (auto& batch = run.unreported_failures) {
     batch->dead_ranks.insert(batch->dead_ranks.end(), failure.dead_ranks.begin(),
                              failure.dead_ranks.end());
@@ -445,6 +375,7 @@ void JobRunner::report_failure_age(Run& run) {
 
 void JobRunner::report_failures(Run& run) {
   if (!run.unreported_failures) return;
+  run.unreported_failures->has_pending_exit = !run.pending_exit_ranks.empty();
   report_event(run, make_frame(*run.unreported_failures));
   run.unreported_failures.reset();
   run.report_timer.start(kFailureReportInterval, [this, &run] { report_failures(run); });

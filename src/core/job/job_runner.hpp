@@ -32,8 +32,11 @@ class JobRunner : public RankEvents {
     host_->poll_ranks(job_id, ranks);
     return !host_->has_terminating_rank(job_id, ranks);
   }
-  bool is_rank_terminating(JobId job_id, Rank rank) {
-    return host_->has_terminating_rank(job_id, IndexSet::from_indexes({rank}));
+  // Whether `rank`, or the process of its latest session, no longer runs.
+  bool is_rank_terminating(JobId job_id, Rank rank);
+  // Call it before on_rank_initialized. No fence of `rank` is confirmed once `pid` terminates.
+  void set_session_pid(JobId job_id, Rank rank, RankInterface interface, int pid) {
+    if (pid > 0) host_->set_session_pid(job_id, rank, interface, pid);
   }
   int find_rank_pid(JobId job_id, Rank rank) { return host_->find_rank_pid(job_id, rank); }
   // Ends the job whatever its failure policy. The root adds the host to `reason`.
@@ -44,6 +47,8 @@ class JobRunner : public RankEvents {
   void on_rank_aborted(JobId job_id, Rank rank, int exit_code, const std::string& message) override;
   void on_rank_exited(JobId job_id, Rank rank, RankExit exit) override;
   void on_rank_crashed(JobId job_id, Rank rank, RankExit exit) override;
+  void on_session_terminated(JobId job_id, Rank rank, RankInterface interface,
+                             bool has_successor) override;
   void on_core_dump_pending(JobId job_id) override;
   void on_file_output_pending(JobId job_id) override;
   void on_rank_output(JobId job_id, Rank rank, bool is_stderr, Bytes data) override;
@@ -68,7 +73,10 @@ class JobRunner : public RankEvents {
     Phase phase = Phase::kPreparing;
     bool has_started_ranks = false;
     RankSessions sessions;
-    wire::JobDrainedT usage;  // of the ranks that have exited
+    IndexSet pending_exit_ranks;            // dead, but their processes have not exited
+    bool is_end_deferred = false;           // as in DeferEnd
+    std::optional<Rank> first_failed_rank;  // the only one that can be the job's first cause
+    wire::JobDrainedT usage;                // of the ranks that have exited
     std::optional<wire::RanksFailedT> unreported_failures;
     std::vector<Frame> reported_events;      // for a new root
     std::optional<TimePoint> prepared_time;  // not after the JobPrepared vote
@@ -101,10 +109,12 @@ class JobRunner : public RankEvents {
   void signal_job(Run& run, const wire::SignalJobT& announcement);
   void report_slow_launch(Run& run, const wire::LaunchTimedOutT& announcement);
   void add_dead_ranks(Run& run, const wire::RanksDiedT& announcement);
+  void defer_end(Run& run, const wire::DeferEndT& announcement);
   void schedule_unaware_rank_check(Run& run);
   void abort_unaware_ranks(Run& run, uint64_t dead_ranks_epoch);
   void record_running_ranks(Run& run);
   void end_job(Run& run, const wire::EndJobT& announcement);
+  void kill_ranks(Run& run);
   void remove_job(Run& run, const wire::RemoveJobT& announcement);
   void answer_rank_query(const wire::RankQueryT& query);
   void start_span(Run& run) const;
@@ -112,6 +122,8 @@ class JobRunner : public RankEvents {
   void end_span(Run& run, const char* name);
   void finish_launch_step(Run& run, const std::optional<LaunchError>& error, Frame vote);
   void request_abort(Run& run, int exit_status, std::string reason);
+  static bool is_death_fatal(const Run& run, Rank rank);
+  void report_death_without_status(Run& run, Rank rank);
   void end_rank(Run& run, Rank rank, RankExit exit);
   void add_failure(Run& run, wire::RanksFailedT failure);
   void report_failures(Run& run);

@@ -35,6 +35,13 @@ void JobTable::finalize_local_rank(JobId job_id, Rank rank) {
   for (JobObserver* observer : observers_) observer->on_local_rank_ended(job, rank);
 }
 
+void JobTable::mark_local_rank_dead(JobId job_id, Rank rank) {
+  Job& job = jobs_.at(job_id);
+  job.ended_local_ranks.insert(rank);
+  job.dead_local_ranks.insert(rank);
+  for (JobObserver* observer : observers_) observer->on_local_rank_ended(job, rank);
+}
+
 void JobTable::end_local_rank(JobId job_id, Rank rank, bool is_dead) {
   Job& job = jobs_.at(job_id);
   if (job.exited_local_ranks.contains(rank)) return;

@@ -32,7 +32,8 @@ struct Job {
   IndexSet ended_local_ranks;
   // The subset of ended_local_ranks whose process has terminated.
   IndexSet exited_local_ranks;
-  // The subset of those that died. The root adds them to dead_ranks a round trip later.
+  // The subset of ended_local_ranks that died, which can precede the exit. The root adds them to
+  // dead_ranks a round trip later.
   IndexSet dead_local_ranks;
   // Decided by the root, and announced in order with fence outcomes. It includes the ranks of dead
   // nodes.
@@ -48,7 +49,7 @@ class JobObserver {
  public:
   virtual ~JobObserver() = default;
   virtual void on_job_added(const Job& /*job*/) {}
-  // Runs when `rank` finalizes libbanyan, and when its process terminates.
+  // Runs when `rank` finalizes libbanyan, when it dies, and when its process terminates.
   virtual void on_local_rank_ended(const Job& /*job*/, Rank /*rank*/) {}
   // On the root this runs after the deaths were announced and, for a dead node, inside the view
   // change: before any ballot can complete without that node.
@@ -78,6 +79,8 @@ class JobTable {
   const Job* add_job(const wire::JobSpecT& spec);
   // `rank` has finalized libbanyan. Ignores a rank that has already ended.
   void finalize_local_rank(JobId job_id, Rank rank);
+  // `rank` has died with its program, although its own process has not exited.
+  void mark_local_rank_dead(JobId job_id, Rank rank);
   // The process of `rank` has terminated. Ignores a repeated call.
   void end_local_rank(JobId job_id, Rank rank, bool is_dead);
   // Increments the job's epoch, unless all of `newly_dead_ranks` are in `finished_ranks`.

@@ -60,6 +60,11 @@ class RankEvents {
   // Repeats while a core dump or the release of memory delays on_rank_exited of a failed rank. The
   // rank's requests have been handled. `exit` has no resource usage.
   virtual void on_rank_crashed(JobId /*job_id*/, Rank /*rank*/, RankExit /*exit*/) {}
+  // The process of a session has terminated without finalizing it, and the rank's exit cannot be
+  // reported yet. The session's requests have been handled, and the host forgets the process.
+  // has_successor: another process of the rank is opening a session.
+  virtual void on_session_terminated(JobId /*job_id*/, Rank /*rank*/, RankInterface /*interface*/,
+                                     bool /*has_successor*/) {}
   // Repeats while any process of a job that is being ended dumps core.
   virtual void on_core_dump_pending(JobId /*job_id*/) {}
   // Repeats while a write to an output file is in progress.
@@ -88,12 +93,19 @@ class RankHost {
   virtual void start_ranks(const Job& job, Completion completion) = 0;
   // Also applies to ranks that start_ranks has not reached yet. Spares core dumps.
   virtual void signal_ranks(JobId job_id, int signal_number) = 0;
-  // Likewise, for the signal that ends the job. The caller sends SIGKILL after the grace period.
+  // Likewise, for the signal that ends the job. The caller sends SIGKILL after the kill timeout.
   // SIGKILL as `signal_number` also ends core dumps.
   virtual void end_ranks(JobId job_id, int signal_number) { signal_ranks(job_id, signal_number); }
+  // Whether SIGKILL would end a local rank, or a program in its process group that has outlived it
+  // since end_ranks.
+  virtual bool has_unkilled_ranks(JobId /*job_id*/) { return false; }
   // Reports, before it returns, the exit of each local rank in `ranks` that has already terminated.
   virtual void poll_ranks(JobId job_id, const IndexSet& ranks) = 0;
-  // Whether a local rank in `ranks` no longer runs, although poll_ranks cannot report its exit yet.
+  // Names the process of a session, unless that has one that still runs. 0: it has been finalized.
+  virtual void set_session_pid(JobId /*job_id*/, Rank /*rank*/, RankInterface /*interface*/,
+                               int /*pid*/) {}
+  // Whether the process of a local rank in `ranks`, or that of one of its sessions, no longer runs,
+  // although no event has reported that yet.
   virtual bool has_terminating_rank(JobId /*job_id*/, const IndexSet& /*ranks*/) { return false; }
   // Returns 0 unless `rank` has a process.
   virtual int find_rank_pid(JobId /*job_id*/, Rank /*rank*/) { return 0; }

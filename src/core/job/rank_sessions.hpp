@@ -12,12 +12,18 @@ class RankSessions {
   void open_session(Rank rank, RankInterface interface) {
     get_sessions(interface).initialized_ranks.insert(rank);
     get_sessions(interface).active_ranks.insert(rank);
+    terminated_ranks_.erase(rank);
   }
   void close_session(Rank rank, RankInterface interface, uint64_t dead_ranks_epoch) {
     get_sessions(interface).active_ranks.erase(rank);
     if (interface == RankInterface::kLibbanyan) final_epochs_.emplace(rank, dead_ranks_epoch);
   }
 
+  // The session stays open, since it was not finalized.
+  void record_termination(Rank rank) { terminated_ranks_.insert(rank); }
+
+  // Whether the process of the rank's latest session has terminated.
+  bool has_terminated(Rank rank) const { return terminated_ranks_.contains(rank); }
   bool has_initialized(Rank rank) const {
     return libbanyan_.initialized_ranks.contains(rank) || pmi_.initialized_ranks.contains(rank);
   }
@@ -51,6 +57,7 @@ class RankSessions {
 
   InterfaceSessions libbanyan_;
   InterfaceSessions pmi_;
+  IndexSet terminated_ranks_;
   std::map<Rank, uint64_t> final_epochs_;  // Job::dead_ranks_epoch at banyan_finalize
 };
 

@@ -106,6 +106,11 @@ bool OutputPipe::read_once() {
   return descriptor_.is_open();
 }
 
+bool OutputPipe::has_writer() {
+  pollfd request{descriptor_.native_handle(), 0};
+  return descriptor_.is_open() && ::poll(&request, 1, 0) == 0;
+}
+
 // Unlike FIONREAD, poll also sees the data that a terminal has not yet passed to its reader.
 bool OutputPipe::has_data() {
   pollfd request{descriptor_.native_handle(), POLLIN};

@@ -53,6 +53,8 @@ class OutputPipe : public std::enable_shared_from_this<OutputPipe> {
   void read_buffered_data();
   // Ends the stream after the bytes that the pipe holds now, even if a writer remains.
   void close_after_buffered_data();
+  // Whether a process still has the other end open.
+  bool has_writer();
   // Ends the stream now.
   void close();
 

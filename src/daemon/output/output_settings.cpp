@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <paths.h>
 #include <sched.h>
 #include <sys/stat.h>
 
@@ -77,11 +76,12 @@ void OutputSettings::create_files() {
   }
 }
 
+// /dev/null is behind a pipe too, whose end tells when the ranks' descendants have finished.
 // Every node truncates a shared file, which is safe because no rank has started yet.
 void OutputSettings::create_files(Destination& destination) {
   const std::string& pattern = destination.pattern;
   if (pattern.empty()) return;
-  if (pattern != _PATH_DEVNULL && !has_rank_placeholder(pattern)) {
+  if (!has_rank_placeholder(pattern)) {
     OutputFile file = create_file(pattern, 0);
     file.is_shared = true;
     destination.shared_file = std::make_shared<OutputFile>(std::move(file));
@@ -148,12 +148,13 @@ RankStream OutputSettings::open_stream(Destination& destination, uint32_t local_
 }
 
 // MPICH and its derivatives make stdout unbuffered in MPI_Init. Open MPI relies on mpirun's
-// terminal unless it is told to do the same. gfortran buffers only regular files. A terminal as
-// the default would change what other programs print: see journal/output-buffering.md.
+// terminal unless it is told to do the same. gfortran buffers a file of the wrapper, and
+// cannot flush it within a print statement. A terminal as the default would change what other
+// programs print: see journal/output-buffering.md.
 std::vector<std::string> OutputSettings::get_default_variables() {
   return {"OMPI_MCA_ess_base_stream_buffering=0",  // Open MPI 4
           "OMPI_MCA_ompi_stream_buffering=0",      // Open MPI 5
-          "PYTHONUNBUFFERED=1"};
+          "GFORTRAN_UNBUFFERED_PRECONNECTED=y", "PYTHONUNBUFFERED=1"};
 }
 
 }  // namespace banyan

@@ -133,6 +133,19 @@ std::vector<pid_t> JobDescendants::list_orphans() const {
   return orphans;
 }
 
+std::set<std::string> JobDescendants::read_orphan_names() const {
+  std::set<std::string> names;
+  for (const pid_t pid : list_orphans()) names.insert(os::read_process_name(pid));
+  return names;
+}
+
+bool JobDescendants::has_ending_orphan() const {
+  return std::ranges::any_of(list_orphans(), [this](pid_t pid) {
+    return find_group_state(pid) == GroupState::kEnding && !os::is_process_terminating(pid) &&
+           !is_filter(os::list_process_tree(pid));
+  });
+}
+
 std::set<pid_t> JobDescendants::find_spared_core_dumps(std::span<const pid_t> pids) const {
   std::set<pid_t> dumping_pids;
   for (const pid_t pid : pids) {
@@ -141,8 +154,8 @@ std::set<pid_t> JobDescendants::find_spared_core_dumps(std::span<const pid_t> pi
   return dumping_pids;
 }
 
-JobDescendants::Leftovers JobDescendants::kill_leftovers(bool spares_ending_groups) {
-  Leftovers leftovers;
+JobDescendants::Survivors JobDescendants::kill_orphans(bool spares_ending_groups) {
+  Survivors survivors;
   std::set<pid_t> filters;
   os::kill_orphans([&](pid_t pid) {
     if (filters.contains(pid) || !is_own_orphan(pid)) return false;
@@ -155,19 +168,19 @@ JobDescendants::Leftovers JobDescendants::kill_leftovers(bool spares_ending_grou
       return find_group_state(member) == GroupState::kEnding;
     };
     if (spares_ending_groups && std::ranges::any_of(members, is_ending)) {
-      leftovers.has_ending_process = true;
+      survivors.has_ending_process = true;
       return false;
     }
     if (const std::set<pid_t> dumping_pids = find_spared_core_dumps(members);
         !dumping_pids.empty()) {
-      leftovers.has_ending_process = true;
+      survivors.has_ending_process = true;
       // Its children become orphans, which the next call handles.
       if (!dumping_pids.contains(pid)) ::kill(pid, SIGKILL);
       return false;
     }
     // The members of a killed group die with their rank.
     if (find_group_state(pid) != GroupState::kKilled && may_write_output(members)) {
-      leftovers.killed_writer_names.insert(os::read_process_name(pid));
+      survivors.killed_writer_names.insert(os::read_process_name(pid));
     }
     // These become orphans, and finish once their input ends.
     const std::set<pid_t> attached_filters = find_attached_filters(pid, SIGKILL, daemon_pipes_);
@@ -179,10 +192,10 @@ JobDescendants::Leftovers JobDescendants::kill_leftovers(bool spares_ending_grou
     return false;
   });
   filters_ = std::move(filters);
-  if (filters_.empty()) return leftovers;
+  if (filters_.empty()) return survivors;
   const pid_t pid = *filters_.begin();
-  leftovers.filter = {os::read_process_name(pid), read_number_variable<Rank>(pid, "BANYAN_RANK")};
-  return leftovers;
+  survivors.filter = {os::read_process_name(pid), read_number_variable<Rank>(pid, "BANYAN_RANK")};
+  return survivors;
 }
 
 size_t JobDescendants::kill_all() const {

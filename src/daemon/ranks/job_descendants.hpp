@@ -34,7 +34,7 @@ class JobDescendants {
     std::optional<Rank> rank;
   };
 
-  struct Leftovers {
+  struct Survivors {
     std::optional<Filter> filter;     // one of those that remain
     bool has_ending_process = false;  // one dumps core, or is in a GroupState::kEnding group
     std::set<std::string> killed_writer_names;
@@ -64,12 +64,15 @@ class JobDescendants {
   void signal_group(const os::Process& rank, int signal_number, std::span<const pid_t> members);
   void repeat_missed_signals() { fatal_signals_.repeat_signals(list_orphans()); }
   std::vector<pid_t> list_orphans() const;
+  std::set<std::string> read_orphan_names() const;
+  // Whether an orphan other than a filter still runs in a GroupState::kEnding group.
+  bool has_ending_orphan() const;
   // Those of `pids` that dump core, which SIGKILL would truncate; none after
   // stop_sparing_core_dumps.
   std::set<pid_t> find_spared_core_dumps(std::span<const pid_t> pids) const;
   void stop_sparing_core_dumps() { spares_core_dumps_ = false; }
   // Kills the orphans, except filters, core dumps and, with spares_ending_groups, such groups.
-  Leftovers kill_leftovers(bool spares_ending_groups);
+  Survivors kill_orphans(bool spares_ending_groups);
   // Returns the number of orphans. Repeat until it is 0.
   size_t kill_all() const;
 

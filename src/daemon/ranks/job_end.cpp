@@ -1,5 +1,6 @@
 // The part of JobProcesses that follows the exit of a job's last local rank.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
@@ -10,9 +11,7 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr milliseconds kOutputGracePeriod{1000};
-// Backpressure extends the grace period, but not for a descendant that writes without end.
-constexpr size_t kMaxLateOutputSizePerRank = size_t{1} << 20;
+constexpr milliseconds kGracePeriod{1000};
 // The delays double.
 constexpr milliseconds kFirstPollDelay{1};
 constexpr milliseconds kMaxPollDelay{64};
@@ -52,9 +51,7 @@ void JobProcesses::poll_descendants(milliseconds delay) {
   timer_.expires_after(delay);
   timer_.async_wait(bind_weakly([this, delay](const std::error_code& error) {
     if (error || state_ > State::kAwaitingFilters) return;
-    const bool is_extended = state_ == State::kAwaitingFilters ||
-                             late_output_size_ < kMaxLateOutputSizePerRank * ranks_.size();
-    const bool is_held = is_suspended_ || (is_extended && context_.flow_control.is_paused(job_id_));
+    const bool is_held = is_suspended_ || context_.flow_control.is_paused(job_id_);
     if (is_killed() || !is_held) waiting_time_ += delay;
     poll_descendants(std::min(2 * delay, kMaxPollDelay));
     if (state_ == State::kFlushingOutput) advance_state();
@@ -64,38 +61,76 @@ void JobProcesses::poll_descendants(milliseconds delay) {
 bool JobProcesses::await_descendants() {
   if (group_state_ == JobDescendants::GroupState::kEnding) descendants_->repeat_missed_signals();
   if (state_ == State::kAwaitingOutput) {
-    if (!is_killed() && waiting_time_ < std::min(kOutputGracePeriod, filter_timeout_)) {
-      return open_pipe_count_ > 0 || !descendants_->list_orphans().empty();
-    }
+    if (!is_killed() && await_output()) return true;
     state_ = State::kAwaitingFilters;
   }
-  const JobDescendants::Leftovers leftovers = descendants_->kill_leftovers(!is_killed());
-  for (const std::string& name : leftovers.killed_writer_names) {
-    if (job_ == nullptr) break;
-    context_.events.on_job_warning(
-        job_id_,
-        fmt::format("killed '{}', which the ranks left running with its output open", name));
-  }
-  if (leftovers.has_ending_process) {
-    waiting_time_ = {};  // it may still feed a filter
-    return true;
-  }
-  if (!leftovers.filter) return false;
+  return await_filters();
+}
+
+const JobProcesses::LocalRank* JobProcesses::find_rank_with_writer() const {
+  const auto local = std::ranges::find_if(ranks_, [](const LocalRank& candidate) {
+    return std::ranges::any_of(candidate.pipes, &OutputPipe::has_writer);
+  });
+  return local == ranks_.end() ? nullptr : &*local;
+}
+
+bool JobProcesses::await_output() {
+  const bool is_in_grace_period =
+      waiting_time_ < std::min(last_writer_time_ + kGracePeriod, filter_timeout_);
+  // A process outside the job, such as an ssh connection master, may have received a pipe.
+  if (descendants_->list_orphans().empty()) return open_pipe_count_ > 0 && is_in_grace_period;
+  if (descendants_->has_ending_orphan()) return true;
+  const LocalRank* local = find_rank_with_writer();
+  if (local == nullptr) return is_in_grace_period;
+  last_writer_time_ = waiting_time_;
   if (waiting_time_ < filter_timeout_) return true;
-  report_killed_filter(*leftovers.filter);
+  reported_names_ = descendants_->read_orphan_names();
+  report_timeout(local->rank, fmt::format("a descendant held it open, so '{}' was killed",
+                                          fmt::join(reported_names_, "', '")));
+  start_final_grace_period();
   return false;
 }
 
-void JobProcesses::report_killed_filter(const JobDescendants::Filter& filter) {
-  if (job_ == nullptr) return;
-  if (is_killed()) {
-    context_.events.on_job_warning(
-        job_id_, fmt::format("killed the output filter '{}' before it finished", filter.name));
-    return;
+bool JobProcesses::await_filters() {
+  const JobDescendants::Survivors survivors =
+      descendants_->kill_orphans(/*spares_ending_groups=*/!is_killed());
+  for (const std::string& name : survivors.killed_writer_names) {
+    report_kill(
+        name, fmt::format("killed '{}', which the ranks left running with its output open", name));
   }
+  if (survivors.has_ending_process) {
+    waiting_time_ = {};  // it may still feed a filter
+    return true;
+  }
+  if (!survivors.filter || job_ == nullptr) return false;
+  if (waiting_time_ < filter_timeout_) return true;
+  const auto& [name, rank] = *survivors.filter;
+  if (is_in_final_grace_period_) {
+    report_kill(name, fmt::format("killed the output filter '{}' before it finished", name));
+  } else {
+    report_timeout(rank.value_or(ranks_.front().rank),
+                   fmt::format("its filter '{}' was killed", name));
+  }
+  return false;
+}
+
+// A filter's input may end only when the other processes are killed.
+void JobProcesses::start_final_grace_period() {
+  if (std::exchange(is_in_final_grace_period_, true)) return;
+  waiting_time_ = {};
+  filter_timeout_ = std::min(filter_timeout_, kGracePeriod);
+}
+
+void JobProcesses::report_kill(const std::string& name, const std::string& text) {
+  if (job_ != nullptr && reported_names_.insert(name).second) {
+    context_.events.on_job_warning(job_id_, text);
+  }
+}
+
+void JobProcesses::report_timeout(Rank rank, const std::string& action) {
   context_.events.on_output_lost(
-      job_id_, filter.rank.value_or(ranks_.front().rank),
-      fmt::format("its filter '{}' was killed after {} s (--filter-timeout)", filter.name,
+      job_id_, rank,
+      fmt::format("{} after {} s (--filter-timeout)", action,
                   std::chrono::duration<double>(filter_timeout_).count()));
 }
 

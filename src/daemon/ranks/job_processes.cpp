@@ -1,7 +1,6 @@
 #include "daemon/ranks/job_processes.hpp"
 
 #include <poll.h>
-#include <sys/wait.h>
 
 #include <algorithm>
 #include <array>
@@ -9,7 +8,6 @@
 #include <csignal>
 
 #include "os/process/descendants.hpp"
-#include "os/process/termination.hpp"
 
 namespace banyan {
 namespace {
@@ -17,10 +15,6 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr milliseconds kSpawnFlushTimeout{100};
-// For filters, whose input may end only with the ranks' SIGKILL.
-constexpr milliseconds kKilledFilterTimeout{1000};
-// The second poll that finds a core dump reports it, so a short one precedes the death.
-constexpr milliseconds kCoreDumpPollInterval{2000};
 
 }  // namespace
 
@@ -50,9 +44,7 @@ void JobProcesses::signal_ranks(int signal_number) {
   }
   if (descendants_) descendants_->signal_processes(processes, signal_number, dumping_pids);
   if (signal_number == SIGKILL) {
-    if (!is_killed()) waiting_time_ = {};
-    filter_timeout_ =
-        job_ == nullptr ? milliseconds() : std::min(filter_timeout_, kKilledFilterTimeout);
+    start_final_grace_period();
     set_group_state(JobDescendants::GroupState::kKilled);
     for (LocalRank& local : ranks_) {
       if (!local.is_exit_deferred) continue;
@@ -66,6 +58,14 @@ void JobProcesses::end_ranks(int signal_number) {
   if (!is_killed()) set_group_state(JobDescendants::GroupState::kEnding);
   if (signal_number == SIGKILL) end_core_dumps();
   signal_ranks(signal_number);
+}
+
+bool JobProcesses::has_unkilled_ranks() const {
+  if (is_killed() || !descendants_) return false;
+  return descendants_->has_ending_orphan() ||
+         std::ranges::any_of(ranks_, [](const LocalRank& local) {
+           return local.running && !os::is_process_terminating(local.running->process.get_pid());
+         });
 }
 
 void JobProcesses::end_core_dumps() {
@@ -163,7 +163,6 @@ void JobProcesses::watch_pipe(LocalRank& local, RankStream source, OutputStream 
   OutputPipe::Callbacks callbacks;
   callbacks.on_data = bind_weakly([this, &local, rank = local.rank, stream, file = source.file,
                                    index = local.pipes.size()](Bytes data) {
-    if (state_ == State::kAwaitingOutput) late_output_size_ += data.size();
     if (file) {
       // After a write error, the rank's next write fails too.
       if (!file_writer_->write_output(file, rank, stream, as_string_view(data.get_span()))) {
@@ -220,12 +219,16 @@ void JobProcesses::detach_rank(LocalRank& local) {
   for (auto* front_end : context_.front_ends) front_end->detach_rank(job_id_, local.rank);
 }
 
-bool JobProcesses::defer_exit(LocalRank& local) {
-  if (!local.is_attached || is_killed()) return false;
+bool JobProcesses::flush_requests(LocalRank& local) {
   const std::function<void()> on_handled = bind_weakly([this, &local] { report_exit(local); });
-  local.is_exit_deferred = std::ranges::any_of(context_.front_ends, [&](auto* front_end) {
+  return std::ranges::any_of(context_.front_ends, [&](auto* front_end) {
     return front_end->defer_detachment(job_id_, local.rank, on_handled);
   });
+}
+
+bool JobProcesses::defer_exit(LocalRank& local) {
+  if (!local.is_attached || is_killed()) return false;
+  local.is_exit_deferred = flush_requests(local);
   return local.is_exit_deferred;
 }
 
@@ -233,41 +236,7 @@ void JobProcesses::mark_exited(LocalRank& local) {
   local.has_exited = true;
   for (const auto& pipe : local.pipes) pipe->read_buffered_data();
   detach_rank(local);
-}
-
-// The kernel has no event for the start of a core dump.
-void JobProcesses::schedule_core_dump_poll() {
-  if (state_ == State::kDrained || job_ == nullptr) return;
-  core_dump_timer_.expires_after(kCoreDumpPollInterval);
-  core_dump_timer_.async_wait(bind_weakly([this](const std::error_code& /*error*/) {
-    for (LocalRank& local : ranks_) poll_core_dump(local);
-    report_pending_writes();
-    schedule_core_dump_poll();
-  }));
-}
-
-void JobProcesses::poll_core_dump(LocalRank& local) {
-  if (job_ == nullptr || !local.running) return;
-  const int wait_status = os::find_pending_wait_status(local.running->process.get_pid());
-  if (wait_status == 0 || !std::exchange(local.is_dumping_core, true)) return;
-  mark_exited(local);
-  RankExit exit{.exit_code = WEXITSTATUS(wait_status), .signal_number = WTERMSIG(wait_status)};
-  exit.is_out_of_memory = is_out_of_memory(exit.exit_code, exit.signal_number);
-  context_.events.on_rank_crashed(job_id_, local.rank, exit);
-}
-
-void JobProcesses::report_pending_writes() {
-  if (job_ == nullptr) return;
-  if (file_writer_ && !file_writer_->is_idle()) context_.events.on_file_output_pending(job_id_);
-  if (!descendants_ || group_state_ == JobDescendants::GroupState::kNotEnded) return;
-  std::vector<pid_t> pids = descendants_->list_orphans();
-  for (const LocalRank& local : ranks_) {
-    if (local.running) pids.push_back(local.running->process.get_pid());
-  }
-  const auto has_core_dump = [this](pid_t pid) {
-    return !descendants_->find_spared_core_dumps(os::list_process_tree(pid)).empty();
-  };
-  if (std::ranges::any_of(pids, has_core_dump)) context_.events.on_core_dump_pending(job_id_);
+  local.sessions.clear();
 }
 
 bool JobProcesses::is_out_of_memory(int exit_code, int signal_number) const {

@@ -2,10 +2,12 @@
 //
 //   kPreparing           until start_ranks
 //   kRunning             until every rank that was executed has exited
-//   kAwaitingOutput      until the pipes close and no descendant is left, or for a grace period
-//   kAwaitingFilters     until the descendants that consume the ranks' output, such as `tee`, have
-//                        finished, or for JobSpec.filter_timeout_ms. Those that end_ranks has
-//                        signalled have until SIGKILL; the others are killed
+//   kAwaitingOutput      while a descendant holds a rank's stdout or stderr, for at most
+//                        JobSpec.filter_timeout_ms, and then for a grace period while any is left.
+//                        Those that end_ranks has signalled have until SIGKILL
+//   kAwaitingFilters     the others are killed, and the filters, which SIGKILL spares like any
+//   signal,
+//                        get the rest of that timeout, or a final grace period
 //   kKillingDescendants  until none of the job's orphans is left
 //   kFlushingOutput      until what the pipes hold is reported
 //   kDrained
@@ -22,6 +24,7 @@
 #include "daemon/ranks/job_descendants.hpp"
 #include "daemon/ranks/rank_spawner.hpp"
 #include "daemon/spawn_pool.hpp"
+#include "os/process/termination.hpp"
 
 namespace banyan {
 
@@ -57,10 +60,13 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   // Before prepare_job. The directory is removed when the job is drained.
   void use_broadcast_files(std::shared_ptr<FileBroadcaster::Directory> directory);
   void prepare_job(RankHost::Completion completion);
-  void start_ranks(RankHost::Completion completion);
+  void start_ranks(RankHost::Completion completion, bool uses_idle_policy);
   void signal_ranks(int signal_number);
   void end_ranks(int signal_number);
+  bool has_unkilled_ranks() const;
   void poll_ranks(const IndexSet& ranks);
+  void set_session_pid(Rank rank, RankInterface interface, pid_t pid);
+  bool has_terminating_rank(const IndexSet& ranks) const;
   void remove_job();
   void discard_file_output();
   bool has_unwritten_files() const { return file_writer_ && state_ != State::kDrained; }
@@ -87,6 +93,11 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
     asio::posix::stream_descriptor pidfd;
   };
 
+  struct SessionProcess {
+    os::ProcessIdentity identity;
+    bool has_ended = false;  // at the last poll
+  };
+
   struct LocalRank {
     Rank rank = 0;
     bool is_attached = false;
@@ -94,6 +105,7 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
     bool is_dumping_core = false;   // or releasing its memory after a failure
     bool is_exit_deferred = false;  // by a front end
     std::unique_ptr<RunningProcess> running;
+    std::map<RankInterface, SessionProcess> sessions;
     std::vector<std::shared_ptr<OutputPipe>> pipes;
     // For the rank's children, in case the watchdog dies together with the daemon.
     std::optional<os::GroupKiller> group_killer;
@@ -131,11 +143,15 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   void fail_start(LocalRank& local, const LaunchError& error);
   void run_completion(const std::optional<LaunchError>& error);
   void detach_rank(LocalRank& local);
+  // Returns whether a front end has yet to handle requests of the rank. report_exit follows then.
+  bool flush_requests(LocalRank& local);
   bool defer_exit(LocalRank& local);
   void report_exit(LocalRank& local, bool may_defer = true);
   void mark_exited(LocalRank& local);
   void end_core_dumps();
-  void schedule_core_dump_poll();
+  void schedule_termination_poll();
+  void poll_session(LocalRank& local, RankInterface interface);
+  void end_session(LocalRank& local, RankInterface interface, bool has_successor);
   void poll_core_dump(LocalRank& local);
   void report_pending_writes();
   bool is_out_of_memory(int exit_code, int signal_number) const;
@@ -144,9 +160,16 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   void set_group_state(JobDescendants::GroupState state);
   void advance_state();
   void poll_descendants(std::chrono::milliseconds delay);
-  // Returns whether to wait further. If not, it has reported what is cut short.
+  // These three return whether to wait further. If not, they have reported what is cut short.
   bool await_descendants();
-  void report_killed_filter(const JobDescendants::Filter& filter);
+  bool await_output();
+  bool await_filters();
+  void start_final_grace_period();
+  // Once per name.
+  void report_kill(const std::string& name, const std::string& text);
+  void report_timeout(Rank rank, const std::string& action);
+  // A rank whose stdout or stderr is still open for writing.
+  const LocalRank* find_rank_with_writer() const;
   void kill_descendants(std::chrono::milliseconds retry_delay);
 
   RankHostContext& context_;
@@ -161,22 +184,25 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   std::optional<LaunchError> start_error_;
   Rank failed_rank_ = 0;          // of start_error_
   uint32_t next_local_rank_ = 0;  // to be staged
+  bool uses_idle_policy_ = false;
   bool is_staging_scheduled_ = false;
   size_t descriptor_load_ = 0;   // this job's part of that in context_
   size_t cached_file_load_ = 0;  // included in descriptor_load_
   uint32_t spawning_count_ = 0;
   uint32_t running_count_ = 0;
   uint32_t open_pipe_count_ = 0;
-  size_t late_output_size_ = 0;                    // read in kAwaitingOutput
   std::shared_ptr<OutputFileWriter> file_writer_;  // null until a pipe needs it
   std::optional<JobDescendants> descendants_;      // from kRunning to kKillingDescendants
   std::chrono::milliseconds filter_timeout_;
   // Since the last exit, without backpressure and suspension.
   std::chrono::milliseconds waiting_time_{};
-  JobDescendants::GroupState group_state_{};  // of the running ranks
+  std::chrono::milliseconds last_writer_time_{};  // the waiting_time_ when a pipe last had a writer
+  std::set<std::string> reported_names_;          // of killed descendants
+  JobDescendants::GroupState group_state_{};      // of the running ranks
   bool is_suspended_ = false;
+  bool is_in_final_grace_period_ = false;  // after SIGKILL, or the timeout of kAwaitingOutput
   asio::steady_timer timer_;
-  asio::steady_timer core_dump_timer_{context_.io_context};
+  asio::steady_timer termination_timer_{context_.io_context};
 };
 
 }  // namespace banyan

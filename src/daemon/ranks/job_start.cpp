@@ -98,11 +98,12 @@ void JobProcesses::handle_prepare_result(const std::optional<LaunchError>& error
   run_completion(error);
 }
 
-void JobProcesses::start_ranks(RankHost::Completion completion) {
+void JobProcesses::start_ranks(RankHost::Completion completion, bool uses_idle_policy) {
+  uses_idle_policy_ = uses_idle_policy;
   completion_ = std::move(completion);
   state_ = State::kRunning;
   descendants_.emplace(job_id_, context_.active_tags);
-  schedule_core_dump_poll();
+  schedule_termination_poll();
   continue_start();
   advance_state();
 }
@@ -157,6 +158,7 @@ void JobProcesses::stage_rank(uint32_t local_rank, std::vector<SpawnPool::Task>&
   const auto staged = std::make_shared<StagedRank>(
       spawner_->stage_rank(local.rank, local_rank, std::move(inheritance)));
   descendants_->add_tag(staged->options);
+  staged->options.uses_idle_policy = uses_idle_policy_;
   if (spawner_->lacks_terminals() && !lacked_terminals) {
     context_.events.on_job_warning(
         job_id_, "--unbuffered: no pseudo-terminal is left (kernel.pty.max), so ranks may buffer");

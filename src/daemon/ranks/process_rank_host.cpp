@@ -7,14 +7,14 @@
 #include "daemon/ranks/job_processes.hpp"
 #include "os/process/descendants.hpp"
 #include "os/process/resources.hpp"
-#include "os/process/termination.hpp"
 
 namespace banyan {
 
 ProcessRankHost::ProcessRankHost(asio::io_context& io_context, RankEvents& events, NodeIndex self)
     : context_(std::make_unique<RankHostContext>(io_context, events, self)),
       reap_timer_(io_context),
-      output_timer_(io_context) {}
+      output_timer_(io_context),
+      starvation_guard_(io_context, [this] { return list_rank_pids(); }) {}
 
 ProcessRankHost::~ProcessRankHost() = default;
 
@@ -57,8 +57,13 @@ void ProcessRankHost::start_ranks(const Job& job, Completion completion) {
   if (std::exchange(has_started_job_, true) || !job.spec.broadcast_files.empty()) {
     os::restart_peak_memory();
   }
+  starvation_guard_.start_watching(context_->machine_node_count);
   if (!std::exchange(is_reaping_, true)) schedule_reaping();
-  if (const auto processes = find_job(job.id)) processes->start_ranks(std::move(completion));
+  const uint32_t rank_count =
+      std::max<uint32_t>(job.local_ranks.size(), job.spec.shared_rank_count);
+  if (const auto processes = find_job(job.id)) {
+    processes->start_ranks(std::move(completion), starvation_guard_.exceeds_limit(rank_count));
+  }
 }
 
 void ProcessRankHost::signal_ranks(JobId job_id, int signal_number) {
@@ -69,16 +74,22 @@ void ProcessRankHost::end_ranks(JobId job_id, int signal_number) {
   if (const auto processes = find_job(job_id)) processes->end_ranks(signal_number);
 }
 
+bool ProcessRankHost::has_unkilled_ranks(JobId job_id) {
+  const auto processes = find_job(job_id);
+  return processes && processes->has_unkilled_ranks();
+}
+
 void ProcessRankHost::poll_ranks(JobId job_id, const IndexSet& ranks) {
   if (const auto processes = find_job(job_id)) processes->poll_ranks(ranks);
 }
 
+void ProcessRankHost::set_session_pid(JobId job_id, Rank rank, RankInterface interface, int pid) {
+  if (const auto processes = find_job(job_id)) processes->set_session_pid(rank, interface, pid);
+}
+
 bool ProcessRankHost::has_terminating_rank(JobId job_id, const IndexSet& ranks) {
   const auto processes = find_job(job_id);
-  return processes && std::ranges::any_of(processes->list_ranks(), [&](const RankProcess& process) {
-           return process.pid != 0 && ranks.contains(process.rank) &&
-                  os::is_process_terminating(process.pid);
-         });
+  return processes && processes->has_terminating_rank(ranks);
 }
 
 int ProcessRankHost::find_rank_pid(JobId job_id, Rank rank) {
@@ -143,6 +154,17 @@ void ProcessRankHost::wait_for_output_files(std::chrono::steady_clock::time_poin
 std::shared_ptr<JobProcesses> ProcessRankHost::find_job(JobId job_id) const {
   const auto entry = jobs_.find(job_id);
   return entry == jobs_.end() ? nullptr : entry->second;
+}
+
+std::optional<std::vector<pid_t>> ProcessRankHost::list_rank_pids() const {
+  if (jobs_.empty()) return std::nullopt;
+  std::vector<pid_t> pids;
+  for (const auto& [job_id, processes] : jobs_) {
+    for (const RankProcess& process : processes->list_ranks()) {
+      if (process.pid != 0) pids.push_back(process.pid);
+    }
+  }
+  return pids;
 }
 
 void ProcessRankHost::become_reaper() {

@@ -11,6 +11,7 @@
 #include "daemon/broadcast/file_broadcaster.hpp"
 #include "daemon/ranks/node_environment.hpp"
 #include "daemon/ranks/rank_front_end.hpp"
+#include "daemon/ranks/starvation_guard.hpp"
 
 namespace banyan {
 
@@ -46,7 +47,9 @@ class ProcessRankHost : public RankHost {
   void start_ranks(const Job& job, Completion completion) override;
   void signal_ranks(JobId job_id, int signal_number) override;
   void end_ranks(JobId job_id, int signal_number) override;
+  bool has_unkilled_ranks(JobId job_id) override;
   void poll_ranks(JobId job_id, const IndexSet& ranks) override;
+  void set_session_pid(JobId job_id, Rank rank, RankInterface interface, int pid) override;
   bool has_terminating_rank(JobId job_id, const IndexSet& ranks) override;
   int find_rank_pid(JobId job_id, Rank rank) override;
   void inspect_ranks(JobId job_id, bool has_stacks,
@@ -60,6 +63,7 @@ class ProcessRankHost : public RankHost {
   void remove_processes(JobId job_id);
   void wait_for_output_files(std::chrono::steady_clock::time_point deadline,
                              std::function<void()> on_written);
+  std::optional<std::vector<pid_t>> list_rank_pids() const;
   void become_reaper();
   void schedule_reaping();
   void reap_orphans();
@@ -71,6 +75,7 @@ class ProcessRankHost : public RankHost {
   struct sigaction child_signal_action_ {};
   asio::steady_timer reap_timer_;
   asio::steady_timer output_timer_;
+  StarvationGuard starvation_guard_;
   bool has_started_job_ = false;
   bool is_reaping_ = false;  // reap_timer_ or child_signal_ is awaited
 };

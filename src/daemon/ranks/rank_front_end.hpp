@@ -49,6 +49,9 @@ class RankFrontEnd {
                                 const std::function<void()>& /*on_handled*/) {
     return false;
   }
+  // Called when the process that has called banyan_init has terminated. As detach_rank, which
+  // follows later, but only for that session.
+  virtual void close_libbanyan_session(JobId /*job_id*/, Rank /*rank*/) {}
   // Called when the rank's process has terminated, before its exit is reported: handles, before it
   // returns, every request that the rank has written, and closes the rank's session.
   virtual void detach_rank(JobId job_id, Rank rank) = 0;

@@ -42,6 +42,25 @@ RankSession::Context::Context(asio::io_context& io_context, Node& node)
 }
 
 void RankSession::open_sockets(RankInheritance& inheritance) {
+  create_streams(inheritance);
+  window_ = context_.node.messenger.attach_rank(job_.id, rank_, *this);
+  send_welcome();
+}
+
+bool RankSession::replace_sockets(RankInheritance& inheritance) {
+  handle_written_requests();
+  if (!is_open() || is_claimed_) return false;
+  create_streams(inheritance);
+  is_claimed_ = true;
+  send_welcome();
+  for (Frame& frame : std::exchange(early_events_, {})) {
+    get_event_stream().send_frame(std::move(frame));
+  }
+  schedule_flush();
+  return true;
+}
+
+void RankSession::create_streams(RankInheritance& inheritance) {
   auto session_socket = inheritance.add_socket(kSessionSocketVariable, kSessionInodeVariable);
   auto event_socket = inheritance.add_socket(kEventSocketVariable);
 
@@ -50,19 +69,27 @@ void RankSession::open_sockets(RankInheritance& inheritance) {
       .on_closed =
           [this] {
             if (ring_reader_) ring_reader_->drain_ring();
-            close_session();
+            if (is_claimed_) close_session();
           },
       .on_drained = [this] { flush_outbox(); },
       .on_frames_handled =
           [this] {
             // The rank may be waiting for an answer. A burst would have used the ring.
             if (std::exchange(has_small_send_, false)) context_.node.messenger.flush_sends();
+          },
+      .on_first_sender =
+          [this](pid_t pid) {
+            pid_ = pid;
+            is_claimed_ = true;
+            early_events_ = {};
           }};
   session_stream_.emplace(context_.io_context, std::move(session_socket), std::move(callbacks));
+  event_stream_.reset();
   event_socket_ = event_socket.get();
   unused_event_socket_ = std::move(event_socket);
+}
 
-  window_ = context_.node.messenger.attach_rank(job_.id, rank_, *this);
+void RankSession::send_welcome() {
   session_stream_->send_frame(make_frame(
       context_.builder, wire::rank::CreateWelcomeDirect(
                             context_.builder, rank_, &job_.map.get_blocks(), window_.total_cost,
@@ -94,6 +121,7 @@ void RankSession::close_session() {
   unused_event_socket_.reset();
   context_.node.messenger.detach_rank(job_.id, rank_);
   outbox_ = {};
+  early_events_ = {};
   payload_slots_.reset();
   partial_message_timer_.cancel();
 }
@@ -122,6 +150,7 @@ void RankSession::handle_request(const wire::rank::Initialize& request, ByteSpan
   is_initialized_ = true;
   context_.node.fence.require_tables(job_.id);
   if (version < kFlagChangeProtocolVersion) outbox_.disable_flag_changes();
+  context_.node.job_runner.set_session_pid(job_.id, rank_, RankInterface::kLibbanyan, pid_);
   context_.node.job_runner.on_rank_initialized(job_.id, rank_, RankInterface::kLibbanyan);
 }
 
@@ -426,6 +455,7 @@ void RankSession::flush_outbox() {
   const bool can_send_replies = can_send_events && session_stream_->get_queued_bytes() == 0;
   if (can_send_events) {
     while (auto frame = outbox_.take_events(context_.builder, job_)) {
+      if (!is_claimed_) early_events_.push_back(*frame);
       get_event_stream().queue_frame(std::move(*frame));
       ++sent_frame_count_;
     }

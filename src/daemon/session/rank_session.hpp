@@ -53,6 +53,9 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
 
   // Creates the sockets and adds the rank's ends to `inheritance`. Throws std::system_error.
   void open_sockets(RankInheritance& inheritance);
+  // Likewise, for a process whose wrapper has closed the first ones. Returns false if another
+  // process has the session.
+  bool replace_sockets(RankInheritance& inheritance);
   void handle_written_requests();
   // Sends the outbox and the job's dead set after the current event.
   void schedule_flush();
@@ -60,6 +63,8 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   void close_session();
 
  private:
+  void create_streams(RankInheritance& inheritance);
+  void send_welcome();
   void handle_frame(const Frame& frame);
   void handle_request(const wire::rank::Initialize& request, ByteSpan payload);
   void handle_request(const wire::rank::Finalize& request, ByteSpan payload);
@@ -115,12 +120,14 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   Rank rank_;
   FetchServer* fetch_server_;
   uint32_t local_rank_;
+  pid_t pid_ = 0;               // of the process that sends Initialize
   IndexSet last_participants_;  // of a Fence request
   uint64_t sent_frame_count_ = 0;
   std::optional<net::FrameStream> session_stream_;
   std::optional<net::FrameStream> event_stream_;
   os::FileDescriptor unused_event_socket_;  // until event_stream_ exists
   int event_socket_ = -1;                   // owned by one of the two
+  std::vector<Frame> early_events_;         // until is_claimed_, for replace_sockets
   RefusedPuts refused_puts_;
   SendWindow window_;
   std::shared_ptr<PayloadSlotServer> payload_slots_;  // shared with the queued fragments
@@ -130,6 +137,7 @@ class RankSession final : public std::enable_shared_from_this<RankSession>,
   size_t pending_request_count_ = 0;
   bool has_small_send_ = false;  // the last Send request of this event
   bool has_large_buffer_ = false;
+  bool is_claimed_ = false;  // by a request or replace_sockets
   bool is_initialized_ = false;
   bool is_flush_scheduled_ = false;
 };

@@ -1,11 +1,13 @@
 #include "daemon/session/rank_session_server.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 
 #include <map>
 
 #include "core/node.hpp"
 #include "daemon/session/rank_session.hpp"
+#include "daemon/session/session_listener.hpp"
 #include "os/io/system_error.hpp"
 #include "rank_abi/rank_protocol.hpp"
 
@@ -13,17 +15,16 @@ namespace banyan {
 
 class RankSessionServer::Sessions final : private JobObserver {
  public:
-  Sessions(asio::io_context& io_context, Node& node) : context_(io_context, node) {
+  Sessions(asio::io_context& io_context, Node& node)
+      : context_(io_context, node),
+        listener_(io_context, std::bind_front(&Sessions::replace_descriptors, this)) {
     node.job_table.add_observer(*this);
   }
 
   void attach_rank(const Job& job, Rank rank, RankInheritance& inheritance) {
     JobSessions& job_sessions = jobs_[job.id];
     if (!job_sessions.store) job_sessions.store = duplicate_store_descriptor(job.id);
-    inheritance.descriptors.push_back({kStoreDescriptorVariable, job_sessions.store});
     if (!job_sessions.results) job_sessions.results.emplace(job.local_ranks.size());
-    inheritance.descriptors.push_back(
-        {kResultPageVariable, job_sessions.results->take_descriptor()});
     if (!job_sessions.barriers) {
       job_sessions.barriers.emplace(context_.node.mesh.get_scheduler(), job.local_ranks.size());
     }
@@ -33,8 +34,10 @@ class RankSessionServer::Sessions final : private JobObserver {
       if (!server) {
         server = std::make_shared<FetchServer>(node.mesh.get_scheduler(), node.fence, job);
       }
-      inheritance.descriptors.push_back({kMailboxDescriptorVariable, server->get_descriptor()});
     }
+    job_sessions.add_shared_descriptors(inheritance);
+    inheritance.environment.push_back(
+        fmt::format("{}={}", kSessionTokenVariable, listener_.make_token(job.id, rank)));
     const auto session =
         std::make_shared<RankSession>(context_, job, *job_sessions.results, *job_sessions.barriers,
                                       job_sessions.fetch_server.get(), rank);
@@ -57,12 +60,30 @@ class RankSessionServer::Sessions final : private JobObserver {
       for (const auto& [rank, session] : sessions) session->close_session();
     }
 
+    void add_shared_descriptors(RankInheritance& inheritance) const {
+      inheritance.descriptors.push_back({kStoreDescriptorVariable, store});
+      if (results)
+        inheritance.descriptors.push_back({kResultPageVariable, results->get_descriptor()});
+      if (!fetch_server) return;
+      inheritance.descriptors.push_back(
+          {kMailboxDescriptorVariable, fetch_server->get_descriptor()});
+    }
+
     std::shared_ptr<const os::FileDescriptor> store;
     std::optional<ResultPageServer> results;
     std::optional<BarrierServer> barriers;
     std::shared_ptr<FetchServer> fetch_server;
     std::map<Rank, std::shared_ptr<RankSession>> sessions;
   };
+
+  RankInheritance replace_descriptors(JobId job_id, Rank rank) {
+    RankInheritance inheritance;
+    const auto job = jobs_.find(job_id);
+    if (job == jobs_.end() || !job->second.sessions.contains(rank)) return inheritance;
+    const auto session = job->second.sessions.at(rank);
+    if (session->replace_sockets(inheritance)) job->second.add_shared_descriptors(inheritance);
+    return inheritance;
+  }
 
   std::shared_ptr<const os::FileDescriptor> duplicate_store_descriptor(JobId job_id) const {
     const Segment* segment = context_.node.store.get_segment(job_id);
@@ -82,6 +103,7 @@ class RankSessionServer::Sessions final : private JobObserver {
   void on_job_removed(const Job& job) override { jobs_.erase(job.id); }
 
   RankSession::Context context_;
+  SessionListener listener_;
   std::map<JobId, JobSessions> jobs_;
 };
 

@@ -18,6 +18,7 @@ class RankSessionServer final : public RankFrontEnd {
 
   void attach_rank(const Job& job, Rank rank, RankInheritance& inheritance) override;
   void detach_rank(JobId job_id, Rank rank) override;
+  void close_libbanyan_session(JobId job_id, Rank rank) override { detach_rank(job_id, rank); }
 
  private:
   class Sessions;

@@ -16,13 +16,11 @@ class ResultPageServer {
   ResultSlot& get_slot(uint32_t index) const {
     return static_cast<ResultSlot*>(mapping_.get())[index];
   }
-  // Call it once for each local rank. The file is closed when the last of them has started.
-  std::shared_ptr<const os::FileDescriptor> take_descriptor();
+  const std::shared_ptr<const os::FileDescriptor>& get_descriptor() const { return file_; }
 
  private:
   std::shared_ptr<const os::FileDescriptor> file_;
   os::SharedMapping mapping_;
-  uint32_t remaining_rank_count_;
 };
 
 }  // namespace banyan

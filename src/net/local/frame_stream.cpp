@@ -7,6 +7,7 @@
 #include <asio/post.hpp>
 
 #include "net/frame_queue.hpp"
+#include "os/io/socket_sender.hpp"
 #include "wire/frame_reader.hpp"
 
 namespace banyan::net {
@@ -23,7 +24,9 @@ class FrameStream::State : public std::enable_shared_from_this<State> {
   State(asio::io_context& context, os::FileDescriptor socket, Callbacks callbacks)
       : context_(context),
         socket_(context, asio::local::stream_protocol(), socket.release()),
-        callbacks_(std::move(callbacks)) {}
+        callbacks_(std::move(callbacks)) {
+    if (callbacks_.on_first_sender) os::set_sender_reporting(socket_.native_handle(), true);
+  }
 
   void send_frame(Frame frame) {
     if (!socket_.is_open()) return;
@@ -91,8 +94,7 @@ class FrameStream::State : public std::enable_shared_from_this<State> {
       }
       if (budget_bytes == 0) break;
       const auto space = reader_.prepare_space();
-      const ssize_t result =
-          recv(socket_.native_handle(), space.data(), space.size(), MSG_DONTWAIT);
+      const ssize_t result = receive_bytes(space);
       if (result < 0 && errno == EAGAIN) break;
       if (result <= 0) {
         report_closed();
@@ -104,6 +106,18 @@ class FrameStream::State : public std::enable_shared_from_this<State> {
           size < space.size() && !is_forced ? budget_bytes : std::min(size, budget_bytes);
     }
     reader_.release_buffer();
+  }
+
+  ssize_t receive_bytes(std::span<uint8_t> space) {
+    const int socket = socket_.native_handle();
+    if (!callbacks_.on_first_sender) return recv(socket, space.data(), space.size(), MSG_DONTWAIT);
+    pid_t sender_pid = 0;
+    const ssize_t size = os::receive_with_sender(socket, space.data(), space.size(), sender_pid);
+    if (size > 0) {
+      os::set_sender_reporting(socket, false);
+      std::exchange(callbacks_.on_first_sender, nullptr)(sender_pid);
+    }
+    return size;
   }
 
   void report_closed() {

@@ -23,6 +23,9 @@ class FrameStream {
     std::function<void()> on_drained;
     // Optional. The frames of one event have been handled.
     std::function<void()> on_frames_handled;
+    // Optional. Precedes the first frame with its writer's process id, or 0. The peer must not
+    // write before the stream's construction.
+    std::function<void(pid_t)> on_first_sender;
   };
 
   FrameStream(asio::io_context& context, os::FileDescriptor socket, Callbacks callbacks);

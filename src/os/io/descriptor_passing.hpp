@@ -1,10 +1,13 @@
-// One descriptor, with one byte, over a Unix socket. Header-only: libbanyan includes it.
+// One descriptor, with one byte or a short text, over a Unix socket. Header-only: libbanyan
+// includes it.
 #pragma once
 
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <array>
 #include <cstring>
+#include <span>
 
 #include "os/io/file_descriptor.hpp"
 
@@ -21,19 +24,23 @@ struct DescriptorMessage {
                 .msg_controllen = CMSG_LEN(sizeof(int))};
 };
 
-// Never blocks.
-inline bool send_descriptor(int socket, int descriptor) {
+// Without a text, it sends one byte. It blocks only if `flags` allow it.
+inline bool send_descriptor(int socket, int descriptor, std::span<char> text = {},
+                            int flags = MSG_DONTWAIT) {
   DescriptorMessage message;
+  if (!text.empty()) message.vector = {text.data(), text.size()};
   cmsghdr* control = CMSG_FIRSTHDR(&message.header);
   *control = {.cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
   std::memcpy(CMSG_DATA(control), &descriptor, sizeof descriptor);
-  return sendmsg(socket, &message.header, MSG_DONTWAIT | MSG_NOSIGNAL) == 1;
+  return TEMP_FAILURE_RETRY(sendmsg(socket, &message.header, flags | MSG_NOSIGNAL)) > 0;
 }
 
-// Never blocks. The result is empty if no descriptor has arrived.
-inline FileDescriptor receive_descriptor(int socket) {
+// Likewise. The result is empty if no descriptor has arrived.
+inline FileDescriptor receive_descriptor(int socket, std::span<char> text = {},
+                                         int flags = MSG_DONTWAIT) {
   DescriptorMessage message;
-  if (recvmsg(socket, &message.header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) != 1) return {};
+  if (!text.empty()) message.vector = {text.data(), text.size()};
+  if (TEMP_FAILURE_RETRY(recvmsg(socket, &message.header, flags | MSG_CMSG_CLOEXEC)) < 0) return {};
   const cmsghdr* control = CMSG_FIRSTHDR(&message.header);
   if (control == nullptr || control->cmsg_type != SCM_RIGHTS) return {};
   int descriptor = -1;

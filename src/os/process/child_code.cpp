@@ -161,9 +161,13 @@ BANYAN_CHILD_CODE void Execution::execute_program(Failure& failure) const {
     if (!failure.check_result(result, "sched_setaffinity")) return;
   }
   if (options_.file_mode_mask >= 0) call_kernel(SYS_umask, options_.file_mode_mask);
-  call_kernel(SYS_setpriority, PRIO_PROCESS, 0, nice_value_);
   static constexpr sched_param kNoPriority{};
-  if (uses_batch_policy_) call_kernel(SYS_sched_setscheduler, 0, SCHED_BATCH, &kNoPriority);
+  if (options_.uses_idle_policy) {
+    call_kernel(SYS_sched_setscheduler, 0, SCHED_IDLE, &kNoPriority);
+  } else {
+    call_kernel(SYS_setpriority, PRIO_PROCESS, 0, nice_value_);
+    if (uses_batch_policy_) call_kernel(SYS_sched_setscheduler, 0, SCHED_BATCH, &kNoPriority);
+  }
   if (timer_slack_ns_ != 0) call_kernel(SYS_prctl, PR_SET_TIMERSLACK, timer_slack_ns_);
   failure.check_result(call_kernel(SYS_execve, executable_, arguments_, environment_), "execve");
 }

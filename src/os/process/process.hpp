@@ -47,6 +47,7 @@ struct ProcessOptions {
   // Replaces SCHED_OTHER with SCHED_BATCH, so that the process does not preempt the one that wakes
   // it.
   bool uses_batch_policy = false;
+  bool uses_idle_policy = false;           // SCHED_IDLE, in place of both of these
   std::chrono::nanoseconds timer_slack{};  // 0: inherited
   std::vector<ResourceLimit> resource_limits;
   int file_mode_mask = -1;            // the umask; -1: the caller's

@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <csignal>
 #include <filesystem>
 #include <sstream>
@@ -89,6 +90,31 @@ void add_open_file(pid_t pid, const OpenFile& file, OpenPipes& pipes) {
   }
 }
 
+ProcessState parse_state(std::string_view line) {
+  constexpr int kNameField = 2;
+  // With their numbers in proc(5).
+  constexpr auto kFields = std::to_array<std::pair<int, uint64_t ProcessState::*>>(
+      {{9, &ProcessState::flags},
+       {20, &ProcessState::thread_count},
+       {22, &ProcessState::start_time},
+       {24, &ProcessState::resident_page_count},
+       {31, &ProcessState::pending_signals},
+       {52, &ProcessState::wait_status}});
+  ProcessState state;
+  size_t offset = line.rfind(')');  // the name may contain any character
+  if (offset == std::string_view::npos || offset + 2 >= line.size()) return state;
+  state.letter = line[offset + 2];
+  int number = kNameField;
+  for (const auto& [field_number, member] : kFields) {
+    for (; number < field_number; ++number) {
+      offset = line.find(' ', offset + 1);
+      if (offset == std::string_view::npos) return state;
+    }
+    std::from_chars(line.data() + offset + 1, line.data() + line.size(), state.*member);
+  }
+  return state;
+}
+
 bool is_in_signal_mask(pid_t pid, std::string_view label, int signal_number) {
   const std::string status = read_proc_file(fmt::format("/proc/{}/status", pid));
   const size_t offset = status.find(label);
@@ -119,16 +145,21 @@ std::string read_process_name(pid_t pid) {
 }
 
 ProcessState read_process_state(pid_t pid) {
-  constexpr int kFieldsBetweenStateAndResidentSize = 20;
-  const std::string line = read_proc_file(fmt::format("/proc/{}/stat", pid));
-  // The name before it may contain any character.
-  std::istringstream fields(line.substr(line.rfind(')') + 1));
-  ProcessState state;
-  fields >> state.letter;
-  std::string skipped;
-  for (int index = 0; index < kFieldsBetweenStateAndResidentSize; ++index) fields >> skipped;
-  fields >> state.resident_page_count;
-  return state;
+  return parse_state(read_proc_file(fmt::format("/proc/{}/stat", pid)));
+}
+
+ProcessState read_thread_state(pid_t pid, pid_t thread_id) {
+  return parse_state(read_proc_file(fmt::format("/proc/{}/task/{}/stat", pid, thread_id)));
+}
+
+std::vector<pid_t> list_threads(pid_t pid) {
+  std::vector<pid_t> thread_ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), error), end;
+       !error && thread != end; thread.increment(error)) {
+    thread_ids.push_back(std::stoi(thread->path().filename()));
+  }
+  return thread_ids;
 }
 
 bool is_waiting_for_child(pid_t pid) {

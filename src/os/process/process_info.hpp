@@ -16,12 +16,21 @@ namespace banyan::os {
 
 std::string read_process_name(pid_t pid);
 
+// Fields of a `stat` file, as in proc(5).
 struct ProcessState {
   char letter = 'X';  // as in ps
+  uint64_t flags = 0;
+  uint64_t thread_count = 0;
+  uint64_t start_time = 0;  // in clock ticks since the boot
   uint64_t resident_page_count = 0;
+  uint64_t pending_signals = 0;
+  uint64_t wait_status = 0;
 };
 
 ProcessState read_process_state(pid_t pid);
+// Unlike read_process_state, it does not add up the times of all threads.
+ProcessState read_thread_state(pid_t pid, pid_t thread_id);
+std::vector<pid_t> list_threads(pid_t pid);
 // Whether the process blocks in wait or, like `timeout`, in sigsuspend.
 bool is_waiting_for_child(pid_t pid);
 

@@ -2,11 +2,24 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
+
 namespace banyan::os {
 
 // Whether every thread of the process has been killed or is exiting. Its pidfd becomes readable
 // only after the kernel has written a core dump and released the memory, which can take seconds.
 bool is_process_terminating(pid_t pid);
+
+// A process that need not be the caller's child, so that its id can be reused at any time. Unlike a
+// pidfd, it takes no descriptor.
+struct ProcessIdentity {
+  pid_t pid = 0;
+  uint64_t start_time = 0;  // 0 if unknown
+};
+
+ProcessIdentity identify_process(pid_t pid);
+// Whether the process is terminating or gone.
+bool has_process_ended(const ProcessIdentity& process);
 
 bool is_dumping_core(pid_t pid);
 

@@ -30,6 +30,15 @@ int get_rank_nice_increment(uint32_t machine_rank_count) {
   return machine_rank_count > kMaxRanksPerCpu * get_allowed_cpu_count() ? kNiceIncrement : 0;
 }
 
+std::optional<uint64_t> find_rank_thread_limit() {
+  constexpr uint64_t kMaxThreadsPerCpu = 256;
+  const int nice_value = ::getpriority(PRIO_PROCESS, 0);
+  if (::setpriority(PRIO_PROCESS, 0, PRIO_MIN) != 0)
+    return kMaxThreadsPerCpu * get_allowed_cpu_count();
+  ::setpriority(PRIO_PROCESS, 0, nice_value);
+  return std::nullopt;
+}
+
 std::chrono::nanoseconds get_rank_timer_slack(uint32_t machine_rank_count) {
   // The kernel's default, once per rank that shares a CPU, bounds the wake-up rate of that CPU.
   constexpr std::chrono::nanoseconds kSlackPerRank = std::chrono::microseconds(50);

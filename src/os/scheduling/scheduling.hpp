@@ -6,6 +6,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
 
 namespace banyan::os {
 
@@ -22,6 +23,11 @@ void migrate_to_other_cpu(pthread_t thread);
 // What to add to the nice value of each rank: 0 unless `machine_rank_count` ranks heavily
 // oversubscribe the CPUs that this process may use.
 int get_rank_nice_increment(uint32_t machine_rank_count);
+
+// The most threads, of all ranks on the machine, that may run without SCHED_IDLE. Whatever their
+// nice values, a thread that wakes can wait for one time slice of each, which for these takes about
+// 1 s. There is no limit if this process can raise its heartbeat thread's priority.
+std::optional<uint64_t> find_rank_thread_limit();
 
 // The timer slack of each rank, or 0 unless `machine_rank_count` exceeds the number of CPUs. MPI
 // libraries poll with sleeps of 100 us, and such wake-ups would starve the ranks that have work.

@@ -6,6 +6,7 @@
 #include <asio/posix/stream_descriptor.hpp>
 
 #include "os/io/io.hpp"
+#include "os/io/socket_sender.hpp"
 #include "os/process/environment.hpp"
 #include "pmi/job_layout.hpp"
 #include "pmi/pmi1/client_libraries.hpp"
@@ -51,10 +52,12 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
   // false at the end of the stream.
   bool read_requests() {
     std::array<char, 2 * (kMaxPmi1LineSize + 1)> buffer;
+    const pid_t previous_pid = sender_pid_;
     const ssize_t size =
-        receive_from_rank(socket_.native_handle(), buffer, sender_pid_ ? &*sender_pid_ : nullptr);
+        os::receive_with_sender(socket_.native_handle(), buffer.data(), buffer.size(), sender_pid_);
     if (size <= 0) return size < 0 && errno == EAGAIN;
-    if (sender_pid_ > 0) context_.set_program_pid(rank_, *sender_pid_);
+    if (is_initialized_ && sender_pid_ != previous_pid)
+      context_.set_program_pid(rank_, sender_pid_);
     session_.handle_input(std::string_view(buffer.data(), size));
     return true;
   }
@@ -69,22 +72,25 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
   }
 
   void initialize_rank() override {
-    enable_sender_ids(socket_.native_handle());
-    sender_pid_ = 0;
+    is_initialized_ = true;
+    context_.set_program_pid(rank_, sender_pid_);
     context_.initialize_rank(rank_, Protocol::kPmi1);
     context_.require_local_ranks(rank_);
     server_.start_service();
   }
 
-  void finalize_rank() override { context_.finalize_rank(rank_, Protocol::kPmi1); }
+  void finalize_rank() override {
+    is_initialized_ = false;
+    context_.finalize_rank(rank_, Protocol::kPmi1);
+  }
 
   uint32_t get_application_number() const override {
     return get_program_index(context_.get_job().spec.programs, rank_);
   }
 
   size_t select_value_capacity(bool has_long_lines) override {
-    reads_long_mapping_ = server_.long_process_mapping_ &&
-                          (has_long_lines || has_mpich_with_long_lines(sender_pid_.value_or(0)));
+    reads_long_mapping_ =
+        server_.long_process_mapping_ && (has_long_lines || has_mpich_with_long_lines(sender_pid_));
     return reads_long_mapping_ ? server_.long_value_capacity_ : pmi1::kValueCapacity;
   }
 
@@ -123,7 +129,7 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
 
   // MPI_Abort of MPICH 5 returns to the program, which must not run until the job's end reaches it.
   void abort_rank(int exit_code, std::string_view message) override {
-    stop_job_process(sender_pid_.value_or(0), context_.get_job_name());
+    stop_job_process(sender_pid_, context_.get_job_name());
     context_.abort_rank(rank_, exit_code, message);
   }
 
@@ -140,7 +146,8 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
   asio::posix::stream_descriptor socket_;
   Pmi1Session session_;
   bool reads_long_mapping_ = false;
-  std::optional<pid_t> sender_pid_;  // of the last request; empty before cmd=init
+  bool is_initialized_ = false;
+  pid_t sender_pid_ = 0;  // of the last request
 };
 
 Pmi1Server::Pmi1Server(JobContext& context, bool is_oversubscribed)
@@ -171,6 +178,7 @@ Pmi1Server::Pmi1Server(JobContext& context, bool is_oversubscribed)
 Pmi1Server::~Pmi1Server() = default;
 
 void Pmi1Server::attach_rank(Rank rank, os::FileDescriptor socket) {
+  os::set_sender_reporting(socket.get(), true);
   const auto connection = std::make_shared<Connection>(*this, rank, std::move(socket));
   connection->wait_for_requests();
   connections_[rank] = connection;

@@ -1,6 +1,6 @@
 #!/bin/bash
 # O10, X10: banyan_abort ends the job, also from a function in the output list of a print statement.
-# Its `flush (output_unit)` is recursive I/O there, and waits for ever for the unit's lock.
+# Its `flush (output_unit)` is recursive I/O there, and waits for ever for the unit's lock. Earlier lines must still reach a file of the wrapper.
 . "$(dirname "$0")/../support/common.sh"
 MODULE=$(ls "$PREFIX/include/banyan.f90" "$PREFIX/../bindings/fortran/banyan.f90" 2>/dev/null | head -n 1)
 STATEMENT='print *, "pressure", check_pressure(-1.0)'
@@ -10,6 +10,7 @@ program model
   use banyan
   real :: pressure
   if (banyan_init() /= BANYAN_OK) error stop 2
+  print *, "first line"
   $STATEMENT
 contains
   real function check_pressure(value)
@@ -20,7 +21,7 @@ contains
 end program
 FORTRAN
 gfortran "$MODULE" model.f90 -L"$PREFIX/lib" -Wl,-rpath,"$PREFIX/lib" -lbanyan -o model || exit 2
-timeout 60 "$BANYAN" run -n 2 --time-limit 8 ./model </dev/null
+timeout 60 "$BANYAN" run -n 2 --time-limit 8 sh -c 'exec ./model >log.$BANYAN_RANK' </dev/null
 exit_status=$?
 echo "exit status $exit_status, expected 3"
-case $exit_status in 3) exit 0 ;; 124) exit 1 ;; *) exit 2 ;; esac
+case $exit_status in 3) grep -q 'first line' log.0 && grep -q 'first line' log.1 ;; 124) exit 1 ;; *) exit 2 ;; esac

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # B15, B19, D1: an exit with 0 before banyan_finalize is reported as a death only after the kernel has freed the rank's
 # memory. With 6 GiB, on a CPU that it shares with 62 computing ranks, that takes over 10 s. With CONTROL=1 it exits with 1.
 . "$(dirname "$0")/../support/common.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # D6: an unprivileged user runs 32 ranks of 64 busy threads on one CPU. Without any fault, the nodes are declared dead.
 source "$(dirname "$0")/../support/common.sh"
 compile_program busy_threads

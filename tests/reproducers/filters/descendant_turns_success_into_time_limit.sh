@@ -1,6 +1,6 @@
 #!/bin/bash
-# The only rank exits with 0 at once, and the time limit expires during the wait for a descendant. That is a filter, because
-# other descendants get only 1 s. CONTROL=1 omits the filter's delay.
+# The only rank exits with 0 at once, and the time limit expires during the wait for a descendant.
+# CONTROL=1 omits the filter's delay.
 source "$(dirname "$0")/../support/common.sh"
 delay_s=3.2; [ "$CONTROL" = 1 ] && delay_s=0
 output=$("$BANYAN" run -n 1 --time-limit 3s bash -c 'exec > >(sleep $0; cat); echo result' $delay_s </dev/null); status=$?

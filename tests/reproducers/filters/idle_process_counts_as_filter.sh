@@ -5,6 +5,6 @@
 . "$(dirname "$0")/../support/common.sh"
 exec </dev/null
 [ "${CONTROL:-0}" = 1 ] && redirection='</dev/null' || redirection='<&-'
-"$BANYAN" run -n 1 --filter-timeout 2 sh -c "sleep 30 $redirection &"; exit_status=$?
+"$BANYAN" run -n 1 --filter-timeout 2 sh -c "sleep 30 $redirection >log 2>&1 &"; exit_status=$?
 echo "status $exit_status"
 [ "$exit_status" = 0 ] || exit 1

@@ -9,7 +9,7 @@ exec </dev/null
 "$BANYAN" run --tree a.tree --detach -n 1 sleep 60 >/dev/null || exit 2
 "$BANYAN" run --tree a.tree -n 1 bash -c '
   . ./environment.sh
-  setsid sleep 60 & echo $! > orphan.pid
+  setsid sleep 60 &>/dev/null & echo $! > orphan.pid
   seq 1000 > >(exec sh -c "sleep 2; gzip" > log.gz)'; exit_status=$?
 sleep 3
 line_count=$(gzip -dc log.gz | wc -l); orphan_state=$(ps -o state= -p "$(cat orphan.pid)")

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # As pmix/peer_abort_replaces_wrapped_exit.sh, but the program does not descend from its rank's process.
 # Expected: status 43. CONTROL=1 keeps it a descendant.
 . "$(dirname "$0")/../support/mpi.sh"

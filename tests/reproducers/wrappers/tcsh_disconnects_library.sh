@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # banyan_init must succeed below a tcsh script. Needs tcsh. CONTROL=1 uses bash.
 . "$(dirname "$0")/../support/common.sh"
 shell=tcsh; [ "$CONTROL" = 1 ] && shell=bash

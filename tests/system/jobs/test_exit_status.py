@@ -124,7 +124,8 @@ def test_working_directory_missing_on_one_node_starts_no_rank(banyan, mock_ssh, 
 
 def test_grandchild_in_another_session_that_holds_stdout_is_killed(banyan):
     script = "setsid sleep 600 & sleep 0.1; echo done"
-    assert banyan.run_job("-n", 2, "sh", "-c", script).assert_success().stdout == "done\n" * 2
+    result = banyan.run_job("--filter-timeout", 1, "-n", 2, "sh", "-c", script)
+    assert result.assert_failure(125, "'sleep'").stdout == "done\n" * 2
     banyan.assert_no_strays(timeout_s=0)
 
 

@@ -20,7 +20,6 @@ FILTER_SCRIPTS = {
     "chain": "exec > >(cat > >(sleep 1.5; gzip >$RESULT)); seq 1000",
     "fifo": "mkfifo $$; (sh -c 'sleep 1.5; gzip' <$$ >$$.gz; sleep 0.2; mv $$.gz $RESULT) &"
     "seq 1000 >$$",
-    "idle_writer": "exec > >(gzip >$RESULT); sleep 600 & seq 1000",
     "renamed": "seq 1000 > >(exec env -i setsid sh -c 'sleep 1.5; gzip' >$RESULT)",
     "closed_stdin": "seq 1000 > >(text=$(cat); exec <&- >$RESULT; sleep 1.5; gzip <<<$text)",
     "reused_stdin": "seq 1000 > >(text=$(cat); exec 0>$$.gz &>/dev/null; sleep 1.5;"
@@ -43,10 +42,7 @@ def test_filters_finish_after_their_ranks(banyan, tmp_path):
             command = ["bash", "-c", f"RESULT=result.$BANYAN_RANK.gz; {script}"]
             jobs[directory] = banyan.start_job("-n", 2, *options, *command, cwd=directory)
     for directory, job in jobs.items():
-        messages = job.wait_for_exit(20).assert_success().stderr.splitlines()
-        # The idle writer is killed while it holds the rank's pipes.
-        expected_count = int(directory.name.startswith("idle_writer"))
-        assert ["killed 'sleep'" in message for message in messages] == [True] * expected_count
+        assert job.wait_for_exit(20).assert_success().stderr == ""
         for rank in range(2):
             assert (
                 gzip.decompress((directory / f"result.{rank}.gz").read_bytes()).decode() == NUMBERS
@@ -116,10 +112,31 @@ def test_slow_reader_does_not_count_against_the_filter_timeout(banyan):
     job.wait_for_exit().assert_success()
 
 
+@pytest.mark.parametrize(
+    "options", [[], ["--unbuffered"], ["--output", "log.%t"], ["--output", "none"]], ids=str
+)
+def test_job_waits_for_a_descendant_that_holds_its_output(banyan, tmp_path, options):
+    script = "setsid sh -c 'sleep 2.5; echo done' >result &"
+    result = banyan.run_job(*options, "-n", 1, "sh", "-c", script, cwd=tmp_path).assert_success()
+    assert ((tmp_path / "result").read_text(), result.stderr) == ("done\n", "")
+
+
+def test_idle_writer_fails_the_job_at_the_timeout_and_its_filter_finishes(banyan, tmp_path):
+    script = "exec > >(gzip >result.gz); sleep 600 & seq 1000"
+    result = banyan.run_job("--filter-timeout", 1.5, "-n", 1, "bash", "-c", script, cwd=tmp_path)
+    result.assert_failure(125, "'sleep'", "--filter-timeout")
+    assert read_compressed_text(tmp_path / "result.gz") == NUMBERS
+
+
+def test_endless_writer_fails_the_job_at_the_timeout(banyan):
+    command = ["--filter-timeout", 0.3, "-n", 1, "sh", "-c", "yes &"]
+    banyan.run_job(*command, stdout=subprocess.DEVNULL).assert_failure(125, "'yes'")
+
+
 @pytest.mark.parametrize("options", [[], ["--unbuffered"]])
 def test_other_descendants_do_not_get_the_filter_timeout(banyan, options):
-    script = "sleep 600 | cat & (sleep 600 | cat) & setsid --fork sleep 600;"
-    script += "sleep 600 <&- >/dev/null & script -qc 'sleep 600' /dev/null &"
+    script = "exec &>/dev/null; sleep 600 | cat & (sleep 600 | cat) & setsid --fork sleep 600;"
+    script += "sleep 600 <&- & script -qc 'sleep 600' /dev/null &"
     job = banyan.start_job(*options, "bash", "-c", script, stdin=subprocess.PIPE)
     job.wait_for_exit(20).assert_success()
 
@@ -127,8 +144,8 @@ def test_other_descendants_do_not_get_the_filter_timeout(banyan, options):
 @pytest.mark.parametrize(
     ("options", "script"),
     [
-        ([], "sleep 600 &"),
-        (["--output", "log.%t"], "echo > >(read; exec sleep 600 </dev/null)"),
+        ([], "sleep 600 &>result &"),
+        (["--output", "log.%t"], "sleep 600 >result 2>/dev/null &"),
         ([], "echo > >(read; exec sleep 600 </dev/null &>result)"),
         ([], "echo > >(read; exec sleep 600 </dev/null &>/dev/null 3>result)"),
     ],
@@ -195,7 +212,7 @@ def test_unbuffered_forwards_partial_lines(banyan):
 def test_unbuffered_binary_output_is_unchanged(banyan, tmp_path, pattern):
     data = random.randbytes(3 << 20)
     (tmp_path / "data").write_bytes(data)
-    command = ["sh", "-c", "sleep 600 & cat data"]
+    command = ["sh", "-c", "sleep 0.5 & cat data"]
     banyan.run_job("--unbuffered", "--output", pattern, *command, cwd=tmp_path).assert_success()
     assert (tmp_path / "log.0").read_bytes() == data
 
@@ -223,7 +240,7 @@ def test_background_writer_beside_a_filter_is_named(banyan, tmp_path):
 
 
 def test_background_writer_is_named_after_a_forwarded_sighup(banyan, tmp_path):
-    script = "trap 'sleep 600 >checkpoint & exit 0' HUP; touch ready; sleep 600 & wait"
+    script = "trap 'sleep 600 >checkpoint 2>&1 & exit 0' HUP; touch ready; sleep 600 & wait"
     with ResidentTree(banyan, tmp_path, "--local-nodes", 1) as tree:
         job = tree.start_command("run", "-n", 1, "sh", "-c", f"echo $BANYAN_JOB_ID; {script}")
         wait_until((tmp_path / "ready").exists, "the rank has set its trap")

@@ -115,7 +115,8 @@ def test_children_of_ranks_die_with_the_daemon_and_watchdog(banyan, tmp_path):
 
 def test_grandchild_that_holds_stdout_is_gone_when_the_launcher_returns(banyan):
     script = "setsid sleep 600 & echo $!"
-    result = banyan.run_job("--local-nodes", 2, "--ppn", 2, "sh", "-c", script).assert_success()
+    options = ["--local-nodes", 2, "--ppn", 2, "--filter-timeout", 1]
+    result = banyan.run_job(*options, "sh", "-c", script).assert_failure(125, "--filter-timeout")
     grandchild_pids = {int(line) for line in result.get_sorted_lines()}
     assert len(grandchild_pids) == 4
     assert not grandchild_pids & {process.pid for process in banyan.find_processes()}

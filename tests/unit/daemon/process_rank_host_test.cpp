@@ -60,7 +60,9 @@ class ProcessRankHostTest : public testing::Test, public RankEvents, public Rank
     texts[rank] += as_string_view(data.get_span());
     record_event(job_id, data.empty() ? "end of partial line" : "output");
   }
-  void on_output_lost(JobId, Rank, const std::string& cause) override { ADD_FAILURE() << cause; }
+  void on_output_lost(JobId, Rank, const std::string& cause) override {
+    EXPECT_TRUE(expects_lost_output_) << cause;
+  }
   void on_job_drained(JobId job_id) override {
     record_event(job_id, "drained");
     records_[job_id].is_drained = true;
@@ -116,6 +118,7 @@ class ProcessRankHostTest : public testing::Test, public RankEvents, public Rank
   JobTable job_table_{kNode};
   std::map<JobId, JobRecord> records_;
   JobRecord& record_ = records_[1];
+  bool expects_lost_output_ = false;
   RankInheritance inheritance_;
   std::function<void(const std::string&)> on_event_;
   ProcessRankHost host_{io_context_, *this, kNode};
@@ -138,7 +141,8 @@ TEST_F(ProcessRankHostTest, SetsVariablesOnceAndOverridesInheritedOnes) {
             "BANYAN_MEMBER_INDEX=7\nBANYAN_JOB_ID=1\nBANYAN_DAEMON_PID=" +
                 std::to_string(::getpid()) +
                 "\nBANYAN_RANKS=kept\nOMPI_MCA_ess_base_stream_buffering=0\n"
-                "OMPI_MCA_ompi_stream_buffering=0\nPYTHONUNBUFFERED=1\n");
+                "OMPI_MCA_ompi_stream_buffering=0\nGFORTRAN_UNBUFFERED_PRECONNECTED=y\n"
+                "PYTHONUNBUFFERED=1\n");
 }
 
 TEST_F(ProcessRankHostTest, PassesFrontEndDescriptors) {
@@ -225,7 +229,10 @@ TEST_F(ProcessRankHostTest, SignalReachesTheProcessGroup) {
 }
 
 TEST_F(ProcessRankHostTest, KillsASetsidGrandchildThatHoldsStdout) {
-  ASSERT_FALSE(start_job(make_spec(1, 1, "env -i setsid sleep 60 & echo $!")));
+  auto spec = make_spec(1, 1, "env -i setsid sleep 60 & echo $!");
+  spec.filter_timeout_ms = 1000;
+  expects_lost_output_ = true;
+  ASSERT_FALSE(start_job(spec));
   run_until_drained();
   EXPECT_FALSE(process_exists(record_.stdout_texts[0]));
 }

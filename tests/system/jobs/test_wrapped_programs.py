@@ -1,0 +1,92 @@
+"""A session ends with its own process, while the rank's wrapper may run on."""
+
+import sys
+
+import pytest
+from harness import wait_until
+from harness.paths import BUILD_DIRECTORY
+
+# Rank 1's wrapper exits with its program's status, once the file `release` exists.
+WRAPPER = """
+[ $BANYAN_RANK = 0 ] && exec "$@"
+"$@"; status=$?; touch crashed
+until [ -e release ]; do sleep 0.05; done
+echo saved; exit $status
+"""
+# As wrapped_program.c, with PMI-1. A failure of the first barrier would end the job.
+PMI_PROGRAM = """
+echo cmd=init pmi_version=1 pmi_subversion=1 >&$PMI_FD; read -u $PMI_FD
+echo cmd=barrier_in >&$PMI_FD; read -u $PMI_FD
+if [ $BANYAN_RANK = 1 ]; then echo cmd=barrier_in >&$PMI_FD; kill -KILL $$; fi
+until [ -e crashed ]; do sleep 0.01; done
+echo cmd=barrier_in >&$PMI_FD; read -u $PMI_FD; echo $REPLY
+echo cmd=finalize >&$PMI_FD; read -u $PMI_FD
+"""
+# Rank 1 starts its program after a message to it is delivered. The second program has no session.
+CLOSING_WRAPPER = """
+import os, subprocess, sys, time
+while os.environ["BANYAN_RANK"] == "1" and not os.path.exists("delivered"):
+    time.sleep(0.01)
+subprocess.run(sys.argv[1:], check=True)
+print(subprocess.run(sys.argv[1:], check=False).returncode)
+"""
+
+
+def start_wrapped_job(banyan, tmp_path, *options, program=None):
+    program = program or [BUILD_DIRECTORY / "tests/programs/wrapped_program"]
+    command = ["sh", "-c", WRAPPER, "sh", *program]
+    return banyan.start_job("--local-nodes", 2, "--ppn", 1, *options, *command, cwd=tmp_path)
+
+
+def wait_for_fence(job):
+    wait_until(job.read_stdout, "the fence returns", 10)
+
+
+@pytest.mark.parametrize("policy", ["auto", "abort"])
+def test_fence_fails_and_the_job_ends_after_the_wrapper(banyan, tmp_path, policy):
+    job = start_wrapped_job(banyan, tmp_path, "--on-failure", policy)
+    wait_for_fence(job)
+    with pytest.raises(AssertionError):
+        wait_until(lambda: job.process.poll() is not None, "the abort ends the job", 1)
+    (tmp_path / "release").touch()
+    result = job.wait_for_exit(10).assert_failure(137, "rank 1", "status 137")
+    assert result.stdout == "lost\nsaved\n"
+
+
+def test_pmi_barrier_fails_without_its_wrapped_program(banyan, tmp_path):
+    program = ["bash", "-c", PMI_PROGRAM]
+    job = start_wrapped_job(banyan, tmp_path, "--on-failure", "continue", program=program)
+    wait_for_fence(job)
+    (tmp_path / "release").touch()
+    result = job.wait_for_exit(10).assert_failure(137, "rank 1")
+    assert result.stdout == "cmd=barrier_out rc=-1 msg=a_rank_has_died\nsaved\n"
+
+
+def test_signal_does_not_wait_for_the_wrapper(banyan, tmp_path):
+    job = start_wrapped_job(banyan, tmp_path)
+    wait_for_fence(job)
+    job.process.terminate()
+    assert job.wait_for_exit(10).exit_status != 0
+
+
+def test_lost_node_does_not_wait_for_the_wrapper(banyan, tmp_path):
+    job = start_wrapped_job(banyan, tmp_path)
+    daemon = job.find_daemon(0)
+    wait_for_fence(job)
+    daemon.kill()
+    job.wait_for_exit(15)
+
+
+def test_next_program_follows_one_that_no_rank_has_finalized(banyan):
+    initialize = "echo cmd=init pmi_version=1 pmi_subversion=1 >&$PMI_FD; read -u $PMI_FD"
+    barrier = "echo cmd=barrier_in >&$PMI_FD; read -u $PMI_FD; echo $REPLY"
+    finalize = "echo cmd=finalize >&$PMI_FD; read -u $PMI_FD"
+    script = f"({initialize}); sleep $((5 * BANYAN_RANK)); ({initialize}; {barrier}; {finalize})"
+    result = banyan.run_job("--local-nodes", 2, "--ppn", 1, "bash", "-c", script).assert_success()
+    assert result.stdout == "cmd=barrier_out rc=0\n" * 2
+
+
+def test_program_below_closed_descriptors_gets_earlier_messages(banyan, tmp_path):
+    program = BUILD_DIRECTORY / "tests/programs/early_message"
+    result = banyan.run_job("-n", 2, sys.executable, "-c", CLOSING_WRAPPER, program, cwd=tmp_path)
+    assert result.assert_success().get_sorted_lines() == ["99", "99", "early"]

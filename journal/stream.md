@@ -1,5 +1,7 @@
 # Streamed fences
 
+The [backup](fence-backup.md) has since replaced the repair and the background transfer that this describes.
+
 ## Problem
 
 A rank of the `sparse` benchmark reads 33 values, but `collect` makes it wait for 262 MB. A stream

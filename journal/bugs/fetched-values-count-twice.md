@@ -1,6 +1,6 @@
-# Fetched values count twice (open)
+# Fetched values count twice
 
-Found by the review of the known bugs. Expected failure: `fence/fetched_values_count_twice.sh`.
+Found by the review of the known bugs. Test: `fence/fetched_values_count_twice.sh`.
 
 A record that a get fetches is stored apart from its block, whose space stays reserved. So gets can make a later fence return
 `BANYAN_ERR_LIMIT_EXCEEDED` although `collect` would fit. The default is affected only in jobs that any death ends.
@@ -13,3 +13,5 @@ among them the fault test `GetsAvoidSilentNodesWithinASecond`. That is worse tha
 
 Not tried: writing the record at its offset in the block, which needs the block's name in each `RecordPiece`. With huge pages, scattered gets would then
 allocate most of the table, which is the cost that streaming avoids.
+
+**Fixed** by the [headroom](../store-accounting.md).

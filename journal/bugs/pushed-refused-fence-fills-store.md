@@ -1,6 +1,6 @@
 # Pushed refused fence fills store
 
-Found by an independent tester. Test, expected to fail: `tests/reproducers/store/pushed_refused_fence_fills_store.sh`.
+Found by an independent tester. Test: `tests/reproducers/store/pushed_refused_fence_fills_store.sh`.
 
 On 32 nodes with `--store-limit 2M`, 31 ranks put 60 KiB and a late one 400 KiB. That fence was correctly refused, but so was the next,
 of 512 KiB in all. Commit 15abd60 fails too.
@@ -9,4 +9,4 @@ From reading the code: `Transfer::contribute_slices` pushes before the root chec
 and blocks are never freed. `kEarlyPullSpaceDivisor` [limits only pulls](uneven-refused-fence-fills-store.md). A fence pushes at most
 8 MiB, so the bug needs a store with about that little free space.
 
-**Open** for lack of time; no fix was attempted. The tester suggests applying the same divisor to pushes.
+**Fixed** by the [headroom](../store-accounting.md).

@@ -7,6 +7,8 @@ The independent tester of the core found it. After a death, a shrink and a pendi
 **Failed attempt.** The daemon gave each repetition a tag that identifies the set which the program passed. The script passed. But survivors that pass
 different sets, because only one knows of a death, meet only through those repetitions, and then hung. A hang after a death is worse, so it was undone.
 
-**Rejected.** A tag for every shrink would turn a mismatch of a shrink and a fence into a hang.
+**Fix.** All shrinks over a proper subset share one tag, whether they are first calls or repetitions, so survivors with different sets still meet.
+A mismatch of such a shrink and a fence now waits instead of failing. No repetition reaches the set of all ranks, so a shrink over it needs no tag,
+and the most common mismatch is still reported.
 
-**Test.** `shrink_pairs_with_subset_fence`, an expected failure.
+**Test.** `shrink_pairs_with_subset_fence`.

@@ -26,10 +26,12 @@ struct Node {
         control_tree(mesh),
         job_runner(control_tree, job_table, std::move(ports.get_statistics)),
         store(mesh, job_table, std::move(ports.create_segment), ports.store_limit_bytes),
-        fence(control_tree, job_table, store,
-              [this](JobId job_id, const IndexSet& ranks) {
-                return job_runner.poll_ranks(job_id, ranks);
-              }),
+        fence(
+            control_tree, job_table, store,
+            [this](JobId job_id, const IndexSet& ranks) {
+              return job_runner.poll_ranks(job_id, ranks);
+            },
+            ports.backup_transport),
         messenger(mesh, job_table),
         shutdown(mesh, std::move(ports.shutdown)) {
     control_tree.announcer.get_dispatcher().add_handler<wire::ReleaseStoreT>(

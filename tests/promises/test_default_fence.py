@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import json
 import os
 import random
 import signal
@@ -24,6 +25,7 @@ HOLDERS_OF_HALF_THE_VALUES = [
 ]
 RATE_LIMIT = "tbf rate 200mbit burst 64k limit 8m"
 MAX_GET_DELAY_S = 1
+MAX_READ_DURATION_S = 10
 # The default fence streams only in a job that any death ends.
 OPTIONS_BY_MODE = {
     "auto_continue": ("--on-failure", "continue"),
@@ -37,7 +39,8 @@ pytestmark = pytest.mark.release_only
 class GatedJob:
     """A context manager. The ranks have passed the fence, and read once start_reads is called."""
 
-    def __init__(self, banyan, network, mock_ssh, gate_path, read_count, mode):
+    def __init__(self, banyan, network, mock_ssh, gate_path, read_count, mode, launch_host=None):
+        self._log_path = gate_path.with_name("log")
         self._is_streamed = mode != "auto_continue"
         self._network = network
         self._gate = gate_path.open("w")
@@ -45,9 +48,10 @@ class GatedJob:
         start_size = self._count_received_bytes()
         self.job = banyan.start_job(
             *("--ssh-command", mock_ssh.path, *OPTIONS_BY_MODE[mode], "--ppn", 1),
-            *("--hosts", ",".join(host.address for host in network.hosts)),
-            *("--nodes-per-host", NODES_PER_HOST, GATED_READER, VALUE_SIZE, read_count, gate_path),
-            prefix=network.launch_host.prefix,
+            *("--hosts", ",".join(host.address for host in network.hosts[:HOST_COUNT])),
+            *("--nodes-per-host", NODES_PER_HOST, "--log", self._log_path),
+            *(GATED_READER, VALUE_SIZE, read_count, gate_path),
+            prefix=(launch_host or network.launch_host).prefix,
         )
         self.job.wait_for_output("fenced", RANK_COUNT)
         self._daemons = {
@@ -82,6 +86,9 @@ class GatedJob:
         self._open_time = time.monotonic()
         self._gate.close()
 
+    def read_events(self):
+        return [json.loads(line) for line in self._log_path.read_text().splitlines()]
+
     def read_lines(self, keyword):
         """Maps each rank that has printed `keyword` to the rest of that line."""
         rows = (line.split(maxsplit=2) for line in self.job.read_stdout().split("\n")[:-1])
@@ -107,8 +114,8 @@ def start_job(banyan, network, mock_ssh, tmp_path):
         host = network.add_host()
         mock_ssh.set_namespace(host.address, host)
         host.run_script(f"tc qdisc add dev eth0 root {RATE_LIMIT}")
-    return lambda read_count, mode="stream": GatedJob(
-        banyan, network, mock_ssh, tmp_path / "gate", read_count, mode
+    return lambda read_count, mode="stream", launch_host=None: GatedJob(
+        banyan, network, mock_ssh, tmp_path / "gate", read_count, mode, launch_host
     )
 
 
@@ -117,49 +124,56 @@ def generator(request):
     return random.Random(request.node.name + os.getenv("PROMISE_SEED", "0"))
 
 
-def get_holders(owner):
-    return [(owner + offset) % RANK_COUNT for offset in range(0, RANK_COUNT, HOLDER_STRIDE)]
-
-
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["crash", "freeze"])
-@pytest.mark.parametrize("loss", ["15_holders", "random_25_percent", "contiguous_90_percent"])
+@pytest.mark.parametrize(
+    "loss",
+    [
+        "contiguous_25_percent",
+        "contiguous_90_percent",
+        "every_fourth",
+        "random_75_percent",
+        "all_but_one",
+    ],
+)
 def test_survivors_read_every_value(start_job, generator, loss, signal_number):
     first_node = generator.randrange(RANK_COUNT // 10)
     nodes = {
-        "15_holders": get_holders(generator.randrange(RANK_COUNT))[:15],
-        "random_25_percent": generator.sample(range(RANK_COUNT), RANK_COUNT // 4),
+        "contiguous_25_percent": range(first_node, first_node + RANK_COUNT // 4),
         "contiguous_90_percent": range(first_node, first_node + RANK_COUNT * 9 // 10),
+        "every_fourth": range(first_node % 4, RANK_COUNT, 4),  # all holders of these nodes' values
+        "random_75_percent": generator.sample(range(RANK_COUNT), RANK_COUNT * 3 // 4),
+        "all_but_one": generator.sample(range(RANK_COUNT), RANK_COUNT - 1),
     }[loss]
     for mode in ("stream", "auto_continue"):
         with start_job(RANK_COUNT, mode) as job:
             job.start_reads(nodes, signal_number)
-            print(f"{mode}: the reads took {job.wait_for_reads(nodes):.2f} s")
+            duration_s = job.wait_for_reads(nodes)
+        print(f"{mode}: the reads took {duration_s:.2f} s")
+        assert duration_s < MAX_READ_DURATION_S
 
 
-@pytest.mark.parametrize(
-    "mode",
-    [
-        "auto_continue",
-        pytest.param(
-            "stream",
-            marks=pytest.mark.xfail(strict=True, reason="a streamed value has only 16 copies"),
-        ),
-    ],
-)
-def test_survivors_read_every_value_after_the_loss_of_every_holder(start_job, mode):
-    with start_job(RANK_COUNT, mode) as job:
-        job.start_reads(HOLDERS_OF_HALF_THE_VALUES, signal.SIGKILL)
-        job.wait_for_reads(HOLDERS_OF_HALF_THE_VALUES)
-
-
-@pytest.mark.parametrize("mode", ["stream", "auto_abort"])
-def test_loss_of_every_holder_ends_the_job_before_a_get_fails(start_job, mode):
+def test_loss_of_every_holder_ends_a_job_without_a_backup_before_a_get_fails(start_job):
     nodes = HOLDERS_OF_HALF_THE_VALUES
-    with start_job(RANK_COUNT, mode) as job:
+    with start_job(RANK_COUNT, "auto_abort") as job:
         job.start_reads(nodes, signal.SIGKILL)
-        cause = "every copy of the values of node" if mode == "stream" else "lost"
-        job.job.wait_for_exit(30).assert_failure(125, cause)
+        job.job.wait_for_exit(30).assert_failure(125, "lost")
         assert job.read_lines("error").keys() <= set(nodes), job.read_lines("error")
+
+
+@pytest.mark.cpu_count(4)  # A daemon without CPU time would be suspected too.
+def test_backup_on_a_slow_link_delays_no_heartbeat(start_job, network):
+    """The table takes 1.4 s to reach the launch host, whose queues could hold all of it."""
+    launch_host = network.add_host()
+    queue = "root tbf rate 50mbit burst 64k limit 16m"
+    launch_host.run_script(f"tc qdisc add dev eth0 {queue}")
+    network.launch_host.run_script(f"tc qdisc add dev port{HOST_COUNT} {queue}")
+    lost_nodes = HOLDERS_OF_HALF_THE_VALUES
+    with start_job(read_count=8, launch_host=launch_host) as job:
+        job.start_reads(lost_nodes, signal.SIGKILL)
+        job.wait_for_reads(lost_nodes)
+    events = job.read_events()
+    assert [event for event in events if event["type"] == "node_failed"]
+    assert [event for event in events if event["type"] == "node_recovered"] == []
 
 
 @pytest.mark.cpu_count(4)  # It compares the durations of two CPU-bound jobs.

@@ -96,6 +96,7 @@ struct Context {
   test::SimulatedNetwork& network;
   TimePoint start_time = get_time();
   GroundTruth truth;
+  std::optional<wire::BackupLocationT> backup;  // of all jobs, in the first one's context
   SimulationResult& result;
   std::list<Context>& jobs;  // in the order of their ids
   std::vector<std::unique_ptr<Observer>> observers;

@@ -99,6 +99,7 @@ struct Scenario {
   uint32_t spawn_concurrency = 0;
   std::map<SlotIndex, test::SpawnBehavior> faulty_spawns;
   bool is_streamed = false;  // --fence-data stream
+  size_t backup_limit_bytes = size_t{4} << 30;
   std::optional<test::CostModel> costs;
   WorkloadOptions workload;
   bool is_resident = false;

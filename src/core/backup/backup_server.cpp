@@ -7,7 +7,6 @@ namespace banyan {
 namespace {
 
 constexpr Duration kWindowInterval = std::chrono::milliseconds(50);
-constexpr size_t kMinWindowBytes = size_t{2} << 20;
 // A node that falls silent takes at most this much of the window for each of its uploads.
 constexpr size_t kMaxGrantBytes = size_t{512} << 10;
 // After so many intervals without a slice, the grants no longer count against the window.
@@ -21,7 +20,6 @@ BackupServer::BackupServer(Scheduler& scheduler, Transport& transport,
     : transport_(transport),
       create_segment_(std::move(create_segment)),
       budget_(std::make_shared<StoreBudget>(limit_bytes)),
-      window_bytes_(kMinWindowBytes),
       window_timer_(scheduler) {
   dispatcher_.add_handler<wire::BackupOfferT>(std::bind_front(&BackupServer::handle_offer, this));
   dispatcher_.add_handler<wire::TransferChunkT>(std::bind_front(&BackupServer::handle_chunk, this));

@@ -35,6 +35,8 @@ class BackupServer : private LinkHandler {
   size_t get_stored_bytes() const { return budget_->reserved_bytes; }
 
  private:
+  static constexpr size_t kMinWindowBytes = size_t{2} << 20;
+
   struct JobBackup {
     std::optional<JobStore> store;  // absent if its segment could not be created
     std::map<FenceId, NodeMap<Contribution>> contributions;
@@ -66,7 +68,7 @@ class BackupServer : private LinkHandler {
   std::set<JobId> released_jobs_;
   std::map<UploadKey, Upload> uploads_;
   std::deque<UploadKey> queued_uploads_;  // may have slices that are not granted
-  size_t window_bytes_;
+  size_t window_bytes_ = kMinWindowBytes;
   size_t granted_bytes_ = 0;   // that have not arrived, and count against the window
   size_t interval_bytes_ = 0;  // received since the last update_window
   uint32_t interval_count_ = 0;

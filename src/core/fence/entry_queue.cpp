@@ -31,9 +31,6 @@ std::vector<EntryQueue::Entry> EntryQueue::apply_outcome(const Outcome& outcome,
   for (uint32_t index = 1; index < fence_count; ++index) {
     std::ranges::move(end_current_fence(outcome), std::back_inserter(entries));
   }
-  if (outcome.status == Status::kOk) {
-    for (const Entry& entry : entries) delivered_put_counts_[entry.rank] = entry.put_count;
-  }
   return entries;
 }
 
@@ -59,15 +56,8 @@ void EntryQueue::trim_failures(const IndexSet& ended_ranks) {
   failures_.erase(failures_.begin(), failures_.lower_bound(lowest_index));
 }
 
-void EntryQueue::visit_entries(const std::function<void(Entry&)>& visit) {
-  for (auto& [index, fence] : fences_) std::ranges::for_each(fence.entries, visit);
-}
-
-bool EntryQueue::has_lost_puts(const Entry& entry) const {
-  if (entry.lost_put_indexes.empty()) return false;
-  const auto delivered = delivered_put_counts_.find(entry.rank);
-  return delivered == delivered_put_counts_.end() ||
-         !(entry.lost_put_indexes - IndexSet({0, delivered->second})).empty();
+uint64_t EntryQueue::get_first_sequence() const {
+  return has_any_entered() ? get_entries().front().sequence : UINT64_MAX;
 }
 
 bool EntryQueue::have_all_entered() const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/fence/collective.hpp"
+#include "core/store/lost_puts.hpp"
 
 namespace banyan {
 
@@ -23,13 +24,8 @@ class EntryQueue {
 
     bool operator==(const Outcome&) const = default;
   };
-  struct Entry {
-    Rank rank = 0;
-    uint32_t put_count = 0;  // JobStore::get_put_count() at the entry
+  struct Entry : LostPuts::Entry {
     CollectiveCompletion completion;
-    uint64_t sequence = 0;  // orders the entries of all of the job's sets
-    // This fence's puts that a later fence of the rank has reported and erased from LostPuts.
-    IndexSet lost_put_indexes;
   };
 
   explicit EntryQueue(const IndexSet& local_participants);
@@ -42,10 +38,8 @@ class EntryQueue {
   std::vector<Entry> apply_outcome(const Outcome& outcome, uint32_t fence_count);
   // Forgets the failures that every rank outside `ended_ranks` has received.
   void trim_failures(const IndexSet& ended_ranks);
-  // Visits the entries of all undecided fences.
-  void visit_entries(const std::function<void(Entry&)>& visit);
-  // Whether `entry` has a lost put that no earlier fence of this queue has delivered.
-  bool has_lost_puts(const Entry& entry) const;
+  // The lowest Entry::sequence in an undecided fence, or UINT64_MAX.
+  uint64_t get_first_sequence() const;
 
   // These five describe the current fence.
   bool has_any_entered() const { return !fences_.empty(); }
@@ -72,7 +66,6 @@ class EntryQueue {
   std::map<uint64_t, EnteredFence> fences_;  // by fence index
   // Runs of equal outcomes, by the index of their last fence.
   std::map<uint64_t, Outcome> failures_;
-  std::map<Rank, uint32_t> delivered_put_counts_;  // Entry::put_count in the last successful fence
 };
 
 }  // namespace banyan

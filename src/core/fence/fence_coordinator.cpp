@@ -4,7 +4,6 @@
 
 #include "core/heartbeat/timing.hpp"
 #include "core/job/job_protocol.hpp"
-#include "core/stream/fence_stream.hpp"
 
 namespace banyan {
 namespace {
@@ -20,6 +19,8 @@ static_assert(membership::meets_deadline(kFailureConfirmTimeout + kFailoverConfi
 // A trim restarts the fences that the root does not know of yet. This minimum interval lets them
 // complete a ballot or send a notice before the next one.
 constexpr Duration kTrimDelay = std::chrono::seconds(1);
+// A table counts as near a limit unless it leaves as much again for concurrent fences and puts.
+constexpr uint64_t kFreeBytesPerTableByte = 2;
 // A trim advances first_sequence by more than the number of fences that one set can have.
 constexpr uint64_t kSequencesPerTrim = uint64_t{1} << 36;
 
@@ -33,7 +34,6 @@ FenceCoordinator::FenceCoordinator(ControlTree& tree, JobTable& job_table,
     : tree_(tree), report_phase_(std::move(report_phase)) {
   job_table.add_observer(*this);
   register_fence_votes(tree.reducer);
-  register_stream_votes(tree, [this](const FenceId& id) { report_table_completion(id); });
   tree.mesh.get_dispatcher().add_handler<wire::FenceNoticeT>(
       [this](const Sender&, const wire::FenceNoticeT& notice) { handle_notice(notice); });
   auto& ballots = tree.reducer.get_dispatcher();
@@ -43,6 +43,12 @@ FenceCoordinator::FenceCoordinator(ControlTree& tree, JobTable& job_table,
       });
   ballots.add_handler<wire::FenceTransferVoteT>(
       [this](const FenceId& id, const wire::FenceTransferVoteT&) { handle_transfer_vote(id); });
+  ballots.add_handler<wire::FenceReserveVoteT>(
+      [this](const FenceId& id, const wire::FenceReserveVoteT&) { handle_reserve_vote(id); });
+  ballots.add_handler<wire::FenceStreamVoteT>(
+      [this](const FenceId& id, const wire::FenceStreamVoteT& vote) {
+        handle_stream_vote(id, vote);
+      });
   ballots.add_handler<wire::FenceConfirmVoteT>(
       [this](const FenceId& id, const wire::FenceConfirmVoteT& vote) {
         handle_confirm_vote(id, vote);
@@ -103,10 +109,8 @@ void FenceCoordinator::handle_enter_vote(const FenceId& id, const wire::FenceEnt
   fence->is_known_to_nodes = true;
   if (JobState& state = jobs_.at(id.job_id); state.reported_fence_count < kReportedFenceCount) {
     fence->phase_number = ++state.reported_fence_count;
-    state.phase_numbers.emplace(id, fence->phase_number);
     report_phase_(id.job_id, fmt::format("fence_{}_entered", fence->phase_number));
   }
-  fence->has_lost_puts = vote.has_lost_puts;
   if (vote.collective) {
     fence->faults.is_mismatched = vote.collective->is_mismatched;
     fence->result = compute_result(*vote.collective);
@@ -115,13 +119,14 @@ void FenceCoordinator::handle_enter_vote(const FenceId& id, const wire::FenceEnt
   if (!fence->faults.empty()) {
     advance_fence(*fence);
   } else if (vote.needs_transfer) {
-    fence->stage = Stage::kTransferring;
-    wire::FenceTransferRequestT request;
+    wire::FenceTransferRequestT& request = fence->transfer_request;
     request.id = encode_fence_id(id);
     request.can_stream = vote.can_stream;
+    request.needs_backup = vote.needs_backup;
     request.block_ranges = vote.block_ranges;
     request.table_size = vote.table_size;
-    tree_.announcer.announce_frame(fence->nodes, make_frame(request), Durability::kTransient);
+    fence->is_near_limit = vote.table_size.new_bytes() > vote.free_bytes / kFreeBytesPerTableByte;
+    request_transfer(*fence);
   } else {
     wire::FenceConfirmRequestT request;
     request.slices = vote.slices;
@@ -130,11 +135,31 @@ void FenceCoordinator::handle_enter_vote(const FenceId& id, const wire::FenceEnt
   }
 }
 
-void FenceCoordinator::report_table_completion(const FenceId& id) {
-  const auto state = jobs_.find(id.job_id);
-  if (state == jobs_.end()) return;
-  if (const auto entry = state->second.phase_numbers.extract(id)) {
-    report_phase_(id.job_id, fmt::format("fence_{}_replicated", entry.mapped()));
+void FenceCoordinator::request_transfer(OpenFence& fence) {
+  wire::FenceTransferRequestT& request = fence.transfer_request;
+  const bool must_fit = !request.can_stream || fence.job.spec.fence_data != wire::FenceData::Stream;
+  request.is_reservation_only = must_fit && std::exchange(fence.is_near_limit, false);
+  fence.stage = request.is_reservation_only ? Stage::kReserving : Stage::kTransferring;
+  tree_.announcer.announce_frame(fence.nodes, make_frame(request), Durability::kTransient);
+}
+
+void FenceCoordinator::handle_reserve_vote(const FenceId& id) {
+  OpenFence* fence = find_fence(id);
+  if (fence != nullptr && fence->stage == Stage::kReserving) request_transfer(*fence);
+}
+
+void FenceCoordinator::handle_stream_vote(const FenceId& id, const wire::FenceStreamVoteT& vote) {
+  OpenFence* fence = find_fence(id);
+  // A view change repeats the ballot, also once the fence collects.
+  if (fence == nullptr || fence->stage != Stage::kTransferring ||
+      !fence->transfer_request.can_stream) {
+    return;
+  }
+  if (vote.lacks_backup) {
+    fence->transfer_request.can_stream = false;
+    request_transfer(*fence);
+  } else {
+    request_confirmation(*fence);
   }
 }
 
@@ -222,7 +247,7 @@ void FenceCoordinator::decide_fence(OpenFence& fence) {
   const FenceId id = fence.id;
   const IndexSet lost_ranks = fence.faults.dead_ranks | fence.faults.exited_ranks;
   Status status = Status::kOk;
-  if (fence.faults.is_limit_exceeded || fence.has_lost_puts) status = Status::kLimitExceeded;
+  if (fence.faults.is_limit_exceeded || fence.faults.has_lost_puts) status = Status::kLimitExceeded;
   if (fence.faults.is_mismatched) status = Status::kInvalidArgument;
   if (!lost_ranks.empty()) status = Status::kRanksLost;
 

@@ -19,8 +19,7 @@ class FenceCoordinator : private JobObserver {
  public:
   static constexpr uint32_t kTrimThreshold = 256;
 
-  // Receives "fence_N_entered" and "fence_N_completed" for a job's first 4 fences, and
-  // "fence_N_replicated" when every node holds the table of a streamed one.
+  // Receives "fence_N_entered" and "fence_N_completed" for a job's first 4 fences.
   using PhaseHandler = std::function<void(JobId, std::string phase_name)>;
   // Learns that `nodes` have run since `request_time`, when they were asked to confirm. The fence
   // succeeds when it calls `proceed`.
@@ -37,7 +36,7 @@ class FenceCoordinator : private JobObserver {
   size_t get_record_count() const;
 
  private:
-  enum class Stage : uint8_t { kEntering, kTransferring, kConfirming, kConfirmed };
+  enum class Stage : uint8_t { kEntering, kReserving, kTransferring, kConfirming, kConfirmed };
 
   struct OpenFence {
     OpenFence(Scheduler& scheduler, const Job& job) : job(job), failure_timer(scheduler) {}
@@ -50,8 +49,8 @@ class FenceCoordinator : private JobObserver {
     bool is_known_to_nodes = false;
     uint32_t phase_number = 0;  // 0: its phases are not reported
     FenceFaults faults;
-    // Fails the fence only at the decision, so that its own blocks are checked against the limit.
-    bool has_lost_puts = false;
+    wire::FenceTransferRequestT transfer_request;  // the last one announced
+    bool is_near_limit = false;
     std::vector<uint8_t> result;  // of the collective
     TimePoint confirm_request_time;
     Timer failure_timer;
@@ -65,7 +64,6 @@ class FenceCoordinator : private JobObserver {
     std::map<uint64_t, OpenFence> open_fences;    // by subject
     uint32_t untrimmed_count = 0;
     uint32_t reported_fence_count = 0;
-    std::map<FenceId, uint32_t> phase_numbers;  // of the reported fences
     Timer trim_timer;
   };
 
@@ -75,13 +73,15 @@ class FenceCoordinator : private JobObserver {
 
   void handle_notice(const wire::FenceNoticeT& notice);
   void handle_enter_vote(const FenceId& id, const wire::FenceEnterVoteT& vote);
-  void report_table_completion(const FenceId& id);
+  void handle_reserve_vote(const FenceId& id);
+  void handle_stream_vote(const FenceId& id, const wire::FenceStreamVoteT& vote);
   void handle_transfer_vote(const FenceId& id);
   void handle_confirm_vote(const FenceId& id, const wire::FenceConfirmVoteT& vote);
 
   // Both return nullptr if the fence is decided or was renumbered.
   OpenFence* find_fence(const FenceId& id);
   OpenFence* find_or_open_fence(const FenceId& id, std::span<const wire::IndexRange> participants);
+  void request_transfer(OpenFence& fence);
   void request_confirmation(OpenFence& fence, wire::FenceConfirmRequestT request = {});
   // Acts on the fence's faults and stage. It may decide, and so destroy, the fence.
   void advance_fence(OpenFence& fence);

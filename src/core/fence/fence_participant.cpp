@@ -1,6 +1,18 @@
 #include "core/fence/fence_participant.hpp"
 
 namespace banyan {
+namespace {
+
+// A shrink that fails is repeated over a smaller set, which the program may use for calls of its
+// own. So the shrinks over any set that a repetition can reach have a sequence of their own.
+uint64_t get_call_tag(const wire::CollectiveCall& call, const IndexSet& participants,
+                      const Job& job) {
+  constexpr uint64_t kShrinkTag = 0x9e3779b97f4a7c15;
+  const bool is_subset = participants.size() < job.map.get_rank_count();
+  return call.kind() == wire::CollectiveKind::Shrink && is_subset ? kShrinkTag : 0;
+}
+
+}  // namespace
 
 FenceParticipant::SetState::SetState(const Job& job, const IndexSet& participants,
                                      RankInterface interface, const FenceId& id)
@@ -11,7 +23,7 @@ FenceParticipant::SetState::SetState(const Job& job, const IndexSet& participant
       queue(job.local_ranks & participants) {}
 
 FenceParticipant::FenceParticipant(ControlTree& tree, JobTable& job_table, Store& store,
-                                   RankPoller poll_ranks)
+                                   RankPoller poll_ranks, Transport* backup_transport)
     : tree_(tree),
       store_(store),
       poll_ranks_(std::move(poll_ranks)),
@@ -31,7 +43,14 @@ FenceParticipant::FenceParticipant(ControlTree& tree, JobTable& job_table, Store
                        FenceStream* stream = streams_.find_stream(id);
                        if (stream != nullptr) stream->handle_chunk(sender);
                      }}),
-      streams_(tree, exchange_) {
+      backup_(tree.mesh.get_scheduler(), backup_transport, tree.mesh.get_self(),
+              {.on_upload_ended = [this](const FenceId& id) { check_transfer(id); },
+               .on_reply =
+                   [this](const Frame& frame) {
+                     tree_.mesh.get_dispatcher().dispatch_frame({kBackupNode, 0, 0}, frame);
+                   },
+               .on_silent = [this](JobId job_id) { streams_.reroute_requests(job_id); }}),
+      streams_(tree, exchange_, backup_) {
   job_table.add_observer(*this);
   register_fence_votes(tree.reducer);
   add_announcement_handlers();
@@ -95,6 +114,7 @@ void FenceParticipant::enter_collective(JobId job_id, Rank rank, const IndexSet&
     return;
   }
 
+  tag ^= get_call_tag(call, participants, state->job);
   SetState& set =
       find_or_create_set(*state, participants, get_fence_subject(participants, interface, tag));
   if (const auto outcome = set.queue.enter_failed_fence(rank)) {
@@ -103,7 +123,7 @@ void FenceParticipant::enter_collective(JobId job_id, Rank rank, const IndexSet&
   }
   ++pending_count;
   set.queue.add_entry(
-      {rank, state->store.get_put_count(), std::move(completion), state->entry_count++, {}},
+      {{rank, state->store.get_put_count(), state->entry_count++}, std::move(completion)},
       make_contribution(call, input));
   advance_set(*state, set);
 }
@@ -158,16 +178,16 @@ FenceFaults FenceParticipant::find_faults(const Job& job, const SetState& set) {
 
 bool FenceParticipant::can_stream(const JobState& state, const SetState& set) {
   return state.allows_streaming && !state.is_preparing &&
-         !streams_.must_survive_deaths(state.job) &&
+         (streams_.are_deaths_fatal(state.job) || backup_.can_upload(state.job.id)) &&
          streams_.can_add_stream(state.job.id, set.nodes);
 }
 
 void FenceParticipant::open_round(JobState& state, SetState& set) {
   if (set.round) return;
-  set.round = std::make_unique<FenceRound>(
-      FenceRound::Services{tree_, notice_relay_, exchange_, streams_, state.store, state.job,
-                           state.transfer_queue},
-      set.id, set.participants, set.nodes);
+  set.round =
+      std::make_unique<FenceRound>(FenceRound::Services{tree_, notice_relay_, exchange_, streams_,
+                                                        backup_, state.store, state.job},
+                                   set.id, set.participants, set.nodes);
   set.round->report_faults(find_faults(state.job, set));
   if (set.has_lost_ranks) set.round->send_notice();
   // The handshakes for a job's first transfer overlap with the wait for the other local ranks.
@@ -217,9 +237,9 @@ void FenceParticipant::confirm_fence(const FenceId& id) {
   if (set == nullptr) return;
   // A fence that streamed while any death ended the job may have carried values of this one.
   const bool holds_tables =
-      !streams_.must_survive_deaths(jobs_.at(id.job_id).job) || streams_.pull_tables(id.job_id);
+      streams_.are_deaths_fatal(jobs_.at(id.job_id).job) || streams_.pull_tables(id.job_id);
   if (set->round->has_faults() || (are_exits_reported && holds_tables)) {
-    set->round->cast_confirm_vote(set->queue.get_pending_count());
+    set->round->cast_confirm_vote(set->queue);
   } else {
     set->round->schedule_retry([this, id] { confirm_fence(id); });
   }
@@ -237,6 +257,7 @@ void FenceParticipant::handle_decision(const wire::FenceDecisionT& decision) {
   if (decision.abandons_blocks) set->round->abandon_blocks();
   if (outcome.status != Status::kOk || streams_.find_stream(id) == nullptr) {
     streams_.erase_stream(id);
+    exchange_.erase_transfer(id);
   }
   set->round.reset();
   ++set->id.sequence;
@@ -246,7 +267,7 @@ void FenceParticipant::handle_decision(const wire::FenceDecisionT& decision) {
       set->queue.apply_outcome(outcome, std::min(decision.fence_count, kMaxPendingFencesPerRank));
   set->queue.trim_failures(state.job.get_ended_ranks(set->interface));
   for (const auto& entry : entries) --state.pending_counts[entry.rank];
-  if (outcome.status == Status::kLimitExceeded) erase_reported_puts(state, entries);
+  if (outcome.status == Status::kLimitExceeded) mark_reported_puts(state, entries);
   advance_set(state, *set);
   // Completions run last, because they may call enter_fence.
   for (const auto& entry : entries) {
@@ -254,18 +275,15 @@ void FenceParticipant::handle_decision(const wire::FenceDecisionT& decision) {
   }
 }
 
-void FenceParticipant::erase_reported_puts(JobState& state,
-                                           const std::vector<EntryQueue::Entry>& reported_entries) {
+void FenceParticipant::mark_reported_puts(JobState& state,
+                                          const std::vector<EntryQueue::Entry>& reported_entries) {
   LostPuts& lost_puts = state.store.get_lost_puts();
-  std::unordered_map<Rank, uint64_t> reported_sequences;
-  for (const auto& entry : reported_entries) reported_sequences[entry.rank] = entry.sequence;
-  for (auto& [subject, set] : state.sets) {
-    set.queue.visit_entries([&, &nodes = set.nodes](EntryQueue::Entry& entry) {
-      if (entry.sequence >= reported_sequences[entry.rank]) return;
-      entry.lost_put_indexes |= lost_puts.select_puts(entry.rank, entry.put_count, nodes);
-    });
+  for (const auto& entry : reported_entries) lost_puts.mark_reported(entry);
+  uint64_t first_sequence = state.entry_count;
+  for (const auto& [subject, set] : state.sets) {
+    first_sequence = std::min(first_sequence, set.queue.get_first_sequence());
   }
-  for (const auto& entry : reported_entries) lost_puts.erase_puts(entry.rank, entry.put_count);
+  lost_puts.erase_reported_puts(first_sequence);
 }
 
 void FenceParticipant::handle_trim(const wire::FenceTrimT& trim) {
@@ -278,6 +296,7 @@ void FenceParticipant::handle_trim(const wire::FenceTrimT& trim) {
     if (sequence == set.id.sequence) continue;
     // A fence that the root did not know of restarts under its new number.
     streams_.erase_stream(set.id);
+    exchange_.erase_transfer(set.id);
     set.round.reset();
     set.id.sequence = sequence;
     set.queue.trim_failures(state->job.get_ended_ranks(set.interface));
@@ -291,6 +310,10 @@ void FenceParticipant::handle_trim(const wire::FenceTrimT& trim) {
 
 void FenceParticipant::handle_transfer_state(const FenceId& id) {
   if (FenceStream* stream = streams_.find_stream(id)) stream->handle_transfer_state();
+  check_transfer(id);
+}
+
+void FenceParticipant::check_transfer(const FenceId& id) {
   if (SetState* set = find_open_set(id)) set->round->check_transfer();
 }
 
@@ -298,7 +321,7 @@ void FenceParticipant::handle_contribution(const FenceId& id, NodeIndex owner) {
   FenceStream* stream = streams_.find_stream(id);
   if (stream == nullptr) return;
   stream->handle_contribution(owner);
-  if (SetState* set = find_open_set(id)) set->round->check_transfer();
+  check_transfer(id);
 }
 
 void FenceParticipant::resend_notices() {
@@ -318,22 +341,23 @@ void FenceParticipant::report_faults(const Job& job) {
 }
 
 void FenceParticipant::on_job_added(const Job& job) {
-  if (JobStore* store = store_.find_job_store(job.id)) jobs_.emplace(job.id, JobState{job, *store});
+  if (JobStore* store = store_.find_job_store(job.id)) {
+    jobs_.emplace(job.id, JobState{job, *store});
+    backup_.add_job(job, *store);
+  }
   // First contacts are slow once the ranks start, so a job that probably streams connects now.
   const IndexSet& nodes = job.map.get_all_nodes();
-  const bool always_collects = job.spec.fence_data == wire::FenceData::Auto &&
-                               job.spec.failure_policy == wire::FailurePolicy::Continue;
+  const bool always_collects =
+      !job.spec.backup && job.spec.failure_policy == wire::FailurePolicy::Continue;
   if (may_stream(job) && !always_collects && nodes.size() > kHolderCount &&
       should_stream(job, job.map.get_rank_count() * kTypicalRankBytes, nodes,
                     job.map.get_all_ranks())) {
     streams_.open_channels(job.id, nodes);
+    backup_.open_link(job.id);
   }
 }
 
-void FenceParticipant::on_local_rank_ended(const Job& job, Rank /*rank*/) {
-  report_faults(job);
-  streams_.handle_rank_end(job.id);
-}
+void FenceParticipant::on_local_rank_ended(const Job& job, Rank /*rank*/) { report_faults(job); }
 
 void FenceParticipant::on_ranks_died(const Job& job, const IndexSet& /*newly_dead_ranks*/) {
   report_faults(job);
@@ -342,6 +366,7 @@ void FenceParticipant::on_ranks_died(const Job& job, const IndexSet& /*newly_dea
 void FenceParticipant::on_job_removed(const Job& job) {
   jobs_.erase(job.id);
   streams_.erase_job_streams(job.id);
+  backup_.remove_job(job.id);
   exchange_.erase_retired_transfers();
 }
 

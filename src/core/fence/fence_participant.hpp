@@ -3,7 +3,11 @@
 //
 //   up    FenceEnterVote        the local participants have entered; carries small blocks
 //   down  FenceTransferRequest  only if the blocks do not fit in the votes (BlockExchange)
-//   up    FenceTransferVote     the node holds every block or, in a stream, its copies
+//   up    FenceReserveVote      only near a store limit: the blocks fit, and a second request
+//                               moves them. A refused fence then leaves none in other stores
+//   up    FenceTransferVote     the node holds every block
+//      or FenceStreamVote       it holds its copies, and the backup has its blocks. If an upload
+//                               has failed, a second request makes the fence collect
 //   down  FenceConfirmRequest   carries the small blocks
 //   up    FenceConfirmVote      after a poll of the local ranks; names those that are lost
 //   down  FenceDecision         success makes the blocks visible
@@ -29,7 +33,9 @@ class FenceParticipant : private JobObserver {
   // another one is terminating, so that a later call will report it.
   using RankPoller = std::function<bool(JobId job_id, const IndexSet& ranks)>;
 
-  FenceParticipant(ControlTree& tree, JobTable& job_table, Store& store, RankPoller poll_ranks);
+  // Without backup_transport no job has a backup.
+  FenceParticipant(ControlTree& tree, JobTable& job_table, Store& store, RankPoller poll_ranks,
+                   Transport* backup_transport);
 
   // `completion` runs once, possibly inline and also if `rank` has ended meanwhile, unless the job
   // is removed first. Its status is kInvalidArgument if `participants` lacks `rank` or has a rank
@@ -56,11 +62,11 @@ class FenceParticipant : private JobObserver {
   void prefetch_ranks(JobId job_id, const IndexSet& ranks) {
     streams_.prefetch_ranks(job_id, ranks);
   }
-  // A local rank has initialized MPI, so any death ends the job: `auto` may stream, and streams
-  // need not complete the table in the background. Has no effect after require_tables.
+  // A local rank has initialized MPI, so any death ends the job, and its streams need no
+  // backup. Has no effect after require_tables.
   void skip_background(JobId job_id) { streams_.skip_background(job_id); }
   // A local rank has initialized libbanyan, and so may outlive a death after MPI_Finalize. Undoes
-  // skip_background, and pulls the tables of the job's streams.
+  // skip_background, and pulls the tables of the job's streams that have no backup.
   void require_tables(JobId job_id) {
     if (const JobState* state = find_job_state(job_id)) streams_.require_tables(state->job);
   }
@@ -100,8 +106,7 @@ class FenceParticipant : private JobObserver {
     bool allows_streaming = may_stream(job);
     bool is_preparing = false;
     bool has_opened_channels = false;
-    std::vector<FenceId> transfer_queue;  // see FenceRound::Services; it outlives `sets`
-    std::map<uint64_t, SetState> sets;    // by subject
+    std::map<uint64_t, SetState> sets;  // by subject
     std::unordered_map<Rank, uint32_t> pending_counts;
     IndexSet waiting_ranks;
     uint64_t entry_count = 0;
@@ -122,10 +127,11 @@ class FenceParticipant : private JobObserver {
   void handle_decision(const wire::FenceDecisionT& decision);
   // The fence of `reported_entries` has returned kLimitExceeded. That excuses the lost puts only in
   // the fences that their ranks entered later.
-  static void erase_reported_puts(JobState& state,
-                                  const std::vector<EntryQueue::Entry>& reported_entries);
+  static void mark_reported_puts(JobState& state,
+                                 const std::vector<EntryQueue::Entry>& reported_entries);
   void handle_trim(const wire::FenceTrimT& trim);
   void handle_transfer_state(const FenceId& id);
+  void check_transfer(const FenceId& id);
   void handle_contribution(const FenceId& id, NodeIndex owner);
   void resend_notices();
 
@@ -146,6 +152,7 @@ class FenceParticipant : private JobObserver {
   RankPoller poll_ranks_;
   NoticeRelay notice_relay_;
   BlockExchange exchange_;
+  BackupClient backup_;
   StreamTable streams_;
   std::map<JobId, JobState> jobs_;
 };

@@ -61,13 +61,10 @@ void FenceRound::cast_enter_vote(const EntryQueue& queue, bool can_stream, bool 
     vote.collective = std::make_unique<CollectiveState>(contribution);
   }
   vote.table_size = {store.get_own_bytes(), count_charged_bytes(own_slices_)};
-  vote.has_lost_puts =
-      std::ranges::any_of(queue.get_entries(), [&](const EntryQueue::Entry& entry) {
-        return queue.has_lost_puts(entry) ||
-               store.get_lost_puts().has_put(entry.rank, entry.put_count, nodes_);
-      });
   vote.needs_transfer = byte_count > std::max(kAlwaysInlineBytes, kMaxInlineBytes / nodes_.size());
+  vote.free_bytes = store.get_free_bytes();
   vote.can_stream = can_stream;
+  vote.needs_backup = !services_.streams.are_deaths_fatal(services_.job);
   const bool is_stream_likely =
       vote.can_stream && should_stream(services_.job, vote.table_size.new_bytes() * nodes_.size(),
                                        nodes_, participants_);
@@ -77,10 +74,14 @@ void FenceRound::cast_enter_vote(const EntryQueue& queue, bool can_stream, bool 
   }
   vote.block_ranges = store.get_block_ranges(own_slices_);
   if (vote.needs_transfer) {
-    // Blocks are never freed, so a fence that is likely to fail must not fill the store.
-    const bool is_space_likely = estimate_unallocated_bytes() < store.get_free_bytes();
-    if (!is_job_preparing) {
-      start_transfer(is_stream_likely && is_space_likely ? nodes_ : IndexSet());
+    // Any node that has yet to enter can make the fence exceed the limit.
+    const bool is_space_likely =
+        estimate_unallocated_bytes() < store.get_free_bytes() &&
+        kHolderCount * vote.table_size.new_bytes() <= store.get_free_headroom_bytes();
+    if (is_stream_likely && vote.needs_backup) services_.backup.start_upload(id_, own_slices_);
+    // The holders of a stream pull whatever this node contributes.
+    if (!is_job_preparing && (is_space_likely || !is_stream_likely)) {
+      start_transfer(is_stream_likely ? nodes_ : IndexSet());
     }
     if (!is_stream_likely) {
       preallocator_.start_allocation(store.reserve_speculative_bytes(estimate_unallocated_bytes()));
@@ -145,57 +146,59 @@ size_t FenceRound::estimate_missing_bytes(const wire::TableSize& table_size) con
 
 void FenceRound::handle_transfer_request(const wire::FenceTransferRequestT& request) {
   mark_known_to_root();
-  services_.transfer_queue.push_back(id_);
-  begin_transfer_when_ready(request);
-}
-
-bool FenceRound::prepare_space(const wire::TableSize& table_size) {
-  if (count_max_missing_bytes(table_size) <= services_.store.get_free_bytes()) return true;
-  if (services_.job.spec.fence_data == wire::FenceData::Stream) {
-    // This fence's copies take precedence over the rest of earlier tables.
+  if (services_.job.spec.fence_data == wire::FenceData::Stream &&
+      count_max_missing_bytes(request.table_size) > services_.store.get_free_bytes()) {
+    // This fence's blocks take precedence over the rest of earlier tables.
     services_.streams.release_tables(id_.job_id);
-    return true;
   }
-  // Near the limit, unfinished streams complete before another table is reserved.
-  return services_.streams.pull_tables(id_.job_id);
-}
-
-// Every node begins transfers in the root's order, so no two fences wait for each other's tables.
-void FenceRound::begin_transfer_when_ready(const wire::FenceTransferRequestT& request) {
-  if (services_.transfer_queue.front() != id_ || !prepare_space(request.table_size)) {
-    schedule_retry([this, request] { begin_transfer_when_ready(request); });
+  if (request.is_reservation_only) {
+    if (reserve_table(request)) {
+      services_.tree.reducer.cast_vote(id_, nodes_, make_frame(wire::FenceReserveVoteT{}));
+    }
     return;
   }
-  std::erase(services_.transfer_queue, id_);
-  begin_requested_transfer(request);
-}
-
-void FenceRound::begin_requested_transfer(const wire::FenceTransferRequestT& request) {
   is_transfer_requested_ = true;
   const IndexSet owners = collect_owners(request.block_ranges) & nodes_;
-  const bool is_streamed =
-      request.can_stream && !owners.empty() && nodes_.size() > kHolderCount &&
-      should_stream(services_.job, request.table_size.new_bytes(), nodes_, participants_);
-  const size_t missing_bytes = estimate_missing_bytes(request.table_size);
-  const size_t estimated_bytes = estimate_unallocated_bytes();
+  if (request.can_stream && !owners.empty() && nodes_.size() > kHolderCount &&
+      should_stream(services_.job, request.table_size.new_bytes(), nodes_, participants_)) {
+    start_stream(request, owners);
+  } else {
+    start_collection(request);
+  }
+}
+
+bool FenceRound::reserve_table(const wire::FenceTransferRequestT& request) {
+  const bool is_reserved = services_.exchange.reserve_blocks(id_, nodes_, request.block_ranges);
+  if (!is_reserved) report_faults({.is_limit_exceeded = true});
+  return is_reserved;
+}
+
+void FenceRound::start_stream(const wire::FenceTransferRequestT& request, const IndexSet& owners) {
+  if (services_.job.spec.fence_data != wire::FenceData::Stream && !reserve_table(request)) return;
   const bool is_table_reserved =
       services_.exchange.reserve_blocks(id_, nodes_, request.block_ranges);
-  const bool needs_whole_table =
-      !is_streamed || services_.job.spec.fence_data != wire::FenceData::Stream;
-  if (needs_whole_table && !is_table_reserved) {
-    report_faults({.is_limit_exceeded = true});
-    return;
-  }
-  services_.exchange.set_background_state(
-      id_, nodes_, is_streamed ? BackgroundState::kStopped : BackgroundState::kRunning);
-  if (is_streamed) {
-    services_.streams.add_stream(
-        services_.job, services_.store,
-        {id_, nodes_, owners, request.table_size.new_bytes(), is_table_reserved});
-  } else {
-    preallocator_.start_allocation(std::min(estimated_bytes, missing_bytes));
-  }
-  start_transfer(is_streamed ? owners : IndexSet());
+  services_.exchange.set_background_state(id_, nodes_, BackgroundState::kStopped);
+  services_.streams.add_stream(services_.job, services_.store,
+                               {.id = id_,
+                                .nodes = nodes_,
+                                .owners = owners,
+                                .table_bytes = request.table_size.new_bytes(),
+                                .can_store_table = is_table_reserved,
+                                .has_backup = request.needs_backup});
+  if (request.needs_backup) services_.backup.start_upload(id_, own_slices_);
+  start_transfer(owners);
+  check_transfer();
+}
+
+void FenceRound::start_collection(const wire::FenceTransferRequestT& request) {
+  services_.streams.erase_stream(id_);
+  services_.backup.erase_upload(id_);
+  const size_t missing_bytes =
+      std::min(estimate_missing_bytes(request.table_size), estimate_unallocated_bytes());
+  if (!reserve_table(request)) return;
+  services_.exchange.set_background_state(id_, nodes_, BackgroundState::kRunning);
+  preallocator_.start_allocation(missing_bytes);
+  start_transfer({});
   check_transfer();
 }
 
@@ -203,12 +206,18 @@ void FenceRound::check_transfer() {
   if (!is_transfer_requested_) return;
   const TransferState state = services_.exchange.get_state(id_);
   const FenceStream* stream = services_.streams.find_stream(id_);
-  const bool is_complete =
-      stream != nullptr ? stream->holds_copies() : state == TransferState::kComplete;
+  Reducer& reducer = services_.tree.reducer;
   if (state == TransferState::kLimitExceeded) {
     report_faults({.is_limit_exceeded = true});
-  } else if (is_complete) {
-    services_.tree.reducer.cast_vote(id_, nodes_, make_frame(wire::FenceTransferVoteT{}));
+  } else if (stream != nullptr) {
+    const UploadState upload_state =
+        stream->has_backup() ? services_.backup.get_upload_state(id_) : UploadState::kStored;
+    const wire::FenceStreamVoteT vote{.lacks_backup = upload_state == UploadState::kFailed};
+    if (upload_state != UploadState::kPending && stream->holds_copies()) {
+      reducer.cast_vote(id_, nodes_, make_frame(vote));
+    }
+  } else if (state == TransferState::kComplete) {
+    reducer.cast_vote(id_, nodes_, make_frame(wire::FenceTransferVoteT{}));
   }
 }
 
@@ -219,15 +228,25 @@ void FenceRound::schedule_retry(std::function<void()> task) {
 void FenceRound::handle_confirm_request(const wire::FenceConfirmRequestT& request) {
   mark_known_to_root();
   retry_timer_.cancel();
-  std::erase(services_.transfer_queue, id_);
   has_entered_ = true;  // the root takes no further enter vote
   inline_slices_ = request.slices;
   if (!services_.store.store_slices(request.slices, request.data)) faults_.is_limit_exceeded = true;
 }
 
-void FenceRound::cast_confirm_vote(uint32_t pending_fence_count) {
+IndexSet FenceRound::get_own_versions() const {
+  IndexSet versions;
+  for (const StoredSlice& stored : own_slices_) versions.insert(stored.slice.version());
+  return versions;
+}
+
+void FenceRound::cast_confirm_vote(const EntryQueue& queue) {
   has_confirmed_ = true;
-  faults_.pending_fence_count = pending_fence_count;
+  faults_.pending_fence_count = queue.get_pending_count();
+  const auto has_lost_put = [&, versions = get_own_versions()](const EntryQueue::Entry& entry) {
+    return services_.store.get_lost_puts().has_put(entry, nodes_, versions);
+  };
+  faults_.has_lost_puts =
+      queue.has_any_entered() && std::ranges::any_of(queue.get_entries(), has_lost_put);
   services_.tree.reducer.cast_vote(id_, nodes_, make_frame(faults_.to_wire()));
 }
 
@@ -237,7 +256,14 @@ void FenceRound::publish_blocks() {
   if (FenceStream* stream = services_.streams.find_stream(id_)) stream->handle_success();
   if (!own_slices_.empty()) {
     services_.store.mark_replicated(nodes_, own_slices_.back().slice.version());
+    services_.store.get_lost_puts().mark_delivered(nodes_, get_own_versions());
   }
+}
+
+void FenceRound::abandon_blocks() {
+  services_.store.abandon_blocks(own_slices_);
+  services_.exchange.discard_blocks(id_);
+  for (const wire::BlockSlice& slice : inline_slices_) services_.store.discard_block(slice);
 }
 
 }  // namespace banyan

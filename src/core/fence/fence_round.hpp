@@ -16,16 +16,15 @@ class FenceRound {
     NoticeRelay& notice_relay;
     BlockExchange& exchange;
     StreamTable& streams;
+    BackupClient& backup;
     JobStore& store;
     const Job& job;
-    // The job's fences whose requested transfer has not begun, in the order of the requests.
-    std::vector<FenceId>& transfer_queue;
   };
 
   // `participants` and `nodes` must outlive the round.
   FenceRound(Services services, const FenceId& id, const IndexSet& participants,
              const IndexSet& nodes);
-  ~FenceRound() { std::erase(services_.transfer_queue, id_); }
+  ~FenceRound() { services_.backup.erase_upload(id_); }
 
   // Every local participant has entered. Repeated calls are ignored.
   void cast_enter_vote(const EntryQueue& queue, bool can_stream, bool is_job_preparing);
@@ -40,17 +39,19 @@ class FenceRound {
   bool has_faults() const { return !faults_.empty(); }
   // Runs `task` after a short interval, unless the round ends first.
   void schedule_retry(std::function<void()> task);
-  void cast_confirm_vote(uint32_t pending_fence_count);
+  void cast_confirm_vote(const EntryQueue& queue);
   // The fence has succeeded.
   void publish_blocks();
   // The fence has exceeded a store limit. Its blocks would make every later one fail too.
-  void abandon_blocks() { services_.store.abandon_blocks(own_slices_); }
+  void abandon_blocks();
 
  private:
-  // Frees what it can of the space that the table needs. Returns false if it must be called again.
-  bool prepare_space(const wire::TableSize& table_size);
-  void begin_transfer_when_ready(const wire::FenceTransferRequestT& request);
-  void begin_requested_transfer(const wire::FenceTransferRequestT& request);
+  // Reports the fault if it returns false. May be repeated.
+  bool reserve_table(const wire::FenceTransferRequestT& request);
+  void start_stream(const wire::FenceTransferRequestT& request, const IndexSet& owners);
+  void start_collection(const wire::FenceTransferRequestT& request);
+  // The versions of the blocks in own_slices_.
+  IndexSet get_own_versions() const;
   // streamed_owners includes every owner of a stream, and is empty if the fence cannot stream.
   void start_transfer(const IndexSet& streamed_owners);
   // The blocks that have not begun to arrive, up to the store's limit. Assumes that every node

@@ -21,7 +21,8 @@ void merge_enter_votes(wire::FenceEnterVoteT& total, const wire::FenceEnterVoteT
                             vote.block_ranges.end());
   total.table_size = {total.table_size.total_bytes() + vote.table_size.total_bytes(),
                       total.table_size.new_bytes() + vote.table_size.new_bytes()};
-  total.has_lost_puts = total.has_lost_puts || vote.has_lost_puts;
+  total.free_bytes = std::min(total.free_bytes, vote.free_bytes);
+  total.needs_backup = total.needs_backup || vote.needs_backup;
   total.needs_transfer = total.needs_transfer || vote.needs_transfer ||
                          total.data.size() + vote.data.size() > kMaxInlineBytes;
   if (total.needs_transfer) {
@@ -42,8 +43,12 @@ void merge_confirm_votes(wire::FenceConfirmVoteT& total, const wire::FenceConfir
 }  // namespace
 
 FenceFaults FenceFaults::from_wire(const wire::FenceConfirmVoteT& vote) {
-  return {IndexSet::from_wire(vote.exited_ranks), IndexSet::from_wire(vote.dead_ranks),
-          vote.is_limit_exceeded, vote.is_mismatched, vote.pending_fence_count};
+  return {IndexSet::from_wire(vote.exited_ranks),
+          IndexSet::from_wire(vote.dead_ranks),
+          vote.is_limit_exceeded,
+          vote.is_mismatched,
+          vote.pending_fence_count,
+          vote.has_lost_puts};
 }
 
 wire::FenceConfirmVoteT FenceFaults::to_wire() const {
@@ -52,6 +57,7 @@ wire::FenceConfirmVoteT FenceFaults::to_wire() const {
   vote.dead_ranks = dead_ranks.to_wire();
   vote.is_limit_exceeded = is_limit_exceeded;
   vote.is_mismatched = is_mismatched;
+  vote.has_lost_puts = has_lost_puts;
   vote.pending_fence_count = pending_fence_count;
   return vote;
 }
@@ -61,6 +67,7 @@ FenceFaults& FenceFaults::operator|=(const FenceFaults& other) {
   dead_ranks |= other.dead_ranks;
   is_limit_exceeded = is_limit_exceeded || other.is_limit_exceeded;
   is_mismatched = is_mismatched || other.is_mismatched;
+  has_lost_puts = has_lost_puts || other.has_lost_puts;
   pending_fence_count = std::max(pending_fence_count, other.pending_fence_count);
   return *this;
 }
@@ -85,6 +92,10 @@ bool is_fence_subject(uint64_t subject) { return (subject & kFenceSubjectBit) !=
 
 void register_fence_votes(Reducer& reducer) {
   reducer.set_merge_function<wire::FenceEnterVoteT>(merge_enter_votes);
+  reducer.set_merge_function<wire::FenceStreamVoteT>(
+      [](wire::FenceStreamVoteT& total, const wire::FenceStreamVoteT& vote) {
+        total.lacks_backup = total.lacks_backup || vote.lacks_backup;
+      });
   reducer.set_merge_function<wire::FenceConfirmVoteT>(merge_confirm_votes);
 }
 

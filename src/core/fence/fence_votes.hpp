@@ -19,6 +19,8 @@ struct FenceFaults {
   bool is_mismatched = false;  // the participants called different collectives
   // No fault itself. Lost ranks fail so many fences of the set, starting with the current one.
   uint32_t pending_fence_count = 0;
+  // Fails the fence only at the decision, so that its own blocks are checked against the limit.
+  bool has_lost_puts = false;
 
   static FenceFaults from_wire(const wire::FenceConfirmVoteT& vote);
   wire::FenceConfirmVoteT to_wire() const;

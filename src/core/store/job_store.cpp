@@ -70,6 +70,7 @@ JobStore::JobStore(std::shared_ptr<Segment> segment, uint32_t rank_count, NodeIn
 JobStore::~JobStore() {
   budget_->reserved_bytes -= reserved_bytes_;
   budget_->speculative_bytes -= speculative_bytes_;
+  budget_->headroom_bytes -= headroom_bytes_;
 }
 
 size_t JobStore::get_fixed_bytes(uint32_t rank_count) {
@@ -90,12 +91,25 @@ size_t JobStore::get_limit_bytes() const {
   return std::min(limit_bytes_, node_limit_bytes - (budget_->reserved_bytes - reserved_bytes_));
 }
 
-bool JobStore::reserve_bytes(size_t byte_count) {
-  if (byte_count > get_limit_bytes() - reserved_bytes_ ||
-      !segment_->map_prefix(get_fixed_bytes(rank_count_) + reserved_bytes_ + byte_count)) {
-    return false;
-  }
+size_t JobStore::get_free_headroom_bytes() const {
+  return std::min(segment_->get_headroom_bytes() - headroom_bytes_,
+                  get_max_headroom_bytes(SIZE_MAX, budget_->limit_bytes) - budget_->headroom_bytes);
+}
+
+void JobStore::add_headroom_bytes(size_t byte_count) {
+  headroom_bytes_ += byte_count;
+  budget_->headroom_bytes += byte_count;
+}
+
+bool JobStore::map_bytes(size_t byte_count) {
+  const size_t used_bytes = get_fixed_bytes(rank_count_) + reserved_bytes_ + headroom_bytes_;
+  if (!segment_->map_prefix(used_bytes + byte_count)) return false;
   index_.set_mapping(segment_->get_memory().data());
+  return true;
+}
+
+bool JobStore::reserve_bytes(size_t byte_count) {
+  if (byte_count > get_free_bytes() || !map_bytes(byte_count)) return false;
   budget_->reserved_bytes += byte_count;
   reserved_bytes_ += byte_count;
   const size_t preallocated_bytes = std::min(byte_count, speculative_bytes_);
@@ -225,7 +239,7 @@ Status JobStore::put_value(Rank rank, std::string_view key, ByteSpan value) {
       put_count_ == UINT32_MAX ? std::nullopt : allocate_own_record(record.get_size());
   if (put_count_ < UINT32_MAX) ++put_count_;
   if (!offset) {
-    lost_puts_.add_put(rank, put_count_ - 1, IndexSet({0, kRootNode}));
+    lost_puts_.add_put(rank, put_count_ - 1, LostPuts::kNoVersion, IndexSet({0, kRootNode}));
     return Status::kLimitExceeded;
   }
   logs_[self_].charged_bytes += get_charged_bytes(record.get_size(), 1);
@@ -275,9 +289,22 @@ void JobStore::abandon_blocks(std::span<const StoredSlice> slices) {
     const IndexSet lacking_nodes = select_lacking_nodes(block.version);
     visit_records({block.segment_offset, block.size, block.record_count},
                   [&](const Record& record, size_t) {
-                    lost_puts_.add_put(record.rank, record.put_index, lacking_nodes);
+                    lost_puts_.add_put(record.rank, record.put_index, block.version, lacking_nodes);
                   });
   }
+}
+
+void JobStore::discard_block(const wire::BlockSlice& slice) {
+  Block* block = slice.node() == self_ ? nullptr : find_block(slice);
+  if (block == nullptr || block->is_published || block->is_abandoned || is_reserved_block(slice)) {
+    return;
+  }
+  const size_t byte_count = get_charged_bytes(block->size, block->record_count);
+  if (byte_count > get_free_headroom_bytes()) return;
+  block->is_abandoned = true;
+  logs_[slice.node()].charged_bytes -= byte_count;
+  release_bytes(byte_count);
+  add_headroom_bytes(byte_count);
 }
 
 std::vector<StoredSlice> JobStore::collect_own_slices(const IndexSet& nodes) {
@@ -317,20 +344,42 @@ std::vector<wire::BlockRange> JobStore::get_block_ranges(
   return ranges;
 }
 
-std::optional<RecordRun> JobStore::allocate_records(size_t size, uint32_t record_count) {
-  size_t prepaid_bytes = 0;
-  return allocate_records(size, record_count, prepaid_bytes);
-}
-
-std::optional<RecordRun> JobStore::allocate_records(size_t size, uint32_t record_count,
-                                                    size_t& prepaid_bytes) {
-  if (size > limit_bytes_) return std::nullopt;
-  const size_t byte_count = get_charged_bytes(size, record_count);
-  if (byte_count > prepaid_bytes && !reserve_bytes(byte_count - prepaid_bytes)) return std::nullopt;
-  prepaid_bytes -= std::min(prepaid_bytes, byte_count);
+RecordRun JobStore::append_run(size_t size, uint32_t record_count) {
   const RecordRun run{append_offset_, size, record_count};
   append_offset_ += store_layout::align_to_word(size);
   return run;
+}
+
+std::optional<RecordRun> JobStore::allocate_records(size_t size, uint32_t record_count) {
+  if (size > limit_bytes_ || !reserve_bytes(get_charged_bytes(size, record_count))) {
+    return std::nullopt;
+  }
+  return append_run(size, record_count);
+}
+
+std::optional<RecordRun> JobStore::allocate_headroom_records(size_t size, uint32_t record_count) {
+  const size_t byte_count = get_charged_bytes(size, record_count);
+  if (size > limit_bytes_ || byte_count > get_free_headroom_bytes() || !map_bytes(byte_count)) {
+    return std::nullopt;
+  }
+  add_headroom_bytes(byte_count);
+  return append_run(size, record_count);
+}
+
+std::optional<RecordRun> JobStore::allocate_reserved_records(size_t size, uint32_t record_count) {
+  const size_t byte_count = get_charged_bytes(size, record_count);
+  if (byte_count > reserved_block_bytes_ && !reserve_bytes(byte_count - reserved_block_bytes_)) {
+    return std::nullopt;
+  }
+  reserved_block_bytes_ -= std::min(reserved_block_bytes_, byte_count);
+  return append_run(size, record_count);
+}
+
+JobStore::Block* JobStore::find_block(const wire::BlockSlice& slice) {
+  if (slice.node() >= kMaxNodeCount) return nullptr;
+  std::vector<Block>& blocks = logs_[slice.node()].blocks;
+  const auto block = std::ranges::lower_bound(blocks, slice.version(), {}, &Block::version);
+  return block != blocks.end() && block->version == slice.version() ? &*block : nullptr;
 }
 
 JobStore::Block* JobStore::find_or_allocate_block(const wire::BlockSlice& slice) {
@@ -341,7 +390,7 @@ JobStore::Block* JobStore::find_or_allocate_block(const wire::BlockSlice& slice)
   if (slice.node() == self_) return nullptr;
   std::optional<RecordRun> run;
   if (is_reserved_block(slice)) {
-    run = allocate_records(slice.block_size(), slice.record_count(), reserved_block_bytes_);
+    run = allocate_reserved_records(slice.block_size(), slice.record_count());
   } else {
     run = allocate_records(slice.block_size(), slice.record_count());
   }
@@ -389,11 +438,9 @@ void JobStore::visit_records(const RecordRun& run, Visit visit) const {
 }
 
 void JobStore::publish_block(const wire::BlockSlice& slice) {
-  if (slice.node() >= kMaxNodeCount) return;
-  std::vector<Block>& blocks = logs_[slice.node()].blocks;
-  const auto block = std::ranges::lower_bound(blocks, slice.version(), {}, &Block::version);
-  if (block == blocks.end() || block->version != slice.version() ||
-      block->stored_size < block->size || std::exchange(block->is_published, true)) {
+  Block* block = find_block(slice);
+  if (block == nullptr || block->stored_size < block->size ||
+      std::exchange(block->is_published, true)) {
     return;
   }
   publish_records({block->segment_offset, block->size, block->record_count});

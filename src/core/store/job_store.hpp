@@ -3,6 +3,10 @@
 // Local puts are appended to the segment and grouped into immutable blocks, named (node, version)
 // with versions from 1. Blocks of other nodes arrive in slices, in any order, by any route and any
 // number of times, and stay invisible until they are published.
+//
+// A fence's verdict depends only on the blocks that its nodes lack. Nothing is ever freed, so what
+// else takes memory goes to a bounded headroom beside the limit: second copies of reserved records,
+// and the blocks that a refused fence has left. Whatever may need headroom checks for it first.
 #pragma once
 
 #include <map>
@@ -75,6 +79,7 @@ class JobStore {
   size_t get_limit_bytes() const;
   size_t get_reserved_bytes() const { return reserved_bytes_; }
   size_t get_free_bytes() const { return get_limit_bytes() - reserved_bytes_; }
+  size_t get_free_headroom_bytes() const;
   // What the local blocks that are not abandoned count against another node's limit.
   size_t get_own_bytes() const { return count_stored_bytes(IndexSet({self_, self_ + 1})); }
   // What this node's copies of the blocks of `nodes` count against any node's limit.
@@ -95,6 +100,9 @@ class JobStore {
   // The local blocks of `slices` have exceeded a store limit. They are not offered to any node
   // again, and their records become lost puts.
   void abandon_blocks(std::span<const StoredSlice> slices);
+  // The owner has abandoned the block of `slice`. Moves this node's copy to the headroom, unless it
+  // is published or reserved, or does not fit.
+  void discard_block(const wire::BlockSlice& slice);
 
   // Closes the block of the latest puts, and returns in order the slices of the local blocks that
   // some node in `nodes` may lack.
@@ -124,6 +132,8 @@ class JobStore {
   std::vector<RecordRun> find_rank_records(std::span<const StoredSlice> slices, Rank rank) const;
   // Space for records that arrive ahead of their block. Returns nullopt at the limit.
   std::optional<RecordRun> allocate_records(size_t size, uint32_t record_count);
+  // The same in the headroom.
+  std::optional<RecordRun> allocate_headroom_records(size_t size, uint32_t record_count);
   void write_bytes(size_t segment_offset, ByteSpan bytes) {
     segment_->write_bytes(segment_offset, bytes);
   }
@@ -138,9 +148,8 @@ class JobStore {
     uint32_t stored_size = 0;
     uint32_t record_count = 0;
     bool is_published = false;
-    // Only of a local block.
-    bool is_abandoned = false;
-    uint64_t begin_bytes = 0;  // as in wire::BlockRange
+    bool is_abandoned = false;  // another node's block is then in the headroom
+    uint64_t begin_bytes = 0;   // of a local block, as in wire::BlockRange
 
     uint64_t get_end_bytes() const { return begin_bytes + get_charged_bytes(size, record_count); }
   };
@@ -149,7 +158,12 @@ class JobStore {
     size_t charged_bytes = 0;
   };
 
+  // Maps the segment for byte_count further bytes. Returns false if it cannot.
+  bool map_bytes(size_t byte_count);
   bool reserve_bytes(size_t byte_count);
+  void add_headroom_bytes(size_t byte_count);
+  RecordRun append_run(size_t size, uint32_t record_count);
+  Block* find_block(const wire::BlockSlice& slice);
   void release_bytes(size_t byte_count);
   // Makes reserved_block_bytes_ match reserved_ranges_. Returns false at the limit.
   bool update_reserved_blocks();
@@ -160,9 +174,8 @@ class JobStore {
   void add_to_open_block(size_t record_offset, size_t record_size);
   uint64_t get_replicated_version(const IndexSet& nodes) const;
   IndexSet select_lacking_nodes(uint64_t version) const;
-  // Takes the space from prepaid_bytes, as far as that suffices.
-  std::optional<RecordRun> allocate_records(size_t size, uint32_t record_count,
-                                            size_t& prepaid_bytes);
+  // Takes the space from reserved_block_bytes_, as far as that suffices.
+  std::optional<RecordRun> allocate_reserved_records(size_t size, uint32_t record_count);
   Block* find_or_allocate_block(const wire::BlockSlice& slice);
   // Calls visit(const Record&, size_t segment_offset) up to the first malformed record.
   template <typename Visit>
@@ -182,6 +195,7 @@ class JobStore {
   std::map<const Reservation*, std::vector<wire::BlockRange>> reserved_ranges_;  // each is sorted
   size_t reserved_block_bytes_ = 0;  // the part of reserved_bytes_ for their missing blocks
   size_t speculative_bytes_ = 0;
+  size_t headroom_bytes_ = 0;  // used
   uint32_t put_count_ = 0;
   IndexSet writer_ranks_;
   LostPuts lost_puts_;

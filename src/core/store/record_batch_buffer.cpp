@@ -36,8 +36,9 @@ void RecordBatchBuffer::add_records(const JobStore& store, Rank rank,
 }
 
 void RecordBatchBuffer::flush_frame(const FrameSender& send_frame) {
-  if (!empty())
+  if (!empty()) {
     send_frame(std::exchange(header_, {}), Bytes::move_from(std::exchange(payload_, {})));
+  }
 }
 
 }  // namespace banyan

@@ -12,6 +12,8 @@ struct StoreBudget {
   size_t reserved_bytes = 0;
   // Allocated on an estimate, and not part of reserved_bytes.
   size_t speculative_bytes = 0;
+  // The used headroom of all stores, which is not part of reserved_bytes either.
+  size_t headroom_bytes = 0;
 };
 
 }  // namespace banyan

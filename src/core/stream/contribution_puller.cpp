@@ -6,9 +6,9 @@
 namespace banyan {
 namespace {
 
-// The table is bought when the rent reaches this share of its price. Readers that stop soon
+// The table is pulled when the misses have cost this share of that. Readers that stop soon
 // afterwards have then waited that much longer than for the table alone.
-constexpr size_t kMaxRentPercent = 50;
+constexpr size_t kMaxMissCostPercent = 50;
 // The routes are about half as fast as the transfer graph, so using them for this fraction of the
 // table costs a scan of all of it a few percent.
 constexpr size_t kTablesPerRoutedShare = 32;
@@ -17,10 +17,12 @@ constexpr Duration kGraphCheckInterval = std::chrono::milliseconds(250);
 
 }  // namespace
 
-ContributionPuller::ContributionPuller(Mesh& mesh, BlockExchange& exchange, JobStore& store,
-                                       const StreamPlan& plan, SourceSelector select_source)
+ContributionPuller::ContributionPuller(Mesh& mesh, BlockExchange& exchange, BackupClient& backup,
+                                       JobStore& store, const StreamPlan& plan,
+                                       SourceSelector select_source)
     : mesh_(mesh),
       exchange_(exchange),
+      backup_(backup),
       store_(store),
       plan_(plan),
       select_source_(std::move(select_source)),
@@ -49,7 +51,7 @@ void ContributionPuller::queue_contribution(NodeIndex owner) {
 }
 
 void ContributionPuller::prioritize_contribution(NodeIndex owner) {
-  if ((!is_table_bought_ && get_state(owner) != State::kQueued) || !is_missing(owner)) return;
+  if ((!is_pulling_table_ && get_state(owner) != State::kQueued) || !is_missing(owner)) return;
   is_queued_[owner] = true;
   queue_.push_front(owner);
   pull_queued_contributions();
@@ -61,7 +63,7 @@ void ContributionPuller::pull_contribution(NodeIndex owner) {
 
 bool ContributionPuller::needs_table() const {
   return plan_.can_store_table &&
-         (is_table_bought_ || queued_count_ * kTablesPerRoutedShare >= plan_.owners.size());
+         (is_pulling_table_ || queued_count_ * kTablesPerRoutedShare >= plan_.owners.size());
 }
 
 bool ContributionPuller::has_window_space() const {
@@ -85,9 +87,9 @@ void ContributionPuller::pull_other_contributions() {
   }
 }
 
-void ContributionPuller::handle_waiting_readers(size_t rent_bytes) {
-  is_table_bought_ |= rent_bytes >= count_missing_bytes() / 100 * kMaxRentPercent;
-  if (is_table_bought_) pull_other_contributions();
+void ContributionPuller::handle_waiting_readers(size_t miss_cost_bytes) {
+  is_pulling_table_ |= miss_cost_bytes >= count_missing_bytes() / 100 * kMaxMissCostPercent;
+  if (is_pulling_table_) pull_other_contributions();
 }
 
 size_t ContributionPuller::count_missing_bytes() const {
@@ -105,7 +107,11 @@ void ContributionPuller::send_request(NodeIndex owner, Pull& pull) {
   if (!source || (pull.request && pull.request->peer == source)) return;
   if (pull.request) monitor_.cancel_request(*pull.request);
   pull.request = monitor_.start_request(*source);
-  exchange_.pull_contribution(plan_.id, plan_.nodes, owner, *source);
+  if (source == kBackupNode) {
+    backup_.request_contribution(plan_.id, owner);
+  } else {
+    exchange_.pull_contribution(plan_.id, plan_.nodes, owner, *source);
+  }
 }
 
 void ContributionPuller::reroute_pulls() {

@@ -1,8 +1,7 @@
 // Pulls whole contributions of a stream along the fetch routes, for this node alone.
 //
-// It pulls what readers will need. Single fetches are rent, and the rest of the table is the
-// purchase: once the rent reaches a fixed share of its price, the rest is pulled whenever readers
-// wait.
+// It pulls what readers will need. Once single fetches have cost a fixed share of what the rest of
+// the table would, that rest is pulled whenever readers wait.
 //
 // When many nodes need the table, the transfer graph is faster than the routes, because it spares
 // slow machines. While contributions arrive from it, the puller leaves its window empty.
@@ -10,6 +9,7 @@
 
 #include <deque>
 
+#include "core/backup/backup_client.hpp"
 #include "core/stream/request_monitor.hpp"
 #include "core/stream/stream_plan.hpp"
 #include "core/transfer/block_exchange.hpp"
@@ -19,25 +19,26 @@ namespace banyan {
 class ContributionPuller {
  public:
   enum class State : uint8_t { kIdle, kQueued, kRequested };
-  // The next hop towards a holder of `owner`, or nullopt while no holder is known.
+  // As RecordFetcher::Stream::select_source.
   using SourceSelector =
       std::function<std::optional<NodeIndex>(NodeIndex owner, const IndexSet& suspects)>;
 
   // `plan` must outlive the puller.
-  ContributionPuller(Mesh& mesh, BlockExchange& exchange, JobStore& store, const StreamPlan& plan,
-                     SourceSelector select_source);
+  ContributionPuller(Mesh& mesh, BlockExchange& exchange, BackupClient& backup, JobStore& store,
+                     const StreamPlan& plan, SourceSelector select_source);
 
   RequestMonitor& get_monitor() { return monitor_; }
   State get_state(NodeIndex owner) const;
   // These three do nothing if the contribution is held, or the table does not fit the store.
   void queue_contribution(NodeIndex owner);
-  // Ahead of the queue if it is queued or the table is bought.
+  // Ahead of the queue if it is queued or the whole table is pulled.
   void prioritize_contribution(NodeIndex owner);
   // At once, outside the window.
   void pull_contribution(NodeIndex owner);
-  // Readers wait, and their misses so far have cost as much as rent_bytes in bulk.
-  void handle_waiting_readers(size_t rent_bytes);
-  // Whether readers have bought the table, or asked for so much of it that they probably need all.
+  // Readers wait, and their misses so far have cost as much as miss_cost_bytes in bulk.
+  void handle_waiting_readers(size_t miss_cost_bytes);
+  // Whether readers have missed enough to pull the table, or asked for so much of it that they
+  // probably need all.
   bool needs_table() const;
   bool is_graph_faster() const { return is_graph_faster_; }
   void handle_contribution(NodeIndex owner);
@@ -61,6 +62,7 @@ class ContributionPuller {
 
   Mesh& mesh_;
   BlockExchange& exchange_;
+  BackupClient& backup_;
   JobStore& store_;
   const StreamPlan& plan_;
   SourceSelector select_source_;
@@ -75,7 +77,7 @@ class ContributionPuller {
   bool is_graph_faster_ = false;
   std::vector<NodeIndex> other_owners_;  // shuffled on first use, and taken from the back
   bool has_shuffled_owners_ = false;
-  bool is_table_bought_ = false;
+  bool is_pulling_table_ = false;
   Timer graph_timer_;
 };
 

@@ -7,26 +7,17 @@
 namespace banyan {
 namespace {
 
-using namespace std::chrono_literals;
-
-// The background transfer pauses after the success, each miss and the end of each local rank, but
-// nothing later than kMaxYieldTime after the success pauses it.
-constexpr Duration kPause = 1s;
-constexpr Duration kMaxYieldTime = 10s;
 // A scan is read ahead by at most this, which keeps the puller's window full.
 constexpr size_t kMaxReadAheadBytes = 4 * kStreamWindowBytes;
 
 // So many misses take about half the time that a launch spends on each rank anyway.
 constexpr size_t kFreeMissesPerRank = 32;
+// With so many silent nodes the other holders are probably silent too, and each costs a timeout.
+constexpr uint32_t kMassFailureSuspectCount = 4;
 
 Channel select_fetch_channel(BlockExchange& exchange, const StreamPlan& plan) {
   const Channel channel = exchange.select_channel(plan.id.job_id, plan.nodes);
   return channel == Channel::kBulk ? Channel::kFetch : channel;
-}
-
-template <typename Vote>
-void announce_merged_vote(ControlTree& tree, const Vote& vote) {
-  tree.announcer.announce_frame(IndexSet::from_wire(vote.nodes), make_frame(vote));
 }
 
 }  // namespace
@@ -39,7 +30,7 @@ FenceStream::FenceStream(Services services, StreamPlan plan,
       layout_(std::move(layout)),
       fetcher_(mesh_, services_.store, plan_.id, select_fetch_channel(services_.exchange, plan_),
                get_mean_rank_bytes(), *this),
-      puller_(mesh_, services_.exchange, services_.store, plan_,
+      puller_(mesh_, services_.exchange, services_.backup, services_.store, plan_,
               [this](NodeIndex owner, const IndexSet& suspects) {
                 return select_owner_source(owner, /*is_direct=*/false, suspects);
               }),
@@ -47,8 +38,7 @@ FenceStream::FenceStream(Services services, StreamPlan plan,
                      1 + kMaxReadAheadBytes / (get_mean_rank_bytes() + sizeof(IndexRange)),
                      [this](Rank rank) { return is_missing(rank); }),
       local_rank_count_(services_.job.local_ranks.size()),
-      start_time_(mesh_.get_scheduler().get_time()),
-      background_timer_(mesh_.get_scheduler()) {
+      start_time_(mesh_.get_scheduler().get_time()) {
   for (const auto& [owner, source] : layout_->copies) {
     if (plan_.owners.contains(owner) && !services_.exchange.holds_contribution(plan_.id, owner)) {
       pending_copies_.insert(owner);
@@ -73,7 +63,7 @@ bool FenceStream::is_streamed_rank(Rank rank) const {
 }
 
 bool FenceStream::is_missing(Rank rank) const {
-  return has_succeeded() && is_streamed_rank(rank) && find_rank_contribution(rank) == nullptr &&
+  return has_succeeded_ && is_streamed_rank(rank) && find_rank_contribution(rank) == nullptr &&
          !fetcher_.has_records(rank);
 }
 
@@ -88,16 +78,17 @@ IndexSet FenceStream::select_missing_ranks(const IndexSet& ranks) const {
 }
 
 void FenceStream::handle_success() {
-  success_time_ = mesh_.get_scheduler().get_time();
+  has_succeeded_ = true;
   // The copies and two ballots are the only measure of the load so far.
-  fetcher_.get_monitor().set_initial_timeout(*success_time_ - start_time_);
-  puller_.get_monitor().set_initial_timeout(2 * (*success_time_ - start_time_));
+  const Duration fence_duration = mesh_.get_scheduler().get_time() - start_time_;
+  fetcher_.get_monitor().set_initial_timeout(fence_duration);
+  puller_.get_monitor().set_initial_timeout(2 * fence_duration);
   const IndexSet missing_ranks =
       services_.job.map.get_ranks(missing_owners_) - fetcher_.get_cached_ranks();
   for (const IndexRange ranks : missing_ranks.get_ranges()) services_.store.set_stale(ranks, true);
-  pause_background();
   handle_transfer_state();
   handle_deaths();
+  reroute_requests();  // a relay's requests may now use the backup
 }
 
 void FenceStream::fetch_rank(Rank reader, Rank rank, FetchCompletion completion) {
@@ -117,25 +108,25 @@ void FenceStream::fetch_rank(Rank reader, Rank rank, FetchCompletion completion)
   if (puller_.get_state(owner) == State::kRequested) priority = Priority::kNone;
   fetcher_.fetch_records(rank, std::move(completion), priority);
   update_puller();
-  pause_background();
+  update_background();
 }
 
 bool FenceStream::pull_table() {
-  if (!plan_.can_store_table) return true;
+  if (plan_.has_backup || !plan_.can_store_table) return true;
   if (!std::exchange(is_table_required_, true)) {
     // The pending copies are requested already, and their nearest holder is this node.
     for (const NodeIndex owner : (missing_owners_ - pending_copies_).to_vector()) {
       puller_.queue_contribution(owner);
     }
   }
-  return holds_table();
+  return missing_owners_.empty();
 }
 
 void FenceStream::release_table() {
   if (!std::exchange(plan_.can_store_table, false)) return;
   services_.exchange.release_reservation(plan_.id);
   fetcher_.request_awaited_records();
-  if (has_succeeded()) update_background();
+  if (has_succeeded_) update_background();
 }
 
 void FenceStream::update_puller() {
@@ -157,9 +148,9 @@ void FenceStream::load_scan(Rank rank, const ScanDetector::ReadAhead& read_ahead
 }
 
 // A contribution is pulled whole once the fetches of its ranks would cost as much. Unlike single
-// records, it does not arrive again with the background transfer.
+// records, it takes no headroom.
 void FenceStream::load_ranks(const IndexSet& ranks, bool is_dense) {
-  if (!has_succeeded() || ranks.empty()) return;
+  if (!has_succeeded_ || ranks.empty()) return;
   const JobMap& map = services_.job.map;
   const size_t fetch_bytes = get_mean_rank_bytes() + kPrefetchOverheadBytes;
   std::vector<IndexRange> record_runs;
@@ -180,7 +171,7 @@ void FenceStream::load_ranks(const IndexSet& ranks, bool is_dense) {
     if (puller_.get_state(map.get_node(run.first)) != ContributionPuller::State::kIdle) continue;
     for (Rank rank = run.first; rank < run.end; ++rank) fetcher_.prefetch_records(rank);
   }
-  pause_background();
+  update_background();
 }
 
 void FenceStream::handle_missing_contribution(NodeIndex owner) {
@@ -199,7 +190,6 @@ void FenceStream::handle_batch(NodeIndex sender, const wire::RecordBatchT& batch
                            [&](Rank rank) { return is_streamed_rank(rank); })) {
     return;
   }
-  if (!batch.requested_ranks.empty()) pause_background();
   fetcher_.handle_batch(sender, batch, payload);
 }
 
@@ -208,10 +198,9 @@ void FenceStream::handle_contribution(NodeIndex owner) {
   if (!plan_.owners.contains(owner)) return;
   missing_owners_.erase(owner);
   const IndexSet ranks = services_.job.map.get_ranks(owner);
-  if (has_succeeded()) {
+  if (has_succeeded_) {
     services_.exchange.publish_contribution(plan_.id, owner);
     services_.on_ranks_published(ranks);
-    vote_if_complete();
     update_background();
   }
   puller_.handle_contribution(owner);
@@ -220,66 +209,32 @@ void FenceStream::handle_contribution(NodeIndex owner) {
 }
 
 void FenceStream::handle_transfer_state() {
-  if (!has_succeeded()) return;
+  if (!has_succeeded_) return;
   if (services_.exchange.get_state(plan_.id) == TransferState::kLimitExceeded) release_table();
-  vote_if_complete();
 }
 
-// TransferState::kComplete would also need the empty contributions, which a dead node never offers.
-void FenceStream::vote_if_complete() {
-  if (!holds_table() || std::exchange(has_voted_complete_, true)) return;
-  cast_resume_vote();  // later it could arrive after the stream's ballots have been retired
-  cast_vote({});
-}
-
-void FenceStream::require_table() {
-  pull_table();
-  if (has_succeeded()) update_background();
-}
-
-void FenceStream::handle_resume() {
-  is_resumed_ = true;
-  if (has_succeeded()) update_background();
-}
-
-// The job is probably ending, which the transfer would only delay.
-void FenceStream::handle_rank_end() { pause_background(); }
-
-void FenceStream::pause_background() {
-  if (!success_time_) return;
-  const TimePoint time = mesh_.get_scheduler().get_time();
-  if (time <= *success_time_ + kMaxYieldTime) pause_end_time_ = time + kPause;
-  update_background();
-}
-
+// The transfer graph runs only while this node's readers wait for the table.
 void FenceStream::update_background() {
-  const Duration remaining_pause = pause_end_time_ - mesh_.get_scheduler().get_time();
-  const bool is_yielding = remaining_pause > Duration::zero();
-  if (is_yielding) {
-    background_timer_.start_unless_pending(remaining_pause, [this] { update_background(); });
-  } else if (!services_.are_deaths_fatal()) {
-    cast_resume_vote();
-  }
   const bool is_needed = puller_.needs_table() && fetcher_.has_waiting_readers();
-  if (!is_needed && !is_resumed_ && background_state_ == BackgroundState::kStopped) return;
-  // A pause does not stop what has been requested, and a block is allocated with its first slice.
-  const size_t in_flight_bytes =
-      2 * BlockExchange::kWindowBytes + kHolderCount * plan_.get_mean_contribution_bytes();
-  const bool has_space = plan_.can_store_table || can_cache_bytes(in_flight_bytes);
-  const BackgroundState state = is_needed || (is_resumed_ && has_space && !is_yielding)
-                                    ? BackgroundState::kRunning
-                                    : BackgroundState::kPaused;
+  if (!is_needed && background_state_ == BackgroundState::kStopped) return;
+  const BackgroundState state = is_needed ? BackgroundState::kRunning : BackgroundState::kPaused;
   if (std::exchange(background_state_, state) != state) {
     services_.exchange.set_background_state(plan_.id, plan_.nodes, state);
   }
 }
 
-// Half of the space is kept: for later puts if the table is reserved, and otherwise for local gets.
+// Without a reservation, half of the space is kept for local gets.
 bool FenceStream::can_cache_bytes(size_t byte_count) const {
   const JobStore& store = services_.store;
-  const size_t used_bytes =
-      plan_.can_store_table ? fetcher_.get_cached_bytes() : store.get_reserved_bytes();
-  return used_bytes + 2 * byte_count <= store.get_free_bytes();
+  return plan_.can_store_table
+             ? byte_count <= store.get_free_headroom_bytes()
+             : store.get_reserved_bytes() + 2 * byte_count <= store.get_free_bytes();
+}
+
+// The reservation already counts these records against the limit.
+std::optional<RecordRun> FenceStream::allocate_records(size_t size, uint32_t record_count) {
+  return plan_.can_store_table ? services_.store.allocate_headroom_records(size, record_count)
+                               : services_.store.allocate_records(size, record_count);
 }
 
 const std::vector<StoredSlice>* FenceStream::find_rank_contribution(Rank rank) const {
@@ -292,16 +247,37 @@ bool FenceStream::pull_rank_contribution(Rank rank) {
 }
 
 std::optional<NodeIndex> FenceStream::select_source(Rank rank, bool is_direct,
-                                                    const IndexSet& suspects) const {
+                                                    const IndexSet& suspects) {
   return select_owner_source(services_.job.map.get_node(rank), is_direct, suspects);
 }
 
-// Only the nearest holder is approached through relays, because they would turn back to it.
+void FenceStream::request_backup_records(Rank rank) {
+  services_.backup.request_records(plan_.id, services_.job.map.get_node(rank), rank);
+}
+
 std::optional<NodeIndex> FenceStream::select_owner_source(NodeIndex owner, bool is_direct,
-                                                          const IndexSet& suspects) const {
+                                                          const IndexSet& suspects) {
   std::optional<NodeIndex>& holder = nearest_holders_[owner];
   if (!holder) holder = find_nearest_holder(owner);
-  if (!holder) return std::nullopt;
+  const auto can_use_backup = [this] {
+    return has_succeeded_ && plan_.has_backup && services_.backup.can_read(plan_.id.job_id);
+  };
+  if (!holder) {
+    if (can_use_backup()) return kBackupNode;
+    if (has_succeeded_) report_lost_values(owner);
+    return std::nullopt;
+  }
+  const NodeIndex node = select_node(owner, *holder, is_direct, suspects);
+  if (suspects.empty() || !can_use_backup()) return node;
+  const bool is_hedged_in_mass_failure =
+      node != select_node(owner, *holder, is_direct, {}) && !suspects.contains(kBackupNode) &&
+      (suspects - mesh_.get_view().dead_nodes).size() >= kMassFailureSuspectCount;
+  return suspects.contains(node) || is_hedged_in_mass_failure ? kBackupNode : node;
+}
+
+// Only the nearest holder is approached through relays, because they would turn back to it.
+NodeIndex FenceStream::select_node(NodeIndex owner, NodeIndex holder, bool is_direct,
+                                   const IndexSet& suspects) const {
   const FetchRoutes& routes = layout_->routes;
   // A silent gateway may be a silent machine, unless it is this node's own.
   const auto is_suspected_holder = [&](NodeIndex node) {
@@ -309,11 +285,11 @@ std::optional<NodeIndex> FenceStream::select_owner_source(NodeIndex owner, bool 
     return suspects.contains(node) ||
            (suspects.contains(gateway) && gateway != routes.find_gateway(mesh_.get_self()));
   };
-  if (!suspects.empty() && is_suspected_holder(*holder)) {
-    return find_nearest_holder(owner, is_suspected_holder);
+  if (!suspects.empty() && is_suspected_holder(holder)) {
+    return find_nearest_holder(owner, is_suspected_holder).value_or(holder);
   }
   if (is_direct) return holder;
-  return routes.select_next_hop(*holder, [&](NodeIndex node) {
+  return routes.select_next_hop(holder, [&](NodeIndex node) {
     return suspects.contains(node) || mesh_.get_view().dead_nodes.contains(node);
   });
 }
@@ -321,7 +297,6 @@ std::optional<NodeIndex> FenceStream::select_owner_source(NodeIndex owner, bool 
 std::optional<NodeIndex> FenceStream::find_nearest_holder(
     NodeIndex owner, const std::function<bool(NodeIndex)>& is_avoided) const {
   std::vector<NodeIndex> holders = layout_->ring.select_holders(owner);
-  if (restored_holders_.contains(owner)) holders.push_back(restored_holders_.at(owner));
   std::erase_if(holders,
                 [&](NodeIndex node) { return mesh_.get_view().dead_nodes.contains(node); });
   if (holders.empty()) return std::nullopt;
@@ -332,107 +307,19 @@ std::optional<NodeIndex> FenceStream::find_nearest_holder(
 
 void FenceStream::handle_deaths() {
   const uint32_t dead_node_count = (mesh_.get_view().dead_nodes & plan_.nodes).size();
-  if (!has_succeeded() || dead_node_count == dead_node_count_) return;
-  if (dead_node_count_ > 0) services_.tree.reducer.retire_votes(get_vote_key(dead_node_count_));
+  if (!has_succeeded_ || dead_node_count == dead_node_count_) return;
   dead_node_count_ = dead_node_count;
-  restored_holders_.clear();
   services_.exchange.exclude_dead_nodes(plan_.id);
-
-  wire::StreamVoteT vote;
-  for (const NodeIndex owner : (plan_.owners & mesh_.get_view().dead_nodes).to_vector()) {
-    if (find_nearest_holder(owner)) continue;
-    vote.dead_node_count = dead_node_count;
-    if (services_.exchange.holds_contribution(plan_.id, owner)) {
-      vote.copies.emplace_back(owner, mesh_.get_self());
-    }
-  }
-  if (vote.dead_node_count > 0) cast_vote(std::move(vote));
-  restore_copies();
   reroute_requests();
 }
 
-void FenceStream::handle_restored_copies(const wire::StreamVoteT& vote) {
-  if (vote.dead_node_count != dead_node_count_) return;
-  for (const wire::RestoredCopy& copy : vote.copies) {
-    if (plan_.nodes.contains(copy.holder())) restored_holders_[copy.owner()] = copy.holder();
-  }
-  restore_copies();
-  reroute_requests();
-
-  const IndexSet& dead_nodes = mesh_.get_view().dead_nodes;
-  if ((plan_.nodes - dead_nodes).find_next(0) != mesh_.get_self()) return;
-  for (const NodeIndex owner : (plan_.owners & dead_nodes).to_vector()) {
-    if (find_nearest_holder(owner)) continue;
-    const std::string reason = fmt::format(
-        "every copy of the values of node {} was lost before the streamed table was complete, "
-        "which --fence-data collect prevents",
-        owner);
-    services_.tree.reporter.send_report(make_frame(wire::AbortJobT{
-        .job_id = plan_.id.job_id, .exit_status = kLaunchFailureStatus, .reason = reason}));
-    return;
-  }
-}
-
-void FenceStream::restore_copies() {
-  for (const NodeIndex owner : plan_.owners.to_vector()) {
-    if (services_.exchange.holds_contribution(plan_.id, owner)) continue;
-    const auto holders = layout_->ring.replace_dead_holders(layout_->ring.select_holders(owner),
-                                                            mesh_.get_view().dead_nodes);
-    if (std::ranges::find(holders, mesh_.get_self()) == holders.end()) continue;
-    if (const auto source = find_nearest_holder(owner)) {
-      services_.exchange.pull_contribution(plan_.id, plan_.nodes, owner, *source);
-    }
-  }
-}
-
-// The shift separates these ballots from those of fences, which end with the decision or a trim.
-VoteKey FenceStream::get_vote_key(uint32_t dead_node_count) const {
-  return {plan_.id.job_id, (plan_.id.subject >> 2) + dead_node_count, plan_.id.sequence};
-}
-
-void FenceStream::cast_resume_vote() {
-  if (std::exchange(has_voted_to_resume_, true)) return;
-  // Otherwise both ends of each link would connect when the announcement arrives.
-  if (!holds_table()) {
-    services_.exchange.open_channels(plan_.id.job_id, plan_.nodes, /*expected_bytes=*/SIZE_MAX);
-  }
-  const wire::StreamResumeVoteT vote{.id = encode_fence_id(plan_.id),
-                                     .nodes = plan_.nodes.to_wire()};
-  services_.tree.reducer.cast_vote(get_vote_key(0), plan_.nodes, make_frame(vote));
-}
-
-void FenceStream::cast_vote(wire::StreamVoteT vote) {
-  vote.id = encode_fence_id(plan_.id);
-  vote.nodes = plan_.nodes.to_wire();
-  services_.tree.reducer.cast_vote(get_vote_key(vote.dead_node_count), plan_.nodes,
-                                   make_frame(vote));
-}
-
-void FenceStream::retire_votes() {
-  services_.tree.reducer.retire_votes(get_vote_key(0));
-  services_.tree.reducer.retire_votes(get_vote_key(dead_node_count_));
-}
-
-void register_stream_votes(ControlTree& tree,
-                           std::function<void(const FenceId&)> on_table_completed) {
-  tree.reducer.set_merge_function<wire::StreamVoteT>(
-      [](wire::StreamVoteT& total, const wire::StreamVoteT& vote) {
-        const auto copies = std::exchange(total.copies, {});
-        std::ranges::set_union(copies, vote.copies, std::back_inserter(total.copies), {},
-                               &wire::RestoredCopy::owner, &wire::RestoredCopy::owner);
-      });
-  if (!tree.mesh.is_root()) return;
-  auto& ballots = tree.reducer.get_dispatcher();
-  ballots.add_handler<wire::StreamVoteT>(
-      [&tree, on_table_completed = std::move(on_table_completed)](const VoteKey&,
-                                                                  const wire::StreamVoteT& vote) {
-        announce_merged_vote(tree, vote);
-        if (vote.dead_node_count == 0) on_table_completed(decode_fence_id(vote.id));
-      });
-  ballots.add_handler<wire::StreamResumeVoteT>(
-      [&tree](const VoteKey&, const wire::StreamResumeVoteT& vote) {
-        announce_merged_vote(tree, vote);
-      });
+void FenceStream::report_lost_values(NodeIndex owner) {
+  if (std::exchange(has_reported_loss_, true)) return;
+  const std::string reason = fmt::format(
+      "every copy of the values of node {} was lost{}", owner,
+      plan_.has_backup ? ", and the backup on the launcher's host does not answer" : "");
+  services_.tree.reporter.send_report(make_frame(wire::AbortJobT{
+      .job_id = plan_.id.job_id, .exit_status = kLaunchFailureStatus, .reason = reason}));
 }
 
 }  // namespace banyan

@@ -1,16 +1,15 @@
 // One node's part in a transfer that continues after its fence has succeeded.
 //
-//   before the success  the node pulls only the contributions of which it is a holder (HolderRing)
+//   before the success  the node pulls only the contributions of which it is a holder (HolderRing),
+//                       and the backup receives all, unless any death ends the job
 //   at the success      the ranks whose records it lacks become stale, so that gets fetch them
 //   afterwards          a miss fetches one rank's records (RecordFetcher). Scans and prefetches
-//   load
-//                       records or whole contributions ahead of need, and a node whose readers wait
-//                       too long pulls the table (ContributionPuller), all along the same routes.
+//                       load records or whole contributions ahead of need, and a node whose readers
+//                       wait too long pulls the table (ContributionPuller), along the same routes.
 //                       Nodes that need the table also exchange it over the transfer graph
-//   once reads end      from a StreamResumeVote on, the transfer runs in the background
-//   after a death       substitutes pull new copies. If a contribution has lost all its original
-//                       holders, a StreamVote finds a restored copy, or the job is ended
-//   at the end          a StreamVote shows that every live node holds everything
+//   after a silence     requests go to other holders, and to the backup if those are silent too
+//
+// The data is durable at the success, and never repaired. A stream lasts as long as its job.
 #pragma once
 
 #include "core/collectives/control_tree.hpp"
@@ -27,22 +26,20 @@ class FenceStream : private RecordFetcher::Stream {
   struct Services {
     ControlTree& tree;
     BlockExchange& exchange;
+    BackupClient& backup;
     JobStore& store;
     const Job& job;
     // is_missing has become false for the ranks, which belong to one node.
     std::function<void(IndexSet)> on_ranks_published;
     // The same for one rank.
     std::function<void(Rank)> on_rank_published;
-    // Whether any death ends the job, so that nobody needs further copies.
-    std::function<bool()> are_deaths_fatal;
   };
 
   // The transfer's background must be stopped, and the copies of `layout` requested.
   FenceStream(Services services, StreamPlan plan, std::shared_ptr<const StreamLayout> layout);
 
   bool holds_copies() const { return pending_copies_.empty(); }
-  bool holds_table() const { return missing_owners_.empty(); }
-  bool has_succeeded() const { return success_time_.has_value(); }
+  bool has_backup() const { return plan_.has_backup; }
   // Whether readers must see records of `rank` that this node has not published.
   bool is_missing(Rank rank) const;
   // `ranks` belong to one node.
@@ -51,12 +48,13 @@ class FenceStream : private RecordFetcher::Stream {
   void fetch_rank(Rank reader, Rank rank, FetchCompletion completion);
   // Ignores the ranks that are not missing.
   void prefetch_ranks(const IndexSet& ranks) { load_ranks(ranks, /*is_dense=*/false); }
-  // Pulls every missing contribution, if StreamPlan::can_store_table. Returns whether that is done.
+  // Pulls every missing contribution, unless the backup has them or the store has no space
+  // reserved. Returns whether that is done.
   bool pull_table();
   // Releases the space of the missing contributions. Gets then fetch only single ranks' records.
   void release_table();
-  // Services::are_deaths_fatal has become false.
-  void require_table();
+  // Repeats the requests whose source has changed.
+  void reroute_requests();
 
   void handle_success();
   void handle_contribution(NodeIndex owner);
@@ -64,18 +62,16 @@ class FenceStream : private RecordFetcher::Stream {
   void handle_missing_contribution(NodeIndex owner);
   void handle_chunk(NodeIndex sender) { puller_.get_monitor().record_answer(sender); }
   void handle_transfer_state();
-  void handle_resume();
-  void handle_rank_end();
   void handle_deaths();
   void handle_batch(NodeIndex sender, const wire::RecordBatchT& batch, ByteSpan payload);
-  void handle_restored_copies(const wire::StreamVoteT& vote);
-  void retire_votes();
 
  private:
   const std::vector<StoredSlice>* find_rank_contribution(Rank rank) const override;
   std::optional<NodeIndex> select_source(Rank rank, bool is_direct,
-                                         const IndexSet& suspects) const override;
+                                         const IndexSet& suspects) override;
+  void request_backup_records(Rank rank) override;
   bool can_cache_bytes(size_t byte_count) const override;
+  std::optional<RecordRun> allocate_records(size_t size, uint32_t record_count) override;
   bool pull_rank_contribution(Rank rank) override;
   void on_rank_published(Rank rank) override { services_.on_rank_published(rank); }
 
@@ -83,21 +79,18 @@ class FenceStream : private RecordFetcher::Stream {
   std::optional<NodeIndex> find_nearest_holder(
       NodeIndex owner, const std::function<bool(NodeIndex)>& is_avoided = {}) const;
   std::optional<NodeIndex> select_owner_source(NodeIndex owner, bool is_direct,
-                                               const IndexSet& suspects) const;
+                                               const IndexSet& suspects);
+  // `holder` is the nearest live one.
+  NodeIndex select_node(NodeIndex owner, NodeIndex holder, bool is_direct,
+                        const IndexSet& suspects) const;
+  void report_lost_values(NodeIndex owner);
   bool is_streamed_rank(Rank rank) const;
   size_t get_mean_rank_bytes() const;
   void load_scan(Rank rank, const ScanDetector::ReadAhead& read_ahead);
   // is_dense: the readers need so many ranks of each contribution that it is pulled whole.
   void load_ranks(const IndexSet& ranks, bool is_dense);
-  void reroute_requests();
   void update_puller();
-  void pause_background();
   void update_background();
-  void restore_copies();
-  VoteKey get_vote_key(uint32_t dead_node_count) const;
-  void vote_if_complete();
-  void cast_resume_vote();
-  void cast_vote(wire::StreamVoteT vote);
 
   Services services_;
   Mesh& mesh_;
@@ -108,26 +101,16 @@ class FenceStream : private RecordFetcher::Stream {
   ScanDetector scan_detector_;
   NodeMap<uint32_t> demand_counts_;  // of loaded ranks, by owner
   IndexSet missing_owners_;
-  IndexSet pending_copies_;                          // by owner
-  std::map<NodeIndex, NodeIndex> restored_holders_;  // by owner, from the current StreamVote
-  mutable NodeMap<std::optional<NodeIndex>> nearest_holders_;  // a cache, by owner
+  IndexSet pending_copies_;                            // by owner
+  NodeMap<std::optional<NodeIndex>> nearest_holders_;  // a cache, by owner
   size_t local_rank_count_;
   size_t miss_count_ = 0;
   uint32_t dead_node_count_ = 0;
   bool is_table_required_ = false;
-  bool has_voted_to_resume_ = false;
-  bool has_voted_complete_ = false;
-  bool is_resumed_ = false;  // every node has voted to resume
+  bool has_succeeded_ = false;
+  bool has_reported_loss_ = false;
   BackgroundState background_state_ = BackgroundState::kStopped;
-  std::optional<TimePoint> success_time_;
-  TimePoint pause_end_time_;
   TimePoint start_time_;
-  Timer background_timer_;
 };
-
-// Registers the merge of StreamVotes and, on the root, their announcement. There,
-// on_table_completed runs at least once when every live node holds all of a stream.
-void register_stream_votes(ControlTree& tree,
-                           std::function<void(const FenceId&)> on_table_completed = {});
 
 }  // namespace banyan

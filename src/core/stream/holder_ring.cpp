@@ -6,8 +6,6 @@
 namespace banyan {
 namespace {
 
-// Leaves a run of dead nodes. It is a prime above kMaxNodeCount, so that probing visits every node.
-constexpr uint64_t kSubstituteStride = 1'000'003;
 // After this many probes a holder may exceed its machine's share.
 constexpr uint32_t kStrictProbeCount = 256;
 
@@ -41,7 +39,7 @@ std::vector<NodeIndex> HolderRing::select_holders(NodeIndex owner) const {
   std::vector<NodeIndex> holders;
   holders.reserve(kHolderCount);
   for (uint32_t index = 0; index < kHolderCount; ++index) {
-    add_holder(holders, get_successor(owner, get_holder_distance(index)), /*stride=*/1, {});
+    add_holder(holders, get_successor(owner, get_holder_distance(index)));
   }
   return holders;
 }
@@ -70,25 +68,10 @@ std::vector<NodeIndex> HolderRing::list_possible_owners(NodeIndex node) const {
   return owners;
 }
 
-std::vector<NodeIndex> HolderRing::replace_dead_holders(std::span<const NodeIndex> holders,
-                                                        const IndexSet& dead_nodes) const {
-  std::vector<NodeIndex> live_holders;
-  for (const NodeIndex holder : holders) {
-    if (!dead_nodes.contains(holder)) live_holders.push_back(holder);
-  }
-  for (const NodeIndex holder : holders) {
-    if (dead_nodes.contains(holder)) {
-      add_holder(live_holders, holder, kSubstituteStride, dead_nodes);
-    }
-  }
-  return live_holders;
-}
-
-void HolderRing::add_holder(std::vector<NodeIndex>& holders, NodeIndex preferred_node,
-                            uint64_t stride, const IndexSet& dead_nodes) const {
+void HolderRing::add_holder(std::vector<NodeIndex>& holders, NodeIndex preferred_node) const {
   for (uint32_t probe = 0; probe < kStrictProbeCount + get_node_count(); ++probe) {
-    const NodeIndex node = get_successor(preferred_node, probe * stride);
-    if (dead_nodes.contains(node) || std::ranges::find(holders, node) != holders.end()) continue;
+    const NodeIndex node = get_successor(preferred_node, probe);
+    if (std::ranges::find(holders, node) != holders.end()) continue;
     const auto copy_count = std::ranges::count_if(holders, [&](NodeIndex holder) {
       return machine_indexes_[holder] == machine_indexes_[node];
     });

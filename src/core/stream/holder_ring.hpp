@@ -1,12 +1,11 @@
-// Where a stream keeps its copies. Every node computes the same result.
+// Where a stream keeps the copies that shorten the routes of gets. Every node computes the same
+// result.
 //
 // The n nodes form a ring. The holders of a contribution follow its owner at the sums of the
 // distances n/16, n/8, n/4 and n/2. A holder moves on along the ring if its machine already has its
 // share of the copies.
 #pragma once
 
-#include <optional>
-#include <span>
 #include <vector>
 
 #include "core/base/index_set.hpp"
@@ -25,9 +24,6 @@ class HolderRing {
   std::vector<NodeIndex> select_holders(NodeIndex owner) const;
   // A superset of the owners whose holders include `node`.
   std::vector<NodeIndex> list_possible_owners(NodeIndex node) const;
-  // The live ones of `holders`, and a substitute for each dead one while live nodes remain.
-  std::vector<NodeIndex> replace_dead_holders(std::span<const NodeIndex> holders,
-                                              const IndexSet& dead_nodes) const;
 
   // The largest distance on the ring from any node to the nearest holder, unless holders have
   // moved.
@@ -44,8 +40,7 @@ class HolderRing {
   NodeIndex get_successor(NodeIndex node, uint64_t distance) const {
     return nodes_[(positions_[node] + distance) % nodes_.size()];
   }
-  void add_holder(std::vector<NodeIndex>& holders, NodeIndex preferred_node, uint64_t stride,
-                  const IndexSet& dead_nodes) const;
+  void add_holder(std::vector<NodeIndex>& holders, NodeIndex preferred_node) const;
 
   std::vector<NodeIndex> nodes_;
   // Both by node index.

@@ -152,7 +152,6 @@ void RecordFetcher::handle_piece(const wire::RecordPiece& piece, ByteSpan bytes)
   if (end < run.size) return;
   store_.publish_records(run);
   cached_runs_.emplace(piece.rank(), run);
-  cached_bytes_ += JobStore::get_charged_bytes(run.size, run.record_count);
   stream_.on_rank_published(piece.rank());
   complete_fetch(piece.rank(), Status::kOk);
 }
@@ -167,7 +166,7 @@ bool RecordFetcher::allocate_run(Fetch& fetch, const wire::RecordPiece& piece) {
   }
   if (is_needed || can_cache) {
     store_.expect_bytes(std::min(store_.get_reserved_bytes(), kMaxExpectedBytes));
-    fetch.run = store_.allocate_records(piece.total_size(), piece.record_count());
+    fetch.run = stream_.allocate_records(piece.total_size(), piece.record_count());
   }
   if (fetch.run) return true;
   complete_fetch(piece.rank(), Status::kLimitExceeded);
@@ -187,7 +186,11 @@ void RecordFetcher::queue_request(Rank rank) {
   fetch.lacks_source = !source;
   if (!source) return;
   fetch.request = monitor_.start_request(*source);
-  batcher_.queue_request(*source, rank);
+  if (source == kBackupNode) {
+    stream_.request_backup_records(rank);
+  } else {
+    batcher_.queue_request(*source, rank);
+  }
 }
 
 }  // namespace banyan

@@ -13,6 +13,7 @@
 
 #include "core/stream/record_batcher.hpp"
 #include "core/stream/request_monitor.hpp"
+#include "core/transfer/contribution.hpp"
 
 namespace banyan {
 
@@ -25,11 +26,13 @@ class RecordFetcher {
     virtual ~Stream() = default;
     // Returns nullptr unless this node holds the contribution that has the records of `rank`.
     virtual const std::vector<StoredSlice>* find_rank_contribution(Rank rank) const = 0;
-    // The nearest holder or the next hop to it. Returns nullopt while no holder is known.
+    // A holder, the next hop to one, or kBackupNode. Returns nullopt if there is none.
     virtual std::optional<NodeIndex> select_source(Rank rank, bool is_direct,
-                                                   const IndexSet& suspects) const = 0;
+                                                   const IndexSet& suspects) = 0;
+    virtual void request_backup_records(Rank rank) = 0;
     // Whether the store can spare byte_count bytes for records that it does not need.
     virtual bool can_cache_bytes(size_t byte_count) const = 0;
+    virtual std::optional<RecordRun> allocate_records(size_t size, uint32_t record_count) = 0;
     // Returns false if the store has no space reserved for the whole contribution.
     virtual bool pull_rank_contribution(Rank rank) = 0;
     virtual void on_rank_published(Rank rank) = 0;
@@ -49,7 +52,6 @@ class RecordFetcher {
   RequestMonitor& get_monitor() { return monitor_; }
   bool has_records(Rank rank) const { return cached_runs_.contains(rank); }
   IndexSet get_cached_ranks() const;
-  size_t get_cached_bytes() const { return cached_bytes_; }
   bool has_waiting_readers() const { return reader_count_ > 0; }
   // This node must lack the records. `completion` never runs inline.
   void fetch_records(Rank rank, FetchCompletion completion, Priority priority);
@@ -93,7 +95,6 @@ class RecordFetcher {
   Stream& stream_;
   std::map<Rank, Fetch> fetches_;
   std::unordered_map<Rank, RecordRun> cached_runs_;
-  size_t cached_bytes_ = 0;
   Window limited_window_;
   Window prefetch_window_;
   size_t reader_count_ = 0;  // pending completions

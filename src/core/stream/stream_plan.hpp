@@ -29,6 +29,8 @@ struct StreamPlan {
   uint64_t table_bytes = 0;
   // Whether the store has reserved space for every contribution.
   bool can_store_table = false;
+  // Whether the fence succeeds only once the backup has every contribution.
+  bool has_backup = false;
 
   size_t get_mean_contribution_bytes() const { return 1 + table_bytes / owners.size(); }
 };

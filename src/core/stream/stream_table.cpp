@@ -2,26 +2,12 @@
 
 namespace banyan {
 
-StreamTable::StreamTable(ControlTree& tree, BlockExchange& exchange)
-    : tree_(tree), exchange_(exchange) {
-  register_stream_votes(tree);
+StreamTable::StreamTable(ControlTree& tree, BlockExchange& exchange, BackupClient& backup)
+    : tree_(tree), exchange_(exchange), backup_(backup) {
   tree.mesh.get_dispatcher().add_handler<wire::RecordBatchT>(
       [this](const Sender& sender, const wire::RecordBatchT& batch, const Frame& frame) {
         FenceStream* stream = find_stream(decode_fence_id(batch.id));
         if (stream != nullptr) stream->handle_batch(sender.node, batch, frame.payload.get_span());
-      });
-  tree.announcer.get_dispatcher().add_handler<wire::StreamVoteT>(
-      [this](const wire::StreamVoteT& vote) {
-        const FenceId id = decode_fence_id(vote.id);
-        if (vote.dead_node_count == 0) {
-          erase_stream(id);
-        } else if (FenceStream* stream = find_stream(id)) {
-          stream->handle_restored_copies(vote);
-        }
-      });
-  tree.announcer.get_dispatcher().add_handler<wire::StreamResumeVoteT>(
-      [this](const wire::StreamResumeVoteT& vote) {
-        if (FenceStream* stream = find_stream(decode_fence_id(vote.id))) stream->handle_resume();
       });
   tree.mesh.add_view_observer([this](const IndexSet&) {
     for (auto& [id, stream] : streams_) stream.handle_deaths();
@@ -71,11 +57,10 @@ void StreamTable::add_stream(const Job& job, JobStore& store, const StreamPlan& 
   const auto clear_stale_bit = [this, &store, job_id = job.id](Rank rank) {
     if (count_lacking_streams(job_id, rank) == 0) store.set_stale({rank, rank + 1}, false);
   };
-  streams_.try_emplace(
-      plan.id,
-      FenceStream::Services{tree_, exchange_, store, job, clear_stale_bits, clear_stale_bit,
-                            [this, &job] { return are_deaths_fatal(job); }},
-      plan, find_or_create_layout(plan.nodes));
+  streams_.try_emplace(plan.id,
+                       FenceStream::Services{tree_, exchange_, backup_, store, job,
+                                             clear_stale_bits, clear_stale_bit},
+                       plan, find_or_create_layout(plan.nodes));
 }
 
 bool StreamTable::are_deaths_fatal(const Job& job) const {
@@ -86,17 +71,12 @@ bool StreamTable::are_deaths_fatal(const Job& job) const {
 
 void StreamTable::require_tables(const Job& job) {
   if (!std::exchange(are_deaths_fatal_[job.id], false) || are_deaths_fatal(job)) return;
-  for (auto& [id, stream] : get_job_streams(job.id)) stream.require_table();
+  pull_tables(job.id);
 }
 
 FenceStream* StreamTable::find_stream(const FenceId& id) {
   const auto entry = streams_.find(id);
   return entry == streams_.end() ? nullptr : &entry->second;
-}
-
-void StreamTable::erase_stream(const FenceId& id) {
-  if (const auto entry = streams_.extract(id)) entry.mapped().retire_votes();
-  exchange_.erase_transfer(id);
 }
 
 void StreamTable::erase_job_streams(JobId job_id) {
@@ -105,8 +85,8 @@ void StreamTable::erase_job_streams(JobId job_id) {
   are_deaths_fatal_.erase(job_id);
 }
 
-void StreamTable::handle_rank_end(JobId job_id) {
-  for (auto& [id, stream] : get_job_streams(job_id)) stream.handle_rank_end();
+void StreamTable::reroute_requests(JobId job_id) {
+  for (auto& [id, stream] : get_job_streams(job_id)) stream.reroute_requests();
 }
 
 bool StreamTable::pull_tables(JobId job_id) {

@@ -4,13 +4,13 @@
 
 namespace banyan {
 
-// A node's unfinished streams (fence_stream.hpp), by fence.
+// A node's streams (fence_stream.hpp), by fence.
 class StreamTable {
  public:
   // A node with this many streams of a job votes to collect the next fence's data.
   static constexpr size_t kMaxStreamCount = 32;
 
-  StreamTable(ControlTree& tree, BlockExchange& exchange);
+  StreamTable(ControlTree& tree, BlockExchange& exchange, BackupClient& backup);
 
   // Connects ahead of a stream among `nodes`, of which there are more than kHolderCount.
   void open_channels(JobId job_id, const IndexSet& nodes);
@@ -19,21 +19,18 @@ class StreamTable {
   void pull_copies(const FenceId& id, const IndexSet& nodes, const IndexSet& owners);
   void add_stream(const Job& job, JobStore& store, const StreamPlan& plan);
   FenceStream* find_stream(const FenceId& id);
-  // Also erases the transfer, with or without a stream.
-  void erase_stream(const FenceId& id);
+  void erase_stream(const FenceId& id) { streams_.erase(id); }
   void erase_job_streams(JobId job_id);
-  void handle_rank_end(JobId job_id);
-  // FenceStream::pull_table and release_table, for all streams of the job.
+  // The calls of FenceStream, for all streams of the job.
+  void reroute_requests(JobId job_id);
   bool pull_tables(JobId job_id);
   void release_tables(JobId job_id);
 
   // Completes once no stream lacks records of `rank` that it lacks now; inline if there is none.
   void fetch_rank(JobId job_id, Rank reader, Rank rank, FetchCompletion completion);
   void prefetch_ranks(JobId job_id, const IndexSet& ranks);
-  // Whether a fence's values must stay readable on this node after the loss of all other nodes.
-  bool must_survive_deaths(const Job& job) const {
-    return job.spec.fence_data == wire::FenceData::Auto && !are_deaths_fatal(job);
-  }
+  // Whether any death ends the job.
+  bool are_deaths_fatal(const Job& job) const;
   // See FenceParticipant.
   void skip_background(JobId job_id) { are_deaths_fatal_.try_emplace(job_id, true); }
   void require_tables(const Job& job);
@@ -42,13 +39,12 @@ class StreamTable {
   using StreamMap = std::map<FenceId, FenceStream>;
 
   std::ranges::subrange<StreamMap::iterator> get_job_streams(JobId job_id);
-  // Whether any death ends the job.
-  bool are_deaths_fatal(const Job& job) const;
   size_t count_lacking_streams(JobId job_id, Rank rank);
   const std::shared_ptr<const StreamLayout>& find_or_create_layout(const IndexSet& nodes);
 
   ControlTree& tree_;
   BlockExchange& exchange_;
+  BackupClient& backup_;
   StreamMap streams_;
   std::map<JobId, bool> are_deaths_fatal_;  // whatever the failure policy; absent means false
   std::shared_ptr<const StreamLayout> last_layout_;

@@ -130,6 +130,11 @@ void BlockExchange::publish_contribution(const FenceId& id, NodeIndex owner) {
   if (entry != transfers_.end()) entry->second.publish_contribution(owner);
 }
 
+void BlockExchange::discard_blocks(const FenceId& id) {
+  const auto entry = transfers_.find(id);
+  if (entry != transfers_.end()) entry->second.discard_contributions();
+}
+
 void BlockExchange::erase_retired_transfers() {
   std::erase_if(transfers_, [&](const auto& entry) { return callbacks_.is_retired(entry.first); });
 }

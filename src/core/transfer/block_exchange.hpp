@@ -12,9 +12,6 @@ namespace banyan {
 
 class BlockExchange {
  public:
-  // The most that a node has outstanding at one holder.
-  static constexpr size_t kWindowBytes = size_t{2} << 20;
-
   // Only is_retired runs inside a call to the BlockExchange. The others may erase the transfer.
   struct Callbacks {
     // Whether the fence has ended on this node, so that its frames must be dropped.
@@ -62,6 +59,8 @@ class BlockExchange {
   // Both make the blocks that this node holds visible, and ignore an unknown `id`.
   void publish_blocks(const FenceId& id);
   void publish_contribution(const FenceId& id, NodeIndex owner);
+  // As Transfer::discard_contributions.
+  void discard_blocks(const FenceId& id);
 
   void erase_transfer(const FenceId& id) { transfers_.erase(id); }
   void erase_retired_transfers();

@@ -4,6 +4,9 @@
 
 namespace banyan {
 
+// Stands for the job's backup (core/backup) as the source of a reply.
+inline constexpr NodeIndex kBackupNode = kRootNode - 1;
+
 // The sequence of slices that one node, its owner, adds to a fence.
 struct Contribution {
   std::vector<StoredSlice> slices;    // the prefix that this node holds

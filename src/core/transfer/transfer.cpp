@@ -17,8 +17,6 @@ constexpr uint64_t kMaxOfferBatchBytes = size_t{8} << 20;
 constexpr Duration kMaxDeferral = std::chrono::milliseconds(250);
 constexpr uint64_t kTableBytesPerDeferralUs = 128;
 constexpr int kDeferralFactorBeforeEntry = 4;
-// Pulls that precede the check of the limit take at most this fraction of the store's free space.
-constexpr uint64_t kEarlyPullSpaceDivisor = 4;
 
 }  // namespace
 
@@ -47,10 +45,8 @@ void Transfer::contribute_slices(std::span<const StoredSlice> slices) {
     extend_contribution({self, index + 1, count, static_cast<uint32_t>(byte_count / count)},
                         &slices[index], events);
   }
-  // Pushes precede the check of the limit, and blocks are never freed.
   if (!is_background_stopped_ && is_pushed_contribution(byte_count, nodes_.size()) &&
-      (reservation_.is_held() ||
-       byte_count * (nodes_.size() - 1) <= store_.get_free_bytes() + started_block_bytes_)) {
+      (reservation_.is_held() || can_store_early(byte_count * (nodes_.size() - 1)))) {
     push_slices(contributions_[self].get_prefix(self, count), 0, self);
   } else {
     offer_to_receivers(self);
@@ -114,7 +110,7 @@ Transfer::Events Transfer::handle_chunk(NodeIndex sender, const wire::TransferCh
     if (chunk.is_pushed) {
       push_slices(prefix, end > 0 ? end - 1 : 0, sender);
     } else {
-      planner_.record_delivery(sender, prefix);
+      if (sender != kBackupNode) planner_.record_delivery(sender, prefix);
       if (is_new) offer_to_receivers(prefix.owner());
     }
   }
@@ -245,6 +241,13 @@ void Transfer::publish_contributions() {
       [this](NodeIndex owner, const Contribution&) { publish_contribution(owner); });
 }
 
+void Transfer::discard_contributions() {
+  reservation_.release_bytes();
+  contributions_.visit_entries([this](NodeIndex, const Contribution& contribution) {
+    for (const StoredSlice& stored : contribution.slices) store_.discard_block(stored.slice);
+  });
+}
+
 // Pulls take the CPU from ranks that are still starting, and contributions that arrive one by one
 // cost far more frames. So pulls wait until all nodes have entered, or for a timeout.
 void Transfer::start_deferral_timer() {
@@ -261,11 +264,14 @@ void Transfer::start_deferral_timer() {
   });
 }
 
-// Blocks are never freed, and any node that has yet to enter can make the fence exceed the limit.
+// Any node that has yet to enter can make the fence exceed the limit.
+bool Transfer::can_store_early(uint64_t table_bytes) const {
+  return table_bytes <=
+         std::min(store_.get_free_bytes() + started_block_bytes_, store_.get_free_headroom_bytes());
+}
+
 bool Transfer::can_pull_early() const {
-  return has_deferral_expired_ &&
-         estimated_table_bytes_ <=
-             (store_.get_free_bytes() + started_block_bytes_) / kEarlyPullSpaceDivisor;
+  return has_deferral_expired_ && can_store_early(estimated_table_bytes_.value_or(0));
 }
 
 // The zero delay lets the answers to frames that arrive together leave together.

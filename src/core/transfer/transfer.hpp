@@ -11,7 +11,7 @@
 // Offers accompany other frames, and otherwise wait for a batch or a short timeout, because each
 // frame costs its receiver a wakeup. Pulls start with BackgroundState::kRunning, which the fence
 // sets when all nodes have entered, or in a tree of several machines after a timeout if the
-// estimated table is far below the store limit.
+// estimated table fits the store's headroom.
 //
 // A participant's death fails an undecided fence, so the transfer does not react to it by itself.
 // A stream that outlives its fence calls exclude_dead_nodes.
@@ -52,7 +52,7 @@ class Transfer {
   void pull_contribution(NodeIndex owner, NodeIndex holder);
   // Reserves store space for the missing blocks of `ranges`. Returns false at the limit.
   bool reserve_blocks(std::vector<wire::BlockRange> ranges) {
-    return store_.reserve_blocks(reservation_, std::move(ranges));
+    return reservation_.is_held() || store_.reserve_blocks(reservation_, std::move(ranges));
   }
   void release_reservation() { reservation_.release_bytes(); }
   void set_background_state(BackgroundState state);
@@ -70,6 +70,8 @@ class Transfer {
   const std::vector<StoredSlice>* find_contribution(NodeIndex owner) const;
   void publish_contribution(NodeIndex owner);
   void publish_contributions();
+  // The fence has exceeded a store limit.
+  void discard_contributions();
 
  private:
   struct UrgentReceiver {
@@ -99,6 +101,8 @@ class Transfer {
   void queue_offer(NodeIndex receiver, NodeIndex owner, bool is_urgent);
 
   void start_deferral_timer();
+  // Whether table_bytes may arrive before the check of the limit.
+  bool can_store_early(uint64_t table_bytes) const;
   bool can_pull_early() const;
   void schedule_sending();
   bool has_offer_batch(const Peer& peer) const;

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # F5, F13: after a death, banyan_shrink over all ranks is paired with the program's own fence over the surviving ranks.
 # Both return BANYAN_ERR_INVALID_ARGUMENT, although that fence has no dead participant. With CONTROL=1 no rank dies.
 . "$(dirname "$0")/../support/common.sh"

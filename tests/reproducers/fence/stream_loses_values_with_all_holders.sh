@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # With --fence-data stream a value has 16 copies. Every fourth of 64 daemons crashes just after the fence, which includes
 # all holders of some values, and the job is ended. CONTROL=1 crashes as many daemons, but contiguous ones.
 . "$(dirname "${BASH_SOURCE[0]}")/../support/common.sh"; compile_program value_reader

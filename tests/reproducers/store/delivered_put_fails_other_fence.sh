@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # F9: a pending fence fails for a dropped put that an earlier fence has delivered to all of its nodes.
 # With CONTROL=1 no put is dropped.
 . "$(dirname "$0")/../support/common.sh"

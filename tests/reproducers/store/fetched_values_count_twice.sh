@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A value that a get fetches after a streamed fence takes store space again when its block arrives. Two tables of 11 MiB
 # in all then exceed a limit of 12 MiB. CONTROL=1 collects.
 . "$(dirname "${BASH_SOURCE[0]}")/../support/common.sh"; compile_program fence_after_gets

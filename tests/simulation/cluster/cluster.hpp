@@ -1,5 +1,6 @@
 #pragma once
 
+#include "simulation/cluster/backup_process.hpp"
 #include "simulation/cluster/daemon_process.hpp"
 #include "simulation/cluster/root_process.hpp"
 
@@ -37,6 +38,7 @@ class Cluster {
       return entry->second;
     };
     root_ = start_root(context, hosts_);
+    if (context.scenario.is_streamed) backup_.emplace(context);
   }
 
   RootProcess& get_root() { return *root_; }
@@ -113,6 +115,7 @@ class Cluster {
   Context& context_;
   test::SimulatedHosts hosts_;
   std::unique_ptr<RootProcess> root_;
+  std::optional<BackupProcess> backup_;
   std::multimap<NodeIndex, std::unique_ptr<DaemonProcess>> daemons_;
   std::map<NodeIndex, Successor> successors_;
   std::function<void()> on_successor_;

@@ -1,6 +1,7 @@
 #include "simulation/cluster/daemon_process.hpp"
 
 #include "core/launch/daemon_launch.hpp"
+#include "simulation/cluster/backup_process.hpp"
 #include "simulation/cluster/multi_job_rank_host.hpp"
 #include "support/heap_segment.hpp"
 
@@ -62,6 +63,7 @@ class SimulatedDaemon final : public DaemonProcess {
          .start_root = [this](const wire::CandidacyT& candidacy) { start_root(candidacy); }});
     node_ = std::make_unique<Node>(
         mesh, Node::Ports{.create_segment = &test::create_heap_segment,
+                          .backup_transport = &backup_transport_,
                           .get_statistics = [this] { return get_statistics(); },
                           .shutdown = make_shutdown_callbacks()});
     messenger_ = &node_->messenger;
@@ -81,6 +83,8 @@ class SimulatedDaemon final : public DaemonProcess {
     watchdog_timer_.start(kill_time - process_.get_time(),
                           [this] { exit_process("its watchdog enforced the lease"); });
   }};
+  ObservedTransport backup_transport_{context_, self_, main_loop_,
+                                      process_.get_transport(kBackupService)};
   std::unique_ptr<Node> node_;
   std::unique_ptr<MultiJobRankHost> rank_host_;
 };

@@ -24,8 +24,12 @@ wire::TreeSpecT make_tree_spec(const Scenario& scenario) {
   return spec;
 }
 
-wire::JobSpecT make_job_spec(const Scenario& scenario) {
+wire::JobSpecT make_job_spec(const Context& job) {
+  const Scenario& scenario = job.scenario;
   wire::JobSpecT spec;
+  if (const auto& backup = job.jobs.front().backup) {
+    spec.backup = std::make_unique<wire::BackupLocationT>(*backup);
+  }
   if (scenario.is_streamed) spec.fence_data = wire::FenceData::Stream;
   spec.job_id = scenario.job.id;
   spec.map.emplace_back(scenario.get_job_nodes().first, scenario.get_job_nodes().size(),
@@ -126,7 +130,7 @@ class SimulatedRoot final : public RootProcess {
       return;
     }
     main_loop_.schedule_task(membership::kFirstLeaseDuration / 2, [this] { end_startup(); });
-    root_->jobs.submit_job(make_job_spec(context_.scenario),
+    root_->jobs.submit_job(make_job_spec(context_),
                            kLaunchTimeout - (context_.get_time() - context_.start_time));
   }
 
@@ -143,7 +147,7 @@ class SimulatedRoot final : public RootProcess {
       if (job.get_time() < submission_time || std::exchange(job.truth.is_job_submitted, true)) {
         continue;
       }
-      root_->jobs.submit_job(make_job_spec(job.scenario), kLaunchTimeout);
+      root_->jobs.submit_job(make_job_spec(job), kLaunchTimeout);
     }
     main_loop_.schedule_task(50ms, [this] { serve_clients(); });
   }

@@ -35,31 +35,47 @@ void add_long_outage(Builder& builder) {
   builder.scenario.faults.back().duration += 1ms + builder.random.draw_duration(4s);
 }
 
-// A job may end once kHolderCount nodes are lost, so these faults destroy fewer.
-void add_stream_faults(Builder& builder) {
-  Scenario& scenario = builder.scenario;
-  Random& random = builder.random;
+void enable_streams(Scenario& scenario) {
   scenario.is_streamed = true;
   if (scenario.node_count <= kHolderCount) {
     scenario.node_count = kHolderCount + 2 * scenario.node_count;
   }
+}
+
+void add_stream_faults(Builder& builder) {
+  Scenario& scenario = builder.scenario;
+  Random& random = builder.random;
+  enable_streams(scenario);
   add_random_faults(builder, 1 + random.draw_integer(4), 60);
   if (random.draw_boolean(50)) {
     scenario.faults.front().trigger = {.event = Trigger::Event::kFrameSent,
                                        .frame_name = "RecordBatch",
                                        .frame_index = random.draw_integer(scenario.node_count)};
   }
-  IndexSet lost_nodes;
-  for (Fault& fault : scenario.faults) {
-    if (fault.kind < kCrash || fault.kind > kBlockOutbound) continue;
-    for (const NodeIndex node : fault.targets.to_vector()) {
-      if (lost_nodes.size() < kHolderCount - 1) lost_nodes.insert(node);
-    }
-    fault.targets = fault.targets & lost_nodes;
-    if (fault.targets.empty()) fault.kind = kDelayPackets;
-  }
   scenario.workload.has_collectives = random.draw_boolean(50);
   scenario.workload.max_value_size = random.draw_boolean(5) ? 1 << 20 : 100'000;
+  if (random.draw_boolean(20)) scenario.backup_limit_bytes = 1 + random.draw_integer(4 << 20);
+}
+
+// At the first get after a streamed fence: a contiguous quarter of the nodes, every fourth, a
+// random three quarters, or all but one.
+void add_mass_failure_after_stream(Builder& builder) {
+  Scenario& scenario = builder.scenario;
+  Random& random = builder.random;
+  enable_streams(scenario);
+  scenario.workload.max_value_size = 100'000;
+  // Only then are all holders of some values among every fourth node.
+  scenario.node_count = (scenario.node_count + 63) / 64 * 64;
+  const uint32_t node_count = scenario.node_count;
+  const NodeIndex first_node = random.draw_integer(node_count * 3 / 4);
+  IndexSet fourth_nodes;
+  for (NodeIndex node = first_node % 4; node < node_count; node += 4) fourth_nodes.insert(node);
+  const std::array targets{IndexSet({first_node, first_node + node_count / 4}), fourth_nodes,
+                           builder.get_all_nodes() - builder.draw_nodes(node_count / 4),
+                           builder.get_all_nodes() - builder.draw_nodes(1)};
+  builder.add_fault(std::array{kFreeze, kCrash, kLoseMachine}.at(random.draw_integer(3)),
+                    targets.at(random.draw_integer(targets.size())),
+                    Trigger{.event = Trigger::Event::kFrameSent, .frame_name = "RecordBatch"});
 }
 
 // The fault model covers a blackholed link only while a third process reaches both of its ends.
@@ -81,6 +97,7 @@ std::map<std::string, Case> make_cases() {
                                     {"death-after-entry", add_death_after_entry},
                                     {"long-outage", add_long_outage}};
   cases["stream"] = add_stream_faults;
+  cases["stream-mass-failure"] = add_mass_failure_after_stream;
   cases["collectives"] = [](Builder& builder) {
     builder.scenario.workload.has_collectives = true;
     add_random_faults(builder, 1 + builder.random.draw_integer(3), 60);

@@ -415,8 +415,7 @@ std::map<std::string, Case> make_resident_cases() {
     scenario.workload.max_value_size = 100'000;
     add_root_loss(
         builder,
-        draw_step(builder, {"FenceTransferVote", "FenceDecision", "RecordBatch", "StreamVote"}),
-        30);
+        draw_step(builder, {"FenceStreamVote", "FenceDecision", "RecordBatch", "BackupOffer"}), 30);
   };
   cases["resident-pause"] = [](Builder& builder) {
     add_single_fault(builder,

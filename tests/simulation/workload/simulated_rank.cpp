@@ -197,8 +197,12 @@ void SimulatedRank::read_in_sequence(IndexSet owners) {
 
 void SimulatedRank::read_value(const Round& round, Rank owner, const IndexSet& later_owners) {
   const StoreReader reader(node_.store.get_segment(job_id_)->get_memory().data(), rank_);
-  const auto check_value = [this, reader, &round, owner, later_owners](Status status) {
+  const auto check_value = [this, reader, &round, owner, later_owners,
+                            start_time = context_.get_time()](Status status) {
     if (!is_running()) return;
+    if (context_.is_overdue(context_.scenario.get_node(rank_), start_time)) {
+      report_violation("P2: rank {} waited over 10 s for a value of rank {}", rank_, owner);
+    }
     const std::optional<ByteSpan>& expected = round.steps[owner].value;
     const StoredValue value = reader.find_value(owner, round.key);
     const bool is_expected_value =

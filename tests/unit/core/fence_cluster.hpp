@@ -5,6 +5,7 @@
 #include "core/fence/fence_participant.hpp"
 #include "rank_abi/store_reader.hpp"
 #include "support/heap_segment.hpp"
+#include "support/simulated_backup.hpp"
 #include "support/simulated_mesh.hpp"
 #include "wire/launcher_generated.h"
 
@@ -13,11 +14,14 @@ namespace banyan::test {
 class FenceCluster : public SimulatedMeshCluster {
  public:
   static constexpr JobId kJobId = 7;
+  static constexpr size_t kBackupLimitBytes = size_t{1} << 30;
 
   FenceCluster(const Options& options, uint32_t ranks_per_node, uint64_t store_limit_bytes = 0,
                wire::FenceData fence_data = wire::FenceData::Collect,
-               wire::FailurePolicy failure_policy = wire::FailurePolicy::Auto)
+               wire::FailurePolicy failure_policy = wire::FailurePolicy::Auto,
+               std::optional<size_t> backup_limit_bytes = kBackupLimitBytes)
       : SimulatedMeshCluster(options),
+        backup_(get_scheduler(), backup_limit_bytes.value_or(0)),
         ranks_per_node_(ranks_per_node),
         root_tree_(get_mesh(kRootNode)),
         coordinator_(root_tree_, root_jobs_,
@@ -28,9 +32,13 @@ class FenceCluster : public SimulatedMeshCluster {
     spec.store_limit_bytes = store_limit_bytes;
     spec.fence_data = fence_data;
     spec.failure_policy = failure_policy;
+    if (backup_limit_bytes && may_need_backup(spec)) {
+      spec.backup = std::make_unique<wire::BackupLocationT>();
+      spec.backup->endpoint = std::make_unique<Endpoint>();
+    }
     root_job_ = root_jobs_.add_job(spec);
     for (NodeIndex node = 0; node < options.node_count; ++node) {
-      nodes_.emplace_back(get_mesh(node)).jobs.add_job(spec);
+      nodes_.emplace_back(get_mesh(node), backup_).jobs.add_job(spec);
     }
     root_tree_.reporter.get_dispatcher().add_handler<wire::AbortJobT>(
         [this](NodeIndex, const wire::AbortJobT& request) {
@@ -41,6 +49,7 @@ class FenceCluster : public SimulatedMeshCluster {
   }
 
   void run_for(Duration duration) { get_scheduler().run_for(duration); }
+  SimulatedBackup& get_backup() { return backup_; }
   IndexSet get_all_ranks() const { return root_job_->map.get_all_ranks(); }
   const std::vector<std::string>& get_phases() const { return phases_; }
   const std::vector<std::string>& get_abort_reasons() const { return abort_reasons_; }
@@ -118,14 +127,17 @@ class FenceCluster : public SimulatedMeshCluster {
   using DeathAnnouncement = wire::FenceConfirmVoteT;
 
   struct Node {
-    explicit Node(Mesh& mesh)
+    Node(Mesh& mesh, SimulatedBackup& backup)
         : tree(mesh),
           jobs(mesh.get_self()),
           store(mesh, jobs, create_heap_segment),
-          fence(tree, jobs, store, [this](JobId, const IndexSet&) {
-            poll_ranks();
-            return !has_terminating_rank;
-          }) {
+          fence(
+              tree, jobs, store,
+              [this](JobId, const IndexSet&) {
+                poll_ranks();
+                return !has_terminating_rank;
+              },
+              &backup.add_transport(mesh.get_scheduler())) {
       tree.announcer.get_dispatcher().add_handler<DeathAnnouncement>(
           [this](const DeathAnnouncement& deaths) {
             jobs.add_dead_ranks(kJobId, IndexSet::from_wire(deaths.dead_ranks));
@@ -150,6 +162,7 @@ class FenceCluster : public SimulatedMeshCluster {
     root_jobs_.add_dead_ranks(kJobId, newly_dead_ranks);
   }
 
+  SimulatedBackup backup_;
   uint32_t ranks_per_node_;
   ControlTree root_tree_;
   JobTable root_jobs_{kRootNode};

@@ -7,6 +7,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// The most that a node has outstanding at one holder.
+constexpr size_t kWindowBytes = size_t{2} << 20;
+
 // Completions counted by status and lost ranks.
 using OutcomeCounts = std::map<std::pair<Status, std::string>, uint32_t>;
 
@@ -163,12 +166,11 @@ TEST_F(FenceTest, FenceWithoutNewDataTakesFourTraversalsOfSmallFrames) {
 
 TEST_F(FenceTest, PausedReceiverLimitsTheSenderToOneWindow) {
   start_cluster({.node_count = 2}, 1);
-  put_values(IndexSet({0, 1}), 4 * BlockExchange::kWindowBytes);
+  put_values(IndexSet({0, 1}), 4 * kWindowBytes);
   enter_ranks(all_ranks_, all_ranks_);
   cluster_->pause_node(1, 3s);
   EXPECT_THAT(collect_outcomes(2s), testing::IsEmpty());
-  EXPECT_LT(cluster_->get_sent_traffic(0).byte_count,
-            BlockExchange::kWindowBytes + 2 * kMaxSliceSize);
+  EXPECT_LT(cluster_->get_sent_traffic(0).byte_count, kWindowBytes + 2 * kMaxSliceSize);
   EXPECT_EQ(collect_outcomes(2s), make_counts(2, Status::kOk));
 }
 
@@ -300,6 +302,24 @@ TEST_F(FenceTest, OneFullNodeFailsTheFenceEverywhere) {
     expect_fence_success(IndexSet({0, 3}));
     expect_values(IndexSet({0, 3}), IndexSet({0, 3}), size);
   }
+}
+
+TEST_F(FenceTest, FenceThatOneNodeRefusesTakesNoSpaceOnTheOthers) {
+  constexpr size_t kLimitBytes = 1'000'000;
+  start_cluster({.node_count = 5, .radix = 8}, 1, kLimitBytes);
+  // Only node 1 holds the value of node 4, and so has no room for that of node 3.
+  put_values(IndexSet({4, 5}), kLimitBytes / 2);
+  expect_fence_success(IndexSet::from_indexes({1, 4}));
+  put_values(IndexSet({3, 4}), kLimitBytes * 3 / 4);
+  const IndexSet ranks({1, 4});
+  enter_ranks(IndexSet({1, 2}), ranks);
+  cluster_->run_for(10ms);
+  cluster_->pause_node(1, 100ms);
+  enter_ranks(IndexSet({2, 4}), ranks);
+  EXPECT_EQ(collect_outcomes(), make_counts(3, Status::kLimitExceeded));
+  const IndexSet later_ranks = IndexSet::from_indexes({0, 2});
+  put_values(later_ranks, kLimitBytes * 2 / 5);
+  expect_fence_success(later_ranks);
 }
 
 TEST_F(FenceTest, RefusedPutFailsTheNextFenceThatIncludesItsRank) {
@@ -463,7 +483,7 @@ TEST_F(FenceTest, TrimRemovesBallotsOfVotesThatCameAfterTheDecision) {
 
 TEST_F(FenceTest, RemovingTheJobDuringATransferDropsItsState) {
   start_cluster({.node_count = 2}, 1);
-  put_values(all_ranks_, 4 * BlockExchange::kWindowBytes);
+  put_values(all_ranks_, 4 * kWindowBytes);
   enter_ranks(all_ranks_, all_ranks_);
   cluster_->run_for(3ms);
   cluster_->remove_job();

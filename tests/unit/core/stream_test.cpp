@@ -108,7 +108,7 @@ class StreamTest : public testing::Test {
     cluster_ = std::make_unique<FenceCluster>(
         FenceCluster::Options{
             .node_count = node_count, .radix = 8, .nodes_per_machine = nodes_per_machine_},
-        ranks_per_node, store_limit_bytes, fence_data_, failure_policy_);
+        ranks_per_node, store_limit_bytes, fence_data_, failure_policy_, backup_limit_bytes_);
     all_ranks_ = cluster_->get_all_ranks();
   }
 
@@ -122,14 +122,16 @@ class StreamTest : public testing::Test {
     ASSERT_EQ(cluster_->put_value(rank, key, value), Status::kOk);
   }
 
-  void run_fence(const IndexSet& ranks) {
+  void run_fence(const IndexSet& ranks, Duration timeout = 500ms) {
     uint32_t success_count = 0;
     for (const Rank rank : ranks.to_vector()) {
       cluster_->enter_fence(rank, ranks, [&](Status status, const IndexSet&) {
         success_count += status == Status::kOk ? 1 : 0;
       });
     }
-    for (int step = 0; step < 500 && success_count < ranks.size(); ++step) cluster_->run_for(1ms);
+    for (int step = 0; step < timeout / 1ms && success_count < ranks.size(); ++step) {
+      cluster_->run_for(1ms);
+    }
     ASSERT_EQ(success_count, ranks.size());
   }
 
@@ -223,6 +225,7 @@ class StreamTest : public testing::Test {
   uint32_t nodes_per_machine_ = 1;
   wire::FenceData fence_data_ = wire::FenceData::Stream;
   wire::FailurePolicy failure_policy_ = wire::FailurePolicy::Auto;
+  std::optional<size_t> backup_limit_bytes_ = FenceCluster::kBackupLimitBytes;
   IndexSet all_ranks_;
   uint32_t put_count_ = 0;
   uint32_t miss_count_ = 0;
@@ -231,19 +234,61 @@ class StreamTest : public testing::Test {
   std::map<NodeIndex, uint64_t> counted_bytes_;
 };
 
-TEST_F(StreamTest, SucceedsWithSixteenCopiesAndCompletesInTheBackground) {
+TEST_F(StreamTest, SucceedsWithSixteenCopiesAndTheBackup) {
   run_wireup(1);
+  EXPECT_GT(cluster_->get_backup().get_server().get_stored_bytes(), kNodeCount * kNodeBytes);
+  cluster_->run_for(15s);
   for (Rank owner = 0; owner < kNodeCount; ++owner) {
     EXPECT_EQ(select_up_to_date_readers(owner).size(), kHolderCount);
   }
-  cluster_->run_for(2s);
-  for (Rank owner = 0; owner < kNodeCount; ++owner) {
-    EXPECT_EQ(select_up_to_date_readers(owner), all_ranks_);
-  }
+  const uint64_t sent_bytes = cluster_->get_backup().get_sent_bytes();
   expect_reads(all_ranks_, all_ranks_);
-  EXPECT_EQ(cluster_->get_max_record_count(), 1U);
-  EXPECT_THAT(cluster_->get_phases(),
-              testing::ElementsAre("fence_1_entered", "fence_1_completed", "fence_1_replicated"));
+  EXPECT_EQ(cluster_->get_backup().get_sent_bytes(), sent_bytes);
+  cluster_->remove_job();
+  cluster_->run_for(10ms);
+  EXPECT_EQ(cluster_->get_backup().get_server().get_stored_bytes(), 0U);
+}
+
+TEST_F(StreamTest, CollectsWithoutABackup) {
+  backup_limit_bytes_.reset();
+  run_wireup(1);
+  EXPECT_EQ(select_up_to_date_readers(0), all_ranks_);
+}
+
+TEST_F(StreamTest, CollectsIfTheBackupLacksTheMemory) {
+  backup_limit_bytes_ = (kNodeCount - 1) * kNodeBytes;
+  run_wireup(1);
+  expect_reads(all_ranks_, all_ranks_);
+  EXPECT_EQ(miss_count_, 0U);
+}
+
+TEST_F(StreamTest, CollectsOnceTheBackupIsSilent) {
+  start_cluster(1);
+  cluster_->get_backup().set_silent(true);
+  for (const Duration timeout : {BackupClient::kSilenceTimeout + 500ms, Duration(500ms)}) {
+    for (const Rank rank : all_ranks_.to_vector()) put_value(rank, kNodeBytes);
+    run_fence(all_ranks_, timeout);
+    expect_reads(all_ranks_, all_ranks_);
+  }
+  EXPECT_EQ(miss_count_, 0U);
+}
+
+TEST_F(StreamTest, UploadsAndRequestsOutlastResetLinks) {
+  start_cluster(1);
+  for (const Rank rank : all_ranks_.to_vector()) put_value(rank, 10 * kNodeBytes);
+  const auto reset_links_repeatedly = [&] {
+    for (int index = 0; index < 200; ++index) {
+      cluster_->get_scheduler().schedule_task(index * 2300us,
+                                              [&] { cluster_->get_backup().reset_links(); });
+    }
+  };
+  reset_links_repeatedly();
+  run_fence(all_ranks_, 3s);
+  ASSERT_EQ(select_up_to_date_readers(1).size(), kHolderCount);
+  kill_nodes(IndexSet({1, kNodeCount}));
+  reset_links_repeatedly();
+  for (Rank owner = 0; owner < kNodeCount; ++owner) start_read(0, owner);
+  EXPECT_EQ(collect_success_count(3s), kNodeCount);
 }
 
 TEST_F(StreamTest, AutoStreamsOnlyWhereThatIsCheaper) {
@@ -299,16 +344,6 @@ TEST_F(StreamTest, FenceOfLibbanyanWaitsForTheTableThatMpiHasStreamed) {
   EXPECT_THAT(cluster_->get_abort_reasons(), testing::IsEmpty());
 }
 
-TEST_F(StreamTest, StreamEndsAfterTheDeathOfANodeThatHasPutNothing) {
-  start_cluster(1);
-  // No holder of node 50 puts, so none requests its empty contribution.
-  for (Rank rank = 0; rank < kNodeCount; rank += 4) put_value(rank, kNodeBytes);
-  run_fence(all_ranks_);
-  kill_nodes(IndexSet({50, 51}));
-  cluster_->run_for(5s);
-  EXPECT_THAT(cluster_->get_phases(), testing::Contains("fence_1_replicated"));
-}
-
 TEST_F(StreamTest, OwnPauseDoesNotDelayTheSuspicionOfASilentPeer) {
   start_cluster(1, 0, 2);
   RequestMonitor monitor(cluster_->get_mesh(0).get_scheduler(), [] {});
@@ -320,15 +355,6 @@ TEST_F(StreamTest, OwnPauseDoesNotDelayTheSuspicionOfASilentPeer) {
   monitor.start_request(1);
   cluster_->run_for(300ms);
   EXPECT_TRUE(monitor.get_suspects().contains(1));
-}
-
-TEST_F(StreamTest, EndingRanksPauseTheBackgroundForALimitedTime) {
-  run_wireup(32);
-  for (Rank rank = 0; rank < 26; ++rank) {
-    cluster_->exit_rank(rank);
-    cluster_->run_for(500ms);
-  }
-  EXPECT_EQ(select_up_to_date_readers(1000), all_ranks_);
 }
 
 TEST_F(StreamTest, SlowFenceDoesNotDelayTheSuspicionOfASilentPeer) {
@@ -434,7 +460,7 @@ TEST_F(StreamTest, PopularRankIsSentOncePerLink) {
 TEST_F(StreamTest, OneBusyReaderRarelyWaits) {
   run_wireup(64);
   EXPECT_LT(count_sequential_misses(0), all_ranks_.size() / 64);
-  // The other nodes have not started the background transfer for it.
+  // The other nodes have not pulled the table for it.
   EXPECT_EQ(select_up_to_date_readers(64).size(), 64 * (kHolderCount + 1));
 }
 
@@ -443,7 +469,7 @@ TEST_F(StreamTest, ReadAheadPassesThroughGateways) {
   run_wireup(64);
   const TimePoint start_time = cluster_->get_scheduler().get_time();
   EXPECT_LT(count_sequential_misses(64), all_ranks_.size() / 32);
-  EXPECT_LT(cluster_->get_scheduler().get_time() - start_time, 900ms);  // before the background
+  EXPECT_LT(cluster_->get_scheduler().get_time() - start_time, 900ms);
 }
 
 TEST_F(StreamTest, DenseReadersReceiveTheTableAboutOnce) {
@@ -466,49 +492,13 @@ TEST_F(StreamTest, DenseReadersReceiveTheTableAboutOnce) {
   EXPECT_LT(total_bytes / kNodeCount, missing_bytes * 109 / 100);
 }
 
-TEST_F(StreamTest, BackgroundYieldsToMissesForALimitedTime) {
-  run_wireup(32);
-  for (Rank owner = 0; owner < 24; ++owner) {
-    IndexSet readers;  // that miss too rarely to buy the table
-    for (NodeIndex node = 0; node < kNodeCount; ++node) readers.insert(32 * node + owner);
-    expect_reads(readers, IndexSet::from_indexes({2 * owner}));
-    cluster_->run_for(350ms);
-    if (owner == 10) {
-      EXPECT_EQ(select_up_to_date_readers(1000).size(), 32 * kHolderCount);
-    }
-  }
-  EXPECT_EQ(select_up_to_date_readers(1000), all_ranks_);
-}
-
-TEST_F(StreamTest, BackgroundStartsNowhereWhileOneNodeHasMisses) {
-  run_wireup(8);
-  for (const Rank owner : {8, 10, 12, 14, 16, 18}) {
-    start_read((owner - 8) / 2, owner);
-    ASSERT_EQ(collect_success_count(500ms), 1U);
-  }
-  EXPECT_EQ(select_up_to_date_readers(300).size(), 8 * kHolderCount);
-  cluster_->run_for(1s);
-  EXPECT_EQ(select_up_to_date_readers(300), all_ranks_);
-}
-
-TEST_F(StreamTest, BackgroundYieldsToEndingRanks) {
-  run_wireup(2);
-  cluster_->run_for(900ms);
-  cluster_->exit_rank(0);
-  cluster_->run_for(900ms);
-  EXPECT_EQ(select_up_to_date_readers(50).size(), 2 * kHolderCount);
-  cluster_->run_for(900ms);
-  EXPECT_EQ(select_up_to_date_readers(50), all_ranks_);
-}
-
 TEST_F(StreamTest, SmallContributionsAreStreamedToo) {
   start_cluster(1);
   for (const Rank rank : all_ranks_.to_vector()) put_value(rank, 20'000);
   run_fence(all_ranks_);
   cluster_->run_for(500ms);
   EXPECT_EQ(select_up_to_date_readers(0).size(), kHolderCount);
-  cluster_->run_for(2s);
-  EXPECT_EQ(select_up_to_date_readers(0), all_ranks_);
+  expect_reads(all_ranks_, IndexSet({0, 4}));
 }
 
 TEST_F(StreamTest, LaterSmallFenceCostsABarrierAndItsValuesAreNotOverwritten) {
@@ -588,7 +578,7 @@ TEST_F(StreamTest, PrefetchLoadsOnlyWhatItNames) {
   EXPECT_TRUE(cluster_->get_reader(0).is_stale(131));
 }
 
-TEST_F(StreamTest, RandomReaderBuysTheTableForItsNodeAlone) {
+TEST_F(StreamTest, RandomReaderPullsTheTableForItsNodeAlone) {
   run_wireup(64);
   std::minstd_rand random(1);
   start_dependent_reads(0, 4000, [&] { return random() % all_ranks_.size(); });
@@ -597,14 +587,14 @@ TEST_F(StreamTest, RandomReaderBuysTheTableForItsNodeAlone) {
   EXPECT_EQ(select_up_to_date_readers(64).size(), 64 * (kHolderCount + 1));
 }
 
-TEST_F(StreamTest, JobWithFatalDeathsHasNoBackground) {
+TEST_F(StreamTest, JobWithFatalDeathsNeedsNoBackup) {
   start_cluster(1);
   for (const Rank rank : all_ranks_.to_vector()) {
     cluster_->get_participant(rank).skip_background(FenceCluster::kJobId);
     put_value(rank, kNodeBytes);
   }
   run_fence(all_ranks_);
-  cluster_->run_for(15s);
+  EXPECT_EQ(cluster_->get_backup().get_server().get_stored_bytes(), 0U);
   EXPECT_EQ(select_up_to_date_readers(0).size(), kHolderCount);
   expect_reads(all_ranks_, IndexSet({0, 4}));
 }
@@ -618,8 +608,6 @@ TEST_F(StreamTest, FetchIsReroutedWhenItsRelayOrHolderDies) {
   cluster_->run_for(100ms);
   kill_nodes(failed_nodes);
   EXPECT_EQ(collect_success_count(), all_ranks_.size());
-  cluster_->run_for(5s);
-  EXPECT_EQ(cluster_->get_max_record_count(), 1U);
 }
 
 TEST_F(StreamTest, FetchIsReroutedWhenGatewaysDie) {
@@ -639,7 +627,7 @@ TEST_F(StreamTest, FetchIsReroutedWhenGatewaysDie) {
   EXPECT_EQ(collect_success_count(), 3 * all_ranks_.size());
 }
 
-TEST_F(StreamTest, TableCompletesOnANodeWhoseGraphNeighboursHaveAllDied) {
+TEST_F(StreamTest, TableIsReadableOnANodeWhoseGraphNeighboursHaveAllDied) {
   // With no delay, the deaths race with the fence's decision.
   for (const Duration delay : {0ms, 500ms}) {
     start_cluster(1);
@@ -658,69 +646,106 @@ TEST_F(StreamTest, TableCompletesOnANodeWhoseGraphNeighboursHaveAllDied) {
     // Node 0 would have relayed the decision to node 1, which now gets the view first.
     ASSERT_TRUE(neighbours.contains(cluster_->get_mesh(1).get_control_parent()));
     kill_nodes(neighbours);
-    cluster_->run_for(5s);
-    EXPECT_THAT(cluster_->get_phases(), testing::Contains("fence_1_replicated"));
+    cluster_->run_for(100ms);
+    expect_reads(IndexSet({1, 2}), IndexSet({0, kNodeCount}));
   }
 }
 
-TEST_F(StreamTest, TableEntersEachMachineAboutOnceAfterADeath) {
-  nodes_per_machine_ = 8;
-  run_wireup(1);
-  const auto count_remote_bytes = [this] {
-    uint64_t byte_count = 0;
-    for (NodeIndex node = 0; node < kNodeCount; ++node) {
-      byte_count += cluster_->get_sent_traffic(node).remote_byte_count;
+// No death is declared, so the survivors avoid the silent nodes by themselves.
+TEST_F(StreamTest, SurvivorsOfAMassFailureReadEveryValue) {
+  constexpr uint32_t kLargeNodeCount = 256;
+  constexpr uint32_t kRanksPerNode = 2;
+  constexpr uint32_t kRankCount = kLargeNodeCount * kRanksPerNode;
+  const std::vector<std::function<bool(NodeIndex)>> failure_patterns{
+      [](NodeIndex node) { return node / (kLargeNodeCount / 4) == 1; },
+      [](NodeIndex node) { return node % 4 == 0; },
+      [](NodeIndex node) { return std::minstd_rand(node * node + 1)() / 7 % 4 != 0; },
+      [](NodeIndex node) { return node != 77; }};
+  for (size_t index = 0; index < 2 * failure_patterns.size(); ++index) {
+    nodes_per_machine_ = index % 2 == 0 ? 1 : 8;
+    start_cluster(kRanksPerNode, 0, kLargeNodeCount);
+    for (const Rank rank : all_ranks_.to_vector()) put_value(rank, 200);
+    run_fence(all_ranks_);
+    uint32_t reader_count = 0;
+    for (NodeIndex node = 0; node < kLargeNodeCount; ++node) {
+      if (failure_patterns[index / 2](node)) cluster_->silence_node(node);
     }
-    return byte_count;
-  };
-  // A whole machine, and a node of another, which renumbers that machine's gateways.
-  kill_nodes(IndexSet({8, 17}));
-  cluster_->run_for(500ms);  // restores the lost copies
-  ASSERT_THAT(cluster_->get_phases(), testing::Not(testing::Contains("fence_1_replicated")));
-  const uint64_t earlier_bytes = count_remote_bytes();
-  cluster_->run_for(5s);
-  EXPECT_THAT(cluster_->get_phases(), testing::Contains("fence_1_replicated"));
-  constexpr uint64_t kLiveMachineCount = 7;
-  EXPECT_LT(count_remote_bytes() - earlier_bytes, kLiveMachineCount * kNodeCount * kNodeBytes);
-  expect_reads(all_ranks_, IndexSet({0, kNodeCount}));
-  EXPECT_EQ(miss_count_, 0U);
-}
-
-TEST_F(StreamTest, RestoredCopiesOutliveAllOriginalHolders) {
-  run_wireup(1);
-  const IndexSet holders = select_up_to_date_readers(0);
-  for (const IndexRange range : {IndexRange{0, 32}, IndexRange{32, 64}}) {
-    kill_nodes(holders & IndexSet(range));
-    cluster_->run_for(200ms);
-    EXPECT_GE(select_up_to_date_readers(0).size(), kHolderCount);
+    for (NodeIndex node = 0; node < kLargeNodeCount; ++node) {
+      if (cluster_->is_silent(node)) continue;
+      ++reader_count;
+      // A permutation without a constant stride.
+      const auto step = std::make_shared<uint32_t>(0);
+      start_dependent_reads(node * kRanksPerNode, kRankCount, [=] {
+        const uint32_t count = (*step)++;
+        return (node + count * (count + 1) / 2) % kRankCount;
+      });
+    }
+    EXPECT_EQ(collect_success_count(10s), reader_count * kRankCount) << "case " << index;
+    EXPECT_THAT(cluster_->get_abort_reasons(), testing::IsEmpty());
   }
-  EXPECT_NE(select_up_to_date_readers(0), all_ranks_);
-  expect_reads(all_ranks_, IndexSet({0, kNodeCount}));
-  EXPECT_THAT(cluster_->get_abort_reasons(), testing::IsEmpty());
 }
 
-TEST_F(StreamTest, LossOfTheLastHolderEndsTheJob) {
+TEST_F(StreamTest, BackupServesTheValuesOfDeadHolders) {
+  for (const size_t store_limit_bytes : {size_t{0}, 30 * kNodeBytes}) {
+    run_wireup(1, store_limit_bytes);
+    kill_nodes(select_up_to_date_readers(0));
+    expect_reads(all_ranks_, IndexSet({0, 8}));
+    EXPECT_THAT(cluster_->get_abort_reasons(), testing::IsEmpty());
+  }
+}
+
+TEST_F(StreamTest, LossOfTheHoldersAndTheBackupEndsTheJobBeforeAGetFails) {
   run_wireup(1);
   kill_nodes(select_up_to_date_readers(0));
-  cluster_->run_for(200ms);
+  cluster_->get_backup().set_silent(true);
+  start_read(1, 0);
+  cluster_->run_for(BackupClient::kSilenceTimeout + 200ms);
   EXPECT_THAT(cluster_->get_abort_reasons(),
               testing::ElementsAre(testing::HasSubstr("values of node 0")));
+  EXPECT_THAT(read_counts_, testing::IsEmpty());
 }
 
-TEST_F(StreamTest, LossOfTheLastHolderEndsTheJobIfTheSubstitutesAreFull) {
-  run_wireup(1, kHolderCount * (kNodeBytes + 200));
-  const IndexSet holders = select_up_to_date_readers(0);
-  kill_nodes(holders & IndexSet({0, 32}));
-  cluster_->run_for(200ms);
-  EXPECT_THAT(cluster_->get_abort_reasons(), testing::IsEmpty());
-  for (const Rank reader : all_ranks_.to_vector()) start_read(reader, 0);
-  EXPECT_EQ(collect_success_count(), (all_ranks_ & holders).size());
-  EXPECT_EQ(read_counts_[Status::kLimitExceeded], (all_ranks_ - holders).size());
+TEST_F(StreamTest, FetchedValuesDoNotCountAgainstALaterFence) {
+  select_auto_mode(wire::FailurePolicy::Abort);
+  run_wireup(1, 2 * kNodeCount * (kNodeBytes + 200));
+  expect_reads(all_ranks_, IndexSet({0, 8}));
+  for (const Rank owner : all_ranks_.to_vector()) start_read(0, owner);
+  EXPECT_EQ(collect_success_count(1s), kNodeCount);
+  for (const Rank rank : all_ranks_.to_vector()) put_value(rank, kNodeBytes, "second");
+  run_fence(all_ranks_);
+  expect_reads(all_ranks_, all_ranks_, "second");
+}
 
-  kill_nodes(holders & all_ranks_);
-  cluster_->run_for(200ms);
-  EXPECT_THAT(cluster_->get_abort_reasons(),
-              testing::ElementsAre(testing::HasSubstr("values of node 0")));
+// The early copies, pushes and pulls of the first fence reach every store.
+TEST_F(StreamTest, RefusedFenceLeavesTheWholeLimitToLaterOnes) {
+  constexpr size_t kLimitBytes = kNodeCount * (kNodeBytes + 200);
+  for (const auto policy : {wire::FailurePolicy::Abort, wire::FailurePolicy::Continue}) {
+    for (const size_t refused_bytes : {5'000, 15'000, 60'000}) {
+      select_auto_mode(policy);
+      start_cluster(1, kLimitBytes + refused_bytes);
+      uint32_t refusal_count = 0;
+      const auto enter_fence = [&](Rank rank) {
+        cluster_->enter_fence(rank, all_ranks_, [&](Status status, const IndexSet&) {
+          refusal_count += status == Status::kLimitExceeded ? 1 : 0;
+        });
+      };
+      const IndexSet late_ranks({0, 3});
+      const IndexSet ranks = all_ranks_ - late_ranks;
+      for (const Rank rank : ranks.to_vector()) {
+        put_value(rank, refused_bytes, "refused");
+        enter_fence(rank);
+      }
+      for (const Rank rank : late_ranks.to_vector()) {
+        cluster_->run_for(1s);
+        put_value(rank, kLimitBytes * 2 / 5, "refused");
+        enter_fence(rank);
+      }
+      cluster_->run_for(1s);
+      ASSERT_EQ(refusal_count, kNodeCount);
+      for (const Rank rank : ranks.to_vector()) put_value(rank, kLimitBytes / ranks.size() - 200);
+      run_fence(ranks);
+    }
+  }
 }
 
 TEST_F(StreamTest, TableThatBarelyFitsIsReadableEverywhere) {

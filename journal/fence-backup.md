@@ -1,0 +1,49 @@
+# One complete copy on the launcher's host
+
+## Problem
+
+A streamed value had 16 copies until a background transfer completed the table. The loss of every fourth of 64 nodes just after the fence took all
+copies of some values, and ended the job (`stream_loses_values_with_all_holders`). So the default collected in every job that can outlive a death:
+524 GB at 2,000 x 64.
+
+A job may continue on one node, so no placement or code among the nodes suffices. The copy must be on every node, or on a host whose loss ends the
+job anyway.
+
+## Invariant
+
+A streamed fence of a job that can outlive a death succeeds only when the backup has every contribution. Nothing is repaired afterwards.
+
+The simulator's case `stream-mass-failure` checks it with the daemon's own `BackupServer` and `BackupClient`, and now also bounds every get by 10 s.
+
+## Choices
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who dials | Each node, 0.2 ms apart when the job is added. A listener drops the oldest of over 256 handshakes | The backup: it would need the root to tell it each run's nodes |
+| A mesh member, or links of its own | Links of its own. The node table is fixed, and an attached job's launcher comes later | The mesh's relays would carry values through the root |
+| Storage | A `JobStore` per run. A block that several fences carry is stored once, and the record parser and huge pages are shared | |
+| Pacing | The backup grants slices within a window of what arrived in the last 50 ms, at least 2 MiB | A fixed window: 2 MiB at the 50 ms that a loaded node takes to answer is 40 MB/s |
+| The backup is full or unreachable | The vote says so, and the root repeats its request without `can_stream`. The job's later fences collect at once | Deciding before the fence: memory and reachability can change |
+| The backup dies | Nothing, until a get needs it. Then the job ends with a message | Ending the job at once: 16 copies remain, and most jobs lose no node |
+| When a get uses it | All holders are dead or suspected, or the reader suspects four live nodes | At the first silence: false suspicions are common under load, and would all go to one host. Only after all 16 holders: each silent node costs 0.1 to 0.2 s, and a sequential reader meets thousands |
+
+The 16 holders stay, because the fetch routes are built on them. Their number now affects only speed.
+
+## Deleted
+
+Substitutes for dead holders, the votes for restored copies, resumption and completion, the background transfer with its pauses, the report's
+`fence_N_replicated`, and the queue in which a fence near the limit waited for earlier tables. Nine unit tests of these went with them.
+
+A stream now lasts as long as its job, so a node's 33rd streamed fence and later ones collect.
+
+## The default
+
+It still collects in a job that can outlive a death. Streaming takes 2.2 times as long when every rank reads 150 scattered peers (32.1 against 14.3 s at 2,000 x 64),
+and the best [design](not-landed/demand-sampling.md) so far 1.5 to 1.8 times with dense reads. The backup does not make a miss cheaper.
+
+## Leads for the next step
+
+- `may_need_backup` is the only switch: once it admits `auto`, the default streams with the backup.
+- A launch host behind a firewall that drops packets costs the first fence up to 8 s. `auto` should give up at the first failed dial.
+- `auto` reserves the whole table on every node, which 2.1 GB at 32 nodes per machine exceeds.
+- Every node has a link to the backup. Gateways could upload for their machine.

@@ -1,0 +1,260 @@
+#include "core/backup/backup_client.hpp"
+
+#include "core/backup/slice_frame.hpp"
+
+namespace banyan {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kSilenceCheckInterval = 250ms;
+// About the CPU time of a handshake at the backup, which drops them if over 256 are in progress.
+constexpr Duration kDialIntervalPerNode = 200us;
+constexpr Duration kMinRedialDelay = 50ms;
+constexpr uint32_t kMaxRedialDoublingCount = 4;
+
+Duration get_dial_offset(const Job& job, NodeIndex self) {
+  return kDialIntervalPerNode * job.map.get_job_node_index(self);
+}
+
+}  // namespace
+
+BackupClient::BackupClient(Scheduler& scheduler, Transport* transport, NodeIndex self,
+                           Callbacks callbacks)
+    : scheduler_(scheduler), transport_(transport), self_(self), callbacks_(std::move(callbacks)) {
+  dispatcher_.add_handler<wire::BackupGrantT>(std::bind_front(&BackupClient::handle_grant, this));
+  dispatcher_.add_handler<wire::BackupReceiptT>(
+      std::bind_front(&BackupClient::handle_receipt, this));
+  dispatcher_.add_handler<wire::RecordBatchT>(std::bind_front(&BackupClient::handle_batch, this));
+  dispatcher_.add_handler<wire::TransferChunkT>(std::bind_front(&BackupClient::handle_chunk, this));
+  if (transport_ != nullptr) transport_->set_handler(this);
+}
+
+BackupClient::~BackupClient() {
+  for (const auto& [link, job_id] : job_ids_) transport_->close_link(link);
+  if (transport_ != nullptr) transport_->set_handler(nullptr);
+}
+
+void BackupClient::add_job(const Job& job, const JobStore& store) {
+  if (job.spec.backup && transport_ != nullptr) {
+    sessions_.try_emplace(job.id, scheduler_, job, store);
+  }
+}
+
+void BackupClient::remove_job(JobId job_id) {
+  const auto entry = sessions_.extract(job_id);
+  const LinkId link = entry ? entry.mapped().link : 0;
+  if (link == 0) return;
+  transport_->send_frame(link, make_frame(wire::BackupReleaseT{.job_id = job_id}));
+  transport_->close_link(link);
+  job_ids_.erase(link);
+}
+
+void BackupClient::open_link(JobId job_id) {
+  const auto entry = sessions_.find(job_id);
+  if (entry != sessions_.end()) {
+    schedule_dial(entry->second, get_dial_offset(entry->second.job, self_));
+  }
+}
+
+bool BackupClient::can_upload(JobId job_id) const {
+  const auto entry = sessions_.find(job_id);
+  return entry != sessions_.end() && entry->second.can_upload;
+}
+
+bool BackupClient::can_read(JobId job_id) const {
+  const auto entry = sessions_.find(job_id);
+  return entry != sessions_.end() && entry->second.silence < kSilenceTimeout;
+}
+
+void BackupClient::start_upload(const FenceId& id, std::span<const StoredSlice> slices) {
+  if (!can_upload(id.job_id)) return;
+  Session& session = sessions_.at(id.job_id);
+  const UploadState state = slices.empty() ? UploadState::kStored : UploadState::kPending;
+  if (!session.upload_states.emplace(id, state).second || slices.empty()) return;
+  start_waiting(session);
+  size_t byte_count = 0;
+  for (const StoredSlice& stored : slices) byte_count += stored.slice.size();
+  Contribution& contribution = session.pending_uploads[id].contribution;
+  contribution = {{slices.begin(), slices.end()},
+                  static_cast<uint32_t>(slices.size()),
+                  static_cast<uint32_t>(byte_count / slices.size())};
+  if (session.link != 0) send_offer(session, id, contribution);
+}
+
+UploadState BackupClient::get_upload_state(const FenceId& id) const {
+  const auto session = sessions_.find(id.job_id);
+  if (session == sessions_.end()) return UploadState::kFailed;
+  const auto entry = session->second.upload_states.find(id);
+  return entry == session->second.upload_states.end() ? UploadState::kFailed : entry->second;
+}
+
+void BackupClient::erase_upload(const FenceId& id) {
+  const auto entry = sessions_.find(id.job_id);
+  if (entry == sessions_.end()) return;
+  entry->second.upload_states.erase(id);
+  entry->second.pending_uploads.erase(id);
+}
+
+void BackupClient::request_records(const FenceId& id, NodeIndex owner, Rank rank) {
+  add_request({id, rank, owner});
+}
+
+void BackupClient::request_contribution(const FenceId& id, NodeIndex owner) {
+  add_request({id, kAllRanks, owner});
+}
+
+// An equal request is sent again, because the caller may have dropped the start of its reply.
+void BackupClient::add_request(const Request& request) {
+  Session& session = sessions_.at(request.id.job_id);
+  start_waiting(session);
+  ++session.reply_counts[request];
+  if (session.link != 0) queue_request(session, request);
+}
+
+void BackupClient::queue_request(Session& session, const Request& request) {
+  wire::BackupRequestT& message = session.unsent_requests[request.id];
+  if (request.rank == kAllRanks) {
+    message.owners.push_back(request.owner);
+  } else {
+    message.ranks.emplace_back(request.owner, request.rank);
+  }
+  session.send_timer.start_unless_pending({}, [this, &session] {
+    for (auto& [id, unsent_message] : std::exchange(session.unsent_requests, {})) {
+      unsent_message.id = encode_fence_id(id);
+      transport_->send_frame(session.link, make_frame(unsent_message));
+    }
+  });
+}
+
+void BackupClient::send_offer(const Session& session, const FenceId& id,
+                              const Contribution& contribution) {
+  transport_->send_frame(
+      session.link, make_frame(wire::BackupOfferT{
+                        .id = encode_fence_id(id),
+                        .rank_count = session.job.map.get_rank_count(),
+                        .contribution = contribution.get_prefix(self_, contribution.slice_count)}));
+}
+
+void BackupClient::start_waiting(Session& session) {
+  if (!session.is_waiting()) session.silence = {};
+  session.silence_timer.start_unless_pending(kSilenceCheckInterval,
+                                             [this, &session] { check_silence(session); });
+  schedule_dial(session, {});
+}
+
+void BackupClient::check_silence(Session& session) {
+  if (!session.is_waiting()) return;
+  session.silence_timer.start(kSilenceCheckInterval, [this, &session] { check_silence(session); });
+  session.silence += kSilenceCheckInterval;
+  if (session.silence != kSilenceTimeout) return;
+  fail_uploads(session);
+  callbacks_.on_silent(session.job.id);
+}
+
+void BackupClient::record_progress(Session& session) {
+  session.silence = {};
+  session.failure_count = 0;
+}
+
+void BackupClient::fail_uploads(Session& session) const {
+  session.can_upload = false;
+  const auto uploads = std::exchange(session.pending_uploads, {});
+  for (const auto& [id, upload] : uploads) session.upload_states[id] = UploadState::kFailed;
+  for (const auto& [id, upload] : uploads) callbacks_.on_upload_ended(id);
+}
+
+void BackupClient::schedule_dial(Session& session, Duration delay) {
+  if (session.link != 0) return;
+  session.dial_timer.start_unless_pending(delay, [this, &session] { dial_backup(session); });
+}
+
+void BackupClient::dial_backup(Session& session) {
+  const wire::BackupLocationT& location = *session.job.spec.backup;
+  session.link = transport_->open_link(*location.endpoint, location.incarnation);
+  job_ids_.emplace(session.link, session.job.id);
+  for (const auto& [id, upload] : session.pending_uploads) {
+    send_offer(session, id, upload.contribution);
+  }
+  for (auto& [request, reply_count] : session.reply_counts) {
+    reply_count = 1;
+    queue_request(session, request);
+  }
+}
+
+void BackupClient::on_link_closed(LinkId link, CloseReason reason, const std::string& /*detail*/) {
+  const auto entry = job_ids_.extract(link);
+  if (!entry) return;
+  Session& session = sessions_.at(entry.mapped());
+  session.link = 0;
+  session.unsent_requests.clear();
+  if (reason == CloseReason::kRefused) fail_uploads(session);
+  if (!session.is_waiting()) return;
+  const Duration delay =
+      kMinRedialDelay * (1 << std::min(session.failure_count++, kMaxRedialDoublingCount));
+  schedule_dial(session, delay + get_dial_offset(session.job, self_) % delay);
+}
+
+void BackupClient::on_frame(LinkId link, const Frame& frame) {
+  const auto entry = job_ids_.find(link);
+  if (entry != job_ids_.end()) dispatcher_.dispatch_frame(sessions_.at(entry->second), frame);
+}
+
+// A grant that a new link repeats is no progress: that link may again lose all large segments.
+void BackupClient::handle_grant(Session& session, const wire::BackupGrantT& grant) {
+  const FenceId id = decode_fence_id(grant.id);
+  const auto entry = session.pending_uploads.find(id);
+  if (entry == session.pending_uploads.end()) return;
+  auto& [contribution, granted_count] = entry->second;
+  const uint32_t end = std::min(grant.slices.end(), contribution.slice_count);
+  if (end == 0 || end > granted_count) record_progress(session);
+  granted_count = std::max(granted_count, end);
+  for (uint32_t index = grant.slices.first(); index < end; ++index) {
+    transport_->send_frame(session.link,
+                           make_slice_frame(session.store, id, self_, contribution, index));
+  }
+}
+
+void BackupClient::handle_receipt(Session& session, const wire::BackupReceiptT& receipt) {
+  const FenceId id = decode_fence_id(receipt.id);
+  record_progress(session);
+  if (!receipt.is_stored) {
+    fail_uploads(session);
+  } else if (session.pending_uploads.erase(id) > 0) {
+    session.upload_states[id] = UploadState::kStored;
+    callbacks_.on_upload_ended(id);
+  }
+}
+
+void BackupClient::handle_batch(Session& session, const wire::RecordBatchT& batch,
+                                const Frame& frame) const {
+  record_progress(session);
+  const JobMap& map = session.job.map;
+  for (const wire::RecordPiece& piece : batch.pieces) {
+    if (piece.offset() + piece.size() == piece.total_size() &&
+        piece.rank() < map.get_rank_count()) {
+      count_reply(session, {decode_fence_id(batch.id), piece.rank(), map.get_node(piece.rank())});
+    }
+  }
+  callbacks_.on_reply(frame);
+}
+
+void BackupClient::handle_chunk(Session& session, const wire::TransferChunkT& chunk,
+                                const Frame& frame) const {
+  record_progress(session);
+  for (const wire::ContributionPrefix& prefix : chunk.prefixes) {
+    if (prefix.held_count() == prefix.slice_count()) {
+      count_reply(session, {decode_fence_id(chunk.id), kAllRanks, prefix.owner()});
+    }
+  }
+  callbacks_.on_reply(frame);
+}
+
+void BackupClient::count_reply(Session& session, const Request& request) {
+  const auto entry = session.reply_counts.find(request);
+  if (entry != session.reply_counts.end() && --entry->second == 0) {
+    session.reply_counts.erase(entry);
+  }
+}
+
+}  // namespace banyan

@@ -1,0 +1,69 @@
+// A BackupServer and the links to it, for the nodes of a SimulatedMeshCluster.
+#pragma once
+
+#include <list>
+
+#include "core/backup/backup_server.hpp"
+#include "support/heap_segment.hpp"
+
+namespace banyan::test {
+
+class SimulatedBackup {
+ public:
+  SimulatedBackup(Scheduler& scheduler, size_t limit_bytes)
+      : server_end_(*this, scheduler),
+        server_(scheduler, server_end_, create_heap_segment, limit_bytes) {}
+
+  // The transport of a node that runs on `scheduler`.
+  Transport& add_transport(Scheduler& scheduler) { return ends_.emplace_back(*this, scheduler); }
+  const BackupServer& get_server() const { return server_; }
+  uint64_t get_sent_bytes() const { return server_end_.sent_bytes; }
+  // Drops every frame from now on, or no further one.
+  void set_silent(bool is_silent) { is_silent_ = is_silent; }
+  // Also loses the frames in flight.
+  void reset_links() {
+    for (const auto& [link, node_end] : std::exchange(node_ends_, {})) {
+      for (End* end : {node_end, &server_end_}) {
+        end->scheduler.schedule_task(kDelay, [end, link = link] {
+          end->handler->on_link_closed(link, CloseReason::kReset, {});
+        });
+      }
+    }
+  }
+
+ private:
+  static constexpr Duration kDelay{500};
+
+  struct End : Transport {
+    End(SimulatedBackup& backup, Scheduler& scheduler) : backup(backup), scheduler(scheduler) {}
+
+    void set_handler(LinkHandler* new_handler) override { handler = new_handler; }
+    LinkId open_link(const Endpoint& /*endpoint*/, uint64_t /*incarnation*/) override {
+      backup.node_ends_[++backup.last_link_] = this;
+      return backup.last_link_;
+    }
+    void close_link(LinkId /*link*/) override {}
+    void send_frame(LinkId link, Frame frame) override {
+      if (backup.is_silent_ || !backup.node_ends_.contains(link)) return;
+      sent_bytes += get_encoded_size(frame);
+      End* peer = this == &backup.server_end_ ? backup.node_ends_.at(link) : &backup.server_end_;
+      peer->scheduler.schedule_task(kDelay, [peer, link, frame = std::move(frame)] {
+        if (peer->backup.node_ends_.contains(link)) peer->handler->on_frame(link, frame);
+      });
+    }
+
+    SimulatedBackup& backup;
+    Scheduler& scheduler;
+    LinkHandler* handler = nullptr;
+    uint64_t sent_bytes = 0;
+  };
+
+  End server_end_;
+  BackupServer server_;
+  std::list<End> ends_;
+  std::map<LinkId, End*> node_ends_;  // of the open links
+  LinkId last_link_ = 0;
+  bool is_silent_ = false;
+};
+
+}  // namespace banyan::test

@@ -1,0 +1,144 @@
+"""The process on the launcher's host that holds a complete copy of each streamed table."""
+
+import fcntl
+import json
+import signal
+
+import psutil
+import pytest
+from harness import BANYAN_BENCH, BUILD_DIRECTORY, ResidentTree, wait_until
+from test_store_limit import make_cgroup_prefix
+
+GATED_READER = BUILD_DIRECTORY / "tests/programs/gated_reader"
+NODE_COUNT = 32
+VALUE_SIZE = 100_000
+# These include all 16 holders of half of the values.
+LOST_NODES = range(1, NODE_COUNT, 2)
+JOB_OPTIONS = ("--ppn", 1, "--fence-data", "stream", "--on-failure", "continue")
+COLD_OPTIONS = ("--local-nodes", NODE_COUNT, *JOB_OPTIONS)
+
+
+@pytest.fixture
+def gate(tmp_path):
+    """The ranks read once this file is closed."""
+    with (tmp_path / "gate").open("w") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        yield file
+
+
+def make_command(gate):
+    return (GATED_READER, VALUE_SIZE, NODE_COUNT, gate.name)
+
+
+def find_backups(job):
+    job.wait_for_output("fenced", NODE_COUNT)
+    return [child for child in job.find_launcher().children() if child.name() == "banyan-backup"]
+
+
+def kill_lost_nodes(read_stdout):
+    wait_until(lambda: read_stdout().count("\n") == NODE_COUNT, "the ranks have passed the fence")
+    rows = [line.split() for line in read_stdout().splitlines()]
+    daemons = [psutil.Process(int(pid)) for _, rank, pid in rows if int(rank) in LOST_NODES]
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        for daemon in daemons:
+            daemon.send_signal(signal_number)
+    psutil.wait_procs(daemons, timeout=10)
+
+
+def check_survivors_read_every_value(read_stdout, gate):
+    kill_lost_nodes(read_stdout)
+    gate.close()
+    prefixes = [f"read {rank} " for rank in range(NODE_COUNT) if rank not in LOST_NODES]
+    wait_until(
+        lambda: all(prefix in read_stdout() for prefix in prefixes),
+        "the survivors have read every value",
+        timeout_s=10,
+    )
+
+
+def terminate_job(job):
+    job.process.terminate()
+    job.wait_for_exit()
+
+
+@pytest.mark.parametrize("is_detached", [False, True], ids=["attached", "detached"])
+def test_job_of_a_resident_tree_outlives_all_holders(banyan, tmp_path, gate, is_detached):
+    # The job loses half of its nodes, but the tree keeps its majority.
+    with ResidentTree(banyan, tmp_path, "--local-nodes", NODE_COUNT + 4) as tree:
+        options = ("--nodes", NODE_COUNT, *JOB_OPTIONS)
+        if is_detached:
+            output_path = tmp_path / "output"
+            tree.start_detached_job(*options, "--output", output_path, *make_command(gate))
+            check_survivors_read_every_value(output_path.read_text, gate)
+            return
+        job = tree.start_command("run", *options, *make_command(gate))
+        (backup,) = find_backups(job)
+        check_survivors_read_every_value(job.read_stdout, gate)
+        terminate_job(job)
+        assert not backup.is_running()
+
+
+def test_fence_collects_if_the_launch_host_lacks_the_memory(banyan, gate):
+    job = banyan.start_job(
+        *(*COLD_OPTIONS, "--store-limit=16MiB", *make_command(gate)),
+        prefix=make_cgroup_prefix(2 * NODE_COUNT * VALUE_SIZE),  # the backup gets a third
+    )
+    (backup,) = find_backups(job)
+    backup.kill()
+    check_survivors_read_every_value(job.read_stdout, gate)
+    terminate_job(job)
+
+
+def test_loss_of_the_backup_alone_ends_no_job(banyan, gate):
+    job = banyan.start_job(*COLD_OPTIONS, *make_command(gate))
+    (backup,) = find_backups(job)
+    backup.kill()
+    gate.close()
+    job.wait_for_output("read", NODE_COUNT)
+    terminate_job(job)
+
+
+def test_loss_of_the_backup_and_all_holders_ends_the_job_before_a_get_fails(banyan, gate):
+    job = banyan.start_job(*COLD_OPTIONS, *make_command(gate))
+    (backup,) = find_backups(job)
+    backup.suspend()
+    kill_lost_nodes(job.read_stdout)
+    gate.close()
+    result = job.wait_for_exit(30)
+    result.assert_failure(125, "every copy of the values of node", "backup")
+    assert not any(f"error {rank} " in result.stdout for rank in range(0, NODE_COUNT, 2))
+
+
+def test_backup_ends_with_a_killed_launcher(banyan, gate):
+    job = banyan.start_job(*COLD_OPTIONS, *make_command(gate))
+    (backup,) = find_backups(job)
+    job.process.kill()
+    job.wait_for_exit()
+    assert psutil.wait_procs([backup], timeout=10)[1] == []
+
+
+def test_job_that_any_death_ends_has_no_backup(banyan, gate):
+    job = banyan.start_job(
+        *("--local-nodes", NODE_COUNT, "--ppn=1", "--fence-data=stream", "--on-failure=abort"),
+        *make_command(gate),
+    )
+    assert find_backups(job) == []
+    terminate_job(job)
+
+
+def test_backup_takes_no_port_that_the_tree_needs(banyan, network):
+    banyan.run_job(
+        *(*COLD_OPTIONS, "--port-range", f"20000-{20000 + NODE_COUNT}", BANYAN_BENCH, "wireup"),
+        *("--pattern", "all"),
+        prefix=network.launch_host.prefix,
+    ).assert_success()
+
+
+def test_no_value_passes_the_root(banyan, tmp_path):
+    report_path = tmp_path / "report.json"
+    value_size = 1 << 20
+    banyan.run_job(
+        *(*COLD_OPTIONS, "--report", report_path, BANYAN_BENCH, "wireup"),
+        *("--pattern", "sparse", "--value-size", value_size),
+    ).assert_success()
+    assert json.loads(report_path.read_text())["root"]["bytes_received"] < value_size

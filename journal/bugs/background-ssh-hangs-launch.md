@@ -5,6 +5,6 @@ With OpenSSH 9.2, `ForkAfterAuthentication yes` alone works, and `StdinNull yes`
 
 **Cause.** `-f` acts as both. The daemon gets no ticket, but ssh has already exited with status 0, which means a started daemon.
 
-**Open.** No fix was attempted. Waiting for the end of ssh's stderr is no remedy, because a control master keeps it open.
+**Fixed** by [a check of the unread ticket](../other-launchers-settings.md). Waiting for the end of ssh's stderr is no remedy, because a control master keeps it open.
 
 **Test.** `background_ssh_hangs_launch`.

@@ -1,4 +1,4 @@
-# Open: a changed rerun has another size, and a cyclic one other ranks per node
+# A changed rerun has another size, and a cyclic one other ranks per node
 
 - **Found** as the remainder of [an earlier bug](rerun-member-has-other-size.md), and as a lead. After a node's death, a rerun with another argument
   had 3 ranks instead of 4. With a cyclic placement, a member that had filled one node was spread over all nodes.
@@ -10,4 +10,4 @@
 - **Why it was undone.** Recording the inherited size would keep a command's parts equal, but its first part would still take an unrelated ensemble's size.
   The tree cannot distinguish a changed rerun from a part of a new ensemble.
 - **Not affected.** Programs with their own placement options: `resolve_program_counts` takes their size from the command alone.
-- **Tests.** `queue/changed_rerun_has_other_size`, expected to fail. `connectors/other_ensemble_resizes_members` must pass.
+- **Tests.** `queue/changed_rerun_has_other_size`, which passes since [such a rerun needs `-n`](../other-launchers-settings.md). `connectors/other_ensemble_resizes_members` must pass.

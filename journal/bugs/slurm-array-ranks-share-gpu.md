@@ -4,6 +4,6 @@ The independent tester of the connectors' fixes found it.
 
 **Probable cause.** That task's job id is the array's, so `scontrol` lists all tasks, and their totals disagree with the allocation.
 
-**Open.** There was no time for an attempt.
+**Fixed** by [the rule for its family](../other-launchers-settings.md).
 
-**Test.** `slurm_array_ranks_share_gpu`, an expected failure.
+**Test.** `slurm_array_ranks_share_gpu`.

@@ -4,4 +4,4 @@ The independent tester of the operator's tools found it. `SLURM_NTASKS=3` gave 3
 
 **Probable cause.** `run_on_resident_tree` applies neither the allocation nor its CPU counts.
 
-**Open.** There was no time for an attempt. It has no test.
+**Fixed** by [the rule for its family](../other-launchers-settings.md).

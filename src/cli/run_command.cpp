@@ -6,7 +6,9 @@
 #include <system_error>
 
 #include "cli/hosts/allocation.hpp"
+#include "cli/hosts/slot_claims.hpp"
 #include "cli/launch/cold_launch.hpp"
+#include "cli/parsing/program_counts.hpp"
 #include "cli/request/broadcast_files.hpp"
 #include "cli/request/required_paths.hpp"
 #include "cli/resident/event_log.hpp"
@@ -38,14 +40,6 @@ void add_tree(const TreeRequest& request, const Placement& placement, LaunchPlan
   if (placement.spare_hosts.empty()) return;
   plan.tree.options->spare_node_count = placement.spare_hosts.size();
   plan.tree.options->required_paths = list_required_paths(plan.jobs, plan.tree);
-}
-
-uint32_t get_min_cpus_per_rank(const JobRequest& job) {
-  uint32_t count = UINT32_MAX;
-  for (const ProgramRequest& program : job.programs) {
-    count = std::min(count, job.get_cpus_per_rank(program));
-  }
-  return count;
 }
 
 // The root of a cold launch opens the file by itself.
@@ -147,11 +141,20 @@ int run_on_resident_tree(RunRequest& request, std::optional<TerminationDeferral>
                   check_interruption);
   request.placement.excluded_hosts =
       set_host_aliases(request.placement.excluded_hosts, tree.get_description().launch_host);
+  HostList hosts = list_tree_hosts(tree.get_description());
+  resolve_job_size(request, hosts);
+  // A heterogeneous Slurm job gives a single program its first component.
+  for (const Host& host : hosts) {
+    if (!request.tree.hosts.empty() && !contains_host(request.tree.hosts, host.name)) {
+      request.placement.excluded_hosts.push_back(host);
+    }
+  }
   const std::optional<uint64_t> command_hash = hash_ensemble_command(request);
   if (command_hash && !request.placement.member_indexes.empty()) {
-    request.placement.rank_count = fetch_ensemble_rank_count(tree, *command_hash);
+    request.placement.rank_count =
+        fetch_ensemble_rank_count(tree, *command_hash, request.placement);
   }
-  const Placement placement = place_on_live_nodes(tree.get_description(), request.placement);
+  const Placement placement = place_on_live_nodes(tree.get_description(), hosts, request.placement);
   LaunchPlan plan = plan_jobs(request, placement);
   plan.root_host = tree.get_description().root_host;
   plan.tree.hosts = tree.get_description().hosts;
@@ -171,14 +174,33 @@ int run_on_resident_tree(RunRequest& request, std::optional<TerminationDeferral>
                       [&] { return run_warm_launch(plan, tree, options); });
 }
 
+// The id of the Slurm job, if the launch may take any of its slots. A rank's are already taken.
+std::optional<std::string> find_job_with_shared_slots(const RunRequest& request) {
+  const std::vector<std::string> environment = os::get_environment();
+  const auto job_id = os::find_variable(environment, "SLURM_JOB_ID");
+  const auto names_hosts = [](const auto& program) { return !program.request.hosts.empty(); };
+  if (!job_id || request.is_dry_run || !request.tree.hosts.empty() ||
+      request.tree.nodes_per_host > 1 ||
+      std::ranges::any_of(request.placement.programs, names_hosts) ||
+      os::find_variable(environment, "SLURM_OVERLAP") ||
+      os::find_variable(environment, "BANYAN_SLURM_JOB_ID") == job_id) {
+    return std::nullopt;
+  }
+  return std::string(*job_id);
+}
+
 int run_on_new_tree(RunRequest& request, std::optional<TerminationDeferral>& deferral,
                     const EntryPoints& entry_points) {
-  apply_allocation(request.tree, get_min_cpus_per_rank(request.job));
+  const std::optional<std::string> slurm_job_id = find_job_with_shared_slots(request);
+  apply_allocation(request.tree, request.job.get_min_cpus_per_rank());
   if (!request.placement.cpu_demands.empty()) {
     add_cpu_counts(os::get_environment(), request.tree.hosts);
   }
+  const HostList hosts = add_program_hosts(request.tree, request.placement);
+  std::optional<SlotClaims> claims;
+  if (slurm_job_id && request.tree.has_slurm_hosts) claims.emplace(*slurm_job_id, hosts);
   const Placement placement =
-      place_ranks(add_program_hosts(request.tree, request.placement), request.placement);
+      claims ? claims->place_ranks(request.placement) : place_ranks(hosts, request.placement);
   LaunchPlan plan = plan_jobs(request, placement);
   add_tree(request.tree, placement, plan);
   if (!request.job.inherits_environment) {

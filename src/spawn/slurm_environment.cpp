@@ -4,6 +4,7 @@
 #include <array>
 
 #include "os/process/environment.hpp"
+#include "spawn/step_variables.hpp"
 
 namespace banyan::spawn {
 namespace {
@@ -24,7 +25,7 @@ constexpr auto kTaskInputPatterns = std::to_array<std::string_view>({
     // The program, its streams and its lifetime.
     "SLURM_BCAST*", "SLURM_SEND_LIBS", "SLURM_SRUN_MULTI", "SLURM_LABELIO", "SLURM_UNBUFFEREDIO",
     "SLURM_STD*", "SRUN_INPUT", "SRUN_OUTPUT", "SRUN_ERROR", "SLURM_TIMELIMIT*",
-    "SLURM_OOM_KILL_STEP",
+    "SLURM_OOM_KILL_STEP", "SLURM_TASK_PROLOG",
     // srun refuses it beside --quiet.
     "SLURM_DEBUG"});
 
@@ -72,7 +73,8 @@ std::vector<std::string> make_srun_environment(std::vector<std::string> environm
     return is_of_component && is_task_gpu_request(entry);
   });
   std::erase_if(environment, [](std::string_view entry) {
-    return os::match_variable_name(os::get_variable_name(entry), kTaskInputPatterns);
+    const std::string_view name = os::get_variable_name(entry);
+    return os::match_variable_name(name, kTaskInputPatterns) || is_step_identity_variable(name);
   });
   if (!has_task_gpus) return environment;
   // A step that requests no GPU inherits the job's request. Slurm does not apply a per-socket

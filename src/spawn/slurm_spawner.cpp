@@ -31,8 +31,10 @@ constexpr std::chrono::milliseconds kDiagnosisStallTimeout{5000};
 constexpr std::chrono::milliseconds kSilenceTimeout{3000};
 // An unresponsive slurmctld makes all steps silent.
 constexpr size_t kMaxStepCountForHalving = 32;
-// Ends the tasks of a replaced step, whose stdin stays open after its srun is killed.
-constexpr std::chrono::seconds kTicketTimeout{60};
+// Ends the tasks of a stalled step that nothing has cancelled, within the 30 s for stray processes.
+constexpr std::chrono::seconds kTicketTimeout{20};
+// A step is split this long after its first announcement, before that task reaches kTicketTimeout.
+constexpr std::chrono::seconds kMaxAnnouncementDuration{15};
 constexpr std::chrono::seconds kNodeQueryTimeout{5};
 // Writes the job's current nodes to stderr, one per line. SLURM_JOB_NODELIST is never updated, and
 // squeue would apply the filters in the user's SQUEUE_* variables.
@@ -239,7 +241,10 @@ void SlurmSpawner::handle_node_list(Step& step, const std::string& failure) {
 void SlurmSpawner::handle_stderr_line(Step& step, std::string_view line) {
   if (const size_t offset = line.find(kAnnouncementPrefix); offset != std::string_view::npos) {
     step.silent_hosts.erase(std::string(line.substr(offset + kAnnouncementPrefix.size())));
-    step.stall_timer.start(tolerates_failures(step.spec) ? kStallTimeout : kDiagnosisStallTimeout,
+    const TimePoint now = scheduler_.get_time();
+    if (!step.split_deadline) step.split_deadline = now + kMaxAnnouncementDuration;
+    const Duration timeout = tolerates_failures(step.spec) ? kStallTimeout : kDiagnosisStallTimeout;
+    step.stall_timer.start(std::clamp<Duration>(*step.split_deadline - now, {}, timeout),
                            [this, &step] { split_step(step); });
     return;
   }

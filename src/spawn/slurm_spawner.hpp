@@ -46,6 +46,7 @@ class SlurmSpawner final : public Spawner {
     std::set<std::string> silent_hosts;
     size_t host_count;
     Timer stall_timer;
+    std::optional<TimePoint> split_deadline;
     bool is_replaced = false;  // or cancelled: its events are ignored
     std::optional<Starter> srun;
     std::optional<Starter> node_query;

@@ -12,7 +12,6 @@ namespace {
 constexpr uint32_t kMaxAttemptCount = 10;
 // The delay before a retry is uniform up to this interval times the number of attempts so far.
 constexpr Duration kRetryInterval = std::chrono::milliseconds(200);
-constexpr Duration kMaxDropDuration = std::chrono::seconds(1);
 
 // ssh joins its arguments and passes them to the remote user's shell.
 std::string quote_for_shell(const std::string& word) {
@@ -79,7 +78,8 @@ std::vector<std::string> SshSpawner::make_ssh_command(const Spawn& spawn) const 
   command.insert(command.end(), {"-oBatchMode=yes", "-T", "-x"});
   // A firewall that drops ssh between compute nodes must leave time for the fallback to the root.
   if (own_host_) command.emplace_back("-oConnectTimeout=5");
-  if (spawn.is_verbose) command.emplace_back("-v");  // overrides an earlier -q
+  // Only this overrides -q, with which a dropped connection looks like a refused login.
+  command.emplace_back("-v");
   command.insert(command.end(), {"--", ticket.host});
   std::ranges::transform(make_daemon_command(ticket.options->daemon_path),
                          std::back_inserter(command), quote_for_shell);
@@ -88,20 +88,12 @@ std::vector<std::string> SshSpawner::make_ssh_command(const Spawn& spawn) const 
 
 void SshSpawner::start_attempt(Spawn& spawn) {
   ++spawn.attempt_count;
-  spawn.attempt_start_time = scheduler_.get_time();
   spawn.starter.emplace(
       context_, make_ssh_command(spawn), spawn.ticket,
       [this, &spawn](const std::string& failure) { finish_attempt(spawn, failure); });
 }
 
 void SshSpawner::finish_attempt(Spawn& spawn, const std::string& failure) {
-  // With -q or LogLevel QUIET, ssh gives no cause. A drop is quick, unlike a connection's timeout.
-  if (failure.ends_with(" exited with status 255") &&
-      scheduler_.get_time() - spawn.attempt_start_time < kMaxDropDuration &&
-      !std::exchange(spawn.is_verbose, true)) {
-    spawn.timer.start(Duration::zero(), [this, &spawn] { start_attempt(spawn); });
-    return;
-  }
   if (is_dropped_connection(failure) && spawn.attempt_count < kMaxAttemptCount) {
     const Duration max_delay = kRetryInterval * spawn.attempt_count;
     spawn.timer.start(Duration(os::generate_random_id() % max_delay.count()),

@@ -23,8 +23,6 @@ class SshSpawner final : public Spawner {
     wire::TicketT ticket;
     FailureHandler on_failure;
     uint32_t attempt_count = 0;
-    TimePoint attempt_start_time;
-    bool is_verbose = false;
     std::optional<Starter> starter;
     Timer timer;
   };

@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
 #include <asio/write.hpp>
 #include <csignal>
 #include <deque>
@@ -22,9 +24,16 @@ namespace banyan::spawn {
 namespace {
 
 // Only the end of stderr is reported, because a banner may precede the error.
-constexpr size_t kMaxStderrSize = 1024;
+constexpr size_t kMaxStderrSize = 8192;
+constexpr size_t kMaxReportedSize = 1024;
 constexpr size_t kMaxStderrLineCount = 3;
 constexpr size_t kPipeCapacity = 65536;
+// The lines that ssh -v adds.
+constexpr auto kLogPrefixes = std::to_array<std::string_view>(
+    {"debug1: ", "OpenSSH_", "Authenticated to ", "Transferred: ", "Bytes per second: "});
+// With ForkAfterAuthentication, ssh's child reads stdin after ssh has exited.
+constexpr std::chrono::milliseconds kUnreadTicketTimeout{3000};
+constexpr std::chrono::milliseconds kTicketPollInterval{20};
 
 std::string join_last_lines(const std::string& text) {
   std::deque<std::string> lines;
@@ -32,10 +41,12 @@ std::string join_last_lines(const std::string& text) {
   for (std::string line; std::getline(stream, line);) {
     std::ranges::replace(line, '\t', ' ');
     std::erase_if(line, [](unsigned char character) { return std::iscntrl(character) != 0; });
-    if (!line.empty()) lines.push_back(line);
+    const auto is_prefix = [&](std::string_view prefix) { return line.starts_with(prefix); };
+    if (!line.empty() && std::ranges::none_of(kLogPrefixes, is_prefix)) lines.push_back(line);
     if (lines.size() > kMaxStderrLineCount) lines.pop_front();
   }
-  return fmt::format("{}", fmt::join(lines, "; "));
+  const std::string joined = fmt::format("{}", fmt::join(lines, "; "));
+  return joined.substr(joined.size() - std::min(joined.size(), kMaxReportedSize));
 }
 
 // Kills a process group when this process dies. PR_SET_PDEATHSIG reaches only the direct child, not
@@ -70,8 +81,10 @@ class Starter::State : public std::enable_shared_from_this<State> {
       : exit_descriptor_(context),
         ticket_pipe_(context),
         stderr_pipe_(context),
+        ticket_timer_(context),
         on_exit_(std::move(on_exit)),
         on_stderr_line_(std::move(on_stderr_line)),
+        requires_read_ticket_(!on_stderr_line_),
         is_detachable_(is_detachable) {}
 
   void start_process(std::vector<std::string> command, std::vector<std::string> environment,
@@ -114,7 +127,7 @@ class Starter::State : public std::enable_shared_from_this<State> {
   }
 
  private:
-  // The read end stays open meanwhile, so that an early exit of the process raises no SIGPIPE.
+  // The read end stays open, so that an early exit of the process raises no SIGPIPE.
   void write_ticket(const Frame& ticket) {
     const Bytes bytes = encode_frame(ticket);
     os::Pipe pipe = os::create_pipe();
@@ -123,7 +136,7 @@ class Starter::State : public std::enable_shared_from_this<State> {
     asio::async_write(ticket_pipe_, asio::buffer(bytes.data(), bytes.size()),
                       [self = shared_from_this(), bytes](asio::error_code, size_t) {
                         self->ticket_pipe_.close();
-                        self->ticket_read_end_.reset();
+                        if (!self->requires_read_ticket_) self->ticket_read_end_.reset();
                       });
   }
 
@@ -199,7 +212,7 @@ class Starter::State : public std::enable_shared_from_this<State> {
     death_signal_.reset();
     const os::ProcessExit exit = process_->wait_for_exit();
     if (exit.signal_number == 0 && exit.exit_code == 0) {
-      report_exit({});
+      wait_until_ticket_is_read(kUnreadTicketTimeout);
       return;
     }
     std::string failure =
@@ -210,6 +223,22 @@ class Starter::State : public std::enable_shared_from_this<State> {
       failure += ": " + lines;
     }
     report_exit(failure);
+  }
+
+  void wait_until_ticket_is_read(std::chrono::milliseconds timeout) {
+    int unread_size = 0;
+    if (requires_read_ticket_ && on_exit_) ::ioctl(ticket_read_end_.get(), FIONREAD, &unread_size);
+    if (unread_size == 0) {
+      report_exit({});
+    } else if (timeout.count() <= 0) {
+      report_exit(fmt::format(
+          "{} exited with status 0, but has not forwarded its stdin, as with ssh -f", program_));
+    } else {
+      ticket_timer_.expires_after(kTicketPollInterval);
+      ticket_timer_.async_wait([self = shared_from_this(), timeout](asio::error_code error) {
+        if (!error) self->wait_until_ticket_is_read(timeout - kTicketPollInterval);
+      });
+    }
   }
 
   void report_exit(const std::string& failure) {
@@ -223,9 +252,11 @@ class Starter::State : public std::enable_shared_from_this<State> {
   os::FileDescriptor ticket_read_end_;
   asio::posix::stream_descriptor ticket_pipe_;
   asio::posix::stream_descriptor stderr_pipe_;
+  asio::steady_timer ticket_timer_;
   std::string stderr_text_;
   Completion on_exit_;
   LineHandler on_stderr_line_;
+  bool requires_read_ticket_;
   bool is_detachable_;
   bool is_detached_ = false;
 };

@@ -16,6 +16,7 @@ namespace banyan::spawn {
 class Starter {
  public:
   // `failure` is one line with the status and the end of stderr, or empty for exit status 0.
+  // Without a LineHandler, it is also a failure if no process reads the ticket.
   using Completion = std::function<void(const std::string& failure)>;
   using LineHandler = std::function<void(std::string_view line)>;
 

@@ -1,22 +1,16 @@
 #include "cli/hosts/allocation.hpp"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <array>
-#include <chrono>
-#include <csignal>
 #include <map>
-#include <sstream>
 
+#include "cli/hosts/slurm_gpus.hpp"
 #include "cli/text/host_pattern.hpp"
 #include "cli/text/text_file.hpp"
 #include "cli/text/usage_error.hpp"
 #include "cli/text/value_parsers.hpp"
 #include "core/base/types.hpp"
-#include "os/io/io.hpp"
 #include "os/process/environment.hpp"
-#include "os/process/process.hpp"
 
 namespace banyan::cli {
 namespace {
@@ -108,86 +102,38 @@ void limit_slots_to_cpus(std::span<const std::string> environment, const std::st
                  [&](const std::string& value) { limit_slot_counts(value, cpus_per_rank, hosts); });
 }
 
-// The output of scontrol for the enclosing job, or an empty string after a timeout. Throws if
-// scontrol cannot be executed.
-std::string query_job_details(std::span<const std::string> environment) {
-  constexpr std::chrono::seconds kQueryTimeout{5};
-  const auto job_id = os::find_variable(environment, "SLURM_JOB_ID");
-  if (!job_id) return "";
-  os::Pipe pipe = os::create_pipe();
-  os::ProcessOptions options{
-      .arguments = {"scontrol", "--details", "show", "job", std::string(*job_id)},
-      .environment = {environment.begin(), environment.end()},
-      .descriptors = {{pipe.write_end.get(), STDOUT_FILENO}}};
-  options.executable = os::find_executable(options.arguments.front(), options.environment);
-  os::Process process = os::spawn_process(options);
-  pipe.write_end.reset();
-  std::string output;
-  std::array<char, 4096> buffer;
-  ssize_t size = -1;
-  while (os::wait_until_readable(pipe.read_end.get(), kQueryTimeout)) {
-    size = ::read(pipe.read_end.get(), buffer.data(), buffer.size());
-    if (size <= 0) break;
-    output.append(buffer.data(), size);
-  }
-  process.signal_group(SIGKILL);
-  process.wait_for_exit();
-  return size == 0 ? output : "";
-}
-
-// The job's GPUs by host, from lines such as "Nodes=n[1-2] CPU_IDs=0 GRES=gpu:a100:2(IDX:0,2)".
-// Empty if the query fails.
-std::map<std::string, uint32_t> query_gpu_counts(std::span<const std::string> environment) {
-  try {
-    std::map<std::string, uint32_t> gpu_counts;
-    std::istringstream details(query_job_details(environment));
-    HostList hosts;
-    for (std::string field; details >> field;) {
-      const std::string value = field.substr(field.find('=') + 1);
-      if (field.starts_with("Nodes=")) hosts = parse_host_list(value);
-      if (!field.starts_with("GRES=")) continue;
-      for (std::string_view resource : split_fields(value, ",")) {
-        if (!resource.starts_with("gpu:")) continue;
-        resource = resource.substr(0, resource.find('('));
-        const auto count = parse_integer(resource.substr(resource.rfind(':') + 1), 0, UINT16_MAX);
-        for (const Host& host : hosts) gpu_counts[host.name] += count;
-      }
-    }
-    return gpu_counts;
-  } catch (const std::exception&) {
-    return {};
-  }
-}
-
-// Slurm computes `task_counts`, the value of SLURM_TASKS_PER_NODE, without regard to the GPUs.
-// Returns the counts that --gpus-per-task implies if they have the same sum, else `task_counts`.
-std::string match_tasks_to_gpus(std::span<const std::string> environment,
-                                const std::string& task_counts, HostList hosts) {
-  const std::string request(os::find_variable(environment, "SLURM_GPUS_PER_TASK").value_or(""));
-  uint32_t gpus_per_task = 0;
-  std::istringstream(request.substr(request.rfind(':') + 1)) >> gpus_per_task;
+// Slurm computes SLURM_TASKS_PER_NODE without regard to the GPUs. Returns the counts that
+// --gpus-per-task implies if they have the same sum, else `task_counts`. Returns nullopt if the
+// counts are unequal and the GPUs are unknown.
+std::optional<std::string> match_tasks_to_gpus(std::span<const std::string> environment,
+                                               const std::string& suffix,
+                                               const std::string& task_counts, HostList hosts) {
+  const uint32_t gpus_per_task = find_gpus_per_task(environment, suffix);
   if (gpus_per_task == 0 || hosts.size() < 2) return task_counts;
-  // A command reads its allocation several times.
-  static const auto gpu_counts = query_gpu_counts(environment);
+  const auto& gpu_counts = query_gpu_counts(environment, suffix);
   for (Host& host : hosts) host.slot_count.reset();
   limit_slot_counts(task_counts, 1, hosts);
-  std::string matched_counts;
+  if (const auto [fewest, most] = std::ranges::minmax(hosts, {}, &Host::slot_count);
+      gpu_counts.empty() && fewest.slot_count != most.slot_count) {
+    return std::nullopt;
+  }
+  std::vector<uint32_t> matched_counts;
   int64_t count_difference = 0;
   for (const Host& host : hosts) {
     const auto entry = gpu_counts.find(host.name);
     if (entry == gpu_counts.end() || entry->second < gpus_per_task) return task_counts;
-    const int64_t count = entry->second / gpus_per_task;
-    count_difference += count - host.slot_count.value_or(0);
-    matched_counts += fmt::format("{}{}", matched_counts.empty() ? "" : ",", count);
+    matched_counts.push_back(entry->second / gpus_per_task);
+    count_difference += int64_t{matched_counts.back()} - host.slot_count.value_or(0);
   }
-  return count_difference == 0 ? matched_counts : task_counts;
+  return count_difference == 0 ? fmt::to_string(fmt::join(matched_counts, ",")) : task_counts;
 }
 
 void limit_slots_to_tasks(std::span<const std::string> environment, const std::string& suffix,
-                          HostList& hosts) {
+                          HostList& hosts, Allocation& allocation) {
   parse_variable(environment, "SLURM_TASKS_PER_NODE" + suffix, [&](const std::string& value) {
-    limit_slot_counts(suffix.empty() ? match_tasks_to_gpus(environment, value, hosts) : value, 1,
-                      hosts);
+    const auto counts = match_tasks_to_gpus(environment, suffix, value, hosts);
+    allocation.has_unknown_gpus |= !counts;
+    limit_slot_counts(counts.value_or(value), 1, hosts);
   });
 }
 
@@ -201,7 +147,7 @@ Allocation find_heterogeneous_allocation(std::span<const std::string> environmen
                    [&](const std::string& value) { hosts = parse_host_list(value); });
     if (hosts.empty()) break;
     limit_slots_to_cpus(environment, suffix, cpus_per_rank, hosts);
-    limit_slots_to_tasks(environment, suffix, hosts);
+    limit_slots_to_tasks(environment, suffix, hosts, allocation);
     for (const Host& host : hosts) {
       all_hosts += fmt::format("{}:{},", host.name, host.slot_count.value_or(1));
     }
@@ -220,7 +166,9 @@ constexpr auto kHostSources = std::to_array<HostSource>({{"SLURM_JOB_NODELIST", 
                                                          {"PBS_NODEFILE", read_host_file},
                                                          {"LSB_MCPU_HOSTS", parse_lsf_hosts},
                                                          {"LSB_DJOB_HOSTFILE", read_host_file},
-                                                         {"PE_HOSTFILE", read_grid_engine_hosts}});
+                                                         {"PE_HOSTFILE", read_grid_engine_hosts},
+                                                         {"COBALT_NODEFILE", read_host_file},
+                                                         {"LOADL_HOSTFILE", read_host_file}});
 
 }  // namespace
 
@@ -265,7 +213,8 @@ Allocation find_allocation(std::span<const std::string> environment, uint32_t cp
   limit_slots_to_cpus(environment, "", cpus_per_rank, allocation.hosts);
   allocation.step_hosts = find_step_hosts(environment, allocation.hosts);
   limit_slots_to_tasks(environment, "",
-                       allocation.step_hosts.empty() ? allocation.hosts : allocation.step_hosts);
+                       allocation.step_hosts.empty() ? allocation.hosts : allocation.step_hosts,
+                       allocation);
   return allocation;
 }
 

@@ -141,12 +141,8 @@ HostList read_excluded_hosts(const std::string& text) {
 }
 
 bool contains_host(const HostList& hosts, std::string_view entry) {
-  const auto get_short_name = [](std::string_view text) { return text.substr(0, text.find('.')); };
-  const std::string name = get_host_name(entry);
-  return std::ranges::any_of(hosts, [&](const Host& host) {
-    const std::string other = get_host_name(host.name);
-    return other == name || other == get_short_name(name) || get_short_name(other) == name;
-  });
+  return std::ranges::any_of(hosts,
+                             [&](const Host& host) { return is_same_host(host.name, entry); });
 }
 
 }  // namespace banyan::cli

@@ -52,7 +52,7 @@ HostList set_host_aliases(HostList hosts, const std::string& launch_host);
 // machine if it has one.
 HostList read_excluded_hosts(const std::string& text);
 
-// Compares without user names. A name without a domain matches that name in any domain.
+// Compares as is_same_host does.
 bool contains_host(const HostList& hosts, std::string_view entry);
 
 }  // namespace banyan::cli

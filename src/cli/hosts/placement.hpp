@@ -40,6 +40,7 @@ struct PlacementRequest {
   uint32_t plane_size = 1;
   bool has_distribution = false;  // an option or variable has selected it
   bool allows_oversubscription = false;
+  bool keeps_rank_counts = false;  // a resident tree may not change the nodes' counts
   bool can_queue_members = false;  // they need not all fit at once
   std::vector<CpuDemand>
       cpu_demands;  // of a member's programs; empty if their CPU counts are equal

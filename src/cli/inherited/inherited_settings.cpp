@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "cli/inherited/lsf_affinity.hpp"
+#include "cli/inherited/setting_sources.hpp"
 #include "cli/inherited/setting_values.hpp"
-#include "cli/inherited/slurm_counts.hpp"
 #include "cli/request/binding_values.hpp"
+#include "cli/text/diagnostic.hpp"
 #include "cli/text/host_pattern.hpp"
 #include "cli/text/usage_error.hpp"
 #include "cli/text/value_parsers.hpp"
@@ -14,72 +16,50 @@
 namespace banyan::cli {
 namespace {
 
-constexpr auto kLauncherPrefixes =
-    std::to_array<std::string_view>({"SLURM_*", "SRUN_*", "OMPI_MCA_*", "PRTE_MCA_*", "HYDRA_*",
-                                     "I_MPI_*", "MPIEXEC_*", "MPICH_*", "MPIR_CVAR_*"});
-// mpirun and Intel's Hydra also read these from their own --mca and -genv options.
-constexpr auto kOptionPatterns =
-    std::to_array<std::string_view>({"OMPI_MCA_*", "PRTE_MCA_*", "I_MPI_*", "OMP_NUM_THREADS"});
 // They do not take ssh's options.
 constexpr auto kSchedulerShells =
     std::to_array<std::string_view>({"rsh", "pbs_tmrsh", "blaunch", "qrsh", "srun", "llspawn"});
 
-struct Setting {
-  std::string name;
-  std::string value;
-};
+void apply_value(const std::optional<Setting>& setting,
+                 const std::function<void(const std::string&)>& apply) {
+  try {
+    if (setting) apply(setting->value);
+  } catch (const std::runtime_error& error) {
+    throw UsageError("{}: {}", setting->to_string(), error.what());
+  }
+}
 
 class SettingApplier {
  public:
-  SettingApplier(CLI::App& command, RunRequest& request) : command_(command), request_(request) {
-    auto variables = request.job.environment;
-    if (request.job.programs.size() == 1) {
-      std::ranges::copy(request.job.programs.front().environment, std::back_inserter(variables));
-    }
-    for (std::string& entry : variables) {
-      if (!os::match_variable_name(os::get_variable_name(entry), kOptionPatterns)) continue;
-      os::set_variable(environment_, std::move(entry));
-    }
-  }
+  SettingApplier(CLI::App& command, RunRequest& request)
+      : command_(command), request_(request), sources_(request.job, !is_srun()) {}
 
   void apply_settings() {
-    if (std::ranges::none_of(environment_, [](std::string_view entry) {
-          return os::match_variable_name(os::get_variable_name(entry), kLauncherPrefixes);
-        })) {
-      return;
-    }
     for (const RefusedSetting& row : get_refused_settings()) check_refusal(row);
     for (const InheritedSetting& row : get_inherited_settings()) apply_row(row);
     apply_program_defaults();
     apply_ssh_command();
     check_open_mode();
-    apply_variable_list();
-    apply_slurm_counts(environment_, request_);
+    apply_variable_lists();
     apply_cpu_unit();
+    // A rank's own CPUs limit the jobs that it launches.
+    if (!request_.tree.has_local_nodes && !find_setting("BANYAN_RANK")) {
+      apply_setting("LSB_AFFINITY_HOSTFILE", [this](const std::string& path) {
+        request_.job.binding.assigned_cpus = read_lsf_affinity_file(path);
+      });
+    }
   }
 
  private:
-  // The first of `names` that has a value.
+  bool is_srun() const { return command_.get_name() == "srun.banyan"; }
+
   std::optional<Setting> find_setting(std::string_view names) const {
-    for (const std::string_view name : split_fields(names, " ")) {
-      const bool is_parameter = std::islower(static_cast<unsigned char>(name.front())) != 0;
-      for (const std::string_view prefix : {"OMPI_MCA_", "PRTE_MCA_"}) {
-        std::string variable = std::string(is_parameter ? prefix : "").append(name);
-        const std::string_view value = os::find_variable(environment_, variable).value_or("");
-        if (!value.empty()) return Setting{std::move(variable), std::string(value)};
-      }
-    }
-    return std::nullopt;
+    return sources_.find_setting(names);
   }
 
   void apply_setting(std::string_view names,
                      const std::function<void(const std::string&)>& apply) const {
-    const auto setting = find_setting(names);
-    try {
-      if (setting) apply(setting->value);
-    } catch (const std::runtime_error& error) {
-      throw UsageError("{}={}: {}", setting->name, setting->value, error.what());
-    }
+    apply_value(find_setting(names), apply);
   }
 
   // An option that an earlier setting has given counts too, and so does the part of --map-by or
@@ -108,16 +88,64 @@ class SettingApplier {
 
   void apply_row(const InheritedSetting& row) {
     if (has_option(row.option) || has_option(row.overriding_options)) return;
-    apply_setting(row.names, [&](const std::string& text) {
-      const OptionValue value = row.translate != nullptr ? row.translate(text, environment_) : text;
+    if (row.option == "--cpus-per-rank") {
+      apply_cpu_counts(row);
+      return;
+    }
+    const auto setting = find_setting(row.names);
+    apply_value(setting, [&](const std::string& text) {
+      const OptionValue value = translate_value(row, text, sources_.get_environment());
       if (!value) return;
-      // The option's own callback describes only the first program.
-      if (row.option == "--cpus-per-rank") {
-        request_.job.binding.cpus_per_rank = parse_integer(*value, 1, kMaxCpusPerRank);
+      if (row.option == "-n") {
+        // The parser has already consumed the target of the option's callback.
+        ProgramRequest& program = request_.job.programs.front();
+        auto& count = program.has_placeholders ? request_.placement.rank_count : program.rank_count;
+        count = parse_integer(*value, 1, uint64_t{kMaxNodeCount} * kMaxRanksPerNode);
         return;
       }
       apply_option(row.option, *value);
+      // mpirun and Hydra ignore Slurm's variable.
+      if (row.option == "--mpi" && !request_.job.has_mpi_world && !is_srun()) {
+        print_diagnostic(
+            "banyan: each rank is an MPI world of its own, as {} says; --mpi pmix overrides it\n",
+            setting->to_string());
+      }
     });
+  }
+
+  static OptionValue translate_value(const InheritedSetting& row, const std::string& text,
+                                     Environment environment) {
+    return row.translate != nullptr ? row.translate(text, environment) : text;
+  }
+
+  std::optional<uint32_t> find_cpu_count(const InheritedSetting& row,
+                                         Environment environment) const {
+    std::optional<uint32_t> count;
+    apply_value(sources_.find_setting(row.names, environment), [&](const std::string& text) {
+      const OptionValue value = translate_value(row, text, environment);
+      if (value) count = parse_integer(*value, 1, kMaxCpusPerRank);
+    });
+    return count;
+  }
+
+  // The CPU count is the only setting in which programs may differ.
+  void apply_cpu_counts(const InheritedSetting& row) {
+    std::optional<uint32_t>& job_count = request_.job.binding.cpus_per_rank;
+    if (!sources_.has_program_settings()) {
+      job_count = find_cpu_count(row, sources_.get_environment());
+      return;
+    }
+    bool is_count_missing = false;
+    for (ProgramRequest& program : request_.job.programs) {
+      if (program.cpus_per_rank) continue;
+      program.cpus_per_rank = find_cpu_count(row, sources_.make_program_environment(program));
+      is_count_missing |= !program.cpus_per_rank;
+      if (program.cpus_per_rank) job_count = program.cpus_per_rank;
+    }
+    if (job_count && is_count_missing) {
+      throw UsageError("{} gives only some programs a CPU count; give each program --cpus-per-rank",
+                       row.names);
+    }
   }
 
   // Several options set these fields. The command line or an earlier setting keeps them.
@@ -182,21 +210,26 @@ class SettingApplier {
                   });
   }
 
-  // NAME=VALUE;NAME;... Options override these variables.
-  void apply_variable_list() {
-    apply_setting("mca_base_env_list", [this](const std::string& list) {
+  // mca_base_env_list is NAME=VALUE;NAME;... Options override these variables.
+  void apply_variable_lists() {
+    std::vector<std::string> entries = sources_.get_exported_variables();
+    apply_setting("mca_base_env_list", [&](const std::string& list) {
       const auto delimiter = find_setting("mca_base_env_list_delimiter");
-      std::vector<std::string> variables;
       for (const std::string_view entry : split_fields(list, delimiter ? delimiter->value : ";")) {
-        if (entry.find('=') != std::string_view::npos) {
-          variables.emplace_back(entry);
-        } else if (const auto value = os::find_variable(environment_, entry)) {
-          variables.push_back(fmt::format("{}={}", entry, *value));
-        }
+        entries.emplace_back(entry);
       }
-      auto& environment = request_.job.environment;
-      environment.insert(environment.begin(), variables.begin(), variables.end());
     });
+    std::vector<std::string> variables;
+    for (const std::string& entry : entries) {
+      if (entry.find('=') != std::string::npos) {
+        variables.push_back(entry);
+      } else if (const auto value = os::find_variable(sources_.get_environment(), entry);
+                 value && !is_rank_variable(entry)) {
+        variables.push_back(fmt::format("{}={}", entry, *value));
+      }
+    }
+    auto& environment = request_.job.environment;
+    environment.insert(environment.begin(), variables.begin(), variables.end());
   }
 
   // These say what a CPU is, and do not request binding.
@@ -209,6 +242,13 @@ class SettingApplier {
     apply_setting("hwloc_base_use_hwthreads_as_cpus", [&](const std::string& value) {
       if (!is_disabled_value(value)) binding.unit = wire::CpuUnit::HardwareThread;
     });
+    apply_setting("I_MPI_PIN_CELL", [&](const std::string& value) {
+      binding.unit = parse_choice<wire::CpuUnit>(
+          value, {{"core", wire::CpuUnit::Core}, {"unit", wire::CpuUnit::HardwareThread}});
+    });
+    apply_setting("SLURM_NTASKS_PER_CORE", [&](const std::string& value) {
+      if (value != "1") binding.unit = wire::CpuUnit::HardwareThread;
+    });
     apply_setting("SLURM_THREADS_PER_CORE", [&](const std::string& value) {
       if (value == "1") binding.unit = wire::CpuUnit::FirstThreadOfCore;
     });
@@ -216,7 +256,7 @@ class SettingApplier {
 
   CLI::App& command_;
   RunRequest& request_;
-  std::vector<std::string> environment_ = os::get_environment();
+  SettingSources sources_;
 };
 
 }  // namespace

@@ -1,5 +1,5 @@
-// The variables and MCA parameters that steer srun, mpirun or Hydra, with the options that have the
-// same meaning. Those that only tune or debug the other launcher are not listed.
+// The variables and MCA parameters that steer srun, PALS, LSF, mpirun or Hydra, with the options
+// that have the same meaning. Those that only tune or debug the other launcher are not listed.
 #pragma once
 
 #include <optional>

@@ -4,7 +4,6 @@
 #include <algorithm>
 
 #include "cli/hosts/allocation.hpp"
-#include "cli/inherited/slurm_counts.hpp"
 #include "cli/request/binding_values.hpp"
 #include "cli/text/host_pattern.hpp"
 #include "cli/text/usage_error.hpp"
@@ -26,10 +25,9 @@ std::string get_variable(Environment environment, std::string_view name) {
   return std::string(os::find_variable(environment, name).value_or(""));
 }
 
-// The shape of I_MPI_PIN_DOMAIN=SHAPE[:LAYOUT]. Intel's default, auto, leaves the size to the
-// launcher, and banyan's default is the whole node.
+// The shape of I_MPI_PIN_DOMAIN=SHAPE[:LAYOUT].
 std::string get_intel_domain(const std::string& value, Environment environment) {
-  if (is_disabled_value(get_variable(environment, "I_MPI_PIN"))) return "auto";
+  if (is_disabled_value(get_variable(environment, "I_MPI_PIN"))) return "node";
   if (value.ends_with(":scatter")) throw UsageError("a rank's CPUs are always adjacent");
   return value.substr(0, value.find(':'));
 }
@@ -107,12 +105,6 @@ OptionValue translate_slurm_task_hosts(const std::string& value, Environment env
 }
 
 OptionValue translate_slurm_distribution(const std::string& value, Environment environment) {
-  // srun sets cyclic by itself in a step with one task per node.
-  const std::string task_count = get_variable(environment, "SLURM_STEP_NUM_TASKS");
-  if (value == "cyclic" && !task_count.empty() && !is_submitted_by_rank(environment) &&
-      task_count == get_variable(environment, "SLURM_STEP_NUM_NODES")) {
-    return std::nullopt;
-  }
   if (value == "plane") return "plane=" + get_variable(environment, "SLURM_DIST_PLANESIZE");
   // The order of an arbitrary distribution is that of SLURM_HOSTFILE or SLURM_ARBITRARY_NODELIST.
   return select_if(!value.starts_with("arbitrary") && value != "unknown", value);
@@ -122,10 +114,19 @@ OptionValue translate_slurm_hint(const std::string& value, Environment /*environ
   return value == "memory_bound" ? "nomultithread" : value;
 }
 
-// In a step, Slurm reports the task's own mask in this variable, after SLURM_CPU_BIND_VERBOSE.
-OptionValue translate_slurm_binding(const std::string& value, Environment environment) {
-  const std::string verbosity = get_variable(environment, "SLURM_CPU_BIND_VERBOSE");
-  return select_if(verbosity.empty() || !value.starts_with(verbosity), value);
+// Ranks are offered both protocols, so only the lack of one has an effect.
+OptionValue translate_mpi_type(const std::string& value, Environment /*environment*/) {
+  return select_if(is_one_of(value, {"none"}), "none");
+}
+
+OptionValue translate_export_flag(const std::string& value, Environment /*environment*/) {
+  return select_if(is_disabled_value(value), "NONE");
+}
+
+OptionValue translate_tag_directive(const std::string& value, Environment /*environment*/) {
+  if (is_disabled_value(value)) return std::nullopt;
+  if (!is_one_of(value, {"tag", "rank"})) throw UsageError("only tag and rank are supported");
+  return "true";
 }
 
 // MINUTES[:SECONDS], HOURS:MINUTES:SECONDS or DAYS-HOURS[:MINUTES[:SECONDS]]
@@ -179,12 +180,15 @@ OptionValue translate_intel_domain_object(const std::string& value, Environment 
   const std::string domain = get_intel_domain(value, environment);
   if (domain == "cache3") return "l3cache";
   if (domain == "sock") return "socket";
-  return select_if(is_one_of(domain, {"core", "socket", "numa"}), domain);
+  return select_if(is_one_of(domain, {"auto", "core", "socket", "numa"}), domain);
 }
 
 OptionValue translate_intel_domain_size(const std::string& value, Environment environment) {
   const std::string domain = get_intel_domain(value, environment);
-  if (domain != "omp") return select_if(!is_one_of(domain, {"auto", "node"}), domain);
+  if (is_one_of(domain, {"auto", "node", "core", "cache3", "numa", "sock", "socket"})) {
+    return std::nullopt;
+  }
+  if (domain != "omp") return domain;
   const std::string thread_counts = get_variable(environment, "OMP_NUM_THREADS");
   return select_if(!thread_counts.empty(), thread_counts.substr(0, thread_counts.find(',')));
 }
@@ -202,6 +206,12 @@ OptionValue translate_intel_cpu_list(const std::string& value, Environment envir
     for (uint32_t cpu = range.first; cpu < range.end; ++cpu) list += fmt::format("{},", cpu);
   }
   return list;
+}
+
+// Intel's default domain is auto.
+OptionValue translate_intel_pin_flag(const std::string& value, Environment environment) {
+  return select_if(
+      !is_disabled_value(value) && get_variable(environment, "I_MPI_PIN_DOMAIN").empty(), "auto");
 }
 
 }  // namespace banyan::cli

@@ -1,8 +1,11 @@
 #include "cli/inherited/slurm_counts.hpp"
 
 #include <algorithm>
+#include <map>
 
 #include "cli/hosts/allocation.hpp"
+#include "cli/inherited/setting_sources.hpp"
+#include "cli/inherited/slurm_gpu_binding.hpp"
 #include "cli/request/binding_values.hpp"
 #include "cli/request/distribution_value.hpp"
 #include "cli/text/diagnostic.hpp"
@@ -86,11 +89,12 @@ std::optional<uint32_t> find_requested_rank_count(RunRequest& request) {
 // Whether task_count applies beside --ppn, --nodes or --spare-nodes. It must fit what they select.
 // And it may be that of the job that has called sbatch: this job's own count is below its slots
 // only with --ntasks-per-node.
-bool fits_shape_options(Environment environment, uint32_t task_count, const RunRequest& request) {
+bool fits_shape_options(Environment environment, uint32_t task_count, const RunRequest& request,
+                        const HostList& tree_hosts) {
   const PlacementRequest& placement = request.placement;
   const Allocation allocation =
       find_allocation(environment, request.job.get_cpus_per_rank(request.job.programs.front()));
-  HostList hosts = allocation.step_hosts.empty() ? allocation.hosts : allocation.step_hosts;
+  HostList hosts = tree_hosts.empty() ? allocation.get_default_hosts() : tree_hosts;
   std::erase_if(
       hosts, [&](const Host& host) { return contains_host(placement.excluded_hosts, host.name); });
   hosts.resize(hosts.size() - std::min<size_t>(hosts.size(), placement.spare_node_count));
@@ -100,19 +104,21 @@ bool fits_shape_options(Environment environment, uint32_t task_count, const RunR
 }
 
 // srun reads these variables. They differ from the slots if a script has changed them, or if the
-// job's --ntasks is below its --ntasks-per-node on all nodes.
-void apply_changed_counts(Environment environment, const HostList& hosts, RunRequest& request) {
+// job's --ntasks is below its --ntasks-per-node on all nodes. tree_hosts is empty unless the
+// options of a resident tree have selected other hosts or slots than `hosts`.
+void apply_changed_counts(Environment environment, const HostList& hosts,
+                          const HostList& tree_hosts, RunRequest& request) {
   PlacementRequest& placement = request.placement;
   const auto task_count = find_task_count(environment);
   const auto requested_count = find_requested_rank_count(request);
-  const bool has_shape =
-      placement.ranks_per_node || placement.node_count || placement.spare_node_count != 0;
+  const bool has_shape = placement.ranks_per_node || placement.node_count ||
+                         placement.spare_node_count != 0 || !tree_hosts.empty();
   if (!has_shape) {
     apply_changed_shape(environment, hosts, requested_count ? requested_count : task_count,
                         placement);
   }
   if (!task_count || task_count == count_slots(hosts, {}) || requested_count ||
-      (has_shape && !fits_shape_options(environment, *task_count, request))) {
+      (has_shape && !fits_shape_options(environment, *task_count, request, tree_hosts))) {
     return;
   }
   *find_job_rank_count(request) = task_count;
@@ -145,6 +151,17 @@ uint32_t apply_component_settings(Environment environment, size_t index, const H
   const auto task_count = find_task_count(environment, suffix);
   if (!task_count || task_count >= count_slots(hosts, {})) return slot_count;
   return std::min(slot_count, std::max(*task_count, placement.node_count.value_or(1)));
+}
+
+// A resident tree places programs by their order, so each must fill its component.
+void select_next_nodes(const ProgramRequest& program, PlacementRequest& placement) {
+  if (program.rank_count != count_slots(placement.hosts, placement) ||
+      placement.node_count.value_or(placement.hosts.size()) != placement.hosts.size()) {
+    throw UsageError(
+        "on a resident tree, {} must have one rank per slot of its component of the Slurm job",
+        program.arguments.front());
+  }
+  placement.node_count = std::exchange(placement.hosts, {}).size();
 }
 
 // As in srun, each program has its component, and a single program the first. A job that does not
@@ -183,10 +200,28 @@ void assign_components(Environment environment, size_t component_count, RunReque
       program.rank_count = program.rank_count.value_or(
           apply_component_settings(environment, index, placement.hosts, placement, binding));
     }
+    if (request.tree_path) select_next_nodes(program, placement);
     program.placement = std::move(placement);
   }
   request.job.programs = std::move(programs);
   request.job.binding = std::move(binding);
+}
+
+std::string get_component_suffix(const Allocation& allocation,
+                                 const std::vector<ProgramRequest>& programs, size_t index) {
+  if (allocation.components.empty()) return "";
+  return fmt::format("_HET_GROUP_{}", programs[index].placement ? index : 0);
+}
+
+void apply_gpu_binding(Environment environment, const Allocation& allocation, JobRequest& job) {
+  if (job.has_gpu_option) return;
+  for (size_t index = 0; index < job.programs.size(); ++index) {
+    auto binding =
+        find_slurm_gpu_binding(environment, get_component_suffix(allocation, job.programs, index));
+    // Outside a job, Slurm has assigned no GPUs.
+    if (os::find_variable(environment, "SLURM_JOB_ID"))
+      job.programs[index].gpu_binding = std::move(binding);
+  }
 }
 
 // A bound rank gets the CPUs that the job has for a task, unless its node has more ranks than
@@ -203,11 +238,9 @@ void apply_cpus_per_task(Environment environment, const Allocation& allocation,
   }
   std::vector<ProgramRequest>& programs = request.job.programs;
   for (size_t index = 0; index < programs.size(); ++index) {
-    const std::string suffix =
-        allocation.components.empty()
-            ? ""
-            : fmt::format("_HET_GROUP_{}", programs[index].placement ? index : 0);
-    const auto count = find_count(environment, "SLURM_CPUS_PER_TASK" + suffix, kMaxCpusPerRank);
+    const auto count = find_count(
+        environment, "SLURM_CPUS_PER_TASK" + get_component_suffix(allocation, programs, index),
+        kMaxCpusPerRank);
     if (programs[index].cpus_per_rank || count <= 1U) continue;
     programs[index].cpus_per_rank = count;
     // Slurm may count hardware threads.
@@ -217,13 +250,15 @@ void apply_cpus_per_task(Environment environment, const Allocation& allocation,
   }
 }
 
-// Whether SLURM_NTASKS is the size of an enclosing banyan job. A Slurm job that a rank has
-// submitted inherits that value unless it has its own, which differs from its slots only with
+// Whether SLURM_NTASKS is the size of the step or banyan job that has submitted this Slurm job.
+// That job inherits the value unless it has its own, which differs from its slots only with
 // --ntasks-per-node.
 bool has_enclosing_job_counts(Environment environment, const Allocation& allocation) {
-  if (!os::find_variable(environment, "BANYAN_SLURM_JOB_ID") || !allocation.components.empty() ||
+  const bool is_in_rank = os::find_variable(environment, "BANYAN_RANK").has_value();
+  if (!is_submitted_by_step(environment) || !allocation.components.empty() ||
+      (is_in_rank && !os::find_variable(environment, "BANYAN_SLURM_JOB_ID")) ||
       os::find_variable(environment, "SLURM_NTASKS") !=
-          os::find_variable(environment, "BANYAN_SIZE")) {
+          os::find_variable(environment, is_in_rank ? "BANYAN_SIZE" : "SLURM_STEP_NUM_TASKS")) {
     return false;
   }
   const HostList& hosts = allocation.hosts;
@@ -233,34 +268,63 @@ bool has_enclosing_job_counts(Environment environment, const Allocation& allocat
              get_slot_count(hosts.front());
 }
 
-}  // namespace
-
-bool is_submitted_by_rank(Environment environment) {
-  return os::find_variable(environment, "BANYAN_RANK") &&
-         os::find_variable(environment, "SLURM_JOB_ID") &&
-         os::find_variable(environment, "SLURM_JOB_ID") !=
-             os::find_variable(environment, "BANYAN_SLURM_JOB_ID");
+// Whether each of a resident tree's nodes is another host of the allocation.
+bool is_tree_in_allocation(const HostList& tree_hosts, const Allocation& allocation) {
+  std::map<std::string_view, uint32_t> node_counts;
+  for (const Host& host : allocation.hosts) node_counts[host.name] = 0;
+  return std::ranges::all_of(tree_hosts, [&](const Host& host) {
+    return node_counts.contains(host.name) && ++node_counts[host.name] == 1;
+  });
 }
 
-void apply_slurm_counts(Environment environment, RunRequest& request) {
+// Lowers the slots that a resident tree has taken from the allocation, as a cold launch does.
+void limit_tree_slots(Environment environment, const Allocation& allocation, RunRequest& request,
+                      HostList& tree_hosts) {
+  const HostList limited_hosts =
+      find_allocation(environment, request.job.get_min_cpus_per_rank()).hosts;
+  std::map<std::string_view, size_t> indexes;
+  for (size_t index = 0; index < limited_hosts.size(); ++index) {
+    indexes[limited_hosts[index].name] = index;
+  }
+  for (Host& host : tree_hosts) {
+    const size_t index = indexes.at(host.name);
+    if (host != allocation.hosts[index] || host == limited_hosts[index]) continue;
+    host.slot_count = limited_hosts[index].slot_count;
+    request.placement.keeps_rank_counts = true;
+  }
+  add_cpu_counts(environment, tree_hosts);
+}
+
+}  // namespace
+
+void apply_slurm_counts(Environment environment, RunRequest& request, HostList& tree_hosts) {
+  const bool is_in_job = os::find_variable(environment, "SLURM_JOB_ID").has_value();
   // In a rank of an enclosing job, the counts are that job's.
-  if (request.tree_path || request.tree.has_local_nodes || request.tree.nodes_per_host > 1 ||
-      (os::find_variable(environment, "BANYAN_RANK") && !is_submitted_by_rank(environment)) ||
-      (!request.tree.hosts.empty() && !os::find_variable(environment, "SLURM_JOB_ID"))) {
+  if (os::find_variable(environment, "BANYAN_RANK") && !is_submitted_by_step(environment)) return;
+  const bool has_other_nodes = request.tree.has_local_nodes || request.tree.nodes_per_host > 1 ||
+                               (!is_in_job && (request.tree_path || !request.tree.hosts.empty()));
+  const Allocation allocation = has_other_nodes ? Allocation() : find_allocation(environment);
+  if (!is_tree_in_allocation(tree_hosts, allocation)) return;
+  if (!allocation.is_slurm) {
+    apply_gpu_binding(environment, allocation, request.job);
     return;
   }
-  const Allocation allocation = find_allocation(environment);
-  if (!allocation.is_slurm) return;
-  const bool uses_counts =
-      request.tree.hosts.empty() && !has_enclosing_job_counts(environment, allocation);
+  const bool has_own_hosts = !request.tree.hosts.empty();
+  const bool has_own_shape = request.tree_path && tree_hosts != allocation.get_default_hosts();
+  if (request.tree_path) limit_tree_slots(environment, allocation, request, tree_hosts);
+  const bool uses_counts = !has_own_hosts && !has_enclosing_job_counts(environment, allocation);
   if (uses_counts && allocation.components.empty()) {
-    apply_changed_counts(environment,
-                         allocation.step_hosts.empty() ? allocation.hosts : allocation.step_hosts,
-                         request);
-  } else if (uses_counts) {
+    apply_changed_counts(environment, allocation.get_default_hosts(),
+                         has_own_shape ? tree_hosts : HostList(), request);
+  } else if (uses_counts && !has_own_shape) {
     assign_components(environment, allocation.components.size(), request);
   }
+  if (allocation.has_unknown_gpus && !has_own_hosts && !request.tree_path &&
+      !request.placement.ranks_per_node) {
+    throw UsageError("{}", kUnknownGpusMessage);
+  }
   apply_cpus_per_task(environment, allocation, request);
+  apply_gpu_binding(environment, allocation, request.job);
 }
 
 }  // namespace banyan::cli

@@ -7,12 +7,9 @@
 namespace banyan::cli {
 
 // Where `request` gives none, sets the counts of ranks and nodes that a script has changed in the
-// variables, the hosts of each program in a heterogeneous job, and the CPUs of bound ranks. Throws
-// UsageError, which names the variable.
-void apply_slurm_counts(Environment environment, RunRequest& request);
-
-// Whether the caller is in a Slurm job that a banyan rank has submitted. sbatch passes on the
-// rank's variables, also those that describe its job as a Slurm step.
-bool is_submitted_by_rank(Environment environment);
+// variables, the hosts of each program in a heterogeneous job, and the CPUs and GPUs of ranks.
+// tree_hosts has the host of each node of a resident tree, and is empty for a cold launch. If they
+// are the allocation's, lowers their slots to what the ranks' CPUs allow. Throws UsageError.
+void apply_slurm_counts(Environment environment, RunRequest& request, HostList& tree_hosts);
 
 }  // namespace banyan::cli

@@ -91,7 +91,7 @@ constexpr auto kSuggestions = std::to_array<Spelling>({
     {"exclusive", "pass it to sbatch or salloc, or use --bind-to for disjoint CPUs"},
     {"prefix", "omit it: ranks get the launcher's PATH and LD_LIBRARY_PATH"},
     {"report-bindings", "use --bind-to verbose"},
-    {"gpu-bind", "ranks see all GPUs of their node; select one by BANYAN_LOCAL_RANK"},
+    {"gpus-per-task", "pass it to sbatch or salloc, or use --gpu-bind per_task:N"},
     {"mem-bind", "start the program with numactl"},
     {"rankfile", "use --map-by seq with --bind-to list:CPUS:..."},
     {"het-group", "use --hosts"},

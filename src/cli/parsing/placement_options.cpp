@@ -120,8 +120,16 @@ void add_placement_options(CLI::App& command, RunRequest& request) {
   add_action_option(
       command, "--bind-to", "OBJECT",
       [&](const std::string& text) { apply_bind_to(text, request.job.binding); },
-      "none, hwthread, core, l3cache, numa, socket, depth or list:CPUS:...; verbose prints masks")
+      "none, hwthread, core, l3cache, numa, socket, depth, auto or list:CPUS:...; verbose prints "
+      "masks")
       ->take_all();
+  add_action_option(
+      command, "--gpu-bind", "TYPE",
+      [&](const std::string& text) {
+        request.job.gpu_binding = parse_gpu_binding(text);
+        request.job.has_gpu_option = true;
+      },
+      "none, per_task:N, single:N, map_gpu:LIST or mask_gpu:LIST (default: Slurm's request)");
   add_option(
       command, "--hint", "HINT", request.job.binding.unit,
       make_choice_parser<wire::CpuUnit>({{"multithread", wire::CpuUnit::HardwareThread},

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "cli/inherited/slurm_counts.hpp"
 #include "cli/parsing/program_options.hpp"
 #include "cli/text/usage_error.hpp"
+#include "os/process/environment.hpp"
 
 namespace banyan::cli {
 namespace {
@@ -28,12 +30,10 @@ std::vector<CpuDemand> list_cpu_demands(const JobRequest& job) {
   return demands;
 }
 
-}  // namespace
-
-void resolve_program_counts(RunRequest& request, bool has_program_file) {
+void resolve_program_counts(RunRequest& request) {
   std::vector<ProgramRequest>& programs = request.job.programs;
   PlacementRequest& placement = request.placement;
-  if (programs.size() == 1 && !has_program_file) {
+  if (programs.size() == 1 && !request.has_program_file) {
     placement.rank_count = std::exchange(programs.front().rank_count, std::nullopt);
     return;
   }
@@ -63,6 +63,18 @@ void resolve_program_counts(RunRequest& request, bool has_program_file) {
     if (!placement.cpu_demands.empty()) own.cpu_demands = {placement.cpu_demands[index]};
     placement.programs.push_back({std::move(own), is_separate(program)});
   }
+}
+
+}  // namespace
+
+void resolve_job_size(RunRequest& request, HostList& tree_hosts) {
+  apply_slurm_counts(os::get_environment(), request, tree_hosts);
+  for (ProgramRequest& program : request.job.programs) {
+    if (request.has_program_file && program.placement && !program.placement->ranks_per_node) {
+      program.placement->ranks_per_node = request.placement.ranks_per_node;
+    }
+  }
+  resolve_program_counts(request);
 }
 
 }  // namespace banyan::cli

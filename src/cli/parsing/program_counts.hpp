@@ -4,9 +4,8 @@
 
 namespace banyan::cli {
 
-// Completes the rank counts of `request`, and copies those and the placements of its programs to
-// its PlacementRequest. The -n of a single program on the command line counts the ranks of all
-// members, whereas several programs and those of a file describe one member. Throws UsageError.
-void resolve_program_counts(RunRequest& request, bool has_program_file);
+// Determines the rank counts of the job and its programs, for cold launches and resident trees
+// alike. tree_hosts is as in apply_slurm_counts. Throws UsageError.
+void resolve_job_size(RunRequest& request, HostList& tree_hosts);
 
 }  // namespace banyan::cli

@@ -3,6 +3,7 @@
 #include "cli/parsing/placement_options.hpp"
 #include "cli/text/diagnostic.hpp"
 #include "os/process/environment.hpp"
+#include "spawn/step_variables.hpp"
 
 namespace banyan::cli {
 namespace {
@@ -53,6 +54,8 @@ void add_variable(std::string_view text, std::vector<std::string>& environment) 
       const std::string_view name = os::get_variable_name(entry);
       return os::match_variable_name(name, {&text, 1}) && !is_rank_variable(name);
     });
+  } else if (is_rank_variable(text)) {
+    return;  // the launcher's value is not that of the ranks
   } else if (const auto value = os::find_variable(own_environment, text)) {
     environment.push_back(fmt::format("{}={}", text, *value));
   } else if (text.find_first_of("[,.-") != std::string_view::npos) {
@@ -67,7 +70,11 @@ bool add_exported_variables(std::string_view text, std::vector<std::string>& env
   for (const std::string_view field : split_export_list(text)) {
     const std::string keyword = CLI::detail::to_lower(std::string(field));
     has_all |= keyword == "all";
-    if (keyword != "all" && keyword != "none" && keyword != "nil") add_variable(field, environment);
+    // As in srun, the list cannot replace the variables that describe a rank.
+    if (keyword != "all" && keyword != "none" && keyword != "nil" &&
+        (field.ends_with('*') || !spawn::is_layout_variable(os::get_variable_name(field)))) {
+      add_variable(field, environment);
+    }
   }
   return has_all;
 }

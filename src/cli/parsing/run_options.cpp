@@ -2,6 +2,7 @@
 #include "cli/inherited/inherited_settings.hpp"
 
 #include "cli/parsing/command_options.hpp"
+#include "cli/parsing/default_options.hpp"
 #include "cli/parsing/placement_options.hpp"
 #include "cli/parsing/program_counts.hpp"
 #include "cli/parsing/program_options.hpp"
@@ -12,11 +13,14 @@
 namespace banyan::cli {
 namespace {
 
-// srun's names for PMI-1 or PMIx. Its pmi2 plugin also serves PMI-1, which MPICH and Intel MPI use.
-void check_mpi_type(const std::string& text) {
-  if (text != "pmi2" && text != "pmix" && !text.starts_with("pmix_v")) {
-    throw UsageError("{:?} is not pmix or pmi2; omit it: ranks are offered PMI-1 and PMIx", text);
+// Returns whether ranks form one MPI world. srun's pmi2 plugin also serves PMI-1, which MPICH and
+// Intel MPI use.
+bool parse_mpi_type(const std::string& text) {
+  if (text != "none" && text != "pmi2" && text != "pmix" && !text.starts_with("pmix_v")) {
+    throw UsageError("{:?} is not none, pmix or pmi2; omit it: ranks are offered PMI-1 and PMIx",
+                     text);
   }
+  return text != "none";
 }
 
 void add_job_options(CLI::App& command, RunRequest& request) {
@@ -54,7 +58,12 @@ void add_job_options(CLI::App& command, RunRequest& request) {
              "After a rank's death: auto (default), continue or abort");
   command.add_flag("--kill-on-bad-exit")
       ->description("--on-failure abort, or with =0 --on-failure continue");
-  add_action_option(command, "--mpi", "TYPE", check_mpi_type, "pmix or pmi2; no effect");
+  add_option(command, "--mpi", "TYPE", job.has_mpi_world, parse_mpi_type,
+             "none: each rank is an MPI world of its own; pmix and pmi2 mean the default");
+  command
+      .add_option("--task-prolog", job.task_prolog,
+                  "Program that sets each rank's variables, as in srun")
+      ->type_name("PROGRAM");
   command.add_flag("--dry-run", request.is_dry_run, "Print the placement and start nothing");
   command.add_flag("--allow-run-as-root,--genvall,--line-buffer")
       ->description("Accepted for compatibility; no effect");
@@ -155,12 +164,13 @@ class RunParser {
                        command_.get_name());
     }
     apply_inherited_settings(command_, request_);
-    if (config_path_) apply_default_ranks_per_node();
     apply_exported_variables();
     check_member_placeholders(request_, has_verbatim_arguments_);
-    resolve_program_counts(request_, config_path_ || is_multi_program_);
+    request_.has_program_file = config_path_ || is_multi_program_;
     request_.placement.nodes_per_host = request_.tree.nodes_per_host;
     request_.placement.can_queue_members = request_.tree_path.has_value();
+    // The size of a job on a resident tree depends on the tree.
+    if (HostList no_hosts; !request_.tree_path) resolve_job_size(request_, no_hosts);
     return std::move(request_);
   }
 
@@ -172,6 +182,7 @@ class RunParser {
     const Options first_placement = take_first_placement(later_segments);
     for (const Segment& segment : later_segments) add_global_variables(segment);
     const std::string config_text = read_config_file();
+    add_default_options(command_, job_options_);
     parse_options(command_, job_options_);
     has_verbatim_arguments_ = first.is_verbatim;
     if (config_path_ && (is_multi_program_ || !first.arguments.empty())) {
@@ -226,7 +237,7 @@ class RunParser {
     const std::string path = option->value.value_or("");
     std::string text = read_text_file(path);
     bool is_first = true;
-    parse_word_lines(text, path, /*has_placeholders=*/false, [&](const Arguments& words) {
+    parse_word_lines(text, path, WordSyntax::kConfigFile, [&](const Arguments& words) {
       for (const Segment& segment : split_segments(command_, words, /*is_file_line=*/true)) {
         if (segment.arguments.empty() && (!is_first || has_option(segment.options, "-n"))) {
           throw UsageError("a program is missing after the options");
@@ -248,7 +259,7 @@ class RunParser {
 
   void add_config_programs(std::string_view text) {
     const std::string path = config_path_.value_or("");
-    parse_word_lines(text, path, /*has_placeholders=*/false, [this](const Arguments& words) {
+    parse_word_lines(text, path, WordSyntax::kConfigFile, [this](const Arguments& words) {
       for (const Segment& segment : split_segments(command_, words, /*is_file_line=*/true)) {
         if (!segment.arguments.empty()) add_program(segment, program_);
       }
@@ -282,14 +293,6 @@ class RunParser {
     program.arguments = segment.arguments;
     has_verbatim_arguments_ |= segment.is_verbatim;
     request_.job.programs.push_back(std::move(program));
-  }
-
-  void apply_default_ranks_per_node() {
-    for (ProgramRequest& program : request_.job.programs) {
-      if (program.placement && !program.placement->ranks_per_node) {
-        program.placement->ranks_per_node = request_.placement.ranks_per_node;
-      }
-    }
   }
 
   // As in srun, the first --export also applies to the later programs that have none.

@@ -96,6 +96,7 @@ void apply_object(std::string_view text, BindingRequest& binding) {
   const auto [mask_level, unit] = parse_choice<BindingObject>(
       text.substr(0, colon), {{"none", {}},
                               {"no", {}},
+                              {"auto", {{}, CpuUnit::Automatic}},
                               {"depth", {{}, CpuUnit::Automatic}},
                               {"hwthread", {HardwareThread, CpuUnit::HardwareThread}},
                               {"thread", {HardwareThread, CpuUnit::HardwareThread}},
@@ -111,6 +112,7 @@ void apply_object(std::string_view text, BindingRequest& binding) {
   binding.mask_level = mask_level;
   binding.default_unit = unit;
   binding.is_disabled = !mask_level && !unit;
+  binding.divides_node = text == "auto";
   binding.listed_cpus.clear();
   if (colon == text.size()) return;
   const uint32_t count = make_count_parser(1, kMaxCpusPerRank)(text.substr(colon + 1));
@@ -144,6 +146,29 @@ void apply_bind_to(const std::string& value, BindingRequest& binding) {
     return;
   }
   apply_object(text, binding);
+}
+
+std::optional<wire::GpuBindingT> parse_gpu_binding(const std::string& value) {
+  std::string text = CLI::detail::to_lower(value);
+  if (text.starts_with("verbose,")) text.erase(0, text.find(',') + 1);
+  if (text == "none") return std::nullopt;
+  const std::string type = text.substr(0, text.find(':'));
+  const std::string argument = text.substr(std::min(type.size() + 1, text.size()));
+  wire::GpuBindingT binding;
+  if (type == "per_task") {
+    binding.gpus_per_rank = parse_integer(argument, 1, kMaxCpusPerRank);
+  } else if (type == "single") {
+    binding.ranks_per_gpu = parse_integer(argument, 1, kMaxRanksPerNode);
+  } else if (type == "map_gpu" || type == "map") {
+    binding.listed_gpus = parse_cpu_list(argument, {"map_gpu:", ",", parse_cpu_number});
+  } else if (type == "mask_gpu" || type == "mask") {
+    binding.listed_gpus = parse_cpu_list(argument, {"mask_gpu:", ",", parse_cpu_mask});
+  } else {
+    throw UsageError(
+        "{:?} is not supported; use none, per_task:N, single:N, map_gpu:LIST or mask_gpu:LIST",
+        type);
+  }
+  return binding;
 }
 
 }  // namespace banyan::cli

@@ -13,15 +13,18 @@
 #include <memory>
 #include <system_error>
 
+#include "cli/request/gpu_lists.hpp"
 #include "cli/text/member_placeholder.hpp"
 #include "cli/text/output_keywords.hpp"
 #include "cli/text/usage_error.hpp"
+#include "core/base/listed_indexes.hpp"
 #include "core/base/placeholders.hpp"
 #include "core/topology/job_map.hpp"
 #include "os/io/random.hpp"
 #include "os/io/temporary_path.hpp"
 #include "os/process/environment.hpp"
 #include "os/process/resources.hpp"
+#include "spawn/step_variables.hpp"
 #include "wire/frame.hpp"
 
 namespace banyan::cli {
@@ -43,22 +46,14 @@ constexpr auto kIdentityVariables = std::to_array<std::string_view>({"BANYAN_RAN
                                                                      "PMI_ID",
                                                                      "PMI_RANK",
                                                                      "PMI_SIZE",
-                                                                     "PMI_LOCAL_RANK",
-                                                                     "PMI_LOCAL_SIZE",
                                                                      "PMI_JOBID",
                                                                      "PMI_KVSNAME",
                                                                      "PMI_SPAWNED",
-                                                                     "SLURM_TASK_PID",
                                                                      "OMPI_MCA_ess",
                                                                      "OMPI_MCA_pmix"});
 // mpirun sets these in its ranks. Elsewhere they are the user's settings.
 constexpr auto kOpenMpiRankPatterns =
     std::to_array<std::string_view>({"OMPI_MCA_ess_*", "OMPI_MCA_orte_*"});
-// Slurm sets these in a batch script too. Daemons replace them unless an option has set them.
-constexpr auto kPlacementVariables = std::to_array<std::string_view>(
-    {"SLURM_PROCID", "SLURM_LOCALID", "SLURM_NODEID", "SLURM_GTIDS", "SLURM_NTASKS", "SLURM_NPROCS",
-     "SLURM_NNODES", "SLURM_TASKS_PER_NODE", "SLURM_STEP_NUM_TASKS", "SLURM_STEP_NUM_NODES",
-     "SLURM_STEP_TASKS_PER_NODE", "MPI_LOCALNRANKS", "MPI_LOCALRANKID"});
 
 // Prefers $PWD to the physical path, because a mount point may differ between nodes.
 std::string get_working_directory() {
@@ -107,6 +102,7 @@ class JobPlanner {
     job.map = map;
     job.member_index = member_index_;
     job.environment = get_inherited_environment();
+    job.explicit_variable_names = find_user_gpu_lists(job.environment);
     job.working_directory = launcher_directory_;
     apply_overrides(request_, job);
     for (const std::string& variable : request_.environment) {
@@ -119,6 +115,8 @@ class JobPlanner {
       job.programs.push_back(make_program(program));
     }
     job.failure_policy = request_.failure_policy;
+    job.has_mpi_world = request_.has_mpi_world;
+    job.task_prolog = request_.task_prolog;
     job.fence_data = request_.fence_data;
     job.store_limit_bytes = request_.store_limit_bytes;
     job.time_limit_ms = std::chrono::ceil<std::chrono::milliseconds>(request_.time_limit).count();
@@ -129,6 +127,10 @@ class JobPlanner {
     };
     job.binding =
         make_binding(request_.binding, std::ranges::any_of(request_.programs, has_cpu_count));
+    for (const auto& [host, task_cpus] : request_.binding.assigned_cpus) {
+      job.assigned_cpus.push_back(std::make_unique<wire::AssignedCpusT>(
+          wire::AssignedCpusT{.host = host, .task_cpus = pack_listed_indexes(task_cpus)}));
+    }
     job.reports_cpu_masks = request_.binding.is_verbose;
     job.has_input = request_.forwards_input && member_index_ == 0 && !is_stdin_null_device();
     job.is_unbuffered = request_.is_unbuffered;
@@ -182,6 +184,9 @@ class JobPlanner {
     }
     program->has_placeholders = request.has_placeholders;
     program->cpus_per_rank = request_.get_cpus_per_rank(request);
+    if (const auto& binding = request.gpu_binding ? request.gpu_binding : request_.gpu_binding) {
+      program->gpu_binding = std::make_unique<wire::GpuBindingT>(*binding);
+    }
     // Daemons replace the variable only for counts above 1, because 1 is also the default.
     constexpr std::string_view kCpuCountVariable = "SLURM_CPUS_PER_TASK";
     if (request.cpus_per_rank.value_or(request_.binding.cpus_per_rank.value_or(0)) == 1 &&
@@ -237,6 +242,7 @@ bool is_identity_variable(std::string_view name) {
     return !name.starts_with("PMIX_MCA_") && name != "PMIX_INSTALL_PREFIX";
   }
   if (name.starts_with("BANYAN_") && name.ends_with("_FD")) return true;
+  if (spawn::is_step_identity_variable(name)) return true;
   if (os::match_variable_name(name, kOpenMpiRankPatterns)) {
     return os::find_variable(os::get_environment(), "OMPI_COMM_WORLD_RANK").has_value();
   }
@@ -244,7 +250,7 @@ bool is_identity_variable(std::string_view name) {
 }
 
 bool is_rank_variable(std::string_view name) {
-  return is_identity_variable(name) || std::ranges::count(kPlacementVariables, name) != 0;
+  return is_identity_variable(name) || spawn::is_layout_variable(name);
 }
 
 JobPlan make_job_plan(const JobRequest& request, const RankMap& map, uint32_t member_index) {

@@ -17,6 +17,12 @@ struct JobRequest {
   uint32_t get_cpus_per_rank(const ProgramRequest& program) const {
     return program.cpus_per_rank.value_or(binding.cpus_per_rank.value_or(1));
   }
+  uint32_t get_min_cpus_per_rank() const {
+    uint32_t count = UINT32_MAX;
+    for (const ProgramRequest& program : programs)
+      count = std::min(count, get_cpus_per_rank(program));
+    return count;
+  }
 
   std::vector<ProgramRequest> programs;
   wire::FailurePolicy failure_policy = wire::FailurePolicy::Auto;
@@ -24,6 +30,10 @@ struct JobRequest {
   uint64_t store_limit_bytes = 0;  // 0: the default
   Duration time_limit{};           // 0: none
   BindingRequest binding;
+  bool has_gpu_option = false;  // --gpu-bind, which overrides the scheduler's request
+  std::optional<wire::GpuBindingT> gpu_binding;  // for programs that have none
+  bool has_mpi_world = true;
+  std::string task_prolog;
   bool inherits_environment = true;
   std::vector<std::string> environment;  // NAME=VALUE; a later entry overrides an earlier one
   std::string working_directory;         // empty: the launcher's

@@ -12,38 +12,84 @@ namespace banyan::cli {
 namespace {
 
 constexpr std::string_view kBlanks = " \t";
+constexpr std::string_view kBlanksAfterBackslash =
+    "blanks follow the backslash at the end of the line";
 
 class LineContinuation : public UsageError {
  public:
   LineContinuation() : UsageError("the last line cannot end with a backslash") {}
 };
 
-// Removes the word at the start of `line`.
-std::string take_word(std::string_view& line, bool has_placeholders) {
+bool is_blank(std::string_view text) {
+  return text.find_first_not_of(kBlanks) == std::string_view::npos;
+}
+
+// Removes the characters up to the next blank from `line`.
+std::string_view take_field(std::string_view& line) {
+  const std::string_view field = line.substr(0, line.find_first_of(kBlanks));
+  line.remove_prefix(field.size());
+  return field;
+}
+
+// Removes the word at the start of `line`, with the quotes and backslashes of a shell or of srun.
+std::string take_quoted_word(std::string_view& line, WordSyntax syntax, bool has_placeholders) {
   std::string word;
   char quote = 0;
+  bool has_open_double_quote = false;  // which srun passes on
   while (!line.empty() && (quote != 0 || kBlanks.find(line.front()) == std::string_view::npos)) {
     char character = line.front();
     const bool is_placeholder = quote != '\'' && (line.starts_with("%t") || line.starts_with("%o"));
     line.remove_prefix(1);
-    if (quote == 0 ? character == '"' || character == '\'' : character == quote) {
+    const bool is_quote = character == '\'' || (character == '"' && syntax == WordSyntax::kShell);
+    if (quote == 0 ? is_quote : character == quote) {
       quote = quote == 0 ? character : '\0';
       continue;
     }
+    has_open_double_quote ^= character == '"' && quote == 0;
     const bool is_escapable =
         quote == 0 || (quote == '"' && (line.starts_with('"') || line.starts_with('\\')));
     if (character == '\\' && line.empty()) throw LineContinuation();
     if (character == '\\' && is_escapable) {
-      if (line.find_first_not_of(kBlanks) == std::string_view::npos) {
-        throw UsageError("blanks follow the backslash at the end of the line");
-      }
+      if (is_blank(line)) throw UsageError("{}", kBlanksAfterBackslash);
       character = line.front();
       line.remove_prefix(1);
     }
     word.append(character == '%' && has_placeholders && !is_placeholder ? 2 : 1, character);
   }
   if (quote != 0) throw UsageError("the quote {} is not closed", quote);
+  if (has_open_double_quote) {
+    throw UsageError(
+        "as in srun, double quotes do not group words; use single quotes, or write \\\"");
+  }
   return word;
+}
+
+// Hydra, mpirun and PALS split at blanks and change nothing. Intel MPI also groups by double
+// quotes.
+std::string take_config_word(std::string_view& line) {
+  if (line.starts_with('"')) {
+    const size_t end = line.find('"', 1);
+    if (end == std::string_view::npos && line.ends_with('\\')) throw LineContinuation();
+    if (end == std::string_view::npos) throw UsageError("the quote \" is not closed");
+    const std::string word(line.substr(1, end - 1));
+    line.remove_prefix(end + 1);
+    if (!take_field(line).empty())
+      throw UsageError("a blank must follow the closing quote of \"{}\"", word);
+    return word;
+  }
+  const std::string_view word = take_field(line);
+  if (word.ends_with('\\') && line.empty()) throw LineContinuation();
+  if (word.ends_with('\\') && is_blank(line)) throw UsageError("{}", kBlanksAfterBackslash);
+  const bool has_open_quote =
+      std::ranges::count(word, '"') % 2 != 0 ||
+      (word.find("='") != std::string_view::npos && std::ranges::count(word, '\'') % 2 != 0);
+  if (word.starts_with('\'') || has_open_quote) {
+    throw UsageError(
+        "the quote in {} would not group words, as in mpiexec; put double quotes around the whole "
+        "argument",
+        word);
+  }
+  return std::string(word);
 }
 
 void append_rank_programs(const ProgramRequest& program, std::vector<ProgramRequest>& programs) {
@@ -83,22 +129,28 @@ bool needs_rank_programs(const ProgramRequest& program) {
 
 }  // namespace
 
-Arguments split_words(std::string_view line, bool has_placeholders) {
+Arguments split_words(std::string_view line, WordSyntax syntax) {
+  const bool is_srun = syntax == WordSyntax::kMultiProgram;
   Arguments words;
   while (true) {
     line.remove_prefix(std::min(line.find_first_not_of(kBlanks), line.size()));
-    if (line.empty() || line.starts_with('#')) return words;
-    words.push_back(take_word(line, has_placeholders && !words.empty()));
+    if (line.empty() || (line.starts_with('#') && (words.empty() || !is_srun))) return words;
+    if (line.substr(0, line.find_first_of(kBlanks)) == "#") {
+      throw UsageError("as in srun, a comment needs a line of its own; write '#' for an argument");
+    }
+    words.push_back(syntax == WordSyntax::kConfigFile
+                        ? take_config_word(line)
+                        : take_quoted_word(line, syntax, is_srun && !words.empty()));
   }
 }
 
-void parse_word_lines(std::string_view content, std::string_view file_name, bool has_placeholders,
+void parse_word_lines(std::string_view content, std::string_view file_name, WordSyntax syntax,
                       const std::function<void(const Arguments&)>& parse_words) {
   std::string text;  // of the lines that are continued
   parse_lines(content, file_name, [&](std::string_view line) {
     text += line;
     try {
-      if (const Arguments words = split_words(text, has_placeholders); !words.empty()) {
+      if (const Arguments words = split_words(text, syntax); !words.empty()) {
         parse_words(words);
       }
       text.clear();
@@ -115,7 +167,7 @@ std::vector<ProgramRequest> parse_multi_program_file(std::string_view content,
   std::vector<ProgramRequest> programs;
   IndexSet listed_ranks;
   constexpr Rank kMaxRank = kMaxNodeCount * kMaxRanksPerNode - 1;
-  parse_word_lines(content, file_name, /*has_placeholders=*/true, [&](const Arguments& words) {
+  parse_word_lines(content, file_name, WordSyntax::kMultiProgram, [&](const Arguments& words) {
     if (words.size() < 2) throw UsageError("expected RANKS PROGRAM [ARGUMENT...]");
     if (!programs.empty() && programs.back().ranks.empty()) {
       throw UsageError("the line with * must be the last");

@@ -24,16 +24,23 @@ struct ProgramRequest {
   bool has_export_list = false;  // replaces the variables of the job's --export
   std::string working_directory;
   std::optional<uint32_t> cpus_per_rank;
+  std::optional<wire::GpuBindingT> gpu_binding;
   std::optional<PlacementRequest> placement;  // absent: that of the job
 };
 
-// Splits at blanks, with a shell's quotes and backslashes but no expansion. A # at the start of a
-// word begins a comment. With has_placeholders, from the second word on, doubles each % that does
-// not begin %t or %o, or is in single quotes or escaped.
-Arguments split_words(std::string_view line, bool has_placeholders = false);
+enum class WordSyntax : uint8_t {
+  kShell,       // quotes and backslashes, but no expansion; a word that starts with # is a comment
+  kConfigFile,  // comments likewise, and double quotes around a whole word; nothing else is special
+  // srun's: single quotes and backslashes, and only whole lines are comments. From the second word
+  // on, each % is doubled that does not begin %t or %o, or is quoted or escaped.
+  kMultiProgram,
+};
+
+// Splits at blanks. Refuses a quote or comment that `syntax` would pass on as several arguments.
+Arguments split_words(std::string_view line, WordSyntax syntax = WordSyntax::kShell);
 
 // Passes the words of each line that has some. A backslash at the end of a line continues it.
-void parse_word_lines(std::string_view content, std::string_view file_name, bool has_placeholders,
+void parse_word_lines(std::string_view content, std::string_view file_name, WordSyntax syntax,
                       const std::function<void(const Arguments& words)>& parse_words);
 
 // Lines of "RANKS PROGRAM [ARGUMENT...]". `extra_arguments` are appended to each program's.

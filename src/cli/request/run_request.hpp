@@ -21,6 +21,7 @@ struct RunRequest {
   std::optional<std::string> log_path;
   std::string job_name;
   uint32_t max_retry_count = 0;
+  bool has_program_file = false;  // --configfile or --multi-prog
   bool is_detached = false;
   bool returns_once_queued = false;
   bool has_labels = false;

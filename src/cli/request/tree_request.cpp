@@ -86,7 +86,8 @@ void apply_allocation(TreeRequest& request, uint32_t cpus_per_rank) {
   if (request.has_local_nodes || (!request.hosts.empty() && !is_in_slurm_job)) return;
   const Allocation allocation = find_allocation(environment, cpus_per_rank);
   if (request.hosts.empty()) {
-    request.hosts = allocation.step_hosts.empty() ? allocation.hosts : allocation.step_hosts;
+    request.hosts = allocation.get_default_hosts();
+    request.has_unknown_gpus = allocation.has_unknown_gpus;
   }
   request.slurm_components = allocation.components;
   std::set<std::string_view> names;

@@ -16,6 +16,7 @@ struct TreeRequest {
   HostList hosts;                          // empty: this machine, on loopback
   bool has_local_nodes = false;            // --local-nodes, which ignores the allocation
   bool has_slurm_hosts = false;            // all hosts are in the enclosing Slurm allocation
+  bool has_unknown_gpus = false;           // as in the Allocation that has given `hosts`
   std::vector<HostList> slurm_components;  // of a heterogeneous Slurm job
   std::optional<wire::SpawnMethod> spawn_method;
   Duration launch_timeout = std::chrono::seconds(30);

@@ -5,6 +5,8 @@
 
 #include <filesystem>
 
+#include "cli/text/usage_error.hpp"
+
 namespace banyan::cli {
 
 std::optional<uint64_t> hash_ensemble_command(const RunRequest& request) {
@@ -24,7 +26,8 @@ std::optional<uint64_t> hash_ensemble_command(const RunRequest& request) {
   return XXH64(text.data(), text.size(), 0);
 }
 
-std::optional<uint32_t> fetch_ensemble_rank_count(TreeClient& tree, uint64_t command_hash) {
+std::optional<uint32_t> fetch_ensemble_rank_count(TreeClient& tree, uint64_t command_hash,
+                                                  const PlacementRequest& request) {
   std::optional<uint32_t> rank_count;
   tree.exchange_frames(make_frame(wire::EnsembleSizesRequestT{}), [&](const Frame& frame) {
     const auto answer = unpack_header<wire::EnsembleSizesT>(frame);
@@ -34,6 +37,14 @@ std::optional<uint32_t> fetch_ensemble_rank_count(TreeClient& tree, uint64_t com
     if (size != answer->sizes.end()) rank_count = size->rank_count();
     return true;
   });
+  const wire::TreeDescriptionT& description = tree.get_description();
+  if (!rank_count && !(request.node_count && request.ranks_per_node) &&
+      !(description.dead_nodes.empty() && description.drained_nodes.empty())) {
+    throw UsageError(
+        "--member-indexes needs -n, the ranks of all {} members: the tree has no record of this "
+        "command, and its dead or drained nodes would change the members' size",
+        request.member_count);
+  }
   return rank_count;
 }
 

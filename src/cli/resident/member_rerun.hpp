@@ -11,6 +11,8 @@ namespace banyan::cli {
 std::optional<uint64_t> hash_ensemble_command(const RunRequest& request);
 
 // The ranks of the whole ensemble at the command's last submission, if the tree has a record of it.
-std::optional<uint32_t> fetch_ensemble_rank_count(TreeClient& tree, uint64_t command_hash);
+// Without one, throws UsageError if the size depends on nodes that are dead or drained.
+std::optional<uint32_t> fetch_ensemble_rank_count(TreeClient& tree, uint64_t command_hash,
+                                                  const PlacementRequest& request);
 
 }  // namespace banyan::cli

@@ -4,6 +4,7 @@
 #include <csignal>
 #include <filesystem>
 
+#include "cli/hosts/allocation.hpp"
 #include "cli/launch/root_process.hpp"
 #include "cli/resident/commands.hpp"
 #include "cli/resident/event_log.hpp"
@@ -25,6 +26,9 @@ constexpr std::chrono::seconds kInterruptedStopTimeout{10};
 
 wire::TreeSpecT make_resident_tree_spec(StartRequest request) {
   apply_allocation(request.tree);
+  if (request.tree.has_unknown_gpus && !request.slots_per_node) {
+    throw UsageError("{}", kUnknownGpusMessage);
+  }
   const HostList hosts = get_available_hosts(request.tree);
   const uint32_t nodes_per_host = request.tree.nodes_per_host;
   // This selects every node, and checks --ppn against the max_slots of the hosts.

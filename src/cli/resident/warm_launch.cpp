@@ -30,14 +30,11 @@ constexpr size_t kPrintedIdBatchSize = 2048;
 constexpr size_t kIdsPerLaterWrite = 128;
 constexpr std::chrono::milliseconds kStdoutPollInterval{10};
 
-Placement place_on_nodes(const wire::TreeDescriptionT& tree, const IndexSet& node_set,
+Placement place_on_nodes(const HostList& tree_hosts, const IndexSet& node_set,
                          const PlacementRequest& request) {
   const std::vector<NodeIndex> nodes = node_set.to_vector();
   HostList hosts;
-  for (const NodeIndex node : nodes) {
-    hosts.push_back({.name = tree.hosts[node]});
-    if (tree.slot_counts.at(node) != 0) hosts.back().slot_count = tree.slot_counts[node];
-  }
+  for (const NodeIndex node : nodes) hosts.push_back(tree_hosts[node]);
   Placement placement = place_ranks(hosts, request);
   for (RankMap& map : placement.member_maps) {
     map = move_nodes(map, [&](NodeIndex node) { return nodes[placement.node_indexes[node]]; });
@@ -83,7 +80,7 @@ int print_job_ids(std::span<const JobPlan> jobs) {
 uint32_t get_reshape_run_size(const PlacementRequest& request) {
   const bool fills_nodes = request.node_count && request.distribution == Distribution::kPackedBlock;
   if ((!request.rank_count && !request.node_count) || request.ranks_per_node || fills_nodes ||
-      !request.programs.empty() || !request.cpu_demands.empty() ||
+      request.keeps_rank_counts || !request.programs.empty() || !request.cpu_demands.empty() ||
       request.distribution == Distribution::kArbitrary ||
       request.distribution == Distribution::kSequential) {
     return 0;
@@ -114,20 +111,30 @@ void move_to_nodes(std::string& launcher_path, std::string& node_path) {
 
 }  // namespace
 
-Placement place_on_live_nodes(const wire::TreeDescriptionT& tree, const PlacementRequest& request) {
+HostList list_tree_hosts(const wire::TreeDescriptionT& tree) {
+  HostList hosts;
+  for (NodeIndex node = 0; node < tree.hosts.size(); ++node) {
+    hosts.push_back({.name = tree.hosts[node]});
+    if (tree.slot_counts.at(node) != 0) hosts.back().slot_count = tree.slot_counts[node];
+  }
+  return hosts;
+}
+
+Placement place_on_live_nodes(const wire::TreeDescriptionT& tree, const HostList& hosts,
+                              const PlacementRequest& request) {
   const IndexSet all_nodes({0, static_cast<uint32_t>(tree.hosts.size())});
   const IndexSet live_nodes = all_nodes - IndexSet::from_wire(tree.dead_nodes);
   std::string shortage;
   // A job that needs drained nodes waits for them.
   for (const IndexSet& nodes : {live_nodes - IndexSet::from_wire(tree.drained_nodes), live_nodes}) {
     try {
-      return place_on_nodes(tree, nodes, request);
+      return place_on_nodes(hosts, nodes, request);
     } catch (const UsageError& error) {
       shortage = error.what();
     }
   }
   Placement placement =
-      place_on_nodes(tree, all_nodes, request);  // throws if the request is at fault
+      place_on_nodes(hosts, all_nodes, request);  // throws if the request is at fault
   // The root moves each member to live nodes, where they need not all fit at once.
   const std::vector<uint32_t> slot_counts = get_live_slot_counts(tree, /*excluded_nodes=*/{});
   if (std::ranges::all_of(placement.member_maps, [&](const RankMap& map) {

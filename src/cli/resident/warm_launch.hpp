@@ -9,9 +9,13 @@
 
 namespace banyan::cli {
 
+// The host and the slots of each node.
+HostList list_tree_hosts(const wire::TreeDescriptionT& tree);
+
 // The maps have the tree's node indexes. Throws std::runtime_error if the tree runs another
 // release, or if only its dead nodes keep the ranks from fitting.
-Placement place_on_live_nodes(const wire::TreeDescriptionT& tree, const PlacementRequest& request);
+Placement place_on_live_nodes(const wire::TreeDescriptionT& tree, const HostList& hosts,
+                              const PlacementRequest& request);
 
 wire::SubmitOptionsT make_submit_options(const RunRequest& request, const LaunchPlan& plan,
                                          const wire::TreeDescriptionT& tree);

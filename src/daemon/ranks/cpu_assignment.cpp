@@ -9,6 +9,8 @@
 #include <set>
 #include <stdexcept>
 
+#include "core/base/listed_indexes.hpp"
+
 namespace banyan {
 namespace {
 
@@ -117,29 +119,44 @@ CpuAssignment assign_listed_cpus(const std::vector<HardwareThread>& topology,
                                  const std::function<bool(uint32_t)>& is_free,
                                  const std::vector<wire::ListedCpus>& listed_cpus,
                                  size_t rank_count) {
-  std::map<uint32_t, IndexSet> entries;
-  for (const wire::ListedCpus& cpus : listed_cpus) {
-    entries[cpus.entry_index()].insert({cpus.first(), cpus.first() + cpus.count()});
-  }
+  const std::vector<IndexSet> entries = unpack_listed_indexes(listed_cpus);
   const IndexSet allowed_cpus = get_cpu_numbers(topology);
   IndexSet used_cpus;
   CpuAssignment assignment;
   for (auto entry = entries.begin(); assignment.rank_masks.size() < rank_count;) {
-    if (entry->second.empty()) {
+    if (entry->empty()) {
       assignment.rank_masks.resize(rank_count, allowed_cpus.to_vector());
       break;
     }
-    if (!allowed_cpus.contains(entry->second)) {
+    if (!allowed_cpus.contains(*entry)) {
       throw std::runtime_error(
           fmt::format("--bind-to lists the CPUs {}, but ranks may use only the CPUs {}",
-                      entry->second.to_string(), allowed_cpus.to_string()));
+                      entry->to_string(), allowed_cpus.to_string()));
     }
-    assignment.rank_masks.push_back(entry->second.to_vector());
-    used_cpus |= entry->second;
+    assignment.rank_masks.push_back(entry->to_vector());
+    used_cpus |= *entry;
     if (++entry == entries.end()) entry = entries.begin();
   }
   std::ranges::copy_if(used_cpus.to_vector(), std::back_inserter(assignment.reserved_cpus),
                        is_free);
+  return assignment;
+}
+
+// Equal shares of whole cores if there are enough, else of hardware threads. Reserves nothing,
+// because the shares cover the node.
+CpuAssignment divide_cpus(const std::vector<HardwareThread>& topology, size_t rank_count) {
+  const auto is_any = [](uint32_t) { return true; };
+  std::vector<Unit> units = find_free_units(topology, Level::Core, is_any);
+  if (units.size() < rank_count) units = find_free_units(topology, Level::HardwareThread, is_any);
+  const size_t share_size = std::max<size_t>(units.size() / rank_count, 1);
+  CpuAssignment assignment;
+  for (size_t index = 0; index < rank_count; ++index) {
+    CpuList& mask = assignment.rank_masks.emplace_back();
+    const size_t first = index * units.size() / rank_count;
+    for (const Unit& unit : std::span(units).subspan(first, share_size)) {
+      std::ranges::transform(unit, std::back_inserter(mask), &HardwareThread::cpu_number);
+    }
+  }
   return assignment;
 }
 
@@ -151,13 +168,26 @@ IndexSet get_cpu_numbers(const std::vector<HardwareThread>& topology) {
   return cpus;
 }
 
-std::optional<CpuAssignment> assign_cpus(const std::vector<HardwareThread>& topology,
+std::optional<CpuAssignment> assign_cpus(std::vector<HardwareThread> topology,
                                          const std::function<bool(uint32_t)>& is_free,
                                          const wire::BindingT& binding,
                                          const std::vector<uint32_t>& cpu_counts) {
   if (!binding.listed_cpus.empty()) {
     return assign_listed_cpus(topology, is_free, binding.listed_cpus, cpu_counts.size());
   }
+  if (!binding.task_cpus.empty()) {
+    std::vector<IndexSet> tasks = unpack_listed_indexes(binding.task_cpus);
+    if (binding.uses_task_cpus) {
+      // Jobs that share the host take different tasks.
+      std::ranges::stable_partition(tasks, [&](const IndexSet& cpus) {
+        return std::ranges::all_of(cpus.to_vector(), is_free);
+      });
+      return assign_listed_cpus(topology, is_free, pack_listed_indexes(tasks), cpu_counts.size());
+    }
+    const IndexSet cpus = std::reduce(tasks.begin(), tasks.end(), IndexSet(), std::bit_or<>());
+    std::erase_if(topology, [&](const auto& thread) { return !cpus.contains(thread.cpu_number); });
+  }
+  if (binding.divides_node && !topology.empty()) return divide_cpus(topology, cpu_counts.size());
   const uint64_t total_count = std::accumulate(cpu_counts.begin(), cpu_counts.end(), uint64_t{0});
   Level unit_level = Level::Core;
   std::vector<Unit> free_units = find_free_units(topology, unit_level, is_free);

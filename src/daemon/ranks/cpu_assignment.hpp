@@ -30,7 +30,7 @@ IndexSet get_cpu_numbers(const std::vector<HardwareThread>& topology);
 // Gives each rank cpu_counts[index] cores or hardware threads of its own. `topology` is in
 // topological order. Returns nullopt if too few are free. Listed CPUs need not be free, but throw
 // std::runtime_error unless they are in `topology`.
-std::optional<CpuAssignment> assign_cpus(const std::vector<HardwareThread>& topology,
+std::optional<CpuAssignment> assign_cpus(std::vector<HardwareThread> topology,
                                          const std::function<bool(uint32_t cpu_number)>& is_free,
                                          const wire::BindingT& binding,
                                          const std::vector<uint32_t>& cpu_counts);

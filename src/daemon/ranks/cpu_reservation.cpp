@@ -1,15 +1,13 @@
 #include "daemon/ranks/cpu_reservation.hpp"
 
 #include <fmt/format.h>
-#include <sys/un.h>
 
 #include <csignal>
 #include <filesystem>
 #include <sstream>
-#include <thread>
 
+#include "os/io/abstract_name.hpp"
 #include "os/io/io.hpp"
-#include "os/io/system_error.hpp"
 #include "os/process/environment.hpp"
 #include "os/process/process.hpp"
 
@@ -17,9 +15,6 @@ namespace banyan {
 namespace {
 
 constexpr const char* kHelperName = "banyan-hwloc";
-// Bounds the wait for a daemon that was stopped while it held the lock.
-constexpr std::chrono::seconds kLockTimeout{2};
-constexpr std::chrono::milliseconds kLockRetryInterval{1};
 
 std::vector<HardwareThread> read_topology() {
   const std::string path =
@@ -45,30 +40,8 @@ std::vector<HardwareThread> read_topology() {
   return topology;
 }
 
-// Returns an empty descriptor if another socket has the name.
-os::FileDescriptor bind_abstract_name(const std::string& name) {
-  os::FileDescriptor socket(
-      os::check_result(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
-  sockaddr_un address{.sun_family = AF_UNIX};
-  const size_t name_size = name.copy(&address.sun_path[1], sizeof(address.sun_path) - 1);
-  const int result = ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address),
-                            offsetof(sockaddr_un, sun_path) + 1 + name_size);
-  if (result != 0 && errno == EADDRINUSE) return {};
-  os::check_result(result, "bind");
-  return socket;
-}
-
 os::FileDescriptor reserve_cpu(uint32_t cpu_number) {
-  return bind_abstract_name(fmt::format("banyan/cpu/{}", cpu_number));
-}
-
-// Serializes assignments, so that each gets adjacent CPUs. Empty after kLockTimeout.
-os::FileDescriptor lock_assignments() {
-  for (auto elapsed = kLockRetryInterval; elapsed < kLockTimeout; elapsed += kLockRetryInterval) {
-    if (auto lock = bind_abstract_name("banyan/cpu/lock")) return lock;
-    std::this_thread::sleep_for(kLockRetryInterval);
-  }
-  return {};
+  return os::bind_abstract_name(fmt::format("banyan/cpu/{}", cpu_number));
 }
 
 }  // namespace
@@ -76,7 +49,8 @@ os::FileDescriptor lock_assignments() {
 std::optional<CpuReservation> reserve_cpus(const wire::BindingT& binding,
                                            const std::vector<uint32_t>& cpu_counts) {
   const std::vector<HardwareThread> topology = read_topology();
-  const os::FileDescriptor lock = lock_assignments();
+  // Serializes assignments, so that each gets adjacent CPUs.
+  const os::FileDescriptor lock = os::lock_abstract_name("banyan/cpu/lock");
   const auto is_free = [](uint32_t cpu_number) {
     return static_cast<bool>(reserve_cpu(cpu_number));
   };

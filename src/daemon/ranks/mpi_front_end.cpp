@@ -73,6 +73,7 @@ MpiFrontEnd::JobServers& MpiFrontEnd::find_or_create_servers(const Job& job) {
 }
 
 void MpiFrontEnd::attach_rank(const Job& job, Rank rank, RankInheritance& inheritance) {
+  if (!job.spec.has_mpi_world) return;
   JobServers& servers = find_or_create_servers(job);
   servers.pmix.set_cpu_masks(inheritance.cpu_masks);
   servers.pmi1.attach_rank(rank, inheritance.add_socket("PMI_FD"));

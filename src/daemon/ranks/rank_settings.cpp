@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "daemon/rank_environment/job_hosts.hpp"
 #include "os/process/resources.hpp"
 
 namespace banyan {
@@ -14,11 +15,25 @@ rlimit get_inherited_limit(int resource) {
   return resource == RLIMIT_NOFILE ? os::get_original_descriptor_limit().value_or(limit) : limit;
 }
 
+// Adds the task_cpus of the node's host.
+std::optional<wire::BindingT> select_node_binding(const Job& job, NodeIndex node) {
+  if (!job.spec.binding) return std::nullopt;
+  wire::BindingT binding = *job.spec.binding;
+  if (job.spec.assigned_cpus.empty()) return binding;
+  const std::string host = list_job_hosts(job.spec).at(job.map.get_job_node_index(node));
+  for (const auto& entry : job.spec.assigned_cpus) {
+    if (is_same_host(entry->host, host)) binding.task_cpus = entry->task_cpus;
+  }
+  if (binding.task_cpus.empty() && binding.uses_task_cpus) return std::nullopt;
+  return binding;
+}
+
 }  // namespace
 
-RankSettings::RankSettings(const Job& job) : file_mode_mask_(job.spec.file_mode_mask) {
+RankSettings::RankSettings(const Job& job, NodeIndex node)
+    : file_mode_mask_(job.spec.file_mode_mask) {
   if (job.spec.reports_cpu_masks) reported_ranks_ = job.local_ranks;
-  if (job.spec.binding) binding_ = *job.spec.binding;
+  binding_ = select_node_binding(job, node);
   select_limits(job.spec.resource_limits);
 }
 

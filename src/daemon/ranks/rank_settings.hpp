@@ -13,7 +13,7 @@ namespace banyan {
 // The resource limits, umask and CPUs of one job's local ranks.
 class RankSettings {
  public:
-  explicit RankSettings(const Job& job);
+  RankSettings(const Job& job, NodeIndex node);
 
   // Reserves the CPUs and returns warnings. cpu_counts is indexed by local rank.
   // May block. Throws std::runtime_error.

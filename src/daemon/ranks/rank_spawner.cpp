@@ -6,6 +6,7 @@
 #include <system_error>
 
 #include "core/base/placeholders.hpp"
+#include "daemon/rank_environment/task_prolog.hpp"
 #include "os/io/io.hpp"
 #include "os/process/environment.hpp"
 #include "os/scheduling/scheduling.hpp"
@@ -71,10 +72,13 @@ RankSpawner::RankSpawner(const Job& job, NodeIndex node, uint32_t machine_node_c
     : nice_increment_(os::get_rank_nice_increment(job.local_ranks.size() * machine_node_count)),
       timer_slack_(os::get_rank_timer_slack(job.local_ranks.size() * machine_node_count)),
       ranks_without_program_(job.local_ranks),
-      settings_(job),
+      settings_(job, node),
       output_(job, node),
       job_environment_(node_environment.make_job_environment(job.spec)),
-      variables_(job, node, job_environment_) {
+      variables_(job, node, job_environment_),
+      local_ranks_(job.local_ranks),
+      explicit_variable_names_(job.spec.explicit_variable_names),
+      task_prolog_(job.spec.task_prolog) {
   for (const auto& program : job.spec.programs) {
     IndexSet ranks = IndexSet::from_wire(program->ranks) & ranks_without_program_;
     if (ranks.empty() || program->arguments.empty()) continue;
@@ -114,6 +118,11 @@ std::optional<LaunchError> RankSpawner::prepare_ranks() {
   }
   try {
     warnings_ = settings_.acquire_resources(cpu_counts_);
+    for (const Program& program : programs_) {
+      gpus_.add_program(program.spec, program.ranks, local_ranks_, job_environment_,
+                        explicit_variable_names_);
+    }
+    if (!gpus_.get_warning().empty()) warnings_.push_back(gpus_.get_warning());
     output_.create_files();
   } catch (const std::runtime_error& error) {
     return LaunchError{kLaunchFailureStatus, error.what()};
@@ -152,7 +161,8 @@ RankSpawner::Program& RankSpawner::get_program(Rank rank) {
 }
 
 StagedRank RankSpawner::stage_rank(Rank rank, uint32_t local_rank, RankInheritance inheritance) {
-  StagedRank staged{.options = make_options(rank, local_rank, inheritance)};
+  StagedRank staged{.options = make_options(rank, local_rank, inheritance),
+                    .task_prolog = task_prolog_};
   staged.inheritance = std::move(inheritance);
   // Only the disposition of SIGCHLD changes later.
   if (changed_signals_ == 0) {
@@ -169,6 +179,7 @@ StagedRank RankSpawner::stage_rank(Rank rank, uint32_t local_rank, RankInheritan
 
 RankSpawner::Result RankSpawner::spawn_rank(StagedRank staged, os::DescriptorSlots& slots) {
   try {
+    if (!staged.task_prolog.empty()) run_task_prolog(staged.task_prolog, staged.options, slots);
     os::Process process = slots.spawn_process(std::move(staged.options));
     staged.group_killer.set_group(process.get_pid());
     for (RankStream& stream : staged.streams) stream.pipe.write_end.reset();
@@ -176,6 +187,8 @@ RankSpawner::Result RankSpawner::spawn_rank(StagedRank staged, os::DescriptorSlo
                        std::move(staged.group_killer)};
   } catch (const std::system_error& error) {
     return make_launch_error(error);
+  } catch (const std::runtime_error& error) {
+    return LaunchError{kLaunchFailureStatus, error.what()};
   }
 }
 
@@ -208,6 +221,7 @@ os::ProcessOptions RankSpawner::make_options(Rank rank, uint32_t local_rank,
                              .uses_batch_policy = nice_increment_ > 0,
                              .timer_slack = timer_slack_};
   variables_.append_rank_variables(program.spec, rank, local_rank, options.environment);
+  gpus_.append_rank_variables(rank, options.environment);
   if (inheritance.standard_input) {
     options.descriptors.push_back({inheritance.standard_input->get(), STDIN_FILENO});
   }

@@ -6,6 +6,7 @@
 
 #include "core/job/rank_host.hpp"
 #include "daemon/output/output_settings.hpp"
+#include "daemon/rank_environment/gpu_assignment.hpp"
 #include "daemon/ranks/node_environment.hpp"
 #include "daemon/ranks/rank_front_end.hpp"
 #include "daemon/ranks/rank_settings.hpp"
@@ -18,6 +19,7 @@ namespace banyan {
 // Everything that the execution of one rank needs. `options` refers to its RankSpawner.
 struct StagedRank {
   os::ProcessOptions options;
+  std::string task_prolog;
   RankInheritance inheritance;
   RankStreams streams;
   os::GroupKiller group_killer;
@@ -46,8 +48,11 @@ class RankSpawner {
   // Those of prepare_ranks.
   const std::vector<std::string>& get_warnings() const { return warnings_; }
   std::span<const CpuList> get_cpu_masks() const { return settings_.get_cpu_masks(); }
-  // Call it once no rank runs.
-  void release_cpus() { settings_.release_cpus(); }
+  // Also releases the GPUs. Call it once no rank runs.
+  void release_cpus() {
+    settings_.release_cpus();
+    gpus_.release_gpus();
+  }
   void cancel_truncation() { output_.cancel_truncation(); }
   bool uses_descriptor_cache() const { return output_.uses_descriptor_cache(); }
   DescriptorCache::Descriptors release_cached_files() { return output_.release_cached_files(); }
@@ -84,6 +89,10 @@ class RankSpawner {
   std::vector<std::string> warnings_;
   std::vector<std::string> job_environment_;
   RankVariables variables_;
+  IndexSet local_ranks_;
+  std::vector<std::string> explicit_variable_names_;
+  GpuAssignment gpus_;
+  std::string task_prolog_;
 };
 
 }  // namespace banyan

@@ -5,26 +5,70 @@
 
 #include <algorithm>
 
+#include "core/base/host_ranges.hpp"
+#include "daemon/rank_environment/job_hosts.hpp"
 #include "os/process/environment.hpp"
+#include "spawn/step_variables.hpp"
 
 namespace banyan {
 namespace {
 
-// Whether Slurm's variables describe `map`, in counts such as "128(x3),64".
-bool match_slurm_placement(const JobMap& map, std::span<const std::string> environment) {
-  std::vector<std::string> counts;
-  size_t node_count = 0;
+// execve refuses a variable of 128 KiB, and all of them share a quarter of the stack limit.
+constexpr size_t kMaxListSize = size_t{64} << 10;
+
+// The rank count of each of the job's nodes.
+std::vector<uint32_t> count_node_ranks(const JobMap& map) {
+  const IndexSet& nodes = map.get_all_nodes();
+  std::vector<uint32_t> counts(nodes.empty() ? 0 : nodes.get_ranges().back().end);
   for (const wire::MapBlock& block : map.get_blocks()) {
-    counts.push_back(std::to_string(block.ranks_per_node()));
-    if (block.node_count() > 1) counts.back() += fmt::format("(x{})", block.node_count());
-    node_count += block.node_count();
+    for (uint32_t& count : std::span(counts).subspan(block.first_node(), block.node_count())) {
+      count += block.ranks_per_node();
+    }
   }
-  return node_count == map.get_all_nodes().size() &&
-         os::find_variable(environment, "SLURM_DISTRIBUTION")
-             .value_or("block")
-             .starts_with("block") &&
-         os::find_variable(environment, "SLURM_TASKS_PER_NODE") ==
-             fmt::to_string(fmt::join(counts, ","));
+  std::erase(counts, 0U);
+  return counts;
+}
+
+// For example "128(x3),64".
+std::string format_slurm_counts(std::span<const uint32_t> counts) {
+  std::vector<std::string> fields;
+  for (size_t first = 0, end = 1; first < counts.size(); ++end) {
+    if (end < counts.size() && counts[end] == counts[first]) continue;
+    fields.push_back(std::to_string(counts[first]));
+    if (end - first > 1) fields.back() += fmt::format("(x{})", end - first);
+    first = end;
+  }
+  return fmt::to_string(fmt::join(fields, ","));
+}
+
+std::string format_slurm_hosts(const wire::JobSpecT& job) {
+  std::vector<std::string> patterns;
+  for (HostRange& range : fold_host_names(list_job_hosts(job), /*allows_suffix=*/false)) {
+    patterns.push_back(std::move(range.pattern));
+  }
+  return fmt::to_string(fmt::join(patterns, ","));
+}
+
+// Whether the ranks of each node follow those of the previous node.
+bool has_block_order(const JobMap& map) {
+  NodeIndex next_node = 0;
+  return std::ranges::all_of(map.get_blocks(), [&](const wire::MapBlock& block) {
+    return std::exchange(next_node, block.first_node() + block.node_count()) <= block.first_node();
+  });
+}
+
+// The variables that are also inputs of launchers, with the values that are true of `map`. Ranks
+// get them only by inheritance.
+std::vector<std::string> list_true_inputs(const JobMap& map, std::span<const uint32_t> counts) {
+  std::vector<std::string> entries{fmt::format("PALS_NRANKS={}", map.get_rank_count())};
+  // Intel MPI prefers SLURM_TASKS_PER_NODE to PMI_process_mapping, and assumes that order.
+  if (has_block_order(map))
+    entries.push_back("SLURM_TASKS_PER_NODE=" + format_slurm_counts(counts));
+  if (std::ranges::adjacent_find(counts, std::not_equal_to<>()) == counts.end()) {
+    entries.push_back(fmt::format("SLURM_NTASKS_PER_NODE={}", counts.front()));
+    entries.push_back(fmt::format("PALS_PPN={}", counts.front()));
+  }
+  return entries;
 }
 
 }  // namespace
@@ -41,16 +85,18 @@ RankVariables::RankVariables(const Job& job, NodeIndex node,
         os::find_variable(job_environment, "SLURM_JOB_ID").value_or(job.spec.slurm_job_id);
     os::set_variable(job_environment, fmt::format("BANYAN_SLURM_JOB_ID={}", slurm_job_id));
   }
-  // Intel MPI prefers SLURM_TASKS_PER_NODE to PMI_process_mapping.
-  if (!os::find_variable(job_environment, "SLURM_TASKS_PER_NODE") ||
-      match_slurm_placement(job.map, job_environment)) {
-    return;
-  }
-  for (const char* name : {"SLURM_TASKS_PER_NODE", "SLURM_STEP_TASKS_PER_NODE"}) {
-    if (std::ranges::count(job.spec.explicit_variable_names, name) == 0) {
-      os::remove_variable(job_environment, name);
+  // In a step, Open MPI 4 fails without a server.
+  if (!job.spec.has_mpi_world) os::remove_variable(job_environment, "SLURM_STEP_ID");
+  std::vector<std::string> true_inputs;
+  std::erase_if(job_environment, [&](const std::string& entry) {
+    const std::string_view name = os::get_variable_name(entry);
+    if (!spawn::is_layout_variable(name) ||
+        std::ranges::count(job.spec.explicit_variable_names, name) != 0) {
+      return false;
     }
-  }
+    if (true_inputs.empty()) true_inputs = list_true_inputs(job.map, count_node_ranks(job.map));
+    return std::ranges::count(true_inputs, entry) == 0;
+  });
 }
 
 void RankVariables::append_shared_variables(const wire::ProgramT& program,
@@ -61,33 +107,41 @@ void RankVariables::append_shared_variables(const wire::ProgramT& program,
   append({"BANYAN_SIZE", "OMPI_COMM_WORLD_SIZE", "SLURM_NTASKS", "SLURM_NPROCS",
           "SLURM_STEP_NUM_TASKS"},
          job_.map.get_rank_count());
-  append({"BANYAN_LOCAL_SIZE", "OMPI_COMM_WORLD_LOCAL_SIZE", "MPI_LOCALNRANKS"},
+  append({"BANYAN_LOCAL_SIZE", "OMPI_COMM_WORLD_LOCAL_SIZE", "MPI_LOCALNRANKS", "PALS_LOCAL_SIZE",
+          "PMI_LOCAL_SIZE"},
          job_.local_ranks.size());
-  append({"BANYAN_NODE_INDEX", "SLURM_NODEID"}, job_node_index_);
+  append({"BANYAN_NODE_INDEX", "SLURM_NODEID", "PALS_NODEID"}, job_node_index_);
+  append({"PALS_DEPTH"}, program.cpus_per_rank);
   append({"BANYAN_MEMBER_INDEX"}, job_.spec.member_index);
   append({kJobIdVariable}, job_.id);
   append({"BANYAN_DAEMON_PID"}, ::getpid());
   if (!is_in_slurm_job_) return;
   append({"SLURM_NNODES", "SLURM_STEP_NUM_NODES"}, job_.map.get_all_nodes().size());
   append({"SLURM_GTIDS"}, fmt::join(job_.local_ranks.to_vector(), ","));
+  if (const std::string hosts = format_slurm_hosts(job_.spec); hosts.size() <= kMaxListSize) {
+    append({"SLURM_STEP_NODELIST"}, hosts);
+  }
+  append({"SLURM_STEP_TASKS_PER_NODE"}, format_slurm_counts(count_node_ranks(job_.map)));
   if (program.cpus_per_rank > 1) append({"SLURM_CPUS_PER_TASK"}, program.cpus_per_rank);
 }
 
 void RankVariables::append_rank_variables(const wire::ProgramT& program, Rank rank,
                                           uint32_t local_rank,
                                           std::vector<std::string>& environment) const {
-  append_variables({"BANYAN_RANK", "OMPI_COMM_WORLD_RANK", "SLURM_PROCID"}, std::to_string(rank),
-                   program, environment);
+  append_variables({"BANYAN_RANK", "OMPI_COMM_WORLD_RANK", "SLURM_PROCID", "PALS_RANKID"},
+                   std::to_string(rank), program, environment);
   append_variables({"BANYAN_LOCAL_RANK", "OMPI_COMM_WORLD_LOCAL_RANK", "OMPI_COMM_WORLD_NODE_RANK",
-                    "MPI_LOCALRANKID", "SLURM_LOCALID"},
+                    "MPI_LOCALRANKID", "SLURM_LOCALID", "PALS_LOCAL_RANKID", "PMI_LOCAL_RANK"},
                    std::to_string(local_rank), program, environment);
 }
 
 void RankVariables::append_variables(std::initializer_list<std::string_view> names,
                                      const std::string& value, const wire::ProgramT& program,
                                      std::vector<std::string>& environment) const {
+  constexpr auto kMpiPatterns = std::to_array<std::string_view>({"OMPI_*", "MPI_*", "PMI_*"});
   for (const std::string_view name : names) {
     if (name.starts_with("SLURM_") && !is_in_slurm_job_) continue;
+    if (!job_.spec.has_mpi_world && os::match_variable_name(name, kMpiPatterns)) continue;
     const bool is_explicit = os::find_variable(program.environment, name) ||
                              std::ranges::count(job_.spec.explicit_variable_names, name) != 0;
     if (is_explicit && !name.starts_with("BANYAN_")) continue;

@@ -1,5 +1,5 @@
 // The variables that tell a rank its position in the job: banyan's own, and those of Open MPI's
-// mpirun, Hydra and srun, which wrapper scripts and libraries read.
+// mpirun, Hydra, srun and Cray PALS, which wrapper scripts and libraries read.
 #pragma once
 
 #include <string>
@@ -14,8 +14,8 @@ inline constexpr std::string_view kJobIdVariable = "BANYAN_JOB_ID";
 // An option that sets one of the other launchers' variables takes precedence. Refers to the Job.
 class RankVariables {
  public:
-  // srun's variables are set if the launcher or `job_environment` has SLURM_JOB_ID. Removes those
-  // from `job_environment` that describe another placement.
+  // srun's variables are set if the launcher or `job_environment` has SLURM_JOB_ID. Removes the
+  // layout variables from `job_environment`, unless they are true of the job.
   RankVariables(const Job& job, NodeIndex node, std::vector<std::string>& job_environment);
 
   // Those that are equal for the program's local ranks.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # With -f, ssh exits with status 0 and gives the daemon no stdin. Expected: the launch succeeds or names the cause, instead of
 # waiting for its timeout. CONTROL=1 uses ForkAfterAuthentication, which keeps stdin.
 . "$(dirname "$0")/../support/hosts.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # As slurm_tasks_outlive_killed_root.sh, where `srun` is a site's script that does not use exec.
 # CONTROL=1 omits the wrapper.
 wrapper_directory=$(mktemp -d); trap 'rm -rf "$wrapper_directory"' EXIT

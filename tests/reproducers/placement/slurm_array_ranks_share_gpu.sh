@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # In the last task of a job array with `-N2 -n3 --gpus-per-task=1`, two ranks run on the node that has one of its GPUs. That
 # task has the array's job id, for which scontrol lists all tasks. Expected: as many ranks as GPUs on each node.
 # CONTROL=1 submits an array of one task. Character devices represent the GPUs.

@@ -69,10 +69,10 @@ def test_every_one_of_many_refusals_keeps_its_cause(banyan, mock_ssh):
     result.assert_failure(125, "on hosts n[1-2000]: ", "status 255: refused")
 
 
-def test_silent_refusal_is_repeated_only_once(mock_ssh, start_job):
+def test_silent_refusal_is_not_repeated(mock_ssh, start_job):
     mock_ssh.set_login_script("n3", "exit 255")
     start_job().wait_for_exit(10).assert_failure(125, "host n3", "status 255")
-    assert mock_ssh.get_contacted_hosts().count("n3") == 2
+    assert mock_ssh.get_contacted_hosts().count("n3") == 1
 
 
 def test_refusal_counts_the_hosts_that_were_not_attempted(mock_ssh, start_job):

@@ -357,7 +357,9 @@ def test_daemons_get_the_whole_allocation(
 ):
     prefix = [*slurm.prefix, *SALLOC[:2], "--nodes=2", *options.split(), "env", *variables.split()]
     script = "echo $SLURM_CPUS_ON_NODE $CUDA_VISIBLE_DEVICES"
-    result = banyan.run_job("--ppn=1", "sh", "-c", script, prefix=prefix).assert_success()
+    result = banyan.run_job(
+        "--ppn=1", "--gpu-bind=none", "sh", "-c", script, prefix=prefix
+    ).assert_success()
     nodes = [line.split() for line in result.get_sorted_lines()]
     assert sum(int(cpu_count) for cpu_count, _ in nodes) == expected_cpu_count
     assert sum(len(gpus.split(",")) for _, gpus in nodes) == expected_gpu_count
@@ -370,8 +372,8 @@ def test_heterogeneous_job_has_one_program_per_component(banyan, slurm, tmp_path
     assert slurm.run_batch_script(banyan, tmp_path, options, script) == [
         "0 nid01 model",
         "1 nid02 model",
-        "2 nid03 server 0,1",
-        "3 nid03 server 0,1",
+        "2 nid03 server 0",
+        "3 nid03 server 1",
     ]
 
 
@@ -381,3 +383,44 @@ def test_host_file_gives_the_order_of_ranks(banyan, slurm, tmp_path):
     prefix = [*slurm.prefix, *SALLOC, "env", "SLURM_HOSTFILE=layout", "SLURM_LABELIO=1"]
     result = banyan.run_job("sh", "-c", PRINT_HOST, prefix=prefix, cwd=tmp_path).assert_success()
     assert result.get_sorted_lines() == [f"{rank}: {host}" for rank, host in enumerate(hosts)]
+
+
+def test_ranks_get_the_gpus_that_the_job_and_the_user_select(banyan, slurm, tmp_path):
+    run = f"{BANYAN} run -l"
+    script = (
+        f"{run} sh -c 'echo bound $CUDA_VISIBLE_DEVICES'\n"
+        f"CUDA_VISIBLE_DEVICES=3,2 {run} -n 2 sh -c 'echo user $CUDA_VISIBLE_DEVICES'\n"
+        f"CUDA_VISIBLE_DEVICES= {run} -n 1 sh -c 'echo hidden =$CUDA_VISIBLE_DEVICES'"
+    )
+    lines = slurm.run_batch_script(banyan, tmp_path, "-N1 -n4 --gpus-per-task=1", script)
+    bound_lines = [f"{rank}: bound {rank}" for rank in range(4)]
+    assert lines == sorted([*bound_lines, "0: user 3", "1: user 2", "0: hidden ="])
+
+
+def test_concurrent_launches_take_free_slots(banyan, slurm, tmp_path):
+    rank = "echo $0 $SLURMD_NODENAME; : >started.$0; until [ -e started.c ]; do sleep 0.1; done"
+    script = "".join(
+        f"{BANYAN} run {options} sh -c '{rank}' {name} &\nuntil [ -e started.{name} ]; do sleep 0.1; done\n"
+        for name, options in [("a", "--nodes 1 -n 2"), ("b", "--nodes 1 -n 2"), ("c", "-n 1")]
+    )
+    lines = slurm.run_batch_script(banyan, tmp_path, "-N2 --ntasks-per-node=2", f"{script}wait")
+    note = "banyan: the ranks share slots with another launch of this Slurm job"
+    assert [line.split(",")[0] for line in lines] == [
+        *["a nid01"] * 2,
+        *["b nid02"] * 2,
+        note,
+        "c nid01",
+    ]
+
+
+def test_job_submitted_in_a_step_ignores_that_step(banyan, slurm, tmp_path):
+    rank = "echo $SLURM_PROCID $SLURMD_NODENAME $SLURM_STEP_NODELIST $SLURM_STEP_TASKS_PER_NODE"
+    options = "--nodelist=nid[01-02] --ntasks-per-node=2 -n4 --distribution=cyclic --output=log"
+    command = ["srun", "--label", "--nodelist=nid03", "sbatch", *options.split()]
+    script = f"{BANYAN} run sh -c '{rank}'"
+    job = banyan.start_command(*command, "--wrap", script, prefix=slurm.prefix, cwd=tmp_path)
+    job.wait_for_exit().assert_success()
+    wait_until(lambda: not slurm.run_query("squeue"), "the batch job ends", timeout_s=60)
+    assert sorted((tmp_path / "log").read_text().splitlines()) == [
+        f"{rank} {NODES[rank % 2]} nid01,nid02 2(x2)" for rank in range(4)
+    ]

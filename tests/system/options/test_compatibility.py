@@ -200,8 +200,8 @@ def test_colon_after_a_double_dash_is_an_argument(mpiexec):
 
 def test_config_file(mpiexec, tmp_path):
     (tmp_path / "config").write_bytes(
-        b"\xef\xbb\xbf# coupled\r\n-n 1 true\r\n\r\n-n 2\t./model 'a  b' $(c) # comment\r\n"
-        b"sh -c 'sleep 0.3; echo late'"
+        b'\xef\xbb\xbf# coupled\r\n-n 1 true\r\n\r\n-n 2\t./model "a  b" $(c) # comment\r\n'
+        b'sh -c "sleep 0.3; echo late"'
     )
     lines = mpiexec("-l -configfile config").assert_success().get_sorted_lines()
     assert lines == ["1: 1 0 value a  b $(c)", "2: 2 1 value a  b $(c)", "3: late"]
@@ -214,6 +214,24 @@ def test_config_file_with_job_options_hosts_and_continued_lines(mpiexec, tmp_pat
     )
     lines = mpiexec("-configfile config").assert_success().get_sorted_lines()
     assert lines == ["0: 0 1 all xy", "1: 1 1 all xy", "2: 2 0 all"]
+
+
+@pytest.mark.parametrize(
+    ("option", "line", "expected_text"),
+    [
+        (
+            "-configfile",
+            r"""printf [%s] {"k":"v"} x\.y it's "a b" #c""",
+            r"""[{"k":"v"}][x\.y][it's][a b]""",
+        ),
+        ("--multi-prog", r"""0 printf '[%s]' #ff0000 "q" x\.y 'a b'""", '[#ff0000]["q"][x.y][a b]'),
+    ],
+)
+def test_program_file_has_the_syntax_of_its_launcher(
+    mpiexec, tmp_path, option, line, expected_text
+):
+    (tmp_path / "file").write_text(line)
+    assert mpiexec(f"{option} file").assert_success().stdout == expected_text
 
 
 def test_multi_program_placeholders_in_unordered_ranks_and_program_names(mpiexec, tmp_path):
@@ -242,6 +260,10 @@ def test_multi_program_file_with_an_output_file_per_rank(mpiexec, tmp_path):
         ("--multi-prog", "3-1 true", "file:1"),
         ("--multi-prog", "# empty", "contains no program"),
         ("-configfile", "-n 1 true\n-n 1 echo 'a", "file:2: the quote"),
+        ("-configfile", "-n 1 echo 'a b'", "put double quotes around"),
+        ("-configfile", '-n 1 echo --title="a b"', "put double quotes around"),
+        ("--multi-prog", '0 echo "a b"', "use single quotes"),
+        ("--multi-prog", "0 echo a # comment", "a comment needs a line of its own"),
         ("-configfile", "-n 1 true\n-l true", "file:2: --label applies to the whole job"),
         ("-configfile", "-n 1 true\n-ppn 1", "file:2: a program is missing"),
         ("-configfile", "-n 1 echo \\ \nword", "file:1: blanks follow the backslash"),

@@ -115,6 +115,57 @@ def test_position_variables_of_other_launchers(banyan):
     )
 
 
+@pytest.mark.parametrize(
+    "options",
+    [
+        "",
+        "--export=NONE",
+        "--export=ALL,SLURM_PROCID,PALS_RANKID=9",
+        "-x SLURM_STEP_ID -x SLURM_NTASKS",
+    ],
+)
+def test_no_variable_describes_an_enclosing_step(banyan, options):
+    names = (
+        "SLURM_PROCID SLURM_NTASKS SLURM_STEP_ID SLURM_STEP_NODELIST SLURM_STEP_TASKS_PER_NODE"
+        " SLURM_NTASKS_PER_NODE SLURM_SRUN_COMM_PORT SLURM_CPU_BIND_LIST PALS_RANKID PALS_APID"
+        " PALS_LOCAL_RANKID PALS_LOCAL_SIZE PALS_NODEID PALS_NRANKS PALS_DEPTH PMI_LOCAL_RANK"
+    ).split()
+    variables = dict.fromkeys(names, "9") | {"SLURM_JOB_ID": "1"}
+    script = " ".join(["echo", *(f"${{{name}--}}" for name in names)])
+    arguments = ["--spawn=local", "--hosts=a:2,b", *options.split(), "sh", "-c", script]
+    assert banyan.run_job(
+        *arguments, environment=variables
+    ).assert_success().get_sorted_lines() == [
+        "0 3 - a,b 2,1 - - - 0 - 0 2 0 - 1 0",
+        "1 3 - a,b 2,1 - - - 1 - 1 2 0 - 1 1",
+        "2 3 - a,b 2,1 - - - 2 - 0 1 1 - 1 0",
+    ]
+
+
+def test_task_prolog_runs_for_each_rank(banyan, tmp_path):
+    prolog = tmp_path / "prolog"
+    prolog.write_text(
+        '#!/bin/sh\necho "export NAME=run $BANYAN_RANK"; echo unset OTHER; echo print text\n'
+        "[ $STATUS != 0 ] || sleep 50 2>/dev/null & exit $STATUS\n"
+    )
+    prolog.chmod(0o755)
+    variables = {"SLURM_TASK_PROLOG": str(prolog), "NAME": "old", "OTHER": "1"}
+    result = banyan.run_job(
+        "-n2", "sh", "-c", "echo $NAME$OTHER", environment=variables | {"STATUS": "0"}, timeout_s=20
+    )
+    assert result.assert_success().get_sorted_lines() == ["run 0", "run 1", "text", "text"]
+    result = banyan.run_job("true", environment=variables | {"STATUS": "3"}, timeout_s=20)
+    result.assert_failure(125, "task prolog", "exit code 3")
+
+
+@pytest.mark.parametrize("library", ALL_COMPILERS)
+def test_mpi_none_gives_each_rank_its_own_world(mpi, tmp_path, library):
+    program = compile_program(ALL_COMPILERS[library], "scenarios.c", tmp_path)
+    result = mpi.run_job("-n2", program, "describe", SLURM_MPI_TYPE="none")
+    lines = result.assert_success().get_sorted_lines()
+    assert [line.split()[:2] for line in lines] == 2 * [["rank=0", "size=1"]]
+
+
 def test_options_override_only_the_variables_of_other_launchers(banyan):
     options = ["--genv=MPI_LOCALNRANKS=7", "--env=OMPI_COMM_WORLD_RANK=8", "--env=BANYAN_RANK=9"]
     result = banyan.run_job(*options, "env").assert_success()
@@ -139,6 +190,9 @@ def test_ranks_get_slurm_task_counts_only_if_they_are_true(banyan, options, expe
         ("", "", "node /node"),
         ("CUDA_VISIBLE_DEVICES=user TMPDIR=/user", "", "user /user"),
         ("PBS_JOBID=1 CUDA_VISIBLE_DEVICES=first TMPDIR=/first", "", "node /node"),
+        ("PBS_JOBID=1 CUDA_VISIBLE_DEVICES=2", "", "2 /node"),
+        ("LSB_JOBID=1 CUDA_VISIBLE_DEVICES_ORIG=2,3 CUDA_VISIBLE_DEVICES=1", "", "1 /node"),
+        ("LSB_JOBID=1 CUDA_VISIBLE_DEVICES_ORIG=2,3 CUDA_VISIBLE_DEVICES=0,1", "", "node /node"),
         ("LSB_JOBID=1 CUDA_VISIBLE_DEVICES=first", "-x CUDA_VISIBLE_DEVICES", "first /node"),
     ],
 )

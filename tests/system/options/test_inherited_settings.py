@@ -4,6 +4,7 @@ import os
 import shlex
 
 import pytest
+from harness.resident_tree import ResidentTree
 
 SLURM_JOB = (
     "SLURM_JOB_ID=7 SLURM_JOB_NODELIST=n[1-3] SLURM_JOB_NUM_NODES=3 SLURM_NTASKS=6"
@@ -15,6 +16,7 @@ HETEROGENEOUS_JOB = (
     " SLURM_JOB_NODELIST_HET_GROUP_1=n3 SLURM_TASKS_PER_NODE_HET_GROUP_1=2"
 )
 RANK_VARIABLES = "BANYAN_RANK=0 BANYAN_SIZE=3 SLURM_NTASKS=3"
+STEP_VARIABLES = "ENVIRONMENT=BATCH SLURM_STEP_NUM_TASKS=1 SLURM_STEP_NUM_NODES=1"
 BLOCK_HOSTS = "n1 n1 n2 n2 n3 n3"
 CYCLIC_HOSTS = "n1 n2 n3 n1 n2 n3"
 COUNT_CPUS = "sh -c 'unset OMP_NUM_THREADS; nproc'"
@@ -88,6 +90,15 @@ def get_rank_hosts(dry_run):
         ("PRTE_MCA_rmaps_default_mapping_policy=:oversubscribe", "-n 7", "n1 n1 n1 n2 n2 n2 n3"),
         ("OMPI_MCA_orte_default_hostfile=layout I_MPI_PERHOST=1", "", BLOCK_HOSTS),
         ("I_MPI_PERHOST=1 I_MPI_JOB_RESPECT_PROCESS_PLACEMENT=off", "", "n1 n2 n3"),
+        ("PALS_NRANKS=2 PALS_PPN=1", "", "n1 n2"),
+        ("PALS_NRANKS=2 PALS_PPN=1 PALS_RANKID=0", "", BLOCK_HOSTS),
+        ("PALS_HOSTLIST=n3,n2", "", "n3 n2"),
+        ("LSB_RANK_HOSTFILE=layout", "", "n3 n1 n3 n2"),
+        ("PRTE_MCA_mapby=node", "", CYCLIC_HOSTS),
+        (f"{STEP_VARIABLES} SLURM_DISTRIBUTION=cyclic", "", CYCLIC_HOSTS),
+        (f"{STEP_VARIABLES} SLURM_DISTRIBUTION=cyclic SLURM_UMASK=0022", "", BLOCK_HOSTS),
+        (f"{STEP_VARIABLES} SLURM_NTASKS=1", "", BLOCK_HOSTS),
+        ("SLURM_TRES_PER_TASK=gres/shard:1 SLURM_TRES_BIND=gres/shard:per_task:1", "", BLOCK_HOSTS),
         ("HYDRA_HOST_FILE=layout", "--ppn 1", "n3 n1 n2"),
     ],
 )
@@ -184,7 +195,13 @@ def test_ssh_command_is_used_only_for_remote_hosts(run_with, mock_ssh, name):
 @pytest.mark.parametrize(
     ("variables", "options", "expected_text"),
     [
-        ("SLURM_GPU_BIND=closest", "", "SLURM_GPU_BIND=closest: this setting is not supported"),
+        ("SLURM_GPU_BIND=closest", "", 'SLURM_GPU_BIND: "closest" is not supported'),
+        ("SLURM_TRES_BIND=gres/gpu:per_task:1+gres/nic:closest", "", "SLURM_TRES_BIND"),
+        ("SLURM_TASK_EPILOG=clean", "", "SLURM_TASK_EPILOG"),
+        ("PALS_MEM_BIND=list:0:1", "", "PALS_MEM_BIND"),
+        ("LSB_AFFINITY_HOSTFILE=absent", "", "LSB_AFFINITY_HOSTFILE=absent"),
+        ("", "--env I_MPI_PERHOST 1 other :", "I_MPI_PERHOST differs between the programs"),
+        ("", "--env I_MPI_PIN_DOMAIN 2 other :", "gives only some programs a CPU count"),
         ("SLURM_MEM_BIND=map_mem:0", "", "numactl"),
         ("", "--mca rmaps_rank_file_path ranks", "rmaps_rank_file_path=ranks"),
         ("I_MPI_PIN_DOMAIN=cache1", "", "I_MPI_PIN_DOMAIN=cache1"),
@@ -197,3 +214,156 @@ def test_ssh_command_is_used_only_for_remote_hosts(run_with, mock_ssh, name):
 )
 def test_unsupported_setting_is_refused_by_name(run_with, variables, options, expected_text):
     run_with(variables, f"--dry-run {options} model").assert_failure(2, expected_text)
+
+
+PRINT_CPUS = "sh -c 'echo $BANYAN_RANK $(grep Cpus_allowed_list /proc/self/status | cut -f2)'"
+
+
+def get_rank_cpus(result):
+    """Returns the CPU numbers of each rank of PRINT_CPUS."""
+    masks = []
+    for line in result.assert_success().get_sorted_lines():
+        ranges = [text.split("-") for text in line.split()[1].split(",")]
+        masks.append({cpu for ends in ranges for cpu in range(int(ends[0]), int(ends[-1]) + 1)})
+    return masks
+
+
+@pytest.mark.cpu_count(2)
+@pytest.mark.parametrize("variables", ["I_MPI_PIN_DOMAIN=auto", "I_MPI_PIN=on"])
+def test_automatic_domain_divides_the_node(run_with, variables):
+    first_cpus, second_cpus = get_rank_cpus(run_with(variables, f"-n 2 {PRINT_CPUS}"))
+    assert len(first_cpus) == len(second_cpus)
+    assert not first_cpus & second_cpus
+
+
+def test_domain_follows_the_threads_of_each_program(run_with):
+    programs = "--env OMP_NUM_THREADS 2 model : server : --env I_MPI_PIN_DOMAIN 3 coupler"
+    result = run_with("I_MPI_PIN_DOMAIN=omp OMP_NUM_THREADS=1", f"--dry-run {programs}")
+    rows = [line.split()[3:] for line in result.assert_success().stdout.splitlines()[1:]]
+    assert rows == [["2", "model"], ["1", "server"], ["3", "coupler"]]
+
+
+@pytest.mark.cpu_count(2)
+@pytest.mark.parametrize("options", ["", "--bind-to hwthread"])
+def test_ranks_get_the_cpus_that_lsf_has_assigned(run_with, tmp_path, options):
+    cpu = max(os.sched_getaffinity(0))
+    (tmp_path / "affinity").write_text(f"other 0\r\nLocalhost\t{cpu} 0 2\r\n")
+    variables = "LSB_MCPU_HOSTS='localhost 1' LSB_AFFINITY_HOSTFILE=affinity"
+    assert get_rank_cpus(run_with(variables, f"{options} {PRINT_CPUS}")) == [{cpu}]
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "variables", "expected_output"),
+    [
+        (".openmpi/mca-params.conf", "\ufeffmca_base_env_list\t= SETTING=a b\r\n", "", "a b\n"),
+        (
+            ".openmpi/mca-params.conf",
+            "orte_tag_output = 1 # ranks",
+            "OMPI_MCA_orte_tag_output=",
+            "\n",
+        ),
+        (".prte/mca-params.conf", "# output = xml\noutput = tag", "", "0: \n"),
+        (
+            "tune",
+            '-x SETTING="a b" --mca orte_tag_output 1',
+            "OMPI_MCA_mca_base_envar_file_prefix=tune",
+            "0: a b\n",
+        ),
+        (".mpiexec.hydra.conf", "# defaults\n-l\n-genv SETTING a", "", "0: a\n"),
+    ],
+)
+def test_settings_in_files(run_with, tmp_path, name, content, variables, expected_output):
+    (tmp_path / name).parent.mkdir(exist_ok=True)
+    (tmp_path / name).write_bytes(content.encode())
+    result = run_with(f"HOME={tmp_path} {variables}", "sh -c 'echo $SETTING'")
+    assert result.assert_success().stdout == expected_output
+
+
+def test_unsupported_parameter_is_refused_with_its_file(run_with, tmp_path):
+    (tmp_path / "parameters").write_text("orte_max_restarts = 2\n")
+    result = run_with("OMPI_MCA_mca_param_files=parameters", "true")
+    result.assert_failure(2, "orte_max_restarts=2 in parameters")
+
+
+@pytest.mark.parametrize(
+    ("variables", "options", "expected_lists"),
+    [
+        ("SLURM_GPUS_PER_TASK=2", "-n 2", ["4,5", "6,7"]),
+        ("SLURM_TRES_PER_TASK=cpu=2,gres/gpu:a100=2", "-n 2", ["4,5", "6,7"]),
+        ("SLURM_NTASKS_PER_GPU=2", "-n 3", ["4", "4", "5"]),
+        ("SLURM_TRES_BIND=gres/gpu:verbose,map:7,5*2", "-n 4", ["7", "5", "5", "7"]),
+        ("SLURM_GPU_BIND=mask_gpu:0x90", "-n 1", ["4,7"]),
+        ("SLURM_GPUS_PER_TASK=1", "-n 1 --gpu-bind none", ["4,5,6,7"]),
+    ],
+)
+def test_gpu_binding(run_with, variables, options, expected_lists):
+    variables += " SLURM_JOB_ID=7 SLURM_JOB_GPUS=4,5,6,7 CUDA_VISIBLE_DEVICES=4,5,6,7"
+    result = run_with(variables, f"-l {options} printenv CUDA_VISIBLE_DEVICES").assert_success()
+    assert [line.split()[1] for line in result.get_sorted_lines()] == expected_lists
+    assert result.stderr == ""
+
+
+def test_members_on_one_node_get_different_gpus(run_with):
+    script = (
+        "echo $CUDA_VISIBLE_DEVICES; : >m{member}; until [ -e m0 -a -e m1 ]; do sleep 0.1; done"
+    )
+    options = f"--gpu-bind per_task:1 -n 2 --members 2 sh -c '{script}'"
+    assert run_with("CUDA_VISIBLE_DEVICES=0,1", options).get_sorted_lines() == ["0", "1"]
+
+
+def test_shortage_of_gpus_is_reported(run_with):
+    result = run_with("CUDA_VISIBLE_DEVICES=0", "--gpu-bind per_task:1 -n 2 true")
+    assert "ranks share GPUs" in result.assert_success().stderr
+    result = run_with("CUDA_VISIBLE_DEVICES=0", "--gpu-bind map_gpu:1 true")
+    result.assert_failure(125, "lists GPU 1")
+
+
+@pytest.mark.parametrize(
+    ("variables", "expected_hosts"),
+    [
+        ("SLURM_JOB_ID=7 SLURM_TRES_PER_TASK=gres/gpu=1", "n1 n2 n2"),
+        ("SLURM_JOB_ID=8 SLURM_GPUS_PER_TASK=a100:1", "n1 n1 n2"),
+        ("SLURM_JOB_ID=9 SLURM_GPUS_PER_TASK=1", None),
+    ],
+)
+def test_tasks_follow_the_gpus_of_their_own_job(run_with, tmp_path, variables, expected_hosts):
+    (tmp_path / "scontrol").write_text(
+        "#!/bin/sh\necho JobId=7 Nodes=n1 GRES=gpu:a100:1 Nodes=n2 GRES=gpu:a100:2\n"
+        "echo JobId=8 Nodes=n1 GRES=gpu:a100:2 Nodes=n2 GRES=gpu:a100:1\n"
+    )
+    (tmp_path / "scontrol").chmod(0o755)
+    variables += f" PATH={tmp_path} SLURM_JOB_NODELIST=n[1-2] SLURM_TASKS_PER_NODE=2,1"
+    result = run_with(variables, "--dry-run model")
+    if expected_hosts:
+        assert get_rank_hosts(result) == expected_hosts
+    else:
+        result.assert_failure(2, "scontrol has not listed the GPUs")
+
+
+@pytest.mark.parametrize(
+    ("allocation", "cases"),
+    [
+        (
+            SLURM_JOB,
+            [
+                ("SLURM_NTASKS=3", "model", "n1 n1 n2"),
+                ("SLURM_JOB_NUM_NODES=2", "model", "n1 n1 n2 n2"),
+                ("", "--cpus-per-rank 4 model", "n1 n2 n3"),
+                ("", "-n 1 --cpus-per-rank 4 model : -n 2 server", "n1 n2 n2"),
+            ],
+        ),
+        (HETEROGENEOUS_JOB, [("", "model", "n1 n1 n2 n2"), ("", "model : server", BLOCK_HOSTS)]),
+    ],
+    ids=["homogeneous", "heterogeneous"],
+)
+def test_resident_tree_places_a_job_as_a_cold_launch_does(
+    banyan, network, run_with, tmp_path, allocation, cases
+):
+    prefix = [*network.launch_host.prefix, "env", *allocation.split()]
+    with ResidentTree(banyan, tmp_path, "--spawn=local", prefix=prefix):
+        for variables, options, expected_hosts in cases:
+            for tree_option in ("", "--tree tree"):
+                result = run_with(f"{allocation} {variables}", f"--dry-run {tree_option} {options}")
+                assert get_rank_hosts(result) == expected_hosts
+        other_job = f"{SLURM_JOB} SLURM_JOB_NODELIST=m[1-3] SLURM_NTASKS=3"
+        assert get_rank_hosts(run_with(other_job, "--dry-run --tree tree model")) == BLOCK_HOSTS

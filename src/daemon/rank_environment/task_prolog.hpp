@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string>
+
+#include "os/process/descriptor_slots.hpp"
+
+namespace banyan {
+
+// Runs the program at `path` with the environment, directory and stderr of `rank`, and blocks until
+// it exits. As in srun, applies its lines "export NAME=VALUE" and "unset NAME" to `rank`, and
+// writes the text of "print TEXT" to the rank's stdout. Throws std::runtime_error if it fails.
+void run_task_prolog(const std::string& path, os::ProcessOptions& rank, os::DescriptorSlots& slots);
+
+}  // namespace banyan

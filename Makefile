@@ -41,9 +41,10 @@ LINT_PACKAGES = $(FUZZ_PACKAGES) clang-format clang-tidy-22 mypy
 # MPI libraries that Debian lacks. conda-forge's Open MPI 4.1 has its own PMIx 3.2.
 MPI_PACKAGE_openmpi4 = openmpi=4.1.6
 MPI_PACKAGE_openmpi5 = openmpi=5.0
+MPI_PACKAGE_pmix6 = libpmix=6.1.0
 MPI_PACKAGE_mpich5 = mpich=5.0
 MPI_PACKAGE_intel = impi_rt=2021.17
-MPI_DIRECTORIES = $(addprefix build-mpi/,openmpi4 openmpi5 mpich5 $(if $(filter linux-64,$(CONDA_PLATFORM)),intel))
+MPI_DIRECTORIES = $(addprefix build-mpi/,openmpi4 openmpi5 pmix6 mpich5 $(if $(filter linux-64,$(CONDA_PLATFORM)),intel))
 
 .NOTPARALLEL:
 .PHONY: all install deb demo compare test test-known-issues test-rhel9 fuzz lint format clean configure-lint configure-tests build-tests \

@@ -41,6 +41,17 @@ def mpi(banyan, tmp_path_factory):
         yield sandbox
 
 
+@pytest.fixture(params=["auto", "system"], ids=["own_client", "system_client"])
+def each_pmix_client(request, mpi):
+    mpi.pmix_client = request.param
+
+
+@pytest.fixture
+def system_pmix_client(mpi):
+    """For a test of banyan-pmix, or of libpmix's client."""
+    mpi.pmix_client = "system"
+
+
 def pytest_configure():
     """Children would inherit the signals that `&` and nohup ignore, and the tests send them."""
     for signal_number in (signal.SIGHUP, signal.SIGINT, signal.SIGQUIT):

@@ -3,12 +3,16 @@
 //
 //   CPU_NUMBER CORE_INDEX L3_CACHE_INDEX NUMA_INDEX SOCKET_INDEX
 //
+// With arguments, it exports the topology for PMIx clients: see pmi/pmix/topology_files.hpp.
+//
 // It is a separate executable because hwloc loads plugins, which the static `banyan` cannot.
 #include <hwloc.h>
 #include <hwloc/linux.h>
 
 #include <cstdio>
 #include <cstdlib>
+
+#include "hwloc_helper/topology_export.hpp"
 
 namespace {
 
@@ -22,7 +26,11 @@ unsigned find_index(hwloc_topology_t topology, hwloc_obj_t thread, hwloc_obj_typ
 
 }  // namespace
 
-int main() {
+int main(int argument_count, char** arguments) {
+  if (argument_count >= 3) {
+    return banyan::export_topology(arguments[1], arguments[2],
+                                   {arguments + 3, arguments + argument_count});
+  }
   hwloc_topology_t topology = nullptr;
   hwloc_bitmap_t affinity = hwloc_bitmap_alloc();
   // hwloc_get_cpubind would return all CPUs of a topology from HWLOC_XMLFILE or HWLOC_SYNTHETIC.

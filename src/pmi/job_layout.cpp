@@ -71,6 +71,11 @@ std::vector<Rank> get_node_leaders(const JobMap& map) {
   return leaders;
 }
 
+uint32_t get_mpich_node_id(const JobMap& map, Rank leader) {
+  const std::vector<Rank> leaders = get_node_leaders(map);
+  return std::ranges::lower_bound(leaders, leader) - leaders.begin();
+}
+
 uint32_t get_program_index(const std::vector<std::unique_ptr<wire::ProgramT>>& programs,
                            Rank rank) {
   const auto has_rank = [rank](const auto& program) {

@@ -26,6 +26,9 @@ std::optional<std::string> format_periodic_process_mapping(const JobMap& map);
 // The lowest rank of each node, ascending.
 std::vector<Rank> get_node_leaders(const JobMap& map);
 
+// MPICH numbers the nodes in the order of their lowest ranks. `leader` is one of those.
+uint32_t get_mpich_node_id(const JobMap& map, Rank leader);
+
 // The index of the first program that has `rank`, which is its MPI_APPNUM.
 uint32_t get_program_index(const std::vector<std::unique_ptr<wire::ProgramT>>& programs, Rank rank);
 

@@ -1,7 +1,7 @@
 // A PMI-1 session gives at most one well-formed response per line, enforces its limits, and does
 // not depend on how its input is split.
 #include "fuzz/fuzz_input.hpp"
-#include "pmi/pmi1/mpich_files.hpp"
+#include "pmi/mpich_files.hpp"
 #include "support/recording_pmi1_host.hpp"
 
 namespace banyan::test {

@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import subprocess
 import tempfile
 from pathlib import Path
@@ -21,6 +22,14 @@ SCRIPTS = sorted(
 OPEN_BUGS = {
     script for script in SCRIPTS if KNOWN_ISSUE_MARKER in (PROJECT_DIRECTORY / script).read_text()
 }
+# These also run with libpmix's client, unless they name a client.
+PMIX_SCRIPTS = [
+    script
+    for script in SCRIPTS
+    if Path(script).parent.name.startswith("pmix")
+    and script not in OPEN_BUGS
+    and "--pmix-client" not in (PROJECT_DIRECTORY / script).read_text()
+]
 # The kernel removes the processes and shared memory that a bug leaves. Process 1 reaps orphans.
 ISOLATION_PREFIX = (
     *("unshare", "--net", "--pid", "--mount", "--fork", "--mount-proc", "--kill-child"),
@@ -28,6 +37,9 @@ ISOLATION_PREFIX = (
 )
 
 pytestmark = pytest.mark.release_only
+needs_root = pytest.mark.skipif(
+    os.geteuid() != 0, reason="the scripts mount file systems and change users"
+)
 
 
 @pytest.fixture(scope="module")
@@ -36,6 +48,14 @@ def prefix():
         os.chmod(directory, 0o755)  # Some scripts run as other users.
         command = ["cmake", "--install", BUILD_DIRECTORY, "--prefix", directory]
         subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+        yield directory
+
+
+@pytest.fixture(scope="module")
+def prefix_without_pmix_client(prefix):
+    with tempfile.TemporaryDirectory() as directory:
+        shutil.copytree(prefix, directory, symlinks=True, dirs_exist_ok=True)
+        shutil.rmtree(Path(directory, "lib/banyan/audit"))
         yield directory
 
 
@@ -65,10 +85,7 @@ def test_known_issues_link_to_the_marked_scripts():
     assert set(re.findall(r"\(\.\./(tests/reproducers/\w+/[\w.]+)\)", page)) == OPEN_BUGS
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="the scripts mount file systems and change users")
-@pytest.mark.timeout(TIMEOUT_S + 30)
-@pytest.mark.parametrize("script", map(make_parameter, SCRIPTS))
-def test_reproducer(script, prefix):
+def run_script(script, prefix):
     exit_status = subprocess.call(
         ["taskset", "--cpu-list", get_worker_cpus(), *ISOLATION_PREFIX, PROJECT_DIRECTORY / script],
         cwd=PROJECT_DIRECTORY,
@@ -79,3 +96,17 @@ def test_reproducer(script, prefix):
     if exit_status == SKIP_STATUS:
         pytest.skip("the script needs another setting of the kernel")
     assert exit_status == 0, f"exit status {exit_status}; 1 shows the bug, and 2 a failed setup"
+
+
+@needs_root
+@pytest.mark.timeout(TIMEOUT_S + 30)
+@pytest.mark.parametrize("script", map(make_parameter, SCRIPTS))
+def test_reproducer(script, prefix):
+    run_script(script, prefix)
+
+
+@needs_root
+@pytest.mark.timeout(TIMEOUT_S + 30)
+@pytest.mark.parametrize("script", map(make_parameter, PMIX_SCRIPTS))
+def test_reproducer_with_system_pmix_client(script, prefix_without_pmix_client):
+    run_script(script, prefix_without_pmix_client)

@@ -48,6 +48,10 @@ void add_job_options(CLI::App& command, RunRequest& request) {
                                                   {"collect", wire::FenceData::Collect},
                                                   {"stream", wire::FenceData::Stream}}),
              "auto (default), collect every value on every node, or stream a table of any size");
+  add_option(command, "--pmix-client", "CLIENT", job.pmix_client,
+             make_choice_parser<wire::PmixClient>(
+                 {{"auto", wire::PmixClient::Auto}, {"system", wire::PmixClient::System}}),
+             "auto (default): banyan's own where it is tested; system: that of the ranks' libpmix");
   add_option(command, "--store-limit", "SIZE", job.store_limit_bytes, parse_size,
              "Limit on each node's key-value store, such as 4G");
   command.add_flag("--broadcast", job.broadcasts_programs,

@@ -118,6 +118,7 @@ class JobPlanner {
     job.has_mpi_world = request_.has_mpi_world;
     job.task_prolog = request_.task_prolog;
     job.fence_data = request_.fence_data;
+    job.pmix_client = request_.pmix_client;
     job.store_limit_bytes = request_.store_limit_bytes;
     job.time_limit_ms = std::chrono::ceil<std::chrono::milliseconds>(request_.time_limit).count();
     job.resource_limits = get_soft_limits();

@@ -27,6 +27,7 @@ struct JobRequest {
   std::vector<ProgramRequest> programs;
   wire::FailurePolicy failure_policy = wire::FailurePolicy::Auto;
   wire::FenceData fence_data = wire::FenceData::Auto;
+  wire::PmixClient pmix_client = wire::PmixClient::Auto;
   uint64_t store_limit_bytes = 0;  // 0: the default
   Duration time_limit{};           // 0: none
   BindingRequest binding;

@@ -28,7 +28,7 @@ void MpiFrontEnd::add_mesh_handler(Handler handler) {
         const Job* job = node_.job_table.find_job(message.job_id);
         if (job == nullptr || node_.store.get_segment(job->id) == nullptr) return;
         try {
-          handler(find_or_create_servers(*job).pmix, sender.node, message, frame);
+          handler(find_or_create_servers(*job).pmix.get_service(), sender.node, message, frame);
         } catch (const std::system_error& error) {
           node_.job_runner.abort_job(job->id, kLaunchFailureStatus, error.what());
         }
@@ -47,15 +47,17 @@ MpiFrontEnd::MpiFrontEnd(asio::io_context& io_context, Node& node, uint32_t mach
         if (JobServers* servers = find_servers(abort.job_id)) servers->context.handle_abort(abort);
       });
   add_mesh_handler<wire::pmi::RankDataRequestT>(
-      [](pmi::PmixServer& server, NodeIndex sender, const auto& request, const Frame&) {
-        server.get_direct_gets().handle_request(sender, request);
+      [](pmi::PmixService& service, NodeIndex sender, const auto& request, const Frame&) {
+        service.get_direct_gets().handle_request(sender, request);
       });
   add_mesh_handler<wire::pmi::RankDataResponseT>(
-      [](pmi::PmixServer& server, NodeIndex, const auto& response, const Frame& frame) {
-        server.get_direct_gets().handle_response(response, frame.payload);
+      [](pmi::PmixService& service, NodeIndex, const auto& response, const Frame& frame) {
+        service.get_direct_gets().handle_response(response, frame.payload);
       });
-  add_mesh_handler<wire::pmi::RankEventT>([](pmi::PmixServer& server, NodeIndex, const auto&,
-                                             const Frame& frame) { server.deliver_event(frame); });
+  add_mesh_handler<wire::pmi::RankEventT>(
+      [](pmi::PmixService& service, NodeIndex, const auto& event, const Frame& frame) {
+        service.deliver_event({}, event, frame.payload);
+      });
 }
 
 MpiFrontEnd::~MpiFrontEnd() = default;
@@ -79,6 +81,9 @@ void MpiFrontEnd::attach_rank(const Job& job, Rank rank, RankInheritance& inheri
   servers.pmi1.attach_rank(rank, inheritance.add_socket("PMI_FD"));
   inheritance.environment.push_back("PMI_RANK=" + std::to_string(rank));
   inheritance.environment.push_back("PMIX_RANK=" + std::to_string(rank));
+  if (auto variable = servers.pmix.make_audit_variable(rank)) {
+    inheritance.environment.push_back(std::move(*variable));
+  }
   if (machine_node_count_ > 1 && job.local_ranks.size() < job.map.get_rank_count()) {
     std::ranges::move(servers.pmix.separate_backing_directories(rank),
                       std::back_inserter(inheritance.environment));
@@ -103,7 +108,7 @@ void MpiFrontEnd::detach_rank(JobId job_id, Rank rank) {
   servers->context.detach_rank(rank);
   // The launcher may return before the job is removed.
   if (++servers->detached_rank_count == servers->context.get_job().local_ranks.size()) {
-    servers->pmix.stop_helper();
+    servers->pmix.stop_service();
     servers->context.remove_temporary_files();
   }
 }
@@ -113,7 +118,9 @@ void MpiFrontEnd::on_local_rank_ended(const Job& job, Rank /*rank*/) {
 }
 
 void MpiFrontEnd::on_ranks_died(const Job& job, const IndexSet& newly_dead_ranks) {
-  if (JobServers* servers = find_servers(job.id)) servers->pmix.handle_deaths(newly_dead_ranks);
+  if (JobServers* servers = find_servers(job.id)) {
+    servers->pmix.get_service().handle_deaths(newly_dead_ranks);
+  }
 }
 
 void MpiFrontEnd::on_job_removed(const Job& job) { jobs_.erase(job.id); }

@@ -9,8 +9,8 @@
 #include "os/io/socket_sender.hpp"
 #include "os/process/environment.hpp"
 #include "pmi/job_layout.hpp"
+#include "pmi/mpich_files.hpp"
 #include "pmi/pmi1/client_libraries.hpp"
-#include "pmi/pmi1/mpich_files.hpp"
 #include "pmi/pmi1/pmi1_key_space.hpp"
 #include "pmi/pmi1/pmi1_session.hpp"
 #include "pmi/pmi1/rank_socket.hpp"
@@ -197,11 +197,7 @@ void Pmi1Server::start_service() {
   key_space_ = std::make_unique<Pmi1KeySpace>(context_, long_value_capacity_);
   local_rank_list_ = fmt::to_string(fmt::join(context_.get_job().local_ranks.to_vector(), ","));
   store_inode_ = std::to_string(os::get_inode_number(context_.get_segment().get_descriptor()));
-  // MPICH renumbers the nodes in the order of their lowest ranks.
-  const std::vector<Rank> leaders = get_node_leaders(map);
-  const uint32_t node_id =
-      std::ranges::lower_bound(leaders, *context_.get_job().local_ranks.find_next(0)) -
-      leaders.begin();
+  const uint32_t node_id = get_mpich_node_id(map, *context_.get_job().local_ranks.find_next(0));
   for (const auto& path : get_named_files(context_.get_job_name(), node_id)) {
     context_.add_temporary_path(path);
   }

@@ -1,44 +1,44 @@
 #include "pmi/pmix/direct_gets.hpp"
 
 #include "pmi/pmix/pmix_limits.hpp"
-#include "pmi/pmix/rank_data.hpp"
-#include "rank_abi/store_reader.hpp"
 
 namespace banyan::pmi {
 namespace {
 
 constexpr std::chrono::milliseconds kRetryInterval{50};
 
-bool has_requested_key(const wire::pmi::GetRankDataT& request, const Bytes& data) {
-  return RankDataView(data.get_span(), request.min_program_index)
-      .has_packed_key(request.packed_key);
+bool has_requested_key(const DirectGets::Request& request, const Bytes& data) {
+  const EntryList list(data);
+  return list.get_version().has_commit(request.min_program_index) &&
+         list.find_entry(request.key) != nullptr;
 }
 
 }  // namespace
 
-void DirectGets::start_get(const wire::pmi::GetRankDataT& request, Completion completion) {
-  if (context_.continues_after_deaths() && context_.get_job().dead_ranks.contains(request.owner)) {
-    completion(Bytes());
+Bytes DirectGets::get_known_data(Rank owner) const {
+  if (commits_.contains(owner)) return commits_.at(owner).encode_data(CommittedData::Scope::Local);
+  const auto entry = cached_data_.find(owner);
+  return entry == cached_data_.end() ? Bytes() : entry->second;
+}
+
+void DirectGets::start_get(const Request& request, Completion completion) {
+  const Bytes known_data = get_known_data(request.owner);
+  if ((context_.continues_after_deaths() &&
+       context_.get_job().dead_ranks.contains(request.owner)) ||
+      (!request.needs_latest_data && has_requested_key(request, known_data))) {
+    completion(known_data);
     return;
   }
-  if (!request.needs_latest_data) {
-    const auto cached = cached_data_.find(request.owner);
-    if (cached != cached_data_.end() && has_requested_key(request, cached->second)) {
-      completion(cached->second);
-      return;
-    }
+  if (!request.needs_latest_data && request.timeout_s == 0) {
     for (auto& [id, get] : gets_) {
-      if (get.request.owner != request.owner || get.request.packed_key != request.packed_key ||
-          get.request.min_program_index != request.min_program_index ||
-          get.request.waits_for_commit != request.waits_for_commit || get.request.timeout_s != 0 ||
-          request.timeout_s != 0 || get.first_response_time) {  // its kDefaultKeyTimeout has begun
-        continue;
-      }
+      // After its first response, the kDefaultKeyTimeout of a get has begun.
+      if (get.request != request || get.first_response_time) continue;
       get.completions.push_back(std::move(completion));
       return;
     }
   }
-  Get& get = gets_.try_emplace(request.request_id, context_.get_scheduler()).first->second;
+  Get& get = gets_.try_emplace(get_count_, context_.get_scheduler()).first->second;
+  get.id = get_count_++;
   get.request = request;
   get.completions.push_back(std::move(completion));
   if (request.timeout_s != 0) {
@@ -53,7 +53,7 @@ void DirectGets::send_request(Get& get) {
   const Job& job = context_.get_job();
   const NodeIndex owner_node = job.map.get_node(get.request.owner);
   const wire::pmi::RankDataRequestT request{.job_id = job.id,
-                                            .request_id = get.request.request_id,
+                                            .request_id = get.id,
                                             .owner = get.request.owner,
                                             .waits_for_commit = get.request.waits_for_commit,
                                             .min_program_index = get.request.min_program_index};
@@ -73,59 +73,67 @@ void DirectGets::handle_response(const wire::pmi::RankDataResponseT& response, c
   if (response.is_final || has_requested_key(get.request, data) ||
       (get.request.timeout_s == 0 &&
        get.request_time - *get.first_response_time >= kDefaultKeyTimeout)) {
-    complete_get(get, cached_data_[get.request.owner] = Bytes::copy_from(data.get_span()));
+    const Rank owner = get.request.owner;
+    if (!commits_.contains(owner)) cached_data_[owner] = Bytes::copy_from(data.get_span());
+    complete_get(get, data);
   } else {
     get.retry_timer.start(kRetryInterval, [this, &get] { send_request(get); });
   }
 }
 
-void DirectGets::fail_gets(const IndexSet& dead_owners) {
+void DirectGets::handle_deaths(const IndexSet& dead_owners) {
   for (auto entry = gets_.begin(); entry != gets_.end();) {
     const Get& get = (entry++)->second;
-    if (dead_owners.contains(get.request.owner)) complete_get(get, Bytes());
+    if (dead_owners.contains(get.request.owner)) {
+      complete_get(get, get_known_data(get.request.owner));
+    }
   }
 }
 
 void DirectGets::complete_get(const Get& get, const std::optional<Bytes>& data) {
-  const auto entry = gets_.extract(get.request.request_id);
-  for (const Completion& completion : entry.mapped().completions) completion(data);
+  const auto entry = gets_.extract(get.id);
+  const bool is_obsolete =
+      data && !EntryList(*data).get_version().has_commit(get.request.min_program_index);
+  for (const Completion& completion : entry.mapped().completions) {
+    completion(is_obsolete ? Bytes() : data);
+  }
 }
 
 void DirectGets::handle_request(NodeIndex reader, const wire::pmi::RankDataRequestT& request) {
   const Rank owner = request.owner;
-  if (!context_.get_job().local_ranks.contains(owner)) return;
+  if (!commits_.contains(owner)) return;
   requests_[owner].emplace_back(reader, request);
-  if (exited_ranks_.contains(owner) || !request_storage_(owner)) answer_requests(owner);
+  if (exited_ranks_.contains(owner) || !flush_commits_(owner)) answer_requests(owner);
 }
 
 void DirectGets::answer_requests(Rank owner) {
   const auto entry = requests_.find(owner);
   if (entry == requests_.end()) return;
-  const StoreReader store(context_.get_segment().get_memory().data(), owner);
-  const StoredRankData stored = read_rank_data([&](std::string_view key) {
-    const StoredValue value = store.find_value(owner, key);
-    return ByteSpan(value.data, value.size);
-  });
+  const CommittedData& data = commits_.at(owner);
   const bool is_final = exited_ranks_.contains(owner);
-  const Bytes data = Bytes::copy_from(stored.data.get_span());
   std::erase_if(entry->second, [&](const auto& item) {
     const auto& [reader, request] = item;
-    const bool has_commit = RankDataView(data.get_span(), request.min_program_index).has_commit();
+    const bool has_commit = data.get_version().has_commit(request.min_program_index);
     if (request.waits_for_commit && !has_commit && !is_final) return false;
     const wire::pmi::RankDataResponseT response{
         .job_id = request.job_id, .request_id = request.request_id, .is_final = is_final};
     if (reader == context_.get_node_index()) {
-      handle_response(response, data);
+      handle_response(response, data.encode_data(CommittedData::Scope::Local));
     } else {
-      context_.send_to_node(reader, make_frame(response, data));
+      context_.send_to_node(reader,
+                            make_frame(response, data.encode_data(CommittedData::Scope::Remote)));
     }
     return true;
   });
   if (entry->second.empty()) requests_.erase(entry);
 }
 
-void DirectGets::repeat_store_requests() {
-  for (const auto& [owner, readers] : requests_) request_storage_(owner);
+void DirectGets::handle_commit(Rank owner) {
+  answer_requests(owner);
+  for (auto& [id, get] : gets_) {
+    if (get.request.owner != owner || !get.retry_timer.is_pending()) continue;
+    get.retry_timer.start(Duration::zero(), [this, &get = get] { send_request(get); });
+  }
 }
 
 void DirectGets::handle_rank_exit(Rank rank) {

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "os/io/io.hpp"
 #include "os/process/environment.hpp"
 
 namespace banyan::pmi {
@@ -72,6 +73,32 @@ std::optional<std::string> find_open_mpi_parameter(std::span<const std::string> 
 
 bool parse_open_mpi_flag(std::string_view value) {
   return std::ranges::count(std::array{"", "0", "false", "f", "disabled", "no", "n"}, value) == 0;
+}
+
+std::optional<std::string> find_job_parameter(const wire::JobSpecT& spec, std::string_view name) {
+  for (const auto& program : spec.programs) {
+    std::vector<std::string> environment = program->environment;
+    environment.insert(environment.end(), spec.environment.begin(), spec.environment.end());
+    const auto directory =
+        std::filesystem::path(spec.working_directory) / program->working_directory;
+    if (auto value = find_open_mpi_parameter(environment, name, directory)) return value;
+  }
+  return std::nullopt;
+}
+
+bool has_fence_in_mpi_init(const wire::JobSpecT& spec, std::optional<pid_t> program_pid) {
+  const std::string directory = fmt::format("/proc/{}/", program_pid.value_or(0));
+  std::istringstream entries(os::read_proc_file(directory + "environ"));
+  std::vector<std::string> environment;
+  for (std::string entry; std::getline(entries, entry, '\0');) environment.push_back(entry);
+  const bool is_readable = os::find_variable(environment, "PMIX_NAMESPACE").has_value();
+  const auto get_flag = [&](const char* name, const char* default_value) {
+    const auto value = is_readable ? find_open_mpi_parameter(environment, name, directory + "cwd")
+                                   : find_job_parameter(spec, name);
+    return parse_open_mpi_flag(value.value_or(default_value));
+  };
+  return !get_flag("ompi_async_mpi_init", "0") || !get_flag("opal_pmix_base_async_modex", "0") ||
+         get_flag("opal_pmix_base_collect_data", "1");
 }
 
 }  // namespace banyan::pmi

@@ -1,8 +1,9 @@
-// Limits that both the daemon and banyan-pmix apply.
+// Constants that a daemon shares with its PMIx peers.
 #pragma once
 
 #include <chrono>
 #include <cstddef>
+#include <cstdint>
 
 namespace banyan::pmi {
 
@@ -10,5 +11,10 @@ namespace banyan::pmi {
 inline constexpr size_t kMaxCachedEventCount = 512;
 // How long a get without a timeout waits for a missing key, as in OpenPMIx.
 inline constexpr std::chrono::seconds kDefaultKeyTimeout{2};
+// PMIX_ERR_PROC_TERM_WO_SYNC. The daemon is built without the headers of PMIx.
+inline constexpr int32_t kDeathEventCode = -200;
+inline constexpr const char* kServerNamespace = "banyan-server";
+// The abstract name of the socket for banyan's own client. Empty: the job does not use that client.
+inline constexpr const char* kClientSocketVariable = "BANYAN_PMIX_SOCKET";
 
 }  // namespace banyan::pmi

@@ -18,6 +18,10 @@
 namespace banyan::pmi {
 namespace {
 
+// The kernel holds back a connection without data for so long. libpmix 7 sends its handshake only
+// after the accept, and earlier releases at once.
+constexpr std::chrono::seconds kAcceptDelay{1};
+
 void set_tcp_option(int socket, int option, int value) {
   os::check_result(::setsockopt(socket, IPPROTO_TCP, option, &value, sizeof(value)), "setsockopt");
 }
@@ -45,7 +49,7 @@ PmixListener open_pmix_listener() {
   constexpr const char* kOperation = "cannot open a loopback port for PMIx";
   os::FileDescriptor socket(os::check_result(
       ::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), kOperation));
-  set_tcp_option(socket.get(), TCP_DEFER_ACCEPT, kHandshakeTimeout.count());
+  set_tcp_option(socket.get(), TCP_DEFER_ACCEPT, kAcceptDelay.count());
   set_tcp_option(socket.get(), TCP_NODELAY, 1);
   sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   auto* generic_address = reinterpret_cast<sockaddr*>(&address);
@@ -80,8 +84,7 @@ bool has_job_handshake(int socket, std::string_view job_name) {
   return peek_handshake(socket).find(job_name) != std::string::npos;
 }
 
-// The namespace is followed by a 4-byte rank, the library's version and the encoding. Strings end
-// with a NUL.
+// The namespace is followed by a 4-byte rank and the library's version. Strings end with a NUL.
 ClientHandshake peek_client_handshake(int socket, std::string_view job_name) {
   const std::string text = peek_handshake(socket);
   const size_t name_offset = text.find(job_name);
@@ -94,8 +97,7 @@ ClientHandshake peek_client_handshake(int socket, std::string_view job_name) {
   std::array<int, 3> release{};
   std::istringstream version(&text[rank_offset + sizeof(rank)]);
   for (int& number : release) (version >> number).ignore();
-  return {ntohl(rank), release,
-          text.substr(version_end + 1, text.find('\0', version_end + 1) - version_end - 1)};
+  return {ntohl(rank), release};
 }
 
 }  // namespace banyan::pmi

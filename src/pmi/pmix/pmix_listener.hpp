@@ -20,8 +20,6 @@ inline constexpr int kHelperStoreDescriptor = 5;
 inline constexpr int kHelperFirstClientDescriptor = 6;
 inline constexpr int kHelperFirstPendingDescriptor = 7;  // of StartServer.pending_connection_count
 
-inline constexpr const char* kServerNamespace = "banyan-server";
-
 // A client writes its handshake at once.
 inline constexpr std::chrono::seconds kHandshakeTimeout{600};
 
@@ -34,8 +32,9 @@ struct PmixListener {
 PmixListener open_pmix_listener();
 
 // Returns an empty descriptor if no connection was pending, or it was not from our user. The kernel
-// holds a connection back until it has sent data, unless the listener's queue has overflowed.
-// Throws std::system_error, also if another user's handshake has `job_name`, which only ranks know.
+// holds a connection back for up to 1 s until it has sent data, unless the listener's queue is
+// full. Throws std::system_error, also if another user's handshake has `job_name`, which only ranks
+// know.
 os::FileDescriptor accept_own_connection(int listener, std::string_view job_name);
 
 // Whether `socket` has received a handshake that names the job. It stays unread.
@@ -44,7 +43,6 @@ bool has_job_handshake(int socket, std::string_view job_name);
 struct ClientHandshake {
   uint32_t rank = 0;
   std::array<int, 3> release{};  // of its library
-  std::string encoding;  // of its buffers, such as "v3"; empty if the handshake is malformed
 };
 
 // `socket` is an accepted client whose handshake is unread.

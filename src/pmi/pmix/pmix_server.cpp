@@ -4,20 +4,23 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <sys/stat.h>
+#include <sys/utsname.h>
 
 #include <asio/post.hpp>
 #include <csignal>
 #include <filesystem>
-#include <sstream>
 
 #include "os/io/io.hpp"
+#include "os/io/system_error.hpp"
 #include "os/process/environment.hpp"
 #include "os/process/socket_owner.hpp"
+#include "os/process/termination.hpp"
 #include "pmi/job_layout.hpp"
+#include "pmi/mpich_files.hpp"
+#include "pmi/pmix/client_selection.hpp"
 #include "pmi/pmix/open_mpi_parameters.hpp"
 #include "pmi/pmix/pmix_library.hpp"
 #include "pmi/pmix/pmix_limits.hpp"
-#include "pmi/pmix/rank_data.hpp"
 #include "wire/pmi_generated.h"
 
 namespace banyan::pmi {
@@ -41,20 +44,10 @@ std::vector<std::string> make_helper_environment(std::vector<std::string> enviro
     environment.push_back(std::move(entry));
   }
   std::erase_if(environment, [](const std::string& entry) {
-    return entry.starts_with("PMIX_") || entry.starts_with("LD_PRELOAD=");
+    return entry.starts_with("PMIX_") || entry.starts_with("LD_PRELOAD=") ||
+           entry.starts_with("LD_AUDIT=");
   });
   return environment;
-}
-
-std::optional<std::string> find_job_parameter(const wire::JobSpecT& spec, std::string_view name) {
-  for (const auto& program : spec.programs) {
-    std::vector<std::string> environment = program->environment;
-    environment.insert(environment.end(), spec.environment.begin(), spec.environment.end());
-    const auto directory =
-        std::filesystem::path(spec.working_directory) / program->working_directory;
-    if (auto value = find_open_mpi_parameter(environment, name, directory)) return value;
-  }
-  return std::nullopt;
 }
 
 bool has_interface_list(const wire::JobSpecT& spec) {
@@ -62,55 +55,31 @@ bool has_interface_list(const wire::JobSpecT& spec) {
          find_job_parameter(spec, "opal_btl_tcp_if_exclude");
 }
 
-// A wrapper may have changed the parameters, so `spec` applies only if the program is unreadable.
-bool has_fence_in_mpi_init(const wire::JobSpecT& spec, std::optional<pid_t> program_pid) {
-  const std::string directory = fmt::format("/proc/{}/", program_pid.value_or(0));
-  std::istringstream entries(os::read_proc_file(directory + "environ"));
-  std::vector<std::string> environment;
-  for (std::string entry; std::getline(entries, entry, '\0');) environment.push_back(entry);
-  const bool is_readable = os::find_variable(environment, "PMIX_NAMESPACE").has_value();
-  const auto get_flag = [&](const char* name, const char* default_value) {
-    const auto value = is_readable ? find_open_mpi_parameter(environment, name, directory + "cwd")
-                                   : find_job_parameter(spec, name);
-    return parse_open_mpi_flag(value.value_or(default_value));
-  };
-  return !get_flag("ompi_async_mpi_init", "0") || !get_flag("opal_pmix_base_async_modex", "0") ||
-         get_flag("opal_pmix_base_collect_data", "1");
-}
-
 std::string_view get_last_line(std::string_view text) {
   text = text.substr(0, text.find_last_not_of('\n') + 1);
   return text.substr(text.rfind('\n') + 1);
-}
-
-// The kernel sets PF_EXITING, in the ninth field of the file, before it closes any descriptor.
-bool is_process_exiting(pid_t pid) {
-  constexpr uint64_t kExitingFlag = 0x4;
-  const std::string status = os::read_proc_file(fmt::format("/proc/{}/stat", pid));
-  std::istringstream fields(status.substr(status.rfind(')') + 1));
-  std::string skipped_field;
-  for (int number = 3; number < 9; ++number) fields >> skipped_field;
-  uint64_t flags = 0;
-  fields >> flags;
-  return (flags & kExitingFlag) != 0;
 }
 
 }  // namespace
 
 PmixServer::PmixServer(JobContext& context, MachineProperties machine, PmixListener listener)
     : context_(context),
-      direct_gets_(context,
-                   [this](Rank rank) {
-                     return send_to_helper(make_frame(wire::pmi::StoreRankDataT{.rank = rank}));
-                   }),
+      machine_(machine),
+      service_(context, [this](Rank rank) { return flush_commits(rank); }),
       resume_timer_(context.get_scheduler()) {
-  build_job_variables(listener.port, machine);
+  if (context.get_job().spec.pmix_client == wire::PmixClient::Auto) {
+    audit_module_ = find_audit_module();
+  }
+  if (!audit_module_.empty()) {
+    clients_.emplace(context, service_, [this] { return prepare_job(); });
+  }
+  build_job_variables(listener.port);
   listener_ = std::make_shared<asio::posix::stream_descriptor>(context.get_io_context(),
                                                                listener.socket.release());
   wait_for_connection();
 }
 
-void PmixServer::build_job_variables(uint16_t port, MachineProperties machine) {
+void PmixServer::build_job_variables(uint16_t port) {
   // With any other schizo component, Open MPI 4 does not look for a PMIx server.
   job_variables_ = {"PMIX_NAMESPACE=" + context_.get_job_name(), "PMIX_SECURITY_MODE=native",
                     "PMIX_GDS_MODULE=hash", "OMPI_MCA_schizo=ompi"};
@@ -118,6 +87,10 @@ void PmixServer::build_job_variables(uint16_t port, MachineProperties machine) {
     job_variables_.push_back(
         fmt::format("PMIX_SERVER_URI{}={}.0;tcp4://127.0.0.1:{}", version, kServerNamespace, port));
   }
+  job_variables_.push_back(
+      fmt::format("{}={}", kClientSocketVariable, clients_ ? clients_->get_socket_name() : ""));
+  // From 5.0.12 on, libpmix would otherwise continue without a server after 60 s.
+  job_variables_.emplace_back("PMIX_MCA_ptl_base_handshake_wait_time=0");
   for (const char* name : kBackingDirectoryVariables) {
     context_.add_default_variable(name, context_.get_session_directory());
   }
@@ -125,9 +98,9 @@ void PmixServer::build_job_variables(uint16_t port, MachineProperties machine) {
   // registered in a large job and which OpenPMIx 4.2.2 never returns.
   const bool has_remote_ranks = context_.get_job().map.get_all_nodes().size() > 1;
   if (has_remote_ranks) context_.add_default_variable("OMPI_MCA_topo", "basic");
-  if (machine.is_oversubscribed) context_.add_default_variable("OMPI_MCA_mpi_oversubscribe", "1");
+  if (machine_.is_oversubscribed) context_.add_default_variable("OMPI_MCA_mpi_oversubscribe", "1");
   // The TCP transport excludes loopback by default, and refuses to have both interface lists.
-  if (machine.is_loopback_only && has_remote_ranks &&
+  if (machine_.is_loopback_only && has_remote_ranks &&
       !has_interface_list(context_.get_job().spec)) {
     context_.add_default_variable("OMPI_MCA_btl_tcp_if_include", "lo");
   }
@@ -149,6 +122,15 @@ std::vector<std::string> PmixServer::separate_backing_directories(Rank rank) {
     variables.push_back(fmt::format("{}={}", name, directory.string()));
   }
   return variables;
+}
+
+std::optional<std::string> PmixServer::make_audit_variable(Rank rank) const {
+  if (!clients_) return std::nullopt;
+  const wire::JobSpecT& spec = context_.get_job().spec;
+  const wire::ProgramT& program = *spec.programs.at(get_program_index(spec.programs, rank));
+  auto modules = os::find_variable(program.environment, "LD_AUDIT");
+  if (!modules) modules = os::find_variable(spec.environment, "LD_AUDIT");
+  return "LD_AUDIT=" + append_audit_module(modules.value_or(""), audit_module_);
 }
 
 void PmixServer::set_cpu_masks(std::span<const std::vector<uint32_t>> masks) {
@@ -198,12 +180,6 @@ void PmixServer::wait_for_handshake(os::FileDescriptor socket) {
 
 void PmixServer::serve_first_client(os::FileDescriptor socket) {
   first_client_ = std::move(socket);
-  try {
-    create_session_directory();
-  } catch (const std::system_error& error) {
-    report_start_failure(error.what());
-    return;
-  }
   client_library_ = find_client_library(context_.get_job_name());
   add_message_handlers();
   start_helper();
@@ -211,19 +187,37 @@ void PmixServer::serve_first_client(os::FileDescriptor socket) {
 
 void PmixServer::start_helper() {
   try {
+    wire::pmi::StartServerT message;
+    message.job = std::make_unique<wire::pmi::JobDescriptionT>(prepare_job());
+    message.pending_connection_count = pending_connections_.size();
+    message.version = BANYAN_VERSION;
     spawn_helper();
-    send_job_description();
+    helper_stream_->send_frame(make_frame(message));
   } catch (const std::system_error& error) {
     report_start_failure(error.what());
   }
 }
 
-void PmixServer::create_session_directory() {
+void PmixServer::create_job_files() {
+  if (has_job_files_) return;
   context_.create_session_directory();
+  const Job& job = context_.get_job();
+  for (const Rank rank : job.local_ranks.to_vector()) {
+    const std::string directory = fmt::format("{}/{}", context_.get_session_directory(), rank);
+    if (::mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+      throw std::system_error(errno, std::generic_category(), "cannot create " + directory);
+    }
+  }
   for (const std::string& directory : backing_directories_) {
     // After a failure, Open MPI reports the directory if it needs it.
     if (::mkdir(directory.c_str(), S_IRWXU) == 0) context_.add_temporary_path(directory);
   }
+  // MPICH can be built for PMIx.
+  const uint32_t node_id = get_mpich_node_id(job.map, *job.local_ranks.find_next(0));
+  for (const std::string& path : get_named_files(context_.get_job_name(), node_id)) {
+    context_.add_temporary_path(path);
+  }
+  has_job_files_ = true;
 }
 
 void PmixServer::spawn_helper() {
@@ -249,17 +243,26 @@ void PmixServer::spawn_helper() {
        .descriptors = descriptors,
        .parent_death_signal = SIGKILL});
   helper_stderr_ = std::move(stderr_reader);
-  helper_stream_.emplace(
+  helper_stream_ = std::make_shared<net::FrameStream>(
       context_.get_io_context(), std::move(daemon_socket),
-      net::FrameStream::Callbacks{
-          .on_frame = [this](const Frame& frame) { dispatcher_.dispatch_frame(frame); },
-          .on_closed = [this] { handle_helper_exit(); }});
+      net::FrameStream::Callbacks{.on_frame =
+                                      [this](const Frame& frame) {
+                                        if (!dispatcher_.dispatch_frame(frame)) {
+                                          service_.handle_request(helper_stream_, frame);
+                                        }
+                                      },
+                                  .on_closed = [this] { handle_helper_exit(); }});
 }
 
-void PmixServer::send_job_description() {
+wire::pmi::JobDescriptionT PmixServer::prepare_job() {
+  create_job_files();
   const Job& job = context_.get_job();
-  wire::pmi::StartServerT message;
-  message.version = BANYAN_VERSION;
+  utsname system{};
+  os::check_result(::uname(&system), "uname");
+  wire::pmi::JobDescriptionT message;
+  message.own_host_name = system.nodename;
+  message.is_oversubscribed = machine_.is_oversubscribed;
+  message.process_mapping = format_process_mapping(job.map, SIZE_MAX).value();
   message.job_id = job.id;
   message.host_names = job.spec.host_names;
   message.cpu_lists = cpu_lists_;
@@ -267,7 +270,6 @@ void PmixServer::send_job_description() {
   message.node = context_.get_node_index();
   message.map = job.map.get_blocks();
   message.session_directory = context_.get_session_directory();
-  message.pending_connection_count = pending_connections_.size();
   for (const auto& program : job.spec.programs) {
     auto& copy = *message.programs.emplace_back(std::make_unique<wire::ProgramT>());
     copy.ranks = program->ranks;
@@ -278,7 +280,7 @@ void PmixServer::send_job_description() {
             : (std::filesystem::path(job.spec.working_directory) / program->working_directory)
                   .string();
   }
-  helper_stream_->send_frame(make_frame(message));
+  return message;
 }
 
 void PmixServer::add_message_handlers() {
@@ -294,12 +296,9 @@ void PmixServer::add_message_handlers() {
   });
   dispatcher_.add_handler<RankInitializedT>([this](const auto& message) {
     connected_ranks_.insert(message.rank);
-    const auto pid =
-        os::find_socket_owner(context_.list_rank_processes(message.rank), message.socket_inode);
-    if (pid) context_.set_program_pid(message.rank, *pid);
-    may_first_fence_fail_[message.rank] =
-        context_.continues_after_deaths() && !has_fence_in_mpi_init(context_.get_job().spec, pid);
-    context_.initialize_rank(message.rank, Protocol::kPmix);
+    service_.initialize_rank(
+        message.rank,
+        os::find_socket_owner(context_.list_rank_processes(message.rank), message.socket_inode));
   });
   dispatcher_.add_handler<RankFinalizedT>([this](const auto& message) {
     context_.finalize_rank(message.rank, Protocol::kPmix);
@@ -309,119 +308,34 @@ void PmixServer::add_message_handlers() {
       [this](const auto& message) { context_.disconnect_rank(message.rank); });
   dispatcher_.add_handler<RequestsFlushedT>(
       [this](const auto& message) { finish_flush(message.rank); });
-  dispatcher_.add_handler<RankAbortedT>([this](const auto& message) {
-    context_.abort_rank(message.rank, message.exit_code, message.message);
-  });
-  dispatcher_.add_handler<PutValueT>([this](const auto& message, const Frame& frame) {
-    context_.put_value(message.rank, message.key, frame.payload.get_span());
-    if (message.key == kRankDataKey) direct_gets_.answer_requests(message.rank);
-  });
-  dispatcher_.add_handler<EnterFenceT>([this](const auto& message) { enter_fence(message); });
-  dispatcher_.add_handler<FetchRanksT>([this](const auto& message) {
-    context_.fetch_ranks(message.reader, IndexSet::from_wire(message.owners),
-                         [this, id = message.request_id] { complete_request(id, true); });
-  });
-  dispatcher_.add_handler<GetRankDataT>([this](const auto& message) {
-    direct_gets_.start_get(message, [this, id = message.request_id](const auto& data) {
-      complete_request(id, data.has_value(), data.value_or(Bytes()));
-    });
-  });
-  dispatcher_.add_handler<RankDataStoredT>(
-      [this](const auto& message) { direct_gets_.answer_requests(message.rank); });
-  dispatcher_.add_handler<WriteLogT>([this](const auto& message) {
-    complete_request(
-        message.request_id,
-        context_.write_output(message.rank, /*is_stderr=*/false, message.stdout_text) &&
-            context_.write_output(message.rank, /*is_stderr=*/true, message.stderr_text));
-  });
-  dispatcher_.add_handler<RankEventT>(
-      [this](const auto& /*event*/, const Frame& frame) { broadcast_event(frame); });
-  dispatcher_.add_handler<CallRejectedT>(
-      [this](const auto& message) { context_.reject_call(message.rank, message.call_name); });
-  dispatcher_.add_handler<EndJobT>(
-      [this](const auto& message) { context_.abort_job(EXIT_FAILURE, message.reason); });
+  dispatcher_.add_handler<CommitsFlushedT>(
+      [this](const auto& message) { service_.get_direct_gets().answer_requests(message.rank); });
 }
 
 void PmixServer::handle_helper_start() {
   has_helper_started_ = true;
   pending_connections_.clear();
-  direct_gets_.repeat_store_requests();
-  for (const Frame& event : std::exchange(early_events_, {})) deliver_event(event);
-  handle_deaths(context_.get_job().dead_ranks);
+  service_.add_peer(helper_stream_);
 }
 
-void PmixServer::broadcast_event(const Frame& frame) {
-  const Frame event = copy_frame(frame);
-  for (const NodeIndex node : context_.get_job().map.get_all_nodes().to_vector()) {
-    if (node != context_.get_node_index()) context_.send_to_node(node, event);
-  }
-}
-
-void PmixServer::deliver_event(const Frame& frame) {
-  if (!has_helper_started_) {
-    if (early_events_.size() == kMaxCachedEventCount) early_events_.pop_front();
-    early_events_.push_back(copy_frame(frame));
-  } else {
-    send_to_helper(frame);
-  }
-}
-
-// Otherwise the job ends, and a rank that got an error first could be reported as the cause.
-void PmixServer::handle_deaths(const IndexSet& ranks) {
-  if (!context_.continues_after_deaths() || ranks.empty()) return;
-  direct_gets_.fail_gets(ranks);
-  const IndexSet failed_ranks = ranks - context_.get_job().finished_lost_ranks;
-  send_to_helper(make_frame(wire::pmi::RanksLostT{.ranks = failed_ranks.to_wire()}));
-}
-
-// A call that times out keeps its entry, so that the rank's next call is that of the next fence.
-void PmixServer::enter_fence(const wire::pmi::EnterFenceT& request) {
-  if (context_.get_job().exited_local_ranks.contains(request.rank)) return;
-  const uint64_t id = request.request_id;
-  if (request.timeout_s != 0) {
-    Timer& timer = fence_timers_.try_emplace(id, context_.get_scheduler()).first->second;
-    timer.start(std::chrono::seconds(request.timeout_s), [this, id] {
-      send_to_helper(
-          make_frame(wire::pmi::RequestCompletedT{.request_id = id, .has_timed_out = true}));
-    });
-  }
-  context_.enter_fence(request.rank, IndexSet::from_wire(request.participants),
-                       [this, id](bool has_succeeded) {
-                         fence_timers_.erase(id);
-                         complete_request(id, has_succeeded);
-                       },
-                       {.is_mpi_library = request.is_open_mpi,
-                        .follows_mpi_init = may_first_fence_fail_[request.rank],
-                        .tag = request.tag,
-                        .is_awaited = [this, id] {
-                          const auto timer = fence_timers_.find(id);
-                          return timer == fence_timers_.end() || timer->second.is_pending();
-                        }});
-}
-
-void PmixServer::complete_request(uint64_t request_id, bool has_succeeded, Bytes payload) {
-  send_to_helper(make_frame(
-      wire::pmi::RequestCompletedT{.request_id = request_id, .has_succeeded = has_succeeded},
-      std::move(payload)));
-}
-
-bool PmixServer::send_to_helper(Frame frame) {
-  if (!has_helper_started_ || !helper_stream_) return false;
-  helper_stream_->send_frame(std::move(frame));
+bool PmixServer::flush_commits(Rank rank) {
+  if (!helper_stream_ || !connected_ranks_.contains(rank)) return false;
+  helper_stream_->send_frame(make_frame(wire::pmi::FlushCommitsT{.rank = rank}));
   return true;
 }
 
 void PmixServer::read_helper_messages() {
-  if (helper_stream_) helper_stream_->read_available();
+  if (const auto stream = helper_stream_) stream->read_available();
 }
 
 // A rank can notice its closed connection, and exit, before the helper's socket to us is closed.
 void PmixServer::detach_rank(Rank rank) {
+  if (clients_) clients_->read_requests(rank);
   read_helper_messages();
-  if (helper_ && context_.is_unfinished(rank) && is_process_exiting(helper_->get_pid())) {
+  if (helper_ && context_.is_unfinished(rank) && os::is_process_terminating(helper_->get_pid())) {
     handle_helper_exit();
   }
-  direct_gets_.handle_rank_exit(rank);
+  service_.get_direct_gets().handle_rank_exit(rank);
 }
 
 bool PmixServer::flush_requests(Rank rank, const std::function<void()>& on_flushed) {
@@ -456,6 +370,11 @@ void PmixServer::stop_helper() {
   if (helper_) helper_->signal_group(SIGKILL);
   helper_.reset();  // it is reaped as an orphan
   helper_stream_.reset();
+}
+
+void PmixServer::stop_service() {
+  stop_helper();
+  if (clients_) clients_->close_connections();
 }
 
 void PmixServer::handle_helper_exit() {

@@ -1,116 +1,107 @@
-// A rank's committed PMIx data in the store.
+// Lists of PMIx keys and values, and a rank's committed data in the store. The encoding is
+// wire::pmi::EntryList, so it is the same for all releases of libpmix, and a daemon needs none.
 //
-//   entries         its keys and values as OpenPMIx packs them
-//   offsets         of each entry, in any order, so that a daemon finds a key without that library
-//   entry count
-//   program index   how many Open MPI programs the rank has run before the last one that committed
+//   program index   how many Open MPI programs of the rank have committed
 //   generation      how many values kRankDataKey has had before
+//   commit index    grows with each commit, so it tells which of two copies is newer; 0: no commit
 //
-// The numbers are uint32_t. The store frees no replaced value, so a commit that changes few entries
-// puts only those, as the generation's next delta. Deltas are never replaced, so a reader that
-// stops at the first absent one has the data of one commit, in whatever order they become visible.
+// The store frees no replaced value, so a fence that follows a change of few entries puts only
+// those, as the generation's next delta. Deltas are never replaced, so a reader that stops at the
+// first absent one has the data of one commit, in whatever order they become visible.
 #pragma once
 
-#include <fmt/format.h>
-
-#include <cstring>
-#include <functional>
+#include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "rank_abi/rank_types.hpp"
 #include "wire/bytes.hpp"
+#include "wire/pmi_generated.h"
 
 namespace banyan::pmi {
 
+// The owner in a get that names none, as PMIX_RANK_UNDEF.
+inline constexpr Rank kAnyOwner = UINT32_MAX;
 // The NUL keeps it apart from every key of banyan_put.
 inline constexpr std::string_view kRankDataKey("pmix\0", 5);
 
-inline std::string make_delta_key(uint32_t generation, uint32_t delta_index) {
-  return fmt::format("{}{}.{}", kRankDataKey, generation, delta_index);
-}
+std::string make_delta_key(uint32_t generation, uint32_t delta_index);
+// The store's key for the entries that a member has contributed to a group.
+std::string make_group_data_key(uint64_t context_id);
+// Whether `key` is one of those that Open MPI's transports put once in MPI_Init.
+bool is_open_mpi_key(std::string_view key);
+// Returns why the job ends if `rank` has committed `size_bytes`, or nullopt within the limit.
+std::optional<std::string> check_commit_size(Rank rank, size_t size_bytes);
 
-inline std::string encode_rank_data(std::string_view entries, std::vector<uint32_t> offsets,
-                                    uint32_t program_index, uint32_t generation) {
-  offsets.insert(offsets.end(), {static_cast<uint32_t>(offsets.size()), program_index, generation});
-  return std::string(entries).append(reinterpret_cast<const char*>(offsets.data()),
-                                     offsets.size() * sizeof(uint32_t));
-}
+struct EntryView {
+  std::string_view key;
+  uint16_t type = 0;
+  uint32_t flags = 0;
+  std::string_view bytes;
 
-class RankDataView {
+  bool operator==(const EntryView&) const = default;
+};
+
+struct Entry {
+  Entry() = default;
+  explicit Entry(const EntryView& view)
+      : key(view.key), type(view.type), flags(view.flags), bytes(view.bytes) {}
+  EntryView get_view() const { return {key, type, flags, bytes}; }
+
+  std::string key;
+  uint16_t type = 0;
+  uint32_t flags = 0;
+  std::string bytes;
+};
+
+struct DataVersion {
+  // Whether it is that of a commit, of a program from `min_program_index` on.
+  bool has_commit(uint32_t min_program_index) const {
+    return commit_index != 0 && program_index >= min_program_index;
+  }
+
+  uint32_t program_index = 0;
+  uint32_t generation = 0;
+  uint32_t commit_index = 0;
+};
+
+Bytes encode_entries(std::span<const EntryView> entries, const DataVersion& version = {});
+Bytes encode_entries(std::span<const Entry> entries);
+
+// A decoded list. An entry replaces an earlier one with the same key.
+class EntryList {
  public:
-  // Empty `data`, or data of a program before `min_program_index`, counts as no commit.
-  explicit RankDataView(ByteSpan data, uint32_t min_program_index = 0) {
-    std::string_view rest = as_string_view(data);
-    if (rest.size() < 3 * sizeof(uint32_t)) return;
-    generation_ = remove_last_number(rest);
-    program_index_ = remove_last_number(rest);
-    if (program_index_ < min_program_index) return;
-    const size_t offsets_size = remove_last_number(rest) * sizeof(uint32_t);
-    if (offsets_size > rest.size()) return;
-    entries_ = rest.substr(0, rest.size() - offsets_size);
-    offsets_ = rest.substr(entries_.size());
-    has_commit_ = true;
-  }
+  EntryList() = default;
+  // Empty or malformed `data` gives no entries and no commit.
+  explicit EntryList(Bytes data) : storage_(std::move(data)) { append_list(storage_.get_span()); }
 
-  bool has_commit() const { return has_commit_; }
-  uint32_t get_program_index() const { return program_index_; }
-  uint32_t get_generation() const { return generation_; }
-  // An entry replaces an earlier one with the same key.
-  std::string_view get_entries() const { return entries_; }
-  void append_entries(std::string& entries, std::vector<uint32_t>& offsets) const {
-    for (std::string_view rest = offsets_; !rest.empty();) {
-      offsets.push_back(entries.size() + remove_last_number(rest));
-    }
-    entries += entries_;
-  }
-  // An entry begins with what PMIx_Data_pack makes of its key. An empty `packed_key` matches any.
-  bool has_packed_key(std::string_view packed_key) const {
-    for (std::string_view rest = offsets_; !rest.empty();) {
-      if (entries_.substr(remove_last_number(rest)).starts_with(packed_key)) return true;
-    }
-    return false;
-  }
+  // `data` must outlive this list, which takes its version.
+  void append_list(ByteSpan data);
+
+  const std::vector<EntryView>& get_entries() const { return entries_; }
+  const DataVersion& get_version() const { return version_; }
+  // Returns nullptr if `key` is absent. An empty `key` matches any.
+  const EntryView* find_entry(std::string_view key) const;
 
  private:
-  static uint32_t remove_last_number(std::string_view& bytes) {
-    uint32_t number = 0;
-    std::memcpy(&number, bytes.end() - sizeof(number), sizeof(number));
-    bytes.remove_suffix(sizeof(number));
-    return number;
-  }
-
-  std::string_view entries_;
-  std::string_view offsets_;
-  uint32_t program_index_ = 0;
-  uint32_t generation_ = 0;
-  bool has_commit_ = false;
+  Bytes storage_;
+  std::vector<EntryView> entries_;
+  DataVersion version_;
 };
 
-struct StoredRankData {
-  Bytes data;                        // may refer to the store
-  const uint8_t* version = nullptr;  // the address of its latest value in the store
-};
-
-// Joins the value of kRankDataKey with its deltas. `find_value` returns no bytes for an absent key.
-inline StoredRankData read_rank_data(const std::function<ByteSpan(std::string_view)>& find_value) {
-  const ByteSpan base = find_value(kRankDataKey);
-  if (base.empty()) return {};
-  const RankDataView view(base);
-  ByteSpan delta = find_value(make_delta_key(view.get_generation(), 0));
-  if (delta.empty()) return {Bytes(nullptr, base), base.data()};
-  std::string entries;
-  std::vector<uint32_t> offsets;
-  view.append_entries(entries, offsets);
-  const uint8_t* version = nullptr;
-  for (uint32_t next_index = 1; !delta.empty(); ++next_index) {
-    RankDataView(delta).append_entries(entries, offsets);
-    version = delta.data();
-    delta = find_value(make_delta_key(view.get_generation(), next_index));
+// Joins the value of kRankDataKey with its deltas, without a copy. `find_value` takes a key, and
+// returns a ByteSpan, which is empty if the key is absent.
+template <typename FindValue>
+EntryList read_rank_data(const FindValue& find_value) {
+  EntryList list;
+  uint32_t delta_index = 0;
+  for (ByteSpan data = find_value(kRankDataKey); !data.empty();) {
+    list.append_list(data);
+    data = find_value(make_delta_key(list.get_version().generation, delta_index++));
   }
-  return {Bytes::move_from(encode_rank_data(entries, std::move(offsets), view.get_program_index(),
-                                            view.get_generation())),
-          version};
+  return list;
 }
 
 }  // namespace banyan::pmi

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
+# Only for --pmix-client auto: libpmix's client has this bug.
 # Without a fence, rank 0 starts gets of two keys that rank 1 commits 0.5 s apart. The second fails with the response to
 # the first. CONTROL=1 starts the get of the later key first.
 . "$(dirname "$0")/../support/mpi.sh"

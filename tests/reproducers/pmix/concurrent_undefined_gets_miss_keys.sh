@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
+# Only for --pmix-client auto: libpmix's client has this bug.
 # After a fence, rank 0 starts two PMIx_Get_nb calls with PMIX_RANK_UNDEF. Both keys exist.
 # CONTROL=1 names the owners.
 . "$(dirname "$0")/../support/mpi.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
+# Only for --pmix-client auto: libpmix's client has this bug.
 # On one node, a wrapper runs a program with PMIx 3.2 and then one with PMIx 4.2. The second crashes in MPI_Init.
 # CONTROL=1 runs only the second program.
 . "$(dirname "$0")/../support/mpi.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
+# Only for --pmix-client auto: libpmix's client has this bug.
 # PMIx_Group_leave ends a client of libpmix 5.0 with SIGSEGV. Expected: the call returns a status.
 # CONTROL=1 calls PMIx_Group_destruct instead. LIBRARY selects another libpmix, and LAUNCHER another launcher.
 . "$(dirname "$0")/../support/mpi.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
+# Only for --pmix-client auto: libpmix's client has this bug.
 # After a successful fence, a plain PMIx_Get must return the replaced value. CONTROL=1 omits the read of the first value.
 . "$(dirname "$0")/../support/mpi.sh"
 first_read=0/wait:1:key; [ "$CONTROL" = 1 ] && first_read=sleep:0

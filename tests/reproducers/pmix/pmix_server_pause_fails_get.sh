@@ -5,7 +5,7 @@
 build_pmix_steps system
 find_server() { [ -s daemon_pid ] && server_pid=$(pgrep -x -P "$(cat daemon_pid)" banyan-pmix); }
 # Rank 0 starts the server, and waits in the fence until the script has found it.
-exec 3< <("$BANYAN" run --time-limit 20 -n 2 sh -c 'echo $BANYAN_DAEMON_PID >daemon_pid
+exec 3< <("$BANYAN" run --pmix-client system --time-limit 20 -n 2 sh -c 'echo $BANYAN_DAEMON_PID >daemon_pid
   until [ $BANYAN_RANK = 0 ] || [ -e server_found ]; do sleep 0.05; done
   exec ./pmix_steps init fence 0/print:ready 1/sleep:1 1/put:key 0/get:1:key1 fence finalize' </dev/null)
 wait_until find_server; touch server_found

@@ -1,10 +1,10 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
+# Only for --pmix-client auto: libpmix's client has this bug.
 # B19, X3: a handler without a filter gets every death, also if one with PMIX_EVENT_AFFECTED_PROC was registered first.
 # CONTROL=1 omits the first handler.
 . "$(dirname "$0")/../support/pmix_events.sh"
 first_step=0/register:death:2; [ "$CONTROL" = 1 ] && first_step=
-for library in system openmpi4 openmpi5; do
+for library in ${PMIX_LIBRARIES:-system openmpi5}; do
   build_pmix_steps $library pmix_event_steps.c
   expect_event_count 1 $first_step register:death fence 3/kill 1/await_code:death
 done

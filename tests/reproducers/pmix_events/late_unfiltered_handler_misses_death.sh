@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
+# Only for --pmix-client auto: libpmix's client has this bug.
 # B19: a handler that is registered later gets every death. With OpenPMIx 5, one without directives misses the earlier deaths that
 # the filter of an existing handler rejected. CONTROL=1 omits that handler.
 . "$(dirname "$0")/../support/pmix_events.sh"

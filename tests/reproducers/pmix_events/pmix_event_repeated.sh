@@ -5,7 +5,7 @@
 wait_until() { for _ in $(seq 3000); do "$@" && return; sleep 0.01; done; exit 2; }
 has_unread_requests() { [ "$(ss -tnpH | grep "pid=$server_pid," | awk '$2 > 0' | wc -l)" = "$1" ]; }
 is_server_stopped() { ! ps -Lo state= -p "$server_pid" | grep -qv T; }
-run_steps() { "$BANYAN" run --time-limit 60 -n 2 sh -c 'echo $BANYAN_DAEMON_PID >daemon; exec "$@"' sh ./pmix_steps "$@" fence 1/await:1 fence 1/count; }
+run_steps() { "$BANYAN" run --pmix-client system --time-limit 60 -n 2 sh -c 'echo $BANYAN_DAEMON_PID >daemon; exec "$@"' sh ./pmix_steps "$@" fence 1/await:1 fence 1/count; }
 
 for library in system openmpi4 openmpi5; do
   build_pmix_steps $library pmix_event_steps.c

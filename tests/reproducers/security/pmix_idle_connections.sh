@@ -19,7 +19,7 @@ ulimit -Sn $((connection_count + 1024)) || exit 2
 find_port() { port=$(ss -Hltn | awk '{ sub(/.*:/, "", $4); print $4 }'); [ -n "$port" ]; }
 for index in $(seq 40); do
   rm -f ready
-  $AS_OWNER "$BANYAN" run -n 64 --time-limit 20 ./client & launcher_pid=$!
+  $AS_OWNER "$BANYAN" run --pmix-client system -n 64 --time-limit 20 ./client & launcher_pid=$!
   sleep 0.3; wait_until find_port
   coproc $AS_OTHER env PATH="$(getconf PATH)" python3 -c "
 import socket, time

@@ -4,7 +4,7 @@
 . "$(dirname "$0")/../support/users.sh"; . "$(dirname "$0")/../support/common.sh"; prepare_work_directory
 cc -rdynamic "$PROGRAMS/pmix_other_user.c" $(pkg-config --cflags --libs pmix) -o client || exit 2
 $AS_OWNER "$BANYAN" start --tree a.tree --local-nodes 1 --ppn 2 || exit 2
-owner_job=$($AS_OWNER "$BANYAN" run --tree a.tree --detach -n 2 ./client) || exit 2
+owner_job=$($AS_OWNER "$BANYAN" run --pmix-client system --tree a.tree --detach -n 2 ./client) || exit 2
 $AS_OWNER "$BANYAN" wait --tree a.tree "$owner_job" & wait_pid=$!
 sleep 2
 STATED_ID=$OWNER_ID $AS_OTHER bash > other.out 2>&1 <<'END'

@@ -7,7 +7,7 @@ cat >job.sh <<'SCRIPT'
 echo "$BANYAN_DAEMON_PID" >"daemon.$BANYAN_RANK"
 exit "$({ ./mpi_steps init ring 1/print:ready 1/sleep:1 1/exit:43 ring finalize >&2; echo $?; } & [ "$CONTROL" != 1 ] || wait)"
 SCRIPT
-"$BANYAN" run --local-nodes 2 --time-limit 60 sh -c 'sh job.sh; status=$?; sleep 0.1; exit $status' 2>output & launcher_pid=$!
+"$BANYAN" run --pmix-client system --local-nodes 2 --time-limit 60 sh -c 'sh job.sh; status=$?; sleep 0.1; exit $status' 2>output & launcher_pid=$!
 for _ in $(seq 1000); do grep -q ready output && break; sleep 0.05; done
 server_pid=$(pgrep -P "$(cat daemon.1)" -x banyan-pmix) || exit 2
 kill -STOP "$server_pid"; sleep 1.5; kill -CONT "$server_pid" 2>/dev/null

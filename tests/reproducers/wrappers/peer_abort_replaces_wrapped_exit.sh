@@ -12,7 +12,7 @@ status=$?
 sleep 0.1
 exit "$status"
 SCRIPT
-"$BANYAN" run --local-nodes 2 --time-limit 60 sh job.sh $COMMAND_PREFIX </dev/null >output & launcher_pid=$!
+"$BANYAN" run --pmix-client system --local-nodes 2 --time-limit 60 sh job.sh $COMMAND_PREFIX </dev/null >output & launcher_pid=$!
 for _ in $(seq 1000); do grep -q ready output && break; sleep 0.05; done
 server_pid=$(pgrep -P "$(cat daemon.1)" -x banyan-pmix) || exit 2
 kill -STOP "$server_pid"; sleep 1.5; kill -CONT "$server_pid" 2>/dev/null

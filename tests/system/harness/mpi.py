@@ -1,7 +1,8 @@
 """The MPI libraries under test, and jobs whose MPI traffic stays in a private network namespace.
 
 BANYAN_TEST_MPI_COMPILERS adds further libraries, as NAME=COMMAND;... The name of a library
-that uses PMIx must start with `openmpi`.
+that uses PMIx must start with `openmpi`. BANYAN_TEST_PMIX_CLIENT=system makes that the default
+of --pmix-client.
 """
 
 import contextlib
@@ -86,6 +87,7 @@ class MpiSandbox:
     def __init__(self, runner: Runner, temporary_directory: Path) -> None:
         self._runner = runner
         self._temporary_directory = temporary_directory
+        self.pmix_client = os.getenv("BANYAN_TEST_PMIX_CLIENT", "auto")
         self._namespace = Namespace(["unshare", "--map-root-user", "--net", "--mount"], "127.0.0.1")
         self._namespace.prefix.append("--mount")
         self._namespace.run_script("mount -t tmpfs tmpfs /dev/shm; mount -t sysfs sysfs /sys")
@@ -97,7 +99,8 @@ class MpiSandbox:
 
     def start_job(self, *arguments: object, banyan: Path = BANYAN, **variables: str) -> Job:
         options = self.make_runner_options(**variables)
-        return self._runner.start_command(banyan, "run", *arguments, **options)
+        client_option = f"--pmix-client={self.pmix_client}"
+        return self._runner.start_command(banyan, "run", client_option, *arguments, **options)
 
     def run_job(self, *arguments: object, **options: Any) -> Result:
         return self.start_job(*arguments, **options).wait_for_exit()

@@ -98,6 +98,7 @@ def test_asynchronous_programs_in_turn_wait_for_a_late_rank(
 
 
 @with_libraries(OPEN_MPI_LIBRARIES)
+@pytest.mark.usefixtures("system_pmix_client")
 def test_open_mpi_gets_all_local_ranks_in_one_request(mpi, program):
     script = '[ $BANYAN_RANK = 5 ] && export PMIX_MCA_pmix_client_get_verbose=2; exec "$0" describe'
     result = mpi.run_job("--local-nodes=2", "--ppn=4", "sh", "-c", script, program)

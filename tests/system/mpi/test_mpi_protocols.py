@@ -206,6 +206,7 @@ def test_libraries_yield_only_if_ranks_share_a_cpu(banyan, rank_count, expected_
     ("node_count", "node_size", "fence_data"),
     [(2, 2, "collect"), (40, 2, "stream"), (4, 65, "collect")],
 )
+@pytest.mark.usefixtures("each_pmix_client")
 def test_pmix_fences_and_gets(mpi, node_count, node_size, fence_data):
     options = (f"--local-nodes={node_count}", f"--ppn={node_size}", f"--fence-data={fence_data}")
     # libpmix leaks memory.
@@ -222,6 +223,7 @@ def test_open_mpi_graph_communicator_may_be_reordered(mpi, pmix_program):
     assert result.get_sorted_lines() == describe_ranks([[0, 1], [2, 3]])
 
 
+@pytest.mark.usefixtures("each_pmix_client")
 def test_wrapper_script_runs_two_pmix_programs_in_turn(mpi, pmix_program):
     script = '"$0" describe && "$0" describe'
     result = mpi.run_job("--local-nodes=2", "--ppn=2", "sh", "-c", script, pmix_program)
@@ -247,6 +249,7 @@ def test_job_without_pmix_starts_no_server(mpi, setup, directory_count):
 
 
 @pytest.mark.parametrize("has_helper", [False, True])
+@pytest.mark.usefixtures("system_pmix_client")
 def test_missing_pmix_fails_the_job_and_says_so(mpi, pmix_program, tmp_path, has_helper):
     banyan = shutil.copy(BANYAN, tmp_path)
     if has_helper:
@@ -260,6 +263,7 @@ def test_missing_pmix_fails_the_job_and_says_so(mpi, pmix_program, tmp_path, has
 
 
 @pytest.mark.parametrize("is_loadable", [True, False])
+@pytest.mark.usefixtures("system_pmix_client")
 def test_pmix_server_prefers_the_library_of_the_ranks(mpi, tmp_path, is_loadable):
     system_library = Path(sysconfig.get_config_var("LIBDIR"), "libpmix.so.2").resolve()
     library = Path(shutil.copy(system_library, tmp_path))
@@ -301,6 +305,7 @@ def make_waiting_client_command(request):
 
 
 @pytest.mark.parametrize("function", ["PMIx_Fence", "banyan_fence"])
+@pytest.mark.usefixtures("system_pmix_client")
 def test_exit_inside_a_fence_fails_it_while_the_pmix_server_is_paused(
     mpi, tmp_path, make_waiting_client_command, function
 ):
@@ -320,6 +325,7 @@ def test_exit_inside_a_fence_fails_it_while_the_pmix_server_is_paused(
     ("mode", "is_resumed"),
     [("finalize", True), ("finalize", False), ("exit", True), ("exit", False)],
 )
+@pytest.mark.usefixtures("system_pmix_client")
 def test_rank_ends_while_the_pmix_server_is_paused(
     mpi, tmp_path, make_waiting_client_command, mode, is_resumed
 ):
@@ -355,6 +361,7 @@ def stall_threads(process):
                 os.waitpid(thread_id, wait_all_threads)  # it was killed
 
 
+@pytest.mark.usefixtures("system_pmix_client")
 def test_pmix_server_that_stalls_in_finalize_only_delays_the_job(
     mpi, tmp_path, make_waiting_client_command
 ):
@@ -366,6 +373,7 @@ def test_pmix_server_that_stalls_in_finalize_only_delays_the_job(
     job.wait_for_exit().assert_success()
 
 
+@pytest.mark.usefixtures("system_pmix_client")
 def test_signal_ends_a_job_that_waits_for_a_stalled_pmix_server(
     mpi, tmp_path, make_waiting_client_command
 ):
@@ -380,6 +388,7 @@ def test_signal_ends_a_job_that_waits_for_a_stalled_pmix_server(
     assert job.wait_for_exit().exit_status == 128 + signal.SIGTERM
 
 
+@pytest.mark.usefixtures("system_pmix_client")
 def test_pmix_server_ignores_the_signals_of_a_scheduler(mpi, tmp_path, make_waiting_client_command):
     job = mpi.start_job("-n", 1, *make_waiting_client_command(tmp_path / "gate", "finalize"))
     job.wait_for_output("ready", 1)
@@ -390,6 +399,7 @@ def test_pmix_server_ignores_the_signals_of_a_scheduler(mpi, tmp_path, make_wait
     job.wait_for_exit().assert_success()
 
 
+@pytest.mark.usefixtures("system_pmix_client")
 def test_killed_pmix_server_ends_the_job(mpi, pmix_program):
     job = mpi.start_job("--local-nodes=2", "--ppn=1", pmix_program, "wait")
     job.wait_for_output("ready", 2)
@@ -398,6 +408,21 @@ def test_killed_pmix_server_ends_the_job(mpi, pmix_program):
     assert mpi.list_files() == []
 
 
+@pytest.mark.usefixtures("system_pmix_client")
+@pytest.mark.parametrize(
+    "library_path", ["", CONDA_DIRECTORY / "openmpi5/lib"], ids=["system", "openmpi5"]
+)
+def test_killed_server_is_the_cause_and_not_its_clients(mpi, library_path):
+    variables = ("ASAN_OPTIONS=detect_leaks=0", f"LD_LIBRARY_PATH={library_path}")
+    program = BUILD_DIRECTORY / "tests/programs/pmix_services"
+    for _ in range(5):
+        job = mpi.start_job("--local-nodes=2", "--ppn=8", "env", *variables, program, "until-error")
+        job.wait_for_output("ready", 16)
+        find_helpers(job)[0].kill()
+        job.wait_for_exit().assert_failure(125, "banyan-pmix was killed by signal 9")
+
+
+@pytest.mark.usefixtures("system_pmix_client")
 def test_invalid_connections_to_the_pmix_port_do_not_disturb_the_job(mpi):
     script = """
         port=/dev/tcp/127.0.0.1/${PMIX_SERVER_URI4##*:}

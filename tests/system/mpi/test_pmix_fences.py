@@ -8,23 +8,34 @@ from harness.mpi import CONDA_DIRECTORY, compile_program
 # Open MPI 4.1 has its PMIx 3.2 in a plugin.
 LIBRARIES = {"openmpi4": "openmpi/mca_pmix_pmix3x.so", "openmpi5": "libpmix.so"}
 with_any_node_count = pytest.mark.parametrize("node_count", [1, 2])
-with_release_4_or_later = pytest.mark.parametrize("client", ["system", "openmpi5"], indirect=True)
+# The library of the program, and --pmix-client.
+CLIENTS = [f"{name}-{option}" for name in ("system", "openmpi5") for option in ("auto", "system")]
+with_release_4_or_later = pytest.mark.parametrize("build", CLIENTS, indirect=True)
 
 
 def get_pmix_options(kind):
     return subprocess.check_output(["pkg-config", kind, "pmix"], text=True).split()
 
 
-@pytest.fixture(scope="session", params=["system", *LIBRARIES])
-def client(request, tmp_path_factory):
-    if request.param == "system":
+@pytest.fixture(scope="session", params=[*CLIENTS, "openmpi4-auto"])
+def build(request, tmp_path_factory):
+    """Returns the value of --pmix-client, and the program."""
+    name, pmix_client = request.param.split("-")
+    if name == "system":
         options = get_pmix_options("--libs")
     else:
-        directory = CONDA_DIRECTORY / request.param / "lib"
-        library = directory / LIBRARIES[request.param]
+        directory = CONDA_DIRECTORY / name / "lib"
+        library = directory / LIBRARIES[name]
         options = [library, f"-Wl,-rpath,{library.parent}:{directory},--allow-shlib-undefined"]
     options += get_pmix_options("--cflags")
-    return compile_program("cc", "pmix_fences.c", tmp_path_factory.mktemp("pmix"), *options)
+    directory = tmp_path_factory.mktemp("pmix")
+    return pmix_client, compile_program("cc", "pmix_fences.c", directory, *options)
+
+
+@pytest.fixture
+def client(build, mpi):
+    mpi.pmix_client, program = build
+    return program
 
 
 @pytest.fixture
@@ -83,7 +94,7 @@ def test_death_fails_a_pending_group_operation(run_job, client, node_count):
     assert result.assert_failure(3, "rank 1").stdout == 3 * "passed\n"
 
 
-@pytest.mark.parametrize("client", ["system"], indirect=True)  # later clients name the members
+@pytest.mark.parametrize("build", CLIENTS[:3], indirect=True)  # libpmix 5 names the members
 def test_fence_may_name_an_invited_group(run_job, client):
     assert run_job(2, client, "invited-group").assert_success().stdout == 4 * "passed\n"
 

@@ -40,7 +40,9 @@ def test_pmix_port_refuses_another_user(banyan):
 def test_rank_that_changes_its_user_is_refused_and_ends_the_job(banyan, first_command):
     script = 'trap "" TERM; ASAN_OPTIONS=detect_leaks=0 "$0" finalize </dev/null >&2; "$@"'
     client = (sys.executable, "-c", OTHER_USER_CLIENT.replace("sleep(60)", "sleep(2)"), 256)
-    result = banyan.run_job("-n", 1, "sh", "-c", script, first_command, *client)
+    result = banyan.run_job(
+        "--pmix-client=system", "-n", 1, "sh", "-c", script, first_command, *client
+    )
     result.assert_failure(125, "a rank connected as user 61291, but the job's user is 0")
     assert result.stdout == "closed: True\n"
 

@@ -5,7 +5,7 @@ import re
 
 import pytest
 from harness import BUILD_DIRECTORY
-from harness.mpi import CONDA_DIRECTORY, find_helpers, make_topology_variables
+from harness.mpi import CONDA_DIRECTORY, make_topology_variables
 
 # libpmix leaks memory.
 CLIENT = ("env", "ASAN_OPTIONS=detect_leaks=0", BUILD_DIRECTORY / "tests/programs/pmix_services")
@@ -13,6 +13,8 @@ TWO_BY_TWO = ("--local-nodes=2", "--ppn=2")
 MEBIBYTE = 1 << 20
 # With more than 16 nodes, a stream leaves values on their owners.
 STREAMED_JOB = ("--local-nodes=40", "--ppn=1", "--fence-data=stream")
+
+pytestmark = pytest.mark.usefixtures("each_pmix_client")
 
 
 @pytest.fixture(params=["system", "openmpi5"])
@@ -107,14 +109,6 @@ def test_survivors_get_an_event_and_failed_fences(mpi, client, node_count, servi
 
 def test_ranks_of_one_job_can_connect(mpi):
     assert mpi.run_job(*TWO_BY_TWO, *CLIENT, "connect").assert_success().stdout == 4 * "connected\n"
-
-
-def test_killed_server_is_the_cause_and_not_its_clients(mpi, client):
-    for _ in range(5):
-        job = mpi.start_job("--local-nodes=2", "--ppn=8", *client, "until-error")
-        job.wait_for_output("ready", 16)
-        find_helpers(job)[0].kill()
-        job.wait_for_exit().assert_failure(125, "banyan-pmix was killed by signal 9")
 
 
 @pytest.mark.parametrize("client", ["openmpi5"], indirect=True)

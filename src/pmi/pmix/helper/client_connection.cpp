@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 #include <map>
 #include <mutex>
@@ -17,6 +18,7 @@
 #include "os/io/system_error.hpp"
 #include "os/io/tcp_peer.hpp"
 #include "os/process/user_id.hpp"
+#include "pmi/pmix/helper/library.hpp"
 #include "pmi/pmix/helper/server.hpp"
 
 namespace banyan::pmi {
@@ -62,11 +64,10 @@ int shut_down_socket(int socket, int direction) {
   return static_cast<int>(::syscall(SYS_shutdown, socket, direction));
 }
 
-bool has_unread_client_data(std::optional<uint32_t> rank) {
+bool has_unread_client_data() {
   ConnectionTable& table = get_table();
   const std::lock_guard lock(table.mutex);
-  return std::ranges::any_of(table.connections, [rank](const auto& entry) {
-    if (rank && entry.second->get_handshake().rank != *rank) return false;
+  return std::ranges::any_of(table.connections, [](const auto& entry) {
     char byte = 0;
     return ::recv(entry.first, &byte, 1, MSG_PEEK | MSG_DONTWAIT) > 0;
   });
@@ -78,6 +79,13 @@ Function* find_next_definition(const char* name) {
 }
 
 }  // namespace
+
+ClientConnection::ClientConnection(int socket, ClientHandshake handshake, RequestHandler handler)
+    : socket_(socket), handshake_(std::move(handshake)), handler_(handler) {
+  static std::atomic<uint64_t> connection_count = 0;
+  program->id = ++connection_count;
+  program->rank = handshake_.rank;
+}
 
 ssize_t ClientConnection::fill_request(size_t size) {
   while (request_.size() < size) {
@@ -177,12 +185,6 @@ void ClientConnection::send_response(uint32_t tag, std::string_view payload) {
   flush_responses();
 }
 
-void ClientConnection::post_response(uint32_t tag, std::string payload) {
-  run_after_pending_calls([self = shared_from_this(), tag, payload = std::move(payload)] {
-    self->send_response(tag, payload);
-  });
-}
-
 // The library notices an error at its next read.
 void ClientConnection::flush_responses() {
   if (is_library_writing_) return;
@@ -230,8 +232,8 @@ ino_t find_client_socket_inode(uint32_t rank) {
   return table.client_socket_inodes[rank];
 }
 
-void wait_until_clients_are_read(std::optional<uint32_t> rank) {
-  while (has_unread_client_data(rank)) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+void wait_until_clients_are_read() {
+  while (has_unread_client_data()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
 }
 
 }  // namespace banyan::pmi

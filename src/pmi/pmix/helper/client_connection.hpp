@@ -8,7 +8,6 @@
 
 #include <sys/uio.h>
 
-#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -16,7 +15,7 @@
 #include <span>
 #include <string>
 
-#include "core/base/index_set.hpp"
+#include "pmi/pmix/common/service_client.hpp"
 #include "pmi/pmix/pmix_listener.hpp"
 
 namespace banyan::pmi {
@@ -27,14 +26,11 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   // Returns false to leave the request to the library.
   using RequestHandler = bool (*)(ClientConnection&, uint32_t tag, std::string_view payload);
 
-  ClientConnection(int socket, ClientHandshake handshake, RequestHandler handler)
-      : socket_(socket), handshake_(std::move(handshake)), handler_(handler) {}
+  ClientConnection(int socket, ClientHandshake handshake, RequestHandler handler);
 
   const ClientHandshake& get_handshake() const { return handshake_; }
   // Never blocks. Does nothing once the connection is closed.
   void send_response(uint32_t tag, std::string_view payload);
-  // Any thread may call this. It runs send_response on the library's thread.
-  void post_response(uint32_t tag, std::string payload);
   // `task` runs once the library has begun to write its response to the request with `tag`.
   void run_after_library_response(uint32_t tag, std::function<void()> task) {
     response_tasks_[tag] = std::move(task);
@@ -47,14 +43,10 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   // `bytes` is the next part of the handshake.
   void replace_credential(std::span<char> bytes);
 
-  // Whether the client is Open MPI before its first fence, so that peers may not have committed.
-  bool is_in_mpi_start() const { return is_open_mpi && !has_completed_fence; }
-
   // For the handler.
+  const ProgramHandle program = std::make_shared<Program>();
+  bool is_active = true;  // the library knows a client's encoding only until it ends
   bool has_local_entries = false;
-  bool is_open_mpi = false;  // it has committed a key of Open MPI
-  std::atomic<bool> has_completed_fence = false;
-  std::map<std::string, IndexSet> group_members;  // by group name
 
  private:
   // Returns 1 if request_ has `size` bytes, and otherwise the result of recv.
@@ -80,7 +72,7 @@ void add_client_connection(int socket, ClientHandshake handshake,
                            ClientConnection::RequestHandler handler);
 // The inode number of the client's end of the latest connection of `rank`, or 0.
 ino_t find_client_socket_inode(uint32_t rank);
-// Blocks until the library has read what its clients, or those of `rank`, have written so far.
-void wait_until_clients_are_read(std::optional<uint32_t> rank = {});
+// Blocks until the library has read what its clients have written so far.
+void wait_until_clients_are_read();
 
 }  // namespace banyan::pmi

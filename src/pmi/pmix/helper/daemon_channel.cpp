@@ -3,6 +3,8 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <stdexcept>
+
 namespace banyan::pmi {
 
 void DaemonChannel::send_frame(const Frame& frame) {
@@ -14,20 +16,6 @@ void DaemonChannel::send_frame(const Frame& frame) {
     if (size < 0) return;  // receive_frame reports it
     rest = rest.subspan(size);
   }
-}
-
-uint64_t DaemonChannel::add_request(Completion on_completed) {
-  const std::lock_guard lock(mutex_);
-  requests_[next_request_id_] = std::move(on_completed);
-  return next_request_id_++;
-}
-
-void DaemonChannel::complete_request(const wire::pmi::RequestCompletedT& response,
-                                     const Bytes& payload) {
-  std::unique_lock lock(mutex_);
-  const auto request = requests_.extract(response.request_id);
-  lock.unlock();
-  if (request) request.mapped()(response, payload);
 }
 
 Frame DaemonChannel::receive_frame() {

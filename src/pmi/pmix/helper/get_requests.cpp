@@ -1,87 +1,167 @@
 #include "pmi/pmix/helper/get_requests.hpp"
 
-#include <thread>
-
-#include "pmi/pmix/helper/groups.hpp"
+#include "pmi/pmix/helper/packed_entries.hpp"
 #include "pmi/pmix/helper/server.hpp"
 
 namespace banyan::pmi {
 namespace {
 
-// Returns false if the request is malformed.
-bool unpack_get(Unpacker& unpacker, DataExchange::Get& get) {
-  const auto directives = unpacker.unpack_directives();
-  if (!directives) return false;
-  get.is_immediate = is_flag_set(find_directive(*directives, PMIX_IMMEDIATE));
-  get.needs_latest_data = is_flag_set(find_directive(*directives, PMIX_GET_REFRESH_CACHE));
-  if (const pmix_value_t* timeout = find_directive(*directives, PMIX_TIMEOUT)) {
-    get.timeout_s = timeout->data.uint32 == 0 ? UINT32_MAX : timeout->data.uint32;  // 0: infinite
+using wire::pmi::EntryScope;
+using wire::pmi::GetExtent;
+
+// Only the latest entry of each key. A group's values are qualified by its context id.
+std::string pack_data(const EntryList& data, const pmix_proc_t& client,
+                      std::optional<uint64_t> context_id = std::nullopt) {
+  std::map<std::string_view, const EntryView*> latest_entries;
+  for (const EntryView& entry : data.get_entries()) latest_entries[entry.key] = &entry;
+  InfoArray array;
+  for (const auto& [key, entry] : latest_entries) array.add_entry(*entry);
+  if (!context_id) return pack_entries(array.get_info(), client);
+  std::string bytes;
+  for (const pmix_info_t& info : array.get_info()) {
+    std::array parts{info, pmix_info_t{.key = PMIX_GROUP_CONTEXT_ID,
+                                       .flags = PMIX_INFO_QUALIFIER,
+                                       .value = {PMIX_SIZE, {.size = *context_id}}}};
+    pmix_data_array_t part_array{PMIX_INFO, parts.size(), parts.data()};
+    const pmix_info_t entry =
+        make_info(PMIX_QUALIFIED_VALUE, {PMIX_DATA_ARRAY, {.darray = &part_array}});
+    bytes += pack_entries({&entry, 1}, client);
   }
-  if (const pmix_value_t* context_id = find_directive(*directives, PMIX_GROUP_CONTEXT_ID)) {
-    get.context_id = context_id->data.size;
-  }
-  get.key = unpacker.unpack_string().value_or("");
-  if (get.key.empty()) return true;
-  if (get.key.starts_with("pmix")) get.is_immediate = true;  // a reserved key never comes later
-  const char* text = get.key.c_str();
-  get.packed_key = pack_values(static_cast<const void*>(&text), 1, PMIX_STRING);
-  return true;
+  return bytes;
 }
 
-std::string pack_status(pmix_status_t status) { return pack_values(&status, 1, PMIX_STATUS); }
+// A client of release 3 or older takes us for a server before 3.1.5, and therefore looks for the
+// result of PMIX_RANK_UNDEF among the job's keys. From 5.0.5 on, a client looks there only after a
+// response, so it asks each time; its refresh would not replace a value under the owner.
+bool expects_job_key(const ClientHandshake& client) {
+  return client.release < std::array{4, 0, 0} || client.release >= std::array{5, 0, 5};
+}
 
-pmix_proc_t name_rank(Rank rank) { return make_process_name(get_server().job.job_name, rank); }
-
-void start_store_get(ClientConnection& connection, uint32_t tag, bool is_refresh,
-                     DataExchange::Get get) {
-  get.completion = [connection = connection.shared_from_this(), tag, is_refresh, owner = get.owner,
-                    library_thread = std::this_thread::get_id()](pmix_status_t status,
-                                                                 std::string_view entries) {
-    std::string response = pack_status(status);
-    if (status == PMIX_SUCCESS) {
-      response += is_refresh ? std::string(entries) : pack_rank_entries(name_rank(owner), entries);
-    }
-    if (std::this_thread::get_id() == library_thread) {
-      connection->send_response(tag, response);
-    } else {
-      connection->post_response(tag, std::move(response));
-    }
-  };
-  if (get.context_id) {
-    get_server().exchange.read_entries(get, get_group_data_key(*get.context_id));
-  } else {
-    get_server().exchange.start_get(get);
+// The client's other pending gets of that owner share the response, so it has the owner's entries
+// even if they lack the key.
+std::string pack_response(const ClientConnection& connection, const ServiceClient::Get& get,
+                          const ServiceClient::GetResult& result,
+                          const pmix_proc_t& requested_name) {
+  const Server& server = get_server();
+  const pmix_proc_t client = server.make_name(connection.program->rank);
+  if (result.status != PMIX_SUCCESS) return pack_status(result.status, client);
+  if (result.data.get_entries().empty()) return pack_status(PMIX_ERR_NOT_FOUND, client);
+  pmix_proc_t owner = requested_name;
+  if (get.owner == kAnyOwner) {
+    owner.rank = expects_job_key(connection.get_handshake()) ? PMIX_RANK_WILDCARD : result.owner;
   }
+  std::string response =
+      pack_status(PMIX_SUCCESS, client) +
+      pack_rank_entries(
+          owner,
+          pack_data(result.data, client, result.is_group_data ? get.context_id : std::nullopt),
+          client);
+  for (const auto& [rank, data] : result.local_peers) {
+    response += pack_rank_entries(server.make_name(rank), pack_data(data, client), client);
+  }
+  return response;
+}
+
+void refresh_entries(ClientConnection& connection, uint32_t tag, Rank owner) {
+  Server& server = get_server();
+  const pmix_proc_t client = server.make_name(connection.program->rank);
+  // Committed entries of the reader itself would replace its later puts.
+  if (owner == client.rank) {
+    connection.send_response(tag, pack_status(PMIX_SUCCESS, client));
+    return;
+  }
+  server.service.start_get(
+      connection.program,
+      {.owner = owner,
+       .is_immediate = true,
+       .needs_latest_data = true,
+       .extent = GetExtent::OwnerData},
+      [connection = connection.shared_from_this(), tag, client](const auto& result) {
+        if (!connection->is_active) return;
+        connection->send_response(
+            tag, pack_status(result.status, client) + pack_data(result.data, client));
+      });
+}
+
+// In a large job the client has the keys of the local ranks only.
+bool send_job_key(ClientConnection& connection, uint32_t tag, const ServiceClient::Get& get,
+                  InfoSpan directives, const pmix_proc_t& requested_name) {
+  const JobKeys& keys = get_server().service.get_keys();
+  const auto subject = keys.select_subject(connection.program->rank, get.owner, directives);
+  const auto entry = subject ? keys.find_entry(*subject, get.key) : std::nullopt;
+  if (!entry) return false;
+  connection.send_response(
+      tag, pack_response(connection, get,
+                         {.owner = get.owner, .data = EntryList(encode_entries({&*entry, 1}))},
+                         requested_name));
+  return true;
 }
 
 }  // namespace
 
+// A commit has all of its program's entries, and a key of the global scope in both buffers.
+void relay_commit(ClientConnection& connection, Unpacker& unpacker) {
+  Server& server = get_server();
+  const pmix_proc_t client = server.make_name(connection.program->rank);
+  std::vector<Entry> entries;
+  std::map<std::string, size_t> indexes;  // in `entries`, by key
+  for (pmix_scope_t scope = PMIX_SCOPE_UNDEF; unpacker.unpack_value(scope, PMIX_SCOPE);) {
+    for (Entry& entry : unpack_entries(unpacker.unpack_buffer().value_or(""), client)) {
+      const auto [index, is_new] = indexes.try_emplace(entry.key, entries.size());
+      if (!is_new && entries[index->second].type == entry.type &&
+          entries[index->second].bytes == entry.bytes) {
+        entries[index->second].flags = static_cast<uint32_t>(EntryScope::Global);
+        continue;
+      }
+      entry.flags =
+          static_cast<uint32_t>(scope == PMIX_LOCAL ? EntryScope::Local : EntryScope::Remote);
+      entries.push_back(std::move(entry));
+    }
+  }
+  server.service.commit_entries(*connection.program, entries, [](pmix_status_t) {});
+}
+
 bool intercept_get(ClientConnection& connection, uint32_t tag, bool is_refresh,
                    Unpacker& unpacker) {
-  Server& server = get_server();
-  DataExchange::Get get{.reader = connection.get_handshake().rank,
-                        .min_program_index = server.local_gets.get_min_program_index(connection),
-                        .is_in_mpi_start = connection.is_in_mpi_start(),
-                        .needs_latest_data = is_refresh};
-  if (unpacker.unpack_string() != server.job.job_name ||
-      !unpacker.unpack_value(get.owner, PMIX_PROC_RANK) ||
-      (!is_refresh && !unpack_get(unpacker, get))) {
+  ServiceClient& service = get_server().service;
+  const JobMap& map = service.get_keys().get_map();
+  const Rank reader = connection.program->rank;
+  pmix_proc_t requested_name = make_process_name(unpacker.unpack_string().value_or(""), 0);
+  if (!unpacker.unpack_value(requested_name.rank, PMIX_PROC_RANK)) return false;
+  Rank owner = requested_name.rank;
+  // Before release 4.2.4, a client leaves the translation of a group's ranks to its server.
+  const bool names_group = requested_name.nspace != service.get_job_name();
+  if (names_group) {
+    const auto ranks = service.convert_to_ranks(*connection.program, {&requested_name, 1});
+    if (!ranks || ranks->size() != 1) return false;
+    owner = ranks->to_vector().front();
+  }
+  const bool has_owner = owner < map.get_rank_count();
+  if (is_refresh) {
+    if (has_owner) refresh_entries(connection, tag, owner);
+    return has_owner;
+  }
+  const auto directives = unpacker.unpack_directives();
+  if (!directives) return false;
+  ServiceClient::Get get =
+      ServiceClient::make_get(owner, unpacker.unpack_string().value_or(""), *directives);
+  if (has_owner ? owner == reader && !get.context_id && !names_group
+                : owner != kAnyOwner || get.key.empty() || is_reserved_key(get.key)) {
     return false;
   }
-  if (get.owner == PMIX_RANK_UNDEF && !get.key.empty() && !get.key.starts_with("pmix")) {
-    server.ownerless_gets.start_get(connection, tag, std::move(get));
-    return true;
-  }
-  if (get.owner >= server.map.get_rank_count()) return false;
-  if (server.map.get_node(get.owner) == server.job.node && !get.context_id) {
-    if (is_refresh) {
-      server.local_gets.send_refreshed_entries(connection, tag, get.owner);
-      return true;
-    }
-    return get.owner != get.reader && server.local_gets.start_get(connection, tag, get);
-  }
-  if (connection.get_handshake().encoding != server.encoding) return false;
-  start_store_get(connection, tag, is_refresh, std::move(get));
+  if (has_owner && send_job_key(connection, tag, get, *directives, requested_name)) return true;
+  // In MPI_Init, each Open MPI rank gets every local rank's data, which would be a quadratic number
+  // of round trips. Other clients get only what they ask for: they would miss a later replacement.
+  const bool needs_node_data = has_owner && map.get_node(owner) == map.get_node(reader) &&
+                               is_open_mpi_key(get.key) && !get.needs_latest_data &&
+                               !std::exchange(connection.has_local_entries, true);
+  get.extent = needs_node_data ? GetExtent::NodeData : GetExtent::OwnerData;
+  service.start_get(
+      connection.program, get,
+      [connection = connection.shared_from_this(), tag, get, requested_name](const auto& result) {
+        if (!connection->is_active) return;
+        connection->send_response(tag, pack_response(*connection, get, result, requested_name));
+      });
   return true;
 }
 

@@ -1,10 +1,7 @@
-// The gets that we answer in place of the library.
+// Commits and gets, which we relay in place of the library. It would keep a copy of every value,
+// return that copy after the owner has replaced it, and know only its own clients.
 //
-// A get of another node's rank is answered from the store. The library would keep a copy of every
-// value, return that copy after the owner has replaced it, and answer PMIX_IMMEDIATE without asking
-// us. LocalGets has those of this node's ranks.
-//
-//   commit   2, (scope, buffer(entries))...          inspected, and left to the library
+//   commit   2, (scope, buffer(entries))...          relayed, and also left to the library
 //   get      4, namespace, rank, directives, key     status, bytes(process, entries)...
 //   refresh  33, namespace, rank                     status, entries
 #pragma once
@@ -14,7 +11,9 @@
 
 namespace banyan::pmi {
 
-// `unpacker` has read the command. Returns false to leave the request to the library.
+// In both, `unpacker` has read the command.
+void relay_commit(ClientConnection& connection, Unpacker& unpacker);
+// Returns false to leave the request to the library.
 bool intercept_get(ClientConnection& connection, uint32_t tag, bool is_refresh, Unpacker& unpacker);
 
 }  // namespace banyan::pmi

@@ -14,13 +14,10 @@ pmix_status_t handle_connection(const pmix_proc_t* process, void* /*server_objec
   return PMIX_OPERATION_SUCCEEDED;
 }
 
-// Other nodes may still ask for the rank's data when this process has ended.
 pmix_status_t handle_finalization(const pmix_proc_t* process, void* /*server_object*/,
                                   pmix_op_cbfunc_t callback, void* argument) {
-  get_server().exchange.store_rank_data(process->rank, [rank = process->rank, callback, argument] {
-    get_server().channel.send_frame(make_frame(wire::pmi::RankFinalizedT{.rank = rank}));
-    callback(PMIX_SUCCESS, argument);
-  });
+  get_server().channel.send_frame(make_frame(wire::pmi::RankFinalizedT{.rank = process->rank}));
+  run_after_pending_calls([callback, argument] { callback(PMIX_SUCCESS, argument); });
   return PMIX_SUCCESS;
 }
 
@@ -29,9 +26,7 @@ pmix_status_t handle_finalization(const pmix_proc_t* process, void* /*server_obj
 pmix_status_t handle_abort(const pmix_proc_t* process, void* /*server_object*/, int exit_code,
                            const char* message, pmix_proc_t* /*targets*/, size_t /*target_count*/,
                            pmix_op_cbfunc_t /*callback*/, void* /*argument*/) {
-  const bool has_message = message != nullptr && std::string_view(message) != "N/A";
-  get_server().channel.send_frame(make_frame(wire::pmi::RankAbortedT{
-      .rank = process->rank, .exit_code = exit_code, .message = has_message ? message : ""}));
+  get_server().channel.send_frame(make_frame(make_abort(process->rank, exit_code, message)));
   return PMIX_SUCCESS;
 }
 
@@ -46,20 +41,14 @@ pmix_status_t reject_spawn(const pmix_proc_t* process, const pmix_info_t* /*job_
                            size_t /*info_count*/, const pmix_app_t* /*applications*/,
                            size_t /*application_count*/, pmix_spawn_cbfunc_t /*callback*/,
                            void* /*argument*/) {
-  return reject_call(process->rank, "MPI_Comm_spawn or PMIx_Spawn");
+  return reject_call(process->rank, kSpawnCallName);
 }
 
-// The root of Open MPI's connect and accept publishes PORT:connect or PORT:accept. On an error it
-// returns without telling the other ranks of the call.
 pmix_status_t reject_publication(const pmix_proc_t* process, const pmix_info_t* info,
                                  size_t info_count, pmix_op_cbfunc_t /*callback*/,
                                  void* /*argument*/) {
-  for (const pmix_info_t& entry : std::span(info, info_count)) {
-    const std::string_view key = entry.key;
-    if (key.ends_with(":connect")) return reject_call(process->rank, "MPI_Comm_connect");
-    if (key.ends_with(":accept")) return reject_call(process->rank, "MPI_Comm_accept");
-  }
-  return PMIX_ERR_NOT_SUPPORTED;
+  const char* call_name = find_collective_publication({info, info_count});
+  return call_name == nullptr ? PMIX_ERR_NOT_SUPPORTED : reject_call(process->rank, call_name);
 }
 
 // The library calls it for system events. A client does not report a refused registration's codes

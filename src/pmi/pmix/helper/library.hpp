@@ -5,7 +5,6 @@
 #include <pmix_server.h>
 
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -13,40 +12,13 @@
 #include <string>
 #include <vector>
 
+#include "pmi/pmix/common/value_codec.hpp"
+
 namespace banyan::pmi {
 
 inline void check_status(pmix_status_t status, const char* function_name) {
   if (status == PMIX_SUCCESS || status == PMIX_OPERATION_SUCCEEDED) return;
   throw std::runtime_error(std::string(function_name) + ": " + PMIx_Error_string(status));
-}
-
-inline pmix_proc_t make_process_name(const std::string& job_name, pmix_rank_t rank) {
-  pmix_proc_t process{.nspace = {}, .rank = rank};
-  job_name.copy(process.nspace, PMIX_MAX_NSLEN);
-  return process;
-}
-
-// Returns nullptr if `key` is absent.
-inline const pmix_value_t* find_directive(std::span<const pmix_info_t> directives,
-                                          std::string_view key) {
-  for (const pmix_info_t& entry : directives) {
-    if (entry.key == key) return &entry.value;
-  }
-  return nullptr;
-}
-
-inline std::vector<pmix_proc_t> find_processes(std::span<const pmix_info_t> info,
-                                               std::string_view key) {
-  const pmix_value_t* value = find_directive(info, key);
-  if (value == nullptr) return {};
-  if (value->type == PMIX_PROC) return {*value->data.proc};
-  if (value->type != PMIX_DATA_ARRAY || value->data.darray->type != PMIX_PROC) return {};
-  const auto* processes = static_cast<const pmix_proc_t*>(value->data.darray->array);
-  return {processes, processes + value->data.darray->size};
-}
-
-inline bool is_flag_set(const pmix_value_t* value) {
-  return value != nullptr && (value->type != PMIX_BOOL || value->data.flag);
 }
 
 // The library's thread handles calls in order, so an empty one completes after all earlier ones.
@@ -65,37 +37,35 @@ inline void run_after_pending_calls(std::function<void()> task) {
                "PMIx_server_deregister_resources");
 }
 
-// Encodes `count` values for `client`, which must be connected, or else in the library's own
-// encoding. Throws std::runtime_error.
-inline std::string pack_values(const void* values, size_t count, pmix_data_type_t type,
-                               const pmix_proc_t* client = nullptr) {
+// Encodes `count` values for `client`, which must be connected.
+inline std::optional<std::string> try_pack_values(const void* values, size_t count,
+                                                  pmix_data_type_t type,
+                                                  const pmix_proc_t* client) {
   pmix_data_buffer_t buffer{};
   const pmix_status_t status =
       PMIx_Data_pack(client, &buffer, const_cast<void*>(values), static_cast<int32_t>(count), type);
   const std::unique_ptr<char, void (*)(void*)> owner(buffer.base_ptr, &std::free);
-  check_status(status, "PMIx_Data_pack");
-  return {buffer.base_ptr, buffer.bytes_used};
+  if (status != PMIX_SUCCESS) return std::nullopt;
+  return std::string(buffer.base_ptr, buffer.bytes_used);
 }
 
-inline std::string pack_info(std::span<const pmix_info_t> info,
-                             const pmix_proc_t* client = nullptr) {
-  return info.empty() ? "" : pack_values(info.data(), info.size(), PMIX_INFO, client);
+// Likewise. Throws std::runtime_error.
+inline std::string pack_values(const void* values, size_t count, pmix_data_type_t type,
+                               const pmix_proc_t* client) {
+  auto bytes = try_pack_values(values, count, type, client);
+  if (!bytes) throw std::runtime_error(std::string("cannot pack ") + PMIx_Data_type_string(type));
+  return std::move(*bytes);
 }
 
-inline std::map<pmix_status_t, std::string> pack_statuses(
-    std::initializer_list<pmix_status_t> statuses, const pmix_proc_t* client) {
-  std::map<pmix_status_t, std::string> packed_statuses;
-  for (const pmix_status_t status : statuses) {
-    packed_statuses[status] = pack_values(&status, 1, PMIX_STATUS, client);
-  }
-  return packed_statuses;
+inline std::string pack_status(pmix_status_t status, const pmix_proc_t& client) {
+  return pack_values(&status, 1, PMIX_STATUS, &client);
 }
 
 // Decodes what pack_values encodes.
 class Unpacker {
  public:
   // `bytes` and `client` must outlive the unpacker.
-  explicit Unpacker(std::string_view bytes, const pmix_proc_t* client = nullptr) : client_(client) {
+  Unpacker(std::string_view bytes, const pmix_proc_t* client) : client_(client) {
     buffer_.base_ptr = buffer_.unpack_ptr = const_cast<char*>(bytes.data());
     buffer_.pack_ptr = buffer_.base_ptr + bytes.size();
     buffer_.bytes_allocated = buffer_.bytes_used = bytes.size();
@@ -110,14 +80,6 @@ class Unpacker {
   }
 
   size_t get_offset() const { return buffer_.unpack_ptr - buffer_.base_ptr; }
-
-  // Unpacks and discards a pmix_value_t.
-  bool skip_value() {
-    pmix_data_array_t values{PMIX_VALUE, 1, std::calloc(1, sizeof(pmix_value_t))};
-    const bool is_unpacked = unpack_values(values.array, 1, PMIX_VALUE);
-    PMIx_Data_array_destruct(&values);
-    return is_unpacked;
-  }
 
   std::optional<std::string> unpack_string() {
     char* text = nullptr;
@@ -144,15 +106,17 @@ class Unpacker {
   }
 
   // A nested buffer is a type byte and a byte object under one count. The library has no public
-  // type for it, so the count is moved over that byte. Nothing can be unpacked after it.
+  // type for it, so the count is moved over that byte.
   std::optional<std::string> unpack_buffer() {
-    const char* start = buffer_.unpack_ptr;
+    char* start = buffer_.unpack_ptr;
     uint8_t type = 0;
     if (!unpack_value(type, PMIX_BYTE)) return std::nullopt;
     const std::string bytes = std::string(start, buffer_.unpack_ptr - 1 - start)
                                   .append(buffer_.unpack_ptr, buffer_.pack_ptr);
     pmix_byte_object_t object{};
-    if (!Unpacker(bytes, client_).unpack_value(object, PMIX_BYTE_OBJECT)) return std::nullopt;
+    Unpacker object_unpacker(bytes, client_);
+    if (!object_unpacker.unpack_value(object, PMIX_BYTE_OBJECT)) return std::nullopt;
+    buffer_.unpack_ptr = start + object_unpacker.get_offset() + sizeof(type);
     const std::unique_ptr<char, void (*)(void*)> owner(object.bytes, &std::free);
     return std::string(object.bytes, object.size);
   }
@@ -197,17 +161,14 @@ class InfoList {
   void add_string(const char* key, const std::string& value) {
     add_value(key, value.c_str(), PMIX_STRING);
   }
-  void add_null_string(const char* key) { add_value(key, nullptr, PMIX_STRING); }
   void add_flag(const char* key, bool value) { add_value(key, &value, PMIX_BOOL); }
-  void add_uint16(const char* key, uint16_t value) { add_value(key, &value, PMIX_UINT16); }
-  void add_uint32(const char* key, uint32_t value) { add_value(key, &value, PMIX_UINT32); }
   void add_rank(const char* key, pmix_rank_t value) { add_value(key, &value, PMIX_PROC_RANK); }
-  void add_process(const char* key, const pmix_proc_t& process) {
-    add_value(key, &process, PMIX_PROC);
-  }
-  void add_processes(const char* key, std::span<pmix_proc_t> processes) {
-    const pmix_data_array_t array{PMIX_PROC, processes.size(), processes.data()};
-    add_value(key, &array, PMIX_DATA_ARRAY);
+  void add_entries(std::span<const Entry> entries) {
+    InfoArray array;
+    for (const Entry& entry : entries) array.add_entry(entry.get_view());
+    for (const pmix_info_t& info : array.get_info()) {
+      check_status(PMIx_Info_list_xfer(list_, &info), "PMIx_Info_list_xfer");
+    }
   }
   void add_list(const char* key, InfoList& list) {
     add_value(key, &list.build_array(), PMIX_DATA_ARRAY);

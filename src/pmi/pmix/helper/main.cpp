@@ -4,12 +4,14 @@
 #include "os/io/system_error.hpp"
 #include "os/process/resources.hpp"
 #include "os/process/scheduler_signals.hpp"
+#include "pmi/pmix/common/release.hpp"
 #include "pmi/pmix/helper/client_connection.hpp"
 #include "pmi/pmix/helper/host_module.hpp"
 #include "pmi/pmix/helper/job_registration.hpp"
 #include "pmi/pmix/helper/listener_adoption.hpp"
 #include "pmi/pmix/helper/notifications.hpp"
 #include "pmi/pmix/helper/server.hpp"
+#include "pmi/pmix/pmix_limits.hpp"
 #include "pmi/pmix/pmix_listener.hpp"
 #include "wire/dispatcher.hpp"
 
@@ -21,29 +23,35 @@ void set_parameter(const char* name, const std::string& value) {
   os::check_result(::setenv(name, value.c_str(), 1), "setenv");
 }
 
-void set_library_parameters(const Server& server) {
+// From 6.1 on, the library's PMIx_Data_unpack waits for the thread on which we call it.
+void check_library_release() {
+  const Release release = get_library_release();
+  if (release < Release{6, 1, 0}) return;
+  throw std::runtime_error("its libpmix is of release " + format_release(release) +
+                           ", but it needs one before 6.1 on the library path");
+}
+
+void set_library_parameters() {
   set_parameter("PMIX_MCA_gds", "hash");
   set_parameter("PMIX_MCA_psec", "native");
   set_parameter("PMIX_MCA_plog", "^stdfd");  // it would write to this process's stdout and stderr
   // These plugins load ICU and X11, and add nothing to the topology that a rank uses.
   set_parameter("HWLOC_PLUGINS_BLACKLIST", "hwloc_xml_libxml,hwloc_gl");
-  // The library packs data in the newest encoding that it has loaded.
-  const std::string encodings = "v21,v3,v4,v41,";
-  if (const size_t offset = encodings.find(server.encoding + ',');
-      offset != std::string::npos && !server.encoding.empty()) {
-    set_parameter("PMIX_MCA_bfrops", encodings.substr(0, offset) + server.encoding);
-  }
+  // The library packs data in the newest encoding that it has loaded, and this is the newest one
+  // that the ranks' PMIX_SERVER_URI variables offer.
+  set_parameter("PMIX_MCA_bfrops", "v21,v3,v4,v41");
 }
 
-void start_library(const Server& server) {
-  set_library_parameters(server);
+void start_library(const wire::pmi::JobDescriptionT& job) {
+  check_library_release();
+  set_library_parameters();
   static pmix_server_module_t module = make_host_module();
   InfoList options;
   options.add_string(PMIX_SERVER_NSPACE, kServerNamespace);
   options.add_rank(PMIX_SERVER_RANK, 0);
-  options.add_string(PMIX_HOSTNAME, server.host_name);
-  options.add_string(PMIX_SERVER_TMPDIR, server.job.session_directory);
-  options.add_string(PMIX_SYSTEM_TMPDIR, server.job.session_directory);
+  options.add_string(PMIX_HOSTNAME, job.own_host_name);
+  options.add_string(PMIX_SERVER_TMPDIR, job.session_directory);
+  options.add_string(PMIX_SYSTEM_TMPDIR, job.session_directory);
   options.add_flag(PMIX_TCP_DISABLE_IPV6, true);
   // Otherwise every rank discovers the hardware itself.
   options.add_flag(PMIX_SERVER_SHARE_TOPOLOGY, true);
@@ -59,33 +67,15 @@ void flush_requests() {
   for (int count = 0; count < 3; ++count) wait_for_pending_calls();
 }
 
+// They run on the library's thread.
 void add_message_handlers(Dispatcher<>& dispatcher, Server& server) {
   using namespace wire::pmi;
-  dispatcher.add_handler<RequestCompletedT>([&server](const auto& message, const Frame& frame) {
-    server.channel.complete_request(message, frame.payload);
+  dispatcher.add_handler<FlushCommitsT>([&server](const auto& message) {
+    server.channel.send_frame(make_frame(CommitsFlushedT{.rank = message.rank}));
   });
-  dispatcher.add_handler<FlushRequestsT>([&server](const auto& message) {
-    flush_requests();
-    server.channel.send_frame(make_frame(RequestsFlushedT{.rank = message.rank}));
-  });
-  dispatcher.add_handler<StoreRankDataT>([&server](const auto& message) {
-    run_after_pending_calls([&server, rank = message.rank] {
-      server.exchange.store_rank_data(rank, [&server, rank] {
-        server.channel.send_frame(make_frame(RankDataStoredT{.rank = rank}));
-      });
-    });
-  });
-  dispatcher.add_handler<RankEventT>([](const auto& event, const Frame& frame) {
-    run_after_pending_calls(
-        [event, packed_info = std::string(as_string_view(frame.payload.get_span()))] {
-          deliver_event(event, packed_info);
-        });
-  });
-  dispatcher.add_handler<RanksLostT>([&server](const auto& message) {
-    run_after_pending_calls([&server, ranks = IndexSet::from_wire(message.ranks)] {
-      server.events.deliver_deaths(ranks);
-    });
-  });
+  dispatcher.add_handler<RankEventT>(
+      [](const auto& event, const Frame& frame) { deliver_event(event, frame.payload); });
+  dispatcher.add_handler<RanksLostT>(&deliver_deaths);
 }
 
 [[noreturn]] void run_server() {
@@ -93,14 +83,25 @@ void add_message_handlers(Dispatcher<>& dispatcher, Server& server) {
   os::ignore_scheduler_signals();
   Server& server = get_server();
   os::raise_descriptor_limit();
-  start_library(server);
-  register_job(server.job, server.map, server.host_name);
+  start_library(*server.start.job);
+  register_job(server.service.get_keys());
   server.channel.send_frame(make_frame(wire::pmi::ServerStartedT{.version = BANYAN_VERSION}));
-  start_accepting_clients(server.job.job_name,
-                          static_cast<int>(server.job.pending_connection_count));
-  Dispatcher<> dispatcher;
+  start_accepting_clients(server.service.get_job_name(),
+                          static_cast<int>(server.start.pending_connection_count));
+  static Dispatcher<> dispatcher;  // the library's thread uses it until the exit
   add_message_handlers(dispatcher, server);
-  while (true) dispatcher.dispatch_frame(server.channel.receive_frame());
+  while (true) {
+    // The receive buffer is not shared between threads.
+    const Frame frame = copy_frame(server.channel.receive_frame());
+    if (const auto request = unpack_header<wire::pmi::FlushRequestsT>(frame)) {
+      flush_requests();
+      server.channel.send_frame(make_frame(wire::pmi::RequestsFlushedT{.rank = request->rank}));
+      continue;
+    }
+    run_after_pending_calls([&server, frame] {
+      if (!server.service.handle_frame(frame)) dispatcher.dispatch_frame(frame);
+    });
+  }
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 
 #include "pmi/pmix/helper/fence_requests.hpp"
 #include "pmi/pmix/helper/get_requests.hpp"
-#include "pmi/pmix/helper/groups.hpp"
 #include "pmi/pmix/helper/notifications.hpp"
 #include "pmi/pmix/helper/peer_requests.hpp"
 #include "pmi/pmix/helper/server.hpp"
@@ -38,16 +37,16 @@ void reject_group_operation() {
 }  // namespace
 
 bool intercept_request(ClientConnection& connection, uint32_t tag, std::string_view request) {
+  using enum ServiceClient::Operation;
   Server& server = get_server();
   const ClientHandshake& client = connection.get_handshake();
-  const pmix_proc_t process = make_process_name(server.job.job_name, client.rank);
+  const pmix_proc_t process = server.make_name(client.rank);
   Unpacker unpacker(request, &process);
   uint8_t command = 0;
   if (!unpacker.unpack_value(command, PMIX_COMMAND)) return false;
   switch (command) {
     case kCommitCommand:
-      server.local_gets.record_commit(connection, unpacker);
-      server.ownerless_gets.handle_commit();
+      relay_commit(connection, unpacker);
       return false;
     case kFinalizeCommand:
       server.remove_client(connection);
@@ -56,27 +55,26 @@ bool intercept_request(ClientConnection& connection, uint32_t tag, std::string_v
       handle_notify_request(connection, tag, unpacker);
       return true;
     case kRegisterEventsCommand:
-      server.events.record_registration(connection, tag, unpacker);
+      relay_registration(connection, tag, unpacker);
       return false;
     case kDeregisterEventsCommand:
-      server.events.record_deregistration(connection, unpacker);
+      relay_deregistration(connection, unpacker);
       return false;
     case kFenceCommand:
-      handle_fence_request(connection, tag, unpacker, "");
+      handle_fence_request(connection, tag, unpacker, kFence);
       return true;
     case kConnectCommand:
     case kDisconnectCommand:
       handle_fence_request(connection, tag, unpacker,
-                           command == kConnectCommand ? "connect" : "disconnect");
+                           command == kConnectCommand ? kConnect : kDisconnect);
       return true;
     case kGroupConstructCommand:
     case kGroupDestructCommand:
       if (!supports_groups(client)) {
         reject_group_operation();
-      } else if (command == kGroupConstructCommand) {
-        handle_group_construction(connection, tag, unpacker);
       } else {
-        handle_group_destruction(connection, tag, unpacker);
+        handle_fence_request(connection, tag, unpacker,
+                             command == kGroupConstructCommand ? kConstruct : kDestruct);
       }
       return true;
     case kGetCommand:

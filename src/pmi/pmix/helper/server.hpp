@@ -1,10 +1,8 @@
 #pragma once
 
-#include "pmi/pmix/helper/data_exchange.hpp"
-#include "pmi/pmix/helper/event_delivery.hpp"
-#include "pmi/pmix/helper/local_gets.hpp"
-#include "pmi/pmix/helper/ownerless_gets.hpp"
-#include "wire/pmi_generated.h"
+#include "pmi/pmix/common/service_client.hpp"
+#include "pmi/pmix/helper/client_connection.hpp"
+#include "pmi/pmix/helper/daemon_channel.hpp"
 
 namespace banyan::pmi {
 
@@ -13,19 +11,14 @@ struct Server {
   Server();
   // The client has finalized or disconnected, so the library can no longer pack data for it.
   void remove_client(ClientConnection& connection);
+  pmix_proc_t make_name(Rank rank) const { return make_process_name(service.get_job_name(), rank); }
 
   DaemonChannel channel;
-  wire::pmi::StartServerT job;
-  JobMap map;
-  std::string host_name;
-  DataExchange exchange;
-  std::string encoding;  // in which the library packs data
-  // On the library's thread.
-  LocalGets local_gets;
-  OwnerlessGets ownerless_gets;
-  EventDelivery events;
-  std::map<std::string, IndexSet> invited_groups;                    // members, by group name
-  std::map<uint64_t, std::map<Rank, uint64_t>> construction_counts;  // by a hash of the group
+  wire::pmi::StartServerT start;
+  MappedStore store;
+  // These two are used on the library's thread once it accepts clients.
+  ServiceClient service;
+  std::map<uint64_t, std::shared_ptr<ClientConnection>> event_receivers;  // by program id
 };
 
 // The library's module functions have no context parameter. The first call reads StartServer.

@@ -2,6 +2,8 @@ add_executable(pmix_client pmix_client.c)
 target_link_libraries(pmix_client PRIVATE banyan_client PkgConfig::PMIX)
 add_executable(pmix_services pmix_services.c)
 target_link_libraries(pmix_services PRIVATE PkgConfig::PMIX)
+add_executable(pmix_calls pmix_calls.c)
+target_link_libraries(pmix_calls PRIVATE PkgConfig::PMIX)
 # The tests link this with each libpmix. The target is for the linter.
 add_library(pmix_fences OBJECT EXCLUDE_FROM_ALL pmix_fences.c)
 target_link_libraries(pmix_fences PRIVATE PkgConfig::PMIX)

@@ -1,4 +1,4 @@
-#include "pmi/pmi1/mpich_files.hpp"
+#include "pmi/mpich_files.hpp"
 
 #include <fmt/format.h>
 

@@ -1,0 +1,48 @@
+# banyan's own PMIx client
+
+**Problem.** libpmix's client gave seven wrong answers or crashes that no server can fix, three of them against the fence promise: it
+caches an owner's keys for ever, merges concurrent gets, and hides handlers from its server. It also never asks for a remote rank's
+`PMIX_HOSTNAME`, so a large job lacked that key. A throwaway client on top of libbanyan had shown a threefold gain in `MPI_Init`, and failed 56 of
+102 tests, because it had its own fences and no events.
+
+**Invariant.** A program's PMIx state that others can see is in its daemon. Both clients send the same requests to one `PmixService`.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Format of stored values | libpmix's wire encoding, which the client would have to reimplement; a neutral one that `banyan-pmix` translates | Neutral (`EntryList`). The daemon can then merge commits and find keys, and PMIx 3.2 mixes with later releases across nodes. Rare types are opaque results of `PMIx_Data_pack` |
+| Where commits live | in `banyan-pmix`, fetched on demand; in the daemon | The daemon. That deleted the helper's local gets, ownerless gets, event cache and its timer threads |
+| Which of two copies is newer | the address of the store's record, as before; a commit index | The index |
+| Gets of a local owner | the store; the daemon | The daemon, at one round trip each. The store would ship keys of the local scope to every node, or fill up with commits that no fence follows. A node-local directory is the next step if a profile shows these gets |
+| Connection | the inherited session socket; an abstract socket | Abstract: it survives wrappers that close descriptors, serves several programs in turn, and has the program's pid |
+| Non-blocking fences | block in those that Open MPI waits for anyway; always a thread | A thread, which starts at the first non-blocking call or handler. Any waiting thread reads the socket, so blocking calls need none |
+| libpmix's utilities (`PMIx_Data_pack`, topology), which crash without an initialization | reimplement; initialize libpmix lazily as a tool with `PMIX_TOOL_DO_NOT_CONNECT` | Lazily. Open MPI's start does not need them |
+| Selection | `LD_LIBRARY_PATH`; `LD_PRELOAD`; `LD_AUDIT` | `LD_AUDIT`. The first is the only silent one, but loses to `DT_RPATH`, which conda and Spack use. The second aborts ASan programs |
+
+The loader prints an error for an audit module that it cannot open, and has no way to suppress that.
+- 32-bit programs: the entry has `$PLATFORM`, and they find a module that declines.
+- Containers: a path below `/proc/self/fd` fails behind Python's `subprocess`, one below the daemon's `/proc/PID/fd` in a user namespace, and one in
+  `/dev/shm` where that is `noexec`. So the module removes itself from the environment of a program that can change the file system's root. The
+  error of that rule is safe: such programs' descendants use libpmix's client. It cannot see a static program.
+- Before glibc 2.35 any audit module sends every call between libraries through the loader, so the module declines there.
+
+## Wrong guesses
+
+- Removing the files of `PMIX_REGISTER_CLEANUP` at `PMIx_Finalize` made Open MPI 4 print a warning in 9 tests: it unlinks its segment afterwards.
+  They are now removed with the job.
+- Answering `PMIX_HOSTNAME` in `banyan-pmix` changed nothing: releases 4.2.2 and 5.0.8 look only in their own cache. Registering every rank costs each client
+  memory in proportion to the job.
+- A libpmix that is initialized as a tool refuses `PMIx_Data_pack` for the program's own name, so the client passes no target.
+
+## Newer releases
+
+libpmix 6.1 deadlocks as the server, because `PMIx_Data_unpack` waits for the thread that calls it. `banyan-pmix` refuses it by its release, and its
+programs use banyan's client. No package of release 7 existed, so it is tested only with a mock: the client passes its `PMIx_Init` on, and ends the job if that fails.
+Release 7 sends its handshake only after the accept, so `TCP_DEFER_ACCEPT` now lasts 1 s instead of 600.
+
+## Changed tests
+
+- Tests of `banyan-pmix` itself (pauses, kills, its port, its library) now give `--pmix-client system`. The PMIx tests and reproducers run with both clients.
+- `optional_get_misses_fenced_key` and `filtered_handler_hides_deaths` also ran the PMIx 3.2 that Open MPI 4.1 bundles, which no loader can replace. Those
+  cases are now the known issues `pmix3_optional_get_misses_fenced_key` and `pmix3_filtered_handler_hides_deaths`.

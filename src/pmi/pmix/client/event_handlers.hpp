@@ -1,0 +1,75 @@
+// A program's event handlers. The daemon's EventRouter knows the codes and the filter of each, and
+// sends an event once. The matching handlers then run in turn on the session's thread, until one
+// completes the event: the first handler, those of one code, those of several, the default handlers
+// and the last handler.
+#pragma once
+
+#include <deque>
+#include <list>
+
+#include "pmi/pmix/common/service_client.hpp"
+
+namespace banyan::pmi {
+
+class Session;
+
+// All members need the session's lock.
+class EventHandlers {
+ public:
+  struct Event {
+    wire::pmi::RankEventT header;
+    EntryList info;
+  };
+  // For the library's own use. It runs at once, with the lock, and does not complete the event.
+  using Observer = std::function<void(const Event&)>;
+  using RegistrationCompletion = std::function<void(pmix_status_t, size_t handler_id)>;
+
+  explicit EventHandlers(Session& session) : session_(session) {}
+
+  void add_handler(std::span<const pmix_status_t> codes, InfoSpan directives,
+                   pmix_notification_fn_t function, RegistrationCompletion completion);
+  size_t add_observer(std::span<const pmix_status_t> codes, Observer observer);
+  // Returns false if there is no such handler or observer.
+  bool remove_handler(size_t handler_id);
+  // `encoded_info` is the result of encode_info.
+  pmix_status_t notify_event(pmix_status_t code, pmix_data_range_t range, InfoSpan info,
+                             const Bytes& encoded_info);
+  // Handles a RankEvent or RanksLost.
+  void handle_frame(const Frame& frame);
+
+ private:
+  enum class Category : uint8_t { kFirst, kOneCode, kSeveralCodes, kDefault, kLast };
+  struct Handler {
+    bool accepts_event(const wire::pmi::RankEventT& event) const;
+
+    size_t id = 0;
+    Category category = Category::kOneCode;
+    std::vector<pmix_status_t> codes;
+    IndexSet affected_ranks;
+    std::optional<IndexSet> sources;  // nullopt: any
+    std::string name;
+    void* return_object = nullptr;
+    pmix_notification_fn_t function = nullptr;
+    Observer observer;
+    bool is_acknowledged = false;  // by the daemon
+  };
+  struct Chain;
+  using EventHandle = std::shared_ptr<const Event>;
+
+  Handler* find_handler(size_t handler_id);
+  std::list<Handler>::iterator find_position(InfoSpan directives);
+  // Returns whether the event has a handler that names its code.
+  bool dispatch_event(const EventHandle& event, bool is_own_event);
+  // These two are called without the lock.
+  static void run_next_handler(std::unique_ptr<Chain> chain);
+  static void complete_handler(pmix_status_t status, pmix_info_t* results, size_t result_count,
+                               pmix_op_cbfunc_t release, void* release_argument,
+                               void* chain_argument);
+
+  Session& session_;
+  std::list<Handler> handlers_;  // within a category, in the order in which they run
+  size_t handler_count_ = 0;
+  std::deque<EventHandle> unhandled_events_;  // with PMIX_RANGE_PROC_LOCAL
+};
+
+}  // namespace banyan::pmi

@@ -1,0 +1,103 @@
+// A program's connection to its daemon (pmi/pmix/client_listener.hpp), between its first PMIx_Init
+// and its last PMIx_Finalize.
+//
+// Any thread that waits for the daemon reads the socket, one at a time. The session starts a thread
+// of its own only to run the callbacks of non-blocking calls and the handlers of events.
+#pragma once
+
+#include <pthread.h>
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+
+#include "os/io/file_descriptor.hpp"
+#include "pmi/pmix/client/event_handlers.hpp"
+#include "pmi/pmix/client/private_values.hpp"
+#include "pmi/pmix/common/service_client.hpp"
+#include "wire/frame_reader.hpp"
+
+namespace banyan::pmi {
+
+using Lock = std::unique_lock<std::mutex>;
+
+// Members that are not documented otherwise need the lock.
+class Session : public std::enable_shared_from_this<Session> {
+ public:
+  // Returns nullptr unless the environment names a daemon that admits this process. With a
+  // `failure`, that daemon ends the job instead.
+  static std::shared_ptr<Session> connect_to_daemon(std::string failure = {});
+  Session(os::FileDescriptor socket, Rank rank);
+
+  Lock acquire_lock() { return Lock(mutex_); }
+  // These three need no lock.
+  Rank get_rank_count() const { return service_->get_keys().get_map().get_rank_count(); }
+  Rank get_rank() const { return program_->rank; }
+  pmix_proc_t make_name(Rank rank) const {
+    return make_process_name(service_->get_job_name(), rank);
+  }
+
+  ServiceClient& get_service() { return *service_; }
+  const ProgramHandle& get_program() const { return program_; }
+  PrivateValues& get_values() { return values_; }
+  EventHandlers& get_handlers() { return handlers_; }
+
+  // `task` runs on the session's thread, without the lock.
+  void post_task(std::function<void()> task);
+  // Returns false if there is no thread, and none can be created.
+  bool start_thread();
+  // Handles what the daemon has sent so far.
+  void poll_daemon(Lock& lock);
+  // Also returns once the connection is closed.
+  void wait_until(Lock& lock, const std::function<bool()>& is_done);
+
+  // An operation is a function that is called with the lock and a completion, and calls that once,
+  // with the lock, with a Result. The caller of these four holds no lock.
+  template <typename Result, typename Operation>
+  Result run_operation(const Operation& operation, Result disconnected_result) {
+    std::optional<Result> result;
+    Lock lock = acquire_lock();
+    operation(lock, [&result](Result value) { result = std::move(value); });
+    if (!result) wait_until(lock, [&result] { return result.has_value(); });
+    return result ? std::move(*result) : std::move(disconnected_result);
+  }
+  // `callback` gets the result on the session's thread.
+  template <typename Result, typename Operation, typename Callback>
+  pmix_status_t start_operation(const Operation& operation, Callback callback) {
+    Lock lock = acquire_lock();
+    if (!start_thread()) return PMIX_ERR_OUT_OF_RESOURCE;
+    operation(lock, [this, callback](Result result) {
+      post_task([callback, result = std::move(result)] { callback(result); });
+    });
+    return PMIX_SUCCESS;
+  }
+  // Sends a request that ends the job, and waits for that. Returns an error if the daemon is gone.
+  pmix_status_t end_job(const Frame& request);
+  // No callback runs after it has returned, because Open MPI then unloads their code.
+  void finalize_session();
+
+ private:
+  bool receive_job();
+  void send_frame(const Frame& frame);
+  // Reads once, without the lock, and handles the frames. A `timeout_ms` of -1 is infinite.
+  bool read_frames(Lock& lock, int timeout_ms);
+  void handle_frame(const Frame& frame);
+  void run_tasks();
+
+  std::mutex mutex_;
+  std::condition_variable state_changed_;
+  os::FileDescriptor socket_;
+  os::FileDescriptor wakeup_event_;  // interrupts the session's thread while it reads
+  FrameReader reader_;
+  bool has_reading_thread_ = false;
+  bool is_connected_ = true;
+  bool is_finalizing_ = false;
+  std::optional<pthread_t> thread_;
+  std::deque<std::function<void()>> tasks_;
+  ProgramHandle program_ = std::make_shared<Program>();
+  std::optional<ServiceClient> service_;
+  PrivateValues values_;
+  EventHandlers handlers_{*this};
+};
+
+}  // namespace banyan::pmi

@@ -1,0 +1,273 @@
+#include "pmi/pmix/pmix_service.hpp"
+
+#include <fmt/format.h>
+
+#include "pmi/pmix/open_mpi_parameters.hpp"
+#include "rank_abi/store_layout.hpp"
+
+namespace banyan::pmi {
+namespace {
+
+using wire::pmi::GetExtent;
+using wire::pmi::RequestCompletedT;
+using Scope = CommittedData::Scope;
+
+// Limits what a response has of ranks that its get does not name.
+constexpr size_t kMaxLocalPeerBytes = size_t{512} << 10;
+
+void complete_request(const Peer& peer, uint64_t request_id, RequestCompletedT response,
+                      Bytes payload = {}) {
+  response.request_id = request_id;
+  send_to_peer(peer, make_frame(response, std::move(payload)));
+}
+
+}  // namespace
+
+PmixService::PmixService(JobContext& context, std::function<bool(Rank)> flush_commits)
+    : context_(context),
+      direct_gets_(context, commits_, std::move(flush_commits)),
+      ownerless_gets_(context, commits_),
+      events_(context.get_scheduler()) {
+  for (const Rank rank : context.get_job().local_ranks.to_vector()) commits_.try_emplace(rank);
+  add_request_handlers();
+  handle_deaths(context.get_job().dead_ranks);
+}
+
+void PmixService::add_request_handlers() {
+  using namespace wire::pmi;
+  dispatcher_.add_handler<RankAbortedT>([this](const Peer&, const auto& request) {
+    context_.abort_rank(request.rank, request.exit_code, request.message);
+  });
+  dispatcher_.add_handler<CallRejectedT>([this](const Peer&, const auto& request) {
+    context_.reject_call(request.rank, request.call_name);
+  });
+  dispatcher_.add_handler<EndJobT>([this](const Peer&, const auto& request) {
+    context_.abort_job(EXIT_FAILURE, request.reason);
+  });
+  dispatcher_.add_handler<CommitT>(
+      [this](const Peer& peer, const auto& request, const Frame& frame) {
+        add_commit(request, frame.payload);
+        complete_request(peer, request.request_id, {.has_succeeded = true});
+      });
+  dispatcher_.add_handler<EnterFenceT>(
+      [this](const Peer& peer, const auto& request, const Frame& frame) {
+        enter_fence(peer, request, frame.payload);
+      });
+  dispatcher_.add_handler<FetchRanksT>([this](const Peer& peer, const auto& request) {
+    const IndexSet owners =
+        IndexSet::from_wire(request.owners) & context_.get_job().map.get_all_ranks();
+    context_.fetch_ranks(request.reader, owners, [peer, id = request.request_id] {
+      complete_request(peer, id, {.has_succeeded = true});
+    });
+  });
+  dispatcher_.add_handler<GetRankDataT>(
+      [this](const Peer& peer, const auto& request) { start_get(peer, request); });
+  dispatcher_.add_handler<WriteLogT>([this](const Peer& peer, const auto& request) {
+    complete_request(peer, request.request_id, {.has_succeeded = write_log(request)});
+  });
+  // The response precedes the cached events.
+  dispatcher_.add_handler<AddEventHandlerT>([this](const Peer& peer, const auto& request) {
+    complete_request(peer, request.request_id, {.has_succeeded = true});
+    events_.add_handler(peer, request);
+  });
+  dispatcher_.add_handler<RemoveEventHandlerT>(
+      [this](const Peer& peer, const auto& request) { events_.remove_handler(peer, request); });
+  dispatcher_.add_handler<RemoveProgramT>([this](const Peer& peer, const auto& request) {
+    events_.remove_program(peer, request.program_id);
+  });
+  dispatcher_.add_handler<RankEventT>(
+      [this](const Peer& peer, const auto& event, const Frame& frame) {
+        deliver_event(peer, event, frame.payload);
+        if (event.is_node_local) return;
+        const Frame copy = copy_frame(frame);
+        for (const NodeIndex node : context_.get_job().map.get_all_nodes().to_vector()) {
+          if (node != context_.get_node_index()) context_.send_to_node(node, copy);
+        }
+      });
+}
+
+void PmixService::add_peer(const Peer& peer) {
+  std::erase_if(peers_, [](const Peer& other) { return other.expired(); });
+  peers_.push_back(peer);
+  for (const auto& [name, members] : invited_groups_) {
+    send_to_peer(
+        peer, make_frame(wire::pmi::GroupChangeT{.name = name, .added_ranks = members.to_wire()}));
+  }
+}
+
+void PmixService::initialize_rank(Rank rank, std::optional<pid_t> program_pid) {
+  if (program_pid) context_.set_program_pid(rank, *program_pid);
+  may_first_fence_fail_[rank] = context_.continues_after_deaths() &&
+                                !has_fence_in_mpi_init(context_.get_job().spec, program_pid);
+  context_.initialize_rank(rank, Protocol::kPmix);
+}
+
+// Otherwise the job ends, and a rank that got an error first could be reported as the cause.
+void PmixService::handle_deaths(const IndexSet& ranks) {
+  if (!context_.continues_after_deaths() || ranks.empty()) return;
+  direct_gets_.handle_deaths(ranks);
+  events_.deliver_deaths(ranks - context_.get_job().finished_lost_ranks);
+}
+
+void PmixService::deliver_event(const Peer& sender, const wire::pmi::RankEventT& event,
+                                const Bytes& info) {
+  if (const auto& change = event.group_change) {
+    if (!change->added_ranks.empty()) {
+      invited_groups_[change->name] = IndexSet::from_wire(change->added_ranks);
+    } else if (const auto group = invited_groups_.find(change->name);
+               group != invited_groups_.end()) {
+      group->second = group->second - IndexSet::from_wire(change->removed_ranks);
+    }
+    const Frame frame = make_frame(*change);
+    for (const Peer& peer : peers_) send_to_peer(peer, frame);
+  }
+  events_.deliver_event(sender, event, info);
+}
+
+void PmixService::add_commit(const wire::pmi::CommitT& request, const Bytes& entries) {
+  if (!commits_.contains(request.rank)) return;
+  CommittedData& data = commits_.at(request.rank);
+  data.add_commit(EntryList(entries), request.starts_open_mpi_program);
+  if (auto reason = check_commit_size(request.rank, data.get_max_encoded_size())) {
+    data = {};  // no frame can carry it
+    context_.abort_job(EXIT_FAILURE, std::move(*reason));
+    return;
+  }
+  direct_gets_.handle_commit(request.rank);
+  ownerless_gets_.handle_commit();
+}
+
+// Equal on all members, because a rank's nth call with one tag is part of the nth such fence.
+uint64_t PmixService::make_context_id(const wire::pmi::EnterFenceT& request) {
+  const std::string subject =
+      fmt::format("{} {}", request.tag, IndexSet::from_wire(request.participants).to_string());
+  const uint64_t count = construction_counts_[store_layout::hash_key(subject)][request.rank]++;
+  // libpmix takes SIZE_MAX for no id.
+  return store_layout::hash_key(fmt::format("{} {}", subject, count)) >> 1;
+}
+
+// A call that times out keeps its entry, so that the rank's next call is that of the next fence.
+void PmixService::enter_fence(const Peer& peer, const wire::pmi::EnterFenceT& request,
+                              const Bytes& group_info) {
+  const Rank rank = request.rank;
+  if (!commits_.contains(rank) || context_.get_job().exited_local_ranks.contains(rank)) return;
+  commits_.at(rank).store_changes(
+      [&](std::string_view key, ByteSpan value) { context_.put_value(rank, key, value); });
+  const uint64_t context_id = request.constructs_group ? make_context_id(request) : 0;
+  if (!group_info.empty()) {
+    context_.put_value(rank, make_group_data_key(context_id), group_info.get_span());
+  }
+  const uint64_t id = request.request_id;
+  const uint64_t index = fence_count_++;
+  if (request.timeout_s != 0) {
+    Timer& timer = fence_timers_.try_emplace(index, context_.get_scheduler()).first->second;
+    timer.start(std::chrono::seconds(request.timeout_s),
+                [peer, id] { complete_request(peer, id, {.has_timed_out = true}); });
+  }
+  context_.enter_fence(rank, IndexSet::from_wire(request.participants),
+                       [this, peer, id, index, context_id](bool has_succeeded) {
+                         fence_timers_.erase(index);
+                         has_completed_fence_ = true;
+                         complete_request(
+                             peer, id, {.has_succeeded = has_succeeded, .context_id = context_id});
+                         ownerless_gets_.handle_completed_fence();
+                       },
+                       {.is_mpi_library = request.is_open_mpi,
+                        .follows_mpi_init = may_first_fence_fail_[rank],
+                        .tag = request.tag,
+                        .is_awaited = [this, index] {
+                          const auto timer = fence_timers_.find(index);
+                          return timer == fence_timers_.end() || timer->second.is_pending();
+                        }});
+}
+
+// Open MPI's asynchronous start-up reads contact data without a fence, and the data of the owner's
+// earlier programs is obsolete or lacks it. A rank without Open MPI can have other keys.
+uint32_t PmixService::get_min_program_index(const wire::pmi::GetRankDataT& request) const {
+  if (!request.is_in_mpi_start) return 0;
+  const uint32_t program_index = commits_.at(request.reader).get_version().program_index;
+  const bool is_contact_data = request.key.empty() || is_open_mpi_key(request.key);
+  return program_index > 1 || is_contact_data ? program_index : 0;
+}
+
+void PmixService::start_get(const Peer& peer, const wire::pmi::GetRankDataT& request) {
+  const uint64_t id = request.request_id;
+  if (!commits_.contains(request.reader)) return;
+  if (request.owner >= context_.get_job().map.get_rank_count()) {
+    ownerless_gets_.start_get(request, [peer, id](RequestCompletedT response, Bytes payload) {
+      complete_request(peer, id, std::move(response), std::move(payload));
+    });
+    return;
+  }
+  // After a fence, a rank that never commits must not block its reader until the job ends.
+  DirectGets::Request get{.owner = request.owner,
+                          .key = request.key,
+                          .timeout_s = request.timeout_s,
+                          .min_program_index = get_min_program_index(request),
+                          .waits_for_commit = !has_completed_fence_ || request.is_in_mpi_start,
+                          .needs_latest_data = request.needs_latest_data};
+  const auto local_data = commits_.find(request.owner);
+  const bool is_local = local_data != commits_.end();
+  if (is_local) {
+    const bool has_commit = local_data->second.get_version().has_commit(get.min_program_index);
+    // Open MPI's shared memory transport asks so. If only one of two ranks finds the key, they
+    // hang.
+    const bool needs_commit = request.is_immediate && !has_commit && is_open_mpi_key(request.key) &&
+                              !request.has_completed_fence;
+    if (needs_commit) {
+      get.key.clear();
+    } else if (request.is_immediate ||
+               (has_commit && local_data->second.has_local_key(request.key))) {
+      send_local_data(peer, request);
+      return;
+    }
+  }
+  direct_gets_.start_get(get, [this, peer, request, is_local](const std::optional<Bytes>& data) {
+    if (!data) {
+      complete_request(peer, request.request_id, {.has_timed_out = true});
+    } else if (is_local) {
+      send_local_data(peer, request);
+    } else {
+      complete_request(peer, request.request_id, {.has_succeeded = true}, *data);
+    }
+  });
+}
+
+void PmixService::send_local_data(const Peer& peer, const wire::pmi::GetRankDataT& request) {
+  const uint32_t min_program_index = get_min_program_index(request);
+  RequestCompletedT response{.has_succeeded = true};
+  if (request.extent == GetExtent::NodeData) {
+    size_t size_bytes = 0;
+    for (const auto& [rank, data] : commits_) {
+      if (rank == request.reader || rank == request.owner ||
+          !data.get_version().has_commit(min_program_index)) {
+        continue;
+      }
+      size_bytes += data.get_max_encoded_size();
+      if (size_bytes > kMaxLocalPeerBytes) break;
+      response.peer_ranks.push_back(rank);
+      response.peer_data.emplace_back(as_string_view(data.encode_data(Scope::Local).get_span()));
+    }
+  }
+  const CommittedData& data = commits_.at(request.owner);
+  Bytes payload;
+  if (data.get_version().has_commit(min_program_index)) {
+    payload = request.extent == GetExtent::Key ? data.encode_local_entry(request.key)
+                                               : data.encode_data(Scope::Local);
+  }
+  complete_request(peer, request.request_id, std::move(response), std::move(payload));
+}
+
+bool PmixService::write_log(const wire::pmi::WriteLogT& request) {
+  if (!commits_.contains(request.rank)) return false;
+  if (log_aggregation_keys_.contains(request.aggregation_key)) return true;
+  const bool is_written =
+      context_.write_output(request.rank, /*is_stderr=*/false, request.stdout_text) &&
+      context_.write_output(request.rank, /*is_stderr=*/true, request.stderr_text);
+  if (is_written && !request.aggregation_key.empty()) {
+    log_aggregation_keys_.insert(request.aggregation_key);
+  }
+  return is_written;
+}
+
+}  // namespace banyan::pmi

@@ -1,0 +1,59 @@
+// The PMIx data, fences, groups and events of one job on one node. Both banyan's own client and
+// banyan-pmix, on behalf of libpmix's clients, send the requests of wire/pmi.fbs to it, so the
+// ranks of a job may use either.
+#pragma once
+
+#include <set>
+
+#include "pmi/pmix/event_router.hpp"
+#include "pmi/pmix/ownerless_gets.hpp"
+#include "wire/dispatcher.hpp"
+
+namespace banyan::pmi {
+
+class PmixService {
+ public:
+  // `flush_commits` is that of DirectGets.
+  PmixService(JobContext& context, std::function<bool(Rank)> flush_commits);
+
+  // Call it once `peer` can receive frames.
+  void add_peer(const Peer& peer);
+  void initialize_rank(Rank rank, std::optional<pid_t> program_pid);
+  // Returns false if `frame` is no request.
+  bool handle_request(const Peer& peer, const Frame& frame) {
+    return dispatcher_.dispatch_frame(peer, frame);
+  }
+  // `sender` is empty for an event of another node.
+  void deliver_event(const Peer& sender, const wire::pmi::RankEventT& event, const Bytes& info);
+  void handle_deaths(const IndexSet& ranks);
+  DirectGets& get_direct_gets() { return direct_gets_; }
+  EventRouter& get_event_router() { return events_; }
+
+ private:
+  void add_request_handlers();
+  void add_commit(const wire::pmi::CommitT& request, const Bytes& entries);
+  void enter_fence(const Peer& peer, const wire::pmi::EnterFenceT& request,
+                   const Bytes& group_info);
+  uint64_t make_context_id(const wire::pmi::EnterFenceT& request);
+  void start_get(const Peer& peer, const wire::pmi::GetRankDataT& request);
+  uint32_t get_min_program_index(const wire::pmi::GetRankDataT& request) const;
+  void send_local_data(const Peer& peer, const wire::pmi::GetRankDataT& request);
+  bool write_log(const wire::pmi::WriteLogT& request);
+
+  JobContext& context_;
+  Dispatcher<const Peer&> dispatcher_;
+  std::vector<Peer> peers_;
+  CommitTable commits_;
+  DirectGets direct_gets_;
+  OwnerlessGets ownerless_gets_;
+  EventRouter events_;
+  std::map<uint64_t, Timer> fence_timers_;  // by the fence's index
+  uint64_t fence_count_ = 0;
+  bool has_completed_fence_ = false;
+  std::map<Rank, bool> may_first_fence_fail_;  // Open MPI's first fence follows MPI_Init
+  std::map<uint64_t, std::map<Rank, uint64_t>> construction_counts_;  // by a hash of the group
+  std::map<std::string, IndexSet> invited_groups_;                    // members, by name
+  std::set<std::string> log_aggregation_keys_;
+};
+
+}  // namespace banyan::pmi

@@ -29,6 +29,10 @@ The loader prints an error for an audit module that it cannot open, and has no w
 
 ## Wrong guesses
 
+- We took a module without libc for invisible. But with any module the loader sizes static TLS before it loads the libraries, so every TSan program failed with
+  "cannot allocate memory in static TLS block". `glibc.rtld.optional_static_tls` for all ranks would take the largest library's size from every thread's stack.
+  So the module adds up the libraries' TLS segments, and executes the program again with that tunable only if they exceed the default reserve.
+- The loader keeps the name that it searched for, so gdb put libpmix's symbols at the client's address. The module now corrects the name.
 - Removing the files of `PMIX_REGISTER_CLEANUP` at `PMIx_Finalize` made Open MPI 4 print a warning in 9 tests: it unlinks its segment afterwards.
   They are now removed with the job.
 - Answering `PMIX_HOSTNAME` in `banyan-pmix` changed nothing: releases 4.2.2 and 5.0.8 look only in their own cache. Registering every rank costs each client

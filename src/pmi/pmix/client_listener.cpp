@@ -152,13 +152,17 @@ void ClientListener::complete_description(const std::string& topology_output) {
   (lines >> job_->topology_address >> job_->topology_size).ignore();
   for (std::string line; std::getline(lines, line);) job_->localities.push_back(line);
   description_ = make_frame(*job_);
-  for (Client& client : clients_) {
-    if (client.rank) initialize_client(client);
+  // An initialization may close connections.
+  const auto is_waiting = [](const Client& client) {
+    return client.rank && !client.is_initialized;
+  };
+  for (auto client = std::ranges::find_if(clients_, is_waiting); client != clients_.end();
+       client = std::ranges::find_if(clients_, is_waiting)) {
+    initialize_client(*client);
   }
 }
 
 void ClientListener::initialize_client(Client& client) {
-  if (context_.get_job().exited_local_ranks.contains(*client.rank)) return;
   client.is_initialized = true;
   client.stream->send_frame(*description_);
   service_.add_peer(client.stream);

@@ -202,3 +202,42 @@ def test_32_bit_program_gets_no_message(mpi, tmp_path):
     source = 'void _start(void) { __asm__ volatile("int $0x80" : : "a"(1), "b"(0)); }'
     program = compile_source(source, tmp_path / "program", "-m32", "-nostdlib", "-pie", "-fPIE")
     assert mpi.run_job("-n", 1, program).assert_success().stderr == ""
+
+
+@pytest.mark.parametrize(
+    ("alignment", "tunables", "has_client"),
+    [(16, "", True), (256, "", False), (16, "glibc.malloc.check=0", False)],
+)
+def test_library_with_large_static_tls_loads(mpi, tmp_path, alignment, tunables, has_client):
+    """As jemalloc and TSan's runtime. The program must run once, in the user's environment."""
+    attributes = f'aligned({alignment}), tls_model("initial-exec")'
+    library_source = f"__thread char bytes[100000] __attribute__(({attributes})); char* get_bytes(void) {{ return bytes; }}"
+    library = compile_source(library_source, tmp_path / "libtls.so", "-shared", "-fPIC")
+    source = """
+        #include <stdio.h>
+        #include <stdlib.h>
+        char* get_bytes(void);
+        int main(int argc, char** argv) {
+          printf("%s [%s] %d\\n", argv[1], getenv("GLIBC_TUNABLES"), *getenv("LD_AUDIT") != 0);
+          return *get_bytes();
+        }
+    """
+    program = compile_source(source, tmp_path / "program", library)
+    result = mpi.run_job("-n", 1, "-x", f"GLIBC_TUNABLES={tunables}", program, "a b")
+    assert result.assert_success().stdout == f"a b [{tunables}] {has_client:d}\n"
+
+
+def test_debugger_reads_the_symbols_of_the_client(mpi):
+    commands = (
+        "set breakpoint pending on",
+        "break PMIx_Fence",
+        "run",
+        "backtrace 1",
+        "delete",
+        "continue",
+    )
+    options = [word for command in commands for word in ("-ex", command)]
+    debugger = ("gdb", "-batch", "-iex", "set debuginfod enabled off", *options, "--args")
+    result = mpi.run_job("-n", 1, *debugger, *make_command("4.2", "threads")).assert_success()
+    assert "collective_calls.cpp" in result.stdout
+    assert "passed" in result.stdout

@@ -18,7 +18,8 @@ endfunction()
 
 function(add_audit_module target directory source)
   add_rank_library(${target} module ${directory} ${source})
-  target_compile_options(${target} PRIVATE -ffreestanding -fno-builtin -fno-stack-protector ${ARGN})
+  target_compile_options(${target} PRIVATE -ffreestanding -fno-builtin -fno-stack-protector
+                                           -fvisibility=hidden ${ARGN})
   target_link_options(${target} PRIVATE -nostdlib LINKER:-z,defs ${ARGN})
 endfunction()
 

@@ -1,7 +1,6 @@
 # Other launchers' settings, step variables and job size
 
 **Problem.** Eighteen reports from other launchers' public bug trackers and current releases, and six known issues, had four causes. Each now has one rule.
-All of their scripts failed on the previous release.
 
 ## A setting is honoured or refused, wherever its launcher reads it
 
@@ -12,7 +11,7 @@ Intel MPI 2021's `mpiexec.hydra`, and with the Cray CLI's `mpiexec` for PALS. Ne
 - **`I_MPI_PIN_DOMAIN=auto`** reserves no CPUs. With a reservation, one rank would take the node, and every other job would warn.
 - **`SLURM_MPI_TYPE=none`** is always the user's: slurmstepd removes that value from a task. mpirun ignores it, so commands other than `srun.banyan` print a note.
 - **The user's task prolog** runs per rank in the spawn threads. A shell wrapper around the program was rejected: it changes the errors of `execve` and `--broadcast`.
-  The `TaskProlog` of `slurm.conf` still runs once per node, because the daemons' step cannot skip it.
+  The `TaskProlog` of `slurm.conf` runs once per node in the daemons' step, which cannot skip it. Only `srun.banyan` repeats it per rank, because its `print` lines and its cost would be new to users of mpirun.
 - **Concurrent launches** claim fractions of hosts by record locks on `/proc/self/ns/net`. A lock file would remain, and abstract sockets take a descriptor per host.
   A launch does not wait for slots as srun does: scripts that run a monitor beside a full-size job would hang.
 
@@ -61,3 +60,7 @@ because [no size can be inferred](bugs/changed-rerun-has-other-size.md). `scontr
 | `test_config_file` | groups with double quotes |
 | `test_daemons_get_the_whole_allocation`, `test_heterogeneous_job_has_one_program_per_component` | ranks are bound to GPUs; the first gives `--gpu-bind none` |
 | Messages for `--mpi`, `--gpu-bind=closest` and `SLURM_GPU_BIND=closest` | the options now exist |
+
+## Cost
+
+The first version asked CLI11 about each row's options before it looked for the setting, which raised the median of 300 `--dry-run` commands from 2.1 to 3.2 ms. Rows are now skipped by name: 2.6 ms, against 2.4 ms for the earlier code in the same run.

@@ -94,6 +94,13 @@ Placement place_ranks(const HostList& hosts, const PlacementRequest& request) {
   nodes.resize(nodes.size() - spares.size());
   node_indexes.resize(nodes.size());
 
+  if (!request.member_indexes.empty() && !request.rank_count && !request.node_count &&
+      nodes.size() + spares.size() < hosts.size() * request.nodes_per_host) {
+    throw UsageError(
+        "--member-indexes needs -n, the ranks of all {} members, because --exclude would change "
+        "their size",
+        request.member_count);
+  }
   PlacementRequest selection = select_members(nodes, request);
   std::ranges::copy(spares, std::back_inserter(selection.excluded_hosts));
   Placement placement{.member_maps = request.programs.empty() ? map_ranks(nodes, selection)

@@ -6,6 +6,7 @@
 #include "cli/inherited/lsf_affinity.hpp"
 #include "cli/inherited/setting_sources.hpp"
 #include "cli/inherited/setting_values.hpp"
+#include "cli/inherited/slurm_configuration.hpp"
 #include "cli/request/binding_values.hpp"
 #include "cli/text/diagnostic.hpp"
 #include "cli/text/host_pattern.hpp"
@@ -40,8 +41,15 @@ class SettingApplier {
     apply_program_defaults();
     apply_ssh_command();
     check_open_mode();
+    check_rank_hosts();
     apply_variable_lists();
     apply_cpu_unit();
+    // The daemons' step runs it once per node, as that of mpirun does.
+    if (is_srun() && find_setting("SLURM_JOB_ID") &&
+        !has_option("--local-nodes --spawn --ssh-command")) {
+      const std::string path = find_site_task_prolog(sources_.get_environment());
+      if (!path.empty()) request_.job.task_prolog.insert(0, path + '\n');
+    }
     // A rank's own CPUs limit the jobs that it launches.
     if (!request_.tree.has_local_nodes && !find_setting("BANYAN_RANK")) {
       apply_setting("LSB_AFFINITY_HOSTFILE", [this](const std::string& path) {
@@ -74,11 +82,11 @@ class SettingApplier {
   }
 
   void check_refusal(const RefusedSetting& row) const {
-    if (has_option(row.overriding_options)) return;
+    if (!sources_.has_setting(row.names) || has_option(row.overriding_options)) return;
     for (const std::string_view name : split_fields(row.names, " ")) {
       apply_setting(name, [&](const std::string& value) {
         const auto is_prefix = [&](std::string_view prefix) { return value.starts_with(prefix); };
-        if (!is_disabled_value(value) &&
+        if ((!is_disabled_value(value) || (row.is_numeric && value == "0")) &&
             std::ranges::none_of(split_fields(row.accepted_prefixes, " "), is_prefix)) {
           throw UsageError("this setting is not supported, so remove it; {}", row.advice);
         }
@@ -87,7 +95,9 @@ class SettingApplier {
   }
 
   void apply_row(const InheritedSetting& row) {
-    if (has_option(row.option) || has_option(row.overriding_options)) return;
+    if (!sources_.has_setting(row.names) || has_option(row.option) ||
+        has_option(row.overriding_options))
+      return;
     if (row.option == "--cpus-per-rank") {
       apply_cpu_counts(row);
       return;
@@ -179,6 +189,14 @@ class SettingApplier {
     if (has_option("--output --error")) {
       check_refusal({"SLURM_OPEN_MODE", "output files are truncated; append with >>", "t T"});
     }
+  }
+
+  // They give a cold launch its size and order, but a resident tree selects the nodes itself.
+  void check_rank_hosts() const {
+    if (!request_.tree_path) return;
+    check_refusal({"SLURM_HOSTFILE SLURM_ARBITRARY_NODELIST LSB_RANK_HOSTFILE",
+                   "a resident tree selects each rank's host; or give --distribution", "",
+                   "--distribution --map-by --ppn --nodes"});
   }
 
   // Unlike --ssh-command, these apply only if the hosts select ssh.

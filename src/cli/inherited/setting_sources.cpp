@@ -1,7 +1,6 @@
 #include "cli/inherited/setting_sources.hpp"
 
 #include <algorithm>
-#include <set>
 
 #include "cli/text/host_pattern.hpp"
 #include "cli/text/usage_error.hpp"
@@ -76,6 +75,19 @@ SettingSources::SettingSources(const JobRequest& job, bool reads_parameter_files
   add_option_settings(job.environment, environment_);
   add_program_settings(job.programs);
   if (reads_parameter_files) add_parameter_files();
+  for (const auto* entries : {&environment_, &program_specific_names_}) {
+    for (std::string_view entry : *entries) {
+      for (const std::string_view prefix : kParameterPrefixes) {
+        if (entry.starts_with(prefix)) entry.remove_prefix(prefix.size());
+      }
+      names_.emplace(os::get_variable_name(entry));
+    }
+  }
+}
+
+bool SettingSources::has_setting(std::string_view names) const {
+  return std::ranges::any_of(split_fields(names, " "),
+                             [this](std::string_view name) { return names_.contains(name); });
 }
 
 std::vector<std::string> SettingSources::make_program_environment(

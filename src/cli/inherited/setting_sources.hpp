@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -36,7 +37,9 @@ class SettingSources {
   // The variables that parameter files export with -x, as NAME or NAME=VALUE.
   const std::vector<std::string>& get_exported_variables() const { return exported_variables_; }
 
-  // The first of `names`, as in InheritedSetting, that has a value. Throws UsageError if the
+  // Whether any source has one of `names`, as in InheritedSetting.
+  bool has_setting(std::string_view names) const;
+  // The first of `names` that has a value. Throws UsageError if the
   // programs differ in it.
   std::optional<Setting> find_setting(std::string_view names) const;
   std::optional<Setting> find_setting(std::string_view names, Environment environment) const;
@@ -47,6 +50,7 @@ class SettingSources {
 
   std::vector<std::string> environment_;
   std::vector<std::string> program_specific_names_;
+  std::set<std::string, std::less<>> names_;  // of all settings, without a parameter's prefix
   std::map<std::string, std::string, std::less<>> file_paths_;  // by variable name
   std::vector<std::string> exported_variables_;
 };

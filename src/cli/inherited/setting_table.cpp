@@ -3,7 +3,7 @@
 #include <array>
 
 #include "cli/inherited/setting_values.hpp"
-#include "cli/inherited/slurm_kill_wait.hpp"
+#include "cli/inherited/slurm_configuration.hpp"
 
 namespace banyan::cli {
 namespace {
@@ -50,6 +50,7 @@ constexpr auto kInheritedSettings = std::to_array<InheritedSetting>({
     {"PALS_LABEL", "--label", translate_flag, "--detach"},
     {"PALS_ABORT_ON_FAILURE", "--on-failure", translate_abort_flag},
     {"PALS_PMI", "--mpi", translate_mpi_type},
+    {"MPICH_RANK_REORDER_METHOD", "--distribution", translate_cray_rank_order},
     // LSF
     {"LSB_RANK_HOSTFILE", "--distribution", select_arbitrary,
      "--hosts --hostfile --local-nodes --tree --ppn --nodes"},
@@ -102,11 +103,11 @@ constexpr auto kInheritedSettings = std::to_array<InheritedSetting>({
 
 constexpr auto kRefusedSettings = std::to_array<RefusedSetting>({
     {"I_MPI_OFFLOAD_CELL I_MPI_OFFLOAD_CELL_LIST I_MPI_OFFLOAD_DEVICES I_MPI_OFFLOAD_DEVICE_LIST "
-     "I_MPI_OFFLOAD_DOMAIN I_MPI_OFFLOAD_DOMAIN_SIZE PALS_GPU_BIND", "use --gpu-bind", "none", "--gpu-bind"},
+     "I_MPI_OFFLOAD_DOMAIN I_MPI_OFFLOAD_DOMAIN_SIZE PALS_GPU_BIND", "use --gpu-bind", "none", "--gpu-bind", true},
     {"SLURM_MEM_BIND HYDRA_MEMBIND hwloc_base_mem_alloc_policy hwloc_default_mem_alloc_policy "
      "hwloc_default_membind I_MPI_BIND_NUMA I_MPI_HBW_POLICY PALS_MEM_BIND",
      "memory is allocated on the NUMA node that first uses it; start the program with numactl",
-     "no local quiet,no quiet,local verbose,no verbose,local firsttouch"},
+     "no local quiet,no quiet,local verbose,no verbose,local firsttouch", "", true},
     {"rmaps_rank_file_path orte_rankfile", "use --hostfile with --map-by seq", "", "--map-by"},
     {"rmaps_base_n_persocket rmaps_ppr_n_persocket", "use --ppn with --map-by socket", "", "--ppn --map-by"},
     {"rankby rank_by rmaps_base_ranking_policy rmaps_default_ranking_policy", "use --distribution", "slot core", "--distribution --map-by"},
@@ -120,9 +121,9 @@ constexpr auto kRefusedSettings = std::to_array<RefusedSetting>({
     {"rmaps_base_no_schedule_local", "use --exclude", "", "--exclude"},
     {"orte_max_vm_size prte_max_vm_size", "use --nodes", "-", "--nodes"},
     {"hwloc_base_cpu_list hwloc_base_cpu_set hwloc_base_slot_list hwloc_default_cpu_list",
-     "use --bind-to, which selects among the CPUs that taskset or a cgroup allows", "none"},
+     "use --bind-to, which selects among the CPUs that taskset or a cgroup allows", "none", "", true},
     {"I_MPI_PIN_PROCESSOR_EXCLUDE_LIST",
-     "use --bind-to, which selects among the CPUs that taskset or a cgroup allows", "", kBindingOptions},
+     "use --bind-to, which selects among the CPUs that taskset or a cgroup allows", "", kBindingOptions, true},
     {"I_MPI_PIN_ORDER", "use --map-by socket", "compact bunch range", kBindingOptions},
     {"SLURM_WAIT", "use --time-limit"},
     {"I_MPI_JOB_TIMEOUT_SIGNAL MPIEXEC_TIMEOUT_SIGNAL I_MPI_JOB_ABORT_SIGNAL",
@@ -131,15 +132,16 @@ constexpr auto kRefusedSettings = std::to_array<RefusedSetting>({
     {"rtos", "use --on-failure and --time-limit"},
     {"SLURM_TASK_EPILOG", "run it from a wrapper script after the program"},
     {"PALS_PATH", "give the program's path, or set PATH with --env"},
-    {"PALS_UMASK", "ranks get the launcher's umask"},
+    {"PALS_UMASK", "ranks get the launcher's umask", "", "", true},
     {"opal_set_max_sys_limits prte_set_max_sys_limits", "ranks get the launcher's limits; use ulimit"},
     {"PALS_PROCINFO_FILE", "use --report"},
     {"SLURM_BCAST", "use --broadcast", "", "--broadcast"},
     {"SLURM_SRUN_MULTI", "use --multi-prog", "", "--multi-prog"},
     {"HYDRA_CONFIG_FILE", "use --configfile", "", "--configfile"},
-    {"orte_fork_agent odls_base_exec_agent orte_xterm I_MPI_GTOOL HYDRA_USE_VALGRIND HYDRA_USE_STRACE "
+    {"orte_fork_agent odls_base_exec_agent I_MPI_GTOOL HYDRA_USE_VALGRIND HYDRA_USE_STRACE "
      "HYDRA_USE_DDD",
      "put the tool before the program on the command line"},
+    {"orte_xterm", "put xterm before the program on the command line", "", "", true},
     {"orte_timestamp_output orte_xml_output orte_xml_file", "output is forwarded unchanged; see --label"},
     {"orte_output_filename", "use --output", "", "--output"},
     {"iof_base_redirect_app_stderr_to_stdout", "redirect with 2>&1"},

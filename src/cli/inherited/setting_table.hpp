@@ -27,6 +27,7 @@ struct RefusedSetting {
   std::string_view advice;
   std::string_view accepted_prefixes;  // of the values that request only what banyan does anyway
   std::string_view overriding_options;
+  bool is_numeric = false;  // 0 is a CPU, a device or a mask, and does not disable the setting
 };
 
 // In descending order of precedence.

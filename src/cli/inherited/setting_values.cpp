@@ -119,6 +119,11 @@ OptionValue translate_mpi_type(const std::string& value, Environment /*environme
   return select_if(is_one_of(value, {"none"}), "none");
 }
 
+// 1 is the default order, and the others are refused.
+OptionValue translate_cray_rank_order(const std::string& value, Environment /*environment*/) {
+  return select_if(value == "0", "cyclic");
+}
+
 OptionValue translate_export_flag(const std::string& value, Environment /*environment*/) {
   return select_if(is_disabled_value(value), "NONE");
 }

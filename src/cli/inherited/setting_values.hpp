@@ -25,6 +25,7 @@ OptionValue translate_count(const std::string& value, Environment environment);
 OptionValue translate_timeout(const std::string& value, Environment environment);
 OptionValue translate_port_range(const std::string& value, Environment environment);
 OptionValue translate_launcher(const std::string& value, Environment environment);
+OptionValue translate_cray_rank_order(const std::string& value, Environment environment);
 OptionValue translate_mpi_type(const std::string& value, Environment environment);
 
 OptionValue select_arbitrary(const std::string& value, Environment environment);

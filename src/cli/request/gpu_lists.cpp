@@ -33,8 +33,9 @@ GpuList read_pbs_gpus(const std::string& path) {
 
 // The GPUs that schedulers say they have assigned on this host.
 std::vector<GpuList> list_assignments(std::span<const std::string> environment) {
-  constexpr auto kPatterns = std::to_array<std::string_view>(
-      {"SLURM_JOB_GPUS", "SLURM_STEP_GPUS", "CUDA_VISIBLE_DEVICES_ORIG", "SGE_HGR_*"});
+  constexpr auto kPatterns = std::to_array<std::string_view>({"SLURM_JOB_GPUS", "SLURM_STEP_GPUS",
+                                                              "CUDA_VISIBLE_DEVICES_ORIG",
+                                                              "SGE_HGR_*", "BANYAN_ASSIGNED_GPUS"});
   std::vector<GpuList> assignments;
   for (const std::string& entry : environment) {
     const std::string_view name = os::get_variable_name(entry);

@@ -73,8 +73,6 @@ int find_descriptor(const os::ProcessOptions& options, int child_descriptor) {
       ->parent_descriptor;
 }
 
-}  // namespace
-
 void run_task_prolog(const std::string& path, os::ProcessOptions& rank,
                      os::DescriptorSlots& slots) try {
   std::ranges::copy(std::exchange(rank.shared_environment, {}),
@@ -97,6 +95,14 @@ void run_task_prolog(const std::string& path, os::ProcessOptions& rank,
   os::write_fully(find_descriptor(rank, STDOUT_FILENO), apply_output(output, rank.environment));
 } catch (const std::runtime_error& error) {
   throw std::runtime_error(fmt::format("the task prolog {} failed: {}", path, error.what()));
+}
+
+}  // namespace
+
+void run_task_prologs(const std::string& paths, os::ProcessOptions& rank,
+                      os::DescriptorSlots& slots) {
+  std::istringstream lines(paths);
+  for (std::string path; std::getline(lines, path);) run_task_prolog(path, rank, slots);
 }
 
 }  // namespace banyan

@@ -6,9 +6,11 @@
 
 namespace banyan {
 
-// Runs the program at `path` with the environment, directory and stderr of `rank`, and blocks until
-// it exits. As in srun, applies its lines "export NAME=VALUE" and "unset NAME" to `rank`, and
-// writes the text of "print TEXT" to the rank's stdout. Throws std::runtime_error if it fails.
-void run_task_prolog(const std::string& path, os::ProcessOptions& rank, os::DescriptorSlots& slots);
+// Runs the program on each line of `paths` with the environment, directory and stderr of `rank`,
+// and blocks until it exits. As in srun, applies its lines "export NAME=VALUE" and "unset NAME" to
+// `rank`, and writes the text of "print TEXT" to the rank's stdout. Throws std::runtime_error if
+// one fails.
+void run_task_prologs(const std::string& paths, os::ProcessOptions& rank,
+                      os::DescriptorSlots& slots);
 
 }  // namespace banyan

@@ -179,7 +179,7 @@ StagedRank RankSpawner::stage_rank(Rank rank, uint32_t local_rank, RankInheritan
 
 RankSpawner::Result RankSpawner::spawn_rank(StagedRank staged, os::DescriptorSlots& slots) {
   try {
-    if (!staged.task_prolog.empty()) run_task_prolog(staged.task_prolog, staged.options, slots);
+    if (!staged.task_prolog.empty()) run_task_prologs(staged.task_prolog, staged.options, slots);
     os::Process process = slots.spawn_process(std::move(staged.options));
     staged.group_killer.set_group(process.get_pid());
     for (RankStream& stream : staged.streams) stream.pipe.write_end.reset();

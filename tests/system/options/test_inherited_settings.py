@@ -4,6 +4,7 @@ import os
 import shlex
 
 import pytest
+from harness import BANYAN
 from harness.resident_tree import ResidentTree
 
 SLURM_JOB = (
@@ -94,6 +95,7 @@ def get_rank_hosts(dry_run):
         ("PALS_NRANKS=2 PALS_PPN=1 PALS_RANKID=0", "", BLOCK_HOSTS),
         ("PALS_HOSTLIST=n3,n2", "", "n3 n2"),
         ("LSB_RANK_HOSTFILE=layout", "", "n3 n1 n3 n2"),
+        ("MPICH_RANK_REORDER_METHOD=0", "", CYCLIC_HOSTS),
         ("PRTE_MCA_mapby=node", "", CYCLIC_HOSTS),
         (f"{STEP_VARIABLES} SLURM_DISTRIBUTION=cyclic", "", CYCLIC_HOSTS),
         (f"{STEP_VARIABLES} SLURM_DISTRIBUTION=cyclic SLURM_UMASK=0022", "", BLOCK_HOSTS),
@@ -197,6 +199,10 @@ def test_ssh_command_is_used_only_for_remote_hosts(run_with, mock_ssh, name):
     [
         ("SLURM_GPU_BIND=closest", "", 'SLURM_GPU_BIND: "closest" is not supported'),
         ("SLURM_TRES_BIND=gres/gpu:per_task:1+gres/nic:closest", "", "SLURM_TRES_BIND"),
+        ("I_MPI_PIN_PROCESSOR_EXCLUDE_LIST=0", "", "I_MPI_PIN_PROCESSOR_EXCLUDE_LIST=0"),
+        ("OMPI_MCA_hwloc_base_cpu_list=0", "", "hwloc_base_cpu_list=0"),
+        ("SLURM_HOSTFILE=layout", "--tree absent", "a resident tree selects each rank's host"),
+        (SLURM_JOB, "--members 2 --member-indexes 1 --exclude n1", "--member-indexes needs -n"),
         ("SLURM_TASK_EPILOG=clean", "", "SLURM_TASK_EPILOG"),
         ("PALS_MEM_BIND=list:0:1", "", "PALS_MEM_BIND"),
         ("LSB_AFFINITY_HOSTFILE=absent", "", "LSB_AFFINITY_HOSTFILE=absent"),
@@ -367,3 +373,11 @@ def test_resident_tree_places_a_job_as_a_cold_launch_does(
                 assert get_rank_hosts(result) == expected_hosts
         other_job = f"{SLURM_JOB} SLURM_JOB_NODELIST=m[1-3] SLURM_NTASKS=3"
         assert get_rank_hosts(run_with(other_job, "--dry-run --tree tree model")) == BLOCK_HOSTS
+
+
+def test_gpus_of_an_enclosing_rank_reach_no_other_host(run_with, mock_ssh):
+    mock_ssh.set_login_script("a", "export CUDA_VISIBLE_DEVICES=2")
+    variables = "SLURM_JOB_ID=7 SLURM_JOB_GPUS=4,5 CUDA_VISIBLE_DEVICES=4,5 SLURM_GPUS_PER_TASK=1"
+    inner_command = shlex.join([str(BANYAN), "run", *mock_ssh.get_options("a")])
+    result = run_with(variables, f"-n 1 {inner_command} printenv CUDA_VISIBLE_DEVICES")
+    assert result.assert_success().stdout == "2\n"

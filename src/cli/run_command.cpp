@@ -165,13 +165,21 @@ int run_on_resident_tree(RunRequest& request, std::optional<TerminationDeferral>
     const uint32_t member_size = placement.rank_count / placement.member_maps.size();
     options.ensemble_size = {*command_hash, member_size * request.placement.member_count};
   }
+  EventLogSync log_sync(*request.tree_path);
+  log_sync.set_tree(tree.get_tree_file(), plan.tree.hosts);
   if (request.is_detached && !request.is_dry_run) {
-    const int exit_status = start_detached_jobs(plan, tree, options, request.returns_once_queued);
-    sync_event_log(*request.tree_path);
+    const int exit_status =
+        start_detached_jobs(plan, tree, options, request.returns_once_queued, log_sync);
+    log_sync.sync_log();
     return exit_status;
   }
-  return execute_plan(request, placement, plan, deferral,
-                      [&] { return run_warm_launch(plan, tree, options); });
+  return execute_plan(request, placement, plan, deferral, [&] {
+    RunResult result = run_warm_launch(plan, tree, options);
+    for (const auto& [job_id, job] : result.finished_jobs) log_sync.add_result(job);
+    const bool is_overdue = result.is_interrupted || plan.time_limit.has_expired();
+    log_sync.sync_log(is_overdue ? EventLogSync::kShortTimeout : EventLogSync::kTimeout);
+    return result;
+  });
 }
 
 // The id of the Slurm job, if the launch may take any of its slots. A rank's are already taken.

@@ -1,14 +1,9 @@
 #include "daemon/event_log_writer.hpp"
 
-#include <unistd.h>
-
-#include <asio/ip/host_name.hpp>
 #include <csignal>
-#include <nlohmann/json.hpp>
 
-#include "core/base/host_ranges.hpp"
-#include "core/base/utc_time.hpp"
-#include "daemon/event_log_rotation.hpp"
+#include "event_log/event_line.hpp"
+#include "event_log/rotation.hpp"
 #include "os/io/liveness_lock.hpp"
 #include "os/io/log_file.hpp"
 
@@ -17,17 +12,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kMaxUnwrittenBytes = size_t{8} << 20;
+// Beyond the first, only submissions and results are kept. The second holds 200,000 of them.
+constexpr size_t kMaxUnwrittenDiagnosticBytes = size_t{8} << 20;
+constexpr size_t kMaxUnwrittenBytes = size_t{64} << 20;
 constexpr size_t kMaxWriteBytes = size_t{1} << 20;
-constexpr size_t kMaxHostRangeCount = 16;
 constexpr Duration kFlushTimeout = 200ms;
 // Collects the events of a burst into one write.
 constexpr Duration kWriteInterval = 5ms;
-
-std::string format_current_time() {
-  return format_utc_time(
-      std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch()));
-}
 
 }  // namespace
 
@@ -42,23 +33,20 @@ void EventLogWriter::set_own_host(NodeIndex node, std::string host) {
   hosts_[node] = std::move(host);
 }
 
-std::string EventLogWriter::format_event(const Event& event) const {
-  using Json = nlohmann::ordered_json;
-  std::vector<std::string> hosts;
-  for (const NodeIndex node : event.nodes.to_vector()) {
-    if (node < hosts_.size() && !hosts_[node].empty()) hosts.push_back(hosts_[node]);
-  }
-  const auto format_id = [](uint64_t id) { return id == 0 ? Json() : Json(std::to_string(id)); };
-  const Json line{{"time", format_current_time()},
-                  {"type", event.type},
-                  {"job_id", format_id(event.job_id)},
-                  {"submission_id", format_id(event.submission_id)},
-                  {"nodes", event.nodes.to_string()},
-                  {"hosts", format_host_ranges(hosts, kMaxHostRangeCount)},
-                  {"exit_status", event.exit_status ? Json(*event.exit_status) : Json()},
-                  {"message", event.message.substr(0, kMaxEventMessageSize)},
-                  {"source", fmt::format("{}:{}", asio::ip::host_name(), ::getpid())}};
-  return line.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+std::string EventLogWriter::format_omission() const {
+  if (omitted_event_count_ == 0) return {};
+  return format_event_line(
+      {.type = "events_omitted",
+       .message =
+           fmt::format("{} event(s), of which {} were submissions or results, did not fit in "
+                       "memory while the log could not be written",
+                       omitted_event_count_, omitted_job_event_count_)},
+      hosts_);
+}
+
+void EventLogWriter::set_writes_held(bool is_held) {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(are_writes_held_, is_held) && !is_held) wake_thread();
 }
 
 void EventLogWriter::write_event(const Event& event) {
@@ -68,9 +56,13 @@ void EventLogWriter::write_event(const Event& event) {
   if (path_.empty() || (!is_root_ && !is_daemon_event)) return;
   {
     const std::lock_guard lock(mutex_);
-    unwritten_lines_ += format_event(event);
-    if (unwritten_lines_.size() > kMaxUnwrittenBytes) {
-      unwritten_lines_.erase(0, unwritten_lines_.find('\n', kMaxUnwrittenBytes / 4) + 1);
+    const bool is_job_event = event.type == kSubmissionEventType || event.type == kResultEventType;
+    if (queued_lines_.size() + backlog_.size() <
+        (is_job_event ? kMaxUnwrittenBytes : kMaxUnwrittenDiagnosticBytes)) {
+      queued_lines_ += format_event_line(event, hosts_);
+    } else {
+      ++omitted_event_count_;
+      omitted_job_event_count_ += is_job_event ? 1 : 0;
     }
     wake_thread();
   }
@@ -91,7 +83,7 @@ void EventLogWriter::start_flush(FlushHandler on_flushed) {
 
 std::string EventLogWriter::get_failed_lines() {
   const std::lock_guard lock(mutex_);
-  return failed_lines_;
+  return failed_size_ == 0 ? "" : backlog_.substr(0, failed_size_) + format_omission();
 }
 
 void EventLogWriter::read_events(bool omits_untrusted_files, Reader reader) {
@@ -133,41 +125,45 @@ void EventLogWriter::access_file() {
     std::unique_lock lock(mutex_);
     condition_.wait(lock, [this] { return handled_count_ < request_count_; });
     const uint64_t request_count = request_count_;
-    std::string lines = std::exchange(unwritten_lines_, {});
+    if (backlog_.empty()) {
+      backlog_ = format_omission();
+      omitted_event_count_ = omitted_job_event_count_ = 0;
+    }
+    backlog_ += std::exchange(queued_lines_, {});
+    const bool is_held = are_writes_held_;
     const auto readers = std::exchange(readers_, {});
     const std::vector<FlushHandler> flush_handlers = std::exchange(flush_handlers_, {});
     const std::optional<uint64_t> lock_id = lock_id_;
     lock.unlock();
     const std::string path = directory_.resolve_log_path();
-    append_lines(path, lines);
+    const size_t written_size = is_held ? 0 : append_lines(path, backlog_);
     lock.lock();
-    failed_lines_ = lines;
+    if (written_size != 0) backlog_ = backlog_.substr(written_size);
+    failed_size_ = backlog_.size();
     lock.unlock();
-    for (const FlushHandler& on_flushed : flush_handlers) on_flushed(lines.empty());
+    for (const FlushHandler& on_flushed : flush_handlers) on_flushed(backlog_.empty());
     for (const auto& [omits_untrusted_files, reader] : readers) {
-      reader(os::read_log_file(path, omits_untrusted_files) + lines);
+      reader(os::read_log_file(path, omits_untrusted_files) + backlog_);
     }
     if (lock_id && !tree_file) {
       tree_file = os::acquire_liveness_lock(get_tree_file_path(path), *lock_id);
     }
     lock.lock();
-    unwritten_lines_.insert(0, lines);
     handled_count_ = request_count;
     condition_.notify_all();
     condition_.wait_for(lock, kWriteInterval, [this] { return !flush_handlers_.empty(); });
   }
 }
 
-// Leaves in `lines` what could not be written.
-void EventLogWriter::append_lines(const std::string& path, std::string& lines) const {
-  while (!lines.empty()) {
-    const size_t size = std::min(lines.find('\n', kMaxWriteBytes), lines.size() - 1) + 1;
-    const size_t written_size =
-        os::append_to_log_file(path, std::string_view(lines).substr(0, size), is_root_);
-    lines.erase(0, written_size);
+size_t EventLogWriter::append_lines(const std::string& path, std::string_view lines) const {
+  size_t offset = 0;
+  while (offset < lines.size()) {
+    const size_t end = std::min(lines.find('\n', offset + kMaxWriteBytes), lines.size() - 1) + 1;
+    offset += os::append_to_log_file(path, lines.substr(offset, end - offset), is_root_);
     if (is_root_ && is_resident_) rotate_event_log_if_full(path);
-    if (written_size < size) return;
+    if (offset < end) break;
   }
+  return offset;
 }
 
 }  // namespace banyan

@@ -2,7 +2,7 @@
 //
 // A root writes all of its events, and a daemon only why it exits or starts an election. The file
 // is accessed on a thread of its own, so a hung file system delays no protocol. What cannot be
-// written stays in memory.
+// written stays in memory, within limits, and an event counts what exceeds them.
 #pragma once
 
 #include <condition_variable>
@@ -31,6 +31,9 @@ class EventLogWriter {
   void set_hosts(std::vector<std::string> hosts);
   // For a process that does not know the other hosts.
   void set_own_host(NodeIndex node, std::string host);
+  // While held, every write fails. A tree that has no tree file yet may share its path with
+  // another.
+  void set_writes_held(bool is_held);
   // The event "fenced_out" precedes the exit, and is therefore flushed.
   void write_event(const Event& event);
   // Waits for the events so far to be written, for a short time at most.
@@ -48,10 +51,11 @@ class EventLogWriter {
   EventLogDirectory& get_directory() { return directory_; }
 
  private:
-  std::string format_event(const Event& event) const;
+  std::string format_omission() const;
   void wake_thread();
   void access_file();
-  void append_lines(const std::string& path, std::string& lines) const;
+  // Returns the size of the lines that were written.
+  size_t append_lines(const std::string& path, std::string_view lines) const;
 
   const std::string path_;
   const bool is_root_;
@@ -60,8 +64,12 @@ class EventLogWriter {
   std::mutex mutex_;
   std::condition_variable condition_;
   std::vector<std::string> hosts_;
-  std::string unwritten_lines_;
-  std::string failed_lines_;
+  std::string queued_lines_;
+  std::string backlog_;     // changed only by the file's thread, which reads it without the mutex
+  size_t failed_size_ = 0;  // of backlog_
+  uint64_t omitted_event_count_ = 0;
+  uint64_t omitted_job_event_count_ = 0;
+  bool are_writes_held_ = false;
   std::vector<std::pair<bool, Reader>> readers_;  // the arguments of read_events
   std::vector<FlushHandler> flush_handlers_;
   std::optional<uint64_t> lock_id_;

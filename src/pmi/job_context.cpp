@@ -97,7 +97,7 @@ void JobContext::abort_rank(Rank rank, int exit_code, std::string_view message) 
                                     .exit_code = exit_code,
                                     .message = std::string(message.substr(0, size))};
     handle_abort(abort);
-    node_.control_tree.reporter.send_report(make_frame(abort));
+    node_.job_runner.report_pending_abort(abort);
   }
   earlier_ranks_.erase(rank);
   abort_timer_.start_unless_pending(kAbortReportDelay, [this] { report_abort(); });

@@ -18,8 +18,9 @@ ALLOWED_LAYERS = {
     "net": {"wire", "rank_abi", "core", "os"},
     "spawn": {"wire", "rank_abi", "core", "os", "net"},
     "pmi": {"wire", "rank_abi", "core", "os", "net"},
-    "daemon": {"wire", "rank_abi", "core", "os", "net", "spawn", "pmi"},
-    "cli": {"wire", "rank_abi", "core", "os", "net", "spawn"},
+    "event_log": {"wire", "core", "os"},
+    "daemon": {"wire", "rank_abi", "core", "os", "net", "spawn", "pmi", "event_log"},
+    "cli": {"wire", "rank_abi", "core", "os", "net", "spawn", "event_log"},
     "client": {"wire", "rank_abi", "core", "os"},
     "hwloc_helper": set(),
 }

@@ -4,7 +4,6 @@
 #include <cstring>
 
 #include "cli/parsing/options.hpp"
-#include "cli/resident/event_log.hpp"
 #include "cli/resident/job_list.hpp"
 #include "cli/resident/node_commands.hpp"
 

@@ -29,5 +29,8 @@ int execute_kill_command(const std::string& tree_path, const std::vector<JobId>&
 // Without tree_path: every tree of this user whose root is on this machine.
 int execute_status_command(const std::optional<std::string>& tree_path, StatusDetail detail,
                            bool is_json);
+// Prints the log of a tree, running or not, or without tree_path the file of `run --log`.
+int execute_log_command(const std::optional<std::string>& tree_path, const std::string& log_path,
+                        bool is_json);
 
 }  // namespace banyan::cli

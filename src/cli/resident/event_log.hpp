@@ -2,7 +2,7 @@
 #pragma once
 
 #include <map>
-#include <optional>
+#include <set>
 #include <string>
 
 #include "cli/plan/launch_plan.hpp"
@@ -12,20 +12,10 @@ namespace banyan::cli {
 // Absolute, and beside the tree file.
 std::string get_event_log_path(const std::string& tree_path);
 
-// Makes the event log and the names in its directory outlive a power loss of this host. Returns
-// after at most 0.5 s.
-void sync_event_log(const std::string& tree_path);
-
-// Appends the events of `content` that the log at `path` lacks. Returns those that it cannot write.
-std::string append_missing_events(const std::string& path, const std::string& content);
-
-// As append_missing_events, but prints the remaining events to stderr.
-// Returns false if neither the log nor stderr is writable.
-bool save_unwritten_events(const std::string& tree_path, const std::string& content);
-
-// Prints the log of a tree, running or not, or without tree_path the file of `run --log`.
-int execute_log_command(const std::optional<std::string>& tree_path, const std::string& log_path,
-                        bool is_json);
+// The lines of the log files and of the root, if it answers, in the order of their times. With
+// needs_latest_events, throws if a running root does not send its unwritten events.
+std::set<std::string> read_tree_events(const std::string& tree_path,
+                                       bool needs_latest_events = false);
 
 struct LoggedResult {
   int exit_status = 0;
@@ -40,5 +30,8 @@ std::map<JobId, LoggedResult> find_logged_results(const std::string& tree_path,
 // JSON lines without the last newline: the events of the plan's jobs, and those of the tree since
 // the first of them.
 std::string read_job_events(const std::string& tree_path, const LaunchPlan& plan);
+
+// Removes each substitute line whose original is among `lines`, or that repeats another one.
+void remove_redundant_substitutes(std::set<std::string>& lines);
 
 }  // namespace banyan::cli

@@ -7,12 +7,14 @@
 
 #include "cli/resident/commands.hpp"
 #include "cli/resident/event_log.hpp"
+#include "cli/resident/event_log_sync.hpp"
 #include "cli/resident/tree_client.hpp"
 #include "cli/resident/tree_file.hpp"
 #include "cli/results/report.hpp"
 #include "cli/results/summary.hpp"
 #include "cli/text/diagnostic.hpp"
 #include "cli/text/usage_error.hpp"
+#include "core/admission/result_message.hpp"
 #include "core/base/placeholders.hpp"
 #include "os/io/random.hpp"
 #include "wire/launcher_generated.h"
@@ -100,17 +102,21 @@ int report_unknown_job(JobId job_id) {
   return kLaunchFailureStatus;
 }
 
-// Whether the file holds an earlier report, and nothing else.
-bool is_report_file(const std::string& path) {
-  if (!std::filesystem::is_regular_file(path)) return false;
+// The job_id of the file, if it holds an earlier report and nothing else; empty if it has none.
+std::optional<std::string> find_reported_job(const std::string& path) {
+  if (!std::filesystem::is_regular_file(path)) return std::nullopt;
   const auto content =
       nlohmann::json::parse(std::ifstream(path), nullptr, /*allow_exceptions=*/false);
-  return content.contains("exit_status") && content.contains("daemon_maximum");
+  if (!content.contains("exit_status") || !content.contains("daemon_maximum")) return std::nullopt;
+  const auto job_id = content.find("job_id");
+  return job_id != content.end() && job_id->is_string() ? job_id->get<std::string>() : "";
 }
 
 // For a job that the tree has forgotten, or that has finished before the tree was lost.
 int report_logged_result(JobId job_id, const LoggedResult& result, bool needs_report) {
-  if (result.exit_status != 0) print_diagnostic("banyan: job {}: {}\n", job_id, result.message);
+  if (result.exit_status != 0 || result.message.find(kWarningSeparator) != std::string::npos) {
+    print_diagnostic("banyan: job {}: {}\n", job_id, result.message);
+  }
   if (!needs_report) return result.exit_status;
   print_diagnostic("banyan: --report: the event log has only the status of job {}, which is {}\n",
                    job_id, result.exit_status);
@@ -125,16 +131,22 @@ int execute_wait_command(const std::string& tree_path, const std::vector<JobId>&
     throw UsageError("--report takes one job, not {}", job_ids.size());
   }
   std::optional<ReportFile> report;
+  bool has_own_report = false;
   if (report_path) {
     check_separate_from_tree("--report", escape_placeholders(*report_path), tree_path);
     report.emplace("--report", *report_path);
     // Any other content may be the job's output, which only the result tells.
-    if (is_report_file(*report_path)) report->truncate_file();
+    const auto reported_job = find_reported_job(*report_path);
+    has_own_report = reported_job == std::to_string(job_ids.front());
+    if (reported_job && !has_own_report) report->truncate_file();
   }
+  EventLogSync log_sync(tree_path);
   JobResults results;
   std::optional<std::string> tree_failure;
   try {
-    TreeClient tree(tree_path, client_timing::kClientTimeout, /*is_long_lived=*/true);
+    TreeClient tree(tree_path, client_timing::kClientTimeout, /*is_long_lived=*/true,
+                    /*check_interruption=*/{}, TreeRelease::kAny);
+    log_sync.set_tree(tree.get_tree_file(), tree.get_description().hosts);
     wait_for_jobs(tree, job_ids, std::nullopt, results);
     if (const auto& result = results.at(job_ids.front()); report && result) {
       report->check_separate(*result);
@@ -164,13 +176,14 @@ int execute_wait_command(const std::string& tree_path, const std::vector<JobId>&
       for (const std::string& warning : result->warnings) {
         print_diagnostic("banyan: job {}: {}\n", job_id, warning);
       }
+      log_sync.add_result(*result);
       if (exit_status != 0) {
         print_diagnostic("banyan: job {}: {}\n", job_id, result->reason);
         print_diagnostic("{}", format_rank_states(*result));
       }
       if (report) report->write_content(format_report(*result));
     } else if (const auto logged = logged_results.find(job_id); logged != logged_results.end()) {
-      exit_status = report_logged_result(job_id, logged->second, report.has_value());
+      exit_status = report_logged_result(job_id, logged->second, report && !has_own_report);
     } else if (tree_failure) {
       print_diagnostic("banyan: job {} has no result, and {}\n", job_id, *tree_failure);
     } else {
@@ -178,7 +191,7 @@ int execute_wait_command(const std::string& tree_path, const std::vector<JobId>&
     }
     if (first_status == 0) first_status = exit_status;
   }
-  sync_event_log(tree_path);
+  log_sync.sync_log();
   return first_status;
 }
 
@@ -191,12 +204,19 @@ int execute_kill_command(const std::string& tree_path, const std::vector<JobId>&
   const wire::AbortJobT request{.exit_status = kSignalStatusBase + signal_number,
                                 .reason = "the job was ended by banyan kill",
                                 .signal_number = signal_number};
+  EventLogSync log_sync(tree_path);
+  log_sync.set_tree(tree.get_tree_file(), tree.get_description().hosts);
   JobResults results;
   wait_for_jobs(tree, job_ids, request, results);
   int exit_status = 0;
   for (const auto& [job_id, result] : results) {
-    if (!result) exit_status = report_unknown_job(job_id);
+    if (result) {
+      log_sync.add_result(*result);
+    } else {
+      exit_status = report_unknown_job(job_id);
+    }
   }
+  log_sync.sync_log();
   return exit_status;
 }
 

@@ -14,7 +14,8 @@ constexpr std::chrono::seconds kRootExitTimeout{3};
 }  // namespace
 
 TreeClient::TreeClient(const std::string& tree_path, std::chrono::seconds search_timeout,
-                       bool is_long_lived, std::function<void()> check_interruption)
+                       bool is_long_lived, std::function<void()> check_interruption,
+                       TreeRelease release)
     : tree_path_(tree_path),
       search_timeout_(search_timeout),
       check_interruption_(std::move(check_interruption)),
@@ -30,7 +31,8 @@ TreeClient::TreeClient(const std::string& tree_path, std::chrono::seconds search
   connection_.set_long_lived(is_long_lived);
   bool is_connected = false;
   run_until(is_connected, {.on_connected = [&] { is_connected = true; }});
-  if (get_description().version != get_version()) {
+  if (get_description().version != get_version() &&
+      !(release == TreeRelease::kAny && get_description().knows_stable_protocol)) {
     throw VersionMismatchError(
         fmt::format("the tree runs banyan {0}, but this is version {1}; use the command of {0}",
                     get_description().version, get_version()));

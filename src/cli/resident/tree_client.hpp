@@ -28,6 +28,9 @@ class VersionMismatchError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// kAny: the caller sends only requests of the stable protocol (docs/wire-protocol.md).
+enum class TreeRelease : uint8_t { kSame, kAny };
+
 // Blocking requests to a resident tree, which outlast the loss of its root. They throw
 // TreeLostError if no root answers.
 class TreeClient {
@@ -39,7 +42,8 @@ class TreeClient {
   // check_interruption runs after each event of a blocking call, and may throw.
   explicit TreeClient(const std::string& tree_path,
                       std::chrono::seconds search_timeout = client_timing::kClientTimeout,
-                      bool is_long_lived = false, std::function<void()> check_interruption = {});
+                      bool is_long_lived = false, std::function<void()> check_interruption = {},
+                      TreeRelease release = TreeRelease::kSame);
 
   // Sends the requests, and again on each new link, until they are answered. They must be
   // idempotent.

@@ -8,10 +8,12 @@
 #include "cli/launch/root_process.hpp"
 #include "cli/resident/commands.hpp"
 #include "cli/resident/event_log.hpp"
+#include "cli/resident/event_log_sync.hpp"
 #include "cli/resident/tree_client.hpp"
 #include "cli/stdio/termination_signals.hpp"
 #include "cli/text/diagnostic.hpp"
 #include "cli/text/usage_error.hpp"
+#include "event_log/event_line.hpp"
 #include "net/address.hpp"
 #include "net/local/frame_stream.hpp"
 #include "wire/client_relay_generated.h"
@@ -76,15 +78,6 @@ TreeFile make_tree_file(const wire::TreeCommittedT& message, const Bytes& payloa
   return tree;
 }
 
-// While this command waited, another `stop` and a `start` may have replaced the file.
-bool holds_tree(const std::string& tree_path, uint64_t first_root_incarnation) {
-  try {
-    return read_tree_file(tree_path).root.incarnation == first_root_incarnation;
-  } catch (const UsageError&) {
-    return false;
-  }
-}
-
 // The first root was lost after the commit. Throws if no other one takes over.
 void wait_for_successor(const TreeFile& tree, const std::string& tree_path) {
   create_tree_file(tree_path, tree);
@@ -131,22 +124,32 @@ void wait_for_tree(os::FileDescriptor root_socket, const std::string& tree_path)
 // Also saves the events that the root cannot write, whose last copy would end with it.
 void request_stop(const std::string& tree_path, bool& has_lost_events) {
   std::optional<std::chrono::steady_clock::time_point> signal_time;
-  TreeClient tree(tree_path, client_timing::kClientTimeout, /*is_long_lived=*/false, [&] {
-    if (!TerminationDeferral::has_signal()) return;
-    const auto now = std::chrono::steady_clock::now();
-    if (!signal_time) signal_time = now;
-    if (now - *signal_time < kInterruptedStopTimeout) return;
-    throw TreeLostError(TreeLostError::State::kUnknown, "the root has not confirmed the stop");
-  });
+  TreeClient tree(
+      tree_path, client_timing::kClientTimeout, /*is_long_lived=*/false,
+      [&] {
+        if (!TerminationDeferral::has_signal()) return;
+        const auto now = std::chrono::steady_clock::now();
+        if (!signal_time) signal_time = now;
+        if (now - *signal_time < kInterruptedStopTimeout) return;
+        throw TreeLostError(TreeLostError::State::kUnknown, "the root has not confirmed the stop");
+      },
+      TreeRelease::kAny);
   // A signal cannot withdraw the request, and the root needs a recipient for its events.
   const TerminationDeferral deferral;
   std::string unwritten_events;
+  std::set<std::string> saved_lines;  // the root sends them again at its exit
   const auto save_events = [&] {
-    has_lost_events = !save_unwritten_events(tree_path, unwritten_events);
+    std::string lines;
+    for (const std::string& line : split_event_lines(std::exchange(unwritten_events, {}))) {
+      if (saved_lines.insert(line).second) lines += line + '\n';
+    }
+    if (lines.empty()) return;
+    has_lost_events |= !save_unwritten_events(tree_path, lines);
     // tree_path may be a copy of the file.
     const TreeFile& file = tree.get_tree_file();
-    if (!unwritten_events.empty() && holds_tree(file.original_path, file.root.incarnation)) {
-      append_missing_events(get_event_log_path(file.original_path), unwritten_events);
+    if (holds_tree(file.original_path, file.root.incarnation) &&
+        get_event_log_path(file.original_path) != get_event_log_path(tree_path)) {
+      has_lost_events |= !save_unwritten_events(file.original_path, lines);
     }
   };
   const auto make_requests = [&] {
@@ -158,7 +161,9 @@ void request_stop(const std::string& tree_path, bool& has_lost_events) {
     tree.exchange_frames(make_requests, [&](const Frame& frame) {
       if (const auto* part = get_header<wire::LogContent>(frame)) {
         unwritten_events += as_string_view(frame.payload.get_span());
-        if (part->is_last()) tree.get_connection().send_frame(make_frame(wire::LogReceiptT{}));
+        if (!part->is_last()) return false;
+        save_events();
+        tree.get_connection().send_frame(make_frame(wire::LogReceiptT{}));
       }
       return frame.type == kFrameType<wire::TreeStopped>;
     });
@@ -166,7 +171,6 @@ void request_stop(const std::string& tree_path, bool& has_lost_events) {
     save_events();
     throw;
   }
-  save_events();
 }
 
 }  // namespace
@@ -180,13 +184,16 @@ int execute_start_command(const std::string& tree_path, const StartRequest& requ
   check_event_log_path(log_path);
   spec.options->event_log_path = log_path;
   wait_for_tree(fork_root(entry_points, spec).socket, file_path);
-  sync_event_log(file_path);
+  EventLogSync(file_path).sync_log();
   return 0;
 }
 
 int execute_stop_command(const std::string& tree_path) {
   const std::string file_path = resolve_tree_path(tree_path);
-  const uint64_t incarnation = read_tree_file(file_path).root.incarnation;
+  const TreeFile tree = read_tree_file(file_path);
+  const uint64_t incarnation = tree.root.incarnation;
+  EventLogSync log_sync(file_path);
+  log_sync.set_tree(tree, /*hosts=*/{});
   std::signal(SIGPIPE, SIG_IGN);  // stderr may be a pipe without a reader
   bool has_lost_events = false;
   try {
@@ -206,6 +213,7 @@ int execute_stop_command(const std::string& tree_path) {
     print_diagnostic("banyan: {}\n", error.what());
   }
   if (holds_tree(file_path, incarnation)) std::filesystem::remove(file_path);
+  log_sync.sync_log();
   return has_lost_events ? kLaunchFailureStatus : 0;
 }
 

@@ -162,6 +162,14 @@ TreeFile read_tree_file(const std::string& path) {
   }
 }
 
+bool holds_tree(const std::string& path, uint64_t first_root_incarnation) {
+  try {
+    return read_tree_file(path).root.incarnation == first_root_incarnation;
+  } catch (const UsageError&) {
+    return false;
+  }
+}
+
 std::string resolve_tree_path(const std::string& path) {
   constexpr int kMaxLinkCount = 40;
   std::filesystem::path target = path;

@@ -36,6 +36,10 @@ std::string format_tree_file(const TreeFile& tree);
 // not choose where a file is created or removed.
 std::string resolve_tree_path(const std::string& path);
 
+// Whether `path` is a file of the tree with that first root. While a command waits, a `stop` and a
+// `start` may replace the file.
+bool holds_tree(const std::string& path, uint64_t first_root_incarnation);
+
 // All of these throw UsageError.
 TreeFile parse_tree_file(std::string_view content);
 TreeFile read_tree_file(const std::string& path);

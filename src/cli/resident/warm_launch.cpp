@@ -201,16 +201,29 @@ void detach_standard_streams(JobPlan& job) {
 }
 
 int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree,
-                        const wire::SubmitOptionsT& options, bool returns_once_queued) {
+                        const wire::SubmitOptionsT& options, bool returns_once_queued,
+                        EventLogSync& log_sync) {
   std::set<JobId> pending_jobs;
   bool is_committed = false;
   int exit_status = 0;
   std::set<std::string> reported_reasons;
+  std::set<JobId> unconfirmed_jobs;
+  const auto on_committed = [&] {
+    is_committed = true;
+    for (const JobId job_id : std::exchange(unconfirmed_jobs, {})) {
+      log_sync.add_submission(job_id, options.submission_id);
+    }
+  };
   const auto on_frame = [&](const Frame& frame) {
+    if (const auto result = unpack_header<wire::JobFinishedT>(frame)) log_sync.add_result(*result);
     if (const auto warning = unpack_header<wire::WarningT>(frame)) {
       print_diagnostic("banyan: {}\n", warning->text);
     }
     const auto outcome = find_launch_outcome(frame);
+    // A job's start can be confirmed before the submission of the last member.
+    if (outcome && outcome->exit_status == 0 && unconfirmed_jobs.erase(outcome->job_id) != 0) {
+      log_sync.add_submission(outcome->job_id, options.submission_id);
+    }
     if (!outcome || pending_jobs.erase(outcome->job_id) == 0 || outcome->exit_status == 0) return;
     if (reported_reasons.insert(outcome->reason).second) {
       print_diagnostic("banyan: job {}: {}\n", outcome->job_id, outcome->reason);
@@ -218,7 +231,7 @@ int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree,
     if (exit_status == 0) exit_status = outcome->exit_status;
   };
   Submitter submitter(tree.get_scheduler(), tree.get_connection(), options,
-                      {.on_frame = on_frame, .on_committed = [&] { is_committed = true; }});
+                      {.on_frame = on_frame, .on_committed = on_committed});
   // The root knows of the submission before a reader of the ids can ask for one.
   submitter.request_commit();
   for (size_t offset = 0; offset < plan.jobs.size(); offset += kPrintedIdBatchSize) {
@@ -244,11 +257,14 @@ int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree,
       is_committed = false;
       for (const JobPlan& member : members) {
         pending_jobs.insert(member.spec.job_id);
+        unconfirmed_jobs.insert(member.spec.job_id);
         submitter.send_request(make_frame(member.spec));
       }
       index += members.size();
     }
     while (!is_committed && !pending_jobs.empty()) tree.get_context().run_one();
+    // A signal or a write error ends the command here.
+    if (TerminationDeferral::has_signal() || error_number != 0) log_sync.sync_log();
     std::signal(SIGPIPE, pipe_handler);
     if (error_number == EPIPE) std::raise(SIGPIPE);
     if (error_number != 0) {

@@ -5,6 +5,7 @@
 #include "cli/hosts/host_list.hpp"
 #include "cli/launch/cold_launch.hpp"
 #include "cli/request/run_request.hpp"
+#include "cli/resident/event_log_sync.hpp"
 #include "cli/resident/tree_client.hpp"
 
 namespace banyan::cli {
@@ -27,6 +28,7 @@ RunResult run_warm_launch(LaunchPlan& plan, TreeClient& tree, const wire::Submit
 void detach_standard_streams(JobPlan& job);
 // Prints the id of each job, and returns once all have started or failed to, or are queued.
 int start_detached_jobs(const LaunchPlan& plan, TreeClient& tree,
-                        const wire::SubmitOptionsT& options, bool returns_once_queued);
+                        const wire::SubmitOptionsT& options, bool returns_once_queued,
+                        EventLogSync& log_sync);
 
 }  // namespace banyan::cli

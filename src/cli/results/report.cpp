@@ -81,6 +81,7 @@ wire::JobFinishedT combine_members(const LaunchPlan& plan, const RunResult& resu
     combined.attempt_count = std::max(combined.attempt_count, job.attempt_count);
     if (!plan.is_ensemble) {
       combined.rank_states = job.rank_states;
+      combined.job_id = job.job_id;
       combined.warnings = job.warnings;
     }
     first_rank += map.get_rank_count();
@@ -99,7 +100,8 @@ wire::JobFinishedT combine_members(const LaunchPlan& plan, const RunResult& resu
 }
 
 Json convert_result(const wire::JobFinishedT& job) {
-  Json result{{"exit_status", job.exit_status},
+  Json result{{"job_id", job.job_id == 0 ? Json() : Json(std::to_string(job.job_id))},
+              {"exit_status", job.exit_status},
               {"reason", job.reason},
               {"node_count", job.node_count},
               {"rank_count", job.rank_count},

@@ -1,6 +1,7 @@
 // The part of ClientService that handles links, and the requests that need no submission.
 #include "core/admission/client_service.hpp"
 
+#include <array>
 #include <csignal>
 
 #include "core/admission/client_timing.hpp"
@@ -23,6 +24,16 @@ constexpr size_t kAnswerPartBytes = size_t{1} << 20;
 constexpr uint64_t kMaxUnthrottledAbortCount = 16;
 // Longer than one outage.
 constexpr std::chrono::seconds kLogReceiptTimeout{5};
+constexpr std::chrono::milliseconds kHandoverInterval{500};
+
+// The requests of `stop`, `wait` and `log`, which a client of any release may send.
+bool is_stable_request(const Frame& frame) {
+  constexpr std::array kTypes{kFrameType<wire::ClientHeartbeat>, kFrameType<wire::CommitRequest>,
+                              kFrameType<wire::WatchJob>,        kFrameType<wire::ReleaseResults>,
+                              kFrameType<wire::LogRequest>,      kFrameType<wire::LogReceipt>,
+                              kFrameType<wire::StopRequest>};
+  return std::ranges::count(kTypes, frame.type) != 0;
+}
 
 wire::TreeDescriptionT load_description(const RecordStore& records) {
   const Frame* frame = records.find_record(kDescriptionKey);
@@ -47,6 +58,7 @@ ClientService::ClientService(Transport& transport, Root& root, JobQueue& queue, 
       dismissal_timer_(root.control_tree.mesh.get_scheduler()),
       stop_timer_(root.control_tree.mesh.get_scheduler()) {
   description_.root_host = ports_.root_host;
+  description_.knows_stable_protocol = true;
   ports_.set_event_hosts(description_.hosts);
   queue.attach_resident_tree(root, description_.slot_counts);
   for (const auto& [submission_id, submission] : queue.get_ledger().get_submissions()) {
@@ -138,11 +150,15 @@ void ClientService::add_tree_handlers() {
   });
   requests_.add_handler<wire::StopRequest>([this](LinkId link, const wire::StopRequest&) {
     clients_.at(link).has_requested_stop = true;
+    has_stop_request_ = true;
     stop_tree("banyan stop");
   });
   requests_.add_handler<wire::LogReceipt>([this](LinkId link, const wire::LogReceipt&) {
     uint32_t& pending_count = clients_.at(link).pending_log_receipt_count;
-    if (pending_count != 0) --pending_count;
+    if (pending_count == 0) return;
+    --pending_count;
+    has_log_receipt_ = true;
+    if (stop_timer_.is_pending()) stop_timer_.start({}, [this] { stop_daemons_once_saved(); });
     check_log_receipts();
   });
 }
@@ -154,6 +170,7 @@ void ClientService::greet_client(LinkId link, const wire::ClientHelloT& hello) {
     return;
   }
   clients_.at(link).has_other_version = has_other_version;
+  clients_.at(link).knows_stable_protocol = hello.knows_stable_protocol;
   const View& view = root_.control_tree.mesh.get_view();
   description_.term = view.get_term();
   description_.dead_nodes = view.dead_nodes.to_wire();
@@ -196,7 +213,7 @@ void ClientService::on_frame(LinkId link, const Frame& frame) {
   Client& client = clients_[link];
   if (client.is_dismissed) return;
   if (std::exchange(client.unanswered_heartbeat_count, 0) > 1) erase_absence(client.submission_id);
-  if (client.has_other_version) {
+  if (client.has_other_version && !(client.knows_stable_protocol && is_stable_request(frame))) {
     // Before 0.3.0 only `run` compared versions. The other commands reconnect as long as their
     // ClientHello is answered.
     refusal_timer_.start(client_timing::kSessionTimeout, [] {});
@@ -364,11 +381,24 @@ void ClientService::expect_returning_clients() {
 
 void ClientService::stop_tree_if_idle() {
   if (is_stopping_ && queue_.is_idle() && !return_timer_.is_pending()) {
-    run_after_commit([this] {
-      stop_timer_.start(
-          {}, [this] { send_unwritten_events([this] { root_.shutdown.stop_subtree(); }); });
-    });
+    run_after_commit([this] { stop_timer_.start({}, [this] { stop_daemons_once_saved(); }); });
   }
+}
+
+// This process has the last copy of the unwritten events. If `banyan stop` is killed before it has
+// saved them, the tree remains until the log is writable or another `banyan stop` takes them.
+void ClientService::stop_daemons_once_saved() {
+  const std::string lines = ports_.get_unwritten_events ? ports_.get_unwritten_events() : "";
+  if (lines.empty() || !has_stop_request_ || has_log_receipt_) {
+    root_.shutdown.stop_subtree();
+    return;
+  }
+  for (auto& [link, client] : clients_) {
+    if (!client.has_requested_stop || client.pending_log_receipt_count != 0) continue;
+    ++client.pending_log_receipt_count;
+    send_event_log(link, lines);
+  }
+  stop_timer_.start(kHandoverInterval, [this] { stop_daemons_once_saved(); });
 }
 
 void ClientService::send_unwritten_events(std::function<void()> task) {

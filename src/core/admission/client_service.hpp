@@ -59,6 +59,7 @@ class ClientService : private LinkHandler {
     SubmissionId submission_id = 0;
     std::set<JobId> watched_jobs;
     bool has_other_version = false;
+    bool knows_stable_protocol = false;
     bool has_requested_stop = false;
     uint32_t pending_log_receipt_count = 0;
     uint64_t abort_count = 0;
@@ -103,6 +104,7 @@ class ClientService : private LinkHandler {
   void record_kill(SubmissionId requester, JobId job_id);
   void start_stopping();
   void stop_tree_if_idle();
+  void stop_daemons_once_saved();
   void check_log_receipts();
   void expect_returning_clients();
 
@@ -131,6 +133,8 @@ class ClientService : private LinkHandler {
   std::map<SubmissionId, Session> sessions_;
   std::map<JobId, std::set<LinkId>> watchers_;
   bool is_stopping_ = false;
+  bool has_stop_request_ = false;
+  bool has_log_receipt_ = false;
   Timer heartbeat_timer_;
   Timer dismissal_timer_;
   Timer stop_timer_;

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "core/admission/job_queue.hpp"
+#include "core/admission/result_message.hpp"
 
 namespace banyan {
 namespace {
@@ -120,9 +121,6 @@ void JobQueue::handle_refusal(Job& job, const wire::JobFinishedT& result) {
 
 void JobQueue::end_attempt(Job& job, const wire::JobFinishedT& result) {
   wire::JobEntryT& entry = job.entry;
-  for (const std::string& warning : result.warnings) {
-    log_job_event(entry, "job_warning", {}, warning);
-  }
   wire::JobFinishedT numbered_result = result;
   numbered_result.attempt_count = entry.retry_count + 1;
   if (result.exit_status == 0 || result.reason.starts_with(kTimeLimitReason) ||
@@ -142,10 +140,11 @@ void JobQueue::end_attempt(Job& job, const wire::JobFinishedT& result) {
   add_nodes(entry.attempted_nodes, result.nodes);
   add_nodes(entry.cause_nodes, result.cause_nodes);
   entry.result = std::make_unique<wire::JobFinishedT>(std::move(numbered_result));
-  const std::string text = fmt::format("retry {} of {} follows: {}", ++entry.retry_count,
-                                       entry.spec->max_retry_count, result.reason);
-  log_job_event(entry, "job_retried", IndexSet::from_wire(result.cause_nodes), text);
-  send_warning(job, fmt::format("member {}: {}", entry.member_index, text));
+  const std::string text =
+      fmt::format("retry {} of {} follows: ", ++entry.retry_count, entry.spec->max_retry_count);
+  log_job_event(entry, "job_retried", IndexSet::from_wire(result.cause_nodes),
+                text + describe_attempt(result));
+  send_warning(job, fmt::format("member {}: {}{}", entry.member_index, text, result.reason));
   job.is_pinned = false;
   requeue_job(job);
   wait_for_lease(job);
@@ -190,9 +189,7 @@ void JobQueue::finish_job(Job& job, wire::JobFinishedT result) {
   if (ledger_.find_submission(entry.submission_id)->unfinished_count == 0) {
     node_outcomes_.erase(entry.submission_id);
   }
-  log_job_event(entry, "job_finished", IndexSet::from_wire(result.nodes),
-                fmt::format("status {}{}{}", result.exit_status, result.reason.empty() ? "" : ": ",
-                            result.reason),
+  log_job_event(entry, "job_finished", IndexSet::from_wire(result.nodes), describe_result(result),
                 result.exit_status);
   ports_.send_to_submitter(entry.submission_id, entry.job_id, make_frame(result));
 }

@@ -218,8 +218,8 @@ void RootConnection::fail_search(bool is_tree_gone) {
 }
 
 void RootConnection::send_hello(LinkId link) {
-  transport_.send_frame(link,
-                        make_frame(wire::ClientHelloT{.version = std::string(get_version())}));
+  transport_.send_frame(link, make_frame(wire::ClientHelloT{.version = std::string(get_version()),
+                                                            .knows_stable_protocol = true}));
 }
 
 // The oldest attempt stays, so that a slow handshake can complete. A repeated one replaces others.

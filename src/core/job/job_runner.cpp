@@ -342,11 +342,14 @@ void JobRunner::report_event(Run& run, const Frame& event) {
   run.last_event_sequence = tree_.reporter.send_report(event);
   if (run.reported_events.size() > 1) return;
   run.first_failure_sequence = run.last_event_sequence;
+  set_first_failure_time(run, tree_.mesh.get_scheduler().get_time());
+}
+
+void JobRunner::set_first_failure_time(Run& run, TimePoint time) {
   if (run.first_failure_time) return;
-  const TimePoint now = tree_.mesh.get_scheduler().get_time();
-  run.first_failure_time = now;
+  run.first_failure_time = time;
   if (run.prepared_time && !run.end_signal_number) {
-    run.failure_offset_us = (now - *run.prepared_time).count();
+    run.failure_offset_us = (time - *run.prepared_time).count();
   }
 }
 

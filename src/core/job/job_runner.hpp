@@ -39,6 +39,8 @@ class JobRunner : public RankEvents {
     if (pid > 0) host_->set_session_pid(job_id, rank, interface, pid);
   }
   int find_rank_pid(JobId job_id, Rank rank) { return host_->find_rank_pid(job_id, rank); }
+  // on_rank_aborted follows after a delay.
+  void report_pending_abort(const wire::AbortPendingT& abort);
   // Ends the job whatever its failure policy. The root adds the host to `reason`.
   void abort_job(JobId job_id, int exit_status, std::string reason);
 
@@ -84,6 +86,9 @@ class JobRunner : public RankEvents {
     std::optional<TimePoint> first_failure_time;
     std::optional<uint64_t> failure_offset_us;  // as in FailureAge
     uint64_t first_failure_sequence = 0;
+    // Of this node's AbortPending.
+    TimePoint pending_abort_time;
+    uint64_t pending_abort_sequence = 0;
     uint64_t last_event_sequence = 0;
     uint64_t last_output_sequence = 0;
     uint64_t last_finish_sequence = 0;
@@ -130,6 +135,7 @@ class JobRunner : public RankEvents {
   void schedule_finish_report(Run& run);
   void schedule_finish_relay(Run& run);
   void report_event(Run& run, const Frame& event);
+  static void set_first_failure_time(Run& run, TimePoint time);
   void report_failure_age(Run& run);
   void vote_if_drained(Run& run);
   void report_output(JobId job_id, const Frame& frame);

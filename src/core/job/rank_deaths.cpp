@@ -61,10 +61,24 @@ void JobRunner::on_rank_finalized(JobId job_id, Rank rank, RankInterface interfa
   if (interface == RankInterface::kLibbanyan) job_table_.finalize_local_rank(job_id, rank);
 }
 
+void JobRunner::report_pending_abort(const wire::AbortPendingT& abort) {
+  Run* run = find_run(abort.job_id);
+  if (run == nullptr) return;
+  run->pending_abort_time = tree_.mesh.get_scheduler().get_time();
+  run->pending_abort_sequence = tree_.reporter.send_report(make_frame(abort));
+}
+
 void JobRunner::on_rank_aborted(JobId job_id, Rank rank, int exit_code,
                                 const std::string& message) {
   Run* run = find_run(job_id);
   if (run == nullptr) return;
+  // The other nodes have not learned of the abort, so only its time orders it with their exits. An
+  // exit that has provoked it is noticed within this time.
+  constexpr std::chrono::milliseconds kProvocationDelay{50};
+  if (tree_.reporter.get_acknowledged_sequence(Lane::kEvents) < run->pending_abort_sequence) {
+    set_first_failure_time(*run, std::min<TimePoint>(run->pending_abort_time + kProvocationDelay,
+                                                     tree_.mesh.get_scheduler().get_time()));
+  }
   add_failure(*run, {.job_id = job_id,
                      .rank = rank,
                      .exit_status = get_failure_status(exit_code),

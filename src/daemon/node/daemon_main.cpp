@@ -24,6 +24,7 @@
 #include "os/process/scheduler_signals.hpp"
 #include "os/scheduling/scheduling.hpp"
 #include "os/watchdog/watchdog.hpp"
+#include "wire/resident_generated.h"
 
 namespace banyan {
 namespace {
@@ -101,11 +102,23 @@ class Daemon {
       process_.run_event_loop();
     } catch (const std::exception& error) {
       if (!node_) throw;
-      abort_jobs(os::describe_exception(error));
+      const std::string cause = os::describe_exception(error);
+      abort_jobs(cause);
       process_.scheduler.schedule_task(kAbortDeliveryTimeout, &exit_with_failure);
       // The handlers that are already queued would use up the heap's reserve before the write.
       process_.mesh->flush_parent_link();
+      log_fatal_error(cause);
       deliver_aborts();
+    }
+  }
+
+  // The report may not reach the root. Without memory, the event may fail too.
+  void log_fatal_error(const std::string& cause) {
+    try {
+      log_event(process_.scheduler, "fenced_out",
+                IndexSet::from_indexes({process_.mesh->get_self()}), "the daemon exits: {}", cause);
+    } catch (const std::bad_alloc&) {
+      return;
     }
   }
 
@@ -136,8 +149,13 @@ class Daemon {
     });
   }
 
+  void shorten_first_lease() {
+    if (lease_.shorten_first_lease(process_.scheduler.get_time())) process_.monitor.end_startup();
+  }
+
   void start_stopping() {
     process_.stop_failure_detection();
+    if (root_host_) root_host_->kill_other_roots(process_.mesh->get_view().get_term());
     if (root_directory_) root_directory_->report_tree_stopping();
   }
 
@@ -206,9 +224,9 @@ class Daemon {
         input_front_end_.emplace(process_.context, node_->job_runner.get_stdio_relay()));
     node_->job_runner.set_rank_host(*rank_host_);
     node_->job_runner.set_capacity_check(&find_descriptor_shortage);
-    node_->job_runner.set_start_handler([this] {
-      if (lease_.shorten_first_lease(process_.scheduler.get_time())) process_.monitor.end_startup();
-    });
+    node_->job_runner.set_start_handler([this] { shorten_first_lease(); });
+    node_->control_tree.announcer.get_dispatcher().add_handler<wire::TreeStarted>(
+        [this](const wire::TreeStarted&) { shorten_first_lease(); });
     process_.scheduler.schedule_task({}, [this] { watchdog_.arm(); });
   }
 

@@ -1,10 +1,12 @@
 #include "daemon/node/root_host.hpp"
 
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
 
+#include "core/topology/view.hpp"
 #include "daemon/entry_points.hpp"
 #include "os/io/io.hpp"
 #include "os/io/system_error.hpp"
@@ -36,7 +38,9 @@ RootHost::RootHost(const wire::TicketT& ticket, const EventLogDirectory& log_dir
 
 void RootHost::start_root(const NodeTable& table, const wire::CandidacyT& candidacy) {
   const std::scoped_lock lock(mutex_);
-  roots_.remove_if([](os::Process& root) { return root.poll_exit().has_value(); });
+  for (auto entry = roots_.begin(); entry != roots_.end();) {
+    entry = entry->second.poll_exit() ? roots_.erase(entry) : std::next(entry);
+  }
   ticket_.candidacy = std::make_unique<wire::CandidacyT>(candidacy);
   const EventLogDirectory::SharedDescriptor directory = log_directory_.get_descriptor();
   if (directory) ticket_.log_directory_descriptor = STDERR_FILENO + 1;
@@ -46,20 +50,29 @@ void RootHost::start_root(const NodeTable& table, const wire::CandidacyT& candid
     std::vector<os::DescriptorMapping> descriptors{{input.get(), STDIN_FILENO}};
     if (directory) descriptors.push_back({directory->get(), ticket_.log_directory_descriptor});
     // The file at daemon_path may have been replaced since the tree started.
-    roots_.push_back(os::spawn_process(
-        {.executable = "/proc/self/exe",
-         .arguments = {ticket_.options->daemon_path, std::string(kSuccessorSubcommand)},
-         .environment = os::get_environment(),
-         .descriptors = std::move(descriptors),
-         .parent_death_signal = SIGKILL}));
+    roots_.emplace(get_epoch_term(candidacy.view->epoch),
+                   os::spawn_process({.executable = "/proc/self/exe",
+                                      .arguments = {ticket_.options->daemon_path,
+                                                    std::string(kSuccessorSubcommand)},
+                                      .environment = os::get_environment(),
+                                      .descriptors = std::move(descriptors),
+                                      .parent_death_signal = SIGKILL}));
   } catch (const std::system_error&) {
     return;
   }
 }
 
+void RootHost::kill_other_roots(uint64_t current_term) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [term, root] : roots_) {
+    if (term != current_term)
+      ::syscall(SYS_pidfd_send_signal, root.get_pidfd(), SIGKILL, nullptr, 0);
+  }
+}
+
 void RootHost::wait_for_roots(const std::function<void()>& on_poll) {
   const std::scoped_lock lock(mutex_);
-  for (const os::Process& root : roots_) {
+  for (const auto& [term, root] : roots_) {
     std::chrono::milliseconds suspended_time{};
     while (suspended_time < kSuspendedRootTimeout &&
            !os::wait_until_readable(root.get_pidfd(), kPollInterval)) {

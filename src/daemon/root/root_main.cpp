@@ -5,17 +5,18 @@
 #include <asio/ip/host_name.hpp>
 #include <asio/post.hpp>
 #include <csignal>
+#include <filesystem>
 
 #include "core/admission/client_service.hpp"
 #include "core/base/event_log.hpp"
 #include "core/base/version.hpp"
 #include "daemon/descriptor_watch.hpp"
 #include "daemon/entry_points.hpp"
+#include "daemon/root/launcher_link.hpp"
 #include "daemon/root/slurm_job_monitor.hpp"
 #include "daemon/root/status_server.hpp"
 #include "daemon/sigterm_watch.hpp"
 #include "daemon/tree_process.hpp"
-#include "net/local/frame_stream.hpp"
 #include "net/local/local_link_transport.hpp"
 #include "net/tcp/network.hpp"
 #include "os/io/io.hpp"
@@ -30,12 +31,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Above this many bytes queued for the launcher, the ranks' output is paused.
-constexpr size_t kMaxQueuedOutputBytes = size_t{1} << 20;
 constexpr Duration kStatusServerDelay = 10ms;
-constexpr std::chrono::seconds kFinishedRootTimeout{8};
-// A cold launch whose events are unwritten for this long after its last result reports a failure.
-constexpr Duration kColdLogTimeout = 5s;
 // A blocked write of the event log delays the answer to `banyan stop` for at most this long.
 constexpr Duration kStopLogTimeout = 5s;
 
@@ -58,11 +54,8 @@ class RootProcess {
   RootProcess(os::FileDescriptor launcher_socket, const wire::TreeSpecT& tree,
               spawn::ForkSockets node_sockets)
       : process_(*tree.options, TreeProcess::Role::kRoot),
-        launcher_(std::in_place, process_.context, std::move(launcher_socket),
-                  net::FrameStream::Callbacks{
-                      .on_frame = [this](const Frame& frame) { requests_.dispatch_frame(frame); },
-                      .on_closed = [this] { stop_tree(); },
-                      .on_drained = [this] { handle_launcher_drained(); }}) {
+        launcher_(std::in_place, process_.context, process_.scheduler, std::move(launcher_socket),
+                  make_launcher_callbacks()) {
     // The first spawns do not wait for it.
     process_.scheduler.schedule_task(tree.options->is_resident ? Duration() : kStatusServerDelay,
                                      [this] { start_status_server(); });
@@ -116,7 +109,6 @@ class RootProcess {
   }
 
   [[noreturn]] void run_until_exit() {
-    schedule_heartbeat();
     try {
       process_.run_event_loop();
     } catch (const std::exception& error) {
@@ -192,24 +184,23 @@ class RootProcess {
                            [this] { return root_ ? &root_->ranks : nullptr; });
   }
 
-  void schedule_heartbeat() {
-    process_.scheduler.schedule_task(1s, [this] {
-      if (!launcher_) return;
-      renew_kill_timeout();
-      if (launcher_->get_queued_bytes() == 0) {
-        launcher_->send_frame(make_frame(wire::RootHeartbeatT{}));
-      }
-      if (process_.bootstrap && !root_ && !launch_failure_) {
-        launcher_->send_frame(
-            make_frame(wire::LaunchStatusT{.text = process_.bootstrap->describe_progress()}));
-      }
-      schedule_heartbeat();
-    });
+  LauncherLink::Callbacks make_launcher_callbacks() {
+    return {.on_frame = [this](const Frame& frame) { requests_.dispatch_frame(frame); },
+            .on_finished = [this] { stop_tree(); },
+            .on_backpressure = [this](bool is_full) { root_->jobs.set_output_paused(is_full); },
+            .describe_progress = [this] { return describe_launch_progress(); },
+            .flush_event_log = std::bind_front(&RootProcess::flush_event_log, this)};
+  }
+
+  std::optional<std::string> describe_launch_progress() const {
+    if (!process_.bootstrap || root_ || launch_failure_) return std::nullopt;
+    return process_.bootstrap->describe_progress();
   }
 
   void start_tree(const wire::TreeSpecT& spec, spawn::ForkSockets node_sockets) {
     is_resident_ = spec.options->is_resident;
     tree_options_ = *spec.options;
+    process_.event_log.set_writes_held(is_resident_);
     has_event_log_ = !spec.options->event_log_path.empty();
     job_count_ = spec.job_count;
     spawn_method_ = spec.options->spawn_method;
@@ -312,6 +303,7 @@ class RootProcess {
       start_resident_tree(*table);
       return;
     }
+    launcher_->expect_results(job_count_);
     launcher_->send_frame(make_frame(wire::PhaseEndedT{.phase = wire::Phase::TreeCommitted}));
     queue_.start_cold_tree(*root_,
                            std::bind_front(&Bootstrap::translate_map, &*process_.bootstrap));
@@ -335,7 +327,20 @@ class RootProcess {
                                      encode_frame(table.get_frame())));
     // A node that answers has joined the tree and holds the description.
     root_->status.collect_status([this](const wire::TreeStatusT& status) {
-      if (status.suspect_nodes.empty()) process_.monitor.end_startup();
+      if (status.suspect_nodes.empty()) {
+        end_first_leases();
+      } else {
+        launcher_->send_frame(make_frame(wire::TreeStartedT{}));
+      }
+    });
+  }
+
+  // `banyan stop` waits for a silent daemon only for as long as a regular lease lasts.
+  void end_first_leases() {
+    process_.monitor.end_startup();
+    root_->control_tree.announcer.announce_frame(
+        process_.mesh->get_all_nodes(), make_frame(wire::TreeStartedT{}), Durability::kTransient);
+    root_->status.collect_status([this](const wire::TreeStatusT&) {
       launcher_->send_frame(make_frame(wire::TreeStartedT{}));
     });
   }
@@ -377,6 +382,7 @@ class RootProcess {
   }
 
   void detach_launcher() {
+    process_.event_log.set_writes_held(false);
     lock_tree_file();
     process_.event_log.flush_events();
     // A caller that reads the stderr of `banyan start` waits until every copy is closed.
@@ -424,50 +430,20 @@ class RootProcess {
       clients_->route_job_frame(submission_id, job_id, frame);
       return;
     }
-    // The launcher may exit as soon as it has the last result.
     if (has_event_log_ && frame.type == kFrameType<wire::JobFinished> && queue_.is_idle()) {
-      send_after_log_flush(frame);
+      launcher_->send_after_log_flush(frame);
     } else {
-      send_to_launcher(frame);
+      launcher_->send_frame(frame);
     }
-  }
-
-  void send_after_log_flush(const Frame& frame) {
-    const auto send_result = [this, frame, is_sent = std::make_shared<bool>()](bool is_written) {
-      if (std::exchange(*is_sent, true)) return;
-      if (!is_written) launcher_->send_frame(make_frame(wire::EventLogFailedT{}));
-      send_to_launcher(frame);
-    };
-    flush_event_log(send_result);
-    process_.scheduler.schedule_task(kColdLogTimeout,
-                                     [send_result] { send_result(/*is_written=*/false); });
-  }
-
-  void send_to_launcher(const Frame& frame) {
-    launcher_->send_frame(frame);
-    if (!root_) return;
-    if (frame.type == kFrameType<wire::JobFinished>) ++finished_job_count_;
-    renew_kill_timeout();
-    if (launcher_->get_queued_bytes() > kMaxQueuedOutputBytes) root_->jobs.set_output_paused(true);
-  }
-
-  bool has_finished_all_jobs() const {
-    return job_count_ != 0 && finished_job_count_ == job_count_;
-  }
-
-  // The launcher, which kills a frozen root, may exit as soon as it has the last result.
-  void renew_kill_timeout() const {
-    if (has_finished_all_jobs()) os::set_kill_timeout(kFinishedRootTimeout);
-  }
-
-  void handle_launcher_drained() {
-    if (!root_) return;
-    root_->jobs.set_output_paused(false);
-    if (has_finished_all_jobs()) stop_tree();
   }
 
   void stop_tree() {
     if (clients_) {
+      // A tree file at the path is that of a concurrent `banyan start`, and so is the log.
+      std::error_code error;
+      const auto size =
+          std::filesystem::file_size(get_tree_file_path(tree_options_.event_log_path), error);
+      if (error || size == 0) process_.event_log.set_writes_held(false);
       clients_->stop_tree("banyan start has exited without a tree file");
       return;
     }
@@ -482,12 +458,11 @@ class RootProcess {
   TreeProcess process_;
   DescriptorWatch descriptor_watch_{
       process_.scheduler, std::bind_front(&RootProcess::handle_descriptor_shortage, this)};
-  std::optional<net::FrameStream> launcher_;
+  std::optional<LauncherLink> launcher_;
   Dispatcher<> requests_;
   std::optional<std::string> launch_failure_;
   JobQueue queue_{process_.scheduler, make_queue_ports()};
   uint32_t job_count_ = 0;
-  uint32_t finished_job_count_ = 0;  // after the commit
   wire::SpawnMethod spawn_method_{};
   bool is_resident_ = false;
   bool has_event_log_ = false;

@@ -8,8 +8,6 @@ namespace banyan::os {
 namespace {
 
 constexpr int kOpenFlags = O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK;
-// Only the end of a larger file is read.
-constexpr off_t kMaxReadBytes = off_t{64} << 20;
 
 // -1 unless the descriptor is a regular file's.
 off_t get_regular_file_size(const FileDescriptor& file) {
@@ -46,11 +44,14 @@ size_t append_to_log_file(const std::string& path, std::string_view lines, bool 
   return ::close(file.release()) == 0 ? complete_size : 0;
 }
 
-void sync_log_file(const std::string& path) {
+int sync_log_file(const std::string& path) {
   for (const std::string& file_path :
        {path, get_previous_log_path(path), path.substr(0, path.rfind('/') + 1) + '.'}) {
-    if (const FileDescriptor file = open_log_file(file_path)) ::fsync(file.get());
+    const FileDescriptor file = open_log_file(file_path);
+    // EINVAL: the file system has no such operation, as some have none for a directory.
+    if (file && ::fsync(file.get()) != 0 && errno != EINVAL) return errno;
   }
+  return 0;
 }
 
 void end_partial_log_line(const std::string& path) {
@@ -94,11 +95,11 @@ void rotate_log_file(const std::string& path, int descriptor) {
   if (is_renamed && !has_sources) append_to_log_file(path, {}, /*may_create=*/true);
 }
 
-std::string read_single_log_file(const std::string& path) {
+std::string read_single_log_file(const std::string& path, size_t max_size_bytes) {
   const FileDescriptor file = open_log_file(path);
   const off_t size = get_regular_file_size(file);
   if (size <= 0) return {};
-  std::string content(std::min(size, kMaxReadBytes), '\0');
+  std::string content(std::min<size_t>(size, max_size_bytes), '\0');
   const ssize_t read_size = ::pread(file.get(), content.data(), content.size(),
                                     size - static_cast<off_t>(content.size()));
   content.resize(std::max<ssize_t>(read_size, 0));

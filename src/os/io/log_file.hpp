@@ -15,8 +15,8 @@ FileDescriptor open_log_file(const std::string& path);
 // Returns the size of the lines that were written; a full disk leaves no part of the next one.
 // Follows no symbolic link. A new file has mode 0600.
 size_t append_to_log_file(const std::string& path, std::string_view lines, bool may_create);
-// Writes both files and their directory to the storage device. Ignores errors.
-void sync_log_file(const std::string& path);
+// Writes both files and their directory to the storage device. Returns 0 or an errno value.
+int sync_log_file(const std::string& path);
 // Appends a newline if a process was killed within its write of the last line.
 void end_partial_log_line(const std::string& path);
 // Whether `path` names the file of `descriptor`.
@@ -25,8 +25,8 @@ bool is_log_file(const std::string& path, int descriptor);
 // creates an empty one. If it can create a hard link or a directory, a caller that is paused at any
 // point changes neither file once another process has done that.
 void rotate_log_file(const std::string& path, int descriptor);
-// One file. If it cannot be read, it counts as empty.
-std::string read_single_log_file(const std::string& path);
+// The last max_size_bytes of one file. If it cannot be read, it counts as empty.
+std::string read_single_log_file(const std::string& path, size_t max_size_bytes = size_t{64} << 20);
 // Whether `path` exists and other users can write it.
 bool is_untrusted_log_file(const std::string& path);
 // Both files, the older first.

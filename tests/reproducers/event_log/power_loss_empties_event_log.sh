@@ -5,7 +5,7 @@ source "$(dirname "$0")/../support/disk.sh"
 "$BANYAN" start --tree disk/a.tree --local-nodes 3 --ppn 2 || exit 2
 job_ids=$("$BANYAN" run --tree disk/a.tree --detach --output none --members 6 -n 6 true) || exit 2
 xargs "$BANYAN" wait --tree disk/a.tree <<<"$job_ids" || exit 2
-# On a busy disk the sync outlasts the 0.5 s for which the command waits.
+# On a busy disk the sync outlasts the 4 s for which the command waits.
 has_sync_ended() { ! grep -qsx banyan-sync /proc/[0-9]*/comm; }
 wait_until has_sync_ended
 [ -z "$CONTROL" ] || sync --file-system disk

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The tree's directory is replaced by its copy, which is later renamed. A result that a successor root has confirmed must be in the log
 # beside the tree file before `stop`. CONTROL=1 omits the replacement.
 source "$(dirname "$0")/../support/common.sh"

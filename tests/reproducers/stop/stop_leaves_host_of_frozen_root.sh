@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # R2: if a successor root is frozen, `stop` returns 0 about 2 s before that root and the daemon that hosts it exit.
 # With CONTROL=1 the successor is not frozen.
 . "$(dirname "$0")/../support/common.sh"

@@ -35,7 +35,7 @@ def test_warning_outlives_the_root_and_the_tree(tree):
     result = tree.run_command("wait", "--report", "report", job_id).assert_success()
     (warning,) = json.loads(Path(tree.directory, "report").read_text())["warnings"]
     assert warning in result.stderr
-    assert warning in read_events(tree, "job_warning")[0]["message"]
+    assert warning in read_events(tree, "job_finished")[0]["message"]
 
 
 def test_resume_refuses_a_dead_node_and_resumes_the_others(banyan, tree):

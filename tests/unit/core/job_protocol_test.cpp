@@ -304,6 +304,17 @@ TEST_P(JobProtocolTest, DelayedNodeErrorReplacesALaterFailure) {
   EXPECT_EQ(wait_for_result(2s).reason, "host2 (node 2): out of descriptors");
 }
 
+TEST_P(JobProtocolTest, AbortPrecedesAnExitOnANodeThatHasNotLearnedOfIt) {
+  launch_job();
+  pause_parent(2, 1s);
+  nodes[2].runner.report_pending_abort({.job_id = kJobId, .rank = 2, .exit_code = 7});
+  cluster.get_scheduler().run_for(150ms);
+  nodes[8].exit_rank({.exit_code = 3});
+  cluster.get_scheduler().run_for(100ms);
+  nodes[2].runner.on_rank_aborted(kJobId, 2, 7, "");
+  EXPECT_EQ(wait_for_result(2s).exit_status, 7);
+}
+
 TEST_P(JobProtocolTest, SaysWhatEndedAJobThatHadOutlivedADeath) {
   launch_job();
   initialize_ranks(RankInterface::kLibbanyan);

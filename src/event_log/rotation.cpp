@@ -1,4 +1,4 @@
-#include "daemon/event_log_rotation.hpp"
+#include "event_log/rotation.hpp"
 
 #include <sys/resource.h>
 
@@ -8,38 +8,32 @@
 #include <sstream>
 #include <vector>
 
+#include "event_log/event_line.hpp"
 #include "os/io/log_file.hpp"
 
 namespace banyan {
 namespace {
 
 constexpr size_t kRotationSizeBytes = size_t{4} << 20;
+// A process with a tiny limit on file size must not discard the lines that others have appended.
+constexpr size_t kMinRotationSizeBytes = size_t{256} << 10;
 // Holds the submissions of a full queue, with messages of kMaxEventMessageSize.
 constexpr size_t kMaxRetainedBytes = size_t{48} << 20;
 
 struct JobEvent {
   std::string line;
-  std::string job_id;
-  std::string submission_id;
+  JobId job_id = 0;
+  uint64_t submission_id = 0;
   bool is_result = false;
 };
-
-// Empty if the field is not a string. Inside a message the quotes would be escaped.
-std::string find_field(const std::string& line, const std::string& name) {
-  const std::string prefix = '"' + name + "\":\"";
-  const size_t offset = line.find(prefix);
-  if (offset == std::string::npos) return {};
-  const size_t start = offset + prefix.size();
-  return line.substr(start, line.find('"', start) - start);
-}
 
 std::vector<JobEvent> read_job_events(const std::string& path) {
   std::vector<JobEvent> events;
   std::istringstream stream(os::read_single_log_file(path));
   for (std::string line; std::getline(stream, line);) {
-    JobEvent event{line, find_field(line, "job_id"), find_field(line, "submission_id"),
-                   find_field(line, "type") == "job_finished"};
-    if (!event.job_id.empty()) events.push_back(std::move(event));
+    const auto event = parse_event_line(line);
+    if (!event || event->job_id == 0) continue;
+    events.push_back({line, event->job_id, event->submission_id, event->type == kResultEventType});
   }
   return events;
 }
@@ -48,11 +42,11 @@ std::vector<JobEvent> read_job_events(const std::string& path) {
 // already appended to `path`.
 std::string select_retained_lines(const std::string& path, size_t free_bytes) {
   std::vector<JobEvent> events = read_job_events(os::get_previous_log_path(path));
-  std::set<std::string> finished_jobs;
+  std::set<JobId> finished_jobs;
   for (const JobEvent& event : events) {
     if (event.is_result) finished_jobs.insert(event.job_id);
   }
-  std::set<std::string> active_submissions;
+  std::set<uint64_t> active_submissions;
   for (const JobEvent& event : events) {
     if (!finished_jobs.contains(event.job_id)) active_submissions.insert(event.submission_id);
   }
@@ -61,7 +55,7 @@ std::string select_retained_lines(const std::string& path, size_t free_bytes) {
     active_submissions.insert(event.submission_id);
     current_lines.insert(std::move(event.line));
   }
-  active_submissions.erase("");
+  active_submissions.erase(0);
 
   // Unfinished jobs come first, and the newest of them: each line starts with its time, and the
   // jobs of dead trees never finish.
@@ -93,7 +87,9 @@ void rotate_event_log_if_full(const std::string& path) {
   ::getrlimit(RLIMIT_FSIZE, &limit);
   std::error_code error;
   const uint64_t size = std::filesystem::file_size(path, error);
-  if (error || size <= std::min<uint64_t>(kRotationSizeBytes, limit.rlim_cur / 2)) return;
+  if (error ||
+      size <= std::clamp<uint64_t>(limit.rlim_cur / 2, kMinRotationSizeBytes, kRotationSizeBytes))
+    return;
   const uint64_t free_bytes = limit.rlim_cur - std::min(size, limit.rlim_cur);
   // A root that was lost between the renames of a rotation has already appended the lines.
   const std::string lines = os::is_log_file(os::get_previous_log_path(path), measured_file.get())

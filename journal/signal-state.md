@@ -15,6 +15,12 @@ applied to an ending one. A 7 s alarm after `SIGTERM` ended the daemons, also fo
 
 `test_sigterm_still_ends_a_node_of_a_slurm_job` asserted the alarm. Its replacement asserts that the nodes survive, and that the root's `SIGTERM` ends the job with its grace period.
 
+## Signals that reach only the task
+
+Slurm's `proctrack_p_signal` for cgroups signals only tasks unless `SignalChildrenProcesses` is set, so no rank got `--signal` there; the tests use `linuxproc`, which signals all
+descendants. Forwarding always would duplicate signals, and `scontrol show config` on every node would load `slurmctld`. The task keeps one idle child instead, and forwards if that
+does not get the first signal within 1 s. This is tested by signalling the task, not with a real cgroup.
+
 ## Slurm's suspension
 
 All leases had expired on resumption. A node cannot know whether the others were suspended too, so it assumes neither: its watchdog stops the ranks at the

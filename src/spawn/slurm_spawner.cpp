@@ -1,7 +1,6 @@
 #include "spawn/slurm_spawner.hpp"
 
 #include <fmt/format.h>
-#include <sys/wait.h>
 
 #include <charconv>
 
@@ -297,9 +296,8 @@ int run_slurm_task() {
     });
   }
   context.run();
-  while (TEMP_FAILURE_RETRY(::wait(nullptr)) > 0) {
-    // The watchdogs are reparented to this process.
-  }
+  // The watchdogs are reparented to this process.
+  os::forward_signals_until_children_exit();
   return exit_status;
 }
 

@@ -9,6 +9,11 @@ namespace banyan::os {
 // Ignores every signal that would end the process, except SIGKILL and those of hardware faults.
 void ignore_scheduler_signals();
 
+// For a Slurm task, which must have one thread. With proctrack/linuxproc Slurm signals all of a
+// task's descendants, but with proctrack/cgroup by default only the task. Unless an idle child gets
+// the first signal too, this passes each one on to all descendants. Reaps the children.
+void forward_signals_until_children_exit();
+
 bool is_in_slurm_job();
 
 // Does nothing outside a Slurm job. Otherwise this process and its forks ignore these signals, and

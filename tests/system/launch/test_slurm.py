@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 import time
 
@@ -195,6 +196,19 @@ def test_root_outside_the_allocation_starts_no_job_after_scancel(banyan, slurm, 
     wait_until(lambda: "tree_stopped" in (tmp_path / "tree.log").read_text(), "the tree stops")
     assert "Slurm has ended the allocation" in (tmp_path / "tree.log").read_text()
     assert (tmp_path / "output").read_text() == "previous\n"
+
+
+def test_signal_to_only_the_task_reaches_its_ranks(banyan, slurm, tmp_path):
+    """That is how proctrack/cgroup signals a step."""
+    script = "trap 'echo checkpoint' USR1; echo ready; until [ -e go ]; do sleep 0.1 & wait; done"
+    job = banyan.start_job("sh", "-c", script, prefix=[*slurm.prefix, *SALLOC], cwd=tmp_path)
+    job.wait_for_output("ready", 6)
+    task = job.find_daemon(0).parent().parent()
+    for count in (2, 4):
+        task.send_signal(signal.SIGUSR1)
+        job.wait_for_output("checkpoint", count)
+    (tmp_path / "go").touch()
+    assert job.wait_for_exit().assert_success().stdout.count("checkpoint") == 4
 
 
 def test_ranks_handle_the_signals_of_scancel(banyan, slurm, tmp_path):

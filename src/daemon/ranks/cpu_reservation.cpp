@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "os/io/abstract_name.hpp"
+#include "os/io/installed_files.hpp"
 #include "os/io/io.hpp"
 #include "os/process/environment.hpp"
 #include "os/process/process.hpp"
@@ -17,8 +18,7 @@ namespace {
 constexpr const char* kHelperName = "banyan-hwloc";
 
 std::vector<HardwareThread> read_topology() {
-  const std::string path =
-      std::filesystem::read_symlink("/proc/self/exe").replace_filename(kHelperName);
+  const std::string path = os::get_helper_directory() / kHelperName;
   os::Pipe pipe = os::create_pipe();
   os::Process helper = os::spawn_process({.executable = path,
                                           .arguments = {path},

@@ -5,6 +5,7 @@
 #include <charconv>
 #include <filesystem>
 
+#include "os/io/installed_files.hpp"
 #include "os/io/io.hpp"
 
 namespace banyan::pmi {
@@ -24,10 +25,8 @@ bool has_mpich_with_long_lines(pid_t pid) {
 
 std::optional<std::string> find_pmi_library() {
   std::error_code error;
-  const auto prefix =
-      std::filesystem::read_symlink("/proc/self/exe", error).parent_path().parent_path();
-  std::string path = prefix / "lib/banyan/libpmi.so.0";
-  if (error || !std::filesystem::exists(path, error)) return std::nullopt;
+  std::string path = os::get_helper_directory().parent_path() / "lib/banyan/libpmi.so.0";
+  if (!std::filesystem::exists(path, error)) return std::nullopt;
   return path;
 }
 

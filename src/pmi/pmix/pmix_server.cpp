@@ -10,6 +10,7 @@
 #include <csignal>
 #include <filesystem>
 
+#include "os/io/installed_files.hpp"
 #include "os/io/io.hpp"
 #include "os/io/system_error.hpp"
 #include "os/process/environment.hpp"
@@ -221,8 +222,7 @@ void PmixServer::create_job_files() {
 }
 
 void PmixServer::spawn_helper() {
-  const std::string executable =
-      std::filesystem::read_symlink("/proc/self/exe").replace_filename(kHelperName);
+  const std::string executable = os::get_helper_directory() / kHelperName;
   auto [daemon_socket, helper_socket] = os::create_socket_pair();
   // Read only after the helper has exited. What does not fit is dropped.
   auto [stderr_reader, stderr_writer] = os::create_socket_pair(SOCK_STREAM | SOCK_NONBLOCK);

@@ -80,6 +80,25 @@ void check_separate_output_files(std::span<const JobPlan> members) {
   }
 }
 
+void keep_files_of_absent_member(JobPlan& job, const JobPlan& absent_member) {
+  check_separate_output_files(std::array{job, absent_member});
+  for (const std::string& path : {job.stdout_path, job.stderr_path}) {
+    if (!path.empty() && (path == absent_member.stdout_path || path == absent_member.stderr_path)) {
+      job.spec.appended_paths.push_back(escape_placeholders(path));
+    }
+  }
+}
+
+void keep_launcher_inodes(JobPlan& job, std::vector<std::string> result_paths) {
+  result_paths.insert(result_paths.end(),
+                      {job.stdout_path, job.stderr_path, "/proc/self/fd/1", "/proc/self/fd/2"});
+  for (const std::string& pattern : std::set{job.spec.stdout_path, job.spec.stderr_path}) {
+    job.spec.keeps_output_inodes |= std::ranges::any_of(result_paths, [&](const std::string& path) {
+      return matches_output_pattern(pattern, path);
+    });
+  }
+}
+
 bool has_common_destination(const JobPlan& job) {
   if (!job.spec.stdout_path.empty() || !job.spec.stderr_path.empty()) return false;
   if (job.stdout_path == job.stderr_path && !job.stdout_path.empty()) return true;
@@ -129,6 +148,7 @@ struct OutputFiles::File {
   std::function<void(std::string_view)> write_to_fifo;
   ErrorHandler on_error;
   std::optional<std::string> failure;
+  bool keeps_content = false;
 };
 
 void OutputFiles::add_job(const JobPlan& job, const LineOptions& options,
@@ -139,13 +159,16 @@ void OutputFiles::add_job(const JobPlan& job, const LineOptions& options,
     std::shared_ptr<File>& file = files_by_path_[path];
     if (!file) file = std::make_shared<File>(path, options, time_limit);
     file->job_ids.insert(job.spec.job_id);
+    file->keeps_content |=
+        std::ranges::count(job.spec.appended_paths, escape_placeholders(path)) != 0;
     files_[{job.spec.job_id, stream}] = file;
   }
 }
 
 void OutputFiles::truncate_files() const {
   for (const auto& [path, file] : files_by_path_) {
-    if (!file->descriptor || truncate_result_file(file->descriptor.get())) continue;
+    if (!file->descriptor || file->keeps_content) continue;
+    if (truncate_result_file(file->descriptor.get())) continue;
     throw std::system_error(errno, std::generic_category(), "cannot truncate " + path);
   }
 }

@@ -18,6 +18,14 @@ bool matches_output_pattern(const std::string& pattern, const std::string& path)
 // Throws UsageError if two members name the same file on their nodes, which each would truncate.
 void check_separate_output_files(std::span<const JobPlan> members);
 
+// For a command that runs only some members. A file that `job` has in common with absent_member is
+// appended to. Throws UsageError if it is a rank's file.
+void keep_files_of_absent_member(JobPlan& job, const JobPlan& absent_member);
+
+// Sets JobSpec.keeps_output_inodes if a rank's file is one of the launcher's streams, output files
+// or result_paths.
+void keep_launcher_inodes(JobPlan& job, std::vector<std::string> result_paths);
+
 // Whether the launcher writes the job's stdout and stderr to the same file, pipe or terminal.
 bool has_common_destination(const JobPlan& job);
 

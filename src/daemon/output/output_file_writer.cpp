@@ -15,18 +15,19 @@ int write_text(const os::FileDescriptor& descriptor, std::string_view text, bool
 }
 
 // Every close writes back, so after is_last the final one, on the event loop, does not wait.
-int append_text(const OutputFile& file, std::string_view text, bool is_last) {
-  if (file.is_shared) {
-    if (!acquire_append_lock(file.descriptor.get(), file.has_stale_lock)) return ENOLCK;
-    const int error_number = write_text(file.descriptor, text, /*needs_flush=*/true);
-    release_append_lock(file.descriptor.get());
-    return error_number;
-  }
-  if (file.descriptor) return write_text(file.descriptor, text, is_last);
-  if (const auto cached = file.cached_descriptor.lock()) return write_text(*cached, text, is_last);
-  if (text.empty()) return 0;
-  const os::FileDescriptor reopened = file.reopen_file();
-  return reopened ? write_text(reopened, text, /*needs_flush=*/true) : errno;
+int append_text(const OutputFile& file, std::string_view text, bool is_last,
+                const std::atomic<bool>& is_discarded) {
+  if (is_discarded || (file.is_closed() && text.empty())) return 0;
+  const auto descriptor = file.acquire_descriptor();
+  if (!*descriptor) return errno;
+  const InodeLock lock(file.inode_id);
+  // Both calls may have blocked beyond the end of the run.
+  if (is_discarded) return 0;
+  if (!file.is_shared) return write_text(*descriptor, text, is_last || file.is_closed());
+  if (!acquire_append_lock(descriptor->get(), file.has_stale_lock)) return ENOLCK;
+  const int error_number = write_text(*descriptor, text, /*needs_flush=*/true);
+  release_append_lock(descriptor->get());
+  return error_number;
 }
 
 }  // namespace
@@ -90,9 +91,7 @@ void OutputFileWriter::submit_batch() {
         batch = std::make_shared<Batch>(std::exchange(next_batch_, {}))](os::DescriptorSlots&) {
         Errors errors;
         for (const auto& [file, text] : *batch) {
-          const InodeLock lock(file->inode_id);
-          if (*is_discarded) break;
-          if (const int error_number = append_text(*file, text, is_last)) {
+          if (const int error_number = append_text(*file, text, is_last, *is_discarded)) {
             errors[file] = error_number;
           }
         }

@@ -1,9 +1,6 @@
 #include "daemon/output/output_settings.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sched.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <asio/ip/host_name.hpp>
@@ -11,29 +8,14 @@
 
 #include "core/base/placeholders.hpp"
 #include "os/io/protected_files.hpp"
-#include "os/io/system_error.hpp"
 #include "os/io/terminal.hpp"
 
 namespace banyan {
 namespace {
 
-constexpr int kOpenFlags = O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC;
-
 std::string get_short_host_name() {
   const std::string name = asio::ip::host_name();
   return name.substr(0, name.find('.'));
-}
-
-// The kernel must apply file_mode_mask itself, because a directory's default ACL takes precedence
-// over it. Only a thread that has unshared its umask can change it without affecting the others.
-// Where a container forbids that, the daemon's umask applies as well.
-int open_with_umask(const std::string& path, int flags, int file_mode_mask) {
-  if (file_mode_mask < 0) return ::open(path.c_str(), flags, DEFFILEMODE);
-  if (::unshare(CLONE_FS) != 0) return ::open(path.c_str(), flags, DEFFILEMODE & ~file_mode_mask);
-  const mode_t previous_mask = ::umask(file_mode_mask);
-  const int descriptor = ::open(path.c_str(), flags, DEFFILEMODE);
-  ::umask(previous_mask);
-  return descriptor;
 }
 
 bool has_rank_placeholder(const std::string& pattern) {
@@ -47,10 +29,6 @@ bool has_rank_placeholder(const std::string& pattern) {
 
 }  // namespace
 
-os::FileDescriptor OutputFile::reopen_file() const {
-  return os::FileDescriptor(open_with_umask(path, kOpenFlags, file_mode_mask));
-}
-
 OutputSettings::OutputSettings(const Job& job, NodeIndex node)
     : ranks_(job.local_ranks.to_vector()),
       job_node_index_(job.map.get_job_node_index(node)),
@@ -59,6 +37,8 @@ OutputSettings::OutputSettings(const Job& job, NodeIndex node)
       stderr_{job.spec.stderr_path},
       suffix_(job.spec.output_suffix),
       appended_paths_(job.spec.appended_paths),
+      max_retry_count_(job.spec.max_retry_count),
+      keeps_inodes_(job.spec.keeps_output_inodes),
       is_unbuffered_(job.spec.is_unbuffered),
       has_merged_streams_(job.spec.has_merged_streams) {}
 
@@ -77,7 +57,6 @@ void OutputSettings::create_files() {
 }
 
 // /dev/null is behind a pipe too, whose end tells when the ranks' descendants have finished.
-// Every node truncates a shared file, which is safe because no rank has started yet.
 void OutputSettings::create_files(Destination& destination) {
   const std::string& pattern = destination.pattern;
   if (pattern.empty()) return;
@@ -91,6 +70,7 @@ void OutputSettings::create_files(Destination& destination) {
     OutputFile file = create_file(pattern, rank);
     const bool is_regular = os::is_regular_file(file.descriptor.get());
     if (is_regular && uses_descriptor_cache()) {
+      file.pin = std::make_unique<os::FilePin>(file.descriptor.get());
       file.cached_descriptor = cache_.add_descriptor(std::move(file.descriptor));
     }
     destination.rank_files.push_back({std::move(file), is_regular});
@@ -114,15 +94,19 @@ OutputFile OutputSettings::create_file(const std::string& pattern, Rank rank) co
     throw std::runtime_error(
         fmt::format("{}: it would overwrite {}", description, *protected_file));
   }
-  os::FileDescriptor file(
-      os::check_result(open_with_umask(path, kOpenFlags, file_mode_mask_), description.c_str()));
-  const auto inode_id = find_inode_id(file.get());
-  const InodeLock lock(inode_id);
-  // These calls may have blocked beyond the end of this run. EINVAL: it is no regular file.
-  if (!is_cancelled_ && !keeps_content && ::ftruncate(file.get(), 0) != 0 && errno != EINVAL) {
-    throw std::system_error(errno, std::generic_category(), description);
+  // The first node replaces a shared file. The others truncate theirs, which may be on a local
+  // disk; that is safe because no rank has started yet.
+  const bool replaces_file =
+      !keeps_inodes_ && (has_rank_placeholder(pattern) || job_node_index_ == 0);
+  OldContent old_content = replaces_file ? OldContent::kReplace : OldContent::kTruncate;
+  if (keeps_content) old_content = OldContent::kKeep;
+  OutputFile file{.path = std::move(path), .file_mode_mask = file_mode_mask_};
+  const bool has_existed = file.open_file(old_content, is_cancelled_, description);
+  if (file.inode_id && suffix_.empty() && !keeps_content &&
+      (has_existed || max_retry_count_ != 0)) {
+    remove_retry_files(file.path, max_retry_count_, is_cancelled_);
   }
-  return {std::move(file), std::move(path), file_mode_mask_, inode_id};
+  return file;
 }
 
 RankStreams OutputSettings::open_streams(uint32_t local_rank) {

@@ -9,25 +9,10 @@
 #include "core/job/job_table.hpp"
 #include "core/job/output_stream.hpp"
 #include "daemon/output/descriptor_cache.hpp"
-#include "daemon/output/inode_lock.hpp"
+#include "daemon/output/output_file.hpp"
 #include "os/io/io.hpp"
 
 namespace banyan {
-
-// A file that the daemon writes.
-struct OutputFile {
-  // For a file without either descriptor. Blocks. Sets errno on failure.
-  os::FileDescriptor reopen_file() const;
-
-  os::FileDescriptor descriptor;  // empty: see cached_descriptor
-  std::string path;
-  int file_mode_mask = -1;
-  std::optional<InodeId> inode_id;
-  bool is_shared = false;               // by all ranks of the job
-  mutable bool has_stale_lock = false;  // only for the task that writes the file
-  // Once this has expired, the file is opened for each write.
-  std::weak_ptr<const os::FileDescriptor> cached_descriptor;
-};
 
 struct RankStream {
   os::Pipe pipe;  // read_end is empty if the rank writes a device or FIFO itself
@@ -81,6 +66,8 @@ class OutputSettings {
   Destination stderr_;
   std::string suffix_;
   std::vector<std::string> appended_paths_;
+  uint32_t max_retry_count_;
+  bool keeps_inodes_;
   bool is_unbuffered_;
   bool has_merged_streams_;
   std::atomic<bool> is_cancelled_ = false;

@@ -1,6 +1,5 @@
 #!/bin/bash
 # CPUs: 2
-# Known issue: see docs/known-issues.md.
 # A resident job is killed during a stall of its files' file system. Its blocked output must not reach the files of a rerun on
 # other daemons. The order of the blocked calls is a race. CONTROL=1 omits the stall.
 source "$(dirname "$0")/../support/disk.sh"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A job succeeds at its retry, and its rerun at the first attempt. log.0.retry1 still has the earlier run's result, so it appears
 # to be the rerun's last attempt. CONTROL=1 lets the first run succeed without a retry.
 . "$(dirname "$0")/../support/common.sh"

@@ -1,0 +1,47 @@
+// A file that the daemon writes. A run replaces an earlier run's file by a new inode, so that a
+// write of that run which is still blocked cannot reach it. It truncates in place only a file that
+// it cannot replace: a symbolic link's target, another user's file, or one in a read-only
+// directory.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string>
+
+#include "daemon/output/inode_lock.hpp"
+#include "os/io/file_descriptor.hpp"
+#include "os/io/file_pin.hpp"
+
+namespace banyan {
+
+enum class OldContent : uint8_t { kKeep, kTruncate, kReplace };
+
+// All functions block. The mutable members belong to the task that writes the file.
+struct OutputFile {
+  // Returns whether `path` existed. Once is_cancelled is set, the content stays, because it may be
+  // a later run's. Throws std::system_error with `description`.
+  bool open_file(OldContent old_content, const std::atomic<bool>& is_cancelled,
+                 const std::string& description);
+  // For one write. The descriptor is empty, and errno is set, after a failure.
+  std::shared_ptr<const os::FileDescriptor> acquire_descriptor() const;
+  // Whether each acquire_descriptor opens the file.
+  bool is_closed() const { return !descriptor && cached_descriptor.expired(); }
+
+  std::string path;
+  int file_mode_mask = -1;
+  bool is_shared = false;                 // by all ranks of the job
+  mutable os::FileDescriptor descriptor;  // empty: see cached_descriptor
+  mutable std::optional<InodeId> inode_id;
+  mutable bool has_stale_lock = false;
+  mutable bool has_been_acquired = false;
+  // Once this has expired, the file is opened through `pin`.
+  std::weak_ptr<const os::FileDescriptor> cached_descriptor;
+  std::unique_ptr<os::FilePin> pin;
+};
+
+// Removes the regular files that retries of an earlier run have written for `path`. An attempt may
+// have had none, so the search passes gaps up to max_retry_count.
+void remove_retry_files(const std::string& path, uint32_t max_retry_count,
+                        const std::atomic<bool>& is_cancelled);
+
+}  // namespace banyan

@@ -18,6 +18,7 @@
 #include "cli/results/result_files.hpp"
 #include "cli/results/summary.hpp"
 #include "cli/results/trace.hpp"
+#include "cli/stdio/job_inputs.hpp"
 #include "cli/stdio/termination_signals.hpp"
 #include "cli/text/diagnostic.hpp"
 #include "cli/text/usage_error.hpp"
@@ -62,6 +63,16 @@ void configure_single_rank(LaunchPlan& plan) {
   plan.line_options.max_line_bytes = 0;
 }
 
+// One that --member-indexes omits.
+std::optional<uint32_t> find_absent_member(const RunRequest& request, const Placement& placement) {
+  const std::set<uint32_t> indexes(placement.member_indexes.begin(),
+                                   placement.member_indexes.end());
+  for (uint32_t index = 0; index < request.placement.member_count; ++index) {
+    if (!indexes.contains(index)) return index;
+  }
+  return std::nullopt;
+}
+
 // Throws UsageError.
 void check_tree_files(const RunRequest& request, const JobPlan& job) {
   const auto check_pattern = [&](std::string_view option_name, const std::string& pattern) {
@@ -91,6 +102,10 @@ int execute_plan(const RunRequest& request, const Placement& placement, LaunchPl
   ResultFiles files(request, plan.output_files, plan.time_limit);
   if (request.log_path && !request.tree_path) {
     plan.tree.options->event_log_path = resolve_log_path(*request.log_path);
+  }
+  for (JobPlan& job : plan.jobs) {
+    keep_launcher_inodes(job, {request.report_path.value_or(""), request.trace_path.value_or(""),
+                               request.log_path.value_or("")});
   }
   TerminationDeferral::throw_if_signalled();
   // No usage error follows, but a resident tree may refuse the run.
@@ -227,6 +242,7 @@ int run_on_new_tree(RunRequest& request, std::optional<TerminationDeferral>& def
 LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
   LaunchPlan plan{.is_ensemble = request.job.is_ensemble};
   BroadcastPlanner broadcast_planner;
+  const std::optional<uint32_t> absent_member_index = find_absent_member(request, placement);
   for (const RankMap& map : placement.member_maps) {
     plan.jobs.push_back(
         make_job_plan(request.job, map, placement.member_indexes[plan.jobs.size()]));
@@ -239,7 +255,16 @@ LaunchPlan plan_jobs(const RunRequest& request, const Placement& placement) {
                                   placement.member_maps.size() > 1 && !request.is_dry_run);
     }
     if (request.tree_path) check_tree_files(request, plan.jobs.back());
+    if (absent_member_index) {
+      keep_files_of_absent_member(plan.jobs.back(),
+                                  make_job_plan(request.job, map, *absent_member_index));
+    }
     if (!request.is_detached) continue;
+    if (plan.jobs.size() == 1 && plan.jobs.back().spec.has_input && has_redirected_input()) {
+      print_diagnostic(
+          "banyan: a detached job does not get this stdin; redirect it in the job's "
+          "command, or give --stdin none\n");
+    }
     if (!request.is_dry_run) {
       prepare_detached_files(plan.jobs.back(), placement.member_maps.size() > 1);
     }

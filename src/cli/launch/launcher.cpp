@@ -37,6 +37,12 @@ Launcher::Launcher(asio::io_context& context, Scheduler& scheduler, os::FileDesc
                     },
                 .on_drained = [this] { confirm_written_output(); }}),
       output_files_(plan.output_files),
+      inputs_(context, plan.jobs,
+              {.send_input =
+                   [this](JobId job_id, Bytes data) {
+                     send_frame(make_frame(wire::RankInputT{.job_id = job_id}, std::move(data)));
+                   },
+               .on_error = std::bind_front(&Launcher::handle_read_error, this)}),
       signals_(context),
       root_timer_(scheduler),
       time_limit_timer_(scheduler),
@@ -89,7 +95,7 @@ void Launcher::add_frame_handlers() {
   dispatcher_.add_handler<wire::LaunchStatusT>(
       [this](const wire::LaunchStatusT& status) { console_.show_progress(status.text); });
   dispatcher_.add_handler<wire::InputConsumedT>([this](const wire::InputConsumedT& message) {
-    if (input_) input_->acknowledge_bytes(message.size_bytes);
+    inputs_.acknowledge_bytes(message.job_id, message.size_bytes);
   });
   dispatcher_.add_handler<wire::FilePartRequestT>([this](const wire::FilePartRequestT& request) {
     send_frame(make_frame(wire::FilePartT{.job_id = request.job_id, .node = request.node},
@@ -166,13 +172,7 @@ void Launcher::handle_phase_ended(const wire::PhaseEndedT& phase) {
   if (phase.phase != wire::Phase::Started || starting_jobs_.erase(phase.job_id) == 0) return;
   progress_timer_.cancel();
   console_.show_progress({});
-  if (!running_jobs_.at(phase.job_id)->has_input) return;
-  input_.emplace(
-      context_,
-      [this, job_id = phase.job_id](Bytes data) {
-        send_frame(make_frame(wire::RankInputT{.job_id = job_id}, std::move(data)));
-      },
-      std::bind_front(&Launcher::handle_read_error, this));
+  inputs_.start_job(phase.job_id);
 }
 
 // A failure without a time follows those that are known.
@@ -195,6 +195,7 @@ void Launcher::handle_job_finished(wire::JobFinishedT message) {
   const auto job = running_jobs_.extract(message.job_id);
   if (!job) return;
   starting_jobs_.erase(message.job_id);
+  inputs_.remove_job(message.job_id);
   for (const std::string& warning : message.warnings) {
     if (!printed_warnings_[message.job_id].contains(warning)) console_.write_message(warning);
   }
@@ -239,8 +240,8 @@ void Launcher::handle_file_error(const std::set<JobId>& job_ids, const std::stri
 }
 
 // The job continues, because rank 0 may not read its input at all.
-void Launcher::handle_read_error(int error_number) {
-  const std::string reason = "cannot read stdin: " + std::generic_category().message(error_number);
+void Launcher::handle_read_error(const std::string& cause) {
+  const std::string reason = "cannot read stdin: " + cause;
   console_.write_message(reason);
   reported_reasons_.insert(reason);
   if (failed_jobs_.empty() && !abort_cause_) result_.outcome = {kLaunchFailureStatus, reason};

@@ -12,7 +12,7 @@
 #include "cli/plan/launch_plan.hpp"
 #include "cli/results/run_result.hpp"
 #include "cli/stdio/console.hpp"
-#include "cli/stdio/input_forwarder.hpp"
+#include "cli/stdio/job_inputs.hpp"
 #include "cli/stdio/suspension.hpp"
 #include "cli/stdio/termination_signals.hpp"
 #include "net/local/frame_stream.hpp"
@@ -54,7 +54,7 @@ class Launcher {
   void handle_job_finished(wire::JobFinishedT message);
   void handle_write_error(OutputStream stream, int error_number);
   void handle_file_error(const std::set<JobId>& job_ids, const std::string& reason);
-  void handle_read_error(int error_number);
+  void handle_read_error(const std::string& cause);
   void set_reading_paused(bool is_paused);
   void watch_signals();
   void handle_signal(int signal_number);
@@ -71,7 +71,7 @@ class Launcher {
   Callbacks callbacks_;
   Console console_;
   OutputFiles output_files_;
-  std::optional<InputForwarder> input_;
+  JobInputs inputs_;
   Dispatcher<> dispatcher_;
   std::optional<net::FrameStream> stream_;
   asio::signal_set signals_;

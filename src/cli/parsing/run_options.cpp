@@ -95,9 +95,12 @@ void add_stream_options(CLI::App& command, RunRequest& request) {
   add_option(command, "--filter-timeout", "TIME", request.job.filter_timeout,
              parse_positive_duration,
              "Wait for descendants that hold a rank's output (default: 60s)");
-  add_option(command, "--stdin", "0|none", request.job.forwards_input,
-             make_choice_parser<bool>({{"0", true}, {"none", false}}),
-             "The rank that reads stdin (default: 0)");
+  if (command.get_name() == "srun.banyan") request.job.input_ranks = InputRanks::kAll;
+  add_option(
+      command, "--stdin", "0|all|none", request.job.input_ranks,
+      make_choice_parser<InputRanks>(
+          {{"0", InputRanks::kFirst}, {"all", InputRanks::kAll}, {"none", InputRanks::kNone}}),
+      "The ranks that read stdin (default: 0, and all for srun.banyan)");
   command.add_option("--report", request.report_path, "Write a JSON report")->type_name("FILE");
   command.add_option("--trace", request.trace_path, "Write the timeline in Chrome trace format")
       ->type_name("FILE");

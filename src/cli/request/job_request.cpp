@@ -133,7 +133,13 @@ class JobPlanner {
           wire::AssignedCpusT{.host = host, .task_cpus = pack_listed_indexes(task_cpus)}));
     }
     job.reports_cpu_masks = request_.binding.is_verbose;
-    job.has_input = request_.forwards_input && member_index_ == 0 && !is_stdin_null_device();
+    // What is typed at a terminal is meant for one job.
+    job.has_input = request_.input_ranks != InputRanks::kNone && !is_stdin_null_device() &&
+                    (member_index_ == 0 || ::isatty(STDIN_FILENO) == 0);
+    job.has_input_for_all_ranks = job.has_input && request_.input_ranks == InputRanks::kAll;
+    if (const char* parent_id = ::secure_getenv("BANYAN_JOB_ID")) {
+      job.parent_job_id = std::strtoull(parent_id, nullptr, 10);
+    }
     job.is_unbuffered = request_.is_unbuffered;
     job.filter_timeout_ms =
         std::chrono::ceil<std::chrono::milliseconds>(request_.filter_timeout).count();

@@ -13,14 +13,18 @@
 namespace banyan::cli {
 
 // What the command line says about a job, or about each member of an ensemble.
+// The ranks of each job that read the launcher's stdin.
+enum class InputRanks : uint8_t { kNone, kFirst, kAll };
+
 struct JobRequest {
   uint32_t get_cpus_per_rank(const ProgramRequest& program) const {
     return program.cpus_per_rank.value_or(binding.cpus_per_rank.value_or(1));
   }
   uint32_t get_min_cpus_per_rank() const {
     uint32_t count = UINT32_MAX;
-    for (const ProgramRequest& program : programs)
+    for (const ProgramRequest& program : programs) {
       count = std::min(count, get_cpus_per_rank(program));
+    }
     return count;
   }
 
@@ -39,7 +43,7 @@ struct JobRequest {
   std::vector<std::string> environment;  // NAME=VALUE; a later entry overrides an earlier one
   std::string working_directory;         // empty: the launcher's
   bool broadcasts_programs = false;
-  bool forwards_input = true;
+  InputRanks input_ranks = InputRanks::kFirst;
   std::string stdout_pattern;
   std::string stderr_pattern;  // empty: stdout_pattern
   bool is_unbuffered = false;

@@ -188,6 +188,7 @@ RunResult run_warm_launch(LaunchPlan& plan, TreeClient& tree, const wire::Submit
 void detach_standard_streams(JobPlan& job) {
   wire::JobSpecT& spec = job.spec;
   spec.has_input = false;
+  spec.has_input_for_all_ranks = false;
   move_to_nodes(job.stdout_path, spec.stdout_path);
   move_to_nodes(job.stderr_path, spec.stderr_path);
   if (spec.stdout_path.empty() && spec.has_labels) {

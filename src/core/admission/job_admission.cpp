@@ -19,23 +19,83 @@ void JobQueue::schedule_admission() {
   if (!waiting_jobs_.empty()) admission_timer_.start_unless_pending({}, [this] { admit_jobs(); });
 }
 
-// A job that waits for anything but slots or its launcher lets later ones pass.
+bool JobQueue::is_waiting_for_slots(const Job& job) const {
+  return !job.lease_timer.is_pending() && !job.needs_drained_node && !is_suspended(job);
+}
+
+// A running job holds its slots until the attached jobs that its ranks have submitted end. These
+// children therefore precede all other jobs, which may be waiting for those slots. If every run has
+// a child and no child fits, the newest can never start. Returns false while a child waits.
+bool JobQueue::admit_child_jobs() {
+  std::erase_if(child_jobs_, [this](const auto& entry) { return !jobs_.contains(entry.second); });
+  std::set<JobId> blocked_runs;
+  Job* newest_waiting_job = nullptr;
+  for (const auto& [order, job_id] : child_jobs_) {
+    Job& job = jobs_.at(job_id);
+    const JobId parent_id = job.entry.spec->parent_job_id;
+    if (!running_jobs_.contains(parent_id)) continue;
+    if (!job.run_map) {
+      const bool is_ready = waiting_jobs_.contains(get_queue_key(job)) &&
+                            is_waiting_for_slots(job) &&
+                            ports_.can_start_job(job.entry.submission_id);
+      const auto nodes = is_ready ? select_usable_nodes(job) : std::nullopt;
+      if (!nodes) continue;
+      if (auto blocks = pool_->choose_nodes(job.shape, get_options(job).reshape_run_size, *nodes,
+                                            /*prefers_own_nodes=*/false,
+                                            [this] { return root_->jobs.get_silent_nodes(); })) {
+        start_run(job, std::move(*blocks));
+      } else {
+        newest_waiting_job = &job;
+      }
+    }
+    blocked_runs.insert(parent_id);
+  }
+  if (newest_waiting_job == nullptr) return true;
+  const auto is_blocked = [&](const auto& entry) {
+    return blocked_runs.contains(entry.first) && !entry.second->entry.is_cancelled;
+  };
+  if (std::ranges::all_of(running_jobs_, is_blocked)) {
+    finish_job(*newest_waiting_job,
+               {.exit_status = kLaunchFailureStatus,
+                .reason = fmt::format(
+                    "the job can never start: its {} rank(s) need slots of running jobs that all "
+                    "wait for jobs which they have submitted. Run fewer of those at once, or "
+                    "submit this job from outside the tree",
+                    newest_waiting_job->shape.get_rank_count())});
+  }
+  return false;
+}
+
+// A job that waits for anything but slots or its launcher lets later ones pass. One that waits for
+// slots lets them use only the nodes that it avoids.
 void JobQueue::admit_jobs(const Job* preferred_job) {
-  if (!is_admitting_) return;
+  if (!is_admitting_ || !admit_child_jobs()) return;
+  std::optional<IndexSet> spare_nodes;
+  std::set<SubmissionId> passed_submissions;
   for (auto entry = waiting_jobs_.begin(); entry != waiting_jobs_.end();) {
     const QueueKey key = entry->first;
     Job& job = *(entry++)->second;
-    if (job.lease_timer.is_pending() || job.needs_drained_node || is_suspended(job)) continue;
+    // The last attempts of one submission all avoid the same nodes.
+    const bool avoids_spare_nodes = job.entry.retry_count >= job.entry.spec->max_retry_count &&
+                                    passed_submissions.contains(job.entry.submission_id);
+    if (!is_waiting_for_slots(job) || avoids_spare_nodes) continue;
     if (job.is_pinned) {
       if (!pool_->is_within_load_limits(job.shape)) continue;
       start_run(job, job.shape.get_blocks());
     } else if (const auto nodes = select_usable_nodes(job)) {
       if (!ports_.can_start_job(job.entry.submission_id)) return;
-      auto blocks = pool_->choose_nodes(job.shape, get_options(job).reshape_run_size, *nodes,
-                                        &job == preferred_job,
-                                        [this] { return root_->jobs.get_silent_nodes(); });
-      if (!blocks) return;
-      start_run(job, std::move(*blocks));
+      auto blocks =
+          pool_->choose_nodes(job.shape, get_options(job).reshape_run_size,
+                              spare_nodes ? *nodes & *spare_nodes : *nodes, &job == preferred_job,
+                              [this] { return root_->jobs.get_silent_nodes(); });
+      if (blocks) {
+        start_run(job, std::move(*blocks));
+      } else {
+        const IndexSet avoided_nodes = get_avoided_nodes(job) - *nodes;
+        spare_nodes = spare_nodes ? *spare_nodes & avoided_nodes : avoided_nodes;
+        if (spare_nodes->empty()) return;
+        passed_submissions.insert(job.entry.submission_id);
+      }
     } else if (!refuse_if_oversized(job)) {
       // A job that has a new shape may fit now, and keeps its position.
       if (select_usable_nodes(job)) {
@@ -183,6 +243,7 @@ void JobQueue::add_run(Job& job, JobMap map) {
   pool_->add_job(map);
   job.run_map = std::move(map);
   job.has_freed_slots = false;
+  job.input_progress.reset();
 }
 
 void JobQueue::free_slots(Job& job) {

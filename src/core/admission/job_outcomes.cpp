@@ -56,7 +56,7 @@ void JobQueue::replay_input(const Job& job) {
   wire::RankInputT input{.job_id = job.get_run_id()};
   for (const Bytes& data : job.input.get_chunks()) {
     ++input.sequence;
-    root_->jobs.send_input(input.job_id, make_frame(input, data));
+    deliver_input(job, make_frame(input, data));
   }
 }
 

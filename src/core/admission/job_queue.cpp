@@ -64,8 +64,16 @@ JobCoordinator::Ports JobQueue::add_coordinator_ports(JobCoordinator::Ports port
 void JobQueue::attach_root(Root& root, std::vector<uint32_t> slot_counts) {
   root_ = &root;
   pool_.emplace(root.control_tree, decision_log_, std::move(slot_counts));
+  root.control_tree.reporter.get_dispatcher().add_handler<wire::InputProgressT>(
+      [this](NodeIndex origin, const wire::InputProgressT& report) {
+        handle_input_progress(origin, report);
+      });
   root.control_tree.mesh.add_view_observer([this](const IndexSet& newly_dead_nodes) {
-    if (newly_dead_nodes.empty() || !is_admitting_) return;
+    if (newly_dead_nodes.empty()) return;
+    for (const auto& [run_id, job] : running_jobs_) {
+      report_input_progress(*job);
+    }
+    if (!is_admitting_) return;
     refuse_oversized_jobs();
     schedule_admission();
   });
@@ -196,6 +204,9 @@ JobQueue::Job& JobQueue::track_job(wire::JobEntryT& entry, Duration age) {
   Job& job = jobs_.try_emplace(entry.job_id, entry, scheduler_).first->second;
   job.submission_time = scheduler_.get_time() - age;
   waiting_jobs_.emplace(get_queue_key(job), &job);
+  if (entry.spec->parent_job_id != 0 && !get_options(job).is_detached) {
+    child_jobs_.emplace(entry.order, entry.job_id);
+  }
   if (entry.spec->time_limit_ms == 0) return job;
   job.time_limit_timer.start(milliseconds(entry.spec->time_limit_ms) - age, [this, &job] {
     job.entry.is_cancelled = true;
@@ -323,7 +334,38 @@ void JobQueue::send_input(JobId job_id, const Frame& frame) {
   if (!job->run_map || (has_retries && !root_->jobs.is_running(input->job_id))) {
     return;
   }
-  root_->jobs.send_input(input->job_id, make_frame(*input, frame.payload));
+  deliver_input(*job, make_frame(*input, frame.payload));
+}
+
+// The launcher repeats its input to a new root, so the log needs no copy.
+void JobQueue::deliver_input(const Job& job, const Frame& frame) {
+  if (job.run_map && job.entry.spec->has_input_for_all_ranks) {
+    root_->control_tree.announcer.announce_frame(job.run_map->get_all_nodes(), frame,
+                                                 Durability::kTransient);
+  } else {
+    root_->jobs.send_input(job.get_run_id(), frame);
+  }
+}
+
+// A node repeats its report when the launcher has a new link, which may have missed the total.
+void JobQueue::handle_input_progress(NodeIndex origin, const wire::InputProgressT& report) {
+  Job* job = find_running_job(report.job_id);
+  if (job == nullptr || !job->run_map) return;
+  if (!job->input_progress) job->input_progress.emplace(job->run_map->get_all_nodes());
+  const IndexSet& dead_nodes = root_->control_tree.mesh.get_view().dead_nodes;
+  const uint64_t previous_total = job->input_progress->get_total_bytes(dead_nodes);
+  const bool is_new =
+      job->input_progress->add_report(origin, report.accepted_bytes, report.consumed_bytes);
+  const bool is_repeated = !is_new && report.consumed_bytes >= previous_total;
+  if (is_repeated || job->input_progress->get_total_bytes(dead_nodes) != previous_total) {
+    report_input_progress(*job);
+  }
+}
+
+void JobQueue::report_input_progress(Job& job) {
+  if (!job.input_progress) return;
+  handle_input_consumed(job, {.total_bytes = job.input_progress->get_total_bytes(
+                                  root_->control_tree.mesh.get_view().dead_nodes)});
 }
 
 void JobQueue::discard_output(JobId job_id) {

@@ -11,6 +11,7 @@
 
 #include "core/admission/decision_log.hpp"
 #include "core/admission/input_history.hpp"
+#include "core/admission/input_progress.hpp"
 #include "core/admission/job_ledger.hpp"
 #include "core/admission/node_pool.hpp"
 #include "core/root.hpp"
@@ -98,6 +99,7 @@ class JobQueue {
     bool needs_drained_node = false;
     TimePoint submission_time;
     InputHistory input;
+    std::optional<InputProgress> input_progress;  // of the run, from its first report
     Timer time_limit_timer;
     Timer lease_timer;
   };
@@ -139,6 +141,12 @@ class JobQueue {
   }
   void observe_run_frame(JobId run_id, const Frame& frame);
 
+  void deliver_input(const Job& job, const Frame& frame);
+  void handle_input_progress(NodeIndex origin, const wire::InputProgressT& report);
+  void report_input_progress(Job& job);
+
+  bool is_waiting_for_slots(const Job& job) const;
+  bool admit_child_jobs();
   void admit_jobs(const Job* preferred_job = nullptr);
   void refuse_oversized_jobs();
   bool reshape_job(Job& job, const IndexSet& nodes);
@@ -172,6 +180,8 @@ class JobQueue {
   MapTranslator translate_map_;  // only in a cold launch
   std::optional<wire::AbortJobT> tree_failure_;
   std::set<SubmissionId> suspended_submissions_;
+  // Attached jobs with a JobSpec.parent_job_id, by their order. Finished ones are erased lazily.
+  std::map<uint64_t, JobId> child_jobs_;
   bool is_admitting_ = false;
   TimePoint creation_time_;
   Duration tree_launch_duration_{};  // of a cold launch; it counts against the launch timeout

@@ -3,7 +3,7 @@
 namespace banyan {
 
 StdioRelay::StdioRelay(ControlTree& tree, JobTable& job_table, Callbacks callbacks)
-    : mesh_(tree.mesh), callbacks_(std::move(callbacks)) {
+    : mesh_(tree.mesh), reporter_(tree.reporter), callbacks_(std::move(callbacks)) {
   job_table.add_observer(*this);
   auto& announcements = tree.announcer.get_dispatcher();
   announcements.add_handler<wire::OutputConsumedT>([this](const wire::OutputConsumedT& consumed) {
@@ -19,6 +19,10 @@ StdioRelay::StdioRelay(ControlTree& tree, JobTable& job_table, Callbacks callbac
     if (Streams* streams = find_streams(request.job_id())) streams->is_discarding = true;
     release_output(request.job_id(), UINT64_MAX);
   });
+  announcements.add_handler<wire::RankInput>(
+      [this](const wire::RankInput& input, const Frame& frame) {
+        handle_input(input, frame.payload);
+      });
   mesh_.get_dispatcher().add_handler<wire::RankInput>(
       [this](const Sender&, const wire::RankInput& input, const Frame& frame) {
         handle_input(input, frame.payload);
@@ -27,6 +31,7 @@ StdioRelay::StdioRelay(ControlTree& tree, JobTable& job_table, Callbacks callbac
 
 void StdioRelay::on_job_added(const Job& job) {
   jobs_[job.id].window_bytes = job.spec.output_window_bytes;
+  jobs_[job.id].has_input_for_all_ranks = job.spec.has_input_for_all_ranks;
 }
 
 StdioRelay::Streams* StdioRelay::find_streams(JobId job_id) {
@@ -73,6 +78,8 @@ void StdioRelay::resend_output(JobId job_id) {
   if (streams == nullptr) return;
   for (const Frame& frame : streams->unconsumed_output) callbacks_.report_output(job_id, frame);
   if (streams->consumed_input_bytes != 0) report_input_consumed(job_id, 0);
+  if (streams->input_progress.job_id != 0)
+    reporter_.send_report(make_frame(streams->input_progress));
 }
 
 void StdioRelay::handle_input(const wire::RankInput& input, const Bytes& data) {
@@ -80,7 +87,22 @@ void StdioRelay::handle_input(const wire::RankInput& input, const Bytes& data) {
   if (streams == nullptr) return;
   if (input.sequence() != 0 && input.sequence() != streams->input_sequence + 1) return;
   ++streams->input_sequence;
+  streams->received_input_bytes += data.size();
   input_handler_(input.job_id(), data);
+}
+
+void StdioRelay::report_input_progress(JobId job_id, uint64_t consumed_bytes,
+                                       uint64_t excess_bytes) {
+  Streams* streams = find_streams(job_id);
+  if (streams == nullptr || !streams->has_input_for_all_ranks) return;
+  wire::InputProgressT& progress = streams->input_progress;
+  const uint64_t accepted_bytes = streams->received_input_bytes - excess_bytes;
+  if (accepted_bytes <= progress.accepted_bytes && consumed_bytes <= progress.consumed_bytes)
+    return;
+  progress = {.job_id = job_id,
+              .accepted_bytes = std::max(accepted_bytes, progress.accepted_bytes),
+              .consumed_bytes = std::max(consumed_bytes, progress.consumed_bytes)};
+  reporter_.send_report(make_frame(progress));
 }
 
 void StdioRelay::report_input_consumed(JobId job_id, size_t size_bytes) {

@@ -5,6 +5,7 @@
 //   down  ResendOutput    the launcher has a new link: repeat what it may have missed
 //   down  DiscardOutput   the launcher is gone or stalled, and the job must end
 //   down  RankInput       numbered; the launcher repeats what has no InputConsumed
+//   up    InputProgress   if all ranks read stdin, for which the root announces RankInput
 //
 // A job without JobSpec.output_window_bytes cannot outlive its launcher's link, and keeps nothing.
 //
@@ -28,7 +29,7 @@ class StdioRelay : private JobObserver {
     // The job's window has filled, or has more room.
     std::function<void(JobId, bool is_full)> on_window_changed;
   };
-  // `data` is the next part of rank 0's stdin; empty at its end.
+  // `data` is the next part of the job's stdin; empty at its end.
   using InputHandler = std::function<void(JobId, const Bytes& data)>;
 
   StdioRelay(ControlTree& tree, JobTable& job_table, Callbacks callbacks);
@@ -38,6 +39,9 @@ class StdioRelay : private JobObserver {
   void set_input_handler(InputHandler handler) { input_handler_ = std::move(handler); }
   // That many further bytes are in the rank's pipe.
   void report_input_consumed(JobId job_id, size_t size_bytes);
+  // In its place if all ranks read stdin. The fastest local rank has taken consumed_bytes, and
+  // excess_bytes of the input received so far exceed the node's buffer.
+  void report_input_progress(JobId job_id, uint64_t consumed_bytes, uint64_t excess_bytes);
 
  private:
   struct Streams {
@@ -48,6 +52,9 @@ class StdioRelay : private JobObserver {
     bool is_discarding = false;
     uint64_t input_sequence = 0;
     uint64_t consumed_input_bytes = 0;
+    bool has_input_for_all_ranks = false;
+    uint64_t received_input_bytes = 0;
+    wire::InputProgressT input_progress;  // as last reported
   };
 
   void on_job_added(const Job& job) override;
@@ -58,6 +65,7 @@ class StdioRelay : private JobObserver {
   void handle_input(const wire::RankInput& input, const Bytes& data);
 
   Mesh& mesh_;
+  Reporter& reporter_;
   Callbacks callbacks_;
   InputHandler input_handler_ = [](JobId, const Bytes&) {};
   std::map<JobId, Streams> jobs_;

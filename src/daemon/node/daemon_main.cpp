@@ -17,6 +17,7 @@
 #include "daemon/tree_process.hpp"
 #include "net/tcp/network.hpp"
 #include "os/io/file_content.hpp"
+#include "os/io/installed_files.hpp"
 #include "os/io/system_error.hpp"
 #include "os/memory/memory_limit.hpp"
 #include "os/process/describe_exception.hpp"
@@ -220,8 +221,7 @@ class Daemon {
     rank_host_->add_front_end(
         mpi_front_end_.emplace(process_.context, *node_, table->count_machine_nodes(self),
                                process_.bootstrap->get_network().is_loopback_only()));
-    rank_host_->add_front_end(
-        input_front_end_.emplace(process_.context, node_->job_runner.get_stdio_relay()));
+    rank_host_->add_front_end(input_front_end_.emplace(process_.context, node_->job_runner));
     node_->job_runner.set_rank_host(*rank_host_);
     node_->job_runner.set_capacity_check(&find_descriptor_shortage);
     node_->job_runner.set_start_handler([this] { shorten_first_lease(); });
@@ -252,6 +252,9 @@ class Daemon {
 [[noreturn]] void run_supervised_daemon(os::Watchdog& watchdog, const wire::TicketT& ticket,
                                         spawn::ForkSockets root_sockets) {
   try {
+    // Only these trees start jobs long after their launch.
+    if (ticket.options->is_resident || ticket.options->allows_missing_nodes)
+      os::open_installed_files();
     Daemon(watchdog, *ticket.options).run_until_exit(ticket, std::move(root_sockets));
   } catch (const std::exception& error) {
     watchdog.release_starter(kLaunchFailureStatus, os::describe_exception(error));

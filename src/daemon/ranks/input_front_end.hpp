@@ -1,31 +1,33 @@
-// Feeds the launcher's stdin to rank 0 through a pipe. The launcher bounds the bytes for which it
-// has no InputConsumed. If the rank closes the pipe, none follows, so the launcher stops reading.
+// Feeds the launcher's stdin to rank 0, or to all ranks, through pipes. The launcher bounds the
+// bytes for which it has no InputConsumed. Once every reader has closed its pipe, none follows, so
+// the launcher stops reading.
+//
+// The fastest rank sets the rate, and a node buffers up to 16 MiB for slower ones. A rank that then
+// takes nothing for 10 s no longer holds up the others, and fails the job if it reads on.
 #pragma once
 
 #include <asio/io_context.hpp>
 #include <map>
 #include <memory>
 
-#include "core/job/stdio_relay.hpp"
+#include "core/job/job_runner.hpp"
 #include "daemon/ranks/rank_front_end.hpp"
 
 namespace banyan {
 
 class InputFrontEnd : public RankFrontEnd {
  public:
-  InputFrontEnd(asio::io_context& context, StdioRelay& relay);
+  InputFrontEnd(asio::io_context& context, JobRunner& runner);
 
   void attach_rank(const Job& job, Rank rank, RankInheritance& inheritance) override;
   void detach_rank(JobId job_id, Rank rank) override;
 
  private:
-  struct InputPipe;
-
-  void write_next_chunk(JobId job_id, const std::shared_ptr<InputPipe>& pipe);
+  class JobInput;
 
   asio::io_context& context_;
-  StdioRelay& relay_;
-  std::map<JobId, std::shared_ptr<InputPipe>> pipes_;
+  JobRunner& runner_;
+  std::map<JobId, std::shared_ptr<JobInput>> jobs_;
 };
 
 }  // namespace banyan

@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "os/io/descriptor_passing.hpp"
+#include "os/io/installed_files.hpp"
 #include "os/io/io.hpp"
 #include "os/io/system_error.hpp"
 #include "os/process/environment.hpp"
@@ -116,8 +117,7 @@ void ClientListener::admit_client(Client& client, const wire::pmi::ConnectClient
 // Without a result each rank discovers the topology itself.
 void ClientListener::export_topology() {
   os::Pipe pipe = os::create_pipe();
-  const std::string executable =
-      std::filesystem::read_symlink("/proc/self/exe").replace_filename("banyan-hwloc");
+  const std::string executable = os::get_helper_directory() / "banyan-hwloc";
   std::vector<std::string> arguments{executable, job_->session_directory + kSharedTopologySuffix,
                                      job_->session_directory + kXmlTopologySuffix};
   arguments.insert(arguments.end(), job_->cpu_lists.begin(), job_->cpu_lists.end());

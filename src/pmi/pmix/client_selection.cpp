@@ -3,19 +3,19 @@
 #include <filesystem>
 #include <sstream>
 
+#include "os/io/installed_files.hpp"
 #include "pmi/pmix/client_files.hpp"
 
 namespace banyan::pmi {
 
 std::string find_audit_module() {
   std::error_code error;
-  const std::string prefix =
-      std::filesystem::read_symlink("/proc/self/exe", error).parent_path().parent_path();
+  const std::string prefix = os::get_helper_directory().parent_path();
   const std::string directory = prefix + "/lib/banyan";
   // The loader splits LD_AUDIT at colons, expands dollar signs, and ignores a long entry.
   constexpr size_t kMaxEntrySize = 254;
   std::string entry = directory + kAuditEntrySuffix;
-  if (error || directory.find_first_of(":$") != std::string::npos || entry.size() > kMaxEntrySize ||
+  if (directory.find_first_of(":$") != std::string::npos || entry.size() > kMaxEntrySize ||
       !std::filesystem::exists(directory + kAuditModuleSuffix, error)) {
     return {};
   }

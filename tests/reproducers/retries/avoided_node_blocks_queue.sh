@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A long job holds three of four nodes, and an ensemble runs on the fourth. After its member 0 has exited with 1, that node must
 # not stay idle while an unrelated job of one rank waits. CONTROL=1 lets member 0 succeed.
 source "$(dirname "$0")/../support/common.sh"

@@ -25,11 +25,13 @@ void Checker::on_event_written(const Event& event) {
   }
 }
 
-void Checker::on_job_admitted(JobId job_id) {
+void Checker::on_job_admitted(JobId job_id, const IndexSet& nodes) {
   JobState& job = get_job(job_id);
   job.is_admitted = true;
   for (const JobId other_id : job.predecessors) {
-    if (is_order_strict && !get_job(other_id).is_admitted) {
+    const JobState& other = get_job(other_id);
+    const bool may_pass = other.script.max_retry_count == 0 && avoidable_nodes_.contains(nodes);
+    if (is_order_strict && !other.is_admitted && !may_pass) {
       report_violation("queue: job {:x} starts before the earlier job {:x}", job_id, other_id);
     }
   }

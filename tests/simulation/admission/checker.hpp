@@ -39,13 +39,16 @@ class Checker {
   void set_node_failed(NodeIndex node) { failed_nodes_.insert(node); }
 
   // From the root.
-  void on_job_admitted(JobId job_id);
+  void on_job_admitted(JobId job_id, const IndexSet& nodes);
   void on_job_finished(JobId job_id) { get_job(job_id).is_admitted = true; }
   void on_event_written(const Event& event);
   // From the nodes. `is_running` tells whether the rank and its node are still alive.
   void on_rank_started(JobId run_id, Rank rank, NodeIndex node, std::function<bool()> is_running);
   void on_output_written(JobId run_id, Rank rank) { ++get_rank(run_id, rank).written_count; }
-  void on_rank_failed(JobId run_id) { get_job(run_id).failed_runs.insert(run_id); }
+  void on_rank_failed(JobId run_id, Rank rank) {
+    get_job(run_id).failed_runs.insert(run_id);
+    avoidable_nodes_.insert(get_rank(run_id, rank).node);
+  }
   // From the clients.
   void on_job_submitted(JobId job_id);
   void on_job_committed(JobId job_id);
@@ -85,6 +88,7 @@ class Checker {
   Context& context_;
   std::map<JobId, JobState> jobs_;
   IndexSet failed_nodes_;
+  IndexSet avoidable_nodes_;  // a rank has failed there
 };
 
 }  // namespace banyan::simulation::admission

@@ -43,7 +43,7 @@ void ResidentRoot::join_tree(Checker& checker, const std::shared_ptr<const NodeT
     context_.trace_event(TraceLevel::kCluster, "root logs {} {:x} {{{}}}: {}", event.type,
                          event.job_id, event.nodes.to_string(), event.message);
     unwritten_events_.push_back(event);
-    if (event.type == "job_started") checker.on_job_admitted(event.job_id);
+    if (event.type == "job_started") checker.on_job_admitted(event.job_id, event.nodes);
     if (event.type == "job_finished") checker.on_job_finished(event.job_id);
   });
   queue_.emplace(

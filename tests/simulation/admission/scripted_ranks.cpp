@@ -86,7 +86,7 @@ void ScriptedRanks::step_ranks(JobId run_id) {
     const auto exit = step_rank(run_id, run, rank);
     if (!exit) continue;
     run.output_counts.erase(rank);
-    if (exit->exit_code != 0) checker_.on_rank_failed(run_id);
+    if (exit->exit_code != 0) checker_.on_rank_failed(run_id, rank);
     node_.job_runner.on_rank_exited(run_id, rank, *exit);
   }
   if (run.output_counts.empty()) {

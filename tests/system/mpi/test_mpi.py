@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import signal
 import sys
 import time
@@ -96,6 +97,28 @@ def test_jobs_on_a_resident_tree_have_separate_worlds(banyan, mpi, program, tmp_
         first.process.terminate()
         assert first.wait_for_exit().exit_status == 128 + signal.SIGTERM
         assert mpi.list_files() == []
+
+
+def test_resident_tree_keeps_its_helpers_after_an_upgrade(banyan, mpi, program, tmp_path):
+    prefix = tmp_path / "prefix"
+    shutil.copytree(BANYAN.parent.parent / "lib/banyan", prefix / "lib/banyan")
+    (prefix / "bin").mkdir()
+    for name in ("banyan", "banyan-pmix", "banyan-hwloc"):
+        shutil.copy(BANYAN.with_name(name), prefix / "bin")
+    options = {**mpi.make_runner_options(), "cwd": tmp_path}
+
+    def run_command(executable, subcommand, *arguments):
+        command = [executable, subcommand, "--tree", tmp_path / "tree", *arguments]
+        return banyan.start_command(*command, **options).wait_for_exit()
+
+    run_command(prefix / "bin/banyan", "start", "--local-nodes=2", "--ppn=2").assert_success()
+    for path in [path for path in prefix.rglob("*") if path.is_file()]:
+        path.unlink()
+        path.write_text("another release")
+    result = run_command(BANYAN, "run", "-n", 4, program, "describe")
+    run_command(BANYAN, "stop").assert_success()
+    assert result.assert_success().get_sorted_lines() == EXPECTED_LINES
+    assert mpi.list_files() == []
 
 
 @pytest.mark.parametrize("library", DEBIAN_LIBRARIES)

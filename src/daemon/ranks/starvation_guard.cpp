@@ -2,6 +2,7 @@
 
 #include <sched.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -24,7 +25,9 @@ bool has_idle_policy(pid_t pid) { return ::sched_getscheduler(pid) == SCHED_IDLE
 
 void apply_idle_policy(std::span<const pid_t> rank_pids) {
   // One call per rank gains the daemon the time for one per thread.
-  for (const pid_t pid : rank_pids) ::setpriority(PRIO_PGRP, pid, PRIO_MAX);
+  for (const pid_t pid : rank_pids) {
+    if (!has_idle_policy(pid)) ::setpriority(PRIO_PGRP, pid, PRIO_MAX);
+  }
   constexpr sched_param kNoPriority{};
   for (const pid_t rank_pid : rank_pids) {
     if (has_idle_policy(rank_pid)) continue;
@@ -43,6 +46,12 @@ void StarvationGuard::start_watching(uint32_t machine_node_count) {
   if (thread_limit_ && !std::exchange(is_watching_, true)) schedule_check();
 }
 
+// When many threads wake at once, the scheduler first makes up for the time that each has once
+// waited, whatever their weights. With kernel.sched_autogroup_enabled, it does so within a session.
+void StarvationGuard::leave_session() {
+  if (!std::exchange(has_own_session_, true)) ::setsid();
+}
+
 void StarvationGuard::schedule_check() {
   timer_.expires_after(kCheckInterval);
   timer_.async_wait([this](const std::error_code& error) {
@@ -54,9 +63,11 @@ void StarvationGuard::check_ranks() {
   const auto rank_pids = list_ranks_();
   is_watching_ = rank_pids.has_value();
   if (!rank_pids) return;
-  if (read_machine_thread_count() > thread_limit_ &&
-      !std::ranges::all_of(*rank_pids, has_idle_policy) && has_too_many_threads(*rank_pids)) {
+  const bool has_same_ranks = std::exchange(previous_rank_count_, rank_pids->size()) == rank_pids->size();
+  const bool has_idle_ranks = std::ranges::all_of(*rank_pids, has_idle_policy);
+  if (!(has_idle_ranks && has_own_session_) && read_machine_thread_count() > thread_limit_ && has_too_many_threads(*rank_pids)) {
     apply_idle_policy(*rank_pids);
+    if (has_same_ranks) leave_session();
   }
   schedule_check();
 }

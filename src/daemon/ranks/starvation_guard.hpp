@@ -30,6 +30,8 @@ class StarvationGuard {
   bool exceeds_limit(uint64_t thread_count) const {
     return thread_limit_ && thread_count * machine_node_count_ > *thread_limit_;
   }
+  // Schedules the daemon apart from the ranks that it has started so far. It works only once.
+  void leave_session();
 
  private:
   void schedule_check();
@@ -40,6 +42,8 @@ class StarvationGuard {
   RankLister list_ranks_;
   std::optional<uint64_t> thread_limit_ = os::find_rank_thread_limit();
   uint32_t machine_node_count_ = 1;
+  size_t previous_rank_count_ = 0;  // at the last check
+  bool has_own_session_ = false;
   bool is_watching_ = false;
 };
 

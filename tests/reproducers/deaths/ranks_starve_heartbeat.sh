@@ -1,12 +1,11 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # D6: computing ranks on an oversubscribed CPU starve the heartbeat thread of an unprivileged daemon,
 # and the healthy node is declared dead. CONTROL=1: the same job as root.
 . "$(dirname "$0")/../support/users.sh"; . "$(dirname "$0")/../support/common.sh"; prepare_work_directory
 cc -O2 "$PROGRAMS/ranks_starve_heartbeat.c" -o compute || exit 2
 [ -n "$CONTROL" ] && AS_OWNER=
 cpu=$(sed -n 's/^Cpus_allowed_list:\s*\([0-9]*\).*/\1/p' /proc/self/status)
-# The last case is an ensemble, whose ranks keep nice 0.
+# The last case is an ensemble, none of whose members exceeds a limit by itself.
 for options in "" "" "--members 64"; do
   start_time=$(date +%s)
   taskset -c "$cpu" $AS_OWNER "$BANYAN" run -n 1024 $options --log events \

@@ -63,9 +63,11 @@ void StarvationGuard::check_ranks() {
   const auto rank_pids = list_ranks_();
   is_watching_ = rank_pids.has_value();
   if (!rank_pids) return;
-  const bool has_same_ranks = std::exchange(previous_rank_count_, rank_pids->size()) == rank_pids->size();
+  const bool has_same_ranks =
+      std::exchange(previous_rank_count_, rank_pids->size()) == rank_pids->size();
   const bool has_idle_ranks = std::ranges::all_of(*rank_pids, has_idle_policy);
-  if (!(has_idle_ranks && has_own_session_) && read_machine_thread_count() > thread_limit_ && has_too_many_threads(*rank_pids)) {
+  if (!(has_idle_ranks && has_own_session_) && read_machine_thread_count() > thread_limit_ &&
+      has_too_many_threads(*rank_pids)) {
     apply_idle_policy(*rank_pids);
     if (has_same_ranks) leave_session();
   }

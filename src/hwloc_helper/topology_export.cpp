@@ -83,6 +83,7 @@ int export_topology(const char* shared_path, const char* xml_path, std::span<cha
   if (hwloc_topology_export_xml(topology, xml_path, 0) != 0) ::unlink(xml_path);
   std::printf("%zu %zu\n", address, write_shared_topology(topology, shared_path, address));
   for (const char* cpu_list : cpu_lists) print_locality(topology, cpu_list);
+  std::fflush(stdout);
   hwloc_topology_destroy(topology);
   return EXIT_SUCCESS;
 }

@@ -192,13 +192,12 @@ void ClientListener::close_connections() {
   while (!clients_.empty()) close_connection(clients_.front());
   if (topology_helper_) topology_helper_->signal_group(SIGKILL);
   topology_output_.reset();
-  // A directory follows its entries.
-  for (auto removal = removals_.rbegin(); removal != removals_.rend(); ++removal) {
+  for (const auto& [path, is_recursive] : removals_) {
     std::error_code error;
-    if (removal->second) {
-      std::filesystem::remove_all(removal->first, error);
+    if (is_recursive) {
+      std::filesystem::remove_all(path, error);
     } else {
-      std::filesystem::remove(removal->first, error);
+      std::filesystem::remove(path, error);
     }
   }
   removals_.clear();

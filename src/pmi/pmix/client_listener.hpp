@@ -61,7 +61,8 @@ class ClientListener {
   std::string socket_name_;
   std::shared_ptr<Descriptor> listener_;  // handlers hold it weakly
   std::list<Client> clients_;
-  std::map<std::string, bool> removals_;  // whether each is recursive, by path
+  // Whether each path is removed recursively. A directory follows its entries.
+  std::map<std::string, bool, std::greater<>> removals_;
   std::optional<wire::pmi::JobDescriptionT> job_;
   std::optional<os::Process> topology_helper_;
   std::shared_ptr<Descriptor> topology_output_;  // handlers hold it weakly

@@ -21,8 +21,9 @@ void OwnerlessGets::start_get(const wire::pmi::GetRankDataT& request, Completion
     const std::chrono::seconds timeout(request.timeout_s);
     get->timeout_timer.start(request.timeout_s == 0 ? kDefaultKeyTimeout : timeout,
                              [this, handle = std::weak_ptr(get)] {
-                               handle.lock()->is_last_search = true;
-                               start_search(handle.lock());
+                               handle.lock()->has_expired = true;
+                               // A paused banyan-pmix may have yet to read a commit.
+                               if (!flush_commits_(kAnyOwner)) end_expired_gets();
                              });
   }
   start_search(get);
@@ -34,6 +35,12 @@ void OwnerlessGets::handle_commit() {
 
 void OwnerlessGets::handle_completed_fence() {
   for (const GetHandle& get : std::list(gets_)) start_search(get);
+}
+
+void OwnerlessGets::end_expired_gets() {
+  for (const GetHandle& get : std::list(gets_)) {
+    if (get->has_expired && !std::exchange(get->is_last_search, true)) start_search(get);
+  }
 }
 
 bool OwnerlessGets::search_commits(const GetHandle& get) {

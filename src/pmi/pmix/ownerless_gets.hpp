@@ -13,12 +13,15 @@ class OwnerlessGets {
   // The payload has the entry, or is empty.
   using Completion = std::function<void(wire::pmi::RequestCompletedT response, Bytes payload)>;
 
-  OwnerlessGets(JobContext& context, const CommitTable& commits)
-      : context_(context), commits_(commits) {}
+  // `flush_commits` is that of DirectGets. For kAnyOwner, a call of end_expired_gets follows.
+  OwnerlessGets(JobContext& context, const CommitTable& commits,
+                std::function<bool(Rank)> flush_commits)
+      : context_(context), commits_(commits), flush_commits_(std::move(flush_commits)) {}
 
   void start_get(const wire::pmi::GetRankDataT& request, Completion completion);
   void handle_commit();
   void handle_completed_fence();
+  void end_expired_gets();
 
  private:
   struct Get {
@@ -27,6 +30,7 @@ class OwnerlessGets {
     wire::pmi::GetRankDataT request;
     Completion completion;
     uint64_t search_count = 0;  // only the latest search continues
+    bool has_expired = false;
     bool is_last_search = false;
     Timer timeout_timer;
     Timer search_timer;
@@ -41,6 +45,7 @@ class OwnerlessGets {
 
   JobContext& context_;
   const CommitTable& commits_;
+  std::function<bool(Rank)> flush_commits_;
   std::list<GetHandle> gets_;
 };
 

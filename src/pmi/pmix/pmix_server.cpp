@@ -309,7 +309,7 @@ void PmixServer::add_message_handlers() {
   dispatcher_.add_handler<RequestsFlushedT>(
       [this](const auto& message) { finish_flush(message.rank); });
   dispatcher_.add_handler<CommitsFlushedT>(
-      [this](const auto& message) { service_.get_direct_gets().answer_requests(message.rank); });
+      [this](const auto& message) { service_.handle_flushed_commits(message.rank); });
 }
 
 void PmixServer::handle_helper_start() {
@@ -319,7 +319,9 @@ void PmixServer::handle_helper_start() {
 }
 
 bool PmixServer::flush_commits(Rank rank) {
-  if (!helper_stream_ || !connected_ranks_.contains(rank)) return false;
+  const bool is_connected =
+      rank == kAnyOwner ? !connected_ranks_.empty() : connected_ranks_.contains(rank);
+  if (!helper_stream_ || !is_connected) return false;
   helper_stream_->send_frame(make_frame(wire::pmi::FlushCommitsT{.rank = rank}));
   return true;
 }

@@ -23,10 +23,10 @@ void complete_request(const Peer& peer, uint64_t request_id, RequestCompletedT r
 
 }  // namespace
 
-PmixService::PmixService(JobContext& context, std::function<bool(Rank)> flush_commits)
+PmixService::PmixService(JobContext& context, const std::function<bool(Rank)>& flush_commits)
     : context_(context),
-      direct_gets_(context, commits_, std::move(flush_commits)),
-      ownerless_gets_(context, commits_),
+      direct_gets_(context, commits_, flush_commits),
+      ownerless_gets_(context, commits_, flush_commits),
       events_(context.get_scheduler()) {
   for (const Rank rank : context.get_job().local_ranks.to_vector()) commits_.try_emplace(rank);
   add_request_handlers();
@@ -84,6 +84,14 @@ void PmixService::add_request_handlers() {
           if (node != context_.get_node_index()) context_.send_to_node(node, copy);
         }
       });
+}
+
+void PmixService::handle_flushed_commits(Rank rank) {
+  if (rank == kAnyOwner) {
+    ownerless_gets_.end_expired_gets();
+  } else {
+    direct_gets_.answer_requests(rank);
+  }
 }
 
 void PmixService::add_peer(const Peer& peer) {

@@ -13,8 +13,9 @@ namespace banyan::pmi {
 
 class PmixService {
  public:
-  // `flush_commits` is that of DirectGets.
-  PmixService(JobContext& context, std::function<bool(Rank)> flush_commits);
+  // `flush_commits` takes a local rank, or kAnyOwner for all. It returns false if no commit of that
+  // can be on its way. Otherwise a call of handle_flushed_commits follows.
+  PmixService(JobContext& context, const std::function<bool(Rank)>& flush_commits);
 
   // Call it once `peer` can receive frames.
   void add_peer(const Peer& peer);
@@ -25,6 +26,7 @@ class PmixService {
   }
   // `sender` is empty for an event of another node.
   void deliver_event(const Peer& sender, const wire::pmi::RankEventT& event, const Bytes& info);
+  void handle_flushed_commits(Rank rank);
   void handle_deaths(const IndexSet& ranks);
   DirectGets& get_direct_gets() { return direct_gets_; }
   EventRouter& get_event_router() { return events_; }

@@ -17,7 +17,7 @@ inline char** initial_environment = nullptr;
 // Returns a negative errno value after a failure.
 template <typename First, typename Second = long, typename Third = long>
 long call_system(long number, First first, Second second = 0, Third third = 0, long fourth = 0) {
-#if defined(__x86_64__)
+#ifdef __x86_64__
   register long fourth_register asm("r10") = fourth;
   asm volatile("syscall"
                : "+a"(number)
@@ -69,8 +69,9 @@ inline char* copy_text(char* destination, const char* source, const char* end = 
 // Returns 0 if `text` is null or does not start with a digit.
 inline size_t parse_number(const char* text) {
   size_t number = 0;
-  for (; text != nullptr && *text >= '0' && *text <= '9'; ++text)
+  for (; text != nullptr && *text >= '0' && *text <= '9'; ++text) {
     number = (10 * number) + (*text - '0');
+  }
   return number;
 }
 

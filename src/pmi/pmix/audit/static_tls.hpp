@@ -80,7 +80,7 @@ class StaticTlsReserve {
   // What the loader adds for each audit module. This one uses none of it.
   static constexpr size_t kModuleReserveSize = 288;
   static constexpr size_t kSpareSize = 2048;  // for the libraries that have yet to be loaded
-#if defined(__x86_64__)
+#ifdef __x86_64__
   static constexpr size_t kMaxAlignment = 64;  // that of the thread's descriptor
 #else
   static constexpr size_t kMaxAlignment = 16;

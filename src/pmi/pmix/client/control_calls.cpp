@@ -38,8 +38,9 @@ pmix_status_t register_removals(Session& session, InfoSpan directives) {
 bool is_library_query(const pmix_query_t* queries, size_t query_count) {
   if (query_count == 0 || queries->keys == nullptr || queries->keys[0] == nullptr) return false;
   const std::string_view key = queries->keys[0];
-  if (key != PMIX_QUERY_STABLE_ABI_VERSION && key != PMIX_QUERY_PROVISIONAL_ABI_VERSION)
+  if (key != PMIX_QUERY_STABLE_ABI_VERSION && key != PMIX_QUERY_PROVISIONAL_ABI_VERSION) {
     return false;
+  }
   initialize_utilities();
   return true;
 }

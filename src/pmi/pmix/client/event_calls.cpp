@@ -62,8 +62,9 @@ pmix_status_t PMIx_Register_event_handler(pmix_status_t* codes, size_t code_coun
           complete(status == PMIX_SUCCESS ? static_cast<pmix_status_t>(id) : status);
         });
   };
-  if (callback == nullptr)
+  if (callback == nullptr) {
     return session->run_operation<pmix_status_t>(operation, PMIX_ERR_UNREACH);
+  }
   return session->start_operation<pmix_status_t>(
       operation, [callback, argument](pmix_status_t result) {
         callback(std::min(result, PMIX_SUCCESS), std::max(result, 0), argument);

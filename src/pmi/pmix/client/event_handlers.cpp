@@ -52,8 +52,9 @@ void EventHandlers::add_handler(std::span<const pmix_status_t> codes, InfoSpan d
                   .codes = {codes.begin(), codes.end()},
                   .affected_ranks = service.find_affected_ranks(program, directives),
                   .function = function};
-  if (codes.size() != 1)
+  if (codes.size() != 1) {
     handler.category = codes.empty() ? Category::kDefault : Category::kSeveralCodes;
+  }
   if (has_flag(directives, PMIX_EVENT_HDLR_FIRST)) handler.category = Category::kFirst;
   if (has_flag(directives, PMIX_EVENT_HDLR_LAST)) handler.category = Category::kLast;
   if ((handler.category == Category::kFirst || handler.category == Category::kLast) &&
@@ -148,8 +149,9 @@ bool EventHandlers::dispatch_event(const EventHandle& event, bool is_own_event) 
   std::vector<Observer> observers;
   bool has_named_code = false;
   for (const Handler& handler : handlers_) {
-    if (!(handler.is_acknowledged || is_own_event) || !handler.accepts_event(event->header))
+    if (!(handler.is_acknowledged || is_own_event) || !handler.accepts_event(event->header)) {
       continue;
+    }
     has_named_code |= !handler.codes.empty();
     if (handler.observer) observers.push_back(handler.observer);
     if (handler.function != nullptr) handlers.push_back(&handler);

@@ -31,6 +31,7 @@ class PrivateValues {
   // The latest put of each key and scope, in the order of the puts.
   std::vector<Entry> take_uncommitted_entries() {
     std::vector<Entry> entries;
+    entries.reserve(uncommitted_entries_.size());
     for (auto& [index, entry] : uncommitted_entries_) entries.push_back(std::move(entry));
     uncommitted_entries_.clear();
     uncommitted_indexes_.clear();

@@ -63,7 +63,7 @@ class Session : public std::enable_shared_from_this<Session> {
   }
   // `callback` gets the result on the session's thread.
   template <typename Result, typename Operation, typename Callback>
-  pmix_status_t start_operation(const Operation& operation, Callback callback) {
+  pmix_status_t start_operation(const Operation& operation, const Callback& callback) {
     Lock lock = acquire_lock();
     if (!start_thread()) return PMIX_ERR_OUT_OF_RESOURCE;
     operation(lock, [this, callback](Result result) {

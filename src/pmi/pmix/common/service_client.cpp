@@ -187,10 +187,13 @@ ServiceClient::Get ServiceClient::make_get(Rank owner, std::string_view key, Inf
 }
 
 void ServiceClient::start_get(const ProgramHandle& caller, const Get& get,
-                              GetCompletion completion) {
+                              const GetCompletion& completion) {
+  // In Open MPI's start, the store may have the contact data of the owner's previous program.
+  const bool may_be_obsolete = caller->is_in_mpi_start() &&
+                               (!get.is_immediate || get.key.empty() || is_open_mpi_key(get.key) ||
+                                get.extent != wire::pmi::GetExtent::Key);
   const bool reads_store =
-      get.owner != kAnyOwner &&
-      (get.context_id || (!is_local_rank(get.owner) && !caller->is_in_mpi_start()));
+      get.owner != kAnyOwner && (get.context_id || (!is_local_rank(get.owner) && !may_be_obsolete));
   if (!reads_store) {
     request_data(caller, get, completion);
   } else if (!needs_fetch(get.owner)) {
@@ -261,7 +264,6 @@ void ServiceClient::read_store(const ProgramHandle& caller, const Get& get,
   }
 }
 
-// In Open MPI's start, the store may have the data of the owner's previous program.
 void ServiceClient::request_data(const ProgramHandle& caller, const Get& get,
                                  const GetCompletion& completion) {
   const bool is_in_mpi_start = caller->is_in_mpi_start();

@@ -91,7 +91,7 @@ class ServiceClient {
   // The flags of each entry are its wire::pmi::EntryScope. Past the limit the job ends instead.
   void commit_entries(Program& caller, std::span<const Entry> entries, StatusCompletion completion);
   void start_fence(const ProgramHandle& caller, const Fence& fence, FenceCompletion completion);
-  void start_get(const ProgramHandle& caller, const Get& get, GetCompletion completion);
+  void start_get(const ProgramHandle& caller, const Get& get, const GetCompletion& completion);
   // Whether a get of `owner` would fetch its data from another node.
   bool needs_fetch(Rank owner) const { return store_.get_reader().is_stale(owner); }
   // A refused log completes with PMIX_ERR_NOT_SUPPORTED.

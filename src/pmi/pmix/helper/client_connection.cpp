@@ -81,7 +81,7 @@ Function* find_next_definition(const char* name) {
 }  // namespace
 
 ClientConnection::ClientConnection(int socket, ClientHandshake handshake, RequestHandler handler)
-    : socket_(socket), handshake_(std::move(handshake)), handler_(handler) {
+    : socket_(socket), handshake_(handshake), handler_(handler) {
   static std::atomic<uint64_t> connection_count = 0;
   program->id = ++connection_count;
   program->rank = handshake_.rank;
@@ -222,8 +222,7 @@ void add_client_connection(int socket, ClientHandshake handshake,
   ConnectionTable& table = get_table();
   const std::lock_guard lock(table.mutex);
   table.client_socket_inodes[handshake.rank] = peer ? peer->inode_number : 0;
-  table.connections[socket] =
-      std::make_shared<ClientConnection>(socket, std::move(handshake), handler);
+  table.connections[socket] = std::make_shared<ClientConnection>(socket, handshake, handler);
 }
 
 ino_t find_client_socket_inode(uint32_t rank) {

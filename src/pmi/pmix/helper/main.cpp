@@ -98,6 +98,11 @@ void add_message_handlers(Dispatcher<>& dispatcher, Server& server) {
       server.channel.send_frame(make_frame(wire::pmi::RequestsFlushedT{.rank = request->rank}));
       continue;
     }
+    // A get of one owner is repeated instead, because such gets are frequent.
+    if (const auto request = unpack_header<wire::pmi::FlushCommitsT>(frame);
+        request && request->rank == kAnyOwner) {
+      flush_requests();
+    }
     run_after_pending_calls([&server, frame] {
       if (!server.service.handle_frame(frame)) dispatcher.dispatch_frame(frame);
     });

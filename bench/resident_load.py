@@ -1,0 +1,105 @@
+#!/usr/bin/python3
+"""Measures what jobs cost on a resident tree of local nodes. Prints one JSON object.
+
+It counts loopback traffic, so give it a network namespace of its own:
+
+    unshare -rn sh -c 'ip link set lo up && bench/resident_load.py --nodes 2000'
+
+`other_cpu_percent` is the mean load of the daemons that run no rank of the two-node job.
+"""
+
+import argparse
+import contextlib
+import json
+import statistics
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from failure_detection import read_cpu_time_s
+
+SETTLING_TIME_S = 1
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--build-directory", type=Path, default=Path("build"))
+    parser.add_argument("--nodes", type=int, default=200)
+    parser.add_argument("--members", type=int, default=4000, help="one-rank jobs in the queue")
+    return parser.parse_args()
+
+
+def run_command(*arguments: object) -> str:
+    command = [str(argument) for argument in arguments]
+    result = subprocess.run(
+        command, stdin=subprocess.DEVNULL, capture_output=True, text=True, check=False
+    )
+    if result.returncode != 0:
+        raise RuntimeError(f"{command} has status {result.returncode}: {result.stderr}")
+    return result.stdout
+
+
+def read_loopback_megabytes() -> float:
+    lines = Path("/proc/net/dev").read_text().splitlines()
+    return int(next(line for line in lines if "lo:" in line).split()[1]) / 1e6
+
+
+def measure_megabytes(*command: object) -> float:
+    time.sleep(SETTLING_TIME_S)
+    start_megabytes = read_loopback_megabytes()
+    run_command(*command)
+    return read_loopback_megabytes() - start_megabytes
+
+
+@contextlib.contextmanager
+def measure_cpu_percent(pids: list[int], results: dict[str, float], name: str) -> Iterator[None]:
+    start_time, start_cpu_times_s = time.monotonic(), [read_cpu_time_s(pid) for pid in pids]
+    yield
+    cpu_time_s = statistics.mean(map(read_cpu_time_s, pids)) - statistics.mean(start_cpu_times_s)
+    results[name] = 100 * cpu_time_s / (time.monotonic() - start_time)
+
+
+def measure_tree(arguments: argparse.Namespace, run: list[object]) -> dict[str, float]:
+    results: dict[str, float] = {}
+    all_nodes = [*run, "-n", arguments.nodes, "--ppn", 1]
+    lines = run_command(*all_nodes, "sh", "-c", "echo $BANYAN_NODE_INDEX $BANYAN_DAEMON_PID")
+    pids = [pid for _, pid in sorted(tuple(map(int, line.split())) for line in lines.splitlines())]
+    results["job_on_all_nodes_mb"] = measure_megabytes(*all_nodes, "true")
+
+    time.sleep(SETTLING_TIME_S)
+    with measure_cpu_percent(pids, results, "idle_cpu_percent"):
+        time.sleep(3)
+
+    traffic = [arguments.build_directory.resolve() / "bin/banyan-traffic", "--cases", "barrier"]
+    with measure_cpu_percent(pids[2:], results, "other_cpu_percent"):
+        report = run_command(*run, "-n", 6, "--ppn", 3, *traffic, "--duration-ms", 3000)
+    results["two_node_fence_ms"] = int(report.split("p50_us=")[1].split()[0]) / 1000
+
+    start_time = time.monotonic()
+    members = ["-n", arguments.members, "--members", arguments.members]
+    megabytes = measure_megabytes(*run, *members, "true")
+    duration_s = time.monotonic() - start_time - SETTLING_TIME_S
+    results["jobs_per_second"] = arguments.members / duration_s
+    results["one_rank_job_mb"] = megabytes / arguments.members
+    return results
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    banyan = arguments.build_directory.resolve() / "bin/banyan"
+    nodes = ["--local-nodes", arguments.nodes]
+    results = {"cold_launch_mb": measure_megabytes(banyan, "run", *nodes, "--ppn", 1, "true")}
+    with tempfile.TemporaryDirectory() as directory:
+        tree = ["--tree", Path(directory) / "tree"]
+        run_command(banyan, "start", *tree, *nodes, "--ppn", 3)
+        try:
+            results |= measure_tree(arguments, [banyan, "run", *tree])
+        finally:
+            run_command(banyan, "stop", *tree)
+    print(json.dumps({name: round(value, 3) for name, value in results.items()}))
+
+
+if __name__ == "__main__":
+    main()

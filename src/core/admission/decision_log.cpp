@@ -116,7 +116,7 @@ void DecisionLog::handle_flush(uint64_t event_count, bool is_written) {
 
 void DecisionLog::erase_written_records() {
   for (const std::string& key : std::exchange(reusable_keys_, {})) {
-    tree_->records.discard_record(key);
+    tree_->records.erase_record(key, Urgency::kTimely);
   }
 }
 

@@ -12,10 +12,14 @@ namespace banyan {
 
 class LogThrottle {
  public:
+  static constexpr std::chrono::milliseconds kPollInterval{2};
+
   explicit LogThrottle(Scheduler& scheduler) : timer_(scheduler) {}
 
   // Before this call, no task waits.
   void attach_announcer(const Announcer& announcer) { announcer_ = &announcer; }
+
+  bool is_backlog_full() const { return announcer_ != nullptr && announcer_->is_backlog_full(); }
 
   // Runs `task` inline if the backlog allows it. Tasks run in order.
   void run_task(std::function<void()> task) {
@@ -28,10 +32,6 @@ class LogThrottle {
   }
 
  private:
-  static constexpr std::chrono::milliseconds kPollInterval{2};
-
-  bool is_backlog_full() const { return announcer_ != nullptr && announcer_->is_backlog_full(); }
-
   void schedule_poll() {
     timer_.start_unless_pending(kPollInterval, [this] {
       while (!tasks_.empty() && !is_backlog_full()) {

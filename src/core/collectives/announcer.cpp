@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "core/base/compression.hpp"
+
 namespace banyan {
 namespace {
 
@@ -17,11 +19,13 @@ std::string get_record_key(LogPosition position) {
   return fmt::format("announcement/{:08x}{:012x}", position.term, position.sequence);
 }
 
-Frame make_envelope(LogPosition position, const IndexSet& recipients, Bytes payload) {
-  return make_frame(
-      wire::AnnouncementT{
-          .sequence = position.sequence, .recipients = recipients.to_wire(), .term = position.term},
-      std::move(payload));
+Frame make_envelope(LogPosition position, const IndexSet& recipients, const Frame& frame) {
+  const Bytes content = encode_frame(frame);
+  return make_frame(wire::AnnouncementT{.sequence = position.sequence,
+                                        .recipients = recipients.to_wire(),
+                                        .term = position.term,
+                                        .content_size = static_cast<uint32_t>(content.size())},
+                    compress_bytes(content.get_span()).value_or(content));
 }
 
 bool have_common_node(const IndexSet& left, const IndexSet& right) {
@@ -48,11 +52,12 @@ Announcer::Announcer(Mesh& mesh, RecordStore& records)
 
 void Announcer::handle_announcement(const wire::AnnouncementT& announcement,
                                     const Frame& envelope) {
-  const auto frame = decode_frame(envelope.payload);
-  if (!frame) return;
   const IndexSet recipients = IndexSet::from_wire(announcement.recipients);
   const LogPosition position{announcement.term, announcement.sequence};
   forward_envelope(recipients, envelope);
+  const auto content = restore_bytes(envelope.payload, announcement.content_size);
+  const auto frame = content ? decode_frame(*content) : std::nullopt;
+  if (!frame) return;
   if (!recipients.contains(mesh_.get_self())) {
     relay_dispatcher_.dispatch_frame(*frame);
   } else if (position > last_position_) {
@@ -81,10 +86,15 @@ void Announcer::announce_frame(const IndexSet& recipients, const Frame& frame,
   Entry entry{
       .position = last_position_,
       .recipients = recipients,
-      .envelope = make_envelope(last_position_, recipients, encode_frame(frame)),
-      .has_record = durability == Durability::kDurable && mesh_.get_node_table().is_resident()};
-  if (entry.has_record) records_.set_record(get_record_key(entry.position), *entry.envelope);
-  entry.required_batch = entry.has_record ? records_.request_commit() : first_batch_;
+      .envelope = make_envelope(last_position_, recipients, frame),
+      .has_record = durability != Durability::kTransient && mesh_.get_node_table().is_resident(),
+      .required_batch = first_batch_};
+  if (entry.has_record && durability == Durability::kDurable) {
+    records_.set_record(get_record_key(entry.position), *entry.envelope);
+    entry.required_batch = records_.request_commit();
+  } else if (entry.has_record) {
+    records_.set_record(get_record_key(entry.position), *entry.envelope, Urgency::kNone);
+  }
   send_or_hold_entry(std::move(entry));
 }
 
@@ -168,7 +178,7 @@ void Announcer::erase_handled_entries() {
     entry.first_pending_node =
         find_pending_node(entry, entry.first_pending_node).value_or(kRootNode);
     if (entry.first_pending_node == kRootNode && entry.has_record) {
-      records_.discard_record(get_record_key(entry.position));
+      records_.erase_record(get_record_key(entry.position), Urgency::kNone);
     }
   }
   std::erase_if(sent_entries_,
@@ -183,7 +193,9 @@ void Announcer::resend_entries() {
     for (const NodeIndex node : (entry.recipients & mesh_.get_all_nodes()).to_vector()) {
       if (handled_positions_[node] < entry.position) nodes.insert(node);
     }
-    const Frame envelope = make_envelope(entry.position, nodes, entry.envelope->payload);
+    auto announcement = unpack_header<wire::AnnouncementT>(*entry.envelope).value();
+    announcement.recipients = nodes.to_wire();
+    const Frame envelope = make_frame(announcement, entry.envelope->payload);
     forward_envelope(nodes, envelope);
     record_transmission(nodes, envelope);
   }

@@ -14,8 +14,14 @@
 
 namespace banyan {
 
-// A transient announcement needs no commit. If the root is lost, any recipient may miss it.
-enum class Durability : uint8_t { kDurable, kTransient };
+enum class Durability : uint8_t {
+  kDurable,
+  // Needs no commit. If the root is lost, any recipient may miss it.
+  kTransient,
+  // Like kTransient, but a recipient that misses it handles no later durable announcement of that
+  // root either.
+  kDurableWithNextCommit,
+};
 
 class Announcer {
  public:

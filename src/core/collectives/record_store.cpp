@@ -17,11 +17,6 @@ size_t get_update_size(const std::string& key, const Frame& frame) {
   return kUpdateOverheadBytes + key.size() + get_encoded_size(frame);
 }
 
-Bytes get_content(const LogSegment& segment) {
-  if (segment.payload.size() == segment.header.content_size) return segment.payload;
-  return decompress_bytes(segment.payload.get_span(), segment.header.content_size).value();
-}
-
 }  // namespace
 
 RecordStore::RecordStore(Mesh& mesh)
@@ -39,30 +34,27 @@ void RecordStore::handle_view_change(const IndexSet& newly_dead_nodes) {
   if (!newly_dead_nodes.empty()) request_batch();
 }
 
-void RecordStore::set_record(const std::string& key, const Frame& frame) {
+void RecordStore::set_record(const std::string& key, const Frame& frame, Urgency urgency) {
   const auto [entry, is_new] =
       records_.try_emplace(key, Record{.creation_time = mesh_.get_scheduler().get_time()});
-  if (!is_new) remove_value(key, entry->second);
+  if (is_new) {
+    entry->second.is_key_logged = changed_keys_.contains(key);  // as an erasure
+  } else {
+    remove_value(key, entry->second);
+  }
   entry->second.frame = copy_frame(frame);
   record_bytes_ += get_update_size(key, frame);
-  if (!mesh_.get_node_table().is_resident()) return;
-  awaited_batch_ = written_batch_ + 1;
-  mark_changed(key, get_update_size(key, frame));
+  mark_changed(key, get_update_size(key, frame), urgency);
 }
 
-void RecordStore::erase_record(const std::string& key) {
-  if (records_.contains(key) && mesh_.get_node_table().is_resident()) {
-    awaited_batch_ = written_batch_ + 1;
-  }
-  discard_record(key);
-}
-
-void RecordStore::discard_record(const std::string& key) {
+void RecordStore::erase_record(const std::string& key, Urgency urgency) {
   auto entry = records_.extract(key);
   if (!entry) return;
   remove_value(entry.key(), entry.mapped());
-  if (mesh_.get_node_table().is_resident()) {
-    mark_changed(entry.key(), get_update_size(entry.key(), {}));
+  if (entry.mapped().is_key_logged) {
+    mark_changed(entry.key(), get_update_size(entry.key(), {}), urgency);
+  } else {
+    changed_keys_.erase(entry.key());
   }
 }
 
@@ -76,8 +68,11 @@ void RecordStore::remove_value(const std::string& key, Record& record) {
   if (record.log_index != 0) keys_by_log_index_.erase({std::exchange(record.log_index, 0), key});
 }
 
-void RecordStore::mark_changed(const std::string& key, size_t size_bytes) {
+void RecordStore::mark_changed(const std::string& key, size_t size_bytes, Urgency urgency) {
+  if (!mesh_.get_node_table().is_resident()) return;
   changed_keys_.insert(key);
+  if (urgency == Urgency::kNone) return;
+  if (urgency == Urgency::kAwaited) awaited_batch_ = written_batch_ + 1;
   changed_bytes_ += size_bytes;
   if (is_backlog_full()) {
     request_batch();
@@ -124,6 +119,7 @@ void RecordStore::write_batch() {
     if (const auto entry = records_.find(key); entry != records_.end()) {
       Record& record = entry->second;
       record.log_index = log_index;
+      record.is_key_logged = true;
       keys_by_log_index_.emplace(log_index, key);
       update.age_us = (now - record.creation_time).count();
       value = encode_frame(record.frame);
@@ -165,7 +161,7 @@ void RecordStore::restore_records(std::function<void()> on_restored) {
         std::vector<uint8_t> content;
         uint64_t log_index = segments.empty() ? 0 : segments.front().header.index;
         for (const LogSegment& segment : segments) {
-          const Bytes part = get_content(segment);
+          const Bytes part = restore_bytes(segment.payload, segment.header.content_size).value();
           content.insert(content.end(), part.data(), part.data() + part.size());
           if (!segment.ends_batch()) continue;
           replay_batch(std::exchange(log_index, segment.header.index + 1),
@@ -187,8 +183,8 @@ void RecordStore::replay_batch(uint64_t log_index, const Bytes& content, TimePoi
     if (auto entry = records_.extract(update.key)) remove_value(update.key, entry.mapped());
     const auto value = decode_frame(frame.payload);
     if (!value) continue;
-    records_.emplace(update.key,
-                     Record{copy_frame(*value), write_time - Duration(update.age_us), log_index});
+    records_.emplace(update.key, Record{copy_frame(*value), write_time - Duration(update.age_us),
+                                        log_index, /*is_key_logged=*/true});
     keys_by_log_index_.emplace(log_index, update.key);
     record_bytes_ += get_update_size(update.key, *value);
   }

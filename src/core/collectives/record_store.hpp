@@ -19,6 +19,13 @@ namespace banyan {
 // Counts one root's batches, from 1.
 using BatchNumber = uint64_t;
 
+// Every update is part of the next batch. This says what may cause that batch.
+enum class Urgency : uint8_t {
+  kAwaited,  // request_commit, or a short delay
+  kTimely,   // only the delay
+  kNone,     // only other updates
+};
+
 class RecordStore {
  public:
   struct Record {
@@ -26,6 +33,7 @@ class RecordStore {
     // When the key was added, on this process's clock.
     TimePoint creation_time;
     uint64_t log_index = 0;  // the first segment of the batch that has its value; 0 if none has
+    bool is_key_logged = false;
   };
 
   // The log may exceed twice the size of the records by this much.
@@ -34,10 +42,8 @@ class RecordStore {
   explicit RecordStore(Mesh& mesh);
 
   // All but get_log are root only.
-  void set_record(const std::string& key, const Frame& frame);
-  void erase_record(const std::string& key);
-  // An erasure that request_commit does not wait for, because the record is harmless to a new root.
-  void discard_record(const std::string& key);
+  void set_record(const std::string& key, const Frame& frame, Urgency urgency = Urgency::kAwaited);
+  void erase_record(const std::string& key, Urgency urgency = Urgency::kAwaited);
   const Frame* find_record(const std::string& key) const;
   // The time since `key`, which must exist, was added.
   Duration get_age(const std::string& key) const {
@@ -62,7 +68,7 @@ class RecordStore {
  private:
   void handle_view_change(const IndexSet& newly_dead_nodes);
   void remove_value(const std::string& key, Record& record);
-  void mark_changed(const std::string& key, size_t size_bytes);
+  void mark_changed(const std::string& key, size_t size_bytes, Urgency urgency);
   void schedule_batch();
   void write_batch();
   void repeat_oldest_records();

@@ -1,18 +1,28 @@
 #include "core/collectives/reporter.hpp"
 
 namespace banyan {
+namespace {
+
+Channel get_channel(Lane lane) {
+  return lane == Lane::kOutput ? Channel::kMessage : Channel::kControl;
+}
+
+}  // namespace
 
 Reporter::Reporter(Mesh& mesh, Announcer& announcer)
     : mesh_(mesh), announcer_(announcer), acknowledgement_timer_(mesh.get_scheduler()) {
   mesh.get_dispatcher().add_handler<wire::Report>(
       [this](const Sender& sender, const wire::Report& report, const Frame& frame) {
-        if (is_routable(sender, report.lane(), report.origin())) handle_report(report, frame);
+        if (is_routable(sender, report.lane()) &&
+            report.origin() < mesh_.get_node_table().get_node_count() &&
+            !mesh_.get_view().dead_nodes.contains(report.origin())) {
+          handle_report(report, frame);
+        }
       });
-  mesh.get_dispatcher().add_handler<wire::ReportAcknowledgement>(
-      [this](const Sender& sender, const wire::ReportAcknowledgement& acknowledgement,
-             const Frame& frame) {
-        if (is_routable(sender, acknowledgement.lane(), acknowledgement.origin())) {
-          handle_acknowledgement(acknowledgement, frame);
+  mesh.get_dispatcher().add_handler<wire::ReportAcknowledgementT>(
+      [this](const Sender& sender, const wire::ReportAcknowledgementT& acknowledgement) {
+        if (is_routable(sender, acknowledgement.lane)) {
+          route_acknowledgements(Lane{acknowledgement.lane}, acknowledgement.entries);
         }
       });
   mesh.add_view_observer([this](const IndexSet& newly_dead_nodes) {
@@ -32,7 +42,7 @@ uint64_t Reporter::send_report(const Frame& frame, Lane lane) {
       {make_frame(report, encode_frame(frame)), mesh_.get_scheduler().get_time()});
   const Frame& envelope = state.unacknowledged.back().frame;
   state.unacknowledged_bytes += get_encoded_size(envelope);
-  route_frame(lane, kRootNode, envelope);
+  send_to_parent(lane, envelope);
   return report.sequence;
 }
 
@@ -41,26 +51,24 @@ void Reporter::set_output_paused(bool is_paused) {
   if (!is_paused) send_acknowledgements();
 }
 
-bool Reporter::is_routable(const Sender& sender, uint8_t lane, NodeIndex origin) const {
+bool Reporter::is_routable(const Sender& sender, uint8_t lane) const {
   const View& view = mesh_.get_view();
-  if (origin >= mesh_.get_node_table().get_node_count() || view.dead_nodes.contains(origin)) {
-    return false;
-  }
   if (Lane{lane} == Lane::kEvents) return sender.view_epoch == view.epoch;
   return Lane{lane} == Lane::kOutput && get_epoch_term(sender.view_epoch) == view.get_term();
 }
 
-void Reporter::route_frame(Lane lane, NodeIndex destination, const Frame& frame) {
-  const bool is_output = lane == Lane::kOutput;
-  const Tree& tree = is_output ? mesh_.get_data_tree() : mesh_.get_control_tree();
-  mesh_.send_frame(tree.get_next_hop(mesh_.get_self(), destination),
-                   is_output ? Channel::kMessage : Channel::kControl, frame);
+const Tree& Reporter::get_tree(Lane lane) const {
+  return lane == Lane::kOutput ? mesh_.get_data_tree() : mesh_.get_control_tree();
+}
+
+void Reporter::send_to_parent(Lane lane, const Frame& frame) {
+  mesh_.send_frame(get_tree(lane).get_parent(mesh_.get_self()), get_channel(lane), frame);
 }
 
 void Reporter::handle_report(const wire::Report& report, const Frame& envelope) {
   const Lane lane{report.lane()};
   if (!mesh_.is_root()) {
-    route_frame(lane, kRootNode, envelope);
+    send_to_parent(lane, envelope);
     return;
   }
   LaneState& state = get_state(lane);
@@ -96,14 +104,14 @@ void Reporter::release_reports() {
 }
 
 void Reporter::send_acknowledgements() {
-  route_acknowledgements(take_acknowledgements(Lane::kOutput));
+  route_acknowledgements(Lane::kOutput, take_acknowledgements(Lane::kOutput));
   // The sequences are read now, because the commit does not cover reports that arrive later.
   Acknowledgements acknowledgements = take_acknowledgements(Lane::kEvents);
   if (acknowledgements.empty()) return;
   if (save_handler_) save_handler_();
   get_state(Lane::kEvents).is_paused = true;
   announcer_.run_after_commit([this, acknowledgements = std::move(acknowledgements)] {
-    route_acknowledgements(acknowledgements);
+    route_acknowledgements(Lane::kEvents, acknowledgements);
     get_state(Lane::kEvents).is_paused = false;
     send_acknowledgements();
   });
@@ -114,30 +122,42 @@ Reporter::Acknowledgements Reporter::take_acknowledgements(Lane lane) {
   if (state.is_paused || is_holding_) return {};
   Acknowledgements acknowledgements;
   for (const NodeIndex origin : std::exchange(state.origins_to_acknowledge, {})) {
-    acknowledgements.push_back({.lane = static_cast<uint8_t>(lane),
-                                .origin = origin,
-                                .sequence = state.handled_sequences[origin]});
+    const uint64_t sequence = state.handled_sequences[origin];
+    NodeIndex first_node = origin;
+    if (!acknowledgements.empty() && acknowledgements.back().end_node() == origin &&
+        acknowledgements.back().sequence() == sequence) {
+      first_node = acknowledgements.back().first_node();
+      acknowledgements.pop_back();
+    }
+    acknowledgements.emplace_back(sequence, first_node, origin + 1);
   }
   return acknowledgements;
 }
 
-void Reporter::route_acknowledgements(const Acknowledgements& acknowledgements) {
-  for (const wire::ReportAcknowledgementT& acknowledgement : acknowledgements) {
-    if (mesh_.get_view().dead_nodes.contains(acknowledgement.origin)) continue;
-    route_frame(Lane{acknowledgement.lane}, acknowledgement.origin, make_frame(acknowledgement));
+void Reporter::route_acknowledgements(Lane lane, const Acknowledgements& acknowledgements) {
+  if (acknowledgements.empty()) return;
+  const Tree& tree = get_tree(lane);
+  const NodeIndex self = mesh_.get_self();
+  // The entries are in ascending order.
+  const auto select_entries = [&](IndexRange nodes) {
+    return Acknowledgements(std::ranges::upper_bound(acknowledgements, nodes.first, {},
+                                                     &wire::HandledReports::end_node),
+                            std::ranges::lower_bound(acknowledgements, nodes.end, {},
+                                                     &wire::HandledReports::first_node));
+  };
+  for (const NodeIndex child : tree.get_children(self)) {
+    const wire::ReportAcknowledgementT part{.lane = static_cast<uint8_t>(lane),
+                                            .entries = select_entries(tree.get_subtree(child))};
+    if (!part.entries.empty()) mesh_.send_frame(child, get_channel(lane), make_frame(part));
+  }
+  for (const wire::HandledReports& entry : select_entries({self, self + 1})) {
+    erase_reports(lane, entry.sequence());
   }
 }
 
-void Reporter::handle_acknowledgement(const wire::ReportAcknowledgement& acknowledgement,
-                                      const Frame& frame) {
-  const Lane lane{acknowledgement.lane()};
-  if (acknowledgement.origin() != mesh_.get_self()) {
-    route_frame(lane, acknowledgement.origin(), frame);
-    return;
-  }
+void Reporter::erase_reports(Lane lane, uint64_t sequence) {
   LaneState& state = get_state(lane);
-  while (state.acknowledged_sequence < acknowledgement.sequence() &&
-         !state.unacknowledged.empty()) {
+  while (state.acknowledged_sequence < sequence && !state.unacknowledged.empty()) {
     state.unacknowledged_bytes -= get_encoded_size(state.unacknowledged.front().frame);
     state.unacknowledged.pop_front();
     ++state.acknowledged_sequence;
@@ -151,7 +171,7 @@ void Reporter::resend_reports(Lane lane) {
     wire::ReportT report = unpack_header<wire::ReportT>(envelope).value();
     report.age_us = std::min<int64_t>((now - send_time).count(), UINT32_MAX);
     report.acknowledged_sequence = get_state(lane).acknowledged_sequence;
-    route_frame(lane, kRootNode, make_frame(report, envelope.payload));
+    send_to_parent(lane, make_frame(report, envelope.payload));
   }
 }
 

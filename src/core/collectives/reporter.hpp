@@ -1,4 +1,4 @@
-// Frames from one node to the root, not aggregated.
+// Frames from one node to the root. Their acknowledgements travel together.
 //
 // The root handles a live node's reports exactly once, in order within a lane. The origin keeps a
 // report until the root acknowledges it, and sends it again when its route changes. A new root
@@ -59,18 +59,18 @@ class Reporter {
     std::set<NodeIndex> origins_to_acknowledge;
     bool is_paused = false;  // for kEvents: earlier acknowledgements wait for a commit
   };
-  using Acknowledgements = std::vector<wire::ReportAcknowledgementT>;
+  using Acknowledgements = std::vector<wire::HandledReports>;
 
   LaneState& get_state(Lane lane) { return lanes_.at(static_cast<size_t>(lane)); }
-  bool is_routable(const Sender& sender, uint8_t lane, NodeIndex origin) const;
-  void route_frame(Lane lane, NodeIndex destination, const Frame& frame);
+  bool is_routable(const Sender& sender, uint8_t lane) const;
+  const Tree& get_tree(Lane lane) const;
+  void send_to_parent(Lane lane, const Frame& frame);
   void handle_report(const wire::Report& report, const Frame& envelope);
   void dispatch_report(NodeIndex origin, const TimedFrame& report);
-  void handle_acknowledgement(const wire::ReportAcknowledgement& acknowledgement,
-                              const Frame& frame);
+  void erase_reports(Lane lane, uint64_t sequence);
   void send_acknowledgements();
   Acknowledgements take_acknowledgements(Lane lane);
-  void route_acknowledgements(const Acknowledgements& acknowledgements);
+  void route_acknowledgements(Lane lane, const Acknowledgements& acknowledgements);
   void resend_reports(Lane lane);
 
   Mesh& mesh_;

@@ -31,7 +31,9 @@ std::string get_record_key(JobId job_id) { return fmt::format("fence/{}", job_id
 
 FenceCoordinator::FenceCoordinator(ControlTree& tree, JobTable& job_table,
                                    PhaseHandler report_phase)
-    : tree_(tree), report_phase_(std::move(report_phase)) {
+    : tree_(tree),
+      report_phase_(std::move(report_phase)),
+      proposer_(tree, job_table, [this](const FenceId& id) { advance_fence(*find_fence(id)); }) {
   job_table.add_observer(*this);
   register_fence_votes(tree.reducer);
   tree.mesh.get_dispatcher().add_handler<wire::FenceNoticeT>(
@@ -73,7 +75,7 @@ FenceCoordinator::OpenFence* FenceCoordinator::find_fence(const FenceId& id) {
 
 FenceCoordinator::OpenFence* FenceCoordinator::find_or_open_fence(
     const FenceId& id, std::span<const wire::IndexRange> participants) {
-  if (!jobs_.contains(id.job_id)) return nullptr;
+  if (!jobs_.contains(id.job_id) || proposer_.is_recovering(id.job_id)) return nullptr;
   JobState& state = jobs_.at(id.job_id);
   if (state.open_fences.contains(id.subject)) return find_fence(id);
   const auto record = state.next_sequences.find(id.subject);
@@ -200,7 +202,7 @@ void FenceCoordinator::restart_fences() {
     const Frame* record = tree_.records.find_record(get_record_key(job_id));
     const auto* trim = record == nullptr ? nullptr : get_header<wire::FenceTrim>(*record);
     if (trim != nullptr) state.first_sequence = trim->first_sequence();
-    trim_records(state);
+    proposer_.recover_decision(job_id, [this, &state = state] { trim_records(state); });
   }
 }
 
@@ -258,8 +260,8 @@ void FenceCoordinator::decide_fence(OpenFence& fence) {
   decision.abandons_blocks = status == Status::kLimitExceeded && fence.faults.is_limit_exceeded;
   // A lost rank is missing from every later fence of the set too.
   if (!lost_ranks.empty()) decision.fence_count = std::max(1U, fence.faults.pending_fence_count);
-  if (status == Status::kOk) decision.result = std::move(fence.result);
-  tree_.announcer.announce_frame(fence.nodes, make_frame(decision));
+  if (status == Status::kOk) decision.result = fence.result;
+  if (!proposer_.announce_decision(fence.nodes, decision)) return;
   tree_.reducer.retire_votes(id);
   if (fence.phase_number != 0) {
     report_phase_(id.job_id, fmt::format("fence_{}_completed", fence.phase_number));

@@ -10,6 +10,7 @@
 #include <string>
 
 #include "core/collectives/control_tree.hpp"
+#include "core/fence/fence_proposals.hpp"
 #include "core/fence/fence_votes.hpp"
 #include "core/job/job_table.hpp"
 
@@ -91,6 +92,7 @@ class FenceCoordinator : private JobObserver {
 
   ControlTree& tree_;
   PhaseHandler report_phase_;
+  FenceProposer proposer_;
   ConfirmationHandler on_confirmed_;
   std::map<JobId, JobState> jobs_;
   TimePoint failover_end_time_ = TimePoint::min();

@@ -28,6 +28,7 @@ FenceParticipant::FenceParticipant(ControlTree& tree, JobTable& job_table, Store
       store_(store),
       poll_ranks_(std::move(poll_ranks)),
       notice_relay_(tree.mesh),
+      proposals_(tree, job_table),
       exchange_(tree.mesh, store,
                 {.is_retired = [this](const FenceId& id) { return is_retired(id); },
                  .on_state_changed = [this](const FenceId& id) { handle_transfer_state(id); },

@@ -21,6 +21,7 @@
 #include <unordered_map>
 
 #include "core/fence/entry_queue.hpp"
+#include "core/fence/fence_proposals.hpp"
 #include "core/fence/fence_round.hpp"
 
 namespace banyan {
@@ -151,6 +152,7 @@ class FenceParticipant : private JobObserver {
   Store& store_;
   RankPoller poll_ranks_;
   NoticeRelay notice_relay_;
+  FenceProposalStore proposals_;
   BlockExchange exchange_;
   BackupClient backup_;
   StreamTable streams_;

@@ -13,6 +13,13 @@ namespace banyan {
 namespace {
 
 std::string get_record_key(JobId job_id) { return fmt::format("job/{}", job_id); }
+// The record has the spec, which never changes, without its environment and host names.
+std::string get_spec_key(JobId job_id) { return fmt::format("spec/{}", job_id); }
+
+std::optional<wire::JobSpecT> find_spec(const RecordStore& records, JobId job_id) {
+  const Frame* frame = records.find_record(get_spec_key(job_id));
+  return frame == nullptr ? std::nullopt : unpack_header<wire::JobSpecT>(*frame);
+}
 
 }  // namespace
 
@@ -20,8 +27,7 @@ void JobCoordinator::save_record(Run& run) {
   run.has_unsaved_failures = false;
   if (!tree_.mesh.get_node_table().is_resident()) return;
   wire::JobRecordT record;
-  record.spec = std::make_unique<wire::JobSpecT>(run.job.spec);
-  record.spec->environment.clear();
+  record.job_id = run.job.id;
   record.phase = static_cast<uint8_t>(run.phase);
   record.result = std::make_unique<wire::JobFinishedT>(run.result);
   record.result->dead_ranks = run.failed_ranks.to_wire();
@@ -34,10 +40,13 @@ void JobCoordinator::save_record(Run& run) {
   record.is_end_requested = run.is_end_requested;
   record.launch_timeout_us = run.launch_timeout.count();
   tree_.records.set_record(get_record_key(run.job.id), make_frame(record));
+  if (tree_.records.find_record(get_spec_key(run.job.id)) != nullptr) return;
+  wire::JobSpecT spec = run.job.spec;
+  spec.environment.clear();
+  spec.host_names.clear();
+  tree_.records.set_record(get_spec_key(run.job.id), make_frame(spec));
   // No node may have a job that a new root would not know of.
-  if (run.phase == Phase::kPreparing) {
-    tree_.announcer.hold_until_commit(run.job.map.get_all_nodes());
-  }
+  tree_.announcer.hold_until_commit(run.job.map.get_all_nodes());
 }
 
 // Runs once per commit, so failures on many nodes share one update of the record.
@@ -49,15 +58,14 @@ void JobCoordinator::save_failures() {
 
 void JobCoordinator::erase_record(JobId job_id) {
   tree_.records.erase_record(get_record_key(job_id));
+  tree_.records.erase_record(get_spec_key(job_id));
 }
 
 std::optional<JobCoordinator::RecordedRun> JobCoordinator::find_recorded_run(JobId job_id) const {
-  const std::string key = get_record_key(job_id);
-  const Frame* frame = tree_.records.find_record(key);
-  const auto record = frame == nullptr ? std::nullopt : unpack_header<wire::JobRecordT>(*frame);
-  auto map = record ? JobMap::from_blocks(record->spec->map) : std::nullopt;
+  const auto spec = find_spec(tree_.records, job_id);
+  auto map = spec ? JobMap::from_blocks(spec->map) : std::nullopt;
   if (!map) return std::nullopt;
-  return RecordedRun{std::move(*map), tree_.records.get_age(key)};
+  return RecordedRun{std::move(*map), tree_.records.get_age(get_record_key(job_id))};
 }
 
 void JobCoordinator::restore_jobs() {
@@ -71,7 +79,7 @@ void JobCoordinator::restore_jobs() {
 }
 
 void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
-  const Job* job = job_table_.add_job(*record.spec);
+  const Job* job = job_table_.add_job(find_spec(tree_.records, record.job_id).value());
   if (job == nullptr) return;
   Run& run = add_run(*job, Duration(record.launch_timeout_us), age);
   run.result = *record.result;
@@ -88,6 +96,7 @@ void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
   const auto repeat_spec = [&] {
     wire::JobSpecT spec = job->spec;
     spec.environment = ports_.get_environment(job->id);
+    spec.host_names = fmt::to_string(fmt::join(get_host_names(job->map.get_all_nodes()), ","));
     announce_spec(run, spec);
   };
   switch (Phase{record.phase}) {

@@ -70,7 +70,14 @@ class FenceChecker final : public Observer {
       report_violation("P2: {} succeeded after {} entries", describe_fence(name),
                        fence.entered_ranks.size());
     }
-    if (truth_.find_failure_time(name.participants, fence.entered_ranks) < fence.last_entry_time) {
+    // The side of a partition that has the root runs until its leases end, as in a cold launch. A
+    // fence may succeed there if that side has all of its participants.
+    for (const Failure& failure : truth_.failures) {
+      if (failure.time >= fence.last_entry_time || (failure.ranks & name.participants).empty() ||
+          (!failure.is_death && fence.entered_ranks.contains(failure.ranks)) ||
+          (failure.is_cut_off_with_root && failure.ranks.contains(name.participants))) {
+        continue;
+      }
       report_violation("P2: {} succeeded, but a participant failed before the last entry",
                        describe_fence(name));
     }

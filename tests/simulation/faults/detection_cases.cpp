@@ -58,9 +58,9 @@ void add_two_root_losses(Builder& builder) {
   add_root_loss(builder, std::nullopt, 20);
   Trigger trigger = builder.draw_following_trigger(random.draw_boolean(50) ? 150ms : 10'000ms);
   if (random.draw_boolean(50)) {
-    trigger =
-        draw_step(builder, {"MembershipPing", "MembershipRejection", "MeshView", "LogProbe",
-                            "LogAcknowledgement", "LogPageRequest", "LogPageEnd", "FenceTrim"});
+    trigger = draw_step(builder, {"MembershipPing", "MembershipRejection", "MeshView", "LogProbe",
+                                  "LogAcknowledgement", "LogPageRequest", "LogPageEnd",
+                                  "FenceProposalAnswer", "FenceTrim"});
   }
   // An election starts this long after the first pings.
   if (trigger.frame_name == "MembershipPing") trigger.delay = 400ms + random.draw_duration(100ms);
@@ -389,9 +389,10 @@ std::map<std::string, Case> make_resident_cases() {
                                                "JobStarted", "JobDrained", "RemoveJob"}));
   };
   cases["failover-in-fence"] = [](Builder& builder) {
-    const Trigger trigger = draw_step(
-        builder, {"FenceEnterVote", "FenceNotice", "FenceOpened", "FenceTransferRequest",
-                  "FenceTransferVote", "FenceConfirmRequest", "FenceConfirmVote", "FenceDecision"});
+    const Trigger trigger =
+        draw_step(builder, {"FenceEnterVote", "FenceNotice", "FenceOpened", "FenceTransferRequest",
+                            "FenceTransferVote", "FenceConfirmRequest", "FenceConfirmVote",
+                            "FenceProposal", "FenceProposalVote", "FenceDecision"});
     if (trigger.frame_name.starts_with("FenceTransfer")) {
       builder.scenario.workload.max_value_size = 40'000;
     }

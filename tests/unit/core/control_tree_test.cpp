@@ -19,6 +19,12 @@ constexpr uint32_t kStepCount = 300;
 // Of a cold tree; as many seeds of a resident tree follow.
 constexpr uint32_t kSeedCount = 60;
 
+Bytes make_random_bytes(size_t size) {
+  std::vector<uint8_t> bytes(size);
+  std::ranges::generate(bytes, std::minstd_rand(size));
+  return Bytes::move_from(std::move(bytes));
+}
+
 class ControlTreeTest : public testing::TestWithParam<uint32_t> {
  public:
   ControlTreeTest() {
@@ -68,9 +74,9 @@ TEST_P(ControlTreeTest, AnnouncementsArriveOnceInOrderAndAreTrimmed) {
   const IndexSet live_nodes = run_with_faults([&](uint32_t index) {
     const IndexSet recipients = draw_nodes(8);
     for (const NodeIndex node : recipients.to_vector()) expected[node].push_back(index);
-    root.announcer.announce_frame(
-        recipients, make_frame(Value{.rank = index}, Bytes::move_from(std::string(4096, 'x'))),
-        index % 3 == 0 ? Durability::kDurable : Durability::kTransient);
+    root.announcer.announce_frame(recipients,
+                                  make_frame(Value{.rank = index}, make_random_bytes(4096)),
+                                  index % 3 == 0 ? Durability::kDurable : Durability::kTransient);
   });
   for (const NodeIndex node : live_nodes.to_vector()) EXPECT_EQ(received[node], expected[node]);
   EXPECT_LE(root.announcer.get_pending_count(), 4);
@@ -145,7 +151,7 @@ class AnnouncerTest : public testing::TestWithParam<bool> {
 TEST_P(AnnouncerTest, ASilentNodeHoldsOnlyItsOwnAnnouncements) {
   constexpr NodeIndex kSilentNode = kNodeCount - 1;
   constexpr size_t kPayloadBytes = size_t{64} << 10;
-  const Frame frame = make_frame(Value{}, Bytes::move_from(std::string(kPayloadBytes, 'x')));
+  const Frame frame = make_frame(Value{}, make_random_bytes(kPayloadBytes));
   cluster.silence_node(kSilentNode);
   root.announcer.announce_frame(root.mesh.get_all_nodes(), frame);
   for (uint32_t index = 0; index < kStepCount; ++index) {

@@ -49,6 +49,7 @@ class FenceCluster : public SimulatedMeshCluster {
   }
 
   void run_for(Duration duration) { get_scheduler().run_for(duration); }
+  const SegmentLog& get_log() const { return root_tree_.records.get_log(); }
   SimulatedBackup& get_backup() { return backup_; }
   IndexSet get_all_ranks() const { return root_job_->map.get_all_ranks(); }
   const std::vector<std::string>& get_phases() const { return phases_; }

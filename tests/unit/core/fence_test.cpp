@@ -164,6 +164,21 @@ TEST_F(FenceTest, FenceWithoutNewDataTakesFourTraversalsOfSmallFrames) {
   EXPECT_LT(sum_traffic().byte_count - before.byte_count, 4 * kNodeCount * 200);
 }
 
+TEST_F(FenceTest, InAResidentTreeOnlySubsetsOfNodesAndFailuresNeedTheLog) {
+  start_cluster({.node_count = 8, .is_resident = true}, 2);
+  for (uint32_t index = 0; index < 200; ++index) {
+    expect_fence_success(all_ranks_);
+    expect_fence_success(IndexSet({2, 4}));
+  }
+  EXPECT_EQ(cluster_->get_log().get_committed_index(), 0);
+  expect_fence_success(IndexSet({0, 4}));
+  EXPECT_EQ(cluster_->get_log().get_committed_index(), 1);
+  cluster_->exit_rank(15);
+  enter_ranks(exclude_ranks({15}), all_ranks_);
+  EXPECT_EQ(collect_outcomes(), make_counts(15, Status::kRanksLost, "15"));
+  EXPECT_GT(cluster_->get_log().get_committed_index(), 1);
+}
+
 TEST_F(FenceTest, PausedReceiverLimitsTheSenderToOneWindow) {
   start_cluster({.node_count = 2}, 1);
   put_values(IndexSet({0, 1}), 4 * kWindowBytes);

@@ -8,7 +8,7 @@ namespace banyan {
 namespace {
 
 // With FailurePolicy::Auto, how long ranks that cannot be told of a death may outlive it.
-constexpr std::chrono::seconds kUnawareRankTimeout{5};
+constexpr std::chrono::seconds kNotificationTimeout{5};
 // Replaces the grace period after that timeout, so that a lost node ends an MPI job within 15 s.
 constexpr std::chrono::seconds kMpiGracePeriod{2};
 // After a report of failures, further ones are collected for this long.
@@ -186,30 +186,30 @@ void JobRunner::add_dead_ranks(Run& run, const wire::RanksDiedT& announcement) {
   if (newly_dead_ranks.empty()) return;
   job_table_.add_dead_ranks(run.job.id, newly_dead_ranks,
                             IndexSet::from_wire(announcement.finished_ranks));
-  schedule_unaware_rank_check(run);
+  schedule_notification_check(run);
 }
 
 void JobRunner::defer_end(Run& run, const wire::DeferEndT& announcement) {
   run.is_end_deferred = announcement.is_deferred;
-  if (run.is_end_deferred) run.unaware_rank_timer.cancel();
-  schedule_unaware_rank_check(run);
+  if (run.is_end_deferred) run.notification_timer.cancel();
+  schedule_notification_check(run);
 }
 
-void JobRunner::schedule_unaware_rank_check(Run& run) {
+void JobRunner::schedule_notification_check(Run& run) {
   if (run.job.spec.failure_policy != wire::FailurePolicy::Auto || run.job.dead_ranks.empty() ||
       run.is_end_deferred) {
     return;
   }
-  run.unaware_rank_timer.start_unless_pending(
-      kUnawareRankTimeout,
-      [this, &run, epoch = run.job.dead_ranks_epoch] { abort_unaware_ranks(run, epoch); });
+  run.notification_timer.start_unless_pending(
+      kNotificationTimeout,
+      [this, &run, epoch = run.job.dead_ranks_epoch] { abort_unnotified_ranks(run, epoch); });
 }
 
-void JobRunner::abort_unaware_ranks(Run& run, uint64_t dead_ranks_epoch) {
+void JobRunner::abort_unnotified_ranks(Run& run, uint64_t dead_ranks_epoch) {
   const IndexSet ranks = run.job.local_ranks - run.job.exited_local_ranks -
                          run.sessions.get_notified_ranks(dead_ranks_epoch);
   if (ranks.empty()) {
-    if (run.job.dead_ranks_epoch > dead_ranks_epoch) schedule_unaware_rank_check(run);
+    if (run.job.dead_ranks_epoch > dead_ranks_epoch) schedule_notification_check(run);
     return;
   }
   report_event(
@@ -219,7 +219,7 @@ void JobRunner::abort_unaware_ranks(Run& run, uint64_t dead_ranks_epoch) {
                .reason = fmt::format("ranks {} cannot be told of a death", ranks.to_short_string()),
                .enforces_failure_policy = true}));
   if ((ranks & run.sessions.get_pmi_ranks()).empty()) return;
-  run.unaware_rank_timer.start(kMpiGracePeriod, [this, &run] { kill_ranks(run); });
+  run.notification_timer.start(kMpiGracePeriod, [this, &run] { kill_ranks(run); });
 }
 
 // Runs at the time limit or at EndJob, whichever is first. After a pause of this process, exits may

@@ -67,7 +67,7 @@ class JobRunner : public RankEvents {
           report_timer(scheduler),
           finish_report_timer(scheduler),
           finish_relay_timer(scheduler),
-          unaware_rank_timer(scheduler),
+          notification_timer(scheduler),
           time_limit_timer(scheduler),
           kill_timer(scheduler) {}
 
@@ -99,7 +99,7 @@ class JobRunner : public RankEvents {
     Timer report_timer;
     Timer finish_report_timer;
     Timer finish_relay_timer;
-    Timer unaware_rank_timer;
+    Timer notification_timer;
     Timer time_limit_timer;  // counts from the arrival of the JobSpec
     Timer kill_timer;
   };
@@ -115,8 +115,8 @@ class JobRunner : public RankEvents {
   void report_slow_launch(Run& run, const wire::LaunchTimedOutT& announcement);
   void add_dead_ranks(Run& run, const wire::RanksDiedT& announcement);
   void defer_end(Run& run, const wire::DeferEndT& announcement);
-  void schedule_unaware_rank_check(Run& run);
-  void abort_unaware_ranks(Run& run, uint64_t dead_ranks_epoch);
+  void schedule_notification_check(Run& run);
+  void abort_unnotified_ranks(Run& run, uint64_t dead_ranks_epoch);
   void record_running_ranks(Run& run);
   void end_job(Run& run, const wire::EndJobT& announcement);
   void kill_ranks(Run& run);

@@ -50,7 +50,7 @@ void JobRunner::on_rank_initialized(JobId job_id, Rank rank, RankInterface inter
     report_death_without_status(*run, rank);
   }
   run->sessions.open_session(rank, interface);
-  if (interface == RankInterface::kPmi) schedule_unaware_rank_check(*run);
+  if (interface == RankInterface::kPmi) schedule_notification_check(*run);
 }
 
 void JobRunner::on_rank_finalized(JobId job_id, Rank rank, RankInterface interface) {

@@ -51,16 +51,16 @@ void Process::signal_group(int signal_number) const {
 }
 
 std::optional<ProcessExit> Process::poll_exit() {
-  if (!exit_) reap(WNOHANG);
+  if (!exit_) collect_exit(WNOHANG);
   return exit_;
 }
 
 ProcessExit Process::wait_for_exit() {
-  while (!exit_) reap(0);
+  while (!exit_) collect_exit(0);
   return *exit_;
 }
 
-void Process::reap(int wait_flags) {
+void Process::collect_exit(int wait_flags) {
   siginfo_t info{};
   rusage usage{};
   // glibc's waitid lacks the last argument.

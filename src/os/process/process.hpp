@@ -82,7 +82,7 @@ class Process {
   ProcessExit wait_for_exit();
 
  private:
-  void reap(int wait_flags);
+  void collect_exit(int wait_flags);
   void release_ownership() const;
 
   pid_t pid_;

@@ -196,6 +196,30 @@ TEST_P(JobProtocolTest, FinalizedRankOutlivesOnlyTheDeathsBeforeItsFinalization)
   EXPECT_EQ(wait_for_result(3s).exit_status, kLaunchFailureStatus);
 }
 
+TEST_P(JobProtocolTest, DeathIsAnnouncedAtOnceButTheEndWaitsForItsExit) {
+  launch_job();
+  initialize_ranks(RankInterface::kLibbanyan);
+  // Rank 3 cannot be told of the death, and rank 2 aborts.
+  nodes[3].runner.on_rank_finalized(kJobId, 3, RankInterface::kLibbanyan);
+  nodes[5].runner.on_session_terminated(kJobId, 5, RankInterface::kLibbanyan, false);
+  cluster.get_scheduler().run_for(1s);
+  EXPECT_EQ(nodes[0].job_table.find_job(kJobId)->dead_ranks.to_string(), "5");
+  nodes[2].runner.on_rank_aborted(kJobId, 2, 3, "");
+  EXPECT_EQ(wait_for_result(30s).exit_status, kUnfinished);
+  EXPECT_TRUE(std::ranges::all_of(nodes, &TestNode::is_running));
+  nodes[5].exit_rank({.exit_code = 139});
+  EXPECT_EQ(wait_for_result().exit_status, 139);
+}
+
+TEST_P(JobProtocolTest, LostNodeEndsTheWaitForAnExit) {
+  launch_job();
+  nodes[5].runner.on_rank_initialized(kJobId, 5, RankInterface::kLibbanyan);
+  nodes[5].runner.on_session_terminated(kJobId, 5, RankInterface::kLibbanyan, false);
+  EXPECT_EQ(wait_for_result(30s).exit_status, kUnfinished);
+  cluster.declare_dead(IndexSet::from_indexes({4}));
+  EXPECT_NE(wait_for_result(6s).exit_status, kUnfinished);
+}
+
 TEST_P(JobProtocolTest, RankThatFinishedIsNotDeadWhenItsNodeIsLost) {
   launch_job();
   initialize_ranks(RankInterface::kLibbanyan);

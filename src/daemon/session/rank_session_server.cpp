@@ -62,8 +62,9 @@ class RankSessionServer::Sessions final : private JobObserver {
 
     void add_shared_descriptors(RankInheritance& inheritance) const {
       inheritance.descriptors.push_back({kStoreDescriptorVariable, store});
-      if (results)
+      if (results) {
         inheritance.descriptors.push_back({kResultPageVariable, results->get_descriptor()});
+      }
       if (!fetch_server) return;
       inheritance.descriptors.push_back(
           {kMailboxDescriptorVariable, fetch_server->get_descriptor()});

@@ -34,8 +34,9 @@ void SessionListener::handle_request() {
   std::array<char, kMaxTokenSize + 1> token{};
   const os::FileDescriptor stream =
       os::receive_descriptor(socket_.native_handle(), std::span(token).first(kMaxTokenSize));
-  if (!stream || CRYPTO_memcmp(token.data(), token_prefix_.data(), token_prefix_.size()) != 0)
+  if (!stream || CRYPTO_memcmp(token.data(), token_prefix_.data(), token_prefix_.size()) != 0) {
     return;
+  }
   std::istringstream fields(token.data() + token_prefix_.size());
   JobId job_id = 0;
   Rank rank = 0;

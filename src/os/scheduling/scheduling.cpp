@@ -33,8 +33,9 @@ int get_rank_nice_increment(uint32_t machine_rank_count) {
 std::optional<uint64_t> find_rank_thread_limit() {
   constexpr uint64_t kMaxThreadsPerCpu = 256;
   const int nice_value = ::getpriority(PRIO_PROCESS, 0);
-  if (::setpriority(PRIO_PROCESS, 0, PRIO_MIN) != 0)
+  if (::setpriority(PRIO_PROCESS, 0, PRIO_MIN) != 0) {
     return kMaxThreadsPerCpu * get_allowed_cpu_count();
+  }
   ::setpriority(PRIO_PROCESS, 0, nice_value);
   return std::nullopt;
 }

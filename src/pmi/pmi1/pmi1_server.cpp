@@ -56,8 +56,9 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
     const ssize_t size =
         os::receive_with_sender(socket_.native_handle(), buffer.data(), buffer.size(), sender_pid_);
     if (size <= 0) return size < 0 && errno == EAGAIN;
-    if (is_initialized_ && sender_pid_ != previous_pid)
+    if (is_initialized_ && sender_pid_ != previous_pid) {
       context_.set_program_pid(rank_, sender_pid_);
+    }
     session_.handle_input(std::string_view(buffer.data(), size));
     return true;
   }

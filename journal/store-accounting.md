@@ -9,7 +9,7 @@ Fences returned `BANYAN_ERR_LIMIT_EXCEEDED` although their values fitted, for th
 
 A fence's verdict depends only on the blocks that its nodes lack.
 
-- A store has a **headroom** beside its limit. Fetched copies of reserved blocks go there, and so do the blocks of a refused fence. When it is full, a miss pulls the
+- A store has a **headroom** beside its limit. Fetched copies of reserved blocks go there, and so do the blocks of a failed fence until another one needs them. When it is full, a miss pulls the
   whole contribution into its reservation.
 - Before the check of the limit, only what fits the headroom moves: pushes, early pulls and a stream's copies. That replaces three different estimates.
 - If a table takes over half of some store's free space, all nodes reserve it and vote before any block moves. Otherwise a node with room received the blocks
@@ -31,6 +31,8 @@ My first test of a refused fence made its large put after the pushes had arrived
 blocks, which is correct. It did show that the holders of a stream pulled an oversized contribution early. Its owner now waits for the request.
 
 ## What remains
+
+A fence that fails for another reason, such as a death, may have moved more than the headroom holds. The rest stays charged; the survivors' next fence needs most of it.
 
 With `--fence-data stream` and a table that does not fit, there is no reservation. If some node then has no room for its copies, the other nodes' copies stay charged
 as far as they exceed the headroom. So do blocks that a concurrent fence or put makes a node refuse after the margin of one half was met.

@@ -254,7 +254,11 @@ void FenceParticipant::handle_decision(const wire::FenceDecisionT& decision) {
   JobState& state = jobs_.at(id.job_id);
   const EntryQueue::Outcome outcome{static_cast<Status>(decision.status),
                                     IndexSet::from_wire(decision.lost_ranks)};
-  if (outcome.status == Status::kOk) set->round->publish_blocks();
+  if (outcome.status == Status::kOk) {
+    set->round->publish_blocks();
+  } else {
+    set->round->discard_blocks();
+  }
   if (decision.abandons_blocks) set->round->abandon_blocks();
   if (outcome.status != Status::kOk || streams_.find_stream(id) == nullptr) {
     streams_.erase_stream(id);

@@ -260,8 +260,7 @@ void FenceRound::publish_blocks() {
   }
 }
 
-void FenceRound::abandon_blocks() {
-  services_.store.abandon_blocks(own_slices_);
+void FenceRound::discard_blocks() {
   services_.exchange.discard_blocks(id_);
   for (const wire::BlockSlice& slice : inline_slices_) services_.store.discard_block(slice);
 }

@@ -43,7 +43,10 @@ class FenceRound {
   // The fence has succeeded.
   void publish_blocks();
   // The fence has exceeded a store limit. Its blocks would make every later one fail too.
-  void abandon_blocks();
+  void abandon_blocks() { services_.store.abandon_blocks(own_slices_); }
+  // The fence has failed, for any reason. The other nodes' blocks no longer count against the
+  // limit.
+  void discard_blocks();
 
  private:
   // Reports the fault if it returns false. May be repeated.

@@ -101,6 +101,15 @@ void JobStore::add_headroom_bytes(size_t byte_count) {
   budget_->headroom_bytes += byte_count;
 }
 
+size_t JobStore::remove_from_headroom(NodeIndex owner, Block& block) {
+  const size_t byte_count = get_charged_bytes(block.size, block.record_count);
+  block.is_in_headroom = false;
+  logs_[owner].charged_bytes += byte_count;
+  headroom_bytes_ -= byte_count;
+  budget_->headroom_bytes -= byte_count;
+  return byte_count;
+}
+
 bool JobStore::map_bytes(size_t byte_count) {
   const size_t used_bytes = get_fixed_bytes(rank_count_) + reserved_bytes_ + headroom_bytes_;
   if (!segment_->map_prefix(used_bytes + byte_count)) return false;
@@ -136,7 +145,19 @@ bool JobStore::reserve_blocks(Reservation& reservation, std::vector<wire::BlockR
     return false;
   }
   reservation.store_ = this;
+  if (headroom_bytes_ > 0) {
+    for (const wire::BlockRange& range : reserved_ranges_.at(&reservation)) restore_blocks(range);
+  }
   return true;
+}
+
+void JobStore::restore_blocks(const wire::BlockRange& range) {
+  if (logs_.find_value(range.node()) == nullptr) return;
+  std::vector<Block>& blocks = logs_[range.node()].blocks;
+  for (auto block = std::ranges::lower_bound(blocks, range.first_version(), {}, &Block::version);
+       block != blocks.end() && block->version <= range.last_version(); ++block) {
+    if (block->is_in_headroom) reserved_block_bytes_ -= remove_from_headroom(range.node(), *block);
+  }
 }
 
 bool JobStore::update_reserved_blocks() {
@@ -164,6 +185,7 @@ size_t JobStore::count_missing_bytes(const wire::BlockRange& range) const {
   for (auto block =
            std::ranges::lower_bound(log->blocks, range.first_version(), {}, &Block::version);
        block != log->blocks.end() && block->version <= range.last_version(); ++block) {
+    if (block->is_in_headroom) continue;
     byte_count -= std::min(byte_count, get_charged_bytes(block->size, block->record_count));
   }
   return byte_count;
@@ -296,12 +318,13 @@ void JobStore::abandon_blocks(std::span<const StoredSlice> slices) {
 
 void JobStore::discard_block(const wire::BlockSlice& slice) {
   Block* block = slice.node() == self_ ? nullptr : find_block(slice);
-  if (block == nullptr || block->is_published || block->is_abandoned || is_reserved_block(slice)) {
+  if (block == nullptr || block->is_published || block->is_in_headroom ||
+      is_reserved_block(slice)) {
     return;
   }
   const size_t byte_count = get_charged_bytes(block->size, block->record_count);
   if (byte_count > get_free_headroom_bytes()) return;
-  block->is_abandoned = true;
+  block->is_in_headroom = true;
   logs_[slice.node()].charged_bytes -= byte_count;
   release_bytes(byte_count);
   add_headroom_bytes(byte_count);
@@ -442,6 +465,10 @@ void JobStore::publish_block(const wire::BlockSlice& slice) {
   if (block == nullptr || block->stored_size < block->size ||
       std::exchange(block->is_published, true)) {
     return;
+  }
+  // A fence has no reservation for blocks in its votes, nor for the copies of an oversized table.
+  if (block->is_in_headroom && reserve_bytes(get_charged_bytes(block->size, block->record_count))) {
+    remove_from_headroom(slice.node(), *block);
   }
   publish_records({block->segment_offset, block->size, block->record_count});
 }

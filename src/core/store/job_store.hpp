@@ -6,7 +6,7 @@
 //
 // A fence's verdict depends only on the blocks that its nodes lack. Nothing is ever freed, so what
 // else takes memory goes to a bounded headroom beside the limit: second copies of reserved records,
-// and the blocks that a refused fence has left. Whatever may need headroom checks for it first.
+// and the blocks that a failed fence has left. Whatever may need headroom checks for it first.
 #pragma once
 
 #include <map>
@@ -100,8 +100,8 @@ class JobStore {
   // The local blocks of `slices` have exceeded a store limit. They are not offered to any node
   // again, and their records become lost puts.
   void abandon_blocks(std::span<const StoredSlice> slices);
-  // The owner has abandoned the block of `slice`. Moves this node's copy to the headroom, unless it
-  // is published or reserved, or does not fit.
+  // The fence that carried the block of `slice` has failed. Moves this node's copy to the headroom
+  // until another fence needs it, unless it is published or reserved, or does not fit.
   void discard_block(const wire::BlockSlice& slice);
 
   // Closes the block of the latest puts, and returns in order the slices of the local blocks that
@@ -148,8 +148,10 @@ class JobStore {
     uint32_t stored_size = 0;
     uint32_t record_count = 0;
     bool is_published = false;
-    bool is_abandoned = false;  // another node's block is then in the headroom
-    uint64_t begin_bytes = 0;   // of a local block, as in wire::BlockRange
+    bool is_in_headroom = false;
+    // Only of a local block.
+    bool is_abandoned = false;
+    uint64_t begin_bytes = 0;  // as in wire::BlockRange
 
     uint64_t get_end_bytes() const { return begin_bytes + get_charged_bytes(size, record_count); }
   };
@@ -162,9 +164,13 @@ class JobStore {
   bool map_bytes(size_t byte_count);
   bool reserve_bytes(size_t byte_count);
   void add_headroom_bytes(size_t byte_count);
+  // The caller charges the returned bytes instead.
+  size_t remove_from_headroom(NodeIndex owner, Block& block);
   RecordRun append_run(size_t size, uint32_t record_count);
   Block* find_block(const wire::BlockSlice& slice);
   void release_bytes(size_t byte_count);
+  // Moves the blocks of `range` from the headroom to their reservation.
+  void restore_blocks(const wire::BlockRange& range);
   // Makes reserved_block_bytes_ match reserved_ranges_. Returns false at the limit.
   bool update_reserved_blocks();
   size_t count_missing_bytes(const wire::BlockRange& range) const;

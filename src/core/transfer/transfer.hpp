@@ -70,7 +70,7 @@ class Transfer {
   const std::vector<StoredSlice>* find_contribution(NodeIndex owner) const;
   void publish_contribution(NodeIndex owner);
   void publish_contributions();
-  // The fence has exceeded a store limit.
+  // The fence has failed.
   void discard_contributions();
 
  private:

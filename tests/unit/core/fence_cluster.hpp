@@ -66,6 +66,10 @@ class FenceCluster : public SimulatedMeshCluster {
     return {get_node(rank).store.get_segment(kJobId)->get_memory().data(), rank};
   }
 
+  size_t get_reserved_bytes(Rank rank) {
+    return get_node(rank).store.find_job_store(kJobId)->get_reserved_bytes();
+  }
+
   size_t get_preallocation_end_offset(Rank rank) {
     return dynamic_cast<const HeapSegment&>(*get_node(rank).store.get_segment(kJobId))
         .get_preallocation_end_offset();

@@ -337,6 +337,22 @@ TEST_F(FenceTest, FenceThatOneNodeRefusesTakesNoSpaceOnTheOthers) {
   expect_fence_success(later_ranks);
 }
 
+TEST_F(FenceTest, BlocksOfAFailedFenceCountOnlyInAFenceThatCarriesThemAgain) {
+  constexpr size_t kValueBytes = 50'000;
+  start_cluster({.node_count = 5}, 1, 20 * kValueBytes);
+  put_values(all_ranks_, kValueBytes);
+  const size_t own_bytes = cluster_->get_reserved_bytes(0);
+  enter_ranks(exclude_ranks({4}), all_ranks_);
+  cluster_->run_for(200ms);
+  ASSERT_GT(cluster_->get_reserved_bytes(0), own_bytes + 3 * kValueBytes);
+  cluster_->kill_rank(4);
+  EXPECT_EQ(collect_outcomes(), make_counts(4, Status::kRanksLost, "4"));
+  EXPECT_EQ(cluster_->get_reserved_bytes(0), own_bytes);
+  expect_fence_success(IndexSet({0, 3}));
+  expect_values(IndexSet({0, 3}), IndexSet({0, 3}), kValueBytes);
+  EXPECT_NEAR(cluster_->get_reserved_bytes(0), own_bytes + 2 * kValueBytes, 1000);
+}
+
 TEST_F(FenceTest, RefusedPutFailsTheNextFenceThatIncludesItsRank) {
   start_cluster({.node_count = 4}, 2, 1000);
   EXPECT_EQ(cluster_->put_value(3, "key", make_value(3, 2000)), Status::kLimitExceeded);

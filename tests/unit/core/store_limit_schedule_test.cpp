@@ -15,7 +15,10 @@ class StoreLimitSchedule {
         fence_data_(fence_data),
         cluster_({.node_count = kNodeCount, .radix = 8, .nodes_per_machine = 1 + draw_number(3)},
                  kRanksPerNode, kMaxValueBytes * (20 + draw_number(100)), fence_data,
-                 wire::FailurePolicy::Abort),
+                 // Only these streams have a backup.
+                 fence_data == wire::FenceData::Stream && seed % 2 == 1
+                     ? wire::FailurePolicy::Continue
+                     : wire::FailurePolicy::Abort),
         live_ranks_(cluster_.get_all_ranks()) {}
 
   void run_step() {
@@ -32,7 +35,12 @@ class StoreLimitSchedule {
       }
     }
     if (draw_number(4) == 0) kill_node(1 + draw_number(kNodeCount - 1));
+    const std::vector<size_t> reserved_bytes = list_reserved_bytes();
     check_reads(draw_number(400));
+    // Only a table without a reservation is charged as it is read.
+    if (fence_data_ != wire::FenceData::Stream) {
+      EXPECT_EQ(list_reserved_bytes(), reserved_bytes);
+    }
   }
 
  private:
@@ -48,6 +56,14 @@ class StoreLimitSchedule {
   };
 
   uint32_t draw_number(size_t count) { return random_() % count; }
+
+  std::vector<size_t> list_reserved_bytes() {
+    std::vector<size_t> byte_counts;
+    for (const Rank rank : live_ranks_.to_vector()) {
+      byte_counts.push_back(cluster_.get_reserved_bytes(rank));
+    }
+    return byte_counts;
+  }
 
   IndexSet draw_participants() {
     const uint32_t rank_count = kNodeCount * kRanksPerNode;

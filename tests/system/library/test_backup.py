@@ -30,9 +30,13 @@ def make_command(gate):
     return (GATED_READER, VALUE_SIZE, NODE_COUNT, gate.name)
 
 
-def find_backups(job):
-    job.wait_for_output("fenced", NODE_COUNT)
+def list_backups(job):
     return [child for child in job.find_launcher().children() if child.name() == "banyan-backup"]
+
+
+def wait_for_backups(job):
+    job.wait_for_output("fenced", NODE_COUNT)
+    return list_backups(job)
 
 
 def kill_lost_nodes(read_stdout):
@@ -72,7 +76,7 @@ def test_job_of_a_resident_tree_outlives_all_holders(banyan, tmp_path, gate, is_
             check_survivors_read_every_value(output_path.read_text, gate)
             return
         job = tree.start_command("run", *options, *make_command(gate))
-        (backup,) = find_backups(job)
+        (backup,) = wait_for_backups(job)
         check_survivors_read_every_value(job.read_stdout, gate)
         terminate_job(job)
         assert not backup.is_running()
@@ -83,15 +87,30 @@ def test_fence_collects_if_the_launch_host_lacks_the_memory(banyan, gate):
         *(*COLD_OPTIONS, "--store-limit=16MiB", *make_command(gate)),
         prefix=make_cgroup_prefix(2 * NODE_COUNT * VALUE_SIZE),  # the backup gets a third
     )
-    (backup,) = find_backups(job)
+    (backup,) = wait_for_backups(job)
     backup.kill()
+    check_survivors_read_every_value(job.read_stdout, gate)
+    terminate_job(job)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["crash", "freeze"])
+def test_fence_collects_if_the_backup_does_not_answer(banyan, tmp_path, gate, signal_number):
+    with (tmp_path / "start").open("w") as start_gate:
+        fcntl.flock(start_gate, fcntl.LOCK_EX)
+        job = banyan.start_job(
+            *COLD_OPTIONS, "flock", "--shared", "--no-fork", start_gate.name, *make_command(gate)
+        )
+        wait_until(lambda: len(job.find_ranks()) == NODE_COUNT, "the ranks have started")
+        (backup,) = list_backups(job)
+        backup.send_signal(signal_number)
+    job.wait_for_output("fenced", NODE_COUNT)
     check_survivors_read_every_value(job.read_stdout, gate)
     terminate_job(job)
 
 
 def test_loss_of_the_backup_alone_ends_no_job(banyan, gate):
     job = banyan.start_job(*COLD_OPTIONS, *make_command(gate))
-    (backup,) = find_backups(job)
+    (backup,) = wait_for_backups(job)
     backup.kill()
     gate.close()
     job.wait_for_output("read", NODE_COUNT)
@@ -100,7 +119,7 @@ def test_loss_of_the_backup_alone_ends_no_job(banyan, gate):
 
 def test_loss_of_the_backup_and_all_holders_ends_the_job_before_a_get_fails(banyan, gate):
     job = banyan.start_job(*COLD_OPTIONS, *make_command(gate))
-    (backup,) = find_backups(job)
+    (backup,) = wait_for_backups(job)
     backup.suspend()
     kill_lost_nodes(job.read_stdout)
     gate.close()
@@ -111,7 +130,7 @@ def test_loss_of_the_backup_and_all_holders_ends_the_job_before_a_get_fails(bany
 
 def test_backup_ends_with_a_killed_launcher(banyan, gate):
     job = banyan.start_job(*COLD_OPTIONS, *make_command(gate))
-    (backup,) = find_backups(job)
+    (backup,) = wait_for_backups(job)
     job.process.kill()
     job.wait_for_exit()
     assert psutil.wait_procs([backup], timeout=10)[1] == []
@@ -122,7 +141,7 @@ def test_job_that_any_death_ends_has_no_backup(banyan, gate):
         *("--local-nodes", NODE_COUNT, "--ppn=1", "--fence-data=stream", "--on-failure=abort"),
         *make_command(gate),
     )
-    assert find_backups(job) == []
+    assert wait_for_backups(job) == []
     terminate_job(job)
 
 

@@ -41,6 +41,18 @@ A stream now lasts as long as its job, so a node's 33rd streamed fence and later
 It still collects in a job that can outlive a death. Streaming takes 2.2 times as long when every rank reads 150 scattered peers (32.1 against 14.3 s at 2,000 x 64),
 and the best [design](not-landed/demand-sampling.md) so far 1.5 to 1.8 times with dense reads. The backup does not make a miss cheaper.
 
+At 256 x 32 on eight CPUs shared with heavy other load, one launch each, in seconds:
+
+| Reads | Default: wall, CPU | `stream` with the backup: wall, CPU |
+|---|---|---|
+| `sparse` | 6.8, 36 | 10.4, 41 |
+| `table` | 9.9, 40 | 11.0, 48 |
+| 150 scattered | 7.2, 37 | 15.2, 89 |
+
+At 1,000 x 2 the fence took 0.57 s from the last entry, and the root received 0.5 MB. After three quarters of those nodes froze, the survivors knew the deaths
+at 5.4 s and had read their values at 6.4 s. Without the window, the table on a link of 50 Mbit/s made the root suspect all nodes
+(`test_backup_on_a_slow_link_delays_no_heartbeat`).
+
 ## Leads for the next step
 
 - `may_need_backup` is the only switch: once it admits `auto`, the default streams with the backup.

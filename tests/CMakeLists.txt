@@ -10,7 +10,7 @@ target_link_libraries(banyan_test_support PUBLIC banyan_core)
 # src/core starts no thread, so TSan builds omit those of its tests that start none either.
 string(COMPARE EQUAL "${BANYAN_SANITIZERS}" thread is_tsan_build)
 
-set(sharded_tests membership_test membership_random_test)
+set(sharded_tests mass_failure_test membership_test membership_random_test)
 
 # The label virtual_time marks tests that depend on no clock; they run at idle priority.
 function(add_unit_test name layer)
@@ -25,7 +25,7 @@ function(add_unit_test name layer)
     return()
   endif()
   if(BANYAN_SANITIZERS)
-    list(APPEND command --gtest_filter=-Large/*) # 2,000 nodes and more
+    list(APPEND command --gtest_filter=-Large*/*) # 2,000 nodes and more
   endif()
   foreach(shard_index RANGE 7)
     add_test(NAME ${name}_${shard_index} COMMAND ${command})

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "core/topology/ring_stride.hpp"
+
 namespace banyan::failover {
 
 using namespace membership;
@@ -10,14 +12,56 @@ namespace {
 
 // Only rounds with a pong count, so no pause or outage does.
 constexpr uint32_t kMaxCandidateRoundCount = 10;
+// Of the lowest nodes, and of the evenly spread ones.
+constexpr uint32_t kInitialHostCount = 16;
+constexpr int64_t kRoundsBeforeMoreHosts = to_rounds(kMaxOutage + kSuspicionTimeout);
+// The kernel gives each daemon of a busy machine the same CPU share as the root. With more daemons,
+// a few milliseconds of the root's work take longer than kRootTimeout.
+constexpr uint32_t kMaxUncrowdedNodeCount = 128;
+constexpr int64_t kParentPingInterval = to_rounds(kRootTimeout);
+constexpr int64_t kParentTimeout = 2 * kParentPingInterval;
 
 }  // namespace
+
+IndexSet SuccessorSearch::get_hosts(int64_t doubling_count) const {
+  IndexSet nodes = get_eligible_nodes();
+  const uint32_t count = kInitialHostCount
+                         << std::clamp<int64_t>(doubling_count, 0, std::bit_width(kMaxNodeCount));
+  if (nodes.size() <= 3 * count) return nodes;
+  const uint32_t node_count = context_.get_node_count();
+  const uint32_t stride = get_ring_stride(node_count);
+  std::vector<IndexRange> hosts;
+  NodeIndex low_node = 0;
+  for (uint32_t index = 0; index < count; ++index, ++low_node) {
+    low_node = nodes.find_next(low_node).value_or(low_node);
+    const NodeIndex spread_node = nodes.find_next(index * stride % node_count).value_or(low_node);
+    hosts.push_back({low_node, low_node + 1});
+    hosts.push_back({spread_node, spread_node + 1});
+  }
+  return IndexSet::from_ranges(std::move(hosts));
+}
+
+IndexSet SuccessorSearch::get_hosts() const {
+  return get_hosts(search_.silent_round_count - kRoundsBeforeMoreHosts);
+}
+
+bool SuccessorSearch::is_host() const {
+  const bool has_parent = search_.silent_round_count - search_.parent_round <= kParentTimeout;
+  return (has_parent ? get_hosts(0) : get_hosts()).contains(context_.self);
+}
+
+bool SuccessorSearch::may_root_be_starved() const {
+  const NodeTable& table = *context_.table;
+  return starvation_time_ > context_.get_time() - kLeaseDuration &&
+         table.get_machine_index(kRootNode) == table.get_machine_index(context_.self) &&
+         table.count_machine_nodes(context_.self) > kMaxUncrowdedNodeCount;
+}
 
 bool SuccessorSearch::can_host_root() const {
   const TimePoint now = context_.get_time();
   const bool has_failed_start = is_candidate_starting_ && own_term_time_ <= now - kRootTimeout &&
                                 own_term_time_ > now - kLeaseDuration;
-  return voter_.has_accepted() && !has_failed_start && get_hosts().contains(context_.self);
+  return voter_.has_accepted() && !has_failed_start && is_host();
 }
 
 void SuccessorSearch::record_term(Term term) {
@@ -27,8 +71,16 @@ void SuccessorSearch::record_term(Term term) {
   is_candidate_starting_ = false;
 }
 
-void SuccessorSearch::run_round(Duration root_silence, bool has_root_crashed,
-                                Duration timer_delay) {
+void SuccessorSearch::run_round(Duration root_silence, bool has_root_crashed, Duration timer_delay,
+                                const Relay* relay) {
+  if (!voter_.has_accepted()) return;
+  const Frame ping = make_frame(wire::MembershipPingT{.node = context_.self});
+  if (++search_.silent_round_count > kRoundsBeforeMoreHosts - kParentTimeout &&
+      search_.silent_round_count % kParentPingInterval == 0 && relay != nullptr &&
+      !get_hosts(0).contains(context_.self)) {
+    relay->send_upstream(ping);
+  }
+  if (timer_delay > kMaxExchangeDelay) starvation_time_ = context_.get_time();
   if (!can_host_root()) return;
   const NodeIndex self = context_.self;
   const IndexSet hosts = get_hosts();
@@ -39,13 +91,12 @@ void SuccessorSearch::run_round(Duration root_silence, bool has_root_crashed,
     const IndexSet lower_hosts = hosts & IndexSet({0, parent == kRootNode ? self : parent + 1});
     if (!lower_hosts.empty()) search_.lower_node = lower_hosts.get_ranges().back().end - 1;
   }
-  const Frame ping = make_frame(wire::MembershipPingT{.node = self});
   if (search_.lower_node && search_.lower_round == previous_round) {
     links_.send_frame(*search_.lower_node, ping);
     return;
   }
   const auto lower_nodes = (hosts & IndexSet({0, self})).to_vector();
-  const auto higher_nodes = (hosts - IndexSet({0, self + 1})).to_vector();
+  const auto higher_nodes = (get_eligible_nodes() - IndexSet({0, self + 1})).to_vector();
   const int64_t silent_round_count = previous_round - search_.lower_round;
   if (search_.overloaded_round >= previous_round &&
       silent_round_count < 2 * static_cast<int64_t>(std::bit_width(lower_nodes.size()))) {
@@ -60,7 +111,9 @@ void SuccessorSearch::run_round(Duration root_silence, bool has_root_crashed,
                             (lower_nodes.empty() && (has_root_crashed || higher_nodes.empty()));
   const bool has_candidate = own_term_time_ > context_.get_time() - kRootTimeout &&
                              (!has_root_crashed || own_term_ != context_.view.get_term());
-  if (root_silence >= kRootTimeout && is_lowest && is_connected && !has_candidate) {
+  const Duration timeout =
+      !has_root_crashed && may_root_be_starved() ? kMaxOutage + kRootTimeout : kRootTimeout;
+  if (root_silence >= timeout && is_lowest && is_connected && !has_candidate) {
     start_candidate(root_silence, has_root_crashed);
   }
   send_pings(lower_nodes, higher_nodes);
@@ -104,10 +157,16 @@ void SuccessorSearch::handle_frame(LinkId link, std::optional<NodeIndex> peer, c
       search_.higher_round = search_.round;
     }
     context_.transport.send_frame(link, make_frame(wire::MembershipPongT{
+                                            .node = context_.self,
                                             .can_host_root = can_host_root(),
                                             .promised_term = voter_.get_promised_term(),
                                             .is_candidate_machine = search_.is_candidate_machine}));
-  } else if (const auto* pong = get_header<wire::MembershipPong>(frame); pong != nullptr && peer) {
+  } else if (const auto* pong = get_header<wire::MembershipPong>(frame); pong != nullptr) {
+    if (!peer) {
+      // Helpers can be each other's upstream, so the chain of deferrals must descend.
+      if (pong->node() < context_.self) search_.parent_round = search_.silent_round_count;
+      return;
+    }
     highest_term_ = std::max(highest_term_, pong->promised_term());
     // A lower node that cannot host a root shows, as a higher one does, that the network works.
     if (*peer < context_.self && pong->can_host_root() && !search_.failed_hosts.contains(*peer)) {

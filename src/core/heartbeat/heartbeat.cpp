@@ -1,25 +1,26 @@
 #include "core/heartbeat/heartbeat.hpp"
 
-#include "wire/struct_span.hpp"
-
 namespace banyan::membership {
 
-std::optional<Heartbeat> Heartbeat::from_frame(const Frame& frame, IndexRange nodes) {
+std::optional<Heartbeat> Heartbeat::from_frame(const Frame& frame, IndexRange nodes,
+                                               const View& known_view) {
   const auto* message = get_header<wire::MembershipHeartbeat>(frame);
   if (message == nullptr || message->phase() > static_cast<uint8_t>(Phase::kElected) ||
       !is_valid_sequence(message->sequence()) ||
       !is_valid_sequence(message->undelivered_round().value_or(0))) {
     return std::nullopt;
   }
-  const auto* proposal = message->proposed_dead_nodes();
-  wire::MembershipViewT view;
-  message->view()->UnPackTo(&view);
+  View view = known_view;
+  if (message->view()->epoch() != known_view.epoch) {
+    wire::MembershipViewT view_message;
+    message->view()->UnPackTo(&view_message);
+    view = decode_view(view_message);
+  }
   return Heartbeat{.phase = static_cast<Phase>(message->phase()),
                    .sequence = message->sequence(),
                    .committed_sequence = message->committed_sequence(),
-                   .view = decode_view(view),
-                   .proposed_dead_nodes =
-                       proposal == nullptr ? IndexSet() : IndexSet::from_wire(as_span(*proposal)),
+                   .view = std::move(view),
+                   .proposed_dead_nodes = decode_node_set(message->proposed_dead_nodes()),
                    .answers = SequenceTable::from_wire(message->answers(), nodes),
                    .deferrals = SequenceTable::from_wire(message->deferrals(), nodes),
                    .undelivered_round = message->undelivered_round()};
@@ -31,11 +32,19 @@ Frame Heartbeat::to_frame() const {
   message.sequence = sequence;
   message.committed_sequence = committed_sequence;
   message.view = std::make_unique<wire::MembershipViewT>(encode_view<wire::MembershipViewT>(view));
-  message.proposed_dead_nodes = proposed_dead_nodes.to_wire();
-  message.answers = answers.to_wire();
+  message.proposed_dead_nodes = encode_node_set(proposed_dead_nodes);
+  message.answers = answers.to_wire(view.dead_nodes);
   message.deferrals = deferrals.to_wire();
   message.undelivered_round = undelivered_round;
   return make_frame(message);
+}
+
+void NewestHeartbeat::add_heartbeat(const Bytes& encoded_heartbeat) {
+  const auto frame = decode_frame(encoded_heartbeat);
+  const auto heartbeat = frame ? Heartbeat::from_frame(*frame, {}) : std::nullopt;
+  if (!heartbeat || heartbeat->get_position() <= position_) return;
+  position_ = heartbeat->get_position();
+  encoding_ = encoded_heartbeat;
 }
 
 }  // namespace banyan::membership

@@ -19,8 +19,10 @@ constexpr Ballot make_ballot(Term term, Phase phase) {
 // successor continues from the newest one that a majority has.
 struct Heartbeat {
   // Returns nullopt if `frame` is not a well-formed heartbeat. Its tables get only `nodes`, so
-  // that a node does not pay for the size of the tree.
-  static std::optional<Heartbeat> from_frame(const Frame& frame, IndexRange nodes);
+  // that a node does not pay for the size of the tree. A view with the epoch of `known_view` is
+  // copied from there.
+  static std::optional<Heartbeat> from_frame(const Frame& frame, IndexRange nodes,
+                                             const View& known_view = {});
   Frame to_frame() const;
 
   Ballot get_ballot() const { return make_ballot(view.get_term(), phase); }
@@ -47,6 +49,19 @@ struct Heartbeat {
   SequenceTable deferrals;
   // The oldest last round of the dead nodes whose deaths some ranks may not have learned yet.
   std::optional<Round> undelivered_round;
+};
+
+// Merges the payloads of votes.
+class NewestHeartbeat {
+ public:
+  // Ignores anything but an encoded heartbeat that is newer than the previous ones.
+  void add_heartbeat(const Bytes& encoded_heartbeat);
+  // Empty before the first one.
+  const Bytes& get_encoding() const { return encoding_; }
+
+ private:
+  Bytes encoding_;
+  std::pair<Ballot, Sequence> position_;
 };
 
 }  // namespace banyan::membership

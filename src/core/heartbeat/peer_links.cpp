@@ -112,7 +112,9 @@ void PeerLinks::close_idle_links(const std::vector<NodeIndex>& kept_peers) {
   const TimePoint now = context_.get_time();
   std::vector<NodeIndex> idle_peers;
   for (const auto& [node, peer] : peers_) {
-    if (peer.send_time < now - kSuspicionTimeout && !std::ranges::binary_search(kept_peers, node)) {
+    // Under overload the same peers are suspected again and again, and must cost one handshake.
+    const Duration timeout = peer.link != 0 && !peer.has_sent ? kFailureTimeout : kSuspicionTimeout;
+    if (peer.send_time < now - timeout && !std::ranges::binary_search(kept_peers, node)) {
       idle_peers.push_back(node);
     }
   }

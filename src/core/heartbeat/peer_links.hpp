@@ -40,7 +40,8 @@ class PeerLinks final : private LinkHandler {
   // Tells the sender, and returns true, if the context's view declares `node` dead.
   bool reject_dead_sender(LinkId link, NodeIndex node) const;
   void close_peer(NodeIndex node);
-  // Closes the links that recent rounds have not used, except those to `kept_peers`.
+  // Closes the links that recent rounds have not used, except those to `kept_peers`. A link on
+  // which the peer has answered stays for kFailureTimeout.
   void close_idle_links(const std::vector<NodeIndex>& kept_peers);
 
  private:

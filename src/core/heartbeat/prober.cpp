@@ -1,23 +1,47 @@
 #include "core/heartbeat/prober.hpp"
 
 #include <algorithm>
-#include <cmath>
-#include <numbers>
-#include <ranges>
-#include <set>
+
+#include "core/topology/ring_stride.hpp"
 
 namespace banyan::membership {
 namespace {
 
-// Limits the silent nodes that the root dials in one round, among the topmost and the deep ones.
-uint32_t get_probe_budget(uint32_t node_count) { return std::max(64U, node_count / 16); }
-// Limit the probes that the root delegates in one round.
-constexpr size_t kMaxHelperCount = 16;
-constexpr size_t kMaxProbesPerHelper = 1024;
-// Limit the search for a path to nodes that the first helper has not reached either.
-constexpr size_t kSearchingHelperCount = 4;
-constexpr size_t kMaxSearchedNodeCount = 16;
-static_assert(kMaxHelperCount * kMaxProbesPerHelper >= kMaxNodeCount);
+// The root probes up to this many uncovered nodes itself. Of more, it keeps up to half as many that
+// answer it, and as many topmost ones.
+constexpr uint32_t kMaxTargetCount = 128;
+// The scan's budget grows from the first to the second while it finds too few delegates. The second
+// finds a single survivor of the largest tree before its timeout.
+constexpr uint32_t kMinScanBudget = 64;
+constexpr uint32_t kMaxScanBudget = 1216;
+constexpr uint32_t kScanBudgetFactor = 4;
+constexpr Round kSearchDelay = to_rounds(kSuspicionTimeout);
+// For one crash check, and for one round of the search for a path.
+constexpr uint32_t kMaxHelperCount = 16;
+constexpr uint32_t kMaxSearchedNodeCount = 16;
+
+IndexSet take_first_nodes(const IndexSet& nodes, uint32_t max_count) {
+  IndexSet first_nodes;
+  for (const IndexRange range : nodes.get_ranges()) {
+    const uint32_t count = std::min(range.size(), max_count);
+    first_nodes.insert({range.first, range.first + count});
+    max_count -= count;
+  }
+  return first_nodes;
+}
+
+// Successive calls with one `cursor` visit all nodes, and are evenly spread at any time.
+IndexSet take_spread_nodes(const IndexSet& nodes, uint32_t max_count, uint32_t node_count,
+                           NodeIndex& cursor) {
+  if (nodes.size() <= max_count) return nodes;
+  const uint32_t stride = get_ring_stride(node_count);
+  std::vector<IndexRange> chosen_nodes;
+  while (chosen_nodes.size() < max_count) {
+    cursor = (cursor + stride) % node_count;
+    if (nodes.contains(cursor)) chosen_nodes.push_back({cursor, cursor + 1});
+  }
+  return IndexSet::from_ranges(std::move(chosen_nodes));
+}
 
 }  // namespace
 
@@ -26,10 +50,14 @@ Prober::Prober(const Context& context, PeerLinks& links)
       links_(links),
       tree_(context.get_heartbeat_tree(context.view.dead_nodes)),
       children_(tree_.get_children(kRootNode)),
-      refusal_timer_(context.scheduler) {
-  // A candidate has no time to wait for the tree.
-  if (context.view.get_term() != 0) return;
-  covered_rounds_.raise_nodes(context.get_live_nodes(), round_);
+      sectors_(context.get_node_count()) {
+  if (context.view.get_term() == 0) {
+    covered_rounds_.raise_nodes(context.get_live_nodes(), round_);
+  } else {
+    // A candidate of a small tree probes every node at once. In a large one, most candidates win
+    // or withdraw before a search, whose dials would starve an overloaded host.
+    delay_search();
+  }
 }
 
 void Prober::update_tree() {
@@ -39,14 +67,11 @@ void Prober::update_tree() {
   targets_ = targets_ - dead_nodes;
   for (const NodeIndex child : children_) targets_.insert(child);
   indirect_targets_ = indirect_targets_ - dead_nodes;
-  std::erase_if(refusals_, [&](const auto& entry) { return dead_nodes.contains(entry.first); });
+  sectors_.remove_nodes(dead_nodes);
   std::erase_if(relaying_helpers_, [&](const auto& entry) {
     return dead_nodes.contains(entry.first) || dead_nodes.contains(entry.second);
   });
-  const auto is_dead = [&](NodeIndex node) { return dead_nodes.contains(node); };
-  std::erase_if(crash_checks_, [&](const auto& entry) {
-    return is_dead(entry.first) || std::ranges::any_of(entry.second.answered_peers, is_dead);
-  });
+  add_refusing_nodes(crash_checker_.remove_dead_nodes());
 }
 
 IndexSet Prober::find_recent_nodes(const SequenceTable& rounds, Round round_count) const {
@@ -58,43 +83,16 @@ IndexSet Prober::find_reached_nodes(Round round_count) const {
          find_recent_nodes(own_rounds_, round_count);
 }
 
-IndexSet Prober::get_refusing_nodes() const {
-  IndexSet nodes;
-  for (const auto& [node, reporters] : refusals_) nodes.insert(node);
-  return nodes;
-}
-
 void Prober::start_round(const Frame& heartbeat, const RoundOptions& options) {
   ++round_;
-  for (auto& [node, reporters] : refusals_) {
-    std::erase_if(reporters, [&](const auto& entry) { return entry.second < round_ - 2; });
-  }
-  std::erase_if(refusals_, [](const auto& entry) { return entry.second.empty(); });
-  std::erase_if(crash_checks_, [&](const auto& entry) { return !refusals_.contains(entry.first); });
-
+  crash_checker_.start_round();
+  update_scan_budget();
   const IndexSet covered_nodes = find_recent_nodes(covered_rounds_) - options.stale_nodes;
-  const IndexSet reached_nodes = find_reached_nodes();
-  const IndexSet refusing_nodes = get_refusing_nodes();
-  const auto is_top = [&](NodeIndex node) {
-    const NodeIndex parent = tree_.get_parent(node);
-    return parent == kRootNode || reached_nodes.contains(parent) || refusing_nodes.contains(parent);
-  };
-  IndexSet top_nodes;
-  IndexSet deep_nodes;
-  for (const NodeIndex node : (context_.get_live_nodes() - reached_nodes).to_vector()) {
-    (is_top(node) || is_top(tree_.get_parent(node)) ? top_nodes : deep_nodes).insert(node);
-  }
-  deep_nodes = deep_nodes - options.starting_nodes;
-  if (!options.is_urgent) deep_nodes = deep_nodes - find_reached_nodes(2);
-  deep_nodes |= options.stale_nodes - top_nodes;
-
-  // A node that has answered a probe remains a target through an outage, without taking turns.
-  answering_targets_ = (answering_targets_ | find_recent_nodes(own_rounds_)) - covered_nodes -
-                       context_.view.dead_nodes;
-  IndexSet targets = answering_targets_ | refusing_nodes | take_turn(top_nodes, top_cursor_) |
-                     take_turn(deep_nodes, deep_cursor_);
+  const IndexSet refusing_nodes = crash_checker_.get_suspects();
+  IndexSet targets = divide_targets(covered_nodes, options) |
+                     take_spread_nodes(refusing_nodes, kMaxTargetCount / 2,
+                                       context_.get_node_count(), refusal_cursor_);
   for (const NodeIndex child : children_) targets.insert(child);
-  if (options.keeps_targets) targets |= find_recent_nodes(direct_rounds_);
   if (const Term term = context_.view.get_term(); term != 0) {
     targets |= IndexSet::from_indexes({get_host_node(term)}) - covered_nodes;
   }
@@ -103,35 +101,137 @@ void Prober::start_round(const Frame& heartbeat, const RoundOptions& options) {
   targets_ = targets - context_.view.dead_nodes;
   std::erase_if(relaying_helpers_,
                 [&](const auto& entry) { return !indirect_targets_.contains(entry.first); });
-  send_heartbeat(heartbeat);
+  heartbeat_ = HeartbeatSlicer(context_, heartbeat);
+  send_probes({});
+  continue_search();
   search_paths(indirect_targets_ - find_reached_nodes(to_rounds(kRootTimeout)));
-  const IndexSet urgent_nodes = options.stale_nodes - reached_nodes;
-  if (!targets_.contains(urgent_nodes - context_.view.dead_nodes)) delegate_probes(urgent_nodes);
   links_.close_idle_links(children_);
 }
 
-IndexSet Prober::take_turn(const IndexSet& nodes, NodeIndex& cursor) const {
-  const uint32_t budget = get_probe_budget(context_.get_node_count());
-  if (nodes.size() <= budget) return nodes;
-  IndexSet chosen_nodes;
-  for (uint32_t count = 0; count < budget; ++count) {
-    cursor = nodes.find_next(cursor).value_or(nodes.get_ranges().front().first);
-    chosen_nodes.insert(cursor++);
+Prober::UncoveredNodes Prober::find_uncovered_nodes(const RoundOptions& options) const {
+  const IndexSet reached_nodes = find_reached_nodes();
+  const auto is_top = [&](NodeIndex node) {
+    const NodeIndex parent = tree_.get_parent(node);
+    return parent == kRootNode || reached_nodes.contains(parent) ||
+           crash_checker_.is_suspect(parent);
+  };
+  IndexSet top_nodes;
+  IndexSet deep_nodes;
+  for (const NodeIndex node : (context_.get_live_nodes() - reached_nodes).to_vector()) {
+    (is_top(node) || is_top(tree_.get_parent(node)) ? top_nodes : deep_nodes).insert(node);
   }
-  return chosen_nodes;
+  deep_nodes = deep_nodes - options.starting_nodes;
+  if (!options.is_urgent) deep_nodes = deep_nodes - find_reached_nodes(2);
+  deep_nodes |= options.stale_nodes - top_nodes - context_.view.dead_nodes;
+  return {std::move(top_nodes), std::move(deep_nodes)};
 }
 
-void Prober::send_heartbeat(const Frame& heartbeat) {
-  heartbeat_ = heartbeat;
-  for (const NodeIndex node : targets_.to_vector()) links_.send_frame(node, heartbeat);
-  probe_indirectly(indirect_targets_);
+IndexSet Prober::divide_targets(const IndexSet& covered_nodes, const RoundOptions& options) {
+  const auto [top_nodes, deep_nodes] = find_uncovered_nodes(options);
+  const IndexSet own_nodes = find_recent_nodes(own_rounds_);
+  const IndexSet direct_nodes = find_recent_nodes(direct_rounds_);
+  answering_targets_ = (answering_targets_ | own_nodes) - covered_nodes - context_.view.dead_nodes;
+  IndexSet answering_nodes = answering_targets_;
+  if (options.keeps_targets) answering_nodes |= direct_nodes | (own_nodes & sectors_.get_targets());
+  IndexSet children;
+  for (const NodeIndex child : children_) children.insert(child);
+  answering_nodes = answering_nodes - children;
+  linked_targets_ = linked_targets_ & answering_nodes;
+  linked_targets_ |= take_first_nodes((answering_nodes & direct_nodes) - linked_targets_,
+                                      kMaxTargetCount / 2 - linked_targets_.size());
+
+  IndexSet nodes = (answering_nodes | top_nodes | deep_nodes) - children;
+  if (nodes.size() <= kMaxTargetCount) {
+    // A node keeps its delegate until the root has a link of its own.
+    sectors_.start_round((sectors_.get_targets() & answering_nodes) - direct_nodes,
+                         find_possible_delegates());
+    return nodes;
+  }
+  if (round_ < search_round_) {
+    nodes = nodes & (options.stale_nodes | answering_nodes | sectors_.get_targets());
+    sectors_.start_round(nodes - linked_targets_, find_possible_delegates());
+    return linked_targets_;
+  }
+  const IndexSet top_targets = top_nodes - children;
+  sectors_.start_round(nodes - linked_targets_, find_possible_delegates());
+  return top_targets.size() <= kMaxTargetCount / 2 ? linked_targets_ | top_targets
+                                                   : linked_targets_;
+}
+
+IndexSet Prober::find_possible_delegates() const {
+  return find_reached_nodes() - crash_checker_.get_suspects() -
+         (indirect_targets_ - find_recent_nodes(direct_rounds_));
+}
+
+void Prober::update_scan_budget() {
+  const size_t delegate_count = sectors_.get_delegate_count();
+  const size_t previous_count = std::exchange(scan_.delegate_count, delegate_count);
+  if (sectors_.get_targets().empty() || sectors_.get_unassigned_targets().empty()) {
+    scan_.budget = kMinScanBudget;
+  } else if (delegate_count <= 2 * previous_count) {
+    const uint32_t max_budget =
+        std::clamp(context_.get_node_count() / 8, kMinScanBudget, kMaxScanBudget);
+    scan_.budget = std::min(scan_.budget * kScanBudgetFactor, max_budget);
+  }
+  scan_.probed_nodes = {};
+}
+
+// Each step gives sectors to the nodes that the previous one has found.
+void Prober::continue_search() {
+  if (sectors_.get_targets().empty()) return;
+  const auto delegates = sectors_.assign_sectors(find_possible_delegates());
+  if (!delegates.empty()) {
+    for (const auto& [delegate, nodes] : sectors_.get_targets_by_delegate()) {
+      if (std::ranges::count(delegates, delegate) != 0) send_indirect_probe(delegate, nodes);
+    }
+  }
+  const IndexSet unassigned_nodes = sectors_.get_unassigned_targets();
+  if (unassigned_nodes.empty()) return;
+  constexpr auto kStepsPerRound = static_cast<uint32_t>(kHeartbeatInterval / kBatchDelay);
+  const uint32_t count = std::min(std::max(kMinScanBudget, scan_.budget / kStepsPerRound),
+                                  scan_.budget - scan_.probed_nodes.size());
+  const IndexSet nodes = take_spread_nodes(
+      unassigned_nodes - targets_ - scan_.probed_nodes - find_recent_nodes(covered_rounds_, 0),
+      count, context_.get_node_count(), scan_.cursor);
+  scan_.probed_nodes |= nodes;
+  for (const NodeIndex node : nodes.to_vector()) {
+    links_.send_frame(node, heartbeat_.get_frame(node));
+  }
+  search_timer_.start(kBatchDelay, [this] { continue_search(); });
+}
+
+void Prober::send_heartbeat(const Frame& heartbeat, bool is_election_step) {
+  // In a search, each view and each survivor that is found would cost the work of a round.
+  if (!is_election_step &&
+      (!sectors_.get_targets().empty() || targets_.size() > children_.size() + kMaxTargetCount)) {
+    send_to_children(heartbeat);
+    return;
+  }
+  heartbeat_ = HeartbeatSlicer(context_, heartbeat);
+  // A port that refuses all probes is dialed only once per round.
+  send_probes(crash_checker_.get_suspects() - find_recent_nodes(own_rounds_));
+}
+
+void Prober::send_to_children(const Frame& heartbeat) {
+  heartbeat_ = HeartbeatSlicer(context_, heartbeat);
+  for (const NodeIndex child : children_) links_.send_frame(child, heartbeat_.get_frame(child));
+}
+
+void Prober::send_probes(const IndexSet& skipped_nodes) {
+  for (const NodeIndex node : (targets_ - skipped_nodes).to_vector()) {
+    links_.send_frame(node, heartbeat_.get_frame(node));
+  }
+  probe_indirectly(indirect_targets_ - skipped_nodes);
+  for (const auto& [delegate, nodes] : sectors_.get_targets_by_delegate()) {
+    send_indirect_probe(delegate, nodes);
+  }
 }
 
 // Those on another machine, preferably with a link. With `includes_local_nodes` also the nodes
 // on the root's machine that have one.
 std::vector<NodeIndex> Prober::find_helpers(bool includes_local_nodes) const {
   const NodeTable& table = *context_.table;
-  const IndexSet unusable_nodes = indirect_targets_ | get_refusing_nodes();
+  const IndexSet unusable_nodes = indirect_targets_ | crash_checker_.get_suspects();
   const IndexSet linked_nodes = find_recent_nodes(direct_rounds_) - unusable_nodes;
   const IndexSet reached_nodes = find_reached_nodes() - unusable_nodes;
   const auto is_on_root_machine = [&](NodeIndex node) {
@@ -146,25 +246,36 @@ std::vector<NodeIndex> Prober::find_helpers(bool includes_local_nodes) const {
   } else if (includes_local_nodes) {
     std::ranges::copy_if(linked_nodes.to_vector(), std::back_inserter(nodes), is_on_root_machine);
   }
-  nodes.resize(std::min(nodes.size(), kMaxHelperCount));
+  nodes.resize(std::min<size_t>(nodes.size(), kMaxHelperCount));
   return nodes;
 }
 
-void Prober::send_indirect_probe(NodeIndex helper, const IndexSet& nodes) {
-  links_.send_frame(helper, make_frame(wire::MembershipIndirectProbeT{.targets = nodes.to_wire()},
-                                       encode_frame(heartbeat_)));
+void Prober::send_indirect_probe(NodeIndex helper, const IndexSet& nodes, bool is_crash_check) {
+  wire::MembershipIndirectProbeT probe;
+  probe.targets = encode_node_set(nodes);
+  probe.is_crash_check = is_crash_check;
+  links_.send_frame(helper,
+                    make_frame(probe, encode_frame(heartbeat_.get_frame(nodes.to_vector()))));
 }
 
 // A helper that has relayed a node's answer remains one for that node. While the node is silent,
 // each other helper keeps its turn for a few rounds, so that a slow handshake can complete.
 void Prober::probe_indirectly(const IndexSet& nodes) {
+  if (nodes.empty()) return;
   const auto turn = static_cast<size_t>(round_ / to_rounds(kRootTimeout));
   std::map<NodeIndex, IndexSet> helper_targets;
   IndexSet relayed_nodes;
   for (const auto& [node, helper] : relaying_helpers_) {
-    if (!nodes.contains(node) || refusals_.contains(helper)) continue;
+    if (!nodes.contains(node) || crash_checker_.is_suspect(helper)) continue;
     helper_targets[helper].insert(node);
     relayed_nodes.insert(node);
+  }
+  const IndexSet refusing_nodes = nodes & crash_checker_.get_suspects();
+  // Only its witnesses can tell that a node behind a firewall has crashed.
+  for (const NodeIndex node : refusing_nodes.to_vector()) {
+    for (const NodeIndex witness : crash_checker_.get_witnesses(node)) {
+      if (witness != kRootNode) helper_targets[witness].insert(node);
+    }
   }
   const auto send_probe = [&](const IndexSet& targets, bool includes_local_nodes) {
     if (targets.empty()) return;
@@ -172,9 +283,15 @@ void Prober::probe_indirectly(const IndexSet& nodes) {
     if (!helpers.empty()) helper_targets[helpers[turn % helpers.size()]] |= targets;
   };
   // Only another machine can confirm a refusal, but any node may have the one working path.
-  send_probe(nodes & get_refusing_nodes(), /*includes_local_nodes=*/false);
-  send_probe(nodes - (relayed_nodes & find_recent_nodes(own_rounds_)),
-             /*includes_local_nodes=*/true);
+  send_probe(refusing_nodes, /*includes_local_nodes=*/false);
+  IndexSet silent_nodes = nodes - (relayed_nodes & find_recent_nodes(own_rounds_));
+  if (silent_nodes.size() > kMaxSearchedNodeCount) {
+    // Many nodes whose kernels answer the root are paused or overloaded, and have no bad path.
+    for (const NodeIndex node : silent_nodes.to_vector()) {
+      if (links_.has_path(node)) silent_nodes.erase(node);
+    }
+  }
+  send_probe(silent_nodes, /*includes_local_nodes=*/true);
   for (const auto& [helper, targets] : helper_targets) send_indirect_probe(helper, targets);
 }
 
@@ -185,154 +302,92 @@ void Prober::search_paths(const IndexSet& nodes) {
     if (targets.size() < kMaxSearchedNodeCount && !links_.has_path(node)) targets.insert(node);
   }
   if (targets.empty()) return;
-  const auto helpers = (find_reached_nodes() - indirect_targets_).to_vector();
-  const size_t count = std::min(helpers.size(), kSearchingHelperCount);
-  // Steps of the golden section cover a range evenly after any number of turns.
-  const auto turn = round_ / to_rounds(kSuspicionTimeout);
-  const double offset = std::fmod(static_cast<double>(turn) * std::numbers::phi, 1.0);
-  for (size_t index = 0; index < count; ++index) {
-    const double position = (static_cast<double>(index) + offset) / static_cast<double>(count);
-    send_indirect_probe(
-        helpers[static_cast<size_t>(position * static_cast<double>(helpers.size()))], targets);
-  }
+  const IndexSet helpers =
+      take_spread_nodes(find_reached_nodes() - indirect_targets_, kMaxHelperCount,
+                        context_.get_node_count(), helper_cursor_);
+  for (const NodeIndex helper : helpers.to_vector()) send_indirect_probe(helper, targets);
 }
 
-// Each helper gets a fixed range of the tree, or several in turn if there are too few helpers.
-void Prober::delegate_probes(const IndexSet& nodes) {
-  const auto helpers = find_helpers(/*includes_local_nodes=*/true);
-  const size_t node_count = context_.get_node_count();
-  const size_t range_count = std::max(helpers.size(), (node_count - 1) / kMaxProbesPerHelper + 1);
-  size_t range_index = static_cast<size_t>(round_) * helpers.size();
-  for (const NodeIndex helper : helpers) {
-    const size_t index = range_index++ % range_count;
-    const IndexSet targets =
-        nodes & IndexSet({static_cast<NodeIndex>(index * node_count / range_count),
-                          static_cast<NodeIndex>((index + 1) * node_count / range_count)});
-    if (!targets.empty()) send_indirect_probe(helper, targets);
-  }
-}
-
-void Prober::record_answer(NodeIndex peer, NodeIndex node, const SequenceTable& answers) {
+void Prober::record_answer(NodeIndex node, const SequenceTable& answers) {
   const auto sender = IndexSet::from_indexes({node});
-  const IndexSet covered_nodes = covering_answers_.merge_table(answers, sender);
-  covered_rounds_.raise_nodes(covered_nodes, round_);
-  const bool was_reached = own_rounds_.raise_nodes(sender, round_).empty();
-  if (const auto check = crash_checks_.find(node); check != crash_checks_.end()) {
-    check->second.answered_peers.insert(peer == node ? kRootNode : peer);
-  }
-  if (peer != node) {
-    // The answers of other helpers arrive in the same round.
-    if (!was_reached || !relaying_helpers_.contains(node)) relaying_helpers_[node] = peer;
-    return;
-  }
+  covered_rounds_.raise_nodes(covering_answers_.merge_table(answers.omit_node(node)), round_);
+  own_rounds_.raise_nodes(sender, round_);
   direct_rounds_.raise_nodes(sender, round_);
-  if (const auto entry = refusals_.find(node); entry != refusals_.end()) {
-    entry->second.erase(kRootNode);
+  crash_checker_.record_witness(node, kRootNode);
+  if (scan_.probed_nodes.contains(node)) targets_.insert(node);
+}
+
+void Prober::delay_search() { search_round_ = round_ + 1 + kSearchDelay; }
+
+void Prober::record_report(NodeIndex helper, const ProbeReport& report) {
+  sectors_.record_report(helper);
+  covered_rounds_.raise_nodes(covering_answers_.merge_table(report.covering_answers), round_);
+  const IndexSet newly_reached_nodes = own_rounds_.raise_nodes(report.responding_nodes, round_);
+  for (const NodeIndex node : (report.responding_nodes & indirect_targets_).to_vector()) {
+    // The answers of other helpers arrive in the same round.
+    if (newly_reached_nodes.contains(node) || !relaying_helpers_.contains(node)) {
+      relaying_helpers_[node] = helper;
+    }
+  }
+  for (const NodeIndex node : (report.responding_nodes | report.accepting_nodes).to_vector()) {
+    crash_checker_.record_witness(node, helper);
   }
 }
 
 void Prober::record_refusal(NodeIndex node, NodeIndex reporter) {
-  if (const auto check = crash_checks_.find(node); check != crash_checks_.end()) {
-    if (check->second.answered_peers.contains(reporter)) {
-      crash_checks_.erase(check);  // The node may have crashed since that answer.
-    } else {
-      check->second.pending_helpers.erase(reporter);
-    }
+  if (crash_checker_.record_refusal(node, reporter)) {
+    add_refusing_nodes(IndexSet::from_indexes({node}));
   }
-  const auto [entry, is_new] = refusals_.try_emplace(node);
-  entry->second[reporter] = round_;
-  if (!is_new) return;
-  log_event(context_.scheduler, "node_suspected", IndexSet::from_indexes({node}),
-            "its port has refused a connection");
-  newly_refusing_nodes_.insert(node);
-  refusal_timer_.start_unless_pending({}, [this] { probe_refusing_nodes(); });
+}
+
+void Prober::add_refusing_nodes(const IndexSet& nodes) {
+  if (nodes.empty()) return;
+  newly_refusing_nodes_ |= nodes;
+  refusal_throttle_.request_run();
 }
 
 // Their children too, so that a crash of many generations does not take a round for each.
 void Prober::probe_refusing_nodes() {
   const IndexSet nodes = std::exchange(newly_refusing_nodes_, {}) - context_.view.dead_nodes;
-  IndexSet targets = nodes;
+  if (nodes.empty()) return;
+  log_event(context_.scheduler, "node_suspected", nodes, "its port has refused a connection");
+  IndexSet children;
   for (const NodeIndex node : nodes.to_vector()) {
-    for (const NodeIndex child : tree_.get_children(node)) targets.insert(child);
+    for (const NodeIndex child : tree_.get_children(node)) children.insert(child);
   }
-  for (const NodeIndex node : (targets - targets_).to_vector()) links_.send_frame(node, heartbeat_);
+  const uint32_t target_count = (targets_ - crash_checker_.get_suspects()).size();
+  // Enough delegates reach the children sooner.
+  const uint32_t child_count = sectors_.get_delegate_count() >= kMaxHelperCount
+                                   ? 0
+                                   : kMaxTargetCount - std::min(kMaxTargetCount, target_count);
+  const IndexSet targets = (nodes - targets_) | take_first_nodes(children - targets_, child_count);
+  for (const NodeIndex node : targets.to_vector()) {
+    links_.send_frame(node, heartbeat_.get_frame(node));
+  }
   targets_ |= targets;
   indirect_targets_ |= nodes;
   probe_indirectly(nodes);
 }
 
-void Prober::start_crash_checks(const IndexSet& nodes) {
-  if (nodes.empty()) return;
-  const auto helpers = (find_reached_nodes(2) - indirect_targets_ - nodes).to_vector();
-  const size_t count = std::min(helpers.size(), kMaxHelperCount);
-  CrashCheck check{.start_round = round_};
+// Successive checks have the same helpers, whose links are open.
+std::set<NodeIndex> Prober::start_crash_check(const IndexSet& nodes) {
+  const IndexSet usable_nodes = find_reached_nodes(2) - indirect_targets_ - nodes;
+  crash_check_helpers_ = crash_check_helpers_ & usable_nodes;
+  const auto other_nodes = (usable_nodes - crash_check_helpers_).to_vector();
+  const size_t count =
+      std::min<size_t>(other_nodes.size(), kMaxHelperCount - crash_check_helpers_.size());
   for (size_t index = 0; index < count; ++index) {
-    const NodeIndex helper = helpers[index * helpers.size() / count];
-    check.pending_helpers.insert(helper);
-    send_indirect_probe(helper, nodes);
+    crash_check_helpers_.insert(other_nodes[index * other_nodes.size() / count]);
   }
-  for (const NodeIndex node : nodes.to_vector()) {
-    auto& pending_helpers = (crash_checks_[node] = check).pending_helpers;
-    for (const auto& [reporter, round] : refusals_.at(node)) pending_helpers.erase(reporter);
+  const auto helpers = crash_check_helpers_.to_vector();
+  for (const NodeIndex helper : helpers) {
+    send_indirect_probe(helper, nodes, /*is_crash_check=*/true);
   }
-}
-
-// A silent helper gets one whole round.
-bool Prober::is_pending(const CrashCheck& check) const {
-  return check.answered_peers.empty() &&
-         round_ < check.start_round + to_rounds(kSuspicionTimeout) &&
-         std::ranges::any_of(check.pending_helpers,
-                             [&](NodeIndex helper) { return !refusals_.contains(helper); });
-}
-
-// Helpers dial in ascending order, so the search starts at the highest node.
-bool Prober::has_pending_crash_check() const {
-  return std::ranges::any_of(std::views::reverse(crash_checks_),
-                             [&](const auto& entry) { return is_pending(entry.second); });
+  return {helpers.begin(), helpers.end()};
 }
 
 IndexSet Prober::confirm_crashes() {
-  const auto suspects = find_crash_suspects().to_vector();
-  IndexSet unchecked_nodes;
-  for (const NodeIndex node : suspects) {
-    if (!crash_checks_.contains(node)) unchecked_nodes.insert(node);
-  }
-  start_crash_checks(unchecked_nodes);
-  IndexSet crashed_nodes;
-  for (const NodeIndex node : suspects) {
-    const CrashCheck& check = crash_checks_.at(node);
-    if (check.answered_peers.empty() && !is_pending(check)) crashed_nodes.insert(node);
-  }
-  return crashed_nodes;
-}
-
-IndexSet Prober::find_crash_suspects() const {
-  if (refusals_.empty()) return {};
-  const NodeTable& table = *context_.table;
-  const uint32_t root_machine = table.get_machine_index(kRootNode);
-  const auto is_on_other_machine = [&](NodeIndex node) {
-    return table.get_machine_index(node) != root_machine;
-  };
-  // These could confirm a refusal. A node that refuses only another node may well be running.
-  // So may one whose link is open: a crash resets it, but the root's own firewall does not.
-  auto other_nodes = context_.get_live_nodes().to_vector();
-  std::erase_if(other_nodes, [&](NodeIndex node) {
-    return refusals_.contains(node) && refusals_.at(node).contains(kRootNode) &&
-           !links_.has_link(node);
-  });
-  const size_t min_reporter_count = other_nodes.empty() ? 1 : 2;
-  const size_t min_machine_count = std::ranges::any_of(other_nodes, is_on_other_machine) ? 2 : 1;
-  IndexSet crashed_nodes;
-  for (const auto& [node, reporters] : refusals_) {
-    std::set<uint32_t> machines;
-    for (const auto& [reporter, round] : reporters) {
-      machines.insert(table.get_machine_index(reporter));
-    }
-    if (reporters.size() >= min_reporter_count && machines.size() >= min_machine_count) {
-      crashed_nodes.insert(node);
-    }
-  }
-  return crashed_nodes;
+  return crash_checker_.confirm_crashes(std::bind_front(&Prober::start_crash_check, this));
 }
 
 }  // namespace banyan::membership

@@ -5,15 +5,17 @@
 // cover the rest, and one round later to all. What does not answer the root itself also gets an
 // indirect probe, in case only that path is bad.
 //
-// On an overloaded machine most nodes are briefly uncovered, so the root's own probes have a
-// budget. Once the nodes beyond it are stale, other nodes probe them all.
+// The root's own links have a limit. In a mass failure or under overload it delegates the uncovered
+// nodes to responsive ones (SectorMap), and only scans for more of those while they are too few.
 #pragma once
 
 #include <map>
-#include <set>
 
-#include "core/heartbeat/heartbeat.hpp"
-#include "core/heartbeat/peer_links.hpp"
+#include "core/heartbeat/crash_checker.hpp"
+#include "core/heartbeat/heartbeat_slicer.hpp"
+#include "core/heartbeat/probe_helper.hpp"
+#include "core/heartbeat/sector_map.hpp"
+#include "core/heartbeat/throttle.hpp"
 
 namespace banyan::membership {
 
@@ -33,57 +35,73 @@ class Prober {
   Prober(const Context& context, PeerLinks& links);
 
   void start_round(const Frame& heartbeat, const RoundOptions& options);
-  // To the targets of the current round.
-  void send_heartbeat(const Frame& heartbeat);
+  // An extra heartbeat, to the targets of the current round.
+  void send_heartbeat(const Frame& heartbeat, bool is_election_step);
+  void send_to_children(const Frame& heartbeat);
+  // Many nodes may be uncovered without any failure. In the next rounds only stale ones are
+  // delegated.
+  void delay_search();
   // The context's view has new deaths.
   void update_tree();
   // The following answers have sequences of another ballot.
   void reset_answers() { covering_answers_ = {}; }
 
-  // `peer` has delivered the answer of `node`.
-  void record_answer(NodeIndex peer, NodeIndex node, const SequenceTable& answers);
+  // On the root's own link to `node`.
+  void record_answer(NodeIndex node, const SequenceTable& answers);
+  // Except its refusals.
+  void record_report(NodeIndex helper, const ProbeReport& report);
   void record_refusal(NodeIndex node, NodeIndex reporter);
-  // Starts a CrashCheck for each node that may have crashed. Returns the nodes whose check has
-  // ended without an answer.
+  // As in CrashChecker.
   IndexSet confirm_crashes();
-  // Whether some CrashCheck still waits for a helper.
-  bool has_pending_crash_check() const;
+  bool has_pending_crash_check() const { return crash_checker_.has_pending_check(); }
 
  private:
-  // Further helpers probe a refusing node, in case its packet filter admits one of them.
-  struct CrashCheck {
-    Round start_round = 0;
-    std::set<NodeIndex> pending_helpers;
-    // The helpers, or kRootNode, that the node has answered since start_round.
-    std::set<NodeIndex> answered_peers;
+  // The root's own search for delegates, in the sectors that have none.
+  struct Scan {
+    uint32_t budget = 0;  // dials per round
+    IndexSet probed_nodes;
+    size_t delegate_count = 0;  // at the start of the round
+    NodeIndex cursor = 0;
+  };
+  struct UncoveredNodes {
+    IndexSet top_nodes;
+    IndexSet deep_nodes;
   };
 
-  // A packet filter can refuse connections too, so a crash takes refusals on two network paths.
-  IndexSet find_crash_suspects() const;
-  bool is_pending(const CrashCheck& check) const;
-  void start_crash_checks(const IndexSet& nodes);
   // The live nodes that `rounds` has for this round or the `round_count` before it.
   IndexSet find_recent_nodes(const SequenceTable& rounds, Round round_count = 1) const;
   IndexSet find_reached_nodes(Round round_count = 1) const;
-  IndexSet get_refusing_nodes() const;
-  IndexSet take_turn(const IndexSet& nodes, NodeIndex& cursor) const;
+  UncoveredNodes find_uncovered_nodes(const RoundOptions& options) const;
+  // Returns the uncovered nodes that the root probes itself, and delegates the others.
+  IndexSet divide_targets(const IndexSet& covered_nodes, const RoundOptions& options);
+  IndexSet find_possible_delegates() const;
+  void send_probes(const IndexSet& skipped_nodes);
+  void update_scan_budget();
+  void continue_search();
   std::vector<NodeIndex> find_helpers(bool includes_local_nodes) const;
-  void send_indirect_probe(NodeIndex helper, const IndexSet& nodes);
+  void send_indirect_probe(NodeIndex helper, const IndexSet& nodes, bool is_crash_check = false);
   void probe_indirectly(const IndexSet& nodes);
   void search_paths(const IndexSet& nodes);
-  void delegate_probes(const IndexSet& nodes);
+  void add_refusing_nodes(const IndexSet& nodes);
   void probe_refusing_nodes();
+  std::set<NodeIndex> start_crash_check(const IndexSet& nodes);
 
   const Context& context_;
   PeerLinks& links_;
   Tree tree_;
   std::vector<NodeIndex> children_;
-  Frame heartbeat_;
+  HeartbeatSlicer heartbeat_;
   IndexSet targets_;
-  IndexSet answering_targets_;
   IndexSet indirect_targets_;
-  NodeIndex top_cursor_ = 0;
-  NodeIndex deep_cursor_ = 0;
+  // The uncovered nodes that have answered a probe, and those that the root keeps for itself.
+  // They remain targets through an outage.
+  IndexSet answering_targets_;
+  IndexSet linked_targets_;
+  SectorMap sectors_;
+  Round search_round_ = 0;  // the first after delay_search
+  Scan scan_;
+  NodeIndex helper_cursor_ = 0;
+  NodeIndex refusal_cursor_ = 0;
   SequenceTable covering_answers_;
   // The last value of round_ at which each node was covered, answered by itself, and did so
   // on the root's own link. They record arrivals, so that a long path that keeps up needs no probe.
@@ -91,11 +109,12 @@ class Prober {
   SequenceTable covered_rounds_;
   SequenceTable own_rounds_;
   SequenceTable direct_rounds_;
-  std::map<NodeIndex, std::map<NodeIndex, Round>> refusals_;  // by node and reporter
-  std::map<NodeIndex, NodeIndex> relaying_helpers_;           // by indirect target
-  std::map<NodeIndex, CrashCheck> crash_checks_;              // by node in refusals_
+  std::map<NodeIndex, NodeIndex> relaying_helpers_;  // by indirect target
+  CrashChecker crash_checker_{context_, links_};
   IndexSet newly_refusing_nodes_;
-  Timer refusal_timer_;
+  Throttle refusal_throttle_{context_.scheduler, [this] { probe_refusing_nodes(); }};
+  IndexSet crash_check_helpers_;
+  Timer search_timer_{context_.scheduler};
 };
 
 }  // namespace banyan::membership

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/heartbeat/heartbeat_slicer.hpp"
+
 namespace banyan::membership {
 
 void Relay::handle_heartbeat(LinkId link, const Heartbeat& heartbeat, const Frame& frame,
@@ -27,7 +29,9 @@ void Relay::forward_heartbeat(const Heartbeat& heartbeat, const Frame& frame) {
     children_ = context_.get_heartbeat_tree(heartbeat.view.dead_nodes).get_children(context_.self);
   }
   pending_children_ = children_;
-  for (const NodeIndex child : children_) links_.send_frame(child, frame);
+  if (children_.empty()) return;
+  HeartbeatSlicer slicer(context_, frame);
+  for (const NodeIndex child : children_) links_.send_frame(child, slicer.get_frame(child));
 }
 
 void Relay::handle_answer(const wire::MembershipAnswer& answer) {
@@ -42,12 +46,10 @@ void Relay::handle_answer(const wire::MembershipAnswer& answer) {
   }
 }
 
-void Relay::add_accepted_heartbeat(const Bytes& encoded_heartbeat) {
-  const auto frame = decode_frame(encoded_heartbeat);
-  const auto heartbeat = frame ? Heartbeat::from_frame(*frame, {}) : std::nullopt;
-  if (!heartbeat || heartbeat->get_position() <= accepted_position_) return;
-  accepted_position_ = heartbeat->get_position();
-  accepted_heartbeat_ = encoded_heartbeat;
+bool Relay::has_upstream_link() const {
+  return std::ranges::any_of(upstream_links_, [&](const auto& entry) {
+    return get_round(entry.second.sequence) >= get_round(sequence_) - to_rounds(kSuspicionTimeout);
+  });
 }
 
 void Relay::send_answer() {
@@ -57,7 +59,7 @@ void Relay::send_answer() {
   answer.ballot = ballot_;
   answer.sequence = sequence_;
   answer.answers = answers_.to_wire();
-  const Frame frame = make_frame(answer, accepted_heartbeat_);
+  const Frame frame = make_frame(answer, accepted_heartbeat_.get_encoding());
   for (auto& [link, upstream] : upstream_links_) {
     if (!std::exchange(upstream.is_answered, true) || upstream.sequence == sequence_) {
       context_.transport.send_frame(link, frame);

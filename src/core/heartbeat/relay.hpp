@@ -16,14 +16,17 @@ class Relay {
   TimePoint get_heartbeat_time() const { return heartbeat_time_; }
   // In ascending order.
   const std::vector<NodeIndex>& get_children() const { return children_; }
-  bool has_upstream_link() const { return !upstream_links_.empty(); }
+  // Whether a link that has delivered one of the last rounds is open.
+  bool has_upstream_link() const;
 
   // A node that withholds its vote still answers for its descendants.
   void handle_heartbeat(LinkId link, const Heartbeat& heartbeat, const Frame& frame,
                         bool is_granted);
   void handle_answer(const wire::MembershipAnswer& answer);
   // In the vote phase: answers carry the newest of the encoded heartbeats that this call gets.
-  void add_accepted_heartbeat(const Bytes& encoded_heartbeat);
+  void add_accepted_heartbeat(const Bytes& encoded_heartbeat) {
+    accepted_heartbeat_.add_heartbeat(encoded_heartbeat);
+  }
   // On the link that was first with the newest heartbeat.
   void send_upstream(const Frame& frame) const;
   void remove_link(LinkId link) { upstream_links_.erase(link); }
@@ -47,8 +50,7 @@ class Relay {
   std::vector<NodeIndex> children_;
   std::vector<NodeIndex> pending_children_;  // that have not answered sequence_
   SequenceTable answers_;
-  Bytes accepted_heartbeat_;
-  std::pair<Ballot, Sequence> accepted_position_;
+  NewestHeartbeat accepted_heartbeat_;
   std::map<LinkId, Upstream> upstream_links_;
   LinkId first_link_ = 0;
   Timer answer_timer_;

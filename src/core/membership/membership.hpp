@@ -4,7 +4,8 @@
 //
 //   1. Once per round the root sends its state down the tree, as a Heartbeat. The answers merge on
 //      their way up (Relay). Rounds are the only clock: none passes while no root runs.
-//   2. The root sends it directly, and indirectly, to the nodes that it misses (Prober).
+//   2. The root sends it directly, and indirectly, to the nodes that it misses (Prober). If they
+//      are many, responsive nodes do that for it (SectorMap).
 //   3. A node that has answered none of the last rounds, or whose port refuses two machines, is
 //      proposed dead. The next view declares it once that heartbeat is committed: at once, or in a
 //      resident tree when half of the live nodes have answered it (RootMembership).

@@ -6,6 +6,14 @@ namespace banyan {
 
 using namespace membership;
 
+namespace {
+
+bool is_child(const Relay* relay, NodeIndex node) {
+  return relay != nullptr && std::ranges::binary_search(relay->get_children(), node);
+}
+
+}  // namespace
+
 NodeMembership::NodeMembership(Scheduler& scheduler, Transport& transport,
                                std::shared_ptr<const NodeTable> table, NodeIndex self,
                                MembershipCallbacks callbacks)
@@ -68,21 +76,26 @@ Relay* NodeMembership::find_root_relay() {
 
 void NodeMembership::handle_frame(LinkId link, std::optional<NodeIndex> peer, const Frame& frame) {
   if (is_fenced_out_ || lease_.has_expired()) return;
-  if (const auto heartbeat = Heartbeat::from_frame(frame, {context_.self, context_.self + 1})) {
+  if (const auto heartbeat =
+          Heartbeat::from_frame(frame, {context_.self, context_.self + 1}, context_.view)) {
     handle_heartbeat(link, *heartbeat, frame);
   } else if (const auto* answer = get_header<wire::MembershipAnswer>(frame)) {
     if (peer == answer->node()) handle_answer(*answer, frame);
-  } else if (const auto probe = unpack_header<wire::MembershipIndirectProbeT>(frame)) {
+  } else if (const auto* probe = get_header<wire::MembershipIndirectProbe>(frame)) {
     handle_indirect_probe(link, *probe, frame);
   } else if (const auto view = unpack_header<wire::MembershipViewT>(frame)) {
     if (decode_view(*view).dead_nodes.contains(context_.self)) {
       fence_out(FencingReason::kDeclaredDead);
     }
-  } else if (frame.type == kFrameType<wire::MembershipRefusal> ||
-             frame.type == kFrameType<wire::MeshDialRequest>) {
-    if (const Relay* relay = find_root_relay()) relay->send_upstream(frame);
+  } else if (const auto message = unpack_header<wire::MembershipRefusalsT>(frame)) {
+    if (!peer) return;
+    probe_helper_.forward_refusals(*peer, *message);
+    if (!is_child(find_root_relay(), *peer)) return;
+    for (const wire::PortRefusal& refusal : message->refusals) add_refusal(refusal);
+  } else if (frame.type == kFrameType<wire::MeshDialRequest>) {
+    if (peer) forward_to_root(*peer, find_root_relay(), frame);
   } else if (const auto* rejection = get_header<wire::MembershipRejection>(frame)) {
-    if (const Relay* relay = find_relay(rejection->ballot())) relay->send_upstream(frame);
+    if (peer) forward_to_root(*peer, find_relay(rejection->ballot()), frame);
   } else {
     search_.handle_frame(link, peer, frame);
     crash_check_.handle_frame(link, frame);
@@ -141,8 +154,7 @@ void NodeMembership::follow_root(const Heartbeat& heartbeat, const Frame& frame)
   std::erase_if(relays_, [&](const auto& entry) {
     return entry.second.get_heartbeat_time() < now - kFailureTimeout;
   });
-  std::erase_if(indirect_probes_,
-                [&](const auto& entry) { return entry.second.time < now - kRootTimeout; });
+  probe_helper_.expire_targets();
 }
 
 bool NodeMembership::adopt_view(const View& view) {
@@ -172,41 +184,58 @@ void NodeMembership::promise_term(Term term) {
 }
 
 void NodeMembership::handle_answer(const wire::MembershipAnswer& answer, const Frame& frame) {
-  if (const auto probe = indirect_probes_.find(answer.node()); probe != indirect_probes_.end()) {
-    context_.transport.send_frame(probe->second.link, frame);
-  }
+  probe_helper_.handle_answer(answer, frame.payload);
   Relay* relay = find_relay(answer.ballot());
   if (relay == nullptr) return;
   relay->add_accepted_heartbeat(frame.payload);
   relay->handle_answer(answer);
 }
 
-void NodeMembership::handle_indirect_probe(LinkId link, const wire::MembershipIndirectProbeT& probe,
+void NodeMembership::handle_indirect_probe(LinkId link, const wire::MembershipIndirectProbe& probe,
                                            const Frame& frame) {
-  const auto heartbeat = decode_frame(frame.payload);
-  if (!heartbeat || heartbeat->type != kFrameType<wire::MembershipHeartbeat>) return;
-  for (const NodeIndex node :
-       (IndexSet::from_wire(probe.targets) & context_.get_live_nodes()).to_vector()) {
-    if (node == context_.self) continue;
-    indirect_probes_[node] = {link, context_.get_time()};
-    links_.send_frame(node, *heartbeat);
+  const IndexRange self{context_.self, context_.self + 1};
+  const auto heartbeat_frame = decode_frame(frame.payload);
+  const auto heartbeat =
+      heartbeat_frame ? Heartbeat::from_frame(*heartbeat_frame, self, context_.view) : std::nullopt;
+  if (!heartbeat) return;
+  if (!decode_node_set(probe.targets(), self).empty()) {
+    handle_heartbeat(link, *heartbeat, *heartbeat_frame);
   }
+  if (!is_fenced_out_) probe_helper_.handle_probe(link, probe, *heartbeat, *heartbeat_frame);
+}
+
+// Two helpers can be each other's upstream, so only a frame from a child follows the relay.
+void NodeMembership::forward_to_root(NodeIndex peer, const Relay* relay, const Frame& frame) const {
+  probe_helper_.forward_to_root(peer, frame);
+  if (is_child(relay, peer)) relay->send_upstream(frame);
 }
 
 void NodeMembership::handle_refusal(NodeIndex peer) {
   if (is_fenced_out_) return;
   crash_check_.handle_refusal(peer);
   if (peer == kRootNode) return;
-  const Frame frame = make_frame(wire::MembershipRefusalT{.node = peer, .reporter = context_.self});
-  if (const auto probe = indirect_probes_.find(peer); probe != indirect_probes_.end()) {
-    context_.transport.send_frame(probe->second.link, frame);
+  if (!probe_helper_.handle_refusal(peer) || is_child(find_root_relay(), peer)) {
+    add_refusal({peer, context_.self});
   }
-  if (const Relay* relay = find_root_relay()) relay->send_upstream(frame);
+}
+
+void NodeMembership::add_refusal(wire::PortRefusal refusal) {
+  refusal_reporters_[refusal.node()].insert(refusal.reporter());
+  refusal_throttle_.request_run();
+}
+
+void NodeMembership::send_refusals() {
+  wire::MembershipRefusalsT message;
+  for (const auto& [node, reporters] : std::exchange(refusal_reporters_, {})) {
+    for (const NodeIndex reporter : reporters) message.refusals.emplace_back(node, reporter);
+  }
+  if (const Relay* relay = find_root_relay()) relay->send_upstream(make_frame(message));
 }
 
 void NodeMembership::handle_closed_link(LinkId link) {
   if (is_fenced_out_) return;
   for (auto& [ballot, relay] : relays_) relay.remove_link(link);
+  probe_helper_.remove_link(link);
   // Other nodes wait for watch_root: their parent may have crashed or be shutting down.
   if (context_.get_heartbeat_tree(context_.view.dead_nodes).get_parent(context_.self) ==
       kRootNode) {
@@ -217,9 +246,18 @@ void NodeMembership::handle_closed_link(LinkId link) {
 void NodeMembership::check_for_root_crash() {
   const Relay* relay = find_root_relay();
   if (voter_.get_promised_term() == context_.view.get_term() &&
-      (relay == nullptr || !relay->has_upstream_link())) {
+      (relay == nullptr || !relay->has_upstream_link()) && is_near_root()) {
     crash_check_.probe_root();
   }
+}
+
+// After a mass crash most survivors have no upstream link, and must not all dial the root.
+bool NodeMembership::is_near_root() const {
+  constexpr uint32_t kMaxSubtreeDivisor = 64;
+  const Tree tree = context_.get_heartbeat_tree(context_.view.dead_nodes);
+  const NodeIndex parent = tree.get_parent(context_.self);
+  return parent == kRootNode || tree.get_parent(parent) == kRootNode ||
+         tree.get_subtree(context_.self).size() * kMaxSubtreeDivisor >= context_.get_node_count();
 }
 
 Duration NodeMembership::get_root_silence() const {
@@ -233,7 +271,8 @@ void NodeMembership::watch_root(Duration timer_delay) {
   const Duration silence = get_root_silence();
   if (silence >= kSuspicionTimeout) {
     check_for_root_crash();
-    search_.run_round(silence, crash_check_.has_crashed(voter_.get_promised_term()), timer_delay);
+    search_.run_round(silence, crash_check_.has_crashed(voter_.get_promised_term()), timer_delay,
+                      find_root_relay());
   }
   const Duration delay =
       silence >= kSuspicionTimeout ? kHeartbeatInterval : kSuspicionTimeout - silence;

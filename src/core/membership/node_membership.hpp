@@ -5,7 +5,9 @@
 #include "core/failover/root_crash_check.hpp"
 #include "core/failover/successor_search.hpp"
 #include "core/failover/voter.hpp"
+#include "core/heartbeat/probe_helper.hpp"
 #include "core/heartbeat/relay.hpp"
+#include "core/heartbeat/throttle.hpp"
 #include "core/membership/lease_tracker.hpp"
 #include "core/membership/membership.hpp"
 
@@ -21,19 +23,17 @@ class NodeMembership final : public Membership {
   void send_dial_request(const wire::MeshDialRequestT& request) override;
 
  private:
-  struct IndirectProbe {
-    LinkId link = 0;
-    TimePoint time;
-  };
-
   void handle_frame(LinkId link, std::optional<NodeIndex> peer, const Frame& frame);
   void handle_heartbeat(LinkId link, const membership::Heartbeat& heartbeat, const Frame& frame);
   void follow_root(const membership::Heartbeat& heartbeat, const Frame& frame);
   void flush_dial_requests(const Frame& heartbeat_frame, const membership::Relay& relay);
   void handle_answer(const wire::MembershipAnswer& answer, const Frame& frame);
-  void handle_indirect_probe(LinkId link, const wire::MembershipIndirectProbeT& probe,
+  void handle_indirect_probe(LinkId link, const wire::MembershipIndirectProbe& probe,
                              const Frame& frame);
+  void forward_to_root(NodeIndex peer, const membership::Relay* relay, const Frame& frame) const;
   void handle_refusal(NodeIndex peer);
+  void add_refusal(wire::PortRefusal refusal);
+  void send_refusals();
   void handle_closed_link(LinkId link);
   void handle_root_crash();
   // Returns false if `view` is not newer, or fences this node out.
@@ -41,6 +41,7 @@ class NodeMembership final : public Membership {
   void promise_term(Term term);
   void watch_root(Duration timer_delay = {});
   void check_for_root_crash();
+  bool is_near_root() const;
   Duration get_root_silence() const;
   membership::Relay* find_relay(membership::Ballot ballot);
   membership::Relay* find_root_relay();
@@ -51,7 +52,7 @@ class NodeMembership final : public Membership {
   membership::PeerLinks links_;
   // One for the root and, during an election, for each phase of each candidate.
   std::map<membership::Ballot, membership::Relay> relays_;
-  std::map<NodeIndex, IndirectProbe> indirect_probes_;  // by target
+  membership::ProbeHelper probe_helper_{context_, links_};
   membership::LeaseTracker lease_tracker_;
   membership::ExpiryTimer lease_;
   failover::Voter voter_{context_};
@@ -60,7 +61,9 @@ class NodeMembership final : public Membership {
   bool is_fenced_out_ = false;
   TimePoint root_time_;  // of the last heartbeat from the promised term
   TimePoint outage_end_time_ = TimePoint::min();
-  std::vector<wire::MeshDialRequestT> dial_requests_;  // until the next heartbeat
+  std::vector<wire::MeshDialRequestT> dial_requests_;           // until the next heartbeat
+  std::map<NodeIndex, std::set<NodeIndex>> refusal_reporters_;  // by node, until they are sent
+  membership::Throttle refusal_throttle_{context_.scheduler, [this] { send_refusals(); }};
   Timer root_timer_{context_.scheduler};
 };
 

@@ -30,7 +30,10 @@ RootMembership::RootMembership(Scheduler& scheduler, Transport& transport,
     : context_{scheduler, transport, table, kRootNode, make_first_view(*table, candidacy)},
       callbacks_(std::move(callbacks)),
       links_(context_, {.on_frame = std::bind_front(&RootMembership::handle_frame, this),
-                        .on_refused = [this](NodeIndex node) { handle_refusal(node, kRootNode); },
+                        .on_refused =
+                            [this](NodeIndex node) {
+                              handle_refusals(IndexSet::from_indexes({node}), kRootNode);
+                            },
                         .on_incoming_link_closed = [](LinkId) {}}),
       state_{.view = context_.view},
       is_starting_(!candidacy),
@@ -108,6 +111,10 @@ void RootMembership::start_round() {
                                          .starting_nodes = get_starting_nodes(),
                                          .is_urgent = bypass_policy_.is_death_overdue(),
                                          .keeps_targets = !state_.is_view_published()});
+  schedule_round();
+}
+
+void RootMembership::schedule_round() {
   round_time_ += kHeartbeatInterval;
   round_timer_.start(round_time_ - context_.get_time(), [this] { advance_round(); });
 }
@@ -122,7 +129,10 @@ void RootMembership::advance_round() {
   }
   // Rounds never catch up: the time for which the root did not run counts against no node.
   const Duration delay = context_.get_time() - round_time_;
-  if (delay > kHeartbeatInterval / 2) round_time_ += delay;
+  if (delay > kHeartbeatInterval / 2) {
+    round_time_ += delay;
+    prober_.delay_search();  // What has starved the root may starve the nodes too.
+  }
   if (delay >= kRootTimeout) {
     log_event(context_.scheduler, "root_stalled", {}, "the root did not run for {} ms",
               delay / std::chrono::milliseconds(1));
@@ -133,6 +143,15 @@ void RootMembership::advance_round() {
   has_deferred_round_ = delay > kHeartbeatInterval / 2 && !has_deferred_round_;
   if (has_deferred_round_) {
     round_timer_.start(kBatchDelay, [this] { advance_round(); });
+    return;
+  }
+  // If even the newest answer is late, the delay is the root's own or everybody's. The round then
+  // goes on, without further probes.
+  const auto answered_sequence = std::exchange(newest_answered_sequence_, std::nullopt);
+  if (answered_sequence && *answered_sequence < state_.get_cutoff(kSuspicionTimeout)) {
+    ++state_.sequence;
+    prober_.send_to_children(make_heartbeat());
+    schedule_round();
     return;
   }
   state_.sequence = get_first_sequence(get_round(state_.sequence) + 1);
@@ -180,7 +199,7 @@ Frame RootMembership::make_heartbeat() {
 
 void RootMembership::send_extra_heartbeat() {
   ++state_.sequence;
-  prober_.send_heartbeat(make_heartbeat());
+  prober_.send_heartbeat(make_heartbeat(), /*is_election_step=*/!state_.is_view_published());
 }
 
 void RootMembership::schedule_update() {
@@ -263,9 +282,12 @@ void RootMembership::handle_frame(LinkId link, std::optional<NodeIndex> peer, co
   if (is_fenced_out_ || (lease_ && lease_->has_expired())) return;
   if (const auto* answer = get_header<wire::MembershipAnswer>(frame)) {
     if (peer) handle_answer(*peer, *answer, frame.payload);
-  } else if (const auto* refusal = get_header<wire::MembershipRefusal>(frame)) {
-    if (refusal->reporter() < context_.get_node_count()) {
-      handle_refusal(refusal->node(), refusal->reporter());
+  } else if (const auto* report = get_header<wire::MembershipProbeReport>(frame)) {
+    if (peer) handle_probe_report(*peer, *report, frame.payload);
+  } else if (const auto message = unpack_header<wire::MembershipRefusalsT>(frame)) {
+    for (const wire::PortRefusal& refusal : message->refusals) {
+      if (std::max(refusal.node(), refusal.reporter()) >= context_.get_node_count()) continue;
+      handle_refusals(IndexSet::from_indexes({refusal.node()}), refusal.reporter());
     }
   } else if (const auto* rejection = get_header<wire::MembershipRejection>(frame)) {
     if (lease_ && rejection->ballot() == state_.get_ballot()) fence_out(FencingReason::kSuperseded);
@@ -276,10 +298,11 @@ void RootMembership::handle_frame(LinkId link, std::optional<NodeIndex> peer, co
   }
 }
 
-void RootMembership::handle_refusal(NodeIndex node, NodeIndex reporter) {
-  if (is_fenced_out_ || !context_.is_live(node)) return;
+void RootMembership::handle_refusals(const IndexSet& nodes, NodeIndex reporter) {
+  const IndexSet live_nodes = nodes - context_.view.dead_nodes;
+  if (is_fenced_out_ || live_nodes.empty()) return;
   const bool had_pending_check = prober_.has_pending_crash_check();
-  prober_.record_refusal(node, reporter);
+  for (const NodeIndex node : live_nodes.to_vector()) prober_.record_refusal(node, reporter);
   if (had_pending_check && !prober_.has_pending_crash_check()) {
     update_timer_.start({}, [this] { run_update(); });  // kBatchDelay preceded the checks.
   } else {
@@ -290,16 +313,35 @@ void RootMembership::handle_refusal(NodeIndex node, NodeIndex reporter) {
 void RootMembership::handle_answer(NodeIndex peer, const wire::MembershipAnswer& answer,
                                    const Bytes& payload) {
   const auto answers = SequenceTable::from_wire(answer.answers(), {0, context_.get_node_count()});
-  if (answer.ballot() != state_.get_ballot() || !context_.is_live(answer.node()) ||
-      !answers.find_nodes_since(state_.sequence + 1).empty()) {
-    return;
+  if (peer != answer.node() || !is_current(answer.ballot(), answers)) return;
+  prober_.record_answer(peer, answers);
+  // A node that withholds its vote still hears another root, and so do its descendants.
+  if (answers.find_sequence(peer) < answer.sequence()) prober_.delay_search();
+  record_answers(answers, payload);
+}
+
+void RootMembership::handle_probe_report(NodeIndex helper,
+                                         const wire::MembershipProbeReport& message,
+                                         const Bytes& payload) {
+  const auto report = ProbeReport::from_wire(message, context_.get_node_count());
+  if (is_current(message.ballot(), report.answers)) {
+    prober_.record_report(helper, report);
+    if (!report.responding_nodes.empty()) record_answers(report.answers, payload);
   }
-  prober_.record_answer(peer, answer.node(), answers);
+  handle_refusals(report.refusing_nodes, helper);
+}
+
+bool RootMembership::is_current(Ballot ballot, const SequenceTable& answers) const {
+  return ballot == state_.get_ballot() && answers.find_nodes_since(state_.sequence + 1).empty();
+}
+
+void RootMembership::record_answers(const SequenceTable& answers, const Bytes& accepted_heartbeat) {
   const IndexSet raised_nodes = state_.answers.merge_table(answers);
   if (election_) {
-    count_votes(payload);
+    count_votes(accepted_heartbeat);
     return;
   }
+  newest_answered_sequence_ = std::max(newest_answered_sequence_, answers.find_max_sequence());
   if (!(raised_nodes & stale_nodes_).empty()) {
     stale_nodes_ = stale_nodes_ - raised_nodes;
     end_outage();

@@ -37,11 +37,16 @@ class RootMembership final : public Membership {
  private:
   void handle_frame(LinkId link, std::optional<NodeIndex> peer, const Frame& frame);
   void handle_answer(NodeIndex peer, const wire::MembershipAnswer& answer, const Bytes& payload);
-  void handle_refusal(NodeIndex node, NodeIndex reporter);
+  void handle_probe_report(NodeIndex helper, const wire::MembershipProbeReport& message,
+                           const Bytes& payload);
+  bool is_current(membership::Ballot ballot, const membership::SequenceTable& answers) const;
+  void record_answers(const membership::SequenceTable& answers, const Bytes& accepted_heartbeat);
+  void handle_refusals(const IndexSet& nodes, NodeIndex reporter);
   void count_votes(const Bytes& accepted_heartbeat);
   void commit_heartbeats();
 
   void start_round();
+  void schedule_round();
   void advance_round();
   void update_suspects();
   // The nodes that are suspects in the committed heartbeat or a later one.
@@ -74,6 +79,8 @@ class RootMembership final : public Membership {
   membership::Sequence proposal_sequence_ = 0;  // the first that carries the open proposal
   membership::Sequence deferral_sequence_ = 0;  // and the newest confirmation
   membership::Sequence sent_sequence_ = 0;
+  // Among the answers that have arrived since round_timer_ last ended a round or prolonged it.
+  std::optional<membership::Sequence> newest_answered_sequence_;
   IndexSet crashed_nodes_;
   IndexSet suspects_;
   membership::SequenceTable suspect_sequences_;  // the last round in which each was one

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Known issue: see docs/known-issues.md.
 """A node that rejects the root's host and four of seven peers must survive network outages of
 1.5 s. CONTROL=1 omits the outages."""
 

@@ -73,6 +73,32 @@ TEST_P(ResidentMembershipTest, NodeThatAdmitsOnePeerIsDeadOnlyAfterItsCrash) {
   }
 }
 
+void reject_all_peers_but_one(MembershipCluster& cluster) {
+  for (const NodeIndex peer : {kRootNode, 0U, 2U, 3U, 4U, 5U, 6U}) {
+    cluster.get_network().reject_pair(cluster.get_index(peer), 1);
+  }
+}
+
+TEST_P(ResidentMembershipTest, NodeThatAdmitsOnePeerMayBePausedWhenItsFirewallAppears) {
+  MembershipCluster cluster(8, 2, GetParam(), /*is_resident=*/true);
+  cluster.start_all();
+  cluster.get_process(1).pause_for(3s);
+  reject_all_peers_but_one(cluster);
+  cluster.run_for(10s);
+  expect_no_death(cluster);
+}
+
+TEST_P(ResidentMembershipTest, NodeThatOneOfManyReachesSurvives) {
+  constexpr uint32_t kNodeCount = 200;
+  MembershipCluster cluster(kNodeCount, 8, GetParam(), /*is_resident=*/true);
+  cluster.start_all();
+  const auto nodes = IndexSet::from_indexes({kNodeCount - 1});
+  const auto relay = cluster.draw_nodes(1) - nodes;
+  cluster.get_network().partition(nodes, IndexSet({0, kNodeCount + 1}) - nodes - relay);
+  cluster.run_for(10s);
+  expect_no_death(cluster);
+}
+
 TEST_P(ResidentMembershipTest, CrashCheckEndsWithTheLastRefusal) {
   MembershipCluster cluster(8, 2, GetParam(), /*is_resident=*/true);
   cluster.start_all();

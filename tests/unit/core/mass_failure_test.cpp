@@ -1,0 +1,150 @@
+// Failure detection in large trees, with the CPU time and bandwidth of CostModel.
+#include <gmock/gmock.h>
+
+#include "support/membership_cluster.hpp"
+
+namespace banyan::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint32_t kRadix = 8;
+
+enum class Fault : uint8_t { kFreeze, kCrash, kLoss };
+enum class Pattern : uint8_t { kRandom, kContiguous, kTopmost };
+
+struct Shape {
+  uint32_t node_count;
+  bool is_resident;
+  uint32_t failed_percent;
+  int cost_factor;  // multiplies the CPU time of packets and handshakes
+};
+
+IndexSet select_nodes(MembershipCluster& cluster, Pattern pattern, uint32_t count) {
+  if (pattern == Pattern::kRandom) return cluster.draw_nodes(count);
+  if (pattern == Pattern::kContiguous) return IndexSet({0, count});
+  const Tree tree = cluster.get_tree();
+  std::vector<NodeIndex> nodes = tree.get_children(kRootNode);
+  for (size_t index = 0; nodes.size() < count; ++index) {
+    std::ranges::copy(tree.get_children(nodes[index]), std::back_inserter(nodes));
+  }
+  IndexSet topmost_nodes;
+  for (size_t index = 0; index < count; ++index) topmost_nodes.insert(nodes[index]);
+  return topmost_nodes;
+}
+
+void inject_fault(MembershipCluster& cluster, Fault fault, const IndexSet& nodes) {
+  for (const NodeIndex node : nodes.to_vector()) {
+    SimulatedProcess& process = cluster.get_process(node);
+    if (fault == Fault::kFreeze) process.pause();
+    if (fault == Fault::kCrash) process.crash();
+    if (fault == Fault::kLoss) process.lose_machine();
+  }
+}
+
+void expect_only_deaths(MembershipCluster& cluster, const IndexSet& nodes) {
+  EXPECT_EQ((cluster.get_view().dead_nodes - nodes).size(), 0);
+  EXPECT_EQ((nodes - cluster.get_view().dead_nodes).size(), 0);
+  EXPECT_EQ((cluster.get_fenced_nodes() - nodes).size(), 0);
+  EXPECT_THAT(cluster.get_violations(), testing::IsEmpty());
+}
+
+using MassFailureTest = testing::TestWithParam<std::tuple<Shape, Fault, Pattern>>;
+
+TEST_P(MassFailureTest, OnlyFailedNodesDie) {
+  const auto [shape, fault, pattern] = GetParam();
+  MembershipCluster cluster(shape.node_count, kRadix, /*seed=*/1, shape.is_resident);
+  cluster.start_all();
+  CostModel& costs = cluster.get_network().get_conditions().costs.emplace();
+  costs.packet_time *= shape.cost_factor;
+  costs.connection_time *= shape.cost_factor;
+  const IndexSet nodes =
+      select_nodes(cluster, pattern, shape.node_count * shape.failed_percent / 100);
+  const TimePoint failure_time = cluster.get_time();
+  inject_fault(cluster, fault, nodes);
+  cluster.run_for(6s);
+  const ProcessCounters root_counters = cluster.get_process(kRootNode).get_counters();
+  const Duration latency = cluster.get_detection_time(nodes) - failure_time;
+  RecordProperty("detection_ms", static_cast<int>(latency / 1ms));
+  RecordProperty("root_cpu_ms", static_cast<int>(root_counters.cpu_time / 1ms));
+  RecordProperty("root_link_count", static_cast<int>(root_counters.links_opened));
+  EXPECT_LT(latency / 1ms, 6000);
+  // Per round, whatever the node count. A refused dial costs no handshake.
+  EXPECT_LE(root_counters.links_opened / 30, fault == Fault::kCrash ? 512 : 128);
+  cluster.run_for(7s);
+  expect_only_deaths(cluster, nodes);
+}
+
+auto combine_with_faults(const std::vector<Shape>& shapes) {
+  return testing::Combine(
+      testing::ValuesIn(shapes), testing::Values(Fault::kFreeze, Fault::kCrash, Fault::kLoss),
+      testing::Values(Pattern::kRandom, Pattern::kContiguous, Pattern::kTopmost));
+}
+
+INSTANTIATE_TEST_SUITE_P(Small, MassFailureTest, combine_with_faults({{400, false, 75, 3}}));
+INSTANTIATE_TEST_SUITE_P(Large, MassFailureTest,
+                         combine_with_faults({{2000, false, 90, 3}, {2000, true, 49, 2}}));
+
+INSTANTIATE_TEST_SUITE_P(
+    LargestTree, MassFailureTest,
+    testing::Values(std::tuple{Shape{16000, false, 90, 1}, Fault::kFreeze, Pattern::kTopmost},
+                    std::tuple{Shape{16000, false, 90, 1}, Fault::kCrash, Pattern::kContiguous}));
+
+// The survivors are hidden among more silent nodes than the root probes itself.
+TEST(ResidentMassFailureTest, SurvivorsOutlastABlackoutAtAnyMoment) {
+  for (Duration delay = 100ms; delay < 1500ms; delay += 130ms) {
+    MembershipCluster cluster(/*node_count=*/1000, kRadix, /*seed=*/1, /*is_resident=*/true);
+    cluster.start_all();
+    const IndexSet nodes = select_nodes(cluster, Pattern::kTopmost, 400);
+    inject_fault(cluster, Fault::kLoss, nodes);
+    cluster.run_for(delay);
+    cluster.get_network().block_all();
+    cluster.run_for(3s);
+    cluster.get_network().heal_partitions();
+    cluster.run_for(4s);
+    SCOPED_TRACE(delay / 1ms);
+    expect_only_deaths(cluster, nodes);
+  }
+}
+
+TEST(ResidentMassFailureTest, PauseOfTheRootMakesFewNodesDial) {
+  constexpr uint32_t kNodeCount = 2000;
+  MembershipCluster cluster(kNodeCount, kRadix, /*seed=*/1, /*is_resident=*/true);
+  cluster.start_all();
+  cluster.get_process(kRootNode).pause_for(6s);
+  cluster.run_for(7s);
+  EXPECT_LE(cluster.sum_counter(&ProcessCounters::links_opened) - kNodeCount, 256);
+  expect_only_deaths(cluster, {});
+}
+
+TEST(ResidentMassFailureTest, CandidateStartsAlthoughAllFirstHostsAreLost) {
+  constexpr uint32_t kNodeCount = 1000;
+  // The nodes that dial during a short pause of the root include those hosts.
+  MembershipCluster cluster(kNodeCount, kRadix, /*seed=*/1, /*is_resident=*/true);
+  cluster.start_all();
+  cluster.get_process(kRootNode).pause_for(700ms);
+  cluster.run_for(5s);
+  IndexSet nodes({0, 16});
+  for (NodeIndex node = 0; node < kNodeCount; ++node) {
+    if (cluster.get_process(node).get_counters().links_opened >
+        cluster.get_tree().get_children(node).size()) {
+      nodes.insert(node);
+    }
+  }
+  inject_fault(cluster, Fault::kLoss, nodes);
+  cluster.get_process(kRootNode).lose_machine();
+  const auto count_candidates = [&] {
+    uint32_t count = 0;
+    for (const NodeIndex node : (cluster.get_all_nodes() - nodes).to_vector()) {
+      count += cluster.get_member(node).candidate_count;
+    }
+    return count;
+  };
+  cluster.run_for(3s);
+  ASSERT_EQ(count_candidates(), 0);
+  cluster.run_for(2s);
+  EXPECT_GT(count_candidates(), 0);
+}
+
+}  // namespace
+}  // namespace banyan::test

@@ -1,0 +1,71 @@
+#include "core/heartbeat/sequence_table.hpp"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "core/heartbeat/heartbeat.hpp"
+
+namespace banyan::membership {
+namespace {
+
+constexpr uint32_t kNodeCount = 200;
+
+IndexSet draw_nodes(std::mt19937& random) {
+  IndexSet nodes;
+  for (uint32_t count = random() % 40; count > 0; --count) {
+    const NodeIndex first = random() % kNodeCount;
+    nodes.insert({first, std::min<NodeIndex>(first + 1 + random() % 6, kNodeCount)});
+  }
+  return nodes;
+}
+
+TEST(SequenceTableTest, MatchesOneNumberPerNodeAlsoAfterEncoding) {
+  for (uint32_t seed = 0; seed < 200; ++seed) {
+    std::mt19937 random(seed);
+    Heartbeat heartbeat;
+    heartbeat.view.dead_nodes = draw_nodes(random);
+    std::vector<std::optional<Sequence>> expected(kNodeCount);
+    for (int step = 0; step < 10; ++step) {
+      const IndexSet nodes = draw_nodes(random);
+      const auto sequence = static_cast<Sequence>(random() % 5);
+      IndexSet raised_nodes;
+      for (const NodeIndex node : nodes.to_vector()) {
+        if (expected[node] < sequence) raised_nodes.insert(node);
+        expected[node] = std::max(expected[node], std::optional(sequence));
+      }
+      ASSERT_EQ(heartbeat.answers.raise_nodes(nodes, sequence), raised_nodes);
+    }
+    const auto decoded = Heartbeat::from_frame(heartbeat.to_frame(), {0, kNodeCount}).value();
+    ASSERT_EQ(decoded.view, heartbeat.view);
+    const IndexSet selected_nodes = draw_nodes(random);
+    const SequenceTable slice = heartbeat.answers.select_nodes(selected_nodes);
+    for (NodeIndex node = 0; node < kNodeCount; ++node) {
+      ASSERT_EQ(heartbeat.answers.find_sequence(node), expected[node]);
+      ASSERT_EQ(slice.find_sequence(node),
+                selected_nodes.contains(node) ? expected[node] : std::nullopt);
+      if (heartbeat.view.dead_nodes.contains(node)) continue;
+      ASSERT_EQ(decoded.answers.find_sequence(node), expected[node]);
+    }
+  }
+}
+
+TEST(HeartbeatTest, ScatteredDeathsCostOneBitPerNode) {
+  Heartbeat heartbeat;
+  for (NodeIndex node = 0; node < kMaxNodeCount; node += 2) heartbeat.view.dead_nodes.insert(node);
+  heartbeat.answers.raise_nodes(IndexSet({0, kMaxNodeCount}), 1);
+  heartbeat.answers.raise_nodes(IndexSet({0, kMaxNodeCount}) - heartbeat.view.dead_nodes, 2);
+  EXPECT_LE(get_encoded_size(heartbeat.to_frame()), kMaxNodeCount / 8 + 256);
+}
+
+TEST(HeartbeatTest, ViewCarriesGenerations) {
+  Heartbeat heartbeat;
+  heartbeat.view.generations = {{1, IndexSet({4, 6})}, {3, IndexSet::from_indexes({9})}};
+  const View view = Heartbeat::from_frame(heartbeat.to_frame(), {}).value().view;
+  EXPECT_EQ(view.get_generation(0), 0);
+  EXPECT_EQ(view.get_generation(5), 1);
+  EXPECT_EQ(view.get_generation(9), 3);
+}
+
+}  // namespace
+}  // namespace banyan::membership

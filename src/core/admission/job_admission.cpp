@@ -67,7 +67,7 @@ bool JobQueue::admit_child_jobs() {
 }
 
 // A job that waits for anything but slots or its launcher lets later ones pass. One that waits for
-// slots lets them use only the nodes that it avoids.
+// slots lets those of other submissions use only the nodes that it avoids.
 void JobQueue::admit_jobs(const Job* preferred_job) {
   if (!is_admitting_ || !admit_child_jobs()) return;
   std::optional<IndexSet> spare_nodes;
@@ -75,10 +75,13 @@ void JobQueue::admit_jobs(const Job* preferred_job) {
   for (auto entry = waiting_jobs_.begin(); entry != waiting_jobs_.end();) {
     const QueueKey key = entry->first;
     Job& job = *(entry++)->second;
-    // The last attempts of one submission all avoid the same nodes.
-    const bool avoids_spare_nodes = job.entry.retry_count >= job.entry.spec->max_retry_count &&
-                                    passed_submissions.contains(job.entry.submission_id);
-    if (!is_waiting_for_slots(job) || avoids_spare_nodes) continue;
+    if (!is_waiting_for_slots(job)) continue;
+    if (passed_submissions.contains(job.entry.submission_id)) {
+      // A member with retries would fail on the spare nodes, before the retries that lead to their
+      // drain have run. Last attempts all avoid them.
+      if (job.entry.retry_count < job.entry.spec->max_retry_count) return;
+      continue;
+    }
     if (job.is_pinned) {
       if (!pool_->is_within_load_limits(job.shape)) continue;
       start_run(job, job.shape.get_blocks());

@@ -78,8 +78,9 @@ void StdioRelay::resend_output(JobId job_id) {
   if (streams == nullptr) return;
   for (const Frame& frame : streams->unconsumed_output) callbacks_.report_output(job_id, frame);
   if (streams->consumed_input_bytes != 0) report_input_consumed(job_id, 0);
-  if (streams->input_progress.job_id != 0)
+  if (streams->input_progress.job_id != 0) {
     reporter_.send_report(make_frame(streams->input_progress));
+  }
 }
 
 void StdioRelay::handle_input(const wire::RankInput& input, const Bytes& data) {
@@ -97,8 +98,9 @@ void StdioRelay::report_input_progress(JobId job_id, uint64_t consumed_bytes,
   if (streams == nullptr || !streams->has_input_for_all_ranks) return;
   wire::InputProgressT& progress = streams->input_progress;
   const uint64_t accepted_bytes = streams->received_input_bytes - excess_bytes;
-  if (accepted_bytes <= progress.accepted_bytes && consumed_bytes <= progress.consumed_bytes)
+  if (accepted_bytes <= progress.accepted_bytes && consumed_bytes <= progress.consumed_bytes) {
     return;
+  }
   progress = {.job_id = job_id,
               .accepted_bytes = std::max(accepted_bytes, progress.accepted_bytes),
               .consumed_bytes = std::max(consumed_bytes, progress.consumed_bytes)};

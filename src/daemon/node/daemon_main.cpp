@@ -253,8 +253,9 @@ class Daemon {
                                         spawn::ForkSockets root_sockets) {
   try {
     // Only these trees start jobs long after their launch.
-    if (ticket.options->is_resident || ticket.options->allows_missing_nodes)
+    if (ticket.options->is_resident || ticket.options->allows_missing_nodes) {
       os::open_installed_files();
+    }
     Daemon(watchdog, *ticket.options).run_until_exit(ticket, std::move(root_sockets));
   } catch (const std::exception& error) {
     watchdog.release_starter(kLaunchFailureStatus, os::describe_exception(error));

@@ -78,8 +78,7 @@ bool OutputFile::open_file(OldContent old_content, const std::atomic<bool>& is_c
 
 // Every node has opened its files before any rank starts, so one check for a replacement suffices.
 std::shared_ptr<const os::FileDescriptor> OutputFile::acquire_descriptor() const {
-  const std::shared_ptr<const os::FileDescriptor> own_descriptor(std::shared_ptr<void>(),
-                                                                 &descriptor);
+  std::shared_ptr<const os::FileDescriptor> own_descriptor(std::shared_ptr<void>(), &descriptor);
   auto result = descriptor || !pin ? own_descriptor : cached_descriptor.lock();
   if (!result) {
     result = std::make_shared<os::FileDescriptor>(::open(pin->get_path().c_str(), kAppendFlags));

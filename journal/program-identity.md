@@ -22,7 +22,6 @@ under every launcher. So it is a death only if the rank is in a fence, or with `
 fails when one rank runs an extra client. `wrapper_delays_early_exit` therefore stays open under the default policy.
 
 **Costs.** A second read of `/proc` per wrapped participant and fence, and one per session every 2 s. An MPI program that a dead rank's script starts next now fails.
-The deferral is not in the job's record: after a root failover, a repeated abort can overtake the repeated death, and then ends the job early.
 
 **Exits just before a node's crash.** A rank that exits normally up to 0.1 s (0.3 s behind a paused relay) before its node crashes still counts as dead. Reporting each exit at once would
 shrink that window to one network delay but not close it, and would cost the root a report from every node at the end of every job. The job has status 125 either way.

@@ -77,6 +77,8 @@ void JobCoordinator::handle_failures(NodeIndex origin, const wire::RanksFailedT&
     if (run->phase != Phase::kEnding) run->failures.set_end_trigger(failure);
     run->due_signal_number = SIGTERM;
   }
+  run->has_unsaved_failures |=
+      report.has_pending_exit != run->nodes_with_pending_exit.contains(origin);
   if (report.has_pending_exit) {
     run->nodes_with_pending_exit.insert(origin);
   } else {

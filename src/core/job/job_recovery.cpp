@@ -31,6 +31,7 @@ void JobCoordinator::save_record(Run& run) {
   record.phase = static_cast<uint8_t>(run.phase);
   record.result = std::make_unique<wire::JobFinishedT>(run.result);
   record.result->dead_ranks = run.failed_ranks.to_wire();
+  record.nodes_with_pending_exit = run.nodes_with_pending_exit.to_wire();
   record.killed_nodes = run.killed_nodes.to_wire();
   record.finished_ranks = run.finished_ranks.to_wire();
   record.failures = std::make_unique<wire::FailureRecordT>(run.failures.make_record());
@@ -84,6 +85,7 @@ void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
   Run& run = add_run(*job, Duration(record.launch_timeout_us), age);
   run.result = *record.result;
   run.failed_ranks = IndexSet::from_wire(run.result.dead_ranks);
+  run.nodes_with_pending_exit = IndexSet::from_wire(record.nodes_with_pending_exit);
   run.killed_nodes = IndexSet::from_wire(record.killed_nodes);
   run.finished_ranks = IndexSet::from_wire(record.finished_ranks);
   run.failures.restore_record(*record.failures);

@@ -3,7 +3,7 @@
 import sys
 
 import pytest
-from harness import wait_until
+from harness import ResidentTree, wait_until
 from harness.paths import BUILD_DIRECTORY
 
 # Rank 1's wrapper exits with its program's status, once the file `release` exists.
@@ -90,3 +90,15 @@ def test_program_below_closed_descriptors_gets_earlier_messages(banyan, tmp_path
     program = BUILD_DIRECTORY / "tests/programs/early_message"
     result = banyan.run_job("-n", 2, sys.executable, "-c", CLOSING_WRAPPER, program, cwd=tmp_path)
     assert result.assert_success().get_sorted_lines() == ["99", "99", "early"]
+
+
+def test_new_root_also_waits_for_the_wrapper(banyan, tmp_path):
+    command = ["sh", "-c", WRAPPER, "sh", BUILD_DIRECTORY / "tests/programs/wrapped_program"]
+    with ResidentTree(banyan, tmp_path, "--local-nodes", 3, "--ppn", 1) as tree:
+        job = tree.start_command("run", "-n", 2, *command)
+        wait_for_fence(job)
+        tree.find_root().kill()
+        tree.run_command("run", "-n", 1, "true").assert_success()
+        (tmp_path / "release").touch()
+        result = job.wait_for_exit(20)
+    assert (result.exit_status, result.stdout) == (137, "lost\nsaved\n")

@@ -57,10 +57,11 @@ def run_recipe(start_command, tmp_path):
 def test_slurm_job(banyan, slurm, tmp_path):  # noqa: F811
     compile_example("heat", tmp_path)
     script = write_script("Slurm job", tmp_path)
-    # The nodes share a machine but no user namespace, so UCX cannot share memory between them.
+    # The nodes share a machine but no user namespace, so UCX must open shared memory by name.
+    ucx_variables = ["UCX_TLS=posix,self", "UCX_POSIX_USE_PROC_LINK=n"]
     command = [
         "env",
-        "UCX_TLS=tcp,self",
+        *ucx_variables,
         f"PATH={make_search_path()}",
         "sbatch",
         "--output=log",

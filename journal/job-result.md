@@ -28,7 +28,8 @@ A result follows every node's acknowledgement of the first failure and the launc
 
 - A job with a failed rank costs one announcement and one vote more.
 - An attached job whose output is unread now has no result until it is read. Before, the first 1.5 MiB did not count. Its slots are free as before.
-- An error that NFS reports only at `close` still follows the tree's result, and so does any write error of a cold launch's `--log`.
+- An error that NFS reports only at `close` still follows the logged result. Flushing before each receipt would make every burst of output a synchronous write.
+- A cold launch has no receipts. With `--log`, its root holds a successful result until the launcher has confirmed the output (`HeldResults`).
 - An MPI abort is reported 250 ms late, and its announcement keeps later exits behind it. If the root has not acknowledged that announcement by then, the abort
   is now timed at 50 ms after its call. Doing so always would blame the abort whenever a loaded daemon notices the provoking crash late, so an exit within
   the 250 ms on a node that alone misses the announcement is still the cause.

@@ -153,9 +153,11 @@ void Launcher::handle_output(const wire::RankOutput& output, std::string_view da
   }
 }
 
-// A resident tree decides a job's result only after this, and after the AbortJob of a write error.
+// A root logs a job's result only after this, and so after the AbortJob of a write error.
 void Launcher::confirm_written_output() {
-  if (!plan_.root_host || !console_.is_drained() ||
+  const bool has_event_log =
+      plan_.root_host || (plan_.tree.options && !plan_.tree.options->event_log_path.empty());
+  if (!has_event_log || !console_.is_drained() ||
       std::exchange(confirmed_frame_count_, output_frame_count_) == output_frame_count_) {
     return;
   }

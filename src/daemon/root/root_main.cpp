@@ -12,6 +12,7 @@
 #include "core/base/version.hpp"
 #include "daemon/descriptor_watch.hpp"
 #include "daemon/entry_points.hpp"
+#include "daemon/root/held_results.hpp"
 #include "daemon/root/launcher_link.hpp"
 #include "daemon/root/slurm_job_monitor.hpp"
 #include "daemon/root/status_server.hpp"
@@ -62,8 +63,14 @@ class RootProcess {
     requests_.add_handler<wire::DetachTree>([this](const wire::DetachTree&) { detach_launcher(); });
     requests_.add_handler<wire::JobSpecT>(
         [this](const wire::JobSpecT& spec) { queue_.add_job(kColdSubmissionId, spec); });
-    requests_.add_handler<wire::AbortJobT>(
-        [this](const wire::AbortJobT& request) { queue_.abort_job(request); });
+    requests_.add_handler<wire::AbortJobT>([this](const wire::AbortJobT& request) {
+      const std::optional<JobId> run_id = queue_.find_run_id(request.job_id);
+      queue_.abort_job(request);
+      if (run_id && held_results_) held_results_->abort_run(*run_id, request);
+    });
+    requests_.add_handler<wire::OutputWritten>([this](const wire::OutputWritten& written) {
+      if (held_results_) held_results_->confirm_output(written.frame_count());
+    });
     requests_.add_handler<wire::RankInput>(
         [this](const wire::RankInput& input, const Frame& frame) {
           queue_.send_input(input.job_id(), frame);
@@ -247,6 +254,14 @@ class RootProcess {
     }
   }
 
+  JobCoordinator::Ports complete_coordinator_ports(JobCoordinator::Ports ports) {
+    ports = queue_.add_coordinator_ports(std::move(ports));
+    if (is_resident_ || !has_event_log_) return ports;
+    held_results_.emplace(ports.send_to_launcher);
+    ports.send_to_launcher = std::bind_front(&HeldResults::route_frame, &*held_results_);
+    return ports;
+  }
+
   void create_root(const std::shared_ptr<const NodeTable>& table,
                    std::optional<wire::CandidacyT> candidacy) {
     process_.join_tree(table, kRootNode,
@@ -255,7 +270,7 @@ class RootProcess {
     process_.mesh->set_fenced_out_handler(&exit_as_deposed);
     root_.emplace(
         *process_.mesh,
-        queue_.add_coordinator_ports(
+        complete_coordinator_ports(
             {.get_host_name = std::bind_front(&RootProcess::get_host_name, this),
              .get_suspects = [this] { return process_.monitor.get_suspects(); },
              .on_job_prepared = [this] { process_.monitor.end_startup(); },
@@ -468,6 +483,7 @@ class RootProcess {
   bool has_event_log_ = false;
   std::map<std::string, uint32_t> host_slot_counts_;
   wire::TreeOptionsT tree_options_;  // only on the first root
+  std::optional<HeldResults> held_results_;
   std::optional<Root> root_;
   std::optional<net::LocalLinkTransport> client_transport_;
   std::optional<ClientService> clients_;

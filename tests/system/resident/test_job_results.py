@@ -25,6 +25,17 @@ def test_write_error_on_stdout_is_the_result_in_the_tree(tree):
     assert [event["exit_status"] for event in read_events(tree, "job_finished")] == [125] * 10
 
 
+@pytest.mark.parametrize(("output_path", "exit_status"), [("/dev/full", 125), ("/dev/null", 0)])
+def test_log_of_a_cold_launch_follows_the_last_write(banyan, tmp_path, output_path, exit_status):
+    prefix = ["sh", "-c", f'exec "$@" >{output_path}', "sh"]
+    for _ in range(10):
+        result = banyan.run_job("-n", 1, "--log", tmp_path / "log", "echo", "x", prefix=prefix)
+        assert result.exit_status == exit_status
+        events = map(json.loads, (tmp_path / "log").read_text().splitlines())
+        statuses = [event["exit_status"] for event in events if event["type"] == "job_finished"]
+        assert statuses == [exit_status]
+
+
 def test_warning_outlives_the_root_and_the_tree(tree):
     script = "touch started; until [ -e may_exit ]; do sleep 0.02; done"
     job_id = tree.start_detached_job("-n", 1, "--bind-to", "verbose", "sh", "-c", script)

@@ -24,7 +24,7 @@ A command that confirms a submission or result finds its line in a log that it c
 `stop` now saves the root's unwritten events before its receipt, and the root stops the daemons only after a receipt. A tree writes nothing before it has
 its tree file, or has ended while no other tree has that path, so the loser of two `start` commands is silent.
 
-Two attempts failed existing tests. A root with `ulimit -f 0` rotated at every size, and so discarded what commands had appended; rotation now needs 256 KiB.
+Two attempts failed existing tests. A root with `ulimit -f 0` rotated at every size, and so discarded what commands had appended; rotation now needs a limit of 512 KiB.
 An event of its own for each warning changed the number of events per job, so warnings end the result's message instead.
 
 ## Cost

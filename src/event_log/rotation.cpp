@@ -87,9 +87,8 @@ void rotate_event_log_if_full(const std::string& path) {
   ::getrlimit(RLIMIT_FSIZE, &limit);
   std::error_code error;
   const uint64_t size = std::filesystem::file_size(path, error);
-  if (error ||
-      size <= std::clamp<uint64_t>(limit.rlim_cur / 2, kMinRotationSizeBytes, kRotationSizeBytes))
-    return;
+  const uint64_t max_size = std::min<uint64_t>(kRotationSizeBytes, limit.rlim_cur / 2);
+  if (error || size <= max_size || max_size < kMinRotationSizeBytes) return;
   const uint64_t free_bytes = limit.rlim_cur - std::min(size, limit.rlim_cur);
   // A root that was lost between the renames of a rotation has already appended the lines.
   const std::string lines = os::is_log_file(os::get_previous_log_path(path), measured_file.get())

@@ -146,7 +146,8 @@ void ClientService::add_tree_handlers() {
         [this, link](const std::string& content) { send_event_log(link, content); });
   });
   requests_.add_handler<wire::DrainNodesT>([this](LinkId, const wire::DrainNodesT& request) {
-    queue_.set_nodes_drained(IndexSet::from_wire(request.nodes), request.is_drained);
+    const IndexSet& dead_nodes = root_.control_tree.mesh.get_view().dead_nodes;
+    queue_.set_nodes_drained(IndexSet::from_wire(request.nodes) - dead_nodes, request.is_drained);
   });
   requests_.add_handler<wire::StopRequest>([this](LinkId link, const wire::StopRequest&) {
     clients_.at(link).has_requested_stop = true;

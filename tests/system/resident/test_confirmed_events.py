@@ -83,6 +83,22 @@ def test_tree_keeps_unwritten_results_if_stop_is_killed(tree):
     tree.run_command("wait", job_id).assert_failure(3)
 
 
+def test_root_keeps_unwritten_results_beyond_the_limit_on_other_events(tree):
+    fail_root_writes(tree)
+    first_job_id = finish_unconfirmed_job(tree)
+    # Each member has a submission and a result of over 1 KiB.
+    tree.run_command(
+        "run", "--detach", "-n", 3, "--output", "/dev/null", "sleep", 600
+    ).assert_success()
+    options = ["--detach", "--no-wait", "--output", "/dev/null", "--job-name", "x" * 1000]
+    tree.run_command("run", *options, "--members", 4000, "-n", 4000, "true").assert_success()
+    tree.run_command("stop").assert_success()
+    tree.run_command("wait", first_job_id).assert_failure(3)
+    output = tree.run_command("log").assert_success().stdout
+    assert output.count(" job_finished ") == 4002
+    assert "of which 0 were submissions or results" in output
+
+
 def test_stop_on_a_copy_reports_a_failed_append_to_the_original_log(banyan, tree):
     fail_root_writes(tree)
     job_id = finish_unconfirmed_job(tree)

@@ -60,3 +60,4 @@ def test_resume_refuses_a_dead_node_and_resumes_the_others(banyan, tree):
     wait_until(lambda: tree.get_status()["dead_nodes"] == [2], "node 2 is dead")
     run_nodes_command("resume").assert_failure(125, "(node(s) 2): a dead node stays out")
     assert tree.get_status()["drained_nodes"] == []
+    assert [event["nodes"] for event in read_events(tree, "node_resumed")] == ["1"]

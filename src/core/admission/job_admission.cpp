@@ -12,11 +12,16 @@ namespace {
 constexpr size_t kSubmissionOutputWindowBytes = size_t{16} << 20;
 constexpr size_t kMinOutputWindowBytes = size_t{4} << 10;
 constexpr size_t kMaxOutputWindowBytes = size_t{4} << 20;
+// Per task, so that a death waits neither for the placement of a whole queue nor for its records.
+constexpr uint32_t kMaxStartCount = 32;
 
 }  // namespace
 
 void JobQueue::schedule_admission() {
-  if (!waiting_jobs_.empty()) admission_timer_.start_unless_pending({}, [this] { admit_jobs(); });
+  if (waiting_jobs_.empty()) return;
+  admission_timer_.start_unless_pending(
+      throttle_.is_backlog_full() ? Duration(LogThrottle::kPollInterval) : Duration(),
+      [this] { throttle_.is_backlog_full() ? schedule_admission() : admit_jobs(); });
 }
 
 bool JobQueue::is_waiting_for_slots(const Job& job) const {
@@ -72,6 +77,7 @@ void JobQueue::admit_jobs(const Job* preferred_job) {
   if (!is_admitting_ || !admit_child_jobs()) return;
   std::optional<IndexSet> spare_nodes;
   std::set<SubmissionId> passed_submissions;
+  uint32_t start_count = 0;
   for (auto entry = waiting_jobs_.begin(); entry != waiting_jobs_.end();) {
     const QueueKey key = entry->first;
     Job& job = *(entry++)->second;
@@ -93,6 +99,10 @@ void JobQueue::admit_jobs(const Job* preferred_job) {
                               [this] { return root_->jobs.get_silent_nodes(); });
       if (blocks) {
         start_run(job, std::move(*blocks));
+        if (++start_count == kMaxStartCount) {
+          schedule_admission();
+          return;
+        }
       } else {
         const IndexSet avoided_nodes = get_avoided_nodes(job) - *nodes;
         spare_nodes = spare_nodes ? *spare_nodes & avoided_nodes : avoided_nodes;

@@ -44,6 +44,15 @@ std::vector<uint32_t> NodePool::get_slot_counts(const IndexSet& nodes) const {
 }
 
 bool NodePool::can_hold(const JobMap& shape, uint32_t run_size, const IndexSet& nodes) const {
+  // Each death asks this for every waiting job, so the usual case reads only the first few nodes.
+  uint64_t max_rank_count = 0;  // an upper bound for one node
+  for (const wire::MapBlock& block : shape.get_blocks()) max_rank_count += block.ranks_per_node();
+  uint32_t missing_count = shape.get_all_nodes().size();
+  for (const IndexRange range : nodes.get_ranges()) {
+    for (NodeIndex node = range.first; node < range.end; ++node) {
+      if (slot_counts_[node] >= max_rank_count && --missing_count == 0) return true;
+    }
+  }
   return allocate_slots(shape, get_slot_counts(nodes), run_size).has_value();
 }
 

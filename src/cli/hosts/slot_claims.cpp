@@ -90,7 +90,7 @@ IndexSet SlotClaims::find_claimed_units() const {
 }
 
 std::optional<Placement> SlotClaims::place_on_free_slots(const IndexSet& claimed_units,
-                                                         PlacementRequest request) const {
+                                                         const PlacementRequest& request) const {
   HostList hosts;
   for (uint32_t index = 0; index < hosts_.size(); ++index) {
     Host host = hosts_[index];

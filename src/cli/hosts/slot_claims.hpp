@@ -20,7 +20,7 @@ class SlotClaims {
  private:
   IndexSet find_claimed_units() const;
   std::optional<Placement> place_on_free_slots(const IndexSet& claimed_units,
-                                               PlacementRequest request) const;
+                                               const PlacementRequest& request) const;
   // nullopt if a host has too few free units for the ranks of `placement`.
   std::optional<IndexSet> select_units(const Placement& placement,
                                        const IndexSet& claimed_units) const;

@@ -91,8 +91,9 @@ uint32_t find_gpus_per_task(std::span<const std::string> environment, const std:
     if (request.starts_with("gres/") || request.starts_with("gres:")) {
       request.remove_prefix(request.find_first_of("/:") + 1);
     }
-    if (request.substr(0, request.find_first_of(":=")) == "gpu")
+    if (request.substr(0, request.find_first_of(":=")) == "gpu") {
       count += parse_request_count(request);
+    }
   }
   return count;
 }

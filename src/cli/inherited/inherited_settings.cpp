@@ -96,8 +96,9 @@ class SettingApplier {
 
   void apply_row(const InheritedSetting& row) {
     if (!sources_.has_setting(row.names) || has_option(row.option) ||
-        has_option(row.overriding_options))
+        has_option(row.overriding_options)) {
       return;
+    }
     if (row.option == "--cpus-per-rank") {
       apply_cpu_counts(row);
       return;

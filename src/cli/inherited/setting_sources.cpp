@@ -42,8 +42,9 @@ void remove_enclosing_step(std::vector<std::string>& environment) {
   const std::string task_count = get_value("SLURM_STEP_NUM_TASKS");
   if (task_count.empty()) return;
   os::remove_variable(environment, "SLURM_LABELIO");
-  if (!get_value("SLURM_MEM_BIND_VERBOSE").empty())
+  if (!get_value("SLURM_MEM_BIND_VERBOSE").empty()) {
     os::remove_variable(environment, "SLURM_MEM_BIND");
+  }
   // srun selects cyclic by itself for a step with one task per node.
   if (get_value("SLURM_DISTRIBUTION") == "cyclic" && !is_submitted_by_step(environment) &&
       task_count == get_value("SLURM_STEP_NUM_NODES")) {

@@ -189,7 +189,7 @@ OptionValue translate_intel_domain_object(const std::string& value, Environment 
 }
 
 OptionValue translate_intel_domain_size(const std::string& value, Environment environment) {
-  const std::string domain = get_intel_domain(value, environment);
+  std::string domain = get_intel_domain(value, environment);
   if (is_one_of(domain, {"auto", "node", "core", "cache3", "numa", "sock", "socket"})) {
     return std::nullopt;
   }

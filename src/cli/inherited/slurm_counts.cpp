@@ -219,8 +219,9 @@ void apply_gpu_binding(Environment environment, const Allocation& allocation, Jo
     auto binding =
         find_slurm_gpu_binding(environment, get_component_suffix(allocation, job.programs, index));
     // Outside a job, Slurm has assigned no GPUs.
-    if (os::find_variable(environment, "SLURM_JOB_ID"))
+    if (os::find_variable(environment, "SLURM_JOB_ID")) {
       job.programs[index].gpu_binding = std::move(binding);
+    }
   }
 }
 

@@ -41,11 +41,13 @@ void add_default_options(const CLI::App& command, Options& options) {
                      [&](const Arguments& line) {
                        std::span<const std::string> words = line;
                        for (Option& option : take_options(command, words)) {
-                         if (!is_overridden(command, option, options))
+                         if (!is_overridden(command, option, options)) {
                            defaults.push_back(std::move(option));
+                         }
                        }
-                       if (!words.empty())
+                       if (!words.empty()) {
                          throw UsageError("expected only options, found {:?}", words.front());
+                       }
                      });
     options.insert(options.begin(), defaults.begin(), defaults.end());
   }

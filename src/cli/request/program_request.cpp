@@ -45,7 +45,7 @@ std::string take_quoted_word(std::string_view& line, WordSyntax syntax, bool has
       quote = quote == 0 ? character : '\0';
       continue;
     }
-    has_open_double_quote ^= character == '"' && quote == 0;
+    if (character == '"' && quote == 0) has_open_double_quote = !has_open_double_quote;
     const bool is_escapable =
         quote == 0 || (quote == '"' && (line.starts_with('"') || line.starts_with('\\')));
     if (character == '\\' && line.empty()) throw LineContinuation();
@@ -73,8 +73,9 @@ std::string take_config_word(std::string_view& line) {
     if (end == std::string_view::npos) throw UsageError("the quote \" is not closed");
     const std::string word(line.substr(1, end - 1));
     line.remove_prefix(end + 1);
-    if (!take_field(line).empty())
+    if (!take_field(line).empty()) {
       throw UsageError("a blank must follow the closing quote of \"{}\"", word);
+    }
     return word;
   }
   const std::string_view word = take_field(line);

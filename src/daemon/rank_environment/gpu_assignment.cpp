@@ -88,8 +88,9 @@ void GpuAssignment::add_program(const wire::ProgramT& program, const IndexSet& r
       const std::string value = fmt::format("{}", fmt::join(gpus.begin(), gpus.end(), ","));
       rank_variables_[rank].push_back(fmt::format("{}={}", list.variable_name, value));
       // Tells a launcher in the rank that the list is not the user's, and valid on this node only.
-      if (!list.is_explicit)
+      if (!list.is_explicit) {
         os::set_variable(rank_variables_[rank], "BANYAN_ASSIGNED_GPUS=" + value);
+      }
     }
   }
 }

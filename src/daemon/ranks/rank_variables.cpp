@@ -62,8 +62,9 @@ bool has_block_order(const JobMap& map) {
 std::vector<std::string> list_true_inputs(const JobMap& map, std::span<const uint32_t> counts) {
   std::vector<std::string> entries{fmt::format("PALS_NRANKS={}", map.get_rank_count())};
   // Intel MPI prefers SLURM_TASKS_PER_NODE to PMI_process_mapping, and assumes that order.
-  if (has_block_order(map))
+  if (has_block_order(map)) {
     entries.push_back("SLURM_TASKS_PER_NODE=" + format_slurm_counts(counts));
+  }
   if (std::ranges::adjacent_find(counts, std::not_equal_to<>()) == counts.end()) {
     entries.push_back(fmt::format("SLURM_NTASKS_PER_NODE={}", counts.front()));
     entries.push_back(fmt::format("PALS_PPN={}", counts.front()));
@@ -84,9 +85,15 @@ RankVariables::RankVariables(const Job& job, NodeIndex node,
     const std::string_view slurm_job_id =
         os::find_variable(job_environment, "SLURM_JOB_ID").value_or(job.spec.slurm_job_id);
     os::set_variable(job_environment, fmt::format("BANYAN_SLURM_JOB_ID={}", slurm_job_id));
+    slurm_hosts_ = format_slurm_hosts(job.spec);
+    slurm_counts_ = format_slurm_counts(count_node_ranks(job.map));
   }
-  // In a step, Open MPI 4 fails without a server.
-  if (!job.spec.has_mpi_world) os::remove_variable(job_environment, "SLURM_STEP_ID");
+  if (!job.spec.has_mpi_world) {
+    // Open MPI 4 fails without a server in a step, or with this setting of an enclosing banyan job.
+    os::remove_variable(job_environment, "SLURM_STEP_ID");
+    std::erase(job_environment, "OMPI_MCA_schizo=ompi");
+    os::remove_variable(job_environment, "I_MPI_PMI_LIBRARY");  // likewise Intel MPI
+  }
   std::vector<std::string> true_inputs;
   std::erase_if(job_environment, [&](const std::string& entry) {
     const std::string_view name = os::get_variable_name(entry);
@@ -118,10 +125,8 @@ void RankVariables::append_shared_variables(const wire::ProgramT& program,
   if (!is_in_slurm_job_) return;
   append({"SLURM_NNODES", "SLURM_STEP_NUM_NODES"}, job_.map.get_all_nodes().size());
   append({"SLURM_GTIDS"}, fmt::join(job_.local_ranks.to_vector(), ","));
-  if (const std::string hosts = format_slurm_hosts(job_.spec); hosts.size() <= kMaxListSize) {
-    append({"SLURM_STEP_NODELIST"}, hosts);
-  }
-  append({"SLURM_STEP_TASKS_PER_NODE"}, format_slurm_counts(count_node_ranks(job_.map)));
+  if (slurm_hosts_.size() <= kMaxListSize) append({"SLURM_STEP_NODELIST"}, slurm_hosts_);
+  if (slurm_counts_.size() <= kMaxListSize) append({"SLURM_STEP_TASKS_PER_NODE"}, slurm_counts_);
   if (program.cpus_per_rank > 1) append({"SLURM_CPUS_PER_TASK"}, program.cpus_per_rank);
 }
 

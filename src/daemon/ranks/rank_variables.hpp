@@ -31,6 +31,8 @@ class RankVariables {
   const Job& job_;
   uint32_t job_node_index_;
   bool is_in_slurm_job_;
+  std::string slurm_hosts_;
+  std::string slurm_counts_;
 };
 
 }  // namespace banyan

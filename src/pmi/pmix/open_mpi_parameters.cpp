@@ -4,57 +4,13 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <fstream>
 #include <sstream>
 
 #include "os/io/io.hpp"
+#include "os/mpi/mca_files.hpp"
 #include "os/process/environment.hpp"
 
 namespace banyan::pmi {
-namespace {
-
-// The user's files precede those of an installation.
-std::vector<std::string> list_parameter_files(std::span<const std::string> environment) {
-  std::vector<std::string> paths;
-  const auto add_paths = [&](std::string_view variable, char separator, std::string_view suffix) {
-    std::istringstream value(std::string(os::find_variable(environment, variable).value_or("")));
-    for (std::string path; std::getline(value, path, separator);) {
-      paths.push_back(path.append(suffix));
-    }
-  };
-  for (const char* name :
-       {"param_files", "base_param_files", "base_param_file_prefix", "base_envar_file_prefix"}) {
-    add_paths(fmt::format("OMPI_MCA_opal_mca_{}", name), ',', "");
-    add_paths(fmt::format("OMPI_MCA_mca_{}", name), ',', "");
-  }
-  add_paths("HOME", '\0', "/.openmpi/mca-params.conf");
-  add_paths("OPAL_SYSCONFDIR", '\0', "/openmpi-mca-params.conf");
-  add_paths("OPAL_PREFIX", '\0', "/etc/openmpi-mca-params.conf");
-  for (const char* variable : {"PATH", "LD_LIBRARY_PATH"}) {
-    add_paths(variable, ':', "/../etc/openmpi-mca-params.conf");
-  }
-  paths.emplace_back("/etc/openmpi/openmpi-mca-params.conf");
-  return paths;
-}
-
-// Returns the word that follows `name`, in `NAME = VALUE` or a tune file's `--mca NAME VALUE`.
-std::optional<std::string> find_file_parameter(const std::filesystem::path& path,
-                                               std::string_view name) {
-  std::error_code error;
-  if (!std::filesystem::is_regular_file(path, error)) return std::nullopt;
-  std::ifstream file(path);
-  for (std::string line; std::getline(file, line);) {
-    const size_t offset = line.find(name);
-    if (offset >= line.find('#')) continue;
-    std::ranges::replace(line, '=', ' ');
-    std::string value;
-    std::istringstream(line.substr(offset + name.size())) >> value;
-    return value;
-  }
-  return std::nullopt;
-}
-
-}  // namespace
 
 std::optional<std::string> find_open_mpi_parameter(std::span<const std::string> environment,
                                                    std::string_view name,
@@ -65,8 +21,13 @@ std::optional<std::string> find_open_mpi_parameter(std::span<const std::string> 
       return std::string(*value);
     }
   }
-  for (const std::string& path : list_parameter_files(environment)) {
-    if (auto value = find_file_parameter(working_directory / path, short_name)) return value;
+  for (const std::string& path : os::list_mca_files(environment)) {
+    const os::McaFile file = os::read_mca_file(working_directory / path);
+    for (const std::string_view spelling : {name, short_name}) {
+      if (const auto value = os::find_variable(file.parameters, spelling)) {
+        return std::string(*value);
+      }
+    }
   }
   return std::nullopt;
 }

@@ -125,11 +125,12 @@ def test_position_variables_of_other_launchers(banyan):
     ],
 )
 def test_no_variable_describes_an_enclosing_step(banyan, options):
-    names = (
+    name_list = (
         "SLURM_PROCID SLURM_NTASKS SLURM_STEP_ID SLURM_STEP_NODELIST SLURM_STEP_TASKS_PER_NODE"
         " SLURM_NTASKS_PER_NODE SLURM_SRUN_COMM_PORT SLURM_CPU_BIND_LIST PALS_RANKID PALS_APID"
         " PALS_LOCAL_RANKID PALS_LOCAL_SIZE PALS_NODEID PALS_NRANKS PALS_DEPTH PMI_LOCAL_RANK"
-    ).split()
+    )
+    names = name_list.split()
     variables = dict.fromkeys(names, "9") | {"SLURM_JOB_ID": "1"}
     script = " ".join(["echo", *(f"${{{name}--}}" for name in names)])
     arguments = ["--spawn=local", "--hosts=a:2,b", *options.split(), "sh", "-c", script]
@@ -159,9 +160,13 @@ def test_task_prolog_runs_for_each_rank(banyan, tmp_path):
 
 
 @pytest.mark.parametrize("library", ALL_COMPILERS)
-def test_mpi_none_gives_each_rank_its_own_world(mpi, tmp_path, library):
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_mpi_none_gives_each_rank_its_own_world(mpi, tmp_path, library, is_nested):
     program = compile_program(ALL_COMPILERS[library], "scenarios.c", tmp_path)
-    result = mpi.run_job("-n2", program, "describe", SLURM_MPI_TYPE="none")
+    if is_nested:
+        result = mpi.run_job(BANYAN, "run", "--mpi=none", "-n2", program, "describe")
+    else:
+        result = mpi.run_job("-n2", program, "describe", SLURM_MPI_TYPE="none")
     lines = result.assert_success().get_sorted_lines()
     assert [line.split()[:2] for line in lines] == 2 * [["rank=0", "size=1"]]
 

@@ -10,6 +10,8 @@ Intel MPI 2021's `mpiexec.hydra`, and with the Cray CLI's `mpiexec` for PALS. Ne
 
 - **`I_MPI_PIN_DOMAIN=auto`** reserves no CPUs. With a reservation, one rank would take the node, and every other job would warn.
 - **`SLURM_MPI_TYPE=none`** is always the user's: slurmstepd removes that value from a task. mpirun ignores it, so commands other than `srun.banyan` print a note.
+- **`--mpi none` with Open MPI 4** needs `SLURM_STEP_ID` removed; setting `schizo` or `ess` did not help. Once, on a loaded machine, a rank failed because its own `orted` did not start.
+  About 1,000 further starts and a delayed `mkdir` did not reproduce that, so the cause is unknown. Ranks now run as isolated singletons, which start no `orted`.
 - **The user's task prolog** runs per rank in the spawn threads. A shell wrapper around the program was rejected: it changes the errors of `execve` and `--broadcast`.
   The `TaskProlog` of `slurm.conf` runs once per node in the daemons' step, which cannot skip it. Only `srun.banyan` repeats it per rank, because its `print` lines and its cost would be new to users of mpirun.
 - **Concurrent launches** claim fractions of hosts by record locks on `/proc/self/ns/net`. A lock file would remain, and abstract sockets take a descriptor per host.

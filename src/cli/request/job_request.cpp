@@ -157,11 +157,28 @@ class JobPlanner {
     return request_.is_ensemble ? expand_member_index(text, member_index_) : text;
   }
 
+  // Whether Slurm's variable describes CPUs or GPUs of a task that an option has changed.
+  bool is_overridden_request(std::string_view name) const {
+    constexpr auto kGpuPatterns = std::to_array<std::string_view>(
+        {"SLURM_GPU_BIND", "SLURM_TRES_BIND", "SLURM_GPUS_PER_TASK", "SLURM_NTASKS_PER_GPU",
+         "SLURM_NTASKS_PER_TRES", "SLURM_TRES_PER_TASK"});
+    if (request_.has_gpu_option && os::match_variable_name(name, kGpuPatterns)) return true;
+    if (name != "SLURM_TRES_PER_TASK") return false;
+    const std::vector<std::string> environment = os::get_environment();
+    const auto cpu_count = os::find_variable(environment, "SLURM_CPUS_PER_TASK");
+    return cpu_count && std::ranges::any_of(request_.programs, [&](const ProgramRequest& program) {
+             const auto count =
+                 program.cpus_per_rank ? program.cpus_per_rank : request_.binding.cpus_per_rank;
+             return count && std::to_string(*count) != *cpu_count;
+           });
+  }
+
   std::vector<std::string> get_inherited_environment() const {
     std::vector<std::string> environment = os::get_environment();
     std::erase_if(environment, [this](std::string_view variable) {
       const std::string_view name = os::get_variable_name(variable);
       if (!request_.inherits_environment) return name != "PATH";
+      if (is_overridden_request(name)) return true;
       // An enclosing job's directory need not exist, and is absent on other nodes.
       return is_identity_variable(name) ||
              ((name.starts_with("OMPI_MCA_") || name.starts_with("I_MPI_")) &&

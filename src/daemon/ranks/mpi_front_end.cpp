@@ -75,7 +75,12 @@ MpiFrontEnd::JobServers& MpiFrontEnd::find_or_create_servers(const Job& job) {
 }
 
 void MpiFrontEnd::attach_rank(const Job& job, Rank rank, RankInheritance& inheritance) {
-  if (!job.spec.has_mpi_world) return;
+  if (!job.spec.has_mpi_world) {
+    // Open MPI 4 would start a daemon of its own for each rank.
+    static const std::vector<std::string> default_variables{"OMPI_MCA_ess_singleton_isolated=1"};
+    inheritance.default_environment = default_variables;
+    return;
+  }
   JobServers& servers = find_or_create_servers(job);
   servers.pmix.set_cpu_masks(inheritance.cpu_masks);
   servers.pmi1.attach_rank(rank, inheritance.add_socket("PMI_FD"));

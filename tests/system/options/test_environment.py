@@ -248,3 +248,20 @@ def test_mpi_takes_its_placement_from_banyan_inside_a_slurm_step(mpi, tmp_path, 
     options = ["--local-nodes=2", "-n4", "--map-by=node"]
     result = mpi.run_job(*options, program, "describe", **variables).assert_success()
     assert result.get_sorted_lines() == describe_ranks([[0, 2], [1, 3]])
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_text"),
+    [("", "cpu=2 none"), ("--cpus-per-rank=1", "none"), ("--gpu-bind=none", "")],
+)
+def test_ranks_do_not_get_the_task_request_that_an_option_overrides(banyan, options, expected_text):
+    variables = {
+        "SLURM_CPUS_PER_TASK": "2",
+        "SLURM_TRES_PER_TASK": "cpu=2",
+        "SLURM_GPU_BIND": "none",
+    }
+    arguments = [*options.split(), "sh", "-c", "echo $SLURM_TRES_PER_TASK $SLURM_GPU_BIND"]
+    assert (
+        banyan.run_job(*arguments, environment=variables).assert_success().stdout.strip()
+        == expected_text
+    )

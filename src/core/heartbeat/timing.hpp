@@ -22,7 +22,7 @@ inline constexpr Duration kRootTimeout = 4 * kHeartbeatInterval;
 // A node with a responsive descendant becomes a leaf of the control tree.
 inline constexpr Duration kBypassTimeout = 6 * kHeartbeatInterval;
 // A node of a resident tree is declared dead.
-inline constexpr Duration kFailureTimeout = 20 * kHeartbeatInterval;
+inline constexpr Duration kFailureTimeout = 22 * kHeartbeatInterval;
 // A node kills its ranks, and a root that commits nothing exits.
 inline constexpr Duration kLeaseDuration = std::chrono::seconds(8);
 // Replaces kLeaseDuration from a node's commit until its first lease or rank.
@@ -30,9 +30,9 @@ inline constexpr Duration kFirstLeaseDuration = std::chrono::seconds(20);
 // A bypassed node that has been responsive for this long is restored.
 inline constexpr Duration kRestoreDelay = std::chrono::seconds(15);
 
-// A tree that holds no election spends most of that time on tolerance.
+// A tree that holds no election spends a part of that time on tolerance.
 constexpr Duration get_failure_timeout(bool is_resident) {
-  return kFailureTimeout + (is_resident ? Duration() : kRootTimeout - kHeartbeatInterval);
+  return kFailureTimeout + (is_resident ? Duration() : kHeartbeatInterval);
 }
 
 constexpr int64_t to_rounds(Duration duration) { return duration / kHeartbeatInterval; }
@@ -40,6 +40,8 @@ constexpr int64_t to_rounds(Duration duration) { return duration / kHeartbeatInt
 // The fault model's assumptions: a pause or loss of all packets, and outside the faults a round
 // trip through the tree, a connect with a round trip, or the start of a process.
 inline constexpr Duration kMaxOutage = std::chrono::seconds(3);
+// The kernel repeats ARP at this interval, so an outage can last that much longer for one peer.
+inline constexpr Duration kArpInterval = std::chrono::seconds(1);
 inline constexpr Duration kMaxExchangeDelay = std::chrono::milliseconds(25);
 
 // From a node's failure until every survivor's ranks know, with any number of further node
@@ -52,14 +54,19 @@ constexpr Duration get_detection_bound(bool is_resident, int outage_count, int r
          root_loss_count * (kRootTimeout + 7 * kMaxExchangeDelay);
 }
 
-// The promise of 10 s, with 0.5 s to spare. fence_coordinator.cpp asserts it for its own delay.
+// The promise of 10 s: with 0.5 s to spare, or 0.1 s if an outage and a loss of the root coincide.
+// fence_coordinator.cpp asserts it for its own delay.
 constexpr bool meets_deadline(Duration fence_delay) {
   return std::max({get_detection_bound(false, 1, 0, fence_delay),
-                   get_detection_bound(true, 1, 1, fence_delay),
+                   get_detection_bound(true, 1, 0, fence_delay),
                    get_detection_bound(true, 0, 2, fence_delay)}) <=
-         std::chrono::milliseconds(9500);
+             std::chrono::milliseconds(9500) &&
+         get_detection_bound(true, 1, 1, fence_delay) <= std::chrono::milliseconds(9900);
 }
 
+static_assert(kFailureTimeout >=
+                  kHeartbeatInterval + kMaxOutage + kArpInterval + kHeartbeatInterval,
+              "a node must outlast an outage and the next ARP request, and answer");
 static_assert(kFailureTimeout >=
                   (kSuspicionTimeout + kHeartbeatInterval) + kMaxOutage + 2 * kHeartbeatInterval,
               "a hidden node must be probed, outlast an outage, be redialed and answer");

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Known issue: see docs/known-issues.md.
 """D5: a node of a resident tree is unreachable for 2.95 s. Its interface is reset 0.7 s into the
 outage."""
 

@@ -221,7 +221,7 @@ void add_aimed_faults(Builder& builder, bool fails_successors) {
   scenario.has_outage_in_election = true;
   builder.add_fault(kLoseMachine, IndexSet::from_indexes({scenario.node_count - 1}),
                     Trigger{.delay = 1s + random.draw_duration(1s)});
-  const Duration declaration_delay = scenario.is_resident ? 4s : 4600ms;
+  const Duration declaration_delay = membership::get_failure_timeout(scenario.is_resident);
   Duration delay =
       random.draw_boolean(80) ? declaration_delay - 500ms : random.draw_duration(declaration_delay);
   const uint32_t step_count = scenario.is_resident ? 2 : 1;

@@ -6,5 +6,5 @@
 
 On the machine of the fix, the bug needed 600 nodes on 2 CPUs: 1 of 2 trees ended, with about 180 candidates. With the fix 6 of 6 survived, with up to 6 each.
 
-**Still open.** At that density the root itself did not run for up to 3.2 s, so overload can still start candidates. Such a run opened 18,494 connections,
+**Fixed later** by [bounding the search](../mass-failure.md). At that density the root itself did not run for up to 3.2 s, so overload can still start candidates. Such a run opened 18,494 connections,
 against 4,700 in a cold launch; their sources were not measured.

@@ -4,6 +4,8 @@
 
 **Cause.** The root [tries four helpers per 0.4 s](partial-partition-kills-node.md), so about 40 before the timeout.
 
-**Open.** No fix was tried. Asking every node would make a lost machine the target of thousands of connection attempts.
+**Fix.** The root asks 16 helpers per round, and none twice before it has asked all.
 
-**Test.** The reproducer `history/single_relay_path_kills_node`.
+**Limit.** That makes about 256 before the timeout. Asking all of a larger tree would meet a node with thousands of handshakes when its outage ends.
+
+**Test.** `single_relay_path_kills_node` and `NodeThatOneOfManyReachesSurvives`.

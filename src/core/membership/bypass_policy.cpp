@@ -7,8 +7,10 @@ namespace banyan::membership {
 bool BypassPolicy::should_flatten_tree() {
   // About as many handshakes as the root completes in the time that a bypass takes.
   constexpr uint32_t kNodesPerBypass = 512;
-  return is_death_overdue() &&
-         ++overdue_bypass_count_ * kNodesPerBypass >= context_.get_live_nodes().size();
+  // More handshakes would keep the root from renewing the leases.
+  constexpr uint32_t kMaxFlatNodeCount = 4 * kNodesPerBypass;
+  return is_death_overdue() && std::min(++overdue_bypass_count_ * kNodesPerBypass,
+                                        kMaxFlatNodeCount) >= context_.get_live_nodes().size();
 }
 
 bool BypassPolicy::is_death_overdue() const {

@@ -6,3 +6,5 @@
   one has failed", and a broken node would fail most of them. The second breaks "jobs start in the order of submission; only one that waits for a drained
   node or a lease lets others pass". The wait ends when the member gets other slots, as it does behind a job with `--exclude`. No code was tried.
 - **Test.** The reproducer `queue/avoided_node_blocks_queue`.
+
+**Fixed later:** see [queue-exceptions.md](../queue-exceptions.md).

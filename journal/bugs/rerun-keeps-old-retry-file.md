@@ -11,3 +11,5 @@ earlier run's result, beside the new `log.0`.
 
 **Attempt, not landed.** Retries marked their files with an extended attribute, and a first attempt removed marked files. The script passed once.
 The attempt does nothing without user attributes or beyond the rerun's `--retries`, and it deletes files, with no time left for a tester.
+
+**Fixed later:** see [output-inodes.md](../output-inodes.md).

@@ -7,3 +7,5 @@ The independent tester of the operator's tools found it. A queued job truncated 
 **Open.** There was no time for an attempt.
 
 **Test.** `scancel_starts_queued_jobs`, an expected failure.
+
+**Fixed later:** see [signal-state.md](../signal-state.md).

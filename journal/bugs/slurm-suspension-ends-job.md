@@ -8,3 +8,5 @@ and 14 s also ended a resident tree. srun survives it.
 **No fix was tried.** The fault model covers pauses of up to 3 s. A node cannot tell this pause from one of its own, after which it must end its ranks.
 
 **Test.** The reproducer `slurm_suspension_ends_job`, an expected failure.
+
+**Fixed later:** see [signal-state.md](../signal-state.md).

@@ -139,7 +139,9 @@ void JobCoordinator::report_failure(JobId job_id) {
 void JobCoordinator::report_slow_end(Run& run) const {
   run.slow_end_timer.cancel();
   if (run.is_end_requested || run.is_finish_deferred || run.failures.empty()) return;
-  const std::string text = make_result(run).reason + "; waiting for the job's processes and output";
+  const wire::JobFinishedT result = make_result(run);
+  if (!result.has_started) return;  // a failed launch has no work to wait for
+  const std::string text = result.reason + "; waiting for the job's processes and output";
   ports_.send_to_launcher(run.job.id,
                           make_frame(wire::WarningT{.job_id = run.job.id, .text = text}));
 }

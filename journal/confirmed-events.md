@@ -67,6 +67,7 @@ implementation of the search for the root, the relays and the event handover.
 - A node's first lease of 20 s outlasted `stop`. Waiting for it would double every unconfirmed stop. `start` now returns only after the nodes have shortened it,
   which costs one more status query. If a node is suspect at that point, all keep the long lease until the root's regular renewal, as before.
 - A daemon confirmed the stop and then waited 2 s for a frozen root that it hosted. It now kills every hosted root but the current one first.
+- The order to stop [bypasses a paused daemon](bugs/pause-during-stop-causes-connections.md).
 
 ## Changed tests
 

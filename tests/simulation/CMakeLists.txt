@@ -82,10 +82,10 @@ add_simulation(original_deadline_50002276 --case resident-bound+deadline --seed 
 add_simulation(expected_failure_40000735 --case resident-bound+successors --seed 40000735)
 set_tests_properties(simulation_expected_failure_40000735 PROPERTIES
   SKIP_REGULAR_EXPRESSION "FAILED P2: [^\n]* 9.5 s after")
-# A known issue: a subtree that misses `stop` during a pause dials the nodes that have exited.
-add_simulation(expected_failure_62000034 --case resident-pause --seed 62000034)
-set_tests_properties(simulation_expected_failure_62000034 PROPERTIES
-  SKIP_REGULAR_EXPRESSION "FAILED P5: over [0-9]+ connections")
+# A daemon pauses during `stop`.
+foreach(seed 62000218 62011444 62021774)
+  add_simulation(regression_${seed} --case resident-pause --seed ${seed})
+endforeach()
 foreach(seed 11508 21080)
   add_simulation(regression_${seed} --case attached-failover-in-hidden-tree --seed ${seed})
 endforeach()

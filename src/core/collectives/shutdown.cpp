@@ -1,11 +1,15 @@
 #include "core/collectives/shutdown.hpp"
 
+#include "core/heartbeat/timing.hpp"
 #include "wire/control_tree_generated.h"
 
 namespace banyan {
 namespace {
 
 constexpr std::chrono::seconds kChildTimeout{1};
+// The order must reach the nodes below a paused child before they start an election.
+constexpr Duration kBypassDelay = membership::kSuspicionTimeout;
+static_assert(kBypassDelay + membership::kHeartbeatInterval < membership::kRootTimeout);
 
 }  // namespace
 
@@ -34,7 +38,15 @@ void Shutdown::stop_subtree() {
   for (const NodeIndex child : running_children_) {
     mesh_.send_frame(child, Channel::kControl, make_frame(wire::StopTreeT{}));
   }
-  timeout_.start(kChildTimeout, [this] { finish_shutdown(); });
+  timeout_.start(kBypassDelay, [this] {
+    timeout_.start(kChildTimeout - kBypassDelay, [this] { finish_shutdown(); });
+    if (!mesh_.get_node_table().is_resident()) return;
+    for (const NodeIndex child : running_children_) {
+      for (const NodeIndex grandchild : mesh_.get_control_tree().get_children(child)) {
+        mesh_.send_frame(grandchild, Channel::kControl, make_frame(wire::StopTreeT{}));
+      }
+    }
+  });
 }
 
 void Shutdown::restrict_reconnects() {

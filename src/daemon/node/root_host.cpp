@@ -65,8 +65,8 @@ void RootHost::start_root(const NodeTable& table, const wire::CandidacyT& candid
 void RootHost::kill_other_roots(uint64_t current_term) {
   const std::scoped_lock lock(mutex_);
   for (const auto& [term, root] : roots_) {
-    if (term != current_term)
-      ::syscall(SYS_pidfd_send_signal, root.get_pidfd(), SIGKILL, nullptr, 0);
+    if (term == current_term) continue;
+    ::syscall(SYS_pidfd_send_signal, root.get_pidfd(), SIGKILL, nullptr, 0);
   }
 }
 

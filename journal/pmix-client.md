@@ -39,6 +39,22 @@ The loader prints an error for an audit module that it cannot open, and has no w
   memory in proportion to the job.
 - A libpmix that is initialized as a tool refuses `PMIx_Data_pack` for the program's own name, so the client passes no target.
 
+## Measurements
+
+`MPI_Init` and `MPI_Finalize` on 4 CPUs of a loaded machine: CPU seconds of the whole job in three alternating runs, or seven for `true`.
+
+| Job | Release 0.3.0 | `--pmix-client system` | banyan's client |
+|---|---|---|---|
+| Open MPI 4.1.4, 4 x 32 | 6.05 to 6.22 | 5.97 to 6.34 | 4.37 to 4.56 |
+| Open MPI 5.0, 2 x 16 | 4.35 to 4.82 | 4.58 to 4.61 | 4.22 to 4.49 |
+| `true`, 4 x 64 | 0.28 to 0.30 | 0.28 to 0.29 | 0.30 to 0.34 |
+
+So the audit module costs about 0.1 ms per program. Nothing is tuned yet: Open MPI polls during its fences, each client gets the whole description of the
+job, and the first client of a node waits for `banyan-hwloc` even if it never asks for the topology.
+
+mpi4py 3.1.4's own tests, without those of spawn and connect, gave 19 errors in 1,358 tests on two nodes. All are in `test_win`, which has 19 under release 0.3.0 too.
+In 36 jobs a rank, a daemon or `banyan-hwloc` was killed or paused during `MPI_Init`: each ended with the right status and left no file.
+
 ## Newer releases
 
 libpmix 6.1 deadlocks as the server, because `PMIx_Data_unpack` waits for the thread that calls it. `banyan-pmix` refuses it by its release, and its

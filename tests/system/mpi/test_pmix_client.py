@@ -89,6 +89,13 @@ def test_server_runs_only_for_libpmix_clients(mpi, programs, library, option, he
     job.wait_for_exit()
 
 
+@pytest.mark.release_only
+def test_client_replaces_a_libpmix_behind_several_links(mpi, tmp_path):
+    (tmp_path / "libpmix.so.2").symlink_to(LIBRARY_PATHS["5.0"] / "libpmix.so.2")
+    command = ("env", f"LD_LIBRARY_PATH={tmp_path}", PROGRAM_DIRECTORY / "pmix_calls", "threads")
+    assert mpi.run_job("-n", 1, *command).assert_success().stdout == "threads=1\npassed\n"
+
+
 def test_mpi4py_gets_the_client(mpi):
     script = "from mpi4py import MPI; print(MPI.COMM_WORLD.size, 'libpmix-client' in open('/proc/self/maps').read())"
     assert (
@@ -227,6 +234,7 @@ def test_library_with_large_static_tls_loads(mpi, tmp_path, alignment, tunables,
     assert result.assert_success().stdout == f"a b [{tunables}] {has_client:d}\n"
 
 
+@pytest.mark.release_only
 def test_debugger_reads_the_symbols_of_the_client(mpi):
     commands = (
         "set breakpoint pending on",

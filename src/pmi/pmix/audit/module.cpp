@@ -11,6 +11,7 @@ namespace banyan::pmi::audit {
 namespace {
 
 constexpr size_t kFirstAbiVersion = 6;  // libpmix.so.2.6 is OpenPMIx 4.2
+constexpr int kMaxLinkCount = 8;
 
 // NOLINTBEGIN(modernize-avoid-c-arrays): <array> needs the C++ library
 char client_path[kMaxPathSize];
@@ -65,12 +66,16 @@ void reserve_static_tls(const link_map& library) {
 // If `path` is a link to a libpmix that the client may wrap, stores that library's path.
 bool find_original_library(const char* path) {
   const char* name = get_file_name(path);
-  if (name == path || !is_equal(name, "libpmix.so.2") || name - path >= kMaxPathSize ||
-      !read_link(path, link_target) ||
-      parse_number(skip_prefix(get_file_name(link_target), "libpmix.so.2.")) < kFirstAbiVersion) {
+  if (name == path || !is_equal(name, "libpmix.so.2") || name - path >= kMaxPathSize) return false;
+  copy_text(original_path, path);
+  for (int count = 0; count < kMaxLinkCount && read_link(original_path, link_target); ++count) {
+    const long offset = link_target[0] == '/' ? 0 : get_file_name(original_path) - original_path;
+    if (offset >= kMaxPathSize) return false;
+    copy_text(original_path + offset, link_target);
+  }
+  if (parse_number(skip_prefix(get_file_name(original_path), "libpmix.so.2.")) < kFirstAbiVersion) {
     return false;
   }
-  copy_text(copy_text(original_path, path, link_target[0] == '/' ? path : name), link_target);
   constexpr long kReadPermission = 4;
   return call_system(SYS_faccessat, long{AT_FDCWD}, &original_path[0], kReadPermission) == 0 &&
          call_system(SYS_faccessat, long{AT_FDCWD}, &client_path[0], kReadPermission) == 0;

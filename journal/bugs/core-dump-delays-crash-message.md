@@ -8,3 +8,5 @@ The message came when the dump was ended.
 **Open.** No fix was attempted.
 
 **Test.** `core_dump_delays_crash_message`.
+
+**Later.** [A redesign](../job-result.md) took up what this entry leaves open.

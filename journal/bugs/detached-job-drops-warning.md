@@ -7,3 +7,5 @@ The independent tester of the operator's tools found it. A killed background wri
 **Open.** There was no time for an attempt.
 
 **Test.** `detached_job_drops_warning`, an expected failure.
+
+**Later.** [A redesign](../job-result.md) took up what this entry leaves open.

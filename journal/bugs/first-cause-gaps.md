@@ -19,3 +19,5 @@
 - **Cost.** After a failover, the result of a failed job takes two more round trips.
 
 A script for the time limit failed 6 of 6 runs without this fix and passed 6 of 6 with it. It is not kept, because its setup raced with its own 1.5 s limit.
+
+**Later.** [A redesign](../job-result.md) took up what this entry leaves open.

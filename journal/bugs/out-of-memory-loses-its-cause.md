@@ -18,3 +18,6 @@ The reproducer `guards/out_of_memory_loses_its_cause` shows a further case deter
 Waiting longer would run a daemon with half-updated state, and was not tried.
 
 **Cost.** None.
+
+**Later.** The daemon also logs the cause as `fenced_out`, if it has an event log and the memory for that. The job's message still lacks it:
+only a process that outlives the outage could deliver it, and the watchdog has no link.

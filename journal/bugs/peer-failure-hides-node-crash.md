@@ -1,4 +1,4 @@
-# Open: a daemon's crash is blamed on a rank of a healthy node
+# A daemon's crash is blamed on a rank of a healthy node
 
 - **Found** by the independent tester of the connectors: 20 of 20 runs with a FIFO between the ranks, and 2 of 46 with Open MPI 5 over TCP.
 - **Cause.** The crash kills the node's ranks. A peer's failure on the closed connection reaches the root about 0.1 s before the loss is declared.
@@ -7,3 +7,5 @@
 - **Not tried.** Every node could acknowledge the job's first `RanksDied` or `EndJob`, and only a crash without that report would replace
   the failure. That costs one report per node, and leaves one round trip unordered.
 - **Test.** `connectors/peer_failure_hides_node_crash.sh`, an expected failure.
+
+**Later.** [A redesign](../job-result.md) took up what this entry leaves open.

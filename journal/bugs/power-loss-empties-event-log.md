@@ -21,3 +21,5 @@ from 12 to 36 ms (maximum 201 ms). The exit after a failure can be 0.5 s later.
 **Open.** A command on another host cannot sync the root's local disk, and a rotation depends on the kernel's writeback.
 
 A sync in attached `run` was written and left out: it had no test, and would slow every warm launch.
+
+**Later.** [A redesign](../confirmed-events.md) took up what this entry leaves open.

@@ -11,3 +11,5 @@
 
 **Attempt, not landed.** `ClientHello` named the directory of the client's tree file, and a root whose directory was removed moved its log there.
 The script passed once. It changes the protocol and misses the case of a kept original; there was no time to test it further.
+
+**Later.** [A redesign](../confirmed-events.md) took up what this entry leaves open.

@@ -7,3 +7,5 @@ The independent tester of the core found it. The daemon ran for about 2 s after 
 **Open.** There was no time for an attempt.
 
 **Test.** `stop_leaves_host_of_frozen_root`, an expected failure.
+
+**Later.** [A redesign](../confirmed-events.md) took up what this entry leaves open.

@@ -9,3 +9,5 @@
 - **Cost.** With a node that is silent but not yet dead, `stop` takes up to 11 s instead of 1 s.
 - **Remaining.** A node that is cut off right after `start`, before its first renewal or rank, has a lease of 20 s, so its idle daemon outlives the
   command (`stop_returns_before_first_lease_ends`, expected to fail). Waiting for that lease would double every unconfirmed stop.
+
+**Later.** [A redesign](../confirmed-events.md) took up what this entry leaves open.

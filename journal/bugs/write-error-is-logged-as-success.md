@@ -7,3 +7,5 @@ The independent tester of the operator's tools found it. On a full disk, `run` g
 **Open.** There was no time for an attempt.
 
 **Test.** `write_error_is_logged_as_success`, an expected failure.
+
+**Later.** [A redesign](../job-result.md) took up what this entry leaves open.

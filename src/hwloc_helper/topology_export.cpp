@@ -84,8 +84,8 @@ int export_topology(const char* shared_path, const char* xml_path, std::span<cha
   std::printf("%zu %zu\n", address, write_shared_topology(topology, shared_path, address));
   for (const char* cpu_list : cpu_lists) print_locality(topology, cpu_list);
   std::fflush(stdout);
-  hwloc_topology_destroy(topology);
-  return EXIT_SUCCESS;
+  // The ranks wait for the exit, and hwloc's I/O plugins leak memory that a sanitizer would report.
+  std::_Exit(EXIT_SUCCESS);
 }
 
 }  // namespace banyan

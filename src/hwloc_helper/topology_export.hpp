@@ -4,7 +4,8 @@
 
 namespace banyan {
 
-// Implements the command of pmi/pmix/topology_files.hpp, and returns its exit status.
+// Implements the command of pmi/pmix/topology_files.hpp, and exits. Returns the status of a
+// failure.
 int export_topology(const char* shared_path, const char* xml_path, std::span<char*> cpu_lists);
 
 }  // namespace banyan

@@ -97,7 +97,10 @@ def test_client_replaces_a_libpmix_behind_several_links(mpi, tmp_path):
 
 
 def test_mpi4py_gets_the_client(mpi):
-    script = "from mpi4py import MPI; print(MPI.COMM_WORLD.size, 'libpmix-client' in open('/proc/self/maps').read())"
+    script = (
+        "from mpi4py import MPI\n"
+        "print(MPI.COMM_WORLD.size, 'libpmix-client' in open('/proc/self/maps').read())"
+    )
     assert (
         mpi.run_job("-n", 2, sys.executable, "-c", script).assert_success().stdout == 2 * "2 True\n"
     )
@@ -142,7 +145,12 @@ def test_open_mpi_5_yields_only_if_ranks_share_a_cpu(mpi, tmp_path, rank_count):
         #include <mpi.h>
         #include <stdbool.h>
         extern bool ompi_mpi_yield_when_idle;
-        int main(void) { MPI_Init(0, 0); int status = 10 + ompi_mpi_yield_when_idle; MPI_Finalize(); return status; }
+        int main(void) {
+          MPI_Init(0, 0);
+          int status = 10 + ompi_mpi_yield_when_idle;
+          MPI_Finalize();
+          return status;
+        }
     """
     program = compile_source(source, tmp_path / "yields", *ALL_COMPILERS["openmpi5"].split()[1:])
     cpus = os.sched_getaffinity(0)
@@ -195,7 +203,10 @@ def test_container_without_the_module_gets_no_message(mpi):
 
 
 def test_users_audit_module_is_kept(mpi, tmp_path):
-    source = '#include <unistd.h>\nunsigned la_version(unsigned version) { write(1, "audit\\n", 6); return 1; }'
+    source = """
+        #include <unistd.h>
+        unsigned la_version(unsigned version) { write(1, "audit\\n", 6); return 1; }
+    """
     module = compile_source(source, tmp_path / "audit.so", "-shared", "-fPIC")
     result = mpi.run_job("-n", 1, "-x", f"LD_AUDIT={module}", "unshare", "--mount", "true")
     assert (result.assert_success().stdout, result.stderr) == (2 * "audit\n", "")
@@ -218,7 +229,10 @@ def test_32_bit_program_gets_no_message(mpi, tmp_path):
 def test_library_with_large_static_tls_loads(mpi, tmp_path, alignment, tunables, has_client):
     """As jemalloc and TSan's runtime. The program must run once, in the user's environment."""
     attributes = f'aligned({alignment}), tls_model("initial-exec")'
-    library_source = f"__thread char bytes[100000] __attribute__(({attributes})); char* get_bytes(void) {{ return bytes; }}"
+    library_source = f"""
+        __thread char bytes[100000] __attribute__(({attributes}));
+        char* get_bytes(void) {{ return bytes; }}
+    """
     library = compile_source(library_source, tmp_path / "libtls.so", "-shared", "-fPIC")
     source = """
         #include <stdio.h>

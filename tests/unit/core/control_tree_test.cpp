@@ -171,6 +171,18 @@ TEST_P(AnnouncerTest, ASilentNodeHoldsOnlyItsOwnAnnouncements) {
   EXPECT_THAT(root.records.get_records(), testing::IsEmpty());
 }
 
+TEST_P(AnnouncerTest, AnEventIsAcknowledgedOnlyOnceItsRecordIsCommitted) {
+  root.reporter.get_dispatcher().add_handler<Value>([this](NodeIndex, const Value& value) {
+    root.records.set_record("event", make_frame(value));
+  });
+  for (NodeIndex node = 1; node < kNodeCount; ++node) cluster.pause_node(node, 1s);
+  nodes[0].reporter.send_report(make_frame(Value{}));
+  cluster.get_scheduler().run_for(500ms);
+  EXPECT_EQ(nodes[0].reporter.get_acknowledged_sequence(Lane::kEvents), GetParam() ? 0 : 1);
+  cluster.get_scheduler().run_for(1s);
+  EXPECT_EQ(nodes[0].reporter.get_acknowledged_sequence(Lane::kEvents), 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(ColdAndResident, AnnouncerTest, testing::Bool());
 
 }  // namespace

@@ -45,8 +45,10 @@ A first version used only a timer that was 100 ms late, and missed an election d
 
 | Case | Before | After |
 |---|---|---|
-| `freeze-three-quarters --nodes 2000`: links that the root opens, its CPU time, lost healthy nodes | 6,149; 4.75 s; 99 | 311; 1.9 s; 0 |
+| `freeze-three-quarters --nodes 2000`: links that the root opens, its CPU time, lost healthy nodes | 6,149; 4.75 s; 99 | 214; 1.0 s; 0 |
 | 640 nodes on one CPU, first job | 17,000 to 37,000 connections, and the tree ends | 3,800 to 4,200, and 3 of 3 succeed |
+| 900 of 1,200 local daemons frozen at random, until the last survivor knows | not run | 4.7 s |
+| Idle, 272 local nodes, three alternating samples: the median daemon, in percent of a core | 0.048, 0.044, 0.045 | 0.048, 0.048, 0.048 |
 | 16,000 simulated nodes, 90% frozen at random: detection, the root's links and CPU time | not run | 4.5 s; 323; 1.2 s |
 | The same, resident with 49% | not run | 4.1 s at T = 4 s; 149; 1.2 s |
 

@@ -75,7 +75,8 @@ void SuccessorSearch::run_round(Duration root_silence, bool has_root_crashed, Du
                                 const Relay* relay) {
   if (!voter_.has_accepted()) return;
   const Frame ping = make_frame(wire::MembershipPingT{.node = context_.self});
-  if (++search_.silent_round_count > kRoundsBeforeMoreHosts - kParentTimeout &&
+  ++search_.silent_round_count;
+  if (search_.silent_round_count > kRoundsBeforeMoreHosts - kParentTimeout &&
       search_.silent_round_count % kParentPingInterval == 0 && relay != nullptr &&
       !get_hosts(0).contains(context_.self)) {
     relay->send_upstream(ping);

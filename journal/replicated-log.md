@@ -89,8 +89,8 @@ A second run of the third column, with the bounded tasks and a load average of 2
 ## Tests
 
 `busy-freezes` ran once at 16,000 nodes, with the failure detection of 6355b8a3: eight clients, six inner nodes frozen 1 s apart.
-Each was declared after 3.8 s, every survivor had the view within 10 s, and 75 to 100 jobs ended in every second. The case has no ranks that observe the
-deaths, no long queue and no failover, and it takes about 30 minutes on a loaded machine. `busy-pauses` passes at 160 and 2,000 nodes.
+Each was declared after 3.8 s, every survivor had the view within 10 s, and 72 to 100 jobs ended in every second. The case has no ranks that observe the
+deaths, no long queue and no failover, and it takes 20 CPU minutes and 15 GiB. `busy-pauses` passes at 160 and 2,000 nodes.
 `replicated_log_test` replaces roots at random, also during their recovery, and compares each restored state with the committed one.
 It replaces `log_collector_test` and `RecordFetchTest`, whose frames no longer exist.
 

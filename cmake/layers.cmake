@@ -7,12 +7,12 @@ function(add_layer name)
   target_link_libraries(banyan_${name} PUBLIC ${ARGN})
 endfunction()
 
-# Defines banyan_schemas, which compiles src/DIRECTORY/NAME.fbs to "DIRECTORY/NAME_generated.h".
+# Defines banyan_schemas, which compiles each NAME.fbs below src/DIRECTORY to "DIRECTORY/NAME_generated.h".
 function(add_schemas)
   find_program(FLATC flatc REQUIRED)
   set(generated_directory ${PROJECT_BINARY_DIR}/generated)
   foreach(directory wire rank_abi)
-    file(GLOB schemas CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${directory}/*.fbs)
+    file(GLOB_RECURSE schemas CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${directory}/*.fbs)
     list(APPEND included_schemas ${schemas})
     list(TRANSFORM schemas REPLACE ".*/(.*)\\.fbs$" "\\1_generated.h" OUTPUT_VARIABLE names)
     list(TRANSFORM names PREPEND ${generated_directory}/${directory}/ OUTPUT_VARIABLE outputs)
@@ -23,7 +23,7 @@ function(add_schemas)
     add_custom_command(
       OUTPUT ${outputs}
       COMMAND ${FLATC} --cpp --scoped-enums --gen-object-api --gen-name-strings --reflect-types
-              -I ${PROJECT_SOURCE_DIR}/src/wire --include-prefix wire
+              -I ${PROJECT_SOURCE_DIR}/src/wire/schemas --include-prefix wire
               -o ${generated_directory}/staging ${schemas}
       COMMAND ${CMAKE_COMMAND} -E copy_if_different ${staged_headers}
               ${generated_directory}/${directory}

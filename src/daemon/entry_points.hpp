@@ -15,7 +15,7 @@ int run_daemon();
 [[noreturn]] int run_forked_node(const wire::TreeSpecT& tree, spawn::ForkSockets& root_sockets);
 
 // The root of `tree`, which belongs to the launcher at the other end of `launcher_socket`
-// (wire/launcher.fbs). `node_sockets` are open only with SpawnMethod::Fork.
+// (launcher.fbs). `node_sockets` are open only with SpawnMethod::Fork.
 [[noreturn]] int run_root(os::FileDescriptor launcher_socket, const wire::TreeSpecT& tree,
                           spawn::ForkSockets& node_sockets);
 

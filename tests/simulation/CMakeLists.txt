@@ -1,5 +1,5 @@
 # The names of all frame types, for fault triggers and traces.
-file(GLOB schemas CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/wire/*.fbs)
+file(GLOB schemas CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/wire/schemas/*.fbs)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${schemas})
 foreach(schema ${schemas})
   file(READ ${schema} text)

@@ -1,4 +1,4 @@
-// The launcher's side of wire/launcher.fbs: submits jobs to a root, prints their output, turns
+// The launcher's side of launcher.fbs: submits jobs to a root, prints their output, turns
 // signals into requests, and collects the result.
 #pragma once
 

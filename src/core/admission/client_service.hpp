@@ -1,4 +1,4 @@
-// The root's side of wire/resident.fbs: it serves the clients of a resident tree.
+// The root's side of resident.fbs: it serves the clients of a resident tree.
 //
 //   ClientHello, TreeDescription          on every link
 //   SubmitOptions, JobSpec...             opens a submission, or resumes it on a new link or root

@@ -21,7 +21,7 @@ namespace banyan {
 class JobQueue {
  public:
   struct Ports {
-    // Frames of wire/launcher.fbs, with the job's id and not the run's.
+    // Frames of launcher.fbs, with the job's id and not the run's.
     std::function<void(SubmissionId, JobId, const Frame&)> send_to_submitter;
     std::function<int64_t()> get_wall_time_ms;
     DecisionLog::FlushFunction flush_events;  // only in a resident tree

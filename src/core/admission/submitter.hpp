@@ -1,5 +1,5 @@
 // The client's side of a submission (client_service.hpp). It hides new links and new roots: the
-// caller exchanges the frames of wire/launcher.fbs as if with one root, each exactly once.
+// caller exchanges the frames of launcher.fbs as if with one root, each exactly once.
 //
 //   requests  are repeated on each link until they are committed; a signal has an id for the nodes
 //   jobs      are sent in windows; other requests overtake the unsent ones, and an abort ends them

@@ -22,7 +22,7 @@ void reduce_time_limit(wire::JobSpecT& spec, Duration elapsed);
 class JobCoordinator {
  public:
   struct Ports {
-    // Frames of wire/launcher.fbs.
+    // Frames of launcher.fbs.
     std::function<void(JobId, const Frame&)> send_to_launcher;
     std::function<std::string(NodeIndex)> get_host_name;
     // Nodes that failure detection currently cannot reach.

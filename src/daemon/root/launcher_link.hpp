@@ -1,5 +1,5 @@
 // The first root's link to the `banyan run` or `banyan start` that has forked it
-// (wire/launcher.fbs): heartbeats, backpressure and the last result of a cold launch.
+// (launcher.fbs): heartbeats, backpressure and the last result of a cold launch.
 #pragma once
 
 #include <optional>

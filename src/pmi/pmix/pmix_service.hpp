@@ -1,5 +1,5 @@
 // The PMIx data, fences, groups and events of one job on one node. Both banyan's own client and
-// banyan-pmix, on behalf of libpmix's clients, send the requests of wire/pmi.fbs to it, so the
+// banyan-pmix, on behalf of libpmix's clients, send the requests of pmi.fbs to it, so the
 // ranks of a job may use either.
 #pragma once
 

@@ -27,7 +27,7 @@ int main(void) {
   abort();
 }
 END
-PROGRAMS=$WORK compile_program model
+compile_source model.c model
 timeout 60 "$BANYAN" run --local-nodes 2 --ppn 1 sh -c "$([ "$CONTROL" = 1 ] && echo exec) ./model || exit" </dev/null &
 launcher_pid=$!
 wait_until test -s pid

@@ -5,11 +5,11 @@
 grep -q '^[|@/]' /proc/sys/kernel/core_pattern && exit 77
 ulimit -c 65536 || exit 77
 cat >dumpable.c <<END
-#include "$PROGRAMS/fence_core_dump.c"
+#include "$PROGRAMS/jobs/fence_core_dump.c"
 #include <sys/prctl.h>
 __attribute__((constructor)) static void enable_core_dumps(void) { prctl(PR_SET_DUMPABLE, 1); }
 END
-PROGRAMS=$WORK compile_program dumpable
+compile_source dumpable.c dumpable
 [ "$CONTROL" = 1 ] && MODE=755
 install -g "$OTHER_ID" -m "${MODE:-2755}" dumpable /dev/shm/rank || exit 2  # $WORK may be mounted with nosuid.
 $AS_OWNER timeout 100 "$BANYAN" run --local-nodes 2 --ppn 1 /dev/shm/rank 8192 >output 2>&1

@@ -2,7 +2,7 @@
 # D6: computing ranks on an oversubscribed CPU starve the heartbeat thread of an unprivileged daemon,
 # and the healthy node is declared dead. CONTROL=1: the same job as root.
 . "$(dirname "$0")/../support/users.sh"; . "$(dirname "$0")/../support/common.sh"; prepare_work_directory
-cc -O2 "$PROGRAMS/ranks_starve_heartbeat.c" -o compute || exit 2
+cc -O2 "$PROGRAMS/jobs/ranks_starve_heartbeat.c" -o compute || exit 2
 [ -n "$CONTROL" ] && AS_OWNER=
 cpu=$(sed -n 's/^Cpus_allowed_list:\s*\([0-9]*\).*/\1/p' /proc/self/status)
 # The last case is an ensemble, none of whose members exceeds a limit by itself.

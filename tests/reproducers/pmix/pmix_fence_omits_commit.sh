@@ -3,7 +3,7 @@
 # While other ranks read an owner without a fence, a successful PMIx fence can omit that owner's latest commit.
 # CONTROL=1 has no such readers.
 . "$(dirname "$0")/../support/common.sh"
-cc -w -O1 "$PROGRAMS/pmix_fence_omits_commit.c" $(pkg-config --cflags --libs pmix) -o client || exit 2
+cc -w -O1 "$PROGRAMS/mpi/pmix_fence_omits_commit.c" $(pkg-config --cflags --libs pmix) -o client || exit 2
 # Two CPUs make it likelier that a thread of banyan-pmix is preempted.
 cpus=$(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0))[:2], sep=",")')
 for ((job_count = 1; SECONDS < 110; ++job_count)); do

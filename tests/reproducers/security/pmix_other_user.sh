@@ -2,7 +2,7 @@
 # S1, S4: the PMIx namespace, which is the port's only credential, consists of two values that every
 # local user can list. CONTROL=1: the second user states a namespace with a different job id.
 . "$(dirname "$0")/../support/users.sh"; . "$(dirname "$0")/../support/common.sh"; prepare_work_directory
-cc -rdynamic "$PROGRAMS/pmix_other_user.c" $(pkg-config --cflags --libs pmix) -o client || exit 2
+cc -rdynamic "$PROGRAMS/mpi/pmix_other_user.c" $(pkg-config --cflags --libs pmix) -o client || exit 2
 $AS_OWNER "$BANYAN" start --tree a.tree --local-nodes 1 --ppn 2 || exit 2
 owner_job=$($AS_OWNER "$BANYAN" run --pmix-client system --tree a.tree --detach -n 2 ./client) || exit 2
 $AS_OWNER "$BANYAN" wait --tree a.tree "$owner_job" & wait_pid=$!

@@ -15,7 +15,13 @@ LIMIT_EXCEEDED = 6
 
 def find_bug():
     run_command(
-        *("cc", "-O2", Path(__file__).parents[1] / "programs/uneven_refused_fence.c", "-o", "rank"),
+        *(
+            "cc",
+            "-O2",
+            Path(__file__).parents[1] / "programs/store/uneven_refused_fence.c",
+            "-o",
+            "rank",
+        ),
         *(f"-I{PREFIX}/include", f"-I{PREFIX}/../include"),
         *(f"-L{PREFIX}/lib", f"-Wl,-rpath,{PREFIX}/lib", "-lbanyan"),
     )

@@ -98,7 +98,7 @@ class Cluster:
             "cc",
             "-O2",
             "-pthread",
-            f"{SOURCE_DIRECTORY}/fence_loop.c",
+            f"{SOURCE_DIRECTORY}/jobs/fence_loop.c",
             f"-I{PREFIX}/include",
             f"-I{PREFIX}/../include",
             f"-L{PREFIX}/lib",

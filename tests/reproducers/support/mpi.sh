@@ -11,20 +11,20 @@ build_pmix_steps() {
     openmpi4) link_options="$directory/openmpi/mca_pmix_pmix3x.so -Wl,-rpath,$directory/openmpi:$directory,--allow-shlib-undefined" ;;
     openmpi5) link_options="$directory/libpmix.so -Wl,-rpath,$directory" ;;
   esac
-  cc -w "$PROGRAMS/${2:-mpi_pmix_steps.c}" $(pkg-config --cflags pmix) $link_options -o pmix_steps || exit 2
+  cc -w "$PROGRAMS/mpi/${2:-mpi_pmix_steps.c}" $(pkg-config --cflags pmix) $link_options -o pmix_steps || exit 2
 }
 
 # build_mpi_steps openmpi|mpich|openmpi4|openmpi5|mpich5|intel: links ./mpi_steps with that library.
 build_mpi_steps() {
   case $1 in
-    openmpi | mpich) "mpicc.$1" -w "$PROGRAMS/mpi_steps.c" -o mpi_steps ;;
-    *) cc -w "$PROGRAMS/mpi_steps.c" -I"$MPI_DIRECTORY/${1/intel/mpich5}/include" "$MPI_DIRECTORY/$1/lib/libmpi.so" \
+    openmpi | mpich) "mpicc.$1" -w "$PROGRAMS/mpi/mpi_steps.c" -o mpi_steps ;;
+    *) cc -w "$PROGRAMS/mpi/mpi_steps.c" -I"$MPI_DIRECTORY/${1/intel/mpich5}/include" "$MPI_DIRECTORY/$1/lib/libmpi.so" \
          -Wl,-rpath,"$MPI_DIRECTORY/$1/lib" -o mpi_steps ;;
   esac || exit 2
 }
 
 # build_mixed_steps openmpi|mpich: the same, with libbanyan.
 build_mixed_steps() {
-  "mpicc.$1" -w -DUSE_LIBBANYAN "$PROGRAMS/mpi_steps.c" -I"$PREFIX/include" -I"$PREFIX/../include" -L"$PREFIX/lib" \
+  "mpicc.$1" -w -DUSE_LIBBANYAN "$PROGRAMS/mpi/mpi_steps.c" -I"$PREFIX/include" -I"$PREFIX/../include" -L"$PREFIX/lib" \
     -Wl,-rpath,"$PREFIX/lib" -lbanyan -o mpi_steps || exit 2
 }

@@ -4,6 +4,6 @@
 shell=tcsh; [ "$CONTROL" = 1 ] && shell=bash
 command -v $shell || exit 2
 printf '%s\n' '#include <banyan.h>' 'int main(void) { return banyan_init() || banyan_finalize(); }' >program.c
-PROGRAMS=$WORK compile_program program
+compile_source program.c program
 echo ./program >wrapper
 "$BANYAN" run -n 2 $shell -f wrapper || exit 1

@@ -60,7 +60,7 @@ def test_stop_wait_and_log_work(banyan, network, tree):
 
 def test_schemas_conform_to_the_stable_protocol(tmp_path):
     stable_schema = Path(__file__).with_name("stable_protocol.fbs")
-    schemas = sorted((PROJECT_DIRECTORY / "src/wire").glob("*.fbs"))
+    schemas = sorted((PROJECT_DIRECTORY / "src/wire/schemas").glob("*.fbs"))
     subprocess.run(["flatc", "--conform", stable_schema, *schemas], cwd=tmp_path, check=True)
 
     # flatc accepts a missing table, but a frame's type is the hash of that name.

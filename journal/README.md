@@ -1,0 +1,33 @@
+# Journal
+
+Each entry has a problem, the options that were tried with their numbers, and the choice. Entries describe the code of their time; `docs/` describes today's.
+[bugs/](bugs) has one entry per bug, named after its reproducer. [not-landed/](not-landed) has unfinished work.
+
+## Key decisions
+
+| Decision | Entries |
+|---|---|
+| Daemons start along a tree, and no rank starts before the node table is committed | [spawn tree](spawn-tree.md), [spare nodes](spare-nodes.md) |
+| The control tree is a function of the view, so a repair is only a new view | [control tree](control-tree.md) |
+| Deaths are counted in heartbeat rounds, with a derived bound | [detection](failure-detection.md), [the bound](failure-bound.md) |
+| Suspicion creates bounded work at the root | [mass failure](mass-failure.md), [on VMs](mass-failure-on-vms.md) |
+| A resident tree replicates its decisions and replaces its root | [failover](root-failover.md), [replicated log](replicated-log.md), [queue](job-queue.md) |
+| A fence is two votes, and its data avoids the root | [protocol](fence-protocol.md), [data](fence-data.md), [store](store.md) |
+| A streamed table has one complete copy, on the launcher's host | [stream](stream.md), [backup](fence-backup.md), [the default](auto-fence.md) |
+| Messages have their own routes and flow control | [routes](message-routes.md), [flow control](messaging-flow-control.md) |
+| PMIx programs get banyan's own client | [client](pmix-client.md), [front ends](mpi-front-ends.md) |
+| A session ends with its own process, and a job with its last writer | [program identity](program-identity.md), [job end](job-end.md), [signals](signal-state.md) |
+| A result is derived from structured failures, and synced before it is confirmed | [result](job-result.md), [confirmed events](confirmed-events.md) |
+| Other launchers' settings are honoured or refused | [settings](other-launchers-settings.md), [command lines](launcher-compatibility.md) |
+| The simulator runs the daemon's own protocols | [simulation](simulation.md), [costs](simulated-costs.md), [promise checker](promise-checker.md) |
+
+## Other entries
+
+| Subject | Entries |
+|---|---|
+| Jobs and ranks | [broadcast](broadcast.md), [ensembles](ensembles.md), [heartbeat-starvation](heartbeat-starvation.md), [node-variables](node-variables.md), [output-buffering](output-buffering.md), [output-inodes](output-inodes.md), [process-management](process-management.md), [queue-exceptions](queue-exceptions.md), [rank-start](rank-start.md), [resident-tree](resident-tree.md), [site-portability](site-portability.md), [small-jobs](small-jobs.md), [standby-ranks](standby-ranks.md), [startup-cost](startup-cost.md), [stdin-for-all](stdin-for-all.md), [upgrade-in-place](upgrade-in-place.md) |
+| MPI | [mpi-oversubscription](mpi-oversubscription.md), [pmi1-speed](pmi1-speed.md), [pmix-correctness](pmix-correctness.md), [pmix-speed](pmix-speed.md) |
+| Messages and links | [message-fairness](message-fairness.md), [message-latency](message-latency.md), [message-pacing](message-pacing.md), [message-tail](message-tail.md), [slow-links](slow-links.md), [tls-links](tls-links.md), [tls-records](tls-records.md), [unreachable-links](unreachable-links.md) |
+| Fences and the store | [barrier-page](barrier-page.md), [client-library](client-library.md), [collectives](collectives.md), [compression](compression.md), [store-accounting](store-accounting.md), [subset-links](subset-links.md), [table-allocation](table-allocation.md), [table-cost](table-cost.md), [table-folios](table-folios.md), [table-scans](table-scans.md) |
+| Tests and measurements | [baseline](baseline.md), [ci-time](ci-time.md), [flaky-reproducers](flaky-reproducers.md), [floor-probe](floor-probe.md), [full-scale-run](full-scale-run.md), [performance-history](performance-history.md) |
+| Reviews and audits | [design-review](design-review.md), [failure-bound-review](failure-bound-review.md), [fence-store-leads](fence-store-leads.md), [leads](leads.md), [narrowed-promises](narrowed-promises.md), [promise-audit](promise-audit.md), [release-0.3.0-checks](release-0.3.0-checks.md), [removed-mechanisms](removed-mechanisms.md), [review-of-changed-tests](review-of-changed-tests.md) |

@@ -32,7 +32,7 @@ TreeClient::TreeClient(const std::string& tree_path, std::chrono::seconds search
   bool is_connected = false;
   run_until(is_connected, {.on_connected = [&] { is_connected = true; }});
   if (get_description().version != get_version() &&
-      !(release == TreeRelease::kAny && get_description().knows_stable_protocol)) {
+      (release != TreeRelease::kAny || !get_description().knows_stable_protocol)) {
     throw VersionMismatchError(
         fmt::format("the tree runs banyan {0}, but this is version {1}; use the command of {0}",
                     get_description().version, get_version()));

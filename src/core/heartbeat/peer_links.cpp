@@ -83,7 +83,7 @@ void PeerLinks::broadcast_frame(const Frame& frame) {
   for (const auto& [link, time] : incoming_links_) context_.transport.send_frame(link, frame);
 }
 
-void PeerLinks::dismiss_dead_peers() {
+void PeerLinks::close_dead_peers() {
   std::vector<NodeIndex> dead_peers;
   for (const auto& [node, peer] : peers_) {
     if (reject_dead_sender(peer.link, node)) dead_peers.push_back(node);

@@ -36,7 +36,7 @@ class PeerLinks final : private LinkHandler {
   // On every open link, in both directions.
   void broadcast_frame(const Frame& frame);
   // Tells the peers that the context's view declares dead, and closes their links.
-  void dismiss_dead_peers();
+  void close_dead_peers();
   // Tells the sender, and returns true, if the context's view declares `node` dead.
   bool reject_dead_sender(LinkId link, NodeIndex node) const;
   void close_peer(NodeIndex node);

@@ -169,7 +169,7 @@ bool NodeMembership::adopt_view(const View& view) {
   }
   context_.view = view;
   promise_term(view.get_term());
-  links_.dismiss_dead_peers();
+  links_.close_dead_peers();
   return true;
 }
 

@@ -273,7 +273,7 @@ bool RootMembership::publish_view(const IndexSet& bypassed_nodes,
   state_.view = view;
   bypass_policy_.record_view();
   prober_.update_tree();
-  links_.dismiss_dead_peers();
+  links_.close_dead_peers();
   callbacks_.on_view(view);
   return true;
 }

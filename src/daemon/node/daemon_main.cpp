@@ -227,7 +227,7 @@ class Daemon {
     node_->job_runner.set_start_handler([this] { shorten_first_lease(); });
     node_->control_tree.announcer.get_dispatcher().add_handler<wire::TreeStarted>(
         [this](const wire::TreeStarted&) { shorten_first_lease(); });
-    process_.scheduler.schedule_task({}, [this] { watchdog_.arm(); });
+    process_.scheduler.schedule_task({}, [this] { watchdog_.become_subreapers(); });
   }
 
   os::Watchdog& watchdog_;

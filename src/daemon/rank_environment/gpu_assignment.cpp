@@ -32,7 +32,7 @@ std::vector<GpuList> find_gpu_lists(const wire::ProgramT& program,
     lists.push_back(
         {name, {}, own_value || std::ranges::count(explicit_variable_names, name) != 0});
     for (const auto gpu : std::views::split(*value, ',')) {
-      lists.back().gpus.emplace_back(gpu.begin(), gpu.end());
+      std::ranges::copy(gpu, std::back_inserter(lists.back().gpus.emplace_back()));
     }
   }
   if (lists.empty()) return lists;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <ranges>
 #include <string>
 #include <vector>
@@ -13,7 +14,9 @@ namespace banyan {
 inline std::vector<std::string> list_job_hosts(const wire::JobSpecT& job) {
   std::vector<std::string> hosts;
   for (const auto entry : std::views::split(job.host_names, ',')) {
-    hosts.emplace_back(strip_user_name(std::string(entry.begin(), entry.end())));
+    std::string host;
+    std::ranges::copy(entry, std::back_inserter(host));
+    hosts.emplace_back(strip_user_name(host));
   }
   return hosts;
 }

@@ -260,7 +260,7 @@ void Watchdog::release_starter(int exit_status, std::string_view message) {
   starter_socket_.reset();
 }
 
-void Watchdog::arm() {
+void Watchdog::become_subreapers() {
   become_subreaper();
   if (std::exchange(is_armed_, true)) return;
   send_request(watchdog_socket_.get(), Request::kArm);

@@ -37,7 +37,8 @@ class Watchdog {
   struct Options {
     // The starter may be a descendant of another node's daemon. Costs one more fork.
     bool may_descend_from_daemon = true;
-    // The daemon may execute the starters of other nodes. Makes `arm` wait for the watchdog.
+    // The daemon may execute the starters of other nodes. Makes `become_subreapers` wait for the
+    // watchdog.
     bool may_execute_starters = true;
   };
 
@@ -59,7 +60,7 @@ class Watchdog {
   // `exit_status`. Later calls do nothing. If the daemon exits first, the status is 125.
   void release_starter(int exit_status, std::string_view message = {});
   // Returns once the daemon and the watchdog (unless it is dead) are both subreapers.
-  void arm();
+  void become_subreapers();
   // Replaces the deadline, also by an earlier one. The first is 20 s after the start.
   // Thread-safe and non-blocking; moving the deadline forward makes no system call.
   void extend_lease(Deadline deadline);

@@ -58,7 +58,7 @@ class WatchdogTest : public testing::Test {
   NodePids start_node(const std::string& script,
                       const std::function<void(Watchdog&)>& on_started = nullptr) {
     const int exit_status = run_starter([&](Watchdog& watchdog) {
-      watchdog.arm();
+      watchdog.become_subreapers();
       const auto output = create_pipe();
       spawn_process({.executable = "/bin/sh",
                      .arguments = {"sh", "-c", script},
@@ -114,7 +114,7 @@ TEST_F(WatchdogTest, ArmContinuesAStoppedWatchdog) {
   const int exit_status = run_starter([](Watchdog& watchdog) {
     ::alarm(10);
     ::kill(::getppid(), SIGSTOP);
-    watchdog.arm();
+    watchdog.become_subreapers();
     watchdog.release_starter(0);
   });
   EXPECT_EQ(exit_status, 0);

@@ -61,6 +61,8 @@ bool OutputFile::open_file(OldContent old_content, const std::atomic<bool>& is_c
       old_content == OldContent::kReplace && is_own_regular_file(path, status)) {
     descriptor.reset();
     const bool is_removed = !is_cancelled && ::unlink(path.c_str()) == 0;
+    // Until it has its group and mode, the file must admit nobody whom the old one did not.
+    if (is_removed) file_mode_mask = S_IRWXG | S_IRWXO;
     open_path(0);
     if (is_removed) {
       // The user may have left the group.
@@ -87,8 +89,9 @@ std::shared_ptr<const os::FileDescriptor> OutputFile::acquire_descriptor() const
       !is_replaced(*this, result->get())) {
     return result;
   }
-  os::FileDescriptor current(open_with_umask(path, kAppendFlags | O_CREAT, file_mode_mask));
-  if (!current) return std::make_shared<os::FileDescriptor>();
+  os::FileDescriptor current(::open(path.c_str(), kAppendFlags));
+  // ENOENT: the user has removed the file, and with it the later output.
+  if (!current) return errno == ENOENT ? result : std::make_shared<os::FileDescriptor>();
   descriptor = std::move(current);
   inode_id = find_inode_id(descriptor.get());
   return own_descriptor;

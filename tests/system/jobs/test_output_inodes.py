@@ -59,3 +59,11 @@ def test_rerun_of_one_member_keeps_the_output_of_the_others(banyan, tmp_path):
     assert sorted((tmp_path / "shared").read_text().split()) == ["0", "1", "1", "2"]
     assert (tmp_path / "own1").read_text() == "1\n"
     run_members("rank%t", "--member-indexes", 1).assert_failure(2, "add {member}")
+
+
+@pytest.mark.parametrize("removed_path", ["run", "run/log.0"])
+def test_file_that_its_rank_removes_stays_removed(banyan, tmp_path, removed_path):
+    (tmp_path / "run").mkdir()
+    command = ["sh", "-c", f"rm -r {removed_path}; echo removed"]
+    banyan.run_job("-n", 1, "--output", "run/log.%t", *command, cwd=tmp_path).assert_success()
+    assert not (tmp_path / removed_path).exists()

@@ -78,7 +78,7 @@ void OutputPipe::close() {
 }
 
 void OutputPipe::handle_readable() {
-  const bool was_paused = flow_control_.is_paused(job_id_);
+  const bool was_paused = is_paused();
   read_once();
   if (was_paused && descriptor_.is_open()) {
     flow_control_.add_paused_pipe(weak_from_this());
@@ -90,16 +90,16 @@ void OutputPipe::handle_readable() {
 bool OutputPipe::read_once() {
   if (!descriptor_.is_open()) return false;
   // A pause holds back data, but not the end of an empty pipe.
-  if (flow_control_.is_paused(job_id_) && has_data()) return false;
+  if (is_paused() && has_data()) return false;
 
   std::array<uint8_t, kReadSize> buffer;
   std::error_code error;
   const size_t size =
       descriptor_.read_some(asio::buffer(buffer, remaining_size_.value_or(kReadSize)), error);
   if (error == asio::error::would_block) return false;
-  if (size > 0) {
+  if (remaining_size_) *remaining_size_ -= size;
+  if (size > 0 && callbacks_.on_data) {
     is_inside_line_ = buffer[size - 1] != '\n';
-    if (remaining_size_) *remaining_size_ -= size;
     callbacks_.on_data(Bytes::copy_from({buffer.data(), size}));
   }
   if (error || remaining_size_ == 0U || (remaining_size_ && !has_data())) close();

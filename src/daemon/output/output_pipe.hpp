@@ -40,7 +40,7 @@ class OutputFlowControl {
 class OutputPipe : public std::enable_shared_from_this<OutputPipe> {
  public:
   struct Callbacks {
-    std::function<void(Bytes)> on_data;  // as in wire::RankOutput
+    std::function<void(Bytes)> on_data;  // as in wire::RankOutput; empty: the data is discarded
     std::function<void()> on_closed;
   };
 
@@ -63,6 +63,7 @@ class OutputPipe : public std::enable_shared_from_this<OutputPipe> {
   // Returns whether more data may be available at once.
   bool read_once();
   bool has_data();
+  bool is_paused() const { return callbacks_.on_data && flow_control_.is_paused(job_id_); }
 
   asio::posix::stream_descriptor descriptor_;
   OutputFlowControl& flow_control_;

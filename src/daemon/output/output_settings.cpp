@@ -1,6 +1,7 @@
 #include "daemon/output/output_settings.hpp"
 
 #include <fmt/format.h>
+#include <paths.h>
 
 #include <algorithm>
 #include <asio/ip/host_name.hpp>
@@ -56,10 +57,9 @@ void OutputSettings::create_files() {
   }
 }
 
-// /dev/null is behind a pipe too, whose end tells when the ranks' descendants have finished.
 void OutputSettings::create_files(Destination& destination) {
   const std::string& pattern = destination.pattern;
-  if (pattern.empty()) return;
+  if (pattern.empty() || pattern == _PATH_DEVNULL) return;
   if (!has_rank_placeholder(pattern)) {
     OutputFile file = create_file(pattern, 0);
     file.is_shared = true;
@@ -122,7 +122,9 @@ RankStream OutputSettings::open_stream(Destination& destination, uint32_t local_
   auto terminal = needs_terminal ? os::create_raw_terminal() : std::nullopt;
   if (needs_terminal && !terminal) lacks_terminals_ = true;
   if (destination.rank_files.empty()) {
-    return {terminal ? std::move(*terminal) : os::create_pipe(), destination.shared_file};
+    // Discarded output has a pipe too, whose end tells when the rank's descendants have finished.
+    return {terminal ? std::move(*terminal) : os::create_pipe(), destination.shared_file,
+            destination.pattern == _PATH_DEVNULL};
   }
   // A rank that held a regular file would truncate it with `echo > /dev/stderr`.
   auto& [file, is_regular] = destination.rank_files[local_rank];

@@ -17,6 +17,7 @@ namespace banyan {
 struct RankStream {
   os::Pipe pipe;  // read_end is empty if the rank writes a device or FIFO itself
   std::shared_ptr<const OutputFile> file;  // for the data of read_end; null: the launcher gets it
+  bool is_discarded = false;               // neither a file nor the launcher gets the data
 };
 
 // Indexed by OutputStream. The entry of stderr is empty if it is the same as stdout.

@@ -172,6 +172,7 @@ void JobProcesses::watch_pipe(LocalRank& local, RankStream source, OutputStream 
       context_.events.on_rank_output(job_id_, rank, stream == kStderr, std::move(data));
     }
   });
+  if (source.is_discarded) callbacks.on_data = nullptr;
   callbacks.on_closed = bind_weakly([this] {
     --open_pipe_count_;
     advance_state();

@@ -330,3 +330,13 @@ def test_kill_discards_only_the_output_of_a_stalled_reader(banyan, tmp_path, is_
         assert ("discarding" in result.stderr) == is_stalled
         assert is_stalled or "last" in result.stderr
         kill.wait_for_exit().assert_success()
+
+
+def test_discarded_stream_does_not_wait_for_the_reader_of_the_other(banyan, tmp_path):
+    # The background writer fills every buffer of stdout, which is not read.
+    script = "yes & sleep 0.5; head -c 256M /dev/zero >&2; kill $!; touch finished"
+    command = ["-n", 1, "--error", "none", "sh", "-c", script]
+    job = banyan.start_job(*command, stdout=subprocess.PIPE, cwd=tmp_path)
+    wait_until((tmp_path / "finished").exists, "the rank has written its stderr", 20)
+    job.process.communicate(timeout=60)
+    job.wait_for_exit().assert_success()

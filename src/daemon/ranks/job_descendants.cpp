@@ -58,7 +58,7 @@ bool JobDescendants::is_own_orphan(pid_t pid) const {
 
 // A process whose files are unreadable may be a filter, unless it has detached, as ssh-agent does.
 bool JobDescendants::is_filter(std::span<const pid_t> members) const {
-  return filters_.contains(members.front()) || is_orphaned_filter(members, input_pipe_) ||
+  return filters_.contains(members.front()) || is_orphaned_filter(members, input_pipes_) ||
          std::ranges::any_of(members, [this](pid_t member) {
            return find_group_state(member) && os::has_unreadable_files(member);
          });

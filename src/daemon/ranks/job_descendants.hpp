@@ -48,8 +48,8 @@ class JobDescendants {
 
   void add_tag(os::ProcessOptions& options) const;
   // A process that only inherits this pipe is no filter.
-  void set_input_pipe(ino_t inode_number) {
-    input_pipe_ = inode_number;
+  void add_input_pipe(ino_t inode_number) {
+    input_pipes_.insert(inode_number);
     add_daemon_pipe(inode_number);
   }
   void add_daemon_pipe(ino_t inode_number) { daemon_pipes_.insert(inode_number); }
@@ -87,7 +87,7 @@ class JobDescendants {
   std::shared_ptr<ActiveTags> active_tags_;
   rlim_t tag_ = 0;
   rlimit inherited_limit_{};
-  ino_t input_pipe_ = 0;
+  std::set<ino_t> input_pipes_;
   std::set<ino_t> daemon_pipes_;              // between the daemon and the ranks
   std::map<pid_t, GroupState> group_states_;  // by the rank's pid, also after its exit
   std::set<pid_t> filters_;  // one stays a filter while it works on the input that it has read

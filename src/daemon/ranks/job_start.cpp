@@ -152,7 +152,7 @@ void JobProcesses::stage_rank(uint32_t local_rank, std::vector<SpawnPool::Task>&
     front_end->attach_rank(*job_, local.rank, inheritance);
   }
   if (inheritance.standard_input) {
-    descendants_->set_input_pipe(os::get_inode_number(inheritance.standard_input->get()));
+    descendants_->add_input_pipe(os::get_inode_number(inheritance.standard_input->get()));
   }
   const bool lacked_terminals = spawner_->lacks_terminals();
   const auto staged = std::make_shared<StagedRank>(

@@ -47,9 +47,9 @@ bool has_later_command(std::span<const pid_t> siblings) {
 
 // A pipe that the orphan's own processes write does not carry a rank's output. A filter may close
 // stdin before it writes, whereas a background process keeps the rank's stdin or /dev/null.
-bool is_orphaned_filter(std::span<const pid_t> members, ino_t input_pipe) {
+bool is_orphaned_filter(std::span<const pid_t> members, const std::set<ino_t>& input_pipes) {
   os::OpenPipes pipes = os::list_open_pipes(members);
-  pipes.write_ends.insert(input_pipe);
+  std::erase_if(pipes.read_ends, [&](ino_t pipe) { return input_pipes.contains(pipe); });
   return !std::ranges::includes(pipes.write_ends, pipes.read_ends) ||
          std::ranges::any_of(members, [](pid_t member) {
            return os::is_stdin_closed(member) &&

@@ -8,8 +8,9 @@
 
 namespace banyan {
 
-// `members` is an orphan's process tree. A process that only inherits input_pipe is no filter.
-bool is_orphaned_filter(std::span<const pid_t> members, ino_t input_pipe);
+// `members` is an orphan's process tree. A process that only inherits one of input_pipes is no
+// filter.
+bool is_orphaned_filter(std::span<const pid_t> members, const std::set<ino_t>& input_pipes);
 
 // Whether killing an orphan's process tree may lose output.
 bool may_write_output(std::span<const pid_t> members);

@@ -90,3 +90,10 @@ def test_detached_job_reports_that_it_gets_no_input(banyan, tmp_path):
             arguments = ["--detach", "--stdin", value, "true"]
             result = tree.run_command("run", *arguments, prefix=make_prefix("file"))
             assert ("stdin" in result.assert_success().stderr) == has_warning
+
+
+def test_background_process_that_inherits_any_ranks_stdin_is_no_filter(banyan):
+    options = ["-n", 3, "--stdin", "all", "--filter-timeout", 2]
+    script = "setsid --fork sleep 600 >/dev/null 2>&1"
+    job = banyan.start_job(*options, "sh", "-c", script, stdin=subprocess.PIPE)
+    assert job.wait_for_exit(20).assert_success().stderr == ""

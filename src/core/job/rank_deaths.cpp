@@ -6,6 +6,7 @@
 // the root lets no failure end the job until it has arrived.
 #include <fmt/format.h>
 
+#include <csignal>
 #include <cstring>
 
 #include "core/base/invariant.hpp"
@@ -148,7 +149,11 @@ void JobRunner::end_rank(Run& run, Rank rank, RankExit exit) {
   // A report has only the status of its first failure.
   if (has_died && rank == run.first_failed_rank) report_failures(run);
   run.pending_exit_ranks.erase(rank);
-  if (is_dead || status != 0) {
+  // The signal that ends the job has killed a wrapper, whose status says nothing about the death.
+  if (has_died && run.end_signal_number && !exit.is_out_of_memory &&
+      (exit.signal_number == *run.end_signal_number || exit.signal_number == SIGKILL)) {
+    report_death_without_status(run, rank);
+  } else if (is_dead || status != 0) {
     wire::RanksFailedT failure{
         .job_id = run.job.id,
         .rank = rank,

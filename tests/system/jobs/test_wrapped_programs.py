@@ -66,7 +66,7 @@ def test_signal_does_not_wait_for_the_wrapper(banyan, tmp_path):
     job = start_wrapped_job(banyan, tmp_path)
     wait_for_fence(job)
     job.process.terminate()
-    assert job.wait_for_exit(10).exit_status != 0
+    job.wait_for_exit(10).assert_failure(1, "rank 1", "lost its program")
 
 
 def test_lost_node_does_not_wait_for_the_wrapper(banyan, tmp_path):
@@ -74,7 +74,9 @@ def test_lost_node_does_not_wait_for_the_wrapper(banyan, tmp_path):
     daemon = job.find_daemon(0)
     wait_for_fence(job)
     daemon.kill()
-    job.wait_for_exit(15)
+    result = job.wait_for_exit(15)
+    assert result.exit_status in {1, 125}  # the crash may precede the acknowledgement of the death
+    assert "node 0" in result.stderr and result.stdout == "lost\n"
 
 
 def test_next_program_follows_one_that_no_rank_has_finalized(banyan):

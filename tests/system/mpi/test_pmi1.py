@@ -85,7 +85,12 @@ def test_libpmi_implements_the_interface(mpi, fence_data):
 
 
 def test_libpmi_aborts_the_job(mpi):
-    mpi.run_job("-n", 2, *LIBPMI_CLIENT, "abort").assert_failure(42, "first line")
+    mpi.run_job("-n", 2, *LIBPMI_CLIENT, "abort").assert_failure(42, "code 42: first line")
+
+
+def test_libpmi_abort_reports_the_output_that_it_drops(mpi):
+    result = mpi.run_job("-n", 1, *LIBPMI_CLIENT, "abort-with-stalled-pipe")
+    result.assert_failure(42, "(dropped the buffered output of a stalled pipe) first line")
 
 
 def test_libpmi_needs_only_libc():

@@ -1,6 +1,7 @@
 """A rank that checks the functions of the libpmi that the daemon selects for Intel MPI."""
 
 import ctypes
+import fcntl
 import os
 import sys
 
@@ -50,12 +51,24 @@ def check_gets_without_the_daemon() -> None:
     os.dup2(saved_descriptor, descriptor)
 
 
+def buffer_output_for_full_pipe() -> None:
+    """Leaves a line in the buffer of a C stream whose pipe is full and is never read."""
+    _, write_end = os.pipe()
+    os.write(write_end, bytes(fcntl.fcntl(write_end, fcntl.F_GETPIPE_SZ)))
+    libc = ctypes.CDLL(None)
+    libc.fdopen.restype = ctypes.c_void_p
+    assert libc.fputs(b"buffered\n", ctypes.c_void_p(libc.fdopen(write_end, b"w"))) >= 0
+
+
 assert library.PMI_Barrier() == ERR_INIT
 assert get_integer("PMI_Init") == 0
 rank, size = get_integer("PMI_Get_rank"), get_integer("PMI_Get_size")
 value_capacity = get_integer("PMI_KVS_Get_value_length_max")
 kvs_name = ctypes.create_string_buffer(get_integer("PMI_KVS_Get_name_length_max"))
 assert library.PMI_KVS_Get_my_name(kvs_name, len(kvs_name)) == 0
+if sys.argv[1:] == ["abort-with-stalled-pipe"]:
+    buffer_output_for_full_pipe()
+    library.PMI_Abort(42, b"first line")
 if sys.argv[1:] == ["abort"] and rank == 1:
     library.PMI_Abort(42, b"first line\nsecond line")
 

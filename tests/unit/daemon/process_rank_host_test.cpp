@@ -134,10 +134,13 @@ TEST_F(ProcessRankHostTest, SetsVariablesOnceAndOverridesInheritedOnes) {
   ASSERT_FALSE(start_job(spec));
   run_until_drained();
   EXPECT_EQ(record_.stdout_texts[4],
-            "NAME=front end\nBANYAN_RANK=4\nOMPI_COMM_WORLD_RANK=4\nBANYAN_LOCAL_RANK=1\n"
+            "NAME=front end\nBANYAN_RANK=4\nOMPI_COMM_WORLD_RANK=4\nPALS_RANKID=4\n"
+            "BANYAN_LOCAL_RANK=1\n"
             "OMPI_COMM_WORLD_LOCAL_RANK=1\nOMPI_COMM_WORLD_NODE_RANK=1\nMPI_LOCALRANKID=1\n"
+            "PALS_LOCAL_RANKID=1\nPMI_LOCAL_RANK=1\n"
             "BANYAN_SIZE=5\nOMPI_COMM_WORLD_SIZE=5\nBANYAN_LOCAL_SIZE=2\n"
-            "OMPI_COMM_WORLD_LOCAL_SIZE=2\nMPI_LOCALNRANKS=2\nBANYAN_NODE_INDEX=1\n"
+            "OMPI_COMM_WORLD_LOCAL_SIZE=2\nMPI_LOCALNRANKS=2\nPALS_LOCAL_SIZE=2\nPMI_LOCAL_SIZE=2\n"
+            "BANYAN_NODE_INDEX=1\nPALS_NODEID=1\nPALS_DEPTH=1\n"
             "BANYAN_MEMBER_INDEX=7\nBANYAN_JOB_ID=1\nBANYAN_DAEMON_PID=" +
                 std::to_string(::getpid()) +
                 "\nBANYAN_RANKS=kept\nOMPI_MCA_ess_base_stream_buffering=0\n"

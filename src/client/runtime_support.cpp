@@ -35,6 +35,7 @@ void __throw_bad_alloc() { abort_with_message("out of memory"); }
 void __throw_bad_array_new_length() { abort_with_message("invalid array length"); }
 void __throw_bad_function_call() { abort_with_message("call of an empty std::function"); }
 void __throw_length_error(const char* message) { abort_with_message(message); }
+void __throw_out_of_range_fmt(const char* format, ...) { abort_with_message(format); }
 
 }  // namespace std
 // NOLINTEND

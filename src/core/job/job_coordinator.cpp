@@ -376,8 +376,9 @@ void JobCoordinator::end_failed_job_if_due(Run& run) {
         make_frame(wire::DeferEndT{.job_id = run.job.id, .is_deferred = is_deferred}),
         Durability::kTransient);
   }
-  if (run.due_signal_number && !is_deferred)
+  if (run.due_signal_number && !is_deferred) {
     end_job(run, *std::exchange(run.due_signal_number, {}));
+  }
 }
 
 void JobCoordinator::start_end_timeout(Run& run, Duration kill_timeout) {

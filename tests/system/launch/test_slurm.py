@@ -414,7 +414,8 @@ def test_ranks_get_the_gpus_that_the_job_and_the_user_select(banyan, slurm, tmp_
 def test_concurrent_launches_take_free_slots(banyan, slurm, tmp_path):
     rank = "echo $0 $SLURMD_NODENAME; : >started.$0; until [ -e started.c ]; do sleep 0.1; done"
     script = "".join(
-        f"{BANYAN} run {options} sh -c '{rank}' {name} &\nuntil [ -e started.{name} ]; do sleep 0.1; done\n"
+        f"{BANYAN} run {options} sh -c '{rank}' {name} &\n"
+        f"until [ -e started.{name} ]; do sleep 0.1; done\n"
         for name, options in [("a", "--nodes 1 -n 2"), ("b", "--nodes 1 -n 2"), ("c", "-n 1")]
     )
     lines = slurm.run_batch_script(banyan, tmp_path, "-N2 --ntasks-per-node=2", f"{script}wait")

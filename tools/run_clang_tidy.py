@@ -17,7 +17,7 @@ COMMAND = ("clang-tidy-22", "-p", "build", "--quiet", "--extra-arg=-fno-caret-di
 
 
 def list_included_files(entry: dict[str, str]) -> list[Path]:
-    arguments = shlex.split(entry["command"])
+    arguments = ["clang++-22", *shlex.split(entry["command"])[1:], "-w"]
     output_index = arguments.index("-o")
     del arguments[output_index : output_index + 2]
     rule = subprocess.check_output([*arguments, "-M"], cwd=entry["directory"], text=True)

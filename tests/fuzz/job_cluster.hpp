@@ -29,8 +29,10 @@ class JobCluster : private RankHost {
     };
     const Shutdown::Callbacks shutdown{[] {}, [] {}};
     for (NodeIndex node = 0; node < kNodeCount; ++node) {
-      nodes_.emplace_back(create_mesh(node), Node::Ports{create_segment, SIZE_MAX, get_statistics,
-                                                         [] { return true; }, shutdown});
+      nodes_.emplace_back(create_mesh(node), Node::Ports{.create_segment = create_segment,
+                                                         .get_statistics = get_statistics,
+                                                         .wait_for_lease = [] {},
+                                                         .shutdown = shutdown});
       nodes_.back().job_runner.set_rank_host(*this);
     }
     root_.emplace(create_mesh(kRootNode),

@@ -197,14 +197,11 @@ int run_on_resident_tree(RunRequest& request, std::optional<TerminationDeferral>
   });
 }
 
-// The id of the Slurm job, if the launch may take any of its slots. A rank's are already taken.
+// The id of the Slurm job, if the launch claims slots of it. A rank's are already taken.
 std::optional<std::string> find_job_with_shared_slots(const RunRequest& request) {
   const std::vector<std::string> environment = os::get_environment();
   const auto job_id = os::find_variable(environment, "SLURM_JOB_ID");
-  const auto names_hosts = [](const auto& program) { return !program.request.hosts.empty(); };
-  if (!job_id || request.is_dry_run || !request.tree.hosts.empty() ||
-      request.tree.nodes_per_host > 1 ||
-      std::ranges::any_of(request.placement.programs, names_hosts) ||
+  if (!job_id || request.is_dry_run || request.tree.nodes_per_host > 1 ||
       os::find_variable(environment, "SLURM_OVERLAP") ||
       os::find_variable(environment, "BANYAN_SLURM_JOB_ID") == job_id) {
     return std::nullopt;
@@ -212,18 +209,32 @@ std::optional<std::string> find_job_with_shared_slots(const RunRequest& request)
   return std::string(*job_id);
 }
 
+bool has_named_hosts(const RunRequest& request) {
+  return !request.tree.hosts.empty() ||
+         std::ranges::any_of(request.placement.programs,
+                             [](const auto& program) { return !program.request.hosts.empty(); });
+}
+
 int run_on_new_tree(RunRequest& request, std::optional<TerminationDeferral>& deferral,
                     const EntryPoints& entry_points) {
   const std::optional<std::string> slurm_job_id = find_job_with_shared_slots(request);
-  apply_allocation(request.tree, request.job.get_min_cpus_per_rank());
+  const bool can_move_ranks = !has_named_hosts(request);
+  const uint32_t cpus_per_rank = request.job.get_min_cpus_per_rank();
+  apply_allocation(request.tree, cpus_per_rank);
   if (!request.placement.cpu_demands.empty()) {
     add_cpu_counts(os::get_environment(), request.tree.hosts);
   }
   const HostList hosts = add_program_hosts(request.tree, request.placement);
   std::optional<SlotClaims> claims;
-  if (slurm_job_id && request.tree.has_slurm_hosts) claims.emplace(*slurm_job_id, hosts);
-  const Placement placement =
-      claims ? claims->place_ranks(request.placement) : place_ranks(hosts, request.placement);
+  if (slurm_job_id && request.tree.has_slurm_hosts) {
+    claims.emplace(*slurm_job_id,
+                   can_move_ranks
+                       ? hosts
+                       : find_allocation(os::get_environment(), cpus_per_rank).get_default_hosts());
+  }
+  const Placement placement = claims && can_move_ranks ? claims->place_ranks(request.placement)
+                                                       : place_ranks(hosts, request.placement);
+  if (claims && !can_move_ranks) claims->claim_slots(placement);
   LaunchPlan plan = plan_jobs(request, placement);
   add_tree(request.tree, placement, plan);
   if (!request.job.inherits_environment) {

@@ -83,6 +83,34 @@ PlacementRequest select_members(std::span<const Host> nodes, PlacementRequest re
   return request;
 }
 
+// Fewer members would each be spread over more nodes. So the selected members are placed with as
+// many of the others as the slots hold.
+std::vector<RankMap> map_selected_members(std::span<const Host> nodes, PlacementRequest selection,
+                                          uint32_t ensemble_size) {
+  const bool is_spread = selection.distribution == Distribution::kCyclic ||
+                         selection.distribution == Distribution::kSpreadBlock;
+  const bool has_slots =
+      selection.ranks_per_node ||
+      std::ranges::any_of(nodes, [](const Host& host) { return host.slot_count.has_value(); });
+  if (selection.member_indexes.empty() || selection.node_count || !is_spread || !has_slots) {
+    return map_ranks(nodes, selection);
+  }
+  uint32_t slot_count = 0;
+  for (const Host& host : nodes) {
+    slot_count += selection.ranks_per_node.value_or(host.slot_count.value_or(1));
+  }
+  const uint32_t selected_count = selection.member_count;
+  const uint32_t member_size = selection.rank_count.value_or(0) / selected_count;
+  selection.member_count = std::clamp(slot_count / member_size, selected_count, ensemble_size);
+  selection.rank_count = selection.member_count * member_size;
+  const std::vector<RankMap> maps = map_ranks(nodes, selection);
+  std::vector<RankMap> selected_maps;
+  for (const uint32_t index : selection.member_indexes.to_vector()) {
+    selected_maps.push_back(maps[maps.size() == ensemble_size ? index : selected_maps.size()]);
+  }
+  return selected_maps;
+}
+
 }  // namespace
 
 Placement place_ranks(const HostList& hosts, const PlacementRequest& request) {
@@ -103,8 +131,10 @@ Placement place_ranks(const HostList& hosts, const PlacementRequest& request) {
   }
   PlacementRequest selection = select_members(nodes, request);
   std::ranges::copy(spares, std::back_inserter(selection.excluded_hosts));
-  Placement placement{.member_maps = request.programs.empty() ? map_ranks(nodes, selection)
-                                                              : map_programs(nodes, selection)};
+  Placement placement{.member_maps =
+                          request.programs.empty()
+                              ? map_selected_members(nodes, selection, request.member_count)
+                              : map_programs(nodes, selection)};
   placement.member_indexes = (request.member_indexes.empty() ? IndexSet({0, request.member_count})
                                                              : request.member_indexes)
                                  .to_vector();

@@ -39,8 +39,7 @@ SlotClaims::SlotClaims(std::string_view slurm_job_id, HostList hosts)
 
 Placement SlotClaims::place_ranks(const PlacementRequest& request) {
   Placement placement = cli::place_ranks(hosts_, request);
-  const os::FileDescriptor lock =
-      os::lock_abstract_name(fmt::format("banyan/slots/{}", first_offset_));
+  const os::FileDescriptor lock = lock_claims();
   const IndexSet claimed_units = find_claimed_units();
   auto units = select_units(placement, claimed_units);
   if (!units) {
@@ -49,13 +48,27 @@ Placement SlotClaims::place_ranks(const PlacementRequest& request) {
         placement.rank_count / placement.member_maps.size() * request.member_count;
     auto other_placement = place_on_free_slots(claimed_units, same_size);
     if (other_placement) units = select_units(*other_placement, claimed_units);
-    if (!other_placement || !units) {
-      print_diagnostic(
-          "banyan: the ranks share slots with another launch of this Slurm job, because too few "
-          "are free\n");
-      return placement;
-    }
-    placement = std::move(*other_placement);
+    if (other_placement && units) placement = std::move(*other_placement);
+  }
+  claim_units(units);
+  return placement;
+}
+
+void SlotClaims::claim_slots(const Placement& placement) {
+  const os::FileDescriptor lock = lock_claims();
+  claim_units(select_units(placement, find_claimed_units()));
+}
+
+os::FileDescriptor SlotClaims::lock_claims() const {
+  return os::lock_abstract_name(fmt::format("banyan/slots/{}", first_offset_));
+}
+
+void SlotClaims::claim_units(const std::optional<IndexSet>& units) {
+  if (!units) {
+    print_diagnostic(
+        "banyan: the ranks share slots with another launch of this Slurm job, because too few "
+        "are free\n");
+    return;
   }
   for (const IndexRange range : units->get_ranges()) {
     struct flock claim {
@@ -63,7 +76,6 @@ Placement SlotClaims::place_ranks(const PlacementRequest& request) {
     };
     os::check_result(::fcntl(file_.get(), F_SETLK, &claim), "cannot claim slots");
   }
-  return placement;
 }
 
 // F_GETLK returns any one lock in a range.

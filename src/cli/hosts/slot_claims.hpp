@@ -16,8 +16,13 @@ class SlotClaims {
   // As place_ranks, on the slots that no other launcher on this machine has claimed. If those are
   // too few, uses all slots and says so on stderr. The claim lasts as long as this object.
   Placement place_ranks(const PlacementRequest& request);
+  // Likewise for a placement that cannot move, because the request names its hosts.
+  void claim_slots(const Placement& placement);
 
  private:
+  os::FileDescriptor lock_claims() const;
+  // Without units, says that the launch shares slots.
+  void claim_units(const std::optional<IndexSet>& units);
   IndexSet find_claimed_units() const;
   std::optional<Placement> place_on_free_slots(const IndexSet& claimed_units,
                                                const PlacementRequest& request) const;

@@ -26,7 +26,10 @@ void apply_value(const std::optional<Setting>& setting,
   try {
     if (setting) apply(setting->value);
   } catch (const std::runtime_error& error) {
-    throw UsageError("{}: {}", setting->to_string(), error.what());
+    if (setting->path.empty()) throw UsageError("{}: {}", setting->to_string(), error.what());
+    // The user may be unable to edit a site's file.
+    throw UsageError("{}: {}; `export {}=` overrides the file", setting->to_string(), error.what(),
+                     setting->name);
   }
 }
 
@@ -195,7 +198,7 @@ class SettingApplier {
   // They give a cold launch its size and order, but a resident tree selects the nodes itself.
   void check_rank_hosts() const {
     if (!request_.tree_path) return;
-    check_refusal({"SLURM_HOSTFILE SLURM_ARBITRARY_NODELIST LSB_RANK_HOSTFILE",
+    check_refusal({"SLURM_HOSTFILE SLURM_ARBITRARY_NODELIST LSB_DJOB_RANKFILE",
                    "a resident tree selects each rank's host; or give --distribution", "",
                    "--distribution --map-by --ppn --nodes"});
   }
@@ -251,17 +254,22 @@ class SettingApplier {
     environment.insert(environment.begin(), variables.begin(), variables.end());
   }
 
-  // These say what a CPU is, and do not request binding.
+  // These say which CPUs a bound rank gets, and do not request binding.
   void apply_cpu_unit() {
     BindingRequest& binding = request_.job.binding;
     const bool has_cpu_counts = std::ranges::any_of(request_.job.programs, [](const auto& program) {
       return program.cpus_per_rank.has_value();
     });
-    if (!make_binding(binding, has_cpu_counts) || binding.unit) return;
+    if (!make_binding(binding, has_cpu_counts)) return;
+    if (!binding.spread_level && !binding.fills_sockets &&
+        find_setting("SLURM_NTASKS_PER_SOCKET")) {
+      binding.spread_level = wire::TopologyLevel::Socket;
+    }
+    if (binding.unit) return;
     apply_setting("hwloc_base_use_hwthreads_as_cpus", [&](const std::string& value) {
       if (!is_disabled_value(value)) binding.unit = wire::CpuUnit::HardwareThread;
     });
-    apply_setting("I_MPI_PIN_CELL", [&](const std::string& value) {
+    apply_setting("I_MPI_PIN_CELL I_MPI_PIN_UNIT", [&](const std::string& value) {
       binding.unit = parse_choice<wire::CpuUnit>(
           value, {{"core", wire::CpuUnit::Core}, {"unit", wire::CpuUnit::HardwareThread}});
     });

@@ -1,7 +1,9 @@
 #include "cli/inherited/setting_sources.hpp"
 
 #include <algorithm>
+#include <fstream>
 
+#include "cli/inherited/setting_values.hpp"
 #include "cli/text/host_pattern.hpp"
 #include "cli/text/usage_error.hpp"
 #include "os/mpi/mca_files.hpp"
@@ -52,6 +54,28 @@ void remove_enclosing_step(std::vector<std::string>& environment) {
   }
 }
 
+// Whether a host's lines in the file, which has one per rank, are not adjacent.
+bool has_interleaved_hosts(const std::string& path) {
+  std::ifstream file(path);
+  std::set<std::string> hosts;
+  for (std::string previous_host, host; file >> host; previous_host = host) {
+    if (host != previous_host && !hosts.insert(host).second) return true;
+  }
+  return false;
+}
+
+void remove_inactive_settings(std::vector<std::string>& environment) {
+  // LSF gives every job this file. Only bsub -hostfile gives it an order that the allocation lacks.
+  if (const auto path = os::find_variable(environment, "LSB_DJOB_RANKFILE");
+      path && !has_interleaved_hosts(std::string(*path))) {
+    os::remove_variable(environment, "LSB_DJOB_RANKFILE");
+  }
+  if (is_disabled_value(std::string(os::find_variable(environment, "I_MPI_PIN").value_or("")))) {
+    std::erase_if(environment,
+                  [](const std::string& entry) { return entry.starts_with("I_MPI_PIN_"); });
+  }
+}
+
 }  // namespace
 
 std::string Setting::to_string() const {
@@ -75,6 +99,7 @@ SettingSources::SettingSources(const JobRequest& job, bool reads_parameter_files
   remove_enclosing_step(environment_);
   add_option_settings(job.environment, environment_);
   add_program_settings(job.programs);
+  remove_inactive_settings(environment_);
   if (reads_parameter_files) add_parameter_files();
   for (const auto* entries : {&environment_, &program_specific_names_}) {
     for (std::string_view entry : *entries) {

@@ -52,9 +52,9 @@ constexpr auto kInheritedSettings = std::to_array<InheritedSetting>({
     {"PALS_PMI", "--mpi", translate_mpi_type},
     {"MPICH_RANK_REORDER_METHOD", "--distribution", translate_cray_rank_order},
     // LSF
-    {"LSB_RANK_HOSTFILE", "--distribution", select_arbitrary,
+    {"LSB_DJOB_RANKFILE", "--distribution", select_arbitrary,
      "--hosts --hostfile --local-nodes --tree --ppn --nodes"},
-    {"LSB_RANK_HOSTFILE", "--hostfile", nullptr, kHostOptions},
+    {"LSB_DJOB_RANKFILE", "--hostfile", nullptr, kHostOptions},
     // mpirun
     {"orte_default_hostfile prte_default_hostfile", "--hostfile", translate_default_hosts, kHostOptions},
     {"orte_default_dash_host prte_default_dash_host", "--hosts", translate_default_hosts, kHostOptions},

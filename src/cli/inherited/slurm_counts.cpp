@@ -153,12 +153,14 @@ uint32_t apply_component_settings(Environment environment, size_t index, const H
   return std::min(slot_count, std::max(*task_count, placement.node_count.value_or(1)));
 }
 
-// A resident tree places programs by their order, so each must fill its component.
+// A resident tree places programs by their order, so each must use all nodes of its component.
 void select_next_nodes(const ProgramRequest& program, PlacementRequest& placement) {
-  if (program.rank_count != count_slots(placement.hosts, placement) ||
-      placement.node_count.value_or(placement.hosts.size()) != placement.hosts.size()) {
+  const std::span<const Host> hosts = placement.hosts;
+  if (program.rank_count <= count_slots(hosts.first(hosts.size() - 1), placement) ||
+      program.rank_count > count_slots(hosts, placement) ||
+      placement.node_count.value_or(hosts.size()) != hosts.size()) {
     throw UsageError(
-        "on a resident tree, {} must have one rank per slot of its component of the Slurm job",
+        "on a resident tree, {} must need all nodes of its component of the Slurm job, and no more",
         program.arguments.front());
   }
   placement.node_count = std::exchange(placement.hosts, {}).size();

@@ -51,9 +51,13 @@ constexpr auto kIdentityVariables = std::to_array<std::string_view>({"BANYAN_RAN
                                                                      "PMI_SPAWNED",
                                                                      "OMPI_MCA_ess",
                                                                      "OMPI_MCA_pmix"});
+// With these, mpirun, mpirun_rsh and Intel's Hydra describe an enclosing job or rank.
+constexpr auto kEnclosingJobPatterns = std::to_array<std::string_view>(
+    {"OMPI_COMM_WORLD_*", "OMPI_APP_CTX_NUM_PROCS", "OMPI_NUM_APP_CTX", "OMPI_FIRST_RANKS",
+     "MV2_COMM_WORLD_*", "I_MPI_PIN_INFO", "I_MPI_PIN_MAPPING"});
 // mpirun sets these in its ranks. Elsewhere they are the user's settings.
 constexpr auto kOpenMpiRankPatterns =
-    std::to_array<std::string_view>({"OMPI_MCA_ess_*", "OMPI_MCA_orte_*"});
+    std::to_array<std::string_view>({"OMPI_MCA_ess_*", "OMPI_MCA_orte_*", "OMPI_UNIVERSE_SIZE"});
 
 // Prefers $PWD to the physical path, because a mount point may differ between nodes.
 std::string get_working_directory() {
@@ -270,7 +274,8 @@ bool is_identity_variable(std::string_view name) {
   if (os::match_variable_name(name, kOpenMpiRankPatterns)) {
     return os::find_variable(os::get_environment(), "OMPI_COMM_WORLD_RANK").has_value();
   }
-  return std::ranges::count(kIdentityVariables, name) != 0 || name.starts_with("OMPI_COMM_WORLD_");
+  return std::ranges::count(kIdentityVariables, name) != 0 ||
+         os::match_variable_name(name, kEnclosingJobPatterns);
 }
 
 bool is_rank_variable(std::string_view name) {

@@ -19,28 +19,29 @@ namespace {
 constexpr size_t kMaxPrintedSize = PIPE_BUF;
 constexpr size_t kMaxOutputSize = size_t{1} << 20;
 
-// Does not wait for a background process that has inherited the pipe.
-std::string read_output(os::Process& prolog, int descriptor) {
-  constexpr std::chrono::milliseconds kExitPollInterval{20};
+// Returns at the prolog's exit, even if a background process has inherited the pipe.
+std::string read_output(os::Process& prolog, int descriptor, const std::stop_token& stop_token) {
+  constexpr std::chrono::milliseconds kPollInterval{20};
   std::string output;
   std::array<char, PIPE_BUF> buffer;
-  while (output.size() <= kMaxOutputSize) {
+  bool is_open = true;
+  while (output.size() <= kMaxOutputSize && !stop_token.stop_requested()) {
     const bool has_exited = prolog.poll_exit().has_value();
-    if (!os::wait_until_readable(descriptor,
-                                 has_exited ? std::chrono::milliseconds{} : kExitPollInterval)) {
-      if (has_exited) break;
-      continue;
+    if (is_open && os::wait_until_readable(
+                       descriptor, has_exited ? std::chrono::milliseconds{} : kPollInterval)) {
+      const ssize_t size = ::read(descriptor, buffer.data(), buffer.size());
+      is_open = size > 0;
+      if (is_open) output.append(buffer.data(), size);
+    } else if (has_exited) {
+      return output;
+    } else if (!is_open) {
+      os::wait_until_readable(prolog.get_pidfd(), kPollInterval);
     }
-    const ssize_t size = ::read(descriptor, buffer.data(), buffer.size());
-    if (size <= 0) break;
-    output.append(buffer.data(), size);
   }
-  if (output.size() > kMaxOutputSize) {
-    prolog.signal_group(SIGKILL);
-    prolog.wait_for_exit();
-    throw std::runtime_error(fmt::format("it prints more than {} bytes", kMaxOutputSize));
-  }
-  return output;
+  prolog.signal_group(SIGKILL);
+  prolog.wait_for_exit();
+  if (stop_token.stop_requested()) throw std::runtime_error("the job has ended");
+  throw std::runtime_error(fmt::format("it prints more than {} bytes", kMaxOutputSize));
 }
 
 // Returns the text to print.
@@ -73,8 +74,8 @@ int find_descriptor(const os::ProcessOptions& options, int child_descriptor) {
       ->parent_descriptor;
 }
 
-void run_task_prolog(const std::string& path, os::ProcessOptions& rank,
-                     os::DescriptorSlots& slots) try {
+void run_task_prolog(const std::string& path, os::ProcessOptions& rank, os::DescriptorSlots& slots,
+                     const std::stop_token& stop_token) try {
   std::ranges::copy(std::exchange(rank.shared_environment, {}),
                     std::back_inserter(rank.environment));
   os::Pipe pipe = os::create_pipe();
@@ -86,7 +87,7 @@ void run_task_prolog(const std::string& path, os::ProcessOptions& rank,
                          {find_descriptor(rank, STDERR_FILENO), STDERR_FILENO}};
   os::Process prolog = slots.spawn_process(std::move(options));
   pipe.write_end.reset();
-  const std::string output = read_output(prolog, pipe.read_end.get());
+  const std::string output = read_output(prolog, pipe.read_end.get(), stop_token);
   if (const os::ProcessExit exit = prolog.wait_for_exit();
       exit.exit_code != 0 || exit.signal_number != 0) {
     throw std::runtime_error(
@@ -100,9 +101,9 @@ void run_task_prolog(const std::string& path, os::ProcessOptions& rank,
 }  // namespace
 
 void run_task_prologs(const std::string& paths, os::ProcessOptions& rank,
-                      os::DescriptorSlots& slots) {
+                      os::DescriptorSlots& slots, const std::stop_token& stop_token) {
   std::istringstream lines(paths);
-  for (std::string path; std::getline(lines, path);) run_task_prolog(path, rank, slots);
+  for (std::string path; std::getline(lines, path);) run_task_prolog(path, rank, slots, stop_token);
 }
 
 }  // namespace banyan

@@ -55,6 +55,7 @@ void JobProcesses::signal_ranks(int signal_number) {
 }
 
 void JobProcesses::end_ranks(int signal_number) {
+  spawner_->cancel_task_prologs();
   if (!is_killed()) set_group_state(JobDescendants::GroupState::kEnding);
   if (signal_number == SIGKILL) end_core_dumps();
   signal_ranks(signal_number);
@@ -99,6 +100,7 @@ void JobProcesses::remove_job() {
   job_ = nullptr;
   completion_ = nullptr;
   spawner_->cancel_truncation();
+  spawner_->cancel_task_prologs();
   if (state_ == State::kPreparing) remove_descriptor_load();
   if (state_ == State::kPreparing || state_ == State::kDrained) return;
   context_.removed_jobs.push_back(shared_from_this());

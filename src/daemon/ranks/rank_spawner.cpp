@@ -162,7 +162,8 @@ RankSpawner::Program& RankSpawner::get_program(Rank rank) {
 
 StagedRank RankSpawner::stage_rank(Rank rank, uint32_t local_rank, RankInheritance inheritance) {
   StagedRank staged{.options = make_options(rank, local_rank, inheritance),
-                    .task_prolog = task_prolog_};
+                    .task_prolog = task_prolog_,
+                    .prolog_stop_token = prolog_stop_source_.get_token()};
   staged.inheritance = std::move(inheritance);
   // Only the disposition of SIGCHLD changes later.
   if (changed_signals_ == 0) {
@@ -179,7 +180,9 @@ StagedRank RankSpawner::stage_rank(Rank rank, uint32_t local_rank, RankInheritan
 
 RankSpawner::Result RankSpawner::spawn_rank(StagedRank staged, os::DescriptorSlots& slots) {
   try {
-    if (!staged.task_prolog.empty()) run_task_prologs(staged.task_prolog, staged.options, slots);
+    if (!staged.task_prolog.empty()) {
+      run_task_prologs(staged.task_prolog, staged.options, slots, staged.prolog_stop_token);
+    }
     os::Process process = slots.spawn_process(std::move(staged.options));
     staged.group_killer.set_group(process.get_pid());
     for (RankStream& stream : staged.streams) stream.pipe.write_end.reset();

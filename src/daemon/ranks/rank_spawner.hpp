@@ -1,5 +1,6 @@
 #pragma once
 
+#include <stop_token>
 #include <string>
 #include <variant>
 #include <vector>
@@ -20,6 +21,7 @@ namespace banyan {
 struct StagedRank {
   os::ProcessOptions options;
   std::string task_prolog;
+  std::stop_token prolog_stop_token;
   RankInheritance inheritance;
   RankStreams streams;
   os::GroupKiller group_killer;
@@ -54,6 +56,8 @@ class RankSpawner {
     gpus_.release_gpus();
   }
   void cancel_truncation() { output_.cancel_truncation(); }
+  // Kills the running task prologs, and fails the spawns that need one.
+  void cancel_task_prologs() { prolog_stop_source_.request_stop(); }
   bool uses_descriptor_cache() const { return output_.uses_descriptor_cache(); }
   DescriptorCache::Descriptors release_cached_files() { return output_.release_cached_files(); }
   bool lacks_terminals() const { return output_.lacks_terminals(); }
@@ -93,6 +97,7 @@ class RankSpawner {
   std::vector<std::string> explicit_variable_names_;
   GpuAssignment gpus_;
   std::string task_prolog_;
+  std::stop_source prolog_stop_source_;
 };
 
 }  // namespace banyan

@@ -411,12 +411,14 @@ def test_ranks_get_the_gpus_that_the_job_and_the_user_select(banyan, slurm, tmp_
     assert lines == sorted([*bound_lines, "0: user 3", "1: user 2", "0: hidden ="])
 
 
-def test_concurrent_launches_take_free_slots(banyan, slurm, tmp_path):
+@pytest.mark.parametrize(("first", "last"), [("--nodes 1", ""), ("--hosts nid01", "--hosts nid01")])
+def test_concurrent_launches_take_free_slots(banyan, slurm, tmp_path, first, last):
+    launches = [("a", f"{first} -n 2"), ("b", "--nodes 1 -n 2"), ("c", f"{last} -n 1")]
     rank = "echo $0 $SLURMD_NODENAME; : >started.$0; until [ -e started.c ]; do sleep 0.1; done"
     script = "".join(
         f"{BANYAN} run {options} sh -c '{rank}' {name} &\n"
         f"until [ -e started.{name} ]; do sleep 0.1; done\n"
-        for name, options in [("a", "--nodes 1 -n 2"), ("b", "--nodes 1 -n 2"), ("c", "-n 1")]
+        for name, options in launches
     )
     lines = slurm.run_batch_script(banyan, tmp_path, "-N2 --ntasks-per-node=2", f"{script}wait")
     note = "banyan: the ranks share slots with another launch of this Slurm job"

@@ -3,7 +3,7 @@
 import os
 
 import pytest
-from harness import BANYAN
+from harness import BANYAN, wait_until
 from harness.mpi import ALL_COMPILERS, compile_program, describe_ranks
 
 UNUSUAL_STRINGS = [
@@ -157,6 +157,24 @@ def test_task_prolog_runs_for_each_rank(banyan, tmp_path):
     assert result.assert_success().get_sorted_lines() == ["run 0", "run 1", "text", "text"]
     result = banyan.run_job("true", environment=variables | {"STATUS": "3"}, timeout_s=20)
     result.assert_failure(125, "task prolog", "exit code 3")
+
+
+@pytest.mark.parametrize("redirection", ["", ">/dev/null"])
+def test_hanging_task_prolog_ends_with_its_job(banyan, tmp_path, redirection):
+    prolog = tmp_path / "prolog"
+    prolog.write_text(f"#!/bin/sh\n: >started; exec sleep 50 {redirection}\n")
+    prolog.chmod(0o755)
+    job = banyan.start_job("-n2", "--task-prolog", prolog, "true", cwd=tmp_path)
+    wait_until((tmp_path / "started").exists, "a prolog runs")
+    job.process.terminate()
+    job.wait_for_exit(5).assert_failure(143, "SIGTERM")
+
+
+def test_no_variable_describes_an_enclosing_mpirun(banyan):
+    names = ["OMPI_UNIVERSE_SIZE", "OMPI_APP_CTX_NUM_PROCS", "MV2_COMM_WORLD_LOCAL_RANK"]
+    variables = dict.fromkeys([*names, "OMPI_COMM_WORLD_RANK"], "9")
+    lines = banyan.run_job("env", environment=variables).assert_success().get_sorted_lines()
+    assert not {f"{name}=9" for name in variables} & set(lines)
 
 
 @pytest.mark.parametrize("library", ALL_COMPILERS)

@@ -35,10 +35,10 @@ def run_with(banyan, network, tmp_path):
     return run_command_line
 
 
-def get_rank_hosts(dry_run):
+def get_rank_hosts(dry_run, first_column=0):
     hosts = {}
     for line in dry_run.assert_success().stdout.splitlines()[1:]:
-        index, host, ranges = line.split()[:3]
+        index, host, ranges = line.split()[first_column:][:3]
         if not index.isdigit() or ranges == "-":
             continue
         for ends in (text.split("-") for text in ranges.split(",")):
@@ -94,7 +94,7 @@ def get_rank_hosts(dry_run):
         ("PALS_NRANKS=2 PALS_PPN=1", "", "n1 n2"),
         ("PALS_NRANKS=2 PALS_PPN=1 PALS_RANKID=0", "", BLOCK_HOSTS),
         ("PALS_HOSTLIST=n3,n2", "", "n3 n2"),
-        ("LSB_RANK_HOSTFILE=layout", "", "n3 n1 n3 n2"),
+        ("LSB_DJOB_RANKFILE=layout", "", "n3 n1 n3 n2"),
         ("MPICH_RANK_REORDER_METHOD=0", "", CYCLIC_HOSTS),
         ("PRTE_MCA_mapby=node", "", CYCLIC_HOSTS),
         (f"{STEP_VARIABLES} SLURM_DISTRIBUTION=cyclic", "", CYCLIC_HOSTS),
@@ -288,7 +288,9 @@ def test_settings_in_files(run_with, tmp_path, name, content, variables, expecte
 def test_unsupported_parameter_is_refused_with_its_file(run_with, tmp_path):
     (tmp_path / "parameters").write_text("orte_max_restarts = 2\n")
     result = run_with("OMPI_MCA_mca_param_files=parameters", "true")
-    result.assert_failure(2, "orte_max_restarts=2 in parameters")
+    result.assert_failure(2, "orte_max_restarts=2 in parameters", "OMPI_MCA_orte_max_restarts=")
+    variables = "OMPI_MCA_mca_param_files=parameters OMPI_MCA_orte_max_restarts="
+    run_with(variables, "true").assert_success()
 
 
 @pytest.mark.parametrize(
@@ -358,7 +360,14 @@ def test_tasks_follow_the_gpus_of_their_own_job(run_with, tmp_path, variables, e
                 ("", "-n 1 --cpus-per-rank 4 model : -n 2 server", "n1 n2 n2"),
             ],
         ),
-        (HETEROGENEOUS_JOB, [("", "model", "n1 n1 n2 n2"), ("", "model : server", BLOCK_HOSTS)]),
+        (
+            HETEROGENEOUS_JOB,
+            [
+                ("", "model", "n1 n1 n2 n2"),
+                ("", "model : server", BLOCK_HOSTS),
+                ("", "-n 3 model : -n 1 server", "n1 n1 n2 n3"),
+            ],
+        ),
     ],
     ids=["homogeneous", "heterogeneous"],
 )
@@ -381,3 +390,39 @@ def test_gpus_of_an_enclosing_rank_reach_no_other_host(run_with, mock_ssh):
     inner_command = shlex.join([str(BANYAN), "run", *mock_ssh.get_options("a")])
     result = run_with(variables, f"-n 1 {inner_command} printenv CUDA_VISIBLE_DEVICES")
     assert result.assert_success().stdout == "2\n"
+
+
+@pytest.mark.parametrize(("options", "rank_count"), [("", 4), ("--oversubscribe -n 6", 6)])
+def test_rank_files_of_an_ordinary_lsf_job_have_no_effect(run_with, tmp_path, options, rank_count):
+    (tmp_path / "hosts").write_text("n1\nn1\nn2\nn2\n")
+    (tmp_path / "ranks").write_text("rank 0=n1 slot=0\nrank 1=n1 slot=1\n")
+    variables = "LSB_MCPU_HOSTS='n1 2 n2 2' LSB_DJOB_RANKFILE=hosts LSB_RANK_HOSTFILE=ranks"
+    hosts = get_rank_hosts(run_with(variables, f"--dry-run {options} model")).split()
+    assert hosts == sorted(["n1", "n2"] * (rank_count // 2))
+
+
+def test_pinning_settings_are_ignored_without_pinning(run_with):
+    variables = "I_MPI_PIN=off I_MPI_PIN_ORDER=scatter I_MPI_PIN_PROCESSOR_EXCLUDE_LIST=0"
+    assert "unbound" in run_with(variables, "--dry-run model").assert_success().stdout
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_hosts"),
+    [
+        ("--hosts n[1-4]:4 --members 4 --member-indexes 3", "n4 n4 n4 n4"),
+        ("--hosts n[1-4]:2 --members 2 --member-indexes 1", "n3 n4 n3 n4"),
+        ("--hosts n[1-4]:4 -n 16 --exclude n1 --members 4 --member-indexes 3", "n2 n2 n2 n2"),
+        ("--hosts n[1-2]:2 -n 16 --members 4 --member-indexes 3", "n1 n2 n1 n2"),
+    ],
+)
+def test_cyclic_rerun_keeps_the_nodes_of_a_member(run_with, options, expected_hosts):
+    result = run_with("SLURM_DISTRIBUTION=cyclic", f"--dry-run {options} model")
+    assert get_rank_hosts(result, first_column=1) == expected_hosts
+
+
+@pytest.mark.cpu_count(4)
+def test_bound_ranks_follow_the_tasks_per_socket(run_with):
+    topology = f"package:{max(os.sched_getaffinity(0)) // 2 + 1} core:2 pu:1"
+    variables = f"HWLOC_SYNTHETIC='{topology}' HWLOC_THISSYSTEM=1 SLURM_NTASKS_PER_SOCKET=1"
+    masks = get_rank_cpus(run_with(variables, f"--bind-to core -n 2 {PRINT_CPUS}"))
+    assert len({cpu // 2 for (cpu,) in masks}) == 2

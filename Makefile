@@ -34,7 +34,7 @@ TEST_PACKAGES = $(BUILD_PACKAGES) $(DEB_PACKAGES) \
   ccache librapidcheck-dev libgtest-dev libgmock-dev libbenchmark-dev \
   python3-pytest python3-pytest-xdist python3-pytest-timeout openssh-server openssh-client \
   python3-matplotlib python3-psutil iproute2 nftables mpich libmpich-dev openmpi-bin libopenmpi-dev \
-  gfortran elfutils gdb strace python3-mpi4py python3-h5py-mpi hpcc slurmctld slurmd slurm-client tcsh
+  gfortran elfutils gdb strace valgrind python3-mpi4py python3-h5py-mpi hpcc slurmctld slurmd slurm-client tcsh
 FUZZ_PACKAGES = $(TEST_PACKAGES) clang-22 libclang-rt-22-dev llvm-22
 LINT_PACKAGES = $(FUZZ_PACKAGES) clang-format clang-tidy-22 mypy
 

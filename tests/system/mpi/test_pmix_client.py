@@ -47,6 +47,19 @@ def compile_source(text, path, *options):
     return path
 
 
+def compile_tls_library(directory, size):
+    source = f"""
+        static __thread char bytes[{size}] __attribute__((tls_model("initial-exec")));
+        char* get_bytes(void) {{ return bytes; }}
+    """
+    return compile_source(source, directory / f"libtls{size}.so", "-shared", "-fPIC")
+
+
+def compile_tls_program(source, directory, size):
+    library = compile_tls_library(directory, size)
+    return compile_source(source, directory / "program", "-Wl,--no-as-needed", library)
+
+
 @pytest.fixture(scope="session")
 def programs(tmp_path_factory):
     return {
@@ -246,6 +259,51 @@ def test_library_with_large_static_tls_loads(mpi, tmp_path, alignment, tunables,
     program = compile_source(source, tmp_path / "program", library)
     result = mpi.run_job("-n", 1, "-x", f"GLIBC_TUNABLES={tunables}", program, "a b")
     assert result.assert_success().stdout == f"a b [{tunables}] {has_client:d}\n"
+
+
+def test_valgrind_checks_a_program_with_large_tls(mpi, tmp_path):
+    source = """
+        #include <stdlib.h>
+        int main(void) { *(volatile char*)(malloc(4) + 4) = 0; return 0; }
+    """
+    program = compile_tls_program(source, tmp_path, 4096)
+    result = mpi.run_job("-n", 1, "valgrind", "--quiet", "--error-exitcode=9", program)
+    assert (result.exit_status, "Invalid write of size 1" in result.stderr) == (9, True)
+
+
+@pytest.mark.parametrize("option", [None, "", " -x"], ids=["link", "script", "script-with-option"])
+def test_program_with_large_tls_keeps_its_name_and_arguments(mpi, tmp_path, option):
+    source = """
+        #include <stdio.h>
+        #include <sys/auxv.h>
+        #include <sys/prctl.h>
+        int main(int argc, char** argv) {
+          char name[16];
+          prctl(PR_GET_NAME, name);
+          printf("%s %s", name, (char*)getauxval(AT_EXECFN));
+          for (int index = 0; index < argc; ++index) printf(" [%s]", argv[index]);
+        }
+    """
+    program = compile_tls_program(source, tmp_path, 4096)
+    alias = tmp_path / "alias"
+    if option is None:
+        alias.symlink_to(program)
+    else:
+        alias.write_text(f"#!{program}{option}\n")
+        alias.chmod(0o755)
+    command = (alias, "a b", alias)
+    expected_output = subprocess.check_output(command, text=True)
+    assert mpi.run_job("-n", 1, *command).assert_success().stdout.strip() == expected_output
+
+
+def test_dlopen_keeps_its_reserve_of_static_tls(mpi, tmp_path):
+    source = """
+        #include <dlfcn.h>
+        int main(int argc, char** argv) { return dlopen(argv[1], RTLD_NOW) == 0; }
+    """
+    command = (compile_tls_program(source, tmp_path, 500), compile_tls_library(tmp_path, 1400))
+    subprocess.run(command, check=True)
+    mpi.run_job("-n", 1, *command).assert_success()
 
 
 @pytest.mark.release_only

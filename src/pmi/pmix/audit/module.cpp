@@ -23,14 +23,6 @@ bool is_loading_program = false;
 bool is_loading_client = false;
 char* replaced_name = nullptr;  // of the client's link_map
 
-const char* get_file_name(const char* path) {
-  const char* name = path;
-  for (; *path != 0; ++path) {
-    if (*path == '/') name = path + 1;
-  }
-  return name;
-}
-
 struct AuditEntry {
   char* start = nullptr;  // null: LD_AUDIT lacks this module
   const char* suffix = nullptr;
@@ -57,7 +49,7 @@ void remove_own_entry() {
 
 // Each restart has a larger reserve or lacks the module, so they cannot repeat for ever.
 void reserve_static_tls(const link_map& library) {
-  if (tls_reserve.add_library(library.l_name)) return;
+  if (tls_reserve.add_library(library)) return;
   if (find_own_entry().start != nullptr) tls_reserve.restart_with_larger_reserve();
   remove_own_entry();
   restart_program(nullptr);
@@ -130,6 +122,7 @@ extern "C" unsigned la_objopen(link_map* object, Lmid_t name_space, uintptr_t* c
     is_loading_program = true;
     // The loader prints an error for each program that cannot open the module.
     if (imports_container_calls(*object) || is_go_program()) remove_own_entry();
+    if (is_valgrind_launcher()) remove_own_entry();
   } else if (is_loading_program) {
     reserve_static_tls(*object);
   }

@@ -59,6 +59,14 @@ inline bool is_equal(const char* text, const char* other) {
   return rest != nullptr && *rest == 0;
 }
 
+inline const char* get_file_name(const char* path) {
+  const char* name = path;
+  for (; *path != 0; ++path) {
+    if (*path == '/') name = path + 1;
+  }
+  return name;
+}
+
 // Copies forwards, up to `end` or the NUL. Returns the address of the copy's NUL.
 inline char* copy_text(char* destination, const char* source, const char* end = nullptr) {
   while (source != end && *source != 0) *destination++ = *source++;
@@ -93,6 +101,13 @@ inline uintptr_t get_auxiliary_value(uintptr_t type) {
     if (item->a_type == type) return item->a_un.a_val;
   }
   return 0;
+}
+
+// The path that the process has passed to execve.
+inline const char* get_executed_path() {
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  const auto* path = reinterpret_cast<const char*>(get_auxiliary_value(AT_EXECFN));
+  return path == nullptr ? "" : path;
 }
 
 }  // namespace banyan::pmi::audit

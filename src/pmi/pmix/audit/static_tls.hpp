@@ -4,9 +4,35 @@
 // executes it again, with a larger reserve or without the module.
 #pragma once
 
+#include <sys/stat.h>
+
 #include "pmi/pmix/audit/runtime.hpp"
 
 namespace banyan::pmi::audit {
+
+inline bool is_same_file(const char* path, const char* other_path) {
+  static struct stat status;
+  static struct stat other_status;
+  return call_system(SYS_newfstatat, long{AT_FDCWD}, path, &status) == 0 &&
+         call_system(SYS_newfstatat, long{AT_FDCWD}, other_path, &other_status) == 0 &&
+         status.st_dev == other_status.st_dev && status.st_ino == other_status.st_ino;
+}
+
+// Repeats the process's execve call, whose path gives the process its name. Returns if that path is
+// neither `executable` nor a script.
+inline void repeat_execution(const char* executable, char** environment) {
+  const char* path = get_executed_path();
+  if (is_same_file(path, executable)) {
+    call_system(SYS_execve, path, initial_arguments, environment);
+    return;
+  }
+  // The kernel has put the interpreter, and at most one option, before the script's path.
+  for (int index = 0; index <= 2 && initial_arguments[index] != nullptr; ++index) {
+    if (index > 0 && is_equal(initial_arguments[index], path)) {
+      call_system(SYS_execve, path, initial_arguments + index, environment);
+    }
+  }
+}
 
 // Executes the program again, with `added_variable` unless it is null. Returns if that is
 // impossible.
@@ -25,7 +51,20 @@ inline void restart_program(char* added_variable) {
   }
   end[0] = added_variable;
   end[1] = nullptr;
+  repeat_execution(executable, environment);
   call_system(SYS_execve, &executable[0], initial_arguments, environment);
+}
+
+// Valgrind does not follow an execve call, so a restarted program would run without its checks.
+inline bool is_valgrind_launcher() {
+  return skip_prefix(get_file_name(get_executed_path()), "valgrind") != nullptr;
+}
+
+inline bool has_static_tls_flag(const link_map& library) {
+  for (const Elf64_Dyn* item = library.l_ld; item != nullptr && item->d_tag != DT_NULL; ++item) {
+    if (item->d_tag == DT_FLAGS) return (item->d_un.d_val & DF_STATIC_TLS) != 0;
+  }
+  return false;
 }
 
 // Constant-initialized.
@@ -42,9 +81,11 @@ class StaticTlsReserve {
     *value = 0;
   }
 
-  // `path` is a library that the program loads at its start. Returns false if it may not fit.
-  bool add_library(const char* path) {
-    const long file = call_system(SYS_openat, long{AT_FDCWD}, path, long{O_RDONLY | O_CLOEXEC});
+  // The program loads `library` at its start. Returns false if it may not fit, or if it takes space
+  // that dlopen would have without the module.
+  bool add_library(const link_map& library) {
+    const long file =
+        call_system(SYS_openat, long{AT_FDCWD}, library.l_name, long{O_RDONLY | O_CLOEXEC});
     if (file < 0) return true;
     constexpr size_t kMaxSegmentCount = 32;
     static Elf64_Ehdr header;
@@ -57,9 +98,12 @@ class StaticTlsReserve {
          ++index) {
       if (segments[index].p_type != PT_TLS) continue;
       required_size_ += segments[index].p_memsz + segments[index].p_align;
+      if (has_static_tls_flag(library)) static_size_ += (segments[index].p_memsz + 15) & ~15UL;
       is_overaligned_ = is_overaligned_ || segments[index].p_align > kMaxAlignment;
     }
-    return !is_overaligned_ && required_size_ <= kModuleReserveSize + optional_size_;
+    const size_t reserve_size = kModuleReserveSize + optional_size_;
+    return !is_overaligned_ && required_size_ <= reserve_size &&
+           static_size_ + kDefaultOptionalSize <= reserve_size;
   }
 
   // Returns if no reserve can suffice, or the user has set tunables.
@@ -79,6 +123,7 @@ class StaticTlsReserve {
   static constexpr const char* kTunablePrefix = "banyan.restart=1:glibc.rtld.optional_static_tls=";
   // What the loader adds for each audit module. This one uses none of it.
   static constexpr size_t kModuleReserveSize = 288;
+  static constexpr size_t kDefaultOptionalSize = 512;  // the tunable's default
   static constexpr size_t kSpareSize = 2048;  // for the libraries that have yet to be loaded
 #ifdef __x86_64__
   static constexpr size_t kMaxAlignment = 64;  // that of the thread's descriptor
@@ -86,8 +131,9 @@ class StaticTlsReserve {
   static constexpr size_t kMaxAlignment = 16;
 #endif
 
-  size_t optional_size_ = 512;  // the tunable's default
-  size_t required_size_ = 0;
+  size_t optional_size_ = kDefaultOptionalSize;
+  size_t required_size_ = 0;  // of all libraries, because the executable may refer to their TLS
+  size_t static_size_ = 0;    // of the libraries that always use static TLS
   bool is_overaligned_ = false;
   bool has_user_tunables_ = false;
 };

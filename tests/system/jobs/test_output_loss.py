@@ -212,8 +212,9 @@ def test_unbuffered_forwards_partial_lines(banyan):
 def test_unbuffered_binary_output_is_unchanged(banyan, tmp_path, pattern):
     data = random.randbytes(3 << 20)
     (tmp_path / "data").write_bytes(data)
-    command = ["sh", "-c", "sleep 0.5 & cat data"]
-    banyan.run_job("--unbuffered", "--output", pattern, *command, cwd=tmp_path).assert_success()
+    command = ["--filter-timeout", 0.5, "sh", "-c", "sleep 600 & cat data"]
+    result = banyan.run_job("--unbuffered", "--output", pattern, *command, cwd=tmp_path)
+    result.assert_failure(125, "'sleep'")
     assert (tmp_path / "log.0").read_bytes() == data
 
 

@@ -61,7 +61,7 @@ class ProcessRankHostTest : public testing::Test, public RankEvents, public Rank
     record_event(job_id, data.empty() ? "end of partial line" : "output");
   }
   void on_output_lost(JobId, Rank, const std::string& cause) override {
-    EXPECT_TRUE(expects_lost_output_) << cause;
+    EXPECT_TRUE(std::exchange(expects_lost_output_, false)) << cause;
   }
   void on_job_drained(JobId job_id) override {
     record_event(job_id, "drained");
@@ -238,6 +238,7 @@ TEST_F(ProcessRankHostTest, KillsASetsidGrandchildThatHoldsStdout) {
   ASSERT_FALSE(start_job(spec));
   run_until_drained();
   EXPECT_FALSE(process_exists(record_.stdout_texts[0]));
+  EXPECT_FALSE(expects_lost_output_) << "on_output_lost was not called";
 }
 
 TEST_F(ProcessRankHostTest, KeepsOutputThatAFilterWritesAfterTheRanksExit) {

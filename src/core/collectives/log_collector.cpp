@@ -1,5 +1,7 @@
 #include "core/collectives/log_collector.hpp"
 
+#include "core/base/event_log.hpp"
+
 namespace banyan {
 namespace {
 
@@ -7,6 +9,21 @@ constexpr uint32_t kPageBytes = 1U << 20;
 // After this long without a segment, up to kMaxRequestCount further nodes are asked for one.
 constexpr std::chrono::milliseconds kRequestTimeout{100};
 constexpr size_t kMaxRequestCount = 8;
+
+bool have_all_live_nodes_reported(const Mesh& mesh, const std::map<LogSummary, IndexSet>& holders) {
+  IndexSet nodes = mesh.get_view().dead_nodes;
+  for (const auto& [summary, summary_nodes] : holders) nodes |= summary_nodes;
+  return nodes.contains(mesh.get_all_nodes());
+}
+
+// Continuing from an older log could forget a confirmed result, or run a finished job again.
+void stop_tree(Mesh& mesh) {
+  log_event(
+      mesh.get_scheduler(), "tree_stopping", {},
+      "half of the nodes were lost with the root, and the others may lack its last decisions");
+  mesh.get_dispatcher().dispatch_frame({kRootNode, mesh.get_view().epoch, 0},
+                                       make_frame(wire::StopTreeT{}));
+}
 
 }  // namespace
 
@@ -47,7 +64,7 @@ std::map<LogSummary, IndexSet> LogCollector::find_adoptable_logs() const {
     voters |= nodes;
     const bool is_empty = summary == LogSummary{};
     const uint32_t node_count = is_empty ? mesh_.get_all_nodes().size() : summary.live_node_count;
-    const bool has_majority = 2 * voters.size() > node_count || voters.contains(live_nodes);
+    const bool has_majority = 2 * voters.size() > node_count;
     if (has_majority && (is_empty || summary.first_index != 0) && !(nodes & live_nodes).empty()) {
       logs.emplace(summary, nodes & live_nodes);
     }
@@ -58,7 +75,11 @@ std::map<LogSummary, IndexSet> LogCollector::find_adoptable_logs() const {
 // The lowest node probably hosts this root.
 void LogCollector::start_reading() {
   const auto logs = find_adoptable_logs();
-  if (logs.empty()) return;
+  if (logs.empty()) {
+    // request_other_nodes then stops the tree.
+    if (have_all_live_nodes_reported(mesh_, holders_)) start_request_timer();
+    return;
+  }
   const auto& [summary, nodes] =
       *std::ranges::min_element(logs, {}, [](const auto& log) { return log.second.find_next(0); });
   if (summary.first_index == 0) {
@@ -82,8 +103,15 @@ void LogCollector::start_request_timer() {
 }
 
 void LogCollector::request_other_nodes() {
+  const auto logs = find_adoptable_logs();
+  if (logs.empty() && have_all_live_nodes_reported(mesh_, holders_)) {
+    on_collected_ = {};
+    requested_nodes_.clear();
+    stop_tree(mesh_);
+    return;
+  }
   std::vector<std::pair<NodeIndex, LogSummary>> candidates;
-  for (const auto& [summary, nodes] : find_adoptable_logs()) {
+  for (const auto& [summary, nodes] : logs) {
     if (summary.first_index == 0) {
       finish_collection({});
       return;

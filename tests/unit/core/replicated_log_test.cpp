@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "core/collectives/control_tree.hpp"
+#include "core/collectives/shutdown.hpp"
 #include "support/simulated_mesh.hpp"
 #include "wire/launcher_generated.h"
 
@@ -123,6 +124,71 @@ TEST_P(ReplicatedLogTest, EveryRootContinuesFromACommittedOrLaterState) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReplicatedLogTest, testing::Range(0U, 40U));
+
+// The lowest 7 nodes lag, so only the other 8 hold a committed record. The root declares 7 of those
+// dead, and is lost before the lagging nodes have the record.
+class LaggingNodesTest : public ReplicatedLogTest {
+ public:
+  static constexpr NodeIndex kLastHolder = 7;
+
+  LaggingNodesTest() : ReplicatedLogTest(/*radix=*/kNodeCount, /*seed=*/1) {
+    for (ControlTree& node : nodes) add_shutdown(node.mesh);
+    set_record("job", 1, 0);
+    run_for(1s);
+    for (NodeIndex node = 0; node < kLastHolder; ++node) cluster.pause_node(node, 2s);
+  }
+
+  void SetUp() override {
+    set_record("job", 2, 2 * LogReplicator::kWindowBytes);
+    const BatchNumber batch = get_records().request_commit();
+    run_for(100ms);
+    ASSERT_TRUE(get_records().is_committed(batch));
+    lose_nodes(IndexSet({kLastHolder + 1, kNodeCount}));
+  }
+
+  void lose_nodes(const IndexSet& lost_nodes) {
+    for (const NodeIndex node : lost_nodes.to_vector()) cluster.silence_node(node);
+    cluster.declare_dead(lost_nodes);
+  }
+
+  void start_successor() {
+    replace_root();
+    add_shutdown(roots.back().mesh);
+    run_for(3s);
+  }
+
+  void add_shutdown(Mesh& mesh) {
+    shutdowns.emplace_back(
+        mesh, Shutdown::Callbacks{.on_stopping = [] {}, .on_stopped = [this] { ++stopped_count; }});
+  }
+
+  std::deque<Shutdown> shutdowns;
+  uint32_t stopped_count = 0;
+};
+
+TEST_F(LaggingNodesTest, OneHolderSuffices) {
+  start_successor();
+  EXPECT_EQ(get_versions(), (Versions{{"job", 2}}));
+  EXPECT_EQ(stopped_count, 0);
+}
+
+TEST_F(LaggingNodesTest, TreeEndsInsteadOfContinuingFromAnOlderLog) {
+  cluster.silence_node(kLastHolder);
+  start_successor();
+  EXPECT_EQ(stopped_count, 0) << "the last holder may still answer";
+  lose_nodes(IndexSet::from_indexes({kLastHolder}));
+  run_for(1s);
+  EXPECT_FALSE(is_serving);
+  EXPECT_EQ(stopped_count, kLastHolder + 1) << "the lagging nodes and the root";
+}
+
+TEST_F(LaggingNodesTest, NodesThatHaveCaughtUpSuffice) {
+  run_for(3s);
+  cluster.silence_node(kLastHolder);
+  start_successor();
+  EXPECT_EQ(get_versions(), (Versions{{"job", 2}}));
+  EXPECT_EQ(stopped_count, 0);
+}
 
 // 16 MiB of records, on a tree in which every node is a child of the root.
 class LargeLogTest : public ReplicatedLogTest {

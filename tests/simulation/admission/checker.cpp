@@ -30,7 +30,8 @@ void Checker::on_job_admitted(JobId job_id, const IndexSet& nodes) {
   job.is_admitted = true;
   for (const JobId other_id : job.predecessors) {
     const JobState& other = get_job(other_id);
-    const bool may_pass = other.script.max_retry_count == 0 && avoidable_nodes_.contains(nodes);
+    const bool may_pass = other.script.max_retry_count == 0 &&
+                          avoidable_nodes_[other.script.submission_id].contains(nodes);
     if (is_order_strict && !other.is_admitted && !may_pass) {
       report_violation("queue: job {:x} starts before the earlier job {:x}", job_id, other_id);
     }

@@ -16,6 +16,7 @@ inline constexpr int kScriptedExitCode = 3;
 // What a job's ranks do. A rank exits once it has written, read and received all of it.
 struct JobScript {
   JobId id = 0;
+  uint64_t submission_id = 0;
   uint32_t output_count = 0;  // per rank; each chunk starts with its index
   uint32_t output_size = 0;
   Duration output_interval{};
@@ -47,7 +48,7 @@ class Checker {
   void on_output_written(JobId run_id, Rank rank) { ++get_rank(run_id, rank).written_count; }
   void on_rank_failed(JobId run_id, Rank rank) {
     get_job(run_id).failed_runs.insert(run_id);
-    avoidable_nodes_.insert(get_rank(run_id, rank).node);
+    avoidable_nodes_[get_script(run_id).submission_id].insert(get_rank(run_id, rank).node);
   }
   // From the clients.
   void on_job_submitted(JobId job_id);
@@ -88,7 +89,7 @@ class Checker {
   Context& context_;
   std::map<JobId, JobState> jobs_;
   IndexSet failed_nodes_;
-  IndexSet avoidable_nodes_;  // a rank has failed there
+  std::map<uint64_t, IndexSet> avoidable_nodes_;  // by submission: one of its ranks failed there
 };
 
 }  // namespace banyan::simulation::admission

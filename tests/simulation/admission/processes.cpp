@@ -104,7 +104,10 @@ Client::Client(Context& context, Checker& checker, const NodeTable& table, Plan 
       process_(context.network.add_process()),
       connection_(process_, process_.get_transport(kClient), table.get_entry(kRootNode),
                   list_nodes(table)) {
-  for (const JobScript& job : plan_.jobs) checker.add_job(job);
+  for (JobScript& job : plan_.jobs) {
+    job.submission_id = plan_.jobs.front().id;
+    checker.add_job(job);
+  }
 }
 
 void Client::submit_jobs() {

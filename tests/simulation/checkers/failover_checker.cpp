@@ -81,12 +81,14 @@ class FailoverChecker final : public Observer {
     }
   }
 
-  // A node that crashes before its next answer cannot be ordered, and may have provoked the deaths.
+  // A node that crashes before it has acknowledged the deaths may have provoked them. If an outage
+  // or the root's loss holds up that vote, the node's next heartbeat answer stands in for it.
   bool is_first_cause(const std::string& reason, const IndexSet& first_dead_ranks) const {
     const Rank rank = parse_first_rank(reason);
     if (first_dead_ranks.contains(rank)) return true;
-    const Duration tolerance =
-        reason.starts_with("lost ") ? membership::kHeartbeatInterval : Duration();
+    const Duration acknowledgement_delay =
+        truth_.outages.empty() ? membership::kMaxExchangeDelay : membership::kHeartbeatInterval;
+    const Duration tolerance = reason.starts_with("lost ") ? acknowledgement_delay : Duration();
     return truth_.find_failure_time(IndexSet::from_indexes({rank})) - tolerance <=
            truth_.find_failure_time(first_dead_ranks);
   }

@@ -65,17 +65,26 @@ class FenceChecker final : public Observer {
     return fmt::format("fence {} over {}", name.sequence, name.participants.to_string());
   }
 
+  // The side of a partition that has the root runs until its leases end, as in a cold launch. It
+  // cannot commit, so a fence succeeds there only on one node, or on all nodes of its job.
+  bool may_succeed_in_minority(const FenceName& name, const Failure& failure) const {
+    if (!failure.is_cut_off_with_root || !failure.ranks.contains(name.participants)) return false;
+    IndexSet nodes;
+    for (const Rank rank : name.participants.to_vector()) {
+      nodes.insert(context_.scenario.get_node(rank));
+    }
+    return nodes.size() == 1 || nodes.size() == context_.scenario.get_job_nodes().size();
+  }
+
   void check_success(const FenceName& name, const Fence& fence) const {
     if (fence.entered_ranks != name.participants) {
       report_violation("P2: {} succeeded after {} entries", describe_fence(name),
                        fence.entered_ranks.size());
     }
-    // The side of a partition that has the root runs until its leases end, as in a cold launch. A
-    // fence may succeed there if that side has all of its participants.
     for (const Failure& failure : truth_.failures) {
       if (failure.time >= fence.last_entry_time || (failure.ranks & name.participants).empty() ||
           (!failure.is_death && fence.entered_ranks.contains(failure.ranks)) ||
-          (failure.is_cut_off_with_root && failure.ranks.contains(name.participants))) {
+          may_succeed_in_minority(name, failure)) {
         continue;
       }
       report_violation("P2: {} succeeded, but a participant failed before the last entry",

@@ -51,7 +51,7 @@ class ControlTreeTest : public testing::TestWithParam<uint32_t> {
       if (random() % 30 == 0) cluster.pause_node(node, 20ms);
       cluster.get_scheduler().run_for(1ms);
     }
-    cluster.get_scheduler().run_for(2s);
+    cluster.get_scheduler().run_for(1s);
     return root.mesh.get_all_nodes() - root.mesh.get_view().dead_nodes;
   }
 

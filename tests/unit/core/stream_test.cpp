@@ -244,6 +244,8 @@ TEST_F(StreamTest, SucceedsWithSixteenCopiesAndTheBackup) {
   const uint64_t sent_bytes = cluster_->get_backup().get_sent_bytes();
   expect_reads(all_ranks_, all_ranks_);
   EXPECT_EQ(cluster_->get_backup().get_sent_bytes(), sent_bytes);
+  EXPECT_EQ(cluster_->get_max_record_count(), 2U) << "the set's sequence number and the stream";
+  EXPECT_THAT(cluster_->get_phases(), testing::ElementsAre("fence_1_entered", "fence_1_completed"));
   cluster_->remove_job();
   cluster_->run_for(10ms);
   EXPECT_EQ(cluster_->get_backup().get_server().get_stored_bytes(), 0U);
@@ -492,6 +494,37 @@ TEST_F(StreamTest, DenseReadersReceiveTheTableAboutOnce) {
   EXPECT_LT(total_bytes / kNodeCount, missing_bytes * 109 / 100);
 }
 
+TEST_F(StreamTest, TableEntersEachMachineAboutOnceAfterADeath) {
+  constexpr uint32_t kRanksPerNode = 64;
+  nodes_per_machine_ = 8;
+  run_wireup(kRanksPerNode);
+  const auto count_remote_bytes = [this] {
+    uint64_t byte_count = 0;
+    for (NodeIndex node = 0; node < kNodeCount; ++node) {
+      byte_count += cluster_->get_sent_traffic(node).remote_byte_count;
+    }
+    return byte_count;
+  };
+  // A whole machine, and a node of another, which renumbers that machine's gateways.
+  const IndexSet dead_nodes({8, 17});
+  for (const NodeIndex node : dead_nodes.to_vector()) cluster_->silence_node(node);
+  cluster_->declare_dead(dead_nodes);
+  cluster_->run_for(500ms);
+  const IndexSet readers = all_ranks_ - IndexSet({8 * kRanksPerNode, 17 * kRanksPerNode});
+  const uint64_t earlier_bytes = count_remote_bytes();
+  for (uint32_t offset = 0; offset < kNodeCount; ++offset) {
+    for (const Rank reader : readers.to_vector()) {
+      start_read(reader, reader % kRanksPerNode * kNodeCount + offset);
+    }
+    for (int step = 0; step < 1000 && read_counts_[Status::kOk] < readers.size(); ++step) {
+      cluster_->run_for(1ms);
+    }
+    ASSERT_EQ(collect_success_count(0ms), readers.size());
+  }
+  constexpr uint64_t kLiveMachineCount = 7;
+  EXPECT_LT(count_remote_bytes() - earlier_bytes, kLiveMachineCount * kNodeCount * kNodeBytes);
+}
+
 TEST_F(StreamTest, SmallContributionsAreStreamedToo) {
   start_cluster(1);
   for (const Rank rank : all_ranks_.to_vector()) put_value(rank, 20'000);
@@ -608,6 +641,8 @@ TEST_F(StreamTest, FetchIsReroutedWhenItsRelayOrHolderDies) {
   cluster_->run_for(100ms);
   kill_nodes(failed_nodes);
   EXPECT_EQ(collect_success_count(), all_ranks_.size());
+  cluster_->run_for(5s);
+  EXPECT_EQ(cluster_->get_max_record_count(), 2U) << "the set's sequence number and the stream";
 }
 
 TEST_F(StreamTest, FetchIsReroutedWhenGatewaysDie) {

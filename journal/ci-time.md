@@ -44,3 +44,33 @@ The release `make test` took 40 minutes on two cores that other work also used, 
 - Seven simultaneous crashes were detected after 1.43 s, while the other worker ran MPI tests. This did
   not recur in 55 runs alone (0.77 s at worst) or 5 beside the same tests, so the other work is the likely
   cause. The file has moved to the fault stage all the same.
+
+## One scheduler, with CPUs for each test
+
+CI had grown to 31 minutes, and failed now and then. Its stages ran up to 22 unpinned tests at once, so a deadline depended on the neighbours.
+`tools/run_tests.py` now reserves CPUs by each test's recorded load, and starts the longest first.
+
+| Step, first whole run on 32 cores | Seconds |
+|---|---|
+| Builds, linters and fuzzers, with ccache mostly warm and clang-tidy's cache cold | 245 |
+| 6,138 pytest cases of three presets, and the unit tests and simulations | 1,506 |
+
+**The aim of 15 minutes is missed.** The tests reserve about 45,000 core-seconds and use about 40% of that: 23 minutes is their sum, not a bad order. The sanitizer presets
+have over half of it. What remains is to shorten the tests' waits, or to run a fault test under one sanitizer instead of both. Packing them tighter trades away the isolation.
+
+| Tried | Result |
+|---|---|
+| The release tests on 2 CPUs each, beside saturating builds | 707 s; one test timed out, which needs 200 s of CPU time |
+| 2 CPUs up to a load of 1.2 | 1,391 s by calculation, against 1,481 s with 1.0, which was kept for the deadlines |
+| A precompiled header; larger GC heap; huge pages for GCC | 27.1, 23.6 and 25.6 s for two files, against 25.9 s; none kept |
+| `-O1`, `-Og`, `-O0`, syntax only | 31, 29, 31 and 22 s for three files, against 36 s at `-O2`; none kept |
+| Building during the tests, at idle priority | Not built: gigabytes of dirty pages would delay the event log's `fsync` |
+
+The first run had these failures, apart from two wrong new tests:
+
+| Test, all under TSan | Cause | Change |
+|---|---|---|
+| `test_interrupted_start_leaves_nothing` | The harness, not a stray: the test ended after seconds, though its message said 30. One scan of `/proc` missed the processes, so the wait ended, and the next found them. A loop of the same form did that in about 1 of 50 starts. | The wait ends only after two empty scans. It needed those before, too. |
+| `test_repeated_pauses[radix2_transfer-5_percent]` | A node died after pauses 0.5 s apart. The test had 2 CPUs, by a guessed load, and kept 1.4 busy. Starvation is the likely cause; the run was not traced. | Its measured load gives it 4 CPUs, on which it passed 3 of 3 runs. |
+| `test_successive_freezes_delay_no_death_and_keep_the_root_small` | 10.2 s, likewise on 2 CPUs at a load of 1.55, with other work starting beside it | The same; 1 of 1 |
+| `test_full_queue_refuses_a_job_until_it_has_room` | The submission of 16,382 jobs exceeded the harness's default wait of 30 s, on 4 CPUs too. The release build takes 1.6 s, and 6355b8a3 1.7 s. | That one wait is 120 s with a sanitizer. It is no promised deadline. |

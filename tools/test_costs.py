@@ -11,7 +11,7 @@ from statistics import fmean
 
 MIN_LONG_TEST_DURATION_S = 4
 # A test gets more CPUs than its average load, because its processes run in bursts.
-CPU_COUNTS_BY_MAX_LOAD = {0.3: 1, 1.2: 2}
+CPU_COUNTS_BY_MAX_LOAD = {0.3: 1, 1.0: 2}
 MAX_CPU_COUNT = 4
 
 

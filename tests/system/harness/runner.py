@@ -77,7 +77,10 @@ class Runner:
 
     def assert_no_strays(self, timeout_s: float = STRAY_TIMEOUT_S) -> None:
         deadline = time.monotonic() + timeout_s
-        while time.monotonic() < deadline and self.find_processes():
+        while time.monotonic() < deadline:
+            # One scan can miss a process that is within execve, or whose parent exits meanwhile.
+            if not self.find_processes() and not self.find_processes():
+                return
             time.sleep(0.05)
         strays = self.kill_processes()
         assert not strays, f"processes remain after {timeout_s} s"

@@ -56,6 +56,7 @@ def test_commands_append_nothing_that_the_root_has_written(banyan, tree):
     assert not (tree.directory / "copy.log").exists()
 
 
+@pytest.mark.release_only  # TSan writes a file before main, which the size limit forbids.
 def test_command_says_that_its_result_is_not_synced(tree):
     fail_root_writes(tree)
     prefix = ["bash", "-c", 'set -o pipefail; (ulimit -f 0; exec "$@") 2>&1 | cat >&2', "bash"]

@@ -105,7 +105,6 @@ def test_queued_job_ends_on_a_signal_or_its_time_limit(tree):
     assert not (tree.directory / "ran").exists()
 
 
-@pytest.mark.cpu_count(4)  # the submission takes half of its timeout under TSan on idle cores
 def test_full_queue_refuses_a_job_until_it_has_room(banyan, tmp_path):
     with ResidentTree(banyan, tmp_path, "--local-nodes", 4, "--ppn", 1024) as tree:
         tree.start_detached_job("-n", 1, *WAIT_FOR_GATE)
@@ -113,7 +112,8 @@ def test_full_queue_refuses_a_job_until_it_has_room(banyan, tmp_path):
         blocking_job = tree.start_command("run", "no-such-program")
         tree.wait_for_phases("running", "queued")
         members = tree.start_command("run", "-n", 16382, "--members", 16382, "touch", "ran")
-        tree.wait_for_phases("running", *["queued"] * 16383)
+        timeout_s = 120 if IS_SANITIZER_BUILD else 30  # TSan makes the submission 20 times as slow.
+        tree.wait_for_phases("running", *["queued"] * 16383, timeout_s=timeout_s)
         result = tree.run_command("run", "-n", 2, "--members", 2, "touch", "ran")
         result.assert_failure(125, "queue is full", "16383 of 16384")
         tree.wait_for_phases("running", *["queued"] * 16383)

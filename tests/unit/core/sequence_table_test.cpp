@@ -24,6 +24,7 @@ TEST(SequenceTableTest, MatchesOneNumberPerNodeAlsoAfterEncoding) {
   for (uint32_t seed = 0; seed < 200; ++seed) {
     std::mt19937 random(seed);
     Heartbeat heartbeat;
+    heartbeat.view.epoch = 1;  // Epoch 0 is the empty view, which is not decoded.
     heartbeat.view.dead_nodes = draw_nodes(random);
     std::vector<std::optional<Sequence>> expected(kNodeCount);
     for (int step = 0; step < 10; ++step) {
@@ -60,6 +61,7 @@ TEST(HeartbeatTest, ScatteredDeathsCostOneBitPerNode) {
 
 TEST(HeartbeatTest, ViewCarriesGenerations) {
   Heartbeat heartbeat;
+  heartbeat.view.epoch = 1;
   heartbeat.view.generations = {{1, IndexSet({4, 6})}, {3, IndexSet::from_indexes({9})}};
   const View view = Heartbeat::from_frame(heartbeat.to_frame(), {}).value().view;
   EXPECT_EQ(view.get_generation(0), 0);

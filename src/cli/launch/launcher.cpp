@@ -69,10 +69,15 @@ Launcher::Launcher(asio::io_context& context, Scheduler& scheduler, os::FileDesc
 }
 
 void Launcher::submit_jobs() {
+  const bool may_streams_defer_errors =
+      os::may_defer_write_errors(STDOUT_FILENO) || os::may_defer_write_errors(STDERR_FILENO);
   for (const JobPlan& job : plan_.jobs) {
     running_jobs_[job.spec.job_id] = &job.spec;
     starting_jobs_.insert(job.spec.job_id);
-    send_frame(make_frame(job.spec));
+    wire::JobSpecT spec = job.spec;
+    spec.marks_output_end = has_event_log() && (may_streams_defer_errors ||
+                                                output_files_.may_defer_write_errors(spec.job_id));
+    send_frame(make_frame(spec));
   }
   const uint64_t time_limit_ms = plan_.jobs.front().spec.time_limit_ms;
   if (time_limit_ms == 0) return;
@@ -146,6 +151,7 @@ void Launcher::handle_output(const wire::RankOutput& output, std::string_view da
     console_.end_job_sources(source.job_id);
     output_files_.end_job_sources(source.job_id);
   }
+  if (data.empty()) unflushed_jobs_.insert(source.job_id);
   if (output_files_.has_file(source)) {
     output_files_.write_output(source, data);
   } else {
@@ -153,15 +159,28 @@ void Launcher::handle_output(const wire::RankOutput& output, std::string_view da
   }
 }
 
+bool Launcher::has_event_log() const {
+  return plan_.root_host || (plan_.tree.options && !plan_.tree.options->event_log_path.empty());
+}
+
 // A root logs a job's result only after this, and so after the AbortJob of a write error.
 void Launcher::confirm_written_output() {
-  const bool has_event_log =
-      plan_.root_host || (plan_.tree.options && !plan_.tree.options->event_log_path.empty());
-  if (!has_event_log || !console_.is_drained() ||
+  if (!has_event_log() || !console_.is_drained() ||
       std::exchange(confirmed_frame_count_, output_frame_count_) == output_frame_count_) {
     return;
   }
+  if (!unflushed_jobs_.empty()) flush_standard_streams();
+  for (const JobId job_id : std::exchange(unflushed_jobs_, {})) {
+    output_files_.flush_job_files(job_id);
+  }
   send_frame(make_frame(wire::OutputWrittenT{.frame_count = output_frame_count_}));
+}
+
+void Launcher::flush_standard_streams() {
+  for (const OutputStream stream : {kStdout, kStderr}) {
+    const int error_number = os::flush_file(stream == kStdout ? STDOUT_FILENO : STDERR_FILENO);
+    if (error_number != 0) handle_write_error(stream, error_number);
+  }
 }
 
 void Launcher::handle_phase_ended(const wire::PhaseEndedT& phase) {
@@ -349,10 +368,7 @@ void Launcher::disconnect_root() {
 }
 
 void Launcher::decide_outcome() {
-  for (const OutputStream stream : {kStdout, kStderr}) {
-    const int error_number = os::flush_file(stream == kStdout ? STDOUT_FILENO : STDERR_FILENO);
-    if (error_number != 0) handle_write_error(stream, error_number);
-  }
+  flush_standard_streams();
   Outcome& outcome = result_.outcome;
   for (const auto& [time, job_id] : failed_jobs_) {
     const auto job = result_.finished_jobs.find(job_id);

@@ -45,7 +45,9 @@ class Launcher {
   void send_frame(Frame frame);
   void handle_frame(const Frame& frame);
   void handle_output(const wire::RankOutput& output, std::string_view data);
+  bool has_event_log() const;
   void confirm_written_output();
+  void flush_standard_streams();
   void handle_phase_ended(const wire::PhaseEndedT& phase);
   void report_member_failure(uint32_t member_index, const std::string& reason);
   void signal_jobs(int signal_number);
@@ -82,6 +84,7 @@ class Launcher {
   Suspension suspension_;
   std::map<JobId, const wire::JobSpecT*> running_jobs_;
   std::set<JobId> starting_jobs_;
+  std::set<JobId> unflushed_jobs_;         // a node's output may have ended since the last receipt
   std::map<JobId, uint32_t> run_indexes_;  // of each job's latest output
   // By the fields of FailureTime, with duplicates.
   std::multimap<std::pair<uint64_t, int64_t>, JobId> failed_jobs_;

@@ -141,6 +141,10 @@ struct OutputFiles::File {
     on_error(job_ids, *failure);
   }
 
+  void flush_data() {
+    if (descriptor) handle_result(os::flush_file(descriptor.get()));
+  }
+
   std::string path;
   LineAssembler assembler;
   os::FileDescriptor descriptor;  // empty once there is write_to_fifo
@@ -206,6 +210,20 @@ void OutputFiles::end_job_sources(JobId job_id) {
   }
 }
 
+bool OutputFiles::may_defer_write_errors(JobId job_id) const {
+  return std::ranges::any_of(std::array{kStdout, kStderr}, [&](OutputStream stream) {
+    const auto entry = files_.find({job_id, stream});
+    return entry != files_.end() && os::may_defer_write_errors(entry->second->descriptor.get());
+  });
+}
+
+void OutputFiles::flush_job_files(JobId job_id) {
+  for (const OutputStream stream : {kStdout, kStderr}) {
+    const auto entry = files_.find({job_id, stream});
+    if (entry != files_.end()) entry->second->flush_data();
+  }
+}
+
 std::optional<std::string> OutputFiles::finish_job(JobId job_id) {
   std::optional<std::string> failure;
   for (const OutputStream stream : {kStdout, kStderr}) {
@@ -213,7 +231,7 @@ std::optional<std::string> OutputFiles::finish_job(JobId job_id) {
     if (!entry || entry.mapped()->job_ids.erase(job_id) == 0) continue;
     File& file = *entry.mapped();
     file.assembler.end_job_sources(job_id);
-    if (file.descriptor) file.handle_result(os::flush_file(file.descriptor.get()));
+    file.flush_data();
     if (!failure) failure = file.failure;
   }
   return failure;

@@ -58,6 +58,9 @@ class OutputFiles {
   // Requires has_file. Empty `data` ends the source.
   void write_output(const OutputSource& source, std::string_view data);
   void end_job_sources(JobId job_id);
+  // Whether flush_job_files can find an error.
+  bool may_defer_write_errors(JobId job_id) const;
+  void flush_job_files(JobId job_id);
   // Ends the job's sources and flushes its files. Returns the reason if one of them has failed.
   std::optional<std::string> finish_job(JobId job_id);
 

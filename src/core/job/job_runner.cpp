@@ -436,6 +436,7 @@ void JobRunner::on_job_drained(JobId job_id) {
   Run* run = find_run(job_id);
   if (run == nullptr) return;
   if (run->phase == Phase::kRunning) end_span(*run, "run");
+  if (run->job.spec.marks_output_end) stdio_relay_.end_output(job_id);
   run->phase = Phase::kDrained;
   report_failures(*run);
   // A job that has not started keeps its CPUs until it is removed.

@@ -42,6 +42,7 @@ StdioRelay::Streams* StdioRelay::find_streams(JobId job_id) {
 void StdioRelay::send_output(JobId job_id, Rank rank, bool is_stderr, Bytes data) {
   Streams* streams = find_streams(job_id);
   if (streams == nullptr || streams->is_discarding) return;
+  streams->unended_source = data.empty() ? std::nullopt : std::optional(std::pair(rank, is_stderr));
   wire::RankOutputT header{.job_id = job_id, .rank = rank, .is_stderr = is_stderr};
   if (streams->window_bytes == 0) {
     callbacks_.report_output(job_id, make_frame(header, std::move(data)));
@@ -55,6 +56,13 @@ void StdioRelay::send_output(JobId job_id, Rank rank, bool is_stderr, Bytes data
   if (streams->unconsumed_bytes >= streams->window_bytes) {
     callbacks_.on_window_changed(job_id, true);
   }
+}
+
+void StdioRelay::end_output(JobId job_id) {
+  const Streams* streams = find_streams(job_id);
+  if (streams == nullptr || !streams->unended_source) return;
+  const auto [rank, is_stderr] = *streams->unended_source;
+  send_output(job_id, rank, is_stderr, {});
 }
 
 bool StdioRelay::has_unconsumed_output(JobId job_id) const {

@@ -35,6 +35,8 @@ class StdioRelay : private JobObserver {
   StdioRelay(ControlTree& tree, JobTable& job_table, Callbacks callbacks);
 
   void send_output(JobId job_id, Rank rank, bool is_stderr, Bytes data);
+  // After the last send_output, as in JobSpec.marks_output_end.
+  void end_output(JobId job_id);
   bool has_unconsumed_output(JobId job_id) const;
   void set_input_handler(InputHandler handler) { input_handler_ = std::move(handler); }
   // That many further bytes are in the rank's pipe.
@@ -50,6 +52,7 @@ class StdioRelay : private JobObserver {
     size_t unconsumed_bytes = 0;
     uint64_t consumed_sequence = 0;
     bool is_discarding = false;
+    std::optional<std::pair<Rank, bool>> unended_source;  // of the last frame, unless it was empty
     uint64_t input_sequence = 0;
     uint64_t consumed_input_bytes = 0;
     bool has_input_for_all_ranks = false;

@@ -2,9 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <poll.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
+#include <algorithm>
 #include <array>
 
 #include "os/io/system_error.hpp"
@@ -72,6 +75,15 @@ int flush_file(int descriptor) {
   // Without a free descriptor, the slower fsync reports the same errors.
   if (duplicate < 0) return ::fsync(descriptor) == 0 || errno == EINVAL ? 0 : errno;
   return ::close(duplicate) == 0 ? 0 : errno;
+}
+
+bool may_defer_write_errors(int descriptor) {
+  constexpr std::array<uint32_t, 5> kLocalTypes{
+      EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, TMPFS_MAGIC, OVERLAYFS_SUPER_MAGIC};
+  struct statfs status {};
+  return is_regular_file(descriptor) &&
+         (::fstatfs(descriptor, &status) != 0 ||
+          std::ranges::count(kLocalTypes, static_cast<uint32_t>(status.f_type)) == 0);
 }
 
 std::string read_to_end(int descriptor) {

@@ -45,6 +45,8 @@ int write_fully(int descriptor, std::string_view text, const StallHandler& on_st
 // Returns 0, or the errno value of a failed write that the file system reports only at a close, as
 // NFS does. Blocks while the data is written back. The descriptor stays open.
 int flush_file(int descriptor);
+// False only if flush_file is known to report nothing: for a pipe, a device or a local file system.
+bool may_defer_write_errors(int descriptor);
 
 // Reads until end of file or an error.
 std::string read_to_end(int descriptor);

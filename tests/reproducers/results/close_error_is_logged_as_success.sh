@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the launcher learns of an error at close only after the root has logged the result.
 # The launcher's output exceeds a quota on a file system that, like NFS, reports it at close. `wait` and the event log must give 125,
 # as `run` does. Needs root and /dev/fuse. CONTROL=1 stays within the quota, and expects 0.
 if [ -z "$IN_NAMESPACE" ]; then

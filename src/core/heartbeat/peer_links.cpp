@@ -25,6 +25,7 @@ PeerLinks::PeerLinks(const Context& context, Callbacks callbacks)
 PeerLinks::~PeerLinks() {
   while (!peers_.empty()) close_peer(peers_.begin()->first);
   for (const auto& [link, time] : incoming_links_) context_.transport.close_link(link);
+  if (offered_link_ != 0) context_.transport.close_link(offered_link_);
   context_.transport.set_handler(nullptr);
 }
 
@@ -48,6 +49,28 @@ void PeerLinks::send_frame(NodeIndex node, const Frame& frame) {
   if (peer.dial_time <= now - (is_waiting ? kRootTimeout : kHeartbeatInterval / 2)) {
     open_attempt(node, peer);
   }
+}
+
+void PeerLinks::offer_link(NodeIndex node, const Frame& frame) {
+  Transport& transport = context_.transport;
+  if (offered_link_ != 0) {
+    if (!transport.is_link_stalled(offered_link_)) return;
+    transport.close_link(offered_link_);
+  }
+  const NodeEntry entry = context_.table->get_entry(node);
+  offered_link_ = transport.open_link(entry.endpoint, entry.incarnation);
+  transport.send_frame(offered_link_, frame);
+}
+
+void PeerLinks::adopt_link(LinkId link, NodeIndex node) {
+  if (incoming_links_.erase(link) == 0) return;
+  const auto entry = peers_.find(node);
+  if (entry == peers_.end() || (entry->second.link != 0 && !entry->second.has_stalled)) {
+    context_.transport.close_link(link);
+    return;
+  }
+  outgoing_links_.emplace(link, node);
+  on_link_connected(link);
 }
 
 bool PeerLinks::has_path(NodeIndex node) const {
@@ -128,6 +151,7 @@ void PeerLinks::close_idle_links(const std::vector<NodeIndex>& kept_peers) {
 }
 
 void PeerLinks::on_link_connected(LinkId link) {
+  if (link == offered_link_) return;
   Peer& peer = peers_.at(outgoing_links_.at(link));
   std::erase(peer.attempts, link);
   close_outgoing_link(std::exchange(peer.link, link));
@@ -142,12 +166,14 @@ void PeerLinks::on_frame(LinkId link, const Frame& frame) {
     peer.has_sent = false;
     if (peer.has_stalled) resume_sending(peer);
   } else {
+    if (link == offered_link_) offered_link_ = 0;
     incoming_links_[link] = context_.get_time();
   }
   callbacks_.on_frame(link, node, frame);
 }
 
 void PeerLinks::on_link_closed(LinkId link, CloseReason reason, const std::string& /*detail*/) {
+  if (link == offered_link_) offered_link_ = 0;
   const auto entry = outgoing_links_.extract(link);
   if (!entry) {
     if (incoming_links_.erase(link) != 0) callbacks_.on_incoming_link_closed(link);

@@ -29,6 +29,12 @@ class PeerLinks final : private LinkHandler {
   ~PeerLinks() override;
 
   void send_frame(NodeIndex node, const Frame& frame);
+  // Opens a link that `node` may adopt as its own, and sends `frame` on it, unless the last such
+  // link still makes progress. On this side it then counts as incoming, and its refusal proves
+  // nothing.
+  void offer_link(NodeIndex node, const Frame& frame);
+  // The other end of offer_link. Closes `link` unless the link to `node` has stalled or closed.
+  void adopt_link(LinkId link, NodeIndex node);
   // Whether the kernel of `node` answers, as it does while its daemon is paused.
   bool has_path(NodeIndex node) const;
   // Whether a link to `node` is established, even if it has stalled.
@@ -70,6 +76,7 @@ class PeerLinks final : private LinkHandler {
   std::map<NodeIndex, Peer> peers_;
   std::map<LinkId, NodeIndex> outgoing_links_;
   std::map<LinkId, TimePoint> incoming_links_;  // with the time of the last frame
+  LinkId offered_link_ = 0;                     // until its first frame
 };
 
 }  // namespace banyan::membership

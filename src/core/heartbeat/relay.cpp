@@ -12,6 +12,7 @@ void Relay::handle_heartbeat(LinkId link, const Heartbeat& heartbeat, const Fram
   if (is_granted) answers_.raise_nodes(IndexSet::from_indexes({context_.self}), heartbeat.sequence);
   if (heartbeat.sequence > sequence_) {
     first_link_ = link;
+    has_first_link_stalled_ = false;
     forward_heartbeat(heartbeat, frame);
   }
   if (pending_children_.empty()) {
@@ -50,6 +51,11 @@ bool Relay::has_upstream_link() const {
   return std::ranges::any_of(upstream_links_, [&](const auto& entry) {
     return get_round(entry.second.sequence) >= get_round(sequence_) - to_rounds(kSuspicionTimeout);
   });
+}
+
+bool Relay::detect_upstream_stall() {
+  has_first_link_stalled_ |= context_.transport.is_link_stalled(first_link_);
+  return has_first_link_stalled_;
 }
 
 void Relay::send_answer() {

@@ -18,6 +18,8 @@ class Relay {
   const std::vector<NodeIndex>& get_children() const { return children_; }
   // Whether a link that has delivered one of the last rounds is open.
   bool has_upstream_link() const;
+  // Whether the link that was first with the newest heartbeat has stalled at one of these calls.
+  bool detect_upstream_stall();
 
   // A node that withholds its vote still answers for its descendants.
   void handle_heartbeat(LinkId link, const Heartbeat& heartbeat, const Frame& frame,
@@ -53,6 +55,7 @@ class Relay {
   NewestHeartbeat accepted_heartbeat_;
   std::map<LinkId, Upstream> upstream_links_;
   LinkId first_link_ = 0;
+  bool has_first_link_stalled_ = false;  // a stall in the other direction can last longer
   Timer answer_timer_;
 };
 

@@ -251,6 +251,19 @@ void NodeMembership::check_for_root_crash() {
   }
 }
 
+// A firewall may block the root's own redial after an outage. A paused root stalls no link.
+void NodeMembership::offer_link_to_root() {
+  Relay* relay = find_root_relay();
+  if (relay == nullptr || voter_.get_promised_term() != context_.view.get_term() ||
+      crash_check_.has_crashed(context_.view.get_term()) ||
+      context_.get_heartbeat_tree(context_.view.dead_nodes).get_parent(context_.self) !=
+          kRootNode ||
+      !relay->detect_upstream_stall()) {
+    return;
+  }
+  links_.offer_link(kRootNode, make_frame(wire::MembershipLinkOfferT{.node = context_.self}));
+}
+
 // After a mass crash most survivors have no upstream link, and must not all dial the root.
 bool NodeMembership::is_near_root() const {
   constexpr uint32_t kMaxSubtreeDivisor = 64;
@@ -274,6 +287,7 @@ void NodeMembership::watch_root(Duration timer_delay) {
     search_.run_round(silence, crash_check_.has_crashed(voter_.get_promised_term()), timer_delay,
                       find_root_relay());
   }
+  if (silence >= kBypassTimeout) offer_link_to_root();
   const Duration delay =
       silence >= kSuspicionTimeout ? kHeartbeatInterval : kSuspicionTimeout - silence;
   root_timer_.start(delay, [this, due_time = context_.get_time() + delay] {

@@ -41,6 +41,7 @@ class NodeMembership final : public Membership {
   void promise_term(Term term);
   void watch_root(Duration timer_delay = {});
   void check_for_root_crash();
+  void offer_link_to_root();
   bool is_near_root() const;
   Duration get_root_silence() const;
   membership::Relay* find_relay(membership::Ballot ballot);

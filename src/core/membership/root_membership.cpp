@@ -293,6 +293,8 @@ void RootMembership::handle_frame(LinkId link, std::optional<NodeIndex> peer, co
     if (lease_ && rejection->ballot() == state_.get_ballot()) fence_out(FencingReason::kSuperseded);
   } else if (const auto* ping = get_header<wire::MembershipPing>(frame)) {
     if (state_.is_view_published()) links_.reject_dead_sender(link, ping->node());
+  } else if (const auto* offer = get_header<wire::MembershipLinkOffer>(frame)) {
+    links_.adopt_link(link, offer->node());
   } else if (const auto request = unpack_header<wire::MeshDialRequestT>(frame)) {
     if (state_.is_view_published()) callbacks_.on_dial_request(*request);
   }

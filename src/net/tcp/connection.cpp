@@ -205,7 +205,7 @@ void Connection::advance_handshake(ByteSpan& input) {
   if (status == TlsSession::HandshakeStatus::kComplete) {
     state_ = State::kEstablished;
     failure_timer_.cancel();
-    set_keepalive(false);
+    set_keepalive(context_->probes_idle_links);
     if (!writer_.get_unsent_bytes().empty()) schedule_write();  // together with the first frames
     observer_->on_established(*this);
     return;

@@ -29,6 +29,8 @@ struct ConnectionContext {
   bool treats_close_as_stall = false;
   // Connection::is_stalled also covers the TLS handshake and overdue retransmissions.
   bool reports_early_stalls = false;
+  // Connection::is_stalled also covers a link that has received nothing for 1 s, and sends nothing.
+  bool probes_idle_links = false;
   AsioScheduler scheduler{io_context};
   EgressLimiter egress_limiter{scheduler};
   // While false, established connections are not read.

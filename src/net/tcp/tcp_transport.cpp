@@ -18,7 +18,8 @@ TcpTransport::TcpTransport(asio::io_context& context, TlsContext& tls, AddressCa
                    std::chrono::seconds(service == Service::kClient ? 7 : 0),
                .limits_egress = service == Service::kMesh,
                .treats_close_as_stall = service == Service::kClient,
-               .reports_early_stalls = service == Service::kMesh},
+               .reports_early_stalls = service == Service::kMesh,
+               .probes_idle_links = service == Service::kMembership},
       address_cache_(address_cache),
       own_preamble_{.service = static_cast<uint8_t>(service), .incarnation = incarnation} {}
 

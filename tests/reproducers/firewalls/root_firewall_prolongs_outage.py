@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Known issue: a root that cannot dial waits for TCP's retransmission after an outage.
 """A stateful firewall on the root's host rejects its new outgoing connections. Every node must
 survive an outage of 3 s. CONTROL=1 omits the firewall."""
 

@@ -119,6 +119,9 @@ void JobCoordinator::add_report_handlers() {
   reports.add_handler<wire::AbortJobT>([this](NodeIndex origin, const wire::AbortJobT& request) {
     handle_node_error(origin, request);
   });
+  reports.add_handler<wire::NodeExited>([this](NodeIndex, const wire::NodeExited& report) {
+    if (tree_.mesh.get_all_nodes().contains(report.node())) confirm_exit(report.node());
+  });
   reports.add_handler<wire::JobRefusedT>(std::bind_front(&JobCoordinator::handle_refusal, this));
   reports.add_handler<wire::WarningT>([this](NodeIndex origin, const wire::WarningT& warning) {
     if (Run* run = find_run(warning.job_id)) {
@@ -258,10 +261,7 @@ void JobCoordinator::handle_lost_nodes(Run& run, const IndexSet& newly_dead_node
   const IndexSet lost_nodes = newly_dead_nodes & run.job.map.get_all_nodes();
   if (lost_nodes.empty()) return;
   run.result.may_have_live_ranks |= run.phase != Phase::kPreparing;
-  if (run.phase != Phase::kPreparing &&
-      !(lost_nodes & ports_.get_unreachable_dead_nodes()).empty()) {
-    wait_for_leases(run);
-  }
+  if (run.phase != Phase::kPreparing) wait_for_leases(run, lost_nodes - exited_nodes_);
   const bool is_launching = run.phase < Phase::kRunning;
   const IndexSet new_nodes = lost_nodes - run.failures.get_lost_nodes();  // for a new root
   const wire::FailureT loss{
@@ -291,14 +291,37 @@ void JobCoordinator::handle_lost_nodes(Run& run, const IndexSet& newly_dead_node
 }
 
 // The job's result must not precede the end of its ranks, which could overwrite a rerun's files.
-void JobCoordinator::wait_for_leases(Run& run) {
+void JobCoordinator::wait_for_leases(Run& run, const IndexSet& lost_nodes) {
   constexpr std::chrono::milliseconds kKillDuration{500};
   const Duration remaining_lease =
       membership::kLeaseDuration -
       membership::get_failure_timeout(tree_.mesh.get_node_table().is_resident());
-  run.lease_timer.start(remaining_lease + kKillDuration, [this, &run] {
+  const auto resume_finish = [this, &run] {
     if (run.is_finish_deferred) finish_job(run);
-  });
+  };
+  const IndexSet silent_nodes = lost_nodes & ports_.get_unreachable_dead_nodes();
+  if (!silent_nodes.empty()) run.lease_timer.start(remaining_lease + kKillDuration, resume_finish);
+  IndexSet refusing_nodes;
+  for (const NodeIndex node : (lost_nodes - silent_nodes).to_vector()) {
+    if (ports_.needs_exit_report(node)) refusing_nodes.insert(node);
+  }
+  if (refusing_nodes.empty()) return;
+  run.nodes_without_exit_report |= refusing_nodes;
+  // These may have renewed their leases just before the declaration.
+  run.exit_report_timer.start(membership::kLeaseDuration + kKillDuration, resume_finish);
+}
+
+void JobCoordinator::confirm_exit(NodeIndex node) {
+  exited_nodes_.insert(node);
+  // finish_job erases the run.
+  for (auto entry = runs_.begin(); entry != runs_.end();) {
+    Run& run = (entry++)->second;
+    if (!run.nodes_without_exit_report.contains(node)) continue;
+    run.nodes_without_exit_report.erase(node);
+    if (!run.nodes_without_exit_report.empty()) continue;
+    run.exit_report_timer.cancel();
+    if (run.is_finish_deferred) finish_job(run);
+  }
 }
 
 // No rank runs, and the node that has refused the job will not vote on its end.
@@ -400,7 +423,7 @@ void JobCoordinator::start_end_timeout(Run& run, Duration kill_timeout) {
 }
 
 void JobCoordinator::finish_job(Run& run) {
-  run.is_finish_deferred = run.lease_timer.is_pending();
+  run.is_finish_deferred = run.lease_timer.is_pending() || run.exit_report_timer.is_pending();
   if (run.is_finish_deferred) return;
   send_warnings(run);
   run.phase = Phase::kFinished;

@@ -41,6 +41,9 @@ class JobCoordinator {
     // Dead nodes that have not crashed, as far as this root knows. Their ranks run until their
     // leases expire.
     std::function<IndexSet()> get_unreachable_dead_nodes = [] { return IndexSet(); };
+    // Whether the refusals of a crashed node may come from its firewall. Its ranks then count as
+    // running until confirm_exit, or until its lease has expired.
+    std::function<bool(NodeIndex)> needs_exit_report = [](NodeIndex) { return false; };
     // A time at which all of these nodes were still alive, if this root knows one.
     std::function<std::optional<TimePoint>(const IndexSet&)> find_last_answer_time =
         [](const IndexSet&) { return std::nullopt; };
@@ -67,6 +70,8 @@ class JobCoordinator {
   // `frame` is a RankInput.
   void send_input(JobId job_id, const Frame& frame);
   void abort_job(const wire::AbortJobT& request);
+  // The node's daemon has exited, and all of its processes have been killed.
+  void confirm_exit(NodeIndex node);
   void report_phase(JobId job_id, wire::Phase phase, std::string fence_label = {}) const;
   // Sends JobFailed if the job has a cause of failure.
   void report_failure(JobId job_id);
@@ -102,6 +107,7 @@ class JobCoordinator {
           death_timer(scheduler),
           core_dump_timer(scheduler),
           lease_timer(scheduler),
+          exit_report_timer(scheduler),
           time_limit_timer(scheduler),
           warning_timer(scheduler),
           slow_end_timer(scheduler) {}
@@ -129,12 +135,14 @@ class JobCoordinator {
     bool has_recent_core_dump = false;
     IndexSet nodes_with_file_output;  // have sent FileOutputPending during this end timeout
     bool is_end_requested = false;    // by the user or the time limit; no core dump is then awaited
-    bool is_finish_deferred = false;  // until lease_timer expires
+    bool is_finish_deferred = false;  // while lease_timer or exit_report_timer is pending
     wire::Statistics baseline;        // of a resident tree: the root's counters before the job
     Timer deadline_timer;             // for the launch, then for the end
     Timer death_timer;
     Timer core_dump_timer;
-    Timer lease_timer;  // pending while ranks of a lost node may run
+    Timer lease_timer;                   // pending while ranks of a lost node may run
+    IndexSet nodes_without_exit_report;  // of those that need one
+    Timer exit_report_timer;             // pending while there are any, until their leases expire
     Timer time_limit_timer;
     Timer warning_timer;
     Timer slow_end_timer;
@@ -153,7 +161,7 @@ class JobCoordinator {
   void handle_failure_age(NodeIndex origin, const wire::FailureAgeT& report);
   static void withdraw_time_limit(Run& run);
   void handle_lost_nodes(Run& run, const IndexSet& newly_dead_nodes);
-  void wait_for_leases(Run& run);
+  void wait_for_leases(Run& run, const IndexSet& lost_nodes);
   void limit_core_dumps(Run& run);
   void handle_launch_timeout(Run& run);
   void handle_time_limit(Run& run);
@@ -183,6 +191,7 @@ class JobCoordinator {
   Ports ports_;
   RankDescriber describe_ranks_;
   std::map<JobId, Run> runs_;
+  IndexSet exited_nodes_;  // as in confirm_exit
   bool is_output_paused_ = false;
 };
 

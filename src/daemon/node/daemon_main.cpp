@@ -7,6 +7,7 @@
 #include "core/node.hpp"
 #include "daemon/descriptor_watch.hpp"
 #include "daemon/entry_points.hpp"
+#include "daemon/node/exit_reporter.hpp"
 #include "daemon/node/root_host.hpp"
 #include "daemon/node/shared_segment.hpp"
 #include "daemon/ranks/input_front_end.hpp"
@@ -77,8 +78,9 @@ class Daemon {
                                 join_tree(table, self);
                               },
                           .on_failed = [this](const std::string& reason) { fail_launch(reason); }});
-      watchdog_death_.async_wait(asio::posix::descriptor_base::wait_read,
-                                 [](std::error_code) { exit_with_failure(); });
+      watchdog_death_.async_wait(asio::posix::descriptor_base::wait_read, [this](std::error_code) {
+        watchdog_.exit_without_watchdog(kLaunchFailureStatus);
+      });
       renew_launch_lease();
       os::get_memory_limit_bytes();  // fills its cache while OpenSSL initializes
       run_event_loop();
@@ -155,6 +157,7 @@ class Daemon {
   }
 
   void start_stopping() {
+    watchdog_.suppress_exit_messages();
     process_.stop_failure_detection();
     if (root_host_) root_host_->kill_other_roots(process_.mesh->get_view().get_term());
     if (root_directory_) root_directory_->report_tree_stopping();
@@ -187,7 +190,11 @@ class Daemon {
     process_.join_tree(
         table, self,
         {.on_fenced_out =
-             [this](FencingReason) { process_.monitor.run_after_flush(&exit_with_failure); },
+             [this](FencingReason reason) {
+               // Only a root that has declared this node dead can be waiting for it.
+               if (reason != FencingReason::kDeclaredDead) watchdog_.suppress_exit_messages();
+               process_.monitor.run_after_flush(&exit_with_failure);
+             },
          .on_lease = [this](const membership::Lease& lease) { lease_.renew_lease(lease); },
          .start_root =
              [this, table](const wire::CandidacyT& candidacy) {
@@ -204,6 +211,7 @@ class Daemon {
                     .wait_for_lease = [this] { lease_.wait_until_valid(process_.scheduler); },
                     .shutdown = {.on_stopping = [this] { start_stopping(); },
                                  .on_stopped = [this] { stop_after_output(); }}});
+    exit_reporter_.emplace(node_->control_tree, process_.bootstrap->get_network(), watchdog_);
     if (table->is_resident()) {
       process_.event_log.flush_events();  // the directory is open before `banyan start` returns
       root_directory_.emplace(
@@ -239,6 +247,7 @@ class Daemon {
                                     std::bind_front(&Daemon::handle_descriptor_shortage, this)};
   asio::posix::stream_descriptor watchdog_death_;
   std::optional<Node> node_;
+  std::optional<ExitReporter> exit_reporter_;
   std::optional<RootDirectory> root_directory_;
   std::optional<SigtermWatch> sigterm_watch_;
   std::optional<RankSessionServer> sessions_;

@@ -12,6 +12,7 @@
 #include "core/base/version.hpp"
 #include "daemon/descriptor_watch.hpp"
 #include "daemon/entry_points.hpp"
+#include "daemon/node/exit_reporter.hpp"
 #include "daemon/root/held_results.hpp"
 #include "daemon/root/launcher_link.hpp"
 #include "daemon/root/slurm_job_monitor.hpp"
@@ -278,12 +279,19 @@ class RootProcess {
              .get_silent_nodes = [this] { return process_.monitor.get_silent_nodes(); },
              .get_unreachable_dead_nodes =
                  [this] { return process_.monitor.get_unreachable_dead_nodes(); },
+             .needs_exit_report =
+                 [this](NodeIndex node) {
+                   return !have_same_addresses(*process_.mesh, node, kRootNode);
+                 },
              .find_last_answer_time =
                  [this](const IndexSet& nodes) {
                    return process_.monitor.find_last_answer_time(nodes);
                  }}),
         Shutdown::Callbacks{.on_stopping = [this] { process_.stop_failure_detection(); },
                             .on_stopped = [this] { handle_tree_stopped(); }});
+    process_.bootstrap->get_network().set_exit_report_handler([this, table](uint64_t incarnation) {
+      if (const auto node = table->find_node(incarnation)) root_->jobs.confirm_exit(*node);
+    });
     root_->fences.set_confirmation_handler(
         std::bind_front(&MonitorThread::record_confirmation, &process_.monitor));
   }

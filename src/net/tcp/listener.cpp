@@ -150,7 +150,7 @@ void Listener::read_preamble(uint64_t socket_id) {
 }
 
 void Listener::route_socket(os::FileDescriptor socket, const Preamble& preamble) const {
-  if (preamble.magic != Preamble::kMagic || preamble.service >= kServiceCount) return;
+  if (preamble.magic != Preamble::kMagic || preamble.service > kExitReportService) return;
   if (preamble.incarnation == incarnation_) {
     handler_(preamble.service, std::move(socket));
     return;

@@ -5,6 +5,7 @@
 #include "net/address.hpp"
 #include "net/host_resolver.hpp"
 #include "net/local/pair_transport.hpp"
+#include "net/tcp/exit_report.hpp"
 #include "net/tcp/listener.hpp"
 #include "net/tcp/tcp_transport.hpp"
 #include "net/tls/tls.hpp"
@@ -81,6 +82,8 @@ struct Network::State {
   std::vector<std::function<wire::Statistics()>> statistics_sources;
   std::shared_ptr<Listener> listener;
   Endpoint endpoint;
+  uint64_t incarnation = 0;
+  std::function<void(uint64_t)> exit_report_handler = [](uint64_t) {};
   bool is_loopback_only = false;
 };
 
@@ -97,6 +100,7 @@ Network::Network(asio::io_context& main_context, asio::io_context& monitor_conte
 Network::Network(asio::io_context& main_context, asio::io_context& monitor_context,
                  const NetworkOptions& options)
     : state_(std::make_unique<State>()) {
+  state_->incarnation = options.incarnation;
   state_->tls = create_tls_context(monitor_context, options);
   const auto local_addresses = list_interface_addresses();
   const auto named_interface = find_named_interface(local_addresses, options);
@@ -117,8 +121,13 @@ Network::Network(asio::io_context& main_context, asio::io_context& monitor_conte
 
   state_->listener = std::make_shared<Listener>(
       monitor_context, options.incarnation,
-      [state = state_.get()](uint8_t service, os::FileDescriptor socket) {
-        state->tcp_transports.at(service)->post_accepted_socket(std::move(socket));
+      [state = state_.get(), &main_context](uint8_t service, os::FileDescriptor socket) {
+        if (service != kExitReportService) {
+          state->tcp_transports.at(service)->post_accepted_socket(std::move(socket));
+        } else if (const auto incarnation = read_exit_report(*state->tls, socket.get())) {
+          asio::post(main_context,
+                     [state, incarnation] { state->exit_report_handler(*incarnation); });
+        }
       });
   auto addresses = select_addresses(local_addresses, options.interface);
   if (named_interface) {
@@ -158,6 +167,16 @@ void Network::hand_over_launch_link(LinkId link) {
   if (state_->tcp_transports.empty()) return;
   state_->get_tcp_transport(Service::kMesh)
       .adopt_incoming_link(state_->get_tcp_transport(Service::kLaunch), link);
+}
+
+os::ExitMessage Network::make_exit_report(const Endpoint& endpoint, uint64_t incarnation) {
+  const auto ranking = state_->address_cache.value().rank_addresses(get_addresses(endpoint));
+  return net::make_exit_report(*state_->tls, state_->incarnation, ranking.addresses.front(),
+                               endpoint.port, incarnation);
+}
+
+void Network::set_exit_report_handler(std::function<void(uint64_t incarnation)> handler) {
+  state_->exit_report_handler = std::move(handler);
 }
 
 wire::Statistics Network::get_statistics() const {

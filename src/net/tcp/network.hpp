@@ -12,12 +12,14 @@
 #include <array>
 #include <asio/io_context.hpp>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "core/base/transport.hpp"
 #include "os/io/file_descriptor.hpp"
+#include "os/watchdog/exit_message.hpp"
 
 namespace banyan::net {
 
@@ -72,6 +74,11 @@ class Network {
   Transport* get_backup_transport();
   void offer_launch_link(LinkId link, uint64_t child_incarnation);
   void hand_over_launch_link(LinkId link);
+  // The proof of this process's end, for the process `incarnation` at `endpoint`, which must have
+  // an address (exit_report.hpp).
+  os::ExitMessage make_exit_report(const Endpoint& endpoint, uint64_t incarnation);
+  // `handler` runs on the main thread, with the incarnation of each authentic report.
+  void set_exit_report_handler(std::function<void(uint64_t incarnation)> handler);
   // bytes_sent, bytes_received and connections_opened. Callable from any thread.
   wire::Statistics get_statistics() const;
 

@@ -8,6 +8,8 @@
 namespace banyan::net {
 
 inline constexpr size_t kServiceCount = 4;
+// Such a connection carries one ExitReport (exit_report.hpp), and no TLS.
+inline constexpr uint8_t kExitReportService = kServiceCount;
 
 // The first bytes that a client sends, and its TLS PSK identity.
 struct Preamble {

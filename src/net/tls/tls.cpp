@@ -55,6 +55,16 @@ void TlsContext::initialize() {
   context_ = context.release();
 }
 
+std::array<uint8_t, 32> TlsContext::sign_message(ByteSpan message) {
+  initialize();
+  std::array<uint8_t, 32> signature{};
+  check_result(EVP_Q_mac(nullptr, "HMAC", nullptr, "SHA2-256", nullptr, pre_shared_key_.data(),
+                         pre_shared_key_.size(), message.data(), message.size(), signature.data(),
+                         signature.size(), nullptr) != nullptr,
+               "sign a message");
+  return signature;
+}
+
 void TlsContext::warm_up() {
   const std::array<uint8_t, 1> identity{};
   TlsSession client(*this, TlsSession::Role::kClient, identity);

@@ -30,6 +30,8 @@ class TlsContext {
   void initialize();
   // Runs a handshake in memory, which takes the page faults and algorithm fetches of the first one.
   void warm_up();
+  // HMAC-SHA256 under the key. Throws as initialize does.
+  std::array<uint8_t, 32> sign_message(ByteSpan message);
 
  private:
   friend class TlsSession;

@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <climits>
 #include <csignal>
 #include <cstdio>
@@ -103,11 +104,11 @@ void reserve_standard_descriptors() {
   }
 }
 
-SharedDeadline* create_shared_deadline() {
-  void* memory = ::mmap(nullptr, sizeof(SharedDeadline), PROT_READ | PROT_WRITE,
-                        MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+void* map_shared_memory(size_t size_bytes) {
+  void* memory =
+      ::mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "mmap");
-  return new (memory) SharedDeadline(std::chrono::steady_clock::now() + kFirstDeadlineDelay);
+  return memory;
 }
 
 // Makes the kernel send SIGCONT to the caller when the peer writes to `socket` or closes it.
@@ -189,6 +190,19 @@ void clean_up_node() {
 
 }  // namespace
 
+struct Watchdog::SharedState {
+  // After the lease's expiry nobody waits for a message, and the network has probably failed.
+  void report_exit() const {
+    if (!are_exit_messages_suppressed && std::chrono::steady_clock::now() < deadline.load()) {
+      send_exit_messages(exit_messages);
+    }
+  }
+
+  SharedDeadline deadline{std::chrono::steady_clock::now() + kFirstDeadlineDelay};
+  std::atomic<bool> are_exit_messages_suppressed = false;
+  ExitMessages exit_messages;  // if the daemon is killed during an update, one may be invalid
+};
+
 StarterRelease receive_release(int socket) {
   std::array<char, kMaxReleaseSize> packet;
   const ssize_t size = TEMP_FAILURE_RETRY(::recv(socket, packet.data(), packet.size(), 0));
@@ -224,7 +238,7 @@ Watchdog Watchdog::start_in_caller(FileDescriptor starter_socket) {
 
 Watchdog Watchdog::fork_daemon(FileDescriptor& starter_socket, bool is_armed) {
   if (is_armed) become_subreaper();
-  auto* deadline = create_shared_deadline();
+  auto* shared_state = new (map_shared_memory(sizeof(SharedState))) SharedState;
   share_temporary_paths();
   auto watchdog_pidfd = open_own_pidfd();
   auto [watchdog_end, daemon_end] = create_socket_pair();
@@ -233,23 +247,24 @@ Watchdog Watchdog::fork_daemon(FileDescriptor& starter_socket, bool is_armed) {
     starter_socket.reset();
     daemon_end.reset();
     ::prctl(PR_SET_NAME, "banyan-watchdog");
-    supervise_daemon(pid, watchdog_end.get(), *deadline);
+    supervise_daemon(pid, watchdog_end.get(), shared_state->deadline);
     clean_up_node();
+    shared_state->report_exit();
     ::_exit(EXIT_SUCCESS);
   }
   continue_on_activity(daemon_end.get());
   raise_descriptor_limit();
   reserve_low_descriptors();
-  return {std::move(starter_socket), std::move(daemon_end), std::move(watchdog_pidfd), deadline,
+  return {std::move(starter_socket), std::move(daemon_end), std::move(watchdog_pidfd), shared_state,
           is_armed};
 }
 
 Watchdog::Watchdog(FileDescriptor starter_socket, FileDescriptor watchdog_socket,
-                   FileDescriptor watchdog_pidfd, std::atomic<Deadline>* deadline, bool is_armed)
+                   FileDescriptor watchdog_pidfd, SharedState* shared_state, bool is_armed)
     : starter_socket_(std::move(starter_socket)),
       watchdog_socket_(std::move(watchdog_socket)),
       watchdog_pidfd_(std::move(watchdog_pidfd)),
-      deadline_(deadline),
+      shared_state_(shared_state),
       is_armed_(is_armed) {}
 
 Watchdog::~Watchdog() { clean_up_node(); }
@@ -269,10 +284,16 @@ void Watchdog::become_subreapers() {
 
 void Watchdog::extend_lease(Deadline deadline) {
   // The watchdog sleeps until the deadline that it last read, then reads it again.
-  if (deadline < deadline_->exchange(deadline)) {
+  if (deadline < shared_state_->deadline.exchange(deadline)) {
     send_request(watchdog_socket_.get(), Request::kReloadDeadline);
   }
 }
+
+void Watchdog::set_exit_messages(const ExitMessages& messages) {
+  shared_state_->exit_messages = messages;
+}
+
+void Watchdog::suppress_exit_messages() { shared_state_->are_exit_messages_suppressed = true; }
 
 FileDescriptor Watchdog::open_death_descriptor() const {
   return FileDescriptor(check_result(::fcntl(watchdog_pidfd_.get(), F_DUPFD_CLOEXEC, 0), "dup"));
@@ -282,6 +303,12 @@ void Watchdog::dismiss() {
   clean_up_node();
   const bool has_child = ::waitpid(-1, nullptr, WNOHANG | __WALL) >= 0;
   if (!has_child) send_request(watchdog_socket_.get(), Request::kDismiss);
+}
+
+void Watchdog::exit_without_watchdog(int exit_status) {
+  clean_up_node();
+  shared_state_->report_exit();
+  ::_exit(exit_status);
 }
 
 void Watchdog::exit_daemon(int exit_status) {

@@ -12,12 +12,12 @@
 // the files of every TemporaryPath once the descendants are gone.
 #pragma once
 
-#include <atomic>
 #include <chrono>
 #include <string>
 #include <string_view>
 
 #include "os/io/file_descriptor.hpp"
+#include "os/watchdog/exit_message.hpp"
 
 namespace banyan::os {
 
@@ -64,6 +64,11 @@ class Watchdog {
   // Replaces the deadline, also by an earlier one. The first is 20 s after the start.
   // Thread-safe and non-blocking; moving the deadline forward makes no system call.
   void extend_lease(Deadline deadline);
+  // Replaces what the watchdog sends after it has killed all descendants, unless the lease has
+  // expired. Non-blocking, and for one thread.
+  void set_exit_messages(const ExitMessages& messages);
+  // Thread-safe and final: the node is about to end for a cause that needs no message.
+  void suppress_exit_messages();
   // A new descriptor that becomes readable when the watchdog has died.
   FileDescriptor open_death_descriptor() const;
   // Cleans up as exit_daemon does, and lets the watchdog exit without waiting for the daemon. The
@@ -71,16 +76,20 @@ class Watchdog {
   void dismiss();
   // Calls kill_descendants, then _exit: for a daemon that exits without running destructors.
   [[noreturn]] static void exit_daemon(int exit_status);
+  // As exit_daemon, after the watchdog's death. Sends the exit messages in its place.
+  [[noreturn]] void exit_without_watchdog(int exit_status);
 
  private:
+  struct SharedState;
+
   Watchdog(FileDescriptor starter_socket, FileDescriptor watchdog_socket,
-           FileDescriptor watchdog_pidfd, std::atomic<Deadline>* deadline, bool is_armed);
+           FileDescriptor watchdog_pidfd, SharedState* shared_state, bool is_armed);
   static Watchdog fork_daemon(FileDescriptor& starter_socket, bool is_armed);
 
   FileDescriptor starter_socket_;
   FileDescriptor watchdog_socket_;
   FileDescriptor watchdog_pidfd_;
-  std::atomic<Deadline>* deadline_;  // in memory shared with the watchdog
+  SharedState* shared_state_;  // in memory shared with the watchdog
   bool is_armed_;
 };
 

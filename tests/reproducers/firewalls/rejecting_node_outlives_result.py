@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Known issue: the job's result does not wait for the lease of a node that rejects all packets.
 """A node's firewall starts to answer all packets with resets, so the node counts as crashed. Its
 rank must not write after `run` has returned. CONTROL=1 kills the daemon instead."""
 

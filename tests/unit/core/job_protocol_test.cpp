@@ -111,6 +111,7 @@ class JobProtocolTest : public testing::TestWithParam<uint32_t> {
   ControlTree tree{cluster.get_mesh(kRootNode)};
   wire::JobFinishedT result{.exit_status = kUnfinished};
   std::optional<TimePoint> last_answer_time;
+  bool needs_exit_report = false;
   JobCoordinator coordinator{
       tree,
       job_table,
@@ -122,6 +123,7 @@ class JobProtocolTest : public testing::TestWithParam<uint32_t> {
        .get_suspects = [] { return IndexSet(); },
        .on_job_prepared = [] {},
        .get_statistics = [] { return wire::Statistics(); },
+       .needs_exit_report = [this](NodeIndex) { return needs_exit_report; },
        .find_last_answer_time = [this](const IndexSet&) { return last_answer_time; }}};
 };
 
@@ -248,6 +250,27 @@ TEST_P(JobProtocolTest, RankThatFinishedDuringItsParentsPauseIsNotDead) {
   finish_ranks();
   EXPECT_EQ(wait_for_result(2s).exit_status, kLaunchFailureStatus);
   EXPECT_EQ(IndexSet::from_wire(result.dead_ranks).to_string(), "");
+}
+
+TEST_P(JobProtocolTest, ResultWaitsForTheWholeLeaseOfARefusingNode) {
+  needs_exit_report = true;
+  launch_job();
+  cluster.declare_dead(IndexSet::from_indexes({8}));
+  for (TestNode& node : nodes) node.exit_rank({});
+  EXPECT_EQ(wait_for_result(8s).exit_status, kUnfinished);
+  EXPECT_EQ(wait_for_result().exit_status, kLaunchFailureStatus);
+}
+
+TEST_P(JobProtocolTest, ResultFollowsTheLastExitReport) {
+  needs_exit_report = true;
+  launch_job();
+  coordinator.confirm_exit(6);
+  cluster.declare_dead(IndexSet::from_indexes({6, 7, 8}));
+  for (TestNode& node : nodes) node.exit_rank({});
+  coordinator.confirm_exit(7);
+  EXPECT_EQ(wait_for_result().exit_status, kUnfinished);
+  nodes[1].tree.reporter.send_report(make_frame(wire::NodeExitedT{.node = 8}));
+  EXPECT_EQ(wait_for_result().exit_status, kLaunchFailureStatus);
 }
 
 TEST_P(JobProtocolTest, DelayedFailureReplacesLaterLosses) {

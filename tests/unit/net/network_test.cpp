@@ -51,6 +51,28 @@ TEST_F(NetworkTest, DeliversFramesOfAllSizesInOrder) {
   EXPECT_EQ(client_.network.get_statistics().connections_opened(), 1);
 }
 
+TEST_F(NetworkTest, AcceptsOnlyAnExitReportThatItsNodeHasSigned) {
+  std::vector<uint64_t> incarnations;
+  server_.network.set_exit_report_handler(
+      [&](uint64_t incarnation) { incarnations.push_back(incarnation); });
+  const Endpoint& endpoint = server_.network.get_endpoint();
+  const os::ExitMessage report = client_.network.make_exit_report(endpoint, 2);
+  for (size_t index = 0; index < report.bytes.size(); ++index) {
+    auto corrupted_bytes = report.bytes;
+    corrupted_bytes[index] ^= 1;
+    connect_stranger(corrupted_bytes);
+    connect_stranger(ByteSpan(report.bytes).first(index));
+  }
+  net::NetworkOptions other_options = make_options(3);
+  other_options.key.push_back(0);
+  Peer other_tree(context_, other_options);
+  os::send_exit_messages({other_tree.network.make_exit_report(endpoint, 2), {}});
+  os::send_exit_messages({os::ExitMessage(), report});
+  ASSERT_TRUE(transfer_frame(client_, client_.open_link(server_), server_));
+  ASSERT_TRUE(run_until(context_, [&] { return !incarnations.empty(); }));
+  EXPECT_EQ(incarnations, std::vector<uint64_t>{1});
+}
+
 TEST_F(NetworkTest, OnlyFullMessageFragmentsEnlargeReads) {
   constexpr size_t kFrameCount = 128;
   asio::io_context receiver_context;

@@ -28,11 +28,13 @@ A result follows every node's acknowledgement of the first failure and the launc
 
 - A job with a failed rank costs one announcement and one vote more.
 - An attached job whose output is unread now has no result until it is read. Before, the first 1.5 MiB did not count. Its slots are free as before.
-- An error that NFS reports only at `close` still follows the logged result. Flushing before each receipt would make every burst of output a synchronous write.
+- An error that NFS reports only at `close` at first still followed the logged result (`close_error_is_logged_as_success`). Flushing before each receipt would make every
+  burst of output a synchronous write. Each node now ends its output with an empty frame, and the launcher flushes before the receipt of that frame. Only a job whose
+  destination can defer errors asks for it (`JobSpec.marks_output_end`): otherwise every job that has ever printed would need its launcher at its end, and one more round trip.
 - A cold launch has no receipts. With `--log`, its root holds a successful result until the launcher has confirmed the output (`HeldResults`).
 - An MPI abort is reported 250 ms late, and its announcement keeps later exits behind it. If the root has not acknowledged that announcement by then, the abort
   is now timed at 50 ms after its call. Doing so always would blame the abort whenever a loaded daemon notices the provoking crash late, so an exit within
-  the 250 ms on a node that alone misses the announcement is still the cause.
+  the 250 ms on a node that alone misses the announcement is still the cause. [No order can be known](order-of-causes.md) there.
 
 ## Changed tests
 

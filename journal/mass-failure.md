@@ -59,7 +59,7 @@ fill the root's thread, and the simulator's timers never let it read an answer. 
 
 - Above 2,048 nodes, each head that fails just as a death is delivered still costs 0.6 s. Removing that needs ranks to learn of deaths from heartbeats.
 - A node that rejects all packets with resets counts as crashed, and the job's result skips its lease. Only an orderly close proves an exit, but a killed
-  daemon with an unread heartbeat resets its link too, and such a job would wait 8 s. The watchdog would have to report the exit.
-- A root that cannot dial depends on TCP's retransmission after an outage.
+  daemon with an unread heartbeat resets its link too, and such a job would wait 8 s. The watchdog would have to report the exit. [Done later](firewall-evidence.md).
+- A root that cannot dial depends on TCP's retransmission after an outage. [Done later](firewall-evidence.md).
 - `test_interrupted_start_leaves_nothing` failed once under TSan. 986 starts of a release build, killed after 4 to 30 ms, left no process. The watchdog's
   first deadline now covers a daemon that hangs before its first lease, which has the same symptom.

@@ -22,6 +22,12 @@ std::optional<Number> read_number_variable(pid_t pid, std::string_view name) {
   return number;
 }
 
+// They include the ranks' stdout and stderr, whether those are pipes or pseudo-terminals.
+std::set<ino_t> list_daemon_read_ends() {
+  const pid_t pid = ::getpid();
+  return os::list_open_pipes({&pid, 1}).read_ends;
+}
+
 bool is_job_control_signal(int signal_number) {
   return signal_number == SIGSTOP || signal_number == SIGCONT;
 }
@@ -143,6 +149,13 @@ bool JobDescendants::has_ending_orphan() const {
   return std::ranges::any_of(list_orphans(), [this](pid_t pid) {
     return find_group_state(pid) == GroupState::kEnding && !os::is_process_terminating(pid) &&
            !is_filter(os::list_process_tree(pid));
+  });
+}
+
+bool JobDescendants::has_output_holder() {
+  if (!output_pipes_) output_pipes_ = list_daemon_read_ends();
+  return std::ranges::any_of(list_orphans(), [this](pid_t pid) {
+    return may_write_pipes(os::list_process_tree(pid), *output_pipes_);
   });
 }
 

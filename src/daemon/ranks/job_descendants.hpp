@@ -67,6 +67,8 @@ class JobDescendants {
   std::set<std::string> read_orphan_names() const;
   // Whether an orphan other than a filter still runs in a GroupState::kEnding group.
   bool has_ending_orphan() const;
+  // Whether a descendant may have a rank's stdout or stderr open. Call it after the ranks' exits.
+  bool has_output_holder();
   // Those of `pids` that dump core, which SIGKILL would truncate; none after
   // stop_sparing_core_dumps.
   std::set<pid_t> find_spared_core_dumps(std::span<const pid_t> pids) const;
@@ -91,6 +93,7 @@ class JobDescendants {
   std::set<ino_t> daemon_pipes_;              // between the daemon and the ranks
   std::map<pid_t, GroupState> group_states_;  // by the rank's pid, also after its exit
   std::set<pid_t> filters_;  // one stays a filter while it works on the input that it has read
+  std::optional<std::set<ino_t>> output_pipes_;  // cached by has_output_holder
   FatalSignals fatal_signals_;
   bool spares_core_dumps_ = true;
 };

@@ -77,11 +77,13 @@ const JobProcesses::LocalRank* JobProcesses::find_rank_with_writer() const {
 bool JobProcesses::await_output() {
   const bool is_in_grace_period =
       waiting_time_ < std::min(last_writer_time_ + kGracePeriod, filter_timeout_);
-  // A process outside the job, such as an ssh connection master, may have received a pipe.
   if (descendants_->list_orphans().empty()) return open_pipe_count_ > 0 && is_in_grace_period;
   if (descendants_->has_ending_orphan()) return true;
   const LocalRank* local = find_rank_with_writer();
   if (local == nullptr) return is_in_grace_period;
+  // A process outside the job, such as an ssh connection master, may have received a pipe. One scan
+  // can miss a descendant that forks and exits, so this grace period may exceed filter_timeout_.
+  if (!descendants_->has_output_holder()) return waiting_time_ < last_writer_time_ + kGracePeriod;
   last_writer_time_ = waiting_time_;
   if (waiting_time_ < filter_timeout_) return true;
   reported_names_ = descendants_->read_orphan_names();

@@ -64,6 +64,17 @@ bool may_write_output(std::span<const pid_t> members) {
          std::ranges::any_of(members, os::has_unreadable_files);
 }
 
+bool may_write_pipes(std::span<const pid_t> members, const std::set<ino_t>& pipes) {
+  return std::ranges::any_of(members, [&](pid_t member) {
+    // After the exit of a main thread, only the other threads list the descriptors.
+    std::vector<pid_t> thread_ids = os::list_threads(member);
+    if (thread_ids.size() > 2) thread_ids.erase(thread_ids.begin() + 1, thread_ids.end() - 1);
+    return std::ranges::any_of(os::list_open_pipes(thread_ids).write_ends,
+                               [&](ino_t pipe) { return pipes.contains(pipe); }) ||
+           std::ranges::any_of(thread_ids, os::has_unreadable_files);
+  });
+}
+
 std::set<pid_t> find_attached_filters(pid_t root_pid, int signal_number,
                                       const std::set<ino_t>& daemon_pipes) {
   const auto has_handler = [=](pid_t pid) { return os::has_signal_handler(pid, signal_number); };

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A process outside the job holds a rank's stdout, and the rank leaves a descendant that holds neither stream. Expected: status 0.
 # CONTROL=1 omits the descendant.
 . "$(dirname "$0")/../support/common.sh"

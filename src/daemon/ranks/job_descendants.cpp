@@ -159,6 +159,21 @@ bool JobDescendants::has_output_holder() {
   });
 }
 
+std::vector<pid_t> JobDescendants::list_background_writers() const {
+  std::vector<pid_t> orphans = list_orphans();
+  if (orphans.empty()) return orphans;
+  std::set<ino_t> pipes = list_daemon_read_ends();
+  std::erase_if(orphans, [&](pid_t pid) {
+    const std::vector<pid_t> members = os::list_process_tree(pid);
+    if (!is_filter(members)) return false;
+    pipes.merge(os::list_open_pipes(members).read_ends);
+    return true;
+  });
+  std::erase_if(orphans,
+                [&](pid_t pid) { return !may_write_pipes(os::list_process_tree(pid), pipes); });
+  return orphans;
+}
+
 std::set<pid_t> JobDescendants::find_spared_core_dumps(std::span<const pid_t> pids) const {
   std::set<pid_t> dumping_pids;
   for (const pid_t pid : pids) {

@@ -12,6 +12,9 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr milliseconds kGracePeriod{1000};
+// Backpressure suspends the timeout of a background writer only until this much has been read,
+// because its output may be endless. That of a filter ends with its input.
+constexpr size_t kMaxLateOutputBytesPerRank = size_t{1} << 20;
 // The delays double.
 constexpr milliseconds kFirstPollDelay{1};
 constexpr milliseconds kMaxPollDelay{64};
@@ -52,7 +55,11 @@ void JobProcesses::poll_descendants(milliseconds delay) {
   timer_.async_wait(bind_weakly([this, delay](const std::error_code& error) {
     if (error || state_ > State::kAwaitingFilters) return;
     const bool is_held = is_suspended_ || context_.flow_control.is_paused(job_id_);
-    if (is_killed() || !is_held) waiting_time_ += delay;
+    if (is_killed() || !is_held) {
+      waiting_time_ += delay;
+    } else if (!is_suspended_ && late_output_bytes_ > kMaxLateOutputBytesPerRank * ranks_.size()) {
+      blocked_time_ += delay;
+    }
     poll_descendants(std::min(2 * delay, kMaxPollDelay));
     if (state_ == State::kFlushingOutput) advance_state();
   }));
@@ -75,17 +82,21 @@ const JobProcesses::LocalRank* JobProcesses::find_rank_with_writer() const {
 }
 
 bool JobProcesses::await_output() {
+  const milliseconds elapsed_time = waiting_time_ + blocked_time_;
   const bool is_in_grace_period =
-      waiting_time_ < std::min(last_writer_time_ + kGracePeriod, filter_timeout_);
+      elapsed_time < std::min(last_writer_time_ + kGracePeriod, filter_timeout_);
   if (descendants_->list_orphans().empty()) return open_pipe_count_ > 0 && is_in_grace_period;
   if (descendants_->has_ending_orphan()) return true;
   const LocalRank* local = find_rank_with_writer();
   if (local == nullptr) return is_in_grace_period;
   // A process outside the job, such as an ssh connection master, may have received a pipe. One scan
   // can miss a descendant that forks and exits, so this grace period may exceed filter_timeout_.
-  if (!descendants_->has_output_holder()) return waiting_time_ < last_writer_time_ + kGracePeriod;
-  last_writer_time_ = waiting_time_;
-  if (waiting_time_ < filter_timeout_) return true;
+  if (!descendants_->has_output_holder()) return elapsed_time < last_writer_time_ + kGracePeriod;
+  last_writer_time_ = elapsed_time;
+  if (elapsed_time < filter_timeout_) return true;
+  if (waiting_time_ < filter_timeout_ && descendants_->list_background_writers().empty()) {
+    return true;
+  }
   reported_names_ = descendants_->read_orphan_names();
   report_timeout(local->rank, fmt::format("a descendant held it open, so '{}' was killed",
                                           fmt::join(reported_names_, "', '")));

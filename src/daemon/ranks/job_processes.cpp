@@ -165,6 +165,7 @@ void JobProcesses::watch_pipe(LocalRank& local, RankStream source, OutputStream 
   OutputPipe::Callbacks callbacks;
   callbacks.on_data = bind_weakly([this, &local, rank = local.rank, stream, file = source.file,
                                    index = local.pipes.size()](Bytes data) {
+    if (state_ == State::kAwaitingOutput) late_output_bytes_ += data.size();
     if (file) {
       // After a write error, the rank's next write fails too.
       if (!file_writer_->write_output(file, rank, stream, as_string_view(data.get_span()))) {

@@ -196,7 +196,10 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   std::chrono::milliseconds filter_timeout_;
   // Since the last exit, without backpressure and suspension.
   std::chrono::milliseconds waiting_time_{};
-  std::chrono::milliseconds last_writer_time_{};  // the waiting_time_ when a pipe last had a writer
+  // The backpressure that counts for background writers, but not for filters.
+  std::chrono::milliseconds blocked_time_{};
+  size_t late_output_bytes_ = 0;                  // read since the last exit
+  std::chrono::milliseconds last_writer_time_{};  // the sum of both times at the last holder
   std::set<std::string> reported_names_;          // of killed descendants
   JobDescendants::GroupState group_state_{};      // of the running ranks
   bool is_suspended_ = false;

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # An endless background writer, and a reader of about 10 MB/s. The job should end soon after --filter-timeout. CONTROL=1: a fast reader.
 . "$(dirname "$0")/../support/common.sh"
 [ "${CONTROL:-0}" = 1 ] && delay_s=0 || delay_s=0.005

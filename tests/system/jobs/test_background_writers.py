@@ -1,7 +1,9 @@
 """Descendants that still have a rank's stdout or stderr open after the rank's exit."""
 
 import os
+import subprocess
 import sys
+import time
 
 import pytest
 from harness import wait_until
@@ -41,3 +43,22 @@ def test_only_a_holder_inside_the_job_fails_it(
 
 def test_job_waits_for_a_holder_without_a_main_thread(banyan):
     assert banyan.run_job(sys.executable, "-c", THREAD_WRITER).assert_success().stdout == "done"
+
+
+@pytest.mark.parametrize("script", ["yes &", "exec > >(cat) 2>&1; yes &"])
+def test_slow_reader_does_not_suspend_the_timeout_of_an_endless_writer(banyan, script):
+    job = banyan.start_job("--filter-timeout", 1, "bash", "-c", script, stdout=subprocess.PIPE)
+    deadline = time.monotonic() + 15
+    while os.read(job.process.stdout.fileno(), 65536):
+        assert time.monotonic() < deadline
+        time.sleep(0.005)
+    job.wait_for_exit().assert_failure(125, "'yes'", "--filter-timeout")
+
+
+def test_blocked_filter_keeps_its_timeout_beside_an_idle_descendant(banyan):
+    script = "sleep 600 &>/dev/null & echo 2000000 > >(xargs seq)"
+    job = banyan.start_job("--filter-timeout", 2, "bash", "-c", script, stdout=subprocess.PIPE)
+    first_output = job.process.stdout.read(4 << 20)
+    time.sleep(3)
+    assert (first_output + job.process.stdout.read()).count(b"\n") == 2000000
+    job.wait_for_exit().assert_success()

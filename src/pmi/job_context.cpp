@@ -177,6 +177,12 @@ void JobContext::disable_streaming() { node_.fence.disable_streaming(job_.id); }
 
 void JobContext::enter_fence(Rank rank, const IndexSet& participants, Continuation on_completed,
                              const FenceOptions& options) {
+  // No fence counts a dead rank's entry, so its wrapper would wait for this caller for ever.
+  if (job_.dead_local_ranks.contains(rank) && !job_.exited_local_ranks.contains(rank)) {
+    node_.job_runner.cancel_pending_exit(job_.id, rank);
+    handle_outcome(Status::kRanksLost, IndexSet::from_indexes({rank}), options, on_completed);
+    return;
+  }
   // An error would pair the rank's later calls with the wrong fences.
   if (node_.fence.has_max_pending_fences(job_.id, rank)) {
     abort_job(EXIT_FAILURE, fmt::format("rank {} has more than {} pending fences", rank,

@@ -39,6 +39,8 @@ class JobRunner : public RankEvents {
     if (pid > 0) host_->set_session_pid(job_id, rank, interface, pid);
   }
   int find_rank_pid(JobId job_id, Rank rank) { return host_->find_rank_pid(job_id, rank); }
+  // The end of the job no longer waits for the wrapper of `rank`, if that rank is dead.
+  void cancel_pending_exit(JobId job_id, Rank rank);
   // on_rank_aborted follows after a delay.
   void report_pending_abort(const wire::AbortPendingT& abort);
   // Ends the job whatever its failure policy. The root adds the host to `reason`.

@@ -42,14 +42,18 @@ bool JobRunner::is_rank_terminating(JobId job_id, Rank rank) {
          host_->has_terminating_rank(job_id, IndexSet::from_indexes({rank}));
 }
 
+void JobRunner::cancel_pending_exit(JobId job_id, Rank rank) {
+  Run* run = find_run(job_id);
+  if (run == nullptr || !run->pending_exit_ranks.contains(rank)) return;
+  run->pending_exit_ranks.erase(rank);
+  report_death_without_status(*run, rank);
+}
+
 void JobRunner::on_rank_initialized(JobId job_id, Rank rank, RankInterface interface) {
   Run* run = find_run(job_id);
   if (run == nullptr) return;
   // The next program of a dead rank would wait for peers that cannot join it.
-  if (run->pending_exit_ranks.contains(rank)) {
-    run->pending_exit_ranks.erase(rank);
-    report_death_without_status(*run, rank);
-  }
+  cancel_pending_exit(job_id, rank);
   run->sessions.open_session(rank, interface);
   if (interface == RankInterface::kPmi) schedule_notification_check(*run);
 }

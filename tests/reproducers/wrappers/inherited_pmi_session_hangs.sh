@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The process that has initialized PMI exits, and another one enters a barrier after the rank's death is reported. The job must end
 # before its time limit. CONTROL=1 uses --on-failure auto.
 . "$(dirname "$0")/../support/common.sh"

@@ -133,6 +133,25 @@ void JobDescendants::signal_group(const os::Process& rank, int signal_number,
   rank.signal_group(signal_number);
 }
 
+std::set<std::string> JobDescendants::signal_background_writers(int signal_number) const {
+  const auto lacks_signal = [this](pid_t pid) {
+    return find_group_state(pid) == GroupState::kNotEnded;
+  };
+  std::set<std::string> names;
+  if (std::ranges::none_of(list_orphans(), lacks_signal)) return names;
+  std::vector<pid_t> recipients;
+  for (const pid_t writer : list_background_writers()) {
+    if (!lacks_signal(writer)) continue;
+    names.insert(os::read_process_name(writer));
+    const std::set<pid_t> filters = find_attached_filters(writer, signal_number, daemon_pipes_);
+    for (const pid_t member : os::list_process_tree(writer)) {
+      if (lacks_signal(member) && !filters.contains(member)) recipients.push_back(member);
+    }
+  }
+  for (const pid_t pid : recipients) ::kill(pid, signal_number);
+  return names;
+}
+
 std::vector<pid_t> JobDescendants::list_orphans() const {
   std::vector<pid_t> orphans = os::list_live_orphans();
   std::erase_if(orphans, [this](pid_t pid) { return !is_own_orphan(pid); });

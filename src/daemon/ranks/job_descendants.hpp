@@ -62,6 +62,9 @@ class JobDescendants {
                         const std::set<pid_t>& spared_pids);
   // Spares no filter. `members` are those of the group that exist before the signal.
   void signal_group(const os::Process& rank, int signal_number, std::span<const pid_t> members);
+  // Signals the background writers in GroupState::kNotEnded groups, without their filters. Returns
+  // their names.
+  std::set<std::string> signal_background_writers(int signal_number) const;
   void repeat_missed_signals() { fatal_signals_.repeat_signals(list_orphans()); }
   std::vector<pid_t> list_orphans() const;
   std::set<std::string> read_orphan_names() const;

@@ -56,6 +56,9 @@ void JobProcesses::signal_ranks(int signal_number) {
 
 void JobProcesses::end_ranks(int signal_number) {
   spawner_->cancel_task_prologs();
+  if (group_state_ == JobDescendants::GroupState::kNotEnded && signal_number != SIGKILL) {
+    schedule_writer_signal(signal_number);
+  }
   if (!is_killed()) set_group_state(JobDescendants::GroupState::kEnding);
   if (signal_number == SIGKILL) end_core_dumps();
   signal_ranks(signal_number);
@@ -256,6 +259,7 @@ void JobProcesses::report_exit(LocalRank& local, bool may_defer) {
   if (!exit) return;
   if (may_defer && exit->exit_code == 0 && exit->signal_number == 0 && defer_exit(local)) return;
   local.running.reset();
+  last_exit_time_ = std::chrono::steady_clock::now();
   mark_exited(local);
   if (job_ != nullptr) {
     context_.events.on_rank_exited(job_id_, local.rank,

@@ -164,6 +164,8 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   bool await_descendants();
   bool await_output();
   bool await_filters();
+  // Passes the signal that ends the job to the background writers of ranks that have exited.
+  void schedule_writer_signal(int signal_number);
   void start_final_grace_period();
   // Once per name.
   void report_kill(const std::string& name, const std::string& text);
@@ -204,7 +206,9 @@ class JobProcesses : public std::enable_shared_from_this<JobProcesses> {
   JobDescendants::GroupState group_state_{};      // of the running ranks
   bool is_suspended_ = false;
   bool is_in_final_grace_period_ = false;  // after SIGKILL, or the timeout of kAwaitingOutput
+  std::optional<std::chrono::steady_clock::time_point> last_exit_time_;
   asio::steady_timer timer_;
+  asio::steady_timer writer_signal_timer_{context_.io_context};
   asio::steady_timer termination_timer_{context_.io_context};
 };
 

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # The job waits for a background process whose rank has exited. At the time limit it must get SIGTERM, and write its checkpoint.
 # CONTROL=1: the rank waits for it.
 . "$(dirname "$0")/../support/common.sh"

@@ -62,3 +62,23 @@ def test_blocked_filter_keeps_its_timeout_beside_an_idle_descendant(banyan):
     time.sleep(3)
     assert (first_output + job.process.stdout.read()).count(b"\n") == 2000000
     job.wait_for_exit().assert_success()
+
+
+def test_failed_job_does_not_wait_for_the_kill_timeout(banyan):
+    script = "sleep 600 & (sleep 0.3; echo saved) & exit 3"
+    result = banyan.run_job("--kill-timeout", 60, "sh", "-c", script, timeout_s=20)
+    assert (result.exit_status, result.stdout) == (3, "saved\n")
+    assert "sent signal 15 to 'sleep'" in result.stderr
+
+
+def test_writer_gets_the_signal_beside_a_running_rank_and_its_filter_finishes(banyan, tmp_path):
+    script = """
+if [ $BANYAN_RANK = 0 ]; then
+  exec > >(tac)
+  (trap 'sleep 1.5; seq 2; touch saved; exit' TERM; sleep 600 & wait) &
+else
+  trap '' TERM; until [ -e saved ]; do sleep 0.05; done
+fi"""
+    options = ["--local-nodes", 1, "-n", 2, "--time-limit", 1.5, "--kill-timeout", 60]
+    result = banyan.run_job(*options, "bash", "-c", script, cwd=tmp_path, timeout_s=20)
+    assert (result.exit_status, result.stdout) == (124, "2\n1\n")

@@ -7,6 +7,7 @@
 #include "core/node.hpp"
 #include "os/io/system_error.hpp"
 #include "os/process/descendants.hpp"
+#include "os/process/termination.hpp"
 #include "rank_abi/rank_protocol.hpp"
 
 namespace banyan::pmi {
@@ -107,7 +108,15 @@ void JobContext::handle_abort(const wire::AbortPendingT& abort) {
   if (first_abort_) return;
   first_abort_ = abort;
   for (const Rank rank : job_.local_ranks.to_vector()) {
-    if (node_.job_runner.is_rank_terminating(job_.id, rank)) earlier_ranks_.insert(rank);
+    if (!node_.job_runner.is_rank_terminating(job_.id, rank)) continue;
+    earlier_ranks_.insert(rank);
+    // PMIx_Abort does not return, so this program has not aborted, and may have provoked the abort.
+    // A PMI-1 program may have exited after an abort request that is still unread.
+    if (rank == abort.rank || !sessions_.contains({rank, Protocol::kPmix})) continue;
+    const pid_t wrapper_pid = node_.job_runner.find_rank_pid(job_.id, rank);
+    if (wrapper_pid != 0 && !os::is_process_terminating(wrapper_pid)) {
+      node_.job_runner.report_program_death(job_.id, rank);
+    }
   }
 }
 

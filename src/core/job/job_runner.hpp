@@ -39,6 +39,8 @@ class JobRunner : public RankEvents {
     if (pid > 0) host_->set_session_pid(job_id, rank, interface, pid);
   }
   int find_rank_pid(JobId job_id, Rank rank) { return host_->find_rank_pid(job_id, rank); }
+  // The program of `rank` has ended without finalizing. Its wrapper's exit will give the status.
+  void report_program_death(JobId job_id, Rank rank);
   // The end of the job no longer waits for the wrapper of `rank`, if that rank is dead.
   void cancel_pending_exit(JobId job_id, Rank rank);
   // on_rank_aborted follows after a delay.

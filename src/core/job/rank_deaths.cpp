@@ -103,7 +103,12 @@ void JobRunner::on_session_terminated(JobId job_id, Rank rank, RankInterface int
       interface == RankInterface::kLibbanyan ||
       job_table_.get_entered_ranks(job_id).contains(rank) ||
       (run->job.spec.failure_policy == wire::FailurePolicy::Continue && !has_successor);
-  if (!is_dead) return;
+  if (is_dead) report_program_death(job_id, rank);
+}
+
+void JobRunner::report_program_death(JobId job_id, Rank rank) {
+  Run* run = find_run(job_id);
+  if (run == nullptr || run->job.dead_local_ranks.contains(rank)) return;
   check_invariant(!run->job.exited_local_ranks.contains(rank), "an exited rank has no session");
   run->pending_exit_ranks.insert(rank);
   report_death_without_status(*run, rank);

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # Rank 1's Open MPI 5 program exits with 43 outside a fence, and its script takes 6 s to save results. Rank 0 aborts because it has
 # lost that peer. Expected: the results, and status 43. CONTROL=1 saves them at once.
 . "$(dirname "$0")/../support/mpi.sh"

@@ -174,7 +174,9 @@ bool JobDescendants::has_ending_orphan() const {
 bool JobDescendants::has_output_holder() {
   if (!output_pipes_) output_pipes_ = list_daemon_read_ends();
   return std::ranges::any_of(list_orphans(), [this](pid_t pid) {
-    return may_write_pipes(os::list_process_tree(pid), *output_pipes_);
+    const std::vector<pid_t> members = os::list_process_tree(pid);
+    return has_pipe_writer(members, *output_pipes_) ||
+           std::ranges::any_of(members, os::has_unreadable_files);
   });
 }
 
@@ -189,7 +191,7 @@ std::vector<pid_t> JobDescendants::list_background_writers() const {
     return true;
   });
   std::erase_if(orphans,
-                [&](pid_t pid) { return !may_write_pipes(os::list_process_tree(pid), pipes); });
+                [&](pid_t pid) { return !has_pipe_writer(os::list_process_tree(pid), pipes); });
   return orphans;
 }
 

@@ -72,7 +72,7 @@ class JobDescendants {
   bool has_ending_orphan() const;
   // Whether a descendant may have a rank's stdout or stderr open. Call it after the ranks' exits.
   bool has_output_holder();
-  // The orphans, other than filters, that may write to a rank's stdout or stderr or to a filter.
+  // The orphans, other than filters, that write to a rank's stdout or stderr or to a filter.
   std::vector<pid_t> list_background_writers() const;
   // Those of `pids` that dump core, which SIGKILL would truncate; none after
   // stop_sparing_core_dumps.

@@ -64,14 +64,13 @@ bool may_write_output(std::span<const pid_t> members) {
          std::ranges::any_of(members, os::has_unreadable_files);
 }
 
-bool may_write_pipes(std::span<const pid_t> members, const std::set<ino_t>& pipes) {
+bool has_pipe_writer(std::span<const pid_t> members, const std::set<ino_t>& pipes) {
   return std::ranges::any_of(members, [&](pid_t member) {
     // After the exit of a main thread, only the other threads list the descriptors.
     std::vector<pid_t> thread_ids = os::list_threads(member);
     if (thread_ids.size() > 2) thread_ids.erase(thread_ids.begin() + 1, thread_ids.end() - 1);
     return std::ranges::any_of(os::list_open_pipes(thread_ids).write_ends,
-                               [&](ino_t pipe) { return pipes.contains(pipe); }) ||
-           std::ranges::any_of(thread_ids, os::has_unreadable_files);
+                               [&](ino_t pipe) { return pipes.contains(pipe); });
   });
 }
 

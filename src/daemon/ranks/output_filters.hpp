@@ -15,8 +15,8 @@ bool is_orphaned_filter(std::span<const pid_t> members, const std::set<ino_t>& i
 // Whether killing an orphan's process tree may lose output.
 bool may_write_output(std::span<const pid_t> members);
 
-// Whether a process of `members` has one of `pipes` open for writing, or has unreadable files.
-bool may_write_pipes(std::span<const pid_t> members, const std::set<ino_t>& pipes);
+// Whether a process of `members` has one of `pipes` open for writing.
+bool has_pipe_writer(std::span<const pid_t> members, const std::set<ino_t>& pipes);
 
 // The processes below a rank or an orphan that must not get signal_number, with their descendants.
 // Each reads another process's stdout or stderr, and either an ancestor holds that pipe open for

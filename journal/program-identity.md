@@ -28,3 +28,13 @@ shrink that window to one network delay but not close it, and would cost the roo
 
 **Aborts.** `PMI_Abort` must choose between a hang and the buffer of a pipe whose reader has stalled for 8 s. It still drops the buffer, and its message now says so.
 A Fortran abort within `print` cannot flush the locked unit, and lost all earlier lines if a wrapper had redirected stdout to a file. Ranks now get `GFORTRAN_UNBUFFERED_PRECONNECTED`.
+
+## After the review
+
+**An inherited session.** No fence counts a dead rank's entry, so the barrier of a process that had inherited the session never returned, and the root waited for its wrapper. Ending only
+the deferral would not do: if every rank is dead, no survivor's fence fails. Such a fence now fails at once, and ends the deferral as a new session does. The job fails, whereas 0.3.0 gave 0,
+because the exit of the session's process is a death with `--on-failure continue`.
+
+**A peer's abort.** The root need not ask the nodes: `AbortPending` already reaches them 250 ms before the abort is reported. A node now reports each wrapped PMIx program that has ended by then as dead, with a pending exit.
+If that report takes longer than the 250 ms, the abort ends the wrapper as before. PMI-1 is left out, because its program can exit while its own abort request is unread, and
+the job would then wait for the wrappers of ranks that have all called `MPI_Abort`.

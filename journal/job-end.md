@@ -44,3 +44,5 @@ would turn a success into 124. A writer that has left its rank's group gets no s
 | It ends after 1 s without data | A slow producer, or load, makes the loss intermittent |
 
 The first is right for a regular file. The daemon cannot know the source, so the next step is a field in `JobSpec`, and a lifetime for `JobInput` that ends with the job.
+
+Six of the ten cases in `test_background_writers.py` fail without these fixes. The other four guard against regressions.

@@ -20,6 +20,8 @@ are unchanged. A network file system was not measured.
 
 ## Not fixed, and listed as known issues
 
+All but the end-of-file and the exit before a crash were fixed later: see [job-end.md](job-end.md#after-the-review) and [program-identity.md](program-identity.md#after-the-review).
+
 | Case | Why not |
 |---|---|
 | A peer's abort precedes a wrapped program's death, and ends its wrapper. As in 0.3.0 | The root would have to ask every node for ended sessions before each abort, and an unfinalized MPI program is no death by itself |

@@ -31,13 +31,17 @@
 namespace banyan::cli {
 namespace {
 
-void add_tree(const TreeRequest& request, const Placement& placement, LaunchPlan& plan) {
+void add_tree(const TreeRequest& request, const Placement& placement, const HostList& retry_hosts,
+              LaunchPlan& plan) {
   std::vector<std::string> hosts = placement.node_hosts;
+  std::ranges::transform(retry_hosts, std::back_inserter(hosts), &Host::name);
   hosts.insert(hosts.end(), placement.spare_hosts.begin(), placement.spare_hosts.end());
   plan.tree = make_tree_spec(request, std::move(hosts));
   if (can_fork_node(request, plan.tree)) plan.tree.options->spawn_method = wire::SpawnMethod::Fork;
   plan.tree.job_count = plan.jobs.size();
-  plan.tree.options->allows_missing_nodes = plan.jobs.size() > 1;
+  plan.tree.options->allows_missing_nodes = plan.jobs.size() > 1 || !retry_hosts.empty();
+  if (!retry_hosts.empty()) plan.tree.slot_counts.resize(placement.node_hosts.size());
+  for (const Host& host : retry_hosts) plan.tree.slot_counts.push_back(host.slot_count.value_or(1));
   if (placement.spare_hosts.empty()) return;
   plan.tree.options->spare_node_count = placement.spare_hosts.size();
   plan.tree.options->required_paths = list_required_paths(plan.jobs, plan.tree);
@@ -236,7 +240,12 @@ int run_on_new_tree(RunRequest& request, std::optional<TerminationDeferral>& def
                                                        : place_ranks(hosts, request.placement);
   if (claims && !can_move_ranks) claims->claim_slots(placement);
   LaunchPlan plan = plan_jobs(request, placement);
-  add_tree(request.tree, placement, plan);
+  // Concurrent launches of a Slurm job may take the slots that this one has not claimed.
+  add_tree(request.tree, placement,
+           claims
+               ? HostList()
+               : select_retry_hosts(hosts, request.placement, placement, request.max_retry_count),
+           plan);
   if (!request.job.inherits_environment) {
     auto& names = plan.tree.options->slurm_exported_names;
     names = {"PATH"};

@@ -1,6 +1,7 @@
 #include "cli/hosts/placement.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "cli/hosts/program_placement.hpp"
 #include "cli/text/usage_error.hpp"
@@ -46,12 +47,16 @@ std::vector<NodeIndex> remove_unused_nodes(std::vector<RankMap>& maps) {
   return nodes;
 }
 
+uint32_t count_max_node_ranks(const std::vector<RankMap>& maps) {
+  std::vector<uint32_t> rank_counts;
+  for (const RankMap& map : maps) add_rank_counts(JobMap::from_blocks(map).value(), rank_counts);
+  return std::ranges::max(rank_counts);
+}
+
 // A spare takes all ranks of the node that it replaces.
 void check_spare_host(const Host& host, const std::vector<RankMap>& maps) {
   if (host.max_slot_count == kMaxRanksPerNode) return;
-  std::vector<uint32_t> rank_counts;
-  for (const RankMap& map : maps) add_rank_counts(JobMap::from_blocks(map).value(), rank_counts);
-  if (const uint32_t count = std::ranges::max(rank_counts); count > host.max_slot_count) {
+  if (const uint32_t count = count_max_node_ranks(maps); count > host.max_slot_count) {
     throw UsageError("spare host {} has max_slots={}, but may replace a node with {} ranks",
                      host.name, host.max_slot_count, count);
   }
@@ -83,15 +88,17 @@ PlacementRequest select_members(std::span<const Host> nodes, PlacementRequest re
   return request;
 }
 
+bool has_slot_counts(std::span<const Host> hosts) {
+  return std::ranges::any_of(hosts, [](const Host& host) { return host.slot_count.has_value(); });
+}
+
 // Fewer members would each be spread over more nodes. So the selected members are placed with as
 // many of the others as the slots hold.
 std::vector<RankMap> map_selected_members(std::span<const Host> nodes, PlacementRequest selection,
                                           uint32_t ensemble_size) {
   const bool is_spread = selection.distribution == Distribution::kCyclic ||
                          selection.distribution == Distribution::kSpreadBlock;
-  const bool has_slots =
-      selection.ranks_per_node ||
-      std::ranges::any_of(nodes, [](const Host& host) { return host.slot_count.has_value(); });
+  const bool has_slots = selection.ranks_per_node || has_slot_counts(nodes);
   if (selection.member_indexes.empty() || selection.node_count || !is_spread || !has_slots) {
     return map_ranks(nodes, selection);
   }
@@ -148,6 +155,32 @@ Placement place_ranks(const HostList& hosts, const PlacementRequest& request) {
     placement.spare_hosts.push_back(host.name);
   }
   return placement;
+}
+
+HostList select_retry_hosts(const HostList& hosts, const PlacementRequest& request,
+                            const Placement& placement, uint32_t retry_count) {
+  if (retry_count == 0 || request.node_count || request.spare_node_count != 0 ||
+      request.nodes_per_host > 1 || !request.programs.empty() ||
+      request.distribution == Distribution::kArbitrary ||
+      request.distribution == Distribution::kSequential) {
+    return {};
+  }
+  const std::set<std::string_view> used_hosts(placement.node_hosts.begin(),
+                                              placement.node_hosts.end());
+  const uint32_t default_slot_count =
+      has_slot_counts(hosts) ? 1 : count_max_node_ranks(placement.member_maps);
+  HostList retry_hosts;
+  for (Host host : hosts) {
+    if (retry_hosts.size() == uint64_t{retry_count} * used_hosts.size()) break;
+    if (used_hosts.contains(host.name) || contains_host(request.excluded_hosts, host.name)) {
+      continue;
+    }
+    host.slot_count =
+        std::min(host.max_slot_count,
+                 request.ranks_per_node.value_or(host.slot_count.value_or(default_slot_count)));
+    retry_hosts.push_back(std::move(host));
+  }
+  return retry_hosts;
 }
 
 }  // namespace banyan::cli

@@ -84,4 +84,9 @@ std::vector<RankMap> map_ranks(std::span<const Host> nodes, const PlacementReque
 // Leaves out the excluded hosts and the spares, and calls map_ranks or map_programs.
 Placement place_ranks(const HostList& hosts, const PlacementRequest& request);
 
+// The hosts without a rank that retry_count retries can use, with their slots. Empty if the request
+// fixes the nodes or has spares.
+HostList select_retry_hosts(const HostList& hosts, const PlacementRequest& request,
+                            const Placement& placement, uint32_t retry_count);
+
 }  // namespace banyan::cli

@@ -85,8 +85,9 @@ void JobQueue::refuse_oversized_jobs() {
   }
 }
 
-void JobQueue::start_cold_tree(Root& root, MapTranslator translate_map) {
-  attach_root(root, std::vector<uint32_t>(root.control_tree.mesh.get_all_nodes().size()));
+void JobQueue::start_cold_tree(Root& root, MapTranslator translate_map,
+                               std::vector<uint32_t> slot_counts) {
+  attach_root(root, std::move(slot_counts));
   translate_map_ = std::move(translate_map);
   tree_launch_duration_ = scheduler_.get_time() - creation_time_;
   for (const JobId job_id : get_unfinished_jobs()) pin_job(jobs_.at(job_id));

@@ -39,7 +39,8 @@ class JobQueue {
 
   // Fills in the ports through which the JobCoordinator reports to this queue.
   JobCoordinator::Ports add_coordinator_ports(JobCoordinator::Ports ports);
-  void start_cold_tree(Root& root, MapTranslator translate_map);
+  // slot_counts is indexed by node, and has the slots that only retries use.
+  void start_cold_tree(Root& root, MapTranslator translate_map, std::vector<uint32_t> slot_counts);
   // Both end every job of a cold launch, present and future.
   void abort_all_jobs(int exit_status, const std::string& reason);
   void fail_cold_tree(const std::string& reason);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <unordered_map>
 #include <unordered_set>
 
@@ -40,6 +41,10 @@ RootLaunch::RootLaunch(const LaunchPorts& ports, const NodeEntry& self,
       omission_timer_(ports.scheduler),
       replacement_timer_(ports.scheduler),
       failure_timer_(ports.scheduler) {
+  if (!get_options().is_resident) {
+    retry_node_count_ =
+        tree_spec.slot_counts.size() - std::ranges::count(tree_spec.slot_counts, 0U);
+  }
   if (const uint64_t timeout_ms = tree_spec.launch_timeout_ms) {
     timeout_timer_.start(std::chrono::milliseconds(timeout_ms),
                          [this, timeout_ms] { handle_timeout(timeout_ms); });
@@ -122,9 +127,14 @@ void RootLaunch::commit_when_confirmed() {
 }
 
 bool RootLaunch::can_commit() const {
+  const SlotIndex first_retry_slot = slot_count_ - retry_node_count_;
+  const auto count_awaited_slots = [&](const auto& slots) {
+    return slots.size() - std::distance(slots.lower_bound(first_retry_slot), slots.end());
+  };
   const bool can_omit_hosts =
       get_options().allows_missing_nodes &&
-      (!omission_timer_.is_pending() || entries_.size() + failure_causes_.size() == slot_count_);
+      (!omission_timer_.is_pending() ||
+       count_awaited_slots(entries_) + count_awaited_slots(failure_causes_) == first_retry_slot);
   if (entries_.size() < (can_omit_hosts ? 1 : get_node_count())) return false;
   if (!tolerates_failures()) return true;
   // A daemon that has called back and fallen silent would not forward the table.

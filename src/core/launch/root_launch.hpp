@@ -44,6 +44,9 @@ class RootLaunch final : public SpawnTree {
   NodeEntry self_;
   LaunchCallbacks callbacks_;
   uint32_t slot_count_;
+  // In a cold launch, the last hosts, which have slot_counts in the TreeSpec and serve only
+  // retries.
+  uint32_t retry_node_count_ = 0;
   std::map<SlotIndex, NodeEntry> entries_;
   std::vector<SlotIndex> node_slots_;
   std::map<SlotIndex, std::string> failure_causes_;

@@ -328,8 +328,15 @@ class RootProcess {
     }
     launcher_->expect_results(job_count_);
     launcher_->send_frame(make_frame(wire::PhaseEndedT{.phase = wire::Phase::TreeCommitted}));
-    queue_.start_cold_tree(*root_,
-                           std::bind_front(&Bootstrap::translate_map, &*process_.bootstrap));
+    queue_.start_cold_tree(*root_, std::bind_front(&Bootstrap::translate_map, &*process_.bootstrap),
+                           list_slot_counts());
+  }
+
+  // Indexed by node.
+  std::vector<uint32_t> list_slot_counts() {
+    std::vector<uint32_t> counts;
+    for (const std::string& host : get_host_names()) counts.push_back(host_slot_counts_[host]);
+    return counts;
   }
 
   void start_resident_tree(const NodeTable& table) {
@@ -339,9 +346,7 @@ class RootProcess {
                                        .interface = tree_options_.interface,
                                        .first_port = tree_options_.first_port,
                                        .last_port = tree_options_.last_port};
-    for (const std::string& host : description.hosts) {
-      description.slot_counts.push_back(host_slot_counts_[host]);
-    }
+    description.slot_counts = list_slot_counts();
     ClientService::save_description(*root_, description);
     create_client_service(table.get_entry(kRootNode).incarnation);
     clients_->accept_clients();

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A retry runs "on other nodes if there are any", also if the first attempt needs only some hosts. CONTROL=1 uses a resident tree.
 source "$(dirname "$0")/../support/common.sh"
 exec </dev/null

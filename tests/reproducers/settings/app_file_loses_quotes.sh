@@ -1,0 +1,9 @@
+#!/bin/bash
+# Known issue: see docs/known-issues.md.
+# Open MPI passes on the double quotes of an --app file. Expected: the same argument, or a refusal. CONTROL=1 quotes part of the word.
+. "$(dirname "$0")/../support/common.sh"
+argument='"text"'; [ "$CONTROL" = 1 ] && argument='key="text"'
+echo "-np 1 echo $argument" >programs
+actual=$("$BANYAN" run --app programs </dev/null); status=$?
+echo "status $status, argument $actual"
+[ $status = 2 ] || [ "$actual" = "$argument" ]

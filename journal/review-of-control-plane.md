@@ -38,6 +38,9 @@ A new root adopted the newest log as soon as all live nodes had answered, even i
 
 The new root then forgot confirmed decisions. If the survivors had only parts of a snapshot, it would by reading have waited forever.
 
+`LaggingNodesTest` has this schedule. One run with real processes showed it too: on 4 nodes, `ptrace` stopped the main threads of two daemons, four submissions were
+confirmed, and the other two daemons and then the root were killed. Before the fix the tree ran on, and `wait` did not know the last job. After it the tree stopped 0.1 s after the election.
+
 | Option | Verdict |
 |---|---|
 | Declare deaths only once a quorum of the survivors holds the log | Not built. It closes the window without ending the tree, but puts a snapshot's transfer within the 10 s of a death. |
@@ -71,5 +74,4 @@ nothing may be missing then. The fault model already ends it for "half of them a
 - A suspended majority outlives the rest of its tree. If 4 of 7 nodes are suspended for a minute, the root's side ends, `wait` gives 125, and on resumption the 4 elect
   a root and run on. That is the behaviour of a partition, and `stop` keeps the tree file under a new name for it.
 - A report of 0.3.0 has no `job_id`, so `wait --report` after `stop` empties it, as 0.3.0 did.
-- The stop after a stale log is tested only on the simulated mesh (`LaggingNodesTest`), where the old code serves that log.
 - Not run: `tools/mutate_core.py`, trees of over 400 real nodes, sanitizers, and a suspension by a real `scontrol` beyond the existing tests.

@@ -57,6 +57,8 @@ fill the root's thread, and the simulator's timers never let it read an answer. 
 
 ## Not done
 
+- 640 nodes on one CPU still ended their tree in 1 of 10 later starts, with 26,490 connections, while builds ran at idle priority and the host took 13% of the CPU time.
+  The other nine opened 4,000 to 4,700. Presumably the root stalled for over 3.8 s, after which the search feeds itself as before; the run was not traced.
 - Above 2,048 nodes, each head that fails just as a death is delivered still costs 0.6 s. Removing that needs ranks to learn of deaths from heartbeats.
 - A node that rejects all packets with resets counts as crashed, and the job's result skips its lease. Only an orderly close proves an exit, but a killed
   daemon with an unread heartbeat resets its link too, and such a job would wait 8 s. The watchdog would have to report the exit. [Done later](firewall-evidence.md).

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # CPUs: 4
-"""R6, B9: without any fault, the first job on a resident tree of 400 local nodes on 2 CPUs starts
+"""Without any fault, the first job on a resident tree of 400 local nodes on 2 CPUs starts
 elections, and the tree ends."""
 
 import json
@@ -12,7 +12,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "support"))
 
 from cluster import IS_CONTROL, LOGIN, Cluster, read_file, run_case, wait_until
 
-NODE_COUNT, CPU_COUNT = 400, 2
+NODE_COUNT, CPU_COUNT = map(int, os.getenv("OVERLOAD", "400 2").split())
 
 
 def find_bug():

@@ -57,6 +57,7 @@ fill the root's thread, and the simulator's timers never let it read an answer. 
 
 ## Not done
 
+- A cold wireup of 2,000 x 2 local nodes on 6 CPUs, beside builds, ended with "the root daemon was silent for 8 s" (one run). On all 32 CPUs, 2,000 x 4 took 12.7 s.
 - 640 nodes on one CPU still ended their tree in 1 of 10 later starts, with 26,490 connections, while builds ran at idle priority and the host took 13% of the CPU time.
   The other nine opened 4,000 to 4,700. Presumably the root stalled for over 3.8 s, after which the search feeds itself as before; the run was not traced.
 - Above 2,048 nodes, each head that fails just as a death is delivered still costs 0.6 s. Removing that needs ranks to learn of deaths from heartbeats.

@@ -7,6 +7,7 @@
 #   make demo                         launch and wire up a job on this machine
 #   make compare                      time 64 x 64 and 256 x 64 under banyan and Hydra 5
 #   make test [PRESET='asan tsan']    run the tests of one or more presets
+#             [TEST_OPTIONS=--record]  options of tools/run_tests.py
 #   make test-known-issues            run the scripts of docs/known-issues.md, which may fail
 #   make test-rhel9                   build with the compiler and glibc of RHEL 9, and run a job
 #   make fuzz [FUZZ_SECONDS=60]       run each fuzzer for that long
@@ -71,7 +72,7 @@ compare: dependencies all build-mpi/mpich5
 	  --launchers banyan,hydra5 64x64 256x64
 
 test: build-tests $(MPI_DIRECTORIES) build-recipes
-	tools/run_tests.py --job-count $(JOB_COUNT) $(BUILD_DIRECTORY)
+	tools/run_tests.py --job-count $(JOB_COUNT) $(TEST_OPTIONS) $(BUILD_DIRECTORY)
 
 test-known-issues: build-tests $(MPI_DIRECTORIES)
 	tools/run_tests.py --known-issues build

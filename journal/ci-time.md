@@ -74,3 +74,7 @@ The first run had these failures, apart from two wrong new tests:
 | `test_repeated_pauses[radix2_transfer-5_percent]` | A node died after pauses 0.5 s apart. The test had 2 CPUs, by a guessed load, and kept 1.4 busy. Starvation is the likely cause; the run was not traced. | Its measured load gives it 4 CPUs, on which it passed 3 of 3 runs. |
 | `test_successive_freezes_delay_no_death_and_keep_the_root_small` | 10.2 s, likewise on 2 CPUs at a load of 1.55, with other work starting beside it | The same; 1 of 1 |
 | `test_full_queue_refuses_a_job_until_it_has_room` | The submission of 16,382 jobs exceeded the harness's default wait of 30 s, on 4 CPUs too. The release build takes 1.6 s, and 6355b8a3 1.7 s. | That one wait is 120 s with a sanitizer. It is no promised deadline. |
+
+In the second run, two cases of `test_daemon_growth_with_all_windows_full` passed their 120 s under TSan. They need up to 440 s of CPU time, and the scheduler gave
+at most 4 CPUs; the first run had taken 89 and 103 s. A test now always gets twice its load, up to 8 CPUs, and the limit is unchanged. Two new tests that
+only count bytes and events of a large volume came near the harness's timeouts under TSan, and now run in the release build alone.

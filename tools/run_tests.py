@@ -15,12 +15,13 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from cpu_scheduler import CpuScheduler, Result, Task
-from test_costs import MAX_CPU_COUNT, Cost, CostTable, get_file_name
+from test_costs import Cost, CostTable, get_file_name
 
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[1]
 REPORT_LINE_COUNT = 60
 MAX_BATCH_DURATION_S = 20  # Short tests of one file share a pytest process and its fixtures.
 MIN_BATCH_CPU_COUNT = 2
+UNIT_TEST_CPU_COUNT = 4
 UNIT_TEST_DURATION_S = 60
 VIRTUAL_TIME_TEST_DURATION_S = 1800
 PYTEST_COMMAND = (sys.executable, "-m", "pytest", "-p", "no:cacheprovider", "-p", "no:xdist")
@@ -58,8 +59,8 @@ class Build:
         return [
             self._make_task(
                 "unit tests",
-                [*command, "-j", MAX_CPU_COUNT, "-LE", "virtual_time", "--timeout", 600],
-                MAX_CPU_COUNT,
+                [*command, "-j", UNIT_TEST_CPU_COUNT, "-LE", "virtual_time", "--timeout", 600],
+                UNIT_TEST_CPU_COUNT,
                 UNIT_TEST_DURATION_S,
             ),
             self._make_task(  # They have no deadlines, so they need no CPUs of their own.

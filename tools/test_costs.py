@@ -10,9 +10,9 @@ from pathlib import Path
 from statistics import fmean
 
 MIN_LONG_TEST_DURATION_S = 4
-# A test gets more CPUs than its average load, because its processes run in bursts.
-CPU_COUNTS_BY_MAX_LOAD = {0.3: 1, 1.0: 2}
-MAX_CPU_COUNT = 4
+# A test gets at least twice its average load, because its processes run in bursts.
+CPU_COUNTS_BY_MAX_LOAD = {0.3: 1, 1.0: 2, 2.0: 4}
+MAX_CPU_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -25,7 +25,7 @@ class Cost:
         return next(counts, MAX_CPU_COUNT)
 
 
-UNKNOWN_COST = Cost(duration_s=MIN_LONG_TEST_DURATION_S, load=1)
+UNKNOWN_COST = Cost(duration_s=MIN_LONG_TEST_DURATION_S, load=2)
 
 
 def get_file_name(test_id: str) -> str:

@@ -153,6 +153,7 @@ def test_backup_takes_no_port_that_the_tree_needs(banyan, network):
     ).assert_success()
 
 
+@pytest.mark.release_only  # Its volume takes 36 s under TSan.
 def test_no_value_passes_the_root(banyan, tmp_path):
     report_path = tmp_path / "report.json"
     value_size = 1 << 20

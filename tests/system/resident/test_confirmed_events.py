@@ -84,6 +84,7 @@ def test_tree_keeps_unwritten_results_if_stop_is_killed(tree):
     tree.run_command("wait", job_id).assert_failure(3)
 
 
+@pytest.mark.release_only  # Its volume takes 100 s under TSan.
 def test_root_keeps_unwritten_results_beyond_the_limit_on_other_events(tree):
     fail_root_writes(tree)
     first_job_id = finish_unconfirmed_job(tree)

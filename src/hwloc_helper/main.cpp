@@ -3,7 +3,7 @@
 //
 //   CPU_NUMBER CORE_INDEX L3_CACHE_INDEX NUMA_INDEX SOCKET_INDEX
 //
-// With arguments, it exports the topology for PMIx clients: see pmi/pmix/topology_files.hpp.
+// With arguments, it exports the topology for MPI libraries: see pmi/topology_files.hpp.
 //
 // It is a separate executable because hwloc loads plugins, which the static `banyan` cannot.
 #include <hwloc.h>
@@ -27,6 +27,7 @@ unsigned find_index(hwloc_topology_t topology, hwloc_obj_t thread, hwloc_obj_typ
 }  // namespace
 
 int main(int argument_count, char** arguments) {
+  if (argument_count == 2) return banyan::export_complete_topology(arguments[1]);
   if (argument_count >= 3) {
     return banyan::export_topology(arguments[1], arguments[2],
                                    {arguments + 3, arguments + argument_count});

@@ -64,28 +64,59 @@ size_t write_shared_topology(hwloc_topology_t topology, const char* path, uintpt
   return size;
 }
 
-}  // namespace
+// hwloc_topology_export_xml can succeed with a truncated file, which a reader fails to load.
+bool write_xml_topology(hwloc_topology_t topology, const char* path) {
+  char* text = nullptr;
+  int size = 0;  // with the NUL
+  if (hwloc_topology_export_xmlbuffer(topology, &text, &size, 0) != 0) return false;
+  const int descriptor = ::open(path, O_WRONLY | O_CREAT | O_TRUNC, S_IRUSR | S_IWUSR);
+  const bool is_written = ::write(descriptor, text, size - 1) == size - 1;
+  if (!is_written) ::unlink(path);
+  ::close(descriptor);
+  hwloc_free_xmlbuffer(topology, text);
+  return is_written;
+}
 
-int export_topology(const char* shared_path, const char* xml_path, std::span<char*> cpu_lists) {
+// Returns nullptr after a failure.
+hwloc_topology_t load_topology(hwloc_type_filter_e io_filter) {
   hwloc_topology_t topology = nullptr;
-  // MPI libraries choose network devices by their distance.
   if (hwloc_topology_init(&topology) != 0 ||
-      hwloc_topology_set_io_types_filter(topology, HWLOC_TYPE_FILTER_KEEP_IMPORTANT) != 0 ||
+      hwloc_topology_set_io_types_filter(topology, io_filter) != 0 ||
       hwloc_topology_load(topology) != 0) {
     std::perror("cannot read the CPU topology");
-    return EXIT_FAILURE;
+    return nullptr;
   }
+  return topology;
+}
+
+// The ranks wait for the exit, and hwloc's I/O plugins leak memory that a sanitizer would report.
+[[noreturn]] void exit_without_cleanup() {
+  std::fflush(stdout);
+  std::_Exit(EXIT_SUCCESS);
+}
+
+}  // namespace
+
+int export_complete_topology(const char* xml_path) {
+  hwloc_topology_t topology = load_topology(HWLOC_TYPE_FILTER_KEEP_ALL);
+  if (topology == nullptr) return EXIT_FAILURE;
+  if (write_xml_topology(topology, xml_path)) std::fputs(xml_path, stdout);
+  exit_without_cleanup();
+}
+
+int export_topology(const char* shared_path, const char* xml_path, std::span<char*> cpu_lists) {
+  // MPI libraries choose network devices by their distance.
+  hwloc_topology_t topology = load_topology(HWLOC_TYPE_FILTER_KEEP_IMPORTANT);
+  if (topology == nullptr) return EXIT_FAILURE;
   // Every reader must map the file at one address. A quarter of the stack's address is far from
   // the executable, the heap and the libraries. A reader that has it in use reads the XML.
   constexpr uintptr_t kAlignment = uintptr_t{1} << 30;
   const uintptr_t address =
       reinterpret_cast<uintptr_t>(__builtin_frame_address(0)) / 4 / kAlignment * kAlignment;
-  if (hwloc_topology_export_xml(topology, xml_path, 0) != 0) ::unlink(xml_path);
+  write_xml_topology(topology, xml_path);
   std::printf("%zu %zu\n", address, write_shared_topology(topology, shared_path, address));
   for (const char* cpu_list : cpu_lists) print_locality(topology, cpu_list);
-  std::fflush(stdout);
-  // The ranks wait for the exit, and hwloc's I/O plugins leak memory that a sanitizer would report.
-  std::_Exit(EXIT_SUCCESS);
+  exit_without_cleanup();
 }
 
 }  // namespace banyan

@@ -4,8 +4,9 @@
 
 namespace banyan {
 
-// Implements the command of pmi/pmix/topology_files.hpp, and exits. Returns the status of a
+// These implement the commands of pmi/topology_files.hpp, and exit. They return the status of a
 // failure.
+int export_complete_topology(const char* xml_path);
 int export_topology(const char* shared_path, const char* xml_path, std::span<char*> cpu_lists);
 
 }  // namespace banyan

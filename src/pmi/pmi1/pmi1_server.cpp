@@ -14,12 +14,15 @@
 #include "pmi/pmi1/pmi1_key_space.hpp"
 #include "pmi/pmi1/pmi1_session.hpp"
 #include "pmi/pmi1/rank_socket.hpp"
+#include "pmi/topology_files.hpp"
 
 namespace banyan::pmi {
 namespace {
 
 // A response must fit the socket's buffer, whose default size is 208 KiB.
 constexpr size_t kMaxLongMappingSize = size_t{128} << 10;
+// MPICH 4.1 and later read this file instead of the configuration space of every PCI device.
+constexpr std::string_view kTopologyFileKey = "PMI_hwloc_xmlfile";
 
 bool has_variable(const wire::JobSpecT& spec, std::string_view name) {
   return os::find_variable(spec.environment, name) ||
@@ -102,19 +105,24 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
 
   bool defer_get(std::string_view key) override {
     if (key == pmi1::kStoreAccessKey) return false;
+    if (key == kTopologyFileKey) return server_.defer_topology_get(make_get_completion(key));
     const IndexSet stale_owners = server_.key_space_->find_stale_owners(key);
     if (stale_owners.empty()) return false;
-    context_.fetch_ranks(rank_, stale_owners,
-                         [weak_self = weak_from_this(), key = std::string(key)] {
-                           if (const auto self = weak_self.lock()) self->session_.complete_get(key);
-                         });
+    context_.fetch_ranks(rank_, stale_owners, make_get_completion(key));
     return true;
+  }
+
+  std::function<void()> make_get_completion(std::string_view key) {
+    return [weak_self = weak_from_this(), key = std::string(key)] {
+      if (const auto self = weak_self.lock()) self->session_.complete_get(key);
+    };
   }
 
   std::optional<std::string_view> find_value(std::string_view key) override {
     if (key == "PMI_process_mapping") {
       return reads_long_mapping_ ? server_.long_process_mapping_ : server_.process_mapping_;
     }
+    if (key == kTopologyFileKey && !server_.topology_path_->empty()) return server_.topology_path_;
     if (key == pmi1::kLocalRanksKey) return server_.local_rank_list_;
     if (key == pmi1::kStoreAccessKey && !server_.key_space_->has_misleading_keys()) {
       return server_.store_inode_;
@@ -187,6 +195,23 @@ void Pmi1Server::attach_rank(Rank rank, os::FileDescriptor socket) {
 
 void Pmi1Server::detach_rank(Rank rank) {
   if (const auto entry = connections_.extract(rank)) entry.mapped()->read_requests();
+  // The helper must not write into the session directory during its removal.
+  if (connections_.empty()) topology_helper_.reset();
+}
+
+bool Pmi1Server::defer_topology_get(std::function<void()> on_exported) {
+  // A single rank discovers the topology sooner than the helper.
+  if (context_.get_job().local_ranks.size() == 1) topology_path_ = "";
+  if (topology_path_) return false;
+  topology_waiters_.push_back(std::move(on_exported));
+  if (topology_helper_) return true;
+  const std::string path = context_.get_session_directory() + kCompleteXmlTopologySuffix;
+  topology_helper_.emplace(context_, std::vector{path}, [this](const std::string& output) {
+    topology_helper_.reset();
+    topology_path_ = output;
+    for (const auto& complete_get : std::exchange(topology_waiters_, {})) complete_get();
+  });
+  return true;
 }
 
 void Pmi1Server::start_service() {

@@ -4,6 +4,7 @@
 
 #include "os/io/file_descriptor.hpp"
 #include "pmi/job_context.hpp"
+#include "pmi/topology_helper.hpp"
 
 namespace banyan::pmi {
 
@@ -27,6 +28,8 @@ class Pmi1Server {
 
   // Does nothing after the first call.
   void start_service();
+  // Returns true if topology_path_ is not known yet. `on_exported` then follows.
+  bool defer_topology_get(std::function<void()> on_exported);
 
   JobContext& context_;
   std::vector<std::string> job_variables_;
@@ -36,6 +39,9 @@ class Pmi1Server {
   size_t long_value_capacity_ = 0;
   std::string local_rank_list_;
   std::string store_inode_;
+  std::optional<std::string> topology_path_;  // empty if each rank must discover the topology
+  std::optional<TopologyHelper> topology_helper_;
+  std::vector<std::function<void()>> topology_waiters_;
   std::unique_ptr<Pmi1KeySpace> key_space_;
   std::map<Rank, std::shared_ptr<Connection>> connections_;
 };

@@ -2,18 +2,14 @@
 
 #include <sys/un.h>
 
-#include <asio/read.hpp>
-#include <csignal>
 #include <filesystem>
 #include <sstream>
 
 #include "os/io/descriptor_passing.hpp"
-#include "os/io/installed_files.hpp"
 #include "os/io/io.hpp"
 #include "os/io/system_error.hpp"
-#include "os/process/environment.hpp"
 #include "os/process/user_id.hpp"
-#include "pmi/pmix/topology_files.hpp"
+#include "pmi/topology_files.hpp"
 
 namespace banyan::pmi {
 
@@ -116,38 +112,15 @@ void ClientListener::admit_client(Client& client, const wire::pmi::ConnectClient
 
 // Without a result each rank discovers the topology itself.
 void ClientListener::export_topology() {
-  os::Pipe pipe = os::create_pipe();
-  const std::string executable = os::get_helper_directory() / "banyan-hwloc";
-  std::vector<std::string> arguments{executable, job_->session_directory + kSharedTopologySuffix,
+  std::vector<std::string> arguments{job_->session_directory + kSharedTopologySuffix,
                                      job_->session_directory + kXmlTopologySuffix};
   arguments.insert(arguments.end(), job_->cpu_lists.begin(), job_->cpu_lists.end());
-  // The job's environment tells the dynamic loader and hwloc about the site.
-  std::vector<std::string> environment = context_.get_job().spec.environment;
-  os::remove_variable(environment, "LD_PRELOAD");
-  // These plugins load ICU and X11, and add nothing to the topology that a rank uses.
-  os::set_variable(environment, "HWLOC_PLUGINS_BLACKLIST=hwloc_xml_libxml,hwloc_gl");
-  try {
-    topology_helper_ = os::spawn_process({.executable = executable,
-                                          .arguments = std::move(arguments),
-                                          .environment = std::move(environment),
-                                          .descriptors = {{pipe.write_end.get(), STDOUT_FILENO}},
-                                          .parent_death_signal = SIGKILL});
-  } catch (const std::system_error&) {
-    complete_description({});
-    return;
-  }
-  topology_output_ =
-      std::make_shared<Descriptor>(context_.get_io_context(), pipe.read_end.release());
-  const auto text = std::make_shared<std::string>();
-  asio::async_read(*topology_output_, asio::dynamic_buffer(*text),
-                   [this, text, output = std::weak_ptr(topology_output_)](std::error_code, size_t) {
-                     if (!output.expired()) complete_description(*text);
-                   });
+  topology_helper_.emplace(context_, std::move(arguments),
+                           [this](const std::string& output) { complete_description(output); });
 }
 
 void ClientListener::complete_description(const std::string& topology_output) {
-  topology_helper_.reset();  // it is reaped as an orphan
-  topology_output_.reset();
+  topology_helper_.reset();
   std::istringstream lines(topology_output);
   (lines >> job_->topology_address >> job_->topology_size).ignore();
   for (std::string line; std::getline(lines, line);) job_->localities.push_back(line);
@@ -190,8 +163,7 @@ void ClientListener::close_connection(Client& client) {
 void ClientListener::close_connections() {
   listener_.reset();
   while (!clients_.empty()) close_connection(clients_.front());
-  if (topology_helper_) topology_helper_->signal_group(SIGKILL);
-  topology_output_.reset();
+  topology_helper_.reset();
   for (const auto& [path, is_recursive] : removals_) {
     std::error_code error;
     if (is_recursive) {

@@ -13,8 +13,8 @@
 #include <asio/posix/stream_descriptor.hpp>
 #include <list>
 
-#include "os/process/process.hpp"
 #include "pmi/pmix/pmix_service.hpp"
+#include "pmi/topology_helper.hpp"
 
 namespace banyan::pmi {
 
@@ -64,9 +64,8 @@ class ClientListener {
   // Whether each path is removed recursively. A directory follows its entries.
   std::map<std::string, bool, std::greater<>> removals_;
   std::optional<wire::pmi::JobDescriptionT> job_;
-  std::optional<os::Process> topology_helper_;
-  std::shared_ptr<Descriptor> topology_output_;  // handlers hold it weakly
-  std::optional<Frame> description_;             // once it is complete
+  std::optional<TopologyHelper> topology_helper_;
+  std::optional<Frame> description_;  // once it is complete
 };
 
 }  // namespace banyan::pmi

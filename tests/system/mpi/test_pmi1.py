@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+from collections import Counter
 
 import pytest
 from harness import BUILD_DIRECTORY, IS_SANITIZER_BUILD
@@ -73,6 +74,31 @@ def test_value_capacity_grows_with_the_mapping(mpi, tmp_path):
         mapping == stored_mapping == f"(vector,(0,3,1),(1,2,1),(0,1,1){267 * ',(2,1,1),(0,1,1)'})"
     )
     assert int(capacity) == len(mapping) + 1 > 4096
+
+
+GET_TOPOLOGY_FILE = """
+    call() { echo "cmd=$1" >&$PMI_FD; read -u $PMI_FD; }
+    call "init pmi_version=1"; call get_my_kvsname
+    call "get kvsname=${REPLY##*=} key=PMI_hwloc_xmlfile"; result=${REPLY##*=}
+    if [[ -f $result ]]; then echo $result $(grep -c 'type="Package"' $result); else echo $result; fi
+    call finalize
+"""
+
+
+def test_ranks_of_a_node_share_a_topology_file(mpi):
+    options = ("--local-nodes=2", "--ppn=3", "bash", "-c", GET_TOPOLOGY_FILE)
+    result = mpi.run_job(*options, HWLOC_SYNTHETIC="package:5 pu:2").assert_success()
+    line_counts = Counter(result.stdout.splitlines())
+    assert [(line.split()[1], count) for line, count in line_counts.items()] == 2 * [("5", 3)]
+    assert mpi.list_files() == []
+
+
+def test_truncated_topology_file_is_not_offered(mpi):
+    prefix = mpi.make_runner_options()["prefix"]
+    subprocess.run([*prefix, "mount", "-t", "tmpfs", "-osize=4k", "tmpfs", "/dev/shm"], check=True)
+    options = ("-n", 2, "bash", "-c", GET_TOPOLOGY_FILE)
+    result = mpi.run_job(*options, HWLOC_SYNTHETIC="package:32 pu:1").assert_success()
+    assert result.stdout == 2 * "key_not_found\n"
 
 
 @pytest.mark.parametrize("fence_data", ["stream", "collect"])

@@ -3,7 +3,7 @@
 #include <sys/stat.h>
 
 #include "pmi/pmix/client/library.hpp"
-#include "pmi/pmix/topology_files.hpp"
+#include "pmi/topology_files.hpp"
 
 namespace banyan::pmi {
 namespace {

@@ -5,6 +5,7 @@
 #include <array>
 #include <csignal>
 
+#include "core/base/host_list_encoding.hpp"
 #include "core/heartbeat/timing.hpp"
 #include "wire/broadcast_generated.h"
 
@@ -188,8 +189,7 @@ wire::FailureTime JobCoordinator::make_failure_time(TimePoint time) const {
 
 void JobCoordinator::submit_job(wire::JobSpecT spec, Duration launch_timeout) {
   const IndexSet nodes = JobMap::from_blocks(spec.map).value_or(JobMap{}).get_all_nodes();
-  spec.host_names =
-      fmt::to_string(fmt::join(get_host_names(nodes & tree_.mesh.get_all_nodes()), ","));
+  spec.host_names = encode_host_list(get_host_names(nodes & tree_.mesh.get_all_nodes()));
   const Job* job = job_table_.add_job(spec);
   if (job == nullptr) {
     ports_.send_to_launcher(

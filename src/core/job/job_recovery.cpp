@@ -7,6 +7,7 @@
 
 #include <csignal>
 
+#include "core/base/host_list_encoding.hpp"
 #include "core/job/job_coordinator.hpp"
 
 namespace banyan {
@@ -98,7 +99,7 @@ void JobCoordinator::restore_job(const wire::JobRecordT& record, Duration age) {
   const auto repeat_spec = [&] {
     wire::JobSpecT spec = job->spec;
     spec.environment = ports_.get_environment(job->id);
-    spec.host_names = fmt::to_string(fmt::join(get_host_names(job->map.get_all_nodes()), ","));
+    spec.host_names = encode_host_list(get_host_names(job->map.get_all_nodes()));
     announce_spec(run, spec);
   };
   switch (Phase{record.phase}) {

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <algorithm>
-#include <ranges>
 #include <string>
 #include <vector>
 
+#include "core/base/host_list_encoding.hpp"
 #include "core/launch/host_name.hpp"
 #include "wire/job_spec_generated.h"
 
@@ -12,12 +11,8 @@ namespace banyan {
 
 // The host of each of the job's nodes, without a user name.
 inline std::vector<std::string> list_job_hosts(const wire::JobSpecT& job) {
-  std::vector<std::string> hosts;
-  for (const auto entry : std::views::split(job.host_names, ',')) {
-    std::string host;
-    std::ranges::copy(entry, std::back_inserter(host));
-    hosts.emplace_back(strip_user_name(host));
-  }
+  std::vector<std::string> hosts = decode_host_list(job.host_names);
+  for (std::string& host : hosts) host.erase(0, host.size() - strip_user_name(host).size());
   return hosts;
 }
 

@@ -1,7 +1,10 @@
 #include "core/topology/node_table.hpp"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
 
+#include "core/base/host_list_encoding.hpp"
 #include "wire/launch_generated.h"
 
 namespace banyan {
@@ -71,6 +74,23 @@ TEST(NodeTable, RejectsInconsistentColumns) {
   EXPECT_FALSE(decode_modified([](auto& columns) { columns.addresses.pop_back(); }));
   EXPECT_FALSE(decode_modified([](auto& columns) { columns.runs[0] = {2, UINT32_MAX, 0}; }));
   EXPECT_FALSE(NodeTable::from_frame(make_frame(wire::DismissalT{})));
+}
+
+TEST(HostListEncodingTest, ConsecutiveNamesTakeOneEntry) {
+  std::vector<std::string> hosts;
+  for (uint32_t node = 0; node < 16000; ++node) {
+    hosts.push_back(fmt::format("me@r2n{:02}-ib", 8 + node / 4));
+  }
+  hosts.emplace_back("login");
+  EXPECT_EQ(encode_host_list(hosts), "me@r2n08-ib 4000 4,login");
+  EXPECT_EQ(decode_host_list(encode_host_list(hosts)), hosts);
+  EXPECT_EQ(decode_host_list("n1 99999999999 99999999999").size(), kMaxDecodedHostCount);
+}
+
+RC_GTEST_PROP(HostListEncodingTest, DecodingRestoresAnyList, ()) {
+  const auto hosts = *rc::gen::container<std::vector<std::string>>(rc::gen::element<std::string>(
+      "n", "n8", "n9", "n10", "n09", "n11", "9", "10", "n9x", "n10x", "1.9", "1.10", "2.0"));
+  RC_ASSERT(decode_host_list(encode_host_list(hosts)) == hosts);
 }
 
 }  // namespace

@@ -48,6 +48,7 @@ target_link_options(banyan_pmix_placeholder PRIVATE -fno-sanitize=all)
 
 file(GLOB sources CONFIGURE_DEPENDS *.[ch]pp ../common/*.[ch]pp)
 add_rank_library(banyan_pmix_client libpmix-client . ${sources} ../rank_data.cpp
+                 ../../../core/base/host_list_encoding.cpp
                  ../../../core/base/index_set.cpp ../../../core/topology/job_map.cpp
                  ../../../wire/frame.cpp ../../../wire/frame_reader.cpp)
 set(version_script ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

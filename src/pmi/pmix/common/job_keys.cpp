@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <set>
 
+#include "core/base/host_list_encoding.hpp"
 #include "pmi/pmix/common/value_codec.hpp"
 #include "pmi/pmix/pmix_limits.hpp"
 #include "rank_abi/store_layout.hpp"
@@ -249,14 +250,14 @@ std::vector<Entry> JobKeys::list_entries(const Subject& subject, Level level) co
 }
 
 const std::vector<std::string>& JobKeys::get_node_names() const {
+  if (!node_names_.empty()) return node_names_;
+  node_names_ = decode_host_list(job_.host_names);
+  node_names_.resize(map_.get_all_nodes().size());
   std::set<std::string> hosts;
-  std::string_view rest = job_.host_names;
-  for (size_t node_id = node_names_.size(), count = map_.get_all_nodes().size(); node_id < count;
-       ++node_id) {
-    std::string host(rest.substr(0, rest.find(',')));
-    rest.remove_prefix(std::min(host.size() + 1, rest.size()));
+  for (size_t node_id = 0; node_id < node_names_.size(); ++node_id) {
+    std::string& host = node_names_[node_id];
     host.erase(0, host.find('@') + 1);
-    node_names_.push_back(hosts.insert(host).second ? host : add_node_suffix(host, node_id));
+    if (!hosts.insert(host).second) host = add_node_suffix(host, node_id);
   }
   return node_names_;
 }

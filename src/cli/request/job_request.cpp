@@ -91,6 +91,11 @@ bool is_stdin_null_device() {
          S_ISCHR(input.st_mode) && input.st_rdev == null_device.st_rdev;
 }
 
+bool is_stdin_file_or_pipe() {
+  struct stat input {};
+  return ::fstat(STDIN_FILENO, &input) == 0 && (S_ISREG(input.st_mode) || S_ISFIFO(input.st_mode));
+}
+
 // Builds the JobPlan of one member.
 class JobPlanner {
  public:
@@ -141,6 +146,7 @@ class JobPlanner {
     job.has_input = request_.input_ranks != InputRanks::kNone && !is_stdin_null_device() &&
                     (member_index_ == 0 || ::isatty(STDIN_FILENO) == 0);
     job.has_input_for_all_ranks = job.has_input && request_.input_ranks == InputRanks::kAll;
+    job.is_input_redirected = job.has_input && is_stdin_file_or_pipe();
     if (const char* parent_id = ::secure_getenv("BANYAN_JOB_ID")) {
       job.parent_job_id = std::strtoull(parent_id, nullptr, 10);
     }

@@ -229,7 +229,8 @@ class Daemon {
     rank_host_->add_front_end(
         mpi_front_end_.emplace(process_.context, *node_, table->count_machine_nodes(self),
                                process_.bootstrap->get_network().is_loopback_only()));
-    rank_host_->add_front_end(input_front_end_.emplace(process_.context, node_->job_runner));
+    rank_host_->add_front_end(
+        input_front_end_.emplace(process_.context, node_->job_runner, node_->job_table));
     node_->job_runner.set_rank_host(*rank_host_);
     node_->job_runner.set_capacity_check(&find_descriptor_shortage);
     node_->job_runner.set_start_handler([this] { shorten_first_lease(); });

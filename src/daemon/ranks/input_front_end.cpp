@@ -1,6 +1,7 @@
 #include "daemon/ranks/input_front_end.hpp"
 
 #include <fmt/format.h>
+#include <poll.h>
 
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/steady_timer.hpp>
@@ -15,6 +16,11 @@ namespace {
 constexpr uint64_t kMaxBacklogBytes = uint64_t{16} << 20;
 constexpr std::chrono::seconds kStallTimeout{10};
 
+bool has_read_end(asio::posix::stream_descriptor& write_end) {
+  pollfd request{.fd = write_end.native_handle()};
+  return write_end.is_open() && ::poll(&request, 1, 0) <= 0;  // otherwise POLLERR
+}
+
 }  // namespace
 
 // The stdin of one job's local ranks.
@@ -25,6 +31,7 @@ class InputFrontEnd::JobInput : public std::enable_shared_from_this<JobInput> {
         runner_(runner),
         job_id_(job.id),
         is_for_all_ranks_(job.spec.has_input_for_all_ranks),
+        is_redirected_(job.spec.is_input_redirected),
         stall_timer_(context) {}
 
   void add_reader(Rank rank, os::FileDescriptor write_end) {
@@ -32,10 +39,17 @@ class InputFrontEnd::JobInput : public std::enable_shared_from_this<JobInput> {
   }
 
   // Returns whether a reader is left.
-  bool remove_reader(Rank rank) {
-    if (readers_.erase(rank) != 0) update_backlog();
+  bool handle_exit(Rank rank) {
+    const auto entry = readers_.find(rank);
+    if (entry != readers_.end() && !(is_redirected_ && has_read_end(entry->second.write_end))) {
+      readers_.erase(entry);
+      update_backlog();
+    }
     return !readers_.empty();
   }
+
+  // Pending writes keep this object alive.
+  void close_pipes() { readers_.clear(); }
 
   void add_chunk(const Bytes& data) {
     if (data.empty()) {
@@ -130,6 +144,7 @@ class InputFrontEnd::JobInput : public std::enable_shared_from_this<JobInput> {
   JobRunner& runner_;
   JobId job_id_;
   bool is_for_all_ranks_;
+  bool is_redirected_;
   std::map<Rank, Reader> readers_;
   std::map<uint64_t, Bytes> chunks_;  // by offset, from that of the slowest reader
   uint64_t received_bytes_ = 0;
@@ -139,8 +154,9 @@ class InputFrontEnd::JobInput : public std::enable_shared_from_this<JobInput> {
   asio::steady_timer stall_timer_;
 };
 
-InputFrontEnd::InputFrontEnd(asio::io_context& context, JobRunner& runner)
+InputFrontEnd::InputFrontEnd(asio::io_context& context, JobRunner& runner, JobTable& job_table)
     : context_(context), runner_(runner) {
+  job_table.add_observer(*this);
   runner.get_stdio_relay().set_input_handler([this](JobId job_id, const Bytes& data) {
     if (const auto entry = jobs_.find(job_id); entry != jobs_.end()) {
       entry->second->add_chunk(data);
@@ -162,7 +178,11 @@ void InputFrontEnd::attach_rank(const Job& job, Rank rank, RankInheritance& inhe
 
 void InputFrontEnd::detach_rank(JobId job_id, Rank rank) {
   const auto entry = jobs_.find(job_id);
-  if (entry != jobs_.end() && !entry->second->remove_reader(rank)) jobs_.erase(entry);
+  if (entry != jobs_.end() && !entry->second->handle_exit(rank)) jobs_.erase(entry);
+}
+
+void InputFrontEnd::on_job_removed(const Job& job) {
+  if (const auto entry = jobs_.extract(job.id)) entry.mapped()->close_pipes();
 }
 
 }  // namespace banyan

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: see docs/known-issues.md.
 # A background process reads the stdin of a rank that exits. Expected: the whole input, or a status other than 0.
 # CONTROL=1: the rank waits for it.
 . "$(dirname "$0")/../support/common.sh"

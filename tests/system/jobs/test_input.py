@@ -2,6 +2,7 @@
 
 import hashlib
 import random
+import socket
 import subprocess
 
 import pytest
@@ -97,3 +98,21 @@ def test_background_process_that_inherits_any_ranks_stdin_is_no_filter(banyan):
     script = "setsid --fork sleep 600 >/dev/null 2>&1"
     job = banyan.start_job(*options, "sh", "-c", script, stdin=subprocess.PIPE)
     assert job.wait_for_exit(20).assert_success().stderr == ""
+
+
+READ_AFTER_EXIT = "exec 3<&0; (while kill -0 $$ 2>/dev/null; do sleep 0.02; done; md5sum) <&3 &"
+
+
+@pytest.mark.parametrize("source", ["file", "pipe"])
+def test_descendants_read_a_redirected_input_after_their_ranks_exit(banyan, tmp_path, source):
+    line = write_input(tmp_path, 3_000_000)
+    options = ["--stdin", "all", "--local-nodes", 2, "--ppn", 2, "sh", "-c", READ_AFTER_EXIT]
+    result = banyan.run_job(*options, prefix=make_prefix(source), cwd=tmp_path)
+    assert result.assert_success().get_sorted_lines() == [line] * 4
+
+
+def test_other_input_ends_with_its_rank(banyan):
+    idle_end, input_end = socket.socketpair()
+    with idle_end, input_end:
+        job = banyan.start_job("-n", 1, "sh", "-c", READ_AFTER_EXIT, stdin=input_end)
+        assert job.wait_for_exit(20).assert_success().stdout == f"{hashlib.md5().hexdigest()}  -\n"

@@ -201,7 +201,7 @@ void FenceParticipant::open_round(JobState& state, SetState& set) {
       state.store.get_mean_rank_bytes() * (state.job.local_ranks & set.participants).size();
   if (can_stream(state, set) &&
       should_stream(state.job, expected_bytes * set.nodes.size(), set.nodes, set.participants)) {
-    streams_.open_channels(state.job.id, set.nodes);
+    streams_.open_channels(state.job, set.nodes);
   } else {
     exchange_.open_channels(state.job.id, set.nodes, expected_bytes);
   }
@@ -357,7 +357,7 @@ void FenceParticipant::on_job_added(const Job& job) {
   if (may_stream(job) && !always_collects && nodes.size() > kHolderCount &&
       should_stream(job, job.map.get_rank_count() * kTypicalRankBytes, nodes,
                     job.map.get_all_ranks())) {
-    streams_.open_channels(job.id, nodes);
+    streams_.open_channels(job, nodes);
     backup_.open_link(job.id);
   }
 }

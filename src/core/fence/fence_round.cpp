@@ -75,12 +75,14 @@ void FenceRound::cast_enter_vote(const EntryQueue& queue, bool can_stream, bool 
   vote.block_ranges = store.get_block_ranges(own_slices_);
   if (vote.needs_transfer) {
     // Any node that has yet to enter can make the fence exceed the limit.
-    const bool is_space_likely =
-        estimate_unallocated_bytes() < store.get_free_bytes() &&
-        kHolderCount * vote.table_size.new_bytes() <= store.get_free_headroom_bytes();
+    const auto is_space_likely = [&] {
+      return estimate_unallocated_bytes() < store.get_free_bytes() &&
+             services_.streams.count_copies(services_.job, nodes_) * vote.table_size.new_bytes() <=
+                 store.get_free_headroom_bytes();
+    };
     if (is_stream_likely && vote.needs_backup) services_.backup.start_upload(id_, own_slices_);
     // The holders of a stream pull whatever this node contributes.
-    if (!is_job_preparing && (is_space_likely || !is_stream_likely)) {
+    if (!is_job_preparing && (!is_stream_likely || is_space_likely())) {
       start_transfer(is_stream_likely ? nodes_ : IndexSet());
     }
     if (!is_stream_likely) {
@@ -119,8 +121,9 @@ void FenceRound::start_transfer(const IndexSet& streamed_owners) {
     services_.exchange.contribute_slices(id_, nodes_, own_slices_);
   }
   if (streamed_owners.empty() || std::exchange(has_pulled_copies_, true)) return;
-  services_.store.expect_bytes(kHolderCount * count_bytes(own_slices_));
-  services_.streams.pull_copies(id_, nodes_, streamed_owners);
+  services_.store.expect_bytes(services_.streams.count_copies(services_.job, nodes_) *
+                               count_bytes(own_slices_));
+  services_.streams.pull_copies(services_.job, id_, nodes_, streamed_owners);
 }
 
 size_t FenceRound::estimate_unallocated_bytes() const {

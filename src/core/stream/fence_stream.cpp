@@ -257,7 +257,7 @@ void FenceStream::request_backup_records(Rank rank) {
 
 std::optional<NodeIndex> FenceStream::select_owner_source(NodeIndex owner, bool is_direct,
                                                           const IndexSet& suspects) {
-  std::optional<NodeIndex>& holder = nearest_holders_[owner];
+  std::optional<NodeIndex>& holder = nearest_holders_[layout_->routes.find_gateway(owner)];
   if (!holder) holder = find_nearest_holder(owner);
   const auto can_use_backup = [this] {
     return has_succeeded_ && plan_.has_backup && services_.backup.can_read(plan_.id.job_id);
@@ -278,25 +278,19 @@ std::optional<NodeIndex> FenceStream::select_owner_source(NodeIndex owner, bool 
 // Only the nearest holder is approached through relays, because they would turn back to it.
 NodeIndex FenceStream::select_node(NodeIndex owner, NodeIndex holder, bool is_direct,
                                    const IndexSet& suspects) const {
-  const FetchRoutes& routes = layout_->routes;
-  // A silent gateway may be a silent machine, unless it is this node's own.
-  const auto is_suspected_holder = [&](NodeIndex node) {
-    const NodeIndex gateway = routes.find_gateway(node);
-    return suspects.contains(node) ||
-           (suspects.contains(gateway) && gateway != routes.find_gateway(mesh_.get_self()));
-  };
-  if (!suspects.empty() && is_suspected_holder(holder)) {
-    return find_nearest_holder(owner, is_suspected_holder).value_or(holder);
+  if (suspects.contains(holder)) {
+    const auto is_suspect = [&](NodeIndex node) { return suspects.contains(node); };
+    return find_nearest_holder(owner, is_suspect).value_or(holder);
   }
   if (is_direct) return holder;
-  return routes.select_next_hop(holder, [&](NodeIndex node) {
+  return layout_->routes.select_next_hop(holder, [&](NodeIndex node) {
     return suspects.contains(node) || mesh_.get_view().dead_nodes.contains(node);
   });
 }
 
 std::optional<NodeIndex> FenceStream::find_nearest_holder(
     NodeIndex owner, const std::function<bool(NodeIndex)>& is_avoided) const {
-  std::vector<NodeIndex> holders = layout_->ring.select_holders(owner);
+  std::vector<NodeIndex> holders = layout_->select_holders(owner);
   std::erase_if(holders,
                 [&](NodeIndex node) { return mesh_.get_view().dead_nodes.contains(node); });
   if (holders.empty()) return std::nullopt;

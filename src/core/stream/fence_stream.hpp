@@ -102,7 +102,7 @@ class FenceStream : private RecordFetcher::Stream {
   NodeMap<uint32_t> demand_counts_;  // of loaded ranks, by owner
   IndexSet missing_owners_;
   IndexSet pending_copies_;                            // by owner
-  NodeMap<std::optional<NodeIndex>> nearest_holders_;  // a cache, by owner
+  NodeMap<std::optional<NodeIndex>> nearest_holders_;  // a cache, by the owner's gateway
   size_t local_rank_count_;
   size_t miss_count_ = 0;
   uint32_t dead_node_count_ = 0;

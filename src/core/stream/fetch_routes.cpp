@@ -7,23 +7,8 @@
 namespace banyan {
 namespace {
 
-// Bounds the load on a gateway's thread.
-constexpr uint32_t kMaxGroupSize = 8;
 // Above this radix, a further hop costs less than the further links.
 constexpr uint32_t kMaxRadix = 18;
-
-std::vector<NodeIndex> select_gateways(const NodeTable& table, const IndexSet& nodes) {
-  std::vector<NodeIndex> gateways;
-  for (uint32_t group_size = 0; const NodeIndex node : nodes.to_vector()) {
-    if (gateways.empty() || group_size == kMaxGroupSize ||
-        table.get_machine_index(node) != table.get_machine_index(gateways.back())) {
-      gateways.push_back(node);
-      group_size = 0;
-    }
-    ++group_size;
-  }
-  return gateways;
-}
 
 // The smallest radix that represents value_count values in the fewest digits.
 uint32_t select_radix(uint32_t value_count) {
@@ -35,12 +20,11 @@ uint32_t select_radix(uint32_t value_count) {
 
 }  // namespace
 
-FetchRoutes::FetchRoutes(const NodeTable& table, const IndexSet& nodes, NodeIndex self,
-                         uint32_t max_node_distance)
+FetchRoutes::FetchRoutes(const IndexSet& gateways, NodeIndex self, uint32_t max_distance)
     : self_(self),
-      gateways_(select_gateways(table, nodes)),
+      gateways_(gateways.to_vector()),
       own_group_(get_group(self)),
-      max_distance_((max_node_distance * gateways_.size() + nodes.size() - 1) / nodes.size()),
+      max_distance_(max_distance),
       radix_(select_radix(2 * max_distance_)) {}
 
 int64_t FetchRoutes::get_group(NodeIndex node) const {

@@ -1,24 +1,24 @@
 // The links along which one node's requests for records travel towards a holder.
 //
 // A packet costs more than a record in it, so the routes have few hops and few links, on which many
-// requests share a packet. Consecutive nodes of one machine form a group, whose first node is its
-// gateway. The gateways form a ring, on which each hop removes the highest signed digit of the
-// distance to the holder.
+// requests share a packet. A request goes to the gateway of its node's group (stream_layout.hpp).
+// The gateways form a ring, on which each hop removes the highest signed digit of the distance to
+// the holder.
 #pragma once
 
 #include <functional>
 #include <vector>
 
 #include "core/base/index_set.hpp"
-#include "core/topology/node_table.hpp"
+#include "core/base/types.hpp"
 
 namespace banyan {
 
 class FetchRoutes {
  public:
-  // `nodes` contains `self`. The nearest holder is at most max_node_distance members away.
-  FetchRoutes(const NodeTable& table, const IndexSet& nodes, NodeIndex self,
-              uint32_t max_node_distance);
+  // A node belongs to the last gateway that does not follow it. The nearest holder is at most
+  // max_distance gateways away.
+  FetchRoutes(const IndexSet& gateways, NodeIndex self, uint32_t max_distance);
 
   // In groups. Every hop between two gateways reduces it, so requests for the nearest holder never
   // form a cycle.

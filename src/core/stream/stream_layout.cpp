@@ -1,16 +1,62 @@
 #include "core/stream/stream_layout.hpp"
 
-namespace banyan {
+#include <algorithm>
 
-StreamLayout::StreamLayout(const NodeTable& table, const IndexSet& nodes, NodeIndex self)
-    : nodes(nodes), ring(table, nodes), routes(table, nodes, self, ring.get_max_holder_distance()) {
-  for (const NodeIndex owner : ring.list_possible_owners(self)) {
-    const std::vector<NodeIndex> holders = ring.select_holders(owner);
+namespace banyan {
+namespace {
+
+// These two bound the load on a gateway's thread, and its copies.
+constexpr uint32_t kMaxGroupRankCount = 512;
+constexpr uint32_t kMaxGroupNodeCount = 64;
+// Groups of several nodes leave so many gateways that each holds about a quarter of the table.
+constexpr uint32_t kMinGatewayCount = 4 * kHolderCount;
+
+IndexSet select_gateways(const NodeTable& table, const IndexSet& nodes, uint32_t ranks_per_node) {
+  const uint32_t max_group_size = std::min(
+      {kMaxGroupRankCount / ranks_per_node, kMaxGroupNodeCount, nodes.size() / kMinGatewayCount});
+  if (max_group_size <= 1) return nodes;
+  IndexSet gateways;
+  uint32_t machine_index = 0;
+  for (uint32_t group_size = max_group_size; const NodeIndex node : nodes.to_vector()) {
+    const uint32_t previous_index = std::exchange(machine_index, table.get_machine_index(node));
+    if (group_size == max_group_size || machine_index != previous_index) {
+      gateways.insert(node);
+      group_size = 0;
+    }
+    ++group_size;
+  }
+  return gateways;
+}
+
+}  // namespace
+
+StreamLayout::StreamLayout(const NodeTable& table, const IndexSet& nodes, uint32_t ranks_per_node,
+                           NodeIndex self)
+    : nodes(nodes),
+      ranks_per_node(ranks_per_node),
+      gateways(select_gateways(table, nodes, ranks_per_node)),
+      ring(table, gateways),
+      routes(gateways, self, ring.get_max_holder_distance()) {
+  if (!gateways.contains(self)) {
+    copy_peers.insert(routes.find_gateway(self));
+    return;
+  }
+  const auto list_group = [&](NodeIndex gateway) {
+    const NodeIndex end = gateways.find_next(gateway + 1).value_or(table.get_node_count());
+    return (nodes & IndexSet({gateway, end})).to_vector();
+  };
+  for (const NodeIndex owner : list_group(self)) {
+    if (owner == self) continue;
+    copies.push_back({owner, owner});
+    copy_peers.insert(owner);
+  }
+  for (const NodeIndex gateway : ring.list_possible_owners(self)) {
+    const std::vector<NodeIndex> holders = ring.select_holders(gateway);
     for (size_t index = 1; index < holders.size(); ++index) {
       const NodeIndex source = holders[index & (index - 1)];
       if (source == self) copy_peers.insert(holders[index]);
       if (holders[index] != self) continue;
-      copies.push_back({owner, source});
+      for (const NodeIndex owner : list_group(gateway)) copies.push_back({owner, source});
       copy_peers.insert(source);
     }
   }

@@ -1,3 +1,8 @@
+// What one node derives from a stream's participating nodes alone, and so before the fence.
+//
+// Consecutive nodes of one machine form a group, whose first node is its gateway. Only gateways
+// have links to other machines, and only they hold copies, so the first node that a request meets
+// on the holder's machine answers it. With one node per machine, every node is a gateway.
 #pragma once
 
 #include "core/stream/fetch_routes.hpp"
@@ -5,18 +10,25 @@
 
 namespace banyan {
 
-// What one node derives from the participating nodes alone, and so before the fence.
 struct StreamLayout {
   struct Copy {
     NodeIndex owner;
     NodeIndex source;
   };
 
-  // `nodes` contains `self` and has more than kHolderCount members.
-  StreamLayout(const NodeTable& table, const IndexSet& nodes, NodeIndex self);
+  // `nodes` contains `self` and has more than kHolderCount members. ranks_per_node is a mean.
+  StreamLayout(const NodeTable& table, const IndexSet& nodes, uint32_t ranks_per_node,
+               NodeIndex self);
+
+  // The first is the gateway of `owner`. All nodes of a group have the same holders.
+  std::vector<NodeIndex> select_holders(NodeIndex owner) const {
+    return ring.select_holders(routes.find_gateway(owner));
+  }
 
   IndexSet nodes;
-  HolderRing ring;
+  uint32_t ranks_per_node;
+  IndexSet gateways;
+  HolderRing ring;  // of the gateways
   FetchRoutes routes;
   std::vector<Copy> copies;  // the other nodes' contributions of which this node is a holder
   IndexSet copy_peers;       // the sources and receivers of copies

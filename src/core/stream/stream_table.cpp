@@ -14,30 +14,33 @@ StreamTable::StreamTable(ControlTree& tree, BlockExchange& exchange, BackupClien
   });
 }
 
-void StreamTable::open_channels(JobId job_id, const IndexSet& nodes) {
-  if (exchange_.select_channel(job_id, nodes) != Channel::kBulk) return;
+void StreamTable::open_channels(const Job& job, const IndexSet& nodes) {
+  if (exchange_.select_channel(job.id, nodes) != Channel::kBulk) return;
   // Only one end connects, as in BlockExchange::open_channels.
   const auto open_channels = [&](const IndexSet& peers, Channel channel) {
     for (const NodeIndex node : (peers & IndexSet({0, tree_.mesh.get_self()})).to_vector()) {
       tree_.mesh.open_channel(node, channel);
     }
   };
-  const StreamLayout& layout = *find_or_create_layout(nodes);
+  const StreamLayout& layout = *find_or_create_layout(job, nodes);
   open_channels(layout.copy_peers, Channel::kBulk);
   open_channels(layout.routes.get_neighbours(), Channel::kFetch);
 }
 
 const std::shared_ptr<const StreamLayout>& StreamTable::find_or_create_layout(
-    const IndexSet& nodes) {
-  if (!last_layout_ || last_layout_->nodes != nodes) {
-    last_layout_ =
-        std::make_shared<StreamLayout>(tree_.mesh.get_node_table(), nodes, tree_.mesh.get_self());
+    const Job& job, const IndexSet& nodes) {
+  const uint32_t ranks_per_node = job.map.get_rank_count() / job.map.get_all_nodes().size();
+  if (!last_layout_ || last_layout_->nodes != nodes ||
+      last_layout_->ranks_per_node != ranks_per_node) {
+    last_layout_ = std::make_shared<StreamLayout>(tree_.mesh.get_node_table(), nodes,
+                                                  ranks_per_node, tree_.mesh.get_self());
   }
   return last_layout_;
 }
 
-void StreamTable::pull_copies(const FenceId& id, const IndexSet& nodes, const IndexSet& owners) {
-  for (const auto& [owner, source] : find_or_create_layout(nodes)->copies) {
+void StreamTable::pull_copies(const Job& job, const FenceId& id, const IndexSet& nodes,
+                              const IndexSet& owners) {
+  for (const auto& [owner, source] : find_or_create_layout(job, nodes)->copies) {
     if (owners.contains(owner)) exchange_.pull_contribution(id, nodes, owner, source);
   }
 }
@@ -60,7 +63,7 @@ void StreamTable::add_stream(const Job& job, JobStore& store, const StreamPlan& 
   streams_.try_emplace(plan.id,
                        FenceStream::Services{tree_, exchange_, backup_, store, job,
                                              clear_stale_bits, clear_stale_bit},
-                       plan, find_or_create_layout(plan.nodes));
+                       plan, find_or_create_layout(job, plan.nodes));
 }
 
 bool StreamTable::are_deaths_fatal(const Job& job) const {

@@ -13,10 +13,15 @@ class StreamTable {
   StreamTable(ControlTree& tree, BlockExchange& exchange, BackupClient& backup);
 
   // Connects ahead of a stream among `nodes`, of which there are more than kHolderCount.
-  void open_channels(JobId job_id, const IndexSet& nodes);
+  void open_channels(const Job& job, const IndexSet& nodes);
   bool can_add_stream(JobId job_id, const IndexSet& nodes);
   // Starts to pull this node's copies ahead of add_stream. Harmless if the fence then collects.
-  void pull_copies(const FenceId& id, const IndexSet& nodes, const IndexSet& owners);
+  void pull_copies(const Job& job, const FenceId& id, const IndexSet& nodes,
+                   const IndexSet& owners);
+  // The contributions that this node holds in a stream among `nodes`, its own included.
+  size_t count_copies(const Job& job, const IndexSet& nodes) {
+    return 1 + find_or_create_layout(job, nodes)->copies.size();
+  }
   void add_stream(const Job& job, JobStore& store, const StreamPlan& plan);
   FenceStream* find_stream(const FenceId& id);
   void erase_stream(const FenceId& id) { streams_.erase(id); }
@@ -40,7 +45,8 @@ class StreamTable {
 
   std::ranges::subrange<StreamMap::iterator> get_job_streams(JobId job_id);
   size_t count_lacking_streams(JobId job_id, Rank rank);
-  const std::shared_ptr<const StreamLayout>& find_or_create_layout(const IndexSet& nodes);
+  const std::shared_ptr<const StreamLayout>& find_or_create_layout(const Job& job,
+                                                                   const IndexSet& nodes);
 
   ControlTree& tree_;
   BlockExchange& exchange_;

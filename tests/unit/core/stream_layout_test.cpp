@@ -34,9 +34,74 @@ TEST(StreamLayoutTest, PossibleOwnersIncludeEveryOwnerOfAHolder) {
 
 TEST(StreamLayoutTest, LargeJobExaminesOnlyTheOwnersOfItsCopies) {
   const NodeTable table = make_table(16'000, 16, /*is_round_robin=*/false);
-  const StreamLayout layout(table, IndexSet({0, 16'000}), /*self=*/7'777);
-  EXPECT_EQ(layout.ring.list_possible_owners(7'777).size(), kHolderCount);
-  EXPECT_EQ(layout.copies.size(), kHolderCount - 1);
+  const StreamLayout layout(table, IndexSet({0, 16'000}), /*ranks_per_node=*/64, /*self=*/7'776);
+  EXPECT_EQ(layout.ring.list_possible_owners(7'776).size(), kHolderCount);
+  EXPECT_EQ(layout.copies.size(), 8 * kHolderCount - 1);
+}
+
+TEST(StreamLayoutTest, EveryHolderPullsItsCopyFromTheOwnerOrAnEarlierHolder) {
+  for (const uint32_t node_count : {19, 130, 300, 601}) {
+    for (const uint32_t nodes_per_machine : {1, 3, 8, 1000}) {
+      const NodeTable table = make_table(node_count, nodes_per_machine, /*is_round_robin=*/false);
+      const IndexSet nodes = IndexSet({0, node_count}) - IndexSet::from_indexes({0, 11});
+      std::map<NodeIndex, std::map<NodeIndex, NodeIndex>> sources;  // by owner and holder
+      for (const NodeIndex node : nodes.to_vector()) {
+        const StreamLayout layout(table, nodes, /*ranks_per_node=*/4, node);
+        EXPECT_TRUE(nodes.size() < 128 || layout.copies.size() < nodes.size() / 3);
+        for (const auto& [owner, source] : layout.copies) sources[owner][node] = source;
+      }
+      const StreamLayout layout(table, nodes, /*ranks_per_node=*/4, /*self=*/1);
+      for (const NodeIndex owner : nodes.to_vector()) {
+        IndexSet holders = IndexSet::from_indexes({owner});
+        for (const NodeIndex holder : layout.select_holders(owner)) {
+          ASSERT_TRUE(holder == owner || holders.contains(sources[owner].at(holder)));
+          holders.insert(holder);
+        }
+        ASSERT_EQ(sources[owner].size() + 1, holders.size());
+        ASSERT_GE(holders.size(), kHolderCount);
+      }
+    }
+  }
+}
+
+TEST(StreamLayoutTest, RequestsTakeFewHopsOverTheOpenedLinks) {
+  struct Case {
+    uint32_t node_count;
+    uint32_t nodes_per_machine;
+    uint32_t max_remote_hop_count;
+    uint32_t max_successor_count;
+  };
+  for (const Case& test_case :
+       {Case{17, 1, 1, 1}, Case{255, 1, 1, 9}, Case{2000, 8, 1, 8}, Case{2000, 2, 2, 8},
+        Case{2000, 1, 2, 11}, Case{1999, 3, 2, 6}, Case{16384, 1, 3, 14}, Case{16000, 64, 1, 9}}) {
+    const NodeTable table =
+        make_table(test_case.node_count, test_case.nodes_per_machine, /*is_round_robin=*/false);
+    const IndexSet nodes({0, test_case.node_count});
+    const StreamLayout layout(table, nodes, /*ranks_per_node=*/1, /*self=*/0);
+    const auto make_routes = [&](NodeIndex node) {
+      return FetchRoutes(layout.gateways, node, layout.ring.get_max_holder_distance());
+    };
+    EXPECT_LE(make_routes(0).get_neighbours().size(), 2 * test_case.max_successor_count);
+    const std::vector<NodeIndex> holders = layout.select_holders(5);
+    for (NodeIndex reader = 0; reader < nodes.size(); reader += 1 + nodes.size() / 256) {
+      uint32_t remote_hop_count = 0;
+      for (NodeIndex node = reader; std::ranges::count(holders, node) == 0;) {
+        const FetchRoutes routes = make_routes(node);
+        const NodeIndex next = routes.select_next_hop(
+            std::ranges::min(holders, {},
+                             [&](NodeIndex holder) { return routes.get_distance(holder); }),
+            [](NodeIndex) { return false; });
+        ASSERT_TRUE(routes.get_neighbours().contains(next) ||
+                    make_routes(next).get_neighbours().contains(node));
+        if (table.get_machine_index(next) == table.get_machine_index(node)) {
+          ASSERT_EQ(node, reader) << "only the first hop stays on a machine";
+        } else {
+          ASSERT_LE(++remote_hop_count, test_case.max_remote_hop_count);
+        }
+        node = next;
+      }
+    }
+  }
 }
 
 }  // namespace

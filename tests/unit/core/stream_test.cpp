@@ -60,43 +60,6 @@ TEST(HolderRingTest, EveryTenthOfTheRingHasAHolder) {
   }
 }
 
-TEST(FetchRoutesTest, RequestsTakeFewHopsOverTheOpenedLinks) {
-  struct Case {
-    uint32_t node_count;
-    uint32_t nodes_per_machine;
-    uint32_t max_remote_hop_count;
-    uint32_t max_successor_count;
-  };
-  for (const Case& test_case :
-       {Case{17, 1, 1, 1}, Case{255, 1, 1, 9}, Case{2000, 8, 1, 8}, Case{2000, 2, 2, 8},
-        Case{2000, 1, 2, 11}, Case{1999, 3, 2, 6}, Case{16384, 1, 3, 14}}) {
-    const NodeTable table = make_node_table(
-        test_case.node_count, [&](NodeIndex node) { return node / test_case.nodes_per_machine; });
-    const IndexSet nodes({0, test_case.node_count});
-    const HolderRing ring(table, nodes);
-    const auto make_routes = [&](NodeIndex node) {
-      return FetchRoutes(table, nodes, node, ring.get_max_holder_distance());
-    };
-    EXPECT_LE(make_routes(0).get_neighbours().size(), 2 * test_case.max_successor_count);
-    const std::vector<NodeIndex> holders = ring.select_holders(5);
-    for (NodeIndex reader = 0; reader < nodes.size(); reader += 1 + nodes.size() / 256) {
-      uint32_t remote_hop_count = 0;
-      for (NodeIndex node = reader; std::ranges::count(holders, node) == 0;) {
-        const FetchRoutes routes = make_routes(node);
-        const NodeIndex next = routes.select_next_hop(
-            std::ranges::min(holders, {},
-                             [&](NodeIndex holder) { return routes.get_distance(holder); }),
-            [](NodeIndex) { return false; });
-        ASSERT_TRUE(routes.get_neighbours().contains(next) ||
-                    make_routes(next).get_neighbours().contains(node));
-        if (table.get_machine_index(next) != table.get_machine_index(node)) ++remote_hop_count;
-        ASSERT_LE(remote_hop_count, test_case.max_remote_hop_count);
-        node = next;
-      }
-    }
-  }
-}
-
 class StreamTest : public testing::Test {
  protected:
   static constexpr uint32_t kNodeCount = 64;
@@ -468,9 +431,9 @@ TEST_F(StreamTest, OneBusyReaderRarelyWaits) {
 
 TEST_F(StreamTest, ReadAheadPassesThroughGateways) {
   nodes_per_machine_ = 2;
-  run_wireup(64);
+  run_wireup(32, 0, 2 * kNodeCount);
   const TimePoint start_time = cluster_->get_scheduler().get_time();
-  EXPECT_LT(count_sequential_misses(64), all_ranks_.size() / 32);
+  EXPECT_LT(count_sequential_misses(32), all_ranks_.size() / 32);
   EXPECT_LT(cluster_->get_scheduler().get_time() - start_time, 900ms);
 }
 

@@ -1,10 +1,11 @@
 // The dynamic loader's audit module (LD_AUDIT) that selects banyan's own PMIx client. When the
 // loader has found a libpmix.so.2 of release 4.2 or later, it loads the client in its place, and
-// that libpmix as the client's dependency.
+// that libpmix as the client's dependency. Such a program then skips plugins that it cannot use.
 //
 // Every dynamically linked process of a job loads the module, so it uses no library, not even libc.
 #include "pmi/pmix/audit/container_runtimes.hpp"
 #include "pmi/pmix/audit/static_tls.hpp"
+#include "pmi/pmix/audit/unusable_plugins.hpp"
 #include "pmi/pmix/client_files.hpp"
 
 namespace banyan::pmi::audit {
@@ -104,6 +105,10 @@ extern "C" unsigned la_version(unsigned version) {
 extern "C" char* la_objsearch(const char* name, uintptr_t* /*cookie*/, unsigned /*origin*/) {
   is_loading_client = find_original_library(name);
   if (is_loading_client) return client_path;
+  if (replaced_name != nullptr) {
+    if (is_unusable_component(get_file_name(name))) return client_path;
+    if (is_unneeded_hwloc_plugin(get_file_name(name))) return nullptr;
+  }
   return is_equal(name, banyan::pmi::kOriginalLibraryName) ? original_path
                                                            : const_cast<char*>(name);
 }

@@ -37,6 +37,7 @@ class CommittedData {
   size_t local_size_ = kEncodingOverheadBytes;
   size_t remote_size_ = kEncodingOverheadBytes;
   DataVersion version_;
+  mutable Bytes encoded_local_data_;  // empty until a reader needs it; all local ranks may
   std::set<std::string> unstored_keys_;
   std::optional<uint32_t> stored_program_index_;
   uint32_t delta_count_ = 0;

@@ -21,7 +21,7 @@ std::string make_group_data_key(uint64_t context_id) {
 }
 
 bool is_open_mpi_key(std::string_view key) {
-  return std::ranges::any_of(std::array{"btl.", "mtl.", "pml."},
+  return std::ranges::any_of(std::array{"btl.", "mtl.", "pml.", "smsc."},
                              [&](const char* prefix) { return key.starts_with(prefix); });
 }
 

@@ -98,7 +98,11 @@ void start_get(Session& session, Lock& lock, const pmix_proc_t* process, std::st
   }
   get.is_immediate |= owner.rank == session.get_rank();
   if (key.empty()) get.extent = wire::pmi::GetExtent::OwnerData;
-  service.start_get(session.get_program(), get, complete);
+  if (session.get_local_contacts().is_contact_get(get)) {
+    session.get_local_contacts().start_get(session.get_program(), std::move(get), complete);
+  } else {
+    service.start_get(session.get_program(), get, complete);
+  }
 }
 
 // Without a key, the value is an array of pmix_info_t.

@@ -2,6 +2,7 @@
 
 #include <pmix_tool.h>
 
+#include "pmi/pmix/client/open_mpi_waits.hpp"
 #include "pmi/pmix/common/release.hpp"
 
 namespace banyan::pmi {
@@ -38,6 +39,7 @@ std::shared_ptr<Session> open_session() {
     if (!is_tested_release(get_library_release()) || PMIx_Initialized() != 0) return nullptr;
     session = Session::connect_to_daemon();
     if (!session) return nullptr;
+    if (session->get_service().get_keys().get_job().is_oversubscribed) enable_polling_backoff();
   }
   ++library.initialization_count;
   const std::lock_guard lock(library.session_mutex);

@@ -114,6 +114,7 @@ void Session::handle_frame(const Frame& frame) {
     if (auto job = unpack_header<wire::pmi::JobDescriptionT>(frame)) {
       service_.emplace(std::move(*job), store,
                        [this](const Frame& request) { send_frame(request); });
+      local_contacts_.emplace(*service_);
     }
   } else if (!service_->handle_frame(frame)) {
     handlers_.handle_frame(frame);
@@ -177,6 +178,22 @@ void Session::run_tasks() {
     std::exchange(task, nullptr)();
     lock.lock();
   }
+}
+
+void Session::finish_callback() {
+  Lock lock = acquire_lock();
+  --pending_callback_count_;
+  lock.unlock();
+  callback_finished_.notify_all();
+}
+
+bool Session::wait_for_callback(std::chrono::nanoseconds min_duration,
+                                std::chrono::nanoseconds max_duration) {
+  Lock lock = acquire_lock();
+  if (pending_callback_count_ == 0) return false;
+  const std::chrono::nanoseconds age = std::chrono::steady_clock::now() - last_start_time_;
+  callback_finished_.wait_for(lock, std::max(min_duration, std::min(age, max_duration)));
+  return true;
 }
 
 pmix_status_t Session::end_job(const Frame& request) {

@@ -7,12 +7,14 @@
 
 #include <pthread.h>
 
+#include <chrono>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
 
 #include "os/io/file_descriptor.hpp"
 #include "pmi/pmix/client/event_handlers.hpp"
+#include "pmi/pmix/client/local_contacts.hpp"
 #include "pmi/pmix/client/private_values.hpp"
 #include "pmi/pmix/common/service_client.hpp"
 #include "wire/frame_reader.hpp"
@@ -40,6 +42,7 @@ class Session : public std::enable_shared_from_this<Session> {
   ServiceClient& get_service() { return *service_; }
   const ProgramHandle& get_program() const { return program_; }
   PrivateValues& get_values() { return values_; }
+  LocalContacts& get_local_contacts() { return *local_contacts_; }
   EventHandlers& get_handlers() { return handlers_; }
 
   // `task` runs on the session's thread, without the lock.
@@ -52,7 +55,7 @@ class Session : public std::enable_shared_from_this<Session> {
   void wait_until(Lock& lock, const std::function<bool()>& is_done);
 
   // An operation is a function that is called with the lock and a completion, and calls that once,
-  // with the lock, with a Result. The caller of these four holds no lock.
+  // with the lock, with a Result. The caller of these five holds no lock.
   template <typename Result, typename Operation>
   Result run_operation(const Operation& operation, Result disconnected_result) {
     std::optional<Result> result;
@@ -66,11 +69,20 @@ class Session : public std::enable_shared_from_this<Session> {
   pmix_status_t start_operation(const Operation& operation, const Callback& callback) {
     Lock lock = acquire_lock();
     if (!start_thread()) return PMIX_ERR_OUT_OF_RESOURCE;
+    ++pending_callback_count_;
+    last_start_time_ = std::chrono::steady_clock::now();
     operation(lock, [this, callback](Result result) {
-      post_task([callback, result = std::move(result)] { callback(result); });
+      post_task([this, callback, result = std::move(result)] {
+        callback(result);
+        finish_callback();
+      });
     });
     return PMIX_SUCCESS;
   }
+  // Sleeps as long as the latest start_operation is old, within the two bounds, or until a callback
+  // has returned. Returns false at once if none is pending.
+  bool wait_for_callback(std::chrono::nanoseconds min_duration,
+                         std::chrono::nanoseconds max_duration);
   // Sends a request that ends the job, and waits for that. Returns an error if the daemon is gone.
   pmix_status_t end_job(const Frame& request);
   // No callback runs after it has returned, because Open MPI then unloads their code.
@@ -83,6 +95,7 @@ class Session : public std::enable_shared_from_this<Session> {
   bool read_frames(Lock& lock, int timeout_ms);
   void handle_frame(const Frame& frame);
   void run_tasks();
+  void finish_callback();  // takes the lock
 
   std::mutex mutex_;
   std::condition_variable state_changed_;
@@ -94,8 +107,12 @@ class Session : public std::enable_shared_from_this<Session> {
   bool is_finalizing_ = false;
   std::optional<pthread_t> thread_;
   std::deque<std::function<void()>> tasks_;
+  size_t pending_callback_count_ = 0;
+  std::chrono::steady_clock::time_point last_start_time_;
+  std::condition_variable callback_finished_;
   ProgramHandle program_ = std::make_shared<Program>();
   std::optional<ServiceClient> service_;
+  std::optional<LocalContacts> local_contacts_;
   PrivateValues values_;
   EventHandlers handlers_{*this};
 };

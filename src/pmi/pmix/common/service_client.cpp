@@ -168,6 +168,7 @@ void ServiceClient::start_fence(const ProgramHandle& caller, const Fence& fence,
                                                                       const Bytes&) {
                  const pmix_status_t status = get_status(response, PMIX_ERR_PROC_TERM_WO_SYNC);
                  if (status == PMIX_SUCCESS && is_plain) caller->has_completed_fence = true;
+                 ++caller->ended_fence_count;
                  completion(status, response == nullptr ? 0 : response->context_id);
                });
 }

@@ -28,6 +28,7 @@ struct Program {
   Rank rank = 0;
   bool is_open_mpi = false;  // it has committed a key of Open MPI
   bool has_completed_fence = false;
+  uint64_t ended_fence_count = 0;                 // of any operation and outcome
   std::map<std::string, IndexSet> group_members;  // by group name
 };
 using ProgramHandle = std::shared_ptr<Program>;
@@ -92,6 +93,9 @@ class ServiceClient {
   void commit_entries(Program& caller, std::span<const Entry> entries, StatusCompletion completion);
   void start_fence(const ProgramHandle& caller, const Fence& fence, FenceCompletion completion);
   void start_get(const ProgramHandle& caller, const Get& get, const GetCompletion& completion);
+  bool is_local_rank(Rank rank) const {
+    return keys_.get_map().get_node(rank) == keys_.get_job().node;
+  }
   // Whether a get of `owner` would fetch its data from another node.
   bool needs_fetch(Rank owner) const { return store_.get_reader().is_stale(owner); }
   // A refused log completes with PMIX_ERR_NOT_SUPPORTED.
@@ -120,9 +124,6 @@ class ServiceClient {
   void request_data(const ProgramHandle& caller, const Get& get, const GetCompletion& completion);
   // The newer of the fenced data of a remote `owner` and that of the daemon's responses.
   GetResult read_latest_data(Rank owner);
-  bool is_local_rank(Rank rank) const {
-    return keys_.get_map().get_node(rank) == keys_.get_job().node;
-  }
 
   JobKeys keys_;
   MappedStore& store_;

@@ -21,4 +21,5 @@ target_link_libraries(mass-failure PRIVATE banyan_bench banyan_client)
 
 add_subdirectory(floor)
 add_subdirectory(peers)
+add_subdirectory(timeline)
 add_subdirectory(traffic)

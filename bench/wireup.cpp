@@ -11,6 +11,7 @@
 
 #include "command.hpp"
 #include "read_pattern.hpp"
+#include "timeline/rank_timing.hpp"
 #include "value_generator.hpp"
 
 namespace banyan::bench {
@@ -118,10 +119,13 @@ void put_own_value(const WireupOptions& options, banyan_rank_t rank, uint32_t ke
   std::free(value);
 }
 
-void verify_peer_value(const WireupOptions& options, banyan_rank_t peer, uint32_t key_index) {
+void verify_peer_value(const WireupOptions& options, banyan_rank_t peer, uint32_t key_index,
+                       RankTiming& timing) {
   const void* value = nullptr;
   size_t size = 0;
-  check_status(banyan_get(peer, make_key(key_index).data(), &value, &size), "banyan_get");
+  timing.time_get([&] {
+    check_status(banyan_get(peer, make_key(key_index).data(), &value, &size), "banyan_get");
+  });
   if (const size_t expected_size = get_value_size(options, peer, key_index);
       size != expected_size) {
     exit_with_error("the value of rank %u has %zu bytes, expected %zu", peer, size, expected_size);
@@ -161,20 +165,25 @@ void prefetch_peers(const WireupOptions& options, const banyan_job_info_t& job) 
 
 int run_wireup(int argc, char** argv) {
   const WireupOptions options = parse_options(argc, argv);
+  RankTiming timing(options.seed);
   banyan_job_info_t job{};
   check_status(banyan_init(), "banyan_init");
   check_status(banyan_get_job_info(&job), "banyan_get_job_info");
   for (uint32_t index = 0; index < options.key_count; ++index) {
     put_own_value(options, job.rank, index);
   }
+  timing.end_phase(RankPhase::kEntered);
   check_status(banyan_fence(nullptr, nullptr), "banyan_fence");
+  timing.end_phase(RankPhase::kReleased);
   if (options.is_prefetched) prefetch_peers(options, job);
   visit_own_peers(options, job, [&](banyan_rank_t peer) {
     for (uint32_t index = 0; index < options.key_count; ++index) {
-      verify_peer_value(options, peer, index);
+      verify_peer_value(options, peer, index, timing);
     }
   });
+  timing.end_phase(RankPhase::kWiredUp);
   check_status(banyan_fence(nullptr, nullptr), "banyan_fence");
+  timing.append_record();
   if (options.hold_time_s > 0) sleep(options.hold_time_s);
   check_status(banyan_finalize(), "banyan_finalize");
   return EXIT_SUCCESS;

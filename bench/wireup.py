@@ -44,6 +44,7 @@ class Launch:
     build: str
     pattern: str
     seed: int
+    start_time_s: float = 0.0  # since the epoch
     wall_time_s: float = 0.0
     phases_s: dict[str, float] = dataclasses.field(default_factory=dict)
     report: object = None
@@ -179,6 +180,7 @@ def run_launch(build: Build, pattern: str, arguments: argparse.Namespace) -> Lau
             *make_rank_command(build, launch, arguments),
         ]
         time.sleep(arguments.pause)
+        launch.start_time_s = time.time()
         start_time_s = time.monotonic()
         try:
             with stderr_path.open("w") as stderr:

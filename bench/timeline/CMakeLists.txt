@@ -1,0 +1,13 @@
+find_package(PkgConfig QUIET)
+if(PkgConfig_FOUND)
+  pkg_check_modules(OPEN_MPI QUIET IMPORTED_TARGET ompi-c)
+endif()
+if(OPEN_MPI_FOUND)
+  add_executable(workload-ompi mpi_init.cpp)
+  target_compile_definitions(workload-ompi PRIVATE OMPI_SKIP_MPICXX)
+  target_compile_options(workload-ompi PRIVATE -fno-exceptions)
+  target_link_libraries(workload-ompi PRIVATE PkgConfig::OPEN_MPI)
+  set_target_properties(workload-ompi PROPERTIES RUNTIME_OUTPUT_DIRECTORY
+                                                 ${PROJECT_BINARY_DIR}/peers)
+  add_dependencies(peer-comparison workload-ompi)
+endif()

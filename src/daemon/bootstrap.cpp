@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "core/launch/daemon_launch.hpp"
+#include "core/launch/faulty_spawner.hpp"
 #include "core/launch/host_name.hpp"
 #include "core/launch/root_launch.hpp"
 #include "net/asio_scheduler.hpp"
@@ -68,10 +69,10 @@ std::unique_ptr<net::Network> create_network(asio::io_context& main_context,
   return std::make_unique<net::Network>(main_context, monitor_context, options);
 }
 
-std::unique_ptr<Spawner> create_spawner(asio::io_context& context, Scheduler& scheduler,
-                                        wire::SpawnMethod method,
-                                        std::optional<std::string> own_host,
-                                        os::FileDescriptor starter_socket) {
+std::unique_ptr<Spawner> create_method_spawner(asio::io_context& context, Scheduler& scheduler,
+                                               wire::SpawnMethod method,
+                                               std::optional<std::string> own_host,
+                                               os::FileDescriptor starter_socket) {
   switch (method) {
     case wire::SpawnMethod::Local:
       return std::make_unique<spawn::LocalSpawner>(context);
@@ -85,6 +86,16 @@ std::unique_ptr<Spawner> create_spawner(asio::io_context& context, Scheduler& sc
       return std::make_unique<spawn::ForkSpawner>(context, std::move(starter_socket));
   }
   throw std::runtime_error(fmt::format("unknown spawn method {}", static_cast<int>(method)));
+}
+
+std::unique_ptr<Spawner> create_spawner(asio::io_context& context, Scheduler& scheduler,
+                                        const wire::TreeOptionsT& options,
+                                        std::optional<std::string> own_host,
+                                        os::FileDescriptor starter_socket) {
+  auto spawner = create_method_spawner(context, scheduler, options.spawn_method,
+                                       std::move(own_host), std::move(starter_socket));
+  if (options.spawn_faults.empty()) return spawner;
+  return std::make_unique<FaultySpawner>(scheduler, std::move(spawner));
 }
 
 }  // namespace
@@ -119,8 +130,8 @@ Bootstrap::Bootstrap(asio::io_context& main_context, asio::io_context& monitor_c
   net::NetworkOptions options = make_network_options(*tree_spec.options, key_);
   options.warms_up_tls = true;
   network_ = create_network(main_context, monitor_context, options, std::move(sockets.services));
-  spawner_ = create_spawner(main_context, *scheduler_, tree_spec.options->spawn_method,
-                            std::nullopt, std::move(sockets.starter));
+  spawner_ = create_spawner(main_context, *scheduler_, *tree_spec.options, std::nullopt,
+                            std::move(sockets.starter));
   root_launch_ = std::make_unique<RootLaunch>(
       get_ports(), NodeEntry{network_->get_endpoint(), options.incarnation}, tree_spec, key_,
       std::move(callbacks));
@@ -133,8 +144,7 @@ Bootstrap::Bootstrap(asio::io_context& main_context, asio::io_context& monitor_c
   net::NetworkOptions options = make_network_options(*ticket.options, ticket.key);
   options.own_host_names = list_own_host_names(ticket);
   network_ = create_network(main_context, monitor_context, options, std::move(sockets.services));
-  spawner_ =
-      create_spawner(main_context, *scheduler_, ticket.options->spawn_method, ticket.host, {});
+  spawner_ = create_spawner(main_context, *scheduler_, *ticket.options, ticket.host, {});
   daemon_launch_ = std::make_unique<DaemonLaunch>(
       get_ports(), NodeEntry{network_->get_endpoint(), options.incarnation}, ticket,
       std::move(callbacks));

@@ -40,6 +40,8 @@ void add_spawn_options(CLI::App& command, TreeRequest& tree) {
              "The agents' key");
   add_option(command, "--spawn-delay", "TIME", tree.spawn_delay, parse_duration,
              "Emulated cost of one spawn, such as 50ms");
+  add_option(command, "--spawn-faults", "R,H,S,TIME", tree.spawn_faults, parse_spawn_faults,
+             "Emulate R refusing nodes, H hung ones, and S up to TIME late");
   add_option(command, "--spawn-concurrency", "N", tree.spawn_concurrency,
              make_count_parser(1, kMaxNodeCount), "Spawns in flight per parent");
   add_option(command, "--launch-timeout", "TIME", tree.launch_timeout, parse_positive_duration,

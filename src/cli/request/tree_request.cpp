@@ -138,6 +138,7 @@ HostList add_program_hosts(TreeRequest& request, PlacementRequest& placement) {
 wire::TreeSpecT make_tree_spec(const TreeRequest& request, std::vector<std::string> node_hosts) {
   wire::TreeSpecT tree;
   tree.options = make_tree_options(request, select_spawn_method(request, node_hosts));
+  tree.options->spawn_faults = choose_spawn_faults(request.spawn_faults, node_hosts.size());
   tree.hosts = std::move(node_hosts);
   tree.launch_timeout_ms =
       std::chrono::ceil<std::chrono::milliseconds>(request.launch_timeout).count();
@@ -147,6 +148,7 @@ wire::TreeSpecT make_tree_spec(const TreeRequest& request, std::vector<std::stri
 bool can_fork_node(const TreeRequest& request, const wire::TreeSpecT& tree) {
   const bool has_explicit_option = request.has_local_nodes || request.spawn_method ||
                                    request.spawn_delay != Duration::zero() ||
+                                   !tree.options->spawn_faults.empty() ||
                                    request.port_range.first != 0 || !request.interface.empty();
   return tree.hosts.size() == 1 && tree.options->spawn_method == wire::SpawnMethod::Local &&
          !has_explicit_option;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cli/hosts/placement.hpp"
+#include "cli/request/spawn_faults.hpp"
 #include "cli/text/value_parsers.hpp"
 #include "core/base/scheduler.hpp"
 #include "wire/tree_spec_generated.h"
@@ -26,6 +27,7 @@ struct TreeRequest {
   uint16_t agent_port = 0;
   std::vector<uint8_t> agent_key;
   Duration spawn_delay{};
+  SpawnFaultRequest spawn_faults;
   uint32_t spawn_concurrency = 0;
   uint32_t radix = wire::TreeOptionsT{}.radix;
   PortRange port_range;

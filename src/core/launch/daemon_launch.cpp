@@ -11,6 +11,9 @@ constexpr Duration kMinCallbackBackoff = std::chrono::milliseconds(100);
 constexpr Duration kMaxCallbackBackoff = std::chrono::milliseconds(1600);
 // With their jitter, the delays add up to less than the 30 s in which a failed launch must be gone.
 constexpr uint32_t kMaxCallbackRetryCount = 12;
+// With fewer, a few dead hosts would make the root spawn a whole subtree, one host at a time.
+constexpr size_t kMinFailedHostCount = 3;
+constexpr Duration kMinProgressInterval = kLaunchHeartbeatInterval / 10;
 
 Duration get_callback_latency(const wire::AssignmentT& assignment) {
   return Duration(std::min<uint64_t>(assignment.callback_latency_us, UINT32_MAX));
@@ -118,10 +121,12 @@ void DaemonLaunch::on_progress(wire::LaunchProgressT progress) {
     send_progress();
   } else if (tolerates_failures() &&
              (!unreported_.callbacks.empty() || !progress.unresponsive_slots.empty())) {
-    // The root replaces a hung host once callbacks cease, so neither they nor a silence may wait
-    // for a tick per level.
-    progress_timer_.start_unless_pending(kLaunchHeartbeatInterval / 10,
-                                         [this] { send_progress(); });
+    // A subtree with a hung host never completes, and the root commits without that host. So
+    // neither a callback nor a silence may wait for a tick per level.
+    const Duration idle_time = get_ports().scheduler.get_time() - last_progress_time_;
+    progress_timer_.start_unless_pending(
+        kMinProgressInterval - std::min(idle_time, kMinProgressInterval),
+        [this] { send_progress(); });
   }
 }
 
@@ -132,9 +137,15 @@ void DaemonLaunch::on_spawn_failed(SlotIndex slot, const std::string& cause) {
     return;
   }
   // The fault may be this host's, as in its resolver or firewall. And many sites allow ssh only
-  // from the launch host.
+  // from the launch host. So the root tries the slot, and all others if no host can be reached.
+  get_spawn_queue().remove_spawn(slot);
+  IndexSet slots = IndexSet::from_indexes({slot});
+  failed_hosts_.insert(get_host(slot));
+  if (failed_hosts_.size() >= kMinFailedHostCount && !has_started_other_host()) {
+    slots |= get_spawn_queue().withdraw_slots();
+  }
   wire::LaunchProgressT progress;
-  progress.returned_slots = get_spawn_queue().withdraw_slots(slot).to_wire();
+  progress.returned_slots = slots.to_wire();
   on_progress(std::move(progress));
 }
 
@@ -178,6 +189,7 @@ void DaemonLaunch::handle_commit(const Frame& frame) {
 
 void DaemonLaunch::send_progress() {
   progress_timer_.cancel();
+  last_progress_time_ = get_ports().scheduler.get_time();
   wire::LaunchProgressT progress = std::exchange(unreported_, {});
   progress.unresponsive_slots = get_unresponsive_slots().to_wire();
   progress.confirmed_round = reported_round_ = get_confirmed_round();

@@ -1,6 +1,8 @@
 // A compute node's side of the launch protocol (spawn_tree.hpp).
 #pragma once
 
+#include <set>
+
 #include "core/launch/spawn_tree.hpp"
 
 namespace banyan {
@@ -42,6 +44,8 @@ class DaemonLaunch final : public SpawnTree {
   uint32_t parent_silent_tick_count_ = 0;
   uint32_t reported_round_ = 0;
   wire::LaunchProgressT unreported_;
+  TimePoint last_progress_time_;
+  std::set<std::string> failed_hosts_;
   Timer callback_timer_;
   Timer failure_timer_;
   Timer progress_timer_;

@@ -49,8 +49,8 @@ struct LaunchCallbacks {
   // The process should exit, and has nothing left to send. On the root, `reason` names the host and
   // the cause. On a daemon it belongs on the starter's stderr, unless on_called_back has run.
   std::function<void(const std::string& reason)> on_failed;
-  // Optional; only on the root, before on_committed. `message` names both hosts and the cause.
-  std::function<void(const std::string& message)> on_host_replaced;
+  // Optional; only on the root, before on_committed. A host was replaced, or stalls the launch.
+  std::function<void(const std::string& message)> on_warning;
 };
 
 }  // namespace banyan

@@ -14,8 +14,13 @@ namespace banyan {
 namespace {
 
 constexpr size_t kMaxHostRangeCount = 16;
-// Spare nodes replace the hosts that have not called back this long after the last callback.
-constexpr std::chrono::milliseconds kReplacementDelay{800};
+// Callbacks have ceased this long after the last. Only then is a daemon evicted or a host omitted.
+constexpr Duration kCallbackSilence = std::chrono::milliseconds(800);
+// Once spares could complete the tree, the other hosts get the time of two spawns, in these bounds.
+constexpr Duration kMinReplacementDelay = std::chrono::milliseconds(300);
+constexpr Duration kMaxReplacementDelay = std::chrono::milliseconds(800);
+// The hosts that the launch waits for are named this long after the last callback.
+constexpr std::chrono::seconds kStallWarningDelay{4};
 // A failed launch waits this long at most for the root's pending spawns, to name all that fail.
 constexpr std::chrono::milliseconds kFailureCollectionTimeout{500};
 
@@ -40,6 +45,8 @@ RootLaunch::RootLaunch(const LaunchPorts& ports, const NodeEntry& self,
       timeout_timer_(ports.scheduler),
       omission_timer_(ports.scheduler),
       replacement_timer_(ports.scheduler),
+      silence_timer_(ports.scheduler),
+      stall_timer_(ports.scheduler),
       failure_timer_(ports.scheduler) {
   if (!get_options().is_resident) {
     retry_node_count_ =
@@ -53,6 +60,7 @@ RootLaunch::RootLaunch(const LaunchPorts& ports, const NodeEntry& self,
       omission_timer_.start(std::chrono::milliseconds(timeout_ms / 2), [this] { on_progress({}); });
     }
   }
+  restart_stall_timer();
   start_subtree(0, tree_spec.hosts, Duration::zero());
 }
 
@@ -67,10 +75,33 @@ void RootLaunch::on_progress(wire::LaunchProgressT progress) {
     return;
   }
   respawn_slots(progress);
-  if (tolerates_failures() && !progress.callbacks.empty()) {
-    replacement_timer_.start(kReplacementDelay, [this] { on_progress({}); });
+  if (!progress.callbacks.empty()) {
+    restart_stall_timer();
+    if (tolerates_failures()) silence_timer_.start(kCallbackSilence, [this] { on_progress({}); });
   }
+  update_replacement_timer();
   commit_when_confirmed();
+}
+
+// Later callbacks do not restart the timer, so slow hosts that trickle in are replaced too.
+void RootLaunch::update_replacement_timer() {
+  if (get_options().spare_node_count == 0) return;
+  const bool had_enough_daemons =
+      std::exchange(has_enough_daemons_, entries_.size() >= get_node_count());
+  if (had_enough_daemons || !has_enough_daemons_) return;
+  const Duration spawn_time =
+      Duration(get_options().spawn_delay_us) + get_spawn_queue().get_mean_callback_latency();
+  replacement_timer_.start(std::clamp(2 * spawn_time, kMinReplacementDelay, kMaxReplacementDelay),
+                           [this] { on_progress({}); });
+}
+
+void RootLaunch::restart_stall_timer() {
+  if (has_warned_of_stall_ || !callbacks_.on_warning) return;
+  stall_timer_.start(kStallWarningDelay, [this] {
+    has_warned_of_stall_ = true;
+    callbacks_.on_warning(fmt::format("no daemon has started for {} s: {}",
+                                      kStallWarningDelay.count(), describe_progress()));
+  });
 }
 
 void RootLaunch::on_spawn_failed(SlotIndex slot, const std::string& cause) {
@@ -114,7 +145,7 @@ void RootLaunch::respawn_slots(const wire::LaunchProgressT& progress) {
 
 void RootLaunch::on_tick() {
   const uint32_t spare_count = get_options().spare_node_count;
-  if (spare_count == 0 || replacement_timer_.is_pending()) return;
+  if (spare_count == 0 || silence_timer_.is_pending()) return;
   const IndexSet slots = get_unresponsive_slots();
   if (!slots.empty() && failure_causes_.size() + slots.size() <= spare_count) evict_daemons(slots);
 }
@@ -143,7 +174,7 @@ bool RootLaunch::can_commit() const {
   }
   for (SlotIndex slot = 0; slot < get_node_count(); ++slot) {
     if (!entries_.contains(slot) && !failure_causes_.contains(slot)) {
-      return !replacement_timer_.is_pending();
+      return !(has_enough_daemons_ ? replacement_timer_ : silence_timer_).is_pending();
     }
   }
   return true;
@@ -158,10 +189,10 @@ void RootLaunch::assign_nodes() {
       continue;
     }
     node_slots_.push_back(entries_.contains(slot) ? slot : (spare++)->first);
-    if (node_slots_.back() == slot || !callbacks_.on_host_replaced) continue;
-    callbacks_.on_host_replaced(fmt::format("spare host {} replaces {} as node {}: {}",
-                                            get_host(node_slots_.back()), get_host(slot),
-                                            node_slots_.size() - 1, get_failure_cause(slot)));
+    if (node_slots_.back() == slot || !callbacks_.on_warning) continue;
+    callbacks_.on_warning(fmt::format("spare host {} replaces {} as node {}: {}",
+                                      get_host(node_slots_.back()), get_host(slot),
+                                      node_slots_.size() - 1, get_failure_cause(slot)));
   }
 }
 
@@ -192,6 +223,8 @@ void RootLaunch::cancel_timers() {
   timeout_timer_.cancel();
   omission_timer_.cancel();
   replacement_timer_.cancel();
+  silence_timer_.cancel();
+  stall_timer_.cancel();
   failure_timer_.cancel();
 }
 

@@ -63,10 +63,17 @@ void SpawnPlanner::add_slots(IndexRange slots) {
   spawns_left_in_round_ = 0;
 }
 
+void SpawnPlanner::release_slots(IndexRange slots) {
+  twice_released_slots_ |= released_slots_ & IndexSet(slots);
+  released_slots_ |= IndexSet(slots);
+  add_slots(slots);
+}
+
 IndexRange SpawnPlanner::take_subtree(SpawnCosts costs) {
-  if (const auto slot = direct_slots_.find_next(0)) {
-    direct_slots_.erase(*slot);
-    return {*slot, *slot + 1};
+  if (free_slots_.empty()) {
+    const uint32_t slot = direct_slots_.find_next(0).value();
+    direct_slots_.erase(slot);
+    return {slot, slot + 1};
   }
   const uint32_t slot_count = free_slots_.size();
   if (spawns_left_in_round_ == 0) {
@@ -80,6 +87,10 @@ IndexRange SpawnPlanner::take_subtree(SpawnCosts costs) {
   }
   --spawns_left_in_round_;
   const IndexRange longest_run = std::ranges::max(free_slots_.get_ranges(), {}, &IndexRange::size);
+  // Adjacent hosts often fail together, as in a rack. Trying them in turn would hold up the run.
+  if (twice_released_slots_.contains(longest_run.first)) {
+    share = std::min(share, longest_run.size() / 2);
+  }
   const IndexRange subtree{longest_run.end - std::clamp(share, 1U, longest_run.size()),
                            longest_run.end};
   free_slots_ = free_slots_ - IndexSet(subtree);

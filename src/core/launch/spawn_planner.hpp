@@ -20,7 +20,10 @@ class SpawnPlanner {
   explicit SpawnPlanner(uint32_t concurrency);
 
   void add_slots(IndexRange slots);
-  // Adds slots that this process must spawn itself, each without a subtree.
+  // Adds the slots that were reserved for a child that is overdue or has failed.
+  void release_slots(IndexRange slots);
+  // Adds slots that this process must spawn itself, each without a subtree. They come last, since
+  // no other spawn waits for them.
   void add_direct_slots(const IndexSet& slots) { direct_slots_ |= slots; }
   bool empty() const { return free_slots_.empty() && direct_slots_.empty(); }
 
@@ -35,6 +38,8 @@ class SpawnPlanner {
   uint32_t spawns_left_in_round_ = 0;
   IndexSet free_slots_;
   IndexSet direct_slots_;
+  IndexSet released_slots_;
+  IndexSet twice_released_slots_;
 };
 
 }  // namespace banyan

@@ -80,11 +80,6 @@ void SpawnQueue::remove_spawn(SlotIndex slot) {
   schedule_update();
 }
 
-IndexSet SpawnQueue::withdraw_slots(SlotIndex slot) {
-  remove_spawn(slot);
-  return planner_.take_all_slots() | IndexSet::from_indexes({slot});
-}
-
 void SpawnQueue::set_callbacks_deferred(bool are_deferred) {
   are_callbacks_deferred_ = are_deferred;
   schedule_update();
@@ -151,17 +146,22 @@ void SpawnQueue::begin_spawn() {
 void SpawnQueue::release_reservation(Spawn& spawn) {
   if (std::exchange(spawn.is_overdue, true)) return;
   ++overdue_count_;
-  planner_.add_slots({spawn.subtree.first + 1, spawn.subtree.end});
+  planner_.release_slots({spawn.subtree.first + 1, spawn.subtree.end});
 }
 
 TimePoint SpawnQueue::get_overdue_time(const Spawn& spawn) const {
   if (are_callbacks_deferred_) return TimePoint::max();
-  if (latency_count_ == 0) return spawn.child_start_time + kInitialOverdueTimeout;
-  return spawn.child_start_time +
-         std::max(kMinOverdueTimeout, kOverdueFactor * get_mean_callback_latency());
+  return spawn.child_start_time + get_overdue_timeout();
+}
+
+Duration SpawnQueue::get_overdue_timeout() const {
+  if (latency_count_ == 0) return kInitialOverdueTimeout;
+  return std::max(kMinOverdueTimeout, kOverdueFactor * get_mean_callback_latency());
 }
 
 void SpawnQueue::record_callback_latency(Duration latency) {
+  // One slow host must not delay the release of the slots that are reserved for the next.
+  if (latency_count_ != 0) latency = std::min(latency, get_overdue_timeout());
   min_latency_ = latency_count_ == 0 ? latency : std::min(min_latency_, latency);
   latency_sum_ += latency;
   ++latency_count_;

@@ -29,8 +29,8 @@ class SpawnQueue {
   std::optional<IndexRange> accept_callback(SlotIndex slot);
   // Removes the started spawn of `slot`. The slots reserved for it go back to the planner.
   void remove_spawn(SlotIndex slot);
-  // Like remove_spawn, and returns that slot and all that no other spawn reserves.
-  IndexSet withdraw_slots(SlotIndex slot);
+  // Removes and returns the slots that no spawn reserves.
+  IndexSet withdraw_slots() { return planner_.take_all_slots(); }
   // While the caller defers callbacks, no child is overdue.
   void set_callbacks_deferred(bool are_deferred);
   // Begins no further spawn. Those in flight continue.
@@ -56,6 +56,7 @@ class SpawnQueue {
   void begin_spawn();
   void release_reservation(Spawn& spawn);
   TimePoint get_overdue_time(const Spawn& spawn) const;
+  Duration get_overdue_timeout() const;
 
   Scheduler& scheduler_;
   uint32_t concurrency_;

@@ -20,6 +20,7 @@ constexpr uint32_t kMaxSilentTicksWithSpares = 16;
 SpawnTree::SpawnTree(const LaunchPorts& ports, const NodeEntry& self, const wire::TicketT& ticket)
     : ports_(ports),
       own_name_(ticket.host.empty() ? "the launch host" : "host " + ticket.host),
+      own_host_(ticket.host),
       child_ticket_(ticket),
       spawn_queue_(create_spawn_queue()),
       timer_(ports.scheduler) {
@@ -134,6 +135,12 @@ void SpawnTree::abort_subtree() {
 bool SpawnTree::is_subtree_complete() const {
   return spawn_queue_->empty() &&
          std::ranges::all_of(children_, [](const auto& entry) { return entry.second.is_complete; });
+}
+
+bool SpawnTree::has_started_other_host() const {
+  return std::ranges::any_of(children_, [this](const auto& entry) {
+    return get_host(entry.second.subtree.first) != own_host_;
+  });
 }
 
 IndexSet SpawnTree::get_unresponsive_slots() const {

@@ -70,6 +70,7 @@ class SpawnTree : protected LinkHandler {
     return get_options().spare_node_count != 0 || get_options().allows_missing_nodes;
   }
   bool is_subtree_complete() const;
+  bool has_started_other_host() const;
   uint32_t get_requested_round() const { return requested_round_; }
   uint32_t get_confirmed_round() const;
   IndexSet get_unresponsive_slots() const;
@@ -116,6 +117,7 @@ class SpawnTree : protected LinkHandler {
 
   LaunchPorts ports_;
   std::string own_name_;  // either end of a link may be at fault, so messages name both
+  std::string own_host_;
   wire::TicketT child_ticket_;
   SlotIndex first_slot_ = 0;
   std::vector<std::string> hosts_;

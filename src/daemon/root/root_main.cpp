@@ -226,7 +226,7 @@ class RootProcess {
               .on_committed = [this](const auto& table, NodeIndex) { join_tree(table); },
               .on_failed =
                   [this](const std::string& reason) { fail_launch(add_descriptor_hint(reason)); },
-              .on_host_replaced =
+              .on_warning =
                   [this](const std::string& message) {
                     launcher_->send_frame(make_frame(wire::WarningT{.text = message}));
                   }});

@@ -14,6 +14,12 @@ ALL_RANKS = [str(rank) for rank in range(7)]
 HOSTS_AT_EACH_DEPTH = ["n3", "n5", "n6"]
 
 
+def remove_stall_warning(result):
+    warning, result.stderr = result.stderr.split("\n", 1)
+    assert warning.startswith("banyan: no daemon has started for 4 s")
+    return warning
+
+
 @pytest.fixture
 def start_job(banyan, mock_ssh):
     def start_on_seven_hosts(*options):
@@ -93,6 +99,8 @@ def test_refusal_counts_the_hosts_that_were_not_attempted(mock_ssh, start_job):
 def test_hung_spawn(mock_ssh, start_job, host, timeout_s):
     mock_ssh.set_login_script(host, "sleep 600")
     result = start_job("--launch-timeout", f"{timeout_s}s").wait_for_exit(timeout_s + 7)
+    if timeout_s == 9:
+        assert remove_stall_warning(result).endswith(f"waiting for host {host}")
     assert result.assert_failure(125, "6 of 7", f"no response from host {host}").stdout == ""
 
 
@@ -136,7 +144,10 @@ def test_daemon_refuses_input_that_is_not_a_ticket(banyan):
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
 def test_interior_daemon_fails_before_the_commit(stalled_job, fault):
     wait_until(lambda: find_interior_daemon(stalled_job), "n5 has a daemon").send_signal(fault)
-    assert stalled_job.wait_for_exit(30).assert_failure(125, "on host n5").stdout == ""
+    result = stalled_job.wait_for_exit(30)
+    if fault == signal.SIGSTOP:
+        assert "n5" in remove_stall_warning(result)
+    assert result.assert_failure(125, "on host n5").stdout == ""
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
@@ -179,3 +190,25 @@ def test_descendants_are_gone_when_a_remote_job_has_succeeded(banyan, mock_ssh):
     result = banyan.run_job(*mock_ssh.get_options("n[0-3]"), "sh", "-c", script).assert_success()
     assert [psutil.pid_exists(int(pid)) for pid in result.stdout.split()] == [False] * 4
     banyan.assert_no_strays(timeout_s=3)  # far below a lease: the root has stopped the daemons
+
+
+def test_emulated_bad_hosts_are_replaced_or_awaited(banyan):
+    options = ["--local-nodes", 12, "--ppn", 1, "--spare-nodes", 5]
+    result = banyan.run_job(*options, "--spawn-faults", "2,3,4,200ms", *PRINT_RANK)
+    assert result.assert_success().get_sorted_lines() == ALL_RANKS
+
+
+@pytest.mark.parametrize(
+    ("faults", "exit_status", "message"),
+    [
+        ("1,0,0,0", 125, "refused by --spawn-faults"),
+        ("0,1,0,0", 125, "of 3 daemons started"),
+        ("0,0,1,40d", 125, "of 3 daemons started"),
+        ("2,2,0,0", 2, "names 4 nodes, but the tree has 3"),
+        ("1,1", 2, "three counts and a time"),
+    ],
+)
+def test_emulated_bad_host_fails_a_launch_without_spares(banyan, faults, exit_status, message):
+    timeout = "20" if "refused" in message else "0.5"
+    options = ["--local-nodes", 3, "--launch-timeout", timeout, "--spawn-faults", faults]
+    banyan.run_job(*options, "true").assert_failure(exit_status, message)

@@ -42,7 +42,8 @@ struct LaunchProcess {
               EXPECT_FALSE(node);
               failures.push_back(reason);
               process.crash();
-            }};
+            },
+            [this](const std::string& message) { warnings.push_back(message); }};
   }
 
   SimulatedProcess& process;
@@ -55,6 +56,7 @@ struct LaunchProcess {
   Duration commit_latency{};
   std::shared_ptr<const NodeTable> root_table;
   std::vector<std::string> failures;
+  std::vector<std::string> warnings;
 };
 
 struct Cluster {
@@ -403,6 +405,19 @@ TEST(Launch, TimeoutNamesOnlyTheHungHosts) {
                               EndsWith("from hosts n20, n31")));
 }
 
+TEST(Launch, HungHostIsNamedLongBeforeTheTimeout) {
+  Cluster cluster(63);
+  cluster.behaviors[20] = kHungSpawn;
+  cluster.behaviors[31].latency = 3s;
+  cluster.launch_and_run_for(7s);
+  EXPECT_THAT(cluster.get_root().warnings, ElementsAre());
+  cluster.network.run_for(1s);
+  const auto warning = EndsWith("62 of 63 daemons started; waiting for host n20");
+  EXPECT_THAT(cluster.get_root().warnings, ElementsAre(warning));
+  cluster.network.run_for(60s);
+  EXPECT_THAT(cluster.get_root().warnings, ElementsAre(warning));
+}
+
 TEST(Launch, TimeoutNamesAFrozenInteriorDaemon) {
   Cluster cluster(63);
   cluster.spec.launch_timeout_ms = 3000;
@@ -596,6 +611,74 @@ TEST(SpareNodes, PausesThatOutnumberThemAreAwaited) {
   cluster.network.run_for(40s);
   EXPECT_EQ(get_committed_hosts(cluster),
             std::vector(cluster.spec.hosts.begin(), cluster.spec.hosts.end() - 1));
+}
+
+const SpawnBehavior kRefusedSpawn{.process_count = 0, .failure = "refused"};
+
+// The time by which `behaviors` delay the commit, less the delay of the slowest host that is kept.
+Duration measure_excess_delay(uint32_t node_count, uint32_t spare_count, bool is_serial,
+                              const std::map<SlotIndex, SpawnBehavior>& behaviors) {
+  std::array<Duration, 2> latencies{};
+  Duration max_kept_delay{};
+  for (const bool has_faults : {false, true}) {
+    Cluster cluster(node_count + spare_count, 1, {.delay = 500us});
+    cluster.spec.options->spawn_method = wire::SpawnMethod::Agent;
+    cluster.spec.options->spare_node_count = spare_count;
+    cluster.set_spawn_model(50ms, is_serial ? 1 : 0);
+    if (has_faults) cluster.behaviors = behaviors;
+    cluster.launch_and_run_for(0s);
+    for (int step = 0; step < 600 && !cluster.get_root().node; ++step)
+      cluster.network.run_for(100ms);
+    cluster.network.run_for(200ms);
+    latencies.at(has_faults) = cluster.get_root().node ? cluster.get_root().commit_latency : 60s;
+    for (const LaunchProcess& daemon : cluster.processes) {
+      if (!daemon.node || !cluster.behaviors.contains(daemon.slot)) continue;
+      max_kept_delay = std::max(max_kept_delay, cluster.behaviors.at(daemon.slot).latency);
+    }
+  }
+  return latencies[1] - latencies[0] - max_kept_delay;
+}
+
+// 0.6% of the hosts refuse or hang.
+std::map<SlotIndex, SpawnBehavior> draw_bad_hosts(uint32_t node_count, uint32_t slow_count,
+                                                  uint64_t seed) {
+  std::mt19937_64 random(seed);
+  std::map<SlotIndex, SpawnBehavior> behaviors;
+  const size_t dead_count = node_count * 6 / 1000;
+  while (behaviors.size() < dead_count + slow_count) {
+    behaviors.emplace(random() % node_count, behaviors.size() >= dead_count
+                                                 ? SpawnBehavior{Duration(random() % 3'000'000)}
+                                             : behaviors.size() % 2 == 0 ? kHungSpawn
+                                                                         : kRefusedSpawn);
+  }
+  return behaviors;
+}
+
+TEST(BadHosts, CostTheDelayOfTheSlowestKeptHostAndHalfASecond) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    const auto behaviors = draw_bad_hosts(2000, seed % 4 == 0 ? 0 : 40, seed);
+    EXPECT_LT(measure_excess_delay(2000, 16, seed < 6, behaviors) / 1ms, 500) << seed;
+  }
+  EXPECT_LT(measure_excess_delay(16000, 128, true, draw_bad_hosts(16000, 320, 1)) / 1ms, 500);
+}
+
+TEST(BadHosts, AdjacentOnesAreNotTriedInTurn) {
+  for (const SlotIndex first_slot : {0, 500, 1000, 1024, 1500, 1936}) {
+    for (const SpawnBehavior& behavior : {kHungSpawn, kRefusedSpawn}) {
+      std::map<SlotIndex, SpawnBehavior> behaviors;
+      for (SlotIndex slot = first_slot; slot < first_slot + 64; ++slot) behaviors[slot] = behavior;
+      EXPECT_LT(measure_excess_delay(2000, 80, true, behaviors) / 1ms, 1500) << first_slot;
+    }
+  }
+}
+
+TEST(SpareNodes, ReplaceSlowHostsThatKeepCallingBack) {
+  Cluster cluster(240);
+  cluster.spec.options->spare_node_count = 40;
+  for (SlotIndex slot = 0; slot < 200; slot += 5) cluster.behaviors[slot].latency = slot * 15ms;
+  cluster.launch_and_run_for(20s);
+  EXPECT_EQ(get_committed_hosts(cluster).size(), 200U);
+  EXPECT_LT(cluster.get_root().commit_latency / 1ms, 1500);  // the last takes 2,925 ms
 }
 
 TEST(SpareNodes, LaunchFailsWhenFailuresOutnumberThem) {

@@ -33,7 +33,7 @@ def test_records_cover_every_rank_and_get(banyan, tmp_path):
         *("--pattern", "all", "--launches", 1, "--pause", 0, "--json", launches_path),
         *("--", "--local-nodes", 3, "--ppn", 2),
     ).wait_for_exit().assert_success()
-    recorder.send_signal(signal.SIGTERM)
+    recorder.process.send_signal(signal.SIGTERM)
     recorder.wait_for_exit().assert_success()
 
     summary = summarize_launches(banyan, launches_path, [host_path])

@@ -65,6 +65,10 @@ void Checker::on_rank_started(JobId run_id, Rank rank, NodeIndex node,
   }
 }
 
+std::string Checker::on_warning_issued(JobId run_id, Rank rank) {
+  return get_rank(run_id, rank).warning = fmt::format("rank {} of run {:x} warns", rank, run_id);
+}
+
 void Checker::on_output_received(const wire::RankOutput& output, uint32_t chunk_index) {
   const JobId run_id = output.job_id() + output.run_index();
   RankState& rank = get_rank(run_id, output.rank());
@@ -104,8 +108,26 @@ void Checker::check_recorded_result(JobId job_id, const wire::JobFinishedT* resu
   check_result(job, *result);
 }
 
+// A node does not repeat an acknowledged warning to a new root, as it does a failure.
+void Checker::check_warnings(const JobState& job, const wire::JobFinishedT& result) const {
+  const auto run = job.runs.rbegin();
+  if (run == job.runs.rend() ||
+      (result.exit_status != 0 && !job.failed_runs.contains(run->first)) ||
+      job.runs.size() != result.attempt_count) {
+    return;
+  }
+  for (const auto& [rank, state] : run->second) {
+    const auto is_its_line = [&](const std::string& line) { return line.ends_with(state.warning); };
+    if (!state.warning.empty() && !failed_nodes_.contains(state.node) &&
+        std::ranges::none_of(result.warnings, is_its_line)) {
+      report_violation("warnings: the result lacks '{}'", state.warning);
+    }
+  }
+}
+
 void Checker::check_result(JobState& job, const wire::JobFinishedT& result) {
   job.exit_status = result.exit_status;
+  check_warnings(job, result);
   if (job.logged_status != result.exit_status && !is_log_blocked) {
     report_violation("log: job {:x} has no job_finished with status {}", result.job_id,
                      result.exit_status);

@@ -46,6 +46,8 @@ class Checker {
   // From the nodes. `is_running` tells whether the rank and its node are still alive.
   void on_rank_started(JobId run_id, Rank rank, NodeIndex node, std::function<bool()> is_running);
   void on_output_written(JobId run_id, Rank rank) { ++get_rank(run_id, rank).written_count; }
+  // Returns the text of the warning.
+  std::string on_warning_issued(JobId run_id, Rank rank);
   void on_rank_failed(JobId run_id, Rank rank) {
     get_job(run_id).failed_runs.insert(run_id);
     avoidable_nodes_[get_script(run_id).submission_id].insert(get_rank(run_id, rank).node);
@@ -69,6 +71,7 @@ class Checker {
     std::function<bool()> is_running;
     uint32_t written_count = 0;
     uint32_t received_count = 0;
+    std::string warning;  // empty: none
   };
   struct JobState {
     JobScript script;
@@ -85,6 +88,7 @@ class Checker {
   JobState& get_job(JobId run_id) { return jobs_.at(run_id - run_id % kJobIdStep); }
   RankState& get_rank(JobId run_id, Rank rank) { return get_job(run_id).runs.at(run_id).at(rank); }
   void check_result(JobState& job, const wire::JobFinishedT& result);
+  void check_warnings(const JobState& job, const wire::JobFinishedT& result) const;
 
   Context& context_;
   std::map<JobId, JobState> jobs_;

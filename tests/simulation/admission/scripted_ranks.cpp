@@ -103,6 +103,9 @@ std::optional<RankExit> ScriptedRanks::step_rank(JobId run_id, Run& run, Rank ra
   if (output_count < script.output_count) {
     if (is_paused_ || run.is_paused) return std::nullopt;
     const uint32_t index = output_count++;
+    if (index == rank % script.output_count) {
+      node_.job_runner.on_job_warning(run_id, checker_.on_warning_issued(run_id, rank));
+    }
     if (!script.is_detached) {
       checker_.on_output_written(run_id, rank);
       node_.job_runner.on_rank_output(run_id, rank, false, make_chunk(index, script.output_size));

@@ -5,7 +5,9 @@ It counts loopback traffic, so give it a network namespace of its own:
 
     unshare -rn sh -c 'ip link set lo up && bench/resident_load.py --nodes 2000'
 
-`other_cpu_percent` is the mean load of the daemons that run no rank of the two-node job.
+`other_cpu_percent` is the mean load of the daemons that run no rank of the two-node job. The
+`member_*` figures are those of one ensemble of one-rank jobs, and the `command_*` ones those of a
+command per job. `*_other_cpu_us` is what such a job costs the daemon of a drained node.
 """
 
 import argparse
@@ -21,6 +23,7 @@ from pathlib import Path
 from failure_detection import read_cpu_time_s
 
 SETTLING_TIME_S = 1
+DRAINED_NODE_COUNT = 4
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -28,6 +31,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--build-directory", type=Path, default=Path("build"))
     parser.add_argument("--nodes", type=int, default=200)
     parser.add_argument("--members", type=int, default=4000, help="one-rank jobs in the queue")
+    parser.add_argument("--commands", type=int, default=1000, help="of one such job each")
+    parser.add_argument("--concurrency", type=int, default=100, help="of those commands")
     return parser.parse_args()
 
 
@@ -61,8 +66,34 @@ def measure_cpu_percent(pids: list[int], results: dict[str, float], name: str) -
     results[name] = 100 * cpu_time_s / (time.monotonic() - start_time)
 
 
-def measure_tree(arguments: argparse.Namespace, run: list[object]) -> dict[str, float]:
+def measure_jobs(
+    command: list[object], job_count: int, root_pid: int, other_pids: list[int]
+) -> dict[str, float]:
+    def read_counters() -> list[float]:
+        other_cpu_time_s = statistics.mean(map(read_cpu_time_s, other_pids))
+        return [read_loopback_megabytes(), read_cpu_time_s(root_pid), other_cpu_time_s]
+
+    time.sleep(SETTLING_TIME_S)
+    start_counters, start_time = read_counters(), time.monotonic()
+    run_command(*command)
+    duration_s = time.monotonic() - start_time
+    megabytes, root_cpu_time_s, other_cpu_time_s = (
+        (end - start) / job_count
+        for start, end in zip(start_counters, read_counters(), strict=True)
+    )
+    return {
+        "jobs_per_second": job_count / duration_s,
+        "mb": megabytes,
+        "root_cpu_us": 1e6 * root_cpu_time_s,
+        "other_cpu_us": 1e6 * other_cpu_time_s,
+    }
+
+
+def measure_tree(
+    arguments: argparse.Namespace, banyan: Path, tree: list[object]
+) -> dict[str, float]:
     results: dict[str, float] = {}
+    run = [banyan, "run", *tree]
     all_nodes = [*run, "-n", arguments.nodes, "--ppn", 1]
     lines = run_command(*all_nodes, "sh", "-c", "echo $BANYAN_NODE_INDEX $BANYAN_DAEMON_PID")
     pids = [pid for _, pid in sorted(tuple(map(int, line.split())) for line in lines.splitlines())]
@@ -77,12 +108,17 @@ def measure_tree(arguments: argparse.Namespace, run: list[object]) -> dict[str, 
         report = run_command(*run, "-n", 6, "--ppn", 3, *traffic, "--duration-ms", 3000)
     results["two_node_fence_ms"] = int(report.split("p50_us=")[1].split()[0]) / 1000
 
-    start_time = time.monotonic()
-    members = ["-n", arguments.members, "--members", arguments.members]
-    megabytes = measure_megabytes(*run, *members, "true")
-    duration_s = time.monotonic() - start_time - SETTLING_TIME_S
-    results["jobs_per_second"] = arguments.members / duration_s
-    results["one_rank_job_mb"] = megabytes / arguments.members
+    root_pid = json.loads(run_command(banyan, "status", *tree, "--json"))["trees"][0]["root_pid"]
+    drained_nodes = f"{arguments.nodes - DRAINED_NODE_COUNT}-{arguments.nodes - 1}"
+    run_command(banyan, "nodes", "drain", *tree, "--node-indexes", drained_nodes)
+    ensemble = [*run, "-n", arguments.members, "--members", arguments.members, "true"]
+    loop = f'seq {arguments.commands} | xargs -P {arguments.concurrency} -n 1 "$@"'
+    for prefix, command, job_count in [
+        ("member", ensemble, arguments.members),
+        ("command", ["sh", "-c", loop, "sh", *run, "-n", 1, "true"], arguments.commands),
+    ]:
+        figures = measure_jobs(command, job_count, root_pid, pids[-DRAINED_NODE_COUNT:])
+        results |= {f"{prefix}_{name}": value for name, value in figures.items()}
     return results
 
 
@@ -92,10 +128,10 @@ def main() -> None:
     nodes = ["--local-nodes", arguments.nodes]
     results = {"cold_launch_mb": measure_megabytes(banyan, "run", *nodes, "--ppn", 1, "true")}
     with tempfile.TemporaryDirectory() as directory:
-        tree = ["--tree", Path(directory) / "tree"]
+        tree: list[object] = ["--tree", Path(directory) / "tree"]
         run_command(banyan, "start", *tree, *nodes, "--ppn", 3)
         try:
-            results |= measure_tree(arguments, [banyan, "run", *tree])
+            results |= measure_tree(arguments, banyan, tree)
         finally:
             run_command(banyan, "stop", *tree)
     print(json.dumps({name: round(value, 3) for name, value in results.items()}))

@@ -70,9 +70,18 @@ NodeEntry parse_entry(const Json& entry) {
           parse_hexadecimal<uint64_t>(entry.at("incarnation").get<std::string>())};
 }
 
-bool check_depth(int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
-  if (depth > kMaxNestingDepth) throw UsageError("not a tree file: nested too deeply");
-  return true;
+// Moves the objects of the array "nodes" to `nodes`. With a callback, the parser searches an array
+// after each of its objects, which would take quadratic time.
+Json parse_document(std::string_view content, std::vector<Json>& nodes) {
+  using Event = Json::parse_event_t;
+  bool is_in_nodes = false;
+  return Json::parse(content, [&](int depth, Event event, Json& value) {
+    if (depth > kMaxNestingDepth) throw UsageError("not a tree file: nested too deeply");
+    if (depth == 1 && event == Event::key) is_in_nodes = value == "nodes";
+    if (!is_in_nodes || depth != 2 || event != Event::object_end) return true;
+    nodes.push_back(std::move(value));
+    return false;
+  });
 }
 
 [[noreturn]] void throw_write_error(const std::string& path) {
@@ -132,14 +141,16 @@ std::string format_tree_file(const TreeFile& tree) {
 
 TreeFile parse_tree_file(std::string_view content) {
   try {
-    const Json file = Json::parse(content, &check_depth);
+    std::vector<Json> nodes;
+    const Json file = parse_document(content, nodes);
     if (file.at("format_version") != kFormatVersion) {
       throw UsageError("format_version is {}, but this release reads only {}",
                        file.at("format_version").dump(), kFormatVersion);
     }
     TreeFile tree{.key = parse_key(file.at("key").get<std::string>()),
                   .root = parse_entry(file.at("root"))};
-    for (const Json& node : file.at("nodes")) tree.nodes.push_back(parse_entry(node));
+    nodes.insert(nodes.end(), file.at("nodes").begin(), file.at("nodes").end());  // no objects
+    for (const Json& node : nodes) tree.nodes.push_back(parse_entry(node));
     if (const auto scope = file.find("loopback_scope"); scope != file.end()) {
       tree.loopback_scope = {scope->at("host"), scope->at("boot_id"),
                              scope->at("network_namespace")};

@@ -9,9 +9,24 @@
 namespace banyan {
 namespace {
 
-// A JobSpec waits while the unconfirmed ones reach either limit, so the root can slow an ensemble.
-constexpr size_t kMaxUnconfirmedJobCount = 128;
+// A JobSpec waits while the unconfirmed ones reach this size, so the root can slow an ensemble.
 constexpr size_t kMaxUnconfirmedSpecBytes = size_t{256} << 10;
+constexpr size_t kMinSpecBytes = 512;
+// The root records the variables that members share only once, but still has to receive them.
+constexpr size_t kSharedBytesDivisor = 32;
+
+size_t count_shared_variable_bytes(const wire::JobSpec& spec, const wire::JobSpec& first_spec) {
+  const auto* variables = spec.environment();
+  const auto* first_variables = first_spec.environment();
+  if (variables == nullptr || first_variables == nullptr) return 0;
+  size_t byte_count = 0;
+  for (uint32_t index = 0; index < std::min(variables->size(), first_variables->size()); ++index) {
+    const std::string_view variable = variables->Get(index)->string_view();
+    if (variable != first_variables->Get(index)->string_view()) continue;
+    byte_count += 2 * sizeof(flatbuffers::uoffset_t) + variable.size();
+  }
+  return byte_count;
+}
 
 }  // namespace
 
@@ -40,8 +55,9 @@ void Submitter::open_session() {
   output_frame_count_ = 0;
   acknowledged_frame_count_ = 0;
   connection_.send_frame(make_frame(options_));
-  for (const auto& [frame, job_id] : uncommitted_requests_) {
-    if (job_id == 0 || jobs_.contains(job_id)) connection_.send_frame(frame);
+  for (const Request& request : uncommitted_requests_) {
+    if (request.job_id == 0 || jobs_.contains(request.job_id))
+      connection_.send_frame(request.frame);
   }
   for (const auto& [job_id, job] : jobs_) {
     for (const InputChunk& chunk : job.unconsumed_input) connection_.send_frame(chunk.frame);
@@ -61,15 +77,22 @@ void Submitter::send_request(const Frame& frame) {
   }
   if (const auto* spec = get_header<wire::JobSpec>(frame)) {
     jobs_[spec->job_id()].has_retries = spec->max_retry_count() != 0;
-    unsent_specs_.emplace_back(copy_frame(frame), spec->job_id());
+    const size_t shared_bytes =
+        first_spec_ ? count_shared_variable_bytes(*spec, *get_header<wire::JobSpec>(*first_spec_))
+                    : 0;
+    const size_t spec_bytes =
+        get_encoded_size(frame) - shared_bytes + shared_bytes / kSharedBytesDivisor;
+    unsent_specs_.push_back(
+        {copy_frame(frame), spec->job_id(), std::max(spec_bytes, kMinSpecBytes)});
+    if (!first_spec_) first_spec_ = unsent_specs_.back().frame;
     submit_next_jobs();
   } else if (auto signal = unpack_header<wire::SignalJobT>(frame)) {
     signal->request_id =
         options_.submission_id + committed_request_count_ + uncommitted_requests_.size();
-    submit_request(make_frame(*signal), /*new_job_id=*/0);
+    submit_request({.frame = make_frame(*signal)});
   } else if (const auto abort = unpack_header<wire::AbortJobT>(frame);
              !abort || !abort_unsent_job(*abort)) {
-    submit_request(copy_frame(frame), /*new_job_id=*/0);
+    submit_request({.frame = copy_frame(frame)});
   }
   if (failure_) {
     fail_jobs(std::string(*failure_));
@@ -79,9 +102,10 @@ void Submitter::send_request(const Frame& frame) {
   commit_timer_.start_unless_pending({}, [this] { request_commit(); });
 }
 
-void Submitter::submit_request(const Frame& frame, JobId new_job_id) {
-  uncommitted_requests_.emplace_back(frame, new_job_id);
-  connection_.send_frame(frame);
+void Submitter::submit_request(Request request) {
+  unconfirmed_spec_bytes_ += request.spec_bytes;
+  connection_.send_frame(request.frame);
+  uncommitted_requests_.push_back(std::move(request));
 }
 
 void Submitter::set_jobs_held(bool is_held) {
@@ -91,19 +115,15 @@ void Submitter::set_jobs_held(bool is_held) {
 
 bool Submitter::submit_next_jobs() {
   if (are_jobs_held_) return false;
-  const size_t previous_count = unconfirmed_job_count_;
-  for (; !unsent_specs_.empty() && unconfirmed_job_count_ < kMaxUnconfirmedJobCount &&
-         unconfirmed_spec_bytes_ < kMaxUnconfirmedSpecBytes;
+  const size_t previous_bytes = unconfirmed_spec_bytes_;
+  for (; !unsent_specs_.empty() && unconfirmed_spec_bytes_ < kMaxUnconfirmedSpecBytes;
        unsent_specs_.pop_front()) {
-    const auto& [frame, job_id] = unsent_specs_.front();
-    const auto job = jobs_.find(job_id);
+    const auto job = jobs_.find(unsent_specs_.front().job_id);
     if (job == jobs_.end()) continue;
     job->second.is_submitted = true;
-    ++unconfirmed_job_count_;
-    unconfirmed_spec_bytes_ += get_encoded_size(frame);
-    submit_request(frame, job_id);
+    submit_request(std::move(unsent_specs_.front()));
   }
-  return unconfirmed_job_count_ != previous_count;
+  return unconfirmed_spec_bytes_ != previous_bytes;
 }
 
 bool Submitter::abort_unsent_job(const wire::AbortJobT& request) {
@@ -137,10 +157,7 @@ void Submitter::request_commit() {
 void Submitter::handle_commit(uint64_t request_count) {
   for (; committed_request_count_ < request_count && !uncommitted_requests_.empty();
        ++committed_request_count_) {
-    if (const auto& [frame, job_id] = uncommitted_requests_.front(); job_id != 0) {
-      --unconfirmed_job_count_;
-      unconfirmed_spec_bytes_ -= get_encoded_size(frame);
-    }
+    unconfirmed_spec_bytes_ -= uncommitted_requests_.front().spec_bytes;
     uncommitted_requests_.pop_front();
     options_.is_resumed = true;
   }
@@ -222,7 +239,6 @@ void Submitter::fail_jobs(const std::string& reason) {
   failure_ = reason;
   uncommitted_requests_.clear();
   unsent_specs_.clear();
-  unconfirmed_job_count_ = 0;
   unconfirmed_spec_bytes_ = 0;
   for (const auto& [job_id, job] : std::exchange(jobs_, {})) {
     callbacks_.on_frame(make_frame(wire::JobFinishedT{

@@ -50,6 +50,11 @@ class Submitter {
     Frame frame;
     uint64_t end_offset;
   };
+  struct Request {
+    Frame frame;
+    JobId job_id = 0;       // of a JobSpec, and otherwise 0
+    size_t spec_bytes = 0;  // what a JobSpec adds to the root's records, about
+  };
   struct JobState {
     bool is_submitted = false;  // its JobSpec has left unsent_specs_
     bool has_retries = false;
@@ -62,7 +67,7 @@ class Submitter {
   };
 
   void open_session();
-  void submit_request(const Frame& frame, JobId new_job_id);
+  void submit_request(Request request);
   // Returns true if it has sent a JobSpec.
   bool submit_next_jobs();
   // Returns false if the root may know the job.
@@ -80,12 +85,10 @@ class Submitter {
   Callbacks callbacks_;
   std::optional<std::string> failure_;
   std::map<JobId, JobState> jobs_;  // unfinished
-  // With the job of a JobSpec, and otherwise 0.
-  std::deque<std::pair<Frame, JobId>> uncommitted_requests_;
-  std::deque<std::pair<Frame, JobId>> unsent_specs_;
-  // Of the JobSpecs in uncommitted_requests_.
-  size_t unconfirmed_job_count_ = 0;
-  size_t unconfirmed_spec_bytes_ = 0;
+  std::deque<Request> uncommitted_requests_;
+  std::deque<Request> unsent_specs_;
+  std::optional<Frame> first_spec_;
+  size_t unconfirmed_spec_bytes_ = 0;  // of uncommitted_requests_
   uint64_t committed_request_count_ = 0;
   uint64_t output_frame_count_ = 0;        // of this link
   uint64_t acknowledged_frame_count_ = 0;  // of those

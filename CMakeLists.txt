@@ -29,7 +29,7 @@ if(BANYAN_SANITIZERS)
 endif()
 
 # A static banyan runs on a node with nothing installed, and starts sooner.
-option(BANYAN_STATIC "Link banyan with the static archives of glibc, OpenSSL and LZ4" ON)
+option(BANYAN_STATIC "Link banyan with the static archives of glibc, OpenSSL, LZ4 and Zstandard" ON)
 set(OPENSSL_USE_STATIC_LIBS ${BANYAN_STATIC})
 find_package(OpenSSL 3 REQUIRED)
 find_package(Threads REQUIRED)

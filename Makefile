@@ -29,7 +29,7 @@ CONDA_PLATFORM = linux-$(subst x86_,,$(shell uname -m))
 
 BUILD_PACKAGES = lowdown cmake ninja-build g++ libasio-dev libssl-dev libflatbuffers-dev \
   flatbuffers-compiler libcli11-dev libfmt-dev nlohmann-json3-dev libxxhash-dev liblz4-dev python3 \
-  pkgconf libpmix-dev libhwloc-dev
+  libzstd-dev pkgconf libpmix-dev libhwloc-dev
 DEB_PACKAGES = dpkg-dev file
 TEST_PACKAGES = $(BUILD_PACKAGES) $(DEB_PACKAGES) \
   ccache librapidcheck-dev libgtest-dev libgmock-dev libbenchmark-dev \

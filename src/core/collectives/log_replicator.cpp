@@ -1,6 +1,5 @@
 #include "core/collectives/log_replicator.hpp"
 
-#include "core/base/compression.hpp"
 #include "core/base/invariant.hpp"
 
 namespace banyan {
@@ -39,26 +38,21 @@ void LogReplicator::adopt_log(const std::vector<LogSegment>& segments) {
   next_index_ = log_.get_first_index() + log_.get_segments().size();
 }
 
-void LogReplicator::append_batch(const Bytes& content, uint64_t first_index) {
+void LogReplicator::append_batch(std::vector<LogSegment> segments, uint64_t first_index) {
   check_invariant(!open_position_, "one batch is open at a time");
   const View& view = mesh_.get_view();
-  size_t offset = 0;
-  do {
-    const Bytes part = content.get_slice(offset, std::min(kSegmentBytes, content.size() - offset));
-    offset += part.size();
+  segments.back().header.first_index = first_index;
+  for (LogSegment& segment : segments) {
     const LogSegment* previous_segment = log_.find_segment(next_index_ - 1);
-    const auto compressed_part = compress_bytes(part.get_span());
-    log_.store_segment(
-        {{.term = view.get_term(),
-          .index = next_index_++,
-          .previous_term = previous_segment == nullptr ? 0 : previous_segment->header.term,
-          .committed_index = log_.get_committed_index(),
-          .content_size = static_cast<uint32_t>(part.size()),
-          .first_index = offset == content.size() ? first_index : 0,
-          .live_node_count = (mesh_.get_all_nodes() - view.dead_nodes).size()},
-         compressed_part.value_or(part),
-         mesh_.get_scheduler().get_time()});
-  } while (offset < content.size());
+    wire::LogSegmentT& header = segment.header;
+    header.term = view.get_term();
+    header.index = next_index_++;
+    header.previous_term = previous_segment == nullptr ? 0 : previous_segment->header.term;
+    header.committed_index = log_.get_committed_index();
+    header.live_node_count = (mesh_.get_all_nodes() - view.dead_nodes).size();
+    segment.write_time = mesh_.get_scheduler().get_time();
+    log_.store_segment(std::move(segment));
+  }
   open_position_ = {view.get_term(), next_index_ - 1};
   holders_ = {};
   summary_handler_ = {};

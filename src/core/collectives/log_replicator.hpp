@@ -21,16 +21,15 @@ class LogReplicator {
  public:
   using SummaryHandler = std::function<void(const LogSummary&, const IndexSet& nodes)>;
 
-  // Before compression.
-  static constexpr size_t kSegmentBytes = size_t{64} << 10;
   // A child is sent no segment while this much is unacknowledged.
   static constexpr size_t kWindowBytes = size_t{256} << 10;
 
   // `on_committed` runs on the root when the open batch is committed.
   LogReplicator(Mesh& mesh, std::function<void()> on_committed);
 
-  // Root only, while no batch is open. first_index is as in wire::LogSegment.
-  void append_batch(const Bytes& content, uint64_t first_index);
+  // Root only, while no batch is open. `segments` are from a LogEncoder, and first_index is as in
+  // wire::LogSegment.
+  void append_batch(std::vector<LogSegment> segments, uint64_t first_index);
   bool has_open_batch() const { return open_position_.has_value(); }
   // On the root: the index of the next batch's first segment.
   uint64_t get_next_index() const { return next_index_; }

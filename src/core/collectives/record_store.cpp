@@ -1,20 +1,30 @@
 #include "core/collectives/record_store.hpp"
 
-#include "core/base/compression.hpp"
-
 namespace banyan {
 namespace {
 
 // Until a change that nothing waits for is written.
 constexpr std::chrono::milliseconds kWriteDelay{100};
-// Bulk updates of one batch: to each child of the root, and to all of them together.
+// Bulk updates of one batch, compressed: to each child of the root, and to all of them together.
 constexpr size_t kMaxBacklogBytes = size_t{256} << 10;
 constexpr size_t kMaxTotalBacklogBytes = size_t{8} << 20;
+// The same before the compression, which bounds the root's work for a batch.
+constexpr size_t kMaxBacklogContentBytes = size_t{768} << 10;
+// Changes are encoded once they reach this part of the limit, and then count as compressed.
+constexpr size_t kEncodingDivisor = 4;
+// A stream ends with the batch that brings its content to this size.
+constexpr size_t kStreamBytes = RecordStore::kLogSlackBytes / 2;
 // About the size of a RecordUpdate without its key and payload.
 constexpr size_t kUpdateOverheadBytes = 64;
 
 size_t get_update_size(const std::string& key, const Frame& frame) {
   return kUpdateOverheadBytes + key.size() + get_encoded_size(frame);
+}
+
+void append_frame(const Frame& frame, std::vector<uint8_t>& content) {
+  const size_t offset = content.size();
+  content.resize(offset + get_encoded_size(frame));
+  encode_frame(frame, content.data() + offset);
 }
 
 }  // namespace
@@ -74,11 +84,19 @@ void RecordStore::mark_changed(const std::string& key, size_t size_bytes, Urgenc
   if (urgency == Urgency::kNone) return;
   if (urgency == Urgency::kAwaited) awaited_batch_ = written_batch_ + 1;
   changed_bytes_ += size_bytes;
+  if (changed_bytes_ >= max_backlog_bytes_ / kEncodingDivisor && !is_restoring_) {
+    encode_changes(/*ends_batch=*/false);
+  }
   if (is_backlog_full()) {
     request_batch();
   } else {
     delay_timer_.start_unless_pending(kWriteDelay, [this] { request_batch(); });
   }
+}
+
+bool RecordStore::is_backlog_full() const {
+  return encoder_.get_compressed_bytes() + changed_bytes_ >= max_backlog_bytes_ ||
+         encoder_.get_content_bytes() + changed_bytes_ >= kMaxBacklogContentBytes;
 }
 
 BatchNumber RecordStore::request_commit() {
@@ -98,20 +116,25 @@ void RecordStore::schedule_batch() {
   batch_timer_.start_unless_pending({}, [this] { write_batch(); });
 }
 
-// At most doubles the batch, apart from one record.
+// At most doubles the changes, apart from one record.
 void RecordStore::repeat_oldest_records() {
   if (log_bytes_ <= 2 * record_bytes_ + kLogSlackBytes) return;
-  for (size_t byte_count = 0; byte_count <= changed_bytes_ && !keys_by_log_index_.empty();) {
+  for (size_t byte_count = 0; byte_count <= changed_bytes_ && !keys_by_log_index_.empty() &&
+                              keys_by_log_index_.begin()->first != stream_sizes_.back().first;) {
     const std::string key = keys_by_log_index_.extract(keys_by_log_index_.begin()).value().second;
     byte_count += get_update_size(key, records_.at(key).frame);
     changed_keys_.insert(key);
   }
 }
 
-void RecordStore::write_batch() {
+void RecordStore::encode_changes(bool ends_batch) {
+  if (encoder_.get_content_bytes() == 0 &&
+      (written_batch_ == 0 || stream_sizes_.back().second >= kStreamBytes)) {
+    encoder_.start_stream();
+    stream_sizes_.emplace_back(replicator_.get_next_index(), 0);
+  }
   repeat_oldest_records();
-  const uint64_t log_index = replicator_.get_next_index();
-  const TimePoint now = mesh_.get_scheduler().get_time();
+  auto& [log_index, stream_bytes] = stream_sizes_.back();
   std::vector<uint8_t> content;
   for (const std::string& key : std::exchange(changed_keys_, {})) {
     wire::RecordUpdateT update{.key = key};
@@ -121,29 +144,35 @@ void RecordStore::write_batch() {
       record.log_index = log_index;
       record.is_key_logged = true;
       keys_by_log_index_.emplace(log_index, key);
-      update.age_us = (now - record.creation_time).count();
+      update.creation_time_us = record.creation_time.time_since_epoch().count();
       value = encode_frame(record.frame);
     }
-    const Frame frame = make_frame(update, std::move(value));
-    const size_t offset = content.size();
-    content.resize(offset + get_encoded_size(frame));
-    encode_frame(frame, content.data() + offset);
+    append_frame(make_frame(update, std::move(value)), content);
   }
-  // An empty batch has a size too, so that a series of them is compacted.
-  batch_sizes_.emplace_back(log_index, kUpdateOverheadBytes + content.size());
-  log_bytes_ += batch_sizes_.back().second;
-  // Only committed segments may precede a snapshot: a node that lacks them discards its log.
-  const uint64_t first_index =
-      std::min(keys_by_log_index_.empty() ? log_index : keys_by_log_index_.begin()->first,
-               get_log().get_committed_index() + 1);
-  for (; batch_sizes_.front().first < first_index; batch_sizes_.pop_front()) {
-    log_bytes_ -= batch_sizes_.front().second;
+  if (ends_batch) {
+    const Duration time = mesh_.get_scheduler().get_time().time_since_epoch();
+    append_frame(make_frame(wire::BatchEndT{.write_time_us = time.count()}), content);
   }
+  encoder_.append_content(content);
+  stream_bytes += content.size();
+  log_bytes_ += content.size();
   changed_bytes_ = 0;
+}
+
+void RecordStore::write_batch() {
+  encode_changes(/*ends_batch=*/true);
+  // Only committed segments may precede a snapshot: a node that lacks them discards its log.
+  const uint64_t needed_index =
+      std::min(keys_by_log_index_.empty() ? UINT64_MAX : keys_by_log_index_.begin()->first,
+               get_log().get_committed_index() + 1);
+  while (stream_sizes_.size() > 1 && stream_sizes_[1].first <= needed_index) {
+    log_bytes_ -= stream_sizes_.front().second;
+    stream_sizes_.pop_front();
+  }
   is_batch_due_ = false;
   delay_timer_.cancel();
   ++written_batch_;
-  replicator_.append_batch(Bytes::move_from(std::move(content)), first_index);
+  replicator_.append_batch(encoder_.take_segments(), stream_sizes_.front().first);
 }
 
 void RecordStore::handle_commit() {
@@ -158,14 +187,13 @@ void RecordStore::restore_records(std::function<void()> on_restored) {
   awaited_batch_ = request_batch();
   collector_.collect_log(
       [this, on_restored = std::move(on_restored)](const std::vector<LogSegment>& segments) {
+        LogDecoder decoder;
         std::vector<uint8_t> content;
-        uint64_t log_index = segments.empty() ? 0 : segments.front().header.index;
         for (const LogSegment& segment : segments) {
-          const Bytes part = restore_bytes(segment.payload, segment.header.content_size).value();
-          content.insert(content.end(), part.data(), part.data() + part.size());
+          if (segment.header.starts_stream) stream_sizes_.emplace_back(segment.header.index, 0);
+          decoder.append_content(segment, content);
           if (!segment.ends_batch()) continue;
-          replay_batch(std::exchange(log_index, segment.header.index + 1),
-                       Bytes::move_from(std::exchange(content, {})), segment.write_time);
+          replay_batch(Bytes::move_from(std::exchange(content, {})), segment.write_time);
         }
         is_restoring_ = false;
         schedule_batch();
@@ -173,18 +201,24 @@ void RecordStore::restore_records(std::function<void()> on_restored) {
       });
 }
 
-void RecordStore::replay_batch(uint64_t log_index, const Bytes& content, TimePoint write_time) {
-  batch_sizes_.emplace_back(log_index, kUpdateOverheadBytes + content.size());
-  log_bytes_ += batch_sizes_.back().second;
-  for (size_t offset = 0; offset < content.size();) {
-    const Frame frame = decode_frame(content.get_slice(offset, content.size() - offset)).value();
-    offset += get_encoded_size(frame);
+void RecordStore::replay_batch(const Bytes& content, TimePoint write_time) {
+  auto& [log_index, stream_bytes] = stream_sizes_.at(stream_sizes_.size() - 1);
+  stream_bytes += content.size();
+  log_bytes_ += content.size();
+  std::vector<Frame> frames;
+  for (size_t offset = 0; offset < content.size(); offset += get_encoded_size(frames.back())) {
+    frames.push_back(decode_frame(content.get_slice(offset, content.size() - offset)).value());
+  }
+  const auto end = unpack_header<wire::BatchEndT>(frames.at(frames.size() - 1)).value();
+  frames.pop_back();
+  for (const Frame& frame : frames) {
     const auto update = unpack_header<wire::RecordUpdateT>(frame).value();
     if (auto entry = records_.extract(update.key)) remove_value(update.key, entry.mapped());
     const auto value = decode_frame(frame.payload);
     if (!value) continue;
-    records_.emplace(update.key, Record{copy_frame(*value), write_time - Duration(update.age_us),
-                                        log_index, /*is_key_logged=*/true});
+    const Duration age(end.write_time_us - update.creation_time_us);
+    records_.emplace(update.key, Record{copy_frame(*value), write_time - age, log_index,
+                                        /*is_key_logged=*/true});
     keys_by_log_index_.emplace(log_index, update.key);
     record_bytes_ += get_update_size(update.key, *value);
   }

@@ -1,17 +1,19 @@
 // The root's state that outlives it: a map that a resident tree keeps in its replicated log.
 //
-// One batch is open at a time. The next one has the last value of each key that has changed
+// One batch is open at a time. The next one ends with the last value of each key that has changed
 // meanwhile, so the updates of one task survive a root together or not at all. It is written at
 // once only if something waits for it. Nodes store batches without reading them.
 //
 // While the log is over twice the size of the records, each batch also repeats the oldest records,
-// which frees the log's start. In a tree that is not resident, only the root has the records.
+// which frees its oldest stream (log_codec.hpp). In a tree that is not resident, only the root has
+// the records.
 #pragma once
 
 #include <map>
 #include <set>
 #include <string>
 
+#include "core/collectives/log_codec.hpp"
 #include "core/collectives/log_collector.hpp"
 
 namespace banyan {
@@ -32,12 +34,12 @@ class RecordStore {
     Frame frame;
     // When the key was added, on this process's clock.
     TimePoint creation_time;
-    uint64_t log_index = 0;  // the first segment of the batch that has its value; 0 if none has
+    uint64_t log_index = 0;  // the first segment of the stream that has its value; 0 if none has
     bool is_key_logged = false;
   };
 
   // The log may exceed twice the size of the records by this much.
-  static constexpr size_t kLogSlackBytes = size_t{256} << 10;
+  static constexpr size_t kLogSlackBytes = size_t{1} << 20;
 
   explicit RecordStore(Mesh& mesh);
 
@@ -59,7 +61,7 @@ class RecordStore {
   bool is_committed(BatchNumber batch) const { return batch <= committed_batch_; }
   void set_commit_handler(std::function<void()> handler) { commit_handler_ = std::move(handler); }
   // Bulk updates must wait, so that the next batch does not delay the deaths in it.
-  bool is_backlog_full() const { return changed_bytes_ >= max_backlog_bytes_; }
+  bool is_backlog_full() const;
 
   // On a new root, before the first frame is delivered: loads the records of the previous roots.
   void restore_records(std::function<void()> on_restored);
@@ -70,10 +72,11 @@ class RecordStore {
   void remove_value(const std::string& key, Record& record);
   void mark_changed(const std::string& key, size_t size_bytes, Urgency urgency);
   void schedule_batch();
+  void encode_changes(bool ends_batch);
   void write_batch();
   void repeat_oldest_records();
   void handle_commit();
-  void replay_batch(uint64_t log_index, const Bytes& content, TimePoint write_time);
+  void replay_batch(const Bytes& content, TimePoint write_time);
 
   Mesh& mesh_;
   LogReplicator replicator_;
@@ -81,11 +84,12 @@ class RecordStore {
   std::map<std::string, Record> records_;
   std::set<std::pair<uint64_t, std::string>> keys_by_log_index_;
   size_t record_bytes_ = 0;
-  // The first segment and uncompressed size of each batch in the snapshot.
-  std::deque<std::pair<uint64_t, size_t>> batch_sizes_;
+  // The first segment and uncompressed size of each stream in the snapshot.
+  std::deque<std::pair<uint64_t, size_t>> stream_sizes_;
   size_t log_bytes_ = 0;
 
-  // These three describe the next batch.
+  // These four describe the next batch: its encoded part, and the changes since.
+  LogEncoder encoder_;
   std::set<std::string> changed_keys_;
   size_t changed_bytes_ = 0;
   bool is_batch_due_ = false;

@@ -40,7 +40,7 @@ constexpr auto kInheritedSettings = std::to_array<InheritedSetting>({
     // Cray PALS
     {"PALS_HOSTLIST", "--hosts", nullptr, kHostOptions},
     {"PALS_HOSTFILE", "--hostfile", nullptr, kHostOptions},
-    {"PALS_NRANKS", "-n", nullptr, "--configfile"},
+    {"PALS_NRANKS", "-n", nullptr, "--configfile --app"},
     {"PALS_PPN", "--ppn", translate_count},
     {"PALS_DEPTH", "--cpus-per-rank"},
     {"PALS_CPU_BIND", "--bind-to"},
@@ -137,7 +137,7 @@ constexpr auto kRefusedSettings = std::to_array<RefusedSetting>({
     {"PALS_PROCINFO_FILE", "use --report"},
     {"SLURM_BCAST", "use --broadcast", "", "--broadcast"},
     {"SLURM_SRUN_MULTI", "use --multi-prog", "", "--multi-prog"},
-    {"HYDRA_CONFIG_FILE", "use --configfile", "", "--configfile"},
+    {"HYDRA_CONFIG_FILE", "use --configfile", "", "--configfile --app"},
     {"orte_fork_agent odls_base_exec_agent I_MPI_GTOOL HYDRA_USE_VALGRIND HYDRA_USE_STRACE "
      "HYDRA_USE_DDD",
      "put the tool before the program on the command line"},

@@ -33,7 +33,6 @@ constexpr auto kAliases = std::to_array<Spelling>({
     {"cpu-bind", "--bind-to"},
     {"cpu_bind", "--bind-to"},
     {"m", "--distribution"},
-    {"app", "--configfile"},
     {"wd", "--wdir"},
     {"D", "--chdir"},
     {"gwdir", "--chdir"},

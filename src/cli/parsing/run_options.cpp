@@ -148,6 +148,9 @@ class RunParser {
     command_
         .add_option("--configfile", config_path_, "File with one program and its options per line")
         ->type_name("FILE");
+    command_.add_option("--app", config_path_, "The same, in the syntax of Open MPI")
+        ->type_name("FILE")
+        ->excludes("--configfile");
     command_.add_flag("--multi-prog", is_multi_program_,
                       "PROGRAM is a file with lines of RANKS PROGRAM");
     add_stream_options(command_, request_);
@@ -193,7 +196,8 @@ class RunParser {
     parse_options(command_, job_options_);
     has_verbatim_arguments_ = first.is_verbatim;
     if (config_path_ && (is_multi_program_ || !first.arguments.empty())) {
-      throw UsageError("--configfile excludes --multi-prog and a program on the command line");
+      throw UsageError(
+          "--configfile and --app exclude --multi-prog and a program on the command line");
     }
     if (config_path_ || is_multi_program_) {
       // The program options of the command line are the defaults of a file's programs.
@@ -239,12 +243,15 @@ class RunParser {
   // Returns the content of the --configfile, if any. Its first line may have options of the job,
   // and needs no program.
   std::string read_config_file() {
-    const auto option = std::ranges::find(job_options_, "--configfile", &Option::name);
+    const auto option = std::ranges::find_if(job_options_, [](const Option& candidate) {
+      return candidate.name == "--configfile" || candidate.name == "--app";
+    });
     if (option == job_options_.end()) return "";
     const std::string path = option->value.value_or("");
+    if (option->name == "--app") config_syntax_ = WordSyntax::kAppFile;
     std::string text = read_text_file(path);
     bool is_first = true;
-    parse_word_lines(text, path, WordSyntax::kConfigFile, [&](const Arguments& words) {
+    parse_word_lines(text, path, config_syntax_, [&](const Arguments& words) {
       for (const Segment& segment : split_segments(command_, words, /*is_file_line=*/true)) {
         if (segment.arguments.empty() && (!is_first || has_option(segment.options, "-n"))) {
           throw UsageError("a program is missing after the options");
@@ -266,7 +273,7 @@ class RunParser {
 
   void add_config_programs(std::string_view text) {
     const std::string path = config_path_.value_or("");
-    parse_word_lines(text, path, WordSyntax::kConfigFile, [this](const Arguments& words) {
+    parse_word_lines(text, path, config_syntax_, [this](const Arguments& words) {
       for (const Segment& segment : split_segments(command_, words, /*is_file_line=*/true)) {
         if (!segment.arguments.empty()) add_program(segment, program_);
       }
@@ -323,6 +330,7 @@ class RunParser {
   std::vector<std::string> exported_variables_;
   bool has_verbatim_arguments_ = false;
   std::optional<std::string> config_path_;
+  WordSyntax config_syntax_ = WordSyntax::kConfigFile;
   bool is_multi_program_ = false;
   CLI::App command_;
 };

@@ -139,7 +139,15 @@ Arguments split_words(std::string_view line, WordSyntax syntax) {
     if (line.substr(0, line.find_first_of(kBlanks)) == "#") {
       throw UsageError("as in srun, a comment needs a line of its own; write '#' for an argument");
     }
-    words.push_back(syntax == WordSyntax::kConfigFile
+    if (syntax == WordSyntax::kAppFile && line.starts_with("//")) return words;
+    if (syntax == WordSyntax::kAppFile && line.starts_with('"')) {
+      throw UsageError(
+          "Open MPI would pass on the double quotes of {}; use --configfile to group words, or "
+          "give "
+          "the argument on the command line",
+          take_field(line));
+    }
+    words.push_back(syntax == WordSyntax::kConfigFile || syntax == WordSyntax::kAppFile
                         ? take_config_word(line)
                         : take_quoted_word(line, syntax, is_srun && !words.empty()));
   }

@@ -31,6 +31,7 @@ struct ProgramRequest {
 enum class WordSyntax : uint8_t {
   kShell,       // quotes and backslashes, but no expansion; a word that starts with # is a comment
   kConfigFile,  // comments likewise, and double quotes around a whole word; nothing else is special
+  kAppFile,     // Open MPI's: // begins a comment too, and a word in double quotes is refused
   // srun's: single quotes and backslashes, and only whole lines are comments. From the second word
   // on, each % is doubled that does not begin %t or %o, or is quoted or escaped.
   kMultiProgram,

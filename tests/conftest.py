@@ -10,6 +10,7 @@ pytest.register_assert_rewrite("harness")
 
 from harness import MockSsh, Network, Runner  # noqa: E402
 from harness.mpi import MpiSandbox  # noqa: E402
+from harness.slurm import run_slurm_cluster  # noqa: E402
 
 
 @pytest.fixture
@@ -33,6 +34,12 @@ def network():
     """Private namespaces. Pass prefix=network.launch_host.prefix to run a command inside."""
     with contextlib.closing(Network()) as private_network:
         yield private_network
+
+
+@pytest.fixture
+def slurm(banyan, network, tmp_path_factory):
+    with run_slurm_cluster(banyan, network, tmp_path_factory.mktemp("slurm")) as cluster:
+        yield cluster
 
 
 @pytest.fixture

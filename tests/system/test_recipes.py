@@ -9,7 +9,6 @@ import pytest
 from harness import BANYAN, wait_until
 from harness.mpi import ALL_COMPILERS
 from harness.paths import PROJECT_DIRECTORY
-from launch.test_slurm import slurm  # noqa: F401 (a fixture)
 
 TOOL_DIRECTORY = PROJECT_DIRECTORY / "build-recipes/bin"
 HEAT_OUTPUT = "{} ranks, mean {:.1f} K\n"
@@ -54,7 +53,7 @@ def run_recipe(start_command, tmp_path):
     ).wait_for_exit()
 
 
-def test_slurm_job(banyan, slurm, tmp_path):  # noqa: F811
+def test_slurm_job(banyan, slurm, tmp_path):
     compile_example("heat", tmp_path)
     script = write_script("Slurm job", tmp_path)
     # The nodes share a machine but no user namespace, so UCX must open shared memory by name.

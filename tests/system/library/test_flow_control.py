@@ -114,9 +114,16 @@ def test_documented_amount_never_blocks(start_scenario, report_path, message_cou
     ("scenario", "node_count", "ranks_per_node", "message_size"),
     [
         ("saturation", 8, 4, 8 * MIB),
-        ("saturation", 8, 64, 512 * KIB),
-        ("mixed_saturation", 8, 4, 8 * MIB),
-        pytest.param("local_saturation", 1, 1024, 256 * KIB, marks=pytest.mark.cpu_count(4)),
+        # A sanitizer's build has no limit on the growth, so it runs only the first case.
+        pytest.param("saturation", 8, 64, 512 * KIB, marks=pytest.mark.release_only),
+        pytest.param("mixed_saturation", 8, 4, 8 * MIB, marks=pytest.mark.release_only),
+        pytest.param(
+            "local_saturation",
+            1,
+            1024,
+            256 * KIB,
+            marks=[pytest.mark.release_only, pytest.mark.cpu_count(4)],
+        ),
     ],
 )
 def test_daemon_growth_with_all_windows_full(

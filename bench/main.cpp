@@ -25,9 +25,10 @@ void exit_with_usage(int exit_status) {
       "1\n"
       "  --key-count N         values per rank; default: 1\n"
       "  --value-size BYTES    default: 2048\n"
+      "  --fence-count N       rounds of puts, a fence and reads, each with new keys; default: 1\n"
       "  --uneven-sizes        sizes vary from 1/32 to 32 times that, with about the same mean\n"
       "  --prefetch            name the peers with banyan_prefetch first\n"
-      "  --hold-s SECONDS      sleep at the end, while the table is completed\n"
+      "  --hold-s SECONDS      sleep at the end\n"
       "  --seed N              default: 0\n",
       exit_status == 0 ? stdout : stderr);
   std::exit(exit_status);

@@ -25,6 +25,7 @@ struct WireupOptions {
   uint32_t read_count = 150;
   uint32_t reader_interval = 1;
   uint32_t key_count = 1;
+  uint32_t fence_count = 1;
   size_t value_size = 2048;
   bool has_uneven_sizes = false;
   bool is_prefetched = false;
@@ -42,10 +43,11 @@ ReadPattern parse_pattern(std::string_view name) {
 }
 
 WireupOptions parse_options(int argc, char** argv) {
-  const std::array<option, 11> definitions{{{"pattern", required_argument, nullptr, 'p'},
+  const std::array<option, 12> definitions{{{"pattern", required_argument, nullptr, 'p'},
                                             {"read-count", required_argument, nullptr, 'r'},
                                             {"reader-interval", required_argument, nullptr, 'i'},
                                             {"key-count", required_argument, nullptr, 'k'},
+                                            {"fence-count", required_argument, nullptr, 'n'},
                                             {"value-size", required_argument, nullptr, 'v'},
                                             {"uneven-sizes", no_argument, nullptr, 'u'},
                                             {"prefetch", no_argument, nullptr, 'f'},
@@ -69,6 +71,9 @@ WireupOptions parse_options(int argc, char** argv) {
       case 'k':
         options.key_count = parse_integer("--key-count", optarg, kMaxKeyCount);
         break;
+      case 'n':
+        options.fence_count = parse_integer("--fence-count", optarg, kMaxKeyCount);
+        break;
       case 'v':
         options.value_size = parse_integer("--value-size", optarg, BANYAN_MAX_VALUE_SIZE);
         break;
@@ -90,7 +95,10 @@ WireupOptions parse_options(int argc, char** argv) {
         exit_with_usage();
     }
   }
-  if (optind != argc || options.reader_interval == 0) exit_with_usage();
+  if (optind != argc || options.reader_interval == 0 ||
+      options.key_count * options.fence_count > kMaxKeyCount) {
+    exit_with_usage();
+  }
   options.pattern = parse_pattern(pattern_name);
   return options;
 }
@@ -161,6 +169,23 @@ void prefetch_peers(const WireupOptions& options, const banyan_job_info_t& job) 
   send_hint();
 }
 
+void exchange_values(const WireupOptions& options, const banyan_job_info_t& job,
+                     uint32_t first_key_index, RankTiming& timing) {
+  const uint32_t end_key_index = first_key_index + options.key_count;
+  for (uint32_t index = first_key_index; index < end_key_index; ++index) {
+    put_own_value(options, job.rank, index);
+  }
+  if (first_key_index == 0) timing.end_phase(RankPhase::kEntered);
+  check_status(banyan_fence(nullptr, nullptr), "banyan_fence");
+  if (first_key_index == 0) timing.end_phase(RankPhase::kReleased);
+  if (options.is_prefetched) prefetch_peers(options, job);
+  visit_own_peers(options, job, [&](banyan_rank_t peer) {
+    for (uint32_t index = first_key_index; index < end_key_index; ++index) {
+      verify_peer_value(options, peer, index, timing);
+    }
+  });
+}
+
 }  // namespace
 
 int run_wireup(int argc, char** argv) {
@@ -169,18 +194,9 @@ int run_wireup(int argc, char** argv) {
   banyan_job_info_t job{};
   check_status(banyan_init(), "banyan_init");
   check_status(banyan_get_job_info(&job), "banyan_get_job_info");
-  for (uint32_t index = 0; index < options.key_count; ++index) {
-    put_own_value(options, job.rank, index);
+  for (uint32_t index = 0; index < options.fence_count; ++index) {
+    exchange_values(options, job, index * options.key_count, timing);
   }
-  timing.end_phase(RankPhase::kEntered);
-  check_status(banyan_fence(nullptr, nullptr), "banyan_fence");
-  timing.end_phase(RankPhase::kReleased);
-  if (options.is_prefetched) prefetch_peers(options, job);
-  visit_own_peers(options, job, [&](banyan_rank_t peer) {
-    for (uint32_t index = 0; index < options.key_count; ++index) {
-      verify_peer_value(options, peer, index, timing);
-    }
-  });
   timing.end_phase(RankPhase::kWiredUp);
   check_status(banyan_fence(nullptr, nullptr), "banyan_fence");
   timing.append_record();

@@ -29,6 +29,7 @@ from pathlib import Path
 
 PATTERNS = ("sparse", "table", "all")
 RESULT_PHASE = "fence_2_entered"
+LATER_RESULT_PHASES = ("fence_3_entered", "fence_4_entered")  # a report names four fences
 MAX_STDERR_LINE_COUNT = 8
 
 
@@ -201,6 +202,10 @@ def run_launch(build: Build, pattern: str, arguments: argparse.Namespace) -> Lau
             report = json.loads(report_path.read_text())
             launch.report = report
             launch.phases_s = report["phases"]
+            # With --fence-count the reads end at a later fence.
+            for phase in LATER_RESULT_PHASES:
+                if phase in launch.phases_s:
+                    launch.phases_s = {**launch.phases_s, RESULT_PHASE: launch.phases_s[phase]}
             if RESULT_PHASE not in launch.phases_s:
                 launch.error = f"the report has no phase {RESULT_PHASE}"
     if launch.error is not None:

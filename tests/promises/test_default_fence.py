@@ -26,7 +26,6 @@ HOLDERS_OF_HALF_THE_VALUES = [
 RATE_LIMIT = "tbf rate 200mbit burst 64k limit 8m"
 MAX_GET_DELAY_S = 1
 MAX_READ_DURATION_S = 10
-# The default fence streams only in a job that any death ends.
 OPTIONS_BY_MODE = {
     "auto_continue": ("--on-failure", "continue"),
     "auto_abort": ("--on-failure", "abort"),
@@ -41,7 +40,6 @@ class GatedJob:
 
     def __init__(self, banyan, network, mock_ssh, gate_path, read_count, mode, launch_host=None):
         self._log_path = gate_path.with_name("log")
-        self._is_streamed = mode != "auto_continue"
         self._network = network
         self._gate = gate_path.open("w")
         fcntl.flock(self._gate, fcntl.LOCK_EX)
@@ -79,9 +77,7 @@ class GatedJob:
     def start_reads(self, failed_nodes=(), signal_number=signal.SIGSTOP):
         # All stop first; otherwise the last ones would supply new copies after the first deaths.
         self.signal_daemons(failed_nodes, signal.SIGSTOP)
-        if self._is_streamed:
-            received_size = self._count_received_bytes()
-            assert received_size < self._max_received_size, "the table may be complete"
+        assert self._count_received_bytes() < self._max_received_size, "the table may be complete"
         self.signal_daemons(failed_nodes, signal_number)
         self._open_time = time.monotonic()
         self._gate.close()

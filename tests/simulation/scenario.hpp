@@ -98,7 +98,8 @@ struct Scenario {
   uint32_t ranks_per_node = 1;
   uint32_t spawn_concurrency = 0;
   std::map<SlotIndex, test::SpawnBehavior> faulty_spawns;
-  bool is_streamed = false;  // --fence-data stream
+  bool is_streamed = false;        // the job has a backup
+  bool has_default_fence = false;  // else a streamed job has --fence-data stream
   size_t backup_limit_bytes = size_t{4} << 30;
   std::optional<test::CostModel> costs;
   WorkloadOptions workload;

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "core/stream/stream_plan.hpp"
+#include "core/topology/job_map.hpp"
 #include "os/io/io.hpp"
 #include "os/process/environment.hpp"
 #include "spawn/daemon_command.hpp"
@@ -22,12 +23,21 @@ bool has_spare_port(const wire::BackupTicketT& ticket, size_t machine_node_count
 
 }  // namespace
 
-BackupProcess::BackupProcess(LaunchPlan& plan, const wire::BackupTicketT& ticket,
-                             size_t machine_node_count) {
-  const auto needs_backup = [](const JobPlan& job) { return may_need_backup(job.spec); };
+BackupProcess::BackupProcess(LaunchPlan& plan, wire::BackupTicketT ticket,
+                             size_t machine_node_count, bool is_tree_forming) {
+  // In a resident tree the process would delay the job by about 10 ms.
+  const auto needs_backup = [&](const JobPlan& job) {
+    return may_need_backup(job.spec) &&
+           (is_tree_forming || job.spec.fence_data == wire::FenceData::Stream ||
+            is_streaming_expected(job.spec));
+  };
   if (std::ranges::none_of(plan.jobs, needs_backup) ||
       !has_spare_port(ticket, machine_node_count)) {
     return;
+  }
+  const wire::JobSpecT& first_spec = std::ranges::find_if(plan.jobs, needs_backup)->spec;
+  if (is_tree_forming && is_streaming_expected(first_spec)) {
+    ticket.expected_rank_count = JobMap::from_blocks(first_spec.map)->get_rank_count();
   }
   const std::optional<wire::BackupLocationT> location = start_process(ticket);
   for (JobPlan& job : plan.jobs) {

@@ -13,8 +13,9 @@ class BackupProcess {
  public:
   // Starts it if a job of `plan` may need it, and sets JobSpec.backup of those jobs. If this host
   // cannot run it, their fences collect. machine_node_count is the most nodes that may listen on
-  // this machine.
-  BackupProcess(LaunchPlan& plan, const wire::BackupTicketT& ticket, size_t machine_node_count);
+  // this machine. is_tree_forming: the start of the process overlaps with that of the daemons.
+  BackupProcess(LaunchPlan& plan, wire::BackupTicketT ticket, size_t machine_node_count,
+                bool is_tree_forming);
   BackupProcess(const BackupProcess&) = delete;
   BackupProcess& operator=(const BackupProcess&) = delete;
   ~BackupProcess();

@@ -31,7 +31,8 @@ BackupProcess start_backup(LaunchPlan& plan) {
            .first_port = tree.options->first_port,
            .last_port = tree.options->last_port,
            .node_count = static_cast<uint32_t>(tree.hosts.size())},
-          is_local ? tree.hosts.size() : count_max_host_nodes(tree.hosts)};
+          is_local ? tree.hosts.size() : count_max_host_nodes(tree.hosts),
+          /*is_tree_forming=*/true};
 }
 
 }  // namespace

@@ -170,7 +170,7 @@ RunResult run_warm_launch(LaunchPlan& plan, TreeClient& tree, const wire::Submit
                               .first_port = description.first_port,
                               .last_port = description.last_port,
                               .node_count = static_cast<uint32_t>(description.hosts.size())},
-                             count_max_host_nodes(description.hosts));
+                             count_max_host_nodes(description.hosts), /*is_tree_forming=*/false);
   asio::io_context context;
   net::AsioScheduler scheduler(context);
   Launcher launcher(context, scheduler, std::move(relay.socket), plan,

@@ -43,6 +43,8 @@ class BackupClient : private LinkHandler {
   // Connects ahead of the first upload.
   void open_link(JobId job_id);
   bool can_upload(JobId job_id) const;
+  // Pending uploads continue.
+  void disable_uploads(JobId job_id) { sessions_.at(job_id).can_upload = false; }
   // Whether the job has a backup that is not silent.
   bool can_read(JobId job_id) const;
 

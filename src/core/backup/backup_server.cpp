@@ -12,15 +12,21 @@ constexpr size_t kMaxGrantBytes = size_t{512} << 10;
 // After so many intervals without a slice, the grants no longer count against the window.
 constexpr uint32_t kMaxIdleIntervalCount = 5;
 constexpr uint32_t kIntervalsPerEmptyGrant = 40;
+// A job that has not fenced by then gains little from the preallocation, or needs no backup.
+constexpr Duration kSpareStoreTimeout = std::chrono::seconds(30);
+// The size of the table is only a guess.
+constexpr size_t kLimitsPerSpareStore = 4;
 
 }  // namespace
 
 BackupServer::BackupServer(Scheduler& scheduler, Transport& transport,
                            SegmentFactory create_segment, size_t limit_bytes)
-    : transport_(transport),
+    : scheduler_(scheduler),
+      transport_(transport),
       create_segment_(std::move(create_segment)),
       budget_(std::make_shared<StoreBudget>(limit_bytes)),
-      window_timer_(scheduler) {
+      window_timer_(scheduler),
+      spare_timer_(scheduler) {
   dispatcher_.add_handler<wire::BackupOfferT>(std::bind_front(&BackupServer::handle_offer, this));
   dispatcher_.add_handler<wire::TransferChunkT>(std::bind_front(&BackupServer::handle_chunk, this));
   dispatcher_.add_handler<wire::BackupRequestT>(
@@ -28,6 +34,28 @@ BackupServer::BackupServer(Scheduler& scheduler, Transport& transport,
   dispatcher_.add_handler<wire::BackupRelease>(
       [this](LinkId, const wire::BackupRelease& release) { handle_release(release.job_id()); });
   transport.set_handler(this);
+}
+
+std::unique_ptr<JobStore> BackupServer::create_store(uint32_t rank_count) {
+  auto segment =
+      create_segment_(JobStore::get_fixed_bytes(rank_count), budget_->limit_bytes, rank_count);
+  if (!segment) return nullptr;
+  return std::make_unique<JobStore>(std::move(segment), rank_count, kRootNode, budget_);
+}
+
+void BackupServer::preallocate_store(uint32_t rank_count, size_t byte_count) {
+  spare_store_ = create_store(rank_count);
+  if (!spare_store_) return;
+  spare_rank_count_ = rank_count;
+  preallocator_.emplace(scheduler_, *spare_store_)
+      .start_allocation(std::min(byte_count, budget_->limit_bytes / kLimitsPerSpareStore));
+  spare_timer_.start(kSpareStoreTimeout, [this] { take_spare_store(); });
+}
+
+std::unique_ptr<JobStore> BackupServer::take_spare_store() {
+  preallocator_.reset();
+  spare_timer_.cancel();
+  return std::move(spare_store_);
 }
 
 void BackupServer::on_frame(LinkId link, const Frame& frame) {
@@ -46,14 +74,11 @@ void BackupServer::handle_offer(LinkId link, const wire::BackupOfferT& offer) {
   const NodeIndex owner = offer.contribution.owner();
   if (released_jobs_.contains(id.job_id) || owner >= kMaxNodeCount) return;
   JobBackup& job = jobs_[id.job_id];
+  if (!job.store && offer.rank_count == spare_rank_count_) job.store = take_spare_store();
+  if (!job.store) job.store = create_store(offer.rank_count);
   if (!job.store) {
-    auto segment = create_segment_(JobStore::get_fixed_bytes(offer.rank_count),
-                                   budget_->limit_bytes, offer.rank_count);
-    if (!segment) {
-      end_upload(key, /*is_stored=*/false);
-      return;
-    }
-    job.store.emplace(std::move(segment), offer.rank_count, kRootNode, budget_);
+    end_upload(key, /*is_stored=*/false);
+    return;
   }
   Contribution& contribution = job.contributions[id][owner];
   if (contribution.slice_count == UINT32_MAX) {

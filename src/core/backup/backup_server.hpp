@@ -18,6 +18,7 @@
 
 #include "core/base/transport.hpp"
 #include "core/store/fence_id.hpp"
+#include "core/store/preallocator.hpp"
 #include "core/transfer/contribution.hpp"
 #include "wire/stream_generated.h"
 
@@ -32,13 +33,16 @@ class BackupServer : private LinkHandler {
   BackupServer& operator=(const BackupServer&) = delete;
   ~BackupServer() override { transport_.set_handler(nullptr); }
 
+  // Allocates byte_count bytes for the next job of rank_count ranks, between other work. The first
+  // touch of a table's memory can take longer than its upload.
+  void preallocate_store(uint32_t rank_count, size_t byte_count);
   size_t get_stored_bytes() const { return budget_->reserved_bytes; }
 
  private:
   static constexpr size_t kMinWindowBytes = size_t{2} << 20;
 
   struct JobBackup {
-    std::optional<JobStore> store;  // absent if its segment could not be created
+    std::unique_ptr<JobStore> store;  // null if its segment could not be created
     std::map<FenceId, NodeMap<Contribution>> contributions;
     size_t expected_bytes = 0;  // offered, and not yet received
   };
@@ -52,6 +56,9 @@ class BackupServer : private LinkHandler {
   void on_frame(LinkId link, const Frame& frame) override;
   void on_link_closed(LinkId link, CloseReason reason, const std::string& detail) override;
 
+  // Returns nullptr if the segment cannot be created.
+  std::unique_ptr<JobStore> create_store(uint32_t rank_count);
+  std::unique_ptr<JobStore> take_spare_store();
   void handle_offer(LinkId link, const wire::BackupOfferT& offer);
   void handle_chunk(LinkId link, const wire::TransferChunkT& chunk, const Frame& frame);
   void handle_request(LinkId link, const wire::BackupRequestT& request);
@@ -60,6 +67,7 @@ class BackupServer : private LinkHandler {
   void grant_slices();
   void update_window();
 
+  Scheduler& scheduler_;
   Transport& transport_;
   SegmentFactory create_segment_;
   std::shared_ptr<StoreBudget> budget_;
@@ -74,6 +82,10 @@ class BackupServer : private LinkHandler {
   uint32_t interval_count_ = 0;
   uint32_t idle_interval_count_ = 0;
   Timer window_timer_;
+  std::unique_ptr<JobStore> spare_store_;  // of preallocate_store
+  uint32_t spare_rank_count_ = 0;
+  std::optional<Preallocator> preallocator_;
+  Timer spare_timer_;
 };
 
 }  // namespace banyan

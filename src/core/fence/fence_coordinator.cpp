@@ -4,6 +4,7 @@
 
 #include "core/heartbeat/timing.hpp"
 #include "core/job/job_protocol.hpp"
+#include "core/stream/stream_plan.hpp"
 
 namespace banyan {
 namespace {
@@ -27,13 +28,23 @@ constexpr uint64_t kSequencesPerTrim = uint64_t{1} << 36;
 // The record holds the job's last FenceTrim, without the open fences.
 std::string get_record_key(JobId job_id) { return fmt::format("fence/{}", job_id); }
 
+IndexSet collect_owners(std::span<const wire::BlockRange> block_ranges) {
+  std::vector<IndexRange> owners;
+  owners.reserve(block_ranges.size());
+  for (const wire::BlockRange& range : block_ranges) {
+    owners.push_back({range.node(), range.node() + 1});
+  }
+  return IndexSet::from_ranges(std::move(owners));
+}
+
 }  // namespace
 
 FenceCoordinator::FenceCoordinator(ControlTree& tree, JobTable& job_table,
                                    PhaseHandler report_phase)
     : tree_(tree),
       report_phase_(std::move(report_phase)),
-      proposer_(tree, job_table, [this](const FenceId& id) { advance_fence(*find_fence(id)); }) {
+      proposer_(tree, job_table, [this](const FenceId& id) { advance_fence(*find_fence(id)); }),
+      demand_estimator_(tree, job_table) {
   job_table.add_observer(*this);
   register_fence_votes(tree.reducer);
   tree.mesh.get_dispatcher().add_handler<wire::FenceNoticeT>(
@@ -50,6 +61,10 @@ FenceCoordinator::FenceCoordinator(ControlTree& tree, JobTable& job_table,
   ballots.add_handler<wire::FenceStreamVoteT>(
       [this](const FenceId& id, const wire::FenceStreamVoteT& vote) {
         handle_stream_vote(id, vote);
+      });
+  ballots.add_handler<wire::FenceBackupVoteT>(
+      [this](const FenceId& id, const wire::FenceBackupVoteT& vote) {
+        handle_uploads(id, vote.lacks_backup);
       });
   ballots.add_handler<wire::FenceConfirmVoteT>(
       [this](const FenceId& id, const wire::FenceConfirmVoteT& vote) {
@@ -121,13 +136,7 @@ void FenceCoordinator::handle_enter_vote(const FenceId& id, const wire::FenceEnt
   if (!fence->faults.empty()) {
     advance_fence(*fence);
   } else if (vote.needs_transfer) {
-    wire::FenceTransferRequestT& request = fence->transfer_request;
-    request.id = encode_fence_id(id);
-    request.can_stream = vote.can_stream;
-    request.needs_backup = vote.needs_backup;
-    request.block_ranges = vote.block_ranges;
-    request.table_size = vote.table_size;
-    fence->is_near_limit = vote.table_size.new_bytes() > vote.free_bytes / kFreeBytesPerTableByte;
+    plan_transfer(*fence, vote);
     request_transfer(*fence);
   } else {
     wire::FenceConfirmRequestT request;
@@ -137,10 +146,34 @@ void FenceCoordinator::handle_enter_vote(const FenceId& id, const wire::FenceEnt
   }
 }
 
-void FenceCoordinator::request_transfer(OpenFence& fence) {
+void FenceCoordinator::plan_transfer(OpenFence& fence, const wire::FenceEnterVoteT& vote) const {
+  const uint64_t table_bytes = vote.table_size.new_bytes();
+  const IndexSet owners = collect_owners(vote.block_ranges) & fence.nodes;
   wire::FenceTransferRequestT& request = fence.transfer_request;
-  const bool must_fit = !request.can_stream || fence.job.spec.fence_data != wire::FenceData::Stream;
+  request.id = encode_fence_id(fence.id);
+  request.block_ranges = vote.block_ranges;
+  request.table_size = vote.table_size;
+  request.is_streamed = vote.can_stream && !owners.empty() &&
+                        should_stream(fence.job, table_bytes, fence.nodes, fence.participants);
+  fence.is_near_limit = table_bytes > vote.free_bytes / kFreeBytesPerTableByte;
+  if (!request.is_streamed) return;
+  request.owners = owners.to_wire();
+  request.needs_backup = vote.needs_backup;
+  request.is_reservation_optional = table_bytes <= vote.max_unreserved_bytes;
+  // A node holds at most limit_bytes of the table already.
+  fence.exceeds_every_limit = table_bytes / 2 > vote.limit_bytes;
+  if (vote.needs_backup && fence.job.spec.fence_data == wire::FenceData::Auto &&
+      table_bytes <= vote.free_bytes) {
+    request.backup_timeout_us =
+        compute_backup_timeout(tree_.mesh.get_node_table(), fence.nodes, table_bytes).count();
+  }
+}
+
+void FenceCoordinator::request_transfer(OpenFence& fence) {
+  wire::FenceTransferRequestT request = fence.transfer_request;
+  const bool must_fit = !request.is_streamed || !request.is_reservation_optional;
   request.is_reservation_only = must_fit && std::exchange(fence.is_near_limit, false);
+  if (!must_fit && fence.exceeds_every_limit) request.block_ranges.clear();
   fence.stage = request.is_reservation_only ? Stage::kReserving : Stage::kTransferring;
   tree_.announcer.announce_frame(fence.nodes, make_frame(request), Durability::kTransient);
 }
@@ -151,23 +184,42 @@ void FenceCoordinator::handle_reserve_vote(const FenceId& id) {
 }
 
 void FenceCoordinator::handle_stream_vote(const FenceId& id, const wire::FenceStreamVoteT& vote) {
+  if (vote.lacks_backup || !vote.is_backup_late) {
+    handle_uploads(id, vote.lacks_backup);
+    return;
+  }
+  OpenFence* fence = find_fence(id);
+  if (fence == nullptr || fence->stage != Stage::kTransferring ||
+      std::exchange(fence->is_backup_late, true)) {
+    return;
+  }
+  tree_.announcer.announce_frame(fence->nodes,
+                                 make_frame(wire::FenceCollectRequestT{.id = encode_fence_id(id)}),
+                                 Durability::kTransient);
+}
+
+void FenceCoordinator::handle_uploads(const FenceId& id, bool lacks_backup) {
   OpenFence* fence = find_fence(id);
   // A view change repeats the ballot, also once the fence collects.
   if (fence == nullptr || fence->stage != Stage::kTransferring ||
-      !fence->transfer_request.can_stream) {
+      !fence->transfer_request.is_streamed) {
     return;
   }
-  if (vote.lacks_backup) {
-    fence->transfer_request.can_stream = false;
+  if (lacks_backup) {
+    fence->transfer_request.is_streamed = false;
     request_transfer(*fence);
   } else {
     request_confirmation(*fence);
   }
 }
 
+// The transfer beside a late backup can complete during the reservation that follows its failure.
 void FenceCoordinator::handle_transfer_vote(const FenceId& id) {
   OpenFence* fence = find_fence(id);
-  if (fence != nullptr && fence->stage == Stage::kTransferring) request_confirmation(*fence);
+  if (fence == nullptr) return;
+  if (fence->stage == Stage::kReserving || fence->stage == Stage::kTransferring) {
+    request_confirmation(*fence);
+  }
 }
 
 void FenceCoordinator::handle_confirm_vote(const FenceId& id, const wire::FenceConfirmVoteT& vote) {

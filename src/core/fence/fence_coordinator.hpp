@@ -13,6 +13,7 @@
 #include "core/fence/fence_proposals.hpp"
 #include "core/fence/fence_votes.hpp"
 #include "core/job/job_table.hpp"
+#include "core/stream/demand_estimator.hpp"
 
 namespace banyan {
 
@@ -50,8 +51,10 @@ class FenceCoordinator : private JobObserver {
     bool is_known_to_nodes = false;
     uint32_t phase_number = 0;  // 0: its phases are not reported
     FenceFaults faults;
-    wire::FenceTransferRequestT transfer_request;  // the last one announced
+    wire::FenceTransferRequestT transfer_request;  // the last one, with all block_ranges
     bool is_near_limit = false;
+    bool is_backup_late = false;
+    bool exceeds_every_limit = false;
     std::vector<uint8_t> result;  // of the collective
     TimePoint confirm_request_time;
     Timer failure_timer;
@@ -76,12 +79,14 @@ class FenceCoordinator : private JobObserver {
   void handle_enter_vote(const FenceId& id, const wire::FenceEnterVoteT& vote);
   void handle_reserve_vote(const FenceId& id);
   void handle_stream_vote(const FenceId& id, const wire::FenceStreamVoteT& vote);
+  void handle_uploads(const FenceId& id, bool lacks_backup);
   void handle_transfer_vote(const FenceId& id);
   void handle_confirm_vote(const FenceId& id, const wire::FenceConfirmVoteT& vote);
 
   // Both return nullptr if the fence is decided or was renumbered.
   OpenFence* find_fence(const FenceId& id);
   OpenFence* find_or_open_fence(const FenceId& id, std::span<const wire::IndexRange> participants);
+  void plan_transfer(OpenFence& fence, const wire::FenceEnterVoteT& vote) const;
   void request_transfer(OpenFence& fence);
   void request_confirmation(OpenFence& fence, wire::FenceConfirmRequestT request = {});
   // Acts on the fence's faults and stage. It may decide, and so destroy, the fence.
@@ -93,6 +98,7 @@ class FenceCoordinator : private JobObserver {
   ControlTree& tree_;
   PhaseHandler report_phase_;
   FenceProposer proposer_;
+  DemandEstimator demand_estimator_;
   ConfirmationHandler on_confirmed_;
   std::map<JobId, JobState> jobs_;
   TimePoint failover_end_time_ = TimePoint::min();

@@ -68,6 +68,11 @@ void FenceParticipant::add_announcement_handlers() {
         SetState* set = find_open_set(decode_fence_id(request.id));
         if (set != nullptr) set->round->handle_transfer_request(request);
       });
+  dispatcher.add_handler<wire::FenceCollectRequestT>(
+      [this](const wire::FenceCollectRequestT& request) {
+        SetState* set = find_open_set(decode_fence_id(request.id));
+        if (set != nullptr) set->round->handle_collect_request();
+      });
   dispatcher.add_handler<wire::FenceConfirmRequestT>(
       [this](const wire::FenceConfirmRequestT& request) { handle_confirm_request(request); });
   dispatcher.add_handler<wire::FenceDecisionT>(

@@ -8,6 +8,8 @@
 //   up    FenceTransferVote     the node holds every block
 //      or FenceStreamVote       it holds its copies, and the backup has its blocks. If an upload
 //                               has failed, a second request makes the fence collect
+//   down  FenceCollectRequest   only if an upload is late: the nodes also collect the table
+//   up    FenceBackupVote       the uploads have ended. FenceTransferVote may come first
 //   down  FenceConfirmRequest   carries the small blocks
 //   up    FenceConfirmVote      after a poll of the local ranks; names those that are lost
 //   down  FenceDecision         success makes the blocks visible

@@ -25,15 +25,6 @@ size_t count_charged_bytes(std::span<const StoredSlice> slices) {
   return byte_count;
 }
 
-IndexSet collect_owners(std::span<const wire::BlockRange> block_ranges) {
-  std::vector<IndexRange> owners;
-  owners.reserve(block_ranges.size());
-  for (const wire::BlockRange& range : block_ranges) {
-    owners.push_back({range.node(), range.node() + 1});
-  }
-  return IndexSet::from_ranges(std::move(owners));
-}
-
 }  // namespace
 
 FenceRound::FenceRound(Services services, const FenceId& id, const IndexSet& participants,
@@ -44,6 +35,7 @@ FenceRound::FenceRound(Services services, const FenceId& id, const IndexSet& par
       nodes_(nodes),
       notice_timer_(services.tree.mesh.get_scheduler()),
       retry_timer_(services.tree.mesh.get_scheduler()),
+      backup_timer_(services.tree.mesh.get_scheduler()),
       preallocator_(services.tree.mesh.get_scheduler(), services.store) {
   notice_timer_.start(kNoticeDelay, [this] { send_notice(); });
 }
@@ -63,6 +55,8 @@ void FenceRound::cast_enter_vote(const EntryQueue& queue, bool can_stream, bool 
   vote.table_size = {store.get_own_bytes(), count_charged_bytes(own_slices_)};
   vote.needs_transfer = byte_count > std::max(kAlwaysInlineBytes, kMaxInlineBytes / nodes_.size());
   vote.free_bytes = store.get_free_bytes();
+  vote.limit_bytes = store.get_limit_bytes();
+  vote.max_unreserved_bytes = can_stream ? get_max_unreserved_bytes() : 0;
   vote.can_stream = can_stream;
   vote.needs_backup = !services_.streams.are_deaths_fatal(services_.job);
   const bool is_stream_likely =
@@ -76,7 +70,8 @@ void FenceRound::cast_enter_vote(const EntryQueue& queue, bool can_stream, bool 
   if (vote.needs_transfer) {
     // Any node that has yet to enter can make the fence exceed the limit.
     const auto is_space_likely = [&] {
-      return estimate_unallocated_bytes() < store.get_free_bytes() &&
+      return (estimate_unallocated_bytes() < store.get_free_bytes() ||
+              byte_count * nodes_.size() < vote.max_unreserved_bytes) &&
              services_.streams.count_copies(services_.job, nodes_) * vote.table_size.new_bytes() <=
                  store.get_free_headroom_bytes();
     };
@@ -96,6 +91,17 @@ void FenceRound::cast_enter_vote(const EntryQueue& queue, bool can_stream, bool 
     }
   }
   services_.tree.reducer.cast_vote(id_, nodes_, make_frame(vote));
+}
+
+// The default limit of a node that shares its machine is only a part of the machine's memory.
+size_t FenceRound::get_max_unreserved_bytes() const {
+  const wire::JobSpecT& spec = services_.job.spec;
+  if (spec.fence_data == wire::FenceData::Stream) return SIZE_MAX;
+  if (spec.store_limit_bytes != 0) return 0;
+  const Mesh& mesh = services_.tree.mesh;
+  const size_t other_node_count = mesh.get_node_table().count_machine_nodes(mesh.get_self()) - 1;
+  if (other_node_count == 0) return 0;
+  return services_.store.get_free_bytes() + other_node_count * services_.store.get_limit_bytes();
 }
 
 void FenceRound::report_faults(const FenceFaults& faults) {
@@ -161,10 +167,8 @@ void FenceRound::handle_transfer_request(const wire::FenceTransferRequestT& requ
     return;
   }
   is_transfer_requested_ = true;
-  const IndexSet owners = collect_owners(request.block_ranges) & nodes_;
-  if (request.can_stream && !owners.empty() && nodes_.size() > kHolderCount &&
-      should_stream(services_.job, request.table_size.new_bytes(), nodes_, participants_)) {
-    start_stream(request, owners);
+  if (request.is_streamed) {
+    start_stream(request);
   } else {
     start_collection(request);
   }
@@ -176,9 +180,12 @@ bool FenceRound::reserve_table(const wire::FenceTransferRequestT& request) {
   return is_reserved;
 }
 
-void FenceRound::start_stream(const wire::FenceTransferRequestT& request, const IndexSet& owners) {
-  if (services_.job.spec.fence_data != wire::FenceData::Stream && !reserve_table(request)) return;
+void FenceRound::start_stream(const wire::FenceTransferRequestT& request) {
+  const IndexSet owners = IndexSet::from_wire(request.owners) & nodes_;
+  if (owners.empty() || nodes_.size() <= kHolderCount) return;  // a malformed request
+  if (!request.is_reservation_optional && !reserve_table(request)) return;
   const bool is_table_reserved =
+      !request.block_ranges.empty() &&
       services_.exchange.reserve_blocks(id_, nodes_, request.block_ranges);
   services_.exchange.set_background_state(id_, nodes_, BackgroundState::kStopped);
   services_.streams.add_stream(services_.job, services_.store,
@@ -189,7 +196,22 @@ void FenceRound::start_stream(const wire::FenceTransferRequestT& request, const 
                                 .can_store_table = is_table_reserved,
                                 .has_backup = request.needs_backup});
   if (request.needs_backup) services_.backup.start_upload(id_, own_slices_);
+  if (request.backup_timeout_us > 0) {
+    backup_timer_.start(Duration(std::min<uint64_t>(request.backup_timeout_us, UINT32_MAX)),
+                        [this] {
+                          has_backup_timed_out_ = true;
+                          check_transfer();
+                        });
+  }
   start_transfer(owners);
+  check_transfer();
+}
+
+void FenceRound::handle_collect_request() {
+  FenceStream* stream = services_.streams.find_stream(id_);
+  if (stream == nullptr) return;
+  is_racing_backup_ = true;
+  stream->start_collection();
   check_transfer();
 }
 
@@ -209,18 +231,28 @@ void FenceRound::check_transfer() {
   if (!is_transfer_requested_) return;
   const TransferState state = services_.exchange.get_state(id_);
   const FenceStream* stream = services_.streams.find_stream(id_);
-  Reducer& reducer = services_.tree.reducer;
   if (state == TransferState::kLimitExceeded) {
     report_faults({.is_limit_exceeded = true});
-  } else if (stream != nullptr) {
-    const UploadState upload_state =
-        stream->has_backup() ? services_.backup.get_upload_state(id_) : UploadState::kStored;
-    const wire::FenceStreamVoteT vote{.lacks_backup = upload_state == UploadState::kFailed};
-    if (upload_state != UploadState::kPending && stream->holds_copies()) {
-      reducer.cast_vote(id_, nodes_, make_frame(vote));
-    }
-  } else if (state == TransferState::kComplete) {
-    reducer.cast_vote(id_, nodes_, make_frame(wire::FenceTransferVoteT{}));
+    return;
+  }
+  if (stream != nullptr) cast_stream_votes(*stream);
+  if (state == TransferState::kComplete && (stream == nullptr || is_racing_backup_)) {
+    services_.tree.reducer.cast_vote(id_, nodes_, make_frame(wire::FenceTransferVoteT{}));
+  }
+}
+
+void FenceRound::cast_stream_votes(const FenceStream& stream) {
+  const UploadState state =
+      stream.has_backup() ? services_.backup.get_upload_state(id_) : UploadState::kStored;
+  const bool is_pending = state == UploadState::kPending;
+  const bool has_failed = state == UploadState::kFailed;
+  Reducer& reducer = services_.tree.reducer;
+  if (is_racing_backup_) {
+    if (is_pending) return;
+    reducer.cast_vote(id_, nodes_, make_frame(wire::FenceBackupVoteT{.lacks_backup = has_failed}));
+  } else if (stream.holds_copies() && (!is_pending || has_backup_timed_out_)) {
+    const wire::FenceStreamVoteT vote{.lacks_backup = has_failed, .is_backup_late = is_pending};
+    reducer.cast_vote(id_, nodes_, make_frame(vote));
   }
 }
 
@@ -257,6 +289,10 @@ void FenceRound::publish_blocks() {
   services_.exchange.publish_blocks(id_);
   for (const wire::BlockSlice& slice : inline_slices_) services_.store.publish_block(slice);
   if (FenceStream* stream = services_.streams.find_stream(id_)) stream->handle_success();
+  // The backup has lost the race, and would delay the job's later fences too.
+  if (is_racing_backup_ && services_.backup.get_upload_state(id_) == UploadState::kPending) {
+    services_.backup.disable_uploads(id_.job_id);
+  }
   if (!own_slices_.empty()) {
     services_.store.mark_replicated(nodes_, own_slices_.back().slice.version());
     services_.store.get_lost_puts().mark_delivered(nodes_, get_own_versions());

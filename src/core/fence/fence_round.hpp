@@ -34,6 +34,7 @@ class FenceRound {
   void send_notice();
   void mark_known_to_root();
   void handle_transfer_request(const wire::FenceTransferRequestT& request);
+  void handle_collect_request();
   void check_transfer();
   void handle_confirm_request(const wire::FenceConfirmRequestT& request);
   bool has_faults() const { return !faults_.empty(); }
@@ -51,7 +52,9 @@ class FenceRound {
  private:
   // Reports the fault if it returns false. May be repeated.
   bool reserve_table(const wire::FenceTransferRequestT& request);
-  void start_stream(const wire::FenceTransferRequestT& request, const IndexSet& owners);
+  void start_stream(const wire::FenceTransferRequestT& request);
+  void cast_stream_votes(const FenceStream& stream);
+  size_t get_max_unreserved_bytes() const;
   void start_collection(const wire::FenceTransferRequestT& request);
   // The versions of the blocks in own_slices_.
   IndexSet get_own_versions() const;
@@ -74,10 +77,13 @@ class FenceRound {
   bool has_contributed_ = false;
   bool has_pulled_copies_ = false;
   bool is_transfer_requested_ = false;
+  bool has_backup_timed_out_ = false;
+  bool is_racing_backup_ = false;  // the table is collected beside the uploads
   bool has_confirmed_ = false;
   bool is_known_to_root_ = false;
   Timer notice_timer_;
   Timer retry_timer_;
+  Timer backup_timer_;
   Preallocator preallocator_;
 };
 

@@ -22,6 +22,8 @@ void merge_enter_votes(wire::FenceEnterVoteT& total, const wire::FenceEnterVoteT
   total.table_size = {total.table_size.total_bytes() + vote.table_size.total_bytes(),
                       total.table_size.new_bytes() + vote.table_size.new_bytes()};
   total.free_bytes = std::min(total.free_bytes, vote.free_bytes);
+  total.limit_bytes = std::max(total.limit_bytes, vote.limit_bytes);
+  total.max_unreserved_bytes = std::min(total.max_unreserved_bytes, vote.max_unreserved_bytes);
   total.needs_backup = total.needs_backup || vote.needs_backup;
   total.needs_transfer = total.needs_transfer || vote.needs_transfer ||
                          total.data.size() + vote.data.size() > kMaxInlineBytes;
@@ -94,6 +96,11 @@ void register_fence_votes(Reducer& reducer) {
   reducer.set_merge_function<wire::FenceEnterVoteT>(merge_enter_votes);
   reducer.set_merge_function<wire::FenceStreamVoteT>(
       [](wire::FenceStreamVoteT& total, const wire::FenceStreamVoteT& vote) {
+        total.lacks_backup = total.lacks_backup || vote.lacks_backup;
+        total.is_backup_late = total.is_backup_late || vote.is_backup_late;
+      });
+  reducer.set_merge_function<wire::FenceBackupVoteT>(
+      [](wire::FenceBackupVoteT& total, const wire::FenceBackupVoteT& vote) {
         total.lacks_backup = total.lacks_backup || vote.lacks_backup;
       });
   reducer.set_merge_function<wire::FenceConfirmVoteT>(merge_confirm_votes);

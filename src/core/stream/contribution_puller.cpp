@@ -6,12 +6,9 @@
 namespace banyan {
 namespace {
 
-// The table is pulled when the misses have cost this share of that. Readers that stop soon
-// afterwards have then waited that much longer than for the table alone.
-constexpr size_t kMaxMissCostPercent = 50;
-// The routes are about half as fast as the transfer graph, so using them for this fraction of the
-// table costs a scan of all of it a few percent.
-constexpr size_t kTablesPerRoutedShare = 32;
+// The routes are about half as fast as the transfer graph, so a node that has queued this fraction
+// of the table joins the graph.
+constexpr size_t kTablesPerRoutedShare = 3;
 // The graph counts as faster while it delivers a window in this time.
 constexpr Duration kGraphCheckInterval = std::chrono::milliseconds(250);
 
@@ -29,6 +26,7 @@ ContributionPuller::ContributionPuller(Mesh& mesh, BlockExchange& exchange, Back
       monitor_(mesh.get_scheduler(), [this] { reroute_pulls(); }),
       max_window_count_(
           std::max<size_t>(2, kStreamWindowBytes / plan.get_mean_contribution_bytes())),
+      min_graph_count_(max_window_count_),
       graph_timer_(mesh.get_scheduler()) {}
 
 bool ContributionPuller::is_missing(NodeIndex owner) const {
@@ -88,8 +86,22 @@ void ContributionPuller::pull_other_contributions() {
 }
 
 void ContributionPuller::handle_waiting_readers(size_t miss_cost_bytes) {
-  is_pulling_table_ |= miss_cost_bytes >= count_missing_bytes() / 100 * kMaxMissCostPercent;
+  is_pulling_table_ |= miss_cost_bytes >= count_missing_bytes() / 100 * max_miss_cost_percent;
   if (is_pulling_table_) pull_other_contributions();
+}
+
+void ContributionPuller::set_queue_suspended(bool is_suspended) {
+  std::deque<NodeIndex>& source = is_suspended ? queue_ : suspended_queue_;
+  std::ranges::copy(source, std::back_inserter(is_suspended ? suspended_queue_ : queue_));
+  source.clear();
+  pull_queued_contributions();
+}
+
+void ContributionPuller::expect_graph() {
+  is_pulling_table_ = true;
+  is_graph_faster_ = true;
+  min_graph_count_ = 1;
+  graph_timer_.start(kGraphCheckInterval, [this] { check_graph(); });
 }
 
 size_t ContributionPuller::count_missing_bytes() const {
@@ -119,7 +131,7 @@ void ContributionPuller::reroute_pulls() {
 }
 
 void ContributionPuller::check_graph() {
-  is_graph_faster_ = std::exchange(unrequested_count_, 0) >= max_window_count_;
+  is_graph_faster_ = std::exchange(unrequested_count_, 0) >= min_graph_count_;
   if (is_graph_faster_) graph_timer_.start(kGraphCheckInterval, [this] { check_graph(); });
   pull_queued_contributions();
 }
@@ -128,7 +140,7 @@ void ContributionPuller::handle_contribution(NodeIndex owner) {
   const auto entry = pulls_.extract(owner);
   if (!entry) {
     if (!needs_table()) return;
-    is_graph_faster_ |= ++unrequested_count_ >= max_window_count_;
+    is_graph_faster_ |= ++unrequested_count_ >= min_graph_count_;
     graph_timer_.start_unless_pending(kGraphCheckInterval, [this] { check_graph(); });
     return;
   }

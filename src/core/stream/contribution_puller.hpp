@@ -1,7 +1,7 @@
 // Pulls whole contributions of a stream along the fetch routes, for this node alone.
 //
-// It pulls what readers will need. Once single fetches have cost a fixed share of what the rest of
-// the table would, that rest is pulled whenever readers wait.
+// It pulls what readers will need. Once unexpected misses have cost a fixed share of what the rest
+// of the table would, that rest is pulled whenever readers wait.
 //
 // When many nodes need the table, the transfer graph is faster than the routes, because it spares
 // slow machines. While contributions arrive from it, the puller leaves its window empty.
@@ -27,6 +27,7 @@ class ContributionPuller {
   ContributionPuller(Mesh& mesh, BlockExchange& exchange, BackupClient& backup, JobStore& store,
                      const StreamPlan& plan, SourceSelector select_source);
 
+  size_t max_miss_cost_percent = 12;  // TEMPORARY
   RequestMonitor& get_monitor() { return monitor_; }
   State get_state(NodeIndex owner) const;
   // These three do nothing if the contribution is held, or the table does not fit the store.
@@ -35,8 +36,12 @@ class ContributionPuller {
   void prioritize_contribution(NodeIndex owner);
   // At once, outside the window.
   void pull_contribution(NodeIndex owner);
-  // Readers wait, and their misses so far have cost as much as miss_cost_bytes in bulk.
+  // Readers wait, and their unexpected misses so far have cost as much as miss_cost_bytes in bulk.
   void handle_waiting_readers(size_t miss_cost_bytes);
+  // While it is suspended, only contributions that are queued or prioritized later are pulled.
+  void set_queue_suspended(bool is_suspended);
+  // All nodes pull the table over the graph, so the routes serve only when that stalls.
+  void expect_graph();
   // Whether readers have missed enough to pull the table, or asked for so much of it that they
   // probably need all.
   bool needs_table() const;
@@ -69,11 +74,13 @@ class ContributionPuller {
   RequestMonitor monitor_;
   std::map<NodeIndex, Pull> pulls_;
   std::deque<NodeIndex> queue_;
+  std::deque<NodeIndex> suspended_queue_;
   NodeMap<bool> is_queued_;
   size_t max_window_count_;
   size_t window_count_ = 0;
   size_t queued_count_ = 0;       // ever
   size_t unrequested_count_ = 0;  // from the transfer graph, since the last check_graph
+  size_t min_graph_count_;        // of those, for the graph to count as faster
   bool is_graph_faster_ = false;
   std::vector<NodeIndex> other_owners_;  // shuffled on first use, and taken from the back
   bool has_shuffled_owners_ = false;

@@ -10,8 +10,8 @@ namespace {
 // A scan is read ahead by at most this, which keeps the puller's window full.
 constexpr size_t kMaxReadAheadBytes = 4 * kStreamWindowBytes;
 
-// So many misses take about half the time that a launch spends on each rank anyway.
-constexpr size_t kFreeMissesPerRank = 32;
+// A byte along the routes costs as much as this many over the transfer graph.
+constexpr size_t kRoutedByteCost = 2;
 // With so many silent nodes the other holders are probably silent too, and each costs a timeout.
 constexpr uint32_t kMassFailureSuspectCount = 4;
 
@@ -37,8 +37,19 @@ FenceStream::FenceStream(Services services, StreamPlan plan,
       scan_detector_(services_.job.map.get_rank_count(),
                      1 + kMaxReadAheadBytes / (get_mean_rank_bytes() + sizeof(IndexRange)),
                      [this](Rank rank) { return is_missing(rank); }),
-      local_rank_count_(services_.job.local_ranks.size()),
+      demand_meter_(services_.job.local_ranks.size(),
+                    get_mean_rank_bytes() +
+                        get_tuning_value(services_.job.spec, "TUNE_MISS", kFetchOverheadBytes)),
+      demand_sampler_(
+          services_.tree, services_.job, plan_, demand_meter_,
+          {.on_hold_changed = [this](bool is_holding) { puller_.set_queue_suspended(is_holding); },
+           .on_long_hold =
+               [this] {
+                 services_.exchange.open_channels(plan_.id.job_id, plan_.nodes,
+                                                  plan_.get_mean_contribution_bytes());
+               }}),
       start_time_(mesh_.get_scheduler().get_time()) {
+  puller_.max_miss_cost_percent = get_tuning_value(services_.job.spec, "TUNE_LOCAL", 12);
   for (const auto& [owner, source] : layout_->copies) {
     if (plan_.owners.contains(owner) && !services_.exchange.holds_contribution(plan_.id, owner)) {
       pending_copies_.insert(owner);
@@ -83,22 +94,58 @@ void FenceStream::handle_success() {
   const Duration fence_duration = mesh_.get_scheduler().get_time() - start_time_;
   fetcher_.get_monitor().set_initial_timeout(fence_duration);
   puller_.get_monitor().set_initial_timeout(2 * fence_duration);
+  demand_sampler_.set_fence_duration(fence_duration);
   const IndexSet missing_ranks =
       services_.job.map.get_ranks(missing_owners_) - fetcher_.get_cached_ranks();
   for (const IndexRange ranks : missing_ranks.get_ranges()) services_.store.set_stale(ranks, true);
+  update_background();
   handle_transfer_state();
   handle_deaths();
   reroute_requests();  // a relay's requests may now use the backup
 }
 
+void FenceStream::start_collection() {
+  if (plan_.can_store_table) set_background_state(BackgroundState::kRunning);
+}
+
+void FenceStream::handle_estimate(const wire::DemandEstimateT& estimate) {
+  if (estimate.needs_table) {
+    do_all_need_table_ = true;
+    puller_.expect_graph();
+    update_background();
+  } else {
+    demand_meter_.set_expected_demand(estimate.demand);
+  }
+  demand_sampler_.handle_estimate();
+}
+
 void FenceStream::fetch_rank(Rank reader, Rank rank, FetchCompletion completion) {
+  const ScanDetector::ReadAhead read_ahead = scan_detector_.record_miss(reader, rank);
+  const wire::ReaderDemand demand =
+      demand_meter_.record_miss(reader, rank, estimate_read_ahead_cost(rank, read_ahead));
+  if (!demand_sampler_.record_miss(reader, demand, /*is_scanning=*/read_ahead.stride != 0,
+                                   completion)) {
+    start_fetch(rank, read_ahead, std::move(completion));
+    return;
+  }
+  demand_sampler_.hold_miss([this, rank, read_ahead, completion = std::move(completion)] {
+    if (is_missing(rank)) {
+      start_fetch(rank, read_ahead, completion);
+    } else {
+      completion(Status::kOk);
+    }
+  });
+}
+
+void FenceStream::start_fetch(Rank rank, const ScanDetector::ReadAhead& read_ahead,
+                              FetchCompletion completion) {
   using State = ContributionPuller::State;
   using Priority = RecordFetcher::Priority;
   const NodeIndex owner = services_.job.map.get_node(rank);
-  const ScanDetector::ReadAhead read_ahead = scan_detector_.record_miss(reader, rank);
   const bool is_scanning = read_ahead.stride != 0;
-  if (is_scanning) load_scan(rank, read_ahead);
-  ++miss_count_;
+  if (is_scanning && !(do_all_need_table_ && puller_.is_graph_faster())) {
+    load_ranks(read_ahead.ranks | IndexSet({rank, rank + 1}), is_dense_scan(rank, read_ahead));
+  }
   puller_.prioritize_contribution(owner);
   Priority priority = Priority::kImmediate;
   if (puller_.get_state(owner) == State::kQueued) {
@@ -130,21 +177,25 @@ void FenceStream::release_table() {
 }
 
 void FenceStream::update_puller() {
-  if (!fetcher_.has_waiting_readers()) return;
-  const auto subtract = [](size_t left, size_t right) { return left - std::min(left, right); };
-  const size_t miss_count = subtract(miss_count_, kFreeMissesPerRank * local_rank_count_);
-  const size_t round_count = subtract(scan_detector_.get_round_count(), kFreeMissesPerRank);
-  puller_.handle_waiting_readers(std::max(
-      miss_count * (get_mean_rank_bytes() + kFetchOverheadBytes), round_count * kRoundTripBytes));
+  if (!fetcher_.has_waiting_readers() || demand_sampler_.is_holding()) return;
+  puller_.handle_waiting_readers(demand_meter_.get_unexpected_cost());
 }
 
 // A scan is assumed to continue for twice its length.
-void FenceStream::load_scan(Rank rank, const ScanDetector::ReadAhead& read_ahead) {
+bool FenceStream::is_dense_scan(Rank rank, const ScanDetector::ReadAhead& read_ahead) const {
   const size_t gets_per_contribution = std::min<size_t>(
       2 * read_ahead.scan_length, services_.job.map.find_run(rank).size() / read_ahead.stride);
-  const bool is_dense = gets_per_contribution * (get_mean_rank_bytes() + kFetchOverheadBytes) >=
-                        plan_.get_mean_contribution_bytes();
-  load_ranks(read_ahead.ranks | IndexSet({rank, rank + 1}), is_dense);
+  return gets_per_contribution * (get_mean_rank_bytes() + kFetchOverheadBytes) >=
+         plan_.get_mean_contribution_bytes();
+}
+
+size_t FenceStream::estimate_read_ahead_cost(Rank rank,
+                                             const ScanDetector::ReadAhead& read_ahead) const {
+  if (read_ahead.stride == 0) return 0;
+  const size_t rank_bytes = is_dense_scan(rank, read_ahead)
+                                ? kRoutedByteCost * read_ahead.stride * get_mean_rank_bytes()
+                                : get_mean_rank_bytes() + kPrefetchOverheadBytes;
+  return read_ahead.ranks.size() * rank_bytes;
 }
 
 // A contribution is pulled whole once the fetches of its ranks would cost as much. Unlike single
@@ -213,11 +264,15 @@ void FenceStream::handle_transfer_state() {
   if (services_.exchange.get_state(plan_.id) == TransferState::kLimitExceeded) release_table();
 }
 
-// The transfer graph runs only while this node's readers wait for the table.
+// Unless all nodes need the table, the transfer graph runs only while this node's readers wait.
 void FenceStream::update_background() {
-  const bool is_needed = puller_.needs_table() && fetcher_.has_waiting_readers();
+  const bool is_needed =
+      puller_.needs_table() && (do_all_need_table_ || fetcher_.has_waiting_readers());
   if (!is_needed && background_state_ == BackgroundState::kStopped) return;
-  const BackgroundState state = is_needed ? BackgroundState::kRunning : BackgroundState::kPaused;
+  set_background_state(is_needed ? BackgroundState::kRunning : BackgroundState::kPaused);
+}
+
+void FenceStream::set_background_state(BackgroundState state) {
   if (std::exchange(background_state_, state) != state) {
     services_.exchange.set_background_state(plan_.id, plan_.nodes, state);
   }

@@ -6,7 +6,8 @@
 //   afterwards          a miss fetches one rank's records (RecordFetcher). Scans and prefetches
 //                       load records or whole contributions ahead of need, and a node whose readers
 //                       wait too long pulls the table (ContributionPuller), along the same routes.
-//                       Nodes that need the table also exchange it over the transfer graph
+//                       If a sample of the readers needs the table (DemandSampler), all nodes
+//                       exchange it over the transfer graph
 //   after a silence     requests go to other holders, and to the backup if those are silent too
 //
 // The data is durable at the success, and never repaired. A stream lasts as long as its job.
@@ -14,6 +15,7 @@
 
 #include "core/collectives/control_tree.hpp"
 #include "core/stream/contribution_puller.hpp"
+#include "core/stream/demand_sampler.hpp"
 #include "core/stream/record_fetcher.hpp"
 #include "core/stream/scan_detector.hpp"
 #include "core/stream/stream_layout.hpp"
@@ -56,7 +58,12 @@ class FenceStream : private RecordFetcher::Stream {
   // Repeats the requests whose source has changed.
   void reroute_requests();
 
+  // Runs the transfer graph until the success, if the store has space reserved.
+  void start_collection();
+
   void handle_success();
+  void handle_probe() { demand_sampler_.handle_probe(); }
+  void handle_estimate(const wire::DemandEstimateT& estimate);
   void handle_contribution(NodeIndex owner);
   // A peer pulls the contribution of `owner` through this node.
   void handle_missing_contribution(NodeIndex owner);
@@ -86,11 +93,15 @@ class FenceStream : private RecordFetcher::Stream {
   void report_lost_values(NodeIndex owner);
   bool is_streamed_rank(Rank rank) const;
   size_t get_mean_rank_bytes() const;
-  void load_scan(Rank rank, const ScanDetector::ReadAhead& read_ahead);
+  void start_fetch(Rank rank, const ScanDetector::ReadAhead& read_ahead,
+                   FetchCompletion completion);
+  bool is_dense_scan(Rank rank, const ScanDetector::ReadAhead& read_ahead) const;
+  size_t estimate_read_ahead_cost(Rank rank, const ScanDetector::ReadAhead& read_ahead) const;
   // is_dense: the readers need so many ranks of each contribution that it is pulled whole.
   void load_ranks(const IndexSet& ranks, bool is_dense);
   void update_puller();
   void update_background();
+  void set_background_state(BackgroundState state);
 
   Services services_;
   Mesh& mesh_;
@@ -99,14 +110,15 @@ class FenceStream : private RecordFetcher::Stream {
   RecordFetcher fetcher_;
   ContributionPuller puller_;
   ScanDetector scan_detector_;
+  DemandMeter demand_meter_;
+  DemandSampler demand_sampler_;
   NodeMap<uint32_t> demand_counts_;  // of loaded ranks, by owner
   IndexSet missing_owners_;
   IndexSet pending_copies_;                            // by owner
   NodeMap<std::optional<NodeIndex>> nearest_holders_;  // a cache, by the owner's gateway
-  size_t local_rank_count_;
-  size_t miss_count_ = 0;
   uint32_t dead_node_count_ = 0;
   bool is_table_required_ = false;
+  bool do_all_need_table_ = false;
   bool has_succeeded_ = false;
   bool has_reported_loss_ = false;
   BackgroundState background_state_ = BackgroundState::kStopped;

@@ -23,7 +23,7 @@ int64_t ScanDetector::count_strides(const Reader& reader, int64_t rank) const {
 
 ScanDetector::ReadAhead ScanDetector::record_miss(Rank reader_rank, Rank rank) {
   Reader& reader = readers_[reader_rank];
-  round_count_ = std::max(round_count_, ++reader.miss_count);
+  ++reader.miss_count;
   if (const int64_t stride_count = count_strides(reader, rank); stride_count > 0) {
     // Ranks beyond the read-ahead may have been skipped by a jump, so they do not count.
     reader.scan_length += std::min(stride_count, reader.read_ahead_count + 1);

@@ -27,8 +27,6 @@ class ScanDetector {
   // Returns the ranks that `reader` will probably get next, and that no earlier call has returned.
   // A scan is read ahead by its length so far, so at most half of what it loads is wasted.
   ReadAhead record_miss(Rank reader, Rank rank);
-  // The most misses of one reader: the number of dependent round trips so far.
-  uint32_t get_round_count() const { return round_count_; }
 
  private:
   struct Reader {
@@ -47,7 +45,6 @@ class ScanDetector {
   uint32_t max_read_ahead_count_;
   std::function<bool(Rank)> is_missing_;
   std::unordered_map<Rank, Reader> readers_;
-  uint32_t round_count_ = 0;
 };
 
 }  // namespace banyan

@@ -12,22 +12,47 @@ constexpr uint32_t kMinNodeCount = 4 * kHolderCount;
 // The distinct remote ranks that a rank is assumed to read. A node corrects a wrong guess by
 // pulling the table.
 constexpr uint64_t kAssumedMissCount = 16;
+// One daemon's thread receives at most this, on any network.
+constexpr uint64_t kMaxBulkBytesPerUs = 1000;
+// Above the scheduling delays of a busy launch host, and the time of a first contact.
+constexpr Duration kMinBackupTimeout = std::chrono::milliseconds(250);
 
 }  // namespace
 
 bool may_need_backup(const wire::JobSpecT& spec) {
-  if (spec.fence_data != wire::FenceData::Stream ||
+  if (spec.fence_data == wire::FenceData::Collect ||
       spec.failure_policy == wire::FailurePolicy::Abort) {
     return false;
   }
+  const uint32_t min_node_count =
+      spec.fence_data == wire::FenceData::Auto ? kMinNodeCount : kHolderCount + 1;
   const std::optional<JobMap> map = JobMap::from_blocks(spec.map);
-  return map && map->get_all_nodes().size() > kHolderCount;
+  return map && map->get_all_nodes().size() >= min_node_count;
 }
 
 bool is_streaming_cheaper(uint64_t table_bytes, uint32_t node_count, uint32_t rank_count) {
   const uint64_t copy_bytes = kHolderCount * table_bytes;
   const uint64_t fetch_bytes = kAssumedMissCount * (table_bytes + rank_count * kFetchOverheadBytes);
   return node_count >= kMinNodeCount && (copy_bytes + fetch_bytes) / node_count < table_bytes;
+}
+
+bool is_streaming_expected(const wire::JobSpecT& spec) {
+  const std::optional<JobMap> map = JobMap::from_blocks(spec.map);
+  return map && is_streaming_cheaper(map->get_rank_count() * kTypicalRankBytes,
+                                     map->get_all_nodes().size(), map->get_rank_count());
+}
+
+Duration compute_backup_timeout(const NodeTable& table, const IndexSet& nodes,
+                                uint64_t table_bytes) {
+  const uint64_t machine_bytes = table_bytes * table.count_machine_nodes(*nodes.find_next(0));
+  return std::max(kMinBackupTimeout, Duration(machine_bytes / kMaxBulkBytesPerUs));
+}
+
+size_t get_tuning_value(const wire::JobSpecT& spec, std::string_view name, size_t default_value) {
+  for (const std::string& entry : spec.environment) {
+    if (entry.starts_with(name)) return std::strtoul(entry.c_str() + name.size() + 1, nullptr, 10);
+  }
+  return default_value;
 }
 
 }  // namespace banyan

@@ -3,7 +3,9 @@
 #pragma once
 
 #include "core/base/index_set.hpp"
+#include "core/base/scheduler.hpp"
 #include "core/store/fence_id.hpp"
+#include "core/topology/node_table.hpp"
 #include "wire/job_spec_generated.h"
 
 namespace banyan {
@@ -40,5 +42,16 @@ bool may_need_backup(const wire::JobSpecT& spec);
 
 // Whether --fence-data auto streams a table of table_bytes, or else collects it.
 bool is_streaming_cheaper(uint64_t table_bytes, uint32_t node_count, uint32_t rank_count);
+
+// Whether it does so if every rank of the job puts kTypicalRankBytes.
+bool is_streaming_expected(const wire::JobSpecT& spec);
+
+// How long --fence-data auto waits for the backup before it also collects the table: the time in
+// which a fast network would collect it. A slow or unreachable launch host at most doubles that.
+Duration compute_backup_timeout(const NodeTable& table, const IndexSet& nodes,
+                                uint64_t table_bytes);
+
+// TEMPORARY, for comparisons on a cluster: the job's environment variable `name`.
+size_t get_tuning_value(const wire::JobSpecT& spec, std::string_view name, size_t default_value);
 
 }  // namespace banyan

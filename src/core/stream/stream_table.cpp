@@ -9,6 +9,15 @@ StreamTable::StreamTable(ControlTree& tree, BlockExchange& exchange, BackupClien
         FenceStream* stream = find_stream(decode_fence_id(batch.id));
         if (stream != nullptr) stream->handle_batch(sender.node, batch, frame.payload.get_span());
       });
+  tree.announcer.get_dispatcher().add_handler<wire::DemandProbeT>(
+      [this](const wire::DemandProbeT& probe) {
+        if (FenceStream* stream = find_stream(decode_fence_id(probe.id))) stream->handle_probe();
+      });
+  tree.announcer.get_dispatcher().add_handler<wire::DemandEstimateT>(
+      [this](const wire::DemandEstimateT& estimate) {
+        FenceStream* stream = find_stream(decode_fence_id(estimate.id));
+        if (stream != nullptr) stream->handle_estimate(estimate);
+      });
   tree.mesh.add_view_observer([this](const IndexSet&) {
     for (auto& [id, stream] : streams_) stream.handle_deaths();
   });

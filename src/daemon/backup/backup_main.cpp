@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "core/backup/backup_server.hpp"
+#include "core/stream/stream_plan.hpp"
 #include "daemon/entry_points.hpp"
 #include "daemon/node/shared_segment.hpp"
 #include "net/asio_scheduler.hpp"
@@ -41,13 +42,17 @@ void serve_nodes(const wire::BackupTicketT& ticket) {
                                            .first_port = ticket.first_port,
                                            .last_port = ticket.last_port});
   const size_t limit_bytes = get_backup_limit_bytes();
-  const BackupServer server(scheduler, network.get_transport(net::Service::kMesh),
-                            make_segment_factory(limit_bytes), limit_bytes);
+  BackupServer server(scheduler, network.get_transport(net::Service::kMesh),
+                      make_segment_factory(limit_bytes), limit_bytes);
   wire::BackupLocationT location;
   location.endpoint = std::make_unique<Endpoint>(network.get_endpoint());
   location.incarnation = incarnation;
   os::write_fully(STDOUT_FILENO, as_string_view(encode_frame(make_frame(location)).get_span()));
   ::dup2(STDIN_FILENO, STDOUT_FILENO);  // the launcher reads until the end of the pipe
+  if (ticket.expected_rank_count > 0) {
+    server.preallocate_store(ticket.expected_rank_count,
+                             ticket.expected_rank_count * kTypicalRankBytes);
+  }
   context.run();
 }
 

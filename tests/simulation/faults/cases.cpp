@@ -78,6 +78,13 @@ void add_mass_failure_after_stream(Builder& builder) {
                     Trigger{.event = Trigger::Event::kFrameSent, .frame_name = "RecordBatch"});
 }
 
+// The job must be large enough for the default to stream.
+void select_default_fence(Scenario& scenario) {
+  scenario.has_default_fence = true;
+  scenario.node_count = std::max(scenario.node_count, 4 * kHolderCount);
+  scenario.workload.max_value_size = 1 << 20;
+}
+
 // The fault model covers a blackholed link only while a third process reaches both of its ends.
 void remove_unsupported_blackholes(Builder& builder) {
   const auto is_blackhole = [](const Fault& fault) {
@@ -98,6 +105,12 @@ std::map<std::string, Case> make_cases() {
                                     {"long-outage", add_long_outage}};
   cases["stream"] = add_stream_faults;
   cases["stream-mass-failure"] = add_mass_failure_after_stream;
+  for (const std::string name : {"stream", "stream-mass-failure"}) {
+    cases[name + "+default"] = [add_faults = cases[name]](Builder& builder) {
+      add_faults(builder);
+      select_default_fence(builder.scenario);
+    };
+  }
   cases["collectives"] = [](Builder& builder) {
     builder.scenario.workload.has_collectives = true;
     add_random_faults(builder, 1 + builder.random.draw_integer(3), 60);

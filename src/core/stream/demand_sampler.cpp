@@ -1,0 +1,125 @@
+#include "core/stream/demand_sampler.hpp"
+
+#include <xxhash.h>
+
+#include "core/stream/demand_estimator.hpp"
+
+namespace banyan {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A reader that has come this far probably continues for as long again.
+constexpr size_t kHeavyCostPercent = 75;
+// Below the 1 s by which silent nodes may delay a get.
+constexpr Duration kMinHoldTimeout = 700ms;
+// A hold may take this multiple of the time in which the readers became busy, up to a limit.
+constexpr int kHoldTimeoutFactor = 2;
+constexpr Duration kMaxHoldTimeout = 2s;
+constexpr Duration kLongHoldTime = 100ms;
+constexpr Duration kMinIdleInterval = 10ms;
+constexpr Duration kMaxIdleInterval = 100ms;
+constexpr int kIdleIntervalsPerFence = 4;
+
+// The nodes form ranges of equal size, each with one sampled reader at a pseudorandom position.
+std::optional<Rank> select_sampled_reader(const Job& job, const StreamPlan& plan, NodeIndex self) {
+  const uint32_t node_count = plan.nodes.size();
+  const uint32_t sample_count = get_sample_count(node_count);
+  const uint32_t position = (plan.nodes & IndexSet({0, self})).size();
+  const uint32_t range_index = ((position + 1) * sample_count - 1) / node_count;
+  const uint32_t first = range_index * node_count / sample_count;
+  const uint32_t end = (range_index + 1) * node_count / sample_count;
+  const uint64_t hash = XXH3_64bits_withSeed(&first, sizeof first, plan.id.sequence);
+  if (position != first + hash % (end - first) || job.local_ranks.empty()) return std::nullopt;
+  return job.local_ranks.to_vector()[(hash >> 32) % job.local_ranks.size()];
+}
+
+}  // namespace
+
+DemandSampler::DemandSampler(ControlTree& tree, const Job& job, const StreamPlan& plan,
+                             const DemandMeter& meter, Callbacks callbacks)
+    : tree_(tree),
+      plan_(plan),
+      meter_(meter),
+      callbacks_(std::move(callbacks)),
+      reader_count_(job.local_ranks.size()),
+      busy_miss_count_(get_tuning_value(job.spec, "TUNE_BUSY", kFreeMissCount)),
+      heavy_cost_bytes_(plan.table_bytes / 100 *
+                        get_tuning_value(job.spec, "TUNE_HEAVY", kHeavyCostPercent)),
+      sampled_reader_(select_sampled_reader(job, plan, tree.mesh.get_self())),
+      idle_timer_(tree.mesh.get_scheduler()),
+      hold_timer_(tree.mesh.get_scheduler()),
+      long_hold_timer_(tree.mesh.get_scheduler()) {}
+
+void DemandSampler::set_fence_duration(Duration fence_duration) {
+  idle_interval_ =
+      std::clamp(fence_duration / kIdleIntervalsPerFence, kMinIdleInterval, kMaxIdleInterval);
+}
+
+bool DemandSampler::record_miss(Rank reader, const wire::ReaderDemand& demand, bool is_scanning,
+                                FetchCompletion& completion) {
+  if (!first_miss_time_) first_miss_time_ = tree_.mesh.get_scheduler().get_time();
+  if (reader != sampled_reader_ || !plan_.can_store_table) return is_holding_;
+  sampled_demand_ = demand;
+  ++pending_miss_count_;
+  completion = [this, completion = std::move(completion)](Status status) {
+    --pending_miss_count_;
+    completion(status);
+  };
+  if (!is_scanning && demand.miss_count() <= busy_miss_count_) return false;
+  if (!std::exchange(has_reported_busy_, true)) report_sample(wire::DemandLevel::Busy);
+  if (meter_.project_cost(demand) >= heavy_cost_bytes_) report_sample(wire::DemandLevel::Heavy);
+  return false;
+}
+
+void DemandSampler::handle_probe() {
+  if (sampled_reader_) schedule_idle_check();
+  // A node's only reader is about as fast as a sampled one.
+  if (reader_count_ == 1 || !plan_.can_store_table) return;
+  const TimePoint now = tree_.mesh.get_scheduler().get_time();
+  const Duration busy_time = now - first_miss_time_.value_or(now);
+  hold_timer_.start(std::clamp(kHoldTimeoutFactor * busy_time, kMinHoldTimeout, kMaxHoldTimeout),
+                    [this] { release_misses(); });
+  long_hold_timer_.start(kLongHoldTime, callbacks_.on_long_hold);
+  is_holding_ = true;
+  callbacks_.on_hold_changed(true);
+}
+
+void DemandSampler::handle_estimate() {
+  sampled_reader_.reset();
+  idle_timer_.cancel();
+  release_misses();
+}
+
+// The sampled reader may only lack a CPU while others of its node still miss.
+void DemandSampler::schedule_idle_check() {
+  const bool was_waiting = pending_miss_count_ > 0;
+  idle_timer_.start(idle_interval_, [this, was_waiting, miss_count = meter_.get_miss_count()] {
+    if (was_waiting || miss_count != meter_.get_miss_count()) {
+      schedule_idle_check();
+    } else {
+      report_sample(wire::DemandLevel::Light);
+    }
+  });
+}
+
+void DemandSampler::report_sample(wire::DemandLevel level) {
+  if (level != wire::DemandLevel::Busy) {
+    sampled_reader_.reset();
+    idle_timer_.cancel();
+  }
+  tree_.reporter.send_report(make_frame(wire::DemandSampleT{.id = encode_fence_id(plan_.id),
+                                                            .nodes = plan_.nodes.to_wire(),
+                                                            .demand = sampled_demand_,
+                                                            .level = level}));
+}
+
+void DemandSampler::release_misses() {
+  if (!std::exchange(is_holding_, false)) return;
+  hold_timer_.cancel();
+  long_hold_timer_.cancel();
+  callbacks_.on_hold_changed(false);
+  for (const std::function<void()>& start_fetch : std::exchange(held_misses_, {})) start_fetch();
+}
+
+}  // namespace banyan

@@ -1,0 +1,77 @@
+// Learns whether a stream's readers need the whole table, before they have paid much for misses.
+//
+// Past misses say nothing about later ones. But a job's ranks are alike, and a few readers that
+// have the machines to themselves are many times as fast as all together. So a few nodes each have
+// one sampled reader, whose demand they report to the root (DemandEstimator):
+//
+//   up    DemandSample    Busy: the sampled reader scans, or has had its free misses
+//   down  DemandProbe     many are busy, so the misses of all other readers are held
+//   up    DemandSample    Heavy: if all readers were like it, pulling the table would be cheaper;
+//                         or Light: it has stopped missing
+//   down  DemandEstimate  all nodes pull the table, or readers are expected to need this much
+//
+// A hold also ends after a timeout. A stream whose readers are not busy sends none of these.
+#pragma once
+
+#include <functional>
+
+#include "core/collectives/control_tree.hpp"
+#include "core/job/job_table.hpp"
+#include "core/stream/demand_meter.hpp"
+#include "core/stream/record_fetcher.hpp"
+#include "core/stream/stream_plan.hpp"
+
+namespace banyan {
+
+class DemandSampler {
+ public:
+  struct Callbacks {
+    std::function<void(bool is_holding)> on_hold_changed;
+    // The readers have been held for so long that the table will probably be pulled.
+    std::function<void()> on_long_hold;
+  };
+
+  // `plan` and `meter` must outlive the sampler.
+  DemandSampler(ControlTree& tree, const Job& job, const StreamPlan& plan, const DemandMeter& meter,
+                Callbacks callbacks);
+
+  // fence_duration is the only measure of the machine's load so far.
+  void set_fence_duration(Duration fence_duration);
+  // `demand` includes the miss. May wrap `completion`. Returns whether the caller must pass the
+  // miss to hold_miss.
+  bool record_miss(Rank reader, const wire::ReaderDemand& demand, bool is_scanning,
+                   FetchCompletion& completion);
+  // start_fetch runs when the hold ends.
+  void hold_miss(std::function<void()> start_fetch) {
+    held_misses_.push_back(std::move(start_fetch));
+  }
+  bool is_holding() const { return is_holding_; }
+  void handle_probe();
+  void handle_estimate();
+
+ private:
+  void schedule_idle_check();
+  void report_sample(wire::DemandLevel level);
+  void release_misses();
+
+  ControlTree& tree_;
+  const StreamPlan& plan_;
+  const DemandMeter& meter_;
+  Callbacks callbacks_;
+  uint32_t reader_count_;
+  size_t busy_miss_count_;
+  size_t heavy_cost_bytes_;
+  std::optional<Rank> sampled_reader_;  // until its last report
+  wire::ReaderDemand sampled_demand_;
+  uint32_t pending_miss_count_ = 0;  // of the sampled reader
+  bool has_reported_busy_ = false;
+  bool is_holding_ = false;
+  std::vector<std::function<void()>> held_misses_;
+  std::optional<TimePoint> first_miss_time_;
+  Duration idle_interval_{};
+  Timer idle_timer_;
+  Timer hold_timer_;
+  Timer long_hold_timer_;
+};
+
+}  // namespace banyan

@@ -1,0 +1,166 @@
+// --fence-data auto in a job that can outlive a death.
+#include <set>
+
+#include "unit/core/stream_fixture.hpp"
+
+namespace banyan::test {
+namespace {
+
+class DefaultFenceTest : public StreamTest {
+ protected:
+  DefaultFenceTest() { select_auto_mode(wire::FailurePolicy::Continue); }
+
+  void put_all_values() {
+    for (const Rank rank : all_ranks_.to_vector()) put_value(rank, kNodeBytes);
+  }
+
+  size_t count_stored_bytes() { return cluster_->get_backup().get_server().get_stored_bytes(); }
+};
+
+TEST_F(DefaultFenceTest, StreamsWithTheBackupAndOutlivesAllButOneNode) {
+  for (const auto policy : {wire::FailurePolicy::Auto, wire::FailurePolicy::Continue}) {
+    select_auto_mode(policy);
+    run_wireup(1);
+    EXPECT_GT(count_stored_bytes(), kNodeCount * kNodeBytes);
+    EXPECT_EQ(select_up_to_date_readers(0).size(), kHolderCount);
+    kill_nodes(all_ranks_ - IndexSet({5, 6}));
+    cluster_->run_for(50ms);
+    expect_reads(all_ranks_, IndexSet({0, kNodeCount}));
+  }
+}
+
+TEST_F(DefaultFenceTest, CollectsWithoutABackupOrIfThatLacksTheMemory) {
+  for (const auto limit_bytes : {std::optional<size_t>(), std::optional(10 * kNodeBytes)}) {
+    backup_limit_bytes_ = limit_bytes;
+    run_wireup(1);
+    expect_reads(all_ranks_, all_ranks_);
+    EXPECT_EQ(miss_count_, 0U);
+  }
+}
+
+TEST_F(DefaultFenceTest, UnreachableBackupDelaysOnlyTheFirstFenceBriefly) {
+  start_cluster(1);
+  cluster_->get_backup().set_silent(true);
+  for (const Duration timeout : {500ms, 200ms}) {
+    put_all_values();
+    run_fence(all_ranks_, timeout);
+  }
+  kill_nodes(all_ranks_ - IndexSet({5, 6}));
+  expect_reads(all_ranks_, IndexSet({0, kNodeCount}));
+  EXPECT_EQ(miss_count_, 0U);
+}
+
+// The uploads end at any time before, during or after the collection that their timeout starts.
+TEST_F(DefaultFenceTest, EitherWinnerOfTheRaceKeepsEveryValue) {
+  std::set<bool> are_tables_complete;
+  for (Duration delay = 180ms; delay < 400ms; delay += 20ms) {
+    start_cluster(1);
+    SimulatedBackup& backup = cluster_->get_backup();
+    backup.set_silent(true);
+    cluster_->get_scheduler().schedule_task(delay, [&] {
+      backup.set_silent(false);
+      backup.reset_links();
+    });
+    put_all_values();
+    run_fence(all_ranks_);
+    kill_nodes(all_ranks_ - IndexSet({5, 6}));
+    cluster_->run_for(50ms);
+    expect_reads(all_ranks_, IndexSet({0, kNodeCount}));
+    are_tables_complete.insert(std::exchange(miss_count_, 0) == 0);
+  }
+  EXPECT_EQ(are_tables_complete.size(), 2U);
+}
+
+// The default limit of a test store is 64 MiB.
+TEST_F(DefaultFenceTest, TablePastTheDefaultLimitMustFitTheMachine) {
+  for (const uint32_t nodes_per_machine : {1, 4}) {
+    nodes_per_machine_ = nodes_per_machine;
+    start_cluster(1, 0, 256);
+    std::map<Status, uint32_t> outcome_counts;
+    for (const Rank rank : all_ranks_.to_vector()) {
+      if (rank % 3 == 0) put_value(rank, 800'000);
+      cluster_->enter_fence(rank, all_ranks_,
+                            [&](Status status, const IndexSet&) { ++outcome_counts[status]; });
+    }
+    cluster_->run_for(1s);
+    const Status status = nodes_per_machine == 1 ? Status::kLimitExceeded : Status::kOk;
+    ASSERT_THAT(outcome_counts, testing::ElementsAre(std::pair(status, 256)));
+  }
+  expect_reads(IndexSet({0, 8}), IndexSet({100, 110}));
+}
+
+class DemandSampleTest : public StreamTest {
+ protected:
+  static constexpr uint32_t kRanksPerNode = 8;
+  static constexpr uint32_t kLargeNodeCount = 256;
+  static constexpr size_t kValueSize = 12'000;
+
+  void SetUp() override {
+    select_auto_mode(wire::FailurePolicy::Continue);
+    start_cluster(kRanksPerNode, 0, kLargeNodeCount);
+    for (const Rank rank : all_ranks_.to_vector()) put_value(rank, kValueSize);
+    run_fence(all_ranks_);
+  }
+
+  void start_scattered_reads(const IndexSet& readers, uint32_t read_count) {
+    for (const Rank reader : readers.to_vector()) {
+      start_dependent_reads(reader, read_count, [this] { return random_() % all_ranks_.size(); });
+    }
+  }
+
+  // Returns the time that the reads took.
+  Duration wait_for_reads(uint32_t read_count) {
+    Duration duration{};
+    for (; duration < 10s && read_counts_[Status::kOk] < read_count; duration += 5ms) {
+      cluster_->run_for(5ms);
+    }
+    EXPECT_EQ(collect_success_count(0ms), read_count);
+    return duration;
+  }
+
+  uint32_t count_complete_tables() {
+    uint32_t count = 0;
+    for (Rank reader = 0; reader < all_ranks_.size(); reader += kRanksPerNode) {
+      const auto is_stale = [&](Rank owner) {
+        return cluster_->get_reader(reader).is_stale(owner);
+      };
+      count += std::ranges::none_of(all_ranks_.to_vector(), is_stale) ? 1 : 0;
+    }
+    return count;
+  }
+
+  std::minstd_rand random_{1};
+};
+
+TEST_F(DemandSampleTest, ReadersBelowTheCostOfTheTableOnlyFetch) {
+  start_scattered_reads(all_ranks_, 55);
+  EXPECT_LT(wait_for_reads(55 * all_ranks_.size()), 650ms) << "no hold may reach its timeout";
+  EXPECT_EQ(count_complete_tables(), 0U);
+}
+
+TEST_F(DemandSampleTest, DenseReadersGetTheTableSoonAfterTheirFreeMisses) {
+  start_scattered_reads(all_ranks_, 200);
+  wait_for_reads(200 * all_ranks_.size());
+  EXPECT_LT(miss_count_, (kFreeMissCount + 15) * all_ranks_.size());
+  cluster_->run_for(200ms);
+  EXPECT_EQ(count_complete_tables(), kLargeNodeCount);
+}
+
+TEST_F(DemandSampleTest, FewHeavyReadersLoadOnlyTheirOwnNodes) {
+  const IndexSet heavy_readers = IndexSet::from_indexes({0, 700, 1500});
+  start_scattered_reads(heavy_readers, 1000);
+  start_scattered_reads(all_ranks_ - heavy_readers, 10);
+  wait_for_reads(3 * 1000 + 10 * (all_ranks_.size() - 3));
+  EXPECT_LE(count_complete_tables(), 3U);
+}
+
+TEST_F(DemandSampleTest, HoldEndsWithoutAnEstimate) {
+  start_scattered_reads(all_ranks_, 55);
+  while (miss_count_ < (kFreeMissCount + 3) * all_ranks_.size()) cluster_->run_for(1ms);
+  cluster_->pause_node(kRootNode, 1h);
+  EXPECT_THAT(wait_for_reads(55 * all_ranks_.size()),
+              testing::AllOf(testing::Gt(600ms), testing::Lt(1200ms)));
+}
+
+}  // namespace
+}  // namespace banyan::test

@@ -14,6 +14,12 @@
 #include <span>
 #include <string_view>
 
+#ifdef __x86_64__
+#include <immintrin.h>
+#include <stdbool.h>  // NOLINT(modernize-deprecated-headers): the next header uses _Bool
+#include <sys/platform/x86.h>
+#endif
+
 namespace banyan::text_packing {
 
 static_assert(std::endian::native == std::endian::little);
@@ -61,6 +67,51 @@ inline size_t pack_text(std::string_view text, uint8_t* output) {
   return get_packed_size(text.size(), bit_count);
 }
 
+#ifdef __x86_64__
+inline constexpr size_t kMaxVectorCodeBitCount = 6;
+
+// Unpacks four groups at a time, and returns how many characters of `output` that has filled.
+// bit_count is at most kMaxVectorCodeBitCount.
+[[gnu::target("avx2")]] inline size_t unpack_with_avx2(const uint8_t* input, size_t bit_count,
+                                                       const std::array<char, 256>& characters,
+                                                       std::span<char> output) {
+  using Words = uint64_t __attribute__((vector_size(32)));
+  constexpr size_t kTableSize = 16;  // of one byte shuffle
+  __m256i tables[(1 << kMaxVectorCodeBitCount) / kTableSize];
+  for (size_t index = 0; index < std::size(tables); ++index) {
+    tables[index] = _mm256_broadcastsi128_si256(
+        _mm_loadu_si128(reinterpret_cast<const __m128i*>(&characters[index * kTableSize])));
+  }
+  const uint64_t half_mask = (uint64_t{1} << (4 * bit_count)) - 1;
+  const uint64_t quarter_mask = ((uint64_t{1} << (2 * bit_count)) - 1) * 0x0000'0001'0000'0001;
+  const uint64_t code_mask = ((uint64_t{1} << bit_count) - 1) * 0x0001'0001'0001'0001;
+  const auto load_group = [&](size_t index) {
+    uint64_t word = 0;
+    std::memcpy(&word, input + index * bit_count, sizeof(word));
+    return word;
+  };
+  size_t first = 0;
+  for (; first + sizeof(Words) <= output.size(); first += sizeof(Words), input += 4 * bit_count) {
+    // Three steps move each code into its own byte.
+    Words words{load_group(0), load_group(1), load_group(2), load_group(3)};
+    words = (words & half_mask) | (words >> (4 * bit_count) & half_mask) << 32;
+    words = (words & quarter_mask) | (words >> (2 * bit_count) & quarter_mask) << 16;
+    words = (words & code_mask) | (words >> bit_count & code_mask) << 8;
+    // A blend selects by the top bit of each byte, into which these shifts move bits 4 and 5.
+    const auto codes = reinterpret_cast<__m256i>(words);
+    const __m256i bit_4 = _mm256_slli_epi16(codes, 3);
+    const __m256i text =
+        _mm256_blendv_epi8(_mm256_blendv_epi8(_mm256_shuffle_epi8(tables[0], codes),
+                                              _mm256_shuffle_epi8(tables[1], codes), bit_4),
+                           _mm256_blendv_epi8(_mm256_shuffle_epi8(tables[2], codes),
+                                              _mm256_shuffle_epi8(tables[3], codes), bit_4),
+                           _mm256_slli_epi16(codes, 2));
+    std::memcpy(&output[first], &text, sizeof(text));
+  }
+  return first;
+}
+#endif
+
 // Returns the text's length, or nullopt if `packed` is truncated or the text exceeds `output`.
 inline std::optional<size_t> unpack_text(std::span<const uint8_t> packed, std::span<char> output) {
   Header header;
@@ -90,6 +141,13 @@ inline std::optional<size_t> unpack_text(std::span<const uint8_t> packed, std::s
     }
   };
   size_t first = 0;
+#ifdef __x86_64__
+  // Asks glibc, because each CPUID of __builtin_cpu_supports traps in a virtual machine.
+  if (bit_count <= kMaxVectorCodeBitCount && CPU_FEATURE_ACTIVE(AVX2)) {
+    first = unpack_with_avx2(input, bit_count, characters, output.first(length));
+    input += first / kGroupLength * bit_count;
+  }
+#endif
   for (; first + kGroupLength <= length; first += kGroupLength) {
     unpack_group(output.data() + first, kGroupLength);
   }

@@ -10,9 +10,10 @@ namespace banyan {
 
 struct MpiFrontEnd::JobServers {
   JobServers(asio::io_context& io_context, Node& node, const Job& job,
-             pmi::MachineProperties machine, pmi::PmixListener listener)
+             pmi::MachineProperties machine, uint32_t machine_node_count,
+             pmi::PmixListener listener)
       : context(io_context, node, job),
-        pmi1(context, machine.is_oversubscribed),
+        pmi1(context, machine.is_oversubscribed, machine_node_count),
         pmix(context, machine, std::move(listener)) {}
 
   pmi::JobContext context;
@@ -68,8 +69,9 @@ MpiFrontEnd::JobServers& MpiFrontEnd::find_or_create_servers(const Job& job) {
         .is_oversubscribed =
             job.local_ranks.size() * machine_node_count_ > os::get_allowed_cpu_count(),
         .is_loopback_only = is_loopback_only_};
-    jobs_.emplace(job.id, std::make_unique<JobServers>(io_context_, node_, job, machine,
-                                                       pmi::open_pmix_listener()));
+    jobs_.emplace(
+        job.id, std::make_unique<JobServers>(io_context_, node_, job, machine, machine_node_count_,
+                                             pmi::open_pmix_listener()));
   }
   return *jobs_.at(job.id);
 }

@@ -19,6 +19,8 @@
 namespace banyan::pmi {
 namespace {
 
+using RequestKind = ReaderScheduler::RequestKind;
+
 // A response must fit the socket's buffer, whose default size is 208 KiB.
 constexpr size_t kMaxLongMappingSize = size_t{128} << 10;
 // MPICH 4.1 and later read this file instead of the configuration space of every PCI device.
@@ -44,26 +46,31 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
         session_(*this, context_.get_job_name(), context_.get_job().map.get_rank_count()) {}
 
   void wait_for_requests() {
+    if (is_at_end_) return;
     socket_.async_wait(asio::posix::descriptor_base::wait_read,
                        [weak_self = weak_from_this()](const std::error_code& /*error*/) {
                          const auto self = weak_self.lock();
-                         if (self && self->read_requests()) self->wait_for_requests();
+                         if (self) self->server_.reader_scheduler_.handle_request(self->rank_);
                        });
   }
 
-  // One read holds a request and an abort, which is all that a rank may have outstanding. Returns
-  // false at the end of the stream.
-  bool read_requests() {
+  // One read holds a request and an abort, which is all that a rank may have outstanding.
+  RequestKind read_requests() {
     std::array<char, 2 * (kMaxPmi1LineSize + 1)> buffer;
     const pid_t previous_pid = sender_pid_;
     const ssize_t size =
         os::receive_with_sender(socket_.native_handle(), buffer.data(), buffer.size(), sender_pid_);
-    if (size <= 0) return size < 0 && errno == EAGAIN;
+    if (size < 0 && errno == EAGAIN) return RequestKind::kNone;
+    if (size <= 0) {
+      is_at_end_ = true;
+      return RequestKind::kOther;
+    }
     if (is_initialized_ && sender_pid_ != previous_pid) {
       context_.set_program_pid(rank_, sender_pid_);
     }
+    request_kind_ = RequestKind::kOther;
     session_.handle_input(std::string_view(buffer.data(), size));
-    return true;
+    return request_kind_;
   }
 
  private:
@@ -104,6 +111,7 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
   }
 
   bool defer_get(std::string_view key) override {
+    request_kind_ = RequestKind::kDeferredGet;
     if (key == pmi1::kStoreAccessKey) return false;
     if (key == kTopologyFileKey) return server_.defer_topology_get(make_get_completion(key));
     const IndexSet stale_owners = server_.key_space_->find_stale_owners(key);
@@ -119,6 +127,7 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
   }
 
   std::optional<std::string_view> find_value(std::string_view key) override {
+    request_kind_ = RequestKind::kAnsweredGet;
     if (key == "PMI_process_mapping") {
       return reads_long_mapping_ ? server_.long_process_mapping_ : server_.process_mapping_;
     }
@@ -156,13 +165,19 @@ class Pmi1Server::Connection final : public std::enable_shared_from_this<Connect
   Pmi1Session session_;
   bool reads_long_mapping_ = false;
   bool is_initialized_ = false;
-  pid_t sender_pid_ = 0;  // of the last request
+  bool is_at_end_ = false;  // of the stream
+  // Of the last request.
+  pid_t sender_pid_ = 0;
+  RequestKind request_kind_ = RequestKind::kOther;
 };
 
-Pmi1Server::Pmi1Server(JobContext& context, bool is_oversubscribed)
+Pmi1Server::Pmi1Server(JobContext& context, bool is_oversubscribed, uint32_t machine_node_count)
     : context_(context),
       job_variables_{fmt::format("PMI_SIZE={}", context.get_job().map.get_rank_count())},
-      process_mapping_(format_process_mapping(context.get_job().map)) {
+      process_mapping_(format_process_mapping(context.get_job().map)),
+      reader_scheduler_(
+          context.get_scheduler(), *this,
+          get_max_active_reader_count(context.get_job().local_ranks.size(), machine_node_count)) {
   // MPICH 5 aborts if it finds the variables of both protocols and is not told which to use.
   context.add_default_variable("MPIR_CVAR_PMI_VERSION", "1");
   // Intel MPI uses PMI_FD if it cannot open the library. I_MPI_PMI selects another interface.
@@ -197,6 +212,18 @@ void Pmi1Server::detach_rank(Rank rank) {
   if (const auto entry = connections_.extract(rank)) entry.mapped()->read_requests();
   // The helper must not write into the session directory during its removal.
   if (connections_.empty()) topology_helper_.reset();
+}
+
+RequestKind Pmi1Server::serve_request(Rank rank) {
+  const auto entry = connections_.find(rank);
+  if (entry == connections_.end()) return RequestKind::kOther;
+  const std::shared_ptr<Connection> connection = entry->second;  // a request may detach the rank
+  return connection->read_requests();
+}
+
+void Pmi1Server::wait_for_request(Rank rank) {
+  const auto entry = connections_.find(rank);
+  if (entry != connections_.end()) entry->second->wait_for_requests();
 }
 
 bool Pmi1Server::defer_topology_get(std::function<void()> on_exported) {

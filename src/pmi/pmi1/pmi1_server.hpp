@@ -4,17 +4,18 @@
 
 #include "os/io/file_descriptor.hpp"
 #include "pmi/job_context.hpp"
+#include "pmi/pmi1/reader_scheduler.hpp"
 #include "pmi/topology_helper.hpp"
 
 namespace banyan::pmi {
 
 class Pmi1KeySpace;
 
-class Pmi1Server {
+class Pmi1Server final : private ReaderScheduler::Host {
  public:
   // is_oversubscribed: the machine has more ranks than CPUs.
-  Pmi1Server(JobContext& context, bool is_oversubscribed);
-  ~Pmi1Server();
+  Pmi1Server(JobContext& context, bool is_oversubscribed, uint32_t machine_node_count);
+  ~Pmi1Server() override;
 
   // A rank also needs PMI_RANK and PMI_FD.
   std::span<const std::string> get_job_variables() const { return job_variables_; }
@@ -26,6 +27,8 @@ class Pmi1Server {
  private:
   class Connection;
 
+  ReaderScheduler::RequestKind serve_request(Rank rank) override;
+  void wait_for_request(Rank rank) override;
   // Does nothing after the first call.
   void start_service();
   // Returns true if topology_path_ is not known yet. `on_exported` then follows.
@@ -44,6 +47,7 @@ class Pmi1Server {
   std::vector<std::function<void()>> topology_waiters_;
   std::unique_ptr<Pmi1KeySpace> key_space_;
   std::map<Rank, std::shared_ptr<Connection>> connections_;
+  ReaderScheduler reader_scheduler_;
 };
 
 }  // namespace banyan::pmi

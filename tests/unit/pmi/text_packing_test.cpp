@@ -25,7 +25,7 @@ std::vector<uint8_t> make_packed_text(std::string_view text) {
 
 TEST(TextPackingTest, RestoresTextsOfEveryAlphabetSize) {
   for (size_t alphabet_size = 1; alphabet_size <= 256; ++alphabet_size) {
-    for (const size_t length : {0, 1, 7, 8, 9, 4095}) {
+    for (const size_t length : {0, 1, 7, 8, 9, 31, 32, 33, 4095}) {
       const std::string expected_text = make_text(alphabet_size, length);
       std::vector<char> text(length);
       ASSERT_EQ(unpack_text(make_packed_text(expected_text), text), length);

@@ -31,7 +31,9 @@ void ScanPrefetcher::record_get(const StoreReader& store, uint32_t rank, std::st
   }
   if (!is_scanning_) return;
   store.prefetch_entry(rank + kHeaderDistance * stride_);
-  prefetch_value(store.find_value(rank + kValueDistance * stride_, key));
+  // The lookup of a stale rank could allocate a page of the directory.
+  const uint32_t later_rank = rank + kValueDistance * stride_;
+  if (!store.is_stale(later_rank)) prefetch_value(store.find_value(later_rank, key));
 }
 
 }  // namespace banyan::client

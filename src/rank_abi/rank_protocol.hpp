@@ -10,10 +10,12 @@ namespace banyan {
 // layouts of shared memory. A release that changes any of them increments it. A daemon serves the
 // libraries from kMinRankProtocolVersion on, which increases only if a change would break those.
 // The framing, the session socket, Initialize and Welcome stay compatible in all versions.
-inline constexpr uint32_t kRankProtocolVersion = 4;
+inline constexpr uint32_t kRankProtocolVersion = 5;
 inline constexpr uint32_t kMinRankProtocolVersion = 2;
 // Older libraries do not read a FlagChange.
 inline constexpr uint32_t kFlagChangeProtocolVersion = 4;
+// Older libraries do not read the store's sparse directory.
+inline constexpr uint32_t kSparseDirectoryProtocolVersion = 5;
 
 // Environment variables with the numbers of a rank's inherited descriptors.
 inline constexpr const char* kSessionSocketVariable = "BANYAN_SESSION_FD";

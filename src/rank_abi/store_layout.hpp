@@ -1,6 +1,6 @@
 // The layout of a store's segment, shared by the daemon (the only writer) and libbanyan.
 //
-//   SegmentHeader | stale bits | fenced directory | own directory | records and hash tables ->
+//   SegmentHeader | stale bits | fenced, own and sparse directories | records and hash tables ->
 //
 // A directory has one word per rank: 0, the offset of the rank's only record, or the offset of its
 // hash table tagged with log2(slot count). A slot is 0 or a record's offset tagged with part of the
@@ -8,6 +8,11 @@
 // is ever freed, and words change by release stores, so readers need no lock.
 //
 // A rank's stale bit is set while a successful fence has records of it that this node lacks.
+//
+// Each scattered rank that a node fetches would touch a page of the fenced directory. So a large
+// job keeps the words of such ranks in the sparse directory, a hash table of a fixed size. Their
+// stale bits stay set, and their SparseEntry tells whether they are up to date. A reader that
+// ignores the sparse directory therefore only asks the daemon again.
 #pragma once
 
 #ifndef XXH_INLINE_ALL
@@ -67,8 +72,28 @@ constexpr size_t get_entry_offset(uint64_t rank_count, Directory directory, uint
   return get_stale_word_offset(rank_count + 63) + index * sizeof(uint64_t);
 }
 
+// The flag and the word may change in place. The table is never full.
+struct SparseEntry {
+  static constexpr uint64_t kUpToDateBit = uint64_t{1} << 32;
+
+  uint64_t key;  // 0, or rank + 1 and the flag
+  uint64_t word;
+};
+
+inline constexpr unsigned kSparseSlotCountLog2 = 12;
+inline constexpr size_t kSparseSlotCount = size_t{1} << kSparseSlotCountLog2;
+
+constexpr bool has_sparse_directory(uint64_t rank_count) {
+  return rank_count * sizeof(uint64_t) >= 2 * kSparseSlotCount * sizeof(SparseEntry);
+}
+
+constexpr size_t get_sparse_entry_offset(uint64_t rank_count, size_t index) {
+  return get_entry_offset(rank_count, Directory::kOwn, rank_count) + index * sizeof(SparseEntry);
+}
+
 constexpr size_t get_records_offset(uint64_t rank_count) {
-  return get_entry_offset(rank_count, Directory::kOwn, rank_count);
+  return get_sparse_entry_offset(rank_count,
+                                 has_sparse_directory(rank_count) ? kSparseSlotCount : 0);
 }
 
 inline uint64_t hash_key(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
@@ -85,6 +110,15 @@ struct Slot {
   size_t offset;
   uint64_t word;
 };
+
+// The SparseEntry of `rank`, or the empty one for it, and its key. The job has a sparse directory.
+inline Slot find_sparse_slot(const uint8_t* segment, uint64_t rank_count, uint32_t rank) {
+  for (size_t index = rank * 0x9E3779B1U >> (32 - kSparseSlotCountLog2);; ++index) {
+    const size_t offset = get_sparse_entry_offset(rank_count, index % kSparseSlotCount);
+    const uint64_t key = load_word(segment, offset);
+    if (key == 0 || static_cast<uint32_t>(key) == rank + 1) return {offset, key};
+  }
+}
 
 // Bounds the offset at which the key of the record that `word` refers to ends.
 constexpr size_t get_max_key_end(uint64_t word) {

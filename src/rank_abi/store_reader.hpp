@@ -33,16 +33,16 @@ class StoreReader {
 
   // If so, the daemon must fetch the records of `rank` before find_value is up to date.
   bool is_stale(uint32_t rank) const {
-    using namespace store_layout;
-    return may_have_stale_ranks() && rank < rank_count_ &&
-           (load_word(segment_, get_stale_word_offset(rank)) & get_stale_mask(rank)) != 0;
+    // The daemon clears the bit before it retires a SparseEntry.
+    return has_stale_bit(rank) &&
+           (find_sparse_slot(rank).word & store_layout::SparseEntry::kUpToDateBit) == 0 &&
+           has_stale_bit(rank);
   }
 
   StoredValue find_value(uint32_t rank, std::string_view key) const {
     using namespace store_layout;
     if (rank >= rank_count_) return {};
-    const Directory directory = rank == own_rank_ ? Directory::kOwn : Directory::kFenced;
-    const uint64_t entry = load_word(segment_, get_entry_offset(rank_count_, directory, rank));
+    const uint64_t entry = load_word(segment_, find_entry_offset(rank));
     const bool has_table = get_tag(entry) != 0;
     if (has_table && get_table_end(entry) > mapped_size_) return {nullptr, 0, get_table_end(entry)};
     const uint64_t word = has_table ? find_slot(segment_, entry, key, mapped_size_).word : entry;
@@ -58,12 +58,33 @@ class StoreReader {
   // Prefetches the header of the only record of `rank`, or the start of its hash table.
   void prefetch_entry(uint32_t rank) const {
     using namespace store_layout;
-    if (rank >= rank_count_) return;
+    if (rank >= rank_count_ || has_stale_bit(rank)) return;
     const size_t entry_offset = get_entry_offset(rank_count_, Directory::kFenced, rank);
     __builtin_prefetch(segment_ + get_offset(load_word(segment_, entry_offset)));
   }
 
  private:
+  bool has_stale_bit(uint32_t rank) const {
+    using namespace store_layout;
+    return may_have_stale_ranks() && rank < rank_count_ &&
+           (load_word(segment_, get_stale_word_offset(rank)) & get_stale_mask(rank)) != 0;
+  }
+
+  store_layout::Slot find_sparse_slot(uint32_t rank) const {
+    if (!store_layout::has_sparse_directory(rank_count_)) return {};
+    return store_layout::find_sparse_slot(segment_, rank_count_, rank);
+  }
+
+  size_t find_entry_offset(uint32_t rank) const {
+    using namespace store_layout;
+    if (rank == own_rank_) return get_entry_offset(rank_count_, Directory::kOwn, rank);
+    if (has_stale_bit(rank)) {
+      const Slot slot = find_sparse_slot(rank);
+      if (slot.word != 0) return slot.offset + offsetof(SparseEntry, word);
+    }
+    return get_entry_offset(rank_count_, Directory::kFenced, rank);
+  }
+
   const uint8_t* segment_ = nullptr;
   size_t mapped_size_ = 0;
   uint64_t rank_count_ = 0;

@@ -137,7 +137,13 @@ class JobStore {
   void write_bytes(size_t segment_offset, ByteSpan bytes) {
     segment_->write_bytes(segment_offset, bytes);
   }
-  void publish_records(const RecordRun& run);
+  // `run` has the records of `rank`.
+  void publish_rank_records(Rank rank, const RecordRun& run) {
+    index_.expect_single_rank(rank);
+    publish_records(run);
+  }
+  // For a reader that knows only the fenced directory.
+  void retire_sparse_directory() { index_.retire_sparse_directory(); }
   void set_stale(IndexRange ranks, bool is_stale) { index_.set_stale(ranks, is_stale); }
 
  private:
@@ -167,6 +173,7 @@ class JobStore {
   // The caller charges the returned bytes instead.
   size_t remove_from_headroom(NodeIndex owner, Block& block);
   RecordRun append_run(size_t size, uint32_t record_count);
+  void publish_records(const RecordRun& run);
   Block* find_block(const wire::BlockSlice& slice);
   void release_bytes(size_t byte_count);
   // Moves the blocks of `range` from the headroom to their reservation.

@@ -5,6 +5,8 @@ namespace {
 
 // Larger pieces are sent straight from the segment, in a frame of their own.
 constexpr size_t kMaxCopiedPieceSize = size_t{16} << 10;
+// The receiver of a round of replies in several frames would wake its ranks in as many parts.
+constexpr size_t kMaxPayloadSize = size_t{256} << 10;
 
 }  // namespace
 
@@ -22,23 +24,39 @@ void RecordBatchBuffer::add_records(const JobStore& store, Rank rank,
     for (size_t offset = 0; offset < run.size; offset += kMaxSliceSize) {
       const Bytes bytes =
           store.get_bytes(run.segment_offset + offset, std::min(kMaxSliceSize, run.size - offset));
-      const bool is_copied = bytes.size() <= kMaxCopiedPieceSize;
-      if (payload_.size() > (is_copied ? kMaxSliceSize : 0)) flush_frame(send_frame);
-      header_.pieces.emplace_back(total.size, queued_bytes, rank, total.record_count, bytes.size());
+      const wire::RecordPiece piece(total.size, queued_bytes, rank, total.record_count,
+                                    bytes.size());
       queued_bytes += bytes.size();
-      if (is_copied) {
-        payload_.insert(payload_.end(), bytes.data(), bytes.data() + bytes.size());
-      } else {
-        send_frame(std::exchange(header_, {}), bytes);
+      if (bytes.size() <= kMaxCopiedPieceSize) {
+        copy_piece(piece, bytes.get_span(), send_frame);
+        continue;
       }
+      if (!payload_.empty()) flush_frame(send_frame);
+      header_.pieces.push_back(piece);
+      send_frame(std::exchange(header_, {}), bytes);
     }
   }
 }
 
-void RecordBatchBuffer::flush_frame(const FrameSender& send_frame) {
-  if (!empty()) {
-    send_frame(std::exchange(header_, {}), Bytes::move_from(std::exchange(payload_, {})));
+// The pieces of one rank merge, so that a relay can forward them without storing them.
+void RecordBatchBuffer::copy_piece(const wire::RecordPiece& piece, ByteSpan bytes,
+                                   const FrameSender& send_frame) {
+  if (payload_.size() > kMaxPayloadSize) flush_frame(send_frame);
+  if (payload_.empty()) payload_.reserve(last_payload_size_);
+  payload_.insert(payload_.end(), bytes.begin(), bytes.end());
+  if (piece.offset() == 0 || header_.pieces.empty()) {
+    header_.pieces.push_back(piece);
+    return;
   }
+  wire::RecordPiece& last = header_.pieces.back();
+  last = {last.total_size(), last.offset(), last.rank(), last.record_count(),
+          last.size() + piece.size()};
+}
+
+void RecordBatchBuffer::flush_frame(const FrameSender& send_frame) {
+  if (empty()) return;
+  if (!payload_.empty()) last_payload_size_ = payload_.size();
+  send_frame(std::exchange(header_, {}), Bytes::move_from(std::exchange(payload_, {})));
 }
 
 }  // namespace banyan

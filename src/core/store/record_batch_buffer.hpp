@@ -20,11 +20,14 @@ class RecordBatchBuffer {
   // Adds the records of `rank`, and flushes whenever a frame is full.
   void add_records(const JobStore& store, Rank rank, std::span<const RecordRun> runs,
                    const FrameSender& send_frame);
+  // `bytes` has piece.size() bytes.
+  void copy_piece(const wire::RecordPiece& piece, ByteSpan bytes, const FrameSender& send_frame);
   void flush_frame(const FrameSender& send_frame);
 
  private:
   wire::RecordBatchT header_;
   std::vector<uint8_t> payload_;
+  size_t last_payload_size_ = 0;
 };
 
 }  // namespace banyan

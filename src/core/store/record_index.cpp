@@ -1,12 +1,69 @@
 #include "core/store/record_index.hpp"
 
+#include <algorithm>
+#include <utility>
+
 namespace banyan {
 
 using namespace store_layout;
 
+namespace {
+
+constexpr size_t kMaxSparseRankCount = kSparseSlotCount * 3 / 4;
+constexpr size_t kPageSize = 4096;
+// Matches no rank, and ends no search.
+constexpr uint64_t kRetiredKey = SparseEntry::kUpToDateBit;
+
+size_t get_page_index(uint32_t rank_count, uint32_t rank) {
+  return get_entry_offset(rank_count, Directory::kFenced, rank) / kPageSize;
+}
+
+}  // namespace
+
+RecordIndex::RecordIndex(uint32_t rank_count, size_t& append_offset)
+    : rank_count_(rank_count),
+      append_offset_(append_offset),
+      is_page_written_(has_sparse_directory(rank_count) ? get_page_index(rank_count, rank_count) + 1
+                                                        : 0) {}
+
+size_t RecordIndex::find_entry_offset(Directory directory, uint32_t rank) {
+  if (directory == Directory::kFenced && !is_page_written_.empty()) {
+    if (!sparse_ranks_.empty()) {
+      const Slot slot = find_sparse_slot(segment_, rank_count_, rank);
+      if (slot.word != 0) return slot.offset + offsetof(SparseEntry, word);
+    }
+    is_page_written_[get_page_index(rank_count_, rank)] = true;
+  }
+  return get_entry_offset(rank_count_, directory, rank);
+}
+
+// A page that was never written has no earlier word of `rank`.
+void RecordIndex::expect_single_rank(uint32_t rank) {
+  if (is_page_written_.empty() || sparse_ranks_.size() == kMaxSparseRankCount ||
+      is_page_written_[get_page_index(rank_count_, rank)] ||
+      (get_word(get_stale_word_offset(rank)) & get_stale_mask(rank)) == 0) {
+    return;
+  }
+  const Slot slot = find_sparse_slot(segment_, rank_count_, rank);
+  if (slot.word != 0) return;
+  store_word(slot.offset, rank + 1);
+  sparse_ranks_.insert(std::ranges::lower_bound(sparse_ranks_, rank), rank);
+}
+
+void RecordIndex::retire_sparse_directory() {
+  is_page_written_.clear();
+  for (const uint32_t rank : std::exchange(sparse_ranks_, {})) {
+    const Slot slot = find_sparse_slot(segment_, rank_count_, rank);
+    store_word(get_entry_offset(rank_count_, Directory::kFenced, rank),
+               get_word(slot.offset + offsetof(SparseEntry, word)));
+    write_stale_bits({rank, rank + 1}, (slot.word & SparseEntry::kUpToDateBit) == 0);
+    store_word(slot.offset, kRetiredKey);
+  }
+}
+
 void RecordIndex::insert_record(Directory directory, size_t record_offset) {
   const Record& record = get_record(segment_, record_offset);
-  const size_t entry_offset = get_entry_offset(rank_count_, directory, record.rank);
+  const size_t entry_offset = find_entry_offset(directory, record.rank);
   uint64_t entry = get_word(entry_offset);
   const bool has_table = get_tag(entry) != 0;
   if (entry == 0 || (!has_table && get_record(segment_, entry).get_key() == record.get_key())) {
@@ -22,6 +79,16 @@ void RecordIndex::insert_record(Directory directory, size_t record_offset) {
 
 void RecordIndex::set_stale(IndexRange ranks, bool is_stale) {
   if (is_stale) store_word(offsetof(SegmentHeader, uses_stale_bits), 1);
+  for (auto rank = std::ranges::lower_bound(sparse_ranks_, ranks.first);
+       rank != sparse_ranks_.end() && *rank < ranks.end; ++rank) {
+    write_stale_bits({std::exchange(ranks.first, *rank + 1), *rank}, is_stale);
+    store_word(find_sparse_slot(segment_, rank_count_, *rank).offset,
+               (*rank + 1) | (is_stale ? 0 : SparseEntry::kUpToDateBit));
+  }
+  write_stale_bits(ranks, is_stale);
+}
+
+void RecordIndex::write_stale_bits(IndexRange ranks, bool is_stale) {
   for (uint32_t rank = ranks.first; rank < ranks.end; rank += 64 - rank % 64) {
     const size_t offset = get_stale_word_offset(rank);
     const uint32_t bit_count = std::min(ranks.end - rank, 64 - rank % 64);

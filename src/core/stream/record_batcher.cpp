@@ -5,42 +5,60 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The delay reaches one round trip at kBurstFetchCount pending fetches, and grows by another one
-// per kFetchesPerRoundTrip.
-constexpr int64_t kBurstFetchCount = 16;
-constexpr int64_t kFetchesPerRoundTrip = 144;
-constexpr uint32_t kMaxSkippedFlushCount = 6;
+constexpr size_t kDueRequestPercent = 50;
+constexpr size_t kDueReplyPercent = 75;
+// The timeout is a round trip for every so many requests.
+constexpr int64_t kRequestsPerRoundTrip = 32;
 constexpr Duration kMaxRoundTrip = 1500us;
-constexpr Duration kMaxDelay = 8ms;
+constexpr Duration kMaxTimeout = 12ms;
+// Bounds the wait of a request while others keep arriving.
+constexpr int kMaxTimeoutsPerRequest = 3;
 
 }  // namespace
 
 RecordBatcher::RecordBatcher(Mesh& mesh, const JobStore& store, const FenceId& id, Channel channel,
-                             std::function<size_t()> get_fetch_count)
+                             std::function<size_t()> get_request_count)
     : mesh_(mesh),
       store_(store),
       id_(id),
       channel_(channel),
-      get_fetch_count_(std::move(get_fetch_count)),
-      local_queue_{Timer(mesh.get_scheduler())},
-      remote_queue_{Timer(mesh.get_scheduler())},
-      min_round_trip_(kMaxRoundTrip) {}
+      get_request_count_(std::move(get_request_count)),
+      min_round_trip_(kMaxRoundTrip),
+      flush_timer_(mesh.get_scheduler()),
+      timeout_timer_(mesh.get_scheduler()) {}
 
 void RecordBatcher::queue_request(NodeIndex peer, Rank rank) {
-  get_batch(peer).buffer.get_header().requested_ranks.push_back(rank);
+  batches_[peer].requested_ranks.push_back(rank);
+  if (queued_request_count_++ == 0) first_request_time_ = mesh_.get_scheduler().get_time();
+  has_new_requests_ = true;
+  peak_request_count_ = std::max(peak_request_count_, get_request_count_());
+  schedule_flush();
+}
+
+void RecordBatcher::open_request(NodeIndex peer) {
+  Batch& batch = batches_[peer];
+  ++batch.open_request_count;
+  batch.awaits_queued_requests = true;
 }
 
 void RecordBatcher::queue_refusal(NodeIndex peer, Rank rank) {
-  get_batch(peer).buffer.get_header().refused_ranks.push_back(rank);
+  add_reply(peer).get_header().refused_ranks.push_back(rank);
 }
 
 void RecordBatcher::queue_reply(NodeIndex peer, Rank rank, std::span<const RecordRun> runs) {
-  get_batch(peer).buffer.add_records(store_, rank, runs,
-                                     std::bind_front(&RecordBatcher::send_batch, this, peer));
+  add_reply(peer).add_records(store_, rank, runs,
+                              [this, peer](wire::RecordBatchT header, Bytes payload) {
+                                send_batch(peer, std::move(header), std::move(payload));
+                              });
 }
 
-void RecordBatcher::record_received_batch(NodeIndex sender, const wire::RecordBatchT& batch) {
-  has_unanswered_request_[sender] = false;
+void RecordBatcher::forward_reply(NodeIndex peer, const wire::RecordPiece& piece, ByteSpan bytes) {
+  add_reply(peer).copy_piece(piece, bytes, [this, peer](wire::RecordBatchT header, Bytes payload) {
+    send_batch(peer, std::move(header), std::move(payload));
+  });
+}
+
+void RecordBatcher::record_received_batch(const wire::RecordBatchT& batch) {
   if (!timed_request_ ||
       std::ranges::count(batch.pieces, timed_request_->rank, &wire::RecordPiece::rank) == 0) {
     return;
@@ -50,44 +68,79 @@ void RecordBatcher::record_received_batch(NodeIndex sender, const wire::RecordBa
   timed_request_.reset();
 }
 
-RecordBatcher::Batch& RecordBatcher::get_batch(NodeIndex peer) {
-  Queue& queue = is_local(peer) ? local_queue_ : remote_queue_;
-  if (!queue.timer.is_pending()) {
-    queue.timer.start(compute_delay() / (is_local(peer) ? 2 : 1),
-                      [this, &queue] { flush_queue(queue); });
+RecordBatchBuffer& RecordBatcher::add_reply(NodeIndex peer) {
+  Batch& batch = batches_[peer];
+  --batch.open_request_count;
+  ++batch.reply_count;
+  batch.has_new_replies = true;
+  schedule_flush();
+  return batch.replies;
+}
+
+// The zero delay lets the results of the frames that arrive together leave together.
+void RecordBatcher::schedule_flush() {
+  if (flush_timer_.is_pending()) return;
+  flush_timer_.start(Duration::zero(), [this] { flush_due_batches(); });
+}
+
+Duration RecordBatcher::compute_timeout() const {
+  return std::min(
+      min_round_trip_ * static_cast<int64_t>(peak_request_count_) / kRequestsPerRoundTrip,
+      kMaxTimeout);
+}
+
+// Replies take no requests along. The peer would answer those at once, with its own requests, and
+// the two would exchange a small frame per round trip.
+void RecordBatcher::flush_due_batches() {
+  const TimePoint time = mesh_.get_scheduler().get_time();
+  const Duration timeout = compute_timeout();
+  TimePoint next_deadline = TimePoint::max();
+  const auto has_timed_out = [&](TimePoint start_time) {
+    if (start_time + timeout <= time) return true;
+    next_deadline = std::min(next_deadline, start_time + timeout);
+    return false;
+  };
+  if (std::exchange(has_new_requests_, false)) {
+    last_request_time_ =
+        std::min(time, first_request_time_ + (kMaxTimeoutsPerRequest - 1) * timeout);
   }
-  return queue.batches[peer];
-}
-
-bool RecordBatcher::is_local(NodeIndex peer) const {
-  const NodeTable& table = mesh_.get_node_table();
-  return table.get_machine_index(peer) == table.get_machine_index(mesh_.get_self());
-}
-
-Duration RecordBatcher::compute_delay() const {
-  const int64_t other_fetch_count = static_cast<int64_t>(get_fetch_count_()) - 1;
-  const Duration delay =
-      min_round_trip_ * std::min(other_fetch_count, kBurstFetchCount) / kBurstFetchCount +
-      min_round_trip_ * other_fetch_count / kFetchesPerRoundTrip;
-  return std::clamp(delay, Duration::zero(), kMaxDelay);
-}
-
-void RecordBatcher::flush_queue(Queue& queue) {
-  for (auto& [peer, batch] : std::exchange(queue.batches, {})) {
-    if (batch.buffer.empty()) continue;
-    if (has_unanswered_request_[peer] && 2 * get_fetch_count_() > kBurstFetchCount &&
-        batch.skipped_flush_count++ < kMaxSkippedFlushCount) {
-      get_batch(peer) = std::move(batch);
-    } else {
-      batch.buffer.flush_frame(std::bind_front(&RecordBatcher::send_batch, this, peer));
+  bool are_requests_due = queued_request_count_ == 0 ||
+                          100 * queued_request_count_ >= kDueRequestPercent * peak_request_count_;
+  if (!are_requests_due && has_timed_out(last_request_time_)) {
+    are_requests_due = true;
+    peak_request_count_ = get_request_count_();
+  }
+  if (are_requests_due) queued_request_count_ = 0;
+  const auto are_replies_due = [&](const Batch& batch) {
+    return batch.reply_count > 0 &&
+           (100 * size_t{batch.reply_count} >=
+                kDueReplyPercent * (batch.reply_count + batch.open_request_count) ||
+            (!batch.awaits_queued_requests && has_timed_out(batch.progress_time)));
+  };
+  for (auto& [peer, batch] : batches_) {
+    if (std::exchange(batch.has_new_replies, false)) batch.progress_time = time;
+    if (are_requests_due && std::exchange(batch.awaits_queued_requests, false)) {
+      batch.progress_time = time;
     }
+    if (are_requests_due && !batch.requested_ranks.empty()) {
+      batch.replies.get_header().requested_ranks = std::exchange(batch.requested_ranks, {});
+    } else if (!are_replies_due(batch)) {
+      continue;
+    }
+    batch.reply_count = 0;
+    batch.replies.flush_frame(std::bind_front(&RecordBatcher::send_batch, this, peer));
+  }
+  if (next_deadline == TimePoint::max()) {
+    timeout_timer_.cancel();
+  } else {
+    timeout_timer_.start_unless_pending(next_deadline - time, [this] { flush_due_batches(); });
   }
 }
 
 void RecordBatcher::send_batch(NodeIndex peer, wire::RecordBatchT header, Bytes payload) {
-  const bool has_remote_request = !header.requested_ranks.empty() && !is_local(peer);
-  has_unanswered_request_[peer] = has_remote_request;
-  if (has_remote_request && !timed_request_) {
+  const NodeTable& table = mesh_.get_node_table();
+  if (!header.requested_ranks.empty() && !timed_request_ &&
+      table.get_machine_index(peer) != table.get_machine_index(mesh_.get_self())) {
     timed_request_ = {header.requested_ranks.front(), mesh_.get_scheduler().get_time()};
   }
   header.id = encode_fence_id(id_);

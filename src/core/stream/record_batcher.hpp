@@ -1,13 +1,17 @@
 // Collects the requests and replies of one stream into a RecordBatch per peer.
 //
-// A batch waits for a time that grows with the network's round trip and the number of pending
-// fetches, and half as long if it stays on this machine: many readers then share
-// each packet, and a single reader or a fast network loses almost nothing. A batch waits longer
-// while its peer has not answered the previous one, so a slow machine receives fewer packets.
+// A frame costs as much as ten records in it, and a blocking reader has one request at a time. So
+// frames follow the rounds of the readers, which counts reveal:
+//
+//   requests  leave for all peers once half as many are queued as were recently open at once
+//   replies   leave for a peer once most of its open requests are answered
+//
+// A single reader therefore waits for nothing. A timeout without progress covers readers that have
+// finished and peers that are slow. It grows with the number of requests and the network's round
+// trip.
 #pragma once
 
 #include <map>
-#include <unordered_map>
 
 #include "core/mesh/mesh.hpp"
 #include "core/store/fence_id.hpp"
@@ -17,44 +21,55 @@ namespace banyan {
 
 class RecordBatcher {
  public:
+  // get_request_count returns the number of this node's unanswered requests, queued ones included.
   RecordBatcher(Mesh& mesh, const JobStore& store, const FenceId& id, Channel channel,
-                std::function<size_t()> get_fetch_count);
+                std::function<size_t()> get_request_count);
 
   void queue_request(NodeIndex peer, Rank rank);
+  // Each open request of `peer` ends with one call of the three functions below.
+  void open_request(NodeIndex peer);
   void queue_refusal(NodeIndex peer, Rank rank);
   void queue_reply(NodeIndex peer, Rank rank, std::span<const RecordRun> runs);
-  void record_received_batch(NodeIndex sender, const wire::RecordBatchT& batch);
+  // `piece` has all records of its rank.
+  void forward_reply(NodeIndex peer, const wire::RecordPiece& piece, ByteSpan bytes);
+  void record_received_batch(const wire::RecordBatchT& batch);
 
  private:
   struct Batch {
-    RecordBatchBuffer buffer;
-    uint32_t skipped_flush_count = 0;
-  };
-  struct Queue {
-    Timer timer;
-    std::map<NodeIndex, Batch> batches;
+    std::vector<Rank> requested_ranks;
+    RecordBatchBuffer replies;
+    uint32_t open_request_count = 0;
+    uint32_t reply_count = 0;      // since the last flush
+    bool has_new_replies = false;  // since the last flush_due_batches
+    bool awaits_queued_requests = false;
+    TimePoint progress_time;  // of the last reply, or at which the awaited requests left
   };
   struct TimedRequest {
     Rank rank;
     TimePoint send_time;
   };
 
-  Batch& get_batch(NodeIndex peer);
-  bool is_local(NodeIndex peer) const;
-  Duration compute_delay() const;
-  void flush_queue(Queue& queue);
+  RecordBatchBuffer& add_reply(NodeIndex peer);
+  void schedule_flush();
+  void flush_due_batches();
+  Duration compute_timeout() const;
   void send_batch(NodeIndex peer, wire::RecordBatchT header, Bytes payload);
 
   Mesh& mesh_;
   const JobStore& store_;
   FenceId id_;
   Channel channel_;
-  std::function<size_t()> get_fetch_count_;
-  Queue local_queue_;
-  Queue remote_queue_;
-  std::unordered_map<NodeIndex, bool> has_unanswered_request_;  // by remote peer
+  std::function<size_t()> get_request_count_;
+  std::map<NodeIndex, Batch> batches_;
+  size_t queued_request_count_ = 0;
+  TimePoint first_request_time_;   // of the queued ones
+  TimePoint last_request_time_;    // the same
+  bool has_new_requests_ = false;  // since the last flush_due_batches
+  size_t peak_request_count_ = 0;  // since requests last timed out
   std::optional<TimedRequest> timed_request_;
   Duration min_round_trip_;
+  Timer flush_timer_;
+  Timer timeout_timer_;
 };
 
 }  // namespace banyan

@@ -12,6 +12,12 @@ constexpr size_t kMaxExpectedBytes = size_t{4} << 20;
 // Requests of Priority::kLimited take this fraction of the cost of the bulk's window.
 constexpr size_t kWindowsPerLimitedWindow = 8;
 
+// A rank counts as popular if it is requested again within about this many others. It is prime, so
+// that the ranks of a stride do not collide.
+constexpr size_t kForwardedRankCount = 4093;
+
+constexpr size_t kMaxSpareFetchCount = 1024;
+
 }  // namespace
 
 RecordFetcher::RecordFetcher(Mesh& mesh, JobStore& store, const FenceId& id, Channel channel,
@@ -21,22 +27,31 @@ RecordFetcher::RecordFetcher(Mesh& mesh, JobStore& store, const FenceId& id, Cha
       limited_window_{kStreamWindowBytes / kWindowsPerLimitedWindow /
                       (mean_rank_bytes + kFetchOverheadBytes)},
       prefetch_window_{1 + kStreamWindowBytes / (mean_rank_bytes + sizeof(Fetch))},
-      batcher_(mesh, store, id, channel, [this] { return fetches_.size(); }),
+      batcher_(mesh, store, id, channel, [this] { return monitor_.get_request_count(); }),
       monitor_(mesh.get_scheduler(), [this] { reroute_fetches(); }) {}
 
 IndexSet RecordFetcher::get_cached_ranks() const {
-  IndexSet ranks;
-  for (const auto& [rank, run] : cached_runs_) ranks.insert(rank);
-  return ranks;
+  std::vector<IndexRange> ranges;
+  for (const Rank rank : cached_runs_.list_ranks()) ranges.push_back({rank, rank + 1});
+  return IndexSet::from_ranges(std::move(ranges));
+}
+
+RecordFetcher::Fetch& RecordFetcher::find_or_add_fetch(Rank rank) {
+  if (const auto entry = fetches_.find(rank); entry != fetches_.end()) return entry->second;
+  if (spare_fetches_.empty()) return fetches_[rank];
+  FetchMap::node_type entry = std::move(spare_fetches_.back());
+  spare_fetches_.pop_back();
+  entry.key() = rank;
+  return fetches_.insert(std::move(entry)).position->second;
 }
 
 void RecordFetcher::fetch_records(Rank rank, FetchCompletion completion, Priority priority) {
   ++reader_count_;
-  Fetch& fetch = fetches_[rank];
+  Fetch& fetch = find_or_add_fetch(rank);
   fetch.completions.push_back(std::move(completion));
   if (fetch.request || priority == Priority::kNone) return;
   if (priority == Priority::kImmediate) {
-    queue_request(rank);
+    queue_request(rank, fetch);
   } else {
     limited_window_.queued_ranks.push_back(rank);
     fill_window(limited_window_);
@@ -52,32 +67,26 @@ void RecordFetcher::fill_window(Window& window) {
   for (; window.free_count > 0 && !window.queued_ranks.empty(); window.queued_ranks.pop_front()) {
     const Rank rank = window.queued_ranks.front();
     if (has_records(rank) || stream_.find_rank_contribution(rank) != nullptr) continue;
-    Fetch& fetch = fetches_[rank];
+    Fetch& fetch = find_or_add_fetch(rank);
     if (fetch.request || fetch.window != nullptr) continue;
     fetch.window = &window;
     --window.free_count;
-    queue_request(rank);
+    queue_request(rank, fetch);
   }
 }
 
 void RecordFetcher::complete_fetches(IndexRange ranks) {
-  for (auto entry = fetches_.lower_bound(ranks.first);
-       entry != fetches_.end() && entry->first < ranks.end;
-       entry = fetches_.lower_bound(ranks.first)) {
-    complete_fetch(entry->first, Status::kOk);
+  for (Rank rank = ranks.first; rank < ranks.end && !fetches_.empty(); ++rank) {
+    complete_fetch(rank, Status::kOk);
   }
 }
 
 void RecordFetcher::complete_fetch(Rank rank, Status status) {
-  const auto entry = fetches_.extract(rank);
+  FetchMap::node_type entry = fetches_.extract(rank);
   if (!entry) return;
-  const Fetch& fetch = entry.mapped();
-  for (const NodeIndex requester : fetch.requesters.to_vector()) {
-    if (const auto runs = find_runs(rank)) {
-      batcher_.queue_reply(requester, rank, *runs);
-    } else {
-      batcher_.queue_refusal(requester, rank);
-    }
+  Fetch& fetch = entry.mapped();
+  for (const NodeIndex requester : fetch.requesters) {
+    if (!reply_from_store(requester, rank)) batcher_.queue_refusal(requester, rank);
   }
   if (fetch.request) monitor_.complete_request(*fetch.request);
   reader_count_ -= fetch.completions.size();
@@ -88,23 +97,28 @@ void RecordFetcher::complete_fetch(Rank rank, Status status) {
     fill_window(*fetch.window);
   }
   for (const FetchCompletion& completion : fetch.completions) completion(status);
+  if (spare_fetches_.size() == kMaxSpareFetchCount) return;
+  fetch.completions.clear();
+  fetch.requesters.clear();
+  fetch = {.completions = std::move(fetch.completions), .requesters = std::move(fetch.requesters)};
+  spare_fetches_.push_back(std::move(entry));
 }
 
 void RecordFetcher::request_awaited_records() {
-  for (const auto& [rank, fetch] : fetches_) {
-    if (!fetch.request) queue_request(rank);
+  for (auto& [rank, fetch] : fetches_) {
+    if (!fetch.request) queue_request(rank, fetch);
   }
 }
 
 void RecordFetcher::reroute_fetches() {
-  for (const auto& [rank, fetch] : fetches_) {
-    if (fetch.request || fetch.lacks_source) queue_request(rank);
+  for (auto& [rank, fetch] : fetches_) {
+    if (fetch.request || fetch.lacks_source) queue_request(rank, fetch);
   }
 }
 
 void RecordFetcher::handle_batch(NodeIndex sender, const wire::RecordBatchT& batch,
                                  ByteSpan payload) {
-  batcher_.record_received_batch(sender, batch);
+  batcher_.record_received_batch(batch);
   if (!batch.pieces.empty() || !batch.refused_ranks.empty()) monitor_.record_answer(sender);
   for (const wire::RecordPiece& piece : batch.pieces) {
     if (piece.size() > payload.size()) return;
@@ -114,27 +128,29 @@ void RecordFetcher::handle_batch(NodeIndex sender, const wire::RecordBatchT& bat
   for (const Rank rank : batch.requested_ranks) handle_request(sender, rank);
   for (const Rank rank : batch.refused_ranks) {
     if (!fetches_.contains(rank)) continue;
-    fetches_.at(rank).is_direct = true;
-    cancel_request(fetches_.at(rank));
-    queue_request(rank);
+    Fetch& fetch = fetches_.at(rank);
+    fetch.is_direct = true;
+    cancel_request(fetch);
+    queue_request(rank, fetch);
   }
 }
 
-std::optional<std::vector<RecordRun>> RecordFetcher::find_runs(Rank rank) const {
-  if (has_records(rank)) return std::vector{cached_runs_.at(rank)};
-  const std::vector<StoredSlice>* slices = stream_.find_rank_contribution(rank);
-  if (slices == nullptr) return std::nullopt;
-  return store_.find_rank_records(*slices, rank);
+bool RecordFetcher::reply_from_store(NodeIndex requester, Rank rank) {
+  if (const std::vector<StoredSlice>* slices = stream_.find_rank_contribution(rank)) {
+    batcher_.queue_reply(requester, rank, store_.find_rank_records(*slices, rank));
+    return true;
+  }
+  const RecordRun* run = cached_runs_.find_value(rank);
+  if (run != nullptr) batcher_.queue_reply(requester, rank, {run, 1});
+  return run != nullptr;
 }
 
 void RecordFetcher::handle_request(NodeIndex requester, Rank rank) {
-  if (const auto runs = find_runs(rank)) {
-    batcher_.queue_reply(requester, rank, *runs);
-    return;
-  }
-  Fetch& fetch = fetches_[rank];
-  fetch.requesters.insert(requester);
-  if (!fetch.request) queue_request(rank);
+  batcher_.open_request(requester);
+  if (reply_from_store(requester, rank)) return;
+  Fetch& fetch = find_or_add_fetch(rank);
+  fetch.requesters.push_back(requester);
+  if (!fetch.request) queue_request(rank, fetch);
 }
 
 // After a reroute, two sources may send the same bytes, cut into different pieces.
@@ -142,6 +158,16 @@ void RecordFetcher::handle_piece(const wire::RecordPiece& piece, ByteSpan bytes)
   const auto entry = fetches_.find(piece.rank());
   if (entry == fetches_.end()) return;
   Fetch& fetch = entry->second;
+  const bool is_needed = !fetch.completions.empty() || fetch.window != nullptr;
+  if (!is_needed && piece.offset() == 0 && piece.size() == piece.total_size() &&
+      !should_cache(fetch, piece)) {
+    for (const NodeIndex requester : fetch.requesters) {
+      batcher_.forward_reply(requester, piece, bytes);
+    }
+    fetch.requesters.clear();
+    complete_fetch(piece.rank(), Status::kOk);
+    return;
+  }
   if (piece.offset() > fetch.received_bytes || (!fetch.run && !allocate_run(fetch, piece))) return;
   const RecordRun run = fetch.run.value_or(RecordRun{});
   const size_t end = piece.offset() + bytes.size();
@@ -150,10 +176,20 @@ void RecordFetcher::handle_piece(const wire::RecordPiece& piece, ByteSpan bytes)
                      bytes.last(end - fetch.received_bytes));
   fetch.received_bytes = end;
   if (end < run.size) return;
-  store_.publish_records(run);
-  cached_runs_.emplace(piece.rank(), run);
+  store_.publish_rank_records(piece.rank(), run);
+  cached_runs_.insert_value(piece.rank(), run);
   stream_.on_rank_published(piece.rank());
   complete_fetch(piece.rank(), Status::kOk);
+}
+
+// The first touch of memory costs as much as another fetch, and most ranks are requested once.
+bool RecordFetcher::should_cache(const Fetch& fetch, const wire::RecordPiece& piece) {
+  if (forwarded_ranks_.empty()) forwarded_ranks_.assign(kForwardedRankCount, UINT32_MAX);
+  Rank& slot = forwarded_ranks_[piece.rank() % kForwardedRankCount];
+  const bool is_popular =
+      std::exchange(slot, piece.rank()) == piece.rank() || fetch.requesters.size() > 1;
+  return is_popular && stream_.can_cache_bytes(
+                           JobStore::get_charged_bytes(piece.total_size(), piece.record_count()));
 }
 
 bool RecordFetcher::allocate_run(Fetch& fetch, const wire::RecordPiece& piece) {
@@ -178,8 +214,7 @@ void RecordFetcher::cancel_request(Fetch& fetch) {
   fetch.request.reset();
 }
 
-void RecordFetcher::queue_request(Rank rank) {
-  Fetch& fetch = fetches_.at(rank);
+void RecordFetcher::queue_request(Rank rank, Fetch& fetch) {
   const auto source = stream_.select_source(rank, fetch.is_direct, monitor_.get_suspects());
   if (fetch.request && fetch.request->peer == source) return;
   cancel_request(fetch);

@@ -1,16 +1,18 @@
 // Fetches the records that single ranks put for one streamed fence.
 //
 // A request moves hop by hop towards the nearest holder. Each node on the way merges the requests
-// for one rank and caches the reply, so a holder answers each neighbour once, however popular the
-// rank is. A relay whose store is too full refuses, and the requester then asks a holder directly.
+// for one rank. It forwards the first reply without storing it, and caches the second, so a holder
+// answers each neighbour about twice, however popular the rank is. A reply in several pieces is
+// always cached. A relay whose store is too full for that refuses, and the requester then asks a
+// holder directly.
 // Each hop hedges the requests that its next hop leaves unanswered (RequestMonitor).
 #pragma once
 
 #include <deque>
 #include <functional>
-#include <map>
 #include <unordered_map>
 
+#include "core/store/rank_map.hpp"
 #include "core/stream/record_batcher.hpp"
 #include "core/stream/request_monitor.hpp"
 #include "core/transfer/contribution.hpp"
@@ -50,7 +52,7 @@ class RecordFetcher {
                 size_t mean_rank_bytes, Stream& stream);
 
   RequestMonitor& get_monitor() { return monitor_; }
-  bool has_records(Rank rank) const { return cached_runs_.contains(rank); }
+  bool has_records(Rank rank) const { return cached_runs_.find_value(rank) != nullptr; }
   IndexSet get_cached_ranks() const;
   bool has_waiting_readers() const { return reader_count_ > 0; }
   // This node must lack the records. `completion` never runs inline.
@@ -72,7 +74,7 @@ class RecordFetcher {
   };
   struct Fetch {
     std::vector<FetchCompletion> completions;
-    IndexSet requesters;
+    std::vector<NodeIndex> requesters;
     std::optional<RequestMonitor::Request> request;
     Window* window = nullptr;  // in which the request counts
     bool is_direct = false;
@@ -81,20 +83,28 @@ class RecordFetcher {
     size_t received_bytes = 0;
   };
 
-  std::optional<std::vector<RecordRun>> find_runs(Rank rank) const;
+  using FetchMap = std::unordered_map<Rank, Fetch>;
+
+  Fetch& find_or_add_fetch(Rank rank);
+  // Returns false if this node lacks the records of `rank`.
+  bool reply_from_store(NodeIndex requester, Rank rank);
   void complete_fetch(Rank rank, Status status);
   void handle_request(NodeIndex requester, Rank rank);
   void handle_piece(const wire::RecordPiece& piece, ByteSpan bytes);
+  // Whether this node should store records that only peers wait for.
+  bool should_cache(const Fetch& fetch, const wire::RecordPiece& piece);
   // If it returns false, `fetch` has failed or continues in another way.
   bool allocate_run(Fetch& fetch, const wire::RecordPiece& piece);
   void cancel_request(Fetch& fetch);
   void fill_window(Window& window);
-  void queue_request(Rank rank);
+  void queue_request(Rank rank, Fetch& fetch);
 
   JobStore& store_;
   Stream& stream_;
-  std::map<Rank, Fetch> fetches_;
-  std::unordered_map<Rank, RecordRun> cached_runs_;
+  FetchMap fetches_;
+  std::vector<FetchMap::node_type> spare_fetches_;  // completed ones, whose memory is reused
+  RankMap<RecordRun> cached_runs_;
+  std::vector<Rank> forwarded_ranks_;  // the latest ones, by hash
   Window limited_window_;
   Window prefetch_window_;
   size_t reader_count_ = 0;  // pending completions

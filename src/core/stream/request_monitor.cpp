@@ -22,8 +22,14 @@ void RequestMonitor::set_initial_timeout(Duration timeout) {
 
 RequestMonitor::Request RequestMonitor::start_request(NodeIndex peer) {
   if (Peer& state = peers_[peer]; state.request_count++ == 0) state.silent_check_count = 0;
+  ++request_count_;
   schedule_check();
   return {peer, scheduler_.get_time(), checked_time_};
+}
+
+void RequestMonitor::cancel_request(const Request& request) {
+  --peers_[request.peer].request_count;
+  --request_count_;
 }
 
 void RequestMonitor::complete_request(const Request& request) {

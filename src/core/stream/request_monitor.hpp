@@ -31,7 +31,8 @@ class RequestMonitor {
   Request start_request(NodeIndex peer);
   // Each request is either completed or cancelled.
   void complete_request(const Request& request);
-  void cancel_request(const Request& request) { --peers_[request.peer].request_count; }
+  void cancel_request(const Request& request);
+  size_t get_request_count() const { return request_count_; }
   // Also a partial or late answer.
   void record_answer(NodeIndex peer);
   const IndexSet& get_suspects() const { return suspects_; }
@@ -49,6 +50,7 @@ class RequestMonitor {
   Scheduler& scheduler_;
   std::function<void()> on_suspicion_;
   std::map<NodeIndex, Peer> peers_;
+  size_t request_count_ = 0;
   IndexSet suspects_;
   Duration mean_latency_{};
   Duration checked_time_{};  // the sum of the intervals for which the timer was started

@@ -150,6 +150,10 @@ void RankSession::handle_request(const wire::rank::Initialize& request, ByteSpan
   is_initialized_ = true;
   context_.node.fence.require_tables(job_.id);
   if (version < kFlagChangeProtocolVersion) outbox_.disable_flag_changes();
+  if (JobStore* store = context_.node.store.find_job_store(job_.id);
+      store != nullptr && version < kSparseDirectoryProtocolVersion) {
+    store->retire_sparse_directory();
+  }
   context_.node.job_runner.set_session_pid(job_.id, rank_, RankInterface::kLibbanyan, pid_);
   context_.node.job_runner.on_rank_initialized(job_.id, rank_, RankInterface::kLibbanyan);
 }

@@ -51,6 +51,92 @@ class StoreTest : public testing::Test {
   JobStore destination_ = make_store(1);
 };
 
+// Scattered ranks of a large job, which arrive one by one.
+class SparseDirectoryTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kLargeRankCount = 1'000'000;
+  static constexpr uint32_t kRankStride = 241;
+
+  static JobStore make_large_store(NodeIndex node) {
+    return {test::create_heap_segment(JobStore::get_fixed_bytes(kLargeRankCount), size_t{4} << 20),
+            kLargeRankCount, node};
+  }
+
+  SparseDirectoryTest() { destination_.set_stale({0, kLargeRankCount}, true); }
+
+  void fetch_value(Rank rank, std::string_view key) {
+    put_text(source_, rank, key, std::to_string(rank));
+    const std::vector<StoredSlice> slices = source_.collect_own_slices(IndexSet({0, 2}));
+    source_.mark_replicated(IndexSet({0, 2}), slices.back().slice.version());
+    const RecordRun source_run = source_.find_rank_records(slices, rank).at(0);
+    const RecordRun run = destination_.allocate_records(source_run.size, 1).value_or(RecordRun{});
+    destination_.write_bytes(run.segment_offset,
+                             source_.get_bytes(source_run.segment_offset, run.size).get_span());
+    destination_.publish_rank_records(rank, run);
+    EXPECT_TRUE(is_stale(rank));
+    destination_.set_stale({rank, rank + 1}, false);
+  }
+
+  const uint8_t* get_memory() const { return destination_.get_segment().get_memory().data(); }
+  bool is_stale(Rank rank) const { return StoreReader(get_memory(), kOtherRank).is_stale(rank); }
+  // The next two are what a library before protocol version 5 reads.
+  bool has_stale_bit(Rank rank) const {
+    using namespace store_layout;
+    return (load_word(get_memory(), get_stale_word_offset(rank)) & get_stale_mask(rank)) != 0;
+  }
+  bool has_fenced_entry(Rank rank) const {
+    using namespace store_layout;
+    return load_word(get_memory(), get_entry_offset(kLargeRankCount, Directory::kFenced, rank)) !=
+           0;
+  }
+
+  JobStore source_ = make_large_store(0);
+  JobStore destination_ = make_large_store(1);
+};
+
+TEST_F(SparseDirectoryTest, RanksUseTheFencedDirectoryOnlyOnceTheSparseOneIsFull) {
+  for (Rank rank = 0; rank < kLargeRankCount; rank += kRankStride) fetch_value(rank, "key");
+  for (Rank rank = 0; rank < kLargeRankCount; rank += kRankStride) {
+    ASSERT_EQ(get_value(destination_, rank, "key"), std::to_string(rank));
+    ASSERT_FALSE(is_stale(rank));
+    ASSERT_TRUE(is_stale(rank + 1));
+    ASSERT_EQ(has_fenced_entry(rank), rank / kRankStride >= store_layout::kSparseSlotCount * 3 / 4);
+    ASSERT_NE(has_fenced_entry(rank), has_stale_bit(rank));
+  }
+}
+
+TEST_F(SparseDirectoryTest, RankKeepsItsRecordsThroughLaterFences) {
+  fetch_value(5000, "first");
+  destination_.set_stale({0, kLargeRankCount}, true);
+  fetch_value(5000, "second");
+  for (const Rank rank : {5000, 5001}) put_text(source_, rank, "third", "block");
+  replicate_blocks(source_, destination_);
+  fetch_value(5001, "fourth");
+  destination_.set_stale({4999, 5003}, false);
+  for (const Rank rank : {4999, 5000, 5001, 5002}) EXPECT_FALSE(is_stale(rank));
+  EXPECT_EQ(get_value(destination_, 5000, "first"), "5000");
+  EXPECT_EQ(get_value(destination_, 5000, "second"), "5000");
+  EXPECT_EQ(get_value(destination_, 5000, "third"), "block");
+  EXPECT_EQ(get_value(destination_, 5001, "third"), "block");
+  EXPECT_EQ(get_value(destination_, 5001, "fourth"), "5001");
+}
+
+TEST_F(SparseDirectoryTest, RetirementGivesAnOlderLibraryEveryRank) {
+  fetch_value(5000, "key");
+  fetch_value(9000, "key");
+  destination_.set_stale({9000, 9001}, true);
+  destination_.retire_sparse_directory();
+  fetch_value(20'000, "key");
+  for (const Rank rank : {5000, 9000, 20'000}) {
+    EXPECT_TRUE(has_fenced_entry(rank));
+    EXPECT_EQ(has_stale_bit(rank), rank == 9000);
+  }
+  destination_.set_stale({5000, 5001}, true);
+  fetch_value(5000, "second");
+  EXPECT_EQ(get_value(destination_, 5000, "key"), "5000");
+  EXPECT_EQ(get_value(destination_, 5000, "second"), "5000");
+}
+
 TEST_F(StoreTest, BlockIsReservedOnceUntilItArrivesOrItsLastReservationEnds) {
   std::vector<StoredSlice> slices;
   for (int index = 0; index < 4; ++index) {

@@ -276,6 +276,52 @@ TEST_F(StreamTest, PopularRankIsSentOncePerLink) {
   EXPECT_LT(std::ranges::max(take_sent_bytes(256)), (kLinkCount + 1) * kNodeBytes / 4);
 }
 
+TEST_F(StreamTest, RelayStoresOnlyTheRecordsThatAreRequestedAgain) {
+  nodes_per_machine_ = 4;
+  run_wireup(1, 0, 256);
+  constexpr Rank kOwner = 20;
+  ASSERT_TRUE(cluster_->get_reader(0).is_stale(kOwner));
+  expect_reads(IndexSet({1, 2}), IndexSet({kOwner, kOwner + 1}));
+  EXPECT_FALSE(cluster_->get_reader(0).is_stale(kOwner)) << "a reply in several pieces";
+
+  start_cluster(4, 0, 256);
+  for (const Rank rank : all_ranks_.to_vector()) put_value(rank, 100, "first");
+  for (const Rank rank : all_ranks_.to_vector()) put_value(rank, 100);
+  run_fence(all_ranks_);
+  expect_reads(IndexSet({4, 5}), IndexSet({kOwner, kOwner + 1}), "first");
+  EXPECT_TRUE(cluster_->get_reader(0).is_stale(kOwner));
+  expect_reads(IndexSet({8, 9}), IndexSet({kOwner, kOwner + 1}));
+  EXPECT_FALSE(cluster_->get_reader(0).is_stale(kOwner));
+}
+
+TEST_F(StreamTest, ConcurrentMissesShareFramesAndASingleReaderWaitsForNoBatch) {
+  constexpr uint32_t kLargeNodeCount = 256;
+  constexpr uint32_t kReadCount = 8;
+  nodes_per_machine_ = 4;
+  start_cluster(32, 0, kLargeNodeCount);
+  for (const Rank rank : all_ranks_.to_vector()) put_value(rank, 200);
+  run_fence(all_ranks_);
+  const auto count_frames = [&] {
+    uint64_t frame_count = 0;
+    for (NodeIndex node = 0; node < kLargeNodeCount; ++node) {
+      frame_count += cluster_->get_sent_traffic(node).frame_count;
+    }
+    return frame_count;
+  };
+  const uint64_t earlier_frame_count = count_frames();
+  std::minstd_rand random(1);
+  const auto draw_owner = [&] { return random() % all_ranks_.size(); };
+  for (const Rank reader : all_ranks_.to_vector()) {
+    start_dependent_reads(reader, kReadCount, draw_owner);
+  }
+  ASSERT_EQ(collect_success_count(500ms), kReadCount * all_ranks_.size());
+  EXPECT_LT(count_frames() - earlier_frame_count, miss_count_ / 3);
+
+  // A miss takes at most 4 frames of about 1 ms. Only the first waits for other readers.
+  start_dependent_reads(32, 24, draw_owner);
+  EXPECT_EQ(collect_success_count(24 * 4ms + 10ms), 24U);
+}
+
 TEST_F(StreamTest, OneBusyReaderRarelyWaits) {
   run_wireup(64);
   EXPECT_LT(count_sequential_misses(0), all_ranks_.size() / 64);

@@ -1,13 +1,15 @@
-// Shared memory in which a node's ranks request fetches without waking their daemon. Only jobs with
-// --fence-data stream have one.
+// Shared memory in which a node's ranks request fetches without waking their daemon. Only jobs that
+// may stream have one.
 //
-//   daemon  sets is_polled during a burst of fetches
-//   rank    if it is set, writes owner + 1 into its empty slot and waits on that word as a futex
-//   daemon  fetches the owner's records, empties the slot and wakes the rank
+//   daemon  sets expected_count to the number of ranks that will probably miss soon, and polls
+//   rank    unless it is the last of those, writes its request into its empty slot, decrements
+//           expected_count and sleeps. Otherwise it sends a Fetch request (rank.fbs)
+//   daemon  reads the slots at that request or at its next poll, fetches the owners' records,
+//           empties the slots, and wakes up to 32 ranks with one system call
 //
 // The mailbox carries no status. A rank that finds the owner still stale afterwards, for whatever
-// reason, sends a Fetch request (rank.fbs). The daemon reads the slots once more after it has
-// cleared is_polled, and a rank checks is_polled again after it has written its slot.
+// reason, sends a Fetch request. The daemon reads the slots once more after it has cleared
+// expected_count, and a rank decrements that only after it has written its slot.
 #pragma once
 
 #include <linux/futex.h>
@@ -16,6 +18,7 @@
 
 #include <array>
 #include <atomic>
+#include <cerrno>
 #include <cstdint>
 #include <ctime>
 
@@ -23,29 +26,61 @@ namespace banyan {
 
 struct FetchMailbox {
   static constexpr uint32_t kSlotCount = 1024;
-  // Bounds a rank's wait if its daemon is lost.
-  static constexpr timespec kWaitTimeout{.tv_sec = 1};
+  static constexpr uint32_t kSlotsPerGroup = 32;  // the bits of a futex's bitset
+  // A request is owner + 1 with this bit. Libraries before protocol version 5 omit it, sleep on
+  // their slot, and only test whether expected_count is 0.
+  static constexpr uint32_t kGroupWaitBit = uint32_t{1} << 31;
+
+  static uint32_t get_owner(uint32_t request_word) { return (request_word & ~kGroupWaitBit) - 1; }
+  static uint32_t get_group_mask(uint32_t local_rank) { return 1U << local_rank % kSlotsPerGroup; }
 
   // Called by any thread of a rank. May return before the fetch has completed.
   void request_fetch(uint32_t local_rank, uint32_t owner) {
     std::atomic<uint32_t>& slot = slots[local_rank];
     uint32_t empty_word = 0;
-    uint32_t request_word = owner + 1;
-    if (is_polled == 0 || !slot.compare_exchange_strong(empty_word, request_word)) return;
-    if (is_polled != 0) syscall(SYS_futex, &slot, FUTEX_WAIT, request_word, &kWaitTimeout);
+    uint32_t request_word = (owner + 1) | kGroupWaitBit;
+    if (expected_count <= 1 || !slot.compare_exchange_strong(empty_word, request_word)) return;
+    uint32_t count = expected_count;
+    while (count > 1 && !expected_count.compare_exchange_weak(count, count - 1)) {
+    }
+    if (count > 1) wait_for_completion(local_rank, request_word);
     slot.compare_exchange_strong(request_word, 0);
   }
 
-  // Does nothing if the rank has withdrawn the request.
-  void complete_fetch(uint32_t local_rank, uint32_t owner) {
-    uint32_t request_word = owner + 1;
-    if (slots[local_rank].compare_exchange_strong(request_word, 0)) {
-      syscall(SYS_futex, &slots[local_rank], FUTEX_WAKE, INT32_MAX);
-    }
+  // Returns whether the rank needs wake_group. Does nothing if it has withdrawn the request.
+  bool complete_fetch(uint32_t local_rank, uint32_t request_word) {
+    if (!slots[local_rank].compare_exchange_strong(request_word, 0)) return false;
+    if ((request_word & kGroupWaitBit) != 0) return true;
+    syscall(SYS_futex, &slots[local_rank], FUTEX_WAKE, INT32_MAX);
+    return false;
   }
 
-  std::atomic<uint32_t> is_polled;
+  // `mask` is a union of results of get_group_mask.
+  void wake_group(uint32_t group_index, uint32_t mask) {
+    ++wake_counts[group_index];
+    syscall(SYS_futex, &wake_counts[group_index], FUTEX_WAKE_BITSET, INT32_MAX, nullptr, nullptr,
+            mask);
+  }
+
+  std::atomic<uint32_t> expected_count;
   std::array<std::atomic<uint32_t>, kSlotCount> slots;  // by local rank
+  std::array<std::atomic<uint32_t>, kSlotCount / kSlotsPerGroup> wake_counts;
+  // On CLOCK_MONOTONIC. It bounds a rank's wait if its daemon is lost, and spares the rank the
+  // three pages that reading the clock would touch after each context switch.
+  std::atomic<uint32_t> deadline_s;
+
+ private:
+  void wait_for_completion(uint32_t local_rank, uint32_t request_word) {
+    std::atomic<uint32_t>& wake_count = wake_counts[local_rank / kSlotsPerGroup];
+    const timespec deadline{.tv_sec = static_cast<time_t>(deadline_s.load())};
+    for (uint32_t count = wake_count; slots[local_rank] == request_word; count = wake_count) {
+      if (syscall(SYS_futex, &wake_count, FUTEX_WAIT_BITSET, count, &deadline, nullptr,
+                  get_group_mask(local_rank)) != 0 &&
+          errno != EAGAIN) {
+        return;
+      }
+    }
+  }
 };
 
 }  // namespace banyan

@@ -9,10 +9,15 @@ using namespace std::chrono_literals;
 
 static_assert(FetchMailbox::kSlotCount >= kMaxRanksPerNode);
 
-// A fetch that makes kMinPendingCount pending ones pays for one more poll, up to kMaxPollDuration.
-constexpr size_t kMinPendingCount = 4;
-constexpr Duration kMaxPollDuration = 25ms;
-constexpr Duration kPollInterval = 1ms;
+// The daemon polls this often per latency of a fetch, and stops after as many empty polls.
+constexpr uint32_t kPollsPerLatency = 4;
+constexpr Duration kMinLatency = 200us;
+constexpr Duration kInitialLatency = 2ms;
+constexpr Duration kMaxLatency = 16ms;
+constexpr int kLatencySampleCount = 32;
+// Concurrent misses after this long without any start a burst, which all ranks probably join.
+constexpr Duration kMinBurstGap = 100ms;
+constexpr Duration kMinWaitTimeout = 1s;
 
 }  // namespace
 
@@ -26,51 +31,108 @@ FetchServer::FetchServer(Scheduler& scheduler, FenceParticipant& fence, const Jo
           os::create_sealed_file("banyan-fetch-mailbox", sizeof(FetchMailbox)))),
       mapping_(os::map_shared_file(descriptor_->get(), sizeof(FetchMailbox))),
       mailbox_(static_cast<FetchMailbox*>(mapping_.get())),
+      wake_masks_(1 + local_ranks_.size() / FetchMailbox::kSlotsPerGroup),
+      mean_latency_(kInitialLatency),
+      wake_timer_(scheduler),
       poll_timer_(scheduler) {
   if (mailbox_ == nullptr) {
     throw std::system_error(errno, std::generic_category(), "cannot create the fetch mailbox");
   }
 }
 
+template <typename Handler>
+void FetchServer::start_fetch(Rank reader, Rank owner, Handler on_fetched) {
+  ++pending_count_;
+  fence_.fetch_rank(job_id_, reader, owner,
+                    [weak_self = weak_from_this(), start_time = scheduler_.get_time(),
+                     on_fetched = std::move(on_fetched)](Status status) {
+                      const auto self = weak_self.lock();
+                      if (!self) return;
+                      self->record_completion(start_time);
+                      on_fetched(*self, status);
+                    });
+}
+
+void FetchServer::record_completion(TimePoint start_time) {
+  --pending_count_;
+  if (completed_count_++ == 0) wake_timer_.start(Duration::zero(), [this] { wake_ranks(); });
+  const Duration latency = std::clamp(scheduler_.get_time() - start_time, kMinLatency, kMaxLatency);
+  mean_latency_ += (latency - mean_latency_) / kLatencySampleCount;
+}
+
 void FetchServer::fetch_rank(Rank reader, Rank owner, FetchCompletion completion) {
-  if (++pending_count_ >= kMinPendingCount) {
-    const TimePoint time = scheduler_.get_time();
-    poll_end_time_ =
-        std::min(std::max(poll_end_time_, time) + kPollInterval, time + kMaxPollDuration);
-    schedule_poll();
+  start_fetch(reader, owner, [completion = std::move(completion)](FetchServer&, Status status) {
+    completion(status);
+  });
+  if (poll_timer_.is_pending()) {
+    if (mailbox_->expected_count <= 1) stop_polling();
+  } else if (pending_count_ == 2 && local_ranks_.size() > pending_count_ &&
+             scheduler_.get_time() - last_wake_time_ >= kMinBurstGap) {
+    start_polling(static_cast<uint32_t>(local_ranks_.size()) - pending_count_);
   }
-  fence_.fetch_rank(
-      job_id_, reader, owner,
-      [weak_self = weak_from_this(), completion = std::move(completion)](Status status) {
-        const auto self = weak_self.lock();
-        if (!self) return;
-        --self->pending_count_;
-        completion(status);
-      });
+}
+
+void FetchServer::wake_ranks() {
+  last_wake_time_ = scheduler_.get_time();
+  // The ranks that a poll has not found may have finished their gets.
+  const uint32_t awaited_count = has_polled_ ? 0 : mailbox_->expected_count.load();
+  const uint32_t expected_count = awaited_count + std::exchange(completed_count_, 0);
+  if (expected_count > 1) {
+    start_polling(expected_count);
+  } else if (poll_timer_.is_pending()) {
+    stop_polling();
+  }
+  for (uint32_t index = 0; index < wake_masks_.size(); ++index) {
+    if (wake_masks_[index] != 0) mailbox_->wake_group(index, std::exchange(wake_masks_[index], 0));
+  }
+}
+
+void FetchServer::start_polling(uint32_t expected_count) {
+  const Duration deadline = scheduler_.get_time().time_since_epoch() + kMinWaitTimeout;
+  mailbox_->deadline_s =
+      static_cast<uint32_t>(std::chrono::ceil<std::chrono::seconds>(deadline).count());
+  mailbox_->expected_count = expected_count;
+  has_polled_ = false;
+  empty_poll_count_ = 0;
+  if (!poll_timer_.is_pending()) schedule_poll();
+}
+
+void FetchServer::stop_polling() {
+  poll_timer_.cancel();
+  mailbox_->expected_count = 0;
+  read_slots();
 }
 
 void FetchServer::schedule_poll() {
-  if (poll_timer_.is_pending()) return;
-  mailbox_->is_polled = 1;
-  poll_timer_.start(kPollInterval, [this] { poll_mailbox(); });
+  poll_timer_.start(mean_latency_ / kPollsPerLatency, [this] { poll_mailbox(); });
 }
 
 void FetchServer::poll_mailbox() {
-  if (scheduler_.get_time() < poll_end_time_) {
+  has_polled_ = true;
+  empty_poll_count_ = read_slots() ? 0 : empty_poll_count_ + 1;
+  if (empty_poll_count_ < kPollsPerLatency) {
     schedule_poll();
   } else {
-    mailbox_->is_polled = 0;
+    stop_polling();
   }
+}
+
+bool FetchServer::read_slots() {
+  bool has_found_request = false;
   for (uint32_t index = 0; index < local_ranks_.size(); ++index) {
     const uint32_t word = mailbox_->slots[index];
     if (word == 0 || is_slot_pending_[index]) continue;
+    has_found_request = true;
     is_slot_pending_[index] = true;
-    const Rank owner = word - 1;
-    fetch_rank(local_ranks_[index], owner, [this, index, owner](Status /*status*/) {
-      is_slot_pending_[index] = false;
-      mailbox_->complete_fetch(index, owner);
-    });
+    start_fetch(local_ranks_[index], FetchMailbox::get_owner(word),
+                [index, word](FetchServer& self, Status /*status*/) {
+                  self.is_slot_pending_[index] = false;
+                  if (!self.mailbox_->complete_fetch(index, word)) return;
+                  self.wake_masks_[index / FetchMailbox::kSlotsPerGroup] |=
+                      FetchMailbox::get_group_mask(index);
+                });
   }
+  return has_found_request;
 }
 
 }  // namespace banyan

@@ -9,8 +9,9 @@
 
 namespace banyan {
 
-// Serves the fetches of one streaming job's local ranks, and polls their FetchMailbox while several
-// are pending. The ranks are not trusted: each slot has at most one pending fetch.
+// Serves the fetches of one streaming job's local ranks, and polls their FetchMailbox while it
+// expects several of them to miss: a rank whose fetch has just completed probably misses again.
+// The ranks are not trusted: each slot has at most one pending fetch.
 class FetchServer final : public std::enable_shared_from_this<FetchServer> {
  public:
   // Throws std::system_error.
@@ -21,8 +22,17 @@ class FetchServer final : public std::enable_shared_from_this<FetchServer> {
   void fetch_rank(Rank reader, Rank owner, FetchCompletion completion);
 
  private:
+  // on_fetched(FetchServer&, Status) runs unless this server is destroyed first.
+  template <typename Handler>
+  void start_fetch(Rank reader, Rank owner, Handler on_fetched);
+  void record_completion(TimePoint start_time);
+  void wake_ranks();
+  void start_polling(uint32_t expected_count);
+  void stop_polling();
   void schedule_poll();
   void poll_mailbox();
+  // Returns whether it has found a new request.
+  bool read_slots();
 
   Scheduler& scheduler_;
   FenceParticipant& fence_;
@@ -32,8 +42,14 @@ class FetchServer final : public std::enable_shared_from_this<FetchServer> {
   std::shared_ptr<const os::FileDescriptor> descriptor_;
   os::SharedMapping mapping_;
   FetchMailbox* mailbox_;
-  size_t pending_count_ = 0;
-  TimePoint poll_end_time_;
+  std::vector<uint32_t> wake_masks_;  // by group of slots
+  uint32_t pending_count_ = 0;
+  uint32_t completed_count_ = 0;  // since the last wake_ranks
+  uint32_t empty_poll_count_ = 0;
+  bool has_polled_ = false;  // since the last start_polling
+  TimePoint last_wake_time_;
+  Duration mean_latency_;
+  Timer wake_timer_;
   Timer poll_timer_;
 };
 

@@ -9,6 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// The misses before a hold may waste this fraction of the table's cost.
+constexpr size_t kTablesPerBusyCost = 8;
 // A reader that has come this far probably continues for as long again.
 constexpr size_t kHeavyCostPercent = 75;
 // Below the 1 s by which silent nodes may delay a get.
@@ -44,6 +46,8 @@ DemandSampler::DemandSampler(ControlTree& tree, const Job& job, const StreamPlan
       callbacks_(std::move(callbacks)),
       reader_count_(job.local_ranks.size()),
       busy_miss_count_(get_tuning_value(job.spec, "TUNE_BUSY", kFreeMissCount)),
+      busy_cost_bytes_(plan.table_bytes /
+                       get_tuning_value(job.spec, "TUNE_SHARE", kTablesPerBusyCost)),
       heavy_cost_bytes_(plan.table_bytes / 100 *
                         get_tuning_value(job.spec, "TUNE_HEAVY", kHeavyCostPercent)),
       sampled_reader_(select_sampled_reader(job, plan, tree.mesh.get_self())),
@@ -66,9 +70,11 @@ bool DemandSampler::record_miss(Rank reader, const wire::ReaderDemand& demand, b
     --pending_miss_count_;
     completion(status);
   };
-  if (!is_scanning && demand.miss_count() <= busy_miss_count_) return false;
+  const size_t cost_bytes = meter_.project_cost(demand);
+  if (!is_scanning && demand.miss_count() <= busy_miss_count_ && cost_bytes < busy_cost_bytes_)
+    return false;
   if (!std::exchange(has_reported_busy_, true)) report_sample(wire::DemandLevel::Busy);
-  if (meter_.project_cost(demand) >= heavy_cost_bytes_) report_sample(wire::DemandLevel::Heavy);
+  if (cost_bytes >= heavy_cost_bytes_) report_sample(wire::DemandLevel::Heavy);
   return false;
 }
 

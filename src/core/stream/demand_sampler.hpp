@@ -60,6 +60,7 @@ class DemandSampler {
   Callbacks callbacks_;
   uint32_t reader_count_;
   size_t busy_miss_count_;
+  size_t busy_cost_bytes_;
   size_t heavy_cost_bytes_;
   std::optional<Rank> sampled_reader_;  // until its last report
   wire::ReaderDemand sampled_demand_;
